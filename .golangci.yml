@@ -1,0 +1,12 @@
+version: "2"
+linters:
+  default: standard
+  enable: [bodyclose, copyloopvar, errorlint, exhaustive, gocritic, misspell, nilerr, unconvert, unparam, usestdlibvars]
+  settings:
+    exhaustive:
+      default-signifies-exhaustive: true
+      ignore-enum-types: "raftpb\\."
+  exclusions:
+    presets: [std-error-handling]
+formatters:
+  enable: [gofmt, goimports]

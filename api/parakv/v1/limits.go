@@ -1,0 +1,88 @@
+package parakvv1
+
+import "time"
+
+// Size limits. A request past one fails with ERROR_REASON_LIMIT_EXCEEDED.
+const (
+	MaxKeyBytes   = 4 << 10
+	MaxValueBytes = 1 << 20
+	// MaxWriteCount limits the operations of a transaction, conditions included.
+	MaxWriteCount = 10_000
+	// MaxTransactionBytes limits the keys and values in a transaction's operations.
+	MaxTransactionBytes = 16 << 20
+	// MaxReadKeyCount limits the keys of one Get, the spans of one snapshot, and
+	// the keys and scan pages that one transaction reads.
+	MaxReadKeyCount = 10_000
+	// MaxReadBytes limits the keys and values that one Get returns.
+	MaxReadBytes = 16 << 20
+	// MaxMessageBytes is the largest gRPC message that a node or client accepts.
+	MaxMessageBytes = 32 << 20
+	// MaxConditionValueBytes caps FailedCondition.CurrentValue.
+	MaxConditionValueBytes = 2 << 10
+)
+
+// Timeouts.
+const (
+	// DefaultRequestTimeout applies to a request without a deadline.
+	DefaultRequestTimeout = 10 * time.Second
+	// DefaultTransactionTimeout is the total time of an interactive transaction.
+	DefaultTransactionTimeout = 30 * time.Second
+	// DefaultIdleTimeout is the longest pause between the steps of a transaction.
+	DefaultIdleTimeout = 5 * time.Second
+	// MaxTimeout limits every request and transaction.
+	MaxTimeout = 5 * time.Minute
+)
+
+// ValidateKey checks the size of a key. The empty key is invalid.
+func ValidateKey(key []byte) *Error {
+	if len(key) == 0 {
+		return NewError(ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "key is empty")
+	}
+	return CheckLimit("key_bytes", len(key), MaxKeyBytes)
+}
+
+// TransactionSize accumulates the size of a transaction's operations.
+type TransactionSize struct {
+	writeCount int
+	byteCount  int
+}
+
+// AddOperation validates the operation and checks the transaction's limits.
+func (s *TransactionSize) AddOperation(operation *Operation) *Error {
+	index := s.writeCount
+	s.writeCount++
+	s.byteCount += len(operation.GetKey()) + len(operation.GetValue())
+	if problem := describeInvalidOperation(operation); problem != "" {
+		return NewError(ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "operation %d: %s", index, problem)
+	}
+	for _, failure := range [...]*Error{
+		ValidateKey(operation.Key),
+		CheckLimit("value_bytes", len(operation.Value), MaxValueBytes),
+		CheckLimit("write_count", s.writeCount, MaxWriteCount),
+		CheckLimit("transaction_bytes", s.byteCount, MaxTransactionBytes),
+	} {
+		if failure != nil {
+			return failure
+		}
+	}
+	return nil
+}
+
+func describeInvalidOperation(operation *Operation) string {
+	operationType := operation.GetType()
+	takesValue := operationType == OperationType_OPERATION_TYPE_PUT ||
+		operationType == OperationType_OPERATION_TYPE_PUT_IF_ABSENT ||
+		operationType == OperationType_OPERATION_TYPE_CHECK_VALUE
+	switch {
+	case operationType < OperationType_OPERATION_TYPE_PUT || operationType > OperationType_OPERATION_TYPE_CHECK_ABSENT:
+		return "type=" + operationType.String() + " is not an operation type"
+	case !takesValue && len(operation.Value) > 0:
+		return "value is set, but type=" + operationType.String() + " takes none"
+	case operationType != OperationType_OPERATION_TYPE_ADD &&
+		(operation.Delta != 0 || operation.Minimum != nil || operation.AllowNegative || operation.CreateIfAbsent):
+		return "delta, minimum, allow_negative and create_if_absent apply only to OPERATION_TYPE_ADD"
+	case operation.Minimum != nil && operation.AllowNegative:
+		return "minimum and allow_negative are both set"
+	}
+	return ""
+}

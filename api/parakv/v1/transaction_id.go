@@ -1,0 +1,61 @@
+package parakvv1
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// TimestampNodeBits is the number of low bits of a timestamp that hold a node
+// ID. The other bits hold Unix microseconds.
+const TimestampNodeBits = 12
+
+const (
+	transactionIDVersion     = 1
+	transactionIDHeaderBytes = 1 + 8 + 8 + 8 + 4
+)
+
+// TransactionID is the decoded form of a transaction_id field. A client may
+// build one from a GetClusterResponse instead of calling CreateTransactionId.
+type TransactionID struct {
+	ClusterID uint64
+	// NodeID and Incarnation name the only process that may commit the transaction.
+	NodeID      uint32
+	Incarnation uint32
+	// DeadlineMicroseconds is in cluster time. No write is evaluated after it.
+	DeadlineMicroseconds uint64
+	// Nonce is a random number.
+	Nonce uint64
+	// RecordKey locates the range that stores the transaction record.
+	RecordKey []byte
+}
+
+// Encode returns the value for a transaction_id field.
+func (id TransactionID) Encode() []byte {
+	encoded := make([]byte, 0, transactionIDHeaderBytes+len(id.RecordKey))
+	encoded = append(encoded, transactionIDVersion)
+	encoded = binary.BigEndian.AppendUint64(encoded, id.ClusterID)
+	encoded = binary.BigEndian.AppendUint64(encoded, id.DeadlineMicroseconds<<TimestampNodeBits|uint64(id.NodeID))
+	encoded = binary.BigEndian.AppendUint64(encoded, id.Nonce)
+	encoded = binary.BigEndian.AppendUint32(encoded, id.Incarnation)
+	return append(encoded, id.RecordKey...)
+}
+
+// DecodeTransactionID parses a transaction_id field. RecordKey aliases encoded.
+func DecodeTransactionID(encoded []byte) (TransactionID, error) {
+	if len(encoded) < transactionIDHeaderBytes || len(encoded) > transactionIDHeaderBytes+MaxKeyBytes {
+		return TransactionID{}, fmt.Errorf("transaction_id has %d bytes, expected %d to %d",
+			len(encoded), transactionIDHeaderBytes, transactionIDHeaderBytes+MaxKeyBytes)
+	}
+	if encoded[0] != transactionIDVersion {
+		return TransactionID{}, fmt.Errorf("transaction_id has version=%d, expected %d", encoded[0], transactionIDVersion)
+	}
+	deadline := binary.BigEndian.Uint64(encoded[9:])
+	return TransactionID{
+		ClusterID:            binary.BigEndian.Uint64(encoded[1:]),
+		NodeID:               uint32(deadline & (1<<TimestampNodeBits - 1)),
+		DeadlineMicroseconds: deadline >> TimestampNodeBits,
+		Nonce:                binary.BigEndian.Uint64(encoded[17:]),
+		Incarnation:          binary.BigEndian.Uint32(encoded[25:]),
+		RecordKey:            encoded[transactionIDHeaderBytes:],
+	}, nil
+}

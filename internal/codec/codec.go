@@ -1,0 +1,221 @@
+// Package codec is the binary encoding of peer messages, log entries and
+// checkpoints. A type describes its fields once, in a method that both encodes
+// and decodes. A Codec belongs to one goroutine.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// ErrMalformed reports input that is truncated or has an invalid field.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Value is a type with an encoding.
+type Value interface {
+	// Code passes each field to the codec, in order. It must not write to the
+	// value while encoding, because other goroutines may be reading it.
+	Code(c *Codec)
+}
+
+// Codec either appends fields to a buffer or reads them from one. After a
+// decoding error, all further fields are zero.
+type Codec struct {
+	buffer   []byte
+	decoding bool
+	err      error
+}
+
+// NewDecoder returns a Codec that reads data. Decoded byte slices alias data.
+func NewDecoder(data []byte) *Codec { return &Codec{buffer: data, decoding: true} }
+
+// Append appends the encoding of value to buffer.
+func Append(buffer []byte, value Value) []byte {
+	c := Codec{buffer: buffer}
+	value.Code(&c)
+	return c.buffer
+}
+
+// Decode reads all of data into value.
+func Decode(data []byte, value Value) error {
+	c := NewDecoder(data)
+	value.Code(c)
+	if len(c.buffer) > 0 {
+		c.Fail("%d trailing bytes", len(c.buffer))
+	}
+	return c.err
+}
+
+// Buffer returns the bytes encoded so far, or the bytes not yet decoded. The
+// zero Codec is an encoder.
+func (c *Codec) Buffer() []byte { return c.buffer }
+
+// Reset replaces the buffer.
+func (c *Codec) Reset(buffer []byte) { c.buffer, c.err = buffer, nil }
+
+// IsDecoding reports the direction of the codec.
+func (c *Codec) IsDecoding() bool { return c.decoding }
+
+// Err returns the first decoding error.
+func (c *Codec) Err() error { return c.err }
+
+// Fail records a decoding error and discards the remaining input.
+func (c *Codec) Fail(format string, arguments ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
+	}
+	c.buffer = nil
+}
+
+func (c *Codec) readUvarint() uint64 {
+	if len(c.buffer) > 0 && c.buffer[0] < 0x80 {
+		value := c.buffer[0]
+		c.buffer = c.buffer[1:]
+		return uint64(value)
+	}
+	value, byteCount := binary.Uvarint(c.buffer)
+	if byteCount <= 0 {
+		c.Fail("truncated or oversized integer")
+		return 0
+	}
+	c.buffer = c.buffer[byteCount:]
+	return value
+}
+
+// readLength reads a count of items that each occupy at least one byte.
+func (c *Codec) readLength() int {
+	length := c.readUvarint()
+	if length > uint64(len(c.buffer)) {
+		c.Fail("length=%d exceeds the remaining %d bytes", length, len(c.buffer))
+		return 0
+	}
+	return int(length)
+}
+
+// Uint codes an unsigned integer as a varint.
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, field *T) {
+	if !c.decoding {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(*field))
+		return
+	}
+	value := c.readUvarint()
+	if *field = T(value); uint64(*field) != value {
+		c.Fail("integer %d overflows its field", value)
+	}
+}
+
+// Int codes a signed integer as a zigzag varint.
+func Int[T ~int64](c *Codec, field *T) {
+	if !c.decoding {
+		c.buffer = binary.AppendVarint(c.buffer, int64(*field))
+		return
+	}
+	value := c.readUvarint()
+	*field = T(value>>1) ^ -T(value&1)
+}
+
+// Fixed codes a 64-bit integer in 8 bytes, which suits timestamps and nonces.
+func Fixed[T ~uint64](c *Codec, field *T) {
+	switch {
+	case !c.decoding:
+		c.buffer = binary.LittleEndian.AppendUint64(c.buffer, uint64(*field))
+	case len(c.buffer) < 8:
+		c.Fail("truncated 64-bit integer")
+	default:
+		*field = T(binary.LittleEndian.Uint64(c.buffer))
+		c.buffer = c.buffer[8:]
+	}
+}
+
+// Bool codes a boolean.
+func (c *Codec) Bool(field *bool) {
+	switch {
+	case c.decoding:
+		*field = c.readUvarint() != 0
+	case *field:
+		c.buffer = append(c.buffer, 1)
+	default:
+		c.buffer = append(c.buffer, 0)
+	}
+}
+
+// Bytes codes a byte slice. An empty slice decodes as nil.
+func (c *Codec) Bytes(field *[]byte) {
+	if !c.decoding {
+		c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*field))), *field...)
+		return
+	}
+	*field = nil
+	if length := c.readLength(); length > 0 {
+		*field, c.buffer = c.buffer[:length:length], c.buffer[length:]
+	}
+}
+
+// String codes a string.
+func (c *Codec) String(field *string) {
+	data := []byte(*field)
+	c.Bytes(&data)
+	if c.decoding {
+		*field = string(data)
+	}
+}
+
+// maxPreallocatedItems keeps a forged length from allocating more memory than
+// the items that really follow it.
+const maxPreallocatedItems = 1024
+
+// Slice codes a slice. codeItem must code at least one byte.
+func Slice[T any](c *Codec, field *[]T, codeItem func(item *T, c *Codec)) {
+	if !c.decoding {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(len(*field)))
+		for index := range *field {
+			codeItem(&(*field)[index], c)
+		}
+		return
+	}
+	*field = nil
+	length := c.readLength()
+	if length == 0 {
+		return
+	}
+	items := make([]T, 0, min(length, maxPreallocatedItems))
+	for index := 0; index < length && c.err == nil; index++ {
+		var zero T
+		items = append(items, zero)
+		codeItem(&items[index], c)
+	}
+	*field = items
+}
+
+// UintSlice codes a slice of unsigned integers.
+func UintSlice[T ~uint32 | ~uint64](c *Codec, field *[]T) {
+	Slice(c, field, func(item *T, c *Codec) { Uint(c, item) })
+}
+
+// BytesSlice codes a slice of byte slices.
+func (c *Codec) BytesSlice(field *[][]byte) {
+	Slice(c, field, func(item *[]byte, c *Codec) { c.Bytes(item) })
+}
+
+// Optional codes a pointer that may be nil.
+func Optional[T any](c *Codec, field **T, codeValue func(value *T, c *Codec)) {
+	present := *field != nil
+	c.Bool(&present)
+	if !present {
+		return
+	}
+	if c.decoding {
+		*field = new(T)
+	}
+	codeValue(*field, c)
+}
+
+// Version codes a format version and refuses any other.
+func (c *Codec) Version(format string, expected uint8) {
+	version := expected
+	Uint(c, &version)
+	if version != expected {
+		c.Fail("%s has version=%d, expected %d", format, version, expected)
+	}
+}

@@ -1,0 +1,234 @@
+// Package directory describes the nodes, groups and ranges of a cluster and
+// routes keys to groups. A Directory is immutable once published, so any
+// goroutine may read it; a change makes a copy with a higher Version.
+package directory
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+const formatVersion = 1
+
+// Settings are the cluster-wide parameters.
+type Settings struct {
+	HistoryRetention time.Duration
+	OutcomeRetention time.Duration
+	// RepairDelay is how long a node is unreachable before its replicas are rebuilt.
+	RepairDelay time.Duration
+}
+
+// Node describes one data directory and the process that serves it.
+type Node struct {
+	ID kv.NodeID
+	// StoreID is a random number that the node chose before it joined. It makes
+	// a repeated join request idempotent.
+	StoreID uint64
+	Address string
+	Zone    string
+	// Retired is set when another node joined at this address, which means that
+	// this node's data is lost.
+	Retired bool
+}
+
+// Group describes one Raft group.
+type Group struct {
+	ID kv.GroupID
+	// Replicas are the intended voters, one per zone. The first is the preferred
+	// leaseholder. The group's own log is the authority on its membership.
+	Replicas []kv.ReplicaID
+}
+
+// Range is the keys from Start to the Start of the next range.
+type Range struct {
+	ID    kv.RangeID
+	Start []byte
+	Group kv.GroupID
+}
+
+// Directory is one version of the cluster's layout.
+type Directory struct {
+	ClusterID uint64
+	Version   uint64
+	Settings  Settings
+	// Nodes[i].ID is i+1, and Groups[i].ID is i.
+	Nodes  []Node
+	Groups []Group
+	// Ranges are sorted by Start, and the first Start is empty.
+	Ranges []Range
+
+	// startPrefixes holds the first 8 bytes of each Start for a compact search.
+	startPrefixes []uint64
+	// rangeIndexes holds the indexes in Ranges of each group's ranges.
+	rangeIndexes [][]int32
+}
+
+// Code implements codec.Value.
+func (d *Directory) Code(c *codec.Codec) {
+	c.Version("directory", formatVersion)
+	codec.Fixed(c, &d.ClusterID)
+	codec.Uint(c, &d.Version)
+	codec.Int(c, &d.Settings.HistoryRetention)
+	codec.Int(c, &d.Settings.OutcomeRetention)
+	codec.Int(c, &d.Settings.RepairDelay)
+	codec.Slice(c, &d.Nodes, (*Node).Code)
+	codec.Slice(c, &d.Groups, (*Group).Code)
+	codec.Slice(c, &d.Ranges, func(r *Range, c *codec.Codec) {
+		codec.Uint(c, &r.ID)
+		c.Bytes(&r.Start)
+		codec.Uint(c, &r.Group)
+	})
+	if c.IsDecoding() && c.Err() == nil {
+		if problem := d.describeInconsistency(); problem != "" {
+			c.Fail("directory version=%d: %s", d.Version, problem)
+			return
+		}
+		d.buildIndexes()
+	}
+}
+
+// Code implements codec.Value.
+func (n *Node) Code(c *codec.Codec) {
+	codec.Uint(c, &n.ID)
+	codec.Fixed(c, &n.StoreID)
+	c.String(&n.Address)
+	c.String(&n.Zone)
+	c.Bool(&n.Retired)
+}
+
+// Code implements codec.Value.
+func (g *Group) Code(c *codec.Codec) {
+	codec.Uint(c, &g.ID)
+	codec.UintSlice(c, &g.Replicas)
+}
+
+func (d *Directory) describeInconsistency() string {
+	for index, node := range d.Nodes {
+		if int(node.ID) != index+1 {
+			return "node IDs are not consecutive"
+		}
+	}
+	for index, group := range d.Groups {
+		if int(group.ID) != index || len(group.Replicas) == 0 {
+			return "group IDs are not consecutive, or a group has no replica"
+		}
+		if slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return d.FindNode(id.Node()) == nil }) {
+			return "a replica is on an unknown node"
+		}
+	}
+	if len(d.Ranges) == 0 || len(d.Ranges[0].Start) > 0 {
+		return "no range starts at the empty key"
+	}
+	for index, r := range d.Ranges {
+		if r.Group == kv.SystemGroupID || int(r.Group) >= len(d.Groups) {
+			return "a range is in an unknown group"
+		}
+		if index > 0 && bytes.Compare(d.Ranges[index-1].Start, r.Start) >= 0 {
+			return "ranges are not sorted"
+		}
+	}
+	return ""
+}
+
+func (d *Directory) buildIndexes() {
+	d.startPrefixes = make([]uint64, len(d.Ranges))
+	d.rangeIndexes = make([][]int32, len(d.Groups))
+	for index, r := range d.Ranges {
+		d.startPrefixes[index] = readPrefix(r.Start)
+		d.rangeIndexes[r.Group] = append(d.rangeIndexes[r.Group], int32(index))
+	}
+}
+
+func readPrefix(key []byte) uint64 {
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+// FindNode returns the node with the ID, or nil.
+func (d *Directory) FindNode(id kv.NodeID) *Node {
+	if id == 0 || int(id) > len(d.Nodes) {
+		return nil
+	}
+	return &d.Nodes[id-1]
+}
+
+// FindRangeIndex returns the index in Ranges of the range that contains key.
+func (d *Directory) FindRangeIndex(key []byte) int {
+	prefix := readPrefix(key)
+	return sort.Search(len(d.Ranges), func(index int) bool {
+		if start := d.startPrefixes[index]; start != prefix {
+			return start > prefix
+		}
+		return bytes.Compare(d.Ranges[index].Start, key) > 0
+	}) - 1
+}
+
+// FindGroup returns the group that stores key.
+func (d *Directory) FindGroup(key []byte) kv.GroupID { return d.Ranges[d.FindRangeIndex(key)].Group }
+
+// GetRangeSpan returns the keys of Ranges[index].
+func (d *Directory) GetRangeSpan(index int) kv.Span {
+	span := kv.Span{Start: d.Ranges[index].Start}
+	if index+1 < len(d.Ranges) {
+		span.End = d.Ranges[index+1].Start
+	}
+	return span
+}
+
+// FindRangeIndexes returns the half-open interval of indexes in Ranges that
+// overlap span.
+func (d *Directory) FindRangeIndexes(span kv.Span) (first, end int) {
+	if span.IsEmpty() {
+		return 0, 0
+	}
+	first, end = d.FindRangeIndex(span.Start), len(d.Ranges)
+	if len(span.End) > 0 {
+		end = d.FindRangeIndex(span.End)
+		if !bytes.Equal(d.Ranges[end].Start, span.End) {
+			end++
+		}
+	}
+	return first, end
+}
+
+// SplitSpan yields the part of span in each range, in key order, with its group.
+func (d *Directory) SplitSpan(span kv.Span) iter.Seq2[kv.GroupID, kv.Span] {
+	return func(yield func(kv.GroupID, kv.Span) bool) {
+		first, end := d.FindRangeIndexes(span)
+		for index := first; index < end; index++ {
+			if !yield(d.Ranges[index].Group, d.GetRangeSpan(index).Intersect(span)) {
+				return
+			}
+		}
+	}
+}
+
+// GetGroupSpans returns the spans of a group's ranges, in key order.
+func (d *Directory) GetGroupSpans(group kv.GroupID) []kv.Span {
+	spans := make([]kv.Span, len(d.rangeIndexes[group]))
+	for position, index := range d.rangeIndexes[group] {
+		spans[position] = d.GetRangeSpan(int(index))
+	}
+	return spans
+}
+
+// CountRanges returns the number of ranges in a group.
+func (d *Directory) CountRanges(group kv.GroupID) int { return len(d.rangeIndexes[group]) }
+
+// FindReplica returns the group's intended replica on node, or zero.
+func (g *Group) FindReplica(node kv.NodeID) kv.ReplicaID {
+	for _, id := range g.Replicas {
+		if id.Node() == node {
+			return id
+		}
+	}
+	return 0
+}

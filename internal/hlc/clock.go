@@ -1,0 +1,103 @@
+// Package hlc owns cluster time: a hybrid logical clock that runs on the
+// monotonic clock and never goes backwards. A Clock is safe for concurrent use.
+package hlc
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+const nodeBits = parakvv1.TimestampNodeBits
+
+// MaxNodeID is the highest node ID that fits in a Timestamp.
+const MaxNodeID = 1<<nodeBits - 1
+
+// Timestamp is Unix microseconds in the high bits and the ID of the issuing
+// node in the low bits, so no two nodes issue the same value.
+type Timestamp uint64
+
+// MaxTimestamp is above every timestamp that a clock issues.
+const MaxTimestamp = Timestamp(math.MaxUint64)
+
+// MakeTimestamp combines Unix microseconds and a node ID.
+func MakeTimestamp(microseconds uint64, nodeID uint32) Timestamp {
+	return Timestamp(microseconds<<nodeBits | uint64(nodeID))
+}
+
+// Microseconds returns the Unix time of t.
+func (t Timestamp) Microseconds() uint64 { return uint64(t >> nodeBits) }
+
+// NodeID returns the node that issued t.
+func (t Timestamp) NodeID() uint32 { return uint32(t & MaxNodeID) }
+
+// Add returns t moved by duration, which may be negative.
+func (t Timestamp) Add(duration time.Duration) Timestamp {
+	return t + Timestamp(duration.Microseconds())<<nodeBits
+}
+
+// Sub returns the time from other to t.
+func (t Timestamp) Sub(other Timestamp) time.Duration {
+	return time.Duration(int64(t.Microseconds())-int64(other.Microseconds())) * time.Microsecond
+}
+
+// Clock issues timestamps. It does not read the wall clock: its physical part
+// is the monotonic clock plus an offset that Observe raises.
+type Clock struct {
+	nodeID             uint32
+	readMonotonic      func() time.Duration
+	offsetMicroseconds atomic.Int64
+	lastMicroseconds   atomic.Int64
+}
+
+// NewClock returns a clock that starts near zero until it observes a timestamp.
+func NewClock(nodeID uint32, readMonotonic func() time.Duration) *Clock {
+	return &Clock{nodeID: nodeID, readMonotonic: readMonotonic}
+}
+
+// Now returns a unique timestamp above all that the clock issued or observed.
+func (c *Clock) Now() Timestamp {
+	physical := c.readMonotonic().Microseconds() + c.offsetMicroseconds.Load()
+	for {
+		last := c.lastMicroseconds.Load()
+		next := max(physical, last+1)
+		if c.lastMicroseconds.CompareAndSwap(last, next) {
+			return MakeTimestamp(uint64(next), c.nodeID)
+		}
+	}
+}
+
+// Peek returns a timestamp that is not unique but is at or above all that the
+// clock issued or observed. Unlike Now, it does not advance the clock.
+func (c *Clock) Peek() Timestamp {
+	physical := c.readMonotonic().Microseconds() + c.offsetMicroseconds.Load()
+	return MakeTimestamp(uint64(max(physical, c.lastMicroseconds.Load())), MaxNodeID)
+}
+
+// Observe makes every later Now exceed timestamp.
+func (c *Clock) Observe(timestamp Timestamp) {
+	microseconds := int64(timestamp.Microseconds())
+	if raise(&c.lastMicroseconds, microseconds) {
+		raise(&c.offsetMicroseconds, microseconds-c.readMonotonic().Microseconds())
+	}
+}
+
+// Retard lowers the offset, so that a clock ahead of wall time converges to it.
+// Timestamps still increase.
+func (c *Clock) Retard(duration time.Duration) {
+	c.offsetMicroseconds.Add(-duration.Microseconds())
+}
+
+func raise(target *atomic.Int64, value int64) bool {
+	for {
+		current := target.Load()
+		if value <= current {
+			return false
+		}
+		if target.CompareAndSwap(current, value) {
+			return true
+		}
+	}
+}

@@ -1,0 +1,113 @@
+// Package kv defines the identifiers and key spans that all layers share, and
+// the meaning of the operations on one key. It holds no state.
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+)
+
+// NodeID identifies one data directory. It is 1 to hlc.MaxNodeID and is never
+// reused; zero is no node.
+type NodeID uint32
+
+// GroupID identifies a Raft group.
+type GroupID uint32
+
+// SystemGroupID is the group that replicates the directory. It has no ranges.
+const SystemGroupID GroupID = 0
+
+// RangeID identifies a range.
+type RangeID uint32
+
+// ReplicaID is the Raft ID of one replica. It contains the replica's node and
+// the directory version that assigned it, so a node that returns to a group
+// does so under a new ID.
+type ReplicaID uint64
+
+// MakeReplicaID returns the ID of a replica assigned at directoryVersion.
+func MakeReplicaID(node NodeID, directoryVersion uint64) ReplicaID {
+	return ReplicaID(directoryVersion*(hlc.MaxNodeID+1) + uint64(node))
+}
+
+// Node returns the node that stores the replica.
+func (id ReplicaID) Node() NodeID { return NodeID(id & hlc.MaxNodeID) }
+
+// TransactionID identifies one attempt of a transaction.
+type TransactionID struct {
+	// Deadline is the highest timestamp at which a write may be evaluated. Its
+	// node ID is the coordinator's.
+	Deadline hlc.Timestamp
+	Nonce    uint64
+}
+
+// Coordinator returns the node that runs the transaction.
+func (id TransactionID) Coordinator() NodeID { return NodeID(id.Deadline.NodeID()) }
+
+// Compare orders IDs by deadline and then by nonce.
+func (id TransactionID) Compare(other TransactionID) int {
+	return cmp.Or(cmp.Compare(id.Deadline, other.Deadline), cmp.Compare(id.Nonce, other.Nonce))
+}
+
+func (id TransactionID) String() string { return fmt.Sprintf("%x-%x", uint64(id.Deadline), id.Nonce) }
+
+// Version is the state of a key from Timestamp until its next version. A
+// deletion has a Timestamp; a key that was never written has none.
+type Version struct {
+	Timestamp hlc.Timestamp
+	Exists    bool
+	Value     []byte
+}
+
+// Span is the keys in [Start, End). An empty End is the end of the key space.
+type Span struct {
+	Start, End []byte
+}
+
+// MakePointSpan returns the span that contains only key.
+func MakePointSpan(key []byte) Span { return Span{Start: key, End: NextKey(key)} }
+
+// NextKey returns the lowest key above key.
+func NextKey(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+
+// Contains reports whether key is in the span.
+func (s Span) Contains(key []byte) bool {
+	return bytes.Compare(key, s.Start) >= 0 && (len(s.End) == 0 || bytes.Compare(key, s.End) < 0)
+}
+
+// IsEmpty reports whether the span contains no key.
+func (s Span) IsEmpty() bool { return len(s.End) > 0 && bytes.Compare(s.Start, s.End) >= 0 }
+
+// Intersect returns the keys that are in both spans.
+func (s Span) Intersect(other Span) Span {
+	if bytes.Compare(other.Start, s.Start) > 0 {
+		s.Start = other.Start
+	}
+	if len(s.End) == 0 || (len(other.End) > 0 && bytes.Compare(other.End, s.End) < 0) {
+		s.End = other.End
+	}
+	return s
+}
+
+// Code implements codec.Value.
+func (id *TransactionID) Code(c *codec.Codec) {
+	codec.Fixed(c, &id.Deadline)
+	codec.Fixed(c, &id.Nonce)
+}
+
+// Code implements codec.Value.
+func (v *Version) Code(c *codec.Codec) {
+	codec.Fixed(c, &v.Timestamp)
+	c.Bool(&v.Exists)
+	c.Bytes(&v.Value)
+}
+
+// Code implements codec.Value.
+func (s *Span) Code(c *codec.Codec) {
+	c.Bytes(&s.Start)
+	c.Bytes(&s.End)
+}
