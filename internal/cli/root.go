@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// exitCode is the status of the process. The value 2 is unused, because the Go
+// runtime exits with it after a panic.
+type exitCode int
+
+const (
+	exitSuccess         exitCode = 0
+	exitFailure         exitCode = 1
+	exitConditionFailed exitCode = 3
+	exitAmbiguous       exitCode = 4
+	exitKeyNotFound     exitCode = 5
+)
+
+// exitError gives an error an exit code other than exitFailure.
+type exitError struct {
+	error
+	code exitCode
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// RunMain runs the command in os.Args and returns the exit code. The first
+// SIGINT or SIGTERM cancels the command's context; a second ends the process.
+func RunMain() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return int(runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}
+
+func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) exitCode {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintln(stderr, "parakv:", err)
+	if coded, ok := errors.AsType[exitError](err); ok {
+		return coded.code
+	}
+	return exitFailure
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "parakv",
+		Short:         "A distributed transactional key-value store that commits in one consensus round",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
+	})
+	root.AddCommand(
+	// One constructor per line.
+	)
+	return root
+}
