@@ -1,0 +1,16 @@
+// Package mvcc owns a node's Pebble store: the versions of keys, the outcomes
+// of transactions, and opaque metadata.
+//
+// The store has no write-ahead log. A committed batch is visible at once and
+// durable after the next Flush. A crash keeps a prefix of the committed batches,
+// each one whole, and the caller replays the rest from the Raft log.
+//
+// The methods of Store may be called from any goroutine, except Close, which
+// follows all other calls and the closing of every Session and Exporter. A
+// Session belongs to one event loop. An Exporter may move between goroutines
+// but is used by one at a time.
+//
+// The first I/O error or corruption, in the foreground or the background, is
+// permanent: the store stops writing to disk, Session methods panic with a
+// *StorageError, and the methods of Store and Exporter return it.
+package mvcc

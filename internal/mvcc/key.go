@@ -1,0 +1,119 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+// A Pebble key is a prefix and an optional suffix:
+//
+//	prefix:         keyspace, key, 0x00
+//	version suffix: ^timestamp, 0x09
+//	outcome suffix: ^deadline, nonce, 0x11
+//
+// The last byte is the length of the suffix, so keys need no escaping. Integers
+// are big-endian; the complement sorts the newest row of a prefix first.
+const (
+	versionSuffixBytes = 8 + 1
+	outcomeSuffixBytes = 8 + 8 + 1
+	// prefixOverheadBytes is the keyspace and the terminator.
+	prefixOverheadBytes = 2
+)
+
+// keyspace is the first byte of a Pebble key.
+type keyspace byte
+
+const (
+	keyspaceFormat keyspace = iota + 1
+	keyspaceMetadata
+	keyspaceOutcome
+	keyspaceVersion
+)
+
+// replicatedKeyspaces hold the rows that move with a span, in Pebble's order.
+var replicatedKeyspaces = [...]keyspace{keyspaceOutcome, keyspaceVersion}
+
+func appendPrefix(buffer []byte, space keyspace, key []byte) []byte {
+	return append(append(append(buffer, byte(space)), key...), 0)
+}
+
+func appendVersionKey(buffer, key []byte, timestamp hlc.Timestamp) []byte {
+	buffer = appendPrefix(buffer, keyspaceVersion, key)
+	return append(binary.BigEndian.AppendUint64(buffer, ^uint64(timestamp)), versionSuffixBytes)
+}
+
+func appendOutcomeKey(buffer, recordKey []byte, id kv.TransactionID) []byte {
+	buffer = appendPrefix(buffer, keyspaceOutcome, recordKey)
+	buffer = binary.BigEndian.AppendUint64(buffer, ^uint64(id.Deadline))
+	return append(binary.BigEndian.AppendUint64(buffer, id.Nonce), outcomeSuffixBytes)
+}
+
+// bounds is the Pebble keys in [lower, upper).
+type bounds struct {
+	lower, upper []byte
+}
+
+// makeBounds returns the bounds of a span, which must not be empty.
+func makeBounds(space keyspace, span kv.Span) bounds {
+	upperSpace := space
+	if len(span.End) == 0 {
+		upperSpace++
+	}
+	return bounds{lower: appendPrefix(nil, space, span.Start), upper: appendPrefix(nil, upperSpace, span.End)}
+}
+
+// makeReplicatedBounds returns the bounds of the outcomes and versions of spans.
+func makeReplicatedBounds(spans []kv.Span) []bounds {
+	result := make([]bounds, 0, len(replicatedKeyspaces)*len(spans))
+	for _, space := range replicatedKeyspaces {
+		for _, span := range spans {
+			if !span.IsEmpty() {
+				result = append(result, makeBounds(space, span))
+			}
+		}
+	}
+	return result
+}
+
+// rowKey is the decoded Pebble key of a version or an outcome.
+type rowKey struct {
+	space keyspace
+	// key is the key of a version or the record key of an outcome.
+	key []byte
+	// timestamp is the timestamp of a version or the deadline of an outcome.
+	timestamp hlc.Timestamp
+}
+
+// decodeRowKey parses the Pebble key of a version or an outcome. The result
+// aliases encoded.
+func decodeRowKey(encoded []byte) (rowKey, error) {
+	if len(encoded) == 0 {
+		return rowKey{}, fmt.Errorf("%w: row key is empty", ErrCorrupt)
+	}
+	space := keyspace(encoded[0])
+	var suffixBytes int
+	switch space {
+	case keyspaceVersion:
+		suffixBytes = versionSuffixBytes
+	case keyspaceOutcome:
+		suffixBytes = outcomeSuffixBytes
+	default:
+		return rowKey{}, fmt.Errorf("%w: keyspace=%d holds no versions or outcomes", ErrCorrupt, space)
+	}
+	prefixBytes := len(encoded) - suffixBytes
+	if keyBytes := prefixBytes - prefixOverheadBytes; keyBytes > parakvv1.MaxKeyBytes {
+		return rowKey{}, fmt.Errorf("%w: key_bytes=%d exceeds max_key_bytes=%d", ErrCorrupt, keyBytes, parakvv1.MaxKeyBytes)
+	}
+	if prefixBytes < prefixOverheadBytes || encoded[prefixBytes-1] != 0 || splitKey(encoded) != prefixBytes {
+		return rowKey{}, fmt.Errorf("%w: row_key=%x lacks a terminator and a suffix of %d bytes", ErrCorrupt, encoded, suffixBytes)
+	}
+	timestamp := hlc.Timestamp(^binary.BigEndian.Uint64(encoded[prefixBytes:]))
+	return rowKey{space: space, key: trimPrefix(encoded[:prefixBytes]), timestamp: timestamp}, nil
+}
+
+// trimPrefix returns the key inside a prefix.
+func trimPrefix(prefix []byte) []byte { return prefix[1 : len(prefix)-1] }

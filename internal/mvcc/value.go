@@ -1,0 +1,48 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+// The Pebble value of a deletion is empty. That of any other version is
+// existsMarker and the value. That of an outcome is its commit timestamp.
+const (
+	existsMarker      = 1
+	outcomeValueBytes = 8
+)
+
+func appendVersionValue(buffer []byte, version kv.Version) []byte {
+	if !version.Exists {
+		return buffer
+	}
+	return append(append(buffer, existsMarker), version.Value...)
+}
+
+// decodeVersion returns a version whose Value aliases encoded.
+func decodeVersion(timestamp hlc.Timestamp, encoded []byte) (kv.Version, error) {
+	if len(encoded) == 0 {
+		return kv.Version{Timestamp: timestamp}, nil
+	}
+	if encoded[0] != existsMarker {
+		return kv.Version{}, fmt.Errorf("%w: version has marker=%d, expected %d", ErrCorrupt, encoded[0], existsMarker)
+	}
+	return kv.Version{Timestamp: timestamp, Exists: true, Value: encoded[1:]}, nil
+}
+
+func appendOutcomeValue(buffer []byte, commitTimestamp hlc.Timestamp) []byte {
+	return binary.BigEndian.AppendUint64(buffer, uint64(commitTimestamp))
+}
+
+func decodeOutcome(encoded []byte) (hlc.Timestamp, error) {
+	if len(encoded) != outcomeValueBytes {
+		return 0, fmt.Errorf("%w: outcome has value_bytes=%d, expected %d", ErrCorrupt, len(encoded), outcomeValueBytes)
+	}
+	return hlc.Timestamp(binary.BigEndian.Uint64(encoded)), nil
+}
+
+// copyBytes returns nil for empty data, as the codec package does.
+func copyBytes(data []byte) []byte { return append([]byte(nil), data...) }
