@@ -1,0 +1,141 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	manifestName          = "MANIFEST"
+	temporaryManifestName = "MANIFEST.tmp"
+	segmentSuffix         = ".segment"
+)
+
+// segmentNumber names a segment file. Recycling keeps the name, so numbers say
+// nothing about the order of segments.
+type segmentNumber uint64
+
+func (n segmentNumber) formatName() string { return fmt.Sprintf("%06d%s", n, segmentSuffix) }
+
+// directory performs the file operations of one log.
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
+
+// create makes the directory and its missing ancestors durably.
+func (d directory) create() error {
+	if err := d.fs.MkdirAll(d.path, 0o750); err != nil {
+		return err
+	}
+	for ancestor := d; ; ancestor.path = d.fs.PathDir(ancestor.path) {
+		// An unreadable ancestor was not created by this log.
+		if err := ancestor.sync(); err != nil && !errors.Is(err, os.ErrPermission) {
+			return err
+		}
+		if d.fs.PathDir(ancestor.path) == ancestor.path {
+			return nil
+		}
+	}
+}
+
+func (d directory) sync() error {
+	file, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (d directory) listSegments() ([]segmentNumber, error) {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return nil, err
+	}
+	var numbers []segmentNumber
+	for _, name := range names {
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64)
+		if err == nil && segmentNumber(number).formatName() == name {
+			numbers = append(numbers, segmentNumber(number))
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, nil
+}
+
+func (d directory) openSegment(number segmentNumber) (vfs.File, error) {
+	return d.fs.OpenReadWrite(d.getPath(number.formatName()), vfs.WriteCategoryUnspecified)
+}
+
+func (d directory) removeSegment(number segmentNumber) error {
+	return d.fs.Remove(d.getPath(number.formatName()))
+}
+
+// createFile creates or replaces a file and makes what write stores in it durable.
+// The directory entry is not yet durable.
+func (d directory) createFile(name string, write func(vfs.File) error) error {
+	file, err := d.fs.Create(d.getPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// readDurably syncs a file, which a killed process may have left in the page
+// cache only, and returns its size and at most maxBytes of its contents.
+func (d directory) readDurably(name string, maxBytes int64) (data []byte, sizeBytes int64, err error) {
+	file, err := d.fs.Open(d.getPath(name))
+	if err != nil {
+		return nil, 0, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if err := file.SyncData(); err != nil {
+		return nil, 0, err
+	}
+	// After a failed fdatasync Linux keeps pages that never reached the disk and marks them clean.
+	if err := evictFromPageCache(file); err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	data = make([]byte, min(info.Size(), maxBytes))
+	_, err = io.ReadFull(file, data)
+	return data, info.Size(), err
+}
+
+// writeManifest replaces the manifest atomically and durably.
+func (d directory) writeManifest(m manifest) error {
+	err := d.createFile(temporaryManifestName, func(file vfs.File) error {
+		_, err := file.Write(m.encode())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := d.fs.Rename(d.getPath(temporaryManifestName), d.getPath(manifestName)); err != nil {
+		return err
+	}
+	return d.sync()
+}
+
+// writeDurably overwrites part of file with one write and one fdatasync.
+func writeDurably(file vfs.File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.SyncData()
+}

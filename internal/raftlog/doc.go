@@ -1,0 +1,30 @@
+// Package raftlog owns a node's write-ahead log: one append-only sequence of
+// opaque records that all of the node's Raft groups share.
+//
+// Each Sync writes the buffered records as one checksummed batch into a
+// segment file. The manifest lists the segment files in the order of their
+// use, spare segments last. A spare is either filled with zeros in the
+// background or recycled by Truncate, so a Sync is one overwrite and one
+// fdatasync and changes no file system metadata.
+//
+// Recovery relies on these invariants:
+//
+//  1. A batch starts on a block boundary and lies within one segment. No block
+//     of a durable batch is written again until Truncate has released it.
+//  2. A batch is written only after its predecessor is durable. An invalid
+//     batch followed by a valid header is therefore corruption, not a torn tail.
+//  3. A batch header holds its Position and the log's random ID. Neither the
+//     old contents of a recycled segment nor the bytes of a record match both.
+//  4. A segment is written only while the durable manifest lists it, and is
+//     reused only after the durable manifest has released its records.
+//  5. Open makes what it reads durable and erases the header of a torn batch
+//     before it returns, so a later Open agrees with it.
+//
+// Damage that reaches the end of the log, such as a corrupt last batch, cannot
+// be told from a torn write. Open then reports a lower end Position, which the
+// caller can compare with a Position that it published.
+//
+// Append, GetEndPosition and Truncate may be called from any goroutine. Sync
+// and Close may be called by one goroutine at a time. The package starts
+// goroutines only through Options.RunInBackground.
+package raftlog

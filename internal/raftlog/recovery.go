@@ -1,0 +1,151 @@
+package raftlog
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+)
+
+// loadManifest returns the manifest, which it creates in a directory without a
+// log, and removes the segments that the manifest does not list.
+func loadManifest(d directory) (manifest, error) {
+	if err := d.create(); err != nil {
+		return manifest{}, err
+	}
+	present, err := d.listSegments()
+	if err != nil {
+		return manifest{}, err
+	}
+	data, _, err := d.readDurably(manifestName, math.MaxInt64)
+	if errors.Is(err, os.ErrNotExist) {
+		if len(present) > 0 {
+			return manifest{}, fmt.Errorf("%w: segment_count=%d but the manifest is missing", ErrCorrupt, len(present))
+		}
+		var logID [8]byte
+		rand.Read(logID[:])
+		created := manifest{logID: binary.LittleEndian.Uint64(logID[:])}
+		return created, d.writeManifest(created)
+	}
+	if err != nil {
+		return manifest{}, err
+	}
+	loaded, err := decodeManifest(data)
+	if err != nil {
+		return manifest{}, err
+	}
+	for _, number := range loaded.segments {
+		if !slices.Contains(present, number) {
+			return manifest{}, fmt.Errorf("%w: segment=%s is missing", ErrCorrupt, number.formatName())
+		}
+	}
+	for _, number := range present {
+		if !slices.Contains(loaded.segments, number) {
+			if err := d.removeSegment(number); err != nil {
+				return manifest{}, err
+			}
+		}
+	}
+	return loaded, nil
+}
+
+// recovery reads the segments of a manifest in order and finds the log's end.
+type recovery struct {
+	directory directory
+	logID     uint64
+	replay    func(record []byte) error
+
+	segments    []*segment
+	activeIndex int
+	nextStart   Position // of the next batch
+	end         Position // of the last replayed record
+	tornHeaders []headerLocation
+}
+
+type headerLocation struct {
+	number segmentNumber
+	offset int64
+}
+
+// recoverSegments replays the log and erases a torn batch at its end.
+func recoverSegments(d directory, m manifest, replay func(record []byte) error) (*recovery, error) {
+	r := &recovery{directory: d, logID: m.logID, replay: replay, nextStart: m.start}
+	for index, number := range m.segments {
+		if err := r.readSegment(index, number); err != nil {
+			return nil, fmt.Errorf("segment=%s: %w", number.formatName(), err)
+		}
+	}
+	if r.end < m.start {
+		return nil, fmt.Errorf("%w: the oldest retained batch at position=%d is invalid", ErrCorrupt, m.start)
+	}
+	// A later write could otherwise supply the missing blocks of the torn batch.
+	for _, torn := range r.tornHeaders {
+		file, err := d.openSegment(torn.number)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(writeDurably(file, make([]byte, blockBytes), torn.offset), file.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+func (r *recovery) readSegment(index int, number segmentNumber) error {
+	// Only the active segment's successor can continue the log. In a later
+	// segment, the first header suffices to show that the log went on.
+	mayContinue := index <= r.activeIndex+1
+	maxBytes := int64(blockBytes)
+	if mayContinue {
+		maxBytes = math.MaxInt64
+	}
+	data, sizeBytes, err := r.directory.readDurably(number.formatName(), maxBytes)
+	if err != nil {
+		return err
+	}
+	current := &segment{number: number, sizeBytes: sizeBytes, start: r.nextStart}
+	r.segments = append(r.segments, current)
+	for offset := 0; offset < len(data); {
+		header, found := decodeBatchHeader(data[offset:], r.logID)
+		if !found || header.start < r.nextStart {
+			offset += blockBytes
+			continue
+		}
+		if !mayContinue || header.start != r.nextStart || header.start != current.start+Position(offset) {
+			return fmt.Errorf("%w: expected a batch at position=%d, but the next one has position=%d and offset=%d",
+				ErrCorrupt, r.nextStart, header.start, offset)
+		}
+		body, intact := decodeBody(data[offset:], header)
+		if !intact {
+			r.tornHeaders = append(r.tornHeaders, headerLocation{number: number, offset: int64(offset)})
+			offset += blockBytes
+			continue
+		}
+		if err := r.replayBatch(body); err != nil {
+			return err
+		}
+		r.activeIndex, current.end = index, r.end
+		offset = int(r.nextStart - current.start)
+	}
+	return nil
+}
+
+func (r *recovery) replayBatch(body []byte) error {
+	r.end = r.nextStart + Position(batchHeaderBytes+len(body))
+	r.nextStart += Position(roundUpToBlock(batchHeaderBytes + len(body)))
+	for len(body) > 0 {
+		record, remainder, err := decodeRecord(body)
+		if err != nil {
+			return err
+		}
+		if err := r.replay(bytes.Clone(record)); err != nil {
+			return err
+		}
+		body = remainder
+	}
+	return nil
+}

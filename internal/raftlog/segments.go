@@ -1,0 +1,200 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// maxSpareCount bounds the disk space that Truncate keeps for reuse.
+	maxSpareCount = 16
+	// prewriteChunkBytes bounds the write that can precede a Sync in the disk's queue.
+	prewriteChunkBytes = 256 << 10
+)
+
+type segment struct {
+	number    segmentNumber
+	sizeBytes int64    // of the file
+	start     Position // of the first batch; meaningless in a spare
+	end       Position // of the last durable record; zero if there is none
+}
+
+// segmentSet owns the list of segments and the manifest that stores it.
+type segmentSet struct {
+	directory       directory
+	logID           uint64
+	segmentBytes    int64
+	runInBackground func(func())
+	reportFailure   func(error)
+
+	closed atomic.Bool
+	// prewriteMutex is held by a running pre-write task and guards lastNumber.
+	prewriteMutex sync.Mutex
+	lastNumber    segmentNumber
+	// manifestMutex is held while list gains or loses segments. Sync never takes it.
+	manifestMutex sync.Mutex
+
+	// mutex guards the fields below and those of every segment. It is never held during I/O.
+	mutex             sync.Mutex
+	list              []*segment // full segments, the active one, then spares
+	activeIndex       int
+	prewriteScheduled bool
+}
+
+// reserveSpace returns the segment and file offset for the batch at start. When
+// the batch does not fit and no spare is ready, the active segment grows.
+func (s *segmentSet) reserveSpace(start Position, batchBytes int) (target *segment, offset int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	target = s.list[s.activeIndex]
+	offset = int64(start - target.start)
+	if offset+int64(batchBytes) > target.sizeBytes && s.countSpares() > 0 {
+		s.activeIndex++
+		target, offset = s.list[s.activeIndex], 0
+		target.start = start
+	}
+	target.sizeBytes = max(target.sizeBytes, offset+int64(batchBytes))
+	return target, offset
+}
+
+// markDurable records that target holds durable records up to end.
+func (s *segmentSet) markDurable(target *segment, end Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	target.end = end
+}
+
+// countSpares requires s.mutex.
+func (s *segmentSet) countSpares() int { return len(s.list) - s.activeIndex - 1 }
+
+// ensureSpare schedules a pre-write task unless a spare is ready or in preparation.
+func (s *segmentSet) ensureSpare() {
+	s.mutex.Lock()
+	needed := s.countSpares() == 0 && !s.prewriteScheduled
+	s.prewriteScheduled = s.prewriteScheduled || needed
+	s.mutex.Unlock()
+	if !needed {
+		return
+	}
+	s.runInBackground(func() {
+		if err := s.addSegment(s.segmentBytes); err != nil && !errors.Is(err, ErrClosed) {
+			s.reportFailure(fmt.Errorf("pre-write segment with size_bytes=%d: %w", s.segmentBytes, err))
+		}
+	})
+}
+
+// addSegment appends a new segment of sizeBytes zeros to the list.
+func (s *segmentSet) addSegment(sizeBytes int64) error {
+	s.prewriteMutex.Lock()
+	defer s.prewriteMutex.Unlock()
+	if s.closed.Load() {
+		return ErrClosed
+	}
+	s.lastNumber++
+	added := &segment{number: s.lastNumber, sizeBytes: sizeBytes}
+	if err := s.directory.createFile(added.number.formatName(), func(file vfs.File) error { return s.writeZeros(file, sizeBytes) }); err != nil {
+		return err
+	}
+	// The file's name must be durable before a manifest lists it.
+	if err := s.directory.sync(); err != nil {
+		return err
+	}
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	if err := s.replaceSegments(0, []*segment{added}); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.prewriteScheduled = false
+	return nil
+}
+
+func (s *segmentSet) writeZeros(file vfs.File, sizeBytes int64) error {
+	zeros := make([]byte, min(sizeBytes, prewriteChunkBytes))
+	for offset := int64(0); offset < sizeBytes; offset += prewriteChunkBytes {
+		if s.closed.Load() {
+			return ErrClosed
+		}
+		if err := writeDurably(file, zeros[:min(sizeBytes-offset, prewriteChunkBytes)], offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaceSegments removes the first removedCount segments and appends spares,
+// in the manifest first and then in memory. It requires s.manifestMutex.
+func (s *segmentSet) replaceSegments(removedCount int, spares []*segment) error {
+	s.mutex.Lock()
+	list := slices.Concat(s.list[removedCount:], spares)
+	updated := manifest{logID: s.logID, start: list[0].start}
+	s.mutex.Unlock()
+	for _, listed := range list {
+		updated.segments = append(updated.segments, listed.number)
+	}
+	if err := s.directory.writeManifest(updated); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.list = list
+	s.activeIndex -= removedCount
+	return nil
+}
+
+// truncate recycles or removes the segments whose records all end at or below before.
+func (s *segmentSet) truncate(before Position) error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	if s.closed.Load() {
+		return ErrClosed
+	}
+	recycled, obsolete := s.selectReleased(before)
+	releasedCount := len(recycled) + len(obsolete)
+	if releasedCount == 0 {
+		return nil
+	}
+	if err := s.replaceSegments(releasedCount, recycled); err != nil {
+		return err
+	}
+	for _, number := range obsolete {
+		if err := s.directory.removeSegment(number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectReleased divides the leading segments that truncate may release. It
+// keeps the last durable batch, from which Open learns the end position.
+func (s *segmentSet) selectReleased(before Position) (recycled []*segment, obsolete []segmentNumber) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, released := range s.list[:s.activeIndex] {
+		if released.end > before || s.list[index+1].end == 0 {
+			break
+		}
+		if released.sizeBytes == s.segmentBytes && s.countSpares()+len(recycled) < maxSpareCount {
+			recycled = append(recycled, &segment{number: released.number, sizeBytes: released.sizeBytes})
+		} else {
+			obsolete = append(obsolete, released.number)
+		}
+	}
+	return recycled, obsolete
+}
+
+// close returns once no other goroutine changes the directory. It interrupts a
+// running pre-write task; a task that starts later does nothing.
+func (s *segmentSet) close() {
+	s.closed.Store(true)
+	s.prewriteMutex.Lock()
+	defer s.prewriteMutex.Unlock()
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+}
