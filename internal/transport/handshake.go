@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+// Magic opens every peer connection, so that peers can share a port with gRPC.
+const Magic = "PKV1"
+
+const (
+	protocolVersion  = 1
+	handshakeTimeout = 3 * time.Second
+)
+
+// hello follows Magic from the dialer, and the acceptor answers with its own.
+// Each side checks the other's, so both can name the reason for a refusal.
+type hello struct {
+	Version     uint32
+	ClusterID   uint64
+	Source      kv.NodeID
+	Destination kv.NodeID
+}
+
+func (t *Transport) makeHello(destination kv.NodeID) hello {
+	return hello{Version: protocolVersion, ClusterID: t.config.ClusterID, Source: t.config.NodeID, Destination: destination}
+}
+
+// checkPeer returns an error unless remote is the counterpart of h.
+func (h hello) checkPeer(remote hello) error {
+	switch {
+	case remote.Version != h.Version:
+		return fmt.Errorf("peer has protocol_version=%d, expected %d", remote.Version, h.Version)
+	case remote.ClusterID != h.ClusterID:
+		return fmt.Errorf("peer has cluster_id=%d, expected %d", remote.ClusterID, h.ClusterID)
+	case remote.Source != h.Destination:
+		return fmt.Errorf("peer has node_id=%d, expected %d", remote.Source, h.Destination)
+	case remote.Destination != h.Source:
+		return fmt.Errorf("peer addressed destination_node_id=%d, expected %d", remote.Destination, h.Source)
+	}
+	return nil
+}
+
+func writeHello(writer io.Writer, prefix string, h hello) error {
+	message, err := binary.Append([]byte(prefix), binary.LittleEndian, h)
+	if err == nil {
+		_, err = writer.Write(message)
+	}
+	return err
+}
+
+func readHello(reader io.Reader) (h hello, err error) {
+	err = binary.Read(reader, binary.LittleEndian, &h)
+	return h, err
+}
+
+func runWithHandshakeTimeout(conn net.Conn, exchange func() error) error {
+	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	if err := exchange(); err != nil {
+		return fmt.Errorf("handshake with address=%s: %w", conn.RemoteAddr(), err)
+	}
+	return conn.SetDeadline(time.Time{})
+}
+
+func (t *Transport) initiateHandshake(conn net.Conn, peer kv.NodeID) error {
+	return runWithHandshakeTimeout(conn, func() error {
+		local := t.makeHello(peer)
+		if err := writeHello(conn, Magic, local); err != nil {
+			return err
+		}
+		remote, err := readHello(conn)
+		if err != nil {
+			return err
+		}
+		return local.checkPeer(remote)
+	})
+}
+
+func (t *Transport) acceptHandshake(conn net.Conn) (peer kv.NodeID, err error) {
+	err = runWithHandshakeTimeout(conn, func() error {
+		remote, err := readHello(conn)
+		if err != nil {
+			return err
+		}
+		peer = remote.Source
+		if err := t.checkNotBlocked(peer); err != nil {
+			return err
+		}
+		local := t.makeHello(peer)
+		if err := writeHello(conn, "", local); err != nil {
+			return err
+		}
+		return local.checkPeer(remote)
+	})
+	return peer, err
+}

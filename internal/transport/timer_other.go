@@ -1,0 +1,5 @@
+//go:build !linux
+
+package transport
+
+func newPreciseTimer() (timer, error) { return newRuntimeTimer(), nil }
