@@ -1,0 +1,146 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// maxReportedViolationCount limits the violations of one kind in a Report,
+// because one wrong write makes every later read of its key wrong.
+const maxReportedViolationCount = 10
+
+// Kind names the guarantee that a Violation breaks.
+type Kind string
+
+// The kinds of violation.
+const (
+	// KindMalformed is a history that breaks the rules of its own types.
+	KindMalformed Kind = "malformed"
+	// KindOutcome is a contradiction between answers, or a premature expiry.
+	KindOutcome Kind = "outcome"
+	// KindAmbiguity is an ambiguous result without lost contact.
+	KindAmbiguity Kind = "ambiguity"
+	// KindTimestamp is a commit timestamp that is zero or not unique.
+	KindTimestamp Kind = "timestamp"
+	// KindCommit is a commit whose reads or conditions are false at its timestamp.
+	KindCommit Kind = "commit"
+	// KindSnapshot is a set of reads that differs from the state at its timestamp.
+	KindSnapshot Kind = "snapshot"
+	// KindCondition is a reported failure that is not the first at its timestamp.
+	KindCondition Kind = "condition"
+	// KindFreshness is an access that precedes a write acknowledged before it began.
+	KindFreshness Kind = "freshness"
+	// KindBalance is a value that the committed adds cannot produce.
+	KindBalance Kind = "balance"
+	// KindDependency is a dependency cycle, or a list that no transaction committed.
+	KindDependency Kind = "dependency"
+	// KindLinearizability is a key whose reads and writes have no linearization.
+	KindLinearizability Kind = "linearizability"
+)
+
+// Violation is one broken guarantee.
+type Violation struct {
+	Kind Kind
+	// TransactionIndex is an index in History.Transactions.
+	TransactionIndex int
+	Message          string
+}
+
+func (v Violation) Error() string {
+	return fmt.Sprintf("%s violation in transaction=%d: %s", v.Kind, v.TransactionIndex, v.Message)
+}
+
+// Report is the result of Check.
+type Report struct {
+	// Violations holds the first few of each kind, and ViolationCount counts all.
+	Violations     []Violation
+	ViolationCount int
+	// CommittedCount counts the committed transactions that wrote.
+	CommittedCount int
+	// InferredCount counts those of them whose commit only a read revealed.
+	InferredCount int
+	// LinearizedKeyCount counts the keys on which Porcupine reached a verdict.
+	LinearizedKeyCount int
+}
+
+// JoinViolations returns the reported violations as one error, or nil.
+func (r *Report) JoinViolations() error {
+	violations := make([]error, len(r.Violations))
+	for index, violation := range r.Violations {
+		violations[index] = violation
+	}
+	return errors.Join(violations...)
+}
+
+// transaction is a Transaction with the outcome that the whole history implies.
+type transaction struct {
+	*Transaction
+	index     int
+	hasWrites bool
+	committed bool
+	// timestamp and acknowledged are set if committed is. acknowledged is when a
+	// client first learned of the commit.
+	timestamp    Timestamp
+	acknowledged time.Duration
+}
+
+type checker struct {
+	transactions []*transaction
+	// writers are the committed transactions that wrote, in timestamp order.
+	writers      []*transaction
+	keys         *keyIndex
+	report       Report
+	countsByKind map[Kind]int
+}
+
+// Check runs every check on the history.
+func Check(history History) *Report {
+	c := &checker{countsByKind: map[Kind]int{}}
+	for index, recorded := range history.Transactions {
+		t := &transaction{Transaction: recorded, index: index}
+		t.hasWrites = slices.ContainsFunc(t.Operations, Operation.isWrite)
+		if problem := recorded.describeMalformation(); problem != "" {
+			c.addViolation(KindMalformed, t, "%s", problem)
+			continue
+		}
+		c.transactions = append(c.transactions, t)
+	}
+	c.keys = newKeyIndex(c.transactions)
+	c.resolveOutcomes(history.OutcomeRetention)
+	c.checkReplay()
+	c.checkFreshness()
+	c.checkBalances()
+	c.checkDependencies()
+	c.checkLinearizability()
+	return &c.report
+}
+
+func (c *checker) addViolation(kind Kind, t *transaction, format string, arguments ...any) {
+	c.report.ViolationCount++
+	c.countsByKind[kind]++
+	if c.countsByKind[kind] <= maxReportedViolationCount {
+		c.report.Violations = append(c.report.Violations, Violation{kind, t.index, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+func (t *Transaction) describeMalformation() string {
+	if t.Completed < t.Invoked {
+		return fmt.Sprintf("completed=%v is before invoked=%v", t.Completed, t.Invoked)
+	}
+	if (t.Result == ResultConditionFailed) != (t.FailedCondition != nil) {
+		return "FailedCondition must be set exactly if Result is ResultConditionFailed"
+	}
+	if failed := t.FailedCondition; failed != nil && (failed.OperationIndex < 0 || failed.OperationIndex >= len(t.Operations)) {
+		return fmt.Sprintf("operation_index=%d is outside operation_count=%d", failed.OperationIndex, len(t.Operations))
+	}
+	operationCount := 0
+	for index, read := range t.Reads {
+		if read.OperationCount < operationCount || read.OperationCount > len(t.Operations) {
+			return fmt.Sprintf("read=%d has operation_count=%d, expected %d to %d", index, read.OperationCount, operationCount, len(t.Operations))
+		}
+		operationCount = read.OperationCount
+	}
+	return ""
+}

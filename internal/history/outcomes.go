@@ -1,0 +1,109 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+type keyValue struct{ key, value string }
+
+// resolveOutcomes decides which transactions committed, and fills c.writers.
+func (c *checker) resolveOutcomes(outcomeRetention time.Duration) {
+	var undecided []*transaction
+	for _, t := range c.transactions {
+		if t.Result == ResultAmbiguous && !t.LostContact {
+			c.addViolation(KindAmbiguity, t, "the result at completed=%v is ambiguous, but contact was not lost", t.Completed)
+		}
+		if !c.mergeAnswers(t, outcomeRetention) {
+			undecided = append(undecided, t)
+		}
+	}
+	c.inferCommits(undecided)
+	for _, t := range c.transactions {
+		if t.committed && t.hasWrites {
+			c.writers = append(c.writers, t)
+		}
+	}
+	slices.SortStableFunc(c.writers, func(a, b *transaction) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	for position, t := range c.writers {
+		if t.timestamp == 0 {
+			c.addViolation(KindTimestamp, t, "commit_timestamp=0")
+		} else if position > 0 && c.writers[position-1].timestamp == t.timestamp {
+			c.addViolation(KindTimestamp, t, "transaction=%d also has commit_timestamp=%d", c.writers[position-1].index, t.timestamp)
+		}
+	}
+	c.report.CommittedCount = len(c.writers)
+}
+
+// mergeAnswers combines the result with the GetOutcome answers and reports
+// whether any of them was definite.
+func (c *checker) mergeAnswers(t *transaction, outcomeRetention time.Duration) (decided bool) {
+	decided = t.Result != ResultAmbiguous
+	if t.Result == ResultCommitted {
+		t.committed, t.timestamp, t.acknowledged = true, t.CommitTimestamp, t.Completed
+	}
+	if !t.hasWrites {
+		// The store keeps no outcome for a transaction without an effect.
+		return true
+	}
+	for _, answer := range t.Answers {
+		committed := answer.Outcome == OutcomeCommitted
+		switch {
+		case answer.Outcome == OutcomeExpired:
+			if age := answer.Completed - t.Invoked; age < outcomeRetention {
+				c.addViolation(KindOutcome, t, "the outcome expired at age=%v, within outcome_retention=%v", age, outcomeRetention)
+			}
+		case !decided:
+			decided = true
+			t.committed, t.timestamp, t.acknowledged = committed, answer.CommitTimestamp, answer.Completed
+		case committed != t.committed || (committed && answer.CommitTimestamp != t.timestamp):
+			c.addViolation(KindOutcome, t, "GetOutcome answered %s with commit_timestamp=%d, but another answer was committed=%t with commit_timestamp=%d",
+				answer.Outcome, answer.CommitTimestamp, t.committed, t.timestamp)
+		default:
+			t.acknowledged = min(t.acknowledged, answer.Completed)
+		}
+	}
+	return decided
+}
+
+// inferCommits marks an undecided transaction as committed if a read saw a
+// value that only it can have put.
+func (c *checker) inferCommits(undecided []*transaction) {
+	if len(undecided) == 0 {
+		return
+	}
+	authors := map[keyValue]*transaction{}
+	for _, t := range undecided {
+		for _, operation := range t.Operations {
+			if operation.isPut() {
+				authors[keyValue{operation.Key, operation.Value}] = t
+			}
+		}
+	}
+	for _, t := range c.transactions {
+		if !t.committed && t.Result != ResultAmbiguous {
+			continue
+		}
+		for _, operation := range t.Operations {
+			if written := (keyValue{operation.Key, operation.Value}); operation.isPut() && authors[written] != t {
+				delete(authors, written)
+			}
+		}
+	}
+	for _, reader := range c.transactions {
+		for _, read := range reader.Reads {
+			for _, row := range read.Rows {
+				author := authors[keyValue{row.Key, row.Value}]
+				if author == nil || !row.Exists || row.CommitTimestamp == 0 {
+					continue
+				}
+				if !author.committed {
+					author.committed, author.timestamp, author.acknowledged = true, row.CommitTimestamp, read.Completed
+					c.report.InferredCount++
+				}
+				author.acknowledged = min(author.acknowledged, read.Completed)
+			}
+		}
+	}
+}
