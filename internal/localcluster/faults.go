@@ -1,0 +1,131 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// Faults are the injected faults of one node. They last across its restarts,
+// until Heal or the next Start.
+type Faults struct {
+	// BlockedNodes are the numbers of the nodes to which this node sends nothing.
+	BlockedNodes []int `json:"blocked_nodes,omitempty"`
+	// SendDelay is added to everything that the node sends to other nodes.
+	SendDelay time.Duration `json:"send_delay_nanoseconds,omitzero"`
+	// ClockOffset is added to the node's wall clock.
+	ClockOffset time.Duration `json:"clock_offset_nanoseconds,omitzero"`
+	// SyncDelay is added to every sync of the Raft log.
+	SyncDelay time.Duration `json:"sync_delay_nanoseconds,omitzero"`
+}
+
+// UpdateFaults calls update for each of the nodes and applies the results.
+func (c *Cluster) UpdateFaults(ctx context.Context, nodes []Node, update func(Node, *Faults)) error {
+	return c.updateState(func(state *clusterState) error {
+		if !state.Options.EnableFaultInjection {
+			return errors.New("enable-fault-injection=false: stop the cluster and start it with --enable-fault-injection")
+		}
+		for _, node := range nodes {
+			faults := state.getNode(node).Faults
+			update(node, &faults)
+			for _, number := range faults.BlockedNodes {
+				if _, err := c.SelectNodes(Selector{Numbers: []int{number}}); err != nil {
+					return fmt.Errorf("blocked_nodes: %w", err)
+				}
+			}
+			if faults.SendDelay < 0 || faults.SyncDelay < 0 {
+				return fmt.Errorf("send_delay=%s and sync_delay=%s must not be negative", faults.SendDelay, faults.SyncDelay)
+			}
+			state.getNode(node).Faults = faults
+		}
+		return c.applyFaults(ctx, state, nodes)
+	})
+}
+
+// Partition drops the traffic between the isolated nodes and all others, and
+// replaces any earlier partition. With oneWay, the isolated nodes still receive.
+// Clients reach both sides.
+func (c *Cluster) Partition(ctx context.Context, isolated []Node, oneWay bool) error {
+	if len(isolated) >= len(c.nodes) {
+		return fmt.Errorf("a partition needs nodes on both sides, but all %d nodes are selected", len(c.nodes))
+	}
+	return c.UpdateFaults(ctx, c.nodes, func(sender Node, faults *Faults) {
+		faults.BlockedNodes = nil
+		isSenderIsolated := slices.Contains(isolated, sender)
+		for _, receiver := range c.nodes {
+			if slices.Contains(isolated, receiver) != isSenderIsolated && (isSenderIsolated || !oneWay) {
+				faults.BlockedNodes = append(faults.BlockedNodes, receiver.Number)
+			}
+		}
+	})
+}
+
+// Heal removes every injected fault.
+func (c *Cluster) Heal(ctx context.Context) error {
+	return c.UpdateFaults(ctx, c.nodes, func(_ Node, faults *Faults) { *faults = Faults{} })
+}
+
+// applyFaults sends the stored faults to those of the nodes that can answer.
+func (c *Cluster) applyFaults(ctx context.Context, state *clusterState, nodes []Node) error {
+	const callTimeout = 10 * time.Second
+	if !state.Options.EnableFaultInjection {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var nodeIDs map[string]uint32
+	var addresses []string
+	var requests []*parakvv1.SetFaultsRequest
+	for _, node := range nodes {
+		pid, err := findProcess(node)
+		if err != nil {
+			return err
+		}
+		if pid == 0 || state.getNode(node).Paused {
+			continue
+		}
+		faults := state.getNode(node).Faults
+		if len(faults.BlockedNodes) > 0 && nodeIDs == nil {
+			if nodeIDs, err = c.findNodeIDs(ctx); err != nil {
+				return err
+			}
+		}
+		request := &parakvv1.SetFaultsRequest{
+			SendDelayMicroseconds:   uint64(faults.SendDelay.Microseconds()),
+			ClockOffsetMicroseconds: faults.ClockOffset.Microseconds(),
+			SyncDelayMicroseconds:   uint64(faults.SyncDelay.Microseconds()),
+		}
+		for _, number := range faults.BlockedNodes {
+			if id, found := nodeIDs[c.nodes[number-1].Address]; found {
+				request.BlockedNodeIds = append(request.BlockedNodeIds, id)
+			}
+		}
+		addresses, requests = append(addresses, node.Address), append(requests, request)
+	}
+	return errors.Join(c.admin.CallEach(addresses, func(index int, connection *grpc.ClientConn) error {
+		_, err := parakvv1.NewAdminClient(connection).SetFaults(ctx, requests[index], grpc.WaitForReady(true))
+		return err
+	})...)
+}
+
+// findNodeIDs returns the newest node ID at each address, including the
+// addresses of nodes that are down.
+func (c *Cluster) findNodeIDs(ctx context.Context) (map[string]uint32, error) {
+	nodeIDs := map[string]uint32{}
+	return nodeIDs, waitUntil(ctx, readyTimeout, func(ctx context.Context) error {
+		description, err := c.Describe(ctx)
+		if err != nil {
+			return pendingError{err}
+		}
+		for _, node := range description.Nodes {
+			nodeIDs[node.Address] = max(nodeIDs[node.Address], node.NodeId)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,122 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/directory"
+)
+
+// maxNodeCount limits the processes of one local cluster.
+const maxNodeCount = 1000
+
+// Options describe a cluster. NodeCount, RangeCount, GroupCount and BasePort
+// are fixed when the cluster is created; the others may change while it is stopped.
+type Options struct {
+	NodeCount  int `json:"node_count"`
+	RangeCount int `json:"range_count"`
+	// GroupCount zero selects the server's default.
+	GroupCount int `json:"group_count"`
+	// BasePort is the first of two consecutive ports per node. Zero selects free ports.
+	BasePort int `json:"base_port"`
+	// ZoneDelay is one-way, on every link between zones.
+	ZoneDelay  time.Duration `json:"zone_delay_nanoseconds"`
+	ZoneJitter time.Duration `json:"zone_jitter_nanoseconds"`
+	// EnableFaultInjection permits Partition, Heal and UpdateFaults.
+	EnableFaultInjection bool `json:"enable_fault_injection"`
+	// NodeFlags come last in every `node start` command line, so they override
+	// the flags that the launcher sets.
+	NodeFlags []string `json:"node_flags"`
+	// Executable is the parakv binary. Empty is the running program.
+	Executable string `json:"-"`
+}
+
+// GetDefaultOptions returns the options of `parakv cluster start` without flags.
+func GetDefaultOptions() Options {
+	return Options{NodeCount: 9, RangeCount: 20_000, ZoneDelay: time.Millisecond}
+}
+
+func (o Options) countPorts() int { return 2 * o.NodeCount }
+
+func (o Options) validate() error {
+	maxBasePort := math.MaxUint16 - o.countPorts() + 1
+	switch {
+	case o.NodeCount < len(zoneNames) || o.NodeCount > maxNodeCount:
+		return fmt.Errorf("nodes=%d must be between %d and %d", o.NodeCount, len(zoneNames), maxNodeCount)
+	case o.RangeCount < 1 || o.RangeCount > directory.MaxRangeCount:
+		return fmt.Errorf("ranges=%d must be between 1 and %d", o.RangeCount, directory.MaxRangeCount)
+	case o.GroupCount < 0 || o.GroupCount > o.RangeCount:
+		return fmt.Errorf("groups=%d must be between 1 and ranges=%d", o.GroupCount, o.RangeCount)
+	case o.BasePort < 0 || o.BasePort > maxBasePort:
+		return fmt.Errorf("base-port=%d must be between 1 and %d for nodes=%d", o.BasePort, maxBasePort, o.NodeCount)
+	case o.ZoneDelay < 0:
+		return fmt.Errorf("zone-delay=%s must not be negative", o.ZoneDelay)
+	case o.ZoneJitter < 0:
+		return fmt.Errorf("zone-jitter=%s must not be negative", o.ZoneJitter)
+	}
+	return nil
+}
+
+// checkFixedOptions returns an error if o differs from stored in an option that
+// cannot change after the cluster was created.
+func (o Options) checkFixedOptions(stored Options) error {
+	checkEqual := func(name string, value, storedValue int) error {
+		if value == storedValue {
+			return nil
+		}
+		return fmt.Errorf("%s=%d differs from %s=%d of the existing cluster", name, value, name, storedValue)
+	}
+	return errors.Join(
+		checkEqual("nodes", o.NodeCount, stored.NodeCount),
+		checkEqual("ranges", o.RangeCount, stored.RangeCount),
+		checkEqual("groups", o.GroupCount, stored.GroupCount),
+		checkEqual("base-port", o.BasePort, stored.BasePort),
+	)
+}
+
+// listSharedArguments returns the `node start` flags that all nodes have in common.
+func (o Options) listSharedArguments() []string {
+	// The nodes share one memory budget, within bounds that keep each node useful.
+	const mebibyte = 1 << 20
+	cacheBytes := min(max(4096/o.NodeCount, 32), 512) * mebibyte
+	memtableBytes := min(max(1024/o.NodeCount, 16), 64) * mebibyte
+	return slices.Concat([]string{
+		"--zone-delay=" + o.ZoneDelay.String(),
+		"--zone-jitter=" + o.ZoneJitter.String(),
+		"--enable-fault-injection=" + strconv.FormatBool(o.EnableFaultInjection),
+		"--cache-bytes=" + strconv.Itoa(cacheBytes),
+		"--memtable-bytes=" + strconv.Itoa(memtableBytes),
+	}, o.NodeFlags)
+}
+
+// listNodeArguments returns the command line of a node, without the executable.
+func (o Options) listNodeArguments(node Node) []string {
+	// One address per zone lets a wiped node rejoin while any zone is down.
+	joinAddresses := ListAddresses(o.listNodes("")[:len(zoneNames)])
+	return append([]string{
+		"node", "start",
+		"--data-directory=" + node.DataDirectory,
+		"--listen=" + node.Address,
+		"--http-listen=" + node.HTTPAddress,
+		"--zone=" + node.Zone,
+		"--join=" + strings.Join(joinAddresses, ","),
+	}, o.listSharedArguments()...)
+}
+
+// listNodeEnvironment returns the environment of a node. Unless GOMAXPROCS is
+// set, each node gets its share of the cores plus one for uneven load. With the
+// Go default, every node would spin and collect garbage on all cores.
+func (o Options) listNodeEnvironment() []string {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return os.Environ()
+	}
+	coreShare := (runtime.GOMAXPROCS(0) + o.NodeCount - 1) / o.NodeCount
+	return append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(coreShare+1))
+}

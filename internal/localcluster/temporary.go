@@ -1,0 +1,124 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+)
+
+// SupervisorCommand is the subcommand of `parakv cluster` that calls RunSupervisor.
+const SupervisorCommand = "supervise"
+
+// temporaryPrefix marks the directories that a supervisor may delete.
+const temporaryPrefix = "parakv-temporary-"
+
+// supervisor is the process that removes a temporary cluster when its standard
+// input closes. The owner holds the only write end of that pipe, so the kernel
+// closes it however the owner ends.
+type supervisor struct {
+	command *exec.Cmd
+	// removeCluster closes the pipe and waits for the supervisor.
+	removeCluster func() error
+}
+
+// StartTemporary starts a cluster in a new directory below parentDirectory,
+// which must be on a disk. An empty parentDirectory selects one. The nodes and
+// the directory are removed by Close, or when the calling process ends.
+func StartTemporary(ctx context.Context, parentDirectory string, options Options) (*Cluster, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	directory, err := createDiskDirectory(parentDirectory)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := newCluster(directory, options.Executable)
+	if err == nil {
+		cluster.supervisor, err = launchSupervisor(cluster.executable, cluster.directory)
+	}
+	if err != nil {
+		return nil, errors.Join(err, os.Remove(directory))
+	}
+	if err := cluster.startNodes(ctx, options); err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
+}
+
+// createDiskDirectory refuses a file system in memory, where a sync is free and
+// latency figures would be meaningless.
+func createDiskDirectory(parentDirectory string) (string, error) {
+	candidates := []string{parentDirectory}
+	if parentDirectory == "" {
+		candidates = []string{os.TempDir(), "/var/tmp", "."}
+	}
+	var failures []error
+	for _, candidate := range candidates {
+		err := checkOnDisk(candidate)
+		if err == nil {
+			var directory string
+			if directory, err = os.MkdirTemp(candidate, temporaryPrefix); err == nil {
+				return directory, nil
+			}
+		}
+		failures = append(failures, fmt.Errorf("directory=%q: %w", candidate, err))
+	}
+	return "", errors.Join(failures...)
+}
+
+func launchSupervisor(executable, directory string) (*supervisor, error) {
+	command := exec.Command(executable, "cluster", SupervisorCommand, "--directory="+directory)
+	command.Stderr = os.Stderr
+	// Its own process group keeps the terminal's SIGINT away from it and from the nodes.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	input, err := command.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, fmt.Errorf("launch the supervisor: %w", err)
+	}
+	return &supervisor{command: command, removeCluster: sync.OnceValue(func() error {
+		input.Close()
+		if command.Wait() != nil {
+			// The supervisor failed or was killed.
+			return removeTemporaryCluster(directory)
+		}
+		return nil
+	})}, nil
+}
+
+// RunSupervisor waits for the end of input, then kills the nodes of the
+// temporary cluster in directory and deletes it.
+func RunSupervisor(directory string, input io.Reader) error {
+	if !strings.HasPrefix(filepath.Base(directory), temporaryPrefix) {
+		return fmt.Errorf("directory=%q is not a temporary cluster", directory)
+	}
+	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)
+	// A read error also means that the owner is gone.
+	_, _ = io.Copy(io.Discard, input)
+	// The owner may have died after launching a node and before recording its PID.
+	// Such a node is still in the process group that this process leads.
+	if syscall.Getpgrp() == os.Getpid() {
+		_ = syscall.Kill(-os.Getpid(), syscall.SIGTERM)
+	}
+	return removeTemporaryCluster(directory)
+}
+
+func removeTemporaryCluster(directory string) error {
+	cluster, err := Open(directory)
+	if err == nil {
+		err = endProcesses(context.Background(), cluster.nodes, syscall.SIGKILL, killTimeout)
+	} else if errors.Is(err, ErrNoCluster) {
+		err = nil
+	}
+	return errors.Join(err, os.RemoveAll(directory))
+}
