@@ -90,9 +90,6 @@ func (t *Transport) acceptHandshake(conn net.Conn) (peer kv.NodeID, err error) {
 			return err
 		}
 		peer = remote.Source
-		if err := t.checkNotBlocked(peer); err != nil {
-			return err
-		}
 		local := t.makeHello(peer)
 		if err := writeHello(conn, "", local); err != nil {
 			return err

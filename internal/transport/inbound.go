@@ -30,14 +30,12 @@ func (t *Transport) ServeConnection(conn net.Conn) {
 	}
 	var frameError error
 	decoder := newFrameDecoder(func(frame []byte) error {
-		if err := t.checkNotBlocked(peer); err != nil {
-			return err
-		}
 		return t.config.Receive(peer, frame)
 	})
 	decode := func(byteCount int) (accepted bool) {
 		frameError = decoder.decodeBytes(byteCount)
-		return frameError == nil
+		// Closing conn does not interrupt a readSocketStream that never runs out of data.
+		return frameError == nil && t.lifetime.Err() == nil
 	}
 	if socket, isSocket := conn.(*net.TCPConn); isSocket {
 		err = readSocketStream(socket, decoder.getFreeSpace, decode)

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -77,13 +76,13 @@ func (t *Transport) Send(to kv.NodeID, frame []byte, urgent bool) {
 		destination.reportLoss()
 		return
 	}
-	if t.isBlocked(to) || !destination.getLink(urgent).sendFrame(frame) {
+	if slices.Contains(t.faults.Load().blocked, to) || !destination.getLink(urgent).sendFrame(frame) {
 		destination.reportLoss()
 	}
 }
 
-// SetFaults replaces the injected faults: frames to and from the blocked nodes
-// are lost, and every frame sent is held for extraDelay more.
+// SetFaults replaces the injected faults: Send drops frames to the blocked nodes
+// and holds every other frame for extraDelay more. Receiving is unaffected.
 func (t *Transport) SetFaults(blocked []kv.NodeID, extraDelay time.Duration) {
 	t.faults.Store(&faults{blocked: slices.Clone(blocked), extraDelay: extraDelay})
 }
@@ -103,17 +102,6 @@ func (t *Transport) getPeer(id kv.NodeID) *peer {
 		existing, _ = t.peers.LoadOrStore(id, newPeer(t, id))
 	}
 	return existing.(*peer)
-}
-
-func (t *Transport) isBlocked(id kv.NodeID) bool {
-	return slices.Contains(t.faults.Load().blocked, id)
-}
-
-func (t *Transport) checkNotBlocked(id kv.NodeID) error {
-	if t.isBlocked(id) {
-		return fmt.Errorf("node_id=%d is blocked by fault injection", id)
-	}
-	return nil
 }
 
 // drawDelay returns the time for which to hold one frame.
