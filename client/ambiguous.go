@@ -1,0 +1,148 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// Past either limit the oldest transaction is forgotten. Once its deadline
+	// has passed, a read is final without it.
+	maxAmbiguousCount    = 16 << 10
+	maxAmbiguousKeyBytes = 64 << 20
+	// keyOverheadBytes approximates the memory of the index entries of one key.
+	keyOverheadBytes = 256
+
+	maxConcurrentSettleCount = 256
+)
+
+// ambiguousCommit is a transaction that was reported as ambiguous.
+type ambiguousCommit struct {
+	id          string
+	writtenKeys []string
+	element     *list.Element
+	// settleLock is a mutex that a context can interrupt. It lets one of many
+	// readers ask for the outcome.
+	settleLock chan struct{}
+	removed    atomic.Bool
+}
+
+// ambiguousSet remembers ambiguous transactions until their outcome is known.
+// The zero value is empty.
+type ambiguousSet struct {
+	// count lets reads skip the mutex while the set is empty.
+	count    atomic.Int64
+	mutex    sync.Mutex
+	byID     map[string]*ambiguousCommit
+	byKey    map[string]map[*ambiguousCommit]struct{}
+	byAge    list.List
+	keyBytes int
+}
+
+func (s *ambiguousSet) add(id TransactionID, writtenKeys []string) {
+	commit := &ambiguousCommit{id: string(id), writtenKeys: writtenKeys, settleLock: make(chan struct{}, 1)}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byID == nil {
+		s.byID, s.byKey = map[string]*ambiguousCommit{}, map[string]map[*ambiguousCommit]struct{}{}
+	}
+	s.byID[commit.id] = commit
+	commit.element = s.byAge.PushBack(commit)
+	for _, key := range writtenKeys {
+		if s.byKey[key] == nil {
+			s.byKey[key] = map[*ambiguousCommit]struct{}{}
+		}
+		s.byKey[key][commit] = struct{}{}
+		s.keyBytes += len(key) + keyOverheadBytes
+	}
+	s.count.Add(1)
+	for len(s.byID) > maxAmbiguousCount || s.keyBytes > maxAmbiguousKeyBytes {
+		s.removeLocked(s.byAge.Front().Value.(*ambiguousCommit))
+	}
+}
+
+func (s *ambiguousSet) remove(id TransactionID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if commit := s.byID[string(id)]; commit != nil {
+		s.removeLocked(commit)
+	}
+}
+
+func (s *ambiguousSet) removeLocked(commit *ambiguousCommit) {
+	delete(s.byID, commit.id)
+	s.byAge.Remove(commit.element)
+	for _, key := range commit.writtenKeys {
+		if delete(s.byKey[key], commit); len(s.byKey[key]) == 0 {
+			delete(s.byKey, key)
+		}
+		s.keyBytes -= len(key) + keyOverheadBytes
+	}
+	commit.removed.Store(true)
+	s.count.Add(-1)
+}
+
+// findWriters returns the transactions that write one of keys or within spans.
+func (s *ambiguousSet) findWriters(keys [][]byte, spans []Span) map[*ambiguousCommit]struct{} {
+	if s.count.Load() == 0 || len(keys)+len(spans) == 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	writers := map[*ambiguousCommit]struct{}{}
+	for _, key := range keys {
+		maps.Copy(writers, s.byKey[string(key)])
+	}
+	if len(spans) > 0 {
+		for key, keyWriters := range s.byKey {
+			if slices.ContainsFunc(spans, func(span Span) bool { return span.containsKey([]byte(key)) }) {
+				maps.Copy(writers, keyWriters)
+			}
+		}
+	}
+	return writers
+}
+
+// settleAmbiguous forces the outcome of every ambiguous transaction that a read
+// of keys and spans could see. Otherwise the read could miss a write that is
+// still in transit and commits later.
+func (db *DB) settleAmbiguous(ctx context.Context, keys [][]byte, spans []Span) error {
+	writers := db.ambiguous.findWriters(keys, spans)
+	if len(writers) == 0 {
+		return nil
+	}
+	settleCtx, cancel := ensureDeadline(ctx, db.config.RequestTimeout)
+	defer cancel()
+	group, groupCtx := errgroup.WithContext(settleCtx)
+	group.SetLimit(maxConcurrentSettleCount)
+	for commit := range writers {
+		group.Go(func() error {
+			if err := db.settleCommit(groupCtx, commit); err != nil {
+				return fmt.Errorf("settle ambiguous transaction_id=%v before reading its keys: %w", TransactionID(commit.id), err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (db *DB) settleCommit(ctx context.Context, commit *ambiguousCommit) error {
+	select {
+	case commit.settleLock <- struct{}{}:
+		defer func() { <-commit.settleLock }()
+	case <-ctx.Done():
+		return wrapUnavailable(ctx.Err())
+	}
+	if commit.removed.Load() {
+		return nil
+	}
+	_, err := db.fetchOutcome(ctx, TransactionID(commit.id), nil)
+	return err
+}

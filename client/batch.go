@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// CommitBatch applies operations in order, all or none, in one request and one
+// consensus round. It retries conflicts and node failures until ctx ends.
+func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitResult, error) {
+	if len(operations) == 0 {
+		return CommitResult{}, fmt.Errorf("%w: operations is empty", ErrInvalidArgument)
+	}
+	messages, err := convertOperations(operations, &parakvv1.TransactionSize{})
+	if err != nil {
+		return CommitResult{}, err
+	}
+	ctx, cancel := ensureDeadline(ctx, db.config.RequestTimeout)
+	defer cancel()
+	if err := db.settleAmbiguous(ctx, listCheckedKeys(operations), nil); err != nil {
+		return CommitResult{}, err
+	}
+	var result CommitResult
+	state := attemptState{deadline: computeCommitDeadline(ctx)}
+	err = db.runAttempts(ctx, &state, func() (err error) {
+		result, err = db.attemptBatch(ctx, &state, operations, messages)
+		return err
+	})
+	result.AttemptCount = state.attemptCount
+	return result, err
+}
+
+// Put sets key to value in a transaction of its own.
+func (db *DB) Put(ctx context.Context, key, value []byte) (CommitResult, error) {
+	return db.CommitBatch(ctx, Put(key, value))
+}
+
+// Delete removes key, if it exists, in a transaction of its own.
+func (db *DB) Delete(ctx context.Context, key []byte) (CommitResult, error) {
+	return db.CommitBatch(ctx, Delete(key))
+}
+
+func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations []Operation, messages []*parakvv1.Operation) (CommitResult, error) {
+	connection, err := state.pickConnection(ctx, db.pool)
+	if err != nil {
+		return CommitResult{}, err
+	}
+	deadline := state.limitDeadline(parakvv1.DefaultRequestTimeout)
+	commit := sentCommit{id: connection.createTransactionID(chooseRecordKey(operations), deadline), node: connection.node, sentAt: time.Now()}
+	response, err := connection.roundTrip(ctx, &parakvv1.Request{
+		TimeoutMicroseconds: countMicrosecondsUntil(deadline),
+		Body: &parakvv1.Request_CommitBatch{CommitBatch: &parakvv1.CommitBatchRequest{
+			Operations:    messages,
+			TransactionId: commit.id,
+			Options:       db.config.buildOptions(state.priority),
+		}},
+	})
+	state.observePriority(response)
+	return db.concludeCommit(ctx, commit, response.GetCommitBatch(), err, func() []string {
+		return appendWrittenKeys(nil, operations)
+	})
+}
+
+// chooseRecordKey returns the first written key, so that the transaction record
+// shares a log entry with a write.
+func chooseRecordKey(operations []Operation) []byte {
+	for index := range operations {
+		if operations[index].isWrite() {
+			return operations[index].key
+		}
+	}
+	return operations[0].key
+}

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"slices"
+	"sync"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// largeRequestBytes is the size above which a request takes noticeable time to
+// transfer, and its buffer is too large to pool.
+const largeRequestBytes = 64 << 10
+
+type callState uint8
+
+const (
+	callQueued callState = iota
+	callSent
+	// callDropped is a call that will never be sent.
+	callDropped
+)
+
+// call is one request on a connection. The caller's goroutine encodes it, so no
+// other goroutine ever reads the caller's keys and values.
+type call struct {
+	id uint64
+	// encoded and state are guarded by the connection's mutex once queued.
+	encoded []byte
+	state   callState
+	// done receives once, after response or err is set.
+	done     chan struct{}
+	response *parakvv1.Response
+	err      error
+}
+
+var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
+
+// appendRequest encodes request after any earlier one. Protobuf decodes
+// concatenated messages as their merge.
+func (c *call) appendRequest(request *parakvv1.Request, requestBytes int) {
+	offset := len(c.encoded)
+	c.encoded = slices.Grow(c.encoded, requestBytes)[:offset+requestBytes]
+	if _, err := request.MarshalToSizedBufferVT(c.encoded[offset:]); err != nil {
+		panic("encode request: " + err.Error())
+	}
+}
+
+// countLargeBytes returns the size of a large request, and 0 for any other.
+func (c *call) countLargeBytes() int {
+	if len(c.encoded) > largeRequestBytes {
+		return len(c.encoded)
+	}
+	return 0
+}
+
+func (c *call) complete(response *parakvv1.Response, err error) {
+	c.response, c.err = response, err
+	c.done <- struct{}{}
+}
+
+// takeResult recycles a call whose done was received.
+func (c *call) takeResult() (*parakvv1.Response, error) {
+	response, err := c.response, c.err
+	if cap(c.encoded) <= largeRequestBytes {
+		*c = call{done: c.done, encoded: c.encoded[:0]}
+		callPool.Put(c)
+	}
+	if err == nil {
+		err = convertError(response.GetError())
+	}
+	return response, err
+}

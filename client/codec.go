@@ -1,0 +1,54 @@
+package client
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// requestsFieldNumber is the number of the field RequestFrame.requests.
+const requestsFieldNumber protowire.Number = 1
+
+// frameCodec is the gRPC codec of the Multiplex stream. It sends frames that
+// encodeFrame built and decodes responses with vtprotobuf.
+type frameCodec struct{}
+
+func (frameCodec) Name() string { return "proto" }
+
+func (frameCodec) Marshal(message any) (mem.BufferSlice, error) {
+	frame, ok := message.(mem.Buffer)
+	if !ok {
+		return nil, fmt.Errorf("message has type %T, expected mem.Buffer", message)
+	}
+	return mem.BufferSlice{frame}, nil
+}
+
+func (frameCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	frame, ok := message.(*parakvv1.ResponseFrame)
+	if !ok {
+		return fmt.Errorf("message has type %T, expected *ResponseFrame", message)
+	}
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	return frame.UnmarshalVT(buffer.ReadOnlyData())
+}
+
+// measureFramedBytes returns the size of an encoded request within a frame.
+func measureFramedBytes(requestBytes int) int {
+	return protowire.SizeTag(requestsFieldNumber) + protowire.SizeBytes(requestBytes)
+}
+
+// encodeFrame returns the RequestFrame of calls. Without calls it is a ping.
+func encodeFrame(calls []*call, frameBytes int) mem.Buffer {
+	pooled := mem.DefaultBufferPool().Get(frameBytes)
+	frame := (*pooled)[:0]
+	for _, call := range calls {
+		frame = protowire.AppendTag(frame, requestsFieldNumber, protowire.BytesType)
+		frame = protowire.AppendBytes(frame, call.encoded)
+	}
+	*pooled = frame
+	return mem.NewBuffer(pooled, mem.DefaultBufferPool())
+}

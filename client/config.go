@@ -1,0 +1,98 @@
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// CommitProtocol selects how a transaction commits.
+type CommitProtocol int
+
+const (
+	// CommitProtocolParallel commits in one consensus round.
+	CommitProtocolParallel CommitProtocol = iota
+	// CommitProtocolTwoRound replicates the writes and then the commit record.
+	// It exists to measure what the parallel protocol saves.
+	CommitProtocolTwoRound
+)
+
+const (
+	defaultSilenceTimeout = 400 * time.Millisecond
+	minConfigTimeout      = time.Millisecond
+)
+
+// Config configures a DB. Only Endpoints is required.
+type Config struct {
+	// Endpoints are HOST:PORT addresses of nodes of one cluster.
+	Endpoints []string
+	// Zone is the zone whose nodes get the requests while one of them answers.
+	Zone string
+	// DisableDiscovery restricts the client to Endpoints.
+	DisableDiscovery bool
+	// TLS secures the connections. Nil is plaintext.
+	TLS            *tls.Config
+	CommitProtocol CommitProtocol
+	// RequestTimeout limits a call, retries included, if its context has no
+	// deadline. The default is 10 seconds.
+	RequestTimeout time.Duration
+	// TransactionTimeout limits an interactive transaction, and RunTransaction
+	// as a whole if its context has no deadline. The default is 30 seconds.
+	TransactionTimeout time.Duration
+	// IdleTimeout is the longest pause between the calls of an interactive
+	// transaction. The default is 5 seconds.
+	IdleTimeout time.Duration
+	// SilenceTimeout is how long a node may send nothing, despite a ping, before
+	// its requests fail over. It must be well above the network round trip time.
+	// The default is 400 milliseconds.
+	SilenceTimeout time.Duration
+}
+
+func (c *Config) applyDefaults() {
+	c.RequestTimeout = cmp.Or(c.RequestTimeout, parakvv1.DefaultRequestTimeout)
+	c.TransactionTimeout = cmp.Or(c.TransactionTimeout, parakvv1.DefaultTransactionTimeout)
+	c.IdleTimeout = cmp.Or(c.IdleTimeout, parakvv1.DefaultIdleTimeout)
+	c.SilenceTimeout = cmp.Or(c.SilenceTimeout, defaultSilenceTimeout)
+}
+
+func (c *Config) validate() error {
+	if len(c.Endpoints) == 0 {
+		return fmt.Errorf("%w: Endpoints is empty", ErrInvalidArgument)
+	}
+	for _, endpoint := range c.Endpoints {
+		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" {
+			return fmt.Errorf("%w: endpoint=%q is not HOST:PORT", ErrInvalidArgument, endpoint)
+		}
+	}
+	if c.CommitProtocol != CommitProtocolParallel && c.CommitProtocol != CommitProtocolTwoRound {
+		return fmt.Errorf("%w: CommitProtocol=%d is not a commit protocol", ErrInvalidArgument, c.CommitProtocol)
+	}
+	return cmp.Or(
+		validateTimeout("RequestTimeout", c.RequestTimeout),
+		validateTimeout("TransactionTimeout", c.TransactionTimeout),
+		validateTimeout("IdleTimeout", c.IdleTimeout),
+		validateTimeout("SilenceTimeout", c.SilenceTimeout),
+	)
+}
+
+func validateTimeout(name string, timeout time.Duration) error {
+	if timeout < minConfigTimeout || timeout > parakvv1.MaxTimeout {
+		return fmt.Errorf("%w: %s=%v is outside %v to %v", ErrInvalidArgument, name, timeout, minConfigTimeout, parakvv1.MaxTimeout)
+	}
+	return nil
+}
+
+// buildOptions returns nil if every option has its default.
+func (c *Config) buildOptions(priority uint64) *parakvv1.TransactionOptions {
+	switch {
+	case c.CommitProtocol == CommitProtocolTwoRound:
+		return &parakvv1.TransactionOptions{Priority: priority, CommitProtocol: parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND}
+	case priority != 0:
+		return &parakvv1.TransactionOptions{Priority: priority}
+	}
+	return nil
+}

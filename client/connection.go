@@ -1,0 +1,235 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// maxFrameBytes bounds the requests that share a frame. A larger request gets a
+// frame of its own.
+const maxFrameBytes = 256 << 10
+
+// connection is one Multiplex stream to one incarnation of a node. It is never
+// reopened, so a request is delivered at most once.
+type connection struct {
+	node     *node
+	identity *parakvv1.GetClusterResponse
+	channel  *grpc.ClientConn
+	stream   grpc.ClientStream
+	// ctx ends, with the cause, when the connection fails.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	clock  clusterClock
+
+	receivedByteCount  atomic.Int64
+	receivedFrameCount atomic.Int64
+	// suspected is set while a ping is overdue, and after a failure.
+	suspected     atomic.Bool
+	lastRequestID atomic.Uint64
+	// activeCallCount counts the calls in queue and in sent.
+	activeCallCount atomic.Int64
+	senderWakeup    chan struct{}
+
+	mutex sync.Mutex
+	queue []*call
+	// sent keeps a call until its response, even if its caller has left.
+	sent map[uint64]*call
+	// largeSentBytes is the size of the calls in sent above largeRequestBytes.
+	largeSentBytes int
+	pingRequested  bool
+	failure        error
+}
+
+// run blocks until the connection has failed and every call is complete.
+func (c *connection) run(config *Config) error {
+	var group sync.WaitGroup
+	group.Go(c.sendFrames)
+	group.Go(func() { c.cancel(c.receiveFrames()) })
+	c.cancel(c.monitorSilence(config.SilenceTimeout))
+	failure := fmt.Errorf("lost contact with address=%s: %w", c.node.address, context.Cause(c.ctx))
+	c.failCalls(failure)
+	c.channel.Close()
+	group.Wait()
+	return failure
+}
+
+// roundTrip sends request and waits for its response. It also returns the
+// response that carried an error.
+func (c *connection) roundTrip(ctx context.Context, request *parakvv1.Request) (*parakvv1.Response, error) {
+	call, err := c.startCall(request)
+	if err != nil {
+		return nil, err
+	}
+	return c.waitForCall(ctx, call)
+}
+
+func (c *connection) startCall(request *parakvv1.Request) (*call, error) {
+	request.RequestId = c.lastRequestID.Add(1)
+	requestBytes := request.SizeVT()
+	// An oversized message would end the stream and every other call on it.
+	if failure := parakvv1.CheckLimit("message_bytes", measureFramedBytes(requestBytes), parakvv1.MaxMessageBytes); failure != nil {
+		return nil, convertError(failure)
+	}
+	call := callPool.Get().(*call)
+	call.id = request.RequestId
+	call.appendRequest(request, requestBytes)
+
+	c.mutex.Lock()
+	failure := c.failure
+	if failure == nil {
+		c.queue = append(c.queue, call)
+		c.activeCallCount.Add(1)
+	}
+	c.mutex.Unlock()
+	if failure != nil {
+		return nil, wrapUnavailable(failure)
+	}
+	c.wakeSender()
+	return call, nil
+}
+
+// extendCall merges request into call and reports true if call is still queued.
+func (c *connection) extendCall(call *call, request *parakvv1.Request) bool {
+	requestBytes := request.SizeVT()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if call.state != callQueued || len(call.encoded)+requestBytes > maxFrameBytes {
+		return false
+	}
+	call.appendRequest(request, requestBytes)
+	return true
+}
+
+func (c *connection) waitForCall(ctx context.Context, call *call) (*parakvv1.Response, error) {
+	select {
+	case <-call.done:
+		return call.takeResult()
+	case <-ctx.Done():
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if call.state != callSent {
+		call.state = callDropped
+		return nil, wrapUnavailable(ctx.Err())
+	}
+	select {
+	case <-call.done:
+		return call.takeResult()
+	default:
+		return nil, &unansweredError{fmt.Errorf("no response from address=%s: %w", c.node.address, ctx.Err())}
+	}
+}
+
+func (c *connection) wakeSender() {
+	select {
+	case c.senderWakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) sendFrames() {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.senderWakeup:
+		}
+		for frame := c.takeFrame(); frame != nil; frame = c.takeFrame() {
+			// After a failed send, the receiver gets the status of the stream.
+			if c.stream.SendMsg(frame) != nil {
+				return
+			}
+		}
+	}
+}
+
+// takeFrame moves queued calls to sent and returns their frame. It returns nil
+// if there is neither a call nor a ping to send.
+func (c *connection) takeFrame() mem.Buffer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pingRequested {
+		c.pingRequested = false
+		return encodeFrame(nil, 0)
+	}
+	if len(c.queue) == 0 {
+		return nil
+	}
+	calls, frameBytes, takenCount := c.queue[:0], 0, 0
+	for _, call := range c.queue {
+		framedBytes := measureFramedBytes(len(call.encoded))
+		if len(calls) > 0 && frameBytes+framedBytes > maxFrameBytes {
+			break
+		}
+		takenCount++
+		if call.state == callDropped {
+			c.activeCallCount.Add(-1)
+			continue
+		}
+		call.state = callSent
+		c.sent[call.id] = call
+		c.largeSentBytes += call.countLargeBytes()
+		calls = append(calls, call)
+		frameBytes += framedBytes
+	}
+	frame := encodeFrame(calls, frameBytes)
+	c.queue = slices.Delete(c.queue, 0, takenCount)
+	return frame
+}
+
+func (c *connection) receiveFrames() error {
+	var frame parakvv1.ResponseFrame
+	var calls []*call
+	for {
+		frame.Responses, frame.ClusterTime = frame.Responses[:0], 0
+		if err := c.stream.RecvMsg(&frame); err != nil {
+			return err
+		}
+		c.receivedFrameCount.Add(1)
+		c.clock.observe(frame.ClusterTime)
+
+		c.mutex.Lock()
+		for _, response := range frame.Responses {
+			call := c.sent[response.RequestId]
+			calls = append(calls, call)
+			if call != nil {
+				delete(c.sent, call.id)
+				c.largeSentBytes -= call.countLargeBytes()
+				c.activeCallCount.Add(-1)
+			}
+		}
+		c.mutex.Unlock()
+		for index, call := range calls {
+			if call != nil {
+				call.complete(frame.Responses[index], nil)
+			}
+		}
+		clear(frame.Responses)
+		clear(calls)
+		calls = calls[:0]
+	}
+}
+
+func (c *connection) failCalls(failure error) {
+	c.suspected.Store(true)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failure = failure
+	notSent, unanswered := wrapUnavailable(failure), &unansweredError{failure}
+	for _, call := range c.sent {
+		call.complete(nil, unanswered)
+	}
+	for _, call := range c.queue {
+		call.state = callDropped
+		call.complete(nil, notSent)
+	}
+	c.queue, c.sent = nil, nil
+}

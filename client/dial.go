@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// handshakeRoundTripCount bounds the round trips of TCP, TLS, the first ping and
+// GetCluster. Each may take Config.SilenceTimeout.
+const handshakeRoundTripCount = 5
+
+// dialNode returns a connection that lives until ctx ends or it fails. The
+// caller must call its run method.
+func dialNode(ctx context.Context, node *node, config *Config) (*connection, error) {
+	c := &connection{node: node, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
+	c.ctx, c.cancel = context.WithCancelCause(ctx)
+	transportCredentials := insecure.NewCredentials()
+	if config.TLS != nil {
+		transportCredentials = credentials.NewTLS(config.TLS)
+	}
+	var err error
+	c.channel, err = grpc.NewClient("passthrough:///"+node.address,
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithContextDialer(c.dialSocket),
+		grpc.WithDisableRetry(),
+		// Static windows turn off gRPC's bandwidth probes, which cost two
+		// packets per round trip.
+		grpc.WithStaticStreamWindowSize(parakvv1.MaxMessageBytes),
+		grpc.WithStaticConnWindowSize(parakvv1.MaxMessageBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes)),
+	)
+	if err != nil {
+		c.cancel(err)
+		return nil, fmt.Errorf("address=%s: %w", node.address, err)
+	}
+	timeout := handshakeRoundTripCount * config.SilenceTimeout
+	timer := time.AfterFunc(timeout, func() { c.cancel(fmt.Errorf("no answer within %v", timeout)) })
+	defer timer.Stop()
+	if err := c.performHandshake(); err != nil {
+		c.cancel(err)
+		c.channel.Close()
+		return nil, fmt.Errorf("address=%s: %w", node.address, context.Cause(c.ctx))
+	}
+	return c, nil
+}
+
+// performHandshake opens the stream before it asks for the node's identity, so
+// the stream cannot belong to a later incarnation than the identity.
+func (c *connection) performHandshake() error {
+	stream, err := parakvv1.NewKeyValueClient(c.channel).Multiplex(c.ctx, grpc.ForceCodecV2(frameCodec{}))
+	if err != nil {
+		return err
+	}
+	c.stream = stream
+	// After a failed send, Recv returns the status of the stream.
+	_ = stream.SendMsg(encodeFrame(nil, 0))
+	if _, err := stream.Recv(); err != nil {
+		return err
+	}
+	if c.identity, err = c.fetchCluster(c.ctx); err != nil {
+		return err
+	}
+	if c.identity.ClusterId == 0 {
+		return errors.New("the node is not part of an initialized cluster")
+	}
+	c.clock.observe(c.identity.ClusterTime)
+	return nil
+}
+
+func (c *connection) fetchCluster(ctx context.Context) (*parakvv1.GetClusterResponse, error) {
+	return parakvv1.NewKeyValueClient(c.channel).GetCluster(ctx, &parakvv1.GetClusterRequest{})
+}
+
+func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	// Closing the channel alone would wait to flush to a silent node.
+	context.AfterFunc(c.ctx, func() { socket.Close() })
+	return countingSocket{socket, &c.receivedByteCount}, nil
+}
+
+// countingSocket exposes the progress of a response that is still arriving.
+type countingSocket struct {
+	net.Conn
+	receivedByteCount *atomic.Int64
+}
+
+func (s countingSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	s.receivedByteCount.Add(int64(byteCount))
+	return byteCount, err
+}

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// clusterRefreshInterval is how soon the client notices an added node.
+const clusterRefreshInterval = 5 * time.Second
+
+func (p *pool) refreshClusterPeriodically() {
+	for sleepFor(p.ctx, clusterRefreshInterval) == nil {
+		p.refreshCluster()
+	}
+}
+
+// refreshCluster ignores failures, because the next refresh repeats the work.
+func (p *pool) refreshCluster() {
+	ctx, cancel := context.WithTimeout(p.ctx, clusterRefreshInterval)
+	defer cancel()
+	connection, err := p.pickConnection(ctx, nil)
+	if err != nil {
+		return
+	}
+	cluster, err := connection.fetchCluster(ctx)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err == nil && p.adoptCluster(cluster) == nil {
+		p.publishRoutes()
+	}
+}
+
+// addConnection refuses a node of another cluster than the first one seen.
+func (p *pool) addConnection(connection *connection) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err := p.adoptCluster(connection.identity); err != nil {
+		return err
+	}
+	for _, member := range connection.identity.Nodes {
+		if member.NodeId == connection.identity.NodeId {
+			connection.node.zone = member.Zone
+		}
+	}
+	connection.node.connection.Store(connection)
+	p.publishRoutes()
+	return nil
+}
+
+func (p *pool) removeConnection(node *node, cause error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lastFailure = cause
+	if node.connection.Swap(nil) != nil {
+		p.publishRoutes()
+	}
+}
+
+// adoptCluster updates the nodes from a description. The caller holds the mutex.
+func (p *pool) adoptCluster(cluster *parakvv1.GetClusterResponse) error {
+	if p.cluster != nil && cluster.ClusterId != p.cluster.ClusterId {
+		return fmt.Errorf("cluster_id=%016x, expected %016x", cluster.ClusterId, p.cluster.ClusterId)
+	}
+	p.cluster = cluster
+	listed := make(map[string]bool, len(cluster.Nodes))
+	for _, member := range cluster.Nodes {
+		listed[member.Address] = true
+		if p.nodes[member.Address] == nil && !p.config.DisableDiscovery {
+			p.nodes[member.Address] = &node{address: member.Address}
+		}
+		if node := p.nodes[member.Address]; node != nil {
+			node.zone = member.Zone
+		}
+	}
+	for address, node := range p.nodes {
+		// A connected node stays, because the description may be out of date.
+		if !listed[address] && !node.isEndpoint && node.connection.Load() == nil {
+			delete(p.nodes, address)
+			if node.stop != nil {
+				node.stop()
+			}
+		}
+	}
+	return nil
+}
+
+// publishRoutes replaces the route table. The caller holds the mutex.
+func (p *pool) publishRoutes() {
+	// An endpoint may be another name for an advertised address. The node then
+	// gets one share of the requests, through the endpoint.
+	connectedEndpoints := map[uint32]bool{}
+	for _, node := range p.nodes {
+		if connection := node.connection.Load(); connection != nil && node.isEndpoint {
+			connectedEndpoints[connection.identity.NodeId] = true
+		}
+	}
+	isAlias := map[string]bool{}
+	for _, member := range p.cluster.GetNodes() {
+		isAlias[member.Address] = connectedEndpoints[member.NodeId]
+	}
+	routes := &routeTable{replaced: make(chan struct{})}
+	for _, node := range p.nodes {
+		switch {
+		case isAlias[node.address] && !node.isEndpoint:
+		case p.config.Zone != "" && node.zone == p.config.Zone:
+			routes.preferred = append(routes.preferred, node)
+		default:
+			routes.fallback = append(routes.fallback, node)
+		}
+	}
+	if previous := p.routes.Swap(routes); previous != nil {
+		close(previous.replaced)
+	}
+}

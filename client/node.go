@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+var reconnectBackoff = backoff{initial: 10 * time.Millisecond, maximum: 400 * time.Millisecond}
+
+// node is one address of the cluster, and its current connection.
+type node struct {
+	address string
+	// isEndpoint is set for an address in Config.Endpoints.
+	isEndpoint bool
+	started    atomic.Bool
+	// connection is nil while the node is not connected.
+	connection atomic.Pointer[connection]
+
+	// The pool's mutex guards the remaining fields.
+	zone string
+	// stop is nil until the node is started.
+	stop context.CancelFunc
+}
+
+// startNode makes the pool keep a connection to node from now on.
+func (p *pool) startNode(node *node) {
+	if node.started.Load() || node.started.Swap(true) {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.ctx.Err() != nil || p.nodes[node.address] != node {
+		return
+	}
+	ctx, stop := context.WithCancel(p.ctx)
+	node.stop = stop
+	p.goroutines.Go(func() { p.maintainConnection(ctx, node) })
+}
+
+func (p *pool) maintainConnection(ctx context.Context, node *node) {
+	for failureCount := 0; ; failureCount++ {
+		connection, err := dialNode(ctx, node, p.config)
+		if err == nil {
+			if refusal := p.addConnection(connection); refusal != nil {
+				connection.cancel(refusal)
+			} else {
+				failureCount = 0
+			}
+			err = connection.run(p.config)
+		}
+		p.removeConnection(node, err)
+		if sleepFor(ctx, reconnectBackoff.computeDelay(failureCount)) != nil {
+			return
+		}
+	}
+}

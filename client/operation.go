@@ -1,0 +1,113 @@
+package client
+
+import parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+
+// Operation is one write or condition. It refers to its key and value without
+// copying them.
+type Operation struct {
+	key, value     []byte
+	delta, minimum int64
+	operationType  parakvv1.OperationType
+	hasMinimum     bool
+	allowNegative  bool
+	createIfAbsent bool
+}
+
+// Put sets key to value.
+func Put(key, value []byte) Operation {
+	return Operation{operationType: parakvv1.OperationType_OPERATION_TYPE_PUT, key: key, value: value}
+}
+
+// PutIfAbsent sets key to value, and fails the transaction if key exists.
+func PutIfAbsent(key, value []byte) Operation {
+	return Operation{operationType: parakvv1.OperationType_OPERATION_TYPE_PUT_IF_ABSENT, key: key, value: value}
+}
+
+// Delete removes key if it exists.
+func Delete(key []byte) Operation {
+	return Operation{operationType: parakvv1.OperationType_OPERATION_TYPE_DELETE, key: key}
+}
+
+// Add adds delta to the signed 64-bit decimal text in key. Concurrent adds to one
+// key do not conflict. The transaction fails if key is absent, holds other
+// content or overflows, or if a negative delta takes it below 0.
+func Add(key []byte, delta int64) Operation {
+	return Operation{operationType: parakvv1.OperationType_OPERATION_TYPE_ADD, key: key, delta: delta}
+}
+
+// CheckValue fails the transaction unless key exists and holds value.
+func CheckValue(key, value []byte) Operation {
+	return Operation{operationType: parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE, key: key, value: value}
+}
+
+// CheckExists fails the transaction unless key exists.
+func CheckExists(key []byte) Operation {
+	return Operation{operationType: parakvv1.OperationType_OPERATION_TYPE_CHECK_EXISTS, key: key}
+}
+
+// CheckAbsent fails the transaction if key exists.
+func CheckAbsent(key []byte) Operation {
+	return Operation{operationType: parakvv1.OperationType_OPERATION_TYPE_CHECK_ABSENT, key: key}
+}
+
+// WithMinimum returns an Add that fails if its result is below minimum.
+func (o Operation) WithMinimum(minimum int64) Operation {
+	o.minimum, o.hasMinimum = minimum, true
+	return o
+}
+
+// AllowNegative returns an Add without a minimum.
+func (o Operation) AllowNegative() Operation {
+	o.allowNegative = true
+	return o
+}
+
+// CreateIfAbsent returns an Add that treats an absent key as 0.
+func (o Operation) CreateIfAbsent() Operation {
+	o.createIfAbsent = true
+	return o
+}
+
+func (o *Operation) isWrite() bool {
+	return o.operationType < parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE
+}
+
+// convertOperations validates operations and adds them to size. The messages
+// alias operations.
+func convertOperations(operations []Operation, size *parakvv1.TransactionSize) ([]*parakvv1.Operation, error) {
+	storage := make([]parakvv1.Operation, len(operations))
+	messages := make([]*parakvv1.Operation, len(operations))
+	for index := range operations {
+		operation, message := &operations[index], &storage[index]
+		message.Type, message.Key, message.Value = operation.operationType, operation.key, operation.value
+		message.Delta, message.AllowNegative, message.CreateIfAbsent = operation.delta, operation.allowNegative, operation.createIfAbsent
+		if operation.hasMinimum {
+			message.Minimum = new(operation.minimum)
+		}
+		if failure := size.AddOperation(message); failure != nil {
+			return nil, convertError(failure)
+		}
+		messages[index] = message
+	}
+	return messages, nil
+}
+
+// appendWrittenKeys appends a copy of each key that operations write.
+func appendWrittenKeys(keys []string, operations []Operation) []string {
+	for index := range operations {
+		if operations[index].isWrite() {
+			keys = append(keys, string(operations[index].key))
+		}
+	}
+	return keys
+}
+
+// listCheckedKeys returns the keys that operations only read.
+func listCheckedKeys(operations []Operation) (keys [][]byte) {
+	for index := range operations {
+		if !operations[index].isWrite() {
+			keys = append(keys, operations[index].key)
+		}
+	}
+	return keys
+}

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// Outcome is the final state of a transaction.
+type Outcome int
+
+// The zero value is unknown, so a forgotten error check cannot report an abort.
+const (
+	OutcomeUnknown Outcome = iota
+	OutcomeCommitted
+	OutcomeAborted
+	// OutcomeExpired means that the transaction is older than the outcome
+	// retention period. It may have committed.
+	OutcomeExpired
+)
+
+func (o Outcome) String() string {
+	switch o {
+	case OutcomeCommitted:
+		return "committed"
+	case OutcomeAborted:
+		return "aborted"
+	case OutcomeExpired:
+		return "expired"
+	default:
+		return "unknown"
+	}
+}
+
+// OutcomeResult is the answer of GetOutcome.
+type OutcomeResult struct {
+	Outcome Outcome
+	// CommitTimestamp is set for OutcomeCommitted.
+	CommitTimestamp Timestamp
+}
+
+// GetOutcome returns the final outcome of a transaction. It aborts the
+// transaction if that has not committed yet.
+func (db *DB) GetOutcome(ctx context.Context, id TransactionID) (OutcomeResult, error) {
+	if _, err := parakvv1.DecodeTransactionID(id); err != nil {
+		return OutcomeResult{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	ctx, cancel := ensureDeadline(ctx, db.config.RequestTimeout)
+	defer cancel()
+	return db.fetchOutcome(ctx, id, nil)
+}
+
+func (db *DB) fetchOutcome(ctx context.Context, id TransactionID, avoided *node) (OutcomeResult, error) {
+	response, err := db.sendIdempotent(ctx, attemptState{node: avoided, persistent: true}, &parakvv1.Request{
+		Body: &parakvv1.Request_GetOutcome{GetOutcome: &parakvv1.GetOutcomeRequest{TransactionId: id}},
+	})
+	if err != nil {
+		return OutcomeResult{}, err
+	}
+	var result OutcomeResult
+	switch answer := response.GetGetOutcome(); answer.GetOutcome() {
+	case parakvv1.Outcome_OUTCOME_COMMITTED:
+		result = OutcomeResult{Outcome: OutcomeCommitted, CommitTimestamp: Timestamp(answer.CommitTimestamp)}
+	case parakvv1.Outcome_OUTCOME_ABORTED:
+		result.Outcome = OutcomeAborted
+	case parakvv1.Outcome_OUTCOME_EXPIRED:
+		result.Outcome = OutcomeExpired
+	default:
+		return OutcomeResult{}, errMalformedResponse
+	}
+	db.ambiguous.remove(id)
+	return result, nil
+}
+
+// sentCommit is a commit that was handed to a connection.
+type sentCommit struct {
+	id     TransactionID
+	node   *node
+	sentAt time.Time
+}
+
+// concludeCommit turns the answer to a commit, or the lack of one, into success,
+// a definite error or an *AmbiguousCommitError.
+func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, answer *parakvv1.CommitResponse, err error, listWrittenKeys func() []string) (CommitResult, error) {
+	if err == nil && answer == nil {
+		err = errMalformedResponse
+	}
+	timestamp := Timestamp(answer.GetCommitTimestamp())
+	if err != nil && isUnanswered(err) {
+		// Without writes, a commit has no effect and can be reported as failed.
+		if writtenKeys := listWrittenKeys(); len(writtenKeys) > 0 {
+			timestamp, err = db.resolveUnanswered(ctx, commit, err, writtenKeys)
+		}
+	}
+	if err != nil {
+		return CommitResult{}, err
+	}
+	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: time.Since(commit.sentAt)}, nil
+}
+
+// resolveUnanswered asks other nodes for the outcome of a commit until ctx ends.
+func (db *DB) resolveUnanswered(ctx context.Context, commit sentCommit, cause error, writtenKeys []string) (Timestamp, error) {
+	result, err := db.fetchOutcome(ctx, commit.id, commit.node)
+	switch {
+	case err != nil:
+		cause = fmt.Errorf("commit: %w; outcome query: %w", cause, err)
+	case result.Outcome == OutcomeCommitted:
+		return result.CommitTimestamp, nil
+	case result.Outcome == OutcomeAborted:
+		return 0, fmt.Errorf("%w: transaction_id=%v aborted after its commit failed with: %s", ErrUnavailable, commit.id, cause.Error())
+	default:
+		cause = fmt.Errorf("commit: %w; outcome=%v", cause, result.Outcome)
+	}
+	db.ambiguous.add(commit.id, writtenKeys)
+	ambiguous := &AmbiguousCommitError{ID: commit.id, cause: cause, contextErr: ctx.Err()}
+	if ambiguous.contextErr == nil && errors.Is(err, context.DeadlineExceeded) {
+		ambiguous.contextErr = context.DeadlineExceeded
+	}
+	return 0, ambiguous
+}

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// pool holds the known nodes and chooses one for each request.
+type pool struct {
+	config     *Config
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	routes     atomic.Pointer[routeTable]
+
+	mutex sync.Mutex
+	nodes map[string]*node
+	// cluster is the latest description. Its ClusterId never changes.
+	cluster     *parakvv1.GetClusterResponse
+	lastFailure error
+}
+
+// routeTable is an immutable view of the nodes.
+type routeTable struct {
+	// preferred holds the nodes of Config.Zone, and fallback all others.
+	preferred, fallback []*node
+	// replaced is closed when a newer table exists.
+	replaced chan struct{}
+}
+
+func newPool(config *Config) *pool {
+	p := &pool{config: config, nodes: map[string]*node{}}
+	p.ctx, p.cancel = context.WithCancelCause(context.Background())
+	for _, address := range config.Endpoints {
+		p.nodes[address] = &node{address: address, isEndpoint: true}
+	}
+	p.publishRoutes()
+	if !config.DisableDiscovery {
+		p.goroutines.Go(p.refreshClusterPeriodically)
+	}
+	return p
+}
+
+func (p *pool) close() {
+	p.mutex.Lock()
+	p.cancel(ErrClosed)
+	p.mutex.Unlock()
+	p.goroutines.Wait()
+}
+
+// waitUntilConnected waits for any node, and then briefly for a preferred one, so
+// that the first requests already stay in Config.Zone.
+func (p *pool) waitUntilConnected(ctx context.Context) error {
+	if _, err := p.pickConnection(ctx, nil); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.config.SilenceTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		routes := p.routes.Load()
+		if !p.mayHavePreferredNode(routes) || p.pickHealthy(routes.preferred, nil) != nil {
+			break
+		}
+		select {
+		case <-routes.replaced:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// mayHavePreferredNode allows for endpoints whose zone is not known yet.
+func (p *pool) mayHavePreferredNode(routes *routeTable) bool {
+	return len(routes.preferred) > 0 || p.config.Zone != "" && p.config.DisableDiscovery &&
+		slices.ContainsFunc(routes.fallback, func(node *node) bool { return node.connection.Load() == nil })
+}
+
+// pickConnection waits until a node is connected. It returns a connection to
+// avoided, or a suspected one, only if there is no other.
+func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, error) {
+	for {
+		if p.ctx.Err() != nil {
+			return nil, ErrClosed
+		}
+		if ctx.Err() != nil {
+			return nil, wrapUnavailable(ctx.Err())
+		}
+		routes := p.routes.Load()
+		tiers := [...][]*node{routes.preferred, routes.fallback}
+		for _, nodes := range tiers {
+			if connection := p.pickHealthy(nodes, avoided); connection != nil {
+				return connection, nil
+			}
+		}
+		if connection := pickLastResort(tiers[:]); connection != nil {
+			return connection, nil
+		}
+		select {
+		case <-routes.replaced:
+		case <-p.ctx.Done():
+		case <-ctx.Done():
+			return nil, p.describeNoConnection(ctx.Err())
+		}
+	}
+}
+
+// pickHealthy returns the less busy of two random healthy connections, or nil.
+// Nodes are dialed when they are first drawn, or all at once if none is healthy.
+func (p *pool) pickHealthy(nodes []*node, avoided *node) *connection {
+	var best *connection
+	for range min(len(nodes), 2) {
+		first := rand.IntN(len(nodes))
+		p.startNode(nodes[first])
+		for offset := range nodes {
+			node := nodes[(first+offset)%len(nodes)]
+			candidate := node.connection.Load()
+			if candidate == nil || node == avoided || candidate.suspected.Load() {
+				continue
+			}
+			if best == nil || candidate.activeCallCount.Load() < best.activeCallCount.Load() {
+				best = candidate
+			}
+			break
+		}
+	}
+	if best == nil {
+		for _, node := range nodes {
+			p.startNode(node)
+		}
+	}
+	return best
+}
+
+// pickLastResort prefers a connection that is avoided to one that is suspected.
+func pickLastResort(tiers [][]*node) (best *connection) {
+	for _, node := range slices.Concat(tiers...) {
+		candidate := node.connection.Load()
+		if candidate != nil && candidate.ctx.Err() == nil && (best == nil || !candidate.suspected.Load()) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+func (p *pool) describeNoConnection(cause error) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.lastFailure == nil {
+		return wrapUnavailable(fmt.Errorf("no node answered: %w", cause))
+	}
+	return wrapUnavailable(fmt.Errorf("no node answered: %w; last failure: %s", cause, p.lastFailure.Error()))
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+const (
+	// A retry after a conflict keeps its priority and waits in the key's lock
+	// queue, so the first few need no backoff.
+	immediateConflictRetryCount = 3
+	maxOverloadRetryCount       = 3
+
+	// One retry after ErrOverloaded costs overloadRetryCost, and one success
+	// repays 1. Sustained overload therefore adds at most 10% to the requests.
+	overloadRetryCost = 10
+	maxOverloadDebt   = 1000 * overloadRetryCost
+)
+
+var (
+	conflictBackoff    = backoff{initial: time.Millisecond, maximum: 20 * time.Millisecond}
+	unavailableBackoff = backoff{initial: 2 * time.Millisecond, maximum: 200 * time.Millisecond}
+	overloadBackoff    = backoff{initial: 20 * time.Millisecond, maximum: 200 * time.Millisecond}
+)
+
+// backoff is an exponential delay with jitter.
+type backoff struct{ initial, maximum time.Duration }
+
+func (b backoff) computeDelay(previousRetryCount int) time.Duration {
+	ceiling := min(b.initial<<min(previousRetryCount, 16), b.maximum)
+	return ceiling/2 + rand.N(ceiling/2)
+}
+
+// sleepFor returns early, with the context's error, if ctx ends.
+func sleepFor(ctx context.Context, delay time.Duration) error {
+	if delay > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+	}
+	return ctx.Err()
+}
+
+// overloadBudget limits the retries after ErrOverloaded across all calls of a DB.
+type overloadBudget struct{ debt atomic.Int64 }
+
+func (b *overloadBudget) allowRetry() bool {
+	if b.debt.Load() >= maxOverloadDebt {
+		return false
+	}
+	b.debt.Add(overloadRetryCost)
+	return true
+}
+
+func (b *overloadBudget) recordSuccess() {
+	if b.debt.Load() > 0 {
+		b.debt.Add(-1)
+	}
+}
+
+// attemptState is what the attempts of one call pass on to each other.
+type attemptState struct {
+	// deadline is the time after which no attempt starts or runs on a node.
+	deadline time.Time
+	// persistent lifts the limits on retries after ErrOverloaded.
+	persistent bool
+	priority   uint64
+	// node got the latest attempt. The next attempt prefers another node.
+	node *node
+
+	attemptCount, conflictCount, unavailableCount, overloadCount int
+}
+
+func (s *attemptState) pickConnection(ctx context.Context, pool *pool) (*connection, error) {
+	connection, err := pool.pickConnection(ctx, s.node)
+	if err == nil {
+		s.node = connection.node
+	}
+	return connection, err
+}
+
+func (s *attemptState) limitDeadline(timeout time.Duration) time.Time {
+	return pickEarlier(s.deadline, time.Now().Add(timeout))
+}
+
+func (s *attemptState) observePriority(response *parakvv1.Response) {
+	if s.priority == 0 {
+		s.priority = response.GetError().GetPriority()
+	}
+}
+
+// runAttempts calls attempt until it succeeds, fails permanently or runs out of
+// time. An *AmbiguousCommitError matches no retryable error, so it is permanent.
+func (db *DB) runAttempts(ctx context.Context, state *attemptState, attempt func() error) error {
+	for {
+		state.attemptCount++
+		err := attempt()
+		if err == nil {
+			db.overloadBudget.recordSuccess()
+			return nil
+		}
+		delay, retryable := db.planRetry(state, err)
+		if !retryable || (ctx.Err() != nil && errors.Is(err, ctx.Err())) {
+			return err
+		}
+		stopCause := context.DeadlineExceeded
+		if delay < time.Until(state.deadline) {
+			stopCause = sleepFor(ctx, delay)
+		}
+		if stopCause != nil {
+			return fmt.Errorf("%w (attempt_count=%d: %w)", err, state.attemptCount, stopCause)
+		}
+	}
+}
+
+func (db *DB) planRetry(state *attemptState, err error) (delay time.Duration, retryable bool) {
+	switch {
+	case errors.Is(err, ErrClosed):
+		return 0, false
+	case errors.Is(err, ErrConflict):
+		state.node = nil
+		if state.conflictCount++; state.conflictCount <= immediateConflictRetryCount {
+			return 0, true
+		}
+		return conflictBackoff.computeDelay(state.conflictCount - immediateConflictRetryCount - 1), true
+	case errors.Is(err, ErrUnavailable):
+		state.unavailableCount++
+		return unavailableBackoff.computeDelay(state.unavailableCount - 1), true
+	case errors.Is(err, ErrOverloaded):
+		state.overloadCount++
+		return overloadBackoff.computeDelay(state.overloadCount - 1),
+			state.persistent || (state.overloadCount <= maxOverloadRetryCount && db.overloadBudget.allowRetry())
+	}
+	return 0, false
+}
+
+// firstReadAttemptTimeout makes a read leave a node that answers pings but is cut
+// off from its peers. It doubles with each attempt, so a slow read still ends.
+const firstReadAttemptTimeout = 2 * time.Second
+
+// sendIdempotent sends a request that is safe to repeat on any node. ctx must
+// have a deadline.
+func (db *DB) sendIdempotent(ctx context.Context, state attemptState, request *parakvv1.Request) (response *parakvv1.Response, err error) {
+	state.deadline, _ = ctx.Deadline()
+	err = db.runAttempts(ctx, &state, func() error {
+		connection, err := state.pickConnection(ctx, db.pool)
+		if err != nil {
+			return err
+		}
+		timeout := firstReadAttemptTimeout << min(state.attemptCount-1, 7)
+		request.TimeoutMicroseconds = countMicrosecondsUntil(state.limitDeadline(timeout))
+		response, err = connection.roundTrip(ctx, request)
+		return err
+	})
+	return response, err
+}

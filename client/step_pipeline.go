@@ -1,0 +1,155 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// stepPipeline sends the steps of one interactive transaction to its coordinator,
+// which runs and answers them in order.
+type stepPipeline struct {
+	db *DB
+	// ctx is the context of the whole transaction.
+	ctx      context.Context
+	state    *attemptState
+	deadline time.Time
+
+	// The first step sets the remaining fields.
+	connection       *connection
+	id               TransactionID
+	stopAutoRollback func() bool
+	// calls are the steps whose results were not taken yet, oldest first.
+	calls []*call
+}
+
+// send queues step and does not wait. The first step begins the transaction with
+// its record in the range of recordKey.
+func (p *stepPipeline) send(ctx context.Context, recordKey []byte, step *parakvv1.TransactionStep, deadline time.Time) error {
+	if err := cmp.Or(p.takeFinishedResults(), p.checkContexts(ctx)); err != nil {
+		return err
+	}
+	if p.connection == nil {
+		if err := p.begin(ctx, recordKey, step); err != nil {
+			return err
+		}
+	}
+	request := &parakvv1.Request{
+		TimeoutMicroseconds: countMicrosecondsUntil(pickEarlier(deadline, p.deadline)),
+		Body:                &parakvv1.Request_Step{Step: step},
+	}
+	// Only a step without an action can be in calls here, so the merged step
+	// still applies its operations before its action.
+	if len(p.calls) > 0 && p.connection.extendCall(p.calls[len(p.calls)-1], request) {
+		return nil
+	}
+	step.TransactionId = p.id
+	call, err := p.connection.startCall(request)
+	if err == nil {
+		p.calls = append(p.calls, call)
+	}
+	return err
+}
+
+// roundTrip sends a read and waits for its response.
+func (p *stepPipeline) roundTrip(ctx context.Context, recordKey []byte, step *parakvv1.TransactionStep) (*parakvv1.TransactionStepResponse, error) {
+	ctx, cancel := p.limitContext(ctx)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	if err := p.send(ctx, recordKey, step, deadline); err != nil {
+		return nil, err
+	}
+	return p.waitForLast(ctx)
+}
+
+// waitForLast waits for the step that was sent last. If an earlier step was
+// refused, that is the reason for its failure.
+func (p *stepPipeline) waitForLast(ctx context.Context) (*parakvv1.TransactionStepResponse, error) {
+	last := p.calls[len(p.calls)-1]
+	p.calls = p.calls[:len(p.calls)-1]
+	response, err := p.connection.waitForCall(ctx, last)
+	if err == nil {
+		return response.GetStep(), nil
+	}
+	p.state.observePriority(response)
+	// Whether the last step was sent is known only from its own error.
+	if earlierErr := p.takeFinishedResults(); earlierErr != nil && response != nil && !isUnanswered(err) && !isUnanswered(earlierErr) {
+		return nil, earlierErr
+	}
+	return nil, err
+}
+
+// takeFinishedResults returns the first error among the steps that have finished.
+func (p *stepPipeline) takeFinishedResults() error {
+	for len(p.calls) > 0 {
+		call := p.calls[0]
+		select {
+		case <-call.done:
+		default:
+			return nil
+		}
+		p.calls = p.calls[1:]
+		if response, err := call.takeResult(); err != nil {
+			p.state.observePriority(response)
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *stepPipeline) checkContexts(ctx context.Context) error {
+	if err := cmp.Or(ctx.Err(), p.ctx.Err()); err != nil {
+		return wrapUnavailable(err)
+	}
+	if overdue := time.Since(p.deadline); overdue > 0 {
+		return wrapUnavailable(fmt.Errorf("the transaction timed out %v ago: %w", overdue.Round(time.Microsecond), context.DeadlineExceeded))
+	}
+	return nil
+}
+
+// limitContext bounds a wait in case the coordinator does not enforce deadline.
+func (p *stepPipeline) limitContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return ensureDeadline(ctx, time.Until(p.deadline)+maxOutcomeReserve)
+}
+
+func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakvv1.TransactionStep) error {
+	ctx, cancel := p.limitContext(ctx)
+	defer cancel()
+	connection, err := p.state.pickConnection(ctx, p.db.pool)
+	if err != nil {
+		return err
+	}
+	p.connection, p.id = connection, connection.createTransactionID(recordKey, p.deadline)
+	p.stopAutoRollback = context.AfterFunc(p.ctx, p.sendRollback)
+	step.Begin = &parakvv1.BeginTransaction{
+		Options:                 p.db.config.buildOptions(p.state.priority),
+		IdleTimeoutMicroseconds: uint64(p.db.config.IdleTimeout.Microseconds()),
+	}
+	return nil
+}
+
+// release ends a pipeline whose transaction needs no rollback.
+func (p *stepPipeline) release() {
+	if p.connection != nil {
+		p.stopAutoRollback()
+	}
+}
+
+func (p *stepPipeline) rollBack() {
+	if p.connection != nil {
+		p.stopAutoRollback()
+		p.sendRollback()
+	}
+}
+
+// sendRollback may run on any goroutine. It cannot undo a commit that was sent.
+func (p *stepPipeline) sendRollback() {
+	// An error means that the stream is closed, which rolls back as well.
+	_, _ = p.connection.startCall(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{
+		TransactionId: p.id,
+		Action:        &parakvv1.TransactionStep_Rollback{Rollback: &parakvv1.RollbackTransaction{}},
+	}}})
+}

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// minClusterClockPercent is the slowest that cluster time may advance, relative
+// to this process's monotonic clock.
+const minClusterClockPercent = 98
+
+var monotonicOrigin = time.Now()
+
+// clusterClock is a lower bound of one node's cluster time. A deadline derived
+// from it passes in the cluster no later than in the caller. One goroutine calls
+// observe.
+type clusterClock struct {
+	offsetMicroseconds atomic.Int64
+}
+
+func readSlowedMicroseconds() int64 {
+	return time.Since(monotonicOrigin).Microseconds() * minClusterClockPercent / 100
+}
+
+// observe keeps the highest bound, because a frame may have been delayed.
+func (c *clusterClock) observe(clusterTime uint64) {
+	offset := int64(clusterTime>>parakvv1.TimestampNodeBits) - readSlowedMicroseconds()
+	if offset > c.offsetMicroseconds.Load() {
+		c.offsetMicroseconds.Store(offset)
+	}
+}
+
+func (c *clusterClock) readMicroseconds() uint64 {
+	return uint64(readSlowedMicroseconds() + c.offsetMicroseconds.Load())
+}
+
+// createTransactionID returns an ID that only this connection's node can commit,
+// and only until deadline.
+func (c *connection) createTransactionID(recordKey []byte, deadline time.Time) TransactionID {
+	return parakvv1.TransactionID{
+		ClusterID:            c.identity.ClusterId,
+		NodeID:               c.identity.NodeId,
+		Incarnation:          c.identity.Incarnation,
+		DeadlineMicroseconds: c.clock.readMicroseconds() + countMicrosecondsUntil(deadline),
+		Nonce:                rand.Uint64(),
+		RecordKey:            recordKey[:min(len(recordKey), parakvv1.MaxKeyBytes)],
+	}.Encode()
+}
