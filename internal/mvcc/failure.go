@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // ErrCorrupt reports stored bytes that fail a checksum or cannot be decoded.
@@ -24,9 +21,6 @@ type StorageError struct {
 func (e *StorageError) Error() string { return "storage failed: " + e.Cause.Error() }
 
 func (e *StorageError) Unwrap() error { return e.Cause }
-
-// failedCreateDelay paces Pebble, which retries a failed flush without backoff.
-const failedCreateDelay = time.Millisecond
 
 // failureLatch keeps the first failure of a Store. It is also Pebble's logger,
 // because Pebble reports some failures only through Fatalf.
@@ -68,22 +62,6 @@ func (l *failureLatch) panicOnError(cause error) {
 	if err := l.recordError(cause); err != nil {
 		panic(err)
 	}
-}
-
-// guardWrites returns a file system that refuses all writes after a failure.
-// The disk then stays as a crash would leave it, which is what makes it safe to
-// return from Fatalf: Pebble cannot retry a failed sync or delete a live table.
-func (l *failureLatch) guardWrites(fs vfs.FS) vfs.FS {
-	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		err := l.getError()
-		if err == nil || operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
-			return nil
-		}
-		if operation.Kind == errorfs.OpCreate {
-			time.Sleep(failedCreateDelay)
-		}
-		return err
-	}))
 }
 
 func (l *failureLatch) newEventListener() *pebble.EventListener {

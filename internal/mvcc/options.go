@@ -46,7 +46,7 @@ func (o Options) applyDefaults() Options {
 func makePebbleOptions(options Options, latch *failureLatch) *pebble.Options {
 	memtableBytes := int64(options.MemtableBytes)
 	result := &pebble.Options{
-		FS:                 latch.guardWrites(options.FS),
+		FS:                 newFailStopFS(options.FS, latch),
 		Logger:             latch,
 		EventListener:      latch.newEventListener(),
 		Comparer:           comparer,

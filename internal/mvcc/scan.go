@@ -16,13 +16,7 @@ const maxStepsBeforeSeek = 4
 // Scan visits the keys of span that exist as of at, until visit returns false.
 // visit may use the session; the scan does not see its writes.
 func (s *Session) Scan(span kv.Span, at hlc.Timestamp, reverse bool, visit func(key []byte, version kv.Version) (more bool)) {
-	s.iterateVersions(span, func(iterator *pebble.Iterator) error {
-		scan := versionScan{iterator: iterator, at: at, visit: visit}
-		if reverse {
-			return scan.scanReverse()
-		}
-		return scan.scanForward()
-	})
+	s.iterateVersions(span, func(iterator *pebble.Iterator) error { return scanVersions(iterator, at, reverse, visit) })
 }
 
 // FindNewerKey returns a key of span that has a version or a deletion above after.
@@ -82,6 +76,14 @@ type versionScan struct {
 	at        hlc.Timestamp
 	visit     func(key []byte, version kv.Version) (more bool)
 	keyBuffer []byte
+}
+
+func scanVersions(iterator *pebble.Iterator, at hlc.Timestamp, reverse bool, visit func([]byte, kv.Version) bool) error {
+	scan := versionScan{iterator: iterator, at: at, visit: visit}
+	if reverse {
+		return scan.scanReverse()
+	}
+	return scan.scanForward()
 }
 
 func (s *versionScan) scanForward() error {

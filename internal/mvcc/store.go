@@ -26,20 +26,20 @@ type Store struct {
 // format version. The error matches ErrCorrupt if the store is damaged.
 func Open(options Options) (*Store, error) {
 	options = options.applyDefaults()
-	store, err := openStore(options)
+	latch := newFailureLatch(options.Logger)
+	store, err := openStore(options.Directory, makePebbleOptions(options, latch), latch)
 	if err != nil {
 		return nil, fmt.Errorf("open store in directory=%q: %w", options.Directory, err)
 	}
 	return store, nil
 }
 
-func openStore(options Options) (*Store, error) {
-	latch := newFailureLatch(options.Logger)
-	db, err := pebble.Open(options.Directory, makePebbleOptions(options, latch))
+func openStore(directory string, options *pebble.Options, latch *failureLatch) (*Store, error) {
+	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, latch.recordError(err)
 	}
-	store := &Store{db: db, latch: latch, throttle: writeThrottle{db: db, latch: latch, memtableBytes: options.MemtableBytes}}
+	store := &Store{db: db, latch: latch, throttle: writeThrottle{db: db, latch: latch, memtableBytes: options.MemTableSize}}
 	if err := store.checkFormatVersion(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
