@@ -92,6 +92,30 @@ func (n *testNetwork) startNode(config Config) *testNode {
 	return node
 }
 
+// dialNode returns a raw connection to node and a channel that is closed when
+// its ServeConnection has returned.
+func (n *testNetwork) dialNode(node *testNode) (conn net.Conn, served chan struct{}) {
+	served = make(chan struct{})
+	n.listen(node.config.NodeID, node.config.Zone, func(accepted net.Conn) {
+		node.ServeConnection(accepted)
+		close(served)
+	})
+	address, _, _ := n.lookupNode(node.config.NodeID)
+	conn, err := net.Dial("tcp", address)
+	requireNoError(n.t, err)
+	n.t.Cleanup(func() { conn.Close() })
+	return conn, served
+}
+
+func waitUntil(t testing.TB, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("condition is false after timeout=%v", testTimeout)
+		}
+	}
+}
+
 func waitForValue[T any](t testing.TB, channel <-chan T) T {
 	t.Helper()
 	select {

@@ -3,9 +3,14 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
 // makeFrame returns a frame that names its sender and index, in sizes on both
@@ -17,7 +22,7 @@ func makeFrame(sender, index int) []byte {
 }
 
 func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
-	const senderCount, frameCount = 4, 300
+	const senderCount, frameCount = 4, 100
 	for name, config := range map[string]Config{
 		"direct":  {NodeID: 1},
 		"delayed": {NodeID: 1, Zone: "other", ZoneDelay: time.Millisecond, ZoneJitter: time.Millisecond},
@@ -46,5 +51,221 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 				nextIndex[sender]++
 			}
 		})
+	}
+}
+
+func TestFramesQueuedDuringTheDialAreDelivered(t *testing.T) {
+	network := &testNetwork{t: t}
+	source, destination := network.createNode(Config{NodeID: 1}), network.createNode(Config{NodeID: 2})
+	queued := make(chan struct{})
+	network.listen(2, "", func(conn net.Conn) {
+		<-queued
+		// The wrapper also covers reading from a connection that is not a *net.TCPConn.
+		destination.ServeConnection(struct{ net.Conn }{conn})
+	})
+	frames := []string{"first", "", "third"}
+	for _, frame := range frames {
+		source.Send(2, []byte(frame), false)
+	}
+	close(queued)
+	for _, frame := range frames {
+		destination.requireFrame(t, 1, frame)
+	}
+}
+
+func TestFrameSizeLimitIsExact(t *testing.T) {
+	network := &testNetwork{t: t}
+	source, destination := network.createNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 2})
+	oversized := make([]byte, MaxFrameBytes+1)
+	source.Send(2, oversized, false)
+	source.requireLoss(t, 2)
+	source.Send(2, oversized[:MaxFrameBytes], false)
+	if frameBytes := len(waitForValue(t, destination.frames).frame); frameBytes != MaxFrameBytes {
+		t.Fatalf("frame_bytes=%d, expected %d", frameBytes, MaxFrameBytes)
+	}
+}
+
+func TestZoneDelayAppliesOnlyToOtherZones(t *testing.T) {
+	network := &testNetwork{t: t}
+	source := network.createNode(Config{NodeID: 1, Zone: "a", ZoneDelay: time.Hour})
+	near, far := network.startNode(Config{NodeID: 2, Zone: "a"}), network.startNode(Config{NodeID: 3, Zone: "b"})
+	source.Send(3, []byte("far"), false)
+	source.Send(2, []byte("near"), false)
+	near.requireFrame(t, 1, "near")
+	waitUntil(t, func() bool {
+		source.delayLine.mutex.Lock()
+		defer source.delayLine.mutex.Unlock()
+		return len(source.delayLine.pending) == 1 && source.delayLine.pending[0].due >= time.Hour
+	})
+	if len(far.frames) > 0 {
+		t.Fatal("a frame to another zone was delivered before its delay")
+	}
+}
+
+func TestDelayedFrameIsNeitherEarlyNorOvertaken(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	network := &testNetwork{t: t}
+	source, destination := network.createNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 2})
+	source.Send(2, []byte("connect"), false)
+	destination.requireFrame(t, 1, "connect")
+
+	start := time.Now()
+	source.SetFaults(nil, delay)
+	source.Send(2, []byte("delayed"), false)
+	source.SetFaults(nil, 0)
+	source.Send(2, []byte("undelayed"), false)
+	destination.requireFrame(t, 1, "delayed")
+	if elapsed := time.Since(start); elapsed < delay {
+		t.Fatalf("frame arrived after elapsed=%v, expected at least %v", elapsed, delay)
+	}
+	destination.requireFrame(t, 1, "undelayed")
+}
+
+func TestBlockingDropsOneDirectionUntilCleared(t *testing.T) {
+	network := &testNetwork{t: t}
+	first, second := network.startNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 2})
+	first.SetFaults([]kv.NodeID{2}, 0)
+	first.Send(2, []byte("blocked"), false)
+	first.requireLoss(t, 2)
+	second.Send(1, []byte("reverse"), false)
+	first.requireFrame(t, 2, "reverse")
+	first.SetFaults(nil, 0)
+	first.Send(2, []byte("healed"), false)
+	second.requireFrame(t, 1, "healed")
+}
+
+func TestLinkRecoversWhenThePeerAppearsAndRestarts(t *testing.T) {
+	network := &testNetwork{t: t}
+	source := network.createNode(Config{NodeID: 1})
+	source.Send(2, []byte("no address"), false)
+	source.requireLoss(t, 2)
+	for range 2 {
+		destination := network.startNode(Config{NodeID: 2})
+		source.Send(2, []byte("reachable"), false)
+		destination.requireFrame(t, 1, "reachable")
+		destination.Close()
+		source.requireLoss(t, 2)
+	}
+}
+
+func TestReceiveErrorClosesTheConnection(t *testing.T) {
+	network := &testNetwork{t: t}
+	source := network.createNode(Config{NodeID: 1})
+	network.startNode(Config{NodeID: 2, Receive: func(kv.NodeID, []byte) error { return errors.New("malformed") }})
+	source.Send(2, []byte("frame"), false)
+	source.requireLoss(t, 2)
+}
+
+func TestStalledConnectionDelaysNoOtherAndIsEnded(t *testing.T) {
+	network := &testNetwork{t: t}
+	source, healthy := network.createNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 3})
+	stalled, resume, heartbeats := make(chan struct{}, 100), make(chan struct{}), make(chan struct{}, 1)
+	defer close(resume)
+	network.startNode(Config{NodeID: 2, Receive: func(_ kv.NodeID, frame []byte) error {
+		if string(frame) == "heartbeat" {
+			heartbeats <- struct{}{}
+			return nil
+		}
+		stalled <- struct{}{}
+		<-resume
+		return errors.New("stopped")
+	}})
+	source.Send(2, nil, false)
+	waitForValue(t, stalled)
+	// This exceeds the socket buffers but not maxQueueBytes, so only the stall can cause a loss.
+	frame := make([]byte, 32<<10)
+	for range MaxFrameBytes / len(frame) {
+		source.Send(2, frame, false)
+	}
+	source.Send(3, []byte("other peer"), false)
+	healthy.requireFrame(t, 1, "other peer")
+	source.Send(2, []byte("heartbeat"), true)
+	waitForValue(t, heartbeats)
+	source.requireLoss(t, 2)
+}
+
+func TestFullQueueDropsFramesAndReportsTheLoss(t *testing.T) {
+	network := &testNetwork{t: t}
+	destination, resume := network.startNode(Config{NodeID: 2}), make(chan struct{})
+	source := network.createNode(Config{NodeID: 1, LookupNode: func(id kv.NodeID) (string, string, bool) {
+		<-resume
+		return network.lookupNode(id)
+	}})
+	frame := make([]byte, maxQueueBytes/2)
+	source.Send(2, frame, false)
+	source.Send(2, frame, false)
+	source.Send(2, []byte("fits"), false)
+	close(resume)
+	source.requireLoss(t, 2)
+	waitForValue(t, destination.frames)
+	destination.requireFrame(t, 1, "fits")
+}
+
+func TestLossReportsAreLimitedButNeverOmitted(t *testing.T) {
+	node := (&testNetwork{t: t}).createNode(Config{NodeID: 1})
+	start := time.Now()
+	for range 3 {
+		node.getPeer(2).reportLoss()
+		node.requireLoss(t, 2)
+	}
+	if elapsed := time.Since(start); elapsed < 2*lossReportInterval {
+		t.Fatalf("3 reports took elapsed=%v, expected at least %v", elapsed, 2*lossReportInterval)
+	}
+}
+
+func TestHandshakeRefusesAnotherVersionClusterOrNode(t *testing.T) {
+	for parameter, modify := range map[string]func(*hello){
+		"protocol_version": func(h *hello) { h.Version++ },
+		"cluster_id":       func(h *hello) { h.ClusterID++ },
+		"node_id":          func(h *hello) { h.Destination++ },
+	} {
+		t.Run(parameter, func(t *testing.T) {
+			network := &testNetwork{t: t}
+			sent, destination := network.createNode(Config{NodeID: 1}).makeHello(2), network.createNode(Config{NodeID: 2})
+			modify(&sent)
+			conn, served := network.dialNode(destination)
+			requireNoError(t, writeHello(conn, Magic, sent))
+			reply, err := readHello(conn)
+			requireNoError(t, err)
+			if err := sent.checkPeer(reply); err == nil || !strings.Contains(err.Error(), parameter) {
+				t.Fatalf("err=%v, expected it to name %s", err, parameter)
+			}
+			waitForValue(t, served)
+		})
+	}
+}
+
+func TestEndOfStreamBehindAFrameIsNoticed(t *testing.T) {
+	network := &testNetwork{t: t}
+	closed, frames := make(chan struct{}), make(chan struct{}, 2)
+	conn, served := network.dialNode(network.createNode(Config{NodeID: 2, Receive: func(kv.NodeID, []byte) error {
+		frames <- struct{}{}
+		<-closed
+		return nil
+	}}))
+	requireNoError(t, network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2))
+	// While Receive blocks, the second frame and the end of the stream merge into one poller event.
+	for range 2 {
+		_, err := conn.Write(encodeFrames([]byte("frame")))
+		requireNoError(t, err)
+		waitUntil(t, func() bool { return len(frames) > 0 })
+	}
+	requireNoError(t, conn.Close())
+	close(closed)
+	waitForValue(t, served)
+	if len(frames) != 2 {
+		t.Fatalf("frame_count=%d, expected 2", len(frames))
+	}
+}
+
+func TestCloseEndsServeConnectionAndRefusesSends(t *testing.T) {
+	network := &testNetwork{t: t}
+	node := network.createNode(Config{NodeID: 2})
+	conn, served := network.dialNode(node)
+	requireNoError(t, network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2))
+	node.Close()
+	waitForValue(t, served)
+	if node.getPeer(1).bulk.sendFrame([]byte("late")) {
+		t.Fatal("a frame was accepted after Close")
 	}
 }

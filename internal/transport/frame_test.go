@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func encodeFrames(frames ...[]byte) (stream []byte) {
+	for _, frame := range frames {
+		header := encodeFrameHeader(frame)
+		stream = append(append(stream, header[:]...), frame...)
+	}
+	return stream
+}
+
+// decodeStream feeds stream to a decoder in reads of at most readBytes.
+func decodeStream(stream []byte, readBytes int) (frames [][]byte, decoder *frameDecoder, err error) {
+	decoder = newFrameDecoder(func(frame []byte) error {
+		frames = append(frames, frame)
+		return nil
+	})
+	for len(stream) > 0 && err == nil {
+		byteCount := copy(decoder.getFreeSpace(), stream[:min(len(stream), readBytes)])
+		stream, err = stream[byteCount:], decoder.decodeBytes(byteCount)
+	}
+	return frames, decoder, err
+}
+
+func TestDecoderReturnsFramesForAnyReadSize(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		size := rapid.OneOf(rapid.IntRange(0, 20), rapid.IntRange(minReadBufferBytes-20, minReadBufferBytes+20), rapid.IntRange(0, 300_000))
+		var expected [][]byte
+		for index, frameBytes := range rapid.SliceOfN(size, 0, 8).Draw(t, "frame_bytes") {
+			expected = append(expected, bytes.Repeat([]byte{byte(index), 1, 2}, frameBytes)[:frameBytes])
+		}
+		actual, _, err := decodeStream(encodeFrames(expected...), rapid.IntRange(1, 100_000).Draw(t, "read_bytes"))
+		if err != nil || !slices.EqualFunc(actual, expected, bytes.Equal) {
+			t.Fatalf("decoded frame_count=%d err=%v, expected the %d frames sent", len(actual), err, len(expected))
+		}
+	})
+}
+
+func TestDecoderDeliversNoFrameWithAFlippedBit(t *testing.T) {
+	for _, frameBytes := range []int{0, 10, minReadBufferBytes} {
+		original := append(encodeFrames(make([]byte, frameBytes)), make([]byte, 64)...)
+		for bit := range (frameHeaderBytes + frameBytes) * 8 {
+			stream := bytes.Clone(original)
+			stream[bit/8] ^= 1 << (bit % 8)
+			if frames, _, _ := decodeStream(stream, len(stream)); len(frames) > 0 {
+				t.Fatalf("frame_bytes=%d with flipped bit=%d was delivered", frameBytes, bit)
+			}
+		}
+	}
+}
+
+func TestDecoderRejectsZerosAndOversizedLengths(t *testing.T) {
+	for _, length := range []uint64{0, MaxFrameBytes + 1} {
+		if _, _, err := decodeStream(binary.LittleEndian.AppendUint64(nil, length), frameHeaderBytes); err == nil {
+			t.Errorf("header with length=%d and a zero checksum was accepted", length)
+		}
+	}
+}
+
+// FuzzDecoder checks that delivered frames are exactly a prefix of the stream,
+// and that memory follows the bytes received rather than a declared length.
+func FuzzDecoder(f *testing.F) {
+	f.Add(encodeFrames([]byte("first"), nil, make([]byte, 3000)), uint16(7))
+	f.Add(binary.LittleEndian.AppendUint64(nil, MaxFrameBytes), uint16(100))
+	f.Add(append(binary.LittleEndian.AppendUint64(nil, MaxFrameBytes), make([]byte, 70_000)...), uint16(5000))
+	f.Fuzz(func(t *testing.T, stream []byte, readBytes uint16) {
+		frames, decoder, _ := decodeStream(stream, int(readBytes)+1)
+		if !bytes.HasPrefix(stream, encodeFrames(frames...)) {
+			t.Fatalf("frames=%q are not a prefix of the stream", frames)
+		}
+		if limit := max(maxReadBufferBytes, largeFrameGrowthFactor*len(stream)); cap(decoder.largeFrame) > limit {
+			t.Fatalf("allocated_bytes=%d exceeds %d for stream_bytes=%d", cap(decoder.largeFrame), limit, len(stream))
+		}
+	})
+}
