@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/hlc"
@@ -32,22 +31,23 @@ var ledgerVariants = []ledgerVariant{
 	{name: "default"},
 	{name: "no_absent_reads", skipsAbsentReads: true},
 	{name: "iterator_per_read", reopensIterator: true},
-	{name: "memtable_8MiB", memtableBytes: 8 << 20},
 	{name: "memtable_16MiB", memtableBytes: 16 << 20},
 	{name: "memtable_64MiB", memtableBytes: 64 << 20},
 	{name: "cache_32MiB", cacheBytes: 32 << 20},
 	{name: "no_bloom", tunePebble: func(o *pebble.Options) { o.Levels[0].FilterPolicy = nil }},
-	{name: "bloom_16_bits", tunePebble: func(o *pebble.Options) { o.Levels[0].FilterPolicy = bloom.FilterPolicy(16) }},
 	{name: "compression_fastest", tunePebble: func(o *pebble.Options) {
 		o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	}},
-	{name: "l0_threshold_2", tunePebble: func(o *pebble.Options) { o.L0CompactionThreshold = 2 }},
-	{name: "l0_threshold_8", tunePebble: func(o *pebble.Options) { o.L0CompactionThreshold = 8 }},
+	{name: "l0_threshold_4", tunePebble: func(o *pebble.Options) { o.L0CompactionThreshold = 4 }},
 	{name: "l0_threshold_16", tunePebble: func(o *pebble.Options) { o.L0CompactionThreshold = 16 }},
-	{name: "block_16KiB", tunePebble: func(o *pebble.Options) { o.Levels[0].BlockSize = 16 << 10 }},
-	{name: "index_256KiB", tunePebble: func(o *pebble.Options) { o.Levels[0].IndexBlockSize = 256 << 10 }},
-	{name: "row_blocks", tunePebble: func(o *pebble.Options) { o.FormatMajorVersion = pebble.FormatFlushableIngestExcises }},
-	{name: "no_read_sampling", tunePebble: func(o *pebble.Options) { o.Experimental.ReadSamplingMultiplier = -1 }},
+	{name: "block_4KiB", tunePebble: func(o *pebble.Options) { o.Levels[0].BlockSize = 4 << 10 }},
+	{name: "block_8KiB", tunePebble: func(o *pebble.Options) { o.Levels[0].BlockSize = 8 << 10 }},
+	{name: "index_4KiB", tunePebble: func(o *pebble.Options) { o.Levels[0].IndexBlockSize = 4 << 10 }},
+	{name: "columnar_blocks", tunePebble: func(o *pebble.Options) { o.FormatMajorVersion = pebble.FormatTableFormatV6 }},
+	{name: "read_sampling", tunePebble: func(o *pebble.Options) { o.Experimental.ReadSamplingMultiplier = 0 }},
+	{name: "unbuffered_writes", tunePebble: func(o *pebble.Options) { o.FS = o.FS.(bufferedFS).FS }},
+	{name: "base_level_1GiB", tunePebble: func(o *pebble.Options) { o.LBaseMaxBytes = 1 << 30 }},
+	{name: "no_flush_split", tunePebble: func(o *pebble.Options) { o.FlushSplitBytes = 1 << 30 }},
 }
 
 // ledgerWorkload issues the storage calls of transfers, summed over 3 replicas.

@@ -14,7 +14,8 @@ const (
 	defaultCacheBytes    = 256 << 20
 	defaultMemtableBytes = 32 << 20
 	// minMemtableBytes leaves room for the skiplists' own nodes.
-	minMemtableBytes = 16 << 10
+	minMemtableBytes    = 16 << 10
+	maxWriteBufferBytes = 256 << 10
 )
 
 // Options configures a Store.
@@ -46,16 +47,18 @@ func (o Options) applyDefaults() Options {
 func makePebbleOptions(options Options, latch *failureLatch) *pebble.Options {
 	memtableBytes := int64(options.MemtableBytes)
 	result := &pebble.Options{
-		FS:                 newFailStopFS(options.FS, latch),
-		Logger:             latch,
-		EventListener:      latch.newEventListener(),
-		Comparer:           comparer,
-		FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS:            bufferedFS{FS: newFailStopFS(options.FS, latch), bufferBytes: int(min(memtableBytes/8, maxWriteBufferBytes))},
+		Logger:        latch,
+		EventListener: latch.newEventListener(),
+		Comparer:      comparer,
+		// The last format with row blocks. The columnar writer passes each block to
+		// another goroutine, which costs a quarter more CPU in total.
+		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		DisableWAL:         true,
 		// Pebble charges the current and the recycled memtable to the cache.
 		CacheSize:                  options.CacheBytes + 2*memtableBytes,
 		MemTableSize:               options.MemtableBytes,
-		L0CompactionThreshold:      4,
+		L0CompactionThreshold:      8,
 		LBaseMaxBytes:              8 * memtableBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		// Pebble's own write stall never ends after a failed flush, so
@@ -64,6 +67,9 @@ func makePebbleOptions(options Options, latch *failureLatch) *pebble.Options {
 		L0StopWritesThreshold:       math.MaxInt32,
 	}
 	result.TargetFileSizes[0] = memtableBytes / 2
+	result.Levels[0].BlockSize = 16 << 10
+	result.Levels[0].IndexBlockSize = 256 << 10
+	result.Experimental.ReadSamplingMultiplier = -1
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return result
