@@ -25,11 +25,13 @@ type ledgerVariant struct {
 	// skipsAbsentReads bounds the gain of any filter in front of Pebble.
 	skipsAbsentReads bool
 	reopensIterator  bool
+	hasOneCacheSlot  bool
 }
 
 var ledgerVariants = []ledgerVariant{
 	{name: "default"},
 	{name: "no_absent_reads", skipsAbsentReads: true},
+	{name: "no_version_cache", hasOneCacheSlot: true},
 	{name: "iterator_per_read", reopensIterator: true},
 	{name: "memtable_16MiB", memtableBytes: 16 << 20},
 	{name: "memtable_64MiB", memtableBytes: 64 << 20},
@@ -137,14 +139,17 @@ func BenchmarkLedgerTransfer(b *testing.B) {
 }
 
 func runLedgerVariant(b *testing.B, variant ledgerVariant) {
-	options := Options{MemtableBytes: variant.memtableBytes, CacheBytes: variant.cacheBytes}.applyDefaults()
+	options := Options{Directory: b.TempDir(), MemtableBytes: variant.memtableBytes, CacheBytes: variant.cacheBytes}.applyDefaults()
 	latch := newFailureLatch(options.Logger)
 	pebbleOptions := makePebbleOptions(options, latch)
 	if variant.tunePebble != nil {
 		variant.tunePebble(pebbleOptions)
 	}
-	store, err := openStore(b.TempDir(), pebbleOptions, latch)
+	store, err := openStore(options, pebbleOptions, latch)
 	requireNoError(b, err)
+	if variant.hasOneCacheSlot {
+		store.versionCache = newVersionCache(0)
+	}
 	random := rand.New(rand.NewPCG(1, 2))
 	workload := ledgerWorkload{
 		variant: variant, session: store.NewSession(), random: random, accounts: rand.NewZipf(random, 1.01, 1, accountCount-1),

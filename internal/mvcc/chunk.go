@@ -59,6 +59,7 @@ func (s *Session) Import(chunk []byte) error {
 	if err != nil {
 		return fmt.Errorf("import chunk with chunk_bytes=%d: %w", len(chunk), err)
 	}
+	s.store.versionCache.invalidateAll()
 	for _, row := range rows {
 		s.putRow(row.key, row.value)
 	}

@@ -106,10 +106,16 @@ func (m *modelMachine) putVersions(t *rapid.T) {
 		m.session.Put(key, version)
 		m.model.versions[modelKey{key: string(key), timestamp: version.Timestamp}] = version
 	}
+	if rapid.Bool().Draw(t, "reads_newest") {
+		m.checkVersion(t, key, hlc.MaxTimestamp)
+	}
 }
 
 func (m *modelMachine) checkGet(t *rapid.T) {
-	key, at := keyGenerator.Draw(t, "key"), timestampGenerator.Draw(t, "at")
+	m.checkVersion(t, keyGenerator.Draw(t, "key"), timestampGenerator.Draw(t, "at"))
+}
+
+func (m *modelMachine) checkVersion(t *rapid.T, key []byte, at hlc.Timestamp) {
 	requireEqual(t, "version", m.session.Get(key, at), m.model.getVersion(key, at))
 }
 
@@ -165,8 +171,7 @@ func (m *modelMachine) deleteAndCheckRows(t *rapid.T, matches func(modelKey) boo
 	versions, outcomes := maps.Clone(m.model.versions), maps.Clone(m.model.outcomes)
 	m.model.deleteRows(matches)
 	for row := range versions {
-		key := []byte(row.key)
-		requireEqual(t, "version", m.session.Get(key, row.timestamp), m.model.getVersion(key, row.timestamp))
+		m.checkVersion(t, []byte(row.key), row.timestamp)
 	}
 	for row := range outcomes {
 		m.checkOutcome(t, row)

@@ -14,7 +14,8 @@ import (
 // writes that have to be atomic.
 //
 // Point reads share one iterator until the next commit, and until then may miss
-// the writes of other sessions; sessions must therefore touch disjoint keys.
+// the writes of other sessions; sessions must therefore touch disjoint keys. A
+// key may move to another session once both have called Commit.
 // The caller owns all returned bytes. A failure panics with a *StorageError.
 type Session struct {
 	store *Store
@@ -31,17 +32,26 @@ func (s *Store) NewSession() *Session { return &Session{store: s, batch: s.db.Ne
 // Get returns the newest version of key at or below at, which may be a
 // deletion, or the zero Version if there is none.
 func (s *Session) Get(key []byte, at hlc.Timestamp) kv.Version {
+	s.commitWrites()
+	if version, found := s.store.versionCache.getVersion(key, at); found {
+		s.store.latch.panicOnError(nil)
+		return version
+	}
 	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, at)
 	if !s.seekWithinPrefix(s.keyBuffer) {
 		return kv.Version{}
 	}
 	version, err := readVersion(s.iterator)
 	s.store.latch.panicOnError(err)
+	if at == hlc.MaxTimestamp {
+		s.store.versionCache.insertVersion(key, version)
+	}
 	return version
 }
 
 // GetOutcome returns the commit timestamp that PutOutcome stored.
 func (s *Session) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timestamp, bool) {
+	s.commitWrites()
 	s.keyBuffer = appendOutcomeKey(s.keyBuffer[:0], recordKey, id)
 	if !s.seekWithinPrefix(s.keyBuffer) || !bytes.Equal(s.iterator.Key(), s.keyBuffer) {
 		return 0, false
@@ -56,7 +66,6 @@ func (s *Session) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timesta
 // seekWithinPrefix moves the iterator to the first row at or above encodedKey
 // that has its prefix, and reports whether there is one.
 func (s *Session) seekWithinPrefix(encodedKey []byte) bool {
-	s.commitWrites()
 	if s.iterator == nil {
 		// Most point reads are of absent keys, so the last level's filters pay too.
 		iterator, err := s.store.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
@@ -71,6 +80,7 @@ func (s *Session) seekWithinPrefix(encodedKey []byte) bool {
 // Put writes a version, or a deletion if it does not exist. It is idempotent,
 // and versions may arrive in any timestamp order.
 func (s *Session) Put(key []byte, version kv.Version) {
+	s.store.versionCache.observeWrite(key, version)
 	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, version.Timestamp)
 	s.valueBuffer = appendVersionValue(s.valueBuffer[:0], version)
 	s.putRow(s.keyBuffer, s.valueBuffer)
@@ -102,6 +112,7 @@ func (s *Session) DeleteMetadata(key []byte) {
 
 // ClearSpans removes the versions and outcomes of spans.
 func (s *Session) ClearSpans(spans []kv.Span) {
+	s.store.versionCache.invalidateAll()
 	for _, keys := range makeReplicatedBounds(spans) {
 		s.store.latch.panicOnError(s.batch.DeleteRange(keys.lower, keys.upper, nil))
 	}
@@ -136,6 +147,9 @@ func (s *Session) closeIterator() error {
 
 // Close discards the buffered writes. It never panics: Store.Close reports a failure.
 func (s *Session) Close() {
+	if !s.batch.Empty() {
+		s.store.versionCache.invalidateAll()
+	}
 	_ = s.store.latch.recordError(s.closeIterator())
 	_ = s.store.latch.recordError(s.batch.Close())
 }

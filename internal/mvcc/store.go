@@ -17,9 +17,10 @@ var formatVersionKey = appendPrefix(nil, keyspaceFormat, nil)
 
 // Store is the Pebble database of one node.
 type Store struct {
-	db       *pebble.DB
-	latch    *failureLatch
-	throttle writeThrottle
+	db           *pebble.DB
+	latch        *failureLatch
+	throttle     writeThrottle
+	versionCache *versionCache
 }
 
 // Open opens or creates the store in options.Directory. It refuses an unknown
@@ -27,19 +28,24 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options = options.applyDefaults()
 	latch := newFailureLatch(options.Logger)
-	store, err := openStore(options.Directory, makePebbleOptions(options, latch), latch)
+	store, err := openStore(options, makePebbleOptions(options, latch), latch)
 	if err != nil {
 		return nil, fmt.Errorf("open store in directory=%q: %w", options.Directory, err)
 	}
 	return store, nil
 }
 
-func openStore(directory string, options *pebble.Options, latch *failureLatch) (*Store, error) {
-	db, err := pebble.Open(directory, options)
+func openStore(options Options, pebbleOptions *pebble.Options, latch *failureLatch) (*Store, error) {
+	db, err := pebble.Open(options.Directory, pebbleOptions)
 	if err != nil {
 		return nil, latch.recordError(err)
 	}
-	store := &Store{db: db, latch: latch, throttle: writeThrottle{db: db, latch: latch, memtableBytes: options.MemTableSize}}
+	store := &Store{
+		db:           db,
+		latch:        latch,
+		throttle:     writeThrottle{db: db, latch: latch, memtableBytes: options.MemtableBytes},
+		versionCache: newVersionCache(options.CacheBytes),
+	}
 	if err := store.checkFormatVersion(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
