@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -99,7 +100,7 @@ type checker struct {
 func Check(history History) *Report {
 	c := &checker{countsByKind: map[Kind]int{}}
 	for index, recorded := range history.Transactions {
-		t := &transaction{Transaction: recorded, index: index}
+		t := &transaction{Transaction: recorded.fillReadTimestamps(), index: index}
 		t.hasWrites = slices.ContainsFunc(t.Operations, Operation.isWrite)
 		if problem := recorded.describeMalformation(); problem != "" {
 			c.addViolation(KindMalformed, t, "%s", problem)
@@ -123,6 +124,24 @@ func (c *checker) addViolation(kind Kind, t *transaction, format string, argumen
 	if c.countsByKind[kind] <= maxReportedViolationCount {
 		c.report.Violations = append(c.report.Violations, Violation{kind, t.index, fmt.Sprintf(format, arguments...)})
 	}
+}
+
+// fillReadTimestamps returns t, or a copy in which omitted read timestamps are set.
+func (t *Transaction) fillReadTimestamps() *Transaction {
+	if !slices.ContainsFunc(t.Reads, func(read Read) bool { return read.Timestamp == 0 }) {
+		return t
+	}
+	filled := *t
+	filled.Reads = slices.Clone(t.Reads)
+	var highest Timestamp
+	for index, read := range t.Reads {
+		highest = max(highest, read.Timestamp)
+		for _, row := range read.Rows {
+			highest = max(highest, row.CommitTimestamp)
+		}
+		filled.Reads[index].Timestamp = cmp.Or(read.Timestamp, highest)
+	}
+	return &filled
 }
 
 func (t *Transaction) describeMalformation() string {

@@ -60,6 +60,8 @@ func TestCheckReplaysInTimestampOrder(t *testing.T) {
 			makeScan(1, 2, 15, Scan{}, a1, b1, c1), makeScan(1, 2, 25, Scan{Reverse: true}, c1, a2), makeScan(1, 2, 15, Scan{Start: "b", End: "c"}, b1),
 			makeScan(1, 2, 15, Scan{Truncated: true}, a1), makeScan(1, 2, 15, Scan{Reverse: true, Truncated: true}, c1, b1), makeScan(1, 2, 15, Scan{Truncated: true}),
 		), nil},
+		{"omitted read timestamp", addWriters(makeGet(1, 2, 0, a2, c1), makeGet(1, 2, 0, c1, a1)), nil},
+		{"part of a transaction without a read timestamp", addWriters(makeGet(1, 2, 0, a2, b1)), []Kind{KindSnapshot}},
 		{"part of a transaction", addWriters(makeGet(1, 2, 25, a2, b1)), []Kind{KindSnapshot}},
 		{"wrong row timestamp", addWriters(makeGet(1, 2, 25, makeRow("a", "2", 21))), []Kind{KindSnapshot}},
 		{"scan lacks a row", addWriters(makeScan(1, 2, 15, Scan{}, a1, c1)), []Kind{KindSnapshot}},

@@ -81,8 +81,9 @@ type Read struct {
 	// Invoked is the time as of which the read must be fresh. For a read in a
 	// snapshot or a later page of a scan, that is the start of the first call.
 	Invoked, Completed time.Duration
-	// Timestamp is the read timestamp. It may be zero in a read that returned only
-	// the transaction's own writes.
+	// Timestamp is the read timestamp. Zero selects the highest timestamp in Rows
+	// and in the earlier reads. That is equivalent unless a scan passed a deleted
+	// key, or a row includes the transaction's own add.
 	Timestamp Timestamp
 	// Historical is set if the client chose Timestamp, which waives freshness.
 	Historical bool

@@ -55,9 +55,8 @@ func (c *checker) checkReplay() {
 func (c *checker) collectClaims() []claim {
 	var claims []claim
 	for _, t := range c.transactions {
-		var timestamp Timestamp
 		for index, read := range t.Reads {
-			timestamp = cmp.Or(read.Timestamp, timestamp)
+			timestamp := read.Timestamp
 			if index+1 < len(t.Reads) && t.Reads[index+1].Timestamp == timestamp {
 				continue
 			}
