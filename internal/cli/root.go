@@ -22,6 +22,7 @@ const (
 	exitConditionFailed exitCode = 3
 	exitAmbiguous       exitCode = 4
 	exitKeyNotFound     exitCode = 5
+	exitAborted         exitCode = 6
 )
 
 // exitError gives an error an exit code other than exitFailure.
@@ -51,7 +52,7 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	if err == nil {
 		return exitSuccess
 	}
-	fmt.Fprintln(stderr, "parakv:", err)
+	fmt.Fprintln(stderr, "parakv:", escapeUnprintable(err.Error()))
 	if coded, ok := errors.AsType[exitError](err); ok {
 		return coded.code
 	}
@@ -69,7 +70,12 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	root.AddCommand(
-	// One constructor per line.
+		newGetCommand(),
+		newPutCommand(),
+		newDeleteCommand(),
+		newScanCommand(),
+		newBatchCommand(),
+		newOutcomeCommand(),
 	)
 	return root
 }

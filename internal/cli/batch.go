@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"io"
+
+	"github.com/spf13/cobra"
+)
+
+func newBatchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "batch [FILE]",
+		Short: "Commit a list of operations in one transaction",
+		Long: `Reads one JSON object per line from FILE or standard input, and applies the
+operations in order, all or none. The exit code is 3 if a condition fails.
+
+  type                                      other fields
+  put, put_if_absent, check_value           key, value
+  delete, check_exists, check_absent        key
+  add                                       key, delta; optionally minimum,
+                                            allow_negative, create_if_absent`,
+		Example: `  parakv batch --endpoints 127.0.0.1:7000 <<'END'
+  {"type": "put_if_absent", "key": "transfer/42", "value": "alice pays bob 30"}
+  {"type": "add", "key": "balance/alice", "delta": -30}
+  {"type": "add", "key": "balance/bob", "delta": 30}
+  END`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags := addDataFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		path := standardInputPath
+		if len(arguments) == 1 {
+			path = arguments[0]
+		}
+		list, err := readInputFile(command, path, func(input io.Reader) (operationList, error) {
+			return parseBatch(input, flags.encoding)
+		})
+		if err != nil {
+			return err
+		}
+		return commitOperations(command, flags, list)
+	}
+	return command
+}

@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
+)
+
+// maxBatchLineBytes fits the largest value with every byte as a 6-byte escape.
+const maxBatchLineBytes = 8 * parakvv1.MaxValueBytes
+
+// batchLine is one line of a batch file. Its pointers tell a missing field from
+// an empty one, so that a forgotten value or delta is an error.
+type batchLine struct {
+	Type           string  `json:"type"`
+	Key            string  `json:"key"`
+	Value          *string `json:"value"`
+	Delta          *int64  `json:"delta"`
+	Minimum        *int64  `json:"minimum"`
+	AllowNegative  bool    `json:"allow_negative"`
+	CreateIfAbsent bool    `json:"create_if_absent"`
+}
+
+// parseBatch reads JSON Lines. It stops at the first line past a transaction
+// limit, so its memory is bounded.
+func parseBatch(input io.Reader, encoding byteEncoding) (operationList, error) {
+	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(nil, maxBatchLineBytes)
+	var list operationList
+	var size parakvv1.TransactionSize
+	lineNumber := 1
+	for ; scanner.Scan(); lineNumber++ {
+		text := bytes.TrimSpace(scanner.Bytes())
+		if len(text) == 0 {
+			continue
+		}
+		operation, err := parseBatchLine(text, encoding, &size)
+		if err != nil {
+			return operationList{}, fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		list.operations, list.lines = append(list.operations, operation), append(list.lines, lineNumber)
+	}
+	switch err := scanner.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return operationList{}, fmt.Errorf("line %d exceeds max_line_bytes=%d", lineNumber, maxBatchLineBytes)
+	case err != nil:
+		return operationList{}, fmt.Errorf("line %d: %w", lineNumber, err)
+	case len(list.operations) == 0:
+		return operationList{}, errors.New("the input has no operations; expected one JSON object per line")
+	}
+	return list, nil
+}
+
+func parseBatchLine(text []byte, encoding byteEncoding, size *parakvv1.TransactionSize) (client.Operation, error) {
+	line, err := decodeBatchLine(text)
+	if err != nil {
+		return client.Operation{}, err
+	}
+	message := &parakvv1.Operation{
+		Type:           parakvv1.OperationType(parakvv1.OperationType_value["OPERATION_TYPE_"+strings.ToUpper(line.Type)]),
+		Minimum:        line.Minimum,
+		AllowNegative:  line.AllowNegative,
+		CreateIfAbsent: line.CreateIfAbsent,
+	}
+	if message.Key, err = encoding.decodeBytes("key", line.Key); err != nil {
+		return client.Operation{}, err
+	}
+	if line.Value != nil {
+		if message.Value, err = encoding.decodeBytes("value", *line.Value); err != nil {
+			return client.Operation{}, err
+		}
+	}
+	if line.Delta != nil {
+		message.Delta = *line.Delta
+	}
+	operation, err := buildOperation(message, line)
+	if err != nil {
+		return client.Operation{}, err
+	}
+	if failure := size.AddOperation(message); failure != nil {
+		return client.Operation{}, errors.New(failure.Message)
+	}
+	return operation, nil
+}
+
+func decodeBatchLine(text []byte) (line batchLine, err error) {
+	// encoding/json would silently replace invalid bytes.
+	if !utf8.Valid(text) {
+		return line, errors.New("the text is not UTF-8; convert the file, or use --encoding=hex or --encoding=base64 for binary data")
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(&line)
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Field != "" {
+		return line, fmt.Errorf("field %q must have type %v", mismatch.Field, mismatch.Type)
+	}
+	if err != nil {
+		return line, fmt.Errorf("expected one JSON object per line: %w", err)
+	}
+	if decoder.InputOffset() != int64(len(text)) {
+		return line, fmt.Errorf("expected one JSON object per line: more text follows at byte %d", decoder.InputOffset()+1)
+	}
+	return line, nil
+}
+
+func buildOperation(message *parakvv1.Operation, line batchLine) (client.Operation, error) {
+	requireField := func(name string, present bool) error {
+		if present {
+			return nil
+		}
+		return fmt.Errorf("type=%q needs the field %q", line.Type, name)
+	}
+	switch message.Type {
+	case parakvv1.OperationType_OPERATION_TYPE_PUT:
+		return client.Put(message.Key, message.Value), requireField("value", line.Value != nil)
+	case parakvv1.OperationType_OPERATION_TYPE_PUT_IF_ABSENT:
+		return client.PutIfAbsent(message.Key, message.Value), requireField("value", line.Value != nil)
+	case parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE:
+		return client.CheckValue(message.Key, message.Value), requireField("value", line.Value != nil)
+	case parakvv1.OperationType_OPERATION_TYPE_DELETE:
+		return client.Delete(message.Key), nil
+	case parakvv1.OperationType_OPERATION_TYPE_CHECK_EXISTS:
+		return client.CheckExists(message.Key), nil
+	case parakvv1.OperationType_OPERATION_TYPE_CHECK_ABSENT:
+		return client.CheckAbsent(message.Key), nil
+	case parakvv1.OperationType_OPERATION_TYPE_ADD:
+		return buildAdd(message), requireField("delta", line.Delta != nil)
+	default:
+		return client.Operation{}, fmt.Errorf(
+			"type=%.40q, expected put, put_if_absent, delete, add, check_value, check_exists or check_absent", line.Type)
+	}
+}
+
+func buildAdd(message *parakvv1.Operation) client.Operation {
+	operation := client.Add(message.Key, message.Delta)
+	if message.Minimum != nil {
+		operation = operation.WithMinimum(*message.Minimum)
+	}
+	if message.AllowNegative {
+		operation = operation.AllowNegative()
+	}
+	if message.CreateIfAbsent {
+		operation = operation.CreateIfAbsent()
+	}
+	return operation
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lemonfield-pay/parakv/client"
+)
+
+// outcomeRecord is the JSON result of put, delete, batch and outcome.
+type outcomeRecord struct {
+	Outcome         string               `json:"outcome"`
+	CommitTimestamp client.Timestamp     `json:"commit_timestamp,string,omitempty"`
+	TransactionID   client.TransactionID `json:"transaction_id,omitempty"`
+	Condition       *conditionRecord     `json:"condition,omitempty"`
+}
+
+type conditionRecord struct {
+	OperationIndex        int     `json:"operation_index"`
+	Line                  int     `json:"line,omitempty"`
+	Key                   *string `json:"key,omitempty"`
+	Failure               string  `json:"failure"`
+	CurrentValue          *string `json:"current_value,omitempty"`
+	CurrentValueTruncated bool    `json:"current_value_truncated,omitempty"`
+}
+
+// operationList is a transaction and, if it came from a file, the line of each
+// operation.
+type operationList struct {
+	operations []client.Operation
+	lines      []int
+}
+
+// commitOperations commits list and prints the outcome. The exit code tells the
+// outcome even if printing fails.
+func commitOperations(command *cobra.Command, flags *dataFlags, list operationList) error {
+	var commitErr error
+	var attempted bool
+	err := flags.runWithClient(command, func(ctx context.Context, db *client.DB, printer *dataPrinter) error {
+		var record outcomeRecord
+		result, err := db.CommitBatch(ctx, list.operations...)
+		attempted = true
+		if record, commitErr = describeCommit(result, err, list, flags.encoding); record.Outcome == "" {
+			return nil
+		}
+		return printOutcome(printer, record)
+	})
+	if attempted && err != nil {
+		command.PrintErrln("parakv: print the outcome:", err)
+		return commitErr
+	}
+	return cmp.Or(commitErr, err)
+}
+
+// describeCommit returns an empty record for an error that has no details.
+func describeCommit(result client.CommitResult, err error, list operationList, encoding byteEncoding) (outcomeRecord, error) {
+	if err == nil {
+		return outcomeRecord{Outcome: "committed", CommitTimestamp: result.CommitTimestamp, TransactionID: result.TransactionID}, nil
+	}
+	if ambiguous, ok := errors.AsType[*client.AmbiguousCommitError](err); ok {
+		return outcomeRecord{Outcome: "ambiguous", TransactionID: ambiguous.ID},
+			exitError{fmt.Errorf("%w; pass the ID to 'parakv outcome' before you retry", err), exitAmbiguous}
+	}
+	failed, ok := errors.AsType[*client.ConditionFailedError](err)
+	if !ok {
+		return outcomeRecord{}, err
+	}
+	condition := &conditionRecord{
+		OperationIndex:        failed.OperationIndex,
+		Key:                   keepIfUTF8(encoding.encodeBytes(failed.Key)),
+		Failure:               failed.Failure.String(),
+		CurrentValueTruncated: failed.CurrentValueTruncated,
+	}
+	if failed.Exists {
+		condition.CurrentValue = keepIfUTF8(encoding.encodeBytes(failed.CurrentValue))
+	}
+	if failed.OperationIndex < len(list.lines) {
+		condition.Line = list.lines[failed.OperationIndex]
+		err = fmt.Errorf("line %d: %w", condition.Line, err)
+	}
+	return outcomeRecord{Outcome: "condition_failed", Condition: condition}, exitError{err, exitConditionFailed}
+}
+
+func keepIfUTF8(text string) *string {
+	if !utf8.ValidString(text) {
+		return nil
+	}
+	return &text
+}
+
+func printOutcome(printer *dataPrinter, record outcomeRecord) error {
+	text := record.Outcome
+	switch {
+	case record.CommitTimestamp != 0:
+		text += fmt.Sprintf(" commit_timestamp=%d", record.CommitTimestamp)
+	case record.TransactionID != nil:
+		text += fmt.Sprintf(" transaction_id=%v", record.TransactionID)
+	}
+	return printer.printRecord(record, text+"\n")
+}

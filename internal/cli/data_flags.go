@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
+)
+
+// dataFlags are the flags that every data command takes.
+type dataFlags struct {
+	endpoints []string
+	zone      string
+	timeout   time.Duration
+	json      bool
+	encoding  byteEncoding
+}
+
+func addDataFlags(command *cobra.Command) *dataFlags {
+	f := &dataFlags{encoding: encodingText}
+	flags := command.Flags()
+	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "HOST:PORT addresses of any nodes, separated by commas")
+	flags.StringVar(&f.zone, "zone", "", "zone whose nodes are preferred")
+	flags.DurationVar(&f.timeout, "timeout", parakvv1.DefaultRequestTimeout, "limit for connecting and for each request, retries included")
+	flags.BoolVar(&f.json, "json", false, "print one JSON object per line")
+	flags.Var(&f.encoding, "encoding", "form of keys and values in input and output: text, hex or base64")
+	cobra.CheckErr(command.MarkFlagRequired("endpoints"))
+	return f
+}
+
+// runWithClient connects, calls run and flushes what it printed.
+func (f *dataFlags) runWithClient(command *cobra.Command, run func(context.Context, *client.DB, *dataPrinter) error) error {
+	db, err := client.Connect(command.Context(), client.Config{Endpoints: f.endpoints, Zone: f.zone, RequestTimeout: f.timeout})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	printer := newDataPrinter(command.OutOrStdout(), f)
+	return cmp.Or(run(command.Context(), db, printer), printer.output.Flush())
+}

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lemonfield-pay/parakv/client"
+)
+
+func newOutcomeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "outcome TRANSACTION_ID",
+		Short: "Get the final outcome of an ambiguous commit",
+		Long:  "Prints committed (exit code 0), aborted (6) or expired (4). A transaction that\nhas not committed yet is aborted, so the answer never changes.",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags := addDataFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		id, err := client.ParseTransactionID(strings.TrimSpace(arguments[0]))
+		if err != nil {
+			return err
+		}
+		return flags.runWithClient(command, func(ctx context.Context, db *client.DB, printer *dataPrinter) error {
+			result, err := db.GetOutcome(ctx, id)
+			if err != nil {
+				return err
+			}
+			err = printOutcome(printer, outcomeRecord{Outcome: result.Outcome.String(), CommitTimestamp: result.CommitTimestamp})
+			switch result.Outcome {
+			case client.OutcomeCommitted:
+				return err
+			case client.OutcomeAborted:
+				return exitError{errors.New("the transaction did not commit and never will"), exitAborted}
+			default:
+				return exitError{errors.New("the transaction is older than the outcome retention period and may have committed"), exitAmbiguous}
+			}
+		})
+	}
+	return command
+}
