@@ -41,6 +41,9 @@ func newPool(config *Config) *pool {
 		p.nodes[address] = &node{address: address, isEndpoint: true}
 	}
 	p.publishRoutes()
+	for _, node := range p.routes.Load().fallback {
+		p.startNode(node)
+	}
 	if !config.DisableDiscovery {
 		p.goroutines.Go(p.refreshClusterPeriodically)
 	}

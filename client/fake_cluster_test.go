@@ -1,0 +1,277 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+const (
+	// testTimeout only ends a test that has already failed.
+	testTimeout         = 2 * time.Minute
+	fakeCommitTimestamp = 4242
+	// fakeClusterMicroseconds is far from wall time, so that a deadline derived
+	// from the wall clock is noticed.
+	fakeClusterMicroseconds = 1_000_000_000
+)
+
+// fakeHandler returns the response to a request, or nil to leave it unanswered.
+type fakeHandler func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response
+
+// fakeCluster is a set of gRPC servers that answer as a test scripts them.
+type fakeCluster struct {
+	id                  uint64
+	nodes               []*fakeNode
+	clusterMicroseconds atomic.Uint64
+
+	mutex    sync.Mutex
+	handle   fakeHandler
+	received []receivedRequest
+}
+
+type receivedRequest struct {
+	*parakvv1.Request
+	node *fakeNode
+}
+
+type fakeNode struct {
+	parakvv1.UnimplementedKeyValueServer
+	cluster *fakeCluster
+	address *parakvv1.NodeAddress
+	// A silent node reads requests and sends nothing. A stopped one ends streams.
+	silent, stopped atomic.Bool
+	incarnation     atomic.Uint32
+	frameCount      atomic.Int64
+	streams         sync.Map // *context.CancelFunc to nothing
+}
+
+func startFakeCluster(t testing.TB, zones ...string) *fakeCluster {
+	cluster := &fakeCluster{id: 77, handle: answerSuccess}
+	cluster.clusterMicroseconds.Store(fakeClusterMicroseconds)
+	for index, zone := range zones {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		requireNoError(t, err)
+		node := &fakeNode{cluster: cluster, address: &parakvv1.NodeAddress{NodeId: uint32(index + 1), Address: listener.Addr().String(), Zone: zone}}
+		node.incarnation.Store(1)
+		cluster.nodes = append(cluster.nodes, node)
+		server := grpc.NewServer(grpc.MaxRecvMsgSize(parakvv1.MaxMessageBytes))
+		parakvv1.RegisterKeyValueServer(server, node)
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+	}
+	return cluster
+}
+
+// connect returns a client that is connected to every node. Unless config says
+// otherwise it has no timeout that a slow machine could reach.
+func (c *fakeCluster) connect(t testing.TB, config Config) *DB {
+	if config.Endpoints == nil {
+		for _, node := range c.nodes {
+			config.Endpoints = append(config.Endpoints, node.address.Address)
+		}
+	}
+	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, testTimeout)
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, testTimeout)
+	config.TransactionTimeout = cmp.Or(config.TransactionTimeout, testTimeout)
+	db, err := Connect(t.Context(), config)
+	requireNoError(t, err)
+	t.Cleanup(func() { db.Close() })
+	for _, address := range config.Endpoints {
+		waitUntil(t, "a connection to "+address, func() bool { return findConnection(db, address) != nil })
+	}
+	return db
+}
+
+func findConnection(db *DB, address string) *connection {
+	db.pool.mutex.Lock()
+	defer db.pool.mutex.Unlock()
+	if node := db.pool.nodes[address]; node != nil {
+		return node.connection.Load()
+	}
+	return nil
+}
+
+func (c *fakeCluster) setHandler(handle fakeHandler) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.handle = handle
+}
+
+// scriptHandlers uses each handler for one request, and then answerSuccess.
+// Rollbacks are not scripted.
+func (c *fakeCluster) scriptHandlers(handlers ...fakeHandler) {
+	c.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		handle := answerSuccess
+		if len(handlers) > 0 && !isRollback(request) {
+			handle, handlers = handlers[0], handlers[1:]
+		}
+		return handle(node, request)
+	})
+}
+
+func (c *fakeCluster) listRequests(matches func(*parakvv1.Request) bool) []receivedRequest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.received), func(received receivedRequest) bool { return !matches(received.Request) })
+}
+
+func isAnyRequest(*parakvv1.Request) bool           { return true }
+func isBatch(request *parakvv1.Request) bool        { return request.GetCommitBatch() != nil }
+func isOutcomeQuery(request *parakvv1.Request) bool { return request.GetGetOutcome() != nil }
+func isRollback(request *parakvv1.Request) bool     { return request.GetStep().GetRollback() != nil }
+func isCommitStep(request *parakvv1.Request) bool   { return request.GetStep().GetCommit() != nil }
+
+func (c *fakeCluster) readClusterTime() uint64 {
+	return c.clusterMicroseconds.Load() << parakvv1.TimestampNodeBits
+}
+
+func (c *fakeCluster) answerRequest(received receivedRequest) *parakvv1.Response {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.received = append(c.received, received)
+	return c.handle(received.node, received.Request)
+}
+
+func (n *fakeNode) GetCluster(context.Context, *parakvv1.GetClusterRequest) (*parakvv1.GetClusterResponse, error) {
+	response := &parakvv1.GetClusterResponse{
+		ClusterId: n.cluster.id, NodeId: n.address.NodeId, Incarnation: n.incarnation.Load(), ClusterTime: n.cluster.readClusterTime(),
+	}
+	for _, node := range n.cluster.nodes {
+		response.Nodes = append(response.Nodes, node.address)
+	}
+	return response, nil
+}
+
+func (n *fakeNode) Multiplex(stream parakvv1.KeyValue_MultiplexServer) error {
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	n.streams.Store(&cancel, nil)
+	defer n.streams.Delete(&cancel)
+	if !n.stopped.Load() {
+		go func() {
+			defer cancel()
+			for n.serveFrame(ctx, stream) == nil {
+			}
+		}()
+		<-ctx.Done()
+	}
+	return status.Error(codes.Unavailable, "the node stopped")
+}
+
+func (n *fakeNode) serveFrame(ctx context.Context, stream parakvv1.KeyValue_MultiplexServer) error {
+	frame, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	n.frameCount.Add(1)
+	answer := &parakvv1.ResponseFrame{ClusterTime: n.cluster.readClusterTime()}
+	for _, request := range frame.Requests {
+		if response := n.cluster.answerRequest(receivedRequest{request, n}); response != nil {
+			response.RequestId = request.RequestId
+			answer.Responses = append(answer.Responses, response)
+		}
+	}
+	if n.silent.Load() || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return stream.Send(answer)
+}
+
+func (n *fakeNode) stop() {
+	n.stopped.Store(true)
+	for cancel := range n.streams.Range {
+		(*cancel.(*context.CancelFunc))()
+	}
+}
+
+func (n *fakeNode) restart() {
+	n.incarnation.Add(1)
+	n.stopped.Store(false)
+}
+
+// answerSuccess commits everything and finds no key.
+func answerSuccess(_ *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+	commit := &parakvv1.CommitResponse{CommitTimestamp: fakeCommitTimestamp}
+	answerGet := func(get *parakvv1.GetRequest) *parakvv1.GetResponse {
+		response := &parakvv1.GetResponse{}
+		for _, key := range get.Keys {
+			response.Rows = append(response.Rows, &parakvv1.Row{Key: key})
+		}
+		return response
+	}
+	switch body := request.Body.(type) {
+	case *parakvv1.Request_CommitBatch:
+		return &parakvv1.Response{Body: &parakvv1.Response_CommitBatch{CommitBatch: commit}}
+	case *parakvv1.Request_Get:
+		return &parakvv1.Response{Body: &parakvv1.Response_Get{Get: answerGet(body.Get)}}
+	case *parakvv1.Request_Scan:
+		return &parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: &parakvv1.ScanResponse{ReadTimestamp: body.Scan.ReadTimestamp}}}
+	case *parakvv1.Request_OpenSnapshot:
+		return &parakvv1.Response{Body: &parakvv1.Response_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotResponse{ReadTimestamp: fakeCommitTimestamp}}}
+	case *parakvv1.Request_GetOutcome:
+		return answerOutcome(parakvv1.Outcome_OUTCOME_COMMITTED)(nil, request)
+	}
+	step := &parakvv1.TransactionStepResponse{}
+	switch action := request.GetStep().Action.(type) {
+	case *parakvv1.TransactionStep_Get:
+		step.Result = &parakvv1.TransactionStepResponse_Get{Get: answerGet(action.Get)}
+	case *parakvv1.TransactionStep_Scan:
+		step.Result = &parakvv1.TransactionStepResponse_Scan{Scan: &parakvv1.ScanResponse{}}
+	case *parakvv1.TransactionStep_Commit:
+		step.Result = &parakvv1.TransactionStepResponse_Commit{Commit: commit}
+	}
+	return &parakvv1.Response{Body: &parakvv1.Response_Step{Step: step}}
+}
+
+func answerOutcome(outcome parakvv1.Outcome) fakeHandler {
+	return func(*fakeNode, *parakvv1.Request) *parakvv1.Response {
+		return &parakvv1.Response{Body: &parakvv1.Response_GetOutcome{
+			GetOutcome: &parakvv1.GetOutcomeResponse{Outcome: outcome, CommitTimestamp: fakeCommitTimestamp},
+		}}
+	}
+}
+
+const fakePriority = 999
+
+func answerError(reason parakvv1.ErrorReason) fakeHandler {
+	return func(*fakeNode, *parakvv1.Request) *parakvv1.Response {
+		return &parakvv1.Response{Body: &parakvv1.Response_Error{Error: &parakvv1.Error{Reason: reason, Message: "scripted", Priority: fakePriority}}}
+	}
+}
+
+var (
+	answerConflict    = answerError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT)
+	answerUnavailable = answerError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
+	answerOverloaded  = answerError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED)
+	answerAmbiguous   = answerError(parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS)
+	answerAborted     = answerOutcome(parakvv1.Outcome_OUTCOME_ABORTED)
+)
+
+func stopNode(node *fakeNode, _ *parakvv1.Request) *parakvv1.Response {
+	node.stop()
+	return nil
+}
+
+func silenceNode(node *fakeNode, _ *parakvv1.Request) *parakvv1.Response {
+	node.silent.Store(true)
+	return nil
+}
+
+// runAndIgnore calls action and leaves the request unanswered.
+func runAndIgnore(action func()) fakeHandler {
+	return func(*fakeNode, *parakvv1.Request) *parakvv1.Response {
+		action()
+		return nil
+	}
+}

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"maps"
+	"testing"
+)
+
+func TestSilenceDetector(t *testing.T) {
+	const tickCount = 200
+	type firstTicks = map[silenceVerdict]int
+	for name, test := range map[string]struct {
+		sampleAt func(tick int64) trafficSample
+		expected firstTicks
+	}{
+		"silent with calls": {
+			func(int64) trafficSample { return trafficSample{hasActiveCalls: true} },
+			firstTicks{verdictSendPing: 4, verdictSuspected: 6, verdictSilent: 16},
+		},
+		"silent and idle": {
+			func(int64) trafficSample { return trafficSample{} },
+			firstTicks{verdictSendPing: 20, verdictSuspected: 22, verdictSilent: 32},
+		},
+		"call after idle time": {
+			func(tick int64) trafficSample { return trafficSample{hasActiveCalls: tick >= 18} },
+			firstTicks{verdictSendPing: 18, verdictSuspected: 20, verdictSilent: 30},
+		},
+		"slow request and answered pings": {
+			func(tick int64) trafficSample {
+				return trafficSample{hasActiveCalls: true, receivedFrameCount: tick / 5}
+			},
+			firstTicks{verdictSendPing: 4},
+		},
+		"large response arriving": {
+			func(tick int64) trafficSample {
+				return trafficSample{hasActiveCalls: true, receivedByteCount: tick * progressBytes / 2}
+			},
+			firstTicks{},
+		},
+		"only HTTP/2 control frames": {
+			func(tick int64) trafficSample {
+				return trafficSample{hasActiveCalls: true, receivedByteCount: tick * 30}
+			},
+			firstTicks{verdictSendPing: 4, verdictSuspected: 6, verdictSilent: 16},
+		},
+		"large request in transit": {
+			func(int64) trafficSample { return trafficSample{hasActiveCalls: true, largeSentBytes: 1 << 20} },
+			firstTicks{verdictSendPing: 4, verdictSuspected: 6, verdictSilent: 48},
+		},
+	} {
+		var detector silenceDetector
+		actual := firstTicks{}
+		for tick := 1; tick <= tickCount; tick++ {
+			if verdict := detector.observeTick(test.sampleAt(int64(tick))); verdict != verdictHealthy && actual[verdict] == 0 {
+				actual[verdict] = tick
+			}
+		}
+		if !maps.Equal(actual, test.expected) {
+			t.Errorf("%s: first tick of each verdict=%v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestReadLeavesSilentNodeAndReturnsAfterItResumes(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "b")
+	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: defaultSilenceTimeout})
+	cluster.nodes[0].silent.Store(true)
+	requireEqual(t, "zone during the silence", readAndGetNode(t, cluster, db).address.Zone, "b")
+	cluster.nodes[0].silent.Store(false)
+	waitUntil(t, "a read in zone a", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[0] })
+}

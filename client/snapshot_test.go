@@ -1,0 +1,35 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+)
+
+func makeSpan(start, end string) Span { return Span{Start: []byte(start), End: []byte(end)} }
+
+func TestSnapshotRefusesReadsOutsideItsSpans(t *testing.T) {
+	db := startFakeCluster(t, "a").connect(t, Config{})
+	spans := []Span{makeSpan("x", ""), makeSpan("d", "f"), makeSpan("b", "d"), makeSpan("c", "cc"), makeSpan("y", "z")}
+	snapshot, err := db.OpenSnapshot(t.Context(), spans)
+	requireNoError(t, err)
+	clear(spans[0].Start)
+	for key, refused := range map[string]bool{"a": true, "b": false, "ez": false, "f": true, "w": true, "zz": false} {
+		_, err := snapshot.Get(t.Context(), []byte(key))
+		requireEqual(t, "refused key "+key, errors.Is(err, ErrInvalidArgument), refused)
+	}
+	for bounds, refused := range map[[2]string]bool{
+		{"b", "f"}: false, {"x", ""}: false, {"", "c"}: true, {"b", "ff"}: true, {"b", ""}: true, {"e", "c"}: true,
+	} {
+		_, err := snapshot.ScanPage(t.Context(), makeSpan(bounds[0], bounds[1]), ScanOptions{})
+		requireEqual(t, fmt.Sprint("refused span ", bounds), errors.Is(err, ErrInvalidArgument), refused)
+	}
+	requireErrorIs(t, dropValue(db.OpenSnapshotAt(0)), ErrInvalidArgument)
+}
+
+func TestMakePrefixSpan(t *testing.T) {
+	for prefix, expectedEnd := range map[string]string{"": "", "ab": "ac", "a\xff\xff": "b", "\xff": ""} {
+		span := MakePrefixSpan([]byte(prefix))
+		requireEqual(t, "span", [2]string{string(span.Start), string(span.End)}, [2]string{prefix, expectedEnd})
+	}
+}

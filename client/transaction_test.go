@@ -1,0 +1,147 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+func beginTransaction(t *testing.T, db *DB) *Transaction {
+	txn, err := db.BeginTransaction(t.Context())
+	requireNoError(t, err)
+	return txn
+}
+
+func waitForRollbacks(t *testing.T, cluster *fakeCluster, expectedCount int) {
+	waitUntil(t, "the rollbacks", func() bool { return len(cluster.listRequests(isRollback)) == expectedCount })
+}
+
+func TestQueuedStepsMergeAndOwnTheirBytes(t *testing.T) {
+	db := startFakeCluster(t, "a").connect(t, Config{})
+	manual := newManualConnection()
+	txn := beginTransaction(t, db)
+	txn.steps.connection, txn.steps.id = manual, TransactionID("id")
+	buffer := []byte("0")
+	for range 3 {
+		buffer[0]++
+		requireNoError(t, txn.Put(t.Context(), buffer, buffer))
+	}
+	first := takeRequests(t, manual)
+	requireNoError(t, txn.Delete(t.Context(), keyA))
+	second := takeRequests(t, manual)
+
+	requireEqual(t, "request counts", [2]int{len(first), len(second)}, [2]int{1, 1})
+	var written []byte
+	for _, operation := range first[0].GetStep().Operations {
+		written = append(append(written, operation.Key...), operation.Value...)
+	}
+	requireEqual(t, "keys and values", string(written), "112233")
+	requireEqual(t, "request ID", first[0].RequestId, 1)
+	requireEqual(t, "transaction IDs", string(first[0].GetStep().TransactionId)+string(second[0].GetStep().TransactionId), "idid")
+}
+
+func TestTransactionBeginsAtItsFirstKeyAndStaysOnOneNode(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "a", "a")
+	txn := beginTransaction(t, cluster.connect(t, Config{}))
+	for _, key := range [][]byte{keyB, keyA, keyC} {
+		requireNoError(t, dropValue(txn.Get(t.Context(), key)))
+		requireNoError(t, txn.Add(t.Context(), key, 1))
+	}
+	result, err := txn.Commit(t.Context())
+	requireNoError(t, err)
+	id := decodeID(t, result.TransactionID)
+	requireEqual(t, "record key", string(id.RecordKey), "b")
+	for index, request := range cluster.listRequests(isAnyRequest) {
+		requireEqual(t, "has begin", request.GetStep().Begin != nil, index == 0)
+		requireEqual(t, "node ID", request.node.address.NodeId, id.NodeID)
+		requireEqual(t, "same ID", bytes.Equal(request.GetStep().TransactionId, result.TransactionID), true)
+	}
+	requireErrorIs(t, txn.Put(t.Context(), keyA, someValue), ErrTransactionDone)
+	requireErrorIs(t, dropValue(txn.Commit(t.Context())), ErrTransactionDone)
+}
+
+func TestEmptyTransactionSendsNothing(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	result, err := cluster.connect(t, Config{}).RunTransaction(t.Context(), func(*Transaction) error { return nil })
+	requireNoError(t, err)
+	requireEqual(t, "commit timestamp", result.CommitTimestamp, 0)
+	requireEqual(t, "request count", len(cluster.listRequests(isAnyRequest)), 0)
+}
+
+func TestCommitReportsTheFailureOfAPipelinedStep(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	// The first step fails and the node forgets the transaction.
+	cluster.scriptHandlers(answerError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED), answerUnavailable)
+	txn := beginTransaction(t, cluster.connect(t, Config{}))
+	requireNoError(t, txn.Apply(t.Context(), PutIfAbsent(keyA, someValue)))
+	waitUntil(t, "the first step", func() bool { return len(cluster.listRequests(isAnyRequest)) == 1 })
+	requireErrorIs(t, dropValue(txn.Commit(t.Context())), ErrConditionFailed)
+}
+
+func TestIgnoredErrorPreventsCommit(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	_, err := cluster.connect(t, Config{}).RunTransaction(t.Context(), func(txn *Transaction) error {
+		requireNoError(t, txn.Add(t.Context(), keyA, -5))
+		requireErrorIs(t, txn.Add(t.Context(), nil, 5), ErrInvalidArgument)
+		return nil
+	})
+	requireErrorIs(t, err, ErrInvalidArgument)
+	waitForRollbacks(t, cluster, 1)
+	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 0)
+}
+
+func TestRunTransactionRetriesConflictAndLostCoordinator(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "b")
+	cluster.scriptHandlers(answerConflict, stopNode)
+	result, err := cluster.connect(t, Config{Zone: "a"}).RunTransaction(t.Context(), func(txn *Transaction) error {
+		if _, err := txn.Get(t.Context(), keyA); err != nil {
+			return fmt.Errorf("read the balance: %w", err)
+		}
+		return txn.Put(t.Context(), keyA, someValue)
+	})
+	requireNoError(t, err)
+	requireEqual(t, "attempt count", result.AttemptCount, 3)
+	begins := cluster.listRequests(func(request *parakvv1.Request) bool { return request.GetStep().GetBegin() != nil })
+	requireEqual(t, "priority", begins[2].GetStep().Begin.Options.GetPriority(), fakePriority)
+	requireEqual(t, "zone", begins[2].node.address.Zone, "b")
+	requireEqual(t, "outcome query count", len(cluster.listRequests(isOutcomeQuery)), 0)
+}
+
+func TestRunTransactionRollsBackAfterErrorOrPanic(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	db := cluster.connect(t, Config{})
+	// A retryable error that is not the transaction's own must not rerun it.
+	ownErr := errors.Join(errors.New("another call failed"), ErrConflict)
+	result, err := db.RunTransaction(t.Context(), func(txn *Transaction) error {
+		requireNoError(t, txn.Put(t.Context(), keyA, someValue))
+		return ownErr
+	})
+	requireEqual(t, "error", err, ownErr)
+	requireEqual(t, "attempt count", result.AttemptCount, 1)
+
+	defer func() {
+		requireEqual(t, "panic", recover(), any("body failed"))
+		waitForRollbacks(t, cluster, 2)
+		requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 0)
+	}()
+	_, _ = db.RunTransaction(t.Context(), func(txn *Transaction) error {
+		requireNoError(t, txn.Put(t.Context(), keyA, someValue))
+		panic("body failed")
+	})
+}
+
+func TestCancelledContextRollsTransactionBack(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	ctx, cancel := context.WithCancel(t.Context())
+	txn, err := cluster.connect(t, Config{}).BeginTransaction(ctx)
+	requireNoError(t, err)
+	requireNoError(t, txn.Put(ctx, keyA, someValue))
+	cancel()
+	waitForRollbacks(t, cluster, 1)
+	requireErrorIs(t, dropValue(txn.Commit(t.Context())), context.Canceled)
+	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 0)
+}
