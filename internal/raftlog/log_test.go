@@ -71,6 +71,27 @@ func TestTruncateRecyclesSegmentsWithoutReplayingThem(t *testing.T) {
 	}
 }
 
+func TestTruncateDuringASegmentSwitchKeepsTheLastDurableBatch(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	var beforeWrite func()
+	log := openFixture(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if hook := beforeWrite; hook != nil && operation.Kind == errorfs.OpFileWriteAt {
+			beforeWrite = nil
+			hook()
+		}
+		return nil
+	})))
+	records := log.writeBatches(testSegmentBytes / blockBytes)
+	log.runTasks()
+	var crashed vfs.FS
+	beforeWrite = func() {
+		requireNoError(t, log.Truncate(log.GetEndPosition()))
+		crashed = fs.CrashClone(vfs.CrashCloneCfg{})
+	}
+	log.writeRecords([]byte("first record of the next segment"))
+	requireRecords(t, openFixture(t, crashed).replayed, records)
+}
+
 func TestTruncateBoundsTheSpareCount(t *testing.T) {
 	log := openFixture(t, vfs.NewMem())
 	log.writeBatches(200)

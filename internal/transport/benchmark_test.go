@@ -24,7 +24,7 @@ func readProcessCPUTime(b *testing.B) time.Duration {
 // It reports the CPU time of sender and receivers together, and the time from
 // Send to Receive above the configured delay.
 func BenchmarkPacedFrames(b *testing.B) {
-	for _, load := range []struct{ peerCount, burstFrames, framesPerSecond int }{{1, 1, 500}, {8, 5, 50_000}, {59, 5, 50_000}} {
+	for _, load := range []struct{ peerCount, burstFrames, framesPerSecond int }{{1, 1, 500}, {2, 10, 50_000}, {59, 5, 50_000}} {
 		for _, delay := range []time.Duration{0, time.Millisecond} {
 			b.Run(fmt.Sprintf("peers=%d/rate=%d/delay=%v", load.peerCount, load.framesPerSecond, delay), func(b *testing.B) {
 				interval := time.Second * time.Duration(load.burstFrames) / time.Duration(load.framesPerSecond)

@@ -8,6 +8,7 @@ import (
 
 // minFiringInterval limits the delay line's wake-ups under load. The frames
 // that become due within it share one wake-up and one write per connection.
+// journal/transport.md compares other values.
 const minFiringInterval = 50 * time.Microsecond
 
 // release makes the frames of queue before end ready at the time due.

@@ -205,8 +205,8 @@ func TestLossReportsAreLimitedButNeverOmitted(t *testing.T) {
 	node := (&testNetwork{t: t}).createNode(Config{NodeID: 1})
 	start := time.Now()
 	for range 3 {
-		node.getPeer(2).reportLoss()
-		node.requireLoss(t, 2)
+		node.getPeer(3).reportLoss()
+		node.requireLoss(t, 3)
 	}
 	if elapsed := time.Since(start); elapsed < 2*lossReportInterval {
 		t.Fatalf("3 reports took elapsed=%v, expected at least %v", elapsed, 2*lossReportInterval)
