@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -141,6 +142,11 @@ func (c *connection) sendFrames() {
 		case <-c.ctx.Done():
 			return
 		case <-c.senderWakeup:
+		}
+		// The scheduler runs a woken goroutine next, ahead of callers that are
+		// about to queue a request. Yielding lets them share this frame.
+		if c.activeCallCount.Load() > 1 {
+			runtime.Gosched()
 		}
 		for frame := c.takeFrame(); frame != nil; frame = c.takeFrame() {
 			// After a failed send, the receiver gets the status of the stream.
