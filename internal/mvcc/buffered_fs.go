@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bufio"
 	"errors"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -18,7 +17,7 @@ type bufferedFS struct {
 // Create implements vfs.FS.
 func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
+	if err != nil || !isTableName(name) {
 		return file, err
 	}
 	return bufferedFile{File: file, writer: bufio.NewWriterSize(file, fs.bufferBytes)}, nil

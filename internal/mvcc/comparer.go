@@ -2,8 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -40,18 +38,7 @@ func splitKey(key []byte) int {
 	return max(0, len(key)-int(key[len(key)-1]))
 }
 
-// compareKeys first tries the leading 8 bytes, if they cannot be part of a
-// suffix. That avoids a cache miss on the last byte in most memtable steps.
 func compareKeys(left, right []byte) int {
-	if len(left) >= 8+outcomeSuffixBytes && len(right) >= 8+outcomeSuffixBytes {
-		if order := cmp.Compare(binary.BigEndian.Uint64(left), binary.BigEndian.Uint64(right)); order != 0 {
-			return order
-		}
-	}
-	return compareSplitKeys(left, right)
-}
-
-func compareSplitKeys(left, right []byte) int {
 	leftSplit, rightSplit := splitKey(left), splitKey(right)
 	if leftSplit == rightSplit {
 		return bytes.Compare(left, right)

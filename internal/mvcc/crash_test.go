@@ -105,15 +105,21 @@ func TestAnyFailedWriteIsReportedOrHarmless(t *testing.T) {
 	}
 }
 
+// flushNumberedBatches reopens the store once, because that switches manifests.
 func flushNumberedBatches(fs vfs.FS) (flushedCount int, err error) {
-	store, err := Open(makeSmallOptions(fs))
-	if err != nil {
-		return 0, err
+	for _, batchCount := range []int{2, 8} {
+		store, err := Open(makeSmallOptions(fs))
+		if err != nil {
+			return flushedCount, err
+		}
+		session := store.NewSession()
+		for flushedCount < batchCount && catchPanic(func() { commitNumberedBatch(session, flushedCount+1) }) == nil && store.Flush() == nil {
+			flushedCount++
+		}
+		session.Close()
+		if err := store.Close(); err != nil {
+			return flushedCount, err
+		}
 	}
-	session := store.NewSession()
-	for flushedCount < 6 && catchPanic(func() { commitNumberedBatch(session, flushedCount+1) }) == nil && store.Flush() == nil {
-		flushedCount++
-	}
-	session.Close()
-	return flushedCount, store.Close()
+	return flushedCount, nil
 }

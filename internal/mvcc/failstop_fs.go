@@ -1,6 +1,9 @@
 package mvcc
 
 import (
+	"errors"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,8 +14,13 @@ import (
 const failedCreateDelay = time.Millisecond
 
 // failStopFS refuses all writes once the store has failed. The disk then stays
-// as a crash would leave it, which makes it safe to let Pebble run on after a
-// fatal error: it cannot retry a failed sync or delete a live table.
+// as a crash would leave it, so Pebble may keep running until Close:
+// it cannot retry a failed sync or delete a live table.
+//
+// Pebble handles a failed write of a table, but a failed update of the manifest
+// makes it panic on a background goroutine. So the errors of other files, of
+// directory syncs and of removals go only to the latch, and Pebble's memory
+// stays consistent. Open and Flush check the latch last, so they report them.
 type failStopFS struct {
 	vfs.FS
 	latch *failureLatch
@@ -32,24 +40,57 @@ func newFailStopFS(fs vfs.FS, latch *failureLatch) failStopFS {
 	return failStopFS{FS: errorfs.Wrap(fs, errorfs.InjectorFunc(refuseWrites)), latch: latch}
 }
 
+// Create implements vfs.FS.
+func (fs failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if isTableName(name) {
+		return file, err
+	}
+	if err != nil {
+		_ = fs.latch.recordError(err)
+		file = vfs.NewMemFile(nil)
+	}
+	return latchedFile{File: file, latch: fs.latch}, nil
+}
+
 // OpenDir implements vfs.FS.
 func (fs failStopFS) OpenDir(name string) (vfs.File, error) {
 	directory, err := fs.FS.OpenDir(name)
 	if err != nil {
 		return nil, err
 	}
-	return failStopDirectory{File: directory, latch: fs.latch}, nil
+	return latchedFile{File: directory, latch: fs.latch}, nil
 }
 
-type failStopDirectory struct {
+// Remove implements vfs.FS.
+func (fs failStopFS) Remove(name string) error {
+	err := fs.FS.Remove(name)
+	if errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	_ = fs.latch.recordError(err)
+	return nil
+}
+
+func isTableName(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+// latchedFile reports errors to the latch instead of the caller.
+type latchedFile struct {
 	vfs.File
 	latch *failureLatch
 }
 
-// Sync fails the store instead of returning an error, on which Pebble would
-// panic, maybe on a background goroutine, while it switches manifests. Open and
-// Flush check the latch last, so neither reports success.
-func (d failStopDirectory) Sync() error {
-	_ = d.latch.recordError(d.File.Sync())
+func (f latchedFile) Write(data []byte) (int, error) {
+	if f.latch.getError() == nil {
+		_, err := f.File.Write(data)
+		_ = f.latch.recordError(err)
+	}
+	return len(data), nil
+}
+
+func (f latchedFile) Sync() error {
+	if f.latch.getError() == nil {
+		_ = f.latch.recordError(f.File.Sync())
+	}
 	return nil
 }

@@ -38,7 +38,7 @@ func TestThrottleBoundsMemoryAndEndsWhenTheFlushFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		releaseFlush := make(chan struct{})
 		store := openSmallStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind != errorfs.OpCreate || !strings.HasSuffix(operation.Path, ".sst") {
+			if operation.Kind != errorfs.OpCreate || !isTableName(operation.Path) {
 				return nil
 			}
 			<-releaseFlush
@@ -65,9 +65,9 @@ func TestThrottleBoundsMemoryAndEndsWhenTheFlushFails(t *testing.T) {
 	})
 }
 
-// makeDamagedStore flushes rows to several tables in turn, and then inverts one
-// byte of each file whose name contains fileNamePart.
-func makeDamagedStore(t *testing.T, fileNamePart string, chooseOffset func(fileBytes int) int) vfs.FS {
+// makeDamagedStore flushes one key, and then inverts the byte at offset in each
+// file whose name contains fileNamePart.
+func makeDamagedStore(t *testing.T, fileNamePart string, offset int) vfs.FS {
 	fs := vfs.NewMem()
 	store := openSmallStore(t, fs)
 	requireNoError(t, store.Flush())
@@ -91,7 +91,6 @@ func makeDamagedStore(t *testing.T, fileNamePart string, chooseOffset func(fileB
 		requireNoError(t, err)
 		data, err := io.ReadAll(file)
 		requireNoError(t, err)
-		offset := chooseOffset(len(data))
 		_, err = file.WriteAt([]byte{^data[offset]}, int64(offset))
 		requireNoError(t, errors.Join(err, file.Close()))
 	}
@@ -114,7 +113,7 @@ func TestReadOfDamagedTableReportsCorruption(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store := openSmallStore(t, makeDamagedStore(t, ".sst", func(int) int { return 1000 }))
+			store := openSmallStore(t, makeDamagedStore(t, ".sst", 1000))
 			session := store.NewSession()
 			requireStorageError(t, catchPanic(func() { read(store, session) }), ErrCorrupt)
 			session.Close()
@@ -124,6 +123,6 @@ func TestReadOfDamagedTableReportsCorruption(t *testing.T) {
 }
 
 func TestOpenOfDamagedManifestReportsCorruption(t *testing.T) {
-	_, err := Open(makeSmallOptions(makeDamagedStore(t, "MANIFEST-", func(int) int { return 10 })))
+	_, err := Open(makeSmallOptions(makeDamagedStore(t, "MANIFEST-", 10)))
 	requireStorageError(t, err, ErrCorrupt)
 }

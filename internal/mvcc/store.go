@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -109,21 +110,16 @@ func (s *Store) getValue(encodedKey []byte) (value []byte, found bool, err error
 func (s *Store) ScanMetadata(prefix []byte, visit func(key, value []byte) error) error {
 	var visitErr error
 	err := s.iterateBounds(s.db, makeBounds(keyspaceMetadata, makePrefixSpan(prefix)), func(iterator *pebble.Iterator) error {
-		for valid := iterator.First(); valid; valid = iterator.Next() {
+		for valid := iterator.First(); valid && visitErr == nil; valid = iterator.Next() {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
 				return err
 			}
-			if visitErr = visit(copyBytes(trimPrefix(iterator.Key())), copyBytes(value)); visitErr != nil {
-				break
-			}
+			visitErr = visit(copyBytes(trimPrefix(iterator.Key())), copyBytes(value))
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return visitErr
+	return cmp.Or(err, visitErr)
 }
 
 // makePrefixSpan returns the span of the keys that start with prefix.
