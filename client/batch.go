@@ -14,10 +14,11 @@ func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitR
 	if len(operations) == 0 {
 		return CommitResult{}, fmt.Errorf("%w: operations is empty", ErrInvalidArgument)
 	}
-	messages, err := convertOperations(operations, &parakvv1.TransactionSize{})
+	buffer, err := convertOperations(operations, &parakvv1.TransactionSize{})
 	if err != nil {
 		return CommitResult{}, err
 	}
+	defer buffer.release()
 	ctx, cancel := ensureDeadline(ctx, db.config.RequestTimeout)
 	defer cancel()
 	if err := db.settleAmbiguous(ctx, listCheckedKeys(operations), nil); err != nil {
@@ -26,7 +27,7 @@ func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitR
 	var result CommitResult
 	state := attemptState{deadline: computeCommitDeadline(ctx)}
 	err = db.runAttempts(ctx, &state, func() (err error) {
-		result, err = db.attemptBatch(ctx, &state, operations, messages)
+		result, err = db.attemptBatch(ctx, &state, operations, buffer.messages)
 		return err
 	})
 	result.AttemptCount = state.attemptCount

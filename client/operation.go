@@ -72,26 +72,6 @@ func (o *Operation) isWrite() bool {
 	return o.operationType < parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE
 }
 
-// convertOperations validates operations and adds them to size. The messages
-// alias operations.
-func convertOperations(operations []Operation, size *parakvv1.TransactionSize) ([]*parakvv1.Operation, error) {
-	storage := make([]parakvv1.Operation, len(operations))
-	messages := make([]*parakvv1.Operation, len(operations))
-	for index := range operations {
-		operation, message := &operations[index], &storage[index]
-		message.Type, message.Key, message.Value = operation.operationType, operation.key, operation.value
-		message.Delta, message.AllowNegative, message.CreateIfAbsent = operation.delta, operation.allowNegative, operation.createIfAbsent
-		if operation.hasMinimum {
-			message.Minimum = new(operation.minimum)
-		}
-		if failure := size.AddOperation(message); failure != nil {
-			return nil, convertError(failure)
-		}
-		messages[index] = message
-	}
-	return messages, nil
-}
-
 // appendWrittenKeys appends a copy of each key that operations write.
 func appendWrittenKeys(keys []string, operations []Operation) []string {
 	for index := range operations {

@@ -95,15 +95,16 @@ func (t *Transaction) Apply(ctx context.Context, operations ...Operation) error 
 		return t.failure
 	}
 	return t.runStep(func() error {
-		messages, err := convertOperations(operations, &t.size)
+		buffer, err := convertOperations(operations, &t.size)
 		if err != nil {
 			return err
 		}
+		defer buffer.release()
 		if err := t.db.settleAmbiguous(ctx, listCheckedKeys(operations), nil); err != nil {
 			return err
 		}
 		t.writtenKeys = appendWrittenKeys(t.writtenKeys, operations)
-		return t.steps.send(ctx, chooseRecordKey(operations), &parakvv1.TransactionStep{Operations: messages}, t.steps.deadline)
+		return t.steps.send(ctx, chooseRecordKey(operations), &parakvv1.TransactionStep{Operations: buffer.messages}, t.steps.deadline)
 	})
 }
 
