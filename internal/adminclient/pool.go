@@ -139,7 +139,7 @@ func (p *Pool) DescribeCluster(ctx context.Context, addresses []string) (*parakv
 // commit, over about sampleCount samples from all reachable leaseholders. It
 // measures one node at a time, so that the cluster stays idle.
 func (p *Pool) MeasureConsensus(ctx context.Context, addresses []string, sampleCount int) (time.Duration, error) {
-	const measurementTimeout = 10 * time.Second
+	const measurementTimeout, minSamplesPerNode = 10 * time.Second, 3
 	var leaseholders []string
 	for index, status := range p.GetStatuses(ctx, addresses) {
 		if status.GetLeasedGroupCount() > 0 {
@@ -149,7 +149,7 @@ func (p *Pool) MeasureConsensus(ctx context.Context, addresses []string, sampleC
 	var samples []uint64
 	var failures []error
 	for _, address := range leaseholders {
-		request := &parakvv1.MeasureConsensusRequest{SampleCount: uint32(max(1, sampleCount/len(leaseholders)))}
+		request := &parakvv1.MeasureConsensusRequest{SampleCount: uint32(max(minSamplesPerNode, sampleCount/len(leaseholders)))}
 		failures = append(failures, p.CallEach([]string{address}, func(_ int, connection *grpc.ClientConn) error {
 			ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
 			defer cancel()

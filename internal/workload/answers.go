@@ -1,0 +1,129 @@
+package workload
+
+import (
+	"sync"
+
+	"github.com/lemonfield-pay/parakv/client"
+)
+
+// outcome is what a client was told about one submission of a transfer.
+type outcome uint8
+
+const (
+	outcomeNotSubmitted outcome = iota
+	outcomeCommitted
+	outcomeDuplicate
+	outcomeInsufficientFunds
+	// outcomeFailed is any other definite failure, such as a timeout.
+	outcomeFailed
+	outcomeAmbiguous
+	outcomeCount
+)
+
+func (o outcome) String() string {
+	return [outcomeCount]string{"not submitted", "committed", "duplicate", "insufficient funds", "failed", "ambiguous"}[o]
+}
+
+type answer struct {
+	// timestamp is that of the commit, or of the snapshot behind a rejection.
+	timestamp client.Timestamp
+	outcome   outcome
+}
+
+// transferAnswers holds the answers to a transfer and to its duplicate.
+type transferAnswers [2]answer
+
+// findCommit returns the commit timestamp of the first committed submission.
+func (a *transferAnswers) findCommit() (client.Timestamp, bool) {
+	for _, answer := range a {
+		if answer.outcome == outcomeCommitted {
+			return answer.timestamp, true
+		}
+	}
+	return 0, false
+}
+
+// balanceRead is the result of reading one balance under load.
+type balanceRead struct {
+	owner   account
+	balance int64
+	// timestamp is the commit timestamp of the row.
+	timestamp client.Timestamp
+	// acknowledged is the newest commit to the account that was acknowledged
+	// before the read began.
+	acknowledged client.Timestamp
+}
+
+// balanceSummary condenses all balances. The total shows whether money is
+// conserved, and the checksum whether each account has its own share.
+type balanceSummary struct {
+	total    int64
+	checksum uint64
+}
+
+func (s *balanceSummary) addAmount(owner account, amount int64) {
+	s.total += amount
+	s.checksum += uint64(amount) * (mixBits(uint64(owner)+1) | 1)
+}
+
+// auditSnapshot is the result of reading all balances at one timestamp.
+type auditSnapshot struct {
+	timestamp client.Timestamp
+	summary   balanceSummary
+}
+
+// ambiguousCommit is an answer that GetOutcome has yet to settle.
+type ambiguousCommit struct {
+	number transferNumber
+	id     client.TransactionID
+	answer *answer
+}
+
+// answerChunkSize is the number of transfers per allocation. Chunks never move
+// and hold no pointers, so the garbage collector does not scan them.
+const answerChunkSize = 1 << 14
+
+// answerLog holds everything that the clients were told. The methods that add
+// to it are safe for concurrent use; it is read after the load has ended.
+type answerLog struct {
+	mutex         sync.Mutex
+	chunks        []*[answerChunkSize]transferAnswers
+	transferCount int
+	reads         []balanceRead
+	snapshots     []auditSnapshot
+	ambiguous     []ambiguousCommit
+}
+
+// addTransfer returns the next transfer number and the storage for its answers.
+func (a *answerLog) addTransfer() (transferNumber, *transferAnswers) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.transferCount%answerChunkSize == 0 {
+		a.chunks = append(a.chunks, new([answerChunkSize]transferAnswers))
+	}
+	number := transferNumber(a.transferCount)
+	a.transferCount++
+	return number, a.getAnswers(number)
+}
+
+func (a *answerLog) getAnswers(number transferNumber) *transferAnswers {
+	return &a.chunks[number/answerChunkSize][number%answerChunkSize]
+}
+
+func (a *answerLog) addRead(read balanceRead) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.reads = append(a.reads, read)
+}
+
+func (a *answerLog) addSnapshot(snapshot auditSnapshot) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.snapshots = append(a.snapshots, snapshot)
+}
+
+func (a *answerLog) addAmbiguous(commit ambiguousCommit) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.ambiguous = append(a.ambiguous, commit)
+}

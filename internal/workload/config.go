@@ -1,0 +1,149 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// API selects how a transfer is submitted.
+type API string
+
+// The APIs of a transfer.
+const (
+	APIBatch       API = "batch"
+	APIInteractive API = "interactive"
+)
+
+// KeyLayout selects the order of audit keys.
+type KeyLayout string
+
+// The layouts of audit keys.
+const (
+	KeyLayoutSpread     KeyLayout = "spread"
+	KeyLayoutSequential KeyLayout = "sequential"
+)
+
+// CommitProtocol selects the protocol of every transfer.
+type CommitProtocol string
+
+// The commit protocols.
+const (
+	CommitProtocolParallel CommitProtocol = "parallel"
+	CommitProtocolTwoRound CommitProtocol = "two-round"
+)
+
+const (
+	maxAccountCount     = 100_000_000
+	maxRate             = 10_000_000
+	maxSkew             = 4
+	maxReadsPerTransfer = 1000
+	maxDuration         = 24 * time.Hour
+)
+
+// Config describes a run. Its JSON form is part of the Report.
+type Config struct {
+	Endpoints []string `json:"endpoints"`
+	// Zone is the zone of all clients. Empty spreads them evenly over the zones.
+	Zone string `json:"zone"`
+	// Discovery lets the clients use nodes other than Endpoints.
+	Discovery bool `json:"discovery"`
+	// Rate is transfers per second, with Poisson arrivals. Zero is a closed loop.
+	Rate float64 `json:"rate"`
+	// ClientCount is the concurrency of the closed loop. Zero derives it from
+	// the cluster's size.
+	ClientCount      int            `json:"clients"`
+	AccountCount     int            `json:"accounts"`
+	Seed             uint64         `json:"seed"`
+	API              API            `json:"api"`
+	Skew             float64        `json:"skew"`
+	FeeAccountCount  int            `json:"fee_accounts"`
+	KeyLayout        KeyLayout      `json:"key_layout"`
+	ReadsPerTransfer float64        `json:"reads_per_transfer"`
+	Audit            bool           `json:"audit"`
+	CommitProtocol   CommitProtocol `json:"commit_protocol"`
+	// IncludeHistograms adds encoded histograms to the Report.
+	IncludeHistograms bool `json:"-"`
+
+	// Warmup is load that is checked but not measured.
+	Warmup   time.Duration `json:"-"`
+	Duration time.Duration `json:"-"`
+	// Timeout bounds one transfer or read, from its intended start.
+	Timeout time.Duration `json:"-"`
+	// StartTime delays the warm-up, so that several runs measure the same interval.
+	StartTime time.Time `json:"start_time,omitzero"`
+
+	// DuringLoad, if set, is called when the warm-up ends, for example to inject
+	// faults. The load continues past Duration until it returns.
+	DuringLoad func(context.Context, *Load) error `json:"-"`
+	// ReportProgress, if set, is called concurrently. total is 0 if it is unknown.
+	ReportProgress func(stage string, completed, total int) `json:"-"`
+}
+
+// GetDefaultConfig returns the configuration of `parakv bench` without flags,
+// with a random Seed of at most 53 bits, which every JSON reader preserves.
+func GetDefaultConfig() Config {
+	return Config{
+		Seed:             rand.Uint64N(1 << 53),
+		Discovery:        true,
+		Rate:             1000,
+		AccountCount:     1_000_000,
+		API:              APIBatch,
+		Skew:             0.99,
+		KeyLayout:        KeyLayoutSpread,
+		ReadsPerTransfer: 0.1,
+		CommitProtocol:   CommitProtocolParallel,
+		Warmup:           time.Second,
+		Duration:         10 * time.Second,
+		Timeout:          5 * time.Second,
+	}
+}
+
+// Validate checks everything that does not depend on the cluster.
+func (c *Config) Validate() error {
+	var closedLoopErr, startTimeErr error
+	if c.ClientCount != 0 && c.Rate != 0 {
+		closedLoopErr = fmt.Errorf("clients=%d needs rate=0, but rate=%v", c.ClientCount, c.Rate)
+	}
+	if !c.StartTime.IsZero() && time.Until(c.StartTime) < 0 {
+		startTimeErr = fmt.Errorf("start-time=%s is in the past", c.StartTime.Format(time.RFC3339))
+	}
+	return errors.Join(
+		checkBounds("rate", c.Rate, 0, maxRate),
+		checkBounds("clients", c.ClientCount, 0, maxWorkerCount),
+		checkBounds("accounts", c.AccountCount, 2, maxAccountCount),
+		checkBounds("fee-accounts", c.FeeAccountCount, 0, maxAccountCount),
+		checkBounds("skew", c.Skew, 0, maxSkew),
+		checkBounds("reads-per-transfer", c.ReadsPerTransfer, 0, maxReadsPerTransfer),
+		checkBounds("warmup", c.Warmup, 0, time.Hour),
+		checkBounds("duration", c.Duration, time.Millisecond, maxDuration),
+		checkBounds("timeout", c.Timeout, time.Millisecond, maxTimeout),
+		checkChoice("api", c.API, APIBatch, APIInteractive),
+		checkChoice("key-layout", c.KeyLayout, KeyLayoutSpread, KeyLayoutSequential),
+		checkChoice("commit-protocol", c.CommitProtocol, CommitProtocolParallel, CommitProtocolTwoRound),
+		closedLoopErr, startTimeErr,
+	)
+}
+
+func checkBounds[T ~int | ~int64 | ~float64](name string, value, minimum, maximum T) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("%s=%v must be between %v and %v", name, value, minimum, maximum)
+}
+
+func checkChoice[T ~string](name string, value T, choices ...T) error {
+	if slices.Contains(choices, value) {
+		return nil
+	}
+	return fmt.Errorf("%s=%q must be one of %q", name, value, choices)
+}
+
+func (c *Config) reportProgress(stage string, completed, total int) {
+	if c.ReportProgress != nil {
+		c.ReportProgress(stage, completed, total)
+	}
+}

@@ -1,0 +1,8 @@
+// Package workload drives the ledger transfer workload through the public
+// client, measures it, and checks the stored ledger against the answers that
+// the clients received.
+//
+// Run is the entry point and lists the stages in order. Every key and value is a
+// function of the seed and the transfer number, so a run stores only an outcome
+// and a timestamp per transfer.
+package workload

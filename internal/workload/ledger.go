@@ -1,0 +1,196 @@
+package workload
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+)
+
+const (
+	initialBalance     = 1_000_000_000
+	nearlyEmptyBalance = 100
+	// One account in nearlyEmptyInterval is nearly empty, and one transfer in
+	// duplicateInterval is submitted twice.
+	nearlyEmptyInterval = 100
+	duplicateInterval   = 100
+	maxAmount           = 10_000
+	maxFee              = 10
+
+	// A transfer writes two balances, an idempotency key, a fee and audit rows.
+	maxAuditRowCount = 8
+	keyBytes         = 20
+	receiptBytes     = 32
+	auditRowBytes    = 100
+)
+
+// account numbers the customer balances from 0, the busiest first. The fee
+// balances follow them.
+type account uint32
+
+// transferNumber numbers the transfers of a run from 0.
+type transferNumber uint64
+
+// rowIndex tells the keys of one transfer apart.
+type rowIndex uint8
+
+const (
+	rowIdempotency rowIndex = 0
+	rowFee         rowIndex = 1
+	rowFirstAudit  rowIndex = 2
+	// rowBalance marks a keyID that holds an account instead of a transfer.
+	rowBalance   rowIndex = 15
+	rowIndexBits          = 4
+)
+
+// keyID identifies a key within a run: a transfer or account, then a rowIndex.
+type keyID uint64
+
+func makeRowID(number transferNumber, row rowIndex) keyID {
+	return keyID(number)<<rowIndexBits | keyID(row)
+}
+
+func makeBalanceID(owner account) keyID { return keyID(owner)<<rowIndexBits | keyID(rowBalance) }
+
+func (id keyID) getRow() rowIndex            { return rowIndex(id & (1<<rowIndexBits - 1)) }
+func (id keyID) getTransfer() transferNumber { return transferNumber(id >> rowIndexBits) }
+func (id keyID) getAccount() account         { return account(id >> rowIndexBits) }
+
+func (id keyID) String() string {
+	switch row := id.getRow(); row {
+	case rowBalance:
+		return fmt.Sprintf("balance of account=%d", id.getAccount())
+	case rowIdempotency:
+		return fmt.Sprintf("idempotency key of transfer=%d", id.getTransfer())
+	case rowFee:
+		return fmt.Sprintf("fee row of transfer=%d", id.getTransfer())
+	default:
+		return fmt.Sprintf("audit row %d of transfer=%d", row-rowFirstAudit, id.getTransfer())
+	}
+}
+
+// ledger derives the keys, values and transfers of one run. It is immutable.
+type ledger struct {
+	// runID is in every key and does not depend on seed, so runs never share a key.
+	runID           uint64
+	seed            uint64
+	accountCount    int
+	feeAccountCount int
+	keyLayout       KeyLayout
+	popularity      zipfDistribution
+}
+
+func newLedger(config *Config) *ledger {
+	return &ledger{
+		runID:           rand.Uint64(),
+		seed:            config.Seed,
+		accountCount:    config.AccountCount,
+		feeAccountCount: config.FeeAccountCount,
+		keyLayout:       config.KeyLayout,
+		popularity:      newZipfDistribution(config.AccountCount, config.Skew),
+	}
+}
+
+func (l *ledger) countBalances() int { return l.accountCount + l.feeAccountCount }
+
+func (l *ledger) getInitialBalance(owner account) int64 {
+	switch {
+	case int(owner) >= l.accountCount:
+		return 0
+	case owner%nearlyEmptyInterval == nearlyEmptyInterval-1:
+		return nearlyEmptyBalance
+	default:
+		return initialBalance
+	}
+}
+
+// getKeyPrefix returns the first 4 bytes of a key, which select its range.
+func (l *ledger) getKeyPrefix(id keyID) uint32 {
+	if row := id.getRow(); l.keyLayout == KeyLayoutSequential && row >= rowFirstAudit && row != rowBalance {
+		return uint32(l.runID)
+	}
+	return uint32(mixBits(l.runID ^ uint64(id)))
+}
+
+func (l *ledger) appendKey(buffer []byte, id keyID) []byte {
+	buffer = binary.BigEndian.AppendUint32(buffer, l.getKeyPrefix(id))
+	buffer = binary.BigEndian.AppendUint64(buffer, l.runID)
+	return binary.BigEndian.AppendUint64(buffer, uint64(id))
+}
+
+// makeKeys returns the keys of ids, in one allocation for their bytes.
+func (l *ledger) makeKeys(ids []keyID) [][]byte {
+	buffer := make([]byte, len(ids)*keyBytes)
+	keys := make([][]byte, len(ids))
+	for index, id := range ids {
+		start := index * keyBytes
+		keys[index] = l.appendKey(buffer[start:start:start+keyBytes], id)
+	}
+	return keys
+}
+
+// appendRowValue appends the value of a key that is not a balance. Receipts and
+// audit rows are random bytes, so compression does not shrink them.
+func (l *ledger) appendRowValue(buffer []byte, id keyID) []byte {
+	stream := newRandomStream(l.seed, streamValues, uint64(id))
+	switch id.getRow() {
+	case rowFee:
+		terms, _ := l.deriveTerms(id.getTransfer())
+		return strconv.AppendInt(buffer, terms.fee, 10)
+	case rowIdempotency:
+		return stream.appendBytes(buffer, receiptBytes)
+	default:
+		return stream.appendBytes(buffer, auditRowBytes)
+	}
+}
+
+// transferTerms is the part of a transfer that is cheap to derive.
+type transferTerms struct {
+	number        transferNumber
+	amount, fee   int64
+	auditRowCount int
+	isDuplicated  bool
+}
+
+func (t transferTerms) getDebit() int64 { return t.amount + t.fee }
+
+type transfer struct {
+	transferTerms
+	source, target account
+	// feeAccount is meaningful only if the ledger has fee accounts.
+	feeAccount account
+}
+
+func (l *ledger) deriveTerms(number transferNumber) (transferTerms, randomStream) {
+	stream := newRandomStream(l.seed, streamTransfers, uint64(number))
+	terms := transferTerms{
+		number:        number,
+		amount:        int64(1 + stream.drawInteger(maxAmount)),
+		fee:           int64(1 + stream.drawInteger(maxFee)),
+		auditRowCount: stream.drawInteger(maxAuditRowCount + 1),
+		isDuplicated:  stream.drawInteger(duplicateInterval) == 0,
+	}
+	return terms, stream
+}
+
+func (l *ledger) deriveTransfer(number transferNumber) transfer {
+	terms, stream := l.deriveTerms(number)
+	t := transfer{transferTerms: terms, source: account(l.popularity.drawRank(&stream))}
+	for t.target = t.source; t.target == t.source; {
+		t.target = account(l.popularity.drawRank(&stream))
+	}
+	if l.feeAccountCount > 0 {
+		t.feeAccount = account(l.accountCount + stream.drawInteger(l.feeAccountCount))
+	}
+	return t
+}
+
+// appendRowIDs appends the keys that a transfer creates, the idempotency key first.
+func (l *ledger) appendRowIDs(ids []keyID, terms transferTerms) []keyID {
+	for row := range rowFirstAudit + rowIndex(terms.auditRowCount) {
+		if row != rowFee || l.feeAccountCount == 0 {
+			ids = append(ids, makeRowID(terms.number, row))
+		}
+	}
+	return ids
+}

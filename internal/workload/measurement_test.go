@@ -1,0 +1,138 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/adminclient"
+)
+
+func makeSample(result outcome, intendedStart, latency time.Duration) transferSample {
+	end := intendedStart + latency
+	return transferSample{outcome: result, intendedStart: intendedStart, actualStart: intendedStart, commitStart: end - time.Millisecond, end: end}
+}
+
+func makeReport(t *testing.T, r *recorder) *Report {
+	t.Helper()
+	report := &Report{Config: Config{IncludeHistograms: true}}
+	if err := report.addMeasurements(r, loadUsage{duration: time.Second, nodes: newUsageMeter(nil, nil)}); err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func checkMilliseconds(t *testing.T, name string, actual, expected float64) {
+	t.Helper()
+	if math.Abs(actual-expected) > expected/100 {
+		t.Errorf("%s=%v, expected %v", name, actual, expected)
+	}
+}
+
+func TestFailuresCountAsTimeoutsAndRejectionsAreLeftOut(t *testing.T) {
+	r := newRecorder(5 * time.Second)
+	for range 98 {
+		r.recordTransfer(makeSample(outcomeCommitted, 0, 2*time.Millisecond))
+		r.recordTransfer(makeSample(outcomeInsufficientFunds, 0, time.Microsecond))
+		r.recordTransfer(makeSample(outcomeDuplicate, 0, time.Microsecond))
+		r.recordTransfer(makeSample(outcomeCommitted, -time.Second, time.Microsecond))
+	}
+	r.recordTransfer(makeSample(outcomeFailed, 0, time.Microsecond))
+	r.recordTransfer(makeSample(outcomeAmbiguous, 0, time.Microsecond))
+	report := makeReport(t, r)
+	if expected := (OutcomeCounts{CommittedCount: 98, RejectedCount: 196, FailedCount: 1, AmbiguousCount: 1}); report.OutcomeCounts != expected {
+		t.Errorf("counts %+v, expected %+v", report.OutcomeCounts, expected)
+	}
+	checkMilliseconds(t, "transfer_p50_ms", report.TransferP50MS, 2)
+	checkMilliseconds(t, "transfer_p99_ms", report.TransferP99MS, 5000)
+	checkMilliseconds(t, "commit_p99_ms", report.CommitP99MS, 1)
+
+	decoded, err := hdrhistogram.Decode([]byte(report.Histograms["transfer"]))
+	if err != nil || !decoded.Equals(r.transferLatency.Histogram) {
+		t.Errorf("the decoded transfer histogram differs from the recorded one, error %v", err)
+	}
+}
+
+func TestWorstWindowFindsStallAcrossWindowBoundary(t *testing.T) {
+	r := newRecorder(time.Second)
+	for second := range time.Duration(60) {
+		for index := range 100 {
+			latency := time.Millisecond
+			if (second == 9 || second == 10) && index < 8 {
+				latency = 300 * time.Millisecond
+			}
+			r.recordTransfer(makeSample(outcomeCommitted, second*time.Second, latency))
+		}
+	}
+	report := makeReport(t, r)
+	checkMilliseconds(t, "transfer_p99_ms", report.TransferP99MS, 1)
+	checkMilliseconds(t, "worst_10s_transfer_p99_ms", report.Worst10sTransferP99MS, 300)
+}
+
+func TestUsageAccumulatesAcrossNodeRestart(t *testing.T) {
+	meter := newUsageMeter(nil, nil)
+	for _, sample := range [][2]uint64{{1000, 50}, {1500, 70}, {200, 5}, {300, 6}} {
+		meter.addStatus(0, adminclient.NodeStatus{GetNodeStatusResponse: &parakvv1.GetNodeStatusResponse{
+			CpuMicroseconds: sample[0], EventCounts: map[string]uint64{"event": sample[1]},
+		}})
+	}
+	if meter.cpuTime != 800*time.Microsecond || meter.eventCounts["event"] != 26 {
+		t.Errorf("cpu_time=%s and event_count=%d, expected 800µs and 26", meter.cpuTime, meter.eventCounts["event"])
+	}
+}
+
+func TestArrivalsArePoissonAndNeverEarly(t *testing.T) {
+	const rate = 1_000_000
+	origin := time.Now()
+	var starts []time.Duration
+	err := generateArrivals(t.Context(), rate, 1, origin, func(time.Duration) bool { return len(starts) > sampleCount }, func(intendedStart time.Duration) {
+		if now := time.Since(origin); now < intendedStart {
+			t.Errorf("an arrival started at %s, before intended_start=%s", now, intendedStart)
+		}
+		starts = append(starts, intendedStart)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	longIntervalCount := 0
+	for index, start := range starts[1:] {
+		if start-starts[index] >= time.Second/rate {
+			longIntervalCount++
+		}
+	}
+	checkShare(t, "intervals above the mean", longIntervalCount, 1/math.E)
+	checkShare(t, "expected arrivals in the elapsed time", int((starts[sampleCount]-starts[0]).Seconds()*rate), 1)
+}
+
+// BenchmarkArrivalLag measures the time from an intended start to its worker.
+func BenchmarkArrivalLag(b *testing.B) {
+	for _, rate := range []float64{200, 100_000, 250_000} {
+		b.Run(fmt.Sprintf("rate=%.0f", rate), func(b *testing.B) {
+			origin, initialCPUTime := time.Now(), readOwnCPUTime()
+			var lags []time.Duration
+			var mutex sync.Mutex
+			workers := newWorkerPool(func(intendedStart time.Duration) {
+				lag := time.Since(origin) - intendedStart
+				mutex.Lock()
+				defer mutex.Unlock()
+				lags = append(lags, lag)
+			})
+			isOver := func(offset time.Duration) bool { return offset >= 3*time.Second }
+			if err := generateArrivals(context.Background(), rate, 1, origin, isOver, func(start time.Duration) { workers.startJob(start) }); err != nil {
+				b.Fatal(err)
+			}
+			workers.drainJobs()
+			b.ReportMetric(float64(readOwnCPUTime()-initialCPUTime)/1000/float64(len(lags)), "cpu-µs/arrival")
+			slices.Sort(lags)
+			b.ReportMetric(float64(lags[len(lags)/2].Microseconds()), "p50-µs")
+			b.ReportMetric(float64(lags[len(lags)*99/100].Microseconds()), "p99-µs")
+		})
+	}
+}

@@ -1,0 +1,73 @@
+package workload
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// randomStream is the SplitMix64 generator. Seeding it costs a few
+// multiplications and no allocation, so each transfer and row has its own.
+type randomStream uint64
+
+// streamPurpose separates the streams that one seed yields.
+type streamPurpose uint64
+
+const (
+	streamTransfers streamPurpose = iota + 1
+	streamValues
+	streamReads
+	streamArrivals
+)
+
+func newRandomStream(seed uint64, purpose streamPurpose, index uint64) randomStream {
+	return randomStream(mixBits(mixBits(seed^mixBits(uint64(purpose))) ^ index))
+}
+
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+func (s *randomStream) drawBits() uint64 {
+	*s += 0x9e3779b97f4a7c15
+	return mixBits(uint64(*s))
+}
+
+// drawInteger returns a uniform value in [0, limit).
+func (s *randomStream) drawInteger(limit int) int { return int(s.drawBits() % uint64(limit)) }
+
+// drawFraction returns a uniform value in [0, 1).
+func (s *randomStream) drawFraction() float64 { return float64(s.drawBits()>>11) / (1 << 53) }
+
+func (s *randomStream) appendBytes(buffer []byte, byteCount int) []byte {
+	end := len(buffer) + byteCount
+	for len(buffer) < end {
+		buffer = binary.LittleEndian.AppendUint64(buffer, s.drawBits())
+	}
+	return buffer[:end]
+}
+
+// zipfDistribution holds the cumulative probability of each rank. The standard
+// library's generator does not support exponents up to 1.
+type zipfDistribution []float64
+
+func newZipfDistribution(rankCount int, exponent float64) zipfDistribution {
+	cumulative := make(zipfDistribution, rankCount)
+	total := 0.0
+	for rank := range cumulative {
+		total += math.Pow(float64(rank+1), -exponent)
+		cumulative[rank] = total
+	}
+	for rank := range cumulative {
+		cumulative[rank] /= total
+	}
+	return cumulative
+}
+
+// drawRank returns a rank from 0, which is the most probable.
+func (z zipfDistribution) drawRank(stream *randomStream) int {
+	rank, _ := slices.BinarySearch(z, stream.drawFraction())
+	return rank
+}

@@ -1,0 +1,146 @@
+package workload
+
+import (
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+const (
+	maxTimeout = parakvv1.MaxTimeout
+	// Histograms of a whole run resolve 0.1%. Those of one second resolve 1%,
+	// which keeps each under 25 kB.
+	runSignificantDigits    = 3
+	secondSignificantDigits = 2
+)
+
+// latencyHistogram counts durations in microseconds.
+type latencyHistogram struct{ *hdrhistogram.Histogram }
+
+func newLatencyHistogram(significantDigits int) latencyHistogram {
+	return latencyHistogram{hdrhistogram.New(1, maxTimeout.Microseconds(), significantDigits)}
+}
+
+func (h latencyHistogram) recordLatency(latency time.Duration) {
+	// RecordValue fails only for a value outside the bounds.
+	_ = h.RecordValue(min(max(latency, 0), maxTimeout).Microseconds())
+}
+
+func (h latencyHistogram) getMilliseconds(percentile float64) float64 {
+	return float64(h.ValueAtPercentile(percentile)) / 1000
+}
+
+// transferSample is the measurement of one submission.
+type transferSample struct {
+	outcome     outcome
+	isDuplicate bool
+	retryCount  int
+	// The times are offsets from the end of the warm-up.
+	intendedStart, actualStart, commitStart, end time.Duration
+}
+
+// secondRecord covers the transfers that were intended to start in one second.
+type secondRecord struct {
+	outcomeCounts   [outcomeCount]int
+	transferLatency latencyHistogram
+}
+
+// recorder accumulates the measurements of the transfers and reads whose
+// intended start is after the warm-up. It is safe for concurrent use.
+type recorder struct {
+	timeout time.Duration
+
+	mutex                                                 sync.Mutex
+	commitLatency, transferLatency, readLatency, startLag latencyHistogram
+	seconds                                               []*secondRecord
+	offeredCount, retryCount                              int
+	readCount, failedReadCount                            int
+	// acknowledgedCount counts the commits that were answered after the warm-up,
+	// whenever they started.
+	acknowledgedCount int
+}
+
+func newRecorder(timeout time.Duration) *recorder {
+	return &recorder{
+		timeout:         timeout,
+		commitLatency:   newLatencyHistogram(runSignificantDigits),
+		transferLatency: newLatencyHistogram(runSignificantDigits),
+		readLatency:     newLatencyHistogram(runSignificantDigits),
+		startLag:        newLatencyHistogram(runSignificantDigits),
+	}
+}
+
+func (r *recorder) recordTransfer(sample transferSample) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if sample.outcome == outcomeCommitted && sample.end >= 0 {
+		r.acknowledgedCount++
+	}
+	if sample.intendedStart < 0 {
+		return
+	}
+	secondIndex := int(sample.intendedStart / time.Second)
+	for len(r.seconds) <= secondIndex {
+		r.seconds = append(r.seconds, &secondRecord{transferLatency: newLatencyHistogram(secondSignificantDigits)})
+	}
+	second := r.seconds[secondIndex]
+	second.outcomeCounts[sample.outcome]++
+	r.retryCount += sample.retryCount
+	r.startLag.recordLatency(sample.actualStart - sample.intendedStart)
+	if !sample.isDuplicate {
+		r.offeredCount++
+	}
+	latency := sample.end - sample.intendedStart
+	switch sample.outcome {
+	case outcomeDuplicate, outcomeInsufficientFunds:
+		return
+	case outcomeCommitted:
+		r.commitLatency.recordLatency(sample.end - sample.commitStart)
+	default:
+		latency = max(latency, r.timeout)
+	}
+	r.transferLatency.recordLatency(latency)
+	second.transferLatency.recordLatency(latency)
+}
+
+func (r *recorder) recordRead(intendedStart, end time.Duration, succeeded bool) {
+	if intendedStart < 0 {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.readCount++
+	latency := end - intendedStart
+	if !succeeded {
+		r.failedReadCount++
+		latency = max(latency, r.timeout)
+	}
+	r.readLatency.recordLatency(latency)
+}
+
+func (r *recorder) getAcknowledgedCount() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.acknowledgedCount
+}
+
+// findWorstP99 returns the highest transfer p99 of any windowSeconds consecutive
+// seconds, or that of the whole run if it is shorter. The load must have ended.
+func (r *recorder) findWorstP99(windowSeconds int) float64 {
+	worst := r.transferLatency.getMilliseconds(99)
+	if len(r.seconds) <= windowSeconds {
+		return worst
+	}
+	window := newLatencyHistogram(secondSignificantDigits)
+	for end := windowSeconds; end <= len(r.seconds); end++ {
+		window.Reset()
+		for _, second := range r.seconds[end-windowSeconds : end] {
+			window.Merge(second.transferLatency.Histogram)
+		}
+		worst = max(worst, window.getMilliseconds(99))
+	}
+	return worst
+}

@@ -1,0 +1,126 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/client"
+)
+
+type requestKind uint8
+
+// The first two kinds are indexes into transferAnswers.
+const (
+	kindTransfer requestKind = iota
+	kindDuplicate
+	kindRead
+)
+
+// request is one transfer, duplicate or balance read.
+type request struct {
+	kind requestKind
+	// sequence is the number of the transfer or of the read.
+	sequence      uint64
+	answers       *transferAnswers
+	intendedStart time.Duration
+}
+
+// prepareTransfer returns the next transfer, after starting its duplicate and
+// its share of the reads.
+func (l *Load) prepareTransfer(intendedStart time.Duration) request {
+	number, answers := l.answers.addTransfer()
+	original := request{kind: kindTransfer, sequence: uint64(number), answers: answers, intendedStart: intendedStart}
+	if terms, _ := l.ledger.deriveTerms(number); terms.isDuplicated {
+		duplicate := original
+		duplicate.kind = kindDuplicate
+		l.startRequest(duplicate)
+	}
+	readRatio := l.config.ReadsPerTransfer
+	for sequence := uint64(float64(number) * readRatio); sequence < uint64(float64(number+1)*readRatio); sequence++ {
+		l.startRequest(request{kind: kindRead, sequence: sequence, intendedStart: intendedStart})
+	}
+	return original
+}
+
+// startRequest counts a request as failed if the generator has no worker for it.
+func (l *Load) startRequest(r request) {
+	switch {
+	case l.workers.startJob(r):
+	case r.kind == kindRead:
+		l.recorder.recordRead(r.intendedStart, r.intendedStart, false)
+	default:
+		r.answers[r.kind].outcome = outcomeFailed
+		l.recorder.recordTransfer(transferSample{
+			outcome: outcomeFailed, isDuplicate: r.kind == kindDuplicate,
+			intendedStart: r.intendedStart, actualStart: l.GetElapsedTime(), end: l.GetElapsedTime(),
+		})
+	}
+}
+
+func (l *Load) runRequest(r request) {
+	// A shared parent context would serialize all workers on its mutex. Closing
+	// the clients cancels the requests instead.
+	ctx, cancel := context.WithDeadline(context.Background(), l.origin.Add(r.intendedStart+l.config.Timeout))
+	defer cancel()
+	if r.kind == kindRead {
+		l.readBalance(ctx, r)
+	} else {
+		l.submitTransfer(ctx, r)
+	}
+}
+
+func (l *Load) submitTransfer(ctx context.Context, r request) {
+	sample := transferSample{isDuplicate: r.kind == kindDuplicate, intendedStart: r.intendedStart, actualStart: l.GetElapsedTime()}
+	s := submissionPool.Get().(*submission)
+	defer submissionPool.Put(s)
+	s.ledger, s.transfer = l.ledger, l.ledger.deriveTransfer(transferNumber(r.sequence))
+	db := l.clients.getClient(r.sequence)
+	if sample.isDuplicate {
+		db = l.clients.getDuplicateClient(r.sequence)
+	}
+	commit := (*submission).commitBatch
+	if l.config.API == APIInteractive {
+		commit = (*submission).commitInteractively
+	}
+	result, err := commit(s, ctx, db)
+	sample.end, sample.commitStart, sample.retryCount = l.GetElapsedTime(), s.commitStart.Sub(l.origin), max(0, result.AttemptCount-1)
+
+	stored := &r.answers[r.kind]
+	if err == nil {
+		*stored = answer{result.CommitTimestamp, outcomeCommitted}
+		// Any acknowledged timestamp is a valid lower bound for later reads, so a
+		// race that stores an older one only weakens the check.
+		l.acknowledged[s.transfer.source].Store(uint64(result.CommitTimestamp))
+		l.acknowledged[s.transfer.target].Store(uint64(result.CommitTimestamp))
+	} else if rejection, ok := errors.AsType[rejectionError](err); ok {
+		*stored = rejection.answer
+	} else if ambiguous, ok := errors.AsType[*client.AmbiguousCommitError](err); ok {
+		stored.outcome = outcomeAmbiguous
+		l.answers.addAmbiguous(ambiguousCommit{number: s.transfer.number, id: ambiguous.ID, answer: stored})
+	} else {
+		stored.outcome = outcomeFailed
+		if !isTransient(err) {
+			l.violations.addViolation("transfer=%d failed unexpectedly: %v", s.transfer.number, err)
+		}
+	}
+	sample.outcome = stored.outcome
+	l.recorder.recordTransfer(sample)
+}
+
+func (l *Load) readBalance(ctx context.Context, r request) {
+	stream := newRandomStream(l.ledger.seed, streamReads, r.sequence)
+	read := balanceRead{owner: account(l.ledger.popularity.drawRank(&stream))}
+	read.acknowledged = client.Timestamp(l.acknowledged[read.owner].Load())
+	row, err := l.clients.getClient(r.sequence).Get(ctx, l.ledger.appendKey(make([]byte, 0, keyBytes), makeBalanceID(read.owner)))
+	l.recorder.recordRead(r.intendedStart, l.GetElapsedTime(), err == nil)
+	if err == nil {
+		read.timestamp = row.CommitTimestamp
+		read.balance, err = parseBalance(read.owner, row)
+	}
+	if err == nil {
+		l.answers.addRead(read)
+	} else if !isTransient(err) {
+		l.violations.addViolation("a read under load failed unexpectedly: %v", err)
+	}
+}

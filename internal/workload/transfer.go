@@ -1,0 +1,131 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/client"
+)
+
+// The positions of a batch's conditions. The idempotency key is first, so that
+// a duplicate is never reported as insufficient funds.
+const (
+	idempotencyOperationIndex = 0
+	debitOperationIndex       = 1
+)
+
+// rejectionError is a transfer that the ledger's rules refuse.
+type rejectionError struct{ answer }
+
+func (e rejectionError) Error() string { return "transfer rejected: " + e.outcome.String() }
+
+// submission sends one transfer. Its buffers are reused, because the client
+// keeps no reference to the arguments of a call.
+type submission struct {
+	ledger     *ledger
+	transfer   transfer
+	buffer     []byte
+	rowIDs     []keyID
+	operations []client.Operation
+	// commitStart is the time of the last commit call.
+	commitStart time.Time
+}
+
+var submissionPool = sync.Pool{New: func() any { return new(submission) }}
+
+func (s *submission) resetBuffers() { s.buffer, s.operations = s.buffer[:0], s.operations[:0] }
+
+// claimBytes returns the bytes that were appended to s.buffer to make extended.
+func (s *submission) claimBytes(extended []byte) []byte {
+	start := len(s.buffer)
+	s.buffer = extended
+	return extended[start:len(extended):len(extended)]
+}
+
+func (s *submission) makeKey(id keyID) []byte { return s.claimBytes(s.ledger.appendKey(s.buffer, id)) }
+
+func (s *submission) makeBalanceKey(owner account) []byte { return s.makeKey(makeBalanceID(owner)) }
+
+func (s *submission) formatBalance(balance int64) []byte {
+	return s.claimBytes(strconv.AppendInt(s.buffer, balance, 10))
+}
+
+// listOperations returns the transfer's 4 to 12 writes. insert creates a row.
+func (s *submission) listOperations(insert func(key, value []byte) client.Operation, debit, credit client.Operation) []client.Operation {
+	s.rowIDs = s.ledger.appendRowIDs(s.rowIDs[:0], s.transfer.transferTerms)
+	for _, id := range s.rowIDs {
+		s.operations = append(s.operations, insert(s.makeKey(id), s.claimBytes(s.ledger.appendRowValue(s.buffer, id))))
+		if id.getRow() == rowIdempotency {
+			s.operations = append(s.operations, debit, credit)
+		}
+	}
+	if s.ledger.feeAccountCount > 0 {
+		s.operations = append(s.operations, client.Add(s.makeBalanceKey(s.transfer.feeAccount), s.transfer.fee))
+	}
+	return s.operations
+}
+
+// commitBatch sends the whole transfer in one request.
+func (s *submission) commitBatch(ctx context.Context, db *client.DB) (client.CommitResult, error) {
+	s.resetBuffers()
+	operations := s.listOperations(client.PutIfAbsent,
+		client.Add(s.makeBalanceKey(s.transfer.source), -s.transfer.getDebit()),
+		client.Add(s.makeBalanceKey(s.transfer.target), s.transfer.amount))
+	s.commitStart = time.Now()
+	result, err := db.CommitBatch(ctx, operations...)
+	if failed, ok := errors.AsType[*client.ConditionFailedError](err); ok {
+		switch {
+		case failed.OperationIndex == idempotencyOperationIndex && failed.Failure == client.FailureKeyExists:
+			err = rejectionError{answer{failed.ReadTimestamp, outcomeDuplicate}}
+		case failed.OperationIndex == debitOperationIndex && failed.Failure == client.FailureBelowMinimum:
+			err = rejectionError{answer{failed.ReadTimestamp, outcomeInsufficientFunds}}
+		}
+	}
+	return result, err
+}
+
+// commitInteractively reads the idempotency key and both balances, then writes
+// and commits without a pause.
+func (s *submission) commitInteractively(ctx context.Context, db *client.DB) (client.CommitResult, error) {
+	t := &s.transfer
+	return db.RunTransaction(ctx, func(txn *client.Transaction) error {
+		s.resetBuffers()
+		sourceKey, targetKey := s.makeBalanceKey(t.source), s.makeBalanceKey(t.target)
+		rows, err := txn.GetManyForUpdate(ctx, s.makeKey(makeRowID(t.number, rowIdempotency)), sourceKey, targetKey)
+		if err != nil {
+			return err
+		}
+		receipt, source, target := rows[0], rows[1], rows[2]
+		sourceBalance, sourceErr := parseBalance(t.source, source)
+		targetBalance, targetErr := parseBalance(t.target, target)
+		// The newest version that was read is the earliest timestamp at which the
+		// three rows can be one snapshot.
+		readTimestamp := max(receipt.CommitTimestamp, source.CommitTimestamp, target.CommitTimestamp)
+		switch {
+		case sourceErr != nil || targetErr != nil:
+			return errors.Join(sourceErr, targetErr)
+		case receipt.Exists:
+			return rejectionError{answer{readTimestamp, outcomeDuplicate}}
+		case sourceBalance < t.getDebit():
+			return rejectionError{answer{readTimestamp, outcomeInsufficientFunds}}
+		}
+		err = txn.Apply(ctx, s.listOperations(client.Put,
+			client.Put(sourceKey, s.formatBalance(sourceBalance-t.getDebit())),
+			client.Put(targetKey, s.formatBalance(targetBalance+t.amount)))...)
+		s.commitStart = time.Now()
+		return err
+	})
+}
+
+// parseBalance returns an error unless the row holds a valid balance.
+func parseBalance(owner account, row client.Row) (int64, error) {
+	balance, err := strconv.ParseInt(string(row.Value), 10, 64)
+	if !row.Exists || err != nil || balance < 0 {
+		return 0, fmt.Errorf("account=%d has exists=%t and value=%q, expected a non-negative integer", owner, row.Exists, row.Value)
+	}
+	return balance, nil
+}
