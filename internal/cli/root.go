@@ -76,6 +76,9 @@ func newRootCommand() *cobra.Command {
 		newScanCommand(),
 		newBatchCommand(),
 		newOutcomeCommand(),
+		newClusterCommand(),
+		newBenchCommand(),
+		newDemoCommand(),
 	)
 	return root
 }

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/lemonfield-pay/parakv/internal/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/workload"
+)
+
+// benchResult is the JSON output of `bench`.
+type benchResult struct {
+	*workload.Report
+	Local bool `json:"local"`
+	*localBenchFields
+}
+
+// localBenchFields are the JSON fields that only a run with --local has.
+type localBenchFields struct {
+	Nodes               int      `json:"nodes"`
+	Ranges              int      `json:"ranges"`
+	Groups              int      `json:"groups"`
+	ZoneDelayMS         float64  `json:"zone_delay_ms"`
+	ZoneJitterMS        float64  `json:"zone_jitter_ms"`
+	NodeFlags           []string `json:"node_flags,omitempty"`
+	ClusterStartSeconds float64  `json:"cluster_start_seconds"`
+}
+
+func newBenchCommand() *cobra.Command {
+	config, options := workload.GetDefaultConfig(), localcluster.GetDefaultOptions()
+	command := &cobra.Command{
+		Use:   "bench (--endpoints ADDRESSES | --local)",
+		Short: "Run the ledger workload, measure it and check every answer",
+		Example: "  parakv bench --local --rate 5000 --duration 30s\n" +
+			"  parakv bench --endpoints 127.0.0.1:7001 --rate 0 --api interactive --skew 0 --json",
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	addWorkloadFlags(flags, &config)
+	asJSON := flags.Bool("json", false, "print the report as one JSON object")
+	isLocal := flags.Bool("local", false, "run against a temporary local cluster, described by the flags below")
+	localFlags := newClusterFlagSet(&options)
+	parentDirectory := localFlags.String("directory", "", "directory on a disk in which to create the temporary cluster")
+	flags.AddFlagSet(localFlags)
+	command.MarkFlagsOneRequired("endpoints", "local")
+	command.MarkFlagsMutuallyExclusive("endpoints", "local")
+
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		localFlags.VisitAll(func(flag *pflag.Flag) {
+			if flag.Changed && !*isLocal {
+				err = fmt.Errorf("%s=%s needs --local", flag.Name, flag.Value)
+			}
+		})
+		if err = errors.Join(err, config.Validate()); err != nil {
+			return err
+		}
+		if !flags.Changed("discovery") {
+			config.Discovery = config.Zone == ""
+		}
+		var result benchResult
+		if *isLocal {
+			result, err = runLocalWorkload(command, *parentDirectory, options, func(*localcluster.Cluster) workload.Config { return config })
+		} else {
+			result.Report, err = runWorkload(command, config)
+		}
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			err = json.NewEncoder(command.OutOrStdout()).Encode(result)
+		} else {
+			err = printBenchResult(command.OutOrStdout(), result)
+		}
+		return errors.Join(err, checkViolations(result.Report))
+	}
+	return command
+}
+
+func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config) {
+	flags.StringSliceVar(&config.Endpoints, "endpoints", nil, "HOST:PORT addresses of nodes of an existing cluster")
+	flags.Float64Var(&config.Rate, "rate", config.Rate, "transfers per second with Poisson arrivals; 0 is a closed loop at peak throughput")
+	flags.IntVar(&config.ClientCount, "clients", 0, "concurrent transfers of the closed loop (default: derived from the cluster's size)")
+	flags.DurationVar(&config.Duration, "duration", config.Duration, "measured time")
+	flags.DurationVar(&config.Warmup, "warmup", config.Warmup, "unmeasured load before the measured time")
+	flags.DurationVar(&config.Timeout, "timeout", config.Timeout, "limit of one transfer or read, from its intended start")
+	flags.IntVar(&config.AccountCount, "accounts", config.AccountCount, "number of accounts")
+	flags.Uint64Var(&config.Seed, "seed", config.Seed, "seed of the transfers and their arrivals")
+	flags.Lookup("seed").DefValue = "random"
+	flags.StringVar((*string)(&config.API), "api", string(config.API), "batch, or interactive to read both balances and then write")
+	flags.Float64Var(&config.Skew, "skew", config.Skew, "Zipf exponent for both accounts; 0 is uniform")
+	flags.IntVar(&config.FeeAccountCount, "fee-accounts", 0, "number of balances that receive the fees; with 0, each fee is a new row")
+	flags.StringVar((*string)(&config.KeyLayout), "key-layout", string(config.KeyLayout), "spread, or sequential for time-ordered audit keys")
+	flags.Float64Var(&config.ReadsPerTransfer, "reads-per-transfer", config.ReadsPerTransfer, "concurrent balance reads per transfer")
+	flags.BoolVar(&config.Audit, "audit", false, "read all balances from snapshots repeatedly during the load")
+	flags.StringVar((*string)(&config.CommitProtocol), "commit-protocol", string(config.CommitProtocol), "parallel or two-round")
+	flags.StringVar(&config.Zone, "zone", "", "put all clients in this zone (default: spread them over the zones)")
+	flags.BoolVar(&config.Discovery, "discovery", false, "also use nodes that --endpoints does not list (default: true without --zone)")
+	flags.TimeVar(&config.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which the warm-up starts, to align several processes")
+	flags.BoolVar(&config.IncludeHistograms, "histograms", false, "add mergeable HdrHistogram encodings to the JSON output")
+}
+
+func runWorkload(command *cobra.Command, config workload.Config) (*workload.Report, error) {
+	// A collection delays the generator, and the delay counts as latency. The
+	// generator's heap is small, so it can afford fewer collections.
+	const generatorGCPercent = 400
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(generatorGCPercent))
+	}
+	progress := newProgressDisplay(command.ErrOrStderr())
+	defer progress.clearProgress()
+	config.ReportProgress = progress.showProgress
+	return workload.Run(command.Context(), config)
+}
+
+// runLocalWorkload runs the workload that configure returns on a temporary cluster.
+func runLocalWorkload(
+	command *cobra.Command, parentDirectory string, options localcluster.Options, configure func(*localcluster.Cluster) workload.Config,
+) (benchResult, error) {
+	cluster, startDuration, err := startCluster(command, localcluster.StartTemporary, parentDirectory, options)
+	if err != nil {
+		return benchResult{}, err
+	}
+	config := configure(cluster)
+	config.Endpoints = localcluster.ListAddresses(cluster.ListNodes())
+	report, err := runWorkload(command, config)
+	// The logs are about to be deleted, and they explain a node that has exited.
+	if exitErr := cluster.CheckRunning(); exitErr != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "parakv: warning:", exitErr)
+	}
+	return benchResult{Report: report, Local: true, localBenchFields: &localBenchFields{
+		Nodes: options.NodeCount, Ranges: options.RangeCount, Groups: options.GroupCount, NodeFlags: options.NodeFlags,
+		ZoneDelayMS: options.ZoneDelay.Seconds() * 1000, ZoneJitterMS: options.ZoneJitter.Seconds() * 1000,
+		ClusterStartSeconds: startDuration.Seconds(),
+	}}, errors.Join(err, cluster.Close())
+}
+
+func checkViolations(report *workload.Report) error {
+	if report.ViolationCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("the ledger check failed with violation_count=%d and seed=%d; the first: %s", report.ViolationCount, report.Seed, report.Violations[0])
+}

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+)
+
+func printBenchResult(output io.Writer, result benchResult) error {
+	table := newAlignedWriter(output)
+	fmt.Fprintf(table, "Cluster\t%d nodes, %d ranges, %d groups", result.NodeCount, result.RangeCount, result.GroupCount)
+	if result.Local {
+		fmt.Fprintf(table, ", %g ms one-way zone delay, ready after %.1f s", result.ZoneDelayMS, result.ClusterStartSeconds)
+	}
+	fmt.Fprintf(table, "\nWorkload\t%s API, %s commit, %d accounts, skew %g, seed %d\n",
+		result.API, result.CommitProtocol, result.AccountCount, result.Skew, result.Seed)
+	loop := "open loop"
+	if result.ClientCount > 0 {
+		loop = fmt.Sprintf("closed loop of %d clients", result.ClientCount)
+	}
+	fmt.Fprintf(table, "Throughput\t%.0f committed/s of %.0f offered/s, %s, %.1f s after a %g s warm-up\n",
+		result.CommittedPerSecond, result.OfferedPerSecond, loop, result.MeasuredSeconds, result.WarmupSeconds)
+	fmt.Fprintf(table, "Round trip R\t%.2f ms, one consensus round on the idle cluster\n", result.ConsensusRoundTripMS)
+	fmt.Fprintf(table, "Commit\tp50 %.2f ms (R%+.2f), p99 %.2f ms (R%+.2f)\n",
+		result.CommitP50MS, result.CommitP50MS-result.ConsensusRoundTripMS, result.CommitP99MS, result.CommitP99MS-result.ConsensusRoundTripMS)
+	fmt.Fprintf(table, "Transfer\tp50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, p99 of the worst 10 s %.2f ms\n",
+		result.TransferP50MS, result.TransferP99MS, result.TransferP999MS, result.Worst10sTransferP99MS)
+	fmt.Fprintf(table, "Read\tp50 %.2f ms, p99 %.2f ms, %d reads, %d failed\n", result.ReadP50MS, result.ReadP99MS, result.ReadCount, result.FailedReadCount)
+	fmt.Fprintf(table, "Answers\t%d committed, %d rejected, %d failed, %d ambiguous, %d retries\n",
+		result.CommittedCount, result.RejectedCount, result.FailedCount, result.AmbiguousCount, result.RetryCount)
+	fmt.Fprintf(table, "Nodes\t%.0f µs of CPU per transfer (%.1f cores), peak %d MiB per node, %d locks at the end\n",
+		result.CPUMicrosecondsPerTransfer, result.NodeCPUCores, result.PeakNodeMemoryBytes>>20, result.UnresolvedLockCount)
+	fmt.Fprintf(table, "Generator\t%.0f µs of CPU per transfer, start lag p50 %.2f ms, p99 %.2f ms\n",
+		result.GeneratorCPUMicrosecondsPerTransfer, result.GeneratorLagP50MS, result.GeneratorLagP99MS)
+	verdict := "verified"
+	if result.ViolationCount > 0 {
+		verdict = "WRONG"
+	}
+	fmt.Fprintf(table, "Ledger\t%s: %d violations in %d transfers, %d keys and %d snapshots, checked in %.1f s\n",
+		verdict, result.ViolationCount, result.CheckedTransferCount, result.CheckedKeyCount, result.SnapshotCount, result.CheckSeconds)
+	for _, violation := range result.Violations {
+		fmt.Fprintf(table, "\t%s\n", violation)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/spf13/pflag"
+
+	"github.com/lemonfield-pay/parakv/internal/localcluster"
+)
+
+// newClusterFlagSet returns the flags of `cluster start` that describe the
+// cluster. Their defaults are the current values of options.
+func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("cluster", pflag.ContinueOnError)
+	flags.IntVar(&options.NodeCount, "nodes", options.NodeCount, "number of nodes, assigned to zones a, b and c in turn")
+	flags.IntVar(&options.RangeCount, "ranges", options.RangeCount, "number of ranges, split evenly by the first 4 key bytes")
+	flags.IntVar(&options.GroupCount, "groups", options.GroupCount, "number of Raft groups (default: derived from the node count)")
+	flags.DurationVar(&options.ZoneDelay, "zone-delay", options.ZoneDelay, "one-way delay on every link between zones")
+	flags.DurationVar(&options.ZoneJitter, "zone-jitter", options.ZoneJitter, "upper bound of a random extra delay between zones")
+	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "first of two consecutive ports per node (default: free ports)")
+	flags.BoolVar(&options.EnableFaultInjection, "enable-fault-injection", options.EnableFaultInjection, "permit partitions and other injected faults")
+	flags.StringArrayVar(&options.NodeFlags, "node-flag", options.NodeFlags, "extra argument for every node, as in --node-flag=--shards=2; repeatable")
+	return flags
+}
+
+// mergeStoredOptions returns the options of the existing cluster in directory,
+// overridden by the flags that were set. Without a cluster it returns given.
+func mergeStoredOptions(directory string, given localcluster.Options, givenFlags *pflag.FlagSet) (localcluster.Options, error) {
+	merged, err := localcluster.ReadOptions(directory)
+	if errors.Is(err, localcluster.ErrNoCluster) {
+		return given, nil
+	}
+	newClusterFlagSet(&merged).VisitAll(func(flag *pflag.Flag) {
+		switch givenFlag := givenFlags.Lookup(flag.Name); {
+		case !givenFlag.Changed:
+		case flag.Name == "node-flag":
+			merged.NodeFlags = slices.DeleteFunc(given.NodeFlags, func(argument string) bool { return argument == "" })
+		default:
+			err = errors.Join(err, flag.Value.Set(givenFlag.Value.String()))
+		}
+	})
+	return merged, err
+}

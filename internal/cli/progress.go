@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+)
+
+// progressDisplay shows the current stage of a long command on a terminal, and
+// nothing elsewhere. It is safe for concurrent use.
+type progressDisplay struct {
+	terminal io.Writer
+	mutex    sync.Mutex
+	stage    string
+	bar      *progressbar.ProgressBar
+}
+
+func newProgressDisplay(output io.Writer) *progressDisplay {
+	if file, ok := output.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+		return &progressDisplay{terminal: output}
+	}
+	return &progressDisplay{}
+}
+
+// showProgress shows a spinner if total is 0.
+func (p *progressDisplay) showProgress(stage string, completed, total int) {
+	if p.terminal == nil {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if stage != p.stage {
+		p.removeBar()
+		if total == 0 {
+			total = -1
+		}
+		p.stage = stage
+		p.bar = progressbar.NewOptions(total, progressbar.OptionSetWriter(p.terminal), progressbar.OptionSetDescription(stage),
+			progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish(), progressbar.OptionSetRenderBlankState(true))
+	}
+	// A failed write to the terminal must not fail the command.
+	_ = p.bar.Set(completed)
+}
+
+// clearProgress must precede any other output.
+func (p *progressDisplay) clearProgress() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.removeBar()
+}
+
+func (p *progressDisplay) removeBar() {
+	if p.bar != nil {
+		_ = p.bar.Finish()
+	}
+	p.stage, p.bar = "", nil
+}
