@@ -45,6 +45,10 @@ func GetDefaultOptions() Options {
 
 func (o Options) countPorts() int { return 2 * o.NodeCount }
 
+func (o Options) getPorts() portRange {
+	return portRange{First: o.BasePort, Last: o.BasePort + o.countPorts() - 1}
+}
+
 func (o Options) validate() error {
 	maxBasePort := math.MaxUint16 - o.countPorts() + 1
 	switch {

@@ -65,7 +65,7 @@ func reservePorts(directory string, options Options) (int, error) {
 			reserved = append(reserved, ports)
 		}
 	}
-	ports := portRange{First: options.BasePort, Last: options.BasePort + options.countPorts() - 1}
+	ports := options.getPorts()
 	if options.BasePort == 0 {
 		ports, err = findFreePorts(options.countPorts(), append(reserved, getEphemeralPorts()))
 	} else if err = ports.checkAvailable(); err != nil {

@@ -36,7 +36,7 @@ func StartTemporary(ctx context.Context, parentDirectory string, options Options
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	directory, err := createDiskDirectory(parentDirectory)
+	directory, err := CreateDiskDirectory(parentDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -53,9 +53,10 @@ func StartTemporary(ctx context.Context, parentDirectory string, options Options
 	return cluster, nil
 }
 
-// createDiskDirectory refuses a file system in memory, where a sync is free and
-// latency figures would be meaningless.
-func createDiskDirectory(parentDirectory string) (string, error) {
+// CreateDiskDirectory creates a directory below parentDirectory, or below a
+// default if that is empty. It refuses a file system in memory, where a sync is
+// free and latency figures would be meaningless.
+func CreateDiskDirectory(parentDirectory string) (string, error) {
 	candidates := []string{parentDirectory}
 	if parentDirectory == "" {
 		candidates = []string{os.TempDir(), "/var/tmp", "."}

@@ -39,9 +39,10 @@ const (
 	rowFee         rowIndex = 1
 	rowFirstAudit  rowIndex = 2
 	// rowBalance marks a keyID that holds an account instead of a transfer.
-	rowBalance   rowIndex = 15
-	rowIndexBits          = 4
+	rowBalance rowIndex = 1<<rowIndexBits - 1
 )
+
+const rowIndexBits = 4
 
 // keyID identifies a key within a run: a transfer or account, then a rowIndex.
 type keyID uint64

@@ -40,15 +40,27 @@ func (l *Load) isOver(offset time.Duration) bool { return int64(offset) >= l.end
 // GetElapsedTime returns the time since the end of the warm-up.
 func (l *Load) GetElapsedTime() time.Duration { return time.Since(l.origin) }
 
-// WaitForCommits returns once commitCount more transfers have been acknowledged.
-func (l *Load) WaitForCommits(ctx context.Context, commitCount int) error {
-	initialCount := l.recorder.getAcknowledgedCount()
-	for l.recorder.getAcknowledgedCount()-initialCount < commitCount {
+// WaitForCommits returns once count more transfers have been acknowledged.
+func (l *Load) WaitForCommits(ctx context.Context, count int) error {
+	return l.waitForAnswers(ctx, count, outcomeCommitted)
+}
+
+// WaitForFailures returns once count more transfers have failed or are ambiguous.
+func (l *Load) WaitForFailures(ctx context.Context, count int) error {
+	return l.waitForAnswers(ctx, count, outcomeFailed, outcomeAmbiguous)
+}
+
+func (l *Load) waitForAnswers(ctx context.Context, expectedCount int, outcomes ...outcome) error {
+	initialCount := l.recorder.countAnswers(outcomes...)
+	for {
+		count := l.recorder.countAnswers(outcomes...) - initialCount
+		if count >= expectedCount {
+			return nil
+		}
 		if err := sleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
-			return fmt.Errorf("%d of commit_count=%d transfers committed: %w", l.recorder.getAcknowledgedCount()-initialCount, commitCount, err)
+			return fmt.Errorf("%d transfers ended as %q, expected %d: %w", count, outcomes, expectedCount, err)
 		}
 	}
-	return nil
 }
 
 // runLoad runs the warm-up and the measured interval, and returns when every
@@ -122,7 +134,7 @@ func (l *Load) measureUsage(ctx context.Context) (loadUsage, error) {
 			return loadUsage{}, err
 		}
 	}
-	usage.acknowledgedCount, usage.duration = l.recorder.getAcknowledgedCount(), l.GetElapsedTime()
+	usage.acknowledgedCount, usage.duration = l.recorder.countAnswers(outcomeCommitted), l.GetElapsedTime()
 	usage.generatorCPUTime = readOwnCPUTime() - initialCPUTime
 	return usage, nil
 }

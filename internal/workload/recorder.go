@@ -58,9 +58,9 @@ type recorder struct {
 	seconds                                               []*secondRecord
 	offeredCount, retryCount                              int
 	readCount, failedReadCount                            int
-	// acknowledgedCount counts the commits that were answered after the warm-up,
-	// whenever they started.
-	acknowledgedCount int
+	// answerCounts counts the answers that arrived after the warm-up, whenever
+	// their transfers started.
+	answerCounts [outcomeCount]int
 }
 
 func newRecorder(timeout time.Duration) *recorder {
@@ -76,8 +76,8 @@ func newRecorder(timeout time.Duration) *recorder {
 func (r *recorder) recordTransfer(sample transferSample) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if sample.outcome == outcomeCommitted && sample.end >= 0 {
-		r.acknowledgedCount++
+	if sample.end >= 0 {
+		r.answerCounts[sample.outcome]++
 	}
 	if sample.intendedStart < 0 {
 		return
@@ -121,10 +121,13 @@ func (r *recorder) recordRead(intendedStart, end time.Duration, succeeded bool) 
 	r.readLatency.recordLatency(latency)
 }
 
-func (r *recorder) getAcknowledgedCount() int {
+func (r *recorder) countAnswers(outcomes ...outcome) (count int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.acknowledgedCount
+	for _, outcome := range outcomes {
+		count += r.answerCounts[outcome]
+	}
+	return count
 }
 
 // findWorstP99 returns the highest transfer p99 of any windowSeconds consecutive

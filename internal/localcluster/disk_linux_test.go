@@ -1,0 +1,17 @@
+package localcluster
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestTemporaryClusterRefusesTmpfs(t *testing.T) {
+	const directory = "/dev/shm"
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(directory, &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC {
+		t.Skipf("%s is not a tmpfs", directory)
+	}
+	_, err := StartTemporary(t.Context(), directory, GetDefaultOptions())
+	checkErrorContains(t, err, "tmpfs")
+}
