@@ -232,3 +232,17 @@ func (g *Group) FindReplica(node kv.NodeID) kv.ReplicaID {
 	}
 	return 0
 }
+
+// IsInitial reports whether the group has the replicas that it was founded with.
+func (g *Group) IsInitial() bool {
+	return !slices.ContainsFunc(g.Replicas, func(id kv.ReplicaID) bool { return id != kv.MakeReplicaID(id.Node(), initialVersion) })
+}
+
+// MakeSuccessor returns a copy with the next Version. The caller may change its
+// Nodes and replace a group's Replicas.
+func (d *Directory) MakeSuccessor() *Directory {
+	next := *d
+	next.Version++
+	next.Nodes, next.Groups = slices.Clone(d.Nodes), slices.Clone(d.Groups)
+	return &next
+}

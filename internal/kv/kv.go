@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
@@ -91,6 +92,33 @@ func (s Span) Intersect(other Span) Span {
 		s.End = other.End
 	}
 	return s
+}
+
+// MergeSpans returns the union of spans as sorted, disjoint spans. It reuses the slice.
+func MergeSpans(spans []Span) []Span {
+	slices.SortFunc(spans, func(left, right Span) int { return bytes.Compare(left.Start, right.Start) })
+	merged := spans[:0]
+	for _, span := range spans {
+		last := len(merged) - 1
+		switch {
+		case span.IsEmpty():
+		case last < 0 || (len(merged[last].End) > 0 && bytes.Compare(span.Start, merged[last].End) > 0):
+			merged = append(merged, span)
+		case len(merged[last].End) > 0 && (len(span.End) == 0 || bytes.Compare(span.End, merged[last].End) > 0):
+			merged[last].End = span.End
+		}
+	}
+	return merged
+}
+
+// SplitAfter returns the part of the span that a scan has covered once it has
+// returned key, and the part that remains.
+func (s Span) SplitAfter(key []byte, reverse bool) (covered, remaining Span) {
+	if reverse {
+		return Span{Start: key, End: s.End}, Span{Start: s.Start, End: key}
+	}
+	next := NextKey(key)
+	return Span{Start: s.Start, End: next}, Span{Start: next, End: s.End}
 }
 
 // Code implements codec.Value.

@@ -1,0 +1,31 @@
+package coordinator
+
+// indexer numbers distinct small integers in order of first use, without hashing
+// or clearing. One use must end before the next reset.
+type indexer struct {
+	slots      []indexerSlot
+	generation uint64
+	count      int
+}
+
+type indexerSlot struct {
+	generation uint64
+	index      int
+}
+
+func (x *indexer) reset() {
+	x.generation++
+	x.count = 0
+}
+
+func (x *indexer) getIndex(value int) (index int, isNew bool) {
+	if value >= len(x.slots) {
+		x.slots = append(x.slots, make([]indexerSlot, value+1-len(x.slots))...)
+	}
+	slot := &x.slots[value]
+	if isNew = slot.generation != x.generation; isNew {
+		*slot = indexerSlot{generation: x.generation, index: x.count}
+		x.count++
+	}
+	return slot.index, isNew
+}

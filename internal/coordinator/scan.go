@@ -1,0 +1,179 @@
+package coordinator
+
+import (
+	"cmp"
+	"math"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/router"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+const (
+	// pageBytes ends a page. With one more row, that stays below gRPC's default 4 MiB.
+	pageBytes = 2 << 20
+	// A scan reads a window of ranges in parallel. The window grows while ranges
+	// are small, and each range may return windowGrowth times its share of a page.
+	windowGrowth  = 4
+	maxWindowSize = 512
+
+	pageTokenVersion = 1
+)
+
+// page collects the rows of one scan response.
+type page struct {
+	// span is the keys that the page starts from.
+	span        kv.Span
+	reverse     bool
+	timestamp   hlc.Timestamp
+	maxRowCount int
+	rows        []wire.Row
+	byteCount   int
+	// lastKey is the end of the page, or nil if the page reaches the end of span.
+	lastKey []byte
+}
+
+// pageToken resumes a scan after lastKey.
+type pageToken struct {
+	timestamp hlc.Timestamp
+	lastKey   []byte
+}
+
+func (p *pageToken) Code(c *codec.Codec) {
+	c.Version("page_token", pageTokenVersion)
+	codec.Fixed(c, &p.timestamp)
+	c.Bytes(&p.lastKey)
+}
+
+func parseSpan(span *parakvv1.Span) (kv.Span, *parakvv1.Error) {
+	parsed := kv.Span{Start: span.GetStart(), End: span.GetEnd()}
+	if len(parsed.End) > 0 && string(parsed.Start) > string(parsed.End) {
+		return parsed, parakvv1.NewError(reasonInvalid, "span start %.200q is above its end %.200q", parsed.Start, parsed.End)
+	}
+	// A bound may be the successor of the longest key.
+	return parsed, parakvv1.CheckLimit("span_bound_bytes", max(len(parsed.Start), len(parsed.End)), parakvv1.MaxKeyBytes+1)
+}
+
+// newPage returns an empty page. Its timestamp is zero if the request pins none.
+func newPage(request *parakvv1.ScanRequest) (*page, *parakvv1.Error) {
+	span, failure := parseSpan(request.GetSpan())
+	if failure != nil {
+		return nil, failure
+	}
+	p := &page{
+		span: span, reverse: request.GetReverse(), timestamp: hlc.Timestamp(request.GetReadTimestamp()),
+		maxRowCount: cmp.Or(int(min(request.GetLimit(), math.MaxInt32)), math.MaxInt32),
+	}
+	if len(request.GetPageToken()) == 0 {
+		return p, nil
+	}
+	var token pageToken
+	if err := codec.Decode(request.PageToken, &token); err != nil {
+		return nil, parakvv1.NewError(reasonInvalid, "page_token: %v", err)
+	}
+	if token.timestamp == 0 || parakvv1.ValidateKey(token.lastKey) != nil || !span.Contains(token.lastKey) {
+		return nil, parakvv1.NewError(reasonInvalid, "page_token does not belong to this span")
+	}
+	if p.timestamp != 0 && p.timestamp != token.timestamp {
+		return nil, parakvv1.NewError(reasonInvalid, "read_timestamp=%d differs from the page_token's %d", p.timestamp, token.timestamp)
+	}
+	_, p.span = span.SplitAfter(token.lastKey, p.reverse)
+	p.timestamp = token.timestamp
+	return p, nil
+}
+
+// add appends a row and reports whether the page has room for more.
+func (p *page) add(row wire.Row) bool {
+	p.rows, p.byteCount = append(p.rows, row), p.byteCount+row.CountBytes()
+	if len(p.rows) < p.maxRowCount && p.byteCount < pageBytes {
+		return true
+	}
+	p.lastKey = row.Key
+	return false
+}
+
+func (p *page) getCoveredSpan() kv.Span {
+	if p.lastKey == nil {
+		return p.span
+	}
+	covered, _ := p.span.SplitAfter(p.lastKey, p.reverse)
+	return covered
+}
+
+func makeRow(key []byte, version kv.Version) *parakvv1.Row {
+	return &parakvv1.Row{Key: key, Value: version.Value, Exists: version.Exists, CommitTimestamp: uint64(version.Timestamp)}
+}
+
+func (p *page) toResponse() *parakvv1.ScanResponse {
+	response := &parakvv1.ScanResponse{Rows: make([]*parakvv1.Row, len(p.rows)), ReadTimestamp: uint64(p.timestamp)}
+	for index, row := range p.rows {
+		response.Rows[index] = makeRow(row.Key, row.Version)
+	}
+	if p.lastKey != nil {
+		response.NextPageToken = codec.Append(nil, &pageToken{timestamp: p.timestamp, lastKey: p.lastKey})
+	}
+	return response
+}
+
+// fillPage reads remaining at the page's timestamp, windowSize ranges at a time.
+func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func()) {
+	directory := r.context.Directory
+	first, end := directory.FindRangeIndexes(remaining)
+	if first == end {
+		done()
+		return
+	}
+	count := min(windowSize, end-first)
+	results, calls, consumedCount := make([]*wire.ScanResult, count), make([]*router.Call, count), 0
+	endWindow := func() {
+		for _, call := range calls {
+			r.router.Cancel(call)
+		}
+	}
+	// consume takes results in key order, so a lock beyond the page delays nothing.
+	consume := func() {
+		for ; consumedCount < count && results[consumedCount] != nil; consumedCount++ {
+			result := results[consumedCount]
+			for _, row := range result.Rows {
+				if !p.add(row) {
+					endWindow()
+					done()
+					return
+				}
+			}
+			if result.Truncated {
+				endWindow()
+				_, rest := remaining.SplitAfter(result.Rows[len(result.Rows)-1].Key, p.reverse)
+				r.fillPage(p, rest, max(1, windowSize/windowGrowth), done)
+				return
+			}
+		}
+		switch {
+		case consumedCount < count:
+		case count == end-first:
+			done()
+		case p.reverse:
+			r.fillPage(p, kv.Span{Start: remaining.Start, End: directory.Ranges[end-count].Start}, min(windowSize*windowGrowth, maxWindowSize), done)
+		default:
+			r.fillPage(p, kv.Span{Start: directory.Ranges[first+count].Start, End: remaining.End}, min(windowSize*windowGrowth, maxWindowSize), done)
+		}
+	}
+	freeBytes := pageBytes - p.byteCount
+	for position := range count {
+		index := first + position
+		if p.reverse {
+			index = end - 1 - position
+		}
+		request := &wire.Scan{
+			Reader: r.transaction, Span: directory.GetRangeSpan(index).Intersect(remaining), Timestamp: p.timestamp, Reverse: p.reverse,
+			MaxRowCount: uint32(p.maxRowCount - len(p.rows)), MaxBytes: uint32(min(freeBytes, freeBytes*windowGrowth/count)),
+		}
+		calls[position] = startCall(r, directory.Ranges[index].Group, request, func(result *wire.ScanResult) {
+			results[position] = result
+			consume()
+		})
+	}
+}

@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/router"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+func (c *Coordinator) newStandaloneReader(deadline time.Duration, respond Respond) *reader {
+	return &reader{Coordinator: c, calls: &router.CallSet{}, deadline: deadline, onFailure: respond.fail}
+}
+
+// awaitTimestamp calls done once a client's read timestamp is in the past. The
+// clock never observes a client's value, which could otherwise drag it ahead.
+func (r *reader) awaitTimestamp(timestamp hlc.Timestamp, done func()) {
+	now, retention := r.context.Clock.Now(), r.context.Directory.Settings.HistoryRetention
+	switch {
+	case timestamp > now.Add(maxClockLag):
+		r.fail(parakvv1.NewError(reasonInvalid, "read_timestamp=%d is in the future; cluster time is %d", timestamp, now))
+	case timestamp > now && r.context.Now >= r.deadline:
+		r.fail(parakvv1.NewError(reasonUnavailable, "the clock of node %d has not reached read_timestamp=%d", r.context.NodeID, timestamp))
+	case timestamp > now:
+		r.runAfter(0, func() { r.awaitTimestamp(timestamp, done) })
+	case timestamp != 0 && now.Sub(timestamp) > retention:
+		r.fail(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED,
+			"read_timestamp=%d is %v old, which exceeds history_retention=%v", timestamp, now.Sub(timestamp), retention))
+	default:
+		done()
+	}
+}
+
+func validateKeys(keys [][]byte) *parakvv1.Error {
+	for _, key := range keys {
+		if failure := parakvv1.ValidateKey(key); failure != nil {
+			return failure
+		}
+	}
+	return parakvv1.CheckLimit("read_key_count", len(keys), parakvv1.MaxReadKeyCount)
+}
+
+func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Duration, respond Respond) {
+	keys, timestamp := request.GetKeys(), hlc.Timestamp(request.GetReadTimestamp())
+	failure := validateKeys(keys)
+	if request.GetForUpdate() {
+		failure = parakvv1.NewError(reasonInvalid, "for_update is set outside a transaction")
+	}
+	if failure != nil {
+		respond.fail(failure)
+		return
+	}
+	r := c.newStandaloneReader(deadline, respond)
+	r.awaitTimestamp(timestamp, func() {
+		r.readKeys(wire.Read{Keys: keys, Timestamp: timestamp, Fresh: timestamp == 0}, func(result keyReadResult) {
+			response := &parakvv1.GetResponse{Rows: make([]*parakvv1.Row, len(keys)), ReadTimestamp: uint64(result.validThrough)}
+			if timestamp != 0 {
+				response.ReadTimestamp = uint64(timestamp)
+			}
+			for index, key := range keys {
+				response.Rows[index] = makeRow(key, result.versions[index])
+			}
+			respond(&parakvv1.Response{Body: &parakvv1.Response_Get{Get: response}})
+		})
+	})
+}
+
+func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, deadline time.Duration, respond Respond) {
+	p, failure := newPage(request)
+	if failure != nil {
+		respond.fail(failure)
+		return
+	}
+	r := c.newStandaloneReader(deadline, respond)
+	fill := func() {
+		r.fillPage(p, p.span, 1, func() { respond(&parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: p.toResponse()}}) })
+	}
+	if p.timestamp != 0 {
+		r.awaitTimestamp(p.timestamp, fill)
+		return
+	}
+	r.readClocks([]kv.Span{p.span}, func(timestamp hlc.Timestamp) {
+		p.timestamp = timestamp
+		fill()
+	})
+}
+
+func (c *Coordinator) serveOpenSnapshot(request *parakvv1.OpenSnapshotRequest, deadline time.Duration, respond Respond) {
+	failure := parakvv1.CheckLimit("span_count", len(request.GetSpans()), parakvv1.MaxReadKeyCount)
+	spans := make([]kv.Span, max(1, len(request.GetSpans())))
+	for index := 0; index < len(request.GetSpans()) && failure == nil; index++ {
+		spans[index], failure = parseSpan(request.Spans[index])
+	}
+	if failure != nil {
+		respond.fail(failure)
+		return
+	}
+	c.newStandaloneReader(deadline, respond).readClocks(kv.MergeSpans(spans), func(timestamp hlc.Timestamp) {
+		respond(&parakvv1.Response{Body: &parakvv1.Response_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotResponse{ReadTimestamp: uint64(timestamp)}}})
+	})
+}

@@ -1,0 +1,56 @@
+// Package eventloop defines what a state machine may use of the event loop that
+// runs it. Only that loop's goroutine may use a Context.
+package eventloop
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/liveness"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+// Context is the injected clock, randomness and network of one event loop.
+type Context struct {
+	NodeID      kv.NodeID
+	Incarnation uint32
+	LoopIndex   int
+	// Now is the monotonic time at which the current batch of events began. It
+	// serves timers; a lease check uses ReadMonotonic.
+	Now           time.Duration
+	ReadMonotonic func() time.Duration
+	Clock         *hlc.Clock
+	Liveness      *liveness.Tracker
+	Directory     *directory.Directory
+	Random        *rand.Rand
+	Metrics       *metrics.Set
+	Logger        *slog.Logger
+	// Send queues a message for any node, this one included. It never calls back.
+	Send func(to kv.NodeID, envelope wire.Envelope)
+	// RunInBackground runs work off the loop and then done on the loop.
+	RunInBackground func(work, done func())
+}
+
+// Caller is the return address of a request.
+type Caller struct {
+	from, origin kv.NodeID
+	group        kv.GroupID
+	callID       wire.CallID
+}
+
+// GetCaller returns the return address of the request in envelope.
+func GetCaller(envelope *wire.Envelope) Caller {
+	return Caller{from: envelope.From, origin: envelope.Origin, group: envelope.Group, callID: envelope.CallID}
+}
+
+// Respond sends a response. It does nothing if the caller asked for none.
+func (c *Context) Respond(caller Caller, response wire.Message) {
+	if caller.callID != 0 {
+		c.Send(caller.from, wire.Envelope{Origin: caller.origin, Group: caller.group, CallID: caller.callID, Body: response})
+	}
+}

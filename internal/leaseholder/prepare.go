@@ -1,0 +1,159 @@
+package leaseholder
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/locktable"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+const (
+	// boundClaimDelay is how long an add waits on a bound before it holds back later adds.
+	boundClaimDelay = 100 * time.Millisecond
+	// commandOverheadBytes estimates a command without its keys and values.
+	commandOverheadBytes = 64
+)
+
+// handlePrepare evaluates the first delivery of a Prepare. A later delivery gets
+// the same answer and has no effect.
+func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Caller) {
+	if p := l.participants[prepare.Transaction.ID]; p != nil {
+		if prepare.Sequence <= p.maxSequence {
+			if lock := findLock(p.prepares, prepare.Sequence); lock != nil {
+				l.Context.Metrics.Count(metrics.WriteReplayed)
+				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, Stamp: lock.Stamp}})
+				return
+			}
+		}
+		for _, r := range p.waiting {
+			if other, isPrepare := r.body.(*wire.Prepare); isPrepare && other.Sequence == prepare.Sequence {
+				r.caller = caller
+				l.Context.Respond(caller, &wire.Waiting{})
+				return
+			}
+		}
+	}
+	l.start(prepare, &prepare.Transaction, caller)
+}
+
+func findLock(locks []*wire.Lock, sequence wire.Sequence) *wire.Lock {
+	for index := len(locks) - 1; index >= 0; index-- {
+		if locks[index].Prepare.Sequence == sequence {
+			return locks[index]
+		}
+	}
+	return nil
+}
+
+// isClosed reports whether the transaction may no longer lock in this group. A
+// receipt is dropped only after the deadline, so one of the two always applies.
+func (l *Leaseholder) isClosed(p *participant, now hlc.Timestamp) bool {
+	return p.closed || now > p.Transaction.ID.Deadline || l.state.HasReceipt(p.Transaction.ID)
+}
+
+// evaluatePrepare takes all locks of the Prepare at stamp now, or none.
+func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc.Timestamp) {
+	p := r.participant
+	if l.isClosed(p, now) {
+		if now > p.Transaction.ID.Deadline {
+			l.Context.Metrics.Count(metrics.WriteExpired)
+		}
+		l.answer(r, &wire.PrepareResult{Status: wire.PrepareClosed})
+		return
+	}
+	for index := range prepare.Writes {
+		write := &prepare.Writes[index]
+		if l.locks.IsSuperseded(r.Owner, write.Key, prepare.Sequence) {
+			continue
+		}
+		if blocker := l.locks.FindLockBlocker(r.Owner, write.Key, locktable.GetMode(write), now); blocker != nil {
+			l.block(r, blocker, write.Key, !write.IsCommutative() || r.isPastBoundClaimDelay(l.Context.Now))
+			return
+		}
+	}
+	if l.blockOnSpans(r, prepare.ReadSpans, hlc.MaxTimestamp) {
+		return
+	}
+	if key := l.state.FindChangedKey(prepare.ReadSpans, prepare.ReadTimestamp); key != nil {
+		l.answer(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: key})
+		return
+	}
+	lock := &wire.Lock{Prepare: *prepare, Stamp: now}
+	var buffer [8]kv.Version
+	committed, accepted := l.checkWrites(r, lock, buffer[:0])
+	if !accepted {
+		return
+	}
+	l.acquire(p, lock, func(index int) kv.Version { return committed[index] })
+	byteCount := commandOverheadBytes
+	for index := range prepare.Writes {
+		byteCount += len(prepare.Writes[index].Key) + len(prepare.Writes[index].Value)
+	}
+	p.useCount++
+	if prepare.OneEntry {
+		p.closed, p.resolving = true, true
+	}
+	l.addCommand(lock, byteCount)
+	l.respondAfterApply(response{caller: r.caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, Stamp: now}})
+	l.answer(r, nil)
+}
+
+func (r *request) isPastBoundClaimDelay(now time.Duration) bool {
+	return now-r.arrivedAt > boundClaimDelay
+}
+
+// checkWrites checks the conditions of writes that no lock blocks, and returns
+// the versions that it read. Otherwise it answers or blocks the request.
+func (l *Leaseholder) checkWrites(r *request, lock *wire.Lock, committed []kv.Version) ([]kv.Version, bool) {
+	for index := range lock.Prepare.Writes {
+		write := &lock.Prepare.Writes[index]
+		committed = append(committed, kv.Version{})
+		if write.Requires == 0 || l.locks.IsSuperseded(r.Owner, write.Key, lock.Prepare.Sequence) {
+			continue
+		}
+		if write.IsCommutative() {
+			switch verdict, blocker := l.locks.CheckAdd(r.Owner, write); verdict {
+			case locktable.AddAccepted:
+				continue
+			case locktable.AddRefused:
+				l.answer(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
+				return nil, false
+			case locktable.AddUndecided:
+				l.block(r, blocker, write.Key, r.isPastBoundClaimDelay(l.Context.Now))
+				return nil, false
+			case locktable.AddAlone:
+			}
+		}
+		version := l.state.Get(write.Key, hlc.MaxTimestamp)
+		if write.Requires&kv.RequireVersion != 0 && version.Timestamp != write.ReadVersion {
+			l.answer(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: write.Key})
+			return nil, false
+		}
+		if !write.Accepts(version) {
+			l.answer(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
+			return nil, false
+		}
+		committed[index] = version
+		if write.Effect == kv.EffectAdd {
+			value, _ := version.ReadInteger()
+			lock.Bases = append(lock.Bases, wire.Base{WriteIndex: uint32(index), Value: value})
+		}
+	}
+	return committed, true
+}
+
+func (l *Leaseholder) acquire(p *participant, lock *wire.Lock, getCommitted func(index int) kv.Version) {
+	prepare := &lock.Prepare
+	for index := range prepare.Writes {
+		if write := &prepare.Writes[index]; !l.locks.IsSuperseded(&p.Owner, write.Key, prepare.Sequence) {
+			l.locks.Acquire(&p.Owner, write, prepare.Sequence, lock.Stamp, getCommitted(index))
+		}
+	}
+	l.locks.AcquireSpans(&p.Owner, prepare.ReadSpans)
+	p.prepares = append(p.prepares, lock)
+	p.maxSequence = max(p.maxSequence, prepare.Sequence)
+}

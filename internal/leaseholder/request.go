@@ -1,0 +1,122 @@
+package leaseholder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/locktable"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+// request is a Prepare or a read, which may have to wait for locks.
+type request struct {
+	locktable.Waiter
+	body        wire.Message
+	caller      eventloop.Caller
+	participant *participant // nil for a read outside a transaction
+	arrivedAt   time.Duration
+	// bound is the stamp up to which a fresh read or ReadClock waits for locks.
+	// isPinned is set once a fresh read has chosen bound as its timestamp.
+	bound    hlc.Timestamp
+	isPinned bool
+	// blockedKey is the key that the request last waited for.
+	blockedKey            []byte
+	hasWaited, isAnswered bool
+}
+
+func (l *Leaseholder) start(body wire.Message, transaction *wire.Transaction, caller eventloop.Caller) {
+	r := &request{body: body, caller: caller, arrivedAt: l.Context.Now}
+	if transaction != nil {
+		r.participant = l.getParticipant(transaction)
+		r.participant.useCount++
+		r.Owner = &r.participant.Owner
+	}
+	l.evaluate(r)
+}
+
+// evaluate answers or blocks the request. now is above every timestamp in the
+// request, and every lock that is taken later is stamped above now.
+func (l *Leaseholder) evaluate(r *request) {
+	if r.isAnswered {
+		return
+	}
+	l.Context.Clock.Observe(getReadTimestamp(r.body))
+	now := l.Context.Clock.Now()
+	if !l.replica.HasLease(now) {
+		l.answer(r, &wire.Redirect{})
+		return
+	}
+	if r.bound == 0 {
+		r.bound = now
+	}
+	switch body := r.body.(type) {
+	case *wire.Prepare:
+		l.evaluatePrepare(r, body, now)
+	case *wire.Read:
+		l.evaluateRead(r, body, now)
+	case *wire.Scan:
+		l.evaluateScan(r, body)
+	case *wire.Validate:
+		if !l.blockOnSpans(r, body.Spans, body.To) {
+			l.answer(r, &wire.ValidateResult{ChangedKey: l.state.FindChangedKey(body.Spans, body.From)})
+		}
+	case *wire.ReadClock:
+		if !l.blockOnSpans(r, body.Spans, r.bound) {
+			l.answer(r, &wire.ClockResult{Timestamp: now})
+		}
+	}
+}
+
+func getReadTimestamp(body wire.Message) hlc.Timestamp {
+	switch body := body.(type) {
+	case *wire.Prepare:
+		return body.ReadTimestamp
+	case *wire.Read:
+		return body.Timestamp
+	case *wire.Scan:
+		return body.Timestamp
+	case *wire.Validate:
+		return body.To
+	default:
+		return 0
+	}
+}
+
+// answer ends the request. It sends nothing if message is nil.
+func (l *Leaseholder) answer(r *request, message wire.Message) {
+	r.isAnswered = true
+	if message != nil {
+		l.Context.Respond(r.caller, message)
+	}
+	if r.hasWaited {
+		l.locks.Unblock(&r.Waiter)
+		l.Context.Metrics.Observe(metrics.StageLockWait, l.Context.Now-r.arrivedAt)
+	}
+	if p := r.participant; p != nil {
+		p.waiting = slices.DeleteFunc(p.waiting, func(other *request) bool { return other == r })
+		l.release(p)
+	}
+}
+
+// block makes the request wait for blocker's lock on key.
+func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, claims bool) {
+	if !r.hasWaited {
+		r.hasWaited = true
+		r.Retry = func() { l.evaluate(r) }
+		l.waiting = append(l.waiting, r)
+		l.Context.Metrics.Count(metrics.LockWait)
+		if r.participant != nil {
+			r.participant.waiting = append(r.participant.waiting, r)
+			l.Context.Respond(r.caller, &wire.Waiting{})
+		}
+	}
+	r.blockedKey = key
+	if !claims {
+		key = nil
+	}
+	l.locks.Block(&r.Waiter, blocker, key)
+	l.woundBlocker(r)
+}

@@ -1,0 +1,154 @@
+package leaseholder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/router"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+const (
+	sweepInterval = 20 * time.Millisecond
+	// watchDelay is the age of a transaction from which its coordinator is watched.
+	watchDelay = 50 * time.Millisecond
+	// A transaction is pushed at urgentPushInterval while a request waits for it.
+	urgentPushInterval = 100 * time.Millisecond
+	idlePushInterval   = time.Second
+	// recoveryDelay lets the record's leaseholder resolve a stale transaction
+	// first, which saves a request from each of its other groups.
+	recoveryDelay   = 100 * time.Millisecond
+	recoveryTimeout = 2 * time.Second
+	// readLifetime is how long a read waits. Its caller has re-sent it by then.
+	readLifetime = 2 * router.ResendInterval
+)
+
+// staleness tracks whether a transaction's coordinator will finish it. Times are
+// monotonic, and zero is never.
+type staleness struct {
+	pushedAt, woundedAt time.Duration
+	staleSince          time.Duration
+	nextRecoveryAt      time.Duration
+	recovery            *router.Call
+}
+
+// woundBlocker applies wound-wait: a transaction that waits for one of lower
+// priority tells that one's coordinator, which aborts it unless it is finishing.
+func (l *Leaseholder) woundBlocker(r *request) {
+	blocker := r.GetBlocker()
+	if r.Owner == nil || blocker == nil || !r.Owner.Transaction.Precedes(&blocker.Transaction) {
+		return
+	}
+	p := l.participants[blocker.Transaction.ID]
+	if !p.resolving && (p.woundedAt == 0 || l.Context.Now-p.woundedAt >= urgentPushInterval) {
+		p.woundedAt = l.Context.Now
+		l.push(p, r.blockedKey)
+	}
+}
+
+func (l *Leaseholder) push(p *participant, woundKey []byte) {
+	p.pushedAt = l.Context.Now
+	l.Context.Metrics.Count(metrics.PushSent)
+	l.Context.Send(p.Transaction.ID.Coordinator(), wire.Envelope{Group: l.group, Body: &wire.Push{ID: p.Transaction.ID, WoundKey: woundKey}})
+}
+
+// HandleStale starts the recovery of a transaction that its coordinator does not know.
+func (l *Leaseholder) HandleStale(stale *wire.Stale) {
+	if p := l.participants[stale.ID]; p != nil && p.staleSince == 0 {
+		p.staleSince = l.Context.Now
+		l.checkCoordinator(p)
+	}
+}
+
+// IsIdle reports whether Tick has nothing to do.
+func (l *Leaseholder) IsIdle() bool { return len(l.participantOrder) == 0 && len(l.waiting) == 0 }
+
+// Tick expires waiting requests and checks the coordinators of old transactions.
+func (l *Leaseholder) Tick() {
+	now := l.Context.Now
+	if now < l.nextSweepAt {
+		return
+	}
+	l.nextSweepAt = now + sweepInterval
+	if !l.replica.HasLease(l.Context.Clock.Peek()) {
+		l.RedirectCallers()
+		return
+	}
+	l.next.isDue = l.next.isDue || len(l.next.entry.Commands) > 0
+	l.waiting = slices.DeleteFunc(l.waiting, func(r *request) bool {
+		switch {
+		case r.isAnswered:
+		case r.body.GetKind() == wire.KindPrepare:
+			l.locks.Wake(&r.Waiter) // Its deadline, bound or place in the queue may have changed.
+		case now-r.arrivedAt > readLifetime:
+			l.answer(r, nil)
+		default:
+			l.woundBlocker(r)
+		}
+		return r.isAnswered
+	})
+	l.locks.RetryWoken()
+	for _, p := range l.participantOrder {
+		if now-p.since >= watchDelay {
+			l.checkCoordinator(p)
+		}
+	}
+}
+
+// checkCoordinator pushes or recovers a transaction that holds locks or a record.
+// All requests that wait for it share that one message.
+func (l *Leaseholder) checkCoordinator(p *participant) {
+	now, id := l.Context.Now, p.Transaction.ID
+	applied := l.state.FindTransaction(id)
+	if p.resolving || (applied == nil && p.CountLocks() == 0) {
+		return
+	}
+	// A record that a two-round Decide created does not know its incarnation.
+	hasRestarted := p.Transaction.Incarnation != 0 && l.Context.Liveness.HasRestarted(id.Coordinator(), p.Transaction.Incarnation)
+	if p.staleSince == 0 && (hasRestarted || l.Context.Liveness.Watch(id.Coordinator(), now)) {
+		p.staleSince = now
+	}
+	hasWaiters := p.HasWaiters()
+	if p.staleSince == 0 {
+		if silence := now - max(p.pushedAt, p.since); silence >= idlePushInterval || (hasWaiters && silence >= urgentPushInterval) {
+			l.push(p, nil)
+		}
+		return
+	}
+	isDue := hasWaiters || (applied != nil && applied.Record != nil) || now-p.staleSince >= recoveryDelay
+	if isDue && p.recovery == nil && now >= p.nextRecoveryAt {
+		l.requestRecovery(p, hasWaiters)
+	}
+}
+
+func (l *Leaseholder) requestRecovery(p *participant, isUrgent bool) {
+	id, recordGroup := p.Transaction.ID, l.Context.Directory.FindGroup(p.Transaction.RecordKey)
+	if l.Router.IsUnavailable(recordGroup) {
+		return
+	}
+	l.Context.Metrics.Count(metrics.RecoveryRequested)
+	request := &wire.Recover{ID: id, RecordKey: p.Transaction.RecordKey, Urgent: isUrgent}
+	p.recovery = l.Router.Call(recordGroup, request, l.Context.Now+recoveryTimeout, func(response wire.Message) {
+		p.recovery, p.nextRecoveryAt = nil, l.Context.Now+idlePushInterval
+		outcome, isFinal := response.(*wire.Outcome)
+		if !isFinal || outcome.Status == wire.StatusUnknown {
+			p.nextRecoveryAt = l.Context.Now + urgentPushInterval
+			return
+		}
+		// A committed record outlives all locks, so a lock of an expired transaction is aborted.
+		hasLocks := p.CountLocks() > 0 || len(p.prepares) > 0
+		if hasLocks && !p.resolving && l.replica.HasLease(l.Context.Clock.Peek()) {
+			l.resolve(&wire.Resolve{ID: id, CommitTimestamp: outcome.Timestamp})
+			l.locks.RetryWoken()
+			l.replica.ScheduleFlush()
+		}
+	})
+}
+
+func (l *Leaseholder) cancelRecovery(p *participant) {
+	if p.recovery != nil {
+		l.Router.Cancel(p.recovery)
+		p.recovery = nil
+	}
+}

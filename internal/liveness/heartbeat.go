@@ -1,0 +1,324 @@
+package liveness
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+const (
+	// wallSampleLifetime is how long a peer's wall clock reading is used.
+	wallSampleLifetime = 3 * reportInterval
+	// wallTolerance is how far cluster time may lead wall time before it slows.
+	wallTolerance = 50 * time.Millisecond
+	// retardPerHeartbeat slows cluster time by 1%.
+	retardPerHeartbeat = heartbeatInterval / 100
+)
+
+// State is what a Tracker keeps across restarts.
+type State struct {
+	// Ceiling is above every ceiling that the node granted or used.
+	Ceiling hlc.Timestamp
+	Peers   []PeerRun
+}
+
+// PeerRun is the latest known run of a peer.
+type PeerRun struct {
+	Node kv.NodeID
+	Run  wire.Run
+}
+
+// Code implements codec.Value.
+func (s *State) Code(c *codec.Codec) {
+	codec.Fixed(c, &s.Ceiling)
+	codec.Slice(c, &s.Peers, func(p *PeerRun, c *codec.Codec) {
+		codec.Uint(c, &p.Node)
+		p.Run.Code(c)
+	})
+}
+
+// exchange is the heartbeat state of one peer. Times are monotonic.
+type exchange struct {
+	runIncarnation uint32
+	promiseExpiry  time.Duration
+	grantedCeiling hlc.Timestamp
+	// unansweredSince is when the oldest unanswered heartbeat was sent, or zero.
+	unansweredSince time.Duration
+	// repliedAt is when the last reply arrived, and heardAt the last heartbeat.
+	repliedAt, heardAt time.Duration
+	// wallOffset is the peer's wall clock minus this node's monotonic clock.
+	wallOffset time.Duration
+}
+
+type schedule struct {
+	directory        *directory.Directory
+	nextHeartbeatAt  time.Duration
+	nextReportAt     time.Duration
+	epochCount       uint32
+	requestedCeiling hlc.Timestamp
+	// syncPendingSince is when the oldest ceiling that is not durable was requested.
+	syncPendingSince time.Duration
+}
+
+func (t *Tracker) iteratePeers() iter.Seq[*peer] {
+	return func(yield func(*peer) bool) {
+		for id := range t.highestPeerID.Load() + 1 {
+			if p := t.peers[id].Load(); p != nil && p.id != t.config.NodeID && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+func (p *peer) acceptRun(run wire.Run) {
+	p.runIncarnation = run.Incarnation
+	p.incarnation.Store(max(run.Incarnation, p.incarnation.Load()))
+	p.logPosition.Store(run.LogPosition)
+	p.runID.Store(run.ID)
+}
+
+func (p *peer) getRun() wire.Run {
+	return wire.Run{Incarnation: p.runIncarnation, ID: p.runID.Load(), LogPosition: p.logPosition.Load()}
+}
+
+// continues reports whether the run that began as start is the run seen, or a
+// later one that still has everything that was seen.
+func continues(start, seen wire.Run) bool {
+	return start.ID == seen.ID || (start.Incarnation > seen.Incarnation && start.LogPosition >= seen.LogPosition)
+}
+
+// SetDirectory must be called before Tick and after each change.
+func (t *Tracker) SetDirectory(d *directory.Directory) { t.directory = d }
+
+// Tick sends heartbeats and ends expired promises. It returns its next due time.
+func (t *Tracker) Tick(now time.Duration) time.Duration {
+	changed := false
+	if now >= t.nextHeartbeatAt {
+		t.nextHeartbeatAt = now + heartbeatInterval
+		t.followWallClocks(now, retardPerHeartbeat)
+		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
+		changed = t.sendHeartbeats(now)
+	}
+	due := t.nextHeartbeatAt
+	for p := range t.iteratePeers() {
+		if p.promisedEpoch.Load() == 0 {
+			continue
+		}
+		if now >= p.promiseExpiry {
+			t.withdrawPromise(p)
+			changed = true
+		} else {
+			due = min(due, p.promiseExpiry)
+		}
+	}
+	if changed {
+		t.config.OnChange()
+	}
+	return due
+}
+
+func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
+	if now >= t.nextReportAt || !t.synchronized.Load() {
+		t.nextReportAt = now + reportInterval
+		for _, replica := range t.directory.Groups[kv.SystemGroupID].Replicas {
+			if p := t.getPeer(replica.Node()); p.id != t.config.NodeID && !p.isMonitored(now) {
+				t.sendHeartbeat(p, now)
+			}
+		}
+	}
+	for p := range t.iteratePeers() {
+		if !p.isMonitored(now) {
+			p.unansweredSince = 0
+			p.suspected.Store(false)
+			continue
+		}
+		if p.unansweredSince == 0 {
+			p.unansweredSince = now
+		} else if now-p.unansweredSince >= suspicionTimeout && !p.suspected.Swap(true) {
+			changed = true
+		}
+		t.sendHeartbeat(p, now)
+	}
+	return changed
+}
+
+func (p *peer) isMonitored(now time.Duration) bool {
+	return p.replicaCount.Load() > 0 || time.Duration(p.watchedUntil.Load()) > now
+}
+
+func (p *peer) hasReplied(now, within time.Duration) bool {
+	return p.repliedAt != 0 && now-p.repliedAt < within
+}
+
+// isStalled reports whether the disk is too slow for the node to hold leases.
+func (t *Tracker) isStalled(now time.Duration) bool {
+	return t.syncPendingSince != 0 && now-t.syncPendingSince > stallTimeout
+}
+
+func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
+	if t.isStalled(now) {
+		return
+	}
+	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version}
+	// A node that hears no replies asks for no promise. Otherwise a one-way
+	// partition would keep its followers from electing a leader that can serve.
+	if p.replicaCount.Load() > 0 && p.hasReplied(now, suspicionTimeout) {
+		heartbeat.Ceiling = t.config.Clock.Peek().Add(ceilingLead)
+	}
+	t.config.Send(p.id, heartbeat)
+}
+
+// withdrawPromise ends an epoch. The clock moves first, so that every vote that
+// follows carries a timestamp above all reads that the peer served.
+func (t *Tracker) withdrawPromise(p *peer) {
+	t.config.Clock.Observe(p.grantedCeiling)
+	p.promisedEpoch.Store(0)
+	t.config.Metrics.Count(metrics.PromiseWithdrawn)
+}
+
+// HandleHeartbeat answers a heartbeat, with a promise if it asks for one.
+func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
+	now := t.config.ReadMonotonic()
+	if t.isStalled(now) {
+		return
+	}
+	p := t.getPeer(from)
+	reply := &wire.HeartbeatReply{
+		RunID: heartbeat.Run.ID, SentAt: heartbeat.SentAt, KnownRun: p.getRun(),
+		WallMicroseconds: t.config.ReadWallClock().UnixMicro(),
+		Incarnation:      t.run.Incarnation, DirectoryVersion: t.directory.Version,
+	}
+	if continues(heartbeat.Run, reply.KnownRun) {
+		p.heardAt = now
+		if heartbeat.Run.ID != reply.KnownRun.ID {
+			p.acceptRun(heartbeat.Run)
+			if p.promisedEpoch.Load() != 0 {
+				t.withdrawPromise(p)
+			}
+			t.config.OnChange()
+		}
+		if heartbeat.Ceiling != 0 {
+			t.promise(p, heartbeat.Ceiling, now)
+			reply.Epoch, reply.Ceiling = p.promisedEpoch.Load(), p.grantedCeiling
+		}
+	}
+	t.config.Send(from, reply)
+}
+
+func (t *Tracker) promise(p *peer, ceiling hlc.Timestamp, now time.Duration) {
+	t.raiseCeiling(ceiling, now)
+	p.promiseExpiry = now + promiseDuration
+	p.grantedCeiling = max(p.grantedCeiling, min(ceiling, t.GetDurableCeiling()))
+	if p.promisedEpoch.Load() == 0 {
+		// The incarnation makes the epoch unique across restarts without a sync.
+		t.epochCount++
+		p.promisedEpoch.Store(uint64(t.run.Incarnation)<<32 | uint64(t.epochCount))
+	}
+}
+
+// HandleReply records a peer's answer to a heartbeat of this run.
+func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
+	if reply.RunID != t.run.ID {
+		return
+	}
+	if !continues(t.run, reply.KnownRun) {
+		t.config.OnRollback(from, reply.KnownRun)
+		return
+	}
+	now := t.config.ReadMonotonic()
+	p := t.getPeer(from)
+	wasSilent := !p.hasReplied(now, suspicionTimeout)
+	p.repliedAt, p.unansweredSince = now, 0
+	p.wallOffset = time.Duration(reply.WallMicroseconds)*time.Microsecond - now
+	p.incarnation.Store(max(reply.Incarnation, p.incarnation.Load()))
+	if !t.synchronized.Load() {
+		t.followWallClocks(now, 0)
+	}
+	changed := p.suspected.Swap(false)
+	changed = !p.verified.Swap(true) || changed
+	if previous := t.GetSupport(from); reply.Epoch != 0 && reply.SentAt+leaseDuration > previous.Expiry {
+		support := &Support{Epoch: reply.Epoch, Expiry: reply.SentAt + leaseDuration, Ceiling: reply.Ceiling, Since: previous.Since}
+		if support.Epoch != previous.Epoch || previous.Expiry <= now {
+			support.Since, changed = now, true
+		}
+		p.support.Store(support)
+	}
+	if wasSilent && p.replicaCount.Load() > 0 {
+		t.sendHeartbeat(p, now)
+	}
+	if changed {
+		t.config.OnChange()
+	}
+}
+
+// ReportConnectionLost suspects node until it answers a heartbeat.
+func (t *Tracker) ReportConnectionLost(node kv.NodeID, now time.Duration) {
+	t.Watch(node, now)
+	if !t.getPeer(node).suspected.Swap(true) {
+		t.config.OnChange()
+	}
+}
+
+// GetLastHeard returns when the last heartbeat from node arrived, or zero.
+func (t *Tracker) GetLastHeard(node kv.NodeID) time.Duration { return t.getPeer(node).heardAt }
+
+// followWallClocks advances cluster time to the slowest of this node's wall
+// clock and those of its peers in other zones, so no single clock or zone can
+// drag it ahead. It slows cluster time while that is ahead of them all.
+func (t *Tracker) followWallClocks(now, retard time.Duration) {
+	slowest, fastest := time.Duration(math.MaxInt64), time.Duration(math.MinInt64)
+	ownZone := t.directory.FindNode(t.config.NodeID).Zone
+	for p := range t.iteratePeers() {
+		if node := t.directory.FindNode(p.id); node != nil && node.Zone != ownZone && p.hasReplied(now, wallSampleLifetime) {
+			slowest, fastest = min(slowest, p.wallOffset+now), max(fastest, p.wallOffset+now)
+		}
+	}
+	if slowest > fastest {
+		return
+	}
+	own := time.Duration(t.config.ReadWallClock().UnixNano())
+	t.config.Clock.Observe(hlc.MakeTimestamp(uint64(max(0, min(slowest, own).Microseconds())), 0))
+	if int64(t.config.Clock.Peek().Microseconds()) > (max(fastest, own) + wallTolerance).Microseconds() {
+		t.config.Clock.Retard(retard)
+	}
+	t.synchronized.Store(true)
+}
+
+// raiseCeiling persists a higher ceiling before the durable one falls short of needed.
+func (t *Tracker) raiseCeiling(needed hlc.Timestamp, now time.Duration) {
+	if needed.Add(heartbeatInterval) <= t.requestedCeiling {
+		return
+	}
+	t.requestedCeiling = needed.Add(ceilingStep)
+	if t.syncPendingSince == 0 {
+		t.syncPendingSince = now
+	}
+	t.config.Persist(t.GetState())
+}
+
+// GetState returns the state to persist.
+func (t *Tracker) GetState() *State {
+	state := &State{Ceiling: t.requestedCeiling}
+	for p := range t.iteratePeers() {
+		if run := p.getRun(); run.ID != 0 {
+			state.Peers = append(state.Peers, PeerRun{Node: p.id, Run: run})
+		}
+	}
+	return state
+}
+
+// ConfirmDurable reports that a state passed to Config.Persist is synced.
+func (t *Tracker) ConfirmDurable(state *State, now time.Duration) {
+	t.durableCeiling.Store(uint64(max(state.Ceiling, t.GetDurableCeiling())))
+	t.syncPendingSince = 0
+	if state.Ceiling < t.requestedCeiling {
+		t.syncPendingSince = now
+	}
+}

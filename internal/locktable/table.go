@@ -1,0 +1,287 @@
+// Package locktable owns a leaseholder's locks, both proposed and replicated,
+// and the requests that wait for them. A Table belongs to one event loop.
+package locktable
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+// Mode is the conflict class of a lock. Locks of different transactions on one
+// key are compatible if both are ModeShared or both are ModeAdd.
+type Mode uint8
+
+// The lock modes.
+const (
+	ModeShared Mode = iota + 1
+	ModeAdd
+	ModeExclusive
+)
+
+// stuckAfter is the age of a lock from which its waiters no longer hold back
+// compatible requests. Otherwise one undecidable add would stop a hot account.
+const stuckAfter = 500 * time.Millisecond
+
+// GetMode returns the lock mode that a write needs.
+func GetMode(write *kv.Write) Mode {
+	switch {
+	case write.Effect == kv.EffectNone:
+		return ModeShared
+	case write.IsCommutative():
+		return ModeAdd
+	default:
+		return ModeExclusive
+	}
+}
+
+func (m Mode) isCompatible(other Mode) bool { return m == other && m != ModeExclusive }
+
+// Owner is one transaction's locks in the table.
+type Owner struct {
+	Transaction wire.Transaction
+	locks       []*lock
+	spans       []kv.Span
+	// waiters may include requests that have stopped waiting for this owner.
+	waiters []*Waiter
+	// position is the index in Table.owners plus one, or zero without locks.
+	position int
+}
+
+// CountLocks returns the number of locked keys and spans.
+func (o *Owner) CountLocks() int { return len(o.locks) + len(o.spans) }
+
+// lock is an owner's only lock on a key.
+type lock struct {
+	owner *Owner
+	state *keyState
+	mode  Mode
+	// writeStamp is the stamp of the first write with an effect, or zero. The
+	// commit timestamp is at least that, so only readers at or above it wait.
+	writeStamp hlc.Timestamp
+	sequence   wire.Sequence
+	add        pendingAdd
+}
+
+type keyState struct {
+	key []byte
+	// holders are in order of acquisition.
+	holders []*lock
+	// claims are the waiting writers that later requests of lower priority queue behind.
+	claims []*Waiter
+	// bounds is valid while the holders are in ModeAdd.
+	bounds bounds
+}
+
+// Table holds the locks of one group.
+type Table struct {
+	keys       map[string]*keyState
+	owners     []*Owner
+	spanOwners []*Owner
+	woken      []*Waiter
+}
+
+// New returns an empty Table.
+func New() *Table { return &Table{keys: map[string]*keyState{}} }
+
+func (s *keyState) findLock(owner *Owner) *lock {
+	if s == nil || owner == nil {
+		return nil
+	}
+	candidates := s.holders
+	if len(owner.locks) < len(candidates) {
+		candidates = owner.locks
+	}
+	for _, l := range candidates {
+		if l.owner == owner && l.state == s {
+			return l
+		}
+	}
+	return nil
+}
+
+// findLastOtherLock returns the newest lock of another owner, which is likely
+// the last to be released.
+func (s *keyState) findLastOtherLock(owner *Owner) *lock {
+	for _, l := range slices.Backward(s.holders) {
+		if l.owner != owner {
+			return l
+		}
+	}
+	return nil
+}
+
+// IsSuperseded reports whether a later Prepare of the owner has locked key.
+func (t *Table) IsSuperseded(owner *Owner, key []byte, sequence wire.Sequence) bool {
+	if len(owner.locks) == 0 {
+		return false
+	}
+	own := t.keys[string(key)].findLock(owner)
+	return own != nil && own.sequence > sequence
+}
+
+// FindLockBlocker returns a transaction that keeps owner from locking key, or nil.
+func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Timestamp) *Owner {
+	if mode != ModeShared {
+		for _, other := range t.spanOwners {
+			if other != owner && containsKey(other.spans, key) {
+				return other
+			}
+		}
+	}
+	state := t.keys[string(key)]
+	if state == nil {
+		return nil
+	}
+	other := state.findLastOtherLock(owner)
+	if other == nil {
+		return nil
+	}
+	own := state.findLock(owner)
+	if !mode.isCompatible(other.mode) {
+		return other.owner
+	}
+	if oldest := state.holders[0].writeStamp; own != nil || (oldest != 0 && now.Sub(oldest) > stuckAfter) {
+		return nil
+	}
+	for _, claim := range state.claims {
+		if claim.Owner.Transaction.Precedes(&owner.Transaction) {
+			return claim.Owner
+		}
+	}
+	return nil
+}
+
+// FindReadBlocker returns another transaction with a write lock on key stamped
+// at or below bound, or nil. It also returns the lowest stamp of any write lock
+// of another transaction, or hlc.MaxTimestamp.
+func (t *Table) FindReadBlocker(reader *Owner, key []byte, bound hlc.Timestamp) (*Owner, hlc.Timestamp) {
+	var blocker *Owner
+	lowest := hlc.MaxTimestamp
+	if state := t.keys[string(key)]; state != nil {
+		for _, l := range state.holders {
+			if l.owner == reader || l.writeStamp == 0 {
+				continue
+			}
+			lowest = min(lowest, l.writeStamp)
+			if l.writeStamp > bound {
+				break
+			}
+			blocker = l.owner
+		}
+	}
+	return blocker, lowest
+}
+
+// FindSpanBlocker is FindReadBlocker for spans. It also returns the locked key.
+func (t *Table) FindSpanBlocker(reader *Owner, spans []kv.Span, bound hlc.Timestamp) (*Owner, []byte) {
+	if len(spans) == 0 {
+		return nil, nil
+	}
+	var newest *lock
+	for _, owner := range t.owners {
+		for _, l := range owner.locks {
+			isCandidate := owner != reader && l.writeStamp != 0 && l.writeStamp <= bound && (newest == nil || l.writeStamp > newest.writeStamp)
+			if isCandidate && containsKey(spans, l.state.key) {
+				newest = l
+			}
+		}
+	}
+	if newest == nil {
+		return nil, nil
+	}
+	return newest.owner, newest.state.key
+}
+
+func containsKey(spans []kv.Span, key []byte) bool {
+	return slices.ContainsFunc(spans, func(span kv.Span) bool { return span.Contains(key) })
+}
+
+func (t *Table) register(owner *Owner) {
+	if owner.position == 0 {
+		t.owners = append(t.owners, owner)
+		owner.position = len(t.owners)
+	}
+}
+
+func (t *Table) getLock(owner *Owner, key []byte, mode Mode) *lock {
+	state := t.keys[string(key)]
+	if state == nil {
+		state = &keyState{key: key}
+		t.keys[string(key)] = state
+	}
+	l := state.findLock(owner)
+	if l == nil {
+		l = &lock{owner: owner, state: state, mode: mode}
+		state.holders = append(state.holders, l)
+		owner.locks = append(owner.locks, l)
+		t.register(owner)
+	} else if l.mode != mode {
+		l.mode = ModeExclusive
+	}
+	return l
+}
+
+// Reserve takes an exclusive lock that does not block readers.
+func (t *Table) Reserve(owner *Owner, key []byte) { t.getLock(owner, key, ModeExclusive) }
+
+// Acquire locks the key of a write that nothing blocks. committed is the key's
+// newest version; it is needed only for the first pending add of a key.
+func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence wire.Sequence, stamp hlc.Timestamp, committed kv.Version) {
+	l := t.getLock(owner, write.Key, GetMode(write))
+	if l.mode == ModeAdd {
+		l.state.acceptAdd(l, write, committed)
+	}
+	if l.writeStamp == 0 && write.Effect != kv.EffectNone {
+		l.writeStamp = stamp
+	}
+	l.sequence = sequence
+}
+
+// AcquireSpans takes shared locks on spans.
+func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span) {
+	if len(spans) == 0 {
+		return
+	}
+	if len(owner.spans) == 0 {
+		t.spanOwners = append(t.spanOwners, owner)
+	}
+	owner.spans = append(owner.spans, spans...)
+	t.register(owner)
+}
+
+// Release drops all locks of owner and wakes its waiters.
+func (t *Table) Release(owner *Owner, committed bool) {
+	for _, l := range owner.locks {
+		if l.mode == ModeAdd {
+			l.state.bounds.settle(l.add.delta, committed)
+		}
+		l.state.holders = deleteItem(l.state.holders, l)
+		t.dropIfUnused(l.state)
+	}
+	if len(owner.spans) > 0 {
+		t.spanOwners = deleteItem(t.spanOwners, owner)
+	}
+	if owner.position != 0 {
+		last := len(t.owners) - 1
+		t.owners[owner.position-1], t.owners[last].position = t.owners[last], owner.position
+		t.owners[last], owner.position = nil, 0
+		t.owners = t.owners[:last]
+	}
+	owner.locks, owner.spans = nil, nil
+	t.wakeWaitersOf(owner)
+}
+
+func (t *Table) dropIfUnused(state *keyState) {
+	if len(state.holders) == 0 && len(state.claims) == 0 {
+		delete(t.keys, string(state.key))
+	}
+}
+
+func deleteItem[T comparable](items []T, item T) []T {
+	index := slices.Index(items, item)
+	return slices.Delete(items, index, index+1)
+}

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/raftlog"
+)
+
+// checkpointer truncates the shared log. The store has no write-ahead log of its
+// own, so a record is dropped only after the store has flushed its effects.
+type checkpointer struct {
+	isRunning bool
+	// startPosition is where the log ended when the latest checkpoint started.
+	startPosition raftlog.Position
+	// durableGeneration is the number of checkpoints that the store has flushed.
+	durableGeneration uint64
+}
+
+func (c *control) startCheckpointIfDue() {
+	end := c.node.log.GetEndPosition()
+	if c.checkpointer.isRunning || end-c.checkpointer.startPosition < raftlog.Position(c.node.config.CheckpointLogBytes) {
+		return
+	}
+	c.checkpointer.isRunning, c.checkpointer.startPosition = true, end
+	pendingCount := len(c.node.shards)
+	onShardDone := func() {
+		if pendingCount--; pendingCount == 0 {
+			c.finishCheckpoint()
+		}
+	}
+	for _, s := range c.node.shards {
+		s.post(func() { s.host.StartCheckpoint(func() { c.post(onShardDone) }) })
+	}
+}
+
+func (c *control) finishCheckpoint() {
+	position := c.checkpointer.startPosition
+	c.identity.generation++
+	c.identity.truncationPosition = position
+	c.writeIdentity()
+	c.runDiskTask(c.node.config.Store.Flush, func() {
+		c.checkpointer.durableGeneration = c.identity.generation
+		c.persistLiveness(c.node.liveness.GetState(), func() {
+			c.runDiskTask(func() error { return c.node.log.Truncate(position) }, func() {
+				c.context.Metrics.Count(metrics.LogTruncated)
+				c.checkpointer.isRunning = false
+			})
+		})
+	})
+}
+
+// runDiskTask stops the node if task fails.
+func (c *control) runDiskTask(task func() error, done func()) {
+	var err error
+	c.runInBackground(func() { err = task() }, func() {
+		if err != nil {
+			panic(&mvcc.StorageError{Cause: err})
+		}
+		done()
+	})
+}

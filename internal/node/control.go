@@ -1,0 +1,101 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/liveness"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+// control is the loop for heartbeats, the directory and log truncation. It does
+// no work per transaction, so load does not delay heartbeats.
+type control struct {
+	*loop
+	session  *mvcc.Session
+	identity identity
+
+	livenessDueAt      time.Duration
+	hasLivenessChanged bool
+	// syncWaiters are in order of position.
+	syncWaiters  []syncWaiter
+	checkpointer checkpointer
+	membership
+}
+
+type syncWaiter struct {
+	position raftlog.Position
+	done     func()
+}
+
+func newControl(n *Node, stored identity) *control {
+	c := &control{session: n.config.Store.NewSession(), identity: stored}
+	n.liveness = liveness.NewTracker(liveness.Config{
+		NodeID: n.id, Clock: n.clock, Metrics: n.config.Metrics,
+		ReadMonotonic: n.environment.ReadMonotonic, ReadWallClock: n.environment.ReadWallClock,
+		Send: func(to kv.NodeID, message wire.Message) { c.send(to, wire.Envelope{Body: message}) },
+		Persist: func(state *liveness.State) {
+			c.persistLiveness(state, func() { n.liveness.ConfirmDurable(state, c.context.Now) })
+		},
+		OnChange: func() { c.hasLivenessChanged = true },
+		OnRollback: func(witness kv.NodeID, seen wire.Run) {
+			n.reportDataLoss(fmt.Errorf("%w: node %d saw incarnation %d reach log position %d, but incarnation %d started at position %d",
+				ErrDataLoss, witness, seen.Incarnation, seen.LogPosition, n.run.Incarnation, n.run.LogPosition))
+		},
+	})
+	c.loop = newLoop(n, n.config.ShardCount, c)
+	return c
+}
+
+// persistLiveness calls done once the state and all earlier records are durable.
+func (c *control) persistLiveness(state *liveness.State, done func()) {
+	position := c.appendLog(codec.Append(nil, &nodeRecord{generation: c.checkpointer.durableGeneration, liveness: *state}))
+	c.syncWaiters = append(c.syncWaiters, syncWaiter{position: position, done: done})
+}
+
+func (c *control) observe(durable raftlog.Position, _ bool) {
+	for len(c.syncWaiters) > 0 && c.syncWaiters[0].position <= durable {
+		waiter := c.syncWaiters[0]
+		c.syncWaiters = c.syncWaiters[1:]
+		waiter.done()
+	}
+}
+
+func (c *control) handle(envelope *wire.Envelope) {
+	switch body := envelope.Body.(type) {
+	case *wire.Heartbeat:
+		c.node.liveness.HandleHeartbeat(envelope.From, body)
+		c.observeDirectoryVersion(envelope.From, body.DirectoryVersion)
+	case *wire.HeartbeatReply:
+		c.node.liveness.HandleReply(envelope.From, body)
+		c.observeDirectoryVersion(envelope.From, body.DirectoryVersion)
+	case *wire.DirectoryRequest:
+		c.send(envelope.From, wire.Envelope{Body: &wire.DirectoryOffer{Directory: codec.Append(nil, c.context.Directory)}})
+	case *wire.DirectoryOffer:
+		c.adoptDirectory(body.Directory)
+	}
+}
+
+func (c *control) tick() {
+	if c.context.Now >= c.livenessDueAt {
+		c.livenessDueAt = c.node.liveness.Tick(c.context.Now)
+		c.router.Tick()
+		c.startCheckpointIfDue()
+		c.startRepairIfDue()
+	}
+}
+
+func (c *control) flush() {
+	if c.hasLivenessChanged {
+		c.hasLivenessChanged = false
+		for _, s := range c.node.shards {
+			s.post(s.observeLiveness)
+		}
+	}
+}
+
+func (c *control) finishBatch() time.Duration { return c.livenessDueAt }

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/liveness"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/replica"
+)
+
+const (
+	identityKey           = "node/identity"
+	directoryKey          = "node/directory"
+	identityFormatVersion = 1
+	// nodeRecordTag is the first byte of a nodeRecord. It differs from replica.LogRecordTag.
+	nodeRecordTag = 0x41
+)
+
+// identity is the node's row in the store.
+type identity struct {
+	id          kv.NodeID
+	incarnation uint32
+	// generation counts checkpoints, and logPosition is a durable position of the
+	// log. With nodeRecord.generation they expose a store and a log that do not match.
+	generation         uint64
+	logPosition        raftlog.Position
+	truncationPosition raftlog.Position
+}
+
+func (i *identity) Code(c *codec.Codec) {
+	c.Version("node identity", identityFormatVersion)
+	codec.Uint(c, &i.id)
+	codec.Uint(c, &i.incarnation)
+	codec.Uint(c, &i.generation)
+	codec.Uint(c, &i.logPosition)
+	codec.Uint(c, &i.truncationPosition)
+}
+
+// nodeRecord is the node's own record in the shared log. The last one counts.
+type nodeRecord struct {
+	generation uint64
+	liveness   liveness.State
+}
+
+func (r *nodeRecord) Code(c *codec.Codec) {
+	c.Version("log record", nodeRecordTag)
+	codec.Uint(c, &r.generation)
+	r.liveness.Code(c)
+}
+
+// Bootstrap durably gives an empty store its node ID, its first directory and,
+// for a founding node, its replicas.
+func Bootstrap(store *mvcc.Store, id kv.NodeID, d *directory.Directory) error {
+	if d.FindNode(id) == nil {
+		return fmt.Errorf("directory version=%d has no node %d", d.Version, id)
+	}
+	session := store.NewSession()
+	defer session.Close()
+	replica.WriteInitialCheckpoints(session, id, d)
+	session.PutMetadata([]byte(directoryKey), codec.Append(nil, d))
+	session.PutMetadata([]byte(identityKey), codec.Append(nil, &identity{id: id}))
+	session.Commit()
+	return store.Flush()
+}
+
+// IsBootstrapped reports whether Bootstrap has completed on the store.
+func IsBootstrapped(store *mvcc.Store) (bool, error) {
+	_, found, err := store.GetMetadata([]byte(identityKey))
+	return found, err
+}
+
+func readIdentity(store *mvcc.Store) (identity, *directory.Directory, error) {
+	read := func(key string, value codec.Value) error {
+		encoded, found, err := store.GetMetadata([]byte(key))
+		if err != nil {
+			return err
+		}
+		if !found {
+			return fmt.Errorf("the store has no %q: it is not bootstrapped", key)
+		}
+		return codec.Decode(encoded, value)
+	}
+	var stored identity
+	cached := &directory.Directory{}
+	err := errors.Join(read(identityKey, &stored), read(directoryKey, cached))
+	return stored, cached, err
+}
+
+func (c *control) writeIdentity() {
+	c.identity.logPosition = raftlog.Position(c.node.durablePosition.Load())
+	c.session.PutMetadata([]byte(identityKey), codec.Append(nil, &c.identity))
+	c.session.Commit()
+}

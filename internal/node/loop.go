@@ -1,0 +1,230 @@
+package node
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/router"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+const (
+	// tickInterval is the resolution of timers while a loop has any.
+	tickInterval = 10 * time.Millisecond
+	idleSleep    = time.Hour
+	// targetFrameBytes is the size at which a frame is sent before the end of a batch.
+	targetFrameBytes = 256 << 10
+)
+
+// machine is the state machines that a loop drives.
+type machine interface {
+	// observe takes the log's durable position, and whether the directory changed.
+	observe(durable raftlog.Position, hasNewDirectory bool)
+	handle(envelope *wire.Envelope)
+	// tick runs due timers.
+	tick()
+	// flush turns the handled events into messages and log records.
+	flush()
+	// finishBatch does work that nothing waits for, and returns the time of the next tick.
+	finishBatch() time.Duration
+}
+
+type inbox struct {
+	envelopes []wire.Envelope
+	tasks     []func()
+}
+
+// loop handles events in batches. All that a batch sends to one node shares a
+// frame, and all that it appends to the log shares a sync.
+type loop struct {
+	node    *Node
+	machine machine
+	context *eventloop.Context
+	router  *router.Router
+
+	mutex   sync.Mutex
+	inbox   inbox
+	isWoken bool
+
+	spare inbox
+	// own holds messages for this loop, and siblings those for the node's other loops.
+	own, siblings []wire.Envelope
+	// frames is indexed by node ID, and recipients lists those that are not empty.
+	frames     []codec.Codec
+	recipients []kv.NodeID
+	// outgoing keeps the envelope that is being sent from escaping to the heap.
+	outgoing wire.Envelope
+
+	appendedPosition, confirmedPosition atomic.Uint64
+	needsSync                           bool
+}
+
+func newLoop(n *Node, index int, m machine) *loop {
+	l := &loop{node: n, machine: m, isWoken: true}
+	l.context = &eventloop.Context{
+		NodeID: n.id, Incarnation: n.run.Incarnation, LoopIndex: index,
+		ReadMonotonic: n.environment.ReadMonotonic, Clock: n.clock, Liveness: n.liveness, Directory: n.GetDirectory(),
+		Random: rand.New(rand.NewPCG(n.run.ID, uint64(index))), Metrics: n.config.Metrics, Logger: n.config.Logger,
+		Send: l.send, RunInBackground: l.runInBackground,
+	}
+	l.router = router.New(l.context)
+	return l
+}
+
+// post queues tasks for the loop and wakes it. Any goroutine may call it.
+func (l *loop) post(tasks ...func()) {
+	l.mutex.Lock()
+	l.inbox.tasks = append(l.inbox.tasks, tasks...)
+	l.unlockAndWake()
+}
+
+func (l *loop) unlockAndWake() {
+	wasWoken := l.isWoken
+	l.isWoken = true
+	l.mutex.Unlock()
+	if !wasWoken {
+		l.node.environment.WakeLoop(l.context.LoopIndex)
+	}
+}
+
+func (l *loop) runInBackground(work, done func()) {
+	l.node.environment.RunInBackground(func() {
+		work()
+		l.post(done)
+	})
+}
+
+func (l *loop) appendLog(record []byte) raftlog.Position {
+	position := l.node.log.Append(record)
+	l.appendedPosition.Store(uint64(position))
+	l.needsSync = true
+	return position
+}
+
+func (l *loop) run() time.Duration {
+	l.mutex.Lock()
+	batch := l.inbox
+	l.inbox, l.isWoken = l.spare, false
+	l.mutex.Unlock()
+	defer func() {
+		clear(batch.envelopes)
+		clear(batch.tasks)
+		l.spare = inbox{envelopes: batch.envelopes[:0], tasks: batch.tasks[:0]}
+	}()
+	if l.node.isSilenced.Load() {
+		return idleSleep
+	}
+
+	// The monotonic clock may start at zero, which timers use to mean unset.
+	l.context.Now = max(l.context.ReadMonotonic(), 1)
+	previous, durable := l.context.Directory, l.node.durablePosition.Load()
+	l.context.Directory = l.node.GetDirectory()
+	l.confirmedPosition.Store(durable)
+	l.machine.observe(raftlog.Position(durable), l.context.Directory != previous)
+	for index := range batch.envelopes {
+		l.dispatch(&batch.envelopes[index])
+	}
+	for _, task := range batch.tasks {
+		task()
+	}
+	l.machine.tick()
+	for l.handleOwn(); ; l.handleOwn() {
+		if l.machine.flush(); len(l.own) == 0 {
+			break
+		}
+	}
+	l.emit()
+	dueAt := l.machine.finishBatch()
+	l.emit()
+	return max(0, dueAt-l.context.ReadMonotonic())
+}
+
+func (l *loop) handleOwn() {
+	for index := 0; index < len(l.own); index++ {
+		l.dispatch(&l.own[index])
+	}
+	clear(l.own)
+	l.own = l.own[:0]
+}
+
+func (l *loop) dispatch(envelope *wire.Envelope) {
+	switch {
+	case !envelope.Body.GetKind().IsResponse():
+		l.machine.handle(envelope)
+	case l.node.isRelayed(envelope):
+		l.send(envelope.Origin, *envelope)
+	default:
+		l.router.HandleResponse(envelope)
+	}
+}
+
+func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
+	l.outgoing = envelope
+	l.outgoing.From = l.node.id
+	if to == l.node.id {
+		if l.node.findLoop(&l.outgoing) == l {
+			l.own = append(l.own, l.outgoing)
+		} else {
+			l.siblings = append(l.siblings, l.outgoing)
+		}
+		return
+	}
+	if l.context.Directory.FindNode(to) == nil {
+		return // The node has no known address until a newer directory arrives.
+	}
+	if int(to) >= len(l.frames) {
+		l.frames = append(l.frames, make([]codec.Codec, int(to)+1-len(l.frames))...)
+	}
+	frame := &l.frames[to]
+	if len(frame.Buffer()) == 0 {
+		frame.Reset(append(frame.Buffer(), make([]byte, wire.FrameHeaderBytes)...))
+		l.recipients = append(l.recipients, to)
+	}
+	l.outgoing.Code(frame)
+	if len(frame.Buffer()) >= targetFrameBytes {
+		l.sendFrame(to)
+	}
+}
+
+// sendFrame writes the header last, so that its clock covers every message.
+func (l *loop) sendFrame(to kv.NodeID) {
+	frame := &l.frames[to]
+	encoded := frame.Buffer()
+	if len(encoded) == 0 {
+		return
+	}
+	frame.Reset(encoded[:0])
+	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, LogPosition: l.node.durablePosition.Load()}
+	header.Code(frame)
+	if !l.node.isSilenced.Load() {
+		l.node.environment.SendFrame(to, encoded, l == l.node.control.loop)
+		l.context.Metrics.Count(metrics.FrameSent)
+	}
+	if cap(encoded) > targetFrameBytes {
+		encoded = nil
+	}
+	frame.Reset(encoded[:0])
+}
+
+func (l *loop) emit() {
+	if l.needsSync {
+		l.needsSync = false
+		l.node.environment.RequestLogSync()
+	}
+	for _, to := range l.recipients {
+		l.sendFrame(to)
+	}
+	l.recipients = l.recipients[:0]
+	if len(l.siblings) > 0 {
+		l.node.distribute(l.siblings)
+		clear(l.siblings)
+		l.siblings = l.siblings[:0]
+	}
+}

@@ -1,0 +1,139 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/placement"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+const (
+	directoryRequestInterval = 200 * time.Millisecond
+	directoryUpdateTimeout   = 3 * time.Second
+	repairInterval           = 500 * time.Millisecond
+	// liveWithin is how recently a live node has sent a heartbeat to the system group.
+	liveWithin = 2500 * time.Millisecond
+)
+
+// ErrSystemGroupUnavailable reports that a directory change got no answer. The
+// caller may repeat it.
+var ErrSystemGroupUnavailable = errors.New("the system group did not answer")
+
+// membership is the control loop's state for spreading and changing the directory.
+type membership struct {
+	nextDirectoryRequestAt time.Duration
+	nextRepairAt           time.Duration
+	// observedSince has, per node, when this node began to judge its silence.
+	observedSince map[kv.NodeID]time.Duration
+}
+
+func (c *control) observeDirectoryVersion(from kv.NodeID, version uint64) {
+	if version > c.context.Directory.Version && c.context.Now >= c.nextDirectoryRequestAt && c.context.Directory.FindNode(from) != nil {
+		c.nextDirectoryRequestAt = c.context.Now + directoryRequestInterval
+		c.send(from, wire.Envelope{Body: &wire.DirectoryRequest{}})
+	}
+}
+
+// adoptDirectory caches a committed directory if it is newer. It is written
+// before any shard sees it, so the store never holds a shard's later changes
+// without it.
+func (c *control) adoptDirectory(encoded []byte) {
+	next, current := &directory.Directory{}, c.context.Directory
+	if err := codec.Decode(encoded, next); err != nil {
+		c.context.Logger.Error("directory refused", "error", err)
+		return
+	}
+	if next.Version <= current.Version || next.ClusterID != current.ClusterID || len(next.Nodes) < len(current.Nodes) || len(next.Groups) != len(current.Groups) {
+		return
+	}
+	c.session.PutMetadata([]byte(directoryKey), encoded)
+	c.session.Commit()
+	c.context.Directory = next
+	c.node.directory.Store(next)
+	c.node.liveness.SetDirectory(next)
+	for _, s := range c.node.shards {
+		s.post()
+	}
+	if next.FindNode(c.node.id).Retired {
+		c.node.reportDataLoss(newRetiredError(c.node.id))
+	}
+}
+
+// updateDirectory proposes a successor of the cached directory. Once done is
+// called with true, the cache has that or a competing version.
+func (c *control) updateDirectory(next *directory.Directory, deadline time.Duration, done func(isAnswered bool)) {
+	request := &wire.UpdateDirectory{Version: next.Version, Directory: codec.Append(nil, next)}
+	c.router.Call(kv.SystemGroupID, request, deadline, func(response wire.Message) {
+		result, isAnswered := response.(*wire.DirectoryResult)
+		if isAnswered {
+			c.adoptDirectory(result.Directory)
+		}
+		done(isAnswered)
+	})
+}
+
+// RegisterNode adds a node to the directory, or updates its address.
+func (n *Node) RegisterNode(storeID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error)) {
+	c := n.control
+	deadline := n.environment.ReadMonotonic() + directoryUpdateTimeout
+	var attempt func(bool)
+	attempt = func(isAnswered bool) {
+		if !isAnswered {
+			done(0, nil, ErrSystemGroupUnavailable)
+			return
+		}
+		id, next, err := placement.AdmitNode(c.context.Directory, storeID, address, zone)
+		if next == nil {
+			done(id, c.context.Directory, err)
+			return
+		}
+		c.updateDirectory(next, deadline, attempt)
+	}
+	c.post(func() { attempt(true) })
+}
+
+// startRepairIfDue reassigns the replicas of lost nodes, if this node holds the
+// system group's lease. Each group's leader then carries out the change.
+func (c *control) startRepairIfDue() {
+	if c.context.Now < c.nextRepairAt || c.context.Directory.Groups[kv.SystemGroupID].FindReplica(c.node.id) == 0 {
+		return
+	}
+	c.nextRepairAt = c.context.Now + repairInterval
+	s := c.node.getShard(kv.SystemGroupID)
+	s.post(func() {
+		isServing := s.host.IsServing(kv.SystemGroupID)
+		c.post(func() {
+			if !isServing {
+				c.observedSince = nil
+			} else if next := placement.ReplaceLostReplicas(c.context.Directory, c.getHealth); next != nil {
+				c.context.Logger.Warn("replacing the replicas of lost nodes", "directory_version", next.Version)
+				c.updateDirectory(next, c.context.Now+repairInterval, func(bool) {})
+			}
+		})
+	})
+}
+
+func (c *control) getHealth(node *directory.Node) placement.Health {
+	now := c.context.Now
+	if c.observedSince == nil {
+		c.observedSince = map[kv.NodeID]time.Duration{}
+	}
+	if c.observedSince[node.ID] == 0 {
+		c.observedSince[node.ID] = now
+	}
+	heardAt := c.node.liveness.GetLastHeard(node.ID)
+	switch {
+	case node.Retired:
+		return placement.HealthLost
+	case node.ID == c.node.id || (heardAt != 0 && now-heardAt < liveWithin):
+		return placement.HealthLive
+	case now-max(heardAt, c.observedSince[node.ID]) > max(c.context.Directory.Settings.RepairDelay, liveWithin):
+		return placement.HealthLost
+	default:
+		return placement.HealthUnknown
+	}
+}

@@ -1,0 +1,118 @@
+package node
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/coordinator"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+)
+
+// maxActiveBytes is the size of unanswered requests at which new ones are refused.
+const maxActiveBytes = 256 << 20
+
+// admission counts the requests that are submitted and not answered.
+type admission struct {
+	requestCount, byteCount atomic.Int64
+	serial                  atomic.Uint64
+}
+
+// IsReady reports whether the node serves requests: it has set its clock from a
+// peer, which also found no rollback of its disk.
+func (n *Node) IsReady() bool { return n.liveness.IsReady() && !n.isSilenced.Load() }
+
+// ReadClusterTime returns the node's clock.
+func (n *Node) ReadClusterTime() hlc.Timestamp { return n.clock.Peek() }
+
+// DescribeCluster returns what a client needs to pick nodes and build transaction IDs.
+func (n *Node) DescribeCluster() *parakvv1.GetClusterResponse {
+	d := n.GetDirectory()
+	response := &parakvv1.GetClusterResponse{
+		ClusterId: d.ClusterID, NodeId: uint32(n.id), Incarnation: n.run.Incarnation, ClusterTime: uint64(n.clock.Peek()),
+		RangeCount: uint32(len(d.Ranges)), GroupCount: uint32(len(d.Groups) - 1),
+	}
+	for _, node := range d.Nodes {
+		if !node.Retired {
+			response.Nodes = append(response.Nodes, &parakvv1.NodeAddress{NodeId: uint32(node.ID), Address: node.Address, Zone: node.Zone})
+		}
+	}
+	return response
+}
+
+func (n *Node) newNotReadyError() *parakvv1.Error {
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node %d is starting or has not reached a node in another zone", n.id)
+}
+
+// CreateTransactionID returns an ID for one transaction on this run of the node.
+func (n *Node) CreateTransactionID(request *parakvv1.CreateTransactionIdRequest) ([]byte, *parakvv1.Error) {
+	if failure := parakvv1.CheckLimit("key_bytes", len(request.GetRecordKey()), parakvv1.MaxKeyBytes); failure != nil {
+		return nil, failure
+	}
+	if !n.IsReady() {
+		return nil, n.newNotReadyError()
+	}
+	return n.makeTransactionID(request.GetRecordKey(), coordinator.GetTimeout(request.GetTimeoutMicroseconds(), parakvv1.DefaultTransactionTimeout)), nil
+}
+
+func (n *Node) makeTransactionID(recordKey []byte, timeout time.Duration) []byte {
+	var source rand.PCG
+	source.Seed(n.run.ID, n.admission.serial.Add(1))
+	return parakvv1.TransactionID{
+		ClusterID: n.GetDirectory().ClusterID, NodeID: uint32(n.id), Incarnation: n.run.Incarnation,
+		DeadlineMicroseconds: n.clock.Peek().Add(timeout).Microseconds(), Nonce: source.Uint64(), RecordKey: recordKey,
+	}.Encode()
+}
+
+// Submit starts a client's request and keeps it. respond is called exactly once,
+// possibly within Submit, and must not block. The steps of one transaction run
+// and are answered in the order of submission.
+func (n *Node) Submit(request *parakvv1.Request, respond func(*parakvv1.Response)) {
+	byteCount := int64(request.SizeVT())
+	activeCount, activeBytes := n.admission.requestCount.Add(1), n.admission.byteCount.Add(byteCount)
+	answer := func(response *parakvv1.Response) {
+		n.admission.requestCount.Add(-1)
+		n.admission.byteCount.Add(-byteCount)
+		response.RequestId = request.RequestId
+		respond(response)
+	}
+	if failure := n.admit(request, activeCount, activeBytes); failure != nil {
+		answer(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: failure}})
+		return
+	}
+	timeout := coordinator.GetTimeout(request.TimeoutMicroseconds, parakvv1.DefaultRequestTimeout)
+	transactionID := request.GetStep().GetTransactionId()
+	if batch := request.GetCommitBatch(); batch != nil {
+		if transactionID = batch.TransactionId; len(transactionID) == 0 && len(batch.Operations) > 0 {
+			recordKey := batch.Operations[0].GetKey()
+			transactionID = n.makeTransactionID(recordKey[:min(len(recordKey), parakvv1.MaxKeyBytes)], timeout)
+		}
+	}
+	// The coordinator reports a malformed ID; any shard serves for that.
+	id, err := parakvv1.DecodeTransactionID(transactionID)
+	if err != nil {
+		id.Nonce = n.admission.serial.Add(1)
+	}
+	s, deadline := n.getCoordinatorShard(id.Nonce), n.environment.ReadMonotonic()+timeout
+	s.post(func() { s.coordinator.Submit(request, transactionID, deadline, answer) })
+}
+
+// admit sheds new work before it takes a lock. The later steps of a transaction
+// always pass, and outcome queries pass for longer, because both release locks.
+func (n *Node) admit(request *parakvv1.Request, activeCount, activeBytes int64) *parakvv1.Error {
+	if !n.IsReady() {
+		return n.newNotReadyError()
+	}
+	limit := int64(n.config.MaxActiveRequests)
+	if request.GetGetOutcome() != nil {
+		limit *= 2
+	}
+	if step := request.GetStep(); (step != nil && step.Begin == nil) || (activeCount <= limit && activeBytes <= maxActiveBytes) {
+		return nil
+	}
+	n.config.Metrics.Count(metrics.RequestShed)
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d is overloaded: it has %d requests of %d bytes; the limits are %d and %d",
+		n.id, activeCount, activeBytes, limit, maxActiveBytes)
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/coordinator"
+	"github.com/lemonfield-pay/parakv/internal/leaseholder"
+	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/recovery"
+	"github.com/lemonfield-pay/parakv/internal/replica"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+// shard is a loop that runs some of the node's replicas and client requests.
+type shard struct {
+	*loop
+	host        *replica.Host
+	coordinator *coordinator.Coordinator
+	nextTickAt  time.Duration
+}
+
+func newShard(n *Node, index int) *shard {
+	s := &shard{}
+	s.loop = newLoop(n, index, s)
+	// A transaction stays with its coordinator after the answer, until it is resolved.
+	s.coordinator = coordinator.New(s.context, s.router, 4*n.config.MaxActiveRequests/n.config.ShardCount+1)
+	s.host = replica.NewHost(replica.Config{
+		Services: &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.context, s.router).Recover},
+		Store:    n.config.Store, AppendLog: s.appendLog,
+		RetainedLogBytes: n.config.RetainedLogBytes / n.config.ShardCount, SnapshotChunkBytes: n.config.SnapshotChunkBytes,
+		OnDirectory: func(encoded []byte) { n.control.post(func() { n.control.adoptDirectory(encoded) }) },
+		OnDataLoss:  func(cause error) { n.reportDataLoss(fmt.Errorf("%w: %w", ErrDataLoss, cause)) },
+	})
+	return s
+}
+
+func (s *shard) observe(durable raftlog.Position, hasNewDirectory bool) {
+	s.host.ConfirmDurable(durable)
+	if hasNewDirectory {
+		s.host.Activate()
+	}
+}
+
+func (s *shard) observeLiveness() {
+	s.host.Activate()
+	s.nextTickAt = 0
+}
+
+func (s *shard) handle(envelope *wire.Envelope) {
+	if push, isPush := envelope.Body.(*wire.Push); isPush {
+		s.coordinator.HandlePush(envelope, push)
+	} else {
+		s.host.Handle(envelope)
+	}
+}
+
+func (s *shard) tick() {
+	if s.context.Now >= s.nextTickAt {
+		s.nextTickAt = s.context.Now + tickInterval
+		s.router.Tick()
+		s.coordinator.Tick()
+		s.host.Tick()
+	}
+}
+
+func (s *shard) flush() { s.host.Flush() }
+
+func (s *shard) finishBatch() time.Duration {
+	s.host.CommitWrites()
+	switch {
+	case s.host.IsCheckpointing():
+		return s.context.Now
+	case s.router.IsIdle() && s.coordinator.IsIdle() && s.host.IsIdle():
+		return s.context.Now + idleSleep
+	default:
+		return s.nextTickAt
+	}
+}

@@ -1,0 +1,103 @@
+// Package placement decides changes to the directory: it admits nodes and
+// replaces the replicas of nodes that are lost. Its functions are pure.
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+// Health is what the system group's leaseholder knows of a node.
+type Health uint8
+
+const (
+	// HealthUnknown nodes neither lose nor receive replicas.
+	HealthUnknown Health = iota
+	HealthLive
+	// HealthLost nodes are retired, or were silent for the repair delay.
+	HealthLost
+)
+
+// AdmitNode returns the node's ID, and the next directory unless current already
+// lists the node at that address. It retires any other node at the address.
+func AdmitNode(current *directory.Directory, storeID uint64, address, zone string) (kv.NodeID, *directory.Directory, error) {
+	index := slices.IndexFunc(current.Nodes, func(node directory.Node) bool { return node.StoreID == storeID })
+	switch {
+	case index >= 0 && current.Nodes[index].Retired:
+		return 0, nil, fmt.Errorf("node %d is retired, because another node took its address", index+1)
+	case index >= 0 && current.Nodes[index].Zone != zone:
+		return 0, nil, fmt.Errorf("node %d is in zone %q and cannot move to zone %q", index+1, current.Nodes[index].Zone, zone)
+	case index >= 0 && current.Nodes[index].Address == address:
+		return current.Nodes[index].ID, nil, nil
+	case !slices.ContainsFunc(current.Nodes, func(node directory.Node) bool { return node.Zone == zone }):
+		return 0, nil, fmt.Errorf("zone %q is not one of the cluster's zones", zone)
+	case index < 0 && len(current.Nodes) >= hlc.MaxNodeID:
+		return 0, nil, fmt.Errorf("the cluster has used all max_node_count=%d node IDs", hlc.MaxNodeID)
+	}
+	next := current.MakeSuccessor()
+	if index < 0 {
+		// A known node that moves retires nobody: two nodes may swap addresses.
+		for other := range next.Nodes {
+			next.Nodes[other].Retired = next.Nodes[other].Retired || next.Nodes[other].Address == address
+		}
+		index = len(next.Nodes)
+		next.Nodes = append(next.Nodes, directory.Node{ID: kv.NodeID(index + 1), StoreID: storeID, Zone: zone})
+	}
+	next.Nodes[index].Address = address
+	return next.Nodes[index].ID, next, nil
+}
+
+// ReplaceLostReplicas returns the next directory, in which each lost replica is
+// on the live node of its zone that has the fewest, or nil if nothing changes.
+// A group without a live majority is left alone, since it cannot add a replica.
+func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory.Node) Health) *directory.Directory {
+	health, replicaCounts := make([]Health, len(current.Nodes)+1), make([]int, len(current.Nodes)+1)
+	for index := range current.Nodes {
+		health[index+1] = getHealth(&current.Nodes[index])
+	}
+	if !slices.Contains(health, HealthLost) {
+		return nil
+	}
+	for _, group := range current.Groups {
+		for _, replica := range group.Replicas {
+			replicaCounts[replica.Node()]++
+		}
+	}
+	var next *directory.Directory
+	for _, group := range current.Groups {
+		position, liveCount := -1, 0
+		for index, replica := range group.Replicas {
+			switch health[replica.Node()] {
+			case HealthLive:
+				liveCount++
+			case HealthLost:
+				position = index
+			case HealthUnknown:
+			}
+		}
+		if position < 0 || liveCount <= len(group.Replicas)/2 {
+			continue
+		}
+		zone, target := current.FindNode(group.Replicas[position].Node()).Zone, kv.NodeID(0)
+		for _, node := range current.Nodes {
+			if node.Zone == zone && health[node.ID] == HealthLive && (target == 0 || replicaCounts[node.ID] < replicaCounts[target]) {
+				target = node.ID
+			}
+		}
+		if target == 0 {
+			continue
+		}
+		if next == nil {
+			next = current.MakeSuccessor()
+		}
+		replicas := slices.Clone(group.Replicas)
+		replicas[position] = kv.MakeReplicaID(target, next.Version)
+		next.Groups[group.ID].Replicas = replicas
+		replicaCounts[target]++
+	}
+	return next
+}

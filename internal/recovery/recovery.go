@@ -1,0 +1,195 @@
+// Package recovery finishes transactions without their coordinator. It runs at
+// the leaseholder of the transaction's record, once per transaction however many
+// requests ask for it, and is safe even while the coordinator is alive.
+//
+// A Manager belongs to one event loop.
+package recovery
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/router"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+const (
+	// maxRunningCount limits the recoveries that one event loop decides at a time.
+	maxRunningCount = 2048
+	callTimeout     = 2 * time.Second
+)
+
+// Manager runs the recoveries of one event loop.
+type Manager struct {
+	context *eventloop.Context
+	router  *router.Router
+	jobs    map[kv.TransactionID]*job
+	// A job may be in both queues; it starts from whichever reaches it first.
+	urgentQueue, backgroundQueue []*job
+	runningCount                 int
+}
+
+type job struct {
+	*Manager
+	id          kv.TransactionID
+	recordKey   []byte
+	recordGroup kv.GroupID
+	record      *wire.Record
+	callers     []eventloop.Caller
+	isStarted   bool
+	// outcome is set once it is final. The job then only resolves locks.
+	outcome *wire.Outcome
+}
+
+// NewManager returns a Manager without recoveries.
+func NewManager(context *eventloop.Context, callRouter *router.Router) *Manager {
+	return &Manager{context: context, router: callRouter, jobs: map[kv.TransactionID]*job{}}
+}
+
+// Recover starts or joins a recovery. The caller receives a wire.Outcome that is
+// final, or StatusUnknown if a group that is needed did not answer.
+func (m *Manager) Recover(request *wire.Recover, caller eventloop.Caller) {
+	j := m.jobs[request.ID]
+	isNew := j == nil
+	if isNew {
+		j = &job{Manager: m, id: request.ID, recordKey: request.RecordKey, recordGroup: m.context.Directory.FindGroup(request.RecordKey)}
+		m.jobs[request.ID] = j
+	}
+	if j.outcome != nil {
+		m.context.Respond(caller, j.outcome)
+		return
+	}
+	j.callers = append(j.callers, caller)
+	if request.Urgent && !j.isStarted {
+		m.urgentQueue = append(m.urgentQueue, j)
+	} else if isNew {
+		m.backgroundQueue = append(m.backgroundQueue, j)
+	}
+	m.startJobs()
+}
+
+func (m *Manager) startJobs() {
+	for _, queue := range [...]*[]*job{&m.urgentQueue, &m.backgroundQueue} {
+		for len(*queue) > 0 && m.runningCount < maxRunningCount {
+			j := (*queue)[0]
+			*queue = (*queue)[1:]
+			if !j.isStarted {
+				j.isStarted = true
+				m.runningCount++
+				j.call(j.recordGroup, &wire.Inspect{ID: j.id, RecordKey: j.recordKey}, j.handleRecord)
+			}
+		}
+	}
+}
+
+func (j *job) call(group kv.GroupID, request wire.Message, handle router.Handler) {
+	j.router.Call(group, request, j.context.Now+callTimeout, handle)
+}
+
+func (j *job) handleRecord(response wire.Message) {
+	outcome, _ := response.(*wire.Outcome)
+	if outcome == nil {
+		j.finish(nil)
+		return
+	}
+	j.record = outcome.Record
+	if outcome.Status == wire.StatusStaging {
+		j.context.Metrics.Count(metrics.RecoveryStarted)
+		j.queryWrites(max(outcome.Timestamp, j.record.MinTimestamp))
+		return
+	}
+	if outcome.Status == wire.StatusAborted {
+		j.context.Metrics.Count(metrics.RecoveryNoRecord)
+	}
+	j.finish(&wire.Outcome{Status: outcome.Status, Timestamp: outcome.Timestamp})
+}
+
+// queryWrites asks each group once about the listed writes. All landed means
+// committed, at the highest stamp; one fenced means that it never will be.
+func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
+	queries := map[kv.GroupID]*wire.Query{}
+	var groups []kv.GroupID
+	for _, write := range j.record.InFlight {
+		group := j.context.Directory.FindGroup(write.Key)
+		if queries[group] == nil {
+			queries[group] = &wire.Query{ID: j.id}
+			groups = append(groups, group)
+		}
+		queries[group].Sequences = append(queries[group].Sequences, write.Sequence)
+	}
+	if len(groups) == 0 {
+		j.decide(commitTimestamp)
+		return
+	}
+	var calls router.CallSet
+	pendingCount, isUndecidable := len(groups), false
+	handle := func(response wire.Message) {
+		result, isAnswered := response.(*wire.QueryResult)
+		if isAnswered && result.Stamp == 0 {
+			calls.Cancel(j.router)
+			j.decide(0)
+			return
+		}
+		if isAnswered {
+			commitTimestamp = max(commitTimestamp, result.Stamp)
+		} else {
+			isUndecidable = true
+		}
+		if pendingCount--; pendingCount == 0 && isUndecidable {
+			j.finish(nil)
+		} else if pendingCount == 0 {
+			j.decide(commitTimestamp)
+		}
+	}
+	for _, group := range groups {
+		j.context.Metrics.Count(metrics.RecoveryQuerySent)
+		calls.Start(j.router, &router.Call{Group: group, Request: queries[group], Deadline: j.context.Now + callTimeout, Handle: handle})
+	}
+}
+
+// decide proposes the outcome. The record's answer counts, because the
+// coordinator or another recovery may have decided first.
+func (j *job) decide(commitTimestamp hlc.Timestamp) {
+	j.call(j.recordGroup, &wire.Decide{ID: j.id, RecordKey: j.recordKey, CommitTimestamp: commitTimestamp}, func(response wire.Message) {
+		outcome, _ := response.(*wire.Outcome)
+		switch {
+		case outcome == nil:
+		case outcome.Status == wire.StatusCommitted:
+			j.context.Metrics.Count(metrics.RecoveryCommitted)
+		default:
+			j.context.Metrics.Count(metrics.RecoveryAborted)
+		}
+		j.finish(outcome)
+	})
+}
+
+// finish answers the callers and resolves the locks. outcome is nil if unknown.
+func (j *job) finish(outcome *wire.Outcome) {
+	j.outcome = outcome
+	if outcome == nil {
+		outcome = &wire.Outcome{}
+	}
+	for _, caller := range j.callers {
+		j.context.Respond(caller, outcome)
+	}
+	j.runningCount--
+	j.startJobs()
+	if j.outcome == nil || j.record == nil {
+		delete(j.jobs, j.id)
+		return
+	}
+	var groups []kv.GroupID
+	for _, write := range j.record.InFlight {
+		groups = append(groups, j.context.Directory.FindGroup(write.Key))
+	}
+	for _, key := range j.record.LockKeys {
+		groups = append(groups, j.context.Directory.FindGroup(key))
+	}
+	resolution := Resolution{ID: j.id, CommitTimestamp: outcome.Timestamp, Groups: groups, DecidedGroup: j.recordGroup}
+	for range resolution.Start(j.context, j.router, func() { delete(j.jobs, j.id) }) {
+		j.context.Metrics.Count(metrics.RecoveryResolved)
+	}
+}

@@ -1,0 +1,267 @@
+// Package replica runs the Raft groups of one event loop: replication through
+// the shared log, elections, leases, checkpoints, snapshots and membership.
+//
+// No group has a timer. A replica is ticked only while it has something to do,
+// and a change in node liveness reactivates it. A Host belongs to one event loop.
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/leaseholder"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+// Config connects a Host to its node.
+type Config struct {
+	Services *leaseholder.Services
+	Store    *mvcc.Store
+	// AppendLog copies a record to the shared log. The node syncs it and then
+	// calls ConfirmDurable.
+	AppendLog func(record []byte) raftlog.Position
+	// RetainedLogBytes bounds the applied entries that are kept for lagging followers.
+	RetainedLogBytes   int
+	SnapshotChunkBytes int
+	// OnDirectory receives a directory that the system group has committed.
+	OnDirectory func(encoded []byte)
+	// OnDataLoss reports a leader's proof that this node lost acknowledged entries.
+	OnDataLoss func(cause error)
+}
+
+// Host holds the replicas of one event loop.
+type Host struct {
+	config  Config
+	context *eventloop.Context
+	session *mvcc.Session
+	encoder codec.Codec
+
+	byGroup  map[kv.GroupID]*Replica
+	replicas []*Replica
+	// scheduled replicas are flushed at the end of the batch of events, and
+	// active ones are ticked.
+	scheduled, active []*Replica
+
+	durablePosition raftlog.Position
+	unsynced        []unsyncedResponses
+	retainedBytes   int
+
+	checkpointQueue []*Replica
+	onCheckpointed  func()
+
+	snapshots snapshotScheduler
+	// transferAllowance limits the lease transfers that start in one tick.
+	transferAllowance int
+	measuredCount     int
+}
+
+// unsyncedResponses are Raft messages that may be delivered only once the log is
+// durable up to position.
+type unsyncedResponses struct {
+	replica  *Replica
+	position raftlog.Position
+	messages []*raftpb.Message
+}
+
+// NewHost returns a Host without replicas.
+func NewHost(config Config) *Host {
+	return &Host{
+		config: config, context: config.Services.Context, session: config.Store.NewSession(),
+		byGroup: map[kv.GroupID]*Replica{},
+	}
+}
+
+// Close releases the store's session and exporters.
+func (h *Host) Close() {
+	for _, sender := range h.snapshots.running {
+		sender.closeExporter()
+	}
+	h.session.Close()
+}
+
+// Handle takes a message for which wire.Kind.IsForReplica holds.
+func (h *Host) Handle(envelope *wire.Envelope) {
+	r := h.byGroup[envelope.Group]
+	if envelope.Body.GetKind().IsRequest() {
+		if r == nil {
+			h.context.Respond(eventloop.GetCaller(envelope), &wire.Redirect{})
+		} else {
+			r.handleRequest(envelope)
+		}
+		return
+	}
+	if r == nil {
+		if r = h.createIfListed(envelope.Group); r == nil {
+			return
+		}
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.Raft:
+		if r.accepts(envelope.From, body.To) {
+			r.handleRaft(body)
+		}
+	case *wire.SnapshotChunk:
+		if r.accepts(envelope.From, body.To) {
+			r.handleSnapshotChunk(body)
+		}
+	case *wire.SnapshotAck:
+		r.handleSnapshotAck(body)
+	case *wire.MembershipQuery:
+		r.handleMembershipQuery(body)
+	case *wire.Eviction:
+		if body.Replica == r.id && !r.isListed() {
+			h.destroy(r)
+		}
+	case *wire.Stale:
+		if r.leaseholder != nil {
+			r.leaseholder.HandleStale(body)
+			r.activate()
+		}
+	}
+}
+
+// ConfirmDurable delivers the responses that waited for the log to reach position.
+func (h *Host) ConfirmDurable(position raftlog.Position) {
+	h.durablePosition = position
+	syncedCount := 0
+	for _, responses := range h.unsynced {
+		if responses.position > position {
+			break
+		}
+		syncedCount++
+		responses.replica.unsyncedCount--
+		responses.replica.deliverResponses(responses.messages)
+	}
+	h.unsynced = slices.Delete(h.unsynced, 0, syncedCount)
+}
+
+// Flush proposes, persists, sends and applies all that the handled events made ready.
+func (h *Host) Flush() {
+	for index := 0; index < len(h.scheduled); index++ {
+		r := h.scheduled[index]
+		r.flush()
+		r.isScheduled = false
+	}
+	clear(h.scheduled)
+	h.scheduled = h.scheduled[:0]
+}
+
+// CommitWrites passes the applied versions to the store. Nothing waits for it,
+// so the loop calls it after it has sent its messages.
+func (h *Host) CommitWrites() {
+	h.continueCheckpoint()
+	h.session.Commit()
+}
+
+// Activate makes every replica check its leader, followers and membership.
+func (h *Host) Activate() {
+	for _, r := range h.replicas {
+		r.activate()
+		if r.leadership != nil {
+			r.leadership.hasLivenessChanged = true
+		}
+	}
+}
+
+// ReportUnreachable stops streaming entries to node until it answers a probe.
+func (h *Host) ReportUnreachable(node kv.NodeID) {
+	for _, r := range h.replicas {
+		if r.leadership == nil {
+			continue
+		}
+		for _, f := range r.leadership.followers {
+			if f.id.Node() == node {
+				r.raft.ReportUnreachable(uint64(f.id))
+			}
+		}
+	}
+}
+
+// IsIdle reports whether Tick has nothing to do.
+func (h *Host) IsIdle() bool {
+	return len(h.active) == 0 && len(h.snapshots.running) == 0 && h.retainedBytes <= h.config.RetainedLogBytes
+}
+
+// Tick runs the timers of the active replicas.
+func (h *Host) Tick() {
+	h.transferAllowance = maxTransfersPerTick
+	active := h.active
+	h.active = make([]*Replica, 0, len(active))
+	for _, r := range active {
+		r.isActive = false
+		if !r.isDestroyed && r.tick() {
+			r.activate()
+		}
+	}
+	h.tickSnapshots()
+	h.limitRetainedEntries()
+}
+
+// limitRetainedEntries drops applied entries that only a lagging follower needs,
+// once they exceed the budget. That follower then gets a snapshot.
+func (h *Host) limitRetainedEntries() {
+	if h.retainedBytes <= h.config.RetainedLogBytes {
+		return
+	}
+	averageBytes := h.retainedBytes / len(h.replicas)
+	for _, r := range h.replicas {
+		// A follower that is receiving a snapshot needs the entries after it.
+		isSpared := r.isSendingSnapshot() && h.retainedBytes < 2*h.config.RetainedLogBytes
+		if r.log.byteCount >= averageBytes && !isSpared {
+			r.log.compact(r.appliedIndex)
+		}
+	}
+}
+
+// MeasureConsensus times one empty entry in the next leased group, and reports
+// whether there is one. done receives zero if the lease ends meanwhile.
+func (h *Host) MeasureConsensus(done func(time.Duration)) bool {
+	for range h.replicas {
+		h.measuredCount++
+		if r := h.replicas[h.measuredCount%len(h.replicas)]; r.group != kv.SystemGroupID && r.isServing() {
+			r.leaseholder.MeasureConsensus(done)
+			r.ScheduleFlush()
+			r.activate()
+			return true
+		}
+	}
+	return false
+}
+
+// Description is the state of one replica for status reports.
+type Description struct {
+	Group                         kv.GroupID
+	ID                            kv.ReplicaID
+	Voters, Learners              []kv.ReplicaID
+	Term, AppliedIndex, LastIndex uint64
+	HasLease, IsUnderReplicated   bool
+	LockCount                     int
+	RecordCount, StagingCount     int
+}
+
+// DescribeReplicas appends a Description of each replica.
+func (h *Host) DescribeReplicas(descriptions []Description) []Description {
+	for _, r := range h.replicas {
+		d := Description{
+			Group: r.group, ID: r.id, Voters: r.membership.Voters, Learners: r.membership.Learners,
+			Term: r.term, AppliedIndex: r.appliedIndex, LastIndex: r.log.getLastIndex(), HasLease: r.isServing(),
+		}
+		d.IsUnderReplicated = d.HasLease && r.isUnderReplicated()
+		d.LockCount, d.RecordCount, d.StagingCount = r.state.CountEvidence()
+		descriptions = append(descriptions, d)
+	}
+	return descriptions
+}
+
+// IsServing reports whether this node holds the lease of group.
+func (h *Host) IsServing(group kv.GroupID) bool {
+	r := h.byGroup[group]
+	return r != nil && r.isServing()
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// entryOverheadBytes estimates the memory of an entry without its data.
+const entryOverheadBytes = 160
+
+// memoryLog holds a group's entries until they are applied and every follower
+// has them. The shared log on disk is read only at a restart.
+type memoryLog struct {
+	// compactedIndex and compactedTerm identify the entry before entries[0].
+	compactedIndex, compactedTerm uint64
+	entries                       []*raftpb.Entry
+	byteCount                     int
+	// hostByteCount is the sum over the host's replicas.
+	hostByteCount *int
+}
+
+func (l *memoryLog) getLastIndex() uint64 { return l.compactedIndex + uint64(len(l.entries)) }
+
+// getEntriesAfter aliases the log. The entries of a returned slice are never overwritten.
+func (l *memoryLog) getEntriesAfter(index uint64) []*raftpb.Entry {
+	return l.entries[index-l.compactedIndex:]
+}
+
+func (l *memoryLog) account(entries []*raftpb.Entry, sign int) {
+	for _, entry := range entries {
+		byteCount := sign * (len(entry.Data) + entryOverheadBytes)
+		l.byteCount += byteCount
+		*l.hostByteCount += byteCount
+	}
+}
+
+// truncateAfter drops the entries above index.
+func (l *memoryLog) truncateAfter(index uint64) {
+	if index < l.getLastIndex() {
+		l.account(l.getEntriesAfter(index), -1)
+		l.entries = slices.Clip(l.entries[:index-l.compactedIndex])
+	}
+}
+
+// append replaces the entries from the first new index on.
+func (l *memoryLog) append(entries []*raftpb.Entry) {
+	if len(entries) > 0 {
+		l.truncateAfter(entries[0].GetIndex() - 1)
+		l.entries = append(l.entries, entries...)
+		l.account(entries, 1)
+	}
+}
+
+// compact drops the entries up to index.
+func (l *memoryLog) compact(index uint64) {
+	if index <= l.compactedIndex {
+		return
+	}
+	dropped := l.entries[:index-l.compactedIndex]
+	l.account(dropped, -1)
+	l.compactedIndex, l.compactedTerm, l.entries = index, dropped[len(dropped)-1].GetTerm(), l.entries[len(dropped):]
+	if len(l.entries) <= len(dropped) {
+		// The copy lets the dropped entries be collected.
+		l.entries = append([]*raftpb.Entry(nil), l.entries...)
+	}
+}
+
+func (l *memoryLog) reset(index, term uint64) {
+	l.account(l.entries, -1)
+	l.compactedIndex, l.compactedTerm, l.entries = index, term, nil
+}
+
+// raftStorage implements raft.Storage.
+type raftStorage Replica
+
+func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commitIndex)}, s.membership.toConfState(), nil
+}
+
+func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if low <= s.log.compactedIndex {
+		return nil, raft.ErrCompacted
+	}
+	if high > s.log.getLastIndex()+1 {
+		return nil, raft.ErrUnavailable
+	}
+	entries := s.log.getEntriesAfter(low - 1)[:high-low]
+	byteCount := uint64(0)
+	for index, entry := range entries {
+		if byteCount += uint64(len(entry.Data) + entryOverheadBytes); index > 0 && byteCount > maxBytes {
+			return slices.Clip(entries[:index]), nil
+		}
+	}
+	return slices.Clip(entries), nil
+}
+
+func (s *raftStorage) Term(index uint64) (uint64, error) {
+	switch {
+	case index < s.log.compactedIndex:
+		return 0, raft.ErrCompacted
+	case index == s.log.compactedIndex:
+		return s.log.compactedTerm, nil
+	case index > s.log.getLastIndex():
+		return 0, raft.ErrUnavailable
+	default:
+		return s.log.getEntriesAfter(index - 1)[0].GetTerm(), nil
+	}
+}
+
+func (s *raftStorage) LastIndex() (uint64, error)  { return s.log.getLastIndex(), nil }
+func (s *raftStorage) FirstIndex() (uint64, error) { return s.log.compactedIndex + 1, nil }
+
+// Snapshot only makes Raft emit MsgSnap. The stream captures its own, later state.
+func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return s.membership.toSnapshot(s.appliedIndex, s.appliedTerm), nil
+}
+
+// raftLogger drops Raft's informational output and stops the node on a broken invariant.
+type raftLogger struct{}
+
+func (raftLogger) Debug(...any)                      {}
+func (raftLogger) Debugf(string, ...any)             {}
+func (raftLogger) Info(...any)                       {}
+func (raftLogger) Infof(string, ...any)              {}
+func (raftLogger) Warning(...any)                    {}
+func (raftLogger) Warningf(string, ...any)           {}
+func (raftLogger) Error(...any)                      {}
+func (raftLogger) Errorf(string, ...any)             {}
+func (raftLogger) Fatal(values ...any)               { panic(fmt.Sprint(values...)) }
+func (raftLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+func (raftLogger) Panic(values ...any)               { panic(fmt.Sprint(values...)) }
+func (raftLogger) Panicf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,348 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/groupstate"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/leaseholder"
+	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+const (
+	maxAppendBytes       = 1 << 20
+	maxInflightAppends   = 1024
+	maxInflightBytes     = 32 << 20
+	maxApplyBytesPerPass = 16 << 20
+)
+
+// Replica is one member of a Raft group.
+type Replica struct {
+	host    *Host
+	context *eventloop.Context
+	group   kv.GroupID
+	id      kv.ReplicaID
+	raft    *raft.RawNode
+	log     memoryLog
+	state   *groupstate.State
+
+	// term, vote and commitIndex mirror Raft's hard state.
+	term, vote, commitIndex   uint64
+	role                      raft.StateType
+	appliedIndex, appliedTerm uint64
+	// membership has no voters until a new replica has received a snapshot.
+	membership membership
+	// matchedIndex is the highest index that every replica is known to have.
+	matchedIndex uint64
+
+	// logEpoch changes when a snapshot replaces the log, so that a replay
+	// ignores the entries from before it.
+	logEpoch      uint64
+	logPosition   raftlog.Position
+	unsyncedCount int
+	// needsCheckpoint is set while the shared log has records that the store lacks.
+	needsCheckpoint bool
+
+	election
+	// leadership is set in the leader role, and leaseholder once the leader has
+	// applied an entry of its own term.
+	leadership  *leadership
+	leaseholder *leaseholder.Leaseholder
+	receiver    snapshotReceiver
+
+	isScheduled, isActive, isDestroyed bool
+}
+
+func (r *Replica) startRaft() {
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(r.id), Storage: (*raftStorage)(r), Applied: r.appliedIndex,
+		// Only a leader is ticked, to make it send a heartbeat. Elections and the
+		// end of a transfer are started explicitly.
+		HeartbeatTick: 1, ElectionTick: math.MaxInt32,
+		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyBytesPerPass,
+		MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
+		Logger: raftLogger{},
+	})
+	if err != nil {
+		panic(err)
+	}
+	r.raft = rawNode
+	r.host.byGroup[r.group] = r
+	r.host.replicas = append(r.host.replicas, r)
+	r.activate()
+}
+
+func (r *Replica) isInitialized() bool { return len(r.membership.Voters) > 0 }
+
+// ScheduleFlush implements leaseholder.Replica.
+func (r *Replica) ScheduleFlush() {
+	if !r.isScheduled {
+		r.isScheduled = true
+		r.host.scheduled = append(r.host.scheduled, r)
+	}
+}
+
+func (r *Replica) activate() {
+	if !r.isActive {
+		r.isActive = true
+		r.host.active = append(r.host.active, r)
+	}
+}
+
+// tick reports whether the replica needs another tick.
+func (r *Replica) tick() bool {
+	if r.leadership != nil {
+		return r.tickLeader()
+	}
+	isLeaving := r.tickRemoval()
+	return !r.isDestroyed && (r.tickElection() || isLeaving)
+}
+
+func (r *Replica) handleRequest(envelope *wire.Envelope) {
+	if r.isServing() {
+		r.leaseholder.Handle(envelope)
+		r.ScheduleFlush()
+		r.activate()
+		return
+	}
+	leader := r.getLiveLeader()
+	if leader != 0 && envelope.Origin == envelope.From {
+		r.context.Send(leader, *envelope)
+		return
+	}
+	r.context.Respond(eventloop.GetCaller(envelope), &wire.Redirect{Leader: leader})
+}
+
+// accepts reports whether a replication message may be processed. A node takes
+// part in a group only with peers that have checked its disk for a rollback.
+func (r *Replica) accepts(from kv.NodeID, to kv.ReplicaID) bool {
+	if !r.context.Liveness.IsVerified(from) {
+		r.context.Liveness.Watch(from, r.context.Now)
+		return false
+	}
+	return to == r.id
+}
+
+func (r *Replica) handleRaft(message *wire.Raft) {
+	messageType := message.GetType()
+	switch messageType {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if !r.admitVoteRequest(message) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if !r.context.Liveness.IsReady() {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		if message.Term >= r.term && message.Commit > r.log.getLastIndex() {
+			r.host.config.OnDataLoss(fmt.Errorf("group %d: node %d holds an acknowledgement of index %d, but the log ends at index %d",
+				r.group, message.From.Node(), message.Commit, r.log.getLastIndex()))
+			return
+		}
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	default:
+		return
+	}
+	r.step(message.ToRaftMessage())
+	if message.Term != r.term {
+		return
+	}
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		r.supportLeader(message.From, message.Term)
+		r.matchedIndex = message.MatchedIndex
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if r.leadership != nil {
+			r.observeFollower(message)
+		}
+	default:
+	}
+}
+
+func (r *Replica) step(message *raftpb.Message) {
+	// The only errors are for messages from a replica that has left the group.
+	_ = r.raft.Step(message)
+	if message.GetTerm() > r.term || r.role == raft.StatePreCandidate || r.role == raft.StateCandidate || message.GetType() == raftpb.MsgTimeoutNow {
+		r.observeRole()
+	}
+	r.ScheduleFlush()
+}
+
+// observeRole follows a change of term or role at once, so that no request is
+// evaluated for a term that has ended.
+func (r *Replica) observeRole() {
+	status := r.raft.BasicStatus()
+	term := status.GetTerm()
+	if term == r.term && status.RaftState == r.role {
+		return
+	}
+	if r.leadership != nil {
+		r.endLeadership()
+	}
+	r.term, r.role = term, status.RaftState
+	if r.role == raft.StateLeader {
+		r.beginLeadership()
+	} else if r.role == raft.StateCandidate {
+		r.support = support{}
+		r.campaignAt = r.context.Now + r.addJitter(voteTimeout)
+	}
+	r.activate()
+}
+
+// Propose implements leaseholder.Replica.
+func (r *Replica) Propose(data []byte) {
+	if err := r.raft.Propose(data); err != nil {
+		panic(fmt.Errorf("group %d dropped a proposal of its leaseholder: %w", r.group, err))
+	}
+	r.ScheduleFlush()
+}
+
+func (r *Replica) flush() {
+	for !r.isDestroyed {
+		if r.leaseholder != nil {
+			r.leaseholder.RetryWoken()
+			r.leaseholder.Flush()
+		}
+		if !r.raft.HasReady() {
+			return
+		}
+		r.handleReady()
+	}
+}
+
+func (r *Replica) handleReady() {
+	ready := r.raft.Ready()
+	if ready.HardState != nil {
+		r.commitIndex = ready.GetCommit()
+	}
+	var committed *raftpb.Message
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			r.persist(message, ready.MustSync)
+		case raftpb.MsgStorageApply:
+			committed = message
+		case raftpb.MsgSnap:
+			r.queueSnapshot(kv.ReplicaID(message.GetTo()))
+		default:
+			r.sendRaft(message)
+		}
+	}
+	if r.leadership != nil {
+		r.leadership.isProbing = false
+	}
+	if committed != nil {
+		r.apply(committed.GetEntries())
+		for _, response := range committed.GetResponses() {
+			r.step(response)
+		}
+	}
+	r.log.compact(min(r.matchedIndex, r.appliedIndex))
+}
+
+// persist appends to the shared log and holds the responses until that is durable.
+func (r *Replica) persist(message *raftpb.Message, mustSync bool) {
+	if message.Term != nil {
+		r.vote = message.GetVote()
+	}
+	if message.Snapshot != nil {
+		r.installSnapshot()
+	}
+	r.log.append(message.Entries)
+	if mustSync && r.isInitialized() {
+		r.appendRecord(message.Entries)
+	}
+	if len(message.Responses) == 0 {
+		return
+	}
+	if r.unsyncedCount == 0 && r.logPosition <= r.host.durablePosition {
+		r.deliverResponses(message.Responses)
+		return
+	}
+	r.unsyncedCount++
+	r.host.unsynced = append(r.host.unsynced, unsyncedResponses{replica: r, position: r.logPosition, messages: message.Responses})
+}
+
+func (r *Replica) deliverResponses(messages []*raftpb.Message) {
+	if r.isDestroyed {
+		return
+	}
+	if r.receiver.isInstalling {
+		r.receiver.heldResponses = append(r.receiver.heldResponses, messages...)
+		return
+	}
+	for _, message := range messages {
+		if message.GetTo() == uint64(r.id) {
+			r.step(message)
+		} else {
+			r.sendRaft(message)
+		}
+	}
+}
+
+func (r *Replica) sendRaft(message *raftpb.Message) {
+	messageType, to := message.GetType(), kv.ReplicaID(message.GetTo())
+	// An append that carries only a commit index is dropped: the next append or
+	// probe carries it too, and no answer to a client depends on a follower's apply.
+	isCommitOnly := messageType == raftpb.MsgApp && len(message.Entries) == 0 && (r.leadership == nil || !r.leadership.isProbing)
+	if isCommitOnly || !r.context.Liveness.IsVerified(to.Node()) {
+		return
+	}
+	converted := wire.FromRaftMessage(message)
+	switch messageType {
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		converted.Commit = r.commitIndex
+		if r.support.leader == to && r.support.term == converted.Term {
+			converted.Epoch = r.support.epoch
+		}
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		r.observeOwnVote(!converted.Reject)
+	default:
+		converted.MatchedIndex = r.matchedIndex
+	}
+	r.send(to, converted)
+}
+
+func (r *Replica) send(to kv.ReplicaID, message wire.Message) {
+	r.context.Send(to.Node(), wire.Envelope{Group: r.group, Body: message})
+}
+
+func (r *Replica) apply(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		r.appliedIndex, r.appliedTerm, r.needsCheckpoint = entry.GetIndex(), entry.GetTerm(), true
+		switch {
+		case entry.GetType() == raftpb.EntryConfChange:
+			r.applyMembershipChange(entry.Data)
+		case len(entry.Data) == 0:
+			if r.leadership != nil && r.leaseholder == nil && entry.GetTerm() == r.term {
+				r.context.Clock.Observe(r.state.GetThreshold())
+				r.leaseholder = leaseholder.New(r.host.config.Services, r.group, r, r.state)
+				r.activate()
+			}
+		case r.leaseholder != nil:
+			r.leaseholder.ApplyNext()
+		default:
+			var decoded wire.Entry
+			if err := codec.Decode(entry.Data, &decoded); err != nil {
+				panic(fmt.Errorf("group %d, index %d: %w", r.group, entry.GetIndex(), err))
+			}
+			r.state.Apply(&decoded)
+		}
+	}
+	r.publishDirectory()
+}
+
+func (r *Replica) publishDirectory() {
+	if version, encoded := r.state.GetDirectory(); version > r.context.Directory.Version {
+		r.host.config.OnDirectory(encoded)
+	}
+}

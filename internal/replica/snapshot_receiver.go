@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/groupstate"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+// snapshotReceiver is a follower's end of a snapshot stream. Rows go straight to
+// the store: they are committed facts, so a stream that stops halfway leaves
+// nothing wrong. The image then replaces the checkpoint in one write.
+type snapshotReceiver struct {
+	// ack acknowledges the last chunk that was processed.
+	ack          wire.SnapshotAck
+	leader       kv.ReplicaID
+	encodedImage []byte
+	// offered is the image while Raft decides whether to accept it.
+	offered *image
+	// isInstalling is set until the new checkpoint is durable. No response
+	// leaves the replica meanwhile.
+	isInstalling  bool
+	heldResponses []*raftpb.Message
+}
+
+func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
+	s := &r.receiver
+	if s.isInstalling || chunk.Term < r.term {
+		return
+	}
+	if chunk.Type == wire.ChunkOffer && chunk.StreamID != s.ack.StreamID {
+		s.ack, s.encodedImage = wire.SnapshotAck{StreamID: chunk.StreamID, Index: chunk.Index, Since: r.state.GetCompleteTimestamp()}, nil
+	}
+	if chunk.StreamID != s.ack.StreamID {
+		return
+	}
+	s.leader = chunk.From
+	if chunk.Index == s.ack.Index+1 {
+		if err := r.processChunk(chunk); err != nil {
+			r.context.Logger.Error("snapshot refused", "group", r.group, "from", chunk.From.Node(), "error", err)
+			*s = snapshotReceiver{}
+			return
+		}
+		s.ack.Index++
+	}
+	if !s.isInstalling {
+		r.send(s.leader, new(s.ack))
+	}
+}
+
+func (r *Replica) processChunk(chunk *wire.SnapshotChunk) error {
+	s := &r.receiver
+	if chunk.Type == wire.ChunkRows {
+		return r.host.session.Import(chunk.Data)
+	}
+	if s.encodedImage = append(s.encodedImage, chunk.Data...); chunk.Type != wire.ChunkLastState {
+		return nil
+	}
+	s.offered = &image{state: groupstate.New(r.host.session, r.context.Metrics)}
+	if err := codec.Decode(s.encodedImage, s.offered); err != nil {
+		return err
+	}
+	r.flush()
+	r.step(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: new(uint64(chunk.From)), To: new(uint64(r.id)), Term: new(chunk.Term),
+		Snapshot: s.offered.membership.toSnapshot(s.offered.appliedIndex, s.offered.appliedTerm),
+	})
+	r.supportLeader(chunk.From, chunk.Term)
+	r.flush()
+	s.offered, s.encodedImage = nil, nil
+	return nil
+}
+
+// installSnapshot runs within processChunk, if Raft accepts the offered image.
+func (r *Replica) installSnapshot() {
+	s := &r.receiver
+	r.restoreImage(*s.offered)
+	r.logEpoch = uint64(r.context.Clock.Now())
+	r.writeCheckpoint()
+	s.isInstalling = true
+	r.host.snapshots.flushWaiters = append(r.host.snapshots.flushWaiters, func() {
+		held := s.heldResponses
+		s.isInstalling, s.heldResponses = false, nil
+		r.context.Metrics.Count(metrics.SnapshotInstalled)
+		r.deliverResponses(held)
+		r.send(s.leader, new(s.ack))
+		r.activate()
+	})
+	r.host.flushStore()
+}
+
+// flushStore shares one flush among all installations that wait for one.
+func (h *Host) flushStore() {
+	waiters := h.snapshots.flushWaiters
+	if h.snapshots.isFlushing || len(waiters) == 0 {
+		return
+	}
+	h.session.Commit()
+	h.snapshots.isFlushing, h.snapshots.flushWaiters = true, nil
+	var err error
+	h.context.RunInBackground(func() { err = h.config.Store.Flush() }, func() {
+		if err != nil {
+			panic(&mvcc.StorageError{Cause: err})
+		}
+		h.snapshots.isFlushing = false
+		for _, done := range waiters {
+			done()
+		}
+		h.flushStore()
+	})
+}

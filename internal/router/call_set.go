@@ -1,0 +1,46 @@
+package router
+
+import (
+	"iter"
+	"slices"
+)
+
+// CallSet tracks the calls of one operation, so that they can be cancelled together.
+type CallSet struct {
+	// calls may include finished ones.
+	calls []*Call
+}
+
+// Start starts a call and adds it to the set.
+func (s *CallSet) Start(router *Router, call *Call) {
+	if len(s.calls) == cap(s.calls) {
+		s.calls = slices.DeleteFunc(s.calls, func(c *Call) bool { return c.id == 0 })
+		s.calls = slices.Grow(s.calls, max(len(s.calls), 8))
+	}
+	s.calls = append(s.calls, call)
+	router.Start(call)
+}
+
+// Cancel ends all calls without running their handlers.
+func (s *CallSet) Cancel(router *Router) {
+	for _, call := range s.calls {
+		router.Cancel(call)
+	}
+	s.calls = nil
+}
+
+// IterateOutstanding yields the calls that have not finished.
+func (s *CallSet) IterateOutstanding() iter.Seq[*Call] {
+	return func(yield func(*Call) bool) {
+		for _, call := range s.calls {
+			if call.id != 0 && !yield(call) {
+				return
+			}
+		}
+	}
+}
+
+// IsWaiting reports whether any outstanding request waits for a lock.
+func (s *CallSet) IsWaiting() bool {
+	return slices.ContainsFunc(s.calls, func(c *Call) bool { return c.id != 0 && c.waiting })
+}

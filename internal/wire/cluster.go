@@ -1,0 +1,146 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+func init() {
+	register[Locate]()
+	register[Redirect]()
+	register[Waiting]()
+	register[Heartbeat]()
+	register[HeartbeatReply]()
+	register[DirectoryRequest]()
+	register[DirectoryOffer]()
+	register[UpdateDirectory]()
+	register[DirectoryResult]()
+}
+
+// Locate asks a replica for the group's leaseholder. Redirect answers it.
+type Locate struct{}
+
+func (*Locate) GetKind() Kind { return KindLocate }
+
+func (*Locate) Code(*codec.Codec) {}
+
+// Redirect answers a Locate, or a request that the replica cannot serve.
+type Redirect struct {
+	// Leader is zero if the replica knows no live leader. It is the sender only
+	// if the sender holds the lease.
+	Leader kv.NodeID
+}
+
+func (*Redirect) GetKind() Kind { return KindRedirect }
+
+func (m *Redirect) Code(c *codec.Codec) { codec.Uint(c, &m.Leader) }
+
+// Waiting tells a caller that its request waits for a lock. The answer follows.
+type Waiting struct{}
+
+func (*Waiting) GetKind() Kind { return KindWaiting }
+
+func (*Waiting) Code(*codec.Codec) {}
+
+// Run identifies one start of a node and how far its log reached.
+type Run struct {
+	Incarnation uint32
+	ID          uint64
+	LogPosition uint64
+}
+
+func (m *Run) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Incarnation)
+	codec.Fixed(c, &m.ID)
+	codec.Uint(c, &m.LogPosition)
+}
+
+// Heartbeat probes a node and may ask for its promise.
+type Heartbeat struct {
+	// Run has the log position at which the sender started.
+	Run Run
+	// SentAt is on the sender's monotonic clock.
+	SentAt time.Duration
+	// Ceiling is nonzero if the sender asks for a promise.
+	Ceiling          hlc.Timestamp
+	DirectoryVersion uint64
+}
+
+func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
+
+func (m *Heartbeat) Code(c *codec.Codec) {
+	m.Run.Code(c)
+	codec.Int(c, &m.SentAt)
+	codec.Fixed(c, &m.Ceiling)
+	codec.Uint(c, &m.DirectoryVersion)
+}
+
+// HeartbeatReply answers a Heartbeat.
+type HeartbeatReply struct {
+	// RunID and SentAt repeat the Heartbeat's.
+	RunID  uint64
+	SentAt time.Duration
+	// KnownRun is the latest run of the Heartbeat's sender that the replier has seen.
+	KnownRun Run
+	// Epoch is nonzero if the reply is a promise, for timestamps up to Ceiling.
+	Epoch            uint64
+	Ceiling          hlc.Timestamp
+	WallMicroseconds int64
+	Incarnation      uint32
+	DirectoryVersion uint64
+}
+
+func (*HeartbeatReply) GetKind() Kind { return KindHeartbeatReply }
+
+func (m *HeartbeatReply) Code(c *codec.Codec) {
+	codec.Fixed(c, &m.RunID)
+	codec.Int(c, &m.SentAt)
+	m.KnownRun.Code(c)
+	codec.Uint(c, &m.Epoch)
+	codec.Fixed(c, &m.Ceiling)
+	codec.Int(c, &m.WallMicroseconds)
+	codec.Uint(c, &m.Incarnation)
+	codec.Uint(c, &m.DirectoryVersion)
+}
+
+// DirectoryRequest asks a node for its cached directory.
+type DirectoryRequest struct{}
+
+func (*DirectoryRequest) GetKind() Kind { return KindDirectoryRequest }
+
+func (*DirectoryRequest) Code(*codec.Codec) {}
+
+// DirectoryOffer answers a DirectoryRequest.
+type DirectoryOffer struct {
+	Directory []byte
+}
+
+func (*DirectoryOffer) GetKind() Kind { return KindDirectoryOffer }
+
+func (m *DirectoryOffer) Code(c *codec.Codec) { c.Bytes(&m.Directory) }
+
+// UpdateDirectory is the request and command that replaces the directory if
+// Version is the successor of the current version.
+type UpdateDirectory struct {
+	Version   uint64
+	Directory []byte
+}
+
+func (*UpdateDirectory) GetKind() Kind { return KindUpdateDirectory }
+
+func (m *UpdateDirectory) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Version)
+	c.Bytes(&m.Directory)
+}
+
+// DirectoryResult answers an UpdateDirectory with the current directory.
+type DirectoryResult struct {
+	Directory []byte
+}
+
+func (*DirectoryResult) GetKind() Kind { return KindDirectoryResult }
+
+func (m *DirectoryResult) Code(c *codec.Codec) { c.Bytes(&m.Directory) }

@@ -1,0 +1,89 @@
+package wire
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+func init() {
+	register[SnapshotChunk]()
+	register[SnapshotAck]()
+	register[MembershipQuery]()
+	register[Eviction]()
+}
+
+// ChunkType is the content of a SnapshotChunk.
+type ChunkType uint8
+
+// The chunks of a snapshot, in order.
+const (
+	// ChunkOffer has no data. Its acknowledgement carries Since.
+	ChunkOffer ChunkType = iota
+	ChunkRows
+	ChunkState
+	// ChunkLastState is acknowledged once the snapshot is durable.
+	ChunkLastState
+)
+
+// SnapshotChunk is one part of a snapshot stream.
+type SnapshotChunk struct {
+	From kv.ReplicaID
+	To   kv.ReplicaID
+	Term uint64
+	// StreamID increases with each stream of a leader.
+	StreamID uint64
+	Index    uint32
+	Type     ChunkType
+	Data     []byte
+}
+
+func (*SnapshotChunk) GetKind() Kind { return KindSnapshotChunk }
+
+func (m *SnapshotChunk) Code(c *codec.Codec) {
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.StreamID)
+	codec.Uint(c, &m.Index)
+	codec.Uint(c, &m.Type)
+	c.Bytes(&m.Data)
+}
+
+// SnapshotAck acknowledges a SnapshotChunk.
+type SnapshotAck struct {
+	StreamID uint64
+	Index    uint32
+	// Since is a timestamp below which the receiver has every version.
+	Since hlc.Timestamp
+}
+
+func (*SnapshotAck) GetKind() Kind { return KindSnapshotAck }
+
+func (m *SnapshotAck) Code(c *codec.Codec) {
+	codec.Uint(c, &m.StreamID)
+	codec.Uint(c, &m.Index)
+	codec.Fixed(c, &m.Since)
+}
+
+// MembershipQuery is sent by a replica that the directory no longer lists.
+type MembershipQuery struct {
+	Replica      kv.ReplicaID
+	AppliedIndex uint64
+}
+
+func (*MembershipQuery) GetKind() Kind { return KindMembershipQuery }
+
+func (m *MembershipQuery) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Replica)
+	codec.Uint(c, &m.AppliedIndex)
+}
+
+// Eviction answers a MembershipQuery from a replica that the group has removed.
+type Eviction struct {
+	Replica kv.ReplicaID
+}
+
+func (*Eviction) GetKind() Kind { return KindEviction }
+
+func (m *Eviction) Code(c *codec.Codec) { codec.Uint(c, &m.Replica) }
