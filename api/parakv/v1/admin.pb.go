@@ -120,11 +120,13 @@ func (x *InitializeRequest) GetRepairDelayMicroseconds() uint64 {
 }
 
 type InitializeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeCount     uint32                 `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	RangeCount    uint32                 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	GroupCount    uint32                 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeCount  uint32                 `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	RangeCount uint32                 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	GroupCount uint32                 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	// The address of each node, in the order of node IDs.
+	Addresses     []string `protobuf:"bytes,5,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *InitializeResponse) GetGroupCount() uint32 {
 		return x.GroupCount
 	}
 	return 0
+}
+
+func (x *InitializeResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
 }
 
 type GetNodeStatusRequest struct {
@@ -857,7 +866,7 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"node_count\x18\x04 \x01(\rR\tnodeCount\x12D\n" +
 	"\x1ehistory_retention_microseconds\x18\x05 \x01(\x04R\x1chistoryRetentionMicroseconds\x12D\n" +
 	"\x1eoutcome_retention_microseconds\x18\x06 \x01(\x04R\x1coutcomeRetentionMicroseconds\x12:\n" +
-	"\x19repair_delay_microseconds\x18\a \x01(\x04R\x17repairDelayMicroseconds\"\x94\x01\n" +
+	"\x19repair_delay_microseconds\x18\a \x01(\x04R\x17repairDelayMicroseconds\"\xb2\x01\n" +
 	"\x12InitializeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -866,7 +875,8 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\vrange_count\x18\x03 \x01(\rR\n" +
 	"rangeCount\x12\x1f\n" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
-	"groupCount\"\x16\n" +
+	"groupCount\x12\x1c\n" +
+	"\taddresses\x18\x05 \x03(\tR\taddresses\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xb5\x06\n" +
 	"\x15GetNodeStatusResponse\x12 \n" +
 	"\vinitialized\x18\x01 \x01(\bR\vinitialized\x12\x1d\n" +

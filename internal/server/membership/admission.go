@@ -1,0 +1,108 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+const (
+	minPollInterval = 100 * time.Millisecond
+	// pollIntervalPerAddress limits a waiting node to 50 probes per second.
+	pollIntervalPerAddress = 20 * time.Millisecond
+	joinTimeout            = 15 * time.Second
+)
+
+// Admission is what a store needs to bootstrap its node.
+type Admission struct {
+	NodeID    kv.NodeID
+	Directory *directory.Directory
+}
+
+// WaitForAdmission blocks until the store has founded or joined a cluster.
+// After a crash it yields the same node ID again.
+func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
+	var pool adminclient.Pool
+	defer pool.Close()
+	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.JoinAddresses, m.config.Former.Addresses))))
+	interval := max(minPollInterval, time.Duration(len(addresses))*pollIntervalPerAddress)
+	var loggedRefusal string
+	for {
+		current, err := m.getRecord()
+		switch held := current.reservation; {
+		case err != nil:
+			return Admission{}, err
+		case held != nil && current.clusterID != 0:
+			return Admission{NodeID: findStore(&held.directory, m.storeID).ID, Directory: &held.directory}, nil
+		case held != nil:
+			m.resolveReservation(ctx, &pool, held)
+		default:
+			sponsor := m.findSponsor(ctx, &pool, addresses)
+			if sponsor == "" {
+				break
+			}
+			admission, err := m.requestAdmission(ctx, &pool, sponsor)
+			if err == nil || status.Code(err) == codes.InvalidArgument {
+				return admission, err
+			}
+			if ctx.Err() == nil && err.Error() != loggedRefusal {
+				loggedRefusal = err.Error()
+				m.config.Logger.Warn("not admitted to the cluster yet; retrying", "error", err)
+			}
+		}
+		if !sleep(ctx, interval, m.recordChanged) {
+			return Admission{}, context.Cause(ctx)
+		}
+	}
+}
+
+// findSponsor returns the address of a node that can admit the store, or an
+// empty string. It first saves that node's cluster ID, so a store that the
+// cluster may have registered never founds or joins another one.
+func (m *Member) findSponsor(ctx context.Context, pool *adminclient.Pool, addresses []string) string {
+	responses := m.probeAll(ctx, pool, addresses, false)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	// A random order avoids retrying one node that is cut off from the others.
+	for _, index := range rand.Perm(len(responses)) {
+		if m.record.reservation != nil || !responses[index].GetInitialized() {
+			continue
+		}
+		clusterID := responses[index].Member.GetClusterId()
+		if m.record.clusterID == 0 && m.saveRecord(record{storeID: m.storeID, clusterID: clusterID}) != nil {
+			return ""
+		}
+		if m.record.clusterID == clusterID {
+			return addresses[index]
+		}
+	}
+	return ""
+}
+
+func (m *Member) requestAdmission(ctx context.Context, pool *adminclient.Pool, sponsor string) (Admission, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	connection, err := pool.GetConnection(sponsor)
+	if err != nil {
+		return Admission{}, err
+	}
+	response, err := parakvv1.NewMembershipClient(connection).Join(ctx,
+		&parakvv1.JoinRequest{Member: m.describeSelf()}, grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes))
+	if err != nil {
+		return Admission{}, fmt.Errorf("join through address=%s: %w", sponsor, err)
+	}
+	admission := Admission{NodeID: kv.NodeID(response.NodeId), Directory: &directory.Directory{}}
+	return admission, codec.Decode(response.Directory, admission.Directory)
+}

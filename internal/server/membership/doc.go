@@ -1,0 +1,14 @@
+// Package membership takes a store from creation to membership in a cluster,
+// and keeps its address known. It implements the Membership service and
+// Admin.Initialize. A Member is safe for concurrent use.
+//
+// A cluster is created by two-phase commit, with the node that received
+// Initialize as the initiator. The invariants are:
+//
+//  1. A store has at most one reservation, and takes none once it has a cluster ID.
+//  2. The cluster exists once the initiator has saved its ID, which it does only
+//     after every founder has saved a reservation.
+//  3. A reservation is released only after the initiator's store has reported
+//     that the attempt ended without a cluster.
+//  4. A store's cluster ID never changes.
+package membership

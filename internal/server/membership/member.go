@@ -1,0 +1,179 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+var errClosed = errors.New("the store is closed")
+
+// Config configures a Member.
+type Config struct {
+	// Address is where other nodes reach this one.
+	Address, Zone string
+	JoinAddresses []string
+	// Former describes the cluster of an earlier store in the same data
+	// directory. A new store joins only that cluster and never founds another.
+	Former Cluster
+	// Record is the last argument of SaveRecord, or nil for a new store.
+	Record []byte
+	// SaveRecord returns once record is durable.
+	SaveRecord func(record []byte) error
+	Logger     *slog.Logger
+}
+
+// Cluster identifies a cluster and where its nodes were last seen.
+type Cluster struct {
+	ID        uint64   `json:"cluster_id"`
+	Addresses []string `json:"addresses"`
+}
+
+// Node is the running node of a store that was admitted.
+type Node interface {
+	GetID() kv.NodeID
+	GetDirectory() *directory.Directory
+	RegisterNode(storeID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error))
+}
+
+// Member is the membership state of one store.
+type Member struct {
+	parakvv1.UnimplementedMembershipServer
+	config  Config
+	storeID uint64
+	// recordChanged wakes WaitForAdmission.
+	recordChanged chan struct{}
+	sightings     sightings
+
+	mutex  sync.Mutex
+	record record
+	// pendingClusterID is set while Initialize runs. It is not durable, so a
+	// restart of the initiator aborts the attempt.
+	pendingClusterID uint64
+	node             Node
+	// failure ends all answers: after a failed save, the record is unknown.
+	failure error
+}
+
+// Open loads the record, or saves one with a new store ID.
+func Open(config Config) (*Member, error) {
+	m := &Member{config: config, recordChanged: make(chan struct{}, 1)}
+	var err error
+	if config.Record == nil {
+		err = m.saveRecord(record{storeID: drawID(), clusterID: config.Former.ID})
+	} else {
+		err = codec.Decode(config.Record, &m.record)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the membership record: %w", err)
+	}
+	m.storeID = m.record.storeID
+	return m, nil
+}
+
+// Close ends all calls of SaveRecord.
+func (m *Member) Close() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.failure = errClosed
+}
+
+// AttachNode makes the member admit other stores through node. It refuses a
+// node that was registered in another zone.
+func (m *Member) AttachNode(node Node) error {
+	if registered := node.GetDirectory().FindNode(node.GetID()); registered.Zone != m.config.Zone {
+		return fmt.Errorf("zone=%q differs from zone=%q, in which node_id=%d joined the cluster", m.config.Zone, registered.Zone, registered.ID)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.node = node
+	if m.record.reservation == nil {
+		return nil
+	}
+	return m.saveRecord(record{storeID: m.storeID, clusterID: m.record.clusterID})
+}
+
+// saveRecord requires m.mutex.
+func (m *Member) saveRecord(next record) error {
+	if m.failure != nil {
+		return m.failure
+	}
+	if m.failure = m.config.SaveRecord(codec.Append(nil, &next)); m.failure == nil {
+		m.record = next
+	}
+	select {
+	case m.recordChanged <- struct{}{}:
+	default:
+	}
+	return m.failure
+}
+
+func (m *Member) getRecord() (record, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.record, m.failure
+}
+
+func (m *Member) describeSelf() *parakvv1.Member {
+	current, _ := m.getRecord()
+	return m.describeRecord(current)
+}
+
+func (m *Member) describeRecord(r record) *parakvv1.Member {
+	return &parakvv1.Member{StoreId: r.storeID, Address: m.config.Address, Zone: m.config.Zone, ClusterId: r.clusterID}
+}
+
+// drawID returns a random number other than zero.
+func drawID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
+
+// findStore returns the node of the store, or nil.
+func findStore(d *directory.Directory, storeID uint64) *directory.Node {
+	index := slices.IndexFunc(d.Nodes, func(node directory.Node) bool { return node.StoreID == storeID })
+	if index < 0 {
+		return nil
+	}
+	return &d.Nodes[index]
+}
+
+// DescribeCluster returns the ID of d and the addresses of its current nodes.
+func DescribeCluster(d *directory.Directory) Cluster {
+	cluster := Cluster{ID: d.ClusterID}
+	for _, node := range d.Nodes {
+		if !node.Retired {
+			cluster.Addresses = append(cluster.Addresses, node.Address)
+		}
+	}
+	return cluster
+}
+
+// sleep returns false if ctx ended first. A nil wakeup never ends the sleep.
+func sleep(ctx context.Context, duration time.Duration, wakeup <-chan struct{}) bool {
+	select {
+	case <-time.After(duration):
+	case <-wakeup:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// convertFailure returns the gRPC status for a failure of the store, or nil.
+func convertFailure(failure error) error {
+	if failure == nil {
+		return nil
+	}
+	return status.Error(codes.Unavailable, failure.Error())
+}

@@ -1,0 +1,77 @@
+package membership
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/adminclient"
+)
+
+const probeTimeout = 2 * time.Second
+
+// Probe implements the Membership service.
+func (m *Member) Probe(_ context.Context, request *parakvv1.ProbeRequest) (*parakvv1.ProbeResponse, error) {
+	m.observeMember(request.Caller)
+	response := &parakvv1.ProbeResponse{}
+	if request.ListAddresses {
+		response.JoinAddresses = m.config.JoinAddresses
+		response.SeenAddresses = m.sightings.listAddresses()
+	}
+	// One critical section reads both IDs, so an attempt that commits is never
+	// reported as neither pending nor committed.
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	response.Member = m.describeRecord(m.record)
+	response.PendingClusterId = m.pendingClusterID
+	response.Initialized = m.node != nil
+	return response, convertFailure(m.failure)
+}
+
+// observeMember takes in the state that another store reported in a probe.
+func (m *Member) observeMember(other *parakvv1.Member) {
+	if other == nil {
+		return
+	}
+	m.sightings.addAddress(other.StoreId, other.Address)
+	// WaitForAdmission reports a failed save.
+	_ = m.commitReservation(other.ClusterId)
+}
+
+// probeAll returns the response of each address, or nil where there was none.
+func (m *Member) probeAll(ctx context.Context, pool *adminclient.Pool, addresses []string, listAddresses bool) []*parakvv1.ProbeResponse {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request := &parakvv1.ProbeRequest{Caller: m.describeSelf(), ListAddresses: listAddresses}
+	responses := make([]*parakvv1.ProbeResponse, len(addresses))
+	pool.CallEach(addresses, func(index int, connection *grpc.ClientConn) (err error) {
+		responses[index], err = parakvv1.NewMembershipClient(connection).Probe(ctx, request)
+		m.observeMember(responses[index].GetMember())
+		return err
+	})
+	return responses
+}
+
+// discoverNodes probes addresses and every address that a response lists. The
+// result has a nil response for an address that did not answer.
+func (m *Member) discoverNodes(ctx context.Context, pool *adminclient.Pool, addresses []string) map[string]*parakvv1.ProbeResponse {
+	responses := map[string]*parakvv1.ProbeResponse{}
+	for {
+		addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))), func(address string) bool {
+			_, probed := responses[address]
+			return probed
+		})
+		if len(addresses) == 0 {
+			return responses
+		}
+		var listed []string
+		for index, response := range m.probeAll(ctx, pool, addresses, true) {
+			responses[addresses[index]] = response
+			listed = append(append(listed, response.GetJoinAddresses()...), response.GetSeenAddresses()...)
+		}
+		addresses = listed
+	}
+}

@@ -1,0 +1,76 @@
+package membership
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/codec"
+)
+
+// Reserve implements the Membership service.
+func (m *Member) Reserve(ctx context.Context, request *parakvv1.ReserveRequest) (*parakvv1.ReserveResponse, error) {
+	requested := &reservation{initiatorStoreID: request.Initiator.GetStoreId(), initiatorAddress: request.Initiator.GetAddress()}
+	if err := codec.Decode(request.Directory, &requested.directory); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "directory: %v", err)
+	}
+	if findStore(&requested.directory, m.storeID) == nil {
+		return nil, status.Errorf(codes.Aborted, "store_id=%016x at address=%s is not a founder; the node was replaced during init", m.storeID, m.config.Address)
+	}
+	if current, _ := m.getRecord(); current.clusterID == 0 && current.reservation != nil {
+		var pool adminclient.Pool
+		defer pool.Close()
+		m.resolveReservation(ctx, &pool, current.reservation)
+	}
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.record.clusterID != 0 {
+		return nil, newInitializedError(m.describeRecord(m.record))
+	}
+	if held := m.record.reservation; held != nil {
+		return nil, status.Errorf(codes.Aborted, "the node at address=%s is reserved by another init, which the node at address=%s has not finished",
+			m.config.Address, held.initiatorAddress)
+	}
+	return &parakvv1.ReserveResponse{}, convertFailure(m.saveRecord(record{storeID: m.storeID, reservation: requested}))
+}
+
+// commitReservation adopts the existing cluster clusterID if the store is
+// reserved for it.
+func (m *Member) commitReservation(clusterID uint64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	held := m.record.reservation
+	if m.record.clusterID != 0 || held == nil || held.directory.ClusterID != clusterID {
+		return nil
+	}
+	return m.saveRecord(record{storeID: m.storeID, clusterID: clusterID, reservation: held})
+}
+
+// resolveReservation commits or releases held if the outcome of its attempt can
+// be learned. The caller read held before the probe starts, so the answer cannot
+// date from before the attempt.
+func (m *Member) resolveReservation(ctx context.Context, pool *adminclient.Pool, held *reservation) {
+	initiator := m.probeAll(ctx, pool, []string{held.initiatorAddress}, false)[0]
+	if initiator.GetMember().GetStoreId() != held.initiatorStoreID {
+		// Any founder that has learned of a commit reports the cluster's ID.
+		m.probeAll(ctx, pool, DescribeCluster(&held.directory).Addresses, false)
+		return
+	}
+	if clusterID := held.directory.ClusterID; initiator.PendingClusterId == clusterID || initiator.Member.ClusterId == clusterID {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.record.reservation == held {
+		// WaitForAdmission reports a failed save.
+		_ = m.saveRecord(record{storeID: m.storeID})
+	}
+}
+
+func newInitializedError(member *parakvv1.Member) error {
+	return status.Errorf(codes.AlreadyExists, "the node at address=%s already belongs to cluster_id=%016x", member.Address, member.ClusterId)
+}
