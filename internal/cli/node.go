@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lemonfield-pay/parakv/internal/server"
+)
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "node", Short: "Run one node of a cluster", Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+		return command.Help()
+	}}
+	command.AddCommand(newNodeStartCommand())
+	return command
+}
+
+func newNodeStartCommand() *cobra.Command {
+	var config server.Config
+	var logLevel slog.Level
+	command := &cobra.Command{
+		Use:   "start",
+		Short: "Run a node until SIGTERM or SIGINT",
+		Long: `Run a node until SIGTERM or SIGINT.
+
+A node with an empty data directory joins the cluster of the --join addresses.
+If they have none yet, it waits for 'parakv init'.`,
+		Example: "  parakv node start --data-directory data/a --listen 127.0.0.1:7401 --zone a --join 127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			server.ConfigureGarbageCollector()
+			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+			running, err := server.Listen(config)
+			if err != nil {
+				return err
+			}
+			return running.Run(command.Context())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-directory", "", "directory of the node's store and log; created if absent")
+	flags.StringVar(&config.Zone, "zone", "", "failure zone of the node; a cluster has three")
+	flags.StringVar(&config.ListenAddress, "listen", server.DefaultListenAddress, "HOST:PORT for clients and other nodes")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "HOST:PORT at which others reach the node (default: --listen)")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "HOST:PORT addresses of some nodes of the cluster, separated by commas")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", server.DefaultHTTPListenAddress, "HOST:PORT for /metrics and /debug/pprof; the log shows the chosen port")
+	flags.BoolVar(&config.Insecure, "insecure", false, "permit addresses other than loopback, although there is no TLS or authentication")
+	flags.IntVar(&config.ShardCount, "shards", 0, "number of event loops (default: one per 3 usable cores)")
+	flags.Int64Var(&config.CacheBytes, "cache-bytes", server.DefaultCacheBytes, "size limit of the block cache")
+	flags.Uint64Var(&config.MemtableBytes, "memtable-bytes", server.DefaultMemtableBytes, "size limit of one memtable")
+	flags.DurationVar(&config.ZoneDelay, "zone-delay", 0, "for tests: one-way delay on every link to another zone")
+	flags.DurationVar(&config.ZoneJitter, "zone-jitter", 0, "for tests: upper bound of a random extra delay to another zone")
+	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "for tests: accept Admin.SetFaults")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest logged `level`: debug, info, warn or error")
+	cobra.CheckErr(command.MarkFlagRequired("data-directory"))
+	cobra.CheckErr(command.MarkFlagRequired("zone"))
+	return command
+}

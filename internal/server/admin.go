@@ -1,0 +1,130 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+const (
+	maxSampleCount = 10_000
+	// maxDelayMicroseconds and maxClockOffsetMicroseconds keep an injected
+	// fault within the range of time.Duration.
+	maxDelayMicroseconds       = uint64(time.Hour / time.Microsecond)
+	maxClockOffsetMicroseconds = int64(50 * 365 * 24 * time.Hour / time.Microsecond)
+)
+
+// adminService implements the Admin service.
+type adminService struct {
+	parakvv1.UnimplementedAdminServer
+	server *Server
+}
+
+func (s *adminService) Initialize(ctx context.Context, request *parakvv1.InitializeRequest) (*parakvv1.InitializeResponse, error) {
+	member, err := s.server.waitForMember(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return member.Initialize(ctx, request)
+}
+
+func (s *adminService) GetNodeStatus(ctx context.Context, _ *parakvv1.GetNodeStatusRequest) (*parakvv1.GetNodeStatusResponse, error) {
+	response := &parakvv1.GetNodeStatusResponse{}
+	if d := s.server.driver.Load(); d != nil {
+		var err error
+		if response, err = waitForCallback(ctx, d, d.node.CollectStatus); err != nil {
+			return nil, err
+		}
+	}
+	response.Address, response.Zone = s.server.address, s.server.config.Zone
+	addResourceUsage(response)
+	return response, nil
+}
+
+func (s *adminService) LocateKeys(_ context.Context, request *parakvv1.LocateKeysRequest) (*parakvv1.LocateKeysResponse, error) {
+	d, err := s.server.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	layout := d.node.GetDirectory()
+	response := &parakvv1.LocateKeysResponse{SystemGroupNodeIds: listReplicaNodes(layout.Groups[kv.SystemGroupID])}
+	for _, key := range request.Keys {
+		keyRange := layout.Ranges[layout.FindRangeIndex(key)]
+		response.Locations = append(response.Locations, &parakvv1.KeyLocation{
+			RangeId:        uint32(keyRange.ID),
+			GroupId:        uint32(keyRange.Group),
+			ReplicaNodeIds: listReplicaNodes(layout.Groups[keyRange.Group]),
+		})
+	}
+	return response, nil
+}
+
+func listReplicaNodes(group directory.Group) []uint32 {
+	nodeIDs := make([]uint32, len(group.Replicas))
+	for index, replica := range group.Replicas {
+		nodeIDs[index] = uint32(replica.Node())
+	}
+	return nodeIDs
+}
+
+func (s *adminService) MeasureConsensus(ctx context.Context, request *parakvv1.MeasureConsensusRequest) (*parakvv1.MeasureConsensusResponse, error) {
+	d, err := s.server.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	if request.SampleCount < 1 || request.SampleCount > maxSampleCount {
+		return nil, status.Errorf(codes.InvalidArgument, "sample_count=%d must be between 1 and %d", request.SampleCount, maxSampleCount)
+	}
+	samples, err := waitForCallback(ctx, d, func(done func([]time.Duration)) { d.node.MeasureConsensus(int(request.SampleCount), done) })
+	response := &parakvv1.MeasureConsensusResponse{}
+	for _, sample := range samples {
+		response.SampleNanoseconds = append(response.SampleNanoseconds, uint64(sample))
+	}
+	return response, err
+}
+
+func (s *adminService) TransferLease(ctx context.Context, request *parakvv1.TransferLeaseRequest) (*parakvv1.TransferLeaseResponse, error) {
+	d, err := s.server.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	refusal, err := waitForCallback(ctx, d, func(done func(error)) {
+		d.node.TransferLease(kv.GroupID(request.GroupId), kv.NodeID(request.TargetNodeId), done)
+	})
+	if refusal != nil {
+		return nil, status.Error(codes.FailedPrecondition, refusal.Error())
+	}
+	return &parakvv1.TransferLeaseResponse{}, err
+}
+
+func (s *adminService) SetFaults(_ context.Context, request *parakvv1.SetFaultsRequest) (*parakvv1.SetFaultsResponse, error) {
+	if !s.server.config.EnableFaultInjection {
+		return nil, status.Error(codes.PermissionDenied, "the node was started without --enable-fault-injection")
+	}
+	d, err := s.server.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	if max(request.SendDelayMicroseconds, request.SyncDelayMicroseconds) > maxDelayMicroseconds {
+		return nil, status.Errorf(codes.InvalidArgument, "send_delay_microseconds=%d and sync_delay_microseconds=%d must not exceed %d",
+			request.SendDelayMicroseconds, request.SyncDelayMicroseconds, maxDelayMicroseconds)
+	}
+	if offset := request.ClockOffsetMicroseconds; offset > maxClockOffsetMicroseconds || offset < -maxClockOffsetMicroseconds {
+		return nil, status.Errorf(codes.InvalidArgument, "the magnitude of clock_offset_microseconds=%d exceeds %d", offset, maxClockOffsetMicroseconds)
+	}
+	blocked := make([]kv.NodeID, len(request.BlockedNodeIds))
+	for index, id := range request.BlockedNodeIds {
+		blocked[index] = kv.NodeID(id)
+	}
+	d.transport.Load().SetFaults(blocked, time.Duration(request.SendDelayMicroseconds)*time.Microsecond)
+	d.clockOffset.Store(request.ClockOffsetMicroseconds * int64(time.Microsecond))
+	d.syncDelay.Store(int64(request.SyncDelayMicroseconds) * int64(time.Microsecond))
+	s.server.config.Logger.Warn("injected faults", "faults", request)
+	return &parakvv1.SetFaultsResponse{}, nil
+}

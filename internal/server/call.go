@@ -1,0 +1,68 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// maxAnswerMargin is the most that a request ends ahead of its gRPC deadline.
+const maxAnswerMargin = 250 * time.Millisecond
+
+// getTimeoutMicroseconds returns the node's timeout for a call, or zero for the
+// default. It ends a little before the deadline, so that the caller receives the
+// node's definite answer instead of an ambiguous DEADLINE_EXCEEDED.
+func getTimeoutMicroseconds(ctx context.Context) uint64 {
+	deadline, found := ctx.Deadline()
+	if !found {
+		return 0
+	}
+	remaining := time.Until(deadline)
+	remaining -= min(remaining/10, maxAnswerMargin)
+	return uint64(max(min(remaining, parakvv1.MaxTimeout).Microseconds(), 1))
+}
+
+// waitForCallback calls start and returns the argument of its callback. Without
+// one, it returns a status with an indefinite code.
+func waitForCallback[Result any](ctx context.Context, d *driver, start func(callback func(Result))) (result Result, err error) {
+	results := make(chan Result, 1)
+	start(func(result Result) { results <- result })
+	select {
+	case result = <-results:
+	case <-ctx.Done():
+		err = status.FromContextError(ctx.Err()).Err()
+	case <-d.ctx.Done():
+		err = errNodeStopped
+	}
+	return result, err
+}
+
+// executeRequest submits request with the deadline of ctx and waits for its response.
+func (d *driver) executeRequest(ctx context.Context, request *parakvv1.Request) (*parakvv1.Response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	request.TimeoutMicroseconds = getTimeoutMicroseconds(ctx)
+	response, err := waitForCallback(ctx, d, func(respond func(*parakvv1.Response)) { d.node.Submit(request, respond) })
+	if failure := response.GetError(); failure != nil {
+		return nil, convertError(failure)
+	}
+	return response, err
+}
+
+// rollBackTransaction has no effect on a transaction that has ended or is committing.
+func (d *driver) rollBackTransaction(transactionID []byte) {
+	step := &parakvv1.TransactionStep{
+		TransactionId: transactionID,
+		Action:        &parakvv1.TransactionStep_Rollback{Rollback: &parakvv1.RollbackTransaction{}},
+	}
+	d.node.Submit(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}, func(*parakvv1.Response) {})
+}
+
+// isFinalStep reports whether step ends its transaction.
+func isFinalStep(step *parakvv1.TransactionStep) bool {
+	return step.GetCommit() != nil || step.GetRollback() != nil
+}

@@ -1,0 +1,124 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/node"
+)
+
+// Defaults for the zero fields of a Config.
+const (
+	DefaultListenAddress     = "127.0.0.1:7400"
+	DefaultHTTPListenAddress = "127.0.0.1:0"
+	DefaultCacheBytes        = 128 << 20
+	DefaultMemtableBytes     = 32 << 20
+)
+
+const (
+	// coresPerShard leaves cores for gRPC, the transport, the log and compactions.
+	coresPerShard = 3
+	// maxMemtableBytes keeps a memtable well below Pebble's limit of 4 GiB.
+	maxMemtableBytes = 1 << 30
+)
+
+// Config configures a Server. Its errors name the flags of `parakv node start`.
+type Config struct {
+	DataDirectory string
+	// ListenAddress serves gRPC and peers. Port 0 lets the OS choose.
+	ListenAddress string
+	// AdvertiseAddress is where others reach ListenAddress, if that differs.
+	AdvertiseAddress string
+	// HTTPListenAddress serves /metrics and /debug/pprof.
+	HTTPListenAddress string
+	Zone              string
+	JoinAddresses     []string
+	// Insecure permits listen addresses other than loopback.
+	Insecure bool
+	// ZoneDelay and ZoneJitter are added to every frame to another zone.
+	ZoneDelay, ZoneJitter time.Duration
+	EnableFaultInjection  bool
+	// ShardCount is the number of event loops. Zero is one per 3 usable cores.
+	ShardCount    int
+	CacheBytes    int64
+	MemtableBytes uint64
+	// FS wraps the disk for the store and the log, so a test can make it fail.
+	FS vfs.FS
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+func (c Config) applyDefaults() Config {
+	c.ListenAddress = cmp.Or(c.ListenAddress, DefaultListenAddress)
+	c.HTTPListenAddress = cmp.Or(c.HTTPListenAddress, DefaultHTTPListenAddress)
+	c.ShardCount = cmp.Or(c.ShardCount, min(max(runtime.GOMAXPROCS(0)/coresPerShard, 1), node.MaxShardCount))
+	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
+	c.MemtableBytes = cmp.Or(c.MemtableBytes, DefaultMemtableBytes)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	return c
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.DataDirectory == "":
+		return errors.New("--data-directory is empty")
+	case c.Zone == "" || !utf8.ValidString(c.Zone):
+		return fmt.Errorf("--zone=%q must be non-empty UTF-8 text", c.Zone)
+	case c.ShardCount < 1 || c.ShardCount > node.MaxShardCount:
+		return fmt.Errorf("--shards=%d must be between 1 and %d", c.ShardCount, node.MaxShardCount)
+	case c.CacheBytes < 0:
+		return fmt.Errorf("--cache-bytes=%d is negative", c.CacheBytes)
+	case c.MemtableBytes > maxMemtableBytes:
+		return fmt.Errorf("--memtable-bytes=%d exceeds %d", c.MemtableBytes, maxMemtableBytes)
+	case c.ZoneDelay < 0 || c.ZoneJitter < 0:
+		return fmt.Errorf("--zone-delay=%v and --zone-jitter=%v must not be negative", c.ZoneDelay, c.ZoneJitter)
+	}
+	for _, address := range c.JoinAddresses {
+		if !isDialable(address) {
+			return fmt.Errorf("--join=%q must be HOST:PORT", address)
+		}
+	}
+	if c.AdvertiseAddress != "" && !isDialable(c.AdvertiseAddress) {
+		return fmt.Errorf("--advertise=%q must be a HOST:PORT that other nodes can dial", c.AdvertiseAddress)
+	}
+	return nil
+}
+
+func isDialable(address string) bool {
+	host, portText, err := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	return err == nil && portErr == nil && port != 0 && host != "" && !net.ParseIP(host).IsUnspecified()
+}
+
+// resolveListenAddress refuses an address that would expose the node without
+// authentication, unless c.Insecure is set.
+func (c Config) resolveListenAddress(flag, address string) (*net.TCPAddr, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s=%q: %w", flag, address, err)
+	}
+	if !resolved.IP.IsLoopback() && !c.Insecure {
+		return nil, fmt.Errorf("%s=%q is not a loopback address, and the node has no TLS or authentication; pass --insecure to accept that", flag, address)
+	}
+	return resolved, nil
+}
+
+// getAdvertisedAddress returns the address for the directory, given the port
+// that the node listens on.
+func (c Config) getAdvertisedAddress(port int) (string, error) {
+	host, _, _ := net.SplitHostPort(c.ListenAddress)
+	address := cmp.Or(c.AdvertiseAddress, net.JoinHostPort(host, strconv.Itoa(port)))
+	if !isDialable(address) {
+		return "", fmt.Errorf("--listen=%q names no single host, so --advertise is required", c.ListenAddress)
+	}
+	return address, nil
+}

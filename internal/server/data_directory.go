@@ -1,0 +1,97 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/server/membership"
+)
+
+// dataDirectory is the path of the directory that holds everything a node stores.
+type dataDirectory string
+
+func (d dataDirectory) getPath(name string) string { return filepath.Join(string(d), name) }
+func (d dataDirectory) getStorePath() string       { return d.getPath("store") }
+func (d dataDirectory) getLogPath() string         { return d.getPath("log") }
+
+// getPeerCachePath is outside the store, so that the cache outlives a corrupt store.
+func (d dataDirectory) getPeerCachePath() string { return d.getPath("peers.json") }
+
+// acquireLock creates the directory and excludes other nodes from it.
+func (d dataDirectory) acquireLock() (io.Closer, error) {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return nil, fmt.Errorf("--data-directory=%q: %w", d, err)
+	}
+	lock, err := vfs.Default.Lock(d.getPath("LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("--data-directory=%q cannot be locked; another node may be using it: %w", d, err)
+	}
+	return lock, nil
+}
+
+func (d dataDirectory) hasLogWithoutStore() bool {
+	_, storeErr := os.Stat(d.getStorePath())
+	_, logErr := os.Stat(d.getLogPath())
+	return errors.Is(storeErr, fs.ErrNotExist) && logErr == nil
+}
+
+// moveToQuarantine moves the store and the log into a new subdirectory and
+// returns its path. The store moves first, so hasLogWithoutStore detects a
+// crash between the two.
+func (d dataDirectory) moveToQuarantine() (string, error) {
+	destination, err := os.MkdirTemp(string(d), "quarantine-"+time.Now().UTC().Format("20060102T150405Z")+"-")
+	if err != nil {
+		return "", err
+	}
+	for _, path := range []string{d.getStorePath(), d.getLogPath()} {
+		if err := os.Rename(path, filepath.Join(destination, filepath.Base(path))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+		if err := errors.Join(syncDirectory(destination), syncDirectory(string(d))); err != nil {
+			return "", err
+		}
+	}
+	return destination, nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// readPeerCache returns the zero Cluster if there is no usable cache.
+func (d dataDirectory) readPeerCache() (membership.Cluster, error) {
+	var cluster membership.Cluster
+	content, err := os.ReadFile(d.getPeerCachePath())
+	if err == nil {
+		err = json.Unmarshal(content, &cluster)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return membership.Cluster{}, fmt.Errorf("path=%q: %w", d.getPeerCachePath(), err)
+	}
+	return cluster, nil
+}
+
+// writePeerCache does not sync, because every start writes the cache again.
+func (d dataDirectory) writePeerCache(cluster membership.Cluster) error {
+	content, err := json.Marshal(cluster)
+	if err != nil {
+		return err
+	}
+	temporaryPath := d.getPeerCachePath() + ".new"
+	if err := os.WriteFile(temporaryPath, content, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, d.getPeerCachePath())
+}

@@ -1,0 +1,9 @@
+// Package server runs a node in a real process. It owns the data directory,
+// the sockets, the goroutines that drive the node's event loops, and the gRPC
+// and HTTP services. One goroutine calls Listen and then Run; the other methods
+// of a Server are safe for concurrent use.
+//
+// A request passes from key_value.go, transact.go or multiplex.go to
+// node.Submit, and driver.go runs the loops that answer it. store.go is the
+// life cycle of one store: admission, service, and replacement after data loss.
+package server

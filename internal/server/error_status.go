@@ -1,0 +1,37 @@
+package server
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// errNodeStopped has an indefinite code, because a submitted commit may succeed.
+var errNodeStopped = status.Error(codes.Unavailable, "the node stopped before it answered")
+
+// convertError returns the gRPC status that carries failure.
+func convertError(failure *parakvv1.Error) error {
+	plain := status.New(getStatusCode(failure.Reason), failure.Message)
+	if detailed, err := plain.WithDetails(failure); err == nil {
+		return detailed.Err()
+	}
+	return plain.Err()
+}
+
+// getStatusCode gives a definite failure a code that gRPC libraries never
+// generate, so a client can treat every other code as ambiguous.
+func getStatusCode(reason parakvv1.ErrorReason) codes.Code {
+	switch reason {
+	case parakvv1.ErrorReason_ERROR_REASON_CONFLICT, parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, parakvv1.ErrorReason_ERROR_REASON_OVERLOADED:
+		return codes.Aborted
+	case parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED:
+		return codes.FailedPrecondition
+	case parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT:
+		return codes.InvalidArgument
+	case parakvv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED, parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED:
+		return codes.OutOfRange
+	default:
+		return codes.Unknown
+	}
+}

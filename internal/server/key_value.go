@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// keyValueService implements the KeyValue service. Its streams are in
+// transact.go and multiplex.go.
+type keyValueService struct {
+	parakvv1.UnimplementedKeyValueServer
+	server *Server
+}
+
+func (s *keyValueService) executeRequest(ctx context.Context, request *parakvv1.Request) (*parakvv1.Response, error) {
+	d, err := s.server.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	return d.executeRequest(ctx, request)
+}
+
+func (s *keyValueService) GetCluster(context.Context, *parakvv1.GetClusterRequest) (*parakvv1.GetClusterResponse, error) {
+	d, err := s.server.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	return d.node.DescribeCluster(), nil
+}
+
+func (s *keyValueService) CreateTransactionId(_ context.Context, request *parakvv1.CreateTransactionIdRequest) (*parakvv1.CreateTransactionIdResponse, error) {
+	d, err := s.server.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	id, failure := d.node.CreateTransactionID(request)
+	if failure != nil {
+		return nil, convertError(failure)
+	}
+	return &parakvv1.CreateTransactionIdResponse{TransactionId: id}, nil
+}
+
+func (s *keyValueService) CommitBatch(ctx context.Context, request *parakvv1.CommitBatchRequest) (*parakvv1.CommitResponse, error) {
+	response, err := s.executeRequest(ctx, &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: request}})
+	return response.GetCommitBatch(), err
+}
+
+func (s *keyValueService) Get(ctx context.Context, request *parakvv1.GetRequest) (*parakvv1.GetResponse, error) {
+	response, err := s.executeRequest(ctx, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: request}})
+	return response.GetGet(), err
+}
+
+func (s *keyValueService) Scan(ctx context.Context, request *parakvv1.ScanRequest) (*parakvv1.ScanResponse, error) {
+	response, err := s.executeRequest(ctx, &parakvv1.Request{Body: &parakvv1.Request_Scan{Scan: request}})
+	return response.GetScan(), err
+}
+
+func (s *keyValueService) OpenSnapshot(ctx context.Context, request *parakvv1.OpenSnapshotRequest) (*parakvv1.OpenSnapshotResponse, error) {
+	response, err := s.executeRequest(ctx, &parakvv1.Request{Body: &parakvv1.Request_OpenSnapshot{OpenSnapshot: request}})
+	return response.GetOpenSnapshot(), err
+}
+
+func (s *keyValueService) GetOutcome(ctx context.Context, request *parakvv1.GetOutcomeRequest) (*parakvv1.GetOutcomeResponse, error) {
+	response, err := s.executeRequest(ctx, &parakvv1.Request{Body: &parakvv1.Request_GetOutcome{GetOutcome: request}})
+	return response.GetGetOutcome(), err
+}

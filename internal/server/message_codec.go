@@ -1,0 +1,46 @@
+package server
+
+import (
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// generatedMessage has the methods that vtprotobuf generates.
+type generatedMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(data []byte) error
+}
+
+// messageCodec uses vtprotobuf for parakv's messages, and the embedded default
+// codec for those of health and reflection.
+type messageCodec struct{ encoding.CodecV2 }
+
+func newMessageCodec() messageCodec { return messageCodec{encoding.GetCodecV2(proto.Name)} }
+
+func (c messageCodec) Marshal(value any) (mem.BufferSlice, error) {
+	message, isGenerated := value.(generatedMessage)
+	if !isGenerated {
+		return c.CodecV2.Marshal(value)
+	}
+	size := message.SizeVT()
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		buffer := make([]byte, size)
+		_, err := message.MarshalToSizedBufferVT(buffer)
+		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
+	}
+	buffer := mem.DefaultBufferPool().Get(size)
+	_, err := message.MarshalToSizedBufferVT(*buffer)
+	return mem.BufferSlice{mem.NewBuffer(buffer, mem.DefaultBufferPool())}, err
+}
+
+func (c messageCodec) Unmarshal(data mem.BufferSlice, value any) error {
+	message, isGenerated := value.(generatedMessage)
+	if !isGenerated {
+		return c.CodecV2.Unmarshal(data, value)
+	}
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	return message.UnmarshalVT(buffer.ReadOnlyData())
+}

@@ -1,0 +1,32 @@
+package server
+
+import (
+	"maps"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+)
+
+const maxOpenTransactionCount = 1 << 15
+
+// openTransactions maps the ID of each transaction that a stream began and has
+// not ended to its deadline, in microseconds of cluster time.
+type openTransactions map[string]uint64
+
+// addTransaction returns an error if id is malformed or the stream is at its limit.
+func (o openTransactions) addTransaction(id []byte, readClusterTime func() hlc.Timestamp) *parakvv1.Error {
+	decoded, err := parakvv1.DecodeTransactionID(id)
+	if err != nil {
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%v", err)
+	}
+	if len(o) >= maxOpenTransactionCount {
+		// The node ends an abandoned transaction without a response on the stream.
+		now := readClusterTime().Microseconds()
+		maps.DeleteFunc(o, func(_ string, deadline uint64) bool { return deadline < now })
+	}
+	if len(o) >= maxOpenTransactionCount {
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream has max_open_transaction_count=%d open transactions", len(o))
+	}
+	o[string(id)] = decoded.DeadlineMicroseconds
+	return nil
+}

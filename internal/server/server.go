@@ -1,0 +1,195 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/server/membership"
+)
+
+const (
+	// drainTimeout is how long requests in progress may delay a shutdown.
+	drainTimeout = 2 * time.Second
+	// flowControlBytes bounds what gRPC buffers for a stream that is not being read.
+	flowControlBytes        = 4 << 20
+	maxStreamsPerConnection = 4096
+)
+
+// Server is one node process.
+type Server struct {
+	config        Config
+	address       string
+	dataDirectory dataDirectory
+	directoryLock io.Closer
+	listener      *net.TCPListener
+	httpListener  *net.TCPListener
+	metrics       *metrics.Set
+	health        *health.Server
+	// draining is the context of Run. It ends when a shutdown begins.
+	draining context.Context
+
+	// member is set while a store is open, and driver while its node runs.
+	member atomic.Pointer[membership.Member]
+	driver atomic.Pointer[driver]
+}
+
+// Listen locks the data directory and binds the addresses. The caller must call
+// Run, which releases them.
+func Listen(config Config) (*Server, error) {
+	config = config.applyDefaults()
+	s := &Server{
+		config:        config,
+		dataDirectory: dataDirectory(config.DataDirectory),
+		metrics:       metrics.New(),
+		health:        health.NewServer(),
+	}
+	if err := s.acquireResources(); err != nil {
+		s.releaseResources()
+		return nil, err
+	}
+	s.setHealth(healthv1.HealthCheckResponse_NOT_SERVING)
+	return s, nil
+}
+
+func (s *Server) acquireResources() error {
+	if err := s.config.validate(); err != nil {
+		return err
+	}
+	address, err := s.config.resolveListenAddress("--listen", s.config.ListenAddress)
+	httpAddress, httpErr := s.config.resolveListenAddress("--http-listen", s.config.HTTPListenAddress)
+	if err := cmp.Or(err, httpErr); err != nil {
+		return err
+	}
+	if s.directoryLock, err = s.dataDirectory.acquireLock(); err != nil {
+		return err
+	}
+	if s.listener, err = net.ListenTCP("tcp", address); err != nil {
+		return fmt.Errorf("--listen=%q: %w", s.config.ListenAddress, err)
+	}
+	if s.httpListener, err = net.ListenTCP("tcp", httpAddress); err != nil {
+		return fmt.Errorf("--http-listen=%q: %w", s.config.HTTPListenAddress, err)
+	}
+	s.address, err = s.config.getAdvertisedAddress(s.listener.Addr().(*net.TCPAddr).Port)
+	return err
+}
+
+func (s *Server) releaseResources() {
+	for _, listener := range []*net.TCPListener{s.listener, s.httpListener} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+	if s.directoryLock != nil {
+		s.directoryLock.Close()
+	}
+}
+
+// GetAddress returns the address at which clients and peers reach the node.
+func (s *Server) GetAddress() string { return s.address }
+
+// GetHTTPAddress returns the address of /metrics and /debug/pprof.
+func (s *Server) GetHTTPAddress() string { return s.httpListener.Addr().String() }
+
+// Run serves until ctx ends, and then returns nil after a clean shutdown. It
+// returns an error as soon as the node cannot continue safely.
+func (s *Server) Run(ctx context.Context) error {
+	s.config.Logger.Info("listening", "address", s.address, "http_address", s.GetHTTPAddress(), "zone", s.config.Zone,
+		"data_directory", s.config.DataDirectory, "shard_count", s.config.ShardCount)
+	s.draining = ctx
+	grpcServer := s.newGRPCServer()
+	httpServer := &http.Server{Handler: newHTTPHandler(s.metrics), ReadHeaderTimeout: prefaceTimeout}
+	splitter := newPortSplitter(s.listener, s.servePeer, s.config.Logger)
+	// The node outlives ctx, so that it answers the requests in progress.
+	storeCtx, stopStore := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopStore()
+	var services sync.WaitGroup
+	services.Go(splitter.acceptConnections)
+	// Serve returns only after the Stop and Close below.
+	services.Go(func() { _ = grpcServer.Serve(splitter) })
+	services.Go(func() { _ = httpServer.Serve(s.httpListener) })
+	services.Go(func() {
+		select {
+		case <-ctx.Done():
+			s.drainRequests(grpcServer)
+			stopStore()
+		case <-storeCtx.Done():
+		}
+	})
+
+	err := s.runStores(storeCtx)
+	stopStore()
+	grpcServer.Stop()
+	httpServer.Close()
+	s.releaseResources()
+	services.Wait()
+	if err == nil {
+		s.config.Logger.Info("stopped")
+	}
+	return err
+}
+
+func (s *Server) drainRequests(grpcServer *grpc.Server) {
+	s.health.Shutdown()
+	timer := time.AfterFunc(drainTimeout, grpcServer.Stop)
+	defer timer.Stop()
+	grpcServer.GracefulStop()
+}
+
+func (s *Server) newGRPCServer() *grpc.Server {
+	grpcServer := grpc.NewServer(
+		grpc.ForceServerCodecV2(newMessageCodec()),
+		grpc.MaxRecvMsgSize(parakvv1.MaxMessageBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.ConnectionTimeout(prefaceTimeout),
+		// Static windows turn off gRPC's bandwidth probes, which cost two packets
+		// per round trip.
+		grpc.StaticStreamWindowSize(flowControlBytes),
+		grpc.StaticConnWindowSize(flowControlBytes),
+		// Keepalive closes the streams of a client that vanished.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)
+	parakvv1.RegisterKeyValueServer(grpcServer, &keyValueService{server: s})
+	parakvv1.RegisterAdminServer(grpcServer, &adminService{server: s})
+	parakvv1.RegisterMembershipServer(grpcServer, &membershipService{server: s})
+	healthv1.RegisterHealthServer(grpcServer, s.health)
+	reflection.Register(grpcServer)
+	return grpcServer
+}
+
+// setHealth sets the status of the whole server and of the KeyValue service.
+func (s *Server) setHealth(status healthv1.HealthCheckResponse_ServingStatus) {
+	s.health.SetServingStatus("", status)
+	s.health.SetServingStatus(parakvv1.KeyValue_ServiceDesc.ServiceName, status)
+}
+
+// getDriver returns the running node, or the status of a definite failure.
+func (s *Server) getDriver() (*driver, error) {
+	if d := s.driver.Load(); d != nil {
+		return d, nil
+	}
+	return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+		"the node at address=%s is starting, or waits for `parakv init` or for admission to a cluster", s.address))
+}
+
+func (s *Server) servePeer(connection net.Conn) {
+	defer connection.Close()
+	if d := s.driver.Load(); d != nil {
+		d.transport.Load().ServeConnection(connection)
+	}
+}

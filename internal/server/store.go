@@ -1,0 +1,202 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/membership"
+)
+
+const (
+	memberRecordKey = "server/member"
+	// maxReplacementCount stops a process whose disk keeps failing, because each
+	// replacement uses up a node ID.
+	maxReplacementCount   = 3
+	readinessPollInterval = 5 * time.Millisecond
+	peerCacheInterval     = 5 * time.Second
+)
+
+// runStores runs the store in the data directory, and a new one each time that
+// the store's data is lost. It returns nil once ctx has ended.
+func (s *Server) runStores(ctx context.Context) error {
+	for replacementCount := 0; ; replacementCount++ {
+		err := s.runStore(ctx)
+		if errors.Is(err, context.Canceled) {
+			return nil
+		}
+		if !errors.Is(err, node.ErrDataLoss) && !errors.Is(err, mvcc.ErrCorrupt) {
+			return err
+		}
+		if replacementCount == maxReplacementCount {
+			return fmt.Errorf("the store was already replaced %d times: %w", replacementCount, err)
+		}
+		if err := s.quarantineData(err); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) quarantineData(cause error) error {
+	destination, err := s.dataDirectory.moveToQuarantine()
+	if err != nil {
+		return fmt.Errorf("quarantine the data after %q: %w", cause, err)
+	}
+	s.config.Logger.Error("this node's data is unusable; moved it aside, and joining as a new node", "cause", cause, "directory", destination)
+	return nil
+}
+
+// runStore returns why the store stopped, which is context.Canceled after a
+// clean shutdown.
+func (s *Server) runStore(ctx context.Context) (err error) {
+	if s.dataDirectory.hasLogWithoutStore() {
+		if err := s.quarantineData(errors.New("the data directory has a log but no store")); err != nil {
+			return err
+		}
+	}
+	store, err := mvcc.Open(mvcc.Options{
+		Directory:     s.dataDirectory.getStorePath(),
+		FS:            s.config.FS,
+		CacheBytes:    s.config.CacheBytes,
+		MemtableBytes: s.config.MemtableBytes,
+		Logger:        s.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if !errors.Is(err, errStopTimeout) {
+			err = mergeCloseError(err, store.Close())
+		}
+	}()
+	member, err := s.openMember(store)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	s.member.Store(member)
+	defer s.member.Store(nil)
+	if err := s.bootstrapStore(ctx, store, member); err != nil {
+		return err
+	}
+	return s.runNode(ctx, store, member)
+}
+
+// mergeCloseError returns the cause of a stop, unless the stop was clean and
+// closing failed.
+func mergeCloseError(cause, closeErr error) error {
+	if closeErr != nil && errors.Is(cause, context.Canceled) {
+		return closeErr
+	}
+	return cause
+}
+
+func (s *Server) openMember(store *mvcc.Store) (*membership.Member, error) {
+	record, _, err := store.GetMetadata([]byte(memberRecordKey))
+	if err != nil {
+		return nil, err
+	}
+	former, err := s.dataDirectory.readPeerCache()
+	if err != nil {
+		s.config.Logger.Warn("ignored the peer cache", "error", err)
+	}
+	return membership.Open(membership.Config{
+		Address:       s.address,
+		Zone:          s.config.Zone,
+		JoinAddresses: s.config.JoinAddresses,
+		Former:        former,
+		Record:        record,
+		Logger:        s.config.Logger,
+		SaveRecord: func(record []byte) error {
+			return catchStorageError(func() error {
+				session := store.NewSession()
+				defer session.Close()
+				session.PutMetadata([]byte(memberRecordKey), record)
+				session.Commit()
+				return store.Flush()
+			})
+		},
+	})
+}
+
+func (s *Server) bootstrapStore(ctx context.Context, store *mvcc.Store, member *membership.Member) error {
+	if bootstrapped, err := node.IsBootstrapped(store); bootstrapped || err != nil {
+		return err
+	}
+	s.config.Logger.Info("waiting for `parakv init`, or for an initialized node to join", "join", s.config.JoinAddresses)
+	admission, err := member.WaitForAdmission(ctx)
+	if err != nil {
+		return err
+	}
+	return catchStorageError(func() error { return node.Bootstrap(store, admission.NodeID, admission.Directory) })
+}
+
+func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *membership.Member) error {
+	d, err := openDriver(ctx, s.config, store, s.metrics)
+	if err != nil {
+		return err
+	}
+	if err := member.AttachNode(d.node); err != nil {
+		d.cancel(err)
+		return d.waitUntilStopped()
+	}
+	d.startLoops(member.LookupAddress)
+	s.driver.Store(d)
+	s.config.Logger.Info("started", "cluster_id", fmt.Sprintf("%016x", d.node.GetDirectory().ClusterID), "node_id", d.node.GetID())
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.reportReadiness(d) })
+	tasks.Go(func() { s.maintainPeerCache(d) })
+	tasks.Go(func() { member.PublishAddress(d.ctx, d.node) })
+	<-d.ctx.Done()
+	s.driver.Store(nil)
+	tasks.Wait()
+	s.setHealth(healthv1.HealthCheckResponse_NOT_SERVING)
+	return d.waitUntilStopped()
+}
+
+func (s *Server) reportReadiness(d *driver) {
+	for !d.node.IsReady() {
+		if !d.sleep(readinessPollInterval) {
+			return
+		}
+	}
+	s.setHealth(healthv1.HealthCheckResponse_SERVING)
+	s.config.Logger.Info("serving")
+}
+
+func (s *Server) maintainPeerCache(d *driver) {
+	var cachedVersion uint64
+	for {
+		if current := d.node.GetDirectory(); current.Version != cachedVersion {
+			cachedVersion = current.Version
+			if err := s.dataDirectory.writePeerCache(membership.DescribeCluster(current)); err != nil {
+				s.config.Logger.Warn("could not write the peer cache", "error", err)
+			}
+		}
+		if !d.sleep(peerCacheInterval) {
+			return
+		}
+	}
+}
+
+// catchStorageError returns the error of task, or the *mvcc.StorageError with
+// which it panicked.
+func catchStorageError(task func() error) (err error) {
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case *mvcc.StorageError:
+			err = value
+		default:
+			panic(value)
+		}
+	}()
+	return task()
+}

@@ -1,0 +1,71 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"io"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// Transact submits a step only after the previous one succeeded. Otherwise the
+// definite error of one step could end a stream whose later commit succeeds.
+func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) error {
+	d, err := s.server.getDriver()
+	if err != nil {
+		return err
+	}
+	step, err := stream.Recv()
+	if err != nil {
+		return ignoreEOF(err)
+	}
+	transactionID := step.TransactionId
+	if len(transactionID) == 0 {
+		var failure *parakvv1.Error
+		transactionID, failure = d.node.CreateTransactionID(&parakvv1.CreateTransactionIdRequest{
+			RecordKey:           findFirstKey(step),
+			TimeoutMicroseconds: getTimeoutMicroseconds(stream.Context()),
+		})
+		if failure != nil {
+			return convertError(failure)
+		}
+	}
+	step.Begin = cmp.Or(step.Begin, &parakvv1.BeginTransaction{})
+	defer d.rollBackTransaction(transactionID)
+
+	for reportedID := transactionID; ; reportedID = nil {
+		step.TransactionId = transactionID
+		isFinal := isFinalStep(step)
+		response, err := d.executeRequest(stream.Context(), &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
+		if err != nil {
+			return err
+		}
+		err = stream.Send(&parakvv1.TransactionStepResponse{TransactionId: reportedID, Result: response.GetStep().GetResult()})
+		if err != nil || isFinal {
+			return err
+		}
+		if step, err = stream.Recv(); err != nil {
+			return ignoreEOF(err)
+		}
+	}
+}
+
+// findFirstKey returns the first key that step names, or nil.
+func findFirstKey(step *parakvv1.TransactionStep) []byte {
+	if len(step.Operations) > 0 {
+		return step.Operations[0].GetKey()
+	}
+	if keys := step.GetGet().GetKeys(); len(keys) > 0 {
+		return keys[0]
+	}
+	start := step.GetScan().GetSpan().GetStart()
+	// A span bound may be longer than a key.
+	return start[:min(len(start), parakvv1.MaxKeyBytes)]
+}
+
+func ignoreEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
