@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -71,30 +73,41 @@ func (c *Cluster) Heal(ctx context.Context) error {
 	return c.UpdateFaults(ctx, c.nodes, func(_ Node, faults *Faults) { *faults = Faults{} })
 }
 
-// applyFaults sends the stored faults to those of the nodes that can answer.
+// applyFaults sends the stored faults to those of the nodes that are neither
+// down nor paused.
 func (c *Cluster) applyFaults(ctx context.Context, state *clusterState, nodes []Node) error {
-	const callTimeout = 10 * time.Second
+	const timeout = 30 * time.Second
 	if !state.Options.EnableFaultInjection {
 		return nil
 	}
+	return waitUntil(ctx, timeout, func(ctx context.Context) error {
+		var targets []Node
+		for _, node := range nodes {
+			if pid, err := findProcess(node); err != nil {
+				return err
+			} else if pid != 0 && !state.getNode(node).Paused {
+				targets = append(targets, node)
+			}
+		}
+		if err := c.sendFaults(ctx, state, targets); err != nil {
+			return pendingError{fmt.Errorf("set faults: %w", err)}
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) sendFaults(ctx context.Context, state *clusterState, nodes []Node) error {
+	const callTimeout = 5 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	var nodeIDs map[string]uint32
-	var addresses []string
-	var requests []*parakvv1.SetFaultsRequest
-	for _, node := range nodes {
-		pid, err := findProcess(node)
-		if err != nil {
-			return err
-		}
-		if pid == 0 || state.getNode(node).Paused {
-			continue
-		}
-		faults := state.getNode(node).Faults
-		if len(faults.BlockedNodes) > 0 && nodeIDs == nil {
-			if nodeIDs, err = c.findNodeIDs(ctx); err != nil {
-				return err
-			}
+	// The directory also has the IDs of nodes that are down.
+	describeCluster := sync.OnceValues(func() (*parakvv1.GetClusterResponse, error) { return c.Describe(ctx) })
+	statuses := c.admin.GetStatuses(ctx, ListAddresses(nodes))
+	return errors.Join(c.admin.CallEach(ListAddresses(nodes), func(index int, connection *grpc.ClientConn) error {
+		faults := state.getNode(nodes[index]).Faults
+		// A node that has not joined yet refuses SetFaults, and has no faults to remove.
+		if statuses[index].Err == nil && !statuses[index].Initialized && reflect.ValueOf(faults).IsZero() {
+			return nil
 		}
 		request := &parakvv1.SetFaultsRequest{
 			SendDelayMicroseconds:   uint64(faults.SendDelay.Microseconds()),
@@ -102,30 +115,17 @@ func (c *Cluster) applyFaults(ctx context.Context, state *clusterState, nodes []
 			SyncDelayMicroseconds:   uint64(faults.SyncDelay.Microseconds()),
 		}
 		for _, number := range faults.BlockedNodes {
-			if id, found := nodeIDs[c.nodes[number-1].Address]; found {
-				request.BlockedNodeIds = append(request.BlockedNodeIds, id)
+			description, err := describeCluster()
+			if err != nil {
+				return err
+			}
+			for _, member := range description.Nodes {
+				if member.Address == c.nodes[number-1].Address {
+					request.BlockedNodeIds = append(request.BlockedNodeIds, member.NodeId)
+				}
 			}
 		}
-		addresses, requests = append(addresses, node.Address), append(requests, request)
-	}
-	return errors.Join(c.admin.CallEach(addresses, func(index int, connection *grpc.ClientConn) error {
-		_, err := parakvv1.NewAdminClient(connection).SetFaults(ctx, requests[index], grpc.WaitForReady(true))
+		_, err := parakvv1.NewAdminClient(connection).SetFaults(ctx, request)
 		return err
 	})...)
-}
-
-// findNodeIDs returns the newest node ID at each address, including the
-// addresses of nodes that are down.
-func (c *Cluster) findNodeIDs(ctx context.Context) (map[string]uint32, error) {
-	nodeIDs := map[string]uint32{}
-	return nodeIDs, waitUntil(ctx, readyTimeout, func(ctx context.Context) error {
-		description, err := c.Describe(ctx)
-		if err != nil {
-			return pendingError{err}
-		}
-		for _, node := range description.Nodes {
-			nodeIDs[node.Address] = max(nodeIDs[node.Address], node.NodeId)
-		}
-		return nil
-	})
 }

@@ -89,34 +89,43 @@ func TestUsageAccumulatesAcrossNodeRestart(t *testing.T) {
 }
 
 func TestArrivalsArePoissonAndNeverEarly(t *testing.T) {
-	const rate = 1_000_000
-	origin := time.Now()
+	const rate = 2.5 * maxRatePerSource
+	const duration = sampleCount * time.Second / rate
+	// Arrivals begin at a negative offset, as in a warm-up.
+	origin := time.Now().Add(duration)
 	var starts []time.Duration
-	err := generateArrivals(t.Context(), rate, 1, origin, func(time.Duration) bool { return len(starts) > sampleCount }, func(intendedStart time.Duration) {
+	var mutex sync.Mutex
+	err := generateArrivals(t.Context(), rate, 1, origin, func(offset time.Duration) bool { return offset >= duration }, func(intendedStart time.Duration) {
 		if now := time.Since(origin); now < intendedStart {
 			t.Errorf("an arrival started at %s, before intended_start=%s", now, intendedStart)
 		}
-		starts = append(starts, intendedStart)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if intendedStart >= 0 {
+			starts = append(starts, intendedStart)
+		}
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+	slices.Sort(starts)
 	longIntervalCount := 0
 	for index, start := range starts[1:] {
 		if start-starts[index] >= time.Second/rate {
 			longIntervalCount++
 		}
 	}
+	checkShare(t, "arrivals", len(starts), 1)
 	checkShare(t, "intervals above the mean", longIntervalCount, 1/math.E)
-	checkShare(t, "expected arrivals in the elapsed time", int((starts[sampleCount]-starts[0]).Seconds()*rate), 1)
 }
 
 // BenchmarkArrivalLag measures the time from an intended start to its worker.
 func BenchmarkArrivalLag(b *testing.B) {
 	for _, rate := range []float64{200, 100_000, 250_000} {
 		b.Run(fmt.Sprintf("rate=%.0f", rate), func(b *testing.B) {
+			const duration = 3 * time.Second
+			lags := make([]time.Duration, 0, int(2*rate*duration.Seconds()))
 			origin, initialCPUTime := time.Now(), readOwnCPUTime()
-			var lags []time.Duration
 			var mutex sync.Mutex
 			workers := newWorkerPool(func(intendedStart time.Duration) {
 				lag := time.Since(origin) - intendedStart
@@ -124,7 +133,7 @@ func BenchmarkArrivalLag(b *testing.B) {
 				defer mutex.Unlock()
 				lags = append(lags, lag)
 			})
-			isOver := func(offset time.Duration) bool { return offset >= 3*time.Second }
+			isOver := func(offset time.Duration) bool { return offset >= duration }
 			if err := generateArrivals(context.Background(), rate, 1, origin, isOver, func(start time.Duration) { workers.startJob(start) }); err != nil {
 				b.Fatal(err)
 			}
