@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// responseGracePeriod is how long after a request's timeout a running node may answer.
+const responseGracePeriod = 2 * time.Second
+
+// Call is one client request to one node.
+type Call struct {
+	// Response is nil until it arrives, and for good if Disconnected is set.
+	Response *parakvv1.Response
+	// Disconnected reports that the node was down or stopped before it answered.
+	Disconnected bool
+	// Completed is the time at which the call ended.
+	Completed time.Duration
+
+	timeout  time.Duration
+	answered bool
+	// onCompletion may be nil.
+	onCompletion func()
+}
+
+// IsDone reports whether the call has ended.
+func (call *Call) IsDone() bool { return call.Response != nil || call.Disconnected }
+
+// Submit sends a request from a client in the host's zone. The requests to one
+// host arrive in order. The cluster fails if a running node answers a request
+// twice or long after its timeout.
+func (h *Host) Submit(request *parakvv1.Request) *Call {
+	c, p := h.cluster, h.process
+	call := &Call{timeout: cmp.Or(time.Duration(request.TimeoutMicroseconds)*time.Microsecond, parakvv1.DefaultRequestTimeout)}
+	// The node keeps the request, and the caller may reuse it.
+	request = proto.CloneOf(request)
+	request.RequestId = c.eventCount
+	c.tracer.writeLine("%v request %v", h, request)
+	if p == nil {
+		c.completeCall(call, nil)
+		return call
+	}
+	p.calls = append(p.calls, call)
+	requestID := request.RequestId
+	p.schedule(localDelay, func() {
+		p.requireResponse(call, requestID)
+		p.node.Submit(request, func(response *parakvv1.Response) { p.sendResponse(call, requestID, response) })
+	})
+	return call
+}
+
+// AwaitResponse runs the cluster until the call has ended. The response is nil
+// if the call was disconnected.
+func (c *Cluster) AwaitResponse(call *Call) (*parakvv1.Response, error) {
+	err := c.RunUntil(call.timeout+responseGracePeriod, call.IsDone)
+	return call.Response, err
+}
+
+func (p *process) requireResponse(call *Call, requestID uint64) {
+	c := p.cluster
+	submitted := c.now
+	p.schedule(call.timeout+responseGracePeriod, func() {
+		switch {
+		case call.answered:
+		case p.delayedUntil >= submitted:
+			p.requireResponse(call, requestID)
+		default:
+			c.recordFailure("%v did not answer request_id=%d with timeout=%v within %v", p.host, requestID, call.timeout, c.now-submitted)
+		}
+	})
+}
+
+func (p *process) sendResponse(call *Call, requestID uint64, response *parakvv1.Response) {
+	c := p.cluster
+	if !p.allowOutput() {
+		return
+	}
+	if call.answered || response.RequestId != requestID {
+		c.recordFailure("%v answered request_id=%d twice, or with another ID: %v", p.host, requestID, response)
+		return
+	}
+	call.answered = true
+	p.calls = slices.DeleteFunc(p.calls, func(other *Call) bool { return other == call })
+	encoded, err := response.MarshalVT()
+	if err != nil {
+		c.recordFailure("encode the response of %v to request_id=%d: %w", p.host, requestID, err)
+	}
+	c.tracer.hashMessage(p.host, encoded)
+	c.tracer.writeLine("%v response %v", p.host, response)
+	c.completeCall(call, proto.CloneOf(response))
+}
+
+func (p *process) disconnectClients() {
+	for _, call := range p.calls {
+		p.cluster.completeCall(call, nil)
+	}
+	p.calls = nil
+}
+
+func (c *Cluster) completeCall(call *Call, response *parakvv1.Response) {
+	c.Schedule(localDelay, func() {
+		call.Response, call.Disconnected, call.Completed = response, response == nil, c.now
+		if call.onCompletion != nil {
+			call.onCompletion()
+		}
+	})
+}

@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/node"
+)
+
+const (
+	convergencePollInterval = 100 * time.Millisecond
+	inspectionTimeout       = 5 * time.Second
+	exportChunkBytes        = 1 << 20
+)
+
+// Replica is the state of one replica and its host.
+type Replica struct {
+	node.ReplicaState
+	Host *Host
+}
+
+// InspectReplicas runs the cluster until every running node has described its
+// replicas, and returns them indexed by group.
+func (c *Cluster) InspectReplicas() ([][]Replica, error) {
+	groups := make([][]Replica, len(c.Directory.Groups))
+	var pending []*process
+	for _, host := range c.Hosts {
+		if host.GetNode() == nil {
+			continue
+		}
+		p := host.process
+		pending = append(pending, p)
+		p.execute(func() {
+			p.node.InspectReplicas(func(states []node.ReplicaState) {
+				pending = slices.DeleteFunc(pending, func(other *process) bool { return other == p })
+				for _, state := range states {
+					groups[state.Group] = append(groups[state.Group], Replica{state, host})
+				}
+			})
+		})
+	}
+	err := c.RunUntil(inspectionTimeout, func() bool {
+		return !slices.ContainsFunc(pending, func(p *process) bool { return !p.stopped })
+	})
+	return groups, err
+}
+
+// FindLeaseholder runs the cluster until a running node holds the group's lease.
+func (c *Cluster) FindLeaseholder(group kv.GroupID, timeout time.Duration) (leaseholder *Host, err error) {
+	err = c.pollReplicas(timeout, func(groups [][]Replica) string {
+		index := slices.IndexFunc(groups[group], hasLease)
+		if index < 0 {
+			return fmt.Sprintf("group=%d has no leaseholder: %+v", group, groups[group])
+		}
+		leaseholder = groups[group][index].Host
+		return ""
+	})
+	return leaseholder, err
+}
+
+// WaitUntilConverged runs the cluster until every host that was not destroyed is
+// ready, and every group has a leaseholder, one voter per zone, no other replica,
+// no lock and no record. It then requires the replicas to hold equal data.
+func (c *Cluster) WaitUntilConverged(timeout time.Duration) error {
+	return c.pollReplicas(timeout, func(groups [][]Replica) string {
+		for _, host := range c.Hosts {
+			if !host.destroyed && (host.GetNode() == nil || !host.GetNode().IsReady() || host.diskDamaged) {
+				return fmt.Sprintf("%v at address=%s is not ready: disk_damaged=%t", host, host.address, host.diskDamaged)
+			}
+		}
+		for group, replicas := range groups {
+			if problem := describeUnsettledGroup(replicas); problem != "" {
+				return fmt.Sprintf("group=%d %s: %+v", group, problem, replicas)
+			}
+		}
+		for _, replicas := range groups {
+			c.compareData(replicas)
+		}
+		return ""
+	})
+}
+
+// pollReplicas waits until describeProblem returns the empty string.
+func (c *Cluster) pollReplicas(timeout time.Duration, describeProblem func(groups [][]Replica) string) error {
+	for deadline := c.now + timeout; ; {
+		groups, err := c.InspectReplicas()
+		if err != nil {
+			return fmt.Errorf("inspect replicas: %w", err)
+		}
+		problem := describeProblem(groups)
+		if problem == "" {
+			return c.failure
+		}
+		if c.now >= deadline {
+			return fmt.Errorf("%w: at time=%v after timeout=%v: %s", ErrTimeout, c.now, timeout, problem)
+		}
+		if err := c.RunFor(convergencePollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func hasLease(replica Replica) bool { return replica.HasLease }
+
+func describeUnsettledGroup(replicas []Replica) string {
+	index := slices.IndexFunc(replicas, hasLease)
+	if index < 0 {
+		return "has no leaseholder"
+	}
+	leaseholder := replicas[index]
+	if len(replicas) != directory.ReplicaCount || len(leaseholder.Voters) != directory.ReplicaCount || len(leaseholder.Learners) > 0 {
+		return "does not have exactly three replicas, all voters"
+	}
+	zones := map[string]bool{}
+	for _, replica := range replicas {
+		switch {
+		case zones[replica.Host.Zone] || !slices.Contains(leaseholder.Voters, replica.ID):
+			return "does not have one voter per zone"
+		case replica.Term != leaseholder.Term || replica.LastIndex != leaseholder.LastIndex || replica.AppliedIndex != leaseholder.LastIndex:
+			return "has a replica that is behind"
+		case replica.LockCount > 0 || replica.RecordCount > 0:
+			return "has locks or records"
+		}
+		zones[replica.Host.Zone] = true
+	}
+	return ""
+}
+
+func (c *Cluster) compareData(replicas []Replica) {
+	var firstDigest []byte
+	for _, replica := range replicas {
+		digest, err := replica.computeDigest()
+		if firstDigest == nil {
+			firstDigest = digest
+		}
+		if err != nil {
+			c.recordFailure("export group=%d from %v: %w", replica.Group, replica.Host, err)
+		} else if !slices.Equal(digest, firstDigest) {
+			c.recordFailure("group=%d at applied_index=%d has different data on %v and %v", replica.Group, replica.AppliedIndex, replicas[0].Host, replica.Host)
+		}
+	}
+}
+
+// computeDigest hashes every version and outcome of the replica.
+func (r Replica) computeDigest() ([]byte, error) {
+	p := r.Host.process
+	exporter := p.store.NewExporter(p.node.GetDirectory().GetGroupSpans(r.Group), 0)
+	defer exporter.Close()
+	digest := sha256.New()
+	for {
+		chunk, done, err := exporter.ReadChunk(exportChunkBytes)
+		digest.Write(chunk)
+		if done || err != nil {
+			return digest.Sum(nil), err
+		}
+	}
+}
