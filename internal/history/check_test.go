@@ -39,6 +39,9 @@ func TestCheckComparesAnswers(t *testing.T) {
 		{"ambiguous commit is partly visible", []*Transaction{
 			makeUncommitted(1, 2, ResultAmbiguous, put, makePut("b", "1")), makeGet(3, 4, 20, makeRow("a", "1", 10), Row{Key: "b"}),
 		}, []Kind{KindSnapshot}},
+		{"ambiguous put of a value that an add produced", []*Transaction{
+			makeCommit(1, 2, 10, makeAdd("a", 1)), makeUncommitted(1, 2, ResultAmbiguous, put), makeGet(3, 4, 20, makeRow("a", "1", 10)),
+		}, nil},
 		{"ambiguous duplicate of a committed value", []*Transaction{
 			makeCommit(1, 2, 10, makeInsert("a", "1")), makeUncommitted(1, 2, ResultAmbiguous, makeInsert("a", "1")), makeGet(3, 4, 20, makeRow("a", "1", 10)),
 		}, nil},

@@ -12,8 +12,8 @@
 //   - The history starts from an empty store and contains every write.
 //   - All times come from one monotonic clock.
 //   - A transaction that may end without a known outcome puts a value that no
-//     other transaction puts at that key, and a final read covers the key. The
-//     checker treats the transaction as committed if a read saw such a value.
+//     other transaction puts, at a key without adds that a final read covers.
+//     The checker treats the transaction as committed if a read saw that value.
 //
 // Check does not modify its input and is safe for concurrent use.
 package history

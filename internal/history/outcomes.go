@@ -81,6 +81,8 @@ func (c *checker) inferCommits(undecided []*transaction) {
 			}
 		}
 	}
+	// An add can produce any integer, so a value at its key identifies no author.
+	addedKeys := map[string]bool{}
 	for _, t := range c.transactions {
 		if !t.committed && t.Result != ResultAmbiguous {
 			continue
@@ -88,6 +90,8 @@ func (c *checker) inferCommits(undecided []*transaction) {
 		for _, operation := range t.Operations {
 			if written := (keyValue{operation.Key, operation.Value}); operation.isPut() && authors[written] != t {
 				delete(authors, written)
+			} else if operation.Type == OperationAdd {
+				addedKeys[operation.Key] = true
 			}
 		}
 	}
@@ -95,7 +99,7 @@ func (c *checker) inferCommits(undecided []*transaction) {
 		for _, read := range reader.Reads {
 			for _, row := range read.Rows {
 				author := authors[keyValue{row.Key, row.Value}]
-				if author == nil || !row.Exists || row.CommitTimestamp == 0 {
+				if author == nil || addedKeys[row.Key] || !row.Exists || row.CommitTimestamp == 0 {
 					continue
 				}
 				if !author.committed {
