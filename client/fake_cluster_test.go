@@ -255,7 +255,6 @@ var (
 	answerUnavailable = answerError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
 	answerOverloaded  = answerError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED)
 	answerAmbiguous   = answerError(parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS)
-	answerAborted     = answerOutcome(parakvv1.Outcome_OUTCOME_ABORTED)
 )
 
 func stopNode(node *fakeNode, _ *parakvv1.Request) *parakvv1.Response {
