@@ -133,6 +133,9 @@ func (r *Replica) applyMembershipChange(data []byte) {
 		Voters: convertIDs[kv.ReplicaID](applied.Voters), Learners: convertIDs[kv.ReplicaID](applied.Learners),
 		DirectoryVersion: binary.BigEndian.Uint64(change.Context),
 	})
+	// Raft does not sync the commit index. Without it, a restart would return to
+	// the previous voters, which may no longer have a majority.
+	r.appendRecord(nil)
 	r.observeRole()
 	r.activate()
 	if r.leadership != nil {
