@@ -20,7 +20,8 @@ func (r *reader) awaitTimestamp(timestamp hlc.Timestamp, done func()) {
 	now, retention := r.context.Clock.Now(), r.context.Directory.Settings.HistoryRetention
 	switch {
 	case timestamp > now.Add(maxClockLag):
-		r.fail(parakvv1.NewError(reasonInvalid, "read_timestamp=%d is in the future; cluster time is %d", timestamp, now))
+		// The timestamp may be valid: the clock of a node that is cut off can lag without bound.
+		r.fail(parakvv1.NewError(reasonUnavailable, "read_timestamp=%d is in the future for node %d, whose cluster time is %d", timestamp, r.context.NodeID, now))
 	case timestamp > now && r.context.Now >= r.deadline:
 		r.fail(parakvv1.NewError(reasonUnavailable, "the clock of node %d has not reached read_timestamp=%d", r.context.NodeID, timestamp))
 	case timestamp > now:
