@@ -74,7 +74,7 @@ func (t *interactiveTransaction) awaitStep(call *Call) (*parakvv1.TransactionSte
 		if earlier.Response.GetError() != nil {
 			failure = earlier.Response.GetError()
 		}
-		if response != nil && earlier.Response == nil {
+		if response != nil && !earlier.IsDone() {
 			t.cluster.recordFailure("%v answered request_id=%d before an earlier step", t.host, response.RequestId)
 		}
 	}
