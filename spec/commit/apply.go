@@ -1,0 +1,84 @@
+package commit
+
+// applyCommand mirrors groupstate.State.Apply.
+func (s *system) applyCommand(id groupID, command request) {
+	switch command.kind {
+	case kindPrepare:
+		s.applyLock(command.write, command.timestamp)
+	case kindCreateRecord:
+		if s.record == (outcome{}) {
+			s.record.status = statusStaging
+		}
+		s.applyDecide(command.timestamp)
+	case kindDecide:
+		s.applyDecide(command.timestamp)
+	case kindResolve:
+		s.resolveLocks(id, command.timestamp)
+	case kindCleanup:
+		if s.record.status == statusCommitted {
+			s.record = outcome{}
+		}
+	default:
+	}
+	if g := &s.groups[id]; s.leavesReceipt(command.kind) && g.threshold == beforeDeadline {
+		g.hasReceipt = true
+	}
+}
+
+func (m *model) leavesReceipt(kind requestKind) bool {
+	switch kind {
+	case kindPrepare:
+		return m.protocol == oneEntryCommit
+	case kindQuery, kindInspect, kindDecide, kindCreateRecord, kindResolve:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *system) applyLock(id writeID, stamp timestamp) {
+	s.history.observeLock(id, stamp)
+	s.lockStamps[id] = stamp
+	switch {
+	case s.protocol == oneEntryCommit:
+		s.commitInRecordGroup(stamp)
+	case s.protocol == parallelCommit && id == recordWrite:
+		s.record = outcome{statusStaging, stamp}
+	}
+}
+
+// applyDecide is the compare-and-set on the record.
+func (s *system) applyDecide(commitTimestamp timestamp) {
+	switch {
+	case s.record.status == statusCommitted && s.hasRule(keepCommittedRecord):
+	case commitTimestamp != 0 && (s.record != outcome{} || !s.hasRule(commitOnlyExistingRecord)):
+		s.record = outcome{statusCommitted, commitTimestamp}
+		s.commitInRecordGroup(commitTimestamp)
+	default:
+		s.record = outcome{}
+		s.resolveLocks(recordGroup, 0)
+	}
+}
+
+func (s *system) commitInRecordGroup(commitTimestamp timestamp) {
+	if s.groups[recordGroup].threshold != pastRetention && s.hasRule(storeOutcome) {
+		s.storedOutcome = commitTimestamp
+	}
+	s.resolveLocks(recordGroup, commitTimestamp)
+}
+
+func (s *system) resolveLocks(id groupID, commitTimestamp timestamp) {
+	for write := range (s.getLockedWrites() & s.getGroupWrites(id)).iterateValues() {
+		s.observeOutcome(commitTimestamp, wrongResolution)
+		s.lockStamps[write] = 0
+	}
+}
+
+func (s *system) getLockedWrites() (locked set[writeID]) {
+	for id, stamp := range s.lockStamps {
+		if stamp != 0 {
+			locked.add(writeID(id))
+		}
+	}
+	return locked
+}

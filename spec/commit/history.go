@@ -1,0 +1,69 @@
+package commit
+
+import "github.com/lemonfield-pay/parakv/spec/search"
+
+type violation uint8
+
+const (
+	noViolation violation = iota
+	wrongAnswer
+	wrongResolution
+	missingWrite
+	wrongTimestamp
+	repeatedWrite
+)
+
+var properties = [...]search.Property{
+	wrongAnswer:     "every definite answer agrees with all earlier answers and resolutions",
+	wrongResolution: "every lock is resolved as all earlier answers and resolutions say",
+	missingWrite:    "a transaction commits only after all its writes are replicated",
+	wrongTimestamp:  "the commit timestamp is the highest stamp of the replicated writes",
+	repeatedWrite:   "a write is applied at most once",
+}
+
+// history records what has happened, for the properties. The protocol never reads it.
+type history struct {
+	landedWrites set[writeID]
+	maxStamp     timestamp
+	// status is the outcome that an answer or a resolution has revealed.
+	status    status
+	violation violation
+}
+
+func (h *history) require(holds bool, otherwise violation) {
+	if !holds && h.violation == noViolation {
+		h.violation = otherwise
+	}
+}
+
+func (h *history) observeLock(id writeID, stamp timestamp) {
+	h.require(!h.landedWrites.contains(id), repeatedWrite)
+	h.landedWrites.add(id)
+	h.maxStamp = max(h.maxStamp, stamp)
+}
+
+// observeOutcome records a commit, or an abort if commitTimestamp is zero. It
+// reports a contradiction of an earlier outcome as onContradiction.
+func (s *system) observeOutcome(commitTimestamp timestamp, onContradiction violation) {
+	h, observed := &s.history, getFinalOutcome(commitTimestamp).status
+	h.require(h.status == statusUnknown || h.status == observed, onContradiction)
+	h.status = observed
+	if observed == statusCommitted {
+		h.require(h.landedWrites == s.getAllWrites(), missingWrite)
+		h.require(commitTimestamp == h.maxStamp, wrongTimestamp)
+	}
+}
+
+// answerClient gives a final outcome to the client or to a caller of GetOutcome.
+func (s *system) answerClient(answer outcome) {
+	if answer.status != statusExpired {
+		s.observeOutcome(answer.timestamp, wrongAnswer)
+	}
+}
+
+func getFinalOutcome(commitTimestamp timestamp) outcome {
+	if commitTimestamp == 0 {
+		return outcome{status: statusAborted}
+	}
+	return outcome{statusCommitted, commitTimestamp}
+}

@@ -1,0 +1,119 @@
+package commit
+
+// evaluateRequest mirrors Leaseholder.Handle. It answers at once or proposes an entry.
+func (s *system) evaluateRequest(id groupID, e entry) {
+	isAnsweredEarly := false
+	switch e.kind {
+	case kindPrepare:
+		s.evaluatePrepare(id, e)
+		return
+	case kindQuery:
+		if s.findLanded(id) != 0 || !s.hasRule(fenceAbsentWrite) {
+			s.sendResponse(id, e)
+			return
+		}
+	case kindInspect:
+		if e.caller != noCaller && (s.record != outcome{} || !s.hasRule(fenceAbsentRecord)) {
+			s.sendResponse(id, e)
+			return
+		}
+	case kindCreateRecord:
+		if s.isClosed(id) && s.hasRule(refuseClosedRecord) {
+			e.request = request{kind: kindDecide}
+		}
+	case kindResolve:
+		isAnsweredEarly = !s.hasRule(confirmAppliedResolve)
+	case kindCleanup:
+		isAnsweredEarly = true // Its sender expects no response and ends.
+	default:
+	}
+	s.proposeEntry(id, e, isAnsweredEarly)
+}
+
+// evaluatePrepare mirrors handlePrepare and evaluatePrepare.
+func (s *system) evaluatePrepare(id groupID, e entry) {
+	switch stamp := s.findAcceptedStamp(e.write); {
+	case stamp != 0 && s.hasRule(replayAcceptedPrepare):
+		if e.caller != noCaller {
+			s.proposeEntry(id, entry{request{kindReplay, e.write, stamp}, e.caller}, false)
+		}
+	case !s.isClosed(id):
+		s.proposeEntry(id, e, !s.hasRule(acknowledgeAppliedPrepare))
+	case e.caller != noCaller:
+		s.abortTransaction()
+	}
+}
+
+// findAcceptedStamp returns the stamp of a write that is proposed or applied, or zero.
+func (s *system) findAcceptedStamp(id writeID) timestamp {
+	for _, e := range s.groups[s.writes[id].group].proposed {
+		if e.kind == kindPrepare && e.write == id {
+			return e.timestamp
+		}
+	}
+	return s.lockStamps[id]
+}
+
+// isClosed reports whether the transaction may no longer lock or create its record.
+func (s *system) isClosed(id groupID) bool {
+	g := &s.groups[id]
+	for _, e := range g.proposed {
+		if s.leavesReceipt(e.kind) && s.hasRule(closeOnProposal) {
+			return true
+		}
+	}
+	return (g.hasReceipt && s.hasRule(closeOnReceipt)) || (g.threshold != beforeDeadline && s.hasRule(closeAtDeadline))
+}
+
+// findLanded returns the highest stamp of the group's listed writes, or zero if one is absent.
+func (s *system) findLanded(id groupID) (maxStamp timestamp) {
+	for write := range (s.staging.inFlight & s.getGroupWrites(id)).iterateValues() {
+		stamp := s.lockStamps[write]
+		if !s.hasRule(queryAppliedState) {
+			stamp = s.findAcceptedStamp(write)
+		}
+		if stamp == 0 {
+			return 0
+		}
+		maxStamp = max(maxStamp, stamp)
+	}
+	return maxStamp
+}
+
+// readOutcome mirrors Leaseholder.readOutcome.
+func (s *system) readOutcome() outcome {
+	switch {
+	case s.record != outcome{}:
+		return s.record
+	case s.groups[recordGroup].threshold == pastRetention && s.hasRule(reportExpiry):
+		return outcome{status: statusExpired}
+	default:
+		return getFinalOutcome(s.storedOutcome)
+	}
+}
+
+// sendResponse answers from the current state and runs the caller's handler.
+func (s *system) sendResponse(from groupID, e entry) {
+	if e.caller == noCaller {
+		return
+	}
+	switch e.kind {
+	case kindPrepare, kindReplay:
+		s.handleLanded(e.write, e.timestamp)
+	case kindQuery:
+		s.handleQueried(e.caller, from, s.findLanded(from))
+	case kindInspect:
+		s.handleInspected(e.caller, s.readOutcome())
+	case kindDecide, kindCreateRecord:
+		if e.caller == coordinator {
+			s.handleCoordinatorDecided(s.readOutcome())
+		} else {
+			s.handleRecoveryDecided(e.caller, s.readOutcome())
+		}
+	case kindResolve:
+		s.handleResolved(e.caller, from)
+	case kindCleanup:
+		s.replaceProcess(e.caller, process{})
+	case kindNone:
+	}
+}

@@ -1,0 +1,62 @@
+package commit
+
+func (g *group) countProposed() (count int) {
+	for count < len(g.proposed) && g.proposed[count].kind != kindNone {
+		count++
+	}
+	return count
+}
+
+func (s *system) countProposed() (count int) {
+	for id := range s.groups {
+		count += s.groups[id].countProposed()
+	}
+	return count
+}
+
+// proposeEntry appends to a group's log. The response follows the entry's
+// application, unless isAnsweredEarly is set.
+func (s *system) proposeEntry(id groupID, e entry, isAnsweredEarly bool) {
+	g := &s.groups[id]
+	if isAnsweredEarly {
+		g.proposed[g.countProposed()] = entry{request: e.request}
+		s.sendResponse(id, e)
+	} else {
+		g.proposed[g.countProposed()] = e
+	}
+}
+
+// listLogSteps applies or loses proposed entries, or else lets time pass.
+func (s system) listLogSteps(id groupID, steps *stepList) {
+	g := &s.groups[id]
+	if g.countProposed() == 0 {
+		s.listThresholdSteps(id, steps)
+		return
+	}
+	// Any prefix survives a leader change if it is applied before this step.
+	lost := s
+	lost.groups[id].proposed = [maxEntryCount]entry{}
+	steps.AddFault(lost.state, "group %d changes its leader and loses its proposed entries", id)
+
+	oldest := g.proposed[0]
+	copy(g.proposed[:], g.proposed[1:])
+	g.proposed[maxEntryCount-1] = entry{}
+	s.applyCommand(id, oldest.request)
+	s.sendResponse(id, oldest)
+	steps.Add(s.state, "group %d applies the entry of %v", id, oldest.request)
+}
+
+// listThresholdSteps applies an entry of another transaction, with a higher threshold.
+func (s system) listThresholdSteps(id groupID, steps *stepList) {
+	switch g := &s.groups[id]; {
+	case g.threshold == beforeDeadline:
+		g.threshold, g.hasReceipt = pastDeadline, false
+		steps.AddFault(s.state, "group %d passes the deadline and drops its receipt", id)
+	case g.threshold == pastDeadline && id == recordGroup:
+		g.threshold, s.storedOutcome = pastRetention, 0
+		if !s.hasRule(retainRecordPastExpiry) {
+			s.record = outcome{}
+		}
+		steps.AddFault(s.state, "group %d passes the retention period and drops the stored outcome", id)
+	}
+}

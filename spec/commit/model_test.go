@@ -1,0 +1,92 @@
+package commit
+
+import (
+	"testing"
+
+	"github.com/lemonfield-pay/parakv/spec/modeltest"
+	"github.com/lemonfield-pay/parakv/spec/search"
+)
+
+var (
+	twoGroups       = []write{{group: 0}, {group: 1}}
+	threeGroups     = []write{{group: 0}, {group: 1}, {group: 2}}
+	pipelinedRemote = []write{{group: 0}, {group: 1, isPipelined: true}}
+	pipelinedLocal  = []write{{group: 0}, {group: 0, isPipelined: true}}
+	repeatedGroup   = []write{{group: 0}, {group: 1, isPipelined: true}, {group: 1}}
+
+	parallel  = model{writes: twoGroups, recoveryCount: 1, maxProposedCount: 2}
+	pipelined = model{writes: pipelinedRemote, recoveryCount: 1, maxProposedCount: 2}
+	twoRound  = model{protocol: twoRoundCommit, writes: pipelinedRemote, recoveryCount: 1, maxProposedCount: 2}
+	oneEntry  = model{protocol: oneEntryCommit, writes: twoGroups[:1], recoveryCount: 2, maxProposedCount: 3}
+)
+
+func TestPropertiesHold(t *testing.T) {
+	for name, m := range map[string]model{
+		"parallel":                      parallel,
+		"pipelined":                     pipelined,
+		"two-round":                     twoRound,
+		"one-entry":                     oneEntry,
+		"two recoveries":                {writes: pipelinedRemote, recoveryCount: 2, maxProposedCount: 2},
+		"pipelined to the record group": {writes: pipelinedLocal, recoveryCount: 1, maxProposedCount: 2},
+		"two writes to one group":       {writes: repeatedGroup, recoveryCount: 1, maxProposedCount: 2},
+		"three groups":                  {writes: threeGroups, recoveryCount: 1, maxProposedCount: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			modeltest.RequireNoViolation(t, &m)
+		})
+	}
+}
+
+func TestPropertiesHoldWithLargeBounds(t *testing.T) {
+	modeltest.SkipUnlessLarge(t)
+	for name, m := range map[string]model{
+		"three entries":           {writes: pipelinedRemote, recoveryCount: 2, maxProposedCount: 3},
+		"two-round":               {protocol: twoRoundCommit, writes: pipelinedRemote, recoveryCount: 2, maxProposedCount: 3},
+		"two writes to one group": {writes: repeatedGroup, recoveryCount: 2, maxProposedCount: 2},
+		"three groups":            {writes: threeGroups, recoveryCount: 2, maxProposedCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) { modeltest.RequireNoViolation(t, &m) })
+	}
+}
+
+func TestEveryRuleIsNecessary(t *testing.T) {
+	tests := [ruleCount]struct {
+		name     string
+		model    model
+		expected search.Property
+	}{
+		abortThroughRecord:        {"abortThroughRecord", parallel, properties[wrongResolution]},
+		resolveAfterRecord:        {"resolveAfterRecord", parallel, properties[wrongResolution]},
+		listInFlightWrites:        {"listInFlightWrites", pipelined, properties[missingWrite]},
+		listLockGroups:            {"listLockGroups", pipelined, properties[wrongResolution]},
+		recordAcknowledgedStamps:  {"recordAcknowledgedStamps", pipelined, properties[wrongTimestamp]},
+		replayAcceptedPrepare:     {"replayAcceptedPrepare", parallel, properties[repeatedWrite]},
+		acknowledgeAppliedPrepare: {"acknowledgeAppliedPrepare", parallel, properties[missingWrite]},
+		closeOnProposal:           {"closeOnProposal", parallel, properties[wrongAnswer]},
+		closeOnReceipt:            {"closeOnReceipt", oneEntry, properties[repeatedWrite]},
+		closeAtDeadline:           {"closeAtDeadline", oneEntry, properties[repeatedWrite]},
+		refuseClosedRecord:        {"refuseClosedRecord", twoRound, properties[wrongResolution]},
+		fenceAbsentWrite:          {"fenceAbsentWrite", parallel, properties[wrongAnswer]},
+		fenceAbsentRecord:         {"fenceAbsentRecord", parallel, properties[wrongAnswer]},
+		queryAppliedState:         {"queryAppliedState", parallel, properties[missingWrite]},
+		confirmAppliedResolve:     {"confirmAppliedResolve", parallel, properties[wrongResolution]},
+		reportExpiry:              {"reportExpiry", oneEntry, properties[wrongAnswer]},
+		retainRecordPastExpiry:    {"retainRecordPastExpiry", parallel, properties[wrongResolution]},
+		sweepLocks:                {"sweepLocks", parallel, search.Progress},
+		sweepRecords:              {"sweepRecords", parallel, search.Progress},
+		keepCommittedRecord:       {"keepCommittedRecord", parallel, properties[wrongResolution]},
+		commitOnlyExistingRecord:  {"commitOnlyExistingRecord", parallel, properties[wrongAnswer]},
+		storeOutcome:              {"storeOutcome", parallel, properties[wrongAnswer]},
+		followRecordAnswer:        {"followRecordAnswer", parallel, properties[wrongAnswer]},
+		cleanUpAfterResolution:    {"cleanUpAfterResolution", parallel, properties[wrongResolution]},
+	}
+	for omitted := noRule + 1; omitted < ruleCount; omitted++ {
+		test := tests[omitted]
+		test.model.omittedRule = omitted
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			modeltest.RequireViolation(t, &test.model, test.expected)
+		})
+	}
+}
