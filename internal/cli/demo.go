@@ -14,12 +14,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/workload"
 )
 
-// The demo is sized for two cores.
+// The demo is sized to leave two cores half idle, so that its latency is not queueing.
 const (
-	demoNodeCount    = 6
+	demoNodeCount    = 3
 	demoRangeCount   = 2000
 	demoAccountCount = 20_000
-	demoRate         = 300
+	demoRate         = 100
 	// The load has three phases of demoPhaseSeconds: all nodes up, one node down,
 	// and that node back.
 	demoPhaseSeconds = 4
