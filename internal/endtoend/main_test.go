@@ -25,6 +25,8 @@ func TestMain(m *testing.M) {
 		os.Exit(cli.RunMain())
 	}
 	os.Setenv(runAsParakvVariable, "1")
+	// Under -race, a node must exit at a data race, or only its log would show it.
+	os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0")
 	os.Exit(m.Run())
 }
 
