@@ -16,8 +16,8 @@ const (
 	// early and spins: for at most maxSpinTime, and maxSpinShare of one core.
 	maxSpinTime  = 300 * time.Microsecond
 	maxSpinShare = 0.1
-	// maxRatePerSource keeps a source under half of a core, so that it catches up
-	// quickly after a delay. Waking a worker can cost it several microseconds.
+	// maxRatePerSource leaves a source time to catch up after a delay. Waking a
+	// worker can cost it several microseconds.
 	maxRatePerSource = 100_000
 )
 
