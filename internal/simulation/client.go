@@ -33,8 +33,12 @@ type attempt struct {
 	id []byte
 }
 
-func (w *workload) startClient(body func(*client)) *task {
-	return w.cluster.startTask(func(t *task) { body(&client{workload: w, task: t}) })
+func (w *workload) startClient(body func(*client)) {
+	w.clientCount++
+	w.cluster.startTask(func(t *task) {
+		body(&client{workload: w, task: t})
+		w.clientCount--
+	})
 }
 
 func (c *client) drawHost() *Host {
@@ -166,11 +170,23 @@ func (c *client) commitBatchWithTimeout(operations []history.Operation, timeout 
 		a.Operations = append(a.Operations, c.createMarker())
 	}
 	batch := &parakvv1.CommitBatchRequest{Operations: encodeOperations(a.Operations), TransactionId: a.id, Options: c.drawOptions()}
-	call := c.submitRequest(host, timeout, &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}})
+	request := &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}}
+	call := c.submitRequest(host, timeout, request)
 	c.startConcurrentQuery(a)
 	response := c.awaitCall(call)
 	c.recordCommit(a, call, response.GetCommitBatch(), response.GetError())
+	if a.Result == history.ResultCommitted && a.id != nil && c.random.drawChance(0.03) {
+		c.startClient(func(other *client) { other.repeatRequest(host, request) })
+	}
 	return a.Result
+}
+
+// repeatRequest sends a committed batch again, as a proxy might.
+func (c *client) repeatRequest(host *Host, request *parakvv1.Request) {
+	c.task.sleep(c.random.drawDuration(10*time.Microsecond, time.Second))
+	if response := c.awaitCall(host.Submit(request)); response.GetCommitBatch() != nil {
+		c.cluster.recordFailure("%v committed a transaction_id twice: %v", host, response)
+	}
 }
 
 // recordCommit records the answer to a commit, which is absent if contact was lost.

@@ -77,7 +77,7 @@ func NewCluster(config Config) (*Cluster, error) {
 		return nil, err
 	}
 	for index, host := range c.Hosts {
-		host.id = c.Directory.Nodes[index].ID
+		host.disk.nodeID = c.Directory.Nodes[index].ID
 	}
 	for _, host := range c.Hosts {
 		host.startProcess(c.Directory)
@@ -111,7 +111,7 @@ func (c *Cluster) newHost(zone string) *Host {
 
 // FindHost returns the host whose disk belongs to the node, or nil.
 func (c *Cluster) FindHost(id kv.NodeID) *Host {
-	if index := slices.IndexFunc(c.Hosts, func(host *Host) bool { return host.id == id }); index >= 0 {
+	if index := slices.IndexFunc(c.Hosts, func(host *Host) bool { return host.GetID() == id }); index >= 0 {
 		return c.Hosts[index]
 	}
 	return nil

@@ -68,8 +68,8 @@ func (c *Cluster) FindLeaseholder(group kv.GroupID, timeout time.Duration) (leas
 func (c *Cluster) WaitUntilConverged(timeout time.Duration) error {
 	return c.pollReplicas(timeout, func(groups [][]Replica) string {
 		for _, host := range c.Hosts {
-			if !host.destroyed && (host.GetNode() == nil || !host.GetNode().IsReady() || host.diskDamaged) {
-				return fmt.Sprintf("%v at address=%s is not ready: disk_damaged=%t", host, host.address, host.diskDamaged)
+			if !host.destroyed && (host.GetNode() == nil || !host.GetNode().IsReady() || host.damage == damageCertain) {
+				return fmt.Sprintf("%v at address=%s is not ready, or has not noticed its data loss", host, host.address)
 			}
 		}
 		for group, replicas := range groups {

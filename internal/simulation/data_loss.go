@@ -14,11 +14,15 @@ const rollbackMargin = 2 * time.Second
 type dataLoss string
 
 const (
-	dataLossNone       dataLoss = ""
-	dataLossWipe       dataLoss = "disk_wipe"
-	dataLossRollback   dataLoss = "disk_rollback"
-	dataLossCorruption dataLoss = "log_corruption"
-	dataLossDeath      dataLoss = "permanent_death"
+	dataLossNone     dataLoss = ""
+	dataLossWipe     dataLoss = "disk_wipe"
+	dataLossRollback dataLoss = "disk_rollback"
+	// dataLossPartialRollback restores only the store or only the log.
+	dataLossPartialRollback dataLoss = "partial_disk_rollback"
+	// dataLossRetiredReturn replaces the disk, lets a new node join, and puts the old disk back.
+	dataLossRetiredReturn dataLoss = "retired_node_return"
+	dataLossCorruption    dataLoss = "log_corruption"
+	dataLossDeath         dataLoss = "permanent_death"
 )
 
 // prepareDataLoss returns the fault, and the time that must pass before any fault starts.
@@ -29,7 +33,7 @@ func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Durat
 		victims = []*Host{drawElement(i.random, victims...)}
 	}
 	copies := make([]Disk, len(victims))
-	if kind == dataLossRollback {
+	if kind == dataLossRollback || kind == dataLossPartialRollback {
 		margin = rollbackMargin
 		for index, host := range victims {
 			copies[index] = host.CopyDisk()
@@ -40,6 +44,22 @@ func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Durat
 			switch kind {
 			case dataLossRollback:
 				host.RestoreDisk(copies[index])
+			case dataLossPartialRollback:
+				host.Crash(CrashPowerLoss)
+				mixed := copies[index]
+				if i.random.drawChance(0.5) {
+					mixed.store = host.disk.store
+				} else {
+					mixed.log = host.disk.log
+				}
+				host.RestoreDisk(mixed)
+				// An older store is harmless while the log still has all that followed.
+				host.damage = damagePossible
+			case dataLossRetiredReturn:
+				host.Crash(CrashPowerLoss)
+				copies[index] = host.CopyDisk()
+				host.Wipe()
+				host.Restart()
 			case dataLossCorruption:
 				host.CorruptLog()
 			case dataLossDeath:
@@ -49,6 +69,11 @@ func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Durat
 			}
 		}
 		return func() {
+			for index, host := range victims {
+				if kind == dataLossRetiredReturn && host.GetID() != 0 {
+					host.RestoreDisk(copies[index])
+				}
+			}
 			restartHosts(victims)
 			if kind == dataLossDeath && (len(victims) == zoneSize || i.random.drawChance(0.3)) {
 				i.cluster.AddHost(victims[0].Zone)

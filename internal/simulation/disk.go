@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
 const (
@@ -34,12 +36,16 @@ const (
 
 // Disk is the files of one host. The log has its own file system, because only
 // its unsynced state is deterministic: Pebble compacts on its own goroutines.
-type Disk struct{ store, log *vfs.MemFS }
+type Disk struct {
+	// nodeID is zero while the disk is empty.
+	nodeID     kv.NodeID
+	store, log *vfs.MemFS
+}
 
-func newDisk() Disk { return Disk{vfs.NewCrashableMem(), vfs.NewCrashableMem()} }
+func newDisk() Disk { return Disk{store: vfs.NewCrashableMem(), log: vfs.NewCrashableMem()} }
 
 func (d Disk) cloneSynced() Disk {
-	return Disk{d.store.CrashClone(vfs.CrashCloneCfg{}), d.log.CrashClone(vfs.CrashCloneCfg{})}
+	return Disk{d.nodeID, d.store.CrashClone(vfs.CrashCloneCfg{}), d.log.CrashClone(vfs.CrashCloneCfg{})}
 }
 
 // captureDisk returns the disk as a crash leaves it. CrashClone draws in map

@@ -65,7 +65,7 @@ func (i *injector) injectFaults(duration time.Duration) {
 		i.cluster.Schedule(delay, func() {
 			name := drawElement(i.random, i.scenario.faultNames...)
 			end := i.startFault(name, faultsByName[name])
-			i.cluster.Schedule(i.random.drawDuration(10*time.Millisecond, 4*time.Second), end)
+			i.cluster.Schedule(i.random.drawDuration(i.scenario.minFaultDuration, i.scenario.maxFaultDuration), end)
 		})
 	}
 }

@@ -22,10 +22,8 @@ type Host struct {
 	// SyncDelay is the mean duration of a log sync.
 	SyncDelay time.Duration
 
-	cluster *Cluster
-	address string
-	// id is zero while the disk is empty.
-	id        kv.NodeID
+	cluster   *Cluster
+	address   string
 	clockRate float64
 	disk      Disk
 	// diskGate is closed while the disk is stalled.
@@ -36,14 +34,22 @@ type Host struct {
 	unreleased []*process
 	joining    bool
 	destroyed  bool
-	// diskDamaged permits the node to report data loss.
-	diskDamaged bool
+	damage     damage
 }
 
-func (h *Host) String() string { return fmt.Sprintf("node=%d", h.id) }
+// damage says whether the node may, or must, report data loss.
+type damage uint8
+
+const (
+	damageNone damage = iota
+	damagePossible
+	damageCertain
+)
+
+func (h *Host) String() string { return fmt.Sprintf("node=%d", h.GetID()) }
 
 // GetID returns the ID of the host's node, or zero until it has joined.
-func (h *Host) GetID() kv.NodeID { return h.id }
+func (h *Host) GetID() kv.NodeID { return h.disk.nodeID }
 
 // GetNode returns the node, or nil if it is down, paused or has not joined.
 func (h *Host) GetNode() *node.Node {
@@ -82,7 +88,7 @@ func (h *Host) ArmCrash(outputCount int, mode CrashMode) {
 func (h *Host) Restart() {
 	switch {
 	case h.process != nil || h.joining || h.destroyed:
-	case h.id == 0:
+	case h.GetID() == 0:
 		h.joining = true
 		h.requestJoin(h.cluster.random.Uint64())
 	default:
@@ -113,7 +119,7 @@ func (h *Host) requestJoin(storeID uint64) {
 				registered = true
 				c.Schedule(c.Network.ZoneDelay, func() {
 					if h.joining = false; !h.destroyed {
-						h.id = id
+						h.disk.nodeID = id
 						h.startProcess(admitted)
 					}
 				})
@@ -157,7 +163,7 @@ func (h *Host) ResumeDisk() {
 func (h *Host) Wipe() {
 	h.Crash(CrashPowerLoss)
 	h.cluster.tracer.writeLine("%v wipe", h)
-	h.id, h.disk, h.diskDamaged = 0, newDisk(), false
+	h.disk, h.damage = newDisk(), damageNone
 }
 
 // Destroy wipes the host and keeps it down for good.
@@ -173,14 +179,14 @@ func (h *Host) CopyDisk() Disk { return h.disk.cloneSynced() }
 func (h *Host) RestoreDisk(copied Disk) {
 	h.Crash(CrashPowerLoss)
 	h.cluster.tracer.writeLine("%v restore disk", h)
-	h.disk, h.diskDamaged = copied.cloneSynced(), true
+	h.disk, h.damage = copied.cloneSynced(), damageCertain
 }
 
 // CorruptLog crashes the node and overwrites the start of every file of its log.
 func (h *Host) CorruptLog() {
 	h.Crash(CrashPowerLoss)
 	h.cluster.tracer.writeLine("%v corrupt log", h)
-	h.diskDamaged = true
+	h.damage = damageCertain
 	if err := h.disk.corruptLog(); err != nil {
 		h.cluster.recordFailure("corrupt the log of %v: %w", h, err)
 	}
@@ -188,7 +194,7 @@ func (h *Host) CorruptLog() {
 
 // handleDataLoss does what the server does: it discards the data and rejoins.
 func (h *Host) handleDataLoss(cause error) {
-	if !h.diskDamaged {
+	if h.damage == damageNone {
 		h.cluster.recordFailure("%v reported data loss on an intact disk: %w", h, cause)
 		return
 	}

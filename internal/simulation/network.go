@@ -130,7 +130,7 @@ func (n *Network) DeliverFrame(frame *Frame, delay time.Duration) {
 
 func (n *Network) sendFrame(sender *process, to kv.NodeID, data []byte, urgent bool) {
 	c := n.cluster
-	frame := &Frame{From: sender.host.id, To: to, Urgent: urgent, Data: slices.Clone(data)}
+	frame := &Frame{From: sender.host.GetID(), To: to, Urgent: urgent, Data: slices.Clone(data)}
 	c.tracer.hashMessage(sender.host, data)
 	if n.Interceptor != nil {
 		verdict := n.Interceptor(frame)
@@ -182,7 +182,7 @@ func (n *Network) reportLoss(sender *process, peer kv.NodeID) {
 func (n *Network) resetConnections(host *Host) {
 	for _, peer := range n.cluster.Hosts {
 		if peer.process != nil {
-			n.reportLoss(peer.process, host.id)
+			n.reportLoss(peer.process, host.GetID())
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		return err
 	}
 	if admitted != nil {
-		if err := node.Bootstrap(p.store, p.host.id, admitted); err != nil {
+		if err := node.Bootstrap(p.store, p.host.GetID(), admitted); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/history"
@@ -103,10 +102,7 @@ func (r *run) executeRound(loss dataLoss) error {
 		})
 	}
 	loadEnd := c.now + duration + 300*time.Millisecond
-	var tasks []*task
-	for range r.scenario.clientCount {
-		tasks = append(tasks, r.workload.startClient(func(client *client) { client.generateLoad(loadEnd) }))
-	}
+	r.workload.startClient(func(generator *client) { generator.generateLoad(loadEnd) })
 	r.injector.injectFaults(duration)
 	if err := c.RunFor(duration); err != nil {
 		return err
@@ -116,7 +112,7 @@ func (r *run) executeRound(loss dataLoss) error {
 		// Until its replicas are rebuilt, a group has lost a member.
 		defer r.injector.startFault("repair", fault{func(*injector) func() { return nil }, true})()
 	}
-	if err := r.awaitTasks(clientTimeout, tasks...); err != nil {
+	if err := r.awaitClients(); err != nil {
 		return fmt.Errorf("finish clients: %w", err)
 	}
 	return c.WaitUntilConverged(convergenceTimeout)
@@ -146,11 +142,19 @@ func (r *run) checkZoneOutage() error {
 }
 
 func (r *run) runClient(timeout time.Duration, body func(*client)) error {
-	return r.awaitTasks(timeout, r.workload.startClient(body))
+	finished := false
+	r.workload.startClient(func(c *client) {
+		body(c)
+		finished = true
+	})
+	if err := r.cluster.RunUntil(timeout, func() bool { return finished }); err != nil {
+		return err
+	}
+	return r.awaitClients()
 }
 
-func (r *run) awaitTasks(timeout time.Duration, tasks ...*task) error {
-	return r.cluster.RunUntil(timeout, func() bool { return !slices.ContainsFunc(tasks, func(t *task) bool { return !t.done }) })
+func (r *run) awaitClients() error {
+	return r.cluster.RunUntil(clientTimeout, func() bool { return r.workload.clientCount == 0 })
 }
 
 func (r *run) checkHistory() error {

@@ -14,10 +14,10 @@ type scenario struct {
 	lossReportProbability float64
 
 	// rounds holds the data loss of each round of load, faults and healing.
-	rounds        []dataLoss
-	roundDuration time.Duration
-	faultNames    []string
-	meanFaultGap  time.Duration
+	rounds                                           []dataLoss
+	roundDuration                                    time.Duration
+	faultNames                                       []string
+	meanFaultGap, minFaultDuration, maxFaultDuration time.Duration
 	// Clock steps hit only the host with skewedHostIndex, unless skewsAllClocks is set.
 	skewedHostIndex int
 	skewsAllClocks  bool
@@ -25,8 +25,8 @@ type scenario struct {
 	checksZoneOutage bool
 
 	partitionCount, keysPerKind int
-	clientCount                 int
-	meanThinkTime               time.Duration
+	maxBurstSize                int
+	meanArrivalGap              time.Duration
 	// actionNames repeats a name to raise its probability.
 	actionNames         []string
 	twoRoundProbability float64
@@ -55,11 +55,13 @@ func drawScenario(seed uint64) *scenario {
 		checksZoneOutage:      r.drawChance(0.25),
 		partitionCount:        r.drawInteger(1, 8),
 		keysPerKind:           r.drawInteger(1, 4),
-		clientCount:           r.drawInteger(3, 10),
+		maxBurstSize:          drawElement(r, 2, 5, 12, 30),
+		meanArrivalGap:        r.drawDuration(4*time.Millisecond, 20*time.Millisecond),
+		minFaultDuration:      10 * time.Millisecond,
+		maxFaultDuration:      drawElement(r, 600*time.Millisecond, 1500*time.Millisecond, 4*time.Second),
 		twoRoundProbability:   drawElement(r, 0, 0, 0.3, 1),
 	}
 	s.skewedHostIndex = r.IntN(s.config.NodeCount)
-	s.meanThinkTime = time.Duration(s.clientCount) * r.drawDuration(3*time.Millisecond, 15*time.Millisecond)
 	s.drawLayout(r)
 	s.drawFaults(r)
 	for len(s.actionNames) == 0 {
@@ -98,14 +100,28 @@ func (s *scenario) drawFaults(r random) {
 	}
 	s.skewsAllClocks = s.skewsAllClocks && slices.Contains(s.faultNames, "clock_step")
 	s.rounds = make([]dataLoss, drawElement(r, 1, 1, 2))
-	if r.drawChance(0.35) {
+	hasDataLoss := r.drawChance(0.35)
+	if hasDataLoss {
 		for round := range s.rounds {
-			s.rounds[round] = drawElement(r, dataLossWipe, dataLossRollback, dataLossCorruption, dataLossDeath)
+			s.rounds[round] = drawElement(r, dataLossWipe, dataLossRollback, dataLossPartialRollback, dataLossRetiredReturn, dataLossCorruption, dataLossDeath)
 		}
 	}
 	if slices.Contains(s.rounds, dataLossDeath) || r.drawChance(0.2) {
 		s.config.Settings.RepairDelay = r.drawDuration(time.Second, 3*time.Second)
 	}
+	if !hasDataLoss && s.config.NodeCount > len(zoneNames) && r.drawChance(0.3) {
+		s.lengthenOutages(r)
+	}
+}
+
+// lengthenOutages makes nodes stay away until their replicas are rebuilt
+// elsewhere, and then return with their data.
+func (s *scenario) lengthenOutages(r random) {
+	s.config.Settings.RepairDelay = time.Second
+	s.faultNames = append(s.faultNames, "crash", "pause", "partition")
+	s.rounds, s.roundDuration = s.rounds[:1], r.drawDuration(10*time.Second, 20*time.Second)
+	s.meanFaultGap, s.minFaultDuration, s.maxFaultDuration = r.drawDuration(time.Second, 3*time.Second), 2*time.Second, 6*time.Second
+	s.meanArrivalGap *= 4
 }
 
 // permitsExpiry reports whether history and outcomes may expire during the run.

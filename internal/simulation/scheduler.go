@@ -97,7 +97,6 @@ type task struct {
 	// cancel unwinds a suspended task.
 	cancel  func()
 	running bool
-	done    bool
 }
 
 // taskCancellation is the panic value that unwinds a task.
@@ -108,7 +107,6 @@ func (s *scheduler) newTask(body func(*task)) *task {
 	t := &task{scheduler: s}
 	t.next, t.cancel = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
-			t.done = true
 			if cause := recover(); cause != nil && cause != (taskCancellation{}) {
 				s.recordFailure("panic: %v\n%s", cause, debug.Stack())
 			}
@@ -120,11 +118,7 @@ func (s *scheduler) newTask(body func(*task)) *task {
 	return t
 }
 
-func (s *scheduler) startTask(body func(*task)) *task {
-	t := s.newTask(body)
-	s.Schedule(0, t.resume)
-	return t
-}
+func (s *scheduler) startTask(body func(*task)) { s.Schedule(0, s.newTask(body).resume) }
 
 func (t *task) resume() {
 	t.running = true

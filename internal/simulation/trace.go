@@ -21,7 +21,7 @@ type tracer struct {
 func (t *tracer) hashMessage(host *Host, message []byte) {
 	var header [16]byte
 	binary.BigEndian.PutUint64(header[:], uint64(t.scheduler.now))
-	binary.BigEndian.PutUint64(header[8:], uint64(host.id))
+	binary.BigEndian.PutUint64(header[8:], uint64(host.GetID()))
 	t.hash = crc64.Update(crc64.Update(t.hash, traceTable, header[:]), traceTable, message)
 }
 

@@ -26,8 +26,11 @@ const (
 	kindUnique keyKind = "unique"
 )
 
-// appendsPerListGeneration bounds the length of lists, and makes new keys appear in scanned spans.
-const appendsPerListGeneration = 40
+const (
+	// appendsPerListGeneration bounds the length of lists, and makes new keys appear in scanned spans.
+	appendsPerListGeneration = 40
+	maxClientCount           = 64
+)
 
 func formatPartition(partition int) string { return string(rune('a' + partition)) }
 
@@ -54,7 +57,9 @@ type workload struct {
 	scenario *scenario
 	injector *injector
 	random   random
-	attempts []*attempt
+	// clientCount is the number of clients that have not finished.
+	clientCount int
+	attempts    []*attempt
 	// timestamps holds the commit timestamps so far, for historical reads.
 	timestamps  []uint64
 	uniqueCount int
@@ -64,17 +69,26 @@ type workload struct {
 	counts       map[string]uint64
 }
 
+// generateLoad starts bursts of clients until end. The load is open loop, so that
+// requests keep arriving during a failover, and bursts make conflicts likely at a
+// low average rate.
 func (c *client) generateLoad(end time.Duration) {
 	for c.cluster.now < end {
-		// Bursts make conflicts likely at a low average rate.
-		if c.random.drawChance(0.5) {
-			interval := 2 * c.scenario.meanThinkTime
-			c.task.sleep(interval - c.cluster.now%interval + c.random.drawDuration(10*time.Microsecond, 10*time.Millisecond))
+		burstSize := c.random.drawInteger(1, c.scenario.maxBurstSize)
+		for range min(burstSize, maxClientCount-c.clientCount) {
+			c.startClient((*client).performActions)
 		}
-		c.scope = nil
-		if c.random.drawChance(0.25) {
-			c.scope = new(c.drawPartition())
-		}
+		c.task.sleep(time.Duration(c.random.ExpFloat64() * float64(burstSize) * float64(c.scenario.meanArrivalGap)))
+	}
+}
+
+func (c *client) performActions() {
+	c.task.sleep(c.random.drawDuration(10*time.Microsecond, 10*time.Millisecond))
+	if c.random.drawChance(0.25) {
+		c.scope = new(c.drawPartition())
+	}
+	// An action that follows another at once tests freshness.
+	for hasNext := true; hasNext; hasNext = c.random.drawChance(0.4) {
 		actionsByName[drawElement(c.random, c.scenario.actionNames...)](c)
 	}
 }
