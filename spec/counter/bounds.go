@@ -1,0 +1,68 @@
+package counter
+
+import "slices"
+
+// getPendingDelta returns what a pending add contributes to the lowest value.
+func (m *model) getPendingDelta(delta amount) amount {
+	if (delta < 0 && !m.hasRule(countPendingDebits)) || (delta > 0 && m.hasRule(ignorePendingCredits)) {
+		return 0
+	}
+	return delta
+}
+
+// isAcceptable mirrors locktable.Table.CheckAdd.
+func (s *system) isAcceptable(o operation) bool {
+	proposedLow := s.low + min(o.delta, 0)
+	for _, a := range s.adds {
+		if floor := a.minimum + min(a.delta, 0); a.phase == phasePending && proposedLow < floor && s.hasRule(respectPendingBounds) {
+			return false
+		}
+	}
+	return s.low >= o.minimum
+}
+
+// acceptAdd takes the lock. The transaction aborts, or commits at the stamp or at
+// any later timestamp, which another group issued.
+func (s system) acceptAdd(index int, o operation, steps *stepList) {
+	stamp := s.clock + 1
+	for s.isCommitTimestamp(stamp) {
+		stamp++
+	}
+	if stamp > s.lastTimestamp || !s.isAcceptable(o) {
+		return
+	}
+	s.clock, s.adds[index] = stamp, add{operation: o, phase: phasePending, stamp: stamp}
+	s.low += s.getPendingDelta(o.delta)
+	steps.Add(s.state, "add %d (delta=%d minimum=%d) locks at %d and will abort", index, o.delta, o.minimum, stamp)
+	for at := stamp; at <= s.lastTimestamp; at++ {
+		if next := s; !s.isCommitTimestamp(at) {
+			next.adds[index].commitTimestamp = at
+			steps.Add(next.state, "add %d (delta=%d minimum=%d) locks at %d and will commit at %d", index, o.delta, o.minimum, stamp, at)
+		}
+	}
+}
+
+// isCommitTimestamp keeps timestamps unique, as the node ID in their low bits does.
+func (s *system) isCommitTimestamp(at timestamp) bool {
+	return slices.ContainsFunc(s.adds[:], func(a add) bool { return a.commitTimestamp == at })
+}
+
+// resolveAdd mirrors Leaseholder.resolve and bounds.settle.
+func (s system) resolveAdd(index int, steps *stepList) {
+	a := &s.adds[index]
+	if a.phase != phasePending {
+		return
+	}
+	s.low -= s.getPendingDelta(a.delta)
+	if a.commitTimestamp == 0 {
+		*a = add{}
+	} else {
+		s.low += a.delta
+		a.phase, a.stamp = phaseUnstored, 0
+	}
+	if s.hasRule(observeCommitTimestamp) {
+		s.clock = max(s.clock, a.commitTimestamp)
+	}
+	s.storeSums()
+	steps.Add(s.state, "add %d is resolved", index)
+}

@@ -1,0 +1,51 @@
+package counter
+
+// Capacities of the arrays in a state. A model may use fewer.
+const (
+	maxAddCount            = 4
+	maxTimestamp timestamp = 8
+)
+
+type timestamp uint8
+
+type amount int8
+
+// operation adds delta to a value that must be at least minimum beforehand, like kv.Write.
+type operation struct {
+	delta, minimum amount
+}
+
+type phase uint8
+
+const (
+	// phaseUnused is a slot without an add, or with one that was aborted.
+	phaseUnused phase = iota
+	phasePending
+	// phaseUnstored is a resolved add that is still a delta in memory.
+	phaseUnstored
+	phaseStored
+)
+
+type add struct {
+	operation
+	phase phase
+	stamp timestamp
+	// commitTimestamp is chosen at acceptance, and the leaseholder learns it at
+	// resolution. It is zero if the add will abort.
+	commitTimestamp timestamp
+}
+
+type version struct {
+	exists bool
+	value  amount
+}
+
+type state struct {
+	adds  [maxAddCount]add
+	clock timestamp
+	// low mirrors locktable.bounds.low.
+	low amount
+	// base is the sum that was stored last, and versions the store, indexed by timestamp.
+	base     amount
+	versions [maxTimestamp + 1]version
+}

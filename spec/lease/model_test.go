@@ -1,0 +1,69 @@
+package lease
+
+import (
+	"testing"
+
+	"github.com/lemonfield-pay/parakv/spec/modeltest"
+	"github.com/lemonfield-pay/parakv/spec/search"
+)
+
+var (
+	oneElection  = model{lastTerm: 2, maxCampaignCount: 1, maxRestartCount: 1, hasTransfer: true, hasRead: true}
+	twoElections = model{lastTerm: 3, maxCampaignCount: 2, hasRead: true}
+)
+
+func TestPropertiesHold(t *testing.T) {
+	for name, m := range map[string]model{
+		"two terms with every fault": oneElection,
+		"three terms with a read":    twoElections,
+		"three terms without a read": {lastTerm: 3, maxCampaignCount: 3, maxRestartCount: 1, hasTransfer: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			modeltest.RequireNoViolation(t, &m)
+		})
+	}
+}
+
+func TestPropertiesHoldWithLargeBounds(t *testing.T) {
+	modeltest.SkipUnlessLarge(t)
+	for name, m := range map[string]model{
+		"three terms with every fault": {lastTerm: 3, maxCampaignCount: 2, maxRestartCount: 1, hasTransfer: true, hasRead: true},
+		"four terms":                   {lastTerm: 4, maxCampaignCount: 3, maxRestartCount: 1, hasTransfer: true},
+	} {
+		t.Run(name, func(t *testing.T) { modeltest.RequireNoViolation(t, &m) })
+	}
+}
+
+func TestEveryRuleIsNecessary(t *testing.T) {
+	tests := [ruleCount]struct {
+		name     string
+		model    model
+		expected search.Property
+	}{
+		refuseVoteWhileSupporting:     {"refuseVoteWhileSupporting", oneElection, exclusiveLease},
+		refuseCampaignWhileSupporting: {"refuseCampaignWhileSupporting", oneElection, exclusiveLease},
+		expireLeaseBeforePromise:      {"expireLeaseBeforePromise", oneElection, exclusiveLease},
+		acknowledgeTermInEpoch:        {"acknowledgeTermInEpoch", oneElection, exclusiveLease},
+		waitAfterRestart:              {"waitAfterRestart", oneElection, exclusiveLease},
+		endLeaseAtTransfer:            {"endLeaseAtTransfer", oneElection, exclusiveLease},
+		abandonTransferWithTerm:       {"abandonTransferWithTerm", oneElection, exclusiveLease},
+		releaseOnlyForLaterTerm:       {"releaseOnlyForLaterTerm", twoElections, exclusiveLease},
+		readBelowGrantedCeiling:       {"readBelowGrantedCeiling", oneElection, stampAboveRead},
+		readBelowOwnCeiling:           {"readBelowOwnCeiling", oneElection, stampAboveRead},
+		grantDurableCeiling:           {"grantDurableCeiling", oneElection, stampAboveRead},
+		observeCeilingAtWithdrawal:    {"observeCeilingAtWithdrawal", oneElection, stampAboveRead},
+		observeCeilingAtRestart:       {"observeCeilingAtRestart", oneElection, stampAboveRead},
+		observeClockOfVote:            {"observeClockOfVote", oneElection, stampAboveRead},
+		observeClockOfVoteRequest:     {"observeClockOfVoteRequest", twoElections, stampAboveRead},
+		observeClockOfTransfer:        {"observeClockOfTransfer", oneElection, stampAboveRead},
+	}
+	for omitted := noRule + 1; omitted < ruleCount; omitted++ {
+		test := tests[omitted]
+		test.model.omittedRule = omitted
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			modeltest.RequireViolation(t, &test.model, test.expected)
+		})
+	}
+}

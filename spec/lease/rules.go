@@ -1,0 +1,30 @@
+package lease
+
+// rule is a mechanism of the implementation that a model can omit.
+type rule uint8
+
+const (
+	noRule rule = iota
+
+	// Exclusive leases.
+	refuseVoteWhileSupporting
+	refuseCampaignWhileSupporting
+	expireLeaseBeforePromise
+	acknowledgeTermInEpoch
+	waitAfterRestart
+	endLeaseAtTransfer
+	abandonTransferWithTerm
+	releaseOnlyForLaterTerm
+
+	// Timestamps.
+	readBelowGrantedCeiling
+	readBelowOwnCeiling
+	grantDurableCeiling
+	observeCeilingAtWithdrawal
+	observeCeilingAtRestart
+	observeClockOfVote
+	observeClockOfVoteRequest
+	observeClockOfTransfer
+
+	ruleCount
+)
