@@ -33,8 +33,11 @@ type connection struct {
 	receivedByteCount  atomic.Int64
 	receivedFrameCount atomic.Int64
 	// suspected is set while a ping is overdue, and after a failure.
-	suspected     atomic.Bool
-	lastRequestID atomic.Uint64
+	suspected atomic.Bool
+	// demotedTickCount is positive while the node gets requests only if no other
+	// node of its tier is usable.
+	demotedTickCount atomic.Int64
+	lastRequestID    atomic.Uint64
 	// activeCallCount counts the calls in queue and in sent.
 	activeCallCount atomic.Int64
 	senderWakeup    chan struct{}

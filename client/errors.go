@@ -41,7 +41,9 @@ type ConflictError struct {
 	message string
 }
 
-func (e *ConflictError) Error() string { return fmt.Sprintf("%v: %s", ErrConflict, e.message) }
+func (e *ConflictError) Error() string {
+	return fmt.Sprintf("%v: %s", ErrConflict, strings.TrimPrefix(e.message, "conflict: "))
+}
 func (e *ConflictError) Unwrap() error { return ErrConflict }
 
 // ConditionFailure says why an operation failed.

@@ -139,6 +139,9 @@ func (c *fakeCluster) readClusterTime() uint64 {
 func (c *fakeCluster) answerRequest(received receivedRequest) *parakvv1.Response {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if received.node.stopped.Load() {
+		return nil
+	}
 	c.received = append(c.received, received)
 	return c.handle(received.node, received.Request)
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// demotionTickCount is 2 s at the default Config.SilenceTimeout.
+const demotionTickCount = 5 * silenceTickCount
+
 var reconnectBackoff = backoff{initial: 10 * time.Millisecond, maximum: 400 * time.Millisecond}
 
 // node is one address of the cluster, and its current connection.
@@ -21,6 +24,15 @@ type node struct {
 	zone string
 	// stop is nil until the node is started.
 	stop context.CancelFunc
+}
+
+// demote moves requests to the node's neighbors for a while. It is for a node
+// that answers pings but may be cut off from its peers. Its quick refusals would
+// otherwise make it the least busy node.
+func (n *node) demote() {
+	if connection := n.connection.Load(); connection != nil {
+		connection.demotedTickCount.Store(demotionTickCount)
+	}
 }
 
 // startNode makes the pool keep a connection to node from now on.

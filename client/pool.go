@@ -116,7 +116,10 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 // pickHealthy returns the less busy of two random healthy connections, or nil.
 // Nodes are dialed when they are first drawn, or all at once if none is healthy.
 func (p *pool) pickHealthy(nodes []*node, avoided *node) *connection {
+	// demotedLoad is above any count of calls.
+	const demotedLoad = 1 << 32
 	var best *connection
+	var bestLoad int64
 	for range min(len(nodes), 2) {
 		first := rand.IntN(len(nodes))
 		p.startNode(nodes[first])
@@ -126,10 +129,16 @@ func (p *pool) pickHealthy(nodes []*node, avoided *node) *connection {
 			if candidate == nil || node == avoided || candidate.suspected.Load() {
 				continue
 			}
-			if best == nil || candidate.activeCallCount.Load() < best.activeCallCount.Load() {
-				best = candidate
+			load := candidate.activeCallCount.Load()
+			if candidate.demotedTickCount.Load() > 0 {
+				load += demotedLoad
 			}
-			break
+			if best == nil || load < bestLoad {
+				best, bestLoad = candidate, load
+			}
+			if load < demotedLoad {
+				break
+			}
 		}
 	}
 	if best == nil {

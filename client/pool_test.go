@@ -57,6 +57,19 @@ func TestSuspectedNodeGetsRequestsOnlyAsLastResort(t *testing.T) {
 	requireEqual(t, "node without an alternative", readAndGetNode(t, cluster, db), cluster.nodes[0])
 }
 
+func TestNodeThatRefusedWhatAnotherServedIsDemotedWithinItsZone(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "a", "b")
+	db := cluster.connect(t, Config{Zone: "a"})
+	cluster.scriptHandlers(answerUnavailable)
+	serving := readAndGetNode(t, cluster, db)
+	for range 50 {
+		requireEqual(t, "node", readAndGetNode(t, cluster, db), serving)
+	}
+	serving.stop()
+	waitUntil(t, "the disconnection", func() bool { return findConnection(db, serving.address.Address) == nil })
+	requireEqual(t, "zone without an alternative", readAndGetNode(t, cluster, db).address.Zone, "a")
+}
+
 func TestRestartedNodeIsUsedWithItsNewIncarnation(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b")
 	db := cluster.connect(t, Config{Endpoints: []string{cluster.nodes[0].address.Address}, Zone: "a"})

@@ -74,6 +74,8 @@ type attemptState struct {
 	priority   uint64
 	// node got the latest attempt. The next attempt prefers another node.
 	node *node
+	// unavailableNode got the latest attempt that failed with ErrUnavailable.
+	unavailableNode *node
 
 	attemptCount, conflictCount, unavailableCount, overloadCount int
 }
@@ -104,6 +106,9 @@ func (db *DB) runAttempts(ctx context.Context, state *attemptState, attempt func
 		err := attempt()
 		if err == nil {
 			db.overloadBudget.recordSuccess()
+			if state.unavailableNode != nil && state.unavailableNode != state.node {
+				state.unavailableNode.demote()
+			}
 			return nil
 		}
 		delay, retryable := db.planRetry(state, err)
@@ -132,6 +137,7 @@ func (db *DB) planRetry(state *attemptState, err error) (delay time.Duration, re
 		return conflictBackoff.computeDelay(state.conflictCount - immediateConflictRetryCount - 1), true
 	case errors.Is(err, ErrUnavailable):
 		state.unavailableCount++
+		state.unavailableNode = state.node
 		return unavailableBackoff.computeDelay(state.unavailableCount - 1), true
 	case errors.Is(err, ErrOverloaded):
 		state.overloadCount++

@@ -80,6 +80,9 @@ func (c *connection) monitorSilence(silenceTimeout time.Duration) error {
 			return c.ctx.Err()
 		case <-ticker.C:
 		}
+		if c.demotedTickCount.Load() > 0 {
+			c.demotedTickCount.Add(-1)
+		}
 		c.mutex.Lock()
 		verdict := detector.observeTick(trafficSample{
 			receivedFrameCount: c.receivedFrameCount.Load(),

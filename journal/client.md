@@ -45,6 +45,34 @@ the stream itself. A plain "no frame for 400 ms" rule is wrong in three cases:
 Avoiding a node for new requests is harmless and starts at 150 ms. Giving up aborts its interactive transactions and
 waits until 400 ms.
 
+Measured on 6 node processes with 32 callers in zone a, each pausing 5 ms between batches, for 5 s with the fault at 1.5 s.
+Every batch adds 1 to one counter. In every run no call failed and the counter equalled the number of successes.
+
+| Fault | Slowest call, 3 runs | Retries |
+|---|---|---|
+| SIGSTOP of a node in zone a | 441, 440, 427 ms | 8, 11, 6 |
+| SIGKILL of a node in zone a | 420, 430, 448 ms | 13, 20, 13 |
+| SIGSTOP of the client for 2 s | 2.01 s each | 0, 0, 0 |
+
+## A node that is cut off from its peers
+
+Such a node answers pings, so it is not silent. I assumed that choosing the less busy of two nodes would avoid it. It
+does the opposite: once the node refuses quickly, it is the least busy one.
+
+An `UNAVAILABLE` answer alone is no evidence against a node, because the range may be the cause. The client now demotes
+a node for 2 s when the same call then succeeds on another node. That also happens to every node at the moment a range
+recovers, so a demotion only reorders the nodes of a zone and never sends requests to another zone.
+
+Same load as above, with one node of zone a partitioned, alternating runs:
+
+| Variant | Commits in 5 s | Retries | Slowest call |
+|---|---|---|---|
+| Least busy only | 5,713, 6,212, 6,067 | 650, 812, 888 | 1.9, 1.5, 2.2 s |
+| With demotion | 9,111, 8,463, 8,947 | 25, 28, 24 | 1.9, 1.5, 1.9 s |
+
+The slowest call did not improve. The cut-off node holds a request for 1.5 s before it declares a group unavailable, and
+the client cannot tell that from a lock wait.
+
 ## Ambiguity
 
 - A connection is never reopened, and a call changes from queued to sent under the connection's mutex. "Never sent" is
