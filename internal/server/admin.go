@@ -118,6 +118,10 @@ func (s *adminService) SetFaults(_ context.Context, request *parakvv1.SetFaultsR
 	if offset := request.ClockOffsetMicroseconds; offset > maxClockOffsetMicroseconds || offset < -maxClockOffsetMicroseconds {
 		return nil, status.Errorf(codes.InvalidArgument, "the magnitude of clock_offset_microseconds=%d exceeds %d", offset, maxClockOffsetMicroseconds)
 	}
+	if fraction := request.LostWriteFraction; !(fraction >= 0 && fraction <= 1) {
+		return nil, status.Errorf(codes.InvalidArgument, "lost_write_fraction=%v must be between 0 and 1", fraction)
+	}
+	d.node.SetSendFilter(newSendFilter(d.node.GetID(), request))
 	blocked := make([]kv.NodeID, len(request.BlockedNodeIds))
 	for index, id := range request.BlockedNodeIds {
 		blocked[index] = kv.NodeID(id)

@@ -46,7 +46,7 @@ func (s *Server) runStores(ctx context.Context) error {
 func (s *Server) quarantineData(cause error) error {
 	destination, err := s.dataDirectory.moveToQuarantine()
 	if err != nil {
-		return fmt.Errorf("quarantine the data after %q: %w", cause, err)
+		return fmt.Errorf("quarantine the data after %q: %w", cause.Error(), err)
 	}
 	s.config.Logger.Error("this node's data is unusable; moved it aside, and joining as a new node", "cause", cause, "directory", destination)
 	return nil

@@ -87,14 +87,8 @@ func checkRegistration(d *directory.Directory, member *parakvv1.Member) error {
 		return status.Errorf(codes.InvalidArgument, "address=%q must be HOST:PORT and store_id=%d must not be zero", member.Address, member.StoreId)
 	}
 	var zones []string
-	isRegistered := findStore(d, member.StoreId) != nil
-	for _, other := range d.Nodes {
-		zones = append(zones, other.Zone)
-		// Registering an address retires its holder. Nodes that merely swapped
-		// addresses must not retire each other.
-		if isRegistered && other.StoreID != member.StoreId && other.Address == member.Address && !other.Retired {
-			return status.Errorf(codes.FailedPrecondition, "address=%s is still registered to node_id=%d", member.Address, other.ID)
-		}
+	for _, node := range d.Nodes {
+		zones = append(zones, node.Zone)
 	}
 	if !slices.Contains(zones, member.Zone) {
 		slices.Sort(zones)

@@ -1,0 +1,147 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+func (n testNode) openMultiplex(ctx context.Context) parakvv1.KeyValue_MultiplexClient {
+	n.t.Helper()
+	stream, err := n.Multiplex(ctx)
+	requireNoError(n.t, err)
+	return stream
+}
+
+// sendRequests numbers the requests by their index and sends them in one frame.
+func sendRequests(t *testing.T, stream parakvv1.KeyValue_MultiplexClient, requests ...*parakvv1.Request) {
+	t.Helper()
+	for index, request := range requests {
+		request.RequestId, request.TimeoutMicroseconds = uint64(index), uint64(conditionTimeout.Microseconds())
+	}
+	requireNoError(t, stream.Send(&parakvv1.RequestFrame{Requests: requests}))
+}
+
+// receiveResponses returns one response per request ID below responseCount.
+func receiveResponses(t *testing.T, stream parakvv1.KeyValue_MultiplexClient, responseCount int) []*parakvv1.Response {
+	t.Helper()
+	responses := make([]*parakvv1.Response, responseCount)
+	for responseCount > 0 {
+		frame, err := stream.Recv()
+		requireNoError(t, err)
+		for _, response := range frame.Responses {
+			if responses[response.RequestId] != nil || frame.ClusterTime < response.GetCommitBatch().GetCommitTimestamp() {
+				t.Fatalf("response=%v is repeated or ahead of cluster_time=%d", response, frame.ClusterTime)
+			}
+			responses[response.RequestId] = response
+			responseCount--
+		}
+	}
+	return responses
+}
+
+func makeStepRequest(transactionID []byte, begin *parakvv1.BeginTransaction, step *parakvv1.TransactionStep) *parakvv1.Request {
+	step.TransactionId, step.Begin = transactionID, begin
+	return &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}
+}
+
+func TestMultiplexAnswersAPing(t *testing.T) {
+	stream := connectSharedNode(t).openMultiplex(t.Context())
+	sendRequests(t, stream)
+	frame, err := stream.Recv()
+	requireNoError(t, err)
+	if frame.ClusterTime == 0 || len(frame.Responses) > 0 {
+		t.Fatalf("frame=%v, expected only a cluster time", frame)
+	}
+}
+
+func TestMultiplexAnswersEveryRequestAfterAHalfClose(t *testing.T) {
+	node, key := connectSharedNode(t), newKeyFactory()
+	const addCount = 1000
+	node.commitPuts(makePut(key("a"), "0"))
+	requests := []*parakvv1.Request{{}}
+	for index := range addCount {
+		batch := makeBatch(makePut(key(fmt.Sprint("1", index)), "row"), makeAdd(key("a"), 1))
+		requests = append(requests, &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}})
+	}
+	stream := node.openMultiplex(t.Context())
+	sendRequests(t, stream, requests...)
+	requireNoError(t, stream.CloseSend())
+	responses := receiveResponses(t, stream, len(requests))
+	if reason := responses[0].GetError().GetReason(); reason != parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT {
+		t.Errorf("the request without a body has reason=%v, expected INVALID_ARGUMENT", reason)
+	}
+	for _, response := range responses[1:] {
+		if response.GetCommitBatch() == nil {
+			t.Fatalf("response=%v, expected a commit", response)
+		}
+	}
+	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
+		t.Fatalf("error=%v after the last response, expected the end of the stream", err)
+	}
+	node.requireValue(key("a"), fmt.Sprint(addCount))
+}
+
+// The client has gRPC's default limit of 4 MiB per frame, and reads nothing
+// until the responses are far above the limit of the stream.
+func TestMultiplexShedsReadsThatTheClientDoesNotReceive(t *testing.T) {
+	node, key := connectSharedNode(t), newKeyFactory()
+	node.commitPuts(makePut(key("a"), strings.Repeat("v", parakvv1.MaxValueBytes)))
+	var requests []*parakvv1.Request
+	for range 200 {
+		requests = append(requests, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{key("a")}}}})
+	}
+	// The lock holds all reads back until the stream has submitted them.
+	writer := node.openTransact(t.Context())
+	lockingStep := makeWriteStep(makePut(key("a"), strings.Repeat("w", parakvv1.MaxValueBytes)))
+	lockingStep.Begin = makeLongBegin()
+	waitForLocks(t, sharedCluster, false)
+	requireNoError(t, getError(runSteps(writer, lockingStep)))
+	waitForLocks(t, sharedCluster, true)
+	stream := node.openMultiplex(t.Context())
+	sendRequests(t, stream, requests...)
+	sendRequests(t, stream)
+	requireNoError(t, getError(stream.Recv()))
+	requireNoError(t, getError(runSteps(writer, makeCommitStep())))
+	node.requireValue(key("a"), strings.Repeat("w", parakvv1.MaxValueBytes))
+
+	shedCount := 0
+	for _, response := range receiveResponses(t, stream, len(requests)) {
+		if response.GetError().GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED {
+			shedCount++
+		} else if rows := response.GetGet().GetRows(); len(rows) != 1 || len(rows[0].Value) != parakvv1.MaxValueBytes {
+			t.Fatalf("request %d has error=%v, expected the value or OVERLOADED", response.RequestId, response.GetError())
+		}
+	}
+	if shedCount == 0 || shedCount > len(requests)-128 {
+		t.Fatalf("shed_count=%d of %d, expected only the reads above 128 MiB", shedCount, len(requests))
+	}
+}
+
+func TestClosingMultiplexRollsBackOnlyItsOpenTransactions(t *testing.T) {
+	node, key := connectSharedNode(t), newKeyFactory()
+	waitForLocks(t, sharedCluster, false)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stream := node.openMultiplex(ctx)
+	openID, committedID := node.createTransactionID(key("aopen")), node.createTransactionID(key("acommitted"))
+	sendRequests(t, stream,
+		makeStepRequest(openID, makeLongBegin(), makeWriteStep(makePut(key("aopen"), "v"))),
+		makeStepRequest(committedID, makeLongBegin(), makeWriteStep(makePut(key("acommitted"), "v"))),
+		makeStepRequest(committedID, nil, makeCommitStep(makePut(key("1committed"), "v"))))
+	for _, response := range receiveResponses(t, stream, 3) {
+		if response.GetStep() == nil {
+			t.Fatalf("response=%v, expected a step result", response)
+		}
+	}
+	waitForLocks(t, sharedCluster, true)
+	cancel()
+	waitForLocks(t, sharedCluster, false)
+	node.requireValue(key("aopen"), "")
+	node.requireValue(key("acommitted"), "v")
+}
