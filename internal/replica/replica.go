@@ -128,6 +128,11 @@ func (r *Replica) accepts(from kv.NodeID, to kv.ReplicaID) bool {
 		r.context.Liveness.Watch(from, r.context.Now)
 		return false
 	}
+	if to > r.id {
+		// The sender waits for this replica's successor on the node. It may be the
+		// only one that can confirm the removal, if no listed replica has data yet.
+		r.context.Send(from, wire.Envelope{Group: r.group, Body: &wire.MembershipQuery{Replica: r.id, AppliedIndex: r.appliedIndex}})
+	}
 	return to == r.id
 }
 
