@@ -19,8 +19,8 @@ type Call struct {
 	Response *parakvv1.Response
 	// Disconnected reports that the node was down or stopped before it answered.
 	Disconnected bool
-	// Completed is the time at which the call ended.
-	Completed time.Duration
+	// Submitted and Completed are the times at which the call began and ended.
+	Submitted, Completed time.Duration
 
 	timeout  time.Duration
 	answered bool
@@ -36,7 +36,7 @@ func (call *Call) IsDone() bool { return call.Response != nil || call.Disconnect
 // twice or long after its timeout.
 func (h *Host) Submit(request *parakvv1.Request) *Call {
 	c, p := h.cluster, h.process
-	call := &Call{timeout: cmp.Or(time.Duration(request.TimeoutMicroseconds)*time.Microsecond, parakvv1.DefaultRequestTimeout)}
+	call := &Call{Submitted: c.now, timeout: cmp.Or(time.Duration(request.TimeoutMicroseconds)*time.Microsecond, parakvv1.DefaultRequestTimeout)}
 	// The node keeps the request, and the caller may reuse it.
 	request = proto.CloneOf(request)
 	request.RequestId = c.eventCount

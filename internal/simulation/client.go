@@ -11,6 +11,8 @@ import (
 const (
 	// normalTimeout is long enough that only a fault makes a commit ambiguous.
 	normalTimeout = 1500 * time.Millisecond
+	// maxUndisturbedLatency is below the time at which a commit with normalTimeout aborts.
+	maxUndisturbedLatency = time.Second
 	// silenceTimeout is how long after a request's timeout the client gives up.
 	silenceTimeout = 200 * time.Millisecond
 	retryInterval  = 20 * time.Millisecond
@@ -82,6 +84,7 @@ func (c *client) awaitCall(call *Call) *parakvv1.Response {
 		c.cluster.Schedule(call.timeout+silenceTimeout, call.onCompletion)
 		c.task.suspend()
 	}
+	c.checkLatency(call)
 	response := call.Response
 	if failure := response.GetError(); failure != nil {
 		c.checkErrorReason(failure)
@@ -90,6 +93,15 @@ func (c *client) awaitCall(call *Call) *parakvv1.Response {
 		c.task.sleep(retryInterval)
 	}
 	return response
+}
+
+// checkLatency fails the run on a wait that nothing explains, such as a deadlock
+// that only a timeout ends. An interactive client may hold locks for any time.
+func (c *client) checkLatency(call *Call) {
+	latency := c.cluster.now - call.Submitted
+	if latency > maxUndisturbedLatency && !c.injector.hasDisruptionSince(call.Submitted) && !slices.Contains(c.scenario.actionNames, "interactive") {
+		c.cluster.recordFailure("a request took latency=%v without a fault: %v", latency, call.Response)
+	}
 }
 
 func isRefusal(failure *parakvv1.Error) bool {

@@ -31,6 +31,7 @@ var faultsByName = map[string]fault{
 	"partition":         {(*injector).startPartition, true},
 	"one_way_partition": {(*injector).startOneWayPartition, true},
 	"partial_partition": {(*injector).startPartialPartition, true},
+	"staged_partition":  {(*injector).startStagedPartition, true},
 	"network_noise":     {(*injector).startNoise, true},
 	"slow_disk":         {(*injector).startSlowDisk, true},
 	"disk_stall":        {(*injector).startDiskStall, true},
@@ -186,11 +187,19 @@ func (i *injector) startOneWayPartition() func() {
 
 // startPartialPartition separates two sets of hosts that both reach all others.
 func (i *injector) startPartialPartition() func() {
-	first, second := i.drawVictims(), i.drawZone()
-	unblockFirst, unblockSecond := i.cluster.Network.Block(first, second), i.cluster.Network.Block(second, first)
+	return i.cluster.Network.Separate(i.drawVictims(), i.drawZone())
+}
+
+// startStagedPartition isolates a host until its leases have moved, and then
+// reconnects all but one zone, so that it may not hear from its successors.
+func (i *injector) startStagedPartition() func() {
+	victim := []*Host{i.drawHost()}
+	reconnect := sync.OnceFunc(i.cluster.Network.Isolate(victim...))
+	heal := i.cluster.Network.Separate(victim, i.drawZone())
+	i.cluster.Schedule(i.random.drawDuration(450*time.Millisecond, 700*time.Millisecond), reconnect)
 	return func() {
-		unblockFirst()
-		unblockSecond()
+		reconnect()
+		heal()
 	}
 }
 

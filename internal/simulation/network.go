@@ -88,10 +88,14 @@ func (n *Network) Block(senders, receivers []*Host) (unblock func()) {
 	return func() { addBlockCount(-1) }
 }
 
-// Isolate blocks both directions between the hosts and all others, until heal is called.
+// Isolate separates the hosts from all others, until heal is called.
 func (n *Network) Isolate(hosts ...*Host) (heal func()) {
-	others := n.cluster.listOtherHosts(hosts)
-	unblockOutbound, unblockInbound := n.Block(hosts, others), n.Block(others, hosts)
+	return n.Separate(hosts, n.cluster.listOtherHosts(hosts))
+}
+
+// Separate blocks both directions between two sets of hosts, until heal is called.
+func (n *Network) Separate(first, second []*Host) (heal func()) {
+	unblockOutbound, unblockInbound := n.Block(first, second), n.Block(second, first)
 	return func() {
 		unblockOutbound()
 		unblockInbound()
