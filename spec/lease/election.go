@@ -38,7 +38,7 @@ func (s *system) requestVotes(id nodeID, kind requestKind) {
 // and others' have no effect, because a campaign here needs no pre-vote.
 func (s system) startPreVote(id nodeID, steps *stepList) {
 	for _, e := range s.elections {
-		if e == (election{hasLeader: true, leader: id}) && s.canCampaign(id) {
+		if e.hasLeader && e.leader == id && s.canCampaign(id) {
 			s.requestVotes(id, kindPreVote)
 			steps.Add(s.state, "node %d requests pre-votes for term %d", id, s.nodes[id].term+1)
 			return
@@ -81,6 +81,6 @@ func (s system) deliverVoteRequest(request voteRequest, to nodeID, steps *stepLi
 	if s.hasRule(observeClockOfVote) {
 		winner.observeClock(voter.clock)
 	}
-	winner.role, s.elections[request.term] = leader, election{hasLeader: true, leader: request.from}
+	winner.role, s.elections[request.term] = leader, election{hasLeader: true, leader: request.from, clock: winner.clock}
 	steps.Add(s.state, "node %d elects node %d in term %d", to, request.from, request.term)
 }

@@ -14,16 +14,18 @@ func (s *system) hasQuorumSupport(id nodeID, at timestamp) bool {
 	return false
 }
 
+func (s *system) isReadPending() bool { return s.hasRead && s.readTerm == 0 }
+
 // serveRead mirrors Leaseholder.evaluate, after the sync that HasLease waits for.
 func (s system) serveRead(id nodeID, steps *stepList) {
-	if !s.hasRead || !s.hasQuorumSupport(id, coversRead) {
+	if !s.isReadPending() || !s.hasQuorumSupport(id, coversRead) {
 		return
 	}
 	if s.hasRule(readBelowOwnCeiling) {
 		s.nodes[id].durableCeiling = coversRead
 	}
 	s.nodes[id].observeClock(coversRead)
-	s.isReadServed = true
+	s.readTerm = s.nodes[id].term
 	steps.Add(s.state, "node %d serves the read", id)
 }
 
@@ -33,6 +35,9 @@ func (s system) deliverAppend(sentTerm term, to nodeID, steps *stepList) {
 	e, n := s.elections[sentTerm], &s.nodes[to]
 	if !e.hasLeader || e.leader == to || sentTerm < n.term {
 		return
+	}
+	if s.hasRule(observeClockOfAppend) {
+		n.observeClock(e.clock)
 	}
 	n.becomeFollower(sentTerm)
 	n.support = support{}

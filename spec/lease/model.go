@@ -1,10 +1,14 @@
 package lease
 
-import "github.com/lemonfield-pay/parakv/spec/search"
+import (
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/spec/search"
+)
 
 const (
 	exclusiveLease search.Property = "no node holds a lease once a later term has a leader"
-	stampAboveRead search.Property = "no leaseholder stamps a write at or below a served read"
+	stampAboveRead search.Property = "a leader stamps writes above every read served in an earlier term"
 )
 
 // model implements search.Model.
@@ -64,7 +68,8 @@ func (m *model) ListSteps(current state, steps *stepList) {
 
 func (s system) listPairSteps(id, peer nodeID, steps *stepList) {
 	s.exchangeHeartbeat(id, peer, belowRead, steps)
-	if s.hasRead {
+	// After the read, a higher ceiling could only advance clocks.
+	if s.isReadPending() {
 		s.exchangeHeartbeat(id, peer, coversRead, steps)
 	}
 	s.withdrawPromise(id, peer, steps)
@@ -74,16 +79,12 @@ func (s system) listPairSteps(id, peer nodeID, steps *stepList) {
 
 func (m *model) FindViolation(current state) search.Property {
 	s := system{m, current}
-	for id := range nodeID(nodeCount) {
-		if !s.hasQuorumSupport(id, belowRead) {
-			continue
+	for id, n := range s.nodes {
+		hasSuccessor := slices.ContainsFunc(s.elections[n.term+1:], func(e election) bool { return e.hasLeader })
+		if hasSuccessor && s.hasQuorumSupport(nodeID(id), belowRead) {
+			return exclusiveLease
 		}
-		for _, later := range s.elections[s.nodes[id].term+1:] {
-			if later.hasLeader {
-				return exclusiveLease
-			}
-		}
-		if s.isReadServed && s.nodes[id].clock == belowRead {
+		if n.role == leader && s.readTerm != 0 && n.term > s.readTerm && n.clock == belowRead {
 			return stampAboveRead
 		}
 	}

@@ -57,6 +57,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		observeClockOfVote:            {"observeClockOfVote", oneElection, stampAboveRead},
 		observeClockOfVoteRequest:     {"observeClockOfVoteRequest", twoElections, stampAboveRead},
 		observeClockOfTransfer:        {"observeClockOfTransfer", oneElection, stampAboveRead},
+		observeClockOfAppend:          {"observeClockOfAppend", model{lastTerm: 3, maxCampaignCount: 2, maxRestartCount: 1, hasRead: true}, stampAboveRead},
 	}
 	for omitted := noRule + 1; omitted < ruleCount; omitted++ {
 		test := tests[omitted]

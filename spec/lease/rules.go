@@ -25,6 +25,7 @@ const (
 	observeClockOfVote
 	observeClockOfVoteRequest
 	observeClockOfTransfer
+	observeClockOfAppend
 
 	ruleCount
 )

@@ -92,6 +92,8 @@ type voteRequest struct {
 type election struct {
 	hasLeader bool
 	leader    nodeID
+	// clock is the leader's at its election, the lowest that an append carries.
+	clock timestamp
 }
 
 // transfer is a MsgTimeoutNow, which may arrive any number of times. The zero value is none.
@@ -109,5 +111,6 @@ type state struct {
 	requestCount uint8
 	transfer     transfer
 	restartCount uint8
-	isReadServed bool
+	// readTerm is the term in which the read was served, or zero.
+	readTerm term
 }
