@@ -25,6 +25,12 @@ type Faults struct {
 	ClockOffset time.Duration `json:"clock_offset_nanoseconds,omitzero"`
 	// SyncDelay is added to every sync of the Raft log.
 	SyncDelay time.Duration `json:"sync_delay_nanoseconds,omitzero"`
+	// StrandTransactions keeps the transactions that the node coordinates STAGING.
+	StrandTransactions bool `json:"strand_transactions,omitzero"`
+	// LostWriteFraction is the fraction of those transactions that lose one write.
+	LostWriteFraction float64 `json:"lost_write_fraction,omitzero"`
+	// UnacknowledgedNodeID is the coordinator whose writes the node does not acknowledge.
+	UnacknowledgedNodeID uint32 `json:"unacknowledged_node_id,omitzero"`
 }
 
 // UpdateFaults calls update for each of the nodes and applies the results.
@@ -113,6 +119,9 @@ func (c *Cluster) sendFaults(ctx context.Context, state *clusterState, nodes []N
 			SendDelayMicroseconds:   uint64(faults.SendDelay.Microseconds()),
 			ClockOffsetMicroseconds: faults.ClockOffset.Microseconds(),
 			SyncDelayMicroseconds:   uint64(faults.SyncDelay.Microseconds()),
+			StrandTransactions:      faults.StrandTransactions,
+			LostWriteFraction:       faults.LostWriteFraction,
+			UnacknowledgedNodeId:    faults.UnacknowledgedNodeID,
 		}
 		for _, number := range faults.BlockedNodes {
 			description, err := describeCluster()

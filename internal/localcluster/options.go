@@ -29,6 +29,8 @@ type Options struct {
 	// ZoneDelay is one-way, on every link between zones.
 	ZoneDelay  time.Duration `json:"zone_delay_nanoseconds"`
 	ZoneJitter time.Duration `json:"zone_jitter_nanoseconds"`
+	// OutcomeRetention applies when the cluster is initialized. Zero is the server's default.
+	OutcomeRetention time.Duration `json:"outcome_retention_nanoseconds,omitzero"`
 	// EnableFaultInjection permits Partition, Heal and UpdateFaults.
 	EnableFaultInjection bool `json:"enable_fault_injection"`
 	// NodeFlags come last in every `node start` command line, so they override

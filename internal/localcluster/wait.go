@@ -110,6 +110,8 @@ func (c *Cluster) initializeCluster(ctx context.Context, state *clusterState) er
 		RangeCount: uint32(state.Options.RangeCount),
 		GroupCount: uint32(state.Options.GroupCount),
 		NodeCount:  uint32(state.Options.NodeCount),
+
+		OutcomeRetentionMicroseconds: uint64(state.Options.OutcomeRetention.Microseconds()),
 	}
 	go func() {
 		result <- c.admin.CallEach(ListAddresses(c.nodes[:1]), func(_ int, connection *grpc.ClientConn) error {

@@ -20,6 +20,9 @@ func defineEvent(name string) Event {
 	return Event(len(eventNames) - 1)
 }
 
+// String returns the event's key in GetEventCounts.
+func (e Event) String() string { return eventNames[e] }
+
 // Events at a coordinator.
 var (
 	TransactionCommitted = defineEvent("transaction_committed")
@@ -70,6 +73,16 @@ var (
 	LogSynced         = defineEvent("log_synced")
 	EntryProposed     = defineEvent("entry_proposed")
 	FrameSent         = defineEvent("frame_sent")
+)
+
+// Frames that carry at least one request or reply of a phase of recovery.
+// Coordinators resolve locks with the same messages.
+var (
+	RecoverFrameSent      = defineEvent("recover_frame_sent")
+	QueryFrameSent        = defineEvent("query_frame_sent")
+	QueryReplyFrameSent   = defineEvent("query_reply_frame_sent")
+	ResolveFrameSent      = defineEvent("resolve_frame_sent")
+	ResolveReplyFrameSent = defineEvent("resolve_reply_frame_sent")
 )
 
 // Stage is a timed step of a commit.

@@ -32,7 +32,7 @@ func (n *Node) CollectStatus(done func(*parakvv1.GetNodeStatusResponse)) {
 		d := n.GetDirectory()
 		status := &parakvv1.GetNodeStatusResponse{
 			Initialized: true, ClusterId: d.ClusterID, NodeId: uint32(n.id), Zone: d.FindNode(n.id).Zone, Address: d.FindNode(n.id).Address,
-			EventCounts: n.config.Metrics.GetEventCounts(),
+			EventCounts: n.config.Metrics.GetEventCounts(), WallClockMicroseconds: n.environment.ReadWallClock().UnixMicro(),
 		}
 		for _, state := range states {
 			if state.Group == kv.SystemGroupID {

@@ -59,6 +59,7 @@ type loop struct {
 	// frames is indexed by node ID, and recipients lists those that are not empty.
 	frames     []codec.Codec
 	recipients []kv.NodeID
+	phases     framePhases
 	// outgoing keeps the envelope that is being sent from escaping to the heap.
 	outgoing wire.Envelope
 
@@ -166,6 +167,9 @@ func (l *loop) dispatch(envelope *wire.Envelope) {
 }
 
 func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
+	if l.node.isFiltered(to, envelope.Body) {
+		return
+	}
 	l.outgoing = envelope
 	l.outgoing.From = l.node.id
 	if to == l.node.id {
@@ -188,6 +192,7 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 		l.recipients = append(l.recipients, to)
 	}
 	l.outgoing.Code(frame)
+	l.phases.addMessage(to, envelope.Body.GetKind())
 	if len(frame.Buffer()) >= targetFrameBytes {
 		l.sendFrame(to)
 	}
@@ -206,6 +211,7 @@ func (l *loop) sendFrame(to kv.NodeID) {
 	if !l.node.isSilenced.Load() {
 		l.node.environment.SendFrame(to, encoded, l == l.node.control.loop)
 		l.context.Metrics.Count(metrics.FrameSent)
+		l.phases.countFrame(to, l.context.Metrics)
 	}
 	if cap(encoded) > targetFrameBytes {
 		encoded = nil

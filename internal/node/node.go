@@ -107,6 +107,7 @@ type Node struct {
 
 	durablePosition atomic.Uint64
 	isSilenced      atomic.Bool
+	sendFilter      atomic.Pointer[SendFilter]
 	admission       admission
 	receiveBuffers  sync.Pool
 }

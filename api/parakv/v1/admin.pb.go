@@ -256,8 +256,10 @@ type GetNodeStatusResponse struct {
 	// The values of the metric parakv_events_total, by event.
 	EventCounts      map[string]uint64 `protobuf:"bytes,16,rep,name=event_counts,json=eventCounts,proto3" json:"event_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	LeadsSystemGroup bool              `protobuf:"varint,17,opt,name=leads_system_group,json=leadsSystemGroup,proto3" json:"leads_system_group,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unix time, including an injected offset.
+	WallClockMicroseconds int64 `protobuf:"varint,18,opt,name=wall_clock_microseconds,json=wallClockMicroseconds,proto3" json:"wall_clock_microseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
@@ -407,6 +409,13 @@ func (x *GetNodeStatusResponse) GetLeadsSystemGroup() bool {
 		return x.LeadsSystemGroup
 	}
 	return false
+}
+
+func (x *GetNodeStatusResponse) GetWallClockMicroseconds() int64 {
+	if x != nil {
+		return x.WallClockMicroseconds
+	}
+	return 0
 }
 
 type LocateKeysRequest struct {
@@ -752,8 +761,16 @@ type SetFaultsRequest struct {
 	ClockOffsetMicroseconds int64 `protobuf:"zigzag64,3,opt,name=clock_offset_microseconds,json=clockOffsetMicroseconds,proto3" json:"clock_offset_microseconds,omitempty"`
 	// Added to every sync of the Raft log.
 	SyncDelayMicroseconds uint64 `protobuf:"varint,4,opt,name=sync_delay_microseconds,json=syncDelayMicroseconds,proto3" json:"sync_delay_microseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The node neither decides nor gives up the transactions that it coordinates,
+	// so their records stay STAGING for as long as it answers heartbeats.
+	StrandTransactions bool `protobuf:"varint,5,opt,name=strand_transactions,json=strandTransactions,proto3" json:"strand_transactions,omitempty"`
+	// In this fraction of the transactions that the node coordinates, one write
+	// is never delivered.
+	LostWriteFraction float64 `protobuf:"fixed64,6,opt,name=lost_write_fraction,json=lostWriteFraction,proto3" json:"lost_write_fraction,omitempty"`
+	// The node drops its acknowledgements of writes to this coordinator.
+	UnacknowledgedNodeId uint32 `protobuf:"varint,7,opt,name=unacknowledged_node_id,json=unacknowledgedNodeId,proto3" json:"unacknowledged_node_id,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SetFaultsRequest) Reset() {
@@ -810,6 +827,27 @@ func (x *SetFaultsRequest) GetClockOffsetMicroseconds() int64 {
 func (x *SetFaultsRequest) GetSyncDelayMicroseconds() uint64 {
 	if x != nil {
 		return x.SyncDelayMicroseconds
+	}
+	return 0
+}
+
+func (x *SetFaultsRequest) GetStrandTransactions() bool {
+	if x != nil {
+		return x.StrandTransactions
+	}
+	return false
+}
+
+func (x *SetFaultsRequest) GetLostWriteFraction() float64 {
+	if x != nil {
+		return x.LostWriteFraction
+	}
+	return 0
+}
+
+func (x *SetFaultsRequest) GetUnacknowledgedNodeId() uint32 {
+	if x != nil {
+		return x.UnacknowledgedNodeId
 	}
 	return 0
 }
@@ -877,7 +915,7 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12\x1c\n" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xb5\x06\n" +
+	"\x14GetNodeStatusRequest\"\xed\x06\n" +
 	"\x15GetNodeStatusResponse\x12 \n" +
 	"\vinitialized\x18\x01 \x01(\bR\vinitialized\x12\x1d\n" +
 	"\n" +
@@ -898,7 +936,8 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x15resident_memory_bytes\x18\x0e \x01(\x04R\x13residentMemoryBytes\x12;\n" +
 	"\x1apeak_resident_memory_bytes\x18\x0f \x01(\x04R\x17peakResidentMemoryBytes\x12T\n" +
 	"\fevent_counts\x18\x10 \x03(\v21.parakv.v1.GetNodeStatusResponse.EventCountsEntryR\veventCounts\x12,\n" +
-	"\x12leads_system_group\x18\x11 \x01(\bR\x10leadsSystemGroup\x1a>\n" +
+	"\x12leads_system_group\x18\x11 \x01(\bR\x10leadsSystemGroup\x126\n" +
+	"\x17wall_clock_microseconds\x18\x12 \x01(\x03R\x15wallClockMicroseconds\x1a>\n" +
 	"\x10EventCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +
@@ -918,12 +957,15 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x14TransferLeaseRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0etarget_node_id\x18\x02 \x01(\rR\ftargetNodeId\"\x17\n" +
-	"\x15TransferLeaseResponse\"\xe8\x01\n" +
+	"\x15TransferLeaseResponse\"\xff\x02\n" +
 	"\x10SetFaultsRequest\x12(\n" +
 	"\x10blocked_node_ids\x18\x01 \x03(\rR\x0eblockedNodeIds\x126\n" +
 	"\x17send_delay_microseconds\x18\x02 \x01(\x04R\x15sendDelayMicroseconds\x12:\n" +
 	"\x19clock_offset_microseconds\x18\x03 \x01(\x12R\x17clockOffsetMicroseconds\x126\n" +
-	"\x17sync_delay_microseconds\x18\x04 \x01(\x04R\x15syncDelayMicroseconds\"\x13\n" +
+	"\x17sync_delay_microseconds\x18\x04 \x01(\x04R\x15syncDelayMicroseconds\x12/\n" +
+	"\x13strand_transactions\x18\x05 \x01(\bR\x12strandTransactions\x12.\n" +
+	"\x13lost_write_fraction\x18\x06 \x01(\x01R\x11lostWriteFraction\x124\n" +
+	"\x16unacknowledged_node_id\x18\a \x01(\rR\x14unacknowledgedNodeId\"\x13\n" +
 	"\x11SetFaultsResponse2\xea\x03\n" +
 	"\x05Admin\x12I\n" +
 	"\n" +

@@ -10,6 +10,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -216,6 +217,13 @@ func (m *GetNodeStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WallClockMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallClockMicroseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.LeadsSystemGroup {
 		i--
@@ -703,6 +711,27 @@ func (m *SetFaultsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnacknowledgedNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnacknowledgedNodeId))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.LostWriteFraction != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.LostWriteFraction))))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.StrandTransactions {
+		i--
+		if m.StrandTransactions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.SyncDelayMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncDelayMicroseconds))
 		i--
@@ -910,6 +939,9 @@ func (m *GetNodeStatusResponse) SizeVT() (n int) {
 	if m.LeadsSystemGroup {
 		n += 3
 	}
+	if m.WallClockMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallClockMicroseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1053,6 +1085,15 @@ func (m *SetFaultsRequest) SizeVT() (n int) {
 	}
 	if m.SyncDelayMicroseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncDelayMicroseconds))
+	}
+	if m.StrandTransactions {
+		n += 2
+	}
+	if m.LostWriteFraction != 0 {
+		n += 9
+	}
+	if m.UnacknowledgedNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnacknowledgedNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1931,6 +1972,25 @@ func (m *GetNodeStatusResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeadsSystemGroup = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallClockMicroseconds", wireType)
+			}
+			m.WallClockMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallClockMicroseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2859,6 +2919,56 @@ func (m *SetFaultsRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SyncDelayMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrandTransactions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StrandTransactions = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostWriteFraction", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LostWriteFraction = float64(math.Float64frombits(v))
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnacknowledgedNodeId", wireType)
+			}
+			m.UnacknowledgedNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnacknowledgedNodeId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
