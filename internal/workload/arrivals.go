@@ -21,10 +21,10 @@ const (
 	maxRatePerSource = 100_000
 )
 
-// generateArrivals calls start at Poisson arrivals, with their offsets from
+// GenerateArrivals calls start at Poisson arrivals, with their offsets from
 // origin, until isOver. A high rate is the sum of several concurrent sources,
 // which is again a Poisson process.
-func generateArrivals(ctx context.Context, rate float64, seed uint64, origin time.Time, isOver func(time.Duration) bool, start func(time.Duration)) error {
+func GenerateArrivals(ctx context.Context, rate float64, seed uint64, origin time.Time, isOver func(time.Duration) bool, start func(time.Duration)) error {
 	sourceCount := math.Ceil(rate / maxRatePerSource)
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range uint64(sourceCount) {

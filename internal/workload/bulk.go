@@ -24,7 +24,7 @@ const (
 // reports the progress of the stage.
 func processInBulk[T any](ctx context.Context, r *run, stage string, items []T, batchSize int, process func(context.Context, *client.DB, []T) error) error {
 	var batchCount, completedCount atomic.Uint64
-	err := processBatches(ctx, items, batchSize, bulkBatchesPerNode*len(r.addresses), func(ctx context.Context, batch []T) error {
+	err := ProcessBatches(ctx, items, batchSize, bulkBatchesPerNode*len(r.addresses), func(ctx context.Context, batch []T) error {
 		err := process(ctx, r.clients.getClient(batchCount.Add(1)), batch)
 		r.config.reportProgress(stage, int(completedCount.Add(uint64(len(batch)))), len(items))
 		return err
@@ -41,7 +41,7 @@ func (r *run) createAccounts(ctx context.Context) error {
 		for index, key := range r.ledger.makeKeys(ids) {
 			operations[index] = client.Put(key, strconv.AppendInt(nil, r.ledger.getInitialBalance(ids[index].getAccount()), 10))
 		}
-		_, err := retryThroughOutage(ctx, func() (client.CommitResult, error) {
+		_, err := RetryThroughOutage(ctx, func() (client.CommitResult, error) {
 			result, err := db.CommitBatch(ctx, operations...)
 			ambiguous, isAmbiguous := errors.AsType[*client.AmbiguousCommitError](err)
 			if !isAmbiguous {
@@ -96,18 +96,18 @@ func (r *run) verifyLedger(ctx context.Context) (int, error) {
 
 func (r *run) readRows(ctx context.Context, getMany func(context.Context, ...[]byte) ([]client.Row, error), ids []keyID) ([]client.Row, error) {
 	keys := r.ledger.makeKeys(ids)
-	return retryThroughOutage(ctx, func() ([]client.Row, error) { return getMany(ctx, keys...) })
+	return RetryThroughOutage(ctx, func() ([]client.Row, error) { return getMany(ctx, keys...) })
 }
 
 // auditBalances reads all balances from one snapshot and logs their summary.
 func (r *run) auditBalances(ctx context.Context, db *client.DB) error {
-	snapshot, err := retryThroughOutage(ctx, func() (*client.Snapshot, error) { return db.OpenSnapshot(ctx, nil) })
+	snapshot, err := RetryThroughOutage(ctx, func() (*client.Snapshot, error) { return db.OpenSnapshot(ctx, nil) })
 	if err != nil {
 		return fmt.Errorf("open an audit snapshot: %w", err)
 	}
 	result := auditSnapshot{timestamp: snapshot.GetTimestamp()}
 	var mutex sync.Mutex
-	err = processBatches(ctx, r.balanceIDs, readBatchSize, auditConcurrency, func(ctx context.Context, ids []keyID) error {
+	err = ProcessBatches(ctx, r.balanceIDs, readBatchSize, auditConcurrency, func(ctx context.Context, ids []keyID) error {
 		rows, err := r.readRows(ctx, snapshot.GetMany, ids)
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -27,7 +27,7 @@ func connectClients(ctx context.Context, config *Config, nodes []*parakvv1.NodeA
 	zones = slices.Compact(zones)
 	set := &clientSet{loadZoneCount: len(zones)}
 	if config.Zone != "" {
-		if err := checkChoice("zone", config.Zone, zones...); err != nil {
+		if err := CheckChoice("zone", config.Zone, zones...); err != nil {
 			return nil, err
 		}
 		index := slices.Index(zones, config.Zone)
@@ -71,8 +71,8 @@ func (s *clientSet) closeClients() {
 	}
 }
 
-// isTransient reports whether err is a definite failure that faults or load explain.
-func isTransient(err error) bool {
+// IsTransient reports whether err is a definite failure that faults or load explain.
+func IsTransient(err error) bool {
 	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) ||
 		errors.Is(err, client.ErrConflict) || errors.Is(err, context.DeadlineExceeded)
 }

@@ -112,30 +112,32 @@ func (c *Config) Validate() error {
 		startTimeErr = fmt.Errorf("start-time=%s is in the past", c.StartTime.Format(time.RFC3339))
 	}
 	return errors.Join(
-		checkBounds("rate", c.Rate, 0, maxRate),
-		checkBounds("clients", c.ClientCount, 0, maxWorkerCount),
-		checkBounds("accounts", c.AccountCount, 2, maxAccountCount),
-		checkBounds("fee-accounts", c.FeeAccountCount, 0, maxAccountCount),
-		checkBounds("skew", c.Skew, 0, maxSkew),
-		checkBounds("reads-per-transfer", c.ReadsPerTransfer, 0, maxReadsPerTransfer),
-		checkBounds("warmup", c.Warmup, 0, time.Hour),
-		checkBounds("duration", c.Duration, time.Millisecond, maxDuration),
-		checkBounds("timeout", c.Timeout, time.Millisecond, maxTimeout),
-		checkChoice("api", c.API, APIBatch, APIInteractive),
-		checkChoice("key-layout", c.KeyLayout, KeyLayoutSpread, KeyLayoutSequential),
-		checkChoice("commit-protocol", c.CommitProtocol, CommitProtocolParallel, CommitProtocolTwoRound),
+		CheckBounds("rate", c.Rate, 0, maxRate),
+		CheckBounds("clients", c.ClientCount, 0, maxWorkerCount),
+		CheckBounds("accounts", c.AccountCount, 2, maxAccountCount),
+		CheckBounds("fee-accounts", c.FeeAccountCount, 0, maxAccountCount),
+		CheckBounds("skew", c.Skew, 0, maxSkew),
+		CheckBounds("reads-per-transfer", c.ReadsPerTransfer, 0, maxReadsPerTransfer),
+		CheckBounds("warmup", c.Warmup, 0, time.Hour),
+		CheckBounds("duration", c.Duration, time.Millisecond, maxDuration),
+		CheckBounds("timeout", c.Timeout, time.Millisecond, maxTimeout),
+		CheckChoice("api", c.API, APIBatch, APIInteractive),
+		CheckChoice("key-layout", c.KeyLayout, KeyLayoutSpread, KeyLayoutSequential),
+		CheckChoice("commit-protocol", c.CommitProtocol, CommitProtocolParallel, CommitProtocolTwoRound),
 		closedLoopErr, startTimeErr,
 	)
 }
 
-func checkBounds[T ~int | ~int64 | ~float64](name string, value, minimum, maximum T) error {
+// CheckBounds returns an error that names the flag unless value is within the bounds.
+func CheckBounds[T ~int | ~int64 | ~float64](name string, value, minimum, maximum T) error {
 	if value >= minimum && value <= maximum {
 		return nil
 	}
 	return fmt.Errorf("%s=%v must be between %v and %v", name, value, minimum, maximum)
 }
 
-func checkChoice[T ~string](name string, value T, choices ...T) error {
+// CheckChoice returns an error that names the flag unless value is one of choices.
+func CheckChoice[T ~string](name string, value T, choices ...T) error {
 	if slices.Contains(choices, value) {
 		return nil
 	}

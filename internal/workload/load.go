@@ -57,7 +57,7 @@ func (l *Load) waitForAnswers(ctx context.Context, expectedCount int, outcomes .
 		if count >= expectedCount {
 			return nil
 		}
-		if err := sleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
+		if err := SleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
 			return fmt.Errorf("%d transfers ended as %q, expected %d: %w", count, outcomes, expectedCount, err)
 		}
 	}
@@ -76,7 +76,7 @@ func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	if r.config.Rate > 0 {
 		group.Go(func() error {
-			return generateArrivals(ctx, r.config.Rate, r.config.Seed, l.origin, l.isOver, func(intendedStart time.Duration) {
+			return GenerateArrivals(ctx, r.config.Rate, r.config.Seed, l.origin, l.isOver, func(intendedStart time.Duration) {
 				l.startRequest(l.prepareTransfer(intendedStart))
 			})
 		})
@@ -109,7 +109,7 @@ func (l *Load) runClosedLoopClient(ctx context.Context) error {
 }
 
 func (l *Load) runDuringLoad(ctx context.Context) error {
-	if err := sleepUntil(ctx, l.origin); err != nil {
+	if err := SleepUntil(ctx, l.origin); err != nil {
 		return err
 	}
 	if err := l.config.DuringLoad(ctx, l); err != nil {
@@ -122,7 +122,7 @@ func (l *Load) runDuringLoad(ctx context.Context) error {
 // measureUsage runs from the end of the warm-up to the end of the load.
 func (l *Load) measureUsage(ctx context.Context) (loadUsage, error) {
 	l.config.reportProgress("warming up", 0, 0)
-	if err := sleepUntil(ctx, l.origin); err != nil {
+	if err := SleepUntil(ctx, l.origin); err != nil {
 		return loadUsage{}, err
 	}
 	usage := loadUsage{nodes: newUsageMeter(l.admin, l.addresses)}
@@ -130,7 +130,7 @@ func (l *Load) measureUsage(ctx context.Context) (loadUsage, error) {
 	initialCPUTime := readOwnCPUTime()
 	for now := l.GetElapsedTime(); !l.isOver(now); now = l.GetElapsedTime() {
 		l.config.reportProgress("running transfers", int(min(now, l.config.Duration).Milliseconds()), int(l.config.Duration.Milliseconds()))
-		if err := sleepUntil(ctx, l.origin.Add(min(now+pollInterval, time.Duration(l.endOffset.Load())))); err != nil {
+		if err := SleepUntil(ctx, l.origin.Add(min(now+pollInterval, time.Duration(l.endOffset.Load())))); err != nil {
 			return loadUsage{}, err
 		}
 	}

@@ -10,9 +10,6 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
-
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/adminclient"
 )
 
 func makeSample(result outcome, intendedStart, latency time.Duration) transferSample {
@@ -76,18 +73,6 @@ func TestWorstWindowFindsStallAcrossWindowBoundary(t *testing.T) {
 	checkMilliseconds(t, "worst_10s_transfer_p99_ms", report.Worst10sTransferP99MS, 300)
 }
 
-func TestUsageAccumulatesAcrossNodeRestart(t *testing.T) {
-	meter := newUsageMeter(nil, nil)
-	for _, sample := range [][2]uint64{{1000, 50}, {1500, 70}, {200, 5}, {300, 6}} {
-		meter.addStatus(0, adminclient.NodeStatus{GetNodeStatusResponse: &parakvv1.GetNodeStatusResponse{
-			CpuMicroseconds: sample[0], EventCounts: map[string]uint64{"event": sample[1]},
-		}})
-	}
-	if meter.cpuTime != 800*time.Microsecond || meter.eventCounts["event"] != 26 {
-		t.Errorf("cpu_time=%s and event_count=%d, expected 800µs and 26", meter.cpuTime, meter.eventCounts["event"])
-	}
-}
-
 func TestArrivalsArePoissonAndNeverEarly(t *testing.T) {
 	const rate = 2.5 * maxRatePerSource
 	const duration = sampleCount * time.Second / rate
@@ -95,7 +80,7 @@ func TestArrivalsArePoissonAndNeverEarly(t *testing.T) {
 	origin := time.Now().Add(duration)
 	var starts []time.Duration
 	var mutex sync.Mutex
-	err := generateArrivals(t.Context(), rate, 1, origin, func(offset time.Duration) bool { return offset >= duration }, func(intendedStart time.Duration) {
+	err := GenerateArrivals(t.Context(), rate, 1, origin, func(offset time.Duration) bool { return offset >= duration }, func(intendedStart time.Duration) {
 		if now := time.Since(origin); now < intendedStart {
 			t.Errorf("an arrival started at %s, before intended_start=%s", now, intendedStart)
 		}
@@ -134,7 +119,7 @@ func BenchmarkArrivalLag(b *testing.B) {
 				lags = append(lags, lag)
 			})
 			isOver := func(offset time.Duration) bool { return offset >= duration }
-			if err := generateArrivals(context.Background(), rate, 1, origin, isOver, func(start time.Duration) { workers.startJob(start) }); err != nil {
+			if err := GenerateArrivals(context.Background(), rate, 1, origin, isOver, func(start time.Duration) { workers.startJob(start) }); err != nil {
 				b.Fatal(err)
 			}
 			workers.drainJobs()

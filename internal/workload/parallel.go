@@ -24,9 +24,9 @@ func computeInParallel(count int, compute func(index int)) {
 	group.Wait()
 }
 
-// processBatches calls process for consecutive batches of items, at most
+// ProcessBatches calls process for consecutive batches of items, at most
 // concurrency at a time, and stops at the first error.
-func processBatches[T any](ctx context.Context, items []T, batchSize, concurrency int, process func(context.Context, []T) error) error {
+func ProcessBatches[T any](ctx context.Context, items []T, batchSize, concurrency int, process func(context.Context, []T) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for batch := range slices.Chunk(items, batchSize) {

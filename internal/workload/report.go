@@ -112,10 +112,10 @@ func (r *Report) addMeasurements(recorder *recorder, usage loadUsage) error {
 	r.GeneratorLagP99MS = recorder.startLag.getMilliseconds(99)
 	r.RetryCount, r.ReadCount, r.FailedReadCount = recorder.retryCount, recorder.readCount, recorder.failedReadCount
 
-	r.NodeCPUCores = usage.nodes.cpuTime.Seconds() / r.MeasuredSeconds
-	r.PeakNodeMemoryBytes, r.EventCounts = usage.nodes.peakMemoryBytes, usage.nodes.eventCounts
+	r.NodeCPUCores = usage.nodes.CPUTime.Seconds() / r.MeasuredSeconds
+	r.PeakNodeMemoryBytes, r.EventCounts = usage.nodes.PeakMemoryBytes, usage.nodes.EventCounts
 	if divisor := float64(usage.acknowledgedCount) * float64(time.Microsecond); divisor > 0 {
-		r.CPUMicrosecondsPerTransfer = float64(usage.nodes.cpuTime) / divisor
+		r.CPUMicrosecondsPerTransfer = float64(usage.nodes.CPUTime) / divisor
 		r.GeneratorCPUMicrosecondsPerTransfer = float64(usage.generatorCPUTime) / divisor
 	}
 

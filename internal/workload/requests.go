@@ -100,7 +100,7 @@ func (l *Load) submitTransfer(ctx context.Context, r request) {
 		l.answers.addAmbiguous(ambiguousCommit{number: s.transfer.number, id: ambiguous.ID, answer: stored})
 	} else {
 		stored.outcome = outcomeFailed
-		if !isTransient(err) {
+		if !IsTransient(err) {
 			l.violations.addViolation("transfer=%d failed unexpectedly: %v", s.transfer.number, err)
 		}
 	}
@@ -120,7 +120,7 @@ func (l *Load) readBalance(ctx context.Context, r request) {
 	}
 	if err == nil {
 		l.answers.addRead(read)
-	} else if !isTransient(err) {
+	} else if !IsTransient(err) {
 		l.violations.addViolation("a read under load failed unexpectedly: %v", err)
 	}
 }

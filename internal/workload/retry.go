@@ -15,18 +15,18 @@ const (
 	retryBackoff  = 20 * time.Millisecond
 )
 
-// retryThroughOutage repeats call while it fails with a transient error.
-func retryThroughOutage[T any](ctx context.Context, call func() (T, error)) (T, error) {
+// RetryThroughOutage repeats call while it fails with a transient error.
+func RetryThroughOutage[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	deadline := time.Now().Add(outageTimeout)
 	for {
 		result, err := call()
-		if err == nil || !isTransient(err) {
+		if err == nil || !IsTransient(err) {
 			return result, err
 		}
 		if time.Now().After(deadline) {
 			return result, fmt.Errorf("no success within timeout=%s: %w", outageTimeout, err)
 		}
-		if err := sleepUntil(ctx, time.Now().Add(retryBackoff)); err != nil {
+		if err := SleepUntil(ctx, time.Now().Add(retryBackoff)); err != nil {
 			return result, err
 		}
 	}
@@ -34,7 +34,7 @@ func retryThroughOutage[T any](ctx context.Context, call func() (T, error)) (T, 
 
 // settleCommit returns the outcome of an ambiguous commit.
 func settleCommit(ctx context.Context, db *client.DB, id client.TransactionID) (client.OutcomeResult, error) {
-	result, err := retryThroughOutage(ctx, func() (client.OutcomeResult, error) { return db.GetOutcome(ctx, id) })
+	result, err := RetryThroughOutage(ctx, func() (client.OutcomeResult, error) { return db.GetOutcome(ctx, id) })
 	if err == nil && result.Outcome != client.OutcomeCommitted && result.Outcome != client.OutcomeAborted {
 		err = fmt.Errorf("outcome=%s, expected committed or aborted", result.Outcome)
 	}
@@ -44,7 +44,8 @@ func settleCommit(ctx context.Context, db *client.DB, id client.TransactionID) (
 	return result, nil
 }
 
-func sleepUntil(ctx context.Context, wakeTime time.Time) error {
+// SleepUntil returns early, with the cause, if ctx ends.
+func SleepUntil(ctx context.Context, wakeTime time.Time) error {
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)

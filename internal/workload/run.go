@@ -94,7 +94,7 @@ func (r *run) connectToCluster(ctx context.Context) (*parakvv1.GetClusterRespons
 	}
 	deadline := time.Now().Add(connectTimeout)
 	cluster, err := r.admin.DescribeCluster(ctx, r.config.Endpoints)
-	for err != nil && time.Now().Before(deadline) && sleepUntil(ctx, time.Now().Add(pollInterval)) == nil {
+	for err != nil && time.Now().Before(deadline) && SleepUntil(ctx, time.Now().Add(pollInterval)) == nil {
 		cluster, err = r.admin.DescribeCluster(ctx, r.config.Endpoints)
 	}
 	if err != nil {
@@ -142,13 +142,13 @@ func (r *run) measureIdleConsensus(ctx context.Context) (time.Duration, error) {
 	if startTime := r.config.StartTime; !startTime.IsZero() && time.Now().After(startTime) {
 		return 0, fmt.Errorf("start-time=%s passed before the accounts were created", startTime.Format(time.RFC3339))
 	}
-	if err := sleepUntil(ctx, r.config.StartTime.Add(-idleTimeout)); err != nil {
+	if err := SleepUntil(ctx, r.config.StartTime.Add(-idleTimeout)); err != nil {
 		return 0, err
 	}
 	for deadline := time.Now().Add(idleTimeout); r.countLocks(ctx) > 0 && time.Now().Before(deadline); {
 		time.Sleep(pollInterval)
 	}
-	roundTrip, err := retryThroughOutage(ctx, func() (time.Duration, error) {
+	roundTrip, err := RetryThroughOutage(ctx, func() (time.Duration, error) {
 		roundTrip, err := r.admin.MeasureConsensus(ctx, r.addresses, consensusSampleCount)
 		if err != nil {
 			return 0, fmt.Errorf("measure consensus: %w: %w", client.ErrUnavailable, err)
@@ -158,7 +158,7 @@ func (r *run) measureIdleConsensus(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	return roundTrip, sleepUntil(ctx, r.config.StartTime)
+	return roundTrip, SleepUntil(ctx, r.config.StartTime)
 }
 
 // runLoadWithAudit also waits for the audit snapshot that is open when the load ends.

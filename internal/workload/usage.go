@@ -12,50 +12,22 @@ import (
 // usageSampleInterval bounds the CPU time that is missed when a node is killed.
 const usageSampleInterval = 2 * time.Second
 
-// usageMeter accumulates the counters of the nodes across their restarts. One
-// goroutine uses it at a time.
+// usageMeter samples the counters of the nodes. One goroutine uses it at a time.
 type usageMeter struct {
+	adminclient.Usage
 	admin     *adminclient.Pool
 	addresses []string
-	// previous holds the last status of each node that has answered.
-	previous map[int]adminclient.NodeStatus
-
-	cpuTime         time.Duration
-	peakMemoryBytes uint64
-	eventCounts     map[string]uint64
 }
 
 func newUsageMeter(admin *adminclient.Pool, addresses []string) *usageMeter {
-	return &usageMeter{admin: admin, addresses: addresses, previous: map[int]adminclient.NodeStatus{}, eventCounts: map[string]uint64{}}
+	return &usageMeter{admin: admin, addresses: addresses}
 }
 
 // sampleNodes adds what each node used since its previous answer.
 func (m *usageMeter) sampleNodes(ctx context.Context) {
 	for index, status := range m.admin.GetStatuses(ctx, m.addresses) {
 		if status.Err == nil {
-			m.addStatus(index, status)
-		}
-	}
-}
-
-func (m *usageMeter) addStatus(index int, status adminclient.NodeStatus) {
-	m.peakMemoryBytes = max(m.peakMemoryBytes, status.PeakResidentMemoryBytes)
-	previous, found := m.previous[index]
-	m.previous[index] = status
-	if !found {
-		return
-	}
-	hasRestarted := status.CpuMicroseconds < previous.CpuMicroseconds
-	for event, count := range previous.EventCounts {
-		hasRestarted = hasRestarted || status.EventCounts[event] < count
-	}
-	if hasRestarted {
-		previous = adminclient.NodeStatus{}
-	}
-	m.cpuTime += time.Duration(status.CpuMicroseconds-previous.GetCpuMicroseconds()) * time.Microsecond
-	for event, count := range status.EventCounts {
-		if increase := count - previous.GetEventCounts()[event]; increase > 0 {
-			m.eventCounts[event] += increase
+			m.AddStatus(index, status.GetNodeStatusResponse)
 		}
 	}
 }
