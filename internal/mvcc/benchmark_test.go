@@ -3,117 +3,173 @@ package mvcc
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
-const accountCount = 1_000_000
+// One node of nine, at 100,000 transfers/s over 1M accounts.
+const (
+	sessionCount       = 2
+	transfersPerSecond = 100_000 / 9
+	accountsPerSession = 1_000_000 / 3 / sessionCount
+	transfersPerPass   = 4
+	checkpointInterval = 3 * time.Second
+)
 
 // ledgerVariant is one departure from the production configuration.
 type ledgerVariant struct {
-	name          string
-	memtableBytes uint64
-	cacheBytes    int64
-	tunePebble    func(*pebble.Options)
-	// skipsAbsentReads bounds the gain of any filter in front of Pebble.
-	skipsAbsentReads bool
-	reopensIterator  bool
-	hasOneCacheSlot  bool
+	name      string
+	tuneStore func(*Store)
+	// isUniform selects accounts without skew.
+	isUniform bool
+	// keyPrefix precedes the random bytes of every key.
+	keyPrefix string
+	// scansPerPass is the number of scans of 10 rows.
+	scansPerPass int
 }
 
 var ledgerVariants = []ledgerVariant{
 	{name: "default"},
-	{name: "no_absent_reads", skipsAbsentReads: true},
-	{name: "no_version_cache", hasOneCacheSlot: true},
-	{name: "iterator_per_read", reopensIterator: true},
-	{name: "memtable_16MiB", memtableBytes: 16 << 20},
-	{name: "memtable_64MiB", memtableBytes: 64 << 20},
-	{name: "cache_32MiB", cacheBytes: 32 << 20},
-	{name: "no_bloom", tunePebble: func(o *pebble.Options) { o.Levels[0].FilterPolicy = nil }},
-	{name: "compression_fastest", tunePebble: func(o *pebble.Options) {
-		o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	}},
-	{name: "l0_threshold_4", tunePebble: func(o *pebble.Options) { o.L0CompactionThreshold = 4 }},
-	{name: "l0_threshold_16", tunePebble: func(o *pebble.Options) { o.L0CompactionThreshold = 16 }},
-	{name: "block_4KiB", tunePebble: func(o *pebble.Options) { o.Levels[0].BlockSize = 4 << 10 }},
-	{name: "block_8KiB", tunePebble: func(o *pebble.Options) { o.Levels[0].BlockSize = 8 << 10 }},
-	{name: "index_4KiB", tunePebble: func(o *pebble.Options) { o.Levels[0].IndexBlockSize = 4 << 10 }},
-	{name: "columnar_blocks", tunePebble: func(o *pebble.Options) { o.FormatMajorVersion = pebble.FormatTableFormatV6 }},
-	{name: "read_sampling", tunePebble: func(o *pebble.Options) { o.Experimental.ReadSamplingMultiplier = 0 }},
-	{name: "unbuffered_writes", tunePebble: func(o *pebble.Options) { o.FS = o.FS.(bufferedFS).FS }},
-	{name: "base_level_1GiB", tunePebble: func(o *pebble.Options) { o.LBaseMaxBytes = 1 << 30 }},
-	{name: "no_flush_split", tunePebble: func(o *pebble.Options) { o.FlushSplitBytes = 1 << 30 }},
+	{name: "uniform", isUniform: true},
+	{name: "common_prefix", keyPrefix: "ledger/rows/"},
+	{name: "scans", scansPerPass: 1},
+	{name: "no_key_filter", tuneStore: func(s *Store) { s.keyFilter.finishLoading(false) }},
+	{name: "no_version_cache", tuneStore: func(s *Store) { s.versionCache = newVersionCache(0) }},
+	{name: "no_split_keys", tuneStore: func(s *Store) { s.splitter.targetBytes = 1 << 40 }},
+	{name: "depth_4", tuneStore: func(s *Store) { s.pebbleOptions.L0CompactionThreshold = 8 }},
+	{name: "depth_8", tuneStore: func(s *Store) { s.pebbleOptions.L0CompactionThreshold = 16 }},
+	{name: "depth_32", tuneStore: func(s *Store) { s.pebbleOptions.L0CompactionThreshold = 64 }},
 }
 
-// ledgerWorkload issues the storage calls of transfers, summed over 3 replicas.
+// ledgerWorkload issues the storage calls of one event loop. A node writes as
+// many rows as 3 replicas of its share of the transfers, and reads for 1.
 type ledgerWorkload struct {
 	variant   ledgerVariant
 	session   *Session
+	number    uint64
 	random    *rand.Rand
 	accounts  *rand.Zipf
 	timestamp hlc.Timestamp
 	// balanceTimestamps is the expected newest version of each account.
 	balanceTimestamps []hlc.Timestamp
 	key, value        []byte
+	passNanoseconds   *hdrhistogram.Histogram
 }
 
-func (w *ledgerWorkload) makeKey(kind string, id uint64) []byte {
-	w.key = binary.BigEndian.AppendUint32(w.key[:0], uint32(id*0x9e3779b97f4a7c15>>32))
-	w.key = binary.BigEndian.AppendUint64(append(w.key, kind...), id)
+func newLedgerWorkload(store *Store, variant ledgerVariant, number uint64) *ledgerWorkload {
+	random := rand.New(rand.NewPCG(1, number))
+	w := &ledgerWorkload{
+		variant: variant, session: store.NewSession(), number: number, random: random,
+		accounts:          rand.NewZipf(random, 1.01, 1, accountsPerSession/3-1),
+		balanceTimestamps: make([]hlc.Timestamp, accountsPerSession), value: make([]byte, 104),
+		passNanoseconds: hdrhistogram.New(1, int64(time.Minute), 2),
+	}
+	for account := range uint64(accountsPerSession) {
+		w.putBalance(account)
+		w.session.Commit()
+	}
+	return w
+}
+
+func (w *ledgerWorkload) makeKey(id uint64) []byte {
+	w.key = binary.BigEndian.AppendUint32(append(w.key[:0], w.variant.keyPrefix...), uint32((id*sessionCount+w.number)*0x9e3779b97f4a7c15>>32))
+	w.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.key, w.number), id)
 	return w.key
 }
 
-// putValue writes 100 bytes, of which 32 are incompressible.
-func (w *ledgerWorkload) putValue(key []byte) {
+func (w *ledgerWorkload) putValue(id uint64, valueBytes int) {
 	w.timestamp++
-	for offset := 0; offset < 32; offset += 8 {
+	for offset := 0; offset < valueBytes; offset += 8 {
 		binary.LittleEndian.PutUint64(w.value[offset:], w.random.Uint64())
 	}
-	w.session.Put(key, kv.Version{Timestamp: w.timestamp, Exists: true, Value: w.value})
+	w.session.Put(w.makeKey(id), kv.Version{Timestamp: w.timestamp, Exists: true, Value: w.value[:valueBytes]})
 }
 
 func (w *ledgerWorkload) putBalance(account uint64) {
-	w.putValue(w.makeKey("/balance/", account))
+	w.putValue(account, 8)
 	w.balanceTimestamps[account] = w.timestamp
 }
 
-func (w *ledgerWorkload) checkNewestVersion(b *testing.B, key []byte, expected hlc.Timestamp) {
-	if actual := w.session.Get(key, hlc.MaxTimestamp).Timestamp; actual != expected {
-		b.Fatalf("key=%x has timestamp=%d, expected %d", key, actual, expected)
+// drawAccount returns one of the accounts of a replica, of which the first leads.
+func (w *ledgerWorkload) drawAccount(replica uint64) uint64 {
+	if w.variant.isUniform {
+		return 3*w.random.Uint64N(accountsPerSession/3) + replica
 	}
-	if w.variant.reopensIterator {
-		w.session.Commit()
+	return 3*w.accounts.Uint64() + replica
+}
+
+func (w *ledgerWorkload) checkNewestVersion(b *testing.B, id uint64, expected hlc.Timestamp) {
+	if actual := w.session.Get(w.makeKey(id), hlc.MaxTimestamp).Timestamp; actual != expected {
+		b.Errorf("key=%x has timestamp=%d, expected %d", w.key, actual, expected)
 	}
 }
 
-func (w *ledgerWorkload) runTransfer(b *testing.B) {
-	if !w.variant.skipsAbsentReads {
+func (w *ledgerWorkload) runPass(b *testing.B) {
+	for range transfersPerPass {
 		for range 6 {
-			w.checkNewestVersion(b, w.makeKey("/entry/", w.random.Uint64()), 0)
+			w.checkNewestVersion(b, w.random.Uint64(), 0)
+		}
+		for range 2 {
+			account := w.drawAccount(0)
+			w.checkNewestVersion(b, account, w.balanceTimestamps[account])
 		}
 	}
-	for range 2 {
-		account := w.accounts.Uint64()
-		w.checkNewestVersion(b, w.makeKey("/balance/", account), w.balanceTimestamps[account])
+	for range w.variant.scansPerPass {
+		rowCount := 0
+		w.session.Scan(kv.Span{Start: w.makeKey(w.random.Uint64())}, w.timestamp, false, func([]byte, kv.Version) bool {
+			rowCount++
+			return rowCount < 10
+		})
 	}
-	for range 6 {
-		w.putBalance(w.accounts.Uint64())
-	}
-	for range 18 {
-		w.putValue(w.makeKey("/entry/", w.random.Uint64()))
-	}
-	for range 3 {
+	for replica := range uint64(3 * transfersPerPass) {
+		w.putBalance(w.drawAccount(replica % 3))
+		w.putBalance(w.drawAccount(replica % 3))
+		for _, valueBytes := range [...]int{32, 3, 100, 100, 100, 100} {
+			w.putValue(w.random.Uint64(), valueBytes)
+		}
 		id := kv.TransactionID{Deadline: w.timestamp, Nonce: w.random.Uint64()}
-		w.session.PutOutcome(w.makeKey("/entry/", id.Nonce), id, w.timestamp)
+		w.session.PutOutcome(w.makeKey(id.Nonce), id, w.timestamp)
 	}
 	w.session.Commit()
+}
+
+func (w *ledgerWorkload) runTransfers(b *testing.B, transferCount int) {
+	defer w.session.Close()
+	start := time.Now()
+	for index := 0; index < transferCount; index += transfersPerPass {
+		time.Sleep(time.Until(start.Add(time.Duration(index) * sessionCount * time.Second / transfersPerSecond)))
+		passStart := time.Now()
+		w.runPass(b)
+		_ = w.passNanoseconds.RecordValue(int64(time.Since(passStart)))
+	}
+}
+
+// writeCheckpoints writes metadata and flushes periodically, until stop is closed.
+func writeCheckpoints(b *testing.B, store *Store, stop <-chan struct{}) {
+	session, image := store.NewSession(), make([]byte, 256<<10)
+	defer session.Close()
+	for ticks := time.Tick(checkpointInterval); ; {
+		select {
+		case <-stop:
+			return
+		case <-ticks:
+		}
+		for group := range byte(8) {
+			session.PutMetadata([]byte{group}, image)
+		}
+		session.Commit()
+		if err := store.Flush(); err != nil {
+			b.Error(err)
+		}
+	}
 }
 
 func readProcessCPUTime(b *testing.B) time.Duration {
@@ -129,54 +185,51 @@ func waitUntilCompacted(b *testing.B, store *Store) {
 	}
 }
 
-// BenchmarkLedgerTransfer reports the process's CPU time per transfer, flushes
-// and compactions included. The cost depends on the size of the store, so fix
-// the count: -benchtime 200000x.
-func BenchmarkLedgerTransfer(b *testing.B) {
+// BenchmarkLedgerNode runs at a fixed rate. It reports the process's CPU time per
+// transfer, flushes and compactions included, and the duration of the loops'
+// passes. The cost depends on the size of the store, so fix the count:
+// -benchtime 666666x is 60 s.
+func BenchmarkLedgerNode(b *testing.B) {
 	for _, variant := range ledgerVariants {
 		b.Run(variant.name, func(b *testing.B) { runLedgerVariant(b, variant) })
 	}
 }
 
 func runLedgerVariant(b *testing.B, variant ledgerVariant) {
-	options := Options{Directory: b.TempDir(), MemtableBytes: variant.memtableBytes, CacheBytes: variant.cacheBytes}.applyDefaults()
-	latch := newFailureLatch(options.Logger)
-	pebbleOptions := makePebbleOptions(options, latch)
-	if variant.tunePebble != nil {
-		variant.tunePebble(pebbleOptions)
+	store := newStore(Options{Directory: b.TempDir(), MemtableBytes: 192 << 20, CacheBytes: 455 << 20})
+	if variant.tuneStore != nil {
+		variant.tuneStore(store)
 	}
-	store, err := openStore(options, pebbleOptions, latch)
-	requireNoError(b, err)
-	if variant.hasOneCacheSlot {
-		store.versionCache = newVersionCache(0)
-	}
-	random := rand.New(rand.NewPCG(1, 2))
-	workload := ledgerWorkload{
-		variant: variant, session: store.NewSession(), random: random, accounts: rand.NewZipf(random, 1.01, 1, accountCount-1),
-		balanceTimestamps: make([]hlc.Timestamp, accountCount), value: make([]byte, 100),
-	}
-	for account := range uint64(accountCount) {
-		workload.putBalance(account)
-		if account%100 == 99 {
-			workload.session.Commit()
-		}
+	requireNoError(b, store.openDatabase())
+	var workloads []*ledgerWorkload
+	for number := range uint64(sessionCount) {
+		workloads = append(workloads, newLedgerWorkload(store, variant, number))
 	}
 	waitUntilCompacted(b, store)
 
-	startCPUTime := readProcessCPUTime(b)
-	var maxLatency time.Duration
-	for b.Loop() {
-		start := time.Now()
-		workload.runTransfer(b)
-		maxLatency = max(maxLatency, time.Since(start))
+	startCPUTime, stop := readProcessCPUTime(b), make(chan struct{})
+	var loops, checkpointer sync.WaitGroup
+	checkpointer.Go(func() { writeCheckpoints(b, store, stop) })
+	for _, workload := range workloads {
+		loops.Go(func() { workload.runTransfers(b, b.N/sessionCount) })
 	}
+	loops.Wait()
+	close(stop)
+	checkpointer.Wait()
 	waitUntilCompacted(b, store)
+
 	b.ReportMetric(float64((readProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
-	b.ReportMetric(maxLatency.Seconds()*1000, "max-ms")
+	passes := workloads[0].passNanoseconds
+	for _, workload := range workloads[1:] {
+		passes.Merge(workload.passNanoseconds)
+	}
+	b.ReportMetric(passes.Mean()/transfersPerPass/1000, "loop-µs/op")
+	b.ReportMetric(float64(passes.ValueAtQuantile(99))/1000, "pass-p99-µs")
+	b.ReportMetric(float64(passes.ValueAtQuantile(99.9))/1000, "pass-p99.9-µs")
+	b.ReportMetric(float64(passes.Max())/1000, "pass-max-µs")
 	total := store.db.Metrics().Total()
 	b.ReportMetric(float64(total.TablesSize>>20), "stored-MiB")
 	b.ReportMetric(float64((total.TableBytesFlushed+total.TableBytesCompacted)>>20), "written-MiB")
-	workload.session.Close()
 	requireNoError(b, store.Close())
 }
 

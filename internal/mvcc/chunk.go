@@ -59,9 +59,8 @@ func (s *Session) Import(chunk []byte) error {
 	if err != nil {
 		return fmt.Errorf("import chunk with chunk_bytes=%d: %w", len(chunk), err)
 	}
-	s.store.versionCache.invalidateAll()
 	for _, row := range rows {
-		s.putRow(row.key, row.value)
+		s.batch.putRow(row.key, row.value)
 	}
 	return nil
 }

@@ -15,10 +15,8 @@ var comparer = &pebble.Comparer{
 	Equal:                bytes.Equal,
 	ComparePointSuffixes: bytes.Compare,
 	CompareRangeSuffixes: bytes.Compare,
-	AbbreviatedKey: func(key []byte) uint64 {
-		return pebble.DefaultComparer.AbbreviatedKey(key[:splitKey(key)])
-	},
-	Separator: appendSeparator,
+	AbbreviatedKey:       abbreviateKey,
+	Separator:            appendSeparator,
 	// Only the last index entry of a table would be shortened.
 	Successor: func(buffer, key []byte) []byte {
 		if len(key) == 0 {
@@ -36,6 +34,21 @@ func splitKey(key []byte) int {
 		return 0
 	}
 	return max(0, len(key)-int(key[len(key)-1]))
+}
+
+func getPrefix(key []byte) []byte { return key[:splitKey(key)] }
+
+// makePrefixSuccessor returns the lowest key above all that have prefix.
+func makePrefixSuccessor(prefix []byte) []byte { return comparer.ImmediateSuccessor(nil, prefix) }
+
+// abbreviateKey returns an integer that never decreases with the key.
+func abbreviateKey(key []byte) uint64 { return pebble.DefaultComparer.AbbreviatedKey(getPrefix(key)) }
+
+func chooseHigherKey(left, right []byte) []byte {
+	if compareKeys(left, right) < 0 {
+		return right
+	}
+	return left
 }
 
 func compareKeys(left, right []byte) int {

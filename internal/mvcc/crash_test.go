@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -19,7 +20,7 @@ const rowsPerBatch = 3
 var batchCountKey = []byte("batch_count")
 
 // commitNumberedBatch commits rows and metadata that checkBatchPrefix recognizes.
-// Every 50th batch is larger than a memtable, so Pebble queues it separately.
+// Every 50th batch is larger than the write buffer.
 func commitNumberedBatch(session *Session, batchNumber int) {
 	value := make([]byte, 500)
 	if batchNumber%50 == 0 {
@@ -59,13 +60,29 @@ func checkBatchPrefix(t *testing.T, fs vfs.FS, flushedCount int) {
 	requireEqual(t, "row_count", rowCount, batchCount*rowsPerBatch)
 }
 
+// linkGuardFS keeps Link apart from CrashClone. MemFS.Link takes a read lock
+// twice, so the two can deadlock.
+type linkGuardFS struct {
+	vfs.FS
+	mutex sync.Mutex
+}
+
+func (fs *linkGuardFS) Link(oldName, newName string) error {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.FS.Link(oldName, newName)
+}
+
 func TestCrashKeepsFlushedBatchesAndAPrefixOfTheRest(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	fs := vfs.NewCrashableMem()
-	store, session := openTestSession(t, fs)
+	linkGuard := &linkGuardFS{FS: fs}
+	store, first := openTestSession(t, linkGuard)
+	sessions := []*Session{first, store.NewSession()}
+	defer sessions[1].Close()
 	flushedCount := 0
 	for batchNumber := 1; batchNumber <= 400; batchNumber++ {
-		commitNumberedBatch(session, batchNumber)
+		commitNumberedBatch(sessions[batchNumber%len(sessions)], batchNumber)
 		isFlushed := random.IntN(30) == 0
 		if isFlushed {
 			requireNoError(t, store.Flush())
@@ -73,7 +90,10 @@ func TestCrashKeepsFlushedBatchesAndAPrefixOfTheRest(t *testing.T) {
 		}
 		if isFlushed || batchNumber%15 == 1 {
 			crash := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}
-			checkBatchPrefix(t, fs.CrashClone(crash), flushedCount)
+			linkGuard.mutex.Lock()
+			crashed := fs.CrashClone(crash)
+			linkGuard.mutex.Unlock()
+			checkBatchPrefix(t, crashed, flushedCount)
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package mvcc
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -11,12 +9,10 @@ import (
 // maxSkipsPerChunk bounds the time of a ReadChunk that finds few rows.
 const maxSkipsPerChunk = 16 << 10
 
-// Exporter reads versions and outcomes as of its creation. It holds a Pebble
-// snapshot, not an iterator, so a slow receiver pins no memtable.
+// Exporter reads versions and outcomes as of its creation.
 type Exporter struct {
-	store    *Store
-	snapshot *pebble.Snapshot
-	since    hlc.Timestamp
+	view  *storeView
+	since hlc.Timestamp
 	// remaining is the keys not yet exported.
 	remaining []bounds
 }
@@ -25,7 +21,7 @@ type Exporter struct {
 // sorted. It omits versions whose timestamp, and outcomes whose transaction
 // deadline, is below since. It must be closed before the store.
 func (s *Store) NewExporter(spans []kv.Span, since hlc.Timestamp) *Exporter {
-	return &Exporter{store: s, snapshot: s.db.NewSnapshot(), since: since, remaining: makeReplicatedBounds(spans)}
+	return &Exporter{view: s.openView(), since: since, remaining: makeReplicatedBounds(spans)}
 }
 
 // ReadChunk returns the next rows, for Session.Import. The chunk ends with the
@@ -34,7 +30,7 @@ func (s *Store) NewExporter(spans []kv.Span, since hlc.Timestamp) *Exporter {
 func (e *Exporter) ReadChunk(targetBytes int) (chunk []byte, done bool, err error) {
 	writer := chunkWriter{targetBytes: targetBytes}
 	for len(e.remaining) > 0 && !writer.isFull() {
-		err := e.store.iterateBounds(e.snapshot, e.remaining[0], func(iterator *pebble.Iterator) error {
+		err := e.view.iterateBounds(e.remaining[0], func(iterator *mergedIterator) error {
 			return e.exportRows(iterator, &writer)
 		})
 		if err != nil {
@@ -45,7 +41,7 @@ func (e *Exporter) ReadChunk(targetBytes int) (chunk []byte, done bool, err erro
 }
 
 // exportRows consumes the first remaining bounds until the chunk is full.
-func (e *Exporter) exportRows(iterator *pebble.Iterator, writer *chunkWriter) error {
+func (e *Exporter) exportRows(iterator *mergedIterator, writer *chunkWriter) error {
 	for valid := iterator.First(); valid; {
 		if writer.isFull() {
 			e.remaining[0].lower = copyBytes(iterator.Key())
@@ -74,7 +70,7 @@ func (e *Exporter) exportRows(iterator *pebble.Iterator, writer *chunkWriter) er
 }
 
 // Close releases the snapshot.
-func (e *Exporter) Close() { _ = e.store.latch.recordError(e.snapshot.Close()) }
+func (e *Exporter) Close() { e.view.closeView() }
 
 // chunkWriter builds one chunk.
 type chunkWriter struct {

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// failedCreateDelay paces Pebble, which retries a failed flush without backoff.
+// failedCreateDelay paces Pebble, which retries a failed compaction without backoff.
 const failedCreateDelay = time.Millisecond
 
 // failStopFS refuses all writes once the store has failed. The disk then stays

@@ -34,7 +34,7 @@ func requireStorageError(t *testing.T, err, cause error) {
 	requireErrorIs(t, err, cause)
 }
 
-func TestThrottleBoundsMemoryAndEndsWhenTheFlushFails(t *testing.T) {
+func TestBackPressureBoundsMemoryAndEndsWhenTheFlushFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		releaseFlush := make(chan struct{})
 		store := openSmallStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -54,7 +54,9 @@ func TestThrottleBoundsMemoryAndEndsWhenTheFlushFails(t *testing.T) {
 			})
 		}()
 		time.Sleep(time.Second) // Virtual time: it passes only once the writer is blocked.
-		if queuedBytes, limit := store.db.Metrics().MemTable.Size, (maxQueuedMemtables+4)*store.throttle.memtableBytes; queuedBytes > limit {
+		buffers := store.buffers.Load()
+		queuedBytes := buffers.active.usedBytes.Load() + buffers.sealed.usedBytes.Load()
+		if limit := 2*stallFactor*store.options.MemtableBytes + 100<<10; queuedBytes > limit {
 			t.Errorf("queued_bytes=%d exceeds %d", queuedBytes, limit)
 		}
 		close(releaseFlush)

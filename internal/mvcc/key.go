@@ -3,6 +3,7 @@ package mvcc
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
@@ -55,6 +56,29 @@ func appendOutcomeKey(buffer, recordKey []byte, id kv.TransactionID) []byte {
 // bounds is the Pebble keys in [lower, upper).
 type bounds struct {
 	lower, upper []byte
+}
+
+func (b bounds) isEmpty() bool { return compareKeys(b.lower, b.upper) >= 0 }
+
+func (b bounds) intersect(other bounds) bounds {
+	if compareKeys(other.upper, b.upper) < 0 {
+		b.upper = other.upper
+	}
+	return bounds{lower: chooseHigherKey(b.lower, other.lower), upper: b.upper}
+}
+
+// mergeBounds sorts a non-empty list in place and joins the bounds that touch.
+func mergeBounds(list []bounds) []bounds {
+	slices.SortFunc(list, func(left, right bounds) int { return compareKeys(left.lower, right.lower) })
+	merged := list[:1]
+	for _, keys := range list[1:] {
+		if last := &merged[len(merged)-1]; compareKeys(keys.lower, last.upper) <= 0 {
+			last.upper = chooseHigherKey(last.upper, keys.upper)
+		} else {
+			merged = append(merged, keys)
+		}
+	}
+	return merged
 }
 
 // makeBounds returns the bounds of a span, which must not be empty.

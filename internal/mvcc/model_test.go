@@ -82,11 +82,20 @@ type modelMachine struct {
 	store   *Store
 	session *Session
 	model   storeModel
+	// flushSteps are the remaining steps of a flush in progress.
+	flushSteps []func()
 }
 
+// openStore returns a store that flushes only when the machine says so, into
+// several tables.
 func (m *modelMachine) openStore(t *rapid.T) {
-	m.store = openSmallStore(t, m.fs)
-	m.session = m.store.NewSession()
+	options := makeSmallOptions(m.fs)
+	options.MemtableBytes = 1 << 30
+	store, err := Open(options)
+	requireNoError(t, err)
+	store.splitter.targetBytes = 8 << 10
+	store.goroutines.Wait()
+	m.store, m.session = store, store.NewSession()
 }
 
 func (m *modelMachine) closeStore(t *rapid.T) {
@@ -179,9 +188,11 @@ func (m *modelMachine) deleteAndCheckRows(t *rapid.T, matches func(modelKey) boo
 }
 
 func (m *modelMachine) clearSpan(t *rapid.T) {
-	span := spanGenerator.Draw(t, "span")
-	m.session.ClearSpans([]kv.Span{span})
-	m.deleteAndCheckRows(t, func(row modelKey) bool { return span.Contains([]byte(row.key)) })
+	spans := rapid.SliceOfN(spanGenerator, 1, 3).Draw(t, "spans")
+	m.session.ClearSpans(spans)
+	m.deleteAndCheckRows(t, func(row modelKey) bool {
+		return slices.ContainsFunc(spans, func(span kv.Span) bool { return span.Contains([]byte(row.key)) })
+	})
 }
 
 // reimportSpans exports all but one span, clears the store, and imports the chunks.
@@ -198,7 +209,9 @@ func (m *modelMachine) reimportSpans(t *rapid.T) {
 	exporter := m.store.NewExporter(spans, since)
 	defer exporter.Close()
 	m.session.ClearSpans([]kv.Span{{}})
-	m.flushStore(t)
+	if rapid.Bool().Draw(t, "flushes") {
+		m.flushStore(t)
+	}
 	for _, chunk := range readAllChunks(t, exporter, targetBytes) {
 		requireNoError(t, m.session.Import(chunk))
 	}
@@ -237,7 +250,48 @@ func (m *modelMachine) checkMetadata(t *rapid.T) {
 	requireEqual(t, "metadata rows", actual, expected)
 }
 
+// sortBuffer adds sorted runs, as the background sort does.
+func (m *modelMachine) sortBuffer(t *rapid.T) {
+	for range rapid.IntRange(1, runsPerMerge).Draw(t, "run_count") {
+		m.putVersions(t)
+		m.session.Commit()
+		m.store.buffers.Load().active.sortRows(false)
+	}
+}
+
+func (m *modelMachine) growIndex(*rapid.T) {
+	m.store.buffers.Load().active.index.appendTable(newHashTable(0))
+}
+
+// stepFlush lets the other operations run between the steps of a flush.
+func (m *modelMachine) stepFlush(t *rapid.T) {
+	if len(m.flushSteps) == 0 {
+		m.putVersions(t)
+		m.session.Commit()
+		buffer := m.store.buffers.Load().active
+		var paths []string
+		m.flushSteps = []func(){m.store.sealActiveBuffer, func() {
+			var err error
+			paths, err = m.store.writeTables(buffer)
+			requireNoError(t, err)
+		}, func() { requireNoError(t, m.store.ingestTables(paths)) }, m.store.releaseSealedBuffer}
+	}
+	m.flushSteps[0]()
+	m.flushSteps = m.flushSteps[1:]
+	m.checkAllKeys(t)
+}
+
+func (m *modelMachine) checkAllKeys(t *rapid.T) {
+	for _, key := range m.model.listKeys(kv.Span{}) {
+		m.checkVersion(t, []byte(key), hlc.MaxTimestamp)
+	}
+}
+
 func (m *modelMachine) flushStore(t *rapid.T) {
+	for _, step := range m.flushSteps {
+		step()
+	}
+	m.flushSteps = nil
 	m.session.Commit()
 	requireNoError(t, m.store.Flush())
 }
@@ -266,7 +320,8 @@ func TestStoreMatchesModel(t *testing.T) {
 			"putVersions": machine.putVersions, "putOutcome": machine.putOutcome, "writeMetadata": machine.writeMetadata,
 			"checkGet": machine.checkGet, "checkScan": machine.checkScan, "checkFindNewerKey": machine.checkFindNewerKey,
 			"checkMetadata": machine.checkMetadata, "clearSpan": machine.clearSpan, "reimportSpans": machine.reimportSpans,
-			"flushStore": machine.flushStore, "reopenStore": machine.reopenStore,
+			"flushStore": machine.flushStore, "reopenStore": machine.reopenStore, "sortBuffer": machine.sortBuffer,
+			"growIndex": machine.growIndex, "stepFlush": machine.stepFlush, "stepFlushAgain": machine.stepFlush,
 		})
 	})
 }

@@ -13,9 +13,13 @@ import (
 const (
 	defaultCacheBytes    = 256 << 20
 	defaultMemtableBytes = 32 << 20
-	// minMemtableBytes leaves room for the skiplists' own nodes.
-	minMemtableBytes    = 16 << 10
-	maxWriteBufferBytes = 256 << 10
+	minMemtableBytes     = 16 << 10
+	maxFileBufferBytes   = 256 << 10
+	// The key filter and the version cache take up to CacheBytes divided by these.
+	keyFilterDivisor    = 2
+	versionCacheDivisor = 8
+	// levelZeroDepth is how many flushes one compaction merges.
+	levelZeroDepth = 16
 )
 
 // Options configures a Store.
@@ -23,9 +27,11 @@ type Options struct {
 	Directory string
 	// FS is the file system; nil is the disk.
 	FS vfs.FS
-	// CacheBytes limits the block cache, which grows on use; 0 is 256 MiB.
+	// CacheBytes limits the block cache; 0 is 256 MiB. The key filter and the
+	// version cache add up to 5/8 as much. All three grow on use.
 	CacheBytes int64
-	// MemtableBytes limits one memtable, which grows on use; 0 is 32 MiB.
+	// MemtableBytes is the size at which the write buffer is flushed; 0 is 32 MiB.
+	// It grows on use. A slow disk lets the buffers reach 4 times as much.
 	MemtableBytes uint64
 	// Logger may be nil.
 	Logger *slog.Logger
@@ -47,7 +53,7 @@ func (o Options) applyDefaults() Options {
 func makePebbleOptions(options Options, latch *failureLatch) *pebble.Options {
 	memtableBytes := int64(options.MemtableBytes)
 	result := &pebble.Options{
-		FS:            bufferedFS{FS: newFailStopFS(options.FS, latch), bufferBytes: int(min(memtableBytes/8, maxWriteBufferBytes))},
+		FS:            bufferedFS{FS: newFailStopFS(options.FS, latch), bufferBytes: int(min(memtableBytes/8, maxFileBufferBytes))},
 		Logger:        latch,
 		EventListener: latch.newEventListener(),
 		Comparer:      comparer,
@@ -55,18 +61,19 @@ func makePebbleOptions(options Options, latch *failureLatch) *pebble.Options {
 		// another goroutine, which costs a quarter more CPU in total.
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		DisableWAL:         true,
-		// Pebble charges the current and the recycled memtable to the cache.
-		CacheSize:                  options.CacheBytes + 2*memtableBytes,
-		MemTableSize:               options.MemtableBytes,
-		L0CompactionThreshold:      8,
-		LBaseMaxBytes:              8 * memtableBytes,
+		CacheSize:          options.CacheBytes + 2*minMemtableBytes,
+		// Rows arrive only by ingestion, so Pebble's memtable stays empty.
+		MemTableSize: minMemtableBytes,
+		// Pebble compacts at half as many sublevels as this threshold.
+		L0CompactionThreshold:      2 * levelZeroDepth,
+		LBaseMaxBytes:              levelZeroDepth * memtableBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-		// Pebble's own write stall never ends after a failed flush, so
-		// writeThrottle replaces it.
-		MemTableStopWritesThreshold: math.MaxInt32,
-		L0StopWritesThreshold:       math.MaxInt32,
+		// Store.waitForCompactions replaces Pebble's write stall.
+		L0StopWritesThreshold: math.MaxInt32,
 	}
-	result.TargetFileSizes[0] = memtableBytes / 2
+	result.Experimental.L0CompactionConcurrency = 2 * levelZeroDepth
+	result.Experimental.CompactionDebtConcurrency = 4 * levelZeroDepth * options.MemtableBytes
+	result.TargetFileSizes[0] = memtableBytes / tablesPerBuffer
 	result.Levels[0].BlockSize = 16 << 10
 	result.Levels[0].IndexBlockSize = 256 << 10
 	result.Experimental.ReadSamplingMultiplier = -1

@@ -3,8 +3,6 @@ package mvcc
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
@@ -16,7 +14,7 @@ const maxStepsBeforeSeek = 4
 // Scan visits the keys of span that exist as of at, until visit returns false.
 // visit may use the session; the scan does not see its writes.
 func (s *Session) Scan(span kv.Span, at hlc.Timestamp, reverse bool, visit func(key []byte, version kv.Version) (more bool)) {
-	s.iterateVersions(span, func(iterator *pebble.Iterator) error { return scanVersions(iterator, at, reverse, visit) })
+	s.iterateVersions(span, func(iterator *mergedIterator) error { return scanVersions(iterator, at, reverse, visit) })
 }
 
 // FindNewerKey returns a key of span that has a version or a deletion above after.
@@ -27,7 +25,7 @@ func (s *Session) FindNewerKey(span kv.Span, after hlc.Timestamp) (key []byte, f
 		}
 		return copyBytes(span.Start), true
 	}
-	s.iterateVersions(span, func(iterator *pebble.Iterator) error {
+	s.iterateVersions(span, func(iterator *mergedIterator) error {
 		for valid := iterator.First(); valid; valid = iterator.NextPrefix() {
 			row, err := decodeRowKey(iterator.Key())
 			if err != nil {
@@ -47,38 +45,33 @@ func isPointSpan(span kv.Span) bool {
 	return len(span.End) == len(span.Start)+1 && span.End[len(span.Start)] == 0 && bytes.HasPrefix(span.End, span.Start)
 }
 
-func (s *Session) iterateVersions(span kv.Span, read func(*pebble.Iterator) error) {
+func (s *Session) iterateVersions(span kv.Span, read func(*mergedIterator) error) {
 	s.commitWrites()
 	if !span.IsEmpty() {
-		s.store.latch.panicOnError(s.store.iterateBounds(s.store.db, makeBounds(keyspaceVersion, span), read))
+		// The buffers come first, so that Pebble has whatever has left them.
+		buffers := s.store.buffers.Load().getViews()
+		s.store.latch.panicOnError(iterateBounds(s.store.latch, buffers, s.store.db, makeBounds(keyspaceVersion, span), read))
 	}
 }
 
 // readVersion decodes the iterator's row. The caller owns its Value.
-func readVersion(iterator *pebble.Iterator) (kv.Version, error) {
-	row, err := decodeRowKey(iterator.Key())
-	if err != nil {
-		return kv.Version{}, err
-	}
+func readVersion(iterator *mergedIterator) (kv.Version, error) {
 	value, err := iterator.ValueAndErr()
 	if err != nil {
 		return kv.Version{}, err
 	}
-	version, err := decodeVersion(row.timestamp, value)
-	version.Value = copyBytes(version.Value)
-	return version, err
+	return copyVersion(iterator.Key(), value)
 }
 
-// versionScan is one call of Scan. A seek clears the iterator's error, so no
-// seek may follow a failed step.
+// versionScan is one call of Scan.
 type versionScan struct {
-	iterator  *pebble.Iterator
+	iterator  *mergedIterator
 	at        hlc.Timestamp
 	visit     func(key []byte, version kv.Version) (more bool)
 	keyBuffer []byte
 }
 
-func scanVersions(iterator *pebble.Iterator, at hlc.Timestamp, reverse bool, visit func([]byte, kv.Version) bool) error {
+func scanVersions(iterator *mergedIterator, at hlc.Timestamp, reverse bool, visit func([]byte, kv.Version) bool) error {
 	scan := versionScan{iterator: iterator, at: at, visit: visit}
 	if reverse {
 		return scan.scanReverse()

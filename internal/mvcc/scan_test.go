@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/hlc"
@@ -29,8 +28,8 @@ func TestScanCostDoesNotGrowWithHistory(t *testing.T) {
 		for _, reverse := range []bool{false, true} {
 			var actual []scannedRow
 			var pointCount uint64
-			session.iterateVersions(kv.Span{}, func(iterator *pebble.Iterator) error {
-				defer func() { pointCount = iterator.Stats().InternalStats.PointCount }()
+			session.iterateVersions(kv.Span{}, func(iterator *mergedIterator) error {
+				defer func() { pointCount = iterator.tables.Stats().InternalStats.PointCount }()
 				return scanVersions(iterator, at, reverse, func(key []byte, version kv.Version) bool {
 					actual = append(actual, scannedRow{string(key), version})
 					return true
@@ -58,6 +57,9 @@ func TestBloomFiltersServeReadsOfAbsentKeys(t *testing.T) {
 		session.Put(fmt.Appendf(nil, "%d-present", index), makeVersion(1, "value"))
 	}
 	session.Commit()
+	requireNoError(t, store.Flush())
+	store.goroutines.Wait()
+	store.keyFilter.finishLoading(false)
 	keys := makeBounds(keyspaceVersion, kv.Span{})
 	requireNoError(t, store.db.Compact(t.Context(), keys.lower, keys.upper, false))
 	for index := range keyCount {

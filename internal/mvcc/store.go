@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,41 +18,67 @@ const formatVersion = 1
 
 var formatVersionKey = appendPrefix(nil, keyspaceFormat, nil)
 
-// Store is the Pebble database of one node.
+// Store is the write buffers and the Pebble database of one node.
 type Store struct {
-	db           *pebble.DB
-	latch        *failureLatch
-	throttle     writeThrottle
-	versionCache *versionCache
+	options       Options
+	pebbleOptions *pebble.Options
+	db            *pebble.DB
+	latch         *failureLatch
+	buffers       atomic.Pointer[bufferSet]
+	keyFilter     *keyFilter
+	versionCache  *versionCache
+	// tableGeneration increases after each flush and compaction.
+	tableGeneration atomic.Uint64
+
+	// flushMutex serializes flushes and guards splitter.
+	flushMutex sync.Mutex
+	splitter   tableSplitter
+
+	sortTask, flushTask backgroundTask
+	goroutines          sync.WaitGroup
+	isClosing           atomic.Bool
 }
 
 // Open opens or creates the store in options.Directory. It refuses an unknown
 // format version. The error matches ErrCorrupt if the store is damaged.
 func Open(options Options) (*Store, error) {
-	options = options.applyDefaults()
-	latch := newFailureLatch(options.Logger)
-	store, err := openStore(options, makePebbleOptions(options, latch), latch)
-	if err != nil {
+	store := newStore(options)
+	if err := store.openDatabase(); err != nil {
 		return nil, fmt.Errorf("open store in directory=%q: %w", options.Directory, err)
 	}
 	return store, nil
 }
 
-func openStore(options Options, pebbleOptions *pebble.Options, latch *failureLatch) (*Store, error) {
-	db, err := pebble.Open(options.Directory, pebbleOptions)
+func newStore(options Options) *Store {
+	options = options.applyDefaults()
+	s := &Store{
+		options:      options,
+		latch:        newFailureLatch(options.Logger),
+		keyFilter:    newKeyFilter(options.CacheBytes / keyFilterDivisor),
+		splitter:     tableSplitter{targetBytes: options.MemtableBytes / tablesPerBuffer},
+		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
+	}
+	s.pebbleOptions = makePebbleOptions(options, s.latch)
+	s.pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { s.tableGeneration.Add(1) }
+	s.buffers.Store(&bufferSet{active: newWriteBuffer(0)})
+	s.sortTask = backgroundTask{run: s.sortActiveBuffer, goroutines: &s.goroutines}
+	s.flushTask = backgroundTask{run: s.flushFullBuffer, goroutines: &s.goroutines}
+	return s
+}
+
+func (s *Store) openDatabase() (err error) {
+	s.pebbleOptions.EnsureDefaults()
+	if s.db, err = pebble.Open(s.options.Directory, s.pebbleOptions); err != nil {
+		return s.latch.recordError(err)
+	}
+	if err = s.latch.recordError(removeStagedTables(s.pebbleOptions.FS, s.options.Directory)); err == nil {
+		err = s.checkFormatVersion()
+	}
 	if err != nil {
-		return nil, latch.recordError(err)
+		return errors.Join(err, s.db.Close())
 	}
-	store := &Store{
-		db:           db,
-		latch:        latch,
-		throttle:     writeThrottle{db: db, latch: latch, memtableBytes: options.MemtableBytes},
-		versionCache: newVersionCache(options.CacheBytes),
-	}
-	if err := store.checkFormatVersion(); err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	return store, nil
+	s.goroutines.Go(func() { _ = s.latch.recordError(s.keyFilter.loadKeys(s.db, s.isClosing.Load)) })
+	return nil
 }
 
 // checkFormatVersion writes the version to a new store. That needs no flush:
@@ -62,30 +90,21 @@ func (s *Store) checkFormatVersion() error {
 	case err != nil:
 		return err
 	case !found:
-		return s.latch.recordError(s.db.Set(formatVersionKey, expected, pebble.NoSync))
+		var first batch
+		first.putRow(formatVersionKey, expected)
+		return s.commitBatch(first.operations)
 	case !bytes.Equal(stored, expected):
 		return fmt.Errorf("store has format_version=%d, expected %d", stored, expected)
 	}
 	return nil
 }
 
-// Close releases the store without flushing it. It returns the store's failure,
-// if there was one.
-func (s *Store) Close() error { return s.latch.recordError(s.db.Close()) }
-
-// Flush blocks until everything committed before the call is durable.
-func (s *Store) Flush() error {
-	if err := s.latch.getError(); err != nil {
-		return err
-	}
-	flushed, err := s.db.AsyncFlush()
-	if err == nil {
-		select {
-		case <-flushed:
-		case <-s.latch.failed:
-		}
-	}
-	return s.latch.recordError(err)
+// Close releases the store without starting a flush. It returns the store's
+// failure, if there was one.
+func (s *Store) Close() error {
+	s.isClosing.Store(true)
+	s.goroutines.Wait()
+	return s.latch.recordError(s.db.Close())
 }
 
 // GetMetadata returns the committed value of a metadata key.
@@ -93,23 +112,28 @@ func (s *Store) GetMetadata(key []byte) (value []byte, found bool, err error) {
 	return s.getValue(appendPrefix(nil, keyspaceMetadata, key))
 }
 
+// getValue reads a key that has no suffix.
 func (s *Store) getValue(encodedKey []byte) (value []byte, found bool, err error) {
-	value, closer, err := s.db.Get(encodedKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, s.latch.getError()
-	}
-	if err != nil {
-		return nil, false, s.latch.recordError(err)
-	}
-	value = copyBytes(value)
-	return value, true, s.latch.recordError(closer.Close())
+	view := s.openView()
+	defer view.closeView()
+	err = view.iterateBounds(bounds{lower: encodedKey, upper: makePrefixSuccessor(encodedKey)}, func(iterator *mergedIterator) error {
+		if found = iterator.First(); !found {
+			return nil
+		}
+		stored, err := iterator.ValueAndErr()
+		value = copyBytes(stored)
+		return err
+	})
+	return value, found, err
 }
 
 // ScanMetadata visits the committed metadata whose key starts with prefix, in
 // key order, until visit returns an error. visit owns the slices.
 func (s *Store) ScanMetadata(prefix []byte, visit func(key, value []byte) error) error {
 	var visitErr error
-	err := s.iterateBounds(s.db, makeBounds(keyspaceMetadata, makePrefixSpan(prefix)), func(iterator *pebble.Iterator) error {
+	view := s.openView()
+	defer view.closeView()
+	err := view.iterateBounds(makeBounds(keyspaceMetadata, makePrefixSpan(prefix)), func(iterator *mergedIterator) error {
 		for valid := iterator.First(); valid && visitErr == nil; valid = iterator.Next() {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
@@ -130,15 +154,4 @@ func makePrefixSpan(prefix []byte) kv.Span {
 		}
 	}
 	return kv.Span{Start: prefix}
-}
-
-// iterateBounds passes a new iterator to read and closes it, also on a panic.
-// An error of read or of the iterator fails the store.
-func (s *Store) iterateBounds(reader pebble.Reader, keys bounds, read func(*pebble.Iterator) error) (err error) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper})
-	if err != nil {
-		return s.latch.recordError(err)
-	}
-	defer func() { err = s.latch.recordError(iterator.Close()) }()
-	return s.latch.recordError(read(iterator))
 }

@@ -93,7 +93,7 @@ func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
 	fs := vfs.NewMem()
 	store := openSmallStore(t, fs)
 	requireNoError(t, store.db.Set(formatVersionKey, []byte{formatVersion + 1}, pebble.NoSync))
-	requireNoError(t, errors.Join(store.Flush(), store.Close()))
+	requireNoError(t, errors.Join(store.db.Flush(), store.Close()))
 	_, err := Open(makeSmallOptions(fs))
 	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format_version") {
 		t.Fatalf("error=%v, expected one that names format_version and is not ErrCorrupt", err)

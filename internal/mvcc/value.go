@@ -33,6 +33,17 @@ func decodeVersion(timestamp hlc.Timestamp, encoded []byte) (kv.Version, error) 
 	return kv.Version{Timestamp: timestamp, Exists: true, Value: encoded[1:]}, nil
 }
 
+// copyVersion decodes the Pebble key and value of a version. The caller owns its Value.
+func copyVersion(encodedKey, encodedValue []byte) (kv.Version, error) {
+	key, err := decodeRowKey(encodedKey)
+	if err != nil {
+		return kv.Version{}, err
+	}
+	version, err := decodeVersion(key.timestamp, encodedValue)
+	version.Value = copyBytes(version.Value)
+	return version, err
+}
+
 func appendOutcomeValue(buffer []byte, commitTimestamp hlc.Timestamp) []byte {
 	return binary.BigEndian.AppendUint64(buffer, uint64(commitTimestamp))
 }

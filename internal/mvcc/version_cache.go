@@ -2,99 +2,112 @@ package mvcc
 
 import (
 	"bytes"
-	"hash/maphash"
+	"math/rand/v2"
+	"slices"
 	"sync"
-	"sync/atomic"
-
-	"github.com/lemonfield-pay/parakv/internal/hlc"
-	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
 const (
-	// cacheBytesPerSlot sizes the version cache from Options.CacheBytes. A full
-	// slot takes less than a tenth of that.
-	cacheBytesPerSlot = 4 << 10
-	// maxCachedBytes limits the key and value of one slot.
-	maxCachedBytes = 256
+	cachedRowBytes = 128
+	slotsPerBucket = 6
 )
 
-// versionCache holds the newest version of keys that were read recently. A hot
-// key is in every level, so no bloom filter shortens its lookup in Pebble.
+// cachedRow holds a row of up to cachedRowBytes.
+type cachedRow [cachedRowBytes]byte
+
+// versionCache holds the newest flushed version of keys that were read. A hot
+// key is in every table, so no filter shortens its lookup in Pebble. The flush
+// maintains the cache, so that a commit does not touch it.
 //
-// Invariant: a valid slot holds the newest version of its key, buffered writes
-// included. It relies on one session at a time using a key. The cache is
-// direct-mapped, and shared so that a key may move between sessions.
+// Invariant: a cached row exists, and is at least as new as its key's versions
+// in the buffers whose flush has finished. While a buffer clears a span, the
+// cache is not used for that span, and the buffer's flush empties it.
 type versionCache struct {
-	seed  maphash.Seed
-	slots []versionSlot
-	// generation is positive. A slot is valid only in the generation that filled it.
-	generation atomic.Uint64
+	buckets []cacheBucket
+	// rows are apart from the buckets, so that a miss reads one cache line and
+	// unused rows take no physical memory.
+	rows [][slotsPerBucket]cachedRow
 }
 
-type versionSlot struct {
-	mutex      sync.Mutex
-	generation uint64
-	keyHash    uint64
-	key        []byte
-	version    kv.Version
+type cacheBucket struct {
+	mutex sync.Mutex
+	// tags are zero for a free slot.
+	tags [slotsPerBucket]uint32
 }
 
-func newVersionCache(cacheBytes int64) *versionCache {
-	cache := &versionCache{seed: maphash.MakeSeed(), slots: make([]versionSlot, max(cacheBytes/cacheBytesPerSlot, 1))}
-	cache.invalidateAll()
-	return cache
+func newVersionCache(capacityBytes int64) *versionCache {
+	bucketCount := max(capacityBytes/(slotsPerBucket*cachedRowBytes), 1)
+	return &versionCache{buckets: make([]cacheBucket, bucketCount), rows: make([][slotsPerBucket]cachedRow, bucketCount)}
 }
 
-func (c *versionCache) invalidateAll() { c.generation.Add(1) }
+func makeCacheTag(hash uint64) uint32 { return uint32(hash>>32) | 1 }
 
-// lockSlot locks the slot of key and reports whether it holds key.
-func (c *versionCache) lockSlot(key []byte) (slot *versionSlot, keyHash uint64, holdsKey bool) {
-	keyHash = maphash.Bytes(c.seed, key)
-	slot = &c.slots[keyHash%uint64(len(c.slots))]
-	slot.mutex.Lock()
-	return slot, keyHash, slot.keyHash == keyHash && slot.generation == c.generation.Load() && bytes.Equal(slot.key, key)
-}
-
-// getVersion returns a copy of the newest version, if it is at or below at.
-func (c *versionCache) getVersion(key []byte, at hlc.Timestamp) (kv.Version, bool) {
-	slot, _, holdsKey := c.lockSlot(key)
-	defer slot.mutex.Unlock()
-	if !holdsKey || slot.version.Timestamp > at {
-		return kv.Version{}, false
+// lockBucket returns the locked bucket of prefix and its rows. slot is the index
+// of prefix in them, or -1.
+func (c *versionCache) lockBucket(prefix hashedPrefix) (bucket *cacheBucket, rows *[slotsPerBucket]cachedRow, slot int) {
+	index := scaleHash(prefix.hash, len(c.buckets))
+	bucket, rows = &c.buckets[index], &c.rows[index]
+	bucket.mutex.Lock()
+	for slot := range bucket.tags {
+		if bucket.tags[slot] == makeCacheTag(prefix.hash) && prefix.matchesRow(rows[slot][:]) {
+			return bucket, rows, slot
+		}
 	}
-	version := slot.version
-	version.Value = copyBytes(version.Value)
-	return version, true
+	return bucket, rows, -1
 }
 
-// insertVersion caches a version that was just read as the newest of key.
-func (c *versionCache) insertVersion(key []byte, version kv.Version) {
-	if len(key) > maxCachedBytes {
+// copyRow returns the row of prefix in output, or nil.
+func (c *versionCache) copyRow(output *cachedRow, prefix hashedPrefix) row {
+	bucket, rows, slot := c.lockBucket(prefix)
+	defer bucket.mutex.Unlock()
+	if slot < 0 {
+		return nil
+	}
+	*output = rows[slot]
+	return output[:]
+}
+
+// insertRow caches the newest row of prefix in Pebble and the sealed buffer.
+// isCurrent reports that no buffer was sealed since that was read. It is called
+// under the lock, so the next flush finds the row.
+func (c *versionCache) insertRow(prefix hashedPrefix, newest row, isCurrent func() bool) {
+	if !fitsCachedRow(newest) {
 		return
 	}
-	slot, keyHash, _ := c.lockSlot(key)
-	defer slot.mutex.Unlock()
-	slot.generation, slot.keyHash, slot.key = c.generation.Load(), keyHash, append(slot.key[:0], key...)
-	slot.setVersion(version)
-}
-
-// observeWrite updates key if it is cached and version is not older.
-func (c *versionCache) observeWrite(key []byte, version kv.Version) {
-	slot, _, holdsKey := c.lockSlot(key)
-	defer slot.mutex.Unlock()
-	if holdsKey && version.Timestamp >= slot.version.Timestamp {
-		slot.setVersion(version)
-	}
-}
-
-// setVersion invalidates the slot if version is too large for it.
-func (s *versionSlot) setVersion(version kv.Version) {
-	if len(s.key)+len(version.Value) > maxCachedBytes {
-		s.generation = 0
+	bucket, rows, slot := c.lockBucket(prefix)
+	defer bucket.mutex.Unlock()
+	if slot >= 0 || !isCurrent() {
 		return
 	}
-	s.version = kv.Version{Timestamp: version.Timestamp, Exists: version.Exists, Value: s.version.Value[:0]}
-	if version.Exists {
-		s.version.Value = append(s.version.Value, version.Value...)
+	if slot = slices.Index(bucket.tags[:], 0); slot < 0 {
+		slot = rand.IntN(slotsPerBucket)
 	}
+	bucket.tags[slot] = makeCacheTag(prefix.hash)
+	appendRow(rows[slot][:0], newest.getKey(), newest.getValue())
+}
+
+// updateRow replaces the cached row of prefix, unless flushed is older.
+func (c *versionCache) updateRow(prefix hashedPrefix, flushed row) {
+	bucket, rows, slot := c.lockBucket(prefix)
+	defer bucket.mutex.Unlock()
+	switch {
+	case slot < 0 || bytes.Compare(row(rows[slot][:]).getKey(), flushed.getKey()) < 0:
+	case fitsCachedRow(flushed):
+		appendRow(rows[slot][:0], flushed.getKey(), flushed.getValue())
+	default:
+		bucket.tags[slot] = 0
+	}
+}
+
+func (c *versionCache) removeAllRows() {
+	for index := range c.buckets {
+		bucket := &c.buckets[index]
+		bucket.mutex.Lock()
+		clear(bucket.tags[:])
+		bucket.mutex.Unlock()
+	}
+}
+
+func fitsCachedRow(r row) bool {
+	return rowHeaderBytes+len(r.getKey())+len(r.getValue()) <= cachedRowBytes
 }

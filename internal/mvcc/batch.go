@@ -1,0 +1,50 @@
+package mvcc
+
+// maxRetainedBatchBytes limits the memory that an empty batch keeps for reuse.
+const maxRetainedBatchBytes = 2 << 20
+
+// batchOperation writes row or, if that is nil, clears spans.
+type batchOperation struct {
+	row    row
+	prefix hashedPrefix
+	spans  []bounds
+}
+
+// batch is a session's uncommitted operations, in order.
+type batch struct {
+	operations []batchOperation
+	// smallRows backs the latest rows below largeRowBytes.
+	smallRows []byte
+}
+
+func (b *batch) putRow(key, value []byte) {
+	rowBytes := rowHeaderBytes + len(key) + len(value)
+	if rowBytes >= largeRowBytes {
+		b.appendEncodedRow(appendRow(make([]byte, 0, rowHeaderBytes+len(key)), key, value))
+		return
+	}
+	if rowBytes > cap(b.smallRows)-len(b.smallRows) {
+		b.smallRows = make([]byte, 0, min(2*cap(b.smallRows)+rowBytes, maxRetainedBatchBytes))
+	}
+	b.smallRows = appendRow(b.smallRows, key, value)
+	b.appendEncodedRow(b.smallRows[len(b.smallRows)-rowBytes:])
+}
+
+func (b *batch) appendEncodedRow(r row) {
+	b.operations = append(b.operations, batchOperation{row: r, prefix: hashPrefix(r.getKey())})
+}
+
+func (b *batch) clearSpans(spans []bounds) {
+	if len(spans) > 0 {
+		b.operations = append(b.operations, batchOperation{spans: mergeBounds(spans)})
+	}
+}
+
+func (b *batch) resetOperations() {
+	const operationBytes = 80
+	clear(b.operations)
+	b.operations, b.smallRows = b.operations[:0], b.smallRows[:0]
+	if cap(b.operations)*operationBytes > maxRetainedBatchBytes {
+		b.operations = nil
+	}
+}

@@ -1,0 +1,52 @@
+package mvcc
+
+import "time"
+
+// stallFactor times Options.MemtableBytes in the active buffer blocks commits.
+// The sealed buffer is no larger, so that bounds the memory of both.
+const stallFactor = 2
+
+// commitBatch applies operations to the active buffer as one unit, and starts
+// the background work that is due.
+func (s *Store) commitBatch(operations []batchOperation) error {
+	for s.latch.getError() == nil {
+		buffer := s.buffers.Load().active
+		if buffer.usedBytes.Load() >= stallFactor*s.options.MemtableBytes {
+			s.waitUntilSealed(buffer)
+			continue
+		}
+		isApplied, unsortedCount := buffer.applyBatch(operations)
+		if !isApplied {
+			continue
+		}
+		if unsortedCount >= rowsPerRun {
+			s.sortTask.requestRun()
+		}
+		if s.isBufferFull(buffer) {
+			s.flushTask.requestRun()
+		}
+		return nil
+	}
+	return s.latch.getError()
+}
+
+func (s *Store) isBufferFull(buffer *writeBuffer) bool {
+	return buffer.usedBytes.Load() >= s.options.MemtableBytes
+}
+
+func (s *Store) waitUntilSealed(buffer *writeBuffer) {
+	start := time.Now()
+	select {
+	case <-buffer.sealed:
+		s.options.Logger.Warn("a write waited for flushes or compactions", "duration", time.Since(start))
+	case <-s.latch.failed:
+	}
+}
+
+func (s *Store) sortActiveBuffer() {
+	buffer := s.buffers.Load().active
+	if len(buffer.getView().unsorted) >= rowsPerRun {
+		buffer.growIndex()
+		buffer.sortRows(false)
+	}
+}

@@ -1,0 +1,67 @@
+package mvcc
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// maxLevelZeroSublevels bounds the tables that one read consults. Beyond it,
+	// flushes wait for compactions, and commits soon wait for flushes.
+	maxLevelZeroSublevels  = 100
+	compactionPollInterval = 10 * time.Millisecond
+)
+
+// Flush blocks until everything committed before the call is durable.
+func (s *Store) Flush() error {
+	return s.flushBufferIf(func(buffer *writeBuffer) bool { return buffer.usedBytes.Load() > 0 })
+}
+
+func (s *Store) flushFullBuffer() {
+	_ = s.flushBufferIf(func(buffer *writeBuffer) bool { return s.isBufferFull(buffer) && !s.isClosing.Load() })
+}
+
+// flushBufferIf seals the active buffer between two batches and adds all of it
+// to Pebble in one ingestion, which is atomic and durable. A crash therefore
+// keeps a prefix of the batches.
+func (s *Store) flushBufferIf(isDue func(*writeBuffer) bool) error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	buffer := s.buffers.Load().active
+	if err := s.latch.getError(); err != nil || !isDue(buffer) {
+		return err
+	}
+	s.sealActiveBuffer()
+	paths, err := s.writeTables(buffer)
+	if err == nil {
+		err = s.ingestTables(paths)
+	}
+	if err := s.latch.recordError(err); err != nil {
+		return err
+	}
+	s.releaseSealedBuffer()
+	return nil
+}
+
+func (s *Store) sealActiveBuffer() {
+	buffer := s.buffers.Load().active
+	next := &bufferSet{active: newWriteBuffer(buffer.estimateNextIndexSlots()), sealed: buffer}
+	buffer.sealBuffer(func() { s.buffers.Store(next) })
+}
+
+func (s *Store) ingestTables(paths []string) error {
+	s.waitForCompactions()
+	return s.db.Ingest(context.Background(), paths)
+}
+
+func (s *Store) releaseSealedBuffer() {
+	// A reader that no longer sees the buffer must replace its iterator.
+	s.tableGeneration.Add(1)
+	s.buffers.Store(&bufferSet{active: s.buffers.Load().active})
+}
+
+func (s *Store) waitForCompactions() {
+	for s.latch.getError() == nil && !s.isClosing.Load() && s.db.Metrics().Levels[0].Sublevels >= maxLevelZeroSublevels {
+		time.Sleep(compactionPollInterval)
+	}
+}

@@ -1,0 +1,96 @@
+package mvcc
+
+import (
+	"bytes"
+	"sync/atomic"
+)
+
+const (
+	minIndexSlots     = 512
+	indexGrowthFactor = 4
+	// A background task adds a table at growthLoadPercent, because clearing a
+	// large one takes milliseconds. A writer adds it at maxLoadPercent.
+	growthLoadPercent = 60
+	maxLoadPercent    = 85
+	addressMask       = 1<<addressBits - 1
+)
+
+// hashTable is open addressing with linear probing. A slot is zero, or the high
+// bits of a prefix's hash and the address of its first row in key order.
+type hashTable []atomic.Uint64
+
+func newHashTable(slotCount int) hashTable {
+	table := make(hashTable, max(slotCount, minIndexSlots))
+	clear(table) // Takes the page faults now, not in a commit.
+	return table
+}
+
+// findSlot returns the slot of prefix and its row, or the free slot for it and nil.
+func (t hashTable) findSlot(rows *arena, prefix hashedPrefix) (*atomic.Uint64, row) {
+	for index := scaleHash(prefix.hash, len(t)); ; index++ {
+		if index == len(t) {
+			index = 0
+		}
+		content := t[index].Load()
+		if content == 0 {
+			return &t[index], nil
+		}
+		if (content^prefix.hash)>>addressBits == 0 {
+			if candidate := rows.getRow(rowAddress(content & addressMask)); prefix.matchesRow(candidate) {
+				return &t[index], candidate
+			}
+		}
+	}
+}
+
+// hashIndex finds the newest version of a key in an arena. It never rehashes:
+// inserts go to the last table, and a lookup consults all. One goroutine writes
+// at a time; findFirstRow needs no lock.
+type hashIndex struct {
+	rows   *arena
+	tables atomic.Pointer[[]hashTable]
+	last   hashTable
+	// lastUsedSlots counts in the last table, usedSlots in all.
+	lastUsedSlots, usedSlots int
+}
+
+func newHashIndex(rows *arena, slotCount int) *hashIndex {
+	index := &hashIndex{rows: rows}
+	index.tables.Store(new([]hashTable))
+	index.appendTable(newHashTable(slotCount))
+	return index
+}
+
+func (x *hashIndex) appendTable(table hashTable) {
+	x.tables.Store(new(append(*x.tables.Load(), table)))
+	x.last, x.lastUsedSlots = table, 0
+}
+
+func (x *hashIndex) isLoadedTo(percent int) bool { return x.lastUsedSlots*100 >= len(x.last)*percent }
+
+// prefetchSlot loads the slot of hash. The cache misses of consecutive calls
+// overlap, unlike those of inserts, whose atomic stores are barriers.
+func (x *hashIndex) prefetchSlot(hash uint64) { x.last[scaleHash(hash, len(x.last))].Load() }
+
+func (x *hashIndex) insertRow(prefix hashedPrefix, key []byte, address rowAddress) {
+	if x.isLoadedTo(maxLoadPercent) {
+		x.appendTable(newHashTable(indexGrowthFactor * len(x.last)))
+	}
+	slot, first := x.last.findSlot(x.rows, prefix)
+	if first == nil {
+		x.lastUsedSlots++
+		x.usedSlots++
+	} else if bytes.Compare(first.getKey(), key) < 0 {
+		return
+	}
+	slot.Store(prefix.hash&^addressMask | uint64(address))
+}
+
+// findFirstRow returns the row of prefix with the lowest key, or nil.
+func (x *hashIndex) findFirstRow(prefix hashedPrefix) (first row) {
+	for _, table := range *x.tables.Load() {
+		_, candidate := table.findSlot(x.rows, prefix)
+		first = chooseFirstRow(candidate, first)
+	}
+	return first
+}

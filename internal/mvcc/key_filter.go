@@ -1,0 +1,145 @@
+package mvcc
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+const (
+	// A stage is full at keysPerWord, with 0.4% of false positives. The last one
+	// is used up to maxKeysPerWord, with about 25%.
+	keysPerWord        = 4
+	maxKeysPerWord     = 16
+	minStageWords      = 1 << 10
+	filterGrowthFactor = 8
+	// maxStoredBytesPerKey decides whether a store is worth scanning for a filter.
+	maxStoredBytesPerKey = 128
+)
+
+// filterStage is a Bloom filter that keeps all bits of a key in one word.
+type filterStage []atomic.Uint64
+
+func (s filterStage) getWord(hash uint64) *atomic.Uint64 { return &s[scaleHash(hash, len(s))] }
+
+// makeFilterMask derives 6 bits from the whole hash.
+func makeFilterMask(hash uint64) uint64 {
+	mixed := hash * 0x9e3779b97f4a7c15
+	return 1<<(mixed>>58) | 1<<(mixed>>52&63) | 1<<(mixed>>46&63) | 1<<(mixed>>40&63) | 1<<(mixed>>34&63) | 1<<(mixed>>28&63)
+}
+
+// keyFilter is one Bloom filter of all prefixes in Pebble. It answers for an
+// absent key in a few memory accesses, however many tables there are. It grows
+// by adding stages. A store with more keys than its memory limit allows drops
+// it and relies on the filters of Pebble's tables.
+type keyFilter struct {
+	capacityWords int
+	// readableStages is nil until the filter is complete, and once it is dropped.
+	readableStages atomic.Pointer[[]filterStage]
+
+	// mutex serializes writers and guards the fields below.
+	mutex                 sync.Mutex
+	stages                []filterStage
+	lastStageKeys         int
+	remainingWords        int
+	isComplete, isDropped bool
+}
+
+func newKeyFilter(capacityBytes int64) *keyFilter {
+	wordCount := int(capacityBytes / 8)
+	return &keyFilter{capacityWords: wordCount, stages: []filterStage{make(filterStage, minStageWords)}, remainingWords: wordCount}
+}
+
+func (f *keyFilter) mayContain(hash uint64) bool {
+	stages := f.readableStages.Load()
+	return stages == nil || containsHash(*stages, hash)
+}
+
+func containsHash(stages []filterStage, hash uint64) bool {
+	mask := makeFilterMask(hash)
+	for _, stage := range stages {
+		if stage.getWord(hash).Load()&mask == mask {
+			return true
+		}
+	}
+	return false
+}
+
+// addHashes overwrites hashes. expectedKeyCount is the size of the flush or store
+// that they belong to. It reports whether the filter is still in use.
+func (f *keyFilter) addHashes(hashes []uint64, expectedKeyCount int) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isDropped {
+		return false
+	}
+	// This pass has no atomic stores, so its cache misses overlap.
+	hashes = slices.DeleteFunc(hashes, func(hash uint64) bool { return containsHash(f.stages, hash) })
+	last := f.stages[len(f.stages)-1]
+	for _, hash := range hashes {
+		last.getWord(hash).Or(makeFilterMask(hash))
+	}
+	f.lastStageKeys += len(hashes)
+	switch {
+	case f.lastStageKeys >= keysPerWord*len(last) && f.remainingWords >= len(last):
+		wordCount := filterGrowthFactor * max(len(last), expectedKeyCount/keysPerWord)
+		if 2*wordCount > f.remainingWords {
+			wordCount = f.remainingWords // No later stage could be larger.
+		}
+		f.stages, f.lastStageKeys = append(f.stages, make(filterStage, wordCount)), 0
+		f.remainingWords -= wordCount
+		f.publishStages()
+	case f.lastStageKeys >= maxKeysPerWord*len(last):
+		f.isDropped = true
+		f.publishStages()
+	}
+	return !f.isDropped
+}
+
+func (f *keyFilter) publishStages() {
+	switch {
+	case f.isDropped:
+		f.stages = nil
+		f.readableStages.Store(nil)
+	case f.isComplete:
+		f.readableStages.Store(new(f.stages))
+	}
+}
+
+// finishLoading makes the filter readable, or drops it.
+func (f *keyFilter) finishLoading(isComplete bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isComplete, f.isDropped = isComplete, f.isDropped || !isComplete
+	f.publishStages()
+}
+
+// loadKeys adds the prefixes that db had at the call; flushes add the later ones.
+// It gives up if isCancelled or if the store is too large for the filter.
+func (f *keyFilter) loadKeys(db *pebble.DB, isCancelled func() bool) (err error) {
+	isComplete := false
+	defer func() { f.finishLoading(isComplete && err == nil) }()
+	estimatedKeyCount := int(db.Metrics().Total().TablesSize / maxStoredBytesPerKey)
+	if estimatedKeyCount > f.capacityWords*maxKeysPerWord {
+		return nil
+	}
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: makeBounds(replicatedKeyspaces[0], kv.Span{}).lower})
+	if err != nil {
+		return err
+	}
+	hashes := make([]uint64, 0, prefetchCount)
+	for valid := iterator.First(); valid; valid = iterator.NextPrefix() {
+		if hashes = append(hashes, hashPrefix(iterator.Key()).hash); len(hashes) == cap(hashes) {
+			if isCancelled() || !f.addHashes(hashes, estimatedKeyCount/2) {
+				return iterator.Close()
+			}
+			hashes = hashes[:0]
+		}
+	}
+	isComplete = f.addHashes(hashes, 0)
+	return iterator.Close()
+}

@@ -1,0 +1,111 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+// Get returns the newest version of key at or below at, which may be a
+// deletion, or the zero Version if there is none.
+func (s *Session) Get(key []byte, at hlc.Timestamp) kv.Version {
+	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, at)
+	found := s.findRow(s.keyBuffer)
+	if found == nil {
+		return kv.Version{}
+	}
+	version, err := copyVersion(found.getKey(), found.getValue())
+	s.store.latch.panicOnError(err)
+	return version
+}
+
+// GetOutcome returns the commit timestamp that PutOutcome stored.
+func (s *Session) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timestamp, bool) {
+	s.keyBuffer = appendOutcomeKey(s.keyBuffer[:0], recordKey, id)
+	found := s.findRow(s.keyBuffer)
+	if found == nil || !bytes.Equal(found.getKey(), s.keyBuffer) {
+		return 0, false
+	}
+	commitTimestamp, err := decodeOutcome(found.getValue())
+	s.store.latch.panicOnError(err)
+	return commitTimestamp, true
+}
+
+// findRow returns the first row at or above key that has its prefix, or nil. The
+// row is valid until the next call. Versions arrive in any timestamp order, so a
+// row in a buffer does not end the search.
+func (s *Session) findRow(key []byte) row {
+	s.commitWrites()
+	s.store.latch.panicOnError(nil)
+	prefix, buffers := hashPrefix(key), s.store.buffers.Load()
+	found, isCleared := buffers.active.findRow(prefix, key)
+	if !isCleared && buffers.sealed != nil {
+		var sealed row
+		sealed, isCleared = buffers.sealed.findRow(prefix, key)
+		found = chooseFirstRow(found, sealed)
+	}
+	if isCleared || !s.store.keyFilter.mayContain(prefix.hash) {
+		return found
+	}
+	return chooseFirstRow(found, s.findFlushedRow(buffers, prefix, key))
+}
+
+// findFlushedRow is findRow for Pebble. It may return a row of buffers.sealed.
+func (s *Session) findFlushedRow(buffers *bufferSet, prefix hashedPrefix, key []byte) row {
+	if keyspace(key[0]) != keyspaceVersion {
+		return s.seekTables(key)
+	}
+	newest := s.store.versionCache.copyRow(&s.cachedRow, prefix)
+	if newest == nil {
+		if newest = s.seekTables(prefix.prefix); newest == nil {
+			return nil
+		}
+		if buffers.sealed != nil {
+			newest = chooseFirstRow(buffers.sealed.index.findFirstRow(prefix), newest)
+		}
+		s.store.versionCache.insertRow(prefix, newest, func() bool { return s.store.buffers.Load() == buffers })
+	}
+	if bytes.Compare(newest.getKey(), key) >= 0 {
+		return newest
+	}
+	return s.seekTables(key)
+}
+
+// seekTables returns Pebble's first row at or above key that has its prefix, or nil.
+func (s *Session) seekTables(key []byte) row {
+	s.closeStaleIterator()
+	if s.iterator == nil {
+		s.iteratorGeneration = s.store.tableGeneration.Load()
+		// Most point reads are of absent keys, so the last level's filters pay too.
+		iterator, err := s.store.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		s.iterator = iterator
+		s.store.latch.panicOnError(err)
+	}
+	if !s.iterator.SeekPrefixGE(key) {
+		s.store.latch.panicOnError(s.iterator.Error())
+		return nil
+	}
+	value, err := s.iterator.ValueAndErr()
+	s.store.latch.panicOnError(err)
+	s.tableRow = appendRow(s.tableRow[:0], s.iterator.Key(), value)
+	return s.tableRow
+}
+
+// closeStaleIterator closes an iterator that lacks a flush or pins obsolete tables.
+func (s *Session) closeStaleIterator() {
+	if s.iterator != nil && s.iteratorGeneration != s.store.tableGeneration.Load() {
+		s.store.latch.panicOnError(s.closeIterator())
+	}
+}
+
+func (s *Session) closeIterator() error {
+	iterator := s.iterator
+	if iterator == nil {
+		return nil
+	}
+	s.iterator = nil
+	return iterator.Close()
+}

@@ -1,0 +1,221 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// cursor is the part of *pebble.Iterator that a mergedIterator moves.
+type cursor interface {
+	SeekGE(key []byte) bool
+	SeekLT(key []byte) bool
+	Next() bool
+	NextPrefix() bool
+	Prev() bool
+	Key() []byte
+}
+
+// runCursor is a cursor over a sorted run.
+type runCursor struct {
+	rows  *arena
+	run   sortedRun
+	index int
+}
+
+func (c *runCursor) moveTo(index int) bool {
+	c.index = index
+	return index >= 0 && index < len(c.run)
+}
+
+func (c *runCursor) SeekGE(key []byte) bool { return c.moveTo(c.rows.countEntriesBelow(c.run, key)) }
+
+func (c *runCursor) SeekLT(key []byte) bool {
+	return c.moveTo(c.rows.countEntriesBelow(c.run, key) - 1)
+}
+
+func (c *runCursor) Next() bool { return c.moveTo(c.index + 1) }
+
+func (c *runCursor) NextPrefix() bool {
+	prefix := getPrefix(c.Key())
+	return c.Next() && (!bytes.Equal(getPrefix(c.Key()), prefix) || c.SeekGE(makePrefixSuccessor(prefix)))
+}
+
+func (c *runCursor) Prev() bool { return c.moveTo(c.index - 1) }
+
+func (c *runCursor) Key() []byte { return c.rows.getKey(c.run[c.index]) }
+
+// mergeSource is a run of a buffer, or Pebble.
+type mergeSource struct {
+	cursor cursor
+	// run is the same as cursor, or nil for Pebble.
+	run *runCursor
+	// rank is lower for later writes.
+	rank int
+	// bufferIndex is the number of newer buffers.
+	bufferIndex int
+	key         []byte
+}
+
+// mergedIterator reads write buffers and Pebble as one sequence of rows. Its
+// methods are those of *pebble.Iterator, except that only a seek changes the
+// direction, and that an error is permanent.
+type mergedIterator struct {
+	buffers []bufferView
+	// tables is nil if only the buffers are read.
+	tables  *pebble.Iterator
+	keys    bounds
+	sources []mergeSource
+	// heap holds the sources that are on a row. The first is on the current one.
+	heap      []*mergeSource
+	isReverse bool
+	keyBuffer []byte
+	err       error
+}
+
+// newMergedIterator takes the buffers newest first. tables is bounded by keys.
+func newMergedIterator(buffers []bufferView, tables *pebble.Iterator, keys bounds) *mergedIterator {
+	m := &mergedIterator{buffers: buffers, tables: tables, keys: keys}
+	for bufferIndex, buffer := range buffers {
+		for _, run := range buffer.listRuns(keys) {
+			c := &runCursor{rows: buffer.rows, run: run}
+			m.sources = append(m.sources, mergeSource{cursor: c, run: c, rank: len(m.sources), bufferIndex: bufferIndex})
+		}
+	}
+	if tables != nil {
+		m.sources = append(m.sources, mergeSource{cursor: tables, rank: len(m.sources), bufferIndex: len(buffers)})
+	}
+	m.heap = make([]*mergeSource, 0, len(m.sources))
+	return m
+}
+
+func (m *mergedIterator) First() bool { return m.SeekGE(m.keys.lower) }
+
+func (m *mergedIterator) Last() bool { return m.SeekLT(m.keys.upper) }
+
+func (m *mergedIterator) SeekGE(key []byte) bool { return m.seekSources(cursor.SeekGE, key, false) }
+
+func (m *mergedIterator) SeekLT(key []byte) bool { return m.seekSources(cursor.SeekLT, key, true) }
+
+func (m *mergedIterator) Next() bool { m.leaveKey(); return m.skipHiddenRows() }
+
+func (m *mergedIterator) Prev() bool { return m.Next() }
+
+func (m *mergedIterator) NextPrefix() bool {
+	m.keyBuffer = append(m.keyBuffer[:0], getPrefix(m.Key())...)
+	for m.Valid() && bytes.Equal(getPrefix(m.Key()), m.keyBuffer) {
+		m.reorderFirst(m.heap[0].cursor.NextPrefix())
+	}
+	return m.skipHiddenRows()
+}
+
+func (m *mergedIterator) Valid() bool { return len(m.heap) > 0 && m.err == nil }
+
+func (m *mergedIterator) Error() error { return m.err }
+
+func (m *mergedIterator) Key() []byte { return m.heap[0].key }
+
+func (m *mergedIterator) ValueAndErr() ([]byte, error) {
+	if m.heap[0].run == nil {
+		return m.tables.ValueAndErr()
+	}
+	return m.getBufferedRow().getValue(), nil
+}
+
+// getBufferedRow returns the current row, which must come from a buffer.
+func (m *mergedIterator) getBufferedRow() row {
+	c := m.heap[0].run
+	return c.rows.getRow(c.run[c.index].address)
+}
+
+func (m *mergedIterator) seekSources(seek func(cursor, []byte) bool, key []byte, isReverse bool) bool {
+	m.heap, m.isReverse = m.heap[:0], isReverse
+	for index := range m.sources {
+		if source := &m.sources[index]; m.loadKey(source, seek(source.cursor, key)) {
+			m.heap = append(m.heap, source)
+		}
+	}
+	for index := len(m.heap)/2 - 1; index >= 0; index-- {
+		m.siftDown(index)
+	}
+	return m.skipHiddenRows()
+}
+
+// loadKey records the result of moving a source's cursor, and returns isValid.
+func (m *mergedIterator) loadKey(source *mergeSource, isValid bool) bool {
+	if isValid {
+		source.key = source.cursor.Key()
+	} else if source.run == nil && m.err == nil {
+		m.err = m.tables.Error()
+	}
+	return isValid
+}
+
+// leaveKey steps every source that is on the current key.
+func (m *mergedIterator) leaveKey() {
+	m.keyBuffer = append(m.keyBuffer[:0], m.Key()...)
+	for m.Valid() && bytes.Equal(m.Key(), m.keyBuffer) {
+		if m.isReverse {
+			m.reorderFirst(m.heap[0].cursor.Prev())
+		} else {
+			m.reorderFirst(m.heap[0].cursor.Next())
+		}
+	}
+}
+
+// skipHiddenRows moves past tombstones and cleared rows. It examines only the
+// latest write of a key, because whatever hides that hides the earlier ones.
+func (m *mergedIterator) skipHiddenRows() bool {
+	for m.Valid() {
+		source := m.heap[0]
+		switch span := m.findNewerClearedSpan(source); {
+		case span != nil && m.isReverse:
+			m.reorderFirst(source.cursor.SeekLT(span.lower))
+		case span != nil:
+			m.reorderFirst(source.cursor.SeekGE(span.upper))
+		case source.run != nil && (m.getBufferedRow().isTombstone() ||
+			m.buffers[source.bufferIndex].cleared.hidesRow(source.key, source.run.run[source.run.index].address)):
+			m.leaveKey()
+		default:
+			return true
+		}
+	}
+	return false
+}
+
+func (m *mergedIterator) findNewerClearedSpan(source *mergeSource) *clearedSpan {
+	for index := range source.bufferIndex {
+		if span := m.buffers[index].cleared.findSpan(source.key); span != nil {
+			return span
+		}
+	}
+	return nil
+}
+
+// reorderFirst restores the heap after its first source has moved.
+func (m *mergedIterator) reorderFirst(isValid bool) {
+	if !m.loadKey(m.heap[0], isValid) {
+		last := len(m.heap) - 1
+		m.heap[0], m.heap = m.heap[last], m.heap[:last]
+	}
+	m.siftDown(0)
+}
+
+func (m *mergedIterator) siftDown(index int) {
+	for child := 2*index + 1; child < len(m.heap); index, child = child, 2*child+1 {
+		if child+1 < len(m.heap) && m.comesBefore(m.heap[child+1], m.heap[child]) {
+			child++
+		}
+		if !m.comesBefore(m.heap[child], m.heap[index]) {
+			return
+		}
+		m.heap[index], m.heap[child] = m.heap[child], m.heap[index]
+	}
+}
+
+func (m *mergedIterator) comesBefore(left, right *mergeSource) bool {
+	if order := compareKeys(left.key, right.key); order != 0 {
+		return (order < 0) != m.isReverse
+	}
+	return left.rank < right.rank
+}

@@ -1,0 +1,67 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"math"
+)
+
+const (
+	rowHeaderBytes = 8
+	// tombstoneLength is the value length of a row that removes a metadata key.
+	tombstoneLength = math.MaxUint32
+)
+
+// row is a Pebble key and value in memory: both lengths as 32-bit integers, the
+// key and the value. Other bytes may follow. A nil row means that there is none.
+type row []byte
+
+func appendRow(buffer, key, value []byte) row {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(key)))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(value)))
+	return append(append(buffer, key...), value...)
+}
+
+func makeTombstoneRow(key []byte) row {
+	tombstone := appendRow(nil, key, nil)
+	binary.LittleEndian.PutUint32(tombstone[4:], tombstoneLength)
+	return tombstone
+}
+
+func (r row) getKey() []byte { return r[rowHeaderBytes : rowHeaderBytes+binary.LittleEndian.Uint32(r)] }
+
+func (r row) isTombstone() bool { return binary.LittleEndian.Uint32(r[4:]) == tombstoneLength }
+
+// getValue must not be called on a tombstone.
+func (r row) getValue() []byte {
+	return r[rowHeaderBytes+binary.LittleEndian.Uint32(r):][:binary.LittleEndian.Uint32(r[4:])]
+}
+
+// chooseFirstRow returns the row that sorts first among two of one prefix, either
+// of which may be nil. For equal keys it returns overwriting.
+func chooseFirstRow(overwriting, overwritten row) row {
+	if overwriting == nil || (overwritten != nil && bytes.Compare(overwritten.getKey(), overwriting.getKey()) < 0) {
+		return overwritten
+	}
+	return overwriting
+}
+
+// hashedPrefix is the prefix of a Pebble key, and the hash by which the write
+// buffers, the key filter and the version cache find it.
+type hashedPrefix struct {
+	prefix []byte
+	hash   uint64
+}
+
+var prefixHashSeed = maphash.MakeSeed()
+
+func hashPrefix(key []byte) hashedPrefix {
+	prefix := getPrefix(key)
+	return hashedPrefix{prefix: prefix, hash: maphash.Bytes(prefixHashSeed, prefix)}
+}
+
+func (p hashedPrefix) matchesRow(r row) bool { return bytes.Equal(getPrefix(r.getKey()), p.prefix) }
+
+// scaleHash maps the low half of hash to [0, count).
+func scaleHash(hash uint64, count int) int { return int(uint64(uint32(hash)) * uint64(count) >> 32) }

@@ -1,0 +1,113 @@
+package mvcc
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sort"
+)
+
+// sortEntry refers to a row of an arena. Entries with different abbreviations
+// are ordered without reading their rows.
+type sortEntry struct {
+	abbreviation uint64
+	address      rowAddress
+}
+
+// sortedRun is entries in key order, one for each key. It is immutable.
+type sortedRun []sortEntry
+
+// abbreviatedKey is a key that is compared with many entries.
+type abbreviatedKey struct {
+	key          []byte
+	abbreviation uint64
+}
+
+func makeAbbreviatedKey(key []byte) abbreviatedKey { return abbreviatedKey{key, abbreviateKey(key)} }
+
+func (a *arena) getKey(entry sortEntry) []byte { return a.getRow(entry.address).getKey() }
+
+func (a *arena) isEntryBelow(entry sortEntry, limit abbreviatedKey) bool {
+	if entry.abbreviation != limit.abbreviation {
+		return entry.abbreviation < limit.abbreviation
+	}
+	return compareKeys(a.getKey(entry), limit.key) < 0
+}
+
+// countEntriesBelow returns the index of the first entry at or above key.
+func (a *arena) countEntriesBelow(run sortedRun, key []byte) int {
+	limit := makeAbbreviatedKey(key)
+	return sort.Search(len(run), func(index int) bool { return !a.isEntryBelow(run[index], limit) })
+}
+
+// sliceRun returns the part of run within keys.
+func (a *arena) sliceRun(run sortedRun, keys bounds) sortedRun {
+	run = run[a.countEntriesBelow(run, keys.lower):]
+	if len(run) == 0 || !a.isEntryBelow(run[0], makeAbbreviatedKey(keys.upper)) {
+		return nil
+	}
+	return run[:a.countEntriesBelow(run, keys.upper)]
+}
+
+// sortEntries sorts in place and keeps the latest write of each key.
+func (a *arena) sortEntries(entries []sortEntry) sortedRun {
+	slices.SortFunc(entries, func(left, right sortEntry) int {
+		if left.abbreviation != right.abbreviation {
+			return cmp.Compare(left.abbreviation, right.abbreviation)
+		}
+		return cmp.Or(compareKeys(a.getKey(left), a.getKey(right)), cmp.Compare(right.address, left.address))
+	})
+	return slices.CompactFunc(entries, func(left, right sortEntry) bool {
+		return left.abbreviation == right.abbreviation && compareKeys(a.getKey(left), a.getKey(right)) == 0
+	})
+}
+
+func countEntries(runs []sortedRun) (count int) {
+	for _, run := range runs {
+		count += len(run)
+	}
+	return count
+}
+
+// mergeRuns merges runs, which are in the order of their writes. The result is
+// one of them or lies in output. output and scratch have room for all entries.
+func (a *arena) mergeRuns(runs []sortedRun, output, scratch []sortEntry) sortedRun {
+	if len(runs) == 1 {
+		return runs[0]
+	}
+	// The halves are balanced by entries, so a long run is copied few times.
+	middle, earlierCount, totalCount := 1, len(runs[0]), countEntries(runs)
+	for ; middle < len(runs)-1 && 2*earlierCount+len(runs[middle]) < totalCount; middle++ {
+		earlierCount += len(runs[middle])
+	}
+	earlier := a.mergeRuns(runs[:middle], scratch[:earlierCount], output[:earlierCount])
+	later := a.mergeRuns(runs[middle:], scratch[earlierCount:], output[earlierCount:])
+	return a.mergeTwoRuns(earlier, later, output)
+}
+
+func (a *arena) mergeTwoRuns(earlier, later sortedRun, output []sortEntry) sortedRun {
+	earlierIndex, laterIndex, count := 0, 0, 0
+	for earlierIndex < len(earlier) && laterIndex < len(later) {
+		candidates := [2]sortEntry{earlier[earlierIndex], later[laterIndex]}
+		// The borrow selects the lower entry without a branch, which would be
+		// mispredicted half of the time.
+		difference, takesLater := bits.Sub64(candidates[1].abbreviation, candidates[0].abbreviation, 0)
+		if difference == 0 {
+			order := compareKeys(a.getKey(candidates[1]), a.getKey(candidates[0]))
+			if order == 0 {
+				earlierIndex++
+				continue
+			}
+			if order < 0 {
+				takesLater = 1
+			}
+		}
+		output[count] = candidates[takesLater&1]
+		count++
+		laterIndex += int(takesLater)
+		earlierIndex += 1 - int(takesLater)
+	}
+	count += copy(output[count:], earlier[earlierIndex:])
+	count += copy(output[count:], later[laterIndex:])
+	return output[:count]
+}

@@ -1,0 +1,204 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// rowsPerRun is how many unsorted rows start a background sort. A scan sorts
+	// those within its bounds itself, so this bounds its cost.
+	rowsPerRun = 1024
+	// runsPerMerge runs of one level merge into one of the next level.
+	runsPerMerge = 8
+	// operationOverheadBytes estimates the index slots and the sort entry of a
+	// row, or the bounds of a cleared span.
+	operationOverheadBytes = 40
+	prefetchCount          = 32
+)
+
+// writeBuffer holds committed rows until they are flushed. A commit only appends
+// to the arena and the hash index. Key order, which scans and the flush need, is
+// established in the background, in sorted runs.
+type writeBuffer struct {
+	rows    *arena
+	index   *hashIndex
+	cleared atomic.Pointer[clearedSpans]
+	// usedBytes is positive once the buffer has anything to flush.
+	usedBytes atomic.Uint64
+	// sealed is closed once the buffer accepts no more batches.
+	sealed chan struct{}
+
+	// mutex serializes commits and guards the fields below.
+	mutex    sync.Mutex
+	isSealed bool
+	// runs are in the order of their writes, and unsorted follows them. Neither
+	// slice is modified in place.
+	runs     []sortedRun
+	unsorted []sortEntry
+
+	// sortMutex serializes sorts and guards the fields below.
+	sortMutex sync.Mutex
+	// runLevels is the number of merges behind each run.
+	runLevels []int
+	scratch   []sortEntry
+}
+
+func newWriteBuffer(indexSlots int) *writeBuffer {
+	rows := newArena()
+	b := &writeBuffer{rows: rows, index: newHashIndex(rows, indexSlots), sealed: make(chan struct{})}
+	b.cleared.Store(new(clearedSpans))
+	return b
+}
+
+// applyBatch refuses the batch if the buffer is sealed.
+func (b *writeBuffer) applyBatch(operations []batchOperation) (isApplied bool, unsortedCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isSealed {
+		return false, 0
+	}
+	addedBytes := 0
+	for group := range slices.Chunk(operations, prefetchCount) {
+		for index := range group {
+			b.index.prefetchSlot(group[index].prefix.hash)
+		}
+		for index := range group {
+			addedBytes += b.applyOperation(&group[index])
+		}
+	}
+	b.usedBytes.Add(uint64(addedBytes))
+	return true, len(b.unsorted)
+}
+
+func (b *writeBuffer) applyOperation(operation *batchOperation) (addedBytes int) {
+	if operation.row == nil {
+		b.cleared.Store(new(b.cleared.Load().addSpans(operation.spans, b.rows.nextAddress)))
+		for _, keys := range operation.spans {
+			addedBytes += len(keys.lower) + len(keys.upper) + operationOverheadBytes
+		}
+		return addedBytes
+	}
+	key, address := operation.row.getKey(), b.rows.appendRow(operation.row)
+	b.index.insertRow(operation.prefix, key, address)
+	b.unsorted = append(b.unsorted, sortEntry{abbreviation: abbreviateKey(key), address: address})
+	return len(operation.row) + operationOverheadBytes
+}
+
+// sealBuffer ends the commits. It calls publish, which installs the next buffer,
+// before any commit is refused.
+func (b *writeBuffer) sealBuffer(publish func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isSealed = true
+	publish()
+	close(b.sealed)
+}
+
+// estimateNextIndexSlots sizes the next buffer's index for as many keys as this
+// one has. It shrinks gradually, because a small flush may be an exception.
+func (b *writeBuffer) estimateNextIndexSlots() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return max(b.index.usedSlots*5/2, len(b.index.last)/2)
+}
+
+// growIndex adds an index table before a commit has to.
+func (b *writeBuffer) growIndex() {
+	b.mutex.Lock()
+	slotCount, needsTable := len(b.index.last), b.index.isLoadedTo(growthLoadPercent)
+	b.mutex.Unlock()
+	if !needsTable {
+		return
+	}
+	table := newHashTable(indexGrowthFactor * slotCount)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.index.last) == slotCount {
+		b.index.appendTable(table)
+	}
+}
+
+// findRow returns the first row of prefix at or above key, or nil. isCleared
+// reports that the prefix's rows in older buffers and in Pebble are hidden.
+func (b *writeBuffer) findRow(prefix hashedPrefix, key []byte) (found row, isCleared bool) {
+	isCleared = b.cleared.Load().findSpan(key) != nil
+	first := b.index.findFirstRow(prefix)
+	if first == nil || (!isCleared && bytes.Compare(first.getKey(), key) >= 0) {
+		return first, isCleared
+	}
+	iterator := newMergedIterator([]bufferView{b.getView()}, nil, bounds{lower: key, upper: makePrefixSuccessor(prefix.prefix)})
+	if !iterator.First() {
+		return nil, isCleared
+	}
+	return iterator.getBufferedRow(), isCleared
+}
+
+// bufferView is the committed content of a buffer at one moment.
+type bufferView struct {
+	rows     *arena
+	runs     []sortedRun
+	unsorted []sortEntry
+	cleared  clearedSpans
+}
+
+func (b *writeBuffer) getView() bufferView {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return bufferView{rows: b.rows, runs: b.runs, unsorted: b.unsorted, cleared: *b.cleared.Load()}
+}
+
+// listRuns returns the rows within keys as non-empty runs, latest writes first.
+func (v bufferView) listRuns(keys bounds) []sortedRun {
+	lower, upper := makeAbbreviatedKey(keys.lower), makeAbbreviatedKey(keys.upper)
+	var selected []sortEntry
+	for _, entry := range v.unsorted {
+		if entry.abbreviation-lower.abbreviation <= upper.abbreviation-lower.abbreviation &&
+			!v.rows.isEntryBelow(entry, lower) && v.rows.isEntryBelow(entry, upper) {
+			selected = append(selected, entry)
+		}
+	}
+	runs := append(make([]sortedRun, 0, len(v.runs)+1), v.rows.sortEntries(selected))
+	for _, run := range slices.Backward(v.runs) {
+		runs = append(runs, v.rows.sliceRun(run, keys))
+	}
+	return slices.DeleteFunc(runs, func(run sortedRun) bool { return len(run) == 0 })
+}
+
+// sortRows turns the unsorted rows into a run and merges the full levels. With
+// mergesAll it leaves at most one run.
+func (b *writeBuffer) sortRows(mergesAll bool) {
+	b.sortMutex.Lock()
+	defer b.sortMutex.Unlock()
+	view := b.getView()
+	runs := view.runs
+	if len(view.unsorted) > 0 {
+		runs, b.runLevels = append(slices.Clip(runs), b.rows.sortEntries(slices.Clone(view.unsorted))), append(b.runLevels, 0)
+		b.publishRuns(runs, len(view.unsorted))
+	}
+	for len(runs) > 1 {
+		start := len(runs) - runsPerMerge
+		if mergesAll {
+			start = 0
+		} else if start < 0 || b.runLevels[start] != b.runLevels[len(runs)-1] {
+			break
+		}
+		entryCount := countEntries(runs[start:])
+		b.scratch = slices.Grow(b.scratch[:0], entryCount)[:entryCount]
+		merged := b.rows.mergeRuns(runs[start:], make([]sortEntry, entryCount), b.scratch)
+		runs, b.runLevels = append(runs[:start:start], merged), append(b.runLevels[:start], b.runLevels[start]+1)
+		b.publishRuns(runs, 0)
+	}
+	if mergesAll {
+		b.scratch = nil
+	}
+}
+
+// publishRuns installs runs, which include the first sortedCount unsorted rows.
+func (b *writeBuffer) publishRuns(runs []sortedRun, sortedCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.runs, b.unsorted = runs, b.unsorted[sortedCount:]
+}
