@@ -82,6 +82,7 @@ func newRootCommand() *cobra.Command {
 		newClusterCommand(),
 		newBenchCommand(),
 		newDemoCommand(),
+		newChaosCommand(),
 	)
 	return root
 }

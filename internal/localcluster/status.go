@@ -68,6 +68,9 @@ func (c *Cluster) GetStatus(ctx context.Context) ([]NodeStatus, error) {
 // has no process.
 func (c *Cluster) CheckRunning() error { return checkProcesses(c.nodes) }
 
+// CheckNodesRunning is CheckRunning for some of the nodes.
+func (c *Cluster) CheckNodesRunning(nodes []Node) error { return checkProcesses(nodes) }
+
 // GetConnection returns a gRPC connection to the node. The Cluster owns it.
 func (c *Cluster) GetConnection(node Node) (*grpc.ClientConn, error) {
 	return c.admin.GetConnection(node.Address)

@@ -1,0 +1,74 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/localcluster"
+)
+
+// clientSet holds one client per zone.
+type clientSet []*client.DB
+
+// getClient spreads consecutive sequence numbers evenly over the zones.
+func (s clientSet) getClient(sequence int) *client.DB { return s[sequence%len(s)] }
+
+// connectClients returns clients that use only the given nodes.
+func (r *run) connectClients(ctx context.Context, nodes []localcluster.Node) (clientSet, error) {
+	var set clientSet
+	for _, zone := range listZones(nodes) {
+		db, err := r.connectClient(ctx, client.Config{Endpoints: localcluster.ListAddresses(nodes), Zone: zone})
+		if err != nil {
+			return nil, err
+		}
+		set = append(set, db)
+	}
+	return set, nil
+}
+
+// connectToCoordinator returns a client that waits for the answers of one node,
+// however long that is silent.
+func (r *run) connectToCoordinator(ctx context.Context, node localcluster.Node) (*client.DB, error) {
+	return r.connectClient(ctx, client.Config{Endpoints: []string{node.Address}, SilenceTimeout: time.Minute})
+}
+
+func (r *run) connectClient(ctx context.Context, config client.Config) (*client.DB, error) {
+	config.DisableDiscovery = true
+	db, err := client.Connect(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("connect to endpoints=%q: %w", config.Endpoints, err)
+	}
+	r.openedClients = append(r.openedClients, db)
+	return db, nil
+}
+
+func (r *run) closeClients() {
+	for _, db := range r.openedClients {
+		db.Close()
+	}
+}
+
+func listZones(nodes []localcluster.Node) []string {
+	var zones []string
+	for _, node := range nodes {
+		if !slices.Contains(zones, node.Zone) {
+			zones = append(zones, node.Zone)
+		}
+	}
+	return zones
+}
+
+func (r *run) listZoneNodes(zone string) []localcluster.Node {
+	return slices.DeleteFunc(slices.Clone(r.nodes), func(node localcluster.Node) bool { return node.Zone != zone })
+}
+
+func (r *run) listOtherNodes(excluded ...localcluster.Node) []localcluster.Node {
+	return excludeNodes(r.nodes, excluded)
+}
+
+func excludeNodes(nodes, excluded []localcluster.Node) []localcluster.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node localcluster.Node) bool { return slices.Contains(excluded, node) })
+}

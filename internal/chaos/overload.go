@@ -1,0 +1,73 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lemonfield-pay/parakv/internal/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/workload"
+)
+
+const (
+	overloadFactor       = 3
+	overloadAccountCount = 100_000
+)
+
+// OverloadFigures compare the benchmark's closed loop with an open loop at
+// overloadFactor times its throughput.
+type OverloadFigures struct {
+	PeakPerSecond           float64 `json:"peak_per_second"`
+	OfferedPerSecond        float64 `json:"overload_offered_per_second"`
+	CommittedPerSecond      float64 `json:"overload_committed_per_second"`
+	FractionOfPeak          float64 `json:"overload_fraction_of_peak"`
+	ShedCount               int     `json:"overload_shed_count"`
+	OverloadAmbiguousCount  int     `json:"overload_ambiguous_count"`
+	PeakLoadNodeMemoryBytes uint64  `json:"peak_load_node_memory_bytes"`
+	OverloadNodeMemoryBytes uint64  `json:"overload_node_memory_bytes"`
+}
+
+// runOverload runs the benchmark, which checks its own ledger, beside the recorded load.
+func (r *run) runOverload(ctx context.Context) error {
+	return r.runUnderMainLoad(ctx, func(*load) error {
+		// Saturated cores delay heartbeats and pings, which is lost contact.
+		r.beginContactLoss()
+		r.reportStage("measuring peak throughput")
+		peak, err := r.runBenchmark(ctx, 0)
+		if err != nil {
+			return err
+		}
+		if peak.CommittedPerSecond == 0 {
+			return fmt.Errorf("the closed loop committed nothing in duration=%s", r.config.Duration)
+		}
+		r.logFault("overload with rate=%.0f", overloadFactor*peak.CommittedPerSecond)
+		overload, err := r.runBenchmark(ctx, overloadFactor*peak.CommittedPerSecond)
+		if err != nil {
+			return err
+		}
+		r.report.OverloadFigures = &OverloadFigures{
+			PeakPerSecond: peak.CommittedPerSecond, OfferedPerSecond: overload.OfferedPerSecond, CommittedPerSecond: overload.CommittedPerSecond,
+			FractionOfPeak: overload.CommittedPerSecond / peak.CommittedPerSecond,
+			ShedCount:      int(overload.EventCounts[metrics.RequestShed.String()]), OverloadAmbiguousCount: overload.AmbiguousCount,
+			PeakLoadNodeMemoryBytes: peak.PeakNodeMemoryBytes, OverloadNodeMemoryBytes: overload.PeakNodeMemoryBytes,
+		}
+		const maxServedFraction = 0.95
+		if overload.CommittedPerSecond > maxServedFraction*overload.OfferedPerSecond {
+			return fmt.Errorf("committed_per_second=%.0f of offered_per_second=%.0f is no overload", overload.CommittedPerSecond, overload.OfferedPerSecond)
+		}
+		return r.healCluster(ctx)
+	})
+}
+
+// runBenchmark runs a closed loop if rate is 0.
+func (r *run) runBenchmark(ctx context.Context, rate float64) (*workload.Report, error) {
+	config := workload.GetDefaultConfig()
+	config.Endpoints, config.Seed = localcluster.ListAddresses(r.nodes), r.config.Seed
+	config.Rate, config.Duration, config.AccountCount = rate, r.config.Duration, overloadAccountCount
+	report, err := workload.Run(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("run the benchmark with rate=%.0f: %w", rate, err)
+	}
+	r.addViolations(report.ViolationCount, report.Violations...)
+	return report, nil
+}

@@ -1,0 +1,63 @@
+package chaos
+
+import (
+	"sync"
+	"time"
+)
+
+// stall is the time from a request's intended start to its end, with all retries.
+type stall struct {
+	interval
+	isWrite bool
+	// isServed is unset if the request timed out, was refused or is ambiguous.
+	isServed bool
+}
+
+// stallLog is safe for concurrent use.
+type stallLog struct {
+	stallMutex sync.Mutex
+	stalls     []stall
+}
+
+type stallSummary struct {
+	maxRead, maxWrite        time.Duration
+	servedCount, failedCount int
+}
+
+func (s *stallSummary) addSummary(other stallSummary) {
+	s.maxRead, s.maxWrite = max(s.maxRead, other.maxRead), max(s.maxWrite, other.maxWrite)
+	s.servedCount += other.servedCount
+	s.failedCount += other.failedCount
+}
+
+func (s stallSummary) getMaxStallMS() float64 {
+	return convertToMilliseconds(max(s.maxRead, s.maxWrite))
+}
+
+func (l *stallLog) addStall(s stall) {
+	l.stallMutex.Lock()
+	defer l.stallMutex.Unlock()
+	l.stalls = append(l.stalls, s)
+}
+
+// summarizeStalls covers the requests that were running at any time from start to end.
+func (l *stallLog) summarizeStalls(start, end time.Duration) (summary stallSummary) {
+	l.stallMutex.Lock()
+	defer l.stallMutex.Unlock()
+	for _, s := range l.stalls {
+		if !s.overlaps(interval{start, end}) {
+			continue
+		}
+		if s.isWrite {
+			summary.maxWrite = max(summary.maxWrite, s.end-s.start)
+		} else {
+			summary.maxRead = max(summary.maxRead, s.end-s.start)
+		}
+		if s.isServed {
+			summary.servedCount++
+		} else {
+			summary.failedCount++
+		}
+	}
+	return summary
+}
