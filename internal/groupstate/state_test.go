@@ -1,0 +1,115 @@
+package groupstate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/codec/codectest"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+var (
+	testKey = []byte("key")
+	testID  = kv.TransactionID{Deadline: 1000, Nonce: 1}
+)
+
+func openState(t testing.TB) *State {
+	t.Helper()
+	store, err := mvcc.Open(mvcc.Options{Directory: "store", FS: vfs.NewMem(), CacheBytes: 1 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	session := store.NewSession()
+	t.Cleanup(func() {
+		session.Close()
+		if err := store.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return New(session, metrics.New())
+}
+
+func applyCommands(state *State, commands ...wire.Message) {
+	state.Apply(&wire.Entry{Commands: commands})
+}
+
+func makePutLock(sequence wire.Sequence, value string, staging *wire.Record) *wire.Lock {
+	return &wire.Lock{Stamp: 10, Prepare: wire.Prepare{
+		Transaction: wire.Transaction{ID: testID, RecordKey: testKey}, Sequence: sequence, Staging: staging,
+		Writes: []kv.Write{{Key: testKey, Effect: kv.EffectPut, Value: []byte(value)}},
+	}}
+}
+
+func TestFirstDecisionOnARecordIsFinal(t *testing.T) {
+	for _, commitTimestamps := range [][]hlc.Timestamp{{20, 0, 30}, {0, 20}} {
+		for _, isCleanedUp := range []bool{false, true} {
+			state := openState(t)
+			// A cleanup must not delete a record that is still STAGING.
+			applyCommands(state, makePutLock(1, "value", &wire.Record{}), &wire.Cleanup{ID: testID})
+			for _, commitTimestamp := range commitTimestamps {
+				applyCommands(state, &wire.Decide{ID: testID, RecordKey: testKey, CommitTimestamp: commitTimestamp})
+				if isCleanedUp {
+					applyCommands(state, &wire.Cleanup{ID: testID})
+				}
+			}
+			outcome, _ := state.GetOutcome(testKey, testID)
+			if version := state.Get(testKey, hlc.MaxTimestamp); outcome != commitTimestamps[0] || version.Timestamp != outcome {
+				t.Errorf("decisions=%v cleaned_up=%t: outcome=%d version=%+v", commitTimestamps, isCleanedUp, outcome, version)
+			}
+		}
+	}
+}
+
+func TestHighestSequenceWinsInEitherLogOrder(t *testing.T) {
+	first, second := makePutLock(1, "first", nil), makePutLock(2, "second", nil)
+	for _, locks := range [][]wire.Message{{first, second}, {second, first}} {
+		state := openState(t)
+		applyCommands(state, append(locks, &wire.Resolve{ID: testID, CommitTimestamp: 20})...)
+		if version := state.Get(testKey, 20); string(version.Value) != "second" {
+			t.Errorf("value=%q, expected \"second\"", version.Value)
+		}
+	}
+}
+
+func TestReceiptLastsUntilTheThresholdPassesTheDeadline(t *testing.T) {
+	for _, command := range []wire.Message{&wire.Fence{ID: testID}, &wire.Resolve{ID: testID}, &wire.Decide{ID: testID}} {
+		state := openState(t)
+		state.Apply(&wire.Entry{Threshold: testID.Deadline, Commands: []wire.Message{command}})
+		isKeptAtDeadline := state.HasReceipt(testID)
+		state.Apply(&wire.Entry{Threshold: testID.Deadline.Add(2 * time.Second)})
+		if !isKeptAtDeadline || state.HasReceipt(testID) {
+			t.Errorf("%T: receipt=%t at the deadline and %t after it", command, isKeptAtDeadline, state.HasReceipt(testID))
+		}
+	}
+}
+
+func TestOnlyTheFirstUpdateToTheNextDirectoryVersionApplies(t *testing.T) {
+	state := New(nil, nil)
+	applyCommands(state,
+		&wire.UpdateDirectory{Version: 3, Directory: []byte("early")},
+		&wire.UpdateDirectory{Version: 2, Directory: []byte("first")},
+		&wire.UpdateDirectory{Version: 2, Directory: []byte("second")})
+	if version, encoded := state.GetDirectory(); version != 2 || string(encoded) != "first" {
+		t.Fatalf("version=%d directory=%q, expected 2 and \"first\"", version, encoded)
+	}
+}
+
+func FuzzDecodeState(f *testing.F) {
+	state := openState(f)
+	applyCommands(state, makePutLock(1, "value", &wire.Record{LockKeys: [][]byte{testKey}}))
+	for index, step := range drawLog(1) {
+		if state.Apply(step.entry); index%20 == 0 {
+			f.Add(codec.Append(nil, state))
+		}
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		codectest.CheckDecoder(t, input, func() *State { return New(nil, nil) })
+	})
+}

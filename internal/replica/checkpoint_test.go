@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/codec/codectest"
+	"github.com/lemonfield-pay/parakv/internal/groupstate"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+func newEmptyCheckpoint() *checkpoint {
+	return &checkpoint{image: image{state: groupstate.New(nil, nil)}}
+}
+
+func makeCheckpoint() *checkpoint {
+	state := groupstate.New(nil, nil)
+	state.Apply(&wire.Entry{Threshold: 9, Commands: []wire.Message{
+		&wire.Lock{Stamp: 8, Prepare: wire.Prepare{Writes: []kv.Write{{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1}}, Staging: &wire.Record{}}},
+		&wire.Fence{ID: kv.TransactionID{Deadline: 10}},
+	}})
+	members := membership{Voters: []kv.ReplicaID{1, 2, 3}, Learners: []kv.ReplicaID{4}, DirectoryVersion: 2}
+	return &checkpoint{image: image{appliedIndex: 10, appliedTerm: 3, membership: members, state: state}, id: 1, term: 4, vote: 2, logEpoch: 5}
+}
+
+func makeRecord(term, firstIndex, lastIndex uint64) *logRecord {
+	record := &logRecord{group: 1, id: 1, term: term, vote: term, commitIndex: 10, logEpoch: 5, firstIndex: firstIndex}
+	for index := firstIndex; index <= lastIndex; index++ {
+		record.entries = append(record.entries, &raftpb.Entry{Term: new(term), Index: new(index), Type: raftpb.EntryNormal.Enum(), Data: []byte("data")})
+	}
+	return record
+}
+
+// makeLoader returns a Loader with one replica whose checkpoint is at index 10.
+func makeLoader() (*Loader, *Replica) {
+	r := &Replica{group: 1, id: 1, term: 3, logEpoch: 5, appliedIndex: 10, log: memoryLog{hostByteCount: new(int)}}
+	r.log.reset(10, 3)
+	return &Loader{replicas: []*Replica{r}, byGroup: map[kv.GroupID]*Replica{1: r}, hasGap: map[kv.GroupID]bool{}}, r
+}
+
+func replayRecords(t *testing.T, loader *Loader, records ...*logRecord) {
+	t.Helper()
+	for _, record := range records {
+		if err := loader.Replay(codec.Append(nil, record)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestCheckpointAndLogRecordRoundTripAndRefuseAnotherVersion(t *testing.T) {
+	for original, decoded := range map[codec.Value]codec.Value{makeCheckpoint(): newEmptyCheckpoint(), makeRecord(4, 11, 13): &logRecord{}} {
+		encoded := codec.Append(nil, original)
+		if err := codec.Decode(encoded, decoded); err != nil || !reflect.DeepEqual(decoded, original) {
+			t.Errorf("error=%v decoded=%+v, expected %+v", err, decoded, original)
+		}
+		encoded[0]++
+		if err := codec.Decode(encoded, decoded); !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("%T with version=%d: error=%v, expected ErrMalformed", original, encoded[0], err)
+		}
+	}
+}
+
+func TestReplayRebuildsTheLogAfterTheCheckpoint(t *testing.T) {
+	beforeSnapshot, ofOtherReplica := makeRecord(4, 11, 12), makeRecord(4, 11, 12)
+	beforeSnapshot.logEpoch, ofOtherReplica.id = 4, 2
+	for name, test := range map[string]struct {
+		records       []*logRecord
+		expectedTerms []uint64
+		expectedVote  uint64
+	}{
+		"applied entries are skipped":         {[]*logRecord{makeRecord(3, 8, 12)}, []uint64{3, 3}, 3},
+		"a later term replaces the suffix":    {[]*logRecord{makeRecord(3, 11, 14), makeRecord(4, 12, 12)}, []uint64{3, 4}, 4},
+		"a snapshot voids entries, not votes": {[]*logRecord{beforeSnapshot}, nil, 4},
+		"another replica ID is ignored":       {[]*logRecord{ofOtherReplica}, nil, 0},
+		"a rewritten suffix closes a gap":     {[]*logRecord{makeRecord(3, 13, 13), makeRecord(3, 11, 13)}, []uint64{3, 3, 3}, 3},
+	} {
+		loader, r := makeLoader()
+		replayRecords(t, loader, test.records...)
+		var terms []uint64
+		for _, entry := range r.log.getEntriesAfter(10) {
+			terms = append(terms, entry.GetTerm())
+		}
+		if !slices.Equal(terms, test.expectedTerms) || r.vote != test.expectedVote || loader.hasGap[1] {
+			t.Errorf("%s: terms=%v vote=%d gap=%t, expected %v, %d and no gap", name, terms, r.vote, loader.hasGap[1], test.expectedTerms, test.expectedVote)
+		}
+	}
+}
+
+func TestLogThatLacksEntriesIsRefused(t *testing.T) {
+	committedPastEnd := makeRecord(3, 11, 11)
+	committedPastEnd.commitIndex = 12
+	for _, record := range []*logRecord{makeRecord(3, 12, 13), committedPastEnd} {
+		loader, _ := makeLoader()
+		replayRecords(t, loader, record)
+		if err := loader.Finish(); !errors.Is(err, ErrMissingEntries) {
+			t.Errorf("record=%+v: error=%v, expected ErrMissingEntries", record, err)
+		}
+	}
+}
+
+func FuzzDecodeCheckpoint(f *testing.F) {
+	f.Add(codec.Append(nil, makeCheckpoint()))
+	f.Fuzz(func(t *testing.T, input []byte) { codectest.CheckDecoder(t, input, newEmptyCheckpoint) })
+}
+
+func FuzzReplayLogRecord(f *testing.F) {
+	f.Add(codec.Append(nil, makeRecord(4, 9, 13)))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		_, isAccepted := codectest.CheckDecoder(t, input, func() *logRecord { return &logRecord{} })
+		loader, r := makeLoader()
+		if err := loader.Replay(input); (err == nil) != isAccepted || r.log.getLastIndex() < r.appliedIndex {
+			t.Fatalf("decodable=%t: error=%v last_index=%d applied_index=%d", isAccepted, err, r.log.getLastIndex(), r.appliedIndex)
+		}
+	})
+}
