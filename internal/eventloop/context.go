@@ -48,6 +48,15 @@ func GetCaller(envelope *wire.Envelope) Caller {
 	return Caller{from: envelope.From, origin: envelope.Origin, group: envelope.Group, callID: envelope.CallID}
 }
 
+// GetAddress returns the node and call that a response goes to. The node is zero
+// for a relayed request.
+func (c Caller) GetAddress() (kv.NodeID, wire.CallID) {
+	if c.origin != 0 {
+		return 0, 0
+	}
+	return c.from, c.callID
+}
+
 // Respond sends a response. It does nothing if the caller asked for none.
 func (c *Context) Respond(caller Caller, response wire.Message) {
 	if caller.callID != 0 {

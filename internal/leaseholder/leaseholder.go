@@ -30,8 +30,9 @@ const targetEntryBytes = 512 << 10
 type Replica interface {
 	// HasLease reports whether the lease is valid now and covers timestamp.
 	HasLease(timestamp hlc.Timestamp) bool
-	// Propose appends an entry in the current term. It copies data.
-	Propose(data []byte)
+	// Propose appends an entry in the current term. It copies data. The answers
+	// hold as soon as the entry is committed, so any replica may send them.
+	Propose(data []byte, answers []wire.Answer)
 	// ScheduleFlush makes the replica call Flush at the end of the batch of events.
 	ScheduleFlush()
 }
@@ -88,6 +89,7 @@ type proposal struct {
 	entry      wire.Entry
 	byteCount  int
 	responses  []response
+	answers    []wire.Answer
 	proposedAt time.Duration
 	// isDue is unset while the entry has only commands that may wait for company.
 	isDue     bool
@@ -221,10 +223,11 @@ func (l *Leaseholder) Flush() {
 	l.next.proposedAt = l.Context.ReadMonotonic()
 	l.encoder.Reset(l.encoder.Buffer()[:0])
 	l.next.entry.Code(&l.encoder)
+	answers := l.next.answers
 	l.proposed = append(l.proposed, l.next)
 	l.next = proposal{}
 	l.Context.Metrics.Count(metrics.EntryProposed)
-	l.replica.Propose(l.encoder.Buffer())
+	l.replica.Propose(l.encoder.Buffer(), answers)
 	if cap(l.encoder.Buffer()) > 4*targetEntryBytes {
 		l.encoder.Reset(nil)
 	}

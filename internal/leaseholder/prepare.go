@@ -97,6 +97,9 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	if prepare.OneEntry {
 		p.closed, p.resolving = true, true
 	}
+	if node, callID := r.caller.GetAddress(); node != 0 && node != l.Context.NodeID {
+		l.next.answers = append(l.next.answers, wire.Answer{Caller: node, CallID: callID, Stamp: now})
+	}
 	l.addCommand(lock, byteCount)
 	l.respondAfterApply(response{caller: r.caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, Stamp: now}})
 	l.answer(r, nil)

@@ -111,6 +111,10 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		if r.accepts(envelope.From, body.To) {
 			r.handleSnapshotChunk(body)
 		}
+	case *wire.Delegation:
+		if r.accepts(envelope.From, body.To) {
+			r.handleDelegation(body)
+		}
 	case *wire.SnapshotAck:
 		r.handleSnapshotAck(body)
 	case *wire.MembershipQuery:

@@ -35,7 +35,11 @@ type leadership struct {
 	transferDeadline time.Duration
 	// proposedVoters is set while a membership change is in the log but not applied.
 	proposedVoters []kv.ReplicaID
-	nextProbeAt    time.Duration
+	// lastIndex is the last proposed entry, once there is a leaseholder.
+	lastIndex uint64
+	// undelegated has the answers of the entries that the leader has not synced.
+	undelegated []entryAnswers
+	nextProbeAt time.Duration
 	// commitAtProbe is the commit index at the previous probe interval.
 	commitAtProbe uint64
 	// isProbing lets appends without entries through, in answer to a follower.

@@ -119,6 +119,7 @@ func (r *Replica) proposeMembershipChange(changeType raftpb.ConfChangeType, id k
 	if err := r.raft.ProposeConfChange(change); err != nil {
 		panic(fmt.Errorf("group %d dropped a membership change of its leaseholder: %w", r.group, err))
 	}
+	r.leadership.lastIndex++
 	r.leadership.proposedVoters = voters
 	r.ScheduleFlush()
 }

@@ -56,6 +56,7 @@ type Replica struct {
 	leadership  *leadership
 	leaseholder *leaseholder.Leaseholder
 	receiver    snapshotReceiver
+	delegations delegations
 
 	isScheduled, isActive, isDestroyed bool
 }
@@ -193,7 +194,7 @@ func (r *Replica) observeRole() {
 	if r.leadership != nil {
 		r.endLeadership()
 	}
-	r.term, r.role = term, status.RaftState
+	r.term, r.role, r.delegations = term, status.RaftState, delegations{}
 	if r.role == raft.StateLeader {
 		r.beginLeadership()
 	} else if r.role == raft.StateCandidate {
@@ -204,9 +205,13 @@ func (r *Replica) observeRole() {
 }
 
 // Propose implements leaseholder.Replica.
-func (r *Replica) Propose(data []byte) {
+func (r *Replica) Propose(data []byte, answers []wire.Answer) {
 	if err := r.raft.Propose(data); err != nil {
 		panic(fmt.Errorf("group %d dropped a proposal of its leaseholder: %w", r.group, err))
+	}
+	r.leadership.lastIndex++
+	if len(answers) > 0 {
+		r.leadership.undelegated = append(r.leadership.undelegated, entryAnswers{index: r.leadership.lastIndex, answers: answers})
 	}
 	r.ScheduleFlush()
 }
@@ -286,9 +291,16 @@ func (r *Replica) deliverResponses(messages []*raftpb.Message) {
 		return
 	}
 	for _, message := range messages {
+		isAcknowledgement := message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() == r.term
 		if message.GetTo() == uint64(r.id) {
+			if isAcknowledgement && r.leadership != nil {
+				r.delegateAnswers(message.GetIndex())
+			}
 			r.step(message)
 		} else {
+			if isAcknowledgement {
+				r.observeSynced(message.GetIndex())
+			}
 			r.sendRaft(message)
 		}
 	}
@@ -330,6 +342,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 		case len(entry.Data) == 0:
 			if r.leadership != nil && r.leaseholder == nil && entry.GetTerm() == r.term {
 				r.context.Clock.Observe(r.state.GetThreshold())
+				r.leadership.lastIndex = entry.GetIndex()
 				r.leaseholder = leaseholder.New(r.host.config.Services, r.group, r, r.state)
 				r.activate()
 			}

@@ -45,6 +45,7 @@ const (
 	KindStale
 	KindLock
 	KindFence
+	KindDelegation
 )
 
 // Responses, which go to the event loop named by the call ID.

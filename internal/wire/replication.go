@@ -11,6 +11,7 @@ func init() {
 	register[SnapshotAck]()
 	register[MembershipQuery]()
 	register[Eviction]()
+	register[Delegation]()
 }
 
 // ChunkType is the content of a SnapshotChunk.
@@ -87,3 +88,35 @@ type Eviction struct {
 func (*Eviction) GetKind() Kind { return KindEviction }
 
 func (m *Eviction) Code(c *codec.Codec) { codec.Uint(c, &m.Replica) }
+
+// Answer is the PrepareResult that a caller gets once its entry is committed.
+type Answer struct {
+	Caller kv.NodeID
+	CallID CallID
+	Stamp  hlc.Timestamp
+}
+
+func (m *Answer) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Caller)
+	codec.Uint(c, &m.CallID)
+	codec.Fixed(c, &m.Stamp)
+}
+
+// Delegation tells a follower that the leader has synced its log through Index,
+// an entry of Term, and that the two of them are a majority. The follower sends
+// the Answers once it has synced that entry too.
+type Delegation struct {
+	To      kv.ReplicaID
+	Term    uint64
+	Index   uint64
+	Answers []Answer
+}
+
+func (*Delegation) GetKind() Kind { return KindDelegation }
+
+func (m *Delegation) Code(c *codec.Codec) {
+	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.Index)
+	codec.Slice(c, &m.Answers, (*Answer).Code)
+}

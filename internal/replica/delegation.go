@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+// A leader in another zone answers a coordinator after two cross-zone round
+// trips: its own with the coordinator, and one with a follower. The follower in
+// the coordinator's zone can answer after one. An entry is committed as soon as
+// the leader and that follower have both synced it in the term that created it.
+// The leader still answers as well, so a lost or slow delegation costs only time.
+
+// maxPendingDelegations bounds what a follower holds while its disk is behind.
+const maxPendingDelegations = 256
+
+type entryAnswers struct {
+	index   uint64
+	answers []wire.Answer
+}
+
+// delegations is a follower's state in the current term.
+type delegations struct {
+	// syncedIndex is the highest index that it has acknowledged to the leader.
+	syncedIndex uint64
+	pending     []*wire.Delegation
+}
+
+// delegateAnswers runs when the leader has synced its log through syncedIndex.
+func (r *Replica) delegateAnswers(syncedIndex uint64) {
+	l := r.leadership
+	syncedCount := 0
+	for syncedCount < len(l.undelegated) && l.undelegated[syncedCount].index <= syncedIndex {
+		syncedCount++
+	}
+	// Two replicas must be a majority of every configuration in the log.
+	if l.proposedVoters == nil && len(r.membership.Voters) <= directory.ReplicaCount {
+		for _, entry := range l.undelegated[:syncedCount] {
+			for _, id := range r.membership.Voters {
+				if id != r.id && entry.index > r.commitIndex {
+					r.delegateEntry(id, entry)
+				}
+			}
+		}
+	}
+	l.undelegated = slices.Delete(l.undelegated, 0, syncedCount)
+}
+
+func (r *Replica) delegateEntry(to kv.ReplicaID, entry entryAnswers) {
+	d := r.context.Directory
+	follower := d.FindNode(to.Node())
+	var answers []wire.Answer
+	for _, answer := range entry.answers {
+		if caller := d.FindNode(answer.Caller); caller != nil && follower != nil && caller.Zone == follower.Zone {
+			answers = append(slices.Grow(answers, len(entry.answers)-len(answers)), answer)
+		}
+	}
+	if len(answers) > 0 {
+		r.send(to, &wire.Delegation{To: to, Term: r.term, Index: entry.index, Answers: answers})
+	}
+}
+
+func (r *Replica) handleDelegation(delegation *wire.Delegation) {
+	if delegation.Term == r.term && len(r.delegations.pending) < maxPendingDelegations {
+		r.delegations.pending = append(r.delegations.pending, delegation)
+		r.observeSynced(0)
+	}
+}
+
+// observeSynced sends the answers of the entries that both replicas have synced.
+func (r *Replica) observeSynced(index uint64) {
+	r.delegations.syncedIndex = max(r.delegations.syncedIndex, index)
+	r.delegations.pending = slices.DeleteFunc(r.delegations.pending, func(delegation *wire.Delegation) bool {
+		if delegation.Index > r.delegations.syncedIndex {
+			return false
+		}
+		results := make([]wire.PrepareResult, len(delegation.Answers))
+		for position, answer := range delegation.Answers {
+			results[position] = wire.PrepareResult{Status: wire.PrepareLanded, Stamp: answer.Stamp}
+			r.context.Send(answer.Caller, wire.Envelope{Group: r.group, CallID: answer.CallID, Body: &results[position]})
+			r.context.Metrics.Count(metrics.DirectAcknowledgement)
+		}
+		return true
+	})
+}
