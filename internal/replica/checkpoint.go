@@ -64,6 +64,8 @@ type logRecord struct {
 	term, vote, commitIndex, logEpoch uint64
 	firstIndex                        uint64
 	entries                           []*raftpb.Entry
+	// isEpochProvisional is set until the checkpoint that began logEpoch is durable.
+	isEpochProvisional bool
 }
 
 func (l *logRecord) Code(c *codec.Codec) {
@@ -73,6 +75,7 @@ func (l *logRecord) Code(c *codec.Codec) {
 	for _, field := range [...]*uint64{&l.term, &l.vote, &l.commitIndex, &l.logEpoch, &l.firstIndex} {
 		codec.Uint(c, field)
 	}
+	c.Bool(&l.isEpochProvisional)
 	wire.CodeRaftEntries(c, &l.entries, l.firstIndex)
 }
 
@@ -93,6 +96,7 @@ func (h *Host) encode(value codec.Value) []byte {
 
 func (r *Replica) appendRecord(entries []*raftpb.Entry) {
 	record := logRecord{group: r.group, id: r.id, term: r.term, vote: r.vote, commitIndex: r.commitIndex, logEpoch: r.logEpoch, entries: entries}
+	record.isEpochProvisional = r.receiver.isInstalling
 	if len(entries) > 0 {
 		record.firstIndex = entries[0].GetIndex()
 	}
@@ -202,6 +206,9 @@ func (l *Loader) Replay(data []byte) error {
 	r.needsCheckpoint = true
 	if record.term > r.term || (record.term == r.term && record.vote != 0) {
 		r.term, r.vote = record.term, record.vote
+	}
+	if record.logEpoch > r.logEpoch && !record.isEpochProvisional {
+		return fmt.Errorf("%w: the store lacks a snapshot that group %d installed", ErrMissingEntries, r.group)
 	}
 	if record.logEpoch != r.logEpoch {
 		return nil

@@ -35,6 +35,8 @@ type leadership struct {
 	transferDeadline time.Duration
 	// proposedVoters is set while a membership change is in the log but not applied.
 	proposedVoters []kv.ReplicaID
+	// membershipIndex is at or above the last applied membership change.
+	membershipIndex uint64
 	// lastIndex is the last proposed entry, once there is a leaseholder.
 	lastIndex uint64
 	// undelegated has the answers of the entries that the leader has not synced.
@@ -59,7 +61,7 @@ type follower struct {
 }
 
 func (r *Replica) beginLeadership() {
-	r.leadership = &leadership{since: r.context.Now, nextProbeAt: r.context.Now + probeInterval}
+	r.leadership = &leadership{membershipIndex: r.commitIndex, since: r.context.Now, nextProbeAt: r.context.Now + probeInterval}
 	r.election = election{}
 	r.matchedIndex = 0
 	r.updateFollowers()
@@ -161,7 +163,7 @@ func (r *Replica) isHealthy(f *follower) bool {
 func (r *Replica) isUnderReplicated() bool {
 	healthyCount := 1
 	for _, id := range r.membership.Voters {
-		if id != r.id && r.isHealthy(r.findFollower(id)) {
+		if f := r.findFollower(id); r.isHealthy(f) && f.commitIndex >= r.leadership.membershipIndex {
 			healthyCount++
 		}
 	}

@@ -69,7 +69,8 @@ func (r *Replica) isListed() bool {
 }
 
 // reconcileMembership takes one step toward the replicas that the directory
-// lists: add a learner, wait for it, remove the old voter, promote the learner.
+// lists: add a learner, wait for it, and swap it for the old voter. A healthy old
+// voter leaves last, so the group never tolerates fewer failures than before.
 // It reports whether the membership still differs.
 func (r *Replica) reconcileMembership() bool {
 	listed := r.context.Directory.Groups[r.group].Replicas
@@ -100,7 +101,7 @@ func (r *Replica) reconcileMembership() bool {
 	case canJoin && !r.membership.contains(joining):
 		r.proposeMembershipChange(raftpb.ConfChangeAddLearnerNode, joining, r.membership.Voters)
 	case canJoin && !r.isHealthy(r.findFollower(joining)):
-	case leaving != 0 && len(r.membership.Voters) >= len(listed):
+	case leaving != 0 && len(r.membership.Voters) >= len(listed) && (!canJoin || !r.isHealthy(r.findFollower(leaving))):
 		remaining := slices.DeleteFunc(slices.Clone(r.membership.Voters), func(id kv.ReplicaID) bool { return id == leaving })
 		if !slices.ContainsFunc(remaining, func(id kv.ReplicaID) bool { return id != r.id && !r.isHealthy(r.findFollower(id)) }) {
 			r.proposeMembershipChange(raftpb.ConfChangeRemoveNode, leaving, remaining)
@@ -142,6 +143,9 @@ func (r *Replica) applyMembershipChange(data []byte) {
 	if r.leadership != nil {
 		r.leadership.proposedVoters = nil
 		r.updateFollowers()
+		// A follower uses the new configuration only once it knows that it is committed.
+		r.leadership.membershipIndex = r.appliedIndex
+		r.sendRaftHeartbeat()
 		r.context.Metrics.Count(metrics.MembershipChanged)
 	}
 }

@@ -271,15 +271,19 @@ func (r *Replica) persist(message *raftpb.Message, mustSync bool) {
 	if mustSync && r.isInitialized() {
 		r.appendRecord(message.Entries)
 	}
-	if len(message.Responses) == 0 {
+	r.deliverWhenDurable(message.Responses)
+}
+
+func (r *Replica) deliverWhenDurable(responses []*raftpb.Message) {
+	if len(responses) == 0 {
 		return
 	}
 	if r.unsyncedCount == 0 && r.logPosition <= r.host.durablePosition {
-		r.deliverResponses(message.Responses)
+		r.deliverResponses(responses)
 		return
 	}
 	r.unsyncedCount++
-	r.host.unsynced = append(r.host.unsynced, unsyncedResponses{replica: r, position: r.logPosition, messages: message.Responses})
+	r.host.unsynced = append(r.host.unsynced, unsyncedResponses{replica: r, position: r.logPosition, messages: responses})
 }
 
 func (r *Replica) deliverResponses(messages []*raftpb.Message) {

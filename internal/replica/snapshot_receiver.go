@@ -86,7 +86,9 @@ func (r *Replica) installSnapshot() {
 		held := s.heldResponses
 		s.isInstalling, s.heldResponses = false, nil
 		r.context.Metrics.Count(metrics.SnapshotInstalled)
-		r.deliverResponses(held)
+		// The record exposes a later rollback of the store to before the snapshot.
+		r.appendRecord(nil)
+		r.deliverWhenDurable(held)
 		r.send(s.leader, new(s.ack))
 		r.activate()
 	})
