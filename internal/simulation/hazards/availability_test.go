@@ -1,0 +1,84 @@
+package hazards
+
+import (
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/simulation"
+)
+
+func TestMajorityKeepsServing(t *testing.T) {
+	type hosts = []*simulation.Host
+	for name, test := range map[string]struct {
+		inject func(s *script, leader, firstFollower, secondFollower *simulation.Host)
+		// keepsLease is set if the leader still has a working majority.
+		keepsLease bool
+	}{
+		"leader cannot send":          {func(s *script, leader, _, _ *simulation.Host) { s.blockLinks(hosts{leader}, s.cluster.Hosts) }, false},
+		"leader cannot receive":       {func(s *script, leader, _, _ *simulation.Host) { s.blockLinks(s.cluster.Hosts, hosts{leader}) }, false},
+		"leader reaches only clients": {func(s *script, leader, first, second *simulation.Host) { s.partitionHost(leader, first, second) }, false},
+		"leader reaches one follower": {func(s *script, leader, first, _ *simulation.Host) { s.partitionHost(leader, first) }, true},
+		"leader reaches no client":    {func(s *script, leader, _, _ *simulation.Host) { s.partitionHost(leader, s.rival, s.observer) }, true},
+		"leader disk stalls":          {func(s *script, leader, _, _ *simulation.Host) { s.stallDisk(leader) }, false},
+		"follower disk stalls":        {func(s *script, _, first, _ *simulation.Host) { s.stallDisk(first) }, true},
+		"zone fails":                  {func(s *script, leader, _, _ *simulation.Host) { crashHosts(s.cluster.Hosts[0], leader, s.coordinator) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			leader, firstFollower, secondFollower := s.getFounders(bob)
+			test.inject(s, leader, firstFollower, secondFollower)
+			for range 10 {
+				startedAt := s.cluster.Now()
+				s.commitBatch(makeTransfer(1)...)
+				requireBelow(s, "commit_latency", s.cluster.Now()-startedAt, 1500*time.Millisecond)
+				s.runFor(quietPeriod)
+			}
+			s.requireBalances(90, 110)
+			requireEqual(s, "leader_keeps_lease", s.awaitLeaseholder(bob).Host == leader, test.keepsLease)
+		})
+	}
+}
+
+// The system group is on the same nodes as alice's group, so it is lost too.
+func TestGroupWithoutAMajorityRefusesWhileOthersServe(t *testing.T) {
+	s := startScript(t)
+	_, firstFollower, secondFollower := s.getFounders(alice)
+	crashHosts(firstFollower, secondFollower)
+	s.runFor(time.Second)
+
+	s.submitGet(alice).requireError(reasonUnavailable)
+	s.submitBatch(s.rival, makeAdd(alice, 1)).awaitResponse()
+	s.submitBatch(s.rival, makeTransfer(10)...).requireError(reasonUnavailable)
+	requireEqual(s, "lock_count", s.awaitLeaseholder(bob).LockCount, 0)
+	s.commitBatch(makeAdd(bob, -1), makePut(carol, "1"))
+	s.submitGet(bob, carol).requireRows("bob=99 carol=1")
+}
+
+func TestOverloadThatDelaysHeartbeatsGivesOnlyTrueAnswers(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{MaxActiveRequests: 16})
+	delayed := s.holdMessages(messages{class: heartbeats})
+	var transfers []*transaction
+	for range 40 {
+		for range 20 {
+			transfers = append(transfers, s.submitBatch(s.coordinator, makeAdd(alice, 1), makeAdd(bob, 1)))
+		}
+		s.runFor(20 * time.Millisecond)
+	}
+	s.requireEvent("request_shed")
+	s.requireEvent("promise_withdrawn")
+	delayed.releaseMessages()
+	releasedAt := s.cluster.Now()
+	s.commitBatch(makeAdd(alice, 1), makeAdd(bob, 1))
+	requireBelow(s, "resumption_delay", s.cluster.Now()-releasedAt, time.Second)
+
+	balance := 101
+	for _, transfer := range transfers {
+		if response := transfer.awaitResponse(); response.GetCommitBatch() != nil {
+			balance++
+		} else {
+			transfer.requireError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED)
+		}
+	}
+	s.requireBalances(balance, balance)
+}
