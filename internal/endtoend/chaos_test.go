@@ -1,0 +1,71 @@
+package endtoend
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lemonfield-pay/parakv/internal/chaos"
+)
+
+// briefChaosArguments suit a machine with 2 cores.
+var briefChaosArguments = []string{"chaos", "--nodes=6", "--ranges=120", "--rate=100", "--duration=2s"}
+
+// A scenario fails by itself on a violation, or if its fault did not take effect.
+// The expected fields are counts, because timings depend on the machine.
+func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
+	cases := []struct {
+		scenario       chaos.Scenario
+		flags          string
+		positiveFields string
+	}{
+		{chaos.ScenarioRandom, "--duration=8s", ""},
+		{chaos.ScenarioCoordinatorCrash, "--stranded=200 --readers=50", "stranded_count recovery_count ambiguous_count recovered_committed_count recovered_aborted_count"},
+		{chaos.ScenarioCoordinatorCrash, "--stranded=200 --readers=50 --failure=pause --groups=120", "stranded_count recovery_count"},
+		{chaos.ScenarioLargeTransaction, "", "commit_ratio replayed_write_count query_frame_count"},
+		{chaos.ScenarioLateQuery, "", "late_coordinator_committed_count late_expired_count"},
+		{chaos.ScenarioZoneOutage, "--groups=120", "outage_served_count"},
+		{chaos.ScenarioMajorityLoss, "--lost-group=system", "lost_range_count healthy_served_count"},
+		{chaos.ScenarioDiskLoss, "", "snapshot_installed_count"},
+		{chaos.ScenarioDiskRollback, "", "snapshot_installed_count"},
+		{chaos.ScenarioClockSkew, "--clock-offsets=100ms,8760h", "max_clock_offset_seconds"},
+		{chaos.ScenarioOverload, "--nodes=3 --duration=1s", "peak_per_second"},
+	}
+	untested := chaos.ListScenarios()
+	for _, c := range cases {
+		untested = slices.DeleteFunc(untested, func(scenario chaos.Scenario) bool { return scenario == c.scenario })
+		t.Run(strings.TrimSpace(string(c.scenario)+" "+c.flags), func(t *testing.T) {
+			report := runForJSON[map[string]any](t, slices.Concat(briefChaosArguments, []string{"--scenario", string(c.scenario)}, strings.Fields(c.flags))...)
+			for _, field := range []string{"violation_count", "unresolved_count"} {
+				if report[field] != 0.0 {
+					t.Errorf("%s=%v with seed=%.0f, expected 0", field, report[field], report["seed"])
+				}
+			}
+			for _, field := range strings.Fields("committed_count fault_count max_read_stall_ms max_write_stall_ms " + c.positiveFields) {
+				if value, _ := report[field].(float64); value <= 0 {
+					t.Errorf("%s=%v with seed=%.0f, expected a positive number", field, report[field], report["seed"])
+				}
+			}
+		})
+	}
+	if len(untested) > 0 {
+		t.Errorf("scenarios=%q have no test", untested)
+	}
+}
+
+func TestChaosRefusesBadFlags(t *testing.T) {
+	for expected, arguments := range map[string]string{
+		`scenario="" must be one of`:      "",
+		`scenario="crash" must be one of`: "--scenario=crash",
+		"rate=0 must be between":          "--scenario=random --rate=0",
+		"duration=0s must be between":     "--scenario=random --duration=0s",
+		`failure="stop" must be one of`:   "--scenario=zone-outage --failure=stop",
+		"stranded=9000 must be between":   "--scenario=coordinator-crash --stranded=9000",
+		"clock-offsets=-1s must be":       "--scenario=clock-skew --clock-offsets=-1s",
+		"readers=5 applies only to":       "--scenario=overload --readers=5",
+		"nodes=2 must be between":         "--scenario=random --nodes=2",
+		"no range suits the healthy keys": "--scenario=majority-loss --lost-group=system --nodes=3 --ranges=6",
+	} {
+		checkRefusal(t, expected, append([]string{"chaos"}, strings.Fields(arguments)...)...)
+	}
+}
