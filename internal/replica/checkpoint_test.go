@@ -104,6 +104,17 @@ func TestLogThatLacksEntriesIsRefused(t *testing.T) {
 	}
 }
 
+func TestStoreThatLacksAnInstalledSnapshotIsRefused(t *testing.T) {
+	for isProvisional, expected := range map[bool]error{true: nil, false: ErrMissingEntries} {
+		record := makeRecord(4, 21, 22)
+		record.logEpoch, record.isEpochProvisional = 6, isProvisional
+		loader, r := makeLoader()
+		if err := loader.Replay(codec.Append(nil, record)); !errors.Is(err, expected) || r.log.getLastIndex() != 10 {
+			t.Errorf("provisional=%t: error=%v last_index=%d, expected %v and 10", isProvisional, err, r.log.getLastIndex(), expected)
+		}
+	}
+}
+
 func FuzzDecodeCheckpoint(f *testing.F) {
 	f.Add(codec.Append(nil, makeCheckpoint()))
 	f.Fuzz(func(t *testing.T, input []byte) { codectest.CheckDecoder(t, input, newEmptyCheckpoint) })
@@ -114,7 +125,7 @@ func FuzzReplayLogRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_, isAccepted := codectest.CheckDecoder(t, input, func() *logRecord { return &logRecord{} })
 		loader, r := makeLoader()
-		if err := loader.Replay(input); (err == nil) != isAccepted || r.log.getLastIndex() < r.appliedIndex {
+		if err := loader.Replay(input); (err == nil || errors.Is(err, ErrMissingEntries)) != isAccepted || r.log.getLastIndex() < r.appliedIndex {
 			t.Fatalf("decodable=%t: error=%v last_index=%d applied_index=%d", isAccepted, err, r.log.getLastIndex(), r.appliedIndex)
 		}
 	})

@@ -13,8 +13,9 @@ func TestAddsResolvedInReverseOrderAreExactAtEveryTimestamp(t *testing.T) {
 	s := startScript(t)
 	slowResolution := s.holdMessages(messages{class: resolutions, key: bob, from: s.coordinator})
 	first := s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
+	secondResolved := s.recordMessages(messages{class: confirmations, key: bob})
 	second := s.commitBatch(makeTransfer(1)...)
-	s.awaitLockCount(bob, 1)
+	secondResolved.awaitMessage()
 	slowResolution.releaseMessages()
 	s.awaitEvent("add_resolved_out_of_order")
 
@@ -98,7 +99,7 @@ func TestStreamOfAddsStarvesNoReaderOrExclusiveWriter(t *testing.T) {
 				})
 			}
 			s.runFor(50 * time.Millisecond)
-			requireBelow(s, "a single pending add", 1, s.awaitLeaseholder(bob).LockCount)
+			requireEqual(s, "adds_overlap", s.awaitLeaseholder(bob).LockCount > 1, true)
 
 			startedAt := s.cluster.Now()
 			submit(s).awaitSuccess()

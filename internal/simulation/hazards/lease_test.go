@@ -31,7 +31,7 @@ func TestResumedLeaderServesNoReadAndNoFailedCondition(t *testing.T) {
 func TestNewLeaderWaitsForAnEntryOfItsOwnTerm(t *testing.T) {
 	s := startScript(t)
 	leader, successor, _ := s.getFounders(bob)
-	s.commitBatch(makeAdd(bob, 10))
+	s.submitBatch(s.coordinator, makeAdd(bob, 10)).requireCommit()
 	crashHosts(leader) // It has told no follower that the entry is committed.
 	acknowledgements := s.holdMessages(messages{class: appendReplies, key: bob, to: successor})
 	acknowledgements.awaitMessage()

@@ -53,8 +53,9 @@ var (
 	heartbeats       = matchKinds(wire.KindHeartbeat)
 	heartbeatReplies = matchKinds(wire.KindHeartbeatReply)
 
-	// replication is every message that helps an entry to commit.
+	// replication is every Raft message.
 	replication    = matchKinds(wire.KindRaft)
+	delegations    = matchKinds(wire.KindDelegation)
 	appendReplies  = matchRaftType(raftpb.MsgAppResp)
 	transferOrders = matchRaftType(raftpb.MsgTimeoutNow)
 

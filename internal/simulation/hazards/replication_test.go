@@ -15,6 +15,8 @@ import (
 // and for checkpoints that truncate the log.
 var smallLogs = simulation.Config{RetainedLogBytes: 1 << 10, SnapshotChunkBytes: 1 << 10, CheckpointLogBytes: 16 << 10, SegmentBytes: 16 << 10}
 
+var quickRepair = simulation.Config{Settings: directory.Settings{RepairDelay: time.Second}}
+
 const fillRowCount = 20
 
 // fillGroup commits 40 KB to bob's group, one row per entry.
@@ -30,50 +32,6 @@ func (s *script) requireFilledReplica(host *simulation.Host) {
 	s.Helper()
 	s.transferLease(bob, host)
 	requireEqual(s, "row_count", len(s.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(bob)}).awaitPage().Rows), fillRowCount)
-}
-
-func TestWriteOnOneDiskIsNotAcknowledged(t *testing.T) {
-	for name, isOnLeader := range map[string]bool{"only on the leader": true, "only on the follower in the coordinator's zone": false} {
-		t.Run(name, func(t *testing.T) {
-			s := startScript(t)
-			leader, localFollower, remoteFollower := s.getFounders(bob)
-			requireEqual(s, "follower_zone", localFollower.Zone, s.rival.Zone)
-			s.stallDisk(remoteFollower)
-			if isOnLeader {
-				s.stallDisk(localFollower)
-			} else {
-				s.stallDisk(leader)
-			}
-			credit := s.submitBatch(s.rival, makeAdd(bob, 10))
-			s.awaitProposal(bob, localFollower)
-			credit.requirePending()
-
-			s.healFaults()
-			credit.requireCommit()
-			s.requireBalances(100, 110)
-		})
-	}
-}
-
-func TestLearnerDoesNotCountTowardAMajority(t *testing.T) {
-	s := startScriptWith(t, simulation.Config{Settings: directory.Settings{RepairDelay: time.Second}})
-	leader, lost, voter := s.getFounders(bob)
-	offers := s.holdMessages(messages{class: snapshotOffers, key: bob})
-	lost.Destroy()
-	offers.awaitMessage()
-	learner := s.cluster.FindHost(s.awaitLeaseholder(bob).Learners[0].Node())
-	appends := s.holdMessages(messages{class: replication, key: bob, to: voter})
-	coordinator := s.rival
-	requireEqual(s, "learner_zone", learner.Zone, coordinator.Zone)
-	credit := s.submitBatch(coordinator, makeAdd(bob, 10))
-	s.awaitProposal(bob, leader)
-	offers.releaseMessages()
-	s.awaitProposal(bob, learner)
-	credit.requirePending()
-
-	appends.releaseMessages()
-	credit.requireCommit()
-	s.requireBalances(100, 110)
 }
 
 // Only the leader and the damaged follower had the last commit.
@@ -189,7 +147,7 @@ func TestPowerLossDuringWritesAndTruncationKeepsEveryAcknowledgedCommit(t *testi
 }
 
 func TestReplicasOfADeadNodeAreRebuiltInItsZone(t *testing.T) {
-	s := startScriptWith(t, simulation.Config{Settings: directory.Settings{RepairDelay: time.Second}})
+	s := startScriptWith(t, quickRepair)
 	dead, survivor, _ := s.getFounders(bob)
 	s.fillGroup()
 	dead.Destroy()

@@ -1,0 +1,111 @@
+package hazards
+
+import (
+	"testing"
+)
+
+func TestFollowerInTheCoordinatorsZoneAcknowledgesAWrite(t *testing.T) {
+	s := startScript(t)
+	leader, localFollower, _ := s.getFounders(bob)
+	requireEqual(s, "follower_zone", localFollower.Zone, s.rival.Zone)
+	s.holdMessages(messages{class: appendReplies, key: bob})
+	s.commitBatch(makeAdd(bob, 10))
+	s.requireEventCount("direct_acknowledgement", 1)
+
+	crashHosts(leader)
+	s.healFaults()
+	s.requireBalances(100, 110)
+}
+
+func TestWriteOnOneDiskIsNotAcknowledged(t *testing.T) {
+	for name, isOnLeader := range map[string]bool{"only on the leader": true, "only on the follower in the coordinator's zone": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			leader, localFollower, remoteFollower := s.getFounders(bob)
+			requireEqual(s, "follower_zone", localFollower.Zone, s.rival.Zone)
+			s.stallDisk(remoteFollower)
+			if isOnLeader {
+				s.stallDisk(localFollower)
+			} else {
+				s.stallDisk(leader)
+			}
+			credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+			s.awaitProposal(bob, localFollower)
+			credit.requirePending()
+
+			s.healFaults()
+			credit.requireCommit()
+			s.requireBalances(100, 110)
+		})
+	}
+}
+
+// The follower later syncs another leader's entry at the delegated index.
+func TestFollowerDoesNotAcknowledgeAnEntryOfAnEarlierTerm(t *testing.T) {
+	for name, arrivesInTerm := range map[string]bool{"delegation arrives in its term": true, "delegation arrives in the next term": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			leader, localFollower, _ := s.getFounders(bob)
+			delegation := s.holdMessages(messages{class: delegations, to: localFollower})
+			appends := s.holdMessages(messages{class: replication, key: bob, from: leader})
+			credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+			delegation.awaitMessage()
+			s.holdMessages(messages{class: prepares, from: s.rival})
+			if arrivesInTerm {
+				delegation.deliverMessages()
+			}
+			lostIndex := s.inspectReplica(bob, leader).LastIndex
+			crashHosts(leader)
+			appends.dropMessages()
+			_, _, remoteFollower := s.getFounders(bob)
+			s.transferLease(bob, remoteFollower)
+			s.submitBatch(s.coordinator, makeAdd(bob, 1)).requireCommit()
+			requireBelow(s, "lost_index", lostIndex, s.inspectReplica(bob, localFollower).LastIndex)
+
+			delegation.releaseMessages()
+			credit.requirePending()
+			credit.queryOutcome().requireOutcome(outcomeAborted)
+			s.requireBalances(100, 101)
+		})
+	}
+}
+
+func TestLearnerDoesNotCountTowardAMajority(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	_, lost, voter := s.getFounders(bob)
+	offers := s.holdMessages(messages{class: snapshotOffers, key: bob})
+	lost.Destroy()
+	offers.awaitMessage()
+	learner := s.cluster.FindHost(s.awaitLeaseholder(bob).Learners[0].Node())
+	requireEqual(s, "learner_zone", learner.Zone, s.rival.Zone)
+	appends := s.holdMessages(messages{class: replication, key: bob, to: voter})
+	credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+	offers.releaseMessages()
+	s.awaitProposal(bob, learner)
+	credit.requirePending()
+
+	appends.releaseMessages()
+	credit.requireCommit()
+	s.requireBalances(100, 110)
+}
+
+// A follower that only the system group has lost stays a voter beside its replacement.
+func TestTwoOfFourVotersAreNotAMajority(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	leader, replaced, localFollower := s.getFounders(bob)
+	requireEqual(s, "follower_zone", localFollower.Zone, s.observer.Zone)
+	s.partitionHost(replaced, s.cluster.Hosts[:3]...)
+	s.waitUntil("the group has four voters", func() bool { return len(s.inspectReplica(bob, leader).Voters) == 4 })
+	for _, voter := range s.inspectReplica(bob, leader).Voters {
+		if host := s.cluster.FindHost(voter.Node()); host.Zone == replaced.Zone {
+			s.holdMessages(messages{class: replication, key: bob, to: host})
+		}
+	}
+	credit := s.submitBatch(s.observer, makeAdd(bob, 10))
+	s.awaitProposal(bob, localFollower)
+	credit.requirePending()
+
+	s.healFaults()
+	credit.requireCommit()
+	s.requireBalances(100, 110)
+}
