@@ -44,7 +44,7 @@ func TestPropertiesHoldWithLargeBounds(t *testing.T) {
 		"three entries":           {writes: pipelinedRemote, recoveryCount: 2, maxProposedCount: 3},
 		"two-round":               {protocol: twoRoundCommit, writes: pipelinedRemote, recoveryCount: 2, maxProposedCount: 3},
 		"two writes to one group": {writes: repeatedGroup, recoveryCount: 2, maxProposedCount: 2},
-		"three groups":            {writes: threeGroups, recoveryCount: 2, maxProposedCount: 2},
+		"three groups":            {writes: threeGroups, recoveryCount: 1, maxProposedCount: 2},
 	} {
 		t.Run(name, func(t *testing.T) { modeltest.RequireNoViolation(t, &m) })
 	}

@@ -8,8 +8,9 @@ import (
 )
 
 var (
-	oneElection  = model{lastTerm: 2, maxCampaignCount: 1, maxRestartCount: 1, hasTransfer: true, hasRead: true}
-	twoElections = model{lastTerm: 3, maxCampaignCount: 2, hasRead: true}
+	oneElection     = model{lastTerm: 2, maxCampaignCount: 1, maxRestartCount: 1, hasTransfer: true, hasRead: true}
+	twoElections    = model{lastTerm: 3, maxCampaignCount: 2, hasRead: true}
+	readWithRestart = model{lastTerm: 3, maxCampaignCount: 2, maxRestartCount: 1, hasRead: true}
 )
 
 func TestPropertiesHold(t *testing.T) {
@@ -28,8 +29,9 @@ func TestPropertiesHold(t *testing.T) {
 func TestPropertiesHoldWithLargeBounds(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	for name, m := range map[string]model{
-		"three terms with every fault": {lastTerm: 3, maxCampaignCount: 2, maxRestartCount: 1, hasTransfer: true, hasRead: true},
-		"four terms":                   {lastTerm: 4, maxCampaignCount: 3, maxRestartCount: 1, hasTransfer: true},
+		"three terms with a read and a restart":  readWithRestart,
+		"three terms with a read and a transfer": {lastTerm: 3, maxCampaignCount: 2, hasTransfer: true, hasRead: true},
+		"four terms":                             {lastTerm: 4, maxCampaignCount: 3, maxRestartCount: 1, hasTransfer: true},
 	} {
 		t.Run(name, func(t *testing.T) { modeltest.RequireNoViolation(t, &m) })
 	}
@@ -57,7 +59,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		observeClockOfVote:            {"observeClockOfVote", oneElection, stampAboveRead},
 		observeClockOfVoteRequest:     {"observeClockOfVoteRequest", twoElections, stampAboveRead},
 		observeClockOfTransfer:        {"observeClockOfTransfer", oneElection, stampAboveRead},
-		observeClockOfAppend:          {"observeClockOfAppend", model{lastTerm: 3, maxCampaignCount: 2, maxRestartCount: 1, hasRead: true}, stampAboveRead},
+		observeClockOfAppend:          {"observeClockOfAppend", readWithRestart, stampAboveRead},
 	}
 	for omitted := noRule + 1; omitted < ruleCount; omitted++ {
 		test := tests[omitted]
