@@ -25,6 +25,7 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 		{chaos.ScenarioLargeTransaction, "", "commit_ratio replayed_write_count query_frame_count"},
 		{chaos.ScenarioLateQuery, "", "late_coordinator_committed_count late_expired_count"},
 		{chaos.ScenarioZoneOutage, "--groups=120", "outage_served_count"},
+		{chaos.ScenarioZoneOutage, "--failure=partition --duration=6s", "outage_served_count"},
 		{chaos.ScenarioMajorityLoss, "--lost-group=system", "lost_range_count healthy_served_count"},
 		{chaos.ScenarioDiskLoss, "", "snapshot_installed_count"},
 		{chaos.ScenarioDiskRollback, "", "snapshot_installed_count"},

@@ -105,6 +105,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.followWallClocks(now, retardPerHeartbeat)
 		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
 		changed = t.sendHeartbeats(now)
+		t.isolated.Store(t.detectIsolation(now))
 	}
 	due := t.nextHeartbeatAt
 	for p := range t.iteratePeers() {
@@ -147,6 +148,23 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 		t.sendHeartbeat(p, now)
 	}
 	return changed
+}
+
+// detectIsolation needs a suspected peer in each other zone, because a node
+// without replicas may simply have sent no heartbeat lately.
+func (t *Tracker) detectIsolation(now time.Duration) (isIsolated bool) {
+	ownZone, suspectedZone := t.directory.FindNode(t.config.NodeID).Zone, ""
+	for p := range t.iteratePeers() {
+		switch node := t.directory.FindNode(p.id); {
+		case node == nil || node.Zone == ownZone:
+		case p.hasReplied(now, suspicionTimeout):
+			return false
+		case p.suspected.Load():
+			isIsolated = isIsolated || (suspectedZone != "" && suspectedZone != node.Zone)
+			suspectedZone = node.Zone
+		}
+	}
+	return isIsolated
 }
 
 func (p *peer) isMonitored(now time.Duration) bool {

@@ -93,6 +93,7 @@ type Tracker struct {
 	highestPeerID  atomic.Uint32
 	durableCeiling atomic.Uint64
 	synchronized   atomic.Bool
+	isolated       atomic.Bool
 
 	schedule // control loop only
 }
@@ -132,6 +133,10 @@ func (t *Tracker) getPeer(id kv.NodeID) *peer {
 func (t *Tracker) IsReady() bool {
 	return t.synchronized.Load() && t.config.ReadMonotonic() > t.startedAt+promiseDuration
 }
+
+// IsIsolated reports whether the node has lost contact with both other zones, so
+// that it reaches no group's majority.
+func (t *Tracker) IsIsolated() bool { return t.isolated.Load() }
 
 // CountReplica adds delta to the number of local replicas with a peer on node.
 // Such nodes exchange promises.

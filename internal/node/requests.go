@@ -24,6 +24,9 @@ type admission struct {
 // peer, which also found no rollback of its disk.
 func (n *Node) IsReady() bool { return n.liveness.IsReady() && !n.isSilenced.Load() }
 
+// IsIsolated reports whether the node reaches neither of the other zones.
+func (n *Node) IsIsolated() bool { return n.liveness.IsIsolated() }
+
 // ReadClusterTime returns the node's clock.
 func (n *Node) ReadClusterTime() hlc.Timestamp { return n.clock.Peek() }
 

@@ -30,7 +30,12 @@ const (
 	responseOverheadBytes = 128
 )
 
-var errShuttingDown = status.Error(codes.Unavailable, "the node is shutting down")
+var (
+	errShuttingDown = status.Error(codes.Unavailable, "the node is shutting down")
+	// errIsolated ends a stream. A node that still answered pings would keep its
+	// clients, although it can serve none of their requests.
+	errIsolated = status.Error(codes.Unavailable, "the node reaches no node in another zone")
+)
 
 // multiplexStream serves one Multiplex call with two goroutines: one submits
 // requests, and the handler's own sends the responses that the loops queue.
@@ -68,6 +73,9 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	if !d.node.IsReady() {
 		// The cluster time in a frame would be wrong.
 		return convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node_id=%d has not set its clock from a peer yet", d.node.GetID()))
+	}
+	if d.node.IsIsolated() {
+		return errIsolated
 	}
 	m := &multiplexStream{stream: stream, driver: d, senderWakeup: newWakeup(), transactions: openTransactions{}}
 	m.capacityFreed.L = &m.mutex
@@ -114,6 +122,10 @@ func (m *multiplexStream) receiveFrames() {
 			break
 		} else if err != nil {
 			m.fail(err)
+			break
+		}
+		if m.driver.node.IsIsolated() {
+			m.fail(errIsolated)
 			break
 		}
 		if len(frame.Requests) == 0 {
