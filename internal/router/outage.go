@@ -62,7 +62,27 @@ func (r *Router) probe(o *outage) {
 	o.parked = slices.DeleteFunc(o.parked, func(call *Call) bool { return call.id == 0 })
 	for _, replica := range r.context.Directory.Groups[o.group].Replicas {
 		if !r.context.Liveness.Watch(replica.Node(), now) {
-			r.context.Send(replica.Node(), wire.Envelope{Group: o.group, CallID: r.getProbeID(), Body: &wire.Locate{}})
+			r.sendLocate(replica.Node(), o.group)
+		}
+	}
+}
+
+func (r *Router) sendLocate(to kv.NodeID, group kv.GroupID) {
+	r.context.Send(to, wire.Envelope{Group: group, CallID: r.getProbeID(), Body: &wire.Locate{}})
+}
+
+// checkRoute asks the other replicas of a group with an unanswered call whether
+// one of them holds the lease. Otherwise each silent node in a chain of calls
+// would cost a suspicion timeout, long after its groups have failed over.
+func (r *Router) checkRoute(group kv.GroupID) {
+	route := r.getRoute(group)
+	if r.context.Now < route.nextCheckAt {
+		return
+	}
+	route.nextCheckAt = r.context.Now + maxProbeInterval
+	for _, replica := range r.context.Directory.Groups[group].Replicas {
+		if replica.Node() != route.leader {
+			r.sendLocate(replica.Node(), group)
 		}
 	}
 }
@@ -88,6 +108,10 @@ func (r *Router) probeOutages() {
 // follows a live leader that this node suspects and can therefore relay.
 func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
 	o := r.outages[group]
+	if o == nil && from == leader {
+		// Tick re-sends the calls that went to another node.
+		*r.getRoute(group) = route{leader: leader}
+	}
 	if o == nil || leader == 0 {
 		return
 	}
@@ -98,7 +122,7 @@ func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
 		*r.getRoute(group) = route{leader: leader, relay: from}
 	default:
 		if r.context.Directory.Groups[group].FindReplica(leader) == 0 {
-			r.context.Send(leader, wire.Envelope{Group: group, CallID: r.getProbeID(), Body: &wire.Locate{}})
+			r.sendLocate(leader, group)
 		}
 		return
 	}

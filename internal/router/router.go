@@ -56,6 +56,8 @@ type Call struct {
 // reaches the leaseholder when this node does not.
 type route struct {
 	leader, relay kv.NodeID
+	// nextCheckAt limits the checks for another leaseholder.
+	nextCheckAt time.Duration
 }
 
 // Router holds the outstanding calls of one event loop.
@@ -226,6 +228,8 @@ func (r *Router) Tick() {
 		case r.context.Liveness.Watch(call.target, now) || r.isResendDue(call):
 			r.context.Metrics.Count(metrics.RequestResent)
 			r.send(call)
+		case !call.waiting:
+			r.checkRoute(call.Group)
 		}
 	}
 	r.probeOutages()
