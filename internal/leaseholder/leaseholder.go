@@ -112,7 +112,7 @@ func New(services *Services, group kv.GroupID, replica Replica, state *groupstat
 	var locks []*wire.Lock
 	for _, transaction := range state.ListTransactions() {
 		p := l.getParticipant(&transaction.Meta)
-		p.since -= watchDelay // The transaction predates the term.
+		p.since, p.isOverdue = p.since-watchDelay, true // The transaction predates the term.
 		locks = append(locks, transaction.Locks...)
 	}
 	slices.SortFunc(locks, func(left, right *wire.Lock) int { return cmp.Compare(left.Stamp, right.Stamp) })

@@ -13,12 +13,14 @@ const (
 	sweepInterval = 20 * time.Millisecond
 	// watchDelay is the age of a transaction from which its coordinator is watched.
 	watchDelay = 50 * time.Millisecond
-	// A transaction is pushed at urgentPushInterval while a request waits for it.
+	// While a request waits for a transaction, it is pushed at half its age, within
+	// these bounds. Heartbeats, not pushes, detect a coordinator that has failed.
 	urgentPushInterval = 100 * time.Millisecond
 	idlePushInterval   = time.Second
 	// recoveryDelay lets the record's leaseholder resolve a stale transaction
-	// first, which saves a request from each of its other groups.
-	recoveryDelay   = 100 * time.Millisecond
+	// first, which saves a request from each of its other groups. It also applies
+	// if requests wait, so that readers add no messages after a coordinator fails.
+	recoveryDelay   = 200 * time.Millisecond
 	recoveryTimeout = 2 * time.Second
 	// readLifetime is how long a read waits. Its caller has re-sent it by then.
 	readLifetime = 2 * router.ResendInterval
@@ -31,6 +33,9 @@ type staleness struct {
 	staleSince          time.Duration
 	nextRecoveryAt      time.Duration
 	recovery            *router.Call
+	// isOverdue is set if no recovery can be expected to start at the record now:
+	// the coordinator has disowned the transaction, or it predates this term.
+	isOverdue bool
 }
 
 // woundBlocker applies wound-wait: a transaction that waits for one of lower
@@ -56,7 +61,7 @@ func (l *Leaseholder) push(p *participant, woundKey []byte) {
 // HandleStale starts the recovery of a transaction that its coordinator does not know.
 func (l *Leaseholder) HandleStale(stale *wire.Stale) {
 	if p := l.participants[stale.ID]; p != nil && p.staleSince == 0 {
-		p.staleSince = l.Context.Now
+		p.staleSince, p.isOverdue = l.Context.Now, true
 		l.checkCoordinator(p)
 	}
 }
@@ -111,12 +116,13 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 	}
 	hasWaiters := p.HasWaiters()
 	if p.staleSince == 0 {
-		if silence := now - max(p.pushedAt, p.since); silence >= idlePushInterval || (hasWaiters && silence >= urgentPushInterval) {
+		silence := now - max(p.pushedAt, p.since)
+		if silence >= idlePushInterval || (hasWaiters && silence >= max(urgentPushInterval, (now-p.since)/2)) {
 			l.push(p, nil)
 		}
 		return
 	}
-	isDue := hasWaiters || (applied != nil && applied.Record != nil) || now-p.staleSince >= recoveryDelay
+	isDue := (hasWaiters && p.isOverdue) || (applied != nil && applied.Record != nil) || now-p.staleSince >= recoveryDelay
 	if isDue && p.recovery == nil && now >= p.nextRecoveryAt {
 		l.requestRecovery(p, hasWaiters)
 	}
