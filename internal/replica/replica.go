@@ -100,10 +100,11 @@ func (r *Replica) activate() {
 
 // tick reports whether the replica needs another tick.
 func (r *Replica) tick() bool {
-	if r.leadership != nil {
-		return r.tickLeader()
-	}
+	// A leader asks too: if all its peers have left the group, nobody deposes it.
 	isLeaving := r.tickRemoval()
+	if r.leadership != nil {
+		return r.tickLeader() || isLeaving
+	}
 	return !r.isDestroyed && (r.tickElection() || isLeaving)
 }
 
