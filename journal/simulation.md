@@ -53,13 +53,15 @@ Seeds are those of the commit before the fix; a change to the protocol or the wo
 | 1 | 317, 443, 886 | One disk loss left a group, or the system group, without a majority for good | Raft does not sync the commit index, so a restart after a finished repair returned to two voters and a learner | Applying a membership change appends a log record |
 | 2 | 740 | A valid timestamp was refused as an invalid argument | Restarts move cluster time ahead, and a partitioned node lagged by more than 2 s | The refusal is retryable |
 | 3 | 192 | A repair never finished | A removed learner asked only the listed replicas to confirm its removal; none had data, and one needed its node | It also asks the leader that addresses its successor |
+| 4 | 5105 | A removed replica kept its data and sent heartbeats for good | It led an old term, all its peers had left the group, and only followers asked about their removal | A leader asks too |
 
 None was a wrong answer or a lost write. Besides the inference above, two failures were the harness's own: it required
 a later scan page in a transaction to be fresh as of that page, although the token pins the first page's snapshot; and
 it expected an answer to a step that was sent before a restart.
 
-After these fixes seeds 1 to 4,000 passed: 656,278 commits, 68,184 ambiguous results, 12,779 recoveries that committed,
-4,168 that aborted, 9,536 replayed writes and 17,879 snapshots, in 255 s on 8 cores.
+After fixes 1 to 3, seeds 1 to 4,000 passed: 656,278 commits, 68,184 ambiguous results, 12,779 recoveries that committed,
+4,168 that aborted, 9,536 replayed writes and 17,879 snapshots, in 255 s on 8 cores. Seeds 4,001 to 5,500 then found
+bug 4. With its fix and with direct acknowledgement, seeds 4,601 to 6,100 passed.
 
 ## Injected bugs
 
@@ -98,4 +100,5 @@ Each is a one-line change, applied with `go test -overlay`. The seed is the firs
 
 Wound-wait, the epoch and the early cleanup also survived their first 300 seeds. Timeouts hid the deadlocks, so the
 latency check was added; staged partitions were added for the epoch. The ceiling matters only if a leaseholder's clock
-jumps ahead, it serves a read, and no frame carries that clock to a follower. Random faults did not produce that.
+jumps ahead, it serves a read, and no frame carries that clock to a follower. Random faults did not produce that;
+the scripted `TestSuccessorWithASlowerClockStartsAboveTheLastRead` detects it.
