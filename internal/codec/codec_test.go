@@ -82,8 +82,8 @@ func TestAppendToDecodedBytesDoesNotOverwriteTheInput(t *testing.T) {
 	input := []byte{1, 'a', 'b'}
 	var field []byte
 	NewDecoder(input).Bytes(&field)
-	if extended := append(field, 'x'); string(extended) != "ax" || input[2] != 'b' {
-		t.Fatalf("extended=%q input=%q, expected \"ax\" and an unchanged input", extended, input)
+	if field = append(field, 'x'); string(field) != "ax" || input[2] != 'b' {
+		t.Fatalf("field=%q input=%q, expected \"ax\" and an unchanged input", field, input)
 	}
 }
 

@@ -14,15 +14,17 @@ func TestMajorityKeepsServing(t *testing.T) {
 		inject func(s *script, leader, firstFollower, secondFollower *simulation.Host)
 		// keepsLease is set if the leader still has a working majority.
 		keepsLease bool
+		maxLatency time.Duration
 	}{
-		"leader cannot send":          {func(s *script, leader, _, _ *simulation.Host) { s.blockLinks(hosts{leader}, s.cluster.Hosts) }, false},
-		"leader cannot receive":       {func(s *script, leader, _, _ *simulation.Host) { s.blockLinks(s.cluster.Hosts, hosts{leader}) }, false},
-		"leader reaches only clients": {func(s *script, leader, first, second *simulation.Host) { s.partitionHost(leader, first, second) }, false},
-		"leader reaches one follower": {func(s *script, leader, first, _ *simulation.Host) { s.partitionHost(leader, first) }, true},
-		"leader reaches no client":    {func(s *script, leader, _, _ *simulation.Host) { s.partitionHost(leader, s.rival, s.observer) }, true},
-		"leader disk stalls":          {func(s *script, leader, _, _ *simulation.Host) { s.stallDisk(leader) }, false},
-		"follower disk stalls":        {func(s *script, _, first, _ *simulation.Host) { s.stallDisk(first) }, true},
-		"zone fails":                  {func(s *script, leader, _, _ *simulation.Host) { crashHosts(s.cluster.Hosts[0], leader, s.coordinator) }, false},
+		"leader cannot send":          {func(s *script, leader, _, _ *simulation.Host) { s.blockLinks(hosts{leader}, s.cluster.Hosts) }, false, time.Second},
+		"leader cannot receive":       {func(s *script, leader, _, _ *simulation.Host) { s.blockLinks(s.cluster.Hosts, hosts{leader}) }, false, time.Second},
+		"leader reaches only clients": {func(s *script, leader, first, second *simulation.Host) { s.partitionHost(leader, first, second) }, false, time.Second},
+		"leader reaches one follower": {func(s *script, leader, first, _ *simulation.Host) { s.partitionHost(leader, first) }, true, time.Second},
+		"leader reaches no client":    {func(s *script, leader, _, _ *simulation.Host) { s.partitionHost(leader, s.rival, s.observer) }, true, time.Second},
+		// A stalled node first heartbeats for 600 ms, and only then does its lease run out.
+		"leader disk stalls":   {func(s *script, leader, _, _ *simulation.Host) { s.stallDisk(leader) }, false, 1500 * time.Millisecond},
+		"follower disk stalls": {func(s *script, _, first, _ *simulation.Host) { s.stallDisk(first) }, true, time.Second},
+		"zone fails":           {func(s *script, leader, _, _ *simulation.Host) { crashHosts(s.cluster.Hosts[0], leader, s.coordinator) }, false, time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
@@ -31,7 +33,7 @@ func TestMajorityKeepsServing(t *testing.T) {
 			for range 10 {
 				startedAt := s.cluster.Now()
 				s.commitBatch(makeTransfer(1)...)
-				requireBelow(s, "commit_latency", s.cluster.Now()-startedAt, 1500*time.Millisecond)
+				requireBelow(s, "commit_latency", s.cluster.Now()-startedAt, test.maxLatency)
 				s.runFor(quietPeriod)
 			}
 			s.requireBalances(90, 110)

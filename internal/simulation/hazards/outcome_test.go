@@ -119,6 +119,7 @@ func TestFirstDeliveryAfterTheSecondWasResolvedHasNoEffect(t *testing.T) {
 			s.waitUntilConverged()
 			s.runFor(test.delay)
 			s.commitBatch(makeAdd(bob, 1)) // An entry advances the threshold that expires receipts.
+			s.waitUntilConverged()
 
 			replies := s.recordMessages(messages{class: prepareReplies, to: s.coordinator})
 			firstDelivery.deliverMessages()
