@@ -196,7 +196,7 @@ func BenchmarkLedgerNode(b *testing.B) {
 }
 
 func runLedgerVariant(b *testing.B, variant ledgerVariant) {
-	store := newStore(Options{Directory: b.TempDir(), MemtableBytes: 192 << 20, CacheBytes: 455 << 20})
+	store := newStore(Options{Directory: b.TempDir(), MemtableBytes: 128 << 20, CacheBytes: 455 << 20})
 	if variant.tuneStore != nil {
 		variant.tuneStore(store)
 	}

@@ -15,6 +15,7 @@ type Exporter struct {
 	since hlc.Timestamp
 	// remaining is the keys not yet exported.
 	remaining []bounds
+	isStarted bool
 }
 
 // NewExporter returns an exporter of the committed rows of spans, which are
@@ -28,6 +29,11 @@ func (s *Store) NewExporter(spans []kv.Span, since hlc.Timestamp) *Exporter {
 // row that reaches targetBytes, or earlier, maybe empty, after many omitted
 // keys. It depends only on the rows, not on Pebble's files.
 func (e *Exporter) ReadChunk(targetBytes int) (chunk []byte, done bool, err error) {
+	if !e.isStarted {
+		// A slow receiver must not keep whole buffers in memory.
+		e.view.copyBuffers(e.remaining)
+		e.isStarted = true
+	}
 	writer := chunkWriter{targetBytes: targetBytes}
 	for len(e.remaining) > 0 && !writer.isFull() {
 		err := e.view.iterateBounds(e.remaining[0], func(iterator *mergedIterator) error {

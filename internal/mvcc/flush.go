@@ -18,7 +18,7 @@ func (s *Store) Flush() error {
 }
 
 func (s *Store) flushFullBuffer() {
-	_ = s.flushBufferIf(func(buffer *writeBuffer) bool { return s.isBufferFull(buffer) && !s.isClosing.Load() })
+	_ = s.flushBufferIf(func(buffer *writeBuffer) bool { return s.isBufferFull(buffer) && !s.background.isStopped() })
 }
 
 // flushBufferIf seals the active buffer between two batches and adds all of it
@@ -40,7 +40,7 @@ func (s *Store) flushBufferIf(isDue func(*writeBuffer) bool) error {
 		return err
 	}
 	s.releaseSealedBuffer()
-	return nil
+	return s.latch.getError()
 }
 
 func (s *Store) sealActiveBuffer() {
@@ -56,12 +56,20 @@ func (s *Store) ingestTables(paths []string) error {
 
 func (s *Store) releaseSealedBuffer() {
 	// A reader that no longer sees the buffer must replace its iterator.
-	s.tableGeneration.Add(1)
+	s.publishTables()
 	s.buffers.Store(&bufferSet{active: s.buffers.Load().active})
 }
 
 func (s *Store) waitForCompactions() {
-	for s.latch.getError() == nil && !s.isClosing.Load() && s.db.Metrics().Levels[0].Sublevels >= maxLevelZeroSublevels {
+	for s.latch.getError() == nil && !s.background.isStopped() && s.db.Metrics().Levels[0].Sublevels >= maxLevelZeroSublevels {
 		time.Sleep(compactionPollInterval)
 	}
+}
+
+// isBehind reports that flushes or compactions are too slow for the commits at
+// their usual pace, or that Close is waiting for them.
+func (s *Store) isBehind() bool {
+	buffers := s.buffers.Load()
+	isFlushBehind := buffers.sealed != nil && buffers.active.usedBytes.Load() > s.options.MemtableBytes*2/3
+	return isFlushBehind || s.sublevelCount.Load() > levelZeroDepth*3/2 || s.background.isStopped()
 }

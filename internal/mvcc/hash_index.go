@@ -20,9 +20,7 @@ const (
 type hashTable []atomic.Uint64
 
 func newHashTable(slotCount int) hashTable {
-	table := make(hashTable, max(slotCount, minIndexSlots))
-	clear(table) // Takes the page faults now, not in a commit.
-	return table
+	return makeResidentSlice[atomic.Uint64](max(slotCount, minIndexSlots))
 }
 
 // findSlot returns the slot of prefix and its row, or the free slot for it and nil.

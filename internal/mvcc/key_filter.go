@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -69,35 +68,51 @@ func containsHash(stages []filterStage, hash uint64) bool {
 	return false
 }
 
-// addHashes overwrites hashes. expectedKeyCount is the size of the flush or store
-// that they belong to. It reports whether the filter is still in use.
-func (f *keyFilter) addHashes(hashes []uint64, expectedKeyCount int) bool {
+// addHashes adds up to 64 hashes. Bit i of newMask is set if hashes[i] is certain
+// to be new to Pebble. expectedKeyCount is the size of the flush or store that
+// they belong to.
+func (f *keyFilter) addHashes(hashes []uint64, expectedKeyCount int) (newMask uint64, isDropped bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isDropped {
-		return false
+		return 0, true
 	}
-	// This pass has no atomic stores, so its cache misses overlap.
-	hashes = slices.DeleteFunc(hashes, func(hash uint64) bool { return containsHash(f.stages, hash) })
+	for _, stage := range f.stages {
+		// These loads are independent, so their cache misses overlap.
+		for _, hash := range hashes {
+			stage.getWord(hash).Load()
+		}
+	}
 	last := f.stages[len(f.stages)-1]
-	for _, hash := range hashes {
-		last.getWord(hash).Or(makeFilterMask(hash))
+	for index, hash := range hashes {
+		if !containsHash(f.stages, hash) {
+			last.getWord(hash).Or(makeFilterMask(hash))
+			f.lastStageKeys++
+			newMask |= 1 << index
+		}
 	}
-	f.lastStageKeys += len(hashes)
+	f.growOrDrop(expectedKeyCount)
+	if !f.isComplete {
+		newMask = 0
+	}
+	return newMask, f.isDropped
+}
+
+func (f *keyFilter) growOrDrop(expectedKeyCount int) {
+	last := f.stages[len(f.stages)-1]
 	switch {
 	case f.lastStageKeys >= keysPerWord*len(last) && f.remainingWords >= len(last):
 		wordCount := filterGrowthFactor * max(len(last), expectedKeyCount/keysPerWord)
 		if 2*wordCount > f.remainingWords {
 			wordCount = f.remainingWords // No later stage could be larger.
 		}
-		f.stages, f.lastStageKeys = append(f.stages, make(filterStage, wordCount)), 0
+		f.stages, f.lastStageKeys = append(f.stages, makeResidentSlice[atomic.Uint64](wordCount)), 0
 		f.remainingWords -= wordCount
 		f.publishStages()
 	case f.lastStageKeys >= maxKeysPerWord*len(last):
 		f.isDropped = true
 		f.publishStages()
 	}
-	return !f.isDropped
 }
 
 func (f *keyFilter) publishStages() {
@@ -134,12 +149,13 @@ func (f *keyFilter) loadKeys(db *pebble.DB, isCancelled func() bool) (err error)
 	hashes := make([]uint64, 0, prefetchCount)
 	for valid := iterator.First(); valid; valid = iterator.NextPrefix() {
 		if hashes = append(hashes, hashPrefix(iterator.Key()).hash); len(hashes) == cap(hashes) {
-			if isCancelled() || !f.addHashes(hashes, estimatedKeyCount/2) {
+			if _, isDropped := f.addHashes(hashes, estimatedKeyCount/2); isDropped || isCancelled() {
 				return iterator.Close()
 			}
 			hashes = hashes[:0]
 		}
 	}
-	isComplete = f.addHashes(hashes, 0)
+	f.addHashes(hashes, 0)
+	isComplete = true
 	return iterator.Close()
 }

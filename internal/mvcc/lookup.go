@@ -41,13 +41,15 @@ func (s *Session) findRow(key []byte) row {
 	s.commitWrites()
 	s.store.latch.panicOnError(nil)
 	prefix, buffers := hashPrefix(key), s.store.buffers.Load()
+	// The filter is read early, so that its cache misses overlap with those of the buffers.
+	mayBeFlushed := s.store.keyFilter.mayContain(prefix.hash)
 	found, isCleared := buffers.active.findRow(prefix, key)
 	if !isCleared && buffers.sealed != nil {
 		var sealed row
 		sealed, isCleared = buffers.sealed.findRow(prefix, key)
 		found = chooseFirstRow(found, sealed)
 	}
-	if isCleared || !s.store.keyFilter.mayContain(prefix.hash) {
+	if isCleared || !mayBeFlushed {
 		return found
 	}
 	return chooseFirstRow(found, s.findFlushedRow(buffers, prefix, key))
@@ -66,7 +68,9 @@ func (s *Session) findFlushedRow(buffers *bufferSet, prefix hashedPrefix, key []
 		if buffers.sealed != nil {
 			newest = chooseFirstRow(buffers.sealed.index.findFirstRow(prefix), newest)
 		}
-		s.store.versionCache.insertRow(prefix, newest, func() bool { return s.store.buffers.Load() == buffers })
+		if s.store.versionCache.insertRow(prefix, newest, func() bool { return s.store.buffers.Load() == buffers }) {
+			s.store.background.startGoroutine(s.store.versionCache.growTable)
+		}
 	}
 	if bytes.Compare(newest.getKey(), key) >= 0 {
 		return newest
@@ -79,8 +83,7 @@ func (s *Session) seekTables(key []byte) row {
 	s.closeStaleIterator()
 	if s.iterator == nil {
 		s.iteratorGeneration = s.store.tableGeneration.Load()
-		// Most point reads are of absent keys, so the last level's filters pay too.
-		iterator, err := s.store.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		iterator, err := newPointIterator(s.store.db)
 		s.iterator = iterator
 		s.store.latch.panicOnError(err)
 	}
@@ -92,6 +95,12 @@ func (s *Session) seekTables(key []byte) row {
 	s.store.latch.panicOnError(err)
 	s.tableRow = appendRow(s.tableRow[:0], s.iterator.Key(), value)
 	return s.tableRow
+}
+
+// newPointIterator uses the filters of the last level too, because most point
+// reads are of absent keys.
+func newPointIterator(db *pebble.DB) (*pebble.Iterator, error) {
+	return db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 }
 
 // closeStaleIterator closes an iterator that lacks a flush or pins obsolete tables.

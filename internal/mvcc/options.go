@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	defaultCacheBytes    = 256 << 20
-	defaultMemtableBytes = 32 << 20
-	minMemtableBytes     = 16 << 10
-	maxFileBufferBytes   = 256 << 10
+	defaultCacheBytes      = 256 << 20
+	defaultMemtableBytes   = 32 << 20
+	minMemtableBytes       = 16 << 10
+	tablePieceBytes        = 256 << 10
+	minTableBytesPerSecond = 64 << 20
 	// The key filter and the version cache take up to CacheBytes divided by these.
 	keyFilterDivisor    = 2
 	versionCacheDivisor = 8
@@ -50,10 +51,14 @@ func (o Options) applyDefaults() Options {
 }
 
 // makePebbleOptions returns the tuning that journal/storage-engine.md measures.
-func makePebbleOptions(options Options, latch *failureLatch) *pebble.Options {
+func makePebbleOptions(options Options, latch *failureLatch, isBehind func() bool) *pebble.Options {
 	memtableBytes := int64(options.MemtableBytes)
 	result := &pebble.Options{
-		FS:            bufferedFS{FS: newFailStopFS(options.FS, latch), bufferBytes: int(min(memtableBytes/8, maxFileBufferBytes))},
+		FS: &pacedFS{
+			FS: newFailStopFS(options.FS, latch), pieceBytes: tablePieceBytes, isBehind: isBehind,
+			// A flush takes at most 2 s.
+			bytesPerSecond: max(minTableBytesPerSecond, memtableBytes/2),
+		},
 		Logger:        latch,
 		EventListener: latch.newEventListener(),
 		Comparer:      comparer,

@@ -38,6 +38,9 @@ func (r row) getValue() []byte {
 	return r[rowHeaderBytes+binary.LittleEndian.Uint32(r):][:binary.LittleEndian.Uint32(r[4:])]
 }
 
+// trimRow drops the bytes that follow a row that is not a tombstone.
+func (r row) trimRow() row { return r[:rowHeaderBytes+len(r.getKey())+len(r.getValue())] }
+
 // chooseFirstRow returns the row that sorts first among two of one prefix, either
 // of which may be nil. For equal keys it returns overwriting.
 func chooseFirstRow(overwriting, overwritten row) row {

@@ -58,7 +58,7 @@ func TestBloomFiltersServeReadsOfAbsentKeys(t *testing.T) {
 	}
 	session.Commit()
 	requireNoError(t, store.Flush())
-	store.goroutines.Wait()
+	store.background.goroutines.Wait()
 	store.keyFilter.finishLoading(false)
 	keys := makeBounds(keyspaceVersion, kv.Span{})
 	requireNoError(t, store.db.Compact(t.Context(), keys.lower, keys.upper, false))

@@ -1,9 +1,7 @@
 package mvcc
 
 import (
-	"cmp"
 	"math/bits"
-	"slices"
 	"sort"
 )
 
@@ -49,17 +47,20 @@ func (a *arena) sliceRun(run sortedRun, keys bounds) sortedRun {
 	return run[:a.countEntriesBelow(run, keys.upper)]
 }
 
-// sortEntries sorts in place and keeps the latest write of each key.
+// sortEntries sorts entries, which are in the order of their writes, into a new run.
 func (a *arena) sortEntries(entries []sortEntry) sortedRun {
-	slices.SortFunc(entries, func(left, right sortEntry) int {
-		if left.abbreviation != right.abbreviation {
-			return cmp.Compare(left.abbreviation, right.abbreviation)
-		}
-		return cmp.Or(compareKeys(a.getKey(left), a.getKey(right)), cmp.Compare(right.address, left.address))
-	})
-	return slices.CompactFunc(entries, func(left, right sortEntry) bool {
-		return left.abbreviation == right.abbreviation && compareKeys(a.getKey(left), a.getKey(right)) == 0
-	})
+	return a.mergeSort(entries, make([]sortEntry, len(entries)), make([]sortEntry, len(entries)))
+}
+
+// mergeSort is mergeRuns for runs of one entry.
+func (a *arena) mergeSort(entries, output, scratch []sortEntry) sortedRun {
+	if len(entries) <= 1 {
+		return entries
+	}
+	middle := len(entries) / 2
+	earlier := a.mergeSort(entries[:middle], scratch[:middle], output[:middle])
+	later := a.mergeSort(entries[middle:], scratch[middle:], output[middle:])
+	return a.mergeTwoRuns(earlier, later, output)
 }
 
 func countEntries(runs []sortedRun) (count int) {
@@ -85,15 +86,16 @@ func (a *arena) mergeRuns(runs []sortedRun, output, scratch []sortEntry) sortedR
 	return a.mergeTwoRuns(earlier, later, output)
 }
 
+// mergeTwoRuns keeps the later of two entries with equal keys.
 func (a *arena) mergeTwoRuns(earlier, later sortedRun, output []sortEntry) sortedRun {
 	earlierIndex, laterIndex, count := 0, 0, 0
 	for earlierIndex < len(earlier) && laterIndex < len(later) {
-		candidates := [2]sortEntry{earlier[earlierIndex], later[laterIndex]}
+		first, second := earlier[earlierIndex], later[laterIndex]
 		// The borrow selects the lower entry without a branch, which would be
 		// mispredicted half of the time.
-		difference, takesLater := bits.Sub64(candidates[1].abbreviation, candidates[0].abbreviation, 0)
+		difference, takesLater := bits.Sub64(second.abbreviation, first.abbreviation, 0)
 		if difference == 0 {
-			order := compareKeys(a.getKey(candidates[1]), a.getKey(candidates[0]))
+			order := compareKeys(a.getKey(second), a.getKey(first))
 			if order == 0 {
 				earlierIndex++
 				continue
@@ -102,7 +104,10 @@ func (a *arena) mergeTwoRuns(earlier, later sortedRun, output []sortEntry) sorte
 				takesLater = 1
 			}
 		}
-		output[count] = candidates[takesLater&1]
+		output[count] = sortEntry{
+			abbreviation: first.abbreviation + difference&-takesLater,
+			address:      first.address + (second.address-first.address)&rowAddress(-takesLater),
+		}
 		count++
 		laterIndex += int(takesLater)
 		earlierIndex += 1 - int(takesLater)

@@ -27,16 +27,18 @@ type Store struct {
 	buffers       atomic.Pointer[bufferSet]
 	keyFilter     *keyFilter
 	versionCache  *versionCache
+	newTables     newTables
 	// tableGeneration increases after each flush and compaction.
 	tableGeneration atomic.Uint64
+	// sublevelCount is the depth of level 0 at the latest tableGeneration.
+	sublevelCount atomic.Int32
 
 	// flushMutex serializes flushes and guards splitter.
 	flushMutex sync.Mutex
 	splitter   tableSplitter
 
-	sortTask, flushTask backgroundTask
-	goroutines          sync.WaitGroup
-	isClosing           atomic.Bool
+	background                       backgroundGroup
+	sortTask, flushTask, publishTask backgroundTask
 }
 
 // Open opens or creates the store in options.Directory. It refuses an unknown
@@ -58,11 +60,13 @@ func newStore(options Options) *Store {
 		splitter:     tableSplitter{targetBytes: options.MemtableBytes / tablesPerBuffer},
 		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
 	}
-	s.pebbleOptions = makePebbleOptions(options, s.latch)
-	s.pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { s.tableGeneration.Add(1) }
+	s.pebbleOptions = makePebbleOptions(options, s.latch, s.isBehind)
+	s.pebbleOptions.EventListener.TableIngested = s.handleIngestion
+	s.pebbleOptions.EventListener.CompactionEnd = s.handleCompaction
 	s.buffers.Store(&bufferSet{active: newWriteBuffer(0)})
-	s.sortTask = backgroundTask{run: s.sortActiveBuffer, goroutines: &s.goroutines}
-	s.flushTask = backgroundTask{run: s.flushFullBuffer, goroutines: &s.goroutines}
+	s.sortTask = backgroundTask{run: s.sortActiveBuffer, group: &s.background}
+	s.flushTask = backgroundTask{run: s.flushFullBuffer, group: &s.background}
+	s.publishTask = backgroundTask{run: s.publishTables, group: &s.background}
 	return s
 }
 
@@ -77,7 +81,8 @@ func (s *Store) openDatabase() (err error) {
 	if err != nil {
 		return errors.Join(err, s.db.Close())
 	}
-	s.goroutines.Go(func() { _ = s.latch.recordError(s.keyFilter.loadKeys(s.db, s.isClosing.Load)) })
+	s.background.isRunning.Store(true)
+	s.background.startGoroutine(func() { _ = s.latch.recordError(s.keyFilter.loadKeys(s.db, s.background.isStopped)) })
 	return nil
 }
 
@@ -102,8 +107,7 @@ func (s *Store) checkFormatVersion() error {
 // Close releases the store without starting a flush. It returns the store's
 // failure, if there was one.
 func (s *Store) Close() error {
-	s.isClosing.Store(true)
-	s.goroutines.Wait()
+	s.background.stopGoroutines()
 	return s.latch.recordError(s.db.Close())
 }
 

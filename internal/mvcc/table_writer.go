@@ -72,7 +72,6 @@ func (s *Store) writeTable(path string, table tableContent) (err error) {
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.pebbleOptions.BytesPerSync})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.pebbleOptions.MakeWriterOptions(0, s.db.TableFormat()))
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	for _, keys := range table.deleted {
@@ -80,11 +79,11 @@ func (s *Store) writeTable(path string, table tableContent) (err error) {
 			return err
 		}
 	}
-	var previous hashedPrefix
-	hashes := make([]uint64, 0, prefetchCount)
+	var previousPrefix []byte
+	firstRows := make([]row, 0, prefetchCount)
 	for group := range slices.Chunk(table.entries, prefetchCount) {
 		prefetchRows(table.view.rows, group)
-		hashes = hashes[:0]
+		firstRows = firstRows[:0]
 		for _, entry := range group {
 			r := table.view.rows.getRow(entry.address)
 			key := r.getKey()
@@ -94,18 +93,28 @@ func (s *Store) writeTable(path string, table tableContent) (err error) {
 			if err := writeRow(writer, r); err != nil {
 				return err
 			}
-			if keyspace(key[0]) < replicatedKeyspaces[0] || bytes.Equal(getPrefix(key), previous.prefix) {
-				continue
-			}
-			previous = hashPrefix(key)
-			hashes = append(hashes, previous.hash)
-			if keyspace(key[0]) == keyspaceVersion {
-				s.versionCache.updateRow(previous, r)
+			if prefix := getPrefix(key); keyspace(key[0]) >= replicatedKeyspaces[0] && !bytes.Equal(prefix, previousPrefix) {
+				firstRows, previousPrefix = append(firstRows, r), prefix
 			}
 		}
-		s.keyFilter.addHashes(hashes, table.flushRowCount)
+		s.indexFlushedRows(firstRows, table.flushRowCount)
 	}
 	return nil
+}
+
+// indexFlushedRows takes the first rows of up to prefetchCount prefixes.
+func (s *Store) indexFlushedRows(firstRows []row, flushRowCount int) {
+	var hashes [prefetchCount]uint64
+	for index, r := range firstRows {
+		hashes[index] = hashPrefix(r.getKey()).hash
+	}
+	newMask, _ := s.keyFilter.addHashes(hashes[:len(firstRows)], flushRowCount)
+	for index, r := range firstRows {
+		// Only a key that Pebble has can be cached.
+		if key := r.getKey(); newMask>>index&1 == 0 && keyspace(key[0]) == keyspaceVersion {
+			s.versionCache.updateRow(hashedPrefix{prefix: getPrefix(key), hash: hashes[index]}, r)
+		}
+	}
 }
 
 func writeRow(writer *sstable.Writer, r row) error {

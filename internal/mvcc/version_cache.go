@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 const (
-	cachedRowBytes = 128
-	slotsPerBucket = 6
+	cachedRowBytes    = 128
+	slotsPerBucket    = 6
+	initialCacheBytes = 128 << 10
 )
 
 // cachedRow holds a row of up to cachedRowBytes.
@@ -23,9 +25,15 @@ type cachedRow [cachedRowBytes]byte
 // in the buffers whose flush has finished. While a buffer clears a span, the
 // cache is not used for that span, and the buffer's flush empties it.
 type versionCache struct {
+	capacityBytes int64
+	// table starts small. Replacing it with an empty one keeps the invariant.
+	table       atomic.Pointer[cacheTable]
+	insertCount atomic.Int64
+}
+
+type cacheTable struct {
 	buckets []cacheBucket
-	// rows are apart from the buckets, so that a miss reads one cache line and
-	// unused rows take no physical memory.
+	// rows are apart from the buckets, so that a miss reads one cache line.
 	rows [][slotsPerBucket]cachedRow
 }
 
@@ -36,17 +44,29 @@ type cacheBucket struct {
 }
 
 func newVersionCache(capacityBytes int64) *versionCache {
-	bucketCount := max(capacityBytes/(slotsPerBucket*cachedRowBytes), 1)
-	return &versionCache{buckets: make([]cacheBucket, bucketCount), rows: make([][slotsPerBucket]cachedRow, bucketCount)}
+	cache := &versionCache{capacityBytes: capacityBytes}
+	cache.replaceTable(min(capacityBytes, initialCacheBytes))
+	return cache
 }
+
+func (c *versionCache) replaceTable(tableBytes int64) {
+	bucketCount := max(int(tableBytes/(slotsPerBucket*cachedRowBytes)), 1)
+	c.table.Store(&cacheTable{
+		buckets: makeResidentSlice[cacheBucket](bucketCount),
+		rows:    makeResidentSlice[[slotsPerBucket]cachedRow](bucketCount),
+	})
+}
+
+func (c *versionCache) growTable() { c.replaceTable(c.capacityBytes) }
 
 func makeCacheTag(hash uint64) uint32 { return uint32(hash>>32) | 1 }
 
 // lockBucket returns the locked bucket of prefix and its rows. slot is the index
 // of prefix in them, or -1.
 func (c *versionCache) lockBucket(prefix hashedPrefix) (bucket *cacheBucket, rows *[slotsPerBucket]cachedRow, slot int) {
-	index := scaleHash(prefix.hash, len(c.buckets))
-	bucket, rows = &c.buckets[index], &c.rows[index]
+	table := c.table.Load()
+	index := scaleHash(prefix.hash, len(table.buckets))
+	bucket, rows = &table.buckets[index], &table.rows[index]
 	bucket.mutex.Lock()
 	for slot := range bucket.tags {
 		if bucket.tags[slot] == makeCacheTag(prefix.hash) && prefix.matchesRow(rows[slot][:]) {
@@ -69,21 +89,23 @@ func (c *versionCache) copyRow(output *cachedRow, prefix hashedPrefix) row {
 
 // insertRow caches the newest row of prefix in Pebble and the sealed buffer.
 // isCurrent reports that no buffer was sealed since that was read. It is called
-// under the lock, so the next flush finds the row.
-func (c *versionCache) insertRow(prefix hashedPrefix, newest row, isCurrent func() bool) {
-	if !fitsCachedRow(newest) {
-		return
+// under the lock, so the next flush finds the row. needsGrowth is set once, when
+// the caller should run growTable in the background.
+func (c *versionCache) insertRow(prefix hashedPrefix, newest row, isCurrent func() bool) (needsGrowth bool) {
+	if newest = newest.trimRow(); len(newest) > cachedRowBytes {
+		return false
 	}
 	bucket, rows, slot := c.lockBucket(prefix)
 	defer bucket.mutex.Unlock()
 	if slot >= 0 || !isCurrent() {
-		return
+		return false
 	}
 	if slot = slices.Index(bucket.tags[:], 0); slot < 0 {
 		slot = rand.IntN(slotsPerBucket)
 	}
 	bucket.tags[slot] = makeCacheTag(prefix.hash)
-	appendRow(rows[slot][:0], newest.getKey(), newest.getValue())
+	copy(rows[slot][:], newest)
+	return c.insertCount.Add(1) == initialCacheBytes/cachedRowBytes && c.capacityBytes > initialCacheBytes
 }
 
 // updateRow replaces the cached row of prefix, unless flushed is older.
@@ -92,22 +114,19 @@ func (c *versionCache) updateRow(prefix hashedPrefix, flushed row) {
 	defer bucket.mutex.Unlock()
 	switch {
 	case slot < 0 || bytes.Compare(row(rows[slot][:]).getKey(), flushed.getKey()) < 0:
-	case fitsCachedRow(flushed):
-		appendRow(rows[slot][:0], flushed.getKey(), flushed.getValue())
+	case len(flushed.trimRow()) <= cachedRowBytes:
+		copy(rows[slot][:], flushed.trimRow())
 	default:
 		bucket.tags[slot] = 0
 	}
 }
 
 func (c *versionCache) removeAllRows() {
-	for index := range c.buckets {
-		bucket := &c.buckets[index]
+	buckets := c.table.Load().buckets
+	for index := range buckets {
+		bucket := &buckets[index]
 		bucket.mutex.Lock()
 		clear(bucket.tags[:])
 		bucket.mutex.Unlock()
 	}
-}
-
-func fitsCachedRow(r row) bool {
-	return rowHeaderBytes+len(r.getKey())+len(r.getValue()) <= cachedRowBytes
 }

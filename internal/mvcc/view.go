@@ -41,6 +41,28 @@ func (s *Store) openView() *storeView {
 
 func (v *storeView) closeView() { _ = v.latch.recordError(v.snapshot.Close()) }
 
+// copyBuffers replaces the buffers with a copy of their rows within spans, which
+// are sorted. The view then no longer keeps the buffers in memory.
+func (v *storeView) copyBuffers(spans []bounds) {
+	copied := bufferView{rows: newArena(), runs: make([]sortedRun, 1)}
+	for _, keys := range spans {
+		iterator := newMergedIterator(v.buffers, nil, keys)
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			address := copied.rows.appendRow(iterator.getBufferedRow().trimRow())
+			copied.runs[0] = append(copied.runs[0], sortEntry{abbreviation: abbreviateKey(iterator.Key()), address: address})
+		}
+	}
+	for _, buffer := range v.buffers {
+		var cleared []bounds
+		for _, span := range buffer.cleared {
+			cleared = append(cleared, span.bounds)
+		}
+		// Address 0 hides only Pebble's rows.
+		copied.cleared = copied.cleared.addSpans(cleared, 0)
+	}
+	v.buffers = []bufferView{copied}
+}
+
 func (v *storeView) iterateBounds(keys bounds, read func(*mergedIterator) error) error {
 	return iterateBounds(v.latch, v.buffers, v.snapshot, keys, read)
 }

@@ -105,19 +105,25 @@ func (b *writeBuffer) estimateNextIndexSlots() int {
 	return max(b.index.usedSlots*5/2, len(b.index.last)/2)
 }
 
-// growIndex adds an index table before a commit has to.
-func (b *writeBuffer) growIndex() {
+// reserveMemory allocates an index table and a slab before a commit needs them.
+func (b *writeBuffer) reserveMemory(usesSlabs bool) {
 	b.mutex.Lock()
 	slotCount, needsTable := len(b.index.last), b.index.isLoadedTo(growthLoadPercent)
+	needsSlab := usesSlabs && b.rows.needsSlab()
 	b.mutex.Unlock()
-	if !needsTable {
-		return
+	if needsTable {
+		table := newHashTable(indexGrowthFactor * slotCount)
+		b.mutex.Lock()
+		if len(b.index.last) == slotCount {
+			b.index.appendTable(table)
+		}
+		b.mutex.Unlock()
 	}
-	table := newHashTable(indexGrowthFactor * slotCount)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if len(b.index.last) == slotCount {
-		b.index.appendTable(table)
+	if needsSlab {
+		slab := makeResidentSlice[byte](slabBytes)
+		b.mutex.Lock()
+		b.rows.spareSlab = slab
+		b.mutex.Unlock()
 	}
 }
 
@@ -175,7 +181,7 @@ func (b *writeBuffer) sortRows(mergesAll bool) {
 	view := b.getView()
 	runs := view.runs
 	if len(view.unsorted) > 0 {
-		runs, b.runLevels = append(slices.Clip(runs), b.rows.sortEntries(slices.Clone(view.unsorted))), append(b.runLevels, 0)
+		runs, b.runLevels = append(slices.Clip(runs), b.rows.sortEntries(view.unsorted)), append(b.runLevels, 0)
 		b.publishRuns(runs, len(view.unsorted))
 	}
 	for len(runs) > 1 {
