@@ -8,8 +8,6 @@ const (
 	addressBits   = 40
 	minChunkBytes = 4 << 10
 	maxChunkBytes = 1 << addressOffsetBits
-	// slabBytes is the unit in which a background task allocates chunks.
-	slabBytes = 4 * hugePageBytes
 	// largeRowBytes is the size from which an arena keeps a row instead of a copy.
 	largeRowBytes = maxChunkBytes / 8
 )
@@ -26,8 +24,6 @@ type arena struct {
 	// free is the unused end of the last chunk. It starts at nextAddress.
 	free        []byte
 	nextAddress rowAddress
-	// slab supplies the next chunks, and spareSlab replaces it.
-	slab, spareSlab []byte
 }
 
 func newArena() *arena {
@@ -44,7 +40,8 @@ func (a *arena) appendRow(r row) rowAddress {
 		return address
 	}
 	if len(r) > len(a.free) {
-		a.free = a.allocateChunk(len(r))
+		chunkCount := len(*a.chunks.Load())
+		a.free = make([]byte, max(min(chunkCount*minChunkBytes, maxChunkBytes), len(r)))
 		a.nextAddress = a.appendChunk(a.free)
 	}
 	address := a.nextAddress
@@ -52,19 +49,6 @@ func (a *arena) appendRow(r row) rowAddress {
 	a.nextAddress += rowAddress(len(r))
 	return address
 }
-
-func (a *arena) allocateChunk(minBytes int) (chunk []byte) {
-	if len(a.slab) == 0 {
-		a.slab, a.spareSlab = a.spareSlab, nil
-	}
-	if len(a.slab) == 0 {
-		return make([]byte, max(min(len(*a.chunks.Load())*minChunkBytes, maxChunkBytes), minBytes))
-	}
-	chunk, a.slab = a.slab[:maxChunkBytes], a.slab[maxChunkBytes:]
-	return chunk
-}
-
-func (a *arena) needsSlab() bool { return a.spareSlab == nil && len(a.slab) < slabBytes/2 }
 
 func (a *arena) appendChunk(chunk []byte) rowAddress {
 	chunks := append(*a.chunks.Load(), chunk)

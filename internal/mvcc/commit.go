@@ -46,8 +46,7 @@ func (s *Store) waitUntilSealed(buffer *writeBuffer) {
 func (s *Store) sortActiveBuffer() {
 	buffer := s.buffers.Load().active
 	if len(buffer.getView().unsorted) >= rowsPerRun {
+		buffer.growIndex()
 		buffer.sortRows(false)
-		// A slab would be a large part of a small buffer.
-		buffer.reserveMemory(s.options.MemtableBytes >= 4*slabBytes && buffer.usedBytes.Load() >= hugePageBytes)
 	}
 }

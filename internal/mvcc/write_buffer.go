@@ -105,25 +105,19 @@ func (b *writeBuffer) estimateNextIndexSlots() int {
 	return max(b.index.usedSlots*5/2, len(b.index.last)/2)
 }
 
-// reserveMemory allocates an index table and a slab before a commit needs them.
-func (b *writeBuffer) reserveMemory(usesSlabs bool) {
+// growIndex adds an index table before a commit has to.
+func (b *writeBuffer) growIndex() {
 	b.mutex.Lock()
 	slotCount, needsTable := len(b.index.last), b.index.isLoadedTo(growthLoadPercent)
-	needsSlab := usesSlabs && b.rows.needsSlab()
 	b.mutex.Unlock()
-	if needsTable {
-		table := newHashTable(indexGrowthFactor * slotCount)
-		b.mutex.Lock()
-		if len(b.index.last) == slotCount {
-			b.index.appendTable(table)
-		}
-		b.mutex.Unlock()
+	if !needsTable {
+		return
 	}
-	if needsSlab {
-		slab := makeResidentSlice[byte](slabBytes)
-		b.mutex.Lock()
-		b.rows.spareSlab = slab
-		b.mutex.Unlock()
+	table := newHashTable(indexGrowthFactor * slotCount)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.index.last) == slotCount {
+		b.index.appendTable(table)
 	}
 }
 
