@@ -92,7 +92,7 @@ func (o Options) listSharedArguments() []string {
 	// The nodes share one memory budget, within bounds that keep each node useful.
 	const mebibyte = 1 << 20
 	cacheBytes := min(max(4096/o.NodeCount, 32), 512) * mebibyte
-	memtableBytes := min(max(1024/o.NodeCount, 16), 64) * mebibyte
+	memtableBytes := min(max(1536/o.NodeCount, 16), 128) * mebibyte
 	return slices.Concat([]string{
 		"--zone-delay=" + o.ZoneDelay.String(),
 		"--zone-jitter=" + o.ZoneJitter.String(),

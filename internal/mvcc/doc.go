@@ -1,6 +1,12 @@
 // Package mvcc owns a node's Pebble store: the versions of keys, the outcomes
 // of transactions, and opaque metadata.
 //
+// Pebble's memtable is not used. A commit (commit.go) appends to a write buffer
+// (write_buffer.go), which a flush (flush.go) turns into tables that Pebble
+// ingests. A point read (lookup.go) consults the buffers, the key filter, the
+// version cache and only then Pebble. A scan merges the buffers with Pebble
+// (merged_iterator.go).
+//
 // The store has no write-ahead log. A committed batch is visible at once and
 // durable after the next Flush. A crash keeps a prefix of the committed batches,
 // each one whole, and the caller replays the rest from the Raft log.

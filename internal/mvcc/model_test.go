@@ -94,7 +94,7 @@ func (m *modelMachine) openStore(t *rapid.T) {
 	store, err := Open(options)
 	requireNoError(t, err)
 	store.splitter.targetBytes = 8 << 10
-	store.background.goroutines.Wait()
+	waitUntilFilterLoaded(store)
 	m.store, m.session = store, store.NewSession()
 }
 

@@ -16,7 +16,7 @@ func TestScanCostDoesNotGrowWithHistory(t *testing.T) {
 	store, session := openTestSession(t, vfs.NewMem())
 	session.Put([]byte("a"), makeVersion(1, "value"))
 	session.Put([]byte("z"), makeVersion(1, "value"))
-	// The history spans several tables and the memtable.
+	// The history spans several tables and the write buffer.
 	for timestamp := hlc.Timestamp(2); timestamp <= versionCount; timestamp++ {
 		session.Put([]byte("hot"), makeVersion(timestamp, "value"))
 		if timestamp%(versionCount/3) == 0 {
@@ -58,7 +58,7 @@ func TestBloomFiltersServeReadsOfAbsentKeys(t *testing.T) {
 	}
 	session.Commit()
 	requireNoError(t, store.Flush())
-	store.background.goroutines.Wait()
+	waitUntilFilterLoaded(store)
 	store.keyFilter.finishLoading(false)
 	keys := makeBounds(keyspaceVersion, kv.Span{})
 	requireNoError(t, store.db.Compact(t.Context(), keys.lower, keys.upper, false))

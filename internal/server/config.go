@@ -21,13 +21,13 @@ const (
 	DefaultListenAddress     = "127.0.0.1:7400"
 	DefaultHTTPListenAddress = "127.0.0.1:0"
 	DefaultCacheBytes        = 128 << 20
-	DefaultMemtableBytes     = 32 << 20
+	DefaultMemtableBytes     = 128 << 20
 )
 
 const (
 	// coresPerShard leaves cores for gRPC, the transport, the log and compactions.
 	coresPerShard = 3
-	// maxMemtableBytes keeps a memtable well below Pebble's limit of 4 GiB.
+	// maxMemtableBytes bounds the time of a flush and the memory of the write buffers.
 	maxMemtableBytes = 1 << 30
 )
 

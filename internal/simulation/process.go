@@ -17,8 +17,8 @@ import (
 const (
 	maxDuration  = time.Duration(math.MaxInt64)
 	maxLoopStall = time.Second
-	// memtableBytes is never reached, so Pebble makes data durable only in an
-	// explicit flush and not at a time that depends on its goroutines. A memtable
+	// memtableBytes is never reached, so the store makes data durable only in an
+	// explicit flush and not at a time that depends on its goroutines. A buffer
 	// allocates on use.
 	memtableBytes = 256 << 20
 	cacheBytes    = 1 << 20

@@ -1,0 +1,96 @@
+package mvcc
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+func TestFlushesSplitAtTheSameKeys(t *testing.T) {
+	options := makeSmallOptions(vfs.NewMem())
+	options.MemtableBytes = 1 << 20
+	store, err := Open(options)
+	requireNoError(t, err)
+	session, random := store.NewSession(), rand.New(rand.NewPCG(1, 1))
+	var expected [][]byte
+	for _, rowCount := range []int{10_000, 9000, 100, 11_000} {
+		for range rowCount {
+			session.Put(fmt.Appendf(nil, "%016x", random.Uint64()), makeVersion(1, "value"))
+		}
+		session.Commit()
+		requireNoError(t, store.Flush())
+		if expected == nil {
+			expected = slices.Clone(store.splitter.splitKeys)
+		}
+		requireEqual(t, "split_keys", store.splitter.splitKeys, expected)
+	}
+	requireEqual(t, "has_split_keys", len(expected) > 0, true)
+	session.Close()
+	requireNoError(t, store.Close())
+}
+
+func TestOpenRemovesTheTablesOfAnInterruptedFlush(t *testing.T) {
+	fs := vfs.NewMem()
+	store := openSmallStore(t, fs)
+	session := store.NewSession()
+	session.Put([]byte("key"), makeVersion(1, "value"))
+	session.Commit()
+	session.Close()
+	store.sealActiveBuffer()
+	_, err := store.writeTables(store.buffers.Load().sealed)
+	requireNoError(t, err)
+	requireNoError(t, store.Close())
+
+	store, session = openTestSession(t, fs)
+	requireEqual(t, "version", session.Get([]byte("key"), hlc.MaxTimestamp), kv.Version{})
+	names, err := fs.List(store.options.Directory)
+	requireNoError(t, err)
+	requireEqual(t, "has_staged_table", strings.Contains(strings.Join(names, " "), stagedTablePrefix), false)
+}
+
+func TestLargeAndSmallValuesShareABuffer(t *testing.T) {
+	store, session := openTestSession(t, vfs.NewMem())
+	var expected []scannedRow
+	for index, valueBytes := range []int{1, 1 << 20, 2, largeRowBytes - 30, largeRowBytes, 3, maxChunkBytes, maxChunkBytes, 4} {
+		row := scannedRow{fmt.Sprint(index), makeVersion(1, strings.Repeat(fmt.Sprint(index), valueBytes))}
+		session.Put([]byte(row.key), row.version)
+		expected = append(expected, row)
+	}
+	for range 2 {
+		for _, row := range expected {
+			requireEqual(t, "is_equal", string(session.Get([]byte(row.key), 1).Value) == string(row.version.Value), true)
+		}
+		requireEqual(t, "row_count", len(collectRows(t, exportAllChunks(t, store, 0, 1<<20))), len(expected))
+		requireNoError(t, store.Flush())
+	}
+}
+
+func TestTableWritesArePacedUnlessTheStoreIsBehind(t *testing.T) {
+	for isBehind, expected := range map[bool]time.Duration{false: 9 * time.Second, true: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			const pieceBytes = 4 << 10
+			fs := &pacedFS{FS: vfs.Default, pieceBytes: pieceBytes, bytesPerSecond: pieceBytes, isBehind: func() bool { return isBehind }}
+			path, start := fs.PathJoin(t.TempDir(), "000001.sst"), time.Now()
+			file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+			requireNoError(t, err)
+			for _, byteCount := range []int{100, 9 * pieceBytes} {
+				_, err = file.Write(make([]byte, byteCount))
+				requireNoError(t, err)
+			}
+			requireNoError(t, file.Close())
+			requireEqual(t, "duration", time.Since(start), expected)
+			info, err := fs.Stat(path)
+			requireNoError(t, err)
+			requireEqual(t, "file_bytes", info.Size(), 9*pieceBytes+100)
+		})
+	}
+}
