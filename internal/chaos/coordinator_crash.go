@@ -20,6 +20,7 @@ type CoordinatorCrashFigures struct {
 	ReaderCount              int     `json:"reader_count"`
 	MaxReaderStallMS         float64 `json:"max_reader_stall_ms"`
 	Recovery99PercentMS      float64 `json:"recovery_99_percent_ms"`
+	RecoveryCPUMS            float64 `json:"recovery_cpu_ms"`
 	RecoveredCommittedCount  int     `json:"recovered_committed_count"`
 	RecoveredAbortedCount    int     `json:"recovered_aborted_count"`
 	RecoveriesPerTransaction float64 `json:"recoveries_per_transaction"`
@@ -68,7 +69,7 @@ func (r *run) failCoordinator(ctx context.Context, s *stranding, figures *Coordi
 	readers := &load{recorder: r.recorder}
 	r.loads = append(r.loads, readers)
 	var reads sync.WaitGroup
-	failedAt := r.readClock()
+	failedAt, initialCPUTime := r.readClock(), r.usage.CPUTime
 	defer func() {
 		reads.Wait()
 		figures.MaxReaderStallMS = readers.requireService(interval{failedAt, endless}).getMaxStallMS()
@@ -96,5 +97,6 @@ func (r *run) failCoordinator(ctx context.Context, s *stranding, figures *Coordi
 		return err
 	}
 	figures.Recovery99PercentMS = convertToMilliseconds(r.readClock() - failedAt)
+	figures.RecoveryCPUMS = convertToMilliseconds(r.usage.CPUTime - initialCPUTime)
 	return sleepFor(ctx, failedAt+r.config.Duration-r.readClock())
 }

@@ -54,10 +54,15 @@ func (r *run) runDiskRollback(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return r.damageReplica(ctx, p, func(node localcluster.Node) error {
+		err = r.damageReplica(ctx, p, func(node localcluster.Node) error {
 			r.logFault("roll back node=%d", node.Number)
 			return errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(copyDirectory, node.DataDirectory))
 		})
+		// A copy that the node refused to open would only repeat disk-loss.
+		if err == nil && r.usage.EventCounts[metrics.RollbackDetected.String()] == 0 {
+			return fmt.Errorf("no peer exposed the rollback: event=%s did not occur", metrics.RollbackDetected)
+		}
+		return err
 	})
 }
 
