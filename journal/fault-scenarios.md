@@ -55,8 +55,8 @@ more leaseholders pass their delay and ask for it.
 
 ## Other scenarios
 
-No run had a violation or an unresolved transaction, apart from defect 2. The default layout's rows without a fix in
-their scenario were measured before the fixes.
+No run had a violation or an unresolved transaction, apart from defect 2. The per-range column, `overload` and the
+paused and partitioned zone were measured after the three fixes, and the rest before them.
 
 | Scenario | Figure | Default | Per range |
 |---|---|---|---|
