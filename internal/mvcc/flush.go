@@ -45,7 +45,7 @@ func (s *Store) flushBufferIf(isDue func(*writeBuffer) bool) error {
 
 func (s *Store) sealActiveBuffer() {
 	buffer := s.buffers.Load().active
-	next := &bufferSet{active: newWriteBuffer(buffer.estimateNextIndexSlots()), sealed: buffer}
+	next := &bufferSet{active: newWriteBuffer(buffer.estimateNextIndexSlots(), s.options.MemtableBytes), sealed: buffer}
 	buffer.sealBuffer(func() { s.buffers.Store(next) })
 }
 

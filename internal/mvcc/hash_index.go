@@ -7,7 +7,9 @@ import (
 
 const (
 	minIndexSlots     = 512
-	indexGrowthFactor = 4
+	indexGrowthFactor = 16
+	// bufferBytesPerSlot gives a table that suffices for a full buffer of typical rows.
+	bufferBytesPerSlot = 64
 	// A background task adds a table at growthLoadPercent, because clearing a
 	// large one takes milliseconds. A writer adds it at maxLoadPercent.
 	growthLoadPercent = 60
@@ -22,6 +24,10 @@ type hashTable []atomic.Uint64
 func newHashTable(slotCount int) hashTable {
 	return makeResidentSlice[atomic.Uint64](max(slotCount, minIndexSlots))
 }
+
+// prefetchSlot loads the slot of hash. The cache misses of consecutive calls
+// overlap, unlike those of probes, which branch on the result.
+func (t hashTable) prefetchSlot(hash uint64) { t[scaleHash(hash, len(t))].Load() }
 
 // findSlot returns the slot of prefix and its row, or the free slot for it and nil.
 func (t hashTable) findSlot(rows *arena, prefix hashedPrefix) (*atomic.Uint64, row) {
@@ -48,12 +54,14 @@ type hashIndex struct {
 	rows   *arena
 	tables atomic.Pointer[[]hashTable]
 	last   hashTable
+	// maxNewSlots limits the size of an added table.
+	maxNewSlots int
 	// lastUsedSlots counts in the last table, usedSlots in all.
 	lastUsedSlots, usedSlots int
 }
 
-func newHashIndex(rows *arena, slotCount int) *hashIndex {
-	index := &hashIndex{rows: rows}
+func newHashIndex(rows *arena, slotCount int, bufferBytes uint64) *hashIndex {
+	index := &hashIndex{rows: rows, maxNewSlots: int(bufferBytes / bufferBytesPerSlot)}
 	index.tables.Store(new([]hashTable))
 	index.appendTable(newHashTable(slotCount))
 	return index
@@ -66,13 +74,18 @@ func (x *hashIndex) appendTable(table hashTable) {
 
 func (x *hashIndex) isLoadedTo(percent int) bool { return x.lastUsedSlots*100 >= len(x.last)*percent }
 
-// prefetchSlot loads the slot of hash. The cache misses of consecutive calls
-// overlap, unlike those of inserts, whose atomic stores are barriers.
-func (x *hashIndex) prefetchSlot(hash uint64) { x.last[scaleHash(hash, len(x.last))].Load() }
+func (x *hashIndex) getNextSlotCount() int { return min(indexGrowthFactor*len(x.last), x.maxNewSlots) }
+
+// prefetchSlots prepares findFirstRow.
+func (x *hashIndex) prefetchSlots(hash uint64) {
+	for _, table := range *x.tables.Load() {
+		table.prefetchSlot(hash)
+	}
+}
 
 func (x *hashIndex) insertRow(prefix hashedPrefix, key []byte, address rowAddress) {
 	if x.isLoadedTo(maxLoadPercent) {
-		x.appendTable(newHashTable(indexGrowthFactor * len(x.last)))
+		x.appendTable(newHashTable(x.getNextSlotCount()))
 	}
 	slot, first := x.last.findSlot(x.rows, prefix)
 	if first == nil {

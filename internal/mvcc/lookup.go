@@ -41,7 +41,11 @@ func (s *Session) findRow(key []byte) row {
 	s.commitWrites()
 	s.store.latch.panicOnError(nil)
 	prefix, buffers := hashPrefix(key), s.store.buffers.Load()
-	// The filter is read early, so that its cache misses overlap with those of the buffers.
+	// The cache misses of the indexes and of the filter overlap.
+	buffers.active.index.prefetchSlots(prefix.hash)
+	if buffers.sealed != nil {
+		buffers.sealed.index.prefetchSlots(prefix.hash)
+	}
 	mayBeFlushed := s.store.keyFilter.mayContain(prefix.hash)
 	found, isCleared := buffers.active.findRow(prefix, key)
 	if !isCleared && buffers.sealed != nil {

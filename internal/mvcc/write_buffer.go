@@ -46,9 +46,9 @@ type writeBuffer struct {
 	scratch   []sortEntry
 }
 
-func newWriteBuffer(indexSlots int) *writeBuffer {
+func newWriteBuffer(indexSlots int, fullBytes uint64) *writeBuffer {
 	rows := newArena()
-	b := &writeBuffer{rows: rows, index: newHashIndex(rows, indexSlots), sealed: make(chan struct{})}
+	b := &writeBuffer{rows: rows, index: newHashIndex(rows, indexSlots, fullBytes), sealed: make(chan struct{})}
 	b.cleared.Store(new(clearedSpans))
 	return b
 }
@@ -63,7 +63,7 @@ func (b *writeBuffer) applyBatch(operations []batchOperation) (isApplied bool, u
 	addedBytes := 0
 	for group := range slices.Chunk(operations, prefetchCount) {
 		for index := range group {
-			b.index.prefetchSlot(group[index].prefix.hash)
+			b.index.last.prefetchSlot(group[index].prefix.hash)
 		}
 		for index := range group {
 			addedBytes += b.applyOperation(&group[index])
@@ -108,15 +108,15 @@ func (b *writeBuffer) estimateNextIndexSlots() int {
 // growIndex adds an index table before a commit has to.
 func (b *writeBuffer) growIndex() {
 	b.mutex.Lock()
-	slotCount, needsTable := len(b.index.last), b.index.isLoadedTo(growthLoadPercent)
+	slotCount, needsTable := b.index.getNextSlotCount(), b.index.isLoadedTo(growthLoadPercent)
 	b.mutex.Unlock()
 	if !needsTable {
 		return
 	}
-	table := newHashTable(indexGrowthFactor * slotCount)
+	table := newHashTable(slotCount)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.index.last) == slotCount {
+	if b.index.isLoadedTo(growthLoadPercent) {
 		b.index.appendTable(table)
 	}
 }
