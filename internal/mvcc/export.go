@@ -19,8 +19,8 @@ type Exporter struct {
 }
 
 // NewExporter returns an exporter of the committed rows of spans, which are
-// sorted. It omits versions whose timestamp, and outcomes whose transaction
-// deadline, is below since. It must be closed before the store.
+// sorted and disjoint. It omits versions whose timestamp, and outcomes whose
+// transaction deadline, is below since. It must be closed before the store.
 func (s *Store) NewExporter(spans []kv.Span, since hlc.Timestamp) *Exporter {
 	return &Exporter{view: s.openView(), since: since, remaining: makeReplicatedBounds(spans)}
 }

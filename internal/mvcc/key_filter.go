@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A stage is full at keysPerWord, with 0.4% of false positives. The last one
+	// A stage is full at keysPerWord, with 0.15% of false positives. The last one
 	// is used up to maxKeysPerWord, with about 25%.
-	keysPerWord        = 4
+	keysPerWord        = 3
 	maxKeysPerWord     = 16
 	minStageWords      = 1 << 10
 	filterGrowthFactor = 8

@@ -78,7 +78,10 @@ func makePebbleOptions(options Options, latch *failureLatch, isBehind func() boo
 	}
 	result.Experimental.L0CompactionConcurrency = 2 * levelZeroDepth
 	result.Experimental.CompactionDebtConcurrency = 4 * levelZeroDepth * options.MemtableBytes
-	result.TargetFileSizes[0] = memtableBytes / tablesPerBuffer
+	for index := range result.TargetFileSizes {
+		// A table's filter is one block, which a read that misses the cache loads whole.
+		result.TargetFileSizes[index] = min(memtableBytes/tablesPerBuffer<<index, memtableBytes)
+	}
 	result.Levels[0].BlockSize = 16 << 10
 	result.Levels[0].IndexBlockSize = 256 << 10
 	result.Experimental.ReadSamplingMultiplier = -1
