@@ -2,7 +2,10 @@ package mvcc
 
 import "unsafe"
 
-const hugePageBytes = 2 << 20
+const (
+	minPageBytes  = 4 << 10
+	hugePageBytes = 2 << 20
+)
 
 // makeResidentSlice is make for a table without pointers that is accessed at
 // random. A large one gets huge pages, which spare a page walk at most accesses,
@@ -10,8 +13,16 @@ const hugePageBytes = 2 << 20
 // milliseconds, so the caller is a background task.
 func makeResidentSlice[T any](length int) []T {
 	elements := make([]T, length)
-	if byteCount := length * int(unsafe.Sizeof(elements[0])); byteCount >= hugePageBytes {
-		populateHugePages(unsafe.Slice((*byte)(unsafe.Pointer(&elements[0])), byteCount))
+	byteCount := length * int(unsafe.Sizeof(elements[0]))
+	if byteCount < hugePageBytes {
+		return elements
+	}
+	memory := unsafe.Slice((*byte)(unsafe.Pointer(&elements[0])), byteCount)
+	requestHugePages(memory)
+	// MADV_POPULATE_WRITE would lock the address space, and block an event loop
+	// whose allocator grows. Stores lock only this mapping.
+	for offset := 0; offset < byteCount; offset += minPageBytes {
+		memory[offset] = 0
 	}
 	return elements
 }

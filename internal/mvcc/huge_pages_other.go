@@ -2,6 +2,5 @@
 
 package mvcc
 
-// populateHugePages takes the page faults of memory, which must be zero. Only
-// Linux offers huge pages on request.
-func populateHugePages(memory []byte) { clear(memory) }
+// requestHugePages does nothing, because only Linux offers the operation.
+func requestHugePages([]byte) {}
