@@ -58,6 +58,8 @@ type Directory struct {
 	ClusterID uint64
 	Version   uint64
 	Settings  Settings
+	// StripeSize is the number of consecutive groups in which each node leads one.
+	StripeSize uint32
 	// Nodes[i].ID is i+1, and Groups[i].ID is i.
 	Nodes  []Node
 	Groups []Group
@@ -78,6 +80,7 @@ func (d *Directory) Code(c *codec.Codec) {
 	codec.Int(c, &d.Settings.HistoryRetention)
 	codec.Int(c, &d.Settings.OutcomeRetention)
 	codec.Int(c, &d.Settings.RepairDelay)
+	codec.Uint(c, &d.StripeSize)
 	codec.Slice(c, &d.Nodes, (*Node).Code)
 	codec.Slice(c, &d.Groups, (*Group).Code)
 	codec.Slice(c, &d.Ranges, func(r *Range, c *codec.Codec) {
@@ -218,6 +221,12 @@ func (d *Directory) GetGroupSpans(group kv.GroupID) []kv.Span {
 		spans[position] = d.GetRangeSpan(int(index))
 	}
 	return spans
+}
+
+// GetStripe returns the index of the group's stripe. A node runs a stripe's groups
+// on one event loop, so they share that loop's frames to the same two peers.
+func (d *Directory) GetStripe(group kv.GroupID) int {
+	return int((max(uint32(group), 1) - 1) / max(d.StripeSize, 1))
 }
 
 // CountRanges returns the number of ranges in a group.

@@ -82,6 +82,7 @@ func Build(layout Layout) (*Directory, error) {
 	for index, name := range zoneNames {
 		zones[index] = nodesByZone[name]
 	}
+	d.StripeSize = uint32(ReplicaCount * max(len(zones[0]), len(zones[1]), len(zones[2])))
 	d.Groups = []Group{{ID: kv.SystemGroupID, Replicas: placeGroup(zones, 0)}}
 	for index := range groupCount {
 		d.Groups = append(d.Groups, Group{ID: kv.GroupID(index + 1), Replicas: placeGroup(zones, index)})

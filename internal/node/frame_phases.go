@@ -3,8 +3,6 @@ package node
 import (
 	"math/bits"
 
-	"github.com/lemonfield-pay/parakv/internal/hlc"
-	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
@@ -28,14 +26,14 @@ var phaseBits = func() (bitsByKind [256]uint8) {
 	return bitsByKind
 }()
 
-// framePhases holds, by node ID, the phases that have a message in the unsent
-// frame. Counting frames shows how well recovery batches its messages per node.
-type framePhases [hlc.MaxNodeID + 1]uint8
+// framePhases holds the phases that have a message in an unsent frame. Counting
+// frames shows how well recovery batches its messages per node.
+type framePhases uint8
 
-func (f *framePhases) addMessage(to kv.NodeID, kind wire.Kind) { f[to] |= phaseBits[kind] }
+func (f *framePhases) addMessage(kind wire.Kind) { *f |= framePhases(phaseBits[kind]) }
 
-func (f *framePhases) countFrame(to kv.NodeID, set *metrics.Set) {
-	for ; f[to] != 0; f[to] &= f[to] - 1 {
-		set.Count(countedPhases[bits.TrailingZeros8(f[to])].event)
+func (f *framePhases) countFrame(set *metrics.Set) {
+	for ; *f != 0; *f &= *f - 1 {
+		set.Count(countedPhases[bits.TrailingZeros8(uint8(*f))].event)
 	}
 }

@@ -41,6 +41,13 @@ type inbox struct {
 	tasks     []func()
 }
 
+type outgoingFrame struct {
+	codec.Codec
+	to     kv.NodeID
+	lane   int
+	phases framePhases
+}
+
 // loop handles events in batches. All that a batch sends to one node shares a
 // frame, and all that it appends to the log shares a sync.
 type loop struct {
@@ -56,10 +63,9 @@ type loop struct {
 	spare inbox
 	// own holds messages for this loop, and siblings those for the node's other loops.
 	own, siblings []wire.Envelope
-	// frames is indexed by node ID, and recipients lists those that are not empty.
-	frames     []codec.Codec
-	recipients []kv.NodeID
-	phases     framePhases
+	// frames is indexed by node ID and lane, and pendingFrames lists those that are not empty.
+	frames        []*outgoingFrame
+	pendingFrames []*outgoingFrame
 	// outgoing keeps the envelope that is being sent from escaping to the heap.
 	outgoing wire.Envelope
 
@@ -183,35 +189,49 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	if l.context.Directory.FindNode(to) == nil {
 		return // The node has no known address until a newer directory arrives.
 	}
-	if int(to) >= len(l.frames) {
-		l.frames = append(l.frames, make([]codec.Codec, int(to)+1-len(l.frames))...)
-	}
-	frame := &l.frames[to]
+	frame := l.getFrame(to, &l.outgoing)
 	if len(frame.Buffer()) == 0 {
 		frame.Reset(append(frame.Buffer(), make([]byte, wire.FrameHeaderBytes)...))
-		l.recipients = append(l.recipients, to)
+		l.pendingFrames = append(l.pendingFrames, frame)
 	}
-	l.outgoing.Code(frame)
-	l.phases.addMessage(to, envelope.Body.GetKind())
+	l.outgoing.Code(&frame.Codec)
+	frame.phases.addMessage(envelope.Body.GetKind())
 	if len(frame.Buffer()) >= targetFrameBytes {
-		l.sendFrame(to)
+		l.sendFrame(frame)
 	}
 }
 
+func (l *loop) getFrame(to kv.NodeID, envelope *wire.Envelope) *outgoingFrame {
+	lane, shardCount := ControlLane, len(l.node.shards)
+	if l != l.node.control.loop {
+		lane = 1
+		if target := l.node.findLoop(envelope); target != nil {
+			lane += target.context.LoopIndex % shardCount
+		}
+	}
+	index := int(to)*(shardCount+1) + lane
+	if index >= len(l.frames) {
+		l.frames = append(l.frames, make([]*outgoingFrame, index+1-len(l.frames))...)
+	}
+	if l.frames[index] == nil {
+		l.frames[index] = &outgoingFrame{to: to, lane: lane}
+	}
+	return l.frames[index]
+}
+
 // sendFrame writes the header last, so that its clock covers every message.
-func (l *loop) sendFrame(to kv.NodeID) {
-	frame := &l.frames[to]
+func (l *loop) sendFrame(frame *outgoingFrame) {
 	encoded := frame.Buffer()
 	if len(encoded) == 0 {
 		return
 	}
 	frame.Reset(encoded[:0])
 	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, LogPosition: l.node.durablePosition.Load()}
-	header.Code(frame)
+	header.Code(&frame.Codec)
 	if !l.node.isSilenced.Load() {
-		l.node.environment.SendFrame(to, encoded, l == l.node.control.loop)
+		l.node.environment.SendFrame(l.context.LoopIndex, frame.to, frame.lane, encoded)
 		l.context.Metrics.Count(metrics.FrameSent)
-		l.phases.countFrame(to, l.context.Metrics)
+		frame.phases.countFrame(l.context.Metrics)
 	}
 	if cap(encoded) > targetFrameBytes {
 		encoded = nil
@@ -224,10 +244,10 @@ func (l *loop) emit() {
 		l.needsSync = false
 		l.node.environment.RequestLogSync()
 	}
-	for _, to := range l.recipients {
-		l.sendFrame(to)
+	for _, frame := range l.pendingFrames {
+		l.sendFrame(frame)
 	}
-	l.recipients = l.recipients[:0]
+	l.pendingFrames = l.pendingFrames[:0]
 	if len(l.siblings) > 0 {
 		l.node.distribute(l.siblings)
 		clear(l.siblings)

@@ -32,6 +32,9 @@ import (
 // MaxShardCount is the most shard loops that a call ID can address.
 const MaxShardCount = 64
 
+// ControlLane is the lane of frames from a control loop.
+const ControlLane = 0
+
 // ErrDataLoss reports that the node has lost data that it acknowledged, so it
 // must not take part in the cluster under its node ID again.
 var ErrDataLoss = errors.New("the data directory has lost acknowledged data")
@@ -41,8 +44,10 @@ var ErrDataLoss = errors.New("the data directory has lost acknowledged data")
 type Environment interface {
 	ReadMonotonic() time.Duration
 	ReadWallClock() time.Time
-	// SendFrame may lose, duplicate or reorder frames. frame is valid only during the call.
-	SendFrame(to kv.NodeID, frame []byte, urgent bool)
+	// SendFrame may lose, duplicate or reorder frames. frame is valid only during
+	// the call. lane is ControlLane, or one more than the index of the shard that
+	// handles the frame if the peer has as many shards as this node.
+	SendFrame(loop int, to kv.NodeID, lane int, frame []byte)
 	// WakeLoop asks for a call of RunLoop.
 	WakeLoop(loop int)
 	// RequestLogSync asks for a call of SyncLog that starts after this call.
@@ -131,7 +136,9 @@ func Open(config Config) (*Node, error) {
 	n.clock = hlc.NewClock(uint32(n.id), n.environment.ReadMonotonic)
 	n.directory.Store(cached)
 	n.receiveBuffers.New = func() any { return new([]wire.Envelope) }
-	n.assignShards(cached)
+	for _, group := range cached.Groups {
+		n.shardOfGroup = append(n.shardOfGroup, uint8(cached.GetStripe(group.ID)%config.ShardCount))
+	}
 	n.control = newControl(n, stored)
 	for index := range config.ShardCount {
 		n.shards = append(n.shards, newShard(n, index))
@@ -142,24 +149,6 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.Close())
 	}
 	return n, nil
-}
-
-// assignShards spreads the groups that this node is meant to lead over the
-// shards, and then those that it follows.
-func (n *Node) assignShards(d *directory.Directory) {
-	n.shardOfGroup = make([]uint8, len(d.Groups))
-	ledCount, followedCount := 0, 0
-	for _, group := range d.Groups[1:] {
-		shardIndex := int(group.ID)
-		if group.Replicas[0].Node() == n.id {
-			shardIndex = ledCount
-			ledCount++
-		} else if group.FindReplica(n.id) != 0 {
-			shardIndex = n.config.ShardCount - 1 - followedCount%n.config.ShardCount
-			followedCount++
-		}
-		n.shardOfGroup[group.ID] = uint8(shardIndex % n.config.ShardCount)
-	}
 }
 
 func (n *Node) getShard(group kv.GroupID) *shard { return n.shards[n.shardOfGroup[group]] }

@@ -26,10 +26,14 @@ const (
 
 const (
 	// coresPerShard leaves cores for gRPC, the transport, the log and compactions.
-	coresPerShard = 3
+	coresPerShard        = 2
+	maxDefaultShardCount = 4
 	// maxMemtableBytes bounds the time of a flush and the memory of the write buffers.
 	maxMemtableBytes = 1 << 30
 )
+
+// usableCoreCount is read before any poller raises GOMAXPROCS.
+var usableCoreCount = runtime.GOMAXPROCS(0)
 
 // Config configures a Server. Its errors name the flags of `parakv node start`.
 type Config struct {
@@ -47,7 +51,7 @@ type Config struct {
 	// ZoneDelay and ZoneJitter are added to every frame to another zone.
 	ZoneDelay, ZoneJitter time.Duration
 	EnableFaultInjection  bool
-	// ShardCount is the number of event loops. Zero is one per 3 usable cores.
+	// ShardCount is the number of event loops. Zero is one per 2 usable cores, at most 4.
 	ShardCount    int
 	CacheBytes    int64
 	MemtableBytes uint64
@@ -60,7 +64,7 @@ type Config struct {
 func (c Config) applyDefaults() Config {
 	c.ListenAddress = cmp.Or(c.ListenAddress, DefaultListenAddress)
 	c.HTTPListenAddress = cmp.Or(c.HTTPListenAddress, DefaultHTTPListenAddress)
-	c.ShardCount = cmp.Or(c.ShardCount, min(max(runtime.GOMAXPROCS(0)/coresPerShard, 1), node.MaxShardCount))
+	c.ShardCount = cmp.Or(c.ShardCount, min(max(usableCoreCount/coresPerShard, 1), maxDefaultShardCount))
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, DefaultMemtableBytes)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

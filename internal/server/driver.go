@@ -14,6 +14,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/poller"
 	"github.com/lemonfield-pay/parakv/internal/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transport"
 )
@@ -35,8 +36,8 @@ type driver struct {
 	cancel context.CancelCauseFunc
 	tasks  sync.WaitGroup
 
-	loopWakeups []wakeup
-	syncWakeup  wakeup
+	// pollers has one per loop of the node, and then the one that syncs the log.
+	pollers []*poller.Poller
 	// The injected faults, in nanoseconds.
 	clockOffset, syncDelay atomic.Int64
 }
@@ -55,12 +56,20 @@ func (w wakeup) notify() {
 
 // openDriver opens the node in store. The caller must call waitUntilStopped.
 func openDriver(ctx context.Context, config Config, store *mvcc.Store, metricSet *metrics.Set) (*driver, error) {
-	d := &driver{config: config, clock: newMonotonicClock(readBootTime), syncWakeup: newWakeup()}
+	d := &driver{config: config, clock: newMonotonicClock(readBootTime)}
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
-	for range config.ShardCount + 1 {
-		d.loopWakeups = append(d.loopWakeups, newWakeup())
-	}
 	err := catchStorageError(func() (err error) {
+		for index := range config.ShardCount + 2 {
+			var options poller.Options
+			if index < config.ShardCount {
+				options = poller.Options{SpinTime: tune("SPIN", 0), StepInterval: tune("PACE", 0)}
+			}
+			p, err := poller.New(options)
+			if err != nil {
+				return err
+			}
+			d.pollers = append(d.pollers, p)
+		}
 		d.node, err = node.Open(node.Config{
 			Environment: d,
 			Store:       store,
@@ -76,6 +85,7 @@ func openDriver(ctx context.Context, config Config, store *mvcc.Store, metricSet
 	if err != nil {
 		d.cancel(err)
 		d.tasks.Wait()
+		d.closePollers()
 		return nil, err
 	}
 	return d, nil
@@ -84,9 +94,17 @@ func openDriver(ctx context.Context, config Config, store *mvcc.Store, metricSet
 // startLoops connects the node to its peers and starts its goroutines.
 func (d *driver) startLoops(lookupAddress func(*directory.Node) string) {
 	d.transport.Store(transport.New(transport.Config{
-		ClusterID:  d.node.GetDirectory().ClusterID,
-		NodeID:     d.node.GetID(),
-		Zone:       d.config.Zone,
+		ClusterID: d.node.GetDirectory().ClusterID,
+		NodeID:    d.node.GetID(),
+		Zone:      d.config.Zone,
+		Pollers:   d.pollers[:d.node.CountLoops()],
+		LaneCount: d.node.CountLoops(),
+		FindReceivingLoop: func(lane transport.Lane) int {
+			if lane == node.ControlLane {
+				return d.config.ShardCount
+			}
+			return int(lane-1) % d.config.ShardCount
+		},
 		ZoneDelay:  d.config.ZoneDelay,
 		ZoneJitter: d.config.ZoneJitter,
 		LookupNode: func(id kv.NodeID) (address, zone string, found bool) {
@@ -100,36 +118,28 @@ func (d *driver) startLoops(lookupAddress func(*directory.Node) string) {
 		OnConnectionLost: d.node.ReportConnectionLost,
 		Logger:           d.config.Logger,
 	}))
-	for loop := range d.node.CountLoops() {
-		d.RunInBackground(func() { d.runLoop(loop) })
-	}
-	d.RunInBackground(d.runLogSync)
-}
-
-func (d *driver) runLoop(loop int) {
-	// A select on ctx.Done would lock one channel that all loops share.
-	context.AfterFunc(d.ctx, d.loopWakeups[loop].notify)
-	timer := time.AfterFunc(time.Hour, d.loopWakeups[loop].notify)
-	defer timer.Stop()
-	for d.ctx.Err() == nil {
-		if sleep := d.node.RunLoop(loop); sleep > 0 {
-			timer.Reset(sleep)
-			<-d.loopWakeups[loop]
+	for loop, p := range d.pollers {
+		step := func() time.Duration { return d.node.RunLoop(loop) }
+		if loop == d.node.CountLoops() {
+			step = d.syncLog
 		}
+		context.AfterFunc(d.ctx, p.Stop)
+		d.RunInBackground(func() { p.Run(step) })
 	}
 }
 
-func (d *driver) runLogSync() {
-	context.AfterFunc(d.ctx, d.syncWakeup.notify)
-	for range d.syncWakeup {
-		d.waitForSyncDelay()
-		if d.ctx.Err() != nil {
-			return
-		}
+func (d *driver) syncLog() time.Duration {
+	if d.waitForSyncDelay(); d.ctx.Err() == nil {
 		if err := d.node.SyncLog(); err != nil {
 			d.cancel(fmt.Errorf("sync the log: %w", err))
-			return
 		}
+	}
+	return time.Hour
+}
+
+func (d *driver) closePollers() {
+	for _, p := range d.pollers {
+		p.Close()
 	}
 }
 
@@ -166,6 +176,7 @@ func (d *driver) waitUntilStopped() error {
 	closed := make(chan error, 1)
 	go func() {
 		d.tasks.Wait()
+		d.closePollers()
 		closed <- catchStorageError(d.node.Close)
 	}()
 	select {
@@ -186,17 +197,17 @@ func (d *driver) ReadWallClock() time.Time {
 }
 
 // SendFrame implements node.Environment.
-func (d *driver) SendFrame(to kv.NodeID, frame []byte, urgent bool) {
+func (d *driver) SendFrame(loop int, to kv.NodeID, lane int, frame []byte) {
 	if peers := d.transport.Load(); peers != nil {
-		peers.Send(to, frame, urgent)
+		peers.Send(loop, to, transport.Lane(lane), frame)
 	}
 }
 
 // WakeLoop implements node.Environment.
-func (d *driver) WakeLoop(loop int) { d.loopWakeups[loop].notify() }
+func (d *driver) WakeLoop(loop int) { d.pollers[loop].Wake() }
 
 // RequestLogSync implements node.Environment.
-func (d *driver) RequestLogSync() { d.syncWakeup.notify() }
+func (d *driver) RequestLogSync() { d.pollers[d.config.ShardCount+1].Wake() }
 
 // RunInBackground implements node.Environment. A storage failure in task stops the node.
 func (d *driver) RunInBackground(task func()) {

@@ -190,6 +190,6 @@ func (s *Server) getDriver() (*driver, error) {
 func (s *Server) servePeer(connection net.Conn) {
 	defer connection.Close()
 	if d := s.driver.Load(); d != nil {
-		d.transport.Load().ServeConnection(connection)
+		d.transport.Load().ServeConnection(connection.(*net.TCPConn))
 	}
 }

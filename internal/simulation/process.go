@@ -185,9 +185,9 @@ func (p *process) ReadWallClock() time.Time {
 }
 
 // SendFrame implements node.Environment.
-func (p *process) SendFrame(to kv.NodeID, frame []byte, urgent bool) {
+func (p *process) SendFrame(_ int, to kv.NodeID, lane int, frame []byte) {
 	if p.allowOutput() {
-		p.cluster.Network.sendFrame(p, to, frame, urgent)
+		p.cluster.Network.sendFrame(p, to, frame, lane == node.ControlLane)
 	}
 }
 

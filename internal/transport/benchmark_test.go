@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/poller"
 )
 
 const benchmarkFrameBytes = 200
@@ -54,28 +55,29 @@ func measurePacedFrames(b *testing.B, peerCount, burstFrames int, interval, dela
 	source := network.createNode(Config{NodeID: 1000, Zone: "other", ZoneDelay: delay})
 	for id := range kv.NodeID(peerCount) {
 		network.startNode(Config{NodeID: id + 1, Receive: receive})
-		source.Send(id+1, nil, false)
+		source.Send(0, id+1, bulkLane, nil)
 		waitForValue(b, connected)
 	}
-	pacer, err := newPreciseTimer()
+	pacer, err := poller.New(poller.Options{})
 	requireNoError(b, err)
-	defer pacer.close()
+	defer pacer.Close()
 
 	b.ResetTimer()
 	frame, sentCount := make([]byte, benchmarkFrameBytes), 0
 	nextBurst, initialCPUTime := time.Now(), readProcessCPUTime(b)
-	go pacer.run(func() {
+	pacer.Run(func() time.Duration {
 		for ; sentCount < b.N && !time.Now().Before(nextBurst); nextBurst = nextBurst.Add(interval) {
 			for range min(burstFrames, b.N-sentCount) {
 				binary.LittleEndian.PutUint64(frame, uint64(time.Since(origin)))
 				binary.LittleEndian.PutUint64(frame[8:], uint64(sentCount))
-				source.Send(kv.NodeID(sentCount%peerCount+1), frame, false)
+				source.Send(0, kv.NodeID(sentCount%peerCount+1), bulkLane, frame)
 				sentCount++
 			}
 		}
-		if sentCount < b.N {
-			pacer.set(time.Until(nextBurst))
+		if sentCount == b.N {
+			pacer.Stop()
 		}
+		return time.Until(nextBurst)
 	})
 	waitForValue(b, finished)
 	b.ReportMetric(float64(readProcessCPUTime(b)-initialCPUTime)/1e3/float64(b.N), "cpu-µs/frame")

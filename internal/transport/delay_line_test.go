@@ -27,23 +27,3 @@ func TestReleaseHeapRemovesTheEarliest(t *testing.T) {
 		}})
 	})
 }
-
-func TestTimerExpiresAfterEachSetting(t *testing.T) {
-	precise, err := newPreciseTimer()
-	requireNoError(t, err)
-	for _, timer := range []timer{precise, newRuntimeTimer()} {
-		expirations, stopped := make(chan time.Time, 100), make(chan struct{})
-		go func() {
-			timer.run(func() { expirations <- time.Now() })
-			close(stopped)
-		}()
-		for _, delay := range []time.Duration{time.Millisecond, 0, -time.Second, time.Millisecond} {
-			timer.set(time.Hour)
-			due := time.Now().Add(max(delay, 0))
-			timer.set(delay)
-			waitUntil(t, func() bool { return !waitForValue(t, expirations).Before(due) })
-		}
-		timer.close()
-		waitForValue(t, stopped)
-	}
-}

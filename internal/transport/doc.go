@@ -3,9 +3,9 @@
 // every case in which a frame may have been lost. It can delay frames to other
 // zones, so that one machine behaves like three zones.
 //
-// A connection carries frames in one direction. A node dials up to two per
-// peer, so that urgent frames never wait behind bulk data. Send writes to the
-// socket without blocking; for delayed frames the delay line's goroutine does.
+// A connection carries frames in one direction. A node dials one per peer and
+// lane, and the loop that handles a lane reads it. Send writes to the socket
+// without blocking; a delayed frame is written later by the sender's loop.
 // A writer goroutine exists only while a connection has a backlog, so a slow
 // peer delays no other, and an idle transport wakes no goroutine.
 //
@@ -14,5 +14,5 @@
 //
 // Any goroutine may call any method, except that the callbacks of Config must
 // not call Close. They run concurrently on the transport's goroutines and on
-// those that called ServeConnection, never within Send.
+// the pollers, never within Send.
 package transport

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/poller"
 )
 
 const (
-	testClusterID = 7
+	testClusterID        = 7
+	urgentLane, bulkLane = 0, 1
 	// testTimeout turns a hang into a failure; no passing test depends on it.
 	testTimeout = 60 * time.Second
 )
@@ -43,7 +45,7 @@ func (n *testNetwork) lookupNode(id kv.NodeID) (address, zone string, found bool
 
 // listen registers a new listener as the node id and passes each connection,
 // after its Magic, to serve.
-func (n *testNetwork) listen(id kv.NodeID, zone string, serve func(net.Conn)) {
+func (n *testNetwork) listen(id kv.NodeID, zone string, serve func(*net.TCPConn)) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(n.t, err)
 	n.t.Cleanup(func() { listener.Close() })
@@ -58,7 +60,7 @@ func (n *testNetwork) listen(id kv.NodeID, zone string, serve func(net.Conn)) {
 				defer conn.Close()
 				magic := make([]byte, len(Magic))
 				if _, err := io.ReadFull(conn, magic); err == nil && string(magic) == Magic {
-					serve(conn)
+					serve(conn.(*net.TCPConn))
 				}
 			}()
 		}
@@ -81,8 +83,18 @@ func (n *testNetwork) createNode(config Config) *testNode {
 		}
 	}
 	config.OnConnectionLost = func(peer kv.NodeID) { node.losses <- peer }
+	p, err := poller.New(poller.Options{})
+	requireNoError(n.t, err)
+	config.Pollers, config.LaneCount, config.FindReceivingLoop = []*poller.Poller{p}, 2, func(Lane) int { return 0 }
 	node.Transport = New(config)
-	n.t.Cleanup(node.Close)
+	var running sync.WaitGroup
+	running.Go(func() { p.Run(func() time.Duration { return time.Hour }) })
+	n.t.Cleanup(func() {
+		node.Close()
+		p.Stop()
+		running.Wait()
+		p.Close()
+	})
 	return node
 }
 
@@ -96,7 +108,7 @@ func (n *testNetwork) startNode(config Config) *testNode {
 // its ServeConnection has returned.
 func (n *testNetwork) dialNode(node *testNode) (conn net.Conn, served chan struct{}) {
 	served = make(chan struct{})
-	n.listen(node.config.NodeID, node.config.Zone, func(accepted net.Conn) {
+	n.listen(node.config.NodeID, node.config.Zone, func(accepted *net.TCPConn) {
 		node.ServeConnection(accepted)
 		close(served)
 	})

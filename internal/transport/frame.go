@@ -35,7 +35,7 @@ func encodeFrameHeader(frame []byte) (header [frameHeaderBytes]byte) {
 }
 
 // frameDecoder splits a byte stream into frames. The caller alternately reads
-// into getFreeSpace and reports the byte count to decodeBytes.
+// into GetFreeSpace and reports the byte count to Consume.
 type frameDecoder struct {
 	deliver func(frame []byte) error
 
@@ -51,8 +51,8 @@ func newFrameDecoder(deliver func(frame []byte) error) *frameDecoder {
 	return &frameDecoder{deliver: deliver, buffer: make([]byte, 0, minReadBufferBytes)}
 }
 
-// getFreeSpace returns a non-empty slice for the next bytes of the stream.
-func (d *frameDecoder) getFreeSpace() []byte {
+// GetFreeSpace returns a non-empty slice for the next bytes of the stream.
+func (d *frameDecoder) GetFreeSpace() []byte {
 	if d.largeFrame == nil {
 		return d.buffer[len(d.buffer):cap(d.buffer)]
 	}
@@ -67,8 +67,8 @@ func (d *frameDecoder) growLargeFrame(received []byte) {
 	d.largeFrame = copyWithCapacity(received, capacity)
 }
 
-// decodeBytes delivers the frames that byteCount new bytes complete.
-func (d *frameDecoder) decodeBytes(byteCount int) error {
+// Consume delivers the frames that byteCount new bytes complete.
+func (d *frameDecoder) Consume(byteCount int) error {
 	if d.largeFrame != nil {
 		d.largeFrame = d.largeFrame[:len(d.largeFrame)+byteCount]
 		if len(d.largeFrame) < d.largeFrameBytes {

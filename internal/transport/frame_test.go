@@ -24,8 +24,8 @@ func decodeStream(stream []byte, readBytes int) (frames [][]byte, decoder *frame
 		return nil
 	})
 	for len(stream) > 0 && err == nil {
-		byteCount := copy(decoder.getFreeSpace(), stream[:min(len(stream), readBytes)])
-		stream, err = stream[byteCount:], decoder.decodeBytes(byteCount)
+		byteCount := copy(decoder.GetFreeSpace(), stream[:min(len(stream), readBytes)])
+		stream, err = stream[byteCount:], decoder.Consume(byteCount)
 	}
 	return frames, decoder, err
 }

@@ -25,6 +25,7 @@ type hello struct {
 	ClusterID   uint64
 	Source      kv.NodeID
 	Destination kv.NodeID
+	Lane        Lane
 }
 
 func (t *Transport) makeHello(destination kv.NodeID) hello {
@@ -69,9 +70,10 @@ func runWithHandshakeTimeout(conn net.Conn, exchange func() error) error {
 	return conn.SetDeadline(time.Time{})
 }
 
-func (t *Transport) initiateHandshake(conn net.Conn, peer kv.NodeID) error {
+func (t *Transport) initiateHandshake(conn net.Conn, peer kv.NodeID, lane Lane) error {
 	return runWithHandshakeTimeout(conn, func() error {
 		local := t.makeHello(peer)
+		local.Lane = lane
 		if err := writeHello(conn, Magic, local); err != nil {
 			return err
 		}
@@ -83,18 +85,16 @@ func (t *Transport) initiateHandshake(conn net.Conn, peer kv.NodeID) error {
 	})
 }
 
-func (t *Transport) acceptHandshake(conn net.Conn) (peer kv.NodeID, err error) {
+func (t *Transport) acceptHandshake(conn net.Conn) (remote hello, err error) {
 	err = runWithHandshakeTimeout(conn, func() error {
-		remote, err := readHello(conn)
-		if err != nil {
+		if remote, err = readHello(conn); err != nil {
 			return err
 		}
-		peer = remote.Source
-		local := t.makeHello(peer)
+		local := t.makeHello(remote.Source)
 		if err := writeHello(conn, "", local); err != nil {
 			return err
 		}
 		return local.checkPeer(remote)
 	})
-	return peer, err
+	return remote, err
 }

@@ -22,6 +22,7 @@ const (
 // frame needs it. Frames wait through the backoff and the dial.
 type link struct {
 	peer *peer
+	lane Lane
 
 	mutex        sync.Mutex
 	queue        *sendQueue // of the current connection or dial; nil without one
@@ -30,17 +31,17 @@ type link struct {
 }
 
 // sendFrame returns false if it dropped frame.
-func (l *link) sendFrame(frame []byte) bool {
+func (l *link) sendFrame(frame []byte, line *delayLine) bool {
 	l.mutex.Lock()
 	if l.queue == nil {
-		queue, dialTime := &sendQueue{transport: l.peer.transport}, l.nextDialTime
+		queue, dialTime := &sendQueue{transport: l.peer.transport, firstLine: line}, l.nextDialTime
 		if l.peer.transport.startTask(func() { l.runConnection(queue, dialTime) }) {
 			l.queue = queue
 		}
 	}
 	queue := l.queue
 	l.mutex.Unlock()
-	return queue != nil && queue.sendFrame(frame)
+	return queue != nil && queue.sendFrame(frame, line)
 }
 
 // runConnection serves queue with one connection and then discards the queue.
@@ -63,7 +64,7 @@ func (l *link) runConnection(queue *sendQueue, dialTime time.Time) {
 
 	queue.close()
 	if isFirstFailure && t.lifetime.Err() == nil {
-		t.config.Logger.Warn("no connection to peer", "peer", l.peer.id, "urgent", l == &l.peer.urgent, "error", err)
+		t.config.Logger.Warn("no connection to peer", "peer", l.peer.id, "lane", l.lane, "error", err)
 	}
 	l.peer.reportLoss()
 }
@@ -81,7 +82,7 @@ func (l *link) connectAndWait(queue *sendQueue) (connected bool, err error) {
 		return false, err
 	}
 	defer t.closeOnShutdown(conn)()
-	if err := t.initiateHandshake(conn, l.peer.id); err != nil {
+	if err := t.initiateHandshake(conn, l.peer.id, l.lane); err != nil {
 		return false, err
 	}
 	writer, err := newSocketWriter(conn.(*net.TCPConn))

@@ -9,11 +9,11 @@ import (
 
 const lossReportInterval = 100 * time.Millisecond
 
-// peer holds the two links to one node and limits the rate of its loss reports.
+// peer holds the links to one node and limits the rate of its loss reports.
 type peer struct {
-	transport    *Transport
-	id           kv.NodeID
-	bulk, urgent link
+	transport *Transport
+	id        kv.NodeID
+	links     []link // by lane
 
 	mutex           sync.Mutex
 	reportScheduled bool
@@ -21,16 +21,11 @@ type peer struct {
 }
 
 func newPeer(t *Transport, id kv.NodeID) *peer {
-	p := &peer{transport: t, id: id}
-	p.bulk.peer, p.urgent.peer = p, p
-	return p
-}
-
-func (p *peer) getLink(urgent bool) *link {
-	if urgent {
-		return &p.urgent
+	p := &peer{transport: t, id: id, links: make([]link, t.config.LaneCount)}
+	for lane := range p.links {
+		p.links[lane].peer, p.links[lane].lane = p, Lane(lane)
 	}
-	return &p.bulk
+	return p
 }
 
 // reportLoss ensures that a call of OnConnectionLost starts after this call.

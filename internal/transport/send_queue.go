@@ -4,15 +4,17 @@ import (
 	"bytes"
 	"sync"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/poller"
 )
 
 const (
 	maxQueueBytes = MaxFrameBytes + 16<<20
 	// maxRetainedBufferBytes bounds each buffer of an idle connection.
-	maxRetainedBufferBytes = 128 << 10
+	maxRetainedBufferBytes = 512 << 10
 	// A caller of flush makes at most maxInlineWriteCount writes of at most
 	// maxInlineWriteBytes. A writer goroutine takes over the rest.
-	maxInlineWriteBytes = 64 << 10
+	maxInlineWriteBytes = 256 << 10
 	maxInlineWriteCount = 2
 )
 
@@ -23,6 +25,8 @@ type streamOffset uint64
 // held to ready to writing, and the goroutine that sets flushing writes for all.
 type sendQueue struct {
 	transport *Transport
+	// firstLine delays the frames that waited for the dial.
+	firstLine *delayLine
 
 	mutex        sync.Mutex
 	writer       *socketWriter // nil during the dial
@@ -39,7 +43,7 @@ type sendQueue struct {
 }
 
 // sendFrame returns false if it dropped frame.
-func (q *sendQueue) sendFrame(frame []byte) bool {
+func (q *sendQueue) sendFrame(frame []byte, line *delayLine) bool {
 	header := encodeFrameHeader(frame)
 	q.mutex.Lock()
 	if q.closed || q.held.Len()+q.ready.Len()+q.writing.Len()+len(header)+len(frame) > maxQueueBytes {
@@ -54,7 +58,7 @@ func (q *sendQueue) sendFrame(frame []byte) bool {
 	target.Write(header[:])
 	target.Write(frame)
 	if target == &q.held && q.writer != nil {
-		q.scheduleRelease(delay)
+		q.scheduleRelease(line, delay)
 	}
 	q.mutex.Unlock()
 	if target == &q.ready {
@@ -68,13 +72,12 @@ func (q *sendQueue) attachWriter(writer *socketWriter, crossesZones bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.writer, q.crossesZones = writer, crossesZones
-	q.scheduleRelease(q.transport.drawDelay(crossesZones))
+	q.scheduleRelease(q.firstLine, q.transport.drawDelay(crossesZones))
 }
 
 // scheduleRelease delays the held frames that have no release yet. It requires q.mutex.
-func (q *sendQueue) scheduleRelease(delay time.Duration) {
-	line := q.transport.delayLine
-	q.lastDue = max(q.lastDue, line.readClock()+delay)
+func (q *sendQueue) scheduleRelease(line *delayLine, delay time.Duration) {
+	q.lastDue = max(q.lastDue, poller.ReadClock()+delay)
 	line.schedule(release{due: q.lastDue, queue: q, end: q.heldStart + streamOffset(q.held.Len())})
 }
 

@@ -2,13 +2,15 @@ package transport
 
 import (
 	"net"
+	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
 )
 
 // dropIncomingPackets makes conn silent without closing it, as a partition does.
-func dropIncomingPackets(t *testing.T, conn *net.TCPConn) {
+func dropIncomingPackets(t *testing.T, conn *os.File) {
+	t.Cleanup(func() { conn.Close() })
 	rawConn, err := conn.SyscallConn()
 	requireNoError(t, err)
 	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
@@ -20,17 +22,22 @@ func dropIncomingPackets(t *testing.T, conn *net.TCPConn) {
 func TestSilentConnectionIsReplaced(t *testing.T) {
 	network := &testNetwork{t: t}
 	source, destination := network.createNode(Config{NodeID: 1}), network.createNode(Config{NodeID: 2})
-	accepted := make(chan net.Conn, 2)
-	network.listen(2, "", func(conn net.Conn) {
-		accepted <- conn
+	accepted := make(chan *os.File, 2)
+	network.listen(2, "", func(conn *net.TCPConn) {
+		// ServeConnection closes conn, so the filter is set through a duplicate.
+		rawConn, _ := conn.SyscallConn()
+		_ = rawConn.Control(func(descriptor uintptr) {
+			duplicate, _ := unix.Dup(int(descriptor))
+			accepted <- os.NewFile(uintptr(duplicate), "socket")
+		})
 		destination.ServeConnection(conn)
 	})
-	source.Send(2, []byte("before"), true)
+	source.Send(0, 2, urgentLane, []byte("before"))
 	destination.requireFrame(t, 1, "before")
 
-	dropIncomingPackets(t, waitForValue(t, accepted).(*net.TCPConn))
-	source.Send(2, []byte("lost"), true)
+	dropIncomingPackets(t, waitForValue(t, accepted))
+	source.Send(0, 2, urgentLane, []byte("lost"))
 	source.requireLoss(t, 2)
-	source.Send(2, []byte("after"), true)
+	source.Send(0, 2, urgentLane, []byte("after"))
 	destination.requireFrame(t, 1, "after")
 }

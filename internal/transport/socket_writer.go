@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/poller"
 )
 
 // maxBlockingWriteBytes is the progress that a peer must make within stallTimeout.
@@ -31,7 +33,7 @@ func newSocketWriter(conn *net.TCPConn) (*socketWriter, error) {
 	}
 	w := &socketWriter{conn: conn, rawConn: rawConn}
 	w.writeCallback = func(descriptor uintptr) bool {
-		w.writtenBytes, w.err = writeSocket(descriptor, w.data)
+		w.writtenBytes, w.err = poller.WriteDescriptor(int(descriptor), w.data)
 		return true
 	}
 	return w, setAcknowledgementTimeout(rawConn, stallTimeout)

@@ -10,13 +10,24 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/poller"
 )
+
+// Lane selects one of the connections to a peer. Frames of different lanes do
+// not wait for each other.
+type Lane uint8
 
 // Config configures a Transport.
 type Config struct {
 	ClusterID uint64
 	NodeID    kv.NodeID
 	Zone      string
+	// Pollers has the poller of each loop. They read the connections and release
+	// delayed frames, and must start to run after New.
+	Pollers   []*poller.Poller
+	LaneCount int
+	// FindReceivingLoop returns the loop that reads a peer's lane, which may be any value.
+	FindReceivingLoop func(Lane) int
 	// A frame to another zone is held for ZoneDelay plus a uniformly random
 	// part of ZoneJitter. It is never sent early or ahead of an earlier frame
 	// on its connection.
@@ -34,10 +45,10 @@ type Config struct {
 
 // Transport sends frames to other nodes and receives theirs.
 type Transport struct {
-	config    Config
-	delayLine *delayLine
-	faults    atomic.Pointer[faults]
-	peers     sync.Map // kv.NodeID to *peer
+	config     Config
+	delayLines []*delayLine // by loop
+	faults     atomic.Pointer[faults]
+	peers      sync.Map // kv.NodeID to *peer
 
 	lifetime context.Context // canceled by Close
 	cancel   context.CancelFunc
@@ -59,24 +70,26 @@ func New(config Config) *Transport {
 	if config.OnConnectionLost == nil {
 		config.OnConnectionLost = func(kv.NodeID) {}
 	}
-	t := &Transport{config: config, delayLine: newDelayLine(config.Logger)}
+	t := &Transport{config: config}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.faults.Store(&faults{})
-	t.startTask(t.delayLine.run)
+	for _, p := range config.Pollers {
+		t.delayLines = append(t.delayLines, newDelayLine(p))
+	}
 	return t
 }
 
-// Send copies frame for delivery to the node to, which it dials if necessary.
+// Send copies a loop's frame for delivery to the node to, which it dials if necessary.
 // It never blocks. It drops the frame when the peer's queue is full, the peer
 // is unreachable or the frame exceeds MaxFrameBytes.
-func (t *Transport) Send(to kv.NodeID, frame []byte, urgent bool) {
+func (t *Transport) Send(loop int, to kv.NodeID, lane Lane, frame []byte) {
 	destination := t.getPeer(to)
 	if len(frame) > MaxFrameBytes {
 		t.config.Logger.Error("dropped an oversized frame", "peer", to, "frame_bytes", len(frame), "max_frame_bytes", MaxFrameBytes)
 		destination.reportLoss()
 		return
 	}
-	if slices.Contains(t.faults.Load().blocked, to) || !destination.getLink(urgent).sendFrame(frame) {
+	if slices.Contains(t.faults.Load().blocked, to) || !destination.links[lane].sendFrame(frame, t.delayLines[loop]) {
 		destination.reportLoss()
 	}
 }
@@ -92,7 +105,6 @@ func (t *Transport) Close() {
 	t.taskMutex.Lock()
 	t.cancel()
 	t.taskMutex.Unlock()
-	t.delayLine.close()
 	t.tasks.Wait()
 }
 

@@ -36,7 +36,7 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 				senders.Go(func() {
 					for index := range frameCount {
 						frame := makeFrame(sender, index)
-						source.Send(2, frame, false)
+						source.Send(0, 2, bulkLane, frame)
 						clear(frame)
 					}
 				})
@@ -58,14 +58,14 @@ func TestFramesQueuedDuringTheDialAreDelivered(t *testing.T) {
 	network := &testNetwork{t: t}
 	source, destination := network.createNode(Config{NodeID: 1}), network.createNode(Config{NodeID: 2})
 	queued := make(chan struct{})
-	network.listen(2, "", func(conn net.Conn) {
+	network.listen(2, "", func(conn *net.TCPConn) {
 		<-queued
 		// The wrapper also covers reading from a connection that is not a *net.TCPConn.
 		destination.ServeConnection(struct{ net.Conn }{conn})
 	})
 	frames := []string{"first", "", "third"}
 	for _, frame := range frames {
-		source.Send(2, []byte(frame), false)
+		source.Send(0, 2, bulkLane, []byte(frame))
 	}
 	close(queued)
 	for _, frame := range frames {
@@ -77,9 +77,9 @@ func TestFrameSizeLimitIsExact(t *testing.T) {
 	network := &testNetwork{t: t}
 	source, destination := network.createNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 2})
 	oversized := make([]byte, MaxFrameBytes+1)
-	source.Send(2, oversized, false)
+	source.Send(0, 2, bulkLane, oversized)
 	source.requireLoss(t, 2)
-	source.Send(2, oversized[:MaxFrameBytes], false)
+	source.Send(0, 2, bulkLane, oversized[:MaxFrameBytes])
 	if frameBytes := len(waitForValue(t, destination.frames).frame); frameBytes != MaxFrameBytes {
 		t.Fatalf("frame_bytes=%d, expected %d", frameBytes, MaxFrameBytes)
 	}
@@ -89,8 +89,8 @@ func TestZoneDelayAppliesOnlyToOtherZones(t *testing.T) {
 	network := &testNetwork{t: t}
 	source := network.createNode(Config{NodeID: 1, Zone: "a", ZoneDelay: time.Hour})
 	near, far := network.startNode(Config{NodeID: 2, Zone: "a"}), network.startNode(Config{NodeID: 3, Zone: "b"})
-	source.Send(3, []byte("far"), false)
-	source.Send(2, []byte("near"), false)
+	source.Send(0, 3, bulkLane, []byte("far"))
+	source.Send(0, 2, bulkLane, []byte("near"))
 	near.requireFrame(t, 1, "near")
 	waitUntil(t, func() bool {
 		source.delayLine.mutex.Lock()
@@ -106,14 +106,14 @@ func TestDelayedFrameIsNeitherEarlyNorOvertaken(t *testing.T) {
 	const delay = 20 * time.Millisecond
 	network := &testNetwork{t: t}
 	source, destination := network.createNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 2})
-	source.Send(2, []byte("connect"), false)
+	source.Send(0, 2, bulkLane, []byte("connect"))
 	destination.requireFrame(t, 1, "connect")
 
 	start := time.Now()
 	source.SetFaults(nil, delay)
-	source.Send(2, []byte("delayed"), false)
+	source.Send(0, 2, bulkLane, []byte("delayed"))
 	source.SetFaults(nil, 0)
-	source.Send(2, []byte("undelayed"), false)
+	source.Send(0, 2, bulkLane, []byte("undelayed"))
 	destination.requireFrame(t, 1, "delayed")
 	if elapsed := time.Since(start); elapsed < delay {
 		t.Fatalf("frame arrived after elapsed=%v, expected at least %v", elapsed, delay)
@@ -125,23 +125,23 @@ func TestBlockingDropsOneDirectionUntilCleared(t *testing.T) {
 	network := &testNetwork{t: t}
 	first, second := network.startNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 2})
 	first.SetFaults([]kv.NodeID{2}, 0)
-	first.Send(2, []byte("blocked"), false)
+	first.Send(0, 2, bulkLane, []byte("blocked"))
 	first.requireLoss(t, 2)
-	second.Send(1, []byte("reverse"), false)
+	second.Send(0, 1, bulkLane, []byte("reverse"))
 	first.requireFrame(t, 2, "reverse")
 	first.SetFaults(nil, 0)
-	first.Send(2, []byte("healed"), false)
+	first.Send(0, 2, bulkLane, []byte("healed"))
 	second.requireFrame(t, 1, "healed")
 }
 
 func TestLinkRecoversWhenThePeerAppearsAndRestarts(t *testing.T) {
 	network := &testNetwork{t: t}
 	source := network.createNode(Config{NodeID: 1})
-	source.Send(2, []byte("no address"), false)
+	source.Send(0, 2, bulkLane, []byte("no address"))
 	source.requireLoss(t, 2)
 	for range 2 {
 		destination := network.startNode(Config{NodeID: 2})
-		source.Send(2, []byte("reachable"), false)
+		source.Send(0, 2, bulkLane, []byte("reachable"))
 		destination.requireFrame(t, 1, "reachable")
 		destination.Close()
 		source.requireLoss(t, 2)
@@ -152,7 +152,7 @@ func TestReceiveErrorClosesTheConnection(t *testing.T) {
 	network := &testNetwork{t: t}
 	source := network.createNode(Config{NodeID: 1})
 	network.startNode(Config{NodeID: 2, Receive: func(kv.NodeID, []byte) error { return errors.New("malformed") }})
-	source.Send(2, []byte("frame"), false)
+	source.Send(0, 2, bulkLane, []byte("frame"))
 	source.requireLoss(t, 2)
 }
 
@@ -170,16 +170,16 @@ func TestStalledConnectionDelaysNoOtherAndIsEnded(t *testing.T) {
 		<-resume
 		return errors.New("stopped")
 	}})
-	source.Send(2, nil, false)
+	source.Send(0, 2, bulkLane, nil)
 	waitForValue(t, stalled)
 	// This exceeds the socket buffers but not maxQueueBytes, so only the stall can cause a loss.
 	frame := make([]byte, 32<<10)
 	for range MaxFrameBytes / len(frame) {
-		source.Send(2, frame, false)
+		source.Send(0, 2, bulkLane, frame)
 	}
-	source.Send(3, []byte("other peer"), false)
+	source.Send(0, 3, bulkLane, []byte("other peer"))
 	healthy.requireFrame(t, 1, "other peer")
-	source.Send(2, []byte("heartbeat"), true)
+	source.Send(0, 2, urgentLane, []byte("heartbeat"))
 	waitForValue(t, heartbeats)
 	source.requireLoss(t, 2)
 }
@@ -192,9 +192,9 @@ func TestFullQueueDropsFramesAndReportsTheLoss(t *testing.T) {
 		return network.lookupNode(id)
 	}})
 	frame := make([]byte, maxQueueBytes/2)
-	source.Send(2, frame, false)
-	source.Send(2, frame, false)
-	source.Send(2, []byte("fits"), false)
+	source.Send(0, 2, bulkLane, frame)
+	source.Send(0, 2, bulkLane, frame)
+	source.Send(0, 2, bulkLane, []byte("fits"))
 	close(resume)
 	source.requireLoss(t, 2)
 	waitForValue(t, destination.frames)

@@ -1,0 +1,174 @@
+// Package poller runs an event loop together with its socket reads and timers
+// on one thread.
+//
+// Waking a thread costs about 50 µs of CPU and 70 µs of latency in a virtual
+// machine, and passing an event between goroutines wakes up to three. A Poller
+// reads its sockets itself, so a busy loop needs no wake-up and an idle one
+// needs one. journal/event-loop.md has the measurements.
+//
+// One goroutine calls Run. Any goroutine may call the other methods.
+package poller
+
+import (
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// holdTime is how long after its last event a Poller waits in the kernel
+	// without telling the Go scheduler. After that it parks like any goroutine.
+	holdTime = 3 * time.Millisecond
+	// yieldInterval keeps the runtime from preempting a busy Poller, which costs more.
+	yieldInterval = 8 * time.Millisecond
+	// burstStepCount is how many steps may run early before Options.StepInterval applies.
+	burstStepCount = 32
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// Options tunes a Poller.
+type Options struct {
+	// SpinTime is how long the Poller keeps polling after an event before it sleeps.
+	SpinTime time.Duration
+	// StepInterval is the least average time between steps. It trades latency for
+	// larger batches.
+	StepInterval time.Duration
+}
+
+// Poller waits for sockets, wake-ups and one alarm.
+type Poller struct {
+	options Options
+	system  *systemPoller
+
+	isWoken, isSleeping, isStopped atomic.Bool
+	alarmAt                        atomic.Int64
+	onAlarm                        func()
+
+	// sockets is indexed by descriptor. mutex serializes its replacement.
+	mutex   sync.Mutex
+	sockets atomic.Pointer[[]*Socket]
+}
+
+// New returns a Poller. The caller must call Close.
+func New(options Options) (*Poller, error) {
+	system, err := newSystemPoller()
+	if err != nil {
+		return nil, err
+	}
+	p := &Poller{options: options, system: system}
+	p.sockets.Store(new([]*Socket))
+	p.alarmAt.Store(int64(never))
+	return p, nil
+}
+
+var clockOrigin = time.Now()
+
+// ReadClock returns the monotonic time that SetAlarm uses.
+func ReadClock() time.Duration { return time.Since(clockOrigin) }
+
+// Wake makes Run call its step function soon.
+func (p *Poller) Wake() {
+	if !p.isWoken.Load() && !p.isWoken.Swap(true) {
+		p.interrupt()
+	}
+}
+
+func (p *Poller) interrupt() {
+	if p.isSleeping.Load() && p.isSleeping.Swap(false) {
+		p.system.interrupt()
+	}
+}
+
+// SetAlarmHandler must be called before Run and SetAlarm.
+func (p *Poller) SetAlarmHandler(handler func()) { p.onAlarm = handler }
+
+// SetAlarm makes Run call the alarm handler once, no later than it can after at.
+// An earlier alarm that is already set stays instead.
+func (p *Poller) SetAlarm(at time.Duration) {
+	for current := p.alarmAt.Load(); int64(at) < current; current = p.alarmAt.Load() {
+		if p.alarmAt.CompareAndSwap(current, int64(at)) {
+			p.interrupt()
+		}
+	}
+}
+
+// RunDueAlarm lets a long step run the alarm handler. Only Run's goroutine may call it.
+func (p *Poller) RunDueAlarm() {
+	if at := time.Duration(p.alarmAt.Load()); at != never && at <= ReadClock() {
+		p.alarmAt.Store(int64(never))
+		p.onAlarm()
+	}
+}
+
+var processorMutex sync.Mutex
+
+// addProcessors gives each running Poller a processor of its own, since it keeps
+// that while it sleeps.
+func addProcessors(count int) {
+	processorMutex.Lock()
+	defer processorMutex.Unlock()
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + count)
+}
+
+// Run calls step at the start, after each Wake, and when the duration that step
+// returned has passed. It returns after Stop.
+func (p *Poller) Run(step func() time.Duration) {
+	addProcessors(1)
+	defer addProcessors(-1)
+	var stepAt, activeAt, yieldedAt, pacedAt time.Duration
+	for !p.isStopped.Load() {
+		p.RunDueAlarm()
+		now := ReadClock()
+		if p.isWoken.Load() || now >= stepAt {
+			p.isWoken.Store(false)
+			sleepTime := step()
+			p.RunDueAlarm()
+			pacedAt = max(pacedAt, now-burstStepCount*p.options.StepInterval) + p.options.StepInterval
+			now = ReadClock()
+			activeAt, stepAt = now, now+sleepTime
+			if now < pacedAt {
+				sleepFor(pacedAt - now)
+			}
+		}
+		if now-yieldedAt > yieldInterval {
+			yieldedAt = now
+			runtime.Gosched()
+		}
+		if now-activeAt < p.options.SpinTime {
+			p.system.wait(now, now, false, p.readSocket)
+			continue
+		}
+		mayPark := now-activeAt >= holdTime
+		p.isSleeping.Store(true)
+		deadline := min(stepAt, time.Duration(p.alarmAt.Load()))
+		if p.isWoken.Load() || p.isStopped.Load() {
+			deadline = now
+		} else if !mayPark {
+			deadline = min(deadline, activeAt+holdTime)
+		}
+		p.system.wait(now, deadline, mayPark, p.readSocket)
+		p.isSleeping.Store(false)
+		if mayPark {
+			yieldedAt = ReadClock()
+		}
+	}
+}
+
+func (p *Poller) readSocket(descriptor int) {
+	p.isSleeping.Store(false)
+	if sockets := *p.sockets.Load(); descriptor < len(sockets) && sockets[descriptor] != nil {
+		sockets[descriptor].readAvailable()
+	}
+}
+
+// Stop makes Run return.
+func (p *Poller) Stop() {
+	p.isStopped.Store(true)
+	p.interrupt()
+}
+
+// Close releases the Poller, after Run has returned and its sockets are closed.
+func (p *Poller) Close() { p.system.close() }

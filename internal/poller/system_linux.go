@@ -1,0 +1,144 @@
+package poller
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxRawTransferBytes bounds a system call that the scheduler cannot preempt.
+const maxRawTransferBytes = 256 << 10
+
+// systemPoller is an epoll instance with an eventfd and a timerfd. Both are
+// edge-triggered and never read. Its calls are raw, because an ordinary system
+// call wakes the runtime's monitor thread, which then polls every 20 µs.
+type systemPoller struct {
+	epoll, event, timer int
+	// timerAt is when the timer expires. It is left running if nothing is due earlier.
+	timerAt time.Duration
+	events  [128]unix.EpollEvent
+	// gate is in the runtime's poller and contains epoll, armed only while parked.
+	gate           *os.File
+	gateDescriptor int
+	gateConn       syscall.RawConn
+}
+
+func newSystemPoller() (*systemPoller, error) {
+	s := &systemPoller{}
+	var errs [4]error
+	s.epoll, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	s.event, errs[1] = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	s.timer, errs[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	s.gateDescriptor, errs[3] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	err := errors.Join(errors.Join(errs[:]...), unix.SetNonblock(s.gateDescriptor, true),
+		controlEpoll(s.epoll, unix.EPOLL_CTL_ADD, s.event, unix.EPOLLIN|unix.EPOLLET),
+		controlEpoll(s.epoll, unix.EPOLL_CTL_ADD, s.timer, unix.EPOLLIN|unix.EPOLLET),
+		controlEpoll(s.gateDescriptor, unix.EPOLL_CTL_ADD, s.epoll, unix.EPOLLONESHOT))
+	s.gate = os.NewFile(uintptr(s.gateDescriptor), "epoll")
+	if err == nil {
+		s.gateConn, err = s.gate.SyscallConn()
+	}
+	if err != nil {
+		s.close()
+		return nil, os.NewSyscallError("create poller", err)
+	}
+	return s, nil
+}
+
+func controlEpoll(epoll, operation, descriptor int, events uint32) error {
+	return unix.EpollCtl(epoll, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+}
+
+func (s *systemPoller) setInterest(descriptor int, isReading bool) error {
+	operation := unix.EPOLL_CTL_DEL
+	if isReading {
+		operation = unix.EPOLL_CTL_ADD
+	}
+	return os.NewSyscallError("epoll_ctl", controlEpoll(s.epoll, operation, descriptor, unix.EPOLLIN))
+}
+
+func (s *systemPoller) interrupt() {
+	increment := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(s.event), uintptr(unsafe.Pointer(&increment)), 8)
+}
+
+// collectEvents returns 0 if a signal, such as a preemption request, interrupts it.
+func (s *systemPoller) collectEvents(epoll, timeoutMilliseconds int) int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&s.events)), uintptr(len(s.events)), uintptr(timeoutMilliseconds), 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(count)
+}
+
+// wait calls onReadable for the sockets with data. It may return before deadline.
+func (s *systemPoller) wait(now, deadline time.Duration, mayPark bool, onReadable func(descriptor int)) {
+	timeout := 0
+	if deadline > now {
+		if deadline < s.timerAt || s.timerAt <= now {
+			s.timerAt = deadline
+			setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline - now))}
+			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+		}
+		if mayPark {
+			s.park()
+		} else {
+			timeout = -1
+		}
+	}
+	for _, event := range s.events[:s.collectEvents(s.epoll, timeout)] {
+		if descriptor := int(event.Fd); descriptor == s.timer {
+			s.timerAt = 0
+		} else if descriptor != s.event {
+			onReadable(descriptor)
+		}
+	}
+}
+
+// park blocks the goroutine until epoll has an event.
+func (s *systemPoller) park() {
+	isArmed := false
+	// Read fails only after close.
+	_ = s.gateConn.Read(func(uintptr) (done bool) {
+		if isArmed {
+			return true
+		}
+		isArmed = true
+		return controlEpoll(s.gateDescriptor, unix.EPOLL_CTL_MOD, s.epoll, unix.EPOLLIN|unix.EPOLLONESHOT) != nil
+	})
+	s.collectEvents(s.gateDescriptor, 0) // Taking the event disarms the gate.
+}
+
+func (s *systemPoller) close() {
+	s.gate.Close()
+	for _, descriptor := range [...]int{s.epoll, s.event, s.timer} {
+		unix.Close(descriptor)
+	}
+}
+
+func sleepFor(duration time.Duration) {
+	interval := unix.NsecToTimespec(int64(duration))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0)
+}
+
+// ReadDescriptor reads from a non-blocking socket.
+func ReadDescriptor(descriptor int, buffer []byte) (int, error) {
+	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer, 0)
+}
+
+// WriteDescriptor writes to a non-blocking socket.
+func WriteDescriptor(descriptor int, data []byte) (int, error) {
+	return transferBytes(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL)
+}
+
+func transferBytes(call uintptr, descriptor int, data []byte, flags uintptr) (int, error) {
+	byteCount, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(min(len(data), maxRawTransferBytes)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), nil
+}
