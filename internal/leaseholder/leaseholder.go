@@ -91,7 +91,8 @@ type proposal struct {
 	responses  []response
 	answers    []wire.Answer
 	proposedAt time.Duration
-	// isDue is unset while the entry has only commands that may wait for company.
+	// isDue is unset while the entry has only commands that nobody waits for.
+	// Those share a later entry, or are proposed by the next sweep.
 	isDue     bool
 	onApplied []func(time.Duration)
 }
@@ -161,8 +162,7 @@ func (l *Leaseholder) Handle(envelope *wire.Envelope) {
 	case *wire.Decide:
 		l.handleDecide(body, caller)
 	case *wire.Resolve:
-		l.resolve(body)
-		l.respondAfterApply(response{caller: caller, message: &wire.Done{}})
+		l.handleResolve(body, caller)
 	case *wire.Cleanup:
 		l.handleCleanup(body)
 	case *wire.Query:

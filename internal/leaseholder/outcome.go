@@ -4,20 +4,22 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/locktable"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
-// proposeClosing proposes a command that leaves a receipt for the transaction,
-// and refuses its waiting Prepares. None of these commands enters a lock queue.
-func (l *Leaseholder) proposeClosing(id kv.TransactionID, command wire.Message) *participant {
+// addClosingCommand adds a command that leaves a receipt for the transaction to
+// the next entry, and refuses its waiting Prepares. None of these commands
+// enters a lock queue.
+func (l *Leaseholder) addClosingCommand(id kv.TransactionID, command wire.Message) *participant {
 	p := l.getParticipant(&wire.Transaction{ID: id})
 	p.closed = true
 	p.useCount++
 	for _, r := range p.waiting {
 		l.locks.Wake(&r.Waiter)
 	}
-	l.addCommand(command, commandOverheadBytes)
+	l.next.entry.Commands = append(l.next.entry.Commands, command)
 	return p
 }
 
@@ -25,7 +27,24 @@ func (l *Leaseholder) proposeClosing(id kv.TransactionID, command wire.Message) 
 // lock on their keys is stamped above the commit.
 func (l *Leaseholder) resolve(command *wire.Resolve) {
 	l.Context.Clock.Observe(command.CommitTimestamp)
-	l.proposeClosing(command.ID, command).resolving = true
+	p := l.addClosingCommand(command.ID, command)
+	p.markResolving(command.CommitTimestamp != 0)
+	l.next.isDue = l.next.isDue || p.HasWaiters()
+}
+
+// markResolving records the outcome of the first command that releases the locks.
+func (p *participant) markResolving(isCommit bool) {
+	if !p.resolving && isCommit {
+		p.Fate = locktable.FateCommitting
+	} else if !p.resolving {
+		p.Fate = locktable.FateAborting
+	}
+	p.resolving = true
+}
+
+func (l *Leaseholder) handleResolve(resolve *wire.Resolve, caller eventloop.Caller) {
+	l.resolve(resolve)
+	l.next.responses = append(l.next.responses, response{caller: caller, message: &wire.Done{}})
 }
 
 func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller) {
@@ -35,7 +54,7 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 		// The record may not be created. An abort leaves an existing commit as it is.
 		decide = &wire.Decide{ID: decide.ID, RecordKey: decide.RecordKey}
 	}
-	l.proposeClosing(decide.ID, decide).resolving = true
+	l.addClosingCommand(decide.ID, decide).markResolving(decide.CommitTimestamp != 0)
 	l.respondAfterApply(response{caller: caller, request: decide})
 }
 
@@ -57,7 +76,7 @@ func (l *Leaseholder) handleQuery(query *wire.Query, caller eventloop.Caller) {
 		return
 	}
 	l.Context.Metrics.Count(metrics.WriteFenced)
-	l.proposeClosing(query.ID, &wire.Fence{ID: query.ID})
+	l.addClosingCommand(query.ID, &wire.Fence{ID: query.ID})
 	l.respondAfterApply(response{caller: caller, request: query})
 }
 
@@ -82,7 +101,7 @@ func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Call
 		l.Context.Respond(caller, l.answerFromState(inspect))
 		return
 	}
-	l.proposeClosing(inspect.ID, &wire.Fence{ID: inspect.ID})
+	l.addClosingCommand(inspect.ID, &wire.Fence{ID: inspect.ID})
 	l.respondAfterApply(response{caller: caller, request: inspect})
 }
 

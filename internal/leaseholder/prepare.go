@@ -95,7 +95,8 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	}
 	p.useCount++
 	if prepare.OneEntry {
-		p.closed, p.resolving = true, true
+		p.closed = true
+		p.markResolving(true)
 	}
 	if node, callID := r.caller.GetAddress(); node != 0 && node != l.Context.NodeID {
 		l.next.answers = append(l.next.answers, wire.Answer{Caller: node, CallID: callID, Stamp: now})
@@ -121,6 +122,9 @@ func (l *Leaseholder) checkWrites(r *request, lock *wire.Lock, committed []kv.Ve
 		if write.IsCommutative() {
 			switch verdict, blocker := l.locks.CheckAdd(r.Owner, write); verdict {
 			case locktable.AddAccepted:
+				if value, isKnown := l.locks.PredictValue(write.Key); isKnown {
+					lock.Bases = append(lock.Bases, wire.Base{WriteIndex: uint32(index), Value: value})
+				}
 				continue
 			case locktable.AddRefused:
 				l.answer(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})

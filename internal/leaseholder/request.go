@@ -118,5 +118,6 @@ func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, cl
 		key = nil
 	}
 	l.locks.Block(&r.Waiter, blocker, key)
+	l.next.isDue = l.next.isDue || (blocker.Fate != locktable.FateUndecided && len(l.next.entry.Commands) > 0)
 	l.woundBlocker(r)
 }

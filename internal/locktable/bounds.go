@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
@@ -105,4 +106,18 @@ func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddVerdict, *Owner) {
 		oldest = state.holders[1]
 	}
 	return AddUndecided, oldest.owner
+}
+
+// PredictValue returns the value that a key with pending adds has once their
+// resolutions are applied, if all of those are proposed.
+func (t *Table) PredictValue(key []byte) (int64, bool) {
+	state := t.keys[string(key)]
+	predicted := state.bounds
+	for _, l := range slices.Backward(state.holders) {
+		if l.owner.Fate == FateUndecided {
+			return 0, false
+		}
+		predicted.settle(l.add.delta, l.owner.Fate == FateCommitting)
+	}
+	return predicted.low, true
 }

@@ -40,9 +40,20 @@ func GetMode(write *kv.Write) Mode {
 
 func (m Mode) isCompatible(other Mode) bool { return m == other && m != ModeExclusive }
 
+// Fate is the outcome of a transaction whose resolution is proposed but not applied.
+type Fate uint8
+
+// The fates of an Owner.
+const (
+	FateUndecided Fate = iota
+	FateCommitting
+	FateAborting
+)
+
 // Owner is one transaction's locks in the table.
 type Owner struct {
 	Transaction wire.Transaction
+	Fate        Fate
 	locks       []*lock
 	spans       []kv.Span
 	// waiters may include requests that have stopped waiting for this owner.
@@ -271,7 +282,7 @@ func (t *Table) Release(owner *Owner, committed bool) {
 		t.owners[last], owner.position = nil, 0
 		t.owners = t.owners[:last]
 	}
-	owner.locks, owner.spans = nil, nil
+	owner.locks, owner.spans, owner.Fate = nil, nil, FateUndecided
 	t.wakeWaitersOf(owner)
 }
 

@@ -141,8 +141,8 @@ func (m *PrepareResult) Code(c *codec.Codec) {
 	c.Bytes(&m.Key)
 }
 
-// Base is the committed value of the key of an add that is the only one pending.
-// It saves each replica a lookup.
+// Base is the committed value of the key of an add that will be the only one
+// pending when it is applied. It saves each replica a lookup.
 type Base struct {
 	WriteIndex uint32
 	Value      int64
