@@ -113,7 +113,8 @@ func (c *Coordinator) parseTransactionID(encoded []byte) (wire.Transaction, *par
 	}
 	deadline := hlc.MakeTimestamp(id.DeadlineMicroseconds, id.NodeID)
 	if deadline > c.context.Clock.Peek().Add(parakvv1.MaxTimeout+maxClockLag) {
-		return wire.Transaction{}, parakvv1.NewError(reasonInvalid, "the deadline of transaction_id is more than max_timeout=%v ahead", parakvv1.MaxTimeout)
+		return wire.Transaction{}, parakvv1.NewError(reasonUnavailable,
+			"the deadline of transaction_id is more than max_timeout=%v ahead of the clock of node %d", parakvv1.MaxTimeout, c.context.NodeID)
 	}
 	return wire.Transaction{ID: kv.TransactionID{Deadline: deadline, Nonce: id.Nonce}, Incarnation: id.Incarnation, RecordKey: id.RecordKey}, nil
 }

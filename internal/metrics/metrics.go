@@ -103,10 +103,12 @@ const (
 	StageRecord
 	// StageResolution runs from the COMMITTED record until every lock is resolved.
 	StageResolution
+	// StageEventBatch is one batch of an event loop, which every other stage waits for.
+	StageEventBatch
 	stageCount
 )
 
-var stageNames = [stageCount]string{"lock_wait", "log_sync", "consensus", "commit", "record", "resolution"}
+var stageNames = [stageCount]string{"lock_wait", "log_sync", "consensus", "commit", "record", "resolution", "event_batch"}
 
 var eventDescription = prometheus.NewDesc("parakv_events_total", "Protocol events on this node.", []string{"event"}, nil)
 

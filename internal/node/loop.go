@@ -150,7 +150,9 @@ func (l *loop) run() time.Duration {
 	l.emit()
 	dueAt := l.machine.finishBatch()
 	l.emit()
-	return max(0, dueAt-l.context.ReadMonotonic())
+	finishedAt := l.context.ReadMonotonic()
+	l.context.Metrics.Observe(metrics.StageEventBatch, finishedAt-l.context.Now)
+	return max(0, dueAt-finishedAt)
 }
 
 func (l *loop) handleOwn() {

@@ -152,7 +152,8 @@ func (p *Poller) Run(step func() time.Duration) {
 		p.system.wait(now, deadline, mayPark, p.readSocket)
 		p.isSleeping.Store(false)
 		if mayPark {
-			yieldedAt = ReadClock()
+			// This thread was the runtime's network poller. Yielding starts another.
+			yieldedAt = -yieldInterval
 		}
 	}
 }

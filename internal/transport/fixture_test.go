@@ -83,18 +83,21 @@ func (n *testNetwork) createNode(config Config) *testNode {
 		}
 	}
 	config.OnConnectionLost = func(peer kv.NodeID) { node.losses <- peer }
-	p, err := poller.New(poller.Options{})
-	requireNoError(n.t, err)
-	config.Pollers, config.LaneCount, config.FindReceivingLoop = []*poller.Poller{p}, 2, func(Lane) int { return 0 }
+	config.LaneCount, config.FindReceivingLoop = 2, func(lane Lane) int { return int(lane) }
+	for range config.LaneCount {
+		p, err := poller.New(poller.Options{})
+		requireNoError(n.t, err)
+		n.t.Cleanup(p.Close)
+		config.Pollers = append(config.Pollers, p)
+	}
 	node.Transport = New(config)
 	var running sync.WaitGroup
-	running.Go(func() { p.Run(func() time.Duration { return time.Hour }) })
-	n.t.Cleanup(func() {
-		node.Close()
-		p.Stop()
-		running.Wait()
-		p.Close()
-	})
+	n.t.Cleanup(running.Wait)
+	for _, p := range config.Pollers {
+		running.Go(func() { p.Run(func() time.Duration { return time.Hour }) })
+		n.t.Cleanup(p.Stop)
+	}
+	n.t.Cleanup(node.Close)
 	return node
 }
 

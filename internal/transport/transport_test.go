@@ -60,8 +60,7 @@ func TestFramesQueuedDuringTheDialAreDelivered(t *testing.T) {
 	queued := make(chan struct{})
 	network.listen(2, "", func(conn *net.TCPConn) {
 		<-queued
-		// The wrapper also covers reading from a connection that is not a *net.TCPConn.
-		destination.ServeConnection(struct{ net.Conn }{conn})
+		destination.ServeConnection(conn)
 	})
 	frames := []string{"first", "", "third"}
 	for _, frame := range frames {
@@ -93,9 +92,9 @@ func TestZoneDelayAppliesOnlyToOtherZones(t *testing.T) {
 	source.Send(0, 2, bulkLane, []byte("near"))
 	near.requireFrame(t, 1, "near")
 	waitUntil(t, func() bool {
-		source.delayLine.mutex.Lock()
-		defer source.delayLine.mutex.Unlock()
-		return len(source.delayLine.pending) == 1 && source.delayLine.pending[0].due >= time.Hour
+		source.delayLines[0].mutex.Lock()
+		defer source.delayLines[0].mutex.Unlock()
+		return len(source.delayLines[0].pending) == 1 && source.delayLines[0].pending[0].due >= time.Hour
 	})
 	if len(far.frames) > 0 {
 		t.Fatal("a frame to another zone was delivered before its delay")
@@ -243,7 +242,7 @@ func TestEndOfStreamBehindAFrameIsNoticed(t *testing.T) {
 		<-closed
 		return nil
 	}}))
-	requireNoError(t, network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2))
+	requireNoError(t, network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2, bulkLane))
 	// While Receive blocks, the second frame and the end of the stream merge into one poller event.
 	for range 2 {
 		_, err := conn.Write(encodeFrames([]byte("frame")))
@@ -262,10 +261,10 @@ func TestCloseEndsServeConnectionAndRefusesSends(t *testing.T) {
 	network := &testNetwork{t: t}
 	node := network.createNode(Config{NodeID: 2})
 	conn, served := network.dialNode(node)
-	requireNoError(t, network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2))
+	requireNoError(t, network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2, bulkLane))
 	node.Close()
 	waitForValue(t, served)
-	if node.getPeer(1).bulk.sendFrame([]byte("late")) {
+	if node.getPeer(1).links[bulkLane].sendFrame([]byte("late"), node.delayLines[0]) {
 		t.Fatal("a frame was accepted after Close")
 	}
 }
