@@ -34,6 +34,9 @@ type Config struct {
 	Zone string
 	// DisableDiscovery restricts the client to Endpoints.
 	DisableDiscovery bool
+	// DisableDirectStream sends requests through gRPC instead of the node's faster
+	// plain TCP stream. Set it if a gRPC proxy is in front of the nodes.
+	DisableDirectStream bool
 	// TLS secures the connections. Nil is plaintext.
 	TLS            *tls.Config
 	CommitProtocol CommitProtocol

@@ -18,13 +18,13 @@ import (
 // frame of its own.
 const maxFrameBytes = 256 << 10
 
-// connection is one Multiplex stream to one incarnation of a node. It is never
+// connection is one stream of frames to one incarnation of a node. It is never
 // reopened, so a request is delivered at most once.
 type connection struct {
 	node     *node
 	identity *parakvv1.GetClusterResponse
 	channel  *grpc.ClientConn
-	stream   grpc.ClientStream
+	stream   frameStream
 	// ctx ends, with the cause, when the connection fails.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -153,7 +153,7 @@ func (c *connection) sendFrames() {
 		}
 		for frame := c.takeFrame(); frame != nil; frame = c.takeFrame() {
 			// After a failed send, the receiver gets the status of the stream.
-			if c.stream.SendMsg(frame) != nil {
+			if c.stream.sendFrame(frame) != nil {
 				return
 			}
 		}
@@ -199,7 +199,7 @@ func (c *connection) receiveFrames() error {
 	var calls []*call
 	for {
 		frame.Responses, frame.ClusterTime = frame.Responses[:0], 0
-		if err := c.stream.RecvMsg(&frame); err != nil {
+		if err := c.stream.receiveFrame(&frame); err != nil {
 			return err
 		}
 		c.receivedFrameCount.Add(1)

@@ -16,8 +16,8 @@ import (
 )
 
 // handshakeRoundTripCount bounds the round trips of TCP, TLS, the first ping and
-// GetCluster. Each may take Config.SilenceTimeout.
-const handshakeRoundTripCount = 5
+// the calls of GetCluster. Each may take Config.SilenceTimeout.
+const handshakeRoundTripCount = 6
 
 // dialNode returns a connection that lives until ctx ends or it fails. The
 // caller must call its run method.
@@ -46,7 +46,7 @@ func dialNode(ctx context.Context, node *node, config *Config) (*connection, err
 	timeout := handshakeRoundTripCount * config.SilenceTimeout
 	timer := time.AfterFunc(timeout, func() { c.cancel(fmt.Errorf("no answer within %v", timeout)) })
 	defer timer.Stop()
-	if err := c.performHandshake(); err != nil {
+	if err := c.performHandshake(config); err != nil {
 		c.cancel(err)
 		c.channel.Close()
 		return nil, fmt.Errorf("address=%s: %w", node.address, context.Cause(c.ctx))
@@ -54,17 +54,24 @@ func dialNode(ctx context.Context, node *node, config *Config) (*connection, err
 	return c, nil
 }
 
-// performHandshake opens the stream before it asks for the node's identity, so
+// performHandshake asks for the node's identity again once the stream is open, so
 // the stream cannot belong to a later incarnation than the identity.
-func (c *connection) performHandshake() error {
-	stream, err := parakvv1.NewKeyValueClient(c.channel).Multiplex(c.ctx, grpc.ForceCodecV2(frameCodec{}))
+func (c *connection) performHandshake(config *Config) error {
+	offer, err := c.fetchCluster(c.ctx)
 	if err != nil {
 		return err
 	}
-	c.stream = stream
-	// After a failed send, Recv returns the status of the stream.
-	_ = stream.SendMsg(encodeFrame(nil, 0))
-	if _, err := stream.Recv(); err != nil {
+	if offer.AcceptsDirectStream && config.TLS == nil && !config.DisableDirectStream {
+		c.stream, err = c.openDirectStream()
+	} else {
+		c.stream, err = c.openGRPCStream()
+	}
+	if err != nil {
+		return err
+	}
+	// After a failed send, the receive returns the status of the stream.
+	_ = c.stream.sendFrame(encodeFrame(nil, 0))
+	if err := c.stream.receiveFrame(&parakvv1.ResponseFrame{}); err != nil {
 		return err
 	}
 	if c.identity, err = c.fetchCluster(c.ctx); err != nil {

@@ -37,7 +37,7 @@ const (
 	// watchDuration is how long heartbeats continue after a call of Watch.
 	watchDuration = 2 * time.Second
 	// stallTimeout is how long a log sync may take before the node goes silent.
-	stallTimeout = 600 * time.Millisecond
+	stallTimeout = 500 * time.Millisecond
 )
 
 // Support is a peer's promise to this node.

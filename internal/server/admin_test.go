@@ -165,7 +165,7 @@ func TestReflectionDescribesTheKeyValueService(t *testing.T) {
 }
 
 func TestHTTPServesMetricsAndProfiles(t *testing.T) {
-	for path, expected := range map[string]string{"/metrics": "parakv_events_total", "/debug/pprof/goroutine?debug=1": "runLogSync"} {
+	for path, expected := range map[string]string{"/metrics": "parakv_events_total", "/debug/pprof/goroutine?debug=1": "poller.(*Poller).Run"} {
 		response, err := http.Get("http://" + sharedCluster.GetHTTPAddress(0) + path)
 		requireNoError(t, err)
 		body, err := io.ReadAll(response.Body)

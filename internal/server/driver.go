@@ -38,6 +38,9 @@ type driver struct {
 
 	// pollers has one per loop of the node, and then the one that syncs the log.
 	pollers []*poller.Poller
+	// socketUsers is held for reading while a direct stream uses a poller.
+	socketUsers sync.RWMutex
+	unflushed   unflushedStreams
 	// The injected faults, in nanoseconds.
 	clockOffset, syncDelay atomic.Int64
 }
@@ -119,7 +122,10 @@ func (d *driver) startLoops(lookupAddress func(*directory.Node) string) {
 		Logger:           d.config.Logger,
 	}))
 	for loop, p := range d.pollers {
-		step := func() time.Duration { return d.node.RunLoop(loop) }
+		step := func() time.Duration {
+			defer d.unflushed.flushStreams()
+			return d.node.RunLoop(loop)
+		}
 		if loop == d.node.CountLoops() {
 			step = d.syncLog
 		}
@@ -138,6 +144,8 @@ func (d *driver) syncLog() time.Duration {
 }
 
 func (d *driver) closePollers() {
+	d.socketUsers.Lock()
+	defer d.socketUsers.Unlock()
 	for _, p := range d.pollers {
 		p.Close()
 	}

@@ -26,7 +26,9 @@ func (s *keyValueService) GetCluster(context.Context, *parakvv1.GetClusterReques
 	if err != nil {
 		return nil, err
 	}
-	return d.node.DescribeCluster(), nil
+	response := d.node.DescribeCluster()
+	response.AcceptsDirectStream = true
+	return response, nil
 }
 
 func (s *keyValueService) CreateTransactionId(_ context.Context, request *parakvv1.CreateTransactionIdRequest) (*parakvv1.CreateTransactionIdResponse, error) {

@@ -18,20 +18,20 @@ const (
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
-// portSplitter passes peer connections to servePeer and is the net.Listener of
-// all others. Closing it leaves the socket open, so peers can still connect
+// portSplitter passes a connection with a known preface to its handler, and is
+// the net.Listener of all others. Closing it leaves the socket open, so peers can still connect
 // while gRPC drains.
 type portSplitter struct {
 	socket    net.Listener
-	servePeer func(net.Conn)
+	handlers  map[string]func(*net.TCPConn)
 	logger    *slog.Logger
 	accepted  chan net.Conn
 	closed    chan struct{}
 	closeOnce sync.Once
 }
 
-func newPortSplitter(socket net.Listener, servePeer func(net.Conn), logger *slog.Logger) *portSplitter {
-	return &portSplitter{socket: socket, servePeer: servePeer, logger: logger, accepted: make(chan net.Conn), closed: make(chan struct{})}
+func newPortSplitter(socket net.Listener, handlers map[string]func(*net.TCPConn), logger *slog.Logger) *portSplitter {
+	return &portSplitter{socket: socket, handlers: handlers, logger: logger, accepted: make(chan net.Conn), closed: make(chan struct{})}
 }
 
 // acceptConnections returns when the socket is closed.
@@ -58,8 +58,9 @@ func (p *portSplitter) routeConnection(connection net.Conn) {
 		connection.Close()
 		return
 	}
-	if string(preface) == transport.Magic {
-		p.servePeer(connection)
+	if handle := p.handlers[string(preface)]; handle != nil {
+		defer connection.Close()
+		handle(connection.(*net.TCPConn))
 		return
 	}
 	select {

@@ -20,11 +20,13 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
+	"github.com/lemonfield-pay/parakv/internal/transport"
 )
 
 const (
 	// drainTimeout is how long requests in progress may delay a shutdown.
-	drainTimeout = 2 * time.Second
+	drainTimeout      = 2 * time.Second
+	drainPollInterval = 5 * time.Millisecond
 	// flowControlBytes bounds what gRPC buffers for a stream that is not being read.
 	flowControlBytes        = 4 << 20
 	maxStreamsPerConnection = 4096
@@ -46,6 +48,8 @@ type Server struct {
 	// member is set while a store is open, and driver while its node runs.
 	member atomic.Pointer[membership.Member]
 	driver atomic.Pointer[driver]
+
+	directStreamCount, directStreamSerial atomic.Int64
 }
 
 // Listen locks the data directory and binds the addresses. The caller must call
@@ -113,7 +117,9 @@ func (s *Server) Run(ctx context.Context) error {
 	s.draining = ctx
 	grpcServer := s.newGRPCServer()
 	httpServer := &http.Server{Handler: newHTTPHandler(s.metrics), ReadHeaderTimeout: prefaceTimeout}
-	splitter := newPortSplitter(s.listener, s.servePeer, s.config.Logger)
+	splitter := newPortSplitter(s.listener, map[string]func(*net.TCPConn){
+		transport.Magic: s.servePeer, parakvv1.DirectStreamPreface: s.serveDirectStream,
+	}, s.config.Logger)
 	// The node outlives ctx, so that it answers the requests in progress.
 	storeCtx, stopStore := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopStore()
@@ -147,7 +153,11 @@ func (s *Server) drainRequests(grpcServer *grpc.Server) {
 	s.health.Shutdown()
 	timer := time.AfterFunc(drainTimeout, grpcServer.Stop)
 	defer timer.Stop()
+	deadline := time.Now().Add(drainTimeout)
 	grpcServer.GracefulStop()
+	for s.directStreamCount.Load() > 0 && time.Now().Before(deadline) {
+		time.Sleep(drainPollInterval)
+	}
 }
 
 func (s *Server) newGRPCServer() *grpc.Server {
@@ -187,9 +197,8 @@ func (s *Server) getDriver() (*driver, error) {
 		"the node at address=%s is starting, or waits for `parakv init` or for admission to a cluster", s.address))
 }
 
-func (s *Server) servePeer(connection net.Conn) {
-	defer connection.Close()
+func (s *Server) servePeer(connection *net.TCPConn) {
 	if d := s.driver.Load(); d != nil {
-		d.transport.Load().ServeConnection(connection.(*net.TCPConn))
+		d.transport.Load().ServeConnection(connection)
 	}
 }

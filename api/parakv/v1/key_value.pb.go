@@ -699,13 +699,15 @@ type GetClusterResponse struct {
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	NodeId    uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Increases each time the node starts.
-	Incarnation   uint32         `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	ClusterTime   uint64         `protobuf:"varint,4,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
-	Nodes         []*NodeAddress `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	RangeCount    uint32         `protobuf:"varint,6,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	GroupCount    uint32         `protobuf:"varint,7,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint32         `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	ClusterTime uint64         `protobuf:"varint,4,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	Nodes       []*NodeAddress `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	RangeCount  uint32         `protobuf:"varint,6,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	GroupCount  uint32         `protobuf:"varint,7,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	// The node also serves the frames of Multiplex on plain TCP; see docs/api.md.
+	AcceptsDirectStream bool `protobuf:"varint,8,opt,name=accepts_direct_stream,json=acceptsDirectStream,proto3" json:"accepts_direct_stream,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetClusterResponse) Reset() {
@@ -785,6 +787,13 @@ func (x *GetClusterResponse) GetGroupCount() uint32 {
 		return x.GroupCount
 	}
 	return 0
+}
+
+func (x *GetClusterResponse) GetAcceptsDirectStream() bool {
+	if x != nil {
+		return x.AcceptsDirectStream
+	}
+	return false
 }
 
 type CreateTransactionIdRequest struct {
@@ -2519,7 +2528,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\"\x13\n" +
-	"\x11GetClusterRequest\"\x81\x02\n" +
+	"\x11GetClusterRequest\"\xb5\x02\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -2530,7 +2539,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\vrange_count\x18\x06 \x01(\rR\n" +
 	"rangeCount\x12\x1f\n" +
 	"\vgroup_count\x18\a \x01(\rR\n" +
-	"groupCount\"n\n" +
+	"groupCount\x122\n" +
+	"\x15accepts_direct_stream\x18\b \x01(\bR\x13acceptsDirectStream\"n\n" +
 	"\x1aCreateTransactionIdRequest\x12\x1d\n" +
 	"\n" +
 	"record_key\x18\x01 \x01(\fR\trecordKey\x121\n" +
