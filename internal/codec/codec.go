@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrMalformed reports input that is truncated or has an invalid field.
@@ -29,6 +30,9 @@ type Codec struct {
 
 // NewDecoder returns a Codec that reads data. Decoded byte slices alias data.
 func NewDecoder(data []byte) *Codec { return &Codec{buffer: data, decoding: true} }
+
+// MakeDecoder is NewDecoder without an allocation.
+func MakeDecoder(data []byte) Codec { return Codec{buffer: data, decoding: true} }
 
 // Append appends the encoding of value to buffer.
 func Append(buffer []byte, value Value) []byte {
@@ -165,7 +169,8 @@ func (c *Codec) String(field *string) {
 // the items that really follow it.
 const maxPreallocatedItems = 1024
 
-// Slice codes a slice. codeItem must code at least one byte.
+// Slice codes a slice. codeItem must code at least one byte. Decoding reuses the
+// field's capacity.
 func Slice[T any](c *Codec, field *[]T, codeItem func(item *T, c *Codec)) {
 	if !c.decoding {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(len(*field)))
@@ -174,12 +179,8 @@ func Slice[T any](c *Codec, field *[]T, codeItem func(item *T, c *Codec)) {
 		}
 		return
 	}
-	*field = nil
 	length := c.readLength()
-	if length == 0 {
-		return
-	}
-	items := make([]T, 0, min(length, maxPreallocatedItems))
+	items := slices.Grow((*field)[:0], min(length, maxPreallocatedItems))
 	for index := 0; index < length && c.err == nil; index++ {
 		var zero T
 		items = append(items, zero)
@@ -198,17 +199,18 @@ func (c *Codec) BytesSlice(field *[][]byte) {
 	Slice(c, field, func(item *[]byte, c *Codec) { c.Bytes(item) })
 }
 
-// Optional codes a pointer that may be nil.
+// Optional codes a pointer that may be nil. Decoding reuses the field's value.
 func Optional[T any](c *Codec, field **T, codeValue func(value *T, c *Codec)) {
 	present := *field != nil
 	c.Bool(&present)
-	if !present {
-		return
-	}
-	if c.decoding {
+	if c.decoding && !present {
+		*field = nil
+	} else if c.decoding && *field == nil {
 		*field = new(T)
 	}
-	codeValue(*field, c)
+	if present {
+		codeValue(*field, c)
+	}
 }
 
 // Version codes a format version and refuses any other.

@@ -220,7 +220,7 @@ func (t *transaction) getKeyIndex(key []byte) int {
 }
 
 func (t *transaction) getGroup(entry *keyEntry) kv.GroupID {
-	return t.context.Directory.Ranges[entry.rangeIndex].Group
+	return t.context.Directory.GetRangeGroup(entry.rangeIndex)
 }
 
 func (t *transaction) canAbort() bool { return t.phase == phaseOpen || t.phase == phaseCommitting }

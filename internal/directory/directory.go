@@ -66,10 +66,20 @@ type Directory struct {
 	// Ranges are sorted by Start, and the first Start is empty.
 	Ranges []Range
 
-	// startPrefixes holds the first 8 bytes of each Start for a compact search.
-	startPrefixes []uint64
+	// routes has what a lookup needs of each range, compactly.
+	routes []route
+	// firstRoutes[i] is the first route whose prefix has at least i in its top radixBits.
+	firstRoutes []uint32
 	// rangeIndexes holds the indexes in Ranges of each group's ranges.
 	rangeIndexes [][]int32
+}
+
+const radixBits = 11
+
+type route struct {
+	// prefix is the first 8 bytes of the range's Start.
+	prefix uint64
+	group  kv.GroupID
 }
 
 // Code implements codec.Value.
@@ -141,11 +151,15 @@ func (d *Directory) describeInconsistency() string {
 }
 
 func (d *Directory) buildIndexes() {
-	d.startPrefixes = make([]uint64, len(d.Ranges))
+	d.routes, d.firstRoutes = make([]route, len(d.Ranges)), make([]uint32, 1<<radixBits+1)
 	d.rangeIndexes = make([][]int32, len(d.Groups))
 	for index, r := range d.Ranges {
-		d.startPrefixes[index] = readPrefix(r.Start)
+		d.routes[index] = route{prefix: readPrefix(r.Start), group: r.Group}
+		d.firstRoutes[d.routes[index].prefix>>(64-radixBits)+1]++
 		d.rangeIndexes[r.Group] = append(d.rangeIndexes[r.Group], int32(index))
+	}
+	for index := range d.firstRoutes[1:] {
+		d.firstRoutes[index+1] += d.firstRoutes[index]
 	}
 }
 
@@ -166,16 +180,20 @@ func (d *Directory) FindNode(id kv.NodeID) *Node {
 // FindRangeIndex returns the index in Ranges of the range that contains key.
 func (d *Directory) FindRangeIndex(key []byte) int {
 	prefix := readPrefix(key)
-	return sort.Search(len(d.Ranges), func(index int) bool {
-		if start := d.startPrefixes[index]; start != prefix {
+	first, end := int(d.firstRoutes[prefix>>(64-radixBits)]), int(d.firstRoutes[prefix>>(64-radixBits)+1])
+	return first + sort.Search(end-first, func(offset int) bool {
+		if start := d.routes[first+offset].prefix; start != prefix {
 			return start > prefix
 		}
-		return bytes.Compare(d.Ranges[index].Start, key) > 0
+		return bytes.Compare(d.Ranges[first+offset].Start, key) > 0
 	}) - 1
 }
 
 // FindGroup returns the group that stores key.
-func (d *Directory) FindGroup(key []byte) kv.GroupID { return d.Ranges[d.FindRangeIndex(key)].Group }
+func (d *Directory) FindGroup(key []byte) kv.GroupID { return d.GetRangeGroup(d.FindRangeIndex(key)) }
+
+// GetRangeGroup returns Ranges[index].Group.
+func (d *Directory) GetRangeGroup(index int) kv.GroupID { return d.routes[index].group }
 
 // GetRangeSpan returns the keys of Ranges[index].
 func (d *Directory) GetRangeSpan(index int) kv.Span {

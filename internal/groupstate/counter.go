@@ -22,6 +22,9 @@ type counter struct {
 	// base caches the stored value below the first delta.
 	base    int64
 	hasBase bool
+	// firstStamp and firstDelta back the slices of a key with one add.
+	firstStamp [1]hlc.Timestamp
+	firstDelta [1]delta
 }
 
 type delta struct {
@@ -47,7 +50,9 @@ func (s *State) addPending(lock *wire.Lock) {
 		k := s.counters[string(write.Key)]
 		hasBase := len(bases) > 0 && int(bases[0].WriteIndex) == index
 		if k == nil {
-			k = &counter{}
+			k = s.freeCounters.Take()
+			*k = counter{}
+			k.pendingStamps, k.deltas = k.firstStamp[:0], k.firstDelta[:0]
 			s.counters[string(write.Key)] = k
 			if hasBase {
 				k.base, k.hasBase = bases[0].Value, true
@@ -90,6 +95,7 @@ func (s *State) removePending(lock *wire.Lock) {
 		}
 		if len(k.pendingStamps) == 0 {
 			delete(s.counters, string(write.Key))
+			s.freeCounters.Free(k)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (c commits) getVersion(key string, at hlc.Timestamp) kv.Version {
 
 // logStep is an entry and the commits that are resolved once it is applied.
 type logStep struct {
-	entry   *wire.Entry
+	entry   *entry
 	commits commits
 }
 
@@ -73,7 +73,7 @@ func drawLog(seed uint64) []logStep {
 			}
 			pending = append(pending, lock)
 		}
-		log = append(log, logStep{&wire.Entry{Threshold: clock, Commands: []wire.Message{command}}, maps.Clone(resolved)})
+		log = append(log, logStep{&entry{Threshold: clock, Commands: []wire.Message{command}}, maps.Clone(resolved)})
 	}
 	return log
 }
@@ -117,13 +117,13 @@ func TestAddsResolvedInAnyOrderAreExactAtEveryTimestamp(t *testing.T) {
 	for seed := range uint64(6) {
 		state := openState(t)
 		for _, step := range drawLog(seed) {
-			state.Apply(step.entry)
+			state.applyEntry(step.entry)
 			for at := range step.entry.Threshold + 2 {
 				requireSnapshot(t, state, step.commits, at)
 			}
 		}
-		if len(state.counters) > 0 || len(state.transactions) > 0 {
-			t.Fatalf("seed=%d: counter_count=%d transaction_count=%d after every resolution", seed, len(state.counters), len(state.transactions))
+		if len(state.counters) > 0 || state.transactions.Count() > 0 {
+			t.Fatalf("seed=%d: counter_count=%d transaction_count=%d after every resolution", seed, len(state.counters), state.transactions.Count())
 		}
 		if state.metrics.GetEventCounts()["add_resolved_out_of_order"] == 0 {
 			t.Fatalf("seed=%d resolved no add out of order", seed)
@@ -140,17 +140,17 @@ func TestReplayFromACheckpointReachesTheSameState(t *testing.T) {
 		crashed, reference := openState(t), openState(t)
 		var checkpoint []byte
 		for index, step := range log[:crashIndex+1] {
-			if crashed.Apply(step.entry); index == checkpointIndex {
+			if crashed.applyEntry(step.entry); index == checkpointIndex {
 				checkpoint = codec.Append(nil, crashed)
 			}
 		}
-		restored := New(crashed.session, crashed.metrics)
+		restored := New(crashed.Workspace)
 		if err := codec.Decode(checkpoint, restored); err != nil {
 			t.Fatal(err)
 		}
 		for index, step := range log {
-			if reference.Apply(step.entry); index > checkpointIndex {
-				restored.Apply(step.entry)
+			if reference.applyEntry(step.entry); index > checkpointIndex {
+				restored.applyEntry(step.entry)
 			}
 			if index >= checkpointIndex && !bytes.Equal(codec.Append(nil, restored), codec.Append(nil, reference)) {
 				t.Fatalf("seed=%d index=%d: the restored state differs from one that never restarted", seed, index)
@@ -168,7 +168,7 @@ func TestNoVersionIsStoredBelowAnEarlierCompleteTimestamp(t *testing.T) {
 	state, log := openState(t), drawLog(1)
 	final := log[len(log)-1].commits
 	for _, step := range log {
-		state.Apply(step.entry)
+		state.applyEntry(step.entry)
 		at := state.GetCompleteTimestamp() - 1
 		for _, key := range counterKeys {
 			if stored, expected := state.session.Get([]byte(key), at), final.getVersion(key, at); formatRow(key, stored) != formatRow(key, expected) {

@@ -9,11 +9,11 @@
 package groupstate
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
@@ -21,26 +21,27 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
-// Transaction is what the group holds for one unfinished transaction.
-type Transaction struct {
-	Meta wire.Transaction
-	// Locks are the landed Prepares, in log order.
-	Locks []*wire.Lock
-	// Record is set in the record's group. RecordTimestamp is the commit
-	// timestamp if Committed, and otherwise the stamp of the STAGING record.
-	Record          *wire.Record
-	RecordTimestamp hlc.Timestamp
-	Committed       bool
+// Workspace is what the states of one event loop share.
+type Workspace struct {
+	session *mvcc.Session
+	metrics *metrics.Set
+	// entryDecoder holds the command that is being applied, and storedDecoder an earlier one.
+	entryDecoder, storedDecoder wire.CommandDecoder
+	freeCounters                hashtable.FreeList[counter]
+}
+
+// NewWorkspace returns a Workspace that writes to session.
+func NewWorkspace(session *mvcc.Session, metricSet *metrics.Set) *Workspace {
+	return &Workspace{session: session, metrics: metricSet}
 }
 
 // State is the applied state of one replica.
 type State struct {
-	session *mvcc.Session
-	metrics *metrics.Set
+	*Workspace
 
 	// threshold is at or above every timestamp in the applied entries.
 	threshold    hlc.Timestamp
-	transactions map[kv.TransactionID]*Transaction
+	transactions hashtable.Table[evidence]
 	// receipts holds the transactions that were resolved or fenced here, until
 	// the threshold passes their deadline. None of them can lock again.
 	receipts kv.TransactionSet
@@ -52,57 +53,61 @@ type State struct {
 }
 
 // New returns the state of a new group.
-func New(session *mvcc.Session, metricSet *metrics.Set) *State {
-	return &State{
-		session: session, metrics: metricSet, directoryVersion: 1,
-		transactions: map[kv.TransactionID]*Transaction{}, counters: map[string]*counter{},
-	}
+func New(workspace *Workspace) *State {
+	return &State{Workspace: workspace, directoryVersion: 1, counters: map[string]*counter{}}
 }
 
-// Apply applies one entry.
-func (s *State) Apply(entry *wire.Entry) {
-	for _, command := range entry.Commands {
-		switch command := command.(type) {
-		case *wire.Lock:
-			s.applyLock(command)
-		case *wire.Decide:
-			s.applyDecide(command)
-		case *wire.Resolve:
-			s.resolve(command.ID, command.CommitTimestamp)
-		case *wire.Fence:
-			s.receipts.Add(command.ID)
-		case *wire.Cleanup:
-			if transaction := s.transactions[command.ID]; transaction != nil && transaction.Committed {
-				delete(s.transactions, command.ID)
-			}
-		case *wire.UpdateDirectory:
-			if command.Version == s.directoryVersion+1 {
-				s.directoryVersion, s.directory = command.Version, command.Directory
-			}
-		default:
-			panic(fmt.Sprintf("log entry has a message of kind=%d, which is not a command", command.GetKind()))
+// Apply applies the data of one entry, and keeps it. The state is unusable after an error.
+func (s *State) Apply(entry []byte) error {
+	threshold, commands, err := wire.DecodeHeader(entry)
+	if err != nil {
+		return err
+	}
+	for len(commands) > 0 {
+		command, byteCount, err := s.entryDecoder.DecodeCommand(commands)
+		if err != nil {
+			return err
+		}
+		s.applyCommand(command, commands[:byteCount])
+		commands = commands[byteCount:]
+	}
+	s.threshold = max(s.threshold, threshold)
+	s.receipts.Expire(s.threshold)
+	return nil
+}
+
+func (s *State) applyCommand(command wire.Message, encoded []byte) {
+	switch command := command.(type) {
+	case *wire.Lock:
+		s.applyLock(command, encoded)
+	case *wire.Decide:
+		s.applyDecide(command, encoded)
+	case *wire.Resolve:
+		s.resolve(command.ID, command.CommitTimestamp)
+	case *wire.Fence:
+		s.receipts.Add(command.ID)
+	case *wire.Cleanup:
+		if status, _ := s.FindRecordStatus(command.ID); status.IsCommitted {
+			s.deleteEvidence(command.ID)
+		}
+	case *wire.UpdateDirectory:
+		if command.Version == s.directoryVersion+1 {
+			s.directoryVersion, s.directory = command.Version, command.Directory
 		}
 	}
-	s.threshold = max(s.threshold, entry.Threshold)
-	s.receipts.Expire(s.threshold)
 }
 
-func (s *State) getTransaction(meta *wire.Transaction) *Transaction {
-	transaction := s.transactions[meta.ID]
-	if transaction == nil {
-		transaction = &Transaction{Meta: *meta}
-		s.transactions[meta.ID] = transaction
-	}
-	return transaction
-}
-
-func (s *State) applyLock(lock *wire.Lock) {
+func (s *State) applyLock(lock *wire.Lock, encoded []byte) {
 	prepare := &lock.Prepare
-	transaction := s.getTransaction(&prepare.Transaction)
-	transaction.Locks = append(transaction.Locks, lock)
+	e := s.getEvidence(prepare.Transaction.ID)
+	if e.firstLock == nil {
+		e.firstLock = encoded
+	} else {
+		e.getExtra().laterLocks = append(e.getExtra().laterLocks, encoded)
+	}
 	s.addPending(lock)
 	if prepare.Staging != nil {
-		transaction.Record, transaction.RecordTimestamp = prepare.Staging, lock.Stamp
+		e.getExtra().recordCommand, e.getExtra().status = encoded, RecordStatus{Timestamp: lock.Stamp}
 	}
 	if prepare.OneEntry {
 		s.session.PutOutcome(prepare.Transaction.RecordKey, prepare.Transaction.ID, lock.Stamp)
@@ -112,70 +117,73 @@ func (s *State) applyLock(lock *wire.Lock) {
 
 // applyDecide is the compare-and-set on the record. An aborted transaction
 // keeps no record: a receipt or a passed deadline, without an outcome, means aborted.
-func (s *State) applyDecide(decide *wire.Decide) {
+func (s *State) applyDecide(decide *wire.Decide, encoded []byte) {
 	if decide.Record != nil {
-		s.getTransaction(&wire.Transaction{ID: decide.ID, RecordKey: decide.RecordKey}).Record = decide.Record
+		s.getEvidence(decide.ID).getExtra().recordCommand = encoded
 	}
-	transaction := s.transactions[decide.ID]
-	hasRecord := transaction != nil && transaction.Record != nil
+	e := s.findEvidence(decide.ID)
+	hasRecord := e != nil && e.hasRecord()
 	switch {
-	case hasRecord && transaction.Committed:
+	case hasRecord && e.extra.status.IsCommitted:
 	case hasRecord && decide.CommitTimestamp != 0:
-		transaction.Committed, transaction.RecordTimestamp = true, decide.CommitTimestamp
+		e.extra.status = RecordStatus{IsCommitted: true, Timestamp: decide.CommitTimestamp}
 		s.session.PutOutcome(decide.RecordKey, decide.ID, decide.CommitTimestamp)
 		s.resolve(decide.ID, decide.CommitTimestamp)
 	default:
 		if hasRecord {
-			transaction.Record = nil
+			e.extra.recordCommand = nil
 		}
 		s.resolve(decide.ID, 0)
 	}
 }
 
 // resolve turns the transaction's intents into versions, or discards them if
-// commitTimestamp is zero.
+// commitTimestamp is zero. Of several writes of a key, the highest sequence counts.
 func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 	s.receipts.Add(id)
-	transaction := s.transactions[id]
-	if transaction == nil {
+	e := s.findEvidence(id)
+	if e == nil {
 		return
 	}
-	if commitTimestamp != 0 {
-		transaction.visitLatestWrites(func(write *kv.Write) {
-			switch write.Effect {
-			case kv.EffectAdd:
-				s.counters[string(write.Key)].insertDelta(commitTimestamp, write.Delta, s.metrics)
-			case kv.EffectPut, kv.EffectDelete:
-				s.session.Put(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: write.Effect == kv.EffectPut, Value: write.Value})
-			case kv.EffectNone:
-			}
-		})
+	if !e.hasSeveralLocks() {
+		for lock := range e.iterateLocks(&s.storedDecoder) {
+			s.commitWrites(lock, commitTimestamp, nil)
+			s.removePending(lock)
+		}
+	} else {
+		s.resolveSeveralLocks(e, commitTimestamp)
 	}
-	for _, lock := range transaction.Locks {
-		s.removePending(lock)
-	}
-	transaction.Locks = nil
-	if transaction.Record == nil {
-		delete(s.transactions, id)
+	if e.hasRecord() {
+		e.firstLock, e.extra.laterLocks = nil, nil
+	} else {
+		s.deleteEvidence(id)
 	}
 }
 
-// visitLatestWrites visits the write with the highest sequence of each key.
-func (t *Transaction) visitLatestWrites(visit func(*kv.Write)) {
-	var latest map[string]wire.Sequence
-	if len(t.Locks) > 1 {
-		latest = map[string]wire.Sequence{}
-		for _, lock := range t.Locks {
-			for _, write := range lock.Prepare.Writes {
-				latest[string(write.Key)] = max(latest[string(write.Key)], lock.Prepare.Sequence)
-			}
+func (s *State) resolveSeveralLocks(e *evidence, commitTimestamp hlc.Timestamp) {
+	latest := map[string]wire.Sequence{}
+	for lock := range e.iterateLocks(&s.storedDecoder) {
+		for _, write := range lock.Prepare.Writes {
+			latest[kv.ViewString(write.Key)] = max(latest[string(write.Key)], lock.Prepare.Sequence)
 		}
 	}
-	for _, lock := range t.Locks {
-		for index := range lock.Prepare.Writes {
-			if write := &lock.Prepare.Writes[index]; latest == nil || latest[string(write.Key)] == lock.Prepare.Sequence {
-				visit(write)
-			}
+	for lock := range e.iterateLocks(&s.storedDecoder) {
+		s.commitWrites(lock, commitTimestamp, latest)
+	}
+	for lock := range e.iterateLocks(&s.storedDecoder) {
+		s.removePending(lock)
+	}
+}
+
+// commitWrites skips the keys that have a higher sequence in latest.
+func (s *State) commitWrites(lock *wire.Lock, commitTimestamp hlc.Timestamp, latest map[string]wire.Sequence) {
+	for index := range lock.Prepare.Writes {
+		switch write := &lock.Prepare.Writes[index]; {
+		case commitTimestamp == 0 || (latest != nil && latest[string(write.Key)] > lock.Prepare.Sequence):
+		case write.Effect == kv.EffectAdd:
+			s.counters[string(write.Key)].insertDelta(commitTimestamp, write.Delta, s.metrics)
+		case write.Overwrites():
+			s.session.Put(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: write.Effect == kv.EffectPut, Value: write.Value})
 		}
 	}
 }
@@ -183,47 +191,9 @@ func (t *Transaction) visitLatestWrites(visit func(*kv.Write)) {
 // GetThreshold returns a timestamp at or above all that the state contains.
 func (s *State) GetThreshold() hlc.Timestamp { return s.threshold }
 
-// FindTransaction returns the group's state of a transaction, or nil.
-func (s *State) FindTransaction(id kv.TransactionID) *Transaction { return s.transactions[id] }
-
 // HasReceipt reports whether a transaction whose deadline has not passed was
 // resolved or fenced here.
 func (s *State) HasReceipt(id kv.TransactionID) bool { return s.receipts.Contains(id) }
-
-// ListTransactions returns the unfinished transactions in ID order.
-func (s *State) ListTransactions() []*Transaction {
-	return slices.SortedFunc(maps.Values(s.transactions), func(left, right *Transaction) int {
-		return left.Meta.ID.Compare(right.Meta.ID)
-	})
-}
-
-// CountEvidence returns the numbers of locks, records and STAGING records.
-func (s *State) CountEvidence() (lockCount, recordCount, stagingCount int) {
-	for _, transaction := range s.transactions {
-		for _, lock := range transaction.Locks {
-			lockCount += len(lock.Prepare.Writes) + len(lock.Prepare.ReadSpans)
-		}
-		if transaction.Record != nil {
-			recordCount++
-			if !transaction.Committed {
-				stagingCount++
-			}
-		}
-	}
-	return lockCount, recordCount, stagingCount
-}
-
-// GetCompleteTimestamp returns a timestamp below which no later entry writes a
-// version, or an outcome for a lower deadline.
-func (s *State) GetCompleteTimestamp() hlc.Timestamp {
-	complete := s.threshold
-	for _, transaction := range s.transactions {
-		for _, lock := range transaction.Locks {
-			complete = min(complete, lock.Stamp)
-		}
-	}
-	return complete
-}
 
 // GetDirectory returns the encoded directory, or nil before its first change.
 func (s *State) GetDirectory() (version uint64, encoded []byte) {
@@ -236,13 +206,15 @@ func (s *State) Code(c *codec.Codec) {
 	s.receipts.Code(c)
 	codec.Uint(c, &s.directoryVersion)
 	c.Bytes(&s.directory)
-	transactions := s.ListTransactions()
-	codec.Slice(c, &transactions, func(transaction **Transaction, c *codec.Codec) {
-		if c.IsDecoding() {
-			*transaction = &Transaction{}
+	transactions := s.listEvidence()
+	codec.Slice(c, &transactions, func(e **evidence, c *codec.Codec) {
+		if !c.IsDecoding() {
+			(*e).code(c)
+			return
 		}
-		(*transaction).code(c)
-		s.transactions[(*transaction).Meta.ID] = *transaction
+		var decoded evidence
+		decoded.code(c)
+		*s.getEvidence(decoded.id) = decoded
 	})
 	keys := slices.Sorted(maps.Keys(s.counters))
 	codec.Slice(c, &keys, func(key *string, c *codec.Codec) {
@@ -252,17 +224,4 @@ func (s *State) Code(c *codec.Codec) {
 		}
 		s.counters[*key].code(c)
 	})
-}
-
-func (t *Transaction) code(c *codec.Codec) {
-	t.Meta.Code(c)
-	codec.Slice(c, &t.Locks, func(lock **wire.Lock, c *codec.Codec) {
-		if c.IsDecoding() {
-			*lock = &wire.Lock{}
-		}
-		(*lock).Code(c)
-	})
-	codec.Optional(c, &t.Record, (*wire.Record).Code)
-	codec.Fixed(c, &t.RecordTimestamp)
-	c.Bool(&t.Committed)
 }

@@ -33,11 +33,27 @@ func openState(t testing.TB) *State {
 			t.Error(err)
 		}
 	})
-	return New(session, metrics.New())
+	return New(NewWorkspace(session, metrics.New()))
+}
+
+// entry is the decoded form of a log entry.
+type entry struct {
+	Threshold hlc.Timestamp
+	Commands  []wire.Message
+}
+
+func (s *State) applyEntry(e *entry) {
+	var builder wire.EntryBuilder
+	for _, command := range e.Commands {
+		builder.AddCommand(command)
+	}
+	if err := s.Apply(builder.Finish(e.Threshold)); err != nil {
+		panic(err)
+	}
 }
 
 func applyCommands(state *State, commands ...wire.Message) {
-	state.Apply(&wire.Entry{Commands: commands})
+	state.applyEntry(&entry{Commands: commands})
 }
 
 func makePutLock(sequence wire.Sequence, value string, staging *wire.Record) *wire.Lock {
@@ -81,9 +97,9 @@ func TestHighestSequenceWinsInEitherLogOrder(t *testing.T) {
 func TestReceiptLastsUntilTheThresholdPassesTheDeadline(t *testing.T) {
 	for _, command := range []wire.Message{&wire.Fence{ID: testID}, &wire.Resolve{ID: testID}, &wire.Decide{ID: testID}} {
 		state := openState(t)
-		state.Apply(&wire.Entry{Threshold: testID.Deadline, Commands: []wire.Message{command}})
+		state.applyEntry(&entry{Threshold: testID.Deadline, Commands: []wire.Message{command}})
 		isKeptAtDeadline := state.HasReceipt(testID)
-		state.Apply(&wire.Entry{Threshold: testID.Deadline.Add(2 * time.Second)})
+		state.applyEntry(&entry{Threshold: testID.Deadline.Add(2 * time.Second)})
 		if !isKeptAtDeadline || state.HasReceipt(testID) {
 			t.Errorf("%T: receipt=%t at the deadline and %t after it", command, isKeptAtDeadline, state.HasReceipt(testID))
 		}
@@ -91,7 +107,7 @@ func TestReceiptLastsUntilTheThresholdPassesTheDeadline(t *testing.T) {
 }
 
 func TestOnlyTheFirstUpdateToTheNextDirectoryVersionApplies(t *testing.T) {
-	state := New(nil, nil)
+	state := New(nil)
 	applyCommands(state,
 		&wire.UpdateDirectory{Version: 3, Directory: []byte("early")},
 		&wire.UpdateDirectory{Version: 2, Directory: []byte("first")},
@@ -105,11 +121,11 @@ func FuzzDecodeState(f *testing.F) {
 	state := openState(f)
 	applyCommands(state, makePutLock(1, "value", &wire.Record{LockKeys: [][]byte{testKey}}))
 	for index, step := range drawLog(1) {
-		if state.Apply(step.entry); index%20 == 0 {
+		if state.applyEntry(step.entry); index%20 == 0 {
 			f.Add(codec.Append(nil, state))
 		}
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		codectest.CheckDecoder(t, input, func() *State { return New(nil, nil) })
+		codectest.CheckDecoder(t, input, func() *State { return New(nil) })
 	})
 }

@@ -6,7 +6,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
@@ -53,6 +55,15 @@ func (id TransactionID) Coordinator() NodeID { return NodeID(id.Deadline.NodeID(
 func (id TransactionID) Compare(other TransactionID) int {
 	return cmp.Or(cmp.Compare(id.Deadline, other.Deadline), cmp.Compare(id.Nonce, other.Nonce))
 }
+
+// Hash returns well-mixed bits of the ID.
+func (id TransactionID) Hash() uint64 {
+	high, low := bits.Mul64(id.Nonce^0xa0761d6478bd642f, uint64(id.Deadline)^0xe7037ed1a0b428db)
+	return (high ^ low) * 0x9e3779b97f4a7c15
+}
+
+// ViewString returns key as a string without a copy. key must never change.
+func ViewString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
 func (id TransactionID) String() string { return fmt.Sprintf("%x-%x", uint64(id.Deadline), id.Nonce) }
 

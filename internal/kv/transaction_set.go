@@ -2,6 +2,7 @@ package kv
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
@@ -11,12 +12,14 @@ import (
 const (
 	// bucketShift groups deadlines into periods of about one second.
 	bucketShift = 32
-	// maxUnindexedCount is the bucket size up to which a lookup scans linearly.
-	maxUnindexedCount = 32
+	// maxUnfilteredCount is the bucket size up to which a lookup only scans.
+	maxUnfilteredCount = 16
+	// maxIDsPerFilterWord keeps false positives, which cost a scan, below 0.1%.
+	maxIDsPerFilterWord = 2
 )
 
 // TransactionSet holds transaction IDs until their deadlines pass. Add only
-// appends, so a follower, which never calls Contains, builds no hash index.
+// appends, so a follower, which never calls Contains, builds no filter.
 type TransactionSet struct {
 	buckets []transactionBucket // sorted by period
 }
@@ -24,9 +27,9 @@ type TransactionSet struct {
 type transactionBucket struct {
 	period uint64
 	ids    []TransactionID
-	// index holds ids[:indexedCount].
-	index        map[TransactionID]struct{}
-	indexedCount int
+	// filter is a Bloom filter of ids[:filteredCount]. Each ID's bits are in one word.
+	filter        []uint64
+	filteredCount int
 }
 
 func (s *TransactionSet) findBucket(id TransactionID) (int, bool) {
@@ -39,7 +42,12 @@ func (s *TransactionSet) findBucket(id TransactionID) (int, bool) {
 func (s *TransactionSet) Add(id TransactionID) {
 	index, found := s.findBucket(id)
 	if !found {
-		s.buckets = slices.Insert(s.buckets, index, transactionBucket{period: uint64(id.Deadline >> bucketShift)})
+		bucket := transactionBucket{period: uint64(id.Deadline >> bucketShift)}
+		if index > 0 {
+			// The previous period predicts the size, which saves growing the slice.
+			bucket.ids = make([]TransactionID, 0, len(s.buckets[index-1].ids)*9/8)
+		}
+		s.buckets = slices.Insert(s.buckets, index, bucket)
 	}
 	s.buckets[index].ids = append(s.buckets[index].ids, id)
 }
@@ -51,18 +59,39 @@ func (s *TransactionSet) Contains(id TransactionID) bool {
 		return false
 	}
 	bucket := &s.buckets[index]
-	if len(bucket.ids) <= maxUnindexedCount {
-		return slices.Contains(bucket.ids, id)
+	if len(bucket.ids) > maxUnfilteredCount {
+		bucket.updateFilter()
+		if word, mask := bucket.findFilterBits(id); *word&mask != mask {
+			return false
+		}
 	}
-	if bucket.index == nil {
-		bucket.index = make(map[TransactionID]struct{}, len(bucket.ids))
+	// A re-sent request is usually recent.
+	for _, added := range slices.Backward(bucket.ids) {
+		if added == id {
+			return true
+		}
 	}
-	for _, added := range bucket.ids[bucket.indexedCount:] {
-		bucket.index[added] = struct{}{}
+	return false
+}
+
+func (b *transactionBucket) updateFilter() {
+	if len(b.ids) > maxIDsPerFilterWord*len(b.filter) {
+		b.filter, b.filteredCount = make([]uint64, max(len(b.ids), cap(b.ids)/maxIDsPerFilterWord)), 0
 	}
-	bucket.indexedCount = len(bucket.ids)
-	_, found = bucket.index[id]
-	return found
+	for _, id := range b.ids[b.filteredCount:] {
+		word, mask := b.findFilterBits(id)
+		*word |= mask
+	}
+	b.filteredCount = len(b.ids)
+}
+
+func (b *transactionBucket) findFilterBits(id TransactionID) (word *uint64, mask uint64) {
+	hash := id.Hash()
+	index, _ := bits.Mul64(hash, uint64(len(b.filter)))
+	for shift := 6; shift <= 36; shift += 6 {
+		mask |= 1 << (hash >> shift & 63)
+	}
+	return &b.filter[index], mask
 }
 
 // Expire may drop IDs whose deadline is below threshold, and no others.

@@ -4,7 +4,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
-	"github.com/lemonfield-pay/parakv/internal/locktable"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
@@ -15,11 +14,10 @@ import (
 func (l *Leaseholder) addClosingCommand(id kv.TransactionID, command wire.Message) *participant {
 	p := l.getParticipant(&wire.Transaction{ID: id})
 	p.closed = true
-	p.useCount++
 	for _, r := range p.waiting {
 		l.locks.Wake(&r.Waiter)
 	}
-	l.next.entry.Commands = append(l.next.entry.Commands, command)
+	l.addCommand(p, command, command.GetKind() != wire.KindFence)
 	return p
 }
 
@@ -30,16 +28,6 @@ func (l *Leaseholder) resolve(command *wire.Resolve) {
 	p := l.addClosingCommand(command.ID, command)
 	p.markResolving(command.CommitTimestamp != 0)
 	l.next.isDue = l.next.isDue || p.HasWaiters()
-}
-
-// markResolving records the outcome of the first command that releases the locks.
-func (p *participant) markResolving(isCommit bool) {
-	if !p.resolving && isCommit {
-		p.Fate = locktable.FateCommitting
-	} else if !p.resolving {
-		p.Fate = locktable.FateAborting
-	}
-	p.resolving = true
 }
 
 func (l *Leaseholder) handleResolve(resolve *wire.Resolve, caller eventloop.Caller) {
@@ -60,10 +48,9 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 
 // handleCleanup adds the command to the next entry without making that due.
 func (l *Leaseholder) handleCleanup(cleanup *wire.Cleanup) {
-	if p := l.participants[cleanup.ID]; p != nil {
-		p.useCount++
+	if p := l.findParticipant(cleanup.ID); p != nil {
 		p.resolving = true
-		l.next.entry.Commands = append(l.next.entry.Commands, cleanup)
+		l.addCommand(p, cleanup, false)
 		l.Context.Metrics.Count(metrics.RecordCleanedUp)
 	}
 }
@@ -86,18 +73,21 @@ func (l *Leaseholder) findLanded(query *wire.Query) *wire.QueryResult {
 		return &wire.QueryResult{}
 	}
 	var stamp hlc.Timestamp
+	stamps := make(map[wire.Sequence]hlc.Timestamp, len(transaction.Locks))
+	for _, lock := range transaction.Locks {
+		stamps[lock.Prepare.Sequence] = lock.Stamp
+	}
 	for _, sequence := range query.Sequences {
-		lock := findLock(transaction.Locks, sequence)
-		if lock == nil {
+		if stamps[sequence] == 0 {
 			return &wire.QueryResult{}
 		}
-		stamp = max(stamp, lock.Stamp)
+		stamp = max(stamp, stamps[sequence])
 	}
 	return &wire.QueryResult{Stamp: stamp}
 }
 
 func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Caller) {
-	if transaction := l.state.FindTransaction(inspect.ID); transaction != nil && transaction.Record != nil {
+	if _, hasRecord := l.state.FindRecordStatus(inspect.ID); hasRecord {
 		l.Context.Respond(caller, l.answerFromState(inspect))
 		return
 	}
@@ -110,11 +100,13 @@ func (l *Leaseholder) answerFromState(request wire.Message) wire.Message {
 	case *wire.Query:
 		return l.findLanded(request)
 	case *wire.Inspect:
-		return l.readOutcome(request.ID, request.RecordKey)
-	case *wire.Decide:
 		outcome := l.readOutcome(request.ID, request.RecordKey)
-		outcome.Record = nil
+		if transaction := l.state.FindTransaction(request.ID); transaction != nil {
+			outcome.Record = transaction.Record
+		}
 		return outcome
+	case *wire.Decide:
+		return l.readOutcome(request.ID, request.RecordKey)
 	default:
 		_, encoded := l.state.GetDirectory()
 		return &wire.DirectoryResult{Directory: encoded}
@@ -123,9 +115,9 @@ func (l *Leaseholder) answerFromState(request wire.Message) wire.Message {
 
 // readOutcome needs a transaction that has a record or can no longer create one.
 func (l *Leaseholder) readOutcome(id kv.TransactionID, recordKey []byte) *wire.Outcome {
-	if transaction := l.state.FindTransaction(id); transaction != nil && transaction.Record != nil {
-		outcome := &wire.Outcome{Status: wire.StatusStaging, Timestamp: transaction.RecordTimestamp, Record: transaction.Record}
-		if transaction.Committed {
+	if record, hasRecord := l.state.FindRecordStatus(id); hasRecord {
+		outcome := &wire.Outcome{Status: wire.StatusStaging, Timestamp: record.Timestamp}
+		if record.IsCommitted {
 			outcome.Status = wire.StatusCommitted
 		}
 		return outcome

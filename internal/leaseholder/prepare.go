@@ -1,6 +1,7 @@
 package leaseholder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
@@ -11,21 +12,17 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
-const (
-	// boundClaimDelay is how long an add waits on a bound before it holds back later adds.
-	boundClaimDelay = 100 * time.Millisecond
-	// commandOverheadBytes estimates a command without its keys and values.
-	commandOverheadBytes = 64
-)
+// boundClaimDelay is how long an add waits on a bound before it holds back later adds.
+const boundClaimDelay = 100 * time.Millisecond
 
 // handlePrepare evaluates the first delivery of a Prepare. A later delivery gets
 // the same answer and has no effect.
 func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Caller) {
-	if p := l.participants[prepare.Transaction.ID]; p != nil {
+	if p := l.findParticipant(prepare.Transaction.ID); p != nil {
 		if prepare.Sequence <= p.maxSequence {
-			if lock := findLock(p.prepares, prepare.Sequence); lock != nil {
+			if index := slices.IndexFunc(p.prepares, func(a acceptedPrepare) bool { return a.sequence == prepare.Sequence }); index >= 0 {
 				l.Context.Metrics.Count(metrics.WriteReplayed)
-				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, Stamp: lock.Stamp}})
+				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, Stamp: p.prepares[index].stamp}})
 				return
 			}
 		}
@@ -38,15 +35,6 @@ func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Call
 		}
 	}
 	l.start(prepare, &prepare.Transaction, caller)
-}
-
-func findLock(locks []*wire.Lock, sequence wire.Sequence) *wire.Lock {
-	for index := len(locks) - 1; index >= 0; index-- {
-		if locks[index].Prepare.Sequence == sequence {
-			return locks[index]
-		}
-	}
-	return nil
 }
 
 // isClosed reports whether the transaction may no longer lock in this group. A
@@ -82,18 +70,14 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		l.answer(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: key})
 		return
 	}
-	lock := &wire.Lock{Prepare: *prepare, Stamp: now}
+	lock := &l.lock
+	*lock = wire.Lock{Prepare: *prepare, Stamp: now, Bases: lock.Bases[:0]}
 	var buffer [8]kv.Version
 	committed, accepted := l.checkWrites(r, lock, buffer[:0])
 	if !accepted {
 		return
 	}
 	l.acquire(p, lock, func(index int) kv.Version { return committed[index] })
-	byteCount := commandOverheadBytes
-	for index := range prepare.Writes {
-		byteCount += len(prepare.Writes[index].Key) + len(prepare.Writes[index].Value)
-	}
-	p.useCount++
 	if prepare.OneEntry {
 		p.closed = true
 		p.markResolving(true)
@@ -101,7 +85,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	if node, callID := r.caller.GetAddress(); node != 0 && node != l.Context.NodeID {
 		l.next.answers = append(l.next.answers, wire.Answer{Caller: node, CallID: callID, Stamp: now})
 	}
-	l.addCommand(lock, byteCount)
+	l.addCommand(p, lock, prepare.OneEntry)
 	l.respondAfterApply(response{caller: r.caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, Stamp: now}})
 	l.answer(r, nil)
 }
@@ -161,6 +145,6 @@ func (l *Leaseholder) acquire(p *participant, lock *wire.Lock, getCommitted func
 		}
 	}
 	l.locks.AcquireSpans(&p.Owner, prepare.ReadSpans)
-	p.prepares = append(p.prepares, lock)
+	p.prepares = append(p.prepares, acceptedPrepare{sequence: prepare.Sequence, stamp: lock.Stamp})
 	p.maxSequence = max(p.maxSequence, prepare.Sequence)
 }

@@ -28,13 +28,17 @@ type request struct {
 }
 
 func (l *Leaseholder) start(body wire.Message, transaction *wire.Transaction, caller eventloop.Caller) {
-	r := &request{body: body, caller: caller, arrivedAt: l.Context.Now}
+	r := l.freeRequests.Take()
+	r.body, r.caller, r.arrivedAt = body, caller, l.Context.Now
 	if transaction != nil {
 		r.participant = l.getParticipant(transaction)
 		r.participant.useCount++
 		r.Owner = &r.participant.Owner
 	}
-	l.evaluate(r)
+	if l.evaluate(r); !r.hasWaited {
+		*r = request{}
+		l.freeRequests.Free(r)
+	}
 }
 
 // evaluate answers or blocks the request. now is above every timestamp in the
@@ -118,6 +122,8 @@ func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, cl
 		key = nil
 	}
 	l.locks.Block(&r.Waiter, blocker, key)
-	l.next.isDue = l.next.isDue || (blocker.Fate != locktable.FateUndecided && len(l.next.entry.Commands) > 0)
+	if blocker.Fate != locktable.FateUndecided {
+		l.expedite()
+	}
 	l.woundBlocker(r)
 }

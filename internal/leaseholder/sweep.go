@@ -45,7 +45,7 @@ func (l *Leaseholder) woundBlocker(r *request) {
 	if r.Owner == nil || blocker == nil || !r.Owner.Transaction.Precedes(&blocker.Transaction) {
 		return
 	}
-	p := l.participants[blocker.Transaction.ID]
+	p := l.findParticipant(blocker.Transaction.ID)
 	if !p.resolving && (p.woundedAt == 0 || l.Context.Now-p.woundedAt >= urgentPushInterval) {
 		p.woundedAt = l.Context.Now
 		l.push(p, r.blockedKey)
@@ -60,7 +60,7 @@ func (l *Leaseholder) push(p *participant, woundKey []byte) {
 
 // HandleStale starts the recovery of a transaction that its coordinator does not know.
 func (l *Leaseholder) HandleStale(stale *wire.Stale) {
-	if p := l.participants[stale.ID]; p != nil && p.staleSince == 0 {
+	if p := l.findParticipant(stale.ID); p != nil && p.staleSince == 0 {
 		p.staleSince, p.isOverdue = l.Context.Now, true
 		l.checkCoordinator(p)
 	}
@@ -80,7 +80,7 @@ func (l *Leaseholder) Tick() {
 		l.RedirectCallers()
 		return
 	}
-	l.next.isDue = l.next.isDue || len(l.next.entry.Commands) > 0
+	l.expedite()
 	l.waiting = slices.DeleteFunc(l.waiting, func(r *request) bool {
 		switch {
 		case r.isAnswered:
@@ -105,8 +105,7 @@ func (l *Leaseholder) Tick() {
 // All requests that wait for it share that one message.
 func (l *Leaseholder) checkCoordinator(p *participant) {
 	now, id := l.Context.Now, p.Transaction.ID
-	applied := l.state.FindTransaction(id)
-	if p.resolving || (applied == nil && p.CountLocks() == 0) {
+	if p.resolving || (p.CountLocks() == 0 && !l.state.HasTransaction(id)) {
 		return
 	}
 	// A record that a two-round Decide created does not know its incarnation.
@@ -122,7 +121,8 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 		}
 		return
 	}
-	isDue := (hasWaiters && p.isOverdue) || (applied != nil && applied.Record != nil) || now-p.staleSince >= recoveryDelay
+	_, hasRecord := l.state.FindRecordStatus(id)
+	isDue := (hasWaiters && p.isOverdue) || hasRecord || now-p.staleSince >= recoveryDelay
 	if isDue && p.recovery == nil && now >= p.nextRecoveryAt {
 		l.requestRecovery(p, hasWaiters)
 	}

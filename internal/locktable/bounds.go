@@ -84,7 +84,7 @@ const (
 // CheckAdd checks a commutative write that FindLockBlocker does not block. With
 // AddUndecided it returns the transaction to wait for.
 func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddVerdict, *Owner) {
-	state := t.keys[string(write.Key)]
+	state := t.findKey(write.Key)
 	if state == nil || state.findLastOtherLock(owner) == nil {
 		return AddAlone, nil
 	}
@@ -111,7 +111,7 @@ func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddVerdict, *Owner) {
 // PredictValue returns the value that a key with pending adds has once their
 // resolutions are applied, if all of those are proposed.
 func (t *Table) PredictValue(key []byte) (int64, bool) {
-	state := t.keys[string(key)]
+	state := t.findKey(key)
 	predicted := state.bounds
 	for _, l := range slices.Backward(state.holders) {
 		if l.owner.Fate == FateUndecided {

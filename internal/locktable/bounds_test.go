@@ -57,7 +57,7 @@ func TestAddVerdictEqualsEnumerationOfAllOutcomes(t *testing.T) {
 	for round := range 3000 {
 		origin := []int64{0, math.MaxInt64 - 8, math.MinInt64 + 8}[round%3]
 		committed := kv.Version{Exists: origin != 0 || random.IntN(2) == 0, Value: kv.FormatInteger(origin)}
-		table, owners := New(), makeOwners(5)
+		table, owners := New(&Pool{}), makeOwners(5)
 		pending := make([]kv.Write, len(owners))
 		for range 40 {
 			index := random.IntN(len(owners))

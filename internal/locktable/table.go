@@ -3,9 +3,12 @@
 package locktable
 
 import (
+	"bytes"
+	"hash/maphash"
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/wire"
@@ -54,8 +57,10 @@ const (
 type Owner struct {
 	Transaction wire.Transaction
 	Fate        Fate
-	locks       []*lock
-	spans       []kv.Span
+	// firstLocks backs locks while it is short.
+	locks      []*lock
+	firstLocks [2]*lock
+	spans      []kv.Span
 	// waiters may include requests that have stopped waiting for this owner.
 	waiters []*Waiter
 	// position is the index in Table.owners plus one, or zero without locks.
@@ -78,9 +83,11 @@ type lock struct {
 }
 
 type keyState struct {
-	key []byte
-	// holders are in order of acquisition.
-	holders []*lock
+	key  []byte
+	hash uint64
+	// holders are in order of acquisition. firstHolder backs the usual single one.
+	holders     []*lock
+	firstHolder [1]*lock
 	// claims are the waiting writers that later requests of lower priority queue behind.
 	claims []*Waiter
 	// bounds is valid while the holders are in ModeAdd.
@@ -89,14 +96,31 @@ type keyState struct {
 
 // Table holds the locks of one group.
 type Table struct {
-	keys       map[string]*keyState
+	*Pool
+	keys       hashtable.Table[*keyState]
 	owners     []*Owner
 	spanOwners []*Owner
 	woken      []*Waiter
 }
 
+// Pool recycles the memory of the tables of one event loop. The zero value is ready.
+type Pool struct {
+	freeLocks hashtable.FreeList[lock]
+	freeKeys  hashtable.FreeList[keyState]
+}
+
 // New returns an empty Table.
-func New() *Table { return &Table{keys: map[string]*keyState{}} }
+func New(pool *Pool) *Table { return &Table{Pool: pool} }
+
+// hashSeed does not affect behavior, because the keys are never iterated.
+var hashSeed = maphash.MakeSeed()
+
+func (t *Table) findKey(key []byte) *keyState {
+	if found := t.keys.Find(maphash.Bytes(hashSeed, key), func(s **keyState) bool { return bytes.Equal((*s).key, key) }); found != nil {
+		return *found
+	}
+	return nil
+}
 
 func (s *keyState) findLock(owner *Owner) *lock {
 	if s == nil || owner == nil {
@@ -130,7 +154,7 @@ func (t *Table) IsSuperseded(owner *Owner, key []byte, sequence wire.Sequence) b
 	if len(owner.locks) == 0 {
 		return false
 	}
-	own := t.keys[string(key)].findLock(owner)
+	own := t.findKey(key).findLock(owner)
 	return own != nil && own.sequence > sequence
 }
 
@@ -143,7 +167,7 @@ func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Tim
 			}
 		}
 	}
-	state := t.keys[string(key)]
+	state := t.findKey(key)
 	if state == nil {
 		return nil
 	}
@@ -172,7 +196,7 @@ func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Tim
 func (t *Table) FindReadBlocker(reader *Owner, key []byte, bound hlc.Timestamp) (*Owner, hlc.Timestamp) {
 	var blocker *Owner
 	lowest := hlc.MaxTimestamp
-	if state := t.keys[string(key)]; state != nil {
+	if state := t.findKey(key); state != nil {
 		for _, l := range state.holders {
 			if l.owner == reader || l.writeStamp == 0 {
 				continue
@@ -219,14 +243,20 @@ func (t *Table) register(owner *Owner) {
 }
 
 func (t *Table) getLock(owner *Owner, key []byte, mode Mode) *lock {
-	state := t.keys[string(key)]
+	state := t.findKey(key)
 	if state == nil {
-		state = &keyState{key: key}
-		t.keys[string(key)] = state
+		state = t.freeKeys.Take()
+		*state = keyState{key: key, hash: maphash.Bytes(hashSeed, key)}
+		state.holders = state.firstHolder[:0]
+		t.keys.Insert(state.hash, state)
 	}
 	l := state.findLock(owner)
 	if l == nil {
-		l = &lock{owner: owner, state: state, mode: mode}
+		l = t.freeLocks.Take()
+		*l = lock{owner: owner, state: state, mode: mode}
+		if owner.locks == nil {
+			owner.locks = owner.firstLocks[:0]
+		}
 		state.holders = append(state.holders, l)
 		owner.locks = append(owner.locks, l)
 		t.register(owner)
@@ -272,6 +302,7 @@ func (t *Table) Release(owner *Owner, committed bool) {
 		}
 		l.state.holders = deleteItem(l.state.holders, l)
 		t.dropIfUnused(l.state)
+		t.freeLocks.Free(l)
 	}
 	if len(owner.spans) > 0 {
 		t.spanOwners = deleteItem(t.spanOwners, owner)
@@ -288,7 +319,9 @@ func (t *Table) Release(owner *Owner, committed bool) {
 
 func (t *Table) dropIfUnused(state *keyState) {
 	if len(state.holders) == 0 && len(state.claims) == 0 {
-		delete(t.keys, string(state.key))
+		t.keys.Delete(state.hash, func(s **keyState) bool { return *s == state })
+		state.key = nil
+		t.freeKeys.Free(state)
 	}
 }
 

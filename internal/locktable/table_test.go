@@ -41,7 +41,7 @@ func requireBlocker(t *testing.T, description string, actual, expected *Owner) {
 
 func TestOnlyTwoSharedLocksOrTwoAddsAreCompatible(t *testing.T) {
 	for held, write := range writeByMode {
-		table, owners := New(), makeOwners(2)
+		table, owners := New(&Pool{}), makeOwners(2)
 		table.Acquire(owners[0], write, 1, testStamp, kv.Version{})
 		for requested := range writeByMode {
 			isBlocked := table.FindLockBlocker(owners[1], testKey, requested, testStamp) != nil
@@ -55,7 +55,7 @@ func TestOnlyTwoSharedLocksOrTwoAddsAreCompatible(t *testing.T) {
 
 func TestReadWaitsOnlyForWritesOfOthersStampedAtOrBelowIt(t *testing.T) {
 	for mode, write := range writeByMode {
-		table, holder := New(), makeOwners(1)[0]
+		table, holder := New(&Pool{}), makeOwners(1)[0]
 		table.Acquire(holder, write, 1, testStamp, kv.Version{})
 		for _, reader := range []*Owner{nil, holder} {
 			for _, bound := range []hlc.Timestamp{testStamp - 1, testStamp} {
@@ -73,7 +73,7 @@ func TestReadWaitsOnlyForWritesOfOthersStampedAtOrBelowIt(t *testing.T) {
 }
 
 func TestSpanLockBlocksWritesWithinItUntilReleased(t *testing.T) {
-	table, owners := New(), makeOwners(2)
+	table, owners := New(&Pool{}), makeOwners(2)
 	table.AcquireSpans(owners[0], testSpans)
 	requireBlocker(t, "add", table.FindLockBlocker(owners[1], testKey, ModeAdd, testStamp), owners[0])
 	requireBlocker(t, "shared", table.FindLockBlocker(owners[1], testKey, ModeShared, testStamp), nil)
@@ -83,7 +83,7 @@ func TestSpanLockBlocksWritesWithinItUntilReleased(t *testing.T) {
 }
 
 func TestReservationBlocksWritersButNotReaders(t *testing.T) {
-	table, owners := New(), makeOwners(2)
+	table, owners := New(&Pool{}), makeOwners(2)
 	table.Reserve(owners[0], testKey)
 	requireBlocker(t, "write", table.FindLockBlocker(owners[1], testKey, ModeAdd, testStamp), owners[0])
 	blocker, _ := table.FindReadBlocker(nil, testKey, hlc.MaxTimestamp)
@@ -91,7 +91,7 @@ func TestReservationBlocksWritersButNotReaders(t *testing.T) {
 }
 
 func TestLaterPrepareSupersedesAnEarlierOne(t *testing.T) {
-	table, owner := New(), makeOwners(1)[0]
+	table, owner := New(&Pool{}), makeOwners(1)[0]
 	table.Acquire(owner, writeByMode[ModeExclusive], 2, testStamp, kv.Version{})
 	if earlier, later := table.IsSuperseded(owner, testKey, 1), table.IsSuperseded(owner, testKey, 3); !earlier || later {
 		t.Fatalf("after sequence=2: superseded=%t for sequence=1 and %t for sequence=3", earlier, later)
@@ -99,7 +99,7 @@ func TestLaterPrepareSupersedesAnEarlierOne(t *testing.T) {
 }
 
 func TestWaitingWriterHoldsBackYoungerAddsUntilTheLockIsStuck(t *testing.T) {
-	table, owners := New(), makeOwners(4)
+	table, owners := New(&Pool{}), makeOwners(4)
 	holder, older, writer, younger := owners[0], owners[1], owners[2], owners[3]
 	table.Acquire(holder, writeByMode[ModeAdd], 1, testStamp, kv.Version{})
 	waiter := &Waiter{Owner: writer}
@@ -112,7 +112,7 @@ func TestWaitingWriterHoldsBackYoungerAddsUntilTheLockIsStuck(t *testing.T) {
 }
 
 func TestReleaseRetriesReadsFirstAndThenByPriority(t *testing.T) {
-	table, owners := New(), makeOwners(3)
+	table, owners := New(&Pool{}), makeOwners(3)
 	table.Acquire(owners[0], writeByMode[ModeExclusive], 1, testStamp, kv.Version{})
 	var retried []*Owner
 	for _, owner := range []*Owner{owners[2], nil, owners[1]} {
@@ -128,7 +128,7 @@ func TestReleaseRetriesReadsFirstAndThenByPriority(t *testing.T) {
 	if expected := []*Owner{nil, owners[1], owners[2]}; !slices.Equal(retried, expected) {
 		t.Errorf("retried=%v, expected %v", retried, expected)
 	}
-	if len(table.keys) > 0 || len(table.owners) > 0 {
-		t.Errorf("key_count=%d owner_count=%d, expected an empty table", len(table.keys), len(table.owners))
+	if table.keys.Count() > 0 || len(table.owners) > 0 {
+		t.Errorf("key_count=%d owner_count=%d, expected an empty table", table.keys.Count(), len(table.owners))
 	}
 }

@@ -32,7 +32,7 @@ func (t *Table) Block(waiter *Waiter, blocker *Owner, claimKey []byte) {
 		waiter.blocker = blocker
 		blocker.waiters = append(blocker.waiters, waiter)
 	}
-	t.moveClaim(waiter, t.keys[string(claimKey)])
+	t.moveClaim(waiter, t.findKey(claimKey))
 }
 
 // Unblock ends the wait of a request that was answered or abandoned.

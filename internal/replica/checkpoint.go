@@ -161,7 +161,7 @@ func (h *Host) continueCheckpoint() {
 func WriteInitialCheckpoints(session *mvcc.Session, node kv.NodeID, d *directory.Directory) {
 	for _, group := range d.Groups {
 		if id := group.FindReplica(node); id != 0 && group.IsInitial() {
-			initial := image{appliedIndex: 1, appliedTerm: 1, membership: membership{Voters: group.Replicas}, state: groupstate.New(nil, nil)}
+			initial := image{appliedIndex: 1, appliedTerm: 1, membership: membership{Voters: group.Replicas}, state: groupstate.New(nil)}
 			session.PutMetadata(makeCheckpointKey(group.ID), codec.Append(nil, &checkpoint{image: initial, id: id, term: 1}))
 		}
 	}

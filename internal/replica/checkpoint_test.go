@@ -16,15 +16,17 @@ import (
 )
 
 func newEmptyCheckpoint() *checkpoint {
-	return &checkpoint{image: image{state: groupstate.New(nil, nil)}}
+	return &checkpoint{image: image{state: groupstate.New(nil)}}
 }
 
 func makeCheckpoint() *checkpoint {
-	state := groupstate.New(nil, nil)
-	state.Apply(&wire.Entry{Threshold: 9, Commands: []wire.Message{
-		&wire.Lock{Stamp: 8, Prepare: wire.Prepare{Writes: []kv.Write{{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1}}, Staging: &wire.Record{}}},
-		&wire.Fence{ID: kv.TransactionID{Deadline: 10}},
-	}})
+	state := groupstate.New(groupstate.NewWorkspace(nil, nil))
+	var entry wire.EntryBuilder
+	entry.AddCommand(&wire.Lock{Stamp: 8, Prepare: wire.Prepare{Writes: []kv.Write{{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1}}, Staging: &wire.Record{}}})
+	entry.AddCommand(&wire.Fence{ID: kv.TransactionID{Deadline: 10}})
+	if err := state.Apply(entry.Finish(9)); err != nil {
+		panic(err)
+	}
 	members := membership{Voters: []kv.ReplicaID{1, 2, 3}, Learners: []kv.ReplicaID{4}, DirectoryVersion: 2}
 	return &checkpoint{image: image{appliedIndex: 10, appliedTerm: 3, membership: members, state: state}, id: 1, term: 4, vote: 2, logEpoch: 5}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/groupstate"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/leaseholder"
 	"github.com/lemonfield-pay/parakv/internal/mvcc"
@@ -38,10 +39,11 @@ type Config struct {
 
 // Host holds the replicas of one event loop.
 type Host struct {
-	config  Config
-	context *eventloop.Context
-	session *mvcc.Session
-	encoder codec.Codec
+	config    Config
+	context   *eventloop.Context
+	session   *mvcc.Session
+	workspace *groupstate.Workspace
+	encoder   codec.Codec
 
 	byGroup  map[kv.GroupID]*Replica
 	replicas []*Replica
@@ -72,8 +74,9 @@ type unsyncedResponses struct {
 
 // NewHost returns a Host without replicas.
 func NewHost(config Config) *Host {
+	context, session := config.Services.Context, config.Store.NewSession()
 	return &Host{
-		config: config, context: config.Services.Context, session: config.Store.NewSession(),
+		config: config, context: context, session: session, workspace: groupstate.NewWorkspace(session, context.Metrics),
 		byGroup: map[kv.GroupID]*Replica{},
 	}
 }

@@ -164,7 +164,7 @@ func (h *Host) createIfListed(group kv.GroupID) *Replica {
 func (h *Host) newReplica(group kv.GroupID, id kv.ReplicaID) *Replica {
 	return &Replica{
 		host: h, context: h.context, group: group, id: id,
-		log: memoryLog{hostByteCount: &h.retainedBytes}, state: groupstate.New(h.session, h.context.Metrics),
+		log: memoryLog{hostByteCount: &h.retainedBytes}, state: groupstate.New(h.workspace),
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/groupstate"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -196,9 +195,11 @@ func (r *Replica) observeRole() {
 		r.endLeadership()
 	}
 	r.term, r.role, r.delegations = term, status.RaftState, delegations{}
-	if r.role == raft.StateLeader {
+	switch r.role {
+	case raft.StateFollower, raft.StatePreCandidate:
+	case raft.StateLeader:
 		r.beginLeadership()
-	} else if r.role == raft.StateCandidate {
+	case raft.StateCandidate:
 		r.support = support{}
 		r.campaignAt = r.context.Now + r.addJitter(voteTimeout)
 	}
@@ -351,14 +352,13 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 				r.leaseholder = leaseholder.New(r.host.config.Services, r.group, r, r.state)
 				r.activate()
 			}
-		case r.leaseholder != nil:
-			r.leaseholder.ApplyNext()
 		default:
-			var decoded wire.Entry
-			if err := codec.Decode(entry.Data, &decoded); err != nil {
+			if err := r.state.Apply(entry.Data); err != nil {
 				panic(fmt.Errorf("group %d, index %d: %w", r.group, entry.GetIndex(), err))
 			}
-			r.state.Apply(&decoded)
+			if r.leaseholder != nil {
+				r.leaseholder.ObserveApplied()
+			}
 		}
 	}
 	r.publishDirectory()

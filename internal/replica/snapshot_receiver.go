@@ -60,7 +60,7 @@ func (r *Replica) processChunk(chunk *wire.SnapshotChunk) error {
 	if s.encodedImage = append(s.encodedImage, chunk.Data...); chunk.Type != wire.ChunkLastState {
 		return nil
 	}
-	s.offered = &image{state: groupstate.New(r.host.session, r.context.Metrics)}
+	s.offered = &image{state: groupstate.New(r.host.workspace)}
 	if err := codec.Decode(s.encodedImage, s.offered); err != nil {
 		return err
 	}

@@ -164,20 +164,3 @@ func DecodeFrame(from kv.NodeID, frame []byte, envelopes []Envelope) (FrameHeade
 	}
 	return header, envelopes, c.Err()
 }
-
-const entryFormatVersion = 1
-
-// Entry is the data of one Raft entry.
-type Entry struct {
-	// Threshold is the leader's clock after it evaluated the commands. A
-	// transaction whose deadline is below it cannot write in any later entry.
-	Threshold hlc.Timestamp
-	Commands  []Message
-}
-
-// Code implements codec.Value.
-func (e *Entry) Code(c *codec.Codec) {
-	c.Version("log entry", entryFormatVersion)
-	codec.Fixed(c, &e.Threshold)
-	codec.Slice(c, &e.Commands, codeMessage)
-}

@@ -132,15 +132,33 @@ func TestTruncatedMessageIsRefused(t *testing.T) {
 	}
 }
 
+func drawCommands() []Message {
+	return slices.DeleteFunc(drawMessages(rand.New(rand.NewPCG(1, 1))), func(message Message) bool {
+		return !slices.Contains([]Kind{KindLock, KindDecide, KindResolve, KindCleanup, KindFence, KindUpdateDirectory}, message.GetKind())
+	})
+}
+
 func TestEntryRoundTripsAndRefusesAnotherVersion(t *testing.T) {
-	entry, decoded := &Entry{Threshold: 99, Commands: drawMessages(rand.New(rand.NewPCG(1, 1)))}, &Entry{}
-	encoded := codec.Append(nil, entry)
-	if err := codec.Decode(encoded, decoded); err != nil || !reflect.DeepEqual(decoded, entry) {
-		t.Fatalf("error=%v decoded=%+v, expected %+v", err, decoded, entry)
+	var builder EntryBuilder
+	for _, command := range drawCommands() {
+		builder.AddCommand(command)
+	}
+	encoded := builder.Finish(99)
+	threshold, remaining, err := DecodeHeader(encoded)
+	if err != nil || threshold != 99 {
+		t.Fatalf("error=%v threshold=%d, expected 99", err, threshold)
+	}
+	var decoder CommandDecoder
+	for _, expected := range drawCommands() {
+		command, byteCount, err := decoder.DecodeCommand(remaining)
+		if err != nil || !slices.Equal(codec.Append(nil, command), codec.Append(nil, expected)) {
+			t.Fatalf("error=%v command=%+v, expected %+v", err, command, expected)
+		}
+		remaining = remaining[byteCount:]
 	}
 	encoded[0]++
-	if err := codec.Decode(encoded, &Entry{}); !errors.Is(err, codec.ErrMalformed) {
-		t.Fatalf("error=%v for version=%d, expected ErrMalformed", err, encoded[0])
+	if _, _, err := DecodeHeader(encoded); !errors.Is(err, codec.ErrMalformed) || len(remaining) > 0 {
+		t.Fatalf("error=%v for version=%d with remaining_bytes=%d, expected ErrMalformed and 0", err, encoded[0], len(remaining))
 	}
 }
 
@@ -176,9 +194,19 @@ func FuzzDecodeFrame(f *testing.F) {
 	})
 }
 
-func FuzzDecodeEntry(f *testing.F) {
-	for _, message := range drawMessages(rand.New(rand.NewPCG(1, 1))) {
-		f.Add(codec.Append(nil, &Entry{Commands: []Message{message}}))
+func FuzzDecodeCommand(f *testing.F) {
+	for _, command := range drawCommands() {
+		f.Add(codec.Append([]byte{byte(command.GetKind())}, command))
 	}
-	f.Fuzz(func(t *testing.T, input []byte) { codectest.CheckDecoder(t, input, func() *Entry { return &Entry{} }) })
+	var reused CommandDecoder
+	f.Fuzz(func(t *testing.T, input []byte) {
+		expected, byteCount, err := new(CommandDecoder).DecodeCommand(input)
+		if err != nil {
+			return
+		}
+		actual, _, err := reused.DecodeCommand(input[:byteCount])
+		if err != nil || !slices.Equal(codec.Append(nil, actual), codec.Append(nil, expected)) {
+			t.Fatalf("a reused decoder returned error=%v command=%+v, expected %+v", err, actual, expected)
+		}
+	})
 }

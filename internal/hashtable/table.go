@@ -1,0 +1,111 @@
+// Package hashtable is an open-addressing hash table for the transaction path.
+// A lookup reads one cache line where a Go map reads three, and the caller
+// supplies the hash, so a deletion does not read the key again. A Table belongs
+// to one goroutine.
+package hashtable
+
+import (
+	"iter"
+	"math/bits"
+)
+
+const minSlotCount = 8
+
+type slot[V any] struct {
+	// hash is zero in an empty slot.
+	hash  uint64
+	value V
+}
+
+// Table holds values by a well-mixed hash. The zero Table is empty. A pointer to
+// a value is valid until the next Insert or Delete.
+type Table[V any] struct {
+	slots []slot[V]
+	count int
+	shift uint8
+}
+
+// Count returns the number of values.
+func (t *Table[V]) Count() int { return t.count }
+
+func (t *Table[V]) getNext(index uint64) uint64 { return (index + 1) & uint64(len(t.slots)-1) }
+
+func (t *Table[V]) findIndex(hash uint64, matches func(*V) bool) (uint64, bool) {
+	if t.count == 0 {
+		return 0, false
+	}
+	hash |= 1
+	for index := hash >> t.shift; t.slots[index].hash != 0; index = t.getNext(index) {
+		if s := &t.slots[index]; s.hash == hash && matches(&s.value) {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+// Find returns the value with the hash that matches, or nil.
+func (t *Table[V]) Find(hash uint64, matches func(*V) bool) *V {
+	if index, found := t.findIndex(hash, matches); found {
+		return &t.slots[index].value
+	}
+	return nil
+}
+
+// Insert adds a value that is absent.
+func (t *Table[V]) Insert(hash uint64, value V) *V {
+	if 2*t.count >= len(t.slots) {
+		t.resize(max(minSlotCount, 2*len(t.slots)))
+	}
+	t.count++
+	return t.place(slot[V]{hash: hash | 1, value: value})
+}
+
+func (t *Table[V]) place(s slot[V]) *V {
+	index := s.hash >> t.shift
+	for t.slots[index].hash != 0 {
+		index = t.getNext(index)
+	}
+	t.slots[index] = s
+	return &t.slots[index].value
+}
+
+func (t *Table[V]) resize(slotCount int) {
+	previous := t.slots
+	t.slots, t.shift = make([]slot[V], slotCount), uint8(64-bits.TrailingZeros(uint(slotCount)))
+	for _, s := range previous {
+		if s.hash != 0 {
+			t.place(s)
+		}
+	}
+}
+
+// Delete removes the value with the hash that matches, if any.
+func (t *Table[V]) Delete(hash uint64, matches func(*V) bool) {
+	gap, found := t.findIndex(hash, matches)
+	if !found {
+		return
+	}
+	// Later slots of the probe sequence move up, so no tombstone is needed.
+	mask := uint64(len(t.slots) - 1)
+	for index := t.getNext(gap); t.slots[index].hash != 0; index = t.getNext(index) {
+		if home := t.slots[index].hash >> t.shift; (index-home)&mask >= (index-gap)&mask {
+			t.slots[gap], gap = t.slots[index], index
+		}
+	}
+	t.slots[gap] = slot[V]{}
+	// Shrinking after a burst keeps the table within the cache.
+	if t.count--; len(t.slots) > 8*minSlotCount && 16*t.count < len(t.slots) {
+		t.resize(len(t.slots) / 2)
+	}
+}
+
+// IterateValues yields the values in no particular order. The table must not change meanwhile.
+func (t *Table[V]) IterateValues() iter.Seq[*V] {
+	return func(yield func(*V) bool) {
+		for index := range t.slots {
+			if t.slots[index].hash != 0 && !yield(&t.slots[index].value) {
+				return
+			}
+		}
+	}
+}

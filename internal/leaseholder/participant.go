@@ -1,0 +1,78 @@
+package leaseholder
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/locktable"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+// participant is the leaseholder's view of one transaction.
+type participant struct {
+	locktable.Owner
+	position int // in participantOrder
+	since    time.Duration
+	// prepares are the accepted Prepares, proposed or applied. firstPrepare backs
+	// the usual single one.
+	prepares     []acceptedPrepare
+	firstPrepare [1]acceptedPrepare
+	maxSequence  wire.Sequence
+	// closed is set once a command that leaves a receipt is proposed, and
+	// resolving once one that releases the locks is.
+	closed, resolving bool
+	// useCount counts the proposed commands and current requests of the transaction.
+	useCount int
+	waiting  []*request
+	staleness
+}
+
+type acceptedPrepare struct {
+	sequence wire.Sequence
+	stamp    hlc.Timestamp
+}
+
+func (l *Leaseholder) findParticipant(id kv.TransactionID) *participant {
+	if found := l.participants.Find(id.Hash(), func(p **participant) bool { return (*p).Transaction.ID == id }); found != nil {
+		return *found
+	}
+	return nil
+}
+
+func (l *Leaseholder) getParticipant(transaction *wire.Transaction) *participant {
+	p := l.findParticipant(transaction.ID)
+	if p == nil {
+		p = l.freeParticipants.Take()
+		p.Transaction, p.position, p.since, p.prepares = *transaction, len(l.participantOrder), l.Context.Now, p.firstPrepare[:0]
+		l.participants.Insert(transaction.ID.Hash(), p)
+		l.participantOrder = append(l.participantOrder, p)
+	}
+	return p
+}
+
+// release ends one use of p, and frees p if the group holds nothing of it.
+func (l *Leaseholder) release(p *participant) {
+	p.useCount--
+	if p.useCount > 0 || p.CountLocks() > 0 || l.state.HasTransaction(p.Transaction.ID) {
+		return
+	}
+	last := len(l.participantOrder) - 1
+	l.participantOrder[p.position], l.participantOrder[last].position = l.participantOrder[last], p.position
+	l.participantOrder[last] = nil
+	l.participantOrder = l.participantOrder[:last]
+	l.participants.Delete(p.Transaction.ID.Hash(), func(other **participant) bool { return *other == p })
+	l.cancelRecovery(p)
+	*p = participant{}
+	l.freeParticipants.Free(p)
+}
+
+// markResolving records the outcome of the first command that releases the locks.
+func (p *participant) markResolving(isCommit bool) {
+	if !p.resolving && isCommit {
+		p.Fate = locktable.FateCommitting
+	} else if !p.resolving {
+		p.Fate = locktable.FateAborting
+	}
+	p.resolving = true
+}

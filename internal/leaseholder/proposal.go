@@ -1,0 +1,116 @@
+package leaseholder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/locktable"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+// targetEntryBytes is the size at which an entry is proposed without waiting for
+// the end of the batch of events.
+const targetEntryBytes = 512 << 10
+
+// proposal is what the leaseholder does when one entry is applied.
+type proposal struct {
+	commands   []proposedCommand
+	responses  []response
+	answers    []wire.Answer
+	proposedAt time.Duration
+	// isDue is unset while the entry has only commands that nobody waits for.
+	// Those share a later entry, or are proposed by the next sweep.
+	isDue     bool
+	onApplied []func(time.Duration)
+}
+
+type proposedCommand struct {
+	participant   *participant
+	releasesLocks bool
+}
+
+// response is sent when its entry is applied. If message is nil, it is computed
+// from request and the applied state.
+type response struct {
+	caller           eventloop.Caller
+	message, request wire.Message
+}
+
+// addCommand adds a transaction's command to the next entry, without making that due.
+func (l *Leaseholder) addCommand(p *participant, command wire.Message, releasesLocks bool) {
+	p.useCount++
+	l.entry.AddCommand(command)
+	l.next.commands = append(l.next.commands, proposedCommand{participant: p, releasesLocks: releasesLocks})
+}
+
+// respondAfterApply sends a response once every command so far is applied.
+func (l *Leaseholder) respondAfterApply(r response) {
+	target := l.next
+	if l.entry.IsEmpty() && len(l.proposed) > 0 {
+		target = l.proposed[len(l.proposed)-1]
+	} else {
+		l.next.isDue = true
+	}
+	target.responses = append(target.responses, r)
+	if !l.entry.IsEmpty() && l.entry.CountBytes() >= targetEntryBytes {
+		l.Flush()
+	}
+}
+
+// expedite makes the next entry due if it has any command.
+func (l *Leaseholder) expedite() { l.next.isDue = l.next.isDue || !l.entry.IsEmpty() }
+
+// MeasureConsensus proposes an entry and reports the time until it is applied.
+func (l *Leaseholder) MeasureConsensus(done func(time.Duration)) {
+	l.next.onApplied = append(l.next.onApplied, done)
+	l.next.isDue = true
+}
+
+// Flush proposes the collected commands as one entry, if it is due.
+func (l *Leaseholder) Flush() {
+	proposed := l.next
+	if !proposed.isDue {
+		return
+	}
+	proposed.proposedAt = l.Context.ReadMonotonic()
+	l.proposed, l.next = append(l.proposed, proposed), l.freeProposals.Take()
+	l.Context.Metrics.Count(metrics.EntryProposed)
+	data := l.entry.Finish(l.Context.Clock.Now())
+	l.replica.Propose(data, slices.Clone(proposed.answers))
+	// With thousands of groups, only a busy one is worth a buffer.
+	if cap(data) > targetEntryBytes || (cap(data) > maxIdleBufferBytes && len(l.proposed) == 1) {
+		l.entry = wire.EntryBuilder{}
+	}
+}
+
+const maxIdleBufferBytes = 4 << 10
+
+// ObserveApplied follows the application of the oldest proposed entry.
+func (l *Leaseholder) ObserveApplied() {
+	applied := l.proposed[0]
+	l.proposed = slices.Delete(l.proposed, 0, 1)
+	elapsed := l.Context.ReadMonotonic() - applied.proposedAt
+	l.Context.Metrics.Observe(metrics.StageConsensus, elapsed)
+	for _, command := range applied.commands {
+		p := command.participant
+		if command.releasesLocks {
+			l.locks.Release(&p.Owner, p.Fate == locktable.FateCommitting)
+			p.prepares, p.resolving = nil, false
+		}
+		l.release(p)
+	}
+	for _, r := range applied.responses {
+		if r.message == nil {
+			r.message = l.answerFromState(r.request)
+		}
+		l.Context.Respond(r.caller, r.message)
+	}
+	for _, done := range applied.onApplied {
+		done(elapsed)
+	}
+	clear(applied.responses)
+	*applied = proposal{commands: applied.commands[:0], responses: applied.responses[:0], answers: applied.answers[:0]}
+	l.freeProposals.Free(applied)
+}
