@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,9 @@ const (
 	// tickInterval is the resolution of timers while a loop has any.
 	tickInterval = 10 * time.Millisecond
 	idleSleep    = time.Hour
+	// maxDeferral is how long a message that nothing waits for may wait for a frame
+	// that is sent anyway.
+	maxDeferral = 20 * time.Millisecond
 	// targetFrameBytes is the size at which a frame is sent before the end of a batch.
 	targetFrameBytes = 256 << 10
 )
@@ -46,6 +50,9 @@ type outgoingFrame struct {
 	to     kv.NodeID
 	lane   int
 	phases framePhases
+	// dueAt is in the future while the frame has only deferrable messages.
+	dueAt     time.Duration
+	isPending bool
 }
 
 // loop handles events in batches. All that a batch sends to one node shares a
@@ -150,6 +157,9 @@ func (l *loop) run() time.Duration {
 	l.emit()
 	dueAt := l.machine.finishBatch()
 	l.emit()
+	if len(l.pendingFrames) > 0 {
+		dueAt = min(dueAt, l.context.Now+tickInterval)
+	}
 	finishedAt := l.context.ReadMonotonic()
 	l.context.Metrics.Observe(metrics.StageEventBatch, finishedAt-l.context.Now)
 	return max(0, dueAt-finishedAt)
@@ -194,7 +204,13 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	frame := l.getFrame(to, &l.outgoing)
 	if len(frame.Buffer()) == 0 {
 		frame.Reset(append(frame.Buffer(), make([]byte, wire.FrameHeaderBytes)...))
-		l.pendingFrames = append(l.pendingFrames, frame)
+		frame.dueAt = l.context.Now + maxDeferral
+	}
+	if !envelope.Body.GetKind().IsDeferrable() {
+		frame.dueAt = 0
+	}
+	if !frame.isPending {
+		frame.isPending, l.pendingFrames = true, append(l.pendingFrames, frame)
 	}
 	l.outgoing.Code(&frame.Codec)
 	frame.phases.addMessage(envelope.Body.GetKind())
@@ -246,10 +262,12 @@ func (l *loop) emit() {
 		l.needsSync = false
 		l.node.environment.RequestLogSync()
 	}
-	for _, frame := range l.pendingFrames {
-		l.sendFrame(frame)
-	}
-	l.pendingFrames = l.pendingFrames[:0]
+	l.pendingFrames = slices.DeleteFunc(l.pendingFrames, func(frame *outgoingFrame) bool {
+		if frame.isPending = frame.dueAt > l.context.Now; !frame.isPending {
+			l.sendFrame(frame)
+		}
+		return !frame.isPending
+	})
 	if len(l.siblings) > 0 {
 		l.node.distribute(l.siblings)
 		clear(l.siblings)

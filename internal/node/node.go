@@ -72,7 +72,7 @@ type Config struct {
 	// RetainedLogBytes bounds the entries kept in memory for lagging followers.
 	RetainedLogBytes   int
 	SnapshotChunkBytes int
-	// MaxActiveRequests is the number of unanswered requests at which new ones are refused.
+	// MaxActiveRequests is the highest admission limit, in unanswered requests.
 	MaxActiveRequests int
 	// OnDataLoss is called once if a peer proves that the disk was rolled back, or
 	// if the node is retired. The node is silent from then on.
@@ -114,6 +114,7 @@ type Node struct {
 	isSilenced      atomic.Bool
 	sendFilter      atomic.Pointer[SendFilter]
 	admission       admission
+	requestSerial   atomic.Uint64
 	receiveBuffers  sync.Pool
 }
 
@@ -135,6 +136,7 @@ func Open(config Config) (*Node, error) {
 	n.run = wire.Run{Incarnation: stored.incarnation, ID: rand.New(rand.NewPCG(config.Seed, uint64(stored.incarnation))).Uint64() | 1}
 	n.clock = hlc.NewClock(uint32(n.id), n.environment.ReadMonotonic)
 	n.directory.Store(cached)
+	n.admission.start(config.MaxActiveRequests)
 	n.receiveBuffers.New = func() any { return new([]wire.Envelope) }
 	for _, group := range cached.Groups {
 		n.shardOfGroup = append(n.shardOfGroup, uint8(cached.GetStripe(group.ID)%config.ShardCount))

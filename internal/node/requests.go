@@ -2,23 +2,12 @@ package node
 
 import (
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/coordinator"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
-	"github.com/lemonfield-pay/parakv/internal/metrics"
 )
-
-// maxActiveBytes is the size of unanswered requests at which new ones are refused.
-const maxActiveBytes = 256 << 20
-
-// admission counts the requests that are submitted and not answered.
-type admission struct {
-	requestCount, byteCount atomic.Int64
-	serial                  atomic.Uint64
-}
 
 // IsReady reports whether the node serves requests: it has set its clock from a
 // peer, which also found no rollback of its disk.
@@ -62,7 +51,7 @@ func (n *Node) CreateTransactionID(request *parakvv1.CreateTransactionIdRequest)
 
 func (n *Node) makeTransactionID(recordKey []byte, timeout time.Duration) []byte {
 	var source rand.PCG
-	source.Seed(n.run.ID, n.admission.serial.Add(1))
+	source.Seed(n.run.ID, n.requestSerial.Add(1))
 	return parakvv1.TransactionID{
 		ClusterID: n.GetDirectory().ClusterID, NodeID: uint32(n.id), Incarnation: n.run.Incarnation,
 		DeadlineMicroseconds: n.clock.Peek().Add(timeout).Microseconds(), Nonce: source.Uint64(), RecordKey: recordKey,
@@ -75,9 +64,9 @@ func (n *Node) makeTransactionID(recordKey []byte, timeout time.Duration) []byte
 func (n *Node) Submit(request *parakvv1.Request, respond func(*parakvv1.Response)) {
 	byteCount := int64(request.SizeVT())
 	activeCount, activeBytes := n.admission.requestCount.Add(1), n.admission.byteCount.Add(byteCount)
+	submittedAt := n.environment.ReadMonotonic()
 	answer := func(response *parakvv1.Response) {
-		n.admission.requestCount.Add(-1)
-		n.admission.byteCount.Add(-byteCount)
+		n.admission.observeResponse(response, byteCount, submittedAt, n.environment.ReadMonotonic)
 		response.RequestId = request.RequestId
 		respond(response)
 	}
@@ -96,26 +85,8 @@ func (n *Node) Submit(request *parakvv1.Request, respond func(*parakvv1.Response
 	// The coordinator reports a malformed ID; any shard serves for that.
 	id, err := parakvv1.DecodeTransactionID(transactionID)
 	if err != nil {
-		id.Nonce = n.admission.serial.Add(1)
+		id.Nonce = n.requestSerial.Add(1)
 	}
-	s, deadline := n.getCoordinatorShard(id.Nonce), n.environment.ReadMonotonic()+timeout
+	s, deadline := n.getCoordinatorShard(id.Nonce), submittedAt+timeout
 	s.post(func() { s.coordinator.Submit(request, transactionID, deadline, answer) })
-}
-
-// admit sheds new work before it takes a lock. The later steps of a transaction
-// always pass, and outcome queries pass for longer, because both release locks.
-func (n *Node) admit(request *parakvv1.Request, activeCount, activeBytes int64) *parakvv1.Error {
-	if !n.IsReady() {
-		return n.newNotReadyError()
-	}
-	limit := int64(n.config.MaxActiveRequests)
-	if request.GetGetOutcome() != nil {
-		limit *= 2
-	}
-	if step := request.GetStep(); (step != nil && step.Begin == nil) || (activeCount <= limit && activeBytes <= maxActiveBytes) {
-		return nil
-	}
-	n.config.Metrics.Count(metrics.RequestShed)
-	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d is overloaded: it has %d requests of %d bytes; the limits are %d and %d",
-		n.id, activeCount, activeBytes, limit, maxActiveBytes)
 }

@@ -81,6 +81,9 @@ func (k Kind) IsForReplica() bool { return k < KindRedirect }
 // IsResponse reports whether the message answers the call Envelope.CallID.
 func (k Kind) IsResponse() bool { return k >= KindRedirect && k < KindPush }
 
+// IsDeferrable reports whether only the deletion of a record waits for the message.
+func (k Kind) IsDeferrable() bool { return k == KindDone || k == KindCleanup }
+
 var constructors [256]func() Message
 
 func register[T any, P interface {

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+)
+
+const (
+	// maxActiveBytes is the size of unanswered requests at which new ones are refused.
+	maxActiveBytes = 256 << 20
+	// admissionInterval is how often the limit is adjusted.
+	admissionInterval = 200 * time.Millisecond
+	// congestedLatency is the commit latency that shows a standing queue, if no
+	// commit of two intervals in a row was faster. A failover does not cause that.
+	congestedLatency = 300 * time.Millisecond
+	minActiveLimit   = 64
+)
+
+// admission limits the requests that are submitted and not answered. A fixed
+// limit cannot fit both a burst on an idle cluster and a slow cluster, so under
+// congestion the limit drops to what the node answers in congestedLatency.
+type admission struct {
+	requestCount, byteCount atomic.Int64
+	limit                   atomic.Int64
+	// answeredCount and minCommitLatency cover the current interval.
+	answeredCount, minCommitLatency atomic.Int64
+
+	// The control loop owns the remaining fields.
+	maxLimit       int64
+	intervalStart  time.Duration
+	congestedCount int
+}
+
+func (a *admission) start(maxLimit int) {
+	a.maxLimit = int64(maxLimit)
+	a.limit.Store(a.maxLimit)
+	a.minCommitLatency.Store(math.MaxInt64)
+}
+
+func (a *admission) observeResponse(response *parakvv1.Response, byteCount int64, submittedAt time.Duration, readMonotonic func() time.Duration) {
+	a.requestCount.Add(-1)
+	a.byteCount.Add(-byteCount)
+	if response.GetError() == nil {
+		a.answeredCount.Add(1)
+	}
+	if response.GetCommitBatch() != nil || response.GetStep().GetCommit() != nil {
+		// A lost race keeps a slightly higher minimum.
+		if latency := int64(readMonotonic() - submittedAt); latency < a.minCommitLatency.Load() {
+			a.minCommitLatency.Store(latency)
+		}
+	}
+}
+
+func (a *admission) adjustLimit(now time.Duration) {
+	elapsed := now - a.intervalStart
+	if elapsed < admissionInterval {
+		return
+	}
+	a.intervalStart = now
+	answeredCount, minLatency := a.answeredCount.Swap(0), time.Duration(a.minCommitLatency.Swap(math.MaxInt64))
+	limit := a.limit.Load()
+	if minLatency > congestedLatency && minLatency != math.MaxInt64 {
+		if a.congestedCount++; a.congestedCount >= 2 {
+			limit = min(limit, max(minActiveLimit, answeredCount*int64(congestedLatency)/int64(elapsed)))
+		}
+	} else {
+		a.congestedCount = 0
+		limit += limit/8 + 1
+	}
+	a.limit.Store(min(limit, a.maxLimit))
+}
+
+// admit sheds new work before it takes a lock. The later steps of a transaction
+// always pass, and outcome queries pass for longer, because both release locks.
+func (n *Node) admit(request *parakvv1.Request, activeCount, activeBytes int64) *parakvv1.Error {
+	if !n.IsReady() {
+		return n.newNotReadyError()
+	}
+	limit := n.admission.limit.Load()
+	if request.GetGetOutcome() != nil {
+		limit = 2 * n.admission.maxLimit
+	}
+	if step := request.GetStep(); (step != nil && step.Begin == nil) || (activeCount <= limit && activeBytes <= maxActiveBytes) {
+		return nil
+	}
+	n.config.Metrics.Count(metrics.RequestShed)
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d is overloaded: it has %d requests of %d bytes; the limits are %d and %d",
+		n.id, activeCount, activeBytes, limit, maxActiveBytes)
+}
