@@ -107,7 +107,7 @@ func TestReceiptLastsUntilTheThresholdPassesTheDeadline(t *testing.T) {
 }
 
 func TestOnlyTheFirstUpdateToTheNextDirectoryVersionApplies(t *testing.T) {
-	state := New(nil)
+	state := New(NewWorkspace(nil, nil))
 	applyCommands(state,
 		&wire.UpdateDirectory{Version: 3, Directory: []byte("early")},
 		&wire.UpdateDirectory{Version: 2, Directory: []byte("first")},

@@ -1,8 +1,8 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -58,7 +58,7 @@ func replayRecords(t *testing.T, loader *Loader, records ...*logRecord) {
 func TestCheckpointAndLogRecordRoundTripAndRefuseAnotherVersion(t *testing.T) {
 	for original, decoded := range map[codec.Value]codec.Value{makeCheckpoint(): newEmptyCheckpoint(), makeRecord(4, 11, 13): &logRecord{}} {
 		encoded := codec.Append(nil, original)
-		if err := codec.Decode(encoded, decoded); err != nil || !reflect.DeepEqual(decoded, original) {
+		if err := codec.Decode(encoded, decoded); err != nil || !bytes.Equal(codec.Append(nil, decoded), encoded) {
 			t.Errorf("error=%v decoded=%+v, expected %+v", err, decoded, original)
 		}
 		encoded[0]++

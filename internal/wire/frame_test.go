@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
-	"github.com/lemonfield-pay/parakv/internal/codec/codectest"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 

@@ -68,6 +68,7 @@ func TestRacingRecoveriesReachOneOutcome(t *testing.T) {
 
 	slowQuery.releaseMessages()
 	requireEqual(s, "commit_timestamp", first.requireOutcome(outcomeCommitted), recoveredAt)
+	s.awaitEvent("write_fenced")
 	s.requireEventCount("write_fenced", 1)
 	s.requireBalances(90, 110)
 }
