@@ -13,6 +13,9 @@ const (
 	sweepInterval = 20 * time.Millisecond
 	// watchDelay is the age of a transaction from which its coordinator is watched.
 	watchDelay = 50 * time.Millisecond
+	// recordWatchDelay replaces it for a record without locks, which normally waits
+	// for deferred resolutions.
+	recordWatchDelay = 300 * time.Millisecond
 	// While a request waits for a transaction, it is pushed at half its age, within
 	// these bounds. Heartbeats, not pushes, detect a coordinator that has failed.
 	urgentPushInterval = 100 * time.Millisecond
@@ -95,7 +98,7 @@ func (l *Leaseholder) Tick() {
 	})
 	l.locks.RetryWoken()
 	for _, p := range l.participantOrder {
-		if now-p.since >= watchDelay {
+		if age := now - p.since; age >= recordWatchDelay || (age >= watchDelay && (p.CountLocks() > 0 || p.isOverdue)) {
 			l.checkCoordinator(p)
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	wallSampleLifetime = 3 * reportInterval
 	// wallTolerance is how far cluster time may lead wall time before it slows.
 	wallTolerance = 50 * time.Millisecond
+	// maxPhaseStep is the most that one heartbeat interval is changed to align it.
+	maxPhaseStep = 2 * time.Millisecond
 	// retardPerHeartbeat slows cluster time by 1%.
 	retardPerHeartbeat = heartbeatInterval / 100
 )
@@ -101,7 +103,10 @@ func (t *Tracker) SetDirectory(d *directory.Directory) { t.directory = d }
 func (t *Tracker) Tick(now time.Duration) time.Duration {
 	changed := false
 	if now >= t.nextHeartbeatAt {
-		t.nextHeartbeatAt = now + heartbeatInterval
+		// All nodes send at the same cluster time, so an idle node wakes up once for
+		// its peers' heartbeats instead of once for each.
+		phase := (time.Duration(t.config.Clock.Peek().Microseconds())*time.Microsecond + heartbeatInterval/2) % heartbeatInterval
+		t.nextHeartbeatAt = now + heartbeatInterval - min(max(phase-heartbeatInterval/2, -maxPhaseStep), maxPhaseStep)
 		t.followWallClocks(now, retardPerHeartbeat)
 		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
 		changed = t.sendHeartbeats(now)
@@ -135,9 +140,14 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 		}
 	}
 	for p := range t.iteratePeers() {
-		if !p.isMonitored(now) {
+		isMonitored, hasSentData := p.isMonitored(now), p.hasSentData.Swap(false)
+		p.isQuiet.Store(isMonitored && !hasSentData)
+		if !isMonitored {
 			p.unansweredSince = 0
 			p.suspected.Store(false)
+			continue
+		}
+		if hasSentData && p.replicaCount.Load() == 0 && p.unansweredSince == 0 && p.hasReplied(now, busyWatchInterval) && !p.suspected.Load() {
 			continue
 		}
 		if p.unansweredSince == 0 {

@@ -34,6 +34,9 @@ const (
 	ceilingStep = 300 * time.Millisecond
 	// suspicionTimeout is how long a heartbeat may stay unanswered.
 	suspicionTimeout = 250 * time.Millisecond
+	// busyWatchInterval is the period of heartbeats to a watched node that keeps
+	// sending data. They only have to detect that it does not receive.
+	busyWatchInterval = 500 * time.Millisecond
 	// watchDuration is how long heartbeats continue after a call of Watch.
 	watchDuration = 2 * time.Second
 	// stallTimeout is how long a log sync may take before the node goes silent.
@@ -71,8 +74,11 @@ type peer struct {
 	replicaCount atomic.Int32
 	watchedUntil atomic.Int64
 	suspected    atomic.Bool
-	verified     atomic.Bool
-	incarnation  atomic.Uint32
+	// hasSentData is set by a frame from a shard of the peer. isQuiet is set while
+	// the peer is monitored and a heartbeat interval passed without one.
+	hasSentData, isQuiet atomic.Bool
+	verified             atomic.Bool
+	incarnation          atomic.Uint32
 	// promisedEpoch is the epoch of this node's promise to the peer, or zero.
 	promisedEpoch atomic.Uint64
 	support       atomic.Pointer[Support]
@@ -160,6 +166,9 @@ func (t *Tracker) Watch(node kv.NodeID, now time.Duration) bool {
 // nobody watches is not suspected.
 func (t *Tracker) IsSuspected(node kv.NodeID) bool { return t.getPeer(node).suspected.Load() }
 
+// IsQuiet reports whether a watched node has sent nothing but heartbeats lately.
+func (t *Tracker) IsQuiet(node kv.NodeID) bool { return t.getPeer(node).isQuiet.Load() }
+
 // IsVerified reports whether node has confirmed that it never saw this node's
 // log reach further than it does now. Raft messages pass only then.
 func (t *Tracker) IsVerified(node kv.NodeID) bool { return t.getPeer(node).verified.Load() }
@@ -190,9 +199,14 @@ func (t *Tracker) GetSupport(node kv.NodeID) Support {
 func (t *Tracker) GetDurableCeiling() hlc.Timestamp { return hlc.Timestamp(t.durableCeiling.Load()) }
 
 // ObserveFrame takes the sender's clock and log position from a frame.
-func (t *Tracker) ObserveFrame(from kv.NodeID, header wire.FrameHeader) {
+// hasData is set unless the frame is for the control loop.
+func (t *Tracker) ObserveFrame(from kv.NodeID, header wire.FrameHeader, hasData bool) {
 	t.config.Clock.Observe(header.Clock)
-	if p := t.getPeer(from); p.runID.Load() == header.RunID && p.logPosition.Load() < header.LogPosition {
+	p := t.getPeer(from)
+	if hasData && !p.hasSentData.Load() {
+		p.hasSentData.Store(true)
+	}
+	if p.runID.Load() == header.RunID && p.logPosition.Load() < header.LogPosition {
 		p.logPosition.Store(header.LogPosition)
 	}
 }

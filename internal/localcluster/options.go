@@ -87,13 +87,21 @@ func (o Options) checkFixedOptions(stored Options) error {
 	)
 }
 
+const maxBatchInterval = 5 * time.Millisecond
+
 // listSharedArguments returns the `node start` flags that all nodes have in common.
 func (o Options) listSharedArguments() []string {
 	// The nodes share one memory budget, within bounds that keep each node useful.
 	const mebibyte = 1 << 20
 	cacheBytes := min(max(4096/o.NodeCount, 32), 512) * mebibyte
 	memtableBytes := min(max(1536/o.NodeCount, 16), 128) * mebibyte
+	// Nodes that have fewer than two cores each must batch instead of waking each other.
+	var batchInterval time.Duration
+	if coreCount := runtime.GOMAXPROCS(0); 2*o.NodeCount > coreCount {
+		batchInterval = min(time.Millisecond*time.Duration(o.NodeCount)/time.Duration(coreCount), maxBatchInterval)
+	}
 	return slices.Concat([]string{
+		"--batch-interval=" + batchInterval.String(),
 		"--zone-delay=" + o.ZoneDelay.String(),
 		"--zone-jitter=" + o.ZoneJitter.String(),
 		"--enable-fault-injection=" + strconv.FormatBool(o.EnableFaultInjection),

@@ -48,7 +48,6 @@ type inbox struct {
 type outgoingFrame struct {
 	codec.Codec
 	to     kv.NodeID
-	lane   int
 	phases framePhases
 	// dueAt is in the future while the frame has only deferrable messages.
 	dueAt     time.Duration
@@ -70,7 +69,7 @@ type loop struct {
 	spare inbox
 	// own holds messages for this loop, and siblings those for the node's other loops.
 	own, siblings []wire.Envelope
-	// frames is indexed by node ID and lane, and pendingFrames lists those that are not empty.
+	// frames is indexed by node ID, and pendingFrames lists those that are not empty.
 	frames        []*outgoingFrame
 	pendingFrames []*outgoingFrame
 	// outgoing keeps the envelope that is being sent from escaping to the heap.
@@ -201,7 +200,7 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	if l.context.Directory.FindNode(to) == nil {
 		return // The node has no known address until a newer directory arrives.
 	}
-	frame := l.getFrame(to, &l.outgoing)
+	frame := l.getFrame(to)
 	if len(frame.Buffer()) == 0 {
 		frame.Reset(append(frame.Buffer(), make([]byte, wire.FrameHeaderBytes)...))
 		frame.dueAt = l.context.Now + maxDeferral
@@ -219,22 +218,14 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	}
 }
 
-func (l *loop) getFrame(to kv.NodeID, envelope *wire.Envelope) *outgoingFrame {
-	lane, shardCount := ControlLane, len(l.node.shards)
-	if l != l.node.control.loop {
-		lane = 1
-		if target := l.node.findLoop(envelope); target != nil {
-			lane += target.context.LoopIndex % shardCount
-		}
+func (l *loop) getFrame(to kv.NodeID) *outgoingFrame {
+	if int(to) >= len(l.frames) {
+		l.frames = append(l.frames, make([]*outgoingFrame, int(to)+1-len(l.frames))...)
 	}
-	index := int(to)*(shardCount+1) + lane
-	if index >= len(l.frames) {
-		l.frames = append(l.frames, make([]*outgoingFrame, index+1-len(l.frames))...)
+	if l.frames[to] == nil {
+		l.frames[to] = &outgoingFrame{to: to}
 	}
-	if l.frames[index] == nil {
-		l.frames[index] = &outgoingFrame{to: to, lane: lane}
-	}
-	return l.frames[index]
+	return l.frames[to]
 }
 
 // sendFrame writes the header last, so that its clock covers every message.
@@ -247,7 +238,7 @@ func (l *loop) sendFrame(frame *outgoingFrame) {
 	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, LogPosition: l.node.durablePosition.Load()}
 	header.Code(&frame.Codec)
 	if !l.node.isSilenced.Load() {
-		l.node.environment.SendFrame(l.context.LoopIndex, frame.to, frame.lane, encoded)
+		l.node.environment.SendFrame(l.context.LoopIndex, frame.to, encoded)
 		l.context.Metrics.Count(metrics.FrameSent)
 		frame.phases.countFrame(l.context.Metrics)
 	}

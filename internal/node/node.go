@@ -32,9 +32,6 @@ import (
 // MaxShardCount is the most shard loops that a call ID can address.
 const MaxShardCount = 64
 
-// ControlLane is the lane of frames from a control loop.
-const ControlLane = 0
-
 // ErrDataLoss reports that the node has lost data that it acknowledged, so it
 // must not take part in the cluster under its node ID again.
 var ErrDataLoss = errors.New("the data directory has lost acknowledged data")
@@ -45,9 +42,8 @@ type Environment interface {
 	ReadMonotonic() time.Duration
 	ReadWallClock() time.Time
 	// SendFrame may lose, duplicate or reorder frames. frame is valid only during
-	// the call. lane is ControlLane, or one more than the index of the shard that
-	// handles the frame if the peer has as many shards as this node.
-	SendFrame(loop int, to kv.NodeID, lane int, frame []byte)
+	// the call. Most of a frame is for the peer's loop with the same index.
+	SendFrame(loop int, to kv.NodeID, frame []byte)
 	// WakeLoop asks for a call of RunLoop.
 	WakeLoop(loop int)
 	// RequestLogSync asks for a call of SyncLog that starts after this call.
@@ -244,7 +240,7 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 	buffer := n.receiveBuffers.Get().(*[]wire.Envelope)
 	header, envelopes, err := wire.DecodeFrame(from, frame, *buffer)
 	if err == nil {
-		n.liveness.ObserveFrame(from, header)
+		n.liveness.ObserveFrame(from, header, len(envelopes) > 0 && n.findLoop(&envelopes[0]) != n.control.loop)
 		n.distribute(envelopes)
 	}
 	clear(envelopes)

@@ -43,7 +43,7 @@ func (r Resolution) Start(context *eventloop.Context, callRouter *router.Router,
 	request := &wire.Resolve{ID: r.ID, CommitTimestamp: r.CommitTimestamp}
 	calls := make([]router.Call, len(groups))
 	for index, group := range groups {
-		calls[index] = router.Call{Group: group, Request: request, Deadline: context.Now + callTimeout, Handle: handle}
+		calls[index] = router.Call{Group: group, Request: request, Deadline: context.Now + callTimeout, Handle: handle, IsDeferred: true}
 		callRouter.Start(&calls[index])
 	}
 	handle(&wire.Done{})

@@ -16,6 +16,8 @@ import (
 const (
 	// watchDelay is how long a call is unanswered before its target is watched.
 	watchDelay = 50 * time.Millisecond
+	// deferredWatchDelay replaces it if the leaseholder may defer the answer.
+	deferredWatchDelay = 200 * time.Millisecond
 	// ResendInterval is how long a call is unanswered before it is sent again.
 	ResendInterval = time.Second
 	// relayResendInterval replaces ResendInterval for a relayed call, whose
@@ -41,6 +43,8 @@ type Call struct {
 	// Deadline is on the monotonic clock.
 	Deadline time.Duration
 	Handle   Handler
+	// IsDeferred is set if a healthy leaseholder may take tens of milliseconds to answer.
+	IsDeferred bool
 	// OnWaiting, if set, is called when the request starts to wait for a lock.
 	OnWaiting func()
 
@@ -224,11 +228,11 @@ func (r *Router) Tick() {
 		case call == nil:
 		case now >= call.Deadline || (call.target == 0 && r.IsUnavailable(call.Group)):
 			r.finish(call, nil)
-		case call.target == 0 || now-call.sentAt < watchDelay:
+		case call.target == 0 || now-call.sentAt < watchDelay || (call.IsDeferred && now-call.sentAt < deferredWatchDelay):
 		case r.context.Liveness.Watch(call.target, now) || r.isResendDue(call):
 			r.context.Metrics.Count(metrics.RequestResent)
 			r.send(call)
-		case !call.waiting:
+		case !call.waiting && r.context.Liveness.IsQuiet(call.target):
 			r.checkRoute(call.Group)
 		}
 	}

@@ -28,6 +28,7 @@ const (
 	// coresPerShard leaves cores for gRPC, the transport, the log and compactions.
 	coresPerShard        = 2
 	maxDefaultShardCount = 4
+	maxBatchInterval     = 20 * time.Millisecond
 	// maxMemtableBytes bounds the time of a flush and the memory of the write buffers.
 	maxMemtableBytes = 1 << 30
 )
@@ -52,7 +53,12 @@ type Config struct {
 	ZoneDelay, ZoneJitter time.Duration
 	EnableFaultInjection  bool
 	// ShardCount is the number of event loops. Zero is one per 2 usable cores, at most 4.
-	ShardCount    int
+	ShardCount int
+	// BatchInterval is the least average time between the batches of a loop. It is
+	// off by default, because it adds up to that much latency at each hop. Set it if
+	// nodes share cores: 2 ms more than halves the latency of 60 nodes on 32 cores
+	// (journal/event-loop.md).
+	BatchInterval time.Duration
 	CacheBytes    int64
 	MemtableBytes uint64
 	// FS wraps the disk for the store and the log, so a test can make it fail.
@@ -79,6 +85,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("--zone=%q must be non-empty UTF-8 text", c.Zone)
 	case c.ShardCount < 1 || c.ShardCount > node.MaxShardCount:
 		return fmt.Errorf("--shards=%d must be between 1 and %d", c.ShardCount, node.MaxShardCount)
+	case c.BatchInterval < 0 || c.BatchInterval > maxBatchInterval:
+		return fmt.Errorf("--batch-interval=%v must be between 0 and %v", c.BatchInterval, maxBatchInterval)
 	case c.CacheBytes < 0:
 		return fmt.Errorf("--cache-bytes=%d is negative", c.CacheBytes)
 	case c.MemtableBytes > maxMemtableBytes:

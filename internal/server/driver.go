@@ -22,6 +22,12 @@ import (
 // stopTimeout keeps a hung disk from holding up the exit of the process.
 const stopTimeout = 30 * time.Second
 
+// loopSpinTime is about the cost of a sleep and a wake-up.
+const loopSpinTime = 50 * time.Microsecond
+
+// controlLane carries the frames of the control loop. Lane i+1 carries those of shard i.
+const controlLane transport.Lane = 0
+
 var errStopTimeout = errors.New("the event loops did not stop")
 
 // driver runs one node on goroutines and is its node.Environment.
@@ -63,9 +69,11 @@ func openDriver(ctx context.Context, config Config, store *mvcc.Store, metricSet
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
 	err := catchStorageError(func() (err error) {
 		for index := range config.ShardCount + 2 {
-			var options poller.Options
-			if index < config.ShardCount {
-				options = poller.Options{SpinTime: tune("SPIN", 0), StepInterval: tune("PACE", 0)}
+			options := poller.Options{SpinTime: loopSpinTime, StepInterval: config.BatchInterval}
+			if index == config.ShardCount {
+				options = poller.Options{}
+			} else if index > config.ShardCount || config.BatchInterval > 0 {
+				options.SpinTime = 0
 			}
 			p, err := poller.New(options)
 			if err != nil {
@@ -103,7 +111,7 @@ func (d *driver) startLoops(lookupAddress func(*directory.Node) string) {
 		Pollers:   d.pollers[:d.node.CountLoops()],
 		LaneCount: d.node.CountLoops(),
 		FindReceivingLoop: func(lane transport.Lane) int {
-			if lane == node.ControlLane {
+			if lane == controlLane {
 				return d.config.ShardCount
 			}
 			return int(lane-1) % d.config.ShardCount
@@ -205,9 +213,10 @@ func (d *driver) ReadWallClock() time.Time {
 }
 
 // SendFrame implements node.Environment.
-func (d *driver) SendFrame(loop int, to kv.NodeID, lane int, frame []byte) {
+func (d *driver) SendFrame(loop int, to kv.NodeID, frame []byte) {
 	if peers := d.transport.Load(); peers != nil {
-		peers.Send(loop, to, transport.Lane(lane), frame)
+		// The control loop is the last, so it gets controlLane whatever the shard count.
+		peers.Send(loop, to, transport.Lane((loop+1)%d.node.CountLoops()), frame)
 	}
 }
 

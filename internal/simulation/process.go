@@ -185,9 +185,9 @@ func (p *process) ReadWallClock() time.Time {
 }
 
 // SendFrame implements node.Environment.
-func (p *process) SendFrame(_ int, to kv.NodeID, lane int, frame []byte) {
+func (p *process) SendFrame(loop int, to kv.NodeID, frame []byte) {
 	if p.allowOutput() {
-		p.cluster.Network.sendFrame(p, to, frame, lane == node.ControlLane)
+		p.cluster.Network.sendFrame(p, to, frame, loop == len(p.loops)-1)
 	}
 }
 

@@ -112,7 +112,9 @@ func (r *run) connectToCluster(ctx context.Context) (*parakvv1.GetClusterRespons
 // chooseClientCount returns a concurrency that keeps the coordinators in use
 // busy and stays below their admission limit.
 func (r *run) chooseClientCount(cluster *parakvv1.GetClusterResponse) int {
-	const clientsPerNode, maxClientCount, clientsPerHottestAccount = 256, 8192, 4
+	const clientsPerNode, maxClientCount, clientsPerHottestAccount = 512, 8192, 4
+	// With thousands of groups, nothing batches and the cluster is several times slower.
+	const manyGroups, maxClientCountForManyGroups = 1000, 2560
 	nodeCount := len(r.config.Endpoints)
 	if r.config.Discovery {
 		nodeCount = len(slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *parakvv1.NodeAddress) bool {
@@ -120,6 +122,9 @@ func (r *run) chooseClientCount(cluster *parakvv1.GetClusterResponse) int {
 		}))
 	}
 	clientCount := min(clientsPerNode*nodeCount, maxClientCount)
+	if cluster.GroupCount >= manyGroups {
+		clientCount = min(clientCount, maxClientCountForManyGroups)
+	}
 	if r.config.API == APIInteractive {
 		// Interactive transfers of one account run one at a time, so more clients
 		// would only wait in the queue of the busiest account until they time out.
