@@ -5,7 +5,7 @@ linters:
   settings:
     exhaustive:
       default-signifies-exhaustive: true
-      ignore-enum-types: "raftpb\\."
+      ignore-types: "raftpb\\."
   exclusions:
     presets: [std-error-handling]
 formatters:

@@ -122,12 +122,12 @@ func (t *transaction) runSteps() {
 		t.startStep(t.steps[0])
 	}
 	for len(t.steps) > 0 && t.phase == phaseEnded {
-		s := t.takeStep()
-		if s.isRollback {
+		switch s := t.takeStep(); {
+		case s.isRollback:
 			s.succeed(&parakvv1.TransactionStepResponse{})
-		} else if t.failure != nil {
+		case t.failure != nil:
 			s.respond.fail(t.failure)
-		} else {
+		default:
 			s.respond.fail(parakvv1.NewError(reasonAmbiguous, "transaction %v has already committed; the step was ignored", t.meta.ID))
 		}
 	}

@@ -16,10 +16,12 @@ const (
 	// recordWatchDelay replaces it for a record without locks, which normally waits
 	// for deferred resolutions.
 	recordWatchDelay = 300 * time.Millisecond
-	// While a request waits for a transaction, it is pushed at half its age, within
-	// these bounds. Heartbeats, not pushes, detect a coordinator that has failed.
-	urgentPushInterval = 100 * time.Millisecond
-	idlePushInterval   = time.Second
+	// A transaction is pushed at half its age, within these bounds, whether or not
+	// requests wait. Heartbeats, not pushes, detect a coordinator that has failed.
+	minPushInterval = 400 * time.Millisecond
+	maxPushInterval = time.Second
+	// retryInterval spaces wounds, and requests for a recovery that was undecidable.
+	retryInterval = 100 * time.Millisecond
 	// recoveryDelay lets the record's leaseholder resolve a stale transaction
 	// first, which saves a request from each of its other groups. It also applies
 	// if requests wait, so that readers add no messages after a coordinator fails.
@@ -49,7 +51,7 @@ func (l *Leaseholder) woundBlocker(r *request) {
 		return
 	}
 	p := l.findParticipant(blocker.Transaction.ID)
-	if !p.resolving && (p.woundedAt == 0 || l.Context.Now-p.woundedAt >= urgentPushInterval) {
+	if !p.resolving && (p.woundedAt == 0 || l.Context.Now-p.woundedAt >= retryInterval) {
 		p.woundedAt = l.Context.Now
 		l.push(p, r.blockedKey)
 	}
@@ -116,18 +118,16 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 	if p.staleSince == 0 && (hasRestarted || l.Context.Liveness.Watch(id.Coordinator(), now)) {
 		p.staleSince = now
 	}
-	hasWaiters := p.HasWaiters()
 	if p.staleSince == 0 {
-		silence := now - max(p.pushedAt, p.since)
-		if silence >= idlePushInterval || (hasWaiters && silence >= max(urgentPushInterval, (now-p.since)/2)) {
+		if now-max(p.pushedAt, p.since) >= min(max(minPushInterval, (now-p.since)/2), maxPushInterval) {
 			l.push(p, nil)
 		}
 		return
 	}
 	_, hasRecord := l.state.FindRecordStatus(id)
-	isDue := (hasWaiters && p.isOverdue) || hasRecord || now-p.staleSince >= recoveryDelay
+	isDue := p.isOverdue || hasRecord || now-p.staleSince >= recoveryDelay
 	if isDue && p.recovery == nil && now >= p.nextRecoveryAt {
-		l.requestRecovery(p, hasWaiters)
+		l.requestRecovery(p, p.HasWaiters())
 	}
 }
 
@@ -139,10 +139,10 @@ func (l *Leaseholder) requestRecovery(p *participant, isUrgent bool) {
 	l.Context.Metrics.Count(metrics.RecoveryRequested)
 	request := &wire.Recover{ID: id, RecordKey: p.Transaction.RecordKey, Urgent: isUrgent}
 	p.recovery = l.Router.Call(recordGroup, request, l.Context.Now+recoveryTimeout, func(response wire.Message) {
-		p.recovery, p.nextRecoveryAt = nil, l.Context.Now+idlePushInterval
+		p.recovery, p.nextRecoveryAt = nil, l.Context.Now+maxPushInterval
 		outcome, isFinal := response.(*wire.Outcome)
 		if !isFinal || outcome.Status == wire.StatusUnknown {
-			p.nextRecoveryAt = l.Context.Now + urgentPushInterval
+			p.nextRecoveryAt = l.Context.Now + retryInterval
 			return
 		}
 		// A committed record outlives all locks, so a lock of an expired transaction is aborted.

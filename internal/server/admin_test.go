@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -88,6 +89,14 @@ func TestIsolatedNodeFailsDefinitelyAndRecoversWhenHealed(t *testing.T) {
 		}
 		if getFailure(err).GetReason() != parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE {
 			return err
+		}
+		return nil
+	})
+	waitUntil(t, func() error {
+		stream := isolated.openMultiplex(t.Context())
+		_ = stream.Send(&parakvv1.RequestFrame{}) // Recv returns the status of the stream.
+		if _, err := stream.Recv(); err == nil {
+			return errors.New("the isolated node answered a ping, which keeps its clients")
 		}
 		return nil
 	})

@@ -72,6 +72,9 @@ func (m *requestStream) open(s *Server, d *driver, wakeSender func()) (release f
 		// The cluster time in a frame would be wrong.
 		return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node_id=%d has not set its clock from a peer yet", d.node.GetID()))
 	}
+	if d.node.IsIsolated() {
+		return nil, errIsolated
+	}
 	m.driver, m.wakeSender, m.transactions, m.capacityFreed.L = d, wakeSender, openTransactions{}, &m.mutex
 	stopFailing := context.AfterFunc(d.ctx, func() { m.fail(errNodeStopped) })
 	stopClosing := context.AfterFunc(s.draining, func() { m.closeAfterResponses(errShuttingDown) })
@@ -121,6 +124,9 @@ func (m *requestStream) isAtLimit() bool {
 // submitFrame submits the requests, or answers a ping. If mayWait is set, it
 // waits before each request while the stream is at a limit.
 func (m *requestStream) submitFrame(frame *parakvv1.RequestFrame, mayWait bool) {
+	if m.driver.node.IsIsolated() {
+		m.fail(errIsolated)
+	}
 	if len(frame.Requests) == 0 {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()

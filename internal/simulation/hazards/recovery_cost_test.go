@@ -65,7 +65,8 @@ func TestRecoveryCostIsTheSameFor50And500Readers(t *testing.T) {
 				reader.requireRows("bob=110")
 			}
 			requireBelow(s, "read_stall", s.cluster.Now()-startedAt, time.Second)
-			s.requireEventCount("push_sent", 1)
+			// The leaseholders of alice and bob each push once, with or without readers.
+			s.requireEventCount("push_sent", 2)
 			s.requireEventCount("recovery_started", 1)
 			s.requireEventCount("recovery_query_sent", 1)
 			// The leaseholders of alice and bob each ask at most once.
