@@ -56,7 +56,7 @@ rule fails that check, which shows that it has force.
 
 ## Findings
 
-No violation of the implemented protocol was found within the bounds, and each of the 47 rules has a counterexample when
+No violation of the implemented protocol was found within the bounds, and each of the 56 rules has a counterexample when
 it is omitted. Some rules matter for reasons that the code does not make obvious.
 
 - **The clock in the frame header is a safety mechanism on four kinds of message.** A follower's support ends in four
@@ -71,3 +71,36 @@ it is omitted. Some rules matter for reasons that the code does not make obvious
 - **Treating a lock of an expired transaction as aborted rests on four rules**: `listLockGroups`,
   `confirmAppliedResolve`, `cleanUpAfterResolution` and `retainRecordPastExpiry`. Without any one, a committed write is
   discarded, but only after the retention period, which is 24 hours by default. Tests with default settings cannot see it.
+
+## Direct acknowledgement
+
+A follower's answer to a Prepare came after the first three models, and the commit model still answered only at apply.
+
+**A fourth model instead of a larger commit model.** The commit model has no replicas, and adding three logs per group
+would multiply its 2.6 million states. So `spec/delegation` checks that an acknowledged entry survives, and the commit
+model assumes it: an entry may now be committed and acknowledged before it is applied. That adds 0.1% to 2.8% of states
+in the default configurations and no violation. The new orders are a Decide, Query or Inspect that reaches a leaseholder
+before it has applied the acknowledged write. They are safe because each is answered behind that write in the log.
+
+**The first version was too large.** Every node had unsynced state and could enter any term, and a Prepare could be
+proposed in the last term. Four reductions were made together, so their separate gains are unmeasured: only the local
+replica holds unsynced appends, only it enters a term without a leader, the applied configuration is never durable, and
+the last term has no Prepare.
+
+| Configuration | Before | After |
+|---|---|---|
+| 3 voters, 3 terms, 1 entry | 145,270 | 24,289 |
+| 3 voters, 2 terms, 3 entries | over 4 million | 527,937 |
+| 3 then 2 voters | 2,656,997 | 274,206 |
+| 3 then 4 voters, the learner local | over 4 million | 2,674,068 |
+
+**Findings.**
+
+- **"Same term" is four rules.** The delegation's term, the pending delegations, the synced index and a sync that ends
+  after the term did are checked in three functions, and each has its own counterexample. The last two need three terms.
+- **Two of four voters are unsafe only because of stale configurations.** Two nodes intersect every three of four, so the
+  limit of three voters looks unnecessary. But a follower that has not applied the promotion still elects with two of the
+  old three, and those can be the two that lack the entry.
+- **The check of `proposedVoters` is not needed for one change.** Two of at most three voters intersect every majority of
+  a configuration that differs by one node. The model therefore omits the check, and the property holds. The code keeps
+  it: sequences of changes are not modelled, and it costs one round trip only while a change is unapplied.

@@ -37,7 +37,6 @@ func (m *model) leavesReceipt(kind requestKind) bool {
 }
 
 func (s *system) applyLock(id writeID, stamp timestamp) {
-	s.history.observeLock(id, stamp)
 	s.lockStamps[id] = stamp
 	switch {
 	case s.protocol == oneEntryCommit:

@@ -33,17 +33,49 @@ func (s system) listLogSteps(id groupID, steps *stepList) {
 		s.listThresholdSteps(id, steps)
 		return
 	}
-	// Any prefix survives a leader change if it is applied before this step.
-	lost := s
-	lost.groups[id].proposed = [maxEntryCount]entry{}
-	steps.AddFault(lost.state, "group %d changes its leader and loses its proposed entries", id)
+	// Any prefix survives a leader change if it is applied before this step. The
+	// committed one always does: a new leader serves only after it has applied it.
+	if g.committedCount == 0 {
+		lost := s
+		lost.groups[id].proposed = [maxEntryCount]entry{}
+		steps.AddFault(lost.state, "group %d changes its leader and loses its proposed entries", id)
+	}
+	for index := range g.proposed {
+		s.acknowledgeDirectly(id, uint8(index), steps)
+	}
 
 	oldest := g.proposed[0]
+	s.commitEntries(id, 1)
+	g.committedCount--
 	copy(g.proposed[:], g.proposed[1:])
 	g.proposed[maxEntryCount-1] = entry{}
 	s.applyCommand(id, oldest.request)
 	s.sendResponse(id, oldest)
 	steps.Add(s.state, "group %d applies the entry of %v", id, oldest.request)
+}
+
+// commitEntries makes the first count proposed entries of a group permanent.
+func (s *system) commitEntries(id groupID, count uint8) {
+	for g := &s.groups[id]; g.committedCount < count; g.committedCount++ {
+		if e := g.proposed[g.committedCount]; e.kind == kindPrepare {
+			s.history.observeLock(e.write, e.timestamp)
+		}
+	}
+}
+
+// acknowledgeDirectly mirrors Replica.observeSynced: a follower answers a Prepare
+// whose entry is committed, before the leaseholder has applied it.
+func (s system) acknowledgeDirectly(id groupID, index uint8, steps *stepList) {
+	e := s.groups[id].proposed[index]
+	if e.kind != kindPrepare || e.caller == noCaller {
+		return
+	}
+	if s.hasRule(delegateCommittedPrepare) {
+		s.commitEntries(id, index+1)
+	}
+	s.groups[id].proposed[index].caller = noCaller
+	s.sendResponse(id, e)
+	steps.AddFault(s.state, "a follower of group %d acknowledges %v", id, e.request)
 }
 
 // listThresholdSteps applies an entry of another transaction, with a higher threshold.

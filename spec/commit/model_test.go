@@ -75,6 +75,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		retainRecordPastExpiry:    {"retainRecordPastExpiry", parallel, properties[wrongResolution]},
 		sweepLocks:                {"sweepLocks", parallel, search.Progress},
 		sweepRecords:              {"sweepRecords", parallel, search.Progress},
+		delegateCommittedPrepare:  {"delegateCommittedPrepare", parallel, properties[missingWrite]},
 		keepCommittedRecord:       {"keepCommittedRecord", parallel, properties[wrongResolution]},
 		commitOnlyExistingRecord:  {"commitOnlyExistingRecord", parallel, properties[wrongAnswer]},
 		storeOutcome:              {"storeOutcome", parallel, properties[wrongAnswer]},

@@ -29,6 +29,9 @@ const (
 	sweepLocks
 	sweepRecords
 
+	// Follower.
+	delegateCommittedPrepare
+
 	// Replicated state.
 	keepCommittedRecord
 	commitOnlyExistingRecord

@@ -1,0 +1,72 @@
+package delegation
+
+import (
+	"math/bits"
+
+	"github.com/lemonfield-pay/parakv/spec/search"
+)
+
+const acknowledgedEntrySurvives search.Property = "an acknowledged entry is in the log of every leader of a later term"
+
+// model implements search.Model.
+type model struct {
+	// initialVoters contains node 0. finalVoters differs from it in at most one
+	// node. A node that is only in finalVoters starts as a learner.
+	initialVoters, finalVoters nodeSet
+	// localNode has the replica in the coordinator's zone.
+	localNode   nodeID
+	lastTerm    term
+	lastIndex   logIndex
+	omittedRule rule
+}
+
+// system is a state with its model. A step copies a system and changes the copy.
+type system struct {
+	*model
+	state
+}
+
+type stepList = search.Steps[state]
+
+func (m *model) hasRule(r rule) bool { return m.omittedRule != r }
+
+func (m *model) countNodes() nodeID { return nodeID(bits.Len8(uint8(m.initialVoters | m.finalVoters))) }
+
+// GetInitialState makes node 0 the leader of term 1, with empty logs.
+func (m *model) GetInitialState() (initial state) {
+	for id := range m.countNodes() {
+		initial.nodes[id] = node{logRecord: logRecord{term: 1}, durable: logRecord{term: 1}, isLeader: id == 0}
+	}
+	initial.leaderships[1].hasLeader = true
+	return initial
+}
+
+func (m *model) ListSteps(current state, steps *stepList) {
+	s := system{m, current}
+	for id := range m.countNodes() {
+		if s.nodes[id].isLeader {
+			s.listProposals(id, steps)
+			s.commitChange(id, steps)
+		}
+		s.applyChange(id, steps)
+		s.finishSync(id, steps)
+		s.restartNode(id, steps)
+		for t := s.nodes[id].term; t <= m.lastTerm; t++ {
+			s.listElections(id, t, steps)
+			s.listAppends(id, t, steps)
+		}
+	}
+	for t := s.nodes[m.localNode].term + 1; t <= m.lastTerm; t++ {
+		s.learnTerm(t, steps)
+	}
+	s.handleDelegation(steps)
+}
+
+func (m *model) FindViolation(current state) search.Property {
+	for _, later := range current.leaderships[current.prepare.term+1:] {
+		if current.isAcknowledged && later.hasLeader && !later.log.contains(current.prepare) {
+			return acknowledgedEntrySurvives
+		}
+	}
+	return ""
+}
