@@ -48,6 +48,9 @@ func (d Disk) cloneSynced() Disk {
 	return Disk{d.nodeID, d.store.CrashClone(vfs.CrashCloneCfg{}), d.log.CrashClone(vfs.CrashCloneCfg{})}
 }
 
+// WithStoreOf returns a disk with the log of d and the store of other.
+func (d Disk) WithStoreOf(other Disk) Disk { return Disk{d.nodeID, other.store, d.log} }
+
 // captureDisk returns the disk as a crash leaves it. CrashClone draws in map
 // order, so it is used only to keep all or none of the unsynced writes.
 func (p *process) captureDisk(mode CrashMode) Disk {

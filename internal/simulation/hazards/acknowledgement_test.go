@@ -89,6 +89,25 @@ func TestLearnerDoesNotCountTowardAMajority(t *testing.T) {
 	s.requireBalances(100, 110)
 }
 
+func TestWriteBehindAnUnappliedMembershipChangeIsNotAcknowledged(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	leader, localFollower, lost := s.getFounders(bob)
+	requireEqual(s, "follower_zone", localFollower.Zone, s.rival.Zone)
+	replies := s.holdMessages(messages{class: appendReplies, key: bob})
+	lost.Destroy()
+	s.commitBatch(makeAdd(bob, 1))
+	s.requireEventCount("direct_acknowledgement", 1)
+	s.recordMessages(messages{class: learnerAdditions, key: bob}).awaitMessage()
+	changeIndex := s.inspectReplica(bob, leader).LastIndex
+	credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+	s.waitUntil("the follower has the write", func() bool { return s.inspectReplica(bob, localFollower).LastIndex > changeIndex })
+	credit.requirePending()
+
+	replies.releaseMessages()
+	credit.requireCommit()
+	s.requireBalances(100, 111)
+}
+
 // A follower that only the system group has lost stays a voter beside its replacement.
 func TestTwoOfFourVotersAreNotAMajority(t *testing.T) {
 	s := startScriptWith(t, quickRepair)

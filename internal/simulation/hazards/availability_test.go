@@ -42,6 +42,29 @@ func TestMajorityKeepsServing(t *testing.T) {
 	}
 }
 
+// The read waits for a lock whose recovery calls two more leaseholders in the
+// silent zone, each from a node that has not called it before.
+func TestSilentZoneCostsOneSuspicionTimeoutForAChainOfCalls(t *testing.T) {
+	s := startScript(t)
+	recordLeader, _, _ := s.getFounders(alice)
+	writeLeader, _, _ := s.getFounders(bob)
+	silentHosts := []*simulation.Host{s.coordinator, recordLeader, writeLeader}
+	s.holdMessages(messages{class: prepareReplies, to: s.coordinator})
+	s.submitBatch(s.coordinator, append(makeTransfer(10), makePut(carol, "1"))...)
+	s.awaitRecordCount(alice, 1)
+	s.awaitLockCount(bob, 1)
+	s.awaitLockCount(carol, 1)
+	for _, host := range silentHosts {
+		requireEqual(s, "zone", host.Zone, s.coordinator.Zone)
+		host.Pause()
+	}
+
+	pausedAt := s.cluster.Now()
+	s.submitGet(carol).requireRows("carol=1")
+	// One failover takes about 600 ms, and each further suspicion timeout 250 ms.
+	requireBelow(s, "read_latency", s.cluster.Now()-pausedAt, 800*time.Millisecond)
+}
+
 // The system group is on the same nodes as alice's group, so it is lost too.
 func TestGroupWithoutAMajorityRefusesWhileOthersServe(t *testing.T) {
 	s := startScript(t)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
@@ -24,6 +25,17 @@ func matchRaftType(messageType raftpb.MessageType) messageClass {
 	return func(body wire.Message) bool {
 		message, isRaft := body.(*wire.Raft)
 		return isRaft && message.GetType() == messageType
+	}
+}
+
+// matchMembershipChange matches the appends that carry a change of changeType.
+func matchMembershipChange(changeType raftpb.ConfChangeType) messageClass {
+	return func(body wire.Message) bool {
+		message, isRaft := body.(*wire.Raft)
+		return isRaft && slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool {
+			change := &raftpb.ConfChange{}
+			return entry.GetType() == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, change) == nil && change.GetType() == changeType
+		})
 	}
 }
 
@@ -58,6 +70,9 @@ var (
 	delegations    = matchKinds(wire.KindDelegation)
 	appendReplies  = matchRaftType(raftpb.MsgAppResp)
 	transferOrders = matchRaftType(raftpb.MsgTimeoutNow)
+
+	learnerAdditions = matchMembershipChange(raftpb.ConfChangeAddLearnerNode)
+	promotions       = matchMembershipChange(raftpb.ConfChangeAddNode)
 
 	snapshotOffers = matchChunkType(wire.ChunkOffer)
 	snapshotRows   = matchChunkType(wire.ChunkRows)

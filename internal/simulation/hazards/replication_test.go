@@ -115,6 +115,27 @@ func TestPowerLossDuringASnapshotInstallLosesNothing(t *testing.T) {
 	}
 }
 
+// The log alone has a gap where the snapshot was. No peer is needed to detect it.
+func TestStoreRolledBackToBeforeASnapshotIsRefusedAtRestart(t *testing.T) {
+	// A checkpoint between the copy and the crash would expose the rollback too.
+	s := startScriptWith(t, simulation.Config{RetainedLogBytes: smallLogs.RetainedLogBytes})
+	_, receiver, _ := s.getFounders(bob)
+	crashHosts(receiver)
+	s.fillGroup()
+	s.runFor(quietPeriod)
+	receiver.Restart()
+	olderDisk := receiver.CopyDisk()
+	s.awaitEvent("snapshot_installed")
+	s.waitUntilConverged()
+	s.requireEventCount("log_truncated", 0)
+
+	receiver.RestoreDisk(receiver.CopyDisk().WithStoreOf(olderDisk))
+	receiver.Restart()
+	requireEqual(s, "node_id", receiver.GetID(), 0)
+	s.healFaults()
+	s.requireBalances(100, 100)
+}
+
 // Each round tears the log at a later output, with checkpoints in between.
 func TestPowerLossDuringWritesAndTruncationKeepsEveryAcknowledgedCommit(t *testing.T) {
 	s := startScriptWith(t, smallLogs)
