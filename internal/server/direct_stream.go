@@ -121,6 +121,16 @@ func (s *directStream) GetFreeSpace() []byte {
 
 // Consume implements poller.Stream.
 func (s *directStream) Consume(byteCount int) error {
+	if err := s.decodeFrames(byteCount, func(frame *parakvv1.RequestFrame) { s.submitFrame(frame, false) }); err != nil {
+		return err
+	}
+	s.updateReading()
+	s.driver.unflushed.flushStreams()
+	return nil
+}
+
+// decodeFrames passes each complete frame to submit, which must reset it.
+func (s *directStream) decodeFrames(byteCount int, submit func(*parakvv1.RequestFrame)) error {
 	s.input = s.input[:len(s.input)+byteCount]
 	remaining := s.input
 	for len(remaining) >= parakvv1.DirectFrameHeaderBytes {
@@ -135,14 +145,12 @@ func (s *directStream) Consume(byteCount int) error {
 		if err := s.requests.UnmarshalVTUnsafe(slices.Clone(body[:frameBytes])); err != nil {
 			return err
 		}
-		s.submitFrame(&s.requests, false)
+		submit(&s.requests)
 		remaining = body[frameBytes:]
 	}
 	if len(remaining) < len(s.input) {
 		s.input = append(shrinkBuffer(s.input), remaining...)
 	}
-	s.updateReading()
-	s.driver.unflushed.flushStreams()
 	return nil
 }
 

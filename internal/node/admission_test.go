@@ -1,0 +1,85 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+const (
+	testMaxLimit = 4096
+	slowLatency  = congestedLatency + time.Millisecond
+)
+
+var (
+	batchResponse = &parakvv1.Response{Body: &parakvv1.Response_CommitBatch{CommitBatch: &parakvv1.CommitResponse{}}}
+	stepResponse  = &parakvv1.Response{Body: &parakvv1.Response_Step{Step: &parakvv1.TransactionStepResponse{
+		Result: &parakvv1.TransactionStepResponse_Commit{Commit: &parakvv1.CommitResponse{}},
+	}}}
+	readResponse  = &parakvv1.Response{Body: &parakvv1.Response_Get{Get: &parakvv1.GetResponse{}}}
+	errorResponse = &parakvv1.Response{Body: &parakvv1.Response_Error{Error: &parakvv1.Error{}}}
+)
+
+type answers struct {
+	response *parakvv1.Response
+	count    int
+	latency  time.Duration
+}
+
+// runInterval observes the answers and ends one admission interval.
+func runInterval(a *admission, interval []answers) {
+	for _, group := range interval {
+		for range group.count {
+			a.observeResponse(group.response, 0, 0, func() time.Duration { return group.latency })
+		}
+	}
+	a.adjustLimit(a.intervalStart + admissionInterval)
+}
+
+func TestAdmissionLimitDropsOnlyForAStandingQueue(t *testing.T) {
+	// 200 answers in 200 ms are 300 in congestedLatency.
+	slow := answers{batchResponse, 200, slowLatency}
+	for name, test := range map[string]struct {
+		intervals [][]answers
+		expected  int64
+	}{
+		"one slow interval":          {[][]answers{{slow}}, testMaxLimit},
+		"two slow intervals":         {[][]answers{{slow}, {slow}}, 300},
+		"slow interactive commits":   {[][]answers{{slow}, {{stepResponse, 200, slowLatency}}}, 300},
+		"one fast commit":            {[][]answers{{slow}, {slow, {batchResponse, 1, congestedLatency}}}, testMaxLimit},
+		"an outage between":          {[][]answers{{slow}, {}, {slow}}, testMaxLimit},
+		"slow reads":                 {[][]answers{{slow}, {{readResponse, 200, slowLatency}}}, testMaxLimit},
+		"fast reads add throughput":  {[][]answers{{slow}, {slow, {readResponse, 200, 0}}}, 600},
+		"refusals add no throughput": {[][]answers{{slow}, {slow, {errorResponse, 5000, 0}}}, 300},
+		"no growth while congested":  {[][]answers{{slow}, {slow}, {slow, slow}}, 300},
+		"minimum":                    {[][]answers{{slow}, {{batchResponse, 1, slowLatency}}}, minActiveLimit},
+	} {
+		var a admission
+		a.start(testMaxLimit)
+		for _, interval := range test.intervals {
+			runInterval(&a, interval)
+		}
+		if limit := a.limit.Load(); limit != test.expected {
+			t.Errorf("%s: limit=%d, expected %d", name, limit, test.expected)
+		}
+	}
+}
+
+func TestAdmissionLimitReturnsGraduallyToItsMaximum(t *testing.T) {
+	var a admission
+	a.start(testMaxLimit)
+	a.limit.Store(minActiveLimit)
+	if a.adjustLimit(admissionInterval - 1); a.limit.Load() != minActiveLimit {
+		t.Fatalf("limit=%d before the interval ended, expected %d", a.limit.Load(), minActiveLimit)
+	}
+	for range 40 {
+		previous := a.limit.Load()
+		if runInterval(&a, nil); a.limit.Load() > previous*5/4 {
+			t.Fatalf("limit=%d one interval after %d, expected at most a quarter more", a.limit.Load(), previous)
+		}
+	}
+	if limit := a.limit.Load(); limit != testMaxLimit {
+		t.Fatalf("limit=%d, expected %d", limit, testMaxLimit)
+	}
+}

@@ -1,0 +1,151 @@
+package poller
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// testTimeout turns a hang into a failure; no passing test depends on it.
+const testTimeout = time.Minute
+
+var testOptions = map[string]Options{
+	"sleeping": {},
+	"spinning": {SpinTime: 50 * time.Microsecond},
+	"paced":    {StepInterval: 100 * time.Microsecond},
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitForValue[Value any](t *testing.T, values <-chan Value) (value Value) {
+	t.Helper()
+	select {
+	case value = <-values:
+	case <-time.After(testTimeout):
+		t.Fatalf("no value within %v", testTimeout)
+	}
+	return value
+}
+
+func createPoller(t *testing.T, options Options) *Poller {
+	t.Helper()
+	p, err := New(options)
+	requireNoError(t, err)
+	t.Cleanup(p.Close)
+	return p
+}
+
+// startPoller runs p until the test ends, and requires that Stop ends Run.
+func startPoller(t *testing.T, p *Poller, step func() time.Duration) {
+	stopped := make(chan struct{})
+	go func() {
+		p.Run(step)
+		close(stopped)
+	}()
+	t.Cleanup(func() {
+		p.Stop()
+		waitForValue(t, stopped)
+	})
+}
+
+func skipStep() time.Duration { return time.Hour }
+
+func TestNoWakeIsLost(t *testing.T) {
+	for name, options := range testOptions {
+		t.Run(name, func(t *testing.T) {
+			p := createPoller(t, options)
+			var pending [3]atomic.Pointer[chan struct{}]
+			startPoller(t, p, func() time.Duration {
+				for index := range pending {
+					if handled := pending[index].Swap(nil); handled != nil {
+						close(*handled)
+					}
+				}
+				return time.Hour
+			})
+			var wakers sync.WaitGroup
+			for index := range pending {
+				wakers.Go(func() {
+					for round := range 1000 {
+						if round%100 == 0 {
+							time.Sleep(2 * holdTime) // An idle Poller parks, which is another way to wait.
+						}
+						handled := make(chan struct{})
+						pending[index].Store(&handled)
+						p.Wake()
+						waitForValue(t, handled)
+					}
+				})
+			}
+			wakers.Wait()
+		})
+	}
+}
+
+func TestStepRunsAgainAfterItsDurationAndNotBefore(t *testing.T) {
+	p, stepTimes := createPoller(t, Options{}), make(chan time.Duration, 10)
+	durations := []time.Duration{time.Millisecond, 0, 3 * holdTime, 100 * time.Microsecond, time.Hour}
+	stepCount := 0
+	startPoller(t, p, func() time.Duration {
+		stepTimes <- ReadClock()
+		stepCount++
+		return durations[stepCount-1]
+	})
+	previous := waitForValue(t, stepTimes)
+	for _, duration := range durations[:len(durations)-1] {
+		current := waitForValue(t, stepTimes)
+		if current-previous < duration {
+			t.Fatalf("step ran after elapsed=%v, expected at least %v", current-previous, duration)
+		}
+		previous = current
+	}
+}
+
+func TestStepIntervalLimitsTheStepsAfterABurst(t *testing.T) {
+	const stepInterval, pacedStepCount = time.Millisecond, 20
+	p, stepCount, start := createPoller(t, Options{StepInterval: stepInterval}), 0, ReadClock()
+	p.Run(func() time.Duration {
+		if stepCount++; stepCount == burstStepCount+pacedStepCount {
+			p.Stop()
+		}
+		return 0
+	})
+	// A signal may cut the last sleeps short.
+	if elapsed := ReadClock() - start; elapsed < pacedStepCount/2*stepInterval {
+		t.Fatalf("step_count=%d took elapsed=%v with step_interval=%v", stepCount, elapsed, stepInterval)
+	}
+}
+
+func TestEarliestAlarmRunsAndIsNeverEarly(t *testing.T) {
+	p, alarmTimes := createPoller(t, Options{}), make(chan time.Duration, 10)
+	p.SetAlarmHandler(func() { alarmTimes <- ReadClock() })
+	startPoller(t, p, skipStep)
+	for _, delay := range []time.Duration{time.Millisecond, 0, -time.Second, 3 * holdTime, time.Millisecond} {
+		due := ReadClock() + delay
+		p.SetAlarm(due + time.Hour)
+		p.SetAlarm(due)
+		p.SetAlarm(due + 2*time.Hour)
+		if actual := waitForValue(t, alarmTimes); actual < due {
+			t.Fatalf("the alarm with delay=%v ran at %v, expected at least %v", delay, actual, due)
+		}
+	}
+}
+
+func TestRunDueAlarmRunsOnlyADueAlarmAndOnlyOnce(t *testing.T) {
+	p, alarmCount := createPoller(t, Options{}), 0
+	p.SetAlarmHandler(func() { alarmCount++ })
+	for expected, at := range []time.Duration{ReadClock() + time.Hour, ReadClock()} {
+		p.SetAlarm(at)
+		p.RunDueAlarm()
+		p.RunDueAlarm()
+		if alarmCount != expected {
+			t.Fatalf("alarm_count=%d, expected %d", alarmCount, expected)
+		}
+	}
+}
