@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -55,11 +56,27 @@ func replayRecords(t *testing.T, loader *Loader, records ...*logRecord) {
 	}
 }
 
+// describeValue replaces the state of a checkpoint, which has scratch memory, with its content.
+func describeValue(value codec.Value) any {
+	original, isCheckpoint := value.(*checkpoint)
+	if !isCheckpoint {
+		return value
+	}
+	fields, state := *original, original.state
+	fields.state = nil
+	directoryVersion, _ := state.GetDirectory()
+	return []any{fields, state.GetThreshold(), directoryVersion, state.ListTransactions(), state.HasReceipt(kv.TransactionID{Deadline: 10})}
+}
+
 func TestCheckpointAndLogRecordRoundTripAndRefuseAnotherVersion(t *testing.T) {
 	for original, decoded := range map[codec.Value]codec.Value{makeCheckpoint(): newEmptyCheckpoint(), makeRecord(4, 11, 13): &logRecord{}} {
 		encoded := codec.Append(nil, original)
 		if err := codec.Decode(encoded, decoded); err != nil || !bytes.Equal(codec.Append(nil, decoded), encoded) {
 			t.Errorf("error=%v decoded=%+v, expected %+v", err, decoded, original)
+		}
+		// Equal encodings do not show a field that Code omits.
+		if actual, expected := describeValue(decoded), describeValue(original); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("decoded=%+v, expected %+v", actual, expected)
 		}
 		encoded[0]++
 		if err := codec.Decode(encoded, decoded); !errors.Is(err, codec.ErrMalformed) {

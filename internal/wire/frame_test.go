@@ -200,8 +200,14 @@ func FuzzDecodeCommand(f *testing.F) {
 	var reused CommandDecoder
 	f.Fuzz(func(t *testing.T, input []byte) {
 		expected, byteCount, err := new(CommandDecoder).DecodeCommand(input)
-		if err != nil {
+		if errors.Is(err, codec.ErrMalformed) {
 			return
+		} else if err != nil {
+			t.Fatalf("error=%v, expected ErrMalformed", err)
+		}
+		encoded := codec.Append([]byte{byte(expected.GetKind())}, expected)
+		if decoded, _, err := new(CommandDecoder).DecodeCommand(encoded); err != nil || !slices.Equal(codec.Append(nil, decoded), encoded[1:]) {
+			t.Fatalf("command=%+v round-trips as %+v with error=%v", expected, decoded, err)
 		}
 		actual, _, err := reused.DecodeCommand(input[:byteCount])
 		if err != nil || !slices.Equal(codec.Append(nil, actual), codec.Append(nil, expected)) {

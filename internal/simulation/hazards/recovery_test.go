@@ -69,8 +69,9 @@ func TestRacingRecoveriesReachOneOutcome(t *testing.T) {
 	slowQuery.releaseMessages()
 	requireEqual(s, "commit_timestamp", first.requireOutcome(outcomeCommitted), recoveredAt)
 	s.awaitEvent("write_fenced")
-	s.requireEventCount("write_fenced", 1)
 	s.requireBalances(90, 110)
+	requireEqual(s, "commit_timestamp after the fence", transfer.queryOutcome().requireOutcome(outcomeCommitted), recoveredAt)
+	s.requireEventCount("write_fenced", 1)
 }
 
 func TestFenceAfterTheCoordinatorCommittedAbortsNothing(t *testing.T) {
