@@ -30,13 +30,13 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func newTestContext(t *testing.T) context.Context {
+func newTestContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
 
-func checkNoError(t *testing.T, err error) {
+func checkNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -90,7 +90,7 @@ func checkRefusal(t *testing.T, expected string, arguments ...string) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
+func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(hangTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -103,6 +103,11 @@ func startTestCluster(t *testing.T, nodeCount, groupCount int) *localcluster.Clu
 	t.Helper()
 	options := localcluster.GetDefaultOptions()
 	options.NodeCount, options.RangeCount, options.GroupCount = nodeCount, 120, groupCount
+	return startClusterWithOptions(t, options)
+}
+
+func startClusterWithOptions(t testing.TB, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
 	cluster, err := localcluster.StartTemporary(newTestContext(t), "", options)
 	checkNoError(t, err)
 	t.Cleanup(func() {
