@@ -27,9 +27,20 @@ type scanQuery struct {
 	span      client.Span
 	isReverse bool
 	limit     int
-	// isInTransaction commits a transaction after the scan, with finalWrites.
+	// isInTransaction scans earlierSpans, then span, and commits with finalWrites.
 	isInTransaction bool
+	earlierSpans    []client.Span
 	finalWrites     []write
+}
+
+// forEachSpan calls scan with each span in order, up to the first error.
+func (q scanQuery) forEachSpan(scan func(client.Span) error) error {
+	for _, span := range q.earlierSpans {
+		if err := scan(span); err != nil {
+			return err
+		}
+	}
+	return scan(q.span)
 }
 
 type rowVisitor func(key, value []byte)
@@ -87,7 +98,7 @@ func (c clientInterface) scanRows(ctx context.Context, query scanQuery, visit ro
 		return visitRows(c.db.Scan(ctx, query.span, options), visit)
 	}
 	return c.commitAfter(ctx, query.finalWrites, func(txn *client.Transaction) error {
-		return visitRows(txn.Scan(ctx, query.span, options), visit)
+		return query.forEachSpan(func(span client.Span) error { return visitRows(txn.Scan(ctx, span, options), visit) })
 	})
 }
 
@@ -149,16 +160,18 @@ func (g grpcInterface) getRows(ctx context.Context, keys [][]byte, visit rowVisi
 }
 
 func visitPages(query scanQuery, visit rowVisitor, fetchPage func(*parakvv1.ScanRequest) (*parakvv1.ScanResponse, error)) error {
-	request := &parakvv1.ScanRequest{Span: convertSpan(query.span), Reverse: query.isReverse, Limit: uint32(query.limit)}
-	for {
-		page, err := fetchPage(request)
-		for _, row := range page.GetRows() {
-			visit(row.Key, row.Value)
+	return query.forEachSpan(func(span client.Span) error {
+		request := &parakvv1.ScanRequest{Span: convertSpan(span), Reverse: query.isReverse, Limit: uint32(query.limit)}
+		for {
+			page, err := fetchPage(request)
+			for _, row := range page.GetRows() {
+				visit(row.Key, row.Value)
+			}
+			if request.PageToken = page.GetNextPageToken(); len(request.PageToken) == 0 || query.limit > 0 {
+				return err
+			}
 		}
-		if request.PageToken = page.GetNextPageToken(); len(request.PageToken) == 0 || query.limit > 0 {
-			return err
-		}
-	}
+	})
 }
 
 func (g grpcInterface) scanRows(ctx context.Context, query scanQuery, visit rowVisitor) error {

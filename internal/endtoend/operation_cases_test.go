@@ -226,6 +226,8 @@ func listReadCases() []operationCase {
 		newScanCase("scan-10-reverse", denseTable, scanQuery{span: dense, limit: 10, isReverse: true}, 0),
 		newScanCase("scan-10-unbounded", denseTable, scanQuery{limit: 10}, 0),
 		newScanCase("scan-10-transaction", denseTable, scanQuery{span: dense, limit: 10, isInTransaction: true}, 0),
+		newScanCase("scan-10-after-50-scans", denseTable, scanQuery{span: dense, limit: 10, isInTransaction: true, earlierSpans: makePointSpans(50, makeSpreadKey)}, 0),
+		newScanCase("scan-10-after-500-scans", denseTable, scanQuery{span: dense, limit: 10, isInTransaction: true, earlierSpans: makePointSpans(500, makeSpreadKey)}, 0),
 		newScanCase("scan-10-text", textTable, scanQuery{span: text, limit: 10}, 0),
 		newScanCase("scan-1000000", denseTable, scanQuery{span: dense}, 0),
 		newScanCase("scan-1000000-reverse", denseTable, scanQuery{span: dense, isReverse: true}, 0),
