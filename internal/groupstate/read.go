@@ -64,10 +64,10 @@ func (s *State) FindChangedKey(spans []kv.Span, after hlc.Timestamp) []byte {
 		return nil
 	}
 	unstored := s.listUnstoredKeys(kv.Span{}, func(deltas []delta) bool { return deltas[len(deltas)-1].timestamp > after })
+	if index := slices.IndexFunc(unstored, kv.MakeSpanSet(spans).Contains); index >= 0 {
+		return unstored[index]
+	}
 	for _, span := range spans {
-		if index := slices.IndexFunc(unstored, span.Contains); index >= 0 {
-			return unstored[index]
-		}
 		if key, found := s.session.FindNewerKey(span, after); found {
 			return key
 		}

@@ -60,7 +60,7 @@ type Owner struct {
 	// firstLocks backs locks while it is short.
 	locks      []*lock
 	firstLocks [2]*lock
-	spans      []kv.Span
+	spans      kv.SpanSet
 	// waiters may include requests that have stopped waiting for this owner.
 	waiters []*Waiter
 	// position is the index in Table.owners plus one, or zero without locks.
@@ -68,7 +68,7 @@ type Owner struct {
 }
 
 // CountLocks returns the number of locked keys and spans.
-func (o *Owner) CountLocks() int { return len(o.locks) + len(o.spans) }
+func (o *Owner) CountLocks() int { return len(o.locks) + o.spans.CountSpans() }
 
 // lock is an owner's only lock on a key.
 type lock struct {
@@ -162,7 +162,7 @@ func (t *Table) IsSuperseded(owner *Owner, key []byte, sequence wire.Sequence) b
 func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Timestamp) *Owner {
 	if mode != ModeShared {
 		for _, other := range t.spanOwners {
-			if other != owner && containsKey(other.spans, key) {
+			if other != owner && other.spans.Contains(key) {
 				return other
 			}
 		}
@@ -216,11 +216,12 @@ func (t *Table) FindSpanBlocker(reader *Owner, spans []kv.Span, bound hlc.Timest
 	if len(spans) == 0 {
 		return nil, nil
 	}
+	keys := kv.MakeSpanSet(spans)
 	var newest *lock
 	for _, owner := range t.owners {
 		for _, l := range owner.locks {
 			isCandidate := owner != reader && l.writeStamp != 0 && l.writeStamp <= bound && (newest == nil || l.writeStamp > newest.writeStamp)
-			if isCandidate && containsKey(spans, l.state.key) {
+			if isCandidate && keys.Contains(l.state.key) {
 				newest = l
 			}
 		}
@@ -229,10 +230,6 @@ func (t *Table) FindSpanBlocker(reader *Owner, spans []kv.Span, bound hlc.Timest
 		return nil, nil
 	}
 	return newest.owner, newest.state.key
-}
-
-func containsKey(spans []kv.Span, key []byte) bool {
-	return slices.ContainsFunc(spans, func(span kv.Span) bool { return span.Contains(key) })
 }
 
 func (t *Table) register(owner *Owner) {
@@ -287,10 +284,10 @@ func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span) {
 	if len(spans) == 0 {
 		return
 	}
-	if len(owner.spans) == 0 {
+	hadSpans := owner.spans.CountSpans() > 0
+	if owner.spans = owner.spans.AddSpans(spans); !hadSpans && owner.spans.CountSpans() > 0 {
 		t.spanOwners = append(t.spanOwners, owner)
 	}
-	owner.spans = append(owner.spans, spans...)
 	t.register(owner)
 }
 
@@ -304,7 +301,7 @@ func (t *Table) Release(owner *Owner, committed bool) {
 		t.dropIfUnused(l.state)
 		t.freeLocks.Free(l)
 	}
-	if len(owner.spans) > 0 {
+	if owner.spans.CountSpans() > 0 {
 		t.spanOwners = deleteItem(t.spanOwners, owner)
 	}
 	if owner.position != 0 {
@@ -313,7 +310,7 @@ func (t *Table) Release(owner *Owner, committed bool) {
 		t.owners[last], owner.position = nil, 0
 		t.owners = t.owners[:last]
 	}
-	owner.locks, owner.spans, owner.Fate = nil, nil, FateUndecided
+	owner.locks, owner.spans, owner.Fate = nil, kv.SpanSet{}, FateUndecided
 	t.wakeWaitersOf(owner)
 }
 
