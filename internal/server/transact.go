@@ -33,10 +33,18 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	step.Begin = cmp.Or(step.Begin, &parakvv1.BeginTransaction{})
 	defer d.rollBackTransaction(transactionID)
 
-	for reportedID := transactionID; ; reportedID = nil {
+	reader := startStepReader(stream)
+	for reportedID, stepCount := transactionID, 1; ; reportedID = nil {
 		step.TransactionId = transactionID
 		isFinal := isFinalStep(step)
 		response, err := d.executeRequest(stream.Context(), &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
+		// Like any pipelined write, a merged one is acknowledged even if it failed.
+		// The last of the steps reports the failure.
+		for range stepCount - 1 {
+			if sendErr := stream.Send(&parakvv1.TransactionStepResponse{}); sendErr != nil {
+				return sendErr
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -44,7 +52,7 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 		if err != nil || isFinal {
 			return err
 		}
-		if step, err = stream.Recv(); err != nil {
+		if step, stepCount, err = reader.takeSteps(); err != nil {
 			return ignoreEOF(err)
 		}
 	}

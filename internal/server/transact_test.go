@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -100,6 +103,40 @@ func TestTransactDoesNotCommitAfterAFailedStep(t *testing.T) {
 	node, key := connectSharedNode(t), newKeyFactory()
 	_, err := runSteps(node.openTransact(t.Context()), makeWriteStep(makePut(key("a"), "v")), makeGetStep(nil), makeCommitStep())
 	requireFailure(t, err, codes.InvalidArgument, parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT)
+	node.requireValue(key("a"), "")
+}
+
+// makeChainedSteps returns steps that succeed only in order: each checks the value of the one before.
+func makeChainedSteps(key []byte, stepCount int) []*parakvv1.TransactionStep {
+	steps := []*parakvv1.TransactionStep{makeWriteStep(makePut(key, "0"))}
+	for index := 1; index < stepCount; index++ {
+		check := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE, Key: key, Value: []byte(strconv.Itoa(index - 1))}
+		steps = append(steps, makeWriteStep(check, makePut(key, strconv.Itoa(index))))
+	}
+	return steps
+}
+
+func TestTransactRunsPipelinedStepsInOrderAndAnswersEach(t *testing.T) {
+	node, key := connectSharedNode(t), newKeyFactory()
+	writes, largeWrite := makeChainedSteps(key("a"), 2000), makeWriteStep(makePut(key("b"), strings.Repeat("v", 64<<10)))
+	steps := slices.Concat(writes[:1000], []*parakvv1.TransactionStep{makeGetStep(key("a")), largeWrite}, writes[1000:])
+	responses, err := runSteps(node.openTransact(t.Context()), append(steps, makeCommitStep())...)
+	requireNoError(t, err)
+	if rows := responses[1000].GetGet().GetRows(); len(rows) != 1 || string(rows[0].Value) != "999" || responses[len(steps)].GetCommit() == nil {
+		t.Fatalf("rows=%v last_response=%v, expected value=999 and a commit", rows, responses[len(steps)])
+	}
+	node.requireValue(key("a"), "1999")
+}
+
+func TestTransactDoesNotCommitAfterAFailedPipelinedWrite(t *testing.T) {
+	const invalidIndex = 500
+	node, key := connectSharedNode(t), newKeyFactory()
+	steps := slices.Insert(makeChainedSteps(key("a"), 1000), invalidIndex, makeWriteStep(makePut(nil, "v")))
+	responses, err := runSteps(node.openTransact(t.Context()), append(steps, makeCommitStep())...)
+	requireFailure(t, err, codes.InvalidArgument, parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT)
+	if len(responses) < invalidIndex {
+		t.Fatalf("response_count=%d, expected one for each of the %d steps before the invalid one", len(responses), invalidIndex)
+	}
 	node.requireValue(key("a"), "")
 }
 

@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// A stepReader holds at most maxReadAheadStepCount steps of maxReadAheadStepBytes,
+// and one more step of any size.
+const (
+	maxReadAheadStepCount = 512
+	maxReadAheadStepBytes = 8 << 10
+)
+
+// stepReader receives the steps of a Transact stream ahead of their execution,
+// so that consecutive small writes share one request to the event loop.
+type stepReader struct {
+	ctx      context.Context
+	received chan receivedStep
+	// resume lets the receiver continue after a step that is not mergeable.
+	resume chan struct{}
+	// pending was received and ended the previous merge.
+	pending *receivedStep
+	// isPaused is set while the receiver waits for resume.
+	isPaused bool
+}
+
+type receivedStep struct {
+	step *parakvv1.TransactionStep
+	err  error
+	// isMergeable is set for a small step that has only operations.
+	isMergeable bool
+}
+
+// startStepReader receives until the stream ends, from the first call of takeSteps.
+func startStepReader(stream parakvv1.KeyValue_TransactServer) *stepReader {
+	r := &stepReader{ctx: stream.Context(), received: make(chan receivedStep, maxReadAheadStepCount), resume: make(chan struct{}, 1), isPaused: true}
+	go r.receiveSteps(stream)
+	return r
+}
+
+func (r *stepReader) receiveSteps(stream parakvv1.KeyValue_TransactServer) {
+	for last := (receivedStep{}); last.err == nil; {
+		if !last.isMergeable {
+			select {
+			case <-r.resume:
+			case <-r.ctx.Done():
+				return
+			}
+		}
+		step, err := stream.Recv()
+		last = receivedStep{step, err, err == nil && step.Action == nil && step.Begin == nil && step.SizeVT() <= maxReadAheadStepBytes}
+		select {
+		case r.received <- last:
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+// takeSteps waits for the next step, and appends to it the operations of the
+// mergeable steps that have arrived behind it.
+func (r *stepReader) takeSteps() (merged *parakvv1.TransactionStep, stepCount int, err error) {
+	first := r.takeNext()
+	r.isPaused = !first.isMergeable
+	for stepCount = 1; first.isMergeable && stepCount < maxReadAheadStepCount && len(r.received) > 0; stepCount++ {
+		next := <-r.received
+		if !next.isMergeable {
+			r.pending = &next
+			break
+		}
+		first.step.Operations = append(first.step.Operations, next.step.Operations...)
+	}
+	return first.step, stepCount, first.err
+}
+
+func (r *stepReader) takeNext() receivedStep {
+	if next := r.pending; next != nil {
+		r.pending = nil
+		return *next
+	}
+	if r.isPaused {
+		r.resume <- struct{}{}
+	}
+	select {
+	case next := <-r.received:
+		return next
+	case <-r.ctx.Done():
+		return receivedStep{err: r.ctx.Err()}
+	}
+}
