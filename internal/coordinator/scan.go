@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/codec"
@@ -15,10 +16,12 @@ import (
 const (
 	// pageBytes ends a page. With one more row, that stays below gRPC's default 4 MiB.
 	pageBytes = 2 << 20
-	// A scan reads a window of ranges in parallel. The window grows while ranges
-	// are small, and each range may return windowGrowth times its share of a page.
-	windowGrowth  = 4
-	maxWindowSize = 512
+	// A scan reads a window of ranges in parallel. Each range may return
+	// shareFactor times its share of a page, and one that has more shrinks the
+	// window by that factor.
+	shareFactor     = 4
+	maxWindowGrowth = 16
+	maxWindowSize   = 512
 
 	pageTokenVersion = 1
 )
@@ -87,12 +90,28 @@ func newPage(request *parakvv1.ScanRequest) (*page, *parakvv1.Error) {
 
 // add appends a row and reports whether the page has room for more.
 func (p *page) add(row wire.Row) bool {
+	if len(p.rows) == cap(p.rows) {
+		// append grows a long slice by a quarter, which copies each row five times.
+		p.rows = slices.Grow(p.rows, len(p.rows))
+	}
 	p.rows, p.byteCount = append(p.rows, row), p.byteCount+row.CountBytes()
 	if len(p.rows) < p.maxRowCount && p.byteCount < pageBytes {
 		return true
 	}
 	p.lastKey = row.Key
 	return false
+}
+
+// estimateWindowSize returns the number of ranges that fill the rest of the page,
+// if they are like the last rangeCount, which had rowCount rows of byteCount bytes.
+func (p *page) estimateWindowSize(rangeCount, rowCount, byteCount int) int {
+	size := min(rangeCount*maxWindowGrowth, maxWindowSize)
+	if rowCount == 0 {
+		return size
+	}
+	expected := min(rangeCount*(p.maxRowCount-len(p.rows))/rowCount, rangeCount*(pageBytes-p.byteCount)/byteCount)
+	// A window that falls short costs another round trip.
+	return min(size, expected+expected/8+2)
 }
 
 func (p *page) getCoveredSpan() kv.Span {
@@ -103,14 +122,23 @@ func (p *page) getCoveredSpan() kv.Span {
 	return covered
 }
 
-func makeRow(key []byte, version kv.Version) *parakvv1.Row {
-	return &parakvv1.Row{Key: key, Value: version.Value, Exists: version.Exists, CommitTimestamp: uint64(version.Timestamp)}
+// makeRows returns rowCount empty rows that share one allocation.
+func makeRows(rowCount int) []*parakvv1.Row {
+	rows, storage := make([]*parakvv1.Row, rowCount), make([]parakvv1.Row, rowCount)
+	for index := range rows {
+		rows[index] = &storage[index]
+	}
+	return rows
+}
+
+func setRow(row *parakvv1.Row, key []byte, version kv.Version) {
+	row.Key, row.Value, row.Exists, row.CommitTimestamp = key, version.Value, version.Exists, uint64(version.Timestamp)
 }
 
 func (p *page) toResponse() *parakvv1.ScanResponse {
-	response := &parakvv1.ScanResponse{Rows: make([]*parakvv1.Row, len(p.rows)), ReadTimestamp: uint64(p.timestamp)}
+	response := &parakvv1.ScanResponse{Rows: makeRows(len(p.rows)), ReadTimestamp: uint64(p.timestamp)}
 	for index, row := range p.rows {
-		response.Rows[index] = makeRow(row.Key, row.Version)
+		setRow(response.Rows[index], row.Key, row.Version)
 	}
 	if p.lastKey != nil {
 		response.NextPageToken = codec.Append(nil, &pageToken{timestamp: p.timestamp, lastKey: p.lastKey})
@@ -128,6 +156,7 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 	}
 	count := min(windowSize, end-first)
 	results, calls, consumedCount := make([]*wire.ScanResult, count), make([]*router.Call, count), 0
+	initialRowCount, initialBytes := len(p.rows), p.byteCount
 	endWindow := func() {
 		for _, call := range calls {
 			r.router.Cancel(call)
@@ -147,7 +176,7 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 			if result.Truncated {
 				endWindow()
 				_, rest := remaining.SplitAfter(result.Rows[len(result.Rows)-1].Key, p.reverse)
-				r.fillPage(p, rest, max(1, windowSize/windowGrowth), done)
+				r.fillPage(p, rest, max(1, windowSize/shareFactor), done)
 				return
 			}
 		}
@@ -156,9 +185,9 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 		case count == end-first:
 			done()
 		case p.reverse:
-			r.fillPage(p, kv.Span{Start: remaining.Start, End: directory.Ranges[end-count].Start}, min(windowSize*windowGrowth, maxWindowSize), done)
+			r.fillPage(p, kv.Span{Start: remaining.Start, End: directory.Ranges[end-count].Start}, p.estimateWindowSize(count, len(p.rows)-initialRowCount, p.byteCount-initialBytes), done)
 		default:
-			r.fillPage(p, kv.Span{Start: directory.Ranges[first+count].Start, End: remaining.End}, min(windowSize*windowGrowth, maxWindowSize), done)
+			r.fillPage(p, kv.Span{Start: directory.Ranges[first+count].Start, End: remaining.End}, p.estimateWindowSize(count, len(p.rows)-initialRowCount, p.byteCount-initialBytes), done)
 		}
 	}
 	freeBytes := pageBytes - p.byteCount
@@ -169,7 +198,7 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 		}
 		request := &wire.Scan{
 			Reader: r.transaction, Span: directory.GetRangeSpan(index).Intersect(remaining), Timestamp: p.timestamp, Reverse: p.reverse,
-			MaxRowCount: uint32(p.maxRowCount - len(p.rows)), MaxBytes: uint32(min(freeBytes, freeBytes*windowGrowth/count)),
+			MaxRowCount: uint32(p.maxRowCount - len(p.rows)), MaxBytes: uint32(min(freeBytes, freeBytes*shareFactor/count)),
 		}
 		calls[position] = startCall(r, directory.Ranges[index].Group, request, func(result *wire.ScanResult) {
 			results[position] = result

@@ -56,12 +56,12 @@ func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Durat
 	r := c.newStandaloneReader(deadline, respond)
 	r.awaitTimestamp(timestamp, func() {
 		r.readKeys(wire.Read{Keys: keys, Timestamp: timestamp, Fresh: timestamp == 0}, func(result keyReadResult) {
-			response := &parakvv1.GetResponse{Rows: make([]*parakvv1.Row, len(keys)), ReadTimestamp: uint64(result.validThrough)}
+			response := &parakvv1.GetResponse{Rows: makeRows(len(keys)), ReadTimestamp: uint64(result.validThrough)}
 			if timestamp != 0 {
 				response.ReadTimestamp = uint64(timestamp)
 			}
 			for index, key := range keys {
-				response.Rows[index] = makeRow(key, result.versions[index])
+				setRow(response.Rows[index], key, result.versions[index])
 			}
 			respond(&parakvv1.Response{Body: &parakvv1.Response_Get{Get: response}})
 		})

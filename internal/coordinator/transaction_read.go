@@ -126,7 +126,7 @@ func (t *transaction) runGet(s *step) {
 }
 
 func (t *transaction) answerGet(indexes []int) {
-	response := &parakvv1.GetResponse{Rows: make([]*parakvv1.Row, len(indexes)), ReadTimestamp: uint64(t.getReadTimestamp())}
+	response := &parakvv1.GetResponse{Rows: makeRows(len(indexes)), ReadTimestamp: uint64(t.getReadTimestamp())}
 	byteCount := 0
 	for position, index := range indexes {
 		entry := &t.keys[index]
@@ -134,7 +134,7 @@ func (t *transaction) answerGet(indexes []int) {
 		if !isAccepted {
 			return
 		}
-		response.Rows[position] = makeRow(entry.write.Key, version)
+		setRow(response.Rows[position], entry.write.Key, version)
 		byteCount += len(entry.write.Key) + len(version.Value)
 	}
 	if t.admitRead(parakvv1.CheckLimit("read_bytes", byteCount, parakvv1.MaxReadBytes), 0, 0) {
