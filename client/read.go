@@ -22,7 +22,7 @@ func (db *DB) GetMany(ctx context.Context, keys ...[]byte) ([]Row, error) {
 // Scan iterates over the existing keys of span in one consistent snapshot. It
 // fetches pages as needed, and ends after yielding an error.
 func (db *DB) Scan(ctx context.Context, span Span, options ScanOptions) iter.Seq2[Row, error] {
-	return iteratePages(ctx, span, options, db.ScanPage)
+	return iteratePages(ctx, span, options, db.ScanPage, fetchAhead)
 }
 
 // ScanPage returns one page of a scan.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"sync"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -49,28 +50,60 @@ func convertScanResponse(response *parakvv1.ScanResponse) (Page, error) {
 	return Page{Rows: convertRows(response.Rows), ReadTimestamp: Timestamp(response.ReadTimestamp), NextPageToken: response.NextPageToken}, nil
 }
 
-func iteratePages(ctx context.Context, span Span, initial ScanOptions, scanPage func(context.Context, Span, ScanOptions) (Page, error)) iter.Seq2[Row, error] {
+type pageFetcher func(context.Context, Span, ScanOptions) (Page, error)
+
+// pageSchedule returns a function that waits for the page of fetch.
+type pageSchedule func(pageIndex int, fetch func() (Page, error)) func() (Page, error)
+
+// fetchOnDemand is for a transaction, whose next page must show the writes of the loop body.
+func fetchOnDemand(_ int, fetch func() (Page, error)) func() (Page, error) { return fetch }
+
+// fetchAhead fetches a page while the caller handles the one before. It starts
+// at the third, so a loop that ends within the first page wastes nothing.
+func fetchAhead(pageIndex int, fetch func() (Page, error)) func() (Page, error) {
+	if pageIndex < 2 {
+		return fetch
+	}
+	fetchOnce := sync.OnceValues(fetch)
+	go func() { _, _ = fetchOnce() }()
+	return fetchOnce
+}
+
+func iteratePages(ctx context.Context, span Span, initial ScanOptions, fetchPage pageFetcher, schedule pageSchedule) iter.Seq2[Row, error] {
 	span, initial.PageToken = span.clone(), bytes.Clone(initial.PageToken)
 	return func(yield func(Row, error) bool) {
-		for options := initial; ; {
-			page, err := scanPage(ctx, span, options)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		schedulePage := func(pageIndex int, options ScanOptions) func() (Page, error) {
+			return schedule(pageIndex, func() (Page, error) { return fetchPage(ctx, span, options) })
+		}
+		options := initial
+		for pageIndex, waitForPage := 0, schedulePage(0, options); waitForPage != nil; pageIndex++ {
+			page, err := waitForPage()
 			if err != nil {
 				yield(Row{}, err)
 				return
+			}
+			waitForPage = nil
+			if options.advancePast(page) {
+				waitForPage = schedulePage(pageIndex+1, options)
 			}
 			for _, row := range page.Rows {
 				if !yield(row, nil) {
 					return
 				}
 			}
-			if options.Limit > 0 {
-				if options.Limit -= len(page.Rows); options.Limit <= 0 {
-					return
-				}
-			}
-			if options.PageToken = page.NextPageToken; len(options.PageToken) == 0 {
-				return
-			}
 		}
 	}
+}
+
+// advancePast changes the options to those of the next page, and reports whether there is one.
+func (o *ScanOptions) advancePast(page Page) bool {
+	if o.Limit > 0 {
+		if o.Limit -= len(page.Rows); o.Limit <= 0 {
+			return false
+		}
+	}
+	o.PageToken = page.NextPageToken
+	return len(o.PageToken) > 0
 }

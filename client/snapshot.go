@@ -83,7 +83,7 @@ func (s *Snapshot) GetMany(ctx context.Context, keys ...[]byte) ([]Row, error) {
 
 // Scan iterates over the existing keys of span, like DB.Scan.
 func (s *Snapshot) Scan(ctx context.Context, span Span, options ScanOptions) iter.Seq2[Row, error] {
-	return iteratePages(ctx, span, options, s.ScanPage)
+	return iteratePages(ctx, span, options, s.ScanPage, fetchAhead)
 }
 
 // ScanPage returns one page of a scan.

@@ -132,7 +132,7 @@ func (t *Transaction) GetManyForUpdate(ctx context.Context, keys ...[]byte) ([]R
 // Scan iterates over the existing keys of span, like DB.Scan. The loop body may
 // use the transaction. Its writes are visible in pages that are not fetched yet.
 func (t *Transaction) Scan(ctx context.Context, span Span, options ScanOptions) iter.Seq2[Row, error] {
-	return iteratePages(ctx, span, options, t.scanPage)
+	return iteratePages(ctx, span, options, t.scanPage, fetchOnDemand)
 }
 
 // Commit commits the transaction. One without operations returns a zero

@@ -11,6 +11,9 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 )
 
+// outputBufferBytes is the capacity of a pipe on Linux.
+const outputBufferBytes = 64 << 10
+
 // dataPrinter writes the results of a data command as text or JSON Lines.
 type dataPrinter struct {
 	output   *bufio.Writer
@@ -37,7 +40,7 @@ type rowRecord struct {
 }
 
 func newDataPrinter(output io.Writer, flags *dataFlags) *dataPrinter {
-	return &dataPrinter{output: bufio.NewWriter(output), json: flags.json, encoding: flags.encoding}
+	return &dataPrinter{output: bufio.NewWriterSize(output, outputBufferBytes), json: flags.json, encoding: flags.encoding}
 }
 
 // printRecord prints record as JSON, or else text if that is not empty.
