@@ -63,7 +63,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 			return
 		}
 	}
-	if l.blockOnSpans(r, prepare.ReadSpans, hlc.MaxTimestamp) {
+	if l.blockOnOlderWriter(r, prepare.ReadSpans) || l.blockOnSpans(r, prepare.ReadSpans, hlc.MaxTimestamp) {
 		return
 	}
 	if key := l.state.FindChangedKey(prepare.ReadSpans, prepare.ReadTimestamp); key != nil {
@@ -88,6 +88,38 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	l.addCommand(p, lock, prepare.OneEntry)
 	l.respondAfterApply(response{caller: r.caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, Stamp: now}})
 	l.answer(r, nil)
+}
+
+// blockOnOlderWriter queues a Prepare that locks spans behind an older transaction
+// that waits to write in them. Otherwise the retries of the transactions that the
+// writer wounds would take new span locks faster than it can remove them.
+func (l *Leaseholder) blockOnOlderWriter(r *request, spans []kv.Span) bool {
+	if len(spans) == 0 {
+		return false
+	}
+	for _, other := range l.waiting {
+		waiting, isPrepare := other.body.(*wire.Prepare)
+		if !isPrepare || other.isAnswered || !other.Owner.Transaction.Precedes(&r.Owner.Transaction) || l.isBehindStuckLock(other) {
+			continue
+		}
+		for index := range waiting.Writes {
+			write := &waiting.Writes[index]
+			if write.Effect != kv.EffectNone && slices.ContainsFunc(spans, func(span kv.Span) bool { return span.Contains(write.Key) }) {
+				l.block(r, other.Owner, write.Key, false)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (l *Leaseholder) isBehindStuckLock(r *request) bool {
+	blocker := r.GetBlocker()
+	if blocker == nil {
+		return false
+	}
+	p := l.findParticipant(blocker.Transaction.ID)
+	return p != nil && p.CountLocks() > 0 && l.Context.Now-p.since > locktable.StuckAfter
 }
 
 func (r *request) isPastBoundClaimDelay(now time.Duration) bool {

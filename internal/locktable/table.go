@@ -25,9 +25,9 @@ const (
 	ModeExclusive
 )
 
-// stuckAfter is the age of a lock from which its waiters no longer hold back
+// StuckAfter is the age of a lock from which its waiters no longer hold back
 // compatible requests. Otherwise one undecidable add would stop a hot account.
-const stuckAfter = 500 * time.Millisecond
+const StuckAfter = 500 * time.Millisecond
 
 // GetMode returns the lock mode that a write needs.
 func GetMode(write *kv.Write) Mode {
@@ -179,7 +179,7 @@ func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Tim
 	if !mode.isCompatible(other.mode) {
 		return other.owner
 	}
-	if oldest := state.holders[0].writeStamp; own != nil || (oldest != 0 && now.Sub(oldest) > stuckAfter) {
+	if oldest := state.holders[0].writeStamp; own != nil || (oldest != 0 && now.Sub(oldest) > StuckAfter) {
 		return nil
 	}
 	for _, claim := range state.claims {
