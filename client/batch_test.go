@@ -65,7 +65,7 @@ func TestUnavailableIsRetriedOnAnotherNode(t *testing.T) {
 }
 
 func TestRetriesEndWithTheLastDefiniteError(t *testing.T) {
-	db := &DB{}
+	db := &DB{config: Config{MaxConcurrentCalls: 1}}
 	state := &attemptState{deadline: time.Now()}
 	err := db.runAttempts(t.Context(), state, func() error { return &ConflictError{Key: keyA} })
 	requireErrorIs(t, err, context.DeadlineExceeded)
@@ -134,4 +134,24 @@ func TestInvalidRequestsAreNotSent(t *testing.T) {
 	_, err := db.GetMany(t.Context(), slices.Repeat([][]byte{longestKey}, parakvv1.MaxReadKeyCount)...)
 	requireEqual(t, "limit name", requireErrorAs[*LimitExceededError](t, err).Name, "max_message_bytes")
 	requireEqual(t, "request count", len(cluster.listRequests(isAnyRequest)), 0)
+}
+
+func TestCallBeyondMaxConcurrentCallsIsRefusedUnsent(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	db := cluster.connect(t, Config{MaxConcurrentCalls: 1})
+	cluster.scriptHandlers(func(*fakeNode, *parakvv1.Request) *parakvv1.Response { return nil })
+	ctx, cancel := context.WithCancel(t.Context())
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		_, _ = db.Get(ctx, keyA)
+	}()
+	waitUntil(t, "the first call is sent", func() bool { return len(cluster.listRequests(isAnyRequest)) == 1 })
+	if _, err := db.Put(t.Context(), keyA, nil); !errors.Is(err, ErrOverloaded) || len(cluster.listRequests(isBatch)) > 0 {
+		t.Fatalf("error=%v, expected ErrOverloaded without a request", err)
+	}
+	cancel()
+	<-finished
+	_, err := db.Put(t.Context(), keyA, nil)
+	requireNoError(t, err)
 }

@@ -22,8 +22,9 @@ const (
 )
 
 const (
-	defaultSilenceTimeout = 400 * time.Millisecond
-	minConfigTimeout      = time.Millisecond
+	defaultSilenceTimeout     = 400 * time.Millisecond
+	defaultMaxConcurrentCalls = 16_384
+	minConfigTimeout          = time.Millisecond
 )
 
 // Config configures a DB. Only Endpoints is required.
@@ -53,6 +54,10 @@ type Config struct {
 	// its requests fail over. It must be well above the network round trip time.
 	// The default is 400 milliseconds.
 	SilenceTimeout time.Duration
+	// MaxConcurrentCalls is the number of calls in progress above which a new one
+	// fails with ErrOverloaded. Without a limit, an overloaded process queues calls
+	// until they expire. The default, 16,384, covers a failover at 25,000 calls/s.
+	MaxConcurrentCalls int
 }
 
 func (c *Config) applyDefaults() {
@@ -60,6 +65,7 @@ func (c *Config) applyDefaults() {
 	c.TransactionTimeout = cmp.Or(c.TransactionTimeout, parakvv1.DefaultTransactionTimeout)
 	c.IdleTimeout = cmp.Or(c.IdleTimeout, parakvv1.DefaultIdleTimeout)
 	c.SilenceTimeout = cmp.Or(c.SilenceTimeout, defaultSilenceTimeout)
+	c.MaxConcurrentCalls = cmp.Or(c.MaxConcurrentCalls, defaultMaxConcurrentCalls)
 }
 
 func (c *Config) validate() error {
@@ -73,6 +79,9 @@ func (c *Config) validate() error {
 	}
 	if c.CommitProtocol != CommitProtocolParallel && c.CommitProtocol != CommitProtocolTwoRound {
 		return fmt.Errorf("%w: CommitProtocol=%d is not a commit protocol", ErrInvalidArgument, c.CommitProtocol)
+	}
+	if c.MaxConcurrentCalls < 0 {
+		return fmt.Errorf("%w: MaxConcurrentCalls=%d is negative", ErrInvalidArgument, c.MaxConcurrentCalls)
 	}
 	return cmp.Or(
 		validateTimeout("RequestTimeout", c.RequestTimeout),

@@ -1,6 +1,10 @@
 package client
 
-import "context"
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+)
 
 // DB is a client of one cluster. One DB is enough for a whole process.
 type DB struct {
@@ -8,6 +12,10 @@ type DB struct {
 	pool           *pool
 	ambiguous      ambiguousSet
 	overloadBudget overloadBudget
+	// activeCallCount counts the calls in runAttempts. errTooManyCalls is built once,
+	// because it is returned when the process has no CPU to spare.
+	activeCallCount atomic.Int64
+	errTooManyCalls error
 }
 
 // Connect returns once one of config.Endpoints has answered. It keeps trying
@@ -19,7 +27,7 @@ func Connect(ctx context.Context, config Config) (*DB, error) {
 	}
 	ctx, cancel := ensureDeadline(ctx, config.RequestTimeout)
 	defer cancel()
-	db := &DB{config: config}
+	db := &DB{config: config, errTooManyCalls: fmt.Errorf("%w: the calls in progress exceed MaxConcurrentCalls=%d", ErrOverloaded, config.MaxConcurrentCalls)}
 	db.pool = newPool(&db.config)
 	if err := db.pool.waitUntilConnected(ctx); err != nil {
 		db.pool.close()

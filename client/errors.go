@@ -17,7 +17,7 @@ var (
 	// ErrUnavailable means that no node or range answered before the context
 	// ended, or that a transaction timed out. A retry may succeed.
 	ErrUnavailable = errors.New("unavailable")
-	// ErrOverloaded means that the cluster refused the request. Retry later.
+	// ErrOverloaded means that the cluster or the client refused the request. Retry later.
 	ErrOverloaded = errors.New("overloaded")
 	// ErrInvalidArgument means that the request is malformed.
 	ErrInvalidArgument = errors.New("invalid argument")

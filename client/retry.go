@@ -101,6 +101,10 @@ func (s *attemptState) observePriority(response *parakvv1.Response) {
 // runAttempts calls attempt until it succeeds, fails permanently or runs out of
 // time. An *AmbiguousCommitError matches no retryable error, so it is permanent.
 func (db *DB) runAttempts(ctx context.Context, state *attemptState, attempt func() error) error {
+	defer db.activeCallCount.Add(-1)
+	if db.activeCallCount.Add(1) > int64(db.config.MaxConcurrentCalls) && !state.persistent {
+		return db.errTooManyCalls
+	}
 	for {
 		state.attemptCount++
 		err := attempt()

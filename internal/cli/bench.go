@@ -35,6 +35,7 @@ type localBenchFields struct {
 
 func newBenchCommand() *cobra.Command {
 	config, options := workload.GetDefaultConfig(), localcluster.GetDefaultOptions()
+	config.LimitProcessors = true
 	command := &cobra.Command{
 		Use:   "bench (--endpoints ADDRESSES | --local)",
 		Short: "Run the ledger workload, measure it and check every answer",

@@ -14,6 +14,8 @@ import (
 	"time"
 )
 
+const temporaryNodeNiceness = 5
+
 // launchProcess starts a node that is not running. The process inherits the
 // lock on its PID file, and the kernel releases that lock when the process ends.
 // So a locked file proves that its PID is still this node, also after a reboot.
@@ -46,6 +48,11 @@ func (c *Cluster) launchProcess(node Node, options Options) error {
 	}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("launch node=%d: %w", node.Number, err)
+	}
+	if c.supervisor != nil {
+		// The load generator shares the machine and must not fall behind the nodes
+		// that it saturates. That only affects speed, so an error is ignored.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, c.supervisor.command.Process.Pid, temporaryNodeNiceness)
 	}
 	// Reaps the child. Its exit is observed through the lock.
 	go command.Wait() //nolint:errcheck

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -14,8 +13,8 @@ const (
 	maxActiveBytes = 256 << 20
 	// admissionInterval is how often the limit is adjusted.
 	admissionInterval = 200 * time.Millisecond
-	// congestedLatency is the commit latency that shows a standing queue, if no
-	// commit of two intervals in a row was faster. A failover does not cause that.
+	// congestedLatency is the commit latency that shows a standing queue, if most
+	// commits of two intervals in a row exceed it.
 	congestedLatency = 300 * time.Millisecond
 	minActiveLimit   = 64
 )
@@ -26,8 +25,9 @@ const (
 type admission struct {
 	requestCount, byteCount atomic.Int64
 	limit                   atomic.Int64
-	// answeredCount and minCommitLatency cover the current interval.
-	answeredCount, minCommitLatency atomic.Int64
+	// answeredCount and slowCommitExcess cover the current interval. The latter is
+	// the commits that exceeded congestedLatency minus the others.
+	answeredCount, slowCommitExcess atomic.Int64
 
 	// The control loop owns the remaining fields.
 	maxLimit       int64
@@ -38,7 +38,6 @@ type admission struct {
 func (a *admission) start(maxLimit int) {
 	a.maxLimit = int64(maxLimit)
 	a.limit.Store(a.maxLimit)
-	a.minCommitLatency.Store(math.MaxInt64)
 }
 
 func (a *admission) observeResponse(response *parakvv1.Response, byteCount int64, submittedAt time.Duration, readMonotonic func() time.Duration) {
@@ -48,9 +47,10 @@ func (a *admission) observeResponse(response *parakvv1.Response, byteCount int64
 		a.answeredCount.Add(1)
 	}
 	if response.GetCommitBatch() != nil || response.GetStep().GetCommit() != nil {
-		// A lost race keeps a slightly higher minimum.
-		if latency := int64(readMonotonic() - submittedAt); latency < a.minCommitLatency.Load() {
-			a.minCommitLatency.Store(latency)
+		if readMonotonic()-submittedAt > congestedLatency {
+			a.slowCommitExcess.Add(1)
+		} else {
+			a.slowCommitExcess.Add(-1)
 		}
 	}
 }
@@ -61,9 +61,8 @@ func (a *admission) adjustLimit(now time.Duration) {
 		return
 	}
 	a.intervalStart = now
-	answeredCount, minLatency := a.answeredCount.Swap(0), time.Duration(a.minCommitLatency.Swap(math.MaxInt64))
-	limit := a.limit.Load()
-	if minLatency > congestedLatency && minLatency != math.MaxInt64 {
+	answeredCount, limit := a.answeredCount.Swap(0), a.limit.Load()
+	if a.slowCommitExcess.Swap(0) > 0 {
 		if a.congestedCount++; a.congestedCount >= 2 {
 			limit = min(limit, max(minActiveLimit, answeredCount*int64(congestedLatency)/int64(elapsed)))
 		}

@@ -17,8 +17,8 @@ const (
 	maxSpinTime  = 300 * time.Microsecond
 	maxSpinShare = 0.1
 	// maxRatePerSource leaves a source time to catch up after a delay. Waking a
-	// worker can cost it several microseconds.
-	maxRatePerSource = 100_000
+	// worker can cost it 30 µs.
+	maxRatePerSource = 25_000
 )
 
 // GenerateArrivals calls start at Poisson arrivals, with their offsets from

@@ -76,6 +76,9 @@ type Config struct {
 	// StartTime delays the warm-up, so that several runs measure the same interval.
 	StartTime time.Time `json:"start_time,omitzero"`
 
+	// LimitProcessors lowers GOMAXPROCS during the load. Each idle processor makes
+	// the runtime wake a thread per transfer, which doubles the generator's CPU time.
+	LimitProcessors bool
 	// DuringLoad, if set, is called when the warm-up ends, for example to inject
 	// faults. The load continues past Duration until it returns.
 	DuringLoad func(context.Context, *Load) error `json:"-"`

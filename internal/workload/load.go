@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -63,10 +64,21 @@ func (l *Load) waitForAnswers(ctx context.Context, expectedCount int, outcomes .
 	}
 }
 
+func (c *Config) countNeededProcessors() int {
+	const closedLoopCount, spareCount, transfersPerProcessor = 8, 2, 20_000
+	if c.Rate == 0 {
+		return closedLoopCount
+	}
+	return spareCount + int(math.Ceil(c.Rate/transfersPerProcessor))
+}
+
 // runLoad runs the warm-up and the measured interval, and returns when every
 // request has its answer.
 func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
 	l := &Load{run: r, recorder: newRecorder(r.config.Timeout), acknowledged: make([]atomic.Uint64, r.config.AccountCount)}
+	if r.config.LimitProcessors {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), r.config.countNeededProcessors())))
+	}
 	l.workers = newWorkerPool(l.runRequest)
 	l.origin = time.Now().Add(r.config.Warmup)
 	l.endOffset.Store(int64(r.config.Duration))
