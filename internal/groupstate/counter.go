@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
@@ -66,10 +67,7 @@ func (s *State) addPending(lock *wire.Lock) {
 }
 
 func (k *counter) insertDelta(timestamp hlc.Timestamp, amount int64, metricSet *metrics.Set) {
-	index := len(k.deltas)
-	for index > 0 && k.deltas[index-1].timestamp > timestamp {
-		index--
-	}
+	index, _ := slices.BinarySearchFunc(k.deltas, timestamp, func(d delta, target hlc.Timestamp) int { return cmp.Compare(d.timestamp, target) })
 	if index < len(k.deltas) {
 		metricSet.Count(metrics.AddResolvedEarly)
 	}

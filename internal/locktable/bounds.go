@@ -2,7 +2,6 @@ package locktable
 
 import (
 	"math"
-	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
@@ -41,7 +40,7 @@ func (b *bounds) settle(delta int64, committed bool) {
 }
 
 func (s *keyState) acceptAdd(l *lock, write *kv.Write, committed kv.Version) {
-	if len(s.holders) == 1 {
+	if s.first == s.last {
 		value, _ := committed.ReadInteger()
 		s.bounds = bounds{exists: committed.Exists, low: value, high: value, floor: math.MinInt64, ceiling: math.MaxInt64}
 	} else {
@@ -60,7 +59,7 @@ func (s *keyState) isWithinLimits(owner *Owner, proposed bounds) bool {
 	}
 	tolerated := true
 	s.bounds.floor, s.bounds.ceiling = math.MinInt64, math.MaxInt64
-	for _, l := range s.holders {
+	for l := s.first; l != nil; l = l.next {
 		s.bounds.floor, s.bounds.ceiling = max(s.bounds.floor, l.add.floor), min(s.bounds.ceiling, l.add.ceiling)
 		tolerated = tolerated && (l.owner == owner || (proposed.low >= l.add.floor && proposed.high <= l.add.ceiling))
 	}
@@ -101,9 +100,9 @@ func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddVerdict, *Owner) {
 			return AddAccepted, nil
 		}
 	}
-	oldest := state.holders[0]
+	oldest := state.first
 	if oldest.owner == owner {
-		oldest = state.holders[1]
+		oldest = oldest.next
 	}
 	return AddUndecided, oldest.owner
 }
@@ -113,7 +112,7 @@ func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddVerdict, *Owner) {
 func (t *Table) PredictValue(key []byte) (int64, bool) {
 	state := t.findKey(key)
 	predicted := state.bounds
-	for _, l := range slices.Backward(state.holders) {
+	for l := state.last; l != nil; l = l.previous {
 		if l.owner.Fate == FateUndecided {
 			return 0, false
 		}

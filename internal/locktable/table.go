@@ -72,9 +72,10 @@ func (o *Owner) CountLocks() int { return len(o.locks) + o.spans.CountSpans() }
 
 // lock is an owner's only lock on a key.
 type lock struct {
-	owner *Owner
-	state *keyState
-	mode  Mode
+	owner          *Owner
+	state          *keyState
+	previous, next *lock
+	mode           Mode
 	// writeStamp is the stamp of the first write with an effect, or zero. The
 	// commit timestamp is at least that, so only readers at or above it wait.
 	writeStamp hlc.Timestamp
@@ -85,9 +86,8 @@ type lock struct {
 type keyState struct {
 	key  []byte
 	hash uint64
-	// holders are in order of acquisition. firstHolder backs the usual single one.
-	holders     []*lock
-	firstHolder [1]*lock
+	// first and last are the ends of the list of holders, in order of acquisition.
+	first, last *lock
 	// claims are the waiting writers that later requests of lower priority queue behind.
 	claims []*Waiter
 	// bounds is valid while the holders are in ModeAdd.
@@ -126,22 +126,48 @@ func (s *keyState) findLock(owner *Owner) *lock {
 	if s == nil || owner == nil {
 		return nil
 	}
-	candidates := s.holders
-	if len(owner.locks) < len(candidates) {
-		candidates = owner.locks
-	}
-	for _, l := range candidates {
-		if l.owner == owner && l.state == s {
+	// The lock is in both lists, so the shorter one ends the search.
+	holder := s.first
+	for _, l := range owner.locks {
+		switch {
+		case l.state == s:
 			return l
+		case holder == nil:
+			return nil
+		case holder.owner == owner:
+			return holder
 		}
+		holder = holder.next
 	}
 	return nil
+}
+
+func (s *keyState) appendHolder(l *lock) {
+	if l.previous = s.last; s.last == nil {
+		s.first = l
+	} else {
+		s.last.next = l
+	}
+	s.last = l
+}
+
+func (s *keyState) removeHolder(l *lock) {
+	if l.previous == nil {
+		s.first = l.next
+	} else {
+		l.previous.next = l.next
+	}
+	if l.next == nil {
+		s.last = l.previous
+	} else {
+		l.next.previous = l.previous
+	}
 }
 
 // findLastOtherLock returns the newest lock of another owner, which is likely
 // the last to be released.
 func (s *keyState) findLastOtherLock(owner *Owner) *lock {
-	for _, l := range slices.Backward(s.holders) {
+	for l := s.last; l != nil; l = l.previous {
 		if l.owner != owner {
 			return l
 		}
@@ -179,7 +205,7 @@ func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Tim
 	if !mode.isCompatible(other.mode) {
 		return other.owner
 	}
-	if oldest := state.holders[0].writeStamp; own != nil || (oldest != 0 && now.Sub(oldest) > StuckAfter) {
+	if oldest := state.first.writeStamp; own != nil || (oldest != 0 && now.Sub(oldest) > StuckAfter) {
 		return nil
 	}
 	for _, claim := range state.claims {
@@ -197,7 +223,7 @@ func (t *Table) FindReadBlocker(reader *Owner, key []byte, bound hlc.Timestamp) 
 	var blocker *Owner
 	lowest := hlc.MaxTimestamp
 	if state := t.findKey(key); state != nil {
-		for _, l := range state.holders {
+		for l := state.first; l != nil; l = l.next {
 			if l.owner == reader || l.writeStamp == 0 {
 				continue
 			}
@@ -244,7 +270,6 @@ func (t *Table) getLock(owner *Owner, key []byte, mode Mode) *lock {
 	if state == nil {
 		state = t.freeKeys.Take()
 		*state = keyState{key: key, hash: maphash.Bytes(hashSeed, key)}
-		state.holders = state.firstHolder[:0]
 		t.keys.Insert(state.hash, state)
 	}
 	l := state.findLock(owner)
@@ -254,7 +279,7 @@ func (t *Table) getLock(owner *Owner, key []byte, mode Mode) *lock {
 		if owner.locks == nil {
 			owner.locks = owner.firstLocks[:0]
 		}
-		state.holders = append(state.holders, l)
+		state.appendHolder(l)
 		owner.locks = append(owner.locks, l)
 		t.register(owner)
 	} else if l.mode != mode {
@@ -297,7 +322,7 @@ func (t *Table) Release(owner *Owner, committed bool) {
 		if l.mode == ModeAdd {
 			l.state.bounds.settle(l.add.delta, committed)
 		}
-		l.state.holders = deleteItem(l.state.holders, l)
+		l.state.removeHolder(l)
 		t.dropIfUnused(l.state)
 		t.freeLocks.Free(l)
 	}
@@ -315,7 +340,7 @@ func (t *Table) Release(owner *Owner, committed bool) {
 }
 
 func (t *Table) dropIfUnused(state *keyState) {
-	if len(state.holders) == 0 && len(state.claims) == 0 {
+	if state.first == nil && len(state.claims) == 0 {
 		t.keys.Delete(state.hash, func(s **keyState) bool { return *s == state })
 		state.key = nil
 		t.freeKeys.Free(state)
