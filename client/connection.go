@@ -175,7 +175,7 @@ func (c *connection) takeFrame() mem.Buffer {
 	calls, frameBytes, takenCount := c.queue[:0], 0, 0
 	for _, call := range c.queue {
 		framedBytes := measureFramedBytes(len(call.encoded))
-		if len(calls) > 0 && frameBytes+framedBytes > maxFrameBytes {
+		if len(calls) == parakvv1.MaxFrameRequestCount || (len(calls) > 0 && frameBytes+framedBytes > maxFrameBytes) {
 			break
 		}
 		takenCount++

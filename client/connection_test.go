@@ -37,6 +37,16 @@ func TestQueuedRequestsShareFramesOfBoundedSize(t *testing.T) {
 	requireEqual(t, "frame after the last", c.takeFrame(), nil)
 }
 
+func TestQueuedRequestsShareFramesOfBoundedRequestCount(t *testing.T) {
+	c := newManualConnection()
+	for range parakvv1.MaxFrameRequestCount + 1 {
+		startGet(t, c, 1)
+	}
+	for _, expectedCount := range []int{parakvv1.MaxFrameRequestCount, 1} {
+		requireEqual(t, "requests in the frame", len(takeRequests(t, c)), expectedCount)
+	}
+}
+
 func TestCancelledRequestIsDefiniteOnlyBeforeItIsSent(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -141,6 +141,9 @@ func (s *directStream) decodeFrames(byteCount int, submit func(*parakvv1.Request
 		if frameBytes > len(body) {
 			break
 		}
+		if failure := parakvv1.ValidateRequestFrame(body[:frameBytes]); failure != nil {
+			return errors.New(failure.Message)
+		}
 		// The requests alias the copy, which saves an allocation per key and value.
 		if err := s.requests.UnmarshalVTUnsafe(slices.Clone(body[:frameBytes])); err != nil {
 			return err

@@ -18,7 +18,7 @@ func decodeWholeStream(input []byte) (frames []*parakvv1.RequestFrame, isValid b
 			return frames, frameBytes <= parakvv1.MaxMessageBytes
 		}
 		frame := &parakvv1.RequestFrame{}
-		if frame.UnmarshalVT(body[:frameBytes]) != nil {
+		if parakvv1.ValidateRequestFrame(body[:frameBytes]) != nil || frame.UnmarshalVT(body[:frameBytes]) != nil {
 			return frames, false
 		}
 		frames, input = append(frames, frame), body[frameBytes:]

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -34,11 +35,33 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	return ignoreEOF(err)
 }
 
+// validatedFrame is a RequestFrame that is decoded only if it is within its limit.
+type validatedFrame struct {
+	parakvv1.RequestFrame
+	// refusal is the status of the stream after a frame past the limit. Its code is
+	// not a definite one, because earlier commits may be unanswered.
+	refusal error
+}
+
+// UnmarshalVT returns only the error of a malformed frame, because gRPC reports
+// every error of a codec as INTERNAL.
+func (f *validatedFrame) UnmarshalVT(data []byte) error {
+	switch failure := parakvv1.ValidateRequestFrame(data); {
+	case failure == nil:
+		return f.RequestFrame.UnmarshalVT(data)
+	case failure.Limit == nil:
+		return errors.New(failure.Message)
+	default:
+		f.refusal = status.Error(codes.ResourceExhausted, failure.Message)
+		return nil
+	}
+}
+
 // receiveFrames blocks while the stream is at a limit, so gRPC's flow control
 // stops the client.
 func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, m *requestStream) {
 	defer m.rollBackOpenTransactions()
-	var frame parakvv1.RequestFrame
+	var frame validatedFrame
 	for {
 		if err := stream.RecvMsg(&frame); errors.Is(err, io.EOF) {
 			m.closeAfterResponses(io.EOF)
@@ -46,7 +69,10 @@ func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, m *requestStream) {
 		} else if err != nil {
 			m.fail(err)
 			return
+		} else if frame.refusal != nil {
+			m.fail(frame.refusal)
+			return
 		}
-		m.submitFrame(&frame, true)
+		m.submitFrame(&frame.RequestFrame, true)
 	}
 }

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
@@ -144,4 +147,27 @@ func TestClosingMultiplexRollsBackOnlyItsOpenTransactions(t *testing.T) {
 	waitForLocks(t, sharedCluster, false)
 	node.requireValue(key("aopen"), "")
 	node.requireValue(key("acommitted"), "v")
+}
+
+func TestFramePastMaxFrameRequestCountEndsItsStreamUnexecuted(t *testing.T) {
+	node, key := connectSharedNode(t), newKeyFactory()
+	// The empty requests after the put are each answered with an error.
+	sendFrame := func(stream parakvv1.KeyValue_MultiplexClient, requestCount int, value string) {
+		requests := []*parakvv1.Request{makeBatchRequest(0, makePut(key("a"), value))}
+		for len(requests) < requestCount {
+			requests = append(requests, &parakvv1.Request{})
+		}
+		sendRequests(t, stream, requests...)
+	}
+	multiplex, direct := node.openMultiplex(t.Context()), openDirectStream(t, sharedCluster.Endpoints[0])
+	for _, stream := range []parakvv1.KeyValue_MultiplexClient{multiplex, direct} {
+		sendFrame(stream, parakvv1.MaxFrameRequestCount, "accepted")
+		receiveResponses(t, stream, parakvv1.MaxFrameRequestCount)
+		sendFrame(stream, parakvv1.MaxFrameRequestCount+1, "refused")
+	}
+	direct.requireEnd()
+	if _, err := multiplex.Recv(); status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), "max_frame_request_count=4096") {
+		t.Fatalf("error=%v, expected RESOURCE_EXHAUSTED with max_frame_request_count=4096", err)
+	}
+	node.requireValue(key("a"), "accepted")
 }

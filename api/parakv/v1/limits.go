@@ -1,6 +1,10 @@
 package parakvv1
 
-import "time"
+import (
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 // Size limits. A request past one fails with ERROR_REASON_LIMIT_EXCEEDED.
 const (
@@ -21,6 +25,10 @@ const (
 	MaxConditionValueBytes = 2 << 10
 )
 
+// MaxFrameRequestCount limits the requests of one RequestFrame, which a node
+// decodes and submits at once. A frame past it ends its stream.
+const MaxFrameRequestCount = 4096
+
 // Timeouts.
 const (
 	// DefaultRequestTimeout applies to a request without a deadline.
@@ -39,6 +47,21 @@ func ValidateKey(key []byte) *Error {
 		return NewError(ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "key is empty")
 	}
 	return CheckLimit("key_bytes", len(key), MaxKeyBytes)
+}
+
+// ValidateRequestFrame counts the top-level fields of an encoded RequestFrame,
+// unknown ones included, and stops at the first past MaxFrameRequestCount. It
+// refuses a field that it cannot skip, because a decoder might continue after it.
+func ValidateRequestFrame(encoded []byte) *Error {
+	fieldCount := 0
+	for ; len(encoded) > 0 && fieldCount <= MaxFrameRequestCount; fieldCount++ {
+		_, _, fieldBytes := protowire.ConsumeField(encoded)
+		if fieldBytes < 0 {
+			return NewError(ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "field_index=%d of the frame is malformed: %v", fieldCount, protowire.ParseError(fieldBytes))
+		}
+		encoded = encoded[fieldBytes:]
+	}
+	return CheckLimit("frame_request_count", fieldCount, MaxFrameRequestCount)
 }
 
 // TransactionSize accumulates the size of a transaction's operations.
