@@ -57,6 +57,10 @@ func (l *Leaseholder) release(p *participant) {
 	if p.useCount > 0 || p.CountLocks() > 0 || l.state.HasTransaction(p.Transaction.ID) {
 		return
 	}
+	if p.HasWaiters() {
+		// They queued behind a request of p that ended without a lock, and must not refer to the recycled p.
+		l.locks.Release(&p.Owner, false)
+	}
 	last := len(l.participantOrder) - 1
 	l.participantOrder[p.position], l.participantOrder[last].position = l.participantOrder[last], p.position
 	l.participantOrder[last] = nil

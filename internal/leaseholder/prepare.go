@@ -97,6 +97,7 @@ func (l *Leaseholder) blockOnOlderWriter(r *request, spans []kv.Span) bool {
 	if len(spans) == 0 {
 		return false
 	}
+	keys := kv.MakeSpanSet(spans)
 	for _, other := range l.waiting {
 		waiting, isPrepare := other.body.(*wire.Prepare)
 		if !isPrepare || other.isAnswered || !other.Owner.Transaction.Precedes(&r.Owner.Transaction) || l.isBehindStuckLock(other) {
@@ -104,7 +105,7 @@ func (l *Leaseholder) blockOnOlderWriter(r *request, spans []kv.Span) bool {
 		}
 		for index := range waiting.Writes {
 			write := &waiting.Writes[index]
-			if write.Effect != kv.EffectNone && slices.ContainsFunc(spans, func(span kv.Span) bool { return span.Contains(write.Key) }) {
+			if write.Effect != kv.EffectNone && keys.Contains(write.Key) {
 				l.block(r, other.Owner, write.Key, false)
 				return true
 			}

@@ -2,12 +2,15 @@ package hazards
 
 import (
 	"testing"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-func TestSpanLockQueuesBehindAnOlderWaitingWriter(t *testing.T) {
-	s := startScript(t)
+// queueSpanLockBehindWriter returns a transaction with write that waits for a span
+// lock, and a younger one whose span lock waits for it. commitHolder ends the first wait.
+func (s *script) queueSpanLockBehindWriter(write *parakvv1.Operation) (writer, younger *transaction, commitHolder func()) {
+	s.Helper()
 	scan := func(scanner *transaction) *transaction {
 		scanner.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol)}).awaitSuccess()
 		return scanner
@@ -17,13 +20,35 @@ func TestSpanLockQueuesBehindAnOlderWaitingWriter(t *testing.T) {
 	holder.submitCommit(makeTransfer(10)...)
 	replies.awaitMessage()
 	s.awaitLockCount(carol, 1)
-	writer := s.submitBatch(s.rival, makePut(carol+"/row", "1"))
+	writer = s.submitBatch(s.rival, write)
 	s.awaitEvent("lock_wait")
 
-	younger := scan(s.beginTransaction(s.rival, audit)).submitCommit(makePut(audit, "row"))
+	younger = scan(s.beginTransaction(s.rival, audit)).submitCommit(makePut(audit, "row"))
 	younger.requirePending()
-	replies.releaseMessages()
-	holder.requireCommit()
+	return writer, younger, func() {
+		replies.releaseMessages()
+		holder.requireCommit()
+	}
+}
+
+func TestSpanLockQueuesBehindAnOlderWaitingWriter(t *testing.T) {
+	writer, younger, commitHolder := startScript(t).queueSpanLockBehindWriter(makePut(carol+"/row", "1"))
+	commitHolder()
 	writer.requireCommit()
-	younger.requireError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT)
+	younger.requireError(reasonConflict)
+}
+
+// A periodic sweep also retries the span lock, so the delays cover its interval.
+func TestSpanLockProceedsOnceTheOlderWriterIsRefused(t *testing.T) {
+	for delay := time.Duration(0); delay < 20*time.Millisecond; delay += 5 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := startScript(t)
+			writer, younger, commitHolder := s.queueSpanLockBehindWriter(makeAdd(carol+"/absent", 1))
+			s.runFor(delay)
+			commitHolder()
+			writer.requireError(reasonConditionFailed)
+			requireEqual(s, "span lock is committed", younger.IsDone(), true)
+			younger.requireCommit()
+		})
+	}
 }
