@@ -23,7 +23,7 @@ const (
 	maxWindowGrowth = 16
 	maxWindowSize   = 512
 
-	pageTokenVersion = 1
+	pageTokenVersion = 2
 )
 
 // page collects the rows of one scan response.
@@ -42,12 +42,14 @@ type page struct {
 // pageToken resumes a scan after lastKey.
 type pageToken struct {
 	timestamp hlc.Timestamp
+	reverse   bool
 	lastKey   []byte
 }
 
 func (p *pageToken) Code(c *codec.Codec) {
 	c.Version("page_token", pageTokenVersion)
 	codec.Fixed(c, &p.timestamp)
+	c.Bool(&p.reverse)
 	c.Bytes(&p.lastKey)
 }
 
@@ -79,6 +81,9 @@ func newPage(request *parakvv1.ScanRequest) (*page, *parakvv1.Error) {
 	}
 	if token.timestamp == 0 || parakvv1.ValidateKey(token.lastKey) != nil || !span.Contains(token.lastKey) {
 		return nil, parakvv1.NewError(reasonInvalid, "page_token does not belong to this span")
+	}
+	if p.reverse != token.reverse {
+		return nil, parakvv1.NewError(reasonInvalid, "reverse=%t differs from the page_token's %t", p.reverse, token.reverse)
 	}
 	if p.timestamp != 0 && p.timestamp != token.timestamp {
 		return nil, parakvv1.NewError(reasonInvalid, "read_timestamp=%d differs from the page_token's %d", p.timestamp, token.timestamp)
@@ -141,7 +146,7 @@ func (p *page) toResponse() *parakvv1.ScanResponse {
 		setRow(response.Rows[index], row.Key, row.Version)
 	}
 	if p.lastKey != nil {
-		response.NextPageToken = codec.Append(nil, &pageToken{timestamp: p.timestamp, lastKey: p.lastKey})
+		response.NextPageToken = codec.Append(nil, &pageToken{timestamp: p.timestamp, reverse: p.reverse, lastKey: p.lastKey})
 	}
 	return response
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
-func encodeToken(timestamp hlc.Timestamp, lastKey string) []byte {
-	return codec.Append(nil, &pageToken{timestamp: timestamp, lastKey: []byte(lastKey)})
+func encodeToken(timestamp hlc.Timestamp, lastKey string, reverse bool) []byte {
+	return codec.Append(nil, &pageToken{timestamp: timestamp, reverse: reverse, lastKey: []byte(lastKey)})
 }
 
 func makeScanRequest(token []byte, reverse bool) *parakvv1.ScanRequest {
@@ -19,8 +19,8 @@ func makeScanRequest(token []byte, reverse bool) *parakvv1.ScanRequest {
 }
 
 func TestPageTokenPinsTheTimestampAndResumesAfterItsKey(t *testing.T) {
-	token := (&page{timestamp: 7, lastKey: []byte("m")}).toResponse().NextPageToken
 	for reverse, expected := range map[bool][2]string{false: {"m\x00", "x"}, true: {"b", "m"}} {
+		token := (&page{timestamp: 7, reverse: reverse, lastKey: []byte("m")}).toResponse().NextPageToken
 		p, failure := newPage(makeScanRequest(token, reverse))
 		if failure != nil || p.timestamp != 7 || [2]string{string(p.span.Start), string(p.span.End)} != expected {
 			t.Errorf("reverse=%t: page=%+v error=%v, expected timestamp=7 and span=%q", reverse, p, failure, expected)
@@ -29,13 +29,15 @@ func TestPageTokenPinsTheTimestampAndResumesAfterItsKey(t *testing.T) {
 }
 
 func TestForeignPageTokenIsRefused(t *testing.T) {
-	otherTimestamp := makeScanRequest(encodeToken(7, "m"), false)
+	otherTimestamp := makeScanRequest(encodeToken(7, "m", false), false)
 	otherTimestamp.ReadTimestamp = 8
 	for name, request := range map[string]*parakvv1.ScanRequest{
 		"malformed":        makeScanRequest([]byte("token"), false),
-		"no timestamp":     makeScanRequest(encodeToken(0, "m"), false),
-		"key outside span": makeScanRequest(encodeToken(7, "x"), false),
-		"empty key":        {Reverse: true, PageToken: encodeToken(7, "")},
+		"no timestamp":     makeScanRequest(encodeToken(0, "m", false), false),
+		"key outside span": makeScanRequest(encodeToken(7, "x", false), false),
+		"empty key":        {Reverse: true, PageToken: encodeToken(7, "", true)},
+		"forward token":    makeScanRequest(encodeToken(7, "m", false), true),
+		"reverse token":    makeScanRequest(encodeToken(7, "m", true), false),
 		"other timestamp":  otherTimestamp,
 	} {
 		if _, failure := newPage(request); failure.GetReason() != reasonInvalid {
@@ -45,8 +47,8 @@ func TestForeignPageTokenIsRefused(t *testing.T) {
 }
 
 func FuzzPageToken(f *testing.F) {
-	f.Add(encodeToken(7, "m"), false)
-	f.Add(encodeToken(7, "b"), true)
+	f.Add(encodeToken(7, "m", false), false)
+	f.Add(encodeToken(7, "b", true), true)
 	f.Fuzz(func(t *testing.T, token []byte, reverse bool) {
 		request := makeScanRequest(token, reverse)
 		p, failure := newPage(request)
