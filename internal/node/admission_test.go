@@ -48,6 +48,7 @@ func TestAdmissionLimitDropsOnlyForAStandingQueue(t *testing.T) {
 		"two slow intervals":         {[][]answers{{slow}, {slow}}, 300},
 		"slow interactive commits":   {[][]answers{{slow}, {{stepResponse, 200, slowLatency}}}, 300},
 		"half fast commits":          {[][]answers{{slow}, {slow, {batchResponse, 200, congestedLatency}}}, testMaxLimit},
+		"just under half fast":       {[][]answers{{slow}, {slow, {batchResponse, 199, congestedLatency}}}, 598},
 		"a few fast commits":         {[][]answers{{slow}, {slow, {batchResponse, 20, congestedLatency}}}, 330},
 		"an outage between":          {[][]answers{{slow}, {}, {slow}}, testMaxLimit},
 		"slow reads":                 {[][]answers{{slow}, {{readResponse, 200, slowLatency}}}, testMaxLimit},
