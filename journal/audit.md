@@ -69,14 +69,58 @@ isolation, each worker scanned a span of 8 ranges and wrote one key in it, for 2
 The first guess was that the oldest transaction's validation starved. It was its write: span locks ignored waiting
 writers, so the retries of wounded transactions took new ones faster than the writer removed them.
 
+A second model reviewed the fix. It only delays a Prepare, so it cannot change an answer. Its waits go from a younger
+transaction to an older one and are reported to the coordinator, so wound-wait still breaks every cycle. It had two defects,
+both fixed:
+
+- A writer that was refused without a lock woke nobody. The span locks behind it waited up to 20 ms for the sweep, and
+  referred to a recycled participant meanwhile. Only `isBehindStuckLock` read that reference, so no answer was affected.
+- Each waiting write was compared with each span, up to 10,000 by 10,000 per evaluation. It is a binary search now.
+
+`isBehindStuckLock` takes the age of the blocker's participant for that of its lock, so a blocker that itself waited
+for 500 ms counts as stuck at once. That costs only fairness and is unchanged.
+
+### The remaining timeouts are saturation of one span
+
 Under the audit's mixed load and before any majority loss, 355 interactive transactions still failed at their 5 s timeout,
-against 3417 that committed. Their cause was not examined, and the availability check does not count them.
+against 3417 that committed. The availability check does not count them. The histories of that run show the cause:
 
-### One frame can stop an event loop (open)
+| | Group per range | 12 groups |
+|---|---|---|
+| Get, then write: commits / timeouts | 1,356 / 0 | 1,535 / 0 |
+| Scan the span, then write in it: commits / timeouts | 211 / 209 | 315 / 146 |
+| Median latency of those commits; an attempt must end by 4 s | 3.6 s | 3.5 s |
+| Median transactions in progress on the span | 21 | 25 |
+| Median time between two commits on the span | 195 ms | 143 ms |
+| Commits by the oldest or second oldest transaction in progress | 85% | 82% |
+| Most commits by younger transactions during one that timed out | 3 | 6 |
 
-A direct-stream frame of 32 MiB with 16 million empty requests is within the limits. It took a node to 2.7 GiB, and another
+Every commit on the span invalidates all other attempts, so the span is one serial queue. The closed-loop workers
+accumulated in it until its length times its service time, 4.1 s and 3.6 s, reached the deadline. Service was nearly in
+order of age, so this is not starvation. The service time is five to seven times that of the isolated run above. How much
+of that comes from the saturated cores, the faults and wounding one holder at a time was not measured.
+
+### A plain read can starve behind a stream of writes (open)
+
+This was the first guess for those timeouts, and wrong, but it exists. A simulated transaction read and then put a key that
+got 2,000 adds/s for 1 s, and kept its priority across retries. With `Get` it lost 35 attempts and committed only after the
+adds had ended. With `GetForUpdate` it committed at once, in 14 ms. Priority orders lock waits, and `Get` takes no lock.
+
+A retry could read the key of its last conflict for update. That would stop a hot account for the rest of the client's
+function, without the caller asking for it, and its cost is not measured. The client's documentation names `GetForUpdate`
+as the remedy instead.
+
+### One frame could stop an event loop (fixed for requests, open for their contents)
+
+A direct-stream frame of 32 MiB with 16 million empty requests was within the limits. It took a node to 2.7 GiB, and another
 client's read timed out after 10 s. The loop decodes and submits a whole frame before it checks the stream's limits, and the
-control loop's heartbeats keep the leases in place. Decoding one request at a time would bound it.
+control loop's heartbeats keep the leases in place. Both streams now count a frame's top-level fields first, and end past 4,096.
+
+Two related paths remain. They were found by reading and are not measured:
+
+- One request with millions of empty operations or keys is decoded before `max_write_count` or `max_read_key_count` refuses it.
+- The direct stream checks its limits after each read of the socket, not after each frame. The read that completes a large
+  frame can bring megabytes of small ones.
 
 ### Changes to existing tests
 
@@ -87,13 +131,31 @@ control loop's heartbeats keep the leases in place. Decoding one request at a ti
 | The racing recoveries' test waits for the fence after the answer | Weaker: the outcome was read only before the fence. It is now read after it too |
 | The transport's timer test was deleted with its timer | `internal/poller` now tests the alarm |
 | The entry round trip, the replay fuzzer, the other transport tests | Equivalent |
+| 30faea5: the recovery cost test expects 2 pushes instead of 1 | As strict: the count is exact and the same for 50 and 500 readers, and the 1 s stall bound now includes a longer wait for the first push. No case has zero readers |
+| 4f2243c: the admission cases follow the median instead of the minimum | Weaker: the old cases fixed the threshold exactly, and the new ones allowed 10% to 50% of fast commits. A case with 199 fast and 200 slow commits fixes it again |
+| 4f2243c: the client's retry test sets `MaxConcurrentCalls` | Equivalent: its `DB` gets no defaults, and the assertions are unchanged |
+| 4f2243c: the overload scenario limits the generator's processors, and nodes run at niceness 5 | The same pass conditions, but not shown to be the same load; see below |
+
+The overload scenario still offers three times the measured peak and requires that at most 95% of it commits. However, the
+peak is now measured with at most 8 generator processors, which could lower it and raise `overload_fraction_of_peak`. The
+client's `MaxConcurrentCalls` can also satisfy the 95% condition by itself, and nothing requires `overload_shed_count` to be
+positive. This verdict comes from reading the code; the scenario was not run for it.
 
 ### Minor
 
-- A page token is accepted with the opposite direction, and then returns the rows on its other side.
-- Two adds to one key whose deltas sum past 64 bits are an invalid argument, even if each result would fit.
+- A page token was accepted with the opposite direction, and then returned the rows on its other side. It is refused now.
+- Two adds to one key whose deltas sum past 64 bits are an invalid argument, even if each result would fit. That is now a
+  documented limit.
 
 Reading the poller, the delegation of answers, the hash table, the recycled objects and the write buffer found no other defect.
+
+## Open findings
+
+None loses data or gives a wrong answer.
+
+- The operations and keys of one request, and the frames of one socket read, are decoded before a limit applies.
+- A transaction that reads a constantly changing key with `Get` can lose every attempt.
+- The overload scenario does not require that a node shed a request.
 
 ## Not covered
 
