@@ -118,31 +118,53 @@ func (db *DB) settleAmbiguous(ctx context.Context, keys [][]byte, spans []Span) 
 	if len(writers) == 0 {
 		return nil
 	}
+	defer db.activeCallCount.Add(-1)
+	if db.activeCallCount.Add(1) > int64(db.config.MaxConcurrentCalls) {
+		return db.errTooManyCalls
+	}
 	settleCtx, cancel := ensureDeadline(ctx, db.config.RequestTimeout)
 	defer cancel()
+	// Only the reader that asks for an outcome starts a goroutine for it. One per
+	// reader and transaction would turn a burst of timeouts into lasting overload.
+	var settledByOthers []*ambiguousCommit
 	group, groupCtx := errgroup.WithContext(settleCtx)
 	group.SetLimit(maxConcurrentSettleCount)
 	for commit := range writers {
-		group.Go(func() error {
-			if err := db.settleCommit(groupCtx, commit); err != nil {
-				return fmt.Errorf("settle ambiguous transaction_id=%v before reading its keys: %w", TransactionID(commit.id), err)
-			}
-			return nil
-		})
+		select {
+		case commit.settleLock <- struct{}{}:
+			group.Go(func() error { return db.settleAndUnlock(groupCtx, commit) })
+		default:
+			settledByOthers = append(settledByOthers, commit)
+		}
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, commit := range settledByOthers {
+		select {
+		case commit.settleLock <- struct{}{}:
+		case <-settleCtx.Done():
+			return commit.wrapSettleError(wrapUnavailable(settleCtx.Err()))
+		}
+		if err := db.settleAndUnlock(settleCtx, commit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (db *DB) settleCommit(ctx context.Context, commit *ambiguousCommit) error {
-	select {
-	case commit.settleLock <- struct{}{}:
-		defer func() { <-commit.settleLock }()
-	case <-ctx.Done():
-		return wrapUnavailable(ctx.Err())
-	}
+// settleAndUnlock requires commit.settleLock.
+func (db *DB) settleAndUnlock(ctx context.Context, commit *ambiguousCommit) error {
+	defer func() { <-commit.settleLock }()
 	if commit.removed.Load() {
 		return nil
 	}
-	_, err := db.fetchOutcome(ctx, TransactionID(commit.id), nil)
-	return err
+	if _, err := db.fetchOutcome(ctx, TransactionID(commit.id), nil); err != nil {
+		return commit.wrapSettleError(err)
+	}
+	return nil
+}
+
+func (c *ambiguousCommit) wrapSettleError(err error) error {
+	return fmt.Errorf("settle ambiguous transaction_id=%v before reading its keys: %w", TransactionID(c.id), err)
 }

@@ -12,8 +12,8 @@ type DB struct {
 	pool           *pool
 	ambiguous      ambiguousSet
 	overloadBudget overloadBudget
-	// activeCallCount counts the calls in runAttempts. errTooManyCalls is built once,
-	// because it is returned when the process has no CPU to spare.
+	// activeCallCount counts the calls in runAttempts and settleAmbiguous.
+	// errTooManyCalls is built once, because it is returned when the process has no CPU to spare.
 	activeCallCount atomic.Int64
 	errTooManyCalls error
 }
