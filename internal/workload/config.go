@@ -78,7 +78,7 @@ type Config struct {
 
 	// LimitProcessors lowers GOMAXPROCS during the load. Each idle processor makes
 	// the runtime wake a thread per transfer, which doubles the generator's CPU time.
-	LimitProcessors bool
+	LimitProcessors bool `json:"-"`
 	// DuringLoad, if set, is called when the warm-up ends, for example to inject
 	// faults. The load continues past Duration until it returns.
 	DuringLoad func(context.Context, *Load) error `json:"-"`

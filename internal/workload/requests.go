@@ -43,10 +43,12 @@ func (l *Load) prepareTransfer(intendedStart time.Duration) request {
 	return original
 }
 
-// startRequest counts a request as failed if the generator has no worker for it.
+// startRequest counts a request as failed if the generator has no worker for it
+// or is late by a fifth of the timeout. A saturated generator would otherwise
+// send every request just before its deadline.
 func (l *Load) startRequest(r request) {
 	switch {
-	case l.workers.startJob(r):
+	case l.GetElapsedTime()-r.intendedStart < l.config.Timeout/5 && l.workers.startJob(r):
 	case r.kind == kindRead:
 		l.recorder.recordRead(r.intendedStart, r.intendedStart, false)
 	default:
