@@ -1,5 +1,8 @@
 # The peer transport
 
+This entry measures the first transport, which had a reader goroutine per connection. Event loops now read their own
+sockets; see [event-loop.md](event-loop.md).
+
 ## Problem
 
 A node sends up to 50,000 small frames/s to up to 59 peers, and 60 nodes may share 32 cores. An earlier microbenchmark

@@ -1,0 +1,91 @@
+# Event loops, and the work after the baseline
+
+All figures are from 32-core AMD EPYC virtual machines. Unless a row says that runs alternated, it is one exploratory run
+per variant, good for a direction and not for a ratio.
+
+## The baseline
+
+The first complete version has the tag `baseline`: commit `af7bef45d70bb710af4343c22dcab429e8b110f8`. It peaked at
+20,400, 23,200 and 20,000 transfers/s on 9 nodes in 5-second runs, at 20,600, 21,600 and 23,800 with one fee account,
+and at 8,800, 14,500 and 15,100 on 60 nodes. With 20 ms of zone delay its commit p50 was 86.8 ms against 166.9 ms for
+`two-round`.
+
+Alternating runs of `bench --local` on 9 nodes, 10 seconds each:
+
+| Figure | `baseline` | 4f2243c | Ratio of medians |
+|---|---|---|---|
+| Peak transfers/s | 24,000, 27,000, 27,800 | 63,900, 80,300, 82,000 | 2.97 |
+| CPU per transfer, µs | 557, 483, 469 | 302, 252, 247 | 0.52 |
+| Commit p50 at 200/s, uniform, ms | 6.80, 6.52, 6.47 | 4.30, 4.15, 4.02 | 0.64 |
+| Commit p99 at 200/s, uniform, ms | 9.0, 9.1, 8.2 | 8.4, 12.2, 7.7 | no measurable change |
+
+The first peak run on a fresh machine is 20 to 30% slower than the next ones, probably because the host has yet to back
+the guest's memory.
+
+## What the machine charges
+
+| Action | Cost |
+|---|---|
+| Waking a sleeping thread | 50 µs of CPU, 70 µs of latency |
+| A timed sleep | 37 µs of CPU |
+| A loopback send with no sleeping reader | 5 µs |
+| A memory access beyond the L2 cache | 200 to 520 ns |
+
+The design follows from these: wake few threads, and touch few cache lines per transfer.
+
+## Attempts
+
+| Change | Result | Kept |
+|---|---|---|
+| Direct acknowledgement | Commit p50 at 1 ms: 7.35, 7.37, 7.03 to 5.24, 5.06, 4.89 ms. At 20 ms: 86.8 to 42.5 ms | yes |
+| A write buffer in place of Pebble's memtable | Store CPU per transfer: 312 to 105 µs ([storage-engine.md](storage-engine.md)) | yes |
+| Loops read their own sockets | The first version held its processor while parked and starved the runtime's poller: R rose to 5.9 ms. It yields after each park | yes |
+| A direct client stream | Removes gRPC's goroutine hand-offs, about 15% of node CPU | yes |
+| Pooled requests, and locks kept encoded | 403 to 319 µs per transfer; 28,800 to 38,300/s with one loop per node | yes |
+| Spinning before a park | 1.5 ms was worse than 50 µs | 50 µs |
+| A connection per destination loop | No better than one per source loop | no |
+| Three loops per node instead of the default | 70,000/s against 80,800/s | no |
+| Profile-guided build | 84,500, 77,600, 83,800/s against 81,700, 82,300, 82,300/s | no |
+| A minimum interval between batches | 60 nodes at 5,000/s: p50 41.7 ms without, 17.5 ms with 2 ms, 39 ms with 6 ms. Peak: 32,000, 36,000, 42,000/s | when nodes share cores |
+| A `GOMAXPROCS` limit in the generator | Halves its CPU | yes |
+| Lock holders in a linked list | One fee account: 50,800, 49,600, 53,400 to 62,100, 62,700, 63,300/s, in separate sets of runs | yes |
+
+One fee account now commits 79% of the peak without it. The profile shows no code specific to counters above 1%; the
+transfer has one more key and usually one more group. The ratio depends on the closed loop's concurrency: one set of
+runs gave 81% with the default 4,608 clients, 84% with 2,304 and 88% with 1,500.
+
+## Layout: a few groups per node
+
+A transfer touches 4 to 12 ranges. With one group per range, nearly every write has its own entry, append message and
+acknowledgement. With a few groups per node, concurrent transfers share them. One group per range costs five times the
+CPU per transfer on 9 nodes (1,300 against 250 µs) and four times on 60 (2,200 against 570 µs), and peak throughput falls
+in proportion. Failover and recovery times were about the same in both. The default is therefore a few groups per node.
+Its price is that moving a range needs a handover between groups, which is not built.
+
+## Overload
+
+1. A fixed admission limit let 60 slow nodes queue more work than any timeout allows.
+2. Adapting the limit to the fastest commit of an interval failed, because a few fast commits hid a standing queue. The
+   scenario committed 31% and 64% of peak in the two layouts. The limit now follows the median.
+3. The client queued calls until they had expired, so it got `MaxConcurrentCalls`.
+4. A goroutine dump of a collapsed run had 56,000 goroutines waiting to settle ambiguous commits: every read of a hot key
+   started its own. One goroutine now serves all readers. At 120,000/s offered: 19,100 to 30,300/s.
+5. The generator fell 8 seconds behind and sent requests with no time left. It now drops late arrivals. Ambiguous
+   transfers fell from tens of thousands to 390.
+
+In `chaos`, the generator takes its cores from the nodes, and needs several times more at three times the peak.
+
+## Separate machines
+
+- Power loss, at 30faea5: 9 nodes at 3,000/s for 75 s, with one node, one zone and twice all nodes cut off.
+  215,574 transfers committed, 248 ambiguous ones were settled, and the check found no violation.
+- On 15 machines of 8 cores, the virtual network's packet rate is the limit. 60 nodes reach about 13,000/s without a batch
+  interval and hold 50,000/s with 10 ms (p50 63 to 80 ms, p99 136 to 284 ms). 15 nodes with 1 ms hold 50,000/s (p50 about
+  30 ms, p99 about 90 ms) and peak near 63,000/s.
+
+## Open leads for the p99 at 50,000/s
+
+- Duplicates are 0.5 to 0.8% of transfers and take 20 ms or more, which alone uses most of the p99's 1%.
+- Reads of the hottest keys wait for every pending add, and reach seconds at saturation.
+- Faults on huge pages stall whole processes on these hosts.
+- Between machines, one frame per machine pair instead of per node pair would cut the packet rate.
