@@ -72,6 +72,8 @@ Its price is that moving a range needs a handover between groups, which is not b
    started its own. One goroutine now serves all readers. At 120,000/s offered: 19,100 to 30,300/s.
 5. The generator fell 8 seconds behind and sent requests with no time left. It now drops late arrivals. Ambiguous
    transfers fell from tens of thousands to 390.
+6. Throttling new calls in the client while nodes keep refusing them showed no gain in alternating runs: 77%, 98% and 96%
+   of peak against 91%, 101% and 96% without. It was not kept.
 
 In `chaos`, the generator takes its cores from the nodes, and needs several times more at three times the peak.
 
