@@ -149,6 +149,8 @@ positive. This verdict comes from reading the code; the scenario was not run for
 
 Reading the poller, the delegation of answers, the hash table, the recycled objects and the write buffer found no other defect.
 
+The audit was repeated at 35fb354 in both layouts, and all eight checks passed.
+
 ## Open findings
 
 None loses data or gives a wrong answer.
