@@ -12,6 +12,9 @@ import (
 const (
 	overloadFactor       = 3
 	overloadAccountCount = 100_000
+	// An open loop that commits more than maxServedFraction of its offered rate is no overload.
+	maxServedFraction = 0.95
+	maxOpenLoopCount  = 4
 )
 
 // OverloadFigures compare the benchmark's closed loop with an open loop at
@@ -40,10 +43,19 @@ func (r *run) runOverload(ctx context.Context) error {
 		if peak.CommittedPerSecond == 0 {
 			return fmt.Errorf("the closed loop committed nothing in duration=%s", r.config.Duration)
 		}
-		r.logFault("overload with rate=%.0f", overloadFactor*peak.CommittedPerSecond)
-		overload, err := r.runBenchmark(ctx, overloadFactor*peak.CommittedPerSecond)
-		if err != nil {
-			return err
+		var overload *workload.Report
+		for range maxOpenLoopCount {
+			if overload != nil {
+				// A stall made the previous measurement underestimate the peak.
+				peak = overload
+			}
+			r.logFault("overload with rate=%.0f", overloadFactor*peak.CommittedPerSecond)
+			if overload, err = r.runBenchmark(ctx, overloadFactor*peak.CommittedPerSecond); err != nil {
+				return err
+			}
+			if isOverloaded(overload) {
+				break
+			}
 		}
 		r.report.OverloadFigures = &OverloadFigures{
 			PeakPerSecond: peak.CommittedPerSecond, OfferedPerSecond: overload.OfferedPerSecond, CommittedPerSecond: overload.CommittedPerSecond,
@@ -51,12 +63,15 @@ func (r *run) runOverload(ctx context.Context) error {
 			ShedCount:      int(overload.EventCounts[metrics.RequestShed.String()]), OverloadAmbiguousCount: overload.AmbiguousCount,
 			PeakLoadNodeMemoryBytes: peak.PeakNodeMemoryBytes, OverloadNodeMemoryBytes: overload.PeakNodeMemoryBytes,
 		}
-		const maxServedFraction = 0.95
-		if overload.CommittedPerSecond > maxServedFraction*overload.OfferedPerSecond {
+		if !isOverloaded(overload) {
 			return fmt.Errorf("committed_per_second=%.0f of offered_per_second=%.0f is no overload", overload.CommittedPerSecond, overload.OfferedPerSecond)
 		}
 		return r.healCluster(ctx)
 	})
+}
+
+func isOverloaded(report *workload.Report) bool {
+	return report.CommittedPerSecond <= maxServedFraction*report.OfferedPerSecond
 }
 
 // runBenchmark runs a closed loop if rate is 0.
