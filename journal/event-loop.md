@@ -91,3 +91,12 @@ In `chaos`, the generator takes its cores from the nodes, and needs several time
 - Reads of the hottest keys wait for every pending add, and reach seconds at saturation.
 - Faults on huge pages stall whole processes on these hosts.
 - Between machines, one frame per machine pair instead of per node pair would cut the packet rate.
+
+## Checks of the final code
+
+- One 5-second peak run each on the development machine: 14,100/s on 9 nodes with 20,000 groups, 38,400/s on 60 nodes and
+  7,500/s on 60 nodes with 20,000 groups. The last is below the 10,400 to 12,600 of 4f2243c on the benchmark machine,
+  where the overload scenario later measured 10,700 to 12,400.
+- `overload` in the default layout committed 68%, 75% and 78% of peak in three runs, and over 90% in five.
+- On 2 cores, the overload test failed once: its 1-second closed loop measured 1,650/s, and the cluster kept up with
+  three times that. The scenario now repeats the open loop from the higher throughput; it then passed 15 of 15 runs.
