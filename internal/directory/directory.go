@@ -23,6 +23,16 @@ type Settings struct {
 	OutcomeRetention time.Duration
 	// RepairDelay is how long a node is unreachable before its replicas are rebuilt.
 	RepairDelay time.Duration
+	// MaxRangeBytes is the size above which a range is split.
+	MaxRangeBytes uint64
+	// FixedGroupCount leaves out the system group. If it is zero, the group count
+	// follows the node count.
+	FixedGroupCount uint32
+	// CopyBytesPerSecond limits each copy of a replica that is not a repair.
+	CopyBytesPerSecond uint64
+	// IsBalancingPaused stops automatic splits and moves, except those of repair
+	// and decommissioning.
+	IsBalancingPaused bool
 }
 
 // Node describes one data directory and the process that serves it.
@@ -34,8 +44,11 @@ type Node struct {
 	Address string
 	Zone    string
 	// Retired is set when another node joined at this address, which means that
-	// this node's data is lost.
+	// this node's data is lost, or when the node is decommissioned.
 	Retired bool
+	State   NodeState
+	// DrainedIncarnation is the run of the node to which NodeDraining applies.
+	DrainedIncarnation uint32
 }
 
 // Group describes one Raft group.
@@ -90,6 +103,10 @@ func (d *Directory) Code(c *codec.Codec) {
 	codec.Int(c, &d.Settings.HistoryRetention)
 	codec.Int(c, &d.Settings.OutcomeRetention)
 	codec.Int(c, &d.Settings.RepairDelay)
+	codec.Uint(c, &d.Settings.MaxRangeBytes)
+	codec.Uint(c, &d.Settings.FixedGroupCount)
+	codec.Uint(c, &d.Settings.CopyBytesPerSecond)
+	c.Bool(&d.Settings.IsBalancingPaused)
 	codec.Uint(c, &d.StripeSize)
 	codec.Slice(c, &d.Nodes, (*Node).Code)
 	codec.Slice(c, &d.Groups, (*Group).Code)
@@ -114,6 +131,8 @@ func (n *Node) Code(c *codec.Codec) {
 	c.String(&n.Address)
 	c.String(&n.Zone)
 	c.Bool(&n.Retired)
+	codec.Uint(c, &n.State)
+	codec.Uint(c, &n.DrainedIncarnation)
 }
 
 // Code implements codec.Value.
@@ -124,8 +143,8 @@ func (g *Group) Code(c *codec.Codec) {
 
 func (d *Directory) describeInconsistency() string {
 	for index, node := range d.Nodes {
-		if int(node.ID) != index+1 {
-			return "node IDs are not consecutive"
+		if int(node.ID) != index+1 || node.State > NodeDecommissioned {
+			return "node IDs are not consecutive, or a node has an unknown state"
 		}
 	}
 	for index, group := range d.Groups {

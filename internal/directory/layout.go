@@ -66,6 +66,11 @@ func Build(layout Layout) (*Directory, error) {
 			HistoryRetention: cmp.Or(layout.Settings.HistoryRetention, time.Hour),
 			OutcomeRetention: cmp.Or(layout.Settings.OutcomeRetention, 24*time.Hour),
 			RepairDelay:      cmp.Or(layout.Settings.RepairDelay, 5*time.Minute),
+
+			MaxRangeBytes:      cmp.Or(layout.Settings.MaxRangeBytes, 100<<20),
+			FixedGroupCount:    uint32(layout.GroupCount),
+			CopyBytesPerSecond: cmp.Or(layout.Settings.CopyBytesPerSecond, 32<<20),
+			IsBalancingPaused:  layout.Settings.IsBalancingPaused,
 		},
 	}
 	nodesByZone := map[string][]kv.NodeID{}

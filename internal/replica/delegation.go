@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 
-	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/wire"
@@ -38,7 +37,7 @@ func (r *Replica) delegateAnswers(syncedIndex uint64) {
 		syncedCount++
 	}
 	// Two replicas must be a majority of every configuration in the log.
-	if l.proposedVoters == nil && len(r.membership.Voters) <= directory.ReplicaCount {
+	if l.proposedVoters == nil && !r.membership.isJoint() {
 		for _, entry := range l.undelegated[:syncedCount] {
 			for _, id := range r.membership.Voters {
 				if id != r.id && entry.index > r.commitIndex {

@@ -103,7 +103,7 @@ func (r *Replica) addJitter(duration time.Duration) time.Duration {
 // tickElection campaigns if the replica supports no leader, and reports whether
 // it needs another tick.
 func (r *Replica) tickElection() bool {
-	if r.isSupporting() || !slices.Contains(r.membership.Voters, r.id) {
+	if r.isSupporting() || !r.membership.hasVote(r.id) {
 		return false
 	}
 	now := r.context.Now
@@ -137,13 +137,13 @@ func (r *Replica) isReachablePeer(id kv.ReplicaID) bool {
 	return id != r.id && r.context.Liveness.IsVerified(id.Node()) && !r.context.Liveness.IsSuspected(id.Node())
 }
 
-// getRankDelay orders the replicas as the directory does, without the failed leader.
+// getRankDelay orders the replicas by preference, without the failed leader.
 func (r *Replica) getRankDelay() time.Duration {
 	step, delay := rankDelay, time.Duration(0)
 	if r.support.leader == 0 {
 		step = startupRankDelay
 	}
-	for _, id := range r.context.Directory.Groups[r.group].Replicas {
+	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
 		if id == r.id {
 			break
 		}

@@ -246,7 +246,7 @@ func (h *Host) MeasureConsensus(done func(time.Duration)) bool {
 type Description struct {
 	Group                         kv.GroupID
 	ID                            kv.ReplicaID
-	Voters, Learners              []kv.ReplicaID
+	Voters, Learners, Outgoing    []kv.ReplicaID
 	Term, AppliedIndex, LastIndex uint64
 	HasLease, IsUnderReplicated   bool
 	LockCount                     int
@@ -257,7 +257,7 @@ type Description struct {
 func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 	for _, r := range h.replicas {
 		d := Description{
-			Group: r.group, ID: r.id, Voters: r.membership.Voters, Learners: r.membership.Learners,
+			Group: r.group, ID: r.id, Voters: r.membership.Voters, Learners: r.membership.Learners, Outgoing: r.membership.Outgoing,
 			Term: r.term, AppliedIndex: r.appliedIndex, LastIndex: r.log.getLastIndex(), HasLease: r.isServing(),
 		}
 		d.IsUnderReplicated = d.HasLease && r.isUnderReplicated()

@@ -82,7 +82,7 @@ func (r *Replica) endLeadership() {
 }
 
 func (r *Replica) updateFollowers() {
-	members := slices.Concat(r.membership.Voters, r.membership.Learners)
+	members := r.membership.listMembers()
 	r.leadership.followers = slices.DeleteFunc(r.leadership.followers, func(f *follower) bool {
 		if slices.Contains(members, f.id) {
 			return false
@@ -146,7 +146,8 @@ func (r *Replica) hasQuorumSupport(timestamp hlc.Timestamp) bool {
 		}
 		return count > len(voters)/2
 	}
-	return hasMajority(r.membership.Voters) && (r.leadership.proposedVoters == nil || hasMajority(r.leadership.proposedVoters))
+	return hasMajority(r.membership.Voters) && (!r.membership.isJoint() || hasMajority(r.membership.Outgoing)) &&
+		(r.leadership.proposedVoters == nil || hasMajority(r.leadership.proposedVoters))
 }
 
 // isSupportedBy counts a promise only if the follower acknowledged this term in
@@ -167,7 +168,7 @@ func (r *Replica) isUnderReplicated() bool {
 			healthyCount++
 		}
 	}
-	return healthyCount < directory.ReplicaCount
+	return healthyCount < directory.ReplicaCount || r.membership.isJoint()
 }
 
 // tickLeader reports whether the leader needs another tick.
@@ -188,6 +189,9 @@ func (r *Replica) tickLeader() bool {
 		if slices.ContainsFunc(l.followers, r.hasUnacknowledgedEpoch) {
 			r.sendRaftHeartbeat()
 		}
+	}
+	if r.membership.isJoint() && r.isServing() {
+		r.leaveJointMembership() // Direct acknowledgement is off until then.
 	}
 	if now < l.nextProbeAt {
 		return true
@@ -233,12 +237,17 @@ func (r *Replica) probeFollowers() (isBehind bool) {
 	return isBehind
 }
 
-// rebalanceLease returns the lease to the first listed replica, or to any listed
-// one if this replica is leaving. It reports whether it needs another tick.
+// rebalanceLease returns the lease to the preferred replica, or passes it to any
+// other if this one must not keep it. It reports whether it needs another tick.
 func (r *Replica) rebalanceLease() bool {
-	candidates := r.context.Directory.Groups[r.group].Replicas
-	if r.isListed() {
+	candidates := r.context.Directory.ListLeaseCandidates(r.group)
+	switch {
+	case slices.Contains(candidates, r.id):
 		candidates = candidates[:1]
+	case !slices.Contains(r.membership.Voters, r.id):
+		candidates = slices.Concat(candidates, r.membership.Voters)
+	case !r.isListed():
+		candidates = slices.Concat(candidates, r.context.Directory.Groups[r.group].Replicas)
 	}
 	isPending := false
 	for _, id := range candidates {
@@ -272,7 +281,8 @@ func (r *Replica) transferLease(target kv.NodeID) error {
 	if index < 0 {
 		return fmt.Errorf("node %d has no voter of group %d", target, r.group)
 	}
-	if !r.isHealthy(r.findFollower(r.membership.Voters[index])) || r.leadership.proposedVoters != nil {
+	// A replica does not campaign until it has applied every membership change.
+	if f := r.findFollower(r.membership.Voters[index]); !r.isHealthy(f) || f.commitIndex < r.leadership.membershipIndex || r.leadership.proposedVoters != nil {
 		return fmt.Errorf("the replica of group %d on node %d is unreachable or behind, or the membership is changing", r.group, target)
 	}
 	r.leaseholder.Flush()

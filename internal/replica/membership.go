@@ -23,6 +23,9 @@ const removalQueryInterval = 500 * time.Millisecond
 // membership is a group's applied configuration. Its slices are never modified.
 type membership struct {
 	Voters, Learners []kv.ReplicaID
+	// Outgoing has the previous voters in a joint configuration, in which every
+	// decision needs a majority of both sets.
+	Outgoing []kv.ReplicaID
 	// DirectoryVersion caused the latest change. A leader with an older cached
 	// directory must not undo that change.
 	DirectoryVersion uint64
@@ -31,6 +34,7 @@ type membership struct {
 func (m *membership) Code(c *codec.Codec) {
 	codec.UintSlice(c, &m.Voters)
 	codec.UintSlice(c, &m.Learners)
+	codec.UintSlice(c, &m.Outgoing)
 	codec.Uint(c, &m.DirectoryVersion)
 }
 
@@ -43,22 +47,35 @@ func convertIDs[To, From ~uint64](ids []From) []To {
 }
 
 func (m *membership) toConfState() *raftpb.ConfState {
-	return raftpb.EnsureConfState(&raftpb.ConfState{Voters: convertIDs[uint64](m.Voters), Learners: convertIDs[uint64](m.Learners)})
+	return raftpb.EnsureConfState(&raftpb.ConfState{
+		Voters: convertIDs[uint64](m.Voters), Learners: convertIDs[uint64](m.Learners), VotersOutgoing: convertIDs[uint64](m.Outgoing),
+	})
 }
 
 func (m *membership) toSnapshot(index, term uint64) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: m.toConfState()}}
 }
 
+func (m *membership) isJoint() bool { return len(m.Outgoing) > 0 }
+
+func (m *membership) hasVote(id kv.ReplicaID) bool {
+	return slices.Contains(m.Voters, id) || slices.Contains(m.Outgoing, id)
+}
+
 func (m *membership) contains(id kv.ReplicaID) bool {
-	return slices.Contains(m.Voters, id) || slices.Contains(m.Learners, id)
+	return m.hasVote(id) || slices.Contains(m.Learners, id)
+}
+
+// listMembers repeats the replicas that are in both sets of a joint configuration.
+func (m *membership) listMembers() []kv.ReplicaID {
+	return slices.Concat(m.Voters, m.Learners, m.Outgoing)
 }
 
 func (r *Replica) setMembership(next membership) {
-	for _, id := range slices.Concat(next.Voters, next.Learners) {
+	for _, id := range next.listMembers() {
 		r.context.Liveness.CountReplica(id.Node(), 1)
 	}
-	for _, id := range slices.Concat(r.membership.Voters, r.membership.Learners) {
+	for _, id := range r.membership.listMembers() {
 		r.context.Liveness.CountReplica(id.Node(), -1)
 	}
 	r.membership = next
@@ -69,53 +86,78 @@ func (r *Replica) isListed() bool {
 }
 
 // reconcileMembership takes one step toward the replicas that the directory
-// lists: add a learner, wait for it, and swap it for the old voter. A healthy old
-// voter leaves last, so the group never tolerates fewer failures than before.
+// lists: add a learner, wait for it, and swap it for the voter of its zone in a
+// joint change. With two voters or four, one zone's outage would cost the majority.
 // It reports whether the membership still differs.
 func (r *Replica) reconcileMembership() bool {
 	listed := r.context.Directory.Groups[r.group].Replicas
-	if r.leadership.proposedVoters != nil || r.context.Directory.Version < r.membership.DirectoryVersion {
+	if r.membership.isJoint() || r.leadership.proposedVoters != nil || r.context.Directory.Version < r.membership.DirectoryVersion {
 		return true
 	}
-	isUnlisted := func(id kv.ReplicaID) bool { return id != r.id && !slices.Contains(listed, id) }
-	if index := slices.IndexFunc(r.membership.Learners, isUnlisted); index >= 0 {
-		r.proposeMembershipChange(raftpb.ConfChangeRemoveNode, r.membership.Learners[index], r.membership.Voters)
+	voters := r.membership.Voters
+	if index := slices.IndexFunc(r.membership.Learners, func(id kv.ReplicaID) bool { return !slices.Contains(listed, id) }); index >= 0 {
+		r.proposeMembershipChange(voters, makeChange(raftpb.ConfChangeRemoveNode, r.membership.Learners[index]))
 		return true
 	}
-	isVoter := func(id kv.ReplicaID) bool { return slices.Contains(r.membership.Voters, id) }
-	if !r.isListed() && slices.ContainsFunc(listed, func(id kv.ReplicaID) bool { return isVoter(id) && r.isHealthy(r.findFollower(id)) }) {
-		return true // The lease moves first.
+	joining, leaving := r.findReplacement(listed)
+	if joining == 0 {
+		return !r.isListed() // The lease moves first.
 	}
-	var joining, leaving kv.ReplicaID
-	if index := slices.IndexFunc(listed, func(id kv.ReplicaID) bool { return !isVoter(id) && id.Node() != r.id.Node() }); index >= 0 {
-		joining = listed[index]
-	}
-	// A node stores one replica of a group, so an old one on it must leave first.
-	mustVacate := false
-	for _, id := range r.membership.Voters {
-		if isUnlisted(id) && !mustVacate && (leaving == 0 || id.Node() == joining.Node() || !r.isHealthy(r.findFollower(id))) {
-			leaving, mustVacate = id, id.Node() == joining.Node()
+	remaining := slices.DeleteFunc(slices.Clone(voters), func(id kv.ReplicaID) bool { return id == leaving })
+	switch {
+	case leaving.Node() == joining.Node():
+		// A node stores one replica of a group, so an old one on it must leave first.
+		if len(voters) >= len(listed) && !slices.ContainsFunc(remaining, func(id kv.ReplicaID) bool { return id != r.id && !r.isHealthy(r.findFollower(id)) }) {
+			r.proposeMembershipChange(remaining, makeChange(raftpb.ConfChangeRemoveNode, leaving))
 		}
+	case !r.membership.contains(joining):
+		r.proposeMembershipChange(voters, makeChange(raftpb.ConfChangeAddLearnerNode, joining))
+	case !r.isHealthy(r.findFollower(joining)):
+	case leaving == 0:
+		r.proposeMembershipChange(append(remaining, joining), makeChange(raftpb.ConfChangeAddNode, joining))
+	default:
+		r.proposeMembershipChange(append(remaining, joining), makeChange(raftpb.ConfChangeAddNode, joining), makeChange(raftpb.ConfChangeRemoveNode, leaving))
 	}
-	switch canJoin := joining != 0 && !mustVacate; {
-	case canJoin && !r.membership.contains(joining):
-		r.proposeMembershipChange(raftpb.ConfChangeAddLearnerNode, joining, r.membership.Voters)
-	case canJoin && !r.isHealthy(r.findFollower(joining)):
-	case leaving != 0 && len(r.membership.Voters) >= len(listed) && (!canJoin || !r.isHealthy(r.findFollower(leaving))):
-		remaining := slices.DeleteFunc(slices.Clone(r.membership.Voters), func(id kv.ReplicaID) bool { return id == leaving })
-		if !slices.ContainsFunc(remaining, func(id kv.ReplicaID) bool { return id != r.id && !r.isHealthy(r.findFollower(id)) }) {
-			r.proposeMembershipChange(raftpb.ConfChangeRemoveNode, leaving, remaining)
-		}
-	case canJoin:
-		r.proposeMembershipChange(raftpb.ConfChangeAddNode, joining, append(slices.Clone(r.membership.Voters), joining))
-	}
-	return joining != 0 || leaving != 0
+	return true
 }
 
-func (r *Replica) proposeMembershipChange(changeType raftpb.ConfChangeType, id kv.ReplicaID, voters []kv.ReplicaID) {
-	change := &raftpb.ConfChange{
-		Type: changeType.Enum(), NodeId: new(uint64(id)),
-		Context: binary.BigEndian.AppendUint64(nil, r.context.Directory.Version),
+// findReplacement returns a listed replica that is not a voter, and the voter of
+// its zone, if any. It prefers a zone without a healthy voter, and skips its own.
+func (r *Replica) findReplacement(listed []kv.ReplicaID) (joining, leaving kv.ReplicaID) {
+	getZone := func(id kv.ReplicaID) string { return r.context.Directory.FindNode(id.Node()).Zone }
+	for _, id := range listed {
+		if slices.Contains(r.membership.Voters, id) || getZone(id) == getZone(r.id) {
+			continue
+		}
+		index := slices.IndexFunc(r.membership.Voters, func(voter kv.ReplicaID) bool { return getZone(voter) == getZone(id) })
+		if index < 0 {
+			return id, 0
+		}
+		if voter := r.membership.Voters[index]; joining == 0 || !r.isHealthy(r.findFollower(voter)) {
+			joining, leaving = id, voter
+		}
+	}
+	return joining, leaving
+}
+
+// leaveJointMembership drops the outgoing voter, unless that is this leader: its
+// followers would keep supporting it.
+func (r *Replica) leaveJointMembership() {
+	if r.leadership.proposedVoters == nil && slices.Contains(r.membership.Voters, r.id) {
+		r.proposeMembershipChange(r.membership.Voters)
+	}
+}
+
+func makeChange(changeType raftpb.ConfChangeType, id kv.ReplicaID) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(uint64(id))}
+}
+
+// proposeMembershipChange enters a joint configuration for two changes, and leaves it for none.
+func (r *Replica) proposeMembershipChange(voters []kv.ReplicaID, changes ...*raftpb.ConfChangeSingle) {
+	version := max(r.context.Directory.Version, r.membership.DirectoryVersion)
+	change := &raftpb.ConfChangeV2{Changes: changes, Context: binary.BigEndian.AppendUint64(nil, version)}
+	if len(changes) > 1 {
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
 	if err := r.raft.ProposeConfChange(change); err != nil {
 		panic(fmt.Errorf("group %d dropped a membership change of its leaseholder: %w", r.group, err))
@@ -126,14 +168,14 @@ func (r *Replica) proposeMembershipChange(changeType raftpb.ConfChangeType, id k
 }
 
 func (r *Replica) applyMembershipChange(data []byte) {
-	change := &raftpb.ConfChange{}
+	change := &raftpb.ConfChangeV2{}
 	if err := proto.Unmarshal(data, change); err != nil {
 		panic(fmt.Errorf("group %d has a malformed membership change: %w", r.group, err))
 	}
 	applied := r.raft.ApplyConfChange(change)
 	r.setMembership(membership{
 		Voters: convertIDs[kv.ReplicaID](applied.Voters), Learners: convertIDs[kv.ReplicaID](applied.Learners),
-		DirectoryVersion: binary.BigEndian.Uint64(change.Context),
+		Outgoing: convertIDs[kv.ReplicaID](applied.VotersOutgoing), DirectoryVersion: binary.BigEndian.Uint64(change.Context),
 	})
 	// Raft does not sync the commit index. Without it, a restart would return to
 	// the previous voters, which may no longer have a majority.

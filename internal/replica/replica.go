@@ -343,7 +343,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		r.appliedIndex, r.appliedTerm, r.needsCheckpoint = entry.GetIndex(), entry.GetTerm(), true
 		switch {
-		case entry.GetType() == raftpb.EntryConfChange:
+		case entry.GetType() == raftpb.EntryConfChangeV2:
 			r.applyMembershipChange(entry.Data)
 		case len(entry.Data) == 0:
 			if r.leadership != nil && r.leaseholder == nil && entry.GetTerm() == r.term {

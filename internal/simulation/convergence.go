@@ -112,7 +112,7 @@ func describeUnsettledGroup(replicas []Replica) string {
 		return "has no leaseholder"
 	}
 	leaseholder := replicas[index]
-	if len(replicas) != directory.ReplicaCount || len(leaseholder.Voters) != directory.ReplicaCount || len(leaseholder.Learners) > 0 {
+	if len(replicas) != directory.ReplicaCount || len(leaseholder.Voters) != directory.ReplicaCount || len(leaseholder.Learners)+len(leaseholder.Outgoing) > 0 {
 		return "does not have exactly three replicas, all voters"
 	}
 	zones := map[string]bool{}

@@ -2,6 +2,8 @@ package hazards
 
 import (
 	"testing"
+
+	"github.com/lemonfield-pay/parakv/internal/simulation"
 )
 
 func TestFollowerInTheCoordinatorsZoneAcknowledgesAWrite(t *testing.T) {
@@ -108,23 +110,47 @@ func TestWriteBehindAnUnappliedMembershipChangeIsNotAcknowledged(t *testing.T) {
 	s.requireBalances(100, 111)
 }
 
-// A follower that only the system group has lost stays a voter beside its replacement.
-func TestTwoOfFourVotersAreNotAMajority(t *testing.T) {
-	s := startScriptWith(t, quickRepair)
-	leader, replaced, localFollower := s.getFounders(bob)
-	requireEqual(s, "follower_zone", localFollower.Zone, s.observer.Zone)
+// enterJointConfiguration replaces a live follower of bob's group, and returns
+// its successor at the instant at which the leader has applied the joint change.
+func (s *script) enterJointConfiguration(leader, replaced *simulation.Host) (successor *simulation.Host) {
+	s.Helper()
 	s.partitionHost(replaced, s.cluster.Hosts[:3]...)
-	s.waitUntil("the group has four voters", func() bool { return len(s.inspectReplica(bob, leader).Voters) == 4 })
-	for _, voter := range s.inspectReplica(bob, leader).Voters {
-		if host := s.cluster.FindHost(voter.Node()); host.Zone == replaced.Zone {
-			s.holdMessages(messages{class: replication, key: bob, to: host})
-		}
-	}
-	credit := s.submitBatch(s.observer, makeAdd(bob, 10))
-	s.awaitProposal(bob, localFollower)
-	credit.requirePending()
+	successor = s.awaitLearner(nil)
+	s.waitUntil("the configuration is joint", func() bool { return len(s.inspectReplica(bob, leader).Outgoing) > 0 })
+	return successor
+}
 
+func TestMajorityOfOneSideOfAJointConfigurationIsNotAcknowledged(t *testing.T) {
+	for name, isSuccessorReachable := range map[string]bool{"the incoming voter": true, "the outgoing voter": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startScriptWith(t, quickRepair)
+			leader, unreachable, follower := s.getFounders(bob)
+			reachable := s.enterJointConfiguration(leader, unreachable)
+			if !isSuccessorReachable {
+				reachable, unreachable = unreachable, reachable
+			}
+			requireEqual(s, "follower_zone", reachable.Zone, s.rival.Zone)
+			s.holdMessages(messages{class: replication, key: bob, to: unreachable})
+			s.holdMessages(messages{class: replication, key: bob, to: follower})
+			lastIndex := s.inspectReplica(bob, leader).LastIndex
+			credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+			s.waitUntil("the follower has a later entry", func() bool { return s.inspectReplica(bob, reachable).LastIndex > lastIndex })
+			credit.requirePending()
+
+			s.healFaults()
+			credit.requireCommit()
+			s.requireBalances(100, 110)
+		})
+	}
+}
+
+// Two of the four replicas are in that zone.
+func TestGroupServesWithoutTheZoneOfAMovingReplica(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	leader, replaced, _ := s.getFounders(bob)
+	crashHosts(replaced, s.enterJointConfiguration(leader, replaced))
+
+	s.submitBatch(s.coordinator, makeAdd(bob, 10)).requireCommit()
 	s.healFaults()
-	credit.requireCommit()
 	s.requireBalances(100, 110)
 }

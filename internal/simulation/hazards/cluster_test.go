@@ -60,6 +60,7 @@ func startScriptWith(t *testing.T, config simulation.Config) *script {
 	t.Helper()
 	t.Parallel()
 	config.Seed, config.NodeCount, config.SplitKeys = *seed, 9, []string{audit, batch, bob, carol}
+	config.Settings.IsBalancingPaused = true
 	cluster, err := simulation.NewCluster(config)
 	if err != nil {
 		t.Fatal(err)

@@ -80,7 +80,7 @@ func TestGroupSurvivesALeaderThatStopsRightAfterAPromotion(t *testing.T) {
 			lost.Destroy()
 			s.recordMessages(messages{class: promotions, key: bob}).awaitMessage()
 			commitIndexes := s.holdMessages(messages{class: replication, key: bob, from: leader})
-			s.waitUntil("the leader applies the promotion", func() bool { return len(s.inspectReplica(bob, leader).Learners) == 0 })
+			s.waitUntil("the leader applies the promotion", func() bool { return len(s.inspectReplica(bob, leader).Outgoing) == 0 })
 			if isCommitIndexDelayed {
 				s.runFor(quietPeriod)
 				requireEqual(s, "is_under_replicated", s.inspectReplica(bob, leader).IsUnderReplicated, true)

@@ -28,13 +28,16 @@ func matchRaftType(messageType raftpb.MessageType) messageClass {
 	}
 }
 
-// matchMembershipChange matches the appends that carry a change of changeType.
-func matchMembershipChange(changeType raftpb.ConfChangeType) messageClass {
+// matchMembershipChange matches the appends that carry a change with exactly these parts.
+func matchMembershipChange(changeTypes ...raftpb.ConfChangeType) messageClass {
+	hasType := func(part *raftpb.ConfChangeSingle, expected raftpb.ConfChangeType) bool {
+		return part.GetType() == expected
+	}
 	return func(body wire.Message) bool {
 		message, isRaft := body.(*wire.Raft)
 		return isRaft && slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool {
-			change := &raftpb.ConfChange{}
-			return entry.GetType() == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, change) == nil && change.GetType() == changeType
+			change := &raftpb.ConfChangeV2{}
+			return entry.GetType() == raftpb.EntryConfChangeV2 && proto.Unmarshal(entry.Data, change) == nil && slices.EqualFunc(change.Changes, changeTypes, hasType)
 		})
 	}
 }
@@ -72,7 +75,8 @@ var (
 	transferOrders = matchRaftType(raftpb.MsgTimeoutNow)
 
 	learnerAdditions = matchMembershipChange(raftpb.ConfChangeAddLearnerNode)
-	promotions       = matchMembershipChange(raftpb.ConfChangeAddNode)
+	// promotions leave the joint configuration, which completes a replacement.
+	promotions = matchMembershipChange()
 
 	snapshotOffers = matchChunkType(wire.ChunkOffer)
 	snapshotRows   = matchChunkType(wire.ChunkRows)

@@ -1,0 +1,39 @@
+package directory
+
+import (
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+// NodeState is the role that an operator has given a node.
+type NodeState uint8
+
+const (
+	// NodeActive nodes hold replicas and leases, and accept requests.
+	NodeActive NodeState = iota
+	// NodeDraining nodes keep their replicas, but give up leases and refuse new requests.
+	NodeDraining
+	// NodeDecommissioning nodes also give up their replicas.
+	NodeDecommissioning
+	// NodeDecommissioned nodes have left the cluster for good, and are Retired.
+	NodeDecommissioned
+)
+
+func (s NodeState) String() string {
+	return [...]string{"active", "draining", "decommissioning", "decommissioned"}[s]
+}
+
+// IsMember reports whether the node is to hold replicas.
+func (n *Node) IsMember() bool { return !n.Retired && n.State <= NodeDraining }
+
+// ListLeaseCandidates returns the group's replicas on active nodes, in order of
+// preference. The caller must not modify them.
+func (d *Directory) ListLeaseCandidates(group kv.GroupID) []kv.ReplicaID {
+	replicas := d.Groups[group].Replicas
+	isInactive := func(id kv.ReplicaID) bool { return d.FindNode(id.Node()).State != NodeActive }
+	if slices.ContainsFunc(replicas, isInactive) {
+		return slices.DeleteFunc(slices.Clone(replicas), isInactive)
+	}
+	return replicas
+}
