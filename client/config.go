@@ -58,6 +58,9 @@ type Config struct {
 	// fails with ErrOverloaded. Without a limit, an overloaded process queues calls
 	// until they expire. The default, 16,384, covers a failover at 25,000 calls/s.
 	MaxConcurrentCalls int
+	// RestoreID is for `parakv restore`. A client that sets it is served only while
+	// the cluster is closed for that restore, and any other only while it is open.
+	RestoreID uint64
 }
 
 func (c *Config) applyDefaults() {

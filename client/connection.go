@@ -21,10 +21,11 @@ const maxFrameBytes = 256 << 10
 // connection is one stream of frames to one incarnation of a node. It is never
 // reopened, so a request is delivered at most once.
 type connection struct {
-	node     *node
-	identity *parakvv1.GetClusterResponse
-	channel  *grpc.ClientConn
-	stream   frameStream
+	node      *node
+	identity  *parakvv1.GetClusterResponse
+	channel   *grpc.ClientConn
+	stream    frameStream
+	restoreID uint64
 	// ctx ends, with the cause, when the connection fails.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -76,7 +77,7 @@ func (c *connection) roundTrip(ctx context.Context, request *parakvv1.Request) (
 }
 
 func (c *connection) startCall(request *parakvv1.Request) (*call, error) {
-	request.RequestId = c.lastRequestID.Add(1)
+	request.RequestId, request.RestoreId = c.lastRequestID.Add(1), c.restoreID
 	requestBytes := request.SizeVT()
 	// An oversized message would end the stream and every other call on it.
 	if failure := parakvv1.CheckLimit("message_bytes", measureFramedBytes(requestBytes), parakvv1.MaxMessageBytes); failure != nil {

@@ -22,7 +22,7 @@ const handshakeRoundTripCount = 6
 // dialNode returns a connection that lives until ctx ends or it fails. The
 // caller must call its run method.
 func dialNode(ctx context.Context, node *node, config *Config) (*connection, error) {
-	c := &connection{node: node, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
+	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	transportCredentials := insecure.NewCredentials()
 	if config.TLS != nil {

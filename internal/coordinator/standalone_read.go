@@ -26,7 +26,7 @@ func (r *reader) awaitTimestamp(timestamp hlc.Timestamp, done func()) {
 		r.fail(parakvv1.NewError(reasonUnavailable, "the clock of node %d has not reached read_timestamp=%d", r.context.NodeID, timestamp))
 	case timestamp > now:
 		r.runAfter(0, func() { r.awaitTimestamp(timestamp, done) })
-	case timestamp != 0 && now.Sub(timestamp) > retention:
+	case timestamp != 0 && timestamp < r.context.Directory.GetHistoryHorizon(now):
 		r.fail(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED,
 			"read_timestamp=%d is %v old, which exceeds history_retention=%v", timestamp, now.Sub(timestamp), retention))
 	default:

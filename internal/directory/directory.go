@@ -79,6 +79,8 @@ type Directory struct {
 	// Ranges are sorted by Start, and the first Start is empty.
 	Ranges []Range
 
+	Maintenance Maintenance
+
 	// routes has what a lookup needs of each range, compactly.
 	routes []route
 	// firstRoutes[i] is the first route whose prefix has at least i in its top radixBits.
@@ -108,6 +110,7 @@ func (d *Directory) Code(c *codec.Codec) {
 	codec.Uint(c, &d.Settings.CopyBytesPerSecond)
 	c.Bool(&d.Settings.IsBalancingPaused)
 	codec.Uint(c, &d.StripeSize)
+	d.Maintenance.Code(c)
 	codec.Slice(c, &d.Nodes, (*Node).Code)
 	codec.Slice(c, &d.Groups, (*Group).Code)
 	codec.Slice(c, &d.Ranges, func(r *Range, c *codec.Codec) {

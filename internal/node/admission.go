@@ -79,6 +79,9 @@ func (n *Node) admit(request *parakvv1.Request, activeCount, activeBytes int64) 
 	if !n.IsReady() {
 		return n.newNotReadyError()
 	}
+	if restoreID := n.GetDirectory().Maintenance.RestoreID; restoreID != request.RestoreId {
+		return newRestoreError(restoreID, request.RestoreId)
+	}
 	limit := n.admission.limit.Load()
 	if request.GetGetOutcome() != nil {
 		limit = 2 * n.admission.maxLimit

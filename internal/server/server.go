@@ -177,6 +177,7 @@ func (s *Server) newGRPCServer() *grpc.Server {
 	parakvv1.RegisterKeyValueServer(grpcServer, &keyValueService{server: s})
 	parakvv1.RegisterAdminServer(grpcServer, &adminService{server: s})
 	parakvv1.RegisterMembershipServer(grpcServer, &membershipService{server: s})
+	parakvv1.RegisterBulkServer(grpcServer, &bulkService{server: s})
 	healthv1.RegisterHealthServer(grpcServer, s.health)
 	reflection.Register(grpcServer)
 	return grpcServer

@@ -1444,6 +1444,12 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.RestoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoreId))
+		i--
+		dAtA[i] = 0x79
+	}
 	if m.TimeoutMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMicroseconds))
 		i--
@@ -2682,6 +2688,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.RestoreId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6324,6 +6333,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_Step{Step: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
+			}
+			m.RestoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10756,6 +10775,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Request_Step{Step: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
+			}
+			m.RestoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,8 @@ const (
 	DefaultIdleTimeout = 5 * time.Second
 	// MaxTimeout limits every request and transaction.
 	MaxTimeout = 5 * time.Minute
+	// MaxHistoryHold limits the time from a Bulk.HoldHistory call to the expiry of its hold.
+	MaxHistoryHold = 24 * time.Hour
 )
 
 // ValidateKey checks the size of a key. The empty key is invalid.

@@ -1,0 +1,76 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+)
+
+const (
+	// rangePageBytes keeps a page of ranges below gRPC's default 4 MiB.
+	rangePageBytes     = 2 << 20
+	rangeOverheadBytes = 16
+)
+
+// bulkService implements the Bulk service.
+type bulkService struct {
+	parakvv1.UnimplementedBulkServer
+	server *Server
+}
+
+func (s *bulkService) ListRanges(_ context.Context, request *parakvv1.ListRangesRequest) (*parakvv1.ListRangesResponse, error) {
+	d, err := s.server.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	layout, response, byteCount := d.node.GetDirectory(), &parakvv1.ListRangesResponse{}, 0
+	for _, keyRange := range layout.Ranges[layout.FindRangeIndex(request.Start):] {
+		if byteCount += len(keyRange.Start) + rangeOverheadBytes; byteCount > rangePageBytes {
+			response.NextStart = keyRange.Start
+			break
+		}
+		response.Ranges = append(response.Ranges, &parakvv1.RangeStart{Start: keyRange.Start, GroupId: uint32(keyRange.Group)})
+	}
+	return response, nil
+}
+
+func (s *bulkService) HoldHistory(ctx context.Context, request *parakvv1.HoldHistoryRequest) (*parakvv1.HoldHistoryResponse, error) {
+	if maximum := uint64(parakvv1.MaxHistoryHold.Microseconds()); request.DurationMicroseconds > maximum {
+		return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
+			"duration_microseconds=%d exceeds %d", request.DurationMicroseconds, maximum))
+	}
+	return &parakvv1.HoldHistoryResponse{}, s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
+		d.node.HoldHistory(request.HoldId, hlc.Timestamp(request.ReadTimestamp), time.Duration(request.DurationMicroseconds)*time.Microsecond, done)
+	})
+}
+
+func (s *bulkService) GetRestore(context.Context, *parakvv1.GetRestoreRequest) (*parakvv1.GetRestoreResponse, error) {
+	d, err := s.server.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	return &parakvv1.GetRestoreResponse{RestoreId: d.node.GetDirectory().Maintenance.RestoreID}, nil
+}
+
+func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetRestoreRequest) (*parakvv1.SetRestoreResponse, error) {
+	if request.RestoreId == 0 {
+		return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "restore_id is 0"))
+	}
+	return &parakvv1.SetRestoreResponse{}, s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
+		d.node.SetRestore(request.RestoreId, request.Closed, done)
+	})
+}
+
+func (s *bulkService) runChange(ctx context.Context, start func(*driver, func(*parakvv1.Error))) error {
+	d, err := s.server.getDriver()
+	if err != nil {
+		return err
+	}
+	failure, err := waitForCallback(ctx, d, func(done func(*parakvv1.Error)) { start(d, done) })
+	if failure != nil {
+		return convertError(failure)
+	}
+	return err
+}
