@@ -55,15 +55,26 @@ type Node struct {
 type Group struct {
 	ID kv.GroupID
 	// Replicas are the intended voters, one per zone. The first is the preferred
-	// leaseholder. The group's own log is the authority on its membership.
+	// leaseholder. The group's own log is the authority on its membership. A
+	// removed group has none, and its ID is not used again.
 	Replicas []kv.ReplicaID
+	// Founders are the first voters of a group that was added to a running cluster.
+	Founders []kv.ReplicaID
+	// Stripe never changes. A node runs a stripe's groups on one event loop, so
+	// they share that loop's frames to the same two peers.
+	Stripe uint32
+	// Generation is the ID of the group's latest accepted handover, as source or target.
+	Generation kv.HandoverID
 }
 
 // Range is the keys from Start to the Start of the next range.
 type Range struct {
+	// ID names one span: a split gives new IDs to all parts.
 	ID    kv.RangeID
 	Start []byte
 	Group kv.GroupID
+	// SplitVersion is the directory version that made Start a boundary, or zero.
+	SplitVersion uint64
 }
 
 // Directory is one version of the cluster's layout.
@@ -71,8 +82,10 @@ type Directory struct {
 	ClusterID uint64
 	Version   uint64
 	Settings  Settings
-	// StripeSize is the number of consecutive groups in which each node leads one.
-	StripeSize uint32
+	// LastRangeID is the highest range ID in use.
+	LastRangeID kv.RangeID
+	// Handovers are pending. A group is in at most one.
+	Handovers []Handover
 	// Nodes[i].ID is i+1, and Groups[i].ID is i.
 	Nodes  []Node
 	Groups []Group
@@ -99,6 +112,17 @@ type route struct {
 
 // Code implements codec.Value.
 func (d *Directory) Code(c *codec.Codec) {
+	d.codeFields(c)
+	if c.IsDecoding() && c.Err() == nil {
+		if problem := d.describeInconsistency(); problem != "" {
+			c.Fail("directory version=%d: %s", d.Version, problem)
+			return
+		}
+		d.buildIndexes()
+	}
+}
+
+func (d *Directory) codeFields(c *codec.Codec) {
 	c.Version("directory", formatVersion)
 	codec.Fixed(c, &d.ClusterID)
 	codec.Uint(c, &d.Version)
@@ -109,7 +133,8 @@ func (d *Directory) Code(c *codec.Codec) {
 	codec.Uint(c, &d.Settings.FixedGroupCount)
 	codec.Uint(c, &d.Settings.CopyBytesPerSecond)
 	c.Bool(&d.Settings.IsBalancingPaused)
-	codec.Uint(c, &d.StripeSize)
+	codec.Uint(c, &d.LastRangeID)
+	codec.Slice(c, &d.Handovers, (*Handover).Code)
 	d.Maintenance.Code(c)
 	codec.Slice(c, &d.Nodes, (*Node).Code)
 	codec.Slice(c, &d.Groups, (*Group).Code)
@@ -117,14 +142,8 @@ func (d *Directory) Code(c *codec.Codec) {
 		codec.Uint(c, &r.ID)
 		c.Bytes(&r.Start)
 		codec.Uint(c, &r.Group)
+		codec.Uint(c, &r.SplitVersion)
 	})
-	if c.IsDecoding() && c.Err() == nil {
-		if problem := d.describeInconsistency(); problem != "" {
-			c.Fail("directory version=%d: %s", d.Version, problem)
-			return
-		}
-		d.buildIndexes()
-	}
 }
 
 // Code implements codec.Value.
@@ -142,6 +161,9 @@ func (n *Node) Code(c *codec.Codec) {
 func (g *Group) Code(c *codec.Codec) {
 	codec.Uint(c, &g.ID)
 	codec.UintSlice(c, &g.Replicas)
+	codec.UintSlice(c, &g.Founders)
+	codec.Uint(c, &g.Stripe)
+	codec.Uint(c, &g.Generation)
 }
 
 func (d *Directory) describeInconsistency() string {
@@ -151,8 +173,8 @@ func (d *Directory) describeInconsistency() string {
 		}
 	}
 	for index, group := range d.Groups {
-		if int(group.ID) != index || len(group.Replicas) == 0 {
-			return "group IDs are not consecutive, or a group has no replica"
+		if int(group.ID) != index || (group.ID == kv.SystemGroupID && group.IsRemoved()) {
+			return "group IDs are not consecutive, or the system group has no replica"
 		}
 		if slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return d.FindNode(id.Node()) == nil }) {
 			return "a replica is on an unknown node"
@@ -162,12 +184,15 @@ func (d *Directory) describeInconsistency() string {
 		return "no range starts at the empty key"
 	}
 	for index, r := range d.Ranges {
-		if r.Group == kv.SystemGroupID || int(r.Group) >= len(d.Groups) {
+		if !d.isDataGroup(r.Group) {
 			return "a range is in an unknown group"
 		}
 		if index > 0 && bytes.Compare(d.Ranges[index-1].Start, r.Start) >= 0 {
 			return "ranges are not sorted"
 		}
+	}
+	if slices.ContainsFunc(d.Handovers, func(h Handover) bool { return !d.isDataGroup(h.Source) || !d.isDataGroup(h.Target) }) {
+		return "a handover has an unknown group"
 	}
 	return ""
 }
@@ -175,6 +200,13 @@ func (d *Directory) describeInconsistency() string {
 func (d *Directory) buildIndexes() {
 	d.routes, d.firstRoutes = make([]route, len(d.Ranges)), make([]uint32, 1<<radixBits+1)
 	d.rangeIndexes = make([][]int32, len(d.Groups))
+	rangeCounts, storage := make([]int, len(d.Groups)), make([]int32, len(d.Ranges))
+	for index := range d.Ranges {
+		rangeCounts[d.Ranges[index].Group]++
+	}
+	for group, rangeCount := range rangeCounts {
+		d.rangeIndexes[group], storage = storage[:0:rangeCount], storage[rangeCount:]
+	}
 	for index, r := range d.Ranges {
 		d.routes[index] = route{prefix: readPrefix(r.Start), group: r.Group}
 		d.firstRoutes[d.routes[index].prefix>>(64-radixBits)+1]++
@@ -263,10 +295,15 @@ func (d *Directory) GetGroupSpans(group kv.GroupID) []kv.Span {
 	return spans
 }
 
-// GetStripe returns the index of the group's stripe. A node runs a stripe's groups
-// on one event loop, so they share that loop's frames to the same two peers.
-func (d *Directory) GetStripe(group kv.GroupID) int {
-	return int((max(uint32(group), 1) - 1) / max(d.StripeSize, 1))
+// IterateRangeIndexes yields the indexes in Ranges of a group's ranges, in key order.
+func (d *Directory) IterateRangeIndexes(group kv.GroupID) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for _, index := range d.rangeIndexes[group] {
+			if !yield(int(index)) {
+				return
+			}
+		}
+	}
 }
 
 // CountRanges returns the number of ranges in a group.
@@ -288,7 +325,7 @@ func (g *Group) IsInitial() bool {
 }
 
 // MakeSuccessor returns a copy with the next Version. The caller may change its
-// Nodes and replace a group's Replicas.
+// Nodes, replace a group's Replicas, and call the methods of edit.go.
 func (d *Directory) MakeSuccessor() *Directory {
 	next := *d
 	next.Version++

@@ -18,7 +18,7 @@ import (
 const (
 	// ReplicaCount is the number of voters in a group, and of zones in a cluster.
 	ReplicaCount = 3
-	// MaxRangeCount limits the ranges of a new cluster.
+	// MaxRangeCount limits the ranges of a cluster.
 	MaxRangeCount = 1_000_000
 	// DefaultGroupsPerNode is the number of groups that each node leads by default.
 	DefaultGroupsPerNode = 2
@@ -87,10 +87,12 @@ func Build(layout Layout) (*Directory, error) {
 	for index, name := range zoneNames {
 		zones[index] = nodesByZone[name]
 	}
-	d.StripeSize = uint32(ReplicaCount * max(len(zones[0]), len(zones[1]), len(zones[2])))
+	// Each node leads one group of a stripe.
+	stripeSize := ReplicaCount * max(len(zones[0]), len(zones[1]), len(zones[2]))
+	d.LastRangeID = kv.RangeID(len(starts))
 	d.Groups = []Group{{ID: kv.SystemGroupID, Replicas: placeGroup(zones, 0)}}
 	for index := range groupCount {
-		d.Groups = append(d.Groups, Group{ID: kv.GroupID(index + 1), Replicas: placeGroup(zones, index)})
+		d.Groups = append(d.Groups, Group{ID: kv.GroupID(index + 1), Replicas: placeGroup(zones, index), Stripe: uint32(index / stripeSize)})
 	}
 	for index, start := range starts {
 		d.Ranges = append(d.Ranges, Range{ID: kv.RangeID(index + 1), Start: start, Group: kv.GroupID(index%groupCount + 1)})

@@ -27,6 +27,10 @@ const SystemGroupID GroupID = 0
 // RangeID identifies a range.
 type RangeID uint32
 
+// HandoverID is the directory version that requested a handover. A group is in one
+// handover at a time, so the IDs of its handovers ascend.
+type HandoverID uint64
+
 // ReplicaID is the Raft ID of one replica. It contains the replica's node and
 // the directory version that assigned it, so a node that returns to a group
 // does so under a new ID.

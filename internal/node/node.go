@@ -135,7 +135,7 @@ func Open(config Config) (*Node, error) {
 	n.admission.start(config.MaxActiveRequests)
 	n.receiveBuffers.New = func() any { return new([]wire.Envelope) }
 	for _, group := range cached.Groups {
-		n.shardOfGroup = append(n.shardOfGroup, uint8(cached.GetStripe(group.ID)%config.ShardCount))
+		n.shardOfGroup = append(n.shardOfGroup, uint8(int(group.Stripe)%config.ShardCount))
 	}
 	n.control = newControl(n, stored)
 	for index := range config.ShardCount {

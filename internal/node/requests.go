@@ -24,7 +24,7 @@ func (n *Node) DescribeCluster() *parakvv1.GetClusterResponse {
 	d := n.GetDirectory()
 	response := &parakvv1.GetClusterResponse{
 		ClusterId: d.ClusterID, NodeId: uint32(n.id), Incarnation: n.run.Incarnation, ClusterTime: uint64(n.clock.Peek()),
-		RangeCount: uint32(len(d.Ranges)), GroupCount: uint32(len(d.Groups) - 1),
+		RangeCount: uint32(len(d.Ranges)), GroupCount: uint32(d.CountDataGroups()),
 	}
 	for _, node := range d.Nodes {
 		if !node.Retired {
