@@ -8,6 +8,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/certs"
 )
 
 // CommitProtocol selects how a transaction commits.
@@ -36,9 +37,13 @@ type Config struct {
 	// DisableDiscovery restricts the client to Endpoints.
 	DisableDiscovery bool
 	// DisableDirectStream sends requests through gRPC instead of the node's faster
-	// plain TCP stream. Set it if a gRPC proxy is in front of the nodes.
+	// direct stream. Set it if a gRPC proxy is in front of the nodes.
 	DisableDirectStream bool
-	// TLS secures the connections. Nil is plaintext.
+	// TLSDirectory holds ca.crt, tls.crt and tls.key from `parakv cert issue`. Each
+	// new connection reads them again, so a renewal needs no restart.
+	TLSDirectory string
+	// TLS is the alternative to TLSDirectory for certificates that are not in
+	// files. Without either, the connections are plaintext.
 	TLS            *tls.Config
 	CommitProtocol CommitProtocol
 	// RequestTimeout limits a call, retries included, if its context has no
@@ -58,6 +63,9 @@ type Config struct {
 	// fails with ErrOverloaded. Without a limit, an overloaded process queues calls
 	// until they expire. The default, 16,384, covers a failover at 25,000 calls/s.
 	MaxConcurrentCalls int
+
+	// credentials is loaded from TLSDirectory.
+	credentials *certs.Credentials
 	// RestoreID is for `parakv restore`. A client that sets it is served only while
 	// the cluster is closed for that restore, and any other only while it is open.
 	RestoreID uint64

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -19,10 +20,11 @@ type DB struct {
 }
 
 // Connect returns once one of config.Endpoints has answered. It keeps trying
-// until ctx ends; ctx does not affect the returned DB.
+// until ctx ends, unless most of them refuse the client; ctx does not affect the
+// returned DB.
 func Connect(ctx context.Context, config Config) (*DB, error) {
 	config.applyDefaults()
-	if err := config.validate(); err != nil {
+	if err := cmp.Or(config.validate(), config.loadCredentials()); err != nil {
 		return nil, err
 	}
 	ctx, cancel := ensureDeadline(ctx, config.RequestTimeout)

@@ -9,10 +9,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/certs"
 )
 
 // handshakeRoundTripCount bounds the round trips of TCP, TLS, the first ping and
@@ -24,13 +23,8 @@ const handshakeRoundTripCount = 6
 func dialNode(ctx context.Context, node *node, config *Config) (*connection, error) {
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
-	transportCredentials := insecure.NewCredentials()
-	if config.TLS != nil {
-		transportCredentials = credentials.NewTLS(config.TLS)
-	}
 	var err error
-	c.channel, err = grpc.NewClient("passthrough:///"+node.address,
-		grpc.WithTransportCredentials(transportCredentials),
+	c.channel, err = grpc.NewClient("passthrough:///"+node.address, append(certs.NewDialOptions(config.getTLSConfig),
 		grpc.WithContextDialer(c.dialSocket),
 		grpc.WithDisableRetry(),
 		// Static windows turn off gRPC's bandwidth probes, which cost two
@@ -38,7 +32,7 @@ func dialNode(ctx context.Context, node *node, config *Config) (*connection, err
 		grpc.WithStaticStreamWindowSize(parakvv1.MaxMessageBytes),
 		grpc.WithStaticConnWindowSize(parakvv1.MaxMessageBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes)),
-	)
+	)...)
 	if err != nil {
 		c.cancel(err)
 		return nil, fmt.Errorf("address=%s: %w", node.address, err)
@@ -61,8 +55,8 @@ func (c *connection) performHandshake(config *Config) error {
 	if err != nil {
 		return err
 	}
-	if offer.AcceptsDirectStream && config.TLS == nil && !config.DisableDirectStream {
-		c.stream, err = c.openDirectStream()
+	if offer.AcceptsDirectStream && !config.DisableDirectStream {
+		c.stream, err = c.openDirectStream(config.getTLSConfig())
 	} else {
 		c.stream, err = c.openGRPCStream()
 	}

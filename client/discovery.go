@@ -45,6 +45,7 @@ func (p *pool) addConnection(connection *connection) error {
 			connection.node.zone = member.Zone
 		}
 	}
+	connection.node.refusal = nil
 	connection.node.connection.Store(connection)
 	p.publishRoutes()
 	return nil
@@ -54,7 +55,7 @@ func (p *pool) removeConnection(node *node, cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastFailure = cause
-	if node.connection.Swap(nil) != nil {
+	if hasChanged := node.recordFailure(cause); node.connection.Swap(nil) != nil || hasChanged {
 		p.publishRoutes()
 	}
 }
@@ -101,7 +102,7 @@ func (p *pool) publishRoutes() {
 	for _, member := range p.cluster.GetNodes() {
 		isAlias[member.Address] = connectedEndpoints[member.NodeId]
 	}
-	routes := &routeTable{replaced: make(chan struct{})}
+	routes := &routeTable{refusal: p.findRefusal(), replaced: make(chan struct{})}
 	for _, node := range p.nodes {
 		switch {
 		case isAlias[node.address] && !node.isEndpoint:

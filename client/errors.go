@@ -26,6 +26,10 @@ var (
 	// ErrHistoryExpired means that the read timestamp is older than the history
 	// retention period.
 	ErrHistoryExpired = errors.New("history expired")
+	// ErrPermissionDenied means that the role of the client's certificate does not
+	// permit the call, or that the client and the nodes do not accept each other's
+	// TLS settings. It is not retried.
+	ErrPermissionDenied = errors.New("permission denied")
 	// ErrClosed means that DB.Close was called.
 	ErrClosed = errors.New("client is closed")
 )
@@ -160,6 +164,8 @@ func convertError(failure *parakvv1.Error) error {
 		sentinel = ErrInvalidArgument
 	case parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED:
 		sentinel = ErrHistoryExpired
+	case parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
+		sentinel = ErrPermissionDenied
 	default:
 		// AMBIGUOUS, or a reason of a newer node. Neither proves a failure.
 		return &unansweredError{fmt.Errorf("reason=%v: %s", failure.Reason, failure.Message)}

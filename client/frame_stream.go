@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/certs"
 )
 
 // directBufferBytes is the size of each buffer of a direct stream.
@@ -39,12 +41,16 @@ type directStream struct {
 	writer *bufio.Writer
 }
 
-func (c *connection) openDirectStream() (frameStream, error) {
+func (c *connection) openDirectStream(tlsConfig *tls.Config) (frameStream, error) {
 	socket, err := c.dialSocket(c.ctx, c.node.address)
 	if err != nil {
 		return nil, err
 	}
-	_, err = io.WriteString(socket, parakvv1.DirectStreamPreface)
+	if tlsConfig != nil {
+		socket = tls.Client(socket, certs.BindConfig(tlsConfig, c.node.address, parakvv1.DirectStreamPreface))
+	} else {
+		_, err = io.WriteString(socket, parakvv1.DirectStreamPreface)
+	}
 	return directStream{reader: bufio.NewReaderSize(socket, directBufferBytes), writer: bufio.NewWriterSize(socket, directBufferBytes)}, err
 }
 

@@ -22,6 +22,8 @@ type node struct {
 
 	// The pool's mutex guards the remaining fields.
 	zone string
+	// refusal is set while the latest connection failed because of TLS.
+	refusal error
 	// stop is nil until the node is started.
 	stop context.CancelFunc
 }

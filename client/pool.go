@@ -30,6 +30,8 @@ type pool struct {
 type routeTable struct {
 	// preferred holds the nodes of Config.Zone, and fallback all others.
 	preferred, fallback []*node
+	// refusal ends the wait for a connection.
+	refusal error
 	// replaced is closed when a newer table exists.
 	replaced chan struct{}
 }
@@ -103,6 +105,9 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 		}
 		if connection := pickLastResort(tiers[:]); connection != nil {
 			return connection, nil
+		}
+		if routes.refusal != nil {
+			return nil, routes.refusal
 		}
 		select {
 		case <-routes.replaced:

@@ -2,6 +2,7 @@ package adminclient
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,10 +11,10 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/certs"
 )
 
 // callTimeout bounds a status call, because a paused node accepts connections
@@ -29,6 +30,9 @@ var connectParameters = grpc.ConnectParams{
 
 // Pool holds one connection per node address. The zero value is ready for use.
 type Pool struct {
+	// Credentials must be set before the first call. Nil is plaintext.
+	Credentials *certs.Credentials
+
 	mutex       sync.Mutex
 	connections map[string]*grpc.ClientConn
 }
@@ -58,7 +62,7 @@ func (p *Pool) GetConnection(address string) (*grpc.ClientConn, error) {
 		return connection, nil
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(connectParameters), grpc.WithNoProxy())
+		append(certs.NewDialOptions(p.getTLSConfig), grpc.WithConnectParams(connectParameters), grpc.WithNoProxy())...)
 	if err != nil {
 		return nil, fmt.Errorf("address=%q: %w", address, err)
 	}
@@ -67,6 +71,13 @@ func (p *Pool) GetConnection(address string) (*grpc.ClientConn, error) {
 	}
 	p.connections[address] = connection
 	return connection, nil
+}
+
+func (p *Pool) getTLSConfig() *tls.Config {
+	if p.Credentials == nil {
+		return nil
+	}
+	return p.Credentials.NewClientConfig()
 }
 
 // CallEach runs call concurrently for every address and returns the errors in

@@ -66,6 +66,9 @@ func newBenchCommand() *cobra.Command {
 		if !flags.Changed("discovery") {
 			config.Discovery = config.Zone == ""
 		}
+		if config.TLSDirectory = getTLSDirectory(command); config.TLSDirectory != "" && *isLocal {
+			return errors.New("--tls-directory needs --endpoints; with --local, pass --tls")
+		}
 		var result benchResult
 		if *isLocal {
 			result, err = runLocalWorkload(command, *parentDirectory, options, func(*localcluster.Cluster) workload.Config { return config })
@@ -130,7 +133,7 @@ func runLocalWorkload(
 		return benchResult{}, err
 	}
 	config := configure(cluster)
-	config.Endpoints = localcluster.ListAddresses(cluster.ListNodes())
+	config.Endpoints, config.TLSDirectory = localcluster.ListAddresses(cluster.ListNodes()), cluster.GetTLSDirectory()
 	report, err := runWorkload(command, config)
 	// The logs are about to be deleted, and they explain a node that has exited.
 	if exitErr := cluster.CheckRunning(); exitErr != nil {

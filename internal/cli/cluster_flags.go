@@ -20,6 +20,7 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 	flags.DurationVar(&options.ZoneJitter, "zone-jitter", options.ZoneJitter, "upper bound of a random extra delay between zones")
 	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "first of two consecutive ports per node (default: free ports)")
 	flags.BoolVar(&options.EnableFaultInjection, "enable-fault-injection", options.EnableFaultInjection, "permit partitions and other injected faults")
+	flags.BoolVar(&options.TLS, "tls", options.TLS, "create a CA and certificates in the cluster's directory, and require mutual TLS")
 	flags.StringArrayVar(&options.NodeFlags, "node-flag", options.NodeFlags, "extra argument for every node, as in --node-flag=--shards=2; repeatable")
 	return flags
 }

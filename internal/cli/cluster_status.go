@@ -20,6 +20,7 @@ type startedCluster struct {
 	RangeCount   uint32              `json:"range_count"`
 	GroupCount   uint32              `json:"group_count"`
 	StartSeconds float64             `json:"start_seconds"`
+	TLSDirectory string              `json:"tls_directory,omitempty"`
 	Endpoints    []localcluster.Node `json:"endpoints"`
 }
 
@@ -32,7 +33,7 @@ func printStartedCluster(command *cobra.Command, cluster *localcluster.Cluster, 
 	if asJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(startedCluster{
 			Directory: cluster.GetDirectory(), NodeCount: len(nodes), RangeCount: description.RangeCount,
-			GroupCount: description.GroupCount, StartSeconds: startDuration.Seconds(), Endpoints: nodes,
+			GroupCount: description.GroupCount, StartSeconds: startDuration.Seconds(), TLSDirectory: cluster.GetTLSDirectory(), Endpoints: nodes,
 		})
 	}
 	table := newAlignedWriter(command.OutOrStdout())
@@ -43,6 +44,9 @@ func printStartedCluster(command *cobra.Command, cluster *localcluster.Cluster, 
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", node.Number, node.Zone, node.Address, node.HTTPAddress)
 	}
 	fmt.Fprintf(table, "\nendpoints: %s\n", strings.Join(localcluster.ListAddresses(nodes), ","))
+	if directory := cluster.GetTLSDirectory(); directory != "" {
+		fmt.Fprintf(table, "tls-directory: %s\n", quoteIfUnprintable(directory))
+	}
 	return table.Flush()
 }
 

@@ -34,7 +34,7 @@ func addDataFlags(command *cobra.Command) *dataFlags {
 
 // runWithClient connects, calls run and flushes what it printed.
 func (f *dataFlags) runWithClient(command *cobra.Command, run func(context.Context, *client.DB, *dataPrinter) error) error {
-	db, err := client.Connect(command.Context(), client.Config{Endpoints: f.endpoints, Zone: f.zone, RequestTimeout: f.timeout})
+	db, err := client.Connect(command.Context(), client.Config{Endpoints: f.endpoints, Zone: f.zone, RequestTimeout: f.timeout, TLSDirectory: getTLSDirectory(command)})
 	if err != nil {
 		return err
 	}

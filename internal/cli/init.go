@@ -74,7 +74,10 @@ func runInit(command *cobra.Command, f *initFlags) error {
 	if err != nil {
 		return err
 	}
-	var pool adminclient.Pool
+	pool, err := newAdminPool(command)
+	if err != nil {
+		return err
+	}
 	defer pool.Close()
 	progress := newProgressDisplay(command.ErrOrStderr())
 	defer progress.clearProgress()
@@ -82,7 +85,7 @@ func runInit(command *cobra.Command, f *initFlags) error {
 	progress.showProgress("waiting for nodes", 0, 0)
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
-	response, err := sendInitialize(ctx, &pool, f.endpoints, request)
+	response, err := sendInitialize(ctx, pool, f.endpoints, request)
 	if err != nil {
 		return err
 	}

@@ -79,10 +79,12 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newNodeCommand(),
 		newInitCommand(),
+		newCertCommand(),
 		newClusterCommand(),
 		newBenchCommand(),
 		newDemoCommand(),
 		newChaosCommand(),
 	)
+	addTLSFlags(root)
 	return root
 }

@@ -76,7 +76,12 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the nodes, leases and locks of a cluster",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			report, err := collectStatus(command.Context(), endpoints)
+			pool, err := newAdminPool(command)
+			if err != nil {
+				return err
+			}
+			defer pool.Close()
+			report, err := collectStatus(command.Context(), pool, endpoints)
 			if err != nil {
 				return err
 			}
@@ -94,9 +99,7 @@ func newStatusCommand() *cobra.Command {
 
 // collectStatus reports every node of the cluster, or the endpoints themselves
 // if none of them is in a cluster.
-func collectStatus(ctx context.Context, endpoints []string) (statusReport, error) {
-	var pool adminclient.Pool
-	defer pool.Close()
+func collectStatus(ctx context.Context, pool *adminclient.Pool, endpoints []string) (statusReport, error) {
 	cluster, describeErr := pool.DescribeCluster(ctx, endpoints)
 	report := statusReport{Initialized: describeErr == nil, RangeCount: cluster.GetRangeCount(), GroupCount: cluster.GetGroupCount()}
 	members := cluster.GetNodes()

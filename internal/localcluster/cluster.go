@@ -19,6 +19,8 @@ type Cluster struct {
 	executable string
 	nodes      []Node
 	admin      adminclient.Pool
+	// tlsDirectory is empty without TLS.
+	tlsDirectory string
 	// supervisor is set only in the process that owns a temporary cluster.
 	supervisor *supervisor
 }
@@ -51,7 +53,7 @@ func Open(directory string) (*Cluster, error) {
 		return nil, err
 	}
 	cluster.nodes = options.listNodes(cluster.directory)
-	return cluster, nil
+	return cluster, cluster.loadCertificates(options)
 }
 
 func newCluster(directory, executable string) (*Cluster, error) {
@@ -110,6 +112,9 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) error {
 		if len(stopped) < len(c.nodes) && !slices.Equal(arguments, runningArguments) {
 			return fmt.Errorf("node flags %q differ from %q of the running nodes: stop the cluster first", arguments, runningArguments)
 		}
+		if err := c.loadCertificates(options); err != nil {
+			return err
+		}
 		state.Options = options
 		clear(state.Nodes)
 		launched = stopped
@@ -152,6 +157,11 @@ func createState(directory string, options Options) error {
 	}
 	if options.BasePort, err = reservePorts(directory, options); err != nil {
 		return err
+	}
+	if options.TLS {
+		if err := createCertificates(directory); err != nil {
+			return err
+		}
 	}
 	return writeState(directory, &clusterState{Version: stateVersion, Options: options, Nodes: make([]nodeState, options.NodeCount)})
 }

@@ -8,8 +8,11 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 )
+
+const loopbackHost = "127.0.0.1"
 
 var zoneNames = [directory.ReplicaCount]string{"a", "b", "c"}
 
@@ -25,6 +28,8 @@ type Node struct {
 	LogPath       string `json:"log_path"`
 
 	processLockPath string
+	// tlsDirectory is empty without TLS.
+	tlsDirectory string
 }
 
 func (o Options) listNodes(clusterDirectory string) []Node {
@@ -40,12 +45,15 @@ func (o Options) listNodes(clusterDirectory string) []Node {
 			LogPath:         filepath.Join(nodeDirectory, "node.log"),
 			processLockPath: filepath.Join(nodeDirectory, "process.lock"),
 		}
+		if o.TLS {
+			nodes[index].tlsDirectory = getIdentityDirectory(clusterDirectory, certs.RoleNode.String())
+		}
 	}
 	return nodes
 }
 
 func formatLoopbackAddress(port int) string {
-	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
+	return net.JoinHostPort(loopbackHost, strconv.Itoa(port))
 }
 
 // ListAddresses returns the client addresses of the nodes.

@@ -17,7 +17,7 @@ import (
 // maxNodeCount limits the processes of one local cluster.
 const maxNodeCount = 1000
 
-// Options describe a cluster. NodeCount, RangeCount, GroupCount and BasePort
+// Options describe a cluster. NodeCount, RangeCount, GroupCount, BasePort and TLS
 // are fixed when the cluster is created; the others may change while it is stopped.
 type Options struct {
 	NodeCount  int `json:"node_count"`
@@ -33,6 +33,8 @@ type Options struct {
 	OutcomeRetention time.Duration `json:"outcome_retention_nanoseconds,omitzero"`
 	// EnableFaultInjection permits Partition, Heal and UpdateFaults.
 	EnableFaultInjection bool `json:"enable_fault_injection"`
+	// TLS requires mutual TLS, with certificates that Start creates.
+	TLS bool `json:"tls,omitzero"`
 	// NodeFlags come last in every `node start` command line, so they override
 	// the flags that the launcher sets.
 	NodeFlags []string `json:"node_flags"`
@@ -79,6 +81,9 @@ func (o Options) checkFixedOptions(stored Options) error {
 		}
 		return fmt.Errorf("%s=%d differs from %s=%d of the existing cluster", name, value, name, storedValue)
 	}
+	if o.TLS != stored.TLS {
+		return fmt.Errorf("tls=%t differs from tls=%t of the existing cluster", o.TLS, stored.TLS)
+	}
 	return errors.Join(
 		checkEqual("nodes", o.NodeCount, stored.NodeCount),
 		checkEqual("ranges", o.RangeCount, stored.RangeCount),
@@ -116,6 +121,7 @@ func (o Options) listNodeArguments(node Node) []string {
 	joinAddresses := ListAddresses(o.listNodes("")[:len(zoneNames)])
 	return append([]string{
 		"node", "start",
+		"--tls-directory=" + node.tlsDirectory,
 		"--data-directory=" + node.DataDirectory,
 		"--listen=" + node.Address,
 		"--http-listen=" + node.HTTPAddress,

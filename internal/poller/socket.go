@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lemonfield-pay/parakv/internal/tlsconn"
 )
 
 // maxReadsPerEvent keeps one busy socket from delaying the loop's step.
@@ -26,9 +28,11 @@ type Stream interface {
 // Socket is a connection that a Poller reads.
 type Socket struct {
 	poller *Poller
-	stream Stream
-	ended  chan struct{}
-	cause  error
+	// session is nil without TLS.
+	session *tlsconn.Session
+	stream  Stream
+	ended   chan struct{}
+	cause   error
 
 	// mutex keeps Close from releasing the descriptor while it is in use.
 	mutex      sync.RWMutex
@@ -36,23 +40,24 @@ type Socket struct {
 	endOnce    sync.Once
 }
 
-// Adopt takes conn away from the Go runtime, which would otherwise wake a thread
+// Adopt takes a TCP or TLS connection away from the Go runtime, which would otherwise wake a thread
 // for each packet, and closes it. Nothing is read before Start. The caller must
 // close the Socket.
-func (p *Poller) Adopt(conn *net.TCPConn) (*Socket, error) {
+func (p *Poller) Adopt(connection net.Conn) (*Socket, error) {
+	conn, session := tlsconn.Detach(connection)
 	defer conn.Close()
 	rawConn, err := conn.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{poller: p, ended: make(chan struct{})}
+	s := &Socket{poller: p, session: session, ended: make(chan struct{})}
 	controlErr := rawConn.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
 	return s, errors.Join(controlErr, os.NewSyscallError("fcntl", err))
 }
 
 // Start passes the incoming bytes to stream.
 func (s *Socket) Start(stream Stream) {
-	s.stream = stream
+	s.stream = s.session.WrapStream(stream)
 	s.poller.setSocket(s.descriptor, s)
 	s.SetReading(true)
 }
@@ -104,8 +109,13 @@ func (s *Socket) readAvailable() {
 }
 
 // Write writes a prefix of data. If the socket's buffer is full, it waits for at
-// most timeout, and with a zero timeout it returns 0 bytes at once.
+// most timeout, and with a zero timeout it returns 0 bytes at once. The next call
+// must start with the bytes that remain, because TLS may have sent a part of them.
 func (s *Socket) Write(data []byte, timeout time.Duration) (int, error) {
+	return s.session.Write(data, func(data []byte) (int, error) { return s.writeRaw(data, timeout) })
+}
+
+func (s *Socket) writeRaw(data []byte, timeout time.Duration) (int, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for deadline := ReadClock() + timeout; s.descriptor >= 0; {

@@ -47,7 +47,11 @@ type Config struct {
 	HTTPListenAddress string
 	Zone              string
 	JoinAddresses     []string
-	// Insecure permits listen addresses other than loopback.
+	// TLSDirectory holds the node's identity. Empty is plaintext, and every client has every role.
+	TLSDirectory string
+	// HTTPTLS makes HTTPListenAddress require TLS and a client certificate too.
+	HTTPTLS bool
+	// Insecure permits listen addresses other than loopback without TLS.
 	Insecure bool
 	// ZoneDelay and ZoneJitter are added to every frame to another zone.
 	ZoneDelay, ZoneJitter time.Duration
@@ -83,6 +87,8 @@ func (c Config) validate() error {
 		return errors.New("--data-directory is empty")
 	case c.Zone == "" || !utf8.ValidString(c.Zone):
 		return fmt.Errorf("--zone=%q must be non-empty UTF-8 text", c.Zone)
+	case c.HTTPTLS && c.TLSDirectory == "":
+		return errors.New("--http-tls needs --tls-directory")
 	case c.ShardCount < 1 || c.ShardCount > node.MaxShardCount:
 		return fmt.Errorf("--shards=%d must be between 1 and %d", c.ShardCount, node.MaxShardCount)
 	case c.BatchInterval < 0 || c.BatchInterval > maxBatchInterval:
@@ -113,13 +119,13 @@ func isDialable(address string) bool {
 
 // resolveListenAddress refuses an address that would expose the node without
 // authentication, unless c.Insecure is set.
-func (c Config) resolveListenAddress(flag, address string) (*net.TCPAddr, error) {
+func (c Config) resolveListenAddress(flag, address string, hasTLS bool, tlsFlags string) (*net.TCPAddr, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s=%q: %w", flag, address, err)
 	}
-	if !resolved.IP.IsLoopback() && !c.Insecure {
-		return nil, fmt.Errorf("%s=%q is not a loopback address, and the node has no TLS or authentication; pass --insecure to accept that", flag, address)
+	if !resolved.IP.IsLoopback() && !hasTLS && !c.Insecure {
+		return nil, fmt.Errorf("%s=%q is not a loopback address; pass %s, or --insecure to serve it without authentication", flag, address, tlsFlags)
 	}
 	return resolved, nil
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/poller"
 )
 
@@ -21,7 +22,7 @@ const (
 	clientStallTimeout = time.Minute
 )
 
-// directStream serves the frames of Multiplex on plain TCP. An event loop reads
+// directStream serves the frames of Multiplex without gRPC. An event loop reads
 // the requests and the loops write the responses, so no goroutine is woken
 // unless the client falls behind.
 type directStream struct {
@@ -71,7 +72,7 @@ func (u *unflushedStreams) flushStreams() {
 	}
 }
 
-func (s *Server) serveDirectStream(connection *net.TCPConn) {
+func (s *Server) serveDirectStream(connection net.Conn, role certs.Role) {
 	s.directStreamCount.Add(1)
 	defer s.directStreamCount.Add(-1)
 	d := s.driver.Load()
@@ -88,7 +89,7 @@ func (s *Server) serveDirectStream(connection *net.TCPConn) {
 	if stream.socket, err = stream.poller.Adopt(connection); err != nil {
 		return
 	}
-	if release, err := stream.open(s, d, stream.scheduleFlush); err == nil {
+	if release, err := stream.open(s, d, role, stream.scheduleFlush); err == nil {
 		defer release()
 		defer stream.rollBackOpenTransactions()
 		stream.socket.Start(stream)

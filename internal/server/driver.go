@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
@@ -103,7 +104,7 @@ func openDriver(ctx context.Context, config Config, store *mvcc.Store, metricSet
 }
 
 // startLoops connects the node to its peers and starts its goroutines.
-func (d *driver) startLoops(lookupAddress func(*directory.Node) string) {
+func (d *driver) startLoops(credentials *certs.Credentials, lookupAddress func(*directory.Node) string) {
 	d.transport.Store(transport.New(transport.Config{
 		ClusterID: d.node.GetDirectory().ClusterID,
 		NodeID:    d.node.GetID(),
@@ -116,8 +117,9 @@ func (d *driver) startLoops(lookupAddress func(*directory.Node) string) {
 			}
 			return int(lane-1) % d.config.ShardCount
 		},
-		ZoneDelay:  d.config.ZoneDelay,
-		ZoneJitter: d.config.ZoneJitter,
+		Credentials: credentials,
+		ZoneDelay:   d.config.ZoneDelay,
+		ZoneJitter:  d.config.ZoneJitter,
 		LookupNode: func(id kv.NodeID) (address, zone string, found bool) {
 			peer := d.node.GetDirectory().FindNode(id)
 			if peer == nil {

@@ -12,7 +12,11 @@ var errNodeStopped = status.Error(codes.Unavailable, "the node stopped before it
 
 // convertError returns the gRPC status that carries failure.
 func convertError(failure *parakvv1.Error) error {
-	plain := status.New(getStatusCode(failure.Reason), failure.Message)
+	return buildStatus(getStatusCode(failure.Reason), failure)
+}
+
+func buildStatus(code codes.Code, failure *parakvv1.Error) error {
+	plain := status.New(code, failure.Message)
 	if detailed, err := plain.WithDetails(failure); err == nil {
 		return detailed.Err()
 	}
@@ -27,7 +31,9 @@ func getStatusCode(reason parakvv1.ErrorReason) codes.Code {
 		return codes.Aborted
 	case parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED:
 		return codes.FailedPrecondition
-	case parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT:
+	case parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
+		// gRPC makes PERMISSION_DENIED of a proxy's HTTP 403, and a client may take
+		// FAILED_PRECONDITION for a duplicate of a transfer that has committed.
 		return codes.InvalidArgument
 	case parakvv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED, parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED:
 		return codes.OutOfRange

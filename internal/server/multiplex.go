@@ -19,7 +19,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 		return err
 	}
 	m, senderWakeup := &requestStream{}, newWakeup()
-	release, err := m.open(s.server, d, senderWakeup.notify)
+	release, err := m.open(s.server, d, getCallerRole(stream.Context()), senderWakeup.notify)
 	if err != nil {
 		return err
 	}

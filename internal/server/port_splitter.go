@@ -1,13 +1,18 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/transport"
 )
 
@@ -16,22 +21,44 @@ const (
 	prefaceTimeout = 10 * time.Second
 	// acceptRetryDelay follows a failed accept, such as one without a free descriptor.
 	acceptRetryDelay = 100 * time.Millisecond
+	// refusalLogInterval keeps a client that redials from filling the log.
+	refusalLogInterval = 5 * time.Second
+	// A refused client has lingerTimeout to read its alert and close.
+	lingerTimeout  = time.Second
+	maxLingerBytes = 1 << 20
+
+	grpcProtocol = "h2"
+	// tlsHandshakeRecord is the first byte of a TLS connection.
+	tlsHandshakeRecord = 0x16
 )
 
-// portSplitter passes a connection with a known preface to its handler, and is
-// the net.Listener of all others. Closing it leaves the socket open, so peers can still connect
-// while gRPC drains.
-type portSplitter struct {
-	socket    net.Listener
-	handlers  map[string]func(*net.TCPConn)
-	logger    *slog.Logger
-	accepted  chan net.Conn
-	closed    chan struct{}
-	closeOnce sync.Once
+// route serves the connections of one protocol.
+type route struct {
+	requiredRole certs.Role
+	serve        func(net.Conn, certs.Role)
 }
 
-func newPortSplitter(socket net.Listener, handlers map[string]func(*net.TCPConn), logger *slog.Logger) *portSplitter {
-	return &portSplitter{socket: socket, handlers: handlers, logger: logger, accepted: make(chan net.Conn), closed: make(chan struct{})}
+// portSplitter authenticates each connection and passes one with a known protocol
+// to its route. It is the net.Listener of all others. Closing it leaves the socket
+// open, so peers can still connect while gRPC drains.
+type portSplitter struct {
+	socket net.Listener
+	// routes is keyed by preface. Under TLS, ALPN carries the preface instead.
+	routes map[string]route
+	// credentials is nil without TLS.
+	credentials *certs.Credentials
+	logger      *slog.Logger
+	accepted    chan net.Conn
+	closed      chan struct{}
+	closeOnce   sync.Once
+
+	// unloggedRefusalCount counts the refusals since the last one in the log.
+	unloggedRefusalCount atomic.Int64
+	isLogPaused          atomic.Bool
+}
+
+func newPortSplitter(socket net.Listener, routes map[string]route, credentials *certs.Credentials, logger *slog.Logger) *portSplitter {
+	return &portSplitter{socket: socket, routes: routes, credentials: credentials, logger: logger, accepted: make(chan net.Conn), closed: make(chan struct{})}
 }
 
 // acceptConnections returns when the socket is closed.
@@ -46,27 +73,65 @@ func (p *portSplitter) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		go p.routeConnection(connection)
+		go p.routeConnection(connection.(*net.TCPConn))
 	}
 }
 
-func (p *portSplitter) routeConnection(connection net.Conn) {
+func (p *portSplitter) routeConnection(socket *net.TCPConn) {
 	preface := make([]byte, len(transport.Magic))
-	deadlineErr := connection.SetReadDeadline(time.Now().Add(prefaceTimeout))
-	_, readErr := io.ReadFull(connection, preface)
-	if errors.Join(deadlineErr, readErr, connection.SetReadDeadline(time.Time{})) != nil {
-		connection.Close()
+	deadlineErr := socket.SetDeadline(time.Now().Add(prefaceTimeout))
+	if _, err := io.ReadFull(socket, preface); err != nil || deadlineErr != nil {
+		socket.Close()
 		return
 	}
-	if handle := p.handlers[string(preface)]; handle != nil {
-		defer connection.Close()
-		handle(connection.(*net.TCPConn))
+	connection, protocol, err := p.authenticate(socket, preface)
+	if err := errors.Join(err, socket.SetDeadline(time.Time{})); err != nil {
+		p.refuseConnection(socket, err)
+		return
+	}
+	if route, found := p.routes[protocol]; found {
+		if failure := checkRole(connection.role, route.requiredRole, "protocol="+protocol); failure != nil {
+			p.refuseConnection(socket, errors.New(failure.Message))
+			return
+		}
+		defer socket.Close()
+		route.serve(connection.Conn, connection.role)
 		return
 	}
 	select {
-	case p.accepted <- &prefacedConnection{Conn: connection, preface: preface}:
+	case p.accepted <- connection:
 	case <-p.closed:
-		connection.Close()
+		socket.Close()
+	}
+}
+
+func (p *portSplitter) authenticate(socket *net.TCPConn, preface []byte) (connection *acceptedConnection, protocol string, err error) {
+	if p.credentials == nil {
+		return &acceptedConnection{Conn: socket, role: certs.RoleNode, unread: preface}, string(preface), nil
+	}
+	if preface[0] != tlsHandshakeRecord {
+		_, err := io.WriteString(socket, certs.PlaintextRefusal)
+		return nil, "", errors.Join(errors.New("the client does not use TLS"), err)
+	}
+	secured, role, err := p.credentials.Accept(context.Background(), socket, preface, slices.AppendSeq([]string{grpcProtocol}, maps.Keys(p.routes)))
+	if err != nil {
+		return nil, "", err
+	}
+	return &acceptedConnection{Conn: secured, role: role}, secured.ConnectionState().NegotiatedProtocol, nil
+}
+
+// refuseConnection discards what the client still sends. A close with unread
+// bytes would reset the connection, and the client could miss the alert.
+func (p *portSplitter) refuseConnection(socket *net.TCPConn, cause error) {
+	defer socket.Close()
+	if p.isLogPaused.Swap(true) {
+		p.unloggedRefusalCount.Add(1)
+	} else {
+		p.logger.Warn("refused a connection", "remote_address", socket.RemoteAddr(), "error", cause, "unlogged_count", p.unloggedRefusalCount.Swap(0))
+		time.AfterFunc(refusalLogInterval, func() { p.isLogPaused.Store(false) })
+	}
+	if socket.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+		_, _ = io.CopyN(io.Discard, socket, maxLingerBytes)
 	}
 }
 
@@ -89,17 +154,20 @@ func (p *portSplitter) Close() error {
 // Addr implements net.Listener.
 func (p *portSplitter) Addr() net.Addr { return p.socket.Addr() }
 
-// prefacedConnection returns the bytes that routeConnection consumed, and then the rest.
-type prefacedConnection struct {
+// acceptedConnection is an authenticated connection. Without TLS, every client
+// has the highest role.
+type acceptedConnection struct {
 	net.Conn
-	preface []byte
+	role certs.Role
+	// unread holds the bytes that routeConnection consumed. Read returns them first.
+	unread []byte
 }
 
-func (c *prefacedConnection) Read(buffer []byte) (int, error) {
-	if len(c.preface) == 0 {
+func (c *acceptedConnection) Read(buffer []byte) (int, error) {
+	if len(c.unread) == 0 {
 		return c.Conn.Read(buffer)
 	}
-	byteCount := copy(buffer, c.preface)
-	c.preface = c.preface[byteCount:]
+	byteCount := copy(buffer, c.unread)
+	c.unread = c.unread[byteCount:]
 	return byteCount, nil
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/certs"
 )
 
 // The limits of one stream of requests.
@@ -39,6 +40,7 @@ var (
 // share. One goroutine at a time submits frames, and one at a time sends them.
 type requestStream struct {
 	driver *driver
+	role   certs.Role
 	// wakeSender asks for a call of sendQueued. It is called with mutex held.
 	wakeSender func()
 	// taken and frame belong to the sender.
@@ -67,7 +69,7 @@ type queuedResponse struct {
 }
 
 // open ties the stream to the node and the server. The caller must call release.
-func (m *requestStream) open(s *Server, d *driver, wakeSender func()) (release func(), err error) {
+func (m *requestStream) open(s *Server, d *driver, role certs.Role, wakeSender func()) (release func(), err error) {
 	if !d.node.IsReady() {
 		// The cluster time in a frame would be wrong.
 		return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node_id=%d has not set its clock from a peer yet", d.node.GetID()))
@@ -75,7 +77,7 @@ func (m *requestStream) open(s *Server, d *driver, wakeSender func()) (release f
 	if d.node.IsIsolated() {
 		return nil, errIsolated
 	}
-	m.driver, m.wakeSender, m.transactions, m.capacityFreed.L = d, wakeSender, openTransactions{}, &m.mutex
+	m.driver, m.role, m.wakeSender, m.transactions, m.capacityFreed.L = d, role, wakeSender, openTransactions{}, &m.mutex
 	stopFailing := context.AfterFunc(d.ctx, func() { m.fail(errNodeStopped) })
 	stopClosing := context.AfterFunc(s.draining, func() { m.closeAfterResponses(errShuttingDown) })
 	return func() {
@@ -152,11 +154,11 @@ func (m *requestStream) submitRequest(request *parakvv1.Request, mayWait bool) {
 	}
 	m.activeRequestCount++
 	m.activeRequestBytes += requestBytes
-	var refusal *parakvv1.Error
-	if m.closeCause != nil {
+	refusal := authorizeRequest(m.role, request)
+	if refusal == nil && m.closeCause != nil {
 		// Every later request is refused too, so no transaction commits without one of its steps.
 		refusal = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the node is shutting down")
-	} else if step.GetBegin() != nil {
+	} else if refusal == nil && step.GetBegin() != nil {
 		refusal = m.transactions.addTransaction(step.TransactionId, m.driver.node.ReadClusterTime)
 	}
 	m.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -12,12 +13,14 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
 	"github.com/lemonfield-pay/parakv/internal/transport"
@@ -40,8 +43,10 @@ type Server struct {
 	directoryLock io.Closer
 	listener      *net.TCPListener
 	httpListener  *net.TCPListener
-	metrics       *metrics.Set
-	health        *health.Server
+	// credentials is nil without TLS.
+	credentials *certs.Credentials
+	metrics     *metrics.Set
+	health      *health.Server
 	// draining is the context of Run. It ends when a shutdown begins.
 	draining context.Context
 
@@ -74,8 +79,8 @@ func (s *Server) acquireResources() error {
 	if err := s.config.validate(); err != nil {
 		return err
 	}
-	address, err := s.config.resolveListenAddress("--listen", s.config.ListenAddress)
-	httpAddress, httpErr := s.config.resolveListenAddress("--http-listen", s.config.HTTPListenAddress)
+	address, err := s.config.resolveListenAddress("--listen", s.config.ListenAddress, s.config.TLSDirectory != "", "--tls-directory")
+	httpAddress, httpErr := s.config.resolveListenAddress("--http-listen", s.config.HTTPListenAddress, s.config.HTTPTLS, "--tls-directory and --http-tls")
 	if err := cmp.Or(err, httpErr); err != nil {
 		return err
 	}
@@ -88,7 +93,11 @@ func (s *Server) acquireResources() error {
 	if s.httpListener, err = net.ListenTCP("tcp", httpAddress); err != nil {
 		return fmt.Errorf("--http-listen=%q: %w", s.config.HTTPListenAddress, err)
 	}
-	s.address, err = s.config.getAdvertisedAddress(s.listener.Addr().(*net.TCPAddr).Port)
+	if s.address, err = s.config.getAdvertisedAddress(s.listener.Addr().(*net.TCPAddr).Port); err != nil {
+		return err
+	}
+	host, _, _ := net.SplitHostPort(s.address)
+	s.credentials, err = certs.LoadNode(s.config.TLSDirectory, host)
 	return err
 }
 
@@ -116,10 +125,11 @@ func (s *Server) Run(ctx context.Context) error {
 		"data_directory", s.config.DataDirectory, "shard_count", s.config.ShardCount)
 	s.draining = ctx
 	grpcServer := s.newGRPCServer()
-	httpServer := &http.Server{Handler: newHTTPHandler(s.metrics), ReadHeaderTimeout: prefaceTimeout}
-	splitter := newPortSplitter(s.listener, map[string]func(*net.TCPConn){
-		transport.Magic: s.servePeer, parakvv1.DirectStreamPreface: s.serveDirectStream,
-	}, s.config.Logger)
+	httpListener, httpHandler := s.protectHTTP(newHTTPHandler(s.metrics))
+	httpServer := &http.Server{Handler: httpHandler, ReadHeaderTimeout: prefaceTimeout, ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug)}
+	splitter := newPortSplitter(s.listener, map[string]route{
+		transport.Magic: {certs.RoleNode, s.servePeer}, parakvv1.DirectStreamPreface: {certs.RoleReader, s.serveDirectStream},
+	}, s.credentials, s.config.Logger)
 	// The node outlives ctx, so that it answers the requests in progress.
 	storeCtx, stopStore := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopStore()
@@ -127,7 +137,10 @@ func (s *Server) Run(ctx context.Context) error {
 	services.Go(splitter.acceptConnections)
 	// Serve returns only after the Stop and Close below.
 	services.Go(func() { _ = grpcServer.Serve(splitter) })
-	services.Go(func() { _ = httpServer.Serve(s.httpListener) })
+	services.Go(func() { _ = httpServer.Serve(httpListener) })
+	if s.credentials != nil {
+		services.Go(func() { s.reloadCertificates(storeCtx) })
+	}
 	services.Go(func() {
 		select {
 		case <-ctx.Done():
@@ -162,6 +175,8 @@ func (s *Server) drainRequests(grpcServer *grpc.Server) {
 
 func (s *Server) newGRPCServer() *grpc.Server {
 	grpcServer := grpc.NewServer(
+		grpc.Creds(acceptedCredentials{insecure.NewCredentials()}),
+		grpc.InTapHandle(authorizeCall),
 		grpc.ForceServerCodecV2(newMessageCodec()),
 		grpc.MaxRecvMsgSize(parakvv1.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
@@ -198,7 +213,7 @@ func (s *Server) getDriver() (*driver, error) {
 		"the node at address=%s is starting, or waits for `parakv init` or for admission to a cluster", s.address))
 }
 
-func (s *Server) servePeer(connection *net.TCPConn) {
+func (s *Server) servePeer(connection net.Conn, _ certs.Role) {
 	if d := s.driver.Load(); d != nil {
 		d.transport.Load().ServeConnection(connection)
 	}

@@ -110,6 +110,7 @@ func (s *Server) openMember(store *mvcc.Store) (*membership.Member, error) {
 		Address:       s.address,
 		Zone:          s.config.Zone,
 		JoinAddresses: s.config.JoinAddresses,
+		Credentials:   s.credentials,
 		Former:        former,
 		Record:        record,
 		Logger:        s.config.Logger,
@@ -146,7 +147,7 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 		d.cancel(err)
 		return d.waitUntilStopped()
 	}
-	d.startLoops(member.LookupAddress)
+	d.startLoops(s.credentials, member.LookupAddress)
 	s.driver.Store(d)
 	s.config.Logger.Info("started", "cluster_id", fmt.Sprintf("%016x", d.node.GetDirectory().ClusterID), "node_id", d.node.GetID())
 

@@ -9,8 +9,9 @@
 // A writer goroutine exists only while a connection has a backlog, so a slow
 // peer delays no other, and an idle transport wakes no goroutine.
 //
-// Connections are neither authenticated nor encrypted: the handshake prevents
-// misconfiguration only.
+// The handshake prevents misconfiguration only. TLS authenticates a connection
+// before it: the dialer uses Config.Credentials, and the caller of
+// ServeConnection has checked the peer's role.
 //
 // Any goroutine may call any method, except that the callbacks of Config must
 // not call Close. They run concurrently on the transport's goroutines and on

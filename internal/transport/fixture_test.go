@@ -45,7 +45,7 @@ func (n *testNetwork) lookupNode(id kv.NodeID) (address, zone string, found bool
 
 // listen registers a new listener as the node id and passes each connection,
 // after its Magic, to serve.
-func (n *testNetwork) listen(id kv.NodeID, zone string, serve func(*net.TCPConn)) {
+func (n *testNetwork) listen(id kv.NodeID, zone string, serve func(net.Conn)) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(n.t, err)
 	n.t.Cleanup(func() { listener.Close() })
@@ -60,7 +60,7 @@ func (n *testNetwork) listen(id kv.NodeID, zone string, serve func(*net.TCPConn)
 				defer conn.Close()
 				magic := make([]byte, len(Magic))
 				if _, err := io.ReadFull(conn, magic); err == nil && string(magic) == Magic {
-					serve(conn.(*net.TCPConn))
+					serve(conn)
 				}
 			}()
 		}
@@ -111,7 +111,7 @@ func (n *testNetwork) startNode(config Config) *testNode {
 // its ServeConnection has returned.
 func (n *testNetwork) dialNode(node *testNode) (conn net.Conn, served chan struct{}) {
 	served = make(chan struct{})
-	n.listen(node.config.NodeID, node.config.Zone, func(accepted *net.TCPConn) {
+	n.listen(node.config.NodeID, node.config.Zone, func(accepted net.Conn) {
 		node.ServeConnection(accepted)
 		close(served)
 	})
@@ -119,6 +119,8 @@ func (n *testNetwork) dialNode(node *testNode) (conn net.Conn, served chan struc
 	conn, err := net.Dial("tcp", address)
 	requireNoError(n.t, err)
 	n.t.Cleanup(func() { conn.Close() })
+	_, err = io.WriteString(conn, Magic)
+	requireNoError(n.t, err)
 	return conn, served
 }
 

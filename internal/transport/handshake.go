@@ -11,6 +11,7 @@ import (
 )
 
 // Magic opens every peer connection, so that peers can share a port with gRPC.
+// Under TLS it is the ALPN protocol.
 const Magic = "PKV1"
 
 const (
@@ -47,12 +48,8 @@ func (h hello) checkPeer(remote hello) error {
 	return nil
 }
 
-func writeHello(writer io.Writer, prefix string, h hello) error {
-	message, err := binary.Append([]byte(prefix), binary.LittleEndian, h)
-	if err == nil {
-		_, err = writer.Write(message)
-	}
-	return err
+func writeHello(writer io.Writer, h hello) error {
+	return binary.Write(writer, binary.LittleEndian, h)
 }
 
 func readHello(reader io.Reader) (h hello, err error) {
@@ -70,11 +67,25 @@ func runWithHandshakeTimeout(conn net.Conn, exchange func() error) error {
 	return conn.SetDeadline(time.Time{})
 }
 
+// openProtocol announces Magic and returns the connection on which to continue.
+func (t *Transport) openProtocol(conn net.Conn, address string) (opened net.Conn, err error) {
+	err = runWithHandshakeTimeout(conn, func() error {
+		if t.config.Credentials != nil {
+			opened, err = t.config.Credentials.Connect(t.lifetime, conn.(*net.TCPConn), address, Magic)
+			return err
+		}
+		opened = conn
+		_, err = io.WriteString(conn, Magic)
+		return err
+	})
+	return opened, err
+}
+
 func (t *Transport) initiateHandshake(conn net.Conn, peer kv.NodeID, lane Lane) error {
 	return runWithHandshakeTimeout(conn, func() error {
 		local := t.makeHello(peer)
 		local.Lane = lane
-		if err := writeHello(conn, Magic, local); err != nil {
+		if err := writeHello(conn, local); err != nil {
 			return err
 		}
 		remote, err := readHello(conn)
@@ -91,7 +102,7 @@ func (t *Transport) acceptHandshake(conn net.Conn) (remote hello, err error) {
 			return err
 		}
 		local := t.makeHello(remote.Source)
-		if err := writeHello(conn, "", local); err != nil {
+		if err := writeHello(conn, local); err != nil {
 			return err
 		}
 		return local.checkPeer(remote)

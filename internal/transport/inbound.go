@@ -9,7 +9,7 @@ import (
 
 // ServeConnection receives frames from an accepted connection whose Magic was
 // consumed. It closes conn and returns when the connection ends.
-func (t *Transport) ServeConnection(conn *net.TCPConn) {
+func (t *Transport) ServeConnection(conn net.Conn) {
 	defer t.closeOnShutdown(conn)()
 	if !t.registerTask() {
 		return

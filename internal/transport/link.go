@@ -82,17 +82,20 @@ func (l *link) connectAndWait(queue *sendQueue) (connected bool, err error) {
 		return false, err
 	}
 	defer t.closeOnShutdown(conn)()
+	if conn, err = t.openProtocol(conn, address); err != nil {
+		return false, err
+	}
 	if err := t.initiateHandshake(conn, l.peer.id, l.lane); err != nil {
 		return false, err
 	}
-	writer, err := newSocketWriter(conn.(*net.TCPConn))
+	writer, err := newSocketWriter(conn)
 	if err != nil {
 		return false, err
 	}
 	queue.attachWriter(writer, zone != t.config.Zone)
 
 	// The acceptor sends nothing more, so this read ends with the connection.
-	if _, err = conn.Read(make([]byte, 1)); err == nil {
+	if _, err = writer.conn.Read(make([]byte, 1)); err == nil {
 		err = errors.New("peer sent data after the handshake")
 	}
 	return true, errors.Join(queue.getWriteError(), err)

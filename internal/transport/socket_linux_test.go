@@ -23,9 +23,9 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	network := &testNetwork{t: t}
 	source, destination := network.createNode(Config{NodeID: 1}), network.createNode(Config{NodeID: 2})
 	accepted := make(chan *os.File, 2)
-	network.listen(2, "", func(conn *net.TCPConn) {
+	network.listen(2, "", func(conn net.Conn) {
 		// ServeConnection closes conn, so the filter is set through a duplicate.
-		rawConn, _ := conn.SyscallConn()
+		rawConn, _ := conn.(*net.TCPConn).SyscallConn()
 		_ = rawConn.Control(func(descriptor uintptr) {
 			duplicate, _ := unix.Dup(int(descriptor))
 			accepted <- os.NewFile(uintptr(duplicate), "socket")

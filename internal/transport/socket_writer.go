@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/poller"
+	"github.com/lemonfield-pay/parakv/internal/tlsconn"
 )
 
 // maxBlockingWriteBytes is the progress that a peer must make within stallTimeout.
@@ -17,6 +18,8 @@ const maxBlockingWriteBytes = 256 << 10
 type socketWriter struct {
 	conn    *net.TCPConn
 	rawConn syscall.RawConn
+	// session is nil without TLS.
+	session *tlsconn.Session
 
 	// writeCallback passes its argument and results through these fields, so
 	// that a write allocates no closure.
@@ -26,12 +29,13 @@ type socketWriter struct {
 	err           error
 }
 
-func newSocketWriter(conn *net.TCPConn) (*socketWriter, error) {
+func newSocketWriter(connection net.Conn) (*socketWriter, error) {
+	conn, session := tlsconn.Detach(connection)
 	rawConn, err := conn.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	w := &socketWriter{conn: conn, rawConn: rawConn}
+	w := &socketWriter{conn: conn, rawConn: rawConn, session: session}
 	w.writeCallback = func(descriptor uintptr) bool {
 		w.writtenBytes, w.err = poller.WriteDescriptor(int(descriptor), w.data)
 		return true
@@ -41,6 +45,10 @@ func newSocketWriter(conn *net.TCPConn) (*socketWriter, error) {
 
 // writeWithoutBlocking writes as much of data as the socket buffer takes.
 func (w *socketWriter) writeWithoutBlocking(data []byte) (int, error) {
+	return w.session.Write(data, w.writeRawWithoutBlocking)
+}
+
+func (w *socketWriter) writeRawWithoutBlocking(data []byte) (int, error) {
 	w.data = data
 	err := w.rawConn.Write(w.writeCallback)
 	w.data = nil
@@ -55,6 +63,10 @@ func (w *socketWriter) writeWithoutBlocking(data []byte) (int, error) {
 
 // writeWithTimeout writes a prefix of data and waits for at most stallTimeout.
 func (w *socketWriter) writeWithTimeout(data []byte) (int, error) {
+	return w.session.Write(data, w.writeRawWithTimeout)
+}
+
+func (w *socketWriter) writeRawWithTimeout(data []byte) (int, error) {
 	if err := w.conn.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
 		return 0, err
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/poller"
 )
@@ -22,6 +23,8 @@ type Config struct {
 	ClusterID uint64
 	NodeID    kv.NodeID
 	Zone      string
+	// Credentials secures the outbound connections. Nil is plaintext.
+	Credentials *certs.Credentials
 	// Pollers has the poller of each loop. They read the connections and release
 	// delayed frames, and must start to run after New.
 	Pollers   []*poller.Poller

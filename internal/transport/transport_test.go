@@ -58,7 +58,7 @@ func TestFramesQueuedDuringTheDialAreDelivered(t *testing.T) {
 	network := &testNetwork{t: t}
 	source, destination := network.createNode(Config{NodeID: 1}), network.createNode(Config{NodeID: 2})
 	queued := make(chan struct{})
-	network.listen(2, "", func(conn *net.TCPConn) {
+	network.listen(2, "", func(conn net.Conn) {
 		<-queued
 		destination.ServeConnection(conn)
 	})
@@ -223,7 +223,7 @@ func TestHandshakeRefusesAnotherVersionClusterOrNode(t *testing.T) {
 			sent, destination := network.createNode(Config{NodeID: 1}).makeHello(2), network.createNode(Config{NodeID: 2})
 			modify(&sent)
 			conn, served := network.dialNode(destination)
-			requireNoError(t, writeHello(conn, Magic, sent))
+			requireNoError(t, writeHello(conn, sent))
 			reply, err := readHello(conn)
 			requireNoError(t, err)
 			if err := sent.checkPeer(reply); err == nil || !strings.Contains(err.Error(), parameter) {

@@ -41,6 +41,7 @@ func connectClients(ctx context.Context, config *Config, nodes []*parakvv1.NodeA
 	for index, zone := range zones[:min(len(zones), set.loadZoneCount+1)] {
 		db, err := client.Connect(ctx, client.Config{
 			Endpoints:        config.Endpoints,
+			TLSDirectory:     config.TLSDirectory,
 			Zone:             zone,
 			DisableDiscovery: !config.Discovery && index < set.loadZoneCount,
 			CommitProtocol:   protocol,

@@ -47,6 +47,8 @@ const (
 // Config describes a run. Its JSON form is part of the Report.
 type Config struct {
 	Endpoints []string `json:"endpoints"`
+	// TLSDirectory holds an admin's identity. Empty is plaintext.
+	TLSDirectory string `json:"tls_directory,omitempty"`
 	// Zone is the zone of all clients. Empty spreads them evenly over the zones.
 	Zone string `json:"zone"`
 	// Discovery lets the clients use nodes other than Endpoints.

@@ -14,6 +14,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/certs"
 )
 
 const (
@@ -44,7 +45,11 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	r := &run{config: &config, admin: &adminclient.Pool{}}
+	credentials, err := certs.Load(config.TLSDirectory)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{config: &config, admin: &adminclient.Pool{Credentials: credentials}}
 	defer r.admin.Close()
 	cluster, err := r.connectToCluster(ctx)
 	if err != nil {

@@ -208,6 +208,8 @@ const (
 	ErrorReason_ERROR_REASON_HISTORY_EXPIRED  ErrorReason = 7
 	// The outcome is unknown. Call GetOutcome.
 	ErrorReason_ERROR_REASON_AMBIGUOUS ErrorReason = 8
+	// The role of the client's certificate does not permit the request.
+	ErrorReason_ERROR_REASON_PERMISSION_DENIED ErrorReason = 9
 )
 
 // Enum value maps for ErrorReason.
@@ -222,17 +224,19 @@ var (
 		6: "ERROR_REASON_LIMIT_EXCEEDED",
 		7: "ERROR_REASON_HISTORY_EXPIRED",
 		8: "ERROR_REASON_AMBIGUOUS",
+		9: "ERROR_REASON_PERMISSION_DENIED",
 	}
 	ErrorReason_value = map[string]int32{
-		"ERROR_REASON_UNSPECIFIED":      0,
-		"ERROR_REASON_CONFLICT":         1,
-		"ERROR_REASON_CONDITION_FAILED": 2,
-		"ERROR_REASON_UNAVAILABLE":      3,
-		"ERROR_REASON_OVERLOADED":       4,
-		"ERROR_REASON_INVALID_ARGUMENT": 5,
-		"ERROR_REASON_LIMIT_EXCEEDED":   6,
-		"ERROR_REASON_HISTORY_EXPIRED":  7,
-		"ERROR_REASON_AMBIGUOUS":        8,
+		"ERROR_REASON_UNSPECIFIED":       0,
+		"ERROR_REASON_CONFLICT":          1,
+		"ERROR_REASON_CONDITION_FAILED":  2,
+		"ERROR_REASON_UNAVAILABLE":       3,
+		"ERROR_REASON_OVERLOADED":        4,
+		"ERROR_REASON_INVALID_ARGUMENT":  5,
+		"ERROR_REASON_LIMIT_EXCEEDED":    6,
+		"ERROR_REASON_HISTORY_EXPIRED":   7,
+		"ERROR_REASON_AMBIGUOUS":         8,
+		"ERROR_REASON_PERMISSION_DENIED": 9,
 	}
 )
 
@@ -704,7 +708,7 @@ type GetClusterResponse struct {
 	Nodes       []*NodeAddress `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	RangeCount  uint32         `protobuf:"varint,6,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	GroupCount  uint32         `protobuf:"varint,7,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	// The node also serves the frames of Multiplex on plain TCP; see docs/api.md.
+	// The node also serves the frames of Multiplex without gRPC; see docs/api.md.
 	AcceptsDirectStream bool `protobuf:"varint,8,opt,name=accepts_direct_stream,json=acceptsDirectStream,proto3" json:"accepts_direct_stream,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -2683,7 +2687,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_ABORTED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_EXPIRED\x10\x03*\xa6\x02\n" +
+	"\x0fOUTCOME_EXPIRED\x10\x03*\xca\x02\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ERROR_REASON_CONFLICT\x10\x01\x12!\n" +
@@ -2693,7 +2697,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x1dERROR_REASON_INVALID_ARGUMENT\x10\x05\x12\x1f\n" +
 	"\x1bERROR_REASON_LIMIT_EXCEEDED\x10\x06\x12 \n" +
 	"\x1cERROR_REASON_HISTORY_EXPIRED\x10\a\x12\x1a\n" +
-	"\x16ERROR_REASON_AMBIGUOUS\x10\b*\x8a\x02\n" +
+	"\x16ERROR_REASON_AMBIGUOUS\x10\b\x12\"\n" +
+	"\x1eERROR_REASON_PERMISSION_DENIED\x10\t*\x8a\x02\n" +
 	"\x10ConditionFailure\x12!\n" +
 	"\x1dCONDITION_FAILURE_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCONDITION_FAILURE_KEY_EXISTS\x10\x01\x12 \n" +

@@ -34,7 +34,7 @@ type Admission struct {
 // WaitForAdmission blocks until the store has founded or joined a cluster.
 // After a crash it yields the same node ID again.
 func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
-	var pool adminclient.Pool
+	pool := adminclient.Pool{Credentials: m.config.Credentials}
 	defer pool.Close()
 	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.JoinAddresses, m.config.Former.Addresses))))
 	interval := max(minPollInterval, time.Duration(len(addresses))*pollIntervalPerAddress)

@@ -27,7 +27,7 @@ func (m *Member) Initialize(ctx context.Context, request *parakvv1.InitializeReq
 		return nil, err
 	}
 	defer m.endAttempt()
-	var pool adminclient.Pool
+	pool := adminclient.Pool{Credentials: m.config.Credentials}
 	defer pool.Close()
 	if layout.Nodes, err = m.waitForFounders(ctx, &pool, int(request.NodeCount)); err != nil {
 		return nil, err

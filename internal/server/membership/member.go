@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -27,6 +28,8 @@ type Config struct {
 	// Address is where other nodes reach this one.
 	Address, Zone string
 	JoinAddresses []string
+	// Credentials secures the calls to other nodes. Nil is plaintext.
+	Credentials *certs.Credentials
 	// Former describes the cluster of an earlier store in the same data
 	// directory. A new store joins only that cluster and never founds another.
 	Former Cluster

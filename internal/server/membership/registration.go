@@ -46,7 +46,7 @@ func (m *Member) LookupAddress(node *directory.Node) string {
 // PublishAddress blocks until the directory has this node's address or ctx
 // ends. Meanwhile it announces the address to every node that it can find.
 func (m *Member) PublishAddress(ctx context.Context, node Node) {
-	var pool adminclient.Pool
+	pool := adminclient.Pool{Credentials: m.config.Credentials}
 	defer pool.Close()
 	// The join addresses may belong to nodes that moved while this one was down.
 	m.probeAll(ctx, &pool, m.config.JoinAddresses, false)

@@ -21,7 +21,7 @@ func (m *Member) Reserve(ctx context.Context, request *parakvv1.ReserveRequest) 
 		return nil, status.Errorf(codes.Aborted, "store_id=%016x at address=%s is not a founder; the node was replaced during init", m.storeID, m.config.Address)
 	}
 	if current, _ := m.getRecord(); current.clusterID == 0 && current.reservation != nil {
-		var pool adminclient.Pool
+		pool := adminclient.Pool{Credentials: m.config.Credentials}
 		defer pool.Close()
 		m.resolveReservation(ctx, &pool, current.reservation)
 	}

@@ -13,6 +13,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/server"
 )
 
@@ -31,6 +32,8 @@ type Options struct {
 	// The zero values of these fields select the defaults of `parakv init`.
 	GroupCount                                      int
 	HistoryRetention, OutcomeRetention, RepairDelay time.Duration
+	// TLSDirectory holds the identity of all nodes, for 127.0.0.1. Empty is plaintext.
+	TLSDirectory string
 	// Uninitialized leaves the nodes waiting for Admin.Initialize.
 	Uninitialized bool
 	// Configure may change the configuration of each node before its first start.
@@ -85,7 +88,10 @@ func Start(options Options) (*Cluster, error) {
 	return c, nil
 }
 
-func (c *Cluster) startFounders() error {
+func (c *Cluster) startFounders() (err error) {
+	if c.admin.Credentials, err = certs.Load(c.options.TLSDirectory); err != nil {
+		return err
+	}
 	for range cmp.Or(c.options.NodeCount, len(zones)) {
 		if _, err := c.AddNode(); err != nil {
 			return err
@@ -124,6 +130,7 @@ func (c *Cluster) AddNode() (int, error) {
 		DataDirectory:        filepath.Join(c.directory, strconv.Itoa(index)),
 		ListenAddress:        "127.0.0.1:0",
 		Zone:                 zones[index%len(zones)],
+		TLSDirectory:         c.options.TLSDirectory,
 		EnableFaultInjection: true,
 		ShardCount:           2,
 		CacheBytes:           16 << 20,

@@ -1,0 +1,115 @@
+package certs
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Credentials is the identity in one directory, as of the last successful load.
+type Credentials struct {
+	directory string
+	// nodeHost is empty for a client.
+	nodeHost string
+	// mutex keeps a slow load from replacing a later one.
+	mutex   sync.Mutex
+	current atomic.Pointer[identity]
+}
+
+// identityFiles holds the content of CAFile, CertificateFile and KeyFile.
+type identityFiles struct{ authorities, certificate, key string }
+
+type identity struct {
+	files         identityFiles
+	pair          tls.Certificate
+	authorities   []*x509.Certificate
+	authorityPool *x509.CertPool
+	expiresAt     time.Time
+}
+
+// Load reads a client's identity. An empty directory yields nil, which is plaintext.
+func Load(directory string) (*Credentials, error) { return LoadNode(directory, "") }
+
+// LoadNode is Load for a node that others reach at host.
+func LoadNode(directory, host string) (*Credentials, error) {
+	if directory == "" {
+		return nil, nil
+	}
+	c := &Credentials{directory: directory, nodeHost: host}
+	if _, err := c.Reload(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Reload reads the files again. After an error, such as for a new certificate
+// whose key has not been copied yet, the previous identity stays in use.
+func (c *Credentials) Reload() (hasChanged bool, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	authorities, authoritiesErr := readPEMFile(c.directory, CAFile)
+	certificate, certificateErr := readPEMFile(c.directory, CertificateFile)
+	key, keyErr := readPEMFile(c.directory, KeyFile)
+	files := identityFiles{string(authorities), string(certificate), string(key)}
+	if previous := c.current.Load(); previous != nil && previous.files == files {
+		return false, nil
+	}
+	loaded, parseErr := parseIdentity(files, c.nodeHost)
+	if err := cmp.Or(authoritiesErr, certificateErr, keyErr, parseErr); err != nil {
+		return false, fmt.Errorf("tls_directory=%q: %w", c.directory, err)
+	}
+	c.current.Store(loaded)
+	return true, nil
+}
+
+// parseIdentity applies the checks that the other side of a connection would,
+// because its refusal cannot name the file.
+func parseIdentity(files identityFiles, nodeHost string) (*identity, error) {
+	authorities, authoritiesErr := parseCertificates(CAFile, []byte(files.authorities))
+	chain, chainErr := parseCertificates(CertificateFile, []byte(files.certificate))
+	if err := cmp.Or(authoritiesErr, chainErr); err != nil {
+		return nil, err
+	}
+	pair, err := tls.X509KeyPair([]byte(files.certificate), []byte(files.key))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", KeyFile, err)
+	}
+	options := x509.VerifyOptions{Roots: newPool(authorities), Intermediates: newPool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	verifiedChains, err := chain[0].Verify(options)
+	err = cmp.Or(err, requireRole(chain[0], RoleReader))
+	if err == nil && nodeHost != "" {
+		options.DNSName, options.KeyUsages = nodeHost, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+		_, err = chain[0].Verify(options)
+		err = cmp.Or(requireRole(chain[0], RoleNode), err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", CertificateFile, err)
+	}
+	return &identity{files: files, pair: pair, authorities: authorities, authorityPool: options.Roots, expiresAt: findExpiry(verifiedChains[0])}, nil
+}
+
+func newPool(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
+}
+
+func findExpiry(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
+
+// GetCertificate returns the identity's own certificate.
+func (c *Credentials) GetCertificate() *x509.Certificate { return c.current.Load().pair.Leaf }
+
+// ListAuthorities returns the trusted CAs. The caller must not change the slice.
+func (c *Credentials) ListAuthorities() []*x509.Certificate { return c.current.Load().authorities }
+
+// GetExpiry returns when the certificate or one of its issuers expires.
+func (c *Credentials) GetExpiry() time.Time { return c.current.Load().expiresAt }

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"context"
+	"net"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
+	reflectionv1 "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	reflectionv1alpha "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+	"google.golang.org/grpc/tap"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/certs"
+)
+
+// rolesByMethod lists the gRPC methods that need less than the admin role.
+var rolesByMethod = map[string]certs.Role{
+	healthv1.Health_Check_FullMethodName:                                   certs.RoleReader,
+	healthv1.Health_List_FullMethodName:                                    certs.RoleReader,
+	healthv1.Health_Watch_FullMethodName:                                   certs.RoleReader,
+	reflectionv1.ServerReflection_ServerReflectionInfo_FullMethodName:      certs.RoleReader,
+	reflectionv1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: certs.RoleReader,
+
+	parakvv1.KeyValue_GetCluster_FullMethodName:   certs.RoleReader,
+	parakvv1.KeyValue_Get_FullMethodName:          certs.RoleReader,
+	parakvv1.KeyValue_Scan_FullMethodName:         certs.RoleReader,
+	parakvv1.KeyValue_OpenSnapshot_FullMethodName: certs.RoleReader,
+	// authorizeRequest checks each request on the stream.
+	parakvv1.KeyValue_Multiplex_FullMethodName: certs.RoleReader,
+
+	parakvv1.KeyValue_CreateTransactionId_FullMethodName: certs.RoleWriter,
+	parakvv1.KeyValue_CommitBatch_FullMethodName:         certs.RoleWriter,
+	// GetOutcome can abort a transaction, and even the reads of a transaction can take locks.
+	parakvv1.KeyValue_GetOutcome_FullMethodName: certs.RoleWriter,
+	parakvv1.KeyValue_Transact_FullMethodName:   certs.RoleWriter,
+}
+
+func getMethodRole(method string) certs.Role {
+	if role, found := rolesByMethod[method]; found {
+		return role
+	}
+	if isMethodOf(parakvv1.Membership_ServiceDesc.ServiceName, method) {
+		return certs.RoleNode
+	}
+	return certs.RoleAdmin
+}
+
+// isMethodOf allows for a missing leading slash, as gRPC's dispatch may.
+func isMethodOf(service, method string) bool {
+	return strings.HasPrefix(strings.TrimPrefix(method, "/"), service+"/")
+}
+
+func checkRole(role, required certs.Role, action string) *parakvv1.Error {
+	if role >= required {
+		return nil
+	}
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "%.200s needs role=%v, but the certificate has role=%v", action, required, role)
+}
+
+// authorizeCall runs on the headers of every call, before a message is read.
+func authorizeCall(ctx context.Context, call *tap.Info) (context.Context, error) {
+	failure := checkRole(getCallerRole(ctx), getMethodRole(call.FullMethodName), call.FullMethodName)
+	switch {
+	case failure == nil:
+		return ctx, nil
+	case isMethodOf(parakvv1.KeyValue_ServiceDesc.ServiceName, call.FullMethodName):
+		return ctx, convertError(failure)
+	default:
+		return ctx, buildStatus(codes.PermissionDenied, failure)
+	}
+}
+
+// authorizeRequest checks one request of a multiplexed stream. The role of a
+// stream is fixed, so a transaction loses either all its steps or none.
+func authorizeRequest(role certs.Role, request *parakvv1.Request) *parakvv1.Error {
+	switch request.Body.(type) {
+	case nil, *parakvv1.Request_Get, *parakvv1.Request_Scan, *parakvv1.Request_OpenSnapshot:
+		return checkRole(role, certs.RoleReader, "a read")
+	case *parakvv1.Request_CommitBatch:
+		return checkRole(role, certs.RoleWriter, "a commit")
+	case *parakvv1.Request_Step:
+		return checkRole(role, certs.RoleWriter, "a transaction")
+	case *parakvv1.Request_GetOutcome:
+		return checkRole(role, certs.RoleWriter, "an outcome query")
+	default:
+		return checkRole(role, certs.RoleAdmin, "the request")
+	}
+}
+
+// callerInfo is the credentials.AuthInfo of a gRPC connection.
+type callerInfo struct{ role certs.Role }
+
+func (callerInfo) AuthType() string { return "parakv" }
+
+func getCallerRole(ctx context.Context) certs.Role {
+	if caller, found := peer.FromContext(ctx); found {
+		info, _ := caller.AuthInfo.(callerInfo)
+		return info.role
+	}
+	return certs.RoleNone
+}
+
+// acceptedCredentials tells gRPC the role that the portSplitter established.
+type acceptedCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (acceptedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return connection, callerInfo{connection.(*acceptedConnection).role}, nil
+}

@@ -1,0 +1,43 @@
+package server
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	certificateReloadInterval = time.Second
+	// A certificate in the last quarter of its lifetime is logged once a day.
+	expiryWarningDivisor  = 4
+	expiryWarningInterval = 24 * time.Hour
+)
+
+// reloadCertificates follows the files in the TLS directory until ctx ends.
+func (s *Server) reloadCertificates(ctx context.Context) {
+	logger := s.config.Logger
+	var loggedFailure string
+	var warnedAt time.Time
+	for isFirstLoad := true; ; isFirstLoad = false {
+		hasChanged, err := s.credentials.Reload()
+		certificate, expiresAt := s.credentials.GetCertificate(), s.credentials.GetExpiry()
+		if err == nil {
+			loggedFailure = ""
+		} else if err.Error() != loggedFailure {
+			loggedFailure = err.Error()
+			logger.Warn("kept the previous certificates", "error", err)
+		}
+		if hasChanged || isFirstLoad {
+			logger.Info("loaded certificates", "subject", certificate.Subject.String(), "issuer", certificate.Issuer.String(),
+				"expires_at", expiresAt, "ca_count", len(s.credentials.ListAuthorities()))
+		}
+		if time.Until(expiresAt) < expiresAt.Sub(certificate.NotBefore)/expiryWarningDivisor && time.Since(warnedAt) > expiryWarningInterval {
+			warnedAt = time.Now()
+			logger.Warn("renew the node's certificate; the node loses all connections when it expires", "expires_at", expiresAt)
+		}
+		select {
+		case <-time.After(certificateReloadInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+
+	"github.com/lemonfield-pay/parakv/internal/certs"
+)
+
+// readerPath is the only HTTP path that needs less than the admin role.
+const readerPath = "/metrics"
+
+// protectHTTP returns the listener and the handler with which to serve handler.
+func (s *Server) protectHTTP(handler http.Handler) (net.Listener, http.Handler) {
+	switch {
+	case s.config.HTTPTLS:
+		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return s.credentials.NewServerConfig(), nil }}
+		return tls.NewListener(s.httpListener, config), guardHandler(handler, s.authorizeHTTPRequest)
+	case s.config.Insecure:
+		return s.httpListener, handler
+	default:
+		return s.httpListener, guardHandler(handler, checkLoopbackHost)
+	}
+}
+
+func guardHandler(handler http.Handler, check func(*http.Request) error) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := check(request); err != nil {
+			writer.Header().Set("Connection", "close")
+			http.Error(writer, err.Error(), http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+func (s *Server) authorizeHTTPRequest(request *http.Request) error {
+	role, err := certs.GetRole(request.TLS.PeerCertificates[0])
+	if err != nil {
+		return err
+	}
+	required := certs.RoleAdmin
+	if request.URL.Path == readerPath {
+		required = certs.RoleReader
+	}
+	if failure := checkRole(role, required, "this path"); failure != nil {
+		return errors.New(failure.Message)
+	}
+	return s.credentials.NewPeerCheck(request.TLS)()
+}
+
+// checkLoopbackHost keeps a web page, whose own DNS name may resolve to loopback,
+// from reading the answer through an operator's browser.
+func checkLoopbackHost(request *http.Request) error {
+	if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && net.ParseIP(host) == nil {
+		return fmt.Errorf("host=%q must be localhost or an IP address, because the node has no --http-tls", host)
+	}
+	return nil
+}
