@@ -17,6 +17,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/locktable"
+	"github.com/lemonfield-pay/parakv/internal/rangestatistics"
 	"github.com/lemonfield-pay/parakv/internal/router"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
@@ -38,6 +39,7 @@ type Services struct {
 	Router  *router.Router
 	// Recover starts or joins the recovery of a transaction whose record is here.
 	Recover func(request *wire.Recover, caller eventloop.Caller)
+	Sampler rangestatistics.Sampler
 
 	lockPool         locktable.Pool
 	freeParticipants hashtable.FreeList[participant]

@@ -28,6 +28,7 @@ type request struct {
 }
 
 func (l *Leaseholder) start(body wire.Message, transaction *wire.Transaction, caller eventloop.Caller) {
+	l.sampleKeys(body)
 	r := l.freeRequests.Take()
 	r.body, r.caller, r.arrivedAt = body, caller, l.Context.Now
 	if transaction != nil {

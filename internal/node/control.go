@@ -24,6 +24,7 @@ type control struct {
 	// syncWaiters are in order of position.
 	syncWaiters  []syncWaiter
 	checkpointer checkpointer
+	statistics   statisticsCollector
 	membership
 }
 
@@ -48,6 +49,7 @@ func newControl(n *Node, stored identity) *control {
 		},
 	})
 	c.loop = newLoop(n, n.config.ShardCount, c)
+	c.statistics.sampledAt = n.environment.ReadMonotonic()
 	return c
 }
 
