@@ -11,8 +11,9 @@ import (
 
 // clusterOutput is the JSON output of `cluster start` and `cluster status`.
 type clusterOutput struct {
-	RangeCount int                       `json:"range_count"`
-	Endpoints  []localcluster.NodeStatus `json:"endpoints"`
+	RangeCount   int                       `json:"range_count"`
+	TLSDirectory string                    `json:"tls_directory"`
+	Endpoints    []localcluster.NodeStatus `json:"endpoints"`
 }
 
 // clusterDriver runs `parakv cluster` commands on one directory.
@@ -126,4 +127,17 @@ func TestWipedNodeRejoinsUnderNewID(t *testing.T) {
 	if output := runParakv(t, "get", "--endpoints="+original.Address, "greeting"); !strings.Contains(output, "hello") {
 		t.Errorf("get printed %q after the wipe, expected hello", output)
 	}
+}
+
+func TestLocalClusterWithTLSKeepsItsCertificates(t *testing.T) {
+	d := newClusterDriver(t)
+	started := d.queryCluster("start --tls --nodes=3 --ranges=12")
+	endpoints, identity := "--endpoints="+started.Endpoints[0].Address, "--tls-directory="+started.TLSDirectory
+	checkRefusal(t, "the node requires TLS", "get", "key", endpoints)
+	d.runCommand("wipe --node=2")
+	d.runCommand("restart --node=2")
+	d.runCommand("stop")
+	checkRefusal(t, "tls=false differs", d.listArguments("start --tls=false")...)
+	d.runCommand("start")
+	runParakv(t, "bench", endpoints, identity, "--rate=100", "--duration=500ms", "--warmup=0s", "--accounts=100")
 }

@@ -46,7 +46,7 @@ type socket struct {
 	output []byte
 }
 
-func newSocket(connection *net.TCPConn, prefix []byte) *socket {
+func newSocket(connection net.Conn, prefix []byte) *socket {
 	return &socket{Conn: connection, source: io.MultiReader(bytes.NewReader(prefix), connection)}
 }
 
