@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lemonfield-pay/parakv/internal/clusterstatus"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
@@ -48,14 +49,14 @@ func TestInitCreatesTheClusterThatStatusReports(t *testing.T) {
 		}
 		return output.Bytes()
 	}
-	getReport := func() (report statusReport) {
+	getReport := func() (report clusterstatus.Report) {
 		t.Helper()
 		if err := json.Unmarshal(runOnCluster(exitSuccess, "status", "--json"), &report); err != nil {
 			t.Fatal(err)
 		}
 		return report
 	}
-	if report := getReport(); report.Initialized || report.Nodes[2].State != nodeStateWaiting {
+	if report := getReport(); report.Initialized || report.Nodes[2].State != clusterstatus.NodeStateWaiting {
 		t.Fatalf("report=%+v before init, expected waiting nodes", report)
 	}
 
@@ -73,7 +74,7 @@ func TestInitCreatesTheClusterThatStatusReports(t *testing.T) {
 	if err := cluster.StopNode(1); err != nil {
 		t.Fatal(err)
 	}
-	if report := getReport(); report.Nodes[1].Zone != "b" || report.Nodes[1].State != nodeStateUnreachable {
+	if report := getReport(); report.Nodes[1].Zone != "b" || report.Nodes[1].State != clusterstatus.NodeStateUnreachable {
 		t.Fatalf("report=%+v, expected an unreachable node in zone b", report)
 	}
 	if output := runOnCluster(exitSuccess, "status"); !bytes.Contains(output, []byte("3, 1 unreachable")) {

@@ -44,7 +44,7 @@ If they have none yet, it waits for 'parakv init'.`,
 	flags.StringVar(&config.ListenAddress, "listen", server.DefaultListenAddress, "HOST:PORT for clients and other nodes")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "HOST:PORT at which others reach the node (default: --listen)")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "HOST:PORT addresses of some nodes of the cluster, separated by commas")
-	flags.StringVar(&config.HTTPListenAddress, "http-listen", server.DefaultHTTPListenAddress, "HOST:PORT for /metrics and /debug/pprof; the log shows the chosen port")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", server.DefaultHTTPListenAddress, "HOST:PORT for the status page, /metrics and /debug/pprof; the log shows the chosen port")
 	flags.StringVar(&config.TLSDirectory, tlsDirectoryFlag, "", "`directory` with the node's ca.crt, tls.crt and tls.key; every connection then needs a certificate")
 	flags.BoolVar(&config.HTTPTLS, "http-tls", false, "require TLS and a client certificate on --http-listen too")
 	flags.BoolVar(&config.Insecure, "insecure", false, "permit addresses other than loopback without TLS or authentication")

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/lemonfield-pay/parakv/internal/buildinfo"
 )
 
 // exitCode is the status of the process. The value 2 is unused, because the Go
@@ -63,6 +65,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "parakv",
 		Short:         "A distributed transactional key-value store that commits in one consensus round",
+		Version:       buildinfo.GetVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -77,6 +80,8 @@ func newRootCommand() *cobra.Command {
 		newBatchCommand(),
 		newOutcomeCommand(),
 		newStatusCommand(),
+		newInspectCommand(),
+		newVersionCommand(),
 		newNodeCommand(),
 		newInitCommand(),
 		newCertCommand(),

@@ -6,168 +6,148 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/clusterstatus"
 )
 
-type nodeState string
+const healthPollInterval = 200 * time.Millisecond
 
-const (
-	nodeStateUp nodeState = "up"
-	// nodeStateWaiting is a node that answers but is in no cluster yet.
-	nodeStateWaiting     nodeState = "waiting"
-	nodeStateUnreachable nodeState = "unreachable"
-	// nodeStateReplaced is a node whose address is served by another.
-	nodeStateReplaced nodeState = "replaced"
-)
-
-// statusReport is the JSON output of `status`.
-type statusReport struct {
-	Initialized        bool   `json:"initialized"`
-	ClusterID          string `json:"cluster_id,omitempty"`
-	NodeCount          int    `json:"node_count"`
-	ReachableNodeCount int    `json:"reachable_node_count"`
-	RangeCount         uint32 `json:"range_count"`
-	GroupCount         uint32 `json:"group_count"`
-	// UnleasedRangeCount counts the ranges whose lease no reachable node holds.
-	UnleasedRangeCount uint32 `json:"unleased_range_count"`
-	leaseCounts
-	Nodes []nodeReport `json:"nodes"`
+// reportFlags are the flags of the commands that print a report of the cluster.
+type reportFlags struct {
+	endpoints []string
+	json      bool
 }
 
-type nodeReport struct {
-	NodeID  uint32    `json:"node_id"`
-	Zone    string    `json:"zone"`
-	Address string    `json:"address"`
-	State   nodeState `json:"state"`
-	Error   string    `json:"error,omitempty"`
-	leaseCounts
-	ReplicaCount        uint32 `json:"replica_count"`
-	LeadsSystemGroup    bool   `json:"leads_system_group"`
-	ResidentMemoryBytes uint64 `json:"resident_memory_bytes"`
+func addReportFlags(command *cobra.Command) *reportFlags {
+	f := &reportFlags{}
+	command.Flags().StringSliceVar(&f.endpoints, "endpoints", nil, "HOST:PORT addresses of any nodes, separated by commas")
+	command.Flags().BoolVar(&f.json, "json", false, "print the result as one JSON object")
+	cobra.CheckErr(command.MarkFlagRequired("endpoints"))
+	return f
 }
 
-// leaseCounts describes the groups that one node leases, or all nodes.
-type leaseCounts struct {
-	LeasedGroupCount          uint32 `json:"leased_group_count"`
-	LeasedRangeCount          uint32 `json:"leased_range_count"`
-	UnderReplicatedGroupCount uint32 `json:"under_replicated_group_count"`
-	LockCount                 uint64 `json:"lock_count"`
-	StagingRecordCount        uint64 `json:"staging_record_count"`
-}
-
-func (c *leaseCounts) addStatus(status *parakvv1.GetNodeStatusResponse) {
-	c.LeasedGroupCount += status.LeasedGroupCount
-	c.LeasedRangeCount += status.LeasedRangeCount
-	c.UnderReplicatedGroupCount += status.UnderReplicatedGroupCount
-	c.LockCount += status.LockCount
-	c.StagingRecordCount += status.StagingRecordCount
+// printReport prints report as JSON, or else aligns the tables that printText writes.
+func (f *reportFlags) printReport(output io.Writer, report any, printText func(table io.Writer)) error {
+	if f.json {
+		return json.NewEncoder(output).Encode(report)
+	}
+	table := newAlignedWriter(output)
+	printText(table)
+	return table.Flush()
 }
 
 func newStatusCommand() *cobra.Command {
-	var endpoints []string
-	var asJSON bool
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the nodes, leases and locks of a cluster",
+		Short: "Show the health, latency, hot keys and oldest locks of a cluster",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			pool, err := newAdminPool(command)
-			if err != nil {
-				return err
-			}
-			defer pool.Close()
-			report, err := collectStatus(command.Context(), pool, endpoints)
-			if err != nil {
-				return err
-			}
-			if asJSON {
-				return json.NewEncoder(command.OutOrStdout()).Encode(report)
-			}
-			return printStatusReport(command.OutOrStdout(), report)
-		},
 	}
-	command.Flags().StringSliceVar(&endpoints, "endpoints", nil, "HOST:PORT addresses of any nodes, separated by commas")
-	command.Flags().BoolVar(&asJSON, "json", false, "print the result as one JSON object")
-	cobra.CheckErr(command.MarkFlagRequired("endpoints"))
+	flags := addReportFlags(command)
+	window := command.Flags().Duration("window", clusterstatus.DefaultWindow, "time for which rates, latency and hot keys are measured; 0 leaves them out")
+	healthTimeout := command.Flags().Duration("wait-healthy", 0, "wait up to this long until every node is up and every range has 3 current replicas; fail otherwise")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *healthTimeout < 0 {
+			return fmt.Errorf("--wait-healthy=%v is negative", *healthTimeout)
+		}
+		pool, err := newAdminPool(command)
+		if err != nil {
+			return err
+		}
+		defer pool.Close()
+		report, err := waitForHealthyReport(command.Context(), *healthTimeout, func() (*clusterstatus.Report, error) {
+			return clusterstatus.Collect(command.Context(), pool, flags.endpoints, *window)
+		})
+		if err != nil {
+			return err
+		}
+		err = flags.printReport(command.OutOrStdout(), report, func(table io.Writer) { printStatus(table, report) })
+		if err == nil && *healthTimeout > 0 && len(report.Problems) > 0 {
+			return fmt.Errorf("the cluster is not healthy after --wait-healthy=%v: %s", *healthTimeout, strings.Join(report.Problems, "; "))
+		}
+		return err
+	}
 	return command
 }
 
-// collectStatus reports every node of the cluster, or the endpoints themselves
-// if none of them is in a cluster.
-func collectStatus(ctx context.Context, pool *adminclient.Pool, endpoints []string) (statusReport, error) {
-	cluster, describeErr := pool.DescribeCluster(ctx, endpoints)
-	report := statusReport{Initialized: describeErr == nil, RangeCount: cluster.GetRangeCount(), GroupCount: cluster.GetGroupCount()}
-	members := cluster.GetNodes()
-	if report.Initialized {
-		report.ClusterID = formatClusterID(cluster.ClusterId)
-	} else {
-		for _, endpoint := range endpoints {
-			members = append(members, &parakvv1.NodeAddress{Address: endpoint})
+// waitForHealthyReport returns the first report without problems, or the last
+// result once timeout has passed.
+func waitForHealthyReport(ctx context.Context, timeout time.Duration, collect func() (*clusterstatus.Report, error)) (*clusterstatus.Report, error) {
+	deadline := time.Now().Add(timeout)
+	for {
+		report, err := collect()
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
+		if (err == nil && len(report.Problems) == 0) || !time.Now().Before(deadline) {
+			return report, err
+		}
+		time.Sleep(healthPollInterval)
 	}
-	addresses := make([]string, len(members))
-	for index, member := range members {
-		addresses[index] = member.Address
-	}
-	for index, status := range pool.GetStatuses(ctx, addresses) {
-		report.addNode(members[index], cluster.GetClusterId(), status)
-	}
-	if !report.Initialized && report.ReachableNodeCount == 0 {
-		return report, describeErr
-	}
-	// A lease that moves during the queries can be counted twice.
-	report.UnleasedRangeCount = report.RangeCount - min(report.LeasedRangeCount, report.RangeCount)
-	slices.SortStableFunc(report.Nodes, func(a, b nodeReport) int { return cmp.Compare(a.Zone, b.Zone) })
-	return report, nil
 }
 
-func (r *statusReport) addNode(member *parakvv1.NodeAddress, clusterID uint64, status adminclient.NodeStatus) {
-	node := nodeReport{NodeID: member.NodeId, Zone: cmp.Or(member.Zone, status.GetZone()), Address: member.Address}
-	switch {
-	case status.Err != nil:
-		node.State, node.Error = nodeStateUnreachable, status.Err.Error()
-	case !status.Initialized:
-		node.State = nodeStateWaiting
-		r.ReachableNodeCount++
-	case r.Initialized && (status.ClusterId != clusterID || status.NodeId != member.NodeId):
-		node.State = nodeStateReplaced
-	default:
-		node.State = nodeStateUp
-		node.ReplicaCount, node.LeadsSystemGroup, node.ResidentMemoryBytes = status.ReplicaCount, status.LeadsSystemGroup, status.ResidentMemoryBytes
-		node.addStatus(status.GetNodeStatusResponse)
-		r.addStatus(status.GetNodeStatusResponse)
-		r.ReachableNodeCount++
-	}
-	r.NodeCount++
-	r.Nodes = append(r.Nodes, node)
-}
-
-func printStatusReport(output io.Writer, report statusReport) error {
-	table := newAlignedWriter(output)
+func printStatus(table io.Writer, report *clusterstatus.Report) {
+	fmt.Fprintf(table, "Health:\t%s\n", cmp.Or(strings.Join(report.Problems, "; "), "healthy"))
 	if report.Initialized {
-		fmt.Fprintf(table, "Cluster:\t%s\n", report.ClusterID)
-		fmt.Fprintf(table, "Nodes:\t%d, %d unreachable\n", report.NodeCount, report.NodeCount-report.ReachableNodeCount)
-		fmt.Fprintf(table, "Ranges:\t%d, %d without a leaseholder\n", report.RangeCount, report.UnleasedRangeCount)
-		fmt.Fprintf(table, "Groups:\t%d, %d under-replicated\n", report.GroupCount, report.UnderReplicatedGroupCount)
-		fmt.Fprintf(table, "Locks:\t%d, and %d staging records\n", report.LockCount, report.StagingRecordCount)
-	} else {
-		fmt.Fprintln(table, "No endpoint is in a cluster. Create one with 'parakv init'.")
+		printStatusSummary(table, report)
 	}
-	fmt.Fprintln(table, "\nZONE\tNODE\tADDRESS\tSTATE\tREPLICAS\tLEASED GROUPS\tLEASED RANGES\tLOCKS\tMEMORY")
+	fmt.Fprintln(table, "\nZONE\tNODE\tADDRESS\tSTATE\tREPLICAS\tLEASED GROUPS\tLEASED RANGES\tLOCKS\tMEMORY\tVERSION")
 	for _, node := range report.Nodes {
 		id, usage := "-", "-\t-\t-\t-\t-"
 		if node.NodeID != 0 {
 			id = fmt.Sprint(node.NodeID)
 		}
-		if node.State == nodeStateUp {
+		if node.State == clusterstatus.NodeStateUp {
 			usage = fmt.Sprintf("%d\t%d\t%d\t%d\t%d MiB", node.ReplicaCount, node.LeasedGroupCount, node.LeasedRangeCount, node.LockCount, node.ResidentMemoryBytes>>20)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", quoteIfUnprintable(cmp.Or(node.Zone, "-")), id, quoteIfUnprintable(node.Address), node.State, usage)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", quoteIfUnprintable(cmp.Or(node.Zone, "-")), id, quoteIfUnprintable(node.Address), node.State, usage,
+			quoteIfUnprintable(cmp.Or(node.Version, "-")))
 	}
-	return table.Flush()
+	printRows(table, "DEGRADED GROUP\tSTATE\tRANGES\tREPLICAS ON NODES\tDOWN", report.DegradedGroups, func(group clusterstatus.Group) string {
+		name := "system"
+		if group.GroupID != 0 {
+			name = fmt.Sprint(group.GroupID)
+		}
+		return fmt.Sprintf("%s\t%s\t%d\t%s\t%s", name, group.State, group.RangeCount,
+			clusterstatus.FormatNodeIDs(group.ReplicaNodeIDs), clusterstatus.FormatNodeIDs(group.DownNodeIDs))
+	})
+	if omittedCount := report.DegradedGroupCount - len(report.DegradedGroups); omittedCount > 0 {
+		fmt.Fprintf(table, "and %d more\n", omittedCount)
+	}
+	if report.Activity != nil {
+		printRows(table, "TRANSACTIONS\tWAITERS\tNODE\tHOT KEY", report.Activity.HotKeys, func(hotKey clusterstatus.HotKey) string {
+			return fmt.Sprintf("%d\t%d\t%d\t%s", hotKey.TransactionCount, hotKey.MaxWaiterCount, hotKey.NodeID, hotKey.Key)
+		})
+	}
+	printRows(table, "LOCK AGE\tLOCKS\tWAITERS\tNODE\tFIRST KEY\tTRANSACTION ID", report.OldestLocks, func(holder clusterstatus.LockHolder) string {
+		return fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s", holder.Age, holder.LockCount, holder.WaiterCount, holder.NodeID, holder.Locks[0].Key, holder.TransactionID)
+	})
+}
+
+func printStatusSummary(table io.Writer, report *clusterstatus.Report) {
+	fmt.Fprintf(table, "Cluster:\t%s\n", report.ClusterID)
+	fmt.Fprintf(table, "Nodes:\t%d, %d unreachable\n", report.NodeCount, report.NodeCount-report.ReachableNodeCount)
+	fmt.Fprintf(table, "Ranges:\t%d in %d groups, %d unavailable, %d under-replicated\n",
+		report.RangeCount, report.GroupCount, report.UnleasedRangeCount, report.UnderReplicatedRangeCount)
+	fmt.Fprintf(table, "Locks:\t%d, and %d staging records\n", report.LockCount, report.StagingRecordCount)
+	fmt.Fprintf(table, "Recoveries:\t%d since the nodes started: %d committed, %d aborted\n",
+		report.Recoveries.CountAll(), report.Recoveries.CommittedCount, report.Recoveries.AbortedCount)
+	if activity := report.Activity; activity != nil {
+		fmt.Fprintf(table, "Last %g s:\t%.0f commits/s, %.0f aborts/s, %d ambiguous, %d shed, %d recoveries\n", activity.WindowSeconds,
+			activity.CommittedPerSecond, activity.AbortedPerSecond, activity.AmbiguousCount, activity.ShedCount, activity.RecoveryCount)
+		fmt.Fprintf(table, "Commit latency:\t%s\n", activity.DescribeLatency())
+	}
+}
+
+// printRows prints a blank line, header and one line per row, or nothing without rows.
+func printRows[Row any](table io.Writer, header string, rows []Row, formatRow func(Row) string) {
+	if len(rows) > 0 {
+		fmt.Fprintf(table, "\n%s\n", header)
+	}
+	for _, row := range rows {
+		fmt.Fprintln(table, formatRow(row))
+	}
 }

@@ -32,6 +32,9 @@ func (s SpanSet) AddSpans(spans []Span) SpanSet { return MakeSpanSet(slices.Conc
 // CountSpans returns the number of disjoint spans.
 func (s SpanSet) CountSpans() int { return len(s.spans) }
 
+// ListSpans returns the disjoint spans in key order. The caller must not change them.
+func (s SpanSet) ListSpans() []Span { return s.spans }
+
 // Contains reports whether key is in the set.
 func (s SpanSet) Contains(key []byte) bool {
 	index := sort.Search(len(s.spans), func(index int) bool { return !s.spans[index].endsBy(key) })

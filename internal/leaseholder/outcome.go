@@ -91,6 +91,10 @@ func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Call
 		l.Context.Respond(caller, l.answerFromState(inspect))
 		return
 	}
+	if inspect.IsReadOnly {
+		l.Context.Respond(caller, l.inspectWithoutFence(inspect))
+		return
+	}
 	l.addClosingCommand(inspect.ID, &wire.Fence{ID: inspect.ID})
 	l.respondAfterApply(response{caller: caller, request: inspect})
 }

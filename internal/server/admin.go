@@ -35,14 +35,18 @@ func (s *adminService) Initialize(ctx context.Context, request *parakvv1.Initial
 }
 
 func (s *adminService) GetNodeStatus(ctx context.Context, _ *parakvv1.GetNodeStatusRequest) (*parakvv1.GetNodeStatusResponse, error) {
+	return s.server.collectNodeStatus(ctx)
+}
+
+func (s *Server) collectNodeStatus(ctx context.Context) (*parakvv1.GetNodeStatusResponse, error) {
 	response := &parakvv1.GetNodeStatusResponse{}
-	if d := s.server.driver.Load(); d != nil {
+	if d := s.driver.Load(); d != nil {
 		var err error
 		if response, err = waitForCallback(ctx, d, d.node.CollectStatus); err != nil {
 			return nil, err
 		}
 	}
-	response.Address, response.Zone = s.server.address, s.server.config.Zone
+	response.Address, response.Zone = s.address, s.config.Zone
 	addResourceUsage(response)
 	return response, nil
 }

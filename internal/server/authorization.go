@@ -32,6 +32,11 @@ var rolesByMethod = map[string]certs.Role{
 	// authorizeRequest checks each request on the stream.
 	parakvv1.KeyValue_Multiplex_FullMethodName: certs.RoleReader,
 
+	parakvv1.Monitoring_SampleNode_FullMethodName:         certs.RoleReader,
+	parakvv1.Monitoring_ListGroups_FullMethodName:         certs.RoleReader,
+	parakvv1.Monitoring_InspectTransaction_FullMethodName: certs.RoleReader,
+	parakvv1.Monitoring_ListLocks_FullMethodName:          certs.RoleReader,
+
 	parakvv1.KeyValue_CreateTransactionId_FullMethodName: certs.RoleWriter,
 	parakvv1.KeyValue_CommitBatch_FullMethodName:         certs.RoleWriter,
 	// GetOutcome can abort a transaction, and even the reads of a transaction can take locks.

@@ -43,7 +43,7 @@ type Config struct {
 	ListenAddress string
 	// AdvertiseAddress is where others reach ListenAddress, if that differs.
 	AdvertiseAddress string
-	// HTTPListenAddress serves /metrics and /debug/pprof.
+	// HTTPListenAddress serves the status page, /metrics and /debug/pprof.
 	HTTPListenAddress string
 	Zone              string
 	JoinAddresses     []string

@@ -8,13 +8,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/statuspage"
 )
 
-func newHTTPHandler(metricSet *metrics.Set) http.Handler {
+func (s *Server) newHTTPHandler(statusPool *adminclient.Pool) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(metricSet, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(s.metrics, statusCollector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", statuspage.NewHandler(statusPool, s.address))
 	mux.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

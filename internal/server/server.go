@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
@@ -115,7 +116,7 @@ func (s *Server) releaseResources() {
 // GetAddress returns the address at which clients and peers reach the node.
 func (s *Server) GetAddress() string { return s.address }
 
-// GetHTTPAddress returns the address of /metrics and /debug/pprof.
+// GetHTTPAddress returns the address of the status page, /metrics and /debug/pprof.
 func (s *Server) GetHTTPAddress() string { return s.httpListener.Addr().String() }
 
 // Run serves until ctx ends, and then returns nil after a clean shutdown. It
@@ -125,7 +126,9 @@ func (s *Server) Run(ctx context.Context) error {
 		"data_directory", s.config.DataDirectory, "shard_count", s.config.ShardCount)
 	s.draining = ctx
 	grpcServer := s.newGRPCServer()
-	httpListener, httpHandler := s.protectHTTP(newHTTPHandler(s.metrics))
+	statusPool := &adminclient.Pool{Credentials: s.credentials}
+	defer statusPool.Close()
+	httpListener, httpHandler := s.protectHTTP(s.newHTTPHandler(statusPool))
 	httpServer := &http.Server{Handler: httpHandler, ReadHeaderTimeout: prefaceTimeout, ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug)}
 	splitter := newPortSplitter(s.listener, map[string]route{
 		transport.Magic: {certs.RoleNode, s.servePeer}, parakvv1.DirectStreamPreface: {certs.RoleReader, s.serveDirectStream},
@@ -193,6 +196,7 @@ func (s *Server) newGRPCServer() *grpc.Server {
 	parakvv1.RegisterAdminServer(grpcServer, &adminService{server: s})
 	parakvv1.RegisterMembershipServer(grpcServer, &membershipService{server: s})
 	parakvv1.RegisterBulkServer(grpcServer, &bulkService{server: s})
+	parakvv1.RegisterMonitoringServer(grpcServer, &monitoringService{server: s})
 	healthv1.RegisterHealthServer(grpcServer, s.health)
 	reflection.Register(grpcServer)
 	return grpcServer

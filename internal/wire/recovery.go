@@ -61,6 +61,9 @@ func (m *Recover) Code(c *codec.Codec) {
 type Inspect struct {
 	ID        kv.TransactionID
 	RecordKey []byte
+	// IsReadOnly leaves out the fence. The Outcome has StatusUnknown instead while
+	// the transaction can still create a record.
+	IsReadOnly bool
 }
 
 func (*Inspect) GetKind() Kind { return KindInspect }
@@ -68,6 +71,7 @@ func (*Inspect) GetKind() Kind { return KindInspect }
 func (m *Inspect) Code(c *codec.Codec) {
 	m.ID.Code(c)
 	c.Bytes(&m.RecordKey)
+	c.Bool(&m.IsReadOnly)
 }
 
 // Query asks whether Prepares landed, and fences the transaction if not.

@@ -1,0 +1,89 @@
+# Example Prometheus alert rules. They expect one scrape job, named parakv, that
+# covers every node of one cluster. docs/monitoring.md says how to respond.
+groups:
+  - name: parakv
+    rules:
+      - alert: ParakvRangesUnavailable
+        expr: max(parakv_ranges{job="parakv"}) - sum(parakv_leased_ranges{job="parakv"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} ranges have no leaseholder among the scraped nodes."
+
+      - alert: ParakvNoNodeReady
+        expr: absent(parakv_ready{job="parakv"} == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No scraped node accepts requests.
+
+      - alert: ParakvNodeDown
+        expr: up{job="parakv"} == 0 or parakv_ready{job="parakv"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not accept requests."
+
+      - alert: ParakvUnderReplicated
+        expr: sum(parakv_under_replicated_groups{job="parakv"}) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} groups would stop serving after one more failure."
+
+      - alert: ParakvSystemGroupUnavailable
+        expr: sum(parakv_system_group_lease{job="parakv"}) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The system group has no leaseholder, so nothing is repaired or moved.
+
+      - alert: ParakvLockStuck
+        expr: parakv_oldest_lock_age_seconds{job="parakv"} > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A lock on {{ $labels.instance }} is {{ $value | humanizeDuration }} old."
+
+      - alert: ParakvCommitLatencyHigh
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(parakv_commit_stage_seconds_bucket{job="parakv", stage="commit"}[5m])))
+            - histogram_quantile(0.5, sum by (le) (rate(parakv_commit_stage_seconds_bucket{job="parakv", stage="consensus"}[5m])))
+            > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 commit latency is {{ $value | humanizeDuration }} above one consensus round."
+
+      - alert: ParakvLogSyncSlow
+        expr: histogram_quantile(0.99, rate(parakv_commit_stage_seconds_bucket{job="parakv", stage="log_sync"}[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 log sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+
+      - alert: ParakvOverloaded
+        expr: rate(parakv_events_total{job="parakv", event="request_shed"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests per second."
+
+      - alert: ParakvAmbiguousCommits
+        expr: sum(increase(parakv_events_total{job="parakv", event="transaction_ambiguous"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Coordinators lost contact with the records of commits.
+
+      - alert: ParakvElectionsFrequent
+        expr: sum(rate(parakv_events_total{job="parakv", event="election_started"}[5m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Leaseholders have kept failing or stalling for 30 minutes.
+
+      - alert: ParakvDataQuarantined
+        expr: parakv_events_total{job="parakv", event="rollback_detected"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} set its data aside, because it was rolled back or the node was retired."

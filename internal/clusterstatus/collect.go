@@ -1,0 +1,231 @@
+package clusterstatus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/adminclient"
+)
+
+// callTimeout bounds a call beyond its window, because a paused node accepts
+// connections and never answers.
+const callTimeout = 2 * time.Second
+
+var allowLargeResponse = grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes)
+
+// nodeSample is the answer of one node. response is nil if err is set.
+type nodeSample struct {
+	member   *parakvv1.NodeAddress
+	response *parakvv1.SampleNodeResponse
+	err      error
+}
+
+// Collect observes every node of the cluster for window. If no endpoint is in a
+// cluster, it reports the endpoints themselves. It fails only if no endpoint
+// answers, or if window is out of range.
+func Collect(ctx context.Context, pool *adminclient.Pool, endpoints []string, window time.Duration) (*Report, error) {
+	if window < 0 || window > MaxWindow {
+		return nil, fmt.Errorf("window=%v must be between 0 and %v", window, MaxWindow)
+	}
+	cluster, describeErr := pool.DescribeCluster(ctx, endpoints)
+	members := cluster.GetNodes()
+	if describeErr != nil {
+		for _, endpoint := range endpoints {
+			members = append(members, &parakvv1.NodeAddress{Address: endpoint})
+		}
+	}
+	report := buildReport(cluster, sampleNodes(ctx, pool, members, window), window)
+	if !report.Initialized {
+		if report.ReachableNodeCount == 0 {
+			return nil, describeErr
+		}
+		report.Problems = append(report.Problems, "no endpoint is in a cluster; create one with 'parakv init'")
+		return &report.Report, nil
+	}
+	groups, err := listGroups(ctx, pool, report.listUpAddresses())
+	if err != nil {
+		return nil, err
+	}
+	report.addGroups(groups)
+	return &report.Report, nil
+}
+
+func listAddresses(members []*parakvv1.NodeAddress) []string {
+	addresses := make([]string, len(members))
+	for index, member := range members {
+		addresses[index] = member.Address
+	}
+	return addresses
+}
+
+func sampleNodes(ctx context.Context, pool *adminclient.Pool, members []*parakvv1.NodeAddress, window time.Duration) []nodeSample {
+	ctx, cancel := context.WithTimeout(ctx, window+callTimeout)
+	defer cancel()
+	samples := make([]nodeSample, len(members))
+	request := &parakvv1.SampleNodeRequest{WindowMicroseconds: uint64(window.Microseconds())}
+	for index, err := range pool.CallEach(listAddresses(members), func(index int, connection *grpc.ClientConn) (err error) {
+		samples[index].response, err = parakvv1.NewMonitoringClient(connection).SampleNode(ctx, request, allowLargeResponse)
+		return err
+	}) {
+		samples[index].member, samples[index].err = members[index], err
+	}
+	return samples
+}
+
+// callFirst calls the addresses in turn, each for at most timeout, until one succeeds.
+func callFirst[Response any](ctx context.Context, pool *adminclient.Pool, addresses []string, timeout time.Duration,
+	call func(context.Context, parakvv1.MonitoringClient) (*Response, error),
+) (response *Response, err error) {
+	err = errors.New("no node of the cluster is reachable at its registered address")
+	for _, address := range addresses {
+		err = pool.CallEach([]string{address}, func(_ int, connection *grpc.ClientConn) (err error) {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			response, err = call(ctx, parakvv1.NewMonitoringClient(connection))
+			return err
+		})[0]
+		if err == nil {
+			break
+		}
+	}
+	return response, err
+}
+
+func listGroups(ctx context.Context, pool *adminclient.Pool, addresses []string) ([]*parakvv1.GroupDescription, error) {
+	response, err := callFirst(ctx, pool, addresses, callTimeout, func(ctx context.Context, node parakvv1.MonitoringClient) (*parakvv1.ListGroupsResponse, error) {
+		return node.ListGroups(ctx, &parakvv1.ListGroupsRequest{}, allowLargeResponse)
+	})
+	return response.GetGroups(), err
+}
+
+// reportBuilder holds what a Report is derived from.
+type reportBuilder struct {
+	Report
+	upNodeIDs, leasedGroupIDs, underReplicatedGroupIDs map[uint32]bool
+	isRestoring                                        bool
+}
+
+// buildReport merges the samples. cluster is nil if no endpoint is in one.
+func buildReport(cluster *parakvv1.GetClusterResponse, samples []nodeSample, window time.Duration) *reportBuilder {
+	b := &reportBuilder{
+		Report:    Report{Initialized: cluster != nil, GroupCount: cluster.GetGroupCount(), Problems: []string{}, DegradedGroups: []Group{}, OldestLocks: []LockHolder{}},
+		upNodeIDs: map[uint32]bool{}, leasedGroupIDs: map[uint32]bool{}, underReplicatedGroupIDs: map[uint32]bool{},
+	}
+	if b.Initialized {
+		b.ClusterID = fmt.Sprintf("%016x", cluster.ClusterId)
+	}
+	var responses []*parakvv1.SampleNodeResponse
+	for _, sample := range samples {
+		if b.addNode(sample, cluster.GetClusterId()) == NodeStateUp {
+			responses = append(responses, sample.response)
+		}
+	}
+	slices.SortStableFunc(b.Nodes, func(left, right Node) int { return cmp.Compare(left.Zone, right.Zone) })
+	sortByAge(b.OldestLocks)
+	b.OldestLocks = keepFirst(b.OldestLocks)
+	if b.Initialized && window > 0 {
+		b.Activity = summarizeActivity(responses, window)
+	}
+	return b
+}
+
+func keepFirst[Item any](items []Item) []Item { return items[:min(len(items), MaxListLength)] }
+
+func (b *reportBuilder) addNode(sample nodeSample, clusterID uint64) NodeState {
+	member, status := sample.member, sample.response.GetStatus()
+	node := Node{NodeID: member.NodeId, Zone: cmp.Or(member.Zone, status.GetZone()), Address: member.Address, Version: sample.response.GetVersion()}
+	switch {
+	case sample.err != nil:
+		node.State, node.Error = NodeStateUnreachable, sample.err.Error()
+	case !status.GetInitialized():
+		node.State = NodeStateWaiting
+		b.ReachableNodeCount++
+	case b.Initialized && (status.ClusterId != clusterID || status.NodeId != member.NodeId):
+		node.State = NodeStateReplaced
+	default:
+		node.State = NodeStateUp
+		node.ReplicaCount, node.LeadsSystemGroup, node.ResidentMemoryBytes = status.ReplicaCount, status.LeadsSystemGroup, status.ResidentMemoryBytes
+		node.addStatus(status)
+		b.addSample(sample.response)
+		b.ReachableNodeCount++
+	}
+	b.NodeCount++
+	b.Nodes = append(b.Nodes, node)
+	return node.State
+}
+
+func (c *LeaseCounts) addStatus(status *parakvv1.GetNodeStatusResponse) {
+	c.LeasedGroupCount += status.LeasedGroupCount
+	c.LeasedRangeCount += status.LeasedRangeCount
+	c.UnderReplicatedGroupCount += status.UnderReplicatedGroupCount
+	c.LockCount += status.LockCount
+	c.StagingRecordCount += status.StagingRecordCount
+}
+
+func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
+	status := response.Status
+	b.addStatus(status)
+	b.upNodeIDs[status.NodeId] = true
+	b.isRestoring = b.isRestoring || response.IsRestoring
+	for _, groupID := range response.LeasedGroupIds {
+		b.leasedGroupIDs[groupID] = true
+	}
+	for _, groupID := range response.UnderReplicatedGroupIds {
+		b.underReplicatedGroupIDs[groupID] = true
+	}
+	b.Recoveries.addEvents(status.EventCounts)
+	b.OldestLocks = appendHolders(b.OldestLocks, status.NodeId, response.OldestHolders)
+}
+
+func (b *reportBuilder) listUpAddresses() (addresses []string) {
+	for _, node := range b.Nodes {
+		if node.State == NodeStateUp {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+// addGroups finds the degraded groups and states the problems of the cluster.
+func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
+	var unavailable, underReplicated []Group
+	for _, description := range descriptions {
+		group := Group{GroupID: description.GroupId, RangeCount: description.RangeCount, ReplicaNodeIDs: slices.Sorted(slices.Values(description.ReplicaNodeIds))}
+		group.DownNodeIDs = slices.DeleteFunc(slices.Clone(group.ReplicaNodeIDs), func(nodeID uint32) bool { return b.upNodeIDs[nodeID] })
+		b.RangeCount += group.RangeCount
+		switch {
+		case !b.leasedGroupIDs[group.GroupID]:
+			group.State = GroupStateUnavailable
+			b.UnleasedRangeCount += group.RangeCount
+			unavailable = append(unavailable, group)
+		case b.underReplicatedGroupIDs[group.GroupID]:
+			group.State = GroupStateUnderReplicated
+			b.UnderReplicatedRangeCount += group.RangeCount
+			underReplicated = append(underReplicated, group)
+		}
+	}
+	degraded := slices.Concat(unavailable, underReplicated)
+	b.DegradedGroupCount, b.DegradedGroups = len(degraded), append(b.DegradedGroups, keepFirst(degraded)...)
+
+	if b.isRestoring {
+		b.Problems = append(b.Problems, "clients are refused until 'parakv restore' has finished")
+	}
+	addProblem := func(count, totalCount int, description string) {
+		if count > 0 {
+			b.Problems = append(b.Problems, fmt.Sprintf("%d of %d %s", count, totalCount, description))
+		}
+	}
+	addProblem(int(b.UnleasedRangeCount), int(b.RangeCount), "ranges unavailable")
+	addProblem(int(b.UnderReplicatedRangeCount), int(b.RangeCount), "ranges under-replicated")
+	addProblem(b.NodeCount-len(b.upNodeIDs), b.NodeCount, "nodes down")
+	if index := slices.IndexFunc(degraded, func(group Group) bool { return group.GroupID == 0 }); index >= 0 {
+		b.Problems = append(b.Problems, "system group "+string(degraded[index].State))
+	}
+}

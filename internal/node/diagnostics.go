@@ -1,0 +1,113 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/coordinator"
+	"github.com/lemonfield-pay/parakv/internal/leaseholder"
+	"github.com/lemonfield-pay/parakv/internal/locktable"
+)
+
+// maxListedLockCount is the most locks that are listed of one holder.
+const maxListedLockCount = 16
+
+var lockModes = map[locktable.Mode]parakvv1.LockMode{
+	locktable.ModeShared:    parakvv1.LockMode_LOCK_MODE_SHARED,
+	locktable.ModeAdd:       parakvv1.LockMode_LOCK_MODE_ADD,
+	locktable.ModeExclusive: parakvv1.LockMode_LOCK_MODE_EXCLUSIVE,
+}
+
+// LockQuery selects what ListLocks returns.
+type LockQuery struct {
+	// Transaction, if not nil, selects its locks and the waits by it or for it.
+	Transaction *parakvv1.TransactionID
+	// Limit is the most holders, and the most waits.
+	Limit int
+}
+
+func (q LockQuery) matches(owner *locktable.Owner) bool {
+	return q.Transaction == nil ||
+		(owner != nil && owner.Transaction.ID.Nonce == q.Transaction.Nonce && owner.Transaction.ID.Deadline.Microseconds() == q.Transaction.DeadlineMicroseconds)
+}
+
+// InspectTransaction calls done, possibly on a loop, with the state of a transaction.
+func (n *Node) InspectTransaction(transactionID []byte, timeout time.Duration, done func(coordinator.Inspection)) {
+	if !n.IsReady() {
+		done(coordinator.Inspection{Failure: n.newNotReadyError()})
+		return
+	}
+	s, deadline := n.shards[0], n.environment.ReadMonotonic()+timeout
+	s.post(func() { s.coordinator.InspectTransaction(transactionID, deadline, done) })
+}
+
+// ListLocks calls done on a loop with the oldest holders and waits in the leased
+// groups. Nothing is recorded for it in advance, so it costs nothing between calls.
+func (n *Node) ListLocks(query LockQuery, done func(*parakvv1.ListLocksResponse)) {
+	response := &parakvv1.ListLocksResponse{}
+	var visitShards func(shards []*shard)
+	visitShards = func(shards []*shard) {
+		if len(shards) == 0 {
+			response.Holders = keepOldest(response.Holders, query.Limit, (*parakvv1.LockHolder).GetAgeMicroseconds)
+			response.Waits = keepOldest(response.Waits, query.Limit, (*parakvv1.LockWait).GetAgeMicroseconds)
+			done(response)
+			return
+		}
+		shards[0].post(func() {
+			n.copyLocks(response, shards[0].host.ListLocks(), query)
+			visitShards(shards[1:])
+		})
+	}
+	visitShards(n.shards)
+}
+
+func keepOldest[Item any, Age cmp.Ordered](items []Item, limit int, getAge func(Item) Age) []Item {
+	slices.SortFunc(items, func(left, right Item) int { return cmp.Compare(getAge(right), getAge(left)) })
+	return items[:min(len(items), limit)]
+}
+
+func (n *Node) copyLocks(response *parakvv1.ListLocksResponse, list leaseholder.LockList, query LockQuery) {
+	holders := slices.DeleteFunc(list.Holders, func(holder leaseholder.Holder) bool { return !query.matches(holder.Owner) })
+	for _, holder := range keepOldest(holders, query.Limit, func(holder leaseholder.Holder) time.Duration { return holder.Age }) {
+		response.Holders = append(response.Holders, &parakvv1.LockHolder{
+			TransactionId: n.encodeOwnerID(holder.Owner), GroupId: uint32(holder.Group), AgeMicroseconds: uint64(holder.Age.Microseconds()),
+			LockCount: uint32(holder.CountLocks()), WaiterCount: uint32(holder.CountWaiters()), Locks: copyFirstLocks(holder.Owner),
+		})
+	}
+	waits := slices.DeleteFunc(list.Waits, func(wait leaseholder.Wait) bool { return !query.matches(wait.Waiter) && !query.matches(wait.Blocker) })
+	for _, wait := range keepOldest(waits, query.Limit, func(wait leaseholder.Wait) time.Duration { return wait.Age }) {
+		response.Waits = append(response.Waits, &parakvv1.LockWait{
+			Key: bytes.Clone(wait.Key), TransactionId: n.encodeOwnerID(wait.Waiter), BlockerTransactionId: n.encodeOwnerID(wait.Blocker),
+			AgeMicroseconds: uint64(wait.Age.Microseconds()),
+		})
+	}
+}
+
+func copyFirstLocks(owner *locktable.Owner) (locks []*parakvv1.Lock) {
+	for key, mode := range owner.IterateKeys() {
+		if len(locks) == maxListedLockCount {
+			break
+		}
+		locks = append(locks, &parakvv1.Lock{Key: bytes.Clone(key), Mode: lockModes[mode]})
+	}
+	spans := owner.ListSpans()
+	for _, span := range spans[:min(len(spans), maxListedLockCount-len(locks))] {
+		locks = append(locks, &parakvv1.Lock{Key: bytes.Clone(span.Start), Mode: parakvv1.LockMode_LOCK_MODE_SPAN})
+	}
+	return locks
+}
+
+// encodeOwnerID returns the ID by which the client knows owner, or nil for no owner.
+func (n *Node) encodeOwnerID(owner *locktable.Owner) []byte {
+	if owner == nil {
+		return nil
+	}
+	transaction := &owner.Transaction
+	return parakvv1.TransactionID{
+		ClusterID: n.GetDirectory().ClusterID, NodeID: uint32(transaction.ID.Coordinator()), Incarnation: transaction.Incarnation,
+		DeadlineMicroseconds: transaction.ID.Deadline.Microseconds(), Nonce: transaction.ID.Nonce, RecordKey: transaction.RecordKey,
+	}.Encode()
+}
