@@ -3,6 +3,7 @@ package parakvv1
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 )
 
 // TimestampNodeBits is the number of low bits of a timestamp that hold a node
@@ -12,6 +13,9 @@ const TimestampNodeBits = 12
 const (
 	transactionIDVersion     = 1
 	transactionIDHeaderBytes = 1 + 8 + 8 + 8 + 4
+	// An ID ends with a checksum. An ID that was cut or changed in storage would name
+	// a transaction that never ran, and GetOutcome would report it as aborted.
+	minTransactionIDBytes = transactionIDHeaderBytes + crc32.Size
 )
 
 // TransactionID is the decoded form of a transaction_id field. A client may
@@ -31,23 +35,28 @@ type TransactionID struct {
 
 // Encode returns the value for a transaction_id field.
 func (id TransactionID) Encode() []byte {
-	encoded := make([]byte, 0, transactionIDHeaderBytes+len(id.RecordKey))
+	encoded := make([]byte, 0, minTransactionIDBytes+len(id.RecordKey))
 	encoded = append(encoded, transactionIDVersion)
 	encoded = binary.BigEndian.AppendUint64(encoded, id.ClusterID)
 	encoded = binary.BigEndian.AppendUint64(encoded, id.DeadlineMicroseconds<<TimestampNodeBits|uint64(id.NodeID))
 	encoded = binary.BigEndian.AppendUint64(encoded, id.Nonce)
 	encoded = binary.BigEndian.AppendUint32(encoded, id.Incarnation)
-	return append(encoded, id.RecordKey...)
+	encoded = append(encoded, id.RecordKey...)
+	return binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
 }
 
 // DecodeTransactionID parses a transaction_id field. RecordKey aliases encoded.
 func DecodeTransactionID(encoded []byte) (TransactionID, error) {
-	if len(encoded) < transactionIDHeaderBytes || len(encoded) > transactionIDHeaderBytes+MaxKeyBytes {
+	if len(encoded) < minTransactionIDBytes || len(encoded) > minTransactionIDBytes+MaxKeyBytes {
 		return TransactionID{}, fmt.Errorf("transaction_id has %d bytes, expected %d to %d",
-			len(encoded), transactionIDHeaderBytes, transactionIDHeaderBytes+MaxKeyBytes)
+			len(encoded), minTransactionIDBytes, minTransactionIDBytes+MaxKeyBytes)
 	}
 	if encoded[0] != transactionIDVersion {
 		return TransactionID{}, fmt.Errorf("transaction_id has version=%d, expected %d", encoded[0], transactionIDVersion)
+	}
+	checksumOffset := len(encoded) - crc32.Size
+	if actual, expected := binary.BigEndian.Uint32(encoded[checksumOffset:]), crc32.ChecksumIEEE(encoded[:checksumOffset]); actual != expected {
+		return TransactionID{}, fmt.Errorf("transaction_id has checksum=%08x, expected %08x; it was truncated or changed", actual, expected)
 	}
 	deadline := binary.BigEndian.Uint64(encoded[9:])
 	return TransactionID{
@@ -56,6 +65,6 @@ func DecodeTransactionID(encoded []byte) (TransactionID, error) {
 		DeadlineMicroseconds: deadline >> TimestampNodeBits,
 		Nonce:                binary.BigEndian.Uint64(encoded[17:]),
 		Incarnation:          binary.BigEndian.Uint32(encoded[25:]),
-		RecordKey:            encoded[transactionIDHeaderBytes:],
+		RecordKey:            encoded[transactionIDHeaderBytes:checksumOffset:checksumOffset],
 	}, nil
 }

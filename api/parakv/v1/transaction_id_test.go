@@ -45,3 +45,16 @@ func FuzzDecodeTransactionID(f *testing.F) {
 		}
 	})
 }
+
+func TestDamagedTransactionIDIsRefused(t *testing.T) {
+	encoded := TransactionID{ClusterID: 1, NodeID: 2, DeadlineMicroseconds: 3, Nonce: 4, RecordKey: []byte("transfer/12345")}.Encode()
+	for index := range encoded {
+		changed := bytes.Clone(encoded)
+		changed[index] ^= 1
+		for _, damaged := range [][]byte{encoded[:index], changed, append(bytes.Clone(encoded), make([]byte, index+1)...)} {
+			if id, err := DecodeTransactionID(damaged); err == nil {
+				t.Errorf("transaction_id=%x decodes to %+v, expected an error", damaged, id)
+			}
+		}
+	}
+}
