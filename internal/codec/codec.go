@@ -26,6 +26,8 @@ type Codec struct {
 	buffer   []byte
 	decoding bool
 	err      error
+	// itemCount is the decoded items, and maxItemCount their limit or zero.
+	itemCount, maxItemCount int
 }
 
 // NewDecoder returns a Codec that reads data. Decoded byte slices alias data.
@@ -70,6 +72,17 @@ func (c *Codec) Fail(format string, arguments ...any) {
 		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
 	}
 	c.buffer = nil
+}
+
+// LimitItems bounds the items of all slices together. An item of one byte may
+// decode to a hundred, so the size of the input is not a sufficient limit.
+func (c *Codec) LimitItems(maxItemCount int) { c.maxItemCount = maxItemCount }
+
+// CountItems fails if itemCount further items exceed the limit.
+func (c *Codec) CountItems(itemCount int) {
+	if c.itemCount += itemCount; c.maxItemCount > 0 && c.itemCount > c.maxItemCount {
+		c.Fail("item_count=%d exceeds max_item_count=%d", c.itemCount, c.maxItemCount)
+	}
 }
 
 func (c *Codec) readUvarint() uint64 {
@@ -180,6 +193,7 @@ func Slice[T any](c *Codec, field *[]T, codeItem func(item *T, c *Codec)) {
 		return
 	}
 	length := c.readLength()
+	c.CountItems(length)
 	items := slices.Grow((*field)[:0], min(length, maxPreallocatedItems))
 	for index := 0; index < length && c.err == nil; index++ {
 		var zero T

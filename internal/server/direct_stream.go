@@ -122,8 +122,12 @@ func (s *directStream) GetFreeSpace() []byte {
 
 // Consume implements poller.Stream.
 func (s *directStream) Consume(byteCount int) error {
+	if s.protocolError != "" {
+		return nil
+	}
 	if err := s.decodeFrames(byteCount, func(frame *parakvv1.RequestFrame) { s.submitFrame(frame, false) }); err != nil {
-		return err
+		s.input, s.requests = nil, parakvv1.RequestFrame{}
+		s.reportProtocolError(err)
 	}
 	s.updateReading()
 	s.driver.unflushed.flushStreams()

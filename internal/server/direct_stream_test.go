@@ -77,6 +77,14 @@ func (c directClient) requireEnd() {
 	}
 }
 
+func (c directClient) requireProtocolError(expected string) {
+	c.t.Helper()
+	if frame, err := c.Recv(); !strings.Contains(frame.GetProtocolError(), expected) {
+		c.t.Fatalf("frame=%v error=%v, expected protocol_error=%q", frame, err, expected)
+	}
+	c.requireEnd()
+}
+
 func makeBatchRequest(requestID uint64, operations ...*parakvv1.Operation) *parakvv1.Request {
 	return &parakvv1.Request{RequestId: requestID, Body: &parakvv1.Request_CommitBatch{CommitBatch: makeBatch(operations...)}}
 }
@@ -135,11 +143,12 @@ func TestEndOfADirectStreamRollsBackItsOpenTransaction(t *testing.T) {
 	valid := other.encodeFrame(makeBatchRequest(0, makePut(key("1"), "v")))
 	malformed := append(binary.BigEndian.AppendUint32(nil, uint32(len(valid)-parakvv1.DirectFrameHeaderBytes+1)), valid[parakvv1.DirectFrameHeaderBytes:]...)
 	for name, test := range map[string]struct {
-		lastBytes    []byte
-		clientCloses bool
+		lastBytes     []byte
+		clientCloses  bool
+		expectedError string
 	}{
-		"oversized frame":                 {lastBytes: binary.BigEndian.AppendUint32(nil, parakvv1.MaxMessageBytes+1)},
-		"malformed after a valid request": {lastBytes: append(malformed, 0xff)},
+		"oversized frame":                 {lastBytes: binary.BigEndian.AppendUint32(nil, parakvv1.MaxMessageBytes+1), expectedError: "exceeds max_message_bytes"},
+		"malformed after a valid request": {lastBytes: append(malformed, 0xff), expectedError: "is malformed"},
 		"disconnect":                      {clientCloses: true},
 		"disconnect within a frame":       {lastBytes: valid[:len(valid)-1], clientCloses: true},
 	} {
@@ -149,7 +158,7 @@ func TestEndOfADirectStreamRollsBackItsOpenTransaction(t *testing.T) {
 			if stream.writeBytes(test.lastBytes); test.clientCloses {
 				requireNoError(t, stream.socket.Close())
 			} else {
-				stream.requireEnd()
+				stream.requireProtocolError(test.expectedError)
 			}
 			waitForLocks(t, sharedCluster, false)
 		})

@@ -1,13 +1,17 @@
 package server
 
 import (
+	"errors"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // generatedMessage has the methods that vtprotobuf generates.
 type generatedMessage interface {
+	protoreflect.ProtoMessage
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 	UnmarshalVT(data []byte) error
@@ -36,11 +40,23 @@ func (c messageCodec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 func (c messageCodec) Unmarshal(data mem.BufferSlice, value any) error {
+	limited, isLimited := value.(*limitedMessage)
+	if isLimited {
+		value = limited.message
+	}
 	message, isGenerated := value.(generatedMessage)
 	if !isGenerated {
 		return c.CodecV2.Unmarshal(data, value)
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
-	return message.UnmarshalVT(buffer.ReadOnlyData())
+	switch failure := validateEncoding(message, buffer.ReadOnlyData()); {
+	case failure == nil:
+		return message.UnmarshalVT(buffer.ReadOnlyData())
+	case isLimited && failure.Limit != nil:
+		limited.refusal = failure
+		return nil
+	default:
+		return errors.New(failure.Message)
+	}
 }

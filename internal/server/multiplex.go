@@ -35,44 +35,24 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	return ignoreEOF(err)
 }
 
-// validatedFrame is a RequestFrame that is decoded only if it is within its limit.
-type validatedFrame struct {
-	parakvv1.RequestFrame
-	// refusal is the status of the stream after a frame past the limit. Its code is
-	// not a definite one, because earlier commits may be unanswered.
-	refusal error
-}
-
-// UnmarshalVT returns only the error of a malformed frame, because gRPC reports
-// every error of a codec as INTERNAL.
-func (f *validatedFrame) UnmarshalVT(data []byte) error {
-	switch failure := parakvv1.ValidateRequestFrame(data); {
-	case failure == nil:
-		return f.RequestFrame.UnmarshalVT(data)
-	case failure.Limit == nil:
-		return errors.New(failure.Message)
-	default:
-		f.refusal = status.Error(codes.ResourceExhausted, failure.Message)
-		return nil
-	}
-}
-
 // receiveFrames blocks while the stream is at a limit, so gRPC's flow control
 // stops the client.
 func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, m *requestStream) {
 	defer m.rollBackOpenTransactions()
-	var frame validatedFrame
+	var frame parakvv1.RequestFrame
+	limited := limitedMessage{message: &frame}
 	for {
-		if err := stream.RecvMsg(&frame); errors.Is(err, io.EOF) {
+		if err := stream.RecvMsg(&limited); errors.Is(err, io.EOF) {
 			m.closeAfterResponses(io.EOF)
 			return
 		} else if err != nil {
 			m.fail(err)
 			return
-		} else if frame.refusal != nil {
-			m.fail(frame.refusal)
+		} else if limited.refusal != nil {
+			// The code is not a definite one, because earlier commits may be unanswered.
+			m.fail(status.Error(codes.ResourceExhausted, limited.refusal.Message))
 			return
 		}
-		m.submitFrame(&frame.RequestFrame, true)
+		m.submitFrame(&frame, true)
 	}
 }

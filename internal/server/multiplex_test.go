@@ -165,7 +165,7 @@ func TestFramePastMaxFrameRequestCountEndsItsStreamUnexecuted(t *testing.T) {
 		receiveResponses(t, stream, parakvv1.MaxFrameRequestCount)
 		sendFrame(stream, parakvv1.MaxFrameRequestCount+1, "refused")
 	}
-	direct.requireEnd()
+	direct.requireProtocolError("max_frame_request_count=4096")
 	if _, err := multiplex.Recv(); status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), "max_frame_request_count=4096") {
 		t.Fatalf("error=%v, expected RESOURCE_EXHAUSTED with max_frame_request_count=4096", err)
 	}

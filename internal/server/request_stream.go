@@ -59,6 +59,8 @@ type requestStream struct {
 	// closeCause ends the stream once every request has its response. It is
 	// io.EOF after the client's last frame.
 	closeCause error
+	// protocolError is written only by the receiver.
+	protocolError string
 	// failure ends the stream at once.
 	failure error
 }
@@ -104,6 +106,14 @@ func (m *requestStream) closeAfterResponses(cause error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.closeCause = cause
+	m.wakeSender()
+}
+
+// reportProtocolError sends err in a frame and ends the stream after its responses.
+func (m *requestStream) reportProtocolError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.protocolError, m.pingPending, m.closeCause = err.Error(), true, err
 	m.wakeSender()
 }
 
@@ -214,7 +224,7 @@ func (m *requestStream) sendQueued(send func(*parakvv1.ResponseFrame) error) (ca
 	m.mutex.Lock()
 	m.taken, m.queue = m.queue, m.taken[:0]
 	pingPending, failure, closeCause, isIdle := m.pingPending, m.failure, m.closeCause, m.activeRequestCount == 0
-	m.pingPending = false
+	m.pingPending, m.frame.ProtocolError = false, m.protocolError
 	m.mutex.Unlock()
 	if failure != nil {
 		return failure

@@ -34,6 +34,8 @@ const (
 	// flowControlBytes bounds what gRPC buffers for a stream that is not being read.
 	flowControlBytes        = 4 << 20
 	maxStreamsPerConnection = 4096
+	// maxHeaderBytes limits the metadata of a call.
+	maxHeaderBytes = 16 << 10
 )
 
 // Server is one node process.
@@ -182,6 +184,7 @@ func (s *Server) newGRPCServer() *grpc.Server {
 		grpc.InTapHandle(authorizeCall),
 		grpc.ForceServerCodecV2(newMessageCodec()),
 		grpc.MaxRecvMsgSize(parakvv1.MaxMessageBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.ConnectionTimeout(prefaceTimeout),
 		// Static windows turn off gRPC's bandwidth probes, which cost two packets
@@ -192,7 +195,7 @@ func (s *Server) newGRPCServer() *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	parakvv1.RegisterKeyValueServer(grpcServer, &keyValueService{server: s})
+	parakvv1.RegisterKeyValueServer(limitingRegistrar{grpcServer}, &keyValueService{server: s})
 	parakvv1.RegisterAdminServer(grpcServer, &adminService{server: s})
 	parakvv1.RegisterMembershipServer(grpcServer, &membershipService{server: s})
 	parakvv1.RegisterBulkServer(grpcServer, &bulkService{server: s})

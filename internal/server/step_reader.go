@@ -49,7 +49,7 @@ func (r *stepReader) receiveSteps(stream parakvv1.KeyValue_TransactServer) {
 				return
 			}
 		}
-		step, err := stream.Recv()
+		step, err := receiveStep(stream)
 		last = receivedStep{step, err, err == nil && step.Action == nil && step.Begin == nil && step.SizeVT() <= maxReadAheadStepBytes}
 		select {
 		case r.received <- last:

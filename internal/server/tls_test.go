@@ -99,7 +99,7 @@ func exchangeRequest(stream parakvv1.KeyValue_MultiplexClient, request *parakvv1
 }
 
 func makeCommitRequest(key []byte) *parakvv1.Request {
-	return &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: makeBatch(makePut(key, "written"))}}
+	return makeBatchRequest(0, makePut(key, "written"))
 }
 
 // connectionKind is one way to reach a node. If isWrite is set, use writes key.
@@ -325,7 +325,7 @@ func (c tlsCluster) testLargeValues(t *testing.T) {
 }
 
 func (c tlsCluster) testExpiry(t *testing.T) {
-	read := &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{[]byte("key")}}}}
+	read := makeGetRequest([]byte("key"))
 	var streams []parakvv1.KeyValue_MultiplexClient
 	// On a stalled machine, the certificate may expire before its first use.
 	waitUntil(t, func() error {

@@ -15,7 +15,7 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	if err != nil {
 		return err
 	}
-	step, err := stream.Recv()
+	step, err := receiveStep(stream)
 	if err != nil {
 		return ignoreEOF(err)
 	}
@@ -56,6 +56,11 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 			return ignoreEOF(err)
 		}
 	}
+}
+
+func receiveStep(stream parakvv1.KeyValue_TransactServer) (*parakvv1.TransactionStep, error) {
+	step := &parakvv1.TransactionStep{}
+	return step, receiveWithinLimits(stream.RecvMsg, step)
 }
 
 // findFirstKey returns the first key that step names, or nil.

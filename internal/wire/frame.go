@@ -156,14 +156,20 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.LogPosition)
 }
 
+// maxFrameItemCount limits the envelopes and list items of a frame. A sender ends a
+// frame at 256 KiB, and the longest list is the rows of a scan, at most 131,072.
+const maxFrameItemCount = 1 << 20
+
 // DecodeFrame appends the envelopes of frame to envelopes. They alias frame.
 func DecodeFrame(from kv.NodeID, frame []byte, envelopes []Envelope) (FrameHeader, []Envelope, error) {
 	c := codec.NewDecoder(frame)
+	c.LimitItems(maxFrameItemCount)
 	var header FrameHeader
 	header.Code(c)
 	for len(c.Buffer()) > 0 {
 		envelopes = append(envelopes, Envelope{From: from})
 		envelopes[len(envelopes)-1].Code(c)
+		c.CountItems(1)
 	}
 	return header, envelopes, c.Err()
 }

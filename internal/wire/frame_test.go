@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -214,4 +215,16 @@ func FuzzDecodeCommand(f *testing.F) {
 			t.Fatalf("a reused decoder returned error=%v command=%+v, expected %+v", err, actual, expected)
 		}
 	})
+}
+
+func TestFramePastMaxItemCountIsRefused(t *testing.T) {
+	envelope := codec.Append(nil, &Envelope{Body: &Done{}})
+	for name, frame := range map[string][]byte{
+		"envelopes":  append(encodeFrame(FrameHeader{}), slices.Repeat(envelope, maxFrameItemCount+1)...),
+		"list items": encodeFrame(FrameHeader{}, Envelope{Body: &Read{Keys: make([][]byte, maxFrameItemCount+1)}}),
+	} {
+		if _, _, err := DecodeFrame(7, frame, nil); err == nil || !strings.Contains(err.Error(), "max_item_count") {
+			t.Errorf("%s: error=%v, expected max_item_count", name, err)
+		}
+	}
 }

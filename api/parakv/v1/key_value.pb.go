@@ -2209,9 +2209,12 @@ func (x *RequestFrame) GetRequests() []*Request {
 }
 
 type ResponseFrame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	ClusterTime   uint64                 `protobuf:"varint,2,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Responses   []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	ClusterTime uint64                 `protobuf:"varint,2,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	// Set once a direct stream has received an invalid frame. The node ignores that
+	// frame and all later ones, answers the earlier requests and closes the stream.
+	ProtocolError string `protobuf:"bytes,3,opt,name=protocol_error,json=protocolError,proto3" json:"protocol_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2258,6 +2261,13 @@ func (x *ResponseFrame) GetClusterTime() uint64 {
 		return x.ClusterTime
 	}
 	return 0
+}
+
+func (x *ResponseFrame) GetProtocolError() string {
+	if x != nil {
+		return x.ProtocolError
+	}
+	return ""
 }
 
 type FailedCondition struct {
@@ -2646,10 +2656,11 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x04step\x18\b \x01(\v2\".parakv.v1.TransactionStepResponseH\x00R\x04stepB\x06\n" +
 	"\x04body\">\n" +
 	"\fRequestFrame\x12.\n" +
-	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\"e\n" +
+	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\"\x8c\x01\n" +
 	"\rResponseFrame\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.parakv.v1.ResponseR\tresponses\x12!\n" +
-	"\fcluster_time\x18\x02 \x01(\x04R\vclusterTime\"\xce\x02\n" +
+	"\fcluster_time\x18\x02 \x01(\x04R\vclusterTime\x12%\n" +
+	"\x0eprotocol_error\x18\x03 \x01(\tR\rprotocolError\"\xce\x02\n" +
 	"\x0fFailedCondition\x12'\n" +
 	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12?\n" +
 	"\x0eoperation_type\x18\x02 \x01(\x0e2\x18.parakv.v1.OperationTypeR\roperationType\x125\n" +

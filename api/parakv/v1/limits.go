@@ -54,16 +54,20 @@ func ValidateKey(key []byte) *Error {
 // ValidateRequestFrame counts the top-level fields of an encoded RequestFrame,
 // unknown ones included, and stops at the first past MaxFrameRequestCount. It
 // refuses a field that it cannot skip, because a decoder might continue after it.
+// It then applies MaxElementCount.
 func ValidateRequestFrame(encoded []byte) *Error {
 	fieldCount := 0
-	for ; len(encoded) > 0 && fieldCount <= MaxFrameRequestCount; fieldCount++ {
-		_, _, fieldBytes := protowire.ConsumeField(encoded)
+	for remaining := encoded; len(remaining) > 0 && fieldCount <= MaxFrameRequestCount; fieldCount++ {
+		_, _, fieldBytes := protowire.ConsumeField(remaining)
 		if fieldBytes < 0 {
 			return NewError(ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "field_index=%d of the frame is malformed: %v", fieldCount, protowire.ParseError(fieldBytes))
 		}
-		encoded = encoded[fieldBytes:]
+		remaining = remaining[fieldBytes:]
 	}
-	return CheckLimit("frame_request_count", fieldCount, MaxFrameRequestCount)
+	if failure := CheckLimit("frame_request_count", fieldCount, MaxFrameRequestCount); failure != nil {
+		return failure
+	}
+	return ValidateElementCount((*RequestFrame)(nil).ProtoReflect().Descriptor(), encoded, MaxElementCount)
 }
 
 // TransactionSize accumulates the size of a transaction's operations.
