@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -200,20 +201,24 @@ func (c tlsCluster) testConnectionKinds(t *testing.T) {
 	}
 }
 
+// documentedRoles is the table of docs/security.md, by service or by method.
+var documentedRoles = map[certs.Role][]string{
+	certs.RoleReader: {
+		"Health", "ServerReflection", "Monitoring", "Bulk.ListRanges", "Bulk.HoldHistory", "Bulk.GetRestore",
+		"KeyValue.GetCluster", "KeyValue.Get", "KeyValue.Scan", "KeyValue.OpenSnapshot", "KeyValue.Multiplex",
+	},
+	certs.RoleWriter: {"KeyValue.CreateTransactionId", "KeyValue.CommitBatch", "KeyValue.GetOutcome", "KeyValue.Transact"},
+	certs.RoleNode:   {"Membership"},
+}
+
 func getExpectedRole(method protoreflect.MethodDescriptor) certs.Role {
 	service := string(method.Parent().Name())
-	switch name := service + "." + string(method.Name()); {
-	case service == "Health", service == "ServerReflection":
-		return certs.RoleReader
-	case service == "Membership":
-		return certs.RoleNode
-	case strings.Contains(" KeyValue.GetCluster KeyValue.Get KeyValue.Scan KeyValue.OpenSnapshot KeyValue.Multiplex ", " "+name+" "):
-		return certs.RoleReader
-	case strings.Contains(" KeyValue.CreateTransactionId KeyValue.CommitBatch KeyValue.GetOutcome KeyValue.Transact ", " "+name+" "):
-		return certs.RoleWriter
-	default:
-		return certs.RoleAdmin
+	for role, names := range documentedRoles {
+		if slices.Contains(names, service) || slices.Contains(names, service+"."+string(method.Name())) {
+			return role
+		}
 	}
+	return certs.RoleAdmin
 }
 
 // testMethodRoles ends each call without a request, so a permitted one has no effect.
