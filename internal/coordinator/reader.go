@@ -20,7 +20,9 @@ type reader struct {
 	transaction *wire.Transaction
 	onWaiting   func()
 	deadline    time.Duration
-	onFailure   func(*parakvv1.Error)
+	// isHistorical is set if the client chose the timestamp.
+	isHistorical bool
+	onFailure    func(*parakvv1.Error)
 }
 
 func (r *reader) fail(failure *parakvv1.Error) {
@@ -28,11 +30,23 @@ func (r *reader) fail(failure *parakvv1.Error) {
 	r.onFailure(failure)
 }
 
+// newExpiredError is retryable unless a retry would read at the same timestamp.
+func (r *reader) newExpiredError(expired *wire.HistoryExpired) *parakvv1.Error {
+	reason := reasonUnavailable
+	if r.isHistorical {
+		reason = parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED
+	}
+	return parakvv1.NewError(reason, "read_timestamp=%d is below history_horizon=%d: versions older than history_retention=%v were collected",
+		expired.Timestamp, expired.Horizon, r.context.Directory.Settings.HistoryRetention)
+}
+
 // startCall passes a response of type R to handle, and fails the read if there is none.
 func startCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message, handle func(R)) *router.Call {
 	call := &router.Call{Group: group, Request: request, Deadline: r.deadline, OnWaiting: r.onWaiting, Handle: func(response wire.Message) {
 		if result, isAnswered := response.(R); isAnswered {
 			handle(result)
+		} else if expired, isExpired := response.(*wire.HistoryExpired); isExpired {
+			r.fail(r.newExpiredError(expired))
 		} else {
 			r.fail(newUnavailableError(group))
 		}
@@ -82,6 +96,7 @@ func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 		startCall(r, share.group, &part, func(answer *wire.ReadResult) {
 			byteCount -= share.byteCount
 			share.byteCount, share.validThrough = 0, answer.ValidThrough
+			result.validFrom = max(result.validFrom, answer.ValidFrom)
 			for index, version := range answer.Versions {
 				result.versions[share.positions[index]], result.validFrom = version, max(result.validFrom, version.Timestamp)
 				share.byteCount += len(share.keys[index]) + len(version.Value)

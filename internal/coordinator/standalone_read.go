@@ -30,6 +30,7 @@ func (r *reader) awaitTimestamp(timestamp hlc.Timestamp, done func()) {
 		r.fail(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED,
 			"read_timestamp=%d is %v old, which exceeds history_retention=%v", timestamp, now.Sub(timestamp), retention))
 	default:
+		r.isHistorical = timestamp != 0
 		done()
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
 )
 
 // Get returns the resolved version of key at a timestamp. It ignores locks.
@@ -79,3 +80,6 @@ func (s *State) FindChangedKey(spans []kv.Span, after hlc.Timestamp) []byte {
 func (s *State) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timestamp, bool) {
 	return s.session.GetOutcome(recordKey, id)
 }
+
+// GetHorizons returns what the store may have collected.
+func (s *State) GetHorizons() mvcc.Horizons { return s.session.GetHorizons() }

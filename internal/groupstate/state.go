@@ -182,6 +182,8 @@ func (s *State) commitWrites(lock *wire.Lock, commitTimestamp hlc.Timestamp, lat
 		case commitTimestamp == 0 || (latest != nil && latest[string(write.Key)] > lock.Prepare.Sequence):
 		case write.Effect == kv.EffectAdd:
 			s.counters[string(write.Key)].insertDelta(commitTimestamp, write.Delta, s.metrics)
+		case write.IsInsertion():
+			s.session.Insert(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: true, Value: write.Value})
 		case write.Overwrites():
 			s.session.Put(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: write.Effect == kv.EffectPut, Value: write.Value})
 		}

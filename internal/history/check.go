@@ -110,7 +110,7 @@ func Check(history History) *Report {
 	}
 	c.keys = newKeyIndex(c.transactions)
 	c.resolveOutcomes(history.OutcomeRetention)
-	c.checkReplay()
+	c.checkReplay(history.DeletionsMayExpire)
 	c.checkFreshness()
 	c.checkBalances()
 	c.checkDependencies()

@@ -12,6 +12,9 @@ type History struct {
 	// OutcomeRetention is the time from a transaction's invocation during which
 	// GetOutcome must not answer that it expired.
 	OutcomeRetention time.Duration
+	// DeletionsMayExpire permits a deleted key to be read without its commit
+	// timestamp, as it is once the deletion has left the history retention.
+	DeletionsMayExpire bool
 }
 
 // Transaction is one attempt of a batch or interactive transaction. A read or

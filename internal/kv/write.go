@@ -50,6 +50,11 @@ type Write struct {
 	Requires         Requirement
 }
 
+// IsInsertion reports whether the write puts a key that was checked to be absent.
+func (w *Write) IsInsertion() bool {
+	return w.Effect == EffectPut && (w.Requires&RequireAbsent != 0 || w.Requires&RequireVersion != 0 && w.ReadVersion == 0)
+}
+
 // Code implements codec.Value.
 func (w *Write) Code(c *codec.Codec) {
 	c.Bytes(&w.Key)

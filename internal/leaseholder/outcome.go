@@ -126,10 +126,12 @@ func (l *Leaseholder) readOutcome(id kv.TransactionID, recordKey []byte) *wire.O
 		}
 		return outcome
 	}
-	if l.state.GetThreshold().Sub(id.Deadline) > l.Context.Directory.Settings.OutcomeRetention {
+	// The horizon rises concurrently, so it is checked after the read.
+	commitTimestamp, committed := l.state.GetOutcome(recordKey, id)
+	if l.state.GetThreshold().Sub(id.Deadline) > l.Context.Directory.Settings.OutcomeRetention || id.Deadline < l.state.GetHorizons().Outcome {
 		return &wire.Outcome{Status: wire.StatusExpired}
 	}
-	if commitTimestamp, committed := l.state.GetOutcome(recordKey, id); committed {
+	if committed {
 		return &wire.Outcome{Status: wire.StatusCommitted, Timestamp: commitTimestamp}
 	}
 	return &wire.Outcome{Status: wire.StatusAborted}

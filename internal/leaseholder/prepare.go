@@ -66,7 +66,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	if l.blockOnOlderWriter(r, prepare.ReadSpans) || l.blockOnSpans(r, prepare.ReadSpans, hlc.MaxTimestamp) {
 		return
 	}
-	if key := l.state.FindChangedKey(prepare.ReadSpans, prepare.ReadTimestamp); key != nil {
+	if key, isChanged := l.findChangedReadKey(prepare); isChanged {
 		l.answer(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: key})
 		return
 	}

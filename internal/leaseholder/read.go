@@ -27,7 +27,7 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 		return
 	}
 	if !read.Fresh || r.isPinned {
-		l.answer(r, &wire.ReadResult{Versions: l.readVersions(read.Keys, at), ValidThrough: at})
+		l.answerIfRetained(r, at, &wire.ReadResult{Versions: l.readVersions(read.Keys, at), ValidThrough: at})
 		return
 	}
 	versions := l.readVersions(read.Keys, hlc.MaxTimestamp)
@@ -40,7 +40,7 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 		l.evaluateRead(r, read, now)
 		return
 	}
-	l.answer(r, &wire.ReadResult{Versions: versions, ValidThrough: max(newest, min(now, lowestStamp.Add(-time.Microsecond)))})
+	l.answerIfRetained(r, r.bound, &wire.ReadResult{Versions: versions, ValidThrough: max(newest, min(now, lowestStamp.Add(-time.Microsecond)))})
 }
 
 func (l *Leaseholder) reserve(r *request, keys [][]byte, now hlc.Timestamp) bool {
@@ -106,6 +106,6 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 		covered, _ = covered.SplitAfter(result.Rows[len(result.Rows)-1].Key, scan.Reverse)
 	}
 	if !l.blockOnSpans(r, []kv.Span{covered}, scan.Timestamp) {
-		l.answer(r, result)
+		l.answerIfRetained(r, scan.Timestamp, result)
 	}
 }

@@ -66,7 +66,7 @@ func (l *Leaseholder) evaluate(r *request) {
 		l.evaluateScan(r, body)
 	case *wire.Validate:
 		if !l.blockOnSpans(r, body.Spans, body.To) {
-			l.answer(r, &wire.ValidateResult{ChangedKey: l.state.FindChangedKey(body.Spans, body.From)})
+			l.answerIfRetained(r, body.From, &wire.ValidateResult{ChangedKey: l.state.FindChangedKey(body.Spans, body.From)})
 		}
 	case *wire.ReadClock:
 		if !l.blockOnSpans(r, body.Spans, r.bound) {

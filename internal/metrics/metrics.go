@@ -76,6 +76,13 @@ var (
 	FrameSent             = defineEvent("frame_sent")
 )
 
+// Events of the store.
+var (
+	CollectionFinished = defineEvent("garbage_collection_finished")
+	VersionCollected   = defineEvent("version_collected")
+	ReadExpired        = defineEvent("read_expired")
+)
+
 // Frames that carry at least one request or reply of a phase of recovery.
 // Coordinators resolve locks with the same messages.
 var (
@@ -137,6 +144,9 @@ func New() *Set {
 
 // Count records one occurrence of event.
 func (s *Set) Count(event Event) { s.counts[event].Add(1) }
+
+// Add records count occurrences of event.
+func (s *Set) Add(event Event, count uint64) { s.counts[event].Add(count) }
 
 // Observe records the duration of a stage.
 func (s *Set) Observe(stage Stage, duration time.Duration) {

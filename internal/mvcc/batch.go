@@ -1,5 +1,7 @@
 package mvcc
 
+import "encoding/binary"
+
 // maxRetainedBatchBytes limits the memory that an empty batch keeps for reuse.
 const maxRetainedBatchBytes = 2 << 20
 
@@ -17,21 +19,26 @@ type batch struct {
 	smallRows []byte
 }
 
-func (b *batch) putRow(key, value []byte) {
+// putRow returns the row, whose header the caller may change.
+func (b *batch) putRow(key, value []byte) row {
 	rowBytes := rowHeaderBytes + len(key) + len(value)
 	if rowBytes >= largeRowBytes {
-		b.appendEncodedRow(appendRow(make([]byte, 0, rowHeaderBytes+len(key)), key, value))
-		return
+		return b.appendEncodedRow(appendRow(make([]byte, 0, rowHeaderBytes+len(key)), key, value))
 	}
 	if rowBytes > cap(b.smallRows)-len(b.smallRows) {
 		b.smallRows = make([]byte, 0, min(2*cap(b.smallRows)+rowBytes, maxRetainedBatchBytes))
 	}
 	b.smallRows = appendRow(b.smallRows, key, value)
-	b.appendEncodedRow(b.smallRows[len(b.smallRows)-rowBytes:])
+	return b.appendEncodedRow(b.smallRows[len(b.smallRows)-rowBytes:])
 }
 
-func (b *batch) appendEncodedRow(r row) {
+func (b *batch) deleteRow(key []byte) {
+	binary.LittleEndian.PutUint32(b.putRow(key, nil)[4:], tombstoneLength)
+}
+
+func (b *batch) appendEncodedRow(r row) row {
 	b.operations = append(b.operations, batchOperation{row: r, prefix: hashPrefix(r.getKey())})
+	return r
 }
 
 func (b *batch) clearSpans(spans []bounds) {

@@ -1,66 +1,90 @@
 package mvcc
 
 import (
-	"fmt"
+	"bytes"
+	"errors"
+	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
-// chunkRow is a Pebble key and value. A chunk is either empty or a header and
-// a sequence of rows.
-type chunkRow struct {
-	key, value []byte
+// chunkHeader starts a chunk that is not empty. Items follow it.
+type chunkHeader struct {
+	// horizons are the exporter's.
+	horizons Horizons
+	// listedBelow is a timestamp below which the exporter once had every version.
+	listedBelow hlc.Timestamp
 }
-
-func codeChunkHeader(c *codec.Codec) { c.Version("chunk", formatVersion) }
 
 // Code implements codec.Value.
-func (r *chunkRow) Code(c *codec.Codec) {
-	c.Bytes(&r.key)
-	c.Bytes(&r.value)
+func (h *chunkHeader) Code(c *codec.Codec) {
+	c.Version("chunk", formatVersion)
+	h.horizons.Code(c)
+	codec.Uint(c, &h.listedBelow)
 }
 
-func (r *chunkRow) validateEncoding() error {
-	row, err := decodeRowKey(r.key)
+// keyList is the sorted keys of span that have a version at or below the history
+// horizon. Collection keeps the newest of those unless it is a deletion. So if an
+// unlisted key once had one, the key was deleted.
+type keyList struct {
+	span kv.Span
+	keys [][]byte
+}
+
+// chunkItem is a Pebble key and value, or a keyList.
+type chunkItem struct {
+	key, value []byte
+	list       *keyList
+}
+
+// Code implements codec.Value.
+func (i *chunkItem) Code(c *codec.Codec) {
+	if c.Bytes(&i.key); len(i.key) > 0 {
+		c.Bytes(&i.value)
+		return
+	}
+	if c.IsDecoding() {
+		i.list = &keyList{}
+	}
+	i.list.span.Code(c)
+	c.BytesSlice(&i.list.keys)
+}
+
+func (i *chunkItem) validateEncoding() error {
+	if i.list != nil {
+		if i.list.span.IsEmpty() || !slices.IsSortedFunc(i.list.keys, bytes.Compare) {
+			return errors.New("a key list has an empty span or unsorted keys")
+		}
+		return nil
+	}
+	row, err := decodeRowKey(i.key)
 	switch {
 	case err != nil:
 	case row.space == keyspaceOutcome:
-		_, err = decodeOutcome(r.value)
+		_, err = decodeOutcome(i.value)
 	default:
-		_, err = decodeVersion(row.timestamp, r.value)
+		_, err = decodeVersion(row.timestamp, i.value)
 	}
 	return err
 }
 
-// decodeChunk returns rows that alias chunk. Its error matches
+// decodeChunk returns items that alias chunk. Its error matches
 // codec.ErrMalformed and not ErrCorrupt, because the store is intact.
-func decodeChunk(chunk []byte) ([]chunkRow, error) {
+func decodeChunk(chunk []byte) (header chunkHeader, items []chunkItem, err error) {
 	if len(chunk) == 0 {
-		return nil, nil
+		return header, nil, nil
 	}
 	decoder := codec.NewDecoder(chunk)
-	codeChunkHeader(decoder)
-	var rows []chunkRow
+	header.Code(decoder)
 	for len(decoder.Buffer()) > 0 {
-		var row chunkRow
-		row.Code(decoder)
-		if err := row.validateEncoding(); err != nil {
-			decoder.Fail("row_index=%d: %v", len(rows), err)
+		var item chunkItem
+		item.Code(decoder)
+		if err := item.validateEncoding(); err != nil {
+			decoder.Fail("item_index=%d: %v", len(items), err)
 		}
-		rows = append(rows, row)
+		items = append(items, item)
 	}
-	return rows, decoder.Err()
-}
-
-// Import buffers the rows of a chunk from Exporter.ReadChunk. If the chunk is
-// malformed, it buffers none.
-func (s *Session) Import(chunk []byte) error {
-	rows, err := decodeChunk(chunk)
-	if err != nil {
-		return fmt.Errorf("import chunk with chunk_bytes=%d: %w", len(chunk), err)
-	}
-	for _, row := range rows {
-		s.batch.putRow(row.key, row.value)
-	}
-	return nil
+	return header, items, decoder.Err()
 }

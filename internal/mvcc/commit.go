@@ -1,23 +1,31 @@
 package mvcc
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // stallFactor times Options.MemtableBytes in the active buffer blocks commits.
 // The sealed buffer is no larger, so that bounds the memory of both.
 const stallFactor = 2
 
 // commitBatch applies operations to the active buffer as one unit, and starts
-// the background work that is due.
-func (s *Store) commitBatch(operations []batchOperation) error {
+// the background work that is due. If precondition is not nil, it runs atomically
+// with the commit, and its error prevents it.
+func (s *Store) commitBatch(operations []batchOperation, precondition func() error) error {
 	for s.latch.getError() == nil {
 		buffer := s.buffers.Load().active
 		if buffer.usedBytes.Load() >= stallFactor*s.options.MemtableBytes {
+			start := time.Now()
 			s.waitUntilSealed(buffer)
+			s.options.Logger.Warn("a write waited for flushes or compactions", "duration", time.Since(start))
 			continue
 		}
-		isApplied, unsortedCount := buffer.applyBatch(operations)
-		if !isApplied {
+		unsortedCount, err := buffer.applyBatch(operations, precondition)
+		if errors.Is(err, errBufferSealed) {
 			continue
+		} else if err != nil {
+			return err
 		}
 		if unsortedCount >= rowsPerRun {
 			s.sortTask.requestRun()
@@ -35,10 +43,8 @@ func (s *Store) isBufferFull(buffer *writeBuffer) bool {
 }
 
 func (s *Store) waitUntilSealed(buffer *writeBuffer) {
-	start := time.Now()
 	select {
 	case <-buffer.sealed:
-		s.options.Logger.Warn("a write waited for flushes or compactions", "duration", time.Since(start))
 	case <-s.latch.failed:
 	}
 }

@@ -26,7 +26,7 @@ func TestComparerPassesPebbleChecks(t *testing.T) {
 	for _, timestamp := range boundaryTimestamps {
 		suffixes = append(suffixes,
 			appendVersionKey(nil, nil, timestamp)[prefixOverheadBytes:],
-			appendOutcomeKey(nil, nil, kv.TransactionID{Deadline: timestamp, Nonce: 7})[prefixOverheadBytes:])
+			appendOutcomeKey(nil, 0, nil, kv.TransactionID{Deadline: timestamp, Nonce: 7})[prefixOverheadBytes+outcomePeriodBytes:])
 	}
 	requireNoError(t, pebble.CheckComparer(comparer, prefixes, suffixes))
 }
@@ -63,7 +63,7 @@ func FuzzDecodeRowKey(f *testing.F) {
 		f.Add([]byte(key))
 		f.Add(appendPrefix(nil, keyspaceVersion, []byte(key)))
 		f.Add(appendVersionKey(nil, []byte(key), 5))
-		f.Add(appendOutcomeKey(nil, []byte(key), kv.TransactionID{Deadline: 5, Nonce: 6}))
+		f.Add(appendOutcomeKey(nil, 1<<33, []byte(key), kv.TransactionID{Deadline: 5, Nonce: 6}))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		row, err := decodeRowKey(encoded)
@@ -74,7 +74,7 @@ func FuzzDecodeRowKey(f *testing.F) {
 		expected := appendVersionKey(nil, row.key, row.timestamp)
 		if row.space == keyspaceOutcome {
 			nonce := binary.BigEndian.Uint64(encoded[len(encoded)-9:])
-			expected = appendOutcomeKey(nil, row.key, kv.TransactionID{Deadline: row.timestamp, Nonce: nonce})
+			expected = appendOutcomeKey(nil, row.period, row.key, kv.TransactionID{Deadline: row.timestamp, Nonce: nonce})
 		}
 		requireEqual(t, "encoded", encoded, expected)
 	})

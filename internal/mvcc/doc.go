@@ -7,6 +7,9 @@
 // version cache and only then Pebble. A scan merges the buffers with Pebble
 // (merged_iterator.go).
 //
+// Garbage collection (collection.go) visits the keys that flushes have marked
+// (garbage_markers.go), and deletes what no read above the horizons needs.
+//
 // The store has no write-ahead log. A committed batch is visible at once and
 // durable after the next Flush. A crash keeps a prefix of the committed batches,
 // each one whole, and the caller replays the rest from the Raft log.

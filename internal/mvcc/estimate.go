@@ -13,12 +13,12 @@ const (
 	maxBisectionCount = 64
 )
 
-// EstimateSpanBytes returns the approximate size of the versions and outcomes of
-// span. It may read table indexes from the disk, but no rows.
+// EstimateSpanBytes returns the approximate size of the versions of span.
+// It may read table indexes from the disk, but no rows.
 func (s *Store) EstimateSpanBytes(span kv.Span) (uint64, error) {
 	var byteCount uint64
 	buffers := s.buffers.Load().getViews()
-	for _, keys := range makeReplicatedBounds([]kv.Span{span}) {
+	for _, keys := range makeVersionBounds([]kv.Span{span}) {
 		// Pebble counts whole blocks, so the blocks at the upper bound are left to the next span.
 		tableBytes, err := s.db.EstimateDiskUsage(keys.lower, keys.upper)
 		if err != nil {

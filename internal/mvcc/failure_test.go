@@ -93,7 +93,10 @@ func makeDamagedStore(t *testing.T, fileNamePart string, offset int) vfs.FS {
 		requireNoError(t, err)
 		data, err := io.ReadAll(file)
 		requireNoError(t, err)
-		_, err = file.WriteAt([]byte{^data[offset]}, int64(offset))
+		// Each flush also writes a small table of metadata, which Open reads.
+		if offset < len(data) {
+			_, err = file.WriteAt([]byte{^data[offset]}, int64(offset))
+		}
 		requireNoError(t, errors.Join(err, file.Close()))
 	}
 	return fs
@@ -107,7 +110,7 @@ func TestReadOfDamagedTableReportsCorruption(t *testing.T) {
 		"reverse scan": func(_ *Store, s *Session) { s.Scan(kv.Span{}, hlc.MaxTimestamp, true, visitAll) },
 		"find newer":   func(_ *Store, s *Session) { s.FindNewerKey(kv.Span{}, 0) },
 		"export": func(store *Store, _ *Session) {
-			exporter := store.NewExporter([]kv.Span{{}}, 0)
+			exporter := store.NewExporter(wholeStore, 0)
 			defer exporter.Close()
 			if _, _, err := exporter.ReadChunk(1 << 20); err != nil {
 				panic(err)

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
 const (
@@ -142,7 +140,7 @@ func (f *keyFilter) loadKeys(db *pebble.DB, isCancelled func() bool) (err error)
 	if estimatedKeyCount > f.capacityWords*maxKeysPerWord {
 		return nil
 	}
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: makeBounds(replicatedKeyspaces[0], kv.Span{}).lower})
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: allOutcomes.lower, UpperBound: allVersions.upper})
 	if err != nil {
 		return err
 	}

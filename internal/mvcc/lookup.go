@@ -9,8 +9,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
+// storedBytesPerFilterByte is the size of tables relative to their filters, for rows of 125 bytes.
+const storedBytesPerFilterByte = 100
+
 // Get returns the newest version of key at or below at, which may be a
-// deletion, or the zero Version if there is none.
+// deletion, or the zero Version if there is none. A deletion at or below the
+// history horizon counts as none, whether or not it was collected yet.
 func (s *Session) Get(key []byte, at hlc.Timestamp) kv.Version {
 	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, at)
 	found := s.findRow(s.keyBuffer)
@@ -19,12 +23,15 @@ func (s *Session) Get(key []byte, at hlc.Timestamp) kv.Version {
 	}
 	version, err := copyVersion(found.getKey(), found.getValue())
 	s.store.latch.panicOnError(err)
+	if !version.Exists && version.Timestamp <= s.GetHorizons().History {
+		return kv.Version{}
+	}
 	return version
 }
 
 // GetOutcome returns the commit timestamp that PutOutcome stored.
 func (s *Session) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timestamp, bool) {
-	s.keyBuffer = appendOutcomeKey(s.keyBuffer[:0], recordKey, id)
+	s.keyBuffer = appendOutcomeKey(s.keyBuffer[:0], s.store.getOutcomePeriod(id.Deadline), recordKey, id)
 	found := s.findRow(s.keyBuffer)
 	if found == nil || !bytes.Equal(found.getKey(), s.keyBuffer) {
 		return 0, false
@@ -36,7 +43,7 @@ func (s *Session) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timesta
 
 // findRow returns the first row at or above key that has its prefix, or nil. The
 // row is valid until the next call. Versions arrive in any timestamp order, so a
-// row in a buffer does not end the search.
+// row in a buffer ends the search only if it is newer than all that are flushed.
 func (s *Session) findRow(key []byte) row {
 	s.commitWrites()
 	s.store.latch.panicOnError(nil)
@@ -53,10 +60,14 @@ func (s *Session) findRow(key []byte) row {
 		sealed, isCleared = buffers.sealed.findRow(prefix, key)
 		found = chooseFirstRow(found, sealed)
 	}
-	if isCleared || !mayBeFlushed {
+	if isCleared || !mayBeFlushed || s.store.isAboveFlushedRows(found) {
 		return found
 	}
 	return chooseFirstRow(found, s.findFlushedRow(buffers, prefix, key))
+}
+
+func (s *Store) isAboveFlushedRows(found row) bool {
+	return found != nil && keyspace(found.getKey()[0]) == keyspaceVersion && uint64(getVersionTimestamp(found.getKey())) > s.newestFlushed.Load()
 }
 
 // findFlushedRow is findRow for Pebble. It may return a row of buffers.sealed.
@@ -87,7 +98,7 @@ func (s *Session) seekTables(key []byte) row {
 	s.closeStaleIterator()
 	if s.iterator == nil {
 		s.iteratorGeneration = s.store.tableGeneration.Load()
-		iterator, err := newPointIterator(s.store.db)
+		iterator, err := s.store.newPointIterator()
 		s.iterator = iterator
 		s.store.latch.panicOnError(err)
 	}
@@ -102,9 +113,10 @@ func (s *Session) seekTables(key []byte) row {
 }
 
 // newPointIterator uses the filters of the last level too, because most point
-// reads are of absent keys.
-func newPointIterator(db *pebble.DB) (*pebble.Iterator, error) {
-	return db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+// reads are of absent keys. That ends once the filters outgrow the cache: loading
+// one costs far more than the data block that it saves.
+func (s *Store) newPointIterator() (*pebble.Iterator, error) {
+	return s.db.NewIter(&pebble.IterOptions{UseL6Filters: s.tableBytes.Load()/storedBytesPerFilterByte <= s.options.CacheBytes/2})
 }
 
 // closeStaleIterator closes an iterator that lacks a flush or pins obsolete tables.

@@ -54,11 +54,6 @@ func (m *storeModel) listKeys(span kv.Span) (keys []string) {
 	return slices.Compact(keys)
 }
 
-func (m *storeModel) deleteRows(matches func(modelKey) bool) {
-	maps.DeleteFunc(m.versions, func(row modelKey, _ kv.Version) bool { return matches(row) })
-	maps.DeleteFunc(m.outcomes, func(row modelKey, _ hlc.Timestamp) bool { return matches(row) })
-}
-
 var (
 	// The alphabet holds the terminator and the suffix lengths of the key encoding.
 	keyGenerator = rapid.Custom(func(t *rapid.T) []byte {
@@ -174,15 +169,15 @@ func (m *modelMachine) checkOutcome(t *rapid.T, row modelKey) {
 	requireEqual(t, "outcome", []any{actual, found}, []any{expected, exists})
 }
 
-// deleteAndCheckRows deletes rows from the model and requires that the store
+// deleteAndCheckRows deletes versions from the model and requires that the store
 // agrees on every row that the model had.
 func (m *modelMachine) deleteAndCheckRows(t *rapid.T, matches func(modelKey) bool) {
-	versions, outcomes := maps.Clone(m.model.versions), maps.Clone(m.model.outcomes)
-	m.model.deleteRows(matches)
+	versions := maps.Clone(m.model.versions)
+	maps.DeleteFunc(m.model.versions, func(row modelKey, _ kv.Version) bool { return matches(row) })
 	for row := range versions {
 		m.checkVersion(t, []byte(row.key), row.timestamp)
 	}
-	for row := range outcomes {
+	for row := range m.model.outcomes {
 		m.checkOutcome(t, row)
 	}
 }
@@ -206,14 +201,15 @@ func (m *modelMachine) reimportSpans(t *rapid.T) {
 	since := rapid.SampledFrom([]hlc.Timestamp{0, 300, 1000}).Draw(t, "since")
 	targetBytes := rapid.SampledFrom([]int{0, 100, 1 << 20}).Draw(t, "target_bytes")
 	m.session.Commit()
-	exporter := m.store.NewExporter(spans, since)
+	exporter := m.store.NewExporter(CompleteSpans{Spans: spans}, since)
 	defer exporter.Close()
 	m.session.ClearSpans([]kv.Span{{}})
+	m.session.Commit()
 	if rapid.Bool().Draw(t, "flushes") {
 		m.flushStore(t)
 	}
 	for _, chunk := range readAllChunks(t, exporter, targetBytes) {
-		requireNoError(t, m.session.Import(chunk))
+		requireNoError(t, m.store.NewImport(chunk, since).Run())
 	}
 	m.deleteAndCheckRows(t, func(row modelKey) bool { return omitted.Contains([]byte(row.key)) || row.timestamp < since })
 }

@@ -14,7 +14,7 @@ type newTables struct {
 }
 
 func (n *newTables) addTable(table pebble.TableInfo) {
-	if key := table.Largest.UserKey; keyspace(key[0]) >= replicatedKeyspaces[0] {
+	if key := table.Largest.UserKey; keyspace(key[0]).hasPointReads() {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		n.keys = append(n.keys, copyBytes(key))
@@ -46,8 +46,8 @@ func (s *Store) handleCompaction(info pebble.CompactionInfo) {
 func (s *Store) publishTables() {
 	keys := s.newTables.takeKeys()
 	// Metrics waits for Pebble's mutex, so the compactions of keys are installed.
-	s.sublevelCount.Store(s.db.Metrics().Levels[0].Sublevels)
-	iterator, err := newPointIterator(s.db)
+	s.observeTables()
+	iterator, err := s.newPointIterator()
 	if err == nil {
 		for index := 0; index < len(keys) && iterator.Error() == nil; index++ {
 			iterator.SeekPrefixGE(keys[index])
@@ -56,4 +56,10 @@ func (s *Store) publishTables() {
 	}
 	_ = s.latch.recordError(err)
 	s.tableGeneration.Add(1)
+}
+
+func (s *Store) observeTables() {
+	metrics := s.db.Metrics()
+	s.sublevelCount.Store(metrics.Levels[0].Sublevels)
+	s.tableBytes.Store(metrics.Total().TablesSize)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -16,6 +17,7 @@ const (
 	minMemtableBytes       = 16 << 10
 	tablePieceBytes        = 256 << 10
 	minTableBytesPerSecond = 64 << 20
+	minOutcomePeriod       = 10 * time.Millisecond
 	// The key filter and the version cache take up to CacheBytes divided by these.
 	keyFilterDivisor    = 2
 	versionCacheDivisor = 8
@@ -34,6 +36,9 @@ type Options struct {
 	// MemtableBytes is the size at which the write buffer is flushed; 0 is 32 MiB.
 	// It grows on use. A slow disk lets the buffers reach 4 times as much.
 	MemtableBytes uint64
+	// OutcomePeriod is the interval of deadlines whose outcomes are deleted together;
+	// 0 is one minute. It is part of the format, and the same on all nodes.
+	OutcomePeriod time.Duration
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -47,6 +52,7 @@ func (o Options) applyDefaults() Options {
 	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
 	o.MemtableBytes = max(cmp.Or(o.MemtableBytes, defaultMemtableBytes), minMemtableBytes)
+	o.OutcomePeriod = max(cmp.Or(o.OutcomePeriod, time.Minute), minOutcomePeriod)
 	return o
 }
 
@@ -85,6 +91,8 @@ func makePebbleOptions(options Options, latch *failureLatch, isBehind func() boo
 	result.Levels[0].BlockSize = 16 << 10
 	result.Levels[0].IndexBlockSize = 256 << 10
 	result.Experimental.ReadSamplingMultiplier = -1
+	// Store.reclaimSpace decides when deletions are worth a compaction.
+	result.Experimental.TombstoneDenseCompactionThreshold = -1
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return result

@@ -9,8 +9,10 @@ import (
 
 const (
 	rowHeaderBytes = 8
-	// tombstoneLength is the value length of a row that removes a metadata key.
+	// tombstoneLength is the value length of a row that removes its Pebble key.
 	tombstoneLength = math.MaxUint32
+	// insertionFlag is set in the key length of a version that overwrites no value.
+	insertionFlag = 1 << 31
 )
 
 // row is a Pebble key and value in memory: both lengths as 32-bit integers, the
@@ -23,19 +25,21 @@ func appendRow(buffer, key, value []byte) row {
 	return append(append(buffer, key...), value...)
 }
 
-func makeTombstoneRow(key []byte) row {
-	tombstone := appendRow(nil, key, nil)
-	binary.LittleEndian.PutUint32(tombstone[4:], tombstoneLength)
-	return tombstone
-}
+func (r row) getKeyEnd() uint32 { return rowHeaderBytes + binary.LittleEndian.Uint32(r)&^insertionFlag }
 
-func (r row) getKey() []byte { return r[rowHeaderBytes : rowHeaderBytes+binary.LittleEndian.Uint32(r)] }
+func (r row) getKey() []byte { return r[rowHeaderBytes:r.getKeyEnd()] }
+
+func (r row) isInsertion() bool { return binary.LittleEndian.Uint32(r)&insertionFlag != 0 }
+
+func (r row) setInsertion() {
+	binary.LittleEndian.PutUint32(r, binary.LittleEndian.Uint32(r)|insertionFlag)
+}
 
 func (r row) isTombstone() bool { return binary.LittleEndian.Uint32(r[4:]) == tombstoneLength }
 
 // getValue must not be called on a tombstone.
 func (r row) getValue() []byte {
-	return r[rowHeaderBytes+binary.LittleEndian.Uint32(r):][:binary.LittleEndian.Uint32(r[4:])]
+	return r[r.getKeyEnd():][:binary.LittleEndian.Uint32(r[4:])]
 }
 
 // trimRow drops the bytes that follow a row that is not a tombstone.

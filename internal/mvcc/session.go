@@ -32,16 +32,22 @@ func (s *Store) NewSession() *Session { return &Session{store: s} }
 
 // Put writes a version, or a deletion if it does not exist. It is idempotent,
 // and versions may arrive in any timestamp order.
-func (s *Session) Put(key []byte, version kv.Version) {
+func (s *Session) Put(key []byte, version kv.Version) { s.putVersion(key, version) }
+
+// Insert is Put for a key that does not exist just below the version's timestamp.
+// Garbage collection then has no reason to visit the key.
+func (s *Session) Insert(key []byte, version kv.Version) { s.putVersion(key, version).setInsertion() }
+
+func (s *Session) putVersion(key []byte, version kv.Version) row {
 	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, version.Timestamp)
 	s.valueBuffer = appendVersionValue(s.valueBuffer[:0], version)
-	s.batch.putRow(s.keyBuffer, s.valueBuffer)
+	return s.batch.putRow(s.keyBuffer, s.valueBuffer)
 }
 
 // PutOutcome writes the outcome of a transaction. It belongs to the span that
 // contains recordKey, which may be empty.
 func (s *Session) PutOutcome(recordKey []byte, id kv.TransactionID, commitTimestamp hlc.Timestamp) {
-	s.keyBuffer = appendOutcomeKey(s.keyBuffer[:0], recordKey, id)
+	s.keyBuffer = appendOutcomeKey(s.keyBuffer[:0], s.store.getOutcomePeriod(id.Deadline), recordKey, id)
 	s.valueBuffer = appendOutcomeValue(s.valueBuffer[:0], commitTimestamp)
 	s.batch.putRow(s.keyBuffer, s.valueBuffer)
 }
@@ -55,11 +61,16 @@ func (s *Session) PutMetadata(key, value []byte) {
 // DeleteMetadata removes a metadata key.
 func (s *Session) DeleteMetadata(key []byte) {
 	s.keyBuffer = appendPrefix(s.keyBuffer[:0], keyspaceMetadata, key)
-	s.batch.appendEncodedRow(makeTombstoneRow(s.keyBuffer))
+	s.batch.deleteRow(s.keyBuffer)
 }
 
-// ClearSpans removes the versions and outcomes of spans.
-func (s *Session) ClearSpans(spans []kv.Span) { s.batch.clearSpans(makeReplicatedBounds(spans)) }
+// ClearSpans removes the versions of spans. Their outcomes remain until they expire.
+func (s *Session) ClearSpans(spans []kv.Span) {
+	if keys := makeVersionBounds(spans); len(keys) > 0 {
+		s.store.clearCount.Add(1)
+		s.batch.clearSpans(keys)
+	}
+}
 
 // Commit makes the batch visible, not durable, and releases obsolete tables. It
 // is nearly free when idle.
@@ -71,7 +82,7 @@ func (s *Session) Commit() {
 
 func (s *Session) commitWrites() {
 	if len(s.batch.operations) > 0 {
-		err := s.store.commitBatch(s.batch.operations)
+		err := s.store.commitBatch(s.batch.operations, nil)
 		s.batch.resetOperations()
 		s.store.latch.panicOnError(err)
 	}

@@ -23,6 +23,10 @@ type abbreviatedKey struct {
 
 func makeAbbreviatedKey(key []byte) abbreviatedKey { return abbreviatedKey{key, abbreviateKey(key)} }
 
+func (a *arena) appendEntry(r row) sortEntry {
+	return sortEntry{abbreviation: abbreviateKey(r.getKey()), address: a.appendRow(r)}
+}
+
 func (a *arena) getKey(entry sortEntry) []byte { return a.getRow(entry.address).getKey() }
 
 func (a *arena) isEntryBelow(entry sortEntry, limit abbreviatedKey) bool {

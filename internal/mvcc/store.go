@@ -14,7 +14,7 @@ import (
 )
 
 // formatVersion numbers the encodings in key.go and value.go.
-const formatVersion = 1
+const formatVersion = 2
 
 var formatVersionKey = appendPrefix(nil, keyspaceFormat, nil)
 
@@ -32,13 +32,24 @@ type Store struct {
 	tableGeneration atomic.Uint64
 	// sublevelCount is the depth of level 0 at the latest tableGeneration.
 	sublevelCount atomic.Int32
+	// tableBytes is the size of all tables at that time.
+	tableBytes atomic.Int64
+
+	horizons horizonState
+	// markerPeriod is the time.Duration of SetCollectionPeriod.
+	markerPeriod atomic.Int64
+	// newestFlushed is at or above the timestamp of every version in Pebble.
+	newestFlushed atomic.Uint64
+	// clearCount counts the calls of ClearSpans.
+	clearCount atomic.Uint64
+	reclaimer  reclaimer
 
 	// flushMutex serializes flushes and guards splitter.
 	flushMutex sync.Mutex
 	splitter   tableSplitter
 
-	background                       backgroundGroup
-	sortTask, flushTask, publishTask backgroundTask
+	background                                    backgroundGroup
+	sortTask, flushTask, publishTask, reclaimTask backgroundTask
 }
 
 // Open opens or creates the store in options.Directory. It refuses an unknown
@@ -67,6 +78,8 @@ func newStore(options Options) *Store {
 	s.sortTask = backgroundTask{run: s.sortActiveBuffer, group: &s.background}
 	s.flushTask = backgroundTask{run: s.flushFullBuffer, group: &s.background}
 	s.publishTask = backgroundTask{run: s.publishTables, group: &s.background}
+	s.reclaimTask = backgroundTask{run: s.reclaimSpace, group: &s.background}
+	s.SetCollectionPeriod(options.OutcomePeriod)
 	return s
 }
 
@@ -78,9 +91,13 @@ func (s *Store) openDatabase() (err error) {
 	if err = s.latch.recordError(removeStagedTables(s.pebbleOptions.FS, s.options.Directory)); err == nil {
 		err = s.checkFormatVersion()
 	}
+	if err == nil {
+		err = errors.Join(s.loadHorizons(), s.loadNewestFlushed())
+	}
 	if err != nil {
 		return errors.Join(err, s.db.Close())
 	}
+	s.observeTables()
 	s.background.isRunning.Store(true)
 	s.background.startGoroutine(func() { _ = s.latch.recordError(s.keyFilter.loadKeys(s.db, s.background.isStopped)) })
 	return nil
@@ -97,7 +114,7 @@ func (s *Store) checkFormatVersion() error {
 	case !found:
 		var first batch
 		first.putRow(formatVersionKey, expected)
-		return s.commitBatch(first.operations)
+		return s.commitBatch(first.operations, nil)
 	case !bytes.Equal(stored, expected):
 		return fmt.Errorf("store has format_version=%d, expected %d", stored, expected)
 	}

@@ -13,19 +13,19 @@ const (
 // With overlapping tables it rewrites the next level for every few of them.
 type tableSplitter struct {
 	targetBytes uint64
-	// splitKeys are ascending prefixes within the replicated keyspaces.
+	// splitKeys are ascending prefixes of versions.
 	splitKeys [][]byte
 }
 
-// listTableBounds returns bounds that cover all keys. The first holds the
-// metadata. It adds split keys where a table would have over twice targetBytes.
+// listTableBounds returns bounds that cover all versions. It adds split keys where
+// a table would have over twice targetBytes.
 func (t *tableSplitter) listTableBounds(rows *arena, run sortedRun, runBytes uint64) []bounds {
 	targetRowCount := max(int(uint64(len(run))*t.targetBytes/runBytes), 1)
 	if len(t.splitKeys) > maxSplitKeys {
 		// The writes have moved to other keys.
 		t.splitKeys = nil
 	}
-	for _, keys := range t.makeBounds()[1:] {
+	for _, keys := range t.makeBounds() {
 		part := rows.sliceRun(run, keys)
 		if len(part) <= 2*targetRowCount {
 			continue
@@ -41,10 +41,10 @@ func (t *tableSplitter) listTableBounds(rows *arena, run sortedRun, runBytes uin
 }
 
 func (t *tableSplitter) makeBounds() []bounds {
-	lower := appendPrefix(nil, replicatedKeyspaces[0], nil)
-	result := []bounds{{lower: appendPrefix(nil, keyspaceFormat, nil), upper: lower}}
+	var result []bounds
+	lower := allVersions.lower
 	for _, key := range t.splitKeys {
 		result, lower = append(result, bounds{lower: lower, upper: key}), key
 	}
-	return append(result, bounds{lower: lower, upper: appendPrefix(nil, keyspaceVersion+1, nil)})
+	return append(result, bounds{lower: lower, upper: allVersions.upper})
 }

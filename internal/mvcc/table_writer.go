@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"runtime"
@@ -11,10 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/hlc"
 )
 
 // stagedTablePrefix starts the name of a table until Pebble has ingested it.
 const stagedTablePrefix = "staged-"
+
+var newestFlushedKey = appendPrefix(nil, keyspaceFormat, []byte("newest"))
 
 // removeStagedTables removes what an interrupted flush has left.
 func removeStagedTables(fs vfs.FS, directory string) error {
@@ -27,92 +32,148 @@ func removeStagedTables(fs vfs.FS, directory string) error {
 	return err
 }
 
-// writeTables writes a sealed buffer to synced tables. It also brings
-// the key filter and the version cache up to date with the buffer.
+// flushWriter turns a sealed buffer into tables.
+type flushWriter struct {
+	*Store
+	view    bufferView
+	run     sortedRun
+	markers markerList
+	// newest is the highest timestamp of a version, in Pebble or written so far.
+	newest hlc.Timestamp
+	paths  []string
+}
+
+// writeTables writes a sealed buffer to synced tables, with the markers for its
+// garbage. It also brings the key filter and the version cache up to date.
 func (s *Store) writeTables(buffer *writeBuffer) (paths []string, err error) {
 	buffer.sortRows(true)
-	view := buffer.getView()
-	var run sortedRun
-	if len(view.runs) > 0 {
-		run = view.runs[0]
+	w := &flushWriter{Store: s, view: buffer.getView(), markers: s.newMarkerList(), newest: hlc.Timestamp(s.newestFlushed.Load())}
+	if len(w.view.runs) > 0 {
+		w.run = w.view.runs[0]
 	}
-	if len(view.cleared) > 0 {
+	if cleared := w.listClearedBounds(allVersions); len(cleared) > 0 {
 		s.versionCache.removeAllRows()
+		s.countClearedBytes(cleared)
 	}
-	for _, keys := range s.splitter.listTableBounds(view.rows, run, buffer.usedBytes.Load()) {
-		table := tableContent{view: view, entries: view.rows.sliceRun(run, keys), flushRowCount: len(run)}
-		for _, span := range view.cleared {
-			if deleted := span.intersect(keys); !deleted.isEmpty() {
-				table.deleted = append(table.deleted, deleted)
-			}
+	// A deletion of expired rows gets its own table. One that also held new rows
+	// would overlap all periods between them.
+	firstOutcome := appendOutcomePrefix(nil, s.getOutcomePeriod(s.GetHorizons().Outcome), nil)
+	firstMarker := appendMarkerKey(nil, w.markers.earliestDueAt, nil)
+	for _, keys := range append(s.splitter.listTableBounds(w.view.rows, w.run, buffer.usedBytes.Load()),
+		bounds{allOutcomes.lower, firstOutcome}, bounds{firstOutcome, allOutcomes.upper}, bounds{allMarkers.lower, firstMarker}) {
+		if err := w.writeTable(keys, nil); err != nil {
+			return nil, err
 		}
-		if len(table.entries) == 0 && len(table.deleted) == 0 {
-			continue
-		}
-		path := s.pebbleOptions.FS.PathJoin(s.options.Directory, fmt.Sprintf("%s%d.sst", stagedTablePrefix, len(paths)))
-		if err := s.writeTable(path, table); err != nil {
-			return nil, fmt.Errorf("write table path=%q: %w", path, err)
-		}
-		paths = append(paths, path)
 	}
-	return paths, nil
+	if err := w.writeTable(bounds{firstMarker, allMarkers.upper}, w.markers.appendRows(w.view.rows)); err != nil {
+		return nil, err
+	}
+	s.newestFlushed.Store(uint64(w.newest))
+	newest := w.view.rows.appendEntry(appendRow(nil, newestFlushedKey, binary.BigEndian.AppendUint64(nil, uint64(w.newest))))
+	err = w.writeTable(bounds{formatVersionKey, allOutcomes.lower}, sortedRun{newest})
+	return w.paths, err
 }
 
-// tableContent is the part of a buffer that goes into one table. An ingested
-// range deletion does not cover the rows of its own table.
-type tableContent struct {
-	view          bufferView
-	entries       sortedRun
-	deleted       []bounds
-	flushRowCount int
+func (s *Store) loadNewestFlushed() error {
+	stored, found, err := s.getValue(newestFlushedKey)
+	if found && len(stored) != 8 {
+		return fmt.Errorf("%w: the newest flushed timestamp has value_bytes=%d, expected 8", ErrCorrupt, len(stored))
+	} else if found {
+		s.newestFlushed.Store(binary.BigEndian.Uint64(stored))
+	}
+	return err
 }
 
-func (s *Store) writeTable(path string, table tableContent) (err error) {
-	file, err := s.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified)
+func (w *flushWriter) listClearedBounds(keys bounds) (cleared []bounds) {
+	for _, span := range w.view.cleared {
+		if part := span.intersect(keys); !part.isEmpty() {
+			cleared = append(cleared, part)
+		}
+	}
+	return cleared
+}
+
+// writeTable writes the buffer's part within keys, and added. An ingested range
+// deletion does not cover the rows of its own table.
+func (w *flushWriter) writeTable(keys bounds, added sortedRun) error {
+	entries, cleared := w.view.rows.sliceRun(w.run, keys), w.listClearedBounds(keys)
+	if len(added) > 0 {
+		entries = w.view.rows.mergeTwoRuns(entries, added, make([]sortEntry, len(entries)+len(added)))
+	}
+	if len(entries) == 0 && len(cleared) == 0 {
+		return nil
+	}
+	path := w.pebbleOptions.FS.PathJoin(w.options.Directory, fmt.Sprintf("%s%d.sst", stagedTablePrefix, len(w.paths)))
+	w.paths = append(w.paths, path)
+	file, err := w.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.pebbleOptions.MakeWriterOptions(0, w.db.TableFormat()))
+		err = errors.Join(w.writeRows(writer, entries, cleared), writer.Close())
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("write table path=%q: %w", path, err)
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.pebbleOptions.MakeWriterOptions(0, s.db.TableFormat()))
-	defer func() { err = errors.Join(err, writer.Close()) }()
-	for _, keys := range table.deleted {
+	return nil
+}
+
+func (w *flushWriter) writeRows(writer *sstable.Writer, entries sortedRun, cleared []bounds) error {
+	for _, keys := range cleared {
 		if err := writer.DeleteRange(keys.lower, keys.upper); err != nil {
 			return err
 		}
 	}
 	var previousPrefix []byte
-	firstRows := make([]row, 0, prefetchCount)
-	for group := range slices.Chunk(table.entries, prefetchCount) {
-		prefetchRows(table.view.rows, group)
+	firstRows := make([]sortEntry, 0, prefetchCount)
+	for group := range slices.Chunk(entries, prefetchCount) {
+		prefetchRows(w.view.rows, group)
 		firstRows = firstRows[:0]
 		for _, entry := range group {
-			r := table.view.rows.getRow(entry.address)
+			r := w.view.rows.getRow(entry.address)
 			key := r.getKey()
-			if table.view.cleared.hidesRow(key, entry.address) {
+			if w.view.cleared.hidesRow(key, entry.address) {
 				continue
 			}
 			if err := writeRow(writer, r); err != nil {
 				return err
 			}
-			if prefix := getPrefix(key); keyspace(key[0]) >= replicatedKeyspaces[0] && !bytes.Equal(prefix, previousPrefix) {
-				firstRows, previousPrefix = append(firstRows, r), prefix
+			if !keyspace(key[0]).hasPointReads() || r.isTombstone() {
+				continue
+			}
+			if prefix := getPrefix(key); !bytes.Equal(prefix, previousPrefix) {
+				firstRows, previousPrefix = append(firstRows, entry), prefix
+			} else if keyspace(key[0]) == keyspaceVersion {
+				// The rows before it must be listed first, to keep the markers in key order.
+				w.indexFirstRows(firstRows)
+				firstRows = firstRows[:0]
+				w.markers.addOlderVersion(key)
 			}
 		}
-		s.indexFlushedRows(firstRows, table.flushRowCount)
+		w.indexFirstRows(firstRows)
 	}
 	return nil
 }
 
-// indexFlushedRows takes the first rows of up to prefetchCount prefixes.
-func (s *Store) indexFlushedRows(firstRows []row, flushRowCount int) {
-	var hashes [prefetchCount]uint64
-	for index, r := range firstRows {
-		hashes[index] = hashPrefix(r.getKey()).hash
+// indexFirstRows takes the newest rows of up to prefetchCount prefixes.
+func (w *flushWriter) indexFirstRows(entries []sortEntry) {
+	if len(entries) == 0 {
+		return
 	}
-	newMask, _ := s.keyFilter.addHashes(hashes[:len(firstRows)], flushRowCount)
-	for index, r := range firstRows {
+	var hashes [prefetchCount]uint64
+	for index, entry := range entries {
+		hashes[index] = hashPrefix(w.view.rows.getKey(entry)).hash
+	}
+	newMask, _ := w.keyFilter.addHashes(hashes[:len(entries)], len(w.run))
+	for index, entry := range entries {
+		r := w.view.rows.getRow(entry.address)
+		key, isNewKey := r.getKey(), newMask>>index&1 != 0
+		if keyspace(key[0]) != keyspaceVersion {
+			continue
+		}
+		w.newest = max(w.newest, getVersionTimestamp(key))
+		w.markers.addNewestVersion(key, len(r.getValue()) == 0 || !isNewKey && !r.isInsertion())
 		// Only a key that Pebble has can be cached.
-		if key := r.getKey(); newMask>>index&1 == 0 && keyspace(key[0]) == keyspaceVersion {
-			s.versionCache.updateRow(hashedPrefix{prefix: getPrefix(key), hash: hashes[index]}, r)
+		if !isNewKey {
+			w.versionCache.updateRow(hashedPrefix{prefix: getPrefix(key), hash: hashes[index]}, r)
 		}
 	}
 }

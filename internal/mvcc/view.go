@@ -42,14 +42,14 @@ func (s *Store) openView() *storeView {
 func (v *storeView) closeView() { _ = v.latch.recordError(v.snapshot.Close()) }
 
 // copyBuffers replaces the buffers with a copy of their rows within spans, which
-// are sorted. The view then no longer keeps the buffers in memory.
+// are sorted. The view then no longer keeps the buffers in memory. It also loses
+// their tombstones, so it shows garbage that Pebble still has.
 func (v *storeView) copyBuffers(spans []bounds) {
 	copied := bufferView{rows: newArena(), runs: make([]sortedRun, 1)}
 	for _, keys := range spans {
 		iterator := newMergedIterator(v.buffers, nil, keys)
 		for valid := iterator.First(); valid; valid = iterator.Next() {
-			address := copied.rows.appendRow(iterator.getBufferedRow().trimRow())
-			copied.runs[0] = append(copied.runs[0], sortEntry{abbreviation: abbreviateKey(iterator.Key()), address: address})
+			copied.runs[0] = append(copied.runs[0], copied.rows.appendEntry(iterator.getBufferedRow().trimRow()))
 		}
 	}
 	for _, buffer := range v.buffers {

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,12 +54,19 @@ func newWriteBuffer(indexSlots int, fullBytes uint64) *writeBuffer {
 	return b
 }
 
-// applyBatch refuses the batch if the buffer is sealed.
-func (b *writeBuffer) applyBatch(operations []batchOperation) (isApplied bool, unsortedCount int) {
+var errBufferSealed = errors.New("the write buffer is sealed")
+
+// applyBatch refuses the batch if the buffer is sealed or precondition fails.
+func (b *writeBuffer) applyBatch(operations []batchOperation, precondition func() error) (unsortedCount int, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isSealed {
-		return false, 0
+		return 0, errBufferSealed
+	}
+	if precondition != nil {
+		if err := precondition(); err != nil {
+			return 0, err
+		}
 	}
 	addedBytes := 0
 	for group := range slices.Chunk(operations, prefetchCount) {
@@ -70,7 +78,7 @@ func (b *writeBuffer) applyBatch(operations []batchOperation) (isApplied bool, u
 		}
 	}
 	b.usedBytes.Add(uint64(addedBytes))
-	return true, len(b.unsorted)
+	return len(b.unsorted), nil
 }
 
 func (b *writeBuffer) applyOperation(operation *batchOperation) (addedBytes int) {
@@ -81,9 +89,12 @@ func (b *writeBuffer) applyOperation(operation *batchOperation) (addedBytes int)
 		}
 		return addedBytes
 	}
-	key, address := operation.row.getKey(), b.rows.appendRow(operation.row)
-	b.index.insertRow(operation.prefix, key, address)
-	b.unsorted = append(b.unsorted, sortEntry{abbreviation: abbreviateKey(key), address: address})
+	key, entry := operation.row.getKey(), b.rows.appendEntry(operation.row)
+	// A point read may still find a collected version, which no permitted read selects.
+	if keyspace(key[0]).hasPointReads() && !operation.row.isTombstone() {
+		b.index.insertRow(operation.prefix, key, entry.address)
+	}
+	b.unsorted = append(b.unsorted, entry)
 	return len(operation.row) + operationOverheadBytes
 }
 

@@ -14,13 +14,23 @@ type checkpointer struct {
 	startPosition raftlog.Position
 	// durableGeneration is the number of checkpoints that the store has flushed.
 	durableGeneration uint64
+	// requests wait for the next checkpoint, and waiters for the running one.
+	requests, waiters []func()
+}
+
+// requestCheckpoint calls done once a checkpoint that starts after the call is durable.
+func (c *control) requestCheckpoint(done func()) {
+	c.checkpointer.requests = append(c.checkpointer.requests, done)
+	c.startCheckpointIfDue()
 }
 
 func (c *control) startCheckpointIfDue() {
 	end := c.node.log.GetEndPosition()
-	if c.checkpointer.isRunning || end-c.checkpointer.startPosition < raftlog.Position(c.node.config.CheckpointLogBytes) {
+	isDue := len(c.checkpointer.requests) > 0 || end-c.checkpointer.startPosition >= raftlog.Position(c.node.config.CheckpointLogBytes)
+	if c.checkpointer.isRunning || !isDue {
 		return
 	}
+	c.checkpointer.waiters, c.checkpointer.requests = c.checkpointer.requests, nil
 	c.checkpointer.isRunning, c.checkpointer.startPosition = true, end
 	pendingCount := len(c.node.shards)
 	onShardDone := func() {
@@ -40,6 +50,9 @@ func (c *control) finishCheckpoint() {
 	c.writeIdentity()
 	c.runDiskTask(c.node.config.Store.Flush, func() {
 		c.checkpointer.durableGeneration = c.identity.generation
+		for _, done := range c.checkpointer.waiters {
+			done()
+		}
 		c.persistLiveness(c.node.liveness.GetState(), func() {
 			c.runDiskTask(func() error { return c.node.log.Truncate(position) }, func() {
 				c.context.Metrics.Count(metrics.LogTruncated)

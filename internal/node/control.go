@@ -24,6 +24,7 @@ type control struct {
 	// syncWaiters are in order of position.
 	syncWaiters  []syncWaiter
 	checkpointer checkpointer
+	collector    collector
 	statistics   statisticsCollector
 	membership
 }
@@ -88,6 +89,7 @@ func (c *control) tick() {
 		c.router.Tick()
 		c.node.admission.adjustLimit(c.context.Now)
 		c.startCheckpointIfDue()
+		c.startCollectionIfDue()
 		c.startRepairIfDue()
 	}
 }

@@ -132,6 +132,7 @@ func Open(config Config) (*Node, error) {
 	n.run = wire.Run{Incarnation: stored.incarnation, ID: rand.New(rand.NewPCG(config.Seed, uint64(stored.incarnation))).Uint64() | 1}
 	n.clock = hlc.NewClock(uint32(n.id), n.environment.ReadMonotonic)
 	n.directory.Store(cached)
+	config.Store.SetCollectionPeriod(getCollectionPeriod(&cached.Settings))
 	n.admission.start(config.MaxActiveRequests)
 	n.receiveBuffers.New = func() any { return new([]wire.Envelope) }
 	for _, group := range cached.Groups {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
@@ -25,11 +27,13 @@ type snapshotReceiver struct {
 	// leaves the replica meanwhile.
 	isInstalling  bool
 	heldResponses []*raftpb.Message
+	// isImporting is set while a chunk of rows is written in the background.
+	isImporting bool
 }
 
 func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
 	s := &r.receiver
-	if s.isInstalling || chunk.Term < r.term {
+	if s.isInstalling || s.isImporting || chunk.Term < r.term {
 		return
 	}
 	if chunk.Type == wire.ChunkOffer && chunk.StreamID != s.ack.StreamID {
@@ -39,24 +43,57 @@ func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
 		return
 	}
 	s.leader = chunk.From
-	if chunk.Index == s.ack.Index+1 {
-		if err := r.processChunk(chunk); err != nil {
-			r.context.Logger.Error("snapshot refused", "group", r.group, "from", chunk.From.Node(), "error", err)
-			*s = snapshotReceiver{}
-			return
-		}
-		s.ack.Index++
+	switch {
+	case chunk.Index != s.ack.Index+1:
+		r.send(s.leader, new(s.ack))
+	case chunk.Type == wire.ChunkRows:
+		r.importRows(chunk.Data)
+	default:
+		r.finishChunk(r.processChunk(chunk))
 	}
-	if !s.isInstalling {
+}
+
+func (r *Replica) finishChunk(err error) {
+	s := &r.receiver
+	if err != nil {
+		r.context.Logger.Error("snapshot refused", "group", r.group, "from", s.leader.Node(), "error", err)
+		*s = snapshotReceiver{}
+		return
+	}
+	if s.ack.Index++; !s.isInstalling {
 		r.send(s.leader, new(s.ack))
 	}
 }
 
+// importRows acknowledges the chunk once the store has taken it, so a stream slows
+// down to the pace of the flushes and never blocks the loop.
+func (r *Replica) importRows(chunk []byte) {
+	s, since := &r.receiver, r.receiver.ack.Since
+	if since != 0 {
+		since = max(since, r.state.GetCompleteTimestamp())
+	}
+	// A pending ClearSpans must precede the rows.
+	r.host.session.Commit()
+	s.isImporting = true
+	rows := r.host.config.Store.NewImport(chunk, since)
+	var err error
+	r.context.RunInBackground(func() { err = rows.Run() }, func() {
+		s.isImporting = false
+		if failure, hasFailed := errors.AsType[*mvcc.StorageError](err); hasFailed {
+			panic(failure)
+		}
+		switch {
+		case r.isDestroyed:
+		case errors.Is(err, mvcc.ErrSpansCleared):
+			r.importRows(chunk)
+		default:
+			r.finishChunk(err)
+		}
+	})
+}
+
 func (r *Replica) processChunk(chunk *wire.SnapshotChunk) error {
 	s := &r.receiver
-	if chunk.Type == wire.ChunkRows {
-		return r.host.session.Import(chunk.Data)
-	}
 	if s.encodedImage = append(s.encodedImage, chunk.Data...); chunk.Type != wire.ChunkLastState {
 		return nil
 	}

@@ -138,7 +138,7 @@ func (r *Replica) handleSnapshotAck(ack *wire.SnapshotAck) {
 			r.host.session.Commit()
 			captured := r.getImage()
 			s.encodedImage = codec.Append(nil, &captured)
-			s.exporter = r.host.config.Store.NewExporter(r.context.Directory.GetGroupSpans(r.group), ack.Since)
+			s.exporter = r.host.config.Store.NewExporter(r.getCompleteSpans(), ack.Since)
 			s.sendNextChunk()
 		case wire.ChunkLastState:
 			r.context.Metrics.Count(metrics.SnapshotSent)

@@ -1,20 +1,19 @@
 package simulation
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/node"
 )
 
 const (
 	convergencePollInterval = 100 * time.Millisecond
 	inspectionTimeout       = 5 * time.Second
-	exportChunkBytes        = 1 << 20
 )
 
 // Replica is the state of one replica and its host.
@@ -132,8 +131,13 @@ func describeUnsettledGroup(replicas []Replica) string {
 
 func (c *Cluster) compareData(replicas []Replica) {
 	var firstDigest []byte
+	var horizons mvcc.Horizons
 	for _, replica := range replicas {
-		digest, err := replica.computeDigest()
+		horizons = horizons.Merge(replica.Host.process.store.GetHorizons())
+	}
+	for _, replica := range replicas {
+		p := replica.Host.process
+		digest, err := p.store.ComputeDigest(p.node.GetDirectory().GetGroupSpans(replica.Group), horizons)
 		if firstDigest == nil {
 			firstDigest = digest
 		}
@@ -141,21 +145,6 @@ func (c *Cluster) compareData(replicas []Replica) {
 			c.recordFailure("export group=%d from %v: %w", replica.Group, replica.Host, err)
 		} else if !slices.Equal(digest, firstDigest) {
 			c.recordFailure("group=%d at applied_index=%d has different data on %v and %v", replica.Group, replica.AppliedIndex, replicas[0].Host, replica.Host)
-		}
-	}
-}
-
-// computeDigest hashes every version and outcome of the replica.
-func (r Replica) computeDigest() ([]byte, error) {
-	p := r.Host.process
-	exporter := p.store.NewExporter(p.node.GetDirectory().GetGroupSpans(r.Group), 0)
-	defer exporter.Close()
-	digest := sha256.New()
-	for {
-		chunk, done, err := exporter.ReadChunk(exportChunkBytes)
-		digest.Write(chunk)
-		if done || err != nil {
-			return digest.Sum(nil), err
 		}
 	}
 }

@@ -22,6 +22,7 @@ const (
 	// allocates on use.
 	memtableBytes = 256 << 20
 	cacheBytes    = 1 << 20
+	outcomePeriod = 100 * time.Millisecond
 )
 
 var wallClockEpoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -88,7 +89,9 @@ func (h *Host) startProcess(admitted *directory.Directory) {
 
 func (p *process) openNode(admitted *directory.Directory) (err error) {
 	c := p.cluster
-	p.store, err = mvcc.Open(mvcc.Options{Directory: storeDirectory, FS: p.wrapStoreFS(), CacheBytes: cacheBytes, MemtableBytes: memtableBytes})
+	p.store, err = mvcc.Open(mvcc.Options{
+		Directory: storeDirectory, FS: p.wrapStoreFS(), CacheBytes: cacheBytes, MemtableBytes: memtableBytes, OutcomePeriod: outcomePeriod,
+	})
 	if err != nil {
 		return err
 	}

@@ -158,7 +158,7 @@ func (r *run) awaitClients() error {
 }
 
 func (r *run) checkHistory() error {
-	recorded := history.History{}
+	recorded := history.History{DeletionsMayExpire: r.scenario.permitsExpiry()}
 	if !r.scenario.permitsExpiry() {
 		recorded.OutcomeRetention = r.cluster.Directory.Settings.OutcomeRetention
 	}

@@ -61,6 +61,7 @@ const (
 	KindValidateResult
 	KindClockResult
 	KindDirectoryResult
+	KindHistoryExpired
 )
 
 // Messages to a coordinator or to the control loop.

@@ -15,6 +15,7 @@ func init() {
 	register[ValidateResult]()
 	register[ReadClock]()
 	register[ClockResult]()
+	register[HistoryExpired]()
 }
 
 // Read reads keys of one group.
@@ -44,6 +45,8 @@ func (m *Read) Code(c *codec.Codec) {
 type ReadResult struct {
 	// Versions stops early if the values exceed the read size limit.
 	Versions []kv.Version
+	// ValidFrom is a timestamp above which no deletion of the keys was collected.
+	ValidFrom hlc.Timestamp
 	// ValidThrough is a timestamp up to which no other version can appear.
 	ValidThrough hlc.Timestamp
 }
@@ -52,6 +55,7 @@ func (*ReadResult) GetKind() Kind { return KindReadResult }
 
 func (m *ReadResult) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Versions, (*kv.Version).Code)
+	codec.Fixed(c, &m.ValidFrom)
 	codec.Fixed(c, &m.ValidThrough)
 }
 
@@ -152,3 +156,16 @@ type ClockResult struct {
 func (*ClockResult) GetKind() Kind { return KindClockResult }
 
 func (m *ClockResult) Code(c *codec.Codec) { codec.Fixed(c, &m.Timestamp) }
+
+// HistoryExpired answers a Read, Scan or Validate whose Timestamp is below the
+// Horizon of the leaseholder's garbage collection.
+type HistoryExpired struct {
+	Timestamp, Horizon hlc.Timestamp
+}
+
+func (*HistoryExpired) GetKind() Kind { return KindHistoryExpired }
+
+func (m *HistoryExpired) Code(c *codec.Codec) {
+	codec.Fixed(c, &m.Timestamp)
+	codec.Fixed(c, &m.Horizon)
+}

@@ -1,0 +1,73 @@
+package mvcc
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// backgroundBatchRows bounds how long background work holds the write buffer's
+	// mutex, which every event loop needs.
+	backgroundBatchRows  = 128
+	backgroundBatchBytes = 64 << 10
+	// pacingInterval is the work after which a paced task sleeps.
+	pacingInterval = 500 * time.Microsecond
+)
+
+// ErrSpansCleared reports that ClearSpans was called after an import or a
+// collection began, so that its keys may have changed their owner.
+var ErrSpansCleared = errors.New("spans were cleared meanwhile")
+
+// backgroundWriter commits rows off the event loops. It waits while the write
+// buffer is full, which leaves the room up to the stall limit to the loops.
+type backgroundWriter struct {
+	batch
+	store *Store
+	// clearCount is Store.clearCount when the work began.
+	clearCount uint64
+}
+
+func (s *Store) newBackgroundWriter() backgroundWriter {
+	return backgroundWriter{store: s, clearCount: s.clearCount.Load()}
+}
+
+func (w *backgroundWriter) commitIfFull() error {
+	if len(w.operations) < backgroundBatchRows && len(w.smallRows) < backgroundBatchBytes {
+		return nil
+	}
+	return w.commitOperations()
+}
+
+func (w *backgroundWriter) commitOperations() error {
+	if len(w.operations) == 0 {
+		return nil
+	}
+	defer w.resetOperations()
+	if buffer := w.store.buffers.Load().active; w.store.isBufferFull(buffer) {
+		w.store.waitUntilSealed(buffer)
+	}
+	return w.store.commitBatch(w.operations, func() error {
+		if w.store.clearCount.Load() != w.clearCount {
+			return ErrSpansCleared
+		}
+		return nil
+	})
+}
+
+// pacer limits a background task to a share of one core and of the disk. It works
+// in short intervals, so that a goroutine that needs its core does not wait.
+type pacer struct {
+	// sleepFactor is the time asleep per time at work.
+	sleepFactor time.Duration
+	resumedAt   time.Time
+}
+
+func (p *pacer) sleepIfDue() {
+	if p.resumedAt.IsZero() {
+		p.resumedAt = time.Now()
+	} else if worked := time.Since(p.resumedAt); worked >= pacingInterval {
+		// A long interval was a wait, for example for a flush.
+		time.Sleep(min(worked, 10*pacingInterval) * p.sleepFactor)
+		p.resumedAt = time.Now()
+	}
+}

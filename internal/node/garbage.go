@@ -1,0 +1,82 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+)
+
+// A round visits each key that changed in its period once, so a long period costs
+// less CPU and keeps more garbage (journal/garbage-collection.md).
+const (
+	minCollectionPeriod = 100 * time.Millisecond
+	maxCollectionPeriod = 15 * time.Minute
+)
+
+// collector runs the rounds of garbage collection. Each node collects its own
+// store, without a message or a log entry.
+type collector struct {
+	isRunning bool
+	// periodNumber is the period of cluster time in which the last round began.
+	periodNumber uint64
+}
+
+func getCollectionPeriod(settings *directory.Settings) time.Duration {
+	return min(max(min(settings.HistoryRetention, settings.OutcomeRetention)/2, minCollectionPeriod), maxCollectionPeriod)
+}
+
+// startCollectionIfDue takes the horizons from cluster time, which one wrong wall
+// clock cannot move. Every shard has seen them before anything is deleted.
+func (c *control) startCollectionIfDue() {
+	if c.collector.isRunning || !c.node.IsReady() {
+		return
+	}
+	now, settings := c.node.clock.Peek(), &c.context.Directory.Settings
+	previous := c.collector.periodNumber
+	c.collector.periodNumber = now.Microseconds() / uint64(getCollectionPeriod(settings).Microseconds())
+	if previous == 0 || previous >= c.collector.periodNumber {
+		return
+	}
+	var outcomeHorizon hlc.Timestamp
+	if now.Sub(0) > settings.OutcomeRetention {
+		outcomeHorizon = now.Add(-settings.OutcomeRetention)
+	}
+	c.collector.isRunning = true
+	collection := c.node.config.Store.StartCollection(c.context.Directory.GetHistoryHorizon(now), outcomeHorizon)
+	var owners []mvcc.CompleteSpans
+	pendingCount := len(c.node.shards)
+	for _, s := range c.node.shards {
+		s.post(func() {
+			listed := s.host.ListCompleteSpans()
+			c.post(func() {
+				owners = append(owners, listed...)
+				if pendingCount--; pendingCount == 0 {
+					// After the checkpoint, no replay starts before the states that were listed.
+					c.requestCheckpoint(func() { c.continueCollection(collection, owners) })
+				}
+			})
+		})
+	}
+}
+
+func (c *control) continueCollection(collection *mvcc.Collection, owners []mvcc.CompleteSpans) {
+	var isDone bool
+	c.runDiskTask(func() (err error) {
+		if owners != nil {
+			collection.SetSpans(owners)
+		}
+		isDone, err = collection.RunStep()
+		return err
+	}, func() {
+		if !isDone {
+			c.continueCollection(collection, nil)
+			return
+		}
+		c.collector.isRunning = false
+		c.context.Metrics.Count(metrics.CollectionFinished)
+		c.context.Metrics.Add(metrics.VersionCollected, uint64(collection.DeletedCount))
+	})
+}
