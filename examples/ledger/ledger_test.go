@@ -1,0 +1,266 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+)
+
+// hangTimeout only ends a test that would otherwise hang.
+const hangTimeout = 2 * time.Minute
+
+// fixture is a ledger in which alice has 100, and bob and shop have nothing.
+type fixture struct {
+	*Ledger
+	t       *testing.T
+	ctx     context.Context
+	cluster *servertest.Cluster
+}
+
+func startCluster(t *testing.T) *servertest.Cluster {
+	// A request then writes to several groups.
+	splitKeys := [][]byte{[]byte("balance/b"), []byte(entryPrefix), []byte(holdPrefix), []byte(requestPrefix)}
+	return servertest.StartCluster(t, servertest.Options{SplitKeys: splitKeys})
+}
+
+func startFixture(t *testing.T) *fixture {
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	t.Cleanup(cancel)
+	f := &fixture{t: t, ctx: ctx, cluster: startCluster(t)}
+	db, err := client.Connect(ctx, client.Config{Endpoints: f.cluster.Endpoints})
+	f.requireNoError(err)
+	t.Cleanup(func() { db.Close() })
+	f.Ledger = &Ledger{DB: db, AttemptTimeout: 10 * time.Second, Logger: slog.New(slog.DiscardHandler)}
+	for _, account := range []string{"alice", "bob", "shop"} {
+		f.requireNoError(f.OpenAccount(ctx, account))
+	}
+	f.requireCommit(f.Transfer(ctx, "deposit", ExternalAccount, "alice", 100))
+	return f
+}
+
+func (f *fixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) requireCommit(receipt Receipt, err error) Receipt {
+	f.t.Helper()
+	f.requireNoError(err)
+	return receipt
+}
+
+// expectError returns a check for the results of a request.
+func (f *fixture) expectError(expected error) func(Receipt, error) {
+	return func(_ Receipt, err error) {
+		f.t.Helper()
+		if !errors.Is(err, expected) {
+			f.t.Errorf("error=%v, expected %v", err, expected)
+		}
+	}
+}
+
+// requireBalances also requires that the statements and the audit agree with them.
+func (f *fixture) requireBalances(expected map[string]int64, expectedHeldAmount int64) {
+	f.t.Helper()
+	for account, expectedBalance := range expected {
+		if balance := f.checkStatement(account); balance != expectedBalance {
+			f.t.Errorf("account=%s has balance=%d, expected %d", account, balance, expectedBalance)
+		}
+	}
+	if audit, err := f.RunAudit(f.ctx); err != nil || audit.HeldAmount != expectedHeldAmount {
+		f.t.Errorf("audit=%+v error=%v, expected held_amount=%d", audit, err, expectedHeldAmount)
+	}
+}
+
+func (f *fixture) checkStatement(account string) (balance int64) {
+	f.t.Helper()
+	statement, err := f.GetStatement(f.ctx, account)
+	f.requireNoError(err)
+	for _, entry := range statement.Entries {
+		if balance = entry.Balance; balance < 0 {
+			f.t.Errorf("account=%s is negative after entry=%+v", account, entry)
+		}
+	}
+	if balance != statement.Balance {
+		f.t.Errorf("the entries of account=%s sum to %d, but its balance=%d", account, balance, statement.Balance)
+	}
+	return balance
+}
+
+func TestTransferMovesMoneyOncePerRequestID(t *testing.T) {
+	f := startFixture(t)
+	original := f.requireCommit(f.Transfer(f.ctx, "t1", "alice", "bob", 100))
+	// The original emptied the account.
+	if repeated := f.requireCommit(f.Transfer(f.ctx, "t1", "alice", "bob", 100)); repeated != (Receipt{original.CommitTimestamp, true}) {
+		t.Errorf("receipt=%+v, expected a duplicate of %+v", repeated, original)
+	}
+	f.expectError(ErrRequestIDReused)(f.Transfer(f.ctx, "t1", "alice", "shop", 100))
+	f.expectError(ErrInsufficientFunds)(f.Transfer(f.ctx, "t2", "alice", "bob", 1))
+	f.expectError(ErrUnknownAccount)(f.Transfer(f.ctx, "t2", "bob", "nobody", 1))
+	f.expectError(ErrInvalidRequest)(f.Transfer(f.ctx, "t2", "alice", "bob", -1))
+	f.expectError(ErrInvalidRequest)(f.Transfer(f.ctx, "t2", "bob", "bob", 1))
+	f.expectError(ErrInvalidRequest)(f.Transfer(f.ctx, "t2", "bob", "alice/t1", 1))
+	f.requireNoError(f.OpenAccount(f.ctx, "bob"))
+	f.requireBalances(map[string]int64{"alice": 0, "bob": 100}, 0)
+}
+
+// signalWriter reports each write on a channel that may be full.
+type signalWriter chan struct{}
+
+func (w signalWriter) Write(data []byte) (int, error) {
+	select {
+	case w <- struct{}{}:
+	default:
+	}
+	return len(data), nil
+}
+
+func TestTransferIsRetriedThroughTheLossOfAMajority(t *testing.T) {
+	f := startFixture(t)
+	failedAttempts := make(signalWriter, 1)
+	f.AttemptTimeout, f.Logger = time.Second, slog.New(slog.NewTextHandler(failedAttempts, nil))
+	f.requireNoError(errors.Join(f.cluster.StopNode(1), f.cluster.StopNode(2)))
+	results := make(chan error, 1)
+	go func() {
+		_, err := f.Transfer(f.ctx, "t1", "alice", "bob", 30)
+		results <- err
+	}()
+	<-failedAttempts
+	f.requireNoError(errors.Join(f.cluster.RestartNode(1), f.cluster.RestartNode(2)))
+	f.requireNoError(<-results)
+	f.requireBalances(map[string]int64{"alice": 70, "bob": 30}, 0)
+}
+
+func TestAmbiguousCommitIsRepeatedWithoutMovingMoneyTwice(t *testing.T) {
+	f := startFixture(t)
+	r := newRequest("t1")
+	operations := append([]client.Operation{client.PutIfAbsent(r.key, r.digest)}, append(makePosting("t1", "alice", -30), makePosting("t1", "bob", 30)...)...)
+	var lost client.CommitResult
+	receipt := f.requireCommit(f.commitOnce(f.ctx, r, func(ctx context.Context) (client.CommitResult, error) {
+		result, err := f.DB.CommitBatch(ctx, operations...)
+		if err == nil {
+			// The caller never learns of this commit.
+			lost = result
+			return client.CommitResult{}, &client.AmbiguousCommitError{ID: result.TransactionID}
+		}
+		return result, err
+	}))
+	if receipt != (Receipt{lost.CommitTimestamp, true}) {
+		t.Errorf("receipt=%+v, expected a duplicate of %+v", receipt, lost)
+	}
+	f.requireBalances(map[string]int64{"alice": 70, "bob": 30}, 0)
+}
+
+func TestHoldIsCapturedOrReleasedOnce(t *testing.T) {
+	f := startFixture(t)
+	f.requireCommit(f.PlaceHold(f.ctx, "h1", "alice", 60))
+	f.requireCommit(f.PlaceHold(f.ctx, "h2", "alice", 30))
+	f.expectError(ErrInsufficientFunds)(f.Transfer(f.ctx, "t1", "alice", "bob", 11))
+	f.expectError(ErrInvalidRequest)(f.CaptureHold(f.ctx, "c0", "h1", "shop", 61))
+	f.expectError(ErrUnknownAccount)(f.CaptureHold(f.ctx, "c0", "h1", "nobody", 1))
+	f.requireBalances(map[string]int64{"alice": 10}, 90)
+
+	var captures sync.WaitGroup
+	var capturedCount atomic.Int32
+	for index := range 4 {
+		captures.Go(func() {
+			receipt, err := f.CaptureHold(f.ctx, fmt.Sprint("c", index+1), "h1", "shop", 45)
+			if err == nil {
+				capturedCount.Add(1)
+			} else {
+				f.expectError(ErrUnknownHold)(receipt, err)
+			}
+		})
+	}
+	captures.Wait()
+	released := f.requireCommit(f.CaptureHold(f.ctx, "release", "h2", "shop", 0))
+	if repeated := f.requireCommit(f.CaptureHold(f.ctx, "release", "h2", "shop", 0)); capturedCount.Load() != 1 || repeated != (Receipt{released.CommitTimestamp, true}) {
+		t.Errorf("captured_count=%d receipt=%+v, expected one capture and a duplicate of %+v", capturedCount.Load(), repeated, released)
+	}
+	f.requireBalances(map[string]int64{"alice": 55, "shop": 45}, 0)
+}
+
+func TestLargestPayrollPaysEveryoneOrNobody(t *testing.T) {
+	f := startFixture(t)
+	amounts := map[string]int64{}
+	var openings []client.Operation
+	for index := range maxPayeeCount {
+		amounts[fmt.Sprint("employee-", index)] = 2
+		openings = append(openings, client.Put(fmt.Append(nil, balancePrefix, "employee-", index), []byte("0")))
+	}
+	_, err := f.DB.CommitBatch(f.ctx, openings...)
+	f.requireNoError(err)
+	f.expectError(ErrInsufficientFunds)(f.RunPayroll(f.ctx, "p1", "alice", amounts))
+	f.requireBalances(map[string]int64{"alice": 100, "employee-0": 0}, 0)
+
+	f.requireCommit(f.Transfer(f.ctx, "t1", ExternalAccount, "alice", 2*maxPayeeCount))
+	f.requireCommit(f.RunPayroll(f.ctx, "p1", "alice", amounts))
+	if !f.requireCommit(f.RunPayroll(f.ctx, "p1", "alice", amounts)).IsDuplicate {
+		t.Error("the second payroll is not a duplicate")
+	}
+	f.requireBalances(map[string]int64{"alice": 100, "employee-0": 2, "employee-3999": 2}, 0)
+}
+
+func TestStatementAndAuditAreConsistentDuringTransfers(t *testing.T) {
+	f := startFixture(t)
+	var committedCount atomic.Int64
+	var isStopped atomic.Bool
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer isStopped.Store(true)
+	for worker, accounts := range [][2]string{{"alice", "bob"}, {"bob", "shop"}, {"shop", "alice"}, {"bob", "alice"}} {
+		workers.Go(func() {
+			for serial := 0; !isStopped.Load(); serial++ {
+				receipt, err := f.Transfer(f.ctx, fmt.Sprint(worker, "-", serial), accounts[0], accounts[1], 17)
+				if err == nil {
+					committedCount.Add(1)
+				} else {
+					f.expectError(ErrInsufficientFunds)(receipt, err)
+				}
+			}
+		})
+	}
+	for auditCount := 0; (auditCount < 10 || committedCount.Load() < 200) && !t.Failed(); auditCount++ {
+		f.checkStatement("bob")
+		f.requireBalances(nil, 0)
+	}
+}
+
+func TestAuditFindsChangedBalancesAndCreatedMoney(t *testing.T) {
+	f := startFixture(t)
+	for _, corruption := range []struct {
+		operation client.Operation
+		expected  string
+	}{
+		{client.Add([]byte("balance/bob"), 5), `account="bob" differs from its entries by 5`},
+		{client.Put([]byte("entry/bob/forged"), []byte("5")), "sum to 5"},
+	} {
+		_, err := f.DB.CommitBatch(f.ctx, corruption.operation)
+		f.requireNoError(err)
+		if _, err := f.RunAudit(f.ctx); !errors.Is(err, ErrUnbalanced) || !strings.Contains(err.Error(), corruption.expected) {
+			t.Errorf("error=%v, expected %q", err, corruption.expected)
+		}
+	}
+}
+
+func TestSecondRunOfTheExampleMovesNoMoney(t *testing.T) {
+	config := client.Config{Endpoints: startCluster(t).Endpoints}
+	var first, second strings.Builder
+	if err := errors.Join(runExample(config, &first), runExample(config, &second)); err != nil {
+		t.Fatal(err)
+	}
+	if !strings.Contains(first.String(), "capture-1    +150   1850") || second.String() != strings.ReplaceAll(first.String(), "duplicate=false", "duplicate=true") {
+		t.Errorf("the first run printed\n%s\nand the second\n%s", &first, &second)
+	}
+}
