@@ -34,15 +34,19 @@ func (e *byteEncoding) Set(name string) error {
 	return errors.New("expected text, hex or base64")
 }
 
-// decodeBytes names the parameter in its error, but not text, which may be a value.
-func (e byteEncoding) decodeBytes(parameter, text string) (data []byte, err error) {
+func (e byteEncoding) decodeBytes(parameter, text string) ([]byte, error) {
+	return e.appendDecoded([]byte{}, parameter, []byte(text))
+}
+
+// appendDecoded names the parameter in its error, but not text, which may be a value.
+func (e byteEncoding) appendDecoded(buffer []byte, parameter string, text []byte) (data []byte, err error) {
 	switch e {
 	case encodingHex:
-		data, err = hex.DecodeString(text)
+		data, err = hex.AppendDecode(buffer, text)
 	case encodingBase64:
-		data, err = base64.StdEncoding.DecodeString(text)
+		data, err = base64.StdEncoding.AppendDecode(buffer, text)
 	default:
-		data = []byte(text)
+		return append(buffer, text...), nil
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is not valid for --encoding=%s: %w", parameter, e, err)
@@ -62,13 +66,20 @@ func (e byteEncoding) decodeKeys(arguments []string) (keys [][]byte, err error) 
 
 // encodeBytes is the inverse of decodeBytes.
 func (e byteEncoding) encodeBytes(data []byte) string {
+	if e == encodingText {
+		return string(data)
+	}
+	return string(e.appendEncoded(nil, data))
+}
+
+func (e byteEncoding) appendEncoded(buffer, data []byte) []byte {
 	switch e {
 	case encodingHex:
-		return hex.EncodeToString(data)
+		return hex.AppendEncode(buffer, data)
 	case encodingBase64:
-		return base64.StdEncoding.EncodeToString(data)
+		return base64.StdEncoding.AppendEncode(buffer, data)
 	default:
-		return string(data)
+		return append(buffer, data...)
 	}
 }
 

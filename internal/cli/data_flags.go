@@ -21,20 +21,37 @@ type dataFlags struct {
 }
 
 func addDataFlags(command *cobra.Command) *dataFlags {
+	f := addConnectionFlags(command, parakvv1.DefaultRequestTimeout)
+	f.addJSONFlag(command)
+	f.addEncodingFlag(command)
+	return f
+}
+
+func addConnectionFlags(command *cobra.Command, defaultTimeout time.Duration) *dataFlags {
 	f := &dataFlags{encoding: encodingText}
 	flags := command.Flags()
 	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "HOST:PORT addresses of any nodes, separated by commas")
 	flags.StringVar(&f.zone, "zone", "", "zone whose nodes are preferred")
-	flags.DurationVar(&f.timeout, "timeout", parakvv1.DefaultRequestTimeout, "limit for connecting and for each request, retries included")
-	flags.BoolVar(&f.json, "json", false, "print one JSON object per line")
-	flags.Var(&f.encoding, "encoding", "form of keys and values in input and output: text, hex or base64")
+	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "limit for connecting and for each request, retries included")
 	cobra.CheckErr(command.MarkFlagRequired("endpoints"))
 	return f
 }
 
+func (f *dataFlags) addJSONFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&f.json, "json", false, "print one JSON object per line")
+}
+
+func (f *dataFlags) addEncodingFlag(command *cobra.Command) {
+	command.Flags().Var(&f.encoding, "encoding", "form of keys and values in input and output: text, hex or base64")
+}
+
+func (f *dataFlags) buildClientConfig(command *cobra.Command) client.Config {
+	return client.Config{Endpoints: f.endpoints, Zone: f.zone, RequestTimeout: f.timeout, TLSDirectory: getTLSDirectory(command)}
+}
+
 // runWithClient connects, calls run and flushes what it printed.
 func (f *dataFlags) runWithClient(command *cobra.Command, run func(context.Context, *client.DB, *dataPrinter) error) error {
-	db, err := client.Connect(command.Context(), client.Config{Endpoints: f.endpoints, Zone: f.zone, RequestTimeout: f.timeout, TLSDirectory: getTLSDirectory(command)})
+	db, err := client.Connect(command.Context(), f.buildClientConfig(command))
 	if err != nil {
 		return err
 	}

@@ -70,7 +70,7 @@ func (p *dataPrinter) printRow(row client.Row, columns rowColumns) error {
 	switch {
 	case p.json:
 		if !utf8.ValidString(key) || !utf8.ValidString(value) {
-			return fmt.Errorf("key=%.80q or its value is not UTF-8, which JSON requires; use --encoding=hex or --encoding=base64", row.Key)
+			return newNotUTF8Error(row.Key)
 		}
 	case !row.Exists:
 	case columns == columnsKeyOnly:
@@ -81,4 +81,8 @@ func (p *dataPrinter) printRow(row client.Row, columns rowColumns) error {
 		text = quoteIfUnprintable(key) + "\t" + quoteIfUnprintable(value) + "\n"
 	}
 	return p.printRecord(record, text)
+}
+
+func newNotUTF8Error(key []byte) error {
+	return fmt.Errorf("key=%.80q or its value is not UTF-8, which JSON requires; use --encoding=hex or --encoding=base64", key)
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
+
+	"github.com/lemonfield-pay/parakv/internal/bulk"
 )
 
 // progressDisplay shows the current stage of a long command on a terminal, and
@@ -20,10 +22,30 @@ type progressDisplay struct {
 }
 
 func newProgressDisplay(output io.Writer) *progressDisplay {
-	if file, ok := output.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+	if isTerminal(output) {
 		return &progressDisplay{terminal: output}
 	}
 	return &progressDisplay{}
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// showBulkProgress also shows the rows and bytes so far.
+func (p *progressDisplay) showBulkProgress(progress bulk.Progress) {
+	// A bar that reaches its total stops drawing, and the last ranges may hold all the rows.
+	completed := progress.CompletedWork
+	if progress.TotalWork > 0 {
+		completed = min(completed, progress.TotalWork-1)
+	}
+	p.showProgress(progress.Stage, int(completed), int(progress.TotalWork))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.bar != nil {
+		p.bar.Describe(progress.Stage + ": " + formatTotals(progress.Totals))
+	}
 }
 
 // showProgress shows a spinner if total is 0.

@@ -19,16 +19,12 @@ func newScanCommand() *cobra.Command {
 	flags := addDataFlags(command)
 	selectReader := addReadTimestampFlag(command)
 	var options client.ScanOptions
-	prefix := command.Flags().String("prefix", "", "read the keys that start with this")
-	start := command.Flags().String("start", "", "first key, inclusive")
-	end := command.Flags().String("end", "", "last key, exclusive")
+	getSpan := addSpanFlags(command, flags)
 	keysOnly := command.Flags().Bool("keys-only", false, "print no values")
 	command.Flags().BoolVar(&options.Reverse, "reverse", false, "read in descending key order")
 	command.Flags().IntVar(&options.Limit, "limit", 0, "most rows to print; 0 is no limit")
-	command.MarkFlagsMutuallyExclusive("prefix", "start")
-	command.MarkFlagsMutuallyExclusive("prefix", "end")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		span, err := decodeSpan(flags.encoding, *prefix, *start, *end)
+		span, err := getSpan()
 		if err != nil {
 			return err
 		}
@@ -53,6 +49,16 @@ func newScanCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// addSpanFlags adds --prefix, --start and --end, and returns the function that decodes them.
+func addSpanFlags(command *cobra.Command, flags *dataFlags) func() (client.Span, error) {
+	prefix := command.Flags().String("prefix", "", "read the keys that start with this")
+	start := command.Flags().String("start", "", "first key, inclusive")
+	end := command.Flags().String("end", "", "last key, exclusive")
+	command.MarkFlagsMutuallyExclusive("prefix", "start")
+	command.MarkFlagsMutuallyExclusive("prefix", "end")
+	return func() (client.Span, error) { return decodeSpan(flags.encoding, *prefix, *start, *end) }
 }
 
 func decodeSpan(encoding byteEncoding, prefix, start, end string) (client.Span, error) {

@@ -45,7 +45,7 @@ func checkNoError(t testing.TB, err error) {
 
 // makeDiskDirectory returns an empty directory that a temporary cluster accepts.
 // The default temporary directory may be a tmpfs.
-func makeDiskDirectory(t *testing.T) string {
+func makeDiskDirectory(t testing.TB) string {
 	t.Helper()
 	directory, err := localcluster.CreateDiskDirectory("")
 	checkNoError(t, err)
@@ -53,7 +53,7 @@ func makeDiskDirectory(t *testing.T) string {
 	return directory
 }
 
-func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
+func newCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	t.Helper()
 	executable, err := os.Executable()
 	checkNoError(t, err)

@@ -1,0 +1,147 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/adminclient"
+)
+
+const (
+	// DefaultParallelism is the number of spans, files or input chunks in progress.
+	DefaultParallelism = 16
+	// nodeTimeout ends a call to a node that is paused or cut off.
+	nodeTimeout   = 4 * time.Second
+	retryInterval = 50 * time.Millisecond
+)
+
+// Config configures a Cluster.
+type Config struct {
+	// Client.RequestTimeout limits each request, retries included.
+	Client client.Config
+	Pool   *adminclient.Pool
+	// Parallelism zero is DefaultParallelism.
+	Parallelism int
+	// MaxBytesPerSecond limits the keys and values that are read or written. Zero is no limit.
+	MaxBytesPerSecond int
+	// OnProgress and OnWarning may be nil. They are called from many goroutines.
+	OnProgress func(Progress)
+	OnWarning  func(error)
+}
+
+// Cluster is the connections of one bulk job.
+type Cluster struct {
+	Config
+	// ID is the cluster's ID.
+	ID       uint64
+	DB       *client.DB
+	throttle *throttle
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// addresses has the node that answered last first.
+	addresses []string
+	ranges    *Ranges
+}
+
+// Connect returns a Cluster, which must be closed.
+func Connect(ctx context.Context, config Config) (*Cluster, error) {
+	config.Parallelism = cmp.Or(config.Parallelism, DefaultParallelism)
+	config.Client.RequestTimeout = cmp.Or(config.Client.RequestTimeout, parakvv1.DefaultRequestTimeout)
+	// gRPC decodes and encodes large messages outside the nodes' event loops.
+	config.Client.DisableDirectStream = true
+	db, err := client.Connect(ctx, config.Client)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{Config: config, DB: db, throttle: newThrottle(config.MaxBytesPerSecond)}
+	description, err := config.Pool.DescribeCluster(ctx, config.Client.Endpoints)
+	if err == nil {
+		c.ID = description.ClusterId
+		for _, node := range description.Nodes {
+			c.addresses = append(c.addresses, node.Address)
+		}
+		c.ranges, err = c.fetchRanges(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return c, nil
+}
+
+// Close closes the client, but not Config.Pool.
+func (c *Cluster) Close() error { return c.DB.Close() }
+
+func (c *Cluster) listAddresses() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.addresses)
+}
+
+// demoteAddress moves a node that did not answer behind the others.
+func (c *Cluster) demoteAddress(address string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addresses = append(slices.DeleteFunc(c.addresses, func(other string) bool { return other == address }), address)
+}
+
+// callAnyNode repeats an idempotent call on one node after another, until it
+// succeeds, fails permanently or reaches the request timeout.
+func (c *Cluster) callAnyNode(ctx context.Context, call func(context.Context, parakvv1.BulkClient) error) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Client.RequestTimeout)
+	defer cancel()
+	for {
+		address := c.listAddresses()[0]
+		err := c.callNode(ctx, address, call)
+		if code := status.Code(err); code != codes.Aborted && code != codes.Unavailable && code != codes.DeadlineExceeded {
+			return convertStatus(err)
+		}
+		c.demoteAddress(address)
+		if sleepFor(ctx, retryInterval) != nil {
+			return fmt.Errorf("%w: address=%s: %s", client.ErrUnavailable, address, status.Convert(err).Message())
+		}
+	}
+}
+
+func (c *Cluster) callNode(ctx context.Context, address string, call func(context.Context, parakvv1.BulkClient) error) error {
+	connection, err := c.Pool.GetConnection(address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	return call(ctx, parakvv1.NewBulkClient(connection))
+}
+
+func convertStatus(err error) error {
+	for _, detail := range status.Convert(err).Details() {
+		failure, isFailure := detail.(*parakvv1.Error)
+		switch {
+		case !isFailure:
+		case failure.Reason == parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED:
+			return fmt.Errorf("%w: %s", client.ErrHistoryExpired, failure.Message)
+		default:
+			return errors.New(failure.Message)
+		}
+	}
+	return err
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}

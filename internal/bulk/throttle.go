@@ -1,0 +1,100 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lemonfield-pay/parakv/client"
+)
+
+const (
+	// targetQueueDelay is the latency that a job may add to its own requests, and
+	// thereby to those of other clients. See journal/bulk-path.md.
+	targetQueueDelay = 25 * time.Millisecond
+	initialWindow    = 4
+	maxWindow        = 256
+	// rateBurstBytes is above the size of any batch or page.
+	rateBurstBytes = 4 << 20
+)
+
+// throttle limits the requests in flight to a window that follows their latency,
+// so that a job takes the cluster's spare capacity and yields to other load.
+type throttle struct {
+	// byteRate is nil without a limit.
+	byteRate *rate.Limiter
+
+	mutex         sync.Mutex
+	slotFreed     sync.Cond
+	window        float64
+	inFlightCount int
+	minLatency    time.Duration
+}
+
+func newThrottle(maxBytesPerSecond int) *throttle {
+	t := &throttle{window: initialWindow, minLatency: math.MaxInt64}
+	t.slotFreed.L = &t.mutex
+	if maxBytesPerSecond > 0 {
+		t.byteRate = rate.NewLimiter(rate.Limit(maxBytesPerSecond), rateBurstBytes)
+		t.byteRate.AllowN(time.Now(), rateBurstBytes)
+	}
+	return t
+}
+
+// waitForBytes charges byteCount to the rate limit.
+func (t *throttle) waitForBytes(ctx context.Context, byteCount int64) error {
+	if t.byteRate == nil {
+		return nil
+	}
+	return t.byteRate.WaitN(ctx, int(byteCount))
+}
+
+// acquireSlot takes no context, because the holders of the slots end with theirs.
+func (t *throttle) acquireSlot() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for t.inFlightCount >= int(t.window) {
+		t.slotFreed.Wait()
+	}
+	t.inFlightCount++
+}
+
+// releaseSlot moves the window by up to a quarter per round trip, toward the size
+// at which latency exceeds its minimum by targetQueueDelay.
+func (t *throttle) releaseSlot(latency time.Duration, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case errors.Is(err, client.ErrOverloaded):
+		t.window /= 2
+	case err == nil:
+		t.minLatency = min(t.minLatency, latency)
+		// A window that is not in use must not grow.
+		if step := max(1-float64(latency-t.minLatency)/float64(targetQueueDelay), -1) / 4; step < 0 || 2*t.inFlightCount > int(t.window) {
+			t.window += step
+		}
+	}
+	t.window = min(max(t.window, 1), maxWindow)
+	t.inFlightCount--
+	for range min(int(t.window)-t.inFlightCount, 2) {
+		t.slotFreed.Signal()
+	}
+}
+
+// sendRequest runs one call of the client within the window. The client repeats
+// it after conflicts and failovers, and sendRequest while the cluster is overloaded.
+func (c *Cluster) sendRequest(ctx context.Context, call func() error) error {
+	for deadline := time.Now().Add(c.Client.RequestTimeout); ; {
+		c.throttle.acquireSlot()
+		startedAt := time.Now()
+		err := call()
+		c.throttle.releaseSlot(time.Since(startedAt), err)
+		if !errors.Is(err, client.ErrOverloaded) || time.Now().After(deadline) || sleepFor(ctx, retryInterval) != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lemonfield-pay/parakv/client"
+)
+
+// A batch occupies an event loop on its coordinator and on each replica, so
+// batches are small.
+const (
+	targetBatchBytes = 256 << 10
+	maxBatchRowCount = 1024
+	// Batches with fewer rows than minBatchRowCount share a transaction across groups.
+	minBatchRowCount = 32
+	// comparedRowCount limits a batch of keys that may exist, each of which costs a table lookup.
+	comparedRowCount = 128
+)
+
+// Row is a key and value to write.
+type Row struct {
+	Key, Value []byte
+	// Line is the row's line in an input file, or zero.
+	Line int
+}
+
+// CountBytes returns the size of the key and the value.
+func (r *Row) CountBytes() int { return len(r.Key) + len(r.Value) }
+
+// ValueConflictError reports a key that has another value than its row.
+type ValueConflictError struct {
+	Row Row
+	// OtherLine is the line of the other value, or zero if the cluster has that.
+	OtherLine int
+}
+
+func (e *ValueConflictError) Error() string {
+	if e.OtherLine != 0 {
+		return fmt.Sprintf("key=%.80q has another value on line %d", e.Row.Key, e.OtherLine)
+	}
+	return fmt.Sprintf("key=%.80q already exists with another value", e.Row.Key)
+}
+
+// Writer creates keys. A key that already has its row's value is left as it is,
+// so writing the same rows again is harmless.
+type Writer struct {
+	Cluster *Cluster
+	// ReplaceThrough permits replacing the values that were committed at or below
+	// it. Any other value is a *ValueConflictError.
+	ReplaceThrough client.Timestamp
+	unchangedCount atomic.Int64
+}
+
+// CountUnchangedRows returns the number of rows whose key already had their value.
+func (w *Writer) CountUnchangedRows() int64 { return w.unchangedCount.Load() }
+
+// WriteRows commits rows in concurrent transactions, and reorders the slice. After
+// an error, any of the rows may have been written.
+func (w *Writer) WriteRows(ctx context.Context, rows []Row) error {
+	unique, err := sortUniqueRows(rows)
+	if err != nil {
+		return err
+	}
+	w.unchangedCount.Add(int64(len(rows) - len(unique)))
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, batch := range makeBatches(w.Cluster.GetRanges(ctx), unique) {
+		group.Go(func() error { return w.writeBatch(groupContext, batch) })
+	}
+	return group.Wait()
+}
+
+func sortUniqueRows(rows []Row) ([]Row, error) {
+	slices.SortFunc(rows, func(left, right Row) int {
+		if order := bytes.Compare(left.Key, right.Key); order != 0 {
+			return order
+		}
+		return cmp.Compare(left.Line, right.Line)
+	})
+	unique := rows[:0]
+	for _, row := range rows {
+		switch last := len(unique) - 1; {
+		case last < 0 || !bytes.Equal(unique[last].Key, row.Key):
+			unique = append(unique, row)
+		case !bytes.Equal(unique[last].Value, row.Value):
+			return nil, &ValueConflictError{Row: row, OtherLine: unique[last].Line}
+		}
+	}
+	return unique, nil
+}
+
+type batch struct {
+	rows      []*Row
+	byteCount int
+}
+
+// addRow reports whether the batch is full.
+func (b *batch) addRow(row *Row) bool {
+	b.rows, b.byteCount = append(b.rows, row), b.byteCount+row.CountBytes()
+	return len(b.rows) >= maxBatchRowCount || b.byteCount >= targetBatchBytes
+}
+
+// makeBatches divides sorted rows by group, because a transaction within one
+// group commits in a single log entry.
+func makeBatches(ranges *Ranges, rows []Row) (batches []batch) {
+	addRow := func(b *batch, row *Row) {
+		if b.addRow(row) {
+			batches, *b = append(batches, *b), batch{}
+		}
+	}
+	byGroup := map[uint32]*batch{}
+	var current *batch
+	var rangeEnd []byte
+	for index := range rows {
+		row := &rows[index]
+		if current == nil || (rangeEnd != nil && bytes.Compare(row.Key, rangeEnd) >= 0) {
+			rangeIndex := ranges.findIndex(row.Key)
+			group := ranges.starts[rangeIndex].GroupId
+			if byGroup[group] == nil {
+				byGroup[group] = &batch{}
+			}
+			current, rangeEnd = byGroup[group], ranges.getSpan(rangeIndex).End
+		}
+		addRow(current, row)
+	}
+	var mixed batch
+	for _, b := range byGroup {
+		if len(b.rows) >= minBatchRowCount || b.byteCount >= targetBatchBytes*minBatchRowCount/maxBatchRowCount {
+			batches = append(batches, *b)
+			continue
+		}
+		for _, row := range b.rows {
+			addRow(&mixed, row)
+		}
+	}
+	if len(mixed.rows) > 0 {
+		batches = append(batches, mixed)
+	}
+	return batches
+}
+
+func (w *Writer) writeBatch(ctx context.Context, b batch) error {
+	if err := w.Cluster.throttle.waitForBytes(ctx, int64(b.byteCount)); err != nil {
+		return err
+	}
+	operations := make([]client.Operation, len(b.rows))
+	for index, row := range b.rows {
+		operations[index] = client.PutIfAbsent(row.Key, row.Value)
+	}
+	if err := w.commitOperations(ctx, operations); !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrLimitExceeded) {
+		return err
+	}
+	return w.compareAndWriteParts(ctx, b.rows, comparedRowCount)
+}
+
+func (w *Writer) commitOperations(ctx context.Context, operations []client.Operation) error {
+	if len(operations) == 0 {
+		return nil
+	}
+	return w.Cluster.sendRequest(ctx, func() error {
+		_, err := w.Cluster.DB.CommitBatch(ctx, operations...)
+		return err
+	})
+}
+
+// compareAndWriteParts writes rows of which some exist, partRowCount at a time.
+func (w *Writer) compareAndWriteParts(ctx context.Context, rows []*Row, partRowCount int) error {
+	for part := range slices.Chunk(rows, partRowCount) {
+		err := w.compareAndWrite(ctx, part)
+		for errors.Is(err, client.ErrConditionFailed) {
+			err = w.compareAndWrite(ctx, part)
+		}
+		if errors.Is(err, client.ErrLimitExceeded) && len(part) > 1 {
+			// The existing values are too large for one request.
+			err = w.compareAndWriteParts(ctx, part, len(part)/2)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareAndWrite fails with client.ErrConditionFailed if a key changes meanwhile.
+func (w *Writer) compareAndWrite(ctx context.Context, rows []*Row) error {
+	keys := make([][]byte, len(rows))
+	for index, row := range rows {
+		keys[index] = row.Key
+	}
+	var stored []client.Row
+	if err := w.Cluster.sendRequest(ctx, func() (err error) {
+		stored, err = w.Cluster.DB.GetMany(ctx, keys...)
+		return err
+	}); err != nil {
+		return err
+	}
+	var operations []client.Operation
+	var unchangedCount int64
+	for index, row := range rows {
+		switch current := stored[index]; {
+		case !current.Exists:
+			operations = append(operations, client.PutIfAbsent(row.Key, row.Value))
+		case current.CommitTimestamp <= w.ReplaceThrough:
+			// An equal value is written too, so that a second row of the key is noticed.
+			operations = append(operations, client.CheckValue(row.Key, current.Value), client.Put(row.Key, row.Value))
+		case bytes.Equal(current.Value, row.Value):
+			unchangedCount++
+		default:
+			return &ValueConflictError{Row: *row}
+		}
+	}
+	err := w.commitOperations(ctx, operations)
+	if err == nil {
+		w.unchangedCount.Add(unchangedCount)
+	}
+	return err
+}

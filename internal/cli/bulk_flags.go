@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lemonfield-pay/parakv/internal/bulk"
+)
+
+const (
+	// defaultBulkTimeout lets a long job outlast the restart of a majority.
+	defaultBulkTimeout = time.Minute
+	maxParallelism     = 256
+	bytesPerMegabyte   = 1_000_000
+)
+
+// bulkFlags are the flags of backup, restore, import and export.
+type bulkFlags struct {
+	*dataFlags
+	parallelism           int
+	maxMegabytesPerSecond uint16
+}
+
+func addBulkFlags(command *cobra.Command) *bulkFlags {
+	f := &bulkFlags{dataFlags: addConnectionFlags(command, defaultBulkTimeout)}
+	flags := command.Flags()
+	flags.IntVar(&f.parallelism, "parallelism", bulk.DefaultParallelism, "spans, files or input chunks in progress; memory grows with it")
+	flags.Uint16Var(&f.maxMegabytesPerSecond, "max-rate", 0, "limit in `MB/s` of keys and values (default: the cluster's spare capacity)")
+	return f
+}
+
+// runWithCluster connects and calls run, which shows its progress on a terminal.
+func (f *bulkFlags) runWithCluster(command *cobra.Command, progress *progressDisplay, run func(context.Context, *bulk.Cluster) error) error {
+	if f.parallelism < 1 || f.parallelism > maxParallelism {
+		return fmt.Errorf("--parallelism=%d must be between 1 and %d", f.parallelism, maxParallelism)
+	}
+	pool, err := newAdminPool(command)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	defer progress.clearProgress()
+	cluster, err := bulk.Connect(command.Context(), bulk.Config{
+		Client: f.buildClientConfig(command), Pool: pool,
+		Parallelism: f.parallelism, MaxBytesPerSecond: int(f.maxMegabytesPerSecond) * bytesPerMegabyte,
+		OnProgress: progress.showBulkProgress,
+		OnWarning: func(warning error) {
+			progress.clearProgress()
+			command.PrintErrln("parakv: warning:", escapeUnprintable(warning.Error()))
+		},
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return run(command.Context(), cluster)
+}
+
+// printSummary prints the result of a bulk command.
+func printSummary(command *cobra.Command, flags *dataFlags, record any, format string, arguments ...any) error {
+	printer := newDataPrinter(command.OutOrStdout(), flags)
+	return cmp.Or(printer.printRecord(record, fmt.Sprintf(format+"\n", arguments...)), printer.output.Flush())
+}
+
+func formatTotals(totals bulk.Totals) string {
+	return fmt.Sprintf("%d rows (%.1f MB)", totals.RowCount, float64(totals.ByteCount)/bytesPerMegabyte)
+}

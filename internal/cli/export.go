@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/bulk"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export [FILE]",
+		Short: "Write one snapshot as JSON Lines",
+		Long: `Write lines such as {"key":"a","value":"1"}, in key order, to a new FILE or to
+standard output. FILE appears only once it is complete.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags := addBulkFlags(command)
+	flags.addEncodingFlag(command)
+	getSpan := addSpanFlags(command, flags.dataFlags)
+	timestamp := command.Flags().Uint64("at", 0, "read at this past `timestamp`, such as a commit_timestamp")
+	unordered := command.Flags().Bool("unordered", false, "write rows in any order, which is faster for large ranges")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		span, err := getSpan()
+		if err != nil {
+			return err
+		}
+		options := bulk.ExportOptions{Span: kv.Span(span), Unordered: *unordered, FormatRows: func(rows []client.Row) ([]byte, error) {
+			return formatRowLines(rows, flags.encoding)
+		}}
+		var totals bulk.Totals
+		export := func(output io.Writer) error {
+			options.Output = output
+			progress := newProgressDisplay(command.ErrOrStderr())
+			if isTerminal(output) {
+				progress = &progressDisplay{}
+			}
+			return flags.runWithCluster(command, progress, func(ctx context.Context, cluster *bulk.Cluster) error {
+				if command.Flags().Changed("at") {
+					options.Snapshot, err = cluster.DB.OpenSnapshotAt(client.Timestamp(*timestamp))
+				} else {
+					options.Snapshot, err = cluster.DB.OpenSnapshot(ctx, []client.Span{span})
+				}
+				if err == nil {
+					totals, err = cluster.Export(ctx, options)
+				}
+				return err
+			})
+		}
+		if len(arguments) == 0 || arguments[0] == standardInputPath {
+			return export(command.OutOrStdout())
+		}
+		if err := createWholeFile(arguments[0], export); err != nil {
+			return err
+		}
+		return printSummary(command, flags.dataFlags, nil, "Exported %s at snapshot_timestamp=%d.", formatTotals(totals), options.Snapshot.GetTimestamp())
+	}
+	return command
+}
+
+// createWholeFile gives a temporary file its name once it is durable, because JSON
+// Lines that end early look complete.
+func createWholeFile(path string, write func(io.Writer) error) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("FILE=%q already exists", path)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return os.Rename(file.Name(), path)
+}
