@@ -29,6 +29,7 @@ func newClusterCommand() *cobra.Command {
 	stop.Annotations = map[string]string{selectsAllByDefault: ""}
 	command.AddCommand(
 		newClusterStartCommand(),
+		newClusterAddCommand(),
 		stop,
 		newClusterStatusCommand(),
 		newNodeActionCommand("kill", "End the selected nodes with SIGKILL", (*localcluster.Cluster).Kill),
@@ -104,7 +105,7 @@ func restartNodes(cluster *localcluster.Cluster, ctx context.Context, nodes []lo
 	}
 	statuses, err := cluster.GetStatus(ctx)
 	if err != nil || slices.ContainsFunc(statuses, func(status localcluster.NodeStatus) bool {
-		return status.State != localcluster.StateRunning || len(status.Faults.BlockedNodes) > 0
+		return (status.State != localcluster.StateRunning && status.State != localcluster.StateDecommissioned) || len(status.Faults.BlockedNodes) > 0
 	}) {
 		return err
 	}

@@ -29,7 +29,7 @@ func printStartedCluster(command *cobra.Command, cluster *localcluster.Cluster, 
 	if err != nil {
 		return err
 	}
-	nodes := cluster.ListNodes()
+	nodes := cluster.ListMembers()
 	if asJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(startedCluster{
 			Directory: cluster.GetDirectory(), NodeCount: len(nodes), RangeCount: description.RangeCount,

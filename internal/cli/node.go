@@ -9,10 +9,10 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "node", Short: "Run one node of a cluster", Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+	command := &cobra.Command{Use: "node", Short: "Run, drain or decommission one node of a cluster", Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
 		return command.Help()
 	}}
-	command.AddCommand(newNodeStartCommand())
+	command.AddCommand(newNodeStartCommand(), newNodeDrainCommand(), newNodeDecommissionCommand(), newNodeActivateCommand())
 	return command
 }
 

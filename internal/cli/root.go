@@ -87,6 +87,7 @@ func newRootCommand() *cobra.Command {
 		newInspectCommand(),
 		newVersionCommand(),
 		newNodeCommand(),
+		newPlacementCommand(),
 		newInitCommand(),
 		newCertCommand(),
 		newClusterCommand(),

@@ -95,13 +95,14 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) error {
 	}
 	var launched []Node
 	err := c.updateState(func(state *clusterState) error {
-		options.BasePort = cmp.Or(options.BasePort, state.Options.BasePort)
+		options.BasePort, options.AddedPorts = cmp.Or(options.BasePort, state.Options.BasePort), state.Options.AddedPorts
 		if err := options.checkFixedOptions(state.Options); err != nil {
 			return err
 		}
 		c.nodes = options.listNodes(c.directory)
 		var stopped []Node
-		for _, node := range c.nodes {
+		members := listMembers(c.nodes)
+		for _, node := range members {
 			if pid, err := findProcess(node); err != nil {
 				return err
 			} else if pid == 0 {
@@ -109,7 +110,7 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) error {
 			}
 		}
 		arguments, runningArguments := options.listSharedArguments(), state.Options.listSharedArguments()
-		if len(stopped) < len(c.nodes) && !slices.Equal(arguments, runningArguments) {
+		if len(stopped) < len(members) && !slices.Equal(arguments, runningArguments) {
 			return fmt.Errorf("node flags %q differ from %q of the running nodes: stop the cluster first", arguments, runningArguments)
 		}
 		if err := c.loadCertificates(options); err != nil {

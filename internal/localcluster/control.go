@@ -37,6 +37,9 @@ func (c *Cluster) Kill(ctx context.Context, nodes []Node) error {
 // once they answer Admin calls. Their injected faults are then applied again.
 func (c *Cluster) Restart(ctx context.Context, nodes []Node) error {
 	return c.updateState(func(state *clusterState) error {
+		if members := listMembers(nodes); len(members) > 0 {
+			nodes = members // A decommissioned node alone is launched, so that it says why it exits.
+		}
 		if err := killNodes(ctx, state, nodes); err != nil {
 			return err
 		}

@@ -35,12 +35,17 @@ type Node struct {
 func (o Options) listNodes(clusterDirectory string) []Node {
 	nodes := make([]Node, o.NodeCount)
 	for index := range nodes {
-		nodeDirectory := filepath.Join(clusterDirectory, fmt.Sprintf("node-%d", index+1))
+		nodeDirectory := getNodeDirectory(clusterDirectory, index+1)
+		port, httpPort := o.BasePort+index, o.BasePort+o.countFounders()+index
+		if index >= o.countFounders() {
+			port = o.AddedPorts[index-o.countFounders()]
+			httpPort = port + 1
+		}
 		nodes[index] = Node{
 			Number:          index + 1,
 			Zone:            zoneNames[index%len(zoneNames)],
-			Address:         formatLoopbackAddress(o.BasePort + index),
-			HTTPAddress:     formatLoopbackAddress(o.BasePort + o.NodeCount + index),
+			Address:         formatLoopbackAddress(port),
+			HTTPAddress:     formatLoopbackAddress(httpPort),
 			DataDirectory:   filepath.Join(nodeDirectory, "data"),
 			LogPath:         filepath.Join(nodeDirectory, "node.log"),
 			processLockPath: filepath.Join(nodeDirectory, "process.lock"),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -26,6 +27,9 @@ type Options struct {
 	GroupCount int `json:"group_count"`
 	// BasePort is the first of two consecutive ports per node. Zero selects free ports.
 	BasePort int `json:"base_port"`
+	// AddedPorts has the first of the two ports of each node that AddNodes added.
+	// NodeCount includes those nodes.
+	AddedPorts []int `json:"added_ports,omitempty"`
 	// ZoneDelay is one-way, on every link between zones.
 	ZoneDelay  time.Duration `json:"zone_delay_nanoseconds"`
 	ZoneJitter time.Duration `json:"zone_jitter_nanoseconds"`
@@ -47,7 +51,9 @@ func GetDefaultOptions() Options {
 	return Options{NodeCount: 9, RangeCount: 20_000, ZoneDelay: time.Millisecond}
 }
 
-func (o Options) countPorts() int { return 2 * o.NodeCount }
+func (o Options) countFounders() int { return o.NodeCount - len(o.AddedPorts) }
+
+func (o Options) countPorts() int { return 2 * o.countFounders() }
 
 func (o Options) getPorts() portRange {
 	return portRange{First: o.BasePort, Last: o.BasePort + o.countPorts() - 1}
@@ -56,7 +62,7 @@ func (o Options) getPorts() portRange {
 func (o Options) validate() error {
 	maxBasePort := math.MaxUint16 - o.countPorts() + 1
 	switch {
-	case o.NodeCount < len(zoneNames) || o.NodeCount > maxNodeCount:
+	case o.countFounders() < len(zoneNames) || o.NodeCount > maxNodeCount:
 		return fmt.Errorf("nodes=%d must be between %d and %d", o.NodeCount, len(zoneNames), maxNodeCount)
 	case o.RangeCount < 1 || o.RangeCount > directory.MaxRangeCount:
 		return fmt.Errorf("ranges=%d must be between 1 and %d", o.RangeCount, directory.MaxRangeCount)
@@ -118,7 +124,13 @@ func (o Options) listSharedArguments() []string {
 // listNodeArguments returns the command line of a node, without the executable.
 func (o Options) listNodeArguments(node Node) []string {
 	// One address per zone lets a wiped node rejoin while any zone is down.
-	joinAddresses := ListAddresses(o.listNodes("")[:len(zoneNames)])
+	members := listMembers(o.listNodes(filepath.Dir(filepath.Dir(node.DataDirectory))))
+	var joinAddresses []string
+	for _, zone := range zoneNames {
+		if index := slices.IndexFunc(members, func(member Node) bool { return member.Zone == zone }); index >= 0 {
+			joinAddresses = append(joinAddresses, members[index].Address)
+		}
+	}
 	return append([]string{
 		"node", "start",
 		"--tls-directory=" + node.tlsDirectory,

@@ -13,8 +13,9 @@ type ProcessState string
 
 // The states of a node's process.
 const (
-	StateStopped ProcessState = "stopped"
-	StatePaused  ProcessState = "paused"
+	StateStopped        ProcessState = "stopped"
+	StateDecommissioned ProcessState = "decommissioned"
+	StatePaused         ProcessState = "paused"
 	// StateUnresponsive is a process that was not paused and does not answer.
 	StateUnresponsive ProcessState = "unresponsive"
 	StateRunning      ProcessState = "running"
@@ -42,6 +43,8 @@ func (c *Cluster) GetStatus(ctx context.Context) ([]NodeStatus, error) {
 			}
 			statuses[index] = NodeStatus{Node: node, State: StateUnresponsive, PID: pid, Faults: state.getNode(node).Faults}
 			switch {
+			case pid == 0 && node.isDecommissioned():
+				statuses[index].State = StateDecommissioned
 			case pid == 0:
 				statuses[index].State = StateStopped
 			case state.getNode(node).Paused:
@@ -66,7 +69,7 @@ func (c *Cluster) GetStatus(ctx context.Context) ([]NodeStatus, error) {
 
 // CheckRunning returns an error with the end of the log of the first node that
 // has no process.
-func (c *Cluster) CheckRunning() error { return checkProcesses(c.nodes) }
+func (c *Cluster) CheckRunning() error { return checkProcesses(listMembers(c.nodes)) }
 
 // CheckNodesRunning is CheckRunning for some of the nodes.
 func (c *Cluster) CheckNodesRunning(nodes []Node) error { return checkProcesses(nodes) }

@@ -67,18 +67,19 @@ func (c *Cluster) waitUntilResponsive(ctx context.Context, nodes []Node) error {
 // leaseholder. It initializes a cluster without data, and fails as soon as a
 // node has no process.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	if err := c.waitUntilResponsive(ctx, c.nodes); err != nil {
+	members := listMembers(c.nodes)
+	if err := c.waitUntilResponsive(ctx, members); err != nil {
 		return err
 	}
 	if err := c.updateState(func(state *clusterState) error { return c.initializeCluster(ctx, state) }); err != nil {
 		return err
 	}
 	return waitUntil(ctx, readyTimeout, func(ctx context.Context) error {
-		leasedRangeCount, err := c.countLeasedRanges(ctx, c.nodes)
+		leasedRangeCount, err := c.countLeasedRanges(ctx, members)
 		if err != nil {
 			return err
 		}
-		if err := c.admin.CheckHealth(ctx, ListAddresses(c.nodes)); err != nil {
+		if err := c.admin.CheckHealth(ctx, ListAddresses(members)); err != nil {
 			return pendingError{err}
 		}
 		description, err := c.Describe(ctx)

@@ -82,6 +82,9 @@ func (n *Node) admit(request *parakvv1.Request, activeCount, activeBytes int64) 
 	if restoreID := n.GetDirectory().Maintenance.RestoreID; restoreID != request.RestoreId {
 		return newRestoreError(restoreID, request.RestoreId)
 	}
+	if failure := n.refuseIfDraining(request); failure != nil {
+		return failure
+	}
 	limit := n.admission.limit.Load()
 	if request.GetGetOutcome() != nil {
 		limit = 2 * n.admission.maxLimit

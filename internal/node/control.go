@@ -27,6 +27,7 @@ type control struct {
 	collector    collector
 	statistics   statisticsCollector
 	membership
+	balancer
 }
 
 type syncWaiter struct {
@@ -76,6 +77,10 @@ func (c *control) handle(envelope *wire.Envelope) {
 	case *wire.HeartbeatReply:
 		c.node.liveness.HandleReply(envelope.From, body)
 		c.observeDirectoryVersion(envelope.From, body.DirectoryVersion)
+	case *wire.SurveyRequest:
+		c.answerSurvey(envelope.From, body)
+	case *wire.NodeReport:
+		c.handleReport(envelope.From, body)
 	case *wire.DirectoryRequest:
 		c.send(envelope.From, wire.Envelope{Body: &wire.DirectoryOffer{Directory: codec.Append(nil, c.context.Directory)}})
 	case *wire.DirectoryOffer:
@@ -91,6 +96,8 @@ func (c *control) tick() {
 		c.startCheckpointIfDue()
 		c.startCollectionIfDue()
 		c.startRepairIfDue()
+		c.finishSurveys()
+		c.startPlanIfDue()
 	}
 }
 

@@ -59,7 +59,7 @@ func (c *control) adoptDirectory(encoded []byte) {
 		s.post()
 	}
 	if next.FindNode(c.node.id).Retired {
-		c.node.reportDataLoss(newRetiredError(c.node.id))
+		c.node.reportDataLoss(newRetiredError(next.FindNode(c.node.id)))
 	}
 }
 
@@ -99,17 +99,26 @@ func (n *Node) RegisterNode(storeID uint64, address, zone string, done func(kv.N
 // startRepairIfDue reassigns the replicas of lost nodes, if this node holds the
 // system group's lease. Each group's leader then carries out the change.
 func (c *control) startRepairIfDue() {
-	if c.context.Now < c.nextRepairAt || c.context.Directory.Groups[kv.SystemGroupID].FindReplica(c.node.id) == 0 {
+	if c.context.Now < c.nextRepairAt {
 		return
 	}
 	c.nextRepairAt = c.context.Now + repairInterval
+	if c.context.Directory.Groups[kv.SystemGroupID].FindReplica(c.node.id) == 0 {
+		c.observedSince, c.planner = nil, nil
+		return
+	}
 	s := c.node.getShard(kv.SystemGroupID)
 	s.post(func() {
 		isServing := s.host.IsServing(kv.SystemGroupID)
 		c.post(func() {
 			if !isServing {
-				c.observedSince = nil
-			} else if next := placement.ReplaceLostReplicas(c.context.Directory, c.getHealth); next != nil {
+				c.observedSince, c.planner = nil, nil
+				return
+			}
+			if c.planner == nil {
+				c.planner = &placement.Planner{IsLimitedToEvacuation: true}
+			}
+			if next := placement.ReplaceLostReplicas(c.context.Directory, c.getHealth); next != nil {
 				c.context.Logger.Warn("replacing the replicas of lost nodes", "directory_version", next.Version)
 				c.updateDirectory(next, c.context.Now+repairInterval, func(bool) {})
 			}
@@ -125,13 +134,17 @@ func (c *control) getHealth(node *directory.Node) placement.Health {
 	if c.observedSince[node.ID] == 0 {
 		c.observedSince[node.ID] = now
 	}
+	repairDelay := max(c.context.Directory.Settings.RepairDelay, liveWithin)
+	if node.State == directory.NodeDecommissioning {
+		repairDelay = liveWithin
+	}
 	heardAt := c.node.liveness.GetLastHeard(node.ID)
 	switch {
 	case node.Retired:
 		return placement.HealthLost
 	case node.ID == c.node.id || (heardAt != 0 && now-heardAt < liveWithin):
 		return placement.HealthLive
-	case now-max(heardAt, c.observedSince[node.ID]) > max(c.context.Directory.Settings.RepairDelay, liveWithin):
+	case now-max(heardAt, c.observedSince[node.ID]) > repairDelay:
 		return placement.HealthLost
 	default:
 		return placement.HealthUnknown

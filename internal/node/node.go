@@ -71,7 +71,7 @@ type Config struct {
 	// MaxActiveRequests is the highest admission limit, in unanswered requests.
 	MaxActiveRequests int
 	// OnDataLoss is called once if a peer proves that the disk was rolled back, or
-	// if the node is retired. The node is silent from then on.
+	// if the node is retired or decommissioned. The node is silent from then on.
 	OnDataLoss func(cause error)
 }
 
@@ -125,7 +125,7 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	if cached.FindNode(stored.id).Retired {
-		return nil, newRetiredError(stored.id)
+		return nil, newRetiredError(cached.FindNode(stored.id))
 	}
 	stored.incarnation++
 	n := &Node{config: config, environment: config.Environment, id: stored.id}
@@ -314,11 +314,16 @@ func (n *Node) ReportConnectionLost(peer kv.NodeID) {
 // reportDataLoss silences the node before it can vote or answer again.
 func (n *Node) reportDataLoss(cause error) {
 	if !n.isSilenced.Swap(true) {
-		n.config.Metrics.Count(metrics.RollbackDetected)
+		if !errors.Is(cause, ErrDecommissioned) {
+			n.config.Metrics.Count(metrics.RollbackDetected)
+		}
 		n.config.OnDataLoss(cause)
 	}
 }
 
-func newRetiredError(id kv.NodeID) error {
-	return fmt.Errorf("%w: node %d is retired, because another node joined at its address", ErrDataLoss, id)
+func newRetiredError(node *directory.Node) error {
+	if node.State == directory.NodeDecommissioned {
+		return fmt.Errorf("node %d: %w", node.ID, ErrDecommissioned)
+	}
+	return fmt.Errorf("%w: node %d is retired, because another node joined at its address", ErrDataLoss, node.ID)
 }

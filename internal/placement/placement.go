@@ -1,5 +1,6 @@
-// Package placement decides changes to the directory: it admits nodes and
-// replaces the replicas of nodes that are lost. Its functions are pure.
+// Package placement decides changes to the directory: it admits, drains and
+// decommissions nodes, replaces lost replicas, splits ranges, and evens out leases,
+// bytes and load. It does no I/O and reads no clock. A Planner belongs to one goroutine at a time.
 package placement
 
 import (
@@ -55,16 +56,17 @@ func AdmitNode(current *directory.Directory, storeID uint64, address, zone strin
 // on the live node of its zone that has the fewest, or nil if nothing changes.
 // A group without a live majority is left alone, since it cannot add a replica.
 func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory.Node) Health) *directory.Directory {
-	health, replicaCounts := make([]Health, len(current.Nodes)+1), make([]int, len(current.Nodes)+1)
+	health := make([]Health, len(current.Nodes)+1)
 	for index := range current.Nodes {
 		health[index+1] = getHealth(&current.Nodes[index])
 	}
 	if !slices.Contains(health, HealthLost) {
 		return nil
 	}
-	for _, group := range current.Groups {
-		for _, replica := range group.Replicas {
-			replicaCounts[replica.Node()]++
+	replicaCounts := countReplicas(current)
+	for _, node := range current.Nodes {
+		if node.State != directory.NodeActive {
+			replicaCounts[node.ID] += len(current.Groups) // It is the last resort.
 		}
 	}
 	var next *directory.Directory
@@ -100,4 +102,14 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 		replicaCounts[target]++
 	}
 	return next
+}
+
+func countReplicas(d *directory.Directory) map[kv.NodeID]int {
+	counts := map[kv.NodeID]int{}
+	for _, group := range d.Groups {
+		for _, replica := range group.Replicas {
+			counts[replica.Node()]++
+		}
+	}
+	return counts
 }

@@ -161,10 +161,15 @@ func (r *Replica) isHealthy(f *follower) bool {
 	return f != nil && f.isCurrent && r.isSupportedBy(f, r.context.Now, 0) && !r.context.Liveness.IsSuspected(f.id.Node())
 }
 
+// isReadyToLead also requires the follower to know the membership, without which it does not campaign.
+func (r *Replica) isReadyToLead(f *follower) bool {
+	return r.isHealthy(f) && f.commitIndex >= r.leadership.membershipIndex
+}
+
 func (r *Replica) isUnderReplicated() bool {
 	healthyCount := 1
 	for _, id := range r.membership.Voters {
-		if f := r.findFollower(id); r.isHealthy(f) && f.commitIndex >= r.leadership.membershipIndex {
+		if r.isReadyToLead(r.findFollower(id)) {
 			healthyCount++
 		}
 	}
@@ -281,8 +286,7 @@ func (r *Replica) transferLease(target kv.NodeID) error {
 	if index < 0 {
 		return fmt.Errorf("node %d has no voter of group %d", target, r.group)
 	}
-	// A replica does not campaign until it has applied every membership change.
-	if f := r.findFollower(r.membership.Voters[index]); !r.isHealthy(f) || f.commitIndex < r.leadership.membershipIndex || r.leadership.proposedVoters != nil {
+	if !r.isReadyToLead(r.findFollower(r.membership.Voters[index])) || r.leadership.proposedVoters != nil {
 		return fmt.Errorf("the replica of group %d on node %d is unreachable or behind, or the membership is changing", r.group, target)
 	}
 	r.leaseholder.Flush()

@@ -216,6 +216,7 @@ func (r *Replica) Propose(data []byte, answers []wire.Answer) {
 		r.leadership.undelegated = append(r.leadership.undelegated, entryAnswers{index: r.leadership.lastIndex, answers: answers})
 	}
 	r.ScheduleFlush()
+	r.activate() // A probe sends the commit index if no entry follows.
 }
 
 func (r *Replica) flush() {

@@ -21,6 +21,13 @@ const (
 	snapshotTimeout = 5 * time.Second
 )
 
+const (
+	// pacedChunkBytes keeps a chunk from delaying the commits that share its connection.
+	pacedChunkBytes = 128 << 10
+	// pacingBurst covers the time between two ticks.
+	pacingBurst = 20 * time.Millisecond
+)
+
 // snapshotSender streams a group to a follower whose entries were dropped. Stored
 // rows never change, so it sends only those that the follower may lack, and then
 // the group's image.
@@ -34,6 +41,8 @@ type snapshotSender struct {
 	chunk                  *wire.SnapshotChunk
 	firstSentAt, sentAt    time.Duration
 	isReading, isCancelled bool
+	// isThrottled is set while the next chunk waits for the rate limit.
+	isThrottled bool
 }
 
 type snapshotScheduler struct {
@@ -41,6 +50,8 @@ type snapshotScheduler struct {
 	// flushWaiters wait for the next flush of the store, after an installation.
 	flushWaiters []func()
 	isFlushing   bool
+	// pacedUntil is when the rate limit has paid for the chunks sent so far.
+	pacedUntil time.Duration
 }
 
 func (r *Replica) isSendingSnapshot() bool {
@@ -88,6 +99,8 @@ func (h *Host) tickSnapshots() {
 		case s.isReading:
 			return false
 		case s.isCancelled:
+		case s.isThrottled:
+			s.sendNextChunk()
 		case now-s.firstSentAt >= snapshotTimeout || h.context.Liveness.IsSuspected(s.follower.id.Node()):
 			s.finish(raft.SnapshotFailure)
 		case now-s.sentAt >= chunkResendInterval:
@@ -130,7 +143,7 @@ func (r *Replica) handleSnapshotAck(ack *wire.SnapshotAck) {
 	}
 	for _, f := range r.leadership.followers {
 		s := f.snapshot
-		if s == nil || s.chunk == nil || s.isReading || s.chunk.StreamID != ack.StreamID || s.chunk.Index != ack.Index {
+		if s == nil || s.chunk == nil || s.isReading || s.isThrottled || s.chunk.StreamID != ack.StreamID || s.chunk.Index != ack.Index {
 			continue
 		}
 		switch s.chunk.Type {
@@ -150,7 +163,10 @@ func (r *Replica) handleSnapshotAck(ack *wire.SnapshotAck) {
 }
 
 func (s *snapshotSender) sendNextChunk() {
-	chunkBytes := s.replica.host.config.SnapshotChunkBytes
+	chunkBytes := s.reserveChunk()
+	if s.isThrottled = chunkBytes == 0; s.isThrottled {
+		return
+	}
 	if s.exporter == nil {
 		data := s.encodedImage[:min(chunkBytes, len(s.encodedImage))]
 		if s.encodedImage = s.encodedImage[len(data):]; len(s.encodedImage) > 0 {
@@ -179,4 +195,20 @@ func (s *snapshotSender) sendNextChunk() {
 			s.sendChunk(wire.ChunkRows, data)
 		}
 	})
+}
+
+// reserveChunk returns the size of the next chunk, or zero if it must wait. Only
+// a copy for a group with three healthy voters is limited; a repair is urgent.
+func (s *snapshotSender) reserveChunk() int {
+	r := s.replica
+	chunkBytes, pacedUntil := r.host.config.SnapshotChunkBytes, &r.host.snapshots.pacedUntil
+	if r.isUnderReplicated() {
+		return chunkBytes
+	}
+	if *pacedUntil > r.context.Now+pacingBurst {
+		return 0
+	}
+	chunkBytes = min(chunkBytes, pacedChunkBytes)
+	*pacedUntil = max(*pacedUntil, r.context.Now) + time.Duration(chunkBytes)*time.Second/time.Duration(r.context.Directory.Settings.CopyBytesPerSecond)
+	return chunkBytes
 }

@@ -90,7 +90,7 @@ func openDriver(ctx context.Context, config Config, store *mvcc.Store, metricSet
 			Seed:        rand.Uint64(),
 			Logger:      config.Logger,
 			Metrics:     metricSet,
-			OnDataLoss:  func(cause error) { d.cancel(fmt.Errorf("%w: %w", node.ErrDataLoss, cause)) },
+			OnDataLoss:  d.cancel,
 		})
 		return err
 	})

@@ -90,6 +90,9 @@ func (s *Server) acquireResources() error {
 	if s.directoryLock, err = s.dataDirectory.acquireLock(); err != nil {
 		return err
 	}
+	if err := s.dataDirectory.checkNotDecommissioned(); err != nil {
+		return err
+	}
 	if s.listener, err = net.ListenTCP("tcp", address); err != nil {
 		return fmt.Errorf("--listen=%q: %w", s.config.ListenAddress, err)
 	}
@@ -200,6 +203,7 @@ func (s *Server) newGRPCServer() *grpc.Server {
 	parakvv1.RegisterMembershipServer(grpcServer, &membershipService{server: s})
 	parakvv1.RegisterBulkServer(grpcServer, &bulkService{server: s})
 	parakvv1.RegisterMonitoringServer(grpcServer, &monitoringService{server: s})
+	parakvv1.RegisterPlacementServer(grpcServer, &placementService{server: s})
 	healthv1.RegisterHealthServer(grpcServer, s.health)
 	reflection.Register(grpcServer)
 	return grpcServer

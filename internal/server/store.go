@@ -31,6 +31,9 @@ func (s *Server) runStores(ctx context.Context) error {
 		if errors.Is(err, context.Canceled) {
 			return nil
 		}
+		if errors.Is(err, node.ErrDecommissioned) {
+			return s.finishDecommission()
+		}
 		if !errors.Is(err, node.ErrDataLoss) && !errors.Is(err, mvcc.ErrCorrupt) {
 			return err
 		}
@@ -170,6 +173,7 @@ func (s *Server) reportReadiness(d *driver) {
 	}
 	s.setHealth(healthv1.HealthCheckResponse_SERVING)
 	s.config.Logger.Info("serving")
+	s.reportDraining(d)
 }
 
 func (s *Server) maintainPeerCache(d *driver) {

@@ -45,7 +45,7 @@ func (w *workload) startClient(body func(*client)) {
 
 func (c *client) drawHost() *Host {
 	for {
-		if host := drawElement(c.random, c.cluster.Hosts...); !host.destroyed && !slices.Contains(c.excludedHosts, host) {
+		if host := drawElement(c.random, c.cluster.Hosts...); !host.destroyed && !host.joining && !slices.Contains(c.excludedHosts, host) {
 			return host
 		}
 	}

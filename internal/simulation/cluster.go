@@ -53,6 +53,8 @@ type Cluster struct {
 	random  random
 	tracer  tracer
 	metrics *metrics.Set
+	// decommissionedAt is when a node last exited, which ends its clients' contact.
+	decommissionedAt time.Duration
 }
 
 // NewCluster bootstraps and starts the nodes. No virtual time has passed when it

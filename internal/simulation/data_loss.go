@@ -41,6 +41,9 @@ func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Durat
 	}
 	start := func(*injector) func() {
 		for index, host := range victims {
+			if host.destroyed {
+				continue // It was decommissioned meanwhile.
+			}
 			switch kind {
 			case dataLossRollback:
 				host.RestoreDisk(copies[index])

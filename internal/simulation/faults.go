@@ -38,6 +38,9 @@ var faultsByName = map[string]fault{
 	"disk_error":        {(*injector).startDiskError, true},
 	"clock_step":        {(*injector).startClockStep, false},
 	"lease_transfer":    {(*injector).startLeaseTransfer, false},
+	"join":              {(*injector).startJoin, false},
+	"drain":             {(*injector).startDrain, false},
+	"decommission":      {(*injector).startDecommission, false},
 	"store_flush":       {(*injector).startStoreFlush, false},
 }
 
@@ -103,7 +106,7 @@ func (i *injector) healFaults() {
 
 // hasDisruptionSince reports whether a fault may have broken contact since the time.
 func (i *injector) hasDisruptionSince(since time.Duration) bool {
-	return i.disruptionCount > 0 || i.disruptedUntil > since
+	return i.disruptionCount > 0 || i.disruptedUntil > since || i.cluster.decommissionedAt >= since
 }
 
 func (i *injector) drawHost() *Host { return drawElement(i.random, i.cluster.Hosts...) }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -194,6 +195,11 @@ func (h *Host) CorruptLog() {
 
 // handleDataLoss does what the server does: it discards the data and rejoins.
 func (h *Host) handleDataLoss(cause error) {
+	if errors.Is(cause, node.ErrDecommissioned) {
+		h.Destroy()
+		h.cluster.decommissionedAt = h.cluster.now
+		return
+	}
 	if h.damage == damageNone {
 		h.cluster.recordFailure("%v reported data loss on an intact disk: %w", h, cause)
 		return

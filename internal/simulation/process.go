@@ -74,7 +74,7 @@ func (h *Host) startProcess(admitted *directory.Directory) {
 	h.process, h.unreleased = p, append(h.unreleased, p)
 	p.execute(func() {
 		switch err := p.openNode(admitted); {
-		case errors.Is(err, node.ErrDataLoss):
+		case errors.Is(err, node.ErrDataLoss), errors.Is(err, node.ErrDecommissioned):
 			h.handleDataLoss(err)
 		case err != nil:
 			c.recordFailure("start %v: %w", h, err)

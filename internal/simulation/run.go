@@ -115,6 +115,9 @@ func (r *run) executeRound(loss dataLoss) error {
 	if err := r.awaitClients(); err != nil {
 		return fmt.Errorf("finish clients: %w", err)
 	}
+	if err := r.finishNodeChanges(); err != nil {
+		return err
+	}
 	return c.WaitUntilConverged(convergenceTimeout)
 }
 

@@ -73,6 +73,7 @@ func drawScenario(seed uint64) *scenario {
 		s.config.Settings.HistoryRetention = r.drawDuration(200*time.Millisecond, 3*time.Second)
 		s.config.Settings.OutcomeRetention = r.drawDuration(200*time.Millisecond, 3*time.Second)
 	}
+	s.drawPlacement(r)
 	return s
 }
 

@@ -71,6 +71,8 @@ const (
 	KindHeartbeatReply
 	KindDirectoryRequest
 	KindDirectoryOffer
+	KindSurveyRequest
+	KindNodeReport
 )
 
 // IsRequest reports whether the message is a request to a leaseholder.

@@ -1,0 +1,121 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+// settleDelay is how long the members must be unchanged before replicas move, so
+// that nodes which join together share one assignment.
+const settleDelay = 3 * time.Second
+
+// Planner decides splits and moves, one directory version at a time. Its state is
+// only intent: a new Planner continues from any directory. The zero value is ready.
+type Planner struct {
+	// IsLimitedToEvacuation is set until groups can hand over ranges.
+	IsLimitedToEvacuation bool
+	members               []kv.NodeID
+	membersSince          time.Duration
+	// destinations has the groups that are on their way to another site.
+	destinations map[kv.GroupID]site
+	// merges has the groups that are to pass all their ranges on and be removed.
+	merges map[kv.GroupID]*merge
+	// overloadedSince is when the load became uneven, or zero.
+	overloadedSince time.Duration
+}
+
+// round is one call of Plan.
+type round struct {
+	*Planner
+	*Survey
+	topology
+	now time.Duration
+	// next is the successor of Directory, and hasChanged is set if it differs.
+	next       *directory.Directory
+	hasChanged bool
+}
+
+// Plan returns the next directory, or nil if nothing changes now. lostNodes have
+// been silent for the repair delay. now is positive and never decreases.
+func (p *Planner) Plan(s *Survey, lostNodes []kv.NodeID, now time.Duration) *directory.Directory {
+	d := s.Directory
+	r := &round{Planner: p, Survey: s, now: now, next: d.MakeSuccessor()}
+	r.topology = newTopology(d, func(node *directory.Node) bool { return node.IsMember() && !slices.Contains(lostNodes, node.ID) })
+	if p.merges == nil {
+		p.merges = map[kv.GroupID]*merge{}
+	}
+	if members := r.listMembers(); !slices.Equal(members, p.members) {
+		p.members, p.membersSince, p.destinations = members, now, map[kv.GroupID]site{}
+	}
+	r.forgetRemovedGroups()
+	r.finishNodeStates()
+	if now-p.membersSince >= settleDelay && !slices.ContainsFunc(r.topology.members[:], func(zone []kv.NodeID) bool { return len(zone) == 0 }) {
+		if !d.Settings.IsBalancingPaused && !p.IsLimitedToEvacuation {
+			r.assignGroups()
+		}
+		r.evacuateGroups()
+		r.continueMerges()
+		r.moveReplicas()
+		if !d.Settings.IsBalancingPaused && !p.IsLimitedToEvacuation {
+			scales := r.weighGroups()
+			r.balanceRanges(scales)
+			r.splitRanges(scales) // It shifts the range indexes, so it is last.
+		}
+	}
+	if !r.hasChanged {
+		return nil
+	}
+	return r.next
+}
+
+// IsBusy reports whether moves are under way, so that the next round should come soon.
+func (p *Planner) IsBusy() bool { return len(p.destinations)+len(p.merges) > 0 }
+
+// forgetRemovedGroups also covers groups of a directory that was never committed.
+func (r *round) forgetRemovedGroups() {
+	isGone := func(id kv.GroupID) bool {
+		return int(id) >= len(r.Directory.Groups) || r.Directory.Groups[id].IsRemoved()
+	}
+	maps.DeleteFunc(r.merges, func(id kv.GroupID, m *merge) bool { return isGone(id) || isGone(m.target) })
+	maps.DeleteFunc(r.destinations, func(id kv.GroupID, _ site) bool { return isGone(id) })
+}
+
+// listLastingGroups returns the data groups that are not being merged.
+func (r *round) listLastingGroups() (groups []kv.GroupID) {
+	for _, group := range r.next.Groups[1:] {
+		if !group.IsRemoved() && r.merges[group.ID] == nil {
+			groups = append(groups, group.ID)
+		}
+	}
+	return groups
+}
+
+func (r *round) getSite(id kv.GroupID) site { return r.findSite(r.next, r.next.Groups[id].Replicas) }
+
+// getFinalSite returns where the group's ranges will be once its move has ended.
+func (r *round) getFinalSite(id kv.GroupID) site {
+	if m := r.merges[id]; m != nil {
+		id = m.target
+	}
+	if destination, isMoving := r.destinations[id]; isMoving {
+		return destination
+	}
+	return r.getSite(id)
+}
+
+// isIdle reports whether a move or a handover of the group may start.
+func (r *round) isIdle(id kv.GroupID) bool {
+	return r.isSettled(&r.next.Groups[id]) && r.next.FindHandover(id) == nil
+}
+
+// requireSuccess checks an edit whose preconditions the planner has established.
+func (r *round) requireSuccess(err error) {
+	if err != nil {
+		panic(err)
+	}
+	r.hasChanged = true
+}

@@ -1,0 +1,72 @@
+package wire
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+func init() {
+	register[SurveyRequest]()
+	register[NodeReport]()
+}
+
+// SurveyRequest asks a node for a NodeReport.
+type SurveyRequest struct {
+	SurveyID uint64
+}
+
+func (*SurveyRequest) GetKind() Kind { return KindSurveyRequest }
+
+func (m *SurveyRequest) Code(c *codec.Codec) { codec.Fixed(c, &m.SurveyID) }
+
+// NodeReport describes a node to placement.
+type NodeReport struct {
+	SurveyID    uint64
+	Incarnation uint32
+	IsDraining  bool
+	// ReplicaCount includes replicas that the directory no longer lists.
+	ReplicaCount uint32
+	// IsCoordinating is set while the node has an unfinished request or transaction.
+	IsCoordinating bool
+	// Groups has the groups whose lease the node holds.
+	Groups []GroupReport
+}
+
+func (*NodeReport) GetKind() Kind { return KindNodeReport }
+
+func (m *NodeReport) Code(c *codec.Codec) {
+	codec.Fixed(c, &m.SurveyID)
+	codec.Uint(c, &m.Incarnation)
+	c.Bool(&m.IsDraining)
+	codec.Uint(c, &m.ReplicaCount)
+	c.Bool(&m.IsCoordinating)
+	codec.Slice(c, &m.Groups, (*GroupReport).Code)
+}
+
+// GroupReport is a leaseholder's description of its group.
+type GroupReport struct {
+	Group kv.GroupID
+	// Voters has both sets of a joint configuration.
+	Voters []kv.ReplicaID
+	// HealthyVoters are reachable and caught up.
+	HealthyVoters []kv.ReplicaID
+	// IsChanging is set while the group has a learner or a membership change.
+	IsChanging bool
+	// RangeCount, Bytes and Load sum the ranges that are measured.
+	RangeCount  uint32
+	Bytes, Load uint64
+	// Ranges has the largest and the busiest of them.
+	Ranges []directory.RangeStatistics
+}
+
+func (m *GroupReport) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Group)
+	codec.UintSlice(c, &m.Voters)
+	codec.UintSlice(c, &m.HealthyVoters)
+	c.Bool(&m.IsChanging)
+	codec.Uint(c, &m.RangeCount)
+	codec.Uint(c, &m.Bytes)
+	codec.Uint(c, &m.Load)
+	codec.Slice(c, &m.Ranges, (*directory.RangeStatistics).Code)
+}
