@@ -47,7 +47,7 @@ func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error)
 		unconfirmed = newConflictError(key, "another transaction changed")
 	}
 	operationCount := len(t.operations)
-	for !bytes.Equal(t.operations[operationCount-1].Key, key) {
+	for operationCount > 0 && !bytes.Equal(t.operations[operationCount-1].Key, key) {
 		operationCount--
 	}
 	operations := t.operations[:operationCount]

@@ -57,6 +57,11 @@ func (c Caller) GetAddress() (kv.NodeID, wire.CallID) {
 	return c.from, c.callID
 }
 
+// DropMessage reports an invalid message, which then counts as lost.
+func (c *Context) DropMessage(envelope *wire.Envelope, cause error) {
+	c.Logger.Error("dropped an invalid message", "peer", envelope.From, "group", envelope.Group, "kind", envelope.Body.GetKind(), "error", cause)
+}
+
 // Respond sends a response. It does nothing if the caller asked for none.
 func (c *Context) Respond(caller Caller, response wire.Message) {
 	if caller.callID != 0 {

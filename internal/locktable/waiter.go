@@ -32,7 +32,11 @@ func (t *Table) Block(waiter *Waiter, blocker *Owner, claimKey []byte) {
 		waiter.blocker = blocker
 		blocker.waiters = append(blocker.waiters, waiter)
 	}
-	t.moveClaim(waiter, t.findKey(claimKey))
+	var claim *keyState
+	if len(claimKey) > 0 {
+		claim = t.findKey(claimKey)
+	}
+	t.moveClaim(waiter, claim)
 }
 
 // Unblock ends the wait of a request that was answered or abandoned.

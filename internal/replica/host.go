@@ -107,7 +107,9 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 	}
 	switch body := envelope.Body.(type) {
 	case *wire.Raft:
-		if r.accepts(envelope.From, body.To) {
+		if err := body.Validate(envelope.From); err != nil {
+			h.context.DropMessage(envelope, err)
+		} else if r.accepts(envelope.From, body.To) {
 			r.handleRaft(body)
 		}
 	case *wire.SnapshotChunk:

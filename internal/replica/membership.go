@@ -170,7 +170,9 @@ func (r *Replica) proposeMembershipChange(voters []kv.ReplicaID, changes ...*raf
 func (r *Replica) applyMembershipChange(data []byte) {
 	change := &raftpb.ConfChangeV2{}
 	if err := proto.Unmarshal(data, change); err != nil {
-		panic(fmt.Errorf("group %d has a malformed membership change: %w", r.group, err))
+		r.stopForMalformedEntry(err)
+	} else if len(change.Context) != binary.Size(uint64(0)) {
+		r.stopForMalformedEntry(fmt.Errorf("the membership change has context_bytes=%d", len(change.Context)))
 	}
 	applied := r.raft.ApplyConfChange(change)
 	r.setMembership(membership{

@@ -11,6 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/groupstate"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/leaseholder"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
@@ -355,7 +356,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 			}
 		default:
 			if err := r.state.Apply(entry.Data); err != nil {
-				panic(fmt.Errorf("group %d, index %d: %w", r.group, entry.GetIndex(), err))
+				r.stopForMalformedEntry(err)
 			}
 			if r.leaseholder != nil {
 				r.leaseholder.ObserveApplied()
@@ -363,6 +364,12 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 		}
 	}
 	r.publishDirectory()
+}
+
+// stopForMalformedEntry ends the node with an error, and keeps its data. Skipping a
+// committed entry would give wrong answers, and the other replicas may have it too.
+func (r *Replica) stopForMalformedEntry(cause error) {
+	panic(&mvcc.StorageError{Cause: fmt.Errorf("group=%d cannot apply the committed entry at index=%d: %w", r.group, r.appliedIndex, cause)})
 }
 
 func (r *Replica) publishDirectory() {

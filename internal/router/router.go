@@ -199,6 +199,10 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 			call.OnWaiting()
 		}
 	default:
+		if err := wire.ValidateResponse(call.Request, envelope.Body); err != nil {
+			r.context.DropMessage(envelope, err)
+			return
+		}
 		r.finish(call, envelope.Body)
 	}
 }
