@@ -22,7 +22,7 @@ func (t *transaction) abortThen(onAborted func()) {
 		return
 	}
 	t.phase = phaseDeciding
-	t.release(0, kv.SystemGroupID, func() {})
+	t.release(&wire.Outcome{}, func() {})
 	onAborted()
 }
 

@@ -64,7 +64,7 @@ func (t *transaction) commit() {
 	t.phase, t.commitStartedAt = phaseCommitting, t.context.Now
 	if len(t.operations) == 0 {
 		t.answerCommitted(t.getReadTimestamp())
-		t.release(0, kv.SystemGroupID, func() {})
+		t.release(&wire.Outcome{}, func() {})
 		return
 	}
 	t.written = t.written[:0]
@@ -77,13 +77,14 @@ func (t *transaction) commit() {
 }
 
 func (t *transaction) stage() {
+	t.refreshRoutes()
 	if !t.checkAvailability(t.written, t.stage) {
 		return
 	}
 	prepares := t.buildPrepares(t.written, t.readSpans, !t.isTwoRound)
 	switch {
 	case t.isTwoRound:
-		t.record = &wire.Record{LockKeys: t.listLockKeys(nil)}
+		t.record = t.buildRecord(nil)
 	case len(prepares) == 1 && len(t.lockedGroups) == 0:
 		prepares[0].request.OneEntry, t.isOneEntry, t.mayBeCommitted = true, true, true
 	default:
@@ -149,6 +150,7 @@ func (t *transaction) buildPrepares(keyIndexes []int, spans []kv.Span, hasRecord
 		t.lastSequence++
 		prepares[index].call.Group = share.group
 		prepares[index].request = wire.Prepare{Transaction: t.meta, Sequence: t.lastSequence, Writes: writes[:0:share.writeCount], ReadSpans: share.spans}
+		prepares[index].request.Generation = t.context.Directory.Groups[share.group].Generation
 		if len(share.spans) > 0 {
 			prepares[index].request.ReadTimestamp = t.validThrough
 		}
@@ -172,15 +174,12 @@ type groupShare struct {
 // buildStagingRecord lists the Prepares that are still in flight and those that
 // are sent with the record. Acknowledged ones contribute only their stamps.
 func (t *transaction) buildStagingRecord(others []prepareCall) *wire.Record {
-	record := &wire.Record{MinTimestamp: t.maxStamp, InFlight: make([]wire.InFlightWrite, 0, t.unlandedCount+len(others))}
+	inFlight := make([]wire.InFlightWrite, 0, t.unlandedCount+len(others))
 	list := func(prepare *wire.Prepare) {
-		write := wire.InFlightWrite{Sequence: prepare.Sequence}
-		if len(prepare.Writes) > 0 {
-			write.Key = prepare.Writes[0].Key
-		} else {
-			write.Key = prepare.ReadSpans[0].Start
-		}
-		record.InFlight = append(record.InFlight, write)
+		inFlight = append(inFlight, wire.InFlightWrite{Key: prepare.GetLocator(), Sequence: prepare.Sequence})
+	}
+	for _, prepare := range t.unsentParts {
+		list(prepare)
 	}
 	for call := range t.calls.IterateOutstanding() {
 		if prepare, isPrepare := call.Request.(*wire.Prepare); isPrepare {
@@ -190,8 +189,11 @@ func (t *transaction) buildStagingRecord(others []prepareCall) *wire.Record {
 	for index := range others {
 		list(&others[index].request)
 	}
-	record.LockKeys = t.listLockKeys(record.InFlight)
-	return record
+	return t.buildRecord(inFlight)
+}
+
+func (t *transaction) buildRecord(inFlight []wire.InFlightWrite) *wire.Record {
+	return &wire.Record{InFlight: inFlight, LockKeys: t.listLockKeys(inFlight), DirectoryVersion: t.context.Directory.Version, MinTimestamp: t.maxStamp}
 }
 
 // listLockKeys returns a key in each range with a lock, except the ranges of the
@@ -231,6 +233,10 @@ func (t *transaction) sendPrepares(prepares []prepareCall) {
 }
 
 func (t *transaction) handlePrepareResult(response wire.Message) {
+	if moved, isMoved := response.(*router.Moved); isMoved {
+		t.handleMovedPrepare(moved)
+		return
+	}
 	result, isAnswered := response.(*wire.PrepareResult)
 	switch {
 	case !isAnswered:
@@ -281,7 +287,7 @@ func (t *transaction) checkLanded() {
 		}
 		decidedAt := t.context.Now
 		t.context.Metrics.Observe(metrics.StageRecord, decidedAt-answeredAt)
-		t.release(t.maxStamp, t.recordGroup, func() { t.context.Metrics.Observe(metrics.StageResolution, t.context.Now-decidedAt) })
+		t.release(outcome, func() { t.context.Metrics.Observe(metrics.StageResolution, t.context.Now-decidedAt) })
 	})
 }
 
@@ -297,9 +303,9 @@ func (t *transaction) decide(request *wire.Decide, onAborted func()) {
 				t.context.Metrics.Count(metrics.AbortFoundCommitted)
 			}
 			t.answerCommitted(outcome.Timestamp)
-			t.release(outcome.Timestamp, t.recordGroup, func() {})
+			t.release(outcome, func() {})
 		case isAnswered && outcome.Status == wire.StatusAborted:
-			t.release(0, t.recordGroup, func() {})
+			t.release(outcome, func() {})
 			onAborted()
 		default:
 			failure := parakvv1.NewError(reasonAmbiguous, "the outcome of transaction %v is unknown: group %d, which holds its record, did not answer in time", t.meta.ID, t.recordGroup)
@@ -323,8 +329,8 @@ func (t *transaction) answerCommitted(commitTimestamp hlc.Timestamp) {
 }
 
 // release resolves the locks in the background.
-func (t *transaction) release(commitTimestamp hlc.Timestamp, decidedGroup kv.GroupID, done func()) {
-	resolution := recovery.Resolution{ID: t.meta.ID, CommitTimestamp: commitTimestamp, Groups: t.lockedGroups, DecidedGroup: decidedGroup}
+func (t *transaction) release(outcome *wire.Outcome, done func()) {
+	resolution := recovery.Resolution{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Outcome: *outcome, Locks: t}
 	resolution.Start(t.context, t.router, func() {
 		done()
 		t.markReleased()

@@ -167,6 +167,7 @@ func (c *Coordinator) begin(meta wire.Transaction, encodedID []byte, begin *para
 	t := &transaction{
 		Coordinator: c, meta: meta, encodedID: encodedID, position: len(c.transactionOrder),
 		recordGroup: c.context.Directory.FindGroup(meta.RecordKey),
+		routeState:  routeState{indexedVersion: c.context.Directory.Version, initialGenerationSum: c.context.Directory.GetGenerationSum()},
 		isTwoRound:  protocol == parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND,
 		idleTimeout: GetTimeout(begin.GetIdleTimeoutMicroseconds(), parakvv1.DefaultIdleTimeout),
 		abortAfter:  meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now))),

@@ -23,6 +23,8 @@ type reader struct {
 	// isHistorical is set if the client chose the timestamp.
 	isHistorical bool
 	onFailure    func(*parakvv1.Error)
+	// restart repeats the current read after a handover has moved some of its keys.
+	restart func()
 }
 
 func (r *reader) fail(failure *parakvv1.Error) {
@@ -47,6 +49,8 @@ func startCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message
 			handle(result)
 		} else if expired, isExpired := response.(*wire.HistoryExpired); isExpired {
 			r.fail(r.newExpiredError(expired))
+		} else if _, isMoved := response.(*router.Moved); isMoved {
+			r.restartRead()
 		} else {
 			r.fail(newUnavailableError(group))
 		}
@@ -76,6 +80,8 @@ type keyShare struct {
 // is valid, that group is read again at it. So there are at most two rounds.
 func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 	request.Reader = r.transaction
+	original := request
+	r.restart = func() { r.readKeys(original, done) }
 	result := keyReadResult{versions: make([]kv.Version, len(request.Keys)), validFrom: request.Timestamp}
 	var shares []keyShare
 	r.groupIndexes.reset()
@@ -165,13 +171,15 @@ func (r *reader) partitionSpans(spans []kv.Span, cut bool) []spanShare {
 // readClocks returns a timestamp at which the spans include every transaction
 // that was acknowledged before the call, whatever the wall clocks say.
 func (r *reader) readClocks(spans []kv.Span, done func(hlc.Timestamp)) {
+	r.restart = func() { r.readClocks(spans, done) }
 	shares := r.partitionSpans(spans, false)
 	timestamp, pendingCount := r.context.Clock.Now(), len(shares)
 	if pendingCount == 0 {
 		done(timestamp)
 	}
 	for _, share := range shares {
-		startCall(r, share.group, &wire.ReadClock{Reader: r.transaction, Spans: share.spans}, func(answer *wire.ClockResult) {
+		request := &wire.ReadClock{Reader: r.transaction, Spans: share.spans, Generation: r.context.Directory.Groups[share.group].Generation}
+		startCall(r, share.group, request, func(answer *wire.ClockResult) {
 			timestamp = max(timestamp, answer.Timestamp)
 			if pendingCount--; pendingCount == 0 {
 				done(timestamp)
@@ -182,6 +190,7 @@ func (r *reader) readClocks(spans []kv.Span, done func(hlc.Timestamp)) {
 
 // validate fails with a conflict unless the spans are the same at both timestamps.
 func (r *reader) validate(spans []kv.Span, from, to hlc.Timestamp, done func()) {
+	r.restart = func() { r.validate(spans, from, to, done) }
 	shares := r.partitionSpans(spans, true)
 	pendingCount := len(shares)
 	if pendingCount == 0 {

@@ -167,6 +167,13 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 			r.router.Cancel(call)
 		}
 	}
+	getUnconsumed := func() kv.Span {
+		if p.reverse {
+			return remaining.Intersect(kv.Span{End: directory.GetRangeSpan(end - 1 - consumedCount).End})
+		}
+		return remaining.Intersect(kv.Span{Start: directory.Ranges[first+consumedCount].Start})
+	}
+	r.restart = func() { r.fillPage(p, getUnconsumed(), windowSize, done) }
 	// consume takes results in key order, so a lock beyond the page delays nothing.
 	consume := func() {
 		for ; consumedCount < count && results[consumedCount] != nil; consumedCount++ {
@@ -189,10 +196,8 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 		case consumedCount < count:
 		case count == end-first:
 			done()
-		case p.reverse:
-			r.fillPage(p, kv.Span{Start: remaining.Start, End: directory.Ranges[end-count].Start}, p.estimateWindowSize(count, len(p.rows)-initialRowCount, p.byteCount-initialBytes), done)
 		default:
-			r.fillPage(p, kv.Span{Start: directory.Ranges[first+count].Start, End: remaining.End}, p.estimateWindowSize(count, len(p.rows)-initialRowCount, p.byteCount-initialBytes), done)
+			r.fillPage(p, getUnconsumed(), p.estimateWindowSize(count, len(p.rows)-initialRowCount, p.byteCount-initialBytes), done)
 		}
 	}
 	freeBytes := pageBytes - p.byteCount

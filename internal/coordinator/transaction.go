@@ -98,6 +98,7 @@ type transaction struct {
 
 	readSet
 	commitState
+	routeState
 }
 
 func getAbortMargin(timeout time.Duration) time.Duration { return min(timeout/4, maxAbortMargin) }
@@ -146,6 +147,7 @@ func (t *transaction) takeStep() *step {
 }
 
 func (t *transaction) startStep(s *step) {
+	t.refreshRoutes()
 	if !t.applyOperations(s.operations) {
 		return
 	}

@@ -99,7 +99,8 @@ type Directory struct {
 	// firstRoutes[i] is the first route whose prefix has at least i in its top radixBits.
 	firstRoutes []uint32
 	// rangeIndexes holds the indexes in Ranges of each group's ranges.
-	rangeIndexes [][]int32
+	rangeIndexes  [][]int32
+	generationSum uint64
 }
 
 const radixBits = 11
@@ -199,13 +200,14 @@ func (d *Directory) describeInconsistency() string {
 
 func (d *Directory) buildIndexes() {
 	d.routes, d.firstRoutes = make([]route, len(d.Ranges)), make([]uint32, 1<<radixBits+1)
-	d.rangeIndexes = make([][]int32, len(d.Groups))
+	d.rangeIndexes, d.generationSum = make([][]int32, len(d.Groups)), 0
 	rangeCounts, storage := make([]int, len(d.Groups)), make([]int32, len(d.Ranges))
 	for index := range d.Ranges {
 		rangeCounts[d.Ranges[index].Group]++
 	}
 	for group, rangeCount := range rangeCounts {
 		d.rangeIndexes[group], storage = storage[:0:rangeCount], storage[rangeCount:]
+		d.generationSum += uint64(d.Groups[group].Generation)
 	}
 	for index, r := range d.Ranges {
 		d.routes[index] = route{prefix: readPrefix(r.Start), group: r.Group}

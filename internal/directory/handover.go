@@ -24,6 +24,9 @@ func (h *Handover) Code(c *codec.Codec) {
 	codec.Slice(c, &h.Spans, (*kv.Span).Code)
 }
 
+// GetGenerationSum returns a number that changes exactly when a key changes its group.
+func (d *Directory) GetGenerationSum() uint64 { return d.generationSum }
+
 // FindHandover returns the pending handover whose source or target is group, or nil.
 func (d *Directory) FindHandover(group kv.GroupID) *Handover {
 	for index := range d.Handovers {
@@ -54,10 +57,7 @@ func (d *Directory) FinishHandover(group kv.GroupID, id kv.HandoverID, isAccepte
 // can therefore follow a handover without the system group.
 func (d *Directory) AmendRoutes(group kv.GroupID, accepted kv.HandoverID) *Directory {
 	h := d.FindHandover(group)
-	if h == nil || h.ID != accepted {
-		return d
-	}
-	if d.Groups[group].Generation == accepted {
+	if h == nil || h.ID != accepted || d.Groups[group].Generation == accepted {
 		return d
 	}
 	amended := *d

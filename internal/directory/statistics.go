@@ -9,7 +9,7 @@ import (
 type RangeStatistics struct {
 	Range kv.RangeID
 	Group kv.GroupID
-	// Bytes is the stored size of all versions and outcomes, unflushed ones included.
+	// Bytes is the stored size of all versions, unflushed ones included.
 	Bytes uint64
 	// KeysPerSecond counts the keys that requests read or write.
 	KeysPerSecond uint64

@@ -32,6 +32,8 @@ type Context struct {
 	Logger        *slog.Logger
 	// Send queues a message for any node, this one included. It never calls back.
 	Send func(to kv.NodeID, envelope wire.Envelope)
+	// RequestRoutes asks for a Directory with the group's generation, which from has reported.
+	RequestRoutes func(from kv.NodeID, group kv.GroupID, generation kv.HandoverID)
 	// RunInBackground runs work off the loop and then done on the loop.
 	RunInBackground func(work, done func())
 }

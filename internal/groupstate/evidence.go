@@ -52,6 +52,14 @@ func (e *evidence) getExtra() *extraEvidence {
 	return e.extra
 }
 
+func (e *evidence) appendLock(encoded []byte) {
+	if e.firstLock == nil {
+		e.firstLock = encoded
+	} else {
+		e.getExtra().laterLocks = append(e.getExtra().laterLocks, encoded)
+	}
+}
+
 func (e *evidence) hasRecord() bool { return e.extra != nil && e.extra.recordCommand != nil }
 
 func (e *evidence) hasSeveralLocks() bool { return e.extra != nil && len(e.extra.laterLocks) > 0 }
@@ -201,6 +209,9 @@ func (s *State) CountEvidence() (lockCount, recordCount, stagingCount int) {
 // version, or an outcome for a lower deadline.
 func (s *State) GetCompleteTimestamp() hlc.Timestamp {
 	complete := s.threshold
+	if frozen := s.ownership.Frozen; frozen != nil {
+		complete = min(complete, frozen.completeTimestamp)
+	}
 	for e := range s.transactions.IterateValues() {
 		for lock := range e.iterateLocks(&s.storedDecoder) {
 			complete = min(complete, lock.Stamp)

@@ -9,10 +9,12 @@
 package groupstate
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -45,16 +47,20 @@ type State struct {
 	// receipts holds the transactions that were resolved or fenced here, until
 	// the threshold passes their deadline. None of them can lock again.
 	receipts kv.TransactionSet
+	// fences are the receipts that recovery made. The coordinator may not know of
+	// them and send a Prepare to a later owner of the keys, so a handover copies them.
+	fences   kv.TransactionSet
 	counters map[string]*counter
 
-	// Only the system group has a directory, and only after its first change.
-	directoryVersion uint64
-	directory        []byte
+	ownership     Ownership
+	handoverEvent *HandoverEvent
+	// directoryChanges is empty except in the system group.
+	directoryChanges directory.ChangeLog
 }
 
 // New returns the state of a new group.
 func New(workspace *Workspace) *State {
-	return &State{Workspace: workspace, directoryVersion: 1, counters: map[string]*counter{}}
+	return &State{Workspace: workspace, counters: map[string]*counter{}}
 }
 
 // Apply applies the data of one entry, and keeps it. The state is unusable after an error.
@@ -68,43 +74,53 @@ func (s *State) Apply(entry []byte) error {
 		if err != nil {
 			return err
 		}
-		s.applyCommand(command, commands[:byteCount])
+		if err := s.applyCommand(command, commands[:byteCount]); err != nil {
+			return err
+		}
 		commands = commands[byteCount:]
 	}
 	s.threshold = max(s.threshold, threshold)
 	s.receipts.Expire(s.threshold)
+	s.fences.Expire(s.threshold)
 	return nil
 }
 
-func (s *State) applyCommand(command wire.Message, encoded []byte) {
+func (s *State) applyCommand(command wire.Message, encoded []byte) error {
 	switch command := command.(type) {
 	case *wire.Lock:
 		s.applyLock(command, encoded)
 	case *wire.Decide:
-		s.applyDecide(command, encoded)
+		if s.applyDecide(command, encoded); command.IsRecovery {
+			s.addFence(command.ID)
+		}
 	case *wire.Resolve:
-		s.resolve(command.ID, command.CommitTimestamp)
+		if s.resolve(command.ID, command.CommitTimestamp); command.IsRecovery {
+			s.addFence(command.ID)
+		}
 	case *wire.Fence:
-		s.receipts.Add(command.ID)
+		s.addFence(command.ID)
 	case *wire.Cleanup:
 		if status, _ := s.FindRecordStatus(command.ID); status.IsCommitted {
 			s.deleteEvidence(command.ID)
 		}
 	case *wire.UpdateDirectory:
-		if command.Version == s.directoryVersion+1 {
-			s.directoryVersion, s.directory = command.Version, command.Directory
+		if command.Version == s.directoryChanges.GetVersion()+1 {
+			s.directoryChanges.AppendChange(bytes.Clone(command.Change))
 		}
+	case *wire.Freeze:
+		s.applyFreeze(command)
+	case *wire.Adopt:
+		return s.applyAdopt(command)
+	case *wire.Unfreeze:
+		return s.applyUnfreeze(command)
 	}
+	return nil
 }
 
 func (s *State) applyLock(lock *wire.Lock, encoded []byte) {
 	prepare := &lock.Prepare
 	e := s.getEvidence(prepare.Transaction.ID)
-	if e.firstLock == nil {
-		e.firstLock = encoded
-	} else {
-		e.getExtra().laterLocks = append(e.getExtra().laterLocks, encoded)
-	}
+	e.appendLock(encoded)
 	s.addPending(lock)
 	if prepare.Staging != nil {
 		e.getExtra().recordCommand, e.getExtra().status = encoded, RecordStatus{Timestamp: lock.Stamp}
@@ -125,6 +141,7 @@ func (s *State) applyDecide(decide *wire.Decide, encoded []byte) {
 	hasRecord := e != nil && e.hasRecord()
 	switch {
 	case hasRecord && e.extra.status.IsCommitted:
+		s.resolve(decide.ID, e.extra.status.Timestamp) // A handover may have added locks.
 	case hasRecord && decide.CommitTimestamp != 0:
 		e.extra.status = RecordStatus{IsCommitted: true, Timestamp: decide.CommitTimestamp}
 		s.session.PutOutcome(decide.RecordKey, decide.ID, decide.CommitTimestamp)
@@ -197,17 +214,18 @@ func (s *State) GetThreshold() hlc.Timestamp { return s.threshold }
 // resolved or fenced here.
 func (s *State) HasReceipt(id kv.TransactionID) bool { return s.receipts.Contains(id) }
 
-// GetDirectory returns the encoded directory, or nil before its first change.
-func (s *State) GetDirectory() (version uint64, encoded []byte) {
-	return s.directoryVersion, s.directory
+// ListDirectoryChanges returns the system group's changes after a directory version.
+func (s *State) ListDirectoryChanges(version uint64) [][]byte {
+	return s.directoryChanges.ListChangesSince(version)
 }
 
 // Code implements codec.Value. Decoding needs a State from New.
 func (s *State) Code(c *codec.Codec) {
 	codec.Fixed(c, &s.threshold)
 	s.receipts.Code(c)
-	codec.Uint(c, &s.directoryVersion)
-	c.Bytes(&s.directory)
+	s.fences.Code(c)
+	s.ownership.code(c)
+	s.directoryChanges.Code(c)
 	transactions := s.listEvidence()
 	codec.Slice(c, &transactions, func(e **evidence, c *codec.Codec) {
 		if !c.IsDecoding() {

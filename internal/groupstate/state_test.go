@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/codec/codectest"
+	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
@@ -108,12 +110,13 @@ func TestReceiptLastsUntilTheThresholdPassesTheDeadline(t *testing.T) {
 
 func TestOnlyTheFirstUpdateToTheNextDirectoryVersionApplies(t *testing.T) {
 	state := New(NewWorkspace(nil, nil))
-	applyCommands(state,
-		&wire.UpdateDirectory{Version: 3, Directory: []byte("early")},
-		&wire.UpdateDirectory{Version: 2, Directory: []byte("first")},
-		&wire.UpdateDirectory{Version: 2, Directory: []byte("second")})
-	if version, encoded := state.GetDirectory(); version != 2 || string(encoded) != "first" {
-		t.Fatalf("version=%d directory=%q, expected 2 and \"first\"", version, encoded)
+	makeUpdate := func(version, clusterID uint64) *wire.UpdateDirectory {
+		return &wire.UpdateDirectory{Version: version, Change: (&directory.Directory{Version: version, ClusterID: clusterID}).EncodeFullChange()}
+	}
+	first := makeUpdate(2, 1)
+	applyCommands(state, makeUpdate(3, 1), first, makeUpdate(2, 2))
+	if changes := state.ListDirectoryChanges(0); len(changes) != 1 || !bytes.Equal(changes[0], first.Change) {
+		t.Fatalf("changes=%x, expected only %x", changes, first.Change)
 	}
 }
 

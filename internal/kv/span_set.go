@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
 )
 
 // SpanSet is a union of spans with a membership test in logarithmic time. The
@@ -37,6 +39,68 @@ func (s SpanSet) ListSpans() []Span { return s.spans }
 
 // Contains reports whether key is in the set.
 func (s SpanSet) Contains(key []byte) bool {
-	index := sort.Search(len(s.spans), func(index int) bool { return !s.spans[index].endsBy(key) })
-	return index < len(s.spans) && bytes.Compare(s.spans[index].Start, key) <= 0
+	following := s.findSpansFrom(key)
+	return len(following) > 0 && bytes.Compare(following[0].Start, key) <= 0
+}
+
+// GetSpans returns the sorted, disjoint spans. The caller must not change them.
+func (s SpanSet) GetSpans() []Span { return s.spans }
+
+// findSpansFrom returns the spans that end above key.
+func (s SpanSet) findSpansFrom(key []byte) []Span {
+	return s.spans[sort.Search(len(s.spans), func(index int) bool { return !s.spans[index].endsBy(key) }):]
+}
+
+// Overlaps reports whether any key of span is in the set.
+func (s SpanSet) Overlaps(span Span) bool {
+	following := s.findSpansFrom(span.Start)
+	return len(following) > 0 && !following[0].Intersect(span).IsEmpty()
+}
+
+// Covers reports whether every key of span is in the set.
+func (s SpanSet) Covers(span Span) bool {
+	_, outside := s.Partition([]Span{span})
+	return len(outside) == 0
+}
+
+// Partition cuts spans into the parts that are in the set and the others, in order.
+func (s SpanSet) Partition(spans []Span) (inside, outside []Span) {
+	for _, rest := range spans {
+		hasRest := !rest.IsEmpty()
+		for _, own := range s.findSpansFrom(rest.Start) {
+			part := own.Intersect(rest)
+			if !hasRest || part.IsEmpty() {
+				break
+			}
+			if bytes.Compare(rest.Start, part.Start) < 0 {
+				outside = append(outside, Span{Start: rest.Start, End: part.Start})
+			}
+			inside, rest.Start, hasRest = append(inside, part), part.End, !bytes.Equal(part.End, rest.End)
+		}
+		if hasRest {
+			outside = append(outside, rest)
+		}
+	}
+	return inside, outside
+}
+
+// RemoveSpans returns the keys of the set that are not in removed.
+func (s SpanSet) RemoveSpans(removed SpanSet) SpanSet {
+	_, outside := removed.Partition(s.spans)
+	return SpanSet{outside}
+}
+
+// Code implements codec.Value.
+func (s *SpanSet) Code(c *codec.Codec) {
+	spans := s.spans
+	if c.IsDecoding() {
+		spans = nil
+	}
+	if codec.Slice(c, &spans, (*Span).Code); c.IsDecoding() {
+		// A set outlives the entry or checkpoint that it came from.
+		for index, span := range spans {
+			spans[index] = Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
+		}
+		*s = MakeSpanSet(spans)
+	}
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"cmp"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -109,4 +110,17 @@ func (s *TransactionSet) Code(c *codec.Codec) {
 		codec.Uint(c, &bucket.period)
 		codec.Slice(c, &bucket.ids, (*TransactionID).Code)
 	})
+}
+
+// IterateIDs yields the IDs that have not been expired, an added duplicate twice.
+func (s *TransactionSet) IterateIDs() iter.Seq[TransactionID] {
+	return func(yield func(TransactionID) bool) {
+		for _, bucket := range s.buckets {
+			for _, id := range bucket.ids {
+				if !yield(id) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -7,8 +7,6 @@
 package leaseholder
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
@@ -31,6 +29,10 @@ type Replica interface {
 	Propose(data []byte, answers []wire.Answer)
 	// ScheduleFlush makes the replica call Flush at the end of the batch of events.
 	ScheduleFlush()
+	// IsConfinedTo reports whether every replica, now and in the log, is on one of nodes.
+	IsConfinedTo(nodes []kv.NodeID) bool
+	// AreFollowersHealthy reports whether every follower is live and up to date.
+	AreFollowersHealthy() bool
 }
 
 // Services are shared by the leaseholders of one event loop.
@@ -39,7 +41,9 @@ type Services struct {
 	Router  *router.Router
 	// Recover starts or joins the recovery of a transaction whose record is here.
 	Recover func(request *wire.Recover, caller eventloop.Caller)
-	Sampler rangestatistics.Sampler
+	// OnHandoverEnded receives the reports that the system group gets.
+	OnHandoverEnded func(report *wire.HandoverReport)
+	Sampler         rangestatistics.Sampler
 
 	lockPool         locktable.Pool
 	freeParticipants hashtable.FreeList[participant]
@@ -69,6 +73,8 @@ type Leaseholder struct {
 	entry    wire.EntryBuilder
 	next     *proposal
 	proposed []*proposal
+
+	handoverState
 }
 
 // New returns a Leaseholder whose lock table mirrors the applied state.
@@ -77,28 +83,24 @@ func New(services *Services, group kv.GroupID, replica Replica, state *groupstat
 		Services: services, group: group, replica: replica, state: state,
 		locks: locktable.New(&services.lockPool), next: services.freeProposals.Take(),
 	}
-	var locks []*wire.Lock
-	for _, transaction := range state.ListTransactions() {
-		p := l.getParticipant(&transaction.Meta)
+	l.adoptTransactions(state.ListTransactions())
+	for _, p := range l.participantOrder {
 		p.since, p.isOverdue = p.since-watchDelay, true // The transaction predates the term.
-		locks = append(locks, transaction.Locks...)
 	}
-	slices.SortFunc(locks, func(left, right *wire.Lock) int { return cmp.Compare(left.Stamp, right.Stamp) })
-	for _, lock := range locks {
-		l.acquire(l.findParticipant(lock.Prepare.Transaction.ID), lock, func(index int) kv.Version {
-			if write := &lock.Prepare.Writes[index]; write.IsCommutative() {
-				return state.Get(write.Key, hlc.MaxTimestamp)
-			}
-			return kv.Version{}
-		})
+	if frozen := state.GetOwnership().Frozen; frozen != nil {
+		l.frozenSpans = frozen.Spans
 	}
 	return l
 }
 
 // Handle evaluates a request. The caller has checked the lease.
 func (l *Leaseholder) Handle(envelope *wire.Envelope) {
-	caller := eventloop.GetCaller(envelope)
-	switch body := envelope.Body.(type) {
+	l.dispatch(envelope.Body, eventloop.GetCaller(envelope))
+	l.locks.RetryWoken()
+}
+
+func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
+	switch body := message.(type) {
 	case *wire.Prepare:
 		l.handlePrepare(body, caller)
 	case *wire.Decide:
@@ -106,7 +108,7 @@ func (l *Leaseholder) Handle(envelope *wire.Envelope) {
 	case *wire.Resolve:
 		l.handleResolve(body, caller)
 	case *wire.Cleanup:
-		l.handleCleanup(body)
+		l.handleCleanup(body, caller)
 	case *wire.Query:
 		l.handleQuery(body, caller)
 	case *wire.Inspect:
@@ -126,8 +128,12 @@ func (l *Leaseholder) Handle(envelope *wire.Envelope) {
 		l.respondAfterApply(response{caller: caller, request: body})
 	case *wire.Locate:
 		l.Context.Respond(caller, &wire.Redirect{Leader: l.Context.NodeID})
+	case *wire.HandoverOffer:
+		l.handleHandoverOffer(body, caller)
+	case *wire.HandoverReport:
+		l.OnHandoverEnded(body)
+		l.Context.Respond(caller, &wire.Done{})
 	}
-	l.locks.RetryWoken()
 }
 
 // RetryWoken evaluates the requests whose blockers the applied entries released.
@@ -143,6 +149,7 @@ func (l *Leaseholder) RedirectCallers() {
 		}
 	}
 	l.waiting = nil
+	l.retryHeldRequests(false)
 	l.locks.RetryWoken()
 	redirectAll := func(p *proposal) {
 		for _, r := range p.responses {

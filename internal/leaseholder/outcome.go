@@ -1,6 +1,8 @@
 package leaseholder
 
 import (
+	"slices"
+
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -31,24 +33,41 @@ func (l *Leaseholder) resolve(command *wire.Resolve) {
 }
 
 func (l *Leaseholder) handleResolve(resolve *wire.Resolve, caller eventloop.Caller) {
-	l.resolve(resolve)
+	if !l.admitRequest(resolve, caller) {
+		return
+	}
+	if l.resolve(resolve); l.frozenSpans.CountSpans() > 0 {
+		l.holdRequest(resolve, caller) // The parcel may have more of its locks.
+		return
+	}
 	l.next.responses = append(l.next.responses, response{caller: caller, message: &wire.Done{}})
 }
 
 func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller) {
+	if !l.admitRequest(decide, caller) {
+		return
+	}
 	l.Context.Clock.Observe(decide.CommitTimestamp)
 	p := l.getParticipant(&wire.Transaction{ID: decide.ID, RecordKey: decide.RecordKey})
 	if decide.Record != nil && l.isClosed(p, l.Context.Clock.Now()) {
 		// The record may not be created. An abort leaves an existing commit as it is.
 		decide = &wire.Decide{ID: decide.ID, RecordKey: decide.RecordKey}
 	}
-	l.addClosingCommand(decide.ID, decide).markResolving(decide.CommitTimestamp != 0)
+	if l.addClosingCommand(decide.ID, decide); p.hasAdoptedLocks {
+		p.resolving = true
+	} else {
+		p.markResolving(decide.CommitTimestamp != 0)
+	}
 	l.respondAfterApply(response{caller: caller, request: decide})
 }
 
 // handleCleanup adds the command to the next entry without making that due.
-func (l *Leaseholder) handleCleanup(cleanup *wire.Cleanup) {
-	if p := l.findParticipant(cleanup.ID); p != nil {
+func (l *Leaseholder) handleCleanup(cleanup *wire.Cleanup, caller eventloop.Caller) {
+	if !l.admitRequest(cleanup, caller) {
+		return
+	}
+	// A handover may have moved the record, whose new leaseholder then recovers it.
+	if p := l.findParticipant(cleanup.ID); p != nil && p.CountLocks() == 0 && l.state.HasTransaction(cleanup.ID) {
 		p.resolving = true
 		l.addCommand(p, cleanup, false)
 		l.Context.Metrics.Count(metrics.RecordCleanedUp)
@@ -58,6 +77,9 @@ func (l *Leaseholder) handleCleanup(cleanup *wire.Cleanup) {
 // handleQuery answers from applied state only: a write that is merely proposed
 // may still be lost, and one that is absent may still arrive until it is fenced.
 func (l *Leaseholder) handleQuery(query *wire.Query, caller eventloop.Caller) {
+	if !l.admitRequest(query, caller) {
+		return
+	}
 	if result := l.findLanded(query); result.Stamp != 0 {
 		l.Context.Respond(caller, result)
 		return
@@ -73,20 +95,25 @@ func (l *Leaseholder) findLanded(query *wire.Query) *wire.QueryResult {
 		return &wire.QueryResult{}
 	}
 	var stamp hlc.Timestamp
-	stamps := make(map[wire.Sequence]hlc.Timestamp, len(transaction.Locks))
+	bySequence := make(map[wire.Sequence][]*wire.Lock, len(transaction.Locks))
 	for _, lock := range transaction.Locks {
-		stamps[lock.Prepare.Sequence] = lock.Stamp
+		bySequence[lock.Prepare.Sequence] = append(bySequence[lock.Prepare.Sequence], lock)
 	}
-	for _, sequence := range query.Sequences {
-		if stamps[sequence] == 0 {
+	for _, write := range query.Writes {
+		parts := bySequence[write.Sequence]
+		index := slices.IndexFunc(parts, func(part *wire.Lock) bool { return part.Prepare.IsPartOf(write.Sequence, write.Key) })
+		if index < 0 {
 			return &wire.QueryResult{}
 		}
-		stamp = max(stamp, stamps[sequence])
+		stamp = max(stamp, parts[index].Stamp)
 	}
 	return &wire.QueryResult{Stamp: stamp}
 }
 
 func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Caller) {
+	if !l.admitRequest(inspect, caller) {
+		return
+	}
 	if _, hasRecord := l.state.FindRecordStatus(inspect.ID); hasRecord {
 		l.Context.Respond(caller, l.answerFromState(inspect))
 		return
@@ -106,15 +133,23 @@ func (l *Leaseholder) answerFromState(request wire.Message) wire.Message {
 	case *wire.Inspect:
 		outcome := l.readOutcome(request.ID, request.RecordKey)
 		if transaction := l.state.FindTransaction(request.ID); transaction != nil {
-			outcome.Record = transaction.Record
+			if outcome.Record = transaction.Record; len(transaction.Locks) == 0 {
+				l.markResolved(outcome)
+			}
 		}
 		return outcome
 	case *wire.Decide:
-		return l.readOutcome(request.ID, request.RecordKey)
+		return l.markResolved(l.readOutcome(request.ID, request.RecordKey))
 	default:
-		_, encoded := l.state.GetDirectory()
-		return &wire.DirectoryResult{Directory: encoded}
+		return &wire.DirectoryResult{Changes: l.state.ListDirectoryChanges(request.(*wire.UpdateDirectory).Version - 1)}
 	}
+}
+
+// markResolved is for a transaction without applied locks. A parcel may still have some.
+func (l *Leaseholder) markResolved(outcome *wire.Outcome) *wire.Outcome {
+	ownership := l.state.GetOwnership()
+	outcome.IsResolved, outcome.Generation = ownership.Frozen == nil, ownership.GetGeneration()
+	return outcome
 }
 
 // readOutcome needs a transaction that has a record or can no longer create one.

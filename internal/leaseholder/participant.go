@@ -22,6 +22,9 @@ type participant struct {
 	// closed is set once a command that leaves a receipt is proposed, and
 	// resolving once one that releases the locks is.
 	closed, resolving bool
+	// hasAdoptedLocks is set if a handover may have added locks after the record
+	// became final. A Decide then does not tell their fate.
+	hasAdoptedLocks bool
 	// useCount counts the proposed commands and current requests of the transaction.
 	useCount int
 	waiting  []*request
@@ -29,8 +32,8 @@ type participant struct {
 }
 
 type acceptedPrepare struct {
-	sequence wire.Sequence
-	stamp    hlc.Timestamp
+	request *wire.Prepare
+	stamp   hlc.Timestamp
 }
 
 func (l *Leaseholder) findParticipant(id kv.TransactionID) *participant {
@@ -69,6 +72,15 @@ func (l *Leaseholder) release(p *participant) {
 	l.cancelRecovery(p)
 	*p = participant{}
 	l.freeParticipants.Free(p)
+}
+
+// isCommitted reports whether the command that has just released p's locks committed them.
+func (l *Leaseholder) isCommitted(p *participant) bool {
+	if p.Fate != locktable.FateUndecided {
+		return p.Fate == locktable.FateCommitting
+	}
+	status, _ := l.state.FindRecordStatus(p.Transaction.ID)
+	return status.IsCommitted
 }
 
 // markResolving records the outcome of the first command that releases the locks.

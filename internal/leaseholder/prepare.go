@@ -20,14 +20,14 @@ const boundClaimDelay = 100 * time.Millisecond
 func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Caller) {
 	if p := l.findParticipant(prepare.Transaction.ID); p != nil {
 		if prepare.Sequence <= p.maxSequence {
-			if index := slices.IndexFunc(p.prepares, func(a acceptedPrepare) bool { return a.sequence == prepare.Sequence }); index >= 0 {
+			if index := slices.IndexFunc(p.prepares, func(a acceptedPrepare) bool { return a.request.IsPartOf(prepare.Sequence, prepare.GetLocator()) }); index >= 0 {
 				l.Context.Metrics.Count(metrics.WriteReplayed)
 				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, Stamp: p.prepares[index].stamp}})
 				return
 			}
 		}
 		for _, r := range p.waiting {
-			if other, isPrepare := r.body.(*wire.Prepare); isPrepare && other.Sequence == prepare.Sequence {
+			if other, isPrepare := r.body.(*wire.Prepare); isPrepare && other.Generation == prepare.Generation && other.IsPartOf(prepare.Sequence, prepare.GetLocator()) {
 				r.caller = caller
 				l.Context.Respond(caller, &wire.Waiting{})
 				return
@@ -51,6 +51,11 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 			l.Context.Metrics.Count(metrics.WriteExpired)
 		}
 		l.answer(r, &wire.PrepareResult{Status: wire.PrepareClosed})
+		return
+	}
+	// Only now: Moved tells the coordinator that this group has not resolved the Prepare.
+	if !l.admitRequest(prepare, r.caller) {
+		l.answer(r, nil)
 		return
 	}
 	for index := range prepare.Writes {
@@ -77,7 +82,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	if !accepted {
 		return
 	}
-	l.acquire(p, lock, func(index int) kv.Version { return committed[index] })
+	l.acquire(p, prepare, now, func(index int) kv.Version { return committed[index] })
 	if prepare.OneEntry {
 		p.closed = true
 		p.markResolving(true)
@@ -170,14 +175,13 @@ func (l *Leaseholder) checkWrites(r *request, lock *wire.Lock, committed []kv.Ve
 	return committed, true
 }
 
-func (l *Leaseholder) acquire(p *participant, lock *wire.Lock, getCommitted func(index int) kv.Version) {
-	prepare := &lock.Prepare
+func (l *Leaseholder) acquire(p *participant, prepare *wire.Prepare, stamp hlc.Timestamp, getCommitted func(index int) kv.Version) {
 	for index := range prepare.Writes {
 		if write := &prepare.Writes[index]; !l.locks.IsSuperseded(&p.Owner, write.Key, prepare.Sequence) {
-			l.locks.Acquire(&p.Owner, write, prepare.Sequence, lock.Stamp, getCommitted(index))
+			l.locks.Acquire(&p.Owner, write, prepare.Sequence, stamp, getCommitted(index))
 		}
 	}
 	l.locks.AcquireSpans(&p.Owner, prepare.ReadSpans)
-	p.prepares = append(p.prepares, acceptedPrepare{sequence: prepare.Sequence, stamp: lock.Stamp})
+	p.prepares = append(p.prepares, acceptedPrepare{request: prepare, stamp: stamp})
 	p.maxSequence = max(p.maxSequence, prepare.Sequence)
 }

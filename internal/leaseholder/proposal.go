@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
-	"github.com/lemonfield-pay/parakv/internal/locktable"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
@@ -96,7 +95,7 @@ func (l *Leaseholder) ObserveApplied() {
 	for _, command := range applied.commands {
 		p := command.participant
 		if command.releasesLocks {
-			l.locks.Release(&p.Owner, p.Fate == locktable.FateCommitting)
+			l.locks.Release(&p.Owner, l.isCommitted(p))
 			p.prepares, p.resolving = nil, false
 		}
 		l.release(p)

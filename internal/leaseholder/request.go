@@ -57,9 +57,15 @@ func (l *Leaseholder) evaluate(r *request) {
 	if r.bound == 0 {
 		r.bound = now
 	}
+	if prepare, isPrepare := r.body.(*wire.Prepare); isPrepare {
+		l.evaluatePrepare(r, prepare, now)
+		return
+	}
+	if !l.admitRequest(r.body, r.caller) {
+		l.answer(r, nil)
+		return
+	}
 	switch body := r.body.(type) {
-	case *wire.Prepare:
-		l.evaluatePrepare(r, body, now)
 	case *wire.Read:
 		l.evaluateRead(r, body, now)
 	case *wire.Scan:

@@ -72,7 +72,9 @@ func (l *Leaseholder) HandleStale(stale *wire.Stale) {
 }
 
 // IsIdle reports whether Tick has nothing to do.
-func (l *Leaseholder) IsIdle() bool { return len(l.participantOrder) == 0 && len(l.waiting) == 0 }
+func (l *Leaseholder) IsIdle() bool {
+	return len(l.participantOrder) == 0 && len(l.waiting) == 0 && len(l.held) == 0
+}
 
 // Tick expires waiting requests and checks the coordinators of old transactions.
 func (l *Leaseholder) Tick() {
@@ -86,6 +88,7 @@ func (l *Leaseholder) Tick() {
 		return
 	}
 	l.expedite()
+	l.expireHeldRequests()
 	l.waiting = slices.DeleteFunc(l.waiting, func(r *request) bool {
 		switch {
 		case r.isAnswered:
@@ -141,14 +144,14 @@ func (l *Leaseholder) requestRecovery(p *participant, isUrgent bool) {
 	p.recovery = l.Router.Call(recordGroup, request, l.Context.Now+recoveryTimeout, func(response wire.Message) {
 		p.recovery, p.nextRecoveryAt = nil, l.Context.Now+maxPushInterval
 		outcome, isFinal := response.(*wire.Outcome)
-		if !isFinal || outcome.Status == wire.StatusUnknown {
+		if !isFinal || outcome.Status == wire.StatusUnknown || l.isHandoverProposed {
 			p.nextRecoveryAt = l.Context.Now + retryInterval
 			return
 		}
 		// A committed record outlives all locks, so a lock of an expired transaction is aborted.
 		hasLocks := p.CountLocks() > 0 || len(p.prepares) > 0
 		if hasLocks && !p.resolving && l.replica.HasLease(l.Context.Clock.Peek()) {
-			l.resolve(&wire.Resolve{ID: id, CommitTimestamp: outcome.Timestamp})
+			l.resolve(&wire.Resolve{ID: id, CommitTimestamp: outcome.Timestamp, IsRecovery: true})
 			l.locks.RetryWoken()
 			l.replica.ScheduleFlush()
 		}

@@ -83,6 +83,19 @@ var (
 	ReadExpired        = defineEvent("read_expired")
 )
 
+// Events of handovers.
+var (
+	HandoverFrozen    = defineEvent("handover_frozen")
+	HandoverAccepted  = defineEvent("handover_accepted")
+	HandoverCancelled = defineEvent("handover_cancelled")
+	HandoverWithdrawn = defineEvent("handover_withdrawn")
+	ReplicaFounded    = defineEvent("replica_founded")
+	RequestHeld       = defineEvent("request_held")
+	RequestMisrouted  = defineEvent("request_misrouted")
+	RequestRerouted   = defineEvent("request_rerouted")
+	PrepareSplit      = defineEvent("prepare_split")
+)
+
 // Frames that carry at least one request or reply of a phase of recovery.
 // Coordinators resolve locks with the same messages.
 var (
@@ -112,10 +125,12 @@ const (
 	StageResolution
 	// StageEventBatch is one batch of an event loop, which every other stage waits for.
 	StageEventBatch
+	// StageHandoverFreeze is the time for which a source did not serve the spans of a handover.
+	StageHandoverFreeze
 	stageCount
 )
 
-var stageNames = [stageCount]string{"lock_wait", "log_sync", "consensus", "commit", "record", "resolution", "event_batch"}
+var stageNames = [stageCount]string{"lock_wait", "log_sync", "consensus", "commit", "record", "resolution", "event_batch", "handover_freeze"}
 
 var eventDescription = prometheus.NewDesc("parakv_events_total", "Protocol events on this node.", []string{"event"}, nil)
 
@@ -175,3 +190,6 @@ func (s *Set) Collect(samples chan<- prometheus.Metric) {
 	}
 	s.histograms.Collect(samples)
 }
+
+// GetCount returns how often event has occurred.
+func (s *Set) GetCount(event Event) uint64 { return s.counts[event].Load() }

@@ -115,3 +115,18 @@ func bisectKeys(low, high []byte) []byte {
 	}
 	return middle
 }
+
+// ListOccupiedSpans returns those of spans that have a version. None may be empty.
+func (s *Store) ListOccupiedSpans(spans []kv.Span) (occupied []kv.Span, err error) {
+	view := s.openView()
+	defer view.closeView()
+	err = view.iterateBounds(allVersions, func(iterator *mergedIterator) error {
+		for _, span := range spans {
+			if keys := makeBounds(keyspaceVersion, span); iterator.SeekGE(keys.lower) && compareKeys(iterator.Key(), keys.upper) < 0 {
+				occupied = append(occupied, span)
+			}
+		}
+		return nil
+	})
+	return occupied, err
+}

@@ -72,6 +72,9 @@ func (s *Session) ClearSpans(spans []kv.Span) {
 	}
 }
 
+// InterruptCollection ends a running Collection before its next commit.
+func (s *Session) InterruptCollection() { s.store.clearCount.Add(1) }
+
 // Commit makes the batch visible, not durable, and releases obsolete tables. It
 // is nearly free when idle.
 func (s *Session) Commit() {

@@ -86,7 +86,7 @@ func (n *Node) MeasureConsensus(sampleCount int, done func([]time.Duration)) {
 
 // TransferLease calls done once the transfer has started, or with the reason that it cannot.
 func (n *Node) TransferLease(group kv.GroupID, target kv.NodeID, done func(error)) {
-	if int(group) >= len(n.shardOfGroup) {
+	if int(group) >= len(n.GetDirectory().Groups) {
 		done(fmt.Errorf("group_id=%d does not exist", group))
 		return
 	}

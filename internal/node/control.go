@@ -22,10 +22,12 @@ type control struct {
 	livenessDueAt      time.Duration
 	hasLivenessChanged bool
 	// syncWaiters are in order of position.
-	syncWaiters  []syncWaiter
-	checkpointer checkpointer
-	collector    collector
-	statistics   statisticsCollector
+	syncWaiters    []syncWaiter
+	checkpointer   checkpointer
+	collector      collector
+	statistics     statisticsCollector
+	directoryCache directoryCache
+	orphanSweeper  orphanSweeper
 	membership
 	balancer
 }
@@ -82,9 +84,9 @@ func (c *control) handle(envelope *wire.Envelope) {
 	case *wire.NodeReport:
 		c.handleReport(envelope.From, body)
 	case *wire.DirectoryRequest:
-		c.send(envelope.From, wire.Envelope{Body: &wire.DirectoryOffer{Directory: codec.Append(nil, c.context.Directory)}})
+		c.handleDirectoryRequest(envelope.From, body)
 	case *wire.DirectoryOffer:
-		c.adoptDirectory(body.Directory)
+		c.adoptDirectory(body.Changes)
 	}
 }
 
@@ -95,6 +97,7 @@ func (c *control) tick() {
 		c.node.admission.adjustLimit(c.context.Now)
 		c.startCheckpointIfDue()
 		c.startCollectionIfDue()
+		c.startOrphanSweepIfDue()
 		c.startRepairIfDue()
 		c.finishSurveys()
 		c.startPlanIfDue()
@@ -102,6 +105,7 @@ func (c *control) tick() {
 }
 
 func (c *control) flush() {
+	c.finishHandovers()
 	if c.hasLivenessChanged {
 		c.hasLivenessChanged = false
 		for _, s := range c.node.shards {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
@@ -15,7 +14,6 @@ import (
 
 const (
 	identityKey           = "node/identity"
-	directoryKey          = "node/directory"
 	identityFormatVersion = 1
 	// nodeRecordTag is the first byte of a nodeRecord. It differs from replica.LogRecordTag.
 	nodeRecordTag = 0x41
@@ -62,7 +60,7 @@ func Bootstrap(store *mvcc.Store, id kv.NodeID, d *directory.Directory) error {
 	session := store.NewSession()
 	defer session.Close()
 	replica.WriteInitialCheckpoints(session, id, d)
-	session.PutMetadata([]byte(directoryKey), codec.Append(nil, d))
+	session.PutMetadata(makeDirectoryKey(0), d.EncodeFullChange())
 	session.PutMetadata([]byte(identityKey), codec.Append(nil, &identity{id: id}))
 	session.Commit()
 	return store.Flush()
@@ -74,21 +72,16 @@ func IsBootstrapped(store *mvcc.Store) (bool, error) {
 	return found, err
 }
 
-func readIdentity(store *mvcc.Store) (identity, *directory.Directory, error) {
-	read := func(key string, value codec.Value) error {
-		encoded, found, err := store.GetMetadata([]byte(key))
-		if err != nil {
-			return err
-		}
-		if !found {
-			return fmt.Errorf("the store has no %q: it is not bootstrapped", key)
-		}
-		return codec.Decode(encoded, value)
+func readIdentity(store *mvcc.Store) (stored identity, err error) {
+	encoded, found, err := store.GetMetadata([]byte(identityKey))
+	if err != nil {
+		return stored, err
 	}
-	var stored identity
-	cached := &directory.Directory{}
-	err := errors.Join(read(identityKey, &stored), read(directoryKey, cached))
-	return stored, cached, err
+	if !found {
+		return stored, fmt.Errorf("the store has no %q: it is not bootstrapped", identityKey)
+	}
+	err = codec.Decode(encoded, &stored)
+	return stored, err
 }
 
 func (c *control) writeIdentity() {

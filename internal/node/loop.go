@@ -85,7 +85,7 @@ func newLoop(n *Node, index int, m machine) *loop {
 		NodeID: n.id, Incarnation: n.run.Incarnation, LoopIndex: index,
 		ReadMonotonic: n.environment.ReadMonotonic, Clock: n.clock, Liveness: n.liveness, Directory: n.GetDirectory(),
 		Random: rand.New(rand.NewPCG(n.run.ID, uint64(index))), Metrics: n.config.Metrics, Logger: n.config.Logger,
-		Send: l.send, RunInBackground: l.runInBackground,
+		Send: l.send, RequestRoutes: n.requestRoutes, RunInBackground: l.runInBackground,
 	}
 	l.router = router.New(l.context)
 	return l

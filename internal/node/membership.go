@@ -4,17 +4,13 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/placement"
-	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
 const (
-	directoryRequestInterval = 200 * time.Millisecond
-	directoryUpdateTimeout   = 3 * time.Second
-	repairInterval           = 500 * time.Millisecond
+	repairInterval = 500 * time.Millisecond
 	// liveWithin is how recently a live node has sent a heartbeat to the system group.
 	liveWithin = 2500 * time.Millisecond
 )
@@ -23,57 +19,11 @@ const (
 // caller may repeat it.
 var ErrSystemGroupUnavailable = errors.New("the system group did not answer")
 
-// membership is the control loop's state for spreading and changing the directory.
+// membership is the control loop's state for admitting nodes and replacing lost ones.
 type membership struct {
-	nextDirectoryRequestAt time.Duration
-	nextRepairAt           time.Duration
+	nextRepairAt time.Duration
 	// observedSince has, per node, when this node began to judge its silence.
 	observedSince map[kv.NodeID]time.Duration
-}
-
-func (c *control) observeDirectoryVersion(from kv.NodeID, version uint64) {
-	if version > c.context.Directory.Version && c.context.Now >= c.nextDirectoryRequestAt && c.context.Directory.FindNode(from) != nil {
-		c.nextDirectoryRequestAt = c.context.Now + directoryRequestInterval
-		c.send(from, wire.Envelope{Body: &wire.DirectoryRequest{}})
-	}
-}
-
-// adoptDirectory caches a committed directory if it is newer. It is written
-// before any shard sees it, so the store never holds a shard's later changes
-// without it.
-func (c *control) adoptDirectory(encoded []byte) {
-	next, current := &directory.Directory{}, c.context.Directory
-	if err := codec.Decode(encoded, next); err != nil {
-		c.context.Logger.Error("directory refused", "error", err)
-		return
-	}
-	if next.Version <= current.Version || next.ClusterID != current.ClusterID || len(next.Nodes) < len(current.Nodes) || len(next.Groups) != len(current.Groups) {
-		return
-	}
-	c.session.PutMetadata([]byte(directoryKey), encoded)
-	c.session.Commit()
-	c.context.Directory = next
-	c.node.directory.Store(next)
-	c.node.liveness.SetDirectory(next)
-	for _, s := range c.node.shards {
-		s.post()
-	}
-	if next.FindNode(c.node.id).Retired {
-		c.node.reportDataLoss(newRetiredError(next.FindNode(c.node.id)))
-	}
-}
-
-// updateDirectory proposes a successor of the cached directory. Once done is
-// called with true, the cache has that or a competing version.
-func (c *control) updateDirectory(next *directory.Directory, deadline time.Duration, done func(isAnswered bool)) {
-	request := &wire.UpdateDirectory{Version: next.Version, Directory: codec.Append(nil, next)}
-	c.router.Call(kv.SystemGroupID, request, deadline, func(response wire.Message) {
-		result, isAnswered := response.(*wire.DirectoryResult)
-		if isAnswered {
-			c.adoptDirectory(result.Directory)
-		}
-		done(isAnswered)
-	})
 }
 
 // RegisterNode adds a node to the directory, or updates its address.

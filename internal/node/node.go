@@ -100,11 +100,10 @@ type Node struct {
 	directory   atomic.Pointer[directory.Directory]
 
 	// loops has the shards and then the control loop.
-	loops   []*loop
-	shards  []*shard
-	control *control
-	// shardOfGroup is fixed for the run.
-	shardOfGroup []uint8
+	loops    []*loop
+	shards   []*shard
+	control  *control
+	registry *replica.Registry
 
 	durablePosition atomic.Uint64
 	isSilenced      atomic.Bool
@@ -120,10 +119,15 @@ func Open(config Config) (*Node, error) {
 	if config.ShardCount < 1 || config.ShardCount > MaxShardCount {
 		return nil, fmt.Errorf("shard_count=%d must be between 1 and %d", config.ShardCount, MaxShardCount)
 	}
-	stored, cached, err := readIdentity(config.Store)
+	stored, err := readIdentity(config.Store)
 	if err != nil {
 		return nil, err
 	}
+	cache, err := readDirectory(config.Store)
+	if err != nil {
+		return nil, err
+	}
+	cached := cache.committed
 	if cached.FindNode(stored.id).Retired {
 		return nil, newRetiredError(cached.FindNode(stored.id))
 	}
@@ -135,10 +139,9 @@ func Open(config Config) (*Node, error) {
 	config.Store.SetCollectionPeriod(getCollectionPeriod(&cached.Settings))
 	n.admission.start(config.MaxActiveRequests)
 	n.receiveBuffers.New = func() any { return new([]wire.Envelope) }
-	for _, group := range cached.Groups {
-		n.shardOfGroup = append(n.shardOfGroup, uint8(int(group.Stripe)%config.ShardCount))
-	}
+	n.registry = replica.NewRegistry(n.GetDirectory)
 	n.control = newControl(n, stored)
+	n.control.directoryCache = cache
 	for index := range config.ShardCount {
 		n.shards = append(n.shards, newShard(n, index))
 		n.loops = append(n.loops, n.shards[index].loop)
@@ -150,7 +153,9 @@ func Open(config Config) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) getShard(group kv.GroupID) *shard { return n.shards[n.shardOfGroup[group]] }
+func (n *Node) getShard(group kv.GroupID) *shard {
+	return n.shards[n.GetDirectory().Groups[group].Stripe%uint32(len(n.shards))]
+}
 
 // restore replays the log on the checkpoints and makes the new incarnation durable.
 func (n *Node) restore() error {
@@ -273,7 +278,7 @@ func (n *Node) distribute(envelopes []wire.Envelope) {
 
 // findLoop returns the loop that handles the envelope, or nil if it is misaddressed.
 func (n *Node) findLoop(envelope *wire.Envelope) *loop {
-	if int(envelope.Group) >= len(n.shardOfGroup) || envelope.Origin > hlc.MaxNodeID {
+	if int(envelope.Group) >= len(n.GetDirectory().Groups) || envelope.Origin > hlc.MaxNodeID {
 		return nil
 	}
 	switch kind := envelope.Body.GetKind(); {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/coordinator"
+	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/leaseholder"
 	"github.com/lemonfield-pay/parakv/internal/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/recovery"
@@ -25,19 +26,27 @@ func newShard(n *Node, index int) *shard {
 	s.loop = newLoop(n, index, s)
 	// A transaction stays with its coordinator after the answer, until it is resolved.
 	s.coordinator = coordinator.New(s.context, s.router, 4*n.config.MaxActiveRequests/n.config.ShardCount+1)
+	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.context, s.router).Recover}
+	services.OnHandoverEnded = func(report *wire.HandoverReport) {
+		n.control.post(func() { n.control.directoryCache.reports = append(n.control.directoryCache.reports, report) })
+	}
 	s.host = replica.NewHost(replica.Config{
-		Services: &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.context, s.router).Recover},
-		Store:    n.config.Store, AppendLog: s.appendLog,
+		Services: services, Registry: n.registry,
+		IsAssigned: func(group *directory.Group) bool { return n.getShard(group.ID) == s },
+		Store:      n.config.Store, AppendLog: s.appendLog,
 		RetainedLogBytes: n.config.RetainedLogBytes / n.config.ShardCount, SnapshotChunkBytes: n.config.SnapshotChunkBytes,
-		OnDirectory: func(encoded []byte) { n.control.post(func() { n.control.adoptDirectory(encoded) }) },
+		OnDirectory: func(changes [][]byte) { n.control.post(func() { n.control.adoptDirectory(changes) }) },
 		OnDataLoss:  func(cause error) { n.reportDataLoss(fmt.Errorf("%w: %w", ErrDataLoss, cause)) },
 	})
+	s.post(s.host.FoundGroups)
 	return s
 }
 
 func (s *shard) observe(durable raftlog.Position, hasNewDirectory bool) {
 	s.host.ConfirmDurable(durable)
 	if hasNewDirectory {
+		s.router.RerouteCalls()
+		s.host.FoundGroups()
 		s.host.Activate()
 	}
 }

@@ -34,12 +34,11 @@ type Manager struct {
 
 type job struct {
 	*Manager
-	id          kv.TransactionID
-	recordKey   []byte
-	recordGroup kv.GroupID
-	record      *wire.Record
-	callers     []eventloop.Caller
-	isStarted   bool
+	id        kv.TransactionID
+	recordKey []byte
+	record    *wire.Record
+	callers   []eventloop.Caller
+	isStarted bool
 	// outcome is set once it is final. The job then only resolves locks.
 	outcome *wire.Outcome
 }
@@ -55,7 +54,7 @@ func (m *Manager) Recover(request *wire.Recover, caller eventloop.Caller) {
 	j := m.jobs[request.ID]
 	isNew := j == nil
 	if isNew {
-		j = &job{Manager: m, id: request.ID, recordKey: request.RecordKey, recordGroup: m.context.Directory.FindGroup(request.RecordKey)}
+		j = &job{Manager: m, id: request.ID, recordKey: request.RecordKey}
 		m.jobs[request.ID] = j
 	}
 	if j.outcome != nil {
@@ -79,14 +78,14 @@ func (m *Manager) startJobs() {
 			if !j.isStarted {
 				j.isStarted = true
 				m.runningCount++
-				j.call(j.recordGroup, &wire.Inspect{ID: j.id, RecordKey: j.recordKey}, j.handleRecord)
+				j.callRecordGroup(&wire.Inspect{ID: j.id, RecordKey: j.recordKey}, j.handleRecord)
 			}
 		}
 	}
 }
 
-func (j *job) call(group kv.GroupID, request wire.Message, handle router.Handler) {
-	j.router.Call(group, request, j.context.Now+callTimeout, handle)
+func (j *job) callRecordGroup(request wire.Message, handle router.Handler) {
+	j.router.Call(j.context.Directory.FindGroup(j.recordKey), request, j.context.Now+callTimeout, handle)
 }
 
 func (j *job) handleRecord(response wire.Message) {
@@ -104,7 +103,7 @@ func (j *job) handleRecord(response wire.Message) {
 	if outcome.Status == wire.StatusAborted {
 		j.context.Metrics.Count(metrics.RecoveryNoRecord)
 	}
-	j.finish(&wire.Outcome{Status: outcome.Status, Timestamp: outcome.Timestamp})
+	j.finish(&wire.Outcome{Status: outcome.Status, Timestamp: outcome.Timestamp, IsResolved: outcome.IsResolved, Generation: outcome.Generation})
 }
 
 // queryWrites asks each group once about the listed writes. All landed means
@@ -118,7 +117,7 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 			queries[group] = &wire.Query{ID: j.id}
 			groups = append(groups, group)
 		}
-		queries[group].Sequences = append(queries[group].Sequences, write.Sequence)
+		queries[group].Writes = append(queries[group].Writes, write)
 	}
 	if len(groups) == 0 {
 		j.decide(commitTimestamp)
@@ -127,6 +126,11 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 	var calls router.CallSet
 	pendingCount, isUndecidable := len(groups), false
 	handle := func(response wire.Message) {
+		if _, isMoved := response.(*router.Moved); isMoved {
+			calls.Cancel(j.router)
+			j.queryWrites(commitTimestamp)
+			return
+		}
 		result, isAnswered := response.(*wire.QueryResult)
 		if isAnswered && result.Stamp == 0 {
 			calls.Cancel(j.router)
@@ -153,7 +157,7 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 // decide proposes the outcome. The record's answer counts, because the
 // coordinator or another recovery may have decided first.
 func (j *job) decide(commitTimestamp hlc.Timestamp) {
-	j.call(j.recordGroup, &wire.Decide{ID: j.id, RecordKey: j.recordKey, CommitTimestamp: commitTimestamp}, func(response wire.Message) {
+	j.callRecordGroup(&wire.Decide{ID: j.id, RecordKey: j.recordKey, CommitTimestamp: commitTimestamp, IsRecovery: true}, func(response wire.Message) {
 		outcome, _ := response.(*wire.Outcome)
 		switch {
 		case outcome == nil:
@@ -181,15 +185,21 @@ func (j *job) finish(outcome *wire.Outcome) {
 		delete(j.jobs, j.id)
 		return
 	}
-	var groups []kv.GroupID
-	for _, write := range j.record.InFlight {
-		groups = append(groups, j.context.Directory.FindGroup(write.Key))
-	}
-	for _, key := range j.record.LockKeys {
-		groups = append(groups, j.context.Directory.FindGroup(key))
-	}
-	resolution := Resolution{ID: j.id, CommitTimestamp: outcome.Timestamp, Groups: groups, DecidedGroup: j.recordGroup}
+	resolution := Resolution{ID: j.id, RecordKey: j.recordKey, Outcome: *outcome, Locks: j, IsRecovery: true}
 	for range resolution.Start(j.context, j.router, func() { delete(j.jobs, j.id) }) {
 		j.context.Metrics.Count(metrics.RecoveryResolved)
 	}
+}
+
+// ListLockGroups implements LockHolder.
+func (j *job) ListLockGroups() []kv.GroupID {
+	d, version := j.context.Directory, j.record.DirectoryVersion
+	groups := d.AppendGroupsSince(nil, j.recordKey, version)
+	for _, write := range j.record.InFlight {
+		groups = d.AppendGroupsSince(groups, write.Key, version)
+	}
+	for _, key := range j.record.LockKeys {
+		groups = d.AppendGroupsSince(groups, key, version)
+	}
+	return groups
 }

@@ -4,47 +4,69 @@ import (
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
-	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/router"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
+// LockHolder locates the locks of a transaction.
+type LockHolder interface {
+	// ListLockGroups returns the groups to which the loop's directory assigns a
+	// key that may be locked. The caller may reorder them and remove duplicates.
+	ListLockGroups() []kv.GroupID
+}
+
 // Resolution applies a final outcome to a transaction's locks. Coordinators and
 // recoveries both end with it.
 type Resolution struct {
-	ID kv.TransactionID
-	// CommitTimestamp is zero for an abort.
-	CommitTimestamp hlc.Timestamp
-	// Groups may hold locks of the transaction. It may have duplicates.
-	Groups []kv.GroupID
-	// DecidedGroup is the record's group if a Decide has resolved its locks, and
-	// otherwise kv.SystemGroupID.
-	DecidedGroup kv.GroupID
+	ID        kv.TransactionID
+	RecordKey []byte
+	// Outcome is the record's answer. It is the zero value for an abort without a record.
+	Outcome    wire.Outcome
+	Locks      LockHolder
+	IsRecovery bool
+}
+
+type resolveCall struct {
+	call    router.Call
+	request wire.Resolve
 }
 
 // Start sends one request to each group and returns their number. A COMMITTED
 // record is deleted only if every group confirms through consensus; otherwise it
 // stays, and its leaseholder starts another recovery. done may run within Start.
 func (r Resolution) Start(context *eventloop.Context, callRouter *router.Router, done func()) int {
-	slices.Sort(r.Groups)
-	groups := slices.DeleteFunc(slices.Compact(r.Groups), func(group kv.GroupID) bool { return group == r.DecidedGroup })
+	d, groups := context.Directory, r.Locks.ListLockGroups()
+	slices.Sort(groups)
+	groups = slices.Compact(groups)
+	recordGroup := d.FindGroup(r.RecordKey)
+	if r.Outcome.IsResolved && r.Outcome.Generation == d.Groups[recordGroup].Generation {
+		groups = slices.DeleteFunc(groups, func(group kv.GroupID) bool { return group == recordGroup })
+	}
+	calls := make([]resolveCall, len(groups))
 	pendingCount, isConfirmed := len(groups)+1, true
 	handle := func(response wire.Message) {
+		if _, isMoved := response.(*router.Moved); isMoved {
+			for index := range calls {
+				callRouter.Cancel(&calls[index].call)
+			}
+			r.Start(context, callRouter, done)
+			return
+		}
 		isConfirmed = isConfirmed && response != nil
 		if pendingCount--; pendingCount > 0 {
 			return
 		}
-		if isConfirmed && r.CommitTimestamp != 0 && r.DecidedGroup != kv.SystemGroupID {
-			callRouter.Notify(r.DecidedGroup, &wire.Cleanup{ID: r.ID})
+		if isConfirmed && r.Outcome.Timestamp != 0 {
+			callRouter.Notify(context.Directory.FindGroup(r.RecordKey), &wire.Cleanup{ID: r.ID})
 		}
 		done()
 	}
-	request := &wire.Resolve{ID: r.ID, CommitTimestamp: r.CommitTimestamp}
-	calls := make([]router.Call, len(groups))
 	for index, group := range groups {
-		calls[index] = router.Call{Group: group, Request: request, Deadline: context.Now + callTimeout, Handle: handle, IsDeferred: true}
-		callRouter.Start(&calls[index])
+		c := &calls[index]
+		c.request = wire.Resolve{ID: r.ID, CommitTimestamp: r.Outcome.Timestamp, Generation: d.Groups[group].Generation, IsRecovery: r.IsRecovery}
+		c.call = router.Call{Group: group, Request: &c.request, Deadline: context.Now + callTimeout, Handle: handle, IsDeferred: true}
+		callRouter.Start(&c.call)
 	}
 	handle(&wire.Done{})
 	return len(groups)

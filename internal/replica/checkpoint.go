@@ -156,12 +156,11 @@ func (h *Host) continueCheckpoint() {
 	}
 }
 
-// WriteInitialCheckpoints creates the replicas of a founding node. Their logs
-// start after index 1, so a replica that joins later needs a snapshot.
+// WriteInitialCheckpoints creates the replicas of a founding node.
 func WriteInitialCheckpoints(session *mvcc.Session, node kv.NodeID, d *directory.Directory) {
 	for _, group := range d.Groups {
 		if id := group.FindReplica(node); id != 0 && group.IsInitial() {
-			initial := image{appliedIndex: 1, appliedTerm: 1, membership: membership{Voters: group.Replicas}, state: groupstate.New(nil)}
+			initial := makeInitialImage(group.Replicas, groupstate.NewInitial(nil, d.GetGroupSpans(group.ID)))
 			session.PutMetadata(makeCheckpointKey(group.ID), codec.Append(nil, &checkpoint{image: initial, id: id, term: 1}))
 		}
 	}
@@ -234,5 +233,6 @@ func (l *Loader) Finish() error {
 		r.startRaft()
 		r.ScheduleFlush()
 	}
+	l.replayFreezes()
 	return nil
 }

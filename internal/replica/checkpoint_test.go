@@ -64,8 +64,7 @@ func describeValue(value codec.Value) any {
 	}
 	fields, state := *original, original.state
 	fields.state = nil
-	directoryVersion, _ := state.GetDirectory()
-	return []any{fields, state.GetThreshold(), directoryVersion, state.ListTransactions(), state.HasReceipt(kv.TransactionID{Deadline: 10})}
+	return []any{fields, state.GetThreshold(), state.ListDirectoryChanges(0), state.ListTransactions(), state.HasReceipt(kv.TransactionID{Deadline: 10})}
 }
 
 func TestCheckpointAndLogRecordRoundTripAndRefuseAnotherVersion(t *testing.T) {

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/lemonfield-pay/parakv/internal/mvcc"
+import (
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+)
 
 // ListCompleteSpans returns how far the keys of each replica may be collected. An
 // add reads the version below its own timestamp when it is applied, so an old lock
@@ -11,11 +15,18 @@ func (h *Host) ListCompleteSpans() (owners []mvcc.CompleteSpans) {
 		if r.receiver.isImporting {
 			owner.Complete = 0
 		}
+		if d := h.context.Directory; !r.isInitialized() || r.hasMissedGain() {
+			// A full snapshot could restore a version whose deletion was just collected.
+			owner = mvcc.CompleteSpans{Spans: slices.Concat(owner.Spans, d.GetGroupSpans(r.group))}
+			if pending := d.FindHandover(r.group); pending != nil {
+				owner.Spans = append(owner.Spans, pending.Spans...)
+			}
+		}
 		owners = append(owners, owner)
 	}
 	return owners
 }
 
 func (r *Replica) getCompleteSpans() mvcc.CompleteSpans {
-	return mvcc.CompleteSpans{Spans: r.context.Directory.GetGroupSpans(r.group), Complete: r.state.GetCompleteTimestamp()}
+	return mvcc.CompleteSpans{Spans: r.state.GetOwnership().ListStoredSpans(), Complete: r.state.GetCompleteTimestamp()}
 }

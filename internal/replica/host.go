@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/groupstate"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -31,8 +32,11 @@ type Config struct {
 	// RetainedLogBytes bounds the applied entries that are kept for lagging followers.
 	RetainedLogBytes   int
 	SnapshotChunkBytes int
-	// OnDirectory receives a directory that the system group has committed.
-	OnDirectory func(encoded []byte)
+	Registry           *Registry
+	// IsAssigned reports whether the node runs a group on this Host.
+	IsAssigned func(group *directory.Group) bool
+	// OnDirectory receives directory changes that the system group has committed.
+	OnDirectory func(changes [][]byte)
 	// OnDataLoss reports a leader's proof that this node lost acknowledged entries.
 	OnDataLoss func(cause error)
 }
@@ -47,12 +51,15 @@ type Host struct {
 
 	byGroup  map[kv.GroupID]*Replica
 	replicas []*Replica
+	// founding has the groups whose first replica here waits for a flush of the store.
+	founding map[kv.GroupID]bool
 	// scheduled replicas are flushed at the end of the batch of events, and
 	// active ones are ticked.
 	scheduled, active []*Replica
 
 	durablePosition raftlog.Position
 	unsynced        []unsyncedResponses
+	unsyncedFreezes []unsyncedFreeze
 	retainedBytes   int
 
 	checkpointQueue []*Replica
@@ -77,7 +84,7 @@ func NewHost(config Config) *Host {
 	context, session := config.Services.Context, config.Store.NewSession()
 	return &Host{
 		config: config, context: context, session: session, workspace: groupstate.NewWorkspace(session, context.Metrics),
-		byGroup: map[kv.GroupID]*Replica{},
+		byGroup: map[kv.GroupID]*Replica{}, founding: map[kv.GroupID]bool{},
 	}
 }
 
@@ -94,7 +101,7 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 	r := h.byGroup[envelope.Group]
 	if envelope.Body.GetKind().IsRequest() {
 		if r == nil {
-			h.context.Respond(eventloop.GetCaller(envelope), &wire.Redirect{})
+			h.context.Respond(eventloop.GetCaller(envelope), h.makeAbsentResponse(envelope.Group))
 		} else {
 			r.handleRequest(envelope)
 		}
@@ -125,9 +132,11 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 	case *wire.MembershipQuery:
 		r.handleMembershipQuery(body)
 	case *wire.Eviction:
-		if body.Replica == r.id && !r.isListed() {
+		if body.Replica == r.id && !r.isListed() && h.isDirectoryCurrent(r.state.GetOwnership().LastID) {
 			h.destroy(r)
 		}
+	case *wire.FreezeConfirmation:
+		r.handleFreezeConfirmation(envelope.From, body)
 	case *wire.Stale:
 		if r.leaseholder != nil {
 			r.leaseholder.HandleStale(body)
@@ -149,6 +158,7 @@ func (h *Host) ConfirmDurable(position raftlog.Position) {
 		responses.replica.deliverResponses(responses.messages)
 	}
 	h.unsynced = slices.Delete(h.unsynced, 0, syncedCount)
+	h.confirmFreezes()
 }
 
 // Flush proposes, persists, sends and applies all that the handled events made ready.
@@ -253,6 +263,9 @@ type Description struct {
 	HasLease, IsUnderReplicated   bool
 	LockCount                     int
 	RecordCount, StagingCount     int
+	// Spans are served, and IsFrozen is set while a handover has taken out more.
+	Spans    []kv.Span
+	IsFrozen bool
 }
 
 // DescribeReplicas appends a Description of each replica.
@@ -262,6 +275,7 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 			Group: r.group, ID: r.id, Voters: r.membership.Voters, Learners: r.membership.Learners, Outgoing: r.membership.Outgoing,
 			Term: r.term, AppliedIndex: r.appliedIndex, LastIndex: r.log.getLastIndex(), HasLease: r.isServing(),
 		}
+		d.Spans, d.IsFrozen = r.state.GetOwnership().Spans.GetSpans(), r.state.GetOwnership().Frozen != nil
 		d.IsUnderReplicated = d.HasLease && r.isUnderReplicated()
 		d.LockCount, d.RecordCount, d.StagingCount = r.state.CountEvidence()
 		descriptions = append(descriptions, d)

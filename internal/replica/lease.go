@@ -47,6 +47,7 @@ type leadership struct {
 	// isProbing lets appends without entries through, in answer to a follower.
 	isProbing          bool
 	hasLivenessChanged bool
+	handover           *handoverRun
 }
 
 type follower struct {
@@ -183,7 +184,7 @@ func (r *Replica) tickLeader() bool {
 		r.abandonTransfer()
 		return true
 	}
-	isBusy := l.transferDeadline != 0
+	isBusy := (r.leaseholder != nil && r.advanceHandover()) || l.transferDeadline != 0
 	if r.leaseholder != nil && !r.leaseholder.IsIdle() {
 		r.leaseholder.Tick()
 		r.ScheduleFlush()

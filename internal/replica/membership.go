@@ -197,7 +197,7 @@ func (r *Replica) applyMembershipChange(data []byte) {
 // createIfListed creates the empty replica that the directory assigns to this node.
 func (h *Host) createIfListed(group kv.GroupID) *Replica {
 	id := h.context.Directory.Groups[group].FindReplica(h.context.NodeID)
-	if id == 0 {
+	if id == 0 || h.foundReplica(&h.context.Directory.Groups[group]) {
 		return nil
 	}
 	r := h.newReplica(group, id)
@@ -206,6 +206,7 @@ func (h *Host) createIfListed(group kv.GroupID) *Replica {
 }
 
 func (h *Host) newReplica(group kv.GroupID, id kv.ReplicaID) *Replica {
+	h.config.Registry.setHosted(group, true)
 	return &Replica{
 		host: h, context: h.context, group: group, id: id,
 		log: memoryLog{hostByteCount: &h.retainedBytes}, state: groupstate.New(h.workspace),
@@ -218,7 +219,7 @@ func (r *Replica) tickRemoval() bool {
 	if r.isListed() {
 		return false
 	}
-	if !r.isInitialized() {
+	if !r.isInitialized() || r.context.Directory.Groups[r.group].IsRemoved() {
 		r.host.destroy(r)
 	} else if r.context.Now >= r.nextRemovalAt {
 		r.nextRemovalAt = r.context.Now + removalQueryInterval
@@ -245,6 +246,7 @@ func (h *Host) destroy(r *Replica) {
 	delete(h.byGroup, r.group)
 	h.replicas = slices.DeleteFunc(h.replicas, func(other *Replica) bool { return other == r })
 	h.session.DeleteMetadata(makeCheckpointKey(r.group))
-	h.session.ClearSpans(h.context.Directory.GetGroupSpans(r.group))
+	h.config.Registry.setHosted(r.group, false)
+	h.config.Registry.ClearUnclaimedSpans(h.session, h.context.Directory.GetGroupSpans(r.group))
 	h.context.Metrics.Count(metrics.ReplicaRemoved)
 }

@@ -61,7 +61,7 @@ type Replica struct {
 	isScheduled, isActive, isDestroyed bool
 }
 
-func (r *Replica) startRaft() {
+func (r *Replica) newRawNode() *raft.RawNode {
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.id), Storage: (*raftStorage)(r), Applied: r.appliedIndex,
 		// Only a leader is ticked, to make it send a heartbeat. Elections and the
@@ -75,7 +75,11 @@ func (r *Replica) startRaft() {
 	if err != nil {
 		panic(err)
 	}
-	r.raft = rawNode
+	return rawNode
+}
+
+func (r *Replica) startRaft() {
+	r.raft = r.newRawNode()
 	r.host.byGroup[r.group] = r
 	r.host.replicas = append(r.host.replicas, r)
 	r.activate()
@@ -223,6 +227,9 @@ func (r *Replica) Propose(data []byte, answers []wire.Answer) {
 func (r *Replica) flush() {
 	for !r.isDestroyed {
 		if r.leaseholder != nil {
+			if r.leadership.handover != nil {
+				r.advanceHandover()
+			}
 			r.leaseholder.RetryWoken()
 			r.leaseholder.Flush()
 		}
@@ -361,6 +368,9 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 			if r.leaseholder != nil {
 				r.leaseholder.ObserveApplied()
 			}
+			if event := r.state.TakeHandoverEvent(); event != nil {
+				r.observeHandover(event)
+			}
 		}
 	}
 	r.publishDirectory()
@@ -373,7 +383,7 @@ func (r *Replica) stopForMalformedEntry(cause error) {
 }
 
 func (r *Replica) publishDirectory() {
-	if version, encoded := r.state.GetDirectory(); version > r.context.Directory.Version {
-		r.host.config.OnDirectory(encoded)
+	if changes := r.state.ListDirectoryChanges(r.context.Directory.Version); len(changes) > 0 {
+		r.host.config.OnDirectory(changes)
 	}
 }

@@ -29,15 +29,22 @@ type snapshotReceiver struct {
 	heldResponses []*raftpb.Message
 	// isImporting is set while a chunk of rows is written in the background.
 	isImporting bool
+	// gainID is that of the latest offer.
+	gainID kv.HandoverID
 }
 
 func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
 	s := &r.receiver
-	if s.isInstalling || s.isImporting || chunk.Term < r.term {
+	if s.isInstalling || s.isImporting || chunk.Term < r.term || !r.host.isDirectoryCurrent(chunk.GainID) {
 		return
 	}
 	if chunk.Type == wire.ChunkOffer && chunk.StreamID != s.ack.StreamID {
 		s.ack, s.encodedImage = wire.SnapshotAck{StreamID: chunk.StreamID, Index: chunk.Index, Since: r.state.GetCompleteTimestamp()}, nil
+		if s.gainID = chunk.GainID; r.hasMissedGain() {
+			// The complete timestamp says nothing about keys that this replica has not gained.
+			s.ack.Since = 0
+			r.host.session.InterruptCollection()
+		}
 	}
 	if chunk.StreamID != s.ack.StreamID {
 		return
@@ -118,6 +125,8 @@ func (r *Replica) installSnapshot() {
 	r.restoreImage(*s.offered)
 	r.logEpoch = uint64(r.context.Clock.Now())
 	r.writeCheckpoint()
+	r.host.session.Commit()
+	r.host.config.Registry.serial.Add(1)
 	s.isInstalling = true
 	r.host.snapshots.flushWaiters = append(r.host.snapshots.flushWaiters, func() {
 		held := s.heldResponses

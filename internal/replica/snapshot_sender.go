@@ -80,6 +80,7 @@ func (h *Host) startSnapshots() {
 		}
 		h.snapshots.running = append(h.snapshots.running, s)
 		s.chunk = &wire.SnapshotChunk{From: s.replica.id, To: s.follower.id, Term: s.replica.term, StreamID: uint64(h.context.Clock.Now())}
+		s.chunk.GainID = s.replica.state.GetOwnership().GainID
 		s.sendChunk(wire.ChunkOffer, nil)
 	}
 }
@@ -148,6 +149,10 @@ func (r *Replica) handleSnapshotAck(ack *wire.SnapshotAck) {
 		}
 		switch s.chunk.Type {
 		case wire.ChunkOffer:
+			if s.chunk.GainID != r.state.GetOwnership().GainID {
+				s.finish(raft.SnapshotFailure) // The follower has answered for other spans.
+				continue
+			}
 			r.host.session.Commit()
 			captured := r.getImage()
 			s.encodedImage = codec.Append(nil, &captured)

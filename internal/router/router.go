@@ -76,6 +76,8 @@ type Router struct {
 	// a deterministic order.
 	outages     map[kv.GroupID]*outage
 	outageOrder []*outage
+	// moved may include calls that have finished since.
+	moved []movedCall
 }
 
 // New returns a Router without calls.
@@ -133,7 +135,12 @@ func (r *Router) finish(call *Call, response wire.Message) {
 
 func (r *Router) getRoute(group kv.GroupID) *route {
 	for groups := r.context.Directory.Groups; len(r.routes) < len(groups); {
-		r.routes = append(r.routes, route{leader: groups[len(r.routes)].Replicas[0].Node()})
+		// Any node can tell that a group is removed.
+		initial := route{leader: r.context.NodeID}
+		if listed := &groups[len(r.routes)]; !listed.IsRemoved() {
+			initial.leader = listed.Replicas[0].Node()
+		}
+		r.routes = append(r.routes, initial)
 	}
 	return &r.routes[group]
 }
@@ -193,6 +200,8 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 		if envelope.From == call.target {
 			r.followRedirect(call, redirect.Leader)
 		}
+	case envelope.Body.GetKind() == wire.KindMoved:
+		r.handleMoved(call, envelope.From, *envelope.Body.(*wire.Moved))
 	case envelope.Body.GetKind() == wire.KindWaiting:
 		call.waiting = true
 		if call.OnWaiting != nil {
@@ -230,6 +239,8 @@ func (r *Router) Tick() {
 		call := r.slots[slot]
 		switch {
 		case call == nil:
+		case call.target == 0 && r.context.Directory.Groups[call.Group].IsRemoved():
+			r.handleMoved(call, 0, wire.Moved{IsGroupRemoved: true})
 		case now >= call.Deadline || (call.target == 0 && r.IsUnavailable(call.Group)):
 			r.finish(call, nil)
 		case call.target == 0 || now-call.sentAt < watchDelay || (call.IsDeferred && now-call.sentAt < deferredWatchDelay):
@@ -240,6 +251,7 @@ func (r *Router) Tick() {
 			r.checkRoute(call.Group)
 		}
 	}
+	r.RerouteCalls()
 	r.probeOutages()
 }
 

@@ -25,7 +25,7 @@ type Replica struct {
 // InspectReplicas runs the cluster until every running node has described its
 // replicas, and returns them indexed by group.
 func (c *Cluster) InspectReplicas() ([][]Replica, error) {
-	groups := make([][]Replica, len(c.Directory.Groups))
+	groups := make([][]Replica, len(c.GetLatestDirectory().Groups))
 	var pending []*process
 	for _, host := range c.Hosts {
 		if host.GetNode() == nil {
@@ -37,6 +37,7 @@ func (c *Cluster) InspectReplicas() ([][]Replica, error) {
 			p.node.InspectReplicas(func(states []node.ReplicaState) {
 				pending = slices.DeleteFunc(pending, func(other *process) bool { return other == p })
 				for _, state := range states {
+					groups = append(groups, make([][]Replica, max(0, int(state.Group)+1-len(groups)))...)
 					groups[state.Group] = append(groups[state.Group], Replica{state, host})
 				}
 			})
@@ -63,7 +64,8 @@ func (c *Cluster) FindLeaseholder(group kv.GroupID, timeout time.Duration) (leas
 
 // WaitUntilConverged runs the cluster until every host that was not destroyed is
 // ready, and every group has a leaseholder, one voter per zone, no other replica,
-// no lock and no record. It then requires the replicas to hold equal data.
+// no lock, no record and the spans that the directory lists. It then requires the
+// replicas to hold equal data, and the nodes to hold no other.
 func (c *Cluster) WaitUntilConverged(timeout time.Duration) error {
 	return c.pollReplicas(timeout, func(groups [][]Replica) string {
 		for _, host := range c.Hosts {
@@ -71,15 +73,19 @@ func (c *Cluster) WaitUntilConverged(timeout time.Duration) error {
 				return fmt.Sprintf("%v at address=%s is not ready, or has not noticed its data loss", host, host.address)
 			}
 		}
+		d := c.GetLatestDirectory()
+		if problem := c.describeUnsettledLayout(d, groups); problem != "" {
+			return problem
+		}
 		for group, replicas := range groups {
-			if problem := describeUnsettledGroup(replicas); problem != "" {
+			if problem := describeUnsettledGroup(replicas); problem != "" && !d.Groups[group].IsRemoved() {
 				return fmt.Sprintf("group=%d %s: %+v", group, problem, replicas)
 			}
 		}
 		for _, replicas := range groups {
 			c.compareData(replicas)
 		}
-		return ""
+		return c.describeOrphanedRow(d)
 	})
 }
 

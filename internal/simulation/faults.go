@@ -252,13 +252,14 @@ func (i *injector) startClockStep() func() {
 
 // startLeaseTransfer asks every node, because only the leaseholder can comply.
 func (i *injector) startLeaseTransfer() func() {
-	group := kv.GroupID(i.random.IntN(len(i.cluster.Directory.Groups)))
+	group := kv.GroupID(i.random.IntN(len(i.cluster.GetLatestDirectory().Groups)))
 	position := i.random.IntN(len(zoneNames))
 	for _, host := range i.cluster.Hosts {
 		if p := host.process; p != nil {
 			p.execute(func() {
-				replicas := p.node.GetDirectory().Groups[group].Replicas
-				p.node.TransferLease(group, replicas[position%len(replicas)].Node(), func(error) {})
+				if groups := p.node.GetDirectory().Groups; int(group) < len(groups) && !groups[group].IsRemoved() {
+					p.node.TransferLease(group, groups[group].Replicas[position].Node(), func(error) {})
+				}
 			})
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	streamCluster
 	streamFaults
 	streamWorkload
+	streamLayoutScenario
+	streamLayoutChanges
 )
 
 type random struct{ *rand.Rand }

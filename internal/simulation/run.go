@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/history"
+	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
 const (
@@ -31,6 +32,7 @@ type run struct {
 	scenario *scenario
 	cluster  *Cluster
 	injector *injector
+	changer  *layoutChanger
 	workload *workload
 }
 
@@ -50,6 +52,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	cluster.Network.ZoneDelay, cluster.Network.Jitter, cluster.Network.LossReportProbability = s.zoneDelay, s.jitter, s.lossReportProbability
 	r := &run{scenario: s, cluster: cluster}
 	r.injector = &injector{cluster: cluster, scenario: s, random: newRandom(seed, streamFaults), faultCounts: map[string]uint64{}}
+	r.changer = &layoutChanger{injector: r.injector, random: newRandom(seed, streamLayoutChanges), vacated: map[kv.GroupID][]kv.NodeID{}}
 	r.workload = &workload{cluster: cluster, scenario: s, injector: r.injector, random: newRandom(seed, streamWorkload), counts: map[string]uint64{}}
 	if err = r.executePhases(); err == nil {
 		err = r.checkHistory()
@@ -104,6 +107,7 @@ func (r *run) executeRound(loss dataLoss) error {
 	loadEnd := c.now + duration + 300*time.Millisecond
 	r.workload.startClient(func(generator *client) { generator.generateLoad(loadEnd) })
 	r.injector.injectFaults(duration)
+	r.changer.changeLayout(duration)
 	if err := c.RunFor(duration); err != nil {
 		return err
 	}

@@ -24,6 +24,12 @@ type scenario struct {
 	// checksZoneOutage adds a final test that two zones serve every range.
 	checksZoneOutage bool
 
+	// layoutChangeNames repeats a name to raise its probability.
+	layoutChangeNames   []string
+	meanLayoutChangeGap time.Duration
+	// freezeFaultProbability is the share of handovers in which a fault starts.
+	freezeFaultProbability float64
+
 	partitionCount, keysPerKind int
 	maxBurstSize                int
 	meanArrivalGap              time.Duration
@@ -64,6 +70,7 @@ func drawScenario(seed uint64) *scenario {
 	s.skewedHostIndex = r.IntN(s.config.NodeCount)
 	s.drawLayout(r)
 	s.drawFaults(r)
+	s.drawLayoutChanges(newRandom(seed, streamLayoutScenario))
 	for len(s.actionNames) == 0 {
 		for _, name := range actionNames {
 			s.actionNames = append(s.actionNames, slices.Repeat([]string{name}, drawElement(r, 0, 1, 1, 4))...)

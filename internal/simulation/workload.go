@@ -232,7 +232,7 @@ func (c *client) openAccounts() {
 // writeEveryRange commits one transaction that writes to all ranges.
 func (c *client) writeEveryRange() {
 	var operations []history.Operation
-	for _, r := range c.cluster.Directory.Ranges {
+	for _, r := range c.cluster.GetLatestDirectory().Ranges {
 		operations = append(operations, history.Operation{Type: history.OperationDelete, Key: string(r.Start) + "!"})
 	}
 	c.commitWithRetries(operations)

@@ -106,41 +106,43 @@ func (m *HeartbeatReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.DirectoryVersion)
 }
 
-// DirectoryRequest asks a node for its cached directory.
-type DirectoryRequest struct{}
+// DirectoryRequest asks a node for the directory changes after Version.
+type DirectoryRequest struct {
+	Version uint64
+}
 
 func (*DirectoryRequest) GetKind() Kind { return KindDirectoryRequest }
 
-func (*DirectoryRequest) Code(*codec.Codec) {}
+func (m *DirectoryRequest) Code(c *codec.Codec) { codec.Uint(c, &m.Version) }
 
 // DirectoryOffer answers a DirectoryRequest.
 type DirectoryOffer struct {
-	Directory []byte
+	Changes [][]byte
 }
 
 func (*DirectoryOffer) GetKind() Kind { return KindDirectoryOffer }
 
-func (m *DirectoryOffer) Code(c *codec.Codec) { c.Bytes(&m.Directory) }
+func (m *DirectoryOffer) Code(c *codec.Codec) { c.BytesSlice(&m.Changes) }
 
-// UpdateDirectory is the request and command that replaces the directory if
+// UpdateDirectory is the request and command that changes the directory if
 // Version is the successor of the current version.
 type UpdateDirectory struct {
-	Version   uint64
-	Directory []byte
+	Version uint64
+	Change  []byte
 }
 
 func (*UpdateDirectory) GetKind() Kind { return KindUpdateDirectory }
 
 func (m *UpdateDirectory) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Version)
-	c.Bytes(&m.Directory)
+	c.Bytes(&m.Change)
 }
 
-// DirectoryResult answers an UpdateDirectory with the current directory.
+// DirectoryResult answers an UpdateDirectory with the committed changes from its Version on.
 type DirectoryResult struct {
-	Directory []byte
+	Changes [][]byte
 }
 
 func (*DirectoryResult) GetKind() Kind { return KindDirectoryResult }
 
-func (m *DirectoryResult) Code(c *codec.Codec) { c.Bytes(&m.Directory) }
+func (m *DirectoryResult) Code(c *codec.Codec) { c.BytesSlice(&m.Changes) }

@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -71,7 +74,8 @@ func (m *Transaction) Code(c *codec.Codec) {
 	c.Bytes(&m.RecordKey)
 }
 
-// InFlightWrite names one Prepare. A Prepare lands whole, so one of its keys locates it.
+// InFlightWrite names one Prepare. Key is its locator: the Prepare has landed
+// whole once the group that has Key holds that part.
 type InFlightWrite struct {
 	Key      []byte
 	Sequence Sequence
@@ -89,6 +93,8 @@ type Record struct {
 	InFlight []InFlightWrite
 	// LockKeys has a key in each further range in which the transaction has locks.
 	LockKeys [][]byte
+	// DirectoryVersion defines those ranges, which may have been split since.
+	DirectoryVersion uint64
 	// MinTimestamp is the highest stamp among the acknowledged Prepares.
 	MinTimestamp hlc.Timestamp
 }
@@ -96,6 +102,7 @@ type Record struct {
 func (m *Record) Code(c *codec.Codec) {
 	codec.Slice(c, &m.InFlight, (*InFlightWrite).Code)
 	c.BytesSlice(&m.LockKeys)
+	codec.Uint(c, &m.DirectoryVersion)
 	codec.Fixed(c, &m.MinTimestamp)
 }
 
@@ -111,6 +118,36 @@ type Prepare struct {
 	Staging *Record
 	// OneEntry commits the transaction at its stamp in the same entry.
 	OneEntry bool
+	// Generation is the group's in the directory that routed the request.
+	Generation kv.HandoverID
+}
+
+// HasRecord reports whether the Prepare creates the record or the outcome.
+func (m *Prepare) HasRecord() bool { return m.Staging != nil || m.OneEntry }
+
+// IsEmpty reports whether the Prepare has neither locks nor a record.
+func (m *Prepare) IsEmpty() bool {
+	return len(m.Writes) == 0 && len(m.ReadSpans) == 0 && !m.HasRecord()
+}
+
+// GetLocator returns the key that stands for the Prepare. After a handover, several
+// parts can share its Sequence, and this key tells them apart.
+func (m *Prepare) GetLocator() []byte {
+	switch {
+	case m.HasRecord() || m.IsEmpty():
+		return m.Transaction.RecordKey
+	case len(m.Writes) > 0:
+		return m.Writes[0].Key
+	default:
+		return m.ReadSpans[0].Start
+	}
+}
+
+// IsPartOf reports whether this is the part of Prepare sequence that has locator.
+func (m *Prepare) IsPartOf(sequence Sequence, locator []byte) bool {
+	return m.Sequence == sequence && ((m.HasRecord() && bytes.Equal(m.Transaction.RecordKey, locator)) ||
+		slices.ContainsFunc(m.Writes, func(write kv.Write) bool { return bytes.Equal(write.Key, locator) }) ||
+		slices.ContainsFunc(m.ReadSpans, func(span kv.Span) bool { return span.Contains(locator) }))
 }
 
 func (*Prepare) GetKind() Kind { return KindPrepare }
@@ -123,6 +160,7 @@ func (m *Prepare) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.ReadTimestamp)
 	codec.Optional(c, &m.Staging, (*Record).Code)
 	c.Bool(&m.OneEntry)
+	codec.Uint(c, &m.Generation)
 }
 
 // PrepareResult answers a Prepare.
@@ -177,6 +215,8 @@ type Decide struct {
 	CommitTimestamp hlc.Timestamp
 	// Record is set by the two-round protocol, which has no STAGING record.
 	Record *Record
+	// IsRecovery is as in Resolve.
+	IsRecovery bool
 }
 
 func (*Decide) GetKind() Kind { return KindDecide }
@@ -186,6 +226,7 @@ func (m *Decide) Code(c *codec.Codec) {
 	c.Bytes(&m.RecordKey)
 	codec.Fixed(c, &m.CommitTimestamp)
 	codec.Optional(c, &m.Record, (*Record).Code)
+	c.Bool(&m.IsRecovery)
 }
 
 // Outcome is the state of a transaction in its record's group.
@@ -195,6 +236,9 @@ type Outcome struct {
 	Timestamp hlc.Timestamp
 	// Record is set in the answer to Inspect until the record is cleaned up.
 	Record *Record
+	// IsResolved is set if the group, at Generation, has no lock of the transaction left.
+	IsResolved bool
+	Generation kv.HandoverID
 }
 
 func (*Outcome) GetKind() Kind { return KindOutcome }
@@ -203,6 +247,8 @@ func (m *Outcome) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Status)
 	codec.Fixed(c, &m.Timestamp)
 	codec.Optional(c, &m.Record, (*Record).Code)
+	c.Bool(&m.IsResolved)
+	codec.Uint(c, &m.Generation)
 }
 
 // Resolve is the request and command that applies a final outcome to the
@@ -211,6 +257,11 @@ type Resolve struct {
 	ID kv.TransactionID
 	// CommitTimestamp is zero for an abort.
 	CommitTimestamp hlc.Timestamp
+	// Generation is as in Prepare. The group does not confirm if it has lost keys since.
+	Generation kv.HandoverID
+	// IsRecovery makes the receipt a fence, which moves with the group's keys,
+	// because the coordinator may still send Prepares.
+	IsRecovery bool
 }
 
 func (*Resolve) GetKind() Kind { return KindResolve }
@@ -218,6 +269,8 @@ func (*Resolve) GetKind() Kind { return KindResolve }
 func (m *Resolve) Code(c *codec.Codec) {
 	m.ID.Code(c)
 	codec.Fixed(c, &m.CommitTimestamp)
+	codec.Uint(c, &m.Generation)
+	c.Bool(&m.IsRecovery)
 }
 
 // Done confirms that a command is replicated.

@@ -56,6 +56,13 @@ func (b *EntryBuilder) Finish(threshold hlc.Timestamp) []byte {
 	return data
 }
 
+// EncodeCommand returns a command as DecodeCommand reads it.
+func EncodeCommand(command Message) []byte {
+	var c codec.Codec
+	codeMessage(&command, &c)
+	return c.Buffer()
+}
+
 // CommandDecoder decodes commands without allocating. A command that it returns
 // is valid until its next call; the byte slices in it alias the input.
 type CommandDecoder struct {
@@ -93,6 +100,8 @@ func (d *CommandDecoder) DecodeCommand(data []byte) (command Message, byteCount 
 		command = &d.fence
 	case KindUpdateDirectory:
 		command = &d.update
+	case KindFreeze, KindAdopt, KindUnfreeze:
+		command = constructors[kind]()
 	default:
 		return nil, 0, fmt.Errorf("%w: kind=%d is not a command", codec.ErrMalformed, kind)
 	}

@@ -33,6 +33,8 @@ const (
 	KindReadClock
 	KindLocate
 	KindUpdateDirectory
+	KindHandoverOffer
+	KindHandoverReport
 )
 
 // Other messages to a replica, and commands that are not requests.
@@ -46,6 +48,10 @@ const (
 	KindLock
 	KindFence
 	KindDelegation
+	KindFreeze
+	KindAdopt
+	KindUnfreeze
+	KindFreezeConfirmation
 )
 
 // Responses, which go to the event loop named by the call ID.
@@ -62,6 +68,8 @@ const (
 	KindClockResult
 	KindDirectoryResult
 	KindHistoryExpired
+	KindMoved
+	KindHandoverResult
 )
 
 // Messages to a coordinator or to the control loop.

@@ -19,6 +19,8 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 	switch {
 	case value.Type() == reflect.TypeFor[[]*raftpb.Entry]():
 		// Their indexes depend on the message, so normalizeValue sets them.
+	case value.Type() == reflect.TypeFor[kv.SpanSet]():
+		value.Set(reflect.ValueOf(kv.MakeSpanSet([]kv.Span{kv.MakePointSpan([]byte{byte(random.Uint32())})})))
 	case value.CanUint():
 		value.SetUint(random.Uint64() >> random.IntN(64))
 	case value.CanInt():

@@ -139,6 +139,8 @@ func (m *ValidateResult) Code(c *codec.Codec) { c.Bytes(&m.ChangedKey) }
 type ReadClock struct {
 	Reader *Transaction
 	Spans  []kv.Span
+	// Generation is as in Prepare. Spans may include keys of other groups.
+	Generation kv.HandoverID
 }
 
 func (*ReadClock) GetKind() Kind { return KindReadClock }
@@ -146,6 +148,7 @@ func (*ReadClock) GetKind() Kind { return KindReadClock }
 func (m *ReadClock) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Reader, (*Transaction).Code)
 	codec.Slice(c, &m.Spans, (*kv.Span).Code)
+	codec.Uint(c, &m.Generation)
 }
 
 // ClockResult answers a ReadClock with a timestamp above those locks' commits.

@@ -76,15 +76,15 @@ func (m *Inspect) Code(c *codec.Codec) {
 
 // Query asks whether Prepares landed, and fences the transaction if not.
 type Query struct {
-	ID        kv.TransactionID
-	Sequences []Sequence
+	ID     kv.TransactionID
+	Writes []InFlightWrite
 }
 
 func (*Query) GetKind() Kind { return KindQuery }
 
 func (m *Query) Code(c *codec.Codec) {
 	m.ID.Code(c)
-	codec.UintSlice(c, &m.Sequences)
+	codec.Slice(c, &m.Writes, (*InFlightWrite).Code)
 }
 
 // QueryResult answers a Query.

@@ -37,6 +37,8 @@ type SnapshotChunk struct {
 	Index    uint32
 	Type     ChunkType
 	Data     []byte
+	// GainID is the latest handover by which the group gained keys.
+	GainID kv.HandoverID
 }
 
 func (*SnapshotChunk) GetKind() Kind { return KindSnapshotChunk }
@@ -49,6 +51,7 @@ func (m *SnapshotChunk) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Index)
 	codec.Uint(c, &m.Type)
 	c.Bytes(&m.Data)
+	codec.Uint(c, &m.GainID)
 }
 
 // SnapshotAck acknowledges a SnapshotChunk.

@@ -1,0 +1,169 @@
+package node
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+const (
+	// directoryPrefix precedes the index of each change in the node's ChangeLog.
+	directoryPrefix = "node/directory/"
+	// A request for directory changes is repeated after directoryRequestInterval,
+	// or after routeRequestInterval if calls wait for it.
+	directoryRequestInterval = 200 * time.Millisecond
+	routeRequestInterval     = 10 * time.Millisecond
+	directoryUpdateTimeout   = 3 * time.Second
+)
+
+// directoryCache is the control loop's state for spreading and changing the directory.
+type directoryCache struct {
+	// committed is the published directory without AmendRoutes, and changes lead to it.
+	committed   *directory.Directory
+	changes     directory.ChangeLog
+	requestedAt time.Duration
+	// reports are the ended handovers that wait for a directory update.
+	reports             []*wire.HandoverReport
+	isFinishingHandover bool
+}
+
+func makeDirectoryKey(index int) []byte {
+	return binary.BigEndian.AppendUint32([]byte(directoryPrefix), uint32(index))
+}
+
+// readDirectory ignores the changes that a later full one has left behind.
+func readDirectory(store *mvcc.Store) (cache directoryCache, err error) {
+	err = store.ScanMetadata([]byte(directoryPrefix), func(_, change []byte) error {
+		cache.changes.AppendChange(change)
+		return nil
+	})
+	if err != nil {
+		return cache, err
+	}
+	if cache.committed, err = new(directory.Directory).ApplyChanges(cache.changes.ListChangesSince(0)); err == nil && cache.committed.Version == 0 {
+		err = errors.New("the store has no directory: it is not bootstrapped")
+	}
+	return cache, err
+}
+
+func (c *control) observeDirectoryVersion(from kv.NodeID, version uint64) {
+	if version > c.context.Directory.Version {
+		c.requestDirectory(from, directoryRequestInterval)
+	}
+}
+
+func (c *control) requestDirectory(from kv.NodeID, interval time.Duration) {
+	cache := &c.directoryCache
+	if (cache.requestedAt == 0 || c.context.Now >= cache.requestedAt+interval) && c.context.Directory.FindNode(from) != nil {
+		cache.requestedAt = c.context.Now
+		c.send(from, wire.Envelope{Body: &wire.DirectoryRequest{Version: cache.committed.Version}})
+	}
+}
+
+func (c *control) handleDirectoryRequest(from kv.NodeID, request *wire.DirectoryRequest) {
+	if changes := c.directoryCache.changes.ListChangesSince(request.Version); len(changes) > 0 {
+		c.send(from, wire.Envelope{Body: &wire.DirectoryOffer{Changes: changes}})
+	}
+}
+
+// adoptDirectory caches the committed changes that follow the cached directory.
+// They are written before any shard sees them, so the store never holds a
+// shard's later changes without them.
+func (c *control) adoptDirectory(changes [][]byte) {
+	cache, published := &c.directoryCache, c.context.Directory
+	changes = slices.Clone(changes)
+	for index := range changes {
+		changes[index] = bytes.Clone(changes[index]) // The directory would keep a whole frame in memory.
+	}
+	next, err := cache.committed.ApplyChanges(changes)
+	if err != nil {
+		c.context.Logger.Error("directory refused", "error", err)
+		return
+	}
+	if next == cache.committed || next.ClusterID != published.ClusterID || len(next.Nodes) < len(published.Nodes) || len(next.Groups) < len(published.Groups) {
+		return
+	}
+	for _, change := range changes {
+		if index, isAppended := cache.changes.AppendChange(change); isAppended {
+			c.session.PutMetadata(makeDirectoryKey(index), change)
+		}
+	}
+	c.session.Commit()
+	cache.committed, cache.requestedAt = next, 0
+	for _, h := range published.Handovers {
+		next = next.AmendRoutes(h.Source, published.Groups[h.Source].Generation)
+	}
+	c.publishDirectory(next)
+	if next.FindNode(c.node.id).Retired {
+		c.node.reportDataLoss(newRetiredError(next.FindNode(c.node.id)))
+	}
+}
+
+func (c *control) publishDirectory(next *directory.Directory) {
+	c.context.Directory = next
+	c.node.directory.Store(next)
+	c.node.liveness.SetDirectory(next)
+	for _, l := range c.node.loops[:len(c.node.shards)] {
+		l.post()
+	}
+}
+
+// requestRoutes makes the directory reach the generation that from has reported for group.
+func (n *Node) requestRoutes(from kv.NodeID, group kv.GroupID, generation kv.HandoverID) {
+	c := n.control
+	c.post(func() {
+		if amended := c.context.Directory.AmendRoutes(group, generation); amended != c.context.Directory {
+			c.publishDirectory(amended)
+		} else if amended.Groups[group].Generation < generation && from != n.id {
+			c.requestDirectory(from, routeRequestInterval)
+		}
+	})
+}
+
+// updateDirectory proposes a successor of the cached directory. Once done is
+// called with true, the cache has that or a competing version.
+func (c *control) updateDirectory(next *directory.Directory, deadline time.Duration, done func(isAnswered bool)) {
+	committed := c.directoryCache.committed
+	if next.Version != committed.Version+1 {
+		c.post(func() { done(true) })
+		return
+	}
+	request := &wire.UpdateDirectory{Version: next.Version, Change: next.EncodeChange(committed)}
+	// No node could apply any later change after an inconsistent one.
+	if _, err := committed.ApplyChanges([][]byte{request.Change}); err != nil {
+		c.context.Logger.Error("directory change refused", "error", err)
+		c.post(func() { done(false) })
+		return
+	}
+	c.router.Call(kv.SystemGroupID, request, deadline, func(response wire.Message) {
+		result, isAnswered := response.(*wire.DirectoryResult)
+		if isAnswered {
+			c.adoptDirectory(result.Changes)
+		}
+		done(isAnswered)
+	})
+}
+
+// finishHandovers removes the reported handovers from the directory, in one
+// change. A source repeats its report until that has succeeded.
+func (c *control) finishHandovers() {
+	cache := &c.directoryCache
+	if cache.isFinishingHandover || len(cache.reports) == 0 {
+		return
+	}
+	next := c.context.Directory.MakeSuccessor()
+	for _, report := range cache.reports {
+		next.FinishHandover(report.Source, report.ID, report.IsAccepted)
+	}
+	if cache.reports = nil; len(next.Handovers) < len(c.context.Directory.Handovers) {
+		cache.isFinishingHandover = true
+		c.updateDirectory(next, c.context.Now+directoryUpdateTimeout, func(bool) { cache.isFinishingHandover = false })
+	}
+}
