@@ -34,8 +34,10 @@ type Socket struct {
 	ended   chan struct{}
 	cause   error
 
-	// mutex keeps Close from releasing the descriptor while it is in use.
-	mutex      sync.RWMutex
+	// readMutex and writeMutex keep Close from releasing the descriptor while it is in
+	// use. They are separate because a Stream may write while Close waits for it.
+	readMutex  sync.Mutex
+	writeMutex sync.RWMutex
 	descriptor int
 	endOnce    sync.Once
 }
@@ -80,8 +82,8 @@ func (s *Socket) SetReading(isReading bool) {
 }
 
 func (s *Socket) readAvailable() {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
 	for range maxReadsPerEvent {
 		select {
 		case <-s.ended:
@@ -116,8 +118,8 @@ func (s *Socket) Write(data []byte, timeout time.Duration) (int, error) {
 }
 
 func (s *Socket) writeRaw(data []byte, timeout time.Duration) (int, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.writeMutex.RLock()
+	defer s.writeMutex.RUnlock()
 	for deadline := ReadClock() + timeout; s.descriptor >= 0; {
 		byteCount, err := WriteDescriptor(s.descriptor, data)
 		if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {
@@ -156,8 +158,10 @@ func (s *Socket) WaitUntilEnded() error {
 // must not call Close itself.
 func (s *Socket) Close() {
 	s.End(net.ErrClosed)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	s.poller.setSocket(s.descriptor, nil)
 	unix.Close(s.descriptor)
 	s.descriptor = -1

@@ -194,3 +194,25 @@ func TestStreamGetsOnlyItsOwnBytesAndNoneAfterClose(t *testing.T) {
 		peer.Close()
 	}
 }
+
+func TestStreamMayWriteWhileItsSocketIsBeingClosed(t *testing.T) {
+	socket, peer := connectSocket(t, startIdlePoller(t))
+	closed, writeErr := make(chan struct{}), make(chan error, 1)
+	socket.Start(&testStream{consume: func(data []byte) error {
+		go func() {
+			socket.Close()
+			close(closed)
+		}()
+		// The pause lets Close reach its wait for this call. The test passes without it.
+		<-socket.ended
+		time.Sleep(20 * time.Millisecond)
+		_, err := socket.Write(data, 0)
+		writeErr <- err
+		return nil
+	}})
+	sendText(t, peer, "request")
+	if waitForValue(t, writeErr) == nil {
+		t.Error("a write after the end succeeded")
+	}
+	waitForValue(t, closed)
+}
