@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 const (
@@ -11,6 +13,12 @@ const (
 	expiryWarningDivisor  = 4
 	expiryWarningInterval = 24 * time.Hour
 )
+
+func (s *Server) newCertificateExpiryGauge() prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "parakv_certificate_expiry_timestamp_seconds", Help: "Unix time at which this node's certificate or its CA expires.",
+	}, func() float64 { return float64(s.credentials.GetExpiry().Unix()) })
+}
 
 // reloadCertificates follows the files in the TLS directory until ctx ends.
 func (s *Server) reloadCertificates(ctx context.Context) {
