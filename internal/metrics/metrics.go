@@ -80,6 +80,7 @@ var (
 var (
 	CollectionFinished = defineEvent("garbage_collection_finished")
 	VersionCollected   = defineEvent("version_collected")
+	RequestPreloaded   = defineEvent("request_preloaded")
 	ReadExpired        = defineEvent("read_expired")
 )
 

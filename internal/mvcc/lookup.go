@@ -95,6 +95,22 @@ func (s *Session) findFlushedRow(buffers *bufferSet, prefix hashedPrefix, key []
 
 // seekTables returns Pebble's first row at or above key that has its prefix, or nil.
 func (s *Session) seekTables(key []byte) row {
+	if s.isPlanning {
+		s.needsTables = true
+		return nil
+	}
+	found, isPreloaded := s.findPreloadedRow(key)
+	if !isPreloaded {
+		found = s.seekIterator(key)
+		s.store.readWait.observeLookup(s.iterator)
+	}
+	if s.recording != nil {
+		s.recording.recordRow(key, found)
+	}
+	return found
+}
+
+func (s *Session) seekIterator(key []byte) row {
 	s.closeStaleIterator()
 	if s.iterator == nil {
 		s.iteratorGeneration = s.store.tableGeneration.Load()

@@ -119,6 +119,18 @@ func (m *modelMachine) checkGet(t *rapid.T) {
 	m.checkVersion(t, keyGenerator.Draw(t, "key"), timestampGenerator.Draw(t, "at"))
 }
 
+// runPreload replaces the session's preload, which stays in use through later flushes.
+func (m *modelMachine) runPreload(t *rapid.T) {
+	preload := &Preload{}
+	for _, key := range m.model.listKeys(kv.Span{}) {
+		m.session.PlanGet(preload, []byte(key), timestampGenerator.Draw(t, "at"))
+	}
+	if !preload.IsEmpty() {
+		preload.Run()
+		m.session.UsePreload(preload)
+	}
+}
+
 func (m *modelMachine) checkVersion(t *rapid.T, key []byte, at hlc.Timestamp) {
 	requireEqual(t, "version", m.session.Get(key, at), m.model.getVersion(key, at))
 }
@@ -317,7 +329,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			"checkGet": machine.checkGet, "checkScan": machine.checkScan, "checkFindNewerKey": machine.checkFindNewerKey,
 			"checkMetadata": machine.checkMetadata, "clearSpan": machine.clearSpan, "reimportSpans": machine.reimportSpans,
 			"flushStore": machine.flushStore, "reopenStore": machine.reopenStore, "sortBuffer": machine.sortBuffer,
-			"growIndex": machine.growIndex, "stepFlush": machine.stepFlush, "stepFlushAgain": machine.stepFlush,
+			"growIndex": machine.growIndex, "stepFlush": machine.stepFlush, "stepFlushAgain": machine.stepFlush, "runPreload": machine.runPreload,
 		})
 	})
 }

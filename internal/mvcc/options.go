@@ -15,6 +15,7 @@ const (
 	defaultCacheBytes      = 256 << 20
 	defaultMemtableBytes   = 32 << 20
 	minMemtableBytes       = 16 << 10
+	dataBlockBytes         = 16 << 10
 	tablePieceBytes        = 256 << 10
 	minTableBytesPerSecond = 64 << 20
 	minOutcomePeriod       = 10 * time.Millisecond
@@ -39,6 +40,9 @@ type Options struct {
 	// OutcomePeriod is the interval of deadlines whose outcomes are deleted together;
 	// 0 is one minute. It is part of the format, and the same on all nodes.
 	OutcomePeriod time.Duration
+	// ForcesPreloads plans every read for a preload, whatever the caches hold. It is
+	// for the simulation, which must not depend on them, and gains a server nothing.
+	ForcesPreloads bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -88,7 +92,7 @@ func makePebbleOptions(options Options, latch *failureLatch, isBehind func() boo
 		// A table's filter is one block, which a read that misses the cache loads whole.
 		result.TargetFileSizes[index] = min(memtableBytes/tablesPerBuffer<<index, memtableBytes)
 	}
-	result.Levels[0].BlockSize = 16 << 10
+	result.Levels[0].BlockSize = dataBlockBytes
 	result.Levels[0].IndexBlockSize = 256 << 10
 	result.Experimental.ReadSamplingMultiplier = -1
 	// Store.reclaimSpace decides when deletions are worth a compaction.

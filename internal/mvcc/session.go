@@ -25,6 +25,10 @@ type Session struct {
 	// tableRow and cachedRow back the result of findRow.
 	tableRow  row
 	cachedRow cachedRow
+	// While isPlanning is set, a read of Pebble only sets needsTables.
+	isPlanning, needsTables bool
+	// recording receives the rows that are read from Pebble, and preload supplies them.
+	recording, preload *Preload
 }
 
 // NewSession returns a session, which must be closed before the store.

@@ -35,6 +35,9 @@ type Store struct {
 	// tableBytes is the size of all tables at that time.
 	tableBytes atomic.Int64
 
+	readWait     readWaitMonitor
+	preloadSlots chan struct{}
+
 	horizons horizonState
 	// markerPeriod is the time.Duration of SetCollectionPeriod.
 	markerPeriod atomic.Int64
@@ -66,6 +69,7 @@ func newStore(options Options) *Store {
 	options = options.applyDefaults()
 	s := &Store{
 		options:      options,
+		preloadSlots: make(chan struct{}, maxRunningPreloads),
 		latch:        newFailureLatch(options.Logger),
 		keyFilter:    newKeyFilter(options.CacheBytes / keyFilterDivisor),
 		splitter:     tableSplitter{targetBytes: options.MemtableBytes / tablesPerBuffer},

@@ -65,6 +65,9 @@ type Host struct {
 	checkpointQueue []*Replica
 	onCheckpointed  func()
 
+	// isPreloaded is set while a request is handled after its preload.
+	isPreloaded bool
+
 	snapshots snapshotScheduler
 	// transferAllowance limits the lease transfers that start in one tick.
 	transferAllowance int

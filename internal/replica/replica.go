@@ -114,6 +114,9 @@ func (r *Replica) tick() bool {
 
 func (r *Replica) handleRequest(envelope *wire.Envelope) {
 	if r.isServing() {
+		if r.host.startPreload(envelope) {
+			return
+		}
 		r.leaseholder.Handle(envelope)
 		r.ScheduleFlush()
 		r.activate()

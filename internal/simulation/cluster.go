@@ -32,6 +32,8 @@ type Config struct {
 	ShardCount int
 	// These fields are as in node.Config.
 	CheckpointLogBytes, RetainedLogBytes, SnapshotChunkBytes, MaxActiveRequests int
+	// ForcesPreloads is as in mvcc.Options.
+	ForcesPreloads bool
 	// SegmentBytes is the size of a log segment; zero is 64 KiB.
 	SegmentBytes int
 	// MaxClockRateError bounds the relative error of each monotonic clock.

@@ -91,6 +91,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 	c := p.cluster
 	p.store, err = mvcc.Open(mvcc.Options{
 		Directory: storeDirectory, FS: p.wrapStoreFS(), CacheBytes: cacheBytes, MemtableBytes: memtableBytes, OutcomePeriod: outcomePeriod,
+		ForcesPreloads: c.config.ForcesPreloads,
 	})
 	if err != nil {
 		return err

@@ -81,6 +81,7 @@ func drawScenario(seed uint64) *scenario {
 		s.config.Settings.OutcomeRetention = r.drawDuration(200*time.Millisecond, 3*time.Second)
 	}
 	s.drawPlacement(r)
+	s.config.ForcesPreloads = r.drawChance(0.15)
 	return s
 }
 
