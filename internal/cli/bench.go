@@ -132,6 +132,7 @@ func runLocalWorkload(
 	if err != nil {
 		return benchResult{}, err
 	}
+	options.LeaveDedicatedCores()
 	config := configure(cluster)
 	config.Endpoints, config.TLSDirectory = localcluster.ListAddresses(cluster.ListNodes()), cluster.GetTLSDirectory()
 	report, err := runWorkload(command, config)

@@ -21,6 +21,7 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "first of two consecutive ports per node (default: free ports)")
 	flags.BoolVar(&options.EnableFaultInjection, "enable-fault-injection", options.EnableFaultInjection, "permit partitions and other injected faults")
 	flags.BoolVar(&options.TLS, "tls", options.TLS, "create a CA and certificates in the cluster's directory, and require mutual TLS")
+	flags.BoolVar(&options.ShareCores, "share-cores", options.ShareCores, "do not give the event loops cores of their own; for a machine with other work")
 	flags.StringArrayVar(&options.NodeFlags, "node-flag", options.NodeFlags, "extra argument for every node, as in --node-flag=--shards=2; repeatable")
 	return flags
 }

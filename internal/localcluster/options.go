@@ -6,7 +6,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,6 +38,8 @@ type Options struct {
 	EnableFaultInjection bool `json:"enable_fault_injection"`
 	// TLS requires mutual TLS, with certificates that Start creates.
 	TLS bool `json:"tls,omitzero"`
+	// ShareCores leaves all threads to the kernel's scheduler, also on a large machine.
+	ShareCores bool `json:"share_cores"`
 	// NodeFlags come last in every `node start` command line, so they override
 	// the flags that the launcher sets.
 	NodeFlags []string `json:"node_flags"`
@@ -108,8 +109,8 @@ func (o Options) listSharedArguments() []string {
 	memtableBytes := min(max(1536/o.NodeCount, 16), 128) * mebibyte
 	// Nodes that have fewer than two cores each must batch instead of waking each other.
 	var batchInterval time.Duration
-	if coreCount := runtime.GOMAXPROCS(0); 2*o.NodeCount > coreCount {
-		batchInterval = min(time.Millisecond*time.Duration(o.NodeCount)/time.Duration(coreCount), maxBatchInterval)
+	if 2*o.NodeCount > usableCoreCount {
+		batchInterval = min(time.Millisecond*time.Duration(o.NodeCount)/time.Duration(usableCoreCount), maxBatchInterval)
 	}
 	return slices.Concat([]string{
 		"--batch-interval=" + batchInterval.String(),
@@ -139,7 +140,7 @@ func (o Options) listNodeArguments(node Node) []string {
 		"--http-listen=" + node.HTTPAddress,
 		"--zone=" + node.Zone,
 		"--join=" + strings.Join(joinAddresses, ","),
-	}, o.listSharedArguments()...)
+	}, slices.Concat(o.planCores().listArguments(node), o.listSharedArguments())...)
 }
 
 // listNodeEnvironment returns the environment of a node. Unless GOMAXPROCS is
@@ -149,6 +150,5 @@ func (o Options) listNodeEnvironment() []string {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return os.Environ()
 	}
-	coreShare := (runtime.GOMAXPROCS(0) + o.NodeCount - 1) / o.NodeCount
-	return append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(coreShare+1))
+	return append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(o.countNodeProcessors()))
 }

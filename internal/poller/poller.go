@@ -20,7 +20,7 @@ import (
 const (
 	// holdTime is how long after its last event a Poller waits in the kernel
 	// without telling the Go scheduler. After that it parks like any goroutine.
-	holdTime = 3 * time.Millisecond
+	holdTime = 30 * time.Millisecond
 	// yieldInterval keeps the runtime from preempting a busy Poller, which costs more.
 	yieldInterval = 8 * time.Millisecond
 	// burstStepCount is how many steps may run early before Options.StepInterval applies.
@@ -36,6 +36,8 @@ type Options struct {
 	// StepInterval is the least average time between steps. It trades latency for
 	// larger batches.
 	StepInterval time.Duration
+	// BeforeWait, if set, is called before each check for events.
+	BeforeWait func()
 }
 
 // Poller waits for sockets, wake-ups and one alarm.
@@ -95,8 +97,7 @@ func (p *Poller) SetAlarm(at time.Duration) {
 	}
 }
 
-// RunDueAlarm lets a long step run the alarm handler. Only Run's goroutine may call it.
-func (p *Poller) RunDueAlarm() {
+func (p *Poller) runDueAlarm() {
 	if at := time.Duration(p.alarmAt.Load()); at != never && at <= ReadClock() {
 		p.alarmAt.Store(int64(never))
 		p.onAlarm()
@@ -120,12 +121,11 @@ func (p *Poller) Run(step func() time.Duration) {
 	defer addProcessors(-1)
 	var stepAt, activeAt, yieldedAt, pacedAt time.Duration
 	for !p.isStopped.Load() {
-		p.RunDueAlarm()
+		p.runDueAlarm()
 		now := ReadClock()
 		if p.isWoken.Load() || now >= stepAt {
 			p.isWoken.Store(false)
 			sleepTime := step()
-			p.RunDueAlarm()
 			pacedAt = max(pacedAt, now-burstStepCount*p.options.StepInterval) + p.options.StepInterval
 			now = ReadClock()
 			activeAt, stepAt = now, now+sleepTime
@@ -136,6 +136,9 @@ func (p *Poller) Run(step func() time.Duration) {
 		if now-yieldedAt > yieldInterval {
 			yieldedAt = now
 			runtime.Gosched()
+		}
+		if p.options.BeforeWait != nil {
+			p.options.BeforeWait()
 		}
 		if now-activeAt < p.options.SpinTime {
 			p.system.wait(now, now, false, p.readSocket)

@@ -142,8 +142,8 @@ func TestRunDueAlarmRunsOnlyADueAlarmAndOnlyOnce(t *testing.T) {
 	p.SetAlarmHandler(func() { alarmCount++ })
 	for expected, at := range []time.Duration{ReadClock() + time.Hour, ReadClock()} {
 		p.SetAlarm(at)
-		p.RunDueAlarm()
-		p.RunDueAlarm()
+		p.runDueAlarm()
+		p.runDueAlarm()
 		if alarmCount != expected {
 			t.Fatalf("alarm_count=%d, expected %d", alarmCount, expected)
 		}

@@ -63,18 +63,28 @@ type Config struct {
 	// nodes share cores: 2 ms more than halves the latency of 60 nodes on 32 cores
 	// (journal/event-loop.md).
 	BatchInterval time.Duration
-	CacheBytes    int64
-	MemtableBytes uint64
+	// LoopCores has a dedicated core for each event loop, and LogCores at most one
+	// for the log's syncs. They are empty by default, because a node cannot know
+	// which cores other processes use. Set them if it can have some to itself: they
+	// halve the p99 of 9 nodes at 50,000 transfers/s (journal/event-loop.md).
+	LoopCores, LogCores []int
+	CacheBytes          int64
+	MemtableBytes       uint64
 	// FS wraps the disk for the store and the log, so a test can make it fail.
 	FS vfs.FS
 	// Logger may be nil.
 	Logger *slog.Logger
 }
 
+// GetDefaultShardCount returns the number of event loops of a node with coreCount usable cores.
+func GetDefaultShardCount(coreCount int) int {
+	return min(max(coreCount/coresPerShard, 1), maxDefaultShardCount)
+}
+
 func (c Config) applyDefaults() Config {
 	c.ListenAddress = cmp.Or(c.ListenAddress, DefaultListenAddress)
 	c.HTTPListenAddress = cmp.Or(c.HTTPListenAddress, DefaultHTTPListenAddress)
-	c.ShardCount = cmp.Or(c.ShardCount, min(max(usableCoreCount/coresPerShard, 1), maxDefaultShardCount))
+	c.ShardCount = cmp.Or(c.ShardCount, len(c.LoopCores), GetDefaultShardCount(usableCoreCount))
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, DefaultMemtableBytes)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
@@ -91,6 +101,10 @@ func (c Config) validate() error {
 		return errors.New("--http-tls needs --tls-directory")
 	case c.ShardCount < 1 || c.ShardCount > node.MaxShardCount:
 		return fmt.Errorf("--shards=%d must be between 1 and %d", c.ShardCount, node.MaxShardCount)
+	case len(c.LoopCores) > 0 && len(c.LoopCores) != c.ShardCount:
+		return fmt.Errorf("--loop-cores=%v must have one core for each of --shards=%d", c.LoopCores, c.ShardCount)
+	case len(c.LogCores) > 1:
+		return fmt.Errorf("--log-core=%v must be one core", c.LogCores)
 	case c.BatchInterval < 0 || c.BatchInterval > maxBatchInterval:
 		return fmt.Errorf("--batch-interval=%v must be between 0 and %v", c.BatchInterval, maxBatchInterval)
 	case c.CacheBytes < 0:

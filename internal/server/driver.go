@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/affinity"
 	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -65,7 +66,7 @@ func (w wakeup) notify() {
 }
 
 // openDriver opens the node in store. The caller must call waitUntilStopped.
-func openDriver(ctx context.Context, config Config, store *mvcc.Store, metricSet *metrics.Set) (*driver, error) {
+func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, store *mvcc.Store, metricSet *metrics.Set) (*driver, error) {
 	d := &driver{config: config, clock: newMonotonicClock(readBootTime)}
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
 	err := catchStorageError(func() (err error) {
@@ -75,6 +76,9 @@ func openDriver(ctx context.Context, config Config, store *mvcc.Store, metricSet
 				options = poller.Options{}
 			} else if index > config.ShardCount || config.BatchInterval > 0 {
 				options.SpinTime = 0
+			}
+			if pins[index] != nil {
+				options.BeforeWait = pins[index].MoveToCore
 			}
 			p, err := poller.New(options)
 			if err != nil {
@@ -218,7 +222,7 @@ func (d *driver) ReadWallClock() time.Time {
 func (d *driver) SendFrame(loop int, to kv.NodeID, frame []byte) {
 	if peers := d.transport.Load(); peers != nil {
 		// The control loop is the last, so it gets controlLane whatever the shard count.
-		peers.Send(loop, to, transport.Lane((loop+1)%d.node.CountLoops()), frame)
+		peers.Send(to, transport.Lane((loop+1)%d.node.CountLoops()), frame)
 	}
 }
 

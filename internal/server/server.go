@@ -21,6 +21,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/affinity"
 	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
@@ -52,6 +53,8 @@ type Server struct {
 	health      *health.Server
 	// draining is the context of Run. It ends when a shutdown begins.
 	draining context.Context
+
+	pins map[int]*affinity.Pin
 
 	// member is set while a store is open, and driver while its node runs.
 	member atomic.Pointer[membership.Member]
@@ -129,6 +132,11 @@ func (s *Server) GetHTTPAddress() string { return s.httpListener.Addr().String()
 func (s *Server) Run(ctx context.Context) error {
 	s.config.Logger.Info("listening", "address", s.address, "http_address", s.GetHTTPAddress(), "zone", s.config.Zone,
 		"data_directory", s.config.DataDirectory, "shard_count", s.config.ShardCount)
+	var err error
+	if s.pins, err = s.config.dedicateCores(ctx); err != nil {
+		s.releaseResources()
+		return err
+	}
 	s.draining = ctx
 	grpcServer := s.newGRPCServer()
 	statusPool := &adminclient.Pool{Credentials: s.credentials}
@@ -158,7 +166,7 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 	})
 
-	err := s.runStores(storeCtx)
+	err = s.runStores(storeCtx)
 	stopStore()
 	grpcServer.Stop()
 	httpServer.Close()

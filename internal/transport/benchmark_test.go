@@ -55,7 +55,7 @@ func measurePacedFrames(b *testing.B, peerCount, burstFrames int, interval, dela
 	source := network.createNode(Config{NodeID: 1000, Zone: "other", ZoneDelay: delay})
 	for id := range kv.NodeID(peerCount) {
 		network.startNode(Config{NodeID: id + 1, Receive: receive})
-		source.Send(0, id+1, bulkLane, nil)
+		source.Send(id+1, bulkLane, nil)
 		waitForValue(b, connected)
 	}
 	pacer, err := poller.New(poller.Options{})
@@ -70,7 +70,7 @@ func measurePacedFrames(b *testing.B, peerCount, burstFrames int, interval, dela
 			for range min(burstFrames, b.N-sentCount) {
 				binary.LittleEndian.PutUint64(frame, uint64(time.Since(origin)))
 				binary.LittleEndian.PutUint64(frame[8:], uint64(sentCount))
-				source.Send(0, kv.NodeID(sentCount%peerCount+1), bulkLane, frame)
+				source.Send(kv.NodeID(sentCount%peerCount+1), bulkLane, frame)
 				sentCount++
 			}
 		}

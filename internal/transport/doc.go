@@ -5,7 +5,7 @@
 //
 // A connection carries frames in one direction. A node dials one per peer and
 // lane, and the loop that handles a lane reads it. Send writes to the socket
-// without blocking; a delayed frame is written later by the sender's loop.
+// without blocking; the receiving loop holds a delayed frame until it is due.
 // A writer goroutine exists only while a connection has a backlog, so a slow
 // peer delays no other, and an idle transport wakes no goroutine.
 //

@@ -9,9 +9,9 @@ import (
 // MaxFrameBytes is the size limit of one frame.
 const MaxFrameBytes = 64 << 20
 
-// A frame is sent after this header, with little-endian integers:
+// A frame and its timing are the payload after this header, with little-endian integers:
 //
-//	frame length (4) | CRC32C of the frame, seeded with the inverted length (4)
+//	payload length (4) | CRC32C of the payload, seeded with the inverted length (4)
 const frameHeaderBytes = 8
 
 const (
@@ -28,10 +28,17 @@ func computeChecksum(frame []byte) uint32 {
 	return crc32.Update(^uint32(len(frame)), castagnoliTable, frame)
 }
 
-func encodeFrameHeader(frame []byte) (header [frameHeaderBytes]byte) {
-	binary.LittleEndian.PutUint32(header[:], uint32(len(frame)))
-	binary.LittleEndian.PutUint32(header[4:], computeChecksum(frame))
-	return header
+// appendPayload appends a header and a payload that consists of parts.
+func appendPayload(stream []byte, parts ...[]byte) []byte {
+	start := len(stream)
+	stream = append(stream, make([]byte, frameHeaderBytes)...)
+	for _, part := range parts {
+		stream = append(stream, part...)
+	}
+	header, payload := stream[start:], stream[start+frameHeaderBytes:]
+	binary.LittleEndian.PutUint32(header, uint32(len(payload)))
+	binary.LittleEndian.PutUint32(header[4:], computeChecksum(payload))
+	return stream
 }
 
 // frameDecoder splits a byte stream into frames. The caller alternately reads
@@ -91,8 +98,8 @@ func (d *frameDecoder) Consume(byteCount int) error {
 func (d *frameDecoder) deliverBufferedFrames(data []byte) (remainder []byte, err error) {
 	for len(data) >= frameHeaderBytes {
 		length, checksum := binary.LittleEndian.Uint32(data), binary.LittleEndian.Uint32(data[4:])
-		if length > MaxFrameBytes {
-			return nil, fmt.Errorf("frame_bytes=%d exceeds max_frame_bytes=%d", length, MaxFrameBytes)
+		if length > MaxFrameBytes+timingBytes {
+			return nil, fmt.Errorf("frame_bytes=%d exceeds max_frame_bytes=%d", length-timingBytes, MaxFrameBytes)
 		}
 		frameBytes, received := int(length), data[frameHeaderBytes:]
 		if frameBytes > len(received) {

@@ -11,8 +11,7 @@ import (
 
 func encodeFrames(frames ...[]byte) (stream []byte) {
 	for _, frame := range frames {
-		header := encodeFrameHeader(frame)
-		stream = append(append(stream, header[:]...), frame...)
+		stream = appendPayload(stream, frame)
 	}
 	return stream
 }
@@ -58,7 +57,7 @@ func TestDecoderDeliversNoFrameWithAFlippedBit(t *testing.T) {
 }
 
 func TestDecoderRejectsZerosAndOversizedLengths(t *testing.T) {
-	for _, length := range []uint64{0, MaxFrameBytes + 1} {
+	for _, length := range []uint64{0, MaxFrameBytes + timingBytes + 1} {
 		if _, _, err := decodeStream(binary.LittleEndian.AppendUint64(nil, length), frameHeaderBytes); err == nil {
 			t.Errorf("header with length=%d and a zero checksum was accepted", length)
 		}

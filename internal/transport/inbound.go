@@ -21,11 +21,14 @@ func (t *Transport) ServeConnection(conn net.Conn) {
 		t.config.Logger.Debug("refused a peer connection", "error", err)
 		return
 	}
-	socket, err := t.config.Pollers[t.config.FindReceivingLoop(remote.Lane)].Adopt(conn)
+	line := t.delayLines[t.config.FindReceivingLoop(remote.Lane)]
+	socket, err := line.poller.Adopt(conn)
 	if err == nil {
 		defer socket.Close()
 		defer context.AfterFunc(t.lifetime, func() { socket.End(io.EOF) })()
-		socket.Start(newFrameDecoder(func(frame []byte) error { return t.config.Receive(remote.Source, frame) }))
+		frames := &receiver{line: line, from: remote.Source, receive: t.config.Receive, fail: socket.End}
+		defer frames.close()
+		socket.Start(newFrameDecoder(frames.handlePayload))
 		err = socket.WaitUntilEnded()
 	}
 	if !errors.Is(err, io.EOF) {

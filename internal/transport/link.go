@@ -31,17 +31,19 @@ type link struct {
 }
 
 // sendFrame returns false if it dropped frame.
-func (l *link) sendFrame(frame []byte, line *delayLine) bool {
+func (l *link) sendFrame(frame []byte) bool {
 	l.mutex.Lock()
 	if l.queue == nil {
-		queue, dialTime := &sendQueue{transport: l.peer.transport, firstLine: line}, l.nextDialTime
-		if l.peer.transport.startTask(func() { l.runConnection(queue, dialTime) }) {
+		t := l.peer.transport
+		_, zone, _ := t.config.LookupNode(l.peer.id)
+		queue, dialTime := &sendQueue{transport: t, crossesZones: zone != t.config.Zone}, l.nextDialTime
+		if t.startTask(func() { l.runConnection(queue, dialTime) }) {
 			l.queue = queue
 		}
 	}
 	queue := l.queue
 	l.mutex.Unlock()
-	return queue != nil && queue.sendFrame(frame, line)
+	return queue != nil && queue.sendFrame(frame)
 }
 
 // runConnection serves queue with one connection and then discards the queue.
@@ -72,7 +74,7 @@ func (l *link) runConnection(queue *sendQueue, dialTime time.Time) {
 // connectAndWait dials, attaches queue to the connection and returns when the connection ends.
 func (l *link) connectAndWait(queue *sendQueue) (connected bool, err error) {
 	t := l.peer.transport
-	address, zone, found := t.config.LookupNode(l.peer.id)
+	address, _, found := t.config.LookupNode(l.peer.id)
 	if !found {
 		return false, fmt.Errorf("node_id=%d has no known address", l.peer.id)
 	}
@@ -92,7 +94,7 @@ func (l *link) connectAndWait(queue *sendQueue) (connected bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	queue.attachWriter(writer, zone != t.config.Zone)
+	queue.attachWriter(writer)
 
 	// The acceptor sends nothing more, so this read ends with the connection.
 	if _, err = writer.conn.Read(make([]byte, 1)); err == nil {

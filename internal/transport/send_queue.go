@@ -3,9 +3,6 @@ package transport
 import (
 	"bytes"
 	"sync"
-	"time"
-
-	"github.com/lemonfield-pay/parakv/internal/poller"
 )
 
 const (
@@ -18,89 +15,49 @@ const (
 	maxInlineWriteCount = 2
 )
 
-// streamOffset counts the bytes that a sendQueue has accepted.
-type streamOffset uint64
-
 // sendQueue holds the encoded frames of one outbound connection. They move from
-// held to ready to writing, and the goroutine that sets flushing writes for all.
+// ready to writing, and the goroutine that sets flushing writes for all.
 type sendQueue struct {
-	transport *Transport
-	// firstLine delays the frames that waited for the dial.
-	firstLine *delayLine
-
-	mutex        sync.Mutex
-	writer       *socketWriter // nil during the dial
+	transport    *Transport
 	crossesZones bool
-	closed       bool
-	writeError   error
 
-	held      bytes.Buffer // waiting for the dial or the delay line
-	heldStart streamOffset
-	lastDue   time.Duration // of the last held frame, on the delay line's clock
-	ready     bytes.Buffer
-	writing   bytes.Buffer // the flushing goroutine reads its bytes without the mutex
-	flushing  bool
+	mutex      sync.Mutex
+	writer     *socketWriter // nil during the dial
+	closed     bool
+	writeError error
+
+	ready    bytes.Buffer
+	writing  bytes.Buffer // the flushing goroutine reads its bytes without the mutex
+	flushing bool
 }
 
 // sendFrame returns false if it dropped frame.
-func (q *sendQueue) sendFrame(frame []byte, line *delayLine) bool {
-	header := encodeFrameHeader(frame)
+func (q *sendQueue) sendFrame(frame []byte) bool {
+	timing := encodeTiming(q.transport.drawDelay(q.crossesZones))
 	q.mutex.Lock()
-	if q.closed || q.held.Len()+q.ready.Len()+q.writing.Len()+len(header)+len(frame) > maxQueueBytes {
+	if q.closed || q.ready.Len()+q.writing.Len()+frameHeaderBytes+len(frame)+len(timing) > maxQueueBytes {
 		q.mutex.Unlock()
 		return false
 	}
-	delay := q.transport.drawDelay(q.crossesZones)
-	target := &q.held
-	if q.writer != nil && delay <= 0 && q.held.Len() == 0 {
-		target = &q.ready
-	}
-	target.Write(header[:])
-	target.Write(frame)
-	if target == &q.held && q.writer != nil {
-		q.scheduleRelease(line, delay)
-	}
+	q.ready.Grow(frameHeaderBytes + len(frame) + len(timing))
+	q.ready.Write(appendPayload(q.ready.AvailableBuffer(), frame, timing[:]))
 	q.mutex.Unlock()
-	if target == &q.ready {
-		q.flush()
-	}
+	q.flush()
 	return true
 }
 
-// attachWriter starts the delay of the frames that waited for the dial.
-func (q *sendQueue) attachWriter(writer *socketWriter, crossesZones bool) {
+// attachWriter sends the frames that waited for the dial.
+func (q *sendQueue) attachWriter(writer *socketWriter) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.writer, q.crossesZones = writer, crossesZones
-	q.scheduleRelease(q.firstLine, q.transport.drawDelay(crossesZones))
-}
-
-// scheduleRelease delays the held frames that have no release yet. It requires q.mutex.
-func (q *sendQueue) scheduleRelease(line *delayLine, delay time.Duration) {
-	q.lastDue = max(q.lastDue, poller.ReadClock()+delay)
-	line.schedule(release{due: q.lastDue, queue: q, end: q.heldStart + streamOffset(q.held.Len())})
-}
-
-// releaseFrames makes the held frames before end ready.
-func (q *sendQueue) releaseFrames(end streamOffset) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.closed || end <= q.heldStart {
-		return
-	}
-	if byteCount := int(end - q.heldStart); byteCount == q.held.Len() && q.ready.Len() == 0 {
-		q.held, q.ready = q.ready, q.held
-	} else {
-		q.ready.Write(q.held.Next(byteCount))
-	}
-	q.heldStart = end
-	shrinkIfEmpty(&q.held)
+	q.writer = writer
+	q.mutex.Unlock()
+	q.flush()
 }
 
 // flush writes the ready frames without blocking, unless another goroutine is flushing.
 func (q *sendQueue) flush() {
 	q.mutex.Lock()
-	if q.flushing {
+	if q.flushing || q.writer == nil {
 		q.mutex.Unlock()
 		return
 	}
@@ -165,7 +122,7 @@ func (q *sendQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.closed = true
-	q.held, q.ready, q.writing = bytes.Buffer{}, bytes.Buffer{}, bytes.Buffer{}
+	q.ready, q.writing = bytes.Buffer{}, bytes.Buffer{}
 }
 
 func shrinkIfEmpty(buffer *bytes.Buffer) {

@@ -32,12 +32,12 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 		})
 		destination.ServeConnection(conn)
 	})
-	source.Send(0, 2, urgentLane, []byte("before"))
+	source.Send(2, urgentLane, []byte("before"))
 	destination.requireFrame(t, 1, "before")
 
 	dropIncomingPackets(t, waitForValue(t, accepted))
-	source.Send(0, 2, urgentLane, []byte("lost"))
+	source.Send(2, urgentLane, []byte("lost"))
 	source.requireLoss(t, 2)
-	source.Send(0, 2, urgentLane, []byte("after"))
+	source.Send(2, urgentLane, []byte("after"))
 	destination.requireFrame(t, 1, "after")
 }

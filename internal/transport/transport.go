@@ -32,10 +32,10 @@ type Config struct {
 	// FindReceivingLoop returns the loop that reads a peer's lane, which may be any value.
 	FindReceivingLoop func(Lane) int
 	// A frame to another zone is held for ZoneDelay plus a uniformly random
-	// part of ZoneJitter. It is never sent early or ahead of an earlier frame
+	// part of ZoneJitter. It is never delivered early or ahead of an earlier frame
 	// on its connection.
 	ZoneDelay, ZoneJitter time.Duration
-	// LookupNode is called before every dial.
+	// LookupNode is called before every dial, also within Send.
 	LookupNode func(kv.NodeID) (address, zone string, found bool)
 	// Receive owns frame. An error closes the connection.
 	Receive func(from kv.NodeID, frame []byte) error
@@ -82,17 +82,17 @@ func New(config Config) *Transport {
 	return t
 }
 
-// Send copies a loop's frame for delivery to the node to, which it dials if necessary.
+// Send copies frame for delivery to the node to, which it dials if necessary.
 // It never blocks. It drops the frame when the peer's queue is full, the peer
 // is unreachable or the frame exceeds MaxFrameBytes.
-func (t *Transport) Send(loop int, to kv.NodeID, lane Lane, frame []byte) {
+func (t *Transport) Send(to kv.NodeID, lane Lane, frame []byte) {
 	destination := t.getPeer(to)
 	if len(frame) > MaxFrameBytes {
 		t.config.Logger.Error("dropped an oversized frame", "peer", to, "frame_bytes", len(frame), "max_frame_bytes", MaxFrameBytes)
 		destination.reportLoss()
 		return
 	}
-	if slices.Contains(t.faults.Load().blocked, to) || !destination.links[lane].sendFrame(frame, t.delayLines[loop]) {
+	if slices.Contains(t.faults.Load().blocked, to) || !destination.links[lane].sendFrame(frame) {
 		destination.reportLoss()
 	}
 }

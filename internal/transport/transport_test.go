@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 				senders.Go(func() {
 					for index := range frameCount {
 						frame := makeFrame(sender, index)
-						source.Send(0, 2, bulkLane, frame)
+						source.Send(2, bulkLane, frame)
 						clear(frame)
 					}
 				})
@@ -64,7 +65,7 @@ func TestFramesQueuedDuringTheDialAreDelivered(t *testing.T) {
 	})
 	frames := []string{"first", "", "third"}
 	for _, frame := range frames {
-		source.Send(0, 2, bulkLane, []byte(frame))
+		source.Send(2, bulkLane, []byte(frame))
 	}
 	close(queued)
 	for _, frame := range frames {
@@ -76,9 +77,9 @@ func TestFrameSizeLimitIsExact(t *testing.T) {
 	network := &testNetwork{t: t}
 	source, destination := network.createNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 2})
 	oversized := make([]byte, MaxFrameBytes+1)
-	source.Send(0, 2, bulkLane, oversized)
+	source.Send(2, bulkLane, oversized)
 	source.requireLoss(t, 2)
-	source.Send(0, 2, bulkLane, oversized[:MaxFrameBytes])
+	source.Send(2, bulkLane, oversized[:MaxFrameBytes])
 	if frameBytes := len(waitForValue(t, destination.frames).frame); frameBytes != MaxFrameBytes {
 		t.Fatalf("frame_bytes=%d, expected %d", frameBytes, MaxFrameBytes)
 	}
@@ -86,18 +87,32 @@ func TestFrameSizeLimitIsExact(t *testing.T) {
 
 func TestZoneDelayAppliesOnlyToOtherZones(t *testing.T) {
 	network := &testNetwork{t: t}
-	source := network.createNode(Config{NodeID: 1, Zone: "a", ZoneDelay: time.Hour})
+	const delay = 100 * time.Millisecond
+	slow, source := network.createNode(Config{NodeID: 4, Zone: "a", ZoneDelay: time.Hour}), network.createNode(Config{NodeID: 1, Zone: "a", ZoneDelay: delay})
 	near, far := network.startNode(Config{NodeID: 2, Zone: "a"}), network.startNode(Config{NodeID: 3, Zone: "b"})
-	source.Send(0, 3, bulkLane, []byte("far"))
-	source.Send(0, 2, bulkLane, []byte("near"))
-	near.requireFrame(t, 1, "near")
-	waitUntil(t, func() bool {
-		source.delayLines[0].mutex.Lock()
-		defer source.delayLines[0].mutex.Unlock()
-		return len(source.delayLines[0].pending) == 1 && source.delayLines[0].pending[0].due >= time.Hour
-	})
-	if len(far.frames) > 0 {
-		t.Fatal("a frame to another zone was delivered before its delay")
+	slow.Send(3, bulkLane, []byte("held"))
+	slow.Send(2, bulkLane, []byte("near"))
+	near.requireFrame(t, 4, "near")
+	start := time.Now()
+	source.Send(3, bulkLane, []byte("far"))
+	far.requireFrame(t, 1, "far")
+	if elapsed := time.Since(start); elapsed < delay {
+		t.Fatalf("frame arrived after elapsed=%v, expected at least %v", elapsed, delay)
+	}
+}
+
+func TestSendTimeFollowsTheFastestTransitOnAnyClock(t *testing.T) {
+	const senderLead = 500 * time.Hour
+	var r receiver
+	for index, step := range []struct{ sentAt, transit, expected time.Duration }{
+		{time.Second, 300 * time.Microsecond, 300 * time.Microsecond},
+		{2 * time.Second, 10 * time.Microsecond, 10 * time.Microsecond},
+		// The receiver read this one late, and one second of drift is allowed.
+		{3*time.Second - 4990*time.Microsecond, 5 * time.Millisecond, 110 * time.Microsecond},
+	} {
+		if actual := r.convertSendTime(step.sentAt+senderLead, step.sentAt+step.transit) - step.sentAt; actual != step.expected {
+			t.Errorf("frame %d arrives %v after its send, expected %v", index, actual, step.expected)
+		}
 	}
 }
 
@@ -105,14 +120,14 @@ func TestDelayedFrameIsNeitherEarlyNorOvertaken(t *testing.T) {
 	const delay = 20 * time.Millisecond
 	network := &testNetwork{t: t}
 	source, destination := network.createNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 2})
-	source.Send(0, 2, bulkLane, []byte("connect"))
+	source.Send(2, bulkLane, []byte("connect"))
 	destination.requireFrame(t, 1, "connect")
 
 	start := time.Now()
 	source.SetFaults(nil, delay)
-	source.Send(0, 2, bulkLane, []byte("delayed"))
+	source.Send(2, bulkLane, []byte("delayed"))
 	source.SetFaults(nil, 0)
-	source.Send(0, 2, bulkLane, []byte("undelayed"))
+	source.Send(2, bulkLane, []byte("undelayed"))
 	destination.requireFrame(t, 1, "delayed")
 	if elapsed := time.Since(start); elapsed < delay {
 		t.Fatalf("frame arrived after elapsed=%v, expected at least %v", elapsed, delay)
@@ -124,23 +139,23 @@ func TestBlockingDropsOneDirectionUntilCleared(t *testing.T) {
 	network := &testNetwork{t: t}
 	first, second := network.startNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 2})
 	first.SetFaults([]kv.NodeID{2}, 0)
-	first.Send(0, 2, bulkLane, []byte("blocked"))
+	first.Send(2, bulkLane, []byte("blocked"))
 	first.requireLoss(t, 2)
-	second.Send(0, 1, bulkLane, []byte("reverse"))
+	second.Send(1, bulkLane, []byte("reverse"))
 	first.requireFrame(t, 2, "reverse")
 	first.SetFaults(nil, 0)
-	first.Send(0, 2, bulkLane, []byte("healed"))
+	first.Send(2, bulkLane, []byte("healed"))
 	second.requireFrame(t, 1, "healed")
 }
 
 func TestLinkRecoversWhenThePeerAppearsAndRestarts(t *testing.T) {
 	network := &testNetwork{t: t}
 	source := network.createNode(Config{NodeID: 1})
-	source.Send(0, 2, bulkLane, []byte("no address"))
+	source.Send(2, bulkLane, []byte("no address"))
 	source.requireLoss(t, 2)
 	for range 2 {
 		destination := network.startNode(Config{NodeID: 2})
-		source.Send(0, 2, bulkLane, []byte("reachable"))
+		source.Send(2, bulkLane, []byte("reachable"))
 		destination.requireFrame(t, 1, "reachable")
 		destination.Close()
 		source.requireLoss(t, 2)
@@ -151,7 +166,7 @@ func TestReceiveErrorClosesTheConnection(t *testing.T) {
 	network := &testNetwork{t: t}
 	source := network.createNode(Config{NodeID: 1})
 	network.startNode(Config{NodeID: 2, Receive: func(kv.NodeID, []byte) error { return errors.New("malformed") }})
-	source.Send(0, 2, bulkLane, []byte("frame"))
+	source.Send(2, bulkLane, []byte("frame"))
 	source.requireLoss(t, 2)
 }
 
@@ -169,16 +184,16 @@ func TestStalledConnectionDelaysNoOtherAndIsEnded(t *testing.T) {
 		<-resume
 		return errors.New("stopped")
 	}})
-	source.Send(0, 2, bulkLane, nil)
+	source.Send(2, bulkLane, nil)
 	waitForValue(t, stalled)
 	// This exceeds the socket buffers but not maxQueueBytes, so only the stall can cause a loss.
 	frame := make([]byte, 32<<10)
 	for range MaxFrameBytes / len(frame) {
-		source.Send(0, 2, bulkLane, frame)
+		source.Send(2, bulkLane, frame)
 	}
-	source.Send(0, 3, bulkLane, []byte("other peer"))
+	source.Send(3, bulkLane, []byte("other peer"))
 	healthy.requireFrame(t, 1, "other peer")
-	source.Send(0, 2, urgentLane, []byte("heartbeat"))
+	source.Send(2, urgentLane, []byte("heartbeat"))
 	waitForValue(t, heartbeats)
 	source.requireLoss(t, 2)
 }
@@ -186,14 +201,17 @@ func TestStalledConnectionDelaysNoOtherAndIsEnded(t *testing.T) {
 func TestFullQueueDropsFramesAndReportsTheLoss(t *testing.T) {
 	network := &testNetwork{t: t}
 	destination, resume := network.startNode(Config{NodeID: 2}), make(chan struct{})
+	var lookupCount atomic.Int32
 	source := network.createNode(Config{NodeID: 1, LookupNode: func(id kv.NodeID) (string, string, bool) {
-		<-resume
+		if lookupCount.Add(1) > 1 { // The first is within Send, and the second holds up the dial.
+			<-resume
+		}
 		return network.lookupNode(id)
 	}})
 	frame := make([]byte, maxQueueBytes/2)
-	source.Send(0, 2, bulkLane, frame)
-	source.Send(0, 2, bulkLane, frame)
-	source.Send(0, 2, bulkLane, []byte("fits"))
+	source.Send(2, bulkLane, frame)
+	source.Send(2, bulkLane, frame)
+	source.Send(2, bulkLane, []byte("fits"))
 	close(resume)
 	source.requireLoss(t, 2)
 	waitForValue(t, destination.frames)
@@ -245,7 +263,7 @@ func TestEndOfStreamBehindAFrameIsNoticed(t *testing.T) {
 	requireNoError(t, network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2, bulkLane))
 	// While Receive blocks, the second frame and the end of the stream merge into one poller event.
 	for range 2 {
-		_, err := conn.Write(encodeFrames([]byte("frame")))
+		_, err := conn.Write(appendPayload(nil, []byte("frame"), make([]byte, timingBytes)))
 		requireNoError(t, err)
 		waitUntil(t, func() bool { return len(frames) > 0 })
 	}
@@ -264,7 +282,7 @@ func TestCloseEndsServeConnectionAndRefusesSends(t *testing.T) {
 	requireNoError(t, network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2, bulkLane))
 	node.Close()
 	waitForValue(t, served)
-	if node.getPeer(1).links[bulkLane].sendFrame([]byte("late"), node.delayLines[0]) {
+	if node.getPeer(1).links[bulkLane].sendFrame([]byte("late")) {
 		t.Fatal("a frame was accepted after Close")
 	}
 }
