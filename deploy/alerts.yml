@@ -87,3 +87,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} set its data aside, because it was rolled back or the node was retired."
+
+      - alert: ParakvCertificateExpiring
+        expr: parakv_certificate_expiry_timestamp_seconds{job="parakv"} - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

@@ -16,6 +16,7 @@ tests:
       - {series: 'parakv_events_total{job="parakv", instance="a", event="transaction_ambiguous"}', values: 7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="election_started"}', values: 7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="rollback_detected"}', values: 0x60}
+      - {series: 'parakv_certificate_expiry_timestamp_seconds{job="parakv", instance="a"}', values: 31536000x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="0.01"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="+Inf"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="consensus", le="0.01"}', values: 0+100x60}
@@ -40,6 +41,7 @@ tests:
       - {series: 'parakv_events_total{job="parakv", instance="a", event="transaction_ambiguous"}', values: 0+7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="election_started"}', values: 0+7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="rollback_detected"}', values: 1x60}
+      - {series: 'parakv_certificate_expiry_timestamp_seconds{job="parakv", instance="a"}', values: 86400x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="0.1"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="+Inf"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="consensus", le="0.01"}', values: 0+100x60}
@@ -62,3 +64,4 @@ tests:
           - {labels: '{alertname="ParakvAmbiguousCommits"}', value: 1}
           - {labels: '{alertname="ParakvElectionsFrequent"}', value: 1}
           - {labels: '{alertname="ParakvDataQuarantined"}', value: 1}
+          - {labels: '{alertname="ParakvCertificateExpiring"}', value: 1}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,8 +17,13 @@ const (
 
 func (s *Server) newCertificateExpiryGauge() prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "parakv_certificate_expiry_timestamp_seconds", Help: "Unix time at which this node's certificate or its CA expires.",
-	}, func() float64 { return float64(s.credentials.GetExpiry().Unix()) })
+		Name: "parakv_certificate_expiry_timestamp_seconds", Help: "Unix time at which this node's certificate or its CA expires, or +Inf without TLS.",
+	}, func() float64 {
+		if s.credentials == nil {
+			return math.Inf(1)
+		}
+		return float64(s.credentials.GetExpiry().Unix())
+	})
 }
 
 // reloadCertificates follows the files in the TLS directory until ctx ends.

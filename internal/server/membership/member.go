@@ -61,6 +61,8 @@ type Member struct {
 	// recordChanged wakes WaitForAdmission.
 	recordChanged chan struct{}
 	sightings     sightings
+	// refusedAddresses is the set that logRefusal has logged.
+	refusedAddresses sync.Map
 
 	mutex  sync.Mutex
 	record record

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/certs"
 )
 
 const probeTimeout = 2 * time.Second
@@ -50,9 +52,19 @@ func (m *Member) probeAll(ctx context.Context, pool *adminclient.Pool, addresses
 	pool.CallEach(addresses, func(index int, connection *grpc.ClientConn) (err error) {
 		responses[index], err = parakvv1.NewMembershipClient(connection).Probe(ctx, request)
 		m.observeMember(responses[index].GetMember())
+		m.logRefusal(addresses[index], err)
 		return err
 	})
 	return responses
+}
+
+// logRefusal logs a TLS failure once, because the node would otherwise wait in silence.
+func (m *Member) logRefusal(address string, err error) {
+	if refusal, isRefusal := errors.AsType[*certs.RefusalError](err); isRefusal {
+		if _, isLogged := m.refusedAddresses.LoadOrStore(address, true); !isLogged {
+			m.config.Logger.Warn("no TLS connection to another node", "address", address, "error", refusal)
+		}
+	}
 }
 
 // discoverNodes probes addresses and every address that a response lists. The
