@@ -21,6 +21,7 @@ type sample struct {
 	Counts []uint32
 	Keys   [][]byte
 	Option *uint64
+	Pairs  [][2]uint64
 }
 
 func (s *sample) Code(c *Codec) {
@@ -34,10 +35,12 @@ func (s *sample) Code(c *Codec) {
 	c.String(&s.Text)
 	UintSlice(c, &s.Counts)
 	c.BytesSlice(&s.Keys)
+	Words(c, &s.Pairs)
 	Optional(c, &s.Option, func(value *uint64, c *Codec) { Uint(c, value) })
 }
 
 var samples = []*sample{
+	{Pairs: [][2]uint64{{1, math.MaxUint64}, {1 << 40, 0}}},
 	{},
 	{Small: 127, Large: 128, Signed: math.MaxInt64, Option: new(uint64(0)), Counts: make([]uint32, maxPreallocatedItems+1)},
 	{

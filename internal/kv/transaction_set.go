@@ -108,7 +108,8 @@ func (s *TransactionSet) Expire(threshold hlc.Timestamp) {
 func (s *TransactionSet) Code(c *codec.Codec) {
 	codec.Slice(c, &s.buckets, func(bucket *transactionBucket, c *codec.Codec) {
 		codec.Uint(c, &bucket.period)
-		codec.Slice(c, &bucket.ids, (*TransactionID).Code)
+		// A busy group has 100,000 IDs, and its event loop waits for their encoding.
+		codec.Words(c, &bucket.ids)
 	})
 }
 

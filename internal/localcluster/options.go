@@ -32,7 +32,8 @@ type Options struct {
 	// ZoneDelay is one-way, on every link between zones.
 	ZoneDelay  time.Duration `json:"zone_delay_nanoseconds"`
 	ZoneJitter time.Duration `json:"zone_jitter_nanoseconds"`
-	// OutcomeRetention applies when the cluster is initialized. Zero is the server's default.
+	// The retentions apply when the cluster is initialized. Zero is the server's default.
+	HistoryRetention time.Duration `json:"history_retention_nanoseconds,omitzero"`
 	OutcomeRetention time.Duration `json:"outcome_retention_nanoseconds,omitzero"`
 	// EnableFaultInjection permits Partition, Heal and UpdateFaults.
 	EnableFaultInjection bool `json:"enable_fault_injection"`
@@ -73,6 +74,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("base-port=%d must be between 1 and %d for nodes=%d", o.BasePort, maxBasePort, o.NodeCount)
 	case o.ZoneDelay < 0:
 		return fmt.Errorf("zone-delay=%s must not be negative", o.ZoneDelay)
+	case o.HistoryRetention < 0 || o.OutcomeRetention < 0:
+		return fmt.Errorf("history-retention=%s and outcome-retention=%s must not be negative", o.HistoryRetention, o.OutcomeRetention)
 	case o.ZoneJitter < 0:
 		return fmt.Errorf("zone-jitter=%s must not be negative", o.ZoneJitter)
 	}
@@ -87,6 +90,10 @@ func (o Options) checkFixedOptions(stored Options) error {
 			return nil
 		}
 		return fmt.Errorf("%s=%d differs from %s=%d of the existing cluster", name, value, name, storedValue)
+	}
+	if o.HistoryRetention != stored.HistoryRetention || o.OutcomeRetention != stored.OutcomeRetention {
+		return fmt.Errorf("history-retention=%s and outcome-retention=%s differ from %s and %s of the existing cluster",
+			o.HistoryRetention, o.OutcomeRetention, stored.HistoryRetention, stored.OutcomeRetention)
 	}
 	if o.TLS != stored.TLS {
 		return fmt.Errorf("tls=%t differs from tls=%t of the existing cluster", o.TLS, stored.TLS)

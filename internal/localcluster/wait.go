@@ -112,6 +112,7 @@ func (c *Cluster) initializeCluster(ctx context.Context, state *clusterState) er
 		GroupCount: uint32(state.Options.GroupCount),
 		NodeCount:  uint32(state.Options.NodeCount),
 
+		HistoryRetentionMicroseconds: uint64(state.Options.HistoryRetention.Microseconds()),
 		OutcomeRetentionMicroseconds: uint64(state.Options.OutcomeRetention.Microseconds()),
 	}
 	go func() {

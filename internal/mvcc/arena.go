@@ -5,9 +5,10 @@ import "sync/atomic"
 const (
 	addressOffsetBits = 17
 	// addressBits leaves room for a hash tag in the same word.
-	addressBits   = 40
-	minChunkBytes = 4 << 10
-	maxChunkBytes = 1 << addressOffsetBits
+	addressBits     = 40
+	minChunkBytes   = 4 << 10
+	maxChunkBytes   = 1 << addressOffsetBits
+	spareChunkCount = 8
 	// largeRowBytes is the size from which an arena keeps a row instead of a copy.
 	largeRowBytes = maxChunkBytes / 8
 )
@@ -24,10 +25,13 @@ type arena struct {
 	// free is the unused end of the last chunk. It starts at nextAddress.
 	free        []byte
 	nextAddress rowAddress
+	// spareChunks were allocated in the background. A commit that allocates takes
+	// page faults and helps the garbage collector, while it holds the buffer's mutex.
+	spareChunks chan []byte
 }
 
 func newArena() *arena {
-	a := &arena{}
+	a := &arena{spareChunks: make(chan []byte, spareChunkCount)}
 	a.chunks.Store(&[][]byte{nil})
 	return a
 }
@@ -40,14 +44,24 @@ func (a *arena) appendRow(r row) rowAddress {
 		return address
 	}
 	if len(r) > len(a.free) {
-		chunkCount := len(*a.chunks.Load())
-		a.free = make([]byte, max(min(chunkCount*minChunkBytes, maxChunkBytes), len(r)))
+		select {
+		case a.free = <-a.spareChunks:
+		default:
+			a.free = make([]byte, max(min(len(*a.chunks.Load())*minChunkBytes, maxChunkBytes), len(r)))
+		}
 		a.nextAddress = a.appendChunk(a.free)
 	}
 	address := a.nextAddress
 	a.free = a.free[copy(a.free, r):]
 	a.nextAddress += rowAddress(len(r))
 	return address
+}
+
+// allocateSpareChunks may run beside the appends, on one goroutine.
+func (a *arena) allocateSpareChunks() {
+	for len(a.spareChunks) < spareChunkCount {
+		a.spareChunks <- makeResidentSlice[byte](maxChunkBytes)
+	}
 }
 
 func (a *arena) appendChunk(chunk []byte) rowAddress {

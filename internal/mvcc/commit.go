@@ -52,6 +52,7 @@ func (s *Store) waitUntilSealed(buffer *writeBuffer) {
 func (s *Store) sortActiveBuffer() {
 	buffer := s.buffers.Load().active
 	if len(buffer.getView().unsorted) >= rowsPerRun {
+		buffer.rows.allocateSpareChunks()
 		buffer.growIndex()
 		buffer.sortRows(false)
 	}

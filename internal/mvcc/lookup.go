@@ -136,9 +136,14 @@ func (s *Store) newPointIterator() (*pebble.Iterator, error) {
 }
 
 // closeStaleIterator closes an iterator that lacks a flush or pins obsolete tables.
+// The last user of those waits for Pebble's mutex, so it closes in the background.
 func (s *Session) closeStaleIterator() {
 	if s.iterator != nil && s.iteratorGeneration != s.store.tableGeneration.Load() {
-		s.store.latch.panicOnError(s.closeIterator())
+		store, stale := s.store, s.iterator
+		if store.background.startGoroutine(func() { _ = store.latch.recordError(stale.Close()) }) {
+			s.iterator = nil
+		}
+		store.latch.panicOnError(s.closeIterator())
 	}
 }
 

@@ -16,6 +16,7 @@ const (
 	defaultMemtableBytes   = 32 << 20
 	minMemtableBytes       = 16 << 10
 	dataBlockBytes         = 16 << 10
+	maxTableBytes          = 32 << 20
 	tablePieceBytes        = 256 << 10
 	minTableBytesPerSecond = 64 << 20
 	minOutcomePeriod       = 10 * time.Millisecond
@@ -90,7 +91,7 @@ func makePebbleOptions(options Options, latch *failureLatch, isBehind func() boo
 	result.Experimental.CompactionDebtConcurrency = 4 * levelZeroDepth * options.MemtableBytes
 	for index := range result.TargetFileSizes {
 		// A table's filter is one block, which a read that misses the cache loads whole.
-		result.TargetFileSizes[index] = min(memtableBytes/tablesPerBuffer<<index, memtableBytes)
+		result.TargetFileSizes[index] = min(memtableBytes/tablesPerBuffer<<index, memtableBytes, maxTableBytes)
 	}
 	result.Levels[0].BlockSize = dataBlockBytes
 	result.Levels[0].IndexBlockSize = 256 << 10
