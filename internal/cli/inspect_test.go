@@ -67,6 +67,8 @@ func TestStatusNamesTheTransactionThatInspectShows(t *testing.T) {
 	requireOutput(exitFailure, "transaction_id=", "inspect", "not-an-id")
 	requireOutput(exitFailure, "window=1h0m0s must be", "status", "--window=1h")
 
+	runOnCluster(exitSuccess, "node", "drain", cluster.Endpoints[1])
+	requireOutput(exitFailure, "1 of 3 nodes draining", "status", "--window=0", "--wait-healthy=1ms")
 	requireNoError(cluster.StopNode(1))
 	requireOutput(exitFailure, "1 of 3 nodes down", "status", "--window=0", "--wait-healthy=1ms")
 }

@@ -103,7 +103,7 @@ func printStatus(table io.Writer, report *clusterstatus.Report) {
 		if node.State == clusterstatus.NodeStateUp {
 			usage = fmt.Sprintf("%d\t%d\t%d\t%d\t%d MiB", node.ReplicaCount, node.LeasedGroupCount, node.LeasedRangeCount, node.LockCount, node.ResidentMemoryBytes>>20)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", quoteIfUnprintable(cmp.Or(node.Zone, "-")), id, quoteIfUnprintable(node.Address), node.State, usage,
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", quoteIfUnprintable(cmp.Or(node.Zone, "-")), id, quoteIfUnprintable(node.Address), node.DescribeState(), usage,
 			quoteIfUnprintable(cmp.Or(node.Version, "-")))
 	}
 	printRows(table, "DEGRADED GROUP\tSTATE\tRANGES\tREPLICAS ON NODES\tDOWN", report.DegradedGroups, func(group clusterstatus.Group) string {

@@ -110,6 +110,7 @@ type reportBuilder struct {
 	Report
 	upNodeIDs, leasedGroupIDs, underReplicatedGroupIDs map[uint32]bool
 	isRestoring                                        bool
+	leavingNodeCount                                   int
 }
 
 // buildReport merges the samples. cluster is nil if no endpoint is in one.
@@ -152,6 +153,10 @@ func (b *reportBuilder) addNode(sample nodeSample, clusterID uint64) NodeState {
 	default:
 		node.State = NodeStateUp
 		node.ReplicaCount, node.LeadsSystemGroup, node.ResidentMemoryBytes = status.ReplicaCount, status.LeadsSystemGroup, status.ResidentMemoryBytes
+		if state := sample.response.PlacementState; state != parakvv1.NodeState_NODE_STATE_ACTIVE {
+			node.Transition = formatEnum(state, "NODE_STATE_")
+			b.leavingNodeCount++
+		}
 		node.addStatus(status)
 		b.addSample(sample.response)
 		b.ReachableNodeCount++
@@ -225,6 +230,7 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	addProblem(int(b.UnleasedRangeCount), int(b.RangeCount), "ranges unavailable")
 	addProblem(int(b.UnderReplicatedRangeCount), int(b.RangeCount), "ranges under-replicated")
 	addProblem(b.NodeCount-len(b.upNodeIDs), b.NodeCount, "nodes down")
+	addProblem(b.leavingNodeCount, b.NodeCount, "nodes draining or decommissioning")
 	if index := slices.IndexFunc(degraded, func(group Group) bool { return group.GroupID == 0 }); index >= 0 {
 		b.Problems = append(b.Problems, "system group "+string(degraded[index].State))
 	}

@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -66,11 +67,16 @@ type Node struct {
 	State   NodeState `json:"state"`
 	Error   string    `json:"error,omitempty"`
 	Version string    `json:"version,omitempty"`
+	// Transition is "draining" or "decommissioning" while an operator takes the node out.
+	Transition string `json:"transition,omitempty"`
 	LeaseCounts
 	ReplicaCount        uint32 `json:"replica_count"`
 	LeadsSystemGroup    bool   `json:"leads_system_group"`
 	ResidentMemoryBytes uint64 `json:"resident_memory_bytes"`
 }
+
+// DescribeState returns Transition, or else State.
+func (n Node) DescribeState() string { return cmp.Or(n.Transition, string(n.State)) }
 
 // LeaseCounts describes the data groups that one node leases, or all nodes.
 type LeaseCounts struct {

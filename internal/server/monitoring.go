@@ -13,6 +13,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/coordinator"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/placement"
 )
 
 const (
@@ -41,7 +42,9 @@ func (s *monitoringService) SampleNode(ctx context.Context, request *parakvv1.Sa
 				return nil, err
 			}
 		}
-		response.IsRestoring = d.node.GetDirectory().Maintenance.RestoreID != 0
+		layout := d.node.GetDirectory()
+		response.IsRestoring = layout.Maintenance.RestoreID != 0
+		response.PlacementState = placement.ConvertNodeState(layout.FindNode(d.node.GetID()).State)
 		if err := d.addLeasesAndLocks(ctx, response); err != nil {
 			return nil, err
 		}

@@ -194,7 +194,8 @@ type SampleNodeResponse struct {
 	UnderReplicatedGroupIds []uint32      `protobuf:"varint,4,rep,packed,name=under_replicated_group_ids,json=underReplicatedGroupIds,proto3" json:"under_replicated_group_ids,omitempty"`
 	OldestHolders           []*LockHolder `protobuf:"bytes,5,rep,name=oldest_holders,json=oldestHolders,proto3" json:"oldest_holders,omitempty"`
 	// A restore is unfinished, so the cluster refuses clients.
-	IsRestoring bool `protobuf:"varint,10,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	IsRestoring    bool      `protobuf:"varint,10,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	PlacementState NodeState `protobuf:"varint,11,opt,name=placement_state,json=placementState,proto3,enum=parakv.v1.NodeState" json:"placement_state,omitempty"`
 	// These fields describe the window.
 	WindowEventCounts  map[string]uint64 `protobuf:"bytes,6,rep,name=window_event_counts,json=windowEventCounts,proto3" json:"window_event_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	CommitLatencies    []*LatencyBucket  `protobuf:"bytes,7,rep,name=commit_latencies,json=commitLatencies,proto3" json:"commit_latencies,omitempty"`
@@ -274,6 +275,13 @@ func (x *SampleNodeResponse) GetIsRestoring() bool {
 		return x.IsRestoring
 	}
 	return false
+}
+
+func (x *SampleNodeResponse) GetPlacementState() NodeState {
+	if x != nil {
+		return x.PlacementState
+	}
+	return NodeState_NODE_STATE_UNSPECIFIED
 }
 
 func (x *SampleNodeResponse) GetWindowEventCounts() map[string]uint64 {
@@ -984,9 +992,9 @@ var File_parakv_v1_monitoring_proto protoreflect.FileDescriptor
 
 const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
-	"\x1aparakv/v1/monitoring.proto\x12\tparakv.v1\x1a\x15parakv/v1/admin.proto\"D\n" +
+	"\x1aparakv/v1/monitoring.proto\x12\tparakv.v1\x1a\x15parakv/v1/admin.proto\x1a\x19parakv/v1/placement.proto\"D\n" +
 	"\x11SampleNodeRequest\x12/\n" +
-	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\x9a\x05\n" +
+	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\xd9\x05\n" +
 	"\x12SampleNodeResponse\x128\n" +
 	"\x06status\x18\x01 \x01(\v2 .parakv.v1.GetNodeStatusResponseR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12(\n" +
@@ -994,7 +1002,8 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\x1aunder_replicated_group_ids\x18\x04 \x03(\rR\x17underReplicatedGroupIds\x12<\n" +
 	"\x0eoldest_holders\x18\x05 \x03(\v2\x15.parakv.v1.LockHolderR\roldestHolders\x12!\n" +
 	"\fis_restoring\x18\n" +
-	" \x01(\bR\visRestoring\x12d\n" +
+	" \x01(\bR\visRestoring\x12=\n" +
+	"\x0fplacement_state\x18\v \x01(\x0e2\x14.parakv.v1.NodeStateR\x0eplacementState\x12d\n" +
 	"\x13window_event_counts\x18\x06 \x03(\v24.parakv.v1.SampleNodeResponse.WindowEventCountsEntryR\x11windowEventCounts\x12C\n" +
 	"\x10commit_latencies\x18\a \x03(\v2\x18.parakv.v1.LatencyBucketR\x0fcommitLatencies\x12I\n" +
 	"\x13consensus_latencies\x18\b \x03(\v2\x18.parakv.v1.LatencyBucketR\x12consensusLatencies\x12,\n" +
@@ -1101,33 +1110,35 @@ var file_parakv_v1_monitoring_proto_goTypes = []any{
 	(*ListLocksResponse)(nil),          // 15: parakv.v1.ListLocksResponse
 	nil,                                // 16: parakv.v1.SampleNodeResponse.WindowEventCountsEntry
 	(*GetNodeStatusResponse)(nil),      // 17: parakv.v1.GetNodeStatusResponse
+	(NodeState)(0),                     // 18: parakv.v1.NodeState
 }
 var file_parakv_v1_monitoring_proto_depIdxs = []int32{
 	17, // 0: parakv.v1.SampleNodeResponse.status:type_name -> parakv.v1.GetNodeStatusResponse
 	13, // 1: parakv.v1.SampleNodeResponse.oldest_holders:type_name -> parakv.v1.LockHolder
-	16, // 2: parakv.v1.SampleNodeResponse.window_event_counts:type_name -> parakv.v1.SampleNodeResponse.WindowEventCountsEntry
-	4,  // 3: parakv.v1.SampleNodeResponse.commit_latencies:type_name -> parakv.v1.LatencyBucket
-	4,  // 4: parakv.v1.SampleNodeResponse.consensus_latencies:type_name -> parakv.v1.LatencyBucket
-	5,  // 5: parakv.v1.SampleNodeResponse.hot_keys:type_name -> parakv.v1.HotKey
-	7,  // 6: parakv.v1.ListGroupsResponse.groups:type_name -> parakv.v1.GroupDescription
-	0,  // 7: parakv.v1.InspectTransactionResponse.state:type_name -> parakv.v1.TransactionState
-	1,  // 8: parakv.v1.Lock.mode:type_name -> parakv.v1.LockMode
-	12, // 9: parakv.v1.LockHolder.locks:type_name -> parakv.v1.Lock
-	13, // 10: parakv.v1.ListLocksResponse.holders:type_name -> parakv.v1.LockHolder
-	14, // 11: parakv.v1.ListLocksResponse.waits:type_name -> parakv.v1.LockWait
-	2,  // 12: parakv.v1.Monitoring.SampleNode:input_type -> parakv.v1.SampleNodeRequest
-	6,  // 13: parakv.v1.Monitoring.ListGroups:input_type -> parakv.v1.ListGroupsRequest
-	9,  // 14: parakv.v1.Monitoring.InspectTransaction:input_type -> parakv.v1.InspectTransactionRequest
-	11, // 15: parakv.v1.Monitoring.ListLocks:input_type -> parakv.v1.ListLocksRequest
-	3,  // 16: parakv.v1.Monitoring.SampleNode:output_type -> parakv.v1.SampleNodeResponse
-	8,  // 17: parakv.v1.Monitoring.ListGroups:output_type -> parakv.v1.ListGroupsResponse
-	10, // 18: parakv.v1.Monitoring.InspectTransaction:output_type -> parakv.v1.InspectTransactionResponse
-	15, // 19: parakv.v1.Monitoring.ListLocks:output_type -> parakv.v1.ListLocksResponse
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	18, // 2: parakv.v1.SampleNodeResponse.placement_state:type_name -> parakv.v1.NodeState
+	16, // 3: parakv.v1.SampleNodeResponse.window_event_counts:type_name -> parakv.v1.SampleNodeResponse.WindowEventCountsEntry
+	4,  // 4: parakv.v1.SampleNodeResponse.commit_latencies:type_name -> parakv.v1.LatencyBucket
+	4,  // 5: parakv.v1.SampleNodeResponse.consensus_latencies:type_name -> parakv.v1.LatencyBucket
+	5,  // 6: parakv.v1.SampleNodeResponse.hot_keys:type_name -> parakv.v1.HotKey
+	7,  // 7: parakv.v1.ListGroupsResponse.groups:type_name -> parakv.v1.GroupDescription
+	0,  // 8: parakv.v1.InspectTransactionResponse.state:type_name -> parakv.v1.TransactionState
+	1,  // 9: parakv.v1.Lock.mode:type_name -> parakv.v1.LockMode
+	12, // 10: parakv.v1.LockHolder.locks:type_name -> parakv.v1.Lock
+	13, // 11: parakv.v1.ListLocksResponse.holders:type_name -> parakv.v1.LockHolder
+	14, // 12: parakv.v1.ListLocksResponse.waits:type_name -> parakv.v1.LockWait
+	2,  // 13: parakv.v1.Monitoring.SampleNode:input_type -> parakv.v1.SampleNodeRequest
+	6,  // 14: parakv.v1.Monitoring.ListGroups:input_type -> parakv.v1.ListGroupsRequest
+	9,  // 15: parakv.v1.Monitoring.InspectTransaction:input_type -> parakv.v1.InspectTransactionRequest
+	11, // 16: parakv.v1.Monitoring.ListLocks:input_type -> parakv.v1.ListLocksRequest
+	3,  // 17: parakv.v1.Monitoring.SampleNode:output_type -> parakv.v1.SampleNodeResponse
+	8,  // 18: parakv.v1.Monitoring.ListGroups:output_type -> parakv.v1.ListGroupsResponse
+	10, // 19: parakv.v1.Monitoring.InspectTransaction:output_type -> parakv.v1.InspectTransactionResponse
+	15, // 20: parakv.v1.Monitoring.ListLocks:output_type -> parakv.v1.ListLocksResponse
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_monitoring_proto_init() }
@@ -1136,6 +1147,7 @@ func file_parakv_v1_monitoring_proto_init() {
 		return
 	}
 	file_parakv_v1_admin_proto_init()
+	file_parakv_v1_placement_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

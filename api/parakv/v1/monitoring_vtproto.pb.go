@@ -89,6 +89,11 @@ func (m *SampleNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlacementState != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementState))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IsRestoring {
 		i--
 		if m.IsRestoring {
@@ -905,6 +910,9 @@ func (m *SampleNodeResponse) SizeVT() (n int) {
 	}
 	if m.IsRestoring {
 		n += 2
+	}
+	if m.PlacementState != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementState))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1732,6 +1740,25 @@ func (m *SampleNodeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRestoring = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementState", wireType)
+			}
+			m.PlacementState = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlacementState |= NodeState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3747,6 +3774,25 @@ func (m *SampleNodeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRestoring = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementState", wireType)
+			}
+			m.PlacementState = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlacementState |= NodeState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
