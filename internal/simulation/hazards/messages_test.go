@@ -83,6 +83,23 @@ var (
 	snapshotEnds   = matchChunkType(wire.ChunkLastState)
 )
 
+var (
+	freezeConfirmations = matchKinds(wire.KindFreezeConfirmation)
+	handoverResults     = matchKinds(wire.KindHandoverResult)
+	directoryOffers     = matchKinds(wire.KindDirectoryOffer)
+	snapshotChunks      = matchKinds(wire.KindSnapshotChunk)
+
+	// parcelOffers are the offers that follow a confirmed Freeze.
+	parcelOffers messageClass = func(body wire.Message) bool {
+		offer, isOffer := body.(*wire.HandoverOffer)
+		return isOffer && offer.Parcel != nil
+	}
+	freezeAppends messageClass = func(body wire.Message) bool {
+		message, isRaft := body.(*wire.Raft)
+		return isRaft && slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool { return wire.FindFreeze(entry.Data) != nil })
+	}
+)
+
 // messages selects messages on the network. A zero field other than class matches all.
 type messages struct {
 	class messageClass

@@ -1,0 +1,91 @@
+package reroute
+
+type answer uint8
+
+const (
+	answerLanded answer = iota
+	answerClosed
+	answerMoved
+)
+
+func (s *system) sendPart(keys keySet, routed generation) {
+	s.coordinator.calls[keys] = call{isOutstanding: true, generation: routed}
+	s.sent[keys] |= 1 << routed
+}
+
+// evaluatePrepare mirrors leaseholder.handlePrepare and leaseholder.evaluatePrepare.
+func (s *system) evaluatePrepare(id int, keys keySet, routed generation) answer {
+	g, owned := s.groups[id], s.layouts[s.generation][id]
+	replayed := keys.getLocator()
+	if !s.hasRule(matchReplayByLocator) {
+		replayed = bothKeys
+	}
+	isMoved := keys&^owned != 0 || (routed < g.lossBeforeGain && s.hasRule(refuseAfterReturn))
+	switch {
+	case s.locked&owned&replayed != 0:
+		return answerLanded
+	case g.hasReceipt && (!isMoved || s.hasRule(checkReceiptBeforeMoved)):
+		return answerClosed
+	case isMoved:
+		return answerMoved
+	}
+	if s.everLocked |= keys; s.isOneEntry && keys == bothKeys {
+		s.groups[id].hasReceipt = true
+		s.applyWrites(keys)
+		s.decide(committed)
+	} else {
+		s.locked |= keys
+	}
+	return answerLanded
+}
+
+func (s system) deliverPrepare(keys keySet, routed generation, steps *stepList) {
+	id := s.layouts[routed].findGroup(keys)
+	result := s.evaluatePrepare(id, keys, routed)
+	steps.AddFault(s.state, "group %d gives answer=%d to keys=%02b of generation %d, which is lost", id, result, keys, routed)
+	c := &s.coordinator
+	if c.calls[keys] != (call{isOutstanding: true, generation: routed}) {
+		return
+	}
+	switch c.calls[keys] = (call{}); result {
+	case answerLanded:
+		if c.landed |= keys; c.unsent != 0 {
+			s.reroutePrepare(c.unsent, routed)
+		}
+	case answerMoved:
+		s.reroutePrepare(keys, s.generation)
+	case answerClosed:
+	}
+	steps.Add(s.state, "group %d gives answer=%d to keys=%02b of generation %d", id, result, keys, routed)
+}
+
+// reroutePrepare mirrors coordinator.reroutePrepare.
+func (s *system) reroutePrepare(keys keySet, routed generation) {
+	current := s.layouts[routed]
+	if s.coordinator.unsent &^= keys; current[current.findGroup(keys)]&keys == keys {
+		s.sendPart(keys, routed)
+		return
+	}
+	s.sendPart(otherKey, routed)
+	if s.hasRule(sendLocatorLast) {
+		s.coordinator.unsent = locatorKey
+	} else {
+		s.sendPart(locatorKey, routed)
+	}
+}
+
+// stopCoordinator cancels the calls and asks the record to commit or to abort.
+func (s system) stopCoordinator(steps *stepList) {
+	if s.coordinator.hasStopped {
+		return
+	}
+	proposed := aborted
+	if s.coordinator.landed == bothKeys {
+		proposed = committed
+	}
+	s.coordinator = coordinator{hasStopped: true}
+	if s.decide(proposed); s.isOneEntry {
+		s.groups[s.layouts[s.generation].findGroup(locatorKey)].hasReceipt = true
+	}
+	steps.Add(s.state, "the coordinator proposes outcome=%d", proposed)
+}

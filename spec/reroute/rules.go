@@ -1,0 +1,22 @@
+package reroute
+
+// rule is a mechanism of the implementation that a model can omit.
+type rule uint8
+
+const (
+	noRule rule = iota
+
+	// Coordinator.
+	sendLocatorLast
+
+	// Leaseholder.
+	matchReplayByLocator
+	checkReceiptBeforeMoved
+	refuseAfterReturn
+	checkResolveGeneration
+
+	// Parcel.
+	copyFences
+
+	ruleCount
+)
