@@ -123,6 +123,19 @@ func (d *Directory) CountDataGroups() int {
 // IsRemoved reports whether RemoveGroup has removed the group.
 func (g *Group) IsRemoved() bool { return len(g.Replicas) == 0 }
 
+// MayLackFounders reports whether the group might never reach a majority if
+// Replicas[position] is replaced. Only a listed founder creates its replica, and
+// only an accepted handover proves that the founders have done so.
+func (g *Group) MayLackFounders(position int) bool {
+	remainingCount := 0
+	for index, id := range g.Replicas {
+		if index != position && slices.Contains(g.Founders, id) {
+			remainingCount++
+		}
+	}
+	return len(g.Founders) > 0 && g.Generation == 0 && remainingCount <= ReplicaCount/2
+}
+
 // IsColocated reports whether both groups list the same nodes, in any order.
 func (g *Group) IsColocated(other *Group) bool {
 	return len(g.Replicas) == len(other.Replicas) &&

@@ -27,8 +27,16 @@ func TestSpanSetContainsExactlyTheKeysOfItsSpans(t *testing.T) {
 		if !reflect.DeepEqual(spans, original) {
 			t.Fatalf("spans=%v changed to %v", original, spans)
 		}
+		cut := Span{Start: makeBound(), End: makeBound()}
+		inside, outside := set.Partition([]Span{cut})
+		if set.Overlaps(cut) != (len(inside) > 0) || set.Covers(cut) != (len(outside) == 0) || slices.ContainsFunc(slices.Concat(inside, outside), Span.IsEmpty) {
+			t.Fatalf("spans=%v cut=%v: overlaps=%t covers=%t inside=%v outside=%v", spans, cut, set.Overlaps(cut), set.Covers(cut), inside, outside)
+		}
 		for value := range byte(keyCount) {
 			key := []byte{value}
+			if MakeSpanSet(inside).Contains(key) != (cut.Contains(key) && set.Contains(key)) || MakeSpanSet(outside).Contains(key) != (cut.Contains(key) && !set.Contains(key)) {
+				t.Fatalf("spans=%v cut=%v key=%v: inside=%v outside=%v", spans, cut, key, inside, outside)
+			}
 			if expected := slices.ContainsFunc(spans, func(span Span) bool { return span.Contains(key) }); set.Contains(key) != expected {
 				t.Fatalf("spans=%v key=%v: Contains=%v, expected %v", spans, key, !expected, expected)
 			}

@@ -21,6 +21,9 @@ const (
 	directoryRequestInterval = 200 * time.Millisecond
 	routeRequestInterval     = 10 * time.Millisecond
 	directoryUpdateTimeout   = 3 * time.Second
+	// finishIntervalPerRange spaces the changes that end handovers. A change costs
+	// each node about 45 ns per range, so these take at most 2% of a core.
+	finishIntervalPerRange = 2500 * time.Nanosecond
 )
 
 // directoryCache is the control loop's state for spreading and changing the directory.
@@ -32,6 +35,7 @@ type directoryCache struct {
 	// reports are the ended handovers that wait for a directory update.
 	reports             []*wire.HandoverReport
 	isFinishingHandover bool
+	nextFinishAt        time.Duration
 }
 
 func makeDirectoryKey(index int) []byte {
@@ -155,7 +159,7 @@ func (c *control) updateDirectory(next *directory.Directory, deadline time.Durat
 // change. A source repeats its report until that has succeeded.
 func (c *control) finishHandovers() {
 	cache := &c.directoryCache
-	if cache.isFinishingHandover || len(cache.reports) == 0 {
+	if cache.isFinishingHandover || len(cache.reports) == 0 || c.context.Now < cache.nextFinishAt {
 		return
 	}
 	next := c.context.Directory.MakeSuccessor()
@@ -163,7 +167,7 @@ func (c *control) finishHandovers() {
 		next.FinishHandover(report.Source, report.ID, report.IsAccepted)
 	}
 	if cache.reports = nil; len(next.Handovers) < len(c.context.Directory.Handovers) {
-		cache.isFinishingHandover = true
+		cache.isFinishingHandover, cache.nextFinishAt = true, c.context.Now+time.Duration(len(next.Ranges))*finishIntervalPerRange
 		c.updateDirectory(next, c.context.Now+directoryUpdateTimeout, func(bool) { cache.isFinishingHandover = false })
 	}
 }

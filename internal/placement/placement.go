@@ -4,6 +4,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -82,6 +83,14 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 			}
 		}
 		if position < 0 || liveCount <= len(group.Replicas)/2 {
+			continue
+		}
+		if group.MayLackFounders(position) {
+			// It has no ranges, so it is dropped once its handover is withdrawn.
+			if current.FindHandover(group.ID) == nil {
+				next = cmp.Or(next, current.MakeSuccessor())
+				_ = next.RemoveGroup(group.ID)
+			}
 			continue
 		}
 		zone, target := current.FindNode(group.Replicas[position].Node()).Zone, kv.NodeID(0)

@@ -103,3 +103,17 @@ func TestReplicaStaysWithoutALossAMajorityAndATarget(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyGroupThatLosesASecondFounderIsRemoved(t *testing.T) {
+	current := buildDirectory(t, 6).MakeSuccessor()
+	added, err := current.AddGroup([]kv.NodeID{1, 2, 3}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, lost := range []kv.NodeID{1, 2} {
+		current = ReplaceLostReplicas(current, reportHealth(map[kv.NodeID]Health{lost: HealthLost}))
+		if isRemoved := current.Groups[added].IsRemoved(); isRemoved != (lost == 2) {
+			t.Fatalf("after the loss of node %d: removed=%t", lost, isRemoved)
+		}
+	}
+}

@@ -15,6 +15,8 @@ const (
 	// One update measures the size of this many new ranges, and of this many known ones.
 	maxNewRangeCount   = 1024
 	maxKnownRangeCount = 64
+	// It also measures one in usedRangeDivisor of the ranges that were used since their last measurement.
+	usedRangeDivisor = 8
 	// maxMiddleKeyCount limits the searches for a size split key in one update.
 	maxMiddleKeyCount = 16
 	// loadTimeConstant smooths the load over several updates.
@@ -42,8 +44,8 @@ type estimate struct {
 	sampledKeys [][]byte
 	keyCount    int
 	// staleness is the keys used, plus the updates, since the size was measured.
-	staleness           int
-	hasLoad, isMeasured bool
+	staleness                    int
+	hasLoad, isMeasured, wasUsed bool
 }
 
 // Update takes the samples of the last period and returns the statistics of the
@@ -97,7 +99,7 @@ func (r *estimate) updateLoad(period time.Duration) {
 	}
 	r.keysPerSecond = retained*r.keysPerSecond + (1-retained)*float64(r.keyCount)/period.Seconds()
 	r.KeysPerSecond, r.LoadSplitKey = uint64(math.Round(r.keysPerSecond)), findLoadSplitKey(r.sampledKeys)
-	r.staleness += r.keyCount + 1
+	r.staleness, r.wasUsed = r.staleness+r.keyCount+1, r.wasUsed || r.keyCount > 0
 	r.sampledKeys, r.keyCount, r.hasLoad = nil, 0, true
 }
 
@@ -133,12 +135,17 @@ func findLoadSplitKey(keys [][]byte) []byte {
 
 // measureSizes measures new ranges, and the known ones that may have changed most.
 func measureSizes(store Store, estimates []*estimate, maxRangeBytes uint64) (err error) {
-	newCount, knownCount, middleKeyCount := 0, 0, 0
+	newCount, knownCount, middleKeyCount, usedCount := 0, 0, 0, 0
+	for _, r := range estimates {
+		if r.wasUsed {
+			usedCount++
+		}
+	}
 	for _, r := range slices.SortedStableFunc(slices.Values(estimates), func(left, right *estimate) int { return cmp.Compare(right.staleness, left.staleness) }) {
 		switch {
 		case !r.isMeasured && newCount < maxNewRangeCount:
 			newCount++
-		case r.isMeasured && knownCount < maxKnownRangeCount:
+		case r.isMeasured && knownCount < maxKnownRangeCount+usedCount/usedRangeDivisor:
 			knownCount++
 		default:
 			continue
@@ -146,7 +153,7 @@ func measureSizes(store Store, estimates []*estimate, maxRangeBytes uint64) (err
 		if r.Bytes, err = store.EstimateSpanBytes(r.span); err != nil {
 			return err
 		}
-		r.isMeasured, r.staleness = true, 0
+		r.isMeasured, r.wasUsed, r.staleness = true, false, 0
 		switch {
 		case r.Bytes <= maxRangeBytes:
 			r.SizeSplitKey = nil
