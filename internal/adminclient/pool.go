@@ -11,7 +11,9 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/certs"
@@ -42,6 +44,12 @@ type Pool struct {
 type NodeStatus struct {
 	*parakvv1.GetNodeStatusResponse
 	Err error
+}
+
+// IsDenied reports whether a node refused the certificate or its role, which no retry changes.
+func IsDenied(err error) bool {
+	code := status.Code(err)
+	return code == codes.Unauthenticated || code == codes.PermissionDenied
 }
 
 // Close closes every connection.

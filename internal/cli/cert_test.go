@@ -71,6 +71,7 @@ func TestCommandsUseTheTLSDirectory(t *testing.T) {
 	checkCommandLine(t, "init --ranges 4 --nodes 3"+admin, exitSuccess, "Created cluster")
 	checkCommandLine(t, "status"+plaintext, exitFailure, "the node requires TLS")
 	checkCommandLine(t, "status --json"+admin, exitSuccess, `"reachable_node_count":3`)
+	checkCommandLine(t, "bench --accounts 10"+reader, exitFailure, "needs role=admin")
 	checkCommandLine(t, "put key value --timeout 2m"+admin, exitSuccess, "committed")
 	checkCommandLine(t, "put key other --timeout 2m"+reader, exitFailure, "permission denied: a commit needs role=writer")
 	checkCommandLine(t, "get key --timeout 2m"+reader, exitSuccess, "value")

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/certs"
@@ -124,6 +125,9 @@ func (p *portSplitter) authenticate(socket *net.TCPConn, preface []byte) (connec
 // bytes would reset the connection, and the client could miss the alert.
 func (p *portSplitter) refuseConnection(socket *net.TCPConn, cause error) {
 	defer socket.Close()
+	if errors.Is(cause, io.EOF) || errors.Is(cause, syscall.ECONNRESET) || errors.Is(cause, syscall.EPIPE) {
+		return // The client left, as a command does that got its answer from another node.
+	}
 	if p.isLogPaused.Swap(true) {
 		p.unloggedRefusalCount.Add(1)
 	} else {

@@ -99,7 +99,7 @@ func (r *run) connectToCluster(ctx context.Context) (*parakvv1.GetClusterRespons
 	}
 	deadline := time.Now().Add(connectTimeout)
 	cluster, err := r.admin.DescribeCluster(ctx, r.config.Endpoints)
-	for err != nil && time.Now().Before(deadline) && SleepUntil(ctx, time.Now().Add(pollInterval)) == nil {
+	for err != nil && !adminclient.IsDenied(err) && time.Now().Before(deadline) && SleepUntil(ctx, time.Now().Add(pollInterval)) == nil {
 		cluster, err = r.admin.DescribeCluster(ctx, r.config.Endpoints)
 	}
 	if err != nil {
@@ -107,6 +107,12 @@ func (r *run) connectToCluster(ctx context.Context) (*parakvv1.GetClusterRespons
 	}
 	for _, node := range cluster.Nodes {
 		r.addresses = append(r.addresses, node.Address)
+	}
+	// The measurements need the admin role. Without it they would be retried for minutes.
+	for _, status := range r.admin.GetStatuses(ctx, r.config.Endpoints[:1]) {
+		if adminclient.IsDenied(status.Err) {
+			return nil, status.Err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
