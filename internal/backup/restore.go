@@ -114,8 +114,12 @@ func (s *Source) compareCluster(ctx context.Context, cluster *bulk.Cluster) erro
 // findMissingRows returns the rows of a block that the cluster lacks. Any other
 // difference within the block's span is errMismatch.
 func findMissingRows(ctx context.Context, cluster *bulk.Cluster, b *block) (missing []bulk.Row, err error) {
+	snapshot, err := cluster.DB.OpenSnapshot(ctx, []client.Span{client.Span(b.span)})
+	if err != nil {
+		return nil, err
+	}
 	expected := b.rows
-	err = cluster.ReadSpan(ctx, cluster.DB, b.span, func(page bulk.Page) error {
+	err = cluster.ReadSpan(ctx, snapshot, b.span, func(page bulk.Page) error {
 		for _, stored := range page.Rows {
 			for len(expected) > 0 && bytes.Compare(expected[0].Key, stored.Key) < 0 {
 				missing, expected = append(missing, expected[0]), expected[1:]

@@ -75,10 +75,22 @@ func (r *Ranges) findIndex(key []byte) int {
 	return sort.Search(len(r.starts), func(index int) bool { return bytes.Compare(r.starts[index].Start, key) > 0 }) - 1
 }
 
-func (r *Ranges) getSpan(index int) kv.Span {
-	span := kv.Span{Start: r.starts[index].Start}
-	if index+1 < len(r.starts) {
-		span.End = r.starts[index+1].Start
+// findIndexFrom is findIndex for a key in the range at index or a later one.
+func (r *Ranges) findIndexFrom(index int, key []byte) int {
+	const maxStepCount = 4
+	for range maxStepCount {
+		if index+1 == len(r.starts) || bytes.Compare(key, r.starts[index+1].Start) < 0 {
+			return index
+		}
+		index++
+	}
+	return r.findIndex(key)
+}
+
+// limitSpan returns the part of span in its first rangeCount ranges.
+func (r *Ranges) limitSpan(span kv.Span, rangeCount int64) kv.Span {
+	if next := int64(r.findIndex(span.Start)) + rangeCount; next < int64(len(r.starts)) {
+		return span.Intersect(kv.Span{End: r.starts[next].Start})
 	}
 	return span
 }

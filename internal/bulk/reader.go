@@ -12,12 +12,8 @@ const (
 	targetPageBytes   = 256 << 10
 	maxPageRowCount   = 2048
 	firstPageRowCount = 64
+	maxPageGrowth     = 8
 )
-
-// PageScanner is a *client.DB or a *client.Snapshot.
-type PageScanner interface {
-	ScanPage(context.Context, client.Span, client.ScanOptions) (client.Page, error)
-}
 
 // Page is all rows of a span.
 type Page struct {
@@ -26,35 +22,55 @@ type Page struct {
 	Totals
 }
 
-// ReadSpan visits adjacent pages of one snapshot that cover span, until visit
-// returns an error.
-func (c *Cluster) ReadSpan(ctx context.Context, scanner PageScanner, span kv.Span, visit func(Page) error) error {
-	options := client.ScanOptions{Limit: firstPageRowCount}
-	for remaining := span; ; {
-		var result client.Page
+// pageSize is the limits of the next request. Where ranges are smaller than a
+// page, it asks for whole ranges that probably fit: a coordinator reads ranges in
+// parallel, and discards what exceeds the row limit.
+type pageSize struct{ rowCount, rangeCount int64 }
+
+// adjustTo follows a page that covered rangeCount ranges.
+func (s *pageSize) adjustTo(page Totals, rangeCount int64) {
+	if page.RowCount == 0 {
+		s.rangeCount = (rangeCount + 1) * maxPageGrowth
+		return
+	}
+	s.rowCount = min(max(targetPageBytes*page.RowCount/page.ByteCount, 1), maxPageRowCount)
+	s.rangeCount = max(min(rangeCount*s.rowCount*7/8/page.RowCount, rangeCount*maxPageGrowth), 1)
+}
+
+// ReadSpan visits adjacent pages that cover span, until visit returns an error.
+func (c *Cluster) ReadSpan(ctx context.Context, snapshot *client.Snapshot, span kv.Span, visit func(Page) error) error {
+	for size := (pageSize{rowCount: firstPageRowCount, rangeCount: maxPageGrowth}); ; {
+		ranges := c.GetRanges(ctx)
+		page, err := c.readPage(ctx, snapshot, ranges.limitSpan(span, size.rangeCount), int(size.rowCount))
+		if err == nil {
+			err = visit(page)
+		}
+		if err != nil || string(page.Span.End) == string(span.End) {
+			return err
+		}
+		span.Start = page.Span.End
+		size.adjustTo(page.Totals, ranges.CountEndingRanges(page.Span))
+	}
+}
+
+// readPage returns a page from the start of span.
+func (c *Cluster) readPage(ctx context.Context, snapshot *client.Snapshot, span kv.Span, maxRowCount int) (Page, error) {
+	var result client.Page
+	for isFirst := true; isFirst || (len(result.Rows) == 0 && len(result.NextPageToken) > 0); isFirst = false {
+		options := client.ScanOptions{Limit: maxRowCount, PageToken: result.NextPageToken}
 		if err := c.sendRequest(ctx, func() (err error) {
-			result, err = scanner.ScanPage(ctx, client.Span(span), options)
+			result, err = snapshot.ScanPage(ctx, client.Span(span), options)
 			return err
 		}); err != nil {
-			return err
-		}
-		options.PageToken = result.NextPageToken
-		page, isLast := Page{Span: remaining, Rows: result.Rows, Totals: Totals{RowCount: int64(len(result.Rows))}}, len(result.NextPageToken) == 0
-		for index := range page.Rows {
-			page.ByteCount += int64(len(page.Rows[index].Key) + len(page.Rows[index].Value))
-		}
-		if !isLast {
-			if page.RowCount == 0 {
-				continue
-			}
-			page.Span, remaining = remaining.SplitAfter(page.Rows[page.RowCount-1].Key, false)
-			options.Limit = int(min(max(targetPageBytes*page.RowCount/page.ByteCount, 1), maxPageRowCount))
-		}
-		if err := c.throttle.waitForBytes(ctx, page.ByteCount); err != nil {
-			return err
-		}
-		if err := visit(page); err != nil || isLast || remaining.IsEmpty() {
-			return err
+			return Page{}, err
 		}
 	}
+	page := Page{Span: span, Rows: result.Rows, Totals: Totals{RowCount: int64(len(result.Rows))}}
+	for index := range page.Rows {
+		page.ByteCount += int64(len(page.Rows[index].Key) + len(page.Rows[index].Value))
+	}
+	if len(result.NextPageToken) > 0 {
+		page.Span.End = kv.NextKey(page.Rows[page.RowCount-1].Key)
+	}
+	return page, c.throttle.waitForBytes(ctx, page.ByteCount)
 }

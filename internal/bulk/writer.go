@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,10 +61,10 @@ type Writer struct {
 // CountUnchangedRows returns the number of rows whose key already had their value.
 func (w *Writer) CountUnchangedRows() int64 { return w.unchangedCount.Load() }
 
-// WriteRows commits rows in concurrent transactions, and reorders the slice. After
-// an error, any of the rows may have been written.
+// WriteRows commits rows in concurrent transactions. After an error, any of them
+// may have been written.
 func (w *Writer) WriteRows(ctx context.Context, rows []Row) error {
-	unique, err := sortUniqueRows(rows)
+	unique, err := removeDuplicates(sortRows(rows))
 	if err != nil {
 		return err
 	}
@@ -75,25 +74,6 @@ func (w *Writer) WriteRows(ctx context.Context, rows []Row) error {
 		group.Go(func() error { return w.writeBatch(groupContext, batch) })
 	}
 	return group.Wait()
-}
-
-func sortUniqueRows(rows []Row) ([]Row, error) {
-	slices.SortFunc(rows, func(left, right Row) int {
-		if order := bytes.Compare(left.Key, right.Key); order != 0 {
-			return order
-		}
-		return cmp.Compare(left.Line, right.Line)
-	})
-	unique := rows[:0]
-	for _, row := range rows {
-		switch last := len(unique) - 1; {
-		case last < 0 || !bytes.Equal(unique[last].Key, row.Key):
-			unique = append(unique, row)
-		case !bytes.Equal(unique[last].Value, row.Value):
-			return nil, &ValueConflictError{Row: row, OtherLine: unique[last].Line}
-		}
-	}
-	return unique, nil
 }
 
 type batch struct {
@@ -109,7 +89,7 @@ func (b *batch) addRow(row *Row) bool {
 
 // makeBatches divides sorted rows by group, because a transaction within one
 // group commits in a single log entry.
-func makeBatches(ranges *Ranges, rows []Row) (batches []batch) {
+func makeBatches(ranges *Ranges, rows []*Row) (batches []batch) {
 	addRow := func(b *batch, row *Row) {
 		if b.addRow(row) {
 			batches, *b = append(batches, *b), batch{}
@@ -117,16 +97,15 @@ func makeBatches(ranges *Ranges, rows []Row) (batches []batch) {
 	}
 	byGroup := map[uint32]*batch{}
 	var current *batch
-	var rangeEnd []byte
-	for index := range rows {
-		row := &rows[index]
-		if current == nil || (rangeEnd != nil && bytes.Compare(row.Key, rangeEnd) >= 0) {
-			rangeIndex := ranges.findIndex(row.Key)
+	rangeIndex := 0
+	for _, row := range rows {
+		if next := ranges.findIndexFrom(rangeIndex, row.Key); current == nil || next != rangeIndex {
+			rangeIndex = next
 			group := ranges.starts[rangeIndex].GroupId
-			if byGroup[group] == nil {
-				byGroup[group] = &batch{}
+			if current = byGroup[group]; current == nil {
+				current = &batch{}
+				byGroup[group] = current
 			}
-			current, rangeEnd = byGroup[group], ranges.getSpan(rangeIndex).End
 		}
 		addRow(current, row)
 	}
