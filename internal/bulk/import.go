@@ -59,7 +59,8 @@ func (e *InvalidLineError) Error() string {
 
 // Import writes one row for each line of the input.
 func (c *Cluster) Import(ctx context.Context, options ImportOptions) (ImportResult, error) {
-	writer := &Writer{Cluster: c}
+	writer := c.NewWriter(ctx)
+	defer writer.Close()
 	if options.Overwrite {
 		snapshot, err := c.DB.OpenSnapshot(ctx, nil)
 		if err != nil {
@@ -74,11 +75,11 @@ func (c *Cluster) Import(ctx context.Context, options ImportOptions) (ImportResu
 	// the next, so that nothing after that line is written.
 	firstInvalid := make(chan error, 1)
 	firstInvalid <- nil
-	invalidContext, reportInvalid := context.WithCancel(groupContext)
-	defer reportInvalid()
+	reading, stopReading := context.WithCancel(groupContext)
+	defer stopReading()
 	chunks := chunkReader{input: options.Input}
 	var readErr error
-	for readErr == nil && invalidContext.Err() == nil {
+	for readErr == nil && reading.Err() == nil {
 		var next chunk
 		if next, readErr = chunks.readChunk(); len(next.text) == 0 {
 			break
@@ -88,12 +89,12 @@ func (c *Cluster) Import(ctx context.Context, options ImportOptions) (ImportResu
 		group.Go(func() error {
 			rows, invalid := next.parseRows(options.NewParser())
 			invalid = cmp.Or(<-previous, invalid)
-			if own <- invalid; invalid == nil {
-				totals := CountRows(rows)
-				defer tracker.AddProgress(totals, int64(len(next.text)))
-				return writer.WriteRows(groupContext, rows)
+			if own <- invalid; invalid != nil {
+				stopReading()
+			} else if err := writer.WriteRows(groupContext, rows); err != nil {
+				return err
 			}
-			reportInvalid()
+			tracker.AddProgress(CountRows(rows), int64(len(next.text)))
 			return nil
 		})
 	}
