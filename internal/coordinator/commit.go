@@ -145,7 +145,7 @@ func (t *transaction) buildPrepares(keyIndexes []int, spans []kv.Span, hasRecord
 			share.spans = append(share.spans, part)
 		}
 	}
-	prepares, writes := make([]prepareCall, len(shares)), make([]kv.Write, len(keyIndexes))
+	prepares, writes := t.allocatePrepares(len(shares), len(keyIndexes))
 	for index, share := range shares {
 		t.lastSequence++
 		prepares[index].call.Group = share.group
@@ -205,7 +205,8 @@ func (t *transaction) listLockKeys(listed []wire.InFlightWrite) [][]byte {
 	for _, write := range listed {
 		t.rangeIndexes.getIndex(directory.FindRangeIndex(write.Key))
 	}
-	var keys [][]byte
+	var buffer [bufferedKeyCount][]byte
+	keys := buffer[:0]
 	for index := range t.keys {
 		if _, isNew := t.rangeIndexes.getIndex(t.keys[index].rangeIndex); isNew {
 			keys = append(keys, t.keys[index].write.Key)
@@ -218,7 +219,7 @@ func (t *transaction) listLockKeys(listed []wire.InFlightWrite) [][]byte {
 			}
 		}
 	}
-	return keys
+	return append([][]byte(nil), keys...)
 }
 
 func (t *transaction) sendPrepares(prepares []prepareCall) {
@@ -268,8 +269,10 @@ func (t *transaction) checkLanded() {
 		})
 		return
 	}
+	t.freePrepares()
 	if t.isOneEntry {
 		t.context.Metrics.Count(metrics.OneEntryCommit)
+		t.freeBuffers()
 		t.isReleased = true
 		t.answerCommitted(t.maxStamp)
 		return
@@ -287,7 +290,10 @@ func (t *transaction) checkLanded() {
 		}
 		decidedAt := t.context.Now
 		t.context.Metrics.Observe(metrics.StageRecord, decidedAt-answeredAt)
-		t.release(outcome, func() { t.context.Metrics.Observe(metrics.StageResolution, t.context.Now-decidedAt) })
+		t.release(outcome, func() {
+			t.context.Metrics.Observe(metrics.StageResolution, t.context.Now-decidedAt)
+			t.freeBuffers()
+		})
 	})
 }
 
@@ -330,7 +336,7 @@ func (t *transaction) answerCommitted(commitTimestamp hlc.Timestamp) {
 
 // release resolves the locks in the background.
 func (t *transaction) release(outcome *wire.Outcome, done func()) {
-	resolution := recovery.Resolution{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Outcome: *outcome, Locks: t}
+	resolution := recovery.Resolution{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Outcome: *outcome, Locks: t, Buffer: t.buffers.resolutions[:0]}
 	resolution.Start(t.context, t.router, func() {
 		done()
 		t.markReleased()

@@ -10,6 +10,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
@@ -45,6 +46,9 @@ type Coordinator struct {
 	timers  []timer
 	// groupIndexes and rangeIndexes are scratch space for partitioning keys.
 	groupIndexes, rangeIndexes indexer
+
+	freeTransactionBuffers hashtable.FreeList[transactionBuffers]
+	freePrepareBuffers     hashtable.FreeList[prepareBuffers]
 }
 
 type timer struct {
@@ -172,6 +176,7 @@ func (c *Coordinator) begin(meta wire.Transaction, encodedID []byte, begin *para
 		idleTimeout: GetTimeout(begin.GetIdleTimeoutMicroseconds(), parakvv1.DefaultIdleTimeout),
 		abortAfter:  meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now))),
 	}
+	t.takeBuffers()
 	c.transactions[meta.ID] = t
 	c.transactionOrder = append(c.transactionOrder, t)
 	return t, nil

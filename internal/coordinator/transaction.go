@@ -96,6 +96,9 @@ type transaction struct {
 	// written has the indexes in keys that operations changed since the last Prepare.
 	written []int
 
+	buffers        *transactionBuffers
+	prepareBuffers *prepareBuffers
+
 	readSet
 	commitState
 	routeState

@@ -16,6 +16,8 @@ import (
 // stored once no pending add can commit below it, that is, once it is below the
 // lowest pending stamp. Later locks are stamped above it by the leader's clock.
 type counter struct {
+	key  []byte
+	hash uint64
 	// pendingStamps ascend.
 	pendingStamps []hlc.Timestamp
 	// deltas are committed but not stored. They ascend by timestamp.
@@ -23,7 +25,8 @@ type counter struct {
 	// base caches the stored value below the first delta.
 	base    int64
 	hasBase bool
-	// firstStamp and firstDelta back the slices of a key with one add.
+	// shortKey, firstStamp and firstDelta back the slices of a key with one add.
+	shortKey   [32]byte
 	firstStamp [1]hlc.Timestamp
 	firstDelta [1]delta
 }
@@ -34,6 +37,7 @@ type delta struct {
 }
 
 func (k *counter) code(c *codec.Codec) {
+	c.Bytes(&k.key)
 	codec.UintSlice(c, &k.pendingStamps)
 	codec.Slice(c, &k.deltas, func(d *delta, c *codec.Codec) {
 		codec.Fixed(c, &d.timestamp)
@@ -48,13 +52,14 @@ func (s *State) addPending(lock *wire.Lock) {
 		if write.Effect != kv.EffectAdd {
 			continue
 		}
-		k := s.counters[string(write.Key)]
+		k := s.counters.findCounter(write.Key)
 		hasBase := len(bases) > 0 && int(bases[0].WriteIndex) == index
 		if k == nil {
 			k = s.freeCounters.Take()
 			*k = counter{}
 			k.pendingStamps, k.deltas = k.firstStamp[:0], k.firstDelta[:0]
-			s.counters[string(write.Key)] = k
+			k.key = append(k.shortKey[:0], write.Key...)
+			s.counters.addCounter(k)
 			if hasBase {
 				k.base, k.hasBase = bases[0].Value, true
 			}
@@ -81,7 +86,7 @@ func (s *State) removePending(lock *wire.Lock) {
 		if write.Effect != kv.EffectAdd {
 			continue
 		}
-		k := s.counters[string(write.Key)]
+		k := s.counters.findCounter(write.Key)
 		// Resolutions are mostly near the front, so the earlier stamps move up.
 		position, _ := slices.BinarySearch(k.pendingStamps, lock.Stamp)
 		copy(k.pendingStamps[1:position+1], k.pendingStamps[:position])
@@ -92,7 +97,7 @@ func (s *State) removePending(lock *wire.Lock) {
 			k.deltas = k.deltas[1:]
 		}
 		if len(k.pendingStamps) == 0 {
-			delete(s.counters, string(write.Key))
+			s.counters.removeCounter(k)
 			s.freeCounters.Free(k)
 		}
 	}
@@ -110,7 +115,7 @@ func (s *State) getBase(key []byte, k *counter) int64 {
 
 // readUnstored returns the key's version at a timestamp if that is a delta.
 func (s *State) readUnstored(key []byte, at hlc.Timestamp) (kv.Version, bool) {
-	k := s.counters[string(key)]
+	k := s.counters.findCounter(key)
 	if k == nil || len(k.deltas) == 0 || k.deltas[0].timestamp > at {
 		return kv.Version{}, false
 	}

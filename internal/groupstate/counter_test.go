@@ -122,8 +122,8 @@ func TestAddsResolvedInAnyOrderAreExactAtEveryTimestamp(t *testing.T) {
 				requireSnapshot(t, state, step.commits, at)
 			}
 		}
-		if len(state.counters) > 0 || state.transactions.Count() > 0 {
-			t.Fatalf("seed=%d: counter_count=%d transaction_count=%d after every resolution", seed, len(state.counters), state.transactions.Count())
+		if state.counters.table.Count() > 0 || state.transactions.Count() > 0 {
+			t.Fatalf("seed=%d: counter_count=%d transaction_count=%d after every resolution", seed, state.counters.table.Count(), state.transactions.Count())
 		}
 		if state.metrics.GetEventCounts()["add_resolved_out_of_order"] == 0 {
 			t.Fatalf("seed=%d resolved no add out of order", seed)

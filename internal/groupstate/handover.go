@@ -2,7 +2,6 @@ package groupstate
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
@@ -157,11 +156,9 @@ func (s *State) extractParcel(spans kv.SpanSet) *State {
 	for _, id := range emptied {
 		s.deleteEvidence(id)
 	}
-	for key, k := range s.counters {
-		if spans.Contains([]byte(key)) {
-			parcel.counters[key] = k
-			delete(s.counters, key)
-		}
+	for _, k := range s.counters.listCounters(func(k *counter) bool { return spans.Contains(k.key) }) {
+		s.counters.removeCounter(k)
+		parcel.counters.addCounter(k)
 	}
 	return parcel
 }
@@ -214,7 +211,9 @@ func (s *State) mergeParcel(encoded []byte) error {
 			e.copyRecord(added)
 		}
 	}
-	maps.Copy(s.counters, parcel.counters)
+	for _, k := range parcel.counters.listCounters(nil) {
+		s.counters.addCounter(k)
+	}
 	s.handoverEvent.Added = parcel.ListTransactions()
 	return nil
 }

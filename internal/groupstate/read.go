@@ -20,12 +20,9 @@ func (s *State) Get(key []byte, at hlc.Timestamp) kv.Version {
 // listUnstoredKeys returns the sorted keys in span that have a delta for which accept holds.
 func (s *State) listUnstoredKeys(span kv.Span, accept func(deltas []delta) bool) [][]byte {
 	var keys [][]byte
-	for key, k := range s.counters {
-		if len(k.deltas) > 0 && accept(k.deltas) && span.Contains([]byte(key)) {
-			keys = append(keys, []byte(key))
-		}
+	for _, k := range s.counters.listCounters(func(k *counter) bool { return len(k.deltas) > 0 && accept(k.deltas) && span.Contains(k.key) }) {
+		keys = append(keys, bytes.Clone(k.key))
 	}
-	slices.SortFunc(keys, bytes.Compare)
 	return keys
 }
 

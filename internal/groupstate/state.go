@@ -10,8 +10,6 @@ package groupstate
 
 import (
 	"bytes"
-	"maps"
-	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/directory"
@@ -50,7 +48,7 @@ type State struct {
 	// fences are the receipts that recovery made. The coordinator may not know of
 	// them and send a Prepare to a later owner of the keys, so a handover copies them.
 	fences   kv.TransactionSet
-	counters map[string]*counter
+	counters counterSet
 
 	ownership     Ownership
 	handoverEvent *HandoverEvent
@@ -60,11 +58,12 @@ type State struct {
 
 // New returns the state of a new group.
 func New(workspace *Workspace) *State {
-	return &State{Workspace: workspace, counters: map[string]*counter{}}
+	return &State{Workspace: workspace}
 }
 
 // Apply applies the data of one entry, and keeps it. The state is unusable after an error.
 func (s *State) Apply(entry []byte) error {
+	prefetchBytes(entry)
 	threshold, commands, err := wire.DecodeHeader(entry)
 	if err != nil {
 		return err
@@ -83,6 +82,17 @@ func (s *State) Apply(entry []byte) error {
 	s.receipts.Expire(s.threshold)
 	s.fences.Expire(s.threshold)
 	return nil
+}
+
+// prefetchBytes reads the first cache lines of data. Their misses overlap, unlike a decoder's.
+//
+//go:noinline
+func prefetchBytes(data []byte) (sum byte) {
+	const lineBytes, maxBytes = 64, 32 << 10
+	for index := min(len(data), maxBytes) - 1; index >= 0; index -= lineBytes {
+		sum += data[index]
+	}
+	return sum
 }
 
 func (s *State) applyCommand(command wire.Message, encoded []byte) error {
@@ -163,6 +173,7 @@ func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 		return
 	}
 	if !e.hasSeveralLocks() {
+		prefetchBytes(e.firstLock)
 		for lock := range e.iterateLocks(&s.storedDecoder) {
 			s.commitWrites(lock, commitTimestamp, nil)
 			s.removePending(lock)
@@ -198,7 +209,7 @@ func (s *State) commitWrites(lock *wire.Lock, commitTimestamp hlc.Timestamp, lat
 		switch write := &lock.Prepare.Writes[index]; {
 		case commitTimestamp == 0 || (latest != nil && latest[string(write.Key)] > lock.Prepare.Sequence):
 		case write.Effect == kv.EffectAdd:
-			s.counters[string(write.Key)].insertDelta(commitTimestamp, write.Delta, s.metrics)
+			s.counters.findCounter(write.Key).insertDelta(commitTimestamp, write.Delta, s.metrics)
 		case write.IsInsertion():
 			s.session.Insert(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: true, Value: write.Value})
 		case write.Overwrites():
@@ -236,12 +247,5 @@ func (s *State) Code(c *codec.Codec) {
 		decoded.code(c)
 		*s.getEvidence(decoded.id) = decoded
 	})
-	keys := slices.Sorted(maps.Keys(s.counters))
-	codec.Slice(c, &keys, func(key *string, c *codec.Codec) {
-		c.String(key)
-		if c.IsDecoding() {
-			s.counters[*key] = &counter{}
-		}
-		s.counters[*key].code(c)
-	})
+	s.counters.code(c)
 }

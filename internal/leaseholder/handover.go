@@ -48,7 +48,7 @@ func (l *Leaseholder) ObserveHandover(event *groupstate.HandoverEvent) {
 		for _, p := range slices.Clone(l.participantOrder) {
 			p.useCount++
 			l.locks.ReleaseSpans(&p.Owner, l.frozenSpans)
-			l.release(p)
+			l.release(p.participant)
 		}
 	}
 	l.adoptTransactions(event.Added)

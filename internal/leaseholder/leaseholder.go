@@ -51,6 +51,8 @@ type Services struct {
 	freeRequests     hashtable.FreeList[request]
 	// lock is the command that is being evaluated.
 	lock wire.Lock
+	// versions is scratch space for what the evaluation of that command has read.
+	versions [8]kv.Version
 }
 
 // Leaseholder serves one group. It exists from the moment that the leader has
@@ -63,7 +65,7 @@ type Leaseholder struct {
 	locks   *locktable.Table
 
 	participants     hashtable.Table[*participant]
-	participantOrder []*participant
+	participantOrder []orderedParticipant
 	// waiting may include requests that were answered since the last sweep.
 	waiting     []*request
 	nextSweepAt time.Duration
@@ -84,8 +86,9 @@ func New(services *Services, group kv.GroupID, replica Replica, state *groupstat
 		locks: locktable.New(&services.lockPool), next: services.freeProposals.Take(),
 	}
 	l.adoptTransactions(state.ListTransactions())
-	for _, p := range l.participantOrder {
+	for index, p := range l.participantOrder {
 		p.since, p.isOverdue = p.since-watchDelay, true // The transaction predates the term.
+		l.participantOrder[index].checkAt = 0
 	}
 	if frozen := state.GetOwnership().Frozen; frozen != nil {
 		l.frozenSpans = frozen.Spans
@@ -170,6 +173,6 @@ func (l *Leaseholder) RedirectCallers() {
 func (l *Leaseholder) Close() {
 	l.RedirectCallers()
 	for _, p := range l.participantOrder {
-		l.cancelRecovery(p)
+		l.cancelRecovery(p.participant)
 	}
 }

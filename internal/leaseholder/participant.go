@@ -31,6 +31,12 @@ type participant struct {
 	staleness
 }
 
+// orderedParticipant lets a sweep skip a young transaction without a cache miss.
+type orderedParticipant struct {
+	*participant
+	checkAt time.Duration
+}
+
 type acceptedPrepare struct {
 	request *wire.Prepare
 	stamp   hlc.Timestamp
@@ -49,7 +55,7 @@ func (l *Leaseholder) getParticipant(transaction *wire.Transaction) *participant
 		p = l.freeParticipants.Take()
 		p.Transaction, p.position, p.since, p.prepares = *transaction, len(l.participantOrder), l.Context.Now, p.firstPrepare[:0]
 		l.participants.Insert(transaction.ID.Hash(), p)
-		l.participantOrder = append(l.participantOrder, p)
+		l.participantOrder = append(l.participantOrder, orderedParticipant{participant: p, checkAt: p.since + watchDelay})
 	}
 	return p
 }
@@ -66,7 +72,7 @@ func (l *Leaseholder) release(p *participant) {
 	}
 	last := len(l.participantOrder) - 1
 	l.participantOrder[p.position], l.participantOrder[last].position = l.participantOrder[last], p.position
-	l.participantOrder[last] = nil
+	l.participantOrder[last] = orderedParticipant{}
 	l.participantOrder = l.participantOrder[:last]
 	l.participants.Delete(p.Transaction.ID.Hash(), func(other **participant) bool { return *other == p })
 	l.cancelRecovery(p)

@@ -77,8 +77,8 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	}
 	lock := &l.lock
 	*lock = wire.Lock{Prepare: *prepare, Stamp: now, Bases: lock.Bases[:0]}
-	var buffer [8]kv.Version
-	committed, accepted := l.checkWrites(r, lock, buffer[:0])
+	defer clear(l.versions[:min(len(prepare.Writes), len(l.versions))])
+	committed, accepted := l.checkWrites(r, lock, l.versions[:0])
 	if !accepted {
 		return
 	}

@@ -103,8 +103,11 @@ func (l *Leaseholder) Tick() {
 	})
 	l.locks.RetryWoken()
 	for _, p := range l.participantOrder {
+		if now < p.checkAt {
+			continue
+		}
 		if age := now - p.since; age >= recordWatchDelay || (age >= watchDelay && (p.CountLocks() > 0 || p.isOverdue)) {
-			l.checkCoordinator(p)
+			l.checkCoordinator(p.participant)
 		}
 	}
 }

@@ -190,6 +190,7 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	l.outgoing = envelope
 	l.outgoing.From = l.node.id
 	if to == l.node.id {
+		l.outgoing.Body = wire.Detach(envelope.Body)
 		if l.node.findLoop(&l.outgoing) == l {
 			l.own = append(l.own, l.outgoing)
 		} else {

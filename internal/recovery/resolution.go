@@ -25,9 +25,12 @@ type Resolution struct {
 	Outcome    wire.Outcome
 	Locks      LockHolder
 	IsRecovery bool
+	// Buffer may offer capacity for the calls. It is in use until done is called.
+	Buffer []ResolveCall
 }
 
-type resolveCall struct {
+// ResolveCall is a Resolve and the call that carries it.
+type ResolveCall struct {
 	call    router.Call
 	request wire.Resolve
 }
@@ -43,7 +46,7 @@ func (r Resolution) Start(context *eventloop.Context, callRouter *router.Router,
 	if r.Outcome.IsResolved && r.Outcome.Generation == d.Groups[recordGroup].Generation {
 		groups = slices.DeleteFunc(groups, func(group kv.GroupID) bool { return group == recordGroup })
 	}
-	calls := make([]resolveCall, len(groups))
+	calls := slices.Grow(r.Buffer, len(groups))[:len(groups)]
 	pendingCount, isConfirmed := len(groups)+1, true
 	handle := func(response wire.Message) {
 		if _, isMoved := response.(*router.Moved); isMoved {

@@ -11,6 +11,9 @@ type CallSet struct {
 	calls []*Call
 }
 
+// MakeCallSet returns an empty set that uses the capacity of buffer.
+func MakeCallSet(buffer []*Call) CallSet { return CallSet{calls: buffer[:0]} }
+
 // Start starts a call and adds it to the set.
 func (s *CallSet) Start(router *Router, call *Call) {
 	if len(s.calls) == cap(s.calls) {

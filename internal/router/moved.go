@@ -25,7 +25,7 @@ type movedCall struct {
 }
 
 func (r *Router) handleMoved(call *Call, from kv.NodeID, moved wire.Moved) {
-	call.target, call.waiting = 0, false
+	r.clearTarget(call)
 	pending := movedCall{Moved: Moved{Moved: moved, Call: call}, id: call.id, from: from}
 	if r.reroute(pending) {
 		return

@@ -25,7 +25,7 @@ type outage struct {
 	startedAt   time.Duration
 	neededAt    time.Duration
 	nextProbeAt time.Duration
-	// parked may include calls that have finished since.
+	// parked may include calls that have finished since, or that their owner has reused.
 	parked []*Call
 }
 
@@ -51,7 +51,7 @@ func (r *Router) park(call *Call) {
 		r.outageOrder = append(r.outageOrder, o)
 		r.probe(o)
 	}
-	call.target, call.waiting = 0, false
+	r.clearTarget(call)
 	o.neededAt = r.context.Now
 	o.parked = append(o.parked, call)
 }
@@ -59,7 +59,7 @@ func (r *Router) park(call *Call) {
 func (r *Router) probe(o *outage) {
 	now := r.context.Now
 	o.nextProbeAt = now + min(max((now-o.startedAt)/probeAgeDivisor, minProbeInterval), maxProbeInterval)
-	o.parked = slices.DeleteFunc(o.parked, func(call *Call) bool { return call.id == 0 })
+	o.parked = slices.DeleteFunc(o.parked, func(call *Call) bool { return call.id == 0 || call.Group != o.group })
 	for _, replica := range r.context.Directory.Groups[o.group].Replicas {
 		if !r.context.Liveness.Watch(replica.Node(), now) {
 			r.sendLocate(replica.Node(), o.group)
@@ -128,7 +128,7 @@ func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
 	}
 	delete(r.outages, group)
 	for _, call := range o.parked {
-		if call.id != 0 && call.target == 0 {
+		if call.id != 0 && call.Group == group && call.target == 0 {
 			call.redirectCount = 0
 			r.send(call)
 		}

@@ -56,6 +56,14 @@ type Call struct {
 	waiting       bool
 }
 
+// callSlot repeats what a response and a tick need of a call, which saves them a cache miss.
+type callSlot struct {
+	call *Call
+	id   wire.CallID
+	// checkAt is the earliest time at which Tick has anything to do for the call.
+	checkAt time.Duration
+}
+
 // route is the last known leaseholder of a group. relay is a follower that
 // reaches the leaseholder when this node does not.
 type route struct {
@@ -67,7 +75,7 @@ type route struct {
 // Router holds the outstanding calls of one event loop.
 type Router struct {
 	context   *eventloop.Context
-	slots     []*Call
+	slots     []callSlot
 	freeSlots []uint32
 	// serial starts at a random value, so a response to an earlier run matches no call.
 	serial uint32
@@ -94,11 +102,11 @@ func (r *Router) Start(call *Call) {
 	if last := len(r.freeSlots) - 1; last >= 0 {
 		slot, r.freeSlots = r.freeSlots[last], r.freeSlots[:last]
 	} else {
-		r.slots = append(r.slots, nil)
+		r.slots = append(r.slots, callSlot{})
 	}
 	r.serial = max(r.serial+1, 1)
-	r.slots[slot] = call
 	call.id = wire.CallID(r.serial)<<(slotBits+loopBits) | wire.CallID(slot)<<loopBits | wire.CallID(r.context.LoopIndex)
+	r.slots[slot] = callSlot{call: call, id: call.id}
 	call.redirectCount = 0
 	r.send(call)
 }
@@ -121,9 +129,14 @@ func (r *Router) Notify(group kv.GroupID, request wire.Message) {
 func (r *Router) Cancel(call *Call) {
 	if call.id != 0 {
 		slot := getSlot(call.id)
-		r.slots[slot], call.id = nil, 0
+		r.slots[slot], call.id = callSlot{}, 0
 		r.freeSlots = append(r.freeSlots, slot)
 	}
+}
+
+// clearTarget makes the call wait for a route.
+func (r *Router) clearTarget(call *Call) {
+	call.target, call.waiting, r.slots[getSlot(call.id)].checkAt = 0, false, 0
 }
 
 func getSlot(id wire.CallID) uint32 { return uint32(id>>loopBits) & (1<<slotBits - 1) }
@@ -178,6 +191,11 @@ func (r *Router) send(call *Call) {
 		return
 	}
 	call.target, call.sentAt, call.waiting = target, r.context.Now, false
+	delay := watchDelay
+	if call.IsDeferred {
+		delay = deferredWatchDelay
+	}
+	r.slots[getSlot(call.id)].checkAt = min(call.Deadline, call.sentAt+delay)
 	r.context.Send(target, wire.Envelope{Origin: origin, Group: call.Group, CallID: call.id, Body: call.Request})
 }
 
@@ -191,10 +209,10 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 		}
 		return
 	}
-	if int(slot) >= len(r.slots) || r.slots[slot] == nil || r.slots[slot].id != envelope.CallID {
+	if int(slot) >= len(r.slots) || r.slots[slot].call == nil || r.slots[slot].id != envelope.CallID {
 		return
 	}
-	call := r.slots[slot]
+	call := r.slots[slot].call
 	switch {
 	case isRedirect:
 		if envelope.From == call.target {
@@ -236,14 +254,14 @@ func (r *Router) followRedirect(call *Call, leader kv.NodeID) {
 func (r *Router) Tick() {
 	now := r.context.Now
 	for slot := range r.slots {
-		call := r.slots[slot]
+		call := r.slots[slot].call
 		switch {
-		case call == nil:
+		case call == nil || now < r.slots[slot].checkAt:
 		case call.target == 0 && r.context.Directory.Groups[call.Group].IsRemoved():
 			r.handleMoved(call, 0, wire.Moved{IsGroupRemoved: true})
 		case now >= call.Deadline || (call.target == 0 && r.IsUnavailable(call.Group)):
 			r.finish(call, nil)
-		case call.target == 0 || now-call.sentAt < watchDelay || (call.IsDeferred && now-call.sentAt < deferredWatchDelay):
+		case call.target == 0:
 		case r.context.Liveness.Watch(call.target, now) || r.isResendDue(call):
 			r.context.Metrics.Count(metrics.RequestResent)
 			r.send(call)
@@ -268,8 +286,8 @@ func (r *Router) isResendDue(call *Call) bool {
 
 // ResendTo re-sends the calls that went to node, whose connection was lost.
 func (r *Router) ResendTo(node kv.NodeID) {
-	for _, call := range r.slots {
-		if call != nil && call.target == node {
+	for _, slot := range r.slots {
+		if call := slot.call; call != nil && call.target == node {
 			r.context.Metrics.Count(metrics.RequestResent)
 			r.send(call)
 		}

@@ -1,9 +1,11 @@
 // Package wire defines the messages between nodes and the commands in Raft
 // entries, with their encodings. A message is immutable once sent, because a
-// message to the same node is passed by pointer. The package holds no state.
+// message to the same node is passed by pointer; see Detach. The package holds no state.
 package wire
 
 import (
+	"slices"
+
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -118,6 +120,21 @@ func codeMessage(message *Message, c *codec.Codec) {
 		*message = constructors[kind]()
 	}
 	(*message).Code(c)
+}
+
+// Detach returns a message that the receiver may keep. The senders of a Prepare and
+// of a Resolve reuse them and the Writes once their calls have ended.
+func Detach(message Message) Message {
+	switch message := message.(type) {
+	case *Prepare:
+		detached := *message
+		detached.Writes = slices.Clone(message.Writes)
+		return &detached
+	case *Resolve:
+		return new(*message)
+	default:
+		return message
+	}
 }
 
 // CallID matches a response to its request. Its low 8 bits are the index of the
