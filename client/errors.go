@@ -26,6 +26,9 @@ var (
 	// ErrHistoryExpired means that the read timestamp is older than the history
 	// retention period.
 	ErrHistoryExpired = errors.New("history expired")
+	// ErrDiskFull means that a node with a replica of a written key is nearly out of
+	// disk space. Reads and deletes still work. It is not retried.
+	ErrDiskFull = errors.New("disk full")
 	// ErrPermissionDenied means that the role of the client's certificate does not
 	// permit the call, or that the client and the nodes do not accept each other's
 	// TLS settings. It is not retried.
@@ -164,6 +167,8 @@ func convertError(failure *parakvv1.Error) error {
 		sentinel = ErrInvalidArgument
 	case parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED:
 		sentinel = ErrHistoryExpired
+	case parakvv1.ErrorReason_ERROR_REASON_DISK_FULL:
+		sentinel = ErrDiskFull
 	case parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
 		sentinel = ErrPermissionDenied
 	default:

@@ -248,6 +248,9 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 		t.checkLanded()
 	case result.Status == wire.PrepareConflict:
 		t.abort(newConflictError(result.Key, "another transaction changed"))
+	case result.Status == wire.PrepareDiskFull:
+		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_DISK_FULL,
+			"the disk of node %d is nearly full, so its ranges accept only reads and deletes; free space on it, add nodes, or stop it", result.FullNode))
 	case result.Status == wire.PrepareConditionFailed:
 		t.abortForCondition(result.Key, nil)
 	default:

@@ -27,6 +27,8 @@ type Replica interface {
 	// Propose appends an entry in the current term. It copies data. The answers
 	// hold as soon as the entry is committed, so any replica may send them.
 	Propose(data []byte, answers []wire.Answer)
+	// FindStoragePressure returns the highest pressure among the voters, and its node.
+	FindStoragePressure() (wire.StoragePressure, kv.NodeID)
 	// ScheduleFlush makes the replica call Flush at the end of the batch of events.
 	ScheduleFlush()
 	// IsConfinedTo reports whether every replica, now and in the log, is on one of nodes.

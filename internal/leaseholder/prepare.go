@@ -53,6 +53,9 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		l.answer(r, &wire.PrepareResult{Status: wire.PrepareClosed})
 		return
 	}
+	if l.applyStoragePressure(r, prepare) {
+		return
+	}
 	// Only now: Moved tells the coordinator that this group has not resolved the Prepare.
 	if !l.admitRequest(prepare, r.caller) {
 		l.answer(r, nil)

@@ -220,6 +220,7 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	p := t.getPeer(from)
 	reply := &wire.HeartbeatReply{
 		RunID: heartbeat.Run.ID, SentAt: heartbeat.SentAt, KnownRun: p.getRun(),
+		StoragePressure:  t.GetStoragePressure(t.config.NodeID),
 		WallMicroseconds: t.config.ReadWallClock().UnixMicro(),
 		Incarnation:      t.run.Incarnation, DirectoryVersion: t.directory.Version,
 	}
@@ -264,6 +265,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	p := t.getPeer(from)
 	wasSilent := !p.hasReplied(now, suspicionTimeout)
 	p.repliedAt, p.unansweredSince = now, 0
+	p.storagePressure.Store(uint32(reply.StoragePressure))
 	p.wallOffset = time.Duration(reply.WallMicroseconds)*time.Microsecond - now
 	p.incarnation.Store(max(reply.Incarnation, p.incarnation.Load()))
 	if !t.synchronized.Load() {

@@ -83,8 +83,9 @@ type peer struct {
 	promisedEpoch atomic.Uint64
 	support       atomic.Pointer[Support]
 	// runID and logPosition are those of the peer's latest accepted run.
-	runID       atomic.Uint64
-	logPosition atomic.Uint64
+	runID           atomic.Uint64
+	logPosition     atomic.Uint64
+	storagePressure atomic.Uint32
 
 	exchange // control loop only
 }
@@ -93,13 +94,14 @@ type peer struct {
 type Tracker struct {
 	config Config
 	// run has the log position at which this run started.
-	run            wire.Run
-	startedAt      time.Duration
-	peers          [hlc.MaxNodeID + 1]atomic.Pointer[peer]
-	highestPeerID  atomic.Uint32
-	durableCeiling atomic.Uint64
-	synchronized   atomic.Bool
-	isolated       atomic.Bool
+	run             wire.Run
+	startedAt       time.Duration
+	peers           [hlc.MaxNodeID + 1]atomic.Pointer[peer]
+	highestPeerID   atomic.Uint32
+	durableCeiling  atomic.Uint64
+	synchronized    atomic.Bool
+	isolated        atomic.Bool
+	storagePressure atomic.Uint32
 
 	schedule // control loop only
 }

@@ -78,10 +78,12 @@ var (
 
 // Events of the store.
 var (
-	CollectionFinished = defineEvent("garbage_collection_finished")
-	VersionCollected   = defineEvent("version_collected")
-	RequestPreloaded   = defineEvent("request_preloaded")
-	ReadExpired        = defineEvent("read_expired")
+	CollectionFinished   = defineEvent("garbage_collection_finished")
+	VersionCollected     = defineEvent("version_collected")
+	RequestPreloaded     = defineEvent("request_preloaded")
+	WriteRefusedDiskFull = defineEvent("write_refused_disk_full")
+	WriteDelayed         = defineEvent("write_delayed_by_backlog")
+	ReadExpired          = defineEvent("read_expired")
 )
 
 // Events of handovers.

@@ -31,6 +31,13 @@ func (h *chunkHeader) Code(c *codec.Codec) {
 type keyList struct {
 	span kv.Span
 	keys [][]byte
+	// oldLocks lower chunkHeader.listedBelow for their keys.
+	oldLocks []lockedKey
+}
+
+type lockedKey struct {
+	key   []byte
+	stamp hlc.Timestamp
 }
 
 // chunkItem is a Pebble key and value, or a keyList.
@@ -50,6 +57,10 @@ func (i *chunkItem) Code(c *codec.Codec) {
 	}
 	i.list.span.Code(c)
 	c.BytesSlice(&i.list.keys)
+	codec.Slice(c, &i.list.oldLocks, func(lock *lockedKey, c *codec.Codec) {
+		c.Bytes(&lock.key)
+		codec.Fixed(c, &lock.stamp)
+	})
 }
 
 func (i *chunkItem) validateEncoding() error {

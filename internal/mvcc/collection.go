@@ -105,6 +105,7 @@ func (c *Collection) RunStep() (isDone bool, err error) {
 	}
 	if isDone {
 		c.writer.store.reclaimTask.requestRun()
+		c.writer.store.filterTask.requestRun()
 	}
 	return isDone, c.writer.store.latch.recordError(err)
 }

@@ -261,3 +261,58 @@ func TestIdleStoreFreesTheDiskSpaceOfGarbage(t *testing.T) {
 		})
 	}
 }
+
+// The receiver has newer rows than the exporter, from another leader's stream.
+func TestKeyListDeletesNoVersionThatTheExporterHasYetToStore(t *testing.T) {
+	source, receiver := openCollectedStore(t), openCollectedStore(t)
+	for _, s := range []*collectedStore{source, receiver} {
+		s.Put([]byte("deleted"), makeVersion(makeTimestamp(3), "value"))
+		s.Put([]byte("deleted and locked"), makeVersion(makeTimestamp(3), "value"))
+	}
+	source.Put([]byte("deleted"), kv.Version{Timestamp: makeTimestamp(4)})
+	source.Put([]byte("deleted and locked"), kv.Version{Timestamp: makeTimestamp(4)})
+	receiver.Put([]byte("resolved"), makeVersion(makeTimestamp(2), "value"))
+	receiver.Put([]byte("unapplied"), makeVersion(makeTimestamp(7), "value"))
+	receiver.Commit()
+	requireEqual(t, "deleted_count", source.collectAll(10), 4)
+	source.flushStore()
+
+	exporter := source.store.NewExporter(ExportSource{
+		Spans: wholeStore.Spans, Threshold: makeTimestamp(6),
+		LockStamps: map[string]hlc.Timestamp{"resolved": makeTimestamp(1), "deleted and locked": makeTimestamp(5)},
+	}, makeTimestamp(1))
+	defer exporter.Close()
+	for _, chunk := range readAllChunks(t, exporter, 1) {
+		requireNoError(t, receiver.store.NewImport(chunk, makeTimestamp(1)).Run())
+	}
+	var keys []string
+	receiver.Scan(kv.Span{}, hlc.MaxTimestamp, false, func(key []byte, _ kv.Version) bool {
+		keys = append(keys, string(key))
+		return true
+	})
+	requireEqual(t, "keys", keys, []string{"resolved", "unapplied"})
+}
+
+func TestCollectionRebuildsADroppedKeyFilter(t *testing.T) {
+	s := openCollectedStore(t)
+	for index := range 500 {
+		s.Put(fmt.Appendf(nil, "key%d", index), makeVersion(makeTimestamp(1), "value"))
+	}
+	s.Put([]byte("recreated"), kv.Version{Timestamp: makeTimestamp(1)})
+	s.flushStore()
+	// The version cache keeps the deletion, which the new filter lacks.
+	s.Get([]byte("recreated"), hlc.MaxTimestamp)
+	s.collectAll(3)
+	s.flushStore()
+	s.store.keyFilter.finishLoading(false)
+	s.collectAll(5)
+	for s.store.keyFilter.readableStages.Load() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	s.Put([]byte("recreated"), makeVersion(makeTimestamp(6), "value"))
+	s.flushStore()
+	requireEqual(t, "exists", s.Get([]byte("recreated"), hlc.MaxTimestamp).Exists, true)
+	for index := range 500 {
+		requireEqual(t, "exists", s.Get(fmt.Appendf(nil, "key%d", index), hlc.MaxTimestamp).Exists, true)
+	}
+}

@@ -2,6 +2,8 @@ package mvcc
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"sort"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
@@ -11,6 +13,16 @@ import (
 
 // maxSkipsPerChunk bounds the time of a ReadChunk that finds few rows.
 const maxSkipsPerChunk = 16 << 10
+
+// ExportSource is the replica whose rows an Exporter reads.
+type ExportSource struct {
+	// Spans are sorted and disjoint.
+	Spans []kv.Span
+	// The replica has had every version below Threshold, except those of a locked
+	// key at or above the lowest stamp of its locks, which LockStamps holds.
+	Threshold  hlc.Timestamp
+	LockStamps map[string]hlc.Timestamp
+}
 
 // Exporter reads versions and outcomes as of its creation.
 type Exporter struct {
@@ -22,21 +34,28 @@ type Exporter struct {
 	// have yet to cover.
 	remaining []bounds
 	unlisted  []kv.Span
+	oldLocks  []lockedKey
 	isStarted bool
 }
 
-// NewExporter returns an exporter of the committed rows of source.Spans, which are
-// sorted and disjoint. It omits versions whose timestamp, and outcomes whose
+// NewExporter returns an exporter of the committed rows of source.
+// It omits versions whose timestamp, and outcomes whose
 // transaction deadline, is below since. If a deletion at or above since may have
 // been collected, key lists follow the rows. It must be closed before the store.
-func (s *Store) NewExporter(source CompleteSpans, since hlc.Timestamp) *Exporter {
+func (s *Store) NewExporter(source ExportSource, since hlc.Timestamp) *Exporter {
 	e := &Exporter{view: s.openView(), spans: source.Spans, since: since}
 	// The horizons are read after the view, so they cover all that it lacks.
 	e.header.horizons = s.GetHorizons()
 	outcomes := bounds{appendOutcomePrefix(nil, s.getOutcomePeriod(max(since, e.header.horizons.Outcome)), nil), allOutcomes.upper}
 	e.remaining = append([]bounds{outcomes}, makeVersionBounds(source.Spans)...)
 	if deletion := e.header.horizons.Deletion; deletion != 0 && deletion >= since {
-		e.unlisted, e.header.listedBelow = append([]kv.Span(nil), source.Spans...), min(deletion, source.Complete)
+		e.unlisted, e.header.listedBelow = append([]kv.Span(nil), source.Spans...), min(deletion, source.Threshold)
+		spans := kv.MakeSpanSet(source.Spans)
+		for _, key := range slices.Sorted(maps.Keys(source.LockStamps)) {
+			if stamp := source.LockStamps[key]; stamp < e.header.listedBelow && spans.Contains([]byte(key)) {
+				e.oldLocks = append(e.oldLocks, lockedKey{key: []byte(key), stamp: stamp})
+			}
+		}
 	}
 	return e
 }
@@ -118,7 +137,12 @@ func findNextOwnOutcome(spans []kv.Span, row rowKey) []byte {
 // listKeys consumes the first unlisted span until the chunk is full.
 func (e *Exporter) listKeys(iterator *mergedIterator, writer *chunkWriter) error {
 	list, listBytes := &keyList{span: e.unlisted[0]}, 0
-	defer func() { writer.appendItem(chunkItem{list: list}) }()
+	defer func() {
+		for ; len(e.oldLocks) > 0 && list.span.Contains(e.oldLocks[0].key); e.oldLocks = e.oldLocks[1:] {
+			list.oldLocks = append(list.oldLocks, e.oldLocks[0])
+		}
+		writer.appendItem(chunkItem{list: list})
+	}()
 	for valid := iterator.First(); valid; {
 		row, err := decodeRowKey(iterator.Key())
 		if err != nil {

@@ -26,7 +26,7 @@ func readAllChunks(t testReporter, exporter *Exporter, targetBytes int) (chunks 
 
 func exportAllChunks(t testReporter, store *Store, since hlc.Timestamp, targetBytes int) [][]byte {
 	t.Helper()
-	exporter := store.NewExporter(wholeStore, since)
+	exporter := store.NewExporter(ExportSource{Spans: wholeStore.Spans, Threshold: hlc.MaxTimestamp}, since)
 	defer exporter.Close()
 	return readAllChunks(t, exporter, targetBytes)
 }

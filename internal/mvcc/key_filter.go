@@ -3,8 +3,6 @@ package mvcc
 import (
 	"sync"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -14,8 +12,6 @@ const (
 	maxKeysPerWord     = 16
 	minStageWords      = 1 << 10
 	filterGrowthFactor = 8
-	// maxStoredBytesPerKey decides whether a store is worth scanning for a filter.
-	maxStoredBytesPerKey = 128
 )
 
 // filterStage is a Bloom filter that keeps all bits of a key in one word.
@@ -47,8 +43,9 @@ type keyFilter struct {
 }
 
 func newKeyFilter(capacityBytes int64) *keyFilter {
-	wordCount := int(capacityBytes / 8)
-	return &keyFilter{capacityWords: wordCount, stages: []filterStage{make(filterStage, minStageWords)}, remainingWords: wordCount}
+	f := &keyFilter{capacityWords: int(capacityBytes / 8), isDropped: true}
+	f.resetIfDropped()
+	return f
 }
 
 func (f *keyFilter) mayContain(hash uint64) bool {
@@ -131,29 +128,13 @@ func (f *keyFilter) finishLoading(isComplete bool) {
 	f.publishStages()
 }
 
-// loadKeys adds the prefixes that db had at the call; flushes add the later ones.
-// It gives up if isCancelled or if the store is too large for the filter.
-func (f *keyFilter) loadKeys(db *pebble.DB, isCancelled func() bool) (err error) {
-	isComplete := false
-	defer func() { f.finishLoading(isComplete && err == nil) }()
-	estimatedKeyCount := int(db.Metrics().Total().TablesSize / maxStoredBytesPerKey)
-	if estimatedKeyCount > f.capacityWords*maxKeysPerWord {
-		return nil
+// resetIfDropped empties a dropped filter, which is then incomplete.
+func (f *keyFilter) resetIfDropped() (isReset bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if isReset = f.isDropped; isReset {
+		f.stages, f.lastStageKeys, f.remainingWords = []filterStage{make(filterStage, minStageWords)}, 0, f.capacityWords
+		f.isComplete, f.isDropped = false, false
 	}
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: allOutcomes.lower, UpperBound: allVersions.upper})
-	if err != nil {
-		return err
-	}
-	hashes := make([]uint64, 0, prefetchCount)
-	for valid := iterator.First(); valid; valid = iterator.NextPrefix() {
-		if hashes = append(hashes, hashPrefix(iterator.Key()).hash); len(hashes) == cap(hashes) {
-			if _, isDropped := f.addHashes(hashes, estimatedKeyCount/2); isDropped || isCancelled() {
-				return iterator.Close()
-			}
-			hashes = hashes[:0]
-		}
-	}
-	f.addHashes(hashes, 0)
-	isComplete = true
-	return iterator.Close()
+	return isReset
 }

@@ -213,7 +213,7 @@ func (m *modelMachine) reimportSpans(t *rapid.T) {
 	since := rapid.SampledFrom([]hlc.Timestamp{0, 300, 1000}).Draw(t, "since")
 	targetBytes := rapid.SampledFrom([]int{0, 100, 1 << 20}).Draw(t, "target_bytes")
 	m.session.Commit()
-	exporter := m.store.NewExporter(CompleteSpans{Spans: spans}, since)
+	exporter := m.store.NewExporter(ExportSource{Spans: spans}, since)
 	defer exporter.Close()
 	m.session.ClearSpans([]kv.Span{{}})
 	m.session.Commit()

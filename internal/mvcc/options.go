@@ -81,9 +81,8 @@ func makePebbleOptions(options Options, latch *failureLatch, isBehind func() boo
 		// Rows arrive only by ingestion, so Pebble's memtable stays empty.
 		MemTableSize: minMemtableBytes,
 		// Pebble compacts at half as many sublevels as this threshold.
-		L0CompactionThreshold:      2 * levelZeroDepth,
-		LBaseMaxBytes:              levelZeroDepth * memtableBytes,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		L0CompactionThreshold: 2 * levelZeroDepth,
+		LBaseMaxBytes:         levelZeroDepth * memtableBytes,
 		// Store.waitForCompactions replaces Pebble's write stall.
 		L0StopWritesThreshold: math.MaxInt32,
 	}

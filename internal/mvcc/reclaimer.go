@@ -20,6 +20,9 @@ const (
 // read-only store never starts.
 type reclaimer struct {
 	isUrgent atomic.Bool
+	// hasOldGarbage is set once Pebble's estimate was added, which covers the
+	// deletions from before a restart. Only Store.reclaimTask uses it.
+	hasOldGarbage bool
 
 	mutex sync.Mutex
 	// garbage has an entry for the outcomes and one for the versions.
@@ -64,6 +67,11 @@ func (s *Store) SetSpaceUrgent(isUrgent bool) {
 }
 
 func (s *Store) reclaimSpace() {
+	if s.reclaimer.isUrgent.Load() && !s.reclaimer.hasOldGarbage {
+		s.reclaimer.hasOldGarbage = true
+		garbage := s.db.Metrics().Table.Garbage
+		s.reclaimer.addGarbage(allVersions, garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate)
+	}
 	for index := range s.reclaimer.garbage {
 		_ = s.latch.recordError(s.reclaimExtent(&s.reclaimer.garbage[index]))
 	}

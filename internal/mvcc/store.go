@@ -51,8 +51,8 @@ type Store struct {
 	flushMutex sync.Mutex
 	splitter   tableSplitter
 
-	background                                    backgroundGroup
-	sortTask, flushTask, publishTask, reclaimTask backgroundTask
+	background                                                backgroundGroup
+	sortTask, flushTask, publishTask, reclaimTask, filterTask backgroundTask
 }
 
 // Open opens or creates the store in options.Directory. It refuses an unknown
@@ -76,6 +76,7 @@ func newStore(options Options) *Store {
 		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
 	}
 	s.pebbleOptions = makePebbleOptions(options, s.latch, s.isBehind)
+	s.pebbleOptions.CompactionConcurrencyRange = s.getCompactionConcurrency
 	s.pebbleOptions.EventListener.TableIngested = s.handleIngestion
 	s.pebbleOptions.EventListener.CompactionEnd = s.handleCompaction
 	s.buffers.Store(&bufferSet{active: newWriteBuffer(0, options.MemtableBytes)})
@@ -83,6 +84,7 @@ func newStore(options Options) *Store {
 	s.flushTask = backgroundTask{run: s.flushFullBuffer, group: &s.background}
 	s.publishTask = backgroundTask{run: s.publishTables, group: &s.background}
 	s.reclaimTask = backgroundTask{run: s.reclaimSpace, group: &s.background}
+	s.filterTask = backgroundTask{run: func() { _ = s.latch.recordError(s.reloadKeyFilter()) }, group: &s.background}
 	s.SetCollectionPeriod(options.OutcomePeriod)
 	return s
 }
@@ -103,7 +105,7 @@ func (s *Store) openDatabase() (err error) {
 	}
 	s.observeTables()
 	s.background.isRunning.Store(true)
-	s.background.startGoroutine(func() { _ = s.latch.recordError(s.keyFilter.loadKeys(s.db, s.background.isStopped)) })
+	s.background.startGoroutine(func() { _ = s.latch.recordError(s.loadKeyFilter()) })
 	return nil
 }
 

@@ -171,8 +171,8 @@ func (w *flushWriter) indexFirstRows(entries []sortEntry) {
 		}
 		w.newest = max(w.newest, getVersionTimestamp(key))
 		w.markers.addNewestVersion(key, len(r.getValue()) == 0 || !isNewKey && !r.isInsertion())
-		// Only a key that Pebble has can be cached.
-		if !isNewKey {
+		// Only a key that Pebble has can be cached, or one whose deletion was collected.
+		if !isNewKey || w.GetHorizons().Deletion != 0 {
 			w.versionCache.updateRow(hashedPrefix{prefix: getPrefix(key), hash: hashes[index]}, r)
 		}
 	}

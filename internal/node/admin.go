@@ -9,6 +9,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/replica"
+	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
 // ReplicaState describes one replica.
@@ -32,6 +33,7 @@ func (n *Node) CollectStatus(done func(*parakvv1.GetNodeStatusResponse)) {
 		d := n.GetDirectory()
 		status := &parakvv1.GetNodeStatusResponse{
 			Initialized: true, ClusterId: d.ClusterID, NodeId: uint32(n.id), Zone: d.FindNode(n.id).Zone, Address: d.FindNode(n.id).Address,
+			FreeDiskBytes: n.freeDiskBytes.Load(), IsDiskFull: n.liveness.GetStoragePressure(n.id) == wire.PressureDiskFull,
 			EventCounts: n.config.Metrics.GetEventCounts(), WallClockMicroseconds: n.environment.ReadWallClock().UnixMicro(),
 		}
 		for _, state := range states {

@@ -25,6 +25,7 @@ type control struct {
 	syncWaiters    []syncWaiter
 	checkpointer   checkpointer
 	collector      collector
+	diskMonitor    diskMonitor
 	statistics     statisticsCollector
 	directoryCache directoryCache
 	orphanSweeper  orphanSweeper
@@ -97,6 +98,7 @@ func (c *control) tick() {
 		c.node.admission.adjustLimit(c.context.Now)
 		c.startCheckpointIfDue()
 		c.startCollectionIfDue()
+		c.updateStoragePressure()
 		c.startOrphanSweepIfDue()
 		c.startRepairIfDue()
 		c.finishSurveys()

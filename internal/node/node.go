@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
@@ -70,6 +72,8 @@ type Config struct {
 	SnapshotChunkBytes int
 	// MaxActiveRequests is the highest admission limit, in unanswered requests.
 	MaxActiveRequests int
+	// ReadDiskUsage describes the disk of the store, and may block. With nil, it is never full.
+	ReadDiskUsage func() (vfs.DiskUsage, error)
 	// OnDataLoss is called once if a peer proves that the disk was rolled back, or
 	// if the node is retired or decommissioned. The node is silent from then on.
 	OnDataLoss func(cause error)
@@ -106,6 +110,7 @@ type Node struct {
 	registry *replica.Registry
 
 	durablePosition atomic.Uint64
+	freeDiskBytes   atomic.Uint64
 	isSilenced      atomic.Bool
 	sendFilter      atomic.Pointer[SendFilter]
 	admission       admission

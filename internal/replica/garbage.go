@@ -11,7 +11,7 @@ import (
 // or a lagging log holds back its group, and no other.
 func (h *Host) ListCompleteSpans() (owners []mvcc.CompleteSpans) {
 	for _, r := range h.replicas {
-		owner := r.getCompleteSpans()
+		owner := mvcc.CompleteSpans{Spans: r.state.GetOwnership().ListStoredSpans(), Complete: r.state.GetCompleteTimestamp()}
 		if r.receiver.isImporting {
 			owner.Complete = 0
 		}
@@ -25,8 +25,4 @@ func (h *Host) ListCompleteSpans() (owners []mvcc.CompleteSpans) {
 		owners = append(owners, owner)
 	}
 	return owners
-}
-
-func (r *Replica) getCompleteSpans() mvcc.CompleteSpans {
-	return mvcc.CompleteSpans{Spans: r.state.GetOwnership().ListStoredSpans(), Complete: r.state.GetCompleteTimestamp()}
 }

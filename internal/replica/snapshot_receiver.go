@@ -35,7 +35,7 @@ type snapshotReceiver struct {
 
 func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
 	s := &r.receiver
-	if s.isInstalling || s.isImporting || chunk.Term < r.term || !r.host.isDirectoryCurrent(chunk.GainID) {
+	if s.isInstalling || s.isImporting || r.lacksRoomForRows() || chunk.Term < r.term || !r.host.isDirectoryCurrent(chunk.GainID) {
 		return
 	}
 	if chunk.Type == wire.ChunkOffer && chunk.StreamID != s.ack.StreamID {

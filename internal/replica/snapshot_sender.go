@@ -156,7 +156,9 @@ func (r *Replica) handleSnapshotAck(ack *wire.SnapshotAck) {
 			r.host.session.Commit()
 			captured := r.getImage()
 			s.encodedImage = codec.Append(nil, &captured)
-			s.exporter = r.host.config.Store.NewExporter(r.getCompleteSpans(), ack.Since)
+			s.exporter = r.host.config.Store.NewExporter(mvcc.ExportSource{
+				Spans: r.state.GetOwnership().ListStoredSpans(), Threshold: r.state.GetThreshold(), LockStamps: r.state.ListLockStamps(),
+			}, ack.Since)
 			s.sendNextChunk()
 		case wire.ChunkLastState:
 			r.context.Metrics.Count(metrics.SnapshotSent)

@@ -87,14 +87,15 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 			d.pollers = append(d.pollers, p)
 		}
 		d.node, err = node.Open(node.Config{
-			Environment: d,
-			Store:       store,
-			Log:         raftlog.Options{Directory: dataDirectory(config.DataDirectory).getLogPath(), FS: config.FS},
-			ShardCount:  config.ShardCount,
-			Seed:        rand.Uint64(),
-			Logger:      config.Logger,
-			Metrics:     metricSet,
-			OnDataLoss:  d.cancel,
+			Environment:   d,
+			Store:         store,
+			Log:           raftlog.Options{Directory: dataDirectory(config.DataDirectory).getLogPath(), FS: config.FS},
+			ShardCount:    config.ShardCount,
+			Seed:          rand.Uint64(),
+			Logger:        config.Logger,
+			Metrics:       metricSet,
+			ReadDiskUsage: store.ReadDiskUsage,
+			OnDataLoss:    d.cancel,
 		})
 		return err
 	})

@@ -29,7 +29,7 @@ func getStatusCode(reason parakvv1.ErrorReason) codes.Code {
 	switch reason {
 	case parakvv1.ErrorReason_ERROR_REASON_CONFLICT, parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, parakvv1.ErrorReason_ERROR_REASON_OVERLOADED:
 		return codes.Aborted
-	case parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED:
+	case parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED, parakvv1.ErrorReason_ERROR_REASON_DISK_FULL:
 		return codes.FailedPrecondition
 	case parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
 		// gRPC makes PERMISSION_DENIED of a proxy's HTTP 403, and a client may take

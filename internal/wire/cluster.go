@@ -78,6 +78,18 @@ func (m *Heartbeat) Code(c *codec.Codec) {
 	codec.Uint(c, &m.DirectoryVersion)
 }
 
+// StoragePressure says which writes a node's store cannot take.
+type StoragePressure uint8
+
+// The pressures, from lowest to highest.
+const (
+	PressureNone StoragePressure = iota
+	// PressureBacklog means that flushes or compactions are far behind.
+	PressureBacklog
+	// PressureDiskFull means that only the reserve of the disk is free.
+	PressureDiskFull
+)
+
 // HeartbeatReply answers a Heartbeat.
 type HeartbeatReply struct {
 	// RunID and SentAt repeat the Heartbeat's.
@@ -89,6 +101,7 @@ type HeartbeatReply struct {
 	Epoch            uint64
 	Ceiling          hlc.Timestamp
 	WallMicroseconds int64
+	StoragePressure  StoragePressure
 	Incarnation      uint32
 	DirectoryVersion uint64
 }
@@ -102,6 +115,7 @@ func (m *HeartbeatReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	codec.Fixed(c, &m.Ceiling)
 	codec.Int(c, &m.WallMicroseconds)
+	codec.Uint(c, &m.StoragePressure)
 	codec.Uint(c, &m.Incarnation)
 	codec.Uint(c, &m.DirectoryVersion)
 }

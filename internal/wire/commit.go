@@ -35,6 +35,8 @@ const (
 	PrepareConflict
 	// PrepareConditionFailed means that a key does not meet its write's conditions.
 	PrepareConditionFailed
+	// PrepareDiskFull means that a voter has no room for puts and adds.
+	PrepareDiskFull
 )
 
 // Status is the state of a transaction according to its record's group. The zero
@@ -169,6 +171,8 @@ type PrepareResult struct {
 	Stamp  hlc.Timestamp
 	// Key is the cause of a conflict or failed condition.
 	Key []byte
+	// FullNode is set with PrepareDiskFull.
+	FullNode kv.NodeID
 }
 
 func (*PrepareResult) GetKind() Kind { return KindPrepareResult }
@@ -177,6 +181,7 @@ func (m *PrepareResult) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Status)
 	codec.Fixed(c, &m.Stamp)
 	c.Bytes(&m.Key)
+	codec.Uint(c, &m.FullNode)
 }
 
 // Base is the committed value of the key of an add that will be the only one

@@ -257,9 +257,12 @@ type GetNodeStatusResponse struct {
 	EventCounts      map[string]uint64 `protobuf:"bytes,16,rep,name=event_counts,json=eventCounts,proto3" json:"event_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	LeadsSystemGroup bool              `protobuf:"varint,17,opt,name=leads_system_group,json=leadsSystemGroup,proto3" json:"leads_system_group,omitempty"`
 	// Unix time, including an injected offset.
-	WallClockMicroseconds int64 `protobuf:"varint,18,opt,name=wall_clock_microseconds,json=wallClockMicroseconds,proto3" json:"wall_clock_microseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	WallClockMicroseconds int64  `protobuf:"varint,18,opt,name=wall_clock_microseconds,json=wallClockMicroseconds,proto3" json:"wall_clock_microseconds,omitempty"`
+	FreeDiskBytes         uint64 `protobuf:"varint,19,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
+	// Set while the node's groups refuse puts and adds.
+	IsDiskFull    bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
@@ -416,6 +419,20 @@ func (x *GetNodeStatusResponse) GetWallClockMicroseconds() int64 {
 		return x.WallClockMicroseconds
 	}
 	return 0
+}
+
+func (x *GetNodeStatusResponse) GetFreeDiskBytes() uint64 {
+	if x != nil {
+		return x.FreeDiskBytes
+	}
+	return 0
+}
+
+func (x *GetNodeStatusResponse) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
 }
 
 type LocateKeysRequest struct {
@@ -915,7 +932,7 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12\x1c\n" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xed\x06\n" +
+	"\x14GetNodeStatusRequest\"\xb7\a\n" +
 	"\x15GetNodeStatusResponse\x12 \n" +
 	"\vinitialized\x18\x01 \x01(\bR\vinitialized\x12\x1d\n" +
 	"\n" +
@@ -937,7 +954,10 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x1apeak_resident_memory_bytes\x18\x0f \x01(\x04R\x17peakResidentMemoryBytes\x12T\n" +
 	"\fevent_counts\x18\x10 \x03(\v21.parakv.v1.GetNodeStatusResponse.EventCountsEntryR\veventCounts\x12,\n" +
 	"\x12leads_system_group\x18\x11 \x01(\bR\x10leadsSystemGroup\x126\n" +
-	"\x17wall_clock_microseconds\x18\x12 \x01(\x03R\x15wallClockMicroseconds\x1a>\n" +
+	"\x17wall_clock_microseconds\x18\x12 \x01(\x03R\x15wallClockMicroseconds\x12&\n" +
+	"\x0ffree_disk_bytes\x18\x13 \x01(\x04R\rfreeDiskBytes\x12 \n" +
+	"\fis_disk_full\x18\x14 \x01(\bR\n" +
+	"isDiskFull\x1a>\n" +
 	"\x10EventCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +

@@ -210,21 +210,24 @@ const (
 	ErrorReason_ERROR_REASON_AMBIGUOUS ErrorReason = 8
 	// The role of the client's certificate does not permit the request.
 	ErrorReason_ERROR_REASON_PERMISSION_DENIED ErrorReason = 9
+	// A replica of a written range has no room for puts and adds. Reads and deletes work.
+	ErrorReason_ERROR_REASON_DISK_FULL ErrorReason = 10
 )
 
 // Enum value maps for ErrorReason.
 var (
 	ErrorReason_name = map[int32]string{
-		0: "ERROR_REASON_UNSPECIFIED",
-		1: "ERROR_REASON_CONFLICT",
-		2: "ERROR_REASON_CONDITION_FAILED",
-		3: "ERROR_REASON_UNAVAILABLE",
-		4: "ERROR_REASON_OVERLOADED",
-		5: "ERROR_REASON_INVALID_ARGUMENT",
-		6: "ERROR_REASON_LIMIT_EXCEEDED",
-		7: "ERROR_REASON_HISTORY_EXPIRED",
-		8: "ERROR_REASON_AMBIGUOUS",
-		9: "ERROR_REASON_PERMISSION_DENIED",
+		0:  "ERROR_REASON_UNSPECIFIED",
+		1:  "ERROR_REASON_CONFLICT",
+		2:  "ERROR_REASON_CONDITION_FAILED",
+		3:  "ERROR_REASON_UNAVAILABLE",
+		4:  "ERROR_REASON_OVERLOADED",
+		5:  "ERROR_REASON_INVALID_ARGUMENT",
+		6:  "ERROR_REASON_LIMIT_EXCEEDED",
+		7:  "ERROR_REASON_HISTORY_EXPIRED",
+		8:  "ERROR_REASON_AMBIGUOUS",
+		9:  "ERROR_REASON_PERMISSION_DENIED",
+		10: "ERROR_REASON_DISK_FULL",
 	}
 	ErrorReason_value = map[string]int32{
 		"ERROR_REASON_UNSPECIFIED":       0,
@@ -237,6 +240,7 @@ var (
 		"ERROR_REASON_HISTORY_EXPIRED":   7,
 		"ERROR_REASON_AMBIGUOUS":         8,
 		"ERROR_REASON_PERMISSION_DENIED": 9,
+		"ERROR_REASON_DISK_FULL":         10,
 	}
 )
 
@@ -2698,7 +2702,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_ABORTED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_EXPIRED\x10\x03*\xca\x02\n" +
+	"\x0fOUTCOME_EXPIRED\x10\x03*\xe6\x02\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ERROR_REASON_CONFLICT\x10\x01\x12!\n" +
@@ -2709,7 +2713,9 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x1bERROR_REASON_LIMIT_EXCEEDED\x10\x06\x12 \n" +
 	"\x1cERROR_REASON_HISTORY_EXPIRED\x10\a\x12\x1a\n" +
 	"\x16ERROR_REASON_AMBIGUOUS\x10\b\x12\"\n" +
-	"\x1eERROR_REASON_PERMISSION_DENIED\x10\t*\x8a\x02\n" +
+	"\x1eERROR_REASON_PERMISSION_DENIED\x10\t\x12\x1a\n" +
+	"\x16ERROR_REASON_DISK_FULL\x10\n" +
+	"*\x8a\x02\n" +
 	"\x10ConditionFailure\x12!\n" +
 	"\x1dCONDITION_FAILURE_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCONDITION_FAILURE_KEY_EXISTS\x10\x01\x12 \n" +

@@ -1,0 +1,94 @@
+package server_test
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/server"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+)
+
+// quotaFS reports a disk that holds only the store.
+type quotaFS struct {
+	vfs.FS
+	totalBytes *atomic.Uint64
+}
+
+func (q quotaFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage := vfs.DiskUsage{TotalBytes: q.totalBytes.Load()}
+	err := filepath.WalkDir(path, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil {
+				usage.UsedBytes += uint64(info.Size())
+			}
+		}
+		return err
+	})
+	usage.AvailBytes = usage.TotalBytes - min(usage.UsedBytes, usage.TotalBytes)
+	return usage, err
+}
+
+func TestNearlyFullDiskRefusesPutsAndRecoversAfterDeletes(t *testing.T) {
+	t.Parallel()
+	const quotaBytes = 16 << 20
+	var totalBytes atomic.Uint64
+	totalBytes.Store(quotaBytes)
+	cluster := servertest.StartCluster(t, servertest.Options{HistoryRetention: 400 * time.Millisecond, Configure: func(index int, config *server.Config) {
+		if index == 2 {
+			config.FS = quotaFS{vfs.Default, &totalBytes}
+		}
+	}})
+	db, err := client.Connect(t.Context(), client.Config{Endpoints: cluster.Endpoints})
+	requireNoError(t, err)
+	defer db.Close()
+	value := bytes.Repeat([]byte("v"), 256<<10)
+	makeKey := func(index int) []byte { return fmt.Appendf(nil, "%c%d", byte(index*37%128), index) }
+	putUntil := func(description string, expected error) (err error) {
+		t.Helper()
+		waitUntil(t, func() error {
+			if _, err = db.Put(t.Context(), []byte("probe"), nil); !errors.Is(err, expected) {
+				return fmt.Errorf("expected that %s: %w", description, cmp.Or(err, errors.New("it succeeded")))
+			}
+			return nil
+		})
+		return err
+	}
+
+	const keyCount = quotaBytes / (256 << 10) * 7 / 8
+	storedCount := 0
+	for ; storedCount < keyCount; storedCount++ {
+		if _, err = db.Put(t.Context(), makeKey(storedCount), value); errors.Is(err, client.ErrDiskFull) {
+			break
+		}
+		requireNoError(t, err)
+	}
+	if err := putUntil("a put is refused", client.ErrDiskFull); !strings.Contains(err.Error(), "is nearly full") {
+		t.Fatalf("error=%v, expected one that names the cause", err)
+	}
+	for index := range storedCount {
+		row, err := db.Get(t.Context(), makeKey(index))
+		requireNoError(t, err)
+		if !bytes.Equal(row.Value, value) {
+			t.Fatalf("key=%q has value_bytes=%d, expected %d", row.Key, len(row.Value), len(value))
+		}
+		_, err = db.Delete(t.Context(), makeKey(index))
+		requireNoError(t, err)
+	}
+	requireNoError(t, putUntil("a put succeeds after the deletes", nil))
+
+	totalBytes.Store(4)
+	_ = putUntil("a put is refused on a disk that something else has filled", client.ErrDiskFull)
+	requireNoError(t, cluster.StopNode(2))
+	requireNoError(t, putUntil("a put succeeds without the full node", nil))
+}
