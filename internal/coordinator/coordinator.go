@@ -44,6 +44,8 @@ type Coordinator struct {
 	// usedIDs keeps an ID from naming a second attempt.
 	usedIDs kv.TransactionSet
 	timers  []timer
+	// heldReadBytes is the sum of reader.heldBytes.
+	heldReadBytes int
 	// groupIndexes and rangeIndexes are scratch space for partitioning keys.
 	groupIndexes, rangeIndexes indexer
 

@@ -25,6 +25,8 @@ type reader struct {
 	onFailure    func(*parakvv1.Error)
 	// restart repeats the current read after a handover has moved some of its keys.
 	restart func()
+	// heldBytes counts the rows that a read outside a transaction has received.
+	heldBytes int
 }
 
 func (r *reader) fail(failure *parakvv1.Error) {
@@ -100,6 +102,10 @@ func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 		part.Keys = share.keys
 		pendingCount++
 		startCall(r, share.group, &part, func(answer *wire.ReadResult) {
+			if answer.IsShed {
+				r.fail(newReadOverloadError())
+				return
+			}
 			byteCount -= share.byteCount
 			share.byteCount, share.validThrough = 0, answer.ValidThrough
 			result.validFrom = max(result.validFrom, answer.ValidFrom)
@@ -110,6 +116,8 @@ func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 			byteCount += share.byteCount
 			if failure := parakvv1.CheckLimit("read_bytes", byteCount, parakvv1.MaxReadBytes); failure != nil {
 				r.fail(failure)
+			} else if !r.holdBytes(share.byteCount) {
+				return
 			} else if pendingCount--; pendingCount == 0 {
 				request.Fresh, request.Reserve, request.Timestamp = false, false, result.validFrom
 				startRound()

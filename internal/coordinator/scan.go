@@ -178,6 +178,16 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 	consume := func() {
 		for ; consumedCount < count && results[consumedCount] != nil; consumedCount++ {
 			result := results[consumedCount]
+			if result.IsShed && len(p.rows) == 0 {
+				r.fail(newReadOverloadError())
+				return
+			} else if result.IsShed {
+				// The scan's own window may have spent the budget, so a retry could fail for ever.
+				p.lastKey = p.rows[len(p.rows)-1].Key
+				endWindow()
+				done()
+				return
+			}
 			for _, row := range result.Rows {
 				if !p.add(row) {
 					endWindow()
@@ -211,8 +221,9 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 			MaxRowCount: uint32(p.maxRowCount - len(p.rows)), MaxBytes: uint32(min(freeBytes, freeBytes*shareFactor/count)),
 		}
 		calls[position] = startCall(r, directory.Ranges[index].Group, request, func(result *wire.ScanResult) {
-			results[position] = result
-			consume()
+			if results[position] = result; r.holdRows(result.Rows) {
+				consume()
+			}
 		})
 	}
 }

@@ -11,7 +11,12 @@ import (
 )
 
 func (c *Coordinator) newStandaloneReader(deadline time.Duration, respond Respond) *reader {
-	return &reader{Coordinator: c, calls: &router.CallSet{}, deadline: deadline, onFailure: respond.fail}
+	r := &reader{Coordinator: c, calls: &router.CallSet{}, deadline: deadline}
+	r.onFailure = func(failure *parakvv1.Error) {
+		r.releaseBytes()
+		respond.fail(failure)
+	}
+	return r
 }
 
 // awaitTimestamp calls done once a client's read timestamp is in the past. The
@@ -64,6 +69,7 @@ func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Durat
 			for index, key := range keys {
 				setRow(response.Rows[index], key, result.versions[index])
 			}
+			r.releaseBytes()
 			respond(&parakvv1.Response{Body: &parakvv1.Response_Get{Get: response}})
 		})
 	})
@@ -77,7 +83,10 @@ func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, deadline time.Dur
 	}
 	r := c.newStandaloneReader(deadline, respond)
 	fill := func() {
-		r.fillPage(p, p.span, 1, func() { respond(&parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: p.toResponse()}}) })
+		r.fillPage(p, p.span, 1, func() {
+			r.releaseBytes()
+			respond(&parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: p.toResponse()}})
+		})
 	}
 	if p.timestamp != 0 {
 		r.awaitTimestamp(p.timestamp, fill)

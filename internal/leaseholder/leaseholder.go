@@ -47,6 +47,7 @@ type Services struct {
 	OnHandoverEnded func(report *wire.HandoverReport)
 	Sampler         rangestatistics.Sampler
 
+	readBudget       readBudget
 	lockPool         locktable.Pool
 	freeParticipants hashtable.FreeList[participant]
 	freeProposals    hashtable.FreeList[proposal]

@@ -15,6 +15,10 @@ import (
 // versions. If a later lock could commit below those, it pins their timestamp and
 // waits once more, so a stream of adds cannot starve it.
 func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestamp) {
+	if l.mustShedRead() {
+		l.answer(r, &wire.ReadResult{IsShed: true})
+		return
+	}
 	if read.Reserve && r.participant != nil && !l.isClosed(r.participant, now) && !l.reserve(r, read.Keys, now) {
 		return
 	}
@@ -87,12 +91,17 @@ func (l *Leaseholder) readVersions(keys [][]byte, at hlc.Timestamp) []kv.Version
 			break
 		}
 	}
+	l.readBudget.addBytes(l.Context.Now, byteCount)
 	return versions
 }
 
 // evaluateScan reads first and then checks for locks, so that it waits only for
 // those within the part of the span that it returns.
 func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
+	if l.mustShedRead() {
+		l.answer(r, &wire.ScanResult{IsShed: true})
+		return
+	}
 	result := &wire.ScanResult{}
 	byteCount := 0
 	l.state.Scan(scan.Span, scan.Timestamp, scan.Reverse, func(key []byte, version kv.Version) bool {
@@ -101,6 +110,7 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 		result.Truncated = len(result.Rows) >= int(scan.MaxRowCount) || byteCount >= int(scan.MaxBytes)
 		return !result.Truncated
 	})
+	l.readBudget.addBytes(l.Context.Now, byteCount)
 	covered := scan.Span
 	if result.Truncated {
 		covered, _ = covered.SplitAfter(result.Rows[len(result.Rows)-1].Key, scan.Reverse)

@@ -35,6 +35,16 @@ type admission struct {
 	congestedCount int
 }
 
+// estimateRequestBytes includes the memory of the list items, which is many times
+// their encoded size if they are short.
+func estimateRequestBytes(request *parakvv1.Request) int64 {
+	const itemBytes = 128
+	step := request.GetStep()
+	itemCount := len(request.GetCommitBatch().GetOperations()) + len(step.GetOperations()) +
+		len(request.GetGet().GetKeys()) + len(step.GetGet().GetKeys()) + len(request.GetOpenSnapshot().GetSpans())
+	return int64(request.SizeVT() + itemBytes*itemCount)
+}
+
 func (a *admission) start(maxLimit int) {
 	a.maxLimit = int64(maxLimit)
 	a.limit.Store(a.maxLimit)

@@ -62,7 +62,7 @@ func (n *Node) makeTransactionID(recordKey []byte, timeout time.Duration) []byte
 // possibly within Submit, and must not block. The steps of one transaction run
 // and are answered in the order of submission.
 func (n *Node) Submit(request *parakvv1.Request, respond func(*parakvv1.Response)) {
-	byteCount := int64(request.SizeVT())
+	byteCount := estimateRequestBytes(request)
 	activeCount, activeBytes := n.admission.requestCount.Add(1), n.admission.byteCount.Add(byteCount)
 	submittedAt := n.environment.ReadMonotonic()
 	answer := func(response *parakvv1.Response) {

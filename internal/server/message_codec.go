@@ -19,9 +19,21 @@ type generatedMessage interface {
 
 // messageCodec uses vtprotobuf for parakv's messages, and the embedded default
 // codec for those of health and reflection.
-type messageCodec struct{ encoding.CodecV2 }
+type messageCodec struct {
+	encoding.CodecV2
+	// largeDecodes is a semaphore. Admission sees a request only once it is decoded,
+	// so without it thousands could be half decoded at the same time.
+	largeDecodes chan struct{}
+}
 
-func newMessageCodec() messageCodec { return messageCodec{encoding.GetCodecV2(proto.Name)} }
+const (
+	largeMessageBytes   = 16 << 10
+	maxLargeDecodeCount = 2
+)
+
+func newMessageCodec() messageCodec {
+	return messageCodec{encoding.GetCodecV2(proto.Name), make(chan struct{}, maxLargeDecodeCount)}
+}
 
 func (c messageCodec) Marshal(value any) (mem.BufferSlice, error) {
 	message, isGenerated := value.(generatedMessage)
@@ -47,6 +59,10 @@ func (c messageCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	message, isGenerated := value.(generatedMessage)
 	if !isGenerated {
 		return c.CodecV2.Unmarshal(data, value)
+	}
+	if data.Len() > largeMessageBytes {
+		c.largeDecodes <- struct{}{}
+		defer func() { <-c.largeDecodes }()
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()

@@ -49,6 +49,8 @@ type ReadResult struct {
 	ValidFrom hlc.Timestamp
 	// ValidThrough is a timestamp up to which no other version can appear.
 	ValidThrough hlc.Timestamp
+	// IsShed means that the leaseholder is overloaded and read nothing.
+	IsShed bool
 }
 
 func (*ReadResult) GetKind() Kind { return KindReadResult }
@@ -57,6 +59,7 @@ func (m *ReadResult) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Versions, (*kv.Version).Code)
 	codec.Fixed(c, &m.ValidFrom)
 	codec.Fixed(c, &m.ValidThrough)
+	c.Bool(&m.IsShed)
 }
 
 // Scan reads a span within one range. It returns at least one row if any exists.
@@ -99,6 +102,8 @@ type ScanResult struct {
 	Rows []Row
 	// Truncated means that a limit ended the scan at its last row.
 	Truncated bool
+	// IsShed is as in ReadResult.
+	IsShed bool
 }
 
 func (*ScanResult) GetKind() Kind { return KindScanResult }
@@ -106,6 +111,7 @@ func (*ScanResult) GetKind() Kind { return KindScanResult }
 func (m *ScanResult) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Rows, (*Row).Code)
 	c.Bool(&m.Truncated)
+	c.Bool(&m.IsShed)
 }
 
 // Validate checks that reads which are valid through From are valid through To.

@@ -1,0 +1,19 @@
+package server
+
+import (
+	"testing"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+func TestStreamShedsOnlyReadsPastItsUnsentBytes(t *testing.T) {
+	stream := requestStream{wakeSender: func() {}, unsentBytes: shedUnsentBytes}
+	read := &parakvv1.Response{Body: &parakvv1.Response_Get{Get: &parakvv1.GetResponse{}}}
+	commit := &parakvv1.Response{Body: &parakvv1.Response_CommitBatch{CommitBatch: &parakvv1.CommitResponse{}}}
+	for index, response := range []*parakvv1.Response{read, read, commit} {
+		stream.queueResponse(response, 0, nil)
+		if queued := stream.queue[index].response; (queued.GetError().GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED) != (index == 1) {
+			t.Errorf("response_index=%d is %v, expected OVERLOADED only at index 1", index, queued)
+		}
+	}
+}
