@@ -25,13 +25,13 @@ type arena struct {
 	// free is the unused end of the last chunk. It starts at nextAddress.
 	free        []byte
 	nextAddress rowAddress
-	// spareChunks were allocated in the background. A commit that allocates takes
-	// page faults and helps the garbage collector, while it holds the buffer's mutex.
-	spareChunks chan []byte
+	// pool may be nil. pooledChunks are those that it can take back.
+	pool         *memoryPool
+	pooledChunks [][]byte
 }
 
-func newArena() *arena {
-	a := &arena{spareChunks: make(chan []byte, spareChunkCount)}
+func newArena(pool *memoryPool) *arena {
+	a := &arena{pool: pool}
 	a.chunks.Store(&[][]byte{nil})
 	return a
 }
@@ -44,10 +44,11 @@ func (a *arena) appendRow(r row) rowAddress {
 		return address
 	}
 	if len(r) > len(a.free) {
-		select {
-		case a.free = <-a.spareChunks:
-		default:
+		if a.free = a.pool.takeChunk(); a.free == nil {
 			a.free = make([]byte, max(min(len(*a.chunks.Load())*minChunkBytes, maxChunkBytes), len(r)))
+		}
+		if len(a.free) == maxChunkBytes {
+			a.pooledChunks = append(a.pooledChunks, a.free)
 		}
 		a.nextAddress = a.appendChunk(a.free)
 	}
@@ -55,13 +56,6 @@ func (a *arena) appendRow(r row) rowAddress {
 	a.free = a.free[copy(a.free, r):]
 	a.nextAddress += rowAddress(len(r))
 	return address
-}
-
-// allocateSpareChunks may run beside the appends, on one goroutine.
-func (a *arena) allocateSpareChunks() {
-	for len(a.spareChunks) < spareChunkCount {
-		a.spareChunks <- makeResidentSlice[byte](maxChunkBytes)
-	}
 }
 
 func (a *arena) appendChunk(chunk []byte) rowAddress {

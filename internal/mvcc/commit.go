@@ -50,9 +50,10 @@ func (s *Store) waitUntilSealed(buffer *writeBuffer) {
 }
 
 func (s *Store) sortActiveBuffer() {
-	buffer := s.buffers.Load().active
-	if len(buffer.getView().unsorted) >= rowsPerRun {
-		buffer.rows.allocateSpareChunks()
+	buffers := s.pinBuffers()
+	defer buffers.unpinBuffers()
+	if buffer := buffers.active; len(buffer.getView().unsorted) >= rowsPerRun {
+		buffer.pool.allocateSpareChunks()
 		buffer.growIndex()
 		buffer.sortRows(false)
 	}

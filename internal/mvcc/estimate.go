@@ -17,7 +17,8 @@ const (
 // It may read table indexes from the disk, but no rows.
 func (s *Store) EstimateSpanBytes(span kv.Span) (uint64, error) {
 	var byteCount uint64
-	buffers := s.buffers.Load().getViews()
+	pinned, buffers := s.openBufferViews()
+	defer pinned.closeBufferViews()
 	for _, keys := range makeVersionBounds([]kv.Span{span}) {
 		// Pebble counts whole blocks, so the blocks at the upper bound are left to the next span.
 		tableBytes, err := s.db.EstimateDiskUsage(keys.lower, keys.upper)

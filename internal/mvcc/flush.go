@@ -45,7 +45,7 @@ func (s *Store) flushBufferIf(isDue func(*writeBuffer) bool) error {
 
 func (s *Store) sealActiveBuffer() {
 	buffer := s.buffers.Load().active
-	next := &bufferSet{active: newWriteBuffer(buffer.estimateNextIndexSlots(), s.options.MemtableBytes), sealed: buffer}
+	next := &bufferSet{active: newWriteBuffer(buffer.pool, buffer.estimateNextIndexSlots(), s.options.MemtableBytes), sealed: buffer}
 	buffer.sealBuffer(func() { s.buffers.Store(next) })
 }
 
@@ -57,7 +57,7 @@ func (s *Store) ingestTables(paths []string) error {
 func (s *Store) releaseSealedBuffer() {
 	// A reader that no longer sees the buffer must replace its iterator.
 	s.publishTables()
-	s.buffers.Store(&bufferSet{active: s.buffers.Load().active})
+	s.buffers.Swap(&bufferSet{active: s.buffers.Load().active}).sealed.unpinBuffer()
 }
 
 func (s *Store) waitForCompactions() {

@@ -60,10 +60,10 @@ type hashIndex struct {
 	lastUsedSlots, usedSlots int
 }
 
-func newHashIndex(rows *arena, slotCount int, bufferBytes uint64) *hashIndex {
+func newHashIndex(rows *arena, table hashTable, bufferBytes uint64) *hashIndex {
 	index := &hashIndex{rows: rows, maxNewSlots: int(bufferBytes / bufferBytesPerSlot)}
 	index.tables.Store(new([]hashTable))
-	index.appendTable(newHashTable(slotCount))
+	index.appendTable(table)
 	return index
 }
 

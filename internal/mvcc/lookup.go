@@ -47,7 +47,7 @@ func (s *Session) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timesta
 func (s *Session) findRow(key []byte) row {
 	s.commitWrites()
 	s.store.latch.panicOnError(nil)
-	prefix, buffers := hashPrefix(key), s.store.buffers.Load()
+	prefix, buffers := hashPrefix(key), s.pinBuffers()
 	// The cache misses of the indexes and of the filter overlap.
 	buffers.active.index.prefetchSlots(prefix.hash)
 	if buffers.sealed != nil {

@@ -49,7 +49,8 @@ func (s *Session) iterateVersions(span kv.Span, read func(*mergedIterator) error
 	s.commitWrites()
 	if !span.IsEmpty() {
 		// The buffers come first, so that Pebble has whatever has left them.
-		buffers := s.store.buffers.Load().getViews()
+		pinned, buffers := s.store.openBufferViews()
+		defer pinned.closeBufferViews()
 		s.store.latch.panicOnError(iterateBounds(s.store.latch, buffers, s.store.db, makeBounds(keyspaceVersion, span), func(iterator *mergedIterator) error {
 			defer s.store.readWait.observeScan(iterator.tables)
 			return read(iterator)

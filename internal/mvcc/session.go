@@ -17,6 +17,8 @@ import (
 type Session struct {
 	store *Store
 	batch batch
+	// pinned is the buffers of the point reads since the last Commit, or nil.
+	pinned *bufferSet
 	// iterator serves point reads while Store.tableGeneration is iteratorGeneration.
 	iterator           *pebble.Iterator
 	iteratorGeneration uint64
@@ -83,6 +85,7 @@ func (s *Session) InterruptCollection() { s.store.clearCount.Add(1) }
 // is nearly free when idle.
 func (s *Session) Commit() {
 	s.commitWrites()
+	s.unpinBuffers()
 	s.closeStaleIterator()
 	s.store.latch.panicOnError(nil)
 }
@@ -96,4 +99,7 @@ func (s *Session) commitWrites() {
 }
 
 // Close discards the uncommitted writes. It never panics: Store.Close reports a failure.
-func (s *Session) Close() { _ = s.store.latch.recordError(s.closeIterator()) }
+func (s *Session) Close() {
+	s.unpinBuffers()
+	_ = s.store.latch.recordError(s.closeIterator())
+}

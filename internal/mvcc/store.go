@@ -79,7 +79,7 @@ func newStore(options Options) *Store {
 	s.pebbleOptions.CompactionConcurrencyRange = s.getCompactionConcurrency
 	s.pebbleOptions.EventListener.TableIngested = s.handleIngestion
 	s.pebbleOptions.EventListener.CompactionEnd = s.handleCompaction
-	s.buffers.Store(&bufferSet{active: newWriteBuffer(0, options.MemtableBytes)})
+	s.buffers.Store(&bufferSet{active: newWriteBuffer(newMemoryPool(options.MemtableBytes), 0, options.MemtableBytes)})
 	s.sortTask = backgroundTask{run: s.sortActiveBuffer, group: &s.background}
 	s.flushTask = backgroundTask{run: s.flushFullBuffer, group: &s.background}
 	s.publishTask = backgroundTask{run: s.publishTables, group: &s.background}

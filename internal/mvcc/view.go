@@ -14,38 +14,56 @@ type bufferSet struct {
 type storeView struct {
 	latch *failureLatch
 	// buffers are newest first.
-	buffers  []bufferView
+	buffers []bufferView
+	// pinned is nil once buffers is a copy.
+	pinned   *bufferSet
 	snapshot *pebble.Snapshot
 }
 
-func (s *bufferSet) getViews() []bufferView {
-	views := append(make([]bufferView, 0, 2), s.active.getView())
-	if s.sealed != nil {
-		views = append(views, s.sealed.getView())
+// openBufferViews returns the buffers newest first. They are valid until the
+// caller calls closeBufferViews on pinned.
+func (s *Store) openBufferViews() (pinned *bufferSet, views []bufferView) {
+	pinned = s.pinBuffers()
+	views = append(make([]bufferView, 0, 2), pinned.active.openView())
+	if pinned.sealed != nil {
+		views = append(views, pinned.sealed.openView())
 	}
-	return views
+	return pinned, views
+}
+
+func (s *bufferSet) closeBufferViews() {
+	s.active.closeView()
+	if s.sealed != nil {
+		s.sealed.closeView()
+	}
+	s.unpinBuffers()
 }
 
 // openView returns a view, which must be closed.
 func (s *Store) openView() *storeView {
 	for {
-		buffers := s.buffers.Load()
-		view := &storeView{latch: s.latch, buffers: buffers.getViews(), snapshot: s.db.NewSnapshot()}
+		pinned, buffers := s.openBufferViews()
+		view := &storeView{latch: s.latch, pinned: pinned, buffers: buffers, snapshot: s.db.NewSnapshot()}
 		// Otherwise the snapshot might hold rows that the active buffer got later.
-		if s.buffers.Load() == buffers {
+		if s.buffers.Load() == pinned {
 			return view
 		}
 		view.closeView()
 	}
 }
 
-func (v *storeView) closeView() { _ = v.latch.recordError(v.snapshot.Close()) }
+func (v *storeView) closeView() {
+	if v.pinned != nil {
+		v.pinned.closeBufferViews()
+	}
+	_ = v.latch.recordError(v.snapshot.Close())
+}
 
 // copyBuffers replaces the buffers with a copy of their rows within spans, which
 // are sorted. The view then no longer keeps the buffers in memory. It also loses
 // their tombstones, so it shows garbage that Pebble still has.
 func (v *storeView) copyBuffers(spans []bounds) {
-	copied := bufferView{rows: newArena(), runs: make([]sortedRun, 1)}
+	copied := bufferView{rows: newArena(nil), runs: make([]sortedRun, 1)}
 	for _, keys := range spans {
 		iterator := newMergedIterator(v.buffers, nil, keys)
 		for valid := iterator.First(); valid; valid = iterator.Next() {
@@ -60,7 +78,8 @@ func (v *storeView) copyBuffers(spans []bounds) {
 		// Address 0 hides only Pebble's rows.
 		copied.cleared = copied.cleared.addSpans(cleared, 0)
 	}
-	v.buffers = []bufferView{copied}
+	v.pinned.closeBufferViews()
+	v.buffers, v.pinned = []bufferView{copied}, nil
 }
 
 func (v *storeView) iterateBounds(keys bounds, read func(*mergedIterator) error) error {

@@ -31,6 +31,10 @@ type writeBuffer struct {
 	usedBytes atomic.Uint64
 	// sealed is closed once the buffer accepts no more batches.
 	sealed chan struct{}
+	pool   *memoryPool
+	// pinCount counts the readers of rows and index, and the store until the flush.
+	// viewCount counts the readers of runs and unsorted, who also hold a pin.
+	pinCount, viewCount atomic.Int32
 
 	// mutex serializes commits and guards the fields below.
 	mutex    sync.Mutex
@@ -40,16 +44,16 @@ type writeBuffer struct {
 	runs     []sortedRun
 	unsorted []sortEntry
 
-	// sortMutex serializes sorts and guards the fields below.
+	// sortMutex serializes sorts and guards runLevels.
 	sortMutex sync.Mutex
 	// runLevels is the number of merges behind each run.
 	runLevels []int
-	scratch   []sortEntry
 }
 
-func newWriteBuffer(indexSlots int, fullBytes uint64) *writeBuffer {
-	rows := newArena()
-	b := &writeBuffer{rows: rows, index: newHashIndex(rows, indexSlots, fullBytes), sealed: make(chan struct{})}
+func newWriteBuffer(pool *memoryPool, indexSlots int, fullBytes uint64) *writeBuffer {
+	rows := newArena(pool)
+	b := &writeBuffer{pool: pool, rows: rows, index: newHashIndex(rows, pool.takeTable(indexSlots), fullBytes), sealed: make(chan struct{})}
+	b.pinCount.Store(1)
 	b.cleared.Store(new(clearedSpans))
 	return b
 }
@@ -140,7 +144,8 @@ func (b *writeBuffer) findRow(prefix hashedPrefix, key []byte) (found row, isCle
 	if first == nil || (!isCleared && bytes.Compare(first.getKey(), key) >= 0) {
 		return first, isCleared
 	}
-	iterator := newMergedIterator([]bufferView{b.getView()}, nil, bounds{lower: key, upper: makePrefixSuccessor(prefix.prefix)})
+	defer b.closeView()
+	iterator := newMergedIterator([]bufferView{b.openView()}, nil, bounds{lower: key, upper: makePrefixSuccessor(prefix.prefix)})
 	if !iterator.First() {
 		return nil, isCleared
 	}
@@ -155,6 +160,15 @@ type bufferView struct {
 	cleared  clearedSpans
 }
 
+// openView keeps the view's entries from being recycled until closeView.
+func (b *writeBuffer) openView() bufferView {
+	b.viewCount.Add(1)
+	return b.getView()
+}
+
+func (b *writeBuffer) closeView() { b.viewCount.Add(-1) }
+
+// getView returns entries that are valid until the next sort.
 func (b *writeBuffer) getView() bufferView {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -185,9 +199,13 @@ func (b *writeBuffer) sortRows(mergesAll bool) {
 	defer b.sortMutex.Unlock()
 	view := b.getView()
 	runs := view.runs
-	if len(view.unsorted) > 0 {
-		runs, b.runLevels = append(slices.Clip(runs), b.rows.sortEntries(view.unsorted)), append(b.runLevels, 0)
-		b.publishRuns(runs, len(view.unsorted))
+	if entryCount := len(view.unsorted); entryCount > 0 {
+		output, scratch := b.pool.takeEntries(entryCount), b.pool.takeEntries(entryCount)
+		// The sort of a single entry returns its input.
+		sorted := append(output[:0], b.rows.mergeSort(view.unsorted, output, scratch)...)
+		b.pool.putEntries(scratch)
+		runs, b.runLevels = append(slices.Clip(runs), sorted), append(b.runLevels, 0)
+		b.publishSortedRun(runs, entryCount)
 	}
 	for len(runs) > 1 {
 		start := len(runs) - runsPerMerge
@@ -196,20 +214,34 @@ func (b *writeBuffer) sortRows(mergesAll bool) {
 		} else if start < 0 || b.runLevels[start] != b.runLevels[len(runs)-1] {
 			break
 		}
-		entryCount := countEntries(runs[start:])
-		b.scratch = slices.Grow(b.scratch[:0], entryCount)[:entryCount]
-		merged := b.rows.mergeRuns(runs[start:], make([]sortEntry, entryCount), b.scratch)
+		inputs, entryCount := runs[start:], countEntries(runs[start:])
+		scratch := b.pool.takeEntries(entryCount)
+		merged := b.rows.mergeRuns(inputs, b.pool.takeEntries(entryCount), scratch)
+		b.pool.putEntries(scratch)
 		runs, b.runLevels = append(runs[:start:start], merged), append(b.runLevels[:start], b.runLevels[start]+1)
-		b.publishRuns(runs, 0)
-	}
-	if mergesAll {
-		b.scratch = nil
+		b.mutex.Lock()
+		b.runs = runs
+		b.mutex.Unlock()
+		b.recycleEntries(inputs...)
 	}
 }
 
-// publishRuns installs runs, which include the first sortedCount unsorted rows.
-func (b *writeBuffer) publishRuns(runs []sortedRun, sortedCount int) {
+// publishSortedRun installs runs, which include the first sortedCount unsorted rows.
+func (b *writeBuffer) publishSortedRun(runs []sortedRun, sortedCount int) {
+	next := b.pool.takeEntries(4 * rowsPerRun)
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.runs, b.unsorted = runs, b.unsorted[sortedCount:]
+	previous := b.unsorted
+	b.runs, b.unsorted = runs, append(next[:0], previous[sortedCount:]...)
+	b.mutex.Unlock()
+	b.recycleEntries(previous)
+}
+
+// recycleEntries takes slices that a new view no longer gets. If an open view may
+// have them, they are left to the garbage collector.
+func (b *writeBuffer) recycleEntries(replaced ...sortedRun) {
+	if b.viewCount.Load() == 0 {
+		for _, entries := range replaced {
+			b.pool.putEntries(entries)
+		}
+	}
 }

@@ -1,0 +1,159 @@
+package mvcc
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// memoryPool recycles the memory of write buffers. Allocating it anew would be a
+// quarter of a node's garbage, and the event loops would take its page faults.
+type memoryPool struct {
+	// chunks have maxChunkBytes each.
+	chunks chan []byte
+
+	mutex sync.Mutex
+	// entries[n] holds slices with a capacity of 1<<n.
+	entries [bits.UintSize][][]sortEntry
+	table   hashTable
+}
+
+func newMemoryPool(bufferBytes uint64) *memoryPool {
+	return &memoryPool{chunks: make(chan []byte, bufferBytes/maxChunkBytes+spareChunkCount)}
+}
+
+// takeChunk returns nil if the pool is empty or nil.
+func (p *memoryPool) takeChunk() []byte {
+	if p == nil {
+		return nil
+	}
+	select {
+	case chunk := <-p.chunks:
+		return chunk
+	default:
+		return nil
+	}
+}
+
+func (p *memoryPool) putChunk(chunk []byte) {
+	select {
+	case p.chunks <- chunk:
+	default:
+	}
+}
+
+// allocateSpareChunks runs in the background. A commit that allocates takes page
+// faults and helps the garbage collector, while it holds the buffer's mutex.
+func (p *memoryPool) allocateSpareChunks() {
+	for len(p.chunks) < spareChunkCount {
+		p.putChunk(makeResidentSlice[byte](maxChunkBytes))
+	}
+}
+
+func getSizeClass(count int) int { return bits.Len(uint(max(count, 1) - 1)) }
+
+// takeEntries returns count entries with arbitrary content.
+func (p *memoryPool) takeEntries(count int) []sortEntry {
+	class := getSizeClass(count)
+	p.mutex.Lock()
+	free := p.entries[class]
+	if len(free) == 0 {
+		p.mutex.Unlock()
+		return make([]sortEntry, count, 1<<class)
+	}
+	defer p.mutex.Unlock()
+	entries := free[len(free)-1]
+	free[len(free)-1], p.entries[class] = nil, free[:len(free)-1]
+	return entries[:count]
+}
+
+func (p *memoryPool) putEntries(entries []sortEntry) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if class := getSizeClass(cap(entries)); cap(entries) == 1<<class && len(p.entries[class]) < 2*runsPerMerge {
+		p.entries[class] = append(p.entries[class], entries)
+	}
+}
+
+// takeTable returns an empty table of about slotCount slots.
+func (p *memoryPool) takeTable(slotCount int) hashTable {
+	p.mutex.Lock()
+	table := p.table
+	p.table = nil
+	p.mutex.Unlock()
+	if len(table) == 0 || len(table) < slotCount*4/5 || len(table) > 2*slotCount {
+		return newHashTable(slotCount)
+	}
+	clear(table)
+	return table
+}
+
+// recycleBuffer takes the memory of a buffer that nothing reads any more. It drops
+// what a buffer of that size does not need, so an idle store shrinks.
+func (p *memoryPool) recycleBuffer(b *writeBuffer) {
+	for len(p.chunks) > len(b.rows.pooledChunks)/4 {
+		p.takeChunk()
+	}
+	for _, chunk := range b.rows.pooledChunks {
+		p.putChunk(chunk)
+	}
+	for _, run := range b.runs {
+		p.putEntries(run)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.table = b.index.last
+	clear(p.entries[getSizeClass(countEntries(b.runs))+2:])
+}
+
+// pinBuffers returns the present buffers, whose rows stay valid until unpinBuffers.
+func (s *Store) pinBuffers() *bufferSet {
+	for {
+		buffers := s.buffers.Load()
+		if !buffers.active.pinBuffer() {
+			continue
+		}
+		if buffers.sealed == nil || buffers.sealed.pinBuffer() {
+			return buffers
+		}
+		buffers.active.unpinBuffer()
+	}
+}
+
+func (s *bufferSet) unpinBuffers() {
+	s.active.unpinBuffer()
+	if s.sealed != nil {
+		s.sealed.unpinBuffer()
+	}
+}
+
+// pinBuffer fails if the buffer was recycled.
+func (b *writeBuffer) pinBuffer() bool {
+	for count := b.pinCount.Load(); count > 0; count = b.pinCount.Load() {
+		if b.pinCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *writeBuffer) unpinBuffer() {
+	if b.pinCount.Add(-1) == 0 {
+		b.pool.recycleBuffer(b)
+	}
+}
+
+// pinBuffers keeps its pin until the next Commit, so that a read costs one load.
+func (s *Session) pinBuffers() *bufferSet {
+	if s.pinned != s.store.buffers.Load() {
+		s.unpinBuffers()
+		s.pinned = s.store.pinBuffers()
+	}
+	return s.pinned
+}
+
+func (s *Session) unpinBuffers() {
+	if s.pinned != nil {
+		s.pinned.unpinBuffers()
+		s.pinned = nil
+	}
+}
