@@ -232,3 +232,57 @@ func TestSnapshotWithAStaleDirectoryWaitsForAMovedLock(t *testing.T) {
 	unresolved.releaseMessages()
 	snapshot.awaitSuccess()
 }
+
+func TestPartsOfAPrepareThatMeetInOneGroupBothLand(t *testing.T) {
+	s := startScript(t).openSavings()
+	locatorPart := s.holdMessages(messages{class: prepares, key: bob})
+	transfer := s.submitBatch(s.coordinator, makeSplitTransfer()...)
+	s.awaitRecordCount(alice, 1)
+	s.handOver(bobSavings, carol)
+	locatorPart.deliverMessages()
+	s.awaitLockCount(carol, 1)
+	s.handOver(bob, carol)
+	locatorPart.releaseMessages()
+	transfer.requireCommit()
+	s.requireSplitTransferCount(1)
+}
+
+func TestResolutionIsNotConfirmedWhileItsLockIsInAParcel(t *testing.T) {
+	s := startScript(t)
+	resolution := s.holdMessages(messages{class: resolutions})
+	s.commitBatch(makeTransfer(10)...)
+	resolution.awaitMessage()
+	offer := s.holdMessages(messages{class: parcelOffers})
+	s.requestHandover(bob, s.findGroup(carol))
+	offer.awaitMessage()
+	resolution.releaseMessages()
+	s.runFor(quietPeriod)
+	requireEqual(s, "record_count", s.awaitLeaseholder(alice).RecordCount, 1)
+	offer.releaseMessages()
+	s.awaitRecordCount(alice, 0)
+	s.requireBalances(90, 110)
+}
+
+func TestLateAbortOfACommittedRecordSettlesAnAdoptedDebitAsCommitted(t *testing.T) {
+	s := startScript(t)
+	s.holdMessages(messages{class: resolutions})
+	decision := s.recordMessages(messages{class: decisions})
+	s.commitBatch(makePut(carol, "1"), makeAdd(bob, -100))
+	decide := decision.awaitMessage().(*wire.Decide)
+	// A second pending add keeps the bounds of the key in the lock table.
+	open := s.beginTransaction(s.coordinator, alice)
+	open.submitWrites(makeAdd(bob, 1)).awaitSuccess()
+	s.awaitLockCount(bob, 2)
+	s.handOver(bob, carol)
+	s.awaitLockCount(carol, 2)
+
+	abort := wire.Envelope{Group: s.findGroup(carol), Body: &wire.Decide{ID: decide.ID, RecordKey: decide.RecordKey}}
+	s.injectFrame(s.rival, s.awaitLeaseholder(carol).Host, 0, abort)
+	s.awaitLockCount(carol, 1)
+	overdraft := s.submitBatch(s.rival, makeAdd(bob, -50))
+	s.runFor(quietPeriod)
+	open.submitCommit().requireCommit()
+	s.healFaults()
+	overdraft.requireError(reasonConditionFailed)
+	s.requireBalances(100, 1)
+}
