@@ -39,8 +39,8 @@ type election struct {
 	campaignAt      time.Duration
 	preVoteInterval time.Duration
 	// deferredPreVote arrived shortly before this replica's promise ended.
-	deferredPreVote *wire.Raft
-	nextRemovalAt   time.Duration
+	deferredPreVote                  *wire.Raft
+	nextRemovalAt, nextLeaderQueryAt time.Duration
 }
 
 func (r *Replica) isSupporting() bool {
@@ -79,6 +79,7 @@ func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
 	if r.isSupporting() {
 		if request.GetType() == raftpb.MsgPreVote {
 			r.deferredPreVote = request
+			r.queryLeader()
 		}
 		return false
 	}
@@ -103,7 +104,10 @@ func (r *Replica) addJitter(duration time.Duration) time.Duration {
 // tickElection campaigns if the replica supports no leader, and reports whether
 // it needs another tick.
 func (r *Replica) tickElection() bool {
-	if r.isSupporting() || !r.membership.hasVote(r.id) {
+	if r.isSupporting() {
+		return r.tickSupport()
+	}
+	if !r.membership.hasVote(r.id) {
 		return false
 	}
 	now := r.context.Now

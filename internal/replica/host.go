@@ -110,6 +110,10 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		}
 		return
 	}
+	if query, isQuery := envelope.Body.(*wire.LeaderQuery); isQuery {
+		h.handleLeaderQuery(envelope.From, envelope.Group, query)
+		return
+	}
 	if r == nil {
 		if r = h.createIfListed(envelope.Group); r == nil {
 			return
@@ -138,6 +142,8 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		if body.Replica == r.id && !r.isListed() && h.isDirectoryCurrent(r.state.GetOwnership().LastID) {
 			h.destroy(r)
 		}
+	case *wire.Resignation:
+		r.handleResignation(envelope.From, body)
 	case *wire.FreezeConfirmation:
 		r.handleFreezeConfirmation(envelope.From, body)
 	case *wire.Stale:

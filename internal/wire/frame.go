@@ -54,6 +54,8 @@ const (
 	KindAdopt
 	KindUnfreeze
 	KindFreezeConfirmation
+	KindLeaderQuery
+	KindResignation
 )
 
 // Responses, which go to the event loop named by the call ID.

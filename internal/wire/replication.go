@@ -12,6 +12,8 @@ func init() {
 	register[MembershipQuery]()
 	register[Eviction]()
 	register[Delegation]()
+	register[LeaderQuery]()
+	register[Resignation]()
 }
 
 // ChunkType is the content of a SnapshotChunk.
@@ -123,3 +125,23 @@ func (m *Delegation) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Index)
 	codec.Slice(c, &m.Answers, (*Answer).Code)
 }
+
+// LeaderQuery asks the node of Leader whether that replica still leads in Term.
+type LeaderQuery struct {
+	Leader kv.ReplicaID
+	Term   uint64
+}
+
+func (*LeaderQuery) GetKind() Kind { return KindLeaderQuery }
+
+func (m *LeaderQuery) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Leader)
+	codec.Uint(c, &m.Term)
+}
+
+// Resignation answers a LeaderQuery if the replica no longer leads.
+type Resignation struct {
+	LeaderQuery
+}
+
+func (*Resignation) GetKind() Kind { return KindResignation }

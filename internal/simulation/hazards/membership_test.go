@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/simulation"
 )
@@ -144,5 +145,29 @@ func TestRemovedLeaderIsDestroyedAfterAllItsPeersHaveLeft(t *testing.T) {
 
 	heal()
 	s.waitUntil("the removed replica is destroyed", func() bool { return s.inspectReplica(bob, removed).ID == 0 })
+	s.requireBalances(100, 100)
+}
+
+// Only the outgoing voter has the entry that removes it, so only it can win.
+func TestGroupElectsAgainAfterItsLeaderCommitsItsOwnRemoval(t *testing.T) {
+	s := startScript(t)
+	leader, outgoing, remaining := s.getFounders(bob)
+	incoming := s.cluster.Hosts[outgoing.GetID()+2]
+	for _, host := range []*simulation.Host{remaining, incoming} {
+		s.holdMessages(messages{class: promotions, key: bob, from: leader, to: host})
+	}
+	promotion := s.recordMessages(messages{class: promotions, key: bob, to: outgoing})
+	s.editDirectory(func(next *directory.Directory) error {
+		group := &next.Groups[s.findGroup(bob)]
+		group.Replicas = []kv.ReplicaID{group.Replicas[0], kv.MakeReplicaID(incoming.GetID(), next.Version), group.Replicas[2]}
+		return nil
+	})
+	promotion.awaitMessage()
+	s.runFor(quietPeriod)
+	removal := s.recordMessages(messages{class: promotions, key: bob, from: outgoing})
+	crashHosts(leader)
+	removal.awaitMessage()
+
+	s.awaitLeaseholder(bob)
 	s.requireBalances(100, 100)
 }
