@@ -34,8 +34,8 @@ func (p *Pool) NewPlacement(addresses []string) *Placement {
 	return &Placement{pool: p, addresses: slices.Clone(addresses)}
 }
 
-// Call runs call on one node after another, until one gives a definite answer.
-func (p *Placement) Call(ctx context.Context, call func(context.Context, parakvv1.PlacementClient) error) error {
+// call runs send on one node after another, until one gives a definite answer.
+func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv1.PlacementClient) error) error {
 	if len(p.addresses) == 0 {
 		return errors.New("endpoints is empty, expected HOST:PORT addresses")
 	}
@@ -45,7 +45,7 @@ func (p *Placement) Call(ctx context.Context, call func(context.Context, parakvv
 			return err
 		}
 		callCtx, cancel := context.WithTimeout(ctx, placementCallTimeout)
-		err = call(callCtx, parakvv1.NewPlacementClient(connection))
+		err = send(callCtx, parakvv1.NewPlacementClient(connection))
 		cancel()
 		switch failure := status.Convert(err); {
 		case err == nil:
@@ -65,7 +65,7 @@ func (p *Placement) Call(ctx context.Context, call func(context.Context, parakvv
 
 // GetLayout surveys the cluster.
 func (p *Placement) GetLayout(ctx context.Context) (layout *parakvv1.Layout, err error) {
-	err = p.Call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) (err error) {
+	err = p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) (err error) {
 		layout, err = service.GetLayout(ctx, &parakvv1.GetLayoutRequest{})
 		return err
 	})
@@ -97,10 +97,43 @@ func (p *Placement) WaitForLayout(ctx context.Context, check func(*parakvv1.Layo
 
 // SetNodeState returns once the directory has the state.
 func (p *Placement) SetNodeState(ctx context.Context, nodeID uint32, state parakvv1.NodeState) error {
-	return p.Call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) error {
+	return p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) error {
 		_, err := service.SetNodeState(ctx, &parakvv1.SetNodeStateRequest{NodeId: nodeID, State: state})
 		return err
 	})
+}
+
+// SplitRanges returns the cluster's new range count.
+func (p *Placement) SplitRanges(ctx context.Context, keys [][]byte) (rangeCount uint32, err error) {
+	err = p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) error {
+		response, err := service.SplitRanges(ctx, &parakvv1.SplitRangesRequest{Keys: keys})
+		rangeCount = response.GetRangeCount()
+		return err
+	})
+	return rangeCount, err
+}
+
+// UpdateSettings returns all settings after the changes.
+func (p *Placement) UpdateSettings(ctx context.Context, changes *parakvv1.PlacementSettings) (settings *parakvv1.PlacementSettings, err error) {
+	err = p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) (err error) {
+		settings, err = service.UpdateSettings(ctx, changes)
+		return err
+	})
+	return settings, err
+}
+
+// WaitUntilStill returns the layout once it has had its desired groups, none of
+// them changing, for stillPeriod.
+func (p *Placement) WaitUntilStill(ctx context.Context, stillPeriod time.Duration) (still *parakvv1.Layout, err error) {
+	var stillSince time.Time
+	err = p.WaitForLayout(ctx, func(layout *parakvv1.Layout) (bool, error) {
+		if layout.DirectoryVersion != still.GetDirectoryVersion() || layout.ChangingGroupCount > 0 || layout.GroupCount != layout.DesiredGroupCount {
+			stillSince = time.Now()
+		}
+		still = layout
+		return time.Since(stillSince) > stillPeriod, nil
+	})
+	return still, err
 }
 
 // DrainNode returns once the node can be stopped. report receives its progress.

@@ -28,6 +28,7 @@ const (
 	ScenarioDiskRollback     Scenario = "disk-rollback"
 	ScenarioClockSkew        Scenario = "clock-skew"
 	ScenarioOverload         Scenario = "overload"
+	ScenarioRebalance        Scenario = "rebalance"
 )
 
 var scenarios = map[Scenario]func(*run, context.Context) error{
@@ -41,6 +42,7 @@ var scenarios = map[Scenario]func(*run, context.Context) error{
 	ScenarioDiskRollback:     (*run).runDiskRollback,
 	ScenarioClockSkew:        (*run).runClockSkew,
 	ScenarioOverload:         (*run).runOverload,
+	ScenarioRebalance:        (*run).runRebalance,
 }
 
 // ListScenarios returns the scenarios in alphabetical order.

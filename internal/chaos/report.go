@@ -37,6 +37,7 @@ type Report struct {
 	*DiskFigures
 	*ClockSkewFigures
 	*OverloadFigures
+	*RebalanceFigures
 
 	CheckedTransactionCount int `json:"checked_transaction_count"`
 	// Faults describes each fault and its time, and Violations the first few violations.

@@ -17,12 +17,13 @@ import (
 // run is the state that the stages of Run share.
 type run struct {
 	*recorder
-	config  Config
-	cluster *localcluster.Cluster
-	nodes   []localcluster.Node
-	random  *rand.Rand
-	report  *Report
-	usage   adminclient.Usage
+	config    Config
+	cluster   *localcluster.Cluster
+	nodes     []localcluster.Node
+	random    *rand.Rand
+	report    *Report
+	usage     adminclient.Usage
+	placement *adminclient.Placement
 
 	partitions  []partition
 	systemGroup partition
@@ -59,6 +60,11 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, config Config) (*Re
 }
 
 func (r *run) connectToCluster(ctx context.Context) error {
+	// Most scenarios aim their faults at the replicas of certain keys.
+	r.placement = r.cluster.NewPlacement()
+	if err := r.pauseBalancing(ctx, true); err != nil {
+		return err
+	}
 	description, err := r.cluster.Describe(ctx)
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -87,13 +86,11 @@ func newPlacementSplitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return placement.Call(command.Context(), func(ctx context.Context, service parakvv1.PlacementClient) error {
-			response, err := service.SplitRanges(ctx, &parakvv1.SplitRangesRequest{Keys: keys})
-			if err == nil {
-				_, err = fmt.Fprintf(command.OutOrStdout(), "The cluster has %d ranges.\n", response.RangeCount)
-			}
-			return err
-		})
+		rangeCount, err := placement.SplitRanges(command.Context(), keys)
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "The cluster has %d ranges.\n", rangeCount)
+		}
+		return err
 	})
 	command.Short, command.Args = "Make each key the start of a range", cobra.MinimumNArgs(1)
 	command.Example = "  parakv placement split account/5 audit/ --endpoints 127.0.0.1:7401"
@@ -111,13 +108,11 @@ func newPlacementSetCommand() *cobra.Command {
 		if changes.SizeVT() == 0 {
 			return errors.New("pass at least one of --max-range-bytes, --groups, --copy-bytes-per-second and --paused")
 		}
-		return placement.Call(command.Context(), func(ctx context.Context, service parakvv1.PlacementClient) error {
-			settings, err := service.UpdateSettings(ctx, &changes)
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), formatSettings(settings))
-			}
-			return err
-		})
+		settings, err := placement.UpdateSettings(command.Context(), &changes)
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), formatSettings(settings))
+		}
+		return err
 	})
 	command.Short = "Change the cluster's placement settings"
 	flags := command.Flags()

@@ -30,6 +30,7 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 		{chaos.ScenarioDiskLoss, "", "snapshot_installed_count"},
 		{chaos.ScenarioDiskRollback, "", "snapshot_installed_count"},
 		{chaos.ScenarioClockSkew, "--clock-offsets=100ms,8760h", "max_clock_offset_seconds"},
+		{chaos.ScenarioRebalance, "--nodes=3", "split_count handover_crash_count copy_crash_count joined_node_count decommissioned_node_count"},
 		{chaos.ScenarioOverload, "--nodes=3 --duration=1s", "peak_per_second"},
 	}
 	untested := chaos.ListScenarios()

@@ -15,12 +15,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/workload"
 )
 
-func connectPlacement(t testing.TB, cluster *localcluster.Cluster) *adminclient.Placement {
-	pool := &adminclient.Pool{}
-	t.Cleanup(pool.Close)
-	return pool.NewPlacement(localcluster.ListAddresses(cluster.ListNodes()))
-}
-
 func formatEndpoints(nodes ...localcluster.Node) string {
 	return "--endpoints=" + strings.Join(localcluster.ListAddresses(nodes), ",")
 }
@@ -78,7 +72,7 @@ func restartInTurn(ctx context.Context, cluster *localcluster.Cluster, placement
 
 func TestRollingRestartFailsNoTransfer(t *testing.T) {
 	cluster := startTestCluster(t, 4, 0)
-	placement := connectPlacement(t, cluster)
+	placement := cluster.NewPlacement()
 	runWithoutFailures(t, cluster, func(ctx context.Context) error {
 		if err := restartInTurn(ctx, cluster, placement); err != nil {
 			return err

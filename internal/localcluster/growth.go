@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/server"
 )
 
@@ -66,6 +67,11 @@ func getNodeDirectory(clusterDirectory string, number int) string {
 }
 
 func (n Node) isDecommissioned() bool { return server.IsDecommissioned(n.DataDirectory) }
+
+// NewPlacement returns a client of the cluster's Placement service.
+func (c *Cluster) NewPlacement() *adminclient.Placement {
+	return c.admin.NewPlacement(ListAddresses(c.ListMembers()))
+}
 
 // ListMembers returns the nodes that are not decommissioned.
 func (c *Cluster) ListMembers() []Node { return listMembers(c.nodes) }

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -35,9 +37,19 @@ func (s *Survey) DescribeLayout() *parakvv1.Layout {
 		}
 		triples[zones.findSite(d, group.Replicas).nodes] = true
 		for _, id := range group.Replicas {
-			if nodes[id.Node()].ReplicaCount++; s.groups[group.ID] != nil {
-				nodes[id.Node()].StoredBytes += s.groups[group.ID].Bytes
+			node, report := nodes[id.Node()], s.groups[group.ID]
+			switch node.ReplicaCount++; {
+			case report == nil:
+			case slices.Contains(report.Voters, id):
+				node.StoredBytes += report.Bytes
+			default:
+				node.IncomingReplicaCount++
 			}
+		}
+	}
+	for _, handover := range d.Handovers {
+		for _, id := range d.Groups[handover.Source].Replicas {
+			nodes[id.Node()].HandoverCount++
 		}
 	}
 	layout.TripleCount = uint32(len(triples))

@@ -204,8 +204,11 @@ type NodeLayout struct {
 	StoredBytes uint64 `protobuf:"varint,10,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// The keys read or written in the leased groups.
 	KeysPerSecond uint64 `protobuf:"varint,11,opt,name=keys_per_second,json=keysPerSecond,proto3" json:"keys_per_second,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Replicas that the node is receiving, and pending handovers between its groups.
+	IncomingReplicaCount uint32 `protobuf:"varint,12,opt,name=incoming_replica_count,json=incomingReplicaCount,proto3" json:"incoming_replica_count,omitempty"`
+	HandoverCount        uint32 `protobuf:"varint,13,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeLayout) Reset() {
@@ -311,6 +314,20 @@ func (x *NodeLayout) GetStoredBytes() uint64 {
 func (x *NodeLayout) GetKeysPerSecond() uint64 {
 	if x != nil {
 		return x.KeysPerSecond
+	}
+	return 0
+}
+
+func (x *NodeLayout) GetIncomingReplicaCount() uint32 {
+	if x != nil {
+		return x.IncomingReplicaCount
+	}
+	return 0
+}
+
+func (x *NodeLayout) GetHandoverCount() uint32 {
+	if x != nil {
+		return x.HandoverCount
 	}
 	return 0
 }
@@ -608,7 +625,7 @@ const file_parakv_v1_placement_proto_rawDesc = "" +
 	"\x12_fixed_group_countB\x18\n" +
 	"\x16_copy_bytes_per_secondB\t\n" +
 	"\a_paused\"\x12\n" +
-	"\x10GetLayoutRequest\"\x83\x03\n" +
+	"\x10GetLayoutRequest\"\xe0\x03\n" +
 	"\n" +
 	"NodeLayout\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -622,7 +639,9 @@ const file_parakv_v1_placement_proto_rawDesc = "" +
 	"\x12leased_range_count\x18\t \x01(\rR\x10leasedRangeCount\x12!\n" +
 	"\fstored_bytes\x18\n" +
 	" \x01(\x04R\vstoredBytes\x12&\n" +
-	"\x0fkeys_per_second\x18\v \x01(\x04R\rkeysPerSecond\"\xe3\x02\n" +
+	"\x0fkeys_per_second\x18\v \x01(\x04R\rkeysPerSecond\x124\n" +
+	"\x16incoming_replica_count\x18\f \x01(\rR\x14incomingReplicaCount\x12%\n" +
+	"\x0ehandover_count\x18\r \x01(\rR\rhandoverCount\"\xe3\x02\n" +
 	"\x06Layout\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.parakv.v1.NodeLayoutR\x05nodes\x12\x1f\n" +

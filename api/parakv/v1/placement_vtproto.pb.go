@@ -140,6 +140,16 @@ func (m *NodeLayout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HandoverCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverCount))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.IncomingReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncomingReplicaCount))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.KeysPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysPerSecond))
 		i--
@@ -525,6 +535,12 @@ func (m *NodeLayout) SizeVT() (n int) {
 	}
 	if m.KeysPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeysPerSecond))
+	}
+	if m.IncomingReplicaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncomingReplicaCount))
+	}
+	if m.HandoverCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandoverCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1068,6 +1084,44 @@ func (m *NodeLayout) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeysPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncomingReplicaCount", wireType)
+			}
+			m.IncomingReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncomingReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverCount", wireType)
+			}
+			m.HandoverCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoverCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2075,6 +2129,44 @@ func (m *NodeLayout) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeysPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncomingReplicaCount", wireType)
+			}
+			m.IncomingReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncomingReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverCount", wireType)
+			}
+			m.HandoverCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoverCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
