@@ -44,6 +44,9 @@ func MakeReplicaID(node NodeID, directoryVersion uint64) ReplicaID {
 // Node returns the node that stores the replica.
 func (id ReplicaID) Node() NodeID { return NodeID(id & hlc.MaxNodeID) }
 
+// DirectoryVersion returns the version that assigned the replica.
+func (id ReplicaID) DirectoryVersion() uint64 { return uint64(id) / (hlc.MaxNodeID + 1) }
+
 // TransactionID identifies one attempt of a transaction.
 type TransactionID struct {
 	// Deadline is the highest timestamp at which a write may be evaluated. Its

@@ -66,9 +66,9 @@ func (c *control) startRepairIfDue() {
 				return
 			}
 			if c.planner == nil {
-				c.planner = &placement.Planner{IsLimitedToEvacuation: true}
+				c.planner = &placement.Planner{}
 			}
-			if next := placement.ReplaceLostReplicas(c.context.Directory, c.getHealth); next != nil {
+			if next := placement.ReplaceLostReplicas(c.context.Directory, c.getHealth, c.latestSurvey); next != nil {
 				c.context.Logger.Warn("replacing the replicas of lost nodes", "directory_version", next.Version)
 				c.updateDirectory(next, c.context.Now+repairInterval, func(bool) {})
 			}

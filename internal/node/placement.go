@@ -29,6 +29,8 @@ type balancer struct {
 	isPlanning bool
 	nextPlanAt time.Duration
 	surveys    []*survey
+	// latestSurvey is that of the last round.
+	latestSurvey *placement.Survey
 }
 
 // startPlanIfDue runs one round: it surveys the nodes, plans off the loop and proposes the result.
@@ -48,6 +50,7 @@ func (c *control) startPlanIfDue() {
 	}, func(s *placement.Survey) {
 		var next *directory.Directory
 		now := c.context.Now
+		c.latestSurvey = s
 		c.runInBackground(func() { next = planner.Plan(s, lostNodes, now) }, func() {
 			interval := idlePlanInterval
 			if next != nil || planner.IsBusy() {

@@ -126,3 +126,21 @@ func (r *round) listSite(id kv.GroupID, s site) {
 	}
 	group.Replicas, r.hasChanged = replicas, true
 }
+
+// relistVoters ends a move that returned to the node of the voter that was to
+// leave. The group's leaseholder has confirmed that it keeps that voter.
+func (r *round) relistVoters() {
+	for index := range r.next.Groups {
+		group := &r.next.Groups[index]
+		report := r.groups[group.ID]
+		if report == nil || report.IsChanging {
+			continue
+		}
+		for _, voter := range report.Voters {
+			if listed := group.FindReplica(voter.Node()); listed > voter && report.MembershipVersion >= listed.DirectoryVersion() {
+				group.Replicas, r.hasChanged = slices.Clone(group.Replicas), true
+				group.Replicas[slices.Index(group.Replicas, listed)] = voter
+			}
+		}
+	}
+}

@@ -56,7 +56,8 @@ func AdmitNode(current *directory.Directory, storeID uint64, address, zone strin
 // ReplaceLostReplicas returns the next directory, in which each lost replica is
 // on the live node of its zone that has the fewest, or nil if nothing changes.
 // A group without a live majority is left alone, since it cannot add a replica.
-func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory.Node) Health) *directory.Directory {
+// During a move, only a report in latest, which may be nil, shows that majority.
+func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory.Node) Health, latest *Survey) *directory.Directory {
 	health := make([]Health, len(current.Nodes)+1)
 	for index := range current.Nodes {
 		health[index+1] = getHealth(&current.Nodes[index])
@@ -82,7 +83,7 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 			case HealthUnknown:
 			}
 		}
-		if position < 0 || liveCount <= len(group.Replicas)/2 {
+		if position < 0 || (liveCount <= len(group.Replicas)/2 && !latest.hasLiveVoters(group.ID, health)) {
 			continue
 		}
 		if group.MayLackFounders(position) {
@@ -121,4 +122,17 @@ func countReplicas(d *directory.Directory) map[kv.NodeID]int {
 		}
 	}
 	return counts
+}
+
+func (s *Survey) hasLiveVoters(group kv.GroupID, health []Health) bool {
+	if s == nil || s.groups[group] == nil {
+		return false
+	}
+	liveCount, report := 0, s.groups[group]
+	for _, id := range report.HealthyVoters {
+		if int(id.Node()) < len(health) && health[id.Node()] == HealthLive {
+			liveCount++
+		}
+	}
+	return liveCount > directory.ReplicaCount/2
 }

@@ -70,7 +70,7 @@ func TestUnknownOrChangedZoneIsRefused(t *testing.T) {
 
 func TestLostReplicasSpreadOverTheirZoneUnderNewIDs(t *testing.T) {
 	current, getHealth := buildDirectory(t, 9), reportHealth(map[kv.NodeID]Health{1: HealthLost})
-	next := ReplaceLostReplicas(current, getHealth)
+	next := ReplaceLostReplicas(current, getHealth, nil)
 	replicaCounts := map[kv.NodeID]int{}
 	for _, group := range next.Groups {
 		for index, replica := range group.Replicas {
@@ -87,7 +87,7 @@ func TestLostReplicasSpreadOverTheirZoneUnderNewIDs(t *testing.T) {
 	if difference := replicaCounts[4] - replicaCounts[7]; difference < -1 || difference > 1 {
 		t.Errorf("replica_counts=%v, expected nodes 4 and 7 to differ by at most 1", replicaCounts)
 	}
-	if again := ReplaceLostReplicas(next, getHealth); again != nil {
+	if again := ReplaceLostReplicas(next, getHealth, nil); again != nil {
 		t.Errorf("a second pass produced version=%d", again.Version)
 	}
 }
@@ -98,7 +98,7 @@ func TestReplicaStaysWithoutALossAMajorityAndATarget(t *testing.T) {
 		"no live majority": {1: HealthLost, 2: HealthUnknown, 5: HealthUnknown},
 		"no live target":   {1: HealthLost, 4: HealthUnknown},
 	} {
-		if next := ReplaceLostReplicas(buildDirectory(t, 6), reportHealth(exceptions)); next != nil {
+		if next := ReplaceLostReplicas(buildDirectory(t, 6), reportHealth(exceptions), nil); next != nil {
 			t.Errorf("%s: produced version=%d, expected no change", name, next.Version)
 		}
 	}

@@ -16,10 +16,8 @@ const settleDelay = 3 * time.Second
 // Planner decides splits and moves, one directory version at a time. Its state is
 // only intent: a new Planner continues from any directory. The zero value is ready.
 type Planner struct {
-	// IsLimitedToEvacuation is set until groups can hand over ranges.
-	IsLimitedToEvacuation bool
-	members               []kv.NodeID
-	membersSince          time.Duration
+	members      []kv.NodeID
+	membersSince time.Duration
 	// destinations has the groups that are on their way to another site.
 	destinations map[kv.GroupID]site
 	// merges has the groups that are to pass all their ranges on and be removed.
@@ -53,14 +51,15 @@ func (p *Planner) Plan(s *Survey, lostNodes []kv.NodeID, now time.Duration) *dir
 	}
 	r.forgetRemovedGroups()
 	r.finishNodeStates()
+	r.relistVoters()
 	if now-p.membersSince >= settleDelay && !slices.ContainsFunc(r.topology.members[:], func(zone []kv.NodeID) bool { return len(zone) == 0 }) {
-		if !d.Settings.IsBalancingPaused && !p.IsLimitedToEvacuation {
+		if !d.Settings.IsBalancingPaused {
 			r.assignGroups()
 		}
 		r.evacuateGroups()
 		r.continueMerges()
 		r.moveReplicas()
-		if !d.Settings.IsBalancingPaused && !p.IsLimitedToEvacuation {
+		if !d.Settings.IsBalancingPaused {
 			scales := r.weighGroups()
 			r.balanceRanges(scales)
 			r.splitRanges(scales) // It shifts the range indexes, so it is last.

@@ -103,26 +103,26 @@ func (r *Replica) reconcileMembership() bool {
 	if joining == 0 {
 		return !r.isListed() // The lease moves first.
 	}
-	remaining := slices.DeleteFunc(slices.Clone(voters), func(id kv.ReplicaID) bool { return id == leaving })
 	switch {
 	case leaving.Node() == joining.Node():
-		// A node stores one replica of a group, so an old one on it must leave first.
-		if len(voters) >= len(listed) && !slices.ContainsFunc(remaining, func(id kv.ReplicaID) bool { return id != r.id && !r.isHealthy(r.findFollower(id)) }) {
-			r.proposeMembershipChange(remaining, makeChange(raftpb.ConfChangeRemoveNode, leaving))
+		// A node stores one replica of a group, so the voter stays and placement lists it
+		// again. That is safe once no leader with an older directory can remove it, which
+		// this change without effect ensures.
+		if r.membership.DirectoryVersion < joining.DirectoryVersion() {
+			r.proposeMembershipChange(voters, makeChange(raftpb.ConfChangeAddNode, leaving))
 		}
 	case !r.membership.contains(joining):
 		r.proposeMembershipChange(voters, makeChange(raftpb.ConfChangeAddLearnerNode, joining))
 	case !r.isHealthy(r.findFollower(joining)):
-	case leaving == 0:
-		r.proposeMembershipChange(append(remaining, joining), makeChange(raftpb.ConfChangeAddNode, joining))
 	default:
+		remaining := slices.DeleteFunc(slices.Clone(voters), func(id kv.ReplicaID) bool { return id == leaving })
 		r.proposeMembershipChange(append(remaining, joining), makeChange(raftpb.ConfChangeAddNode, joining), makeChange(raftpb.ConfChangeRemoveNode, leaving))
 	}
 	return true
 }
 
 // findReplacement returns a listed replica that is not a voter, and the voter of
-// its zone, if any. It prefers a zone without a healthy voter, and skips its own.
+// its zone. It prefers a zone without a healthy voter, and skips its own.
 func (r *Replica) findReplacement(listed []kv.ReplicaID) (joining, leaving kv.ReplicaID) {
 	getZone := func(id kv.ReplicaID) string { return r.context.Directory.FindNode(id.Node()).Zone }
 	for _, id := range listed {
@@ -130,9 +130,6 @@ func (r *Replica) findReplacement(listed []kv.ReplicaID) (joining, leaving kv.Re
 			continue
 		}
 		index := slices.IndexFunc(r.membership.Voters, func(voter kv.ReplicaID) bool { return getZone(voter) == getZone(id) })
-		if index < 0 {
-			return id, 0
-		}
 		if voter := r.membership.Voters[index]; joining == 0 || !r.isHealthy(r.findFollower(voter)) {
 			joining, leaving = id, voter
 		}

@@ -19,7 +19,7 @@ func (h *Host) AddToReport(report *wire.NodeReport) {
 			voters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(voters, r.membership.Outgoing))))
 		}
 		group := wire.GroupReport{
-			Group: r.group, Voters: voters, HealthyVoters: voters,
+			Group: r.group, Voters: voters, HealthyVoters: voters, MembershipVersion: r.membership.DirectoryVersion,
 			IsChanging: len(r.membership.Learners) > 0 || r.membership.isJoint() || r.leadership.proposedVoters != nil,
 		}
 		isUnhealthy := func(id kv.ReplicaID) bool { return id != r.id && !r.isReadyToLead(r.findFollower(id)) }

@@ -53,6 +53,8 @@ type GroupReport struct {
 	HealthyVoters []kv.ReplicaID
 	// IsChanging is set while the group has a learner or a membership change.
 	IsChanging bool
+	// MembershipVersion is the directory version behind the latest membership change.
+	MembershipVersion uint64
 	// RangeCount, Bytes and Load sum the ranges that are measured.
 	RangeCount  uint32
 	Bytes, Load uint64
@@ -65,6 +67,7 @@ func (m *GroupReport) Code(c *codec.Codec) {
 	codec.UintSlice(c, &m.Voters)
 	codec.UintSlice(c, &m.HealthyVoters)
 	c.Bool(&m.IsChanging)
+	codec.Uint(c, &m.MembershipVersion)
 	codec.Uint(c, &m.RangeCount)
 	codec.Uint(c, &m.Bytes)
 	codec.Uint(c, &m.Load)
