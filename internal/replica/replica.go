@@ -57,6 +57,7 @@ type Replica struct {
 	leaseholder *leaseholder.Leaseholder
 	receiver    snapshotReceiver
 	delegations delegations
+	probes      []probe
 
 	isScheduled, isActive, isDestroyed bool
 }
@@ -122,6 +123,7 @@ func (r *Replica) handleRequest(envelope *wire.Envelope) {
 		r.activate()
 		return
 	}
+	r.rememberProbe(envelope)
 	leader := r.getLiveLeader()
 	if leader != 0 && envelope.Origin == envelope.From {
 		r.context.Send(leader, *envelope)
@@ -362,6 +364,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 				r.context.Clock.Observe(r.state.GetThreshold())
 				r.leadership.lastIndex = entry.GetIndex()
 				r.leaseholder = leaseholder.New(r.host.config.Services, r.group, r, r.state)
+				r.announceLease()
 				r.activate()
 			}
 		default:
