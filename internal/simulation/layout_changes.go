@@ -34,8 +34,6 @@ var layoutChangeNames = slices.Sorted(maps.Keys(layoutChangesByName))
 type layoutChanger struct {
 	injector *injector
 	random   random
-	// vacated has the nodes from which a replica of each group was moved.
-	vacated map[kv.GroupID][]kv.NodeID
 }
 
 // drawLayoutChanges has its own stream, so it leaves the rest of a seed's scenario as it is.
@@ -202,13 +200,10 @@ func (l *layoutChanger) mergeGroups(d *directory.Directory) error {
 func (l *layoutChanger) moveReplica(d *directory.Directory) error {
 	group := l.drawGroup(d, func(group *directory.Group) bool { return d.CountRanges(group.ID) > 0 })
 	target := drawElement(l.random, d.Nodes...)
-	// A return to a node that is still a voter leaves two voters for a while, which survive no disk loss.
-	isReturnUnsafe := slices.ContainsFunc(l.injector.scenario.rounds, func(loss dataLoss) bool { return loss != dataLossNone })
-	if l.isLost(&target) || group.FindReplica(target.ID) != 0 || (isReturnUnsafe && slices.Contains(l.vacated[group.ID], target.ID)) {
+	if l.isLost(&target) || group.FindReplica(target.ID) != 0 {
 		return errNoCandidate
 	}
 	position := slices.IndexFunc(group.Replicas, func(id kv.ReplicaID) bool { return d.FindNode(id.Node()).Zone == target.Zone })
-	l.vacated[group.ID] = append(l.vacated[group.ID], group.Replicas[position].Node())
 	group.Replicas = slices.Clone(group.Replicas)
 	group.Replicas[position] = kv.MakeReplicaID(target.ID, d.Version)
 	return nil

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/history"
-	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
 const (
@@ -52,7 +51,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	cluster.Network.ZoneDelay, cluster.Network.Jitter, cluster.Network.LossReportProbability = s.zoneDelay, s.jitter, s.lossReportProbability
 	r := &run{scenario: s, cluster: cluster}
 	r.injector = &injector{cluster: cluster, scenario: s, random: newRandom(seed, streamFaults), faultCounts: map[string]uint64{}}
-	r.changer = &layoutChanger{injector: r.injector, random: newRandom(seed, streamLayoutChanges), vacated: map[kv.GroupID][]kv.NodeID{}}
+	r.changer = &layoutChanger{injector: r.injector, random: newRandom(seed, streamLayoutChanges)}
 	r.workload = &workload{cluster: cluster, scenario: s, injector: r.injector, random: newRandom(seed, streamWorkload), counts: map[string]uint64{}}
 	if err = r.executePhases(); err == nil {
 		err = r.checkHistory()

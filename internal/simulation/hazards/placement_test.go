@@ -43,7 +43,9 @@ func (s *script) listReplica(host *simulation.Host) {
 			group.Replicas = append(group.Replicas, id)
 		}
 		return next, nil
-	}, func(current, _ *directory.Directory) bool { return current.Groups[s.findGroup(bob)].FindReplica(host.GetID()) != 0 }, func(err error) { isDone = err == nil })
+	}, func(current, _ *directory.Directory) bool {
+		return current.Groups[s.findGroup(bob)].FindReplica(host.GetID()) != 0
+	}, func(err error) { isDone = err == nil })
 	s.waitUntil("the directory lists "+host.String(), func() bool { return isDone })
 }
 
