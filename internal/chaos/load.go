@@ -90,15 +90,18 @@ func (l *load) measureRequest(ctx context.Context, intendedStart time.Duration, 
 	ctx, cancel := context.WithDeadline(ctx, l.origin.Add(intendedStart+requestTimeout))
 	defer cancel()
 	err := send(ctx)
-	l.addStall(stall{interval: interval{intendedStart, l.readClock()}, isWrite: isWrite, isServed: err == nil || errors.Is(err, client.ErrConditionFailed)})
+	if errors.Is(err, client.ErrConditionFailed) {
+		err = nil
+	}
+	l.addStall(stall{interval: interval{intendedStart, l.readClock()}, isWrite: isWrite, failure: err})
 }
 
 // requireService adds a violation if a request of the period was not served.
 func (l *load) requireService(period interval) stallSummary {
 	summary := l.summarizeStalls(period.start, period.end)
 	if summary.failedCount > 0 {
-		l.addViolations(summary.failedCount, fmt.Sprintf("failed_count=%d requests to ranges with a live majority got no answer within timeout=%s, from %v to %v",
-			summary.failedCount, requestTimeout, period.start, period.end))
+		l.addViolations(summary.failedCount, fmt.Sprintf("failed_count=%d requests to ranges with a live majority got no answer within timeout=%s, from %v to %v; the first ran from %v to %v: %v",
+			summary.failedCount, requestTimeout, period.start, period.end, summary.firstFailed.start, summary.firstFailed.end, summary.firstFailed.failure))
 	}
 	return summary
 }

@@ -9,8 +9,8 @@ import (
 type stall struct {
 	interval
 	isWrite bool
-	// isServed is unset if the request timed out, was refused or is ambiguous.
-	isServed bool
+	// failure is set if the request timed out, was refused or is ambiguous.
+	failure error
 }
 
 // stallLog is safe for concurrent use.
@@ -22,6 +22,8 @@ type stallLog struct {
 type stallSummary struct {
 	maxRead, maxWrite        time.Duration
 	servedCount, failedCount int
+	// firstFailed is the first stall with a failure.
+	firstFailed stall
 }
 
 func (s *stallSummary) addSummary(other stallSummary) {
@@ -53,10 +55,10 @@ func (l *stallLog) summarizeStalls(start, end time.Duration) (summary stallSumma
 		} else {
 			summary.maxRead = max(summary.maxRead, s.end-s.start)
 		}
-		if s.isServed {
+		if s.failure == nil {
 			summary.servedCount++
-		} else {
-			summary.failedCount++
+		} else if summary.failedCount++; summary.failedCount == 1 {
+			summary.firstFailed = s
 		}
 	}
 	return summary

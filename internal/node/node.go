@@ -27,6 +27,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/rangestatistics"
 	"github.com/lemonfield-pay/parakv/internal/replica"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
@@ -74,6 +75,8 @@ type Config struct {
 	MaxActiveRequests int
 	// ReadDiskUsage describes the disk of the store, and may block. With nil, it is never full.
 	ReadDiskUsage func() (vfs.DiskUsage, error)
+	// SpanSizes measures the ranges. Nil selects Store.
+	SpanSizes rangestatistics.Store
 	// OnDataLoss is called once if a peer proves that the disk was rolled back, or
 	// if the node is retired or decommissioned. The node is silent from then on.
 	OnDataLoss func(cause error)
@@ -86,6 +89,7 @@ func (c Config) applyDefaults() Config {
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
 	c.MaxActiveRequests = cmp.Or(c.MaxActiveRequests, 4096)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.SpanSizes = cmp.Or[rangestatistics.Store](c.SpanSizes, c.Store)
 	if c.Metrics == nil {
 		c.Metrics = metrics.New()
 	}

@@ -55,7 +55,7 @@ func (c *control) startStatisticsUpdate() {
 func (c *control) estimateRanges(groups []kv.GroupID, samples []rangestatistics.Sample, period time.Duration) {
 	collector, d := &c.statistics, c.context.Directory
 	c.runDiskTask(func() error {
-		statistics, err := collector.estimator.Update(c.node.config.Store, d, groups, samples, period)
+		statistics, err := collector.estimator.Update(c.node.config.SpanSizes, d, groups, samples, period)
 		collector.latest.Store(&statistics)
 		return err
 	}, func() { collector.isRunning = false })

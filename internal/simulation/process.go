@@ -113,6 +113,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		RetainedLogBytes:   c.config.RetainedLogBytes,
 		SnapshotChunkBytes: c.config.SnapshotChunkBytes,
 		MaxActiveRequests:  c.config.MaxActiveRequests,
+		SpanSizes:          spanSizes{p.store},
 		OnDataLoss: func(cause error) {
 			p.schedule(c.drawSchedulingDelay(), func() { p.host.handleDataLoss(cause) })
 		},
