@@ -68,12 +68,27 @@ func (c *control) startRepairIfDue() {
 			if c.planner == nil {
 				c.planner = &placement.Planner{}
 			}
+			c.restartDelayOfSilentZones()
 			if next := placement.ReplaceLostReplicas(c.context.Directory, c.getHealth, c.latestSurvey); next != nil {
 				c.context.Logger.Warn("replacing the replicas of lost nodes", "directory_version", next.Version)
 				c.updateDirectory(next, c.context.Now+repairInterval, func(bool) {})
 			}
 		})
 	})
+}
+
+// restartDelayOfSilentZones gives the nodes of a zone the repair delay to follow
+// the first one that returns. Otherwise that node would get all their replicas.
+func (c *control) restartDelayOfSilentZones() {
+	nodes, hasLiveNode := c.context.Directory.Nodes, map[string]bool{}
+	for index := range nodes {
+		hasLiveNode[nodes[index].Zone] = c.getHealth(&nodes[index]) == placement.HealthLive || hasLiveNode[nodes[index].Zone]
+	}
+	for _, node := range nodes {
+		if !hasLiveNode[node.Zone] {
+			c.observedSince[node.ID] = c.context.Now
+		}
+	}
 }
 
 func (c *control) getHealth(node *directory.Node) placement.Health {

@@ -13,6 +13,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
+// maxRepairFactor keeps the few survivors of a zone from filling their disks.
+const maxRepairFactor = 3
+
 // Health is what the system group's leaseholder knows of a node.
 type Health uint8
 
@@ -65,12 +68,7 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 	if !slices.Contains(health, HealthLost) {
 		return nil
 	}
-	replicaCounts := countReplicas(current)
-	for _, node := range current.Nodes {
-		if node.State != directory.NodeActive {
-			replicaCounts[node.ID] += len(current.Groups) // It is the last resort.
-		}
-	}
+	replicaCounts, groupCount := countReplicas(current), current.CountDataGroups()+1
 	var next *directory.Directory
 	for _, group := range current.Groups {
 		position, liveCount := -1, 0
@@ -94,12 +92,7 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 			}
 			continue
 		}
-		zone, target := current.FindNode(group.Replicas[position].Node()).Zone, kv.NodeID(0)
-		for _, node := range current.Nodes {
-			if node.Zone == zone && health[node.ID] == HealthLive && (target == 0 || replicaCounts[node.ID] < replicaCounts[target]) {
-				target = node.ID
-			}
-		}
+		target := chooseRepairTarget(current, current.FindNode(group.Replicas[position].Node()).Zone, health, replicaCounts, groupCount)
 		if target == 0 {
 			continue
 		}
@@ -112,6 +105,29 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 		replicaCounts[target]++
 	}
 	return next
+}
+
+// chooseRepairTarget returns the live node of zone with the fewest replicas, an
+// active one if possible, or zero if that has maxRepairFactor times its share.
+func chooseRepairTarget(d *directory.Directory, zone string, health []Health, replicaCounts map[kv.NodeID]int, groupCount int) kv.NodeID {
+	var target *directory.Node
+	memberCount := 0
+	for index := range d.Nodes {
+		node := &d.Nodes[index]
+		if node.Zone != zone {
+			continue
+		}
+		if node.IsMember() {
+			memberCount++
+		}
+		if health[node.ID] == HealthLive && (target == nil || cmp.Or(cmp.Compare(node.State, target.State), replicaCounts[node.ID]-replicaCounts[target.ID]) < 0) {
+			target = node
+		}
+	}
+	if target == nil || replicaCounts[target.ID]*memberCount >= maxRepairFactor*groupCount {
+		return 0
+	}
+	return target.ID
 }
 
 func countReplicas(d *directory.Directory) map[kv.NodeID]int {

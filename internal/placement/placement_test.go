@@ -111,9 +111,20 @@ func TestEmptyGroupThatLosesASecondFounderIsRemoved(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, lost := range []kv.NodeID{1, 2} {
-		current = ReplaceLostReplicas(current, reportHealth(map[kv.NodeID]Health{lost: HealthLost}))
+		current = ReplaceLostReplicas(current, reportHealth(map[kv.NodeID]Health{lost: HealthLost}), nil)
 		if isRemoved := current.Groups[added].IsRemoved(); isRemoved != (lost == 2) {
 			t.Fatalf("after the loss of node %d: removed=%t", lost, isRemoved)
 		}
+	}
+}
+
+func TestLastNodeOfALargeZoneTakesALimitedShare(t *testing.T) {
+	lost := map[kv.NodeID]Health{}
+	for id := kv.NodeID(4); id <= 30; id += 3 {
+		lost[id] = HealthLost
+	}
+	next := ReplaceLostReplicas(buildDirectory(t, 30), reportHealth(lost), nil)
+	if count := countReplicas(next)[1]; count != 28 {
+		t.Errorf("replica_count=%d, expected 28: three tenths of 91 groups", count)
 	}
 }

@@ -102,3 +102,16 @@ func TestCopyIsLimitedUnlessItRepairs(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstNodeOfAReturningZoneGetsNoOtherReplicas(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	first, second := s.cluster.Hosts[2], s.cluster.Hosts[5]
+	version := first.GetNode().GetDirectory().Version
+	crashHosts(first, second, s.observer)
+	s.runFor(2 * stepTimeout)
+	s.restartHosts(first)
+	s.runFor(time.Second)
+
+	s.healFaults()
+	requireEqual(s, "directory_version", first.GetNode().GetDirectory().Version, version)
+}
