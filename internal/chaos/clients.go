@@ -36,7 +36,8 @@ func (r *run) connectToCoordinator(ctx context.Context, node localcluster.Node) 
 }
 
 func (r *run) connectClient(ctx context.Context, config client.Config) (*client.DB, error) {
-	config.DisableDiscovery, config.TLSDirectory = true, r.cluster.GetTLSDirectory()
+	// Rebalancing may decommission every endpoint.
+	config.DisableDiscovery, config.TLSDirectory = r.config.Scenario != ScenarioRebalance, r.cluster.GetTLSDirectory()
 	db, err := client.Connect(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("connect to endpoints=%q: %w", config.Endpoints, err)

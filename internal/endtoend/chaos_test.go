@@ -30,28 +30,38 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 		{chaos.ScenarioDiskLoss, "", "snapshot_installed_count"},
 		{chaos.ScenarioDiskRollback, "", "snapshot_installed_count"},
 		{chaos.ScenarioClockSkew, "--clock-offsets=100ms,8760h", "max_clock_offset_seconds"},
-		{chaos.ScenarioRebalance, "--nodes=3", "split_count handover_crash_count copy_crash_count joined_node_count decommissioned_node_count"},
 		{chaos.ScenarioOverload, "--nodes=3 --duration=1s", "peak_per_second"},
 	}
-	untested := chaos.ListScenarios()
+	untested := slices.DeleteFunc(chaos.ListScenarios(), func(scenario chaos.Scenario) bool { return scenario == chaos.ScenarioRebalance })
 	for _, c := range cases {
 		untested = slices.DeleteFunc(untested, func(scenario chaos.Scenario) bool { return scenario == c.scenario })
 		t.Run(strings.TrimSpace(string(c.scenario)+" "+c.flags), func(t *testing.T) {
-			report := runForJSON[map[string]any](t, slices.Concat(briefChaosArguments, []string{"--scenario", string(c.scenario)}, strings.Fields(c.flags))...)
-			for _, field := range []string{"violation_count", "unresolved_count"} {
-				if report[field] != 0.0 {
-					t.Errorf("%s=%v with seed=%.0f, expected 0", field, report[field], report["seed"])
-				}
-			}
-			for _, field := range strings.Fields("committed_count fault_count max_read_stall_ms max_write_stall_ms " + c.positiveFields) {
-				if value, _ := report[field].(float64); value <= 0 {
-					t.Errorf("%s=%v with seed=%.0f, expected a positive number", field, report[field], report["seed"])
-				}
-			}
+			runChaosScenario(t, c.scenario, c.flags, c.positiveFields)
 		})
 	}
 	if len(untested) > 0 {
 		t.Errorf("scenarios=%q have no test", untested)
+	}
+}
+
+// It mostly waits for the rounds of placement, so it runs beside the other placement tests.
+func TestRebalanceScenarioKeepsTheGuarantees(t *testing.T) {
+	t.Parallel()
+	runChaosScenario(t, chaos.ScenarioRebalance, "--nodes=3", "split_count handover_crash_count copy_crash_count joined_node_count decommissioned_node_count")
+}
+
+func runChaosScenario(t *testing.T, scenario chaos.Scenario, flags, positiveFields string) {
+	t.Helper()
+	report := runForJSON[map[string]any](t, slices.Concat(briefChaosArguments, []string{"--scenario", string(scenario)}, strings.Fields(flags))...)
+	for _, field := range []string{"violation_count", "unresolved_count"} {
+		if report[field] != 0.0 {
+			t.Errorf("%s=%v with seed=%.0f, expected 0", field, report[field], report["seed"])
+		}
+	}
+	for _, field := range strings.Fields("committed_count fault_count max_read_stall_ms max_write_stall_ms " + positiveFields) {
+		if value, _ := report[field].(float64); value <= 0 {
+			t.Errorf("%s=%v with seed=%.0f, expected a positive number", field, report[field], report["seed"])
+		}
 	}
 }
 

@@ -71,6 +71,7 @@ func restartInTurn(ctx context.Context, cluster *localcluster.Cluster, placement
 }
 
 func TestRollingRestartFailsNoTransfer(t *testing.T) {
+	t.Parallel()
 	cluster := startTestCluster(t, 4, 0)
 	placement := cluster.NewPlacement()
 	runWithoutFailures(t, cluster, func(ctx context.Context) error {
@@ -86,6 +87,7 @@ func TestRollingRestartFailsNoTransfer(t *testing.T) {
 }
 
 func TestNodeCommandsReplaceANodeAndRefuseUnsafeSteps(t *testing.T) {
+	t.Parallel()
 	cluster := startTestCluster(t, 3, 0)
 	nodes := cluster.ListNodes()
 	directory, endpoints := "--directory="+cluster.GetDirectory(), formatEndpoints(nodes[0])
