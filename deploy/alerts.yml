@@ -38,6 +38,19 @@ groups:
         annotations:
           summary: The system group has no leaseholder, so nothing is repaired or moved.
 
+      - alert: ParakvDiskFull
+        expr: parakv_disk_full{job="parakv"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The groups of {{ $labels.instance }} refuse puts and adds, because its disk is nearly full."
+
+      - alert: ParakvDiskFilling
+        expr: predict_linear(parakv_free_disk_bytes{job="parakv"}[6h], 2 * 86400) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within two days at its present rate."
+
       - alert: ParakvLockStuck
         expr: parakv_oldest_lock_age_seconds{job="parakv"} > 60
         for: 1m

@@ -10,6 +10,8 @@ tests:
       - {series: 'parakv_ranges{job="parakv", instance="a"}', values: 100x60}
       - {series: 'parakv_leased_ranges{job="parakv", instance="a"}', values: 100x60}
       - {series: 'parakv_under_replicated_groups{job="parakv", instance="a"}', values: 0x60}
+      - {series: 'parakv_disk_full{job="parakv", instance="a"}', values: 0x60}
+      - {series: 'parakv_free_disk_bytes{job="parakv", instance="a"}', values: 1000000-1x60}
       - {series: 'parakv_system_group_lease{job="parakv", instance="a"}', values: 1x60}
       - {series: 'parakv_oldest_lock_age_seconds{job="parakv", instance="a"}', values: 0.03x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="request_shed"}', values: 7x60}
@@ -35,6 +37,8 @@ tests:
       - {series: 'parakv_ranges{job="parakv", instance="a"}', values: 100x60}
       - {series: 'parakv_leased_ranges{job="parakv", instance="a"}', values: 60x60}
       - {series: 'parakv_under_replicated_groups{job="parakv", instance="a"}', values: 2x60}
+      - {series: 'parakv_disk_full{job="parakv", instance="a"}', values: 1x60}
+      - {series: 'parakv_free_disk_bytes{job="parakv", instance="a"}', values: 1000000-1000x60}
       - {series: 'parakv_system_group_lease{job="parakv", instance="a"}', values: 0x60}
       - {series: 'parakv_oldest_lock_age_seconds{job="parakv", instance="a"}', values: 0+60x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="request_shed"}', values: 0+7x60}
@@ -57,6 +61,8 @@ tests:
           - {labels: '{alertname="ParakvNodeDown"}', value: 2}
           - {labels: '{alertname="ParakvUnderReplicated"}', value: 1}
           - {labels: '{alertname="ParakvSystemGroupUnavailable"}', value: 1}
+          - {labels: '{alertname="ParakvDiskFull"}', value: 1}
+          - {labels: '{alertname="ParakvDiskFilling"}', value: 1}
           - {labels: '{alertname="ParakvLockStuck"}', value: 1}
           - {labels: '{alertname="ParakvCommitLatencyHigh"}', value: 1}
           - {labels: '{alertname="ParakvLogSyncSlow"}', value: 1}

@@ -94,14 +94,15 @@ func printStatus(table io.Writer, report *clusterstatus.Report) {
 	if report.Initialized {
 		printStatusSummary(table, report)
 	}
-	fmt.Fprintln(table, "\nZONE\tNODE\tADDRESS\tSTATE\tREPLICAS\tLEASED GROUPS\tLEASED RANGES\tLOCKS\tMEMORY\tVERSION")
+	fmt.Fprintln(table, "\nZONE\tNODE\tADDRESS\tSTATE\tREPLICAS\tLEASED GROUPS\tLEASED RANGES\tLOCKS\tMEMORY\tFREE DISK\tVERSION")
 	for _, node := range report.Nodes {
-		id, usage := "-", "-\t-\t-\t-\t-"
+		id, usage := "-", "-\t-\t-\t-\t-\t-"
 		if node.NodeID != 0 {
 			id = fmt.Sprint(node.NodeID)
 		}
 		if node.State == clusterstatus.NodeStateUp {
-			usage = fmt.Sprintf("%d\t%d\t%d\t%d\t%d MiB", node.ReplicaCount, node.LeasedGroupCount, node.LeasedRangeCount, node.LockCount, node.ResidentMemoryBytes>>20)
+			usage = fmt.Sprintf("%d\t%d\t%d\t%d\t%d MiB\t%s", node.ReplicaCount, node.LeasedGroupCount, node.LeasedRangeCount, node.LockCount,
+				node.ResidentMemoryBytes>>20, node.DescribeFreeDisk())
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", quoteIfUnprintable(cmp.Or(node.Zone, "-")), id, quoteIfUnprintable(node.Address), node.DescribeState(), usage,
 			quoteIfUnprintable(cmp.Or(node.Version, "-")))

@@ -110,7 +110,7 @@ type reportBuilder struct {
 	Report
 	upNodeIDs, leasedGroupIDs, underReplicatedGroupIDs map[uint32]bool
 	isRestoring                                        bool
-	leavingNodeCount                                   int
+	leavingNodeCount, fullNodeCount                    int
 }
 
 // buildReport merges the samples. cluster is nil if no endpoint is in one.
@@ -156,6 +156,9 @@ func (b *reportBuilder) addNode(sample nodeSample, clusterID uint64) NodeState {
 		if state := sample.response.PlacementState; state != parakvv1.NodeState_NODE_STATE_ACTIVE {
 			node.Transition = formatEnum(state, "NODE_STATE_")
 			b.leavingNodeCount++
+		}
+		if node.FreeDiskBytes, node.IsDiskFull = status.FreeDiskBytes, status.IsDiskFull; node.IsDiskFull {
+			b.fullNodeCount++
 		}
 		node.addStatus(status)
 		b.addSample(sample.response)
@@ -228,6 +231,7 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 		}
 	}
 	addProblem(int(b.UnleasedRangeCount), int(b.RangeCount), "ranges unavailable")
+	addProblem(b.fullNodeCount, b.NodeCount, "nodes refusing writes on a full disk")
 	addProblem(int(b.UnderReplicatedRangeCount), int(b.RangeCount), "ranges under-replicated")
 	addProblem(b.NodeCount-len(b.upNodeIDs), b.NodeCount, "nodes down")
 	addProblem(b.leavingNodeCount, b.NodeCount, "nodes draining or decommissioning")

@@ -73,10 +73,21 @@ type Node struct {
 	ReplicaCount        uint32 `json:"replica_count"`
 	LeadsSystemGroup    bool   `json:"leads_system_group"`
 	ResidentMemoryBytes uint64 `json:"resident_memory_bytes"`
+	FreeDiskBytes       uint64 `json:"free_disk_bytes"`
+	IsDiskFull          bool   `json:"is_disk_full"`
 }
 
 // DescribeState returns Transition, or else State.
 func (n Node) DescribeState() string { return cmp.Or(n.Transition, string(n.State)) }
+
+// DescribeFreeDisk returns the free space, and whether it is too little for writes.
+func (n Node) DescribeFreeDisk() string {
+	description := fmt.Sprintf("%.1f GiB", float64(n.FreeDiskBytes)/(1<<30))
+	if n.IsDiskFull {
+		description += " (full)"
+	}
+	return description
+}
 
 // LeaseCounts describes the data groups that one node leases, or all nodes.
 type LeaseCounts struct {

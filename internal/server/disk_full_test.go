@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/clusterstatus"
 	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
@@ -76,6 +79,11 @@ func TestNearlyFullDiskRefusesPutsAndRecoversAfterDeletes(t *testing.T) {
 	if err := putUntil("a put is refused", client.ErrDiskFull); !strings.Contains(err.Error(), "is nearly full") {
 		t.Fatalf("error=%v, expected one that names the cause", err)
 	}
+	monitor := observer{t, cluster, &adminclient.Pool{}}
+	defer monitor.pool.Close()
+	monitor.waitForReport("the full disk is a problem", 0, func(r *clusterstatus.Report) bool {
+		return r.Nodes[2].IsDiskFull && slices.Contains(r.Problems, "1 of 3 nodes refusing writes on a full disk")
+	})
 	for index := range storedCount {
 		row, err := db.Get(t.Context(), makeKey(index))
 		requireNoError(t, err)

@@ -43,6 +43,8 @@ var gauges = []gauge{
 	defineGauge("parakv_leased_ranges", "Ranges in the leased groups.", gaugeSource.GetLeasedRangeCount),
 	defineGauge("parakv_under_replicated_groups", "Leased groups in which a follower is unreachable or behind.", gaugeSource.GetUnderReplicatedGroupCount),
 	defineGauge("parakv_system_group_lease", "1 if this node holds the lease of the system group, otherwise 0.", func(s gaugeSource) int { return convertBool(s.LeadsSystemGroup) }),
+	defineGauge("parakv_free_disk_bytes", "Free space on the disk of the data directory.", gaugeSource.GetFreeDiskBytes),
+	defineGauge("parakv_disk_full", "1 if this node's groups refuse puts and adds for lack of space, otherwise 0.", func(s gaugeSource) int { return convertBool(s.IsDiskFull) }),
 	defineGauge("parakv_locks", "Replicated locks in the leased groups.", gaugeSource.GetLockCount),
 	defineGauge("parakv_staging_records", "STAGING transaction records in the leased groups.", gaugeSource.GetStagingRecordCount),
 	defineGauge("parakv_oldest_lock_age_seconds", "Age of the oldest lock in the leased groups, or 0.", func(s gaugeSource) float64 { return s.oldestLockAge.Seconds() }),
