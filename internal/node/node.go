@@ -168,7 +168,7 @@ func (n *Node) getShard(group kv.GroupID) *shard {
 
 // restore replays the log on the checkpoints and makes the new incarnation durable.
 func (n *Node) restore() error {
-	loader, err := replica.NewLoader(n.config.Store, func(group kv.GroupID) *replica.Host { return n.getShard(group).host })
+	loader, err := replica.NewLoader(n.config.Store, n.GetDirectory(), func(group kv.GroupID) *replica.Host { return n.getShard(group).host })
 	if err != nil {
 		return err
 	}

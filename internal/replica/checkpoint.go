@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -173,11 +174,13 @@ type Loader struct {
 	// hasGap holds the groups whose latest record does not continue their log.
 	// That is normal for a record from just before the group's checkpoint.
 	hasGap map[kv.GroupID]bool
+	// directory is the one in the store.
+	directory *directory.Directory
 }
 
 // NewLoader reads the checkpoints. getHost returns the Host that runs a group.
-func NewLoader(store *mvcc.Store, getHost func(kv.GroupID) *Host) (*Loader, error) {
-	l := &Loader{byGroup: map[kv.GroupID]*Replica{}, hasGap: map[kv.GroupID]bool{}}
+func NewLoader(store *mvcc.Store, stored *directory.Directory, getHost func(kv.GroupID) *Host) (*Loader, error) {
+	l := &Loader{byGroup: map[kv.GroupID]*Replica{}, hasGap: map[kv.GroupID]bool{}, directory: stored}
 	return l, store.ScanMetadata([]byte(checkpointPrefix), func(key, value []byte) error {
 		group := kv.GroupID(binary.BigEndian.Uint32(key[len(checkpointPrefix):]))
 		r := getHost(group).newReplica(group, 0)
@@ -200,6 +203,10 @@ func (l *Loader) Replay(data []byte) error {
 	}
 	r := l.byGroup[record.group]
 	if r == nil || r.id != record.id {
+		// Its rows may have passed to another group, whose log would not show the loss.
+		if !record.isEpochProvisional && !l.mayBeDestroyed(record.group, record.id) {
+			return fmt.Errorf("%w: the store lacks replica %d of group %d", ErrMissingEntries, record.id, record.group)
+		}
 		return nil
 	}
 	r.needsCheckpoint = true
@@ -222,6 +229,12 @@ func (l *Loader) Replay(data []byte) error {
 	}
 	r.commitIndex = max(r.commitIndex, record.commitIndex)
 	return nil
+}
+
+// mayBeDestroyed reports whether the directory has assigned the replica and no longer lists it.
+func (l *Loader) mayBeDestroyed(group kv.GroupID, id kv.ReplicaID) bool {
+	d := l.directory
+	return int(group) < len(d.Groups) && id.DirectoryVersion() <= d.Version && !slices.Contains(d.Groups[group].Replicas, id)
 }
 
 // Finish starts the replicas after the last record.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/codec/codectest"
+	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/groupstate"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/wire"
@@ -44,7 +45,8 @@ func makeRecord(term, firstIndex, lastIndex uint64) *logRecord {
 func makeLoader() (*Loader, *Replica) {
 	r := &Replica{group: 1, id: 1, term: 3, logEpoch: 5, appliedIndex: 10, log: memoryLog{hostByteCount: new(int)}}
 	r.log.reset(10, 3)
-	return &Loader{replicas: []*Replica{r}, byGroup: map[kv.GroupID]*Replica{1: r}, hasGap: map[kv.GroupID]bool{}}, r
+	stored := &directory.Directory{Version: 1, Groups: []directory.Group{{}, {Replicas: []kv.ReplicaID{1, 3}}}}
+	return &Loader{directory: stored, replicas: []*Replica{r}, byGroup: map[kv.GroupID]*Replica{1: r}, hasGap: map[kv.GroupID]bool{}}, r
 }
 
 func replayRecords(t *testing.T, loader *Loader, records ...*logRecord) {
@@ -129,6 +131,21 @@ func TestStoreThatLacksAnInstalledSnapshotIsRefused(t *testing.T) {
 		loader, r := makeLoader()
 		if err := loader.Replay(codec.Append(nil, record)); !errors.Is(err, expected) || r.log.getLastIndex() != 10 {
 			t.Errorf("provisional=%t: error=%v last_index=%d, expected %v and 10", isProvisional, err, r.log.getLastIndex(), expected)
+		}
+	}
+}
+
+func TestStoreThatLacksAReplicaWithLogRecordsIsRefused(t *testing.T) {
+	for name, change := range map[string]func(*logRecord){
+		"later group":    func(record *logRecord) { record.group = 2 },
+		"later replica":  func(record *logRecord) { record.id = kv.MakeReplicaID(1, 2) },
+		"listed replica": func(record *logRecord) { record.id = 3 },
+	} {
+		record := makeRecord(4, 11, 12)
+		change(record)
+		loader, _ := makeLoader()
+		if err := loader.Replay(codec.Append(nil, record)); !errors.Is(err, ErrMissingEntries) {
+			t.Errorf("%s: error=%v, expected ErrMissingEntries", name, err)
 		}
 	}
 }
