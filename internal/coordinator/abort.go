@@ -13,8 +13,8 @@ import (
 func (t *transaction) abort(failure *parakvv1.Error) { t.abortThen(func() { t.fail(failure) }) }
 
 // abortThen calls onAborted once the abort is certain. If the transaction may be
-// committed, that takes an ABORTED record: neither a timeout nor a refusal is
-// proof, because another delivery of the refused write may still land.
+// committed, that takes an ABORTED record: neither a timeout nor an unfenced refusal
+// is proof, because another delivery of the refused write may still land.
 func (t *transaction) abortThen(onAborted func()) {
 	t.calls.Cancel(t.router)
 	if t.mayBeCommitted {
@@ -24,6 +24,16 @@ func (t *transaction) abortThen(onAborted func()) {
 	t.phase = phaseDeciding
 	t.release(&wire.Outcome{}, func() {})
 	onAborted()
+}
+
+// abortWithProof ends a transaction with a Prepare that is fenced because key is being
+// created. Nobody can commit it, so its locks need not wait for the record.
+func (t *transaction) abortWithProof(key []byte) {
+	if t.mayBeCommitted {
+		t.router.Notify(t.recordGroup, &wire.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey})
+	}
+	t.mayBeCommitted = false
+	t.abortForCondition(key, nil)
 }
 
 // fail ends the transaction and answers its steps.

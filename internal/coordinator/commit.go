@@ -36,6 +36,8 @@ type commitState struct {
 	// transaction. From then on only the record can abort it.
 	mayBeCommitted bool
 	isOneEntry     bool
+	// hasOverwrites is set unless every key is added to or created, and none was read.
+	hasOverwrites bool
 	// record is the two-round protocol's COMMITTED record.
 	record          *wire.Record
 	commitStartedAt time.Duration
@@ -72,6 +74,8 @@ func (t *transaction) commit() {
 		if t.keys[index].isUnsent {
 			t.written = append(t.written, index)
 		}
+		write := &t.keys[index].write
+		t.hasOverwrites = t.hasOverwrites || t.keys[index].wasRead() || (!write.IsCommutative() && !write.IsInsertion())
 	}
 	t.stage()
 }
@@ -251,6 +255,8 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	case result.Status == wire.PrepareDiskFull:
 		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_DISK_FULL,
 			"the disk of node %d is nearly full, so its ranges accept only reads and deletes; free space on it, add nodes, or stop it", result.FullNode))
+	case result.Status == wire.PrepareFenced:
+		t.abortWithProof(result.Key)
 	case result.Status == wire.PrepareConditionFailed:
 		t.abortForCondition(result.Key, nil)
 	default:
@@ -340,6 +346,7 @@ func (t *transaction) answerCommitted(commitTimestamp hlc.Timestamp) {
 // release resolves the locks in the background.
 func (t *transaction) release(outcome *wire.Outcome, done func()) {
 	resolution := recovery.Resolution{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Outcome: *outcome, Locks: t, Buffer: t.buffers.resolutions[:0]}
+	resolution.MayWait = outcome.Timestamp != 0 && !t.hasOverwrites
 	resolution.Start(t.context, t.router, func() {
 		done()
 		t.markReleased()

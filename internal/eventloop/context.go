@@ -66,7 +66,12 @@ func (c *Context) DropMessage(envelope *wire.Envelope, cause error) {
 
 // Respond sends a response. It does nothing if the caller asked for none.
 func (c *Context) Respond(caller Caller, response wire.Message) {
+	c.SendResponse(caller, response, false)
+}
+
+// SendResponse is Respond with a value for wire.Envelope.MayWait.
+func (c *Context) SendResponse(caller Caller, response wire.Message, mayWait bool) {
 	if caller.callID != 0 {
-		c.Send(caller.from, wire.Envelope{Origin: caller.origin, Group: caller.group, CallID: caller.callID, Body: response})
+		c.Send(caller.from, wire.Envelope{Origin: caller.origin, Group: caller.group, CallID: caller.callID, Body: response, MayWait: mayWait})
 	}
 }

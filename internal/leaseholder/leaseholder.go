@@ -78,6 +78,8 @@ type Leaseholder struct {
 	entry    wire.EntryBuilder
 	next     *proposal
 	proposed []*proposal
+	// pacedAt is the earliest time for the next entry.
+	pacedAt time.Duration
 
 	handoverState
 }

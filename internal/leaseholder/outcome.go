@@ -28,6 +28,10 @@ func (l *Leaseholder) addClosingCommand(id kv.TransactionID, command wire.Messag
 func (l *Leaseholder) resolve(command *wire.Resolve) {
 	l.Context.Clock.Observe(command.CommitTimestamp)
 	p := l.addClosingCommand(command.ID, command)
+	if !p.resolving && command.CommitTimestamp == 0 {
+		// An abort is final and changes no value, and later locks follow it in the log.
+		l.locks.Release(&p.Owner, false)
+	}
 	p.markResolving(command.CommitTimestamp != 0)
 	l.next.isDue = l.next.isDue || p.HasWaiters()
 }

@@ -67,6 +67,10 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 			continue
 		}
 		if blocker := l.locks.FindLockBlocker(r.Owner, write.Key, locktable.GetMode(write), now); blocker != nil {
+			if !prepare.OneEntry && l.isDuplicate(r, write, blocker) {
+				l.refuseWithFence(r, write.Key)
+				return
+			}
 			l.block(r, blocker, write.Key, !write.IsCommutative() || r.isPastBoundClaimDelay(l.Context.Now))
 			return
 		}
@@ -90,12 +94,39 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		p.closed = true
 		p.markResolving(true)
 	}
-	if node, callID := r.caller.GetAddress(); node != 0 && node != l.Context.NodeID {
-		l.next.answers = append(l.next.answers, wire.Answer{Caller: node, CallID: callID, Stamp: now})
-	}
 	l.addCommand(p, lock, prepare.OneEntry)
-	l.respondAfterApply(response{caller: r.caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, Stamp: now}})
+	l.answerAtCommit(r, wire.Answer{Stamp: now})
+}
+
+// answerAtCommit ends a Prepare with an answer that holds once the next entry is
+// committed, so that the follower in the caller's zone may send it first.
+func (l *Leaseholder) answerAtCommit(r *request, answer wire.Answer) {
+	d := l.Context.Directory
+	answer.Caller, answer.CallID = r.caller.GetAddress()
+	caller := d.FindNode(answer.Caller)
+	mayBeDelegated := caller != nil && caller.Zone != d.FindNode(l.Context.NodeID).Zone
+	if mayBeDelegated {
+		l.next.answers = append(l.next.answers, answer)
+	}
+	l.respondAfterApply(response{caller: r.caller, message: new(answer.GetResult()), mayBeDelegated: mayBeDelegated})
 	l.answer(r, nil)
+}
+
+// isDuplicate reports whether a write needs a key to be absent that an older
+// transaction is creating, as when one transfer is submitted twice.
+func (l *Leaseholder) isDuplicate(r *request, write *kv.Write, blocker *locktable.Owner) bool {
+	return write.Requires&kv.RequireAbsent != 0 && blocker.Fate != locktable.FateAborting && !l.isHandoverProposed &&
+		blocker.Transaction.Precedes(&r.Owner.Transaction) && l.locks.IsInserting(blocker, write.Key)
+}
+
+// refuseWithFence proves to the coordinator of a duplicate that it cannot commit.
+// It then releases its other locks, which the older transaction waits for, without
+// the round of consensus at its record.
+func (l *Leaseholder) refuseWithFence(r *request, key []byte) {
+	l.Context.Metrics.Count(metrics.DuplicateFenced)
+	id := r.Owner.Transaction.ID
+	l.addClosingCommand(id, &wire.Fence{ID: id})
+	l.answerAtCommit(r, wire.Answer{Key: key})
 }
 
 // blockOnOlderWriter queues a Prepare that locks spans behind an older transaction

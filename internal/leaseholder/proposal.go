@@ -13,6 +13,15 @@ import (
 // the end of the batch of events.
 const targetEntryBytes = 512 << 10
 
+const (
+	// entryInterval is the least average time between a group's entries. An entry
+	// costs seven messages, and a more frequent one would only wait for the log's
+	// previous sync (journal/event-loop.md).
+	entryInterval = 500 * time.Microsecond
+	// burstEntryCount is how many entries may be proposed ahead of that pace.
+	burstEntryCount = 8
+)
+
 // proposal is what the leaseholder does when one entry is applied.
 type proposal struct {
 	commands   []proposedCommand
@@ -35,6 +44,8 @@ type proposedCommand struct {
 type response struct {
 	caller           eventloop.Caller
 	message, request wire.Message
+	// mayBeDelegated is set if the proposal has an answer for the caller.
+	mayBeDelegated bool
 }
 
 // addCommand adds a transaction's command to the next entry, without making that due.
@@ -67,6 +78,20 @@ func (l *Leaseholder) MeasureConsensus(done func(time.Duration)) {
 	l.next.isDue = true
 }
 
+// FlushPaced is Flush, unless the group has proposed too many entries lately. It
+// then returns the time at which to call it again, and otherwise zero.
+func (l *Leaseholder) FlushPaced() (retryAt time.Duration) {
+	if !l.next.isDue {
+		return 0
+	}
+	if l.Context.Now < l.pacedAt {
+		return l.pacedAt
+	}
+	l.pacedAt = max(l.pacedAt, l.Context.Now-burstEntryCount*entryInterval) + entryInterval
+	l.Flush()
+	return 0
+}
+
 // Flush proposes the collected commands as one entry, if it is due.
 func (l *Leaseholder) Flush() {
 	proposed := l.next
@@ -86,8 +111,9 @@ func (l *Leaseholder) Flush() {
 
 const maxIdleBufferBytes = 4 << 10
 
-// ObserveApplied follows the application of the oldest proposed entry.
-func (l *Leaseholder) ObserveApplied() {
+// ObserveApplied follows the application of the oldest proposed entry. isDelegated
+// is set if healthy followers were given its answers.
+func (l *Leaseholder) ObserveApplied(isDelegated bool) {
 	applied := l.proposed[0]
 	l.proposed = slices.Delete(l.proposed, 0, 1)
 	elapsed := l.Context.ReadMonotonic() - applied.proposedAt
@@ -104,12 +130,13 @@ func (l *Leaseholder) ObserveApplied() {
 		if r.message == nil {
 			r.message = l.answerFromState(r.request)
 		}
-		l.Context.Respond(r.caller, r.message)
+		l.Context.SendResponse(r.caller, r.message, isDelegated && r.mayBeDelegated)
 	}
 	for _, done := range applied.onApplied {
 		done(elapsed)
 	}
 	clear(applied.responses)
+	clear(applied.answers)
 	*applied = proposal{commands: applied.commands[:0], responses: applied.responses[:0], answers: applied.answers[:0]}
 	l.freeProposals.Free(applied)
 }

@@ -76,6 +76,7 @@ type lock struct {
 	state          *keyState
 	previous, next *lock
 	mode           Mode
+	isInsertion    bool
 	// writeStamp is the stamp of the first write with an effect, or zero. The
 	// commit timestamp is at least that, so only readers at or above it wait.
 	writeStamp hlc.Timestamp
@@ -216,6 +217,12 @@ func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Tim
 	return nil
 }
 
+// IsInserting reports whether the owner's write of key creates it.
+func (t *Table) IsInserting(owner *Owner, key []byte) bool {
+	l := t.findKey(key).findLock(owner)
+	return l != nil && l.isInsertion
+}
+
 // FindReadBlocker returns another transaction with a write lock on key stamped
 // at or below bound, or nil. It also returns the lowest stamp of any write lock
 // of another transaction, or hlc.MaxTimestamp.
@@ -301,7 +308,7 @@ func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence wire.Sequence, s
 	if l.writeStamp == 0 && write.Effect != kv.EffectNone {
 		l.writeStamp = stamp
 	}
-	l.sequence = sequence
+	l.sequence, l.isInsertion = sequence, write.IsInsertion()
 }
 
 // AcquireSpans takes shared locks on spans.

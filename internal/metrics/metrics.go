@@ -44,6 +44,7 @@ var (
 	LockWait          = defineEvent("lock_wait")
 	WriteReplayed     = defineEvent("write_replayed")
 	WriteFenced       = defineEvent("write_fenced")
+	DuplicateFenced   = defineEvent("duplicate_fenced")
 	WriteExpired      = defineEvent("write_expired")
 	AddResolvedEarly  = defineEvent("add_resolved_out_of_order")
 	PushSent          = defineEvent("push_sent")

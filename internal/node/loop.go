@@ -23,6 +23,9 @@ const (
 	// maxDeferral is how long a message that nothing waits for may wait for a frame
 	// that is sent anyway.
 	maxDeferral = 20 * time.Millisecond
+	// busyLinkGap is the longest pause between the frames of a busy link, and the
+	// longest that a message with wire.Envelope.MayWait waits there.
+	busyLinkGap = 10 * time.Millisecond
 	// targetFrameBytes is the size at which a frame is sent before the end of a batch.
 	targetFrameBytes = 256 << 10
 )
@@ -50,7 +53,9 @@ type outgoingFrame struct {
 	to     kv.NodeID
 	phases framePhases
 	// dueAt is in the future while the frame has only deferrable messages.
-	dueAt     time.Duration
+	dueAt time.Duration
+	// busyUntil is busyLinkGap after the last message that could not wait.
+	busyUntil time.Duration
 	isPending bool
 }
 
@@ -156,8 +161,8 @@ func (l *loop) run() time.Duration {
 	l.emit()
 	dueAt := l.machine.finishBatch()
 	l.emit()
-	if len(l.pendingFrames) > 0 {
-		dueAt = min(dueAt, l.context.Now+tickInterval)
+	for _, frame := range l.pendingFrames {
+		dueAt = min(dueAt, frame.dueAt)
 	}
 	finishedAt := l.context.ReadMonotonic()
 	l.context.Metrics.Observe(metrics.StageEventBatch, finishedAt-l.context.Now)
@@ -206,8 +211,10 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 		frame.Reset(append(frame.Buffer(), make([]byte, wire.FrameHeaderBytes)...))
 		frame.dueAt = l.context.Now + maxDeferral
 	}
-	if !envelope.Body.GetKind().IsDeferrable() {
-		frame.dueAt = 0
+	if envelope.MayWait {
+		frame.dueAt = min(frame.dueAt, frame.busyUntil)
+	} else if !envelope.Body.GetKind().IsDeferrable() {
+		frame.dueAt, frame.busyUntil = 0, l.context.Now+busyLinkGap
 	}
 	if !frame.isPending {
 		frame.isPending, l.pendingFrames = true, append(l.pendingFrames, frame)

@@ -77,9 +77,11 @@ func (s *shard) flush() { s.host.Flush() }
 
 func (s *shard) finishBatch() time.Duration {
 	s.host.CommitWrites()
-	switch {
+	switch flushAt, isPaced := s.host.GetNextFlushTime(); {
 	case s.host.IsCheckpointing():
 		return s.context.Now
+	case isPaced:
+		return min(flushAt, s.nextTickAt)
 	case s.router.IsIdle() && s.coordinator.IsIdle() && s.host.IsIdle():
 		return s.context.Now + idleSleep
 	default:

@@ -25,6 +25,9 @@ type Resolution struct {
 	Outcome    wire.Outcome
 	Locks      LockHolder
 	IsRecovery bool
+	// MayWait is set if a request is unlikely to wait for the locks, so that their
+	// release is worth less than a frame.
+	MayWait bool
 	// Buffer may offer capacity for the calls. It is in use until done is called.
 	Buffer []ResolveCall
 }
@@ -68,7 +71,7 @@ func (r Resolution) Start(context *eventloop.Context, callRouter *router.Router,
 	for index, group := range groups {
 		c := &calls[index]
 		c.request = wire.Resolve{ID: r.ID, CommitTimestamp: r.Outcome.Timestamp, Generation: d.Groups[group].Generation, IsRecovery: r.IsRecovery}
-		c.call = router.Call{Group: group, Request: &c.request, Deadline: context.Now + callTimeout, Handle: handle, IsDeferred: true}
+		c.call = router.Call{Group: group, Request: &c.request, Deadline: context.Now + callTimeout, Handle: handle, IsDeferred: true, MayWait: r.MayWait}
 		callRouter.Start(&c.call)
 	}
 	handle(&wire.Done{})

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/wire"
@@ -12,7 +13,7 @@ import (
 // trips: its own with the coordinator, and one with a follower. The follower in
 // the coordinator's zone can answer after one. An entry is committed as soon as
 // the leader and that follower have both synced it in the term that created it.
-// The leader still answers as well, so a lost or slow delegation costs only time.
+// The leader still answers as well, with its next frame, so a lost or slow delegation costs only time.
 
 // maxPendingDelegations bounds what a follower holds while its disk is behind.
 const maxPendingDelegations = 256
@@ -39,14 +40,29 @@ func (r *Replica) delegateAnswers(syncedIndex uint64) {
 	// Two replicas must be a majority of every configuration in the log.
 	if l.proposedVoters == nil && !r.membership.isJoint() {
 		for _, entry := range l.undelegated[:syncedCount] {
+			if entry.index <= r.commitIndex {
+				continue
+			}
 			for _, id := range r.membership.Voters {
-				if id != r.id && entry.index > r.commitIndex {
+				if id != r.id {
 					r.delegateEntry(id, entry)
 				}
+			}
+			if len(r.membership.Voters) == directory.ReplicaCount && r.AreFollowersHealthy() {
+				l.delegated = append(l.delegated, entry.index)
 			}
 		}
 	}
 	l.undelegated = slices.Delete(l.undelegated, 0, syncedCount)
+}
+
+// takeDelegated reports whether healthy followers hold the answers of the entry that is being applied.
+func (l *leadership) takeDelegated(index uint64) bool {
+	if len(l.delegated) == 0 || l.delegated[0] != index {
+		return false
+	}
+	l.delegated = slices.Delete(l.delegated, 0, 1)
+	return true
 }
 
 func (r *Replica) delegateEntry(to kv.ReplicaID, entry entryAnswers) {
@@ -79,7 +95,7 @@ func (r *Replica) observeSynced(index uint64) {
 		}
 		results := make([]wire.PrepareResult, len(delegation.Answers))
 		for position, answer := range delegation.Answers {
-			results[position] = wire.PrepareResult{Status: wire.PrepareLanded, Stamp: answer.Stamp}
+			results[position] = answer.GetResult()
 			r.context.Send(answer.Caller, wire.Envelope{Group: r.group, CallID: answer.CallID, Body: &results[position]})
 			r.context.Metrics.Count(metrics.DirectAcknowledgement)
 		}

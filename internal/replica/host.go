@@ -56,6 +56,9 @@ type Host struct {
 	// scheduled replicas are flushed at the end of the batch of events, and
 	// active ones are ticked.
 	scheduled, active []*Replica
+	// paced replicas have an entry to propose. The earliest may do so at pacedUntil.
+	paced      []*Replica
+	pacedUntil time.Duration
 
 	durablePosition raftlog.Position
 	unsynced        []unsyncedResponses
@@ -172,6 +175,14 @@ func (h *Host) ConfirmDurable(position raftlog.Position) {
 
 // Flush proposes, persists, sends and applies all that the handled events made ready.
 func (h *Host) Flush() {
+	if len(h.paced) > 0 && h.context.Now >= h.pacedUntil {
+		for _, r := range h.paced {
+			r.isPaced = false
+			r.ScheduleFlush()
+		}
+		clear(h.paced)
+		h.paced = h.paced[:0]
+	}
 	for index := 0; index < len(h.scheduled); index++ {
 		r := h.scheduled[index]
 		r.flush()
@@ -179,6 +190,20 @@ func (h *Host) Flush() {
 	}
 	clear(h.scheduled)
 	h.scheduled = h.scheduled[:0]
+}
+
+func (h *Host) scheduleFlushAt(r *Replica, at time.Duration) {
+	if len(h.paced) == 0 || at < h.pacedUntil {
+		h.pacedUntil = at
+	}
+	if !r.isPaced {
+		r.isPaced, h.paced = true, append(h.paced, r)
+	}
+}
+
+// GetNextFlushTime returns when Flush has a paced entry to propose, if it has any.
+func (h *Host) GetNextFlushTime() (at time.Duration, isPending bool) {
+	return h.pacedUntil, len(h.paced) > 0
 }
 
 // CommitWrites passes the applied versions to the store. Nothing waits for it,

@@ -41,6 +41,8 @@ type leadership struct {
 	lastIndex uint64
 	// undelegated has the answers of the entries that the leader has not synced.
 	undelegated []entryAnswers
+	// delegated has the indexes of the unapplied entries whose answers healthy followers hold.
+	delegated   []uint64
 	nextProbeAt time.Duration
 	// commitAtProbe is the commit index at the previous probe interval.
 	commitAtProbe uint64

@@ -59,7 +59,7 @@ type Replica struct {
 	delegations delegations
 	probes      []probe
 
-	isScheduled, isActive, isDestroyed bool
+	isScheduled, isPaced, isActive, isDestroyed bool
 }
 
 func (r *Replica) newRawNode() *raft.RawNode {
@@ -236,7 +236,9 @@ func (r *Replica) flush() {
 				r.advanceHandover()
 			}
 			r.leaseholder.RetryWoken()
-			r.leaseholder.Flush()
+			if retryAt := r.leaseholder.FlushPaced(); retryAt != 0 {
+				r.host.scheduleFlushAt(r, retryAt)
+			}
 		}
 		if !r.raft.HasReady() {
 			return
@@ -372,7 +374,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 				r.stopForMalformedEntry(err)
 			}
 			if r.leaseholder != nil {
-				r.leaseholder.ObserveApplied()
+				r.leaseholder.ObserveApplied(r.leadership.takeDelegated(entry.GetIndex()))
 			}
 			if event := r.state.TakeHandoverEvent(); event != nil {
 				r.observeHandover(event)

@@ -45,6 +45,8 @@ type Call struct {
 	Handle   Handler
 	// IsDeferred is set if a healthy leaseholder may take tens of milliseconds to answer.
 	IsDeferred bool
+	// MayWait is as in wire.Envelope.
+	MayWait bool
 	// OnWaiting, if set, is called when the request starts to wait for a lock.
 	OnWaiting func()
 
@@ -196,7 +198,7 @@ func (r *Router) send(call *Call) {
 		delay = deferredWatchDelay
 	}
 	r.slots[getSlot(call.id)].checkAt = min(call.Deadline, call.sentAt+delay)
-	r.context.Send(target, wire.Envelope{Origin: origin, Group: call.Group, CallID: call.id, Body: call.Request})
+	r.context.Send(target, wire.Envelope{Origin: origin, Group: call.Group, CallID: call.id, Body: call.Request, MayWait: call.MayWait})
 }
 
 // HandleResponse passes a response to its call.

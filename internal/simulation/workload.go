@@ -57,6 +57,8 @@ type workload struct {
 	scenario *scenario
 	injector *injector
 	random   random
+	// newestTransfer is the idempotency key of any client's last transfer, which may be in flight.
+	newestTransfer string
 	// clientCount is the number of clients that have not finished.
 	clientCount int
 	attempts    []*attempt
@@ -153,10 +155,13 @@ func (c *client) createAppend(key, list string) history.Operation {
 func (c *client) drawTransfer() []history.Operation {
 	idempotency := c.createMarker()
 	idempotency.Type = history.OperationPutIfAbsent
-	if c.lastTransfer != "" && c.random.drawChance(0.15) {
+	switch {
+	case c.lastTransfer != "" && c.random.drawChance(0.15):
 		idempotency.Key = c.lastTransfer
+	case c.newestTransfer != "" && c.random.drawChance(0.15):
+		idempotency.Key = c.newestTransfer
 	}
-	c.lastTransfer = idempotency.Key
+	c.lastTransfer, c.newestTransfer = idempotency.Key, idempotency.Key
 	amount, fee := int64(c.random.IntN(12)), int64(c.random.IntN(2))
 	return []history.Operation{
 		idempotency,

@@ -37,6 +37,9 @@ const (
 	PrepareConditionFailed
 	// PrepareDiskFull means that a voter has no room for puts and adds.
 	PrepareDiskFull
+	// PrepareFenced means that the Prepare has never landed, and that a replicated
+	// fence keeps it from landing. So the transaction cannot commit.
+	PrepareFenced
 )
 
 // Status is the state of a transaction according to its record's group. The zero

@@ -156,6 +156,8 @@ type Envelope struct {
 	Group  kv.GroupID
 	CallID CallID
 	Body   Message
+	// MayWait lets the message wait for the next frame on a busy link. It is not encoded.
+	MayWait bool
 }
 
 // Code implements codec.Value.

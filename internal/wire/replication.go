@@ -98,13 +98,24 @@ func (m *Eviction) Code(c *codec.Codec) { codec.Uint(c, &m.Replica) }
 type Answer struct {
 	Caller kv.NodeID
 	CallID CallID
-	Stamp  hlc.Timestamp
+	// Stamp is zero if the entry fences the Prepare because of Key.
+	Stamp hlc.Timestamp
+	Key   []byte
+}
+
+// GetResult returns the message for the caller.
+func (m *Answer) GetResult() PrepareResult {
+	if m.Stamp == 0 {
+		return PrepareResult{Status: PrepareFenced, Key: m.Key}
+	}
+	return PrepareResult{Status: PrepareLanded, Stamp: m.Stamp}
 }
 
 func (m *Answer) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Caller)
 	codec.Uint(c, &m.CallID)
 	codec.Fixed(c, &m.Stamp)
+	c.Bytes(&m.Key)
 }
 
 // Delegation tells a follower that the leader has synced its log through Index,

@@ -29,7 +29,7 @@ func (m *model) leavesReceipt(kind requestKind) bool {
 	switch kind {
 	case kindPrepare:
 		return m.protocol == oneEntryCommit
-	case kindQuery, kindInspect, kindDecide, kindCreateRecord, kindResolve:
+	case kindRefusal, kindQuery, kindInspect, kindDecide, kindCreateRecord, kindResolve:
 		return true
 	default:
 		return false

@@ -48,6 +48,13 @@ func (s *system) abortTransaction() {
 	s.startResolution(coordinator, 0, s.getGroups(s.network.prepares), false)
 }
 
+// handleFenced mirrors abortWithProof.
+func (s *system) handleFenced() {
+	s.network.decides.add(0)
+	s.answerClient(getFinalOutcome(0))
+	s.startResolution(coordinator, 0, s.getGroups(s.network.prepares), false)
+}
+
 // handleLanded mirrors handlePrepareResult and checkLanded.
 func (s *system) handleLanded(id writeID, stamp timestamp) {
 	p := s.getProcess(coordinator)

@@ -37,6 +37,9 @@ func (s *system) evaluatePrepare(id groupID, e entry) {
 		if e.caller != noCaller {
 			s.proposeEntry(id, entry{request{kindReplay, e.write, stamp}, e.caller}, false)
 		}
+	case !s.isClosed(id) && e.timestamp == 0:
+		e.kind = kindRefusal
+		s.proposeEntry(id, e, !s.hasRule(acknowledgeAppliedRefusal))
 	case !s.isClosed(id):
 		s.proposeEntry(id, e, !s.hasRule(acknowledgeAppliedPrepare))
 	case e.caller != noCaller:
@@ -100,6 +103,8 @@ func (s *system) sendResponse(from groupID, e entry) {
 	switch e.kind {
 	case kindPrepare, kindReplay:
 		s.handleLanded(e.write, e.timestamp)
+	case kindRefusal:
+		s.handleFenced()
 	case kindQuery:
 		s.handleQueried(e.caller, from, s.findLanded(from))
 	case kindInspect:

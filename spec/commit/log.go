@@ -67,7 +67,7 @@ func (s *system) commitEntries(id groupID, count uint8) {
 // whose entry is committed, before the leaseholder has applied it.
 func (s system) acknowledgeDirectly(id groupID, index uint8, steps *stepList) {
 	e := s.groups[id].proposed[index]
-	if e.kind != kindPrepare || e.caller == noCaller {
+	if (e.kind != kindPrepare && e.kind != kindRefusal) || e.caller == noCaller {
 		return
 	}
 	if s.hasRule(delegateCommittedPrepare) {

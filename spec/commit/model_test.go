@@ -63,6 +63,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		recordAcknowledgedStamps:  {"recordAcknowledgedStamps", pipelined, properties[wrongTimestamp]},
 		replayAcceptedPrepare:     {"replayAcceptedPrepare", parallel, properties[repeatedWrite]},
 		acknowledgeAppliedPrepare: {"acknowledgeAppliedPrepare", parallel, properties[missingWrite]},
+		acknowledgeAppliedRefusal: {"acknowledgeAppliedRefusal", parallel, properties[wrongResolution]},
 		closeOnProposal:           {"closeOnProposal", parallel, properties[wrongAnswer]},
 		closeOnReceipt:            {"closeOnReceipt", oneEntry, properties[repeatedWrite]},
 		closeAtDeadline:           {"closeAtDeadline", oneEntry, properties[repeatedWrite]},

@@ -16,6 +16,8 @@ const (
 	kindCleanup
 	// kindReplay is only proposed. It delays the answer to a repeated Prepare.
 	kindReplay
+	// kindRefusal is only proposed. It is the fence of a Prepare that gives way to another transaction.
+	kindRefusal
 )
 
 // request is a message to a leaseholder, or the command that it proposes for it.
@@ -28,9 +30,9 @@ type request struct {
 }
 
 func (r request) String() string {
-	name := [...]string{"None", "Prepare", "Query", "Inspect", "Decide", "Decide with record", "Resolve", "Cleanup", "replay"}[r.kind]
+	name := [...]string{"None", "Prepare", "Query", "Inspect", "Decide", "Decide with record", "Resolve", "Cleanup", "replay", "refusal"}[r.kind]
 	switch r.kind {
-	case kindPrepare, kindReplay:
+	case kindPrepare, kindReplay, kindRefusal:
 		return fmt.Sprintf("%s(write=%d stamp=%d)", name, r.write, r.timestamp)
 	case kindDecide, kindCreateRecord, kindResolve:
 		return fmt.Sprintf("%s(commit_timestamp=%d)", name, r.timestamp)
@@ -71,10 +73,13 @@ func (s system) listDelayedDeliveries(steps *stepList) {
 	}
 }
 
-// listPrepareDeliveries delivers a Prepare at each reading of the leaseholder's clock.
+// listPrepareDeliveries delivers a Prepare at each reading of the leaseholder's clock,
+// and with stamp zero, which makes the leaseholder refuse it if it is new.
 func (s system) listPrepareDeliveries(caller processID, id writeID, steps *stepList) {
-	for stamp := timestamp(1); stamp <= maxTimestamp; stamp++ {
-		s.deliverRequest(caller, s.writes[id].group, request{kindPrepare, id, stamp}, steps)
+	for stamp := timestamp(0); stamp <= maxTimestamp; stamp++ {
+		if stamp != 0 || s.protocol != oneEntryCommit {
+			s.deliverRequest(caller, s.writes[id].group, request{kindPrepare, id, stamp}, steps)
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ const (
 	// Leaseholder.
 	replayAcceptedPrepare
 	acknowledgeAppliedPrepare
+	acknowledgeAppliedRefusal
 	closeOnProposal
 	closeOnReceipt
 	closeAtDeadline

@@ -269,6 +269,24 @@ func TestDuplicateOfATransferThatEmptiedTheAccountIsReportedAsDuplicate(t *testi
 	s.requireBalances(0, 200)
 }
 
+func TestConcurrentDuplicateIsFencedAndFreesItsLocksWithoutItsRecord(t *testing.T) {
+	s := startScript(t)
+	transfer := operations{makePutIfAbsent(batch, "receipt"), makePutIfAbsent(carol, "audit")}
+	delayed := s.holdMessages(messages{class: prepares, key: batch, from: s.coordinator})
+	original := s.submitBatch(s.coordinator, transfer...)
+	original.requirePending()
+	s.holdMessages(messages{class: decisions, from: s.rival})
+	duplicate := s.submitBatch(s.rival, transfer...)
+	s.awaitEvent("duplicate_fenced")
+	duplicate.requirePending()
+	delayed.releaseMessages()
+
+	original.requireCommit()
+	requireEqual(s, "operation_index", duplicate.requireError(reasonConditionFailed).Condition.OperationIndex, 0)
+	duplicate.queryOutcome().requireOutcome(outcomeAborted)
+	s.submitGet(carol).requireRows("carol=audit")
+}
+
 func TestDuplicateOfAPendingCommitThatIsLostSucceeds(t *testing.T) {
 	s := startScript(t)
 	leader, _, _ := s.getFounders(carol)
