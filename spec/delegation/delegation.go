@@ -3,11 +3,11 @@ package delegation
 // delegateAnswers mirrors Replica.delegateAnswers, for the entry of the Prepare.
 // Unlike the code, it also delegates while a membership change is not applied.
 func (s *system) delegateAnswers(leader nodeID) {
-	voters := s.getVoters(leader)
+	applied := s.getConfiguration(leader)
 	switch {
 	case leader == s.localNode:
-	case voters.countNodes() > 3 && s.hasRule(requireMajorityOfTwo):
-	case !voters.contains(s.localNode) && s.hasRule(delegateOnlyToVoter):
+	case applied.isJoint() && s.hasRule(requireMajorityOfTwo):
+	case !applied.getVoters().contains(s.localNode) && s.hasRule(delegateOnlyToVoter):
 	default:
 		s.isDelegated = true
 	}

@@ -21,12 +21,12 @@ func (s system) listElections(candidate nodeID, t term, steps *stepList) {
 	if s.leaderships[t].hasLeader {
 		return
 	}
-	log, voters := s.nodes[candidate].log, s.getVoters(candidate)
-	eligible := voters & s.selectNodes(func(n node) bool {
+	log, applied := s.nodes[candidate].log, s.getConfiguration(candidate)
+	eligible := applied.getVoters() & s.selectNodes(func(n node) bool {
 		return n.term <= t && !log.getLastPosition().isBefore(n.log.getLastPosition())
 	})
 	for quorum := eligible; quorum != 0; quorum = (quorum - 1) & eligible {
-		if !quorum.contains(candidate) || !quorum.isMajorityOf(voters) {
+		if !quorum.contains(candidate) || !applied.isQuorum(quorum) {
 			continue
 		}
 		next := s

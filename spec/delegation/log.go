@@ -10,7 +10,7 @@ func (s system) listProposals(leader nodeID, steps *stepList) {
 	n.log[entry.index-1] = entry.term
 	s.leaderships[n.term].log = n.log
 	steps.Add(s.state, "node %d proposes another entry at index %d", leader, entry.index)
-	if s.change == (position{}) && s.finalVoters != s.initialVoters && s.finalVoters.contains(leader) {
+	if s.change == (position{}) && s.final != s.initial && s.final.voters.contains(leader) {
 		next := s.state
 		next.change = entry
 		steps.Add(next, "node %d proposes the membership change at index %d", leader, entry.index)

@@ -10,9 +10,9 @@ const acknowledgedEntrySurvives search.Property = "an acknowledged entry is in t
 
 // model implements search.Model.
 type model struct {
-	// initialVoters contains node 0. finalVoters differs from it in at most one
-	// node. A node that is only in finalVoters starts as a learner.
-	initialVoters, finalVoters nodeSet
+	// initial contains node 0. final equals it, or enters or leaves a joint
+	// configuration. A node that is only in final starts as a learner.
+	initial, final configuration
 	// localNode has the replica in the coordinator's zone.
 	localNode   nodeID
 	lastTerm    term
@@ -30,7 +30,9 @@ type stepList = search.Steps[state]
 
 func (m *model) hasRule(r rule) bool { return m.omittedRule != r }
 
-func (m *model) countNodes() nodeID { return nodeID(bits.Len8(uint8(m.initialVoters | m.finalVoters))) }
+func (m *model) countNodes() nodeID {
+	return nodeID(bits.Len8(uint8(m.initial.getVoters() | m.final.getVoters())))
+}
 
 // GetInitialState makes node 0 the leader of term 1, with empty logs.
 func (m *model) GetInitialState() (initial state) {

@@ -6,28 +6,26 @@ import (
 	"github.com/lemonfield-pay/parakv/spec/modeltest"
 )
 
-const (
-	twoVoters   nodeSet = 0b0011
-	threeVoters nodeSet = 0b0111
-	fourVoters  nodeSet = 0b1111
+// Node 3 replaces node 2.
+var (
+	oldVoters = configuration{voters: 0b0111}
+	joint     = configuration{voters: 0b1011, outgoing: 0b0111}
+	newVoters = configuration{voters: 0b1011}
 )
 
 var (
-	twoTerms   = model{initialVoters: threeVoters, finalVoters: threeVoters, localNode: 1, lastTerm: 2, lastIndex: 3}
-	threeTerms = model{initialVoters: threeVoters, finalVoters: threeVoters, localNode: 1, lastTerm: 3, lastIndex: 1}
-	promotion  = model{initialVoters: threeVoters, finalVoters: fourVoters, localNode: 3, lastTerm: 2, lastIndex: 2}
+	twoTerms   = model{initial: oldVoters, final: oldVoters, localNode: 1, lastTerm: 2, lastIndex: 3}
+	threeTerms = model{initial: oldVoters, final: oldVoters, localNode: 1, lastTerm: 3, lastIndex: 1}
+	promotion  = model{initial: oldVoters, final: joint, localNode: 3, lastTerm: 2, lastIndex: 2}
 )
 
 func TestPropertyHolds(t *testing.T) {
 	for name, m := range map[string]model{
-		"three entries":                      twoTerms,
-		"three terms":                        {initialVoters: threeVoters, finalVoters: threeVoters, localNode: 1, lastTerm: 3, lastIndex: 2},
-		"three terms, first leader is local": {initialVoters: threeVoters, finalVoters: threeVoters, localNode: 0, lastTerm: 3, lastIndex: 2},
-		"third voter is local":               {initialVoters: twoVoters, finalVoters: threeVoters, localNode: 2, lastTerm: 2, lastIndex: 2},
-		"third voter is remote":              {initialVoters: twoVoters, finalVoters: threeVoters, localNode: 1, lastTerm: 2, lastIndex: 2},
-		"removed third voter is local":       {initialVoters: threeVoters, finalVoters: twoVoters, localNode: 2, lastTerm: 2, lastIndex: 2},
-		"removed third voter is remote":      {initialVoters: threeVoters, finalVoters: twoVoters, localNode: 1, lastTerm: 2, lastIndex: 2},
-		"fourth voter is local":              promotion,
+		"three entries":                       twoTerms,
+		"three terms":                         {initial: oldVoters, final: oldVoters, localNode: 1, lastTerm: 3, lastIndex: 2},
+		"three terms, first leader is local":  {initial: oldVoters, final: oldVoters, localNode: 0, lastTerm: 3, lastIndex: 2},
+		"incoming voter is local on entering": promotion,
+		"incoming voter is local on leaving":  {initial: joint, final: newVoters, localNode: 3, lastTerm: 2, lastIndex: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,10 +37,10 @@ func TestPropertyHolds(t *testing.T) {
 func TestPropertyHoldsWithLargeBounds(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	for name, m := range map[string]model{
-		"fourth voter is remote":         {initialVoters: threeVoters, finalVoters: fourVoters, localNode: 1, lastTerm: 2, lastIndex: 2},
-		"removed fourth voter is local":  {initialVoters: fourVoters, finalVoters: threeVoters, localNode: 3, lastTerm: 2, lastIndex: 2},
-		"removed fourth voter is remote": {initialVoters: fourVoters, finalVoters: threeVoters, localNode: 1, lastTerm: 2, lastIndex: 2},
-		"three terms with a third voter": {initialVoters: twoVoters, finalVoters: threeVoters, localNode: 2, lastTerm: 3, lastIndex: 2},
+		"staying voter is local on entering":  {initial: oldVoters, final: joint, localNode: 1, lastTerm: 2, lastIndex: 2},
+		"outgoing voter is local on entering": {initial: oldVoters, final: joint, localNode: 2, lastTerm: 2, lastIndex: 2},
+		"staying voter is local on leaving":   {initial: joint, final: newVoters, localNode: 1, lastTerm: 2, lastIndex: 2},
+		"outgoing voter is local on leaving":  {initial: joint, final: newVoters, localNode: 2, lastTerm: 2, lastIndex: 2},
 	} {
 		t.Run(name, func(t *testing.T) { modeltest.RequireNoViolation(t, &m) })
 	}
