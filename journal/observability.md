@@ -60,7 +60,8 @@ rolling restart, the three kinds of node loss and both kinds of zone loss. A sca
 SHA-256.
 
 One run found a hazard: with a zone down for longer than the repair delay, the first node to return was assigned all 18 of
-the zone's replicas, where it had held 6.
+the zone's replicas, where it had held 6. The repair delay now does not run while a whole zone is silent; in a rerun, with the
+other two nodes back 2 s after the first, each kept its 6.
 
 ## Node.js
 
