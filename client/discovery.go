@@ -98,14 +98,18 @@ func (p *pool) publishRoutes() {
 			connectedEndpoints[connection.identity.NodeId] = true
 		}
 	}
-	isAlias := map[string]bool{}
+	isAlias, isDraining := map[string]bool{}, map[string]bool{}
 	for _, member := range p.cluster.GetNodes() {
 		isAlias[member.Address] = connectedEndpoints[member.NodeId]
+		// Without discovery, no refresh would report the end of the drain.
+		isDraining[member.Address] = member.Draining && !p.config.DisableDiscovery
 	}
 	routes := &routeTable{refusal: p.findRefusal(), replaced: make(chan struct{})}
 	for _, node := range p.nodes {
 		switch {
 		case isAlias[node.address] && !node.isEndpoint:
+		case isDraining[node.address]:
+			routes.draining = append(routes.draining, node)
 		case p.config.Zone != "" && node.zone == p.config.Zone:
 			routes.preferred = append(routes.preferred, node)
 		default:

@@ -28,8 +28,8 @@ type pool struct {
 
 // routeTable is an immutable view of the nodes.
 type routeTable struct {
-	// preferred holds the nodes of Config.Zone, and fallback all others.
-	preferred, fallback []*node
+	// preferred holds the nodes of Config.Zone, and fallback the others, apart from draining ones.
+	preferred, fallback, draining []*node
 	// refusal ends the wait for a connection.
 	refusal error
 	// replaced is closed when a newer table exists.
@@ -97,7 +97,7 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 			return nil, wrapUnavailable(ctx.Err())
 		}
 		routes := p.routes.Load()
-		tiers := [...][]*node{routes.preferred, routes.fallback}
+		tiers := [...][]*node{routes.preferred, routes.fallback, routes.draining}
 		for _, nodes := range tiers {
 			if connection := p.pickHealthy(nodes, avoided); connection != nil {
 				return connection, nil

@@ -30,6 +30,17 @@ func TestRequestsSpreadOverDiscoveredNodesOfTheZone(t *testing.T) {
 	}
 }
 
+func TestDrainingNodeGetsRequestsOnlyWithoutAnotherNode(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "b")
+	cluster.nodes[0].address.Draining = true
+	db := cluster.connect(t, Config{Zone: "a"})
+	for range 20 {
+		requireEqual(t, "node", readAndGetNode(t, cluster, db), cluster.nodes[1])
+	}
+	cluster.nodes[1].stop()
+	requireEqual(t, "node", readAndGetNode(t, cluster, db), cluster.nodes[0])
+}
+
 func TestDisableDiscoveryUsesOnlyEndpoints(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b", "b")
 	endpoints := []string{cluster.nodes[0].address.Address, cluster.nodes[1].address.Address}

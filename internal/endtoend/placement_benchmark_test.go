@@ -97,6 +97,7 @@ func reportDeviation[T uint32 | uint64](b *testing.B, layout *parakvv1.Layout, n
 	}
 	percent := 100 * math.Max(slices.Max(values)-mean, mean-slices.Min(values)) / mean
 	b.ReportMetric(percent, name+"-deviation-%")
+	b.Logf("%s: deviation=%.1f%%", name, percent)
 	if !(percent <= maxPercent) {
 		b.Errorf("%s=%.0f, expected within %.0f%% of the mean", name, values, maxPercent)
 	}
@@ -222,6 +223,7 @@ func measureIdleCost(b *testing.B, cluster *localcluster.Cluster) (mean float64)
 		mean, highest = mean+cost/float64(len(after)), max(highest, cost)
 		memoryBytes += float64(status.Report.ResidentMemoryBytes) / float64(len(after))
 	}
+	b.Logf("idle_cpu_ms_per_second=%.1f", mean) // A failed benchmark prints no metrics.
 	b.ReportMetric(mean, "idle-cpu-ms/s")
 	b.ReportMetric(highest, "max-idle-cpu-ms/s")
 	b.ReportMetric(memoryBytes/(1<<20), "idle-MiB")

@@ -49,9 +49,14 @@ func (c *control) startPlanIfDue() {
 		return health == placement.HealthLive
 	}, func(s *placement.Survey) {
 		var next *directory.Directory
+		var err error
 		now := c.context.Now
 		c.latestSurvey = s
-		c.runInBackground(func() { next = planner.Plan(s, lostNodes, now) }, func() {
+		c.runInBackground(func() { next, err = planner.Plan(s, lostNodes, now) }, func() {
+			if err != nil {
+				// Stopping would only pass the defect to the next leaseholder.
+				c.context.Logger.Error("placement skips a round", "error", err)
+			}
 			interval := idlePlanInterval
 			if next != nil || planner.IsBusy() {
 				interval = busyPlanInterval

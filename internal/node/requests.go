@@ -6,6 +6,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/coordinator"
+	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 )
 
@@ -28,7 +29,9 @@ func (n *Node) DescribeCluster() *parakvv1.GetClusterResponse {
 	}
 	for _, node := range d.Nodes {
 		if !node.Retired {
-			response.Nodes = append(response.Nodes, &parakvv1.NodeAddress{NodeId: uint32(node.ID), Address: node.Address, Zone: node.Zone})
+			response.Nodes = append(response.Nodes, &parakvv1.NodeAddress{
+				NodeId: uint32(node.ID), Address: node.Address, Zone: node.Zone, Draining: node.State != directory.NodeActive,
+			})
 		}
 	}
 	return response

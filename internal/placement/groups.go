@@ -104,7 +104,7 @@ func (r *round) startMerges(surplus, targets []kv.GroupID) {
 
 func (r *round) addGroup(s site, stripe uint32) kv.GroupID {
 	id, err := r.next.AddGroup(s.listNodes(), stripe)
-	r.requireSuccess(err)
+	r.recordEdit(err)
 	return id
 }
 
@@ -134,12 +134,12 @@ func (r *round) continueMerges() {
 		case r.next.FindHandover(id) != nil:
 		case r.next.CountRanges(id) > 0:
 			if r.next.Groups[id].IsColocated(&r.next.Groups[m.target]) && r.isIdle(id) && r.isIdle(m.target) {
-				r.requireSuccess(r.next.RequestHandover(id, m.target, slices.Collect(r.next.IterateRangeIndexes(id))))
+				r.recordEdit(r.next.RequestHandover(id, m.target, slices.Collect(r.next.IterateRangeIndexes(id))))
 			}
 		case m.emptySince == 0:
 			m.emptySince = r.now
 		case r.now-m.emptySince >= removalDelay:
-			r.requireSuccess(r.next.RemoveGroup(id))
+			r.recordEdit(r.next.RemoveGroup(id))
 		}
 	}
 }
@@ -155,5 +155,5 @@ func (r *round) transferRanges(source, target kv.GroupID, rangeIndexes []int) {
 		carrier := r.addGroup(start, r.next.Groups[target].Stripe)
 		r.merges[carrier], target = &merge{target: target}, carrier
 	}
-	r.requireSuccess(r.next.RequestHandover(source, target, rangeIndexes))
+	r.recordEdit(r.next.RequestHandover(source, target, rangeIndexes))
 }

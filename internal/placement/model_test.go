@@ -196,7 +196,8 @@ func (m *model) runUntilQuiet() {
 		survey := m.takeSurvey()
 		m.carryOutChanges()
 		before := codec.Append(nil, survey.Directory)
-		next := m.planner.Plan(survey, nil, m.now)
+		next, err := m.planner.Plan(survey, nil, m.now)
+		m.requireSuccess(err)
 		if !slices.Equal(before, codec.Append(nil, survey.Directory)) {
 			m.Fatal("the published directory was modified")
 		}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -35,11 +36,14 @@ type round struct {
 	// next is the successor of Directory, and hasChanged is set if it differs.
 	next       *directory.Directory
 	hasChanged bool
+	// err has the edits that the directory refused.
+	err error
 }
 
 // Plan returns the next directory, or nil if nothing changes now. lostNodes have
-// been silent for the repair delay. now is positive and never decreases.
-func (p *Planner) Plan(s *Survey, lostNodes []kv.NodeID, now time.Duration) *directory.Directory {
+// been silent for the repair delay. now is positive and never decreases. After an
+// error, which is a defect, the Planner starts afresh.
+func (p *Planner) Plan(s *Survey, lostNodes []kv.NodeID, now time.Duration) (*directory.Directory, error) {
 	d := s.Directory
 	r := &round{Planner: p, Survey: s, now: now, next: d.MakeSuccessor()}
 	r.topology = newTopology(d, func(node *directory.Node) bool { return node.IsMember() && !slices.Contains(lostNodes, node.ID) })
@@ -59,16 +63,19 @@ func (p *Planner) Plan(s *Survey, lostNodes []kv.NodeID, now time.Duration) *dir
 		r.evacuateGroups()
 		r.continueMerges()
 		r.moveReplicas()
-		if !d.Settings.IsBalancingPaused {
+		if !d.Settings.IsBalancingPaused && r.err == nil {
 			scales := r.weighGroups()
 			r.balanceRanges(scales)
 			r.splitRanges(scales) // It shifts the range indexes, so it is last.
 		}
 	}
-	if !r.hasChanged {
-		return nil
+	if r.err != nil {
+		*p = Planner{}
 	}
-	return r.next
+	if !r.hasChanged || r.err != nil {
+		return nil, r.err
+	}
+	return r.next, nil
 }
 
 // IsBusy reports whether moves are under way, so that the next round should come soon.
@@ -111,10 +118,5 @@ func (r *round) isIdle(id kv.GroupID) bool {
 	return r.isSettled(&r.next.Groups[id]) && r.next.FindHandover(id) == nil
 }
 
-// requireSuccess checks an edit whose preconditions the planner has established.
-func (r *round) requireSuccess(err error) {
-	if err != nil {
-		panic(err)
-	}
-	r.hasChanged = true
-}
+// recordEdit takes the result of an edit of next.
+func (r *round) recordEdit(err error) { r.hasChanged, r.err = true, errors.Join(r.err, err) }

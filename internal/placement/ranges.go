@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/wire"
@@ -58,7 +59,7 @@ func (r *round) splitRanges(s *scales) {
 			if key == nil && splitsForLoad && float64(statistics.KeysPerSecond) > s.hotLoad {
 				key = statistics.LoadSplitKey
 			}
-			if key != nil && d.Ranges[d.FindRangeIndex(key)].ID == statistics.Range {
+			if key != nil && parakvv1.ValidateKey(key) == nil && d.Ranges[d.FindRangeIndex(key)].ID == statistics.Range {
 				keys = append(keys, key)
 			}
 		}

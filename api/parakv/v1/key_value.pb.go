@@ -607,10 +607,12 @@ func (x *TransactionOptions) GetCommitProtocol() CommitProtocol {
 }
 
 type NodeAddress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The node refuses new requests, because it is being drained or decommissioned.
+	Draining      bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +666,13 @@ func (x *NodeAddress) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *NodeAddress) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 type GetClusterRequest struct {
@@ -2550,11 +2559,12 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\b_minimum\"t\n" +
 	"\x12TransactionOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12B\n" +
-	"\x0fcommit_protocol\x18\x02 \x01(\x0e2\x19.parakv.v1.CommitProtocolR\x0ecommitProtocol\"T\n" +
+	"\x0fcommit_protocol\x18\x02 \x01(\x0e2\x19.parakv.v1.CommitProtocolR\x0ecommitProtocol\"p\n" +
 	"\vNodeAddress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"\x13\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1a\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\"\x13\n" +
 	"\x11GetClusterRequest\"\xb5\x02\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
