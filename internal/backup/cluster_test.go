@@ -42,19 +42,20 @@ func checkErrorText(t testing.TB, err error, expected string) {
 
 type testCluster struct {
 	*bulk.Cluster
-	t *testing.T
+	t     *testing.T
+	nodes *servertest.Cluster
 }
 
 func startCluster(t *testing.T, options servertest.Options) testCluster {
 	t.Helper()
-	pool := &adminclient.Pool{}
+	nodes, pool := servertest.StartCluster(t, options), &adminclient.Pool{}
 	t.Cleanup(pool.Close)
 	cluster, err := bulk.Connect(t.Context(), bulk.Config{
-		Client: client.Config{Endpoints: servertest.StartCluster(t, options).Endpoints, RequestTimeout: hangTimeout}, Pool: pool, Parallelism: 2,
+		Client: client.Config{Endpoints: nodes.Endpoints, RequestTimeout: hangTimeout}, Pool: pool, Parallelism: 2,
 	})
 	checkNoError(t, err)
 	t.Cleanup(func() { cluster.Close() })
-	return testCluster{cluster, t}
+	return testCluster{cluster, t, nodes}
 }
 
 func makeRandomRows(rowCount int) map[string]string {
@@ -264,7 +265,7 @@ func TestRestoreNeitherOverwritesNorAcceptsARowOfAnotherClient(t *testing.T) {
 		admitted, err := bulk.Connect(t.Context(), config)
 		checkNoError(t, err)
 		defer admitted.Close()
-		writeOnce := sync.OnceFunc(func() { testCluster{admitted, t}.putRows(map[string]string{key: "other"}) })
+		writeOnce := sync.OnceFunc(func() { testCluster{Cluster: admitted, t: t}.putRows(map[string]string{key: "other"}) })
 		target.OnProgress = func(bulk.Progress) { writeOnce() }
 		checkErrorText(t, saved.Restore(t.Context(), target.Cluster), expected)
 		checkErrorText(t, saved.Restore(t.Context(), target.Cluster), "the cluster differs from the backup")

@@ -70,6 +70,8 @@ type Config struct {
 	LoopCores, LogCores []int
 	CacheBytes          int64
 	MemtableBytes       uint64
+	// CheckpointLogBytes is as in node.Config, so a test can reach a checkpoint with little data.
+	CheckpointLogBytes int
 	// FS wraps the disk for the store and the log, so a test can make it fail.
 	FS vfs.FS
 	// Logger may be nil.

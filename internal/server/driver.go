@@ -96,6 +96,8 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 			Metrics:       metricSet,
 			ReadDiskUsage: store.ReadDiskUsage,
 			OnDataLoss:    d.cancel,
+
+			CheckpointLogBytes: config.CheckpointLogBytes,
 		})
 		return err
 	})
