@@ -43,8 +43,7 @@ func TestWritesAndBackupsAreExactWhileRangesSplitAndMove(t *testing.T) {
 	source.putRows(rows)
 	source.interruptBackup(spanning, 500, smallFiles)
 	initialRows := maps.Clone(rows)
-	writer := source.NewWriter(t.Context())
-	defer writer.Close()
+	writer := &bulk.Writer{Cluster: source.Cluster}
 	isGrown := source.startGrowth()
 	for round, deadline := 0, time.Now().Add(hangTimeout); round == 0 || !isGrown(); round++ {
 		if time.Now().After(deadline) {

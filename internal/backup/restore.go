@@ -76,8 +76,7 @@ func (s *Source) restoreIntoClosedCluster(ctx context.Context, config bulk.Confi
 			return errors.New("another client wrote to the cluster as the restore began, and nothing was restored")
 		}
 	}
-	writer := cluster.NewWriter(ctx)
-	defer writer.Close()
+	writer := &bulk.Writer{Cluster: cluster}
 	tracker := bulk.NewTracker("restoring", s.ByteCount, config.OnProgress)
 	if err := s.visitBlocks(ctx, config.Parallelism, tracker, func(ctx context.Context, b *block) (err error) {
 		rows := b.rows

@@ -19,6 +19,7 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
@@ -46,11 +47,10 @@ func (c *stallCounter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func TestWriterPausesBeforeAStoreWithASlowFlushBlocksItsEventLoops(t *testing.T) {
+func TestWriterWaitsForAStoreWithASlowFlushAndBlocksNoEventLoop(t *testing.T) {
 	const memtableBytes = 8 << 20
 	var flushGate sync.RWMutex
 	var stalls stallCounter
-	var warningCount atomic.Int64
 	resumeFlushes := sync.OnceFunc(flushGate.Unlock)
 	cluster := connectToCluster(t, servertest.Options{Configure: func(index int, config *server.Config) {
 		if index > 0 {
@@ -64,18 +64,28 @@ func TestWriterPausesBeforeAStoreWithASlowFlushBlocksItsEventLoops(t *testing.T)
 			}
 			return nil
 		}))
-	}}, Config{MaxBytesPerSecond: memtableBytes, OnWarning: func(error) { warningCount.Add(1); resumeFlushes() }})
+	}}, Config{MaxBytesPerSecond: memtableBytes})
 	flushGate.Lock()
 	defer resumeFlushes()
 	// One sealed and one active buffer of twice the size would block the node.
-	rows := make([]Row, 7*memtableBytes/2/10_000)
+	// The rows have no values, so their keys must count.
+	rows := make([]Row, 7*memtableBytes/2/1000)
 	for index := range rows {
-		rows[index] = Row{Key: fmt.Appendf([]byte{byte(index)}, "%d", index), Value: make([]byte, 10_000)}
+		rows[index].Key = fmt.Appendf([]byte{byte(index)}, "%01000d", index)
 	}
-	writer := cluster.NewWriter(t.Context())
-	defer writer.Close()
-	if err := writer.WriteRows(t.Context(), rows); err != nil || warningCount.Load() == 0 || stalls.Load() > 0 {
-		t.Errorf("error=%v warning_count=%d stall_count=%d, expected a pause with a warning and no stall", err, warningCount.Load(), stalls.Load())
+	written := make(chan error, 1)
+	go func() { written <- (&Writer{Cluster: cluster}).WriteRows(t.Context(), rows) }()
+	for delayedCount := uint64(0); delayedCount == 0; time.Sleep(20 * time.Millisecond) {
+		if len(written) > 0 {
+			t.Fatalf("no write was delayed before the job ended with error=%v", <-written)
+		}
+		for _, status := range cluster.Pool.GetStatuses(t.Context(), cluster.Client.Endpoints) {
+			delayedCount += status.GetEventCounts()[metrics.WriteDelayed.String()]
+		}
+	}
+	resumeFlushes()
+	if err := <-written; err != nil || stalls.Load() > 0 {
+		t.Errorf("error=%v stall_count=%d, expected neither", err, stalls.Load())
 	}
 }
 

@@ -82,12 +82,6 @@ func Connect(ctx context.Context, config Config) (*Cluster, error) {
 // Close closes the client, but not Config.Pool.
 func (c *Cluster) Close() error { return c.DB.Close() }
 
-func (c *Cluster) reportWarning(warning error) {
-	if c.OnWarning != nil {
-		c.OnWarning(warning)
-	}
-}
-
 func (c *Cluster) listAddresses() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

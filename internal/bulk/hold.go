@@ -38,8 +38,8 @@ func (c *Cluster) HoldHistory(ctx context.Context, id uint64, timestamp client.T
 	if errors.Is(err, client.ErrHistoryExpired) || ctx.Err() != nil {
 		return nil, errors.Join(err, ctx.Err())
 	}
-	if err != nil {
-		c.reportWarning(fmt.Errorf("the snapshot is not held yet, so it may expire with the history retention period: %w", err))
+	if err != nil && c.OnWarning != nil {
+		c.OnWarning(fmt.Errorf("the snapshot is not held yet, so it may expire with the history retention period: %w", err))
 	}
 	ctx, h.stopRenewals = context.WithCancel(ctx)
 	h.renewals.Go(func() {

@@ -59,8 +59,7 @@ func (e *InvalidLineError) Error() string {
 
 // Import writes one row for each line of the input.
 func (c *Cluster) Import(ctx context.Context, options ImportOptions) (ImportResult, error) {
-	writer := c.NewWriter(ctx)
-	defer writer.Close()
+	writer := &Writer{Cluster: c}
 	if options.Overwrite {
 		snapshot, err := c.DB.OpenSnapshot(ctx, nil)
 		if err != nil {

@@ -51,21 +51,12 @@ func (e *ValueConflictError) Error() string {
 // Writer creates keys. A key that already has its row's value is left as it is,
 // so writing the same rows again is harmless.
 type Writer struct {
-	cluster *Cluster
-	backlog *backlogMonitor
+	Cluster *Cluster
 	// ReplaceThrough permits replacing the values that were committed at or below
 	// it. Any other value is a *ValueConflictError.
 	ReplaceThrough client.Timestamp
 	unchangedCount atomic.Int64
 }
-
-// NewWriter returns a Writer, which must be closed.
-func (c *Cluster) NewWriter(ctx context.Context) *Writer {
-	return &Writer{cluster: c, backlog: startBacklogMonitor(ctx, c)}
-}
-
-// Close stops the polls of the nodes.
-func (w *Writer) Close() { w.backlog.stopMonitor() }
 
 // CountUnchangedRows returns the number of rows whose key already had their value.
 func (w *Writer) CountUnchangedRows() int64 { return w.unchangedCount.Load() }
@@ -79,7 +70,7 @@ func (w *Writer) WriteRows(ctx context.Context, rows []Row) error {
 	}
 	w.unchangedCount.Add(int64(len(rows) - len(unique)))
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, batch := range makeBatches(w.cluster.GetRanges(ctx), unique) {
+	for _, batch := range makeBatches(w.Cluster.GetRanges(ctx), unique) {
 		group.Go(func() error { return w.writeBatch(groupContext, batch) })
 	}
 	return group.Wait()
@@ -135,7 +126,7 @@ func makeBatches(ranges *Ranges, rows []*Row) (batches []batch) {
 }
 
 func (w *Writer) writeBatch(ctx context.Context, b batch) error {
-	if err := w.cluster.throttle.waitForBytes(ctx, int64(b.byteCount)); err != nil {
+	if err := w.Cluster.throttle.waitForBytes(ctx, int64(b.byteCount)); err != nil {
 		return err
 	}
 	operations := make([]client.Operation, len(b.rows))
@@ -152,12 +143,8 @@ func (w *Writer) commitOperations(ctx context.Context, operations []client.Opera
 	if len(operations) == 0 {
 		return nil
 	}
-	return w.cluster.sendRequest(ctx, func() error {
-		// The wait counts as latency, so the window is small when the writes resume.
-		if err := w.backlog.waitUntilCaughtUp(ctx); err != nil {
-			return err
-		}
-		_, err := w.cluster.DB.CommitBatch(ctx, operations...)
+	return w.Cluster.sendRequest(ctx, func() error {
+		_, err := w.Cluster.DB.CommitBatch(ctx, operations...)
 		return err
 	})
 }
@@ -187,8 +174,8 @@ func (w *Writer) compareAndWrite(ctx context.Context, rows []*Row) error {
 		keys[index] = row.Key
 	}
 	var stored []client.Row
-	if err := w.cluster.sendRequest(ctx, func() (err error) {
-		stored, err = w.cluster.DB.GetMany(ctx, keys...)
+	if err := w.Cluster.sendRequest(ctx, func() (err error) {
+		stored, err = w.Cluster.DB.GetMany(ctx, keys...)
 		return err
 	}); err != nil {
 		return err

@@ -8,8 +8,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
-// bulkPrepareBytes is the size of values from which a Prepare waits for a backlog.
-const bulkPrepareBytes = 32 << 10
+const (
+	// bulkPrepareBytes is the size of rows from which a Prepare waits for a backlog.
+	bulkPrepareBytes = 32 << 10
+	// rowOverheadBytes is about what a write buffer adds to a key and its value.
+	rowOverheadBytes = 64
+)
 
 // applyStoragePressure reports whether it ended a Prepare that a voter's store
 // cannot take. Deletions always pass, because they are what frees space.
@@ -22,11 +26,11 @@ func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bo
 			return true
 		}
 	case wire.PressureBacklog:
-		valueBytes := 0
+		byteCount := 0
 		for index := range prepare.Writes {
-			valueBytes += len(prepare.Writes[index].Value)
+			byteCount += len(prepare.Writes[index].Key) + len(prepare.Writes[index].Value) + rowOverheadBytes
 		}
-		if valueBytes >= bulkPrepareBytes {
+		if byteCount >= bulkPrepareBytes {
 			// The coordinator sends it again. That slows a bulk load to the pace of the
 			// disk before a full write buffer would block a loop.
 			l.Context.Metrics.Count(metrics.WriteDelayed)

@@ -8,9 +8,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 )
 
-// HasBacklog reports whether bulk writes should pause for this node's store.
-func (n *Node) HasBacklog() bool { return n.config.Store.HasBacklog() && !n.IsIsolated() }
-
 // HoldHistory keeps timestamp readable for duration. Zero releases the hold.
 func (n *Node) HoldHistory(id uint64, timestamp hlc.Timestamp, duration time.Duration, done func(*parakvv1.Error)) {
 	hold := directory.HistoryHold{ID: id, Timestamp: timestamp, ExpiresAt: n.clock.Peek().Add(duration)}

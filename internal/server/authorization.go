@@ -40,7 +40,6 @@ var rolesByMethod = map[string]certs.Role{
 	// A backup or an export then needs no certificate that can change data.
 	parakvv1.Bulk_ListRanges_FullMethodName:  certs.RoleReader,
 	parakvv1.Bulk_HoldHistory_FullMethodName: certs.RoleReader,
-	parakvv1.Bulk_GetBacklog_FullMethodName:  certs.RoleReader,
 	parakvv1.Bulk_GetRestore_FullMethodName:  certs.RoleReader,
 
 	parakvv1.KeyValue_CreateTransactionId_FullMethodName: certs.RoleWriter,

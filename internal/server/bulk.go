@@ -36,14 +36,6 @@ func (s *bulkService) ListRanges(_ context.Context, request *parakvv1.ListRanges
 	return response, nil
 }
 
-func (s *bulkService) GetBacklog(context.Context, *parakvv1.GetBacklogRequest) (*parakvv1.GetBacklogResponse, error) {
-	d, err := s.server.getDriver()
-	if err != nil {
-		return nil, err
-	}
-	return &parakvv1.GetBacklogResponse{HasBacklog: d.node.HasBacklog()}, nil
-}
-
 func (s *bulkService) HoldHistory(ctx context.Context, request *parakvv1.HoldHistoryRequest) (*parakvv1.HoldHistoryResponse, error) {
 	if maximum := uint64(parakvv1.MaxHistoryHold.Microseconds()); request.DurationMicroseconds > maximum {
 		return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,

@@ -172,88 +172,6 @@ func (x *ListRangesResponse) GetNextStart() []byte {
 	return nil
 }
 
-type GetBacklogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetBacklogRequest) Reset() {
-	*x = GetBacklogRequest{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetBacklogRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetBacklogRequest) ProtoMessage() {}
-
-func (x *GetBacklogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetBacklogRequest.ProtoReflect.Descriptor instead.
-func (*GetBacklogRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{3}
-}
-
-type GetBacklogResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node's flushes or compactions are behind, and more writes would soon
-	// make its other requests wait for them.
-	HasBacklog    bool `protobuf:"varint,1,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetBacklogResponse) Reset() {
-	*x = GetBacklogResponse{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetBacklogResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetBacklogResponse) ProtoMessage() {}
-
-func (x *GetBacklogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetBacklogResponse.ProtoReflect.Descriptor instead.
-func (*GetBacklogResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *GetBacklogResponse) GetHasBacklog() bool {
-	if x != nil {
-		return x.HasBacklog
-	}
-	return false
-}
-
 type HoldHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller. A request replaces the hold with the same ID.
@@ -268,7 +186,7 @@ type HoldHistoryRequest struct {
 
 func (x *HoldHistoryRequest) Reset() {
 	*x = HoldHistoryRequest{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[5]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +198,7 @@ func (x *HoldHistoryRequest) String() string {
 func (*HoldHistoryRequest) ProtoMessage() {}
 
 func (x *HoldHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[5]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +211,7 @@ func (x *HoldHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldHistoryRequest.ProtoReflect.Descriptor instead.
 func (*HoldHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{5}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HoldHistoryRequest) GetHoldId() uint64 {
@@ -325,7 +243,7 @@ type HoldHistoryResponse struct {
 
 func (x *HoldHistoryResponse) Reset() {
 	*x = HoldHistoryResponse{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[6]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +255,7 @@ func (x *HoldHistoryResponse) String() string {
 func (*HoldHistoryResponse) ProtoMessage() {}
 
 func (x *HoldHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[6]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +268,7 @@ func (x *HoldHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldHistoryResponse.ProtoReflect.Descriptor instead.
 func (*HoldHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{6}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{4}
 }
 
 type GetRestoreRequest struct {
@@ -361,7 +279,7 @@ type GetRestoreRequest struct {
 
 func (x *GetRestoreRequest) Reset() {
 	*x = GetRestoreRequest{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[7]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +291,7 @@ func (x *GetRestoreRequest) String() string {
 func (*GetRestoreRequest) ProtoMessage() {}
 
 func (x *GetRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[7]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +304,7 @@ func (x *GetRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{7}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{5}
 }
 
 type GetRestoreResponse struct {
@@ -399,7 +317,7 @@ type GetRestoreResponse struct {
 
 func (x *GetRestoreResponse) Reset() {
 	*x = GetRestoreResponse{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[8]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +329,7 @@ func (x *GetRestoreResponse) String() string {
 func (*GetRestoreResponse) ProtoMessage() {}
 
 func (x *GetRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[8]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +342,7 @@ func (x *GetRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreResponse.ProtoReflect.Descriptor instead.
 func (*GetRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{8}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetRestoreResponse) GetRestoreId() uint64 {
@@ -446,7 +364,7 @@ type SetRestoreRequest struct {
 
 func (x *SetRestoreRequest) Reset() {
 	*x = SetRestoreRequest{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[9]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +376,7 @@ func (x *SetRestoreRequest) String() string {
 func (*SetRestoreRequest) ProtoMessage() {}
 
 func (x *SetRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[9]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +389,7 @@ func (x *SetRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{9}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetRestoreRequest) GetRestoreId() uint64 {
@@ -496,7 +414,7 @@ type SetRestoreResponse struct {
 
 func (x *SetRestoreResponse) Reset() {
 	*x = SetRestoreResponse{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[10]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +426,7 @@ func (x *SetRestoreResponse) String() string {
 func (*SetRestoreResponse) ProtoMessage() {}
 
 func (x *SetRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[10]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +439,7 @@ func (x *SetRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{10}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{8}
 }
 
 var File_parakv_v1_bulk_proto protoreflect.FileDescriptor
@@ -538,11 +456,7 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x12ListRangesResponse\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.parakv.v1.RangeStartR\x06ranges\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x02 \x01(\fR\tnextStart\"\x13\n" +
-	"\x11GetBacklogRequest\"5\n" +
-	"\x12GetBacklogResponse\x12\x1f\n" +
-	"\vhas_backlog\x18\x01 \x01(\bR\n" +
-	"hasBacklog\"\x89\x01\n" +
+	"next_start\x18\x02 \x01(\fR\tnextStart\"\x89\x01\n" +
 	"\x12HoldHistoryRequest\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x06R\x06holdId\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\x123\n" +
@@ -556,12 +470,10 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\"\x14\n" +
-	"\x12SetRestoreResponse2\x80\x03\n" +
+	"\x12SetRestoreResponse2\xb5\x02\n" +
 	"\x04Bulk\x12I\n" +
 	"\n" +
-	"ListRanges\x12\x1c.parakv.v1.ListRangesRequest\x1a\x1d.parakv.v1.ListRangesResponse\x12I\n" +
-	"\n" +
-	"GetBacklog\x12\x1c.parakv.v1.GetBacklogRequest\x1a\x1d.parakv.v1.GetBacklogResponse\x12L\n" +
+	"ListRanges\x12\x1c.parakv.v1.ListRangesRequest\x1a\x1d.parakv.v1.ListRangesResponse\x12L\n" +
 	"\vHoldHistory\x12\x1d.parakv.v1.HoldHistoryRequest\x1a\x1e.parakv.v1.HoldHistoryResponse\x12I\n" +
 	"\n" +
 	"GetRestore\x12\x1c.parakv.v1.GetRestoreRequest\x1a\x1d.parakv.v1.GetRestoreResponse\x12I\n" +
@@ -580,37 +492,33 @@ func file_parakv_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_parakv_v1_bulk_proto_rawDescData
 }
 
-var file_parakv_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_parakv_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_parakv_v1_bulk_proto_goTypes = []any{
 	(*ListRangesRequest)(nil),   // 0: parakv.v1.ListRangesRequest
 	(*RangeStart)(nil),          // 1: parakv.v1.RangeStart
 	(*ListRangesResponse)(nil),  // 2: parakv.v1.ListRangesResponse
-	(*GetBacklogRequest)(nil),   // 3: parakv.v1.GetBacklogRequest
-	(*GetBacklogResponse)(nil),  // 4: parakv.v1.GetBacklogResponse
-	(*HoldHistoryRequest)(nil),  // 5: parakv.v1.HoldHistoryRequest
-	(*HoldHistoryResponse)(nil), // 6: parakv.v1.HoldHistoryResponse
-	(*GetRestoreRequest)(nil),   // 7: parakv.v1.GetRestoreRequest
-	(*GetRestoreResponse)(nil),  // 8: parakv.v1.GetRestoreResponse
-	(*SetRestoreRequest)(nil),   // 9: parakv.v1.SetRestoreRequest
-	(*SetRestoreResponse)(nil),  // 10: parakv.v1.SetRestoreResponse
+	(*HoldHistoryRequest)(nil),  // 3: parakv.v1.HoldHistoryRequest
+	(*HoldHistoryResponse)(nil), // 4: parakv.v1.HoldHistoryResponse
+	(*GetRestoreRequest)(nil),   // 5: parakv.v1.GetRestoreRequest
+	(*GetRestoreResponse)(nil),  // 6: parakv.v1.GetRestoreResponse
+	(*SetRestoreRequest)(nil),   // 7: parakv.v1.SetRestoreRequest
+	(*SetRestoreResponse)(nil),  // 8: parakv.v1.SetRestoreResponse
 }
 var file_parakv_v1_bulk_proto_depIdxs = []int32{
-	1,  // 0: parakv.v1.ListRangesResponse.ranges:type_name -> parakv.v1.RangeStart
-	0,  // 1: parakv.v1.Bulk.ListRanges:input_type -> parakv.v1.ListRangesRequest
-	3,  // 2: parakv.v1.Bulk.GetBacklog:input_type -> parakv.v1.GetBacklogRequest
-	5,  // 3: parakv.v1.Bulk.HoldHistory:input_type -> parakv.v1.HoldHistoryRequest
-	7,  // 4: parakv.v1.Bulk.GetRestore:input_type -> parakv.v1.GetRestoreRequest
-	9,  // 5: parakv.v1.Bulk.SetRestore:input_type -> parakv.v1.SetRestoreRequest
-	2,  // 6: parakv.v1.Bulk.ListRanges:output_type -> parakv.v1.ListRangesResponse
-	4,  // 7: parakv.v1.Bulk.GetBacklog:output_type -> parakv.v1.GetBacklogResponse
-	6,  // 8: parakv.v1.Bulk.HoldHistory:output_type -> parakv.v1.HoldHistoryResponse
-	8,  // 9: parakv.v1.Bulk.GetRestore:output_type -> parakv.v1.GetRestoreResponse
-	10, // 10: parakv.v1.Bulk.SetRestore:output_type -> parakv.v1.SetRestoreResponse
-	6,  // [6:11] is the sub-list for method output_type
-	1,  // [1:6] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	1, // 0: parakv.v1.ListRangesResponse.ranges:type_name -> parakv.v1.RangeStart
+	0, // 1: parakv.v1.Bulk.ListRanges:input_type -> parakv.v1.ListRangesRequest
+	3, // 2: parakv.v1.Bulk.HoldHistory:input_type -> parakv.v1.HoldHistoryRequest
+	5, // 3: parakv.v1.Bulk.GetRestore:input_type -> parakv.v1.GetRestoreRequest
+	7, // 4: parakv.v1.Bulk.SetRestore:input_type -> parakv.v1.SetRestoreRequest
+	2, // 5: parakv.v1.Bulk.ListRanges:output_type -> parakv.v1.ListRangesResponse
+	4, // 6: parakv.v1.Bulk.HoldHistory:output_type -> parakv.v1.HoldHistoryResponse
+	6, // 7: parakv.v1.Bulk.GetRestore:output_type -> parakv.v1.GetRestoreResponse
+	8, // 8: parakv.v1.Bulk.SetRestore:output_type -> parakv.v1.SetRestoreResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_bulk_proto_init() }
@@ -624,7 +532,7 @@ func file_parakv_v1_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_bulk_proto_rawDesc), len(file_parakv_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

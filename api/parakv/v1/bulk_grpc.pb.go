@@ -20,7 +20,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Bulk_ListRanges_FullMethodName  = "/parakv.v1.Bulk/ListRanges"
-	Bulk_GetBacklog_FullMethodName  = "/parakv.v1.Bulk/GetBacklog"
 	Bulk_HoldHistory_FullMethodName = "/parakv.v1.Bulk/HoldHistory"
 	Bulk_GetRestore_FullMethodName  = "/parakv.v1.Bulk/GetRestore"
 	Bulk_SetRestore_FullMethodName  = "/parakv.v1.Bulk/SetRestore"
@@ -36,8 +35,6 @@ type BulkClient interface {
 	// ListRanges returns one page of this node's cached ranges. They only help to
 	// size and group requests: a stale list gives no wrong result.
 	ListRanges(ctx context.Context, in *ListRangesRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
-	// GetBacklog tells a bulk writer whether to pause for this node.
-	GetBacklog(ctx context.Context, in *GetBacklogRequest, opts ...grpc.CallOption) (*GetBacklogResponse, error)
 	// HoldHistory keeps a timestamp readable beyond the history retention period.
 	HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error)
 	// GetRestore returns the restore for which this node refuses other clients.
@@ -58,16 +55,6 @@ func (c *bulkClient) ListRanges(ctx context.Context, in *ListRangesRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListRangesResponse)
 	err := c.cc.Invoke(ctx, Bulk_ListRanges_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *bulkClient) GetBacklog(ctx context.Context, in *GetBacklogRequest, opts ...grpc.CallOption) (*GetBacklogResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(GetBacklogResponse)
-	err := c.cc.Invoke(ctx, Bulk_GetBacklog_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -114,8 +101,6 @@ type BulkServer interface {
 	// ListRanges returns one page of this node's cached ranges. They only help to
 	// size and group requests: a stale list gives no wrong result.
 	ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error)
-	// GetBacklog tells a bulk writer whether to pause for this node.
-	GetBacklog(context.Context, *GetBacklogRequest) (*GetBacklogResponse, error)
 	// HoldHistory keeps a timestamp readable beyond the history retention period.
 	HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error)
 	// GetRestore returns the restore for which this node refuses other clients.
@@ -134,9 +119,6 @@ type UnimplementedBulkServer struct{}
 
 func (UnimplementedBulkServer) ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRanges not implemented")
-}
-func (UnimplementedBulkServer) GetBacklog(context.Context, *GetBacklogRequest) (*GetBacklogResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetBacklog not implemented")
 }
 func (UnimplementedBulkServer) HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method HoldHistory not implemented")
@@ -182,24 +164,6 @@ func _Bulk_ListRanges_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(BulkServer).ListRanges(ctx, req.(*ListRangesRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Bulk_GetBacklog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetBacklogRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(BulkServer).GetBacklog(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Bulk_GetBacklog_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(BulkServer).GetBacklog(ctx, req.(*GetBacklogRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -268,10 +232,6 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRanges",
 			Handler:    _Bulk_ListRanges_Handler,
-		},
-		{
-			MethodName: "GetBacklog",
-			Handler:    _Bulk_GetBacklog_Handler,
 		},
 		{
 			MethodName: "HoldHistory",
