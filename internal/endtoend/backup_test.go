@@ -134,7 +134,7 @@ func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testin
 	for key, value := range expected {
 		fmt.Fprintf(&input, `{"key":"%x","value":"%x"}`+"\n", key, value)
 	}
-	importCommand := newCommand(t, "import", "--encoding=hex", formatEndpointsFlag(source))
+	importCommand := newCommand(t, "import", "--encoding=hex", formatEndpoints(source.ListNodes()...))
 	importCommand.Stdin = strings.NewReader(input.String())
 	checkNoError(t, importCommand.Run())
 
@@ -149,12 +149,12 @@ func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testin
 	killCommandWhen(t, "the backup had whole files", func() bool {
 		names, err := filepath.Glob(filepath.Join(directory, "*.data"))
 		return err == nil && len(names) >= 3
-	}, "backup", directory, "--max-rate=1", "--parallelism=4", formatEndpointsFlag(source))
+	}, "backup", directory, "--max-rate=1", "--parallelism=4", formatEndpoints(source.ListNodes()...))
 	checkRefusal(t, "the backup is incomplete", "backup", "verify", directory)
 	afterSnapshot := load.waitForTransfers(t, 300)
 	victims := source.ListNodes()[:1]
 	checkNoError(t, source.Kill(ctx, victims))
-	saved := runForJSON[backup.CreateResult](t, "backup", directory, formatEndpointsFlag(source))
+	saved := runForJSON[backup.CreateResult](t, "backup", directory, formatEndpoints(source.ListNodes()...))
 	checkNoError(t, source.Restart(ctx, victims))
 	stopLoad()
 	checkNoError(t, clients.Wait())
@@ -167,9 +167,9 @@ func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testin
 	target := startClusterWithOptions(t, options)
 	restoring := connectToCluster(t, target, uint64(saved.BackupID))
 	killCommandWhen(t, "the restore had written rows", func() bool { return len(readAllRows(t, restoring)) > 0 },
-		"restore", directory, "--max-rate=1", formatEndpointsFlag(target))
-	checkRefusal(t, "the cluster is closed", "get", "key", "--timeout=1s", formatEndpointsFlag(target))
-	runParakv(t, "restore", directory, formatEndpointsFlag(target))
+		"restore", directory, "--max-rate=1", formatEndpoints(target.ListNodes()...))
+	checkRefusal(t, "the cluster is closed", "get", "key", "--timeout=1s", formatEndpoints(target.ListNodes()...))
+	runParakv(t, "restore", directory, formatEndpoints(target.ListNodes()...))
 
 	load.applyTransfers(expected, saved.SnapshotTimestamp)
 	restored, total := readAllRows(t, connectToCluster(t, target, 0)), int64(0)
@@ -183,6 +183,6 @@ func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testin
 	}
 	// The restored cluster has the rows of the first transfer, but the outcome of neither.
 	for _, transfer := range []ledgerTransfer{beforeBackup, afterSnapshot} {
-		checkRefusal(t, "transaction_id has cluster_id="+saved.ClusterID.String(), "outcome", transfer.result.TransactionID.String(), formatEndpointsFlag(target))
+		checkRefusal(t, "transaction_id has cluster_id="+saved.ClusterID.String(), "outcome", transfer.result.TransactionID.String(), formatEndpoints(target.ListNodes()...))
 	}
 }

@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"flag"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/bulk"
@@ -31,7 +33,7 @@ const bulkKeyBytes = 20
 // -benchtime 1x. For each command it prints:
 //
 //   - MB/s: keys and values, over the whole run of the command's process.
-//   - disk writes: bytes that the nodes wrote, as a multiple of the keys and values.
+//   - disk writes: bytes that the machine wrote, as a multiple of the keys and values.
 //   - the CPU time per row of all nodes and of the command, and the command's peak memory.
 //   - the slowest transfer of another client meanwhile, and the elections, which should be none.
 func BenchmarkBulk(b *testing.B) {
@@ -50,6 +52,7 @@ func benchmarkBulk(b *testing.B, valueBytes int) {
 	expected := writeRandomRows(b, inputPath, *bulkMegabytes*1_000_000/(bulkKeyBytes+valueBytes), valueBytes)
 	// The input's own writeback would take the disk from the import.
 	syscall.Sync()
+	b.ReportMetric(measureDiskRate(b, directory), "disk-MB/s")
 
 	cluster, err := localcluster.StartTemporary(newTestContext(b), "", localcluster.GetDefaultOptions())
 	checkNoError(b, err)
@@ -95,7 +98,7 @@ func writeRandomRows(b *testing.B, path string, rowCount, valueBytes int) bulk.T
 // measureBulkCommand returns the totals that a command prints with --json. Any
 // other output is discarded.
 func (f *operationFixture) measureBulkCommand(b *testing.B, name string, size bulk.Totals, arguments ...string) (printed bulk.Totals) {
-	command := newCommand(b, append(arguments, formatEndpointsFlag(f.cluster))...)
+	command := newCommand(b, append(arguments, formatEndpoints(f.cluster.ListNodes()...))...)
 	var stdout, stderr strings.Builder
 	isJSON := arguments[len(arguments)-1] == "--json"
 	if command.Stderr = &stderr; isJSON {
@@ -105,7 +108,7 @@ func (f *operationFixture) measureBulkCommand(b *testing.B, name string, size bu
 	if f.db != nil {
 		stopTransfers = f.startTransfers(b)
 	}
-	before, writtenBefore, startedAt := f.readUsage(b), f.countWrittenBytes(b), time.Now()
+	before, writtenBefore, startedAt := f.readUsage(b), countWrittenBytes(), time.Now()
 	peakBytes, err := runWithPeakMemory(command)
 	elapsed := time.Since(startedAt)
 	if err != nil {
@@ -115,7 +118,7 @@ func (f *operationFixture) measureBulkCommand(b *testing.B, name string, size bu
 	rate := float64(size.ByteCount) / 1e6 / elapsed.Seconds()
 	b.ReportMetric(rate, name+"-MB/s")
 	b.Logf("%-7s %4.0f MB/s, disk writes %.1fx, CPU per row %.1f µs on nodes and %.1f µs in the command, %d MiB, slowest transfer %v, elections %d",
-		name, rate, float64(f.countWrittenBytes(b)-writtenBefore)/float64(size.ByteCount),
+		name, rate, float64(countWrittenBytes()-writtenBefore)/float64(size.ByteCount),
 		float64(after.cpuMicroseconds-before.cpuMicroseconds)/float64(size.RowCount),
 		float64((command.ProcessState.UserTime()+command.ProcessState.SystemTime()).Microseconds())/float64(size.RowCount),
 		peakBytes>>20, maxTransferLatency.Round(time.Millisecond), after.electionCount-before.electionCount)
@@ -147,19 +150,34 @@ func runWithPeakMemory(command *exec.Cmd) (peakBytes uint64, err error) {
 	return 0, <-exited
 }
 
-// countWrittenBytes returns zero on a system without /proc.
-func (f *operationFixture) countWrittenBytes(b *testing.B) (byteCount uint64) {
-	statuses, err := f.cluster.GetStatus(newTestContext(b))
-	checkNoError(b, err)
-	for _, status := range statuses {
-		if process, err := procfs.NewProc(status.PID); err == nil {
-			counters, _ := process.IO()
-			byteCount += counters.WriteBytes
-		}
-	}
-	return byteCount
+// countWrittenBytes returns what the whole machine has written to its disks, or
+// zero on a system without /proc. The counts of single processes are too high,
+// because they include a whole large page for each write to it.
+func countWrittenBytes() (byteCount int64) {
+	counters, _ := os.ReadFile("/proc/vmstat")
+	_, kibibytes, _ := strings.Cut(string(counters), "\npgpgout ")
+	_, _ = fmt.Sscan(kibibytes, &byteCount)
+	return byteCount << 10
 }
 
-func formatEndpointsFlag(cluster *localcluster.Cluster) string {
-	return "--endpoints=" + strings.Join(localcluster.ListAddresses(cluster.ListNodes()), ",")
+// measureDiskRate returns the MB/s at which 9 writers fill and sync new files.
+func measureDiskRate(b *testing.B, directory string) float64 {
+	const writerCount, pieceBytes = 9, 4_000_000
+	pieceCount, piece, startedAt := max(*bulkMegabytes*2_000_000/writerCount/pieceBytes, 1), make([]byte, pieceBytes), time.Now()
+	var writers errgroup.Group
+	for range writerCount {
+		file, err := os.CreateTemp(directory, "")
+		checkNoError(b, err)
+		defer os.Remove(file.Name())
+		defer file.Close()
+		writers.Go(func() (err error) {
+			for index := 0; index < pieceCount && err == nil; index++ {
+				_, err = file.Write(piece)
+				err = cmp.Or(err, file.Sync())
+			}
+			return err
+		})
+	}
+	checkNoError(b, writers.Wait())
+	return float64(writerCount*pieceCount*pieceBytes) / 1e6 / time.Since(startedAt).Seconds()
 }
