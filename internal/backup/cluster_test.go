@@ -17,6 +17,7 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/bulk"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
@@ -133,6 +134,27 @@ func (c testCluster) waitUntilExpired(timestamp client.Timestamp) {
 	}
 }
 
+// waitForCollectionAfter returns once every node has run a garbage collection that
+// began at least delay from now.
+func (c testCluster) waitForCollectionAfter(delay time.Duration) {
+	time.Sleep(delay)
+	countCollections := func(endpoint string) uint64 {
+		return c.Pool.GetStatuses(c.t.Context(), []string{endpoint})[0].GetEventCounts()[metrics.CollectionFinished.String()]
+	}
+	var initialCounts []uint64
+	for _, endpoint := range c.nodes.Endpoints {
+		initialCounts = append(initialCounts, countCollections(endpoint))
+	}
+	for index, endpoint := range c.nodes.Endpoints {
+		// The next collection to finish may have begun earlier.
+		for deadline := time.Now().Add(hangTimeout); countCollections(endpoint) < initialCounts[index]+2; time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				c.t.Fatalf("timeout=%s expired before node %d collected garbage", hangTimeout, index)
+			}
+		}
+	}
+}
+
 func TestBackupRestoresRowsAtTheSizeLimitsIntoAnotherLayout(t *testing.T) {
 	source, rows := startCluster(t, servertest.Options{}), makeRandomRows(3000)
 	rows["\x00"], rows[strings.Repeat("\xff", parakvv1.MaxKeyBytes)] = "", strings.Repeat("\x00", parakvv1.MaxValueBytes)
@@ -153,7 +175,8 @@ func TestBackupRestoresRowsAtTheSizeLimitsIntoAnotherLayout(t *testing.T) {
 }
 
 func TestInterruptedBackupFinishesItsSnapshotBeyondTheHistoryRetention(t *testing.T) {
-	source, rows, directory := startCluster(t, servertest.Options{HistoryRetention: 2 * time.Second}), makeRandomRows(4000), t.TempDir()
+	const retention = 2 * time.Second
+	source, rows, directory := startCluster(t, servertest.Options{HistoryRetention: retention}), makeRandomRows(4000), t.TempDir()
 	source.putRows(rows)
 	unheld, err := source.DB.OpenSnapshot(t.Context(), nil)
 	checkNoError(t, err)
@@ -166,6 +189,7 @@ func TestInterruptedBackupFinishesItsSnapshotBeyondTheHistoryRetention(t *testin
 		changed[key] = "changed"
 	}
 	source.putRows(changed)
+	source.waitForCollectionAfter(retention)
 	source.waitUntilExpired(unheld.GetTimestamp())
 	// A power loss may leave a hole in the numbers, and a disk may damage a file.
 	checkNoError(t, os.Remove(filepath.Join(directory, getDataFileName(1))))
@@ -222,6 +246,14 @@ func TestRestoreRefusesAClusterWithRowsAndLeavesItOpen(t *testing.T) {
 	source.putRows(rows)
 	saved := source.createBackup(t.TempDir())
 	checkErrorText(t, saved.Restore(t.Context(), source.Cluster), "the backup was taken from this cluster")
+
+	mixed := target.Config
+	mixed.Client.Endpoints = []string{target.nodes.Endpoints[0], source.nodes.Endpoints[0]}
+	_, err := bulk.Connect(t.Context(), mixed)
+	checkErrorText(t, err, "but endpoint="+source.nodes.Endpoints[0]+" is in cluster_id="+saved.ClusterID.String())
+	target.ID++
+	checkErrorText(t, target.SetRestore(t.Context(), 1, true), "but this is cluster")
+	target.ID--
 
 	existing := map[string]string{}
 	for existingKey, value := range rows {

@@ -76,11 +76,13 @@ func Create(ctx context.Context, cluster *bulk.Cluster, path string, options Cre
 	defer directory.Close()
 	c := &creation{CreateOptions: options, cluster: cluster, directory: directory, ranges: cluster.GetRanges(ctx)}
 	isResumed, err := c.openManifest(ctx)
-	if err == nil {
-		err = c.completeBackup(ctx)
+	if err != nil {
+		return CreateResult{}, err
 	}
-	if errors.Is(err, client.ErrHistoryExpired) {
+	if err = c.completeBackup(ctx); errors.Is(err, client.ErrHistoryExpired) {
 		err = fmt.Errorf("the snapshot of this incomplete backup is no longer readable; start again in an empty directory: %w", err)
+	} else if err != nil {
+		err = fmt.Errorf("%w; the backup is incomplete, and the same command continues it within --resume-window=%v", err, c.ResumeWindow)
 	}
 	return CreateResult{Manifest: c.manifest, IsResumed: isResumed}, err
 }

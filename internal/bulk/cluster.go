@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -49,7 +50,7 @@ type Cluster struct {
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// addresses has the node that answered last first.
+	// addresses are tried in order.
 	addresses []string
 	ranges    *Ranges
 }
@@ -65,18 +66,45 @@ func Connect(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Config: config, DB: db, throttle: newThrottle(config.MaxBytesPerSecond)}
-	description, err := config.Pool.DescribeCluster(ctx, config.Client.Endpoints)
-	if err == nil {
-		c.ID = description.ClusterId
-		for _, node := range description.Nodes {
-			c.addresses = append(c.addresses, node.Address)
-		}
+	if err = c.discoverNodes(ctx); err == nil {
 		c.ranges, err = c.fetchRanges(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return c, nil
+}
+
+// discoverNodes refuses endpoints of two clusters, because a restore would find one
+// of them empty and close the other.
+func (c *Cluster) discoverNodes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	endpoints := c.Client.Endpoints
+	descriptions := make([]*parakvv1.GetClusterResponse, len(endpoints))
+	failures := c.Pool.CallEach(endpoints, func(index int, connection *grpc.ClientConn) (err error) {
+		descriptions[index], err = parakvv1.NewKeyValueClient(connection).GetCluster(ctx, &parakvv1.GetClusterRequest{})
+		return err
+	})
+	var nodes []*parakvv1.NodeAddress
+	for index, description := range descriptions {
+		if description == nil {
+			continue
+		}
+		if len(c.addresses) > 0 && description.ClusterId != c.ID {
+			return fmt.Errorf("endpoint=%s is in cluster_id=%016x, but endpoint=%s is in cluster_id=%016x", c.addresses[0], c.ID, endpoints[index], description.ClusterId)
+		}
+		c.ID, c.addresses, nodes = description.ClusterId, append(c.addresses, endpoints[index]), description.Nodes
+	}
+	if len(c.addresses) == 0 {
+		return errors.Join(failures...)
+	}
+	for _, node := range nodes {
+		if !slices.Contains(c.addresses, node.Address) {
+			c.addresses = append(c.addresses, node.Address)
+		}
+	}
+	return nil
 }
 
 // Close closes the client, but not Config.Pool.

@@ -21,7 +21,7 @@ func (c *Cluster) GetRestoreID(ctx context.Context) (restoreID uint64, err error
 // nodes that answer have learned of that.
 func (c *Cluster) SetRestore(ctx context.Context, restoreID uint64, isClosed bool) error {
 	if err := c.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) error {
-		_, err := node.SetRestore(ctx, &parakvv1.SetRestoreRequest{RestoreId: restoreID, Closed: isClosed})
+		_, err := node.SetRestore(ctx, &parakvv1.SetRestoreRequest{RestoreId: restoreID, Closed: isClosed, ClusterId: c.ID})
 		return err
 	}); err != nil {
 		return err

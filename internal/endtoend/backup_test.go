@@ -168,7 +168,10 @@ func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testin
 	restoring := connectToCluster(t, target, uint64(saved.BackupID))
 	killCommandWhen(t, "the restore had written rows", func() bool { return len(readAllRows(t, restoring)) > 0 },
 		"restore", directory, "--max-rate=1", formatEndpoints(target.ListNodes()...))
-	checkRefusal(t, "the cluster is closed", "get", "key", "--timeout=1s", formatEndpoints(target.ListNodes()...))
+	checkNoError(t, target.Kill(ctx, target.ListNodes()))
+	checkNoError(t, target.Restart(ctx, target.ListNodes()))
+	checkNoError(t, target.WaitUntilReady(ctx))
+	checkRefusal(t, "the cluster is closed", "put", "key", "value", "--timeout=2s", formatEndpoints(target.ListNodes()...))
 	runParakv(t, "restore", directory, formatEndpoints(target.ListNodes()...))
 
 	load.applyTransfers(expected, saved.SnapshotTimestamp)

@@ -59,6 +59,10 @@ func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetResto
 		return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "restore_id is 0"))
 	}
 	return &parakvv1.SetRestoreResponse{}, s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
+		if clusterID := d.node.GetDirectory().ClusterID; clusterID != request.ClusterId {
+			done(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "cluster_id=%016x, but this is cluster %016x", request.ClusterId, clusterID))
+			return
+		}
 		d.node.SetRestore(request.RestoreId, request.Closed, done)
 	})
 }

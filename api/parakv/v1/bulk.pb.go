@@ -357,7 +357,9 @@ type SetRestoreRequest struct {
 	// Not zero. The call fails while the cluster is closed for another ID.
 	RestoreId uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// A closed cluster refuses every Request that lacks this restore_id.
-	Closed        bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	// A node of another cluster refuses the call.
+	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +406,13 @@ func (x *SetRestoreRequest) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *SetRestoreRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 type SetRestoreResponse struct {
@@ -465,11 +474,13 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x11GetRestoreRequest\"3\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x01 \x01(\x06R\trestoreId\"J\n" +
+	"restore_id\x18\x01 \x01(\x06R\trestoreId\"i\n" +
 	"\x11SetRestoreRequest\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x16\n" +
-	"\x06closed\x18\x02 \x01(\bR\x06closed\"\x14\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x14\n" +
 	"\x12SetRestoreResponse2\xb5\x02\n" +
 	"\x04Bulk\x12I\n" +
 	"\n" +
