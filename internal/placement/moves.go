@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
@@ -133,8 +134,8 @@ func (r *round) relistVoters() {
 	for index := range r.next.Groups {
 		group := &r.next.Groups[index]
 		report := r.groups[group.ID]
-		if report == nil || report.IsChanging {
-			continue
+		if report == nil || len(report.Voters) > directory.ReplicaCount {
+			continue // An outgoing voter is removed in any case.
 		}
 		for _, voter := range report.Voters {
 			if listed := group.FindReplica(voter.Node()); listed > voter && report.MembershipVersion >= listed.DirectoryVersion() {

@@ -108,9 +108,7 @@ func (r *Replica) reconcileMembership() bool {
 		// A node stores one replica of a group, so the voter stays and placement lists it
 		// again. That is safe once no leader with an older directory can remove it, which
 		// this change without effect ensures.
-		if r.membership.DirectoryVersion < joining.DirectoryVersion() {
-			r.proposeMembershipChange(voters, makeChange(raftpb.ConfChangeAddNode, leaving))
-		}
+		r.proposeMembershipChange(voters, makeChange(raftpb.ConfChangeAddNode, leaving))
 	case !r.membership.contains(joining):
 		r.proposeMembershipChange(voters, makeChange(raftpb.ConfChangeAddLearnerNode, joining))
 	case !r.isHealthy(r.findFollower(joining)):
@@ -130,7 +128,11 @@ func (r *Replica) findReplacement(listed []kv.ReplicaID) (joining, leaving kv.Re
 			continue
 		}
 		index := slices.IndexFunc(r.membership.Voters, func(voter kv.ReplicaID) bool { return getZone(voter) == getZone(id) })
-		if voter := r.membership.Voters[index]; joining == 0 || !r.isHealthy(r.findFollower(voter)) {
+		voter := r.membership.Voters[index]
+		if voter.Node() == id.Node() && r.membership.DirectoryVersion >= id.DirectoryVersion() {
+			continue // Placement lists the voter again.
+		}
+		if joining == 0 || !r.isHealthy(r.findFollower(voter)) {
 			joining, leaving = id, voter
 		}
 	}
