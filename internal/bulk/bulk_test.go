@@ -164,7 +164,7 @@ func TestPartsOfASpanAreAdjacentAndNotEmpty(t *testing.T) {
 
 func TestWindowSettlesWhereTheQueueDelayIsAtItsTarget(t *testing.T) {
 	const baseLatency, serviceTime = 40 * time.Millisecond, time.Millisecond
-	limiter := newThrottle(0)
+	limiter := newThrottle(0, DefaultQueueDelay)
 	// The server answers one request per serviceTime, and otherCount of its queue are another client's.
 	for _, otherCount := range []int{0, 15, 100, 0} {
 		for range 5000 {
@@ -173,7 +173,7 @@ func TestWindowSettlesWhereTheQueueDelayIsAtItsTarget(t *testing.T) {
 			}
 			limiter.releaseSlot(baseLatency+time.Duration(limiter.inFlightCount+otherCount)*serviceTime, nil)
 		}
-		if expected := max(int(targetQueueDelay/serviceTime)-otherCount, 1); int(limiter.window) < expected || int(limiter.window) > expected+initialWindow {
+		if expected := max(int(DefaultQueueDelay/serviceTime)-otherCount, 1); int(limiter.window) < expected || int(limiter.window) > expected+initialWindow {
 			t.Errorf("other_count=%d: window=%.1f, expected about %d", otherCount, limiter.window, expected)
 		}
 	}

@@ -21,6 +21,9 @@ import (
 const (
 	// DefaultParallelism is the number of spans, files or input chunks in progress.
 	DefaultParallelism = 16
+	// DefaultQueueDelay keeps an otherwise idle cluster busy. 5 ms hardly affects
+	// transfers, at a quarter of the rate; see journal/bulk-path.md.
+	DefaultQueueDelay = 25 * time.Millisecond
 	// nodeTimeout ends a call to a node that is paused or cut off.
 	nodeTimeout   = 4 * time.Second
 	retryInterval = 50 * time.Millisecond
@@ -35,6 +38,9 @@ type Config struct {
 	Parallelism int
 	// MaxBytesPerSecond limits the keys and values that are read or written. Zero is no limit.
 	MaxBytesPerSecond int
+	// QueueDelay is the latency that the job may add to its own requests, and thereby
+	// to those of other clients. Zero is DefaultQueueDelay.
+	QueueDelay time.Duration
 	// OnProgress and OnWarning may be nil. They are called from many goroutines.
 	OnProgress func(Progress)
 	OnWarning  func(error)
@@ -65,7 +71,7 @@ func Connect(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Config: config, DB: db, throttle: newThrottle(config.MaxBytesPerSecond)}
+	c := &Cluster{Config: config, DB: db, throttle: newThrottle(config.MaxBytesPerSecond, cmp.Or(config.QueueDelay, DefaultQueueDelay))}
 	if err = c.discoverNodes(ctx); err == nil {
 		c.ranges, err = c.fetchRanges(ctx)
 	}

@@ -13,11 +13,8 @@ import (
 )
 
 const (
-	// targetQueueDelay is the latency that a job may add to its own requests, and
-	// thereby to those of other clients. See journal/bulk-path.md.
-	targetQueueDelay = 25 * time.Millisecond
-	initialWindow    = 4
-	maxWindow        = 256
+	initialWindow = 4
+	maxWindow     = 256
 	// rateBurstBytes is above the size of any batch or page.
 	rateBurstBytes = 4 << 20
 )
@@ -26,7 +23,8 @@ const (
 // so that a job takes the cluster's spare capacity and yields to other load.
 type throttle struct {
 	// byteRate is nil without a limit.
-	byteRate *rate.Limiter
+	byteRate         *rate.Limiter
+	targetQueueDelay time.Duration
 
 	mutex         sync.Mutex
 	slotFreed     sync.Cond
@@ -35,8 +33,8 @@ type throttle struct {
 	minLatency    time.Duration
 }
 
-func newThrottle(maxBytesPerSecond int) *throttle {
-	t := &throttle{window: initialWindow, minLatency: math.MaxInt64}
+func newThrottle(maxBytesPerSecond int, targetQueueDelay time.Duration) *throttle {
+	t := &throttle{targetQueueDelay: targetQueueDelay, window: initialWindow, minLatency: math.MaxInt64}
 	t.slotFreed.L = &t.mutex
 	if maxBytesPerSecond > 0 {
 		t.byteRate = rate.NewLimiter(rate.Limit(maxBytesPerSecond), rateBurstBytes)
@@ -74,7 +72,7 @@ func (t *throttle) releaseSlot(latency time.Duration, err error) {
 	case err == nil:
 		t.minLatency = min(t.minLatency, latency)
 		// A window that is not in use must not grow.
-		if step := max(1-float64(latency-t.minLatency)/float64(targetQueueDelay), -1) / 4; step < 0 || 2*t.inFlightCount > int(t.window) {
+		if step := max(1-float64(latency-t.minLatency)/float64(t.targetQueueDelay), -1) / 4; step < 0 || 2*t.inFlightCount > int(t.window) {
 			t.window += step
 		}
 	}
@@ -86,14 +84,18 @@ func (t *throttle) releaseSlot(latency time.Duration, err error) {
 }
 
 // sendRequest runs one call of the client within the window. The client repeats
-// it after conflicts and failovers, and sendRequest while the cluster is overloaded.
+// it after conflicts and failovers. sendRequest repeats it while the cluster is
+// overloaded, and briefly if history has expired: a node that was down may not
+// know of the job's hold yet.
 func (c *Cluster) sendRequest(ctx context.Context, call func() error) error {
-	for deadline := time.Now().Add(c.Client.RequestTimeout); ; {
+	for firstAttemptAt := time.Now(); ; {
 		c.throttle.acquireSlot()
 		startedAt := time.Now()
 		err := call()
 		c.throttle.releaseSlot(time.Since(startedAt), err)
-		if !errors.Is(err, client.ErrOverloaded) || time.Now().After(deadline) || sleepFor(ctx, retryInterval) != nil {
+		elapsed := time.Since(firstAttemptAt)
+		isRepeated := (errors.Is(err, client.ErrOverloaded) && elapsed < c.Client.RequestTimeout) || (errors.Is(err, client.ErrHistoryExpired) && elapsed < nodeTimeout)
+		if !isRepeated || sleepFor(ctx, retryInterval) != nil {
 			return err
 		}
 	}

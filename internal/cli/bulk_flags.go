@@ -23,6 +23,7 @@ type bulkFlags struct {
 	*dataFlags
 	parallelism           int
 	maxMegabytesPerSecond uint16
+	queueDelay            time.Duration
 }
 
 func addBulkFlags(command *cobra.Command) *bulkFlags {
@@ -30,6 +31,7 @@ func addBulkFlags(command *cobra.Command) *bulkFlags {
 	flags := command.Flags()
 	flags.IntVar(&f.parallelism, "parallelism", bulk.DefaultParallelism, "spans, files or input chunks in progress; memory grows with it")
 	flags.Uint16Var(&f.maxMegabytesPerSecond, "max-rate", 0, "limit in `MB/s` of keys and values (default: the cluster's spare capacity)")
+	flags.DurationVar(&f.queueDelay, "queue-delay", bulk.DefaultQueueDelay, "latency that the command may add to requests; lower is slower, and spares other clients")
 	return f
 }
 
@@ -37,6 +39,9 @@ func addBulkFlags(command *cobra.Command) *bulkFlags {
 func (f *bulkFlags) runWithCluster(command *cobra.Command, progress *progressDisplay, run func(context.Context, *bulk.Cluster) error) error {
 	if f.parallelism < 1 || f.parallelism > maxParallelism {
 		return fmt.Errorf("--parallelism=%d must be between 1 and %d", f.parallelism, maxParallelism)
+	}
+	if f.queueDelay <= 0 {
+		return fmt.Errorf("--queue-delay=%v must be positive", f.queueDelay)
 	}
 	pool, err := newAdminPool(command)
 	if err != nil {
@@ -46,7 +51,7 @@ func (f *bulkFlags) runWithCluster(command *cobra.Command, progress *progressDis
 	defer progress.clearProgress()
 	cluster, err := bulk.Connect(command.Context(), bulk.Config{
 		Client: f.buildClientConfig(command), Pool: pool,
-		Parallelism: f.parallelism, MaxBytesPerSecond: int(f.maxMegabytesPerSecond) * bytesPerMegabyte,
+		Parallelism: f.parallelism, MaxBytesPerSecond: int(f.maxMegabytesPerSecond) * bytesPerMegabyte, QueueDelay: f.queueDelay,
 		OnProgress: progress.showBulkProgress,
 		OnWarning: func(warning error) {
 			progress.clearProgress()

@@ -45,12 +45,14 @@ standard output. FILE appears only once it is complete.`,
 				progress = &progressDisplay{}
 			}
 			return flags.runWithCluster(command, progress, func(ctx context.Context, cluster *bulk.Cluster) error {
-				if command.Flags().Changed("at") {
-					options.Snapshot, err = cluster.DB.OpenSnapshotAt(client.Timestamp(*timestamp))
-				} else {
-					options.Snapshot, err = cluster.DB.OpenSnapshot(ctx, []client.Span{span})
+				if !command.Flags().Changed("at") {
+					fresh, err := cluster.DB.OpenSnapshot(ctx, []client.Span{span})
+					if err != nil {
+						return err
+					}
+					*timestamp = uint64(fresh.GetTimestamp())
 				}
-				if err == nil {
+				if options.Snapshot, err = cluster.DB.OpenSnapshotAt(client.Timestamp(*timestamp)); err == nil {
 					totals, err = cluster.Export(ctx, options)
 				}
 				return err

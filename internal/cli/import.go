@@ -63,10 +63,10 @@ func getRegularFileBytes(input io.Reader) int64 {
 func describeImportError(err error, overwrites bool) error {
 	const incomplete = "the import is incomplete, and running it again skips the rows that it wrote"
 	_, isInvalidLine := errors.AsType[*bulk.InvalidLineError](err)
-	_, isFileError := errors.AsType[*os.PathError](err)
+	fileErr, isFileError := errors.AsType[*os.PathError](err)
 	conflict, isConflict := errors.AsType[*bulk.ValueConflictError](err)
 	switch {
-	case err == nil || isInvalidLine || isFileError:
+	case err == nil || isInvalidLine || (isFileError && fileErr.Op == "open"):
 		return err
 	case !isConflict:
 		return fmt.Errorf("%w; %s", err, incomplete)

@@ -39,6 +39,11 @@ func TestImportAndExportRoundTripInEveryEncoding(t *testing.T) {
 	shell.checkOutput("export --encoding base64 --start /w==", "", exitSuccess, formatRowLine("/wA=", "/g=="))
 	shell.checkOutput("export --prefix t/ --unordered", "", exitSuccess, text)
 
+	shell.checkOutput("export --start t/a --end t/a", "", exitSuccess, "")
+	committed, _ := shell.runCommand(exitSuccess, "", "put", "t/a", "")
+	shell.runCommand(exitSuccess, "", "put", "t/a", "later")
+	shell.checkOutput("export --prefix t/ --at "+strings.TrimPrefix(committed, "committed commit_timestamp="), "", exitSuccess, text)
+
 	scanned, _ := shell.runCommand(exitSuccess, "", "scan", "--json", "--encoding=base64")
 	shell.checkOutput("import --encoding base64", scanned, exitSuccess, "Imported 3 rows (0.0 MB), of which 3 were already present.\n")
 
