@@ -309,7 +309,7 @@ func TestCollectionRebuildsADroppedKeyFilter(t *testing.T) {
 	for s.store.keyFilter.readableStages.Load() == nil {
 		time.Sleep(time.Millisecond)
 	}
-	s.Put([]byte("recreated"), makeVersion(makeTimestamp(6), "value"))
+	s.Insert([]byte("recreated"), makeVersion(makeTimestamp(6), "value"))
 	s.flushStore()
 	requireEqual(t, "exists", s.Get([]byte("recreated"), hlc.MaxTimestamp).Exists, true)
 	for index := range 500 {

@@ -171,9 +171,14 @@ func (w *flushWriter) indexFirstRows(entries []sortEntry) {
 		}
 		w.newest = max(w.newest, getVersionTimestamp(key))
 		w.markers.addNewestVersion(key, len(r.getValue()) == 0 || !isNewKey && !r.isInsertion())
-		// Only a key that Pebble has can be cached, or one whose deletion was collected.
-		if !isNewKey || w.GetHorizons().Deletion != 0 {
-			w.versionCache.updateRow(hashedPrefix{prefix: getPrefix(key), hash: hashes[index]}, r)
+		// An inserted key is seldom read. If it is new to Pebble, it can be in the cache
+		// only with a deletion that was collected.
+		if isNewKey && r.isInsertion() && w.GetHorizons().Deletion == 0 {
+			continue
+		}
+		isNewest := !r.isInsertion() && (isNewKey || w.isAboveFlushedRows(r))
+		if w.versionCache.updateRow(hashedPrefix{prefix: getPrefix(key), hash: hashes[index]}, r, isNewest) {
+			w.versionCache.growTable()
 		}
 	}
 }

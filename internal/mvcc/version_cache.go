@@ -17,9 +17,10 @@ const (
 // cachedRow holds a row of up to cachedRowBytes.
 type cachedRow [cachedRowBytes]byte
 
-// versionCache holds the newest flushed version of keys that were read. A hot
-// key is in every table, so no filter shortens its lookup in Pebble. The flush
-// maintains the cache, so that a commit does not touch it.
+// versionCache holds the newest flushed version of keys that were read, and in its
+// free slots that of keys that were overwritten. A hot key is in every table, so no
+// filter shortens its lookup in Pebble. The flush maintains the cache, so that a
+// commit does not touch it.
 //
 // Invariant: a cached row exists, and is at least as new as its key's versions
 // in the buffers whose flush has finished. While a buffer clears a span, the
@@ -105,20 +106,32 @@ func (c *versionCache) insertRow(prefix hashedPrefix, newest row, isCurrent func
 	}
 	bucket.tags[slot] = makeCacheTag(prefix.hash)
 	copy(rows[slot][:], newest)
-	return c.insertCount.Add(1) == initialCacheBytes/cachedRowBytes && c.capacityBytes > initialCacheBytes
+	return c.countInsertion()
 }
 
-// updateRow replaces the cached row of prefix, unless flushed is older.
-func (c *versionCache) updateRow(prefix hashedPrefix, flushed row) {
+func (c *versionCache) countInsertion() (needsGrowth bool) {
+	return c.insertCount.Add(1) == initialCacheBytes/cachedRowBytes/2 && c.capacityBytes > initialCacheBytes
+}
+
+// updateRow replaces the cached row of prefix, unless flushed is older. If
+// isNewest, Pebble has no newer version, and the row may also take a free slot.
+func (c *versionCache) updateRow(prefix hashedPrefix, flushed row, isNewest bool) (needsGrowth bool) {
 	bucket, rows, slot := c.lockBucket(prefix)
 	defer bucket.mutex.Unlock()
 	switch {
+	case slot < 0 && isNewest && len(flushed.trimRow()) <= cachedRowBytes:
+		if slot = slices.Index(bucket.tags[:], 0); slot >= 0 {
+			bucket.tags[slot] = makeCacheTag(prefix.hash)
+			copy(rows[slot][:], flushed.trimRow())
+			return c.countInsertion()
+		}
 	case slot < 0 || bytes.Compare(row(rows[slot][:]).getKey(), flushed.getKey()) < 0:
 	case len(flushed.trimRow()) <= cachedRowBytes:
 		copy(rows[slot][:], flushed.trimRow())
 	default:
 		bucket.tags[slot] = 0
 	}
+	return false
 }
 
 func (c *versionCache) removeAllRows() {
