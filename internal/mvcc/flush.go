@@ -40,6 +40,7 @@ func (s *Store) flushBufferIf(isDue func(*writeBuffer) bool) error {
 		return err
 	}
 	s.releaseSealedBuffer()
+	s.pace.adjustCompactionRate(int(s.sublevelCount.Load()), s.isCompacting.Load())
 	return s.latch.getError()
 }
 
@@ -67,9 +68,9 @@ func (s *Store) waitForCompactions() {
 }
 
 // isBehind reports that flushes or compactions are too slow for the commits at
-// their usual pace, or that Close is waiting for them.
+// their usual pace, or that Close or a full disk is waiting for them.
 func (s *Store) isBehind() bool {
 	buffers := s.buffers.Load()
 	isFlushBehind := buffers.sealed != nil && buffers.active.usedBytes.Load() > s.options.MemtableBytes*2/3
-	return isFlushBehind || s.sublevelCount.Load() > levelZeroDepth*3/2 || s.background.isStopped()
+	return isFlushBehind || s.sublevelCount.Load() > 2*levelZeroDepth || s.reclaimer.isUrgent.Load() || s.background.isStopped()
 }

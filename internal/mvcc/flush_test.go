@@ -78,7 +78,7 @@ func TestTableWritesArePacedUnlessTheStoreIsBehind(t *testing.T) {
 	for isBehind, expected := range map[bool]time.Duration{false: 9 * time.Second, true: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			const pieceBytes = 4 << 10
-			fs := &pacedFS{FS: vfs.Default, pieceBytes: pieceBytes, bytesPerSecond: pieceBytes, isBehind: func() bool { return isBehind }}
+			fs := &pacedFS{FS: vfs.Default, pieceBytes: pieceBytes, getBytesPerSecond: func(bool) int64 { return pieceBytes }, isBehind: func() bool { return isBehind }}
 			path, start := fs.PathJoin(t.TempDir(), "000001.sst"), time.Now()
 			file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 			requireNoError(t, err)
@@ -92,5 +92,24 @@ func TestTableWritesArePacedUnlessTheStoreIsBehind(t *testing.T) {
 			requireNoError(t, err)
 			requireEqual(t, "file_bytes", info.Size(), 9*pieceBytes+100)
 		})
+	}
+}
+
+// Level 0 gains a sublevel each second, and loses 16 for each 16 seconds of demand.
+func TestCompactionRateSettlesNearTheDemand(t *testing.T) {
+	for _, demand := range []int64{20 << 20, 80 << 20, 300 << 20} {
+		pace, sublevelCount, compactedBytes := newDiskPace(0), 0, int64(0)
+		for second := range 1000 {
+			rate := pace.getBytesPerSecond(false)
+			if sublevelCount++; sublevelCount >= levelZeroDepth {
+				if compactedBytes += rate; compactedBytes >= levelZeroDepth*demand {
+					sublevelCount, compactedBytes = sublevelCount-levelZeroDepth, 0
+				}
+			}
+			pace.adjustCompactionRate(sublevelCount, sublevelCount >= levelZeroDepth)
+			if second > 200 && (rate > 4*demand || sublevelCount > 2*levelZeroDepth) {
+				t.Fatalf("demand=%d: bytes_per_second=%d and sublevel_count=%d after %d flushes", demand, rate, sublevelCount, second)
+			}
+		}
 	}
 }

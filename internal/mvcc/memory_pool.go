@@ -5,6 +5,9 @@ import (
 	"sync"
 )
 
+// maxPooledEntries limits each size class, which may always hold an output and its scratch.
+const maxPooledEntries = 512 << 10
+
 // memoryPool recycles the memory of write buffers. Allocating it anew would be a
 // quarter of a node's garbage, and the event loops would take its page faults.
 type memoryPool struct {
@@ -69,7 +72,8 @@ func (p *memoryPool) takeEntries(count int) []sortEntry {
 func (p *memoryPool) putEntries(entries []sortEntry) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if class := getSizeClass(cap(entries)); cap(entries) == 1<<class && len(p.entries[class]) < 2*runsPerMerge {
+	class := getSizeClass(cap(entries))
+	if cap(entries) == 1<<class && len(p.entries[class]) < min(max(maxPooledEntries>>class, 2), 2*runsPerMerge) {
 		p.entries[class] = append(p.entries[class], entries)
 	}
 }
@@ -102,7 +106,7 @@ func (p *memoryPool) recycleBuffer(b *writeBuffer) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.table = b.index.last
-	clear(p.entries[getSizeClass(countEntries(b.runs))+2:])
+	clear(p.entries[getSizeClass(countEntries(b.runs))+1:])
 }
 
 // pinBuffers returns the present buffers, whose rows stay valid until unpinBuffers.

@@ -61,5 +61,6 @@ func (s *Store) publishTables() {
 func (s *Store) observeTables() {
 	metrics := s.db.Metrics()
 	s.sublevelCount.Store(metrics.Levels[0].Sublevels)
+	s.isCompacting.Store(metrics.Compact.NumInProgress > 0)
 	s.tableBytes.Store(metrics.Total().TablesSize)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,14 +13,14 @@ import (
 )
 
 const (
-	defaultCacheBytes      = 256 << 20
-	defaultMemtableBytes   = 32 << 20
-	minMemtableBytes       = 16 << 10
-	dataBlockBytes         = 16 << 10
-	maxTableBytes          = 32 << 20
-	tablePieceBytes        = 256 << 10
-	minTableBytesPerSecond = 64 << 20
-	minOutcomePeriod       = 10 * time.Millisecond
+	defaultCacheBytes    = 256 << 20
+	defaultMemtableBytes = 32 << 20
+	minMemtableBytes     = 16 << 10
+	dataBlockBytes       = 16 << 10
+	maxOpenTables        = 32 << 10
+	maxTableBytes        = 32 << 20
+	tablePieceBytes      = 256 << 10
+	minOutcomePeriod     = 10 * time.Millisecond
 	// The key filter and the version cache take up to CacheBytes divided by these.
 	keyFilterDivisor    = 2
 	versionCacheDivisor = 8
@@ -62,13 +63,12 @@ func (o Options) applyDefaults() Options {
 }
 
 // makePebbleOptions returns the tuning that journal/storage-engine.md measures.
-func makePebbleOptions(options Options, latch *failureLatch, isBehind func() bool) *pebble.Options {
+func makePebbleOptions(options Options, latch *failureLatch, pace *diskPace, isBehind func() bool) *pebble.Options {
 	memtableBytes := int64(options.MemtableBytes)
 	result := &pebble.Options{
 		FS: &pacedFS{
 			FS: newFailStopFS(options.FS, latch), pieceBytes: tablePieceBytes, isBehind: isBehind,
-			// A flush takes at most 2 s.
-			bytesPerSecond: max(minTableBytesPerSecond, memtableBytes/2),
+			getBytesPerSecond: pace.getBytesPerSecond,
 		},
 		Logger:        latch,
 		EventListener: latch.newEventListener(),
@@ -76,6 +76,7 @@ func makePebbleOptions(options Options, latch *failureLatch, isBehind func() boo
 		// The last format with row blocks. The columnar writer passes each block to
 		// another goroutine, which costs a quarter more CPU in total.
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
+		MaxOpenFiles:       getMaxOpenTables(),
 		DisableWAL:         true,
 		CacheSize:          options.CacheBytes + 2*minMemtableBytes,
 		// Rows arrive only by ingestion, so Pebble's memtable stays empty.
@@ -100,4 +101,12 @@ func makePebbleOptions(options Options, latch *failureLatch, isBehind func() boo
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return result
+}
+
+// getMaxOpenTables leaves half of the process's file descriptors to its sockets.
+// Pebble's default of 1,000 would cover only 32 GiB of tables.
+func getMaxOpenTables() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur/2, maxOpenTables))
 }

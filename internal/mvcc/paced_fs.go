@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,8 +15,9 @@ import (
 // written at once delays commits by tens of milliseconds.
 type pacedFS struct {
 	vfs.FS
-	pieceBytes     int
-	bytesPerSecond int64
+	pieceBytes int
+	// getBytesPerSecond returns the present pace of a flush's table or a compaction's.
+	getBytesPerSecond func(isFlush bool) int64
 	// isBehind reports that the writes must not wait.
 	isBehind func() bool
 }
@@ -26,13 +28,14 @@ func (fs *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || !isTableName(name) || file.Fd() == vfs.InvalidFd {
 		return file, err
 	}
-	return bufferedFile{File: file, writer: bufio.NewWriterSize(&pacedWriter{fs: fs, file: file}, fs.pieceBytes)}, nil
+	return bufferedFile{File: file, writer: bufio.NewWriterSize(&pacedWriter{fs: fs, file: file, isFlush: strings.HasPrefix(fs.PathBase(name), stagedTablePrefix)}, fs.pieceBytes)}, nil
 }
 
 // pacedWriter starts the write-back of each piece, and waits before the next.
 type pacedWriter struct {
 	fs           *pacedFS
 	file         vfs.File
+	isFlush      bool
 	writtenBytes int64
 	nextWriteAt  time.Time
 	// lacksWriteBack is set if the system can only sync the whole file.
@@ -44,7 +47,7 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 		if !w.fs.isBehind() {
 			time.Sleep(time.Until(w.nextWriteAt))
 		}
-		w.nextWriteAt = time.Now().Add(time.Duration(len(piece)) * time.Second / time.Duration(w.fs.bytesPerSecond))
+		w.nextWriteAt = time.Now().Add(time.Duration(len(piece)) * time.Second / time.Duration(w.fs.getBytesPerSecond(w.isFlush)))
 		_, err := w.file.Write(piece)
 		w.writtenBytes += int64(len(piece))
 		if err == nil && len(piece) == w.fs.pieceBytes && !w.lacksWriteBack {

@@ -28,12 +28,14 @@ type Store struct {
 	keyFilter     *keyFilter
 	versionCache  *versionCache
 	newTables     newTables
+	pace          *diskPace
 	// tableGeneration increases after each flush and compaction.
 	tableGeneration atomic.Uint64
 	// sublevelCount is the depth of level 0 at the latest tableGeneration.
 	sublevelCount atomic.Int32
-	// tableBytes is the size of all tables at that time.
-	tableBytes atomic.Int64
+	// isCompacting and the size of all tables are from the same time.
+	isCompacting atomic.Bool
+	tableBytes   atomic.Int64
 
 	readWait     readWaitMonitor
 	preloadSlots chan struct{}
@@ -70,12 +72,13 @@ func newStore(options Options) *Store {
 	s := &Store{
 		options:      options,
 		preloadSlots: make(chan struct{}, maxRunningPreloads),
+		pace:         newDiskPace(options.MemtableBytes),
 		latch:        newFailureLatch(options.Logger),
 		keyFilter:    newKeyFilter(options.CacheBytes / keyFilterDivisor),
 		splitter:     tableSplitter{targetBytes: options.MemtableBytes / tablesPerBuffer},
 		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
 	}
-	s.pebbleOptions = makePebbleOptions(options, s.latch, s.isBehind)
+	s.pebbleOptions = makePebbleOptions(options, s.latch, s.pace, s.isBehind)
 	s.pebbleOptions.CompactionConcurrencyRange = s.getCompactionConcurrency
 	s.pebbleOptions.EventListener.TableIngested = s.handleIngestion
 	s.pebbleOptions.EventListener.CompactionEnd = s.handleCompaction

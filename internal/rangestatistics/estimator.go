@@ -17,6 +17,8 @@ const (
 	maxKnownRangeCount = 64
 	// It also measures one in usedRangeDivisor of the ranges that were used since their last measurement.
 	usedRangeDivisor = 8
+	// maxUsedRangeCount limits those, because each takes up to a millisecond.
+	maxUsedRangeCount = 64
 	// maxMiddleKeyCount limits the searches for a size split key in one update.
 	maxMiddleKeyCount = 16
 	// loadTimeConstant smooths the load over several updates.
@@ -145,7 +147,7 @@ func measureSizes(store Store, estimates []*estimate, maxRangeBytes uint64) (err
 		switch {
 		case !r.isMeasured && newCount < maxNewRangeCount:
 			newCount++
-		case r.isMeasured && knownCount < maxKnownRangeCount+usedCount/usedRangeDivisor:
+		case r.isMeasured && knownCount < maxKnownRangeCount+min(usedCount/usedRangeDivisor, maxUsedRangeCount):
 			knownCount++
 		default:
 			continue
