@@ -13,8 +13,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
-// maxRepairFactor keeps the few survivors of a zone from filling their disks.
-const maxRepairFactor = 3
+// maxRepairFactor limits a node to this many times the replicas of a node in the
+// smallest zone, so that the few survivors of a large zone do not fill their disks.
+const maxRepairFactor = 4
 
 // Health is what the system group's leaseholder knows of a node.
 type Health uint8
@@ -68,7 +69,8 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 	if !slices.Contains(health, HealthLost) {
 		return nil
 	}
-	replicaCounts, groupCount := countReplicas(current), current.CountDataGroups()+1
+	replicaCounts, zones := countReplicas(current), newTopology(current, (*directory.Node).IsMember).members
+	maxReplicaCount := maxRepairFactor * (current.CountDataGroups() + 1) / max(1, min(len(zones[0]), len(zones[1]), len(zones[2])))
 	var next *directory.Directory
 	for _, group := range current.Groups {
 		position, liveCount := -1, 0
@@ -92,8 +94,8 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 			}
 			continue
 		}
-		target := chooseRepairTarget(current, current.FindNode(group.Replicas[position].Node()).Zone, health, replicaCounts, groupCount)
-		if target == 0 {
+		target := chooseRepairTarget(current, current.FindNode(group.Replicas[position].Node()).Zone, health, replicaCounts)
+		if target == 0 || replicaCounts[target] >= maxReplicaCount {
 			continue
 		}
 		if next == nil {
@@ -108,23 +110,17 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 }
 
 // chooseRepairTarget returns the live node of zone with the fewest replicas, an
-// active one if possible, or zero if that has maxRepairFactor times its share.
-func chooseRepairTarget(d *directory.Directory, zone string, health []Health, replicaCounts map[kv.NodeID]int, groupCount int) kv.NodeID {
+// active one if possible, or zero.
+func chooseRepairTarget(d *directory.Directory, zone string, health []Health, replicaCounts map[kv.NodeID]int) kv.NodeID {
 	var target *directory.Node
-	memberCount := 0
 	for index := range d.Nodes {
 		node := &d.Nodes[index]
-		if node.Zone != zone {
-			continue
-		}
-		if node.IsMember() {
-			memberCount++
-		}
-		if health[node.ID] == HealthLive && (target == nil || cmp.Or(cmp.Compare(node.State, target.State), replicaCounts[node.ID]-replicaCounts[target.ID]) < 0) {
+		if node.Zone == zone && health[node.ID] == HealthLive &&
+			(target == nil || cmp.Or(cmp.Compare(node.State, target.State), replicaCounts[node.ID]-replicaCounts[target.ID]) < 0) {
 			target = node
 		}
 	}
-	if target == nil || replicaCounts[target.ID]*memberCount >= maxRepairFactor*groupCount {
+	if target == nil {
 		return 0
 	}
 	return target.ID

@@ -124,7 +124,7 @@ func TestLastNodeOfALargeZoneTakesALimitedShare(t *testing.T) {
 		lost[id] = HealthLost
 	}
 	next := ReplaceLostReplicas(buildDirectory(t, 30), reportHealth(lost), nil)
-	if count := countReplicas(next)[1]; count != 28 {
-		t.Errorf("replica_count=%d, expected 28: three tenths of 91 groups", count)
+	if count := countReplicas(next)[1]; count != 36 {
+		t.Errorf("replica_count=%d, expected 36: four tenths of 91 groups", count)
 	}
 }
