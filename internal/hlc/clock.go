@@ -76,8 +76,15 @@ func (c *Clock) Peek() Timestamp {
 	return MakeTimestamp(uint64(max(physical, c.lastMicroseconds.Load())), MaxNodeID)
 }
 
-// Observe makes every later Now exceed timestamp.
+// maxObservedTimestamp is in the year 2112, half a year before a timestamp overflows.
+const maxObservedTimestamp = MaxTimestamp - 1<<56
+
+// Observe makes every later Now exceed timestamp. It ignores a timestamp that no
+// clock can have issued, after which Now would wrap around.
 func (c *Clock) Observe(timestamp Timestamp) {
+	if timestamp > maxObservedTimestamp {
+		return
+	}
 	microseconds := int64(timestamp.Microseconds())
 	if raise(&c.lastMicroseconds, microseconds) {
 		raise(&c.offsetMicroseconds, microseconds-c.readMonotonic().Microseconds())

@@ -48,10 +48,20 @@ func (r *Router) RerouteCalls() {
 	}
 }
 
-// reroute reports false if the directory is too old.
+// maxReroutesPerBatch ends a batch in which a local group keeps refusing keys that
+// the directory assigns to it. Those calls then time out, and the loop serves the others.
+const maxReroutesPerBatch = 1024
+
+// reroute reports false if the directory is too old, or the call must wait for a tick.
 func (r *Router) reroute(pending movedCall) bool {
 	call, d := pending.Call, r.context.Directory
 	if d.Groups[call.Group].Generation < pending.Generation {
+		return false
+	}
+	if r.reroutedAt != r.context.Now {
+		r.reroutedAt, r.rerouteCount = r.context.Now, 0
+	}
+	if r.rerouteCount++; r.rerouteCount > maxReroutesPerBatch {
 		return false
 	}
 	r.context.Metrics.Count(metrics.RequestRerouted)

@@ -88,6 +88,9 @@ type Router struct {
 	outageOrder []*outage
 	// moved may include calls that have finished since.
 	moved []movedCall
+	// rerouteCount counts the reroutes of the batch that began at reroutedAt.
+	rerouteCount int
+	reroutedAt   time.Duration
 }
 
 // New returns a Router without calls.

@@ -64,6 +64,14 @@ func (l *layoutChanger) changeLayout(duration time.Duration) {
 	}
 }
 
+// ScheduleLayoutChanges starts random splits, handovers and moves within duration,
+// for a test that has no scenario.
+func (c *Cluster) ScheduleLayoutChanges(duration time.Duration) {
+	s := &scenario{layoutChangeNames: layoutChangeNames, meanLayoutChangeGap: 100 * time.Millisecond, partitionCount: 1, keysPerKind: 1}
+	changer := &layoutChanger{injector: &injector{cluster: c, scenario: s, faultCounts: map[string]uint64{}}, random: c.random}
+	changer.changeLayout(duration)
+}
+
 func (l *layoutChanger) startChange(name string) {
 	c := l.injector.cluster
 	p := drawElement(l.random, c.Hosts...).process

@@ -119,7 +119,8 @@ func TestInconsistentMessagesCauseNoPanic(t *testing.T) {
 }
 
 func FuzzInconsistentMessages(f *testing.F) {
-	f.Add(uint64(0), uint8(wire.KindOutcome))
+	f.Add(uint64(5040), uint8(wire.KindOutcome))
+	f.Add(uint64(5009), uint8(wire.KindHandoverOffer))
 	f.Add(uint64(0), uint8(wire.KindSnapshotChunk))
 	f.Fuzz(func(t *testing.T, seed uint64, kind uint8) {
 		if _, err := runWithMutatedFrames(t, seed, wire.Kind(kind)); err != nil {

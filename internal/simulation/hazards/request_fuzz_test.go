@@ -21,8 +21,8 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-// startFuzzCluster returns three nodes with a group for each of five ranges. The
-// caller must close the cluster.
+// startFuzzCluster returns three nodes with a group for each of five ranges, which
+// then split and move. The caller must close the cluster.
 func startFuzzCluster(t *testing.T, seed uint64) *simulation.Cluster {
 	cluster, err := simulation.NewCluster(simulation.Config{Seed: seed, SplitKeys: []string{audit, batch, bob, carol}, ShardCount: 1 + int(seed%2), RetainedLogBytes: 1 << 10})
 	if err == nil {
@@ -31,6 +31,7 @@ func startFuzzCluster(t *testing.T, seed uint64) *simulation.Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
+	cluster.ScheduleLayoutChanges(3 * time.Second)
 	return cluster
 }
 
