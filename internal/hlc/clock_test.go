@@ -76,3 +76,13 @@ func TestTimestampsAreUniqueAcrossNodesAndGoroutines(t *testing.T) {
 		t.Fatalf("distinct_count=%d of %d timestamps", distinctCount, len(all))
 	}
 }
+
+func TestClockDoesNotWrapAroundAfterTheLargestTimestamp(t *testing.T) {
+	clock := NewClock(7, func() time.Duration { return 0 })
+	clock.Observe(MakeTimestamp(1<<51, 0))
+	before := clock.Now()
+	clock.Observe(MaxTimestamp)
+	if after := clock.Now(); after <= before {
+		t.Errorf("now=%d, expected above %d", after, before)
+	}
+}
