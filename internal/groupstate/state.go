@@ -10,6 +10,7 @@ package groupstate
 
 import (
 	"bytes"
+	"runtime"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/directory"
@@ -85,14 +86,13 @@ func (s *State) Apply(entry []byte) error {
 }
 
 // prefetchBytes reads the first cache lines of data. Their misses overlap, unlike a decoder's.
-//
-//go:noinline
-func prefetchBytes(data []byte) (sum byte) {
+func prefetchBytes(data []byte) {
+	var sum byte
 	const lineBytes, maxBytes = 64, 32 << 10
 	for index := min(len(data), maxBytes) - 1; index >= 0; index -= lineBytes {
 		sum += data[index]
 	}
-	return sum
+	runtime.KeepAlive(sum)
 }
 
 func (s *State) applyCommand(command wire.Message, encoded []byte) error {

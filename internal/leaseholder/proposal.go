@@ -17,7 +17,7 @@ const (
 	// entryInterval is the least average time between a group's entries. An entry
 	// costs seven messages, and a more frequent one would only wait for the log's
 	// previous sync (journal/event-loop.md).
-	entryInterval = 500 * time.Microsecond
+	entryInterval = time.Millisecond
 	// burstEntryCount is how many entries may be proposed ahead of that pace.
 	burstEntryCount = 8
 )

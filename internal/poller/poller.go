@@ -25,6 +25,9 @@ const (
 	yieldInterval = 8 * time.Millisecond
 	// burstStepCount is how many steps may run early before Options.StepInterval applies.
 	burstStepCount = 32
+	// The interval grows to pacingFactor times a step's duration, by at most maxPacingGrowth.
+	pacingFactor    = 12
+	maxPacingGrowth = 6
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -33,8 +36,8 @@ const (
 type Options struct {
 	// SpinTime is how long the Poller keeps polling after an event before it sleeps.
 	SpinTime time.Duration
-	// StepInterval is the least average time between steps. It trades latency for
-	// larger batches.
+	// StepInterval is the least average time between steps, and a sixth of the most
+	// that a busy Poller waits. It trades latency for larger batches.
 	StepInterval time.Duration
 	// BeforeWait, if set, is called before each check for events.
 	BeforeWait func()
@@ -126,8 +129,10 @@ func (p *Poller) Run(step func() time.Duration) {
 		if p.isWoken.Load() || now >= stepAt {
 			p.isWoken.Store(false)
 			sleepTime := step()
-			pacedAt = max(pacedAt, now-burstStepCount*p.options.StepInterval) + p.options.StepInterval
+			startedAt := now
 			now = ReadClock()
+			interval := min(max(p.options.StepInterval, pacingFactor*(now-startedAt)), maxPacingGrowth*p.options.StepInterval)
+			pacedAt = max(pacedAt, startedAt-burstStepCount*p.options.StepInterval) + interval
 			activeAt, stepAt = now, now+sleepTime
 			if now < pacedAt {
 				sleepFor(pacedAt - now)

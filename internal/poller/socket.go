@@ -137,6 +137,12 @@ func (s *Socket) writeRaw(data []byte, timeout time.Duration) (int, error) {
 	return 0, net.ErrClosed
 }
 
+// SetQuickAcknowledgement(true) sends a pending TCP acknowledgement at once. With
+// false, the kernel delays the next one. Only the Stream may call it.
+func (s *Socket) SetQuickAcknowledgement(isQuick bool) {
+	setQuickAcknowledgement(s.descriptor, isQuick)
+}
+
 // End stops reading and writing, and makes WaitUntilEnded return the first cause.
 func (s *Socket) End(cause error) {
 	s.endOnce.Do(func() {

@@ -78,3 +78,5 @@ func WriteDescriptor(descriptor int, data []byte) (int, error) {
 	byteCount, err := unix.Write(descriptor, data)
 	return max(byteCount, 0), err
 }
+
+func setQuickAcknowledgement(int, bool) {}

@@ -20,8 +20,10 @@ import (
 const (
 	DefaultListenAddress     = "127.0.0.1:7400"
 	DefaultHTTPListenAddress = "127.0.0.1:0"
-	DefaultCacheBytes        = 128 << 20
-	DefaultMemtableBytes     = 128 << 20
+	// DefaultSpinTime is about the cost of a sleep and a wake-up.
+	DefaultSpinTime      = 50 * time.Microsecond
+	DefaultCacheBytes    = 128 << 20
+	DefaultMemtableBytes = 128 << 20
 )
 
 const (
@@ -63,6 +65,10 @@ type Config struct {
 	// nodes share cores: 2 ms more than halves the latency of 60 nodes on 32 cores
 	// (journal/event-loop.md).
 	BatchInterval time.Duration
+	// SpinTime is how long an event loop polls after an event before it sleeps. The
+	// default is short, because polling occupies a core. With LoopCores and a low
+	// load, 30 ms saves 0.4 ms at the median but doubles the p99 (journal/event-loop.md).
+	SpinTime time.Duration
 	// LoopCores has a dedicated core for each event loop, and LogCores at most one
 	// for the log's syncs. They are empty by default, because a node cannot know
 	// which cores other processes use. Set them if it can have some to itself: they
@@ -87,6 +93,7 @@ func (c Config) applyDefaults() Config {
 	c.ListenAddress = cmp.Or(c.ListenAddress, DefaultListenAddress)
 	c.HTTPListenAddress = cmp.Or(c.HTTPListenAddress, DefaultHTTPListenAddress)
 	c.ShardCount = cmp.Or(c.ShardCount, len(c.LoopCores), GetDefaultShardCount(usableCoreCount))
+	c.SpinTime = cmp.Or(c.SpinTime, DefaultSpinTime)
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, DefaultMemtableBytes)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
@@ -109,6 +116,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("--log-core=%v must be one core", c.LogCores)
 	case c.BatchInterval < 0 || c.BatchInterval > maxBatchInterval:
 		return fmt.Errorf("--batch-interval=%v must be between 0 and %v", c.BatchInterval, maxBatchInterval)
+	case c.SpinTime < 0:
+		return fmt.Errorf("--spin-time=%v is negative", c.SpinTime)
 	case c.CacheBytes < 0:
 		return fmt.Errorf("--cache-bytes=%d is negative", c.CacheBytes)
 	case c.MemtableBytes > maxMemtableBytes:

@@ -24,9 +24,6 @@ import (
 // stopTimeout keeps a hung disk from holding up the exit of the process.
 const stopTimeout = 30 * time.Second
 
-// loopSpinTime is about the cost of a sleep and a wake-up.
-const loopSpinTime = 50 * time.Microsecond
-
 // controlLane carries the frames of the control loop. Lane i+1 carries those of shard i.
 const controlLane transport.Lane = 0
 
@@ -71,7 +68,7 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
 	err := catchStorageError(func() (err error) {
 		for index := range config.ShardCount + 2 {
-			options := poller.Options{SpinTime: loopSpinTime, StepInterval: config.BatchInterval}
+			options := poller.Options{SpinTime: config.SpinTime, StepInterval: config.BatchInterval}
 			if index == config.ShardCount {
 				options = poller.Options{}
 			} else if index > config.ShardCount || config.BatchInterval > 0 {

@@ -7,6 +7,10 @@ import (
 	"net"
 )
 
+// framesPerAcknowledgement is well below the initial congestion window of 10
+// packets. On a one-way connection, Linux otherwise answers each read with a packet.
+const framesPerAcknowledgement = 4
+
 // ServeConnection receives frames from an accepted connection whose Magic was
 // consumed. It closes conn and returns when the connection ends.
 func (t *Transport) ServeConnection(conn net.Conn) {
@@ -28,7 +32,14 @@ func (t *Transport) ServeConnection(conn net.Conn) {
 		defer context.AfterFunc(t.lifetime, func() { socket.End(io.EOF) })()
 		frames := &receiver{line: line, from: remote.Source, receive: t.config.Receive, fail: socket.End}
 		defer frames.close()
-		socket.Start(newFrameDecoder(frames.handlePayload))
+		frameCount := 0
+		socket.Start(newFrameDecoder(func(payload []byte) error {
+			if frameCount++; frameCount%framesPerAcknowledgement == 0 {
+				socket.SetQuickAcknowledgement(true)
+			}
+			socket.SetQuickAcknowledgement(false)
+			return frames.handlePayload(payload)
+		}))
 		err = socket.WaitUntilEnded()
 	}
 	if !errors.Is(err, io.EOF) {

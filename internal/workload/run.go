@@ -123,7 +123,7 @@ func (r *run) connectToCluster(ctx context.Context) (*parakvv1.GetClusterRespons
 // chooseClientCount returns a concurrency that keeps the coordinators in use
 // busy and stays below their admission limit.
 func (r *run) chooseClientCount(cluster *parakvv1.GetClusterResponse) int {
-	const clientsPerNode, maxClientCount, clientsPerHottestAccount = 512, 8192, 4
+	const clientsPerNode, maxClientCount, clientsPerHottestAccount = 256, 8192, 4
 	// With thousands of groups, nothing batches and the cluster is several times slower.
 	const manyGroups, maxClientCountForManyGroups = 1000, 2560
 	nodeCount := len(r.config.Endpoints)
