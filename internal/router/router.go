@@ -56,6 +56,8 @@ type Call struct {
 	sentAt        time.Duration
 	redirectCount int
 	waiting       bool
+	// isRelayed is set if target was to pass the request on.
+	isRelayed bool
 }
 
 // callSlot repeats what a response and a tick need of a call, which saves them a cache miss.
@@ -195,7 +197,7 @@ func (r *Router) send(call *Call) {
 		r.finish(call, &wire.Done{})
 		return
 	}
-	call.target, call.sentAt, call.waiting = target, r.context.Now, false
+	call.target, call.sentAt, call.waiting, call.isRelayed = target, r.context.Now, false, origin != 0
 	delay := watchDelay
 	if call.IsDeferred {
 		delay = deferredWatchDelay
@@ -281,7 +283,8 @@ func (r *Router) Tick() {
 func (r *Router) isResendDue(call *Call) bool {
 	switch route, age := r.getRoute(call.Group), r.context.Now-call.sentAt; call.target {
 	case route.leader:
-		return age >= ResendInterval
+		// A relay that has become the leader may have passed the request to its predecessor.
+		return age >= ResendInterval || call.isRelayed
 	case route.relay:
 		return age >= relayResendInterval
 	default:
