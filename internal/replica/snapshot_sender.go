@@ -41,8 +41,8 @@ type snapshotSender struct {
 	chunk                  *wire.SnapshotChunk
 	firstSentAt, sentAt    time.Duration
 	isReading, isCancelled bool
-	// isThrottled is set while the next chunk waits for the rate limit.
-	isThrottled bool
+	// isPaced is set if the rate limit applies, and isThrottled while the next chunk waits for it.
+	isPaced, isThrottled bool
 }
 
 type snapshotScheduler struct {
@@ -132,6 +132,7 @@ func (s *snapshotSender) finish(status raft.SnapshotStatus) {
 }
 
 func (s *snapshotSender) sendChunk(chunkType wire.ChunkType, data []byte) {
+	s.chargeChunk(len(data))
 	next := *s.chunk
 	next.Index, next.Type, next.Data = next.Index+1, chunkType, data
 	s.chunk, s.firstSentAt, s.sentAt = &next, s.replica.context.Now, s.replica.context.Now
@@ -170,7 +171,7 @@ func (r *Replica) handleSnapshotAck(ack *wire.SnapshotAck) {
 }
 
 func (s *snapshotSender) sendNextChunk() {
-	chunkBytes := s.reserveChunk()
+	chunkBytes := s.limitChunk()
 	if s.isThrottled = chunkBytes == 0; s.isThrottled {
 		return
 	}
@@ -204,18 +205,22 @@ func (s *snapshotSender) sendNextChunk() {
 	})
 }
 
-// reserveChunk returns the size of the next chunk, or zero if it must wait. Only
-// a copy for a group with three healthy voters is limited; a repair is urgent.
-func (s *snapshotSender) reserveChunk() int {
+// limitChunk returns the size of the next chunk, or zero if it must wait. Only a
+// copy for a group with three healthy voters is limited; a repair is urgent.
+func (s *snapshotSender) limitChunk() int {
 	r := s.replica
-	chunkBytes, pacedUntil := r.host.config.SnapshotChunkBytes, &r.host.snapshots.pacedUntil
-	if r.isUnderReplicated() {
-		return chunkBytes
-	}
-	if *pacedUntil > r.context.Now+pacingBurst {
+	switch s.isPaced = !r.isUnderReplicated(); {
+	case !s.isPaced:
+		return r.host.config.SnapshotChunkBytes
+	case r.host.snapshots.pacedUntil > r.context.Now+pacingBurst:
 		return 0
+	default:
+		return min(r.host.config.SnapshotChunkBytes, pacedChunkBytes)
 	}
-	chunkBytes = min(chunkBytes, pacedChunkBytes)
-	*pacedUntil = max(*pacedUntil, r.context.Now) + time.Duration(chunkBytes)*time.Second/time.Duration(r.context.Directory.Settings.CopyBytesPerSecond)
-	return chunkBytes
+}
+
+func (s *snapshotSender) chargeChunk(byteCount int) {
+	if context, pacedUntil := s.replica.context, &s.replica.host.snapshots.pacedUntil; s.isPaced {
+		*pacedUntil = max(*pacedUntil, context.Now) + time.Duration(byteCount)*time.Second/time.Duration(context.Directory.Settings.CopyBytesPerSecond)
+	}
 }
