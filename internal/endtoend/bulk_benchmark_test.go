@@ -24,7 +24,10 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/localcluster"
 )
 
-var bulkMegabytes = flag.Int("bulk-megabytes", 1000, "MB of keys and values in BenchmarkBulk, which needs about 10 times as much disk space")
+var (
+	bulkMegabytes  = flag.Int("bulk-megabytes", 1000, "MB of keys and values in BenchmarkBulk, which needs about 10 times as much disk space")
+	bulkQueueDelay = flag.Duration("bulk-queue-delay", bulk.DefaultQueueDelay, "--queue-delay of the commands in BenchmarkBulk")
+)
 
 const bulkKeyBytes = 20
 
@@ -54,7 +57,10 @@ func benchmarkBulk(b *testing.B, valueBytes int) {
 	syscall.Sync()
 	b.ReportMetric(measureDiskRate(b, directory), "disk-MB/s")
 
-	cluster, err := localcluster.StartTemporary(newTestContext(b), "", localcluster.GetDefaultOptions())
+	// Much of the work is outside the event loops, so those get no cores of their own.
+	options := localcluster.GetDefaultOptions()
+	options.ShareCores = true
+	cluster, err := localcluster.StartTemporary(newTestContext(b), "", options)
 	checkNoError(b, err)
 	defer cluster.Close()
 	db, err := client.Connect(newTestContext(b), client.Config{Endpoints: localcluster.ListAddresses(cluster.ListNodes())})
@@ -74,7 +80,7 @@ func benchmarkBulk(b *testing.B, valueBytes int) {
 	checkNoError(b, cluster.Close())
 
 	// The restore compares the cluster with the backup, and admits no transfers.
-	target := &operationFixture{cluster: startClusterWithOptions(b, localcluster.GetDefaultOptions())}
+	target := &operationFixture{cluster: startClusterWithOptions(b, options)}
 	target.measureBulkCommand(b, "restore", expected, "restore", backupPath, "--json")
 }
 
@@ -98,7 +104,7 @@ func writeRandomRows(b *testing.B, path string, rowCount, valueBytes int) bulk.T
 // measureBulkCommand returns the totals that a command prints with --json. Any
 // other output is discarded.
 func (f *operationFixture) measureBulkCommand(b *testing.B, name string, size bulk.Totals, arguments ...string) (printed bulk.Totals) {
-	command := newCommand(b, append(arguments, formatEndpoints(f.cluster.ListNodes()...))...)
+	command := newCommand(b, append(arguments, "--queue-delay="+bulkQueueDelay.String(), formatEndpoints(f.cluster.ListNodes()...))...)
 	var stdout, stderr strings.Builder
 	isJSON := arguments[len(arguments)-1] == "--json"
 	if command.Stderr = &stderr; isJSON {
