@@ -67,4 +67,6 @@ transfer fell from 14.8–15.1 ms to 10.4–11.1 ms, over five seeds.
 | A node that returned first from a zone outage got the whole zone's replicas | The repair delay ran while nothing could be repaired |
 | A new node did not take over a lost zone of three | The limit that fixed the previous row counted the dead nodes |
 | Small groups moved for over a minute | The rate limit charged every chunk as a full one |
+| The leader's crash right after a move could leave a group without a majority (found by reasoning, then scripted) | The old voter had deleted itself while the followers were still in the joint configuration |
+| An outgoing voter that won an election could commit its own removal and keep its followers' support | Stepping down on removal does not end the followers' promises |
 | Repair ignored a group with two live voters | It counted the listed replicas, of which one was a dead learner |

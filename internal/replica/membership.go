@@ -229,8 +229,13 @@ func (r *Replica) tickRemoval() bool {
 	return true
 }
 
+// handleMembershipQuery confirms a removal once every listed voter knows of it.
+// One that does not would need the removed replica's vote to replace this leader.
 func (r *Replica) handleMembershipQuery(query *wire.MembershipQuery) {
-	if r.appliedIndex >= query.AppliedIndex && !r.membership.contains(query.Replica) {
+	isUninformed := func(f *follower) bool {
+		return f.commitIndex < r.leadership.membershipIndex && r.membership.hasVote(f.id) && slices.Contains(r.context.Directory.Groups[r.group].Replicas, f.id)
+	}
+	if r.leadership != nil && r.appliedIndex >= query.AppliedIndex && !r.membership.contains(query.Replica) && !slices.ContainsFunc(r.leadership.followers, isUninformed) {
 		r.send(query.Replica, &wire.Eviction{Replica: query.Replica})
 	}
 }

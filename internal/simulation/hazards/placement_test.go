@@ -115,3 +115,22 @@ func TestFirstNodeOfAReturningZoneGetsNoOtherReplicas(t *testing.T) {
 	s.healFaults()
 	requireEqual(s, "directory_version", first.GetNode().GetDirectory().Version, version)
 }
+
+// The followers are still in the joint configuration, in which they need its vote.
+func TestOutgoingVoterStaysUntilTheFollowersKnowOfItsRemoval(t *testing.T) {
+	s := startScript(t)
+	leader, outgoing, follower := s.getFounders(bob)
+	s.listReplica(s.rival)
+	s.recordMessages(messages{class: promotions, key: bob}).awaitMessage()
+	s.runFor(time.Microsecond) // The entry leaves for every replica.
+	commitIndexes := s.holdMessages(messages{class: replication, key: bob, from: leader})
+	s.waitUntil("the leader leaves the joint configuration", func() bool { return len(s.inspectReplica(bob, leader).Outgoing) == 0 })
+	s.runFor(time.Second)
+	requireEqual(s, "follower_outgoing_count", len(s.inspectReplica(bob, follower).Outgoing), directory.ReplicaCount)
+	requireEqual(s, "outgoing_replica_exists", s.inspectReplica(bob, outgoing).ID != 0, true)
+
+	crashHosts(leader)
+	commitIndexes.dropMessages()
+	s.awaitLeaseholder(bob)
+	s.requireBalances(100, 100)
+}
