@@ -60,7 +60,7 @@ A transfer touches 4 to 12 ranges. With one group per range, nearly every write 
 acknowledgement. With a few groups per node, concurrent transfers share them. One group per range costs five times the
 CPU per transfer on 9 nodes (1,300 against 250 µs) and four times on 60 (2,200 against 570 µs), and peak throughput falls
 in proportion. Failover and recovery times were about the same in both. The default is therefore a few groups per node.
-Its price is that moving a range needs a handover between groups, which is not built.
+Its price is that moving a range needs a handover between groups.
 
 ## Overload
 
@@ -85,14 +85,7 @@ In `chaos`, the generator takes its cores from the nodes, and needs several time
   interval and hold 50,000/s with 10 ms (p50 63 to 80 ms, p99 136 to 284 ms). 15 nodes with 1 ms hold 50,000/s (p50 about
   30 ms, p99 about 90 ms) and peak near 63,000/s.
 
-## Open leads for the p99 at 50,000/s
-
-- Duplicates are 0.5 to 0.8% of transfers and take 20 ms or more, which alone uses most of the p99's 1%.
-- Reads of the hottest keys wait for every pending add, and reach seconds at saturation.
-- Faults on huge pages stall whole processes on these hosts.
-- Between machines, one frame per machine pair instead of per node pair would cut the packet rate.
-
-## Checks of the final code
+## Checks of fc57df8
 
 - One 5-second peak run each on the development machine: 14,100/s on 9 nodes with 20,000 groups, 38,400/s on 60 nodes and
   7,500/s on 60 nodes with 20,000 groups. The last is below the 10,400 to 12,600 of 4f2243c on the benchmark machine,
@@ -100,3 +93,81 @@ In `chaos`, the generator takes its cores from the nodes, and needs several time
 - `overload` in the default layout committed 68%, 75% and 78% of peak in three runs, and over 90% in five.
 - On 2 cores, the overload test failed once: its 1-second closed loop measured 1,650/s, and the cluster kept up with
   three times that. The scenario now repeats the open loop from the higher throughput; it then passed 15 of 15 runs.
+
+## The tail at 50,000 transfers/s
+
+At fc57df8, 9 nodes had a p50 of 13 to 17 ms and a p99 of 60 to 70 ms, against a target of R + 3 ms, about 5.7 ms. The
+rows below are single runs of 6 to 12 s with 200,000 accounts, on a fresh benchmark machine per block. Machines differ,
+and other tenants stole up to five cores at times, which alone moved the p99 from 30 to 100 ms. So compare only within a
+block. [measurements.md](measurements.md) has the alternating runs.
+
+### The floor
+
+A spinning thread on each of 18 cores never lost a millisecond, so the machine itself is quiet. Nine writers on its disk
+sync in 0.45 ms at the median and 1.4 ms at p99.9, and an entry waits for the running sync before its own. A transfer
+waits for about 13 syncs in parallel, so the disk alone puts the p99 near R + 2.5 ms. Loops would have to add nothing.
+With the data in memory instead, the p99 was still 22 ms against 28: the disk was not the main cause.
+
+### Scheduling
+
+| Variant | p50, ms | p99, ms |
+|---|---|---|
+| fc57df8 | 16.7, 13.7 | 71, 62 |
+| Spinning for 3 ms, no affinity | 15.8 | 64 |
+| A batch interval of 0.2 ms | 14.0 | 55 |
+| Loops locked to a core each, all else on the other cores | 8.7 | 29 |
+| The same, spinning | 8.6 | 29 |
+| Next block: delay at the receiver, no affinity | 12.8 | 61 |
+| Loops follow their core without `LockOSThread`; syncs on the shared cores | 7.0 | 29 |
+| **The same, with 3 cores for the 9 logs** | 6.6 | 26 |
+| 5 cores for the logs | 6.6 | 31 |
+
+This kernel packs woken threads onto busy cores. Two spinning loops even shared one core at 200/s (p50 7.0 ms against
+3.9). An earlier attempt had confined each whole process to three cores, which does not separate a loop from its own flush.
+
+The zone delay used to run on the sender's loop, so a frame waited for that loop's batch and then woke the receiver. At
+the receiver, R fell from 2.8 or 2.9 to 2.5 to 2.7 ms, and the p50 at 200/s from 4.15 to about 3.9 ms; with dedicated
+cores it is 3.5 ms. Spinning for 30 ms gave 3.1 ms, but a p99 of 9 to 11 ms against 5, and 18 busy cores. It is the switch
+`--spin-time`.
+
+### Stalls
+
+A throwaway patch logged each loop iteration above 1 ms with its thread's page faults, context switches and collector
+phase. Per second, over all 18 loops: collections 180 ms, plain backlog 150, page faults 60, a change of thread at a
+yield 65, checkpoints 45. A transfer touches a third of the loops, so 1% of transfers means about 30 ms in total.
+
+An execution trace shows why a collection costs a loop 10 to 20 ms although its pauses are under 1 ms: the runtime
+preempts the loop about eight times, and each time it continues on a thread that competes with the mark workers.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Reused coordinator buffers, compact counters, ticks that skip young entries, recycled store memory | 46 to 25 kB per transfer, together with pacing; 9.4 to about 4 collections/s. No measurable change of the peak (84,400 against 84,200/s), while splits, placement and garbage collection were added | yes |
+| 300 MiB more ballast | p99 130 ms: page faults on the fresh heap | no |
+| The same, touched at start | p99 20 against 26 ms, with 400 MB more per node; 26 against 27 in a later block | no |
+| 600 MiB and 2 GiB more | 42 to 52 and 346 ms. A collection's cost grows with the heap's spans | no |
+| All nodes collect at the same instant, every 4 s | 64 to 70 ms | no |
+| Two spare processors instead of five | 24 ms, within the noise | no |
+| Equal niceness for nodes and generator; 0.1 ms scheduler slices | 24 and 23 ms against 20 | no |
+| Huge pages, in a pointer chase | 234 against 363 ns at 500 MB, and no gain at 20 MB | no |
+
+### Fewer messages
+
+A loop that is never idle batches by itself, so its cycle time is its fixed costs divided by its spare capacity.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| One entry per group per 0.5 ms | 76,000 to 27,500 entries/s; p50 6.0 to 5.5 ms | |
+| One per 1 ms | p50 6.1 to 5.9 ms and p99 26 to 22; peak 86,000 to 95,000/s | yes |
+| Resolutions and the leader's copy of an answer share the next frame | Not measured by itself; aimed at 60 nodes | yes |
+| The younger of two duplicates is fenced, and aborted locks are freed at proposal | By message count, the older one commits after about 5 ms instead of 11. Without any duplicates the p99 was no lower, so stalls hide the gain | yes |
+| Reno instead of the system's BBR | No change on loopback | yes |
+| A TCP acknowledgement forced at every fourth frame | More packets: the kernel left its delayed mode at once | no |
+| Delayed mode set again after each frame | 2,000 frames drew 1,250 acknowledgements instead of 2,000. 60 nodes at 45,000/s: 500 against 543 µs per transfer | yes |
+| 60 nodes: batch interval 1.9 ms, 10 ms, or growing with the batch | 32,700/s at 778 µs; 49,700/s at 472 µs; 48,500/s at 496 µs, with a p50 of 21 ms at 5,000/s | growing |
+| 256 closed-loop clients per node instead of 512 | 88,900 against 72,700/s, because each transfer's state stays in the cache | yes |
+
+### What remains
+
+The profile is flat. About half of a loop's time is cache misses on state that is 5 to 40 ms old, at 125 to 360 ns each,
+and a quarter is system calls. Reaching R + 3 ms would take a commit path without a garbage collector's preemptions, about
+half the CPU per transfer, and a disk per node.
