@@ -164,7 +164,7 @@ A loop that is never idle batches by itself, so its cycle time is its fixed cost
 | A TCP acknowledgement forced at every fourth frame | More packets: the kernel left its delayed mode at once | no |
 | Delayed mode set again after each frame | 2,000 frames drew 1,250 acknowledgements instead of 2,000. 60 nodes at 45,000/s: 500 against 543 µs per transfer | yes |
 | 60 nodes: batch interval 1.9 ms, 10 ms, or growing with the batch | 32,700/s at 778 µs; 49,700/s at 472 µs; 48,500/s at 496 µs, with a p50 of 21 ms at 5,000/s | growing |
-| 256 closed-loop clients per node instead of 512 | 88,900 against 72,700/s, because each transfer's state stays in the cache | yes |
+| 256 closed-loop clients per node instead of 512 | 88,900/s with 2,000 clients against 70,800 in the longer run before it | yes |
 
 ### What remains
 
