@@ -6,22 +6,23 @@ Backup, restore, import and export must move 200 MB/s on 9 local nodes, while ra
 guarantee or holding up transfers. At 120 bytes per ledger row that is 1.7 million rows/s. One scan did 1.3 million small
 rows/s and one batch of 10,000 puts took 19 ms, both by holding an event loop for many milliseconds.
 
-All figures are from 24 cores of a 32-core AMD EPYC virtual machine that other work shared, at a load average of 26 to
-110. Rates vary threefold between runs, so CPU time and disk writes decided most questions. Rows are random bytes.
+All figures are from 24 cores of a 32-core AMD EPYC virtual machine that other work shared, at a load average of 21 to
+124. Rates vary threefold between runs, so CPU time and disk writes decided most questions. Rows are random bytes.
 
 ## The limit for writes is the disk
 
-Nine local nodes share one disk. It wrote 1,340 to 1,460 MB/s for 9 or 27 direct writers, and 1,090 to 1,750 MB/s in the
+Nine local nodes share one disk. It wrote 1,340 to 1,460 MB/s for 9 or 27 direct writers, and 1,020 to 1,750 MB/s in the
 benchmark's own probe.
 
 | Disk writes per byte of rows | Factor | Limit at 1,400 MB/s |
 |---|---|---|
 | Three logs and three flushes, before any compaction | about 6.5, calculated | 215 MB/s |
 | The first 600 MB of a new cluster, which also pre-writes its log segments | 8.2 to 9.0 in five of six runs, 7.6 in one | 155 to 170 MB/s |
-| The first 1,000 MB | 7.2 | 195 MB/s |
+| The first 1,000 MB | 7.2, 8.0, 7.9, 10.2 | 135 to 195 MB/s |
 
-The two best imports of 120-byte rows ran at 137 MB/s and wrote 8.8 and 8.2 times that: 85% and 84% of what the probe
-got just before. The 375 MB/s of 1,020-byte rows is a burst, with a factor of 4.4 because much was still in write
+The measured factors include what other work wrote. The three best imports of 120-byte rows ran at 137, 137 and 144 MB/s
+and wrote 8.8, 8.2 and 7.9 times that: 85%, 84% and 79% of what the probe got just before. 600 MB of 1,020-byte rows once
+reached 375 MB/s, but that is a burst, with a factor of 4.4 because much was still in write
 buffers. **So a sustained 200 MB/s through the log needs a faster disk, or one per node.** CPU is the next limit: 11 µs
 per row on the nodes and 3 µs in the command allow 205 MB/s on 24 cores.
 
@@ -62,7 +63,7 @@ Two changes in the command, timed together on 5 million rows; each affects only 
 | Import, CPU seconds in the command. One integer per row is sorted instead of the rows, and ranges are found by stepping | 19.9, 19.4, 16.5 | 16.8, 16.5, 16.0 |
 | Backup, CPU seconds on the nodes. A page asks for whole small ranges, so the coordinator discards no rows past its limit | 26.0, 26.3, 29.2 | 21.7, 20.3, 20.1 |
 
-Reads stayed ordinary scans. They reached 272 MB/s for 120-byte rows at 4.2 µs per row on the nodes, so a stream from
+Reads stayed ordinary scans. They reached 292 MB/s for 120-byte rows at 3.7 µs per row on the nodes, so a stream from
 each leaseholder was not needed. With 20,000 ranges of 30 KB, a third of a scan is the seek into every level-0 table.
 
 An ordered export can read ahead only as far as it buffers, so large ranges are read one page after another: 1 million
