@@ -91,7 +91,11 @@ func (r *Replica) advanceHandover() bool {
 }
 
 func (r *Replica) advanceRequestedHandover(run *handoverRun, requested *directory.Handover) {
-	_, foreign := r.state.GetOwnership().Spans.Partition(requested.Spans)
+	var foreign []kv.Span
+	if run.isTargetReady {
+		// Until then this runs in every batch of events, and the spans may be thousands.
+		_, foreign = r.state.GetOwnership().Spans.Partition(requested.Spans)
+	}
 	switch {
 	case r.context.Now >= run.deadline || len(foreign) > 0:
 		r.context.Metrics.Count(metrics.HandoverWithdrawn)
