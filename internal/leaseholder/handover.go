@@ -63,10 +63,11 @@ func (l *Leaseholder) adoptTransactions(transactions []*groupstate.Transaction) 
 	var locks []*wire.Lock
 	for _, transaction := range transactions {
 		// A participant that a Resolve created knows only the transaction's ID.
-		if p := l.getParticipant(&transaction.Meta); len(transaction.Locks) > 0 || p.Transaction.RecordKey == nil {
+		p := l.getParticipant(&transaction.Meta)
+		if len(transaction.Locks) > 0 || p.Transaction.RecordKey == nil {
 			p.Transaction = transaction.Meta
-			p.hasAdoptedLocks = p.hasAdoptedLocks || len(transaction.Locks) > 0
 		}
+		p.hasAdoptedEvidence = true
 		locks = append(locks, transaction.Locks...)
 	}
 	slices.SortFunc(locks, func(left, right *wire.Lock) int { return cmp.Compare(left.Stamp, right.Stamp) })

@@ -57,7 +57,7 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 		// The record may not be created. An abort leaves an existing commit as it is.
 		decide = &wire.Decide{ID: decide.ID, RecordKey: decide.RecordKey}
 	}
-	if l.addClosingCommand(decide.ID, decide); p.hasAdoptedLocks {
+	if l.addClosingCommand(decide.ID, decide); p.hasAdoptedEvidence {
 		p.resolving = true
 	} else {
 		p.markResolving(decide.CommitTimestamp != 0)

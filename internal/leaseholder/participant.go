@@ -22,9 +22,9 @@ type participant struct {
 	// closed is set once a command that leaves a receipt is proposed, and
 	// resolving once one that releases the locks is.
 	closed, resolving bool
-	// hasAdoptedLocks is set if a handover may have added locks after the record
-	// became final. A Decide then does not tell their fate.
-	hasAdoptedLocks bool
+	// hasAdoptedEvidence is set if a handover may have brought a final record and
+	// unresolved locks together, by moving either. A Decide then does not tell their fate.
+	hasAdoptedEvidence bool
 	// useCount counts the proposed commands and current requests of the transaction.
 	useCount int
 	waiting  []*request

@@ -286,3 +286,26 @@ func TestLateAbortOfACommittedRecordSettlesAnAdoptedDebitAsCommitted(t *testing.
 	overdraft.requireError(reasonConditionFailed)
 	s.requireBalances(100, 1)
 }
+
+func TestLateAbortOfAnAdoptedCommittedRecordLosesNoAdd(t *testing.T) {
+	s := startScript(t)
+	s.holdMessages(messages{class: resolutions})
+	decision := s.recordMessages(messages{class: decisions})
+	s.commitBatch(makePut(carol, "1"), makeAdd(bob, -100))
+	decide := decision.awaitMessage().(*wire.Decide)
+	s.awaitLockCount(carol, 0)
+	s.handOver(carol, bob)
+	s.awaitRecordCount(bob, 1)
+	s.awaitLockCount(bob, 1)
+
+	// The deposit is evaluated while the abort is proposed and not applied.
+	leaseholder := s.awaitLeaseholder(bob).Host
+	acknowledgements := s.holdMessages(messages{class: appendReplies, key: bob})
+	s.injectFrame(s.rival, leaseholder, 0, wire.Envelope{Group: s.findGroup(bob), Body: &wire.Decide{ID: decide.ID, RecordKey: decide.RecordKey}})
+	s.awaitProposal(bob, leaseholder)
+	deposit := s.submitBatch(s.rival, makeAdd(bob, 1))
+	deposit.requireCommit()
+	acknowledgements.releaseMessages()
+	s.healFaults()
+	s.requireBalances(100, 1)
+}
