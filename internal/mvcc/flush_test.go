@@ -113,3 +113,17 @@ func TestCompactionRateSettlesNearTheDemand(t *testing.T) {
 		}
 	}
 }
+
+func TestOutcomesInTimeOrderDoNotDeepenLevelZero(t *testing.T) {
+	s := openCollectedStore(t)
+	for second := range 4 * levelZeroDepth {
+		// Each table overlaps the previous one only.
+		s.PutOutcome([]byte("a"), kv.TransactionID{Deadline: makeTimestamp(second)}, 1)
+		s.PutOutcome([]byte("b"), kv.TransactionID{Deadline: makeTimestamp(second + 1)}, 1)
+		s.flushStore()
+	}
+	for s.store.sublevelCount.Load() > levelZeroDepth {
+		time.Sleep(time.Millisecond)
+	}
+	requireEqual(t, "outcome_count", s.countRows(allOutcomes), 8*levelZeroDepth)
+}

@@ -56,6 +56,9 @@ func (s *Store) publishTables() {
 	}
 	_ = s.latch.recordError(err)
 	s.tableGeneration.Add(1)
+	if s.sublevelCount.Load() > levelZeroDepth {
+		s.chainTask.requestRun()
+	}
 }
 
 func (s *Store) observeTables() {

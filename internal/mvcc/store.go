@@ -53,8 +53,8 @@ type Store struct {
 	flushMutex sync.Mutex
 	splitter   tableSplitter
 
-	background                                                backgroundGroup
-	sortTask, flushTask, publishTask, reclaimTask, filterTask backgroundTask
+	background                                                           backgroundGroup
+	sortTask, flushTask, publishTask, reclaimTask, filterTask, chainTask backgroundTask
 }
 
 // Open opens or creates the store in options.Directory. It refuses an unknown
@@ -88,6 +88,7 @@ func newStore(options Options) *Store {
 	s.publishTask = backgroundTask{run: s.publishTables, group: &s.background}
 	s.reclaimTask = backgroundTask{run: s.reclaimSpace, group: &s.background}
 	s.filterTask = backgroundTask{run: func() { _ = s.latch.recordError(s.reloadKeyFilter()) }, group: &s.background}
+	s.chainTask = backgroundTask{run: func() { _ = s.latch.recordError(s.compactChains()) }, group: &s.background}
 	s.SetCollectionPeriod(options.OutcomePeriod)
 	return s
 }

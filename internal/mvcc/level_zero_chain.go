@@ -1,0 +1,43 @@
+package mvcc
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// compactChains compacts what Pebble leaves in level 0. It scores the level by the
+// tables that overlap one key. Keys in time order, such as outcomes, give a chain
+// in which each table overlaps only its neighbors, but adds a sublevel to every read.
+func (s *Store) compactChains() error {
+	levels, err := s.db.SSTables()
+	if err != nil {
+		return err
+	}
+	if end := findChainEnd(levels[0]); end != nil && s.latch.getError() == nil {
+		// A compaction of level 0 takes every table that is connected to its keys.
+		return s.db.Compact(context.Background(), getPrefix(end.Smallest.UserKey), makePrefixSuccessor(getPrefix(end.Largest.UserKey)), false)
+	}
+	return nil
+}
+
+// findChainEnd returns a table above levelZeroDepth sublevels that overlaps fewer
+// earlier tables than that, or nil.
+func findChainEnd(tables []pebble.SSTableInfo) *pebble.SSTableInfo {
+	slices.SortFunc(tables, func(left, right pebble.SSTableInfo) int { return cmp.Compare(left.LargestSeqNum, right.LargestSeqNum) })
+	sublevels := make([]int, len(tables))
+	for index := range tables {
+		table, overlapCount := &tables[index], 0
+		for earlier := range index {
+			if other := &tables[earlier]; compareKeys(other.Smallest.UserKey, table.Largest.UserKey) <= 0 && compareKeys(table.Smallest.UserKey, other.Largest.UserKey) <= 0 {
+				sublevels[index], overlapCount = max(sublevels[index], sublevels[earlier]+1), overlapCount+1
+			}
+		}
+		if sublevels[index] >= levelZeroDepth && overlapCount < levelZeroDepth {
+			return table
+		}
+	}
+	return nil
+}
