@@ -172,6 +172,9 @@ func (r *Replica) callForHandover(group kv.GroupID, request wire.Message, handle
 func (r *Replica) observeHandover(event *groupstate.HandoverEvent) {
 	r.host.config.Registry.serial.Add(1)
 	if event.IsFreeze && !r.receiver.isInstalling {
+		// The spans may now be cleared, and imported again without their history. The
+		// checkpoint is durable whenever that is, so no replay writes to them afterwards.
+		r.writeCheckpoint()
 		// The target may run on another loop, and Raft does not sync the commit index.
 		r.host.session.Commit()
 		r.appendRecord(nil)

@@ -175,3 +175,40 @@ func TestGroupSplitAndMergeKeepTheData(t *testing.T) {
 	offers.dropMessages()
 	read.requireRows("alice=90 bob=110")
 }
+
+// The node has cleared the rows of the range and later imported them without their
+// history. A replay of the source's entries would write on top of that.
+func TestRestartDoesNotReplayTheWritesOfARangeThatLeftAndReturned(t *testing.T) {
+	const retention = 20 * time.Second
+	s := startScriptWith(t, simulation.Config{Settings: directory.Settings{HistoryRetention: retention}})
+	// A round of collection starts with a checkpoint, and the next is half a retention away.
+	awaitCollection := func() {
+		s.runFor(quietPeriod)
+		count := s.countEvents("garbage_collection_finished")
+		s.requireSuccess(s.cluster.RunUntil(retention, func() bool { return s.countEvents("garbage_collection_finished") > count }))
+		s.runFor(quietPeriod)
+	}
+	host := s.getBystander()
+	awaitCollection()
+	s.commitBatch(makePut("carol/deleted", "value"))
+	s.handOver(carol, bob)
+	s.listReplica(s.observer)
+	s.awaitEvent("replica_removed")
+	host.FlushStore()
+	s.runFor(quietPeriod)
+	crashHosts(host)
+
+	s.commitBatch(makeDelete("carol/deleted"))
+	s.commitBatch(makePut(bob, "100"))
+	s.runFor(2 * retention)
+	awaitCollection()
+	s.restartHosts(host)
+	s.runFor(time.Second)
+	s.listReplica(host)
+	s.waitUntilConverged()
+
+	crashHosts(host)
+	s.restartHosts(host)
+	s.transferLease(bob, host)
+	s.submitGet("carol/deleted").requireRows("carol/deleted=absent")
+}
