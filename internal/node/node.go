@@ -179,7 +179,10 @@ func (n *Node) restore() error {
 		}
 		return codec.Decode(record, &latest)
 	})
+	var end raftlog.Position
 	if err == nil {
+		// Finish appends records, which are not durable until the first SyncLog.
+		end = n.log.GetEndPosition()
 		err = loader.Finish()
 	}
 	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrMissingEntries) {
@@ -187,7 +190,7 @@ func (n *Node) restore() error {
 	} else if err != nil {
 		return err
 	}
-	stored, end := &n.control.identity, n.log.GetEndPosition()
+	stored := &n.control.identity
 	if end < stored.logPosition || latest.generation > stored.generation {
 		return fmt.Errorf("%w: the log ends at position %d and follows checkpoint %d, but the store has checkpoint %d at position %d",
 			ErrDataLoss, end, latest.generation, stored.generation, stored.logPosition)

@@ -212,3 +212,18 @@ func TestRestartDoesNotReplayTheWritesOfARangeThatLeftAndReturned(t *testing.T) 
 	s.transferLease(bob, host)
 	s.submitGet("carol/deleted").requireRows("carol/deleted=absent")
 }
+
+// The replay of a Freeze appends to the log, which is not synced before the second power loss.
+func TestTwoPowerLossesAfterAHandoverAreNotMistakenForARollback(t *testing.T) {
+	s := startScript(t)
+	s.handOver(bob, carol)
+	source, target, bystander := s.getFounders(bob)
+	hosts := []*simulation.Host{source, target, bystander}
+	crashHosts(hosts...)
+	for _, host := range hosts {
+		host.Restart()
+	}
+	crashHosts(hosts...)
+	s.healFaults()
+	s.requireBalances(100, 100)
+}
