@@ -109,6 +109,7 @@ func (s *Store) openDatabase() (err error) {
 	}
 	s.observeTables()
 	s.background.isRunning.Store(true)
+	s.chainTask.requestRun()
 	s.background.startGoroutine(func() { _ = s.latch.recordError(s.loadKeyFilter()) })
 	return nil
 }
