@@ -54,6 +54,14 @@ Reasoning before the first run found one more: a lock that arrives after its rec
 prediction of a Decide's effect. No command that releases locks now follows an unapplied handover command, and a Decide
 predicts nothing for adopted locks.
 
+Three more faults of the first version were fixed after it had passed thousands of seeds:
+
+| Fault | Wrong assumption | Fix |
+|---|---|---|
+| **A committed add was lost** after a late abort | Only moved locks can meet a final record. A moved record can meet locks too | A Decide predicts nothing for any adopted evidence |
+| **A replay restored deleted keys and overwrote sums** after a range had left and returned | Replaying a source's old writes is harmless, which garbage collection made false | A source replica writes a checkpoint when it applies the Freeze. That encodes its receipts within the freeze; the cost is not measured |
+| **An intact disk was set aside** after two power losses in a row | The replay of a Freeze may append to the log before the node reads the log's end | The end is read first |
+
 Random seeds are weak at these races. I removed twelve rules from the code one at a time and ran 200 seeds each:
 
 | Removed rule | Failing seeds | Detected by a script |
