@@ -160,7 +160,7 @@ A loop that is never idle batches by itself, so its cycle time is its fixed cost
 | One per 1 ms | p50 6.1 to 5.9 ms and p99 26 to 22; peak 86,000 to 95,000/s | yes |
 | Resolutions and the leader's copy of an answer share the next frame | Not measured by itself; aimed at 60 nodes | yes |
 | The younger of two duplicates is fenced, and aborted locks are freed at proposal | By message count, the older one commits after about 5 ms instead of 11. Without any duplicates the p99 was no lower, so stalls hide the gain | yes |
-| Reno instead of the system's BBR | No change on loopback | yes |
+| Reno instead of the system's BBR | No change on loopback. On separate machines at 10,000/s, p50 40 to 42 ms against 31 with BBR. The code is in 4089c14 | no |
 | A TCP acknowledgement forced at every fourth frame | More packets: the kernel left its delayed mode at once | no |
 | Delayed mode set again after each frame | 2,000 frames drew 1,250 acknowledgements instead of 2,000. 60 nodes at 45,000/s: 500 against 543 µs per transfer | yes |
 | 60 nodes: batch interval 1.9 ms, 10 ms, or growing with the batch | 32,700/s at 778 µs; 49,700/s at 472 µs; 48,500/s at 496 µs, with a p50 of 21 ms at 5,000/s | growing |

@@ -78,7 +78,7 @@ func (l *link) connectAndWait(queue *sendQueue) (connected bool, err error) {
 	if !found {
 		return false, fmt.Errorf("node_id=%d has no known address", l.peer.id)
 	}
-	dialer := net.Dialer{Timeout: connectTimeout, Control: selectCongestionControl}
+	dialer := net.Dialer{Timeout: connectTimeout}
 	conn, err := dialer.DialContext(t.lifetime, "tcp", address)
 	if err != nil {
 		return false, err

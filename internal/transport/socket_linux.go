@@ -18,13 +18,3 @@ func setAcknowledgementTimeout(rawConn syscall.RawConn, timeout time.Duration) e
 	})
 	return errors.Join(err, os.NewSyscallError("setsockopt TCP_USER_TIMEOUT", optionError))
 }
-
-// selectCongestionControl replaces the system's default with Reno, which every
-// kernel permits. BBR paces small frames, and periodically allows only four in flight.
-func selectCongestionControl(_, _ string, rawConn syscall.RawConn) error {
-	var optionError error
-	err := rawConn.Control(func(descriptor uintptr) {
-		optionError = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-	})
-	return errors.Join(err, os.NewSyscallError("setsockopt TCP_CONGESTION", optionError))
-}

@@ -10,5 +10,3 @@ import (
 // setAcknowledgementTimeout does nothing, because TCP_USER_TIMEOUT is specific
 // to Linux. The write deadline ends a dead connection once its buffer is full.
 func setAcknowledgementTimeout(syscall.RawConn, time.Duration) error { return nil }
-
-func selectCongestionControl(_, _ string, _ syscall.RawConn) error { return nil }
