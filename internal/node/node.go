@@ -123,7 +123,7 @@ type Node struct {
 }
 
 // Open restores a bootstrapped node from its store and log.
-func Open(config Config) (*Node, error) {
+func Open(config Config) (opened *Node, err error) {
 	config = config.applyDefaults()
 	if config.ShardCount < 1 || config.ShardCount > MaxShardCount {
 		return nil, fmt.Errorf("shard_count=%d must be between 1 and %d", config.ShardCount, MaxShardCount)
@@ -156,8 +156,14 @@ func Open(config Config) (*Node, error) {
 		n.loops = append(n.loops, n.shards[index].loop)
 	}
 	n.loops = append(n.loops, n.control.loop)
+	// A replay reads the store, whose failure panics. Store.Close needs the sessions closed.
+	defer func() {
+		if opened == nil {
+			err = errors.Join(err, n.Close())
+		}
+	}()
 	if err := n.restore(); err != nil {
-		return nil, errors.Join(err, n.Close())
+		return nil, err
 	}
 	return n, nil
 }
