@@ -89,7 +89,7 @@ func TestImportRefusesMalformedChunks(t *testing.T) {
 }
 
 // FuzzImport requires that a refused chunk adds nothing, and that the store
-// holds the rows of an accepted one.
+// holds exactly the rows of an accepted one, and the deletions of its key lists.
 func FuzzImport(f *testing.F) {
 	f.Add(encodeChunk(validOutcomeRow, validVersionRow))
 	f.Add(encodeChunk(validVersionRow, chunkItem{list: &keyList{keys: [][]byte{[]byte("key")}}}))
@@ -105,14 +105,38 @@ func FuzzImport(f *testing.F) {
 		requireNoError(t, store.Flush())
 		_, items, err := decodeChunk(chunk)
 		requireNoError(t, err)
+		expected, stored, hasKeyList := map[string]string{}, readStoredRows(t, store), false
 		for _, item := range items {
-			if item.list == nil {
-				_, closer, err := store.db.Get(item.key)
-				requireNoError(t, err)
-				requireNoError(t, closer.Close())
+			if hasKeyList = hasKeyList || item.list != nil; item.list == nil {
+				expected[string(item.key)] = string(item.value)
 			}
 		}
+		for key, value := range stored {
+			if hasKeyList && value == "" {
+				expected[key] = ""
+			}
+		}
+		requireEqual(t, "rows", stored, expected)
 	})
+}
+
+// readStoredRows returns all versions and outcomes, also those below the horizons.
+func readStoredRows(t *testing.T, store *Store) map[string]string {
+	view, values := store.openView(), map[string]string{}
+	defer view.closeView()
+	for _, keys := range []bounds{allOutcomes, allVersions} {
+		requireNoError(t, view.iterateBounds(keys, func(iterator *mergedIterator) error {
+			for valid := iterator.First(); valid; valid = iterator.Next() {
+				value, err := iterator.ValueAndErr()
+				if err != nil {
+					return err
+				}
+				values[string(iterator.Key())] = string(value)
+			}
+			return nil
+		}))
+	}
+	return values
 }
 
 func collectRows(t *testing.T, chunks [][]byte) map[string]string {
