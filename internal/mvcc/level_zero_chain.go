@@ -16,7 +16,12 @@ func (s *Store) compactChains() error {
 	if err != nil {
 		return err
 	}
-	if end := findChainEnd(levels[0]); end != nil && s.latch.getError() == nil {
+	maxOverlapCount := levelZeroDepth
+	if s.sublevelCount.Load() > 2*levelZeroDepth && s.db.Metrics().Compact.NumInProgress == 0 {
+		// Pebble sees nothing to do, whatever shape the tables have.
+		maxOverlapCount = len(levels[0])
+	}
+	if end := findChainEnd(levels[0], maxOverlapCount); end != nil && s.latch.getError() == nil {
 		// A compaction of level 0 takes every table that is connected to its keys.
 		return s.db.Compact(context.Background(), getPrefix(end.Smallest.UserKey), makePrefixSuccessor(getPrefix(end.Largest.UserKey)), false)
 	}
@@ -24,8 +29,8 @@ func (s *Store) compactChains() error {
 }
 
 // findChainEnd returns a table above levelZeroDepth sublevels that overlaps fewer
-// earlier tables than that, or nil.
-func findChainEnd(tables []pebble.SSTableInfo) *pebble.SSTableInfo {
+// than maxOverlapCount earlier tables, or nil.
+func findChainEnd(tables []pebble.SSTableInfo, maxOverlapCount int) *pebble.SSTableInfo {
 	slices.SortFunc(tables, func(left, right pebble.SSTableInfo) int { return cmp.Compare(left.LargestSeqNum, right.LargestSeqNum) })
 	sublevels := make([]int, len(tables))
 	for index := range tables {
@@ -35,7 +40,7 @@ func findChainEnd(tables []pebble.SSTableInfo) *pebble.SSTableInfo {
 				sublevels[index], overlapCount = max(sublevels[index], sublevels[earlier]+1), overlapCount+1
 			}
 		}
-		if sublevels[index] >= levelZeroDepth && overlapCount < levelZeroDepth {
+		if sublevels[index] >= levelZeroDepth && overlapCount < maxOverlapCount {
 			return table
 		}
 	}

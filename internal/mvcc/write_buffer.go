@@ -202,7 +202,7 @@ func (b *writeBuffer) sortRows(mergesAll bool) {
 	if entryCount := len(view.unsorted); entryCount > 0 {
 		output, scratch := b.pool.takeEntries(entryCount), b.pool.takeEntries(entryCount)
 		// The sort of a single entry returns its input.
-		sorted := append(output[:0], b.rows.mergeSort(view.unsorted, output, scratch)...)
+		sorted := output[:copy(output, b.rows.mergeSort(view.unsorted, output, scratch))]
 		b.pool.putEntries(scratch)
 		runs, b.runLevels = append(slices.Clip(runs), sorted), append(b.runLevels, 0)
 		b.publishSortedRun(runs, entryCount)
@@ -231,7 +231,8 @@ func (b *writeBuffer) publishSortedRun(runs []sortedRun, sortedCount int) {
 	next := b.pool.takeEntries(4 * rowsPerRun)
 	b.mutex.Lock()
 	previous := b.unsorted
-	b.runs, b.unsorted = runs, append(next[:0], previous[sortedCount:]...)
+	next = append(next[:0], previous[sortedCount:]...)
+	b.runs, b.unsorted = runs, next
 	b.mutex.Unlock()
 	b.recycleEntries(previous)
 }
