@@ -35,6 +35,9 @@ type snapshotReceiver struct {
 
 func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
 	s := &r.receiver
+	if s.isImporting && chunk.StreamID == s.ack.StreamID {
+		r.send(s.leader, new(s.ack)) // The repeated acknowledgement keeps the sender waiting.
+	}
 	if s.isInstalling || s.isImporting || r.lacksRoomForRows() || chunk.Term < r.term || !r.host.isDirectoryCurrent(chunk.GainID) {
 		return
 	}

@@ -17,8 +17,10 @@ const (
 	// maxRunningSnapshots limits the streams that one event loop sends at a time.
 	maxRunningSnapshots = 8
 	chunkResendInterval = 250 * time.Millisecond
-	// snapshotTimeout is how long one chunk may stay unacknowledged.
+	// snapshotTimeout is how long the follower may leave a chunk unanswered, and
+	// importTimeout how long it may answer that it is still importing it.
 	snapshotTimeout = 5 * time.Second
+	importTimeout   = 2 * time.Minute
 )
 
 const (
@@ -38,9 +40,9 @@ type snapshotSender struct {
 	// encodedImage is the part of the image that is not yet sent.
 	encodedImage []byte
 	// chunk is the last one sent.
-	chunk                  *wire.SnapshotChunk
-	firstSentAt, sentAt    time.Duration
-	isReading, isCancelled bool
+	chunk                           *wire.SnapshotChunk
+	firstSentAt, sentAt, answeredAt time.Duration
+	isReading, isCancelled          bool
 	// isPaced is set if the rate limit applies, and isThrottled while the next chunk waits for it.
 	isPaced, isThrottled bool
 }
@@ -102,7 +104,8 @@ func (h *Host) tickSnapshots() {
 		case s.isCancelled:
 		case s.isThrottled:
 			s.sendNextChunk()
-		case now-s.firstSentAt >= snapshotTimeout || h.context.Liveness.IsSuspected(s.follower.id.Node()):
+		case now-max(s.firstSentAt, s.answeredAt) >= snapshotTimeout || now-s.firstSentAt >= importTimeout ||
+			h.context.Liveness.IsSuspected(s.follower.id.Node()):
 			s.finish(raft.SnapshotFailure)
 		case now-s.sentAt >= chunkResendInterval:
 			s.sentAt = now
@@ -145,7 +148,10 @@ func (r *Replica) handleSnapshotAck(ack *wire.SnapshotAck) {
 	}
 	for _, f := range r.leadership.followers {
 		s := f.snapshot
-		if s == nil || s.chunk == nil || s.isReading || s.isThrottled || s.chunk.StreamID != ack.StreamID || s.chunk.Index != ack.Index {
+		if s == nil || s.chunk == nil || s.isReading || s.isThrottled || s.chunk.StreamID != ack.StreamID {
+			continue
+		}
+		if s.answeredAt = r.context.Now; s.chunk.Index != ack.Index {
 			continue
 		}
 		switch s.chunk.Type {

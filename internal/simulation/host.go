@@ -22,6 +22,8 @@ type Host struct {
 	WallClockOffset time.Duration
 	// SyncDelay is the mean duration of a log sync.
 	SyncDelay time.Duration
+	// BackgroundDelay is added to each background task, such as an import or a flush.
+	BackgroundDelay time.Duration
 
 	cluster   *Cluster
 	address   string

@@ -225,7 +225,7 @@ func (p *process) stallLoop(loop int, duration time.Duration) {
 
 // RunInBackground implements node.Environment.
 func (p *process) RunInBackground(task func()) {
-	p.scheduleAfterDisk(p.cluster.random.drawDuration(100*time.Microsecond, 30*time.Millisecond), task)
+	p.scheduleAfterDisk(p.host.BackgroundDelay+p.cluster.random.drawDuration(100*time.Microsecond, 30*time.Millisecond), task)
 }
 
 func (p *process) scheduleAfterDisk(delay time.Duration, action func()) {

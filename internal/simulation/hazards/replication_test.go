@@ -83,6 +83,20 @@ func TestLaggingReplicaReceivesASnapshotWithLocks(t *testing.T) {
 	s.requireBalances(90, 110)
 }
 
+// An import waits for flushes, and a key list may delete millions of keys.
+func TestSnapshotOutlastsAnImportThatExceedsTheChunkTimeout(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{RetainedLogBytes: 1 << 10})
+	_, lagging, _ := s.getFounders(bob)
+	crashHosts(lagging)
+	s.fillGroup()
+	lagging.BackgroundDelay = 8 * time.Second
+	lagging.Restart()
+	s.requireSuccess(s.cluster.RunUntil(time.Minute, func() bool { return s.countEvents("snapshot_installed") > 0 }))
+	lagging.BackgroundDelay = 0
+	s.waitUntilConverged()
+	s.requireFilledReplica(lagging)
+}
+
 func TestPowerLossDuringASnapshotInstallLosesNothing(t *testing.T) {
 	for name, awaitCrashPoint := range map[string]func(*script, *simulation.Host){
 		"rows flushed without the state": func(s *script, receiver *simulation.Host) {
