@@ -222,6 +222,10 @@ func (r *Replica) tickRemoval() bool {
 		r.host.destroy(r)
 	} else if r.context.Now >= r.nextRemovalAt {
 		r.nextRemovalAt = r.context.Now + removalQueryInterval
+		if r.needsCheckpoint && r.leadership == nil && !r.isSupporting() {
+			// It may have missed a Freeze, so its replay could write to spans that have left (see observeHandover).
+			r.host.checkpointQueue = append(r.host.checkpointQueue, r)
+		}
 		for _, id := range r.context.Directory.Groups[r.group].Replicas {
 			r.send(id, &wire.MembershipQuery{Replica: r.id, AppliedIndex: r.appliedIndex})
 		}

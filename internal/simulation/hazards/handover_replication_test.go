@@ -1,12 +1,14 @@
 package hazards
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/simulation"
+	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
 // getBystander returns the host that leads neither bob's nor carol's group.
@@ -180,37 +182,62 @@ func TestGroupSplitAndMergeKeepTheData(t *testing.T) {
 // history. A replay of the source's entries would write on top of that.
 func TestRestartDoesNotReplayTheWritesOfARangeThatLeftAndReturned(t *testing.T) {
 	const retention = 20 * time.Second
-	s := startScriptWith(t, simulation.Config{Settings: directory.Settings{HistoryRetention: retention}})
-	// A round of collection starts with a checkpoint, and the next is half a retention away.
-	awaitCollection := func() {
-		s.runFor(quietPeriod)
-		count := s.countEvents("garbage_collection_finished")
-		s.requireSuccess(s.cluster.RunUntil(retention, func() bool { return s.countEvents("garbage_collection_finished") > count }))
-		s.runFor(quietPeriod)
+	for name, handOverAndCrash := range map[string]func(s *script, host *simulation.Host){
+		"the source's replica applies the Freeze": func(s *script, host *simulation.Host) {
+			s.handOver(carol, bob)
+			s.listReplica(s.observer)
+			s.awaitEvent("replica_removed")
+			host.FlushStore()
+			s.runFor(quietPeriod)
+			crashHosts(host)
+		},
+		"the source's replica is replaced and not yet evicted": func(s *script, host *simulation.Host) {
+			s.commitBatch(makePut(carol, "carries the commit index"))
+			s.runFor(quietPeriod)
+			crashHosts(host)
+			s.holdMessages(messages{class: matchKinds(wire.KindEviction), key: carol})
+			s.listReplica(s.observer)
+			s.editDirectory(func(next *directory.Directory) error {
+				group := &next.Groups[s.findGroup(carol)]
+				group.Replicas = slices.Clone(group.Replicas)
+				group.Replicas[slices.Index(group.Replicas, group.FindReplica(host.GetID()))] = kv.MakeReplicaID(s.observer.GetID(), next.Version)
+				return nil
+			})
+			s.handOver(carol, bob)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScriptWith(t, simulation.Config{Settings: directory.Settings{HistoryRetention: retention}})
+			// A round of collection starts with a checkpoint, and the next is half a retention away.
+			awaitCollection := func() {
+				s.runFor(quietPeriod)
+				count := s.countEvents("garbage_collection_finished")
+				s.requireSuccess(s.cluster.RunUntil(retention, func() bool { return s.countEvents("garbage_collection_finished") > count }))
+				s.runFor(quietPeriod)
+			}
+			host := s.getBystander()
+			awaitCollection()
+			s.commitBatch(makePut("carol/deleted", "value"))
+			handOverAndCrash(s, host)
+
+			s.commitBatch(makeDelete("carol/deleted"))
+			s.commitBatch(makePut(bob, "100"))
+			s.runFor(2 * retention)
+			awaitCollection()
+			s.restartHosts(host)
+			s.runFor(time.Second)
+			s.listReplica(host)
+			s.waitUntil("the replica has returned", func() bool {
+				replica := s.inspectReplica(bob, host)
+				return slices.Contains(replica.Voters, replica.ID) && len(replica.Outgoing) == 0
+			})
+
+			crashHosts(host)
+			s.restartHosts(host)
+			s.transferLease(bob, host)
+			s.submitGet("carol/deleted").requireRows("carol/deleted=absent")
+		})
 	}
-	host := s.getBystander()
-	awaitCollection()
-	s.commitBatch(makePut("carol/deleted", "value"))
-	s.handOver(carol, bob)
-	s.listReplica(s.observer)
-	s.awaitEvent("replica_removed")
-	host.FlushStore()
-	s.runFor(quietPeriod)
-	crashHosts(host)
-
-	s.commitBatch(makeDelete("carol/deleted"))
-	s.commitBatch(makePut(bob, "100"))
-	s.runFor(2 * retention)
-	awaitCollection()
-	s.restartHosts(host)
-	s.runFor(time.Second)
-	s.listReplica(host)
-	s.waitUntilConverged()
-
-	crashHosts(host)
-	s.restartHosts(host)
-	s.transferLease(bob, host)
-	s.submitGet("carol/deleted").requireRows("carol/deleted=absent")
 }
 
 // The replay of a Freeze appends to the log, which is not synced before the second power loss.
