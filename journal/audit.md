@@ -163,3 +163,60 @@ None loses data or gives a wrong answer.
 
 Power loss, disk rollback and clock faults; more than 6 nodes; overload; the 1 s bound on recovering 3,000 transactions;
 retention periods; the raw `Transact` stream; systems other than Linux.
+
+## Review of handover, collection and the commit path
+
+A reviewer who wrote none of the code read the changes after fc57df8, looking for faults where two features meet. Each
+suspicion was then forced with a script in `internal/simulation/hazards`. The random simulation also ran with a temporary
+bias: four times as many layout changes, retention below 1.5 s, a second power loss right after 40% of the restarts, and an
+assertion that each add's base equals the stored value.
+
+| Fault | Found by | Fix | Test |
+|---|---|---|---|
+| A late abort met a COMMITTED record that had moved to the transaction's locks. The next add got a wrong base, and a committed debit was lost | Reading | 21ccd36 | `TestLateAbortOfAnAdoptedCommittedRecordLosesNoAdd` |
+| A restart replayed a source's writes over a range that had been cleared and imported again without its history. A deleted key returned | The assertion, which failed in a replay on cleared rows | af3bc41 | `TestRestartDoesNotReplayTheWritesOfARangeThatLeftAndReturned` |
+| The same through a replaced replica, which never sees the Freeze | Reading the first fix | An unlisted replica without a leader writes a checkpoint | Its second case |
+| After a handover, two power losses in a row made all three replicas set their intact disks aside | A biased seed | 96493c6 | `TestTwoPowerLossesAfterAHandoverAreNotMistakenForARollback` |
+| An import of over 5 s ended its snapshot stream every time, so the replica never caught up | Reading | fd6837e | `TestSnapshotOutlastsAnImportThatExceedsTheChunkTimeout` |
+| A panic in the replay left an iterator open, and `Store.Close` then panicked. Damaged data would crash each start instead of being replaced | The assertion's own panic | a625ee4 | None; checked only with that seed |
+
+Three of these come from applying entries inside `node.Open`, or from treating a replay as harmless. Reading found no fault in
+the fence of duplicates, the early release of aborted locks, the reused calls, paced proposals, the recycled store memory,
+preloads, the delay line or the bulk commands.
+
+### Open
+
+Both come from reading, and neither was reproduced.
+
+- A snapshot of a frozen source lists the frozen keys up to the source's own threshold. It could delete a key that the target
+  has written since. That needs a freeze longer than the history retention while the target serves, and a target replica that
+  lags for as long on the source leader's node.
+- A handover needs the confirmations of the source's voters only. A learner that stalls just before the Freeze could later
+  apply its entries to cleared rows. A learner that is healthy enough for a Freeze is normally promoted first.
+
+The checkpoint at a Freeze lengthens the freeze by the encoding of the group's receipts. That was not measured.
+
+### Changes to existing tests
+
+| Change | Verdict |
+|---|---|
+| ec99d4c: `FuzzImport` checked only that each key was present | Weaker. It compares the exact rows again |
+| ec99d4c: the history checker accepts timestamp 0 for a deleted key | Weaker, only in runs that permit expiry: it does not require the deletion to be below the horizon. Existence and values stay exact |
+| ec99d4c: the replicas' digest skips what the highest horizon hides | Necessary, and equal with the default retention. Orphaned rows and spans are checked in addition |
+| ec99d4c: the store's model keeps outcomes when spans are cleared | Follows the product. Its reimport no longer proves that outcomes are exported; the digest does |
+| d916f38: a decommissioned node's exit excuses a failed request | Only with that new fault, but for the clients of every node |
+| 3f5b6b2, 9d5acb9: the delegation model has joint configurations | As strict with large bounds. The default run has one membership case instead of five, and none that leaves the joint configuration |
+| d15b08e: the chaos scenarios pause balancing | The same layout as before. Only the rebalance scenario runs with the default setting |
+| 940b741: two sides of a joint configuration replace the four voters | As strict |
+| f3c6041: the zone delay is tested by arrival instead of by the sender's queue | As strict: the frame held for an hour would arrive first. The frame limit moves by the 16 bytes of timing, and the full queue's assertions are unchanged |
+| 62187d3: transfers also reuse another client's idempotency key | Stricter: concurrent duplicates. 72% of transfers have a new key instead of 85% |
+| 158979a: the repair limit expects 36 instead of 28 | Exact, and follows the changed policy |
+| 7b1fc22: the bulk writer's test waits for a delayed write instead of a warning | As strict |
+| The other changes | Equivalent or stricter |
+
+### Race detector
+
+The tests of `mvcc`, `transport`, `affinity`, `bulk`, `backup`, `server`, `poller`, `tlsconn`, `client` and `endtoend` ran under
+`-race` and reported no data race. The machine had a load average of 50 to 140 on 32 cores, and three tests failed: a
+transaction of the maximum size was aborted, a late-query transfer stayed ambiguous, and the rebalance scenario reached its
+3-minute timeout. Each passed once without `-race`. The causes were not traced.
