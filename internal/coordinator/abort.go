@@ -62,6 +62,7 @@ func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error)
 	}
 	operations := t.operations[:operationCount]
 	t.abortThen(func() {
+		t.phase = phaseConfirming
 		keyIndexes := t.listConditionKeys(operations)
 		keys := make([][]byte, len(keyIndexes))
 		for position, index := range keyIndexes {

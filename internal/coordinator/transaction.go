@@ -33,8 +33,10 @@ const (
 	phaseOpen phase = iota
 	// phaseCommitting waits for the Prepares. The transaction may still abort.
 	phaseCommitting
-	// phaseDeciding waits for the record's answer or for a condition's confirmation.
+	// phaseDeciding waits for the record's answer.
 	phaseDeciding
+	// phaseConfirming has aborted, and reads to confirm the failed condition.
+	phaseConfirming
 	// phaseEnded answers every further step with transaction.failure.
 	phaseEnded
 )
@@ -252,6 +254,10 @@ func newConflictError(key []byte, cause string) *parakvv1.Error {
 func (t *transaction) tick(clusterTime hlc.Timestamp) {
 	now := t.context.Now
 	switch {
+	case t.phase == phaseConfirming && slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.deadline }):
+		// A step that arrived after the confirmation began may have an earlier deadline.
+		t.calls.Cancel(t.router)
+		t.fail(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted, and its failed condition was not confirmed before a step's deadline", t.meta.ID))
 	case !t.canAbort():
 		// A failure is kept for a while, for the next step of the client.
 		if t.phase == phaseEnded && t.isReleased && (clusterTime > t.meta.ID.Deadline || now-t.idleSince > 2*t.idleTimeout) {
