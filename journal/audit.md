@@ -184,15 +184,18 @@ Three of these come from applying entries inside `node.Open`, or from treating a
 the fence of duplicates, the early release of aborted locks, the reused calls, paced proposals, the recycled store memory,
 preloads, the delay line or the bulk commands.
 
-### Open
+### Fixed without a reproduction
 
-Both come from reading, and neither was reproduced.
+Both come from reading.
 
-- A snapshot of a frozen source lists the frozen keys up to the source's own threshold. It could delete a key that the target
-  has written since. That needs a freeze longer than the history retention while the target serves, and a target replica that
-  lags for as long on the source leader's node.
-- A handover needs the confirmations of the source's voters only. A learner that stalls just before the Freeze could later
-  apply its entries to cleared rows. A learner that is healthy enough for a Freeze is normally promoted first.
+- A snapshot of a frozen source listed the frozen keys up to the source's own threshold. It could delete a key that the target
+  had written since, after a freeze longer than the history retention. It now lists them up to the threshold of the Freeze.
+  Only that threshold has a test.
+- A handover needs the confirmations of the source's voters only. A learner that stalled just before the Freeze could later
+  apply its entries to cleared rows. A group now freezes only while it has no member besides its voters. No test forces that.
+
+Seed 21768 found a step that was answered two seconds late, because it arrived while a failed condition was being confirmed
+with an earlier step's deadline. The confirmation now ends at any step's deadline.
 
 The checkpoint at a Freeze lengthens the freeze by the encoding of the group's receipts. That was not measured.
 

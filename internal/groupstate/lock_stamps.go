@@ -12,11 +12,7 @@ import (
 func (s *State) ListLockStamps() map[string]hlc.Timestamp {
 	stamps := map[string]hlc.Timestamp{}
 	if frozen := s.ownership.Frozen; frozen != nil {
-		parcel := New(s.Workspace)
-		if err := codec.Decode(frozen.Parcel, parcel); err != nil {
-			panic(fmt.Errorf("frozen parcel: %w", err))
-		}
-		stamps = parcel.ListLockStamps()
+		stamps = s.decodeParcel(frozen).ListLockStamps()
 	}
 	for e := range s.transactions.IterateValues() {
 		for lock := range e.iterateLocks(&s.storedDecoder) {
@@ -28,4 +24,21 @@ func (s *State) ListLockStamps() map[string]hlc.Timestamp {
 		}
 	}
 	return stamps
+}
+
+// GetStoredThreshold is GetThreshold for all stored spans. The frozen ones keep the
+// threshold of their Freeze, because the target may have written them since.
+func (s *State) GetStoredThreshold() hlc.Timestamp {
+	if frozen := s.ownership.Frozen; frozen != nil {
+		return s.decodeParcel(frozen).threshold
+	}
+	return s.threshold
+}
+
+func (s *State) decodeParcel(frozen *Frozen) *State {
+	parcel := New(s.Workspace)
+	if err := codec.Decode(frozen.Parcel, parcel); err != nil {
+		panic(fmt.Errorf("frozen parcel: %w", err))
+	}
+	return parcel
 }

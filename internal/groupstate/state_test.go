@@ -132,3 +132,21 @@ func FuzzDecodeState(f *testing.F) {
 		codectest.CheckDecoder(t, input, func() *State { return New(nil) })
 	})
 }
+
+func TestStoredThresholdStaysAtTheFreezeUntilTheUnfreeze(t *testing.T) {
+	state := NewInitial(openState(t).Workspace, []kv.Span{{}})
+	freeze := &wire.Freeze{ID: 2, Target: 2, Spans: kv.MakeSpanSet([]kv.Span{{Start: testKey}})}
+	for index, step := range []struct {
+		entry    entry
+		expected hlc.Timestamp
+	}{
+		{entry{Threshold: 10}, 10},
+		{entry{Threshold: 20, Commands: []wire.Message{freeze}}, 10},
+		{entry{Threshold: 30}, 10},
+		{entry{Threshold: 40, Commands: []wire.Message{&wire.Unfreeze{ID: 2, IsAccepted: true}}}, 40},
+	} {
+		if state.applyEntry(&step.entry); state.GetStoredThreshold() != step.expected {
+			t.Errorf("stored_threshold=%d after entry %d, expected %d", state.GetStoredThreshold(), index, step.expected)
+		}
+	}
+}

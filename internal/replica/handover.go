@@ -100,7 +100,8 @@ func (r *Replica) advanceRequestedHandover(run *handoverRun, requested *director
 	case r.context.Now >= run.deadline || len(foreign) > 0:
 		r.context.Metrics.Count(metrics.HandoverWithdrawn)
 		r.leaseholder.ProposeHandover(&wire.Unfreeze{ID: run.id})
-	case !r.AreFollowersHealthy():
+	case !r.AreFollowersHealthy() || r.leadership.proposedVoters != nil || len(r.membership.Learners) > 0 || r.membership.isJoint():
+		// Only the voters confirm a Freeze. Another member could apply earlier entries to rows that its node has cleared.
 		run.isTargetReady = false
 	case run.isTargetReady:
 		r.context.Metrics.Count(metrics.HandoverFrozen)

@@ -164,7 +164,7 @@ func (r *Replica) handleSnapshotAck(ack *wire.SnapshotAck) {
 			captured := r.getImage()
 			s.encodedImage = codec.Append(nil, &captured)
 			s.exporter = r.host.config.Store.NewExporter(mvcc.ExportSource{
-				Spans: r.state.GetOwnership().ListStoredSpans(), Threshold: r.state.GetThreshold(), LockStamps: r.state.ListLockStamps(),
+				Spans: r.state.GetOwnership().ListStoredSpans(), Threshold: r.state.GetStoredThreshold(), LockStamps: r.state.ListLockStamps(),
 			}, ack.Since)
 			s.sendNextChunk()
 		case wire.ChunkLastState:
