@@ -27,11 +27,7 @@ operations in order, all or none. The exit code is 3 if a condition fails.
 	}
 	flags := addDataFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		path := standardInputPath
-		if len(arguments) == 1 {
-			path = arguments[0]
-		}
-		list, err := readInputFile(command, path, func(input io.Reader) (operationList, error) {
+		list, err := readInputFile(command, getInputPath(arguments), func(input io.Reader) (operationList, error) {
 			return parseBatch(input, flags.encoding)
 		})
 		if err != nil {

@@ -10,9 +10,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 )
@@ -35,7 +32,7 @@ type batchLine struct {
 // parseBatch reads JSON Lines. It stops at the first line past a transaction
 // limit, so its memory is bounded.
 func parseBatch(input io.Reader, encoding byteEncoding) (operationList, error) {
-	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	scanner := bufio.NewScanner(decodeByteOrderMark(input))
 	scanner.Buffer(nil, maxBatchLineBytes)
 	var list operationList
 	var size parakvv1.TransactionSize
@@ -97,7 +94,7 @@ func parseBatchLine(text []byte, encoding byteEncoding, size *parakvv1.Transacti
 func decodeBatchLine(text []byte) (line batchLine, err error) {
 	// encoding/json would silently replace invalid bytes.
 	if !utf8.Valid(text) {
-		return line, errors.New("the text is not UTF-8; convert the file, or use --encoding=hex or --encoding=base64 for binary data")
+		return line, errInputNotUTF8
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()

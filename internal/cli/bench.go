@@ -49,7 +49,7 @@ func newBenchCommand() *cobra.Command {
 	asJSON := flags.Bool("json", false, "print the report as one JSON object")
 	isLocal := flags.Bool("local", false, "run against a temporary local cluster, described by the flags below")
 	localFlags := newClusterFlagSet(&options)
-	parentDirectory := localFlags.String("directory", "", "directory on a disk in which to create the temporary cluster")
+	parentDirectory := addParentDirectoryFlag(localFlags)
 	flags.AddFlagSet(localFlags)
 	command.MarkFlagsOneRequired("endpoints", "local")
 	command.MarkFlagsMutuallyExclusive("endpoints", "local")

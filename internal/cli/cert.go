@@ -15,12 +15,7 @@ import (
 )
 
 func newCertCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "cert",
-		Short: "Create a CA, and certificates for nodes and clients",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newCommandGroup("cert", "Create a CA, and certificates for nodes and clients")
 	command.AddCommand(newCreateCACommand(), newIssueCommand(), newCertCheckCommand())
 	return command
 }

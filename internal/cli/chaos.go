@@ -37,7 +37,7 @@ func newChaosCommand() *cobra.Command {
 	asJSON := flags.Bool("json", false, "print the report as one JSON object")
 	flags.AddFlagSet(newClusterFlagSet(&options))
 	flags.Lookup("enable-fault-injection").Hidden = true
-	parentDirectory := flags.String("directory", "", "directory on a disk in which to create the temporary cluster")
+	parentDirectory := addParentDirectoryFlag(flags)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := config.Validate(); err != nil {

@@ -13,12 +13,7 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "cluster",
-		Short: "Run a cluster of local processes, and inject faults into it",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newCommandGroup("cluster", "Run a cluster of local processes, and inject faults into it")
 	var oneWay bool
 	partition := newNodeActionCommand("partition", "Cut the selected nodes off from all other nodes",
 		func(cluster *localcluster.Cluster, ctx context.Context, nodes []localcluster.Node) error {
@@ -129,7 +124,7 @@ func newClusterStartCommand() *cobra.Command {
 			return printStartedCluster(command, cluster, startDuration, asJSON)
 		})
 	command.Flags().AddFlagSet(newClusterFlagSet(&given))
-	command.Flags().BoolVar(&asJSON, "json", false, "print the result as one JSON object")
+	addJSONResultFlag(command, &asJSON)
 	return command
 }
 

@@ -24,6 +24,6 @@ func newClusterAddCommand() *cobra.Command {
 			return printStartedCluster(command, cluster, time.Since(startTime), asJSON)
 		})
 	command.Flags().IntVar(&nodeCount, "nodes", 3, "number of nodes to add")
-	command.Flags().BoolVar(&asJSON, "json", false, "print the result as one JSON object")
+	addJSONResultFlag(command, &asJSON)
 	return command
 }

@@ -67,7 +67,7 @@ func newClusterStatusCommand() *cobra.Command {
 			}
 			return printLocalStatuses(command.OutOrStdout(), statuses)
 		})
-	command.Flags().BoolVar(&asJSON, "json", false, "print the result as one JSON object")
+	addJSONResultFlag(command, &asJSON)
 	return command
 }
 

@@ -30,10 +30,9 @@ func addDataFlags(command *cobra.Command) *dataFlags {
 func addConnectionFlags(command *cobra.Command, defaultTimeout time.Duration) *dataFlags {
 	f := &dataFlags{encoding: encodingText}
 	flags := command.Flags()
-	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "HOST:PORT addresses of any nodes, separated by commas")
+	addEndpointsFlag(command, &f.endpoints)
 	flags.StringVar(&f.zone, "zone", "", "zone whose nodes are preferred")
 	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "limit for connecting and for each request, retries included")
-	cobra.CheckErr(command.MarkFlagRequired("endpoints"))
 	return f
 }
 

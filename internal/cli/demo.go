@@ -34,7 +34,7 @@ func newDemoCommand() *cobra.Command {
 		Short: "Run ledger transfers on a temporary cluster, kill a node, and verify the ledger",
 		Args:  cobra.NoArgs,
 	}
-	parentDirectory := command.Flags().String("directory", "", "directory on a disk in which to create the temporary cluster")
+	parentDirectory := addParentDirectoryFlag(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error { return runDemo(command, *parentDirectory) }
 	return command
 }

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/lemonfield-pay/parakv/client"
 )
@@ -54,7 +52,7 @@ func checkRawOutput(output io.Writer, keyCount int) error {
 	if keyCount != 1 {
 		return fmt.Errorf("--raw takes 1 key, got key_count=%d", keyCount)
 	}
-	if file, ok := output.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+	if isTerminal(output) {
 		return errors.New("--raw does not write to a terminal; redirect standard output")
 	}
 	return nil

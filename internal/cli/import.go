@@ -9,8 +9,6 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/lemonfield-pay/parakv/internal/bulk"
 )
@@ -32,13 +30,12 @@ interrupted import can be run again. A key with another value is an error.`,
 	flags.addEncodingFlag(command)
 	overwrite := command.Flags().Bool("overwrite", false, "replace the values that keys had before the import")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		path := append(arguments, standardInputPath)[0]
 		options := bulk.ImportOptions{Overwrite: *overwrite, NewParser: func() bulk.LineParser { return (&rowLineParser{encoding: flags.encoding}).parseLine }}
 		var result bulk.ImportResult
 		if err := flags.runWithCluster(command, newProgressDisplay(command.ErrOrStderr()), func(ctx context.Context, cluster *bulk.Cluster) (err error) {
-			result, err = readInputFile(command, path, func(input io.Reader) (bulk.ImportResult, error) {
+			result, err = readInputFile(command, getInputPath(arguments), func(input io.Reader) (bulk.ImportResult, error) {
 				options.InputBytes = getRegularFileBytes(input)
-				options.Input = transform.NewReader(bufio.NewReaderSize(input, importBufferBytes), unicode.BOMOverride(transform.Nop))
+				options.Input = decodeByteOrderMark(bufio.NewReaderSize(input, importBufferBytes))
 				return cluster.Import(ctx, options)
 			})
 			return describeImportError(err, *overwrite)

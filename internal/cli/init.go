@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -63,7 +61,7 @@ and wait until every range serves. The nodes must be in exactly three zones.`,
 	flags.DurationVar(&f.outcomeRetention, "outcome-retention", 24*time.Hour, "how long the outcome of a transaction stays known")
 	flags.DurationVar(&f.repairDelay, "repair-delay", 5*time.Minute, "how long a node is unreachable before its replicas are rebuilt")
 	flags.DurationVar(&f.timeout, "timeout", time.Minute, "limit for the wait for nodes, and again for the wait for ranges")
-	flags.BoolVar(&f.json, "json", false, "print the result as one JSON object")
+	addJSONResultFlag(command, &f.json)
 	cobra.CheckErr(command.MarkFlagRequired("endpoints"))
 	command.MarkFlagsMutuallyExclusive("ranges", "split-keys")
 	return command
@@ -140,7 +138,7 @@ func (f *initFlags) buildRequest(command *cobra.Command) (*parakvv1.InitializeRe
 // parseSplitKeys ignores white space around a key and lines without one.
 func parseSplitKeys(input io.Reader, encoding byteEncoding) ([][]byte, error) {
 	var keys [][]byte
-	lines := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	lines := bufio.NewScanner(decodeByteOrderMark(input))
 	lineNumber := 1
 	for ; lines.Scan(); lineNumber++ {
 		text := bytes.TrimSpace(lines.Bytes())

@@ -9,9 +9,7 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "node", Short: "Run, drain or decommission one node of a cluster", Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
-		return command.Help()
-	}}
+	command := newCommandGroup("node", "Run, drain or decommission one node of a cluster")
 	command.AddCommand(newNodeStartCommand(), newNodeDrainCommand(), newNodeDecommissionCommand(), newNodeActivateCommand())
 	return command
 }

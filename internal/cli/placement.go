@@ -14,10 +14,7 @@ import (
 )
 
 func newPlacementCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "placement", Short: "Show and steer how ranges are split and spread over the nodes", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newCommandGroup("placement", "Show and steer how ranges are split and spread over the nodes")
 	command.AddCommand(newPlacementShowCommand(), newPlacementSplitCommand(), newPlacementSetCommand())
 	return command
 }
@@ -25,15 +22,15 @@ func newPlacementCommand() *cobra.Command {
 // newPlacementSubcommand returns a command that calls the Placement service of --endpoints.
 func newPlacementSubcommand(usage string, run func(*cobra.Command, *adminclient.Placement, []string) error) *cobra.Command {
 	command := &cobra.Command{Use: usage, Args: cobra.NoArgs}
-	endpoints := command.Flags().StringSlice("endpoints", nil, "HOST:PORT addresses of any nodes, separated by commas")
-	cobra.CheckErr(command.MarkFlagRequired("endpoints"))
+	var endpoints []string
+	addEndpointsFlag(command, &endpoints)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		pool, err := newAdminPool(command)
 		if err != nil {
 			return err
 		}
 		defer pool.Close()
-		return run(command, pool.NewPlacement(*endpoints), arguments)
+		return run(command, pool.NewPlacement(endpoints), arguments)
 	}
 	return command
 }
@@ -52,7 +49,7 @@ func newPlacementShowCommand() *cobra.Command {
 		return printLayout(command.OutOrStdout(), layout)
 	})
 	command.Short = "Show the leases, replicas, bytes and load of each node"
-	command.Flags().BoolVar(&asJSON, "json", false, "print the result as one JSON object")
+	addJSONResultFlag(command, &asJSON)
 	return command
 }
 

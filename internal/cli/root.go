@@ -98,3 +98,9 @@ func newRootCommand() *cobra.Command {
 	addTLSFlags(root)
 	return root
 }
+
+// newCommandGroup returns a command that has only subcommands. Without one it
+// prints its help, and an unknown one is an error.
+func newCommandGroup(name, summary string) *cobra.Command {
+	return &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+}

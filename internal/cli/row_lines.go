@@ -27,7 +27,7 @@ type rowLineParser struct {
 // parseLine is a bulk.LineParser. It also accepts the output of `scan --json`.
 func (p *rowLineParser) parseLine(line, buffer []byte) (row bulk.Row, extended []byte, err error) {
 	if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
-		return row, nil, errors.New("the text is not UTF-8; convert the file, or use --encoding=hex or --encoding=base64 for binary data")
+		return row, nil, errInputNotUTF8
 	}
 	p.input = *bytes.NewBuffer(line)
 	p.decoder.Reset(&p.input)

@@ -24,9 +24,8 @@ type reportFlags struct {
 
 func addReportFlags(command *cobra.Command) *reportFlags {
 	f := &reportFlags{}
-	command.Flags().StringSliceVar(&f.endpoints, "endpoints", nil, "HOST:PORT addresses of any nodes, separated by commas")
-	command.Flags().BoolVar(&f.json, "json", false, "print the result as one JSON object")
-	cobra.CheckErr(command.MarkFlagRequired("endpoints"))
+	addEndpointsFlag(command, &f.endpoints)
+	addJSONResultFlag(command, &f.json)
 	return f
 }
 
