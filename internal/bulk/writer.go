@@ -24,16 +24,6 @@ const (
 	comparedRowCount = 128
 )
 
-// Row is a key and value to write.
-type Row struct {
-	Key, Value []byte
-	// Line is the row's line in an input file, or zero.
-	Line int
-}
-
-// CountBytes returns the size of the key and the value.
-func (r *Row) CountBytes() int { return len(r.Key) + len(r.Value) }
-
 // ValueConflictError reports a key that has another value than its row.
 type ValueConflictError struct {
 	Row Row

@@ -3,7 +3,6 @@ package chaos
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
@@ -50,26 +49,4 @@ func (r *run) closeClients() {
 	for _, db := range r.openedClients {
 		db.Close()
 	}
-}
-
-func listZones(nodes []localcluster.Node) []string {
-	var zones []string
-	for _, node := range nodes {
-		if !slices.Contains(zones, node.Zone) {
-			zones = append(zones, node.Zone)
-		}
-	}
-	return zones
-}
-
-func (r *run) listZoneNodes(zone string) []localcluster.Node {
-	return slices.DeleteFunc(slices.Clone(r.nodes), func(node localcluster.Node) bool { return node.Zone != zone })
-}
-
-func (r *run) listOtherNodes(excluded ...localcluster.Node) []localcluster.Node {
-	return excludeNodes(r.nodes, excluded)
-}
-
-func excludeNodes(nodes, excluded []localcluster.Node) []localcluster.Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node localcluster.Node) bool { return slices.Contains(excluded, node) })
 }

@@ -16,14 +16,6 @@ func (r *run) logFault(format string, arguments ...any) {
 	r.report.Faults = append(r.report.Faults, fmt.Sprintf("%.3f s: %s", r.readClock().Seconds(), description))
 }
 
-func listNumbers(nodes []localcluster.Node) []int {
-	numbers := make([]int, len(nodes))
-	for index, node := range nodes {
-		numbers[index] = node.Number
-	}
-	return numbers
-}
-
 // failNodes takes the nodes out of service until healCluster.
 func (r *run) failNodes(ctx context.Context, failure Failure, nodes ...localcluster.Node) error {
 	r.logFault("%s nodes=%v", failure, listNumbers(nodes))

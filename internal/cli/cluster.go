@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -105,40 +104,6 @@ func restartNodes(cluster *localcluster.Cluster, ctx context.Context, nodes []lo
 		return err
 	}
 	return cluster.WaitUntilReady(ctx)
-}
-
-func newClusterStartCommand() *cobra.Command {
-	given := localcluster.GetDefaultOptions()
-	var asJSON bool
-	command := newDirectoryCommand("start", "Create or reopen a local cluster, and wait until every range serves",
-		func(command *cobra.Command, directory string) error {
-			options, err := mergeStoredOptions(directory, given, command.Flags())
-			if err != nil {
-				return err
-			}
-			cluster, startDuration, err := startCluster(command, localcluster.Start, directory, options)
-			if err != nil {
-				return err
-			}
-			defer cluster.Close()
-			return printStartedCluster(command, cluster, startDuration, asJSON)
-		})
-	command.Flags().AddFlagSet(newClusterFlagSet(&given))
-	addJSONResultFlag(command, &asJSON)
-	return command
-}
-
-// startCluster calls start with a progress display, and returns the time it took.
-func startCluster(
-	command *cobra.Command, start func(context.Context, string, localcluster.Options) (*localcluster.Cluster, error),
-	directory string, options localcluster.Options,
-) (*localcluster.Cluster, time.Duration, error) {
-	progress := newProgressDisplay(command.ErrOrStderr())
-	defer progress.clearProgress()
-	progress.showProgress(fmt.Sprintf("starting %d nodes", options.NodeCount), 0, 0)
-	startTime := time.Now()
-	cluster, err := start(command.Context(), directory, options)
-	return cluster, time.Since(startTime), err
 }
 
 func newClusterSuperviseCommand() *cobra.Command {

@@ -29,19 +29,19 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 }
 
 // mergeStoredOptions returns the options of the existing cluster in directory,
-// overridden by the flags that were set. Without a cluster it returns given.
-func mergeStoredOptions(directory string, given localcluster.Options, givenFlags *pflag.FlagSet) (localcluster.Options, error) {
+// overridden by the flags that were set. Without a cluster it returns flagOptions.
+func mergeStoredOptions(directory string, flagOptions localcluster.Options, parsedFlags *pflag.FlagSet) (localcluster.Options, error) {
 	merged, err := localcluster.ReadOptions(directory)
 	if errors.Is(err, localcluster.ErrNoCluster) {
-		return given, nil
+		return flagOptions, nil
 	}
 	newClusterFlagSet(&merged).VisitAll(func(flag *pflag.Flag) {
-		switch givenFlag := givenFlags.Lookup(flag.Name); {
-		case !givenFlag.Changed:
+		switch parsedFlag := parsedFlags.Lookup(flag.Name); {
+		case !parsedFlag.Changed:
 		case flag.Name == "node-flag":
-			merged.NodeFlags = slices.DeleteFunc(given.NodeFlags, func(argument string) bool { return argument == "" })
+			merged.NodeFlags = slices.DeleteFunc(flagOptions.NodeFlags, func(argument string) bool { return argument == "" })
 		default:
-			err = errors.Join(err, flag.Value.Set(givenFlag.Value.String()))
+			err = errors.Join(err, flag.Value.Set(parsedFlag.Value.String()))
 		}
 	})
 	return merged, err

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
@@ -15,29 +14,6 @@ import (
 )
 
 const healthPollInterval = 200 * time.Millisecond
-
-// reportFlags are the flags of the commands that print a report of the cluster.
-type reportFlags struct {
-	endpoints []string
-	json      bool
-}
-
-func addReportFlags(command *cobra.Command) *reportFlags {
-	f := &reportFlags{}
-	addEndpointsFlag(command, &f.endpoints)
-	addJSONResultFlag(command, &f.json)
-	return f
-}
-
-// printReport prints report as JSON, or else aligns the tables that printText writes.
-func (f *reportFlags) printReport(output io.Writer, report any, printText func(table io.Writer)) error {
-	if f.json {
-		return json.NewEncoder(output).Encode(report)
-	}
-	table := newAlignedWriter(output)
-	printText(table)
-	return table.Flush()
-}
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -139,15 +115,5 @@ func printStatusSummary(table io.Writer, report *clusterstatus.Report) {
 		fmt.Fprintf(table, "Last %g s:\t%.0f commits/s, %.0f aborts/s, %d ambiguous, %d shed, %d recoveries\n", activity.WindowSeconds,
 			activity.CommittedPerSecond, activity.AbortedPerSecond, activity.AmbiguousCount, activity.ShedCount, activity.RecoveryCount)
 		fmt.Fprintf(table, "Commit latency:\t%s\n", activity.DescribeLatency())
-	}
-}
-
-// printRows prints a blank line, header and one line per row, or nothing without rows.
-func printRows[Row any](table io.Writer, header string, rows []Row, formatRow func(Row) string) {
-	if len(rows) > 0 {
-		fmt.Fprintf(table, "\n%s\n", header)
-	}
-	for _, row := range rows {
-		fmt.Fprintln(table, formatRow(row))
 	}
 }

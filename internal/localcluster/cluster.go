@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"google.golang.org/grpc"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/adminclient"
 )
@@ -165,4 +167,14 @@ func createState(directory string, options Options) error {
 		}
 	}
 	return writeState(directory, &clusterState{Version: stateVersion, Options: options, Nodes: make([]nodeState, options.NodeCount)})
+}
+
+// NewPlacement returns a client of the cluster's Placement service.
+func (c *Cluster) NewPlacement() *adminclient.Placement {
+	return c.admin.NewPlacement(ListAddresses(c.ListMembers()))
+}
+
+// GetConnection returns a gRPC connection to the node. The Cluster owns it.
+func (c *Cluster) GetConnection(node Node) (*grpc.ClientConn, error) {
+	return c.admin.GetConnection(node.Address)
 }

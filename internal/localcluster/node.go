@@ -10,6 +10,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/server"
 )
 
 const loopbackHost = "127.0.0.1"
@@ -99,4 +100,18 @@ func (c *Cluster) SelectNodes(selector Selector) ([]Node, error) {
 		return nil, errors.New("no node is selected: set node, zone or all")
 	}
 	return nodes, nil
+}
+
+func getNodeDirectory(clusterDirectory string, number int) string {
+	return filepath.Join(clusterDirectory, fmt.Sprintf("node-%d", number))
+}
+
+func (n Node) isDecommissioned() bool { return server.IsDecommissioned(n.DataDirectory) }
+
+// ListMembers returns the nodes that are not decommissioned.
+func (c *Cluster) ListMembers() []Node { return listMembers(c.nodes) }
+
+// listMembers leaves out the decommissioned nodes.
+func listMembers(nodes []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), Node.isDecommissioned)
 }

@@ -3,8 +3,6 @@ package localcluster
 import (
 	"context"
 
-	"google.golang.org/grpc"
-
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
@@ -73,8 +71,3 @@ func (c *Cluster) CheckRunning() error { return checkProcesses(listMembers(c.nod
 
 // CheckNodesRunning is CheckRunning for some of the nodes.
 func (c *Cluster) CheckNodesRunning(nodes []Node) error { return checkProcesses(nodes) }
-
-// GetConnection returns a gRPC connection to the node. The Cluster owns it.
-func (c *Cluster) GetConnection(node Node) (*grpc.ClientConn, error) {
-	return c.admin.GetConnection(node.Address)
-}

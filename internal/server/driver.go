@@ -50,18 +50,6 @@ type driver struct {
 	clockOffset, syncDelay atomic.Int64
 }
 
-// wakeup is a signal that coalesces while nobody waits for it.
-type wakeup chan struct{}
-
-func newWakeup() wakeup { return make(wakeup, 1) }
-
-func (w wakeup) notify() {
-	select {
-	case w <- struct{}{}:
-	default:
-	}
-}
-
 // openDriver opens the node in store. The caller must call waitUntilStopped.
 func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, store *mvcc.Store, metricSet *metrics.Set) (*driver, error) {
 	d := &driver{config: config, clock: newMonotonicClock(readBootTime)}

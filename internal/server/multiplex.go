@@ -56,3 +56,15 @@ func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, m *requestStream) {
 		m.submitFrame(&frame, true)
 	}
 }
+
+// wakeup is a signal that coalesces while nobody waits for it.
+type wakeup chan struct{}
+
+func newWakeup() wakeup { return make(wakeup, 1) }
+
+func (w wakeup) notify() {
+	select {
+	case w <- struct{}{}:
+	default:
+	}
+}

@@ -6,9 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/lemonfield-pay/parakv/internal/adminclient"
-	"github.com/lemonfield-pay/parakv/internal/server"
 )
 
 // AddNodes launches nodeCount more nodes, in zones a, b and c in turn, and returns
@@ -60,23 +57,4 @@ func reserveNodePorts(nodeDirectory string) (int, error) {
 		return 0, err
 	}
 	return reservePorts(nodeDirectory, Options{NodeCount: 1})
-}
-
-func getNodeDirectory(clusterDirectory string, number int) string {
-	return filepath.Join(clusterDirectory, fmt.Sprintf("node-%d", number))
-}
-
-func (n Node) isDecommissioned() bool { return server.IsDecommissioned(n.DataDirectory) }
-
-// NewPlacement returns a client of the cluster's Placement service.
-func (c *Cluster) NewPlacement() *adminclient.Placement {
-	return c.admin.NewPlacement(ListAddresses(c.ListMembers()))
-}
-
-// ListMembers returns the nodes that are not decommissioned.
-func (c *Cluster) ListMembers() []Node { return listMembers(c.nodes) }
-
-// listMembers leaves out the decommissioned nodes.
-func listMembers(nodes []Node) []Node {
-	return slices.DeleteFunc(slices.Clone(nodes), Node.isDecommissioned)
 }

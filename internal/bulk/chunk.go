@@ -1,0 +1,70 @@
+package bulk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// chunk is whole lines of the input.
+type chunk struct {
+	text []byte
+	// precedingLineCount is the number of lines in earlier chunks.
+	precedingLineCount int
+}
+
+func (c chunk) parseRows(parse LineParser) (rows []Row, err error) {
+	// A row is no larger than its line, so the buffer never moves.
+	buffer, lineNumber := make([]byte, 0, len(c.text)), c.precedingLineCount
+	const minRowLineBytes = 20
+	rows = make([]Row, 0, min(bytes.Count(c.text, []byte{'\n'})+1, len(c.text)/minRowLineBytes))
+	for line := range bytes.Lines(c.text) {
+		lineNumber++
+		var row Row
+		if len(line) > MaxLineBytes {
+			err = fmt.Errorf("the line exceeds max_line_bytes=%d; expected one row per line, ended by LF or CRLF", MaxLineBytes)
+		} else if line = bytes.TrimSpace(line); len(line) == 0 {
+			continue
+		} else if row, buffer, err = parse(line, buffer); err == nil {
+			err = ValidateRow(&row)
+		}
+		if err != nil {
+			return nil, &InvalidLineError{Line: lineNumber, ImportedLineCount: c.precedingLineCount, Cause: err}
+		}
+		row.Line = lineNumber
+		rows = append(rows, row)
+	}
+	return rows, nil
+}
+
+type chunkReader struct {
+	input io.Reader
+	// partialLine was read after the last chunk.
+	partialLine []byte
+	lineCount   int
+}
+
+// readChunk returns io.EOF with the last chunk. That includes a chunk that ends
+// within a line above MaxLineBytes, which parseRows refuses.
+func (r *chunkReader) readChunk() (chunk, error) {
+	next := chunk{text: r.partialLine, precedingLineCount: r.lineCount}
+	for len(next.text) <= MaxLineBytes {
+		start := len(next.text)
+		next.text = slices.Grow(next.text, chunkBytes)
+		byteCount, err := io.ReadFull(r.input, next.text[start:start+chunkBytes])
+		next.text = next.text[:start+byteCount]
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			break
+		} else if err != nil {
+			return chunk{}, fmt.Errorf("read the input after line %d: %w", r.lineCount, err)
+		}
+		if end := bytes.LastIndexByte(next.text, '\n') + 1; end > 0 {
+			next.text, r.partialLine = next.text[:end], bytes.Clone(next.text[end:])
+			r.lineCount += bytes.Count(next.text, []byte{'\n'})
+			return next, nil
+		}
+	}
+	return next, io.EOF
+}
