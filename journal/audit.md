@@ -166,7 +166,7 @@ retention periods; the raw `Transact` stream; systems other than Linux.
 
 ## Review of handover, collection and the commit path
 
-A reviewer who wrote none of the code read the changes after fc57df8, looking for faults where two features meet. Each
+A model that wrote none of the code read the changes after fc57df8, looking for faults where two features meet. Each
 suspicion was then forced with a script in `internal/simulation/hazards`. The random simulation also ran with a temporary
 bias: four times as many layout changes, retention below 1.5 s, a second power loss right after 40% of the restarts, and an
 assertion that each add's base equals the stored value.

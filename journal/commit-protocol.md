@@ -2,7 +2,7 @@
 
 ## Sources
 
-Read before designing: the start of CockroachDB's parallel commits RFC and its write pipelining issue (#16026), and
+Read before designing: the start of CockroachDB's parallel commits RFC and its discussion of write pipelining, and
 TiKV's async commit design notes (sig-transaction), all as excerpts. Facts taken from them: the STAGING record lists the
 in-flight writes; recovery must prevent a missing write from landing later; taking the commit timestamp as the maximum
 of the lock timestamps removes the second round that a concurrent read otherwise forces.

@@ -20,7 +20,7 @@ the counts are not rates, and keys that are only read never appear.
 
 With `status` and scrapes running back to back at 5,000 transfers/s, the sampling and status code had 0.27%, 0.11% and
 0.28% of a node's CPU samples. CPU per transfer was 1,404, 1,407 and 1,315 µs without, and 1,453, 1,414 and 1,260 µs with
-it, alternating on a busy machine.
+it, alternating on a busy machine. With 6,700 replicas on a node, a whole scrape took about 15 ms.
 
 ## Latency against R
 
