@@ -54,7 +54,7 @@ func (t *transaction) fail(failure *parakvv1.Error) {
 // does, the transaction fails with unconfirmed, or else with a conflict.
 func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error) {
 	if unconfirmed == nil {
-		unconfirmed = newConflictError(key, "another transaction changed")
+		unconfirmed = newChangedKeyError(key)
 	}
 	operationCount := len(t.operations)
 	for operationCount > 0 && !bytes.Equal(t.operations[operationCount-1].Key, key) {
@@ -78,7 +78,7 @@ func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error)
 			for position, index := range keyIndexes {
 				states[index] = result.versions[position]
 				if entry := &t.keys[index]; entry.wasRead() && entry.version.Timestamp != states[index].Timestamp {
-					t.fail(newConflictError(entry.write.Key, "another transaction changed"))
+					t.fail(newChangedKeyError(entry.write.Key))
 					return
 				}
 			}

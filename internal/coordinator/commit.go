@@ -251,7 +251,7 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 		t.maxStamp = max(t.maxStamp, result.Stamp)
 		t.checkLanded()
 	case result.Status == wire.PrepareConflict:
-		t.abort(newConflictError(result.Key, "another transaction changed"))
+		t.abort(newChangedKeyError(result.Key))
 	case result.Status == wire.PrepareDiskFull:
 		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_DISK_FULL,
 			"the disk of node %d is nearly full, so its ranges accept only reads and deletes; free space on it, add nodes, or stop it", result.FullNode))

@@ -207,7 +207,7 @@ func (r *reader) validate(spans []kv.Span, from, to hlc.Timestamp, done func()) 
 	for _, share := range shares {
 		startCall(r, share.group, &wire.Validate{Reader: r.transaction, Spans: share.spans, From: from, To: to}, func(answer *wire.ValidateResult) {
 			if answer.ChangedKey != nil {
-				r.fail(newConflictError(answer.ChangedKey, "another transaction changed"))
+				r.fail(newChangedKeyError(answer.ChangedKey))
 			} else if pendingCount--; pendingCount == 0 {
 				done()
 			}

@@ -22,7 +22,7 @@ func (c *Coordinator) newStandaloneReader(deadline time.Duration, respond Respon
 // awaitTimestamp calls done once a client's read timestamp is in the past. The
 // clock never observes a client's value, which could otherwise drag it ahead.
 func (r *reader) awaitTimestamp(timestamp hlc.Timestamp, done func()) {
-	now, retention := r.context.Clock.Now(), r.context.Directory.Settings.HistoryRetention
+	now := r.context.Clock.Now()
 	switch {
 	case timestamp > now.Add(maxClockLag):
 		// The timestamp may be valid: the clock of a node that is cut off can lag without bound.
@@ -32,8 +32,7 @@ func (r *reader) awaitTimestamp(timestamp hlc.Timestamp, done func()) {
 	case timestamp > now:
 		r.runAfter(0, func() { r.awaitTimestamp(timestamp, done) })
 	case timestamp != 0 && timestamp < r.context.Directory.GetHistoryHorizon(now):
-		r.fail(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED,
-			"read_timestamp=%d is %v old, which exceeds history_retention=%v", timestamp, now.Sub(timestamp), retention))
+		r.fail(r.context.Directory.NewHistoryExpiredError(timestamp, now))
 	default:
 		r.isHistorical = timestamp != 0
 		done()

@@ -273,3 +273,7 @@ func (t *transaction) tick(clusterTime hlc.Timestamp) {
 		t.checkWound()
 	}
 }
+
+func newChangedKeyError(key []byte) *parakvv1.Error {
+	return newConflictError(key, "another transaction changed")
+}

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"slices"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/codec"
@@ -47,16 +48,32 @@ func (m *Maintenance) IsEqual(other *Maintenance) bool {
 
 // GetHistoryHorizon returns the lowest timestamp that must be readable at now.
 func (d *Directory) GetHistoryHorizon(now hlc.Timestamp) hlc.Timestamp {
-	var horizon hlc.Timestamp
-	if now.Sub(0) > d.Settings.HistoryRetention {
-		horizon = now.Add(-d.Settings.HistoryRetention)
-	}
+	horizon := subtractRetention(now, d.Settings.HistoryRetention)
 	for _, hold := range d.Maintenance.HistoryHolds {
 		if hold.ExpiresAt > now {
 			horizon = min(horizon, hold.Timestamp)
 		}
 	}
 	return horizon
+}
+
+// GetOutcomeHorizon returns the lowest deadline whose outcome must be stored at now.
+func (d *Directory) GetOutcomeHorizon(now hlc.Timestamp) hlc.Timestamp {
+	return subtractRetention(now, d.Settings.OutcomeRetention)
+}
+
+// subtractRetention returns zero instead of a timestamp before the Unix epoch.
+func subtractRetention(now hlc.Timestamp, retention time.Duration) hlc.Timestamp {
+	if now.Sub(0) <= retention {
+		return 0
+	}
+	return now.Add(-retention)
+}
+
+// NewHistoryExpiredError returns the error for a timestamp below GetHistoryHorizon(now).
+func (d *Directory) NewHistoryExpiredError(timestamp, now hlc.Timestamp) *parakvv1.Error {
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED,
+		"read_timestamp=%d is %v old, which exceeds history_retention=%v", timestamp, now.Sub(timestamp), d.Settings.HistoryRetention)
 }
 
 // ReplaceHistoryHold returns a successor that has hold instead of any with its ID,
@@ -68,8 +85,7 @@ func (d *Directory) ReplaceHistoryHold(hold HistoryHold, now hlc.Timestamp) (*Di
 	})
 	if hold.ExpiresAt > now {
 		if hold.Timestamp < d.GetHistoryHorizon(now) {
-			return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED,
-				"read_timestamp=%d is %v old, which exceeds history_retention=%v", hold.Timestamp, now.Sub(hold.Timestamp), d.Settings.HistoryRetention)
+			return nil, d.NewHistoryExpiredError(hold.Timestamp, now)
 		}
 		holds = append(holds, hold)
 	}

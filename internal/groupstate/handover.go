@@ -49,9 +49,9 @@ func (o *Ownership) GetGeneration() kv.HandoverID { return max(o.LossID, o.GainI
 // ListStoredSpans returns the spans whose rows a replica must have.
 func (o *Ownership) ListStoredSpans() []kv.Span {
 	if o.Frozen == nil {
-		return o.Spans.GetSpans()
+		return o.Spans.ListSpans()
 	}
-	return o.Spans.AddSpans(o.Frozen.Spans.GetSpans()).GetSpans()
+	return o.Spans.AddSpans(o.Frozen.Spans.ListSpans()).ListSpans()
 }
 
 func (o *Ownership) code(c *codec.Codec) {
@@ -197,7 +197,7 @@ func (s *State) mergeParcel(encoded []byte) error {
 	if err := codec.Decode(encoded, parcel); err != nil {
 		return fmt.Errorf("handover parcel: %w", err)
 	}
-	s.ownership.Spans = kv.MakeSpanSet(kv.MergeSpans(slices.Concat(s.ownership.Spans.GetSpans(), parcel.ownership.Spans.GetSpans())))
+	s.ownership.Spans = kv.MakeSpanSet(kv.MergeSpans(slices.Concat(s.ownership.Spans.ListSpans(), parcel.ownership.Spans.ListSpans())))
 	s.threshold = max(s.threshold, parcel.threshold)
 	for id := range parcel.fences.IterateIDs() {
 		s.addFence(id)

@@ -43,9 +43,6 @@ func (s SpanSet) Contains(key []byte) bool {
 	return len(following) > 0 && bytes.Compare(following[0].Start, key) <= 0
 }
 
-// GetSpans returns the sorted, disjoint spans. The caller must not change them.
-func (s SpanSet) GetSpans() []Span { return s.spans }
-
 // findSpansFrom returns the spans that end above key.
 func (s SpanSet) findSpansFrom(key []byte) []Span {
 	return s.spans[sort.Search(len(s.spans), func(index int) bool { return !s.spans[index].endsBy(key) }):]

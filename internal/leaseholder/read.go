@@ -107,7 +107,7 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 	l.state.Scan(scan.Span, scan.Timestamp, scan.Reverse, func(key []byte, version kv.Version) bool {
 		result.Rows = append(result.Rows, wire.Row{Key: key, Version: version})
 		byteCount += result.Rows[len(result.Rows)-1].CountBytes()
-		result.Truncated = len(result.Rows) >= int(scan.MaxRowCount) || byteCount >= int(scan.MaxBytes)
+		result.Truncated = scan.IsLimitReached(len(result.Rows), byteCount)
 		return !result.Truncated
 	})
 	l.readBudget.addBytes(l.Context.Now, byteCount)

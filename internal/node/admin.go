@@ -16,15 +16,12 @@ import (
 type ReplicaState = replica.Description
 
 // InspectReplicas calls done on a loop with the node's replicas, in group order.
-func (n *Node) InspectReplicas(done func([]ReplicaState)) { n.inspectShards(n.shards, nil, done) }
-
-func (n *Node) inspectShards(shards []*shard, states []ReplicaState, done func([]ReplicaState)) {
-	if len(shards) == 0 {
+func (n *Node) InspectReplicas(done func([]ReplicaState)) {
+	var states []ReplicaState
+	visitShards(n.shards, func(s *shard) { states = s.host.DescribeReplicas(states) }, func() {
 		slices.SortFunc(states, func(left, right ReplicaState) int { return cmp.Compare(left.Group, right.Group) })
 		done(states)
-		return
-	}
-	shards[0].post(func() { n.inspectShards(shards[1:], shards[0].host.DescribeReplicas(states), done) })
+	})
 }
 
 // CollectStatus calls done on a loop with all status fields but CPU and memory.

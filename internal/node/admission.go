@@ -99,10 +99,16 @@ func (n *Node) admit(request *parakvv1.Request, activeCount, activeBytes int64) 
 	if request.GetGetOutcome() != nil {
 		limit = 2 * n.admission.maxLimit
 	}
-	if step := request.GetStep(); (step != nil && step.Begin == nil) || (activeCount <= limit && activeBytes <= maxActiveBytes) {
+	if continuesTransaction(request) || (activeCount <= limit && activeBytes <= maxActiveBytes) {
 		return nil
 	}
 	n.config.Metrics.Count(metrics.RequestShed)
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d is overloaded: it has %d requests of %d bytes; the limits are %d and %d",
 		n.id, activeCount, activeBytes, limit, maxActiveBytes)
+}
+
+// continuesTransaction reports whether request is a step other than the first.
+func continuesTransaction(request *parakvv1.Request) bool {
+	step := request.GetStep()
+	return step != nil && step.Begin == nil
 }

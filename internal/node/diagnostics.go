@@ -48,20 +48,11 @@ func (n *Node) InspectTransaction(transactionID []byte, timeout time.Duration, d
 // groups. Nothing is recorded for it in advance, so it costs nothing between calls.
 func (n *Node) ListLocks(query LockQuery, done func(*parakvv1.ListLocksResponse)) {
 	response := &parakvv1.ListLocksResponse{}
-	var visitShards func(shards []*shard)
-	visitShards = func(shards []*shard) {
-		if len(shards) == 0 {
-			response.Holders = keepOldest(response.Holders, query.Limit, (*parakvv1.LockHolder).GetAgeMicroseconds)
-			response.Waits = keepOldest(response.Waits, query.Limit, (*parakvv1.LockWait).GetAgeMicroseconds)
-			done(response)
-			return
-		}
-		shards[0].post(func() {
-			n.copyLocks(response, shards[0].host.ListLocks(), query)
-			visitShards(shards[1:])
-		})
-	}
-	visitShards(n.shards)
+	visitShards(n.shards, func(s *shard) { n.copyLocks(response, s.host.ListLocks(), query) }, func() {
+		response.Holders = keepOldest(response.Holders, query.Limit, (*parakvv1.LockHolder).GetAgeMicroseconds)
+		response.Waits = keepOldest(response.Waits, query.Limit, (*parakvv1.LockWait).GetAgeMicroseconds)
+		done(response)
+	})
 }
 
 func keepOldest[Item any, Age cmp.Ordered](items []Item, limit int, getAge func(Item) Age) []Item {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/directory"
-	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/mvcc"
 )
@@ -40,12 +39,8 @@ func (c *control) startCollectionIfDue() {
 	if previous == 0 || previous >= c.collector.periodNumber {
 		return
 	}
-	var outcomeHorizon hlc.Timestamp
-	if now.Sub(0) > settings.OutcomeRetention {
-		outcomeHorizon = now.Add(-settings.OutcomeRetention)
-	}
 	c.collector.isRunning = true
-	collection := c.node.config.Store.StartCollection(c.context.Directory.GetHistoryHorizon(now), outcomeHorizon)
+	collection := c.node.config.Store.StartCollection(c.context.Directory.GetHistoryHorizon(now), c.context.Directory.GetOutcomeHorizon(now))
 	var owners []mvcc.CompleteSpans
 	pendingCount := len(c.node.shards)
 	for _, s := range c.node.shards {

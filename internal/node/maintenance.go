@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -23,34 +24,26 @@ func (n *Node) SetRestore(restoreID uint64, isClosed bool, done func(*parakvv1.E
 	}, done)
 }
 
-// changeMaintenance proposes a change until the system group's directory has its
-// result. It proposes even if the cache already has that, since it may be stale.
+// changeMaintenance is EditDirectory for a change of Directory.Maintenance.
 func (n *Node) changeMaintenance(change func(*directory.Directory) (*directory.Directory, *parakvv1.Error), done func(*parakvv1.Error)) {
 	if !n.IsReady() {
 		done(n.newNotReadyError())
 		return
 	}
-	c := n.control
-	deadline := n.environment.ReadMonotonic() + directoryUpdateTimeout
-	var attempt func()
-	attempt = func() {
-		next, failure := change(c.context.Directory)
-		if failure != nil {
-			done(failure)
-			return
+	var failure *parakvv1.Error
+	edit := func(current *directory.Directory) (next *directory.Directory, err error) {
+		if next, failure = change(current); failure != nil {
+			return nil, errors.New(failure.Message)
 		}
-		c.updateDirectory(next, deadline, func(isAnswered bool) {
-			switch {
-			case !isAnswered:
-				done(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", ErrSystemGroupUnavailable))
-			case c.context.Directory.Maintenance.IsEqual(&next.Maintenance):
-				done(nil)
-			default:
-				attempt()
-			}
-		})
+		return next, nil
 	}
-	c.post(attempt)
+	hasEffect := func(current, next *directory.Directory) bool { return current.Maintenance.IsEqual(&next.Maintenance) }
+	n.EditDirectory(edit, hasEffect, func(err error) {
+		if errors.Is(err, ErrSystemGroupUnavailable) {
+			failure = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", err)
+		}
+		done(failure)
+	})
 }
 
 // newRestoreError is retryable, because this node's directory may be stale.

@@ -84,7 +84,7 @@ func (n *Node) IsDraining() bool {
 
 // refuseIfDraining lets the requests pass that end a transaction.
 func (n *Node) refuseIfDraining(request *parakvv1.Request) *parakvv1.Error {
-	if step := request.GetStep(); !n.IsDraining() || request.GetGetOutcome() != nil || (step != nil && step.Begin == nil) {
+	if !n.IsDraining() || request.GetGetOutcome() != nil || continuesTransaction(request) {
 		return nil
 	}
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node %d is draining; use another node", n.id)

@@ -88,3 +88,15 @@ func (s *shard) finishBatch() time.Duration {
 		return s.nextTickAt
 	}
 }
+
+// visitShards calls visit on the loop of each shard in turn, and then done on the last one.
+func visitShards(shards []*shard, visit func(*shard), done func()) {
+	if len(shards) == 0 {
+		done()
+		return
+	}
+	shards[0].post(func() {
+		visit(shards[0])
+		visitShards(shards[1:], visit, done)
+	})
+}

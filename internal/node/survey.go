@@ -44,22 +44,15 @@ func (c *control) startSurvey(isIncluded func(*directory.Node) bool, done func(*
 
 func (c *control) answerSurvey(from kv.NodeID, request *wire.SurveyRequest) {
 	report := &wire.NodeReport{SurveyID: request.SurveyID, Incarnation: c.node.run.Incarnation, IsDraining: c.node.IsDraining()}
-	var visitShards func(shards []*shard)
-	visitShards = func(shards []*shard) {
-		if len(shards) == 0 {
-			c.post(func() {
-				placement.AddStatistics(report, c.node.GetRangeStatistics())
-				c.send(from, wire.Envelope{Body: report})
-			})
-			return
-		}
-		shards[0].post(func() {
-			shards[0].host.AddToReport(report)
-			report.IsCoordinating = report.IsCoordinating || !shards[0].coordinator.IsIdle()
-			visitShards(shards[1:])
+	visitShards(c.node.shards, func(s *shard) {
+		s.host.AddToReport(report)
+		report.IsCoordinating = report.IsCoordinating || !s.coordinator.IsIdle()
+	}, func() {
+		c.post(func() {
+			placement.AddStatistics(report, c.node.GetRangeStatistics())
+			c.send(from, wire.Envelope{Body: report})
 		})
-	}
-	visitShards(c.node.shards)
+	})
 }
 
 func (c *control) handleReport(from kv.NodeID, report *wire.NodeReport) {

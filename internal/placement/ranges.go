@@ -210,7 +210,7 @@ type weightedRange struct {
 // few of the equal ones are spread over the key space, as the load of a prefix must be.
 func (r *round) listWeightedRanges(id kv.GroupID, d dimension) []weightedRange {
 	report := r.groups[id]
-	known, remainder := map[kv.RangeID]weight{}, weight{float64(report.Load), float64(report.Bytes), float64(report.RangeCount)}
+	known, remainder := map[kv.RangeID]weight{}, makeGroupWeight(report)
 	for _, statistics := range report.Ranges {
 		known[statistics.Range] = weight{float64(statistics.KeysPerSecond), float64(statistics.Bytes), 1}
 		remainder.add(known[statistics.Range], -1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
 // dimension is a quantity that placement evens out. The range count matters for a
@@ -68,6 +69,10 @@ type pinnedRange struct {
 	load float64
 }
 
+func makeGroupWeight(report *wire.GroupReport) weight {
+	return weight{dimensionLoad: float64(report.Load), dimensionBytes: float64(report.Bytes), dimensionRanges: float64(report.RangeCount)}
+}
+
 func (w *weight) add(other weight, factor float64) {
 	for index := range w {
 		w[index] += factor * other[index]
@@ -89,7 +94,7 @@ func (r *round) weighGroups() *scales {
 	var measured, total weight
 	for _, group := range r.Directory.Groups[1:] {
 		if report := r.groups[group.ID]; r.isMeasured(group.ID) {
-			measured.add(weight{float64(report.Load), float64(report.Bytes), float64(report.RangeCount)}, 1)
+			measured.add(makeGroupWeight(report), 1)
 		}
 	}
 	total.add(measured, float64(len(r.Directory.Ranges))/max(measured[dimensionRanges], 1))
@@ -120,7 +125,7 @@ func (r *round) addGroupWeight(s *scales, id kv.GroupID, total weight) {
 	w.add(total, float64(r.next.CountRanges(id))/total[dimensionRanges])
 	final, report := r.getFinalSite(id), r.groups[id]
 	if r.isMeasured(id) {
-		w = weight{float64(report.Load), float64(report.Bytes), float64(report.RangeCount)}
+		w = makeGroupWeight(report)
 		for _, statistics := range report.Ranges {
 			if load := float64(statistics.KeysPerSecond); statistics.LoadSplitKey == nil && load > max(s.hotLoad, s.pinnedRanges[final.leaseholder].load) {
 				s.pinnedRanges[final.leaseholder] = pinnedRange{id: statistics.Range, load: load}

@@ -309,7 +309,7 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 			Group: r.group, ID: r.id, Voters: r.membership.Voters, Learners: r.membership.Learners, Outgoing: r.membership.Outgoing,
 			Term: r.term, AppliedIndex: r.appliedIndex, LastIndex: r.log.getLastIndex(), HasLease: r.isServing(),
 		}
-		d.Spans, d.IsFrozen = r.state.GetOwnership().Spans.GetSpans(), r.state.GetOwnership().Frozen != nil
+		d.Spans, d.IsFrozen = r.state.GetOwnership().Spans.ListSpans(), r.state.GetOwnership().Frozen != nil
 		d.IsUnderReplicated = d.HasLease && r.isUnderReplicated()
 		d.LockCount, d.RecordCount, d.StagingCount = r.state.CountEvidence()
 		descriptions = append(descriptions, d)

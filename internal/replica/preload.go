@@ -55,7 +55,7 @@ func (h *Host) planReads(preload *mvcc.Preload, request wire.Message) {
 			session.Scan(request.Span, request.Timestamp, request.Reverse, func(key []byte, version kv.Version) bool {
 				row := wire.Row{Key: key, Version: version}
 				rowCount, byteCount = rowCount+1, byteCount+row.CountBytes()
-				return rowCount < int(request.MaxRowCount) && byteCount < int(request.MaxBytes)
+				return !request.IsLimitReached(rowCount, byteCount)
 			})
 		})
 	case *wire.Inspect:

@@ -83,6 +83,11 @@ func (m *Scan) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MaxBytes)
 }
 
+// IsLimitReached reports whether a result of rowCount rows and byteCount bytes ends the scan.
+func (m *Scan) IsLimitReached(rowCount, byteCount int) bool {
+	return rowCount >= int(m.MaxRowCount) || byteCount >= int(m.MaxBytes)
+}
+
 // Row is an existing key.
 type Row struct {
 	Key     []byte
