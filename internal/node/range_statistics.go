@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/rangestatistics"
+	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
 // minStatisticsPeriod is the shortest time between two updates of the range statistics.
@@ -15,7 +15,7 @@ const minStatisticsPeriod = 500 * time.Millisecond
 // statisticsCollector updates the range statistics on demand, so a node that
 // nobody asks measures nothing. Only latest is used off the control loop.
 type statisticsCollector struct {
-	latest    atomic.Pointer[[]directory.RangeStatistics]
+	latest    atomic.Pointer[[]wire.RangeStatistics]
 	estimator rangestatistics.Estimator
 	sampledAt time.Duration
 	isRunning bool
@@ -23,7 +23,7 @@ type statisticsCollector struct {
 
 // GetRangeStatistics returns the latest statistics of the ranges whose lease the
 // node holds, and starts an update for the next call. The caller must not change them.
-func (n *Node) GetRangeStatistics() []directory.RangeStatistics {
+func (n *Node) GetRangeStatistics() []wire.RangeStatistics {
 	n.control.post(n.control.startStatisticsUpdate)
 	if latest := n.control.statistics.latest.Load(); latest != nil {
 		return *latest

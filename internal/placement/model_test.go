@@ -104,7 +104,7 @@ func findMiddleKey(values []float64, firstIndex int) (total float64, key []byte)
 	return total, makeModelKey(firstIndex + bestOffset)
 }
 
-func (m *model) measureRanges() (statistics []directory.RangeStatistics) {
+func (m *model) measureRanges() (statistics []wire.RangeStatistics) {
 	d, first := m.directory, 0
 	for index, r := range d.Ranges {
 		end := first + sort.Search(modelKeyCount-first, func(offset int) bool {
@@ -112,7 +112,7 @@ func (m *model) measureRanges() (statistics []directory.RangeStatistics) {
 		})
 		bytes, sizeKey := findMiddleKey(m.keyBytes[first:end], first)
 		load, loadKey := findMiddleKey(m.keyLoads[first:end], first)
-		statistics = append(statistics, directory.RangeStatistics{
+		statistics = append(statistics, wire.RangeStatistics{
 			Range: r.ID, Group: r.Group, Bytes: uint64(bytes), KeysPerSecond: uint64(load * (0.97 + 0.06*m.random.Float64())), SizeSplitKey: sizeKey, LoadSplitKey: loadKey,
 		})
 		first = end
@@ -135,12 +135,12 @@ func (m *model) takeSurvey() *Survey {
 			report.Groups = append(report.Groups, wire.GroupReport{Group: group.ID, Voters: voters, HealthyVoters: healthy})
 		}
 	}
-	byGroup := map[kv.GroupID][]directory.RangeStatistics{}
+	byGroup := map[kv.GroupID][]wire.RangeStatistics{}
 	for _, s := range m.measureRanges() {
 		byGroup[s.Group] = append(byGroup[s.Group], s)
 	}
 	for _, report := range reports {
-		var statistics []directory.RangeStatistics
+		var statistics []wire.RangeStatistics
 		for _, group := range report.Groups {
 			statistics = append(statistics, byGroup[group.Group]...)
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
@@ -20,8 +19,8 @@ const (
 )
 
 // AddStatistics summarizes the statistics of a node's ranges in the reports of their groups.
-func AddStatistics(report *wire.NodeReport, statistics []directory.RangeStatistics) {
-	byGroup := map[kv.GroupID][]directory.RangeStatistics{}
+func AddStatistics(report *wire.NodeReport, statistics []wire.RangeStatistics) {
+	byGroup := map[kv.GroupID][]wire.RangeStatistics{}
 	for _, s := range statistics {
 		byGroup[s.Group] = append(byGroup[s.Group], s)
 	}
@@ -31,8 +30,8 @@ func AddStatistics(report *wire.NodeReport, statistics []directory.RangeStatisti
 		for _, s := range ranges {
 			group.RangeCount, group.Bytes, group.Load = group.RangeCount+1, group.Bytes+s.Bytes, group.Load+s.KeysPerSecond
 		}
-		slices.SortFunc(ranges, func(left, right directory.RangeStatistics) int { return cmp.Compare(right.Bytes, left.Bytes) })
-		slices.SortFunc(ranges[min(len(ranges), reportedRangeCount):], func(left, right directory.RangeStatistics) int {
+		slices.SortFunc(ranges, func(left, right wire.RangeStatistics) int { return cmp.Compare(right.Bytes, left.Bytes) })
+		slices.SortFunc(ranges[min(len(ranges), reportedRangeCount):], func(left, right wire.RangeStatistics) int {
 			return cmp.Compare(right.KeysPerSecond, left.KeysPerSecond)
 		})
 		group.Ranges = ranges[:min(len(ranges), 2*reportedRangeCount)]

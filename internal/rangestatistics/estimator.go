@@ -9,6 +9,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
 const (
@@ -39,7 +40,7 @@ type Estimator struct {
 }
 
 type estimate struct {
-	directory.RangeStatistics
+	wire.RangeStatistics
 	span          kv.Span
 	keysPerSecond float64
 	// sampledKeys are those of the current update, in arrival order.
@@ -52,7 +53,7 @@ type estimate struct {
 
 // Update takes the samples of the last period and returns the statistics of the
 // measured ranges of groups.
-func (e *Estimator) Update(store Store, d *directory.Directory, groups []kv.GroupID, samples []Sample, period time.Duration) ([]directory.RangeStatistics, error) {
+func (e *Estimator) Update(store Store, d *directory.Directory, groups []kv.GroupID, samples []Sample, period time.Duration) ([]wire.RangeStatistics, error) {
 	estimates := e.selectRanges(d, groups)
 	for _, sample := range samples {
 		for _, key := range sample.Keys {
@@ -67,7 +68,7 @@ func (e *Estimator) Update(store Store, d *directory.Directory, groups []kv.Grou
 	if err := measureSizes(store, estimates, d.Settings.MaxRangeBytes); err != nil {
 		return nil, err
 	}
-	statistics := make([]directory.RangeStatistics, 0, len(estimates))
+	statistics := make([]wire.RangeStatistics, 0, len(estimates))
 	for _, r := range estimates {
 		if r.isMeasured {
 			statistics = append(statistics, r.RangeStatistics)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
 // fakeStore gives each span the size that is listed for its Start.
@@ -67,7 +68,7 @@ func TestUpdatesMeasureEveryRangeWithBoundedWork(t *testing.T) {
 	d := buildDirectory(t, directory.Layout{RangeCount: rangeCount})
 	store := &fakeStore{bytesByStart: map[string]uint64{}}
 	var estimator Estimator
-	var statistics []directory.RangeStatistics
+	var statistics []wire.RangeStatistics
 	for update := range 3 + rangeCount/maxKnownRangeCount {
 		if update == 2 {
 			for _, r := range d.Ranges {

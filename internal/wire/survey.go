@@ -2,7 +2,6 @@ package wire
 
 import (
 	"github.com/lemonfield-pay/parakv/internal/codec"
-	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
@@ -59,7 +58,7 @@ type GroupReport struct {
 	RangeCount  uint32
 	Bytes, Load uint64
 	// Ranges has the largest and the busiest of them.
-	Ranges []directory.RangeStatistics
+	Ranges []RangeStatistics
 }
 
 func (m *GroupReport) Code(c *codec.Codec) {
@@ -71,5 +70,29 @@ func (m *GroupReport) Code(c *codec.Codec) {
 	codec.Uint(c, &m.RangeCount)
 	codec.Uint(c, &m.Bytes)
 	codec.Uint(c, &m.Load)
-	codec.Slice(c, &m.Ranges, (*directory.RangeStatistics).Code)
+	codec.Slice(c, &m.Ranges, (*RangeStatistics).Code)
+}
+
+// RangeStatistics are a leaseholder's estimates for one range.
+type RangeStatistics struct {
+	Range kv.RangeID
+	Group kv.GroupID
+	// Bytes is the stored size of all versions, unflushed ones included.
+	Bytes uint64
+	// KeysPerSecond counts the keys that requests read or write.
+	KeysPerSecond uint64
+	// SizeSplitKey halves Bytes. It is nil for a range that is not oversized or has one key.
+	SizeSplitKey []byte
+	// LoadSplitKey halves KeysPerSecond. It is nil if there are too few samples,
+	// or if one key or an ascending sequence of keys makes a split useless.
+	LoadSplitKey []byte
+}
+
+func (m *RangeStatistics) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Range)
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.Bytes)
+	codec.Uint(c, &m.KeysPerSecond)
+	c.Bytes(&m.SizeSplitKey)
+	c.Bytes(&m.LoadSplitKey)
 }
