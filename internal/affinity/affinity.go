@@ -1,8 +1,3 @@
-// Package affinity gives latency-critical goroutines cores of their own, and
-// keeps the other threads of the process off them. Any goroutine may use it.
-//
-// A kernel may queue a woken thread behind a busy one although cores are idle,
-// which delays it by milliseconds. journal/event-loop.md has the measurements.
 package affinity
 
 import (

@@ -1,6 +1,3 @@
-// Package coordinator runs clients' requests: transactions with parallel
-// commits, consistent reads across groups, and outcome queries. The commit path
-// is in commit.go. A Coordinator belongs to one event loop.
 package coordinator
 
 import (
@@ -24,13 +21,6 @@ const (
 	maxClockLag = 2 * time.Second
 	// outcomeRetryInterval spaces the attempts to recover an undecidable transaction.
 	outcomeRetryInterval = 100 * time.Millisecond
-)
-
-const (
-	reasonConflict    = parakvv1.ErrorReason_ERROR_REASON_CONFLICT
-	reasonUnavailable = parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE
-	reasonInvalid     = parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT
-	reasonAmbiguous   = parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS
 )
 
 // Coordinator holds the requests of one event loop.
@@ -229,36 +219,4 @@ func (c *Coordinator) Tick() {
 			c.timers = append(c.timers, pending)
 		}
 	}
-}
-
-var outcomeNames = map[wire.Status]parakvv1.Outcome{
-	wire.StatusCommitted: parakvv1.Outcome_OUTCOME_COMMITTED,
-	wire.StatusAborted:   parakvv1.Outcome_OUTCOME_ABORTED,
-	wire.StatusExpired:   parakvv1.Outcome_OUTCOME_EXPIRED,
-}
-
-func (c *Coordinator) serveGetOutcome(request *parakvv1.GetOutcomeRequest, deadline time.Duration, respond Respond) {
-	meta, failure := c.parseTransactionID(request.GetTransactionId())
-	if failure != nil {
-		respond.fail(failure)
-		return
-	}
-	group := c.context.Directory.FindGroup(meta.RecordKey)
-	c.router.Call(group, &wire.Recover{ID: meta.ID, RecordKey: meta.RecordKey, Urgent: true}, deadline, func(response wire.Message) {
-		outcome, isAnswered := response.(*wire.Outcome)
-		switch {
-		case !isAnswered:
-			respond.fail(parakvv1.NewError(reasonUnavailable, "transaction %v is undecided: a group that it wrote to did not answer", meta.ID))
-		case outcome.Status == wire.StatusUnknown:
-			c.runAfter(outcomeRetryInterval, func() { c.serveGetOutcome(request, deadline, respond) })
-		default:
-			respond(&parakvv1.Response{Body: &parakvv1.Response_GetOutcome{GetOutcome: &parakvv1.GetOutcomeResponse{
-				Outcome: outcomeNames[outcome.Status], CommitTimestamp: uint64(outcome.Timestamp),
-			}}})
-		}
-	})
-}
-
-func newUnavailableError(group kv.GroupID) *parakvv1.Error {
-	return parakvv1.NewError(reasonUnavailable, "group %d did not answer in time: it has no reachable majority, or a key stayed locked", group)
 }

@@ -245,12 +245,6 @@ func (t *transaction) checkWound() {
 	}
 }
 
-func newConflictError(key []byte, cause string) *parakvv1.Error {
-	failure := parakvv1.NewError(reasonConflict, "conflict: %s key %.200q", cause, key)
-	failure.Key = key
-	return failure
-}
-
 func (t *transaction) tick(clusterTime hlc.Timestamp) {
 	now := t.context.Now
 	switch {
@@ -272,8 +266,4 @@ func (t *transaction) tick(clusterTime hlc.Timestamp) {
 	default:
 		t.checkWound()
 	}
-}
-
-func newChangedKeyError(key []byte) *parakvv1.Error {
-	return newConflictError(key, "another transaction changed")
 }

@@ -1,21 +1,11 @@
-// Package directory describes the nodes, groups and ranges of a cluster and
-// routes keys to groups. A Directory is immutable once published, so any
-// goroutine may read it; a change makes a copy with a higher Version.
 package directory
 
 import (
-	"bytes"
-	"encoding/binary"
-	"iter"
 	"slices"
-	"sort"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
-
-const formatVersion = 1
 
 // Settings are the cluster-wide parameters.
 type Settings struct {
@@ -103,128 +93,6 @@ type Directory struct {
 	generationSum uint64
 }
 
-const radixBits = 11
-
-type route struct {
-	// prefix is the first 8 bytes of the range's Start.
-	prefix uint64
-	group  kv.GroupID
-}
-
-// Code implements codec.Value.
-func (d *Directory) Code(c *codec.Codec) {
-	d.codeFields(c)
-	if c.IsDecoding() && c.Err() == nil {
-		if problem := d.describeInconsistency(); problem != "" {
-			c.Fail("directory version=%d: %s", d.Version, problem)
-			return
-		}
-		d.buildIndexes()
-	}
-}
-
-func (d *Directory) codeFields(c *codec.Codec) {
-	c.Version("directory", formatVersion)
-	codec.Fixed(c, &d.ClusterID)
-	codec.Uint(c, &d.Version)
-	codec.Int(c, &d.Settings.HistoryRetention)
-	codec.Int(c, &d.Settings.OutcomeRetention)
-	codec.Int(c, &d.Settings.RepairDelay)
-	codec.Uint(c, &d.Settings.MaxRangeBytes)
-	codec.Uint(c, &d.Settings.FixedGroupCount)
-	codec.Uint(c, &d.Settings.CopyBytesPerSecond)
-	c.Bool(&d.Settings.IsBalancingPaused)
-	codec.Uint(c, &d.LastRangeID)
-	codec.Slice(c, &d.Handovers, (*Handover).Code)
-	d.Maintenance.Code(c)
-	codec.Slice(c, &d.Nodes, (*Node).Code)
-	codec.Slice(c, &d.Groups, (*Group).Code)
-	codec.Slice(c, &d.Ranges, func(r *Range, c *codec.Codec) {
-		codec.Uint(c, &r.ID)
-		c.Bytes(&r.Start)
-		codec.Uint(c, &r.Group)
-		codec.Uint(c, &r.SplitVersion)
-	})
-}
-
-// Code implements codec.Value.
-func (n *Node) Code(c *codec.Codec) {
-	codec.Uint(c, &n.ID)
-	codec.Fixed(c, &n.StoreID)
-	c.String(&n.Address)
-	c.String(&n.Zone)
-	c.Bool(&n.Retired)
-	codec.Uint(c, &n.State)
-	codec.Uint(c, &n.DrainedIncarnation)
-}
-
-// Code implements codec.Value.
-func (g *Group) Code(c *codec.Codec) {
-	codec.Uint(c, &g.ID)
-	codec.UintSlice(c, &g.Replicas)
-	codec.UintSlice(c, &g.Founders)
-	codec.Uint(c, &g.Stripe)
-	codec.Uint(c, &g.Generation)
-}
-
-func (d *Directory) describeInconsistency() string {
-	for index, node := range d.Nodes {
-		if int(node.ID) != index+1 || node.State > NodeDecommissioned {
-			return "node IDs are not consecutive, or a node has an unknown state"
-		}
-	}
-	for index, group := range d.Groups {
-		if int(group.ID) != index || (group.ID == kv.SystemGroupID && group.IsRemoved()) {
-			return "group IDs are not consecutive, or the system group has no replica"
-		}
-		if slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return d.FindNode(id.Node()) == nil }) {
-			return "a replica is on an unknown node"
-		}
-	}
-	if len(d.Ranges) == 0 || len(d.Ranges[0].Start) > 0 {
-		return "no range starts at the empty key"
-	}
-	for index, r := range d.Ranges {
-		if !d.isDataGroup(r.Group) {
-			return "a range is in an unknown group"
-		}
-		if index > 0 && bytes.Compare(d.Ranges[index-1].Start, r.Start) >= 0 {
-			return "ranges are not sorted"
-		}
-	}
-	if slices.ContainsFunc(d.Handovers, func(h Handover) bool { return !d.isDataGroup(h.Source) || !d.isDataGroup(h.Target) }) {
-		return "a handover has an unknown group"
-	}
-	return ""
-}
-
-func (d *Directory) buildIndexes() {
-	d.routes, d.firstRoutes = make([]route, len(d.Ranges)), make([]uint32, 1<<radixBits+1)
-	d.rangeIndexes, d.generationSum = make([][]int32, len(d.Groups)), 0
-	rangeCounts, storage := make([]int, len(d.Groups)), make([]int32, len(d.Ranges))
-	for index := range d.Ranges {
-		rangeCounts[d.Ranges[index].Group]++
-	}
-	for group, rangeCount := range rangeCounts {
-		d.rangeIndexes[group], storage = storage[:0:rangeCount], storage[rangeCount:]
-		d.generationSum += uint64(d.Groups[group].Generation)
-	}
-	for index, r := range d.Ranges {
-		d.routes[index] = route{prefix: readPrefix(r.Start), group: r.Group}
-		d.firstRoutes[d.routes[index].prefix>>(64-radixBits)+1]++
-		d.rangeIndexes[r.Group] = append(d.rangeIndexes[r.Group], int32(index))
-	}
-	for index := range d.firstRoutes[1:] {
-		d.firstRoutes[index+1] += d.firstRoutes[index]
-	}
-}
-
-func readPrefix(key []byte) uint64 {
-	var padded [8]byte
-	copy(padded[:], key)
-	return binary.BigEndian.Uint64(padded[:])
-}
-
 // FindNode returns the node with the ID, or nil.
 func (d *Directory) FindNode(id kv.NodeID) *Node {
 	if id == 0 || int(id) > len(d.Nodes) {
@@ -232,84 +100,6 @@ func (d *Directory) FindNode(id kv.NodeID) *Node {
 	}
 	return &d.Nodes[id-1]
 }
-
-// FindRangeIndex returns the index in Ranges of the range that contains key.
-func (d *Directory) FindRangeIndex(key []byte) int {
-	prefix := readPrefix(key)
-	first, end := int(d.firstRoutes[prefix>>(64-radixBits)]), int(d.firstRoutes[prefix>>(64-radixBits)+1])
-	return first + sort.Search(end-first, func(offset int) bool {
-		if start := d.routes[first+offset].prefix; start != prefix {
-			return start > prefix
-		}
-		return bytes.Compare(d.Ranges[first+offset].Start, key) > 0
-	}) - 1
-}
-
-// FindGroup returns the group that stores key.
-func (d *Directory) FindGroup(key []byte) kv.GroupID { return d.GetRangeGroup(d.FindRangeIndex(key)) }
-
-// GetRangeGroup returns Ranges[index].Group.
-func (d *Directory) GetRangeGroup(index int) kv.GroupID { return d.routes[index].group }
-
-// GetRangeSpan returns the keys of Ranges[index].
-func (d *Directory) GetRangeSpan(index int) kv.Span {
-	span := kv.Span{Start: d.Ranges[index].Start}
-	if index+1 < len(d.Ranges) {
-		span.End = d.Ranges[index+1].Start
-	}
-	return span
-}
-
-// FindRangeIndexes returns the half-open interval of indexes in Ranges that
-// overlap span.
-func (d *Directory) FindRangeIndexes(span kv.Span) (first, end int) {
-	if span.IsEmpty() {
-		return 0, 0
-	}
-	first, end = d.FindRangeIndex(span.Start), len(d.Ranges)
-	if len(span.End) > 0 {
-		end = d.FindRangeIndex(span.End)
-		if !bytes.Equal(d.Ranges[end].Start, span.End) {
-			end++
-		}
-	}
-	return first, end
-}
-
-// SplitSpan yields the part of span in each range, in key order, with its group.
-func (d *Directory) SplitSpan(span kv.Span) iter.Seq2[kv.GroupID, kv.Span] {
-	return func(yield func(kv.GroupID, kv.Span) bool) {
-		first, end := d.FindRangeIndexes(span)
-		for index := first; index < end; index++ {
-			if !yield(d.Ranges[index].Group, d.GetRangeSpan(index).Intersect(span)) {
-				return
-			}
-		}
-	}
-}
-
-// GetGroupSpans returns the spans of a group's ranges, in key order.
-func (d *Directory) GetGroupSpans(group kv.GroupID) []kv.Span {
-	spans := make([]kv.Span, len(d.rangeIndexes[group]))
-	for position, index := range d.rangeIndexes[group] {
-		spans[position] = d.GetRangeSpan(int(index))
-	}
-	return spans
-}
-
-// IterateRangeIndexes yields the indexes in Ranges of a group's ranges, in key order.
-func (d *Directory) IterateRangeIndexes(group kv.GroupID) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for _, index := range d.rangeIndexes[group] {
-			if !yield(int(index)) {
-				return
-			}
-		}
-	}
-}
-
-// CountRanges returns the number of ranges in a group.
-func (d *Directory) CountRanges(group kv.GroupID) int { return len(d.rangeIndexes[group]) }
 
 // FindReplica returns the group's intended replica on node, or zero.
 func (g *Group) FindReplica(node kv.NodeID) kv.ReplicaID {
@@ -333,4 +123,41 @@ func (d *Directory) MakeSuccessor() *Directory {
 	next.Version++
 	next.Nodes, next.Groups = slices.Clone(d.Nodes), slices.Clone(d.Groups)
 	return &next
+}
+
+func (d *Directory) isDataGroup(group kv.GroupID) bool {
+	return group != kv.SystemGroupID && int(group) < len(d.Groups) && !d.Groups[group].IsRemoved()
+}
+
+// CountDataGroups leaves out the system group and removed groups.
+func (d *Directory) CountDataGroups() int {
+	groupCount := 0
+	for index := range d.Groups {
+		if d.isDataGroup(kv.GroupID(index)) {
+			groupCount++
+		}
+	}
+	return groupCount
+}
+
+// IsRemoved reports whether RemoveGroup has removed the group.
+func (g *Group) IsRemoved() bool { return len(g.Replicas) == 0 }
+
+// MayLackFounders reports whether the group might never reach a majority if
+// Replicas[position] is replaced. Only a listed founder creates its replica, and
+// only an accepted handover proves that the founders have done so.
+func (g *Group) MayLackFounders(position int) bool {
+	remainingCount := 0
+	for index, id := range g.Replicas {
+		if index != position && slices.Contains(g.Founders, id) {
+			remainingCount++
+		}
+	}
+	return len(g.Founders) > 0 && g.Generation == 0 && remainingCount <= ReplicaCount/2
+}
+
+// IsColocated reports whether both groups list the same nodes, in any order.
+func (g *Group) IsColocated(other *Group) bool {
+	return len(g.Replicas) == len(other.Replicas) &&
+		!slices.ContainsFunc(g.Replicas, func(id kv.ReplicaID) bool { return other.FindReplica(id.Node()) == 0 })
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
-// The methods in this file that change a directory need one from MakeSuccessor
-// that is not yet published. After an error it is unchanged.
+// The methods in this file need a directory from MakeSuccessor that is not yet
+// published. After an error it is unchanged.
 
 // SplitRanges makes each key the Start of a range, unless it already is. The
 // parts stay in their group, so no replica takes part. It returns the number of
@@ -103,41 +103,4 @@ func (d *Directory) RemoveGroup(group kv.GroupID) error {
 	}
 	d.Groups[group].Replicas, d.Groups[group].Founders = nil, nil
 	return nil
-}
-
-func (d *Directory) isDataGroup(group kv.GroupID) bool {
-	return group != kv.SystemGroupID && int(group) < len(d.Groups) && !d.Groups[group].IsRemoved()
-}
-
-// CountDataGroups leaves out the system group and removed groups.
-func (d *Directory) CountDataGroups() int {
-	groupCount := 0
-	for index := range d.Groups {
-		if d.isDataGroup(kv.GroupID(index)) {
-			groupCount++
-		}
-	}
-	return groupCount
-}
-
-// IsRemoved reports whether RemoveGroup has removed the group.
-func (g *Group) IsRemoved() bool { return len(g.Replicas) == 0 }
-
-// MayLackFounders reports whether the group might never reach a majority if
-// Replicas[position] is replaced. Only a listed founder creates its replica, and
-// only an accepted handover proves that the founders have done so.
-func (g *Group) MayLackFounders(position int) bool {
-	remainingCount := 0
-	for index, id := range g.Replicas {
-		if index != position && slices.Contains(g.Founders, id) {
-			remainingCount++
-		}
-	}
-	return len(g.Founders) > 0 && g.Generation == 0 && remainingCount <= ReplicaCount/2
-}
-
-// IsColocated reports whether both groups list the same nodes, in any order.
-func (g *Group) IsColocated(other *Group) bool {
-	return len(g.Replicas) == len(other.Replicas) &&
-		!slices.ContainsFunc(g.Replicas, func(id kv.ReplicaID) bool { return other.FindReplica(id.Node()) == 0 })
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/locktable"
-	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
 // Holder is a transaction that holds locks in one group.
@@ -49,17 +48,4 @@ func (l *Leaseholder) AppendLocks(list *LockList) {
 			list.Waits = append(list.Waits, Wait{Key: r.blockedKey, Waiter: r.Owner, Blocker: blocker, Age: l.Context.Now - r.arrivedAt})
 		}
 	}
-}
-
-// inspectWithoutFence answers for a transaction that has no record. The outcome
-// is final only if no record can appear: a replicated receipt or threshold
-// excludes one, and so does a lease past the deadline if nothing of the
-// transaction is proposed, because every successor starts above that lease.
-func (l *Leaseholder) inspectWithoutFence(inspect *wire.Inspect) *wire.Outcome {
-	id, now := inspect.ID, l.Context.Clock.Now()
-	isPastDeadline := now > id.Deadline && l.replica.HasLease(now) && l.findParticipant(id) == nil
-	if isPastDeadline || l.state.HasReceipt(id) || l.state.GetThreshold() > id.Deadline {
-		return l.readOutcome(id, inspect.RecordKey)
-	}
-	return &wire.Outcome{Status: wire.StatusUnknown}
 }

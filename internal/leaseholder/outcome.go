@@ -175,3 +175,16 @@ func (l *Leaseholder) readOutcome(id kv.TransactionID, recordKey []byte) *wire.O
 	}
 	return &wire.Outcome{Status: wire.StatusAborted}
 }
+
+// inspectWithoutFence answers for a transaction that has no record. The outcome
+// is final only if no record can appear: a replicated receipt or threshold
+// excludes one, and so does a lease past the deadline if nothing of the
+// transaction is proposed, because every successor starts above that lease.
+func (l *Leaseholder) inspectWithoutFence(inspect *wire.Inspect) *wire.Outcome {
+	id, now := inspect.ID, l.Context.Clock.Now()
+	isPastDeadline := now > id.Deadline && l.replica.HasLease(now) && l.findParticipant(id) == nil
+	if isPastDeadline || l.state.HasReceipt(id) || l.state.GetThreshold() > id.Deadline {
+		return l.readOutcome(id, inspect.RecordKey)
+	}
+	return &wire.Outcome{Status: wire.StatusUnknown}
+}

@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -23,28 +22,6 @@ const (
 	// retardPerHeartbeat slows cluster time by 1%.
 	retardPerHeartbeat = heartbeatInterval / 100
 )
-
-// State is what a Tracker keeps across restarts.
-type State struct {
-	// Ceiling is above every ceiling that the node granted or used.
-	Ceiling hlc.Timestamp
-	Peers   []PeerRun
-}
-
-// PeerRun is the latest known run of a peer.
-type PeerRun struct {
-	Node kv.NodeID
-	Run  wire.Run
-}
-
-// Code implements codec.Value.
-func (s *State) Code(c *codec.Codec) {
-	codec.Fixed(c, &s.Ceiling)
-	codec.Slice(c, &s.Peers, func(p *PeerRun, c *codec.Codec) {
-		codec.Uint(c, &p.Node)
-		p.Run.Code(c)
-	})
-}
 
 // exchange is the heartbeat state of one peer. Times are monotonic.
 type exchange struct {
@@ -185,11 +162,6 @@ func (p *peer) hasReplied(now, within time.Duration) bool {
 	return p.repliedAt != 0 && now-p.repliedAt < within
 }
 
-// isStalled reports whether the disk is too slow for the node to hold leases.
-func (t *Tracker) isStalled(now time.Duration) bool {
-	return t.syncPendingSince != 0 && now-t.syncPendingSince > stallTimeout
-}
-
 func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
 	if t.isStalled(now) {
 		return
@@ -319,36 +291,4 @@ func (t *Tracker) followWallClocks(now, retard time.Duration) {
 		t.config.Clock.Retard(retard)
 	}
 	t.synchronized.Store(true)
-}
-
-// raiseCeiling persists a higher ceiling before the durable one falls short of needed.
-func (t *Tracker) raiseCeiling(needed hlc.Timestamp, now time.Duration) {
-	if needed.Add(heartbeatInterval) <= t.requestedCeiling {
-		return
-	}
-	t.requestedCeiling = needed.Add(ceilingStep)
-	if t.syncPendingSince == 0 {
-		t.syncPendingSince = now
-	}
-	t.config.Persist(t.GetState())
-}
-
-// GetState returns the state to persist.
-func (t *Tracker) GetState() *State {
-	state := &State{Ceiling: t.requestedCeiling}
-	for p := range t.iteratePeers() {
-		if run := p.getRun(); run.ID != 0 {
-			state.Peers = append(state.Peers, PeerRun{Node: p.id, Run: run})
-		}
-	}
-	return state
-}
-
-// ConfirmDurable reports that a state passed to Config.Persist is synced.
-func (t *Tracker) ConfirmDurable(state *State, now time.Duration) {
-	t.durableCeiling.Store(uint64(max(state.Ceiling, t.GetDurableCeiling())))
-	t.syncPendingSince = 0
-	if state.Ceiling < t.requestedCeiling {
-		t.syncPendingSince = now
-	}
 }

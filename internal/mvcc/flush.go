@@ -74,3 +74,10 @@ func (s *Store) isBehind() bool {
 	isFlushBehind := buffers.sealed != nil && buffers.active.usedBytes.Load() > s.options.MemtableBytes*2/3
 	return isFlushBehind || s.sublevelCount.Load() > 2*levelZeroDepth || s.reclaimer.isUrgent.Load() || s.background.isStopped()
 }
+
+// HasBacklog reports that flushes or compactions are halfway to the point at which
+// commits wait for them. Writes that can be postponed should be.
+func (s *Store) HasBacklog() bool {
+	buffers := s.buffers.Load()
+	return (buffers.sealed != nil && s.isBufferFull(buffers.active)) || s.sublevelCount.Load() >= maxLevelZeroSublevels/2
+}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/lemonfield-pay/parakv/internal/metrics"
-	"github.com/lemonfield-pay/parakv/internal/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/raftlog"
 )
 
@@ -59,16 +58,5 @@ func (c *control) finishCheckpoint() {
 				c.checkpointer.isRunning = false
 			})
 		})
-	})
-}
-
-// runDiskTask stops the node if task fails.
-func (c *control) runDiskTask(task func() error, done func()) {
-	var err error
-	c.runInBackground(func() { err = task() }, func() {
-		if err != nil {
-			panic(&mvcc.StorageError{Cause: err})
-		}
-		done()
 	})
 }

@@ -117,3 +117,14 @@ func (c *control) flush() {
 }
 
 func (c *control) finishBatch() time.Duration { return c.livenessDueAt }
+
+// runDiskTask stops the node if task fails.
+func (c *control) runDiskTask(task func() error, done func()) {
+	var err error
+	c.runInBackground(func() { err = task() }, func() {
+		if err != nil {
+			panic(&mvcc.StorageError{Cause: err})
+		}
+		done()
+	})
+}

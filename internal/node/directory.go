@@ -171,3 +171,34 @@ func (c *control) finishHandovers() {
 		c.updateDirectory(next, c.context.Now+directoryUpdateTimeout, func(bool) { cache.isFinishingHandover = false })
 	}
 }
+
+// EditDirectory proposes the successor that edit returns until hasEffect holds for
+// the system group's directory. It proposes even if the cached directory has the
+// effect, since that may be stale. It calls the functions on a loop.
+func (n *Node) EditDirectory(edit func(*directory.Directory) (*directory.Directory, error), hasEffect func(current, next *directory.Directory) bool, done func(error)) {
+	c := n.control
+	deadline := n.environment.ReadMonotonic() + directoryUpdateTimeout
+	var attempt func()
+	attempt = func() {
+		next, err := edit(c.context.Directory)
+		if err != nil {
+			done(err)
+			return
+		}
+		c.updateDirectory(next, deadline, func(isAnswered bool) {
+			switch {
+			case !isAnswered:
+				done(ErrSystemGroupUnavailable)
+			case hasEffect(c.context.Directory, next):
+				done(nil)
+			default:
+				attempt()
+			}
+		})
+	}
+	c.post(attempt)
+}
+
+// ErrSystemGroupUnavailable reports that a directory change got no answer. The
+// caller may repeat it.
+var ErrSystemGroupUnavailable = errors.New("the system group did not answer")

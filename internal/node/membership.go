@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/directory"
@@ -14,10 +13,6 @@ const (
 	// liveWithin is how recently a live node has sent a heartbeat to the system group.
 	liveWithin = 2500 * time.Millisecond
 )
-
-// ErrSystemGroupUnavailable reports that a directory change got no answer. The
-// caller may repeat it.
-var ErrSystemGroupUnavailable = errors.New("the system group did not answer")
 
 // membership is the control loop's state for admitting nodes and replacing lost ones.
 type membership struct {

@@ -1,10 +1,8 @@
 package node
 
 import (
-	"errors"
 	"time"
 
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/placement"
@@ -18,9 +16,6 @@ const (
 	planIntervalPerGroup = 100 * time.Microsecond
 	planIntervalPerRange = 5 * time.Microsecond
 )
-
-// ErrDecommissioned reports that the node has left the cluster and holds no needed data.
-var ErrDecommissioned = errors.New("the node is decommissioned")
 
 // balancer runs placement on the system group's leaseholder.
 type balancer struct {
@@ -74,58 +69,4 @@ func (c *control) startPlanIfDue() {
 			c.updateDirectory(next, c.context.Now+directoryUpdateTimeout, finishRound)
 		})
 	})
-}
-
-// IsDraining reports whether this run of the node is to refuse new requests.
-func (n *Node) IsDraining() bool {
-	node := n.GetDirectory().FindNode(n.id)
-	return node.State != directory.NodeActive && (node.State != directory.NodeDraining || node.DrainedIncarnation == n.run.Incarnation)
-}
-
-// refuseIfDraining lets the requests pass that end a transaction.
-func (n *Node) refuseIfDraining(request *parakvv1.Request) *parakvv1.Error {
-	if !n.IsDraining() || request.GetGetOutcome() != nil || continuesTransaction(request) {
-		return nil
-	}
-	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node %d is draining; use another node", n.id)
-}
-
-// SetNodeState drains, decommissions or activates any node, unless a fresh survey
-// shows that to be unsafe. It calls done on a loop.
-func (n *Node) SetNodeState(id kv.NodeID, state directory.NodeState, done func(error)) {
-	n.Survey(func(s *placement.Survey) {
-		// A competing change is judged with the same reports.
-		n.EditDirectory(
-			func(current *directory.Directory) (*directory.Directory, error) {
-				return placement.SetNodeState(s.Rebase(current), id, state)
-			},
-			func(current, next *directory.Directory) bool { return *current.FindNode(id) == *next.FindNode(id) }, done)
-	})
-}
-
-// EditDirectory proposes the successor that edit returns until hasEffect holds for
-// the system group's directory. It proposes even if the cached directory has the
-// effect, since that may be stale. It calls the functions on a loop.
-func (n *Node) EditDirectory(edit func(*directory.Directory) (*directory.Directory, error), hasEffect func(current, next *directory.Directory) bool, done func(error)) {
-	c := n.control
-	deadline := n.environment.ReadMonotonic() + directoryUpdateTimeout
-	var attempt func()
-	attempt = func() {
-		next, err := edit(c.context.Directory)
-		if err != nil {
-			done(err)
-			return
-		}
-		c.updateDirectory(next, deadline, func(isAnswered bool) {
-			switch {
-			case !isAnswered:
-				done(ErrSystemGroupUnavailable)
-			case hasEffect(c.context.Directory, next):
-				done(nil)
-			default:
-				attempt()
-			}
-		})
-	}
-	c.post(attempt)
 }

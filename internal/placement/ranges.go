@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
@@ -35,37 +34,6 @@ func AddStatistics(report *wire.NodeReport, statistics []wire.RangeStatistics) {
 			return cmp.Compare(right.KeysPerSecond, left.KeysPerSecond)
 		})
 		group.Ranges = ranges[:min(len(ranges), 2*reportedRangeCount)]
-	}
-}
-
-// splitRanges splits oversized ranges. It splits a hot range only while the
-// cluster has too few ranges or the range's leaseholder is overloaded.
-func (r *round) splitRanges(s *scales) {
-	d := r.Directory
-	hasFewRanges, isLoadUneven := len(d.Ranges) < rangesPerNode*len(r.Planner.members), r.isUneven(s, dimensionLoad)
-	var keys [][]byte
-	for _, group := range r.next.Groups[1:] {
-		report := r.groups[group.ID]
-		if report == nil || group.IsRemoved() {
-			continue
-		}
-		splitsForLoad := hasFewRanges || (isLoadUneven && s.isOverloaded(r.getFinalSite(group.ID).leaseholder))
-		for _, statistics := range report.Ranges {
-			var key []byte
-			if statistics.Bytes > d.Settings.MaxRangeBytes {
-				key = statistics.SizeSplitKey
-			}
-			if key == nil && splitsForLoad && float64(statistics.KeysPerSecond) > s.hotLoad {
-				key = statistics.LoadSplitKey
-			}
-			if key != nil && parakvv1.ValidateKey(key) == nil && d.Ranges[d.FindRangeIndex(key)].ID == statistics.Range {
-				keys = append(keys, key)
-			}
-		}
-	}
-	// At the limit of ranges they grow instead, so the error needs no handling.
-	if addedCount, _ := r.next.SplitRanges(keys...); addedCount > 0 {
-		r.hasChanged = true
 	}
 }
 

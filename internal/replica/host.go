@@ -1,8 +1,3 @@
-// Package replica runs the Raft groups of one event loop: replication through
-// the shared log, elections, leases, checkpoints, snapshots and membership.
-//
-// No group has a timer. A replica is ticked only while it has something to do,
-// and a change in node liveness reactivates it. A Host belongs to one event loop.
 package replica
 
 import (
@@ -273,52 +268,22 @@ func (h *Host) limitRetainedEntries() {
 	}
 }
 
-// MeasureConsensus times one empty entry in the next leased group, and reports
-// whether there is one. done receives zero if the lease ends meanwhile.
-func (h *Host) MeasureConsensus(done func(time.Duration)) bool {
-	for range h.replicas {
-		h.measuredCount++
-		if r := h.replicas[h.measuredCount%len(h.replicas)]; r.group != kv.SystemGroupID && r.isServing() {
-			r.leaseholder.MeasureConsensus(done)
-			r.ScheduleFlush()
-			r.activate()
-			return true
-		}
-	}
-	return false
-}
-
-// Description is the state of one replica for status reports.
-type Description struct {
-	Group                         kv.GroupID
-	ID                            kv.ReplicaID
-	Voters, Learners, Outgoing    []kv.ReplicaID
-	Term, AppliedIndex, LastIndex uint64
-	HasLease, IsUnderReplicated   bool
-	LockCount                     int
-	RecordCount, StagingCount     int
-	// Spans are served, and IsFrozen is set while a handover has taken out more.
-	Spans    []kv.Span
-	IsFrozen bool
-}
-
-// DescribeReplicas appends a Description of each replica.
-func (h *Host) DescribeReplicas(descriptions []Description) []Description {
-	for _, r := range h.replicas {
-		d := Description{
-			Group: r.group, ID: r.id, Voters: r.membership.Voters, Learners: r.membership.Learners, Outgoing: r.membership.Outgoing,
-			Term: r.term, AppliedIndex: r.appliedIndex, LastIndex: r.log.getLastIndex(), HasLease: r.isServing(),
-		}
-		d.Spans, d.IsFrozen = r.state.GetOwnership().Spans.ListSpans(), r.state.GetOwnership().Frozen != nil
-		d.IsUnderReplicated = d.HasLease && r.isUnderReplicated()
-		d.LockCount, d.RecordCount, d.StagingCount = r.state.CountEvidence()
-		descriptions = append(descriptions, d)
-	}
-	return descriptions
-}
-
 // IsServing reports whether this node holds the lease of group.
 func (h *Host) IsServing(group kv.GroupID) bool {
 	r := h.byGroup[group]
 	return r != nil && r.isServing()
+}
+
+// makeAbsentResponse answers a request to a group that has no replica here.
+func (h *Host) makeAbsentResponse(group kv.GroupID) wire.Message {
+	if listed := &h.context.Directory.Groups[group]; listed.IsRemoved() {
+		return &wire.Moved{Generation: listed.Generation, IsGroupRemoved: true}
+	}
+	return &wire.Redirect{}
+}
+
+// isDirectoryCurrent reports whether the directory has at least requested the
+// handover. Until then it cannot tell which replica needs the handover's rows.
+func (h *Host) isDirectoryCurrent(id kv.HandoverID) bool {
+	return h.context.Directory.Version >= uint64(id)
 }

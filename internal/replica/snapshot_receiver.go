@@ -164,3 +164,6 @@ func (h *Host) flushStore() {
 		h.flushStore()
 	})
 }
+
+// hasMissedGain reports whether a snapshot was offered for keys that the replica has not gained.
+func (r *Replica) hasMissedGain() bool { return r.receiver.gainID > r.state.GetOwnership().GainID }

@@ -54,14 +54,6 @@ const (
 	StatusExpired
 )
 
-// Precedes reports whether m wins a conflict against other.
-func (m *Transaction) Precedes(other *Transaction) bool {
-	if m.Priority != other.Priority {
-		return m.Priority < other.Priority
-	}
-	return m.ID.Compare(other.ID) < 0
-}
-
 // Transaction is what a lock records about its owner.
 type Transaction struct {
 	ID kv.TransactionID
@@ -70,6 +62,14 @@ type Transaction struct {
 	// Priority is the start of the first attempt. The lower value wins a conflict.
 	Priority  hlc.Timestamp
 	RecordKey []byte
+}
+
+// Precedes reports whether m wins a conflict against other.
+func (m *Transaction) Precedes(other *Transaction) bool {
+	if m.Priority != other.Priority {
+		return m.Priority < other.Priority
+	}
+	return m.ID.Compare(other.ID) < 0
 }
 
 func (m *Transaction) Code(c *codec.Codec) {

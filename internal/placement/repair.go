@@ -1,15 +1,10 @@
-// Package placement decides changes to the directory: it admits, drains and
-// decommissions nodes, replaces lost replicas, splits ranges, and evens out leases,
-// bytes and load. It does no I/O and reads no clock. A Planner belongs to one goroutine at a time.
 package placement
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/directory"
-	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
@@ -27,35 +22,6 @@ const (
 	// HealthLost nodes are retired, or were silent for the repair delay.
 	HealthLost
 )
-
-// AdmitNode returns the node's ID, and the next directory unless current already
-// lists the node at that address. It retires any other node at the address.
-func AdmitNode(current *directory.Directory, storeID uint64, address, zone string) (kv.NodeID, *directory.Directory, error) {
-	index := slices.IndexFunc(current.Nodes, func(node directory.Node) bool { return node.StoreID == storeID })
-	switch {
-	case index >= 0 && current.Nodes[index].Retired:
-		return 0, nil, fmt.Errorf("node %d is retired, because another node took its address", index+1)
-	case index >= 0 && current.Nodes[index].Zone != zone:
-		return 0, nil, fmt.Errorf("node %d is in zone %q and cannot move to zone %q", index+1, current.Nodes[index].Zone, zone)
-	case index >= 0 && current.Nodes[index].Address == address:
-		return current.Nodes[index].ID, nil, nil
-	case !slices.ContainsFunc(current.Nodes, func(node directory.Node) bool { return node.Zone == zone }):
-		return 0, nil, fmt.Errorf("zone %q is not one of the cluster's zones", zone)
-	case index < 0 && len(current.Nodes) >= hlc.MaxNodeID:
-		return 0, nil, fmt.Errorf("the cluster has used all max_node_count=%d node IDs", hlc.MaxNodeID)
-	}
-	next := current.MakeSuccessor()
-	if index < 0 {
-		// A known node that moves retires nobody: two nodes may swap addresses.
-		for other := range next.Nodes {
-			next.Nodes[other].Retired = next.Nodes[other].Retired || next.Nodes[other].Address == address
-		}
-		index = len(next.Nodes)
-		next.Nodes = append(next.Nodes, directory.Node{ID: kv.NodeID(index + 1), StoreID: storeID, Zone: zone})
-	}
-	next.Nodes[index].Address = address
-	return next.Nodes[index].ID, next, nil
-}
 
 // ReplaceLostReplicas returns the next directory, in which each lost replica is
 // on the live node of its zone that has the fewest, or nil if nothing changes.

@@ -1,0 +1,98 @@
+package directory
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+const formatVersion = 1
+
+// Code implements codec.Value.
+func (d *Directory) Code(c *codec.Codec) {
+	d.codeFields(c)
+	if c.IsDecoding() && c.Err() == nil {
+		if problem := d.describeInconsistency(); problem != "" {
+			c.Fail("directory version=%d: %s", d.Version, problem)
+			return
+		}
+		d.buildIndexes()
+	}
+}
+
+func (d *Directory) codeFields(c *codec.Codec) {
+	c.Version("directory", formatVersion)
+	codec.Fixed(c, &d.ClusterID)
+	codec.Uint(c, &d.Version)
+	codec.Int(c, &d.Settings.HistoryRetention)
+	codec.Int(c, &d.Settings.OutcomeRetention)
+	codec.Int(c, &d.Settings.RepairDelay)
+	codec.Uint(c, &d.Settings.MaxRangeBytes)
+	codec.Uint(c, &d.Settings.FixedGroupCount)
+	codec.Uint(c, &d.Settings.CopyBytesPerSecond)
+	c.Bool(&d.Settings.IsBalancingPaused)
+	codec.Uint(c, &d.LastRangeID)
+	codec.Slice(c, &d.Handovers, (*Handover).Code)
+	d.Maintenance.Code(c)
+	codec.Slice(c, &d.Nodes, (*Node).Code)
+	codec.Slice(c, &d.Groups, (*Group).Code)
+	codec.Slice(c, &d.Ranges, func(r *Range, c *codec.Codec) {
+		codec.Uint(c, &r.ID)
+		c.Bytes(&r.Start)
+		codec.Uint(c, &r.Group)
+		codec.Uint(c, &r.SplitVersion)
+	})
+}
+
+// Code implements codec.Value.
+func (n *Node) Code(c *codec.Codec) {
+	codec.Uint(c, &n.ID)
+	codec.Fixed(c, &n.StoreID)
+	c.String(&n.Address)
+	c.String(&n.Zone)
+	c.Bool(&n.Retired)
+	codec.Uint(c, &n.State)
+	codec.Uint(c, &n.DrainedIncarnation)
+}
+
+// Code implements codec.Value.
+func (g *Group) Code(c *codec.Codec) {
+	codec.Uint(c, &g.ID)
+	codec.UintSlice(c, &g.Replicas)
+	codec.UintSlice(c, &g.Founders)
+	codec.Uint(c, &g.Stripe)
+	codec.Uint(c, &g.Generation)
+}
+
+func (d *Directory) describeInconsistency() string {
+	for index, node := range d.Nodes {
+		if int(node.ID) != index+1 || node.State > NodeDecommissioned {
+			return "node IDs are not consecutive, or a node has an unknown state"
+		}
+	}
+	for index, group := range d.Groups {
+		if int(group.ID) != index || (group.ID == kv.SystemGroupID && group.IsRemoved()) {
+			return "group IDs are not consecutive, or the system group has no replica"
+		}
+		if slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return d.FindNode(id.Node()) == nil }) {
+			return "a replica is on an unknown node"
+		}
+	}
+	if len(d.Ranges) == 0 || len(d.Ranges[0].Start) > 0 {
+		return "no range starts at the empty key"
+	}
+	for index, r := range d.Ranges {
+		if !d.isDataGroup(r.Group) {
+			return "a range is in an unknown group"
+		}
+		if index > 0 && bytes.Compare(d.Ranges[index-1].Start, r.Start) >= 0 {
+			return "ranges are not sorted"
+		}
+	}
+	if slices.ContainsFunc(d.Handovers, func(h Handover) bool { return !d.isDataGroup(h.Source) || !d.isDataGroup(h.Target) }) {
+		return "a handover has an unknown group"
+	}
+	return ""
+}

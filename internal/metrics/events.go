@@ -1,0 +1,102 @@
+package metrics
+
+// Event is a counted occurrence. The events include each rare protocol path, so
+// that a test can tell whether it ran.
+type Event int
+
+var eventNames []string
+
+func defineEvent(name string) Event {
+	eventNames = append(eventNames, name)
+	return Event(len(eventNames) - 1)
+}
+
+// String returns the event's key in GetEventCounts.
+func (e Event) String() string { return eventNames[e] }
+
+// Events at a coordinator.
+var (
+	TransactionCommitted = defineEvent("transaction_committed")
+	TransactionAborted   = defineEvent("transaction_aborted")
+	TransactionAmbiguous = defineEvent("transaction_ambiguous")
+	TransactionWounded   = defineEvent("transaction_wounded")
+	TransactionTimedOut  = defineEvent("transaction_timed_out")
+	OneEntryCommit       = defineEvent("one_entry_commit")
+	AbortFoundCommitted  = defineEvent("abort_found_committed")
+	ConditionFailed      = defineEvent("condition_failed")
+	ConditionUnconfirmed = defineEvent("condition_unconfirmed")
+	ReadSecondRound      = defineEvent("read_second_round")
+	RequestResent        = defineEvent("request_resent")
+	RequestShed          = defineEvent("request_shed")
+)
+
+// Events at a leaseholder.
+var (
+	LockWait          = defineEvent("lock_wait")
+	WriteReplayed     = defineEvent("write_replayed")
+	WriteFenced       = defineEvent("write_fenced")
+	DuplicateFenced   = defineEvent("duplicate_fenced")
+	WriteExpired      = defineEvent("write_expired")
+	AddResolvedEarly  = defineEvent("add_resolved_out_of_order")
+	PushSent          = defineEvent("push_sent")
+	RecoveryRequested = defineEvent("recovery_requested")
+	RecoveryStarted   = defineEvent("recovery_started")
+	RecoveryCommitted = defineEvent("recovery_committed")
+	RecoveryAborted   = defineEvent("recovery_aborted")
+	RecoveryNoRecord  = defineEvent("recovery_no_record")
+	RecoveryQuerySent = defineEvent("recovery_query_sent")
+	RecoveryResolved  = defineEvent("recovery_resolution_sent")
+	RecordCleanedUp   = defineEvent("record_cleaned_up")
+)
+
+// Events of replication.
+var (
+	ElectionStarted       = defineEvent("election_started")
+	LeaderElected         = defineEvent("leader_elected")
+	LeaseTransferred      = defineEvent("lease_transfer_started")
+	TransferAbandoned     = defineEvent("lease_transfer_abandoned")
+	PromiseWithdrawn      = defineEvent("promise_withdrawn")
+	SnapshotSent          = defineEvent("snapshot_sent")
+	SnapshotInstalled     = defineEvent("snapshot_installed")
+	MembershipChanged     = defineEvent("membership_changed")
+	ReplicaRemoved        = defineEvent("replica_removed")
+	RollbackDetected      = defineEvent("rollback_detected")
+	LogTruncated          = defineEvent("log_truncated")
+	LogSynced             = defineEvent("log_synced")
+	DirectAcknowledgement = defineEvent("direct_acknowledgement")
+	EntryProposed         = defineEvent("entry_proposed")
+	FrameSent             = defineEvent("frame_sent")
+)
+
+// Events of the store.
+var (
+	CollectionFinished   = defineEvent("garbage_collection_finished")
+	VersionCollected     = defineEvent("version_collected")
+	RequestPreloaded     = defineEvent("request_preloaded")
+	WriteRefusedDiskFull = defineEvent("write_refused_disk_full")
+	WriteDelayed         = defineEvent("write_delayed_by_backlog")
+	ReadExpired          = defineEvent("read_expired")
+)
+
+// Events of handovers.
+var (
+	HandoverFrozen    = defineEvent("handover_frozen")
+	HandoverAccepted  = defineEvent("handover_accepted")
+	HandoverCancelled = defineEvent("handover_cancelled")
+	HandoverWithdrawn = defineEvent("handover_withdrawn")
+	ReplicaFounded    = defineEvent("replica_founded")
+	RequestHeld       = defineEvent("request_held")
+	RequestMisrouted  = defineEvent("request_misrouted")
+	RequestRerouted   = defineEvent("request_rerouted")
+	PrepareSplit      = defineEvent("prepare_split")
+)
+
+// Frames that carry at least one request or reply of a phase of recovery.
+// Coordinators resolve locks with the same messages.
+var (
+	RecoverFrameSent      = defineEvent("recover_frame_sent")
+	QueryFrameSent        = defineEvent("query_frame_sent")
+	QueryReplyFrameSent   = defineEvent("query_reply_frame_sent")
+	ResolveFrameSent      = defineEvent("resolve_frame_sent")
+	ResolveReplyFrameSent = defineEvent("resolve_reply_frame_sent")
+)

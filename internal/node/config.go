@@ -1,0 +1,75 @@
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/rangestatistics"
+)
+
+// MaxShardCount is the most shard loops that a call ID can address.
+const MaxShardCount = 64
+
+// Environment is what a node needs from its driver. Any loop may call any
+// method; none may block or call back into the node.
+type Environment interface {
+	ReadMonotonic() time.Duration
+	ReadWallClock() time.Time
+	// SendFrame may lose, duplicate or reorder frames. frame is valid only during
+	// the call. Most of a frame is for the peer's loop with the same index.
+	SendFrame(loop int, to kv.NodeID, frame []byte)
+	// WakeLoop asks for a call of RunLoop.
+	WakeLoop(loop int)
+	// RequestLogSync asks for a call of SyncLog that starts after this call.
+	RequestLogSync()
+	// RunInBackground runs a task that blocks on the disk.
+	RunInBackground(task func())
+}
+
+// Config holds the parameters of a node. A zero size or count is the default.
+type Config struct {
+	Environment Environment
+	Store       *mvcc.Store
+	Log         raftlog.Options
+	ShardCount  int
+	// Seed must differ between the runs of a node.
+	Seed    uint64
+	Logger  *slog.Logger
+	Metrics *metrics.Set
+	// CheckpointLogBytes is the growth of the shared log that starts a checkpoint.
+	// It bounds the replay at a restart.
+	CheckpointLogBytes int
+	// RetainedLogBytes bounds the entries kept in memory for lagging followers.
+	RetainedLogBytes   int
+	SnapshotChunkBytes int
+	// MaxActiveRequests is the highest admission limit, in unanswered requests.
+	MaxActiveRequests int
+	// ReadDiskUsage describes the disk of the store, and may block. With nil, it is never full.
+	ReadDiskUsage func() (vfs.DiskUsage, error)
+	// SpanSizes measures the ranges. Nil selects Store.
+	SpanSizes rangestatistics.Store
+	// OnDataLoss is called once if a peer proves that the disk was rolled back, or
+	// if the node is retired or decommissioned. The node is silent from then on.
+	OnDataLoss func(cause error)
+}
+
+func (c Config) applyDefaults() Config {
+	c.ShardCount = cmp.Or(c.ShardCount, 1)
+	c.CheckpointLogBytes = cmp.Or(c.CheckpointLogBytes, 128<<20)
+	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 128<<20)
+	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
+	c.MaxActiveRequests = cmp.Or(c.MaxActiveRequests, 4096)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.SpanSizes = cmp.Or[rangestatistics.Store](c.SpanSizes, c.Store)
+	if c.Metrics == nil {
+		c.Metrics = metrics.New()
+	}
+	return c
+}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/placement"
+)
+
+// ErrDecommissioned reports that the node has left the cluster and holds no needed data.
+var ErrDecommissioned = errors.New("the node is decommissioned")
+
+// IsDraining reports whether this run of the node is to refuse new requests.
+func (n *Node) IsDraining() bool {
+	node := n.GetDirectory().FindNode(n.id)
+	return node.State != directory.NodeActive && (node.State != directory.NodeDraining || node.DrainedIncarnation == n.run.Incarnation)
+}
+
+// refuseIfDraining lets the requests pass that end a transaction.
+func (n *Node) refuseIfDraining(request *parakvv1.Request) *parakvv1.Error {
+	if !n.IsDraining() || request.GetGetOutcome() != nil || continuesTransaction(request) {
+		return nil
+	}
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node %d is draining; use another node", n.id)
+}
+
+// SetNodeState drains, decommissions or activates any node, unless a fresh survey
+// shows that to be unsafe. It calls done on a loop.
+func (n *Node) SetNodeState(id kv.NodeID, state directory.NodeState, done func(error)) {
+	n.Survey(func(s *placement.Survey) {
+		// A competing change is judged with the same reports.
+		n.EditDirectory(
+			func(current *directory.Directory) (*directory.Directory, error) {
+				return placement.SetNodeState(s.Rebase(current), id, state)
+			},
+			func(current, next *directory.Directory) bool { return *current.FindNode(id) == *next.FindNode(id) }, done)
+	})
+}
+
+func newRetiredError(node *directory.Node) error {
+	if node.State == directory.NodeDecommissioned {
+		return fmt.Errorf("node %d: %w", node.ID, ErrDecommissioned)
+	}
+	return fmt.Errorf("%w: node %d is retired, because another node joined at its address", ErrDataLoss, node.ID)
+}

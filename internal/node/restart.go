@@ -1,0 +1,99 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/lemonfield-pay/parakv/internal/codec"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/replica"
+	"github.com/lemonfield-pay/parakv/internal/wire"
+)
+
+// Open restores a bootstrapped node from its store and log.
+func Open(config Config) (opened *Node, err error) {
+	config = config.applyDefaults()
+	if config.ShardCount < 1 || config.ShardCount > MaxShardCount {
+		return nil, fmt.Errorf("shard_count=%d must be between 1 and %d", config.ShardCount, MaxShardCount)
+	}
+	stored, err := readIdentity(config.Store)
+	if err != nil {
+		return nil, err
+	}
+	cache, err := readDirectory(config.Store)
+	if err != nil {
+		return nil, err
+	}
+	cached := cache.committed
+	if cached.FindNode(stored.id).Retired {
+		return nil, newRetiredError(cached.FindNode(stored.id))
+	}
+	stored.incarnation++
+	n := &Node{config: config, environment: config.Environment, id: stored.id}
+	n.run = wire.Run{Incarnation: stored.incarnation, ID: rand.New(rand.NewPCG(config.Seed, uint64(stored.incarnation))).Uint64() | 1}
+	n.clock = hlc.NewClock(uint32(n.id), n.environment.ReadMonotonic)
+	n.directory.Store(cached)
+	config.Store.SetCollectionPeriod(getCollectionPeriod(&cached.Settings))
+	n.admission.start(config.MaxActiveRequests)
+	n.receiveBuffers.New = func() any { return new([]wire.Envelope) }
+	n.registry = replica.NewRegistry(n.GetDirectory)
+	n.control = newControl(n, stored)
+	n.control.directoryCache = cache
+	for index := range config.ShardCount {
+		n.shards = append(n.shards, newShard(n, index))
+		n.loops = append(n.loops, n.shards[index].loop)
+	}
+	n.loops = append(n.loops, n.control.loop)
+	// A replay reads the store, whose failure panics. Store.Close needs the sessions closed.
+	defer func() {
+		if opened == nil {
+			err = errors.Join(err, n.Close())
+		}
+	}()
+	if err := n.restore(); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// restore replays the log on the checkpoints and makes the new incarnation durable.
+func (n *Node) restore() error {
+	loader, err := replica.NewLoader(n.config.Store, n.GetDirectory(), func(group kv.GroupID) *replica.Host { return n.getShard(group).host })
+	if err != nil {
+		return err
+	}
+	var latest nodeRecord
+	n.log, err = raftlog.Open(n.config.Log, func(record []byte) error {
+		if len(record) > 0 && record[0] == replica.LogRecordTag {
+			return loader.Replay(record)
+		}
+		return codec.Decode(record, &latest)
+	})
+	var end raftlog.Position
+	if err == nil {
+		// Finish appends records, which are not durable until the first SyncLog.
+		end = n.log.GetEndPosition()
+		err = loader.Finish()
+	}
+	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrMissingEntries) {
+		return fmt.Errorf("%w: %w", ErrDataLoss, err)
+	} else if err != nil {
+		return err
+	}
+	stored := &n.control.identity
+	if end < stored.logPosition || latest.generation > stored.generation {
+		return fmt.Errorf("%w: the log ends at position %d and follows checkpoint %d, but the store has checkpoint %d at position %d",
+			ErrDataLoss, end, latest.generation, stored.generation, stored.logPosition)
+	}
+	n.run.LogPosition = uint64(end)
+	n.durablePosition.Store(uint64(end))
+	n.liveness.Start(n.run, &latest.liveness)
+	n.liveness.SetDirectory(n.GetDirectory())
+	n.control.checkpointer.durableGeneration = stored.generation
+	n.control.checkpointer.startPosition = stored.truncationPosition
+	n.control.writeIdentity()
+	return n.config.Store.Flush()
+}

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// raftStorage implements raft.Storage.
+type raftStorage Replica
+
+func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commitIndex)}, s.membership.toConfState(), nil
+}
+
+func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if low <= s.log.compactedIndex {
+		return nil, raft.ErrCompacted
+	}
+	if high > s.log.getLastIndex()+1 {
+		return nil, raft.ErrUnavailable
+	}
+	entries := s.log.getEntriesAfter(low - 1)[:high-low]
+	byteCount := uint64(0)
+	for index, entry := range entries {
+		if byteCount += uint64(len(entry.Data) + entryOverheadBytes); index > 0 && byteCount > maxBytes {
+			return slices.Clip(entries[:index]), nil
+		}
+	}
+	return slices.Clip(entries), nil
+}
+
+func (s *raftStorage) Term(index uint64) (uint64, error) {
+	switch {
+	case index < s.log.compactedIndex:
+		return 0, raft.ErrCompacted
+	case index == s.log.compactedIndex:
+		return s.log.compactedTerm, nil
+	case index > s.log.getLastIndex():
+		return 0, raft.ErrUnavailable
+	default:
+		return s.log.getEntriesAfter(index - 1)[0].GetTerm(), nil
+	}
+}
+
+func (s *raftStorage) LastIndex() (uint64, error)  { return s.log.getLastIndex(), nil }
+func (s *raftStorage) FirstIndex() (uint64, error) { return s.log.compactedIndex + 1, nil }
+
+// Snapshot only makes Raft emit MsgSnap. The stream captures its own, later state.
+func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return s.membership.toSnapshot(s.appliedIndex, s.appliedTerm), nil
+}
+
+// raftLogger drops Raft's informational output and stops the node on a broken invariant.
+type raftLogger struct{}
+
+func (raftLogger) Debug(...any)                      {}
+func (raftLogger) Debugf(string, ...any)             {}
+func (raftLogger) Info(...any)                       {}
+func (raftLogger) Infof(string, ...any)              {}
+func (raftLogger) Warning(...any)                    {}
+func (raftLogger) Warningf(string, ...any)           {}
+func (raftLogger) Error(...any)                      {}
+func (raftLogger) Errorf(string, ...any)             {}
+func (raftLogger) Fatal(values ...any)               { panic(fmt.Sprint(values...)) }
+func (raftLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+func (raftLogger) Panic(values ...any)               { panic(fmt.Sprint(values...)) }
+func (raftLogger) Panicf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
