@@ -22,7 +22,7 @@ func (t *transaction) abortThen(onAborted func()) {
 		return
 	}
 	t.phase = phaseDeciding
-	t.release(&wire.Outcome{}, func() {})
+	t.releaseLocks(&wire.Outcome{}, func() {})
 	onAborted()
 }
 

@@ -17,9 +17,9 @@ const (
 	// recordTimeout is how long the coordinator tries to mark a transaction
 	// COMMITTED after it has answered. Recovery takes over from there.
 	recordTimeout = 2 * time.Second
-	// answerGrace is how long past a commit's deadline the coordinator still waits
+	// answerGracePeriod is how long past a commit's deadline the coordinator still waits
 	// for the record, to give a definite answer.
-	answerGrace = 500 * time.Millisecond
+	answerGracePeriod = 500 * time.Millisecond
 	// noDeadline is for Prepares, which end with their transaction.
 	noDeadline = time.Duration(math.MaxInt64)
 )
@@ -66,7 +66,7 @@ func (t *transaction) commit() {
 	t.phase, t.commitStartedAt = phaseCommitting, t.context.Now
 	if len(t.operations) == 0 {
 		t.answerCommitted(t.getReadTimestamp())
-		t.release(&wire.Outcome{}, func() {})
+		t.releaseLocks(&wire.Outcome{}, func() {})
 		return
 	}
 	t.written = t.written[:0]
@@ -77,12 +77,12 @@ func (t *transaction) commit() {
 		write := &t.keys[index].write
 		t.hasOverwrites = t.hasOverwrites || t.keys[index].wasRead() || (!write.IsCommutative() && !write.IsInsertion())
 	}
-	t.stage()
+	t.stageCommit()
 }
 
-func (t *transaction) stage() {
+func (t *transaction) stageCommit() {
 	t.refreshRoutes()
-	if !t.checkAvailability(t.written, t.stage) {
+	if !t.checkAvailability(t.written, t.stageCommit) {
 		return
 	}
 	prepares := t.buildPrepares(t.written, t.readSpans, !t.isTwoRound)
@@ -299,7 +299,7 @@ func (t *transaction) checkLanded() {
 		}
 		decidedAt := t.context.Now
 		t.context.Metrics.Observe(metrics.StageRecord, decidedAt-answeredAt)
-		t.release(outcome, func() {
+		t.releaseLocks(outcome, func() {
 			t.context.Metrics.Observe(metrics.StageResolution, t.context.Now-decidedAt)
 			t.freeBuffers()
 		})
@@ -310,7 +310,7 @@ func (t *transaction) checkLanded() {
 // a recovery was first.
 func (t *transaction) decide(request *wire.Decide, onAborted func()) {
 	t.phase = phaseDeciding
-	t.router.Call(t.recordGroup, request, t.steps[0].deadline+answerGrace, func(response wire.Message) {
+	t.router.Call(t.recordGroup, request, t.steps[0].deadline+answerGracePeriod, func(response wire.Message) {
 		outcome, isAnswered := response.(*wire.Outcome)
 		switch {
 		case isAnswered && outcome.Status == wire.StatusCommitted:
@@ -318,9 +318,9 @@ func (t *transaction) decide(request *wire.Decide, onAborted func()) {
 				t.context.Metrics.Count(metrics.AbortFoundCommitted)
 			}
 			t.answerCommitted(outcome.Timestamp)
-			t.release(outcome, func() {})
+			t.releaseLocks(outcome, func() {})
 		case isAnswered && outcome.Status == wire.StatusAborted:
-			t.release(outcome, func() {})
+			t.releaseLocks(outcome, func() {})
 			onAborted()
 		default:
 			failure := parakvv1.NewError(reasonAmbiguous, "the outcome of transaction %v is unknown: group %d, which holds its record, did not answer in time", t.meta.ID, t.recordGroup)
@@ -343,8 +343,8 @@ func (t *transaction) answerCommitted(commitTimestamp hlc.Timestamp) {
 	t.runSteps()
 }
 
-// release resolves the locks in the background.
-func (t *transaction) release(outcome *wire.Outcome, done func()) {
+// releaseLocks resolves the locks in the background.
+func (t *transaction) releaseLocks(outcome *wire.Outcome, done func()) {
 	resolution := recovery.Resolution{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Outcome: *outcome, Locks: t, Buffer: t.buffers.resolutions[:0]}
 	resolution.MayWait = outcome.Timestamp != 0 && !t.hasOverwrites
 	resolution.Start(t.context, t.router, func() {

@@ -174,7 +174,7 @@ func (c *Coordinator) begin(meta wire.Transaction, encodedID []byte, begin *para
 	return t, nil
 }
 
-func (c *Coordinator) forget(t *transaction) {
+func (c *Coordinator) removeTransaction(t *transaction) {
 	if c.transactions[t.meta.ID] != t {
 		return
 	}

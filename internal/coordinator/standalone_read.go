@@ -20,7 +20,7 @@ func (c *Coordinator) newStandaloneReader(deadline time.Duration, respond Respon
 }
 
 // awaitTimestamp calls done once a client's read timestamp is in the past. The
-// clock never observes a client's value, which could otherwise drag it ahead.
+// clock never observes a client's value, which could otherwise advance it.
 func (r *reader) awaitTimestamp(timestamp hlc.Timestamp, done func()) {
 	now := r.context.Clock.Now()
 	switch {

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// woundGrace is how long a wounded transaction that is not waiting for a lock
+	// woundGracePeriod is how long a wounded transaction that is not waiting for a lock
 	// may stay open.
-	woundGrace = 20 * time.Millisecond
+	woundGracePeriod = 20 * time.Millisecond
 	// maxAbortMargin is how long before its deadline an unfinished commit starts
 	// to abort, so that the client still gets a definite answer.
 	maxAbortMargin = 500 * time.Millisecond
@@ -138,7 +138,7 @@ func (t *transaction) runSteps() {
 		}
 	}
 	if t.isClientDone && t.isReleased && len(t.steps) == 0 {
-		t.forget(t)
+		t.removeTransaction(t)
 	}
 }
 
@@ -239,7 +239,7 @@ func (t *transaction) checkWound() {
 	if t.woundKey == nil || !t.canAbort() {
 		return
 	}
-	if t.calls.IsWaiting() || (t.phase == phaseOpen && t.context.Now-t.woundedAt >= woundGrace) {
+	if t.calls.IsWaiting() || (t.phase == phaseOpen && t.context.Now-t.woundedAt >= woundGracePeriod) {
 		t.context.Metrics.Count(metrics.TransactionWounded)
 		t.abort(newConflictError(t.woundKey, "an older transaction needs the lock on"))
 	}
@@ -255,7 +255,7 @@ func (t *transaction) tick(clusterTime hlc.Timestamp) {
 	case !t.canAbort():
 		// A failure is kept for a while, for the next step of the client.
 		if t.phase == phaseEnded && t.isReleased && (clusterTime > t.meta.ID.Deadline || now-t.idleSince > 2*t.idleTimeout) {
-			t.forget(t)
+			t.removeTransaction(t)
 		}
 	case clusterTime > t.abortAfter || slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.abortAt }):
 		t.context.Metrics.Count(metrics.TransactionTimedOut)

@@ -185,9 +185,9 @@ func (t *transaction) mergeOwnWrites(p *page) bool {
 	slices.SortFunc(own, func(left, right *keyEntry) int { return direction * bytes.Compare(left.write.Key, right.write.Key) })
 	committed := p.rows
 	p.rows, p.byteCount = nil, 0
-	for hasRoom := true; hasRoom && len(own)+len(committed) > 0; {
+	for hasCapacity := true; hasCapacity && len(own)+len(committed) > 0; {
 		if len(own) == 0 || (len(committed) > 0 && direction*bytes.Compare(committed[0].Key, own[0].write.Key) < 0) {
-			hasRoom, committed = p.add(committed[0]), committed[1:]
+			hasCapacity, committed = p.add(committed[0]), committed[1:]
 			continue
 		}
 		row := wire.Row{Key: own[0].write.Key}
@@ -198,7 +198,7 @@ func (t *transaction) mergeOwnWrites(p *page) bool {
 		if row.Version, isAccepted = t.applyOwnWrite(own[0], row.Version); !isAccepted {
 			return false
 		}
-		hasRoom, own = !row.Version.Exists || p.add(row), own[1:]
+		hasCapacity, own = !row.Version.Exists || p.add(row), own[1:]
 	}
 	return true
 }

@@ -34,7 +34,6 @@ func (s *State) Scan(span kv.Span, at hlc.Timestamp, reverse bool, visit func(ke
 		direction = -1
 		slices.Reverse(keys)
 	}
-	// The versions are read first, because a Get must not interrupt the session's scan.
 	versions := make([]kv.Version, len(keys))
 	for index, key := range keys {
 		versions[index] = s.Get(key, at)

@@ -53,10 +53,10 @@ func (t *Table[V]) Insert(hash uint64, value V) *V {
 		t.resize(max(minSlotCount, 2*len(t.slots)))
 	}
 	t.count++
-	return t.place(slot[V]{hash: hash | 1, value: value})
+	return t.storeSlot(slot[V]{hash: hash | 1, value: value})
 }
 
-func (t *Table[V]) place(s slot[V]) *V {
+func (t *Table[V]) storeSlot(s slot[V]) *V {
 	index := s.hash >> t.shift
 	for t.slots[index].hash != 0 {
 		index = t.getNext(index)
@@ -70,25 +70,25 @@ func (t *Table[V]) resize(slotCount int) {
 	t.slots, t.shift = make([]slot[V], slotCount), uint8(64-bits.TrailingZeros(uint(slotCount)))
 	for _, s := range previous {
 		if s.hash != 0 {
-			t.place(s)
+			t.storeSlot(s)
 		}
 	}
 }
 
 // Delete removes the value with the hash that matches, if any.
 func (t *Table[V]) Delete(hash uint64, matches func(*V) bool) {
-	gap, found := t.findIndex(hash, matches)
+	freeIndex, found := t.findIndex(hash, matches)
 	if !found {
 		return
 	}
 	// Later slots of the probe sequence move up, so no tombstone is needed.
 	mask := uint64(len(t.slots) - 1)
-	for index := t.getNext(gap); t.slots[index].hash != 0; index = t.getNext(index) {
-		if home := t.slots[index].hash >> t.shift; (index-home)&mask >= (index-gap)&mask {
-			t.slots[gap], gap = t.slots[index], index
+	for index := t.getNext(freeIndex); t.slots[index].hash != 0; index = t.getNext(index) {
+		if probeStart := t.slots[index].hash >> t.shift; (index-probeStart)&mask >= (index-freeIndex)&mask {
+			t.slots[freeIndex], freeIndex = t.slots[index], index
 		}
 	}
-	t.slots[gap] = slot[V]{}
+	t.slots[freeIndex] = slot[V]{}
 	// Shrinking after a burst keeps the table within the cache.
 	if t.count--; len(t.slots) > 8*minSlotCount && 16*t.count < len(t.slots) {
 		t.resize(len(t.slots) / 2)

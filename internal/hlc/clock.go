@@ -84,18 +84,18 @@ func (c *Clock) Observe(timestamp Timestamp) {
 		return
 	}
 	microseconds := int64(timestamp.Microseconds())
-	if raise(&c.lastMicroseconds, microseconds) {
-		raise(&c.offsetMicroseconds, microseconds-c.readMonotonic().Microseconds())
+	if storeMaximum(&c.lastMicroseconds, microseconds) {
+		storeMaximum(&c.offsetMicroseconds, microseconds-c.readMonotonic().Microseconds())
 	}
 }
 
-// Retard lowers the offset, so that a clock ahead of wall time converges to it.
+// LowerOffset makes a clock that is ahead of wall time converge to it.
 // Timestamps still increase.
-func (c *Clock) Retard(duration time.Duration) {
+func (c *Clock) LowerOffset(duration time.Duration) {
 	c.offsetMicroseconds.Add(-duration.Microseconds())
 }
 
-func raise(target *atomic.Int64, value int64) bool {
+func storeMaximum(target *atomic.Int64, value int64) bool {
 	for {
 		current := target.Load()
 		if value <= current {

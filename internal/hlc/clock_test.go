@@ -32,7 +32,7 @@ func TestClockStaysAboveAllThatItIssuedOrObserved(t *testing.T) {
 			clock.Observe(observed)
 			highest = max(highest, observed)
 		case 2:
-			clock.Retard(duration)
+			clock.LowerOffset(duration)
 		default:
 			now := clock.Now()
 			if now <= highest || now.NodeID() != 7 {
@@ -46,11 +46,11 @@ func TestClockStaysAboveAllThatItIssuedOrObserved(t *testing.T) {
 	}
 }
 
-func TestClockRunsOnFromAnObservedTimestampLessItsRetardation(t *testing.T) {
+func TestClockRunsOnFromAnObservedTimestampAfterLowerOffset(t *testing.T) {
 	monotonic, observed := time.Hour, MakeTimestamp(1<<40, 2)
 	clock := NewClock(1, func() time.Duration { return monotonic })
 	clock.Observe(observed)
-	clock.Retard(10 * time.Millisecond)
+	clock.LowerOffset(10 * time.Millisecond)
 	monotonic += time.Second
 	if elapsed := clock.Now().Sub(observed); elapsed != 990*time.Millisecond {
 		t.Fatalf("elapsed=%v, expected 990ms", elapsed)

@@ -31,7 +31,7 @@ func (l *Leaseholder) ProposeHandover(command wire.Message) {
 	if freeze, isFreeze := command.(*wire.Freeze); isFreeze {
 		l.frozenSpans = freeze.Spans
 	}
-	l.expedite()
+	l.markEntryDue()
 	l.Flush()
 	l.entry.AddCommand(command)
 	l.isHandoverProposed, l.next.isDue = true, true
@@ -48,7 +48,7 @@ func (l *Leaseholder) ObserveHandover(event *groupstate.HandoverEvent) {
 		for _, p := range slices.Clone(l.participantOrder) {
 			p.useCount++
 			l.locks.ReleaseSpans(&p.Owner, l.frozenSpans)
-			l.release(p.participant)
+			l.releaseParticipant(p.participant)
 		}
 	}
 	l.adoptTransactions(event.Added)
@@ -72,7 +72,7 @@ func (l *Leaseholder) adoptTransactions(transactions []*groupstate.Transaction) 
 	}
 	slices.SortFunc(locks, func(left, right *wire.Lock) int { return cmp.Compare(left.Stamp, right.Stamp) })
 	for _, lock := range locks {
-		l.acquire(l.findParticipant(lock.Prepare.Transaction.ID), &lock.Prepare, lock.Stamp, func(index int) kv.Version {
+		l.acquireLocks(l.findParticipant(lock.Prepare.Transaction.ID), &lock.Prepare, lock.Stamp, func(index int) kv.Version {
 			if write := &lock.Prepare.Writes[index]; write.IsCommutative() {
 				return l.state.Get(write.Key, hlc.MaxTimestamp)
 			}

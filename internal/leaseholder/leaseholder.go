@@ -23,7 +23,7 @@ type Replica interface {
 	Propose(data []byte, answers []wire.Answer)
 	// FindStoragePressure returns the highest pressure among the voters, and its node.
 	FindStoragePressure() (wire.StoragePressure, kv.NodeID)
-	// ScheduleFlush makes the replica call Flush at the end of the batch of events.
+	// ScheduleFlush makes the replica call FlushPaced at the end of the batch of events.
 	ScheduleFlush()
 	// IsConfinedTo reports whether every replica, now and in the log, is on one of nodes.
 	IsConfinedTo(nodes []kv.NodeID) bool
@@ -118,13 +118,13 @@ func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
 	case *wire.Recover:
 		l.Recover(body, caller)
 	case *wire.Read:
-		l.start(body, body.Reader, caller)
+		l.startRequest(body, body.Reader, caller)
 	case *wire.Scan:
-		l.start(body, body.Reader, caller)
+		l.startRequest(body, body.Reader, caller)
 	case *wire.Validate:
-		l.start(body, body.Reader, caller)
+		l.startRequest(body, body.Reader, caller)
 	case *wire.ReadClock:
-		l.start(body, body.Reader, caller)
+		l.startRequest(body, body.Reader, caller)
 	case *wire.UpdateDirectory:
 		l.entry.AddCommand(body)
 		l.respondAfterApply(response{caller: caller, request: body})

@@ -153,5 +153,5 @@ func (l *Leaseholder) retryHeldRequests(hasLease bool) {
 
 // expireHeldRequests drops the requests that their callers have re-sent.
 func (l *Leaseholder) expireHeldRequests() {
-	l.held = slices.DeleteFunc(l.held, func(r heldRequest) bool { return l.Context.Now-r.heldAt > readLifetime })
+	l.held = slices.DeleteFunc(l.held, func(r heldRequest) bool { return l.Context.Now-r.heldAt > readTimeout })
 }

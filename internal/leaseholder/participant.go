@@ -23,7 +23,7 @@ type participant struct {
 	// resolving once one that releases the locks is.
 	closed, resolving bool
 	// hasAdoptedEvidence is set if a handover may have brought a final record and
-	// unresolved locks together, by moving either. A Decide then does not tell their fate.
+	// unresolved locks together, by moving either. A Decide then does not determine their outcome.
 	hasAdoptedEvidence bool
 	// useCount counts the proposed commands and current requests of the transaction.
 	useCount int
@@ -60,8 +60,8 @@ func (l *Leaseholder) getParticipant(transaction *wire.Transaction) *participant
 	return p
 }
 
-// release ends one use of p, and frees p if the group holds nothing of it.
-func (l *Leaseholder) release(p *participant) {
+// releaseParticipant ends one use of p, and frees p if the group holds nothing of it.
+func (l *Leaseholder) releaseParticipant(p *participant) {
 	p.useCount--
 	if p.useCount > 0 || p.CountLocks() > 0 || l.state.HasTransaction(p.Transaction.ID) {
 		return
@@ -82,8 +82,8 @@ func (l *Leaseholder) release(p *participant) {
 
 // isCommitted reports whether the command that has just released p's locks committed them.
 func (l *Leaseholder) isCommitted(p *participant) bool {
-	if p.Fate != locktable.FateUndecided {
-		return p.Fate == locktable.FateCommitting
+	if p.ProposedOutcome != locktable.OutcomeUndecided {
+		return p.ProposedOutcome == locktable.OutcomeCommitting
 	}
 	status, _ := l.state.FindRecordStatus(p.Transaction.ID)
 	return status.IsCommitted
@@ -92,9 +92,9 @@ func (l *Leaseholder) isCommitted(p *participant) bool {
 // markResolving records the outcome of the first command that releases the locks.
 func (p *participant) markResolving(isCommit bool) {
 	if !p.resolving && isCommit {
-		p.Fate = locktable.FateCommitting
+		p.ProposedOutcome = locktable.OutcomeCommitting
 	} else if !p.resolving {
-		p.Fate = locktable.FateAborting
+		p.ProposedOutcome = locktable.OutcomeAborting
 	}
 	p.resolving = true
 }

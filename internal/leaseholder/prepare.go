@@ -34,7 +34,7 @@ func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Call
 			}
 		}
 	}
-	l.start(prepare, &prepare.Transaction, caller)
+	l.startRequest(prepare, &prepare.Transaction, caller)
 }
 
 // isClosed reports whether the transaction may no longer lock in this group. A
@@ -89,7 +89,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	if !accepted {
 		return
 	}
-	l.acquire(p, prepare, now, func(index int) kv.Version { return committed[index] })
+	l.acquireLocks(p, prepare, now, func(index int) kv.Version { return committed[index] })
 	if prepare.OneEntry {
 		p.closed = true
 		p.markResolving(true)
@@ -115,7 +115,7 @@ func (l *Leaseholder) answerAtCommit(r *request, answer wire.Answer) {
 // isDuplicate reports whether a write needs a key to be absent that an older
 // transaction is creating, as when one transfer is submitted twice.
 func (l *Leaseholder) isDuplicate(r *request, write *kv.Write, blocker *locktable.Owner) bool {
-	return write.Requires&kv.RequireAbsent != 0 && blocker.Fate != locktable.FateAborting && !l.isHandoverProposed &&
+	return write.Requires&kv.RequireAbsent != 0 && blocker.ProposedOutcome != locktable.OutcomeAborting && !l.isHandoverProposed &&
 		blocker.Transaction.Precedes(&r.Owner.Transaction) && l.locks.IsInserting(blocker, write.Key)
 }
 
@@ -139,7 +139,7 @@ func (l *Leaseholder) blockOnOlderWriter(r *request, spans []kv.Span) bool {
 	keys := kv.MakeSpanSet(spans)
 	for _, other := range l.waiting {
 		waiting, isPrepare := other.body.(*wire.Prepare)
-		if !isPrepare || other.isAnswered || !other.Owner.Transaction.Precedes(&r.Owner.Transaction) || l.isBehindStuckLock(other) {
+		if !isPrepare || other.isAnswered || !other.Owner.Transaction.Precedes(&r.Owner.Transaction) || l.isBlockedByStalledLock(other) {
 			continue
 		}
 		for index := range waiting.Writes {
@@ -153,13 +153,13 @@ func (l *Leaseholder) blockOnOlderWriter(r *request, spans []kv.Span) bool {
 	return false
 }
 
-func (l *Leaseholder) isBehindStuckLock(r *request) bool {
+func (l *Leaseholder) isBlockedByStalledLock(r *request) bool {
 	blocker := r.GetBlocker()
 	if blocker == nil {
 		return false
 	}
 	p := l.findParticipant(blocker.Transaction.ID)
-	return p != nil && p.CountLocks() > 0 && l.Context.Now-p.since > locktable.StuckAfter
+	return p != nil && p.CountLocks() > 0 && l.Context.Now-p.since > locktable.StalledLockAge
 }
 
 func (r *request) isPastBoundClaimDelay(now time.Duration) bool {
@@ -209,7 +209,7 @@ func (l *Leaseholder) checkWrites(r *request, lock *wire.Lock, committed []kv.Ve
 	return committed, true
 }
 
-func (l *Leaseholder) acquire(p *participant, prepare *wire.Prepare, stamp hlc.Timestamp, getCommitted func(index int) kv.Version) {
+func (l *Leaseholder) acquireLocks(p *participant, prepare *wire.Prepare, stamp hlc.Timestamp, getCommitted func(index int) kv.Version) {
 	for index := range prepare.Writes {
 		if write := &prepare.Writes[index]; !l.locks.IsSuperseded(&p.Owner, write.Key, prepare.Sequence) {
 			l.locks.Acquire(&p.Owner, write, prepare.Sequence, stamp, getCommitted(index))

@@ -69,8 +69,8 @@ func (l *Leaseholder) respondAfterApply(r response) {
 	}
 }
 
-// expedite makes the next entry due if it has any command.
-func (l *Leaseholder) expedite() { l.next.isDue = l.next.isDue || !l.entry.IsEmpty() }
+// markEntryDue makes the next entry due if it has any command.
+func (l *Leaseholder) markEntryDue() { l.next.isDue = l.next.isDue || !l.entry.IsEmpty() }
 
 // MeasureConsensus proposes an entry and reports the time until it is applied.
 func (l *Leaseholder) MeasureConsensus(done func(time.Duration)) {
@@ -124,7 +124,7 @@ func (l *Leaseholder) ObserveApplied(isDelegated bool) {
 			l.locks.Release(&p.Owner, l.isCommitted(p))
 			p.prepares, p.resolving = nil, false
 		}
-		l.release(p)
+		l.releaseParticipant(p)
 	}
 	for _, r := range applied.responses {
 		if r.message == nil {

@@ -19,7 +19,7 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 		l.answer(r, &wire.ReadResult{IsShed: true})
 		return
 	}
-	if read.Reserve && r.participant != nil && !l.isClosed(r.participant, now) && !l.reserve(r, read.Keys, now) {
+	if read.Reserve && r.participant != nil && !l.isClosed(r.participant, now) && !l.reserveKeys(r, read.Keys, now) {
 		return
 	}
 	at := read.Timestamp
@@ -47,7 +47,7 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 	l.answerIfRetained(r, r.bound, &wire.ReadResult{Versions: versions, ValidThrough: max(newest, min(now, lowestStamp.Add(-time.Microsecond)))})
 }
 
-func (l *Leaseholder) reserve(r *request, keys [][]byte, now hlc.Timestamp) bool {
+func (l *Leaseholder) reserveKeys(r *request, keys [][]byte, now hlc.Timestamp) bool {
 	for _, key := range keys {
 		if blocker := l.locks.FindLockBlocker(r.Owner, key, locktable.ModeExclusive, now); blocker != nil {
 			l.block(r, blocker, key, true)

@@ -27,7 +27,7 @@ type request struct {
 	hasWaited, isAnswered bool
 }
 
-func (l *Leaseholder) start(body wire.Message, transaction *wire.Transaction, caller eventloop.Caller) {
+func (l *Leaseholder) startRequest(body wire.Message, transaction *wire.Transaction, caller eventloop.Caller) {
 	l.sampleKeys(body)
 	r := l.freeRequests.Take()
 	r.body, r.caller, r.arrivedAt = body, caller, l.Context.Now
@@ -108,7 +108,7 @@ func (l *Leaseholder) answer(r *request, message wire.Message) {
 	}
 	if p := r.participant; p != nil {
 		p.waiting = slices.DeleteFunc(p.waiting, func(other *request) bool { return other == r })
-		l.release(p)
+		l.releaseParticipant(p)
 	}
 }
 
@@ -129,8 +129,8 @@ func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, cl
 		key = nil
 	}
 	l.locks.Block(&r.Waiter, blocker, key)
-	if blocker.Fate != locktable.FateUndecided {
-		l.expedite()
+	if blocker.ProposedOutcome != locktable.OutcomeUndecided {
+		l.markEntryDue()
 	}
 	l.woundBlocker(r)
 }

@@ -27,8 +27,8 @@ const (
 	// if requests wait, so that readers add no messages after a coordinator fails.
 	recoveryDelay   = 200 * time.Millisecond
 	recoveryTimeout = 2 * time.Second
-	// readLifetime is how long a read waits. Its caller has re-sent it by then.
-	readLifetime = 2 * router.ResendInterval
+	// readTimeout is how long a read waits. Its caller has re-sent it by then.
+	readTimeout = 2 * router.ResendInterval
 )
 
 // staleness tracks whether a transaction's coordinator will finish it. Times are
@@ -39,7 +39,7 @@ type staleness struct {
 	nextRecoveryAt      time.Duration
 	recovery            *router.Call
 	// isOverdue is set if no recovery can be expected to start at the record now:
-	// the coordinator has disowned the transaction, or it predates this term.
+	// the coordinator does not know the transaction, or it predates this term.
 	isOverdue bool
 }
 
@@ -53,11 +53,11 @@ func (l *Leaseholder) woundBlocker(r *request) {
 	p := l.findParticipant(blocker.Transaction.ID)
 	if !p.resolving && (p.woundedAt == 0 || l.Context.Now-p.woundedAt >= retryInterval) {
 		p.woundedAt = l.Context.Now
-		l.push(p, r.blockedKey)
+		l.sendPush(p, r.blockedKey)
 	}
 }
 
-func (l *Leaseholder) push(p *participant, woundKey []byte) {
+func (l *Leaseholder) sendPush(p *participant, woundKey []byte) {
 	p.pushedAt = l.Context.Now
 	l.Context.Metrics.Count(metrics.PushSent)
 	l.Context.Send(p.Transaction.ID.Coordinator(), wire.Envelope{Group: l.group, Body: &wire.Push{ID: p.Transaction.ID, WoundKey: woundKey}})
@@ -87,14 +87,14 @@ func (l *Leaseholder) Tick() {
 		l.RedirectCallers()
 		return
 	}
-	l.expedite()
+	l.markEntryDue()
 	l.expireHeldRequests()
 	l.waiting = slices.DeleteFunc(l.waiting, func(r *request) bool {
 		switch {
 		case r.isAnswered:
 		case r.body.GetKind() == wire.KindPrepare:
-			l.locks.Wake(&r.Waiter) // Its deadline, bound or place in the queue may have changed.
-		case now-r.arrivedAt > readLifetime:
+			l.locks.Wake(&r.Waiter) // Its deadline, bound or queue position may have changed.
+		case now-r.arrivedAt > readTimeout:
 			l.answer(r, nil)
 		default:
 			l.woundBlocker(r)
@@ -126,7 +126,7 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 	}
 	if p.staleSince == 0 {
 		if now-max(p.pushedAt, p.since) >= min(max(minPushInterval, (now-p.since)/2), maxPushInterval) {
-			l.push(p, nil)
+			l.sendPush(p, nil)
 		}
 		return
 	}

@@ -19,8 +19,8 @@ const (
 	wallTolerance = 50 * time.Millisecond
 	// maxPhaseStep is the most that one heartbeat interval is changed to align it.
 	maxPhaseStep = 2 * time.Millisecond
-	// retardPerHeartbeat slows cluster time by 1%.
-	retardPerHeartbeat = heartbeatInterval / 100
+	// slewPerHeartbeat slows cluster time by 1%.
+	slewPerHeartbeat = heartbeatInterval / 100
 )
 
 // exchange is the heartbeat state of one peer. Times are monotonic.
@@ -30,8 +30,8 @@ type exchange struct {
 	grantedCeiling hlc.Timestamp
 	// unansweredSince is when the oldest unanswered heartbeat was sent, or zero.
 	unansweredSince time.Duration
-	// repliedAt is when the last reply arrived, and heardAt the last heartbeat.
-	repliedAt, heardAt time.Duration
+	// repliedAt is when the last reply arrived, and heartbeatAt the last heartbeat.
+	repliedAt, heartbeatAt time.Duration
 	// wallOffset is the peer's wall clock minus this node's monotonic clock.
 	wallOffset time.Duration
 }
@@ -67,9 +67,9 @@ func (p *peer) getRun() wire.Run {
 	return wire.Run{Incarnation: p.runIncarnation, ID: p.runID.Load(), LogPosition: p.logPosition.Load()}
 }
 
-// continues reports whether the run that began as start is the run seen, or a
+// continuesRun reports whether the run that began as start is the run seen, or a
 // later one that still has everything that was seen.
-func continues(start, seen wire.Run) bool {
+func continuesRun(start, seen wire.Run) bool {
 	return start.ID == seen.ID || (start.Incarnation > seen.Incarnation && start.LogPosition >= seen.LogPosition)
 }
 
@@ -84,7 +84,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		// its peers' heartbeats instead of once for each.
 		phase := (time.Duration(t.config.Clock.Peek().Microseconds())*time.Microsecond + heartbeatInterval/2) % heartbeatInterval
 		t.nextHeartbeatAt = now + heartbeatInterval - min(max(phase-heartbeatInterval/2, -maxPhaseStep), maxPhaseStep)
-		t.followWallClocks(now, retardPerHeartbeat)
+		t.followWallClocks(now, slewPerHeartbeat)
 		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
 		changed = t.sendHeartbeats(now)
 		t.isolated.Store(t.detectIsolation(now))
@@ -196,8 +196,8 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		WallMicroseconds: t.config.ReadWallClock().UnixMicro(),
 		Incarnation:      t.run.Incarnation, DirectoryVersion: t.directory.Version,
 	}
-	if continues(heartbeat.Run, reply.KnownRun) {
-		p.heardAt = now
+	if continuesRun(heartbeat.Run, reply.KnownRun) {
+		p.heartbeatAt = now
 		if heartbeat.Run.ID != reply.KnownRun.ID {
 			p.acceptRun(heartbeat.Run)
 			if p.promisedEpoch.Load() != 0 {
@@ -206,14 +206,14 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 			t.config.OnChange()
 		}
 		if heartbeat.Ceiling != 0 {
-			t.promise(p, heartbeat.Ceiling, now)
+			t.grantPromise(p, heartbeat.Ceiling, now)
 			reply.Epoch, reply.Ceiling = p.promisedEpoch.Load(), p.grantedCeiling
 		}
 	}
 	t.config.Send(from, reply)
 }
 
-func (t *Tracker) promise(p *peer, ceiling hlc.Timestamp, now time.Duration) {
+func (t *Tracker) grantPromise(p *peer, ceiling hlc.Timestamp, now time.Duration) {
 	t.raiseCeiling(ceiling, now)
 	p.promiseExpiry = now + promiseDuration
 	p.grantedCeiling = max(p.grantedCeiling, min(ceiling, t.GetDurableCeiling()))
@@ -229,7 +229,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	if reply.RunID != t.run.ID {
 		return
 	}
-	if !continues(t.run, reply.KnownRun) {
+	if !continuesRun(t.run, reply.KnownRun) {
 		t.config.OnRollback(from, reply.KnownRun)
 		return
 	}
@@ -268,13 +268,15 @@ func (t *Tracker) ReportConnectionLost(node kv.NodeID, now time.Duration) {
 	}
 }
 
-// GetLastHeard returns when the last heartbeat from node arrived, or zero.
-func (t *Tracker) GetLastHeard(node kv.NodeID) time.Duration { return t.getPeer(node).heardAt }
+// GetLastHeartbeatTime returns when the last heartbeat from node arrived, or zero.
+func (t *Tracker) GetLastHeartbeatTime(node kv.NodeID) time.Duration {
+	return t.getPeer(node).heartbeatAt
+}
 
 // followWallClocks advances cluster time to the slowest of this node's wall
 // clock and those of its peers in other zones, so no single clock or zone can
 // drag it ahead. It slows cluster time while that is ahead of them all.
-func (t *Tracker) followWallClocks(now, retard time.Duration) {
+func (t *Tracker) followWallClocks(now, slew time.Duration) {
 	slowest, fastest := time.Duration(math.MaxInt64), time.Duration(math.MinInt64)
 	ownZone := t.directory.FindNode(t.config.NodeID).Zone
 	for p := range t.iteratePeers() {
@@ -288,7 +290,7 @@ func (t *Tracker) followWallClocks(now, retard time.Duration) {
 	own := time.Duration(t.config.ReadWallClock().UnixNano())
 	t.config.Clock.Observe(hlc.MakeTimestamp(uint64(max(0, min(slowest, own).Microseconds())), 0))
 	if int64(t.config.Clock.Peek().Microseconds()) > (max(fastest, own) + wallTolerance).Microseconds() {
-		t.config.Clock.Retard(retard)
+		t.config.Clock.LowerOffset(slew)
 	}
 	t.synchronized.Store(true)
 }

@@ -23,12 +23,12 @@ type pendingAdd struct {
 	delta, floor, ceiling int64
 }
 
-func (b *bounds) include(delta int64) {
+func (b *bounds) includeDelta(delta int64) {
 	b.low += min(delta, 0)
 	b.high += max(delta, 0)
 }
 
-func (b *bounds) settle(delta int64, committed bool) {
+func (b *bounds) resolveDelta(delta int64, committed bool) {
 	if committed {
 		b.exists = true
 		b.low += max(delta, 0)
@@ -44,10 +44,10 @@ func (s *keyState) acceptAdd(l *lock, write *kv.Write, committed kv.Version) {
 		value, _ := committed.ReadInteger()
 		s.bounds = bounds{exists: committed.Exists, low: value, high: value, floor: math.MinInt64, ceiling: math.MaxInt64}
 	} else {
-		s.bounds.settle(l.add.delta, false) // The write replaces the owner's earlier add.
+		s.bounds.resolveDelta(l.add.delta, false) // The write replaces the owner's earlier add.
 	}
 	l.add = pendingAdd{delta: write.Delta, floor: write.Minimum + min(write.Delta, 0), ceiling: write.Maximum + max(write.Delta, 0)}
-	s.bounds.include(write.Delta)
+	s.bounds.includeDelta(write.Delta)
 	s.bounds.floor, s.bounds.ceiling = max(s.bounds.floor, l.add.floor), min(s.bounds.ceiling, l.add.ceiling)
 }
 
@@ -89,13 +89,13 @@ func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddVerdict, *Owner) {
 	}
 	others := state.bounds
 	if own := state.findLock(owner); own != nil {
-		others.settle(own.add.delta, false)
+		others.resolveDelta(own.add.delta, false)
 	}
 	if others.high < write.Minimum || others.low > write.Maximum {
 		return AddRefused, nil
 	}
 	if others.low >= write.Minimum && others.high <= write.Maximum && (others.exists || write.Requires&kv.RequireExists == 0) {
-		others.include(write.Delta)
+		others.includeDelta(write.Delta)
 		if state.isWithinLimits(owner, others) {
 			return AddAccepted, nil
 		}
@@ -113,10 +113,10 @@ func (t *Table) PredictValue(key []byte) (int64, bool) {
 	state := t.findKey(key)
 	predicted := state.bounds
 	for l := state.last; l != nil; l = l.previous {
-		if l.owner.Fate == FateUndecided {
+		if l.owner.ProposedOutcome == OutcomeUndecided {
 			return 0, false
 		}
-		predicted.settle(l.add.delta, l.owner.Fate == FateCommitting)
+		predicted.resolveDelta(l.add.delta, l.owner.ProposedOutcome == OutcomeCommitting)
 	}
 	return predicted.low, true
 }

@@ -23,9 +23,9 @@ const (
 	ModeExclusive
 )
 
-// StuckAfter is the age of a lock from which its waiters no longer hold back
+// StalledLockAge is the age of a lock from which its waiters no longer hold back
 // compatible requests. Otherwise one undecidable add would stop a hot account.
-const StuckAfter = 500 * time.Millisecond
+const StalledLockAge = 500 * time.Millisecond
 
 // GetMode returns the lock mode that a write needs.
 func GetMode(write *kv.Write) Mode {
@@ -41,20 +41,20 @@ func GetMode(write *kv.Write) Mode {
 
 func (m Mode) isCompatible(other Mode) bool { return m == other && m != ModeExclusive }
 
-// Fate is the outcome of a transaction whose resolution is proposed but not applied.
-type Fate uint8
+// ProposedOutcome is the outcome of a transaction whose resolution is proposed but not applied.
+type ProposedOutcome uint8
 
-// The fates of an Owner.
+// The proposed outcomes of an Owner.
 const (
-	FateUndecided Fate = iota
-	FateCommitting
-	FateAborting
+	OutcomeUndecided ProposedOutcome = iota
+	OutcomeCommitting
+	OutcomeAborting
 )
 
 // Owner is one transaction's locks in the table.
 type Owner struct {
-	Transaction wire.Transaction
-	Fate        Fate
+	Transaction     wire.Transaction
+	ProposedOutcome ProposedOutcome
 	// firstLocks backs locks while it is short.
 	locks      []*lock
 	firstLocks [2]*lock
@@ -204,7 +204,7 @@ func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Tim
 	if !mode.isCompatible(other.mode) {
 		return other.owner
 	}
-	if oldest := state.first.writeStamp; own != nil || (oldest != 0 && now.Sub(oldest) > StuckAfter) {
+	if oldest := state.first.writeStamp; own != nil || (oldest != 0 && now.Sub(oldest) > StalledLockAge) {
 		return nil
 	}
 	for _, claim := range state.claims {
@@ -325,7 +325,7 @@ func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span) {
 func (t *Table) Release(owner *Owner, committed bool) {
 	for _, l := range owner.locks {
 		if l.mode == ModeAdd {
-			l.state.bounds.settle(l.add.delta, committed)
+			l.state.bounds.resolveDelta(l.add.delta, committed)
 		}
 		l.state.removeHolder(l)
 		t.dropIfUnused(l.state)
@@ -340,7 +340,7 @@ func (t *Table) Release(owner *Owner, committed bool) {
 		t.owners[last], owner.position = nil, 0
 		t.owners = t.owners[:last]
 	}
-	owner.locks, owner.spans, owner.Fate = nil, kv.SpanSet{}, FateUndecided
+	owner.locks, owner.spans, owner.ProposedOutcome = nil, kv.SpanSet{}, OutcomeUndecided
 	t.wakeWaitersOf(owner)
 }
 

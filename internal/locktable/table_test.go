@@ -106,7 +106,7 @@ func TestWaitingWriterHoldsBackYoungerAddsUntilTheLockIsStuck(t *testing.T) {
 	table.Block(waiter, holder, testKey)
 	requireBlocker(t, "older add", table.FindLockBlocker(older, testKey, ModeAdd, testStamp), nil)
 	requireBlocker(t, "younger add", table.FindLockBlocker(younger, testKey, ModeAdd, testStamp), writer)
-	requireBlocker(t, "stuck lock", table.FindLockBlocker(younger, testKey, ModeAdd, testStamp.Add(StuckAfter+time.Millisecond)), nil)
+	requireBlocker(t, "stalled lock", table.FindLockBlocker(younger, testKey, ModeAdd, testStamp.Add(StalledLockAge+time.Millisecond)), nil)
 	table.Unblock(waiter)
 	requireBlocker(t, "abandoned wait", table.FindLockBlocker(younger, testKey, ModeAdd, testStamp), nil)
 }

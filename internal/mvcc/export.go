@@ -38,10 +38,10 @@ type Exporter struct {
 	isStarted bool
 }
 
-// NewExporter returns an exporter of the committed rows of source.
-// It omits versions whose timestamp, and outcomes whose
-// transaction deadline, is below since. If a deletion at or above since may have
-// been collected, key lists follow the rows. It must be closed before the store.
+// NewExporter returns an exporter of the committed rows of source. It omits versions
+// whose timestamp, and outcomes whose transaction deadline, is below since. If a deletion
+// at or above since may have been collected, key lists follow the rows. It must be closed
+// before the store.
 func (s *Store) NewExporter(source ExportSource, since hlc.Timestamp) *Exporter {
 	e := &Exporter{view: s.openView(), spans: source.Spans, since: since}
 	// The horizons are read after the view, so they cover all that it lacks.

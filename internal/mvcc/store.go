@@ -42,7 +42,7 @@ type Store struct {
 	markerPeriod atomic.Int64
 	// newestFlushed is at or above the timestamp of every version in Pebble.
 	newestFlushed atomic.Uint64
-	// clearCount counts the calls of ClearSpans.
+	// clearCount counts the calls of ClearSpans and InterruptCollection.
 	clearCount atomic.Uint64
 	reclaimer  reclaimer
 

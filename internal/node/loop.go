@@ -158,9 +158,9 @@ func (l *loop) run() time.Duration {
 			break
 		}
 	}
-	l.emit()
+	l.sendPending()
 	dueAt := l.machine.finishBatch()
-	l.emit()
+	l.sendPending()
 	for _, frame := range l.pendingFrames {
 		dueAt = min(dueAt, frame.dueAt)
 	}
@@ -256,7 +256,7 @@ func (l *loop) sendFrame(frame *outgoingFrame) {
 	frame.Reset(encoded[:0])
 }
 
-func (l *loop) emit() {
+func (l *loop) sendPending() {
 	if l.needsSync {
 		l.needsSync = false
 		l.node.environment.RequestLogSync()
@@ -268,7 +268,7 @@ func (l *loop) emit() {
 		return !frame.isPending
 	})
 	if len(l.siblings) > 0 {
-		l.node.distribute(l.siblings)
+		l.node.distributeEnvelopes(l.siblings)
 		clear(l.siblings)
 		l.siblings = l.siblings[:0]
 	}

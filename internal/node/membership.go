@@ -10,14 +10,14 @@ import (
 
 const (
 	repairInterval = 500 * time.Millisecond
-	// liveWithin is how recently a live node has sent a heartbeat to the system group.
-	liveWithin = 2500 * time.Millisecond
+	// livenessTimeout is the longest time since the last heartbeat of a live node to the system group.
+	livenessTimeout = 2500 * time.Millisecond
 )
 
 // membership is the control loop's state for admitting nodes and replacing lost ones.
 type membership struct {
 	nextRepairAt time.Duration
-	// observedSince has, per node, when this node began to judge its silence.
+	// observedSince has, per node, when this node began to measure its repair delay.
 	observedSince map[kv.NodeID]time.Duration
 }
 
@@ -94,17 +94,17 @@ func (c *control) getHealth(node *directory.Node) placement.Health {
 	if c.observedSince[node.ID] == 0 {
 		c.observedSince[node.ID] = now
 	}
-	repairDelay := max(c.context.Directory.Settings.RepairDelay, liveWithin)
+	repairDelay := max(c.context.Directory.Settings.RepairDelay, livenessTimeout)
 	if node.State == directory.NodeDecommissioning {
-		repairDelay = liveWithin
+		repairDelay = livenessTimeout
 	}
-	heardAt := c.node.liveness.GetLastHeard(node.ID)
+	heartbeatAt := c.node.liveness.GetLastHeartbeatTime(node.ID)
 	switch {
 	case node.Retired:
 		return placement.HealthLost
-	case node.ID == c.node.id || (heardAt != 0 && now-heardAt < liveWithin):
+	case node.ID == c.node.id || (heartbeatAt != 0 && now-heartbeatAt < livenessTimeout):
 		return placement.HealthLive
-	case now-max(heardAt, c.observedSince[node.ID]) > repairDelay:
+	case now-max(heartbeatAt, c.observedSince[node.ID]) > repairDelay:
 		return placement.HealthLost
 	default:
 		return placement.HealthUnknown

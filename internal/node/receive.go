@@ -17,7 +17,7 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 	header, envelopes, err := wire.DecodeFrame(from, frame, *buffer)
 	if err == nil {
 		n.liveness.ObserveFrame(from, header, len(envelopes) > 0 && n.findLoop(&envelopes[0]) != n.control.loop)
-		n.distribute(envelopes)
+		n.distributeEnvelopes(envelopes)
 	}
 	clear(envelopes)
 	*buffer = envelopes[:0]
@@ -25,8 +25,8 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 	return err
 }
 
-// distribute queues envelopes with one lock acquisition per loop.
-func (n *Node) distribute(envelopes []wire.Envelope) {
+// distributeEnvelopes queues envelopes with one lock acquisition per loop.
+func (n *Node) distributeEnvelopes(envelopes []wire.Envelope) {
 	var buffer [256]*loop
 	targets := buffer[:0]
 	for index := range envelopes {

@@ -38,7 +38,7 @@ func newShard(n *Node, index int) *shard {
 		OnDirectory: func(changes [][]byte) { n.control.post(func() { n.control.adoptDirectory(changes) }) },
 		OnDataLoss:  func(cause error) { n.reportDataLoss(fmt.Errorf("%w: %w", ErrDataLoss, cause)) },
 	})
-	s.post(s.host.FoundGroups)
+	s.post(s.host.CreateFounderReplicas)
 	return s
 }
 
@@ -46,7 +46,7 @@ func (s *shard) observe(durable raftlog.Position, hasNewDirectory bool) {
 	s.host.ConfirmDurable(durable)
 	if hasNewDirectory {
 		s.router.RerouteCalls()
-		s.host.FoundGroups()
+		s.host.CreateFounderReplicas()
 		s.host.Activate()
 	}
 }

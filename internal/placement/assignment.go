@@ -103,23 +103,23 @@ func (t *topology) computeQuotas(sites []site) (quotas map[kv.NodeID]int, isEven
 	return quotas, isEven
 }
 
-// assignTriples fills one triple after another with a bundle of groups. Each is
+// assignTriples fills one triple after another with a batch of groups. Each is
 // built around the groups that can keep the most replicas where they are.
 func (t *topology) assignTriples(sites []site, quotas map[kv.NodeID]int) {
 	tripleCount := triplesPerNode * max(len(t.members[0]), len(t.members[1]), len(t.members[2]))
-	bundleSize := max(directory.ReplicaCount, (len(sites)+tripleCount-1)/tripleCount)
-	arePartners := map[[2]kv.NodeID]bool{}
+	batchSize := max(directory.ReplicaCount, (len(sites)+tripleCount-1)/tripleCount)
+	sharesGroup := map[[2]kv.NodeID]bool{}
 	unassigned := make([]*site, len(sites))
 	for index := range sites {
 		unassigned[index] = &sites[index]
 	}
 	for len(unassigned) > 0 {
-		seed := findBestSeed(unassigned, quotas, bundleSize)
-		next, size := seed, bundleSize
+		seed := findBestSeed(unassigned, quotas, batchSize)
+		next, size := seed, batchSize
 		for zone := range next {
 			if quotas[next[zone]] == 0 {
 				next[zone] = slices.MaxFunc(t.members[zone], func(left, right kv.NodeID) int {
-					return cmp.Or(quotas[left]-quotas[right], countPartners(arePartners, next, right)-countPartners(arePartners, next, left))
+					return cmp.Or(quotas[left]-quotas[right], countPeers(sharesGroup, next, right)-countPeers(sharesGroup, next, left))
 				})
 			}
 			size = min(size, quotas[next[zone]])
@@ -135,14 +135,14 @@ func (t *topology) assignTriples(sites []site, quotas map[kv.NodeID]int) {
 		for _, node := range next {
 			quotas[node] -= size
 			for _, other := range next {
-				arePartners[[2]kv.NodeID{node, other}] = true
+				sharesGroup[[2]kv.NodeID{node, other}] = true
 			}
 		}
 	}
 }
 
-// findBestSeed returns the triple on which a bundle keeps the most replicas.
-func findBestSeed(unassigned []*site, quotas map[kv.NodeID]int, bundleSize int) (best triple) {
+// findBestSeed returns the triple on which a batch keeps the most replicas.
+func findBestSeed(unassigned []*site, quotas map[kv.NodeID]int, batchSize int) (best triple) {
 	counts := map[triple]int{}
 	for _, s := range unassigned {
 		counts[s.nodes]++
@@ -151,7 +151,7 @@ func findBestSeed(unassigned []*site, quotas map[kv.NodeID]int, bundleSize int) 
 	for _, s := range unassigned {
 		keptCount := 0
 		for _, node := range s.nodes {
-			keptCount += min(counts[s.nodes], bundleSize, quotas[node])
+			keptCount += min(counts[s.nodes], batchSize, quotas[node])
 		}
 		if keptCount > bestKeptCount {
 			best, bestKeptCount = s.nodes, keptCount
@@ -160,9 +160,9 @@ func findBestSeed(unassigned []*site, quotas map[kv.NodeID]int, bundleSize int) 
 	return best
 }
 
-func countPartners(arePartners map[[2]kv.NodeID]bool, nodes triple, candidate kv.NodeID) (count int) {
+func countPeers(sharesGroup map[[2]kv.NodeID]bool, nodes triple, candidate kv.NodeID) (count int) {
 	for _, node := range nodes {
-		if arePartners[[2]kv.NodeID{node, candidate}] {
+		if sharesGroup[[2]kv.NodeID{node, candidate}] {
 			count++
 		}
 	}
@@ -188,15 +188,15 @@ func (t *topology) assignLeases(sites []site) {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for _, node := range members {
-			for len(leases[node]) > len(leases[slices.MinFunc(members, compareLeaseCounts)])+1 && passLease(leases, node) {
+			for len(leases[node]) > len(leases[slices.MinFunc(members, compareLeaseCounts)])+1 && shiftLeases(leases, node) {
 				hasChanged = true
 			}
 		}
 	}
 }
 
-// passLease searches breadth-first for a chain from source and shifts the leases along it.
-func passLease(leases map[kv.NodeID][]*site, source kv.NodeID) bool {
+// shiftLeases searches breadth-first for a chain from source and shifts the leases along it.
+func shiftLeases(leases map[kv.NodeID][]*site, source kv.NodeID) bool {
 	reachedThrough := map[kv.NodeID]*site{source: nil}
 	for queue := []kv.NodeID{source}; len(queue) > 0; queue = queue[1:] {
 		for _, s := range slices.Backward(leases[queue[0]]) {

@@ -36,7 +36,7 @@ func CountDesiredGroups(d *directory.Directory) int {
 // assignGroups adds or merges groups to reach the desired count, and gives each
 // a site. An added group is empty until balanceRanges fills it.
 func (r *round) assignGroups() {
-	groups, desiredCount := r.listLastingGroups(), CountDesiredGroups(r.Directory)
+	groups, desiredCount := r.listRetainedGroups(), CountDesiredGroups(r.Directory)
 	var surplus []kv.GroupID
 	if len(groups) > desiredCount {
 		groups, surplus = r.selectSurplusGroups(groups, desiredCount)
@@ -152,8 +152,8 @@ func (r *round) transferRanges(source, target kv.GroupID, rangeIndexes []int) {
 		if leaseholder := r.getSite(target).leaseholder; slices.Contains(start.nodes[:], leaseholder) {
 			start.leaseholder = leaseholder
 		}
-		carrier := r.addGroup(start, r.next.Groups[target].Stripe)
-		r.merges[carrier], target = &merge{target: target}, carrier
+		temporary := r.addGroup(start, r.next.Groups[target].Stripe)
+		r.merges[temporary], target = &merge{target: target}, temporary
 	}
 	r.recordEdit(r.next.RequestHandover(source, target, rangeIndexes))
 }

@@ -79,14 +79,14 @@ func (r *round) finishNodeStates() {
 		switch node := &r.next.Nodes[index]; {
 		case node.State == directory.NodeDraining && r.isAvailable(node.ID):
 			node.State, node.DrainedIncarnation, r.hasChanged = directory.NodeActive, 0, true
-		case node.State == directory.NodeDecommissioning && r.isVacant(node.ID):
+		case node.State == directory.NodeDecommissioning && r.isUnreferenced(node.ID):
 			node.State, node.Retired, r.hasChanged = directory.NodeDecommissioned, true, true
 		}
 	}
 }
 
-// isVacant needs a report of every group, since any of them may still count the node.
-func (s *Survey) isVacant(node kv.NodeID) bool {
+// isUnreferenced needs a report of every group, since any of them may still count the node.
+func (s *Survey) isUnreferenced(node kv.NodeID) bool {
 	if report := s.nodes[node]; report != nil && (report.ReplicaCount > 0 || report.IsCoordinating) {
 		return false
 	}

@@ -10,9 +10,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
-// settleDelay is how long the members must be unchanged before replicas move, so
+// stableMembersDelay is how long the members must be unchanged before replicas move, so
 // that nodes which join together share one assignment.
-const settleDelay = 3 * time.Second
+const stableMembersDelay = 3 * time.Second
 
 // Planner decides splits and moves, one directory version at a time. Its state is
 // only intent: a new Planner continues from any directory. The zero value is ready.
@@ -53,10 +53,10 @@ func (p *Planner) Plan(s *Survey, lostNodes []kv.NodeID, now time.Duration) (*di
 	if members := r.listMembers(); !slices.Equal(members, p.members) {
 		p.members, p.membersSince, p.destinations = members, now, map[kv.GroupID]site{}
 	}
-	r.forgetRemovedGroups()
+	r.dropRemovedGroups()
 	r.finishNodeStates()
 	r.relistVoters()
-	if now-p.membersSince >= settleDelay && !slices.ContainsFunc(r.topology.members[:], func(zone []kv.NodeID) bool { return len(zone) == 0 }) {
+	if now-p.membersSince >= stableMembersDelay && !slices.ContainsFunc(r.topology.members[:], func(zone []kv.NodeID) bool { return len(zone) == 0 }) {
 		if !d.Settings.IsBalancingPaused {
 			r.assignGroups()
 		}
@@ -64,9 +64,9 @@ func (p *Planner) Plan(s *Survey, lostNodes []kv.NodeID, now time.Duration) (*di
 		r.continueMerges()
 		r.moveReplicas()
 		if !d.Settings.IsBalancingPaused && r.err == nil {
-			scales := r.weighGroups()
-			r.balanceRanges(scales)
-			r.splitRanges(scales) // It shifts the range indexes, so it is last.
+			clusterWeights := r.computeWeights()
+			r.balanceRanges(clusterWeights)
+			r.splitRanges(clusterWeights) // It shifts the range indexes, so it is last.
 		}
 	}
 	if r.err != nil {
@@ -81,17 +81,17 @@ func (p *Planner) Plan(s *Survey, lostNodes []kv.NodeID, now time.Duration) (*di
 // IsBusy reports whether moves are under way, so that the next round should come soon.
 func (p *Planner) IsBusy() bool { return len(p.destinations)+len(p.merges) > 0 }
 
-// forgetRemovedGroups also covers groups of a directory that was never committed.
-func (r *round) forgetRemovedGroups() {
-	isGone := func(id kv.GroupID) bool {
+// dropRemovedGroups also covers groups of a directory that was never committed.
+func (r *round) dropRemovedGroups() {
+	isAbsent := func(id kv.GroupID) bool {
 		return int(id) >= len(r.Directory.Groups) || r.Directory.Groups[id].IsRemoved()
 	}
-	maps.DeleteFunc(r.merges, func(id kv.GroupID, m *merge) bool { return isGone(id) || isGone(m.target) })
-	maps.DeleteFunc(r.destinations, func(id kv.GroupID, _ site) bool { return isGone(id) })
+	maps.DeleteFunc(r.merges, func(id kv.GroupID, m *merge) bool { return isAbsent(id) || isAbsent(m.target) })
+	maps.DeleteFunc(r.destinations, func(id kv.GroupID, _ site) bool { return isAbsent(id) })
 }
 
-// listLastingGroups returns the data groups that are not being merged.
-func (r *round) listLastingGroups() (groups []kv.GroupID) {
+// listRetainedGroups returns the data groups that are not being merged.
+func (r *round) listRetainedGroups() (groups []kv.GroupID) {
 	for _, group := range r.next.Groups[1:] {
 		if !group.IsRemoved() && r.merges[group.ID] == nil {
 			groups = append(groups, group.ID)
@@ -115,7 +115,7 @@ func (r *round) getFinalSite(id kv.GroupID) site {
 
 // isIdle reports whether a move or a handover of the group may start.
 func (r *round) isIdle(id kv.GroupID) bool {
-	return r.isSettled(&r.next.Groups[id]) && r.next.FindHandover(id) == nil
+	return r.isStable(&r.next.Groups[id]) && r.next.FindHandover(id) == nil
 }
 
 // recordEdit takes the result of an edit of next.

@@ -38,7 +38,7 @@ func AddStatistics(report *wire.NodeReport, statistics []wire.RangeStatistics) {
 }
 
 // balanceRanges moves ranges from heavy groups to light ones.
-func (r *round) balanceRanges(s *scales) {
+func (r *round) balanceRanges(s *clusterWeights) {
 	if !slices.ContainsFunc(r.Planner.members, s.isOverloaded) {
 		r.overloadedSince = 0
 	} else if r.overloadedSince == 0 {
@@ -53,11 +53,11 @@ func (r *round) balanceRanges(s *scales) {
 		if !r.isUneven(s, d) || (d == dimensionLoad && len(r.next.Handovers) > 0) {
 			continue
 		}
-		free := slices.DeleteFunc(slices.Clone(s.groupIDs), func(id kv.GroupID) bool {
+		eligible := slices.DeleteFunc(slices.Clone(s.groupIDs), func(id kv.GroupID) bool {
 			_, isMoving := r.destinations[id]
 			return isMoving || isTarget[id] || !r.isMeasured(id) || !r.isIdle(id)
 		})
-		for _, target := range r.balanceDimension(s, d, free) {
+		for _, target := range r.balanceDimension(s, d, eligible) {
 			isTarget[target] = true
 		}
 	}
@@ -71,7 +71,7 @@ type candidate struct {
 
 // getLevel returns what a move in dimension d evens out: the load of the group's
 // leaseholder, or the size of the group.
-func (s *scales) getLevel(c candidate, d dimension) float64 {
+func (s *clusterWeights) getLevel(c candidate, d dimension) float64 {
 	if d == dimensionLoad {
 		return s.leaseWeights[c.leaseholder][d]
 	}
@@ -79,7 +79,7 @@ func (s *scales) getLevel(c candidate, d dimension) float64 {
 }
 
 // getExcess returns how far the level is above the mean, without a pinned range.
-func (s *scales) getExcess(c candidate, d dimension) float64 {
+func (s *clusterWeights) getExcess(c candidate, d dimension) float64 {
 	if d == dimensionLoad {
 		return s.getMovableLoad(c.leaseholder) - s.means[d]
 	}
@@ -87,9 +87,9 @@ func (s *scales) getExcess(c candidate, d dimension) float64 {
 }
 
 // balanceDimension pairs each heavy group with a light one, and returns the light ones.
-func (r *round) balanceDimension(s *scales, d dimension, free []kv.GroupID) (filled []kv.GroupID) {
+func (r *round) balanceDimension(s *clusterWeights, d dimension, eligible []kv.GroupID) (filled []kv.GroupID) {
 	var sources, targets []candidate
-	for _, id := range free {
+	for _, id := range eligible {
 		switch c := (candidate{id, r.getSite(id)}); {
 		case s.getExcess(c, d) < 0:
 			targets = append(targets, c)
@@ -121,7 +121,7 @@ func (r *round) balanceDimension(s *scales, d dimension, free []kv.GroupID) (fil
 
 // chooseTarget returns the target that needs the fewest copies, among those that
 // are at least half as far below the mean as the lightest.
-func (s *scales) chooseTarget(source candidate, targets []candidate, d dimension) candidate {
+func (s *clusterWeights) chooseTarget(source candidate, targets []candidate, d dimension) candidate {
 	compareLevels := func(left, right candidate) int { return cmp.Compare(s.getLevel(left, d), s.getLevel(right, d)) }
 	best := slices.MinFunc(targets, compareLevels)
 	limit := (s.getLevel(best, d) + s.means[d]) / 2
@@ -135,7 +135,7 @@ func (s *scales) chooseTarget(source candidate, targets []candidate, d dimension
 
 // selectRanges takes ranges from source until it or target is at the mean, and
 // updates the weights.
-func (r *round) selectRanges(s *scales, source, target candidate, d dimension) (rangeIndexes []int) {
+func (r *round) selectRanges(s *clusterWeights, source, target candidate, d dimension) (rangeIndexes []int) {
 	for _, next := range r.listWeightedRanges(source.id, d) {
 		if s.getExcess(source, d) <= 0 || s.getExcess(target, d) >= 0 {
 			break
@@ -156,7 +156,7 @@ func (r *round) selectRanges(s *scales, source, target candidate, d dimension) (
 // reducesImbalance reports whether a move lowers the weighted sum of the squared
 // deviations in all dimensions. Every move does, by a margin for the noise of the
 // statistics, so no sequence of moves can return to where it began.
-func (s *scales) reducesImbalance(source, target candidate, moved weight) bool {
+func (s *clusterWeights) reducesImbalance(source, target candidate, moved weight) bool {
 	gain := 0.0
 	for d := range dimensionCount {
 		if d != dimensionLoad || source.leaseholder != target.leaseholder {

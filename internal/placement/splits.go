@@ -4,7 +4,7 @@ import parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 
 // splitRanges splits oversized ranges. It splits a hot range only while the
 // cluster has too few ranges or the range's leaseholder is overloaded.
-func (r *round) splitRanges(s *scales) {
+func (r *round) splitRanges(s *clusterWeights) {
 	d := r.Directory
 	hasFewRanges, isLoadUneven := len(d.Ranges) < rangesPerNode*len(r.Planner.members), r.isUneven(s, dimensionLoad)
 	var keys [][]byte

@@ -47,8 +47,8 @@ func (s *Survey) hasListedVoters(group *directory.Group) bool {
 		!slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return !slices.Contains(report.Voters, id) })
 }
 
-// isSettled also requires every voter to be healthy and available.
-func (s *Survey) isSettled(group *directory.Group) bool {
+// isStable also requires every voter to be healthy and available.
+func (s *Survey) isStable(group *directory.Group) bool {
 	return s.hasListedVoters(group) && len(s.groups[group.ID].HealthyVoters) == len(group.Replicas) &&
 		!slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return !s.isAvailable(id.Node()) })
 }

@@ -45,9 +45,9 @@ const (
 	minSplitLoad = 250
 )
 
-// scales holds the weights that the nodes and lasting groups have once the
+// clusterWeights holds the weights that the nodes and retained groups have once the
 // current moves have ended.
-type scales struct {
+type clusterWeights struct {
 	groupIDs     []kv.GroupID
 	groupWeights map[kv.GroupID]*weight
 	// leaseWeights and replicaBytes sum the groups that a node leads, and that it stores.
@@ -85,9 +85,9 @@ func (s *Survey) isMeasured(id kv.GroupID) bool {
 	return report != nil && int(id) < len(s.Directory.Groups) && int(report.RangeCount) == s.Directory.CountRanges(id)
 }
 
-func (r *round) weighGroups() *scales {
-	s := &scales{
-		groupIDs: r.listLastingGroups(), groupWeights: map[kv.GroupID]*weight{},
+func (r *round) computeWeights() *clusterWeights {
+	s := &clusterWeights{
+		groupIDs: r.listRetainedGroups(), groupWeights: map[kv.GroupID]*weight{},
 		leaseWeights: map[kv.NodeID]*weight{}, replicaBytes: map[kv.NodeID]float64{}, pinnedRanges: map[kv.NodeID]pinnedRange{},
 		floors: weight{minLoadDeviation, float64(r.Directory.Settings.MaxRangeBytes), 1},
 	}
@@ -120,7 +120,7 @@ func (r *round) weighGroups() *scales {
 }
 
 // addGroupWeight assumes average ranges in a group that is not measured.
-func (r *round) addGroupWeight(s *scales, id kv.GroupID, total weight) {
+func (r *round) addGroupWeight(s *clusterWeights, id kv.GroupID, total weight) {
 	var w weight
 	w.add(total, float64(r.next.CountRanges(id))/total[dimensionRanges])
 	final, report := r.getFinalSite(id), r.groups[id]
@@ -143,21 +143,21 @@ func (r *round) addGroupWeight(s *scales, id kv.GroupID, total weight) {
 }
 
 // getTolerance returns the deviation from mean that is uneven.
-func (s *scales) getTolerance(d dimension, mean float64) float64 {
+func (s *clusterWeights) getTolerance(d dimension, mean float64) float64 {
 	return max(tolerances[d]*mean, s.floors[d])
 }
 
-func (s *scales) getMovableLoad(node kv.NodeID) float64 {
+func (s *clusterWeights) getMovableLoad(node kv.NodeID) float64 {
 	return s.leaseWeights[node][dimensionLoad] - s.pinnedRanges[node].load
 }
 
-func (s *scales) isOverloaded(node kv.NodeID) bool {
+func (s *clusterWeights) isOverloaded(node kv.NodeID) bool {
 	mean := s.means[dimensionLoad]
 	return s.getMovableLoad(node)-mean > s.getTolerance(dimensionLoad, mean)
 }
 
 // isUneven judges nodes, not groups, because the deviations of a node's groups cancel out.
-func (r *round) isUneven(s *scales, d dimension) bool {
+func (r *round) isUneven(s *clusterWeights, d dimension) bool {
 	deviates := func(value float64, nodeCount int) bool {
 		mean := s.means[d] * float64(len(s.groupIDs)) / float64(nodeCount)
 		return math.Abs(value-mean) > s.getTolerance(d, mean)

@@ -81,7 +81,7 @@ func (p *Poller) interrupt() {
 // SetAlarmHandler must be called before Run and SetAlarm.
 func (p *Poller) SetAlarmHandler(handler func()) { p.onAlarm = handler }
 
-// SetAlarm makes Run call the alarm handler once, no later than it can after at.
+// SetAlarm makes Run call the alarm handler once, as soon as possible after at.
 // An earlier alarm that is already set stays instead.
 func (p *Poller) SetAlarm(at time.Duration) {
 	for current := p.alarmAt.Load(); int64(at) < current; current = p.alarmAt.Load() {

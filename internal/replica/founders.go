@@ -11,20 +11,20 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/mvcc"
 )
 
-// FoundGroups creates this loop's replicas of the groups that the directory has added.
-func (h *Host) FoundGroups() {
+// CreateFounderReplicas creates this loop's replicas of the groups that the directory has added.
+func (h *Host) CreateFounderReplicas() {
 	groups := h.context.Directory.Groups
 	for index := range groups {
 		if group := &groups[index]; len(group.Founders) > 0 && h.config.IsAssigned(group) {
-			h.foundReplica(group)
+			h.createFounderReplica(group)
 		}
 	}
 }
 
-// foundReplica reports whether the node is a founder of the group, and creates
+// createFounderReplica reports whether the node is a founder of the group, and creates
 // its replica once. The replica starts when its checkpoint is durable, because a
 // restart ignores the votes and entries of a replica without one.
-func (h *Host) foundReplica(group *directory.Group) bool {
+func (h *Host) createFounderReplica(group *directory.Group) bool {
 	id := group.FindReplica(h.context.NodeID)
 	if !slices.Contains(group.Founders, id) {
 		return false

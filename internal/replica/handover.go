@@ -17,7 +17,7 @@ import (
 
 // The source's leader carries out a handover that the directory requests:
 //
-//  1. It asks the target whether it would accept, so that a doomed handover freezes nothing.
+//  1. It asks the target whether it would accept, so that a handover that would fail freezes nothing.
 //  2. It proposes Freeze. Applying that moves the evidence of the spans into a parcel.
 //  3. Every replica confirms the Freeze, so every node has all rows of the spans.
 //  4. It offers the parcel, or after a timeout a cancellation. The target's log decides.

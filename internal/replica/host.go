@@ -67,9 +67,9 @@ type Host struct {
 	isPreloaded bool
 
 	snapshots snapshotScheduler
-	// transferAllowance limits the lease transfers that start in one tick.
-	transferAllowance int
-	measuredCount     int
+	// remainingTransferCount limits the lease transfers that start in one tick.
+	remainingTransferCount int
+	measuredCount          int
 }
 
 // unsyncedResponses are Raft messages that may be delivered only once the log is
@@ -239,7 +239,7 @@ func (h *Host) IsIdle() bool {
 
 // Tick runs the timers of the active replicas.
 func (h *Host) Tick() {
-	h.transferAllowance = maxTransfersPerTick
+	h.remainingTransferCount = maxTransfersPerTick
 	active := h.active
 	h.active = make([]*Replica, 0, len(active))
 	for _, r := range active {
@@ -261,8 +261,8 @@ func (h *Host) limitRetainedEntries() {
 	averageBytes := h.retainedBytes / len(h.replicas)
 	for _, r := range h.replicas {
 		// A follower that is receiving a snapshot needs the entries after it.
-		isSpared := r.isSendingSnapshot() && h.retainedBytes < 2*h.config.RetainedLogBytes
-		if r.log.byteCount >= averageBytes && !isSpared {
+		isExempt := r.isSendingSnapshot() && h.retainedBytes < 2*h.config.RetainedLogBytes
+		if r.log.byteCount >= averageBytes && !isExempt {
 			r.log.compact(r.appliedIndex)
 		}
 	}

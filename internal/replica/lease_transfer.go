@@ -41,8 +41,8 @@ func (r *Replica) rebalanceLease() bool {
 		}
 		isPending = true
 		stableSince := max(r.leadership.since, r.context.Liveness.GetSupport(id.Node()).Since)
-		if r.host.transferAllowance > 0 && r.context.Now-stableSince >= rebalanceDelay && r.transferLease(id.Node()) == nil {
-			r.host.transferAllowance--
+		if r.host.remainingTransferCount > 0 && r.context.Now-stableSince >= rebalanceDelay && r.transferLease(id.Node()) == nil {
+			r.host.remainingTransferCount--
 			break
 		}
 	}

@@ -196,7 +196,7 @@ func (r *Replica) applyMembershipChange(data []byte) {
 // createIfListed creates the empty replica that the directory assigns to this node.
 func (h *Host) createIfListed(group kv.GroupID) *Replica {
 	id := h.context.Directory.Groups[group].FindReplica(h.context.NodeID)
-	if id == 0 || h.foundReplica(&h.context.Directory.Groups[group]) {
+	if id == 0 || h.createFounderReplica(&h.context.Directory.Groups[group]) {
 		return nil
 	}
 	r := h.newReplica(group, id)
@@ -236,10 +236,10 @@ func (r *Replica) tickRemoval() bool {
 // handleMembershipQuery confirms a removal once every listed voter knows of it.
 // One that does not would need the removed replica's vote to replace this leader.
 func (r *Replica) handleMembershipQuery(query *wire.MembershipQuery) {
-	isUninformed := func(f *follower) bool {
+	lacksMembershipCommit := func(f *follower) bool {
 		return f.commitIndex < r.leadership.membershipIndex && r.membership.hasVote(f.id) && slices.Contains(r.context.Directory.Groups[r.group].Replicas, f.id)
 	}
-	if r.leadership != nil && r.appliedIndex >= query.AppliedIndex && !r.membership.contains(query.Replica) && !slices.ContainsFunc(r.leadership.followers, isUninformed) {
+	if r.leadership != nil && r.appliedIndex >= query.AppliedIndex && !r.membership.contains(query.Replica) && !slices.ContainsFunc(r.leadership.followers, lacksMembershipCommit) {
 		r.send(query.Replica, &wire.Eviction{Replica: query.Replica})
 	}
 }

@@ -27,7 +27,7 @@ func (l *memoryLog) getEntriesAfter(index uint64) []*raftpb.Entry {
 	return l.entries[index-l.compactedIndex:]
 }
 
-func (l *memoryLog) account(entries []*raftpb.Entry, sign int) {
+func (l *memoryLog) addByteCounts(entries []*raftpb.Entry, sign int) {
 	for _, entry := range entries {
 		byteCount := sign * (len(entry.Data) + entryOverheadBytes)
 		l.byteCount += byteCount
@@ -38,7 +38,7 @@ func (l *memoryLog) account(entries []*raftpb.Entry, sign int) {
 // truncateAfter drops the entries above index.
 func (l *memoryLog) truncateAfter(index uint64) {
 	if index < l.getLastIndex() {
-		l.account(l.getEntriesAfter(index), -1)
+		l.addByteCounts(l.getEntriesAfter(index), -1)
 		l.entries = slices.Clip(l.entries[:index-l.compactedIndex])
 	}
 }
@@ -48,7 +48,7 @@ func (l *memoryLog) append(entries []*raftpb.Entry) {
 	if len(entries) > 0 {
 		l.truncateAfter(entries[0].GetIndex() - 1)
 		l.entries = append(l.entries, entries...)
-		l.account(entries, 1)
+		l.addByteCounts(entries, 1)
 	}
 }
 
@@ -58,7 +58,7 @@ func (l *memoryLog) compact(index uint64) {
 		return
 	}
 	dropped := l.entries[:index-l.compactedIndex]
-	l.account(dropped, -1)
+	l.addByteCounts(dropped, -1)
 	l.compactedIndex, l.compactedTerm, l.entries = index, dropped[len(dropped)-1].GetTerm(), l.entries[len(dropped):]
 	if len(l.entries) <= len(dropped) {
 		// The copy lets the dropped entries be collected.
@@ -67,6 +67,6 @@ func (l *memoryLog) compact(index uint64) {
 }
 
 func (l *memoryLog) reset(index, term uint64) {
-	l.account(l.entries, -1)
+	l.addByteCounts(l.entries, -1)
 	l.compactedIndex, l.compactedTerm, l.entries = index, term, nil
 }

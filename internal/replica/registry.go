@@ -36,7 +36,7 @@ func (g *Registry) setHosted(group kv.GroupID, isHosted bool) {
 }
 
 // selectUnclaimed returns the parts of spans that no replica on the node needs.
-// The caller holds the mutex. A replica's own spans are no guide: it may have
+// The caller holds the mutex. A replica's own spans are not used: it may have
 // missed a handover.
 func (g *Registry) selectUnclaimed(spans []kv.Span) []kv.Span {
 	d := g.getDirectory()

@@ -123,7 +123,7 @@ func (r *Replica) handleRequest(envelope *wire.Envelope) {
 		r.activate()
 		return
 	}
-	r.rememberProbe(envelope)
+	r.recordProbe(envelope)
 	leader := r.getLiveLeader()
 	if leader != 0 && envelope.Origin == envelope.From {
 		r.context.Send(leader, *envelope)

@@ -38,7 +38,7 @@ func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
 	if s.isImporting && chunk.StreamID == s.ack.StreamID {
 		r.send(s.leader, new(s.ack)) // The repeated acknowledgement keeps the sender waiting.
 	}
-	if s.isInstalling || s.isImporting || r.lacksRoomForRows() || chunk.Term < r.term || !r.host.isDirectoryCurrent(chunk.GainID) {
+	if s.isInstalling || s.isImporting || r.lacksSpaceForRows() || chunk.Term < r.term || !r.host.isDirectoryCurrent(chunk.GainID) {
 		return
 	}
 	if chunk.Type == wire.ChunkOffer && chunk.StreamID != s.ack.StreamID {

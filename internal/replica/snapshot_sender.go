@@ -52,7 +52,7 @@ type snapshotScheduler struct {
 	// flushWaiters wait for the next flush of the store, after an installation.
 	flushWaiters []func()
 	isFlushing   bool
-	// pacedUntil is when the rate limit has paid for the chunks sent so far.
+	// pacedUntil is when the rate limit permits more than the chunks sent so far.
 	pacedUntil time.Duration
 }
 
