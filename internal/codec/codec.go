@@ -45,7 +45,7 @@ func Decode(data []byte, value Value) error {
 	c := NewDecoder(data)
 	value.Code(c)
 	if len(c.buffer) > 0 {
-		c.Fail("%d trailing bytes", len(c.buffer))
+		c.Fail("trailing_bytes=%d, expected 0", len(c.buffer))
 	}
 	return c.err
 }
@@ -101,7 +101,7 @@ func (c *Codec) readUvarint() uint64 {
 func (c *Codec) readLength() int {
 	length := c.readUvarint()
 	if length > uint64(len(c.buffer)) {
-		c.Fail("length=%d exceeds the remaining %d bytes", length, len(c.buffer))
+		c.Fail("length=%d exceeds remaining_bytes=%d", length, len(c.buffer))
 		return 0
 	}
 	return int(length)
@@ -115,7 +115,7 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, field *T) {
 	}
 	value := c.readUvarint()
 	if *field = T(value); uint64(*field) != value {
-		c.Fail("integer %d overflows its field", value)
+		c.Fail("value=%d overflows field_type=%T", value, T(0))
 	}
 }
 
@@ -135,7 +135,7 @@ func Fixed[T ~uint64](c *Codec, field *T) {
 	case !c.decoding:
 		c.buffer = binary.LittleEndian.AppendUint64(c.buffer, uint64(*field))
 	case len(c.buffer) < 8:
-		c.Fail("truncated 64-bit integer")
+		c.Fail("a 64-bit integer is truncated to remaining_bytes=%d", len(c.buffer))
 	default:
 		*field = T(binary.LittleEndian.Uint64(c.buffer))
 		c.buffer = c.buffer[8:]

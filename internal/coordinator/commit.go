@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -295,7 +296,8 @@ func (t *transaction) checkLanded() {
 			return
 		}
 		if outcome.Status != wire.StatusCommitted || outcome.Timestamp != t.maxStamp {
-			panic("the record of implicitly committed transaction " + t.meta.ID.String() + " has another outcome")
+			panic(fmt.Sprintf("transaction %v was implicitly committed at commit_timestamp=%d, but its record has status=%d and timestamp=%d",
+				t.meta.ID, t.maxStamp, outcome.Status, outcome.Timestamp))
 		}
 		decidedAt := t.context.Now
 		t.context.Metrics.Observe(metrics.StageRecord, decidedAt-answeredAt)

@@ -156,7 +156,8 @@ func (c *Coordinator) begin(meta wire.Transaction, encodedID []byte, begin *para
 		return nil, parakvv1.NewError(reasonInvalid, "commit_protocol=%d is unknown", protocol)
 	case len(c.transactions) >= c.maxTransactionCount:
 		c.context.Metrics.Count(metrics.RequestShed)
-		return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d has too many unfinished transactions", c.context.NodeID)
+		return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d has too many unfinished transactions: an event loop is at max_transaction_count=%d",
+			c.context.NodeID, c.maxTransactionCount)
 	}
 	c.usedIDs.Add(meta.ID)
 	meta.Priority = cmp.Or(hlc.Timestamp(begin.GetOptions().GetPriority()), now)

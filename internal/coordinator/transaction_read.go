@@ -62,7 +62,7 @@ func (t *transaction) extendSnapshot(r *reader, validFrom, validThrough hlc.Time
 func (t *transaction) admitRead(failure *parakvv1.Error, readTimestamp uint64, newReadCount int) bool {
 	t.readCount += newReadCount
 	if failure == nil && readTimestamp != 0 {
-		failure = parakvv1.NewError(reasonInvalid, "read_timestamp is set within a transaction")
+		failure = parakvv1.NewError(reasonInvalid, "read_timestamp=%d is set within a transaction", readTimestamp)
 	}
 	if failure == nil {
 		failure = parakvv1.CheckLimit("read_key_count", t.readCount, parakvv1.MaxReadKeyCount)

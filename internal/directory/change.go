@@ -89,7 +89,7 @@ func (d *Directory) ApplyChanges(changes [][]byte) (*Directory, error) {
 		}
 		next = Directory{}
 		if next.codeFields(c); c.Err() == nil && (len(c.Buffer()) > 0 || next.Version != header.version) {
-			c.Fail("directory change version=%d has trailing bytes or a second version", header.version)
+			c.Fail("directory change version=%d has trailing_bytes=%d and inner_version=%d", header.version, len(c.Buffer()), next.Version)
 		}
 		if c.Err() != nil {
 			return nil, c.Err()

@@ -2,7 +2,6 @@ package directory
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -57,7 +56,7 @@ func (d *Directory) RequestHandover(source, target kv.GroupID, rangeIndexes []in
 	case d.FindHandover(source) != nil || d.FindHandover(target) != nil:
 		return fmt.Errorf("group %d or %d has a pending handover", source, target)
 	case len(rangeIndexes) == 0:
-		return errors.New("the handover has no ranges")
+		return fmt.Errorf("the handover from source=%d to target=%d has no ranges", source, target)
 	}
 	spans := make([]kv.Span, len(rangeIndexes))
 	for position, index := range rangeIndexes {

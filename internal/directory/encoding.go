@@ -2,7 +2,7 @@ package directory
 
 import (
 	"bytes"
-	"slices"
+	"fmt"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -66,18 +66,27 @@ func (g *Group) Code(c *codec.Codec) {
 	codec.Uint(c, &g.Generation)
 }
 
+// describeInconsistency returns the first broken invariant, or an empty string.
 func (d *Directory) describeInconsistency() string {
 	for index, node := range d.Nodes {
-		if int(node.ID) != index+1 || node.State > NodeDecommissioned {
-			return "node IDs are not consecutive, or a node has an unknown state"
+		if int(node.ID) != index+1 {
+			return fmt.Sprintf("node_index=%d has node_id=%d, expected %d", index, node.ID, index+1)
+		}
+		if node.State > NodeDecommissioned {
+			return fmt.Sprintf("node_id=%d has unknown state=%d", node.ID, node.State)
 		}
 	}
 	for index, group := range d.Groups {
-		if int(group.ID) != index || (group.ID == kv.SystemGroupID && group.IsRemoved()) {
-			return "group IDs are not consecutive, or the system group has no replica"
+		if int(group.ID) != index {
+			return fmt.Sprintf("group_index=%d has group_id=%d, expected %d", index, group.ID, index)
 		}
-		if slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return d.FindNode(id.Node()) == nil }) {
-			return "a replica is on an unknown node"
+		if group.ID == kv.SystemGroupID && group.IsRemoved() {
+			return "the system group has replica_count=0"
+		}
+		for _, id := range group.Replicas {
+			if d.FindNode(id.Node()) == nil {
+				return fmt.Sprintf("group_id=%d has a replica on unknown node_id=%d", group.ID, id.Node())
+			}
 		}
 	}
 	if len(d.Ranges) == 0 || len(d.Ranges[0].Start) > 0 {
@@ -85,14 +94,16 @@ func (d *Directory) describeInconsistency() string {
 	}
 	for index, r := range d.Ranges {
 		if !d.isDataGroup(r.Group) {
-			return "a range is in an unknown group"
+			return fmt.Sprintf("range_id=%d is in unknown group_id=%d", r.ID, r.Group)
 		}
 		if index > 0 && bytes.Compare(d.Ranges[index-1].Start, r.Start) >= 0 {
-			return "ranges are not sorted"
+			return fmt.Sprintf("range_id=%d has start=%.200q, which is not above the previous start", r.ID, r.Start)
 		}
 	}
-	if slices.ContainsFunc(d.Handovers, func(h Handover) bool { return !d.isDataGroup(h.Source) || !d.isDataGroup(h.Target) }) {
-		return "a handover has an unknown group"
+	for _, h := range d.Handovers {
+		if !d.isDataGroup(h.Source) || !d.isDataGroup(h.Target) {
+			return fmt.Sprintf("handover_id=%d has unknown source=%d or target=%d", h.ID, h.Source, h.Target)
+		}
 	}
 	return ""
 }

@@ -2,7 +2,7 @@ package mvcc
 
 import (
 	"bytes"
-	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/codec"
@@ -66,7 +66,7 @@ func (i *chunkItem) Code(c *codec.Codec) {
 func (i *chunkItem) validateEncoding() error {
 	if i.list != nil {
 		if i.list.span.IsEmpty() || !slices.IsSortedFunc(i.list.keys, bytes.Compare) {
-			return errors.New("a key list has an empty span or unsorted keys")
+			return fmt.Errorf("the key list with start=%.200q and end=%.200q has an empty span or unsorted keys", i.list.span.Start, i.list.span.End)
 		}
 		return nil
 	}

@@ -103,7 +103,7 @@ func (n *Node) admit(request *parakvv1.Request, activeCount, activeBytes int64) 
 		return nil
 	}
 	n.config.Metrics.Count(metrics.RequestShed)
-	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d is overloaded: it has %d requests of %d bytes; the limits are %d and %d",
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d is overloaded: request_count=%d and request_bytes=%d, with max_request_count=%d and max_request_bytes=%d",
 		n.id, activeCount, activeBytes, limit, maxActiveBytes)
 }
 

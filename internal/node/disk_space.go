@@ -52,7 +52,7 @@ func (c *control) observeDiskUsage(usage vfs.DiskUsage) {
 	if isFull && !c.diskMonitor.isFull {
 		c.context.Logger.Error("the disk is nearly full; refusing puts and adds", "free_bytes", usage.AvailBytes, "reserved_bytes", reservedBytes)
 	} else if !isFull && c.diskMonitor.isFull {
-		c.context.Logger.Info("the disk has room again; accepting all writes", "free_bytes", usage.AvailBytes)
+		c.context.Logger.Info("the disk has free space again; accepting all writes", "free_bytes", usage.AvailBytes)
 	}
 	c.diskMonitor.isFull = isFull
 	store.SetSpaceUrgent(isFull)

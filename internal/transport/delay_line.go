@@ -60,7 +60,7 @@ func (r *receiver) handlePayload(payload []byte) error {
 		return r.receive(r.from, frame)
 	}
 	if r.heldBytes += frameBytes + heldFrameOverheadBytes; r.heldBytes > maxQueueBytes {
-		return fmt.Errorf("delayed_bytes=%d exceeds %d", r.heldBytes, maxQueueBytes)
+		return fmt.Errorf("delayed_bytes=%d exceeds max_queue_bytes=%d", r.heldBytes, maxQueueBytes)
 	}
 	// Distinct times keep the frames of a connection in order.
 	r.lastDue++
