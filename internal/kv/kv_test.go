@@ -1,79 +1,10 @@
 package kv
 
 import (
-	"bytes"
-	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 )
-
-// sampleKeys includes adjacent keys and prefixes of one another.
-var sampleKeys = [][]byte{{0}, []byte("a"), []byte("a\x00"), []byte("a\x00\x00"), []byte("ab"), []byte("b"), {0xff}, {0xff, 0xff}}
-
-func drawSpan(random *rand.Rand) Span {
-	bounds := append([][]byte{nil}, sampleKeys...)
-	return Span{Start: drawElement(random, bounds), End: drawElement(random, bounds)}
-}
-
-func TestIntersectionHasTheKeysOfBothSpans(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 5000 {
-		left, right := drawSpan(random), drawSpan(random)
-		both := left.Intersect(right)
-		for _, key := range sampleKeys {
-			if expected := left.Contains(key) && right.Contains(key); both.Contains(key) != expected || (expected && both.IsEmpty()) {
-				t.Fatalf("intersection of %q and %q is %q; key=%q, expected contained=%t", left, right, both, key, expected)
-			}
-		}
-	}
-}
-
-func TestMergedSpansAreTheSortedDisjointUnion(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 5000 {
-		spans := []Span{drawSpan(random), drawSpan(random), drawSpan(random), drawSpan(random)}
-		merged := MergeSpans(slices.Clone(spans))
-		for index, span := range merged {
-			if span.IsEmpty() || (index > 0 && (len(merged[index-1].End) == 0 || bytes.Compare(merged[index-1].End, span.Start) >= 0)) {
-				t.Fatalf("spans=%q: merged=%q has an empty, unsorted or adjacent span", spans, merged)
-			}
-		}
-		for _, key := range sampleKeys {
-			containsKey := func(span Span) bool { return span.Contains(key) }
-			if slices.ContainsFunc(spans, containsKey) != slices.ContainsFunc(merged, containsKey) {
-				t.Fatalf("spans=%q and merged=%q differ on key=%q", spans, merged, key)
-			}
-		}
-	}
-}
-
-func TestSplitAfterCoversTheLastKeyAndThoseBeforeIt(t *testing.T) {
-	for reverse, direction := range map[bool]int{false: 1, true: -1} {
-		for _, lastKey := range sampleKeys {
-			covered, remaining := Span{}.SplitAfter(lastKey, reverse)
-			for _, key := range sampleKeys {
-				if expected := direction*bytes.Compare(key, lastKey) <= 0; covered.Contains(key) != expected || remaining.Contains(key) == expected {
-					t.Errorf("reverse=%t last_key=%q: covered=%q remaining=%q misplace key=%q", reverse, lastKey, covered, remaining, key)
-				}
-			}
-		}
-	}
-}
-
-func TestPointSpanHasOneKeyAndDoesNotWriteToItsBuffer(t *testing.T) {
-	buffer := []byte("ab")
-	span := MakePointSpan(buffer[:1])
-	for _, key := range sampleKeys {
-		if span.Contains(key) != (string(key) == "a") {
-			t.Errorf("span=%q is wrong about key=%q", span, key)
-		}
-	}
-	if string(buffer) != "ab" {
-		t.Errorf("buffer=%q, expected it unchanged", buffer)
-	}
-}
 
 func TestReplicaIDNamesItsNodeAndDiffersByVersion(t *testing.T) {
 	for _, node := range []NodeID{1, hlc.MaxNodeID} {

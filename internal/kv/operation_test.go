@@ -9,7 +9,7 @@ import (
 )
 
 func TestAddHasSafeDefaults(t *testing.T) {
-	holding := func(value string) Version { return Version{Exists: true, Value: []byte(value)} }
+	makeVersion := func(value string) Version { return Version{Exists: true, Value: []byte(value)} }
 	for _, test := range []struct {
 		add      *parakvv1.Operation
 		current  Version
@@ -18,15 +18,15 @@ func TestAddHasSafeDefaults(t *testing.T) {
 	}{
 		{&parakvv1.Operation{Delta: 1}, Version{}, "", parakvv1.ConditionFailure_CONDITION_FAILURE_KEY_ABSENT},
 		{&parakvv1.Operation{Delta: 1, CreateIfAbsent: true}, Version{}, "1", NoFailure},
-		{&parakvv1.Operation{Delta: -5}, holding("5"), "0", NoFailure},
-		{&parakvv1.Operation{Delta: -6}, holding("5"), "5", parakvv1.ConditionFailure_CONDITION_FAILURE_BELOW_MINIMUM},
-		{&parakvv1.Operation{Delta: -6, AllowNegative: true}, holding("5"), "-1", NoFailure},
-		{&parakvv1.Operation{Delta: 1}, holding("-5"), "-4", NoFailure},
-		{&parakvv1.Operation{Delta: 1, Minimum: new(int64(7))}, holding("5"), "5", parakvv1.ConditionFailure_CONDITION_FAILURE_BELOW_MINIMUM},
-		{&parakvv1.Operation{Delta: 1}, holding(""), "", parakvv1.ConditionFailure_CONDITION_FAILURE_NOT_AN_INTEGER},
-		{&parakvv1.Operation{Delta: math.MaxInt64}, holding("1"), "1", parakvv1.ConditionFailure_CONDITION_FAILURE_OVERFLOW},
-		{&parakvv1.Operation{Delta: math.MinInt64, AllowNegative: true}, holding("-1"), "-1", parakvv1.ConditionFailure_CONDITION_FAILURE_OVERFLOW},
-		{&parakvv1.Operation{Delta: math.MinInt64, AllowNegative: true}, holding("0"), "-9223372036854775808", NoFailure},
+		{&parakvv1.Operation{Delta: -5}, makeVersion("5"), "0", NoFailure},
+		{&parakvv1.Operation{Delta: -6}, makeVersion("5"), "5", parakvv1.ConditionFailure_CONDITION_FAILURE_BELOW_MINIMUM},
+		{&parakvv1.Operation{Delta: -6, AllowNegative: true}, makeVersion("5"), "-1", NoFailure},
+		{&parakvv1.Operation{Delta: 1}, makeVersion("-5"), "-4", NoFailure},
+		{&parakvv1.Operation{Delta: 1, Minimum: new(int64(7))}, makeVersion("5"), "5", parakvv1.ConditionFailure_CONDITION_FAILURE_BELOW_MINIMUM},
+		{&parakvv1.Operation{Delta: 1}, makeVersion(""), "", parakvv1.ConditionFailure_CONDITION_FAILURE_NOT_AN_INTEGER},
+		{&parakvv1.Operation{Delta: math.MaxInt64}, makeVersion("1"), "1", parakvv1.ConditionFailure_CONDITION_FAILURE_OVERFLOW},
+		{&parakvv1.Operation{Delta: math.MinInt64, AllowNegative: true}, makeVersion("-1"), "-1", parakvv1.ConditionFailure_CONDITION_FAILURE_OVERFLOW},
+		{&parakvv1.Operation{Delta: math.MinInt64, AllowNegative: true}, makeVersion("0"), "-9223372036854775808", NoFailure},
 	} {
 		test.add.Type = parakvv1.OperationType_OPERATION_TYPE_ADD
 		if next, failure := ApplyOperation(test.add, test.current); string(next.Value) != test.expected || failure != test.failure {

@@ -98,7 +98,7 @@ func TestLaterPrepareSupersedesAnEarlierOne(t *testing.T) {
 	}
 }
 
-func TestWaitingWriterHoldsBackYoungerAddsUntilTheLockIsStuck(t *testing.T) {
+func TestWaitingWriterBlocksYoungerAddsUntilTheLockIsStalled(t *testing.T) {
 	table, owners := New(&Pool{}), makeOwners(4)
 	holder, older, writer, younger := owners[0], owners[1], owners[2], owners[3]
 	table.Acquire(holder, writeByMode[ModeAdd], 1, testStamp, kv.Version{})

@@ -182,7 +182,7 @@ func TestCollectionVisitsOnlyKeysThatChanged(t *testing.T) {
 	}
 }
 
-func TestCollectionSparesKeysAboveTheirCompleteTimestamp(t *testing.T) {
+func TestCollectionSkipsKeysAboveTheirCompleteTimestamp(t *testing.T) {
 	s := openCollectedStore(t)
 	for _, key := range []string{"complete", "lagging", "unowned"} {
 		for second := 1; second <= 3; second++ {
@@ -211,8 +211,8 @@ func TestClearSpansEndsCollectionsAndImports(t *testing.T) {
 	requireEqual(t, "version_count after the next round", s.countRows(allVersions), 0)
 }
 
-// TestCrashDuringCollectionRevivesNoKey deletes a history that spans many flushes.
-func TestCrashDuringCollectionRevivesNoKey(t *testing.T) {
+// TestCrashDuringCollectionRestoresNoDeletedKey deletes a history that spans many flushes.
+func TestCrashDuringCollectionRestoresNoDeletedKey(t *testing.T) {
 	const versionCount = 40_000
 	s := openCollectedStore(t)
 	for index := range versionCount {

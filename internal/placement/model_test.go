@@ -21,9 +21,9 @@ const (
 	modelKeyCount = 1 << 13
 	keyDistance   = 1 << 32 / modelKeyCount
 	roundInterval = 2 * time.Second
-	// quietRoundCount is well above every delay of the planner.
-	quietRoundCount = 12
-	maxRoundCount   = 1000
+	// unchangedRoundCount is well above every delay of the planner.
+	unchangedRoundCount = 12
+	maxRoundCount       = 1000
 )
 
 // model is a cluster that carries out each directory one round after it was planned.
@@ -52,13 +52,13 @@ func newModel(t *testing.T, nodeCount, rangeCount, groupCount int) *model {
 	m := &model{T: t, planner: &Planner{}, random: rand.New(rand.NewPCG(1, 1)), voters: map[kv.GroupID][]kv.ReplicaID{}, incarnations: map[kv.NodeID]uint32{}}
 	var err error
 	m.directory, err = directory.Build(layout)
-	m.requireSuccess(err)
+	m.requireNoError(err)
 	m.keyBytes, m.keyLoads = slices.Repeat([]float64{1 << 20}, modelKeyCount), slices.Repeat([]float64{50}, modelKeyCount)
-	m.carryOutChanges()
+	m.applyChanges()
 	return m
 }
 
-func (m *model) requireSuccess(err error) {
+func (m *model) requireNoError(err error) {
 	m.Helper()
 	if err != nil {
 		m.Fatal(err)
@@ -74,7 +74,7 @@ func (m *model) addNodes(zones string) {
 		number := len(m.directory.Nodes) + 1
 		var err error
 		_, m.directory, err = AdmitNode(m.directory, uint64(number), fmt.Sprint(number), string(zone))
-		m.requireSuccess(err)
+		m.requireNoError(err)
 	}
 }
 
@@ -149,11 +149,11 @@ func (m *model) takeSurvey() *Survey {
 	return NewSurvey(d, reports)
 }
 
-// carryOutChanges also checks the rules that hold for every directory.
-func (m *model) carryOutChanges() {
+// applyChanges also checks the rules that hold for every directory.
+func (m *model) applyChanges() {
 	m.Helper()
 	d := m.directory
-	m.requireSuccess(codec.Decode(codec.Append(nil, d), &directory.Directory{}))
+	m.requireNoError(codec.Decode(codec.Append(nil, d), &directory.Directory{}))
 	groupBytes, receiveCounts := map[kv.GroupID]float64{}, map[kv.NodeID]int{}
 	for _, statistics := range m.measureRanges() {
 		groupBytes[statistics.Group] += float64(statistics.Bytes)
@@ -182,27 +182,27 @@ func (m *model) carryOutChanges() {
 	}
 }
 
-// runUntilQuiet fails if the planner never stops.
-func (m *model) runUntilQuiet() {
+// runUntilConverged fails if the planner never stops.
+func (m *model) runUntilConverged() {
 	m.Helper()
-	for roundCount, quietCount := 0, 0; quietCount < quietRoundCount; roundCount, quietCount = roundCount+1, quietCount+1 {
+	for roundCount, unchangedCount := 0, 0; unchangedCount < unchangedRoundCount; roundCount, unchangedCount = roundCount+1, unchangedCount+1 {
 		if roundCount == maxRoundCount {
 			m.Fatalf("the layout still changes after round_count=%d: %v", roundCount, m.getLayout())
 		}
 		if m.random.Float64() < m.faultProbability/4 {
-			m.planner, quietCount = &Planner{}, 0
+			m.planner, unchangedCount = &Planner{}, 0
 		}
 		m.now += roundInterval
 		survey := m.takeSurvey()
-		m.carryOutChanges()
+		m.applyChanges()
 		before := codec.Append(nil, survey.Directory)
 		next, err := m.planner.Plan(survey, nil, m.now)
-		m.requireSuccess(err)
+		m.requireNoError(err)
 		if !slices.Equal(before, codec.Append(nil, survey.Directory)) {
 			m.Fatal("the published directory was modified")
 		}
 		if next != nil || survey.Directory != m.directory {
-			quietCount = 0
+			unchangedCount = 0
 		}
 		if next != nil && survey.Directory == m.directory && m.random.Float64() >= m.faultProbability {
 			m.directory = next

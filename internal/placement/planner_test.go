@@ -18,7 +18,7 @@ var seedCount = flag.Uint64("seed-count", 6, "the number of random scenarios")
 
 const totalBytes = modelKeyCount << 20
 
-func TestEvenClusterStaysStill(t *testing.T) {
+func TestBalancedClusterDoesNotChange(t *testing.T) {
 	for _, size := range [][3]int{{3, 1024, 0}, {9, 2048, 0}, {60, 8192, 0}, {9, 2048, 2048}, {9, 1024, 120}} {
 		t.Run(fmt.Sprintf("nodes, ranges and groups=%v", size), func(t *testing.T) {
 			t.Parallel()
@@ -27,7 +27,7 @@ func TestEvenClusterStaysStill(t *testing.T) {
 			for rank, index := range m.random.Perm(modelKeyCount) {
 				m.keyLoads[index] = 40 + 6500/math.Pow(float64(rank+1), 0.99)
 			}
-			m.runUntilQuiet()
+			m.runUntilConverged()
 			if m.changeCount > 0 {
 				t.Errorf("change_count=%d, expected 0", m.changeCount)
 			}
@@ -41,7 +41,7 @@ func TestGrowthCopiesLittleMoreThanTheNewNodesHold(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, 9, 2048, 0)
 			m.addNodes(strings.Repeat("abc", addedCount/3))
-			m.runUntilQuiet()
+			m.runUntilConverged()
 			m.requireBalanced()
 			if needed := 3.0 * totalBytes * float64(addedCount) / float64(9+addedCount); m.copiedBytes > 1.1*needed {
 				t.Errorf("copied_bytes=%.0f, expected at most 10%% above %.0f", m.copiedBytes, needed)
@@ -55,7 +55,7 @@ func TestNodesThatJoinOneByOneEndOnFewTriples(t *testing.T) {
 	m := newModel(t, 9, 1024, 0)
 	for _, zone := range "abcabc" {
 		m.addNodes(string(zone))
-		m.runUntilQuiet()
+		m.runUntilConverged()
 		m.requireEven("leased_ranges", "abc", getLeasedRanges, 0.15)
 		// In zones of different sizes, a node may have one group more than another.
 		m.requireEven("stored_bytes", string(zone), getStoredBytes, 0.2)
@@ -64,13 +64,13 @@ func TestNodesThatJoinOneByOneEndOnFewTriples(t *testing.T) {
 	t.Logf("copied %.2f times the data", m.copiedBytes/totalBytes)
 }
 
-func TestFixedGroupCountStays(t *testing.T) {
+func TestFixedGroupCountSurvivesGrowth(t *testing.T) {
 	for _, groupCount := range []int{36, 1024} {
 		t.Run(fmt.Sprint("group_count=", groupCount), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, 9, 1024, groupCount)
 			m.addNodes("abcabcabc")
-			m.runUntilQuiet()
+			m.runUntilConverged()
 			m.requireEven("leased_ranges", "abc", getLeasedRanges, 0.15)
 			m.requireEven("stored_bytes", "abc", getStoredBytes, 0.15)
 			if layout := m.getLayout(); int(layout.GroupCount) != groupCount || layout.TripleCount > 18 {
@@ -89,7 +89,7 @@ func TestOneRangeSpreadsOverAllNodes(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, 9, 1, 0)
 			m.keyBytes, m.keyLoads = slices.Repeat([]float64{test.keyBytes}, modelKeyCount), slices.Repeat([]float64{test.keyLoad}, modelKeyCount)
-			m.runUntilQuiet()
+			m.runUntilConverged()
 			m.requireEven("value", "abc", test.getValue, 0.25)
 			for _, statistics := range m.measureRanges() {
 				if statistics.Bytes > m.directory.Settings.MaxRangeBytes {
@@ -106,7 +106,7 @@ func TestHotSpanIsSplitAndSpread(t *testing.T) {
 	for _, first := range []int{0, 4096} {
 		m.keyLoads = slices.Repeat([]float64{10}, modelKeyCount)
 		copy(m.keyLoads[first:], slices.Repeat([]float64{2000}, 64))
-		m.runUntilQuiet()
+		m.runUntilConverged()
 		m.requireEven("load", "abc", getLoad, 0.4)
 		m.requireEven("stored_bytes", "abc", getStoredBytes, 0.15)
 	}
@@ -123,7 +123,7 @@ func TestTwoHotKeysDoNotShareALeaseholder(t *testing.T) {
 	if findLeaseholder(first) != findLeaseholder(second) {
 		t.Fatal("the keys start on different nodes")
 	}
-	m.runUntilQuiet()
+	m.runUntilConverged()
 	if node := findLeaseholder(first); node == findLeaseholder(second) {
 		t.Errorf("node %d leads both hot keys", node)
 	}
@@ -136,9 +136,9 @@ func TestDecommissionedNodesLeaveAndGroupsMerge(t *testing.T) {
 			m := newModel(t, 12, 2048, 0)
 			m.directory.Settings.IsBalancingPaused = isPaused
 			for node := range kv.NodeID(3) {
-				m.requireSuccess(m.setNodeState(node+1, directory.NodeDecommissioning))
+				m.requireNoError(m.setNodeState(node+1, directory.NodeDecommissioning))
 			}
-			m.runUntilQuiet()
+			m.runUntilConverged()
 			for _, node := range m.directory.Nodes[:3] {
 				if node.State != directory.NodeDecommissioned || countReplicas(m.directory)[node.ID] > 0 {
 					t.Errorf("node %d has state=%v and replica_count=%d", node.ID, node.State, countReplicas(m.directory)[node.ID])
@@ -170,22 +170,22 @@ func TestUnsafeNodeStatesAreRefused(t *testing.T) {
 	requireRefusal(4, directory.NodeDecommissioning, "no majority without node 4")
 	m.downNodes = nil
 
-	m.requireSuccess(m.setNodeState(1, directory.NodeDraining))
+	m.requireNoError(m.setNodeState(1, directory.NodeDraining))
 	requireRefusal(4, directory.NodeDecommissioning, `last active node of zone "a"`)
-	m.requireSuccess(m.setNodeState(4, directory.NodeDraining))
-	m.runUntilQuiet()
+	m.requireNoError(m.setNodeState(4, directory.NodeDraining))
+	m.runUntilConverged()
 	requireRefusal(2, directory.NodeDraining, "no majority without node 2")
 	m.incarnations[1]++
-	m.requireSuccess(m.setNodeState(4, directory.NodeActive))
-	m.runUntilQuiet()
+	m.requireNoError(m.setNodeState(4, directory.NodeActive))
+	m.runUntilConverged()
 	if state := m.directory.FindNode(1).State; state != directory.NodeActive {
 		t.Errorf("state=%v after a restart, expected active", state)
 	}
-	m.requireSuccess(m.setNodeState(2, directory.NodeDraining))
+	m.requireNoError(m.setNodeState(2, directory.NodeDraining))
 }
 
 // Updates are lost, handovers are cancelled, and the planner loses its state.
-func TestRandomChangesEndInAStillAndEvenLayout(t *testing.T) {
+func TestRandomChangesConvergeToABalancedLayout(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -205,7 +205,7 @@ func TestRandomChangesEndInAStillAndEvenLayout(t *testing.T) {
 					m.keyLoads[(7*first+index)%modelKeyCount] += random.Float64() * 2000
 				}
 				m.keyLoads[random.IntN(modelKeyCount)] += 20_000
-				m.runUntilQuiet()
+				m.runUntilConverged()
 				layout := m.getLayout()
 				if layout.GroupCount != layout.DesiredGroupCount || slices.ContainsFunc(m.directory.Nodes, func(node directory.Node) bool {
 					return node.State == directory.NodeDecommissioning

@@ -15,8 +15,8 @@ const (
 	testSegmentBytes = 4 * blockBytes
 )
 
-// failer is the part of testing.TB that rapid.T also has.
-type failer interface {
+// testReporter is the part of testing.TB that rapid.T also has.
+type testReporter interface {
 	Helper()
 	Fatalf(format string, arguments ...any)
 }
@@ -24,12 +24,12 @@ type failer interface {
 // fixture is a log whose background tasks run only on request.
 type fixture struct {
 	*Log
-	t        failer
+	t        testReporter
 	replayed [][]byte
 	tasks    []func()
 }
 
-func tryOpenFixture(t failer, fs vfs.FS) (*fixture, error) {
+func tryOpenFixture(t testReporter, fs vfs.FS) (*fixture, error) {
 	f := &fixture{t: t}
 	var err error
 	f.Log, err = Open(Options{
@@ -42,7 +42,7 @@ func tryOpenFixture(t failer, fs vfs.FS) (*fixture, error) {
 	return f, err
 }
 
-func openFixture(t failer, fs vfs.FS) *fixture {
+func openFixture(t testReporter, fs vfs.FS) *fixture {
 	t.Helper()
 	f, err := tryOpenFixture(t, fs)
 	requireNoError(t, err)
@@ -82,7 +82,7 @@ func (f *fixture) writeBatches(batchCount int) (records [][]byte) {
 }
 
 // modifyFile durably replaces the contents of a file of the log.
-func modifyFile(t failer, fs vfs.FS, name string, modify func(data []byte) []byte) {
+func modifyFile(t testReporter, fs vfs.FS, name string, modify func(data []byte) []byte) {
 	t.Helper()
 	d := directory{fs: fs, path: testDirectory}
 	data, _, err := d.readDurably(name, math.MaxInt64)
@@ -97,21 +97,21 @@ func locateBatch(index int) (name string, offset int) {
 	return segmentNumber(firstPrewrittenNumber + index/batchesPerSegment).formatName(), index % batchesPerSegment * blockBytes
 }
 
-func requireNoError(t failer, err error) {
+func requireNoError(t testReporter, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatalf("unexpected error: %v", err)
 	}
 }
 
-func requireError(t failer, err, expected error) {
+func requireError(t testReporter, err, expected error) {
 	t.Helper()
 	if !errors.Is(err, expected) {
 		t.Fatalf("err=%v, expected %v", err, expected)
 	}
 }
 
-func requireRecords(t failer, actual, expected [][]byte) {
+func requireRecords(t testReporter, actual, expected [][]byte) {
 	t.Helper()
 	if !slices.EqualFunc(actual, expected, bytes.Equal) {
 		t.Fatalf("records=%.16q, expected %.16q", actual, expected)

@@ -45,11 +45,11 @@ func TestSyncIsOneWriteAndOneDataSync(t *testing.T) {
 }
 
 func TestPositionsDoNotDependOnBackgroundTasks(t *testing.T) {
-	prompt, starved := openFixture(t, vfs.NewMem()), openFixture(t, vfs.NewMem())
+	withSpares, withoutSpares := openFixture(t, vfs.NewMem()), openFixture(t, vfs.NewMem())
 	for index := range 20 {
-		starved.tasks = nil
+		withoutSpares.tasks = nil
 		record := make([]byte, index*1000)
-		if actual, expected := starved.writeRecords(record), prompt.writeRecords(record); actual != expected {
+		if actual, expected := withoutSpares.writeRecords(record), withSpares.writeRecords(record); actual != expected {
 			t.Fatalf("record index=%d has position=%d without spares, expected %d", index, actual, expected)
 		}
 	}
@@ -103,7 +103,7 @@ func TestTruncateBoundsTheSpareCount(t *testing.T) {
 }
 
 func TestIOErrorIsPermanent(t *testing.T) {
-	for name, provoke := range map[string]func(*fixture){
+	for name, triggerFailure := range map[string]func(*fixture){
 		"sync":      func(log *fixture) { _, err := log.Sync(); requireError(t, err, errorfs.ErrInjected) },
 		"truncate":  func(log *fixture) { requireError(t, log.Truncate(log.GetEndPosition()), errorfs.ErrInjected) },
 		"pre-write": (*fixture).runTasks,
@@ -115,7 +115,7 @@ func TestIOErrorIsPermanent(t *testing.T) {
 			expected := log.GetEndPosition()
 			log.Append([]byte("never durable"))
 			failing.On()
-			provoke(log)
+			triggerFailure(log)
 			failing.Off()
 			durable, err := log.Sync()
 			requireError(t, err, errorfs.ErrInjected)
@@ -134,7 +134,7 @@ func TestOversizedRecordFailsSync(t *testing.T) {
 	}
 }
 
-func TestClosedLogLeavesTheDirectoryAlone(t *testing.T) {
+func TestClosedLogDoesNotModifyTheDirectory(t *testing.T) {
 	fs := vfs.NewMem()
 	log := openFixture(t, fs)
 	log.writeBatches(5)

@@ -13,7 +13,7 @@ import (
 // populatedBatchCount ends the log with two batches in its fourth pre-written segment.
 const populatedBatchCount = 14
 
-func createPopulatedLog(t failer) (fs *vfs.MemFS, records [][]byte) {
+func createPopulatedLog(t testReporter) (fs *vfs.MemFS, records [][]byte) {
 	fs = vfs.NewCrashableMem()
 	return fs, openFixture(t, fs).writeBatches(populatedBatchCount)
 }

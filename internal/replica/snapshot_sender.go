@@ -52,7 +52,7 @@ type snapshotScheduler struct {
 	// flushWaiters wait for the next flush of the store, after an installation.
 	flushWaiters []func()
 	isFlushing   bool
-	// pacedUntil is when the rate limit permits more than the chunks sent so far.
+	// pacedUntil is when the chunks sent so far would have ended at the rate limit.
 	pacedUntil time.Duration
 }
 

@@ -89,13 +89,13 @@ func TestZoneDelayAppliesOnlyToOtherZones(t *testing.T) {
 	network := &testNetwork{t: t}
 	const delay = 100 * time.Millisecond
 	slow, source := network.createNode(Config{NodeID: 4, Zone: "a", ZoneDelay: time.Hour}), network.createNode(Config{NodeID: 1, Zone: "a", ZoneDelay: delay})
-	near, far := network.startNode(Config{NodeID: 2, Zone: "a"}), network.startNode(Config{NodeID: 3, Zone: "b"})
+	sameZone, otherZone := network.startNode(Config{NodeID: 2, Zone: "a"}), network.startNode(Config{NodeID: 3, Zone: "b"})
 	slow.Send(3, bulkLane, []byte("held"))
 	slow.Send(2, bulkLane, []byte("near"))
-	near.requireFrame(t, 4, "near")
+	sameZone.requireFrame(t, 4, "near")
 	start := time.Now()
 	source.Send(3, bulkLane, []byte("far"))
-	far.requireFrame(t, 1, "far")
+	otherZone.requireFrame(t, 1, "far")
 	if elapsed := time.Since(start); elapsed < delay {
 		t.Fatalf("frame arrived after elapsed=%v, expected at least %v", elapsed, delay)
 	}
