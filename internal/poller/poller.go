@@ -87,6 +87,7 @@ func (p *Poller) SetAlarm(at time.Duration) {
 	for current := p.alarmAt.Load(); int64(at) < current; current = p.alarmAt.Load() {
 		if p.alarmAt.CompareAndSwap(current, int64(at)) {
 			p.interrupt()
+			return
 		}
 	}
 }
