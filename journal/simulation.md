@@ -102,3 +102,9 @@ Wound-wait, the epoch and the early cleanup also survived their first 300 seeds.
 latency check was added; staged partitions were added for the epoch. The ceiling matters only if a leaseholder's clock
 jumps ahead, it serves a read, and no frame carries that clock to a follower. Random faults did not produce that;
 the scripted `TestSuccessorWithASlowerClockStartsAboveTheLastRead` detects it.
+
+## A host that stayed down
+
+Seed 12026 at 083598c left the system group with two replicas for a minute. The run had put a decommissioned node's disk back
+on a host that had since joined under a new ID. The host exited for good, so the new ID was lost, and the 5-minute repair delay
+exceeded the minute allowed for convergence. The product was right. Such a host now restarts with an empty disk.

@@ -198,9 +198,12 @@ func (h *Host) CorruptLog() {
 // handleDataLoss does what the server does: it discards the data and rejoins.
 func (h *Host) handleDataLoss(cause error) {
 	if errors.Is(cause, node.ErrDecommissioned) {
-		h.Destroy()
 		h.cluster.decommissionedAt = h.cluster.now
-		return
+		// A restored disk may have displaced a later node, which only a rejoin retires within the run.
+		if h.damage == damageNone {
+			h.Destroy()
+			return
+		}
 	}
 	if h.damage == damageNone {
 		h.cluster.recordFailure("%v reported data loss on an intact disk: %w", h, cause)
