@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -87,10 +88,8 @@ func (p *Placement) WaitForLayout(ctx context.Context, check func(*parakvv1.Layo
 		if isDone, err := check(layout); isDone || err != nil {
 			return err
 		}
-		select {
-		case <-time.After(layoutPollInterval):
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := timers.SleepFor(ctx, layoutPollInterval); err != nil {
+			return err
 		}
 	}
 }

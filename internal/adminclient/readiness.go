@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const readinessPollInterval = 20 * time.Millisecond
@@ -23,10 +25,8 @@ func (p *Pool) WaitUntilServing(ctx context.Context, addresses []string, report 
 		if missing == nil || ctx.Err() == nil {
 			missing = err
 		}
-		select {
-		case <-time.After(readinessPollInterval):
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", context.Cause(ctx), missing)
+		if err := timers.SleepFor(ctx, readinessPollInterval); err != nil {
+			return fmt.Errorf("%w: %w", err, missing)
 		}
 	}
 }

@@ -113,12 +113,3 @@ func (c *Cluster) discoverNodes(ctx context.Context) error {
 
 // Close closes the client, but not Config.Pool.
 func (c *Cluster) Close() error { return c.DB.Close() }
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
-}

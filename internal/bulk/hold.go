@@ -9,6 +9,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -48,7 +49,7 @@ func (c *Cluster) HoldHistory(ctx context.Context, id uint64, timestamp client.T
 			if errors.Is(err, client.ErrUnavailable) {
 				delay = min(interval, holdRetryInterval)
 			}
-			if sleepFor(ctx, delay) != nil {
+			if timers.SleepFor(ctx, delay) != nil {
 				return
 			}
 			err = h.setDuration(ctx, gracePeriod+interval)

@@ -11,6 +11,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 // callAnyNode repeats an idempotent call on one node after another, until it
@@ -25,7 +26,7 @@ func (c *Cluster) callAnyNode(ctx context.Context, call func(context.Context, pa
 			return convertStatus(err)
 		}
 		c.demoteAddress(address)
-		if sleepFor(ctx, retryInterval) != nil {
+		if timers.SleepFor(ctx, retryInterval) != nil {
 			return fmt.Errorf("%w: address=%s: %s", client.ErrUnavailable, address, status.Convert(err).Message())
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 // GetRestoreID returns the restore for which the cluster is closed, or zero.
@@ -36,7 +37,7 @@ func (c *Cluster) SetRestore(ctx context.Context, restoreID uint64, isClosed boo
 					if err != nil || (response.RestoreId == restoreID) == isClosed {
 						return err
 					}
-					if err := sleepFor(ctx, retryInterval/5); err != nil {
+					if err := timers.SleepFor(ctx, retryInterval/5); err != nil {
 						return err
 					}
 				}

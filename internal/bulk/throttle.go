@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -95,7 +96,7 @@ func (c *Cluster) sendRequest(ctx context.Context, call func() error) error {
 		c.throttle.releaseSlot(time.Since(startedAt), err)
 		elapsed := time.Since(firstAttemptAt)
 		isRepeated := (errors.Is(err, client.ErrOverloaded) && elapsed < c.Client.RequestTimeout) || (errors.Is(err, client.ErrHistoryExpired) && elapsed < nodeTimeout)
-		if !isRepeated || sleepFor(ctx, retryInterval) != nil {
+		if !isRepeated || timers.SleepFor(ctx, retryInterval) != nil {
 			return err
 		}
 	}

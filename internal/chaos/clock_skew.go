@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/history"
 	"github.com/lemonfield-pay/parakv/internal/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 // leaseMoveCount is the number of leases that one fault moves.
@@ -40,7 +41,7 @@ func (r *run) runClockSkew(ctx context.Context) error {
 				err := runSteps(
 					func() error { return r.offsetClocks(ctx, offset, zoneNodes...) },
 					func() error { return r.offsetClocks(ctx, -offset, other) },
-					func() error { r.moveLeases(ctx, r.partitions, leaseMoveCount); return sleepFor(ctx, stepTime) },
+					func() error { r.moveLeases(ctx, r.partitions, leaseMoveCount); return timers.SleepFor(ctx, stepTime) },
 					func() error { _, err := r.commitProbe(ctx, keys, figures); return err },
 					func() error { return r.queryPast(ctx, first) },
 				)

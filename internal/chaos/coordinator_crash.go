@@ -7,6 +7,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/history"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -98,5 +99,5 @@ func (r *run) failCoordinator(ctx context.Context, s *stranding, figures *Coordi
 	}
 	figures.Recovery99PercentMS = convertToMilliseconds(r.readClock() - failedAt)
 	figures.RecoveryCPUMS = convertToMilliseconds(r.usage.CPUTime - initialCPUTime)
-	return sleepFor(ctx, failedAt+r.config.Duration-r.readClock())
+	return timers.SleepFor(ctx, failedAt+r.config.Duration-r.readClock())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/history"
 	"github.com/lemonfield-pay/parakv/internal/localcluster"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -46,10 +47,10 @@ func (r *run) runDiskRollback(ctx context.Context) error {
 		// The copy of a paused node is what a snapshot of its volume would hold.
 		err := runSteps(
 			func() error { return r.failNodes(ctx, FailurePause, p.getLeaseholder()) },
-			func() error { return sleepFor(ctx, probeTimeout) },
+			func() error { return timers.SleepFor(ctx, probeTimeout) },
 			func() error { return os.CopyFS(copyDirectory, os.DirFS(p.getLeaseholder().DataDirectory)) },
 			func() error { return r.healCluster(ctx) },
-			func() error { return sleepFor(ctx, warmupTime) },
+			func() error { return timers.SleepFor(ctx, warmupTime) },
 		)
 		if err != nil {
 			return err
@@ -114,7 +115,7 @@ func (r *run) probeKeys(ctx context.Context, keys []string) error {
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		_ = r.readKeys(probeContext, r.clients.getClient(sequence), keys)
 		cancel()
-		if err := sleepFor(ctx, pollInterval); err != nil {
+		if err := timers.SleepFor(ctx, pollInterval); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/history"
 	"github.com/lemonfield-pay/parakv/internal/localcluster"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -96,7 +97,7 @@ func (r *run) queryUntilExpired(ctx context.Context, attempts []*attempt, figure
 		if figures.ExpiredCount = counts[history.OutcomeExpired]; figures.ExpiredCount == len(attempts) {
 			return nil
 		}
-		if err := sleepFor(ctx, lateQueryInterval); err != nil {
+		if err := timers.SleepFor(ctx, lateQueryInterval); err != nil {
 			return err
 		}
 	}

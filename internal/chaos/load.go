@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 	"github.com/lemonfield-pay/parakv/internal/workload"
 )
 
@@ -63,7 +64,7 @@ func runUnderLoad(ctx context.Context, body func() error, loads ...*load) error 
 	for _, l := range loads {
 		group.Go(func() error { return l.generateRequests(ctx, &isOver) })
 	}
-	warmUp := func() error { return sleepFor(ctx, warmupTime) }
+	warmUp := func() error { return timers.SleepFor(ctx, warmupTime) }
 	err := runSteps(warmUp, body, warmUp)
 	isOver.Store(true)
 	return errors.Join(err, group.Wait())

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/history"
 	"github.com/lemonfield-pay/parakv/internal/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 // MajorityLossFigures cover the requests that ran while the majority was lost.
@@ -82,7 +83,7 @@ func (r *run) holdMajorityLoss(ctx context.Context, victims []localcluster.Node,
 	if err := r.failNodes(ctx, r.config.Failure, victims...); err != nil {
 		return err
 	}
-	if err := sleepFor(ctx, r.config.Duration); err != nil {
+	if err := timers.SleepFor(ctx, r.config.Duration); err != nil {
 		return err
 	}
 	totals, err := r.waitForNodes(ctx, "a group without a leaseholder", func(t nodeTotals) bool {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/localcluster"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -106,7 +107,7 @@ func (r *run) waitForNodes(ctx context.Context, expectation string, condition fu
 		if time.Now().After(deadline) {
 			return totals, fmt.Errorf("expected %s within timeout=%s, but %v", expectation, waitTimeout, totals)
 		}
-		if err := sleepFor(ctx, pollInterval); err != nil {
+		if err := timers.SleepFor(ctx, pollInterval); err != nil {
 			return totals, err
 		}
 	}

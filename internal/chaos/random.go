@@ -7,6 +7,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/localcluster"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -70,7 +71,7 @@ func (r *run) runRandom(ctx context.Context) error {
 			}
 			err := runSteps(
 				func() error { r.moveLeases(ctx, r.partitions, leaseMoveCount); return rounds[index](ctx) },
-				func() error { return sleepFor(ctx, r.drawDuration(maxHoldTime)) },
+				func() error { return timers.SleepFor(ctx, r.drawDuration(maxHoldTime)) },
 				func() error { return r.healCluster(ctx) },
 				func() error { return r.locatePartitions(ctx) },
 			)
@@ -91,7 +92,7 @@ func (r *run) overlapFaults(ctx context.Context, first randomFault) error {
 		err = r.waitForEvent(ctx, before, metrics.PromiseWithdrawn)
 	}
 	if err == nil {
-		err = sleepFor(ctx, r.drawDuration(maxHoldTime/2))
+		err = timers.SleepFor(ctx, r.drawDuration(maxHoldTime/2))
 	}
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -88,7 +89,7 @@ func (r *run) splitUnderCrash(ctx context.Context, main *load) error {
 		_, err := placement.SplitRanges(ctx, keys)
 		return err
 	})
-	return errors.Join(sleepFor(ctx, r.drawDuration(maxSplitCrashDelay)), r.crashAndRestart(ctx, victim.Node), split.Wait())
+	return errors.Join(timers.SleepFor(ctx, r.drawDuration(maxSplitCrashDelay)), r.crashAndRestart(ctx, victim.Node), split.Wait())
 }
 
 func (r *run) joinUnderCrashes(ctx context.Context, _ *load) error {
@@ -175,7 +176,7 @@ func (r *run) crashAndRestart(ctx context.Context, node localcluster.Node) error
 	defer r.endContactLoss()
 	return runSteps(
 		func() error { return r.failNodes(ctx, FailureKill, node) },
-		func() error { return sleepFor(ctx, r.drawDuration(maxDowntime)) },
+		func() error { return timers.SleepFor(ctx, r.drawDuration(maxDowntime)) },
 		func() error { return r.restartNodes(ctx, node) },
 		func() error {
 			_, err := r.waitForNodes(ctx, "full replication", func(t nodeTotals) bool {

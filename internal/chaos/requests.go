@@ -11,6 +11,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/history"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 	"github.com/lemonfield-pay/parakv/internal/workload"
 )
 
@@ -93,7 +94,7 @@ func (r *request) appendToLists(ctx context.Context) error {
 			}
 			return applyOperations(ctx, a, txn, operations...)
 		})
-		if !workload.IsTransient(err) || sleepFor(ctx, retryDelay<<min(attemptNumber, 4)) != nil {
+		if !workload.IsTransient(err) || timers.SleepFor(ctx, retryDelay<<min(attemptNumber, 4)) != nil {
 			return err
 		}
 	}

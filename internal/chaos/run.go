@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/localcluster"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
-	"github.com/lemonfield-pay/parakv/internal/workload"
 )
 
 // run is the state that the stages of Run share.
@@ -99,10 +97,6 @@ func (r *run) reportStage(stage string) {
 	if r.config.ReportStage != nil {
 		r.config.ReportStage(stage)
 	}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	return workload.SleepUntil(ctx, time.Now().Add(duration))
 }
 
 // runSteps stops at the first step that fails.

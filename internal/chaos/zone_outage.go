@@ -1,6 +1,10 @@
 package chaos
 
-import "context"
+import (
+	"context"
+
+	"github.com/lemonfield-pay/parakv/internal/timers"
+)
 
 // ZoneOutageFigures cover the requests that ran while the zone was down.
 type ZoneOutageFigures struct {
@@ -23,7 +27,7 @@ func (r *run) runZoneOutage(ctx context.Context) error {
 		if err := r.failNodes(ctx, r.config.Failure, r.listZoneNodes(drawElement(r.random, listZones(r.nodes)))...); err != nil {
 			return err
 		}
-		if err := sleepFor(ctx, r.config.Duration); err != nil {
+		if err := timers.SleepFor(ctx, r.config.Duration); err != nil {
 			return err
 		}
 		_, err := r.waitForNodes(ctx, "every group to serve without one replica", func(t nodeTotals) bool {

@@ -14,6 +14,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const initRetryInterval = 50 * time.Millisecond
@@ -145,14 +146,9 @@ func sendInitialize(ctx context.Context, pool *adminclient.Pool, endpoints []str
 		if err == nil {
 			return response, nil
 		}
-		if status.Code(err) == codes.Unavailable {
-			select {
-			case <-time.After(initRetryInterval):
-				continue
-			case <-ctx.Done():
-			}
+		if status.Code(err) != codes.Unavailable || timers.SleepFor(ctx, initRetryInterval) != nil {
+			return nil, fmt.Errorf("init through endpoint=%s: %s", endpoint, status.Convert(err).Message())
 		}
-		return nil, fmt.Errorf("init through endpoint=%s: %s", endpoint, status.Convert(err).Message())
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -31,10 +32,8 @@ func waitUntil(ctx context.Context, timeout time.Duration, check func(context.Co
 		if time.Now().After(deadline) {
 			return fmt.Errorf("timeout=%s expired: %w", timeout, pending.error)
 		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(pollInterval):
+		if err := timers.SleepFor(ctx, pollInterval); err != nil {
+			return err
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -48,9 +50,7 @@ func (s *Server) reloadCertificates(ctx context.Context) {
 			warnedAt = time.Now()
 			logger.Warn("renew the node's certificate; the node loses all connections when it expires", "expires_at", expiresAt)
 		}
-		select {
-		case <-time.After(certificateReloadInterval):
-		case <-ctx.Done():
+		if timers.SleepFor(ctx, certificateReloadInterval) != nil {
 			return
 		}
 	}

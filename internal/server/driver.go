@@ -18,6 +18,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/poller"
 	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 	"github.com/lemonfield-pay/parakv/internal/transport"
 )
 
@@ -169,12 +170,7 @@ func (d *driver) waitForSyncDelay() {
 
 // sleep returns false if the node stopped first.
 func (d *driver) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-d.ctx.Done():
-		return false
-	}
+	return timers.SleepFor(d.ctx, duration) == nil
 }
 
 // waitUntilStopped closes the node once d.ctx has ended, and returns the cause.

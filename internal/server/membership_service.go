@@ -2,12 +2,12 @@ package server
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 // membershipService passes calls to the Member of the store that is open.
@@ -22,9 +22,7 @@ func (s *Server) waitForMember(ctx context.Context) (*membership.Member, error) 
 		if member := s.member.Load(); member != nil {
 			return member, nil
 		}
-		select {
-		case <-time.After(readinessPollInterval):
-		case <-ctx.Done():
+		if timers.SleepFor(ctx, readinessPollInterval) != nil {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/placement"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -57,9 +58,7 @@ func (s *monitoringService) observeWindow(ctx context.Context, d *driver, durati
 	window, startedAt := s.server.metrics.StartWindow(), time.Now()
 	hotKeys := hotKeyCounter{}
 	for index := range time.Duration(lockSampleCount) {
-		select {
-		case <-time.After(time.Until(startedAt.Add(duration * (index + 1) / lockSampleCount))):
-		case <-ctx.Done():
+		if timers.SleepUntil(ctx, startedAt.Add(duration*(index+1)/lockSampleCount)) != nil {
 			return status.FromContextError(ctx.Err()).Err()
 		}
 		sample, err := d.listLocks(ctx, node.LockQuery{Limit: sampledHolderLimit})

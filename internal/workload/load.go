@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 // pollInterval bounds how late the load notices its end.
@@ -58,7 +60,7 @@ func (l *Load) waitForAnswers(ctx context.Context, expectedCount int, outcomes .
 		if count >= expectedCount {
 			return nil
 		}
-		if err := SleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
+		if err := timers.SleepFor(ctx, pollInterval); err != nil {
 			return fmt.Errorf("%d transfers ended as %q, expected %d: %w", count, outcomes, expectedCount, err)
 		}
 	}
@@ -121,7 +123,7 @@ func (l *Load) runClosedLoopClient(ctx context.Context) error {
 }
 
 func (l *Load) runDuringLoad(ctx context.Context) error {
-	if err := SleepUntil(ctx, l.origin); err != nil {
+	if err := timers.SleepUntil(ctx, l.origin); err != nil {
 		return err
 	}
 	if err := l.config.DuringLoad(ctx, l); err != nil {
@@ -134,7 +136,7 @@ func (l *Load) runDuringLoad(ctx context.Context) error {
 // measureUsage runs from the end of the warm-up to the end of the load.
 func (l *Load) measureUsage(ctx context.Context) (loadUsage, error) {
 	l.config.reportProgress("warming up", 0, 0)
-	if err := SleepUntil(ctx, l.origin); err != nil {
+	if err := timers.SleepUntil(ctx, l.origin); err != nil {
 		return loadUsage{}, err
 	}
 	usage := loadUsage{nodes: newUsageMeter(l.admin, l.addresses)}
@@ -142,7 +144,7 @@ func (l *Load) measureUsage(ctx context.Context) (loadUsage, error) {
 	initialCPUTime := readOwnCPUTime()
 	for now := l.GetElapsedTime(); !l.isOver(now); now = l.GetElapsedTime() {
 		l.config.reportProgress("running transfers", int(min(now, l.config.Duration).Milliseconds()), int(l.config.Duration.Milliseconds()))
-		if err := SleepUntil(ctx, l.origin.Add(min(now+pollInterval, time.Duration(l.endOffset.Load())))); err != nil {
+		if err := timers.SleepUntil(ctx, l.origin.Add(min(now+pollInterval, time.Duration(l.endOffset.Load())))); err != nil {
 			return loadUsage{}, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -26,7 +27,7 @@ func RetryThroughOutage[T any](ctx context.Context, call func() (T, error)) (T, 
 		if time.Now().After(deadline) {
 			return result, fmt.Errorf("no success within timeout=%s: %w", outageTimeout, err)
 		}
-		if err := SleepUntil(ctx, time.Now().Add(retryBackoff)); err != nil {
+		if err := timers.SleepFor(ctx, retryBackoff); err != nil {
 			return result, err
 		}
 	}
@@ -42,14 +43,4 @@ func settleCommit(ctx context.Context, db *client.DB, id client.TransactionID) (
 		return result, fmt.Errorf("settle transaction_id=%s: %w", id, err)
 	}
 	return result, nil
-}
-
-// SleepUntil returns early, with the cause, if ctx ends.
-func SleepUntil(ctx context.Context, wakeTime time.Time) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(time.Until(wakeTime)):
-		return nil
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/certs"
+	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 const (
@@ -99,7 +100,7 @@ func (r *run) connectToCluster(ctx context.Context) (*parakvv1.GetClusterRespons
 	}
 	deadline := time.Now().Add(connectTimeout)
 	cluster, err := r.admin.DescribeCluster(ctx, r.config.Endpoints)
-	for err != nil && !adminclient.IsDenied(err) && time.Now().Before(deadline) && SleepUntil(ctx, time.Now().Add(pollInterval)) == nil {
+	for err != nil && !adminclient.IsDenied(err) && time.Now().Before(deadline) && timers.SleepFor(ctx, pollInterval) == nil {
 		cluster, err = r.admin.DescribeCluster(ctx, r.config.Endpoints)
 	}
 	if err != nil {
@@ -158,7 +159,7 @@ func (r *run) measureIdleConsensus(ctx context.Context) (time.Duration, error) {
 	if startTime := r.config.StartTime; !startTime.IsZero() && time.Now().After(startTime) {
 		return 0, fmt.Errorf("start-time=%s passed before the accounts were created", startTime.Format(time.RFC3339))
 	}
-	if err := SleepUntil(ctx, r.config.StartTime.Add(-idleTimeout)); err != nil {
+	if err := timers.SleepUntil(ctx, r.config.StartTime.Add(-idleTimeout)); err != nil {
 		return 0, err
 	}
 	for deadline := time.Now().Add(idleTimeout); r.countLocks(ctx) > 0 && time.Now().Before(deadline); {
@@ -174,7 +175,7 @@ func (r *run) measureIdleConsensus(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	return roundTrip, SleepUntil(ctx, r.config.StartTime)
+	return roundTrip, timers.SleepUntil(ctx, r.config.StartTime)
 }
 
 // runLoadWithAudit also waits for the audit snapshot that is open when the load ends.
