@@ -83,12 +83,12 @@ func callFirst[Response any](ctx context.Context, pool *adminclient.Pool, addres
 ) (response *Response, err error) {
 	err = errors.New("no node of the cluster is reachable at its registered address")
 	for _, address := range addresses {
-		err = pool.CallEach([]string{address}, func(_ int, connection *grpc.ClientConn) (err error) {
+		err = pool.CallNode(address, func(connection *grpc.ClientConn) (err error) {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			response, err = call(ctx, parakvv1.NewMonitoringClient(connection))
 			return err
-		})[0]
+		})
 		if err == nil {
 			break
 		}

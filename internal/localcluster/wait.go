@@ -115,10 +115,10 @@ func (c *Cluster) initializeCluster(ctx context.Context, state *clusterState) er
 		OutcomeRetentionMicroseconds: uint64(state.Options.OutcomeRetention.Microseconds()),
 	}
 	go func() {
-		result <- c.admin.CallEach(ListAddresses(c.nodes[:1]), func(_ int, connection *grpc.ClientConn) error {
+		result <- c.admin.CallNode(c.nodes[0].Address, func(connection *grpc.ClientConn) error {
 			_, err := parakvv1.NewAdminClient(connection).Initialize(ctx, request)
 			return err
-		})[0]
+		})
 	}()
 	// Initialize waits for every node, so it would never return after a node's exit.
 	err := waitUntil(ctx, readyTimeout, func(context.Context) error {
