@@ -121,18 +121,18 @@ func (p *Placement) UpdateSettings(ctx context.Context, changes *parakvv1.Placem
 	return settings, err
 }
 
-// WaitUntilStill returns the layout once it has had its desired groups, none of
-// them changing, for stillPeriod.
-func (p *Placement) WaitUntilStill(ctx context.Context, stillPeriod time.Duration) (still *parakvv1.Layout, err error) {
-	var stillSince time.Time
+// WaitUntilStable returns the layout once it has had its desired groups, none of
+// them changing, for stablePeriod.
+func (p *Placement) WaitUntilStable(ctx context.Context, stablePeriod time.Duration) (latest *parakvv1.Layout, err error) {
+	var stableSince time.Time
 	err = p.WaitForLayout(ctx, func(layout *parakvv1.Layout) (bool, error) {
-		if layout.DirectoryVersion != still.GetDirectoryVersion() || layout.ChangingGroupCount > 0 || layout.GroupCount != layout.DesiredGroupCount {
-			stillSince = time.Now()
+		if layout.DirectoryVersion != latest.GetDirectoryVersion() || layout.ChangingGroupCount > 0 || layout.GroupCount != layout.DesiredGroupCount {
+			stableSince = time.Now()
 		}
-		still = layout
-		return time.Since(stillSince) > stillPeriod, nil
+		latest = layout
+		return time.Since(stableSince) > stablePeriod, nil
 	})
-	return still, err
+	return latest, err
 }
 
 // DrainNode returns once the node can be stopped. report receives its progress.

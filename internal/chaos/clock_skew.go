@@ -54,7 +54,7 @@ func (r *run) runClockSkew(ctx context.Context) error {
 				return err
 			}
 		}
-		main.requireService(interval{0, endless})
+		main.requireService(interval{0, unboundedEnd})
 		return nil
 	})
 }

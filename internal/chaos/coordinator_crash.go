@@ -73,7 +73,7 @@ func (r *run) failCoordinator(ctx context.Context, s *stranding, figures *Coordi
 	failedAt, initialCPUTime := r.readClock(), r.usage.CPUTime
 	defer func() {
 		reads.Wait()
-		figures.MaxReaderStallMS = readers.requireService(interval{failedAt, endless}).getMaxStallMS()
+		figures.MaxReaderStallMS = readers.requireService(interval{failedAt, unboundedEnd}).getMaxStallMS()
 	}()
 	for reader := range r.config.ReaderCount {
 		var operations []history.Operation

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	endangeredKeyCount = 20
+	underReplicatedKeyCount = 20
 	// probeTimeout bounds a request that is expected to get no answer.
 	probeTimeout = time.Second
 )
@@ -75,7 +75,7 @@ func (r *run) damageReplica(ctx context.Context, p partition, damageDisk func(lo
 	damaged, intact, lagging := p.getLeaseholder(), p.replicas[1].Node, p.replicas[2].Node
 	keys := keySpace{namespace: "endangered", partitions: []partition{p}}
 	var writes []history.Operation
-	for number := range endangeredKeyCount {
+	for number := range underReplicatedKeyCount {
 		writes = append(writes, history.Operation{Type: history.OperationPut, Key: keys.formatKey("%d", number), Value: "acknowledged"})
 	}
 	before, err := r.sampleNodes(ctx)

@@ -18,13 +18,13 @@ func (w *largeWriter) measureRecovery(ctx context.Context) error {
 	var stranded, recovered nodeTotals
 	err := runSteps(
 		func() error { _, err := w.waitUntilConverged(ctx); return err },
-		func() error { return w.injectStranding(ctx, 0, w.victim) },
-		func() error { return w.commitThrough(ctx, w.victim, writes) },
+		func() error { return w.injectStranding(ctx, 0, w.faultTarget) },
+		func() error { return w.commitThrough(ctx, w.faultTarget, writes) },
 		func() (err error) {
 			stranded, err = w.waitForNodes(ctx, "one STAGING record", func(t nodeTotals) bool { return t.stagingCount == 1 })
 			return err
 		},
-		func() error { return w.failNodes(ctx, FailureKill, w.victim) },
+		func() error { return w.failNodes(ctx, FailureKill, w.faultTarget) },
 		func() (err error) {
 			recovered, err = w.waitForNodes(ctx, "the recovery of the large transaction", w.hasNoTransactions)
 			return err

@@ -51,8 +51,8 @@ type LargeTransactionFigures struct {
 type largeWriter struct {
 	*run
 	figures *LargeTransactionFigures
-	// victim leads none of the keys' groups, so it is only a follower or a coordinator.
-	victim           localcluster.Node
+	// faultTarget leads none of the keys' groups, so it is only a follower or a coordinator.
+	faultTarget      localcluster.Node
 	keys             keySpace
 	db               *client.DB
 	transactionCount int
@@ -61,16 +61,16 @@ type largeWriter struct {
 // runLargeTransaction times commits after 500 pipelined writes, and repeats them
 // with a slow follower, a coordinator crash and lease moves.
 func (r *run) runLargeTransaction(ctx context.Context) error {
-	w := &largeWriter{run: r, figures: &LargeTransactionFigures{}, victim: drawElement(r.random, r.partitions).replicas[1].Node}
+	w := &largeWriter{run: r, figures: &LargeTransactionFigures{}, faultTarget: drawElement(r.random, r.partitions).replicas[1].Node}
 	r.report.LargeTransactionFigures = w.figures
 	var main *load
 	return runSteps(
 		func() (err error) {
-			w.keys, err = r.makeKeySpace("large", func(p partition) bool { return p.getLeaseholder() != w.victim })
+			w.keys, err = r.makeKeySpace("large", func(p partition) bool { return p.getLeaseholder() != w.faultTarget })
 			return err
 		},
 		func() (err error) {
-			w.db, err = r.connectToCoordinator(ctx, drawElement(r.random, r.listOtherNodes(w.victim)))
+			w.db, err = r.connectToCoordinator(ctx, drawElement(r.random, r.listOtherNodes(w.faultTarget)))
 			return err
 		},
 		func() (err error) { main, err = r.newMainLoad(ctx, r.clients); return err },
@@ -147,7 +147,7 @@ func (w *largeWriter) compareIdleCommits(ctx context.Context) error {
 }
 
 func (w *largeWriter) commitWithSlowFollower(ctx context.Context) error {
-	err := w.injectFaults(ctx, fmt.Sprintf("sync_delay=%s", slowFollowerDelay), []localcluster.Node{w.victim}, func(faults *localcluster.Faults) {
+	err := w.injectFaults(ctx, fmt.Sprintf("sync_delay=%s", slowFollowerDelay), []localcluster.Node{w.faultTarget}, func(faults *localcluster.Faults) {
 		faults.SyncDelay = slowFollowerDelay
 	})
 	if err != nil {

@@ -25,11 +25,11 @@ type MajorityLossFigures struct {
 func (r *run) runMajorityLoss(ctx context.Context) error {
 	figures := &MajorityLossFigures{LostGroup: r.config.LostGroup}
 	r.report.MajorityLossFigures, r.report.Failure = figures, r.config.Failure
-	victims, err := r.selectMajority()
+	faultTargets, err := r.selectMajority()
 	if err != nil {
 		return err
 	}
-	isLost := func(p partition) bool { return p.countReplicasOn(victims...) == len(victims) }
+	isLost := func(p partition) bool { return p.countReplicasOn(faultTargets...) == len(faultTargets) }
 	var lostKeys, healthyKeys keySpace
 	var main, healthy *load
 	err = runSteps(
@@ -50,7 +50,7 @@ func (r *run) runMajorityLoss(ctx context.Context) error {
 	var outage interval
 	err = runUnderLoad(ctx, func() error {
 		outage.start = r.readClock()
-		err := r.holdMajorityLoss(ctx, victims, lostKeys, figures)
+		err := r.holdMajorityLoss(ctx, faultTargets, lostKeys, figures)
 		if outage.end = r.readClock(); err != nil {
 			return err
 		}
@@ -71,16 +71,16 @@ func (r *run) selectMajority() ([]localcluster.Node, error) {
 	for offset := range candidates {
 		replicas := candidates[(first+offset)%len(candidates)].replicas
 		spared := r.random.IntN(len(replicas))
-		victims := []localcluster.Node{replicas[(spared+1)%len(replicas)].Node, replicas[(spared+2)%len(replicas)].Node}
-		if r.config.LostGroup == GroupSystem || r.systemGroup.countReplicasOn(victims...) < len(victims) {
-			return victims, nil
+		faultTargets := []localcluster.Node{replicas[(spared+1)%len(replicas)].Node, replicas[(spared+2)%len(replicas)].Node}
+		if r.config.LostGroup == GroupSystem || r.systemGroup.countReplicasOn(faultTargets...) < len(faultTargets) {
+			return faultTargets, nil
 		}
 	}
 	return nil, fmt.Errorf("with nodes=%d and groups=%d, no group can lose its majority without the system group", len(r.nodes), r.report.GroupCount)
 }
 
-func (r *run) holdMajorityLoss(ctx context.Context, victims []localcluster.Node, lostKeys keySpace, figures *MajorityLossFigures) error {
-	if err := r.failNodes(ctx, r.config.Failure, victims...); err != nil {
+func (r *run) holdMajorityLoss(ctx context.Context, faultTargets []localcluster.Node, lostKeys keySpace, figures *MajorityLossFigures) error {
+	if err := r.failNodes(ctx, r.config.Failure, faultTargets...); err != nil {
 		return err
 	}
 	if err := timers.SleepFor(ctx, r.config.Duration); err != nil {

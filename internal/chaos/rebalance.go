@@ -19,8 +19,8 @@ const (
 	// maxSplitCrashDelay is about the time that a split takes to reach all nodes.
 	maxSplitCrashDelay = 20 * time.Millisecond
 	maxDowntime        = time.Second
-	// stillPeriod exceeds the interval between the rounds of placement.
-	stillPeriod = 3 * time.Second
+	// stablePeriod exceeds the interval between the rounds of placement.
+	stablePeriod = 3 * time.Second
 )
 
 // RebalanceFigures count the changes of the layout, and the crashes during them.
@@ -80,7 +80,7 @@ func (r *run) splitUnderCrash(ctx context.Context, main *load) error {
 	if err != nil {
 		return err
 	}
-	victim := totals.statuses[slices.IndexFunc(totals.statuses, func(status localcluster.NodeStatus) bool { return status.Report.GetLeadsSystemGroup() })]
+	faultTarget := totals.statuses[slices.IndexFunc(totals.statuses, func(status localcluster.NodeStatus) bool { return status.Report.GetLeadsSystemGroup() })]
 	r.logFault("split key_count=%d", len(keys))
 	r.report.SplitCount += len(keys)
 	var split errgroup.Group
@@ -89,7 +89,7 @@ func (r *run) splitUnderCrash(ctx context.Context, main *load) error {
 		_, err := placement.SplitRanges(ctx, keys)
 		return err
 	})
-	return errors.Join(timers.SleepFor(ctx, r.drawDuration(maxSplitCrashDelay)), r.crashAndRestart(ctx, victim.Node), split.Wait())
+	return errors.Join(timers.SleepFor(ctx, r.drawDuration(maxSplitCrashDelay)), r.crashAndRestart(ctx, faultTarget.Node), split.Wait())
 }
 
 func (r *run) joinUnderCrashes(ctx context.Context, _ *load) error {
@@ -99,7 +99,7 @@ func (r *run) joinUnderCrashes(ctx context.Context, _ *load) error {
 	}
 	r.logFault("join nodes=%v", listNumbers(added))
 	r.nodes, r.report.JoinedNodeCount = append(r.nodes, added...), r.report.JoinedNodeCount+len(added)
-	return runSteps(func() error { return r.crashDuringHandover(ctx) }, func() error { return r.crashDuringCopy(ctx) }, func() error { return r.waitUntilStill(ctx) })
+	return runSteps(func() error { return r.crashDuringHandover(ctx) }, func() error { return r.crashDuringCopy(ctx) }, func() error { return r.waitUntilStable(ctx) })
 }
 
 func (r *run) decommissionUnderCrashes(ctx context.Context, _ *load) error {
@@ -128,7 +128,7 @@ func (r *run) decommissionUnderCrashes(ctx context.Context, _ *load) error {
 			})
 			return err
 		},
-		func() error { return r.waitUntilStill(ctx) },
+		func() error { return r.waitUntilStable(ctx) },
 	)
 }
 
@@ -141,7 +141,7 @@ func (r *run) crashDuringCopy(ctx context.Context) error {
 }
 
 // crashBusyNode polls without a pause, because a handover is short. It gives up
-// if the layout becomes still first.
+// if the layout becomes stable first.
 func (r *run) crashBusyNode(ctx context.Context, activity string, count func(*parakvv1.NodeLayout) uint32, crashCount *int) error {
 	r.reportStage("waiting for " + activity)
 	for {
@@ -187,9 +187,9 @@ func (r *run) crashAndRestart(ctx context.Context, node localcluster.Node) error
 	)
 }
 
-func (r *run) waitUntilStill(ctx context.Context) error {
+func (r *run) waitUntilStable(ctx context.Context) error {
 	r.reportStage("waiting for the layout to settle")
-	if layout, err := r.placement.WaitUntilStill(ctx, stillPeriod); err != nil {
+	if layout, err := r.placement.WaitUntilStable(ctx, stablePeriod); err != nil {
 		return fmt.Errorf("the layout did not settle: %w: %v", err, layout)
 	}
 	return nil

@@ -26,8 +26,8 @@ type interval struct{ start, end time.Duration }
 
 func (i interval) overlaps(other interval) bool { return i.start <= other.end && other.start <= i.end }
 
-// endless is the end of an interval that has not ended.
-const endless = time.Duration(math.MaxInt64)
+// unboundedEnd is the end of an interval that has not ended.
+const unboundedEnd = time.Duration(math.MaxInt64)
 
 // recorder makes client calls and keeps their history. It is safe for concurrent
 // use, but one attempt belongs to one goroutine at a time.
@@ -61,7 +61,7 @@ func (r *recorder) addViolations(count int, descriptions ...string) {
 func (r *recorder) beginContactLoss() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.contactLosses = append(r.contactLosses, interval{r.readClock(), endless})
+	r.contactLosses = append(r.contactLosses, interval{r.readClock(), unboundedEnd})
 }
 
 func (r *recorder) endContactLoss() {

@@ -88,6 +88,6 @@ func TestStallRunsFromTheIntendedStartAndFailureIsAViolation(t *testing.T) {
 	if summary := l.requireService(interval{0, boundary}); summary.maxRead < time.Second || summary.servedCount != 1 || l.violationCount != 0 {
 		t.Errorf("summary=%+v and violations=%q, expected one served read of at least 1s", summary, l.violations)
 	}
-	l.requireService(interval{boundary, endless})
+	l.requireService(interval{boundary, unboundedEnd})
 	requireViolation(t, l.recorder, "failed_count=1")
 }

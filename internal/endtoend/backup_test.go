@@ -152,10 +152,10 @@ func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testin
 	}, "backup", directory, "--max-rate=1", "--parallelism=4", formatEndpoints(source.ListNodes()...))
 	checkRefusal(t, "the backup is incomplete", "backup", "verify", directory)
 	afterSnapshot := load.waitForTransfers(t, 300)
-	victims := source.ListNodes()[:1]
-	checkNoError(t, source.Kill(ctx, victims))
+	killedNodes := source.ListNodes()[:1]
+	checkNoError(t, source.Kill(ctx, killedNodes))
 	saved := runForJSON[backup.CreateResult](t, "backup", directory, formatEndpoints(source.ListNodes()...))
-	checkNoError(t, source.Restart(ctx, victims))
+	checkNoError(t, source.Restart(ctx, killedNodes))
 	stopLoad()
 	checkNoError(t, clients.Wait())
 	if !saved.IsResumed || saved.SnapshotTimestamp < beforeBackup.result.CommitTimestamp || saved.SnapshotTimestamp > afterSnapshot.result.CommitTimestamp {

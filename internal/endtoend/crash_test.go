@@ -63,7 +63,7 @@ func TestLedgerSurvivesKillAndRestartUnderLoad(t *testing.T) {
 		} {
 			t.Run(fault.name+", "+variant.name, func(t *testing.T) {
 				cluster := startTestCluster(t, 6, variant.groupCount)
-				victims, err := cluster.SelectNodes(fault.selector)
+				killedNodes, err := cluster.SelectNodes(fault.selector)
 				checkNoError(t, err)
 				config := newSmallConfig(cluster)
 				variant.configure(&config)
@@ -74,9 +74,9 @@ func TestLedgerSurvivesKillAndRestartUnderLoad(t *testing.T) {
 				runVerifiedWorkload(t, config, func(ctx context.Context, load *workload.Load) error {
 					return runSteps(
 						func() error { return load.WaitForCommits(ctx, commitsPerPhase) },
-						func() error { return cluster.Kill(ctx, victims) },
+						func() error { return cluster.Kill(ctx, killedNodes) },
 						func() error { return load.WaitForCommits(ctx, outageCommitCount) },
-						func() error { return cluster.Restart(ctx, victims) },
+						func() error { return cluster.Restart(ctx, killedNodes) },
 						func() error { return cluster.WaitUntilReady(ctx) },
 						func() error { return load.WaitForCommits(ctx, commitsPerPhase) },
 					)

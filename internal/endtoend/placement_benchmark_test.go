@@ -109,7 +109,7 @@ func BenchmarkGrowth(b *testing.B) {
 	var layout *parakvv1.Layout
 	measureChange(b, cluster, func(ctx context.Context) (_ time.Duration, err error) {
 		if _, err = cluster.AddNodes(ctx, 9); err == nil {
-			layout, err = cluster.NewPlacement().WaitUntilStill(ctx, stillPeriod)
+			layout, err = cluster.NewPlacement().WaitUntilStable(ctx, stillPeriod)
 		}
 		return stillPeriod, err
 	})
@@ -137,7 +137,7 @@ func BenchmarkSpreadFromOneRange(b *testing.B) {
 	config.Skew = 0
 	var layout *parakvv1.Layout
 	config.DuringLoad = func(ctx context.Context, load *workload.Load) (err error) {
-		layout, err = cluster.NewPlacement().WaitUntilStill(ctx, stillPeriod)
+		layout, err = cluster.NewPlacement().WaitUntilStable(ctx, stillPeriod)
 		b.ReportMetric((load.GetElapsedTime() - stillPeriod).Seconds(), "spread-s")
 		return err
 	}

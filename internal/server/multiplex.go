@@ -18,42 +18,42 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	if err != nil {
 		return err
 	}
-	m, senderWakeup := &requestStream{}, newWakeup()
-	release, err := m.open(s.server, d, getCallerRole(stream.Context()), senderWakeup.notify)
+	requests, senderWakeup := &requestStream{}, newWakeup()
+	release, err := requests.open(s.server, d, getCallerRole(stream.Context()), senderWakeup.notify)
 	if err != nil {
 		return err
 	}
 	defer release()
-	defer context.AfterFunc(stream.Context(), func() { m.fail(status.FromContextError(stream.Context().Err()).Err()) })()
+	defer context.AfterFunc(stream.Context(), func() { requests.fail(status.FromContextError(stream.Context().Err()).Err()) })()
 	// Returning cancels the stream, which ends the receiver.
-	go receiveFrames(stream, m)
+	go receiveFrames(stream, requests)
 	for err == nil {
 		<-senderWakeup
-		err = m.sendQueued(stream.Send)
+		err = requests.sendQueued(stream.Send)
 	}
-	m.fail(err)
+	requests.fail(err)
 	return ignoreEOF(err)
 }
 
 // receiveFrames blocks while the stream is at a limit, so gRPC's flow control
 // stops the client.
-func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, m *requestStream) {
-	defer m.rollBackOpenTransactions()
+func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestStream) {
+	defer requests.rollBackOpenTransactions()
 	var frame parakvv1.RequestFrame
 	limited := limitedMessage{message: &frame}
 	for {
 		if err := stream.RecvMsg(&limited); errors.Is(err, io.EOF) {
-			m.closeAfterResponses(io.EOF)
+			requests.closeAfterResponses(io.EOF)
 			return
 		} else if err != nil {
-			m.fail(err)
+			requests.fail(err)
 			return
 		} else if limited.refusal != nil {
 			// The code is not a definite one, because earlier commits may be unanswered.
-			m.fail(status.Error(codes.ResourceExhausted, limited.refusal.Message))
+			requests.fail(status.Error(codes.ResourceExhausted, limited.refusal.Message))
 			return
 		}
-		m.submitFrame(&frame, true)
+		requests.submitFrame(&frame, true)
 	}
 }
 

@@ -71,7 +71,7 @@ type queuedResponse struct {
 }
 
 // open ties the stream to the node and the server. The caller must call release.
-func (m *requestStream) open(s *Server, d *driver, role certs.Role, wakeSender func()) (release func(), err error) {
+func (r *requestStream) open(s *Server, d *driver, role certs.Role, wakeSender func()) (release func(), err error) {
 	if !d.node.IsReady() {
 		// The cluster time in a frame would be wrong.
 		return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node_id=%d has not set its clock from a peer yet", d.node.GetID()))
@@ -79,138 +79,138 @@ func (m *requestStream) open(s *Server, d *driver, role certs.Role, wakeSender f
 	if d.node.IsIsolated() {
 		return nil, errIsolated
 	}
-	m.driver, m.role, m.wakeSender, m.transactions, m.capacityFreed.L = d, role, wakeSender, openTransactions{}, &m.mutex
-	stopFailing := context.AfterFunc(d.ctx, func() { m.fail(errNodeStopped) })
-	stopClosing := context.AfterFunc(s.draining, func() { m.closeAfterResponses(errShuttingDown) })
+	r.driver, r.role, r.wakeSender, r.transactions, r.capacityFreed.L = d, role, wakeSender, openTransactions{}, &r.mutex
+	stopFailing := context.AfterFunc(d.ctx, func() { r.fail(errNodeStopped) })
+	stopClosing := context.AfterFunc(s.draining, func() { r.closeAfterResponses(errShuttingDown) })
 	return func() {
 		stopFailing()
 		stopClosing()
 	}, nil
 }
 
-func (m *requestStream) fail(err error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.failLocked(err)
+func (r *requestStream) fail(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failLocked(err)
 }
 
-func (m *requestStream) failLocked(err error) {
-	if m.failure == nil {
-		m.failure, m.queue = err, nil
+func (r *requestStream) failLocked(err error) {
+	if r.failure == nil {
+		r.failure, r.queue = err, nil
 	}
-	m.capacityFreed.Signal()
-	m.wakeSender()
+	r.capacityFreed.Signal()
+	r.wakeSender()
 }
 
-func (m *requestStream) closeAfterResponses(cause error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.closeCause = cause
-	m.wakeSender()
+func (r *requestStream) closeAfterResponses(cause error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.closeCause = cause
+	r.wakeSender()
 }
 
 // reportProtocolError sends err in a frame and ends the stream after its responses.
-func (m *requestStream) reportProtocolError(err error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.protocolError, m.pingPending, m.closeCause = err.Error(), true, err
-	m.wakeSender()
+func (r *requestStream) reportProtocolError(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.protocolError, r.pingPending, r.closeCause = err.Error(), true, err
+	r.wakeSender()
 }
 
 // rollBackOpenTransactions must follow the last submitFrame.
-func (m *requestStream) rollBackOpenTransactions() {
-	m.mutex.Lock()
-	abandoned := m.transactions
-	m.transactions = nil
-	m.mutex.Unlock()
+func (r *requestStream) rollBackOpenTransactions() {
+	r.mutex.Lock()
+	abandoned := r.transactions
+	r.transactions = nil
+	r.mutex.Unlock()
 	for id := range abandoned {
-		m.driver.rollBackTransaction([]byte(id))
+		r.driver.rollBackTransaction([]byte(id))
 	}
 }
 
 // isAtLimit requires mutex. The stream is not read while it holds.
-func (m *requestStream) isAtLimit() bool {
-	return m.failure == nil && (m.activeRequestCount >= maxActiveRequestCount || m.activeRequestBytes > maxActiveRequestBytes || m.unsentBytes > pauseUnsentBytes)
+func (r *requestStream) isAtLimit() bool {
+	return r.failure == nil && (r.activeRequestCount >= maxActiveRequestCount || r.activeRequestBytes > maxActiveRequestBytes || r.unsentBytes > pauseUnsentBytes)
 }
 
 // submitFrame submits the requests, or answers a ping. If mayWait is set, it
 // waits before each request while the stream is at a limit.
-func (m *requestStream) submitFrame(frame *parakvv1.RequestFrame, mayWait bool) {
-	if m.driver.node.IsIsolated() {
-		m.fail(errIsolated)
+func (r *requestStream) submitFrame(frame *parakvv1.RequestFrame, mayWait bool) {
+	if r.driver.node.IsIsolated() {
+		r.fail(errIsolated)
 	}
 	if len(frame.Requests) == 0 {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.pingPending = true
-		m.wakeSender()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.pingPending = true
+		r.wakeSender()
 	}
 	for _, request := range frame.Requests {
-		m.submitRequest(request, mayWait)
+		r.submitRequest(request, mayWait)
 	}
 	clear(frame.Requests)
 	*frame = parakvv1.RequestFrame{Requests: frame.Requests[:0]}
 }
 
-func (m *requestStream) submitRequest(request *parakvv1.Request, mayWait bool) {
+func (r *requestStream) submitRequest(request *parakvv1.Request, mayWait bool) {
 	requestBytes, step := request.SizeVT(), request.GetStep()
-	m.mutex.Lock()
-	for mayWait && m.isAtLimit() {
-		m.capacityFreed.Wait()
+	r.mutex.Lock()
+	for mayWait && r.isAtLimit() {
+		r.capacityFreed.Wait()
 	}
-	if m.failure != nil {
-		m.mutex.Unlock()
+	if r.failure != nil {
+		r.mutex.Unlock()
 		return
 	}
-	m.activeRequestCount++
-	m.activeRequestBytes += requestBytes
-	refusal := authorizeRequest(m.role, request)
-	if refusal == nil && m.closeCause != nil {
+	r.activeRequestCount++
+	r.activeRequestBytes += requestBytes
+	refusal := authorizeRequest(r.role, request)
+	if refusal == nil && r.closeCause != nil {
 		// Every later request is refused too, so no transaction commits without one of its steps.
 		refusal = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the node is shutting down")
 	} else if refusal == nil && step.GetBegin() != nil {
-		refusal = m.transactions.addTransaction(step.TransactionId, m.driver.node.ReadClusterTime)
+		refusal = r.transactions.addTransaction(step.TransactionId, r.driver.node.ReadClusterTime)
 	}
-	m.mutex.Unlock()
+	r.mutex.Unlock()
 
 	if refusal != nil {
-		m.queueResponse(makeErrorResponse(request.RequestId, refusal), requestBytes, nil)
+		r.queueResponse(makeErrorResponse(request.RequestId, refusal), requestBytes, nil)
 		return
 	}
 	transactionID, isFinal := step.GetTransactionId(), isFinalStep(step)
-	m.driver.node.Submit(request, func(response *parakvv1.Response) {
+	r.driver.node.Submit(request, func(response *parakvv1.Response) {
 		var endedID []byte
 		if isFinal || response.GetError() != nil {
 			endedID = transactionID
 		}
-		m.queueResponse(response, requestBytes, endedID)
+		r.queueResponse(response, requestBytes, endedID)
 	})
 }
 
 // queueResponse runs on an event loop. endedID names the transaction that the
 // response ends, if any.
-func (m *requestStream) queueResponse(response *parakvv1.Response, requestBytes int, endedID []byte) {
+func (r *requestStream) queueResponse(response *parakvv1.Response, requestBytes int, endedID []byte) {
 	byteCount := response.SizeVT() + responseOverheadBytes
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.activeRequestCount--
-	m.activeRequestBytes -= requestBytes
-	delete(m.transactions, string(endedID))
-	if m.failure != nil {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.activeRequestCount--
+	r.activeRequestBytes -= requestBytes
+	delete(r.transactions, string(endedID))
+	if r.failure != nil {
 		return
 	}
-	if m.unsentBytes > shedUnsentBytes && (response.GetGet() != nil || response.GetScan() != nil) {
+	if r.unsentBytes > shedUnsentBytes && (response.GetGet() != nil || response.GetScan() != nil) {
 		response = makeErrorResponse(response.RequestId, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
-			"the stream's unsent_bytes=%d exceeds %d", m.unsentBytes, shedUnsentBytes))
+			"the stream's unsent_bytes=%d exceeds %d", r.unsentBytes, shedUnsentBytes))
 		byteCount = response.SizeVT() + responseOverheadBytes
 	}
-	if m.unsentBytes > maxUnsentBytes {
-		m.failLocked(status.Errorf(codes.ResourceExhausted, "the stream's unsent_bytes=%d exceeds max_unsent_bytes=%d", m.unsentBytes, maxUnsentBytes))
+	if r.unsentBytes > maxUnsentBytes {
+		r.failLocked(status.Errorf(codes.ResourceExhausted, "the stream's unsent_bytes=%d exceeds max_unsent_bytes=%d", r.unsentBytes, maxUnsentBytes))
 		return
 	}
-	m.queue = append(m.queue, queuedResponse{response, byteCount})
-	m.unsentBytes += byteCount
-	m.wakeSender()
+	r.queue = append(r.queue, queuedResponse{response, byteCount})
+	r.unsentBytes += byteCount
+	r.wakeSender()
 }
 
 func makeErrorResponse(requestID uint64, failure *parakvv1.Error) *parakvv1.Response {
@@ -220,17 +220,17 @@ func makeErrorResponse(requestID uint64, failure *parakvv1.Error) *parakvv1.Resp
 // sendQueued passes the queued responses to send, in frames. A frame holds
 // whatever was queued since the previous call, so batching adds no delay. It
 // returns a non-nil cause once the stream has ended.
-func (m *requestStream) sendQueued(send func(*parakvv1.ResponseFrame) error) (cause error) {
-	m.mutex.Lock()
-	m.taken, m.queue = m.queue, m.taken[:0]
-	pingPending, failure, closeCause, isIdle := m.pingPending, m.failure, m.closeCause, m.activeRequestCount == 0
-	m.pingPending, m.frame.ProtocolError = false, m.protocolError
-	m.mutex.Unlock()
+func (r *requestStream) sendQueued(send func(*parakvv1.ResponseFrame) error) (cause error) {
+	r.mutex.Lock()
+	r.taken, r.queue = r.queue, r.taken[:0]
+	pingPending, failure, closeCause, isIdle := r.pingPending, r.failure, r.closeCause, r.activeRequestCount == 0
+	r.pingPending, r.frame.ProtocolError = false, r.protocolError
+	r.mutex.Unlock()
 	if failure != nil {
 		return failure
 	}
-	for remaining := m.taken; len(remaining) > 0 || pingPending; pingPending = false {
-		sentCount, err := m.sendFrame(send, remaining)
+	for remaining := r.taken; len(remaining) > 0 || pingPending; pingPending = false {
+		sentCount, err := r.sendFrame(send, remaining)
 		if err != nil {
 			return err
 		}
@@ -243,8 +243,8 @@ func (m *requestStream) sendQueued(send func(*parakvv1.ResponseFrame) error) (ca
 }
 
 // sendFrame sends the first responses that fit in one frame and returns their count.
-func (m *requestStream) sendFrame(send func(*parakvv1.ResponseFrame) error, responses []queuedResponse) (int, error) {
-	frame := &m.frame
+func (r *requestStream) sendFrame(send func(*parakvv1.ResponseFrame) error, responses []queuedResponse) (int, error) {
+	frame := &r.frame
 	frame.Responses = frame.Responses[:0]
 	frameBytes := 0
 	for _, queued := range responses {
@@ -254,14 +254,14 @@ func (m *requestStream) sendFrame(send func(*parakvv1.ResponseFrame) error, resp
 		frame.Responses = append(frame.Responses, queued.response)
 		frameBytes += queued.byteCount
 	}
-	frame.ClusterTime = uint64(m.driver.node.ReadClusterTime())
+	frame.ClusterTime = uint64(r.driver.node.ReadClusterTime())
 	err := send(frame)
 	clear(responses[:len(frame.Responses)])
 	clear(frame.Responses)
 
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.unsentBytes -= frameBytes
-	m.capacityFreed.Signal()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unsentBytes -= frameBytes
+	r.capacityFreed.Signal()
 	return len(frame.Responses), err
 }

@@ -49,11 +49,11 @@ func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
 		case held != nil:
 			m.resolveReservation(ctx, &pool, held)
 		default:
-			sponsor := m.findSponsor(ctx, &pool, addresses)
-			if sponsor == "" {
+			address := m.findInitializedNode(ctx, &pool, addresses)
+			if address == "" {
 				break
 			}
-			admission, err := m.requestAdmission(ctx, &pool, sponsor)
+			admission, err := m.requestAdmission(ctx, &pool, address)
 			if err == nil || status.Code(err) == codes.InvalidArgument {
 				return admission, err
 			}
@@ -68,10 +68,10 @@ func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
 	}
 }
 
-// findSponsor returns the address of a node that can admit the store, or an
+// findInitializedNode returns the address of a node that can admit the store, or an
 // empty string. It first saves that node's cluster ID, so a store that the
 // cluster may have registered never founds or joins another one.
-func (m *Member) findSponsor(ctx context.Context, pool *adminclient.Pool, addresses []string) string {
+func (m *Member) findInitializedNode(ctx context.Context, pool *adminclient.Pool, addresses []string) string {
 	responses := m.probeAll(ctx, pool, addresses, false)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -91,17 +91,17 @@ func (m *Member) findSponsor(ctx context.Context, pool *adminclient.Pool, addres
 	return ""
 }
 
-func (m *Member) requestAdmission(ctx context.Context, pool *adminclient.Pool, sponsor string) (Admission, error) {
+func (m *Member) requestAdmission(ctx context.Context, pool *adminclient.Pool, address string) (Admission, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	connection, err := pool.GetConnection(sponsor)
+	connection, err := pool.GetConnection(address)
 	if err != nil {
 		return Admission{}, err
 	}
 	response, err := parakvv1.NewMembershipClient(connection).Join(ctx,
 		&parakvv1.JoinRequest{Member: m.describeSelf()}, grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes))
 	if err != nil {
-		return Admission{}, fmt.Errorf("join through address=%s: %w", sponsor, err)
+		return Admission{}, fmt.Errorf("join through address=%s: %w", address, err)
 	}
 	admission := Admission{NodeID: kv.NodeID(response.NodeId), Directory: &directory.Directory{}}
 	return admission, codec.Decode(response.Directory, admission.Directory)

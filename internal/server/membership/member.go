@@ -59,8 +59,8 @@ type Member struct {
 	config  Config
 	storeID uint64
 	// recordChanged wakes WaitForAdmission.
-	recordChanged chan struct{}
-	sightings     sightings
+	recordChanged   chan struct{}
+	probedAddresses addressCache
 	// refusedAddresses is the set that logRefusal has logged.
 	refusedAddresses sync.Map
 

@@ -21,7 +21,7 @@ func (m *Member) Probe(_ context.Context, request *parakvv1.ProbeRequest) (*para
 	response := &parakvv1.ProbeResponse{}
 	if request.ListAddresses {
 		response.JoinAddresses = m.config.JoinAddresses
-		response.SeenAddresses = m.sightings.listAddresses()
+		response.SeenAddresses = m.probedAddresses.listAddresses()
 	}
 	// One critical section reads both IDs, so an attempt that commits is never
 	// reported as neither pending nor committed.
@@ -38,7 +38,7 @@ func (m *Member) observeMember(other *parakvv1.Member) {
 	if other == nil {
 		return
 	}
-	m.sightings.addAddress(other.StoreId, other.Address)
+	m.probedAddresses.addAddress(other.StoreId, other.Address)
 	// WaitForAdmission reports a failed save.
 	_ = m.commitReservation(other.ClusterId)
 }

@@ -37,7 +37,7 @@ func (m *Member) Join(ctx context.Context, request *parakvv1.JoinRequest) (*para
 // over the directory, because the system group cannot record a new address
 // while it needs the moved node for its majority.
 func (m *Member) LookupAddress(node *directory.Node) string {
-	if address, found := m.sightings.findAddress(node.StoreID); found {
+	if address, found := m.probedAddresses.findAddress(node.StoreID); found {
 		return address
 	}
 	return node.Address
