@@ -1,3 +1,4 @@
-// Package adminclient calls the operator API of many nodes at once, for the
-// launcher and the benchmark. A Pool is safe for concurrent use.
+// Package adminclient owns the gRPC connections to the operator and membership
+// services, and calls many nodes at once. A Pool is safe for concurrent use. A
+// Placement and a Usage belong to one goroutine.
 package adminclient

@@ -91,7 +91,7 @@ type Config struct {
 	StrandedCount, ReaderCount int
 	// LostGroup applies to majority-loss.
 	LostGroup GroupKind
-	// ClockOffsets applies to clock-skew.
+	// ClockOffsets applies to clock-skew and random.
 	ClockOffsets []time.Duration
 
 	// ReportStage, if set, is called at the start of each stage.

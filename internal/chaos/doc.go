@@ -3,7 +3,7 @@
 // and received, and checks that record with package history.
 //
 // Run is the entry point and lists the stages in order. Each scenario is one
-// function in the file of its name. It runs on Run's goroutine and returns an
+// function, which config.go lists. It runs on Run's goroutine and returns an
 // error if its fault did not take effect. A broken guarantee is not an error
 // but a violation in the Report.
 package chaos

@@ -20,7 +20,7 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 	flags.DurationVar(&options.ZoneJitter, "zone-jitter", options.ZoneJitter, "upper bound of a random extra delay between zones")
 	flags.DurationVar(&options.HistoryRetention, "history-retention", options.HistoryRetention, "how long past versions stay readable (default: that of init)")
 	flags.DurationVar(&options.OutcomeRetention, "outcome-retention", options.OutcomeRetention, "how long the outcome of a transaction stays known (default: that of init)")
-	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "first of two consecutive ports per node (default: free ports)")
+	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "first port of a consecutive block with two per node (default: free ports)")
 	flags.BoolVar(&options.EnableFaultInjection, "enable-fault-injection", options.EnableFaultInjection, "permit partitions and other injected faults")
 	flags.BoolVar(&options.TLS, "tls", options.TLS, "create a CA and certificates in the cluster's directory, and require mutual TLS")
 	flags.BoolVar(&options.ShareCores, "share-cores", options.ShareCores, "do not give the event loops cores of their own; for a machine with other work")

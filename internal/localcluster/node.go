@@ -23,7 +23,7 @@ type Node struct {
 	Number  int    `json:"node"`
 	Zone    string `json:"zone"`
 	Address string `json:"address"`
-	// HTTPAddress serves /metrics and /debug/pprof.
+	// HTTPAddress serves the status page, /metrics and /debug/pprof.
 	HTTPAddress   string `json:"http_address"`
 	DataDirectory string `json:"data_directory"`
 	LogPath       string `json:"log_path"`

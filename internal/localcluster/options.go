@@ -12,14 +12,16 @@ import (
 // maxNodeCount limits the processes of one local cluster.
 const maxNodeCount = 1000
 
-// Options describe a cluster. NodeCount, RangeCount, GroupCount, BasePort and TLS
-// are fixed when the cluster is created; the others may change while it is stopped.
+// Options describe a cluster. RangeCount, GroupCount, BasePort, the retentions and
+// TLS are fixed when the cluster is created, and only AddNodes changes NodeCount.
+// The others may change while the cluster is stopped.
 type Options struct {
 	NodeCount  int `json:"node_count"`
 	RangeCount int `json:"range_count"`
 	// GroupCount zero selects the server's default.
 	GroupCount int `json:"group_count"`
-	// BasePort is the first of two consecutive ports per node. Zero selects free ports.
+	// BasePort starts a block of ports: the listen port of each founder, then the
+	// HTTP port of each. Zero selects free ports.
 	BasePort int `json:"base_port"`
 	// AddedPorts has the first of the two ports of each node that AddNodes added.
 	// NodeCount includes those nodes.

@@ -165,7 +165,7 @@ func (c *Cluster) startNode(index int) error {
 // GetConfig returns the configuration of a node. A change applies at its next start.
 func (c *Cluster) GetConfig(index int) *server.Config { return &c.nodes[index].config }
 
-// GetHTTPAddress returns the address of a running node's /metrics.
+// GetHTTPAddress returns the address of a running node's status page and /metrics.
 func (c *Cluster) GetHTTPAddress(index int) string { return c.nodes[index].httpAddress }
 
 // StopNode shuts a node down, if it runs, and returns its error.
