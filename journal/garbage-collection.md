@@ -88,3 +88,13 @@ node gives the other behavior. The state travels in heartbeat replies. The same 
 which a leaseholder leaves large writes unanswered until they are sent again.
 
 The reserve is what the store needs to keep working, not a share of the disk: 10% of a large laptop disk would refuse a demo.
+
+## Result
+
+In the 30-minute run of docs/benchmarks.md, the three nodes each deleted about 42 million versions, and memory, log and locks
+stayed flat. The latency target is missed, and collection is part of the cause. By the position of a window in the 60 s
+period, the median p99 was 82, 82, 66, 51, 63 and 79 ms, and 11 of the 13 windows above twice the median were in the three
+worst positions. A round took about 50 s, so it passed the 45 s after which it stops sleeping, and all nodes start their
+rounds together. Which of those matters was not isolated. Not tried: choosing the sleep from the previous round's work, so
+that no round ends unpaced, and offsetting the nodes' periods. The default retention has periods of 15 minutes, which
+visit each account a fifteenth as often, but was not run for that long.
