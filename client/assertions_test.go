@@ -6,6 +6,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
@@ -14,13 +15,6 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timed out waiting for %s", description)
 		}
-	}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -50,7 +44,7 @@ func requireEqual[Value comparable](t testing.TB, name string, actual, expected 
 func decodeID(t testing.TB, encoded []byte) parakvv1.TransactionID {
 	t.Helper()
 	id, err := parakvv1.DecodeTransactionID(encoded)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return id
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 func TestBatchIDNamesItsNodeRecordKeyAndDeadline(t *testing.T) {
@@ -18,7 +19,7 @@ func TestBatchIDNamesItsNodeRecordKeyAndDeadline(t *testing.T) {
 	start := time.Now()
 	db := cluster.connect(t, Config{CommitProtocol: CommitProtocolTwoRound})
 	result, err := db.CommitBatch(t.Context(), CheckExists(keyA), Put(keyB, someValue))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 
 	request := cluster.listRequests(isBatch)[0]
 	id := decodeID(t, request.GetCommitBatch().TransactionId)
@@ -44,7 +45,7 @@ func TestConflictIsRetriedWithNewIDAndOriginalPriority(t *testing.T) {
 	cluster := startFakeCluster(t, "a")
 	cluster.scriptHandlers(answerConflict, answerConflict, answerConflict, answerConflict, answerConflict)
 	result, err := cluster.connect(t, Config{}).Put(t.Context(), keyA, someValue)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEqual(t, "attempt count", result.AttemptCount, 6)
 	ids := map[string]bool{}
 	for index, request := range cluster.listRequests(isBatch) {
@@ -58,7 +59,7 @@ func TestUnavailableIsRetriedOnAnotherNode(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b")
 	cluster.scriptHandlers(answerUnavailable)
 	_, err := cluster.connect(t, Config{Zone: "a"}).Put(t.Context(), keyA, someValue)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requests := cluster.listRequests(isAnyRequest)
 	requireEqual(t, "request count", len(requests), 2)
 	requireEqual(t, "zone of the retry", requests[1].node.address.Zone, "b")
@@ -90,7 +91,7 @@ func TestOverloadIsRetriedWithinABudget(t *testing.T) {
 	cluster.scriptHandlers(answerSuccess, answerOverloaded)
 	for range 2 {
 		_, err = db.Put(t.Context(), keyA, someValue)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 	}
 }
 
@@ -153,5 +154,5 @@ func TestCallBeyondMaxConcurrentCallsIsRefusedUnsent(t *testing.T) {
 	cancel()
 	<-finished
 	_, err := db.Put(t.Context(), keyA, nil)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 }

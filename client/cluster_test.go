@@ -14,13 +14,14 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 func connectToCluster(t *testing.T, cluster *servertest.Cluster, config Config) *DB {
 	config.Endpoints = cluster.Endpoints
 	config.RequestTimeout, config.TransactionTimeout, config.IdleTimeout = testTimeout, testTimeout, testTimeout
 	db, err := Connect(t.Context(), config)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { db.Close() })
 	return db
 }
@@ -34,7 +35,7 @@ func makeSpreadKey(index int, suffix string) []byte {
 func joinValues(t *testing.T, rows iter.Seq2[Row, error]) string {
 	var values []string
 	for row, err := range rows {
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		values = append(values, string(row.Value))
 	}
 	return strings.Join(values, " ")
@@ -44,7 +45,7 @@ func TestBatchAppliesAllOrNothing(t *testing.T) {
 	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{}), Config{}), t.Context()
 	number, text, absent, marker := makeSpreadKey(1, "n"), makeSpreadKey(4, "t"), makeSpreadKey(7, "a"), makeSpreadKey(9, "m")
 	result, err := db.CommitBatch(ctx, Add(number, 10).CreateIfAbsent(), Put(text, someValue), CheckAbsent(absent), Add(number, -3))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 
 	for _, test := range []struct {
 		operation    Operation
@@ -68,39 +69,39 @@ func TestBatchAppliesAllOrNothing(t *testing.T) {
 		requireEqual(t, "current value", string(failed.CurrentValue), test.currentValue)
 	}
 	rows, err := db.GetMany(ctx, marker, number)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEqual(t, "marker exists", rows[0].Exists, false)
 	requireEqual(t, "number", string(rows[1].Value), "7")
 	requireEqual(t, "row timestamp", rows[1].CommitTimestamp, result.CommitTimestamp)
 
 	outcome, err := db.GetOutcome(ctx, result.TransactionID)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEqual(t, "outcome", outcome, OutcomeResult{OutcomeCommitted, result.CommitTimestamp})
 }
 
 func TestTransactionReadsItsWritesAndRollsBack(t *testing.T) {
 	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{}), Config{}), t.Context()
 	first, second, third := makeSpreadKey(1, "k"), makeSpreadKey(5, "k"), makeSpreadKey(9, "k")
-	requireNoError(t, dropValue(db.CommitBatch(ctx, Put(first, []byte("1")), Put(second, []byte("2")))))
+	testcheck.RequireNoError(t, dropValue(db.CommitBatch(ctx, Put(first, []byte("1")), Put(second, []byte("2")))))
 	for _, commits := range []bool{false, true} {
 		txn := beginTransaction(t, db)
 		requireEqual(t, "values before", joinValues(t, txn.Scan(ctx, Span{}, ScanOptions{})), "1 2")
-		requireNoError(t, txn.Add(ctx, first, 10))
-		requireNoError(t, txn.Delete(ctx, second))
-		requireNoError(t, txn.Put(ctx, third, []byte("3")))
+		testcheck.RequireNoError(t, txn.Add(ctx, first, 10))
+		testcheck.RequireNoError(t, txn.Delete(ctx, second))
+		testcheck.RequireNoError(t, txn.Put(ctx, third, []byte("3")))
 		row, err := txn.Get(ctx, first)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		requireEqual(t, "own add", string(row.Value), "11")
 		requireEqual(t, "own writes", joinValues(t, txn.Scan(ctx, Span{}, ScanOptions{Reverse: true})), "3 11")
 		if commits {
-			requireNoError(t, dropValue(txn.Commit(ctx)))
+			testcheck.RequireNoError(t, dropValue(txn.Commit(ctx)))
 		}
 		txn.Rollback()
 	}
 	requireEqual(t, "committed values", joinValues(t, db.Scan(ctx, Span{}, ScanOptions{})), "11 3")
 
 	_, err := db.RunTransaction(ctx, func(txn *Transaction) error {
-		requireNoError(t, txn.Delete(ctx, third))
+		testcheck.RequireNoError(t, txn.Delete(ctx, third))
 		return txn.Add(ctx, first, -12)
 	})
 	requireEqual(t, "operation index", requireErrorAs[*ConditionFailedError](t, err).OperationIndex, 1)
@@ -115,22 +116,22 @@ func TestScansPageAtOneTimestamp(t *testing.T) {
 		operations = append(operations, Put(makeSpreadKey(index, "k"), []byte(strconv.Itoa(index))))
 	}
 	result, err := db.CommitBatch(ctx, operations...)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	middle := Span{Start: makeSpreadKey(2, "k"), End: makeSpreadKey(8, "k")}
 	requireEqual(t, "span", joinValues(t, db.Scan(ctx, middle, ScanOptions{})), "2 3 4 5 6 7")
 	requireEqual(t, "reverse limit", joinValues(t, db.Scan(ctx, middle, ScanOptions{Reverse: true, Limit: 4})), "7 6 5 4")
 
 	page, err := db.ScanPage(ctx, Span{}, ScanOptions{Limit: 1})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEqual(t, "page size", len(page.Rows), 1)
-	requireNoError(t, dropValue(db.Delete(ctx, makeSpreadKey(9, "k"))))
+	testcheck.RequireNoError(t, dropValue(db.Delete(ctx, makeSpreadKey(9, "k"))))
 	other := connectToCluster(t, cluster, Config{})
 	resumed := other.Scan(ctx, Span{}, ScanOptions{PageToken: page.NextPageToken})
 	requireEqual(t, "resumed scan", joinValues(t, resumed), "1 2 3 4 5 6 7 8 9")
 
 	for timestamp, expected := range map[Timestamp]string{result.CommitTimestamp - 1: "", result.CommitTimestamp: "9"} {
 		snapshot, err := other.OpenSnapshotAt(timestamp)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		requireEqual(t, "past value", joinValues(t, snapshot.Scan(ctx, Span{}, ScanOptions{Reverse: true, Limit: 1})), expected)
 	}
 }
@@ -144,14 +145,14 @@ func TestLargestTransactionIsWrittenAndRead(t *testing.T) {
 		keys = append(keys, []byte{byte(index * 16), 'k'})
 		operations = append(operations, Put(keys[index], bytes.Repeat([]byte{byte(index)}, parakvv1.MaxValueBytes)))
 	}
-	requireNoError(t, dropValue(db.CommitBatch(ctx, operations...)))
+	testcheck.RequireNoError(t, dropValue(db.CommitBatch(ctx, operations...)))
 	rows, err := db.GetMany(ctx, keys...)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	snapshot, err := db.OpenSnapshot(ctx, nil)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	for _, scan := range []func(context.Context, Span, ScanOptions) iter.Seq2[Row, error]{db.Scan, snapshot.Scan, beginTransaction(t, db).Scan} {
 		for row, err := range scan(ctx, Span{}, ScanOptions{}) {
-			requireNoError(t, err)
+			testcheck.RequireNoError(t, err)
 			rows = append(rows, row)
 		}
 	}
@@ -184,7 +185,7 @@ func TestIncrementsCountOnceWhileNodesRestart(t *testing.T) {
 			})
 		},
 	}
-	requireNoError(t, dropValue(batchDB.CommitBatch(ctx, Put(counters[0], []byte("0")), Put(counters[1], []byte("0")))))
+	testcheck.RequireNoError(t, dropValue(batchDB.CommitBatch(ctx, Put(counters[0], []byte("0")), Put(counters[1], []byte("0")))))
 
 	var commitCount atomic.Int64
 	var finished atomic.Bool
@@ -211,10 +212,10 @@ func TestIncrementsCountOnceWhileNodesRestart(t *testing.T) {
 	}
 	for index := range cluster.Endpoints {
 		waitForCommits()
-		requireNoError(t, cluster.StopNode(index))
+		testcheck.RequireNoError(t, cluster.StopNode(index))
 		waitForCommits()
-		requireNoError(t, cluster.RestartNode(index))
-		requireNoError(t, cluster.WaitUntilReady())
+		testcheck.RequireNoError(t, cluster.RestartNode(index))
+		testcheck.RequireNoError(t, cluster.WaitUntilReady())
 	}
 	stopWorkers()
 	requireEqual(t, "counters", joinValues(t, batchDB.Scan(ctx, Span{}, ScanOptions{})), fmt.Sprint(commitCount.Load(), commitCount.Load()))

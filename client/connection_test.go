@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 // newManualConnection returns a connection without goroutines, whose frames the
@@ -16,13 +17,13 @@ func newManualConnection() *connection {
 
 func takeRequests(t *testing.T, c *connection) []*parakvv1.Request {
 	var frame parakvv1.RequestFrame
-	requireNoError(t, frame.UnmarshalVT(c.takeFrame().ReadOnlyData()))
+	testcheck.RequireNoError(t, frame.UnmarshalVT(c.takeFrame().ReadOnlyData()))
 	return frame.Requests
 }
 
 func startGet(t *testing.T, c *connection, keyBytes int) *call {
 	call, err := c.startCall(&parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{make([]byte, keyBytes)}}}})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return call
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 func TestConnectThroughTLS(t *testing.T) {
@@ -23,5 +24,5 @@ func TestConnectThroughTLS(t *testing.T) {
 	authorities := x509.NewCertPool()
 	authorities.AddCert(server.Certificate())
 	db := cluster.connect(t, Config{Endpoints: []string{server.Listener.Addr().String()}, DisableDiscovery: true, TLS: &tls.Config{RootCAs: authorities}})
-	requireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
+	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 const (
@@ -61,7 +62,7 @@ func startFakeCluster(t testing.TB, zones ...string) *fakeCluster {
 	cluster.clusterMicroseconds.Store(fakeClusterMicroseconds)
 	for index, zone := range zones {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		node := &fakeNode{cluster: cluster, address: &parakvv1.NodeAddress{NodeId: uint32(index + 1), Address: listener.Addr().String(), Zone: zone}}
 		node.incarnation.Store(1)
 		cluster.nodes = append(cluster.nodes, node)
@@ -85,7 +86,7 @@ func (c *fakeCluster) connect(t testing.TB, config Config) *DB {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, testTimeout)
 	config.TransactionTimeout = cmp.Or(config.TransactionTimeout, testTimeout)
 	db, err := Connect(t.Context(), config)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { db.Close() })
 	for _, address := range config.Endpoints {
 		waitUntil(t, "a connection to "+address, func() bool { return findConnection(db, address) != nil })

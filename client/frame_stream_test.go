@@ -11,6 +11,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 func TestBothStreamsCarryTransactionsAndLargeFrames(t *testing.T) {
@@ -23,8 +24,8 @@ func TestBothStreamsCarryTransactionsAndLargeFrames(t *testing.T) {
 			keys = append(keys, makeSpreadKey(index, expectedStream))
 			puts = append(puts, Put(keys[index], bytes.Repeat([]byte{byte(index)}, parakvv1.MaxValueBytes)))
 		}
-		requireNoError(t, dropValue(db.CommitBatch(ctx, puts...)))
-		requireNoError(t, dropValue(db.RunTransaction(ctx, func(txn *Transaction) error {
+		testcheck.RequireNoError(t, dropValue(db.CommitBatch(ctx, puts...)))
+		testcheck.RequireNoError(t, dropValue(db.RunTransaction(ctx, func(txn *Transaction) error {
 			row, err := txn.GetForUpdate(ctx, keys[1])
 			if err != nil {
 				return err
@@ -32,7 +33,7 @@ func TestBothStreamsCarryTransactionsAndLargeFrames(t *testing.T) {
 			return txn.Put(ctx, keys[0], row.Value)
 		})))
 		rows, err := db.GetMany(ctx, keys...)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		for index, row := range rows {
 			requireEqual(t, "matching byte count", bytes.Count(row.Value, []byte{byte(max(index, 1))}), parakvv1.MaxValueBytes)
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 // commitAPIs write keyA through each API that commits.
@@ -51,7 +52,7 @@ func TestUnansweredCommitIsResolvedThroughAnotherNode(t *testing.T) {
 					cluster := startFakeCluster(t, "a", "b")
 					cluster.scriptCommit(fault, answerOutcome(outcome))
 					result, err := commit(t.Context(), cluster.connect(t, Config{Zone: "a"}))
-					requireNoError(t, err)
+					testcheck.RequireNoError(t, err)
 					requireEqual(t, "commit timestamp", result.CommitTimestamp, fakeCommitTimestamp)
 
 					query := cluster.listRequests(isOutcomeQuery)[0]
@@ -70,7 +71,7 @@ func TestCommitToSilentNodeIsResolved(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b")
 	cluster.scriptCommit(silenceNode)
 	result, err := cluster.connect(t, Config{SilenceTimeout: defaultSilenceTimeout}).Put(t.Context(), keyA, someValue)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	query := cluster.listRequests(isOutcomeQuery)[0].GetGetOutcome()
 	requireEqual(t, "ID", result.TransactionID.String(), TransactionID(query.TransactionId).String())
 }
@@ -79,7 +80,7 @@ func TestOutcomeQueryOutlastsOverloadAndOutage(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b")
 	cluster.scriptCommit(answerAmbiguous, answerOverloaded, answerOverloaded, answerOverloaded, answerOverloaded, answerUnavailable, stopNode)
 	result, err := cluster.connect(t, Config{}).Put(t.Context(), keyA, someValue)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEqual(t, "attempt count", result.AttemptCount, 1)
 	requireEqual(t, "query count", len(cluster.listRequests(isOutcomeQuery)), 7)
 }
@@ -185,8 +186,8 @@ func TestReadSettlesAmbiguousWriteOfItsKeysFirst(t *testing.T) {
 			cluster := startFakeCluster(t, "a")
 			db := cluster.connect(t, Config{})
 			id := createAmbiguousCommit(t, cluster, db)
-			requireNoError(t, read(t.Context(), db, keyA))
-			requireNoError(t, read(t.Context(), db, keyC))
+			testcheck.RequireNoError(t, read(t.Context(), db, keyA))
+			testcheck.RequireNoError(t, read(t.Context(), db, keyC))
 			requireEqual(t, "query count after reads of other keys", len(cluster.listRequests(isOutcomeQuery)), 0)
 
 			earlierCount := len(cluster.listRequests(isAnyRequest))
@@ -214,7 +215,7 @@ func TestReadFailsWhileAmbiguousWriteCannotBeSettled(t *testing.T) {
 	defer cancel()
 	cluster.scriptHandlers(runAndIgnore(cancel))
 	requireErrorIs(t, dropValue(db.Get(ctx, keyB)), ErrUnavailable)
-	requireNoError(t, dropValue(db.Get(t.Context(), keyB)))
+	testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyB)))
 	requireEqual(t, "query count", len(cluster.listRequests(isOutcomeQuery)), 2)
 }
 

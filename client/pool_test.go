@@ -5,11 +5,13 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 // readAndGetNode returns the node that served a read.
 func readAndGetNode(t *testing.T, cluster *fakeCluster, db *DB) *fakeNode {
-	requireNoError(t, dropValue(db.Get(t.Context(), keyA)))
+	testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
 	requests := cluster.listRequests(isAnyRequest)
 	return requests[len(requests)-1].node
 }
@@ -89,7 +91,7 @@ func TestRestartedNodeIsUsedWithItsNewIncarnation(t *testing.T) {
 	cluster.nodes[0].restart()
 	waitUntil(t, "a read on the restarted node", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[0] })
 	result, err := db.Put(t.Context(), keyA, someValue)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEqual(t, "incarnation", decodeID(t, result.TransactionID).Incarnation, 2)
 }
 
@@ -98,14 +100,14 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 	other.id++
 	other.nodes[0].stop()
 	db, err := Connect(t.Context(), Config{Endpoints: []string{cluster.nodes[0].address.Address, other.nodes[0].address.Address}})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer db.Close()
 	other.nodes[0].restart()
 	waitUntil(t, "the refusal", func() bool {
 		return strings.Contains(db.pool.describeNoConnection(context.Canceled).Error(), "cluster_id=")
 	})
 	for range 50 {
-		requireNoError(t, dropValue(db.Get(t.Context(), keyA)))
+		testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
 	}
 	requireEqual(t, "requests to the other cluster", len(other.listRequests(isAnyRequest)), 0)
 }
@@ -135,7 +137,7 @@ func TestConnectRefusesInvalidConfig(t *testing.T) {
 
 func TestCallsAfterCloseFail(t *testing.T) {
 	db := startFakeCluster(t, "a").connect(t, Config{})
-	requireNoError(t, db.Close())
+	testcheck.RequireNoError(t, db.Close())
 	requireErrorIs(t, dropValue(db.Get(t.Context(), keyA)), ErrClosed)
 	requireErrorIs(t, dropValue(db.Put(t.Context(), keyA, someValue)), ErrClosed)
 	requireErrorIs(t, dropValue(db.BeginTransaction(t.Context())), ErrClosed)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 func makeSpan(start, end string) Span { return Span{Start: []byte(start), End: []byte(end)} }
@@ -12,7 +14,7 @@ func TestSnapshotRefusesReadsOutsideItsSpans(t *testing.T) {
 	db := startFakeCluster(t, "a").connect(t, Config{})
 	spans := []Span{makeSpan("x", ""), makeSpan("d", "f"), makeSpan("b", "d"), makeSpan("c", "cc"), makeSpan("y", "z")}
 	snapshot, err := db.OpenSnapshot(t.Context(), spans)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	clear(spans[0].Start)
 	for key, refused := range map[string]bool{"a": true, "b": false, "ez": false, "f": true, "w": true, "zz": false} {
 		_, err := snapshot.Get(t.Context(), []byte(key))

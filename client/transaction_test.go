@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 func beginTransaction(t *testing.T, db *DB) *Transaction {
 	txn, err := db.BeginTransaction(t.Context())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return txn
 }
 
@@ -28,10 +29,10 @@ func TestQueuedStepsMergeAndOwnTheirBytes(t *testing.T) {
 	buffer := []byte("0")
 	for range 3 {
 		buffer[0]++
-		requireNoError(t, txn.Put(t.Context(), buffer, buffer))
+		testcheck.RequireNoError(t, txn.Put(t.Context(), buffer, buffer))
 	}
 	first := takeRequests(t, manual)
-	requireNoError(t, txn.Delete(t.Context(), keyA))
+	testcheck.RequireNoError(t, txn.Delete(t.Context(), keyA))
 	second := takeRequests(t, manual)
 
 	requireEqual(t, "request counts", [2]int{len(first), len(second)}, [2]int{1, 1})
@@ -48,11 +49,11 @@ func TestTransactionBeginsAtItsFirstKeyAndStaysOnOneNode(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "a", "a")
 	txn := beginTransaction(t, cluster.connect(t, Config{}))
 	for _, key := range [][]byte{keyB, keyA, keyC} {
-		requireNoError(t, dropValue(txn.Get(t.Context(), key)))
-		requireNoError(t, txn.Add(t.Context(), key, 1))
+		testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), key)))
+		testcheck.RequireNoError(t, txn.Add(t.Context(), key, 1))
 	}
 	result, err := txn.Commit(t.Context())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	id := decodeID(t, result.TransactionID)
 	requireEqual(t, "record key", string(id.RecordKey), "b")
 	for index, request := range cluster.listRequests(isAnyRequest) {
@@ -67,7 +68,7 @@ func TestTransactionBeginsAtItsFirstKeyAndStaysOnOneNode(t *testing.T) {
 func TestEmptyTransactionSendsNothing(t *testing.T) {
 	cluster := startFakeCluster(t, "a")
 	result, err := cluster.connect(t, Config{}).RunTransaction(t.Context(), func(*Transaction) error { return nil })
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEqual(t, "commit timestamp", result.CommitTimestamp, 0)
 	requireEqual(t, "request count", len(cluster.listRequests(isAnyRequest)), 0)
 }
@@ -77,7 +78,7 @@ func TestCommitReportsTheFailureOfAPipelinedStep(t *testing.T) {
 	// The first step fails and the node forgets the transaction.
 	cluster.scriptHandlers(answerError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED), answerUnavailable)
 	txn := beginTransaction(t, cluster.connect(t, Config{}))
-	requireNoError(t, txn.Apply(t.Context(), PutIfAbsent(keyA, someValue)))
+	testcheck.RequireNoError(t, txn.Apply(t.Context(), PutIfAbsent(keyA, someValue)))
 	waitUntil(t, "the first step", func() bool { return len(cluster.listRequests(isAnyRequest)) == 1 })
 	requireErrorIs(t, dropValue(txn.Commit(t.Context())), ErrConditionFailed)
 }
@@ -85,7 +86,7 @@ func TestCommitReportsTheFailureOfAPipelinedStep(t *testing.T) {
 func TestIgnoredErrorPreventsCommit(t *testing.T) {
 	cluster := startFakeCluster(t, "a")
 	_, err := cluster.connect(t, Config{}).RunTransaction(t.Context(), func(txn *Transaction) error {
-		requireNoError(t, txn.Add(t.Context(), keyA, -5))
+		testcheck.RequireNoError(t, txn.Add(t.Context(), keyA, -5))
 		requireErrorIs(t, txn.Add(t.Context(), nil, 5), ErrInvalidArgument)
 		return nil
 	})
@@ -103,7 +104,7 @@ func TestRunTransactionRetriesConflictAndLostCoordinator(t *testing.T) {
 		}
 		return txn.Put(t.Context(), keyA, someValue)
 	})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEqual(t, "attempt count", result.AttemptCount, 3)
 	begins := cluster.listRequests(func(request *parakvv1.Request) bool { return request.GetStep().GetBegin() != nil })
 	requireEqual(t, "priority", begins[2].GetStep().Begin.Options.GetPriority(), fakePriority)
@@ -117,7 +118,7 @@ func TestRunTransactionRollsBackAfterErrorOrPanic(t *testing.T) {
 	// A retryable error that is not the transaction's own must not rerun it.
 	ownErr := errors.Join(errors.New("another call failed"), ErrConflict)
 	result, err := db.RunTransaction(t.Context(), func(txn *Transaction) error {
-		requireNoError(t, txn.Put(t.Context(), keyA, someValue))
+		testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, someValue))
 		return ownErr
 	})
 	requireEqual(t, "error", err, ownErr)
@@ -129,7 +130,7 @@ func TestRunTransactionRollsBackAfterErrorOrPanic(t *testing.T) {
 		requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 0)
 	}()
 	_, _ = db.RunTransaction(t.Context(), func(txn *Transaction) error {
-		requireNoError(t, txn.Put(t.Context(), keyA, someValue))
+		testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, someValue))
 		panic("body failed")
 	})
 }
@@ -138,8 +139,8 @@ func TestCancelledContextRollsTransactionBack(t *testing.T) {
 	cluster := startFakeCluster(t, "a")
 	ctx, cancel := context.WithCancel(t.Context())
 	txn, err := cluster.connect(t, Config{}).BeginTransaction(ctx)
-	requireNoError(t, err)
-	requireNoError(t, txn.Put(ctx, keyA, someValue))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, txn.Put(ctx, keyA, someValue))
 	cancel()
 	waitForRollbacks(t, cluster, 1)
 	requireErrorIs(t, dropValue(txn.Commit(t.Context())), context.Canceled)

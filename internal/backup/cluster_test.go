@@ -19,6 +19,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/bulk"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 // hangTimeout only ends a test that hangs.
@@ -26,20 +27,6 @@ const hangTimeout = 2 * time.Minute
 
 // smallFiles makes a file of each page, so that a small backup has many.
 var smallFiles = CreateOptions{FileBytes: 1}
-
-func checkNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func checkErrorText(t testing.TB, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error=%v, expected one with %q", err, expected)
-	}
-}
 
 type testCluster struct {
 	*bulk.Cluster
@@ -54,7 +41,7 @@ func startCluster(t *testing.T, options servertest.Options) testCluster {
 	cluster, err := bulk.Connect(t.Context(), bulk.Config{
 		Client: client.Config{Endpoints: nodes.Endpoints, RequestTimeout: hangTimeout}, Pool: pool, Parallelism: 2,
 	})
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { cluster.Close() })
 	return testCluster{cluster, t, nodes}
 }
@@ -74,14 +61,14 @@ func (c testCluster) putRows(rows map[string]string) {
 		operations = append(operations, client.Put([]byte(key), []byte(value)))
 	}
 	_, err := c.DB.CommitBatch(c.t.Context(), operations...)
-	checkNoError(c.t, err)
+	testcheck.RequireNoError(c.t, err)
 }
 
 func (c testCluster) checkRows(expected map[string]string) {
 	c.t.Helper()
 	actual := map[string]string{}
 	for row, err := range c.DB.Scan(c.t.Context(), client.Span{}, client.ScanOptions{}) {
-		checkNoError(c.t, err)
+		testcheck.RequireNoError(c.t, err)
 		actual[string(row.Key)] = string(row.Value)
 	}
 	if !maps.Equal(actual, expected) {
@@ -108,9 +95,9 @@ func (c testCluster) runUntil(stage string, rowCount int64, job func(context.Con
 func (c testCluster) createBackup(directory string) *Source {
 	c.t.Helper()
 	_, err := Create(c.t.Context(), c.Cluster, directory, smallFiles)
-	checkNoError(c.t, err)
+	testcheck.RequireNoError(c.t, err)
 	source, err := Verify(c.t.Context(), directory, 2, nil)
-	checkNoError(c.t, err)
+	testcheck.RequireNoError(c.t, err)
 	return source
 }
 
@@ -164,12 +151,12 @@ func TestBackupRestoresRowsAtTheSizeLimitsIntoAnotherLayout(t *testing.T) {
 	source.putRows(rows)
 	directory := t.TempDir()
 	_, err := Create(t.Context(), source.Cluster, directory, CreateOptions{})
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	saved, err := Verify(t.Context(), directory, 2, nil)
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	target := startCluster(t, servertest.Options{RangeCount: 200, GroupCount: 200})
 	for range 2 {
-		checkNoError(t, saved.Restore(t.Context(), target.Cluster))
+		testcheck.RequireNoError(t, saved.Restore(t.Context(), target.Cluster))
 		target.checkRows(rows)
 	}
 }
@@ -179,10 +166,10 @@ func TestInterruptedBackupFinishesItsSnapshotBeyondTheHistoryRetention(t *testin
 	source, rows, directory := startCluster(t, servertest.Options{HistoryRetention: retention}), makeRandomRows(4000), t.TempDir()
 	source.putRows(rows)
 	unheld, err := source.DB.OpenSnapshot(t.Context(), nil)
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	source.interruptBackup(directory, 1000, smallFiles)
 	_, err = Verify(t.Context(), directory, 2, nil)
-	checkErrorText(t, err, "the backup is incomplete")
+	testcheck.CheckErrorText(t, err, "the backup is incomplete")
 
 	changed := map[string]string{"new": "row"}
 	for key := range rows {
@@ -192,11 +179,11 @@ func TestInterruptedBackupFinishesItsSnapshotBeyondTheHistoryRetention(t *testin
 	source.waitForCollectionAfter(retention)
 	source.waitUntilExpired(unheld.GetTimestamp())
 	// A power loss may leave a hole in the numbers, and a disk may damage a file.
-	checkNoError(t, os.Remove(filepath.Join(directory, getDataFileName(1))))
-	checkNoError(t, os.Truncate(filepath.Join(directory, getDataFileName(2)), 20))
-	checkNoError(t, os.WriteFile(filepath.Join(directory, "rows-999"+temporarySuffix), nil, 0o600))
+	testcheck.RequireNoError(t, os.Remove(filepath.Join(directory, getDataFileName(1))))
+	testcheck.RequireNoError(t, os.Truncate(filepath.Join(directory, getDataFileName(2)), 20))
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, "rows-999"+temporarySuffix), nil, 0o600))
 	kept, err := os.Stat(filepath.Join(directory, getDataFileName(3)))
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	source.interruptBackup(directory, 2500, smallFiles)
 	saved := source.createBackup(directory)
 	if renamed, err := os.Stat(filepath.Join(directory, getDataFileName(1))); err != nil || !os.SameFile(kept, renamed) {
@@ -209,7 +196,7 @@ func TestInterruptedBackupFinishesItsSnapshotBeyondTheHistoryRetention(t *testin
 	source.waitUntilExpired(saved.SnapshotTimestamp)
 
 	target := startCluster(t, servertest.Options{})
-	checkNoError(t, saved.Restore(t.Context(), target.Cluster))
+	testcheck.RequireNoError(t, saved.Restore(t.Context(), target.Cluster))
 	target.checkRows(rows)
 }
 
@@ -219,22 +206,22 @@ func TestBackupRefusesADirectoryThatItCannotFinish(t *testing.T) {
 	checkRefusal := func(cluster testCluster, directory, expected string) {
 		t.Helper()
 		_, err := Create(t.Context(), cluster.Cluster, directory, smallFiles)
-		checkErrorText(t, err, expected)
+		testcheck.CheckErrorText(t, err, expected)
 	}
 	incomplete, complete, unrelated := t.TempDir(), t.TempDir(), t.TempDir()
 	source.interruptBackup(incomplete, 500, CreateOptions{ResumeWindow: time.Second})
 	checkRefusal(other, incomplete, "holds an incomplete backup of cluster_id=")
 	manifest, err := readManifest(incomplete)
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	source.waitUntilExpired(manifest.SnapshotTimestamp)
 	checkRefusal(source, incomplete, "start again in an empty directory")
 
 	source.createBackup(complete)
 	checkRefusal(source, complete, "already holds the complete backup")
-	checkNoError(t, os.WriteFile(filepath.Join(unrelated, "notes"), nil, 0o600))
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(unrelated, "notes"), nil, 0o600))
 	checkRefusal(source, unrelated, "is not empty")
 	lock, err := lockDirectory(unrelated)
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer lock.Close()
 	checkRefusal(source, unrelated, "another backup may be writing to it")
 }
@@ -242,17 +229,17 @@ func TestBackupRefusesADirectoryThatItCannotFinish(t *testing.T) {
 func TestRestoreRefusesAClusterWithRowsAndLeavesItOpen(t *testing.T) {
 	source, target, rows := startCluster(t, servertest.Options{}), startCluster(t, servertest.Options{}), makeRandomRows(100)
 	empty := source.createBackup(t.TempDir())
-	checkNoError(t, empty.Restore(t.Context(), target.Cluster))
+	testcheck.RequireNoError(t, empty.Restore(t.Context(), target.Cluster))
 	source.putRows(rows)
 	saved := source.createBackup(t.TempDir())
-	checkErrorText(t, saved.Restore(t.Context(), source.Cluster), "the backup was taken from this cluster")
+	testcheck.CheckErrorText(t, saved.Restore(t.Context(), source.Cluster), "the backup was taken from this cluster")
 
 	mixed := target.Config
 	mixed.Client.Endpoints = []string{target.nodes.Endpoints[0], source.nodes.Endpoints[0]}
 	_, err := bulk.Connect(t.Context(), mixed)
-	checkErrorText(t, err, "but endpoint="+source.nodes.Endpoints[0]+" is in cluster_id="+saved.ClusterID.String())
+	testcheck.CheckErrorText(t, err, "but endpoint="+source.nodes.Endpoints[0]+" is in cluster_id="+saved.ClusterID.String())
 	target.ID++
-	checkErrorText(t, target.SetRestore(t.Context(), 1, true), "but this is cluster")
+	testcheck.CheckErrorText(t, target.SetRestore(t.Context(), 1, true), "but this is cluster")
 	target.ID--
 
 	existing := map[string]string{}
@@ -261,8 +248,8 @@ func TestRestoreRefusesAClusterWithRowsAndLeavesItOpen(t *testing.T) {
 		break
 	}
 	target.putRows(existing)
-	checkErrorText(t, saved.Restore(t.Context(), target.Cluster), "nothing was written: the cluster differs from the backup: it lacks key=")
-	checkErrorText(t, empty.Restore(t.Context(), target.Cluster), "it has the additional key=")
+	testcheck.CheckErrorText(t, saved.Restore(t.Context(), target.Cluster), "nothing was written: the cluster differs from the backup: it lacks key=")
+	testcheck.CheckErrorText(t, empty.Restore(t.Context(), target.Cluster), "it has the additional key=")
 	target.checkRows(existing)
 }
 
@@ -275,13 +262,13 @@ func TestInterruptedRestoreKeepsTheClusterClosedUntilItIsFinished(t *testing.T) 
 		target.runUntil(stage, 1000, restore)
 		for _, endpoint := range target.Client.Endpoints {
 			connection, err := target.Pool.GetConnection(endpoint)
-			checkNoError(t, err)
+			testcheck.RequireNoError(t, err)
 			_, err = parakvv1.NewKeyValueClient(connection).Scan(t.Context(), &parakvv1.ScanRequest{})
-			checkErrorText(t, err, "the cluster is closed until `parakv restore` has finished")
+			testcheck.CheckErrorText(t, err, "the cluster is closed until `parakv restore` has finished")
 		}
-		checkErrorText(t, other.Restore(t.Context(), target.Cluster), "holds an unfinished restore of backup_id="+saved.BackupID.String())
+		testcheck.CheckErrorText(t, other.Restore(t.Context(), target.Cluster), "holds an unfinished restore of backup_id="+saved.BackupID.String())
 	}
-	checkNoError(t, restore(t.Context()))
+	testcheck.RequireNoError(t, restore(t.Context()))
 	target.checkRows(rows)
 }
 
@@ -295,12 +282,12 @@ func TestRestoreNeitherOverwritesNorAcceptsARowOfAnotherClient(t *testing.T) {
 		config := target.Config
 		config.Client.RestoreID = uint64(saved.BackupID)
 		admitted, err := bulk.Connect(t.Context(), config)
-		checkNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		defer admitted.Close()
 		writeOnce := sync.OnceFunc(func() { testCluster{Cluster: admitted, t: t}.putRows(map[string]string{key: "other"}) })
 		target.OnProgress = func(bulk.Progress) { writeOnce() }
-		checkErrorText(t, saved.Restore(t.Context(), target.Cluster), expected)
-		checkErrorText(t, saved.Restore(t.Context(), target.Cluster), "the cluster differs from the backup")
+		testcheck.CheckErrorText(t, saved.Restore(t.Context(), target.Cluster), expected)
+		testcheck.CheckErrorText(t, saved.Restore(t.Context(), target.Cluster), "the cluster differs from the backup")
 
 		id, err := AbandonRestore(t.Context(), target.Cluster)
 		if err != nil || id != saved.BackupID {

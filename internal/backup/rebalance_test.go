@@ -11,22 +11,23 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/bulk"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 // startGrowth splits the ranges and doubles the nodes. The result reports whether
 // every node has a lease and ranges were handed over.
 func (c testCluster) startGrowth() (isGrown func() bool) {
 	connection, err := c.Pool.GetConnection(c.nodes.Endpoints[0])
-	checkNoError(c.t, err)
+	testcheck.RequireNoError(c.t, err)
 	request := &parakvv1.SplitRangesRequest{}
 	for index := range 255 {
 		request.Keys = append(request.Keys, []byte{byte(index + 1)})
 	}
 	_, err = parakvv1.NewPlacementClient(connection).SplitRanges(c.t.Context(), request)
-	checkNoError(c.t, err)
+	testcheck.RequireNoError(c.t, err)
 	for range 3 {
 		_, err := c.nodes.AddNode()
-		checkNoError(c.t, err)
+		testcheck.RequireNoError(c.t, err)
 	}
 	return func() bool {
 		var handoverCount, leaseholderCount uint64
@@ -54,7 +55,7 @@ func TestWritesAndBackupsAreExactWhileRangesSplitAndMove(t *testing.T) {
 			added = append(added, bulk.Row{Key: fmt.Appendf([]byte{byte(index)}, "round%d", round), Value: make([]byte, 300)})
 			rows[string(added[index].Key)] = string(added[index].Value)
 		}
-		checkNoError(t, writer.WriteRows(t.Context(), added))
+		testcheck.RequireNoError(t, writer.WriteRows(t.Context(), added))
 		checkBackupRows(t, source.createBackup(t.TempDir()), rows)
 	}
 	// This backup began before the growth, so the old versions moved with their ranges.
@@ -64,7 +65,7 @@ func TestWritesAndBackupsAreExactWhileRangesSplitAndMove(t *testing.T) {
 	target := startCluster(t, servertest.Options{RangeCount: 6})
 	growOnce := sync.OnceFunc(func() { target.startGrowth() })
 	target.OnProgress = func(bulk.Progress) { growOnce() }
-	checkNoError(t, saved.Restore(t.Context(), target.Cluster))
+	testcheck.RequireNoError(t, saved.Restore(t.Context(), target.Cluster))
 	target.checkRows(initialRows)
 }
 
@@ -78,7 +79,7 @@ func checkBackupRows(t *testing.T, saved *Source, expected map[string]string) {
 			}
 			return nil
 		})
-		checkNoError(t, err)
+		testcheck.RequireNoError(t, err)
 	}
 	if !maps.Equal(actual, expected) {
 		t.Fatalf("the backup's %d rows differ from the expected %d", len(actual), len(expected))

@@ -17,6 +17,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/bulk"
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 var testIdentity = Identity{BackupID: 0xb, ClusterID: 0xc, SnapshotTimestamp: 5}
@@ -52,7 +53,7 @@ var firstFile, secondFile = getDataFileName(1), getDataFileName(2)
 
 func makeValidFiles(t testing.TB) backupFiles {
 	manifest, err := json.Marshal(Manifest{FormatVersion: formatVersion, Identity: testIdentity, IsComplete: true, FileCount: 2, Totals: bulk.Totals{RowCount: 4, ByteCount: 8}})
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return backupFiles{
 		manifestName: manifest,
 		firstFile:    encodeBlocks(makeBlock("m", "", true, "x")),
@@ -63,14 +64,14 @@ func makeValidFiles(t testing.TB) backupFiles {
 func (files backupFiles) verifyFiles(t *testing.T) error {
 	directory := t.TempDir()
 	for name, content := range files {
-		checkNoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+		testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 	}
 	_, err := Verify(t.Context(), directory, 1, nil)
 	return err
 }
 
 func TestVerifyRefusesEveryTruncationAndChangedByte(t *testing.T) {
-	checkNoError(t, makeValidFiles(t).verifyFiles(t))
+	testcheck.RequireNoError(t, makeValidFiles(t).verifyFiles(t))
 	for name, content := range makeValidFiles(t) {
 		for offset := range content {
 			flipped := slices.Clone(content)
@@ -126,7 +127,7 @@ func TestVerifyNamesTheFaultInBoundedMemory(t *testing.T) {
 		}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		checkErrorText(t, files.verifyFiles(t), test.expected)
+		testcheck.CheckErrorText(t, files.verifyFiles(t), test.expected)
 		runtime.ReadMemStats(&after)
 		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 8*maxBlockBytes {
 			t.Errorf("%q allocated %d bytes", test.expected, allocated)
@@ -144,9 +145,9 @@ func TestWriterEndsBlocksWithinTheLimitsOfTheReader(t *testing.T) {
 			row.Value = make([]byte, 1<<20)
 		}
 		expected = append(expected, fmt.Sprintf("%s %d", row.Key, len(row.Value)))
-		checkNoError(t, writer.appendRow(row))
+		testcheck.RequireNoError(t, writer.appendRow(row))
 	}
-	checkNoError(t, writer.finishFile(nil))
+	testcheck.RequireNoError(t, writer.finishFile(nil))
 	_, err := decodeDataFile(&content, "name", testIdentity, func(b *block) error {
 		for _, row := range b.rows {
 			actual = append(actual, fmt.Sprintf("%s %d", row.Key, len(row.Value)))
@@ -208,7 +209,7 @@ func FuzzManifest(f *testing.F) {
 			return
 		}
 		encoded, err := json.Marshal(manifest)
-		checkNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		if again, err := decodeManifest(bytes.NewReader(encoded)); err != nil || again != manifest || manifest.FormatVersion != formatVersion {
 			t.Errorf("manifest=%+v decodes again as %+v, error %v", manifest, again, err)
 		}

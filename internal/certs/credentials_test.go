@@ -14,30 +14,17 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/certs"
 	"github.com/lemonfield-pay/parakv/internal/certs/certstest"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error=%v, expected %q", err, expected)
-	}
-}
 
 func readFile(t *testing.T, directory, name string) []byte {
 	content, err := os.ReadFile(filepath.Join(directory, name))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return content
 }
 
 func writeFile(t *testing.T, directory, name string, parts ...[]byte) {
-	requireNoError(t, os.WriteFile(filepath.Join(directory, name), slices.Concat(parts...), 0o600))
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), slices.Concat(parts...), 0o600))
 }
 
 func TestReloadNamesTheFaultAndKeepsThePreviousIdentity(t *testing.T) {
@@ -45,8 +32,8 @@ func TestReloadNamesTheFaultAndKeepsThePreviousIdentity(t *testing.T) {
 	other := certstest.CreateAuthority(t).IssueIdentity(certs.RoleNode)
 	bundle := readFile(t, authority.Directory, certs.CAFile)
 	for expected, damage := range map[string]func(directory string){
-		"tls.key: no such file":                   func(d string) { requireNoError(t, os.Remove(filepath.Join(d, certs.KeyFile))) },
-		"tls.key has mode=0644":                   func(d string) { requireNoError(t, os.Chmod(filepath.Join(d, certs.KeyFile), 0o644)) },
+		"tls.key: no such file":                   func(d string) { testcheck.RequireNoError(t, os.Remove(filepath.Join(d, certs.KeyFile))) },
+		"tls.key has mode=0644":                   func(d string) { testcheck.RequireNoError(t, os.Chmod(filepath.Join(d, certs.KeyFile), 0o644)) },
 		"private key does not match":              func(d string) { writeFile(t, d, certs.KeyFile, readFile(t, other, certs.KeyFile)) },
 		"signed by unknown authority":             func(d string) { writeFile(t, d, certs.CAFile, readFile(t, other, certs.CAFile)) },
 		"ca.crt has no certificate":               func(d string) { writeFile(t, d, certs.CAFile) },
@@ -58,11 +45,11 @@ func TestReloadNamesTheFaultAndKeepsThePreviousIdentity(t *testing.T) {
 	} {
 		directory := authority.IssueIdentity(certs.RoleNode)
 		credentials, err := certs.LoadNode(directory, "127.0.0.1")
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		original := credentials.GetCertificate()
 		damage(directory)
 		_, err = credentials.Reload()
-		if requireError(t, err, expected); credentials.GetCertificate() != original {
+		if testcheck.CheckErrorText(t, err, expected); credentials.GetCertificate() != original {
 			t.Errorf("the certificate changed despite error=%v", err)
 		}
 	}
@@ -77,7 +64,7 @@ func TestLoadAcceptsByteOrderMarksAndCRLF(t *testing.T) {
 	writeFile(t, directory, certs.CertificateFile, convert(directory, certs.CertificateFile))
 	writeFile(t, directory, certs.KeyFile, convert(directory, certs.KeyFile))
 	credentials, err := certs.Load(directory)
-	if requireNoError(t, err); len(credentials.ListAuthorities()) != 2 {
+	if testcheck.RequireNoError(t, err); len(credentials.ListAuthorities()) != 2 {
 		t.Errorf("ca_count=%d, expected 2", len(credentials.ListAuthorities()))
 	}
 }
@@ -96,7 +83,7 @@ func TestRoleNeedsExactlyOnePrefixedUnit(t *testing.T) {
 // Another tool may give a client's certificate a host name and the usage of a server.
 func TestClientAcceptsOnlyANodeAsServer(t *testing.T) {
 	credentials, err := certs.Load(certstest.CreateAuthority(t).IssueIdentity(certs.RoleAdmin))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{credentials.GetCertificate()}}
-	requireError(t, credentials.NewClientConfig().VerifyConnection(state), "has role=admin, expected role=node")
+	testcheck.CheckErrorText(t, credentials.NewClientConfig().VerifyConnection(state), "has role=admin, expected role=node")
 }

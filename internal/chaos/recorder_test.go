@@ -10,14 +10,8 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/history"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireViolation(t *testing.T, r *recorder, expected string) {
 	t.Helper()
@@ -29,7 +23,7 @@ func requireViolation(t *testing.T, r *recorder, expected string) {
 // A write outside the recorder has the effect of the defect that each case names.
 func TestFinalReadExposesWrongState(t *testing.T) {
 	db, err := client.Connect(t.Context(), client.Config{Endpoints: servertest.StartCluster(t, servertest.Options{}).Endpoints})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer db.Close()
 	for name, makeDefect := range map[string]func(key []byte) client.Operation{
 		"add applied twice":       func(key []byte) client.Operation { return client.Add(key, 1) },
@@ -38,16 +32,16 @@ func TestFinalReadExposesWrongState(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRecorder()
 			checkStore := func() {
-				requireNoError(t, r.readFinalState(t.Context(), clientSet{db}))
+				testcheck.RequireNoError(t, r.readFinalState(t.Context(), clientSet{db}))
 				r.checkHistory(time.Hour)
 			}
 			_, err := r.commitBatch(t.Context(), db, []history.Operation{{Type: history.OperationAdd, Key: name, Delta: 1, CreateIfAbsent: true}})
-			requireNoError(t, err)
+			testcheck.RequireNoError(t, err)
 			if checkStore(); r.violationCount != 0 {
 				t.Fatalf("violations=%q before the defect", r.violations)
 			}
 			_, err = db.CommitBatch(t.Context(), makeDefect([]byte(name)))
-			requireNoError(t, err)
+			testcheck.RequireNoError(t, err)
 			checkStore()
 			requireViolation(t, r, name)
 		})

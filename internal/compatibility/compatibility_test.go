@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/backup"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 // checkRows compares commit timestamps only if they are not zero in expected.
@@ -17,7 +18,7 @@ func checkRows(t *testing.T, db *client.DB, expected []expectedRow) {
 	t.Helper()
 	rowCount := 0
 	for row, err := range db.Scan(t.Context(), client.Span{}, client.ScanOptions{}) {
-		checkNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		if rowCount == len(expected) {
 			t.Fatalf("row=%+v follows the last expected row", row)
 		}
@@ -35,9 +36,9 @@ func checkRows(t *testing.T, db *client.DB, expected []expectedRow) {
 func TestEarlierBackupsRestore(t *testing.T) {
 	runOnFixtures(t, func(t *testing.T, fixture string, expected expectedState) {
 		source, err := backup.Verify(t.Context(), filepath.Join(fixture, backupName), 1, nil)
-		checkNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		cluster := connectToNodes(t, servertest.StartCluster(t, servertest.Options{}).Endpoints)
-		checkNoError(t, source.Restore(t.Context(), cluster))
+		testcheck.RequireNoError(t, source.Restore(t.Context(), cluster))
 		rows := slices.DeleteFunc(expected.Rows, func(row expectedRow) bool { return row.IsAfterBackup })
 		for index := range rows {
 			rows[index].CommitTimestamp = 0
@@ -51,7 +52,7 @@ func TestEarlierDataDirectoriesOpenWhole(t *testing.T) {
 		directory := extractArchive(t, filepath.Join(fixture, archiveName))
 		nodes := startFixtureCluster(t, directory, servertest.Options{Uninitialized: true})
 		listStatuses(t, nodes.Endpoints)
-		checkNoError(t, nodes.WaitUntilReady())
+		testcheck.RequireNoError(t, nodes.WaitUntilReady())
 		cluster := connectToNodes(t, nodes.Endpoints)
 		checkRows(t, cluster.DB, expected.Rows)
 		for _, transaction := range expected.Transactions {
@@ -71,19 +72,19 @@ func TestEarlierDataDirectoriesOpenWhole(t *testing.T) {
 		// Only a leaseholder reads its store, so each node is stopped in turn. Every
 		// write then also needs both other nodes.
 		for index := range nodes.Endpoints {
-			checkNoError(t, nodes.StopNode(index))
+			testcheck.RequireNoError(t, nodes.StopNode(index))
 			checkRows(t, cluster.DB, expected.Rows)
 			var operations []client.Operation
 			for _, row := range expected.Rows {
 				operations = append(operations, client.CheckValue(row.Key, row.Value), client.Put(row.Key, row.Value))
 			}
 			result, err := cluster.DB.CommitBatch(t.Context(), operations...)
-			checkNoError(t, err)
+			testcheck.RequireNoError(t, err)
 			for rowIndex := range expected.Rows {
 				expected.Rows[rowIndex].CommitTimestamp = result.CommitTimestamp
 			}
-			checkNoError(t, nodes.RestartNode(index))
-			checkNoError(t, nodes.WaitUntilReady())
+			testcheck.RequireNoError(t, nodes.RestartNode(index))
+			testcheck.RequireNoError(t, nodes.WaitUntilReady())
 		}
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/bulk"
 	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 const (
@@ -61,13 +62,6 @@ type expectedTransaction struct {
 	CommitTimestamp client.Timestamp     `json:"commit_timestamp,string"`
 }
 
-func checkNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(hangTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
@@ -87,9 +81,9 @@ func runOnFixtures(t *testing.T, test func(t *testing.T, fixture string, expecte
 	for _, path := range paths {
 		t.Run(filepath.Base(filepath.Dir(path)), func(t *testing.T) {
 			text, err := os.ReadFile(path)
-			checkNoError(t, err)
+			testcheck.RequireNoError(t, err)
 			var expected expectedState
-			checkNoError(t, json.Unmarshal(text, &expected))
+			testcheck.RequireNoError(t, json.Unmarshal(text, &expected))
 			test(t, filepath.Dir(path), expected)
 		})
 	}
@@ -121,7 +115,7 @@ func connectToNodes(t *testing.T, endpoints []string) *bulk.Cluster {
 	cluster, err := bulk.Connect(t.Context(), bulk.Config{
 		Client: client.Config{Endpoints: endpoints, DisableDiscovery: true, RequestTimeout: hangTimeout}, Pool: pool,
 	})
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { cluster.Close() })
 	return cluster
 }
@@ -146,9 +140,9 @@ func listStatuses(t *testing.T, endpoints []string) (statuses []*parakvv1.GetNod
 
 func extractArchive(t *testing.T, path string) (directory string) {
 	archive, err := zip.OpenReader(path)
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer archive.Close()
 	directory = t.TempDir()
-	checkNoError(t, os.CopyFS(directory, archive))
+	testcheck.RequireNoError(t, os.CopyFS(directory, archive))
 	return directory
 }

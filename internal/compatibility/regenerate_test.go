@@ -20,6 +20,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/bulk"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 var fixtureName = flag.String("regenerate", "", "write the fixture testdata/`NAME` with this version's formats")
@@ -36,7 +37,7 @@ type fixtureWriter struct {
 // commitRows commits operations, whose result is values. A nil value is a deletion.
 func (w *fixtureWriter) commitRows(values map[string][]byte, operations ...client.Operation) {
 	result, err := w.cluster.DB.CommitBatch(w.t.Context(), operations...)
-	checkNoError(w.t, err)
+	testcheck.RequireNoError(w.t, err)
 	for key, value := range values {
 		if w.rows[key] = (expectedRow{[]byte(key), value, result.CommitTimestamp, w.isAfterBackup}); value == nil {
 			delete(w.rows, key)
@@ -91,9 +92,9 @@ func (w *fixtureWriter) forceCheckpoint() {
 func (w *fixtureWriter) strandTransaction() {
 	for _, endpoint := range w.cluster.Client.Endpoints {
 		connection, err := w.cluster.Pool.GetConnection(endpoint)
-		checkNoError(w.t, err)
+		testcheck.RequireNoError(w.t, err)
 		_, err = parakvv1.NewAdminClient(connection).SetFaults(w.t.Context(), &parakvv1.SetFaultsRequest{StrandTransactions: true})
-		checkNoError(w.t, err)
+		testcheck.RequireNoError(w.t, err)
 	}
 	w.putRows(map[string][]byte{"\x01staged": []byte("1"), "\x80staged": []byte("2"), "\xffstaged": []byte("3")})
 	waitUntil(w.t, "a record was STAGING", func() bool {
@@ -113,30 +114,30 @@ func writeFixture(t *testing.T, fixture string) {
 	w.writeLedger("flushed")
 	w.forceCheckpoint()
 	connection, err := w.cluster.Pool.GetConnection(nodes.Endpoints[0])
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	_, err = parakvv1.NewPlacementClient(connection).SplitRanges(t.Context(), &parakvv1.SplitRangesRequest{Keys: [][]byte{[]byte("logged")}})
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	w.writeLedger("logged")
-	checkNoError(t, os.RemoveAll(fixture))
+	testcheck.RequireNoError(t, os.RemoveAll(fixture))
 	_, err = backup.Create(t.Context(), w.cluster, filepath.Join(fixture, backupName), backup.CreateOptions{})
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	w.isAfterBackup = true
 	w.strandTransaction()
 	// The nodes stop at the same time, so that none recovers the transaction.
-	checkNoError(t, nodes.Close())
+	testcheck.RequireNoError(t, nodes.Close())
 
 	for _, key := range slices.Sorted(maps.Keys(w.rows)) {
 		w.Rows = append(w.Rows, w.rows[key])
 	}
 	text, err := json.MarshalIndent(w.expectedState, "", " ")
-	checkNoError(t, err)
-	checkNoError(t, os.WriteFile(filepath.Join(fixture, expectedName), append(text, '\n'), 0o644))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(fixture, expectedName), append(text, '\n'), 0o644))
 	file, err := os.Create(filepath.Join(fixture, archiveName))
-	checkNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	archive := zip.NewWriter(file)
-	checkNoError(t, archive.AddFS(os.DirFS(directory)))
-	checkNoError(t, archive.Close())
-	checkNoError(t, file.Close())
+	testcheck.RequireNoError(t, archive.AddFS(os.DirFS(directory)))
+	testcheck.RequireNoError(t, archive.Close())
+	testcheck.RequireNoError(t, file.Close())
 }
 
 // regenerateFixture obeys the flag once, before the first test reads testdata.

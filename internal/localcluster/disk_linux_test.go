@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 func TestTemporaryClusterRefusesTmpfs(t *testing.T) {
@@ -13,5 +15,5 @@ func TestTemporaryClusterRefusesTmpfs(t *testing.T) {
 		t.Skipf("%s is not a tmpfs", directory)
 	}
 	_, err := StartTemporary(t.Context(), directory, GetDefaultOptions())
-	checkErrorContains(t, err, "tmpfs")
+	testcheck.CheckErrorText(t, err, "tmpfs")
 }

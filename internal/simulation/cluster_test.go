@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/history"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
@@ -17,17 +18,10 @@ import (
 func startCluster(t *testing.T) *Cluster {
 	t.Helper()
 	c, err := NewCluster(Config{Seed: 1, SplitKeys: []string{"b"}, GroupCount: 2})
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(c.Close)
-	requireSuccess(t, c.WaitUntilConverged(startupTimeout))
+	testcheck.RequireNoError(t, c.WaitUntilConverged(startupTimeout))
 	return c
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func submitPuts(host *Host, value string) *Call {
@@ -38,7 +32,7 @@ func submitPuts(host *Host, value string) *Call {
 func requireCommit(t *testing.T, c *Cluster, call *Call) {
 	t.Helper()
 	response, err := c.AwaitResponse(call)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	if response.GetCommitBatch() == nil {
 		t.Fatalf("response=%v, expected a commit", response)
 	}
@@ -48,7 +42,7 @@ func requireValues(t *testing.T, c *Cluster, host *Host, expected string) {
 	t.Helper()
 	request := &parakvv1.GetRequest{Keys: encodeKeys([]string{"a", "b"})}
 	response, err := c.AwaitResponse(host.Submit(&parakvv1.Request{Body: &parakvv1.Request_Get{Get: request}}))
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	if rows := decodeRows(response.GetGet().GetRows()); len(rows) != 2 || rows[0].Value != expected || rows[1].Value != expected {
 		t.Fatalf("response=%v, expected value=%q for both keys", response, expected)
 	}
@@ -61,7 +55,7 @@ func TestCommitSurvivesPowerLossOfAllNodes(t *testing.T) {
 		host.Crash(CrashPowerLoss)
 	}
 	restartHosts(c.Hosts)
-	requireSuccess(t, c.WaitUntilConverged(convergenceTimeout))
+	testcheck.RequireNoError(t, c.WaitUntilConverged(convergenceTimeout))
 	requireValues(t, c, c.Hosts[1], "1")
 }
 
@@ -92,7 +86,7 @@ func TestDelayedPrepareCommitsOnDelivery(t *testing.T) {
 		return VerdictDeliver
 	}
 	call := submitPuts(c.Hosts[0], "1")
-	requireSuccess(t, c.RunFor(100*time.Millisecond))
+	testcheck.RequireNoError(t, c.RunFor(100*time.Millisecond))
 	if delayed == nil || call.IsDone() {
 		t.Fatalf("delayed=%v response=%v, expected a delayed Prepare and no response", delayed, call.Response)
 	}
@@ -103,7 +97,7 @@ func TestDelayedPrepareCommitsOnDelivery(t *testing.T) {
 func TestPausedLeaseholderServesNoStaleRead(t *testing.T) {
 	c := startCluster(t)
 	paused, err := c.FindLeaseholder(c.Directory.FindGroup([]byte("a")), startupTimeout)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	paused.Pause()
 	requireCommit(t, c, submitPuts(c.listOtherHosts([]*Host{paused})[0], "2"))
 	paused.Resume()
@@ -140,10 +134,10 @@ func TestConvergenceRejectsRemainingLock(t *testing.T) {
 	operations := encodeOperations([]history.Operation{{Type: history.OperationPut, Key: "a"}})
 	step := &parakvv1.TransactionStep{TransactionId: id, Begin: &parakvv1.BeginTransaction{}, Operations: operations}
 	c.Hosts[0].Submit(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
-	requireSuccess(t, c.RunFor(100*time.Millisecond))
+	testcheck.RequireNoError(t, c.RunFor(100*time.Millisecond))
 	if err := c.WaitUntilConverged(time.Second); !errors.Is(err, ErrTimeout) {
 		t.Fatalf("error=%v while a transaction holds a lock, expected ErrTimeout", err)
 	}
 	// The idle timeout aborts the abandoned transaction.
-	requireSuccess(t, c.WaitUntilConverged(2*parakvv1.DefaultIdleTimeout))
+	testcheck.RequireNoError(t, c.WaitUntilConverged(2*parakvv1.DefaultIdleTimeout))
 }

@@ -12,25 +12,20 @@ import (
 	"net"
 	"testing"
 	"time"
-)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
+)
 
 // connectPair returns both ends of a connection. The client sends firstData
 // directly after its handshake, and the server's reads wait until it has.
 func connectPair(t testing.TB, firstData []byte) (client, server *Conn) {
 	publicKey, key, err := ed25519.GenerateKey(nil)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	template := &x509.Certificate{DNSNames: []string{"node"}, NotAfter: time.Now().Add(time.Hour)}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	certificate, err := x509.ParseCertificate(encoded)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	config := &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}}, RootCAs: x509.NewCertPool(), ServerName: "node",
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
@@ -38,14 +33,14 @@ func connectPair(t testing.TB, firstData []byte) (client, server *Conn) {
 	config.RootCAs.AddCert(certificate)
 
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer listener.Close()
 	dialed, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	accepted, err := listener.AcceptTCP()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { dialed.Close(); accepted.Close() })
-	requireNoError(t, accepted.SetDeadline(time.Now().Add(time.Minute)))
+	testcheck.RequireNoError(t, accepted.SetDeadline(time.Now().Add(time.Minute)))
 	clientErr := make(chan error, 1)
 	go func() {
 		var err error
@@ -56,10 +51,10 @@ func connectPair(t testing.TB, firstData []byte) (client, server *Conn) {
 	}()
 	prefix := make([]byte, 4)
 	_, err = io.ReadFull(accepted, prefix)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	s := newSocket(&delayedConn{Conn: accepted, clientErr: clientErr}, prefix)
 	server, err = performHandshake(t.Context(), tls.Server(s, config), s)
-	requireNoError(t, errors.Join(err, s.Conn.(*delayedConn).err))
+	testcheck.RequireNoError(t, errors.Join(err, s.Conn.(*delayedConn).err))
 	s.Conn = accepted
 	return client, server
 }
@@ -116,7 +111,7 @@ func TestHandshakeLeavesLaterDataInTheSocket(t *testing.T) {
 	stream := session.WrapStream(plaintext)
 	for string(plaintext.received) != "first" {
 		byteCount, err := socket.Read(stream.GetFreeSpace())
-		requireNoError(t, errors.Join(err, stream.Consume(byteCount)))
+		testcheck.RequireNoError(t, errors.Join(err, stream.Consume(byteCount)))
 	}
 }
 
@@ -132,7 +127,7 @@ func TestWrittenBytesArriveWhateverTheSocketTakes(t *testing.T) {
 			expected = append(expected, data...)
 			for len(data) > 0 {
 				byteCount, err := sender.Write(data, func(ciphertext []byte) (int, error) { return feedStream(stream, ciphertext, drawSize()) })
-				requireNoError(t, err)
+				testcheck.RequireNoError(t, err)
 				data = data[byteCount:]
 			}
 			if !bytes.Equal(plaintext.received, expected) {
@@ -164,7 +159,7 @@ func FuzzChangedCiphertext(f *testing.F) {
 		sender, stream, plaintext := detachPair(t, 100)
 		var original bytes.Buffer
 		_, err := sender.Write([]byte("secret"), original.Write)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		ciphertext := bytes.Join([][]byte{original.Next(int(offset)), original.Bytes()}, inserted)
 		for byteCount := 0; len(ciphertext) > 0 && err == nil; ciphertext = ciphertext[byteCount:] {
 			byteCount, err = feedStream(stream, ciphertext, len(ciphertext))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/certs"
+	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 // Authority is a CA in a temporary directory.
@@ -18,19 +19,12 @@ type Authority struct {
 	t         testing.TB
 }
 
-func (a *Authority) requireNoError(err error) {
-	a.t.Helper()
-	if err != nil {
-		a.t.Fatal(err)
-	}
-}
-
 // CreateAuthority returns a new CA.
 func CreateAuthority(t testing.TB) *Authority {
 	a := &Authority{Directory: t.TempDir(), t: t}
 	var err error
 	a.Authority, err = certs.CreateAuthority(a.Directory, time.Now().Add(certs.DefaultCALifetime))
-	a.requireNoError(err)
+	testcheck.RequireNoError(a.t, err)
 	return a
 }
 
@@ -50,7 +44,7 @@ func (a *Authority) ReplaceIdentity(directory string, role certs.Role, lifetime 
 		request.Hosts = []string{"127.0.0.1"}
 	}
 	_, err := a.IssueCertificate(directory, request)
-	a.requireNoError(err)
+	testcheck.RequireNoError(a.t, err)
 }
 
 // NewClientConfig trusts the CA and presents the certificate in directory without
@@ -60,7 +54,7 @@ func (a *Authority) NewClientConfig(directory string) *tls.Config {
 	config.RootCAs.AddCert(a.Certificate)
 	if directory != "" {
 		pair, err := tls.LoadX509KeyPair(filepath.Join(directory, certs.CertificateFile), filepath.Join(directory, certs.KeyFile))
-		a.requireNoError(err)
+		testcheck.RequireNoError(a.t, err)
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
 	}
 	return config
