@@ -15,7 +15,7 @@ const responseGracePeriod = 2 * time.Second
 
 // Call is one client request to one node.
 type Call struct {
-	// Response is nil until it arrives, and for good if Disconnected is set.
+	// Response is nil until it arrives, and permanently if Disconnected is set.
 	Response *parakvv1.Response
 	// Disconnected reports that the node was down or stopped before it answered.
 	Disconnected bool

@@ -147,3 +147,18 @@ func (c *Cluster) drawSchedulingDelay() time.Duration {
 	}
 	return time.Duration(c.random.drawInteger(1, 200)) * time.Microsecond
 }
+
+// GetLatestDirectory returns the newest directory that a running node has cached.
+func (c *Cluster) GetLatestDirectory() *directory.Directory {
+	latest := c.Directory
+	for _, host := range c.Hosts {
+		if p := host.process; p != nil && p.node != nil && p.node.GetDirectory().Version > latest.Version {
+			latest = p.node.GetDirectory()
+		}
+	}
+	return latest
+}
+
+func (c *Cluster) listOtherHosts(hosts []*Host) []*Host {
+	return slices.DeleteFunc(slices.Clone(c.Hosts), func(host *Host) bool { return slices.Contains(hosts, host) })
+}

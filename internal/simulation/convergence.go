@@ -154,3 +154,43 @@ func (c *Cluster) compareData(replicas []Replica) {
 		}
 	}
 }
+
+// describeUnsettledLayout requires all nodes and replicas to agree with d.
+func (c *Cluster) describeUnsettledLayout(d *directory.Directory, groups [][]Replica) string {
+	if len(d.Handovers) > 0 || len(groups) != len(d.Groups) {
+		return fmt.Sprintf("handovers=%+v are pending, or the groups are changing", d.Handovers)
+	}
+	for _, host := range c.Hosts {
+		if !host.destroyed && host.GetNode().GetDirectory().Version != d.Version {
+			return fmt.Sprintf("%v lacks directory version=%d", host, d.Version)
+		}
+	}
+	for group, replicas := range groups {
+		expected := fmt.Sprintf("%q", kv.MergeSpans(d.GetGroupSpans(kv.GroupID(group))))
+		for _, replica := range replicas {
+			if !slices.Contains(d.Groups[group].Replicas, replica.ID) || replica.IsFrozen || fmt.Sprintf("%q", replica.Spans) != expected {
+				return fmt.Sprintf("group=%d is listed with replicas=%v and spans=%s, but has %+v", group, d.Groups[group].Replicas, expected, replica)
+			}
+		}
+	}
+	return ""
+}
+
+// describeOrphanedRow returns a row that a node stores although none of its replicas serves it.
+func (c *Cluster) describeOrphanedRow(d *directory.Directory) string {
+	for _, host := range c.Hosts {
+		if host.destroyed {
+			continue
+		}
+		var foreign []kv.Span
+		for index, r := range d.Ranges {
+			if d.Groups[r.Group].FindReplica(host.GetID()) == 0 {
+				foreign = append(foreign, d.GetRangeSpan(index))
+			}
+		}
+		if occupied, err := host.process.store.ListOccupiedSpans(foreign); err != nil || len(occupied) > 0 {
+			return fmt.Sprintf("%v stores rows in spans=%q outside its replicas, error=%v", host, occupied, err)
+		}
+	}
+	return ""
+}

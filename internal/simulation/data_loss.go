@@ -27,20 +27,20 @@ const (
 
 // prepareDataLoss returns the fault, and the time that must pass before any fault starts.
 func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Duration) {
-	victims := slices.DeleteFunc(i.drawZone(), func(host *Host) bool { return host.destroyed })
-	zoneSize := len(victims)
+	targets := slices.DeleteFunc(i.drawZone(), func(host *Host) bool { return host.destroyed })
+	zoneSize := len(targets)
 	if i.random.drawChance(0.8) {
-		victims = []*Host{drawElement(i.random, victims...)}
+		targets = []*Host{drawElement(i.random, targets...)}
 	}
-	copies := make([]Disk, len(victims))
+	copies := make([]Disk, len(targets))
 	if kind == dataLossRollback || kind == dataLossPartialRollback {
 		margin = rollbackMargin
-		for index, host := range victims {
+		for index, host := range targets {
 			copies[index] = host.CopyDisk()
 		}
 	}
 	start := func(*injector) func() {
-		for index, host := range victims {
+		for index, host := range targets {
 			if host.destroyed {
 				continue // It was decommissioned meanwhile.
 			}
@@ -72,14 +72,14 @@ func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Durat
 			}
 		}
 		return func() {
-			for index, host := range victims {
+			for index, host := range targets {
 				if kind == dataLossRetiredReturn && host.GetID() != 0 {
 					host.RestoreDisk(copies[index])
 				}
 			}
-			restartHosts(victims)
-			if kind == dataLossDeath && (len(victims) == zoneSize || i.random.drawChance(0.3)) {
-				i.cluster.AddHost(victims[0].Zone)
+			restartHosts(targets)
+			if kind == dataLossDeath && (len(targets) == zoneSize || i.random.drawChance(0.3)) {
+				i.cluster.AddHost(targets[0].Zone)
 			}
 		}
 	}

@@ -116,8 +116,8 @@ func (i *injector) drawZone() []*Host {
 	return slices.DeleteFunc(slices.Clone(i.cluster.Hosts), func(host *Host) bool { return host.Zone != zone })
 }
 
-// drawVictims returns one host, two, a zone or all of them.
-func (i *injector) drawVictims() []*Host {
+// drawTargetHosts returns one host, two, a zone or all of them.
+func (i *injector) drawTargetHosts() []*Host {
 	switch draw := i.random.Float64(); {
 	case draw < 0.6:
 		return []*Host{i.drawHost()}
@@ -140,21 +140,21 @@ func restartHosts(hosts []*Host) {
 	}
 }
 
-// disturbVictims applies start to random hosts and returns a function that applies end.
-func (i *injector) disturbVictims(start, end func(*Host)) func() {
-	victims := i.drawVictims()
-	for _, host := range victims {
+// applyToTargetHosts applies start to random hosts and returns a function that applies end.
+func (i *injector) applyToTargetHosts(start, end func(*Host)) func() {
+	targets := i.drawTargetHosts()
+	for _, host := range targets {
 		start(host)
 	}
 	return func() {
-		for _, host := range victims {
+		for _, host := range targets {
 			end(host)
 		}
 	}
 }
 
 func (i *injector) startCrash() func() {
-	return i.disturbVictims(func(host *Host) {
+	return i.applyToTargetHosts(func(host *Host) {
 		if i.random.drawChance(0.3) {
 			host.FlushStore()
 		}
@@ -168,7 +168,7 @@ func (i *injector) startArmedCrash() func() {
 	return func() { restartHosts([]*Host{host}) }
 }
 
-func (i *injector) startPause() func() { return i.disturbVictims((*Host).Pause, (*Host).Resume) }
+func (i *injector) startPause() func() { return i.applyToTargetHosts((*Host).Pause, (*Host).Resume) }
 
 func (i *injector) startLoopStall() func() {
 	if p := i.drawHost().process; p != nil {
@@ -177,28 +177,28 @@ func (i *injector) startLoopStall() func() {
 	return nil
 }
 
-func (i *injector) startPartition() func() { return i.cluster.Network.Isolate(i.drawVictims()...) }
+func (i *injector) startPartition() func() { return i.cluster.Network.Isolate(i.drawTargetHosts()...) }
 
 func (i *injector) startOneWayPartition() func() {
-	victims := i.drawVictims()
-	others := i.cluster.listOtherHosts(victims)
+	targets := i.drawTargetHosts()
+	others := i.cluster.listOtherHosts(targets)
 	if i.random.drawChance(0.5) {
-		return i.cluster.Network.Block(victims, others)
+		return i.cluster.Network.Block(targets, others)
 	}
-	return i.cluster.Network.Block(others, victims)
+	return i.cluster.Network.Block(others, targets)
 }
 
 // startPartialPartition separates two sets of hosts that both reach all others.
 func (i *injector) startPartialPartition() func() {
-	return i.cluster.Network.Separate(i.drawVictims(), i.drawZone())
+	return i.cluster.Network.Separate(i.drawTargetHosts(), i.drawZone())
 }
 
 // startStagedPartition isolates a host until its leases have moved, and then
 // reconnects all but one zone, so that it may not hear from its successors.
 func (i *injector) startStagedPartition() func() {
-	victim := []*Host{i.drawHost()}
-	reconnect := sync.OnceFunc(i.cluster.Network.Isolate(victim...))
-	heal := i.cluster.Network.Separate(victim, i.drawZone())
+	target := []*Host{i.drawHost()}
+	reconnect := sync.OnceFunc(i.cluster.Network.Isolate(target...))
+	heal := i.cluster.Network.Separate(target, i.drawZone())
 	i.cluster.Schedule(i.random.drawDuration(450*time.Millisecond, 700*time.Millisecond), reconnect)
 	return func() {
 		reconnect()
@@ -215,13 +215,13 @@ func (i *injector) startNoise() func() {
 }
 
 func (i *injector) startSlowDisk() func() {
-	return i.disturbVictims(
+	return i.applyToTargetHosts(
 		func(host *Host) { host.SyncDelay = i.random.drawDuration(5*time.Millisecond, 500*time.Millisecond) },
 		func(host *Host) { host.SyncDelay = defaultSyncDelay })
 }
 
 func (i *injector) startDiskStall() func() {
-	return i.disturbVictims((*Host).StallDisk, (*Host).ResumeDisk)
+	return i.applyToTargetHosts((*Host).StallDisk, (*Host).ResumeDisk)
 }
 
 func (i *injector) startDiskError() func() {

@@ -47,7 +47,7 @@ func (f *Frame) ExtractEnvelopes(matches func(*wire.Envelope) bool) *Frame {
 }
 
 // writeFrame writes one line per message. JSON follows the pointers in a message.
-func (t *tracer) writeFrame(frame *Frame, fate string) {
+func (t *tracer) writeFrame(frame *Frame, deliveryStatus string) {
 	if t.output == nil {
 		return
 	}
@@ -57,6 +57,6 @@ func (t *tracer) writeFrame(frame *Frame, fate string) {
 		if err != nil {
 			body = []byte(err.Error())
 		}
-		t.writeLine("frame %s %d>%d group=%d call=%x %T %s", fate, frame.From, frame.To, envelope.Group, envelope.CallID, envelope.Body, body)
+		t.writeLine("frame %s %d>%d group=%d call=%x %T %s", deliveryStatus, frame.From, frame.To, envelope.Group, envelope.CallID, envelope.Body, body)
 	}
 }

@@ -169,7 +169,7 @@ func (h *Host) Wipe() {
 	h.disk, h.damage = newDisk(), damageNone
 }
 
-// Destroy wipes the host and keeps it down for good.
+// Destroy wipes the host and keeps it down permanently.
 func (h *Host) Destroy() {
 	h.Wipe()
 	h.destroyed = true

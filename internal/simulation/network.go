@@ -102,10 +102,6 @@ func (n *Network) Separate(first, second []*Host) (heal func()) {
 	}
 }
 
-func (c *Cluster) listOtherHosts(hosts []*Host) []*Host {
-	return slices.DeleteFunc(slices.Clone(c.Hosts), func(host *Host) bool { return slices.Contains(hosts, host) })
-}
-
 // ReleaseHeldFrames delivers the held frames now, in the order of sending.
 func (n *Network) ReleaseHeldFrames() {
 	for _, frame := range n.held {

@@ -66,9 +66,7 @@ type workload struct {
 	timestamps  []uint64
 	uniqueCount int
 	appendCount int
-	// lastTransfer is the idempotency key that a duplicate repeats.
-	lastTransfer string
-	counts       map[string]uint64
+	counts      map[string]uint64
 }
 
 // generateLoad starts bursts of clients until end. The load is open loop, so that
@@ -155,13 +153,11 @@ func (c *client) createAppend(key, list string) history.Operation {
 func (c *client) drawTransfer() []history.Operation {
 	idempotency := c.createMarker()
 	idempotency.Type = history.OperationPutIfAbsent
-	switch {
-	case c.lastTransfer != "" && c.random.drawChance(0.15):
-		idempotency.Key = c.lastTransfer
-	case c.newestTransfer != "" && c.random.drawChance(0.15):
+	// One draw with the combined probability would change the run of every seed.
+	if c.newestTransfer != "" && (c.random.drawChance(0.15) || c.random.drawChance(0.15)) {
 		idempotency.Key = c.newestTransfer
 	}
-	c.lastTransfer, c.newestTransfer = idempotency.Key, idempotency.Key
+	c.newestTransfer = idempotency.Key
 	amount, fee := int64(c.random.IntN(12)), int64(c.random.IntN(2))
 	return []history.Operation{
 		idempotency,
