@@ -208,23 +208,12 @@ func TestShutdownEndsIdleStalledAndBusyDirectStreams(t *testing.T) {
 	for range 64 {
 		sendRequests(t, stalled, makeGetRequest([]byte("large")))
 	}
-	var requests []*parakvv1.Request
-	for index := range 200 {
-		requests = append(requests, makeBatchRequest(0, makePut(fmt.Append(nil, "a", index), "v"), makePut(fmt.Append(nil, "1", index), "v")))
-	}
-	sendRequests(t, busy, requests...)
+	sendRequests(t, busy, makeNumberedBatches(200)...)
 	frame, err := busy.Recv()
 	requireNoError(t, err)
 	requireNoError(t, cluster.StopNode(0))
 	for ; err == nil; frame, err = busy.Recv() {
-		for _, response := range frame.Responses {
-			key := fmt.Append(nil, "1", response.RequestId)
-			if failure := response.GetError(); failure == nil {
-				other.requireValue(key, "v")
-			} else if failure.Reason != parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS {
-				other.requireValue(key, "")
-			}
-		}
+		other.requireNumberedOutcomes(frame)
 	}
 	if !errors.Is(err, io.EOF) {
 		t.Fatalf("error=%v, expected the end of the stream after a whole frame", err)

@@ -191,27 +191,35 @@ func TestFailedLogWriteStopsTheNodeAndKeepsItsData(t *testing.T) {
 	}
 }
 
+// makeNumberedBatches returns batches whose two keys end with the batch's index.
+func makeNumberedBatches(batchCount int) (requests []*parakvv1.Request) {
+	for index := range batchCount {
+		requests = append(requests, makeBatchRequest(0, makePut(fmt.Append(nil, "a", index), "v"), makePut(fmt.Append(nil, "1", index), "v")))
+	}
+	return requests
+}
+
+// requireNumberedOutcomes compares the definite responses to makeNumberedBatches with the stored keys.
+func (n testNode) requireNumberedOutcomes(frame *parakvv1.ResponseFrame) {
+	for _, response := range frame.Responses {
+		key := fmt.Append(nil, "1", response.RequestId)
+		if failure := response.GetError(); failure == nil {
+			n.requireValue(key, "v")
+		} else if failure.Reason != parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS {
+			n.requireValue(key, "")
+		}
+	}
+}
+
 func TestShutdownAnswersOrLeavesAmbiguousEveryRequest(t *testing.T) {
 	cluster := servertest.StartCluster(t, servertest.Options{})
 	other := connectNode(t, cluster.Endpoints[1])
 	stream := connectNode(t, cluster.Endpoints[0]).openMultiplex(t.Context())
-	var requests []*parakvv1.Request
-	for index := range 200 {
-		batch := makeBatch(makePut(fmt.Append(nil, "a", index), "v"), makePut(fmt.Append(nil, "1", index), "v"))
-		requests = append(requests, &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}})
-	}
-	sendRequests(t, stream, requests...)
+	sendRequests(t, stream, makeNumberedBatches(200)...)
 	frame, err := stream.Recv()
 	requireNoError(t, cluster.StopNode(0))
 	for ; err == nil; frame, err = stream.Recv() {
-		for _, response := range frame.Responses {
-			key := fmt.Append(nil, "1", response.RequestId)
-			if failure := response.GetError(); failure == nil {
-				other.requireValue(key, "v")
-			} else if failure.Reason != parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS {
-				other.requireValue(key, "")
-			}
-		}
+		other.requireNumberedOutcomes(frame)
 	}
 	if failure := getFailure(err); failure != nil {
 		t.Fatalf("the stream ended with the definite failure %v", failure)
