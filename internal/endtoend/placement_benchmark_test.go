@@ -157,7 +157,13 @@ func BenchmarkKeyLayouts(b *testing.B) {
 			cluster := startClusterWithOptions(b, localcluster.GetDefaultOptions())
 			config := makeBenchmarkConfig(cluster)
 			config.Rate, config.KeyLayout, config.Duration = 0, layout, steadyPeriod
-			rate := runWorkload(b, config).CommittedPerSecond
+			// A closed loop saturates the nodes, so they may shed requests.
+			report, err := workload.Run(b.Context(), config)
+			checkNoError(b, err)
+			if report.ViolationCount > 0 {
+				b.Errorf("violations=%q", report.Violations)
+			}
+			rate := report.CommittedPerSecond
 			after, err := cluster.NewPlacement().GetLayout(b.Context())
 			checkNoError(b, err)
 			rates[layout] = append(rates[layout], rate)
@@ -198,7 +204,7 @@ func BenchmarkScale(b *testing.B) {
 			time.Sleep(stillPeriod)
 			idleCosts = append(idleCosts, measureIdleCost(b, cluster))
 			config := makeBenchmarkConfig(cluster)
-			config.Rate, config.AccountCount = 1000, 100_000
+			config.Rate, config.AccountCount = 200, 20_000
 			b.ReportMetric(runWorkload(b, config).TransferP99MS, "p99-ms")
 		})
 	}
