@@ -58,6 +58,12 @@ without effect that records the newer directory version, reports that, and only 
 A new leaseholder answers the probes that it had to refuse just before. In virtual time, the slowest commit during a lease
 transfer fell from 14.8–15.1 ms to 10.4–11.1 ms, over five seeds.
 
+A profile of a growing cluster showed 0.3 s of an event loop in one check of a handover's spans, which ran in every batch
+while the new target held its election. It now runs once the target is ready.
+
+An ascending key sequence puts half of the benchmark's writes on one group, and no placement can divide that. On a
+saturated machine, `sequential` reached 58%, 71% and 123% of `spread` in three alternations, which decides nothing.
+
 ## What the tests found
 
 | Finding | Cause |
