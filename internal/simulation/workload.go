@@ -154,8 +154,11 @@ func (c *client) drawTransfer() []history.Operation {
 	idempotency := c.createMarker()
 	idempotency.Type = history.OperationPutIfAbsent
 	// One draw with the combined probability would change the run of every seed.
-	if c.newestTransfer != "" && (c.random.drawChance(0.15) || c.random.drawChance(0.15)) {
-		idempotency.Key = c.newestTransfer
+	for range 2 {
+		if c.newestTransfer != "" && c.random.drawChance(0.15) {
+			idempotency.Key = c.newestTransfer
+			break
+		}
 	}
 	c.newestTransfer = idempotency.Key
 	amount, fee := int64(c.random.IntN(12)), int64(c.random.IntN(2))
