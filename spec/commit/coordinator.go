@@ -19,7 +19,7 @@ func (s system) listCoordinatorSteps(steps *stepList) {
 	}
 }
 
-// stageTransaction mirrors stage and buildStagingRecord.
+// stageTransaction mirrors stageCommit and buildStagingRecord.
 func (s *system) stageTransaction() {
 	p, unsent := s.getProcess(coordinator), s.getAllWrites()&^s.network.prepares
 	p.phase, p.awaitedWrites = phaseCommitting, p.awaitedWrites|unsent

@@ -47,7 +47,7 @@ func (s *system) isCommitTimestamp(at timestamp) bool {
 	return slices.ContainsFunc(s.adds[:], func(a add) bool { return a.commitTimestamp == at })
 }
 
-// resolveAdd mirrors Leaseholder.resolve and bounds.settle.
+// resolveAdd mirrors Leaseholder.resolve and bounds.resolveDelta.
 func (s system) resolveAdd(index int, steps *stepList) {
 	a := &s.adds[index]
 	if a.phase != phasePending {

@@ -1,6 +1,6 @@
 package lease
 
-// exchangeHeartbeat mirrors Tracker.promise and HandleReply, for a heartbeat
+// exchangeHeartbeat mirrors Tracker.grantPromise and HandleReply, for a heartbeat
 // from the leader with a granted ceiling.
 func (s system) exchangeHeartbeat(leaderID, followerID nodeID, ceiling timestamp, steps *stepList) {
 	if s.nodes[leaderID].role != leader {
