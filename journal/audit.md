@@ -223,3 +223,13 @@ The tests of `mvcc`, `transport`, `affinity`, `bulk`, `backup`, `server`, `polle
 `-race` and reported no data race. The machine had a load average of 50 to 140 on 32 cores, and three tests failed: a
 transaction of the maximum size was aborted, a late-query transfer stayed ambiguous, and the rebalance scenario reached its
 3-minute timeout. Each passed once without `-race`. The causes were not traced.
+
+The rebalance scenario then ran five more times under `-race`, at a load average of 90 to 140. One run had no violation. In
+three, thousands or hundreds of requests timed out at 100 requests/s, for up to about 100 s, and one reached the test's timeout.
+The one failed run whose history report was kept had 557 ambiguous results without lost contact, and no other kind of
+violation. Another had one violation beside its timeouts, whose text was not kept. Two runs counted 5,032 and 14,856 writes
+that were evaluated after their deadline, and 62,303 and 92,885 re-sent requests. That suggests an overload that re-sends and
+recoveries sustain once the nodes lack CPU, but it was not traced. After a stage's timeout the scenario also reports a false
+"did not converge", because it still expects the range count from before its splits.
+
+The biased simulation passed 1,500 seeds at 96493c6 and 1,200 others at a7ddd34.
