@@ -233,3 +233,90 @@ recoveries sustain once the nodes lack CPU, but it was not traced. After a stage
 "did not converge", because it still expects the range count from before its splits.
 
 The biased simulation passed 1,500 seeds at 96493c6 and 1,200 others at a7ddd34.
+
+## Second audit: placement, retention, backups and TLS
+
+Another model that wrote none of the system extended the driver and the checker to the features that came later. The
+sections above describe the first audit. This one covers its gaps in disk rollback, cluster size and retention periods.
+
+### Further promises and checks
+
+The eight checks above run in every scenario, with these:
+
+| Promise | Check |
+|---|---|
+| Idempotent transfers | One transfer is sent through three nodes and the Go client at once. At most one copy is applied |
+| Retention | A read at any age is exact or `HISTORY_EXPIRED`, and an outcome is true or expired. Neither expires early. A deletion loses its timestamp only past the retention. Transactions that pause beyond it stay serializable |
+| Equal replicas | The final scan is the same without each zone in turn |
+| Backup and export | The restored backup and the export each equal the replay at one timestamp, which includes every commit acknowledged before the command |
+| Restore and import | Both finish exactly after being killed. An incomplete backup, the source cluster and a foreign transaction ID are refused. A half-restored cluster stays closed across a restart |
+| Procedures | No batch or get of the Go client fails in a rolling restart. Of three concurrent drains in three zones one succeeds, and of three decommissions in a zone of three, two. A removed node deletes its store. Every node of a grown cluster leases ranges |
+| Full disk | Puts fail definitely, reads and deletes work, and writes resume once there is space or the node is down |
+| TLS | Each refusal has its documented message and writes nothing. A CA rotation fails no batch or get, and ends the old CA's open connection |
+| No crash | No node panics or sets intact data aside |
+
+### Scenarios
+
+Six clusters ran at once on 24 cores, under the first audit's mixed load. Other work kept the machine's load average
+between 55 and 145, so the latencies are no benchmark.
+
+| Scenario | Cluster | Faults |
+|---|---|---|
+| Shared groups; a group per range | 6 nodes; 3 nodes | Those of the first audit, and a start from an old copy of a disk |
+| Growth | One range on 3 nodes, to about 300 on 9; TLS | Kill, pause, partition, wipe and a kill of all nodes; a CA rotation; concurrent decommissions |
+| Handover | 3 nodes, splits at hot keys, 3 and 14 groups in turn; 3 s of history | Pauses of up to 600 ms at freezes, then 12 longer faults; concurrent drains |
+| Decommission | 9 nodes down to 4; 4 s of history | A rolling restart; a kill, pause, wipe or partition in each of four decommissions; the removal of a dead node |
+| Backup | 6 nodes with changing groups; TLS; 3 s of history | Faults during import, backup, export and restore; a nearly and a completely full disk |
+
+The driver polls the nodes' event counters and signals a node as soon as one counts a freeze, a snapshot or a membership
+change. If none does within a few seconds, the fault comes anyway. A scenario fails unless its counters show the paths that
+it is meant to reach, such as a cancelled handover, a split Prepare or a collected version.
+
+### The checks can fail
+
+Each run still corrupts one record or observation per check. Four builds with injected bugs also ran:
+
+| Injected bug | Checks that failed |
+|---|---|
+| A handover drops the parcel's locks | Durability, fresh reads, serializability, atomic visibility, failed conditions, ambiguity, availability, idempotent transfers, equal replicas, no crash |
+| An expired outcome is reported as aborted | Ambiguity, 4,381 times |
+| History holds end at once, and a full disk refuses nothing | Backup and export, restore, full disk |
+| A reader may commit | TLS, durability |
+
+### Results
+
+No run of an unmodified build lost a write or gave a wrong answer. The last, at bbecd3c, passed every check in 185 s:
+
+| Calls | Acknowledged commits | Ambiguous, mostly by cancellation | Handovers accepted / cancelled | Versions collected |
+|---|---|---|---|---|
+| 753,019 | 466,778 | 5,060 | 351 / 35 | 1,486,374 |
+
+The growth, handover and backup scenarios also passed with the race detector at b6b1142, and no node reported a race.
+
+| Finding | State |
+|---|---|
+| With a 1 MiB write buffer, the disk reserve was 6.7 MB. The node exited when it pre-wrote a log segment of 16 MiB, instead of serving reads. Nothing was lost, and the default reserve is at least 512 MiB | Open; documented. The full-disk steps now use a 16 MiB buffer |
+| Cluster time led wall time by up to 3.5 s after many restarts, where the documentation said 750 ms. The steps add up, and each shortens a retention by as much | The documentation is corrected |
+| Transfers took up to 2.7 s while a restarted node caught up. In two runs that coincided with a logged wait of 1.3 to 1.5 s for the flush of its 1 MiB buffer | Open; not measured with default buffers or on a quiet machine |
+| A decommission that raced with a partition was refused as "the last active node" of a zone with three. The check treats a node without a report as absent | Open; the refusal is safe, but the message names the wrong cause |
+| `cluster restart` reports an error for a node that was decommissioned while it was down | Documented |
+
+### Errors of the audit itself
+
+- The first retention check used wall time, and reported 300 early expiries and mismatches. It now adds the lead of
+  cluster time that the surrounding commits show, and 100 ms.
+- A new group count every second produced 7 freezes in 160 s, because the planner added and removed empty groups. One change
+  per fault produced 107.
+- A decommission timed out at a copy rate of 2 MB/s, because one range had 200 MiB of versions. It ends in under 30 s at the
+  default rate.
+- Transfers seemed to stall for 3.4 s after the wipe of a zone. They had begun just before the next fault, which paused two
+  zones. The availability check now leaves out a call that meets the loss of a majority within its first second.
+- The disk was once checked before the filler file was complete, and a partition once preceded the decommission that it
+  was meant to interrupt. The driver now waits for both.
+
+No second model has reviewed these changes to the audit.
+
+### Still not covered
+
+Power loss and clock faults; more than 9 nodes; overload; the 1 s bound on recovering 3,000 transactions; repair after the
+repair delay; certificate expiry; `restore --abandon` and `import --overwrite`; the raw `Transact` stream.
