@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -17,14 +18,20 @@ const (
 	// commits of two intervals in a row exceed it.
 	congestedLatency = 300 * time.Millisecond
 	minActiveLimit   = 64
+	// A Get of more than smallReadKeyCount keys is a bulk read. It costs as much as
+	// many transfers, so a limit on requests alone would admit more work than the
+	// cluster finishes before the requests time out.
+	smallReadKeyCount = 32
+	// maxBulkReadKeyCount is the keys of unanswered bulk reads above which new ones are refused.
+	maxBulkReadKeyCount = 32_768
 )
 
 // admission limits the requests that are submitted and not answered. A fixed
 // limit cannot fit both a burst on an idle cluster and a slow cluster, so under
 // congestion the limit drops to what the node answers in congestedLatency.
 type admission struct {
-	requestCount, byteCount atomic.Int64
-	limit                   atomic.Int64
+	requestCount, byteCount, bulkReadKeyCount atomic.Int64
+	limit                                     atomic.Int64
 	// answeredCount and slowCommitExcess cover the current interval. The latter is
 	// the commits that exceeded congestedLatency minus the others.
 	answeredCount, slowCommitExcess atomic.Int64
@@ -35,14 +42,33 @@ type admission struct {
 	congestedCount int
 }
 
-// estimateRequestBytes includes the memory of the list items, which is many times
-// their encoded size if they are short.
-func estimateRequestBytes(request *parakvv1.Request) int64 {
+// requestLoad is what one request, or all unanswered ones, count against the limits.
+type requestLoad struct {
+	requestCount, byteCount, bulkReadKeyCount int64
+}
+
+// estimateLoad includes the memory of the list items, which is many times their
+// encoded size if they are short.
+func estimateLoad(request *parakvv1.Request) requestLoad {
 	const itemBytes = 128
 	step := request.GetStep()
-	itemCount := len(request.GetCommitBatch().GetOperations()) + len(step.GetOperations()) +
-		len(request.GetGet().GetKeys()) + len(step.GetGet().GetKeys()) + len(request.GetOpenSnapshot().GetSpans())
-	return int64(request.SizeVT() + itemBytes*itemCount)
+	keyCount := len(request.GetGet().GetKeys()) + len(step.GetGet().GetKeys())
+	itemCount := keyCount + len(request.GetCommitBatch().GetOperations()) + len(step.GetOperations()) + len(request.GetOpenSnapshot().GetSpans())
+	load := requestLoad{requestCount: 1, byteCount: int64(request.SizeVT() + itemBytes*itemCount)}
+	// A Get above MaxReadKeyCount must get its own error, which is not retryable.
+	if keyCount > smallReadKeyCount && keyCount <= parakvv1.MaxReadKeyCount {
+		load.bulkReadKeyCount = int64(keyCount)
+	}
+	return load
+}
+
+// addLoad returns the new totals. Their bulkReadKeyCount is zero unless load is a bulk read.
+func (a *admission) addLoad(load requestLoad) requestLoad {
+	active := requestLoad{requestCount: a.requestCount.Add(load.requestCount), byteCount: a.byteCount.Add(load.byteCount)}
+	if load.bulkReadKeyCount != 0 {
+		active.bulkReadKeyCount = a.bulkReadKeyCount.Add(load.bulkReadKeyCount)
+	}
+	return active
 }
 
 func (a *admission) start(maxLimit int) {
@@ -50,9 +76,8 @@ func (a *admission) start(maxLimit int) {
 	a.limit.Store(a.maxLimit)
 }
 
-func (a *admission) observeResponse(response *parakvv1.Response, byteCount int64, submittedAt time.Duration, readMonotonic func() time.Duration) {
-	a.requestCount.Add(-1)
-	a.byteCount.Add(-byteCount)
+func (a *admission) observeResponse(response *parakvv1.Response, load requestLoad, submittedAt time.Duration, readMonotonic func() time.Duration) {
+	a.addLoad(requestLoad{requestCount: -load.requestCount, byteCount: -load.byteCount, bulkReadKeyCount: -load.bulkReadKeyCount})
 	if response.GetError() == nil {
 		a.answeredCount.Add(1)
 	}
@@ -85,7 +110,7 @@ func (a *admission) adjustLimit(now time.Duration) {
 
 // admit sheds new work before it takes a lock. The later steps of a transaction
 // always pass, and outcome queries pass for longer, because both release locks.
-func (n *Node) admit(request *parakvv1.Request, activeCount, activeBytes int64) *parakvv1.Error {
+func (n *Node) admit(request *parakvv1.Request, active requestLoad) *parakvv1.Error {
 	if !n.IsReady() {
 		return n.newNotReadyError()
 	}
@@ -95,16 +120,31 @@ func (n *Node) admit(request *parakvv1.Request, activeCount, activeBytes int64) 
 	if failure := n.refuseIfDraining(request); failure != nil {
 		return failure
 	}
-	limit := n.admission.limit.Load()
-	if request.GetGetOutcome() != nil {
-		limit = 2 * n.admission.maxLimit
-	}
-	if continuesTransaction(request) || (activeCount <= limit && activeBytes <= maxActiveBytes) {
+	excess := n.admission.describeExcess(request, active)
+	if excess == "" {
 		return nil
 	}
 	n.config.Metrics.Count(metrics.RequestShed)
-	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d is overloaded: request_count=%d and request_bytes=%d, with max_request_count=%d and max_request_bytes=%d",
-		n.id, activeCount, activeBytes, limit, maxActiveBytes)
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d is overloaded: %s", n.id, excess)
+}
+
+// describeExcess names the limit that refuses request, or returns an empty string.
+func (a *admission) describeExcess(request *parakvv1.Request, active requestLoad) string {
+	limit := a.limit.Load()
+	if request.GetGetOutcome() != nil {
+		limit = 2 * a.maxLimit
+	}
+	switch {
+	case continuesTransaction(request):
+		return ""
+	case active.requestCount > limit || active.byteCount > maxActiveBytes:
+		return fmt.Sprintf("request_count=%d and request_bytes=%d, with max_request_count=%d and max_request_bytes=%d",
+			active.requestCount, active.byteCount, limit, maxActiveBytes)
+	case active.bulkReadKeyCount > maxBulkReadKeyCount:
+		return fmt.Sprintf("bulk_read_key_count=%d, with max_bulk_read_key_count=%d", active.bulkReadKeyCount, maxBulkReadKeyCount)
+	default:
+		return ""
+	}
 }
 
 // continuesTransaction reports whether request is a step other than the first.

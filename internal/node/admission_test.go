@@ -1,6 +1,7 @@
 package node
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +32,7 @@ type answers struct {
 func runInterval(a *admission, interval []answers) {
 	for _, group := range interval {
 		for range group.count {
-			a.observeResponse(group.response, 0, 0, func() time.Duration { return group.latency })
+			a.observeResponse(group.response, requestLoad{}, 0, func() time.Duration { return group.latency })
 		}
 	}
 	a.adjustLimit(a.intervalStart + admissionInterval)
@@ -83,5 +84,39 @@ func TestAdmissionLimitReturnsGraduallyToItsMaximum(t *testing.T) {
 	}
 	if limit := a.limit.Load(); limit != testMaxLimit {
 		t.Fatalf("limit=%d, expected %d", limit, testMaxLimit)
+	}
+}
+
+func TestBulkReadsAreLimitedByKeyCountAndLeaveRoomForOtherRequests(t *testing.T) {
+	var a admission
+	a.start(4096)
+	submitGet := func(keyCount int) (requestLoad, string) {
+		request := &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: make([][]byte, keyCount)}}}
+		load := estimateLoad(request)
+		return load, a.describeExcess(request, a.addLoad(load))
+	}
+	answer := func(load requestLoad) {
+		a.observeResponse(&parakvv1.Response{}, load, 0, func() time.Duration { return 0 })
+	}
+	var admitted requestLoad
+	for range maxBulkReadKeyCount / parakvv1.MaxReadKeyCount {
+		var excess string
+		if admitted, excess = submitGet(parakvv1.MaxReadKeyCount); excess != "" {
+			t.Fatalf("a read within the limit was refused: %s", excess)
+		}
+	}
+	refused, excess := submitGet(parakvv1.MaxReadKeyCount)
+	if !strings.Contains(excess, "max_bulk_read_key_count=32768") {
+		t.Fatalf("excess=%q, expected max_bulk_read_key_count", excess)
+	}
+	for _, keyCount := range []int{smallReadKeyCount, parakvv1.MaxReadKeyCount + 1} {
+		if _, excess = submitGet(keyCount); excess != "" {
+			t.Fatalf("a read of key_count=%d was refused: %s", keyCount, excess)
+		}
+	}
+	answer(refused)
+	answer(admitted)
+	if _, excess = submitGet(parakvv1.MaxReadKeyCount); excess != "" {
+		t.Fatalf("a read was refused after another was answered: %s", excess)
 	}
 }

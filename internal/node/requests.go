@@ -65,15 +65,15 @@ func (n *Node) makeTransactionID(recordKey []byte, timeout time.Duration) []byte
 // possibly within Submit, and must not block. The steps of one transaction run
 // and are answered in the order of submission.
 func (n *Node) Submit(request *parakvv1.Request, respond func(*parakvv1.Response)) {
-	byteCount := estimateRequestBytes(request)
-	activeCount, activeBytes := n.admission.requestCount.Add(1), n.admission.byteCount.Add(byteCount)
+	load := estimateLoad(request)
+	active := n.admission.addLoad(load)
 	submittedAt := n.environment.ReadMonotonic()
 	answer := func(response *parakvv1.Response) {
-		n.admission.observeResponse(response, byteCount, submittedAt, n.environment.ReadMonotonic)
+		n.admission.observeResponse(response, load, submittedAt, n.environment.ReadMonotonic)
 		response.RequestId = request.RequestId
 		respond(response)
 	}
-	if failure := n.admit(request, activeCount, activeBytes); failure != nil {
+	if failure := n.admit(request, active); failure != nil {
 		answer(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: failure}})
 		return
 	}

@@ -16,6 +16,10 @@ const (
 	deferredWatchDelay = 200 * time.Millisecond
 	// ResendInterval is how long a call is unanswered before it is sent again.
 	ResendInterval = time.Second
+	// maxBackoffCount is how often that interval doubles for a call that does not wait
+	// for a lock. A fixed interval would multiply the load on a leaseholder that is
+	// slow because of its load.
+	maxBackoffCount = 3
 	// relayResendInterval replaces ResendInterval for a relayed call, whose
 	// leaseholder this node cannot watch.
 	relayResendInterval = 100 * time.Millisecond
@@ -51,7 +55,9 @@ type Call struct {
 	target        kv.NodeID
 	sentAt        time.Duration
 	redirectCount int
-	waiting       bool
+	// backoffCount is how often the call's resend interval has doubled.
+	backoffCount int
+	waiting      bool
 	// isRelayed is set if target was to pass the request on.
 	isRelayed bool
 }
@@ -110,7 +116,7 @@ func (r *Router) Start(call *Call) {
 	r.serial = max(r.serial+1, 1)
 	call.id = wire.CallID(r.serial)<<(slotBits+loopBits) | wire.CallID(slot)<<loopBits | wire.CallID(r.context.LoopIndex)
 	r.slots[slot] = callSlot{call: call, id: call.id}
-	call.redirectCount = 0
+	call.redirectCount, call.backoffCount = 0, 0
 	r.send(call)
 }
 
@@ -193,6 +199,9 @@ func (r *Router) send(call *Call) {
 		r.finish(call, &wire.Done{})
 		return
 	}
+	if target != call.target || call.waiting {
+		call.backoffCount = 0
+	}
 	call.target, call.sentAt, call.waiting, call.isRelayed = target, r.context.Now, false, origin != 0
 	delay := watchDelay
 	if call.IsDeferred {
@@ -224,7 +233,7 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 	case envelope.Body.GetKind() == wire.KindMoved:
 		r.handleMoved(call, envelope.From, *envelope.Body.(*wire.Moved))
 	case envelope.Body.GetKind() == wire.KindWaiting:
-		call.waiting = true
+		call.waiting, call.backoffCount = true, 0
 		if call.OnWaiting != nil {
 			call.OnWaiting()
 		}
@@ -266,8 +275,7 @@ func (r *Router) Tick() {
 			r.finish(call, nil)
 		case call.target == 0:
 		case r.context.Liveness.Watch(call.target, now) || r.isResendDue(call):
-			r.context.Metrics.Count(metrics.RequestResent)
-			r.send(call)
+			r.resend(call)
 		case !call.waiting && r.context.Liveness.IsQuiet(call.target):
 			r.checkRoute(call.Group)
 		}
@@ -276,11 +284,19 @@ func (r *Router) Tick() {
 	r.probeOutages()
 }
 
+func (r *Router) resend(call *Call) {
+	r.context.Metrics.Count(metrics.RequestResent)
+	if r.context.Now-call.sentAt >= ResendInterval {
+		call.backoffCount = min(call.backoffCount+1, maxBackoffCount)
+	}
+	r.send(call)
+}
+
 func (r *Router) isResendDue(call *Call) bool {
 	switch route, age := r.getRoute(call.Group), r.context.Now-call.sentAt; call.target {
 	case route.leader:
 		// A relay that has become the leader may have passed the request to its predecessor.
-		return age >= ResendInterval || call.isRelayed
+		return age >= ResendInterval<<call.backoffCount || call.isRelayed
 	case route.relay:
 		return age >= relayResendInterval
 	default:
@@ -292,8 +308,7 @@ func (r *Router) isResendDue(call *Call) bool {
 func (r *Router) ResendTo(node kv.NodeID) {
 	for _, slot := range r.slots {
 		if call := slot.call; call != nil && call.target == node {
-			r.context.Metrics.Count(metrics.RequestResent)
-			r.send(call)
+			r.resend(call)
 		}
 	}
 }
