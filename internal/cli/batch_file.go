@@ -3,12 +3,14 @@ package cli
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
@@ -91,19 +93,26 @@ func parseBatchLine(text []byte, encoding byteEncoding, size *parakvv1.Transacti
 	return operation, nil
 }
 
+// decodeBatchLine refuses what encoding/json would silently alter: an unpaired
+// surrogate, a duplicate field, and a field name in another letter case.
 func decodeBatchLine(text []byte) (line batchLine, err error) {
-	// encoding/json would silently replace invalid bytes.
 	if !utf8.Valid(text) {
 		return line, errInputNotUTF8
 	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(&line)
-	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Field != "" {
-		return line, fmt.Errorf("field %q must have type %v", mismatch.Field, mismatch.Type)
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
+	if decoder.PeekKind() != '{' {
+		return line, errors.New(`expected one JSON object per line, such as {"type":"put","key":"a","value":"1"}`)
+	}
+	err = json.UnmarshalDecode(decoder, &line, json.RejectUnknownMembers(true))
+	// The text of a SemanticError may contain the value, so it is not wrapped.
+	if mismatch, ok := errors.AsType[*json.SemanticError](err); ok {
+		if errors.Is(err, json.ErrUnknownName) {
+			return line, fmt.Errorf("unknown field %.40q", mismatch.JSONPointer.LastToken())
+		}
+		return line, fmt.Errorf("field %q must have type %v", mismatch.JSONPointer.LastToken(), mismatch.GoType)
 	}
 	if err != nil {
-		return line, fmt.Errorf("expected one JSON object per line: %w", err)
+		return line, describeSyntaxError(err)
 	}
 	if decoder.InputOffset() != int64(len(text)) {
 		return line, fmt.Errorf("expected one JSON object per line: more text follows at byte %d", decoder.InputOffset()+1)

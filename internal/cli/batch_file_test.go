@@ -66,6 +66,11 @@ func TestParseBatchNamesTheInvalidLine(t *testing.T) {
 		`{"type":"delete","key":"k","value":"secret"}`:    "line 3: operation 1: value is set",
 		`{"type":"delete"}`:                               "line 3: key is empty",
 		`{"type":"put","key":"k","value":"` + "\xe9\"}":   "line 3: the text is not UTF-8",
+		`{"type":"put","key":"k\ud800","value":"secret"}`: "line 3: the JSON is invalid at byte 23",
+		`{"type":"put","key":"k","value":"\ud800secret"}`: "line 3: the JSON is invalid at byte 34",
+		`{"type":"delete","key":"k","key":"other"}`:       "line 3: the JSON is invalid at byte 28: duplicate",
+		`{"type":"delete","KEY":"k"}`:                     `line 3: unknown field "KEY"`,
+		`["secret"]`:                                      "line 3: expected one JSON object per line",
 		strings.Repeat(validLine, parakvv1.MaxWriteCount): "line 10002: write_count=10001 exceeds",
 		strings.Repeat("x", maxBatchLineBytes+1):          "line 3 exceeds max_line_bytes",
 	} {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -105,7 +106,10 @@ func describeSyntaxError(err error) error {
 		return errors.New("expected one JSON object per line, but the line ends within the object")
 	}
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return fmt.Errorf("the JSON is invalid at byte %d: %w", syntax.ByteOffset+1, syntax.Err)
+		// jsontext quotes an invalid escape with the bytes after it, which may be part of a value.
+		reason, _, _ := strings.Cut(syntax.Err.Error(), " `")
+		reason, _, _ = strings.Cut(reason, ` "`)
+		return fmt.Errorf("the JSON is invalid at byte %d: %s", syntax.ByteOffset+1, reason)
 	}
 	return err
 }
