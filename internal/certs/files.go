@@ -10,6 +10,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/lemonfield-pay/parakv/internal/filesync"
 )
 
 // The files of an identity have the names that a Kubernetes TLS secret gives
@@ -81,7 +83,7 @@ type outputFile struct {
 
 // writeFiles changes nothing if one of the files exists and mayOverwrite is false.
 func writeFiles(directory string, mayOverwrite bool, files ...outputFile) error {
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
+	if err := filesync.CreateDirectories(directory, directoryMode); err != nil {
 		return err
 	}
 	for _, file := range files {
@@ -95,7 +97,7 @@ func writeFiles(directory string, mayOverwrite bool, files ...outputFile) error 
 			return err
 		}
 	}
-	return nil
+	return filesync.SyncDirectory(directory)
 }
 
 // writeFile never shows a partial file to a process that reloads it.

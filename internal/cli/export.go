@@ -13,6 +13,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/bulk"
+	"github.com/lemonfield-pay/parakv/internal/filesync"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
@@ -72,9 +73,7 @@ standard output. FILE appears only once it is complete.`,
 // createWholeFile gives a temporary file its name once it is durable, because JSON
 // Lines that end early look complete.
 func createWholeFile(path string, write func(io.Writer) error) error {
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("FILE=%q already exists", path)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err := checkFileAbsent(path); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
@@ -84,8 +83,32 @@ func createWholeFile(path string, write func(io.Writer) error) error {
 	if err = write(file); err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = renameWithoutReplacing(file.Name(), path)
+	}
+	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return os.Rename(file.Name(), path)
+	return filesync.SyncDirectory(filepath.Dir(path))
+}
+
+// renameWithoutReplacing uses a hard link, which fails atomically if path exists.
+// On a file system without hard links, it checks just before the rename instead.
+func renameWithoutReplacing(temporaryPath, path string) error {
+	if os.Link(temporaryPath, path) == nil {
+		return os.Remove(temporaryPath)
+	}
+	if err := checkFileAbsent(path); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
+}
+
+func checkFileAbsent(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("FILE=%q already exists", path)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/filesync"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
 )
 
@@ -55,19 +56,11 @@ func (d dataDirectory) moveToQuarantine() (string, error) {
 		if err := os.Rename(path, filepath.Join(destination, filepath.Base(path))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
-		if err := errors.Join(syncDirectory(destination), syncDirectory(string(d))); err != nil {
+		if err := errors.Join(filesync.SyncDirectory(destination), filesync.SyncDirectory(string(d))); err != nil {
 			return "", err
 		}
 	}
 	return destination, nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // readPeerCache returns the zero Cluster if there is no usable cache.

@@ -9,6 +9,7 @@ import (
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/filesync"
 )
 
 const (
@@ -33,7 +34,7 @@ func (d dataDirectory) checkNotDecommissioned() error {
 // finishDecommission deletes the closed store and log.
 func (s *Server) finishDecommission() error {
 	d := s.dataDirectory
-	if err := errors.Join(os.WriteFile(d.getPath(decommissionedFileName), nil, 0o600), syncDirectory(string(d))); err != nil {
+	if err := errors.Join(os.WriteFile(d.getPath(decommissionedFileName), nil, 0o600), filesync.SyncDirectory(string(d))); err != nil {
 		return err
 	}
 	s.config.Logger.Info("decommissioned; deleting the store and the log")
