@@ -5,10 +5,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
-const diskCheckInterval = 200 * time.Millisecond
+const (
+	diskCheckInterval = 200 * time.Millisecond
+	// logWorkingSpaceBytes covers the segments that the log writes in full ahead of
+	// their use, whose size does not depend on the store's write buffer.
+	logWorkingSpaceBytes = 2 * raftlog.DefaultSegmentBytes
+)
 
 // diskMonitor turns the free space of the disk and the backlog of the store into
 // the node's wire.StoragePressure.
@@ -39,11 +45,16 @@ func (c *control) updateStoragePressure() {
 	})
 }
 
+// computeReservedBytes returns the free space below which a disk counts as full.
+func computeReservedBytes(storeWorkingSpaceBytes, totalBytes uint64) uint64 {
+	return min(storeWorkingSpaceBytes+logWorkingSpaceBytes, totalBytes/4)
+}
+
 // observeDiskUsage accepts writes again only at a quarter above the reserve, so that
 // the state does not change with every flush.
 func (c *control) observeDiskUsage(usage vfs.DiskUsage) {
 	store := c.node.config.Store
-	reservedBytes := min(store.GetWorkingSpaceBytes(), usage.TotalBytes/4)
+	reservedBytes := computeReservedBytes(store.GetWorkingSpaceBytes(), usage.TotalBytes)
 	if c.diskMonitor.isFull {
 		reservedBytes += reservedBytes / 4
 	}
