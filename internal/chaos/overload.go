@@ -79,7 +79,7 @@ func (r *run) runBenchmark(ctx context.Context, rate float64) (*workload.Report,
 	config := workload.GetDefaultConfig()
 	config.Endpoints, config.Seed = localcluster.ListAddresses(r.nodes), r.config.Seed
 	config.Rate, config.Duration, config.AccountCount = rate, r.config.Duration, overloadAccountCount
-	config.LimitProcessors = true
+	config.TLSDirectory, config.LimitProcessors = r.cluster.GetTLSDirectory(), true
 	report, err := workload.Run(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("run the benchmark with rate=%.0f: %w", rate, err)

@@ -31,6 +31,7 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 		{chaos.ScenarioDiskRollback, "", "snapshot_installed_count"},
 		{chaos.ScenarioClockSkew, "--clock-offsets=100ms,8760h", "max_clock_offset_seconds"},
 		{chaos.ScenarioOverload, "--nodes=3 --duration=1s", "peak_per_second"},
+		{chaos.ScenarioOverload, "--nodes=3 --duration=1s --tls", "peak_per_second"},
 	}
 	untested := slices.DeleteFunc(chaos.ListScenarios(), func(scenario chaos.Scenario) bool { return scenario == chaos.ScenarioRebalance })
 	for _, c := range cases {
