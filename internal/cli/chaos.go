@@ -37,6 +37,8 @@ func newChaosCommand() *cobra.Command {
 	asJSON := flags.Bool("json", false, "print the report as one JSON object")
 	flags.AddFlagSet(newClusterFlagSet(&options))
 	flags.Lookup("enable-fault-injection").Hidden = true
+	outcomeRetention := flags.Lookup("outcome-retention")
+	outcomeRetention.Hidden = true
 	parentDirectory := addParentDirectoryFlag(flags)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -45,6 +47,9 @@ func newChaosCommand() *cobra.Command {
 		}
 		if err := checkVariantFlags(flags, config.Scenario); err != nil {
 			return err
+		}
+		if outcomeRetention.Changed {
+			return fmt.Errorf("outcome-retention=%s does not apply to chaos, because each scenario sets the retention that its checks need", outcomeRetention.Value)
 		}
 		report, err := runScenario(command, *parentDirectory, options, config)
 		if report == nil {

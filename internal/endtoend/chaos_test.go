@@ -68,16 +68,17 @@ func runChaosScenario(t *testing.T, scenario chaos.Scenario, flags, positiveFiel
 
 func TestChaosRefusesBadFlags(t *testing.T) {
 	for expected, arguments := range map[string]string{
-		`scenario="" must be one of`:      "",
-		`scenario="crash" must be one of`: "--scenario=crash",
-		"rate=0 must be between":          "--scenario=random --rate=0",
-		"duration=0s must be between":     "--scenario=random --duration=0s",
-		`failure="stop" must be one of`:   "--scenario=zone-outage --failure=stop",
-		"stranded=9000 must be between":   "--scenario=coordinator-crash --stranded=9000",
-		"clock-offsets=-1s must be":       "--scenario=clock-skew --clock-offsets=-1s",
-		"readers=5 applies only to":       "--scenario=overload --readers=5",
-		"nodes=2 must be between":         "--scenario=random --nodes=2",
-		"no range suits the healthy keys": "--scenario=majority-loss --lost-group=system --nodes=3 --ranges=6",
+		`scenario="" must be one of`:              "",
+		`scenario="crash" must be one of`:         "--scenario=crash",
+		"rate=0 must be between":                  "--scenario=random --rate=0",
+		"duration=0s must be between":             "--scenario=random --duration=0s",
+		`failure="stop" must be one of`:           "--scenario=zone-outage --failure=stop",
+		"stranded=9000 must be between":           "--scenario=coordinator-crash --stranded=9000",
+		"clock-offsets=-1s must be":               "--scenario=clock-skew --clock-offsets=-1s",
+		"readers=5 applies only to":               "--scenario=overload --readers=5",
+		"outcome-retention=1h0m0s does not apply": "--scenario=random --outcome-retention=1h",
+		"nodes=2 must be between":                 "--scenario=random --nodes=2",
+		"no range suits the healthy keys":         "--scenario=majority-loss --lost-group=system --nodes=3 --ranges=6",
 	} {
 		checkRefusal(t, expected, append([]string{"chaos"}, strings.Fields(arguments)...)...)
 	}
