@@ -16,16 +16,17 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 )
 
-// The key prefixes. Amounts are integers in the currency's smallest unit.
+// The key prefixes. They start with ledger/, because the audit requires every key
+// under them to be the ledger's. Amounts are integers in the currency's smallest unit.
 const (
-	// balance/ACCOUNT is the available balance.
-	balancePrefix = "balance/"
-	// entry/ACCOUNT/REQUEST is the amount by which one request changed that balance.
-	entryPrefix = "entry/"
-	// hold/REQUEST is money that has left a balance and awaits its capture.
-	holdPrefix = "hold/"
-	// request/REQUEST is the digest of the parameters of a committed request.
-	requestPrefix = "request/"
+	// ledger/balance/ACCOUNT is the available balance.
+	balancePrefix = "ledger/balance/"
+	// ledger/entry/ACCOUNT/REQUEST is the amount by which one request changed that balance.
+	entryPrefix = "ledger/entry/"
+	// ledger/hold/REQUEST is money that has left a balance and awaits its capture.
+	holdPrefix = "ledger/hold/"
+	// ledger/request/REQUEST is the digest of the parameters of a committed request.
+	requestPrefix = "ledger/request/"
 )
 
 // ExternalAccount stands for money outside the ledger. It is the only account that

@@ -28,7 +28,7 @@ type fixture struct {
 
 func startCluster(t *testing.T) *servertest.Cluster {
 	// A request then writes to several groups.
-	splitKeys := [][]byte{[]byte("balance/b"), []byte(entryPrefix), []byte(holdPrefix), []byte(requestPrefix)}
+	splitKeys := [][]byte{[]byte(balancePrefix + "b"), []byte(entryPrefix), []byte(holdPrefix), []byte(requestPrefix)}
 	return servertest.StartCluster(t, servertest.Options{SplitKeys: splitKeys})
 }
 
@@ -243,8 +243,8 @@ func TestAuditFindsChangedBalancesAndCreatedMoney(t *testing.T) {
 		operation client.Operation
 		expected  string
 	}{
-		{client.Add([]byte("balance/bob"), 5), `account="bob" differs from its entries by 5`},
-		{client.Put([]byte("entry/bob/forged"), []byte("5")), "sum to 5"},
+		{client.Add([]byte(balancePrefix+"bob"), 5), `account="bob" differs from its entries by 5`},
+		{client.Put([]byte(entryPrefix+"bob/forged"), []byte("5")), "sum to 5"},
 	} {
 		_, err := f.DB.CommitBatch(f.ctx, corruption.operation)
 		f.requireNoError(err)
@@ -252,6 +252,14 @@ func TestAuditFindsChangedBalancesAndCreatedMoney(t *testing.T) {
 			t.Errorf("error=%v, expected %q", err, corruption.expected)
 		}
 	}
+}
+
+func TestAuditIgnoresTheKeysOfOtherPrograms(t *testing.T) {
+	f := startFixture(t)
+	_, err := f.DB.CommitBatch(f.ctx, client.Put([]byte("balance/alice"), []byte("70")), client.Put([]byte("request/t1"), nil))
+	f.requireNoError(err)
+	f.requireCommit(f.Transfer(f.ctx, "t1", "alice", "bob", 10))
+	f.requireBalances(map[string]int64{"alice": 90, "bob": 10}, 0)
 }
 
 func TestSecondRunOfTheExampleMovesNoMoney(t *testing.T) {
