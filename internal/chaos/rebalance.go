@@ -46,7 +46,7 @@ func (r *run) runRebalance(ctx context.Context) error {
 	if err := r.pauseBalancing(ctx, false); err != nil {
 		return err
 	}
-	return r.runUnderMainLoad(ctx, func(main *load) error {
+	err := r.runUnderMainLoad(ctx, func(main *load) error {
 		period := interval{start: r.readClock()}
 		for isFirst := true; isFirst || r.readClock()-period.start < r.config.Duration; isFirst = false {
 			for _, stage := range []func(context.Context, *load) error{r.splitUnderCrash, r.joinUnderCrashes, r.decommissionUnderCrashes} {
@@ -59,14 +59,35 @@ func (r *run) runRebalance(ctx context.Context) error {
 		}
 		period.end = r.readClock()
 		main.requireService(period)
-		err := r.pauseBalancing(ctx, true)
-		if err != nil {
-			return err
-		}
-		layout, err := r.placement.GetLayout(ctx)
-		r.report.RangeCount = int(layout.GetRangeCount())
-		return err
+		return r.freezeLayout(ctx)
 	})
+	if err != nil && ctx.Err() == nil {
+		return errors.Join(err, r.finishInterruptedStage(ctx), r.freezeLayout(ctx))
+	}
+	return err
+}
+
+// freezeLayout pauses balancing and records the range count that verifyRun expects.
+func (r *run) freezeLayout(ctx context.Context) error {
+	if err := r.pauseBalancing(ctx, true); err != nil {
+		return err
+	}
+	layout, err := r.placement.GetLayout(ctx)
+	if err == nil {
+		r.report.RangeCount = int(layout.GetRangeCount())
+	}
+	return err
+}
+
+// finishInterruptedStage lets the splits and moves of a failed stage end. Otherwise
+// verifyRun would compare a healthy cluster with an earlier layout.
+func (r *run) finishInterruptedStage(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	return runSteps(
+		func() error { return r.restartNodes(ctx, r.killedNodes...) },
+		func() error { return r.waitUntilStable(ctx) },
+	)
 }
 
 // splitUnderCrash splits between the keys of the load, and kills the system
