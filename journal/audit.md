@@ -229,8 +229,9 @@ three, thousands or hundreds of requests timed out at 100 requests/s, for up to 
 The one failed run whose history report was kept had 557 ambiguous results without lost contact, and no other kind of
 violation. Another had one violation beside its timeouts, whose text was not kept. Two runs counted 5,032 and 14,856 writes
 that were evaluated after their deadline, and 62,303 and 92,885 re-sent requests. That suggests an overload that re-sends and
-recoveries sustain once the nodes lack CPU, but it was not traced. After a stage's timeout the scenario also reports a false
-"did not converge", because it still expects the range count from before its splits.
+recoveries sustain once the nodes lack CPU, but it was not traced. After a stage's timeout the scenario also reported a false
+"did not converge", because it still expected the range count from before its splits. It now lets the layout settle and
+reads the count again.
 
 The biased simulation passed 1,500 seeds at 96493c6 and 1,200 others at a7ddd34.
 
@@ -295,7 +296,7 @@ The growth, handover and backup scenarios also passed with the race detector at 
 
 | Finding | State |
 |---|---|
-| With a 1 MiB write buffer, the disk reserve was 6.7 MB. The node exited when it pre-wrote a log segment of 16 MiB, instead of serving reads. Nothing was lost, and the default reserve is at least 512 MiB | Open; documented. The full-disk steps now use a 16 MiB buffer |
+| With a 1 MiB write buffer, the disk reserve was 6.7 MB. The node exited when it pre-wrote a log segment of 16 MiB, instead of serving reads. Nothing was lost, and the default reserve is at least 512 MiB | The reserve now includes two log segments. The full-disk steps use a 16 MiB buffer, and were not repeated with 1 MiB |
 | Cluster time led wall time by up to 3.5 s after many restarts, where the documentation said 750 ms. The steps add up, and each shortens a retention by as much | The documentation is corrected |
 | Transfers took up to 2.7 s while a restarted node caught up. In two runs that coincided with a logged wait of 1.3 to 1.5 s for the flush of its 1 MiB buffer | Open; not measured with default buffers or on a quiet machine |
 | A decommission that raced with a partition was refused as "the last active node" of a zone with three. The check treats a node without a report as absent | Open; the refusal is safe, but the message names the wrong cause |
