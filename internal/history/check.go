@@ -110,7 +110,7 @@ func Check(history History) *Report {
 	}
 	c.keys = newKeyIndex(c.transactions)
 	c.resolveOutcomes(history.OutcomeRetention)
-	c.checkReplay(history.DeletionsMayExpire)
+	c.checkReplay()
 	c.checkFreshness()
 	c.checkBalances()
 	c.checkDependencies()

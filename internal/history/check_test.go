@@ -88,6 +88,20 @@ func TestCheckReplaysInTimestampOrder(t *testing.T) {
 	})
 }
 
+func TestCheckPermitsOnlyAnExpiredDeletionToLoseItsTimestamp(t *testing.T) {
+	readDeletedKey := func(horizon Timestamp) []*Transaction {
+		return []*Transaction{
+			makeCommit(1, 2, 10, makePut("a", "1")),
+			makeCommit(3, 4, 20, Operation{Type: OperationDelete, Key: "a"}),
+			makeCommit(5, 6, 0).addRead(Read{Timestamp: 30, HistoryHorizon: horizon, Rows: []Row{{Key: "a"}}}),
+		}
+	}
+	runCases(t, []testCase{
+		{"deletion at the horizon", readDeletedKey(20), nil},
+		{"deletion above the horizon", readDeletedKey(19), []Kind{KindSnapshot}},
+	})
+}
+
 func TestCheckEvaluatesConditions(t *testing.T) {
 	setup := makeCommit(1, 2, 10, makePut("balance", "5"), makePut("text", "007"), makePut("limit", strconv.Itoa(math.MaxInt64)))
 	for _, c := range []struct {

@@ -12,9 +12,6 @@ type History struct {
 	// OutcomeRetention is the time from a transaction's invocation during which
 	// GetOutcome must not answer that it expired.
 	OutcomeRetention time.Duration
-	// DeletionsMayExpire permits a deleted key to be read without its commit
-	// timestamp, as it is once the deletion has left the history retention.
-	DeletionsMayExpire bool
 }
 
 // Transaction is one attempt of a batch or interactive transaction. A read or
@@ -88,6 +85,9 @@ type Read struct {
 	// and in the earlier reads. That is equivalent unless a scan passed a deleted
 	// key, or a row includes the transaction's own add.
 	Timestamp Timestamp
+	// HistoryHorizon is the highest timestamp that may have left the history retention
+	// by Completed. A deletion at or below it may be read without its commit timestamp.
+	HistoryHorizon Timestamp
 	// Historical is set if the client chose Timestamp, which waives freshness.
 	Historical bool
 	// OperationCount is the number of the transaction's operations that precede the read.

@@ -32,10 +32,10 @@ type claim struct {
 
 // checkReplay executes the committed writers in timestamp order and compares
 // every read and condition with the state at its timestamp.
-func (c *checker) checkReplay(deletionsMayExpire bool) {
+func (c *checker) checkReplay() {
 	keyCount := len(c.keys.sorted)
 	state := &store{c.keys, make([]version, keyCount), newMaximumTree(keyCount)}
-	pending := &view{store: state, writes: map[int]content{}, deletionsMayExpire: deletionsMayExpire}
+	pending := &view{store: state, writes: map[int]content{}}
 	claims := c.collectClaims()
 	for _, writer := range c.writers {
 		for ; len(claims) > 0 && claims[0].timestamp < writer.timestamp; claims = claims[1:] {
@@ -114,9 +114,8 @@ func (s *store) putVersion(key int, written version) {
 
 // view is the store as one transaction sees it, with its own writes on top.
 type view struct {
-	deletionsMayExpire bool
-	store              *store
-	writes             map[int]content
+	store  *store
+	writes map[int]content
 }
 
 func (v *view) discardWrites() {
@@ -165,7 +164,7 @@ func (v *view) describeWrongRead(read *Read) string {
 	keys := v.store.keys
 	for _, row := range read.Rows {
 		expected := v.getVersion(keys.indexes[row.Key])
-		if v.deletionsMayExpire && !expected.exists && row.CommitTimestamp == 0 {
+		if !expected.exists && row.CommitTimestamp == 0 && expected.timestamp <= read.HistoryHorizon {
 			expected.timestamp = 0
 		}
 		if (version{row.getContent(), row.CommitTimestamp}) != expected {

@@ -125,6 +125,20 @@ func (c *client) recordRead(a *attempt, options readOptions, timestamp uint64, r
 		Historical:     options.historical,
 		OperationCount: len(a.Operations),
 		Rows:           decodeRows(rows),
+		HistoryHorizon: c.computeHistoryHorizon(),
 	})
 	return &a.Reads[len(a.Reads)-1]
+}
+
+// computeHistoryHorizon returns the highest timestamp that any node may have collected.
+// It uses only the nodes' clocks, so it does not trust the horizons of their stores.
+func (c *client) computeHistoryHorizon() history.Timestamp {
+	if !c.scenario.permitsExpiry() {
+		return 0
+	}
+	for _, host := range c.cluster.Hosts {
+		host.sampleClusterTime()
+	}
+	highest := c.cluster.highestClusterTime
+	return history.Timestamp(min(highest, highest.Add(-c.cluster.Directory.Settings.HistoryRetention)))
 }

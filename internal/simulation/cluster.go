@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 )
@@ -55,6 +56,8 @@ type Cluster struct {
 	random  random
 	tracer  tracer
 	metrics *metrics.Set
+	// highestClusterTime is the maximum of the samples of all nodes' clocks.
+	highestClusterTime hlc.Timestamp
 	// decommissionedAt is when a node last exited, which ends its clients' contact.
 	decommissionedAt time.Duration
 }

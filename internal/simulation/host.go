@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/node"
 )
@@ -62,6 +63,12 @@ func (h *Host) GetNode() *node.Node {
 	return h.process.node
 }
 
+func (h *Host) sampleClusterTime() {
+	if n := h.GetNode(); n != nil {
+		h.cluster.highestClusterTime = max(h.cluster.highestClusterTime, hlc.Timestamp(n.DescribeCluster().ClusterTime))
+	}
+}
+
 // Crash stops the node at once. It does nothing if the node is down. An
 // Interceptor may call it, which stops the node in the middle of its event loop.
 func (h *Host) Crash(mode CrashMode) {
@@ -70,6 +77,7 @@ func (h *Host) Crash(mode CrashMode) {
 		return
 	}
 	h.cluster.tracer.writeLine("%v crash mode=%s", h, mode)
+	h.sampleClusterTime()
 	h.disk = p.captureDisk(mode)
 	h.process, p.stopped = nil, true
 	p.disconnectClients()

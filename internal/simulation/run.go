@@ -164,7 +164,7 @@ func (r *run) awaitClients() error {
 }
 
 func (r *run) checkHistory() error {
-	recorded := history.History{DeletionsMayExpire: r.scenario.permitsExpiry()}
+	var recorded history.History
 	if !r.scenario.permitsExpiry() {
 		recorded.OutcomeRetention = r.cluster.Directory.Settings.OutcomeRetention
 	}
