@@ -22,6 +22,7 @@ type Call struct {
 	// Submitted and Completed are the times at which the call began and ended.
 	Submitted, Completed time.Duration
 
+	host     *Host
 	timeout  time.Duration
 	answered bool
 	// onCompletion may be nil.
@@ -36,7 +37,7 @@ func (call *Call) IsDone() bool { return call.Response != nil || call.Disconnect
 // twice or long after its timeout.
 func (h *Host) Submit(request *parakvv1.Request) *Call {
 	c, p := h.cluster, h.process
-	call := &Call{Submitted: c.now, timeout: cmp.Or(time.Duration(request.TimeoutMicroseconds)*time.Microsecond, parakvv1.DefaultRequestTimeout)}
+	call := &Call{Submitted: c.now, host: h, timeout: cmp.Or(time.Duration(request.TimeoutMicroseconds)*time.Microsecond, parakvv1.DefaultRequestTimeout)}
 	// The node keeps the request, and the caller may reuse it.
 	request = proto.CloneOf(request)
 	request.RequestId = c.eventCount

@@ -58,8 +58,6 @@ type Cluster struct {
 	metrics *metrics.Set
 	// highestClusterTime is the maximum of the samples of all nodes' clocks.
 	highestClusterTime hlc.Timestamp
-	// decommissionedAt is when a node last exited, which ends its clients' contact.
-	decommissionedAt time.Duration
 }
 
 // NewCluster bootstraps and starts the nodes. No virtual time has passed when it

@@ -106,7 +106,7 @@ func (i *injector) healFaults() {
 
 // hasDisruptionSince reports whether a fault may have broken contact since the time.
 func (i *injector) hasDisruptionSince(since time.Duration) bool {
-	return i.disruptionCount > 0 || i.disruptedUntil > since || i.cluster.decommissionedAt >= since
+	return i.disruptionCount > 0 || i.disruptedUntil > since
 }
 
 func (i *injector) drawHost() *Host { return drawElement(i.random, i.cluster.Hosts...) }

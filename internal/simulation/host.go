@@ -39,6 +39,8 @@ type Host struct {
 	joining    bool
 	destroyed  bool
 	damage     damage
+	// decommissionedAt is when a decommissioned node last exited, which ends its clients' contact.
+	decommissionedAt time.Duration
 }
 
 // damage says whether the node may, or must, report data loss.
@@ -206,7 +208,7 @@ func (h *Host) CorruptLog() {
 // handleDataLoss does what the server does: it discards the data and rejoins.
 func (h *Host) handleDataLoss(cause error) {
 	if errors.Is(cause, node.ErrDecommissioned) {
-		h.cluster.decommissionedAt = h.cluster.now
+		h.decommissionedAt = h.cluster.now
 		// A restored disk may have displaced a later node, which only a rejoin retires within the run.
 		if h.damage == damageNone {
 			h.Destroy()
