@@ -39,6 +39,8 @@ type Host struct {
 	joining    bool
 	destroyed  bool
 	damage     damage
+	// hasDisplacedNode is set if RestoreDisk replaced the disk of a node with another ID.
+	hasDisplacedNode bool
 	// decommissionedAt is when a decommissioned node last exited, which ends its clients' contact.
 	decommissionedAt time.Duration
 }
@@ -176,7 +178,7 @@ func (h *Host) ResumeDisk() {
 func (h *Host) Wipe() {
 	h.Crash(CrashPowerLoss)
 	h.cluster.tracer.writeLine("%v wipe", h)
-	h.disk, h.damage = newDisk(), damageNone
+	h.disk, h.damage, h.hasDisplacedNode = newDisk(), damageNone, false
 }
 
 // Destroy wipes the host and keeps it down permanently.
@@ -192,6 +194,7 @@ func (h *Host) CopyDisk() Disk { return h.disk.cloneSynced() }
 func (h *Host) RestoreDisk(copied Disk) {
 	h.Crash(CrashPowerLoss)
 	h.cluster.tracer.writeLine("%v restore disk", h)
+	h.hasDisplacedNode = h.hasDisplacedNode || h.GetID() != copied.nodeID
 	h.disk, h.damage = copied.cloneSynced(), damageCertain
 }
 
@@ -209,8 +212,9 @@ func (h *Host) CorruptLog() {
 func (h *Host) handleDataLoss(cause error) {
 	if errors.Is(cause, node.ErrDecommissioned) {
 		h.decommissionedAt = h.cluster.now
-		// A restored disk may have displaced a later node, which only a rejoin retires within the run.
-		if h.damage == damageNone {
+		// The server exits permanently. If a later node was displaced, the rejoin below stands
+		// for an operator who empties the disk, because only that retires it within the run.
+		if !h.hasDisplacedNode {
 			h.Destroy()
 			return
 		}
