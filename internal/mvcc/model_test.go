@@ -202,7 +202,8 @@ func (m *modelMachine) clearSpan(t *rapid.T) {
 	})
 }
 
-// reimportSpans exports all but one span, clears the store, and imports the chunks.
+// reimportSpans exports all but one span, clears the store, and imports the chunks
+// into it and into an empty store.
 func (m *modelMachine) reimportSpans(t *rapid.T) {
 	omitted, spans := spanGenerator.Draw(t, "omitted"), []kv.Span{{}}
 	if omitted.IsEmpty() || len(omitted.Start) == 0 || len(omitted.End) == 0 {
@@ -220,10 +221,20 @@ func (m *modelMachine) reimportSpans(t *rapid.T) {
 	if rapid.Bool().Draw(t, "flushes") {
 		m.flushStore(t)
 	}
+	// ClearSpans keeps the outcomes, so only an empty store shows which were exported.
+	receiver := &modelMachine{fs: vfs.NewMem(), model: storeModel{outcomes: maps.Clone(m.model.outcomes)}}
+	receiver.openStore(t)
+	defer receiver.closeStore(t)
 	for _, chunk := range readAllChunks(t, exporter, targetBytes) {
 		requireNoError(t, m.store.NewImport(chunk, since).Run())
+		requireNoError(t, receiver.store.NewImport(chunk, since).Run())
 	}
-	m.deleteAndCheckRows(t, func(row modelKey) bool { return omitted.Contains([]byte(row.key)) || row.timestamp < since })
+	isOmitted := func(row modelKey) bool { return omitted.Contains([]byte(row.key)) || row.timestamp < since }
+	m.deleteAndCheckRows(t, isOmitted)
+	maps.DeleteFunc(receiver.model.outcomes, func(row modelKey, _ hlc.Timestamp) bool { return isOmitted(row) })
+	for row := range m.model.outcomes {
+		receiver.checkOutcome(t, row)
+	}
 }
 
 func (m *modelMachine) writeMetadata(t *rapid.T) {
