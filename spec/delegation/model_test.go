@@ -25,24 +25,16 @@ func TestPropertyHolds(t *testing.T) {
 		"three terms":                         {initial: oldVoters, final: oldVoters, localNode: 1, lastTerm: 3, lastIndex: 2},
 		"three terms, first leader is local":  {initial: oldVoters, final: oldVoters, localNode: 0, lastTerm: 3, lastIndex: 2},
 		"incoming voter is local on entering": promotion,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			modeltest.RequireNoViolation(t, &m)
-		})
-	}
-}
-
-func TestPropertyHoldsWithLargeBounds(t *testing.T) {
-	modeltest.SkipUnlessLarge(t)
-	for name, m := range map[string]model{
 		"staying voter is local on entering":  {initial: oldVoters, final: joint, localNode: 1, lastTerm: 2, lastIndex: 2},
 		"outgoing voter is local on entering": {initial: oldVoters, final: joint, localNode: 2, lastTerm: 2, lastIndex: 2},
 		"incoming voter is local on leaving":  {initial: joint, final: newVoters, localNode: 3, lastTerm: 2, lastIndex: 2},
 		"staying voter is local on leaving":   {initial: joint, final: newVoters, localNode: 1, lastTerm: 2, lastIndex: 2},
 		"outgoing voter is local on leaving":  {initial: joint, final: newVoters, localNode: 2, lastTerm: 2, lastIndex: 2},
 	} {
-		t.Run(name, func(t *testing.T) { modeltest.RequireNoViolation(t, &m) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			modeltest.RequireNoViolation(t, &m)
+		})
 	}
 }
 
