@@ -1,0 +1,50 @@
+# Measurements against the targets
+
+[docs/benchmarks.md](../docs/benchmarks.md) has the current figures and their method. This file has the commits that they
+came from and the comparisons with older code. Each set ran on a fresh 32-core machine. No run found a violation, and no run
+was repeated or left out.
+
+| Set | Commit | Figures | Warm-up run: transfers/s, stolen cores |
+|---|---|---|---|
+| 1 | c1e60aa | The peak, with and without one fee account, against `baseline` | 68,696, 1.55 |
+| 2 | 1e60f20 | 50,000/s on 9 and 60 nodes; 12 cores | 78,387, 0.42 |
+| 3 | bbecd3c | 200/s, 20 ms of zone delay, the plot, TLS, the profile | 78,997, 0.54 |
+
+## Against the baseline
+
+`parakv bench --local --rate 0 --duration 10s`, alternating, each commit with its own generator and defaults:
+
+| Figure | `baseline` (af7bef4) | c1e60aa | Ratio of medians |
+|---|---|---|---|
+| Transfers/s | 24,338, 26,365, 28,063 | 88,244, 93,697, 93,893 | 3.55 |
+| CPU per transfer, µs | 527, 486, 459 | 248, 235, 234 | 0.48 |
+| Commit p99, ms | 146, 142, 127 | 64, 63, 59 | 0.44 |
+| Stolen cores | 0.08, 0.01, 0.01 | 0.08, 0.02, 0.02 | |
+
+## What short runs get wrong
+
+Set 1 also had one 10-second run of three variants at 50,000/s, directly after the warm-up.
+
+| Flags | Transfer p50 and p99, ms | Stolen cores | p99 of the 60-second runs of set 2, ms |
+|---|---|---|---|
+| `--audit` | 7.8, 48.6 | 0.28 | 24 to 28 |
+| `--fee-accounts 1` | 6.9, 29.6 | 0.05 | 21 to 37 |
+| `--api interactive --skew 0` | 11.5, 96 | 0.04 | 40 to 70 |
+
+- The 40-second warm-up does not remove the whole effect of a fresh machine. In every set, the first round has the most
+  steal and mostly the worst figures.
+- Short runs of 60 nodes had reached 48,500 to 49,700/s ([event-loop.md](event-loop.md)). Over 60 s, two runs failed 1.8% of
+  their transfers. The third, with half a core stolen, fell to 31,000/s at 786 µs per transfer against about 490, and had
+  25,302 ambiguous commits. The cause of that collapse was not investigated.
+- The nodes use about 21 cores at 50,000/s and 22 at the peak, because a loop with less load runs smaller batches. CPU per
+  transfer therefore compares two versions only at the peak.
+- An earlier run had shown a higher p99 at 200/s with `--spin-time=30ms` (9 to 11 ms against 5). These did not: 5.1 to 6.6 ms
+  against 5.2 to 6.7, although the runs with spinning lasted only 10 s.
+
+## The profile's parts
+
+Each stack of `go tool pprof -traces` counts for the first of these that it contains: the collector, allocation, the log's
+sync, the store's background tasks, a socket system call, the poller's wait, a store write, a store read. Any other stack
+counts for the package of its innermost frame that belongs to a part, so decoding counts for its caller. The samples cover
+21.7 of the 22.0 cores that the nodes reported. The first estimate of the floor was 200 µs on 9 nodes, before the write buffer
+and the paced entries existed.
