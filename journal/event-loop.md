@@ -171,3 +171,25 @@ A loop that is never idle batches by itself, so its cycle time is its fixed cost
 The profile is flat. About half of a loop's time is cache misses on state that is 5 to 40 ms old, at 125 to 360 ns each,
 and a quarter is system calls. Reaching R + 3 ms would take a commit path without a garbage collector's preemptions, about
 half the CPU per transfer, and a disk per node.
+
+## Overload from bulk reads
+
+On 30 machines with a zone down, the benchmark's final check kept the cluster overloaded for more than two minutes, twice.
+It had 10,800 reads of 1,000 keys in flight, 270 per node, far below the limit of 4,096 requests. The loops spent 55% of
+their time evaluating reads, batches outlasted the transport's 2 s stall timeout, and connections reset. Each reset and each
+second re-sent every call: 3,800 re-sends/s per node, on top of the clients' retries. No answer was wrong. The rebalance
+scenario under the race detector showed the same pattern on a starved machine, with 92,885 re-sends at 100 requests/s.
+
+| Option | Verdict |
+|---|---|
+| Fewer concurrent reads in the benchmark | Not tried: it hides the fault, which any reporting job could trigger. |
+| Count slow reads as congestion in the adaptive limit | Not tried: a read of an unavailable or locked range is slow on an idle node, and would shed transfers to healthy ranges. |
+| Weigh a read by its keys in the request count | Not tried: reads would use up the limit of transfers. |
+| A separate limit on the keys of bulk reads, and a doubling re-send interval | Kept. |
+
+The two changes were only measured together. With them, the same run's check finished on all 30 generators, in two runs of
+two. The rebalance scenario passed 6 of 6 runs, and 4 of 4 under the race detector, but on quiet machines, so that does not
+separate the change from the load. Ten seconds without an answer now cost 3 re-sends instead of 9.
+
+The first run of 50,000 transfers/s with a node and then a zone killed failed 73,998 transfers in the 9 s after the zone's
+loss, and the second failed none. Twenty machines are close to their packet limit at that rate; the first run was not profiled.
