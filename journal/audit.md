@@ -296,7 +296,7 @@ The growth, handover and backup scenarios also passed with the race detector at 
 
 | Finding | State |
 |---|---|
-| With a 1 MiB write buffer, the disk reserve was 6.7 MB. The node exited when it pre-wrote a log segment of 16 MiB, instead of serving reads. Nothing was lost, and the default reserve is at least 512 MiB | The reserve now includes two log segments. The full-disk steps use a 16 MiB buffer, and were not repeated with 1 MiB |
+| With a 1 MiB write buffer, the disk reserve was 6.7 MB. The node exited when it pre-wrote a log segment of 16 MiB, instead of serving reads. Nothing was lost, and the default reserve is at least 512 MiB | The reserve now includes two log segments. The full-disk steps pass with the 1 MiB buffer again |
 | Cluster time led wall time by up to 3.5 s after many restarts, where the documentation said 750 ms. The steps add up, and each shortens a retention by as much | The documentation is corrected |
 | Transfers took up to 2.7 s while a restarted node caught up. In two runs that coincided with a logged wait of 1.3 to 1.5 s for the flush of its 1 MiB buffer | Open; not measured with default buffers or on a quiet machine |
 | A decommission that raced with a partition was refused as "the last active node" of a zone with three. The check treats a node without a report as absent | Open; the refusal is safe, but the message names the wrong cause |
@@ -315,9 +315,53 @@ The growth, handover and backup scenarios also passed with the race detector at 
 - The disk was once checked before the filler file was complete, and a partition once preceded the decommission that it
   was meant to interrupt. The driver now waits for both.
 
-No second model has reviewed these changes to the audit.
+Another model reviewed these changes; see [Review of the changed tests](#review-of-the-changed-tests).
 
 ### Still not covered
 
 Power loss and clock faults; more than 9 nodes; overload; the 1 s bound on recovering 3,000 transactions; repair after the
 repair delay; certificate expiry; `restore --abandon` and `import --overwrite`; the raw `Transact` stream.
+
+## Review of the changed tests
+
+A model that wrote none of these changes judged them, and restored what it could. No second model has reviewed the restored checks.
+
+### Tests in this repository
+
+| Change | Verdict and state | Evidence |
+|---|---|---|
+| ec99d4c: timestamp 0 for any deleted key | Restored. The deletion must be older than the highest clock of any node at the end of the read, less the retention | A collector that keeps a quarter of the retention fails 8 of 64 seeds |
+| d916f38: a decommission excuses all clients | Restored. It excuses only an ambiguous result of a call to that node, and no latency | The seeds below |
+| 3f5b6b2, 9d5acb9: one membership case by default | Restored. All six run by default. The former large case with three terms and a membership change has no successor | The package takes 29 s on 16 shared cores |
+| ec99d4c: the reimport ignores outcomes | Restored. The chunks also go to an empty store, which must have exactly the expected outcomes | An exporter without outcomes passed the old test and fails the new one |
+| 628d018: `BenchmarkScale` at 200 transfers/s and 20,000 accounts instead of 1,000 and 100,000 | Weaker. Restored for 60 nodes, but not for 150 | See below |
+| 628d018: `BenchmarkKeyLayouts` may shed requests | Weaker, and unchanged. Shedding is correct in a closed loop, but the test now also ignores timeouts, ambiguous results and failed reads. The report does not count failures by cause | Reading only. The violation check and the 80% bound remain |
+| c9d4b7a: a host with a restored, decommissioned disk rejoins | It hides no product bug, but was too wide: a host rejoined after any disk damage, which the server never does. It now rejoins only if its disk displaced another node | See below |
+
+With the restored checks, seeds 1 to 600 and 11,001 to 13,000 passed.
+
+At the former load, 60 nodes passed twice, with a p99 of 42 and 221 ms. In one run with 150 nodes on 16 shared cores, the
+creation of 100,000 accounts failed: one transaction missed its deadline 11 times in 2 minutes, at a load average of 310. So the
+lighter load replaces one that fails on this hardware. Whether the cause is only the lack of CPU, or an overload that retries
+sustain, was not traced. That 150 nodes serve 1,000 transfers/s is not established by this benchmark.
+
+Seed 12026 at 083598c fails because a voter of the system group is gone and the 5-minute repair delay has not passed. The
+decommissioned node's exit and that delay are both intended. The seed passes there with the narrower rule. It no longer
+reaches this case at later commits.
+
+### The audit's driver and checker
+
+These verdicts come from the final source and the list above, because the earlier versions were not kept.
+
+| Change | Verdict |
+|---|---|
+| Retention in cluster time, plus 100 ms | Correct for the corrected documentation, and weaker than wall time. The lead comes from the product's own timestamps, up to 3 s later, and has no bound, so a clock that runs ahead would pass. Unchanged; the simulation checks deletions without a margin |
+| Full-disk steps with a 16 MiB buffer | Weaker: it avoided a product bug. With the reserve fixed, the steps use 1 MiB again, and leave 35 MiB free |
+| Wait for the disk fill | As strict: the earlier check ran before its precondition held |
+| Wait for a decommission | As strict for an accepted decommission, but the wait could time out silently or outlast it. The run now fails unless it is accepted and still in progress at the fault. A fault that races with the request is no longer covered |
+| Default copy rate restored | As strict for the faults, which all precede it. 200 MiB at 2 MB/s cannot meet the 50 s timeout. The convergence check also gets the higher rate |
+| Restart error of a decommissioned node ignored | Weaker: that message excused any cluster command, for any node. It now excuses only a restart, and every node without a requested decommission must be running |
+| 6 of 12 faults must follow a freeze | A lower bound on coverage: all 12 faults are applied and checked in any case. It does not require each kind to follow a freeze. In the last run 9 did, and the one-way partition did not. Unchanged |
+| Availability skips a call that meets a majority loss in its first second | As strict as the promise, which covers minority faults only. A call that had already waited for a second still counts, and so do all other checks of a skipped call |
+
+The decommission, growth and backup scenarios each passed once with these changes.
