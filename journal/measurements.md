@@ -9,6 +9,7 @@ was repeated or left out.
 | 1 | c1e60aa | The peak, with and without one fee account, against `baseline` | 68,696, 1.55 |
 | 2 | 1e60f20 | 50,000/s on 9 and 60 nodes; 12 cores | 78,387, 0.42 |
 | 3 | bbecd3c | 200/s, 20 ms of zone delay, the plot, TLS, the profile | 78,997, 0.54 |
+| 4 | dade5c4 | Against fc57df8; the peaks of sequential keys, 20,000 groups and 60 nodes | 79,706, 0.13 |
 
 ## Against the baseline
 
@@ -20,6 +21,26 @@ was repeated or left out.
 | CPU per transfer, µs | 527, 486, 459 | 248, 235, 234 | 0.48 |
 | Commit p99, ms | 146, 142, 127 | 64, 63, 59 | 0.44 |
 | Stolen cores | 0.08, 0.01, 0.01 | 0.08, 0.02, 0.02 | |
+
+## Before and after splits, placement and garbage collection
+
+Alternating runs of `--rate 0 --duration 10s` and `--rate 50000 --duration 20s`. No transfer failed.
+
+| Figure | fc57df8 | dade5c4 | Ratio of medians |
+|---|---|---|---|
+| Peak transfers/s | 76,026, 80,524, 82,223 | 92,679, 94,653, 86,208 | 1.15 |
+| CPU per transfer at the peak, µs | 267, 253, 247 | 237, 233, 254 | 0.94 |
+| Stolen cores at the peak | 0.30, 0.01, 0.02 | 0.01, 0.01, 0.02 | |
+| Transfer p50 at 50,000/s, ms | 12.3, 11.8, 13.5 | 5.9, 5.5, 5.8 | 0.47 |
+| Transfer p99 at 50,000/s, ms | 48.4, 51.5, 69.3 | 21.6, 17.7, 21.1 | 0.41 |
+| CPU per transfer at 50,000/s, µs | 397, 399, 398 | 418, 415, 418 | 1.05 |
+| Stolen cores at 50,000/s | 0.02, 0.01, 0.03 | 0.02, 0.00, 0.01 | |
+
+The newer commit is faster with those features in it. It also has the commit path's optimizations and half as many closed-loop
+clients, so the comparison does not isolate the features' cost. With the default retention of an hour, these runs collect no version.
+
+An earlier comparison of the key layouts on a loaded machine was inconclusive: 9,158, 10,767 and 20,671 transfers/s with
+`sequential`, against 15,682, 15,084 and 16,865.
 
 ## What short runs get wrong
 
