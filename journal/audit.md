@@ -343,7 +343,7 @@ With the restored checks, seeds 1 to 600 and 11,001 to 13,000 passed.
 At the former load, 60 nodes passed twice, with a p99 of 42 and 221 ms. In one run with 150 nodes on 16 shared cores, the
 creation of 100,000 accounts failed: one transaction missed its deadline 11 times in 2 minutes, at a load average of 310. So the
 lighter load replaces one that fails on this hardware. Whether the cause is only the lack of CPU, or an overload that retries
-sustain, was not traced. That 150 nodes serve 1,000 transfers/s is not established by this benchmark.
+sustain, was not traced. On the quiet machine, 150 nodes then passed the former load twice, so the benchmark has it again.
 
 Seed 12026 at 083598c fails because a voter of the system group is gone and the 5-minute repair delay has not passed. The
 decommissioned node's exit and that delay are both intended. The seed passes there with the narrower rule. It no longer

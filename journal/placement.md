@@ -62,7 +62,12 @@ A profile of a growing cluster showed 0.3 s of an event loop in one check of a h
 while the new target held its election. It now runs once the target is ready.
 
 An ascending key sequence puts half of the benchmark's writes on one group, and no placement can divide that. On a
-saturated machine, `sequential` reached 58%, 71% and 123% of `spread` in three alternations, which decides nothing.
+saturated machine, `sequential` reached 58%, 71% and 123% of `spread` in three alternations, which decides nothing. On a quiet
+one it reaches 63%. The first guess was the 34 to 93 directory changes that follow the tail, but with placement paused the
+rate was the same: 46,666/s. The profile of the hot leaseholder is flat: evaluation 36% of its loop, apply 25%, decoding 10%.
+Not tried: hashing a hot tail over several groups, which would make every scan of it a merge.
+
+On the shared machine, the p99 during growth was once 389 ms against 14. On a quieter one it was 2.1 to 2.6 times the steady value.
 
 ## What the tests found
 

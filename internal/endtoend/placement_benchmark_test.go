@@ -191,10 +191,9 @@ func computeMedian(values []float64) float64 {
 func BenchmarkScale(b *testing.B) {
 	var idleCosts []float64
 	for _, size := range []struct {
-		name                                string
-		nodeCount, rangeCount, accountCount int
-		rate                                float64
-	}{{"nodes=60,ranges=20000", 60, 20_000, 100_000, 1000}, {"nodes=150,ranges=100000", 150, 100_000, 20_000, 200}} {
+		name                  string
+		nodeCount, rangeCount int
+	}{{"nodes=60,ranges=20000", 60, 20_000}, {"nodes=150,ranges=100000", 150, 100_000}} {
 		b.Run(size.name, func(b *testing.B) {
 			options := localcluster.GetDefaultOptions()
 			options.NodeCount, options.RangeCount = size.nodeCount, size.rangeCount
@@ -205,7 +204,7 @@ func BenchmarkScale(b *testing.B) {
 			time.Sleep(stillPeriod)
 			idleCosts = append(idleCosts, measureIdleCost(b, cluster))
 			config := makeBenchmarkConfig(cluster)
-			config.Rate, config.AccountCount = size.rate, size.accountCount
+			config.Rate, config.AccountCount = 1000, 100_000
 			b.ReportMetric(runWorkload(b, config).TransferP99MS, "p99-ms")
 		})
 	}
