@@ -1,7 +1,7 @@
 # Measurements against the targets
 
 [docs/benchmarks.md](../docs/benchmarks.md) has the current figures and their method. This file has the commits that they
-came from and the comparisons with older code. Each set ran on a fresh 32-core machine. No run found a violation, and no run
+came from and the comparisons with older code. Each set ran on a fresh 32-core machine. No run of `parakv bench` found a violation, and no run
 was repeated or left out.
 
 | Set | Commit | Figures | Warm-up run: transfers/s, stolen cores |
@@ -10,6 +10,7 @@ was repeated or left out.
 | 2 | 1e60f20 | 50,000/s on 9 and 60 nodes; 12 cores | 78,387, 0.42 |
 | 3 | bbecd3c | 200/s, 20 ms of zone delay, the plot, TLS, the profile | 78,997, 0.54 |
 | 4 | dade5c4 | Against fc57df8; the peaks of sequential keys, 20,000 groups and 60 nodes | 79,706, 0.13 |
+| 5 | 3154ce5 | Bulk commands. Only two runs, and their output was truncated after the rates of the largest rows | 75,759, 1.07 |
 
 ## Against the baseline
 
@@ -69,3 +70,14 @@ sync, the store's background tasks, a socket system call, the poller's wait, a s
 counts for the package of its innermost frame that belongs to a part, so decoding counts for its caller. The samples cover
 21.7 of the 22.0 cores that the nodes reported. The first estimate of the floor was 200 µs on 9 nodes, before the write buffer
 and the paced entries existed.
+
+## Bulk commands on a loaded machine
+
+Before set 5, the same benchmark ran on 24 shared cores at a load average of 21 to 124, with a disk of 1,000 to 1,500 MB/s.
+
+| Command | 120-byte rows, MB/s | 1,020-byte rows | 16,020-byte rows | CPU per 120-byte row on the nodes, µs | Command's peak memory, MiB |
+|---|---|---|---|---|---|
+| `backup` | 106, 292, 157 | 301, 255, 184 | 406, 190, 278 | 3.7 to 4.6 | 469 |
+| `export` | 85, 254, 143 | 353, 203, 156 | 456, 244, 293 | 3.5 to 5.0 | 129 |
+| `import` | 74, 144, 86 | 165, 198, 129 | 263, 169, 247 | 9.2 to 12.5 | 435 |
+| `restore`, with both checks | 56, 80, 48 | 125, 82, 71 | 165, 138, 16 | 12.7 to 15.3 | 331 |
