@@ -58,8 +58,9 @@ func (w *backgroundWriter) commitOperations() error {
 // in short intervals, so that a goroutine that needs its core does not wait.
 type pacer struct {
 	// sleepFactor is the time asleep per time at work.
-	sleepFactor time.Duration
+	sleepFactor float64
 	resumedAt   time.Time
+	sleptTime   time.Duration
 }
 
 func (p *pacer) sleepIfDue() {
@@ -67,7 +68,8 @@ func (p *pacer) sleepIfDue() {
 		p.resumedAt = time.Now()
 	} else if worked := time.Since(p.resumedAt); worked >= pacingInterval {
 		// A long interval was a wait, for example for a flush.
-		time.Sleep(min(worked, 10*pacingInterval) * p.sleepFactor)
+		time.Sleep(time.Duration(float64(min(worked, 10*pacingInterval)) * p.sleepFactor))
+		p.sleptTime += time.Since(p.resumedAt) - worked
 		p.resumedAt = time.Now()
 	}
 }
