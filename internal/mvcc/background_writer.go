@@ -58,9 +58,8 @@ func (w *backgroundWriter) commitOperations() error {
 // in short intervals, so that a goroutine that needs its core does not wait.
 type pacer struct {
 	// sleepFactor is the time asleep per time at work.
-	sleepFactor float64
+	sleepFactor time.Duration
 	resumedAt   time.Time
-	sleptTime   time.Duration
 }
 
 func (p *pacer) sleepIfDue() {
@@ -68,8 +67,7 @@ func (p *pacer) sleepIfDue() {
 		p.resumedAt = time.Now()
 	} else if worked := time.Since(p.resumedAt); worked >= pacingInterval {
 		// A long interval was a wait, for example for a flush.
-		time.Sleep(time.Duration(float64(min(worked, 10*pacingInterval)) * p.sleepFactor))
-		p.sleptTime += time.Since(p.resumedAt) - worked
+		time.Sleep(min(worked, 10*pacingInterval) * p.sleepFactor)
 		p.resumedAt = time.Now()
 	}
 }

@@ -18,11 +18,8 @@ import (
 const (
 	// markersPerStep bounds how long a step pins Pebble's tables or delays a shutdown.
 	markersPerStep = 4096
-	// A round is paced to take plannedPeriodPercent of its period if it has as much work
-	// as the previous one. After latePeriodPercent it stops sleeping.
-	plannedPeriodPercent, latePeriodPercent = 80, 95
-	// The first round uses at most a quarter of a core, and no later one is planned below a sixteenth.
-	firstSleepFactor, maxSleepFactor = 3, 15
+	// collectionSleepFactor limits a collection that is on time to a quarter of a core.
+	collectionSleepFactor = 3
 )
 
 // CompleteSpans is spans that have all their versions below Complete, and whose
@@ -107,7 +104,6 @@ func (c *Collection) RunStep() (isDone bool, err error) {
 		isDone, err = true, nil
 	}
 	if isDone {
-		c.writer.store.collectionWorkTime.Store(int64(time.Since(c.startedAt) - c.pacer.sleptTime))
 		c.writer.store.reclaimTask.requestRun()
 		c.writer.store.filterTask.requestRun()
 	}
@@ -129,11 +125,8 @@ func (c *Collection) runStep() (isDone bool, err error) {
 	if err != nil || len(keys) == 0 {
 		return true, err
 	}
-	c.pacer.sleepFactor, c.pacer.resumedAt = firstSleepFactor, time.Time{}
-	if workTime := time.Duration(store.collectionWorkTime.Load()); workTime > 0 {
-		c.pacer.sleepFactor = min(max(float64(c.schedule.period*plannedPeriodPercent/100)/float64(workTime)-1, 0), maxSleepFactor)
-	}
-	if time.Since(c.startedAt) > c.schedule.period*latePeriodPercent/100 || store.reclaimer.isUrgent.Load() {
+	c.pacer = pacer{sleepFactor: collectionSleepFactor}
+	if time.Since(c.startedAt) > c.schedule.period*3/4 || store.reclaimer.isUrgent.Load() {
 		c.pacer.sleepFactor = 0
 	}
 	// A key may be due in several periods. Only a flush hides its deleted versions

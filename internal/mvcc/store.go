@@ -40,8 +40,6 @@ type Store struct {
 	horizons horizonState
 	// markerPeriod is the time.Duration of SetCollectionPeriod.
 	markerPeriod atomic.Int64
-	// collectionWorkTime is the time.Duration for which the last Collection was not asleep.
-	collectionWorkTime atomic.Int64
 	// newestFlushed is at or above the timestamp of every version in Pebble.
 	newestFlushed atomic.Uint64
 	// clearCount counts the calls of ClearSpans and InterruptCollection.
