@@ -95,6 +95,20 @@ In the 30-minute run of docs/benchmarks.md, the three nodes each deleted about 4
 stayed flat. The latency target is missed, and collection is part of the cause. By the position of a window in the 60 s
 period, the median p99 was 82, 82, 66, 51, 63 and 79 ms, and 11 of the 13 windows above twice the median were in the three
 worst positions. A round took about 50 s, so it passed the 45 s after which it stops sleeping, and all nodes start their
-rounds together. Which of those matters was not isolated. Not tried: choosing the sleep from the previous round's work, so
-that no round ends unpaced, and offsetting the nodes' periods. The default retention has periods of 15 minutes, which
+rounds together. Which of those matters was not isolated. Not tried:
+offsetting the nodes' periods. The default retention has periods of 15 minutes, which
 visit each account a fifteenth as often, but was not run for that long.
+
+## A pace from the previous round
+
+f3ecf3f plans each round to take 80% of its period, from the time that the previous round worked. Four 30-minute runs ran at the
+same time, each on three machines of its own. None found a violation.
+
+| Pace | Median window's p99, ms | Windows above twice that | Failed transfers |
+|---|---|---|---|
+| A quarter of a core | 57, 82 | 16, 31 | 0, 19,033 |
+| From the previous round | 43, 42 | 41, 9 | 10,007, 0 |
+
+Both runs with failures had them while a host stole 3 to 4 of one machine's 8 cores. The median may be lower with the new pace,
+but the slow windows remain, and two runs on different hosts do not separate it from the steal. The next commit removes it.
+It deserves a repeat on dedicated machines.

@@ -81,3 +81,8 @@ Before set 5, the same benchmark ran on 24 shared cores at a load average of 21 
 | `export` | 85, 254, 143 | 353, 203, 156 | 456, 244, 293 | 3.5 to 5.0 | 129 |
 | `import` | 74, 144, 86 | 165, 198, 129 | 263, 169, 247 | 9.2 to 12.5 | 435 |
 | `restore`, with both checks | 56, 80, 48 | 125, 82, 71 | 165, 138, 16 | 12.7 to 15.3 | 331 |
+
+## TLS on a small machine
+
+Three nodes on 8 cores at 10,000 transfers/s, alternating: 489, 461 and 465 µs per transfer without TLS, and 483, 468 and 485
+with it. The p99 was 68, 40 and 29 ms against 49, 42 and 55.
