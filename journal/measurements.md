@@ -23,6 +23,9 @@ was repeated or left out.
 | Commit p99, ms | 146, 142, 127 | 64, 63, 59 | 0.44 |
 | Stolen cores | 0.08, 0.01, 0.01 | 0.08, 0.02, 0.02 | |
 
+The last change to the product's code, at bdcec18, gave 3.17 on a machine with heavy steal, and 3.43 in one repeat with a
+longer warm-up. docs/benchmarks.md has both. Its median of 85,126/s is 9% below c1e60aa's, and `baseline` was 6% lower on that machine too.
+
 ## Before and after splits, placement and garbage collection
 
 Alternating runs of `--rate 0 --duration 10s` and `--rate 50000 --duration 20s`. No transfer failed.
