@@ -365,3 +365,9 @@ These verdicts come from the final source and the list above, because the earlie
 | Availability skips a call that meets a majority loss in its first second | As strict as the promise, which covers minority faults only. A call that had already waited for a second still counts, and so do all other checks of a skipped call |
 
 The decommission, growth and backup scenarios each passed once with these changes.
+
+## Checks of the final code
+
+At bdcec18, the last change to the product's code: the black-box audit passed its 6 scenarios and 18 checks, and simulation seeds
+1 to 10,008 passed. A few commits earlier, with the same node and client code, every `chaos` scenario passed on 9 nodes:
+ten scenarios once in each layout, and `rebalance` six times.
