@@ -2,7 +2,7 @@
 
 [docs/benchmarks.md](../docs/benchmarks.md) has the current figures and their method. This file has the commits that they
 came from and the comparisons with older code. Each set ran on a fresh 32-core machine. No run of `parakv bench` found a violation, and no run
-was repeated or left out.
+was left out.
 
 | Set | Commit | Figures | Warm-up run: transfers/s, stolen cores |
 |---|---|---|---|
