@@ -80,6 +80,8 @@ type peer struct {
 	logPosition     atomic.Uint64
 	storagePressure atomic.Uint32
 
+	lag peerLag
+
 	exchange // control loop only
 }
 
@@ -95,6 +97,8 @@ type Tracker struct {
 	synchronized    atomic.Bool
 	isolated        atomic.Bool
 	storagePressure atomic.Uint32
+
+	lag ownLag
 
 	schedule // control loop only
 }

@@ -56,6 +56,8 @@ var (
 	LeaseTransferred      = defineEvent("lease_transfer_started")
 	TransferAbandoned     = defineEvent("lease_transfer_abandoned")
 	PromiseWithdrawn      = defineEvent("promise_withdrawn")
+	SlownessDetected      = defineEvent("slowness_detected")
+	SlownessEnded         = defineEvent("slowness_ended")
 	SnapshotSent          = defineEvent("snapshot_sent")
 	SnapshotInstalled     = defineEvent("snapshot_installed")
 	MembershipChanged     = defineEvent("membership_changed")

@@ -29,6 +29,7 @@ type control struct {
 	statistics     statisticsCollector
 	directoryCache directoryCache
 	orphanSweeper  orphanSweeper
+	lagSampler     lagSampler
 	membership
 	balancer
 }
@@ -70,6 +71,7 @@ func (c *control) observe(durable raftlog.Position, _ bool) {
 		c.syncWaiters = c.syncWaiters[1:]
 		waiter.done()
 	}
+	c.sampleLagIfDue() // The lag reports of this batch include the sample.
 }
 
 func (c *control) handle(envelope *wire.Envelope) {
@@ -77,9 +79,13 @@ func (c *control) handle(envelope *wire.Envelope) {
 	case *wire.Heartbeat:
 		c.node.liveness.HandleHeartbeat(envelope.From, body)
 		c.observeDirectoryVersion(envelope.From, body.DirectoryVersion)
+		c.node.liveness.SendLagReport(envelope.From)
 	case *wire.HeartbeatReply:
 		c.node.liveness.HandleReply(envelope.From, body)
 		c.observeDirectoryVersion(envelope.From, body.DirectoryVersion)
+		c.node.liveness.ObserveRoundTrip(envelope.From, body, c.context.Now)
+	case *wire.LagReport:
+		c.node.liveness.HandleLagReport(envelope.From, body, c.context.Now)
 	case *wire.SurveyRequest:
 		c.answerSurvey(envelope.From, body)
 	case *wire.NodeReport:
@@ -116,7 +122,7 @@ func (c *control) flush() {
 	}
 }
 
-func (c *control) finishBatch() time.Duration { return c.livenessDueAt }
+func (c *control) finishBatch() time.Duration { return min(c.livenessDueAt, c.lagSampler.dueAt) }
 
 // runDiskTask stops the node if task fails.
 func (c *control) runDiskTask(task func() error, done func()) {

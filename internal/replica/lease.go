@@ -196,6 +196,7 @@ func (r *Replica) tickLeader() bool {
 	}
 	l.nextProbeAt = now + probeInterval
 	isBusy = r.probeFollowers() || isBusy
+	isBusy = r.transferLeaseIfSlow() || isBusy
 	if r.isServing() {
 		isBusy = r.reconcileMembership() || isBusy
 		return r.rebalanceLease() || isBusy

@@ -25,8 +25,9 @@ const (
 // other if this one must not keep it. It reports whether it needs another tick.
 func (r *Replica) rebalanceLease() bool {
 	candidates := r.context.Directory.ListLeaseCandidates(r.group)
+	mayKeepLease := slices.Contains(candidates, r.id)
 	switch {
-	case slices.Contains(candidates, r.id):
+	case mayKeepLease:
 		candidates = candidates[:1]
 	case !slices.Contains(r.membership.Voters, r.id):
 		candidates = slices.Concat(candidates, r.membership.Voters)
@@ -36,13 +37,34 @@ func (r *Replica) rebalanceLease() bool {
 	isPending := false
 	for _, id := range candidates {
 		f := r.findFollower(id)
-		if f == nil || !r.hasPromise(f) {
+		if f == nil || !r.hasPromise(f) || (mayKeepLease && r.context.Liveness.IsSlow(id.Node())) {
 			continue
 		}
 		isPending = true
 		stableSince := max(r.leadership.since, r.context.Liveness.GetSupport(id.Node()).Since)
 		if r.host.remainingTransferCount > 0 && r.context.Now-stableSince >= rebalanceDelay && r.transferLease(id.Node()) == nil {
 			r.host.remainingTransferCount--
+			break
+		}
+	}
+	return isPending
+}
+
+// transferLeaseIfSlow passes the leadership of a slow node to the first candidate
+// that is not slow. It needs no valid lease, because the promises may reach a slow
+// node only after they have expired. It reports whether it needs another tick.
+func (r *Replica) transferLeaseIfSlow() (isPending bool) {
+	l, liveness := r.leadership, r.context.Liveness
+	if !liveness.IsSlow(r.context.NodeID) || l.transferDeadline != 0 {
+		return false
+	}
+	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
+		f := r.findFollower(id)
+		if f == nil || !slices.Contains(r.membership.Voters, id) || liveness.IsSlow(id.Node()) || liveness.IsSuspected(id.Node()) {
+			continue
+		}
+		if isPending = true; f.isCurrent && f.commitIndex >= l.membershipIndex && l.proposedVoters == nil {
+			r.startTransfer(id)
 			break
 		}
 	}
@@ -68,13 +90,19 @@ func (r *Replica) transferLease(target kv.NodeID) error {
 	if !r.isReadyToLead(r.findFollower(r.membership.Voters[index])) || r.leadership.proposedVoters != nil {
 		return fmt.Errorf("the replica of group %d on node %d is unreachable or behind, or the membership is changing", r.group, target)
 	}
-	r.leaseholder.Flush()
+	r.startTransfer(r.membership.Voters[index])
+	return nil
+}
+
+func (r *Replica) startTransfer(target kv.ReplicaID) {
+	if r.leaseholder != nil {
+		r.leaseholder.Flush()
+	}
 	r.leadership.transferDeadline = r.context.Now + transferTimeout
-	r.raft.TransferLeader(uint64(r.membership.Voters[index]))
+	r.raft.TransferLeader(uint64(target))
 	r.context.Metrics.Count(metrics.LeaseTransferred)
 	r.ScheduleFlush()
 	r.activate()
-	return nil
 }
 
 // abandonTransfer moves to the next term, because a delayed MsgTimeoutNow could

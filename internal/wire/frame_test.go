@@ -27,6 +27,8 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 		value.SetInt(int64(random.Uint64()) >> random.IntN(64))
 	case value.Kind() == reflect.Bool:
 		value.SetBool(random.IntN(2) == 0)
+	case value.Kind() == reflect.String:
+		value.SetString(strings.Repeat("s", random.IntN(4)))
 	case value.Kind() == reflect.Struct:
 		for index := range value.NumField() {
 			fillValue(random, value.Field(index))

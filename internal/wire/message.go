@@ -80,6 +80,7 @@ const (
 	KindDirectoryOffer
 	KindSurveyRequest
 	KindNodeReport
+	KindLagReport
 )
 
 // IsRequest reports whether the message is a request to a leaseholder.

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/metrics"
+)
+
+// meanLagSampleInterval is randomized by half, so that the samples cannot stay in
+// phase with a periodic stall.
+const meanLagSampleInterval = 50 * time.Millisecond
+
+// lagProbe measures how long one loop or the log takes to get to new work.
+type lagProbe struct {
+	startedAt time.Duration
+	// finishedAt is below startedAt while the probe is pending.
+	finishedAt atomic.Int64
+}
+
+func (p *lagProbe) isPending() bool { return time.Duration(p.finishedAt.Load()) < p.startedAt }
+
+func (p *lagProbe) measureLag(now time.Duration) time.Duration {
+	if p.isPending() {
+		return now - p.startedAt
+	}
+	return time.Duration(p.finishedAt.Load()) - p.startedAt
+}
+
+// lagSampler is the control loop's state for sampleLagIfDue.
+type lagSampler struct {
+	dueAt       time.Duration
+	shardProbes [MaxShardCount]lagProbe
+	logProbe    lagProbe
+}
+
+// IsSlow reports whether the node lags far more than its peers, so that clients should use those.
+func (n *Node) IsSlow() bool { return n.liveness.IsSlow(n.id) }
+
+// sampleLagIfDue passes the longest wait for this loop, a shard or the log to the
+// liveness tracker, and starts the next probes.
+func (c *control) sampleLagIfDue() {
+	sampler, now := &c.lagSampler, c.context.Now
+	if now < sampler.dueAt {
+		return
+	}
+	lag := sampler.logProbe.measureLag(now)
+	if sampler.dueAt != 0 {
+		lag = max(lag, now-sampler.dueAt)
+	}
+	sampler.dueAt = now + meanLagSampleInterval/2 + time.Duration(c.context.Random.Int64N(int64(meanLagSampleInterval)))
+	for index, s := range c.node.shards {
+		probe := &sampler.shardProbes[index]
+		if lag = max(lag, probe.measureLag(now)); !probe.isPending() {
+			s.post(c.startLagProbe(probe))
+		}
+	}
+	// The probe appends nothing: it waits for the records of any loop.
+	if end := c.node.log.GetEndPosition(); !sampler.logProbe.isPending() && uint64(end) > c.confirmedPosition.Load() {
+		c.syncWaiters = append(c.syncWaiters, syncWaiter{position: end, done: c.startLagProbe(&sampler.logProbe)})
+		if c.appendedPosition.Store(uint64(end)); c.node.durablePosition.Load() >= uint64(end) {
+			c.post() // The sync has ended without waking this loop.
+		}
+	}
+	switch hasChanged := c.node.liveness.ObserveLag(now, lag); {
+	case !hasChanged:
+	case c.node.IsSlow():
+		c.context.Metrics.Count(metrics.SlownessDetected)
+		c.context.Logger.Warn("the node lags behind its peers; moving its leases and clients to them", "local_lag", lag)
+	default:
+		c.context.Metrics.Count(metrics.SlownessEnded)
+		c.context.Logger.Info("the node no longer lags; accepting leases and clients")
+	}
+}
+
+// startLagProbe returns the function that ends the probe on any goroutine.
+func (c *control) startLagProbe(probe *lagProbe) (finish func()) {
+	probe.startedAt = c.context.Now
+	return func() { probe.finishedAt.Store(int64(c.node.environment.ReadMonotonic())) }
+}
