@@ -42,6 +42,7 @@ func (t *transaction) fail(failure *parakvv1.Error) {
 		t.context.Metrics.Count(metrics.TransactionAmbiguous)
 	} else {
 		t.context.Metrics.Count(metrics.TransactionAborted)
+		t.abortedIDs.Add(t.meta.ID)
 	}
 	failure.Priority = uint64(t.meta.Priority)
 	t.phase, t.failure, t.idleSince = phaseEnded, failure, t.context.Now

@@ -31,9 +31,12 @@ type Coordinator struct {
 
 	transactions     map[kv.TransactionID]*transaction
 	transactionOrder []*transaction
-	// usedIDs keeps an ID from naming a second attempt.
-	usedIDs kv.TransactionSet
-	timers  []timer
+	// usedIDs keeps an ID from naming a second attempt, and abortedIDs has those of
+	// them that cannot commit. Both are complete for deadlines from idHorizon.
+	usedIDs, abortedIDs kv.TransactionSet
+	idHorizon           hlc.Timestamp
+	rejectedSteps       map[kv.TransactionID][]rejectedStep
+	timers              []timer
 	// heldReadBytes is the sum of reader.heldBytes.
 	heldReadBytes int
 	// groupIndexes and rangeIndexes are scratch space for partitioning keys.
@@ -59,7 +62,7 @@ func (r Respond) fail(failure *parakvv1.Error) {
 func New(context *eventloop.Context, callRouter *router.Router, maxTransactionCount int) *Coordinator {
 	return &Coordinator{
 		context: context, router: callRouter, maxTransactionCount: maxTransactionCount,
-		transactions: map[kv.TransactionID]*transaction{},
+		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[kv.TransactionID][]rejectedStep{},
 	}
 }
 
@@ -75,7 +78,7 @@ func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, de
 	case *parakvv1.Request_CommitBatch:
 		s := &step{operations: body.CommitBatch.GetOperations(), isBatch: true, isCommit: true, deadline: deadline, respond: respond}
 		if len(s.operations) == 0 {
-			respond.fail(parakvv1.NewError(reasonInvalid, "the batch has no operations"))
+			c.Reject(transactionID, parakvv1.NewError(reasonInvalid, "the batch has no operations"), deadline, respond)
 			return
 		}
 		c.submitStep(transactionID, &parakvv1.BeginTransaction{Options: body.CommitBatch.GetOptions()}, s)
@@ -95,6 +98,16 @@ func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, de
 	default:
 		respond.fail(parakvv1.NewError(reasonInvalid, "the request has no body"))
 	}
+}
+
+// Reject fails a request that may not run. If it has a transactionID, that transaction
+// aborts, because it must not commit without one of its steps.
+func (c *Coordinator) Reject(transactionID []byte, failure *parakvv1.Error, deadline time.Duration, respond Respond) {
+	if len(transactionID) == 0 {
+		respond.fail(failure)
+		return
+	}
+	c.submitStep(transactionID, nil, &step{rejection: failure, deadline: deadline, respond: respond})
 }
 
 // parseTransactionID checks that an ID could have been issued by this cluster.
@@ -118,21 +131,26 @@ func (c *Coordinator) parseTransactionID(encoded []byte) (wire.Transaction, *par
 func (c *Coordinator) submitStep(encodedID []byte, begin *parakvv1.BeginTransaction, s *step) {
 	meta, failure := c.parseTransactionID(encodedID)
 	if failure != nil {
-		s.respond.fail(failure)
+		s.respond.fail(MakeAmbiguous(failure, encodedID))
 		return
 	}
 	t := c.transactions[meta.ID]
 	switch {
+	case begin != nil && (t != nil || c.getIDStatus(&meta).wasUsed()):
+		s.respond.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction_id %v was already used", meta.ID), encodedID))
+		return
 	case begin != nil:
 		t, failure = c.begin(meta, encodedID, begin)
 	case t == nil && s.isRollback:
 		s.succeed(&parakvv1.TransactionStepResponse{})
 		return
+	case t == nil && s.rejection != nil:
+		failure = s.rejection
 	case t == nil:
 		failure = parakvv1.NewError(reasonUnavailable, "node %d has no open transaction %v: it timed out, ended or never began", c.context.NodeID, meta.ID)
 	}
 	if failure != nil {
-		s.respond.fail(failure)
+		c.rejectStep(&meta, encodedID, s, failure)
 		return
 	}
 	t.enqueue(s)
@@ -140,16 +158,11 @@ func (c *Coordinator) submitStep(encodedID []byte, begin *parakvv1.BeginTransact
 
 func (c *Coordinator) begin(meta wire.Transaction, encodedID []byte, begin *parakvv1.BeginTransaction) (*transaction, *parakvv1.Error) {
 	now := c.context.Clock.Now()
-	c.usedIDs.Expire(now)
 	protocol := begin.GetOptions().GetCommitProtocol()
 	switch {
-	case meta.ID.Coordinator() != c.context.NodeID || meta.Incarnation != c.context.Incarnation:
+	case !c.isOwnID(&meta):
 		return nil, parakvv1.NewError(reasonUnavailable, "transaction_id is for node %d incarnation %d, but this is node %d incarnation %d",
 			meta.ID.Coordinator(), meta.Incarnation, c.context.NodeID, c.context.Incarnation)
-	case c.transactions[meta.ID] != nil || c.usedIDs.Contains(meta.ID):
-		failure := parakvv1.NewError(reasonAmbiguous, "transaction_id %v was already used; call GetOutcome", meta.ID)
-		failure.TransactionId = encodedID
-		return nil, failure
 	case now >= meta.ID.Deadline:
 		return nil, parakvv1.NewError(reasonUnavailable, "the deadline of transaction %v passed %v ago", meta.ID, now.Sub(meta.ID.Deadline))
 	case protocol < 0 || protocol > parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND:

@@ -47,6 +47,8 @@ type step struct {
 	get                           *parakvv1.GetRequest
 	scan                          *parakvv1.ScanRequest
 	isBatch, isCommit, isRollback bool
+	// rejection replaces the content of a step that may not run.
+	rejection *parakvv1.Error
 	// deadline and abortAt are on the monotonic clock.
 	deadline, abortAt time.Duration
 	respond           Respond
@@ -134,7 +136,7 @@ func (t *transaction) runSteps() {
 		case t.failure != nil:
 			s.respond.fail(t.failure)
 		default:
-			s.respond.fail(parakvv1.NewError(reasonAmbiguous, "transaction %v has already committed; the step was ignored", t.meta.ID))
+			s.respond.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction %v has ended, and the step was ignored", t.meta.ID), t.encodedID))
 		}
 	}
 	if t.isClientDone && t.isReleased && len(t.steps) == 0 {
@@ -152,6 +154,10 @@ func (t *transaction) takeStep() *step {
 }
 
 func (t *transaction) startStep(s *step) {
+	if s.rejection != nil {
+		t.abort(s.rejection)
+		return
+	}
 	t.refreshRoutes()
 	if !t.applyOperations(s.operations) {
 		return

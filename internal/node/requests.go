@@ -65,6 +65,12 @@ func (n *Node) makeTransactionID(recordKey []byte, timeout time.Duration) []byte
 // possibly within Submit, and must not block. The steps of one transaction run
 // and are answered in the order of submission.
 func (n *Node) Submit(request *parakvv1.Request, respond func(*parakvv1.Response)) {
+	n.SubmitOrReject(request, nil, respond)
+}
+
+// SubmitOrReject is Submit if rejection is nil. Otherwise the request fails with it and
+// aborts its transaction, or is ambiguous if that transaction may have committed.
+func (n *Node) SubmitOrReject(request *parakvv1.Request, rejection *parakvv1.Error, respond func(*parakvv1.Response)) {
 	load := estimateLoad(request)
 	active := n.admission.addLoad(load)
 	submittedAt := n.environment.ReadMonotonic()
@@ -73,17 +79,18 @@ func (n *Node) Submit(request *parakvv1.Request, respond func(*parakvv1.Response
 		response.RequestId = request.RequestId
 		respond(response)
 	}
-	if failure := n.admit(request, active); failure != nil {
-		answer(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: failure}})
+	if rejection == nil {
+		rejection = n.admit(request, active)
+	}
+	transactionID := request.GetTransactionID()
+	if rejection != nil && (len(transactionID) == 0 || !n.IsReady()) {
+		answer(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: coordinator.MakeAmbiguous(rejection, transactionID)}})
 		return
 	}
 	timeout := coordinator.GetTimeout(request.TimeoutMicroseconds, parakvv1.DefaultRequestTimeout)
-	transactionID := request.GetStep().GetTransactionId()
-	if batch := request.GetCommitBatch(); batch != nil {
-		if transactionID = batch.TransactionId; len(transactionID) == 0 && len(batch.Operations) > 0 {
-			recordKey := batch.Operations[0].GetKey()
-			transactionID = n.makeTransactionID(recordKey[:min(len(recordKey), parakvv1.MaxKeyBytes)], timeout)
-		}
+	if operations := request.GetCommitBatch().GetOperations(); len(transactionID) == 0 && len(operations) > 0 {
+		recordKey := operations[0].GetKey()
+		transactionID = n.makeTransactionID(recordKey[:min(len(recordKey), parakvv1.MaxKeyBytes)], timeout)
 	}
 	// The coordinator reports a malformed ID; any shard serves for that.
 	id, err := parakvv1.DecodeTransactionID(transactionID)
@@ -91,5 +98,9 @@ func (n *Node) Submit(request *parakvv1.Request, respond func(*parakvv1.Response
 		id.Nonce = n.requestSerial.Add(1)
 	}
 	s, deadline := n.getCoordinatorShard(id.Nonce), submittedAt+timeout
+	if rejection != nil {
+		s.post(func() { s.coordinator.Reject(transactionID, rejection, deadline, answer) })
+		return
+	}
 	s.post(func() { s.coordinator.Submit(request, transactionID, deadline, answer) })
 }

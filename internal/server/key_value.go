@@ -3,7 +3,10 @@ package server
 import (
 	"context"
 
+	"google.golang.org/grpc/status"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/coordinator"
 )
 
 // keyValueService implements the KeyValue service. Its streams are in
@@ -16,9 +19,15 @@ type keyValueService struct {
 func (s *keyValueService) executeRequest(ctx context.Context, request *parakvv1.Request) (*parakvv1.Response, error) {
 	d, err := s.server.getDriver()
 	if err != nil {
-		return nil, err
+		return nil, makeAmbiguous(err, request.GetTransactionID())
 	}
 	return d.executeRequest(ctx, request)
+}
+
+// makeAmbiguous converts the error of getDriver for a request that may have a transactionID.
+func makeAmbiguous(err error, transactionID []byte) error {
+	failure := parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%s", status.Convert(err).Message())
+	return convertError(coordinator.MakeAmbiguous(failure, transactionID))
 }
 
 func (s *keyValueService) GetCluster(context.Context, *parakvv1.GetClusterRequest) (*parakvv1.GetClusterResponse, error) {

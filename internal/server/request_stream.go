@@ -164,21 +164,21 @@ func (r *requestStream) submitRequest(request *parakvv1.Request, mayWait bool) {
 	}
 	r.activeRequestCount++
 	r.activeRequestBytes += requestBytes
-	refusal := authorizeRequest(r.role, request)
-	if refusal == nil && r.closeCause != nil {
-		// Every later request is refused too, so no transaction commits without one of its steps.
-		refusal = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the node is shutting down")
-	} else if refusal == nil && step.GetBegin() != nil {
-		refusal = r.transactions.addTransaction(step.TransactionId, r.driver.node.ReadClusterTime)
+	denial := authorizeRequest(r.role, request)
+	var rejection *parakvv1.Error
+	if r.closeCause != nil {
+		rejection = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the node is shutting down")
+	} else if denial == nil && step.GetBegin() != nil {
+		rejection = r.transactions.addTransaction(step.TransactionId, r.driver.node.ReadClusterTime)
 	}
 	r.mutex.Unlock()
-
-	if refusal != nil {
-		r.queueResponse(makeErrorResponse(request.RequestId, refusal), requestBytes, nil)
+	if denial != nil {
+		// A role that may not write may not abort a transaction either.
+		r.queueResponse(makeErrorResponse(request.RequestId, denial), requestBytes, nil)
 		return
 	}
 	transactionID, isFinal := step.GetTransactionId(), isFinalStep(step)
-	r.driver.node.Submit(request, func(response *parakvv1.Response) {
+	r.driver.node.SubmitOrReject(request, rejection, func(response *parakvv1.Response) {
 		var endedID []byte
 		if isFinal || response.GetError() != nil {
 			endedID = transactionID

@@ -11,13 +11,13 @@ import (
 // Transact submits a step only after the previous one succeeded. Otherwise the
 // definite error of one step could end a stream whose later commit succeeds.
 func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) error {
-	d, err := s.server.getDriver()
-	if err != nil {
-		return err
-	}
 	step, err := receiveStep(stream)
 	if err != nil {
 		return ignoreEOF(err)
+	}
+	d, err := s.server.getDriver()
+	if err != nil {
+		return makeAmbiguous(err, step.TransactionId)
 	}
 	transactionID := step.TransactionId
 	if len(transactionID) == 0 {

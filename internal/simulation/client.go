@@ -188,7 +188,7 @@ func (c *client) commitBatchWithTimeout(operations []history.Operation, timeout 
 	response := c.awaitCall(call)
 	c.recordCommit(a, call, response.GetCommitBatch(), response.GetError())
 	if a.Result == history.ResultCommitted && a.id != nil && c.random.drawChance(0.03) {
-		c.startClient(func(other *client) { other.repeatRequest(host, request) })
+		c.startClient(func(other *client) { other.repeatRequest(drawElement(c.random, host, c.drawHost()), request) })
 	}
 	return a.Result
 }
@@ -196,8 +196,8 @@ func (c *client) commitBatchWithTimeout(operations []history.Operation, timeout 
 // repeatRequest sends a committed batch again, as a proxy might.
 func (c *client) repeatRequest(host *Host, request *parakvv1.Request) {
 	c.task.sleep(c.random.drawDuration(10*time.Microsecond, time.Second))
-	if response := c.awaitCall(host.Submit(request)); response.GetCommitBatch() != nil {
-		c.cluster.recordFailure("%v committed a transaction_id twice: %v", host, response)
+	if response := c.awaitCall(host.Submit(request)); response != nil && response.GetError().GetReason() != parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS {
+		c.cluster.recordFailure("%v gave a definite response to the second delivery of a committed batch: %v", host, response)
 	}
 }
 

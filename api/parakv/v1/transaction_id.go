@@ -68,3 +68,11 @@ func DecodeTransactionID(encoded []byte) (TransactionID, error) {
 		RecordKey:            encoded[transactionIDHeaderBytes:checksumOffset:checksumOffset],
 	}, nil
 }
+
+// GetTransactionID returns the ID that the client gave to a batch or a step, or nil.
+func (r *Request) GetTransactionID() []byte {
+	if batch := r.GetCommitBatch(); batch != nil {
+		return batch.TransactionId
+	}
+	return r.GetStep().GetTransactionId()
+}

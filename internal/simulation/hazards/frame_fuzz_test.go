@@ -90,7 +90,7 @@ func (m *frameMutator) mutateFrame(frame *simulation.Frame) simulation.Verdict {
 }
 
 // deliberateStops are the failures after which a node must not continue.
-var deliberateStops = regexp.MustCompile("cannot apply the committed entry|implicitly committed transaction .* has another outcome")
+var deliberateStops = regexp.MustCompile("cannot apply the committed entry|was implicitly committed at .*, but its record has")
 
 // runWithMutatedFrames returns only a panic, because a peer that lies can also
 // cause wrong or missing answers. A restart brings about elections and snapshots.
