@@ -64,8 +64,9 @@ type Leaseholder struct {
 	participants     hashtable.Table[*participant]
 	participantOrder []orderedParticipant
 	// waiting may include requests that were answered since the last sweep.
-	waiting     []*request
-	nextSweepAt time.Duration
+	waiting      []*request
+	waitingReads map[eventloop.Caller]*request
+	nextSweepAt  time.Duration
 
 	// entry and next collect the next entry, and proposed has the entries that are
 	// not yet applied, in log order.
@@ -118,13 +119,13 @@ func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
 	case *wire.Recover:
 		l.Recover(body, caller)
 	case *wire.Read:
-		l.startRequest(body, body.Reader, caller)
+		l.handleRead(body, body.Reader, caller)
 	case *wire.Scan:
-		l.startRequest(body, body.Reader, caller)
+		l.handleRead(body, body.Reader, caller)
 	case *wire.Validate:
-		l.startRequest(body, body.Reader, caller)
+		l.handleRead(body, body.Reader, caller)
 	case *wire.ReadClock:
-		l.startRequest(body, body.Reader, caller)
+		l.handleRead(body, body.Reader, caller)
 	case *wire.UpdateDirectory:
 		l.entry.AddCommand(body)
 		l.respondAfterApply(response{caller: caller, request: body})

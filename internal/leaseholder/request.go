@@ -17,7 +17,8 @@ type request struct {
 	body        wire.Message
 	caller      eventloop.Caller
 	participant *participant // nil for a read outside a transaction
-	arrivedAt   time.Duration
+	// arrivedAt is the time of the first delivery, and deliveredAt that of the latest.
+	arrivedAt, deliveredAt time.Duration
 	// bound is the stamp up to which a fresh read or ReadClock waits for locks.
 	// isPinned is set once a fresh read has chosen bound as its timestamp.
 	bound    hlc.Timestamp
@@ -30,7 +31,7 @@ type request struct {
 func (l *Leaseholder) startRequest(body wire.Message, transaction *wire.Transaction, caller eventloop.Caller) {
 	l.sampleKeys(body)
 	r := l.freeRequests.Take()
-	r.body, r.caller, r.arrivedAt = body, caller, l.Context.Now
+	r.body, r.caller, r.arrivedAt, r.deliveredAt = body, caller, l.Context.Now, l.Context.Now
 	if transaction != nil {
 		r.participant = l.getParticipant(transaction)
 		r.participant.useCount++
@@ -104,6 +105,7 @@ func (l *Leaseholder) answer(r *request, message wire.Message) {
 	}
 	if r.hasWaited {
 		l.locks.Unblock(&r.Waiter)
+		delete(l.waitingReads, r.caller)
 		l.Context.Metrics.Observe(metrics.StageLockWait, l.Context.Now-r.arrivedAt)
 	}
 	if p := r.participant; p != nil {
@@ -118,6 +120,12 @@ func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, cl
 		r.hasWaited = true
 		r.Retry = func() { l.evaluate(r) }
 		l.waiting = append(l.waiting, r)
+		if r.body.GetKind() != wire.KindPrepare {
+			if l.waitingReads == nil {
+				l.waitingReads = map[eventloop.Caller]*request{}
+			}
+			l.waitingReads[r.caller] = r
+		}
 		l.Context.Metrics.Count(metrics.LockWait)
 		if r.participant != nil {
 			r.participant.waiting = append(r.participant.waiting, r)

@@ -27,7 +27,7 @@ const (
 	// if requests wait, so that readers add no messages after a coordinator fails.
 	recoveryDelay   = 200 * time.Millisecond
 	recoveryTimeout = 2 * time.Second
-	// readTimeout is how long a read waits. Its caller has re-sent it by then.
+	// readTimeout is how long a read waits without another delivery from its caller.
 	readTimeout = 2 * router.ResendInterval
 )
 
@@ -94,7 +94,7 @@ func (l *Leaseholder) Tick() {
 		case r.isAnswered:
 		case r.body.GetKind() == wire.KindPrepare:
 			l.locks.Wake(&r.Waiter) // Its deadline, bound or queue position may have changed.
-		case now-r.arrivedAt > readTimeout:
+		case now-r.deliveredAt > readTimeout:
 			l.answer(r, nil)
 		default:
 			l.woundBlocker(r)
