@@ -33,8 +33,7 @@ type Node struct {
 	StoreID uint64
 	Address string
 	Zone    string
-	// Retired is set when another node joined at this address, which means that
-	// this node's data is lost, or when the node is decommissioned.
+	// Retired is set once no group counts a displaced or decommissioning node. It is final.
 	Retired bool
 	State   NodeState
 	// DrainedIncarnation is the run of the node to which NodeDraining applies.

@@ -6,7 +6,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
-// NodeState is the role that an operator has given a node.
+// NodeState is the role of a node in placement.
 type NodeState uint8
 
 const (
@@ -18,14 +18,20 @@ const (
 	NodeDecommissioning
 	// NodeDecommissioned nodes have left the cluster for good, and are Retired.
 	NodeDecommissioned
+	// NodeDisplaced nodes lost their address to a new store, so their disks are presumed
+	// empty. They are Retired once no group counts them, unless they return first.
+	NodeDisplaced
 )
 
 func (s NodeState) String() string {
-	return [...]string{"active", "draining", "decommissioning", "decommissioned"}[s]
+	return [...]string{"active", "draining", "decommissioning", "decommissioned", "displaced"}[s]
 }
 
 // IsMember reports whether the node is to hold replicas.
 func (n *Node) IsMember() bool { return !n.Retired && n.State <= NodeDraining }
+
+// HasAddress reports whether the node is expected to run at its address.
+func (n *Node) HasAddress() bool { return !n.Retired && n.State != NodeDisplaced }
 
 // ListLeaseCandidates returns the group's replicas on active nodes, in order of
 // preference. The caller must not modify them.

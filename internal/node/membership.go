@@ -48,6 +48,7 @@ func (c *control) startRepairIfDue() {
 		return
 	}
 	c.nextRepairAt = c.context.Now + repairInterval
+	c.reinstateIfDisplaced()
 	if c.context.Directory.Groups[kv.SystemGroupID].FindReplica(c.node.id) == 0 {
 		c.observedSince, c.planner = nil, nil
 		return
@@ -70,6 +71,15 @@ func (c *control) startRepairIfDue() {
 			}
 		})
 	})
+}
+
+// reinstateIfDisplaced ends the replacement of this node. The node proposes that
+// itself, which proves that its store ran after the displacement.
+func (c *control) reinstateIfDisplaced() {
+	if next := placement.ReinstateNode(c.context.Directory, c.node.id); next != nil && c.node.IsReady() {
+		c.context.Logger.Warn("another store joined at this node's address; reinstating this node", "directory_version", next.Version)
+		c.updateDirectory(next, c.context.Now+repairInterval, func(bool) {})
+	}
 }
 
 // restartDelayOfSilentZones gives the nodes of a zone the repair delay to follow
@@ -99,12 +109,13 @@ func (c *control) getHealth(node *directory.Node) placement.Health {
 		repairDelay = livenessTimeout
 	}
 	heartbeatAt := c.node.liveness.GetLastHeartbeatTime(node.ID)
+	isDisplaced := node.State == directory.NodeDisplaced
 	switch {
-	case node.Retired:
+	case node.Retired || (isDisplaced && c.node.liveness.Watch(node.ID, now)):
 		return placement.HealthLost
 	case node.ID == c.node.id || (heartbeatAt != 0 && now-heartbeatAt < livenessTimeout):
 		return placement.HealthLive
-	case now-max(heartbeatAt, c.observedSince[node.ID]) > repairDelay:
+	case isDisplaced || now-max(heartbeatAt, c.observedSince[node.ID]) > repairDelay:
 		return placement.HealthLost
 	default:
 		return placement.HealthUnknown

@@ -44,5 +44,5 @@ func newRetiredError(node *directory.Node) error {
 	if node.State == directory.NodeDecommissioned {
 		return fmt.Errorf("node %d: %w", node.ID, ErrDecommissioned)
 	}
-	return fmt.Errorf("%w: node %d is retired, because another node joined at its address", ErrDataLoss, node.ID)
+	return fmt.Errorf("%w: node %d is retired, because another node joined at its address and its replicas were rebuilt", ErrDataLoss, node.ID)
 }

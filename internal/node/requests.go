@@ -28,7 +28,7 @@ func (n *Node) DescribeCluster() *parakvv1.GetClusterResponse {
 		RangeCount: uint32(len(d.Ranges)), GroupCount: uint32(d.CountDataGroups()),
 	}
 	for _, node := range d.Nodes {
-		if !node.Retired {
+		if node.HasAddress() {
 			response.Nodes = append(response.Nodes, &parakvv1.NodeAddress{
 				NodeId: uint32(node.ID), Address: node.Address, Zone: node.Zone, Draining: node.State != directory.NodeActive,
 			})

@@ -10,7 +10,8 @@ import (
 )
 
 // AdmitNode returns the node's ID, and the next directory unless current already
-// lists the node at that address. It retires any other node at the address.
+// lists the node at that address. A new store displaces any other node at the
+// address, so the caller must have verified that the address reaches the store.
 func AdmitNode(current *directory.Directory, storeID uint64, address, zone string) (kv.NodeID, *directory.Directory, error) {
 	index := slices.IndexFunc(current.Nodes, func(node directory.Node) bool { return node.StoreID == storeID })
 	switch {
@@ -27,13 +28,34 @@ func AdmitNode(current *directory.Directory, storeID uint64, address, zone strin
 	}
 	next := current.MakeSuccessor()
 	if index < 0 {
-		// A known node that moves retires nobody: two nodes may swap addresses.
-		for other := range next.Nodes {
-			next.Nodes[other].Retired = next.Nodes[other].Retired || next.Nodes[other].Address == address
-		}
+		// A known node that moves displaces nobody: two nodes may swap addresses.
+		displaceNodes(next.Nodes, address)
 		index = len(next.Nodes)
 		next.Nodes = append(next.Nodes, directory.Node{ID: kv.NodeID(index + 1), StoreID: storeID, Zone: zone})
 	}
 	next.Nodes[index].Address = address
 	return next.Nodes[index].ID, next, nil
+}
+
+// ReinstateNode returns the next directory, in which the displaced node id is
+// active again, or nil if it is retired or not displaced. It displaces only later
+// nodes, so two running nodes cannot displace each other forever.
+func ReinstateNode(current *directory.Directory, id kv.NodeID) *directory.Directory {
+	node := current.FindNode(id)
+	if node.Retired || node.State != directory.NodeDisplaced {
+		return nil
+	}
+	next := current.MakeSuccessor()
+	next.FindNode(id).State = directory.NodeActive
+	displaceNodes(next.Nodes[id:], node.Address)
+	return next
+}
+
+// displaceNodes skips a decommissioning node, which is already replaced without the repair delay.
+func displaceNodes(nodes []directory.Node, address string) {
+	for index := range nodes {
+		if node := &nodes[index]; node.Address == address && node.IsMember() {
+			node.State, node.DrainedIncarnation = directory.NodeDisplaced, 0
+		}
+	}
 }

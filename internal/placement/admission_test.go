@@ -1,25 +1,51 @@
 package placement
 
-import "testing"
+import (
+	"slices"
+	"testing"
 
-func TestNewStoreRetiresTheNodeAtItsAddressOnce(t *testing.T) {
-	id, next, err := AdmitNode(buildDirectory(t, 3), 99, "host-1", "a")
-	if err != nil || id != 4 || next.Version != 2 || !next.FindNode(1).Retired || next.FindNode(2).Retired || next.FindNode(4).Retired {
-		t.Fatalf("id=%d error=%v directory=%+v, expected node 4 in version 2 with only node 1 retired", id, err, next)
+	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/kv"
+)
+
+// requireDisplacedNodes also requires that no node is retired.
+func requireDisplacedNodes(t *testing.T, d *directory.Directory, expected ...kv.NodeID) {
+	t.Helper()
+	for _, node := range d.Nodes {
+		if node.Retired || (node.State == directory.NodeDisplaced) != slices.Contains(expected, node.ID) {
+			t.Fatalf("nodes=%+v, expected displaced_node_ids=%v and no retired node", d.Nodes, expected)
+		}
 	}
+}
+
+func TestNewStoreDisplacesTheNodeAtItsAddressOnce(t *testing.T) {
+	id, next, err := AdmitNode(buildDirectory(t, 3), 99, "host-1", "a")
+	if err != nil || id != 4 || next.Version != 2 {
+		t.Fatalf("id=%d error=%v, expected node 4 in version 2", id, err)
+	}
+	requireDisplacedNodes(t, next, 1)
 	if id, unchanged, err := AdmitNode(next, 99, "host-1", "a"); id != 4 || unchanged != nil || err != nil {
 		t.Errorf("repeated request: id=%d directory=%+v error=%v, expected node 4 and no change", id, unchanged, err)
 	}
-	if _, _, err := AdmitNode(next, 1, "host-9", "a"); err == nil {
+	next.FindNode(1).Retired = true
+	if _, _, err := AdmitNode(next, 1, "host-9", "a"); err == nil || ReinstateNode(next, 1) != nil {
 		t.Error("the retired store was admitted again")
 	}
 }
 
-func TestMovedNodeKeepsItsIDAndRetiresNobody(t *testing.T) {
+func TestReinstatedNodeDisplacesOnlyLaterNodes(t *testing.T) {
+	_, next, _ := AdmitNode(buildDirectory(t, 3), 99, "host-1", "a")
+	next = ReinstateNode(next, 1)
+	requireDisplacedNodes(t, next, 4)
+	requireDisplacedNodes(t, ReinstateNode(next, 4))
+}
+
+func TestMovedNodeKeepsItsIDAndDisplacesNobody(t *testing.T) {
 	id, next, err := AdmitNode(buildDirectory(t, 3), 1, "host-2", "a")
-	if err != nil || id != 1 || next.FindNode(1).Address != "host-2" || next.FindNode(2).Retired {
-		t.Fatalf("id=%d error=%v directory=%+v, expected node 1 at host-2 and node 2 not retired", id, err, next)
+	if err != nil || id != 1 || next.FindNode(1).Address != "host-2" {
+		t.Fatalf("id=%d error=%v directory=%+v, expected node 1 at host-2", id, err, next)
 	}
+	requireDisplacedNodes(t, next)
 }
 
 func TestUnknownOrChangedZoneIsRefused(t *testing.T) {

@@ -19,7 +19,7 @@ func (s *Survey) DescribeLayout() *parakvv1.Layout {
 	nodes := make([]*parakvv1.NodeLayout, len(d.Nodes)+1)
 	for _, node := range d.Nodes {
 		nodes[node.ID] = s.describeNode(&node)
-		if !node.Retired || node.State == directory.NodeDecommissioned {
+		if node.HasAddress() || node.State == directory.NodeDecommissioned {
 			layout.Nodes = append(layout.Nodes, nodes[node.ID])
 		}
 	}
@@ -77,5 +77,8 @@ func (s *Survey) describeNode(node *directory.Node) *parakvv1.NodeLayout {
 
 // ConvertNodeState returns the API's value for state.
 func ConvertNodeState(state directory.NodeState) parakvv1.NodeState {
+	if state == directory.NodeDisplaced {
+		state = directory.NodeDraining // It rejects requests until it is reinstated.
+	}
 	return parakvv1.NodeState(state + 1)
 }

@@ -19,7 +19,7 @@ func SetNodeState(s *Survey, id kv.NodeID, state directory.NodeState) (*director
 		return nil, fmt.Errorf("node %d does not exist", id)
 	case node.State == directory.NodeDecommissioned && state == directory.NodeDecommissioning:
 		return s.Directory.MakeSuccessor(), nil
-	case node.Retired:
+	case !node.HasAddress():
 		return nil, fmt.Errorf("node %d has left the cluster", id)
 	case state == directory.NodeDraining && node.State == directory.NodeDecommissioning:
 		return nil, fmt.Errorf("node %d is being decommissioned; activate it first", id)
@@ -73,7 +73,7 @@ func (s *Survey) checkMajoritiesWithout(node kv.NodeID) error {
 }
 
 // finishNodeStates activates the drained nodes that have restarted, and retires
-// the decommissioning nodes that no group needs any more.
+// the decommissioning and displaced nodes that no group needs any more.
 func (r *round) finishNodeStates() {
 	for index := range r.next.Nodes {
 		switch node := &r.next.Nodes[index]; {
@@ -81,6 +81,8 @@ func (r *round) finishNodeStates() {
 			node.State, node.DrainedIncarnation, r.hasChanged = directory.NodeActive, 0, true
 		case node.State == directory.NodeDecommissioning && r.isUnreferenced(node.ID):
 			node.State, node.Retired, r.hasChanged = directory.NodeDecommissioned, true, true
+		case node.State == directory.NodeDisplaced && !node.Retired && r.isUnreferenced(node.ID):
+			node.Retired, r.hasChanged = true, true
 		}
 	}
 }

@@ -19,7 +19,7 @@ const (
 	// HealthUnknown nodes neither lose nor receive replicas.
 	HealthUnknown Health = iota
 	HealthLive
-	// HealthLost nodes are retired, or were silent for the repair delay.
+	// HealthLost nodes are retired, are displaced and silent, or were silent for the repair delay.
 	HealthLost
 )
 

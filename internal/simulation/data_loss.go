@@ -25,6 +25,13 @@ const (
 	dataLossDeath         dataLoss = "permanent_death"
 )
 
+// ReattachDisk crashes the node and puts back the intact disk of the node that it
+// displaced. That node reports data loss only if it is retired by then.
+func (h *Host) ReattachDisk(intact Disk) {
+	h.RestoreDisk(intact)
+	h.damage = damagePossible
+}
+
 // prepareDataLoss returns the fault, and the time that must pass before any fault starts.
 func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Duration) {
 	targets := slices.DeleteFunc(i.drawZone(), func(host *Host) bool { return host.destroyed })
@@ -74,7 +81,7 @@ func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Durat
 		return func() {
 			for index, host := range targets {
 				if kind == dataLossRetiredReturn && host.GetID() != 0 {
-					host.RestoreDisk(copies[index])
+					host.ReattachDisk(copies[index])
 				}
 			}
 			restartHosts(targets)

@@ -29,7 +29,10 @@ type Member struct {
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The existing cluster that the store belongs to or is joining, or zero.
-	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// A random number that is chosen when the store is opened. It differs between
+	// two processes that run copies of one store.
+	ProcessId     uint64 `protobuf:"fixed64,5,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,11 +95,20 @@ func (x *Member) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *Member) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
 type ProbeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Caller *Member                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Asks for join_addresses and seen_addresses.
 	ListAddresses bool `protobuf:"varint,2,opt,name=list_addresses,json=listAddresses,proto3" json:"list_addresses,omitempty"`
+	// Asks for member_at_caller_address.
+	ProbeCaller   bool `protobuf:"varint,3,opt,name=probe_caller,json=probeCaller,proto3" json:"probe_caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +157,13 @@ func (x *ProbeRequest) GetListAddresses() bool {
 	return false
 }
 
+func (x *ProbeRequest) GetProbeCaller() bool {
+	if x != nil {
+		return x.ProbeCaller
+	}
+	return false
+}
+
 type ProbeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -155,6 +174,12 @@ type ProbeResponse struct {
 	JoinAddresses    []string `protobuf:"bytes,4,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
 	// The nodes with which this node recently exchanged a probe.
 	SeenAddresses []string `protobuf:"bytes,5,rep,name=seen_addresses,json=seenAddresses,proto3" json:"seen_addresses,omitempty"`
+	// The process that this node reaches at the caller's address, if any.
+	MemberAtCallerAddress *Member `protobuf:"bytes,6,opt,name=member_at_caller_address,json=memberAtCallerAddress,proto3" json:"member_at_caller_address,omitempty"`
+	// The addresses that this node had for the caller's store before this probe.
+	CallerStoreAddresses []string `protobuf:"bytes,7,rep,name=caller_store_addresses,json=callerStoreAddresses,proto3" json:"caller_store_addresses,omitempty"`
+	// Of two processes that run copies of one store, the one with the lower precedence exits.
+	Precedence    uint32 `protobuf:"varint,8,opt,name=precedence,proto3" json:"precedence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +247,27 @@ func (x *ProbeResponse) GetSeenAddresses() []string {
 		return x.SeenAddresses
 	}
 	return nil
+}
+
+func (x *ProbeResponse) GetMemberAtCallerAddress() *Member {
+	if x != nil {
+		return x.MemberAtCallerAddress
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetCallerStoreAddresses() []string {
+	if x != nil {
+		return x.CallerStoreAddresses
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetPrecedence() uint32 {
+	if x != nil {
+		return x.Precedence
+	}
+	return 0
 }
 
 type ReserveRequest struct {
@@ -414,22 +460,30 @@ var File_parakv_v1_membership_proto protoreflect.FileDescriptor
 
 const file_parakv_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1aparakv/v1/membership.proto\x12\tparakv.v1\"p\n" +
+	"\x1aparakv/v1/membership.proto\x12\tparakv.v1\"\x8f\x01\n" +
 	"\x06Member\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"`\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x05 \x01(\x06R\tprocessId\"\x83\x01\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x06caller\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\x06caller\x12%\n" +
-	"\x0elist_addresses\x18\x02 \x01(\bR\rlistAddresses\"\xd8\x01\n" +
+	"\x0elist_addresses\x18\x02 \x01(\bR\rlistAddresses\x12!\n" +
+	"\fprobe_caller\x18\x03 \x01(\bR\vprobeCaller\"\xfa\x02\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x06member\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\x06member\x12 \n" +
 	"\vinitialized\x18\x02 \x01(\bR\vinitialized\x12,\n" +
 	"\x12pending_cluster_id\x18\x03 \x01(\x06R\x10pendingClusterId\x12%\n" +
 	"\x0ejoin_addresses\x18\x04 \x03(\tR\rjoinAddresses\x12%\n" +
-	"\x0eseen_addresses\x18\x05 \x03(\tR\rseenAddresses\"_\n" +
+	"\x0eseen_addresses\x18\x05 \x03(\tR\rseenAddresses\x12J\n" +
+	"\x18member_at_caller_address\x18\x06 \x01(\v2\x11.parakv.v1.MemberR\x15memberAtCallerAddress\x124\n" +
+	"\x16caller_store_addresses\x18\a \x03(\tR\x14callerStoreAddresses\x12\x1e\n" +
+	"\n" +
+	"precedence\x18\b \x01(\rR\n" +
+	"precedence\"_\n" +
 	"\x0eReserveRequest\x12/\n" +
 	"\tinitiator\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\tinitiator\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\"\x11\n" +
@@ -470,19 +524,20 @@ var file_parakv_v1_membership_proto_goTypes = []any{
 var file_parakv_v1_membership_proto_depIdxs = []int32{
 	0, // 0: parakv.v1.ProbeRequest.caller:type_name -> parakv.v1.Member
 	0, // 1: parakv.v1.ProbeResponse.member:type_name -> parakv.v1.Member
-	0, // 2: parakv.v1.ReserveRequest.initiator:type_name -> parakv.v1.Member
-	0, // 3: parakv.v1.JoinRequest.member:type_name -> parakv.v1.Member
-	1, // 4: parakv.v1.Membership.Probe:input_type -> parakv.v1.ProbeRequest
-	3, // 5: parakv.v1.Membership.Reserve:input_type -> parakv.v1.ReserveRequest
-	5, // 6: parakv.v1.Membership.Join:input_type -> parakv.v1.JoinRequest
-	2, // 7: parakv.v1.Membership.Probe:output_type -> parakv.v1.ProbeResponse
-	4, // 8: parakv.v1.Membership.Reserve:output_type -> parakv.v1.ReserveResponse
-	6, // 9: parakv.v1.Membership.Join:output_type -> parakv.v1.JoinResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 2: parakv.v1.ProbeResponse.member_at_caller_address:type_name -> parakv.v1.Member
+	0, // 3: parakv.v1.ReserveRequest.initiator:type_name -> parakv.v1.Member
+	0, // 4: parakv.v1.JoinRequest.member:type_name -> parakv.v1.Member
+	1, // 5: parakv.v1.Membership.Probe:input_type -> parakv.v1.ProbeRequest
+	3, // 6: parakv.v1.Membership.Reserve:input_type -> parakv.v1.ReserveRequest
+	5, // 7: parakv.v1.Membership.Join:input_type -> parakv.v1.JoinRequest
+	2, // 8: parakv.v1.Membership.Probe:output_type -> parakv.v1.ProbeResponse
+	4, // 9: parakv.v1.Membership.Reserve:output_type -> parakv.v1.ReserveResponse
+	6, // 10: parakv.v1.Membership.Join:output_type -> parakv.v1.JoinResponse
+	8, // [8:11] is the sub-list for method output_type
+	5, // [5:8] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_membership_proto_init() }
