@@ -199,12 +199,13 @@ func (c *connection) receiveFrames() error {
 	var frame parakvv1.ResponseFrame
 	var calls []*call
 	for {
-		frame.Responses, frame.ClusterTime = frame.Responses[:0], 0
+		frame.Responses, frame.ClusterTime, frame.NodeIsSlow = frame.Responses[:0], 0, false
 		if err := c.stream.receiveFrame(&frame); err != nil {
 			return err
 		}
 		c.receivedFrameCount.Add(1)
 		c.clock.observe(frame.ClusterTime)
+		c.node.setSlow(frame.NodeIsSlow)
 
 		c.mutex.Lock()
 		for _, response := range frame.Responses {

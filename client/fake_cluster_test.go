@@ -52,6 +52,7 @@ type fakeNode struct {
 	address *parakvv1.NodeAddress
 	// A silent node reads requests and sends nothing. A stopped one ends streams.
 	silent, stopped atomic.Bool
+	isSlow          atomic.Bool
 	incarnation     atomic.Uint32
 	frameCount      atomic.Int64
 	streams         sync.Map // *context.CancelFunc to nothing
@@ -179,7 +180,7 @@ func (n *fakeNode) serveFrame(ctx context.Context, stream parakvv1.KeyValue_Mult
 		return err
 	}
 	n.frameCount.Add(1)
-	answer := &parakvv1.ResponseFrame{ClusterTime: n.cluster.readClusterTime()}
+	answer := &parakvv1.ResponseFrame{ClusterTime: n.cluster.readClusterTime(), NodeIsSlow: n.isSlow.Load()}
 	for _, request := range frame.Requests {
 		if response := n.cluster.answerRequest(receivedRequest{request, n}); response != nil {
 			response.RequestId = request.RequestId

@@ -19,6 +19,8 @@ type node struct {
 	started    atomic.Bool
 	// connection is nil while the node is not connected.
 	connection atomic.Pointer[connection]
+	// isSlow is from the latest frame of any connection. Pings keep it current.
+	isSlow atomic.Bool
 
 	// The pool's mutex guards the remaining fields.
 	zone string
@@ -34,6 +36,13 @@ type node struct {
 func (n *node) demote() {
 	if connection := n.connection.Load(); connection != nil {
 		connection.demotedTickCount.Store(demotionTickCount)
+	}
+}
+
+// setSlow writes only on a change, because every request reads the field's cache line.
+func (n *node) setSlow(isSlow bool) {
+	if n.isSlow.Load() != isSlow {
+		n.isSlow.Store(isSlow)
 	}
 }
 

@@ -69,7 +69,7 @@ func (p *pool) waitUntilConnected(ctx context.Context) error {
 	defer cancel()
 	for ctx.Err() == nil {
 		routes := p.routes.Load()
-		if !p.mayHavePreferredNode(routes) || p.pickHealthy(routes.preferred, nil) != nil {
+		if !p.mayHavePreferredNode(routes) || p.pickHealthy(routes.preferred, nil, true) != nil {
 			break
 		}
 		select {
@@ -97,9 +97,15 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 			return nil, wrapUnavailable(ctx.Err())
 		}
 		routes := p.routes.Load()
+		// A node in another zone costs less than a slow one, and a draining one rejects requests.
+		for _, nodes := range [...][]*node{routes.preferred, routes.fallback} {
+			if connection := p.pickHealthy(nodes, avoided, false); connection != nil {
+				return connection, nil
+			}
+		}
 		tiers := [...][]*node{routes.preferred, routes.fallback, routes.draining}
 		for _, nodes := range tiers {
-			if connection := p.pickHealthy(nodes, avoided); connection != nil {
+			if connection := p.pickHealthy(nodes, avoided, true); connection != nil {
 				return connection, nil
 			}
 		}
@@ -120,7 +126,7 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 
 // pickHealthy returns the less busy of two random healthy connections, or nil.
 // Nodes are dialed when they are first drawn, or all at once if none is healthy.
-func (p *pool) pickHealthy(nodes []*node, avoided *node) *connection {
+func (p *pool) pickHealthy(nodes []*node, avoided *node, allowsSlow bool) *connection {
 	// demotedLoad is above any count of calls.
 	const demotedLoad = 1 << 32
 	var best *connection
@@ -131,7 +137,7 @@ func (p *pool) pickHealthy(nodes []*node, avoided *node) *connection {
 		for offset := range nodes {
 			node := nodes[(first+offset)%len(nodes)]
 			candidate := node.connection.Load()
-			if candidate == nil || node == avoided || candidate.suspected.Load() {
+			if candidate == nil || node == avoided || candidate.suspected.Load() || (!allowsSlow && node.isSlow.Load()) {
 				continue
 			}
 			load := candidate.activeCallCount.Load()

@@ -29,6 +29,7 @@ const (
 	ScenarioClockSkew        Scenario = "clock-skew"
 	ScenarioOverload         Scenario = "overload"
 	ScenarioRebalance        Scenario = "rebalance"
+	ScenarioSlowNode         Scenario = "slow-node"
 )
 
 var scenarios = map[Scenario]func(*run, context.Context) error{
@@ -43,6 +44,7 @@ var scenarios = map[Scenario]func(*run, context.Context) error{
 	ScenarioClockSkew:        (*run).runClockSkew,
 	ScenarioOverload:         (*run).runOverload,
 	ScenarioRebalance:        (*run).runRebalance,
+	ScenarioSlowNode:         (*run).runSlowNode,
 }
 
 // ListScenarios returns the scenarios in alphabetical order.
@@ -93,6 +95,9 @@ type Config struct {
 	LostGroup GroupKind
 	// ClockOffsets applies to clock-skew and random.
 	ClockOffsets []time.Duration
+	// SlowResource, StallTime and RunTime apply to slow-node.
+	SlowResource       Resource
+	StallTime, RunTime time.Duration
 
 	// ReportStage, if set, is called at the start of each stage.
 	ReportStage func(stage string)
@@ -109,6 +114,9 @@ func GetDefaultConfig() Config {
 		StrandedCount: 3000,
 		ReaderCount:   500,
 		LostGroup:     GroupData,
+		SlowResource:  ResourceProcess,
+		StallTime:     200 * time.Millisecond,
+		RunTime:       5 * time.Millisecond,
 		ClockOffsets:  []time.Duration{100 * time.Millisecond, time.Second, time.Minute, 25 * time.Hour, year},
 	}
 }
@@ -123,6 +131,9 @@ func (c *Config) Validate() error {
 		workload.CheckBounds("stranded", c.StrandedCount, 50, maxStrandedCount),
 		workload.CheckBounds("readers", c.ReaderCount, 0, 10_000),
 		workload.CheckChoice("lost-group", c.LostGroup, GroupData, GroupSystem),
+		workload.CheckChoice("slow-resource", c.SlowResource, ResourceProcess, ResourceDisk, ResourceLink),
+		workload.CheckBounds("stall-time", c.StallTime, 30*time.Millisecond, time.Second),
+		workload.CheckBounds("run-time", c.RunTime, time.Millisecond, time.Second),
 	}
 	if len(c.ClockOffsets) == 0 {
 		failures = append(failures, fmt.Errorf("clock-offsets=%v must not be empty", c.ClockOffsets))

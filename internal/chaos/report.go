@@ -38,6 +38,7 @@ type Report struct {
 	*ClockSkewFigures
 	*OverloadFigures
 	*RebalanceFigures
+	*SlowNodeMetrics
 
 	CheckedTransactionCount int `json:"checked_transaction_count"`
 	// Faults describes each fault and its time, and Violations the first few violations.

@@ -20,6 +20,9 @@ var scenariosByFlag = map[string][]chaos.Scenario{
 	"readers":       {chaos.ScenarioCoordinatorCrash},
 	"lost-group":    {chaos.ScenarioMajorityLoss},
 	"clock-offsets": {chaos.ScenarioClockSkew, chaos.ScenarioRandom},
+	"slow-resource": {chaos.ScenarioSlowNode},
+	"stall-time":    {chaos.ScenarioSlowNode},
+	"run-time":      {chaos.ScenarioSlowNode},
 }
 
 func newChaosCommand() *cobra.Command {
@@ -78,6 +81,9 @@ func addScenarioFlags(flags *pflag.FlagSet, config *chaos.Config) {
 	flags.IntVar(&config.ReaderCount, "readers", config.ReaderCount, "concurrent readers of the stranded keys")
 	flags.StringVar((*string)(&config.LostGroup), "lost-group", string(config.LostGroup), "the group that loses its majority: data or system")
 	flags.DurationSliceVar(&config.ClockOffsets, "clock-offsets", config.ClockOffsets, "wall clock errors, each applied in both directions")
+	flags.StringVar((*string)(&config.SlowResource), "slow-resource", string(config.SlowResource), "what is slow on the slow node: process, disk or link")
+	flags.DurationVar(&config.StallTime, "stall-time", config.StallTime, "length of each pause of the process, or delay of each sync or frame")
+	flags.DurationVar(&config.RunTime, "run-time", config.RunTime, "how long the slow process runs between pauses")
 }
 
 func checkVariantFlags(flags *pflag.FlagSet, scenario chaos.Scenario) (err error) {

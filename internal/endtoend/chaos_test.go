@@ -26,6 +26,7 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 		{chaos.ScenarioLateQuery, "", "late_coordinator_committed_count late_expired_count"},
 		{chaos.ScenarioZoneOutage, "--groups=120", "outage_served_count"},
 		{chaos.ScenarioZoneOutage, "--failure=partition --duration=6s", "outage_served_count"},
+		{chaos.ScenarioSlowNode, "--duration=3s", "lease_move_ms lease_return_ms slow_served_fraction"},
 		{chaos.ScenarioMajorityLoss, "--lost-group=system", "lost_range_count healthy_served_count"},
 		{chaos.ScenarioDiskLoss, "", "snapshot_installed_count"},
 		{chaos.ScenarioDiskRollback, "", "snapshot_installed_count"},

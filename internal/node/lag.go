@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/raftlog"
 )
 
 // meanLagSampleInterval is randomized by half, so that the samples cannot stay in
@@ -32,6 +33,8 @@ type lagSampler struct {
 	dueAt       time.Duration
 	shardProbes [MaxShardCount]lagProbe
 	logProbe    lagProbe
+	// probedPosition is the end of the log when logProbe started.
+	probedPosition raftlog.Position
 }
 
 // IsSlow reports whether the node lags far more than its peers, so that clients should use those.
@@ -55,13 +58,7 @@ func (c *control) sampleLagIfDue() {
 			s.post(c.startLagProbe(probe))
 		}
 	}
-	// The probe appends nothing: it waits for the records of any loop.
-	if end := c.node.log.GetEndPosition(); !sampler.logProbe.isPending() && uint64(end) > c.confirmedPosition.Load() {
-		c.syncWaiters = append(c.syncWaiters, syncWaiter{position: end, done: c.startLagProbe(&sampler.logProbe)})
-		if c.appendedPosition.Store(uint64(end)); c.node.durablePosition.Load() >= uint64(end) {
-			c.post() // The sync has ended without waking this loop.
-		}
-	}
+	c.startLogProbe()
 	switch hasChanged := c.node.liveness.ObserveLag(now, lag); {
 	case !hasChanged:
 	case c.node.IsSlow():
@@ -70,6 +67,24 @@ func (c *control) sampleLagIfDue() {
 	default:
 		c.context.Metrics.Count(metrics.SlownessEnded)
 		c.context.Logger.Info("the node no longer lags; accepting leases and clients")
+	}
+}
+
+// startLogProbe appends nothing: it waits for the unsynced records of any loop. An
+// idle log therefore keeps the result of its last probe.
+func (c *control) startLogProbe() {
+	sampler, end := &c.lagSampler, c.node.log.GetEndPosition()
+	if sampler.logProbe.isPending() || end == sampler.probedPosition {
+		return
+	}
+	sampler.probedPosition = end
+	finish := c.startLagProbe(&sampler.logProbe)
+	// SyncLog wakes the loop if it ends after this store.
+	c.appendedPosition.Store(uint64(end))
+	if c.node.durablePosition.Load() >= uint64(end) {
+		finish()
+	} else {
+		c.syncWaiters = append(c.syncWaiters, syncWaiter{position: end, done: finish})
 	}
 }
 

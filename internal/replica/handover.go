@@ -229,7 +229,7 @@ func (r *Replica) IsConfinedTo(nodes []kv.NodeID) bool {
 
 // AreFollowersHealthy implements leaseholder.Replica.
 func (r *Replica) AreFollowersHealthy() bool {
-	return !slices.ContainsFunc(r.leadership.followers, func(f *follower) bool { return !r.isHealthy(f) })
+	return !slices.ContainsFunc(r.leadership.followers, func(f *follower) bool { return !r.isHealthy(f) || r.context.Liveness.IsSlow(f.id.Node()) })
 }
 
 // replayFreezes applies each group's log through its committed Freezes, in the

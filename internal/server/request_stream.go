@@ -254,7 +254,7 @@ func (r *requestStream) sendFrame(send func(*parakvv1.ResponseFrame) error, resp
 		frame.Responses = append(frame.Responses, queued.response)
 		frameBytes += queued.byteCount
 	}
-	frame.ClusterTime = uint64(r.driver.node.ReadClusterTime())
+	frame.ClusterTime, frame.NodeIsSlow = uint64(r.driver.node.ReadClusterTime()), r.driver.node.IsSlow()
 	err := send(frame)
 	clear(responses[:len(frame.Responses)])
 	clear(frame.Responses)

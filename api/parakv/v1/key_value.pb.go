@@ -2228,6 +2228,8 @@ type ResponseFrame struct {
 	// Set once a direct stream has received an invalid frame. The node ignores that
 	// frame and all later ones, answers the earlier requests and closes the stream.
 	ProtocolError string `protobuf:"bytes,3,opt,name=protocol_error,json=protocolError,proto3" json:"protocol_error,omitempty"`
+	// The node lags far behind its peers. It serves requests, but any other node is faster.
+	NodeIsSlow    bool `protobuf:"varint,4,opt,name=node_is_slow,json=nodeIsSlow,proto3" json:"node_is_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2281,6 +2283,13 @@ func (x *ResponseFrame) GetProtocolError() string {
 		return x.ProtocolError
 	}
 	return ""
+}
+
+func (x *ResponseFrame) GetNodeIsSlow() bool {
+	if x != nil {
+		return x.NodeIsSlow
+	}
+	return false
 }
 
 type FailedCondition struct {
@@ -2670,11 +2679,13 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x04step\x18\b \x01(\v2\".parakv.v1.TransactionStepResponseH\x00R\x04stepB\x06\n" +
 	"\x04body\">\n" +
 	"\fRequestFrame\x12.\n" +
-	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\"\x8c\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\"\xae\x01\n" +
 	"\rResponseFrame\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.parakv.v1.ResponseR\tresponses\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x04R\vclusterTime\x12%\n" +
-	"\x0eprotocol_error\x18\x03 \x01(\tR\rprotocolError\"\xce\x02\n" +
+	"\x0eprotocol_error\x18\x03 \x01(\tR\rprotocolError\x12 \n" +
+	"\fnode_is_slow\x18\x04 \x01(\bR\n" +
+	"nodeIsSlow\"\xce\x02\n" +
 	"\x0fFailedCondition\x12'\n" +
 	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12?\n" +
 	"\x0eoperation_type\x18\x02 \x01(\x0e2\x18.parakv.v1.OperationTypeR\roperationType\x125\n" +

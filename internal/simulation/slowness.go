@@ -1,0 +1,7 @@
+package simulation
+
+import "time"
+
+// StallShard keeps one shard loop of the running node from running for duration,
+// while its other loops continue.
+func (h *Host) StallShard(index int, duration time.Duration) { h.process.stallLoop(index, duration) }
