@@ -2,6 +2,8 @@ package cli
 
 import (
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -28,6 +30,9 @@ If they have none yet, it waits for 'parakv init'.`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			server.ConfigureGarbageCollector()
+			// The Go runtime would end the process at a write to a standard error without a reader.
+			signal.Ignore(syscall.SIGPIPE)
+			command.Root().SetErr(&logQueue{output: command.ErrOrStderr()})
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
 			running, err := server.Listen(config)
 			if err != nil {
@@ -44,7 +49,7 @@ If they have none yet, it waits for 'parakv init'.`,
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "HOST:PORT addresses of some nodes of the cluster, separated by commas")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", server.DefaultHTTPListenAddress, "HOST:PORT for the status page, /metrics and /debug/pprof; the log shows the chosen port")
 	flags.StringVar(&config.TLSDirectory, tlsDirectoryFlag, "", "`directory` with the node's ca.crt, tls.crt and tls.key; every connection then needs a certificate")
-	flags.BoolVar(&config.HTTPTLS, "http-tls", false, "require TLS and a client certificate on --http-listen too")
+	flags.BoolVar(&config.HTTPTLS, "http-tls", false, "require TLS and a client certificate on --http-listen too; without it, a node with TLS serves only /metrics there")
 	flags.BoolVar(&config.Insecure, "insecure", false, "permit addresses other than loopback without TLS or authentication")
 	flags.IntVar(&config.ShardCount, "shards", 0, "number of event loops (default: one per 2 usable cores, at most 4)")
 	flags.IntSliceVar(&config.LoopCores, "loop-cores", nil, "a dedicated core for each event loop, separated by commas; sets --shards (Linux)")

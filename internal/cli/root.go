@@ -51,10 +51,13 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	err := root.ExecuteContext(ctx)
+	if queue, isQueued := root.ErrOrStderr().(*logQueue); isQueued {
+		defer queue.waitUntilDrained(logFlushTimeout)
+	}
 	if err == nil {
 		return exitSuccess
 	}
-	fmt.Fprintln(stderr, "parakv:", escapeUnprintable(err.Error()))
+	fmt.Fprintln(root.ErrOrStderr(), "parakv:", escapeUnprintable(err.Error()))
 	if coded, ok := errors.AsType[exitError](err); ok {
 		return coded.code
 	}
