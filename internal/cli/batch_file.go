@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -96,8 +95,8 @@ func parseBatchLine(text []byte, encoding byteEncoding, size *parakvv1.Transacti
 // decodeBatchLine refuses what encoding/json would silently alter: an unpaired
 // surrogate, a duplicate field, and a field name in another letter case.
 func decodeBatchLine(text []byte) (line batchLine, err error) {
-	if !utf8.Valid(text) {
-		return line, errInputNotUTF8
+	if err := validateTextLine(text); err != nil {
+		return line, err
 	}
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
 	if decoder.PeekKind() != '{' {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -27,8 +26,8 @@ type rowLineParser struct {
 
 // parseLine is a bulk.LineParser. It also accepts the output of `scan --json`.
 func (p *rowLineParser) parseLine(line, buffer []byte) (row bulk.Row, extended []byte, err error) {
-	if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
-		return row, nil, errInputNotUTF8
+	if err := validateTextLine(line); err != nil {
+		return row, nil, err
 	}
 	p.input = *bytes.NewBuffer(line)
 	p.decoder.Reset(&p.input)

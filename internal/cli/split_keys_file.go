@@ -24,6 +24,9 @@ func parseSplitKeys(input io.Reader, encoding byteEncoding) ([][]byte, error) {
 		if bytes.ContainsAny(text, "\r\x00") {
 			return nil, fmt.Errorf("line %d contains a carriage return or a NUL byte; save the file as UTF-8 with LF or CRLF line endings, or use --encoding for binary keys", lineNumber)
 		}
+		if err := validateTextLine(text); err != nil {
+			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		}
 		key, err := encoding.decodeBytes("key", string(text))
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
