@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ func dialNode(ctx context.Context, node *node, config *Config) (*connection, err
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	var err error
-	c.channel, err = grpc.NewClient("passthrough:///"+node.address, append(certs.NewDialOptions(config.getTLSConfig),
+	c.channel, err = grpc.NewClient("passthrough:///"+node.address, append(certs.NewDialOptions(config.getTLSConfig, config.credentials),
 		grpc.WithContextDialer(c.dialSocket),
 		grpc.WithDisableRetry(),
 		// Static windows turn off gRPC's bandwidth probes, which cost two
@@ -56,17 +57,15 @@ func (c *connection) performHandshake(config *Config) error {
 		return err
 	}
 	if offer.AcceptsDirectStream && !config.DisableDirectStream {
-		c.stream, err = c.openDirectStream(config.getTLSConfig())
+		c.stream, err = c.openDirectStream(config)
 	} else {
 		c.stream, err = c.openGRPCStream()
 	}
 	if err != nil {
 		return err
 	}
-	// After a failed send, the receive returns the status of the stream.
-	_ = c.stream.sendFrame(encodeFrame(nil, 0))
-	if err := c.stream.receiveFrame(&parakvv1.ResponseFrame{}); err != nil {
-		return err
+	if err := exchangePing(c.stream); err != nil {
+		return cmp.Or(c.fetchRejection(), err)
 	}
 	if c.identity, err = c.fetchCluster(c.ctx); err != nil {
 		return err
@@ -76,6 +75,22 @@ func (c *connection) performHandshake(config *Config) error {
 	}
 	c.clock.observe(c.identity.ClusterTime)
 	return nil
+}
+
+func exchangePing(stream frameStream) error {
+	// After a failed send, the receive returns the status of the stream.
+	_ = stream.sendFrame(encodeFrame(nil, 0))
+	return stream.receiveFrame(&parakvv1.ResponseFrame{})
+}
+
+// fetchRejection returns why the node rejects a stream, or nil. It asks through
+// gRPC, because the node closes a rejected direct stream without a status.
+func (c *connection) fetchRejection() error {
+	stream, err := c.openGRPCStream()
+	if err != nil {
+		return err
+	}
+	return exchangePing(stream)
 }
 
 func (c *connection) fetchCluster(ctx context.Context) (*parakvv1.GetClusterResponse, error) {

@@ -41,13 +41,17 @@ type directStream struct {
 	writer *bufio.Writer
 }
 
-func (c *connection) openDirectStream(tlsConfig *tls.Config) (frameStream, error) {
+func (c *connection) openDirectStream(config *Config) (frameStream, error) {
 	socket, err := c.dialSocket(c.ctx, c.node.address)
 	if err != nil {
 		return nil, err
 	}
-	if tlsConfig != nil {
-		socket = tls.Client(socket, certs.BindConfig(tlsConfig, c.node.address, parakvv1.DirectStreamPreface))
+	if tlsConfig := config.getTLSConfig(); tlsConfig != nil {
+		secured := tls.Client(socket, certs.BindConfig(tlsConfig, c.node.address, parakvv1.DirectStreamPreface))
+		if err := secured.HandshakeContext(c.ctx); err != nil {
+			return nil, err
+		}
+		socket = config.credentials.EnforcePeerCheck(secured, new(secured.ConnectionState()))
 	} else {
 		_, err = io.WriteString(socket, parakvv1.DirectStreamPreface)
 	}

@@ -58,7 +58,7 @@ func (p *Pool) GetConnection(address string) (*grpc.ClientConn, error) {
 		return connection, nil
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		append(certs.NewDialOptions(p.getTLSConfig), grpc.WithConnectParams(connectParameters), grpc.WithNoProxy())...)
+		append(certs.NewDialOptions(p.getTLSConfig, p.Credentials), grpc.WithConnectParams(connectParameters), grpc.WithNoProxy())...)
 	if err != nil {
 		return nil, fmt.Errorf("address=%q: %w", address, err)
 	}

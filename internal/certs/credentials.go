@@ -19,6 +19,8 @@ type Credentials struct {
 	// mutex keeps a slow load from replacing a later one.
 	mutex   sync.Mutex
 	current atomic.Pointer[identity]
+	// isReloadScheduled is set while the timer of scheduleReload runs.
+	isReloadScheduled atomic.Bool
 }
 
 // identityFiles holds the content of CAFile, CertificateFile and KeyFile.

@@ -52,9 +52,10 @@ func classifyRefusal(err error) *RefusalError {
 
 // NewDialOptions secures one gRPC channel. getConfig is called for each connection,
 // and returns nil for plaintext. After a refusal, unary calls fail with a
-// *RefusalError, where gRPC would keep only its text.
-func NewDialOptions(getConfig func() *tls.Config) []grpc.DialOption {
-	c := &channelCredentials{TransportCredentials: newTransportCredentials(getConfig()), getConfig: getConfig}
+// *RefusalError, where gRPC would keep only its text. identity is nil unless it
+// is the source of the configurations.
+func NewDialOptions(getConfig func() *tls.Config, identity *Credentials) []grpc.DialOption {
+	c := &channelCredentials{TransportCredentials: newTransportCredentials(getConfig()), getConfig: getConfig, identity: identity}
 	return []grpc.DialOption{grpc.WithTransportCredentials(c), grpc.WithChainUnaryInterceptor(c.reportRefusal)}
 }
 
@@ -68,6 +69,7 @@ func newTransportCredentials(config *tls.Config) credentials.TransportCredential
 type channelCredentials struct {
 	credentials.TransportCredentials
 	getConfig func() *tls.Config
+	identity  *Credentials
 	// refusal is the result of the latest connection.
 	refusal atomic.Pointer[RefusalError]
 }
@@ -79,6 +81,9 @@ func (c *channelCredentials) ClientHandshake(ctx context.Context, authority stri
 	if err != nil {
 		c.refusal.Store(classifyRefusal(err))
 		return nil, nil, err
+	}
+	if secured, isTLS := info.(credentials.TLSInfo); isTLS {
+		connection = c.identity.EnforcePeerCheck(connection, &secured.State)
 	}
 	return &unconfirmedConnection{Conn: connection, refusal: &c.refusal}, info, nil
 }

@@ -82,6 +82,7 @@ func (c *Credentials) Connect(ctx context.Context, connection *net.TCPConn, addr
 // NewPeerCheck returns a function that fails once the verified peer's certificate
 // has expired or its CA is no longer trusted. Without it, an open connection
 // would keep its access for ever. It verifies no signature, so it can run per frame.
+// With nil Credentials it checks only the expiry.
 func (c *Credentials) NewPeerCheck(state *tls.ConnectionState) func() error {
 	chain := state.VerifiedChains[0]
 	subject, root, expiresAt := chain[0].Subject, chain[len(chain)-1], findExpiry(chain)
@@ -89,7 +90,7 @@ func (c *Credentials) NewPeerCheck(state *tls.ConnectionState) func() error {
 		if time.Now().After(expiresAt) {
 			return fmt.Errorf("the certificate of subject=%q expired at not_after=%s", subject, expiresAt.Format(time.RFC3339))
 		}
-		if !slices.ContainsFunc(c.ListAuthorities(), root.Equal) {
+		if c != nil && !slices.ContainsFunc(c.ListAuthorities(), root.Equal) {
 			return fmt.Errorf("the CA of subject=%q was removed from %s", subject, CAFile)
 		}
 		return nil

@@ -51,7 +51,7 @@ func (c tlsCluster) issueConfig(role certs.Role) *tls.Config {
 
 // dialGRPC, dialProtocol and getHTTP use plaintext if config is nil.
 func (c tlsCluster) dialGRPC(t *testing.T, config *tls.Config) *grpc.ClientConn {
-	connection, err := grpc.NewClient("passthrough:///"+c.Endpoints[0], append(certs.NewDialOptions(func() *tls.Config { return config }), grpc.WithNoProxy())...)
+	connection, err := grpc.NewClient("passthrough:///"+c.Endpoints[0], append(certs.NewDialOptions(func() *tls.Config { return config }, nil), grpc.WithNoProxy())...)
 	requireNoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return connection
