@@ -102,7 +102,10 @@ func authorizeRequest(role certs.Role, request *parakvv1.Request) *parakvv1.Erro
 }
 
 // callerInfo is the credentials.AuthInfo of a gRPC connection.
-type callerInfo struct{ role certs.Role }
+type callerInfo struct {
+	role       certs.Role
+	connection *trackedConnection
+}
 
 func (callerInfo) AuthType() string { return "parakv" }
 
@@ -120,5 +123,6 @@ type acceptedCredentials struct {
 }
 
 func (acceptedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return connection, callerInfo{connection.(*acceptedConnection).role}, nil
+	accepted := connection.(*acceptedConnection)
+	return connection, callerInfo{accepted.role, accepted.socket}, nil
 }

@@ -52,6 +52,7 @@ type Config struct {
 	// TLSDirectory holds the node's identity. Empty is plaintext, and every client has every role.
 	TLSDirectory string
 	// HTTPTLS makes HTTPListenAddress require TLS and a client certificate too.
+	// Without it, a node with a TLSDirectory serves only /metrics there.
 	HTTPTLS bool
 	// Insecure permits listen addresses other than loopback without TLS.
 	Insecure bool
@@ -76,6 +77,9 @@ type Config struct {
 	LoopCores, LogCores []int
 	CacheBytes          int64
 	MemtableBytes       uint64
+	// MaxConnectionCount lets a test reach the limit on accepted connections, which
+	// zero derives from the descriptor limit.
+	MaxConnectionCount int
 	// CheckpointLogBytes is as in node.Config, so a test can reach a checkpoint with little data.
 	CheckpointLogBytes int
 	// FS wraps the disk for the store and the log, so a test can make it fail.
@@ -96,6 +100,7 @@ func (c Config) applyDefaults() Config {
 	c.SpinTime = cmp.Or(c.SpinTime, DefaultSpinTime)
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, DefaultMemtableBytes)
+	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, getDefaultMaxConnectionCount())
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	return c
 }

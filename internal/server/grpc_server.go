@@ -23,7 +23,7 @@ const (
 func (s *Server) newGRPCServer() *grpc.Server {
 	grpcServer := grpc.NewServer(
 		grpc.Creds(acceptedCredentials{insecure.NewCredentials()}),
-		grpc.InTapHandle(authorizeCall),
+		grpc.InTapHandle(admitCall),
 		grpc.ForceServerCodecV2(newMessageCodec()),
 		grpc.MaxRecvMsgSize(parakvv1.MaxMessageBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),

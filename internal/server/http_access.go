@@ -15,15 +15,18 @@ import (
 const readerPath = "/metrics"
 
 // protectHTTP returns the listener and the handler with which to serve handler.
-func (s *Server) protectHTTP(handler http.Handler) (net.Listener, http.Handler) {
+func (s *Server) protectHTTP(listener net.Listener, handler http.Handler) (net.Listener, http.Handler) {
+	if s.credentials != nil && !s.config.HTTPTLS {
+		handler = guardHandler(handler, checkReaderPath)
+	}
 	switch {
 	case s.config.HTTPTLS:
 		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return s.credentials.NewServerConfig(), nil }}
-		return tls.NewListener(s.httpListener, config), guardHandler(handler, s.authorizeHTTPRequest)
+		return tls.NewListener(listener, config), guardHandler(handler, s.authorizeHTTPRequest)
 	case s.config.Insecure:
-		return s.httpListener, handler
+		return listener, handler
 	default:
-		return s.httpListener, guardHandler(handler, checkLoopbackHost)
+		return listener, guardHandler(handler, checkLoopbackHost)
 	}
 }
 
@@ -51,6 +54,15 @@ func (s *Server) authorizeHTTPRequest(request *http.Request) error {
 		return errors.New(failure.Message)
 	}
 	return s.credentials.NewPeerCheck(request.TLS)()
+}
+
+// checkReaderPath limits a request without a certificate to the metrics. The
+// status page shows keys, and a goroutine profile shows function arguments.
+func checkReaderPath(request *http.Request) error {
+	if request.URL.Path != readerPath {
+		return fmt.Errorf("path=%.200q needs a certificate with role=%v; start the node with --http-tls, or use `parakv status`", request.URL.Path, certs.RoleAdmin)
+	}
+	return nil
 }
 
 // checkLoopbackHost keeps a web page, whose own DNS name may resolve to loopback,

@@ -36,14 +36,17 @@ const (
 // route serves the connections of one protocol.
 type route struct {
 	requiredRole certs.Role
-	serve        func(net.Conn, certs.Role)
+	// isClient is false for a peer. Its poller adopts a duplicate of the descriptor
+	// after the handshake, so an eviction then only frees the slot in the connectionTable.
+	isClient bool
+	serve    func(net.Conn, certs.Role)
 }
 
 // portSplitter authenticates each connection and passes one with a known protocol
 // to its route. It is the net.Listener of all others. Closing it leaves the socket
 // open, so peers can still connect while gRPC drains.
 type portSplitter struct {
-	socket net.Listener
+	socket trackedListener
 	// routes is keyed by preface. Under TLS, ALPN carries the preface instead.
 	routes map[string]route
 	// credentials is nil without TLS.
@@ -58,7 +61,7 @@ type portSplitter struct {
 	isLogPaused          atomic.Bool
 }
 
-func newPortSplitter(socket net.Listener, routes map[string]route, credentials *certs.Credentials, logger *slog.Logger) *portSplitter {
+func newPortSplitter(socket trackedListener, routes map[string]route, credentials *certs.Credentials, logger *slog.Logger) *portSplitter {
 	return &portSplitter{socket: socket, routes: routes, credentials: credentials, logger: logger, accepted: make(chan net.Conn), closed: make(chan struct{})}
 }
 
@@ -74,11 +77,11 @@ func (p *portSplitter) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		go p.routeConnection(connection.(*net.TCPConn))
+		go p.routeConnection(connection.(*trackedConnection))
 	}
 }
 
-func (p *portSplitter) routeConnection(socket *net.TCPConn) {
+func (p *portSplitter) routeConnection(socket *trackedConnection) {
 	preface := make([]byte, len(transport.Magic))
 	deadlineErr := socket.SetDeadline(time.Now().Add(prefaceTimeout))
 	if _, err := io.ReadFull(socket, preface); err != nil || deadlineErr != nil {
@@ -96,7 +99,9 @@ func (p *portSplitter) routeConnection(socket *net.TCPConn) {
 			return
 		}
 		defer socket.Close()
-		route.serve(connection.Conn, connection.role)
+		if !route.isClient || socket.admitClient() == nil {
+			route.serve(connection.Conn, connection.role)
+		}
 		return
 	}
 	select {
@@ -106,25 +111,28 @@ func (p *portSplitter) routeConnection(socket *net.TCPConn) {
 	}
 }
 
-func (p *portSplitter) authenticate(socket *net.TCPConn, preface []byte) (connection *acceptedConnection, protocol string, err error) {
+func (p *portSplitter) authenticate(socket *trackedConnection, preface []byte) (connection *acceptedConnection, protocol string, err error) {
 	if p.credentials == nil {
-		return &acceptedConnection{Conn: socket, role: certs.RoleNode, unread: preface}, string(preface), nil
+		return &acceptedConnection{Conn: socket.TCPConn, socket: socket, role: certs.RoleNode, unread: preface}, string(preface), nil
 	}
 	if preface[0] != tlsHandshakeRecord {
 		_, err := io.WriteString(socket, certs.PlaintextRefusal)
 		return nil, "", errors.Join(errors.New("the client does not use TLS"), err)
 	}
-	secured, role, err := p.credentials.Accept(context.Background(), socket, preface, slices.AppendSeq([]string{grpcProtocol}, maps.Keys(p.routes)))
+	secured, role, err := p.credentials.Accept(context.Background(), socket.TCPConn, preface, slices.AppendSeq([]string{grpcProtocol}, maps.Keys(p.routes)))
 	if err != nil {
 		return nil, "", err
 	}
-	return &acceptedConnection{Conn: secured, role: role}, secured.ConnectionState().NegotiatedProtocol, nil
+	return &acceptedConnection{Conn: secured, socket: socket, role: role}, secured.ConnectionState().NegotiatedProtocol, nil
 }
 
 // refuseConnection discards what the client still sends. A close with unread
 // bytes would reset the connection, and the client could miss the alert.
-func (p *portSplitter) refuseConnection(socket *net.TCPConn, cause error) {
+func (p *portSplitter) refuseConnection(socket *trackedConnection, cause error) {
 	defer socket.Close()
+	if errors.Is(cause, net.ErrClosed) {
+		return // The connectionTable has logged the eviction.
+	}
 	if errors.Is(cause, io.EOF) || errors.Is(cause, syscall.ECONNRESET) || errors.Is(cause, syscall.EPIPE) {
 		return // The client left, as a command does that got its answer from another node.
 	}
@@ -162,10 +170,13 @@ func (p *portSplitter) Addr() net.Addr { return p.socket.Addr() }
 // has the highest role.
 type acceptedConnection struct {
 	net.Conn
-	role certs.Role
+	socket *trackedConnection
+	role   certs.Role
 	// unread holds the bytes that routeConnection consumed. Read returns them first.
 	unread []byte
 }
+
+func (c *acceptedConnection) Close() error { return c.socket.Close() }
 
 func (c *acceptedConnection) Read(buffer []byte) (int, error) {
 	if len(c.unread) == 0 {

@@ -133,10 +133,15 @@ func (s *Server) Run(ctx context.Context) error {
 	grpcServer := s.newGRPCServer()
 	statusPool := &adminclient.Pool{Credentials: s.credentials}
 	defer statusPool.Close()
-	httpListener, httpHandler := s.protectHTTP(s.newHTTPHandler(statusPool))
-	httpServer := &http.Server{Handler: httpHandler, ReadHeaderTimeout: prefaceTimeout, ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug)}
-	splitter := newPortSplitter(s.listener, map[string]route{
-		transport.Magic: {certs.RoleNode, s.servePeer}, parakvv1.DirectStreamPreface: {certs.RoleReader, s.serveDirectStream},
+	connections := newConnectionTable(s.config.MaxConnectionCount, s.config.Logger)
+	httpListener, httpHandler := s.protectHTTP(trackedListener{s.httpListener, connections}, admitHTTPRequests(s.newHTTPHandler(statusPool)))
+	httpServer := &http.Server{
+		Handler: httpHandler, ConnContext: attachConnection, ReadHeaderTimeout: prefaceTimeout,
+		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+	}
+	splitter := newPortSplitter(trackedListener{s.listener, connections}, map[string]route{
+		transport.Magic:              {requiredRole: certs.RoleNode, serve: s.servePeer},
+		parakvv1.DirectStreamPreface: {requiredRole: certs.RoleReader, isClient: true, serve: s.serveDirectStream},
 	}, s.credentials, s.config.Logger)
 	// The node outlives ctx, so that it answers the requests in progress.
 	storeCtx, stopStore := context.WithCancel(context.WithoutCancel(ctx))
