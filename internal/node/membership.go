@@ -21,7 +21,7 @@ type membership struct {
 	observedSince map[kv.NodeID]time.Duration
 }
 
-// RegisterNode adds a node to the directory, or updates its address.
+// RegisterNode adds a node to the directory.
 func (n *Node) RegisterNode(storeID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error)) {
 	c := n.control
 	deadline := n.environment.ReadMonotonic() + directoryUpdateTimeout
@@ -39,6 +39,15 @@ func (n *Node) RegisterNode(storeID uint64, address, zone string, done func(kv.N
 		c.updateDirectory(next, deadline, attempt)
 	}
 	c.post(func() { attempt(true) })
+}
+
+// RegisterAddress changes this node's address in the directory. It calls done on a loop.
+func (n *Node) RegisterAddress(address string, done func(error)) {
+	n.EditDirectory(
+		func(current *directory.Directory) (*directory.Directory, error) {
+			return placement.MoveNode(current, n.id, address), nil
+		},
+		func(current, _ *directory.Directory) bool { return current.FindNode(n.id).Address == address }, done)
 }
 
 // startRepairIfDue reassigns the replicas of lost nodes, if this node holds the

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,32 +10,40 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
+// ErrStoreRegistered rejects a store without data whose ID belongs to another node,
+// as when a data directory is copied before its node has joined.
+var ErrStoreRegistered = errors.New("the store has already joined the cluster; start this node with an empty data directory")
+
 // AdmitNode returns the node's ID, and the next directory unless current already
 // lists the node at that address. A new store displaces any other node at the
 // address, so the caller must have verified that the address reaches the store.
 func AdmitNode(current *directory.Directory, storeID uint64, address, zone string) (kv.NodeID, *directory.Directory, error) {
-	index := slices.IndexFunc(current.Nodes, func(node directory.Node) bool { return node.StoreID == storeID })
+	if index := slices.IndexFunc(current.Nodes, func(node directory.Node) bool { return node.StoreID == storeID }); index >= 0 {
+		node := &current.Nodes[index]
+		if node.Retired || node.Zone != zone || node.Address != address {
+			return 0, nil, fmt.Errorf("store_id=%016x is node_id=%d with address=%s, zone=%q and retired=%t: %w",
+				storeID, node.ID, node.Address, node.Zone, node.Retired, ErrStoreRegistered)
+		}
+		return node.ID, nil, nil
+	}
 	switch {
-	case index >= 0 && current.Nodes[index].Retired:
-		return 0, nil, fmt.Errorf("node %d is retired, because another node took its address", index+1)
-	case index >= 0 && current.Nodes[index].Zone != zone:
-		return 0, nil, fmt.Errorf("node %d is in zone %q and cannot move to zone %q", index+1, current.Nodes[index].Zone, zone)
-	case index >= 0 && current.Nodes[index].Address == address:
-		return current.Nodes[index].ID, nil, nil
 	case !slices.ContainsFunc(current.Nodes, func(node directory.Node) bool { return node.Zone == zone }):
 		return 0, nil, fmt.Errorf("zone %q is not one of the cluster's zones", zone)
-	case index < 0 && len(current.Nodes) >= hlc.MaxNodeID:
+	case len(current.Nodes) >= hlc.MaxNodeID:
 		return 0, nil, fmt.Errorf("the cluster has used all max_node_count=%d node IDs", hlc.MaxNodeID)
 	}
+	id, next := kv.NodeID(len(current.Nodes)+1), current.MakeSuccessor()
+	displaceNodes(next.Nodes, address)
+	next.Nodes = append(next.Nodes, directory.Node{ID: id, StoreID: storeID, Address: address, Zone: zone})
+	return id, next, nil
+}
+
+// MoveNode returns the next directory, in which the node id has address. It
+// displaces nobody, because two nodes may swap addresses.
+func MoveNode(current *directory.Directory, id kv.NodeID, address string) *directory.Directory {
 	next := current.MakeSuccessor()
-	if index < 0 {
-		// A known node that moves displaces nobody: two nodes may swap addresses.
-		displaceNodes(next.Nodes, address)
-		index = len(next.Nodes)
-		next.Nodes = append(next.Nodes, directory.Node{ID: kv.NodeID(index + 1), StoreID: storeID, Zone: zone})
-	}
-	next.Nodes[index].Address = address
-	return next.Nodes[index].ID, next, nil
+	next.FindNode(id).Address = address
+	return next
 }
 
 // ReinstateNode returns the next directory, in which the displaced node id is

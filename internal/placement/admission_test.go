@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -41,11 +42,17 @@ func TestReinstatedNodeDisplacesOnlyLaterNodes(t *testing.T) {
 }
 
 func TestMovedNodeKeepsItsIDAndDisplacesNobody(t *testing.T) {
-	id, next, err := AdmitNode(buildDirectory(t, 3), 1, "host-2", "a")
-	if err != nil || id != 1 || next.FindNode(1).Address != "host-2" {
-		t.Fatalf("id=%d error=%v directory=%+v, expected node 1 at host-2", id, err, next)
+	next := MoveNode(buildDirectory(t, 3), 1, "host-2")
+	if len(next.Nodes) != 3 || next.FindNode(1).Address != "host-2" {
+		t.Fatalf("nodes=%+v, expected node 1 at host-2", next.Nodes)
 	}
 	requireDisplacedNodes(t, next)
+}
+
+func TestRegisteredStoreCannotJoinAtAnotherAddress(t *testing.T) {
+	if _, next, err := AdmitNode(buildDirectory(t, 3), 1, "host-9", "a"); !errors.Is(err, ErrStoreRegistered) || next != nil {
+		t.Fatalf("error=%v, expected only ErrStoreRegistered", err)
+	}
 }
 
 func TestUnknownOrChangedZoneIsRefused(t *testing.T) {

@@ -146,7 +146,7 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 	if err != nil {
 		return err
 	}
-	if err := member.AttachNode(d.node); err != nil {
+	if err := member.AttachNode(d.ctx, d.node); err != nil {
 		d.cancel(err)
 		return d.waitUntilStopped()
 	}
@@ -157,7 +157,7 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.reportReadiness(d) })
 	tasks.Go(func() { s.maintainPeerCache(d) })
-	tasks.Go(func() { member.PublishAddress(d.ctx, d.node) })
+	tasks.Go(func() { d.cancel(member.MaintainIdentity(d.ctx, d.node)) })
 	<-d.ctx.Done()
 	s.driver.Store(nil)
 	tasks.Wait()

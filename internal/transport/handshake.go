@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,8 +16,9 @@ import (
 const Magic = "PKV1"
 
 const (
-	protocolVersion  = 1
-	handshakeTimeout = 3 * time.Second
+	protocolVersion   = 1
+	handshakeTimeout  = 3 * time.Second
+	rejectedProcessID = 0
 )
 
 // hello follows Magic from the dialer, and the acceptor answers with its own.
@@ -57,6 +59,15 @@ func readHello(reader io.Reader) (h hello, err error) {
 	return h, err
 }
 
+func writeProcessID(writer io.Writer, id uint64) error {
+	return binary.Write(writer, binary.LittleEndian, id)
+}
+
+func readProcessID(reader io.Reader) (id uint64, err error) {
+	err = binary.Read(reader, binary.LittleEndian, &id)
+	return id, err
+}
+
 func runWithHandshakeTimeout(conn net.Conn, exchange func() error) error {
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
@@ -81,8 +92,10 @@ func (t *Transport) openProtocol(conn net.Conn, address string) (opened net.Conn
 	return opened, err
 }
 
-func (t *Transport) initiateHandshake(conn net.Conn, peer kv.NodeID, lane Lane) error {
-	return runWithHandshakeTimeout(conn, func() error {
+// initiateHandshake exchanges hellos and then process IDs. The acceptor sends
+// rejectedProcessID instead of its own if another process has the dialer's node ID.
+func (t *Transport) initiateHandshake(conn net.Conn, peer kv.NodeID, lane Lane) (process *peerProcess, err error) {
+	err = runWithHandshakeTimeout(conn, func() error {
 		local := t.makeHello(peer)
 		local.Lane = lane
 		if err := writeHello(conn, local); err != nil {
@@ -92,11 +105,26 @@ func (t *Transport) initiateHandshake(conn net.Conn, peer kv.NodeID, lane Lane) 
 		if err != nil {
 			return err
 		}
-		return local.checkPeer(remote)
+		if err := local.checkPeer(remote); err != nil {
+			return err
+		}
+		if err := writeProcessID(conn, t.processID); err != nil {
+			return err
+		}
+		processID, err := readProcessID(conn)
+		if err != nil {
+			return err
+		}
+		if processID == rejectedProcessID {
+			return fmt.Errorf("peer is connected to another process with node_id=%d", t.config.NodeID)
+		}
+		process, err = t.getPeer(peer).admitProcess(processID)
+		return err
 	})
+	return process, err
 }
 
-func (t *Transport) acceptHandshake(conn net.Conn) (remote hello, err error) {
+func (t *Transport) acceptHandshake(conn net.Conn) (remote hello, process *peerProcess, err error) {
 	err = runWithHandshakeTimeout(conn, func() error {
 		if remote, err = readHello(conn); err != nil {
 			return err
@@ -105,7 +133,17 @@ func (t *Transport) acceptHandshake(conn net.Conn) (remote hello, err error) {
 		if err := writeHello(conn, local); err != nil {
 			return err
 		}
-		return local.checkPeer(remote)
+		if err := local.checkPeer(remote); err != nil {
+			return err
+		}
+		processID, err := readProcessID(conn)
+		if err != nil {
+			return err
+		}
+		if process, err = t.getPeer(remote.Source).admitProcess(processID); err != nil {
+			return errors.Join(err, writeProcessID(conn, rejectedProcessID))
+		}
+		return writeProcessID(conn, t.processID)
 	})
-	return remote, err
+	return remote, process, err
 }

@@ -19,7 +19,7 @@ func (t *Transport) ServeConnection(conn net.Conn) {
 		return
 	}
 	defer t.tasks.Done()
-	remote, err := t.acceptHandshake(conn)
+	remote, process, err := t.acceptHandshake(conn)
 	if err != nil {
 		// The dialer logs its first refusal as a warning; it retries too often to do so here.
 		t.config.Logger.Debug("refused a peer connection", "error", err)
@@ -29,11 +29,17 @@ func (t *Transport) ServeConnection(conn net.Conn) {
 	socket, err := line.poller.Adopt(conn)
 	if err == nil {
 		defer socket.Close()
-		defer context.AfterFunc(t.lifetime, func() { socket.End(io.EOF) })()
+		defer context.AfterFunc(process.lifetime, func() { socket.End(io.EOF) })()
 		frames := &receiver{line: line, from: remote.Source, receive: t.config.Receive, fail: socket.End}
 		defer frames.close()
+		if remote.Lane == heartbeatLane {
+			defer process.markInactive()
+		}
 		frameCount := 0
 		socket.Start(newFrameDecoder(func(payload []byte) error {
+			if remote.Lane == heartbeatLane {
+				process.markActive()
+			}
 			if frameCount++; frameCount%framesPerAcknowledgement == 0 {
 				socket.SetQuickAcknowledgement(true)
 			}

@@ -87,13 +87,15 @@ func (l *link) connectAndWait(queue *sendQueue) (connected bool, err error) {
 	if conn, err = t.openProtocol(conn, address); err != nil {
 		return false, err
 	}
-	if err := t.initiateHandshake(conn, l.peer.id, l.lane); err != nil {
+	process, err := t.initiateHandshake(conn, l.peer.id, l.lane)
+	if err != nil {
 		return false, err
 	}
 	writer, err := newSocketWriter(conn)
 	if err != nil {
 		return false, err
 	}
+	defer context.AfterFunc(process.lifetime, func() { writer.conn.Close() })()
 	queue.attachWriter(writer)
 
 	// The acceptor sends nothing more, so this read ends with the connection.

@@ -16,6 +16,7 @@ type peer struct {
 	links     []link // by lane
 
 	mutex           sync.Mutex
+	process         *peerProcess // nil until the first handshake
 	reportScheduled bool
 	nextReportTime  time.Time
 }

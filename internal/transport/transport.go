@@ -49,6 +49,7 @@ type Config struct {
 // Transport sends frames to other nodes and receives theirs.
 type Transport struct {
 	config     Config
+	processID  uint64       // random, and never rejectedProcessID
 	delayLines []*delayLine // by loop
 	faults     atomic.Pointer[faults]
 	peers      sync.Map // kv.NodeID to *peer
@@ -73,7 +74,7 @@ func New(config Config) *Transport {
 	if config.OnConnectionLost == nil {
 		config.OnConnectionLost = func(kv.NodeID) {}
 	}
-	t := &Transport{config: config}
+	t := &Transport{config: config, processID: rand.Uint64() | 1}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.faults.Store(&faults{})
 	for _, p := range config.Pollers {

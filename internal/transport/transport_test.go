@@ -260,7 +260,8 @@ func TestEndOfStreamBehindAFrameIsNoticed(t *testing.T) {
 		<-closed
 		return nil
 	}}))
-	requireNoError(t, network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2, bulkLane))
+	_, err := network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2, bulkLane)
+	requireNoError(t, err)
 	// While Receive blocks, the second frame and the end of the stream merge into one poller event.
 	for range 2 {
 		_, err := conn.Write(appendPayload(nil, []byte("frame"), make([]byte, timingBytes)))
@@ -279,7 +280,8 @@ func TestCloseEndsServeConnectionAndRefusesSends(t *testing.T) {
 	network := &testNetwork{t: t}
 	node := network.createNode(Config{NodeID: 2})
 	conn, served := network.dialNode(node)
-	requireNoError(t, network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2, bulkLane))
+	_, err := network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2, bulkLane)
+	requireNoError(t, err)
 	node.Close()
 	waitForValue(t, served)
 	if node.getPeer(1).links[bulkLane].sendFrame([]byte("late")) {

@@ -36,7 +36,7 @@ type Admission struct {
 func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
 	pool := adminclient.Pool{Credentials: m.config.Credentials}
 	defer pool.Close()
-	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.JoinAddresses, m.config.Former.Addresses))))
+	addresses := listDistinct(slices.Concat(m.config.JoinAddresses, m.config.Former.Addresses))
 	interval := max(minPollInterval, time.Duration(len(addresses))*pollIntervalPerAddress)
 	var loggedRefusal string
 	for {

@@ -11,4 +11,11 @@
 //  3. A reservation is released only after the initiator's store has reported
 //     that the attempt ended without a cluster.
 //  4. A store's cluster ID never changes.
+//
+// An address or a store ID can be copied, so a random process ID identifies a run:
+//
+//  5. A store joins, and a node starts, only once its address has reached its process.
+//  6. A node starts at a new address only if no process runs its store at a previous
+//     one, and registers that address only while it serves.
+//  7. Of two processes that find each other with one store, one exits and keeps its data.
 package membership

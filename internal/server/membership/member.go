@@ -50,14 +50,17 @@ type Cluster struct {
 type Node interface {
 	GetID() kv.NodeID
 	GetDirectory() *directory.Directory
+	IsReady() bool
+	IsIsolated() bool
+	RegisterAddress(address string, done func(error))
 	RegisterNode(storeID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error))
 }
 
 // Member is the membership state of one store.
 type Member struct {
 	parakvv1.UnimplementedMembershipServer
-	config  Config
-	storeID uint64
+	config             Config
+	storeID, processID uint64
 	// recordChanged wakes WaitForAdmission.
 	recordChanged   chan struct{}
 	probedAddresses addressCache
@@ -76,7 +79,7 @@ type Member struct {
 
 // Open loads the record, or saves one with a new store ID.
 func Open(config Config) (*Member, error) {
-	m := &Member{config: config, recordChanged: make(chan struct{}, 1)}
+	m := &Member{config: config, processID: drawID(), recordChanged: make(chan struct{}, 1)}
 	var err error
 	if config.Record == nil {
 		err = m.saveRecord(record{storeID: drawID(), clusterID: config.Former.ID})
@@ -97,11 +100,15 @@ func (m *Member) Close() {
 	m.failure = errClosed
 }
 
-// AttachNode makes the member admit other stores through node. It refuses a
-// node that was registered in another zone.
-func (m *Member) AttachNode(node Node) error {
+// AttachNode blocks until node may start, and then admits other stores through it.
+// It rejects a node that was registered in another zone, or whose address or
+// store belongs to another process.
+func (m *Member) AttachNode(ctx context.Context, node Node) error {
 	if registered := node.GetDirectory().FindNode(node.GetID()); registered.Zone != m.config.Zone {
 		return fmt.Errorf("zone=%q differs from zone=%q, in which node_id=%d joined the cluster", m.config.Zone, registered.Zone, registered.ID)
+	}
+	if err := m.verifyIdentity(ctx, node); err != nil {
+		return err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -133,13 +140,20 @@ func (m *Member) getRecord() (record, error) {
 	return m.record, m.failure
 }
 
+// getNode returns nil until AttachNode has succeeded.
+func (m *Member) getNode() Node {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.node
+}
+
 func (m *Member) describeSelf() *parakvv1.Member {
 	current, _ := m.getRecord()
 	return m.describeRecord(current)
 }
 
 func (m *Member) describeRecord(r record) *parakvv1.Member {
-	return &parakvv1.Member{StoreId: r.storeID, Address: m.config.Address, Zone: m.config.Zone, ClusterId: r.clusterID}
+	return &parakvv1.Member{StoreId: r.storeID, Address: m.config.Address, Zone: m.config.Zone, ClusterId: r.clusterID, ProcessId: m.processID}
 }
 
 // drawID returns a random number other than zero.
@@ -158,7 +172,7 @@ func findStore(d *directory.Directory, storeID uint64) *directory.Node {
 func DescribeCluster(d *directory.Directory) Cluster {
 	cluster := Cluster{ID: d.ClusterID}
 	for _, node := range d.Nodes {
-		if !node.Retired {
+		if node.HasAddress() {
 			cluster.Addresses = append(cluster.Addresses, node.Address)
 		}
 	}

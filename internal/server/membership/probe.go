@@ -16,9 +16,17 @@ import (
 const probeTimeout = 2 * time.Second
 
 // Probe implements the Membership service.
-func (m *Member) Probe(_ context.Context, request *parakvv1.ProbeRequest) (*parakvv1.ProbeResponse, error) {
-	m.observeMember(request.Caller)
+func (m *Member) Probe(ctx context.Context, request *parakvv1.ProbeRequest) (*parakvv1.ProbeResponse, error) {
 	response := &parakvv1.ProbeResponse{}
+	if node := m.getNode(); node != nil {
+		if caller := findStore(node.GetDirectory(), request.Caller.GetStoreId()); caller != nil {
+			response.CallerStoreAddresses = m.listStoreAddresses(caller)
+		}
+	}
+	m.observeMember(request.Caller)
+	if request.ProbeCaller {
+		response.MemberAtCallerAddress = m.identifyProcess(ctx, request.Caller.GetAddress())
+	}
 	if request.ListAddresses {
 		response.JoinAddresses = m.config.JoinAddresses
 		response.SeenAddresses = m.probedAddresses.listAddresses()
@@ -30,6 +38,7 @@ func (m *Member) Probe(_ context.Context, request *parakvv1.ProbeRequest) (*para
 	response.Member = m.describeRecord(m.record)
 	response.PendingClusterId = m.pendingClusterID
 	response.Initialized = m.node != nil
+	response.Precedence = m.getPrecedence(m.node)
 	return response, convertFailure(m.failure)
 }
 
@@ -45,17 +54,22 @@ func (m *Member) observeMember(other *parakvv1.Member) {
 
 // probeAll returns the response of each address, or nil where there was none.
 func (m *Member) probeAll(ctx context.Context, pool *adminclient.Pool, addresses []string, listAddresses bool) []*parakvv1.ProbeResponse {
+	responses, _ := m.sendProbes(ctx, pool, addresses, &parakvv1.ProbeRequest{Caller: m.describeSelf(), ListAddresses: listAddresses})
+	return responses
+}
+
+// sendProbes returns a response or an error for each address.
+func (m *Member) sendProbes(ctx context.Context, pool *adminclient.Pool, addresses []string, request *parakvv1.ProbeRequest) ([]*parakvv1.ProbeResponse, []error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request := &parakvv1.ProbeRequest{Caller: m.describeSelf(), ListAddresses: listAddresses}
 	responses := make([]*parakvv1.ProbeResponse, len(addresses))
-	pool.CallEach(addresses, func(index int, connection *grpc.ClientConn) (err error) {
+	failures := pool.CallEach(addresses, func(index int, connection *grpc.ClientConn) (err error) {
 		responses[index], err = parakvv1.NewMembershipClient(connection).Probe(ctx, request)
 		m.observeMember(responses[index].GetMember())
 		m.logRefusal(addresses[index], err)
 		return err
 	})
-	return responses
+	return responses, failures
 }
 
 // logRefusal logs a TLS failure once, because the node would otherwise wait in silence.
@@ -72,7 +86,7 @@ func (m *Member) logRefusal(address string, err error) {
 func (m *Member) discoverNodes(ctx context.Context, pool *adminclient.Pool, addresses []string) map[string]*parakvv1.ProbeResponse {
 	responses := map[string]*parakvv1.ProbeResponse{}
 	for {
-		addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))), func(address string) bool {
+		addresses = slices.DeleteFunc(listDistinct(addresses), func(address string) bool {
 			_, probed := responses[address]
 			return probed
 		})

@@ -2,6 +2,8 @@ package membership
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
@@ -14,68 +16,105 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/placement"
 )
 
 const announcementInterval = 500 * time.Millisecond
 
 // Join implements the Membership service. Only INVALID_ARGUMENT is permanent.
 func (m *Member) Join(ctx context.Context, request *parakvv1.JoinRequest) (*parakvv1.JoinResponse, error) {
-	m.mutex.Lock()
-	node := m.node
-	m.mutex.Unlock()
+	node := m.getNode()
 	if node == nil {
 		return nil, status.Errorf(codes.Unavailable, "the node at address=%s is not initialized", m.config.Address)
 	}
-	admission, err := registerStore(ctx, node, request.Member)
-	if err != nil {
+	if err := checkRegistration(node.GetDirectory(), request.Member); err != nil {
 		return nil, err
+	}
+	admission, err := m.registerStore(ctx, node, request.Member)
+	if errors.Is(err, errIdentityConflict) || errors.Is(err, placement.ErrStoreRegistered) {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	} else if err != nil {
+		return nil, convertFailure(err)
 	}
 	return &parakvv1.JoinResponse{NodeId: uint32(admission.NodeID), Directory: codec.Append(nil, admission.Directory)}, nil
 }
 
-// LookupAddress returns where to dial node. A recent probe takes precedence
-// over the directory, because the system group cannot record a new address
-// while it needs the moved node for its majority.
+// LookupAddress returns where to dial node. A recent probe counts besides the
+// directory, because the system group cannot record a new address while it needs
+// the moved node for its majority. The probe may have come from a copy of the
+// store, so successive dials try both addresses.
 func (m *Member) LookupAddress(node *directory.Node) string {
-	if address, found := m.probedAddresses.findAddress(node.StoreID); found {
-		return address
-	}
-	return node.Address
+	addresses := m.listStoreAddresses(node)
+	return addresses[rand.N(len(addresses))]
 }
 
-// PublishAddress blocks until the directory has this node's address or ctx
-// ends. Meanwhile it announces the address to every node that it can find.
-func (m *Member) PublishAddress(ctx context.Context, node Node) {
+func (m *Member) listStoreAddresses(node *directory.Node) []string {
+	if address, found := m.probedAddresses.findAddress(node.StoreID); found {
+		return []string{node.Address, address}
+	}
+	return []string{node.Address}
+}
+
+// MaintainIdentity keeps this node's address in the directory, and announces it
+// to every node that it can find while the directory has another. It returns why
+// the node must stop: ctx has ended, or another process runs its store.
+func (m *Member) MaintainIdentity(ctx context.Context, node Node) error {
 	pool := adminclient.Pool{Credentials: m.config.Credentials}
 	defer pool.Close()
 	// The join addresses may belong to nodes that moved while this one was down.
 	m.probeAll(ctx, &pool, m.config.JoinAddresses, false)
-	for node.GetDirectory().FindNode(node.GetID()).Address != m.config.Address {
-		m.discoverNodes(ctx, &pool, slices.Concat(m.config.JoinAddresses, DescribeCluster(node.GetDirectory()).Addresses))
-		if _, err := registerStore(ctx, node, m.describeSelf()); err != nil && ctx.Err() == nil {
-			m.config.Logger.Warn("the new address is not registered yet; retrying", "address", m.config.Address, "error", err)
+	for {
+		hasMoved := getRegisteredAddress(node) != m.config.Address
+		if hasMoved || !isServing(node) {
+			if err := m.checkDuplicates(ctx, &pool, node); errors.Is(err, errIdentityConflict) {
+				return err
+			}
+		} else {
+			pool.Close() // It reconnects on demand.
+		}
+		if hasMoved {
+			m.publishAddress(ctx, &pool, node)
 		}
 		if !sleep(ctx, announcementInterval, nil) {
-			return
+			return context.Cause(ctx)
 		}
 	}
 }
 
-func registerStore(ctx context.Context, node Node, member *parakvv1.Member) (Admission, error) {
-	if err := checkRegistration(node.GetDirectory(), member); err != nil {
-		return Admission{}, err
+func (m *Member) publishAddress(ctx context.Context, pool *adminclient.Pool, node Node) {
+	m.discoverNodes(ctx, pool, slices.Concat(m.config.JoinAddresses, DescribeCluster(node.GetDirectory()).Addresses))
+	if !isServing(node) {
+		return
 	}
-	var admission Admission
-	done := make(chan error, 1)
-	node.RegisterNode(member.StoreId, member.Address, member.Zone, func(id kv.NodeID, d *directory.Directory, err error) {
-		admission = Admission{NodeID: id, Directory: d}
-		done <- err
+	err := waitForCallback(ctx, func(done func(error)) { node.RegisterAddress(m.config.Address, done) })
+	if err != nil && ctx.Err() == nil {
+		m.config.Logger.Warn("the new address is not registered yet; retrying", "address", m.config.Address, "error", err)
+	}
+}
+
+// registerStore first verifies the address, because a new store displaces the node that had it.
+func (m *Member) registerStore(ctx context.Context, node Node, member *parakvv1.Member) (*Admission, error) {
+	if err := checkReachedMember(member, m.identifyProcess(ctx, member.Address)); err != nil {
+		return nil, err
+	}
+	admission := &Admission{}
+	return admission, waitForCallback(ctx, func(done func(error)) {
+		node.RegisterNode(member.StoreId, member.Address, member.Zone, func(id kv.NodeID, d *directory.Directory, err error) {
+			*admission = Admission{NodeID: id, Directory: d}
+			done(err)
+		})
 	})
+}
+
+// waitForCallback returns the error that start passes to done, unless ctx ends first.
+func waitForCallback(ctx context.Context, start func(done func(error))) error {
+	result := make(chan error, 1)
+	start(func(err error) { result <- err })
 	select {
-	case err := <-done:
-		return admission, convertFailure(err)
+	case err := <-result:
+		return err
 	case <-ctx.Done():
-		return Admission{}, status.FromContextError(ctx.Err()).Err()
+		return ctx.Err()
 	}
 }
 
