@@ -77,6 +77,8 @@ var (
 	RequestPreloaded     = defineEvent("request_preloaded")
 	WriteRefusedDiskFull = defineEvent("write_refused_disk_full")
 	WriteDelayed         = defineEvent("write_delayed_by_backlog")
+	TableRepaired        = defineEvent("table_repaired")
+	StoreRowsLost        = defineEvent("store_rows_lost")
 	ReadExpired          = defineEvent("read_expired")
 )
 

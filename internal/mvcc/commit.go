@@ -45,7 +45,7 @@ func (s *Store) isBufferFull(buffer *writeBuffer) bool {
 func (s *Store) waitUntilSealed(buffer *writeBuffer) {
 	select {
 	case <-buffer.sealed:
-	case <-s.latch.failed:
+	case <-s.latch.ctx.Done():
 	}
 }
 

@@ -22,4 +22,8 @@
 // The first I/O error or corruption, in the foreground or the background, is
 // permanent: the store stops writing to disk, Session methods panic with a
 // *StorageError, and the methods of Store and Exporter return it.
+//
+// Each table has a parity file (parity.go), from which the scrub (scrub.go) and
+// RepairTables correct damaged sectors. After worse damage, MarkRowsLost keeps
+// the metadata usable.
 package mvcc

@@ -16,6 +16,9 @@ const (
 // EstimateSpanBytes returns the approximate size of the versions of span.
 // It may read table indexes from the disk, but no rows.
 func (s *Store) EstimateSpanBytes(span kv.Span) (uint64, error) {
+	if s.hasLostRows {
+		return 0, nil
+	}
 	var byteCount uint64
 	pinned, buffers := s.openBufferViews()
 	defer pinned.closeBufferViews()
@@ -23,11 +26,11 @@ func (s *Store) EstimateSpanBytes(span kv.Span) (uint64, error) {
 		// Pebble counts whole blocks, so the blocks at the upper bound are left to the next span.
 		tableBytes, err := s.db.EstimateDiskUsage(keys.lower, keys.upper)
 		if err != nil {
-			return 0, err
+			return 0, s.latch.recordError(err)
 		}
 		boundaryBytes, err := s.db.EstimateDiskUsage(keys.upper, keys.upper)
 		if err != nil {
-			return 0, err
+			return 0, s.latch.recordError(err)
 		}
 		byteCount += tableBytes - min(boundaryBytes, tableBytes)
 		for _, buffer := range buffers {

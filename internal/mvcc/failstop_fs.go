@@ -72,7 +72,9 @@ func (fs failStopFS) Remove(name string) error {
 	return nil
 }
 
-func isTableName(name string) bool { return strings.HasSuffix(name, ".sst") }
+const tableSuffix = ".sst"
+
+func isTableName(name string) bool { return strings.HasSuffix(name, tableSuffix) }
 
 // latchedFile reports errors to the latch instead of the caller.
 type latchedFile struct {

@@ -1,9 +1,12 @@
 package mvcc
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,23 +30,41 @@ func (e *StorageError) Unwrap() error { return e.Cause }
 type failureLatch struct {
 	logger  *slog.Logger
 	failure atomic.Pointer[StorageError]
-	// failed is closed once failure is set.
-	failed chan struct{}
+	// ctx ends once failure is set, or the store closes.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 }
 
 func newFailureLatch(logger *slog.Logger) *failureLatch {
-	return &failureLatch{logger: logger, failed: make(chan struct{})}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	return &failureLatch{logger: logger, ctx: ctx, cancel: cancel}
+}
+
+// WatchFailure calls onFailure on a new goroutine if the store fails before Close.
+func (s *Store) WatchFailure(onFailure func(error)) {
+	context.AfterFunc(s.latch.ctx, func() {
+		if err := s.latch.getError(); err != nil {
+			onFailure(err)
+		}
+	})
+}
+
+// markCorruption makes err match ErrCorrupt if it is Pebble's corruption or matches one of symptoms.
+func markCorruption(err error, symptoms ...error) error {
+	isSymptom := slices.ContainsFunc(symptoms, func(symptom error) bool { return errors.Is(err, symptom) })
+	if (isSymptom || pebble.IsCorruptionError(err)) && !errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 // recordError latches cause, which may be nil, and returns the first failure.
 func (l *failureLatch) recordError(cause error) error {
 	if cause != nil && l.failure.Load() == nil {
-		if pebble.IsCorruptionError(cause) {
-			cause = fmt.Errorf("%w: %w", ErrCorrupt, cause)
-		}
+		cause = markCorruption(cause, os.ErrNotExist)
 		if l.failure.CompareAndSwap(nil, &StorageError{Cause: cause}) {
 			l.logger.Error("storage failed", "error", cause)
-			close(l.failed)
+			l.cancel(cause)
 		}
 	}
 	return l.getError()
@@ -72,7 +93,7 @@ func (l *failureLatch) newEventListener() *pebble.EventListener {
 			}
 		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			_ = l.recordError(fmt.Errorf("path=%s: %w", info.Path, info.Details))
+			_ = l.recordError(&tableError{path: info.Path, cause: info.Details})
 		},
 	}
 }

@@ -62,7 +62,7 @@ func (s *Store) releaseSealedBuffer() {
 }
 
 func (s *Store) waitForCompactions() {
-	for s.latch.getError() == nil && !s.background.isStopped() && s.db.Metrics().Levels[0].Sublevels >= maxLevelZeroSublevels {
+	for s.latch.getError() == nil && !s.background.isStopped() && !s.hasLostRows && s.db.Metrics().Levels[0].Sublevels >= maxLevelZeroSublevels {
 		time.Sleep(compactionPollInterval)
 	}
 }

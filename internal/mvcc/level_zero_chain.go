@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,9 +20,9 @@ func (s *Store) compactChains() error {
 		// Pebble sees nothing to do, whatever shape the tables have.
 		maxOverlapCount = len(levels[0])
 	}
-	if end := findChainEnd(levels[0], maxOverlapCount); end != nil && s.latch.getError() == nil {
+	if end := findChainEnd(levels[0], maxOverlapCount); end != nil {
 		// A compaction of level 0 takes every table that is connected to its keys.
-		return s.db.Compact(context.Background(), getPrefix(end.Smallest.UserKey), makePrefixSuccessor(getPrefix(end.Largest.UserKey)), false)
+		return s.compactKeys(bounds{getPrefix(end.Smallest.UserKey), makePrefixSuccessor(getPrefix(end.Largest.UserKey))})
 	}
 	return nil
 }

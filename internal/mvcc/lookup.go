@@ -95,6 +95,9 @@ func (s *Session) findFlushedRow(buffers *bufferSet, prefix hashedPrefix, key []
 
 // seekTables returns Pebble's first row at or above key that has its prefix, or nil.
 func (s *Session) seekTables(key []byte) row {
+	if s.store.hasLostRows {
+		return nil
+	}
 	if s.isPlanning {
 		s.needsTables = true
 		return nil

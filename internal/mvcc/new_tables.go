@@ -45,6 +45,12 @@ func (s *Store) handleCompaction(info pebble.CompactionInfo) {
 // filters and indexes of the new ones, which take up to a millisecond each.
 func (s *Store) publishTables() {
 	keys := s.newTables.takeKeys()
+	if s.hasLostRows {
+		return
+	}
+	if s.isScrubbing.Load() {
+		s.parityTask.requestRun()
+	}
 	// Metrics waits for Pebble's mutex, so the compactions of keys are installed.
 	s.observeTables()
 	iterator, err := s.newPointIterator()

@@ -26,7 +26,13 @@ const (
 	versionCacheDivisor = 8
 	// levelZeroDepth is how many flushes one compaction merges.
 	levelZeroDepth = 16
+	// pebbleFormat is the last format with row blocks. The columnar writer passes each
+	// block to another goroutine, which costs a quarter more CPU in total.
+	pebbleFormat = pebble.FormatFlushableIngestExcises
+	filterPolicy = bloom.FilterPolicy(10)
 )
+
+var filterPolicies = map[string]pebble.FilterPolicy{filterPolicy.Name(): filterPolicy}
 
 // Options configures a Store.
 type Options struct {
@@ -45,13 +51,20 @@ type Options struct {
 	// ForcesPreloads plans every read for a preload, whatever the caches hold. It is
 	// for the simulation, which must not depend on them, and gains a server nothing.
 	ForcesPreloads bool
-	// Logger may be nil.
-	Logger *slog.Logger
+	// KeepsObsoleteTables removes no table until RemoveObsoleteTables. Pebble ignores a
+	// manifest from its first damaged record on, so live tables can appear obsolete.
+	KeepsObsoleteTables bool
+	// OnTableRepaired and Logger may be nil.
+	OnTableRepaired func()
+	Logger          *slog.Logger
 }
 
 func (o Options) applyDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
+	}
+	if o.OnTableRepaired == nil {
+		o.OnTableRepaired = func() {}
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
@@ -73,12 +86,12 @@ func makePebbleOptions(options Options, latch *failureLatch, pace *diskPace, isB
 		Logger:        latch,
 		EventListener: latch.newEventListener(),
 		Comparer:      comparer,
-		// The last format with row blocks. The columnar writer passes each block to
-		// another goroutine, which costs a quarter more CPU in total.
-		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
-		MaxOpenFiles:       getMaxOpenTables(),
-		DisableWAL:         true,
-		CacheSize:          options.CacheBytes + 2*minMemtableBytes,
+		// Store.checkTableSizes does that.
+		DisableConsistencyCheck: true,
+		FormatMajorVersion:      pebbleFormat,
+		MaxOpenFiles:            getMaxOpenTables(),
+		DisableWAL:              true,
+		CacheSize:               options.CacheBytes + 2*minMemtableBytes,
 		// Rows arrive only by ingestion, so Pebble's memtable stays empty.
 		MemTableSize: minMemtableBytes,
 		// Pebble compacts at half as many sublevels as this threshold.
@@ -98,7 +111,7 @@ func makePebbleOptions(options Options, latch *failureLatch, pace *diskPace, isB
 	result.Experimental.ReadSamplingMultiplier = -1
 	// Store.reclaimSpace decides when deletions are worth a compaction.
 	result.Experimental.TombstoneDenseCompactionThreshold = -1
-	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	result.Levels[0].FilterPolicy = filterPolicy
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return result
 }

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,6 +48,9 @@ func (r *reclaimer) addGarbage(keys bounds, byteCount uint64) {
 }
 
 func (s *Store) countClearedBytes(cleared []bounds) {
+	if s.hasLostRows {
+		return
+	}
 	for _, keys := range cleared {
 		byteCount, err := s.db.EstimateDiskUsage(keys.lower, keys.upper)
 		if s.latch.recordError(err) == nil {
@@ -115,15 +117,24 @@ func (s *Store) compactInPieces(keys bounds) error {
 		}
 	}
 	for _, end := range slices.Backward(ends) {
-		if s.background.isStopped() || s.latch.getError() != nil {
-			break
-		}
-		if err := s.db.Compact(context.Background(), keys.lower, end, false); err != nil {
-			return err
-		}
-		if keys.lower = makePrefixSuccessor(end); keys.isEmpty() {
-			break
+		// Pebble rejects equal bounds, which adjacent keys give. The next piece covers end.
+		if piece := (bounds{keys.lower, end}); !piece.isEmpty() {
+			if err := s.compactKeys(piece); err != nil {
+				return err
+			}
+			keys.lower = makePrefixSuccessor(end)
 		}
 	}
 	return nil
+}
+
+// compactKeys gives up once the store fails or closes. Pebble retries a failed
+// automatic compaction for ever, and a manual one would wait behind it.
+func (s *Store) compactKeys(keys bounds) error {
+	if s.latch.ctx.Err() == nil {
+		if err := s.db.Compact(s.latch.ctx, keys.lower, keys.upper, false); s.latch.ctx.Err() == nil {
+			return err
+		}
+	}
+	return s.latch.getError()
 }

@@ -4,14 +4,20 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
 // formatVersion numbers the encodings in key.go and value.go.
 const formatVersion = 2
+
+// closeParityTimeout bounds how long Close writes parity files, which all tables of
+// a large store may lack.
+const closeParityTimeout = time.Second
 
 var formatVersionKey = appendPrefix(nil, keyspaceFormat, nil)
 
@@ -21,6 +27,7 @@ type Store struct {
 	pebbleOptions *pebble.Options
 	db            *pebble.DB
 	latch         *failureLatch
+	guard         *guardedFS
 	buffers       atomic.Pointer[bufferSet]
 	keyFilter     *keyFilter
 	versionCache  *versionCache
@@ -46,12 +53,17 @@ type Store struct {
 	clearCount atomic.Uint64
 	reclaimer  reclaimer
 
+	hasLostRows bool
+	isScrubbing atomic.Bool
+	// parityDeadline is nil until Close.
+	parityDeadline atomic.Pointer[time.Time]
+
 	// flushMutex serializes flushes and guards splitter.
 	flushMutex sync.Mutex
 	splitter   tableSplitter
 
-	background                                                           backgroundGroup
-	sortTask, flushTask, publishTask, reclaimTask, filterTask, chainTask backgroundTask
+	background                                                                       backgroundGroup
+	sortTask, flushTask, publishTask, reclaimTask, filterTask, chainTask, parityTask backgroundTask
 }
 
 // Open opens or creates the store in options.Directory. It refuses an unknown
@@ -76,6 +88,8 @@ func newStore(options Options) *Store {
 		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
 	}
 	s.pebbleOptions = makePebbleOptions(options, s.latch, s.pace, s.isBehind)
+	s.guard = &guardedFS{FS: s.pebbleOptions.FS, defersRemovals: options.KeepsObsoleteTables}
+	s.pebbleOptions.FS = s.guard
 	s.pebbleOptions.CompactionConcurrencyRange = s.getCompactionConcurrency
 	s.pebbleOptions.EventListener.TableIngested = s.handleIngestion
 	s.pebbleOptions.EventListener.CompactionEnd = s.handleCompaction
@@ -86,16 +100,39 @@ func newStore(options Options) *Store {
 	s.reclaimTask = backgroundTask{run: s.reclaimSpace, group: &s.background}
 	s.filterTask = backgroundTask{run: func() { _ = s.latch.recordError(s.reloadKeyFilter()) }, group: &s.background}
 	s.chainTask = backgroundTask{run: func() { _ = s.latch.recordError(s.compactChains()) }, group: &s.background}
+	s.parityTask = backgroundTask{run: s.writeMissingParity, group: &s.background}
 	s.SetCollectionPeriod(options.OutcomePeriod)
 	return s
 }
 
-func (s *Store) openDatabase() (err error) {
+func (s *Store) openPebble() error {
+	// A new table must not inherit the parity of a removed one with the same number.
+	tables, err := removeObsoleteParity(s.options.FS, s.options.Directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if s.hasLostRows, err = readLostRowsMark(s.options); err != nil {
+		return err
+	} else if s.hasLostRows {
+		s.disableTableMaintenance()
+	}
+	s.pebbleOptions.ErrorIfNotExists = len(tables) > 0
 	s.pebbleOptions.EnsureDefaults()
-	if s.db, err = pebble.Open(s.options.Directory, s.pebbleOptions); err != nil {
+	s.db, err = pebble.Open(s.options.Directory, s.pebbleOptions)
+	return markCorruption(err, os.ErrNotExist, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine)
+}
+
+func (s *Store) openDatabase() error {
+	if err := s.openPebble(); err != nil {
 		return s.latch.recordError(err)
 	}
-	if err = s.latch.recordError(removeStagedTables(s.pebbleOptions.FS, s.options.Directory)); err == nil {
+	if err := s.checkTableSizes(); err != nil {
+		// Pebble's goroutines may have latched an error that does not name the table.
+		_, _ = s.latch.recordError(err), s.db.Close()
+		return &StorageError{Cause: err}
+	}
+	err := s.latch.recordError(removeStagedTables(s.pebbleOptions.FS, s.options.Directory))
+	if err == nil {
 		err = s.checkFormatVersion()
 	}
 	if err == nil {
@@ -104,8 +141,11 @@ func (s *Store) openDatabase() (err error) {
 	if err != nil {
 		return errors.Join(err, s.db.Close())
 	}
-	s.observeTables()
 	s.background.isRunning.Store(true)
+	if s.hasLostRows {
+		return nil
+	}
+	s.observeTables()
 	s.chainTask.requestRun()
 	s.background.startGoroutine(func() { _ = s.latch.recordError(s.loadKeyFilter()) })
 	return nil
@@ -132,6 +172,8 @@ func (s *Store) checkFormatVersion() error {
 // Close releases the store without starting a flush. It returns the store's
 // failure, if there was one.
 func (s *Store) Close() error {
+	s.latch.cancel(nil)
+	s.parityDeadline.Store(new(time.Now().Add(closeParityTimeout)))
 	s.background.stopGoroutines()
 	return s.latch.recordError(s.db.Close())
 }

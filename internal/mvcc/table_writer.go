@@ -100,7 +100,7 @@ func (w *flushWriter) writeTable(keys bounds, added sortedRun) error {
 	if len(added) > 0 {
 		entries = w.view.rows.mergeTwoRuns(entries, added, make([]sortEntry, len(entries)+len(added)))
 	}
-	if len(entries) == 0 && len(cleared) == 0 {
+	if (len(entries) == 0 && len(cleared) == 0) || (w.hasLostRows && keyspace(keys.lower[0]) > keyspaceMetadata) {
 		return nil
 	}
 	path := w.pebbleOptions.FS.PathJoin(w.options.Directory, fmt.Sprintf("%s%d.sst", stagedTablePrefix, len(w.paths)))

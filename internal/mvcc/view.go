@@ -12,7 +12,8 @@ type bufferSet struct {
 // storeView is the committed rows at one moment. Its snapshot holds all that
 // precede its buffers, and perhaps also those of the sealed buffer.
 type storeView struct {
-	latch *failureLatch
+	latch       *failureLatch
+	hasLostRows bool
 	// buffers are newest first.
 	buffers []bufferView
 	// pinned is nil once buffers is a copy.
@@ -43,7 +44,7 @@ func (s *bufferSet) closeBufferViews() {
 func (s *Store) openView() *storeView {
 	for {
 		pinned, buffers := s.openBufferViews()
-		view := &storeView{latch: s.latch, pinned: pinned, buffers: buffers, snapshot: s.db.NewSnapshot()}
+		view := &storeView{latch: s.latch, hasLostRows: s.hasLostRows, pinned: pinned, buffers: buffers, snapshot: s.db.NewSnapshot()}
 		// Otherwise the snapshot might hold rows that the active buffer got later.
 		if s.buffers.Load() == pinned {
 			return view
@@ -83,6 +84,9 @@ func (v *storeView) copyBuffers(spans []bounds) {
 }
 
 func (v *storeView) iterateBounds(keys bounds, read func(*mergedIterator) error) error {
+	if v.hasLostRows && keyspace(keys.lower[0]) > keyspaceMetadata {
+		return v.latch.recordError(read(newMergedIterator(v.buffers, nil, keys)))
+	}
 	return iterateBounds(v.latch, v.buffers, v.snapshot, keys, read)
 }
 

@@ -106,6 +106,7 @@ func (c *control) tick() {
 		c.startCollectionIfDue()
 		c.updateStoragePressure()
 		c.startOrphanSweepIfDue()
+		c.replaceWitnessIfApproved()
 		c.startRepairIfDue()
 		c.finishSurveys()
 		c.startPlanIfDue()

@@ -142,6 +142,10 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		}
 	case *wire.Resignation:
 		r.handleResignation(envelope.From, body)
+	case *wire.ReplacementRequest:
+		r.handleReplacementRequest(body)
+	case *wire.ReplacementApproval:
+		r.handleReplacementApproval(body)
 	case *wire.FreezeConfirmation:
 		r.handleFreezeConfirmation(envelope.From, body)
 	case *wire.Stale:

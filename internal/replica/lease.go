@@ -156,7 +156,7 @@ func (r *Replica) isHealthy(f *follower) bool {
 
 // isReadyToLead also requires the follower to know the membership, without which it does not campaign.
 func (r *Replica) isReadyToLead(f *follower) bool {
-	return r.isHealthy(f) && f.commitIndex >= r.leadership.membershipIndex
+	return r.isHealthy(f) && f.commitIndex >= r.leadership.membershipIndex && !r.isKnownWitness(f.id)
 }
 
 func (r *Replica) isUnderReplicated() bool {

@@ -60,7 +60,7 @@ func (r *Replica) transferLeaseIfSlow() (isPending bool) {
 	}
 	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
 		f := r.findFollower(id)
-		if f == nil || !slices.Contains(r.membership.Voters, id) || liveness.IsSlow(id.Node()) || liveness.IsSuspected(id.Node()) {
+		if f == nil || !slices.Contains(r.membership.Voters, id) || r.isKnownWitness(id) || liveness.IsSlow(id.Node()) || liveness.IsSuspected(id.Node()) {
 			continue
 		}
 		if isPending = true; f.isCurrent && f.commitIndex >= l.membershipIndex && l.proposedVoters == nil {

@@ -58,6 +58,7 @@ type Replica struct {
 	receiver    snapshotReceiver
 	delegations delegations
 	probes      []probe
+	replacement replacement
 
 	isScheduled, isPaced, isActive, isDestroyed bool
 }
@@ -107,6 +108,7 @@ func (r *Replica) activate() {
 func (r *Replica) tick() bool {
 	// A leader asks too: if all its peers have left the group, nobody deposes it.
 	isLeaving := r.tickRemoval()
+	isLeaving = r.tickWitness() || isLeaving
 	if r.leadership != nil {
 		return r.tickLeader() || isLeaving
 	}
@@ -362,7 +364,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 		case entry.GetType() == raftpb.EntryConfChangeV2:
 			r.applyMembershipChange(entry.Data)
 		case len(entry.Data) == 0:
-			if r.leadership != nil && r.leaseholder == nil && entry.GetTerm() == r.term {
+			if r.leadership != nil && r.leaseholder == nil && entry.GetTerm() == r.term && !r.isWitness() {
 				r.context.Clock.Observe(r.state.GetThreshold())
 				r.leadership.lastIndex = entry.GetIndex()
 				r.leaseholder = leaseholder.New(r.host.config.Services, r.group, r, r.state)

@@ -38,6 +38,9 @@ func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
 	if s.isImporting && chunk.StreamID == s.ack.StreamID {
 		r.send(s.leader, new(s.ack)) // The repeated acknowledgement keeps the sender waiting.
 	}
+	if r.isWitness() && !r.isInitialized() {
+		return // The node takes no new replica.
+	}
 	if s.isInstalling || s.isImporting || r.lacksSpaceForRows() || chunk.Term < r.term || !r.host.isDirectoryCurrent(chunk.GainID) {
 		return
 	}

@@ -63,7 +63,7 @@ func (r *Replica) isSendingSnapshot() bool {
 }
 
 func (r *Replica) queueSnapshot(to kv.ReplicaID) {
-	if r.leadership == nil {
+	if r.leadership == nil || r.isWitness() {
 		return
 	}
 	if f := r.findFollower(to); f != nil && f.snapshot == nil {

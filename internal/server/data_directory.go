@@ -39,9 +39,13 @@ func (d dataDirectory) acquireLock() (io.Closer, error) {
 }
 
 func (d dataDirectory) hasLogWithoutStore() bool {
-	_, storeErr := os.Stat(d.getStorePath())
-	_, logErr := os.Stat(d.getLogPath())
-	return errors.Is(storeErr, fs.ErrNotExist) && logErr == nil
+	_, err := os.Stat(d.getStorePath())
+	return errors.Is(err, fs.ErrNotExist) && d.hasLog()
+}
+
+func (d dataDirectory) hasLog() bool {
+	_, err := os.Stat(d.getLogPath())
+	return err == nil
 }
 
 // moveToQuarantine moves the store and the log into a new subdirectory and

@@ -87,6 +87,8 @@ func TestDamagedDataIsQuarantinedAndReplaced(t *testing.T) {
 				requireNoError(t, err)
 				content[0] ^= 0xff
 				requireNoError(t, os.WriteFile(path, content, 0o600))
+				// With its parity, the table would be repaired.
+				requireNoError(t, os.RemoveAll(path+".parity"))
 			}
 		},
 		"missing store": func(t *testing.T, _ *servertest.Cluster, directory string) {

@@ -9,6 +9,7 @@ import (
 
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
@@ -27,7 +28,7 @@ const (
 // the store's data is lost. It returns nil once ctx has ended.
 func (s *Server) runStores(ctx context.Context) error {
 	for replacementCount := 0; ; replacementCount++ {
-		err := s.runStore(ctx)
+		err := s.runStoreWithRepairs(ctx)
 		if errors.Is(err, context.Canceled) {
 			return nil
 		}
@@ -55,6 +56,18 @@ func (s *Server) quarantineData(cause error) error {
 	return nil
 }
 
+func (s *Server) getStoreOptions() mvcc.Options {
+	return mvcc.Options{
+		Directory:           s.dataDirectory.getStorePath(),
+		FS:                  s.config.FS,
+		CacheBytes:          s.config.CacheBytes,
+		MemtableBytes:       s.config.MemtableBytes,
+		Logger:              s.config.Logger,
+		KeepsObsoleteTables: true,
+		OnTableRepaired:     func() { s.metrics.Count(metrics.TableRepaired) },
+	}
+}
+
 // runStore returns why the store stopped, which is context.Canceled after a
 // clean shutdown.
 func (s *Server) runStore(ctx context.Context) (err error) {
@@ -63,13 +76,7 @@ func (s *Server) runStore(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	store, err := mvcc.Open(mvcc.Options{
-		Directory:     s.dataDirectory.getStorePath(),
-		FS:            s.config.FS,
-		CacheBytes:    s.config.CacheBytes,
-		MemtableBytes: s.config.MemtableBytes,
-		Logger:        s.config.Logger,
-	})
+	store, err := mvcc.Open(s.getStoreOptions())
 	if err != nil {
 		return err
 	}
@@ -133,6 +140,9 @@ func (s *Server) bootstrapStore(ctx context.Context, store *mvcc.Store, member *
 	if bootstrapped, err := node.IsBootstrapped(store); bootstrapped || err != nil {
 		return err
 	}
+	if s.dataDirectory.hasLog() {
+		return fmt.Errorf("%w: the data directory has a log, but its store has no node identity", node.ErrDataLoss)
+	}
 	s.config.Logger.Info("waiting for `parakv init`, or for an initialized node to join", "join", s.config.JoinAddresses)
 	admission, err := member.WaitForAdmission(ctx)
 	if err != nil {
@@ -154,7 +164,15 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 	s.driver.Store(d)
 	s.config.Logger.Info("started", "cluster_id", fmt.Sprintf("%016x", d.node.GetDirectory().ClusterID), "node_id", d.node.GetID())
 
+	if store.HasLostRows() {
+		s.metrics.Count(metrics.StoreRowsLost)
+		s.config.Logger.Error("the store has lost rows; this node holds no lease, and replaces itself once no group needs its vote")
+	}
+	store.WatchFailure(d.cancel)
+	store.StartScrub()
 	var tasks sync.WaitGroup
+	// The log continues the store, so the manifest has lost no table that the node needs.
+	tasks.Go(store.RemoveObsoleteTables)
 	tasks.Go(func() { s.reportReadiness(d) })
 	tasks.Go(func() { s.maintainPeerCache(d) })
 	tasks.Go(func() { d.cancel(member.MaintainIdentity(d.ctx, d.node)) })

@@ -51,6 +51,8 @@ const (
 	KindFreezeConfirmation
 	KindLeaderQuery
 	KindResignation
+	KindReplacementRequest
+	KindReplacementApproval
 )
 
 // Responses, which go to the event loop named by the call ID.

@@ -1,0 +1,54 @@
+package mvcc
+
+import (
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// lostRowsFileName marks a store whose tables are damaged beyond repair.
+const lostRowsFileName = "ROWS_LOST"
+
+// MarkRowsLost permanently reduces a closed store to its metadata: it then finds no
+// flushed version or outcome, flushes none, and leaves their tables as they are.
+// The caller must neither serve nor export its rows. The error matches os.ErrExist
+// if the store has the mark already.
+func MarkRowsLost(options Options) error {
+	options = options.applyDefaults()
+	if isMarked, err := readLostRowsMark(options); err != nil {
+		return err
+	} else if isMarked {
+		return os.ErrExist
+	}
+	file, err := options.FS.Create(options.FS.PathJoin(options.Directory, lostRowsFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	directory, err := options.FS.OpenDir(options.Directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func readLostRowsMark(options Options) (isMarked bool, err error) {
+	if _, err = options.FS.Stat(options.FS.PathJoin(options.Directory, lostRowsFileName)); errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// HasLostRows reports whether MarkRowsLost preceded Open.
+func (s *Store) HasLostRows() bool { return s.hasLostRows }
+
+// disableTableMaintenance stops the background work that would read damaged tables.
+func (s *Store) disableTableMaintenance() {
+	s.pebbleOptions.DisableAutomaticCompactions, s.pebbleOptions.DisableTableStats = true, true
+	for _, task := range []*backgroundTask{&s.reclaimTask, &s.filterTask, &s.chainTask} {
+		task.run = func() {}
+	}
+}

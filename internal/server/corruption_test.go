@@ -1,0 +1,92 @@
+package server_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+)
+
+var storedValue = strings.Repeat("stored value ", 100)
+
+// stopClusterWithTables returns a stopped cluster and, for each node, the table in
+// which durableKey has storedValue.
+func stopClusterWithTables(t *testing.T) (*servertest.Cluster, []string) {
+	cluster := servertest.StartCluster(t, servertest.Options{})
+	tables := make([]string, len(cluster.Endpoints))
+	// A start flushes the rows of the last checkpoint only, so the write buffers must fill.
+	for index := range cluster.Endpoints {
+		requireNoError(t, cluster.StopNode(index))
+		cluster.GetConfig(index).MemtableBytes = 1 << 20
+	}
+	restartAllNodes(t, cluster)
+	node := connectNode(t, cluster.Endpoints[0])
+	node.commitPuts(makePut(durableKey, storedValue))
+	for index := range 3 {
+		node.commitPuts(makePut(fmt.Appendf(nil, "durable/%d", index), strings.Repeat("x", 500<<10)))
+	}
+	for index := range tables {
+		waitUntil(t, func() error {
+			paths, _ := filepath.Glob(filepath.Join(cluster.GetConfig(index).DataDirectory, "store", "*.sst.parity"))
+			for _, path := range paths {
+				tables[index] = strings.TrimSuffix(path, ".parity")
+				if content, _ := os.ReadFile(tables[index]); bytes.Contains(content, []byte(storedValue)) {
+					return nil
+				}
+			}
+			return fmt.Errorf("node_index=%d has no table with parity and the value", index)
+		})
+	}
+	for index := range tables {
+		requireNoError(t, cluster.StopNode(index))
+	}
+	return cluster, tables
+}
+
+func restartAllNodes(t *testing.T, cluster *servertest.Cluster) {
+	for index := range cluster.Endpoints {
+		requireNoError(t, cluster.RestartNode(index))
+	}
+}
+
+func TestBitErrorsOnAllNodesAreRepaired(t *testing.T) {
+	cluster, tables := stopClusterWithTables(t)
+	for index, path := range tables {
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		content[bytes.Index(content, []byte(storedValue))+index] ^= 1
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+	}
+	restartAllNodes(t, cluster)
+	for _, endpoint := range cluster.Endpoints {
+		node := connectNode(t, endpoint)
+		node.requireValue(durableKey, storedValue)
+		node.waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool {
+			return status.EventCounts["table_repaired"] == 1 && slices.Contains([]uint32{1, 2, 3}, status.NodeId)
+		})
+	}
+}
+
+func TestTwoNodesThatLostATableAreReplacedInTurn(t *testing.T) {
+	cluster, tables := stopClusterWithTables(t)
+	requireNoError(t, os.Remove(tables[0]))
+	requireNoError(t, os.Truncate(tables[1], 100))
+	restartAllNodes(t, cluster)
+	connectNode(t, cluster.Endpoints[2]).requireValue(durableKey, storedValue)
+	for _, endpoint := range cluster.Endpoints[:2] {
+		connectNode(t, endpoint).waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool {
+			return status.NodeId > 3 && status.ReplicaCount == 6
+		})
+	}
+	for _, endpoint := range cluster.Endpoints {
+		connectNode(t, endpoint).waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return status.UnderReplicatedGroupCount == 0 })
+	}
+	requireNoError(t, cluster.StopNode(2))
+	connectNode(t, cluster.Endpoints[0]).requireValue(durableKey, storedValue)
+}

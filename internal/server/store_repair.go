@@ -1,0 +1,45 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/mvcc"
+)
+
+// minTransientCorruptionInterval is the shortest time between two failures that no
+// table explains for which the second still counts as a transient read error.
+const minTransientCorruptionInterval = time.Hour
+
+// runStoreWithRepairs runs the store again after corruption: with its tables repaired
+// or, failing that, without its rows, so that its replicas keep voting. It returns
+// mvcc.ErrCorrupt only if the metadata is unreadable too.
+func (s *Server) runStoreWithRepairs(ctx context.Context) error {
+	var transientAt time.Time
+	for ctx.Err() == nil {
+		cause := s.runStore(ctx)
+		if !errors.Is(cause, mvcc.ErrCorrupt) {
+			return cause
+		}
+		isRepaired, err := mvcc.RepairTables(s.getStoreOptions(), cause)
+		switch {
+		case isRepaired:
+		case err != nil && !errors.Is(err, mvcc.ErrCorrupt):
+			return fmt.Errorf("repair the store after %q: %w", cause.Error(), err)
+		case err == nil && time.Since(transientAt) >= minTransientCorruptionInterval:
+			// The scrub may also have repaired the table just after the failed read.
+			transientAt = time.Now()
+		default:
+			if err := mvcc.MarkRowsLost(s.getStoreOptions()); errors.Is(err, os.ErrExist) {
+				return cause
+			} else if err != nil {
+				return fmt.Errorf("mark the rows as lost after %q: %w", cause.Error(), err)
+			}
+			s.config.Logger.Error("the store is corrupt beyond repair", "cause", cause, "repair_error", err)
+		}
+	}
+	return context.Canceled
+}
