@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/server"
@@ -148,15 +149,28 @@ func TestClonesOfRunningNodesExit(t *testing.T) {
 }
 
 func TestCloneWaitsForAPausedOriginal(t *testing.T) {
+	t.Parallel()
 	cluster := startClusterWithData(t, servertest.Options{})
 	config := stopAndCloneNode(t, cluster, 2)
-	// The kernel completes connections to a listener whose process never accepts them.
+	// Only the clone is to dial the original.
+	requireNoError(t, errors.Join(cluster.StopNode(0), cluster.StopNode(1)))
+	// The kernel completes the connections to a paused process, which reads nothing.
 	paused, err := net.Listen("tcp", cluster.Endpoints[2])
 	requireNoError(t, err)
 	clone := startExtraServer(t, config)
 	clone.waitForOutput("may be a paused node")
+	// Four attempts of two connections each outlast gRPC's connect timeout.
+	requireNoError(t, paused.(*net.TCPListener).SetDeadline(time.Now().Add(conditionTimeout)))
+	for range 8 {
+		connection, err := paused.Accept()
+		requireNoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+	}
 	clone.stop()
-	requireNoError(t, errors.Join(paused.Close(), cluster.RestartNode(2)))
+	if output := clone.waitForOutput(""); strings.Contains(output, "msg=started") {
+		t.Fatalf("the clone started:\n%s", output)
+	}
+	requireNoError(t, errors.Join(paused.Close(), cluster.RestartNode(0), cluster.RestartNode(1), cluster.RestartNode(2)))
 	requireInitialMembers(t, cluster, cluster.Endpoints...)
 }
 

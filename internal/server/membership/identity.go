@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,29 +17,36 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
+// restartProbeTimeout limits how long an unreachable node delays a restart at the registered address.
+const restartProbeTimeout = 250 * time.Millisecond
+
 // errIdentityConflict stops a process and leaves its data untouched. The other
 // failures of an identity check are retried.
 var errIdentityConflict = errors.New("identity conflict")
 
-// The values of ProbeResponse.precedence. The process ID breaks a tie.
+// The values of ProbeResponse.precedence. A running process ranks above a starting
+// one, because peers may have recorded its run. The process ID breaks a tie.
 const (
 	precedenceStarting uint32 = iota
-	precedenceAtNewAddress
-	precedenceAtRegisteredAddress
+	precedenceStartingAtRegisteredAddress
+	precedenceRunning
+	precedenceRunningAtRegisteredAddress
 	precedenceServing
 )
 
 // getPrecedence takes a nil node for a process that is starting.
 func (m *Member) getPrecedence(node Node) uint32 {
 	switch {
+	case node == nil && m.startsAtRegisteredAddress.Load():
+		return precedenceStartingAtRegisteredAddress
 	case node == nil:
 		return precedenceStarting
 	case isServing(node):
 		return precedenceServing
 	case getRegisteredAddress(node) == m.config.Address:
-		return precedenceAtRegisteredAddress
+		return precedenceRunningAtRegisteredAddress
 	default:
-		return precedenceAtNewAddress
+		return precedenceRunning
 	}
 }
 
@@ -52,14 +60,17 @@ func getRegisteredAddress(node Node) string {
 // verifyIdentity blocks until node may contact its peers. They take its first
 // heartbeat as a restart, which makes any other copy of the store a rolled-back one.
 func (m *Member) verifyIdentity(ctx context.Context, node Node) error {
-	pool := adminclient.Pool{Credentials: m.config.Credentials}
-	defer pool.Close()
+	m.startsAtRegisteredAddress.Store(getRegisteredAddress(node) == m.config.Address)
 	var loggedFailure string
 	for {
+		// A gRPC connection that has once timed out fails later calls at once, as if
+		// a paused process had exited, so each attempt needs new connections.
+		pool := adminclient.Pool{Credentials: m.config.Credentials}
 		err := m.checkOwnAddress(ctx, &pool, node)
-		if err == nil && getRegisteredAddress(node) != m.config.Address {
+		if err == nil {
 			err = m.checkDuplicates(ctx, &pool, node)
 		}
+		pool.Close()
 		if err == nil || errors.Is(err, errIdentityConflict) {
 			return cmp.Or(context.Cause(ctx), err)
 		}
@@ -113,7 +124,13 @@ func checkReachedMember(expected, reached *parakvv1.Member) error {
 // that this node or its contacts have for it.
 func (m *Member) checkDuplicates(ctx context.Context, pool *adminclient.Pool, node Node) (err error) {
 	addresses := []string{getRegisteredAddress(node), m.config.Address}
-	for _, response := range m.probeAll(ctx, pool, m.listContactAddresses(node), false) {
+	timeout := probeTimeout
+	if getRegisteredAddress(node) == m.config.Address {
+		timeout = restartProbeTimeout
+	}
+	contactCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, response := range m.probeAll(contactCtx, pool, m.listContactAddresses(node), false) {
 		addresses = append(addresses, response.GetCallerStoreAddresses()...)
 	}
 	addresses = listDistinct(addresses)
@@ -127,7 +144,7 @@ func (m *Member) checkDuplicates(ctx context.Context, pool *adminclient.Pool, no
 		case isDuplicate:
 			err = fmt.Errorf("the process at address=%s has a copy of this data directory and has not exited yet", address)
 		case status.Code(failures[index]) == codes.DeadlineExceeded && acceptsConnections(ctx, address):
-			err = fmt.Errorf("the process at this node's previous address=%s accepts connections but does not respond; it may be a paused node_id=%d, so resume or stop it", address, node.GetID())
+			err = fmt.Errorf("the process at address=%s accepts connections but does not respond; it may be a paused node_id=%d, so resume or stop it", address, node.GetID())
 		}
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -66,6 +67,8 @@ type Member struct {
 	probedAddresses addressCache
 	// refusedAddresses is the set that logRefusal has logged.
 	refusedAddresses sync.Map
+	// startsAtRegisteredAddress is false until AttachNode has read the directory.
+	startsAtRegisteredAddress atomic.Bool
 
 	mutex  sync.Mutex
 	record record
