@@ -101,6 +101,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} set its data aside, because it was rolled back or the node was retired."
 
+      - alert: ParakvDiskCorruption
+        expr: parakv_events_total{job="parakv", event=~"table_repaired|store_rows_lost"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt tables on its disk."
+
       - alert: ParakvCertificateExpiring
         expr: parakv_certificate_expiry_timestamp_seconds{job="parakv"} - time() < 14 * 86400
         labels: {severity: warning}

@@ -45,6 +45,7 @@ tests:
       - {series: 'parakv_events_total{job="parakv", instance="a", event="transaction_ambiguous"}', values: 0+7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="election_started"}', values: 0+7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="rollback_detected"}', values: 1x60}
+      - {series: 'parakv_events_total{job="parakv", instance="a", event="table_repaired"}', values: 1x60}
       - {series: 'parakv_certificate_expiry_timestamp_seconds{job="parakv", instance="a"}', values: 86400x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="0.1"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="+Inf"}', values: 0+100x60}
@@ -70,4 +71,5 @@ tests:
           - {labels: '{alertname="ParakvAmbiguousCommits"}', value: 1}
           - {labels: '{alertname="ParakvElectionsFrequent"}', value: 1}
           - {labels: '{alertname="ParakvDataQuarantined"}', value: 1}
+          - {labels: '{alertname="ParakvDiskCorruption"}', value: 1}
           - {labels: '{alertname="ParakvCertificateExpiring"}', value: 1}

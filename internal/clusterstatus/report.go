@@ -75,16 +75,23 @@ type Node struct {
 	ResidentMemoryBytes uint64 `json:"resident_memory_bytes"`
 	FreeDiskBytes       uint64 `json:"free_disk_bytes"`
 	IsDiskFull          bool   `json:"is_disk_full"`
+	HasLostRows         bool   `json:"has_lost_rows"`
+	RepairedTableCount  uint64 `json:"repaired_table_count"`
 }
 
 // DescribeState returns Transition, or else State.
 func (n Node) DescribeState() string { return cmp.Or(n.Transition, string(n.State)) }
 
-// DescribeFreeDisk returns the free space, and whether it is too little for writes.
+// DescribeFreeDisk returns the free space, whether it is too little for writes, and any corruption.
 func (n Node) DescribeFreeDisk() string {
 	description := fmt.Sprintf("%.1f GiB", float64(n.FreeDiskBytes)/(1<<30))
 	if n.IsDiskFull {
 		description += " (full)"
+	}
+	if n.HasLostRows {
+		description += " (corrupt)"
+	} else if n.RepairedTableCount > 0 {
+		description += fmt.Sprintf(" (tables repaired: %d)", n.RepairedTableCount)
 	}
 	return description
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/metrics"
 )
 
 // reportBuilder holds what a Report is derived from.
@@ -14,7 +15,7 @@ type reportBuilder struct {
 	Report
 	upNodeIDs, leasedGroupIDs, underReplicatedGroupIDs map[uint32]bool
 	isRestoring                                        bool
-	leavingNodeCount, fullNodeCount                    int
+	leavingNodeCount, fullNodeCount, corruptNodeCount  int
 }
 
 // buildReport merges the samples. cluster is nil if no endpoint is in one.
@@ -63,6 +64,9 @@ func (b *reportBuilder) addNode(sample nodeSample, clusterID uint64) NodeState {
 		}
 		if node.FreeDiskBytes, node.IsDiskFull = status.FreeDiskBytes, status.IsDiskFull; node.IsDiskFull {
 			b.fullNodeCount++
+		}
+		if node.RepairedTableCount, node.HasLostRows = status.EventCounts[metrics.TableRepaired.String()], status.HasLostRows; node.HasLostRows {
+			b.corruptNodeCount++
 		}
 		node.addStatus(status)
 		b.addSample(sample.response)
@@ -135,6 +139,7 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 		}
 	}
 	addProblem(int(b.UnleasedRangeCount), int(b.RangeCount), "ranges unavailable")
+	addProblem(b.corruptNodeCount, b.NodeCount, "nodes with a corrupt store, waiting for replacement")
 	addProblem(b.fullNodeCount, b.NodeCount, "nodes refusing writes on a full disk")
 	addProblem(int(b.UnderReplicatedRangeCount), int(b.RangeCount), "ranges under-replicated")
 	addProblem(b.NodeCount-len(b.upNodeIDs), b.NodeCount, "nodes down")

@@ -30,7 +30,8 @@ func getCollectionPeriod(settings *directory.Settings) time.Duration {
 // startCollectionIfDue takes the horizons from cluster time, which one wrong wall
 // clock cannot move. Every shard has seen them before anything is deleted.
 func (c *control) startCollectionIfDue() {
-	if c.collector.isRunning || !c.node.IsReady() {
+	// A round truncates the log, which may be the only copy of a witness's latest rows.
+	if c.collector.isRunning || !c.node.IsReady() || c.node.config.Store.HasLostRows() {
 		return
 	}
 	now, settings := c.node.clock.Peek(), &c.context.Directory.Settings

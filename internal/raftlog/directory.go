@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -38,14 +39,19 @@ func (d directory) create() error {
 		return err
 	}
 	for ancestor := d; ; ancestor.path = d.fs.PathDir(ancestor.path) {
-		// An unreadable ancestor was not created by this log.
-		if err := ancestor.sync(); err != nil && !errors.Is(err, os.ErrPermission) {
+		if err := ancestor.sync(); err != nil && (ancestor.path == d.path || !isSyncUnavailable(err)) {
 			return err
 		}
 		if d.fs.PathDir(ancestor.path) == ancestor.path {
 			return nil
 		}
 	}
+}
+
+// isSyncUnavailable reports that a directory is unreadable, or on a file system that
+// is read-only or cannot sync directories. The log did not create such an ancestor.
+func isSyncUnavailable(err error) bool {
+	return errors.Is(err, os.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS)
 }
 
 func (d directory) sync() error {

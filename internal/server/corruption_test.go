@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -71,6 +72,17 @@ func TestBitErrorsOnAllNodesAreRepaired(t *testing.T) {
 			return status.EventCounts["table_repaired"] == 1 && slices.Contains([]uint32{1, 2, 3}, status.NodeId)
 		})
 	}
+}
+
+func TestNodeThatLostATableKeepsVotingAndReportsIt(t *testing.T) {
+	cluster, tables := stopClusterWithTables(t)
+	restartAllNodes(t, cluster)
+	requireNoError(t, cluster.WaitUntilReady())
+	requireNoError(t, errors.Join(cluster.StopNode(2), cluster.StopNode(0), os.Remove(tables[0]), cluster.RestartNode(0)))
+	node := connectNode(t, cluster.Endpoints[0])
+	node.requireValue(durableKey, storedValue)
+	node.commitPuts(makePut(durableKey, "new"))
+	node.waitForStatus((*parakvv1.GetNodeStatusResponse).GetHasLostRows)
 }
 
 func TestTwoNodesThatLostATableAreReplacedInTurn(t *testing.T) {

@@ -260,7 +260,9 @@ type GetNodeStatusResponse struct {
 	WallClockMicroseconds int64  `protobuf:"varint,18,opt,name=wall_clock_microseconds,json=wallClockMicroseconds,proto3" json:"wall_clock_microseconds,omitempty"`
 	FreeDiskBytes         uint64 `protobuf:"varint,19,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
 	// Set while the node's groups refuse puts and adds.
-	IsDiskFull    bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	IsDiskFull bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// Set while the store is corrupt beyond repair, and the node only votes.
+	HasLostRows   bool `protobuf:"varint,21,opt,name=has_lost_rows,json=hasLostRows,proto3" json:"has_lost_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +433,13 @@ func (x *GetNodeStatusResponse) GetFreeDiskBytes() uint64 {
 func (x *GetNodeStatusResponse) GetIsDiskFull() bool {
 	if x != nil {
 		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *GetNodeStatusResponse) GetHasLostRows() bool {
+	if x != nil {
+		return x.HasLostRows
 	}
 	return false
 }
@@ -932,7 +941,7 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12\x1c\n" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xb7\a\n" +
+	"\x14GetNodeStatusRequest\"\xdb\a\n" +
 	"\x15GetNodeStatusResponse\x12 \n" +
 	"\vinitialized\x18\x01 \x01(\bR\vinitialized\x12\x1d\n" +
 	"\n" +
@@ -957,7 +966,8 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x17wall_clock_microseconds\x18\x12 \x01(\x03R\x15wallClockMicroseconds\x12&\n" +
 	"\x0ffree_disk_bytes\x18\x13 \x01(\x04R\rfreeDiskBytes\x12 \n" +
 	"\fis_disk_full\x18\x14 \x01(\bR\n" +
-	"isDiskFull\x1a>\n" +
+	"isDiskFull\x12\"\n" +
+	"\rhas_lost_rows\x18\x15 \x01(\bR\vhasLostRows\x1a>\n" +
 	"\x10EventCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +

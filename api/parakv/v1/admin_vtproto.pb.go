@@ -219,6 +219,18 @@ func (m *GetNodeStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostRows {
+		i--
+		if m.HasLostRows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.IsDiskFull {
 		i--
 		if m.IsDiskFull {
@@ -966,6 +978,9 @@ func (m *GetNodeStatusResponse) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreeDiskBytes))
 	}
 	if m.IsDiskFull {
+		n += 3
+	}
+	if m.HasLostRows {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2056,6 +2071,26 @@ func (m *GetNodeStatusResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskFull = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostRows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4047,6 +4082,26 @@ func (m *GetNodeStatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiskFull = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostRows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

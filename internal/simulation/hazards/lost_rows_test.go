@@ -75,3 +75,19 @@ func TestWitnessWithTheLongestLogPassesItsEntriesOn(t *testing.T) {
 	s.requireBalances(100, 110)
 	s.awaitReplacements(countReplaced, 2)
 }
+
+func TestWitnessKeepsItsLogThroughCollectionPeriods(t *testing.T) {
+	s := startScriptWithShortRetention(t)
+	leader, follower, lagging := s.getFounders(bob)
+	s.awaitEvent("garbage_collection_finished")
+	s.runFor(quietPeriod) // The round ends on all nodes.
+	crashHosts(lagging)
+	s.commitBatch(makeAdd(bob, 10))
+	countReplaced := s.loseRows(leader, follower)
+	s.runFor(3 * shortRetention)
+	crashHosts(leader, follower)
+	s.restartHosts(leader, follower, lagging)
+	s.awaitLeaseholder(bob)
+	s.requireBalances(100, 110)
+	s.awaitReplacements(countReplaced, 2)
+}
