@@ -12,6 +12,9 @@ import (
 // whole directory. It bounds the length of a ChangeLog.
 const fullChangeInterval = 256
 
+// changePageBytes limits a message with more than one change.
+const changePageBytes = 16 << 20
+
 // changeHeader precedes the fields of a directory whose Nodes, Groups and Ranges
 // are only those that differ from the previous version, unless isFull is set.
 // None of the three lists ever loses an element.
@@ -175,6 +178,26 @@ func (l *ChangeLog) AppendChange(change []byte) (index int, isAppended bool) {
 func (l *ChangeLog) ListChangesSince(version uint64) [][]byte {
 	missingCount := min(l.version-min(version, l.version), uint64(len(l.changes)))
 	return slices.Clip(l.changes[len(l.changes)-int(missingCount):])
+}
+
+// CountBytes returns the size of the changes.
+func (l *ChangeLog) CountBytes() (byteCount int) {
+	for _, change := range l.changes {
+		byteCount += len(change)
+	}
+	return byteCount
+}
+
+// LimitChanges returns the prefix of changes that one message carries: at least one
+// change, if there is any. The receiver requests the remainder.
+func LimitChanges(changes [][]byte) [][]byte {
+	byteCount := 0
+	for index, change := range changes {
+		if byteCount += len(change); index > 0 && byteCount > changePageBytes {
+			return changes[:index]
+		}
+	}
+	return changes
 }
 
 // Code implements codec.Value.

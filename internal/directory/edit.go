@@ -7,6 +7,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/limits"
 )
 
 // The methods in this file need a directory from MakeSuccessor that is not yet
@@ -29,6 +30,16 @@ func (d *Directory) SplitRanges(keys ...[]byte) (int, error) {
 	if len(keys) == 0 {
 		return 0, nil
 	}
+	keyBytes := 0
+	for index := range d.Ranges {
+		keyBytes += len(d.Ranges[index].Start)
+	}
+	for _, key := range keys {
+		keyBytes += len(key)
+	}
+	if keyBytes > limits.MaxRangeKeyBytes {
+		return 0, fmt.Errorf("range_key_bytes=%d exceeds max_range_key_bytes=%d", keyBytes, limits.MaxRangeKeyBytes)
+	}
 	ranges, copiedCount := make([]Range, 0, len(d.Ranges)+len(keys)), 0
 	for _, key := range keys {
 		index := d.FindRangeIndex(key)
@@ -46,7 +57,8 @@ func (d *Directory) SplitRanges(keys ...[]byte) (int, error) {
 }
 
 // RequestHandover asks source to pass the ranges at rangeIndexes to target. The
-// groups must list the same nodes, and neither may be in a handover.
+// groups must list the same nodes, and neither may be in a handover. It leaves out
+// the ranges after the first that exceed limits.MaxHandoverSpanBytes.
 func (d *Directory) RequestHandover(source, target kv.GroupID, rangeIndexes []int) error {
 	switch {
 	case source == target || !d.isDataGroup(source) || !d.isDataGroup(target):
@@ -65,8 +77,25 @@ func (d *Directory) RequestHandover(source, target kv.GroupID, rangeIndexes []in
 		}
 		spans[position] = d.GetRangeSpan(index)
 	}
-	d.Handovers = append(slices.Clip(d.Handovers), Handover{ID: kv.HandoverID(d.Version), Source: source, Target: target, Spans: kv.MergeSpans(spans)})
+	d.Handovers = append(slices.Clip(d.Handovers), Handover{ID: kv.HandoverID(d.Version), Source: source, Target: target, Spans: d.limitHandoverSpans(kv.MergeSpans(spans))})
 	return nil
+}
+
+// limitHandoverSpans returns the non-empty prefix of spans that fits beside the pending handovers.
+func (d *Directory) limitHandoverSpans(spans []kv.Span) []kv.Span {
+	byteCount := 0
+	addSpan := func(span kv.Span) { byteCount += len(span.Start) + len(span.End) + limits.ItemOverheadBytes }
+	for _, pending := range d.Handovers {
+		for _, span := range pending.Spans {
+			addSpan(span)
+		}
+	}
+	for index, span := range spans {
+		if addSpan(span); index > 0 && byteCount > limits.MaxHandoverSpanBytes {
+			return spans[:index]
+		}
+	}
+	return spans
 }
 
 // AddGroup adds a group without ranges on one node of each zone. The first node

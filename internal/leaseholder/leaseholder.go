@@ -77,6 +77,7 @@ type Leaseholder struct {
 	pacedAt time.Duration
 
 	handoverState
+	writeUsage
 }
 
 // New returns a Leaseholder whose lock table mirrors the applied state.
@@ -127,8 +128,7 @@ func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
 	case *wire.ReadClock:
 		l.handleRead(body, body.Reader, caller)
 	case *wire.UpdateDirectory:
-		l.entry.AddCommand(body)
-		l.respondAfterApply(response{caller: caller, request: body})
+		l.handleDirectoryUpdate(body, caller)
 	case *wire.Locate:
 		l.Context.Respond(caller, &wire.Redirect{Leader: l.Context.NodeID})
 	case *wire.HandoverOffer:
@@ -139,8 +139,11 @@ func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
 	}
 }
 
-// RetryWoken evaluates the requests whose blockers the applied entries released.
-func (l *Leaseholder) RetryWoken() { l.locks.RetryWoken() }
+// RetryWoken evaluates the requests that waited for the applied entries.
+func (l *Leaseholder) RetryWoken() {
+	l.locks.RetryWoken()
+	l.retryDelayedRequests()
+}
 
 // RedirectCallers tells every caller without an answer to look for the
 // leaseholder again. Its request may still take effect.
@@ -153,6 +156,7 @@ func (l *Leaseholder) RedirectCallers() {
 	}
 	l.waiting = nil
 	l.retryHeldRequests(false)
+	l.redirectDelayedRequests()
 	l.locks.RetryWoken()
 	redirectAll := func(p *proposal) {
 		for _, r := range p.responses {

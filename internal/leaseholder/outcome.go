@@ -3,6 +3,7 @@ package leaseholder
 import (
 	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -48,7 +49,7 @@ func (l *Leaseholder) handleResolve(resolve *wire.Resolve, caller eventloop.Call
 }
 
 func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller) {
-	if !l.admitRequest(decide, caller) {
+	if !l.admitRequest(decide, caller) || (decide.Record != nil && !l.admitCommand(decide, caller, decide.Record.CountBytes())) {
 		return
 	}
 	l.Context.Clock.Observe(decide.CommitTimestamp)
@@ -145,7 +146,7 @@ func (l *Leaseholder) answerFromState(request wire.Message) wire.Message {
 	case *wire.Decide:
 		return l.markResolved(l.readOutcome(request.ID, request.RecordKey))
 	default:
-		return &wire.DirectoryResult{Changes: l.state.ListDirectoryChanges(request.(*wire.UpdateDirectory).Version - 1)}
+		return &wire.DirectoryResult{Changes: directory.LimitChanges(l.state.ListDirectoryChanges(request.(*wire.UpdateDirectory).Version - 1))}
 	}
 }
 

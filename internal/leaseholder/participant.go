@@ -19,6 +19,8 @@ type participant struct {
 	prepares     []acceptedPrepare
 	firstPrepare [1]acceptedPrepare
 	maxSequence  wire.Sequence
+	// lockBytes is the size of prepares.
+	lockBytes int
 	// closed is set once a command that leaves a receipt is proposed, and
 	// resolving once one that releases the locks is.
 	closed, resolving bool
@@ -76,6 +78,7 @@ func (l *Leaseholder) releaseParticipant(p *participant) {
 	l.participantOrder = l.participantOrder[:last]
 	l.participants.Delete(p.Transaction.ID.Hash(), func(other **participant) bool { return *other == p })
 	l.cancelRecovery(p)
+	l.addLockBytes(p, -p.lockBytes) // A handover may have taken its locks.
 	*p = participant{}
 	l.freeParticipants.Free(p)
 }

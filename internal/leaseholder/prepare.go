@@ -61,6 +61,9 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		l.answer(r, nil)
 		return
 	}
+	if !l.admitPrepare(r, prepare) {
+		return
+	}
 	for index := range prepare.Writes {
 		write := &prepare.Writes[index]
 		if l.locks.IsSuperseded(r.Owner, write.Key, prepare.Sequence) {
@@ -217,5 +220,6 @@ func (l *Leaseholder) acquireLocks(p *participant, prepare *wire.Prepare, stamp 
 	}
 	l.locks.AcquireSpans(&p.Owner, prepare.ReadSpans)
 	p.prepares = append(p.prepares, acceptedPrepare{request: prepare, stamp: stamp})
+	l.addLockBytes(p, prepare.CountBytes())
 	p.maxSequence = max(p.maxSequence, prepare.Sequence)
 }

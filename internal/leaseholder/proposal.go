@@ -28,6 +28,9 @@ type proposal struct {
 	responses  []response
 	answers    []wire.Answer
 	proposedAt time.Duration
+	byteCount  int
+	// directoryVersion is that of the entry's last UpdateDirectory, or zero.
+	directoryVersion uint64
 	// isDue is unset while the entry has only commands that nobody waits for.
 	// Those share a later entry, or are proposed by the next sweep.
 	isDue     bool
@@ -69,6 +72,20 @@ func (l *Leaseholder) respondAfterApply(r response) {
 	}
 }
 
+// handleDirectoryUpdate proposes a version once. A further update to that version, such
+// as a re-sent one, could have no effect, and may be as large as the directory.
+func (l *Leaseholder) handleDirectoryUpdate(update *wire.UpdateDirectory, caller eventloop.Caller) {
+	hasVersion := func(p *proposal) bool { return p.directoryVersion == update.Version }
+	if len(l.state.ListDirectoryChanges(update.Version-1)) == 0 && !slices.ContainsFunc(l.proposed, hasVersion) {
+		if !l.admitCommand(update, caller, len(update.Change)) {
+			return
+		}
+		l.entry.AddCommand(update)
+		l.next.directoryVersion = update.Version
+	}
+	l.respondAfterApply(response{caller: caller, request: update})
+}
+
 // markEntryDue makes the next entry due if it has any command.
 func (l *Leaseholder) markEntryDue() { l.next.isDue = l.next.isDue || !l.entry.IsEmpty() }
 
@@ -102,6 +119,8 @@ func (l *Leaseholder) Flush() {
 	l.proposed, l.next = append(l.proposed, proposed), l.freeProposals.Take()
 	l.Context.Metrics.Count(metrics.EntryProposed)
 	data := l.entry.Finish(l.Context.Clock.Now())
+	proposed.byteCount = len(data)
+	l.unappliedBytes += len(data)
 	l.replica.Propose(data, slices.Clone(proposed.answers))
 	// With thousands of groups, only a busy one is worth a buffer.
 	if cap(data) > targetEntryBytes || (cap(data) > maxIdleBufferBytes && len(l.proposed) == 1) {
@@ -116,6 +135,7 @@ const maxIdleBufferBytes = 4 << 10
 func (l *Leaseholder) ObserveApplied(isDelegated bool) {
 	applied := l.proposed[0]
 	l.proposed = slices.Delete(l.proposed, 0, 1)
+	l.unappliedBytes -= applied.byteCount
 	elapsed := l.Context.ReadMonotonic() - applied.proposedAt
 	l.Context.Metrics.Observe(metrics.StageConsensus, elapsed)
 	for _, command := range applied.commands {
@@ -123,6 +143,7 @@ func (l *Leaseholder) ObserveApplied(isDelegated bool) {
 		if command.releasesLocks {
 			l.locks.Release(&p.Owner, l.isCommitted(p))
 			p.prepares, p.resolving = nil, false
+			l.addLockBytes(p, -p.lockBytes)
 		}
 		l.releaseParticipant(p)
 	}

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/limits"
 	"github.com/lemonfield-pay/parakv/internal/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/wire"
 )
@@ -73,7 +75,7 @@ func (c *control) requestDirectory(from kv.NodeID, interval time.Duration) {
 
 func (c *control) handleDirectoryRequest(from kv.NodeID, request *wire.DirectoryRequest) {
 	if changes := c.directoryCache.changes.ListChangesSince(request.Version); len(changes) > 0 {
-		c.send(from, wire.Envelope{Body: &wire.DirectoryOffer{Changes: changes}})
+		c.send(from, wire.Envelope{Body: &wire.DirectoryOffer{Changes: directory.LimitChanges(changes)}})
 	}
 }
 
@@ -140,8 +142,11 @@ func (c *control) updateDirectory(next *directory.Directory, deadline time.Durat
 		return
 	}
 	request := &wire.UpdateDirectory{Version: next.Version, Change: next.EncodeChange(committed)}
-	// No node could apply any later change after an inconsistent one.
-	if _, err := committed.ApplyChanges([][]byte{request.Change}); err != nil {
+	if c.directoryCache.changes.CountBytes()+len(request.Change) > limits.MaxDirectoryBytes {
+		// A full change replaces the earlier ones, which are in the system group's checkpoint.
+		request.Change = next.EncodeFullChange()
+	}
+	if err := validateDirectoryChange(committed, request.Change); err != nil {
 		c.context.Logger.Error("directory change refused", "error", err)
 		c.post(func() { done(false) })
 		return
@@ -153,6 +158,16 @@ func (c *control) updateDirectory(next *directory.Directory, deadline time.Durat
 		}
 		done(isAnswered)
 	})
+}
+
+// validateDirectoryChange rejects an oversized or inconsistent change, after which
+// no node could apply a later one.
+func validateDirectoryChange(committed *directory.Directory, change []byte) error {
+	if len(change) > limits.MaxDirectoryBytes {
+		return fmt.Errorf("change_bytes=%d exceeds max_directory_bytes=%d", len(change), limits.MaxDirectoryBytes)
+	}
+	_, err := committed.ApplyChanges([][]byte{change})
+	return err
 }
 
 // finishHandovers removes the reported handovers from the directory, in one

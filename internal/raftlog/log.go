@@ -8,13 +8,15 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/limits"
 )
 
 const (
 	// DefaultSegmentBytes is the segment size when Options.SegmentBytes is zero.
 	DefaultSegmentBytes = 16 << 20
 	// MaxRecordBytes is the size limit of one record.
-	MaxRecordBytes = 256 << 20
+	MaxRecordBytes = limits.MaxLogRecordBytes
 
 	maxRetainedBufferBytes = 4 << 20
 )

@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/groupstate"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/limits"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 	"github.com/lemonfield-pay/parakv/internal/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/wire"
@@ -32,8 +33,6 @@ const (
 	confirmationTimeout   = 150 * time.Millisecond
 	handoverCallTimeout   = time.Second
 	handoverRetryInterval = 50 * time.Millisecond
-	// maxParcelBytes keeps an Adopt within the size of a frame.
-	maxParcelBytes = 32 << 20
 )
 
 // handoverRun is the progress of one handover in one term.
@@ -128,7 +127,7 @@ func (r *Replica) advanceFrozenHandover(run *handoverRun, frozen *groupstate.Fro
 		run.nextCallAt = 0
 		r.leaseholder.ProposeHandover(&wire.Unfreeze{ID: run.id, IsAccepted: run.decision.IsAccepted})
 		return
-	case run.freezeIndex == 0 || run.hasOffered || len(frozen.Parcel) > maxParcelBytes:
+	case run.freezeIndex == 0 || run.hasOffered || len(frozen.Parcel) > limits.MaxHandoverStateBytes:
 	case !slices.ContainsFunc(r.membership.Voters, func(id kv.ReplicaID) bool { return !slices.Contains(run.confirmed, id.Node()) }):
 		offer.Nodes, offer.Parcel = slices.Clone(run.confirmed), frozen.Parcel
 	case r.context.Now < run.deadline:

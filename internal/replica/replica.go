@@ -11,6 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/groupstate"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/leaseholder"
+	"github.com/lemonfield-pay/parakv/internal/limits"
 	"github.com/lemonfield-pay/parakv/internal/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/wire"
@@ -19,7 +20,7 @@ import (
 const (
 	maxAppendBytes       = 1 << 20
 	maxInflightAppends   = 1024
-	maxInflightBytes     = 32 << 20
+	maxInflightBytes     = limits.InflightBudgetBytes
 	maxApplyBytesPerPass = 16 << 20
 )
 

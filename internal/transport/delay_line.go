@@ -59,8 +59,8 @@ func (r *receiver) handlePayload(payload []byte) error {
 	if delay <= 0 && r.heldBytes == 0 {
 		return r.receive(r.from, frame)
 	}
-	if r.heldBytes += frameBytes + heldFrameOverheadBytes; r.heldBytes > maxQueueBytes {
-		return fmt.Errorf("delayed_bytes=%d exceeds max_queue_bytes=%d", r.heldBytes, maxQueueBytes)
+	if r.heldBytes += frameBytes + heldFrameOverheadBytes; r.heldBytes > maxQueueBytes+MaxFrameBytes {
+		return fmt.Errorf("delayed_bytes=%d exceeds max_queue_bytes=%d", r.heldBytes, maxQueueBytes+MaxFrameBytes)
 	}
 	// Distinct times keep the frames of a connection in order.
 	r.lastDue++

@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+
+	"github.com/lemonfield-pay/parakv/internal/limits"
 )
 
 // MaxFrameBytes is the size limit of one frame.
-const MaxFrameBytes = 64 << 20
+const MaxFrameBytes = limits.MaxFrameBytes
 
 // A frame and its timing are the payload after this header, with little-endian integers:
 //

@@ -6,7 +6,10 @@ import (
 )
 
 const (
-	maxQueueBytes = MaxFrameBytes + 16<<20
+	// maxQueueBytes limits a queue, beside one frame above largeFrameBytes. Small
+	// frames would otherwise starve that frame, or be dropped and cause its re-sending.
+	maxQueueBytes   = 80 << 20
+	largeFrameBytes = maxQueueBytes / 2
 	// maxRetainedBufferBytes bounds each buffer of an idle connection.
 	maxRetainedBufferBytes = 512 << 10
 	// A caller of flush makes at most maxInlineWriteCount writes of at most
@@ -29,13 +32,18 @@ type sendQueue struct {
 	ready    bytes.Buffer
 	writing  bytes.Buffer // the flushing goroutine reads its bytes without the mutex
 	flushing bool
+	// exemptBytes is the size of the frame that does not count against maxQueueBytes.
+	exemptBytes int
 }
 
 // sendFrame returns false if it dropped frame.
 func (q *sendQueue) sendFrame(frame []byte) bool {
 	timing := encodeTiming(q.transport.drawDelay(q.crossesZones))
 	q.mutex.Lock()
-	if q.closed || q.ready.Len()+q.writing.Len()+frameHeaderBytes+len(frame)+len(timing) > maxQueueBytes {
+	if len(frame) > largeFrameBytes && q.exemptBytes == 0 {
+		q.exemptBytes = len(frame)
+	}
+	if q.closed || q.ready.Len()+q.writing.Len()+frameHeaderBytes+len(frame)+len(timing) > maxQueueBytes+q.exemptBytes {
 		q.mutex.Unlock()
 		return false
 	}
@@ -106,6 +114,9 @@ func (q *sendQueue) advanceFlush(writtenBytes int, err error) (next []byte) {
 	if q.writing.Len() == 0 {
 		shrinkIfEmpty(&q.writing)
 		q.writing, q.ready = q.ready, q.writing
+	}
+	if q.writing.Len()+q.ready.Len() <= largeFrameBytes {
+		q.exemptBytes = 0
 	}
 	q.flushing = q.writing.Len() > 0
 	return q.writing.Bytes()

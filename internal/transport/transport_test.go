@@ -188,7 +188,7 @@ func TestStalledConnectionDelaysNoOtherAndIsEnded(t *testing.T) {
 	waitForValue(t, stalled)
 	// This exceeds the socket buffers but not maxQueueBytes, so only the stall can cause a loss.
 	frame := make([]byte, 32<<10)
-	for range MaxFrameBytes / len(frame) {
+	for range (maxQueueBytes - 16<<20) / len(frame) {
 		source.Send(2, bulkLane, frame)
 	}
 	source.Send(3, bulkLane, []byte("other peer"))

@@ -40,6 +40,8 @@ const (
 	// PrepareFenced means that the Prepare has never landed, and that a replicated
 	// fence keeps it from landing. So the transaction cannot commit.
 	PrepareFenced
+	// PrepareOverloaded means that the locks of other transactions fill the group's budget.
+	PrepareOverloaded
 )
 
 // Status is the state of a transaction according to its record's group. The zero

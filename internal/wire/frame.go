@@ -4,6 +4,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/limits"
 )
 
 // CallID matches a response to its request. Its low 8 bits are the index of the
@@ -55,9 +56,8 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.LogPosition)
 }
 
-// maxFrameItemCount limits the envelopes and list items of a frame. A sender ends a
-// frame at 256 KiB, and the longest list is the rows of a scan, at most 131,072.
-const maxFrameItemCount = 1 << 20
+// maxFrameItemCount limits the envelopes and list items of a frame.
+const maxFrameItemCount = limits.MaxFrameItemCount
 
 // DecodeFrame appends the envelopes of frame to envelopes. They alias frame.
 func DecodeFrame(from kv.NodeID, frame []byte, envelopes []Envelope) (FrameHeader, []Envelope, error) {

@@ -19,6 +19,10 @@ const (
 	MaxReadKeyCount = 10_000
 	// MaxReadBytes limits the keys and values that one Get returns.
 	MaxReadBytes = 16 << 20
+	// MaxLockBytes limits the locks and the record that a transaction replicates.
+	// The limits above imply it, unless a transaction scans very many ranges or
+	// changes a key with a large condition in very many steps.
+	MaxLockBytes = 192 << 20
 	// MaxMessageBytes is the largest gRPC message that a node or client accepts.
 	MaxMessageBytes = 32 << 20
 	// MaxConditionValueBytes caps FailedCondition.CurrentValue.

@@ -16,6 +16,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/limits"
 )
 
 const (
@@ -99,7 +100,7 @@ func (m *Member) requestAdmission(ctx context.Context, pool *adminclient.Pool, a
 		return Admission{}, err
 	}
 	response, err := parakvv1.NewMembershipClient(connection).Join(ctx,
-		&parakvv1.JoinRequest{Member: m.describeSelf()}, grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes))
+		&parakvv1.JoinRequest{Member: m.describeSelf()}, grpc.MaxCallRecvMsgSize(limits.MaxFrameBytes))
 	if err != nil {
 		return Admission{}, fmt.Errorf("join through address=%s: %w", address, err)
 	}
