@@ -56,7 +56,7 @@ func TestRecoveryCostIsTheSameFor50And500Readers(t *testing.T) {
 			for range readerCount {
 				readers = append(readers, s.submitGet(bob))
 			}
-			sentPushes.awaitMessage()
+			s.waitUntil("both leaseholders have pushed", func() bool { return sentPushes.countMessages() >= 2 })
 			s.runFor(10 * time.Millisecond)
 			s.requireEventCount("lock_wait", uint64(readerCount))
 			s.coordinator.Crash(simulation.CrashProcess)
