@@ -44,6 +44,8 @@ type schedule struct {
 	requestedCeiling hlc.Timestamp
 	// syncPendingSince is when the oldest ceiling that is not durable was requested.
 	syncPendingSince time.Duration
+	// announcedAbandonments are the nodes of the recent calls of AbandonNode.
+	announcedAbandonments []kv.NodeID
 }
 
 func (t *Tracker) iteratePeers() iter.Seq[*peer] {
@@ -87,6 +89,8 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.followWallClocks(now, slewPerHeartbeat)
 		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
 		changed = t.sendHeartbeats(now)
+		t.dropSilentWitnesses(now)
+		t.expireAbandonments(now)
 		t.isolated.Store(t.detectIsolation(now))
 	}
 	due := t.nextHeartbeatAt
@@ -166,7 +170,7 @@ func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
 	if t.isStalled(now) {
 		return
 	}
-	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version}
+	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version, AbandonedNodes: t.announcedAbandonments}
 	// A node that hears no replies asks for no promise. Otherwise a one-way
 	// partition would keep its followers from electing a leader that can serve.
 	if p.replicaCount.Load() > 0 && p.hasReplied(now, suspicionTimeout) {
@@ -204,6 +208,9 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 				t.withdrawPromise(p)
 			}
 			t.config.OnChange()
+		}
+		for _, node := range heartbeat.AbandonedNodes {
+			t.markAbandoned(node, now)
 		}
 		if heartbeat.Ceiling != 0 {
 			t.grantPromise(p, heartbeat.Ceiling, now)
@@ -243,6 +250,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	if !t.synchronized.Load() {
 		t.followWallClocks(now, 0)
 	}
+	t.addWitness(p)
 	changed := p.suspected.Swap(false)
 	changed = !p.verified.Swap(true) || changed
 	if previous := t.GetSupport(from); reply.Epoch != 0 && reply.SentAt+leaseDuration > previous.Expiry {

@@ -14,6 +14,8 @@ type State struct {
 	// Ceiling is above every ceiling that the node granted or used.
 	Ceiling hlc.Timestamp
 	Peers   []PeerRun
+	// Witnesses are the peers that may vouch for the node after a restart.
+	Witnesses []kv.NodeID
 }
 
 // PeerRun is the latest known run of a peer.
@@ -29,6 +31,10 @@ func (s *State) Code(c *codec.Codec) {
 		codec.Uint(c, &p.Node)
 		p.Run.Code(c)
 	})
+	// A log record of the first format ends here.
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		codec.UintSlice(c, &s.Witnesses)
+	}
 }
 
 // raiseCeiling persists a higher ceiling before the durable one falls short of needed.
@@ -49,6 +55,9 @@ func (t *Tracker) GetState() *State {
 	for p := range t.iteratePeers() {
 		if run := p.getRun(); run.ID != 0 {
 			state.Peers = append(state.Peers, PeerRun{Node: p.id, Run: run})
+		}
+		if p.isWitness {
+			state.Witnesses = append(state.Witnesses, p.id)
 		}
 	}
 	return state

@@ -83,6 +83,8 @@ type peer struct {
 	lag peerLag
 
 	exchange // control loop only
+	witnessState
+	abandonment
 }
 
 // Tracker holds the state of all node pairs that include this node.
@@ -99,6 +101,8 @@ type Tracker struct {
 	storagePressure atomic.Uint32
 
 	lag ownLag
+
+	unconfirmedReplicaCount atomic.Int32
 
 	schedule // control loop only
 }
@@ -117,6 +121,7 @@ func (t *Tracker) Start(run wire.Run, persisted *State) {
 	for _, known := range persisted.Peers {
 		t.getPeer(known.Node).acceptRun(known.Run)
 	}
+	t.restoreWitnesses(persisted)
 }
 
 func (t *Tracker) getPeer(id kv.NodeID) *peer {

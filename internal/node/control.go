@@ -61,7 +61,7 @@ func newControl(n *Node, stored identity) *control {
 
 // persistLiveness calls done once the state and all earlier records are durable.
 func (c *control) persistLiveness(state *liveness.State, done func()) {
-	position := c.appendLog(codec.Append(nil, &nodeRecord{generation: c.checkpointer.durableGeneration, liveness: *state}))
+	position := c.appendLog(codec.Append(nil, &nodeRecord{generation: c.checkpointer.durableGeneration, liveness: *state, segmentFile: c.node.log.GetSegmentFile()}))
 	c.syncWaiters = append(c.syncWaiters, syncWaiter{position: position, done: done})
 }
 

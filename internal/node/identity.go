@@ -43,12 +43,19 @@ func (i *identity) Code(c *codec.Codec) {
 type nodeRecord struct {
 	generation uint64
 	liveness   liveness.State
+	// segmentFile exposes a log that was restored from a copy of its files.
+	segmentFile raftlog.SegmentFile
 }
 
 func (r *nodeRecord) Code(c *codec.Codec) {
 	c.Version("log record", nodeRecordTag)
 	codec.Uint(c, &r.generation)
 	r.liveness.Code(c)
+	// The first format ends here.
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		codec.Uint(c, &r.segmentFile.Number)
+		codec.Fixed(c, &r.segmentFile.FileID)
+	}
 }
 
 // Bootstrap durably gives an empty store its node ID, its first directory and,

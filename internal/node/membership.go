@@ -31,6 +31,7 @@ func (n *Node) RegisterNode(storeID uint64, address, zone string, done func(kv.N
 			done(0, nil, ErrSystemGroupUnavailable)
 			return
 		}
+		c.abandonReplacedNode(storeID, address)
 		id, next, err := placement.AdmitNode(c.context.Directory, storeID, address, zone)
 		if next == nil {
 			done(id, c.context.Directory, err)

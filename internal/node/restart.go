@@ -90,10 +90,31 @@ func (n *Node) restore() error {
 	}
 	n.run.LogPosition = uint64(end)
 	n.durablePosition.Store(uint64(end))
-	n.liveness.Start(n.run, &latest.liveness)
-	n.liveness.SetDirectory(n.GetDirectory())
 	n.control.checkpointer.durableGeneration = stored.generation
+	if err := n.startLiveness(&latest); err != nil {
+		return err
+	}
 	n.control.checkpointer.startPosition = stored.truncationPosition
 	n.control.writeIdentity()
 	return n.config.Store.Flush()
+}
+
+// startLiveness durably drops the witnesses of a log that shows signs of lost
+// records, so that each replica needs the log reports of all other voters.
+func (n *Node) startLiveness(latest *nodeRecord) error {
+	isDamaged, isCopy := n.log.IsDamaged(), n.log.IsCopyOf(latest.segmentFile)
+	if isDamaged || isCopy {
+		n.config.Logger.Warn("the log may lack acknowledged records; each replica waits for all other voters", "is_damaged", isDamaged, "is_copy", isCopy)
+		latest.liveness.Witnesses, latest.segmentFile = nil, n.log.GetSegmentFile()
+		n.log.Append(codec.Append(nil, latest))
+		if err := n.SyncLog(); err != nil {
+			return err
+		}
+		if err := n.log.ClearDamage(); err != nil {
+			return err
+		}
+	}
+	n.liveness.Start(n.run, &latest.liveness)
+	n.liveness.SetDirectory(n.GetDirectory())
+	return nil
 }

@@ -29,6 +29,8 @@ func (n segmentNumber) formatName() string { return fmt.Sprintf("%06d%s", n, seg
 type directory struct {
 	fs   vfs.FS
 	path string
+	// readFileID is Options.ReadFileID.
+	readFileID func(path string) uint64
 }
 
 func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }

@@ -20,9 +20,10 @@
 //  5. Open makes what it reads durable and erases the header of a torn batch
 //     before it returns, so a later Open agrees with it.
 //
-// Damage that reaches the end of the log, such as a corrupt last batch, cannot
-// be told from a torn write. Open then reports a lower end Position, which the
-// caller can compare with a Position that it published.
+// Open treats damage that reaches the end of the log, such as a corrupt last
+// batch, as a torn write. It then reports a lower end Position, which the caller
+// can compare with a Position that it published. IsDamaged and IsCopyOf report
+// the cases that a power loss cannot explain.
 //
 // Append, GetEndPosition and Truncate may be called from any goroutine. Sync
 // and Close may be called by one goroutine at a time. The package starts

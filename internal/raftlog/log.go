@@ -44,6 +44,9 @@ type Options struct {
 	// RunInBackground runs a task that pre-writes a segment, now or at any
 	// later time; nil starts a goroutine.
 	RunInBackground func(func())
+	// ReadFileID returns a value that differs between a file and its copies; nil
+	// selects the operating system's inode number and birth time.
+	ReadFileID func(path string) uint64
 }
 
 // Log is an append-only sequence of records.
@@ -87,12 +90,12 @@ func Open(options Options, replay func(record []byte) error) (*Log, error) {
 }
 
 func recoverLog(options Options, replay func(record []byte) error) (*Log, error) {
-	d := directory{fs: options.FS, path: options.Directory}
+	d := directory{fs: options.FS, path: options.Directory, readFileID: options.ReadFileID}
 	m, err := loadManifest(d)
 	if err != nil {
 		return nil, err
 	}
-	recovered, err := recoverSegments(d, m, replay)
+	recovered, err := recoverSegments(d, m, int64(options.SegmentBytes), replay)
 	if err != nil {
 		return nil, err
 	}

@@ -64,6 +64,8 @@ type recovery struct {
 	nextStart   Position // of the next batch
 	end         Position // of the last replayed record
 	tornHeaders []headerLocation
+	// isDamaged is set if a power loss cannot explain what follows the last valid batch.
+	isDamaged bool
 }
 
 type headerLocation struct {
@@ -72,7 +74,7 @@ type headerLocation struct {
 }
 
 // recoverSegments replays the log and erases a torn batch at its end.
-func recoverSegments(d directory, m manifest, replay func(record []byte) error) (*recovery, error) {
+func recoverSegments(d directory, m manifest, segmentBytes int64, replay func(record []byte) error) (*recovery, error) {
 	r := &recovery{directory: d, logID: m.logID, replay: replay, nextStart: m.start}
 	for index, number := range m.segments {
 		if err := r.readSegment(index, number); err != nil {
@@ -81,6 +83,11 @@ func recoverSegments(d directory, m manifest, replay func(record []byte) error) 
 	}
 	if r.end < m.start {
 		return nil, fmt.Errorf("%w: the oldest retained batch at position=%d is invalid", ErrCorrupt, m.start)
+	}
+	if r.isDamaged || r.isTruncated(segmentBytes) {
+		if err := d.markDamaged(); err != nil {
+			return nil, err
+		}
 	}
 	// A later write could otherwise supply the missing blocks of the torn batch.
 	for _, torn := range r.tornHeaders {
@@ -107,10 +114,14 @@ func (r *recovery) readSegment(index int, number segmentNumber) error {
 	if err != nil {
 		return err
 	}
-	current := &segment{number: number, sizeBytes: sizeBytes, start: r.nextStart}
+	current := &segment{number: number, sizeBytes: sizeBytes, start: r.nextStart, fileID: r.directory.readSegmentFileID(number)}
 	r.segments = append(r.segments, current)
 	for offset := 0; offset < len(data); {
 		header, found := decodeBatchHeader(data[offset:], r.logID)
+		if !found && isDamagedHeader(data[offset:], r.logID, r.nextStart) {
+			r.isDamaged = true
+			r.tornHeaders = append(r.tornHeaders, headerLocation{number: number, offset: int64(offset)})
+		}
 		if !found || header.start < r.nextStart {
 			offset += blockBytes
 			continue
@@ -121,6 +132,7 @@ func (r *recovery) readSegment(index int, number segmentNumber) error {
 		}
 		body, intact := decodeBody(data[offset:], header)
 		if !intact {
+			r.isDamaged = r.isDamaged || isDamagedBody(data[offset:], header)
 			r.tornHeaders = append(r.tornHeaders, headerLocation{number: number, offset: int64(offset)})
 			offset += blockBytes
 			continue

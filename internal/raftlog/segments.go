@@ -19,6 +19,7 @@ const (
 
 type segment struct {
 	number    segmentNumber
+	fileID    uint64
 	sizeBytes int64    // of the file
 	start     Position // of the first batch; meaningless in a spare
 	end       Position // of the last durable record; zero if there is none
@@ -100,6 +101,7 @@ func (s *segmentSet) addSegment(sizeBytes int64) error {
 	if err := s.directory.createFile(added.number.formatName(), func(file vfs.File) error { return s.writeZeros(file, sizeBytes) }); err != nil {
 		return err
 	}
+	added.fileID = s.directory.readSegmentFileID(added.number)
 	// The file's name must be durable before a manifest lists it.
 	if err := s.directory.sync(); err != nil {
 		return err

@@ -30,6 +30,12 @@ type Description struct {
 	// Spans are served, and IsFrozen is set while a handover has taken out more.
 	Spans    []kv.Span
 	IsFrozen bool
+	// AwaitedNodes have the voters for which the replica waits after a restart.
+	AwaitedNodes []kv.NodeID
+	// IsCommitStalled is set if the replica leads, but cannot commit its entries.
+	IsCommitStalled bool
+	// IsContradicted is set if it has stopped, because its leader lacks a committed entry.
+	IsContradicted bool
 }
 
 // DescribeReplicas appends a Description of each replica.
@@ -41,6 +47,7 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 		}
 		d.Spans, d.IsFrozen = r.state.GetOwnership().Spans.ListSpans(), r.state.GetOwnership().Frozen != nil
 		d.IsUnderReplicated = d.HasLease && r.isUnderReplicated()
+		d.AwaitedNodes, d.IsCommitStalled, d.IsContradicted = r.listBlockingNodes(r.getLogEnd()), r.isCommitStalled(), r.isContradicted
 		d.LockCount, d.RecordCount, d.StagingCount = r.state.CountEvidence()
 		descriptions = append(descriptions, d)
 	}

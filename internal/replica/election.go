@@ -67,7 +67,7 @@ func (r *Replica) supportLeader(leader kv.ReplicaID, term uint64) {
 // admitVoteRequest enforces the promises. Raft's own vote suppression counts
 // ticks and is bypassed by restarts, so it is turned off.
 func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
-	if !r.isInitialized() || !r.context.Liveness.IsReady() {
+	if !r.isInitialized() || !r.context.Liveness.IsReady() || !r.mayVoteAfterRestart(request) {
 		return false
 	}
 	// A transfer has ended the lease, and so has a leader that itself asks for votes.

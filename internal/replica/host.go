@@ -140,6 +140,10 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		if body.Replica == r.id && !r.isListed() && h.isDirectoryCurrent(r.state.GetOwnership().LastID) {
 			h.destroy(r)
 		}
+	case *wire.LogQuery:
+		r.handleLogQuery(envelope.From, body)
+	case *wire.LogReport:
+		r.handleLogReport(envelope.From, body)
 	case *wire.Resignation:
 		r.handleResignation(envelope.From, body)
 	case *wire.ReplacementRequest:

@@ -249,6 +249,7 @@ func (h *Host) destroy(r *Replica) {
 		r.endLeadership()
 	}
 	r.isDestroyed = true
+	r.endConfirmation()
 	r.setMembership(membership{})
 	r.log.reset(0, 0)
 	delete(h.byGroup, r.group)

@@ -52,6 +52,14 @@ type Replica struct {
 	needsCheckpoint bool
 
 	election
+	// confirmation is set from a restart until the log is known to have every entry
+	// that the replica acknowledged before.
+	confirmation *confirmation
+	// lastUncertainTerm is the highest term in which the replica may have forgotten its vote.
+	lastUncertainTerm uint64
+	// isContradicted is set once a leader lacks an entry that is committed here.
+	isContradicted bool
+	commitProgress commitProgress
 	// leadership is set in the leader role, and leaseholder once the leader has
 	// applied an entry of its own term.
 	leadership  *leadership
@@ -83,6 +91,7 @@ func (r *Replica) newRawNode() *raft.RawNode {
 
 func (r *Replica) startRaft() {
 	r.raft = r.newRawNode()
+	r.startConfirmation()
 	r.host.byGroup[r.group] = r
 	r.host.replicas = append(r.host.replicas, r)
 	r.activate()
@@ -107,11 +116,18 @@ func (r *Replica) activate() {
 
 // tick reports whether the replica needs another tick.
 func (r *Replica) tick() bool {
+	if r.isContradicted {
+		return false
+	}
 	// A leader asks too: if all its peers have left the group, nobody deposes it.
 	isLeaving := r.tickRemoval()
 	isLeaving = r.tickWitness() || isLeaving
 	if r.leadership != nil {
+		r.sampleCommitProgress()
 		return r.tickLeader() || isLeaving
+	}
+	if r.confirmation != nil && r.tickConfirmation() {
+		return true
 	}
 	return !r.isDestroyed && (r.tickElection() || isLeaving)
 }
@@ -147,7 +163,7 @@ func (r *Replica) accepts(from kv.NodeID, to kv.ReplicaID) bool {
 		// only one that can confirm the removal, if no listed replica has data yet.
 		r.context.Send(from, wire.Envelope{Group: r.group, Body: &wire.MembershipQuery{Replica: r.id, AppliedIndex: r.appliedIndex}})
 	}
-	return to == r.id
+	return to == r.id && !r.isContradicted && (r.confirmation == nil || r.updateConfirmation())
 }
 
 func (r *Replica) handleRaft(message *wire.Raft) {
@@ -158,7 +174,11 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if !r.context.Liveness.IsReady() {
+		if !r.context.Liveness.IsReady() || r.confirmation != nil {
+			return
+		}
+	case raftpb.MsgApp:
+		if r.detectContradiction(message) {
 			return
 		}
 	case raftpb.MsgHeartbeat:
@@ -167,7 +187,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 				r.group, message.From.Node(), message.Commit, r.log.getLastIndex()))
 			return
 		}
-	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 	default:
 		return
 	}

@@ -67,6 +67,8 @@ type Heartbeat struct {
 	// Ceiling is nonzero if the sender asks for a promise.
 	Ceiling          hlc.Timestamp
 	DirectoryVersion uint64
+	// AbandonedNodes have lost their data, so no restarted replica is to wait for them.
+	AbandonedNodes []kv.NodeID
 }
 
 func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
@@ -76,6 +78,7 @@ func (m *Heartbeat) Code(c *codec.Codec) {
 	codec.Int(c, &m.SentAt)
 	codec.Fixed(c, &m.Ceiling)
 	codec.Uint(c, &m.DirectoryVersion)
+	codec.UintSlice(c, &m.AbandonedNodes)
 }
 
 // StoragePressure says which writes a node's store cannot take.

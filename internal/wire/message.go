@@ -53,6 +53,8 @@ const (
 	KindResignation
 	KindReplacementRequest
 	KindReplacementApproval
+	KindLogQuery
+	KindLogReport
 )
 
 // Responses, which go to the event loop named by the call ID.
