@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"io"
 	"math/rand/v2"
 	"os"
 
@@ -40,16 +39,18 @@ type Disk struct {
 	// nodeID is zero while the disk is empty.
 	nodeID     kv.NodeID
 	store, log *vfs.MemFS
+	// fileID stands for the inode numbers of the files.
+	fileID uint64
 }
 
 func newDisk() Disk { return Disk{store: vfs.NewCrashableMem(), log: vfs.NewCrashableMem()} }
 
 func (d Disk) cloneSynced() Disk {
-	return Disk{d.nodeID, d.store.CrashClone(vfs.CrashCloneCfg{}), d.log.CrashClone(vfs.CrashCloneCfg{})}
+	return Disk{d.nodeID, d.store.CrashClone(vfs.CrashCloneCfg{}), d.log.CrashClone(vfs.CrashCloneCfg{}), d.fileID}
 }
 
 // WithStoreOf returns a disk with the log of d and the store of other.
-func (d Disk) WithStoreOf(other Disk) Disk { return Disk{d.nodeID, other.store, d.log} }
+func (d Disk) WithStoreOf(other Disk) Disk { return Disk{d.nodeID, other.store, d.log, d.fileID} }
 
 // captureDisk returns the disk as a crash leaves it. CrashClone draws in map
 // order, so it is used only to keep all or none of the unsynced writes.
@@ -71,12 +72,8 @@ func copyRandomSectors(r random, source, target vfs.FS, path string) error {
 		// The file's directory entry was not durable.
 		return nil
 	}
-	sourceFile, err := source.Open(path)
+	written, err := readFile(source, path)
 	if err != nil {
-		return err
-	}
-	written, err := io.ReadAll(sourceFile)
-	if err = errors.Join(err, sourceFile.Close()); err != nil {
 		return err
 	}
 	return updateFile(target, path, func(file vfs.File) error {

@@ -142,7 +142,10 @@ func restartHosts(hosts []*Host) {
 
 // applyToTargetHosts applies start to random hosts and returns a function that applies end.
 func (i *injector) applyToTargetHosts(start, end func(*Host)) func() {
-	targets := i.drawTargetHosts()
+	return applyToHosts(i.drawTargetHosts(), start, end)
+}
+
+func applyToHosts(targets []*Host, start, end func(*Host)) func() {
 	for _, host := range targets {
 		start(host)
 	}

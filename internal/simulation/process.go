@@ -101,10 +101,14 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 			return err
 		}
 	}
+	logOptions := raftlog.Options{
+		Directory: logDirectory, FS: logFS{p.disk.log, p}, SegmentBytes: c.config.SegmentBytes, RunInBackground: p.RunInBackground,
+		ReadFileID: func(string) uint64 { return p.disk.fileID },
+	}
 	p.node, err = node.Open(node.Config{
 		Environment:        p,
 		Store:              p.store,
-		Log:                raftlog.Options{Directory: logDirectory, FS: logFS{p.disk.log, p}, SegmentBytes: c.config.SegmentBytes, RunInBackground: p.RunInBackground},
+		Log:                logOptions,
 		ShardCount:         c.config.ShardCount,
 		Seed:               c.random.Uint64(),
 		Logger:             c.tracer.newLogger(p.host),

@@ -77,6 +77,11 @@ func (r *run) executePhases() error {
 			return fmt.Errorf("round=%d: %w", round, err)
 		}
 	}
+	if r.scenario.diskFault != "" {
+		if err := r.executeDiskFaultRound(); err != nil {
+			return fmt.Errorf("disk_fault=%s: %w", r.scenario.diskFault, err)
+		}
+	}
 	if r.scenario.checksZoneOutage {
 		if err := r.checkZoneOutage(); err != nil {
 			return fmt.Errorf("zone outage: %w", err)
@@ -110,10 +115,19 @@ func (r *run) executeRound(loss dataLoss) error {
 	if err := c.RunFor(duration); err != nil {
 		return err
 	}
+	return r.finishRound(loss)
+}
+
+func (r *run) finishRound(loss dataLoss) error {
 	r.injector.healFaults()
 	if loss != dataLossNone {
 		// Until its replicas are rebuilt, a group has lost a member.
 		defer r.injector.startFault("repair", fault{func(*injector) func() { return nil }, true})()
+	}
+	if loss == dataLossDeath {
+		if err := r.abandonDeadNodes(); err != nil {
+			return fmt.Errorf("abandon dead nodes: %w", err)
+		}
 	}
 	if err := r.awaitClients(); err != nil {
 		return fmt.Errorf("finish clients: %w", err)
@@ -121,7 +135,7 @@ func (r *run) executeRound(loss dataLoss) error {
 	if err := r.finishNodeChanges(); err != nil {
 		return err
 	}
-	return c.WaitUntilConverged(convergenceTimeout)
+	return r.cluster.WaitUntilConverged(convergenceTimeout)
 }
 
 // checkZoneOutage requires a commit on every range while one zone is unreachable.

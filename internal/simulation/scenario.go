@@ -21,6 +21,8 @@ type scenario struct {
 	// Clock steps hit only the host with skewedHostIndex, unless skewsAllClocks is set.
 	skewedHostIndex int
 	skewsAllClocks  bool
+	// diskFault, if not empty, adds a round in which one disk fails while its peers are away.
+	diskFault DiskFault
 	// checksZoneOutage adds a final test that two zones serve every range.
 	checksZoneOutage bool
 
@@ -82,6 +84,9 @@ func drawScenario(seed uint64) *scenario {
 	}
 	s.drawPlacement(r)
 	s.config.ForcesPreloads = r.drawChance(0.15)
+	if r.drawChance(0.5) {
+		s.diskFault = drawElement(r, DiskBitFlip, DiskTruncation, DiskFileRestore, DiskVolumeRestore)
+	}
 	return s
 }
 

@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+)
+
+// separationPeriod exceeds the time after which a node has durably dropped a silent
+// witness. A volume snapshot from before that is what a power loss of all nodes leaves.
+const separationPeriod = 700 * time.Millisecond
+
+// DiskFault is a way in which a disk loses synced records, without necessarily showing it.
+type DiskFault string
+
+// The disk faults.
+const (
+	DiskBitFlip    DiskFault = "log_bit_flip"
+	DiskTruncation DiskFault = "log_truncation"
+	// DiskFileRestore replaces the files with copies, and DiskVolumeRestore the whole file system.
+	DiskFileRestore   DiskFault = "file_restore"
+	DiskVolumeRestore DiskFault = "volume_restore"
+)
+
+// InjectDiskFault crashes the node. It then restores older, or damages the batch of
+// the log that precedes laterBatchCount others.
+func (h *Host) InjectDiskFault(kind DiskFault, older Disk, laterBatchCount int) {
+	h.Crash(CrashPowerLoss)
+	switch kind {
+	case DiskBitFlip, DiskTruncation:
+		h.damageLog(kind, laterBatchCount)
+	case DiskFileRestore:
+		older.fileID = h.cluster.random.Uint64()
+		h.RestoreDisk(older)
+	case DiskVolumeRestore:
+		h.RestoreDisk(older)
+	}
+	// If no peer has durable proof of the loss, the replicas catch up under their IDs.
+	h.damage = damagePossible
+}
+
+// executeDiskFaultRound takes one zone away, commits with the other two, and then
+// injects a fault into a disk in one of those, usually while the other is away too. The
+// three return in any order, under load.
+func (r *run) executeDiskFaultRound() error {
+	c, i, kind := r.cluster, r.injector, r.scenario.diskFault
+	faulty := drawElement(i.random, slices.DeleteFunc(slices.Clone(c.Hosts), func(host *Host) bool { return host.destroyed })...)
+	zones := slices.DeleteFunc(slices.Clone(zoneNames[:]), func(zone string) bool { return zone == faulty.Zone })
+	laggingIndex := i.random.IntN(len(zones))
+	drawDelay := func() time.Duration { return i.random.drawDuration(time.Millisecond, 1500*time.Millisecond) }
+
+	lagAt, copyAt := drawDelay(), drawDelay()
+	if kind == DiskVolumeRestore {
+		copyAt += lagAt + separationPeriod
+	}
+	faultAt := max(lagAt, copyAt) + drawDelay()
+	var older Disk
+	var ends []func()
+	c.Schedule(lagAt, func() { ends = append(ends, i.startZoneAbsence(zones[laggingIndex])) })
+	c.Schedule(copyAt, func() { older = faulty.CopyDisk() })
+	c.Schedule(faultAt, func() {
+		if i.random.drawChance(0.85) {
+			ends = append(ends, i.startZoneAbsence(zones[1-laggingIndex]))
+		}
+		ends = append(ends, i.startFault(string(kind), fault{func(*injector) func() {
+			faulty.InjectDiskFault(kind, older, drawElement(i.random, 0, 0, i.random.drawInteger(1, 30)))
+			return faulty.Restart
+		}, true}))
+		if i.random.drawChance(0.3) {
+			ends = append(ends, func() {
+				i.startFault("repeated_restart", fault{func(*injector) func() { faulty.Crash(i.drawCrashMode()); return faulty.Restart }, true})()
+			})
+		}
+		i.random.Shuffle(len(ends), func(left, right int) { ends[left], ends[right] = ends[right], ends[left] })
+	})
+	endAt := faultAt
+	for index := range 4 {
+		endAt += drawElement(i.random, drawDelay(), 1500*time.Millisecond)
+		c.Schedule(endAt, func() {
+			if index < len(ends) {
+				ends[index]()
+			}
+		})
+	}
+	loadEnd := c.now + endAt
+	r.workload.startClient(func(generator *client) { generator.generateLoad(loadEnd) })
+	if err := c.RunFor(endAt + time.Millisecond); err != nil {
+		return err
+	}
+	return r.finishRound(dataLoss(kind))
+}
+
+// startZoneAbsence crashes, pauses or isolates the hosts of zone.
+func (i *injector) startZoneAbsence(zone string) (end func()) {
+	hosts := slices.DeleteFunc(slices.Clone(i.cluster.Hosts), func(host *Host) bool { return host.Zone != zone })
+	return i.startFault("zone_absence", fault{func(*injector) func() {
+		switch i.random.IntN(4) {
+		case 0:
+			return i.cluster.Network.Isolate(hosts...)
+		case 1:
+			return applyToHosts(hosts, (*Host).Pause, (*Host).Resume)
+		default:
+			return applyToHosts(hosts, func(host *Host) { host.Crash(i.drawCrashMode()) }, (*Host).Restart)
+		}
+	}, true})
+}
