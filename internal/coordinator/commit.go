@@ -51,12 +51,16 @@ type prepareCall struct {
 }
 
 // pipelineWrites sends the new writes without waiting for them. It aborts and
-// returns false if one is for a group without a majority.
+// returns false if one is for a group without a majority, or if they exceed a limit.
 func (t *transaction) pipelineWrites() bool {
 	if !t.checkAvailability(t.written, nil) {
 		return false
 	}
-	t.sendPrepares(t.buildPrepares(t.written, nil, false))
+	prepares := t.buildPrepares(t.written, nil, false)
+	if !t.admitPrepares(prepares) {
+		return false
+	}
+	t.sendPrepares(prepares)
 	t.written = t.written[:0]
 	return true
 }
@@ -95,8 +99,10 @@ func (t *transaction) stageCommit() {
 	default:
 		prepares[0].request.Staging, t.mayBeCommitted = t.buildStagingRecord(prepares[1:]), true
 	}
-	t.sendPrepares(prepares)
-	t.checkLanded()
+	if t.admitPrepares(prepares) {
+		t.sendPrepares(prepares)
+		t.checkLanded()
+	}
 }
 
 // checkAvailability reports whether the keys' groups and the record's group all
@@ -256,6 +262,9 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	case result.Status == wire.PrepareDiskFull:
 		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_DISK_FULL,
 			"the disk of node %d is nearly full, so its ranges accept only reads and deletes; free space on it, add nodes, or stop it", result.FullNode))
+	case result.Status == wire.PrepareOverloaded:
+		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
+			"transaction %v writes to a group whose lock budget is used by other unfinished transactions; retry, or run fewer large transactions at a time", t.meta.ID))
 	case result.Status == wire.PrepareFenced:
 		t.abortWithProof(result.Key)
 	case result.Status == wire.PrepareConditionFailed:

@@ -28,6 +28,7 @@ type Coordinator struct {
 	context             *eventloop.Context
 	router              *router.Router
 	maxTransactionCount int
+	budget              *MemoryBudget
 
 	transactions     map[kv.TransactionID]*transaction
 	transactionOrder []*transaction
@@ -59,9 +60,9 @@ func (r Respond) fail(failure *parakvv1.Error) {
 }
 
 // New returns a Coordinator that refuses new transactions beyond maxTransactionCount.
-func New(context *eventloop.Context, callRouter *router.Router, maxTransactionCount int) *Coordinator {
+func New(context *eventloop.Context, callRouter *router.Router, maxTransactionCount int, budget *MemoryBudget) *Coordinator {
 	return &Coordinator{
-		context: context, router: callRouter, maxTransactionCount: maxTransactionCount,
+		context: context, router: callRouter, maxTransactionCount: maxTransactionCount, budget: budget,
 		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[kv.TransactionID][]rejectedStep{},
 	}
 }

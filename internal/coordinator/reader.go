@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -196,10 +197,18 @@ func (r *reader) readClocks(spans []kv.Span, done func(hlc.Timestamp)) {
 	}
 }
 
+// maxValidateSpanCount bounds the size of a Validate, whatever the number of ranges.
+const maxValidateSpanCount = 2048
+
 // validate fails with a conflict unless the spans are the same at both timestamps.
 func (r *reader) validate(spans []kv.Span, from, to hlc.Timestamp, done func()) {
 	r.restart = func() { r.validate(spans, from, to, done) }
-	shares := r.partitionSpans(spans, true)
+	var shares []spanShare
+	for _, share := range r.partitionSpans(spans, true) {
+		for chunk := range slices.Chunk(share.spans, maxValidateSpanCount) {
+			shares = append(shares, spanShare{group: share.group, spans: chunk})
+		}
+	}
 	pendingCount := len(shares)
 	if pendingCount == 0 {
 		done()

@@ -66,6 +66,8 @@ type keyEntry struct {
 	version kv.Version
 	// isUnsent is set while write has changes that no Prepare has carried.
 	isUnsent bool
+	// isValueEvicted is set if version lacks its value.
+	isValueEvicted bool
 }
 
 func (e *keyEntry) wasRead() bool { return e.write.Requires&kv.RequireVersion != 0 }
@@ -106,6 +108,7 @@ type transaction struct {
 	readSet
 	commitState
 	routeState
+	memoryUsage
 }
 
 func getAbortMargin(timeout time.Duration) time.Duration { return min(timeout/4, maxAbortMargin) }
@@ -118,6 +121,8 @@ func (t *transaction) enqueue(s *step) {
 			t.abort(failure)
 		} else if s.isRollback && !slices.ContainsFunc(t.steps, func(queued *step) bool { return queued.isCommit }) {
 			t.abort(parakvv1.NewError(reasonInvalid, "transaction %v was rolled back", t.meta.ID))
+		} else {
+			t.admitStep(s)
 		}
 	}
 	t.runSteps()
@@ -138,6 +143,9 @@ func (t *transaction) runSteps() {
 		default:
 			s.respond.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction %v has ended, and the step was ignored", t.meta.ID), t.encodedID))
 		}
+	}
+	if t.phase == phaseEnded && t.isReleased {
+		t.releaseBytes()
 	}
 	if t.isClientDone && t.isReleased && len(t.steps) == 0 {
 		t.removeTransaction(t)

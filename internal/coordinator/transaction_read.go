@@ -91,7 +91,7 @@ func (t *transaction) runGet(s *step) {
 	var unread []int
 	for position, key := range s.get.Keys {
 		indexes[position] = t.getKeyIndex(key)
-		if entry := &t.keys[indexes[position]]; !entry.wasRead() && !entry.write.Overwrites() {
+		if entry := &t.keys[indexes[position]]; (!entry.wasRead() || entry.isValueEvicted) && !entry.write.Overwrites() {
 			unread = append(unread, indexes[position])
 		}
 	}
@@ -101,7 +101,13 @@ func (t *transaction) runGet(s *step) {
 		t.answerGet(indexes)
 		return
 	}
-	if !t.admitRead(nil, 0, len(unread)) {
+	newReadCount := 0
+	for _, index := range unread {
+		if !t.keys[index].wasRead() {
+			newReadCount++
+		}
+	}
+	if !t.admitRead(nil, 0, newReadCount) {
 		return
 	}
 	request := wire.Read{Keys: make([][]byte, len(unread)), Timestamp: t.validFrom, Fresh: true, Reserve: s.get.ForUpdate}
@@ -116,10 +122,12 @@ func (t *transaction) runGet(s *step) {
 		t.extendSnapshot(r, result.validFrom, result.validThrough, func() {
 			for position, index := range unread {
 				entry := &t.keys[index]
-				entry.version, entry.isUnsent = result.versions[position], true
+				entry.version, entry.isValueEvicted, entry.isUnsent = result.versions[position], false, entry.isUnsent || !entry.wasRead()
 				entry.write.Requires, entry.write.ReadVersion = entry.write.Requires|kv.RequireVersion, entry.version.Timestamp
 			}
-			t.answerGet(indexes)
+			if t.answerGet(indexes); t.phase == phaseOpen {
+				t.limitCachedValues(unread)
+			}
 			t.runSteps()
 		})
 	})

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/coordinator"
 	"github.com/lemonfield-pay/parakv/internal/directory"
 	"github.com/lemonfield-pay/parakv/internal/hlc"
 	"github.com/lemonfield-pay/parakv/internal/kv"
@@ -42,6 +43,7 @@ type Node struct {
 	isSilenced      atomic.Bool
 	sendFilter      atomic.Pointer[SendFilter]
 	admission       admission
+	memoryBudget    coordinator.MemoryBudget
 	requestSerial   atomic.Uint64
 	receiveBuffers  sync.Pool
 }

@@ -25,7 +25,7 @@ func newShard(n *Node, index int) *shard {
 	s := &shard{}
 	s.loop = newLoop(n, index, s)
 	// A transaction stays with its coordinator after the answer, until it is resolved.
-	s.coordinator = coordinator.New(s.context, s.router, 4*n.config.MaxActiveRequests/n.config.ShardCount+1)
+	s.coordinator = coordinator.New(s.context, s.router, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, &n.memoryBudget)
 	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.context, s.router).Recover}
 	services.OnHandoverEnded = func(report *wire.HandoverReport) {
 		n.control.post(func() { n.control.directoryCache.reports = append(n.control.directoryCache.reports, report) })

@@ -85,6 +85,17 @@ func TestFrameSizeLimitIsExact(t *testing.T) {
 	}
 }
 
+func TestLargestFrameSharesItsQueueWithOtherFrames(t *testing.T) {
+	queue := &sendQueue{transport: New(Config{})}
+	defer queue.transport.Close()
+	largest := make([]byte, MaxFrameBytes)
+	for index, frame := range [][]byte{largest[:1<<20], largest, largest[:1<<20], largest} {
+		if isQueued, expected := queue.sendFrame(frame), index < 3; isQueued != expected {
+			t.Fatalf("frame_index=%d has is_queued=%t, expected %t", index, isQueued, expected)
+		}
+	}
+}
+
 func TestZoneDelayAppliesOnlyToOtherZones(t *testing.T) {
 	network := &testNetwork{t: t}
 	const delay = 100 * time.Millisecond
