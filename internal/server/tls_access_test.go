@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,6 +16,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
+
+const shortCertificateLifetime = 4 * time.Second
 
 func checkHTTPStatus(address, path string, expected int) error {
 	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
@@ -54,6 +57,20 @@ func copyAuthorities(t *testing.T, directory string, authorities ...*certstest.A
 	requireNoError(t, os.WriteFile(filepath.Join(directory, certs.CAFile), bundle, 0o600))
 }
 
+// waitForShortLivedCertificate fails after the certificate's lifetime, because a node loads no expired one.
+func waitForShortLivedCertificate(address string, config *tls.Config) error {
+	for deadline := time.Now().Add(shortCertificateLifetime); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		connection, err := tls.Dial("tcp", address, config)
+		if err != nil {
+			return err
+		}
+		if connection.Close(); connection.ConnectionState().PeerCertificates[0].NotAfter.Before(deadline) {
+			return nil
+		}
+	}
+	return fmt.Errorf("address=%s still presents the previous certificate", address)
+}
+
 // The client's own certificate stays valid, so only the client can end the connections.
 func TestClientDropsAnOpenConnectionToAnUntrustedNode(t *testing.T) {
 	for name, removesAuthority := range map[string]bool{"expired certificate": false, "removed CA": true} {
@@ -67,10 +84,12 @@ func TestClientDropsAnOpenConnectionToAnUntrustedNode(t *testing.T) {
 			// On a stalled machine, the certificate may expire before its first use.
 			waitUntil(t, func() error {
 				if !removesAuthority {
-					for index := range cluster.Endpoints {
-						requireNoError(t, cluster.StopNode(index))
-						nodeAuthority.ReplaceIdentity(nodeDirectory, certs.RoleNode, 4*time.Second)
-						requireNoError(t, cluster.RestartNode(index))
+					// The peers keep the connections that the previous certificate opened.
+					nodeAuthority.ReplaceIdentity(nodeDirectory, certs.RoleNode, shortCertificateLifetime)
+					for _, endpoint := range cluster.Endpoints {
+						if err := waitForShortLivedCertificate(endpoint, nodeAuthority.NewClientConfig(clientDirectory)); err != nil {
+							return err
+						}
 					}
 				}
 				clients = nil
