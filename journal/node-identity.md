@@ -1,0 +1,70 @@
+# Node identity
+
+## Problem
+
+Two operator mistakes removed intact replicas.
+
+- Three new nodes were started with the `--advertise` values of three live nodes. Each join retired the node at its
+  address, and each retired node quarantined its data.
+- A copy of a data directory, started at another address, registered that address and displaced its running original.
+
+Both steps trusted a value that can be copied: the address in one case, the store ID in the other.
+
+The checks missed this because none of them could express it. A simulated host has one address, one disk and at most one
+process, and calls `RegisterNode` directly. `servertest` and `chaos` derive the advertised address from the listener. The
+simulation's `retired_node_return` fault even required the quarantine, and was confined to one zone, where it is harmless.
+
+## Design
+
+**A random process ID** is in every probe and peer handshake. The admitting node dials the advertised address and compares
+it. A starting node does the same for itself, or asks its peers to if it cannot reach its own address. It then probes each
+address that it or its peers have for its store. This precedes the first heartbeat, because peers take that heartbeat as a
+restart, after which the other copy counts as rolled back.
+
+**The transport admits one process per node ID.** A second one is rejected while the first sends heartbeats. Once it is
+admitted, the first one's connections are closed.
+
+**Retirement is the last step of a replacement instead of the first.** No probe can tell a wiped disk from an unmounted
+one, so a join only marks the previous node as displaced. That starts the repair at once and destroys nothing. Placement
+retires the node under the condition that ends a decommission: every group reports voters without it. A displaced node
+that returns earlier reinstates itself.
+
+## Options
+
+Only the chosen design was built.
+
+| Option | Why not |
+|---|---|
+| Reject a join while the node at the address sends heartbeats | A paused, partitioned or briefly stopped node sends none |
+| Delay the join until every group has a majority without the previous node | One unavailable group would block the repair of all others, and the majority can be lost after the check |
+| Retire at once, but let a retired node vote while it is needed | Repair, load reports and status would each need a rule for retired nodes that still count |
+| Let placement reinstate a displaced node that reports | The report can date from before the wipe. A proposal by the node itself cannot |
+| Start at a new address only after nodes of both other zones respond | A disk could not move to another machine while a zone is down |
+
+## Wrong guesses
+
+- A clone waits while its original's address accepts connections without responding. With SIGSTOP for 6 s, the clone
+  started anyway: after its 5 s connect timeout, a gRPC connection fails calls at once, which looked like an exited
+  process. Each attempt now uses new connections, and the test covers four attempts.
+- At first the process at the registered address outranked a running clone that did not serve yet. Peers may already have
+  recorded that clone's run, so the clone would exit and the original would be quarantined. A running process now
+  outranks a starting one.
+
+## Measurements
+
+Time from the start of a wiped node to a healthy `status`, with 3 nodes and 16 ranges on 3 cores, in alternating runs:
+
+| Version | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 9d3c639 | 1,054 ms | 850 ms | 1,050 ms |
+| With these checks | 1,047 ms | 850 ms | 857 ms |
+
+Four of the five tests in `internal/server/identity_test.go` and both in `hazards/displacement_test.go` fail at 9d3c639.
+The fifth checks that two nodes can still swap addresses.
+
+## Open
+
+- A clone and its original on different sides of a partition cannot detect each other. To the peers on each side, that
+  is a move or a restart while a zone is down.
+- If a clone takes over from a partitioned original and then stops, the transport admits the original again. Its frames
+  are accepted until the next heartbeat reply tells it that it is outdated.
