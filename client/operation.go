@@ -5,12 +5,13 @@ import parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 // Operation is one write or condition. It refers to its key and value without
 // copying them.
 type Operation struct {
-	key, value     []byte
-	delta, minimum int64
-	operationType  parakvv1.OperationType
-	hasMinimum     bool
-	allowNegative  bool
-	createIfAbsent bool
+	key, value        []byte
+	delta, minimum    int64
+	originalTimestamp Timestamp
+	operationType     parakvv1.OperationType
+	hasMinimum        bool
+	allowNegative     bool
+	createIfAbsent    bool
 }
 
 // Put sets key to value.
@@ -65,6 +66,13 @@ func (o Operation) AllowNegative() Operation {
 // CreateIfAbsent returns an Add that treats an absent key as 0.
 func (o Operation) CreateIfAbsent() Operation {
 	o.createIfAbsent = true
+	return o
+}
+
+// WithOriginalTimestamp is for `parakv restore`, and needs Config.RestoreID. It
+// returns a PutIfAbsent whose row has timestamp as its Row.CommitTimestamp.
+func (o Operation) WithOriginalTimestamp(timestamp Timestamp) Operation {
+	o.originalTimestamp = timestamp
 	return o
 }
 

@@ -34,6 +34,7 @@ func convertOperations(operations []Operation, size *parakvv1.TransactionSize) (
 		message := &storage.message
 		message.Type, message.Key, message.Value = operation.operationType, operation.key, operation.value
 		message.Delta, message.AllowNegative, message.CreateIfAbsent = operation.delta, operation.allowNegative, operation.createIfAbsent
+		message.OriginalTimestamp = uint64(operation.originalTimestamp)
 		if operation.hasMinimum {
 			storage.minimum = operation.minimum
 			message.Minimum = &storage.minimum

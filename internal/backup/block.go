@@ -27,7 +27,7 @@ type block struct {
 	rows   []bulk.Row
 }
 
-// Code implements codec.Value. Decoding reuses rows.
+// Code implements codec.Value. Decoding needs FormatVersion, and reuses rows.
 func (b *block) Code(c *codec.Codec) {
 	codec.Fixed(c, &b.BackupID)
 	codec.Fixed(c, &b.ClusterID)
@@ -41,6 +41,12 @@ func (b *block) Code(c *codec.Codec) {
 		}
 		c.Bytes(&row.Key)
 		c.Bytes(&row.Value)
+		if b.hasCommitTimestamps() {
+			codec.Fixed(c, &row.CommitTimestamp)
+		} else if c.IsDecoding() {
+			// Equal timestamps imply no order, unlike those of the restore's own commits.
+			row.CommitTimestamp = b.SnapshotTimestamp
+		}
 	})
 }
 
@@ -53,6 +59,9 @@ func (b *block) validate() error {
 		row := &b.rows[index]
 		if err := bulk.ValidateRow(row); err != nil {
 			return fmt.Errorf("row %d: %w", index, err)
+		}
+		if row.CommitTimestamp == 0 || row.CommitTimestamp > b.SnapshotTimestamp {
+			return fmt.Errorf("row %d: commit_timestamp=%d, expected 1 to snapshot_timestamp=%d", index, row.CommitTimestamp, b.SnapshotTimestamp)
 		}
 		isEdge := index == 0 || index == len(b.rows)-1
 		if (isEdge && !b.span.Contains(row.Key)) || (index > 0 && bytes.Compare(b.rows[index-1].Key, row.Key) >= 0) {

@@ -239,7 +239,7 @@ func TestRestoreRefusesAClusterWithRowsAndLeavesItOpen(t *testing.T) {
 	_, err := bulk.Connect(t.Context(), mixed)
 	testcheck.CheckErrorText(t, err, "but endpoint="+source.nodes.Endpoints[0]+" is in cluster_id="+saved.ClusterID.String())
 	target.ID++
-	testcheck.CheckErrorText(t, target.SetRestore(t.Context(), 1, true), "but this is cluster")
+	testcheck.CheckErrorText(t, target.SetRestore(t.Context(), 1, true, 0), "but this is cluster")
 	target.ID--
 
 	existing := map[string]string{}

@@ -99,6 +99,8 @@ func (c *creation) openManifest(ctx context.Context) (isResumed bool, err error)
 	case c.manifest.ClusterID != ID(c.cluster.ID):
 		return false, fmt.Errorf("the directory holds an incomplete backup of cluster_id=%v, but the endpoints are in cluster_id=%v", c.manifest.ClusterID, ID(c.cluster.ID))
 	}
+	// adoptFiles then removes the files of an earlier version, and their spans are read again.
+	c.manifest.FormatVersion = formatVersion
 	return true, nil
 }
 
@@ -116,8 +118,8 @@ func (c *creation) startBackup(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("open a snapshot: %w", err)
 	}
-	c.manifest = Manifest{FormatVersion: formatVersion, Identity: Identity{
-		BackupID: ID(max(rand.Uint64(), 1)), ClusterID: ID(c.cluster.ID), SnapshotTimestamp: snapshot.GetTimestamp(),
+	c.manifest = Manifest{Identity: Identity{
+		FormatVersion: formatVersion, BackupID: ID(max(rand.Uint64(), 1)), ClusterID: ID(c.cluster.ID), SnapshotTimestamp: snapshot.GetTimestamp(),
 	}}
 	return writeManifest(c.directory, c.manifest)
 }
@@ -184,7 +186,7 @@ func (c *creation) writeFile(ctx context.Context, span kv.Span) (end []byte, err
 		writer := newDataFileWriter(output, c.manifest.Identity, span.Start)
 		if err := c.cluster.ReadSpan(ctx, c.snapshot, span, func(page bulk.Page) error {
 			for _, row := range page.Rows {
-				if err := writer.appendRow(bulk.Row{Key: row.Key, Value: row.Value}); err != nil {
+				if err := writer.appendRow(bulk.Row{Key: row.Key, Value: row.Value, CommitTimestamp: row.CommitTimestamp}); err != nil {
 					return err
 				}
 			}

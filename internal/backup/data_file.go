@@ -116,10 +116,10 @@ func readDataFile(directory, name string, identity Identity, visit func(*block) 
 
 func decodeDataFile(input io.Reader, name string, identity Identity, visit func(*block) error) (dataFile, error) {
 	reader, summary := dataFileReader{input: input}, dataFile{name: name}
-	if err := reader.readHeader(); err != nil {
+	if err := reader.readHeader(identity.FormatVersion); err != nil {
 		return summary, fmt.Errorf("file=%s: %w", name, err)
 	}
-	for b, isFirst := (&block{}), true; !b.isLast; isFirst = false {
+	for b, isFirst := (&block{Identity: identity}), true; !b.isLast; isFirst = false {
 		offset := reader.offset
 		err := reader.readBlock(b)
 		switch {
@@ -162,15 +162,15 @@ func (r *dataFileReader) readBytes(byteCount int) ([]byte, error) {
 	return r.buffer, err
 }
 
-func (r *dataFileReader) readHeader() error {
+func (r *dataFileReader) readHeader(expectedVersion int) error {
 	header, err := r.readBytes(len(dataFileMagic) + 1)
 	switch {
 	case err != nil:
 		return err
 	case !bytes.HasPrefix(header, []byte(dataFileMagic)):
 		return fmt.Errorf("%w: it is not a data file of a parakv backup", errDamaged)
-	case header[len(dataFileMagic)] != formatVersion:
-		return fmt.Errorf("%w: it has format_version=%d, expected %d", errDamaged, header[len(dataFileMagic)], formatVersion)
+	case int(header[len(dataFileMagic)]) != expectedVersion:
+		return fmt.Errorf("%w: it has format_version=%d, expected %d", errDamaged, header[len(dataFileMagic)], expectedVersion)
 	}
 	return nil
 }

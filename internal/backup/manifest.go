@@ -18,7 +18,7 @@ import (
 
 const (
 	// formatVersion numbers the manifest, the data files and their blocks.
-	formatVersion    = 1
+	formatVersion    = 2
 	manifestName     = "parakv-backup.json"
 	maxManifestBytes = 64 << 10
 	// temporarySuffix marks a file that is not whole yet.
@@ -42,10 +42,14 @@ func (id *ID) UnmarshalText(text []byte) error {
 
 // Identity is in the manifest and in every block.
 type Identity struct {
+	// FormatVersion is in the header of a data file instead of its blocks.
+	FormatVersion     int              `json:"format_version"`
 	BackupID          ID               `json:"backup_id"`
 	ClusterID         ID               `json:"cluster_id"`
 	SnapshotTimestamp client.Timestamp `json:"snapshot_timestamp,string"`
 }
+
+func (i Identity) hasCommitTimestamps() bool { return i.FormatVersion >= 2 }
 
 func (i Identity) String() string {
 	return fmt.Sprintf("backup_id=%v cluster_id=%v snapshot_timestamp=%d", i.BackupID, i.ClusterID, i.SnapshotTimestamp)
@@ -54,7 +58,6 @@ func (i Identity) String() string {
 // Manifest describes a backup. It has no checksum, because Verify compares each
 // field with the data files.
 type Manifest struct {
-	FormatVersion int `json:"format_version"`
 	Identity
 	// The other fields are zero until the backup is complete.
 	IsComplete bool `json:"complete"`
@@ -89,8 +92,8 @@ func decodeManifest(input io.Reader) (manifest Manifest, err error) {
 	var header struct {
 		FormatVersion int `json:"format_version"`
 	}
-	if json.Unmarshal(text, &header) == nil && header.FormatVersion != formatVersion {
-		return manifest, fmt.Errorf("the manifest has format_version=%d, expected %d", header.FormatVersion, formatVersion)
+	if json.Unmarshal(text, &header) == nil && (header.FormatVersion < 1 || header.FormatVersion > formatVersion) {
+		return manifest, fmt.Errorf("the manifest has format_version=%d, expected 1 to %d", header.FormatVersion, formatVersion)
 	}
 	if err := json.Unmarshal(text, &manifest, json.RejectUnknownMembers(true)); err != nil {
 		return manifest, fmt.Errorf("the manifest is damaged: %w", err)

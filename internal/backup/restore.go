@@ -16,7 +16,8 @@ var errMismatch = errors.New("the cluster differs from the backup")
 // Restore writes the backup into an empty cluster, or finishes its interrupted
 // restore. The cluster refuses other clients from before the first write until
 // it has been read back and found equal to the backup. A cluster that already
-// equals the backup is left as it is.
+// equals the backup is left as it is. Rows keep their commit timestamps, and the
+// cluster time advances above them all.
 func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster) error {
 	if ID(cluster.ID) == s.ClusterID {
 		// It would report transactions after the snapshot as committed.
@@ -40,13 +41,14 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster) error {
 			return err
 		}
 	}
-	if err := cluster.SetRestore(ctx, uint64(s.BackupID), true); err != nil {
+	if err := cluster.SetRestore(ctx, uint64(s.BackupID), true, s.SnapshotTimestamp); err != nil {
 		return err
 	}
-	if err := s.restoreIntoClosedCluster(ctx, cluster.Config, isResumed); err != nil {
+	endTimestamp, err := s.restoreIntoClosedCluster(ctx, cluster.Config, isResumed)
+	if err != nil {
 		return fmt.Errorf("%w; the cluster refuses clients until `parakv restore` finishes or is run with --abandon", err)
 	}
-	return cluster.SetRestore(ctx, uint64(s.BackupID), false)
+	return cluster.SetRestore(ctx, uint64(s.BackupID), false, endTimestamp)
 }
 
 // AbandonRestore opens a cluster with the rows that its unfinished restore has
@@ -59,16 +61,28 @@ func AbandonRestore(ctx context.Context, cluster *bulk.Cluster) (ID, error) {
 	if restoreID == 0 {
 		return 0, errors.New("the cluster has no unfinished restore")
 	}
-	return ID(restoreID), cluster.SetRestore(ctx, restoreID, false)
+	return ID(restoreID), cluster.SetRestore(ctx, restoreID, false, 0)
 }
 
-func (s *Source) restoreIntoClosedCluster(ctx context.Context, config bulk.Config, isResumed bool) error {
+// restoreIntoClosedCluster returns a timestamp at or above all commits of the restore.
+func (s *Source) restoreIntoClosedCluster(ctx context.Context, config bulk.Config, isResumed bool) (client.Timestamp, error) {
 	config.Client.RestoreID = uint64(s.BackupID)
 	cluster, err := bulk.Connect(ctx, config)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer cluster.Close()
+	if err := s.writeAndCompareRows(ctx, cluster, isResumed); err != nil {
+		return 0, err
+	}
+	snapshot, err := cluster.DB.OpenSnapshot(ctx, nil)
+	if err != nil {
+		return 0, err
+	}
+	return snapshot.GetTimestamp(), nil
+}
+
+func (s *Source) writeAndCompareRows(ctx context.Context, cluster *bulk.Cluster, isResumed bool) error {
 	if !isResumed {
 		if hasRows, err := checkForRows(ctx, cluster); err != nil {
 			return err
@@ -77,8 +91,8 @@ func (s *Source) restoreIntoClosedCluster(ctx context.Context, config bulk.Confi
 		}
 	}
 	writer := &bulk.Writer{Cluster: cluster}
-	tracker := bulk.NewTracker("restoring", s.ByteCount, config.OnProgress)
-	if err := s.visitBlocks(ctx, config.Parallelism, tracker, func(ctx context.Context, b *block) (err error) {
+	tracker := bulk.NewTracker("restoring", s.ByteCount, cluster.OnProgress)
+	if err := s.visitBlocks(ctx, cluster.Parallelism, tracker, func(ctx context.Context, b *block) (err error) {
 		rows := b.rows
 		if isResumed {
 			if rows, err = findMissingRows(ctx, cluster, b); err != nil {
@@ -129,6 +143,8 @@ func findMissingRows(ctx context.Context, cluster *bulk.Cluster, b *block) (miss
 				return fmt.Errorf("%w: it has the additional key=%.80q", errMismatch, stored.Key)
 			case !bytes.Equal(expected[0].Value, stored.Value):
 				return fmt.Errorf("%w: it has another value for key=%.80q", errMismatch, stored.Key)
+			case b.hasCommitTimestamps() && stored.CommitTimestamp != expected[0].CommitTimestamp:
+				return fmt.Errorf("%w: it has commit_timestamp=%d for key=%.80q, expected %d", errMismatch, stored.CommitTimestamp, stored.Key, expected[0].CommitTimestamp)
 			}
 			expected = expected[1:]
 		}

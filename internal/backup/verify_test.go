@@ -14,18 +14,19 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/bulk"
 	"github.com/lemonfield-pay/parakv/internal/codec"
 	"github.com/lemonfield-pay/parakv/internal/kv"
 	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
-var testIdentity = Identity{BackupID: 0xb, ClusterID: 0xc, SnapshotTimestamp: 5}
+var testIdentity = Identity{FormatVersion: formatVersion, BackupID: 0xb, ClusterID: 0xc, SnapshotTimestamp: 5}
 
 func makeBlock(start, end string, isLast bool, keys ...string) *block {
 	b := &block{Identity: testIdentity, span: kv.Span{Start: []byte(start), End: []byte(end)}, isLast: isLast}
 	for _, key := range keys {
-		b.rows = append(b.rows, bulk.Row{Key: []byte(key), Value: []byte("v")})
+		b.rows = append(b.rows, bulk.Row{Key: []byte(key), Value: []byte("v"), CommitTimestamp: 3})
 	}
 	return b
 }
@@ -52,7 +53,7 @@ type backupFiles map[string][]byte
 var firstFile, secondFile = getDataFileName(1), getDataFileName(2)
 
 func makeValidFiles(t testing.TB) backupFiles {
-	manifest, err := json.Marshal(Manifest{FormatVersion: formatVersion, Identity: testIdentity, IsComplete: true, FileCount: 2, Totals: bulk.Totals{RowCount: 4, ByteCount: 8}})
+	manifest, err := json.Marshal(Manifest{Identity: testIdentity, IsComplete: true, FileCount: 2, Totals: bulk.Totals{RowCount: 4, ByteCount: 8}})
 	testcheck.RequireNoError(t, err)
 	return backupFiles{
 		manifestName: manifest,
@@ -89,6 +90,11 @@ func TestVerifyRefusesEveryTruncationAndChangedByte(t *testing.T) {
 func TestVerifyNamesTheFaultInBoundedMemory(t *testing.T) {
 	valid, foreign := makeValidFiles(t), makeBlock("m", "", true, "x")
 	foreign.BackupID++
+	encodeRowAt := func(timestamp client.Timestamp) []byte {
+		b := makeBlock("m", "", true, "x")
+		b.rows[0].CommitTimestamp = timestamp
+		return encodeBlocks(b)
+	}
 	editManifest := func(old, replacement string) []byte {
 		return bytes.Replace(valid[manifestName], []byte(old), []byte(replacement), 1)
 	}
@@ -100,7 +106,8 @@ func TestVerifyNamesTheFaultInBoundedMemory(t *testing.T) {
 		{manifestName, nil, "holds no parakv backup"},
 		{manifestName, []byte("BACKUP"), "the manifest is damaged"},
 		{manifestName, bytes.Repeat([]byte(" "), maxManifestBytes+1), "exceeds max_manifest_bytes"},
-		{manifestName, []byte(`{"format_version":2,"new":1}`), "format_version=2, expected 1"},
+		{manifestName, []byte(`{"format_version":3,"new":1}`), "format_version=3, expected 1 to 2"},
+		{manifestName, editManifest(`"format_version":2`, `"format_version":1`), "format_version=2, expected 1"},
 		{manifestName, editManifest(`true,"file_count":2`, `false,"file_count":0`), "the backup is incomplete; run"},
 		{manifestName, editManifest(`"file_count":2`, `"file_count":1`), `no data file covers the keys from start="" to end="m"`},
 		{manifestName, editManifest(`"file_count":2`, `"file_count":9000000000000000000`), "rows-000003.data: no such file"},
@@ -108,12 +115,14 @@ func TestVerifyNamesTheFaultInBoundedMemory(t *testing.T) {
 		{firstFile, nil, "the backup lacks a data file"},
 		{firstFile, valid[secondFile], "both cover key="},
 		{firstFile, []byte(strings.Repeat("text", 10)), "it is not a data file of a parakv backup"},
-		{firstFile, append([]byte(dataFileMagic), 2), "format_version=2, expected 1"},
+		{firstFile, append([]byte(dataFileMagic), 3), "format_version=3, expected 2"},
+		{firstFile, encodeRowAt(0), "commit_timestamp=0, expected 1 to snapshot_timestamp=5"},
+		{firstFile, encodeRowAt(6), "commit_timestamp=6, expected 1 to snapshot_timestamp=5"},
 		{firstFile, encodeBlocks(foreign), "belongs to backup_id=000000000000000c"},
 		{firstFile, append(slices.Clone(valid[firstFile]), 0), "more bytes follow its last block"},
 		{firstFile, binary.LittleEndian.AppendUint64(encodeFrames(), 1<<32-1), "block_bytes=4294967295 exceeds"},
 		{firstFile, encodeFrames(make([]byte, 64*maxBlockBytes)), "decompress a block to at most max_block_bytes"},
-		{firstFile, encodeBlocks(makeBlock("m", "", true, make([]string, 60*maxBlockRowCount)...)), "exceeds max_block_row_count"},
+		{firstFile, encodeBlocks(makeBlock("m", "", true, make([]string, 23*maxBlockRowCount)...)), "exceeds max_block_row_count"},
 		{firstFile, encodeBlocks(makeBlock("m", "", true, "y", "x")), "out of order or outside the span"},
 		{firstFile, encodeBlocks(makeBlock("m", "", true, "a")), "out of order or outside the span"},
 		{firstFile, encodeBlocks(makeBlock("m", "", true, strings.Repeat("x", 5000))), "key_bytes=5000 exceeds"},
@@ -140,7 +149,7 @@ func TestWriterEndsBlocksWithinTheLimitsOfTheReader(t *testing.T) {
 	var expected, actual []string
 	writer := newDataFileWriter(&content, testIdentity, nil)
 	for index := range 2*maxBlockRowCount + 10 {
-		row := bulk.Row{Key: fmt.Appendf(nil, "%06d", index)}
+		row := bulk.Row{Key: fmt.Appendf(nil, "%06d", index), CommitTimestamp: 3}
 		if index >= 2*maxBlockRowCount-5 {
 			row.Value = make([]byte, 1<<20)
 		}
@@ -210,7 +219,7 @@ func FuzzManifest(f *testing.F) {
 		}
 		encoded, err := json.Marshal(manifest)
 		testcheck.RequireNoError(t, err)
-		if again, err := decodeManifest(bytes.NewReader(encoded)); err != nil || again != manifest || manifest.FormatVersion != formatVersion {
+		if again, err := decodeManifest(bytes.NewReader(encoded)); err != nil || again != manifest || manifest.FormatVersion < 1 || manifest.FormatVersion > formatVersion {
 			t.Errorf("manifest=%+v decodes again as %+v, error %v", manifest, again, err)
 		}
 	})

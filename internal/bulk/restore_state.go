@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
@@ -19,10 +20,10 @@ func (c *Cluster) GetRestoreID(ctx context.Context) (restoreID uint64, err error
 }
 
 // SetRestore closes the cluster for a restore or opens it, and waits until the
-// nodes that answer have learned of that.
-func (c *Cluster) SetRestore(ctx context.Context, restoreID uint64, isClosed bool) error {
+// nodes that answer have learned of that. The cluster time advances above minClusterTime.
+func (c *Cluster) SetRestore(ctx context.Context, restoreID uint64, isClosed bool, minClusterTime client.Timestamp) error {
 	if err := c.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) error {
-		_, err := node.SetRestore(ctx, &parakvv1.SetRestoreRequest{RestoreId: restoreID, Closed: isClosed, ClusterId: c.ID})
+		_, err := node.SetRestore(ctx, &parakvv1.SetRestoreRequest{RestoreId: restoreID, Closed: isClosed, ClusterId: c.ID, MinClusterTime: uint64(minClusterTime)})
 		return err
 	}); err != nil {
 		return err

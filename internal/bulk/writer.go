@@ -121,7 +121,7 @@ func (w *Writer) writeBatch(ctx context.Context, b batch) error {
 	}
 	operations := make([]client.Operation, len(b.rows))
 	for index, row := range b.rows {
-		operations[index] = client.PutIfAbsent(row.Key, row.Value)
+		operations[index] = row.makeInsertion()
 	}
 	if err := w.commitOperations(ctx, operations); !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrLimitExceeded) {
 		return err
@@ -175,7 +175,7 @@ func (w *Writer) compareAndWrite(ctx context.Context, rows []*Row) error {
 	for index, row := range rows {
 		switch current := stored[index]; {
 		case !current.Exists:
-			operations = append(operations, client.PutIfAbsent(row.Key, row.Value))
+			operations = append(operations, row.makeInsertion())
 		case current.CommitTimestamp <= w.ReplaceThrough:
 			// An equal value is written too, so that a second row of the key is noticed.
 			operations = append(operations, client.CheckValue(row.Key, current.Value), client.Put(row.Key, row.Value))

@@ -111,7 +111,7 @@ func makeRows(rowCount int) []*parakvv1.Row {
 }
 
 func setRow(row *parakvv1.Row, key []byte, version kv.Version) {
-	row.Key, row.Value, row.Exists, row.CommitTimestamp = key, version.Value, version.Exists, uint64(version.Timestamp)
+	row.Key, row.Value, row.Exists, row.CommitTimestamp = key, version.Value, version.Exists, uint64(version.GetCommitTimestamp())
 }
 
 func (p *page) toResponse() *parakvv1.ScanResponse {

@@ -8,7 +8,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
-const formatVersion = 1
+// formatVersion 1 lacks Maintenance.HistoryStart, and is still decoded.
+const formatVersion = 2
 
 // Code implements codec.Value.
 func (d *Directory) Code(c *codec.Codec) {
@@ -23,7 +24,10 @@ func (d *Directory) Code(c *codec.Codec) {
 }
 
 func (d *Directory) codeFields(c *codec.Codec) {
-	c.Version("directory", formatVersion)
+	version := uint8(formatVersion)
+	if codec.Uint(c, &version); version < 1 || version > formatVersion {
+		c.Fail("directory has version=%d, expected 1 to %d", version, formatVersion)
+	}
 	codec.Fixed(c, &d.ClusterID)
 	codec.Uint(c, &d.Version)
 	codec.Int(c, &d.Settings.HistoryRetention)
@@ -35,7 +39,7 @@ func (d *Directory) codeFields(c *codec.Codec) {
 	c.Bool(&d.Settings.IsBalancingPaused)
 	codec.Uint(c, &d.LastRangeID)
 	codec.Slice(c, &d.Handovers, (*Handover).Code)
-	d.Maintenance.Code(c)
+	d.Maintenance.code(c, version)
 	codec.Slice(c, &d.Nodes, (*Node).Code)
 	codec.Slice(c, &d.Groups, (*Group).Code)
 	codec.Slice(c, &d.Ranges, func(r *Range, c *codec.Codec) {

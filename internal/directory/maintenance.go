@@ -21,6 +21,9 @@ type Maintenance struct {
 	// EndedRestoreID is the last RestoreID. It keeps a delayed request from closing
 	// the cluster again.
 	EndedRestoreID uint64
+	// HistoryStart is when that restore ended. A read below it is rejected, because
+	// it would return only a part of the backup.
+	HistoryStart hlc.Timestamp
 }
 
 // HistoryHold keeps Timestamp readable until ExpiresAt. The expiry bounds the
@@ -30,8 +33,7 @@ type HistoryHold struct {
 	Timestamp, ExpiresAt hlc.Timestamp
 }
 
-// Code implements codec.Value.
-func (m *Maintenance) Code(c *codec.Codec) {
+func (m *Maintenance) code(c *codec.Codec, version uint8) {
 	codec.Slice(c, &m.HistoryHolds, func(hold *HistoryHold, c *codec.Codec) {
 		codec.Fixed(c, &hold.ID)
 		codec.Fixed(c, &hold.Timestamp)
@@ -39,11 +41,15 @@ func (m *Maintenance) Code(c *codec.Codec) {
 	})
 	codec.Fixed(c, &m.RestoreID)
 	codec.Fixed(c, &m.EndedRestoreID)
+	if version >= 2 {
+		codec.Fixed(c, &m.HistoryStart)
+	}
 }
 
 // IsEqual reports whether both have the same holds and restore.
 func (m *Maintenance) IsEqual(other *Maintenance) bool {
-	return m.RestoreID == other.RestoreID && m.EndedRestoreID == other.EndedRestoreID && slices.Equal(m.HistoryHolds, other.HistoryHolds)
+	return m.RestoreID == other.RestoreID && m.EndedRestoreID == other.EndedRestoreID && m.HistoryStart == other.HistoryStart &&
+		slices.Equal(m.HistoryHolds, other.HistoryHolds)
 }
 
 // GetHistoryHorizon returns the lowest timestamp that must be readable at now.
@@ -54,7 +60,7 @@ func (d *Directory) GetHistoryHorizon(now hlc.Timestamp) hlc.Timestamp {
 			horizon = min(horizon, hold.Timestamp)
 		}
 	}
-	return horizon
+	return max(horizon, d.Maintenance.HistoryStart)
 }
 
 // GetOutcomeHorizon returns the lowest deadline whose outcome must be stored at now.
@@ -72,6 +78,11 @@ func subtractRetention(now hlc.Timestamp, retention time.Duration) hlc.Timestamp
 
 // NewHistoryExpiredError returns the error for a timestamp below GetHistoryHorizon(now).
 func (d *Directory) NewHistoryExpiredError(timestamp, now hlc.Timestamp) *parakvv1.Error {
+	if timestamp < d.Maintenance.HistoryStart {
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED,
+			"read_timestamp=%d is below history_start=%d, when the restore of backup_id=%016x ended; a backup has no old versions",
+			timestamp, d.Maintenance.HistoryStart, d.Maintenance.EndedRestoreID)
+	}
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED,
 		"read_timestamp=%d is %v old, which exceeds history_retention=%v", timestamp, now.Sub(timestamp), d.Settings.HistoryRetention)
 }
@@ -94,7 +105,7 @@ func (d *Directory) ReplaceHistoryHold(hold HistoryHold, now hlc.Timestamp) (*Di
 }
 
 // SetRestore returns a successor that is closed for the restore, or open.
-func (d *Directory) SetRestore(restoreID uint64, isClosed bool) (*Directory, *parakvv1.Error) {
+func (d *Directory) SetRestore(restoreID uint64, isClosed bool, now hlc.Timestamp) (*Directory, *parakvv1.Error) {
 	if current := d.Maintenance.RestoreID; current != 0 && current != restoreID {
 		return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED,
 			"the cluster holds an unfinished restore of backup_id=%016x, not of backup_id=%016x", current, restoreID)
@@ -103,6 +114,10 @@ func (d *Directory) SetRestore(restoreID uint64, isClosed bool) (*Directory, *pa
 	switch {
 	case !isClosed:
 		next.Maintenance.RestoreID, next.Maintenance.EndedRestoreID = 0, restoreID
+		// A repeated request must not expire the snapshots that were opened since.
+		if d.Maintenance.RestoreID != 0 {
+			next.Maintenance.HistoryStart = now
+		}
 	case restoreID == d.Maintenance.EndedRestoreID:
 		return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED,
 			"the restore of backup_id=%016x into this cluster has ended; restore into a new cluster", restoreID)

@@ -65,7 +65,7 @@ func TestRestoreExcludesOtherRestoresAndCannotCloseTheClusterAgain(t *testing.T)
 		{restoreID: 1},
 		{restoreID: 1, isClosed: true, isRefused: true},
 	} {
-		next, failure := d.SetRestore(step.restoreID, step.isClosed)
+		next, failure := d.SetRestore(step.restoreID, step.isClosed, hlc.Timestamp(index))
 		if failure == nil {
 			d = next
 		}

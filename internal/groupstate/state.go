@@ -203,9 +203,9 @@ func (s *State) commitWrites(lock *wire.Lock, commitTimestamp hlc.Timestamp, lat
 		case write.Effect == kv.EffectAdd:
 			s.counters.findCounter(write.Key).insertDelta(commitTimestamp, write.Delta, s.metrics)
 		case write.IsInsertion():
-			s.session.Insert(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: true, Value: write.Value})
+			s.session.Insert(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: true, Value: write.Value, OriginalTimestamp: write.OriginalTimestamp})
 		case write.Overwrites():
-			s.session.Put(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: write.Effect == kv.EffectPut, Value: write.Value})
+			s.session.Put(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: write.Effect == kv.EffectPut, Value: write.Value, OriginalTimestamp: write.OriginalTimestamp})
 		}
 	}
 }

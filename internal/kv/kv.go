@@ -73,7 +73,13 @@ type Version struct {
 	Timestamp hlc.Timestamp
 	Exists    bool
 	Value     []byte
+	// OriginalTimestamp is the commit timestamp that a restored version had in its
+	// backup, or zero. It is payload: only Timestamp orders versions.
+	OriginalTimestamp hlc.Timestamp
 }
+
+// GetCommitTimestamp returns the timestamp that is reported to clients.
+func (v Version) GetCommitTimestamp() hlc.Timestamp { return cmp.Or(v.OriginalTimestamp, v.Timestamp) }
 
 // Code implements codec.Value.
 func (id *TransactionID) Code(c *codec.Codec) {
@@ -86,6 +92,7 @@ func (v *Version) Code(c *codec.Codec) {
 	codec.Fixed(c, &v.Timestamp)
 	c.Bool(&v.Exists)
 	c.Bytes(&v.Value)
+	codec.Uint(c, &v.OriginalTimestamp)
 }
 
 // ViewString returns key as a string without a copy. key must never change.

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/hlc"
 )
 
 // NoFailure is the result of an operation whose condition holds.
@@ -69,7 +70,7 @@ func ApplyOperation(operation *parakvv1.Operation, current Version) (Version, pa
 		if current.Exists {
 			return current, parakvv1.ConditionFailure_CONDITION_FAILURE_KEY_EXISTS
 		}
-		return Version{Exists: true, Value: operation.Value}, NoFailure
+		return Version{Exists: true, Value: operation.Value, OriginalTimestamp: hlc.Timestamp(operation.OriginalTimestamp)}, NoFailure
 	case parakvv1.OperationType_OPERATION_TYPE_CHECK_ABSENT:
 		if current.Exists {
 			return current, parakvv1.ConditionFailure_CONDITION_FAILURE_KEY_EXISTS

@@ -20,6 +20,9 @@ const (
 	EffectAdd
 )
 
+// originalTimestampFlag is set in an encoded Effect that Write.OriginalTimestamp follows.
+const originalTimestampFlag Effect = 1 << 6
+
 // Requirement is a set of conditions on the committed state of a key.
 type Requirement uint8
 
@@ -46,8 +49,10 @@ type Write struct {
 	Delta            int64
 	Minimum, Maximum int64
 	ReadVersion      hlc.Timestamp
-	Effect           Effect
-	Requires         Requirement
+	// OriginalTimestamp is as in Version.
+	OriginalTimestamp hlc.Timestamp
+	Effect            Effect
+	Requires          Requirement
 }
 
 // IsInsertion reports whether the write puts a key that was checked to be absent.
@@ -58,7 +63,16 @@ func (w *Write) IsInsertion() bool {
 // Code implements codec.Value.
 func (w *Write) Code(c *codec.Codec) {
 	c.Bytes(&w.Key)
-	codec.Uint(c, &w.Effect)
+	taggedEffect := w.Effect
+	if w.OriginalTimestamp != 0 {
+		taggedEffect |= originalTimestampFlag
+	}
+	if codec.Uint(c, &taggedEffect); c.IsDecoding() {
+		w.Effect, w.OriginalTimestamp = taggedEffect&^originalTimestampFlag, 0
+	}
+	if taggedEffect&originalTimestampFlag != 0 {
+		codec.Fixed(c, &w.OriginalTimestamp)
+	}
 	codec.Uint(c, &w.Requires)
 	switch w.Effect {
 	case EffectPut:
@@ -109,7 +123,7 @@ func (w *Write) Accepts(committed Version) bool {
 func (w *Write) Apply(committed Version) Version {
 	switch w.Effect {
 	case EffectPut:
-		return Version{Exists: true, Value: w.Value}
+		return Version{Exists: true, Value: w.Value, OriginalTimestamp: w.OriginalTimestamp}
 	case EffectDelete:
 		return Version{}
 	case EffectAdd:
@@ -136,7 +150,7 @@ func (w *Write) Fold(operation *parakvv1.Operation) bool {
 		w.overwrite(Version{})
 	case parakvv1.OperationType_OPERATION_TYPE_PUT_IF_ABSENT:
 		w.Requires |= RequireAbsent
-		w.overwrite(Version{Exists: true, Value: operation.Value})
+		w.overwrite(Version{Exists: true, Value: operation.Value, OriginalTimestamp: hlc.Timestamp(operation.OriginalTimestamp)})
 		return !followsAdd
 	case parakvv1.OperationType_OPERATION_TYPE_CHECK_ABSENT:
 		w.Requires |= RequireAbsent
@@ -170,7 +184,7 @@ func (w *Write) Fold(operation *parakvv1.Operation) bool {
 }
 
 func (w *Write) overwrite(next Version) {
-	w.Effect, w.Value, w.Delta = EffectDelete, next.Value, 0
+	w.Effect, w.Value, w.Delta, w.OriginalTimestamp = EffectDelete, next.Value, 0, next.OriginalTimestamp
 	if next.Exists {
 		w.Effect = EffectPut
 	}

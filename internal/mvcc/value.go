@@ -8,16 +8,22 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/kv"
 )
 
-// The Pebble value of a deletion is empty. That of any other version is
+// The Pebble value of a deletion is empty. That of a restored version is
+// restoredMarker, its original timestamp and the value. That of any other version is
 // existsMarker and the value. That of an outcome is its commit timestamp.
 const (
-	existsMarker      = 1
-	outcomeValueBytes = 8
+	existsMarker        = 1
+	restoredMarker      = 2
+	restoredHeaderBytes = 1 + 8
+	outcomeValueBytes   = 8
 )
 
 func appendVersionValue(buffer []byte, version kv.Version) []byte {
 	if !version.Exists {
 		return buffer
+	}
+	if version.OriginalTimestamp != 0 {
+		return append(binary.BigEndian.AppendUint64(append(buffer, restoredMarker), uint64(version.OriginalTimestamp)), version.Value...)
 	}
 	return append(append(buffer, existsMarker), version.Value...)
 }
@@ -27,8 +33,12 @@ func decodeVersion(timestamp hlc.Timestamp, encoded []byte) (kv.Version, error) 
 	if len(encoded) == 0 {
 		return kv.Version{Timestamp: timestamp}, nil
 	}
+	if encoded[0] == restoredMarker && len(encoded) >= restoredHeaderBytes {
+		originalTimestamp := hlc.Timestamp(binary.BigEndian.Uint64(encoded[1:]))
+		return kv.Version{Timestamp: timestamp, Exists: true, Value: encoded[restoredHeaderBytes:], OriginalTimestamp: originalTimestamp}, nil
+	}
 	if encoded[0] != existsMarker {
-		return kv.Version{}, fmt.Errorf("%w: version has marker=%d, expected %d", ErrCorrupt, encoded[0], existsMarker)
+		return kv.Version{}, fmt.Errorf("%w: version has marker=%d, which is invalid for value_bytes=%d", ErrCorrupt, encoded[0], len(encoded))
 	}
 	return kv.Version{Timestamp: timestamp, Exists: true, Value: encoded[1:]}, nil
 }

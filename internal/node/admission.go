@@ -114,8 +114,8 @@ func (n *Node) admit(request *parakvv1.Request, active requestLoad) *parakvv1.Er
 	if !n.IsReady() {
 		return n.newNotReadyError()
 	}
-	if restoreID := n.GetDirectory().Maintenance.RestoreID; restoreID != request.RestoreId {
-		return newRestoreError(restoreID, request.RestoreId)
+	if failure := n.checkRestoreState(request); failure != nil {
+		return failure
 	}
 	if failure := n.refuseIfDraining(request); failure != nil {
 		return failure

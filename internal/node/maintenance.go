@@ -17,11 +17,41 @@ func (n *Node) HoldHistory(id uint64, timestamp hlc.Timestamp, duration time.Dur
 	}, done)
 }
 
-// SetRestore closes the cluster for a restore, or opens it.
-func (n *Node) SetRestore(restoreID uint64, isClosed bool, done func(*parakvv1.Error)) {
+// SetRestore closes the cluster for a restore, or opens it. It advances the clock
+// above minClusterTime first, so a node that receives the change observes that too.
+func (n *Node) SetRestore(restoreID uint64, isClosed bool, minClusterTime hlc.Timestamp, done func(*parakvv1.Error)) {
 	n.changeMaintenance(func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
-		return current.SetRestore(restoreID, isClosed)
+		next, failure := current.SetRestore(restoreID, isClosed, max(n.clock.Now(), minClusterTime))
+		if failure != nil || (!isClosed && current.Maintenance.RestoreID == 0) {
+			return next, failure
+		}
+		if n.clock.Observe(minClusterTime); n.clock.Peek() < minClusterTime {
+			return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "min_cluster_time=%d exceeds the range of the clock", minClusterTime)
+		}
+		return next, nil
 	}, done)
+}
+
+// checkRestoreState admits only the restore's requests to a closed cluster, and
+// only those may set Operation.original_timestamp.
+func (n *Node) checkRestoreState(request *parakvv1.Request) *parakvv1.Error {
+	if restoreID := n.GetDirectory().Maintenance.RestoreID; restoreID != request.RestoreId {
+		return newRestoreError(restoreID, request.RestoreId)
+	}
+	operations := request.GetCommitBatch().GetOperations()
+	if step := request.GetStep(); step != nil {
+		operations = step.GetOperations()
+	}
+	for _, operation := range operations {
+		switch timestamp := hlc.Timestamp(operation.GetOriginalTimestamp()); {
+		case timestamp == 0:
+		case request.RestoreId == 0:
+			return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "original_timestamp=%d is set without a restore_id", timestamp)
+		case timestamp > n.clock.Peek():
+			return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "original_timestamp=%d is above cluster_time=%d", timestamp, n.clock.Peek())
+		}
+	}
+	return nil
 }
 
 // changeMaintenance is EditDirectory for a change of Directory.Maintenance.

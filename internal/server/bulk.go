@@ -63,7 +63,7 @@ func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetResto
 			done(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "cluster_id=%016x, but this is cluster %016x", request.ClusterId, clusterID))
 			return
 		}
-		d.node.SetRestore(request.RestoreId, request.Closed, done)
+		d.node.SetRestore(request.RestoreId, request.Closed, hlc.Timestamp(request.MinClusterTime), done)
 	})
 }
 

@@ -359,9 +359,13 @@ type SetRestoreRequest struct {
 	// A closed cluster refuses every Request that lacks this restore_id.
 	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	// A node of another cluster refuses the call.
-	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The cluster time advances above this timestamp. To close, pass the snapshot
+	// timestamp of the backup. To open, pass a timestamp at or above every commit of
+	// the restore; reads below it then fail with HISTORY_EXPIRED.
+	MinClusterTime uint64 `protobuf:"varint,4,opt,name=min_cluster_time,json=minClusterTime,proto3" json:"min_cluster_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetRestoreRequest) Reset() {
@@ -411,6 +415,13 @@ func (x *SetRestoreRequest) GetClosed() bool {
 func (x *SetRestoreRequest) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *SetRestoreRequest) GetMinClusterTime() uint64 {
+	if x != nil {
+		return x.MinClusterTime
 	}
 	return 0
 }
@@ -474,13 +485,14 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x11GetRestoreRequest\"3\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x01 \x01(\x06R\trestoreId\"i\n" +
+	"restore_id\x18\x01 \x01(\x06R\trestoreId\"\x93\x01\n" +
 	"\x11SetRestoreRequest\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x14\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12(\n" +
+	"\x10min_cluster_time\x18\x04 \x01(\x04R\x0eminClusterTime\"\x14\n" +
 	"\x12SetRestoreResponse2\xb5\x02\n" +
 	"\x04Bulk\x12I\n" +
 	"\n" +

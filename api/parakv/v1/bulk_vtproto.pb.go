@@ -340,6 +340,11 @@ func (m *SetRestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinClusterTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinClusterTime))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ClusterId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
@@ -515,6 +520,9 @@ func (m *SetRestoreRequest) SizeVT() (n int) {
 	}
 	if m.ClusterId != 0 {
 		n += 9
+	}
+	if m.MinClusterTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinClusterTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1169,6 +1177,25 @@ func (m *SetRestoreRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinClusterTime", wireType)
+			}
+			m.MinClusterTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinClusterTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1872,6 +1899,25 @@ func (m *SetRestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinClusterTime", wireType)
+			}
+			m.MinClusterTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinClusterTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

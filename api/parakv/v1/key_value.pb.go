@@ -392,6 +392,7 @@ type Row struct {
 	Value  []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Exists bool                   `protobuf:"varint,3,opt,name=exists,proto3" json:"exists,omitempty"`
 	// Zero for a key that was never written, and for a transaction's own write.
+	// A restored row has the timestamp of its original commit.
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -469,8 +470,11 @@ type Operation struct {
 	AllowNegative bool   `protobuf:"varint,6,opt,name=allow_negative,json=allowNegative,proto3" json:"allow_negative,omitempty"`
 	// For ADD: an absent key counts as 0 instead of failing the transaction.
 	CreateIfAbsent bool `protobuf:"varint,7,opt,name=create_if_absent,json=createIfAbsent,proto3" json:"create_if_absent,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For PUT_IF_ABSENT in a Request with a restore_id: the commit_timestamp that
+	// reads report for the row. It must be below the cluster time.
+	OriginalTimestamp uint64 `protobuf:"fixed64,8,opt,name=original_timestamp,json=originalTimestamp,proto3" json:"original_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -550,6 +554,13 @@ func (x *Operation) GetCreateIfAbsent() bool {
 		return x.CreateIfAbsent
 	}
 	return false
+}
+
+func (x *Operation) GetOriginalTimestamp() uint64 {
+	if x != nil {
+		return x.OriginalTimestamp
+	}
+	return 0
 }
 
 type TransactionOptions struct {
@@ -2555,7 +2566,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06exists\x18\x03 \x01(\bR\x06exists\x12)\n" +
-	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\"\xf3\x01\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\"\xa2\x02\n" +
 	"\tOperation\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.parakv.v1.OperationTypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2563,7 +2574,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x1d\n" +
 	"\aminimum\x18\x05 \x01(\x12H\x00R\aminimum\x88\x01\x01\x12%\n" +
 	"\x0eallow_negative\x18\x06 \x01(\bR\rallowNegative\x12(\n" +
-	"\x10create_if_absent\x18\a \x01(\bR\x0ecreateIfAbsentB\n" +
+	"\x10create_if_absent\x18\a \x01(\bR\x0ecreateIfAbsent\x12-\n" +
+	"\x12original_timestamp\x18\b \x01(\x06R\x11originalTimestampB\n" +
 	"\n" +
 	"\b_minimum\"t\n" +
 	"\x12TransactionOptions\x12\x1a\n" +

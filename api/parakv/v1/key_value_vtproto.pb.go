@@ -159,6 +159,12 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OriginalTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OriginalTimestamp))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.CreateIfAbsent {
 		i--
 		if m.CreateIfAbsent {
@@ -2216,6 +2222,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.CreateIfAbsent {
 		n += 2
 	}
+	if m.OriginalTimestamp != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3530,6 +3539,16 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CreateIfAbsent = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalTimestamp", wireType)
+			}
+			m.OriginalTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginalTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8061,6 +8080,16 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CreateIfAbsent = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalTimestamp", wireType)
+			}
+			m.OriginalTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginalTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

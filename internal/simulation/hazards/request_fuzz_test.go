@@ -136,6 +136,7 @@ func (g *requestGenerator) repairOperation(operation *parakvv1.Operation) {
 		operation.Delta, operation.Minimum, operation.AllowNegative, operation.CreateIfAbsent = 0, nil, false, false
 	}
 	operation.AllowNegative = operation.AllowNegative && operation.Minimum == nil
+	operation.OriginalTimestamp = 0 // Only a restore may set it.
 	if new(parakvv1.TransactionSize).AddOperation(operation) != nil {
 		operation.Value = nil
 	}
