@@ -57,12 +57,30 @@ func (l *Ledger) GetStatement(ctx context.Context, account string) (statement St
 	})
 	// Commit timestamps are the serial order, so these running balances really existed.
 	slices.SortFunc(statement.Entries, func(left, right Entry) int { return cmp.Compare(left.CommitTimestamp, right.CommitTimestamp) })
+	statement.Entries = mergeUnorderedEntries(statement.Entries)
 	var balance int64
 	for index := range statement.Entries {
 		balance += statement.Entries[index].Amount
 		statement.Entries[index].Balance = balance
 	}
 	return statement, err
+}
+
+// mergeUnorderedEntries replaces the entries through the last two with equal timestamps
+// by their sum. Two requests never share a timestamp, so those were copied without
+// theirs, as by a version 1 backup, and the balances between them are unknown.
+func mergeUnorderedEntries(entries []Entry) []Entry {
+	for last := len(entries) - 1; last > 0; last-- {
+		if entries[last].CommitTimestamp != entries[last-1].CommitTimestamp {
+			continue
+		}
+		entries[last].RequestID = "(opening)"
+		for _, entry := range entries[:last] {
+			entries[last].Amount += entry.Amount
+		}
+		return entries[last:]
+	}
+	return entries
 }
 
 // Audit summarizes a ledger that balances.

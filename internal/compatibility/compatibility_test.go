@@ -41,7 +41,9 @@ func TestEarlierBackupsRestore(t *testing.T) {
 		testcheck.RequireNoError(t, source.Restore(t.Context(), cluster))
 		rows := slices.DeleteFunc(expected.Rows, func(row expectedRow) bool { return row.IsAfterBackup })
 		for index := range rows {
-			rows[index].CommitTimestamp = 0
+			if source.FormatVersion == 1 {
+				rows[index].CommitTimestamp = source.SnapshotTimestamp
+			}
 		}
 		checkRows(t, cluster.DB, rows)
 	})
