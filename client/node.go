@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 )
@@ -21,6 +22,8 @@ type node struct {
 	connection atomic.Pointer[connection]
 	// isSlow is from the latest frame of any connection. Pings keep it current.
 	isSlow atomic.Bool
+	// onSlow is called when isSlow becomes true. It is set before the first connection.
+	onSlow func()
 
 	// The pool's mutex guards the remaining fields.
 	zone string
@@ -42,7 +45,18 @@ func (n *node) demote() {
 // setSlow writes only on a change, because every request reads the field's cache line.
 func (n *node) setSlow(isSlow bool) {
 	if n.isSlow.Load() != isSlow {
-		n.isSlow.Store(isSlow)
+		if n.isSlow.Store(isSlow); isSlow {
+			n.onSlow()
+		}
+	}
+}
+
+// disconnectIfSlow fails the calls that a slow node still has, so that another node
+// resolves or repeats them.
+func (p *pool) disconnectIfSlow(node *node) {
+	connection := node.connection.Load()
+	if connection != nil && node.isSlow.Load() && connection.activeCallCount.Load() > 0 && p.pickFast(p.routes.Load(), node) != nil {
+		connection.cancel(fmt.Errorf("the node has been slow for SilenceTimeout=%v", p.config.SilenceTimeout))
 	}
 }
 
@@ -58,6 +72,7 @@ func (p *pool) startNode(node *node) {
 	}
 	ctx, stop := context.WithCancel(p.ctx)
 	node.stop = stop
+	node.onSlow = func() { time.AfterFunc(p.config.SilenceTimeout, func() { p.disconnectIfSlow(node) }) }
 	p.goroutines.Go(func() { p.maintainConnection(ctx, node) })
 }
 

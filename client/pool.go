@@ -98,10 +98,8 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 		}
 		routes := p.routes.Load()
 		// A node in another zone costs less than a slow one, and a draining one rejects requests.
-		for _, nodes := range [...][]*node{routes.preferred, routes.fallback} {
-			if connection := p.pickHealthy(nodes, avoided, false); connection != nil {
-				return connection, nil
-			}
+		if connection := p.pickFast(routes, avoided); connection != nil {
+			return connection, nil
 		}
 		tiers := [...][]*node{routes.preferred, routes.fallback, routes.draining}
 		for _, nodes := range tiers {
@@ -122,6 +120,14 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 			return nil, p.describeNoConnection(ctx.Err())
 		}
 	}
+}
+
+// pickFast returns a healthy connection to an active node that is not slow, or nil.
+func (p *pool) pickFast(routes *routeTable, avoided *node) *connection {
+	if connection := p.pickHealthy(routes.preferred, avoided, false); connection != nil {
+		return connection
+	}
+	return p.pickHealthy(routes.fallback, avoided, false)
 }
 
 // pickHealthy returns the less busy of two random healthy connections, or nil.

@@ -1,6 +1,24 @@
 package client
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+func TestCallThatASlowNodeLeavesUnansweredMovesToAnotherNode(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "b")
+	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 400 * time.Millisecond})
+	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		if node != cluster.nodes[0] {
+			return answerSuccess(node, request)
+		}
+		node.isSlow.Store(true) // It keeps responding to pings.
+		return nil
+	})
+	requireEqual(t, "node", readAndGetNode(t, cluster, db), cluster.nodes[1])
+}
 
 func TestSlowNodeGetsRequestsOnlyWithoutAnotherActiveNode(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b", "c")

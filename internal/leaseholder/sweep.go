@@ -121,7 +121,8 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 	}
 	// A record that a two-round Decide created does not know its incarnation.
 	hasRestarted := p.Transaction.Incarnation != 0 && l.Context.Liveness.HasRestarted(id.Coordinator(), p.Transaction.Incarnation)
-	if p.staleSince == 0 && (hasRestarted || l.Context.Liveness.Watch(id.Coordinator(), now)) {
+	isBlockedBySlowNode := l.Context.Liveness.IsSlow(id.Coordinator()) && p.HasWaiters()
+	if p.staleSince == 0 && (hasRestarted || l.Context.Liveness.Watch(id.Coordinator(), now) || isBlockedBySlowNode) {
 		p.staleSince = now
 	}
 	if p.staleSince == 0 {

@@ -3,6 +3,8 @@
 // silent nodes, the pull of cluster time toward wall time, and the detection of
 // a rolled-back disk, with the contacts that decide who may vouch for a restart.
 //
-// The methods in tracker.go and storage_pressure.go, and those that say so, are
+// It also decides from the nodes' lag reports whether this node is slow.
+//
+// IsSlow and the methods in tracker.go and storage_pressure.go, and those that say so, are
 // safe for any goroutine. All others belong to the node's control loop.
 package liveness

@@ -173,7 +173,7 @@ func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
 	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version, AbandonedNodes: t.announcedAbandonments}
 	// A node that hears no replies asks for no promise. Otherwise a one-way
 	// partition would keep its followers from electing a leader that can serve.
-	if p.replicaCount.Load() > 0 && p.hasReplied(now, suspicionTimeout) {
+	if p.replicaCount.Load() > 0 && p.hasReplied(now, suspicionTimeout) && !t.isExpiringLeases(now) {
 		heartbeat.Ceiling = t.config.Clock.Peek().Add(ceilingLead)
 	}
 	t.config.Send(p.id, heartbeat)

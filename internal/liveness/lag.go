@@ -17,6 +17,8 @@ const (
 	// A node sends its round-trip times to neighborCount nodes of its zone.
 	neighborCount          = 2
 	neighborReportInterval = 200 * time.Millisecond
+	// leaseExpiryTime covers the remaining promises and an election.
+	leaseExpiryTime = promiseDuration * 3 / 2
 )
 
 // peerLag is the latest LagReport of a peer. Only isSlow is safe for any goroutine.
@@ -45,6 +47,13 @@ type ownLag struct {
 // IsSlow reports whether node, which may be this one, lags far more than its peers.
 // Any goroutine may call it.
 func (t *Tracker) IsSlow(node kv.NodeID) bool { return t.getPeer(node).lag.isSlow.Load() }
+
+// isExpiringLeases reports whether the node has just become slow, and therefore asks
+// for no promise. Its shards may be too far behind to transfer their leases, so their
+// followers get one opportunity to elect another leader.
+func (t *Tracker) isExpiringLeases(now time.Duration) bool {
+	return t.lag.isSlow && now-t.lag.changedAt < leaseExpiryTime
+}
 
 // SendLagReport sends this node's state to a peer.
 func (t *Tracker) SendLagReport(to kv.NodeID) {
@@ -91,8 +100,9 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 // ObserveLag takes a sample of the wait for this node's loops and log, and reports
 // whether IsSlow has changed for this node.
 func (t *Tracker) ObserveLag(now, localLag time.Duration) (hasChanged bool) {
+	t.expireLagReports(now)
 	var peerPeakLags []time.Duration
-	for _, report := range t.listLagReports(now, false) {
+	for _, report := range t.listLagReports(false) {
 		peerPeakLags = append(peerPeakLags, report.PeakLag)
 	}
 	// Without a report from another zone, no sample is excessive.
@@ -108,10 +118,20 @@ func (t *Tracker) ObserveLag(now, localLag time.Duration) (hasChanged bool) {
 	return hasChanged
 }
 
-// listLagReports returns the current reports from this node's zone, or from the others.
-func (t *Tracker) listLagReports(now time.Duration, isNeighbor bool) (reports []*wire.LagReport) {
+func (t *Tracker) expireLagReports(now time.Duration) {
 	for p := range t.iteratePeers() {
-		if p.lag.report != nil && p.lag.isNeighbor == isNeighbor && now-p.lag.reportedAt < lagReportLifetime {
+		if p.lag.report != nil && now-p.lag.reportedAt >= lagReportLifetime {
+			if p.lag.report = nil; p.lag.isSlow.Swap(false) {
+				t.config.OnChange()
+			}
+		}
+	}
+}
+
+// listLagReports returns the reports from this node's zone, or from the others.
+func (t *Tracker) listLagReports(isNeighbor bool) (reports []*wire.LagReport) {
+	for p := range t.iteratePeers() {
+		if p.lag.report != nil && p.lag.isNeighbor == isNeighbor {
 			reports = append(reports, p.lag.report)
 		}
 	}
@@ -123,7 +143,7 @@ func (t *Tracker) listLagReports(now time.Duration, isNeighbor bool) (reports []
 // any, the lowest time of this run.
 func (t *Tracker) measureLinkLag(now time.Duration) time.Duration {
 	var lags []time.Duration
-	neighborReports := t.listLagReports(now, true)
+	neighborReports := t.listLagReports(true)
 	for _, link := range t.lag.links {
 		if now-link.measuredAt >= lagReportLifetime {
 			continue

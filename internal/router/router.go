@@ -276,7 +276,7 @@ func (r *Router) Tick() {
 		case call.target == 0:
 		case r.context.Liveness.Watch(call.target, now) || r.isResendDue(call):
 			r.resend(call)
-		case !call.waiting && r.context.Liveness.IsQuiet(call.target):
+		case !call.waiting && (r.context.Liveness.IsQuiet(call.target) || r.context.Liveness.IsSlow(call.target)):
 			r.checkRoute(call.Group)
 		}
 	}

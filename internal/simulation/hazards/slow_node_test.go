@@ -116,11 +116,15 @@ func TestSlowNodeLosesItsLeaseOnceAndRegainsItWhenHealthy(t *testing.T) {
 		"runs 100 of 200 ms":        makeProcessFault(100*ms, 100*ms),
 		"first shard runs 5 of 205": makeShardFault(0, 200*ms, 5*ms),
 		"second shard runs 5 of 65": makeShardFault(1, 60*ms, 5*ms),
-		"syncs take 40 ms":          makeDiskFault(40 * ms),
-		"syncs take 100 ms":         makeDiskFault(100 * ms),
-		"sends take 50 ms":          makeSendFault(50 * ms),
-		"sends take 200 ms":         makeSendFault(200 * ms),
-		"receives take 100 ms":      makeReceiveFault(100 * ms),
+		"both shards run 1 of 3001": func(s *slowScript, host *simulation.Host) {
+			makeShardFault(0, 3000*ms, ms)(s, host)
+			makeShardFault(1, 3000*ms, ms)(s, host)
+		},
+		"syncs take 40 ms":     makeDiskFault(40 * ms),
+		"syncs take 100 ms":    makeDiskFault(100 * ms),
+		"sends take 50 ms":     makeSendFault(50 * ms),
+		"sends take 200 ms":    makeSendFault(200 * ms),
+		"receives take 100 ms": makeReceiveFault(100 * ms),
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSlowScript(t)
@@ -156,6 +160,16 @@ func TestSlowLeaderWithoutAValidLeaseTransfersItsLeadership(t *testing.T) {
 	s.runFor(slowNodeReactionTime)
 	s.runLoad(s.coordinator, time.Second)
 	requireBelow(s.script, "commit_latency", s.runLoad(s.coordinator, time.Second), fastCommitLatency)
+}
+
+func TestReaderRecoversTheTransactionOfASlowCoordinator(t *testing.T) {
+	s := startSlowScript(t)
+	s.stageTransfer(time.Minute)
+	s.coordinator.StallShard(0, 2*slowNodeReactionTime)
+	s.coordinator.StallShard(1, 2*slowNodeReactionTime)
+	read := s.submitGet(alice, bob)
+	read.requireRows("alice=90 bob=110")
+	requireBelow(s.script, "read_latency", read.Completed-read.Submitted, slowNodeReactionTime)
 }
 
 func TestLagWithoutAnOutlierMovesNoLease(t *testing.T) {
