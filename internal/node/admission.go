@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// maxActiveBytes is the size of unanswered requests at which new ones are refused.
+	// maxActiveBytes is the size of unanswered requests at which large ones are refused.
 	maxActiveBytes = 256 << 20
+	// A request above smallRequestBytes counts only by its bytes, so that large
+	// requests cannot cause the rejection of transfers.
+	smallRequestBytes = 64 << 10
 	// admissionInterval is how often the limit is adjusted.
 	admissionInterval = 200 * time.Millisecond
 	// congestedLatency is the commit latency that shows a standing queue, if most
@@ -55,6 +58,9 @@ func estimateLoad(request *parakvv1.Request) requestLoad {
 	keyCount := len(request.GetGet().GetKeys()) + len(step.GetGet().GetKeys())
 	itemCount := keyCount + len(request.GetCommitBatch().GetOperations()) + len(step.GetOperations()) + len(request.GetOpenSnapshot().GetSpans())
 	load := requestLoad{requestCount: 1, byteCount: int64(request.SizeVT() + itemBytes*itemCount)}
+	if load.byteCount > smallRequestBytes {
+		load.requestCount = 0
+	}
 	// A Get above MaxReadKeyCount must get its own error, which is not retryable.
 	if keyCount > smallReadKeyCount && keyCount <= parakvv1.MaxReadKeyCount {
 		load.bulkReadKeyCount = int64(keyCount)
@@ -137,7 +143,7 @@ func (a *admission) describeExcess(request *parakvv1.Request, active requestLoad
 	switch {
 	case continuesTransaction(request):
 		return ""
-	case active.requestCount > limit || active.byteCount > maxActiveBytes:
+	case active.requestCount > limit || (active.byteCount > maxActiveBytes && estimateLoad(request).byteCount > smallRequestBytes):
 		return fmt.Sprintf("request_count=%d and request_bytes=%d, with max_request_count=%d and max_request_bytes=%d",
 			active.requestCount, active.byteCount, limit, maxActiveBytes)
 	case active.bulkReadKeyCount > maxBulkReadKeyCount:

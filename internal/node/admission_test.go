@@ -87,6 +87,23 @@ func TestAdmissionLimitReturnsGraduallyToItsMaximum(t *testing.T) {
 	}
 }
 
+func TestLargeRequestsCauseNoRejectionOfASmallOne(t *testing.T) {
+	var a admission
+	a.start(minActiveLimit)
+	value := make([]byte, parakvv1.MaxValueBytes)
+	submitPut := func(valueBytes int) (excess string) {
+		batch := &parakvv1.CommitBatchRequest{Operations: []*parakvv1.Operation{{Value: value[:valueBytes]}}}
+		request := &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}}
+		return a.describeExcess(request, a.addLoad(estimateLoad(request)))
+	}
+	for range maxActiveBytes / len(value) {
+		submitPut(len(value))
+	}
+	if largeExcess, smallExcess := submitPut(len(value)), submitPut(100); largeExcess == "" || smallExcess != "" {
+		t.Fatalf("large_excess=%q and small_excess=%q, expected only the first", largeExcess, smallExcess)
+	}
+}
+
 func TestBulkReadsAreLimitedByKeyCountAndLeaveRoomForOtherRequests(t *testing.T) {
 	var a admission
 	a.start(4096)
