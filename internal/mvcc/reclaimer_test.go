@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -23,33 +24,34 @@ func TestCompactionOfTablesThatEndAtAdjacentKeys(t *testing.T) {
 }
 
 func TestCloseDoesNotWaitForACompactionOnAFullDisk(t *testing.T) {
-	var isFull atomic.Bool
-	compactionStarted, releaseCompaction := make(chan struct{}), make(chan struct{})
-	store := openSmallStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind != errorfs.OpCreate || !isTableName(operation.Path) || strings.Contains(operation.Path, stagedTablePrefix) {
-			return nil
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		compactionStarted, releaseCompaction := make(chan struct{}), make(chan struct{})
+		store := openSmallStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind != errorfs.OpCreate || !isTableName(operation.Path) || strings.Contains(operation.Path, stagedTablePrefix) {
+				return nil
+			}
+			if !isFull.Swap(true) {
+				close(compactionStarted)
+			}
+			<-releaseCompaction
+			return syscall.ENOSPC
+		})))
+		session := store.NewSession()
+		for index := range 3 * levelZeroDepth {
+			// The tables overlap, so Pebble compacts level 0 by itself.
+			session.Put([]byte("a"), makeVersion(1, "value"))
+			session.Put([]byte("z"), makeVersion(hlc.Timestamp(index+1), "value"))
+			session.Commit()
+			requireNoError(t, store.Flush())
 		}
-		if !isFull.Swap(true) {
-			close(compactionStarted)
-		}
-		<-releaseCompaction
-		return syscall.ENOSPC
-	})))
-	session := store.NewSession()
-	for index := range 3 * levelZeroDepth {
-		session.Put([]byte("key"), makeVersion(hlc.Timestamp(index+1), "value"))
-		session.Commit()
-		requireNoError(t, store.Flush())
-	}
-	session.Close()
-	<-compactionStarted
-	isCompacting := make(chan struct{})
-	store.background.startGoroutine(func() {
-		close(isCompacting)
-		_ = store.compactKeys(allVersions)
+		session.Close()
+		<-compactionStarted
+		store.SetSpaceUrgent(true)
+		store.background.startGoroutine(func() { _ = store.compactKeys(bounds{formatVersionKey, allMarkers.upper}) })
+		synctest.Wait()
+		close(releaseCompaction)
+		<-store.latch.ctx.Done()
+		requireStorageError(t, store.Close(), syscall.ENOSPC)
 	})
-	<-isCompacting
-	close(releaseCompaction)
-	<-store.latch.ctx.Done()
-	requireStorageError(t, store.Close(), syscall.ENOSPC)
 }
