@@ -12,7 +12,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	command := newCommandGroup("node", "Run, drain or decommission one node of a cluster")
-	command.AddCommand(newNodeStartCommand(), newNodeDrainCommand(), newNodeDecommissionCommand(), newNodeActivateCommand())
+	command.AddCommand(newNodeStartCommand(), newNodeDrainCommand(), newNodeDecommissionCommand(), newNodeActivateCommand(), newNodeAbandonCommand())
 	return command
 }
 

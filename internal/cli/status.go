@@ -82,13 +82,13 @@ func printStatus(table io.Writer, report *clusterstatus.Report) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", quoteIfUnprintable(cmp.Or(node.Zone, "-")), id, quoteIfUnprintable(node.Address), node.DescribeState(), usage,
 			quoteIfUnprintable(cmp.Or(node.Version, "-")))
 	}
-	printRows(table, "DEGRADED GROUP\tSTATE\tRANGES\tREPLICAS ON NODES\tDOWN", report.DegradedGroups, func(group clusterstatus.Group) string {
+	printRows(table, "DEGRADED GROUP\tSTATE\tRANGES\tREPLICAS ON NODES\tDOWN\tWAITS FOR", report.DegradedGroups, func(group clusterstatus.Group) string {
 		name := "system"
 		if group.GroupID != 0 {
 			name = fmt.Sprint(group.GroupID)
 		}
-		return fmt.Sprintf("%s\t%s\t%d\t%s\t%s", name, group.State, group.RangeCount,
-			clusterstatus.FormatNodeIDs(group.ReplicaNodeIDs), clusterstatus.FormatNodeIDs(group.DownNodeIDs))
+		return fmt.Sprintf("%s\t%s\t%d\t%s\t%s\t%s", name, group.State, group.RangeCount,
+			clusterstatus.FormatNodeIDs(group.ReplicaNodeIDs), clusterstatus.FormatNodeIDs(group.DownNodeIDs), clusterstatus.FormatNodeIDs(group.AwaitedNodeIDs))
 	})
 	if omittedCount := report.DegradedGroupCount - len(report.DegradedGroups); omittedCount > 0 {
 		fmt.Fprintf(table, "and %d more\n", omittedCount)

@@ -30,13 +30,15 @@ type Report struct {
 	ReachableNodeCount int      `json:"reachable_node_count"`
 	RangeCount         uint32   `json:"range_count"`
 	GroupCount         uint32   `json:"group_count"`
-	// UnleasedRangeCount counts the ranges whose lease no reachable node holds.
+	// UnleasedRangeCount counts the ranges whose lease no reachable node holds, or whose leaseholder cannot commit.
 	UnleasedRangeCount        uint32 `json:"unleased_range_count"`
 	UnderReplicatedRangeCount uint32 `json:"under_replicated_range_count"`
 	LeaseCounts
 	// DegradedGroups has the first of DegradedGroupCount groups, unavailable ones first.
 	DegradedGroupCount int     `json:"degraded_group_count"`
 	DegradedGroups     []Group `json:"degraded_groups"`
+	// AwaitedNodeIDs is the union of the AwaitedNodeIDs of the unavailable groups.
+	AwaitedNodeIDs []uint32 `json:"awaited_node_ids,omitempty"`
 	// Recoveries covers the time since each node started.
 	Recoveries Recoveries `json:"recoveries"`
 	// Activity is nil if the window is zero.
@@ -122,6 +124,10 @@ type Group struct {
 	ReplicaNodeIDs []uint32   `json:"replica_node_ids"`
 	// DownNodeIDs are those of ReplicaNodeIDs that are not up.
 	DownNodeIDs []uint32 `json:"down_node_ids"`
+	// AwaitedNodeIDs are the nodes for whose logs a restarted replica waits.
+	AwaitedNodeIDs []uint32 `json:"awaited_node_ids,omitempty"`
+	// ContradictedNodeIDs have a replica with committed entries that the leader lacks.
+	ContradictedNodeIDs []uint32 `json:"contradicted_node_ids,omitempty"`
 }
 
 // Recoveries counts the outcomes that recovery has determined.

@@ -13,6 +13,8 @@ import (
 // reportBuilder holds what a Report is derived from.
 type reportBuilder struct {
 	Report
+	// awaitedNodeIDs and contradictedNodeIDs are indexed by group ID.
+	awaitedNodeIDs, contradictedNodeIDs                map[uint32][]uint32
 	upNodeIDs, leasedGroupIDs, underReplicatedGroupIDs map[uint32]bool
 	isRestoring                                        bool
 	leavingNodeCount, fullNodeCount, corruptNodeCount  int
@@ -21,7 +23,8 @@ type reportBuilder struct {
 // buildReport merges the samples. cluster is nil if no endpoint is in one.
 func buildReport(cluster *parakvv1.GetClusterResponse, samples []nodeSample, window time.Duration) *reportBuilder {
 	b := &reportBuilder{
-		Report:    Report{Initialized: cluster != nil, GroupCount: cluster.GetGroupCount(), Problems: []string{}, DegradedGroups: []Group{}, OldestLocks: []LockHolder{}},
+		Report:         Report{Initialized: cluster != nil, GroupCount: cluster.GetGroupCount(), Problems: []string{}, DegradedGroups: []Group{}, OldestLocks: []LockHolder{}},
+		awaitedNodeIDs: map[uint32][]uint32{}, contradictedNodeIDs: map[uint32][]uint32{},
 		upNodeIDs: map[uint32]bool{}, leasedGroupIDs: map[uint32]bool{}, underReplicatedGroupIDs: map[uint32]bool{},
 	}
 	if b.Initialized {
@@ -93,11 +96,24 @@ func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
 	for _, groupID := range response.LeasedGroupIds {
 		b.leasedGroupIDs[groupID] = true
 	}
+	for _, groupID := range response.StalledGroupIds {
+		delete(b.leasedGroupIDs, groupID)
+	}
+	for _, waiting := range response.WaitingReplicas {
+		b.awaitedNodeIDs[waiting.GroupId] = mergeNodeIDs(b.awaitedNodeIDs[waiting.GroupId], waiting.AwaitedNodeIds...)
+	}
+	for _, groupID := range response.ContradictedGroupIds {
+		b.contradictedNodeIDs[groupID] = mergeNodeIDs(b.contradictedNodeIDs[groupID], status.NodeId)
+	}
 	for _, groupID := range response.UnderReplicatedGroupIds {
 		b.underReplicatedGroupIDs[groupID] = true
 	}
 	b.Recoveries.addEvents(status.EventCounts)
 	b.OldestLocks = appendHolders(b.OldestLocks, status.NodeId, response.OldestHolders)
+}
+
+func mergeNodeIDs(nodeIDs []uint32, added ...uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodeIDs, added))))
 }
 
 func (b *reportBuilder) listUpAddresses() (addresses []string) {
@@ -112,14 +128,18 @@ func (b *reportBuilder) listUpAddresses() (addresses []string) {
 // addGroups finds the degraded groups and states the problems of the cluster.
 func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	var unavailable, underReplicated []Group
+	var contradictedNodeIDs []uint32
 	for _, description := range descriptions {
 		group := Group{GroupID: description.GroupId, RangeCount: description.RangeCount, ReplicaNodeIDs: slices.Sorted(slices.Values(description.ReplicaNodeIds))}
 		group.DownNodeIDs = slices.DeleteFunc(slices.Clone(group.ReplicaNodeIDs), func(nodeID uint32) bool { return b.upNodeIDs[nodeID] })
+		group.AwaitedNodeIDs, group.ContradictedNodeIDs = b.awaitedNodeIDs[group.GroupID], b.contradictedNodeIDs[group.GroupID]
+		contradictedNodeIDs = mergeNodeIDs(contradictedNodeIDs, group.ContradictedNodeIDs...)
 		b.RangeCount += group.RangeCount
 		switch {
 		case !b.leasedGroupIDs[group.GroupID]:
 			group.State = GroupStateUnavailable
 			b.UnleasedRangeCount += group.RangeCount
+			b.AwaitedNodeIDs = mergeNodeIDs(b.AwaitedNodeIDs, group.AwaitedNodeIDs...)
 			unavailable = append(unavailable, group)
 		case b.underReplicatedGroupIDs[group.GroupID]:
 			group.State = GroupStateUnderReplicated
@@ -139,6 +159,12 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 		}
 	}
 	addProblem(int(b.UnleasedRangeCount), int(b.RangeCount), "ranges unavailable")
+	if len(b.AwaitedNodeIDs) > 0 {
+		b.Problems = append(b.Problems, "restarted replicas wait for node "+FormatNodeIDs(b.AwaitedNodeIDs))
+	}
+	if len(contradictedNodeIDs) > 0 {
+		b.Problems = append(b.Problems, "leaders lack entries that are committed on node "+FormatNodeIDs(contradictedNodeIDs))
+	}
 	addProblem(b.corruptNodeCount, b.NodeCount, "nodes with a corrupt store, waiting for replacement")
 	addProblem(b.fullNodeCount, b.NodeCount, "nodes refusing writes on a full disk")
 	addProblem(int(b.UnderReplicatedRangeCount), int(b.RangeCount), "ranges under-replicated")

@@ -24,5 +24,5 @@ func (r *Replica) sampleCommitProgress() {
 }
 
 func (r *Replica) isCommitStalled() bool {
-	return r.leadership != nil && !r.hasCommitProgress() && r.context.Now-r.commitProgress.since >= commitStallTimeout
+	return r.isServing() && !r.hasCommitProgress() && r.context.Now-r.commitProgress.since >= commitStallTimeout
 }

@@ -40,6 +40,8 @@ type logReport struct {
 	term       uint64
 	end        logEnd
 	receivedAt time.Duration
+	// isEmpty is set if the voter was never created, or has been removed.
+	isEmpty bool
 }
 
 type confirmation struct {
@@ -54,7 +56,7 @@ type confirmation struct {
 // startConfirmation also covers a founder's new replica, because a rolled-back node
 // creates that a second time. A replica without a snapshot has no vote.
 func (r *Replica) startConfirmation() {
-	if r.context.Incarnation > 1 && r.isInitialized() {
+	if r.context.Incarnation > 1 && r.isInitialized() && !r.isContradicted {
 		r.confirmation = &confirmation{
 			nonce: r.context.Random.Uint64(), reports: map[kv.ReplicaID]logReport{}, voters: r.listAllVoters(), votersIndex: r.appliedIndex,
 		}
@@ -106,11 +108,13 @@ func (r *Replica) listRequiredVoters() []kv.ReplicaID {
 		node := d.FindNode(id.Node())
 		return node != nil && (node.Retired || node.Zone == d.FindNode(r.id.Node()).Zone)
 	})
-	hasWitness := slices.ContainsFunc(voters, func(id kv.ReplicaID) bool { return r.isReachablePeer(id) && liveness.WasWitness(id.Node()) })
+	hasWitness := slices.ContainsFunc(voters, func(id kv.ReplicaID) bool {
+		return r.isReachablePeer(id) && liveness.WasWitness(id.Node()) && !r.confirmation.reports[id].isEmpty
+	})
 	return slices.DeleteFunc(voters, func(id kv.ReplicaID) bool {
 		node := d.FindNode(id.Node())
 		isLost := liveness.IsAbandoned(id.Node(), r.context.Now) || (node != nil && !node.HasAddress())
-		return !r.isReachablePeer(id) && (hasWitness || isLost)
+		return liveness.IsSuspected(id.Node()) && (hasWitness || isLost)
 	})
 }
 
@@ -130,7 +134,11 @@ func (r *Replica) listBlockingNodes(end logEnd) (nodes []kv.NodeID) {
 
 // updateConfirmation reports whether the replica has all required reports.
 func (r *Replica) updateConfirmation() bool {
-	for _, id := range r.listRequiredVoters() {
+	voters := r.listRequiredVoters()
+	if !slices.ContainsFunc(voters, func(id kv.ReplicaID) bool { return !r.confirmation.reports[id].isEmpty }) {
+		return false // The group has other voters by now, or no majority.
+	}
+	for _, id := range voters {
 		report, isReported := r.confirmation.reports[id]
 		if !isReported {
 			return false
@@ -167,13 +175,18 @@ func (r *Replica) tickConfirmation() bool {
 	return true
 }
 
-func (r *Replica) handleLogQuery(from kv.NodeID, query *wire.LogQuery) {
-	if query.Replica != r.id {
-		return
+func (h *Host) handleLogQuery(from kv.NodeID, group kv.GroupID, query *wire.LogQuery) {
+	if r := h.byGroup[group]; r != nil && r.id == query.Replica {
+		r.sendLogReport(from, query)
+	} else if isDelisted(h.context.Directory, group, query.Replica) {
+		h.context.Send(from, wire.Envelope{Group: group, Body: &wire.LogReport{LogQuery: *query}})
 	}
+}
+
+func (r *Replica) sendLogReport(to kv.NodeID, query *wire.LogQuery) {
 	r.flush() // Raft may hold entries that r.log lacks.
 	end := r.getLogEnd()
-	r.context.Send(from, wire.Envelope{Group: r.group, Body: &wire.LogReport{
+	r.context.Send(to, wire.Envelope{Group: r.group, Body: &wire.LogReport{
 		LogQuery: *query, Term: r.term, LastTerm: end.term, LastIndex: end.index, AppliedIndex: r.appliedIndex, Voters: r.listAllVoters(),
 	}})
 }
@@ -183,7 +196,7 @@ func (r *Replica) handleLogReport(from kv.NodeID, response *wire.LogReport) {
 	if c == nil || response.Nonce != c.nonce || response.Replica.Node() != from {
 		return
 	}
-	report := logReport{term: response.Term, end: logEnd{term: response.LastTerm, index: response.LastIndex}, receivedAt: r.context.Now}
+	report := logReport{term: response.Term, end: logEnd{term: response.LastTerm, index: response.LastIndex}, receivedAt: r.context.Now, isEmpty: len(response.Voters) == 0}
 	if previous, isReported := c.reports[response.Replica]; isReported {
 		if report.term = min(report.term, previous.term); previous.end.isBefore(report.end) {
 			report.end = previous.end

@@ -112,6 +112,10 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		h.handleLeaderQuery(envelope.From, envelope.Group, query)
 		return
 	}
+	if query, isQuery := envelope.Body.(*wire.LogQuery); isQuery {
+		h.handleLogQuery(envelope.From, envelope.Group, query)
+		return
+	}
 	if r == nil {
 		if r = h.createIfListed(envelope.Group); r == nil {
 			return
@@ -140,8 +144,6 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		if body.Replica == r.id && !r.isListed() && h.isDirectoryCurrent(r.state.GetOwnership().LastID) {
 			h.destroy(r)
 		}
-	case *wire.LogQuery:
-		r.handleLogQuery(envelope.From, body)
 	case *wire.LogReport:
 		r.handleLogReport(envelope.From, body)
 	case *wire.Resignation:

@@ -29,7 +29,7 @@ type Loader struct {
 // NewLoader reads the checkpoints. getHost returns the Host that runs a group.
 func NewLoader(store *mvcc.Store, stored *directory.Directory, getHost func(kv.GroupID) *Host) (*Loader, error) {
 	l := &Loader{byGroup: map[kv.GroupID]*Replica{}, hasGap: map[kv.GroupID]bool{}, directory: stored}
-	return l, store.ScanMetadata([]byte(checkpointPrefix), func(key, value []byte) error {
+	err := store.ScanMetadata([]byte(checkpointPrefix), func(key, value []byte) error {
 		group := kv.GroupID(binary.BigEndian.Uint32(key[len(checkpointPrefix):]))
 		r := getHost(group).newReplica(group, 0)
 		stored := checkpoint{image: image{state: r.state}}
@@ -41,6 +41,7 @@ func NewLoader(store *mvcc.Store, stored *directory.Directory, getHost func(kv.G
 		l.replicas, l.byGroup[group] = append(l.replicas, r), r
 		return nil
 	})
+	return l, errors.Join(err, l.restoreContradictions(store))
 }
 
 // Replay takes the next record of the shared log that starts with LogRecordTag.
@@ -52,7 +53,7 @@ func (l *Loader) Replay(data []byte) error {
 	r := l.byGroup[record.group]
 	if r == nil || r.id != record.id {
 		// Its rows may have passed to another group, whose log would not show the loss.
-		if !record.isEpochProvisional && !l.mayBeDestroyed(record.group, record.id) {
+		if !record.isEpochProvisional && !isDelisted(l.directory, record.group, record.id) {
 			return fmt.Errorf("%w: the store lacks replica %d of group %d", ErrMissingEntries, record.id, record.group)
 		}
 		return nil
@@ -79,9 +80,8 @@ func (l *Loader) Replay(data []byte) error {
 	return nil
 }
 
-// mayBeDestroyed reports whether the directory has assigned the replica and no longer lists it.
-func (l *Loader) mayBeDestroyed(group kv.GroupID, id kv.ReplicaID) bool {
-	d := l.directory
+// isDelisted reports whether the directory has assigned the replica and no longer lists it.
+func isDelisted(d *directory.Directory, group kv.GroupID, id kv.ReplicaID) bool {
 	return int(group) < len(d.Groups) && id.DirectoryVersion() <= d.Version && !slices.Contains(d.Groups[group].Replicas, id)
 }
 

@@ -107,6 +107,18 @@ func (s *adminService) TransferLease(ctx context.Context, request *parakvv1.Tran
 	return &parakvv1.TransferLeaseResponse{}, err
 }
 
+func (s *adminService) AbandonNode(ctx context.Context, request *parakvv1.AbandonNodeRequest) (*parakvv1.AbandonNodeResponse, error) {
+	d, err := s.server.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	rejection, err := waitForCallback(ctx, d, func(done func(error)) { d.node.AbandonNode(kv.NodeID(request.NodeId), done) })
+	if rejection != nil {
+		return nil, status.Error(codes.FailedPrecondition, rejection.Error())
+	}
+	return &parakvv1.AbandonNodeResponse{}, err
+}
+
 func (s *adminService) SetFaults(_ context.Context, request *parakvv1.SetFaultsRequest) (*parakvv1.SetFaultsResponse, error) {
 	if !s.server.config.EnableFaultInjection {
 		return nil, status.Error(codes.PermissionDenied, "the node was started without --enable-fault-injection")

@@ -90,6 +90,19 @@ func (d *driver) addLeasesAndLocks(ctx context.Context, response *parakvv1.Sampl
 		if replica.HasLease {
 			response.LeasedGroupIds = append(response.LeasedGroupIds, uint32(replica.Group))
 		}
+		if replica.IsCommitStalled {
+			response.StalledGroupIds = append(response.StalledGroupIds, uint32(replica.Group))
+		}
+		if replica.IsContradicted {
+			response.ContradictedGroupIds = append(response.ContradictedGroupIds, uint32(replica.Group))
+		}
+		if len(replica.AwaitedNodes) > 0 {
+			waiting := &parakvv1.WaitingReplica{GroupId: uint32(replica.Group)}
+			for _, id := range replica.AwaitedNodes {
+				waiting.AwaitedNodeIds = append(waiting.AwaitedNodeIds, uint32(id))
+			}
+			response.WaitingReplicas = append(response.WaitingReplicas, waiting)
+		}
 		if replica.IsUnderReplicated {
 			response.UnderReplicatedGroupIds = append(response.UnderReplicatedGroupIds, uint32(replica.Group))
 		}

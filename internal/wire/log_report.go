@@ -24,7 +24,7 @@ func (m *LogQuery) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.Nonce)
 }
 
-// LogReport is the response to a LogQuery.
+// LogReport is the response to a LogQuery. It is empty if the replica does not exist and never will.
 type LogReport struct {
 	LogQuery
 	Term, LastTerm, LastIndex uint64

@@ -777,6 +777,86 @@ func (*TransferLeaseResponse) Descriptor() ([]byte, []int) {
 	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
+type AbandonNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonNodeRequest) Reset() {
+	*x = AbandonNodeRequest{}
+	mi := &file_parakv_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonNodeRequest) ProtoMessage() {}
+
+func (x *AbandonNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonNodeRequest.ProtoReflect.Descriptor instead.
+func (*AbandonNodeRequest) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AbandonNodeRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+type AbandonNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonNodeResponse) Reset() {
+	*x = AbandonNodeResponse{}
+	mi := &file_parakv_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonNodeResponse) ProtoMessage() {}
+
+func (x *AbandonNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonNodeResponse.ProtoReflect.Descriptor instead.
+func (*AbandonNodeResponse) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
 type SetFaultsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node drops everything that it sends to these nodes.
@@ -801,7 +881,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[11]
+	mi := &file_parakv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +893,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[11]
+	mi := &file_parakv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +906,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetFaultsRequest) GetBlockedNodeIds() []uint32 {
@@ -886,7 +966,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[12]
+	mi := &file_parakv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +978,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[12]
+	mi := &file_parakv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +991,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 var File_parakv_v1_admin_proto protoreflect.FileDescriptor
@@ -987,7 +1067,10 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x14TransferLeaseRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0etarget_node_id\x18\x02 \x01(\rR\ftargetNodeId\"\x17\n" +
-	"\x15TransferLeaseResponse\"\xff\x02\n" +
+	"\x15TransferLeaseResponse\"-\n" +
+	"\x12AbandonNodeRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x15\n" +
+	"\x13AbandonNodeResponse\"\xff\x02\n" +
 	"\x10SetFaultsRequest\x12(\n" +
 	"\x10blocked_node_ids\x18\x01 \x03(\rR\x0eblockedNodeIds\x126\n" +
 	"\x17send_delay_microseconds\x18\x02 \x01(\x04R\x15sendDelayMicroseconds\x12:\n" +
@@ -996,7 +1079,7 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x13strand_transactions\x18\x05 \x01(\bR\x12strandTransactions\x12.\n" +
 	"\x13lost_write_fraction\x18\x06 \x01(\x01R\x11lostWriteFraction\x124\n" +
 	"\x16unacknowledged_node_id\x18\a \x01(\rR\x14unacknowledgedNodeId\"\x13\n" +
-	"\x11SetFaultsResponse2\xea\x03\n" +
+	"\x11SetFaultsResponse2\xb8\x04\n" +
 	"\x05Admin\x12I\n" +
 	"\n" +
 	"Initialize\x12\x1c.parakv.v1.InitializeRequest\x1a\x1d.parakv.v1.InitializeResponse\x12R\n" +
@@ -1004,7 +1087,8 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LocateKeys\x12\x1c.parakv.v1.LocateKeysRequest\x1a\x1d.parakv.v1.LocateKeysResponse\x12[\n" +
 	"\x10MeasureConsensus\x12\".parakv.v1.MeasureConsensusRequest\x1a#.parakv.v1.MeasureConsensusResponse\x12R\n" +
-	"\rTransferLease\x12\x1f.parakv.v1.TransferLeaseRequest\x1a .parakv.v1.TransferLeaseResponse\x12F\n" +
+	"\rTransferLease\x12\x1f.parakv.v1.TransferLeaseRequest\x1a .parakv.v1.TransferLeaseResponse\x12L\n" +
+	"\vAbandonNode\x12\x1d.parakv.v1.AbandonNodeRequest\x1a\x1e.parakv.v1.AbandonNodeResponse\x12F\n" +
 	"\tSetFaults\x12\x1b.parakv.v1.SetFaultsRequest\x1a\x1c.parakv.v1.SetFaultsResponseB9Z7github.com/lemonfield-pay/parakv/api/parakv/v1;parakvv1b\x06proto3"
 
 var (
@@ -1019,7 +1103,7 @@ func file_parakv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_parakv_v1_admin_proto_rawDescData
 }
 
-var file_parakv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_parakv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_parakv_v1_admin_proto_goTypes = []any{
 	(*InitializeRequest)(nil),        // 0: parakv.v1.InitializeRequest
 	(*InitializeResponse)(nil),       // 1: parakv.v1.InitializeResponse
@@ -1032,27 +1116,31 @@ var file_parakv_v1_admin_proto_goTypes = []any{
 	(*MeasureConsensusResponse)(nil), // 8: parakv.v1.MeasureConsensusResponse
 	(*TransferLeaseRequest)(nil),     // 9: parakv.v1.TransferLeaseRequest
 	(*TransferLeaseResponse)(nil),    // 10: parakv.v1.TransferLeaseResponse
-	(*SetFaultsRequest)(nil),         // 11: parakv.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 12: parakv.v1.SetFaultsResponse
-	nil,                              // 13: parakv.v1.GetNodeStatusResponse.EventCountsEntry
+	(*AbandonNodeRequest)(nil),       // 11: parakv.v1.AbandonNodeRequest
+	(*AbandonNodeResponse)(nil),      // 12: parakv.v1.AbandonNodeResponse
+	(*SetFaultsRequest)(nil),         // 13: parakv.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 14: parakv.v1.SetFaultsResponse
+	nil,                              // 15: parakv.v1.GetNodeStatusResponse.EventCountsEntry
 }
 var file_parakv_v1_admin_proto_depIdxs = []int32{
-	13, // 0: parakv.v1.GetNodeStatusResponse.event_counts:type_name -> parakv.v1.GetNodeStatusResponse.EventCountsEntry
+	15, // 0: parakv.v1.GetNodeStatusResponse.event_counts:type_name -> parakv.v1.GetNodeStatusResponse.EventCountsEntry
 	5,  // 1: parakv.v1.LocateKeysResponse.locations:type_name -> parakv.v1.KeyLocation
 	0,  // 2: parakv.v1.Admin.Initialize:input_type -> parakv.v1.InitializeRequest
 	2,  // 3: parakv.v1.Admin.GetNodeStatus:input_type -> parakv.v1.GetNodeStatusRequest
 	4,  // 4: parakv.v1.Admin.LocateKeys:input_type -> parakv.v1.LocateKeysRequest
 	7,  // 5: parakv.v1.Admin.MeasureConsensus:input_type -> parakv.v1.MeasureConsensusRequest
 	9,  // 6: parakv.v1.Admin.TransferLease:input_type -> parakv.v1.TransferLeaseRequest
-	11, // 7: parakv.v1.Admin.SetFaults:input_type -> parakv.v1.SetFaultsRequest
-	1,  // 8: parakv.v1.Admin.Initialize:output_type -> parakv.v1.InitializeResponse
-	3,  // 9: parakv.v1.Admin.GetNodeStatus:output_type -> parakv.v1.GetNodeStatusResponse
-	6,  // 10: parakv.v1.Admin.LocateKeys:output_type -> parakv.v1.LocateKeysResponse
-	8,  // 11: parakv.v1.Admin.MeasureConsensus:output_type -> parakv.v1.MeasureConsensusResponse
-	10, // 12: parakv.v1.Admin.TransferLease:output_type -> parakv.v1.TransferLeaseResponse
-	12, // 13: parakv.v1.Admin.SetFaults:output_type -> parakv.v1.SetFaultsResponse
-	8,  // [8:14] is the sub-list for method output_type
-	2,  // [2:8] is the sub-list for method input_type
+	11, // 7: parakv.v1.Admin.AbandonNode:input_type -> parakv.v1.AbandonNodeRequest
+	13, // 8: parakv.v1.Admin.SetFaults:input_type -> parakv.v1.SetFaultsRequest
+	1,  // 9: parakv.v1.Admin.Initialize:output_type -> parakv.v1.InitializeResponse
+	3,  // 10: parakv.v1.Admin.GetNodeStatus:output_type -> parakv.v1.GetNodeStatusResponse
+	6,  // 11: parakv.v1.Admin.LocateKeys:output_type -> parakv.v1.LocateKeysResponse
+	8,  // 12: parakv.v1.Admin.MeasureConsensus:output_type -> parakv.v1.MeasureConsensusResponse
+	10, // 13: parakv.v1.Admin.TransferLease:output_type -> parakv.v1.TransferLeaseResponse
+	12, // 14: parakv.v1.Admin.AbandonNode:output_type -> parakv.v1.AbandonNodeResponse
+	14, // 15: parakv.v1.Admin.SetFaults:output_type -> parakv.v1.SetFaultsResponse
+	9,  // [9:16] is the sub-list for method output_type
+	2,  // [2:9] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -1069,7 +1157,7 @@ func file_parakv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_admin_proto_rawDesc), len(file_parakv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Admin_LocateKeys_FullMethodName       = "/parakv.v1.Admin/LocateKeys"
 	Admin_MeasureConsensus_FullMethodName = "/parakv.v1.Admin/MeasureConsensus"
 	Admin_TransferLease_FullMethodName    = "/parakv.v1.Admin/TransferLease"
+	Admin_AbandonNode_FullMethodName      = "/parakv.v1.Admin/AbandonNode"
 	Admin_SetFaults_FullMethodName        = "/parakv.v1.Admin/SetFaults"
 )
 
@@ -44,6 +45,9 @@ type AdminClient interface {
 	MeasureConsensus(ctx context.Context, in *MeasureConsensusRequest, opts ...grpc.CallOption) (*MeasureConsensusResponse, error)
 	// TransferLease moves the lease of a group that this node leads.
 	TransferLease(ctx context.Context, in *TransferLeaseRequest, opts ...grpc.CallOption) (*TransferLeaseResponse, error)
+	// AbandonNode makes the restarted replicas of all reachable nodes stop waiting for an
+	// unreachable node. If one of their disks has lost data, acknowledged commits can be lost.
+	AbandonNode(ctx context.Context, in *AbandonNodeRequest, opts ...grpc.CallOption) (*AbandonNodeResponse, error)
 	// SetFaults replaces the injected faults. It needs --enable-fault-injection.
 	SetFaults(ctx context.Context, in *SetFaultsRequest, opts ...grpc.CallOption) (*SetFaultsResponse, error)
 }
@@ -106,6 +110,16 @@ func (c *adminClient) TransferLease(ctx context.Context, in *TransferLeaseReques
 	return out, nil
 }
 
+func (c *adminClient) AbandonNode(ctx context.Context, in *AbandonNodeRequest, opts ...grpc.CallOption) (*AbandonNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AbandonNodeResponse)
+	err := c.cc.Invoke(ctx, Admin_AbandonNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) SetFaults(ctx context.Context, in *SetFaultsRequest, opts ...grpc.CallOption) (*SetFaultsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetFaultsResponse)
@@ -133,6 +147,9 @@ type AdminServer interface {
 	MeasureConsensus(context.Context, *MeasureConsensusRequest) (*MeasureConsensusResponse, error)
 	// TransferLease moves the lease of a group that this node leads.
 	TransferLease(context.Context, *TransferLeaseRequest) (*TransferLeaseResponse, error)
+	// AbandonNode makes the restarted replicas of all reachable nodes stop waiting for an
+	// unreachable node. If one of their disks has lost data, acknowledged commits can be lost.
+	AbandonNode(context.Context, *AbandonNodeRequest) (*AbandonNodeResponse, error)
 	// SetFaults replaces the injected faults. It needs --enable-fault-injection.
 	SetFaults(context.Context, *SetFaultsRequest) (*SetFaultsResponse, error)
 	mustEmbedUnimplementedAdminServer()
@@ -159,6 +176,9 @@ func (UnimplementedAdminServer) MeasureConsensus(context.Context, *MeasureConsen
 }
 func (UnimplementedAdminServer) TransferLease(context.Context, *TransferLeaseRequest) (*TransferLeaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLease not implemented")
+}
+func (UnimplementedAdminServer) AbandonNode(context.Context, *AbandonNodeRequest) (*AbandonNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AbandonNode not implemented")
 }
 func (UnimplementedAdminServer) SetFaults(context.Context, *SetFaultsRequest) (*SetFaultsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetFaults not implemented")
@@ -274,6 +294,24 @@ func _Admin_TransferLease_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AbandonNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AbandonNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AbandonNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AbandonNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AbandonNode(ctx, req.(*AbandonNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_SetFaults_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetFaultsRequest)
 	if err := dec(in); err != nil {
@@ -318,6 +356,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TransferLease",
 			Handler:    _Admin_TransferLease_Handler,
+		},
+		{
+			MethodName: "AbandonNode",
+			Handler:    _Admin_AbandonNode_Handler,
 		},
 		{
 			MethodName: "SetFaults",

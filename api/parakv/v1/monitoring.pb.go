@@ -194,8 +194,13 @@ type SampleNodeResponse struct {
 	UnderReplicatedGroupIds []uint32      `protobuf:"varint,4,rep,packed,name=under_replicated_group_ids,json=underReplicatedGroupIds,proto3" json:"under_replicated_group_ids,omitempty"`
 	OldestHolders           []*LockHolder `protobuf:"bytes,5,rep,name=oldest_holders,json=oldestHolders,proto3" json:"oldest_holders,omitempty"`
 	// A restore is unfinished, so the cluster refuses clients.
-	IsRestoring    bool      `protobuf:"varint,10,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
-	PlacementState NodeState `protobuf:"varint,11,opt,name=placement_state,json=placementState,proto3,enum=parakv.v1.NodeState" json:"placement_state,omitempty"`
+	IsRestoring     bool              `protobuf:"varint,10,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	PlacementState  NodeState         `protobuf:"varint,11,opt,name=placement_state,json=placementState,proto3,enum=parakv.v1.NodeState" json:"placement_state,omitempty"`
+	WaitingReplicas []*WaitingReplica `protobuf:"bytes,12,rep,name=waiting_replicas,json=waitingReplicas,proto3" json:"waiting_replicas,omitempty"`
+	// Groups that this node leads, and that have committed none of their entries for a second.
+	StalledGroupIds []uint32 `protobuf:"varint,13,rep,packed,name=stalled_group_ids,json=stalledGroupIds,proto3" json:"stalled_group_ids,omitempty"`
+	// Groups whose replica here has stopped, because the leader lacks a committed entry.
+	ContradictedGroupIds []uint32 `protobuf:"varint,14,rep,packed,name=contradicted_group_ids,json=contradictedGroupIds,proto3" json:"contradicted_group_ids,omitempty"`
 	// These fields describe the window.
 	WindowEventCounts  map[string]uint64 `protobuf:"bytes,6,rep,name=window_event_counts,json=windowEventCounts,proto3" json:"window_event_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	CommitLatencies    []*LatencyBucket  `protobuf:"bytes,7,rep,name=commit_latencies,json=commitLatencies,proto3" json:"commit_latencies,omitempty"`
@@ -284,6 +289,27 @@ func (x *SampleNodeResponse) GetPlacementState() NodeState {
 	return NodeState_NODE_STATE_UNSPECIFIED
 }
 
+func (x *SampleNodeResponse) GetWaitingReplicas() []*WaitingReplica {
+	if x != nil {
+		return x.WaitingReplicas
+	}
+	return nil
+}
+
+func (x *SampleNodeResponse) GetStalledGroupIds() []uint32 {
+	if x != nil {
+		return x.StalledGroupIds
+	}
+	return nil
+}
+
+func (x *SampleNodeResponse) GetContradictedGroupIds() []uint32 {
+	if x != nil {
+		return x.ContradictedGroupIds
+	}
+	return nil
+}
+
 func (x *SampleNodeResponse) GetWindowEventCounts() map[string]uint64 {
 	if x != nil {
 		return x.WindowEventCounts
@@ -312,6 +338,60 @@ func (x *SampleNodeResponse) GetHotKeys() []*HotKey {
 	return nil
 }
 
+// WaitingReplica is a restarted replica that does not count until it has compared its
+// log with those of other voters.
+type WaitingReplica struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	GroupId        uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	AwaitedNodeIds []uint32               `protobuf:"varint,2,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WaitingReplica) Reset() {
+	*x = WaitingReplica{}
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingReplica) ProtoMessage() {}
+
+func (x *WaitingReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingReplica.ProtoReflect.Descriptor instead.
+func (*WaitingReplica) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WaitingReplica) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *WaitingReplica) GetAwaitedNodeIds() []uint32 {
+	if x != nil {
+		return x.AwaitedNodeIds
+	}
+	return nil
+}
+
 // LatencyBucket counts the durations above lower_seconds and up to upper_seconds.
 // The bounds are equal in the last bucket, which has no upper limit.
 type LatencyBucket struct {
@@ -325,7 +405,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[2]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +417,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[2]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +430,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{2}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LatencyBucket) GetLowerSeconds() float64 {
@@ -388,7 +468,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +480,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +493,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{3}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -445,7 +525,7 @@ type ListGroupsRequest struct {
 
 func (x *ListGroupsRequest) Reset() {
 	*x = ListGroupsRequest{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +537,7 @@ func (x *ListGroupsRequest) String() string {
 func (*ListGroupsRequest) ProtoMessage() {}
 
 func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +550,7 @@ func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{4}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{5}
 }
 
 type GroupDescription struct {
@@ -484,7 +564,7 @@ type GroupDescription struct {
 
 func (x *GroupDescription) Reset() {
 	*x = GroupDescription{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +576,7 @@ func (x *GroupDescription) String() string {
 func (*GroupDescription) ProtoMessage() {}
 
 func (x *GroupDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +589,7 @@ func (x *GroupDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription.ProtoReflect.Descriptor instead.
 func (*GroupDescription) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{5}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupDescription) GetGroupId() uint32 {
@@ -542,7 +622,7 @@ type ListGroupsResponse struct {
 
 func (x *ListGroupsResponse) Reset() {
 	*x = ListGroupsResponse{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +634,7 @@ func (x *ListGroupsResponse) String() string {
 func (*ListGroupsResponse) ProtoMessage() {}
 
 func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +647,7 @@ func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ListGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{6}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListGroupsResponse) GetGroups() []*GroupDescription {
@@ -586,7 +666,7 @@ type InspectTransactionRequest struct {
 
 func (x *InspectTransactionRequest) Reset() {
 	*x = InspectTransactionRequest{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +678,7 @@ func (x *InspectTransactionRequest) String() string {
 func (*InspectTransactionRequest) ProtoMessage() {}
 
 func (x *InspectTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +691,7 @@ func (x *InspectTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectTransactionRequest.ProtoReflect.Descriptor instead.
 func (*InspectTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{7}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InspectTransactionRequest) GetTransactionId() []byte {
@@ -634,7 +714,7 @@ type InspectTransactionResponse struct {
 
 func (x *InspectTransactionResponse) Reset() {
 	*x = InspectTransactionResponse{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +726,7 @@ func (x *InspectTransactionResponse) String() string {
 func (*InspectTransactionResponse) ProtoMessage() {}
 
 func (x *InspectTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +739,7 @@ func (x *InspectTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectTransactionResponse.ProtoReflect.Descriptor instead.
 func (*InspectTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{8}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InspectTransactionResponse) GetState() TransactionState {
@@ -693,7 +773,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +785,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +798,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{9}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListLocksRequest) GetTransactionId() []byte {
@@ -738,7 +818,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +830,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +843,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{10}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -796,7 +876,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +888,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +901,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{11}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockHolder) GetTransactionId() []byte {
@@ -879,7 +959,7 @@ type LockWait struct {
 
 func (x *LockWait) Reset() {
 	*x = LockWait{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +971,7 @@ func (x *LockWait) String() string {
 func (*LockWait) ProtoMessage() {}
 
 func (x *LockWait) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +984,7 @@ func (x *LockWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
 func (*LockWait) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{12}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockWait) GetKey() []byte {
@@ -946,7 +1026,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1038,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1051,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{13}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListLocksResponse) GetHolders() []*LockHolder {
@@ -994,7 +1074,7 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\x1aparakv/v1/monitoring.proto\x12\tparakv.v1\x1a\x15parakv/v1/admin.proto\x1a\x19parakv/v1/placement.proto\"D\n" +
 	"\x11SampleNodeRequest\x12/\n" +
-	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\xd9\x05\n" +
+	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\x81\a\n" +
 	"\x12SampleNodeResponse\x128\n" +
 	"\x06status\x18\x01 \x01(\v2 .parakv.v1.GetNodeStatusResponseR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12(\n" +
@@ -1003,14 +1083,20 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\x0eoldest_holders\x18\x05 \x03(\v2\x15.parakv.v1.LockHolderR\roldestHolders\x12!\n" +
 	"\fis_restoring\x18\n" +
 	" \x01(\bR\visRestoring\x12=\n" +
-	"\x0fplacement_state\x18\v \x01(\x0e2\x14.parakv.v1.NodeStateR\x0eplacementState\x12d\n" +
+	"\x0fplacement_state\x18\v \x01(\x0e2\x14.parakv.v1.NodeStateR\x0eplacementState\x12D\n" +
+	"\x10waiting_replicas\x18\f \x03(\v2\x19.parakv.v1.WaitingReplicaR\x0fwaitingReplicas\x12*\n" +
+	"\x11stalled_group_ids\x18\r \x03(\rR\x0fstalledGroupIds\x124\n" +
+	"\x16contradicted_group_ids\x18\x0e \x03(\rR\x14contradictedGroupIds\x12d\n" +
 	"\x13window_event_counts\x18\x06 \x03(\v24.parakv.v1.SampleNodeResponse.WindowEventCountsEntryR\x11windowEventCounts\x12C\n" +
 	"\x10commit_latencies\x18\a \x03(\v2\x18.parakv.v1.LatencyBucketR\x0fcommitLatencies\x12I\n" +
 	"\x13consensus_latencies\x18\b \x03(\v2\x18.parakv.v1.LatencyBucketR\x12consensusLatencies\x12,\n" +
 	"\bhot_keys\x18\t \x03(\v2\x11.parakv.v1.HotKeyR\ahotKeys\x1aD\n" +
 	"\x16WindowEventCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"o\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"U\n" +
+	"\x0eWaitingReplica\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12(\n" +
+	"\x10awaited_node_ids\x18\x02 \x03(\rR\x0eawaitedNodeIds\"o\n" +
 	"\rLatencyBucket\x12#\n" +
 	"\rlower_seconds\x18\x01 \x01(\x01R\flowerSeconds\x12#\n" +
 	"\rupper_seconds\x18\x02 \x01(\x01R\fupperSeconds\x12\x14\n" +
@@ -1090,55 +1176,57 @@ func file_parakv_v1_monitoring_proto_rawDescGZIP() []byte {
 }
 
 var file_parakv_v1_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_parakv_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_parakv_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_parakv_v1_monitoring_proto_goTypes = []any{
 	(TransactionState)(0),              // 0: parakv.v1.TransactionState
 	(LockMode)(0),                      // 1: parakv.v1.LockMode
 	(*SampleNodeRequest)(nil),          // 2: parakv.v1.SampleNodeRequest
 	(*SampleNodeResponse)(nil),         // 3: parakv.v1.SampleNodeResponse
-	(*LatencyBucket)(nil),              // 4: parakv.v1.LatencyBucket
-	(*HotKey)(nil),                     // 5: parakv.v1.HotKey
-	(*ListGroupsRequest)(nil),          // 6: parakv.v1.ListGroupsRequest
-	(*GroupDescription)(nil),           // 7: parakv.v1.GroupDescription
-	(*ListGroupsResponse)(nil),         // 8: parakv.v1.ListGroupsResponse
-	(*InspectTransactionRequest)(nil),  // 9: parakv.v1.InspectTransactionRequest
-	(*InspectTransactionResponse)(nil), // 10: parakv.v1.InspectTransactionResponse
-	(*ListLocksRequest)(nil),           // 11: parakv.v1.ListLocksRequest
-	(*Lock)(nil),                       // 12: parakv.v1.Lock
-	(*LockHolder)(nil),                 // 13: parakv.v1.LockHolder
-	(*LockWait)(nil),                   // 14: parakv.v1.LockWait
-	(*ListLocksResponse)(nil),          // 15: parakv.v1.ListLocksResponse
-	nil,                                // 16: parakv.v1.SampleNodeResponse.WindowEventCountsEntry
-	(*GetNodeStatusResponse)(nil),      // 17: parakv.v1.GetNodeStatusResponse
-	(NodeState)(0),                     // 18: parakv.v1.NodeState
+	(*WaitingReplica)(nil),             // 4: parakv.v1.WaitingReplica
+	(*LatencyBucket)(nil),              // 5: parakv.v1.LatencyBucket
+	(*HotKey)(nil),                     // 6: parakv.v1.HotKey
+	(*ListGroupsRequest)(nil),          // 7: parakv.v1.ListGroupsRequest
+	(*GroupDescription)(nil),           // 8: parakv.v1.GroupDescription
+	(*ListGroupsResponse)(nil),         // 9: parakv.v1.ListGroupsResponse
+	(*InspectTransactionRequest)(nil),  // 10: parakv.v1.InspectTransactionRequest
+	(*InspectTransactionResponse)(nil), // 11: parakv.v1.InspectTransactionResponse
+	(*ListLocksRequest)(nil),           // 12: parakv.v1.ListLocksRequest
+	(*Lock)(nil),                       // 13: parakv.v1.Lock
+	(*LockHolder)(nil),                 // 14: parakv.v1.LockHolder
+	(*LockWait)(nil),                   // 15: parakv.v1.LockWait
+	(*ListLocksResponse)(nil),          // 16: parakv.v1.ListLocksResponse
+	nil,                                // 17: parakv.v1.SampleNodeResponse.WindowEventCountsEntry
+	(*GetNodeStatusResponse)(nil),      // 18: parakv.v1.GetNodeStatusResponse
+	(NodeState)(0),                     // 19: parakv.v1.NodeState
 }
 var file_parakv_v1_monitoring_proto_depIdxs = []int32{
-	17, // 0: parakv.v1.SampleNodeResponse.status:type_name -> parakv.v1.GetNodeStatusResponse
-	13, // 1: parakv.v1.SampleNodeResponse.oldest_holders:type_name -> parakv.v1.LockHolder
-	18, // 2: parakv.v1.SampleNodeResponse.placement_state:type_name -> parakv.v1.NodeState
-	16, // 3: parakv.v1.SampleNodeResponse.window_event_counts:type_name -> parakv.v1.SampleNodeResponse.WindowEventCountsEntry
-	4,  // 4: parakv.v1.SampleNodeResponse.commit_latencies:type_name -> parakv.v1.LatencyBucket
-	4,  // 5: parakv.v1.SampleNodeResponse.consensus_latencies:type_name -> parakv.v1.LatencyBucket
-	5,  // 6: parakv.v1.SampleNodeResponse.hot_keys:type_name -> parakv.v1.HotKey
-	7,  // 7: parakv.v1.ListGroupsResponse.groups:type_name -> parakv.v1.GroupDescription
-	0,  // 8: parakv.v1.InspectTransactionResponse.state:type_name -> parakv.v1.TransactionState
-	1,  // 9: parakv.v1.Lock.mode:type_name -> parakv.v1.LockMode
-	12, // 10: parakv.v1.LockHolder.locks:type_name -> parakv.v1.Lock
-	13, // 11: parakv.v1.ListLocksResponse.holders:type_name -> parakv.v1.LockHolder
-	14, // 12: parakv.v1.ListLocksResponse.waits:type_name -> parakv.v1.LockWait
-	2,  // 13: parakv.v1.Monitoring.SampleNode:input_type -> parakv.v1.SampleNodeRequest
-	6,  // 14: parakv.v1.Monitoring.ListGroups:input_type -> parakv.v1.ListGroupsRequest
-	9,  // 15: parakv.v1.Monitoring.InspectTransaction:input_type -> parakv.v1.InspectTransactionRequest
-	11, // 16: parakv.v1.Monitoring.ListLocks:input_type -> parakv.v1.ListLocksRequest
-	3,  // 17: parakv.v1.Monitoring.SampleNode:output_type -> parakv.v1.SampleNodeResponse
-	8,  // 18: parakv.v1.Monitoring.ListGroups:output_type -> parakv.v1.ListGroupsResponse
-	10, // 19: parakv.v1.Monitoring.InspectTransaction:output_type -> parakv.v1.InspectTransactionResponse
-	15, // 20: parakv.v1.Monitoring.ListLocks:output_type -> parakv.v1.ListLocksResponse
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 0: parakv.v1.SampleNodeResponse.status:type_name -> parakv.v1.GetNodeStatusResponse
+	14, // 1: parakv.v1.SampleNodeResponse.oldest_holders:type_name -> parakv.v1.LockHolder
+	19, // 2: parakv.v1.SampleNodeResponse.placement_state:type_name -> parakv.v1.NodeState
+	4,  // 3: parakv.v1.SampleNodeResponse.waiting_replicas:type_name -> parakv.v1.WaitingReplica
+	17, // 4: parakv.v1.SampleNodeResponse.window_event_counts:type_name -> parakv.v1.SampleNodeResponse.WindowEventCountsEntry
+	5,  // 5: parakv.v1.SampleNodeResponse.commit_latencies:type_name -> parakv.v1.LatencyBucket
+	5,  // 6: parakv.v1.SampleNodeResponse.consensus_latencies:type_name -> parakv.v1.LatencyBucket
+	6,  // 7: parakv.v1.SampleNodeResponse.hot_keys:type_name -> parakv.v1.HotKey
+	8,  // 8: parakv.v1.ListGroupsResponse.groups:type_name -> parakv.v1.GroupDescription
+	0,  // 9: parakv.v1.InspectTransactionResponse.state:type_name -> parakv.v1.TransactionState
+	1,  // 10: parakv.v1.Lock.mode:type_name -> parakv.v1.LockMode
+	13, // 11: parakv.v1.LockHolder.locks:type_name -> parakv.v1.Lock
+	14, // 12: parakv.v1.ListLocksResponse.holders:type_name -> parakv.v1.LockHolder
+	15, // 13: parakv.v1.ListLocksResponse.waits:type_name -> parakv.v1.LockWait
+	2,  // 14: parakv.v1.Monitoring.SampleNode:input_type -> parakv.v1.SampleNodeRequest
+	7,  // 15: parakv.v1.Monitoring.ListGroups:input_type -> parakv.v1.ListGroupsRequest
+	10, // 16: parakv.v1.Monitoring.InspectTransaction:input_type -> parakv.v1.InspectTransactionRequest
+	12, // 17: parakv.v1.Monitoring.ListLocks:input_type -> parakv.v1.ListLocksRequest
+	3,  // 18: parakv.v1.Monitoring.SampleNode:output_type -> parakv.v1.SampleNodeResponse
+	9,  // 19: parakv.v1.Monitoring.ListGroups:output_type -> parakv.v1.ListGroupsResponse
+	11, // 20: parakv.v1.Monitoring.InspectTransaction:output_type -> parakv.v1.InspectTransactionResponse
+	16, // 21: parakv.v1.Monitoring.ListLocks:output_type -> parakv.v1.ListLocksResponse
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_monitoring_proto_init() }
@@ -1154,7 +1242,7 @@ func file_parakv_v1_monitoring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_monitoring_proto_rawDesc), len(file_parakv_v1_monitoring_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

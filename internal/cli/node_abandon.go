@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/clusterstatus"
+)
+
+const abandonCallTimeout = 5 * time.Second
+
+func newNodeAbandonCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "abandon NODE",
+		Short:   "Let restarted replicas serve without the unreachable node that they wait for",
+		Example: "  parakv node abandon 4 --accept-data-loss --endpoints 127.0.0.1:7401",
+		Args:    cobra.ExactArgs(1),
+	}
+	command.Long = command.Short + `.
+
+Only that node can confirm that their disks have every acknowledged commit. If one does
+not, those commits are lost. Start the node instead, if its disk still exists.`
+	var endpoints []string
+	addEndpointsFlag(command, &endpoints)
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that commits which only NODE holds may be lost")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !*acceptsDataLoss {
+			return errors.New("--accept-data-loss is required, because NODE may hold the only copy of acknowledged commits")
+		}
+		pool, err := newAdminPool(command)
+		if err != nil {
+			return err
+		}
+		defer pool.Close()
+		report, err := clusterstatus.Collect(command.Context(), pool, endpoints, 0)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(report.Nodes, func(node clusterstatus.Node) bool {
+			isNamed := arguments[0] == node.Address || arguments[0] == strconv.Itoa(int(node.NodeID))
+			return isNamed && node.State != clusterstatus.NodeStateUp && slices.Contains(report.AwaitedNodeIDs, node.NodeID)
+		})
+		if index < 0 {
+			return fmt.Errorf("NODE=%.80q is not the ID or address of a node that is down and that a group waits for; see 'parakv status'", arguments[0])
+		}
+		nodeID := report.Nodes[index].NodeID
+		if err := abandonNode(command.Context(), pool, report.Nodes, nodeID); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "The running replicas no longer wait for node %d.\n", nodeID)
+		return err
+	}
+	return command
+}
+
+// abandonNode calls every node that is up.
+func abandonNode(ctx context.Context, pool *adminclient.Pool, nodes []clusterstatus.Node, nodeID uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, abandonCallTimeout)
+	defer cancel()
+	var addresses []string
+	for _, node := range nodes {
+		if node.State == clusterstatus.NodeStateUp {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return errors.Join(pool.CallEach(addresses, func(_ int, connection *grpc.ClientConn) error {
+		_, err := parakvv1.NewAdminClient(connection).AbandonNode(ctx, &parakvv1.AbandonNodeRequest{NodeId: nodeID})
+		return err
+	})...)
+}

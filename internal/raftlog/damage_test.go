@@ -1,0 +1,93 @@
+package raftlog
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+)
+
+const lastRecordBytes = 5000
+
+// reopenWithModifiedBatch passes the segment that starts with the log's last batch to modify.
+func reopenWithModifiedBatch(t testReporter, isRecycled bool, modify func(segment []byte) []byte) (vfs.FS, *fixture) {
+	const batchCount = testSegmentBytes / blockBytes
+	fs := vfs.NewCrashableMem()
+	f := openFixture(t, fs)
+	records := f.writeBatches(batchCount)
+	f.writeRecords(bytes.Repeat([]byte("v"), lastRecordBytes))
+	name, _ := locateBatch(batchCount)
+	modifyFile(t, fs, name, func(segment []byte) []byte {
+		if isRecycled {
+			segment[len(segment)-1] = 1
+		}
+		return modify(segment)
+	})
+	f = openFixture(t, fs)
+	requireRecords(t, f.replayed, records)
+	return fs, f
+}
+
+func requireDamage(t testReporter, f *fixture, expected bool) {
+	t.Helper()
+	if f.IsDamaged() != expected {
+		t.Fatalf("is_damaged=%t, expected %t", !expected, expected)
+	}
+}
+
+func TestDamagedLastBatchIsReportedUntilCleared(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		offset := rapid.IntRange(0, batchHeaderBytes+recordHeaderBytes+lastRecordBytes-1).Draw(t, "offset")
+		kind := rapid.SampledFrom([]string{"bit", "byte", "truncation"}).Draw(t, "kind")
+		fs, f := reopenWithModifiedBatch(t, kind != "byte" && rapid.Bool().Draw(t, "is_recycled"), func(segment []byte) []byte {
+			switch kind {
+			case "bit":
+				segment[offset] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
+			case "byte":
+				segment[offset] ^= 0xff
+			default:
+				return segment[:offset]
+			}
+			return segment
+		})
+		requireDamage(t, f, true)
+		f = openFixture(t, fs)
+		requireDamage(t, f, true)
+		requireNoError(t, f.ClearDamage())
+		f.writeBatches(3)
+		requireDamage(t, openFixture(t, fs), false)
+	})
+}
+
+func TestTornLastBatchIsNotReportedAsDamage(t *testing.T) {
+	for previousByte, isRecycled := range []bool{false, true} {
+		for offset := 0; offset < lastRecordBytes; offset += sectorBytes {
+			_, f := reopenWithModifiedBatch(t, isRecycled, func(segment []byte) []byte {
+				copy(segment[offset:], bytes.Repeat([]byte{byte(previousByte)}, sectorBytes))
+				return segment
+			})
+			requireDamage(t, f, false)
+		}
+	}
+}
+
+func TestCopiedLogDiffersFromRenamedLog(t *testing.T) {
+	parent := t.TempDir()
+	openLog := func(name string) *Log {
+		log, err := Open(Options{Directory: filepath.Join(parent, name), SegmentBytes: testSegmentBytes}, func([]byte) error { return nil })
+		requireNoError(t, err)
+		requireNoError(t, log.Close())
+		return log
+	}
+	original := openLog("original").GetSegmentFile()
+	requireNoError(t, os.CopyFS(filepath.Join(parent, "copied"), os.DirFS(filepath.Join(parent, "original"))))
+	requireNoError(t, os.Rename(filepath.Join(parent, "original"), filepath.Join(parent, "renamed")))
+	for name, expected := range map[string]bool{"copied": true, "renamed": false} {
+		if openLog(name).IsCopyOf(original) != expected {
+			t.Errorf("directory=%s has is_copy=%t, expected %t", name, !expected, expected)
+		}
+	}
+}
