@@ -39,8 +39,11 @@ Three nodes and the load generator shared 4 cores of a busy machine, with 1,000 
 
 | 2,000 transfers/s for 20 s, alternating | CPU per transfer, µs | Commit p99, ms |
 |---|---|---|
-| Before | 561, 521, 531 | 34, 27, 29 |
-| With parity and scrub | 548, 567, 546 | 28, 44, 59 |
+| Before | 561, 521, 531, 574, 535, 666 | 34, 27, 29, 33, 44, 59 |
+| With parity and scrub | 548, 567, 546, 561, 584, 535 | 28, 44, 59, 38, 41, 62 |
+
+The CPU is the same within the noise. The median p99 rose from 34 to 43 ms, but the ranges overlap almost entirely, so
+that needs a quiet machine.
 
 Parity was 2.8% of 59 MB in about 40 tables, many of them small. In a run of 60 s at 3,000 transfers/s, five tables of
 each node got a bit error, and the scrub repaired all 15 within 10 s. Then a quarter of a table was zeroed on two nodes.
