@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -21,6 +20,9 @@ func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitR
 	defer buffer.release()
 	ctx, cancel := ensureDeadline(ctx, db.config.RequestTimeout)
 	defer cancel()
+	if err := db.checkCongestion(ctx); err != nil {
+		return CommitResult{}, err
+	}
 	if err := db.settleAmbiguous(ctx, listCheckedKeys(operations), nil); err != nil {
 		return CommitResult{}, err
 	}
@@ -50,7 +52,7 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 		return CommitResult{}, err
 	}
 	deadline := state.limitDeadline(parakvv1.DefaultRequestTimeout)
-	commit := sentCommit{id: connection.createTransactionID(chooseRecordKey(operations), deadline), node: connection.node, sentAt: time.Now()}
+	commit := db.newSentCommit(connection.createTransactionID(chooseRecordKey(operations), deadline), connection.node)
 	response, err := connection.roundTrip(ctx, &parakvv1.Request{
 		TimeoutMicroseconds: countMicrosecondsUntil(deadline),
 		Body: &parakvv1.Request_CommitBatch{CommitBatch: &parakvv1.CommitBatchRequest{

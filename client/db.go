@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/congestion"
 )
 
 // DB is a client of one cluster. One DB is enough for a whole process.
@@ -13,6 +15,7 @@ type DB struct {
 	pool           *pool
 	ambiguous      ambiguousSet
 	overloadBudget overloadBudget
+	congestion     congestion.Estimator
 	// activeCallCount counts the calls in runAttempts and settleAmbiguous.
 	// errTooManyCalls is built once, because it is returned when the process has no CPU to spare.
 	activeCallCount atomic.Int64

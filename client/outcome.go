@@ -80,6 +80,12 @@ type sentCommit struct {
 	id     TransactionID
 	node   *node
 	sentAt time.Time
+	// activeCallCount is that of the DB at sentAt.
+	activeCallCount int64
+}
+
+func (db *DB) newSentCommit(id TransactionID, node *node) sentCommit {
+	return sentCommit{id: id, node: node, sentAt: time.Now(), activeCallCount: db.activeCallCount.Load()}
 }
 
 // concludeCommit turns the answer to a commit, or the lack of one, into success,
@@ -98,7 +104,9 @@ func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, answer *par
 	if err != nil {
 		return CommitResult{}, err
 	}
-	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: time.Since(commit.sentAt)}, nil
+	latency := time.Since(commit.sentAt)
+	db.congestion.ObserveCommit(commit.sentAt.Sub(monotonicOrigin)+latency, latency, commit.activeCallCount)
+	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: latency}, nil
 }
 
 // resolveUnanswered asks other nodes for the outcome of a commit until ctx ends.

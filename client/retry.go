@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ const (
 	// queue, so the first few need no backoff.
 	immediateConflictRetryCount = 3
 	maxOverloadRetryCount       = 3
+	// minRetryTimeout is the remaining time in which no attempt could succeed.
+	minRetryTimeout = 5 * time.Millisecond
 
 	// One retry after ErrOverloaded costs overloadRetryCost, and one success
 	// repays 1. Sustained overload therefore adds at most 10% to the requests.
@@ -98,6 +101,20 @@ func (s *attemptState) observePriority(response *parakvv1.Response) {
 	}
 }
 
+// waitForRetry shortens delay to half of the remaining time, so that attempts go on
+// until s.deadline. It returns an error only once s.deadline has passed or ctx has ended.
+func (s *attemptState) waitForRetry(ctx context.Context, delay time.Duration) error {
+	remaining := time.Until(s.deadline)
+	if remaining > minRetryTimeout {
+		return sleepFor(ctx, min(delay, remaining/2))
+	}
+	if deadline, found := ctx.Deadline(); found && !deadline.After(s.deadline) {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return cmp.Or(sleepFor(ctx, remaining), context.DeadlineExceeded)
+}
+
 // runAttempts calls attempt until it succeeds, fails permanently or runs out of
 // time. An *AmbiguousCommitError matches no retryable error, so it is permanent.
 func (db *DB) runAttempts(ctx context.Context, state *attemptState, attempt func() error) error {
@@ -119,11 +136,7 @@ func (db *DB) runAttempts(ctx context.Context, state *attemptState, attempt func
 		if !retryable || (ctx.Err() != nil && errors.Is(err, ctx.Err())) {
 			return err
 		}
-		stopCause := context.DeadlineExceeded
-		if delay < time.Until(state.deadline) {
-			stopCause = sleepFor(ctx, delay)
-		}
-		if stopCause != nil {
+		if stopCause := state.waitForRetry(ctx, delay); stopCause != nil {
 			return fmt.Errorf("%w (attempt_count=%d: %w)", err, state.attemptCount, stopCause)
 		}
 	}

@@ -49,6 +49,9 @@ func (db *DB) BeginTransaction(ctx context.Context) (*Transaction, error) {
 func (db *DB) RunTransaction(ctx context.Context, body func(txn *Transaction) error) (CommitResult, error) {
 	ctx, cancel := ensureDeadline(ctx, db.config.TransactionTimeout)
 	defer cancel()
+	if err := db.checkCongestion(ctx); err != nil {
+		return CommitResult{}, err
+	}
 	var result CommitResult
 	var bodyErr error
 	state := &attemptState{deadline: computeCommitDeadline(ctx)}
@@ -145,7 +148,7 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 		}
 		ctx, cancel := ensureDeadline(ctx, t.db.config.RequestTimeout)
 		defer cancel()
-		commit := sentCommit{id: t.steps.id, node: t.steps.connection.node, sentAt: time.Now()}
+		commit := t.db.newSentCommit(t.steps.id, t.steps.connection.node)
 		step := &parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}}}
 		if err := t.steps.send(ctx, nil, step, computeCommitDeadline(ctx)); err != nil {
 			// No commit was sent, so an unanswered earlier step is a definite failure.

@@ -85,5 +85,8 @@ func (r *run) runBenchmark(ctx context.Context, rate float64) (*workload.Report,
 		return nil, fmt.Errorf("run the benchmark with rate=%.0f: %w", rate, err)
 	}
 	r.addViolations(report.ViolationCount, report.Violations...)
+	if report.AmbiguousCount > 0 {
+		r.addViolations(report.AmbiguousCount, fmt.Sprintf("ambiguous_count=%d at rate=%.0f without a fault, expected 0", report.AmbiguousCount, rate))
+	}
 	return report, nil
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/congestion"
+	"github.com/lemonfield-pay/parakv/internal/coordinator"
 	"github.com/lemonfield-pay/parakv/internal/metrics"
 )
 
@@ -20,7 +22,7 @@ const (
 	// congestedLatency is the commit latency that shows a standing queue, if most
 	// commits of two intervals in a row exceed it.
 	congestedLatency = 300 * time.Millisecond
-	minActiveLimit   = 64
+	minActiveLimit   = congestion.MinActiveCount
 	// A Get of more than smallReadKeyCount keys is a bulk read. It costs as much as
 	// many transfers, so a limit on requests alone would admit more work than the
 	// cluster finishes before the requests time out.
@@ -38,6 +40,8 @@ type admission struct {
 	// answeredCount and slowCommitExcess cover the current interval. The latter is
 	// the commits that exceeded congestedLatency minus the others.
 	answeredCount, slowCommitExcess atomic.Int64
+	// congestion covers timeouts for which limit is too high or drops too late.
+	congestion congestion.Estimator
 
 	// The control loop owns the remaining fields.
 	maxLimit       int64
@@ -82,13 +86,15 @@ func (a *admission) start(maxLimit int) {
 	a.limit.Store(a.maxLimit)
 }
 
-func (a *admission) observeResponse(response *parakvv1.Response, load requestLoad, submittedAt time.Duration, readMonotonic func() time.Duration) {
+func (a *admission) observeResponse(response *parakvv1.Response, load requestLoad, activeCount int64, submittedAt time.Duration, readMonotonic func() time.Duration) {
 	a.addLoad(requestLoad{requestCount: -load.requestCount, byteCount: -load.byteCount, bulkReadKeyCount: -load.bulkReadKeyCount})
 	if response.GetError() == nil {
 		a.answeredCount.Add(1)
 	}
 	if response.GetCommitBatch() != nil || response.GetStep().GetCommit() != nil {
-		if readMonotonic()-submittedAt > congestedLatency {
+		now := readMonotonic()
+		a.congestion.ObserveCommit(now, now-submittedAt, activeCount)
+		if now-submittedAt > congestedLatency {
 			a.slowCommitExcess.Add(1)
 		} else {
 			a.slowCommitExcess.Add(-1)
@@ -116,7 +122,7 @@ func (a *admission) adjustLimit(now time.Duration) {
 
 // admit sheds new work before it takes a lock. The later steps of a transaction
 // always pass, and outcome queries pass for longer, because both release locks.
-func (n *Node) admit(request *parakvv1.Request, active requestLoad) *parakvv1.Error {
+func (n *Node) admit(request *parakvv1.Request, active requestLoad, now time.Duration) *parakvv1.Error {
 	if !n.IsReady() {
 		return n.newNotReadyError()
 	}
@@ -127,6 +133,9 @@ func (n *Node) admit(request *parakvv1.Request, active requestLoad) *parakvv1.Er
 		return failure
 	}
 	excess := n.admission.describeExcess(request, active)
+	if excess == "" {
+		excess = n.admission.describeCongestion(request, active.requestCount, now)
+	}
 	if excess == "" {
 		return nil
 	}
@@ -151,6 +160,16 @@ func (a *admission) describeExcess(request *parakvv1.Request, active requestLoad
 	default:
 		return ""
 	}
+}
+
+// describeCongestion is describeExcess for a new transaction whose timeout is too short for the queues.
+func (a *admission) describeCongestion(request *parakvv1.Request, activeCount int64, now time.Duration) string {
+	timeout := coordinator.GetTimeout(request.TimeoutMicroseconds, parakvv1.DefaultRequestTimeout)
+	beginsTransaction := request.GetCommitBatch() != nil || request.GetStep().GetBegin() != nil
+	if !beginsTransaction || !a.congestion.IsCongested(now, timeout, activeCount) {
+		return ""
+	}
+	return fmt.Sprintf("recent commits were too slow for timeout=%v at request_count=%d", timeout, activeCount)
 }
 
 // continuesTransaction reports whether request is a step other than the first.

@@ -32,7 +32,7 @@ type answers struct {
 func runInterval(a *admission, interval []answers) {
 	for _, group := range interval {
 		for range group.count {
-			a.observeResponse(group.response, requestLoad{}, 0, func() time.Duration { return group.latency })
+			a.observeResponse(group.response, requestLoad{}, 0, 0, func() time.Duration { return group.latency })
 		}
 	}
 	a.adjustLimit(a.intervalStart + admissionInterval)
@@ -113,7 +113,7 @@ func TestBulkReadsAreLimitedByKeyCountAndLeaveRoomForOtherRequests(t *testing.T)
 		return load, a.describeExcess(request, a.addLoad(load))
 	}
 	answer := func(load requestLoad) {
-		a.observeResponse(&parakvv1.Response{}, load, 0, func() time.Duration { return 0 })
+		a.observeResponse(&parakvv1.Response{}, load, 0, 0, func() time.Duration { return 0 })
 	}
 	var admitted requestLoad
 	for range maxBulkReadKeyCount / parakvv1.MaxReadKeyCount {

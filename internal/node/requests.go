@@ -75,12 +75,12 @@ func (n *Node) SubmitOrReject(request *parakvv1.Request, rejection *parakvv1.Err
 	active := n.admission.addLoad(load)
 	submittedAt := n.environment.ReadMonotonic()
 	answer := func(response *parakvv1.Response) {
-		n.admission.observeResponse(response, load, submittedAt, n.environment.ReadMonotonic)
+		n.admission.observeResponse(response, load, active.requestCount, submittedAt, n.environment.ReadMonotonic)
 		response.RequestId = request.RequestId
 		respond(response)
 	}
 	if rejection == nil {
-		rejection = n.admit(request, active)
+		rejection = n.admit(request, active, submittedAt)
 	}
 	transactionID := request.GetTransactionID()
 	if rejection != nil && (len(transactionID) == 0 || !n.IsReady()) {
