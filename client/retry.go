@@ -165,7 +165,8 @@ func (db *DB) planRetry(state *attemptState, err error) (delay time.Duration, re
 }
 
 // firstReadAttemptTimeout makes a read leave a node that answers pings but is cut
-// off from its peers. It doubles with each attempt, so a slow read still ends.
+// off from its peers. Later attempts have no limit of their own, because each one
+// waits anew for the locks that are present when it arrives.
 const firstReadAttemptTimeout = 2 * time.Second
 
 // sendIdempotent sends a request that is safe to repeat on any node. ctx must
@@ -177,8 +178,11 @@ func (db *DB) sendIdempotent(ctx context.Context, state attemptState, request *p
 		if err != nil {
 			return err
 		}
-		timeout := firstReadAttemptTimeout << min(state.attemptCount-1, 7)
-		request.TimeoutMicroseconds = countMicrosecondsUntil(state.limitDeadline(timeout))
+		deadline := state.deadline
+		if state.attemptCount == 1 {
+			deadline = state.limitDeadline(firstReadAttemptTimeout)
+		}
+		request.TimeoutMicroseconds = countMicrosecondsUntil(deadline)
 		response, err = connection.roundTrip(ctx, request)
 		return err
 	})
