@@ -11,7 +11,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 func TestBatchIDNamesItsNodeRecordKeyAndDeadline(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
-	"github.com/lemonfield-pay/parakv/internal/testcheck"
 )
 
 func connectToCluster(t *testing.T, cluster *servertest.Cluster, config Config) *DB {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
 // CommitProtocol selects how a transaction commits.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // newManualConnection returns a connection without goroutines, whose frames the

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/lemonfield-pay/parakv/internal/congestion"
+	"github.com/lemonfield-pay/parakv/internal/base/congestion"
 )
 
 // DB is a client of one cluster. One DB is enough for a whole process.

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 func TestConnectThroughTLS(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
 // directBufferBytes is the size of each buffer of a direct stream.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // commitAPIs write keyA through each API that commits.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // readAndGetNode returns the node that served a read.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/lemonfield-pay/parakv/internal/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
 func (c *Config) loadCredentials() (err error) {

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/client"
-	"github.com/lemonfield-pay/parakv/internal/adminclient"
-	"github.com/lemonfield-pay/parakv/internal/backup"
-	"github.com/lemonfield-pay/parakv/internal/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/admin/backup"
+	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
 )
 
 func (f *fixture) connectForBulk(endpoints []string) *bulk.Cluster {

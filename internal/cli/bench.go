@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/lemonfield-pay/parakv/internal/localcluster"
-	"github.com/lemonfield-pay/parakv/internal/workload"
+	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/harness/workload"
 )
 
 // benchResult is the JSON output of `bench`.

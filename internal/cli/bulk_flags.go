@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lemonfield-pay/parakv/internal/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lemonfield-pay/parakv/internal/certs"
-	"github.com/lemonfield-pay/parakv/internal/certs/certstest"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/certs/certstest"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/lemonfield-pay/parakv/internal/chaos"
-	"github.com/lemonfield-pay/parakv/internal/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/harness/chaos"
+	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 )
 
 // scenariosByFlag lists the scenarios to which each variant flag applies.

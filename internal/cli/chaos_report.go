@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/lemonfield-pay/parakv/internal/chaos"
+	"github.com/lemonfield-pay/parakv/internal/harness/chaos"
 )
 
 // printChaosReport prints the scalar JSON fields in their order, then the faults

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/lemonfield-pay/parakv/internal/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 )
 
 // newClusterFlagSet returns the flags of `cluster start` that describe the

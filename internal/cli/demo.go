@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lemonfield-pay/parakv/internal/localcluster"
-	"github.com/lemonfield-pay/parakv/internal/workload"
+	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/harness/workload"
 )
 
 // The demo is sized to leave two cores half idle, so that its latency is not queueing.

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lemonfield-pay/parakv/client"
-	"github.com/lemonfield-pay/parakv/internal/bulk"
-	"github.com/lemonfield-pay/parakv/internal/filesync"
-	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/base/filesync"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 func newExportCommand() *cobra.Command {

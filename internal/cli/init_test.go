@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lemonfield-pay/parakv/internal/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 

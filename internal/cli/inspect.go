@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lemonfield-pay/parakv/client"
-	"github.com/lemonfield-pay/parakv/internal/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
 )
 
 func newInspectCommand() *cobra.Command {

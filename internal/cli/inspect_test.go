@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
-	"github.com/lemonfield-pay/parakv/internal/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/adminclient"
-	"github.com/lemonfield-pay/parakv/internal/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
 )
 
 const abandonCallTimeout = 5 * time.Second

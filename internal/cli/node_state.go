@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 )
 
 // nodeChange changes the state of one node. showProgress takes what is left to move.

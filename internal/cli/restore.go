@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lemonfield-pay/parakv/internal/backup"
-	"github.com/lemonfield-pay/parakv/internal/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/backup"
+	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
 )
 
 // abandonedRestore is the JSON output of `restore --abandon`.

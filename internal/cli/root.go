@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lemonfield-pay/parakv/internal/buildinfo"
+	"github.com/lemonfield-pay/parakv/internal/base/buildinfo"
 )
 
 // exitCode is the status of the process. The value 2 is unused, because the Go

@@ -8,7 +8,7 @@ import (
 	"io"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
 // parseSplitKeys ignores white space around a key and lines without one.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lemonfield-pay/parakv/internal/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
 )
 
 const healthPollInterval = 200 * time.Millisecond

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lemonfield-pay/parakv/internal/buildinfo"
+	"github.com/lemonfield-pay/parakv/internal/base/buildinfo"
 )
 
 func newVersionCommand() *cobra.Command {

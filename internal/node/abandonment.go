@@ -3,7 +3,7 @@ package node
 import (
 	"fmt"
 
-	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 // AbandonNode makes the restarted replicas of all reachable nodes stop waiting for the

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/lemonfield-pay/parakv/internal/metrics"
-	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
 // checkpointer truncates the shared log. The store has no write-ahead log of its

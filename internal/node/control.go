@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/codec"
-	"github.com/lemonfield-pay/parakv/internal/kv"
-	"github.com/lemonfield-pay/parakv/internal/liveness"
-	"github.com/lemonfield-pay/parakv/internal/mvcc"
-	"github.com/lemonfield-pay/parakv/internal/raftlog"
-	"github.com/lemonfield-pay/parakv/internal/wire"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
 // control is the loop for heartbeats, the directory and log truncation. It does

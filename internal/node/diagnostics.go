@@ -7,9 +7,9 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/coordinator"
-	"github.com/lemonfield-pay/parakv/internal/leaseholder"
-	"github.com/lemonfield-pay/parakv/internal/locktable"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
+	"github.com/lemonfield-pay/parakv/internal/transaction/leaseholder"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
 // maxListedLockCount is the most locks that are listed of one holder.

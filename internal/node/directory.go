@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/directory"
-	"github.com/lemonfield-pay/parakv/internal/kv"
-	"github.com/lemonfield-pay/parakv/internal/limits"
-	"github.com/lemonfield-pay/parakv/internal/mvcc"
-	"github.com/lemonfield-pay/parakv/internal/wire"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
 const (

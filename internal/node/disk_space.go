@@ -5,8 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lemonfield-pay/parakv/internal/raftlog"
-	"github.com/lemonfield-pay/parakv/internal/wire"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
 const (

@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"github.com/lemonfield-pay/parakv/internal/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
 func TestDiskReserveCoversLogSegmentsWithinAQuarterOfTheDisk(t *testing.T) {

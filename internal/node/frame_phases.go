@@ -3,8 +3,8 @@ package node
 import (
 	"math/bits"
 
-	"github.com/lemonfield-pay/parakv/internal/metrics"
-	"github.com/lemonfield-pay/parakv/internal/wire"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 var countedPhases = [...]struct {

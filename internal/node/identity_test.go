@@ -3,8 +3,8 @@ package node
 import (
 	"testing"
 
-	"github.com/lemonfield-pay/parakv/internal/codec"
-	"github.com/lemonfield-pay/parakv/internal/codec/codectest"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/codec/codectest"
 )
 
 func FuzzDecodeNodeState(f *testing.F) {

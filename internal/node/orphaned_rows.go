@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/kv"
-	"github.com/lemonfield-pay/parakv/internal/rangestatistics"
-	"github.com/lemonfield-pay/parakv/internal/wire"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/rangestatistics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // minStatisticsPeriod is the shortest time between two updates of the range statistics.

@@ -3,9 +3,9 @@ package node
 import (
 	"fmt"
 
-	"github.com/lemonfield-pay/parakv/internal/hlc"
-	"github.com/lemonfield-pay/parakv/internal/kv"
-	"github.com/lemonfield-pay/parakv/internal/wire"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // ReceiveFrame passes the messages of a frame to their loops. It keeps frame.

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"github.com/lemonfield-pay/parakv/internal/codec"
-	"github.com/lemonfield-pay/parakv/internal/hlc"
-	"github.com/lemonfield-pay/parakv/internal/kv"
-	"github.com/lemonfield-pay/parakv/internal/raftlog"
-	"github.com/lemonfield-pay/parakv/internal/replica"
-	"github.com/lemonfield-pay/parakv/internal/wire"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/replica"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
 // Open restores a bootstrapped node from its store and log.

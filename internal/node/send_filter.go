@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/lemonfield-pay/parakv/internal/kv"
-	"github.com/lemonfield-pay/parakv/internal/wire"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // SendFilter reports whether to drop a message, which may be to the node itself.

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/coordinator"
-	"github.com/lemonfield-pay/parakv/internal/directory"
-	"github.com/lemonfield-pay/parakv/internal/leaseholder"
-	"github.com/lemonfield-pay/parakv/internal/raftlog"
-	"github.com/lemonfield-pay/parakv/internal/recovery"
-	"github.com/lemonfield-pay/parakv/internal/replica"
-	"github.com/lemonfield-pay/parakv/internal/wire"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/replica"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
+	"github.com/lemonfield-pay/parakv/internal/transaction/leaseholder"
+	"github.com/lemonfield-pay/parakv/internal/transaction/recovery"
 )
 
 // shard is a loop that runs some of the node's replicas and client requests.

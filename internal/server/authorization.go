@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
 // rolesByMethod lists the gRPC methods that need less than the admin role.

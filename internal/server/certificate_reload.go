@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/lemonfield-pay/parakv/internal/timers"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
-	"github.com/lemonfield-pay/parakv/internal/certs"
-	"github.com/lemonfield-pay/parakv/internal/certs/certstest"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/certs/certstest"
 )
 
 func writeAuthorities(t *testing.T, directories []string, authorities ...*certstest.Authority) {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lemonfield-pay/parakv/internal/affinity"
+	"github.com/lemonfield-pay/parakv/internal/base/affinity"
 )
 
 // dedicateCores returns the pins of the driver's pollers, by index. The other

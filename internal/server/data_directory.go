@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lemonfield-pay/parakv/internal/filesync"
+	"github.com/lemonfield-pay/parakv/internal/base/filesync"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
 )
 

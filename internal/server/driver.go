@@ -9,17 +9,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/affinity"
-	"github.com/lemonfield-pay/parakv/internal/certs"
-	"github.com/lemonfield-pay/parakv/internal/directory"
-	"github.com/lemonfield-pay/parakv/internal/kv"
-	"github.com/lemonfield-pay/parakv/internal/metrics"
-	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/base/affinity"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/poller"
+	"github.com/lemonfield-pay/parakv/internal/network/transport"
 	"github.com/lemonfield-pay/parakv/internal/node"
-	"github.com/lemonfield-pay/parakv/internal/poller"
-	"github.com/lemonfield-pay/parakv/internal/raftlog"
-	"github.com/lemonfield-pay/parakv/internal/timers"
-	"github.com/lemonfield-pay/parakv/internal/transport"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
 // stopTimeout keeps a hung disk from holding up the exit of the process.

@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/lemonfield-pay/parakv/internal/adminclient"
-	"github.com/lemonfield-pay/parakv/internal/statuspage"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/server/statuspage"
 )
 
 func (s *Server) newHTTPHandler(statusPool *adminclient.Pool) http.Handler {

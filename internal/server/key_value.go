@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/coordinator"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // keyValueService implements the KeyValue service. Its streams are in

@@ -6,8 +6,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
-	"github.com/lemonfield-pay/parakv/internal/timers"
 )
 
 // membershipService passes calls to the Member of the store that is open.

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
 // validateEncoding bounds the memory that decoding encoded into message takes.

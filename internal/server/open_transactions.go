@@ -4,7 +4,7 @@ import (
 	"maps"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
 const maxOpenTransactionCount = 1 << 15

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
 func TestOpenTransactionsAreLimitedUntilTheirDeadlinesPass(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/certs"
-	"github.com/lemonfield-pay/parakv/internal/transport"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/transport"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"math"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node"
-	"github.com/lemonfield-pay/parakv/internal/wire"
 )
 
 // lostSequence is the Prepare that a transaction loses. In a batch it is the

@@ -17,12 +17,12 @@ import (
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/adminclient"
-	"github.com/lemonfield-pay/parakv/internal/affinity"
-	"github.com/lemonfield-pay/parakv/internal/certs"
-	"github.com/lemonfield-pay/parakv/internal/metrics"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/affinity"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/transport"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
-	"github.com/lemonfield-pay/parakv/internal/transport"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/buildinfo"
+	"github.com/lemonfield-pay/parakv/internal/base/buildinfo"
 	"github.com/lemonfield-pay/parakv/internal/node"
 )
 

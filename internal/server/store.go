@@ -9,10 +9,10 @@ import (
 
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/lemonfield-pay/parakv/internal/metrics"
-	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
 const (

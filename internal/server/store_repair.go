@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
 // minTransientCorruptionInterval is the shortest time between two failures that no

@@ -21,11 +21,11 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
-	"github.com/lemonfield-pay/parakv/internal/certs"
-	"github.com/lemonfield-pay/parakv/internal/certs/certstest"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/certs/certstest"
+	"github.com/lemonfield-pay/parakv/internal/network/transport"
 	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
-	"github.com/lemonfield-pay/parakv/internal/transport"
 )
 
 var allRoles = []certs.Role{certs.RoleReader, certs.RoleWriter, certs.RoleAdmin, certs.RoleNode}

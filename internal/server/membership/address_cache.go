@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
 // addressLifetime is how long the address of a store stays valid after a probe.

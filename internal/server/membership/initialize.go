@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/adminclient"
-	"github.com/lemonfield-pay/parakv/internal/codec"
-	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
 // reserveTimeout ends an attempt that a paused founder would keep pending.

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/adminclient"
-	"github.com/lemonfield-pay/parakv/internal/certs"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
 const probeTimeout = 2 * time.Second

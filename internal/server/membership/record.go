@@ -1,8 +1,8 @@
 package membership
 
 import (
-	"github.com/lemonfield-pay/parakv/internal/codec"
-	"github.com/lemonfield-pay/parakv/internal/directory"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
 const recordVersion = 1

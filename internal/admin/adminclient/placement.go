@@ -1,0 +1,177 @@
+package adminclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
+)
+
+const (
+	// placementCallTimeout covers a refusal's retries and a directory update.
+	placementCallTimeout = 10 * time.Second
+	// contactTimeout is how long calls go round the nodes while none can answer.
+	contactTimeout     = 15 * time.Second
+	layoutPollInterval = 200 * time.Millisecond
+)
+
+// Placement calls the Placement service on any node that answers. It learns the
+// cluster's other nodes, so it outlives those that it started with. It belongs to
+// one goroutine.
+type Placement struct {
+	pool      *Pool
+	addresses []string
+}
+
+// NewPlacement returns a client that starts with the nodes at addresses.
+func (p *Pool) NewPlacement(addresses []string) *Placement {
+	return &Placement{pool: p, addresses: slices.Clone(addresses)}
+}
+
+// call runs send on one node after another, until one gives a definite answer.
+func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv1.PlacementClient) error) error {
+	if len(p.addresses) == 0 {
+		return errors.New("endpoints is empty, expected HOST:PORT addresses")
+	}
+	for deadline, attemptCount := time.Now().Add(contactTimeout), 1; ; attemptCount++ {
+		connection, err := p.pool.GetConnection(p.addresses[0])
+		if err != nil {
+			return err
+		}
+		callCtx, cancel := context.WithTimeout(ctx, placementCallTimeout)
+		err = send(callCtx, parakvv1.NewPlacementClient(connection))
+		cancel()
+		switch failure := status.Convert(err); {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case !slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, failure.Code()):
+			return errors.New(failure.Message())
+		case time.Now().After(deadline):
+			return fmt.Errorf("no answer within timeout=%v; the node at %s reports: %s", contactTimeout, p.addresses[0], failure.Message())
+		}
+		if p.addresses = append(p.addresses[1:], p.addresses[0]); attemptCount%len(p.addresses) == 0 {
+			time.Sleep(layoutPollInterval)
+		}
+	}
+}
+
+// GetLayout surveys the cluster.
+func (p *Placement) GetLayout(ctx context.Context) (layout *parakvv1.Layout, err error) {
+	err = p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) (err error) {
+		layout, err = service.GetLayout(ctx, &parakvv1.GetLayoutRequest{})
+		return err
+	})
+	for _, node := range layout.GetNodes() {
+		if node.Reachable && !slices.Contains(p.addresses, node.Address) {
+			p.addresses = append(p.addresses, node.Address)
+		}
+	}
+	return layout, err
+}
+
+// WaitForLayout polls until check returns true or an error.
+func (p *Placement) WaitForLayout(ctx context.Context, check func(*parakvv1.Layout) (bool, error)) error {
+	for {
+		layout, err := p.GetLayout(ctx)
+		if err != nil {
+			return err
+		}
+		if isDone, err := check(layout); isDone || err != nil {
+			return err
+		}
+		if err := timers.SleepFor(ctx, layoutPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// SetNodeState returns once the directory has the state.
+func (p *Placement) SetNodeState(ctx context.Context, nodeID uint32, state parakvv1.NodeState) error {
+	return p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) error {
+		_, err := service.SetNodeState(ctx, &parakvv1.SetNodeStateRequest{NodeId: nodeID, State: state})
+		return err
+	})
+}
+
+// SplitRanges returns the cluster's new range count.
+func (p *Placement) SplitRanges(ctx context.Context, keys [][]byte) (rangeCount uint32, err error) {
+	err = p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) error {
+		response, err := service.SplitRanges(ctx, &parakvv1.SplitRangesRequest{Keys: keys})
+		rangeCount = response.GetRangeCount()
+		return err
+	})
+	return rangeCount, err
+}
+
+// UpdateSettings returns all settings after the changes.
+func (p *Placement) UpdateSettings(ctx context.Context, changes *parakvv1.PlacementSettings) (settings *parakvv1.PlacementSettings, err error) {
+	err = p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) (err error) {
+		settings, err = service.UpdateSettings(ctx, changes)
+		return err
+	})
+	return settings, err
+}
+
+// WaitUntilStable returns the layout once it has had its desired groups, none of
+// them changing, for stablePeriod.
+func (p *Placement) WaitUntilStable(ctx context.Context, stablePeriod time.Duration) (latest *parakvv1.Layout, err error) {
+	var stableSince time.Time
+	err = p.WaitForLayout(ctx, func(layout *parakvv1.Layout) (bool, error) {
+		if layout.DirectoryVersion != latest.GetDirectoryVersion() || layout.ChangingGroupCount > 0 || layout.GroupCount != layout.DesiredGroupCount {
+			stableSince = time.Now()
+		}
+		latest = layout
+		return time.Since(stableSince) > stablePeriod, nil
+	})
+	return latest, err
+}
+
+// DrainNode returns once the node can be stopped. report receives its progress.
+func (p *Placement) DrainNode(ctx context.Context, nodeID uint32, report func(*parakvv1.NodeLayout)) error {
+	const draining = parakvv1.NodeState_NODE_STATE_DRAINING
+	if err := p.changeNode(ctx, nodeID, draining, report, (*parakvv1.NodeLayout).GetDrained); err != nil {
+		return err
+	}
+	// Another node may have failed meanwhile.
+	return p.SetNodeState(ctx, nodeID, draining)
+}
+
+// DecommissionNode returns once the node has left. report receives its progress.
+func (p *Placement) DecommissionNode(ctx context.Context, nodeID uint32, report func(*parakvv1.NodeLayout)) error {
+	return p.changeNode(ctx, nodeID, parakvv1.NodeState_NODE_STATE_DECOMMISSIONING, report, func(node *parakvv1.NodeLayout) bool {
+		return node.State == parakvv1.NodeState_NODE_STATE_DECOMMISSIONED
+	})
+}
+
+func (p *Placement) changeNode(ctx context.Context, nodeID uint32, state parakvv1.NodeState, report func(*parakvv1.NodeLayout), isDone func(*parakvv1.NodeLayout) bool) error {
+	if err := p.SetNodeState(ctx, nodeID, state); err != nil {
+		return err
+	}
+	// A layout from another node may be older than the change, or than an earlier layout.
+	var confirmedVersion uint64
+	return p.WaitForLayout(ctx, func(layout *parakvv1.Layout) (bool, error) {
+		index := slices.IndexFunc(layout.Nodes, func(node *parakvv1.NodeLayout) bool { return node.NodeId == nodeID })
+		if index < 0 {
+			return false, fmt.Errorf("node %d was replaced by a new node at its address", nodeID)
+		}
+		node := layout.Nodes[index]
+		switch report(node); {
+		case isDone(node):
+			return true, nil
+		case node.State == state:
+			confirmedVersion = max(confirmedVersion, layout.DirectoryVersion)
+		case confirmedVersion != 0 && layout.DirectoryVersion > confirmedVersion:
+			return false, fmt.Errorf("node %d has state=%v, because it was restarted or changed by another command", nodeID, node.State)
+		}
+		return false, nil
+	})
+}

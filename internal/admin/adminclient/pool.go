@@ -1,0 +1,103 @@
+package adminclient
+
+import (
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
+)
+
+// callTimeout bounds a status call, because a paused node accepts connections
+// and never answers.
+const callTimeout = 2 * time.Second
+
+// connectParameters replaces gRPC's backoff of 1 s to 2 minutes, so that a
+// restarted node is noticed quickly.
+var connectParameters = grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 200 * time.Millisecond},
+	MinConnectTimeout: 5 * time.Second,
+}
+
+// Pool holds one connection per node address. The zero value is ready for use.
+type Pool struct {
+	// Credentials must be set before the first call. Nil is plaintext.
+	Credentials *certs.Credentials
+
+	mutex       sync.Mutex
+	connections map[string]*grpc.ClientConn
+}
+
+// IsDenied reports whether a node refused the certificate or its role, which no retry changes.
+func IsDenied(err error) bool {
+	code := status.Code(err)
+	return code == codes.Unauthenticated || code == codes.PermissionDenied
+}
+
+// Close closes every connection.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, connection := range p.connections {
+		connection.Close()
+	}
+	p.connections = nil
+}
+
+// GetConnection returns the connection to address. The Pool owns it.
+func (p *Pool) GetConnection(address string) (*grpc.ClientConn, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if connection, found := p.connections[address]; found {
+		return connection, nil
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address,
+		append(certs.NewDialOptions(p.getTLSConfig, p.Credentials), grpc.WithConnectParams(connectParameters), grpc.WithNoProxy())...)
+	if err != nil {
+		return nil, fmt.Errorf("address=%q: %w", address, err)
+	}
+	if p.connections == nil {
+		p.connections = map[string]*grpc.ClientConn{}
+	}
+	p.connections[address] = connection
+	return connection, nil
+}
+
+func (p *Pool) getTLSConfig() *tls.Config {
+	if p.Credentials == nil {
+		return nil
+	}
+	return p.Credentials.NewClientConfig()
+}
+
+// CallNode runs call on the connection to address. Its error names the address.
+func (p *Pool) CallNode(address string, call func(*grpc.ClientConn) error) error {
+	connection, err := p.GetConnection(address)
+	if err == nil {
+		err = call(connection)
+	}
+	if err != nil {
+		return fmt.Errorf("node at %s: %w", address, err)
+	}
+	return nil
+}
+
+// CallEach runs call concurrently for every address and returns the errors in
+// the order of addresses.
+func (p *Pool) CallEach(addresses []string, call func(index int, connection *grpc.ClientConn) error) []error {
+	failures := make([]error, len(addresses))
+	var group sync.WaitGroup
+	for index, address := range addresses {
+		group.Go(func() {
+			failures[index] = p.CallNode(address, func(connection *grpc.ClientConn) error { return call(index, connection) })
+		})
+	}
+	group.Wait()
+	return failures
+}

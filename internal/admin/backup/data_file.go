@@ -1,0 +1,215 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// A data file is dataFileMagic, one byte of formatVersion, and frames of adjacent
+// blocks. A frame is the length and the CRC-32C of its payload, in 4 little-endian
+// bytes each, and the payload: one block, compressed with Zstandard.
+const (
+	dataFileMagic    = "parakv-backup\n"
+	frameHeaderBytes = 8
+	dataFilePattern  = "rows-*.data"
+)
+
+// errDamaged marks the errors that come from the content of a file, not from I/O.
+var errDamaged = errors.New("the file is damaged")
+
+var (
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+	// Constant options cannot fail. EncodeAll and DecodeAll are safe for concurrent use.
+	getCompressor = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20))
+		return encoder
+	})
+	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBlockBytes), zstd.WithDecoderConcurrency(0))
+		return decoder
+	})
+)
+
+// getDataFileName takes a number from 1 to Manifest.FileCount.
+func getDataFileName(number int) string { return fmt.Sprintf("rows-%06d.data", number) }
+
+// dataFile summarizes one file.
+type dataFile struct {
+	name string
+	span kv.Span
+	bulk.Totals
+}
+
+// dataFileWriter turns rows in key order into blocks.
+type dataFileWriter struct {
+	output io.Writer
+	// next collects the rows of the next block.
+	next      block
+	nextBytes int
+	// frame starts with the file's header before the first block.
+	encoded, frame []byte
+}
+
+func newDataFileWriter(output io.Writer, identity Identity, start []byte) *dataFileWriter {
+	return &dataFileWriter{output: output, next: block{Identity: identity, span: kv.Span{Start: start}}, frame: append([]byte(dataFileMagic), formatVersion)}
+}
+
+// appendRow keeps row until its block is written.
+func (w *dataFileWriter) appendRow(row bulk.Row) error {
+	if w.nextBytes >= targetBlockBytes || len(w.next.rows) == maxBlockRowCount {
+		if err := w.writeBlock(row.Key, false); err != nil {
+			return err
+		}
+	}
+	w.next.rows, w.nextBytes = append(w.next.rows, row), w.nextBytes+row.CountBytes()
+	return nil
+}
+
+// finishFile declares that the file has all rows below end.
+func (w *dataFileWriter) finishFile(end []byte) error { return w.writeBlock(end, true) }
+
+func (w *dataFileWriter) writeBlock(end []byte, isLast bool) error {
+	w.next.span.End, w.next.isLast = end, isLast
+	w.encoded = codec.Append(w.encoded[:0], &w.next)
+	w.frame = appendFrame(w.frame, w.encoded)
+	_, err := w.output.Write(w.frame)
+	clear(w.next.rows)
+	w.next.span.Start, w.next.rows, w.nextBytes, w.frame = end, w.next.rows[:0], 0, w.frame[:0]
+	return err
+}
+
+func appendFrame(buffer, encodedBlock []byte) []byte {
+	start := len(buffer)
+	buffer = getCompressor().EncodeAll(encodedBlock, append(buffer, make([]byte, frameHeaderBytes)...))
+	writeFrameHeader(buffer[start:])
+	return buffer
+}
+
+func writeFrameHeader(frame []byte) {
+	payload := frame[frameHeaderBytes:]
+	binary.LittleEndian.PutUint32(frame, uint32(len(payload)))
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(payload, checksumTable))
+}
+
+// readDataFile checks a file and visits its blocks. A block is valid only during the visit.
+func readDataFile(directory, name string, identity Identity, visit func(*block) error) (dataFile, error) {
+	file, err := openRegularFile(filepath.Join(directory, name))
+	if err != nil {
+		return dataFile{}, fmt.Errorf("the backup lacks a data file: %w", err)
+	}
+	defer file.Close()
+	return decodeDataFile(file, name, identity, visit)
+}
+
+func decodeDataFile(input io.Reader, name string, identity Identity, visit func(*block) error) (dataFile, error) {
+	reader, summary := dataFileReader{input: input}, dataFile{name: name}
+	if err := reader.readHeader(identity.FormatVersion); err != nil {
+		return summary, fmt.Errorf("file=%s: %w", name, err)
+	}
+	for b, isFirst := (&block{Identity: identity}), true; !b.isLast; isFirst = false {
+		offset := reader.offset
+		err := reader.readBlock(b)
+		switch {
+		case err != nil:
+		case b.Identity != identity:
+			err = fmt.Errorf("the file belongs to %v, but the manifest has %v", b.Identity, identity)
+		case !isFirst && (len(summary.span.End) == 0 || !bytes.Equal(summary.span.End, b.span.Start)):
+			err = fmt.Errorf("%w: a block starts at key=%.80q, expected %.80q", errDamaged, b.span.Start, summary.span.End)
+		case b.isLast:
+			err = reader.checkEnd()
+		}
+		if err != nil {
+			return summary, fmt.Errorf("file=%s offset=%d: %w", name, offset, err)
+		}
+		if isFirst {
+			summary.span.Start = bytes.Clone(b.span.Start)
+		}
+		summary.span.End = bytes.Clone(b.span.End)
+		summary.AddTotals(bulk.CountRows(b.rows))
+		if err := visit(b); err != nil {
+			return summary, err
+		}
+	}
+	return summary, nil
+}
+
+type dataFileReader struct {
+	input           io.Reader
+	offset          int64
+	buffer, encoded []byte
+}
+
+// readBytes returns a slice that is valid until the next call.
+func (r *dataFileReader) readBytes(byteCount int) ([]byte, error) {
+	r.buffer = slices.Grow(r.buffer[:0], byteCount)[:byteCount]
+	readCount, err := io.ReadFull(r.input, r.buffer)
+	if r.offset += int64(readCount); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = fmt.Errorf("%w: it is truncated after %d bytes", errDamaged, r.offset)
+	}
+	return r.buffer, err
+}
+
+func (r *dataFileReader) readHeader(expectedVersion int) error {
+	header, err := r.readBytes(len(dataFileMagic) + 1)
+	switch {
+	case err != nil:
+		return err
+	case !bytes.HasPrefix(header, []byte(dataFileMagic)):
+		return fmt.Errorf("%w: it is not a data file of a parakv backup", errDamaged)
+	case int(header[len(dataFileMagic)]) != expectedVersion:
+		return fmt.Errorf("%w: it has format_version=%d, expected %d", errDamaged, header[len(dataFileMagic)], expectedVersion)
+	}
+	return nil
+}
+
+func (r *dataFileReader) readBlock(b *block) error {
+	header, err := r.readBytes(frameHeaderBytes)
+	if err != nil {
+		return err
+	}
+	payloadBytes, expectedChecksum := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
+	if payloadBytes > maxBlockBytes {
+		return fmt.Errorf("%w: block_bytes=%d exceeds max_block_bytes=%d", errDamaged, payloadBytes, maxBlockBytes)
+	}
+	payload, err := r.readBytes(int(payloadBytes))
+	if err != nil {
+		return err
+	}
+	if checksum := crc32.Checksum(payload, checksumTable); checksum != expectedChecksum {
+		return fmt.Errorf("%w: a block has checksum=%08x, expected %08x", errDamaged, checksum, expectedChecksum)
+	}
+	if r.encoded, err = getDecompressor().DecodeAll(payload, r.encoded[:0]); err != nil {
+		return fmt.Errorf("%w: decompress a block to at most max_block_bytes=%d: %w", errDamaged, maxBlockBytes, err)
+	}
+	if err = codec.Decode(r.encoded, b); err == nil {
+		err = b.validate()
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return nil
+}
+
+func (r *dataFileReader) checkEnd() error {
+	switch _, err := io.ReadFull(r.input, make([]byte, 1)); {
+	case errors.Is(err, io.EOF):
+		return nil
+	case err != nil:
+		return err
+	default:
+		return fmt.Errorf("%w: more bytes follow its last block", errDamaged)
+	}
+}

@@ -1,0 +1,115 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+)
+
+const (
+	// DefaultParallelism is the number of spans, files or input chunks in progress.
+	DefaultParallelism = 16
+	// DefaultQueueDelay keeps an otherwise idle cluster busy. 5 ms hardly affects
+	// transfers, at a quarter of the rate; see journal/bulk-path.md.
+	DefaultQueueDelay = 25 * time.Millisecond
+	// nodeTimeout ends a call to a node that is paused or cut off.
+	nodeTimeout   = 4 * time.Second
+	retryInterval = 50 * time.Millisecond
+)
+
+// Config configures a Cluster.
+type Config struct {
+	// Client.RequestTimeout limits each request, retries included.
+	Client client.Config
+	Pool   *adminclient.Pool
+	// Parallelism zero is DefaultParallelism.
+	Parallelism int
+	// MaxBytesPerSecond limits the keys and values that are read or written. Zero is no limit.
+	MaxBytesPerSecond int
+	// QueueDelay is the latency that the job may add to its own requests, and thereby
+	// to those of other clients. Zero is DefaultQueueDelay.
+	QueueDelay time.Duration
+	// OnProgress and OnWarning may be nil. They are called from many goroutines.
+	OnProgress func(Progress)
+	OnWarning  func(error)
+}
+
+// Cluster is the connections of one bulk job.
+type Cluster struct {
+	Config
+	// ID is the cluster's ID.
+	ID       uint64
+	DB       *client.DB
+	throttle *throttle
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// addresses are tried in order.
+	addresses []string
+	ranges    *Ranges
+}
+
+// Connect returns a Cluster, which must be closed.
+func Connect(ctx context.Context, config Config) (*Cluster, error) {
+	config.Parallelism = cmp.Or(config.Parallelism, DefaultParallelism)
+	config.Client.RequestTimeout = cmp.Or(config.Client.RequestTimeout, parakvv1.DefaultRequestTimeout)
+	// gRPC decodes and encodes large messages outside the nodes' event loops.
+	config.Client.DisableDirectStream = true
+	db, err := client.Connect(ctx, config.Client)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{Config: config, DB: db, throttle: newThrottle(config.MaxBytesPerSecond, cmp.Or(config.QueueDelay, DefaultQueueDelay))}
+	if err = c.discoverNodes(ctx); err == nil {
+		c.ranges, err = c.fetchRanges(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return c, nil
+}
+
+// discoverNodes refuses endpoints of two clusters, because a restore would find one
+// of them empty and close the other.
+func (c *Cluster) discoverNodes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	endpoints := c.Client.Endpoints
+	descriptions := make([]*parakvv1.GetClusterResponse, len(endpoints))
+	failures := c.Pool.CallEach(endpoints, func(index int, connection *grpc.ClientConn) (err error) {
+		descriptions[index], err = parakvv1.NewKeyValueClient(connection).GetCluster(ctx, &parakvv1.GetClusterRequest{})
+		return err
+	})
+	var nodes []*parakvv1.NodeAddress
+	for index, description := range descriptions {
+		if description == nil {
+			continue
+		}
+		if len(c.addresses) > 0 && description.ClusterId != c.ID {
+			return fmt.Errorf("endpoint=%s is in cluster_id=%016x, but endpoint=%s is in cluster_id=%016x", c.addresses[0], c.ID, endpoints[index], description.ClusterId)
+		}
+		c.ID, c.addresses, nodes = description.ClusterId, append(c.addresses, endpoints[index]), description.Nodes
+	}
+	if len(c.addresses) == 0 {
+		return errors.Join(failures...)
+	}
+	for _, node := range nodes {
+		if !slices.Contains(c.addresses, node.Address) {
+			c.addresses = append(c.addresses, node.Address)
+		}
+	}
+	return nil
+}
+
+// Close closes the client, but not Config.Pool.
+func (c *Cluster) Close() error { return c.DB.Close() }

@@ -1,0 +1,104 @@
+package clusterstatus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+)
+
+// callTimeout bounds a call beyond its window, because a paused node accepts
+// connections and never answers.
+const callTimeout = 2 * time.Second
+
+var allowLargeResponse = grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes)
+
+// nodeSample is the answer of one node. response is nil if err is set.
+type nodeSample struct {
+	member   *parakvv1.NodeAddress
+	response *parakvv1.SampleNodeResponse
+	err      error
+}
+
+// Collect observes every node of the cluster for window. If no endpoint is in a
+// cluster, it reports the endpoints themselves. It fails only if no endpoint
+// answers, or if window is out of range.
+func Collect(ctx context.Context, pool *adminclient.Pool, endpoints []string, window time.Duration) (*Report, error) {
+	if window < 0 || window > MaxWindow {
+		return nil, fmt.Errorf("window=%v must be between 0 and %v", window, MaxWindow)
+	}
+	cluster, describeErr := pool.DescribeCluster(ctx, endpoints)
+	members := cluster.GetNodes()
+	if describeErr != nil {
+		for _, endpoint := range endpoints {
+			members = append(members, &parakvv1.NodeAddress{Address: endpoint})
+		}
+	}
+	report := buildReport(cluster, sampleNodes(ctx, pool, members, window), window)
+	if !report.Initialized {
+		if report.ReachableNodeCount == 0 {
+			return nil, describeErr
+		}
+		report.Problems = append(report.Problems, "no endpoint is in a cluster; create one with 'parakv init'")
+		return &report.Report, nil
+	}
+	groups, err := listGroups(ctx, pool, report.listUpAddresses())
+	if err != nil {
+		return nil, err
+	}
+	report.addGroups(groups)
+	return &report.Report, nil
+}
+
+func listAddresses(members []*parakvv1.NodeAddress) []string {
+	addresses := make([]string, len(members))
+	for index, member := range members {
+		addresses[index] = member.Address
+	}
+	return addresses
+}
+
+func sampleNodes(ctx context.Context, pool *adminclient.Pool, members []*parakvv1.NodeAddress, window time.Duration) []nodeSample {
+	ctx, cancel := context.WithTimeout(ctx, window+callTimeout)
+	defer cancel()
+	samples := make([]nodeSample, len(members))
+	request := &parakvv1.SampleNodeRequest{WindowMicroseconds: uint64(window.Microseconds())}
+	for index, err := range pool.CallEach(listAddresses(members), func(index int, connection *grpc.ClientConn) (err error) {
+		samples[index].response, err = parakvv1.NewMonitoringClient(connection).SampleNode(ctx, request, allowLargeResponse)
+		return err
+	}) {
+		samples[index].member, samples[index].err = members[index], err
+	}
+	return samples
+}
+
+// callFirst calls the addresses in turn, each for at most timeout, until one succeeds.
+func callFirst[Response any](ctx context.Context, pool *adminclient.Pool, addresses []string, timeout time.Duration,
+	call func(context.Context, parakvv1.MonitoringClient) (*Response, error),
+) (response *Response, err error) {
+	err = errors.New("no node of the cluster is reachable at its registered address")
+	for _, address := range addresses {
+		err = pool.CallNode(address, func(connection *grpc.ClientConn) (err error) {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			response, err = call(ctx, parakvv1.NewMonitoringClient(connection))
+			return err
+		})
+		if err == nil {
+			break
+		}
+	}
+	return response, err
+}
+
+func listGroups(ctx context.Context, pool *adminclient.Pool, addresses []string) ([]*parakvv1.GroupDescription, error) {
+	response, err := callFirst(ctx, pool, addresses, callTimeout, func(ctx context.Context, node parakvv1.MonitoringClient) (*parakvv1.ListGroupsResponse, error) {
+		return node.ListGroups(ctx, &parakvv1.ListGroupsRequest{}, allowLargeResponse)
+	})
+	return response.GetGroups(), err
+}

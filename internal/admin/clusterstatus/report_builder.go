@@ -1,0 +1,176 @@
+package clusterstatus
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+)
+
+// reportBuilder holds what a Report is derived from.
+type reportBuilder struct {
+	Report
+	// awaitedNodeIDs and contradictedNodeIDs are indexed by group ID.
+	awaitedNodeIDs, contradictedNodeIDs                map[uint32][]uint32
+	upNodeIDs, leasedGroupIDs, underReplicatedGroupIDs map[uint32]bool
+	isRestoring                                        bool
+	leavingNodeCount, fullNodeCount, corruptNodeCount  int
+}
+
+// buildReport merges the samples. cluster is nil if no endpoint is in one.
+func buildReport(cluster *parakvv1.GetClusterResponse, samples []nodeSample, window time.Duration) *reportBuilder {
+	b := &reportBuilder{
+		Report:         Report{Initialized: cluster != nil, GroupCount: cluster.GetGroupCount(), Problems: []string{}, DegradedGroups: []Group{}, OldestLocks: []LockHolder{}},
+		awaitedNodeIDs: map[uint32][]uint32{}, contradictedNodeIDs: map[uint32][]uint32{},
+		upNodeIDs: map[uint32]bool{}, leasedGroupIDs: map[uint32]bool{}, underReplicatedGroupIDs: map[uint32]bool{},
+	}
+	if b.Initialized {
+		b.ClusterID = fmt.Sprintf("%016x", cluster.ClusterId)
+	}
+	var responses []*parakvv1.SampleNodeResponse
+	for _, sample := range samples {
+		if b.addNode(sample, cluster.GetClusterId()) == NodeStateUp {
+			responses = append(responses, sample.response)
+		}
+	}
+	slices.SortStableFunc(b.Nodes, func(left, right Node) int { return cmp.Compare(left.Zone, right.Zone) })
+	sortByAge(b.OldestLocks)
+	b.OldestLocks = keepFirst(b.OldestLocks)
+	if b.Initialized && window > 0 {
+		b.Activity = summarizeActivity(responses, window)
+	}
+	return b
+}
+
+func keepFirst[Item any](items []Item) []Item { return items[:min(len(items), MaxListLength)] }
+
+func (b *reportBuilder) addNode(sample nodeSample, clusterID uint64) NodeState {
+	member, status := sample.member, sample.response.GetStatus()
+	node := Node{NodeID: member.NodeId, Zone: cmp.Or(member.Zone, status.GetZone()), Address: member.Address, Version: sample.response.GetVersion()}
+	switch {
+	case sample.err != nil:
+		node.State, node.Error = NodeStateUnreachable, sample.err.Error()
+	case !status.GetInitialized():
+		node.State = NodeStateWaiting
+		b.ReachableNodeCount++
+	case b.Initialized && (status.ClusterId != clusterID || status.NodeId != member.NodeId):
+		node.State = NodeStateReplaced
+	default:
+		node.State = NodeStateUp
+		node.ReplicaCount, node.LeadsSystemGroup, node.ResidentMemoryBytes = status.ReplicaCount, status.LeadsSystemGroup, status.ResidentMemoryBytes
+		if state := sample.response.PlacementState; state != parakvv1.NodeState_NODE_STATE_ACTIVE {
+			node.Transition = formatEnum(state, "NODE_STATE_")
+			b.leavingNodeCount++
+		}
+		if node.FreeDiskBytes, node.IsDiskFull = status.FreeDiskBytes, status.IsDiskFull; node.IsDiskFull {
+			b.fullNodeCount++
+		}
+		if node.RepairedTableCount, node.HasLostRows = status.EventCounts[metrics.TableRepaired.String()], status.HasLostRows; node.HasLostRows {
+			b.corruptNodeCount++
+		}
+		node.addStatus(status)
+		b.addSample(sample.response)
+		b.ReachableNodeCount++
+	}
+	b.NodeCount++
+	b.Nodes = append(b.Nodes, node)
+	return node.State
+}
+
+func (c *LeaseCounts) addStatus(status *parakvv1.GetNodeStatusResponse) {
+	c.LeasedGroupCount += status.LeasedGroupCount
+	c.LeasedRangeCount += status.LeasedRangeCount
+	c.UnderReplicatedGroupCount += status.UnderReplicatedGroupCount
+	c.LockCount += status.LockCount
+	c.StagingRecordCount += status.StagingRecordCount
+}
+
+func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
+	status := response.Status
+	b.addStatus(status)
+	b.upNodeIDs[status.NodeId] = true
+	b.isRestoring = b.isRestoring || response.IsRestoring
+	for _, groupID := range response.LeasedGroupIds {
+		b.leasedGroupIDs[groupID] = true
+	}
+	for _, groupID := range response.StalledGroupIds {
+		delete(b.leasedGroupIDs, groupID)
+	}
+	for _, waiting := range response.WaitingReplicas {
+		b.awaitedNodeIDs[waiting.GroupId] = mergeNodeIDs(b.awaitedNodeIDs[waiting.GroupId], waiting.AwaitedNodeIds...)
+	}
+	for _, groupID := range response.ContradictedGroupIds {
+		b.contradictedNodeIDs[groupID] = mergeNodeIDs(b.contradictedNodeIDs[groupID], status.NodeId)
+	}
+	for _, groupID := range response.UnderReplicatedGroupIds {
+		b.underReplicatedGroupIDs[groupID] = true
+	}
+	b.Recoveries.addEvents(status.EventCounts)
+	b.OldestLocks = appendHolders(b.OldestLocks, status.NodeId, response.OldestHolders)
+}
+
+func mergeNodeIDs(nodeIDs []uint32, added ...uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodeIDs, added))))
+}
+
+func (b *reportBuilder) listUpAddresses() (addresses []string) {
+	for _, node := range b.Nodes {
+		if node.State == NodeStateUp {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+// addGroups finds the degraded groups and states the problems of the cluster.
+func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
+	var unavailable, underReplicated []Group
+	var contradictedNodeIDs []uint32
+	for _, description := range descriptions {
+		group := Group{GroupID: description.GroupId, RangeCount: description.RangeCount, ReplicaNodeIDs: slices.Sorted(slices.Values(description.ReplicaNodeIds))}
+		group.DownNodeIDs = slices.DeleteFunc(slices.Clone(group.ReplicaNodeIDs), func(nodeID uint32) bool { return b.upNodeIDs[nodeID] })
+		group.AwaitedNodeIDs, group.ContradictedNodeIDs = b.awaitedNodeIDs[group.GroupID], b.contradictedNodeIDs[group.GroupID]
+		contradictedNodeIDs = mergeNodeIDs(contradictedNodeIDs, group.ContradictedNodeIDs...)
+		b.RangeCount += group.RangeCount
+		switch {
+		case !b.leasedGroupIDs[group.GroupID]:
+			group.State = GroupStateUnavailable
+			b.UnleasedRangeCount += group.RangeCount
+			b.AwaitedNodeIDs = mergeNodeIDs(b.AwaitedNodeIDs, group.AwaitedNodeIDs...)
+			unavailable = append(unavailable, group)
+		case b.underReplicatedGroupIDs[group.GroupID]:
+			group.State = GroupStateUnderReplicated
+			b.UnderReplicatedRangeCount += group.RangeCount
+			underReplicated = append(underReplicated, group)
+		}
+	}
+	degraded := slices.Concat(unavailable, underReplicated)
+	b.DegradedGroupCount, b.DegradedGroups = len(degraded), append(b.DegradedGroups, keepFirst(degraded)...)
+
+	if b.isRestoring {
+		b.Problems = append(b.Problems, "clients are refused until 'parakv restore' has finished")
+	}
+	addProblem := func(count, totalCount int, description string) {
+		if count > 0 {
+			b.Problems = append(b.Problems, fmt.Sprintf("%d of %d %s", count, totalCount, description))
+		}
+	}
+	addProblem(int(b.UnleasedRangeCount), int(b.RangeCount), "ranges unavailable")
+	if len(b.AwaitedNodeIDs) > 0 {
+		b.Problems = append(b.Problems, "restarted replicas wait for node "+FormatNodeIDs(b.AwaitedNodeIDs))
+	}
+	if len(contradictedNodeIDs) > 0 {
+		b.Problems = append(b.Problems, "leaders lack entries that are committed on node "+FormatNodeIDs(contradictedNodeIDs))
+	}
+	addProblem(b.corruptNodeCount, b.NodeCount, "nodes with a corrupt store, waiting for replacement")
+	addProblem(b.fullNodeCount, b.NodeCount, "nodes refusing writes on a full disk")
+	addProblem(int(b.UnderReplicatedRangeCount), int(b.RangeCount), "ranges under-replicated")
+	addProblem(b.NodeCount-len(b.upNodeIDs), b.NodeCount, "nodes down")
+	addProblem(b.leavingNodeCount, b.NodeCount, "nodes draining or decommissioning")
+	if index := slices.IndexFunc(degraded, func(group Group) bool { return group.GroupID == 0 }); index >= 0 {
+		b.Problems = append(b.Problems, "system group "+string(degraded[index].State))
+	}
+}

@@ -1,0 +1,207 @@
+package kv
+
+import (
+	"bytes"
+	"math"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+)
+
+// Effect is what a committed Write does to its key.
+type Effect uint8
+
+// The effects of a Write.
+const (
+	EffectNone Effect = iota
+	EffectPut
+	EffectDelete
+	EffectAdd
+)
+
+// originalTimestampFlag is set in an encoded Effect that Write.OriginalTimestamp follows.
+const originalTimestampFlag Effect = 1 << 6
+
+// Requirement is a set of conditions on the committed state of a key.
+type Requirement uint8
+
+// The conditions of a Write.
+const (
+	RequireExists Requirement = 1 << iota
+	RequireAbsent
+	// RequireValue compares with Write.ExpectedValue.
+	RequireValue
+	// RequireInteger needs an integer from Write.Minimum to Write.Maximum. An
+	// absent key counts as 0.
+	RequireInteger
+	// RequireVersion validates a read: the newest version has Write.ReadVersion.
+	RequireVersion
+)
+
+// Write is the net result of all of a transaction's operations on one key so
+// far: conditions on the committed state, and one effect. A later Write of the
+// same transaction replaces an earlier one, so their delivery order is irrelevant.
+type Write struct {
+	Key              []byte
+	Value            []byte
+	ExpectedValue    []byte
+	Delta            int64
+	Minimum, Maximum int64
+	ReadVersion      hlc.Timestamp
+	// OriginalTimestamp is as in Version.
+	OriginalTimestamp hlc.Timestamp
+	Effect            Effect
+	Requires          Requirement
+}
+
+// IsInsertion reports whether the write puts a key that was checked to be absent.
+func (w *Write) IsInsertion() bool {
+	return w.Effect == EffectPut && (w.Requires&RequireAbsent != 0 || w.Requires&RequireVersion != 0 && w.ReadVersion == 0)
+}
+
+// Code implements codec.Value.
+func (w *Write) Code(c *codec.Codec) {
+	c.Bytes(&w.Key)
+	taggedEffect := w.Effect
+	if w.OriginalTimestamp != 0 {
+		taggedEffect |= originalTimestampFlag
+	}
+	if codec.Uint(c, &taggedEffect); c.IsDecoding() {
+		w.Effect, w.OriginalTimestamp = taggedEffect&^originalTimestampFlag, 0
+	}
+	if taggedEffect&originalTimestampFlag != 0 {
+		codec.Fixed(c, &w.OriginalTimestamp)
+	}
+	codec.Uint(c, &w.Requires)
+	switch w.Effect {
+	case EffectPut:
+		c.Bytes(&w.Value)
+	case EffectAdd:
+		codec.Int(c, &w.Delta)
+	case EffectNone, EffectDelete:
+	default:
+		c.Fail("write has unknown effect=%d", w.Effect)
+	}
+	if w.Requires&RequireValue != 0 {
+		c.Bytes(&w.ExpectedValue)
+	}
+	if w.Requires&RequireInteger != 0 {
+		codec.Int(c, &w.Minimum)
+		codec.Int(c, &w.Maximum)
+	}
+	if w.Requires&RequireVersion != 0 {
+		codec.Fixed(c, &w.ReadVersion)
+	}
+}
+
+// Overwrites reports whether the key's new state is independent of its old one.
+func (w *Write) Overwrites() bool { return w.Effect == EffectPut || w.Effect == EffectDelete }
+
+// IsCommutative reports whether the write may be pending beside other adds.
+func (w *Write) IsCommutative() bool {
+	return w.Effect == EffectAdd && w.Requires&^(RequireExists|RequireInteger) == 0
+}
+
+// Accepts reports whether committed meets all conditions but RequireVersion.
+func (w *Write) Accepts(committed Version) bool {
+	if w.Requires&RequireInteger != 0 {
+		if value, ok := committed.ReadInteger(); !ok || value < w.Minimum || value > w.Maximum {
+			return false
+		}
+	}
+	if w.Requires&RequireValue != 0 && !bytes.Equal(committed.Value, w.ExpectedValue) {
+		return false
+	}
+	if committed.Exists {
+		return w.Requires&RequireAbsent == 0
+	}
+	return w.Requires&RequireExists == 0
+}
+
+// Apply returns the state of the key after the write. Accepts(committed) must hold.
+func (w *Write) Apply(committed Version) Version {
+	switch w.Effect {
+	case EffectPut:
+		return Version{Exists: true, Value: w.Value, OriginalTimestamp: w.OriginalTimestamp}
+	case EffectDelete:
+		return Version{}
+	case EffectAdd:
+		value, _ := committed.ReadInteger()
+		return Version{Exists: true, Value: FormatInteger(value + w.Delta)}
+	default:
+		return committed
+	}
+}
+
+// Fold appends an operation to the write. It returns false if the operations
+// so far fail for every committed state, or if their deltas sum past int64.
+func (w *Write) Fold(operation *parakvv1.Operation) bool {
+	if w.Overwrites() {
+		next, failure := ApplyOperation(operation, w.Apply(Version{}))
+		w.overwrite(next)
+		return failure == NoFailure
+	}
+	followsAdd := w.Effect == EffectAdd
+	switch operation.Type {
+	case parakvv1.OperationType_OPERATION_TYPE_PUT:
+		w.overwrite(Version{Exists: true, Value: operation.Value})
+	case parakvv1.OperationType_OPERATION_TYPE_DELETE:
+		w.overwrite(Version{})
+	case parakvv1.OperationType_OPERATION_TYPE_PUT_IF_ABSENT:
+		w.Requires |= RequireAbsent
+		w.overwrite(Version{Exists: true, Value: operation.Value, OriginalTimestamp: hlc.Timestamp(operation.OriginalTimestamp)})
+		return !followsAdd
+	case parakvv1.OperationType_OPERATION_TYPE_CHECK_ABSENT:
+		w.Requires |= RequireAbsent
+		return !followsAdd
+	case parakvv1.OperationType_OPERATION_TYPE_CHECK_EXISTS:
+		if !followsAdd {
+			w.Requires |= RequireExists
+		}
+	case parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE:
+		if followsAdd {
+			expected, isInteger := ParseInteger(operation.Value)
+			return isInteger && w.boundResult(expected, expected)
+		}
+		contradicts := w.Requires&RequireValue != 0 && !bytes.Equal(w.ExpectedValue, operation.Value)
+		w.Requires |= RequireExists | RequireValue
+		w.ExpectedValue = operation.Value
+		return !contradicts
+	default:
+		if !followsAdd {
+			w.Effect, w.Minimum, w.Maximum = EffectAdd, math.MinInt64, math.MaxInt64
+			w.Requires |= RequireInteger
+			if !operation.CreateIfAbsent {
+				w.Requires |= RequireExists
+			}
+		}
+		var fits bool
+		w.Delta, fits = addChecked(w.Delta, operation.Delta)
+		return fits && w.boundResult(getMinimum(operation), math.MaxInt64)
+	}
+	return true
+}
+
+func (w *Write) overwrite(next Version) {
+	w.Effect, w.Value, w.Delta, w.OriginalTimestamp = EffectDelete, next.Value, 0, next.OriginalTimestamp
+	if next.Exists {
+		w.Effect = EffectPut
+	}
+}
+
+// boundResult narrows the permitted committed values to those for which the sum
+// with Delta is from lowest to highest, and reports whether any remain.
+func (w *Write) boundResult(lowest, highest int64) bool {
+	if minimum, fits := subtractChecked(lowest, w.Delta); fits {
+		w.Minimum = max(w.Minimum, minimum)
+	} else if w.Delta < 0 {
+		return false
+	}
+	if maximum, fits := subtractChecked(highest, w.Delta); fits {
+		w.Maximum = min(w.Maximum, maximum)
+	} else if w.Delta > 0 {
+		return false
+	}
+	return w.Minimum <= w.Maximum
+}

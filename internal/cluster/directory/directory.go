@@ -1,0 +1,162 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// Settings are the cluster-wide parameters.
+type Settings struct {
+	HistoryRetention time.Duration
+	OutcomeRetention time.Duration
+	// RepairDelay is how long a node is unreachable before its replicas are rebuilt.
+	RepairDelay time.Duration
+	// MaxRangeBytes is the size above which a range is split.
+	MaxRangeBytes uint64
+	// FixedGroupCount leaves out the system group. If it is zero, the group count
+	// follows the node count.
+	FixedGroupCount uint32
+	// CopyBytesPerSecond limits each copy of a replica that is not a repair.
+	CopyBytesPerSecond uint64
+	// IsBalancingPaused stops automatic splits and moves, except those of repair
+	// and decommissioning.
+	IsBalancingPaused bool
+}
+
+// Node describes one data directory and the process that serves it.
+type Node struct {
+	ID kv.NodeID
+	// StoreID is a random number that the node chose before it joined. It makes
+	// a repeated join request idempotent.
+	StoreID uint64
+	Address string
+	Zone    string
+	// Retired is set once no group counts a displaced or decommissioning node. It is final.
+	Retired bool
+	State   NodeState
+	// DrainedIncarnation is the run of the node to which NodeDraining applies.
+	DrainedIncarnation uint32
+}
+
+// Group describes one Raft group.
+type Group struct {
+	ID kv.GroupID
+	// Replicas are the intended voters, one per zone. The first is the preferred
+	// leaseholder. The group's own log is the authority on its membership. A
+	// removed group has none, and its ID is not used again.
+	Replicas []kv.ReplicaID
+	// Founders are the first voters of a group that was added to a running cluster.
+	Founders []kv.ReplicaID
+	// Stripe never changes. A node runs a stripe's groups on one event loop, so
+	// they share that loop's frames to the same two peers.
+	Stripe uint32
+	// Generation is the ID of the group's latest accepted handover, as source or target.
+	Generation kv.HandoverID
+}
+
+// Range is the keys from Start to the Start of the next range.
+type Range struct {
+	// ID names one span: a split gives new IDs to all parts.
+	ID    kv.RangeID
+	Start []byte
+	Group kv.GroupID
+	// SplitVersion is the directory version that made Start a boundary, or zero.
+	SplitVersion uint64
+}
+
+// Directory is one version of the cluster's layout.
+type Directory struct {
+	ClusterID uint64
+	Version   uint64
+	Settings  Settings
+	// LastRangeID is the highest range ID in use.
+	LastRangeID kv.RangeID
+	// Handovers are pending. A group is in at most one.
+	Handovers []Handover
+	// Nodes[i].ID is i+1, and Groups[i].ID is i.
+	Nodes  []Node
+	Groups []Group
+	// Ranges are sorted by Start, and the first Start is empty.
+	Ranges []Range
+
+	Maintenance Maintenance
+
+	// routes has what a lookup needs of each range, compactly.
+	routes []route
+	// firstRoutes[i] is the first route whose prefix has at least i in its top radixBits.
+	firstRoutes []uint32
+	// rangeIndexes holds the indexes in Ranges of each group's ranges.
+	rangeIndexes  [][]int32
+	generationSum uint64
+}
+
+// FindNode returns the node with the ID, or nil.
+func (d *Directory) FindNode(id kv.NodeID) *Node {
+	if id == 0 || int(id) > len(d.Nodes) {
+		return nil
+	}
+	return &d.Nodes[id-1]
+}
+
+// FindReplica returns the group's intended replica on node, or zero.
+func (g *Group) FindReplica(node kv.NodeID) kv.ReplicaID {
+	for _, id := range g.Replicas {
+		if id.Node() == node {
+			return id
+		}
+	}
+	return 0
+}
+
+// IsInitial reports whether the group has the replicas that it was founded with.
+func (g *Group) IsInitial() bool {
+	return !slices.ContainsFunc(g.Replicas, func(id kv.ReplicaID) bool { return id != kv.MakeReplicaID(id.Node(), initialVersion) })
+}
+
+// MakeSuccessor returns a copy with the next Version. The caller may change its
+// Nodes, replace a group's Replicas, and call the methods of edit.go.
+func (d *Directory) MakeSuccessor() *Directory {
+	next := *d
+	next.Version++
+	next.Nodes, next.Groups = slices.Clone(d.Nodes), slices.Clone(d.Groups)
+	return &next
+}
+
+func (d *Directory) isDataGroup(group kv.GroupID) bool {
+	return group != kv.SystemGroupID && int(group) < len(d.Groups) && !d.Groups[group].IsRemoved()
+}
+
+// CountDataGroups leaves out the system group and removed groups.
+func (d *Directory) CountDataGroups() int {
+	groupCount := 0
+	for index := range d.Groups {
+		if d.isDataGroup(kv.GroupID(index)) {
+			groupCount++
+		}
+	}
+	return groupCount
+}
+
+// IsRemoved reports whether RemoveGroup has removed the group.
+func (g *Group) IsRemoved() bool { return len(g.Replicas) == 0 }
+
+// MayLackFounders reports whether the group might never reach a majority if
+// Replicas[position] is replaced. Only a listed founder creates its replica, and
+// only an accepted handover proves that the founders have done so.
+func (g *Group) MayLackFounders(position int) bool {
+	remainingCount := 0
+	for index, id := range g.Replicas {
+		if index != position && slices.Contains(g.Founders, id) {
+			remainingCount++
+		}
+	}
+	return len(g.Founders) > 0 && g.Generation == 0 && remainingCount <= ReplicaCount/2
+}
+
+// IsColocated reports whether both groups list the same nodes, in any order.
+func (g *Group) IsColocated(other *Group) bool {
+	return len(g.Replicas) == len(other.Replicas) &&
+		!slices.ContainsFunc(g.Replicas, func(id kv.ReplicaID) bool { return other.FindReplica(id.Node()) == 0 })
+}

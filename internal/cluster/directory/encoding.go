@@ -1,0 +1,113 @@
+package directory
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// formatVersion 1 lacks Maintenance.HistoryStart, and is still decoded.
+const formatVersion = 2
+
+// Code implements codec.Value.
+func (d *Directory) Code(c *codec.Codec) {
+	d.codeFields(c)
+	if c.IsDecoding() && c.Err() == nil {
+		if problem := d.describeInconsistency(); problem != "" {
+			c.Fail("directory version=%d: %s", d.Version, problem)
+			return
+		}
+		d.buildIndexes()
+	}
+}
+
+func (d *Directory) codeFields(c *codec.Codec) {
+	version := uint8(formatVersion)
+	if codec.Uint(c, &version); version < 1 || version > formatVersion {
+		c.Fail("directory has version=%d, expected 1 to %d", version, formatVersion)
+	}
+	codec.Fixed(c, &d.ClusterID)
+	codec.Uint(c, &d.Version)
+	codec.Int(c, &d.Settings.HistoryRetention)
+	codec.Int(c, &d.Settings.OutcomeRetention)
+	codec.Int(c, &d.Settings.RepairDelay)
+	codec.Uint(c, &d.Settings.MaxRangeBytes)
+	codec.Uint(c, &d.Settings.FixedGroupCount)
+	codec.Uint(c, &d.Settings.CopyBytesPerSecond)
+	c.Bool(&d.Settings.IsBalancingPaused)
+	codec.Uint(c, &d.LastRangeID)
+	codec.Slice(c, &d.Handovers, (*Handover).Code)
+	d.Maintenance.code(c, version)
+	codec.Slice(c, &d.Nodes, (*Node).Code)
+	codec.Slice(c, &d.Groups, (*Group).Code)
+	codec.Slice(c, &d.Ranges, func(r *Range, c *codec.Codec) {
+		codec.Uint(c, &r.ID)
+		c.Bytes(&r.Start)
+		codec.Uint(c, &r.Group)
+		codec.Uint(c, &r.SplitVersion)
+	})
+}
+
+// Code implements codec.Value.
+func (n *Node) Code(c *codec.Codec) {
+	codec.Uint(c, &n.ID)
+	codec.Fixed(c, &n.StoreID)
+	c.String(&n.Address)
+	c.String(&n.Zone)
+	c.Bool(&n.Retired)
+	codec.Uint(c, &n.State)
+	codec.Uint(c, &n.DrainedIncarnation)
+}
+
+// Code implements codec.Value.
+func (g *Group) Code(c *codec.Codec) {
+	codec.Uint(c, &g.ID)
+	codec.UintSlice(c, &g.Replicas)
+	codec.UintSlice(c, &g.Founders)
+	codec.Uint(c, &g.Stripe)
+	codec.Uint(c, &g.Generation)
+}
+
+// describeInconsistency returns the first broken invariant, or an empty string.
+func (d *Directory) describeInconsistency() string {
+	for index, node := range d.Nodes {
+		if int(node.ID) != index+1 {
+			return fmt.Sprintf("node_index=%d has node_id=%d, expected %d", index, node.ID, index+1)
+		}
+		if node.State > NodeDisplaced {
+			return fmt.Sprintf("node_id=%d has unknown state=%d", node.ID, node.State)
+		}
+	}
+	for index, group := range d.Groups {
+		if int(group.ID) != index {
+			return fmt.Sprintf("group_index=%d has group_id=%d, expected %d", index, group.ID, index)
+		}
+		if group.ID == kv.SystemGroupID && group.IsRemoved() {
+			return "the system group has replica_count=0"
+		}
+		for _, id := range group.Replicas {
+			if d.FindNode(id.Node()) == nil {
+				return fmt.Sprintf("group_id=%d has a replica on unknown node_id=%d", group.ID, id.Node())
+			}
+		}
+	}
+	if len(d.Ranges) == 0 || len(d.Ranges[0].Start) > 0 {
+		return "no range starts at the empty key"
+	}
+	for index, r := range d.Ranges {
+		if !d.isDataGroup(r.Group) {
+			return fmt.Sprintf("range_id=%d is in unknown group_id=%d", r.ID, r.Group)
+		}
+		if index > 0 && bytes.Compare(d.Ranges[index-1].Start, r.Start) >= 0 {
+			return fmt.Sprintf("range_id=%d has start=%.200q, which is not above the previous start", r.ID, r.Start)
+		}
+	}
+	for _, h := range d.Handovers {
+		if !d.isDataGroup(h.Source) || !d.isDataGroup(h.Target) {
+			return fmt.Sprintf("handover_id=%d has unknown source=%d or target=%d", h.ID, h.Source, h.Target)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,128 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+)
+
+// maxHistoryHoldCount limits the unexpired holds of a cluster.
+const maxHistoryHoldCount = 64
+
+// Maintenance is the state of the backups, exports and restores in progress.
+type Maintenance struct {
+	HistoryHolds []HistoryHold
+	// RestoreID is the backup whose restore is unfinished, or zero. The cluster
+	// serves only that restore, so that no client sees a part of a backup.
+	RestoreID uint64
+	// EndedRestoreID is the last RestoreID. It keeps a delayed request from closing
+	// the cluster again.
+	EndedRestoreID uint64
+	// HistoryStart is when that restore ended. A read below it is rejected, because
+	// it would return only a part of the backup.
+	HistoryStart hlc.Timestamp
+}
+
+// HistoryHold keeps Timestamp readable until ExpiresAt. The expiry bounds the
+// garbage that a killed backup retains.
+type HistoryHold struct {
+	ID                   uint64
+	Timestamp, ExpiresAt hlc.Timestamp
+}
+
+func (m *Maintenance) code(c *codec.Codec, version uint8) {
+	codec.Slice(c, &m.HistoryHolds, func(hold *HistoryHold, c *codec.Codec) {
+		codec.Fixed(c, &hold.ID)
+		codec.Fixed(c, &hold.Timestamp)
+		codec.Fixed(c, &hold.ExpiresAt)
+	})
+	codec.Fixed(c, &m.RestoreID)
+	codec.Fixed(c, &m.EndedRestoreID)
+	if version >= 2 {
+		codec.Fixed(c, &m.HistoryStart)
+	}
+}
+
+// IsEqual reports whether both have the same holds and restore.
+func (m *Maintenance) IsEqual(other *Maintenance) bool {
+	return m.RestoreID == other.RestoreID && m.EndedRestoreID == other.EndedRestoreID && m.HistoryStart == other.HistoryStart &&
+		slices.Equal(m.HistoryHolds, other.HistoryHolds)
+}
+
+// GetHistoryHorizon returns the lowest timestamp that must be readable at now.
+func (d *Directory) GetHistoryHorizon(now hlc.Timestamp) hlc.Timestamp {
+	horizon := subtractRetention(now, d.Settings.HistoryRetention)
+	for _, hold := range d.Maintenance.HistoryHolds {
+		if hold.ExpiresAt > now {
+			horizon = min(horizon, hold.Timestamp)
+		}
+	}
+	return max(horizon, d.Maintenance.HistoryStart)
+}
+
+// GetOutcomeHorizon returns the lowest deadline whose outcome must be stored at now.
+func (d *Directory) GetOutcomeHorizon(now hlc.Timestamp) hlc.Timestamp {
+	return subtractRetention(now, d.Settings.OutcomeRetention)
+}
+
+// subtractRetention returns zero instead of a timestamp before the Unix epoch.
+func subtractRetention(now hlc.Timestamp, retention time.Duration) hlc.Timestamp {
+	if now.Sub(0) <= retention {
+		return 0
+	}
+	return now.Add(-retention)
+}
+
+// NewHistoryExpiredError returns the error for a timestamp below GetHistoryHorizon(now).
+func (d *Directory) NewHistoryExpiredError(timestamp, now hlc.Timestamp) *parakvv1.Error {
+	if timestamp < d.Maintenance.HistoryStart {
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED,
+			"read_timestamp=%d is below history_start=%d, when the restore of backup_id=%016x ended; a backup has no old versions",
+			timestamp, d.Maintenance.HistoryStart, d.Maintenance.EndedRestoreID)
+	}
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED,
+		"read_timestamp=%d is %v old, which exceeds history_retention=%v", timestamp, now.Sub(timestamp), d.Settings.HistoryRetention)
+}
+
+// ReplaceHistoryHold returns a successor that has hold instead of any with its ID,
+// and no expired hold. An expired hold therefore releases its ID.
+func (d *Directory) ReplaceHistoryHold(hold HistoryHold, now hlc.Timestamp) (*Directory, *parakvv1.Error) {
+	next := d.MakeSuccessor()
+	holds := slices.DeleteFunc(slices.Clone(d.Maintenance.HistoryHolds), func(other HistoryHold) bool {
+		return other.ID == hold.ID || other.ExpiresAt <= now
+	})
+	if hold.ExpiresAt > now {
+		if hold.Timestamp < d.GetHistoryHorizon(now) {
+			return nil, d.NewHistoryExpiredError(hold.Timestamp, now)
+		}
+		holds = append(holds, hold)
+	}
+	next.Maintenance.HistoryHolds = holds
+	return next, parakvv1.CheckLimit("history_hold_count", len(holds), maxHistoryHoldCount)
+}
+
+// SetRestore returns a successor that is closed for the restore, or open.
+func (d *Directory) SetRestore(restoreID uint64, isClosed bool, now hlc.Timestamp) (*Directory, *parakvv1.Error) {
+	if current := d.Maintenance.RestoreID; current != 0 && current != restoreID {
+		return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED,
+			"the cluster holds an unfinished restore of backup_id=%016x, not of backup_id=%016x", current, restoreID)
+	}
+	next := d.MakeSuccessor()
+	switch {
+	case !isClosed:
+		next.Maintenance.RestoreID, next.Maintenance.EndedRestoreID = 0, restoreID
+		// A repeated request must not expire the snapshots that were opened since.
+		if d.Maintenance.RestoreID != 0 {
+			next.Maintenance.HistoryStart = now
+		}
+	case restoreID == d.Maintenance.EndedRestoreID:
+		return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED,
+			"the restore of backup_id=%016x into this cluster has ended; restore into a new cluster", restoreID)
+	default:
+		next.Maintenance.RestoreID = restoreID
+	}
+	return next, nil
+}

@@ -1,0 +1,123 @@
+package directory
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"sort"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+const radixBits = 11
+
+type route struct {
+	// prefix is the first 8 bytes of the range's Start.
+	prefix uint64
+	group  kv.GroupID
+}
+
+func (d *Directory) buildIndexes() {
+	d.routes, d.firstRoutes = make([]route, len(d.Ranges)), make([]uint32, 1<<radixBits+1)
+	d.rangeIndexes, d.generationSum = make([][]int32, len(d.Groups)), 0
+	rangeCounts, storage := make([]int, len(d.Groups)), make([]int32, len(d.Ranges))
+	for index := range d.Ranges {
+		rangeCounts[d.Ranges[index].Group]++
+	}
+	for group, rangeCount := range rangeCounts {
+		d.rangeIndexes[group], storage = storage[:0:rangeCount], storage[rangeCount:]
+		d.generationSum += uint64(d.Groups[group].Generation)
+	}
+	for index, r := range d.Ranges {
+		d.routes[index] = route{prefix: readPrefix(r.Start), group: r.Group}
+		d.firstRoutes[d.routes[index].prefix>>(64-radixBits)+1]++
+		d.rangeIndexes[r.Group] = append(d.rangeIndexes[r.Group], int32(index))
+	}
+	for index := range d.firstRoutes[1:] {
+		d.firstRoutes[index+1] += d.firstRoutes[index]
+	}
+}
+
+func readPrefix(key []byte) uint64 {
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+// FindRangeIndex returns the index in Ranges of the range that contains key.
+func (d *Directory) FindRangeIndex(key []byte) int {
+	prefix := readPrefix(key)
+	first, end := int(d.firstRoutes[prefix>>(64-radixBits)]), int(d.firstRoutes[prefix>>(64-radixBits)+1])
+	return first + sort.Search(end-first, func(offset int) bool {
+		if start := d.routes[first+offset].prefix; start != prefix {
+			return start > prefix
+		}
+		return bytes.Compare(d.Ranges[first+offset].Start, key) > 0
+	}) - 1
+}
+
+// FindGroup returns the group that stores key.
+func (d *Directory) FindGroup(key []byte) kv.GroupID { return d.GetRangeGroup(d.FindRangeIndex(key)) }
+
+// GetRangeGroup returns Ranges[index].Group.
+func (d *Directory) GetRangeGroup(index int) kv.GroupID { return d.routes[index].group }
+
+// GetRangeSpan returns the keys of Ranges[index].
+func (d *Directory) GetRangeSpan(index int) kv.Span {
+	span := kv.Span{Start: d.Ranges[index].Start}
+	if index+1 < len(d.Ranges) {
+		span.End = d.Ranges[index+1].Start
+	}
+	return span
+}
+
+// FindRangeIndexes returns the half-open interval of indexes in Ranges that
+// overlap span.
+func (d *Directory) FindRangeIndexes(span kv.Span) (first, end int) {
+	if span.IsEmpty() {
+		return 0, 0
+	}
+	first, end = d.FindRangeIndex(span.Start), len(d.Ranges)
+	if len(span.End) > 0 {
+		end = d.FindRangeIndex(span.End)
+		if !bytes.Equal(d.Ranges[end].Start, span.End) {
+			end++
+		}
+	}
+	return first, end
+}
+
+// SplitSpan yields the part of span in each range, in key order, with its group.
+func (d *Directory) SplitSpan(span kv.Span) iter.Seq2[kv.GroupID, kv.Span] {
+	return func(yield func(kv.GroupID, kv.Span) bool) {
+		first, end := d.FindRangeIndexes(span)
+		for index := first; index < end; index++ {
+			if !yield(d.Ranges[index].Group, d.GetRangeSpan(index).Intersect(span)) {
+				return
+			}
+		}
+	}
+}
+
+// GetGroupSpans returns the spans of a group's ranges, in key order.
+func (d *Directory) GetGroupSpans(group kv.GroupID) []kv.Span {
+	spans := make([]kv.Span, len(d.rangeIndexes[group]))
+	for position, index := range d.rangeIndexes[group] {
+		spans[position] = d.GetRangeSpan(int(index))
+	}
+	return spans
+}
+
+// IterateRangeIndexes yields the indexes in Ranges of a group's ranges, in key order.
+func (d *Directory) IterateRangeIndexes(group kv.GroupID) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for _, index := range d.rangeIndexes[group] {
+			if !yield(int(index)) {
+				return
+			}
+		}
+	}
+}
+
+// CountRanges returns the number of ranges in a group.
+func (d *Directory) CountRanges(group kv.GroupID) int { return len(d.rangeIndexes[group]) }

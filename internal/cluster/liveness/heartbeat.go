@@ -1,0 +1,304 @@
+package liveness
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+const (
+	// wallSampleLifetime is how long a peer's wall clock reading is used.
+	wallSampleLifetime = 3 * reportInterval
+	// wallTolerance is how far cluster time may lead wall time before it slows.
+	wallTolerance = 50 * time.Millisecond
+	// maxPhaseStep is the most that one heartbeat interval is changed to align it.
+	maxPhaseStep = 2 * time.Millisecond
+	// slewPerHeartbeat slows cluster time by 1%.
+	slewPerHeartbeat = heartbeatInterval / 100
+)
+
+// exchange is the heartbeat state of one peer. Times are monotonic.
+type exchange struct {
+	runIncarnation uint32
+	promiseExpiry  time.Duration
+	grantedCeiling hlc.Timestamp
+	// unansweredSince is when the oldest unanswered heartbeat was sent, or zero.
+	unansweredSince time.Duration
+	// repliedAt is when the last reply arrived, and heartbeatAt the last heartbeat.
+	repliedAt, heartbeatAt time.Duration
+	// wallOffset is the peer's wall clock minus this node's monotonic clock.
+	wallOffset time.Duration
+}
+
+type schedule struct {
+	directory        *directory.Directory
+	nextHeartbeatAt  time.Duration
+	nextReportAt     time.Duration
+	epochCount       uint32
+	requestedCeiling hlc.Timestamp
+	// syncPendingSince is when the oldest ceiling that is not durable was requested.
+	syncPendingSince time.Duration
+	// announcedAbandonments are the nodes of the recent calls of AbandonNode.
+	announcedAbandonments []kv.NodeID
+}
+
+func (t *Tracker) iteratePeers() iter.Seq[*peer] {
+	return func(yield func(*peer) bool) {
+		for id := range t.highestPeerID.Load() + 1 {
+			if p := t.peers[id].Load(); p != nil && p.id != t.config.NodeID && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+func (p *peer) acceptRun(run wire.Run) {
+	p.runIncarnation = run.Incarnation
+	p.incarnation.Store(max(run.Incarnation, p.incarnation.Load()))
+	p.logPosition.Store(run.LogPosition)
+	p.runID.Store(run.ID)
+}
+
+func (p *peer) getRun() wire.Run {
+	return wire.Run{Incarnation: p.runIncarnation, ID: p.runID.Load(), LogPosition: p.logPosition.Load()}
+}
+
+// continuesRun reports whether the run that began as start is the run seen, or a
+// later one that still has everything that was seen.
+func continuesRun(start, seen wire.Run) bool {
+	return start.ID == seen.ID || (start.Incarnation > seen.Incarnation && start.LogPosition >= seen.LogPosition)
+}
+
+// SetDirectory must be called before Tick and after each change.
+func (t *Tracker) SetDirectory(d *directory.Directory) { t.directory = d }
+
+// Tick sends heartbeats and ends expired promises. It returns its next due time.
+func (t *Tracker) Tick(now time.Duration) time.Duration {
+	changed := false
+	if now >= t.nextHeartbeatAt {
+		// All nodes send at the same cluster time, so an idle node wakes up once for
+		// its peers' heartbeats instead of once for each.
+		phase := (time.Duration(t.config.Clock.Peek().Microseconds())*time.Microsecond + heartbeatInterval/2) % heartbeatInterval
+		t.nextHeartbeatAt = now + heartbeatInterval - min(max(phase-heartbeatInterval/2, -maxPhaseStep), maxPhaseStep)
+		t.followWallClocks(now, slewPerHeartbeat)
+		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
+		changed = t.sendHeartbeats(now)
+		t.dropSilentWitnesses(now)
+		t.expireAbandonments(now)
+		t.isolated.Store(t.detectIsolation(now))
+	}
+	due := t.nextHeartbeatAt
+	for p := range t.iteratePeers() {
+		if p.promisedEpoch.Load() == 0 {
+			continue
+		}
+		if now >= p.promiseExpiry {
+			t.withdrawPromise(p)
+			changed = true
+		} else {
+			due = min(due, p.promiseExpiry)
+		}
+	}
+	if changed {
+		t.config.OnChange()
+	}
+	return due
+}
+
+func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
+	if now >= t.nextReportAt || !t.synchronized.Load() {
+		t.nextReportAt = now + reportInterval
+		for _, replica := range t.directory.Groups[kv.SystemGroupID].Replicas {
+			if p := t.getPeer(replica.Node()); p.id != t.config.NodeID && !p.isMonitored(now) {
+				t.sendHeartbeat(p, now)
+			}
+		}
+	}
+	for p := range t.iteratePeers() {
+		isMonitored, hasSentData := p.isMonitored(now), p.hasSentData.Swap(false)
+		p.isQuiet.Store(isMonitored && !hasSentData)
+		if !isMonitored {
+			p.unansweredSince = 0
+			p.suspected.Store(false)
+			continue
+		}
+		if hasSentData && p.replicaCount.Load() == 0 && p.unansweredSince == 0 && p.hasReplied(now, busyWatchInterval) && !p.suspected.Load() {
+			continue
+		}
+		if p.unansweredSince == 0 {
+			p.unansweredSince = now
+		} else if now-p.unansweredSince >= suspicionTimeout && !p.suspected.Swap(true) {
+			changed = true
+		}
+		t.sendHeartbeat(p, now)
+	}
+	return changed
+}
+
+// detectIsolation needs a suspected peer in each other zone, because a node
+// without replicas may simply have sent no heartbeat lately.
+func (t *Tracker) detectIsolation(now time.Duration) (isIsolated bool) {
+	ownZone, suspectedZone := t.directory.FindNode(t.config.NodeID).Zone, ""
+	for p := range t.iteratePeers() {
+		switch node := t.directory.FindNode(p.id); {
+		case node == nil || node.Zone == ownZone:
+		case p.hasReplied(now, suspicionTimeout):
+			return false
+		case p.suspected.Load():
+			isIsolated = isIsolated || (suspectedZone != "" && suspectedZone != node.Zone)
+			suspectedZone = node.Zone
+		}
+	}
+	return isIsolated
+}
+
+func (p *peer) isMonitored(now time.Duration) bool {
+	return p.replicaCount.Load() > 0 || time.Duration(p.watchedUntil.Load()) > now
+}
+
+func (p *peer) hasReplied(now, within time.Duration) bool {
+	return p.repliedAt != 0 && now-p.repliedAt < within
+}
+
+func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
+	if t.isStalled(now) {
+		return
+	}
+	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version, AbandonedNodes: t.announcedAbandonments}
+	// A node that hears no replies asks for no promise. Otherwise a one-way
+	// partition would keep its followers from electing a leader that can serve.
+	if p.replicaCount.Load() > 0 && p.hasReplied(now, suspicionTimeout) && !t.isExpiringLeases(now) {
+		heartbeat.Ceiling = t.config.Clock.Peek().Add(ceilingLead)
+	}
+	t.config.Send(p.id, heartbeat)
+}
+
+// withdrawPromise ends an epoch. The clock moves first, so that every vote that
+// follows carries a timestamp above all reads that the peer served.
+func (t *Tracker) withdrawPromise(p *peer) {
+	t.config.Clock.Observe(p.grantedCeiling)
+	p.promisedEpoch.Store(0)
+	t.config.Metrics.Count(metrics.PromiseWithdrawn)
+}
+
+// HandleHeartbeat answers a heartbeat, with a promise if it asks for one.
+func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
+	now := t.config.ReadMonotonic()
+	if t.isStalled(now) {
+		return
+	}
+	p := t.getPeer(from)
+	reply := &wire.HeartbeatReply{
+		RunID: heartbeat.Run.ID, SentAt: heartbeat.SentAt, KnownRun: p.getRun(),
+		StoragePressure:  t.GetStoragePressure(t.config.NodeID),
+		WallMicroseconds: t.config.ReadWallClock().UnixMicro(),
+		Incarnation:      t.run.Incarnation, DirectoryVersion: t.directory.Version,
+	}
+	if continuesRun(heartbeat.Run, reply.KnownRun) {
+		p.heartbeatAt = now
+		if heartbeat.Run.ID != reply.KnownRun.ID {
+			p.acceptRun(heartbeat.Run)
+			if p.promisedEpoch.Load() != 0 {
+				t.withdrawPromise(p)
+			}
+			t.config.OnChange()
+		}
+		for _, node := range heartbeat.AbandonedNodes {
+			t.markAbandoned(node, now)
+		}
+		if heartbeat.Ceiling != 0 {
+			t.grantPromise(p, heartbeat.Ceiling, now)
+			reply.Epoch, reply.Ceiling = p.promisedEpoch.Load(), p.grantedCeiling
+		}
+	}
+	t.config.Send(from, reply)
+}
+
+func (t *Tracker) grantPromise(p *peer, ceiling hlc.Timestamp, now time.Duration) {
+	t.raiseCeiling(ceiling, now)
+	p.promiseExpiry = now + promiseDuration
+	p.grantedCeiling = max(p.grantedCeiling, min(ceiling, t.GetDurableCeiling()))
+	if p.promisedEpoch.Load() == 0 {
+		// The incarnation makes the epoch unique across restarts without a sync.
+		t.epochCount++
+		p.promisedEpoch.Store(uint64(t.run.Incarnation)<<32 | uint64(t.epochCount))
+	}
+}
+
+// HandleReply records a peer's answer to a heartbeat of this run.
+func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
+	if reply.RunID != t.run.ID {
+		return
+	}
+	if !continuesRun(t.run, reply.KnownRun) {
+		t.config.OnRollback(from, reply.KnownRun)
+		return
+	}
+	now := t.config.ReadMonotonic()
+	p := t.getPeer(from)
+	wasSilent := !p.hasReplied(now, suspicionTimeout)
+	p.repliedAt, p.unansweredSince = now, 0
+	p.storagePressure.Store(uint32(reply.StoragePressure))
+	p.wallOffset = time.Duration(reply.WallMicroseconds)*time.Microsecond - now
+	p.incarnation.Store(max(reply.Incarnation, p.incarnation.Load()))
+	if !t.synchronized.Load() {
+		t.followWallClocks(now, 0)
+	}
+	t.addWitness(p)
+	changed := p.suspected.Swap(false)
+	changed = !p.verified.Swap(true) || changed
+	if previous := t.GetSupport(from); reply.Epoch != 0 && reply.SentAt+leaseDuration > previous.Expiry {
+		support := &Support{Epoch: reply.Epoch, Expiry: reply.SentAt + leaseDuration, Ceiling: reply.Ceiling, Since: previous.Since}
+		if support.Epoch != previous.Epoch || previous.Expiry <= now {
+			support.Since, changed = now, true
+		}
+		p.support.Store(support)
+	}
+	if wasSilent && p.replicaCount.Load() > 0 {
+		t.sendHeartbeat(p, now)
+	}
+	if changed {
+		t.config.OnChange()
+	}
+}
+
+// ReportConnectionLost suspects node until it answers a heartbeat.
+func (t *Tracker) ReportConnectionLost(node kv.NodeID, now time.Duration) {
+	t.Watch(node, now)
+	if !t.getPeer(node).suspected.Swap(true) {
+		t.config.OnChange()
+	}
+}
+
+// GetLastHeartbeatTime returns when the last heartbeat from node arrived, or zero.
+func (t *Tracker) GetLastHeartbeatTime(node kv.NodeID) time.Duration {
+	return t.getPeer(node).heartbeatAt
+}
+
+// followWallClocks advances cluster time to the slowest of this node's wall
+// clock and those of its peers in other zones, so no single clock or zone can
+// drag it ahead. It slows cluster time while that is ahead of them all.
+func (t *Tracker) followWallClocks(now, slew time.Duration) {
+	slowest, fastest := time.Duration(math.MaxInt64), time.Duration(math.MinInt64)
+	ownZone := t.directory.FindNode(t.config.NodeID).Zone
+	for p := range t.iteratePeers() {
+		if node := t.directory.FindNode(p.id); node != nil && node.Zone != ownZone && p.hasReplied(now, wallSampleLifetime) {
+			slowest, fastest = min(slowest, p.wallOffset+now), max(fastest, p.wallOffset+now)
+		}
+	}
+	if slowest > fastest {
+		return
+	}
+	own := time.Duration(t.config.ReadWallClock().UnixNano())
+	t.config.Clock.Observe(hlc.MakeTimestamp(uint64(max(0, min(slowest, own).Microseconds())), 0))
+	if int64(t.config.Clock.Peek().Microseconds()) > (max(fastest, own) + wallTolerance).Microseconds() {
+		t.config.Clock.LowerOffset(slew)
+	}
+	t.synchronized.Store(true)
+}

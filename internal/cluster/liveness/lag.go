@@ -1,0 +1,186 @@
+package liveness
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+const (
+	// lagReportLifetime is how long a report or a round-trip time is used. It exceeds
+	// reportInterval, at which a node without replicas gets both.
+	lagReportLifetime = reportInterval * 3 / 2
+	// A node sends its round-trip times to neighborCount nodes of its zone.
+	neighborCount          = 2
+	neighborReportInterval = 200 * time.Millisecond
+	// leaseExpiryTime covers the remaining promises and an election.
+	leaseExpiryTime = promiseDuration * 3 / 2
+)
+
+// peerLag is the latest LagReport of a peer. Only isSlow is safe for any goroutine.
+type peerLag struct {
+	isSlow     atomic.Bool
+	report     *wire.LagReport
+	reportedAt time.Duration
+	isNeighbor bool
+}
+
+// zoneLink is the connection to another zone. Its Duration is the lowest round-trip
+// time in the latest sample interval that had a reply.
+type zoneLink struct {
+	wire.ZoneRoundTrip
+	measuredAt      time.Duration
+	lowestRoundTrip time.Duration
+}
+
+// ownLag belongs to the control loop.
+type ownLag struct {
+	slownessDetector
+	links                []zoneLink
+	nextNeighborReportAt time.Duration
+}
+
+// IsSlow reports whether node, which may be this one, lags far more than its peers.
+// Any goroutine may call it.
+func (t *Tracker) IsSlow(node kv.NodeID) bool { return t.getPeer(node).lag.isSlow.Load() }
+
+// isExpiringLeases reports whether the node has just become slow, and therefore asks
+// for no promise. Its shards may be too far behind to transfer their leases, so their
+// followers get one opportunity to elect another leader.
+func (t *Tracker) isExpiringLeases(now time.Duration) bool {
+	return t.lag.isSlow && now-t.lag.changedAt < leaseExpiryTime
+}
+
+// SendLagReport sends this node's state to a peer.
+func (t *Tracker) SendLagReport(to kv.NodeID) {
+	report := &wire.LagReport{PeakLag: t.lag.peakLag, IsSlow: t.lag.isSlow}
+	if t.isInOwnZone(t.directory.FindNode(to)) {
+		for _, link := range t.lag.links {
+			report.RoundTrips = append(report.RoundTrips, link.ZoneRoundTrip)
+		}
+	}
+	t.config.Send(to, report)
+}
+
+// HandleLagReport records a peer's state.
+func (t *Tracker) HandleLagReport(from kv.NodeID, report *wire.LagReport, now time.Duration) {
+	lag := &t.getPeer(from).lag
+	lag.report, lag.reportedAt, lag.isNeighbor = report, now, t.isInOwnZone(t.directory.FindNode(from))
+	if lag.isSlow.Swap(report.IsSlow) != report.IsSlow {
+		t.config.OnChange()
+	}
+}
+
+func (t *Tracker) isInOwnZone(node *directory.Node) bool {
+	return node != nil && node.Zone == t.directory.FindNode(t.config.NodeID).Zone
+}
+
+// ObserveRoundTrip measures the link to the zone of the reply's sender.
+func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, now time.Duration) {
+	node, roundTrip := t.directory.FindNode(from), now-reply.SentAt
+	if reply.RunID != t.run.ID || node == nil || t.isInOwnZone(node) {
+		return
+	}
+	index := slices.IndexFunc(t.lag.links, func(link zoneLink) bool { return link.Zone == node.Zone })
+	if index < 0 {
+		index = len(t.lag.links)
+		t.lag.links = append(t.lag.links, zoneLink{ZoneRoundTrip: wire.ZoneRoundTrip{Zone: node.Zone, Duration: roundTrip}, lowestRoundTrip: roundTrip})
+	}
+	link := &t.lag.links[index]
+	if link.measuredAt < t.lag.sampledAt || roundTrip < link.Duration {
+		link.Duration = roundTrip
+	}
+	link.measuredAt, link.lowestRoundTrip = now, min(link.lowestRoundTrip, roundTrip)
+}
+
+// ObserveLag takes a sample of the wait for this node's loops and log, and reports
+// whether IsSlow has changed for this node.
+func (t *Tracker) ObserveLag(now, localLag time.Duration) (hasChanged bool) {
+	t.expireLagReports(now)
+	var peerPeakLags []time.Duration
+	for _, report := range t.listLagReports(false) {
+		peerPeakLags = append(peerPeakLags, report.PeakLag)
+	}
+	// Without a report from another zone, no sample is excessive.
+	lag := max(localLag, t.measureLinkLag(now))
+	if hasChanged = t.lag.observeSample(now, lag, computeMedian(peerPeakLags, lag)); hasChanged {
+		t.getPeer(t.config.NodeID).lag.isSlow.Store(t.lag.isSlow)
+		t.config.OnChange()
+	}
+	if now >= t.lag.nextNeighborReportAt {
+		t.lag.nextNeighborReportAt = now + neighborReportInterval
+		t.sendNeighborReports()
+	}
+	return hasChanged
+}
+
+func (t *Tracker) expireLagReports(now time.Duration) {
+	for p := range t.iteratePeers() {
+		if p.lag.report != nil && now-p.lag.reportedAt >= lagReportLifetime {
+			if p.lag.report = nil; p.lag.isSlow.Swap(false) {
+				t.config.OnChange()
+			}
+		}
+	}
+}
+
+// listLagReports returns the reports from this node's zone, or from the others.
+func (t *Tracker) listLagReports(isNeighbor bool) (reports []*wire.LagReport) {
+	for p := range t.iteratePeers() {
+		if p.lag.report != nil && p.lag.isNeighbor == isNeighbor {
+			reports = append(reports, p.lag.report)
+		}
+	}
+	return reports
+}
+
+// measureLinkLag returns the part of the round-trip time to every other zone that
+// distance does not explain. The distance is what the neighbors measure, or without
+// any, the lowest time of this run.
+func (t *Tracker) measureLinkLag(now time.Duration) time.Duration {
+	var lags []time.Duration
+	neighborReports := t.listLagReports(true)
+	for _, link := range t.lag.links {
+		if now-link.measuredAt >= lagReportLifetime {
+			continue
+		}
+		var distances []time.Duration
+		for _, report := range neighborReports {
+			for _, roundTrip := range report.RoundTrips {
+				if roundTrip.Zone == link.Zone {
+					distances = append(distances, roundTrip.Duration)
+				}
+			}
+		}
+		lags = append(lags, link.Duration-computeMedian(distances, link.lowestRoundTrip))
+	}
+	if len(lags) == 0 {
+		return 0
+	}
+	return slices.Min(lags)
+}
+
+// sendNeighborReports reports to the next nodes of this zone, in cyclic directory order.
+func (t *Tracker) sendNeighborReports() {
+	nodes := t.directory.Nodes
+	ownIndex := slices.IndexFunc(nodes, func(node directory.Node) bool { return node.ID == t.config.NodeID })
+	for offset, sentCount := 1, 0; offset < len(nodes) && sentCount < neighborCount; offset++ {
+		if node := &nodes[(ownIndex+offset)%len(nodes)]; !node.Retired && t.isInOwnZone(node) {
+			t.SendLagReport(node.ID)
+			sentCount++
+		}
+	}
+}
+
+// computeMedian sorts samples and returns their upper median, or fallback if there are none.
+func computeMedian(samples []time.Duration, fallback time.Duration) time.Duration {
+	if len(samples) == 0 {
+		return fallback
+	}
+	slices.Sort(samples)
+	return samples[len(samples)/2]
+}

@@ -1,0 +1,78 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// State is what a Tracker keeps across restarts.
+type State struct {
+	// Ceiling is above every ceiling that the node granted or used.
+	Ceiling hlc.Timestamp
+	Peers   []PeerRun
+	// Witnesses are the peers that may vouch for the node after a restart.
+	Witnesses []kv.NodeID
+}
+
+// PeerRun is the latest known run of a peer.
+type PeerRun struct {
+	Node kv.NodeID
+	Run  wire.Run
+}
+
+// Code implements codec.Value.
+func (s *State) Code(c *codec.Codec) {
+	codec.Fixed(c, &s.Ceiling)
+	codec.Slice(c, &s.Peers, func(p *PeerRun, c *codec.Codec) {
+		codec.Uint(c, &p.Node)
+		p.Run.Code(c)
+	})
+	// A log record of the first format ends here.
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		codec.UintSlice(c, &s.Witnesses)
+	}
+}
+
+// raiseCeiling persists a higher ceiling before the durable one falls short of needed.
+func (t *Tracker) raiseCeiling(needed hlc.Timestamp, now time.Duration) {
+	if needed.Add(heartbeatInterval) <= t.requestedCeiling {
+		return
+	}
+	t.requestedCeiling = needed.Add(ceilingStep)
+	if t.syncPendingSince == 0 {
+		t.syncPendingSince = now
+	}
+	t.config.Persist(t.GetState())
+}
+
+// GetState returns the state to persist.
+func (t *Tracker) GetState() *State {
+	state := &State{Ceiling: t.requestedCeiling}
+	for p := range t.iteratePeers() {
+		if run := p.getRun(); run.ID != 0 {
+			state.Peers = append(state.Peers, PeerRun{Node: p.id, Run: run})
+		}
+		if p.isWitness {
+			state.Witnesses = append(state.Witnesses, p.id)
+		}
+	}
+	return state
+}
+
+// ConfirmDurable reports that a state passed to Config.Persist is synced.
+func (t *Tracker) ConfirmDurable(state *State, now time.Duration) {
+	t.durableCeiling.Store(uint64(max(state.Ceiling, t.GetDurableCeiling())))
+	t.syncPendingSince = 0
+	if state.Ceiling < t.requestedCeiling {
+		t.syncPendingSince = now
+	}
+}
+
+// isStalled reports whether the disk is too slow for the node to hold leases.
+func (t *Tracker) isStalled(now time.Duration) bool {
+	return t.syncPendingSince != 0 && now-t.syncPendingSince > stallTimeout
+}

@@ -1,0 +1,70 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+)
+
+// ErrStoreRegistered rejects a store without data whose ID belongs to another node,
+// as when a data directory is copied before its node has joined.
+var ErrStoreRegistered = errors.New("the store has already joined the cluster; start this node with an empty data directory")
+
+// AdmitNode returns the node's ID, and the next directory unless current already
+// lists the node at that address. A new store displaces any other node at the
+// address, so the caller must have verified that the address reaches the store.
+func AdmitNode(current *directory.Directory, storeID uint64, address, zone string) (kv.NodeID, *directory.Directory, error) {
+	if index := slices.IndexFunc(current.Nodes, func(node directory.Node) bool { return node.StoreID == storeID }); index >= 0 {
+		node := &current.Nodes[index]
+		if node.Retired || node.Zone != zone || node.Address != address {
+			return 0, nil, fmt.Errorf("store_id=%016x is node_id=%d with address=%s, zone=%q and retired=%t: %w",
+				storeID, node.ID, node.Address, node.Zone, node.Retired, ErrStoreRegistered)
+		}
+		return node.ID, nil, nil
+	}
+	switch {
+	case !slices.ContainsFunc(current.Nodes, func(node directory.Node) bool { return node.Zone == zone }):
+		return 0, nil, fmt.Errorf("zone %q is not one of the cluster's zones", zone)
+	case len(current.Nodes) >= hlc.MaxNodeID:
+		return 0, nil, fmt.Errorf("the cluster has used all max_node_count=%d node IDs", hlc.MaxNodeID)
+	}
+	id, next := kv.NodeID(len(current.Nodes)+1), current.MakeSuccessor()
+	displaceNodes(next.Nodes, address)
+	next.Nodes = append(next.Nodes, directory.Node{ID: id, StoreID: storeID, Address: address, Zone: zone})
+	return id, next, nil
+}
+
+// MoveNode returns the next directory, in which the node id has address. It
+// displaces nobody, because two nodes may swap addresses.
+func MoveNode(current *directory.Directory, id kv.NodeID, address string) *directory.Directory {
+	next := current.MakeSuccessor()
+	next.FindNode(id).Address = address
+	return next
+}
+
+// ReinstateNode returns the next directory, in which the displaced node id is
+// active again, or nil if it is retired or not displaced. It displaces only later
+// nodes, so two running nodes cannot displace each other forever.
+func ReinstateNode(current *directory.Directory, id kv.NodeID) *directory.Directory {
+	node := current.FindNode(id)
+	if node.Retired || node.State != directory.NodeDisplaced {
+		return nil
+	}
+	next := current.MakeSuccessor()
+	next.FindNode(id).State = directory.NodeActive
+	displaceNodes(next.Nodes[id:], node.Address)
+	return next
+}
+
+// displaceNodes skips a decommissioning node, which is already replaced without the repair delay.
+func displaceNodes(nodes []directory.Node, address string) {
+	for index := range nodes {
+		if node := &nodes[index]; node.Address == address && node.IsMember() {
+			node.State, node.DrainedIncarnation = directory.NodeDisplaced, 0
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+)
+
+// removalDelay is how long a group is empty before it is removed. Until then it
+// redirects coordinators with an old directory.
+const removalDelay = 5 * time.Second
+
+// merge is a group's way into target: it moves to the nodes of target, hands
+// over all its ranges, and is removed.
+type merge struct {
+	target     kv.GroupID
+	emptySince time.Duration
+}
+
+// CountDesiredGroups returns the number of data groups that placement aims for. It
+// counts a lost node too, because that is usually replaced.
+func CountDesiredGroups(d *directory.Directory) int {
+	memberCount := 0
+	for index := range d.Nodes {
+		if d.Nodes[index].IsMember() {
+			memberCount++
+		}
+	}
+	return min(len(d.Ranges), cmp.Or(int(d.Settings.FixedGroupCount), directory.DefaultGroupsPerNode*memberCount))
+}
+
+// assignGroups adds or merges groups to reach the desired count, and gives each
+// a site. An added group is empty until balanceRanges fills it.
+func (r *round) assignGroups() {
+	groups, desiredCount := r.listRetainedGroups(), CountDesiredGroups(r.Directory)
+	var surplus []kv.GroupID
+	if len(groups) > desiredCount {
+		groups, surplus = r.selectSurplusGroups(groups, desiredCount)
+	}
+	sites := make([]site, len(groups))
+	for index, id := range groups {
+		sites[index] = r.getFinalSite(id)
+	}
+	if len(groups) < desiredCount && !slices.ContainsFunc(r.listMembers(), func(node kv.NodeID) bool { return !r.isAvailable(node) }) {
+		sites = append(sites, make([]site, desiredCount-len(groups))...)
+	}
+	for index, assigned := range r.assignSites(sites) {
+		switch {
+		case index >= len(groups):
+			r.addGroup(assigned, r.chooseStripe(assigned.nodes))
+		case assigned != sites[index]:
+			r.destinations[groups[index]] = assigned
+		}
+	}
+	r.startMerges(surplus, groups)
+}
+
+// selectSurplusGroups gives up the groups that have to move anyway, and then the smallest.
+func (r *round) selectSurplusGroups(groups []kv.GroupID, desiredCount int) (kept, surplus []kv.GroupID) {
+	ranks := map[kv.GroupID]int{}
+	for _, id := range groups {
+		for zone, node := range r.getSite(id).nodes {
+			if !slices.Contains(r.topology.members[zone], node) {
+				ranks[id]++
+			}
+		}
+	}
+	slices.SortStableFunc(groups, func(left, right kv.GroupID) int {
+		return cmp.Or(ranks[left]-ranks[right], r.next.CountRanges(right)-r.next.CountRanges(left))
+	})
+	slices.Sort(groups[:desiredCount])
+	return groups[:desiredCount], groups[desiredCount:]
+}
+
+// startMerges spreads the surplus groups over the nearest targets.
+func (r *round) startMerges(surplus, targets []kv.GroupID) {
+	if len(surplus) == 0 {
+		return
+	}
+	mergeCounts, targetNodes := map[kv.GroupID]int{}, map[kv.GroupID]triple{}
+	for _, id := range targets {
+		targetNodes[id] = r.getFinalSite(id).nodes
+	}
+	for _, id := range surplus {
+		nodes := r.getSite(id).nodes
+		target := slices.MinFunc(targets, func(left, right kv.GroupID) int {
+			return cmp.Or(mergeCounts[left]-mergeCounts[right], targetNodes[right].countCommonNodes(nodes)-targetNodes[left].countCommonNodes(nodes),
+				r.next.CountRanges(left)-r.next.CountRanges(right))
+		})
+		mergeCounts[target]++
+		r.merges[id] = &merge{target: target}
+		delete(r.destinations, id)
+	}
+	for _, m := range r.merges {
+		if redirected := r.merges[m.target]; redirected != nil {
+			m.target = redirected.target
+		}
+	}
+}
+
+func (r *round) addGroup(s site, stripe uint32) kv.GroupID {
+	id, err := r.next.AddGroup(s.listNodes(), stripe)
+	r.recordEdit(err)
+	return id
+}
+
+// chooseStripe returns the stripe of the triple's groups. A new triple gets the
+// stripe that has the fewest groups on its nodes.
+func (r *round) chooseStripe(nodes triple) uint32 {
+	var counts [triplesPerNode]int
+	for _, group := range r.next.Groups[1:] {
+		commonCount := 0
+		for _, id := range group.Replicas {
+			if slices.Contains(nodes[:], id.Node()) {
+				commonCount++
+			}
+		}
+		if commonCount == len(nodes) {
+			return group.Stripe
+		}
+		counts[group.Stripe%triplesPerNode] += commonCount
+	}
+	return uint32(slices.Index(counts[:], slices.Min(counts[:])))
+}
+
+func (r *round) continueMerges() {
+	for _, id := range slices.Sorted(maps.Keys(r.merges)) {
+		m := r.merges[id]
+		switch {
+		case r.next.FindHandover(id) != nil:
+		case r.next.CountRanges(id) > 0:
+			if r.next.Groups[id].IsColocated(&r.next.Groups[m.target]) && r.isIdle(id) && r.isIdle(m.target) {
+				r.recordEdit(r.next.RequestHandover(id, m.target, slices.Collect(r.next.IterateRangeIndexes(id))))
+			}
+		case m.emptySince == 0:
+			m.emptySince = r.now
+		case r.now-m.emptySince >= removalDelay:
+			r.recordEdit(r.next.RemoveGroup(id))
+		}
+	}
+}
+
+// transferRanges hands ranges to target, through a temporary group unless both
+// groups are on the same nodes.
+func (r *round) transferRanges(source, target kv.GroupID, rangeIndexes []int) {
+	if !r.next.Groups[source].IsColocated(&r.next.Groups[target]) {
+		start := r.getSite(source)
+		if leaseholder := r.getSite(target).leaseholder; slices.Contains(start.nodes[:], leaseholder) {
+			start.leaseholder = leaseholder
+		}
+		temporary := r.addGroup(start, r.next.Groups[target].Stripe)
+		r.merges[temporary], target = &merge{target: target}, temporary
+	}
+	r.recordEdit(r.next.RequestHandover(source, target, rangeIndexes))
+}

@@ -1,0 +1,147 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+)
+
+const (
+	// A node sends one copy and receives one at a time, and one more for each
+	// groupsPerCopy groups per node, since more groups are smaller.
+	groupsPerCopy   = 8
+	maxCopiesAtOnce = 64
+)
+
+// evacuateGroups finds a destination for each group on a former member that
+// assignGroups left out: the system group, or all while balancing is paused.
+func (r *round) evacuateGroups() {
+	var counts map[kv.NodeID]int
+	for _, group := range r.next.Groups {
+		if group.IsRemoved() || r.merges[group.ID] != nil {
+			continue
+		}
+		destination := r.getFinalSite(group.ID)
+		for zone, node := range destination.nodes {
+			if slices.Contains(r.topology.members[zone], node) {
+				continue
+			}
+			if counts == nil {
+				counts = countReplicas(r.next)
+			}
+			successor := slices.MinFunc(r.topology.members[zone], func(left, right kv.NodeID) int { return counts[left] - counts[right] })
+			counts[successor]++
+			if destination.nodes[zone] = successor; destination.leaseholder == node {
+				destination.leaseholder = successor
+			}
+			r.destinations[group.ID] = destination
+		}
+	}
+}
+
+// moveReplicas takes each moving group one step further. The directory replaces
+// one replica at a time, so that a majority of the listed replicas are voters.
+func (r *round) moveReplicas() {
+	if !r.IsBusy() {
+		return
+	}
+	sendCounts, receiveCounts := map[kv.NodeID]int{}, map[kv.NodeID]int{}
+	for _, group := range r.Directory.Groups {
+		for _, id := range group.Replicas {
+			if report := r.groups[group.ID]; report != nil && !slices.Contains(report.Voters, id) && r.isAvailable(id.Node()) {
+				sendCounts[group.Replicas[0].Node()]++
+				receiveCounts[id.Node()]++
+			}
+		}
+	}
+	copyLimit := min(1+r.Directory.CountDataGroups()/len(r.Planner.members)/groupsPerCopy, maxCopiesAtOnce)
+	for index := range r.Directory.Groups {
+		group := &r.next.Groups[index]
+		_, isMoving := r.destinations[group.ID]
+		if !isMoving && (r.merges[group.ID] == nil || r.next.CountRanges(group.ID) == 0) {
+			continue
+		}
+		current, destination := r.getSite(group.ID), r.getFinalSite(group.ID)
+		if current == destination {
+			delete(r.destinations, group.ID)
+		}
+		if current == destination || !r.isIdle(group.ID) {
+			continue
+		}
+		if current.nodes == destination.nodes {
+			if isMoving {
+				r.listSite(group.ID, destination)
+			}
+			continue
+		}
+		for _, zone := range orderZones(current, destination) {
+			receiver := destination.nodes[zone]
+			if !r.isAvailable(receiver) || receiveCounts[receiver] >= copyLimit || sendCounts[current.leaseholder] >= copyLimit {
+				continue
+			}
+			sendCounts[current.leaseholder]++
+			receiveCounts[receiver]++
+			r.listSite(group.ID, replaceNode(current, destination, zone))
+			break
+		}
+	}
+}
+
+// orderZones returns the zones whose replica may move next. The leaseholder's
+// replica is last, so that the lease moves only once.
+func orderZones(current, destination site) (zones []int) {
+	for zone, node := range current.nodes {
+		if node != destination.nodes[zone] && node != current.leaseholder {
+			zones = append(zones, zone)
+		}
+	}
+	if len(zones) == 0 {
+		return []int{slices.Index(current.nodes[:], current.leaseholder)}
+	}
+	return zones
+}
+
+// replaceNode keeps the lease on a node that already has the data.
+func replaceNode(current, destination site, zone int) site {
+	next := current
+	next.nodes[zone] = destination.nodes[zone]
+	if current.nodes[zone] == current.leaseholder {
+		if next.leaseholder = destination.leaseholder; next.leaseholder == next.nodes[zone] {
+			next.leaseholder = next.nodes[(zone+1)%len(next.nodes)]
+		}
+	}
+	return next
+}
+
+// listSite makes the directory list the group at s. Nodes that stay keep their replica ID.
+func (r *round) listSite(id kv.GroupID, s site) {
+	group := &r.next.Groups[id]
+	var replicas []kv.ReplicaID
+	for _, node := range s.listNodes() {
+		replica := group.FindReplica(node)
+		if replica == 0 {
+			replica = kv.MakeReplicaID(node, r.next.Version)
+		}
+		replicas = append(replicas, replica)
+	}
+	group.Replicas, r.hasChanged = replicas, true
+}
+
+// relistVoters ends a move that returned to the node of the voter that was to
+// leave. The group's leaseholder has confirmed that it keeps that voter.
+func (r *round) relistVoters() {
+	for index := range r.next.Groups {
+		group := &r.next.Groups[index]
+		report := r.groups[group.ID]
+		if report == nil || len(report.Voters) > directory.ReplicaCount {
+			continue // An outgoing voter is removed in any case.
+		}
+		for _, voter := range report.Voters {
+			if listed := group.FindReplica(voter.Node()); listed > voter && report.MembershipVersion >= listed.DirectoryVersion() {
+				group.Replicas, r.hasChanged = slices.Clone(group.Replicas), true
+				group.Replicas[slices.Index(group.Replicas, listed)] = voter
+			}
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+)
+
+// SetNodeState returns the next directory. It refuses a change that would cost a
+// group its majority or a zone.
+func SetNodeState(s *Survey, id kv.NodeID, state directory.NodeState) (*directory.Directory, error) {
+	node, report := s.Directory.FindNode(id), s.nodes[id]
+	var incarnation uint32
+	var err error
+	switch {
+	case node == nil:
+		return nil, fmt.Errorf("node %d does not exist", id)
+	case node.State == directory.NodeDecommissioned && state == directory.NodeDecommissioning:
+		return s.Directory.MakeSuccessor(), nil
+	case !node.HasAddress():
+		return nil, fmt.Errorf("node %d has left the cluster", id)
+	case state == directory.NodeDraining && node.State == directory.NodeDecommissioning:
+		return nil, fmt.Errorf("node %d is being decommissioned; activate it first", id)
+	case state == directory.NodeDraining && report == nil:
+		return nil, fmt.Errorf("node %d does not answer", id)
+	case state == directory.NodeDraining:
+		incarnation, err = report.Incarnation, s.checkMajoritiesWithout(id)
+	case state == directory.NodeDecommissioning && node.State != state:
+		err = s.checkDecommission(node)
+	}
+	if err != nil {
+		return nil, err
+	}
+	next := s.Directory.MakeSuccessor()
+	next.FindNode(id).State, next.FindNode(id).DrainedIncarnation = state, incarnation
+	return next, nil
+}
+
+func (s *Survey) checkDecommission(node *directory.Node) error {
+	if !slices.ContainsFunc(s.Directory.Nodes, func(other directory.Node) bool {
+		return other.ID != node.ID && other.Zone == node.Zone && other.IsMember() && s.isAvailable(other.ID)
+	}) {
+		return fmt.Errorf("node %d is the last active node of zone %q, and every group needs a replica there; add a node first", node.ID, node.Zone)
+	}
+	return s.checkMajoritiesWithout(node.ID)
+}
+
+// checkMajoritiesWithout requires a majority on other nodes in each group that
+// has, or is about to have, a voter on node.
+func (s *Survey) checkMajoritiesWithout(node kv.NodeID) error {
+	for index := range s.Directory.Groups {
+		group := &s.Directory.Groups[index]
+		report := s.groups[group.ID]
+		if report == nil {
+			if hasNode(group.Replicas, node) {
+				return fmt.Errorf("group %d has a replica on node %d and no reachable leaseholder", group.ID, node)
+			}
+			continue
+		}
+		if !hasNode(group.Replicas, node) && !hasNode(report.Voters, node) {
+			continue
+		}
+		for _, id := range slices.Concat(report.Voters, group.Replicas) {
+			isBehind := slices.Contains(report.Voters, id) && !slices.Contains(report.HealthyVoters, id)
+			if peer := s.Directory.FindNode(id.Node()); peer == nil || (peer.Zone != s.Directory.FindNode(node).Zone && (isBehind || !s.isAvailable(peer.ID))) {
+				return fmt.Errorf("group %d would have no majority without node %d, because its replica on node %d is unreachable, behind or draining", group.ID, node, id.Node())
+			}
+		}
+	}
+	return nil
+}
+
+// finishNodeStates activates the drained nodes that have restarted, and retires
+// the decommissioning and displaced nodes that no group needs any more.
+func (r *round) finishNodeStates() {
+	for index := range r.next.Nodes {
+		switch node := &r.next.Nodes[index]; {
+		case node.State == directory.NodeDraining && r.isAvailable(node.ID):
+			node.State, node.DrainedIncarnation, r.hasChanged = directory.NodeActive, 0, true
+		case node.State == directory.NodeDecommissioning && r.isUnreferenced(node.ID):
+			node.State, node.Retired, r.hasChanged = directory.NodeDecommissioned, true, true
+		case node.State == directory.NodeDisplaced && !node.Retired && r.isUnreferenced(node.ID):
+			node.Retired, r.hasChanged = true, true
+		}
+	}
+}
+
+// isUnreferenced needs a report of every group, since any of them may still count the node.
+func (s *Survey) isUnreferenced(node kv.NodeID) bool {
+	if report := s.nodes[node]; report != nil && (report.ReplicaCount > 0 || report.IsCoordinating) {
+		return false
+	}
+	for _, group := range s.Directory.Groups {
+		if report := s.groups[group.ID]; !group.IsRemoved() && (report == nil || hasNode(group.Replicas, node) || hasNode(report.Voters, node)) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,103 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
+	"github.com/lemonfield-pay/parakv/internal/harness/history"
+)
+
+const (
+	lostWriteFraction = 0.5
+	// transfersPerReader lets 500 readers cover 3,000 transfers.
+	transfersPerReader = 6
+)
+
+// CoordinatorCrashFigures count from the failure until the cluster is healed.
+type CoordinatorCrashFigures struct {
+	ReaderCount              int     `json:"reader_count"`
+	MaxReaderStallMS         float64 `json:"max_reader_stall_ms"`
+	Recovery99PercentMS      float64 `json:"recovery_99_percent_ms"`
+	RecoveryCPUMS            float64 `json:"recovery_cpu_ms"`
+	RecoveredCommittedCount  int     `json:"recovered_committed_count"`
+	RecoveredAbortedCount    int     `json:"recovered_aborted_count"`
+	RecoveriesPerTransaction float64 `json:"recoveries_per_transaction"`
+	RecoveryMessageCount     int     `json:"recovery_message_count"`
+}
+
+// runCoordinatorCrash fails a coordinator with thousands of STAGING transfers,
+// half of them with a lost write, at the moment that readers ask for their keys.
+func (r *run) runCoordinatorCrash(ctx context.Context) error {
+	figures := &CoordinatorCrashFigures{ReaderCount: r.config.ReaderCount}
+	r.report.CoordinatorCrashFigures, r.report.Failure = figures, r.config.Failure
+	s, main, err := r.prepareStranding(ctx, addStrandingMargin(r.config.StrandedCount))
+	if err != nil {
+		return err
+	}
+	defer s.abandonRequests()
+	return runUnderLoad(ctx, func() error {
+		if err := r.injectStranding(ctx, lostWriteFraction, s.coordinator); err != nil {
+			return err
+		}
+		stranded, err := r.strandTransfers(ctx, s, r.config.StrandedCount)
+		if err != nil {
+			return err
+		}
+		if err := r.failCoordinator(ctx, s, figures); err != nil {
+			return err
+		}
+		recovered, err := r.sampleNodes(ctx)
+		if err != nil {
+			return err
+		}
+		figures.RecoveredCommittedCount = recovered.countEventsSince(stranded, metrics.RecoveryCommitted)
+		figures.RecoveredAbortedCount = recovered.countEventsSince(stranded, metrics.RecoveryAborted)
+		figures.RecoveriesPerTransaction = float64(recovered.countEventsSince(stranded, metrics.RecoveryStarted)) / float64(stranded.stagingCount)
+		figures.RecoveryMessageCount = recovered.countEventsSince(stranded,
+			metrics.PushSent, metrics.RecoveryRequested, metrics.RecoveryQuerySent, metrics.RecoveryResolved)
+		if figures.RecoveredCommittedCount == 0 || figures.RecoveredAbortedCount == 0 {
+			return fmt.Errorf("recovered_committed_count=%d and recovered_aborted_count=%d, expected both above 0", figures.RecoveredCommittedCount, figures.RecoveredAbortedCount)
+		}
+		return r.healCluster(ctx)
+	}, main)
+}
+
+// failCoordinator returns when the failure has lasted for the configured duration.
+func (r *run) failCoordinator(ctx context.Context, s *stranding, figures *CoordinatorCrashFigures) error {
+	readers := &load{recorder: r.recorder}
+	r.loads = append(r.loads, readers)
+	var reads sync.WaitGroup
+	failedAt, initialCPUTime := r.readClock(), r.usage.CPUTime
+	defer func() {
+		reads.Wait()
+		figures.MaxReaderStallMS = readers.requireService(interval{failedAt, unboundedEnd}).getMaxStallMS()
+	}()
+	for reader := range r.config.ReaderCount {
+		var operations []history.Operation
+		for offset := range transfersPerReader {
+			operations = append(operations, s.transfers[(reader*transfersPerReader+offset)%len(s.transfers)]...)
+		}
+		reads.Go(func() {
+			readers.measureRequest(ctx, failedAt, false, func(ctx context.Context) error {
+				return r.readKeys(ctx, r.clients.getClient(reader), listKeys(operations))
+			})
+		})
+	}
+	// Cancellation sends nothing. It keeps the writer from spinning on a closed port.
+	s.cancel()
+	if err := r.failNodes(ctx, r.config.Failure, s.coordinator); err != nil {
+		return err
+	}
+	_, err := r.waitForNodes(ctx, "the recovery of the stranded transactions", func(t nodeTotals) bool {
+		return r.hasAllLeases(t) && t.stagingCount <= r.report.StrandedCount/100
+	})
+	if err != nil {
+		return err
+	}
+	figures.Recovery99PercentMS = convertToMilliseconds(r.readClock() - failedAt)
+	figures.RecoveryCPUMS = convertToMilliseconds(r.usage.CPUTime - initialCPUTime)
+	return timers.SleepFor(ctx, failedAt+r.config.Duration-r.readClock())
+}

@@ -1,0 +1,105 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
+	"github.com/lemonfield-pay/parakv/internal/harness/history"
+	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
+)
+
+const (
+	lateTransferCount = 100
+	lateQueryInterval = 500 * time.Millisecond
+)
+
+// LateQueryFigures count the answers about transactions that recovery committed
+// and cleaned up while their coordinator was paused.
+type LateQueryFigures struct {
+	CoordinatorCommittedCount int `json:"late_coordinator_committed_count"`
+	ClientCommittedCount      int `json:"late_client_committed_count"`
+	ExpiredCount              int `json:"late_expired_count"`
+	AbortedCount              int `json:"late_aborted_count"`
+}
+
+// runLateQuery hides from a coordinator that its writes landed, and pauses it
+// until no lock or record is left. Then the coordinator asks for the outcomes,
+// and clients keep asking until those expire.
+func (r *run) runLateQuery(ctx context.Context) error {
+	figures := &LateQueryFigures{}
+	r.report.LateQueryFigures = figures
+	s, main, err := r.prepareStranding(ctx, addStrandingMargin(lateTransferCount))
+	if err != nil {
+		return err
+	}
+	defer s.abandonRequests()
+	if err := runUnderLoad(ctx, func() error { return r.pauseUninformedCoordinator(ctx, s) }, main); err != nil {
+		return err
+	}
+	// Only a cluster without load can show that every record is gone.
+	cleanedUp, err := r.waitForNodes(ctx, "the cleanup of every record", r.hasNoTransactions)
+	if err != nil {
+		return err
+	}
+	return runUnderLoad(ctx, func() error {
+		if err := r.healCluster(ctx); err != nil {
+			return err
+		}
+		s.requests.Wait()
+		answered, err := r.sampleNodes(ctx)
+		if err != nil {
+			return err
+		}
+		if figures.CoordinatorCommittedCount = answered.countEventsSince(cleanedUp, metrics.AbortFoundCommitted); figures.CoordinatorCommittedCount == 0 {
+			return fmt.Errorf("the coordinator learned no outcome from a record: event=%s did not occur", metrics.AbortFoundCommitted)
+		}
+		return r.queryUntilExpired(ctx, s.attempts, figures)
+	}, main)
+}
+
+func (r *run) pauseUninformedCoordinator(ctx context.Context, s *stranding) error {
+	totals, err := r.sampleNodes(ctx)
+	if err != nil {
+		return err
+	}
+	err = r.injectFaults(ctx, fmt.Sprintf("drop acknowledgements to node=%d", s.coordinator.Number), r.nodes, func(faults *localcluster.Faults) {
+		faults.UnacknowledgedNodeID = totals.getNodeID(s.coordinator)
+	})
+	if err == nil {
+		_, err = r.strandTransfers(ctx, s, lateTransferCount)
+	}
+	if err != nil {
+		return err
+	}
+	return r.failNodes(ctx, FailurePause, s.coordinator)
+}
+
+// queryUntilExpired leaves it to the history check to find an answer that
+// contradicts the commit or expires early.
+func (r *run) queryUntilExpired(ctx context.Context, attempts []*attempt, figures *LateQueryFigures) error {
+	r.reportStage("querying outcomes until they expire")
+	for _, a := range attempts {
+		if a.Result != history.ResultCommitted {
+			r.addViolation("a late coordinator gave no commit for the transfer with key=%q, but result=%d", a.Operations[0].Key, a.Result)
+			return nil
+		}
+	}
+	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); {
+		counts, err := r.queryOutcomes(ctx, attempts)
+		if err != nil {
+			return err
+		}
+		figures.ClientCommittedCount += counts[history.OutcomeCommitted]
+		figures.AbortedCount += counts[history.OutcomeAborted]
+		if figures.ExpiredCount = counts[history.OutcomeExpired]; figures.ExpiredCount == len(attempts) {
+			return nil
+		}
+		if err := timers.SleepFor(ctx, lateQueryInterval); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("expired_count=%d after timeout=%s, expected %d", figures.ExpiredCount, waitTimeout, len(attempts))
+}

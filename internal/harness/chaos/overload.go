@@ -1,0 +1,92 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/harness/workload"
+)
+
+const (
+	overloadFactor       = 3
+	overloadAccountCount = 100_000
+	// An open loop that commits more than maxServedFraction of its offered rate is no overload.
+	maxServedFraction = 0.95
+	maxOpenLoopCount  = 4
+)
+
+// OverloadFigures compare the benchmark's closed loop with an open loop at
+// overloadFactor times its throughput.
+type OverloadFigures struct {
+	PeakPerSecond           float64 `json:"peak_per_second"`
+	OfferedPerSecond        float64 `json:"overload_offered_per_second"`
+	CommittedPerSecond      float64 `json:"overload_committed_per_second"`
+	FractionOfPeak          float64 `json:"overload_fraction_of_peak"`
+	ShedCount               int     `json:"overload_shed_count"`
+	OverloadAmbiguousCount  int     `json:"overload_ambiguous_count"`
+	PeakLoadNodeMemoryBytes uint64  `json:"peak_load_node_memory_bytes"`
+	OverloadNodeMemoryBytes uint64  `json:"overload_node_memory_bytes"`
+}
+
+// runOverload runs the benchmark, which checks its own ledger, beside the recorded load.
+func (r *run) runOverload(ctx context.Context) error {
+	return r.runUnderMainLoad(ctx, func(*load) error {
+		// Saturated cores delay heartbeats and pings, which is lost contact.
+		r.beginContactLoss()
+		r.reportStage("measuring peak throughput")
+		peak, err := r.runBenchmark(ctx, 0)
+		if err != nil {
+			return err
+		}
+		if peak.CommittedPerSecond == 0 {
+			return fmt.Errorf("the closed loop committed nothing in duration=%s", r.config.Duration)
+		}
+		var overload *workload.Report
+		for range maxOpenLoopCount {
+			if overload != nil {
+				// A stall made the previous measurement underestimate the peak.
+				peak = overload
+			}
+			r.logFault("overload with rate=%.0f", overloadFactor*peak.CommittedPerSecond)
+			if overload, err = r.runBenchmark(ctx, overloadFactor*peak.CommittedPerSecond); err != nil {
+				return err
+			}
+			if isOverloaded(overload) {
+				break
+			}
+		}
+		r.report.OverloadFigures = &OverloadFigures{
+			PeakPerSecond: peak.CommittedPerSecond, OfferedPerSecond: overload.OfferedPerSecond, CommittedPerSecond: overload.CommittedPerSecond,
+			FractionOfPeak: overload.CommittedPerSecond / peak.CommittedPerSecond,
+			ShedCount:      int(overload.EventCounts[metrics.RequestShed.String()]), OverloadAmbiguousCount: overload.AmbiguousCount,
+			PeakLoadNodeMemoryBytes: peak.PeakNodeMemoryBytes, OverloadNodeMemoryBytes: overload.PeakNodeMemoryBytes,
+		}
+		if !isOverloaded(overload) {
+			return fmt.Errorf("committed_per_second=%.0f of offered_per_second=%.0f is no overload", overload.CommittedPerSecond, overload.OfferedPerSecond)
+		}
+		return r.healCluster(ctx)
+	})
+}
+
+func isOverloaded(report *workload.Report) bool {
+	return report.CommittedPerSecond <= maxServedFraction*report.OfferedPerSecond
+}
+
+// runBenchmark runs a closed loop if rate is 0.
+func (r *run) runBenchmark(ctx context.Context, rate float64) (*workload.Report, error) {
+	config := workload.GetDefaultConfig()
+	config.Endpoints, config.Seed = localcluster.ListAddresses(r.nodes), r.config.Seed
+	config.Rate, config.Duration, config.AccountCount = rate, r.config.Duration, overloadAccountCount
+	config.TLSDirectory, config.LimitProcessors = r.cluster.GetTLSDirectory(), true
+	report, err := workload.Run(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("run the benchmark with rate=%.0f: %w", rate, err)
+	}
+	r.addViolations(report.ViolationCount, report.Violations...)
+	if report.AmbiguousCount > 0 {
+		r.addViolations(report.AmbiguousCount, fmt.Sprintf("ambiguous_count=%d at rate=%.0f without a fault, expected 0", report.AmbiguousCount, rate))
+	}
+	return report, nil
+}

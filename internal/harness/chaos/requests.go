@@ -1,0 +1,132 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
+	"github.com/lemonfield-pay/parakv/internal/harness/history"
+	"github.com/lemonfield-pay/parakv/internal/harness/workload"
+)
+
+const (
+	// duplicateInterval is the number of transfers per duplicate.
+	duplicateInterval = 50
+	// Lists are in listSetCount spans. In each, activeListCount lists get appends,
+	// and a new one replaces the oldest after requestsPerList requests.
+	listSetCount    = 64
+	activeListCount = 4
+	requestsPerList = 2000
+	retryDelay      = 5 * time.Millisecond
+)
+
+type requestKind struct {
+	send    func(*request, context.Context) error
+	isWrite bool
+}
+
+// requestMix has one element for each 5% of the requests.
+var requestMix = slices.Concat(
+	slices.Repeat([]requestKind{{(*request).sendTransfer, true}}, 13),
+	slices.Repeat([]requestKind{{(*request).appendToLists, true}}, 2),
+	slices.Repeat([]requestKind{{(*request).readBalances, false}}, 4),
+	[]requestKind{{(*request).readSnapshot, false}},
+)
+
+// request is one arrival of a load.
+type request struct {
+	*load
+	db       *client.DB
+	sequence int
+	random   *rand.Rand
+}
+
+func (r *request) sendTransfer(ctx context.Context) error {
+	transferNumber := r.sequence
+	if r.random.IntN(duplicateInterval) == 0 {
+		// The previous request is in another zone, and is often still running.
+		transferNumber--
+	}
+	_, err := r.commitBatch(ctx, r.db, r.ledger.drawTransfer(r.random, r.sequence, transferNumber))
+	return err
+}
+
+func (r *request) readBalances(ctx context.Context) error {
+	return r.readKeys(ctx, r.db, []string{r.ledger.drawAccountKey(r.random), r.ledger.drawAccountKey(r.random), r.drawListKey()})
+}
+
+func (r *request) drawListSetPrefix() string {
+	return r.ledger.formatKey("lists/%d/", r.random.IntN(listSetCount))
+}
+
+func (r *request) drawListKey() string {
+	return r.drawListSetPrefix() + strconv.Itoa(r.sequence/requestsPerList+r.random.IntN(activeListCount))
+}
+
+// appendToLists repeats an interactive transaction until it ends without a
+// transient error. It scans some lists and appends to others, which would
+// expose write skew and phantoms.
+func (r *request) appendToLists(ctx context.Context) error {
+	keys, span := slices.Compact([]string{r.drawListKey(), r.drawListKey()}), client.MakePrefixSpan([]byte(r.drawListSetPrefix()))
+	isLocking := r.random.IntN(2) == 0
+	for attemptNumber := 0; ; attemptNumber++ {
+		element := fmt.Sprintf("%d.%d", r.sequence, attemptNumber)
+		_, err := r.runTransaction(ctx, r.db, func(a *attempt, txn *client.Transaction) error {
+			get := txn.GetMany
+			if isLocking {
+				get = txn.GetManyForUpdate
+			}
+			if err := r.recordGet(ctx, a, history.Read{Invoked: a.Invoked}, get, keys); err != nil {
+				return err
+			}
+			if err := r.recordScan(a, history.Read{Invoked: r.readClock()}, span, txn.Scan(ctx, span, client.ScanOptions{})); err != nil {
+				return err
+			}
+			operations := []history.Operation{{Type: history.OperationPut, Key: r.ledger.formatKey("marker/%s", element), Value: element}}
+			for _, row := range a.Reads[0].Rows {
+				operations = append(operations, history.Operation{Type: history.OperationAppend, Key: row.Key, Value: history.AppendElement(row.Value, element)})
+			}
+			return applyOperations(ctx, a, txn, operations...)
+		})
+		if !workload.IsTransient(err) || timers.SleepFor(ctx, retryDelay<<min(attemptNumber, 4)) != nil {
+			return err
+		}
+	}
+}
+
+// readSnapshot scans two sets of lists at one timestamp.
+func (r *request) readSnapshot(ctx context.Context) (err error) {
+	spans := []client.Span{client.MakePrefixSpan([]byte(r.drawListSetPrefix())), client.MakePrefixSpan([]byte(r.drawListSetPrefix()))}
+	a := r.beginAttempt()
+	defer func() { r.endAttempt(a, client.CommitResult{}, err) }()
+	snapshot, err := r.db.OpenSnapshot(ctx, spans)
+	if err != nil {
+		return err
+	}
+	read := history.Read{Invoked: a.Invoked, Timestamp: history.Timestamp(snapshot.GetTimestamp())}
+	for _, span := range spans {
+		if err := r.recordScan(a, read, span, snapshot.Scan(ctx, span, client.ScanOptions{})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *request) recordScan(a *attempt, read history.Read, span client.Span, scan iter.Seq2[client.Row, error]) error {
+	read.Scan = &history.Scan{Start: string(span.Start), End: string(span.End)}
+	return r.recordRead(a, read, func() (rows []client.Row, _ error) {
+		for row, err := range scan {
+			if err != nil {
+				return nil, err
+			}
+			rows = append(rows, row)
+		}
+		return rows, nil
+	})
+}

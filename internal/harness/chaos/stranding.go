@@ -1,0 +1,98 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/harness/history"
+	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
+)
+
+const (
+	strandedAccountCount = 1000
+	// strandingTime spreads the transfers, so that they do not overload the cluster.
+	// It is well within the time that a coordinator works on one attempt.
+	strandingTime = parakvv1.DefaultRequestTimeout * 2 / 5
+	// minStrandingRate shortens strandingTime for few transfers.
+	minStrandingRate = 500
+	// settleTime lets the writes of the last transfers land.
+	settleTime = 300 * time.Millisecond
+)
+
+// stranding is transfers that all go through one coordinator, whose injected
+// faults keep it from finishing them.
+type stranding struct {
+	coordinator localcluster.Node
+	db          *client.DB
+	transfers   [][]history.Operation
+	// attempts is complete once requests has been waited for.
+	attempts []*attempt
+	requests sync.WaitGroup
+	cancel   context.CancelFunc
+}
+
+// prepareStranding opens accounts that no load uses, so that only the readers
+// of a scenario wait for the stranded locks. It also returns the main load, whose
+// clients avoid the coordinator for the same reason.
+func (r *run) prepareStranding(ctx context.Context, transferCount int) (*stranding, *load, error) {
+	s := &stranding{coordinator: drawElement(r.random, r.nodes), attempts: make([]*attempt, transferCount), cancel: func() {}}
+	l := ledger{keySpace: keySpace{namespace: "stranded", partitions: r.partitions}, accountCount: strandedAccountCount, isAlwaysFunded: true}
+	for number := range transferCount {
+		s.transfers = append(s.transfers, l.drawTransfer(r.random, number, number))
+	}
+	var clients clientSet
+	var main *load
+	err := runSteps(
+		func() error { return r.openAccounts(ctx, l) },
+		func() (err error) { s.db, err = r.connectToCoordinator(ctx, s.coordinator); return err },
+		func() (err error) { clients, err = r.connectClients(ctx, r.listOtherNodes(s.coordinator)); return err },
+		func() (err error) { main, err = r.newMainLoad(ctx, clients); return err },
+	)
+	return s, main, err
+}
+
+// injectStranding keeps the transactions of the coordinators STAGING, and makes a
+// fraction of them lose a write.
+func (r *run) injectStranding(ctx context.Context, lostFraction float64, coordinators ...localcluster.Node) error {
+	r.beginContactLoss()
+	return r.injectFaults(ctx, "strand transactions", coordinators, func(faults *localcluster.Faults) {
+		faults.StrandTransactions, faults.LostWriteFraction = true, lostFraction
+	})
+}
+
+// strandTransfers sends the transfers, and returns once at least minCount
+// records are STAGING at the same time.
+func (r *run) strandTransfers(ctx context.Context, s *stranding, minCount int) (nodeTotals, error) {
+	requestContext, cancel := context.WithCancel(ctx)
+	s.cancel = cancel
+	r.beginContactLoss()
+	start, interval := time.Now(), min(strandingTime/time.Duration(len(s.transfers)), time.Second/minStrandingRate)
+	for index, operations := range s.transfers {
+		time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
+		s.requests.Go(func() { s.attempts[index], _ = r.commitBatch(requestContext, s.db, operations) })
+	}
+	// After its deadline, the client's outcome query recovers a transaction.
+	settledAt, deadline := time.Now().Add(settleTime), start.Add(parakvv1.DefaultRequestTimeout)
+	totals, err := r.waitForNodes(ctx, "stranded transactions", func(t nodeTotals) bool {
+		return (t.stagingCount >= minCount && time.Now().After(settledAt)) || time.Now().After(deadline)
+	})
+	r.report.StrandedCount = totals.stagingCount
+	if err == nil && totals.stagingCount < minCount {
+		err = fmt.Errorf("staging_record_count=%d, expected at least %d", totals.stagingCount, minCount)
+	}
+	return totals, err
+}
+
+// abandonRequests ends the requests that have no answer as ambiguous.
+func (s *stranding) abandonRequests() {
+	s.cancel()
+	s.requests.Wait()
+}
+
+// addStrandingMargin allows for transfers that lie within one group and so have
+// no record, and for the STAGING records of the load.
+func addStrandingMargin(minCount int) int { return minCount + minCount/50 + 10 }

@@ -1,0 +1,153 @@
+package compatibility
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/admin/backup"
+	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+)
+
+var fixtureName = flag.String("regenerate", "", "write the fixture testdata/`NAME` with this version's formats")
+
+// fixtureWriter commits to a cluster and derives the expected state from the answers.
+type fixtureWriter struct {
+	t       *testing.T
+	cluster *bulk.Cluster
+	rows    map[string]expectedRow
+	expectedState
+	isAfterBackup bool
+}
+
+// commitRows commits operations, whose result is values. A nil value is a deletion.
+func (w *fixtureWriter) commitRows(values map[string][]byte, operations ...client.Operation) {
+	result, err := w.cluster.DB.CommitBatch(w.t.Context(), operations...)
+	testcheck.RequireNoError(w.t, err)
+	for key, value := range values {
+		if w.rows[key] = (expectedRow{[]byte(key), value, result.CommitTimestamp, w.isAfterBackup}); value == nil {
+			delete(w.rows, key)
+		}
+	}
+	w.Transactions = append(w.Transactions, expectedTransaction{result.TransactionID, result.CommitTimestamp})
+}
+
+func (w *fixtureWriter) putRows(values map[string][]byte) {
+	var operations []client.Operation
+	for key, value := range values {
+		if value == nil {
+			operations = append(operations, client.Delete([]byte(key)))
+		} else {
+			operations = append(operations, client.Put([]byte(key), value))
+		}
+	}
+	w.commitRows(values, operations...)
+}
+
+// writeLedger leaves old versions, deletions and sums in every range.
+func (w *fixtureWriter) writeLedger(table string) {
+	const accountCount = 6
+	getKey := func(number int) string {
+		return fmt.Sprintf("%s%s/%d", []byte{byte(number % accountCount * 43)}, table, number)
+	}
+	balances := make([]int64, accountCount)
+	for number := range 2 * accountCount {
+		source, target, amount := number%accountCount, (number+2)%accountCount, int64(number*number)
+		balances[source], balances[target] = balances[source]-amount, balances[target]+amount
+		record := getKey(accountCount + number)
+		w.commitRows(map[string][]byte{
+			record: []byte("transfer"), getKey(source): strconv.AppendInt(nil, balances[source], 10), getKey(target): strconv.AppendInt(nil, balances[target], 10),
+		}, client.PutIfAbsent([]byte(record), []byte("transfer")),
+			client.Add([]byte(getKey(source)), -amount).CreateIfAbsent().AllowNegative(), client.Add([]byte(getKey(target)), amount).CreateIfAbsent())
+	}
+	w.putRows(map[string][]byte{getKey(accountCount): nil, getKey(accountCount + 1): {}, table + "\x00\xff": []byte("\x00\xff" + strings.Repeat("v", 600))})
+}
+
+// forceCheckpoint fills the logs, so that the earlier rows are in tables.
+func (w *fixtureWriter) forceCheckpoint() {
+	w.putRows(map[string][]byte{"filler": make([]byte, 40<<10)})
+	w.putRows(map[string][]byte{"filler": nil})
+	waitUntil(w.t, "every node truncated its log", func() bool {
+		return !slices.ContainsFunc(listStatuses(w.t, w.cluster.Client.Endpoints), func(status *parakvv1.GetNodeStatusResponse) bool {
+			return status.EventCounts[metrics.LogTruncated.String()] == 0
+		})
+	})
+}
+
+// strandTransaction commits a transaction whose record stays STAGING.
+func (w *fixtureWriter) strandTransaction() {
+	for _, endpoint := range w.cluster.Client.Endpoints {
+		connection, err := w.cluster.Pool.GetConnection(endpoint)
+		testcheck.RequireNoError(w.t, err)
+		_, err = parakvv1.NewAdminClient(connection).SetFaults(w.t.Context(), &parakvv1.SetFaultsRequest{StrandTransactions: true})
+		testcheck.RequireNoError(w.t, err)
+	}
+	w.putRows(map[string][]byte{"\x01staged": []byte("1"), "\x80staged": []byte("2"), "\xffstaged": []byte("3")})
+	waitUntil(w.t, "a record was STAGING", func() bool {
+		return slices.ContainsFunc(listStatuses(w.t, w.cluster.Client.Endpoints), func(status *parakvv1.GetNodeStatusResponse) bool { return status.StagingRecordCount > 0 })
+	})
+}
+
+func writeFixture(t *testing.T, fixture string) {
+	directory := t.TempDir()
+	// Outcomes must outlive the fixture.
+	nodes := startFixtureCluster(t, directory, servertest.Options{RangeCount: 6, OutcomeRetention: 50 * 365 * 24 * time.Hour})
+	w := &fixtureWriter{t: t, cluster: connectToNodes(t, nodes.Endpoints), rows: map[string]expectedRow{}}
+	w.ClusterID = w.cluster.ID
+	for _, status := range listStatuses(t, w.cluster.Client.Endpoints) {
+		w.NodeIDs = append(w.NodeIDs, status.NodeId)
+	}
+	w.writeLedger("flushed")
+	w.forceCheckpoint()
+	connection, err := w.cluster.Pool.GetConnection(nodes.Endpoints[0])
+	testcheck.RequireNoError(t, err)
+	_, err = parakvv1.NewPlacementClient(connection).SplitRanges(t.Context(), &parakvv1.SplitRangesRequest{Keys: [][]byte{[]byte("logged")}})
+	testcheck.RequireNoError(t, err)
+	w.writeLedger("logged")
+	testcheck.RequireNoError(t, os.RemoveAll(fixture))
+	_, err = backup.Create(t.Context(), w.cluster, filepath.Join(fixture, backupName), backup.CreateOptions{})
+	testcheck.RequireNoError(t, err)
+	w.isAfterBackup = true
+	w.strandTransaction()
+	// The nodes stop at the same time, so that none recovers the transaction.
+	testcheck.RequireNoError(t, nodes.Close())
+
+	for _, key := range slices.Sorted(maps.Keys(w.rows)) {
+		w.Rows = append(w.Rows, w.rows[key])
+	}
+	text, err := json.MarshalIndent(w.expectedState, "", " ")
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(fixture, expectedName), append(text, '\n'), 0o644))
+	file, err := os.Create(filepath.Join(fixture, archiveName))
+	testcheck.RequireNoError(t, err)
+	archive := zip.NewWriter(file)
+	testcheck.RequireNoError(t, archive.AddFS(os.DirFS(directory)))
+	testcheck.RequireNoError(t, archive.Close())
+	testcheck.RequireNoError(t, file.Close())
+}
+
+// regenerateFixture obeys the flag once, before the first test reads testdata.
+func regenerateFixture(t *testing.T) {
+	name := *fixtureName
+	if *fixtureName = ""; name == "" {
+		return
+	}
+	if !filepath.IsLocal(name) || name != filepath.Base(name) || name == "." {
+		t.Fatalf("regenerate=%q must be the name of a directory in testdata", name)
+	}
+	t.Run("regenerate", func(t *testing.T) { writeFixture(t, filepath.Join("testdata", name)) })
+}

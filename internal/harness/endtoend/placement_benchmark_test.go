@@ -1,0 +1,237 @@
+package endtoend
+
+import (
+	"context"
+	"flag"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/harness/workload"
+)
+
+// Each of these benchmarks runs once, whatever -benchtime is, and fails if it misses its bound.
+
+var transferRate = flag.Float64("rate", 10_000, "transfers per second in the placement benchmarks")
+
+const (
+	steadyPeriod = 20 * time.Second
+	// stillPeriod exceeds every delay of placement.
+	stillPeriod  = 12 * time.Second
+	windowLength = 10
+)
+
+func makeBenchmarkConfig(cluster *localcluster.Cluster) workload.Config {
+	config := workload.GetDefaultConfig()
+	config.Endpoints, config.Rate = localcluster.ListAddresses(cluster.ListNodes()), *transferRate
+	config.IncludeHistograms, config.LimitProcessors = true, true
+	return config
+}
+
+func runWorkload(b *testing.B, config workload.Config) *workload.Report {
+	report, err := workload.Run(b.Context(), config)
+	checkNoError(b, err)
+	requireNoFailures(b, report)
+	return report
+}
+
+// computeP99 returns the milliseconds of the transfers that started in seconds.
+func computeP99(b *testing.B, seconds []workload.Second) float64 {
+	var total *hdrhistogram.Histogram
+	for _, second := range seconds {
+		histogram, err := hdrhistogram.Decode([]byte(second.TransferHistogram))
+		checkNoError(b, err)
+		if total == nil {
+			total = histogram
+		} else {
+			total.Merge(histogram)
+		}
+	}
+	return float64(total.ValueAtQuantile(99)) / 1000
+}
+
+// measureChange runs change after steadyPeriod of load, and reports the p99 of both.
+// change returns how long it waited after its last effect.
+func measureChange(b *testing.B, cluster *localcluster.Cluster, change func(context.Context) (time.Duration, error)) {
+	config := makeBenchmarkConfig(cluster)
+	var end time.Duration
+	config.DuringLoad = func(ctx context.Context, load *workload.Load) error {
+		time.Sleep(steadyPeriod)
+		idleTime, err := change(ctx)
+		end = load.GetElapsedTime() - idleTime
+		return err
+	}
+	timeline := runWorkload(b, config).Timeline
+	first := int(steadyPeriod.Seconds())
+	changing := timeline[first:min(len(timeline), int(end.Seconds())+1)]
+	steadyP99, changeP99, worstP99 := computeP99(b, timeline[:first]), computeP99(b, changing), 0.0
+	var bySecond []float64
+	for index, second := range changing {
+		bySecond = append(bySecond, second.TransferP99MS)
+		if index == 0 || index+windowLength <= len(changing) {
+			worstP99 = max(worstP99, computeP99(b, changing[index:min(index+windowLength, len(changing))]))
+		}
+	}
+	b.Logf("p99 of each second of the change, in ms: %.0f", bySecond)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric((end - steadyPeriod).Seconds(), "change-s")
+	b.ReportMetric(steadyP99, "steady-p99-ms")
+	b.ReportMetric(changeP99, "change-p99-ms")
+	b.ReportMetric(worstP99, "worst-10s-p99-ms")
+	if changeP99 > 2*steadyP99 {
+		b.Errorf("change_p99_ms=%.1f exceeds twice steady_p99_ms=%.1f; worst_10s_p99_ms=%.1f", changeP99, steadyP99, worstP99)
+	}
+}
+
+// reportDeviation reports the largest relative distance of a node from the mean.
+func reportDeviation[T uint32 | uint64](b *testing.B, layout *parakvv1.Layout, name string, getValue func(*parakvv1.NodeLayout) T, maxPercent float64) {
+	var values []float64
+	mean := 0.0
+	for _, node := range layout.Nodes {
+		values, mean = append(values, float64(getValue(node))), mean+float64(getValue(node))/float64(len(layout.Nodes))
+	}
+	percent := 100 * math.Max(slices.Max(values)-mean, mean-slices.Min(values)) / mean
+	b.ReportMetric(percent, name+"-deviation-%")
+	b.Logf("%s: deviation=%.1f%%", name, percent)
+	if !(percent <= maxPercent) {
+		b.Errorf("%s=%.0f, expected within %.0f%% of the mean", name, values, maxPercent)
+	}
+}
+
+// BenchmarkGrowth doubles 9 nodes under load.
+func BenchmarkGrowth(b *testing.B) {
+	cluster := startClusterWithOptions(b, localcluster.GetDefaultOptions())
+	var layout *parakvv1.Layout
+	measureChange(b, cluster, func(ctx context.Context) (_ time.Duration, err error) {
+		if _, err = cluster.AddNodes(ctx, 9); err == nil {
+			layout, err = cluster.NewPlacement().WaitUntilStable(ctx, stillPeriod)
+		}
+		return stillPeriod, err
+	})
+	reportDeviation(b, layout, "leases", (*parakvv1.NodeLayout).GetLeasedGroupCount, 15)
+	reportDeviation(b, layout, "leased-ranges", (*parakvv1.NodeLayout).GetLeasedRangeCount, 15)
+	reportDeviation(b, layout, "bytes", (*parakvv1.NodeLayout).GetStoredBytes, 15)
+	b.ReportMetric(float64(layout.Nodes[0].StoredBytes>>20), "node-MiB")
+	b.ReportMetric(float64(layout.TripleCount), "triples")
+}
+
+// BenchmarkRollingRestart drains and restarts each of 9 nodes under load.
+func BenchmarkRollingRestart(b *testing.B) {
+	cluster := startClusterWithOptions(b, localcluster.GetDefaultOptions())
+	measureChange(b, cluster, func(ctx context.Context) (time.Duration, error) {
+		return 0, restartInTurn(ctx, cluster, cluster.NewPlacement())
+	})
+}
+
+// BenchmarkSpreadFromOneRange loads 9 nodes that start with one range.
+func BenchmarkSpreadFromOneRange(b *testing.B) {
+	options := localcluster.GetDefaultOptions()
+	options.RangeCount = 1
+	cluster := startClusterWithOptions(b, options)
+	config := makeBenchmarkConfig(cluster)
+	config.Skew = 0
+	var layout *parakvv1.Layout
+	config.DuringLoad = func(ctx context.Context, load *workload.Load) (err error) {
+		layout, err = cluster.NewPlacement().WaitUntilStable(ctx, stillPeriod)
+		b.ReportMetric((load.GetElapsedTime() - stillPeriod).Seconds(), "spread-s")
+		return err
+	}
+	runWorkload(b, config)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(layout.RangeCount), "ranges")
+	reportDeviation(b, layout, "leases", (*parakvv1.NodeLayout).GetLeasedGroupCount, 15)
+	reportDeviation(b, layout, "load", (*parakvv1.NodeLayout).GetKeysPerSecond, 50)
+}
+
+// BenchmarkKeyLayouts alternates closed-loop runs of both layouts on new clusters.
+// Under the even layout, placement must change nothing.
+func BenchmarkKeyLayouts(b *testing.B) {
+	rates := map[workload.KeyLayout][]float64{}
+	for _, layout := range slices.Repeat([]workload.KeyLayout{workload.KeyLayoutSpread, workload.KeyLayoutSequential}, 3) {
+		b.Run(string(layout), func(b *testing.B) {
+			cluster := startClusterWithOptions(b, localcluster.GetDefaultOptions())
+			config := makeBenchmarkConfig(cluster)
+			config.Rate, config.KeyLayout, config.Duration = 0, layout, steadyPeriod
+			// A closed loop saturates the nodes, so they may shed requests.
+			report, err := workload.Run(b.Context(), config)
+			checkNoError(b, err)
+			if report.ViolationCount > 0 {
+				b.Errorf("violations=%q", report.Violations)
+			}
+			rate := report.CommittedPerSecond
+			after, err := cluster.NewPlacement().GetLayout(b.Context())
+			checkNoError(b, err)
+			rates[layout] = append(rates[layout], rate)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(rate, "transfers/s")
+			b.ReportMetric(float64(after.DirectoryVersion-1), "directory-changes")
+			if layout == workload.KeyLayoutSpread && after.DirectoryVersion > 1 {
+				b.Errorf("the layout changed: %v", after)
+			}
+		})
+	}
+	if len(rates) == 2 {
+		if spread, sequential := computeMedian(rates[workload.KeyLayoutSpread]), computeMedian(rates[workload.KeyLayoutSequential]); sequential < 0.8*spread {
+			b.Errorf("sequential=%.0f transfers/s is below 80%% of spread=%.0f", sequential, spread)
+		}
+	}
+}
+
+func computeMedian(values []float64) float64 {
+	return slices.Sorted(slices.Values(values))[len(values)/2]
+}
+
+// BenchmarkScale compares the idle CPU time of a node in two cluster sizes, and
+// then checks that the cluster serves transfers.
+func BenchmarkScale(b *testing.B) {
+	var idleCosts []float64
+	for _, size := range []struct {
+		name                  string
+		nodeCount, rangeCount int
+	}{{"nodes=60,ranges=20000", 60, 20_000}, {"nodes=150,ranges=100000", 150, 100_000}} {
+		b.Run(size.name, func(b *testing.B) {
+			options := localcluster.GetDefaultOptions()
+			options.NodeCount, options.RangeCount = size.nodeCount, size.rangeCount
+			startTime := time.Now()
+			cluster := startClusterWithOptions(b, options)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(time.Since(startTime).Seconds(), "start-s")
+			time.Sleep(stillPeriod)
+			idleCosts = append(idleCosts, measureIdleCost(b, cluster))
+			config := makeBenchmarkConfig(cluster)
+			config.Rate, config.AccountCount = 1000, 100_000
+			b.ReportMetric(runWorkload(b, config).TransferP99MS, "p99-ms")
+		})
+	}
+	if len(idleCosts) == 2 && idleCosts[1] > 2*idleCosts[0] {
+		b.Errorf("idle CPU time per node=%.1f ms/s, expected the second within twice the first", idleCosts)
+	}
+}
+
+// measureIdleCost returns the mean CPU milliseconds per second of a node.
+func measureIdleCost(b *testing.B, cluster *localcluster.Cluster) (mean float64) {
+	before, err := cluster.GetStatus(b.Context())
+	checkNoError(b, err)
+	time.Sleep(steadyPeriod)
+	after, err := cluster.GetStatus(b.Context())
+	checkNoError(b, err)
+	var highest, memoryBytes float64
+	for index, status := range after {
+		if status.Report == nil || before[index].Report == nil {
+			b.Fatalf("node=%d did not answer", status.Number)
+		}
+		cost := float64(status.Report.CpuMicroseconds-before[index].Report.CpuMicroseconds) / 1000 / steadyPeriod.Seconds()
+		mean, highest = mean+cost/float64(len(after)), max(highest, cost)
+		memoryBytes += float64(status.Report.ResidentMemoryBytes) / float64(len(after))
+	}
+	b.Logf("idle_cpu_ms_per_second=%.1f", mean) // A failed benchmark prints no metrics.
+	b.ReportMetric(mean, "idle-cpu-ms/s")
+	b.ReportMetric(highest, "max-idle-cpu-ms/s")
+	b.ReportMetric(memoryBytes/(1<<20), "idle-MiB")
+	return mean
+}

@@ -1,0 +1,73 @@
+package localcluster
+
+import (
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/lemonfield-pay/parakv/internal/base/affinity"
+	"github.com/lemonfield-pay/parakv/internal/server"
+)
+
+const (
+	// nodesPerLogCore is low enough that a sync rarely waits for another's core.
+	nodesPerLogCore = 3
+	// maxDedicatedPercent leaves cores for flushes, garbage collection and clients.
+	maxDedicatedPercent = 70
+)
+
+// The cores are read before any restriction of this process.
+var (
+	listUsableCores = sync.OnceValues(affinity.ListCores)
+	usableCoreCount = runtime.GOMAXPROCS(0)
+)
+
+// corePlan divides the machine among the nodes. It is empty if the machine is too small.
+type corePlan struct {
+	shardCount                       int
+	loopCores, logCores, sharedCores []int
+}
+
+// countNodeProcessors returns each node's share of the cores, plus one for uneven load.
+func (o Options) countNodeProcessors() int { return (usableCoreCount+o.NodeCount-1)/o.NodeCount + 1 }
+
+func (o Options) planCores() corePlan {
+	cores, _ := listUsableCores()
+	shardCount := server.GetDefaultShardCount(o.countNodeProcessors())
+	loopCount, logCount := o.NodeCount*shardCount, (o.NodeCount+nodesPerLogCore-1)/nodesPerLogCore
+	if o.ShareCores || 100*(loopCount+logCount) > maxDedicatedPercent*min(len(cores), usableCoreCount) ||
+		slices.ContainsFunc(o.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, "--shards") }) {
+		return corePlan{}
+	}
+	firstLogIndex := len(cores) - logCount
+	return corePlan{shardCount: shardCount, loopCores: cores[:loopCount], sharedCores: cores[loopCount:firstLogIndex], logCores: cores[firstLogIndex:]}
+}
+
+// listArguments returns the `node start` flags of a node. One that joined later has no cores of its own.
+func (p corePlan) listArguments(node Node) (arguments []string) {
+	index := node.Number - 1
+	if index*p.shardCount >= len(p.loopCores) {
+		return nil
+	}
+	for _, core := range p.loopCores[index*p.shardCount:][:p.shardCount] {
+		arguments = append(arguments, "--loop-cores="+strconv.Itoa(core))
+	}
+	return append(arguments, "--log-core="+strconv.Itoa(p.logCores[index%len(p.logCores)]))
+}
+
+// startProcess keeps the process that start launches off the dedicated cores.
+func (p corePlan) startProcess(start func() error) error {
+	if len(p.sharedCores) == 0 {
+		return start()
+	}
+	return affinity.RunOnCores(p.sharedCores, start)
+}
+
+// LeaveDedicatedCores keeps the calling process off the cores of the nodes' event loops.
+func (o Options) LeaveDedicatedCores() {
+	if cores := o.planCores().sharedCores; len(cores) > 0 {
+		affinity.RestrictProcess(cores)
+	}
+}

@@ -1,0 +1,166 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/harness/history"
+)
+
+// interactiveTransaction is the client's side of one interactive transaction.
+type interactiveTransaction struct {
+	*client
+	*attempt
+	host  *Host
+	begin *parakvv1.BeginTransaction
+	// unsentCount is the number of trailing Operations that no step has carried yet.
+	unsentCount int
+	// pipelined holds the steps whose responses the client has not waited for.
+	pipelined []*Call
+	// timeout is the total time of the transaction, and the timeout of each step.
+	timeout time.Duration
+}
+
+// runInteractive performs random steps, and then commits, rolls back or vanishes.
+func (c *client) runInteractive() {
+	r := c.random
+	t := &interactiveTransaction{client: c, attempt: c.beginAttempt(), host: c.drawHost(), timeout: c.drawTimeout()}
+	t.begin = &parakvv1.BeginTransaction{Options: c.drawOptions(), IdleTimeoutMicroseconds: uint64(r.drawDuration(30*time.Millisecond, time.Second).Microseconds())}
+	if t.id = c.createTransactionID(t.host, c.drawReadKeys()[0], 2*t.timeout); t.id == nil {
+		return
+	}
+	c.startConcurrentQuery(t.attempt)
+	for range r.drawInteger(1, 4) {
+		if !drawElement(r, t.appendToList, t.appendToList, t.getKeys, t.scanPages, t.writeKeys)() {
+			t.rollBack()
+			return
+		}
+		if r.drawChance(0.1) {
+			c.task.sleep(r.drawDuration(time.Millisecond, 100*time.Millisecond))
+		}
+	}
+	switch draw := r.Float64(); {
+	case draw < 0.04:
+		c.counts["abandoned"]++
+		t.submitStep(&parakvv1.TransactionStep{})
+	case draw < 0.1:
+		t.rollBack()
+	default:
+		t.commit()
+	}
+}
+
+func (t *interactiveTransaction) addOperations(operations ...history.Operation) {
+	t.Operations = append(t.Operations, operations...)
+	t.unsentCount += len(operations)
+	if t.random.drawChance(0.6) {
+		t.pipelined = append(t.pipelined, t.submitStep(&parakvv1.TransactionStep{}))
+	}
+}
+
+func (t *interactiveTransaction) submitStep(step *parakvv1.TransactionStep) *Call {
+	step.TransactionId, step.Begin = t.id, t.begin
+	step.Operations = encodeOperations(t.Operations[len(t.Operations)-t.unsentCount:])
+	t.begin, t.unsentCount = nil, 0
+	return t.submitRequest(t.host, t.timeout, &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
+}
+
+// awaitStep returns the call's result and the first error of it and the pipelined steps.
+func (t *interactiveTransaction) awaitStep(call *Call) (*parakvv1.TransactionStepResponse, *parakvv1.Error) {
+	response := t.awaitCall(call)
+	failure := response.GetError()
+	for _, earlier := range slices.Backward(t.pipelined) {
+		if earlier.Response.GetError() != nil {
+			failure = earlier.Response.GetError()
+		}
+		if response != nil && !earlier.IsDone() {
+			t.cluster.recordFailure("%v answered request_id=%d before an earlier step", t.host, response.RequestId)
+		}
+	}
+	if failure != nil && response.GetStep() != nil {
+		t.cluster.recordFailure("%v continued with request_id=%d after an earlier step failed: %v", t.host, response.RequestId, failure)
+	}
+	t.pipelined = nil
+	return response.GetStep(), failure
+}
+
+// executeRead returns nil if the transaction failed.
+func (t *interactiveTransaction) executeRead(step *parakvv1.TransactionStep) *parakvv1.TransactionStepResponse {
+	result, failure := t.awaitStep(t.submitStep(step))
+	if result == nil {
+		t.recordFailure(t.attempt, failure)
+	}
+	return result
+}
+
+func (t *interactiveTransaction) executeGet(keys []string) bool {
+	options := readOptions{invoked: t.cluster.now}
+	request := &parakvv1.GetRequest{Keys: encodeKeys(keys), ForUpdate: t.random.drawChance(0.4)}
+	result := t.executeRead(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Get{Get: request}})
+	if result != nil {
+		t.recordGet(t.attempt, options, keys, result.GetGet())
+	}
+	return result != nil
+}
+
+func (t *interactiveTransaction) getKeys() bool {
+	keys := t.drawReadKeys()
+	if len(t.Operations) > 0 && t.random.drawChance(0.5) {
+		keys = append(keys, drawElement(t.random, t.Operations...).Key)
+	}
+	return t.executeGet(keys)
+}
+
+func (t *interactiveTransaction) appendToList() bool {
+	key := t.drawKey(kindList)
+	if !t.executeGet([]string{key}) {
+		return false
+	}
+	t.addOperations(t.createAppend(key, t.Reads[len(t.Reads)-1].Rows[0].Value))
+	return true
+}
+
+func (t *interactiveTransaction) writeKeys() bool {
+	if t.random.drawChance(0.3) {
+		t.addOperations(t.drawTransfer()...)
+	} else {
+		t.addOperations(t.drawOperations(t.drawOperationCount())...)
+	}
+	return true
+}
+
+func (t *interactiveTransaction) scanPages() bool {
+	scan, limit := t.drawScan(), t.drawPageLimit()
+	request := &parakvv1.ScanRequest{Span: encodeSpan(scan), Reverse: scan.Reverse, Limit: limit}
+	options := readOptions{invoked: t.cluster.now}
+	for range t.random.drawInteger(1, 3) {
+		result := t.executeRead(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Scan{Scan: request}})
+		if result == nil {
+			return false
+		}
+		scan = t.recordPage(t.attempt, options, scan, limit, result.GetScan())
+		if request.PageToken = result.GetScan().NextPageToken; len(request.PageToken) == 0 {
+			break
+		}
+	}
+	return true
+}
+
+func (t *interactiveTransaction) rollBack() {
+	t.unsentCount = 0
+	t.submitStep(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Rollback{Rollback: &parakvv1.RollbackTransaction{}}})
+}
+
+func (t *interactiveTransaction) commit() {
+	if len(t.Operations) > 0 && t.needsMarker(t.attempt) {
+		t.addOperations(t.createMarker())
+	}
+	call := t.submitStep(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}}})
+	if t.random.drawChance(0.05) {
+		// A cancellation after the commit was sent must not decide the outcome.
+		t.cluster.Schedule(t.random.drawDuration(10*time.Microsecond, 10*time.Millisecond), t.rollBack)
+	}
+	result, failure := t.awaitStep(call)
+	t.recordCommit(t.attempt, call, result.GetCommit(), failure)
+}

@@ -1,0 +1,156 @@
+package hazards
+
+import (
+	"testing"
+
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+)
+
+func TestFollowerInTheCoordinatorsZoneAcknowledgesAWrite(t *testing.T) {
+	s := startScript(t)
+	leader, localFollower, _ := s.getFounders(bob)
+	requireEqual(s, "follower_zone", localFollower.Zone, s.rival.Zone)
+	s.holdMessages(messages{class: appendReplies, key: bob})
+	s.commitBatch(makeAdd(bob, 10))
+	s.requireEventCount("direct_acknowledgement", 1)
+
+	crashHosts(leader)
+	s.healFaults()
+	s.requireBalances(100, 110)
+}
+
+func TestWriteOnOneDiskIsNotAcknowledged(t *testing.T) {
+	for name, isOnLeader := range map[string]bool{"only on the leader": true, "only on the follower in the coordinator's zone": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			leader, localFollower, remoteFollower := s.getFounders(bob)
+			requireEqual(s, "follower_zone", localFollower.Zone, s.rival.Zone)
+			s.stallDisk(remoteFollower)
+			if isOnLeader {
+				s.stallDisk(localFollower)
+			} else {
+				s.stallDisk(leader)
+			}
+			credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+			s.awaitProposal(bob, localFollower)
+			credit.requirePending()
+
+			s.healFaults()
+			credit.requireCommit()
+			s.requireBalances(100, 110)
+		})
+	}
+}
+
+// The follower later syncs another leader's entry at the delegated index.
+func TestFollowerDoesNotAcknowledgeAnEntryOfAnEarlierTerm(t *testing.T) {
+	for name, arrivesInTerm := range map[string]bool{"delegation arrives in its term": true, "delegation arrives in the next term": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			leader, localFollower, _ := s.getFounders(bob)
+			delegation := s.holdMessages(messages{class: delegations, to: localFollower})
+			appends := s.holdMessages(messages{class: replication, key: bob, from: leader})
+			credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+			delegation.awaitMessage()
+			s.holdMessages(messages{class: prepares, from: s.rival})
+			if arrivesInTerm {
+				delegation.deliverMessages()
+			}
+			lostIndex := s.inspectReplica(bob, leader).LastIndex
+			crashHosts(leader)
+			appends.dropMessages()
+			_, _, remoteFollower := s.getFounders(bob)
+			s.transferLease(bob, remoteFollower)
+			s.submitBatch(s.coordinator, makeAdd(bob, 1)).requireCommit()
+			requireBelow(s, "lost_index", lostIndex, s.inspectReplica(bob, localFollower).LastIndex)
+
+			delegation.releaseMessages()
+			credit.requirePending()
+			credit.queryOutcome().requireOutcome(outcomeAborted)
+			s.requireBalances(100, 101)
+		})
+	}
+}
+
+func TestLearnerDoesNotCountTowardAMajority(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	_, lost, voter := s.getFounders(bob)
+	offers := s.holdMessages(messages{class: snapshotOffers, key: bob})
+	lost.Destroy()
+	offers.awaitMessage()
+	learner := s.cluster.FindHost(s.awaitLeaseholder(bob).Learners[0].Node())
+	requireEqual(s, "learner_zone", learner.Zone, s.rival.Zone)
+	appends := s.holdMessages(messages{class: replication, key: bob, to: voter})
+	credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+	offers.releaseMessages()
+	s.awaitProposal(bob, learner)
+	credit.requirePending()
+
+	appends.releaseMessages()
+	credit.requireCommit()
+	s.requireBalances(100, 110)
+}
+
+func TestWriteBehindAnUnappliedMembershipChangeIsNotAcknowledged(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	leader, localFollower, lost := s.getFounders(bob)
+	requireEqual(s, "follower_zone", localFollower.Zone, s.rival.Zone)
+	replies := s.holdMessages(messages{class: appendReplies, key: bob})
+	lost.Destroy()
+	s.commitBatch(makeAdd(bob, 1))
+	s.requireEventCount("direct_acknowledgement", 1)
+	s.recordMessages(messages{class: learnerAdditions, key: bob}).awaitMessage()
+	changeIndex := s.inspectReplica(bob, leader).LastIndex
+	credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+	s.waitUntil("the follower has the write", func() bool { return s.inspectReplica(bob, localFollower).LastIndex > changeIndex })
+	credit.requirePending()
+
+	replies.releaseMessages()
+	credit.requireCommit()
+	s.requireBalances(100, 111)
+}
+
+// enterJointConfiguration replaces a live follower of bob's group, and returns
+// its successor at the instant at which the leader has applied the joint change.
+func (s *script) enterJointConfiguration(leader, replaced *simulation.Host) (successor *simulation.Host) {
+	s.Helper()
+	s.partitionHost(replaced, s.cluster.Hosts[:3]...)
+	successor = s.awaitLearner(nil)
+	s.waitUntil("the configuration is joint", func() bool { return len(s.inspectReplica(bob, leader).Outgoing) > 0 })
+	return successor
+}
+
+func TestMajorityOfOneSideOfAJointConfigurationIsNotAcknowledged(t *testing.T) {
+	for name, isSuccessorReachable := range map[string]bool{"the incoming voter": true, "the outgoing voter": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startScriptWith(t, quickRepair)
+			leader, unreachable, follower := s.getFounders(bob)
+			reachable := s.enterJointConfiguration(leader, unreachable)
+			if !isSuccessorReachable {
+				reachable, unreachable = unreachable, reachable
+			}
+			requireEqual(s, "follower_zone", reachable.Zone, s.rival.Zone)
+			s.holdMessages(messages{class: replication, key: bob, to: unreachable})
+			s.holdMessages(messages{class: replication, key: bob, to: follower})
+			lastIndex := s.inspectReplica(bob, leader).LastIndex
+			credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+			s.waitUntil("the follower has a later entry", func() bool { return s.inspectReplica(bob, reachable).LastIndex > lastIndex })
+			credit.requirePending()
+
+			s.healFaults()
+			credit.requireCommit()
+			s.requireBalances(100, 110)
+		})
+	}
+}
+
+// Two of the four replicas are in that zone.
+func TestGroupServesWithoutTheZoneOfAMovingReplica(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	leader, replaced, _ := s.getFounders(bob)
+	crashHosts(replaced, s.enterJointConfiguration(leader, replaced))
+
+	s.submitBatch(s.coordinator, makeAdd(bob, 10)).requireCommit()
+	s.healFaults()
+	s.requireBalances(100, 110)
+}

@@ -1,0 +1,58 @@
+package hazards
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+)
+
+// restartOnEmptyDisk returns the intact disk of host, once a new node has joined at its address.
+func (s *script) restartOnEmptyDisk(host *simulation.Host) (intact simulation.Disk) {
+	s.Helper()
+	host.Crash(simulation.CrashPowerLoss)
+	intact = host.CopyDisk()
+	host.Wipe()
+	host.Restart()
+	s.waitUntil("the empty disk joins as a new node", func() bool { return host.GetID() != 0 })
+	return intact
+}
+
+// Two voters of bob's group start without their volumes, which are mounted later.
+func TestDisplacedNodesThatAGroupNeedsKeepTheirData(t *testing.T) {
+	s := startScript(t)
+	first, second, _ := s.getFounders(bob)
+	firstID, secondID := first.GetID(), second.GetID()
+	offers := s.holdMessages(messages{class: snapshotOffers, key: bob})
+	firstDisk, secondDisk := s.restartOnEmptyDisk(first), s.restartOnEmptyDisk(second)
+	s.runFor(5 * time.Second) // Placement runs several rounds.
+	offers.dropMessages()
+
+	first.ReattachDisk(firstDisk)
+	second.ReattachDisk(secondDisk)
+	s.healFaults()
+	requireEqual(s, "first_node_id", first.GetID(), firstID)
+	requireEqual(s, "second_node_id", second.GetID(), secondID)
+	s.waitUntil("both nodes accept requests", func() bool { return !first.GetNode().IsDraining() && !second.GetNode().IsDraining() })
+	s.requireBalances(100, 100)
+}
+
+func TestDisplacedNodeIsRetiredOnlyAfterItsReplicasAreRebuilt(t *testing.T) {
+	s := startScript(t)
+	_, wiped, _ := s.getFounders(bob)
+	wipedID := wiped.GetID()
+	isRetired := func() bool { return s.cluster.GetLatestDirectory().FindNode(wipedID).Retired }
+	offers := s.holdMessages(messages{class: snapshotOffers, key: bob})
+	intact := s.restartOnEmptyDisk(wiped)
+	offers.awaitMessage() // The repair does not wait for the repair delay.
+	s.runFor(5 * time.Second)
+	requireEqual(s, "is_retired", isRetired(), false)
+
+	offers.releaseMessages()
+	s.awaitReplacement(bob, wipedID)
+	s.waitUntil("the displaced node is retired", isRetired)
+	replacementID := wiped.GetID()
+	wiped.ReattachDisk(intact)
+	wiped.Restart()
+	s.waitUntil("the retired node joins under a new ID", func() bool { return wiped.GetID() > replacementID })
+}

@@ -1,0 +1,93 @@
+package hazards
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+)
+
+// loseRows restarts the hosts as witnesses. countReplaced returns how many have given up their ID.
+func (s *script) loseRows(hosts ...*simulation.Host) (countReplaced func() int) {
+	for _, host := range hosts {
+		host.LoseRows()
+	}
+	s.restartHosts(hosts...)
+	return func() (count int) {
+		for _, host := range hosts {
+			if id := int(host.GetID()); id == 0 || id > len(s.cluster.Hosts) {
+				count++
+			}
+		}
+		return count
+	}
+}
+
+func (s *script) awaitReplacements(countReplaced func() int, expected int) {
+	s.Helper()
+	s.requireSuccess(s.cluster.RunUntil(convergenceTimeout, func() bool { return countReplaced() == expected }))
+	s.waitUntilConverged()
+}
+
+func TestTwoWitnessesAreReplacedInTurn(t *testing.T) {
+	for _, key := range []string{alice, bob} {
+		t.Run(key, func(t *testing.T) {
+			s := startScript(t)
+			leader, follower, intact := s.getFounders(key)
+			countReplaced := s.loseRows(leader, follower)
+			requireEqual(s, "leaseholder", s.awaitLeaseholder(key).Host, intact)
+			s.commitBatch(makeTransfer(10)...)
+			s.awaitReplacements(countReplaced, 2)
+			crashHosts(intact)
+			s.requireBalances(90, 110)
+		})
+	}
+}
+
+func TestWitnessVotesWhileAnotherVoterIsDown(t *testing.T) {
+	s := startScript(t)
+	witness, _, _ := s.getFounders(bob)
+	countReplaced := s.loseRows(witness)
+	leaseholder := s.awaitLeaseholder(bob).Host
+	for _, host := range s.cluster.Hosts {
+		if host.Zone != witness.Zone && host.Zone != leaseholder.Zone {
+			crashHosts(host)
+		}
+	}
+	s.runFor(10 * time.Second)
+	s.commitBatch(makeTransfer(10)...)
+	requireEqual(s, "replaced_count", countReplaced(), 0)
+	s.restartHosts(s.cluster.Hosts...)
+	s.awaitReplacements(countReplaced, 1)
+	s.requireBalances(90, 110)
+}
+
+func TestWitnessWithTheLongestLogPassesItsEntriesOn(t *testing.T) {
+	s := startScript(t)
+	leader, follower, lagging := s.getFounders(bob)
+	crashHosts(lagging)
+	s.commitBatch(makeAdd(bob, 10))
+	countReplaced := s.loseRows(leader, follower)
+	s.submitGet(bob).requireError(reasonUnavailable)
+	requireEqual(s, "replaced_count", countReplaced(), 0)
+	s.restartHosts(lagging)
+	requireEqual(s, "leaseholder", s.awaitLeaseholder(bob).Host, lagging)
+	s.requireBalances(100, 110)
+	s.awaitReplacements(countReplaced, 2)
+}
+
+func TestWitnessKeepsItsLogThroughCollectionPeriods(t *testing.T) {
+	s := startScriptWithShortRetention(t)
+	leader, follower, lagging := s.getFounders(bob)
+	s.awaitEvent("garbage_collection_finished")
+	s.runFor(quietPeriod) // The round ends on all nodes.
+	crashHosts(lagging)
+	s.commitBatch(makeAdd(bob, 10))
+	countReplaced := s.loseRows(leader, follower)
+	s.runFor(3 * shortRetention)
+	crashHosts(leader, follower)
+	s.restartHosts(leader, follower, lagging)
+	s.awaitLeaseholder(bob)
+	s.requireBalances(100, 110)
+	s.awaitReplacements(countReplaced, 2)
+}

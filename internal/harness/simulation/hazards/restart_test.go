@@ -1,0 +1,169 @@
+package hazards
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+)
+
+// separationPeriod is long enough for a node to drop a silent witness.
+const separationPeriod = time.Second
+
+// loseCommitOnFollower leaves bob=110 only on the leader, and the other two replicas down.
+func (s *script) loseCommitOnFollower(kind simulation.DiskFault, separation time.Duration, stopLeader func(*simulation.Host)) {
+	s.Helper()
+	leader, faulty, lagging := s.getFounders(bob)
+	crashHosts(lagging)
+	s.runFor(separation)
+	olderDisk := faulty.CopyDisk()
+	s.commitBatch(makeAdd(bob, 5))
+	s.commitBatch(makeAdd(bob, 5))
+	stopLeader(leader)
+	faulty.InjectDiskFault(kind, olderDisk, 0)
+}
+
+func crashHost(host *simulation.Host) { crashHosts(host) }
+
+// requireWaitingFor requires bob's group to be unavailable, because the replica on host waits for awaited.
+func (s *script) requireWaitingFor(host, awaited *simulation.Host) {
+	s.Helper()
+	s.runFor(3 * time.Second)
+	s.submitGet(bob).requireError(reasonUnavailable)
+	requireEqual(s, "awaited_nodes", fmt.Sprint(s.inspectReplica(bob, host).AwaitedNodes), fmt.Sprint([]kv.NodeID{awaited.GetID()}))
+}
+
+func TestFaultyDiskAndLaggingReplicaWaitForTheIntactOne(t *testing.T) {
+	for kind, separation := range map[simulation.DiskFault]time.Duration{
+		simulation.DiskBitFlip: 0, simulation.DiskTruncation: 0, simulation.DiskFileRestore: 0, simulation.DiskVolumeRestore: separationPeriod,
+	} {
+		for absence, stopLeader := range map[string]func(*simulation.Host){"down": crashHost, "paused": (*simulation.Host).Pause} {
+			t.Run(string(kind)+"/"+absence, func(t *testing.T) {
+				s := startScript(t)
+				leader, faulty, lagging := s.getFounders(bob)
+				// No other node can prove the loss.
+				s.partitionHost(faulty, slices.DeleteFunc(slices.Clone(s.cluster.Hosts), func(host *simulation.Host) bool {
+					return host == leader || host == faulty || host == lagging
+				})...)
+				s.loseCommitOnFollower(kind, separation, stopLeader)
+				s.restartHosts(faulty, lagging)
+				s.requireWaitingFor(faulty, leader)
+
+				// The log no longer shows the fault, and the lagging replica has been in contact since.
+				crashHosts(faulty)
+				s.restartHosts(faulty)
+				s.requireWaitingFor(faulty, leader)
+				s.healFaults()
+				s.transferLease(bob, lagging)
+				s.requireBalances(100, 110)
+			})
+		}
+	}
+}
+
+func TestRestartsWhileAZoneIsDownKeepTheGroupAvailable(t *testing.T) {
+	s := startScript(t)
+	first, second, absent := s.getFounders(bob)
+	crashHosts(absent)
+	s.runFor(separationPeriod)
+	for _, host := range []*simulation.Host{first, second, second, first} {
+		crashHosts(host)
+		s.runFor(separationPeriod)
+		s.restartHosts(host)
+		s.awaitLeaseholder(bob)
+		s.commitBatch(makeAdd(bob, 1))
+	}
+	s.requireBalances(100, 104)
+}
+
+func TestTwoZonesServeAfterAllNodesCrash(t *testing.T) {
+	for _, mode := range []simulation.CrashMode{simulation.CrashPowerLoss, simulation.CrashTornWrite, simulation.CrashProcess} {
+		t.Run(string(mode), func(t *testing.T) {
+			s := startScript(t)
+			leader, follower, _ := s.getFounders(bob)
+			s.commitBatch(makeTransfer(10)...)
+			follower.StallDisk()
+			s.submitBatch(s.rival, makePut(carol, strings.Repeat("v", 10_000)))
+			for _, host := range s.cluster.Hosts {
+				s.runFor(20 * time.Millisecond)
+				host.Crash(mode)
+			}
+			follower.ResumeDisk()
+			s.restartHosts(slices.DeleteFunc(slices.Clone(s.cluster.Hosts), func(host *simulation.Host) bool { return host.Zone == leader.Zone })...)
+			s.awaitLeaseholder(alice)
+			s.observer = s.awaitLeaseholder(bob).Host
+			s.submitGet(alice, bob).requireRows("alice=90 bob=110")
+		})
+	}
+}
+
+// The three nodes stop one after another, and the replicas of the system group wait too.
+func TestReplicasStopWaitingForANodeWhoseDataIsLost(t *testing.T) {
+	for name, declareLoss := range map[string]func(*script, *simulation.Host){
+		"operator": func(s *script, lost *simulation.Host) {
+			s.observer.GetNode().AbandonNode(lost.GetID(), s.requireSuccess)
+		},
+		"empty disk": func(_ *script, lost *simulation.Host) {
+			lost.Wipe()
+			lost.Restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			lost, current, lagging := s.getFounders(alice)
+			crashHosts(lagging)
+			s.runFor(separationPeriod)
+			s.commitBatch(makeAdd(alice, 10))
+			crashHosts(lost, current)
+			s.restartHosts(current, lagging)
+			s.runFor(3 * time.Second)
+			s.submitGet(alice).requireError(reasonUnavailable)
+
+			declareLoss(s, lost)
+			s.waitUntil("a read succeeds", func() bool { return s.submitGet(alice).awaitResponse().GetError() == nil })
+			s.requireBalances(110, 100)
+		})
+	}
+}
+
+func TestContradictedReplicaKeepsItsEntriesAndStops(t *testing.T) {
+	s := startScript(t)
+	intact, faulty, lagging := s.getFounders(bob)
+	s.partitionHost(faulty, slices.Concat(s.cluster.Hosts[:3], s.cluster.Hosts[6:])...)
+	s.loseCommitOnFollower(simulation.DiskFileRestore, 0, crashHost)
+	s.restartHosts(faulty, lagging)
+	lagging.GetNode().AbandonNode(intact.GetID(), s.requireSuccess)
+	s.awaitLeaseholder(bob)
+
+	s.restartHosts(intact)
+	s.waitUntil("the replica reports the contradiction", func() bool { return s.inspectReplica(bob, intact).IsContradicted })
+	stopped := s.inspectReplica(bob, intact)
+	s.runFor(quietPeriod)
+	crashHosts(intact, faulty)
+	s.restartHosts(intact)
+	s.runFor(3 * time.Second)
+	s.submitGet(bob).requireError(reasonUnavailable)
+	restarted := s.inspectReplica(bob, intact)
+	requireEqual(s, "is_contradicted", restarted.IsContradicted, true)
+	requireEqual(s, "last_index", restarted.LastIndex, stopped.LastIndex)
+
+	intact.Wipe()
+	s.healFaults()
+	s.requireBalances(100, 100)
+}
+
+func TestLeaseholderThatCannotCommitReportsAStall(t *testing.T) {
+	s := startScript(t)
+	s.runFor(2 * time.Second)
+	requireEqual(s, "is_commit_stalled while idle", s.awaitLeaseholder(bob).IsCommitStalled, false)
+	appends := s.holdMessages(messages{class: replication, key: bob})
+	credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+	s.waitUntil("the leaseholder reports a stall", func() bool { return s.awaitLeaseholder(bob).IsCommitStalled })
+	appends.releaseMessages()
+	credit.requireCommit()
+	s.waitUntil("the stall ends", func() bool { return !s.awaitLeaseholder(bob).IsCommitStalled })
+}

@@ -1,0 +1,264 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/harness/history"
+)
+
+// keyKind is the middle part of a key, after its partition.
+type keyKind string
+
+const (
+	// kindAccount is a small balance that only adds change, so it is often near its minimum.
+	kindAccount keyKind = "account"
+	// kindExtreme is a balance near the limits of int64.
+	kindExtreme keyKind = "extreme"
+	kindList    keyKind = "list"
+	// kindRegister takes every operation, with few distinct values.
+	kindRegister keyKind = "register"
+	// kindUnique is written at most once, with a value that names its transaction.
+	kindUnique keyKind = "unique"
+)
+
+const (
+	// appendsPerListGeneration bounds the length of lists, and makes new keys appear in scanned spans.
+	appendsPerListGeneration = 40
+	maxClientCount           = 64
+)
+
+func formatPartition(partition int) string { return string(rune('a' + partition)) }
+
+func formatKey(partition int, kind keyKind, number int) string {
+	return fmt.Sprintf("%s/%s/%d", formatPartition(partition), kind, number)
+}
+
+var actionsByName = map[string]func(*client){
+	"transfer":    func(c *client) { c.commitBatch(c.drawTransfer()) },
+	"mixed_batch": func(c *client) { c.commitBatch(c.drawOperations(c.drawOperationCount())) },
+	"append":      (*client).appendWithCondition,
+	"interactive": (*client).runInteractive,
+	"get":         (*client).readKeys,
+	"scan":        (*client).scanSpan,
+	"snapshot":    (*client).readSnapshot,
+	"get_outcome": (*client).queryRecentOutcome,
+}
+
+var actionNames = slices.Sorted(maps.Keys(actionsByName))
+
+// workload is the state that the clients share.
+type workload struct {
+	cluster  *Cluster
+	scenario *scenario
+	injector *injector
+	random   random
+	// newestTransfer is the idempotency key of any client's last transfer, which may be in flight.
+	newestTransfer string
+	// clientCount is the number of clients that have not finished.
+	clientCount int
+	attempts    []*attempt
+	// timestamps holds the commit timestamps so far, for historical reads.
+	timestamps  []uint64
+	uniqueCount int
+	appendCount int
+	counts      map[string]uint64
+}
+
+// generateLoad starts bursts of clients until end. The load is open loop, so that
+// requests keep arriving during a failover, and bursts make conflicts likely at a
+// low average rate.
+func (c *client) generateLoad(end time.Duration) {
+	for c.cluster.now < end {
+		burstSize := c.random.drawInteger(1, c.scenario.maxBurstSize)
+		for range min(burstSize, maxClientCount-c.clientCount) {
+			c.startClient((*client).performActions)
+		}
+		c.task.sleep(time.Duration(c.random.ExpFloat64() * float64(burstSize) * float64(c.scenario.meanArrivalGap)))
+	}
+}
+
+func (c *client) performActions() {
+	c.task.sleep(c.random.drawDuration(10*time.Microsecond, 10*time.Millisecond))
+	if c.random.drawChance(0.25) {
+		c.scope = new(c.drawPartition())
+	}
+	// An action that follows another at once tests freshness.
+	for hasNext := true; hasNext; hasNext = c.random.drawChance(0.4) {
+		actionsByName[drawElement(c.random, c.scenario.actionNames...)](c)
+	}
+}
+
+func (c *client) drawPartition() int {
+	if c.scope != nil {
+		return *c.scope
+	}
+	return c.random.IntN(c.scenario.partitionCount)
+}
+
+func (c *client) drawKey(kind keyKind) string {
+	number := c.random.IntN(c.scenario.keysPerKind)
+	if kind == kindList {
+		number += c.appendCount / appendsPerListGeneration
+	}
+	return formatKey(c.drawPartition(), kind, number)
+}
+
+func (c *client) drawReadKeys() []string {
+	keys := make([]string, drawElement(c.random, 1, 1, 2, 3, 6))
+	for index := range keys {
+		keys[index] = c.drawKey(drawElement(c.random, kindAccount, kindAccount, kindExtreme, kindList, kindRegister))
+	}
+	return keys
+}
+
+func (c *client) drawScan() history.Scan {
+	scan := history.Scan{Reverse: c.random.drawChance(0.3)}
+	switch prefix := formatPartition(c.drawPartition()) + "/"; c.random.IntN(4) {
+	case 0:
+		kind := string(drawElement(c.random, kindAccount, kindList, kindRegister))
+		scan.Start, scan.End = prefix+kind, prefix+kind+"0"
+	case 1:
+		scan.Start, scan.End = prefix, prefix+string(kindUnique)
+	case 2:
+		first, second := c.drawReadKeys()[0], c.drawReadKeys()[0]+"0"
+		scan.Start, scan.End = min(first, second), max(first, second)
+	default:
+		scan.Start = drawElement(c.random, "", prefix)
+	}
+	return scan
+}
+
+func (w *workload) createUniqueValue() string {
+	w.uniqueCount++
+	return "u" + strconv.Itoa(w.uniqueCount)
+}
+
+// createMarker returns a write that reveals its transaction's outcome to the final audit.
+func (c *client) createMarker() history.Operation {
+	value := c.createUniqueValue()
+	return history.Operation{Type: history.OperationPut, Key: formatKey(c.drawPartition(), kindUnique, c.uniqueCount), Value: value}
+}
+
+func (c *client) createAppend(key, list string) history.Operation {
+	c.appendCount++
+	return history.Operation{Type: history.OperationAppend, Key: key, Value: history.AppendElement(list, c.createUniqueValue())}
+}
+
+// drawTransfer returns a ledger transfer, which is sometimes a duplicate.
+func (c *client) drawTransfer() []history.Operation {
+	idempotency := c.createMarker()
+	idempotency.Type = history.OperationPutIfAbsent
+	// One draw with the combined probability would change the run of every seed.
+	for range 2 {
+		if c.newestTransfer != "" && c.random.drawChance(0.15) {
+			idempotency.Key = c.newestTransfer
+			break
+		}
+	}
+	c.newestTransfer = idempotency.Key
+	amount, fee := int64(c.random.IntN(12)), int64(c.random.IntN(2))
+	return []history.Operation{
+		idempotency,
+		{Type: history.OperationAdd, Key: c.drawKey(kindAccount), Delta: -amount - fee},
+		{Type: history.OperationAdd, Key: c.drawKey(kindAccount), Delta: amount},
+		{Type: history.OperationAdd, Key: c.drawKey(kindAccount), Delta: fee, CreateIfAbsent: true},
+	}[:c.random.drawInteger(3, 4)]
+}
+
+func (c *client) drawOperationCount() int {
+	return drawElement(c.random, 1, 1, 1, 2, 2, 2, 3, 3, 5, 12)
+}
+
+func (c *client) drawOperations(count int) []history.Operation {
+	operations := make([]history.Operation, count)
+	for index := range operations {
+		operations[index] = c.drawOperation()
+	}
+	return operations
+}
+
+func (c *client) drawOperation() history.Operation {
+	r := c.random
+	key, value := c.drawKey(kindRegister), drawElement(r, "", "0", "1", "1", "7", "07")
+	switch r.IntN(14) {
+	case 0, 1, 2:
+		return c.drawAdd(c.drawKey(kindAccount))
+	case 3:
+		return c.drawAdd(key)
+	case 4:
+		return history.Operation{Type: history.OperationAdd, Key: c.drawKey(kindExtreme), Delta: int64(r.drawInteger(-6, 6)), AllowNegative: true}
+	case 5, 6:
+		return history.Operation{Type: history.OperationPut, Key: key, Value: value}
+	case 7:
+		return history.Operation{Type: history.OperationPutIfAbsent, Key: key, Value: value}
+	case 8, 9:
+		return history.Operation{Type: history.OperationDelete, Key: key}
+	case 10:
+		return history.Operation{Type: history.OperationCheckValue, Key: key, Value: value}
+	case 11:
+		return history.Operation{Type: drawElement(r, history.OperationCheckExists, history.OperationCheckAbsent), Key: key}
+	case 12:
+		return history.Operation{Type: history.OperationCheckExists, Key: c.drawKey(kindAccount)}
+	}
+	return c.createMarker()
+}
+
+func (c *client) drawAdd(key string) history.Operation {
+	add := history.Operation{Type: history.OperationAdd, Key: key, Delta: int64(c.random.drawInteger(-8, 9)), CreateIfAbsent: c.random.drawChance(0.6)}
+	switch c.random.IntN(5) {
+	case 0:
+		add.AllowNegative = true
+	case 1:
+		add.HasMinimum, add.Minimum = true, int64(c.random.drawInteger(-5, 8))
+	}
+	return add
+}
+
+// openAccounts puts the opening balances.
+func (c *client) openAccounts() {
+	var operations []history.Operation
+	for partition := range c.scenario.partitionCount {
+		for number := range c.scenario.keysPerKind {
+			extreme := drawElement[int64](c.random, math.MaxInt64-5, math.MinInt64+5)
+			operations = append(operations,
+				history.Operation{Type: history.OperationPut, Key: formatKey(partition, kindAccount, number), Value: strconv.Itoa(c.random.IntN(30))},
+				history.Operation{Type: history.OperationPut, Key: formatKey(partition, kindExtreme, number), Value: strconv.FormatInt(extreme, 10)})
+		}
+	}
+	c.commitWithRetries(operations)
+}
+
+// writeEveryRange commits one transaction that writes to all ranges.
+func (c *client) writeEveryRange() {
+	var operations []history.Operation
+	for _, r := range c.cluster.GetLatestDirectory().Ranges {
+		operations = append(operations, history.Operation{Type: history.OperationDelete, Key: string(r.Start) + "!"})
+	}
+	c.commitWithRetries(operations)
+}
+
+// appendWithCondition appends to lists with a read and a conditional batch.
+func (c *client) appendWithCondition() {
+	keys := slices.Compact([]string{c.drawKey(kindList), c.drawKey(kindList)})
+	reader := c.beginAttempt()
+	if !c.executeGet(reader, keys, readOptions{invoked: reader.Invoked}) {
+		return
+	}
+	var operations []history.Operation
+	for index, row := range reader.Reads[0].Rows {
+		condition := history.Operation{Type: history.OperationCheckAbsent, Key: row.Key}
+		if row.Exists {
+			condition.Type, condition.Value = history.OperationCheckValue, row.Value
+		}
+		operations = append(operations, condition)
+		if index == 0 || c.random.drawChance(0.5) {
+			operations = append(operations, c.createAppend(row.Key, row.Value))
+		}
+	}
+	c.commitBatch(operations)
+}

@@ -1,0 +1,154 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
+)
+
+// pollInterval bounds how late the load notices its end.
+const pollInterval = 50 * time.Millisecond
+
+// Load is the running load. Its exported methods are safe for concurrent use.
+type Load struct {
+	*run
+	// origin is the end of the warm-up. All times of the load are offsets from it.
+	origin time.Time
+	// endOffset is the time.Duration from which no request starts.
+	endOffset atomic.Int64
+	workers   *workerPool[request]
+	recorder  *recorder
+	// acknowledged holds a recently acknowledged commit timestamp of each account.
+	acknowledged []atomic.Uint64
+}
+
+// loadUsage is what the measured interval, without the requests still in flight
+// at its end, took and achieved.
+type loadUsage struct {
+	duration          time.Duration
+	acknowledgedCount int
+	generatorCPUTime  time.Duration
+	nodes             *usageMeter
+}
+
+func (l *Load) isOver(offset time.Duration) bool { return int64(offset) >= l.endOffset.Load() }
+
+// GetElapsedTime returns the time since the end of the warm-up.
+func (l *Load) GetElapsedTime() time.Duration { return time.Since(l.origin) }
+
+// WaitForCommits returns once count more transfers have been acknowledged.
+func (l *Load) WaitForCommits(ctx context.Context, count int) error {
+	return l.waitForAnswers(ctx, count, outcomeCommitted)
+}
+
+// WaitForFailures returns once count more transfers have failed or are ambiguous.
+func (l *Load) WaitForFailures(ctx context.Context, count int) error {
+	return l.waitForAnswers(ctx, count, outcomeFailed, outcomeAmbiguous)
+}
+
+func (l *Load) waitForAnswers(ctx context.Context, expectedCount int, outcomes ...outcome) error {
+	initialCount := l.recorder.countAnswers(outcomes...)
+	for {
+		count := l.recorder.countAnswers(outcomes...) - initialCount
+		if count >= expectedCount {
+			return nil
+		}
+		if err := timers.SleepFor(ctx, pollInterval); err != nil {
+			return fmt.Errorf("%d transfers ended as %q, expected %d: %w", count, outcomes, expectedCount, err)
+		}
+	}
+}
+
+func (c *Config) countNeededProcessors() int {
+	const closedLoopCount, spareCount, transfersPerProcessor = 8, 2, 20_000
+	if c.Rate == 0 {
+		return closedLoopCount
+	}
+	return spareCount + int(math.Ceil(c.Rate/transfersPerProcessor))
+}
+
+// runLoad runs the warm-up and the measured interval, and returns when every
+// request has its answer.
+func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
+	l := &Load{run: r, recorder: newRecorder(r.config.Timeout), acknowledged: make([]atomic.Uint64, r.config.AccountCount)}
+	if r.config.LimitProcessors {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), r.config.countNeededProcessors())))
+	}
+	l.workers = newWorkerPool(l.runRequest)
+	l.origin = time.Now().Add(r.config.Warmup)
+	l.endOffset.Store(int64(r.config.Duration))
+	if r.config.DuringLoad != nil {
+		l.endOffset.Store(math.MaxInt64)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if r.config.Rate > 0 {
+		group.Go(func() error {
+			return GenerateArrivals(ctx, r.config.Rate, r.config.Seed, l.origin, l.isOver, func(intendedStart time.Duration) {
+				l.startRequest(l.prepareTransfer(intendedStart))
+			})
+		})
+	}
+	for range r.config.ClientCount {
+		group.Go(func() error { return l.runClosedLoopClient(ctx) })
+	}
+	if r.config.DuringLoad != nil {
+		group.Go(func() error { return l.runDuringLoad(ctx) })
+	}
+	var usage loadUsage
+	group.Go(func() (err error) {
+		usage, err = l.measureUsage(ctx)
+		return err
+	})
+	err := group.Wait()
+	l.workers.drainJobs()
+	return l.recorder, usage, err
+}
+
+func (l *Load) runClosedLoopClient(ctx context.Context) error {
+	for now := l.GetElapsedTime(); !l.isOver(now) && ctx.Err() == nil; now = l.GetElapsedTime() {
+		r := l.prepareTransfer(now)
+		l.runRequest(r)
+		if r.answers[kindTransfer].outcome == outcomeFailed {
+			time.Sleep(retryBackoff)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (l *Load) runDuringLoad(ctx context.Context) error {
+	if err := timers.SleepUntil(ctx, l.origin); err != nil {
+		return err
+	}
+	if err := l.config.DuringLoad(ctx, l); err != nil {
+		return err
+	}
+	l.endOffset.Store(int64(max(l.config.Duration, l.GetElapsedTime())))
+	return nil
+}
+
+// measureUsage runs from the end of the warm-up to the end of the load.
+func (l *Load) measureUsage(ctx context.Context) (loadUsage, error) {
+	l.config.reportProgress("warming up", 0, 0)
+	if err := timers.SleepUntil(ctx, l.origin); err != nil {
+		return loadUsage{}, err
+	}
+	usage := loadUsage{nodes: newUsageMeter(l.admin, l.addresses)}
+	defer usage.nodes.startSampling(ctx)()
+	initialCPUTime := readOwnCPUTime()
+	for now := l.GetElapsedTime(); !l.isOver(now); now = l.GetElapsedTime() {
+		l.config.reportProgress("running transfers", int(min(now, l.config.Duration).Milliseconds()), int(l.config.Duration.Milliseconds()))
+		if err := timers.SleepUntil(ctx, l.origin.Add(min(now+pollInterval, time.Duration(l.endOffset.Load())))); err != nil {
+			return loadUsage{}, err
+		}
+	}
+	usage.acknowledgedCount, usage.duration = l.recorder.countAnswers(outcomeCommitted), l.GetElapsedTime()
+	usage.generatorCPUTime = readOwnCPUTime() - initialCPUTime
+	return usage, nil
+}

@@ -1,0 +1,63 @@
+package workload
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+)
+
+// usageSampleInterval bounds the CPU time that is missed when a node is killed.
+const usageSampleInterval = 2 * time.Second
+
+// usageMeter samples the counters of the nodes. One goroutine uses it at a time.
+type usageMeter struct {
+	adminclient.Usage
+	admin     *adminclient.Pool
+	addresses []string
+}
+
+func newUsageMeter(admin *adminclient.Pool, addresses []string) *usageMeter {
+	return &usageMeter{admin: admin, addresses: addresses}
+}
+
+// sampleNodes adds what each node used since its previous answer.
+func (m *usageMeter) sampleNodes(ctx context.Context) {
+	for index, status := range m.admin.GetStatuses(ctx, m.addresses) {
+		if status.Err == nil {
+			m.AddStatus(index, status.GetNodeStatusResponse)
+		}
+	}
+}
+
+// startSampling samples the nodes in the background. The returned function
+// takes the last sample, after which the totals may be read.
+func (m *usageMeter) startSampling(ctx context.Context) (stop func()) {
+	stopped := make(chan struct{})
+	var group sync.WaitGroup
+	group.Go(func() {
+		for {
+			m.sampleNodes(ctx)
+			select {
+			case <-stopped:
+				return
+			case <-time.After(usageSampleInterval):
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		group.Wait()
+		m.sampleNodes(ctx)
+	}
+}
+
+// readOwnCPUTime returns the user and system time of this process.
+func readOwnCPUTime() time.Duration {
+	var usage syscall.Rusage
+	// Getrusage fails only for invalid arguments.
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,119 @@
+package certs
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/lemonfield-pay/parakv/internal/base/filesync"
+)
+
+// The files of an identity have the names that a Kubernetes TLS secret gives
+// them. The directory of a CA has CAFile and CAKeyFile.
+const (
+	CAFile          = "ca.crt"
+	CAKeyFile       = "ca.key"
+	CertificateFile = "tls.crt"
+	KeyFile         = "tls.key"
+)
+
+const (
+	maxFileBytes     = 1 << 20
+	certificateBlock = "CERTIFICATE"
+	byteOrderMark    = "\ufeff"
+
+	directoryMode   os.FileMode = 0o700
+	keyMode         os.FileMode = 0o600
+	certificateMode os.FileMode = 0o644
+	otherUsersMode  os.FileMode = 0o007
+)
+
+// readPEMFile removes byte order marks, which would hide the block after them.
+func readPEMFile(directory, name string) ([]byte, error) {
+	file, err := os.Open(filepath.Join(directory, name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, statErr := file.Stat()
+	content, readErr := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	switch {
+	case statErr != nil || readErr != nil:
+		return nil, cmp.Or(statErr, readErr)
+	case len(content) > maxFileBytes:
+		return nil, fmt.Errorf("%s exceeds max_file_bytes=%d", name, maxFileBytes)
+	case (name == KeyFile || name == CAKeyFile) && info.Mode()&otherUsersMode != 0:
+		return nil, fmt.Errorf("%s has mode=%04o, which opens it to every user; change it to %04o", name, info.Mode().Perm(), keyMode)
+	}
+	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), nil
+}
+
+// parseCertificates refuses a damaged block, which pem.Decode would skip.
+func parseCertificates(name string, content []byte) (certificates []*x509.Certificate, err error) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != certificateBlock {
+			return nil, fmt.Errorf("%s has a PEM block of type=%q, expected %q", name, block.Type, certificateBlock)
+		}
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: certificate_index=%d: %w", name, len(certificates), err)
+		}
+		certificates = append(certificates, certificate)
+	}
+	if blockCount := bytes.Count(content, []byte("-----BEGIN")); len(certificates) < blockCount {
+		return nil, fmt.Errorf("%s has a truncated or damaged PEM block: certificate_count=%d, block_count=%d", name, len(certificates), blockCount)
+	}
+	if len(certificates) == 0 {
+		return nil, fmt.Errorf("%s has no certificate; it must be PEM text in ASCII or UTF-8", name)
+	}
+	return certificates, nil
+}
+
+type outputFile struct {
+	name    string
+	content []byte
+	mode    os.FileMode
+}
+
+// writeFiles changes nothing if one of the files exists and mayOverwrite is false.
+func writeFiles(directory string, mayOverwrite bool, files ...outputFile) error {
+	if err := filesync.CreateDirectories(directory, directoryMode); err != nil {
+		return err
+	}
+	for _, file := range files {
+		path := filepath.Join(directory, file.name)
+		if _, err := os.Lstat(path); err == nil && !mayOverwrite {
+			return fmt.Errorf("%s: %w", path, os.ErrExist)
+		}
+	}
+	for _, file := range files {
+		if err := writeFile(directory, mayOverwrite, file); err != nil {
+			return err
+		}
+	}
+	return filesync.SyncDirectory(directory)
+}
+
+// writeFile never shows a partial file to a process that reloads it.
+func writeFile(directory string, mayOverwrite bool, file outputFile) error {
+	temporary, err := os.CreateTemp(directory, "."+file.name)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temporary.Name())
+	_, err = temporary.Write(file.content)
+	if err := errors.Join(err, temporary.Chmod(file.mode), temporary.Sync(), temporary.Close()); err != nil {
+		return err
+	}
+	publish := os.Link // Unlike a rename, it fails if the file was created meanwhile.
+	if mayOverwrite {
+		publish = os.Rename
+	}
+	return publish(temporary.Name(), filepath.Join(directory, file.name))
+}

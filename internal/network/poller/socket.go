@@ -1,0 +1,174 @@
+package poller
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lemonfield-pay/parakv/internal/network/tlsconn"
+)
+
+// maxReadsPerEvent keeps one busy socket from delaying the loop's step.
+const maxReadsPerEvent = 4
+
+// Stream consumes the bytes of a Socket, on the Poller's goroutine.
+type Stream interface {
+	// GetFreeSpace returns a non-empty buffer for the next bytes.
+	GetFreeSpace() []byte
+	// Consume takes the first byteCount bytes of that buffer. An error ends the Socket.
+	Consume(byteCount int) error
+}
+
+// Socket is a connection that a Poller reads.
+type Socket struct {
+	poller *Poller
+	// session is nil without TLS.
+	session *tlsconn.Session
+	stream  Stream
+	ended   chan struct{}
+	cause   error
+
+	// readMutex and writeMutex keep Close from releasing the descriptor while it is in
+	// use. They are separate because a Stream may write while Close waits for it.
+	readMutex  sync.Mutex
+	writeMutex sync.RWMutex
+	descriptor int
+	endOnce    sync.Once
+}
+
+// Adopt takes a TCP or TLS connection away from the Go runtime, which would otherwise wake a thread
+// for each packet, and closes it. Nothing is read before Start. The caller must
+// close the Socket.
+func (p *Poller) Adopt(connection net.Conn) (*Socket, error) {
+	conn, session := tlsconn.Detach(connection)
+	defer conn.Close()
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &Socket{poller: p, session: session, ended: make(chan struct{})}
+	controlErr := rawConn.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	return s, errors.Join(controlErr, os.NewSyscallError("fcntl", err))
+}
+
+// Start passes the incoming bytes to stream.
+func (s *Socket) Start(stream Stream) {
+	s.stream = s.session.WrapStream(stream)
+	s.poller.setSocket(s.descriptor, s)
+	s.SetReading(true)
+}
+
+func (p *Poller) setSocket(descriptor int, socket *Socket) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	sockets := slices.Clone(*p.sockets.Load())
+	sockets = append(sockets, make([]*Socket, max(0, descriptor+1-len(sockets)))...)
+	sockets[descriptor] = socket
+	p.sockets.Store(&sockets)
+}
+
+// SetReading pauses or resumes reading. Calls must not be concurrent, and must
+// alternate. It must not be called after Close.
+func (s *Socket) SetReading(isReading bool) {
+	if err := s.poller.system.setInterest(s.descriptor, isReading); err != nil {
+		s.End(err)
+	}
+}
+
+func (s *Socket) readAvailable() {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	for range maxReadsPerEvent {
+		select {
+		case <-s.ended:
+			return
+		default:
+		}
+		buffer := s.stream.GetFreeSpace()
+		byteCount, err := ReadDescriptor(s.descriptor, buffer)
+		switch {
+		case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
+			return
+		case err != nil:
+			s.End(os.NewSyscallError("read", err))
+		case byteCount == 0:
+			s.End(io.EOF)
+		default:
+			if err := s.stream.Consume(byteCount); err != nil {
+				s.End(err)
+			}
+		}
+		if byteCount < len(buffer) {
+			return
+		}
+	}
+}
+
+// Write writes a prefix of data. If the socket's buffer is full, it waits for at
+// most timeout, and with a zero timeout it returns 0 bytes at once. The next call
+// must start with the bytes that remain, because TLS may have sent a part of them.
+func (s *Socket) Write(data []byte, timeout time.Duration) (int, error) {
+	return s.session.Write(data, func(data []byte) (int, error) { return s.writeRaw(data, timeout) })
+}
+
+func (s *Socket) writeRaw(data []byte, timeout time.Duration) (int, error) {
+	s.writeMutex.RLock()
+	defer s.writeMutex.RUnlock()
+	for deadline := ReadClock() + timeout; s.descriptor >= 0; {
+		byteCount, err := WriteDescriptor(s.descriptor, data)
+		if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {
+			return byteCount, os.NewSyscallError("write", err)
+		}
+		remaining := deadline - ReadClock()
+		if timeout == 0 {
+			return 0, nil
+		} else if remaining <= 0 {
+			return 0, os.ErrDeadlineExceeded
+		}
+		// An error shows in the next write.
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLOUT}}, int(remaining.Milliseconds())+1)
+	}
+	return 0, net.ErrClosed
+}
+
+// SetQuickAcknowledgement(true) sends a pending TCP acknowledgement at once. With
+// false, the kernel delays the next one. Only the Stream may call it.
+func (s *Socket) SetQuickAcknowledgement(isQuick bool) {
+	setQuickAcknowledgement(s.descriptor, isQuick)
+}
+
+// End stops reading and writing, and makes WaitUntilEnded return the first cause.
+func (s *Socket) End(cause error) {
+	s.endOnce.Do(func() {
+		s.cause = cause
+		// Both fail only for a socket that is paused or already disconnected.
+		_ = s.poller.system.setInterest(s.descriptor, false)
+		_ = unix.Shutdown(s.descriptor, unix.SHUT_RDWR)
+		close(s.ended)
+	})
+}
+
+// WaitUntilEnded returns io.EOF if the other side closed the connection.
+func (s *Socket) WaitUntilEnded() error {
+	<-s.ended
+	return s.cause
+}
+
+// Close ends the Socket. Its Stream is not called after Close returns, so it
+// must not call Close itself.
+func (s *Socket) Close() {
+	s.End(net.ErrClosed)
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.poller.setSocket(s.descriptor, nil)
+	unix.Close(s.descriptor)
+	s.descriptor = -1
+}

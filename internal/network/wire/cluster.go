@@ -1,0 +1,165 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+func init() {
+	register[Locate]()
+	register[Redirect]()
+	register[Waiting]()
+	register[Heartbeat]()
+	register[HeartbeatReply]()
+	register[DirectoryRequest]()
+	register[DirectoryOffer]()
+	register[UpdateDirectory]()
+	register[DirectoryResult]()
+}
+
+// Locate asks a replica for the group's leaseholder. Redirect answers it.
+type Locate struct{}
+
+func (*Locate) GetKind() Kind { return KindLocate }
+
+func (*Locate) Code(*codec.Codec) {}
+
+// Redirect answers a Locate, or a request that the replica cannot serve.
+type Redirect struct {
+	// Leader is zero if the replica knows no live leader. It is the sender only
+	// if the sender holds the lease.
+	Leader kv.NodeID
+}
+
+func (*Redirect) GetKind() Kind { return KindRedirect }
+
+func (m *Redirect) Code(c *codec.Codec) { codec.Uint(c, &m.Leader) }
+
+// Waiting tells a caller that its request waits for a lock. The answer follows.
+type Waiting struct{}
+
+func (*Waiting) GetKind() Kind { return KindWaiting }
+
+func (*Waiting) Code(*codec.Codec) {}
+
+// Run identifies one start of a node and how far its log reached.
+type Run struct {
+	Incarnation uint32
+	ID          uint64
+	LogPosition uint64
+}
+
+func (m *Run) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Incarnation)
+	codec.Fixed(c, &m.ID)
+	codec.Uint(c, &m.LogPosition)
+}
+
+// Heartbeat probes a node and may ask for its promise.
+type Heartbeat struct {
+	// Run has the log position at which the sender started.
+	Run Run
+	// SentAt is on the sender's monotonic clock.
+	SentAt time.Duration
+	// Ceiling is nonzero if the sender asks for a promise.
+	Ceiling          hlc.Timestamp
+	DirectoryVersion uint64
+	// AbandonedNodes have lost their data, so no restarted replica is to wait for them.
+	AbandonedNodes []kv.NodeID
+}
+
+func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
+
+func (m *Heartbeat) Code(c *codec.Codec) {
+	m.Run.Code(c)
+	codec.Int(c, &m.SentAt)
+	codec.Fixed(c, &m.Ceiling)
+	codec.Uint(c, &m.DirectoryVersion)
+	codec.UintSlice(c, &m.AbandonedNodes)
+}
+
+// StoragePressure says which writes a node's store cannot take.
+type StoragePressure uint8
+
+// The pressures, from lowest to highest.
+const (
+	PressureNone StoragePressure = iota
+	// PressureBacklog means that flushes or compactions are far behind.
+	PressureBacklog
+	// PressureDiskFull means that only the reserve of the disk is free.
+	PressureDiskFull
+)
+
+// HeartbeatReply answers a Heartbeat.
+type HeartbeatReply struct {
+	// RunID and SentAt repeat the Heartbeat's.
+	RunID  uint64
+	SentAt time.Duration
+	// KnownRun is the latest run of the Heartbeat's sender that the replier has seen.
+	KnownRun Run
+	// Epoch is nonzero if the reply is a promise, for timestamps up to Ceiling.
+	Epoch            uint64
+	Ceiling          hlc.Timestamp
+	WallMicroseconds int64
+	StoragePressure  StoragePressure
+	Incarnation      uint32
+	DirectoryVersion uint64
+}
+
+func (*HeartbeatReply) GetKind() Kind { return KindHeartbeatReply }
+
+func (m *HeartbeatReply) Code(c *codec.Codec) {
+	codec.Fixed(c, &m.RunID)
+	codec.Int(c, &m.SentAt)
+	m.KnownRun.Code(c)
+	codec.Uint(c, &m.Epoch)
+	codec.Fixed(c, &m.Ceiling)
+	codec.Int(c, &m.WallMicroseconds)
+	codec.Uint(c, &m.StoragePressure)
+	codec.Uint(c, &m.Incarnation)
+	codec.Uint(c, &m.DirectoryVersion)
+}
+
+// DirectoryRequest asks a node for the directory changes after Version.
+type DirectoryRequest struct {
+	Version uint64
+}
+
+func (*DirectoryRequest) GetKind() Kind { return KindDirectoryRequest }
+
+func (m *DirectoryRequest) Code(c *codec.Codec) { codec.Uint(c, &m.Version) }
+
+// DirectoryOffer answers a DirectoryRequest.
+type DirectoryOffer struct {
+	Changes [][]byte
+}
+
+func (*DirectoryOffer) GetKind() Kind { return KindDirectoryOffer }
+
+func (m *DirectoryOffer) Code(c *codec.Codec) { c.BytesSlice(&m.Changes) }
+
+// UpdateDirectory is the request and command that changes the directory if
+// Version is the successor of the current version.
+type UpdateDirectory struct {
+	Version uint64
+	Change  []byte
+}
+
+func (*UpdateDirectory) GetKind() Kind { return KindUpdateDirectory }
+
+func (m *UpdateDirectory) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Version)
+	c.Bytes(&m.Change)
+}
+
+// DirectoryResult answers an UpdateDirectory with the committed changes from its Version on.
+type DirectoryResult struct {
+	Changes [][]byte
+}
+
+func (*DirectoryResult) GetKind() Kind { return KindDirectoryResult }
+
+func (m *DirectoryResult) Code(c *codec.Codec) { c.BytesSlice(&m.Changes) }

@@ -1,0 +1,159 @@
+package wire
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+func init() {
+	register[Moved]()
+	register[Freeze]()
+	register[FreezeConfirmation]()
+	register[HandoverOffer]()
+	register[HandoverResult]()
+	register[Adopt]()
+	register[Unfreeze]()
+	register[HandoverReport]()
+}
+
+// Moved answers a request that was routed by a directory which lacks a handover.
+// No delivery of a Prepare that gets this answer lands later.
+type Moved struct {
+	// Generation is the group's. The caller's directory must reach it.
+	Generation kv.HandoverID
+	// IsGroupRemoved is set if the group's receipts are gone, so that a Prepare
+	// may have been applied and resolved.
+	IsGroupRemoved bool
+}
+
+func (*Moved) GetKind() Kind { return KindMoved }
+
+func (m *Moved) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Generation)
+	c.Bool(&m.IsGroupRemoved)
+}
+
+// RecordRequest is a request that any caller may send again, unchanged, to the
+// group that now has the record's key.
+type RecordRequest interface {
+	GetRecordKey() []byte
+}
+
+func (m *Decide) GetRecordKey() []byte  { return m.RecordKey }
+func (m *Inspect) GetRecordKey() []byte { return m.RecordKey }
+func (m *Recover) GetRecordKey() []byte { return m.RecordKey }
+
+// Freeze is the command that takes spans and their evidence out of the source's
+// service. Like Adopt and Unfreeze, it is alone in its entry.
+type Freeze struct {
+	ID     kv.HandoverID
+	Target kv.GroupID
+	Spans  kv.SpanSet
+}
+
+func (*Freeze) GetKind() Kind { return KindFreeze }
+
+func (m *Freeze) Code(c *codec.Codec) {
+	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.Target)
+	m.Spans.Code(c)
+}
+
+// FindFreeze returns the command of an entry that is a Freeze, or nil.
+func FindFreeze(entry []byte) *Freeze {
+	_, commands, err := DecodeHeader(entry)
+	if err != nil || len(commands) == 0 || Kind(commands[0]) != KindFreeze {
+		return nil
+	}
+	freeze := &Freeze{}
+	if codec.Decode(commands[1:], freeze) != nil {
+		return nil
+	}
+	return freeze
+}
+
+// FreezeConfirmation tells the source's leader that the sender has applied the
+// Freeze and would apply it again after a restart. Its store therefore has all
+// rows of the spans.
+type FreezeConfirmation struct {
+	ID kv.HandoverID
+}
+
+func (*FreezeConfirmation) GetKind() Kind { return KindFreezeConfirmation }
+
+func (m *FreezeConfirmation) Code(c *codec.Codec) { codec.Uint(c, &m.ID) }
+
+// HandoverOffer asks the target's leaseholder to decide a handover. It accepts
+// only if Nodes has all its replicas, so an offer without Nodes cancels.
+// HandoverResult answers it.
+type HandoverOffer struct {
+	ID kv.HandoverID
+	// Nodes have confirmed the Freeze.
+	Nodes []kv.NodeID
+	// Parcel is the encoded spans and evidence.
+	Parcel []byte
+	// IsDryRun asks only whether the target would accept. It precedes the Freeze.
+	IsDryRun bool
+}
+
+func (*HandoverOffer) GetKind() Kind { return KindHandoverOffer }
+
+func (m *HandoverOffer) Code(c *codec.Codec) {
+	codec.Uint(c, &m.ID)
+	codec.UintSlice(c, &m.Nodes)
+	c.Bytes(&m.Parcel)
+	c.Bool(&m.IsDryRun)
+}
+
+// HandoverResult is the target's replicated decision, or its answer to a dry run.
+type HandoverResult struct {
+	IsAccepted bool
+}
+
+func (*HandoverResult) GetKind() Kind { return KindHandoverResult }
+
+func (m *HandoverResult) Code(c *codec.Codec) { c.Bool(&m.IsAccepted) }
+
+// Adopt is the command that decides a handover in the target's log. Without a
+// Parcel it cancels.
+type Adopt struct {
+	ID     kv.HandoverID
+	Parcel []byte
+}
+
+func (*Adopt) GetKind() Kind { return KindAdopt }
+
+func (m *Adopt) Code(c *codec.Codec) {
+	codec.Uint(c, &m.ID)
+	c.Bytes(&m.Parcel)
+}
+
+// Unfreeze is the command that ends a handover in the source's log: it drops the
+// frozen spans or serves them again. Without a Freeze it withdraws the handover.
+type Unfreeze struct {
+	ID         kv.HandoverID
+	IsAccepted bool
+}
+
+func (*Unfreeze) GetKind() Kind { return KindUnfreeze }
+
+func (m *Unfreeze) Code(c *codec.Codec) {
+	codec.Uint(c, &m.ID)
+	c.Bool(&m.IsAccepted)
+}
+
+// HandoverReport asks the system group's leaseholder to remove an ended handover
+// from the directory. Done answers it at once; the source repeats it until then.
+type HandoverReport struct {
+	ID         kv.HandoverID
+	Source     kv.GroupID
+	IsAccepted bool
+}
+
+func (*HandoverReport) GetKind() Kind { return KindHandoverReport }
+
+func (m *HandoverReport) Code(c *codec.Codec) {
+	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.Source)
+	c.Bool(&m.IsAccepted)
+}

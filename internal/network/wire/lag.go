@@ -1,0 +1,36 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+)
+
+func init() { register[LagReport]() }
+
+// LagReport has the measurements against which other nodes compare their own.
+type LagReport struct {
+	// PeakLag is the decaying maximum of the sender's lag samples.
+	PeakLag time.Duration
+	// IsSlow is set while the sender is to hold no lease.
+	IsSlow bool
+	// RoundTrips is set only in a report to a node of the sender's zone.
+	RoundTrips []ZoneRoundTrip
+}
+
+// ZoneRoundTrip is the round-trip time of a node's heartbeats to another zone.
+type ZoneRoundTrip struct {
+	Zone     string
+	Duration time.Duration
+}
+
+func (*LagReport) GetKind() Kind { return KindLagReport }
+
+func (m *LagReport) Code(c *codec.Codec) {
+	codec.Int(c, &m.PeakLag)
+	c.Bool(&m.IsSlow)
+	codec.Slice(c, &m.RoundTrips, func(roundTrip *ZoneRoundTrip, c *codec.Codec) {
+		c.String(&roundTrip.Zone)
+		codec.Int(c, &roundTrip.Duration)
+	})
+}

@@ -1,0 +1,44 @@
+package wire
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+func init() {
+	register[LogQuery]()
+	register[LogReport]()
+}
+
+// LogQuery asks Replica, on behalf of a restarted replica, where its log ends.
+type LogQuery struct {
+	Replica kv.ReplicaID
+	// Nonce tells the response from a response to an earlier run.
+	Nonce uint64
+}
+
+func (*LogQuery) GetKind() Kind { return KindLogQuery }
+
+func (m *LogQuery) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Replica)
+	codec.Fixed(c, &m.Nonce)
+}
+
+// LogReport is the response to a LogQuery. It is empty if the replica does not exist and never will.
+type LogReport struct {
+	LogQuery
+	Term, LastTerm, LastIndex uint64
+	// Voters includes the outgoing voters of the configuration at AppliedIndex.
+	AppliedIndex uint64
+	Voters       []kv.ReplicaID
+}
+
+func (*LogReport) GetKind() Kind { return KindLogReport }
+
+func (m *LogReport) Code(c *codec.Codec) {
+	m.LogQuery.Code(c)
+	for _, field := range [...]*uint64{&m.Term, &m.LastTerm, &m.LastIndex, &m.AppliedIndex} {
+		codec.Uint(c, field)
+	}
+	codec.UintSlice(c, &m.Voters)
+}

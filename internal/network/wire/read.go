@@ -1,0 +1,185 @@
+package wire
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+func init() {
+	register[Read]()
+	register[ReadResult]()
+	register[Scan]()
+	register[ScanResult]()
+	register[Validate]()
+	register[ValidateResult]()
+	register[ReadClock]()
+	register[ClockResult]()
+	register[HistoryExpired]()
+}
+
+// Read reads keys of one group.
+type Read struct {
+	// Reader is the transaction that reads, if any. Its own locks do not block it.
+	Reader    *Transaction
+	Keys      [][]byte
+	Timestamp hlc.Timestamp
+	// Fresh waits for every write lock that is present and reads the newest
+	// versions. Timestamp is then only a lower bound.
+	Fresh bool
+	// Reserve takes in-memory locks on the keys for Reader.
+	Reserve bool
+}
+
+func (*Read) GetKind() Kind { return KindRead }
+
+func (m *Read) Code(c *codec.Codec) {
+	codec.Optional(c, &m.Reader, (*Transaction).Code)
+	c.BytesSlice(&m.Keys)
+	codec.Fixed(c, &m.Timestamp)
+	c.Bool(&m.Fresh)
+	c.Bool(&m.Reserve)
+}
+
+// ReadResult answers a Read.
+type ReadResult struct {
+	// Versions stops early if the values exceed the read size limit.
+	Versions []kv.Version
+	// ValidFrom is a timestamp above which no deletion of the keys was collected.
+	ValidFrom hlc.Timestamp
+	// ValidThrough is a timestamp up to which no other version can appear.
+	ValidThrough hlc.Timestamp
+	// IsShed means that the leaseholder is overloaded and read nothing.
+	IsShed bool
+}
+
+func (*ReadResult) GetKind() Kind { return KindReadResult }
+
+func (m *ReadResult) Code(c *codec.Codec) {
+	codec.Slice(c, &m.Versions, (*kv.Version).Code)
+	codec.Fixed(c, &m.ValidFrom)
+	codec.Fixed(c, &m.ValidThrough)
+	c.Bool(&m.IsShed)
+}
+
+// Scan reads a span within one range. It returns at least one row if any exists.
+type Scan struct {
+	Reader      *Transaction
+	Span        kv.Span
+	Timestamp   hlc.Timestamp
+	Reverse     bool
+	MaxRowCount uint32
+	MaxBytes    uint32
+}
+
+func (*Scan) GetKind() Kind { return KindScan }
+
+func (m *Scan) Code(c *codec.Codec) {
+	codec.Optional(c, &m.Reader, (*Transaction).Code)
+	m.Span.Code(c)
+	codec.Fixed(c, &m.Timestamp)
+	c.Bool(&m.Reverse)
+	codec.Uint(c, &m.MaxRowCount)
+	codec.Uint(c, &m.MaxBytes)
+}
+
+// IsLimitReached reports whether a result of rowCount rows and byteCount bytes ends the scan.
+func (m *Scan) IsLimitReached(rowCount, byteCount int) bool {
+	return rowCount >= int(m.MaxRowCount) || byteCount >= int(m.MaxBytes)
+}
+
+// Row is an existing key.
+type Row struct {
+	Key     []byte
+	Version kv.Version
+}
+
+func (m *Row) Code(c *codec.Codec) {
+	c.Bytes(&m.Key)
+	m.Version.Code(c)
+}
+
+// CountBytes returns the size of the row for scan limits, framing included.
+func (m *Row) CountBytes() int { return len(m.Key) + len(m.Version.Value) + 32 }
+
+// ScanResult answers a Scan.
+type ScanResult struct {
+	Rows []Row
+	// Truncated means that a limit ended the scan at its last row.
+	Truncated bool
+	// IsShed is as in ReadResult.
+	IsShed bool
+}
+
+func (*ScanResult) GetKind() Kind { return KindScanResult }
+
+func (m *ScanResult) Code(c *codec.Codec) {
+	codec.Slice(c, &m.Rows, (*Row).Code)
+	c.Bool(&m.Truncated)
+	c.Bool(&m.IsShed)
+}
+
+// Validate checks that reads which are valid through From are valid through To.
+type Validate struct {
+	Reader *Transaction
+	Spans  []kv.Span
+	From   hlc.Timestamp
+	To     hlc.Timestamp
+}
+
+func (*Validate) GetKind() Kind { return KindValidate }
+
+func (m *Validate) Code(c *codec.Codec) {
+	codec.Optional(c, &m.Reader, (*Transaction).Code)
+	codec.Slice(c, &m.Spans, (*kv.Span).Code)
+	codec.Fixed(c, &m.From)
+	codec.Fixed(c, &m.To)
+}
+
+// ValidateResult answers a Validate.
+type ValidateResult struct {
+	// ChangedKey is empty if the reads are valid.
+	ChangedKey []byte
+}
+
+func (*ValidateResult) GetKind() Kind { return KindValidateResult }
+
+func (m *ValidateResult) Code(c *codec.Codec) { c.Bytes(&m.ChangedKey) }
+
+// ReadClock waits for the write locks that are present in the spans.
+type ReadClock struct {
+	Reader *Transaction
+	Spans  []kv.Span
+	// Generation is as in Prepare. Spans may include keys of other groups.
+	Generation kv.HandoverID
+}
+
+func (*ReadClock) GetKind() Kind { return KindReadClock }
+
+func (m *ReadClock) Code(c *codec.Codec) {
+	codec.Optional(c, &m.Reader, (*Transaction).Code)
+	codec.Slice(c, &m.Spans, (*kv.Span).Code)
+	codec.Uint(c, &m.Generation)
+}
+
+// ClockResult answers a ReadClock with a timestamp above those locks' commits.
+type ClockResult struct {
+	Timestamp hlc.Timestamp
+}
+
+func (*ClockResult) GetKind() Kind { return KindClockResult }
+
+func (m *ClockResult) Code(c *codec.Codec) { codec.Fixed(c, &m.Timestamp) }
+
+// HistoryExpired answers a Read, Scan or Validate whose Timestamp is below the
+// Horizon of the leaseholder's garbage collection.
+type HistoryExpired struct {
+	Timestamp, Horizon hlc.Timestamp
+}
+
+func (*HistoryExpired) GetKind() Kind { return KindHistoryExpired }
+
+func (m *HistoryExpired) Code(c *codec.Codec) {
+	codec.Fixed(c, &m.Timestamp)
+	codec.Fixed(c, &m.Horizon)
+}

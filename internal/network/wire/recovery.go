@@ -1,0 +1,108 @@
+package wire
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+func init() {
+	register[Push]()
+	register[Stale]()
+	register[Recover]()
+	register[Inspect]()
+	register[Query]()
+	register[QueryResult]()
+	register[Fence]()
+}
+
+// Push asks a coordinator about a transaction that holds locks. The coordinator
+// answers Stale if it does not know the transaction.
+type Push struct {
+	ID kv.TransactionID
+	// WoundKey is set if a transaction of higher priority waits for that key.
+	WoundKey []byte
+}
+
+func (*Push) GetKind() Kind { return KindPush }
+
+func (m *Push) Code(c *codec.Codec) {
+	m.ID.Code(c)
+	c.Bytes(&m.WoundKey)
+}
+
+// Stale tells a leaseholder that no coordinator will finish the transaction.
+type Stale struct {
+	ID kv.TransactionID
+}
+
+func (*Stale) GetKind() Kind { return KindStale }
+
+func (m *Stale) Code(c *codec.Codec) { m.ID.Code(c) }
+
+// Recover asks the record's leaseholder to force a final Outcome.
+type Recover struct {
+	ID        kv.TransactionID
+	RecordKey []byte
+	// Urgent is set if a request waits for the outcome.
+	Urgent bool
+}
+
+func (*Recover) GetKind() Kind { return KindRecover }
+
+func (m *Recover) Code(c *codec.Codec) {
+	m.ID.Code(c)
+	c.Bytes(&m.RecordKey)
+	c.Bool(&m.Urgent)
+}
+
+// Inspect reads the record. If there is none, it fences the transaction first,
+// so that the Outcome is final.
+type Inspect struct {
+	ID        kv.TransactionID
+	RecordKey []byte
+	// IsReadOnly leaves out the fence. The Outcome has StatusUnknown instead while
+	// the transaction can still create a record.
+	IsReadOnly bool
+}
+
+func (*Inspect) GetKind() Kind { return KindInspect }
+
+func (m *Inspect) Code(c *codec.Codec) {
+	m.ID.Code(c)
+	c.Bytes(&m.RecordKey)
+	c.Bool(&m.IsReadOnly)
+}
+
+// Query asks whether Prepares landed, and fences the transaction if not.
+type Query struct {
+	ID     kv.TransactionID
+	Writes []InFlightWrite
+}
+
+func (*Query) GetKind() Kind { return KindQuery }
+
+func (m *Query) Code(c *codec.Codec) {
+	m.ID.Code(c)
+	codec.Slice(c, &m.Writes, (*InFlightWrite).Code)
+}
+
+// QueryResult answers a Query.
+type QueryResult struct {
+	// Stamp is the highest stamp if all the Prepares landed, and zero otherwise.
+	Stamp hlc.Timestamp
+}
+
+func (*QueryResult) GetKind() Kind { return KindQueryResult }
+
+func (m *QueryResult) Code(c *codec.Codec) { codec.Fixed(c, &m.Stamp) }
+
+// Fence is the command that stops any further Prepare of a transaction from
+// landing in the group.
+type Fence struct {
+	ID kv.TransactionID
+}
+
+func (*Fence) GetKind() Kind { return KindFence }
+
+func (m *Fence) Code(c *codec.Codec) { m.ID.Code(c) }

@@ -1,0 +1,34 @@
+package wire
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
+)
+
+func TestPrepareSizeCoversItsLockCommand(t *testing.T) {
+	key, value := make([]byte, parakvv1.MaxKeyBytes), make([]byte, 20_000)
+	const itemCount = 200
+	add := kv.Write{Key: key, Effect: kv.EffectAdd, Delta: math.MinInt64, Minimum: math.MinInt64, Maximum: math.MaxInt64,
+		Requires: kv.RequireValue | kv.RequireInteger | kv.RequireVersion, ExpectedValue: value}
+	put := add
+	put.Effect, put.Value = kv.EffectPut, value
+	for name, prepare := range map[string]Prepare{
+		"header":           {Staging: &Record{DirectoryVersion: math.MaxUint64}},
+		"adds":             {Writes: slices.Repeat([]kv.Write{add}, itemCount)},
+		"puts":             {Writes: slices.Repeat([]kv.Write{put}, itemCount)},
+		"lock keys":        {Staging: &Record{LockKeys: slices.Repeat([][]byte{key}, itemCount)}},
+		"writes in flight": {Staging: &Record{InFlight: slices.Repeat([]InFlightWrite{{Key: key, Sequence: math.MaxUint32}}, itemCount)}},
+		"largest read set": {ReadSpans: slices.Repeat([]kv.Span{{Start: key, End: key}}, parakvv1.MaxReadKeyCount)},
+	} {
+		prepare.Transaction, prepare.Sequence, prepare.Generation = Transaction{RecordKey: key, Incarnation: math.MaxUint32}, math.MaxUint32, math.MaxUint64
+		lock := &Lock{Prepare: prepare, Bases: slices.Repeat([]Base{{WriteIndex: math.MaxUint32, Value: math.MinInt64}}, len(prepare.Writes))}
+		if encodedBytes := len(EncodeCommand(lock)); encodedBytes > prepare.CountBytes() || prepare.CountBytes() > limits.MaxPrepareBytes {
+			t.Errorf("%s: counted_bytes=%d, expected between encoded_bytes=%d and %d", name, prepare.CountBytes(), encodedBytes, limits.MaxPrepareBytes)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package wire
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+func init() {
+	register[SurveyRequest]()
+	register[NodeReport]()
+}
+
+// SurveyRequest asks a node for a NodeReport.
+type SurveyRequest struct {
+	SurveyID uint64
+}
+
+func (*SurveyRequest) GetKind() Kind { return KindSurveyRequest }
+
+func (m *SurveyRequest) Code(c *codec.Codec) { codec.Fixed(c, &m.SurveyID) }
+
+// NodeReport describes a node to placement.
+type NodeReport struct {
+	SurveyID    uint64
+	Incarnation uint32
+	IsDraining  bool
+	// ReplicaCount includes replicas that the directory no longer lists.
+	ReplicaCount uint32
+	// IsCoordinating is set while the node has an unfinished request or transaction.
+	IsCoordinating bool
+	// Groups has the groups whose lease the node holds.
+	Groups []GroupReport
+}
+
+func (*NodeReport) GetKind() Kind { return KindNodeReport }
+
+func (m *NodeReport) Code(c *codec.Codec) {
+	codec.Fixed(c, &m.SurveyID)
+	codec.Uint(c, &m.Incarnation)
+	c.Bool(&m.IsDraining)
+	codec.Uint(c, &m.ReplicaCount)
+	c.Bool(&m.IsCoordinating)
+	codec.Slice(c, &m.Groups, (*GroupReport).Code)
+}
+
+// GroupReport is a leaseholder's description of its group.
+type GroupReport struct {
+	Group kv.GroupID
+	// Voters has both sets of a joint configuration.
+	Voters []kv.ReplicaID
+	// HealthyVoters are reachable and caught up.
+	HealthyVoters []kv.ReplicaID
+	// IsChanging is set while the group has a learner or a membership change.
+	IsChanging bool
+	// MembershipVersion is the directory version behind the latest membership change.
+	MembershipVersion uint64
+	// RangeCount, Bytes and Load sum the ranges that are measured.
+	RangeCount  uint32
+	Bytes, Load uint64
+	// Ranges has the largest and the busiest of them.
+	Ranges []RangeStatistics
+}
+
+func (m *GroupReport) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Group)
+	codec.UintSlice(c, &m.Voters)
+	codec.UintSlice(c, &m.HealthyVoters)
+	c.Bool(&m.IsChanging)
+	codec.Uint(c, &m.MembershipVersion)
+	codec.Uint(c, &m.RangeCount)
+	codec.Uint(c, &m.Bytes)
+	codec.Uint(c, &m.Load)
+	codec.Slice(c, &m.Ranges, (*RangeStatistics).Code)
+}
+
+// RangeStatistics are a leaseholder's estimates for one range.
+type RangeStatistics struct {
+	Range kv.RangeID
+	Group kv.GroupID
+	// Bytes is the stored size of all versions, unflushed ones included.
+	Bytes uint64
+	// KeysPerSecond counts the keys that requests read or write.
+	KeysPerSecond uint64
+	// SizeSplitKey halves Bytes. It is nil for a range that is not oversized or has one key.
+	SizeSplitKey []byte
+	// LoadSplitKey halves KeysPerSecond. It is nil if there are too few samples,
+	// or if one key or an ascending sequence of keys makes a split useless.
+	LoadSplitKey []byte
+}
+
+func (m *RangeStatistics) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Range)
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.Bytes)
+	codec.Uint(c, &m.KeysPerSecond)
+	c.Bytes(&m.SizeSplitKey)
+	c.Bytes(&m.LoadSplitKey)
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/codec/codectest"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
+)
+
+func newEmptyCheckpoint() *checkpoint {
+	return &checkpoint{image: image{state: groupstate.New(nil)}}
+}
+
+func makeCheckpoint() *checkpoint {
+	state := groupstate.New(groupstate.NewWorkspace(nil, nil))
+	var entry wire.EntryBuilder
+	entry.AddCommand(&wire.Lock{Stamp: 8, Prepare: wire.Prepare{Writes: []kv.Write{{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1}}, Staging: &wire.Record{}}})
+	entry.AddCommand(&wire.Fence{ID: kv.TransactionID{Deadline: 10}})
+	if err := state.Apply(entry.Finish(9)); err != nil {
+		panic(err)
+	}
+	members := membership{Voters: []kv.ReplicaID{1, 2, 3}, Learners: []kv.ReplicaID{4}, DirectoryVersion: 2}
+	return &checkpoint{image: image{appliedIndex: 10, appliedTerm: 3, membership: members, state: state}, id: 1, term: 4, vote: 2, logEpoch: 5}
+}
+
+func makeRecord(term, firstIndex, lastIndex uint64) *logRecord {
+	record := &logRecord{group: 1, id: 1, term: term, vote: term, commitIndex: 10, logEpoch: 5, firstIndex: firstIndex}
+	for index := firstIndex; index <= lastIndex; index++ {
+		record.entries = append(record.entries, &raftpb.Entry{Term: new(term), Index: new(index), Type: raftpb.EntryNormal.Enum(), Data: []byte("data")})
+	}
+	return record
+}
+
+// describeValue replaces the state of a checkpoint, which has scratch memory, with its content.
+func describeValue(value codec.Value) any {
+	original, isCheckpoint := value.(*checkpoint)
+	if !isCheckpoint {
+		return value
+	}
+	fields, state := *original, original.state
+	fields.state = nil
+	return []any{fields, state.GetThreshold(), state.ListDirectoryChanges(0), state.ListTransactions(), state.HasReceipt(kv.TransactionID{Deadline: 10})}
+}
+
+func TestCheckpointAndLogRecordRoundTripAndRefuseAnotherVersion(t *testing.T) {
+	for original, decoded := range map[codec.Value]codec.Value{makeCheckpoint(): newEmptyCheckpoint(), makeRecord(4, 11, 13): &logRecord{}} {
+		encoded := codec.Append(nil, original)
+		if err := codec.Decode(encoded, decoded); err != nil || !bytes.Equal(codec.Append(nil, decoded), encoded) {
+			t.Errorf("error=%v decoded=%+v, expected %+v", err, decoded, original)
+		}
+		// Equal encodings do not show a field that Code omits.
+		if actual, expected := describeValue(decoded), describeValue(original); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("decoded=%+v, expected %+v", actual, expected)
+		}
+		encoded[0]++
+		if err := codec.Decode(encoded, decoded); !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("%T with version=%d: error=%v, expected ErrMalformed", original, encoded[0], err)
+		}
+	}
+}
+
+func FuzzDecodeCheckpoint(f *testing.F) {
+	f.Add(codec.Append(nil, makeCheckpoint()))
+	f.Fuzz(func(t *testing.T, input []byte) { codectest.CheckDecoder(t, input, newEmptyCheckpoint) })
+}

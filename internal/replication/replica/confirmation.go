@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// A restarted replica cannot tell whether its disk has lost entries or votes. Each
+// majority that it was part of includes another voter, so it asks those for their
+// terms and the ends of their logs. An unreachable voter may be left out only if a
+// reachable one was in contact with the node until it stopped, or if its data is lost.
+//
+//  1. Without the required reports, the replica processes no Raft message.
+//  2. With them, it follows a leader of the highest reported term or a later one, and
+//     votes only in a later term, for a log that reaches every reported end.
+//  3. Once its own log does, it is confirmed and may campaign.
+
+const (
+	logQueryInterval = 100 * time.Millisecond
+	// logReportLifetime is how long a voter that has responded is not queried again.
+	// Its log may lose unsynced entries, and its configuration may change.
+	logReportLifetime = time.Second
+)
+
+// logEnd identifies the last entry of a log.
+type logEnd struct{ term, index uint64 }
+
+func (e logEnd) isBefore(other logEnd) bool {
+	return e.term < other.term || (e.term == other.term && e.index < other.index)
+}
+
+// logReport has the lowest values that a voter has reported. Each response covers
+// all that was decided before the restart.
+type logReport struct {
+	term       uint64
+	end        logEnd
+	receivedAt time.Duration
+	// isEmpty is set if the voter was never created, or has been removed.
+	isEmpty bool
+}
+
+type confirmation struct {
+	nonce       uint64
+	nextQueryAt time.Duration
+	reports     map[kv.ReplicaID]logReport
+	// voters is the latest known configuration, which was applied at votersIndex.
+	voters      []kv.ReplicaID
+	votersIndex uint64
+}
+
+// startConfirmation also covers a founder's new replica, because a rolled-back node
+// creates that a second time. A replica without a snapshot has no vote.
+func (r *Replica) startConfirmation() {
+	if r.context.Incarnation > 1 && r.isInitialized() && !r.isContradicted {
+		r.confirmation = &confirmation{
+			nonce: r.context.Random.Uint64(), reports: map[kv.ReplicaID]logReport{}, voters: r.listAllVoters(), votersIndex: r.appliedIndex,
+		}
+		r.context.Liveness.CountUnconfirmedReplica(1)
+	}
+}
+
+func (r *Replica) endConfirmation() {
+	if r.confirmation != nil {
+		r.confirmation = nil
+		r.context.Liveness.CountUnconfirmedReplica(-1)
+	}
+}
+
+func (r *Replica) listAllVoters() []kv.ReplicaID {
+	return mergeReplicaIDs(r.membership.Voters, r.membership.Outgoing)
+}
+
+func mergeReplicaIDs(first, second []kv.ReplicaID) []kv.ReplicaID {
+	merged := slices.Concat(first, second)
+	slices.Sort(merged)
+	return slices.Compact(merged)
+}
+
+// listLatestVoters requires r.confirmation.
+func (r *Replica) listLatestVoters() []kv.ReplicaID {
+	c := r.confirmation
+	if r.appliedIndex > c.votersIndex {
+		c.voters, c.votersIndex = r.listAllVoters(), r.appliedIndex
+	}
+	return c.voters
+}
+
+// getEntryTerm returns zero for an index that the log does not have.
+func (r *Replica) getEntryTerm(index uint64) uint64 {
+	term, _ := (*raftStorage)(r).Term(index)
+	return term
+}
+
+func (r *Replica) getLogEnd() logEnd {
+	return logEnd{term: r.getEntryTerm(r.log.getLastIndex()), index: r.log.getLastIndex()}
+}
+
+// listRequiredVoters leaves out the replica's own zone, because a configuration has
+// one voter per zone, so no majority with this replica depends on another one there.
+func (r *Replica) listRequiredVoters() []kv.ReplicaID {
+	d, liveness := r.context.Directory, r.context.Liveness
+	voters := slices.DeleteFunc(slices.Clone(r.listLatestVoters()), func(id kv.ReplicaID) bool {
+		node := d.FindNode(id.Node())
+		return node != nil && (node.Retired || node.Zone == d.FindNode(r.id.Node()).Zone)
+	})
+	hasWitness := slices.ContainsFunc(voters, func(id kv.ReplicaID) bool {
+		return r.isReachablePeer(id) && liveness.WasWitness(id.Node()) && !r.confirmation.reports[id].isEmpty
+	})
+	return slices.DeleteFunc(voters, func(id kv.ReplicaID) bool {
+		node := d.FindNode(id.Node())
+		isLost := liveness.IsAbandoned(id.Node(), r.context.Now) || (node != nil && !node.HasAddress())
+		return liveness.IsSuspected(id.Node()) && (hasWitness || isLost)
+	})
+}
+
+// listBlockingNodes returns the nodes of the required voters that have not reported,
+// or whose logs reach further than end.
+func (r *Replica) listBlockingNodes(end logEnd) (nodes []kv.NodeID) {
+	if r.confirmation == nil {
+		return nil
+	}
+	for _, id := range r.listRequiredVoters() {
+		if report, isReported := r.confirmation.reports[id]; !isReported || end.isBefore(report.end) {
+			nodes = append(nodes, id.Node())
+		}
+	}
+	return nodes
+}
+
+// updateConfirmation reports whether the replica has all required reports.
+func (r *Replica) updateConfirmation() bool {
+	voters := r.listRequiredVoters()
+	if !slices.ContainsFunc(voters, func(id kv.ReplicaID) bool { return !r.confirmation.reports[id].isEmpty }) {
+		return false // The group has other voters by now, or no majority.
+	}
+	for _, id := range voters {
+		report, isReported := r.confirmation.reports[id]
+		if !isReported {
+			return false
+		}
+		r.lastUncertainTerm = max(r.lastUncertainTerm, report.term)
+	}
+	switch {
+	case r.term < r.lastUncertainTerm:
+		// Any message of a later term makes Raft a follower in it, and this one does nothing else.
+		r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(r.lastUncertainTerm)})
+	case !r.receiver.isInstalling && len(r.listBlockingNodes(r.getLogEnd())) == 0:
+		r.endConfirmation()
+	}
+	return true
+}
+
+// tickConfirmation reports whether the replica is still unconfirmed. It also queries
+// the listed replicas, which know a later configuration if its voters have left.
+func (r *Replica) tickConfirmation() bool {
+	c, now := r.confirmation, r.context.Now
+	if now < c.nextQueryAt {
+		return true
+	}
+	if r.updateConfirmation(); r.confirmation == nil {
+		return false
+	}
+	c.nextQueryAt = now + logQueryInterval
+	for _, id := range mergeReplicaIDs(c.voters, r.context.Directory.Groups[r.group].Replicas) {
+		r.context.Liveness.Watch(id.Node(), now)
+		if report, isReported := c.reports[id]; r.isReachablePeer(id) && (!isReported || now-report.receivedAt >= logReportLifetime) {
+			r.send(id, &wire.LogQuery{Replica: id, Nonce: c.nonce})
+		}
+	}
+	return true
+}
+
+func (h *Host) handleLogQuery(from kv.NodeID, group kv.GroupID, query *wire.LogQuery) {
+	if r := h.byGroup[group]; r != nil && r.id == query.Replica {
+		r.sendLogReport(from, query)
+	} else if isDelisted(h.context.Directory, group, query.Replica) {
+		h.context.Send(from, wire.Envelope{Group: group, Body: &wire.LogReport{LogQuery: *query}})
+	}
+}
+
+func (r *Replica) sendLogReport(to kv.NodeID, query *wire.LogQuery) {
+	r.flush() // Raft may hold entries that r.log lacks.
+	end := r.getLogEnd()
+	r.context.Send(to, wire.Envelope{Group: r.group, Body: &wire.LogReport{
+		LogQuery: *query, Term: r.term, LastTerm: end.term, LastIndex: end.index, AppliedIndex: r.appliedIndex, Voters: r.listAllVoters(),
+	}})
+}
+
+func (r *Replica) handleLogReport(from kv.NodeID, response *wire.LogReport) {
+	c := r.confirmation
+	if c == nil || response.Nonce != c.nonce || response.Replica.Node() != from {
+		return
+	}
+	report := logReport{term: response.Term, end: logEnd{term: response.LastTerm, index: response.LastIndex}, receivedAt: r.context.Now, isEmpty: len(response.Voters) == 0}
+	if previous, isReported := c.reports[response.Replica]; isReported {
+		if report.term = min(report.term, previous.term); previous.end.isBefore(report.end) {
+			report.end = previous.end
+		}
+	}
+	c.reports[response.Replica] = report
+	if response.AppliedIndex > c.votersIndex {
+		c.voters, c.votersIndex = response.Voters, response.AppliedIndex
+	}
+	r.updateConfirmation()
+}
+
+func (r *Replica) mayVoteAfterRestart(request *wire.Raft) bool {
+	// Raft rejects a request of an earlier term, which tells the candidate the current one.
+	isTermUncertain := request.GetType() == raftpb.MsgVote && request.Term == r.lastUncertainTerm
+	return !isTermUncertain && len(r.listBlockingNodes(logEnd{term: request.LogTerm, index: request.Index})) == 0
+}

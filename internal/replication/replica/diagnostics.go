@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/transaction/leaseholder"
+)
+
+// ListLocks returns the lock holders and waiting requests of the leased groups.
+func (h *Host) ListLocks() (list leaseholder.LockList) {
+	// A leaseholder with a lock or a waiting request is always active.
+	for _, r := range h.active {
+		if !r.isDestroyed && r.isServing() {
+			r.leaseholder.AppendLocks(&list)
+		}
+	}
+	return list
+}
+
+// Description is the state of one replica for status reports.
+type Description struct {
+	Group                         kv.GroupID
+	ID                            kv.ReplicaID
+	Voters, Learners, Outgoing    []kv.ReplicaID
+	Term, AppliedIndex, LastIndex uint64
+	HasLease, IsUnderReplicated   bool
+	LockCount                     int
+	RecordCount, StagingCount     int
+	// Spans are served, and IsFrozen is set while a handover has taken out more.
+	Spans    []kv.Span
+	IsFrozen bool
+	// AwaitedNodes have the voters for which the replica waits after a restart.
+	AwaitedNodes []kv.NodeID
+	// IsCommitStalled is set if the replica leads, but cannot commit its entries.
+	IsCommitStalled bool
+	// IsContradicted is set if it has stopped, because its leader lacks a committed entry.
+	IsContradicted bool
+}
+
+// DescribeReplicas appends a Description of each replica.
+func (h *Host) DescribeReplicas(descriptions []Description) []Description {
+	for _, r := range h.replicas {
+		d := Description{
+			Group: r.group, ID: r.id, Voters: r.membership.Voters, Learners: r.membership.Learners, Outgoing: r.membership.Outgoing,
+			Term: r.term, AppliedIndex: r.appliedIndex, LastIndex: r.log.getLastIndex(), HasLease: r.isServing(),
+		}
+		d.Spans, d.IsFrozen = r.state.GetOwnership().Spans.ListSpans(), r.state.GetOwnership().Frozen != nil
+		d.IsUnderReplicated = d.HasLease && r.isUnderReplicated()
+		d.AwaitedNodes, d.IsCommitStalled, d.IsContradicted = r.listBlockingNodes(r.getLogEnd()), r.isCommitStalled(), r.isContradicted
+		d.LockCount, d.RecordCount, d.StagingCount = r.state.CountEvidence()
+		descriptions = append(descriptions, d)
+	}
+	return descriptions
+}
+
+// MeasureConsensus times one empty entry in the next leased group, and reports
+// whether there is one. done receives zero if the lease ends meanwhile.
+func (h *Host) MeasureConsensus(done func(time.Duration)) bool {
+	for range h.replicas {
+		h.measuredCount++
+		if r := h.replicas[h.measuredCount%len(h.replicas)]; r.group != kv.SystemGroupID && r.isServing() {
+			r.leaseholder.MeasureConsensus(done)
+			r.ScheduleFlush()
+			r.activate()
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+const (
+	// rankDelay staggers the campaigns of a group's replicas, so votes do not split.
+	rankDelay = 60 * time.Millisecond
+	// startupRankDelay gives the preferred leaseholder time to start as well.
+	startupRankDelay = 400 * time.Millisecond
+	// A pre-vote is repeated at an interval that doubles up to the maximum.
+	minPreVoteInterval = 50 * time.Millisecond
+	maxPreVoteInterval = 400 * time.Millisecond
+	// voteTimeout is how long a candidate or a voter waits for the result.
+	voteTimeout = 250 * time.Millisecond
+	// transferContext marks the votes of a lease transfer in etcd raft.
+	transferContext = "CampaignTransfer"
+)
+
+// support ties a follower's node-level promise to one leader and term. While the
+// promise of that epoch lasts, the follower neither campaigns nor votes.
+type support struct {
+	leader      kv.ReplicaID
+	term, epoch uint64
+}
+
+type election struct {
+	support support
+	// campaignAt is zero until the replica notices that it has no live leader.
+	campaignAt      time.Duration
+	preVoteInterval time.Duration
+	// deferredPreVote arrived shortly before this replica's promise ended.
+	deferredPreVote                  *wire.Raft
+	nextRemovalAt, nextLeaderQueryAt time.Duration
+}
+
+func (r *Replica) isSupporting() bool {
+	return r.support.epoch != 0 && r.support.epoch == r.context.Liveness.GetPromisedEpoch(r.support.leader.Node())
+}
+
+// getLiveLeader returns the node to which a follower redirects, or zero.
+func (r *Replica) getLiveLeader() kv.NodeID {
+	if node := r.support.leader.Node(); r.isSupporting() && r.support.term == r.term && !r.context.Liveness.IsSuspected(node) {
+		return node
+	}
+	return 0
+}
+
+func (r *Replica) supportLeader(leader kv.ReplicaID, term uint64) {
+	r.support = support{leader: leader, term: term, epoch: r.context.Liveness.GetPromisedEpoch(leader.Node())}
+	if r.support.epoch == 0 {
+		r.activate()
+		return
+	}
+	r.campaignAt, r.preVoteInterval, r.deferredPreVote = 0, 0, nil
+}
+
+// admitVoteRequest enforces the promises. Raft's own vote suppression counts
+// ticks and is bypassed by restarts, so it is turned off.
+func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
+	if !r.isInitialized() || !r.context.Liveness.IsReady() || !r.mayVoteAfterRestart(request) {
+		return false
+	}
+	// A transfer has ended the lease, and so has a leader that itself asks for votes.
+	isTransfer := string(request.Context) == transferContext
+	if request.Term > r.support.term && (isTransfer || request.From == r.support.leader) {
+		r.support.epoch = 0
+		r.activate()
+	}
+	if r.isSupporting() {
+		if request.GetType() == raftpb.MsgPreVote {
+			r.deferredPreVote = request
+			r.queryLeader()
+		}
+		return false
+	}
+	return isTransfer || !r.hasQuorumSupport(0)
+}
+
+// observeOwnVote yields to a candidate that got this replica's vote. A refused
+// candidate usually has a shorter log, so this replica campaigns at once.
+func (r *Replica) observeOwnVote(granted bool) {
+	if granted {
+		r.campaignAt = r.context.Now + r.addJitter(voteTimeout)
+	} else if r.preVoteInterval == 0 && r.role == raft.StateFollower {
+		r.campaignAt = r.context.Now
+	}
+	r.activate()
+}
+
+func (r *Replica) addJitter(duration time.Duration) time.Duration {
+	return duration + time.Duration(r.context.Random.Int64N(int64(duration/2)))
+}
+
+// tickElection campaigns if the replica supports no leader, and reports whether
+// it needs another tick.
+func (r *Replica) tickElection() bool {
+	if r.isSupporting() {
+		return r.tickSupport()
+	}
+	if !r.membership.hasVote(r.id) {
+		return false
+	}
+	now := r.context.Now
+	if !r.context.Liveness.IsReady() {
+		return true
+	}
+	if r.campaignAt == 0 {
+		r.campaignAt = now + r.getRankDelay()
+	}
+	if request := r.deferredPreVote; request != nil {
+		r.deferredPreVote = nil
+		r.handleRaft(request)
+		return true
+	}
+	if now < r.campaignAt {
+		return true
+	}
+	if !slices.ContainsFunc(r.membership.Voters, r.isReachablePeer) {
+		return false // A change in liveness reactivates the replica.
+	}
+	r.preVoteInterval = min(max(2*r.preVoteInterval, minPreVoteInterval), maxPreVoteInterval)
+	r.campaignAt = now + r.addJitter(r.preVoteInterval)
+	r.context.Metrics.Count(metrics.ElectionStarted)
+	_ = r.raft.Campaign() // It never fails for a local message.
+	r.observeRole()
+	r.ScheduleFlush()
+	return true
+}
+
+func (r *Replica) isReachablePeer(id kv.ReplicaID) bool {
+	return id != r.id && r.context.Liveness.IsVerified(id.Node()) && !r.context.Liveness.IsSuspected(id.Node())
+}
+
+// getRankDelay orders the replicas by preference, without the failed leader.
+func (r *Replica) getRankDelay() time.Duration {
+	step, delay := rankDelay, time.Duration(0)
+	if r.support.leader == 0 {
+		step = startupRankDelay
+	}
+	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
+		if id == r.id {
+			break
+		}
+		if id != r.support.leader && !r.context.Liveness.IsSuspected(id.Node()) {
+			delay += step
+		}
+	}
+	return delay
+}

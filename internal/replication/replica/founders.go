@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
+)
+
+// CreateFounderReplicas creates this loop's replicas of the groups that the directory has added.
+func (h *Host) CreateFounderReplicas() {
+	groups := h.context.Directory.Groups
+	for index := range groups {
+		if group := &groups[index]; len(group.Founders) > 0 && h.config.IsAssigned(group) {
+			h.createFounderReplica(group)
+		}
+	}
+}
+
+// createFounderReplica reports whether the node is a founder of the group, and creates
+// its replica once. The replica starts when its checkpoint is durable, because a
+// restart ignores the votes and entries of a replica without one.
+func (h *Host) createFounderReplica(group *directory.Group) bool {
+	id := group.FindReplica(h.context.NodeID)
+	if !slices.Contains(group.Founders, id) {
+		return false
+	}
+	if h.byGroup[group.ID] != nil || h.founding[group.ID] {
+		return true
+	}
+	r := h.newReplica(group.ID, id)
+	r.restoreImage(makeInitialImage(group.Founders, groupstate.New(h.workspace)))
+	r.term, r.commitIndex, h.founding[group.ID] = r.appliedTerm, r.appliedIndex, true
+	r.writeCheckpoint()
+	h.snapshots.flushWaiters = append(h.snapshots.flushWaiters, func() {
+		delete(h.founding, r.group)
+		h.context.Metrics.Count(metrics.ReplicaFounded)
+		r.startRaft()
+	})
+	h.flushStore()
+	return true
+}
+
+// makeInitialImage starts a log after index 1, so a replica that joins later needs a snapshot.
+func makeInitialImage(voters []kv.ReplicaID, state *groupstate.State) image {
+	return image{appliedIndex: 1, appliedTerm: 1, membership: membership{Voters: voters}, state: state}
+}
+
+// WriteInitialCheckpoints creates the replicas of a founding node.
+func WriteInitialCheckpoints(session *mvcc.Session, node kv.NodeID, d *directory.Directory) {
+	for _, group := range d.Groups {
+		if id := group.FindReplica(node); id != 0 && group.IsInitial() {
+			initial := makeInitialImage(group.Replicas, groupstate.NewInitial(nil, d.GetGroupSpans(group.ID)))
+			session.PutMetadata(makeCheckpointKey(group.ID), codec.Append(nil, &checkpoint{image: initial, id: id, term: 1}))
+		}
+	}
+}

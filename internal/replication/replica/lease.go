@@ -1,0 +1,237 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// probeInterval is how long a follower may make no progress before the leader
+// sends a Raft heartbeat, which repairs lost messages and carries the commit index.
+const probeInterval = 100 * time.Millisecond
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	followers []*follower
+	since     time.Duration
+	// transferDeadline is set once a transfer starts, which ends the lease for the term.
+	transferDeadline time.Duration
+	// proposedVoters is set while a membership change is in the log but not applied.
+	proposedVoters []kv.ReplicaID
+	// membershipIndex is at or above the last applied membership change.
+	membershipIndex uint64
+	// lastIndex is the last proposed entry, once there is a leaseholder.
+	lastIndex uint64
+	// undelegated has the answers of the entries that the leader has not synced.
+	undelegated []entryAnswers
+	// delegated has the indexes of the unapplied entries whose answers healthy followers hold.
+	delegated   []uint64
+	nextProbeAt time.Duration
+	// commitAtProbe is the commit index at the previous probe interval.
+	commitAtProbe uint64
+	// isProbing lets appends without entries through, in answer to a follower.
+	isProbing          bool
+	hasLivenessChanged bool
+	handover           *handoverRun
+}
+
+type follower struct {
+	id kv.ReplicaID
+	// epoch is the promise in which the follower acknowledged this term.
+	epoch                   uint64
+	matchIndex, commitIndex uint64
+	matchAtProbe            uint64
+	// isCurrent is set if the follower lagged by less than one probe interval.
+	isCurrent bool
+	snapshot  *snapshotSender
+}
+
+func (r *Replica) beginLeadership() {
+	r.leadership = &leadership{membershipIndex: r.commitIndex, since: r.context.Now, nextProbeAt: r.context.Now + probeInterval}
+	r.election = election{}
+	r.matchedIndex = 0
+	r.updateFollowers()
+	r.context.Metrics.Count(metrics.LeaderElected)
+}
+
+func (r *Replica) endLeadership() {
+	ended := r.leadership
+	r.leadership = nil
+	for _, f := range ended.followers {
+		r.host.cancelSnapshot(f)
+	}
+	if r.leaseholder != nil {
+		r.leaseholder.Close()
+		r.leaseholder = nil
+	}
+	r.election = election{support: support{leader: r.id, term: r.term}, campaignAt: r.context.Now + r.addJitter(minPreVoteInterval)}
+}
+
+func (r *Replica) updateFollowers() {
+	members := r.membership.listMembers()
+	r.leadership.followers = slices.DeleteFunc(r.leadership.followers, func(f *follower) bool {
+		if slices.Contains(members, f.id) {
+			return false
+		}
+		r.host.cancelSnapshot(f)
+		return true
+	})
+	for _, id := range members {
+		if id != r.id && r.findFollower(id) == nil {
+			r.leadership.followers = append(r.leadership.followers, &follower{id: id})
+		}
+	}
+}
+
+func (r *Replica) findFollower(id kv.ReplicaID) *follower {
+	for _, f := range r.leadership.followers {
+		if f.id == id {
+			return f
+		}
+	}
+	return nil
+}
+
+func (r *Replica) observeFollower(response *wire.Raft) {
+	f := r.findFollower(response.From)
+	if f == nil {
+		return
+	}
+	f.epoch, f.commitIndex = max(f.epoch, response.Epoch), max(f.commitIndex, response.Commit)
+	if response.Reject || response.GetType() == raftpb.MsgHeartbeatResp {
+		r.leadership.isProbing = true
+		return
+	}
+	f.matchIndex = max(f.matchIndex, response.Index)
+	r.matchedIndex = f.matchIndex
+	for _, other := range r.leadership.followers {
+		r.matchedIndex = min(r.matchedIndex, other.matchIndex)
+	}
+}
+
+// HasLease implements leaseholder.Replica.
+func (r *Replica) HasLease(timestamp hlc.Timestamp) bool {
+	return r.leaseholder != nil && timestamp <= r.context.Liveness.GetDurableCeiling() && r.hasQuorumSupport(timestamp)
+}
+
+func (r *Replica) isServing() bool { return r.leaseholder != nil && r.HasLease(r.context.Clock.Peek()) }
+
+// hasQuorumSupport reports whether a majority of each configuration in the log
+// has promised not to elect another leader, nor to go below timestamp.
+func (r *Replica) hasQuorumSupport(timestamp hlc.Timestamp) bool {
+	if r.leadership == nil || r.leadership.transferDeadline != 0 {
+		return false
+	}
+	now := r.context.ReadMonotonic()
+	hasMajority := func(voters []kv.ReplicaID) bool {
+		count := 0
+		for _, id := range voters {
+			if id == r.id || r.isSupportedBy(r.findFollower(id), now, timestamp) {
+				count++
+			}
+		}
+		return count > len(voters)/2
+	}
+	return hasMajority(r.membership.Voters) && (!r.membership.isJoint() || hasMajority(r.membership.Outgoing)) &&
+		(r.leadership.proposedVoters == nil || hasMajority(r.leadership.proposedVoters))
+}
+
+// isSupportedBy counts a promise only if the follower acknowledged this term in
+// the promise's epoch. A later promise would otherwise revive a deposed leader.
+func (r *Replica) isSupportedBy(f *follower, now time.Duration, timestamp hlc.Timestamp) bool {
+	promise := r.context.Liveness.GetSupport(f.id.Node())
+	return f.epoch != 0 && f.epoch == promise.Epoch && now < promise.Expiry && timestamp <= promise.Ceiling
+}
+
+func (r *Replica) isHealthy(f *follower) bool {
+	return f != nil && f.isCurrent && r.isSupportedBy(f, r.context.Now, 0) && !r.context.Liveness.IsSuspected(f.id.Node())
+}
+
+// isReadyToLead also requires the follower to know the membership, without which it does not campaign.
+func (r *Replica) isReadyToLead(f *follower) bool {
+	return r.isHealthy(f) && f.commitIndex >= r.leadership.membershipIndex && !r.isKnownWitness(f.id)
+}
+
+func (r *Replica) isUnderReplicated() bool {
+	healthyCount := 1
+	for _, id := range r.membership.Voters {
+		if r.isReadyToLead(r.findFollower(id)) {
+			healthyCount++
+		}
+	}
+	return healthyCount < directory.ReplicaCount || r.membership.isJoint()
+}
+
+// tickLeader reports whether the leader needs another tick.
+func (r *Replica) tickLeader() bool {
+	l, now := r.leadership, r.context.Now
+	if l.transferDeadline != 0 && now >= l.transferDeadline {
+		r.abandonTransfer()
+		return true
+	}
+	isBusy := (r.leaseholder != nil && r.advanceHandover()) || l.transferDeadline != 0
+	if r.leaseholder != nil && !r.leaseholder.IsIdle() {
+		r.leaseholder.Tick()
+		r.ScheduleFlush()
+		isBusy = true
+	}
+	if l.hasLivenessChanged {
+		l.hasLivenessChanged = false
+		if slices.ContainsFunc(l.followers, r.hasUnacknowledgedEpoch) {
+			r.sendRaftHeartbeat()
+		}
+	}
+	if r.membership.isJoint() && r.isServing() {
+		r.leaveJointMembership() // Direct acknowledgement is off until then.
+	}
+	if now < l.nextProbeAt {
+		return true
+	}
+	l.nextProbeAt = now + probeInterval
+	isBusy = r.probeFollowers() || isBusy
+	isBusy = r.transferLeaseIfSlow() || isBusy
+	if r.isServing() {
+		isBusy = r.reconcileMembership() || isBusy
+		return r.rebalanceLease() || isBusy
+	}
+	return isBusy || slices.ContainsFunc(l.followers, r.hasPromise)
+}
+
+func (r *Replica) hasPromise(f *follower) bool {
+	return r.context.Now < r.context.Liveness.GetSupport(f.id.Node()).Expiry
+}
+
+func (r *Replica) hasUnacknowledgedEpoch(f *follower) bool {
+	return r.hasPromise(f) && f.epoch != r.context.Liveness.GetSupport(f.id.Node()).Epoch
+}
+
+func (r *Replica) sendRaftHeartbeat() {
+	r.raft.Tick()
+	r.ScheduleFlush()
+}
+
+// probeFollowers reports whether any live follower lacks an entry, the commit
+// index or the term. It sends a heartbeat if one has also stopped progressing.
+func (r *Replica) probeFollowers() (isBehind bool) {
+	l, isStalled := r.leadership, false
+	for _, f := range l.followers {
+		f.isCurrent = f.matchIndex > 0 && f.matchIndex >= l.commitAtProbe
+		if r.hasPromise(f) && (f.matchIndex < r.log.getLastIndex() || f.commitIndex < r.commitIndex || r.hasUnacknowledgedEpoch(f)) {
+			isBehind = true
+			isStalled = isStalled || f.matchIndex == f.matchAtProbe
+		}
+		f.matchAtProbe = f.matchIndex
+	}
+	l.commitAtProbe = r.commitIndex
+	if isStalled {
+		r.sendRaftHeartbeat()
+	}
+	return isBehind
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+)
+
+const (
+	// transferTimeout is how long a lease transfer may take before the leader
+	// starts a new term.
+	transferTimeout = 300 * time.Millisecond
+	// rebalanceDelay is how long a leader and the preferred replica must both have
+	// been stable before the lease moves back.
+	rebalanceDelay      = 2 * time.Second
+	maxTransfersPerTick = 4
+)
+
+// rebalanceLease returns the lease to the preferred replica, or passes it to any
+// other if this one must not keep it. It reports whether it needs another tick.
+func (r *Replica) rebalanceLease() bool {
+	candidates := r.context.Directory.ListLeaseCandidates(r.group)
+	mayKeepLease := slices.Contains(candidates, r.id)
+	switch {
+	case mayKeepLease:
+		candidates = candidates[:1]
+	case !slices.Contains(r.membership.Voters, r.id):
+		candidates = slices.Concat(candidates, r.membership.Voters)
+	case !r.isListed():
+		candidates = slices.Concat(candidates, r.context.Directory.Groups[r.group].Replicas)
+	}
+	isPending := false
+	for _, id := range candidates {
+		f := r.findFollower(id)
+		if f == nil || !r.hasPromise(f) || (mayKeepLease && r.context.Liveness.IsSlow(id.Node())) {
+			continue
+		}
+		isPending = true
+		stableSince := max(r.leadership.since, r.context.Liveness.GetSupport(id.Node()).Since)
+		if r.host.remainingTransferCount > 0 && r.context.Now-stableSince >= rebalanceDelay && r.transferLease(id.Node()) == nil {
+			r.host.remainingTransferCount--
+			break
+		}
+	}
+	return isPending
+}
+
+// transferLeaseIfSlow passes the leadership of a slow node to the first candidate
+// that is not slow. It needs no valid lease, because the promises may reach a slow
+// node only after they have expired. It reports whether it needs another tick.
+func (r *Replica) transferLeaseIfSlow() (isPending bool) {
+	l, liveness := r.leadership, r.context.Liveness
+	if !liveness.IsSlow(r.context.NodeID) || l.transferDeadline != 0 {
+		return false
+	}
+	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
+		f := r.findFollower(id)
+		if f == nil || !slices.Contains(r.membership.Voters, id) || r.isKnownWitness(id) || liveness.IsSlow(id.Node()) || liveness.IsSuspected(id.Node()) {
+			continue
+		}
+		if isPending = true; f.isCurrent && f.commitIndex >= l.membershipIndex && l.proposedVoters == nil {
+			r.startTransfer(id)
+			break
+		}
+	}
+	return isPending
+}
+
+// TransferLease starts to move the lease of group to its replica on target.
+func (h *Host) TransferLease(group kv.GroupID, target kv.NodeID) error {
+	if !h.IsServing(group) {
+		return fmt.Errorf("node %d does not hold the lease of group %d", h.context.NodeID, group)
+	}
+	if target == h.context.NodeID {
+		return nil
+	}
+	return h.byGroup[group].transferLease(target)
+}
+
+func (r *Replica) transferLease(target kv.NodeID) error {
+	index := slices.IndexFunc(r.membership.Voters, func(id kv.ReplicaID) bool { return id.Node() == target })
+	if index < 0 {
+		return fmt.Errorf("node %d has no voter of group %d", target, r.group)
+	}
+	if !r.isReadyToLead(r.findFollower(r.membership.Voters[index])) || r.leadership.proposedVoters != nil {
+		return fmt.Errorf("the replica of group %d on node %d is unreachable or behind, or the membership is changing", r.group, target)
+	}
+	r.startTransfer(r.membership.Voters[index])
+	return nil
+}
+
+func (r *Replica) startTransfer(target kv.ReplicaID) {
+	if r.leaseholder != nil {
+		r.leaseholder.Flush()
+	}
+	r.leadership.transferDeadline = r.context.Now + transferTimeout
+	r.raft.TransferLeader(uint64(target))
+	r.context.Metrics.Count(metrics.LeaseTransferred)
+	r.ScheduleFlush()
+	r.activate()
+}
+
+// abandonTransfer moves to the next term, because a delayed MsgTimeoutNow could
+// still start an election that ignores the promises of this one.
+func (r *Replica) abandonTransfer() {
+	r.context.Metrics.Count(metrics.TransferAbandoned)
+	r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(r.id)), Term: new(r.term + 1)})
+}

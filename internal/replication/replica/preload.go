@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+// startPreload reports whether the request first reads the disk in the background.
+// It is then handled as if the network had delayed it, so the protocol is unaffected.
+func (h *Host) startPreload(envelope *wire.Envelope) bool {
+	if !h.session.NeedsPreloads() || h.isPreloaded {
+		return false
+	}
+	var planned mvcc.Preload
+	if h.planReads(&planned, envelope.Body); planned.IsEmpty() {
+		return false
+	}
+	h.context.Metrics.Count(metrics.RequestPreloaded)
+	preload, delayed := new(planned), *envelope
+	h.context.RunInBackground(preload.Run, func() {
+		h.isPreloaded = true
+		h.session.UsePreload(preload)
+		h.Handle(&delayed)
+		h.session.UsePreload(nil)
+		h.isPreloaded = false
+	})
+	return true
+}
+
+func (h *Host) planReads(preload *mvcc.Preload, request wire.Message) {
+	switch request := request.(type) {
+	case *wire.Prepare:
+		for index := range request.Writes {
+			if write := &request.Writes[index]; write.Requires != 0 {
+				h.session.PlanGet(preload, write.Key, hlc.MaxTimestamp)
+			}
+		}
+		h.planValidation(preload, request.ReadSpans, request.ReadTimestamp)
+	case *wire.Read:
+		at := request.Timestamp
+		if request.Fresh {
+			at = hlc.MaxTimestamp
+		}
+		for _, key := range request.Keys {
+			h.session.PlanGet(preload, key, at)
+		}
+	case *wire.Validate:
+		h.planValidation(preload, request.Spans, request.From)
+	case *wire.Scan:
+		h.session.PlanRead(preload, func(session *mvcc.Session) {
+			rowCount, byteCount := 0, 0
+			session.Scan(request.Span, request.Timestamp, request.Reverse, func(key []byte, version kv.Version) bool {
+				row := wire.Row{Key: key, Version: version}
+				rowCount, byteCount = rowCount+1, byteCount+row.CountBytes()
+				return !request.IsLimitReached(rowCount, byteCount)
+			})
+		})
+	case *wire.Inspect:
+		h.session.PlanRead(preload, func(session *mvcc.Session) { session.GetOutcome(request.RecordKey, request.ID) })
+	}
+}
+
+func (h *Host) planValidation(preload *mvcc.Preload, spans []kv.Span, after hlc.Timestamp) {
+	if len(spans) > 0 {
+		h.session.PlanRead(preload, func(session *mvcc.Session) {
+			for _, span := range spans {
+				session.FindNewerKey(span, after)
+			}
+		})
+	}
+}

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+)
+
+// probeRetention is at least the time between two probes of a router.
+const probeRetention = 100 * time.Millisecond
+
+// probe is a router's search for the leaseholder, which this replica was not.
+type probe struct {
+	caller     eventloop.Caller
+	receivedAt time.Duration
+}
+
+func (r *Replica) expireProbes() {
+	r.probes = slices.DeleteFunc(r.probes, func(p probe) bool { return r.context.Now-p.receivedAt > probeRetention })
+}
+
+func (r *Replica) recordProbe(envelope *wire.Envelope) {
+	if envelope.Body.GetKind() != wire.KindLocate {
+		return
+	}
+	r.expireProbes()
+	if caller := eventloop.GetCaller(envelope); !slices.ContainsFunc(r.probes, func(p probe) bool { return p.caller == caller }) {
+		r.probes = append(r.probes, probe{caller, r.context.Now})
+	}
+}
+
+// announceLease answers the recent probes again, so that their calls need not
+// wait for the router's next one.
+func (r *Replica) announceLease() {
+	if r.expireProbes(); r.isServing() {
+		for _, p := range r.probes {
+			r.context.Respond(p.caller, &wire.Redirect{Leader: r.context.NodeID})
+		}
+	}
+	r.probes = nil
+}

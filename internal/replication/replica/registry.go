@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+// Registry holds the groups that have a replica on any loop of a node. Their
+// rows share one store, and a handover passes rows from one replica to another.
+type Registry struct {
+	getDirectory func() *directory.Directory
+	// mutex also orders the clearing of spans before the rows of a new replica.
+	mutex  sync.Mutex
+	groups map[kv.GroupID]bool
+	serial atomic.Uint64
+}
+
+// NewRegistry returns an empty Registry. getDirectory returns the node's latest directory.
+func NewRegistry(getDirectory func() *directory.Directory) *Registry {
+	return &Registry{getDirectory: getDirectory, groups: map[kv.GroupID]bool{}}
+}
+
+func (g *Registry) setHosted(group kv.GroupID, isHosted bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if isHosted {
+		g.groups[group] = true
+	} else {
+		delete(g.groups, group)
+		g.serial.Add(1)
+	}
+}
+
+// selectUnclaimed returns the parts of spans that no replica on the node needs.
+// The caller holds the mutex. A replica's own spans are not used: it may have
+// missed a handover.
+func (g *Registry) selectUnclaimed(spans []kv.Span) []kv.Span {
+	d := g.getDirectory()
+	// A replica may gain the spans of a pending handover at any time.
+	var incoming, unclaimed []kv.Span
+	for _, h := range d.Handovers {
+		if g.groups[h.Target] {
+			incoming = append(incoming, h.Spans...)
+		}
+	}
+	for _, span := range spans {
+		for group, part := range d.SplitSpan(span) {
+			if !g.groups[group] {
+				unclaimed = append(unclaimed, part)
+			}
+		}
+	}
+	_, unclaimed = kv.MakeSpanSet(incoming).Partition(kv.MergeSpans(unclaimed))
+	return unclaimed
+}
+
+// ListUnclaimedSpans returns all spans that no replica on the node needs.
+func (g *Registry) ListUnclaimedSpans() []kv.Span {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.selectUnclaimed([]kv.Span{{}})
+}
+
+// ClearUnclaimedSpans deletes the rows of spans that no replica on the node needs.
+func (g *Registry) ClearUnclaimedSpans(session *mvcc.Session, spans []kv.Span) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	session.ClearSpans(g.selectUnclaimed(spans))
+	session.Commit()
+}
+
+// GetSerial returns a number that changes when a replica gives up spans or is removed.
+func (g *Registry) GetSerial() uint64 { return g.serial.Load() }

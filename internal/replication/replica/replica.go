@@ -1,0 +1,420 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
+	"github.com/lemonfield-pay/parakv/internal/transaction/leaseholder"
+)
+
+const (
+	maxAppendBytes       = 1 << 20
+	maxInflightAppends   = 1024
+	maxInflightBytes     = limits.InflightBudgetBytes
+	maxApplyBytesPerPass = 16 << 20
+)
+
+// Replica is one member of a Raft group.
+type Replica struct {
+	host    *Host
+	context *eventloop.Context
+	group   kv.GroupID
+	id      kv.ReplicaID
+	raft    *raft.RawNode
+	log     memoryLog
+	state   *groupstate.State
+
+	// term, vote and commitIndex mirror Raft's hard state.
+	term, vote, commitIndex   uint64
+	role                      raft.StateType
+	appliedIndex, appliedTerm uint64
+	// membership has no voters until a new replica has received a snapshot.
+	membership membership
+	// matchedIndex is the highest index that every replica is known to have.
+	matchedIndex uint64
+
+	// logEpoch changes when a snapshot replaces the log, so that a replay
+	// ignores the entries from before it.
+	logEpoch      uint64
+	logPosition   raftlog.Position
+	unsyncedCount int
+	// needsCheckpoint is set while the shared log has records that the store lacks.
+	needsCheckpoint bool
+
+	election
+	// confirmation is set from a restart until the log is known to have every entry
+	// that the replica acknowledged before.
+	confirmation *confirmation
+	// lastUncertainTerm is the highest term in which the replica may have forgotten its vote.
+	lastUncertainTerm uint64
+	// isContradicted is set once a leader lacks an entry that is committed here.
+	isContradicted bool
+	commitProgress commitProgress
+	// leadership is set in the leader role, and leaseholder once the leader has
+	// applied an entry of its own term.
+	leadership  *leadership
+	leaseholder *leaseholder.Leaseholder
+	receiver    snapshotReceiver
+	delegations delegations
+	probes      []probe
+	replacement replacement
+
+	isScheduled, isPaced, isActive, isDestroyed bool
+}
+
+func (r *Replica) newRawNode() *raft.RawNode {
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(r.id), Storage: (*raftStorage)(r), Applied: r.appliedIndex,
+		// Only a leader is ticked, to make it send a heartbeat. Elections and the
+		// end of a transfer are started explicitly.
+		HeartbeatTick: 1, ElectionTick: math.MaxInt32,
+		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyBytesPerPass,
+		MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
+		Logger: raftLogger{},
+	})
+	if err != nil {
+		panic(err)
+	}
+	return rawNode
+}
+
+func (r *Replica) startRaft() {
+	r.raft = r.newRawNode()
+	r.startConfirmation()
+	r.host.byGroup[r.group] = r
+	r.host.replicas = append(r.host.replicas, r)
+	r.activate()
+}
+
+func (r *Replica) isInitialized() bool { return len(r.membership.Voters) > 0 }
+
+// ScheduleFlush implements leaseholder.Replica.
+func (r *Replica) ScheduleFlush() {
+	if !r.isScheduled {
+		r.isScheduled = true
+		r.host.scheduled = append(r.host.scheduled, r)
+	}
+}
+
+func (r *Replica) activate() {
+	if !r.isActive {
+		r.isActive = true
+		r.host.active = append(r.host.active, r)
+	}
+}
+
+// tick reports whether the replica needs another tick.
+func (r *Replica) tick() bool {
+	if r.isContradicted {
+		return false
+	}
+	// A leader asks too: if all its peers have left the group, nobody deposes it.
+	isLeaving := r.tickRemoval()
+	isLeaving = r.tickWitness() || isLeaving
+	if r.leadership != nil {
+		r.sampleCommitProgress()
+		return r.tickLeader() || isLeaving
+	}
+	if r.confirmation != nil && r.tickConfirmation() {
+		return true
+	}
+	return !r.isDestroyed && (r.tickElection() || isLeaving)
+}
+
+func (r *Replica) handleRequest(envelope *wire.Envelope) {
+	if r.isServing() {
+		if r.host.startPreload(envelope) {
+			return
+		}
+		r.leaseholder.Handle(envelope)
+		r.ScheduleFlush()
+		r.activate()
+		return
+	}
+	r.recordProbe(envelope)
+	leader := r.getLiveLeader()
+	if leader != 0 && envelope.Origin == envelope.From {
+		r.context.Send(leader, *envelope)
+		return
+	}
+	r.context.Respond(eventloop.GetCaller(envelope), &wire.Redirect{Leader: leader})
+}
+
+// accepts reports whether a replication message may be processed. A node takes
+// part in a group only with peers that have checked its disk for a rollback.
+func (r *Replica) accepts(from kv.NodeID, to kv.ReplicaID) bool {
+	if !r.context.Liveness.IsVerified(from) {
+		r.context.Liveness.Watch(from, r.context.Now)
+		return false
+	}
+	if to > r.id {
+		// The sender waits for this replica's successor on the node. It may be the
+		// only one that can confirm the removal, if no listed replica has data yet.
+		r.context.Send(from, wire.Envelope{Group: r.group, Body: &wire.MembershipQuery{Replica: r.id, AppliedIndex: r.appliedIndex}})
+	}
+	return to == r.id && !r.isContradicted && (r.confirmation == nil || r.updateConfirmation())
+}
+
+func (r *Replica) handleRaft(message *wire.Raft) {
+	messageType := message.GetType()
+	switch messageType {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if !r.admitVoteRequest(message) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if !r.context.Liveness.IsReady() || r.confirmation != nil {
+			return
+		}
+	case raftpb.MsgApp:
+		if r.detectContradiction(message) {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		if message.Term >= r.term && message.Commit > r.log.getLastIndex() {
+			r.host.config.OnDataLoss(fmt.Errorf("group %d: node %d holds an acknowledgement of index %d, but the log ends at index %d",
+				r.group, message.From.Node(), message.Commit, r.log.getLastIndex()))
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	default:
+		return
+	}
+	r.step(message.ToRaftMessage())
+	if message.Term != r.term {
+		return
+	}
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		r.supportLeader(message.From, message.Term)
+		r.matchedIndex = message.MatchedIndex
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if r.leadership != nil {
+			r.observeFollower(message)
+		}
+	default:
+	}
+}
+
+func (r *Replica) step(message *raftpb.Message) {
+	// The only errors are for messages from a replica that has left the group.
+	_ = r.raft.Step(message)
+	if message.GetTerm() > r.term || r.role == raft.StatePreCandidate || r.role == raft.StateCandidate || message.GetType() == raftpb.MsgTimeoutNow {
+		r.observeRole()
+	}
+	r.ScheduleFlush()
+}
+
+// observeRole follows a change of term or role at once, so that no request is
+// evaluated for a term that has ended.
+func (r *Replica) observeRole() {
+	status := r.raft.BasicStatus()
+	term := status.GetTerm()
+	if term == r.term && status.RaftState == r.role {
+		return
+	}
+	if r.leadership != nil {
+		r.endLeadership()
+	}
+	r.term, r.role, r.delegations = term, status.RaftState, delegations{}
+	switch r.role {
+	case raft.StateFollower, raft.StatePreCandidate:
+	case raft.StateLeader:
+		r.beginLeadership()
+	case raft.StateCandidate:
+		r.support = support{}
+		r.campaignAt = r.context.Now + r.addJitter(voteTimeout)
+	}
+	r.activate()
+}
+
+// Propose implements leaseholder.Replica.
+func (r *Replica) Propose(data []byte, answers []wire.Answer) {
+	if err := r.raft.Propose(data); err != nil {
+		panic(fmt.Errorf("group %d dropped a proposal of its leaseholder: %w", r.group, err))
+	}
+	r.leadership.lastIndex++
+	if len(answers) > 0 {
+		r.leadership.undelegated = append(r.leadership.undelegated, entryAnswers{index: r.leadership.lastIndex, answers: answers})
+	}
+	r.ScheduleFlush()
+	r.activate() // A probe sends the commit index if no entry follows.
+}
+
+func (r *Replica) flush() {
+	for !r.isDestroyed {
+		if r.leaseholder != nil {
+			if r.leadership.handover != nil {
+				r.advanceHandover()
+			}
+			r.leaseholder.RetryWoken()
+			if retryAt := r.leaseholder.FlushPaced(); retryAt != 0 {
+				r.host.scheduleFlushAt(r, retryAt)
+			}
+		}
+		if !r.raft.HasReady() {
+			return
+		}
+		r.handleReady()
+	}
+}
+
+func (r *Replica) handleReady() {
+	ready := r.raft.Ready()
+	if ready.HardState != nil {
+		r.commitIndex = ready.GetCommit()
+	}
+	var committed *raftpb.Message
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			r.persist(message, ready.MustSync)
+		case raftpb.MsgStorageApply:
+			committed = message
+		case raftpb.MsgSnap:
+			r.queueSnapshot(kv.ReplicaID(message.GetTo()))
+		default:
+			r.sendRaft(message)
+		}
+	}
+	if r.leadership != nil {
+		r.leadership.isProbing = false
+	}
+	if committed != nil {
+		r.apply(committed.GetEntries())
+		for _, response := range committed.GetResponses() {
+			r.step(response)
+		}
+	}
+	r.log.compact(min(r.matchedIndex, r.appliedIndex))
+}
+
+// persist appends to the shared log and holds the responses until that is durable.
+func (r *Replica) persist(message *raftpb.Message, mustSync bool) {
+	if message.Term != nil {
+		r.vote = message.GetVote()
+	}
+	if message.Snapshot != nil {
+		r.installSnapshot()
+	}
+	r.log.append(message.Entries)
+	if mustSync && r.isInitialized() {
+		r.appendRecord(message.Entries)
+	}
+	r.deliverWhenDurable(message.Responses)
+}
+
+func (r *Replica) deliverWhenDurable(responses []*raftpb.Message) {
+	if len(responses) == 0 {
+		return
+	}
+	if r.unsyncedCount == 0 && r.logPosition <= r.host.durablePosition {
+		r.deliverResponses(responses)
+		return
+	}
+	r.unsyncedCount++
+	r.host.unsynced = append(r.host.unsynced, unsyncedResponses{replica: r, position: r.logPosition, messages: responses})
+}
+
+func (r *Replica) deliverResponses(messages []*raftpb.Message) {
+	if r.isDestroyed {
+		return
+	}
+	if r.receiver.isInstalling {
+		r.receiver.heldResponses = append(r.receiver.heldResponses, messages...)
+		return
+	}
+	for _, message := range messages {
+		isAcknowledgement := message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() == r.term
+		if message.GetTo() == uint64(r.id) {
+			if isAcknowledgement && r.leadership != nil {
+				r.delegateAnswers(message.GetIndex())
+			}
+			r.step(message)
+		} else {
+			if isAcknowledgement {
+				r.observeSynced(message.GetIndex())
+			}
+			r.sendRaft(message)
+		}
+	}
+}
+
+func (r *Replica) sendRaft(message *raftpb.Message) {
+	messageType, to := message.GetType(), kv.ReplicaID(message.GetTo())
+	// An append that carries only a commit index is dropped: the next append or
+	// probe carries it too, and no answer to a client depends on a follower's apply.
+	isCommitOnly := messageType == raftpb.MsgApp && len(message.Entries) == 0 && (r.leadership == nil || !r.leadership.isProbing)
+	if isCommitOnly || !r.context.Liveness.IsVerified(to.Node()) {
+		return
+	}
+	converted := wire.FromRaftMessage(message)
+	switch messageType {
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		converted.Commit = r.commitIndex
+		if r.support.leader == to && r.support.term == converted.Term {
+			converted.Epoch = r.support.epoch
+		}
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		r.observeOwnVote(!converted.Reject)
+	default:
+		converted.MatchedIndex = r.matchedIndex
+	}
+	r.send(to, converted)
+}
+
+func (r *Replica) send(to kv.ReplicaID, message wire.Message) {
+	r.context.Send(to.Node(), wire.Envelope{Group: r.group, Body: message})
+}
+
+func (r *Replica) apply(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		r.appliedIndex, r.appliedTerm, r.needsCheckpoint = entry.GetIndex(), entry.GetTerm(), true
+		switch {
+		case entry.GetType() == raftpb.EntryConfChangeV2:
+			r.applyMembershipChange(entry.Data)
+		case len(entry.Data) == 0:
+			if r.leadership != nil && r.leaseholder == nil && entry.GetTerm() == r.term && !r.isWitness() {
+				r.context.Clock.Observe(r.state.GetThreshold())
+				r.leadership.lastIndex = entry.GetIndex()
+				r.leaseholder = leaseholder.New(r.host.config.Services, r.group, r, r.state)
+				r.announceLease()
+				r.activate()
+			}
+		default:
+			if err := r.state.Apply(entry.Data); err != nil {
+				r.stopForMalformedEntry(err)
+			}
+			if r.leaseholder != nil {
+				r.leaseholder.ObserveApplied(r.leadership.takeDelegated(entry.GetIndex()))
+			}
+			if event := r.state.TakeHandoverEvent(); event != nil {
+				r.observeHandover(event)
+			}
+		}
+	}
+	r.publishDirectory()
+}
+
+// stopForMalformedEntry ends the node with an error, and keeps its data. Skipping a
+// committed entry would give wrong answers, and the other replicas may have it too.
+func (r *Replica) stopForMalformedEntry(cause error) {
+	panic(&mvcc.StorageError{Cause: fmt.Errorf("group=%d cannot apply the committed entry at index=%d: %w", r.group, r.appliedIndex, cause)})
+}
+
+func (r *Replica) publishDirectory() {
+	if changes := r.state.ListDirectoryChanges(r.context.Directory.Version); len(changes) > 0 {
+		r.host.config.OnDirectory(changes)
+	}
+}

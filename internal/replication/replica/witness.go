@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// A node whose store has lost its rows still has its log and checkpoints. Its replicas
+// are witnesses: they vote, append and apply, but hold no lease and send no snapshot.
+// The node replaces itself once the leaders of all its groups approve at the same time.
+// A leader approves one voter at a time, and only while the other two are current.
+
+const (
+	replacementRequestInterval = 200 * time.Millisecond
+	// approvalLifetime starts when the request is sent.
+	approvalLifetime = 600 * time.Millisecond
+	// approvalInterval separates the approvals of different replicas. It covers
+	// approvalLifetime and the expiry of the promise of a node that has left.
+	approvalInterval = 1500 * time.Millisecond
+)
+
+// replacement is a replica's part in the replacement of witnesses.
+type replacement struct {
+	// As a witness:
+	nextRequestAt, approvedUntil time.Duration
+	// As a leader. A replica remains a witness for as long as it has its ID.
+	witnesses  []kv.ReplicaID
+	approved   kv.ReplicaID
+	approvedAt time.Duration
+}
+
+func (r *Replica) isWitness() bool { return r.host.config.Store.HasLostRows() }
+
+func (r *Replica) isKnownWitness(id kv.ReplicaID) bool {
+	return slices.Contains(r.replacement.witnesses, id)
+}
+
+// tickWitness reports whether the replica is a witness, which always needs another tick.
+func (r *Replica) tickWitness() bool {
+	if !r.isWitness() || r.isDestroyed {
+		return false
+	}
+	if r.leadership != nil {
+		r.transferWitnessLeadership()
+	} else if now := r.context.Now; now >= r.replacement.nextRequestAt && r.getLiveLeader() != 0 {
+		r.replacement.nextRequestAt = now + replacementRequestInterval
+		r.send(r.support.leader, &wire.ReplacementRequest{Replica: r.id, SentAt: now, Incarnation: r.context.Incarnation})
+	}
+	return true
+}
+
+// transferWitnessLeadership passes the leadership to a voter with rows. A witness
+// must be able to win an election, because it may have the longest log.
+func (r *Replica) transferWitnessLeadership() {
+	l := r.leadership
+	index := slices.IndexFunc(l.followers, func(f *follower) bool { return r.membership.hasVote(f.id) && r.isReadyToLead(f) })
+	if index >= 0 && l.transferDeadline == 0 {
+		r.startTransfer(l.followers[index].id)
+	}
+}
+
+func (r *Replica) handleReplacementRequest(request *wire.ReplacementRequest) {
+	if r.leadership == nil {
+		return
+	}
+	if r.membership.contains(request.Replica) && !r.isKnownWitness(request.Replica) {
+		r.replacement.witnesses = append(r.replacement.witnesses, request.Replica)
+	}
+	if r.isServing() && r.canReplaceWitness(request.Replica) {
+		r.replacement.approved, r.replacement.approvedAt = request.Replica, r.context.Now
+		r.send(request.Replica, &wire.ReplacementApproval{ReplacementRequest: *request})
+	}
+}
+
+func (r *Replica) canReplaceWitness(witness kv.ReplicaID) bool {
+	// An earlier leader may have approved another replica.
+	otherApprovedAt := r.leadership.since
+	if r.replacement.approved != witness {
+		otherApprovedAt = max(otherApprovedAt, r.replacement.approvedAt)
+	}
+	if r.context.Now < otherApprovedAt+approvalInterval || r.membership.isJoint() || r.leadership.proposedVoters != nil {
+		return false
+	}
+	return !slices.ContainsFunc(r.membership.Voters, func(id kv.ReplicaID) bool {
+		// All groups prefer the lower node ID, so two witnesses do not wait for each other.
+		hasPriority := r.isKnownWitness(id) && id.Node() < witness.Node()
+		return id != r.id && id != witness && (hasPriority || !r.isHealthy(r.findFollower(id)))
+	})
+}
+
+func (r *Replica) handleReplacementApproval(approval *wire.ReplacementApproval) {
+	if approval.Replica == r.id && approval.Incarnation == r.context.Incarnation {
+		r.replacement.approvedUntil = max(r.replacement.approvedUntil, approval.SentAt+approvalLifetime)
+	}
+}
+
+// LimitReplacementDeadline returns deadline, or the earlier monotonic time from which
+// a group may need its witness on this loop.
+func (h *Host) LimitReplacementDeadline(deadline time.Duration) time.Duration {
+	for _, r := range h.replicas {
+		if r.isInitialized() {
+			deadline = min(deadline, r.replacement.approvedUntil)
+		}
+	}
+	return deadline
+}

@@ -1,0 +1,241 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// One node of nine, at 100,000 transfers/s over 1M accounts.
+const (
+	sessionCount       = 2
+	transfersPerSecond = 100_000 / 9
+	accountsPerSession = 1_000_000 / 3 / sessionCount
+	transfersPerPass   = 4
+	checkpointInterval = 3 * time.Second
+)
+
+// ledgerVariant is one departure from the production configuration.
+type ledgerVariant struct {
+	name      string
+	tuneStore func(*Store)
+	// isUniform selects accounts without skew.
+	isUniform bool
+	// keyPrefix precedes the random bytes of every key.
+	keyPrefix string
+	// scansPerPass is the number of scans of 10 rows.
+	scansPerPass int
+}
+
+var ledgerVariants = []ledgerVariant{
+	{name: "default"},
+	{name: "uniform", isUniform: true},
+	{name: "common_prefix", keyPrefix: "ledger/rows/"},
+	{name: "scans", scansPerPass: 1},
+	{name: "no_key_filter", tuneStore: func(s *Store) { s.keyFilter.finishLoading(false) }},
+	{name: "no_version_cache", tuneStore: func(s *Store) { s.versionCache = newVersionCache(0) }},
+	{name: "no_split_keys", tuneStore: func(s *Store) { s.splitter.targetBytes = 1 << 40 }},
+	{name: "depth_4", tuneStore: func(s *Store) { s.pebbleOptions.L0CompactionThreshold = 8 }},
+	{name: "depth_8", tuneStore: func(s *Store) { s.pebbleOptions.L0CompactionThreshold = 16 }},
+	{name: "depth_32", tuneStore: func(s *Store) { s.pebbleOptions.L0CompactionThreshold = 64 }},
+}
+
+// ledgerWorkload issues the storage calls of one event loop. A node writes as
+// many rows as 3 replicas of its share of the transfers, and reads for 1.
+type ledgerWorkload struct {
+	variant   ledgerVariant
+	session   *Session
+	number    uint64
+	random    *rand.Rand
+	accounts  *rand.Zipf
+	timestamp hlc.Timestamp
+	// balanceTimestamps is the expected newest version of each account.
+	balanceTimestamps []hlc.Timestamp
+	key, value        []byte
+	passNanoseconds   *hdrhistogram.Histogram
+}
+
+func newLedgerWorkload(store *Store, variant ledgerVariant, number uint64) *ledgerWorkload {
+	random := rand.New(rand.NewPCG(1, number))
+	w := &ledgerWorkload{
+		variant: variant, session: store.NewSession(), number: number, random: random,
+		accounts:          rand.NewZipf(random, 1.01, 1, accountsPerSession/3-1),
+		balanceTimestamps: make([]hlc.Timestamp, accountsPerSession), value: make([]byte, 104),
+		passNanoseconds: hdrhistogram.New(1, int64(time.Minute), 2),
+	}
+	for account := range uint64(accountsPerSession) {
+		w.putBalance(account)
+		w.session.Commit()
+	}
+	return w
+}
+
+func (w *ledgerWorkload) makeKey(id uint64) []byte {
+	w.key = binary.BigEndian.AppendUint32(append(w.key[:0], w.variant.keyPrefix...), uint32((id*sessionCount+w.number)*0x9e3779b97f4a7c15>>32))
+	w.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.key, w.number), id)
+	return w.key
+}
+
+func (w *ledgerWorkload) putValue(id uint64, valueBytes int) {
+	w.timestamp++
+	for offset := 0; offset < valueBytes; offset += 8 {
+		binary.LittleEndian.PutUint64(w.value[offset:], w.random.Uint64())
+	}
+	w.session.Put(w.makeKey(id), kv.Version{Timestamp: w.timestamp, Exists: true, Value: w.value[:valueBytes]})
+}
+
+func (w *ledgerWorkload) putBalance(account uint64) {
+	w.putValue(account, 8)
+	w.balanceTimestamps[account] = w.timestamp
+}
+
+// drawAccount returns one of the accounts of a replica, of which the first leads.
+func (w *ledgerWorkload) drawAccount(replica uint64) uint64 {
+	if w.variant.isUniform {
+		return 3*w.random.Uint64N(accountsPerSession/3) + replica
+	}
+	return 3*w.accounts.Uint64() + replica
+}
+
+func (w *ledgerWorkload) checkNewestVersion(b *testing.B, id uint64, expected hlc.Timestamp) {
+	if actual := w.session.Get(w.makeKey(id), hlc.MaxTimestamp).Timestamp; actual != expected {
+		b.Errorf("key=%x has timestamp=%d, expected %d", w.key, actual, expected)
+	}
+}
+
+func (w *ledgerWorkload) runPass(b *testing.B) {
+	for range transfersPerPass {
+		for range 6 {
+			w.checkNewestVersion(b, w.random.Uint64(), 0)
+		}
+		for range 2 {
+			account := w.drawAccount(0)
+			w.checkNewestVersion(b, account, w.balanceTimestamps[account])
+		}
+	}
+	for range w.variant.scansPerPass {
+		rowCount := 0
+		w.session.Scan(kv.Span{Start: w.makeKey(w.random.Uint64())}, w.timestamp, false, func([]byte, kv.Version) bool {
+			rowCount++
+			return rowCount < 10
+		})
+	}
+	for replica := range uint64(3 * transfersPerPass) {
+		w.putBalance(w.drawAccount(replica % 3))
+		w.putBalance(w.drawAccount(replica % 3))
+		for _, valueBytes := range [...]int{32, 3, 100, 100, 100, 100} {
+			w.putValue(w.random.Uint64(), valueBytes)
+		}
+		id := kv.TransactionID{Deadline: w.timestamp, Nonce: w.random.Uint64()}
+		w.session.PutOutcome(w.makeKey(id.Nonce), id, w.timestamp)
+	}
+	w.session.Commit()
+}
+
+func (w *ledgerWorkload) runTransfers(b *testing.B, transferCount int) {
+	defer w.session.Close()
+	start := time.Now()
+	for index := 0; index < transferCount; index += transfersPerPass {
+		time.Sleep(time.Until(start.Add(time.Duration(index) * sessionCount * time.Second / transfersPerSecond)))
+		passStart := time.Now()
+		w.runPass(b)
+		_ = w.passNanoseconds.RecordValue(int64(time.Since(passStart)))
+	}
+}
+
+// writeCheckpoints writes metadata and flushes periodically, until stop is closed.
+func writeCheckpoints(b *testing.B, store *Store, stop <-chan struct{}) {
+	session, image := store.NewSession(), make([]byte, 256<<10)
+	defer session.Close()
+	for ticks := time.Tick(checkpointInterval); ; {
+		select {
+		case <-stop:
+			return
+		case <-ticks:
+		}
+		for group := range byte(8) {
+			session.PutMetadata([]byte{group}, image)
+		}
+		session.Commit()
+		if err := store.Flush(); err != nil {
+			b.Error(err)
+		}
+	}
+}
+
+func readProcessCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func waitUntilCompacted(b *testing.B, store *Store) {
+	requireNoError(b, store.Flush())
+	for store.db.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// BenchmarkLedgerNode runs at a fixed rate. It reports the process's CPU time per
+// transfer, flushes and compactions included, and the duration of the loops'
+// passes. The cost depends on the size of the store, so fix the count:
+// -benchtime 666666x is 60 s.
+func BenchmarkLedgerNode(b *testing.B) {
+	for _, variant := range ledgerVariants {
+		b.Run(variant.name, func(b *testing.B) { runLedgerVariant(b, variant) })
+	}
+}
+
+func runLedgerVariant(b *testing.B, variant ledgerVariant) {
+	store := newStore(Options{Directory: b.TempDir(), MemtableBytes: 128 << 20, CacheBytes: 455 << 20})
+	if variant.tuneStore != nil {
+		variant.tuneStore(store)
+	}
+	requireNoError(b, store.openDatabase())
+	var workloads []*ledgerWorkload
+	for number := range uint64(sessionCount) {
+		workloads = append(workloads, newLedgerWorkload(store, variant, number))
+	}
+	waitUntilCompacted(b, store)
+
+	startCPUTime, stop := readProcessCPUTime(b), make(chan struct{})
+	var loops, checkpointer sync.WaitGroup
+	checkpointer.Go(func() { writeCheckpoints(b, store, stop) })
+	for _, workload := range workloads {
+		loops.Go(func() { workload.runTransfers(b, b.N/sessionCount) })
+	}
+	loops.Wait()
+	close(stop)
+	checkpointer.Wait()
+	waitUntilCompacted(b, store)
+
+	b.ReportMetric(float64((readProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
+	passes := workloads[0].passNanoseconds
+	for _, workload := range workloads[1:] {
+		passes.Merge(workload.passNanoseconds)
+	}
+	b.ReportMetric(passes.Mean()/transfersPerPass/1000, "loop-µs/op")
+	b.ReportMetric(float64(passes.ValueAtQuantile(99))/1000, "pass-p99-µs")
+	b.ReportMetric(float64(passes.ValueAtQuantile(99.9))/1000, "pass-p99.9-µs")
+	b.ReportMetric(float64(passes.Max())/1000, "pass-max-µs")
+	total := store.db.Metrics().Total()
+	b.ReportMetric(float64(total.TablesSize>>20), "stored-MiB")
+	b.ReportMetric(float64((total.TableBytesFlushed+total.TableBytesCompacted)>>20), "written-MiB")
+	requireNoError(b, store.Close())
+}
+
+func BenchmarkOpenAndCloseInMemory(b *testing.B) {
+	b.ReportAllocs()
+	for b.Loop() {
+		requireNoError(b, openSmallStore(b, vfs.NewCrashableMem()).Close())
+	}
+}

@@ -1,0 +1,136 @@
+package mvcc
+
+import (
+	"bytes"
+	"math/big"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+const (
+	// sampledRowsPerRun is the number of rows from which a run's mean row size is taken.
+	sampledRowsPerRun = 8
+	maxBisectionCount = 64
+)
+
+// EstimateSpanBytes returns the approximate size of the versions of span.
+// It may read table indexes from the disk, but no rows.
+func (s *Store) EstimateSpanBytes(span kv.Span) (uint64, error) {
+	if s.hasLostRows {
+		return 0, nil
+	}
+	var byteCount uint64
+	pinned, buffers := s.openBufferViews()
+	defer pinned.closeBufferViews()
+	for _, keys := range makeVersionBounds([]kv.Span{span}) {
+		// Pebble counts whole blocks, so the blocks at the upper bound are left to the next span.
+		tableBytes, err := s.db.EstimateDiskUsage(keys.lower, keys.upper)
+		if err != nil {
+			return 0, s.latch.recordError(err)
+		}
+		boundaryBytes, err := s.db.EstimateDiskUsage(keys.upper, keys.upper)
+		if err != nil {
+			return 0, s.latch.recordError(err)
+		}
+		byteCount += tableBytes - min(boundaryBytes, tableBytes)
+		for _, buffer := range buffers {
+			for _, run := range buffer.listRuns(keys) {
+				byteCount += buffer.rows.estimateRunBytes(run)
+			}
+		}
+	}
+	return byteCount, nil
+}
+
+func (a *arena) estimateRunBytes(run sortedRun) uint64 {
+	sampledBytes := 0
+	for sample := range sampledRowsPerRun {
+		sampled := a.getRow(run[(2*sample+1)*len(run)/(2*sampledRowsPerRun)].address)
+		if sampledBytes += len(sampled.getKey()); !sampled.isTombstone() {
+			sampledBytes += len(sampled.getValue())
+		}
+	}
+	return uint64(sampledBytes * len(run) / sampledRowsPerRun)
+}
+
+// FindMiddleKey returns a stored key of span, other than its first, that about
+// halves its bytes. It returns nil if span has fewer than two keys.
+func (s *Store) FindMiddleKey(span kv.Span) (middle []byte, err error) {
+	totalBytes, err := s.EstimateSpanBytes(span)
+	if err != nil {
+		return nil, err
+	}
+	bestImbalance := totalBytes + 1
+	// Each step narrows the candidates to stored keys, so a long common prefix costs none.
+	for candidates, step := span, 0; step < maxBisectionCount && bestImbalance > totalBytes/10; step++ {
+		first, last, err := s.findOuterKeys(candidates)
+		if err != nil || bytes.Equal(first, last) {
+			return middle, err
+		}
+		key, _, err := s.findOuterKeys(kv.Span{Start: bisectKeys(first, last), End: candidates.End})
+		if err != nil || key == nil {
+			return middle, err
+		}
+		lowerBytes, err := s.EstimateSpanBytes(kv.Span{Start: span.Start, End: key})
+		if err != nil {
+			return nil, err
+		}
+		if imbalance := max(2*lowerBytes, totalBytes) - min(2*lowerBytes, totalBytes); middle == nil || imbalance < bestImbalance {
+			middle, bestImbalance = key, imbalance
+		}
+		if 2*lowerBytes < totalBytes {
+			candidates.Start = key
+		} else {
+			candidates.End = key
+		}
+	}
+	return middle, nil
+}
+
+// findOuterKeys returns the lowest and highest keys of span that have a version, or nil.
+func (s *Store) findOuterKeys(span kv.Span) (first, last []byte, err error) {
+	if span.IsEmpty() {
+		return nil, nil, nil
+	}
+	view := s.openView()
+	defer view.closeView()
+	err = view.iterateBounds(makeBounds(keyspaceVersion, span), func(iterator *mergedIterator) error {
+		if iterator.First() {
+			first = copyBytes(trimPrefix(getPrefix(iterator.Key())))
+		}
+		if iterator.Last() {
+			last = copyBytes(trimPrefix(getPrefix(iterator.Key())))
+		}
+		return nil
+	})
+	return first, last, err
+}
+
+// bisectKeys returns a key above low and at most high, which must be above low.
+func bisectKeys(low, high []byte) []byte {
+	length := max(len(low), len(high))
+	parseKey := func(key []byte) *big.Int {
+		return new(big.Int).Lsh(new(big.Int).SetBytes(key), uint(8*(length-len(key))))
+	}
+	sum := new(big.Int).Add(parseKey(low), parseKey(high))
+	middle := sum.Rsh(sum, 1).FillBytes(make([]byte, length))
+	if bytes.Compare(middle, low) <= 0 || bytes.Compare(middle, high) > 0 {
+		return high
+	}
+	return middle
+}
+
+// ListOccupiedSpans returns those of spans that have a version. None may be empty.
+func (s *Store) ListOccupiedSpans(spans []kv.Span) (occupied []kv.Span, err error) {
+	view := s.openView()
+	defer view.closeView()
+	err = view.iterateBounds(allVersions, func(iterator *mergedIterator) error {
+		for _, span := range spans {
+			if keys := makeBounds(keyspaceVersion, span); iterator.SeekGE(keys.lower) && compareKeys(iterator.Key(), keys.upper) < 0 {
+				occupied = append(occupied, span)
+			}
+		}
+		return nil
+	})
+	return occupied, err
+}

@@ -1,0 +1,45 @@
+package mvcc
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+func TestSpanEstimatesAgreeBeforeAndAfterAFlush(t *testing.T) {
+	const keyCount, valueBytes = 4000, 1000
+	store, err := Open(Options{Directory: "store", FS: vfs.NewMem()})
+	requireNoError(t, err)
+	session := store.NewSession()
+	defer func() {
+		session.Close()
+		requireNoError(t, store.Close())
+	}()
+	// The squares make the keys sparse at one end, so the middle of the key space is not the median.
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "ledger/accounts/%012d", index*index) }
+	for index := range keyCount {
+		session.Put(formatKey(index), kv.Version{Timestamp: 1, Exists: true, Value: make([]byte, valueBytes)})
+	}
+	session.Commit()
+	for _, phase := range []string{"buffered", "flushed"} {
+		span := kv.Span{Start: formatKey(1000), End: formatKey(3000)}
+		byteCount, err := store.EstimateSpanBytes(span)
+		requireNoError(t, err)
+		if expected := uint64(2000 * valueBytes); byteCount < expected*9/10 || byteCount > expected*12/10 {
+			t.Errorf("%s: bytes=%d, expected about %d", phase, byteCount, expected)
+		}
+		middle, err := store.FindMiddleKey(span)
+		requireNoError(t, err)
+		if !(kv.Span{Start: formatKey(1850), End: formatKey(2150)}).Contains(middle) {
+			t.Errorf("%s: middle=%q, expected about %q", phase, middle, formatKey(2000))
+		}
+		middle, err = store.FindMiddleKey(kv.MakePointSpan(formatKey(7)))
+		if err != nil || middle != nil {
+			t.Errorf("%s: a span of one key has middle=%q error=%v", phase, middle, err)
+		}
+		requireNoError(t, store.Flush())
+	}
+}

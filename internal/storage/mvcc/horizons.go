@@ -1,0 +1,85 @@
+package mvcc
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+)
+
+var horizonsKey = appendPrefix(nil, keyspaceFormat, []byte("horizons"))
+
+// Horizons say what a store may lack because of garbage collection, its own or
+// that of a store from which it imported rows. They never decrease.
+type Horizons struct {
+	// History is the lowest timestamp at which a read is valid.
+	History hlc.Timestamp
+	// Outcome is the lowest deadline whose outcome is certain to be stored.
+	Outcome hlc.Timestamp
+	// Deletion is at or above every deletion that was collected.
+	Deletion hlc.Timestamp
+}
+
+// Code implements codec.Value.
+func (h *Horizons) Code(c *codec.Codec) {
+	codec.Uint(c, &h.History)
+	codec.Uint(c, &h.Outcome)
+	codec.Uint(c, &h.Deletion)
+}
+
+// Merge returns the higher of each horizon.
+func (h Horizons) Merge(other Horizons) Horizons {
+	return Horizons{History: max(h.History, other.History), Outcome: max(h.Outcome, other.Outcome), Deletion: max(h.Deletion, other.Deletion)}
+}
+
+type horizonState struct {
+	current atomic.Pointer[Horizons]
+	// mutex orders the commits of horizonsKey and guards committed.
+	mutex     sync.Mutex
+	committed Horizons
+}
+
+// GetHorizons returns the present horizons. They rise concurrently, so a reader
+// checks them after its read.
+func (s *Store) GetHorizons() Horizons { return *s.horizons.current.Load() }
+
+// GetHorizons is Store.GetHorizons.
+func (s *Session) GetHorizons() Horizons { return s.store.GetHorizons() }
+
+func (s *Store) loadHorizons() error {
+	stored, found, err := s.getValue(horizonsKey)
+	if found && err == nil {
+		if err = codec.Decode(stored, &s.horizons.committed); err != nil {
+			err = fmt.Errorf("%w: horizons: %w", ErrCorrupt, err)
+		}
+	}
+	s.horizons.current.Store(new(s.horizons.committed))
+	return err
+}
+
+func (s *Store) raiseHorizons(minimum Horizons) {
+	for {
+		current := s.horizons.current.Load()
+		if s.horizons.current.CompareAndSwap(current, new(current.Merge(minimum))) {
+			return
+		}
+	}
+}
+
+// commitHorizons raises the horizons so that they are durable whenever a later
+// batch is. It may block.
+func (s *Store) commitHorizons(minimum Horizons) error {
+	s.raiseHorizons(minimum)
+	s.horizons.mutex.Lock()
+	defer s.horizons.mutex.Unlock()
+	current := s.GetHorizons()
+	if current == s.horizons.committed {
+		return nil
+	}
+	s.horizons.committed = current
+	var update batch
+	update.putRow(horizonsKey, codec.Append(nil, &current))
+	return s.commitBatch(update.operations, nil)
+}

@@ -1,0 +1,78 @@
+package mvcc
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// Import adds one chunk of an Exporter to a store. It only adds facts, so a
+// stream of chunks may stop anywhere.
+type Import struct {
+	writer backgroundWriter
+	chunk  []byte
+	since  hlc.Timestamp
+}
+
+// NewImport does not block. The store must be complete below since: it drops
+// older versions, which would reappear if their deletion was collected here.
+func (s *Store) NewImport(chunk []byte, since hlc.Timestamp) *Import {
+	return &Import{writer: s.newBackgroundWriter(), chunk: chunk, since: since}
+}
+
+// Run commits the rows, and blocks while flushes are behind. A malformed chunk
+// adds nothing. After ErrSpansCleared the chunk may be imported again.
+func (i *Import) Run() error {
+	header, items, err := decodeChunk(i.chunk)
+	if err != nil {
+		return fmt.Errorf("import chunk with chunk_bytes=%d: %w", len(i.chunk), err)
+	}
+	err = i.writer.store.commitHorizons(header.horizons)
+	for index := 0; index < len(items) && err == nil; index++ {
+		if item := &items[index]; item.list != nil {
+			err = i.deleteUnlistedKeys(item.list, header.listedBelow)
+		} else if keyspace(item.key[0]) == keyspaceOutcome || getVersionTimestamp(item.key) >= i.since {
+			// In a new replica, only a key's older versions need a marker.
+			isNewest := index > 0 && !bytes.Equal(getPrefix(item.key), getPrefix(items[index-1].key))
+			if imported := i.writer.putRow(item.key, item.value); i.since == 0 && isNewest {
+				imported.setInsertion()
+			}
+			err = i.writer.commitIfFull()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return i.writer.commitOperations()
+}
+
+// deleteUnlistedKeys replaces the deletions that the exporter has collected. Their
+// timestamps are unknown but below the history horizon, so any that follows the
+// deleted version gives the same reads.
+func (i *Import) deleteUnlistedKeys(list *keyList, listedBelow hlc.Timestamp) error {
+	view := i.writer.store.openView()
+	defer view.closeView()
+	stamps := map[string]hlc.Timestamp{}
+	for _, lock := range list.oldLocks {
+		stamps[string(lock.key)] = lock.stamp
+	}
+	var commitErr error
+	err := view.iterateBounds(makeBounds(keyspaceVersion, list.span), func(iterator *mergedIterator) error {
+		return scanVersions(iterator, max(listedBelow, 1)-1, false, func(key []byte, version kv.Version) bool {
+			// A version at or above a lock's stamp is one that the exporter has yet to resolve.
+			stamp, isLocked := stamps[string(key)]
+			if _, isListed := slices.BinarySearchFunc(list.keys, key, bytes.Compare); !isListed && (!isLocked || version.Timestamp < stamp) {
+				i.writer.putRow(appendVersionKey(nil, key, version.Timestamp+1), nil)
+				commitErr = i.writer.commitIfFull()
+			}
+			return commitErr == nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return commitErr
+}

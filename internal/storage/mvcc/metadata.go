@@ -1,0 +1,56 @@
+package mvcc
+
+import (
+	"cmp"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// GetMetadata returns the committed value of a metadata key.
+func (s *Store) GetMetadata(key []byte) (value []byte, found bool, err error) {
+	return s.getValue(appendPrefix(nil, keyspaceMetadata, key))
+}
+
+// getValue reads a key that has no suffix.
+func (s *Store) getValue(encodedKey []byte) (value []byte, found bool, err error) {
+	view := s.openView()
+	defer view.closeView()
+	err = view.iterateBounds(bounds{lower: encodedKey, upper: makePrefixSuccessor(encodedKey)}, func(iterator *mergedIterator) error {
+		if found = iterator.First(); !found {
+			return nil
+		}
+		stored, err := iterator.ValueAndErr()
+		value = copyBytes(stored)
+		return err
+	})
+	return value, found, err
+}
+
+// ScanMetadata visits the committed metadata whose key starts with prefix, in
+// key order, until visit returns an error. visit owns the slices.
+func (s *Store) ScanMetadata(prefix []byte, visit func(key, value []byte) error) error {
+	var visitErr error
+	view := s.openView()
+	defer view.closeView()
+	err := view.iterateBounds(makeBounds(keyspaceMetadata, makePrefixSpan(prefix)), func(iterator *mergedIterator) error {
+		for valid := iterator.First(); valid && visitErr == nil; valid = iterator.Next() {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			visitErr = visit(copyBytes(trimPrefix(iterator.Key())), copyBytes(value))
+		}
+		return nil
+	})
+	return cmp.Or(err, visitErr)
+}
+
+// makePrefixSpan returns the span of the keys that start with prefix.
+func makePrefixSpan(prefix []byte) kv.Span {
+	for index := len(prefix) - 1; index >= 0; index-- {
+		if prefix[index] != 0xff {
+			return kv.Span{Start: prefix, End: append(prefix[:index:index], prefix[index]+1)}
+		}
+	}
+	return kv.Span{Start: prefix}
+}

@@ -1,0 +1,132 @@
+package mvcc
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+)
+
+const (
+	parityFormatVersion = 1
+	sectorBytes         = 512
+	// A table has one parity sector per sectorsPerStripe, and at least minStripeCount.
+	sectorsPerStripe = 64
+	minStripeCount   = 64
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// tableParity locates and corrects the damaged sectors of a table. Sector i belongs
+// to stripe i modulo the stripe count, so adjacent sectors are in different stripes.
+// One sector of each stripe can be recomputed.
+type tableParity struct {
+	tableBytes int64
+	// checksums has the CRC-32C of each sector, and stripes the XOR of each stripe.
+	checksums, stripes []byte
+}
+
+// sectorPatch is the original content of a damaged sector.
+type sectorPatch struct {
+	index   int
+	content []byte
+}
+
+func computeParitySizes(tableBytes int64) (checksumBytes, stripeBytes int64) {
+	sectorCount := (tableBytes-1)/sectorBytes + 1
+	return sectorCount * crc32.Size, min(sectorCount, max(sectorCount/sectorsPerStripe, minStripeCount)) * sectorBytes
+}
+
+// visitSectors reads tableBytes from table. Only the last sector may be short.
+func visitSectors(table io.ReaderAt, tableBytes int64, visit func(index int, sector []byte)) error {
+	buffer, index := make([]byte, min(tableBytes, tablePieceBytes)), 0
+	for offset := int64(0); offset < tableBytes; offset += tablePieceBytes {
+		piece := buffer[:min(tableBytes-offset, tablePieceBytes)]
+		if byteCount, err := table.ReadAt(piece, offset); byteCount < len(piece) {
+			return err
+		}
+		for sector := range slices.Chunk(piece, sectorBytes) {
+			visit(index, sector)
+			index++
+		}
+	}
+	return nil
+}
+
+func computeParity(table io.ReaderAt, tableBytes int64) (*tableParity, error) {
+	checksumBytes, stripeBytes := computeParitySizes(tableBytes)
+	p := &tableParity{tableBytes: tableBytes, checksums: make([]byte, 0, checksumBytes), stripes: make([]byte, stripeBytes)}
+	return p, visitSectors(table, tableBytes, func(index int, sector []byte) {
+		p.checksums = binary.BigEndian.AppendUint32(p.checksums, crc32.Checksum(sector, castagnoliTable))
+		addToStripe(p.stripes, index, sector)
+	})
+}
+
+func getStripe(stripes []byte, sectorIndex int) []byte {
+	return stripes[sectorIndex*sectorBytes%len(stripes):][:sectorBytes]
+}
+
+func addToStripe(stripes []byte, sectorIndex int, sector []byte) {
+	stripe := getStripe(stripes, sectorIndex)
+	subtle.XORBytes(stripe, stripe, sector)
+}
+
+func (p *tableParity) isSectorIntact(index int, sector []byte) bool {
+	return crc32.Checksum(sector, castagnoliTable) == binary.BigEndian.Uint32(p.checksums[index*crc32.Size:])
+}
+
+// computePatches returns nothing for an intact table. The error matches ErrCorrupt
+// if a sector cannot be recomputed.
+func (p *tableParity) computePatches(table io.ReaderAt) (patches []sectorPatch, err error) {
+	// Without its intact sectors, the XOR of a stripe is the original of the damaged one.
+	remainders := slices.Clone(p.stripes)
+	err = visitSectors(table, p.tableBytes, func(index int, sector []byte) {
+		if p.isSectorIntact(index, sector) {
+			addToStripe(remainders, index, sector)
+		} else {
+			patches = append(patches, sectorPatch{index: index, content: getStripe(remainders, index)[:len(sector)]})
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, patch := range patches {
+		if !p.isSectorIntact(patch.index, patch.content) {
+			return nil, fmt.Errorf("%w: the parity cannot correct sector_index=%d with damaged_sector_count=%d", ErrCorrupt, patch.index, len(patches))
+		}
+	}
+	return patches, nil
+}
+
+// Code implements codec.Value.
+func (p *tableParity) Code(c *codec.Codec) {
+	c.Version("table parity", parityFormatVersion)
+	codec.Int(c, &p.tableBytes)
+	c.Bytes(&p.checksums)
+	c.Bytes(&p.stripes)
+}
+
+func encodeParity(p *tableParity) []byte {
+	encoded := codec.Append(nil, p)
+	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
+}
+
+func decodeParity(encoded []byte) (*tableParity, error) {
+	end := len(encoded) - crc32.Size
+	if end < 0 || crc32.Checksum(encoded[:end], castagnoliTable) != binary.BigEndian.Uint32(encoded[end:]) {
+		return nil, errors.New("the parity file fails its checksum")
+	}
+	p := &tableParity{}
+	if err := codec.Decode(encoded[:end], p); err != nil {
+		return nil, err
+	}
+	if checksumBytes, stripeBytes := computeParitySizes(p.tableBytes); p.tableBytes < 1 || int64(len(p.checksums)) != checksumBytes || int64(len(p.stripes)) != stripeBytes {
+		return nil, fmt.Errorf("checksum_bytes=%d and stripe_bytes=%d do not fit table_bytes=%d", len(p.checksums), len(p.stripes), p.tableBytes)
+	}
+	return p, nil
+}

@@ -1,0 +1,121 @@
+package mvcc
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+)
+
+const (
+	// Preloading starts once the mean lookup in Pebble waits slowReadWait for blocks,
+	// and ends below fastReadWait. A block from the page cache takes about 10 µs.
+	slowReadWait = 50 * time.Microsecond
+	fastReadWait = 20 * time.Microsecond
+	// maxSampledWait keeps one descheduled thread from looking like a disk.
+	maxSampledWait = 2 * time.Millisecond
+	// readWaitWindow is the number of lookups that the mean covers.
+	readWaitWindow = 64
+	// maxRunningPreloads bounds the threads that wait for the disk.
+	maxRunningPreloads = 32
+)
+
+// readWaitMonitor decides whether reads of Pebble's tables are worth a preload.
+// Pebble has no read that fails on a cache miss, so it goes by the recent waits.
+// A lost update only drops a sample.
+type readWaitMonitor struct {
+	meanWait atomic.Int64
+	isSlow   atomic.Bool
+}
+
+func (m *readWaitMonitor) addSample(wait time.Duration) {
+	mean := time.Duration(m.meanWait.Load())
+	mean += (min(wait, maxSampledWait) - mean) / readWaitWindow
+	m.meanWait.Store(int64(mean))
+	if wasSlow := m.isSlow.Load(); wasSlow && mean < fastReadWait || !wasSlow && mean > slowReadWait {
+		m.isSlow.Store(!wasSlow)
+	}
+}
+
+// observeLookup resets the statistics of the iterator.
+func (m *readWaitMonitor) observeLookup(iterator *pebble.Iterator) {
+	m.addSample(iterator.Stats().InternalStats.BlockReadDuration)
+	iterator.ResetStats()
+}
+
+// observeScan adds the mean wait of the blocks that missed the cache.
+func (m *readWaitMonitor) observeScan(iterator *pebble.Iterator) {
+	stats := iterator.Stats().InternalStats
+	m.addSample(stats.BlockReadDuration / time.Duration(1+(stats.BlockBytes-stats.BlockBytesInCache)/dataBlockBytes))
+}
+
+// Preload performs the reads of one request off the event loop, so that they do
+// not wait for the disk when the loop repeats them. It affects no result.
+type Preload struct {
+	store *Store
+	// keys are Pebble keys of versions.
+	keys  [][]byte
+	reads []func(*Session)
+	// rows holds the results of Session.seekTables at generation.
+	rows       map[string]row
+	generation uint64
+	rowBytes   int
+}
+
+// NeedsPreloads reports whether reads of flushed rows are likely to wait for the disk.
+func (s *Session) NeedsPreloads() bool {
+	return s.store.readWait.isSlow.Load() || s.store.options.ForcesPreloads
+}
+
+// PlanGet adds a Get to preload, unless memory answers it.
+func (s *Session) PlanGet(preload *Preload, key []byte, at hlc.Timestamp) {
+	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, at)
+	s.isPlanning, s.needsTables = true, s.store.options.ForcesPreloads
+	s.findRow(s.keyBuffer)
+	if s.isPlanning = false; s.needsTables {
+		preload.store, preload.keys = s.store, append(preload.keys, copyBytes(s.keyBuffer))
+	}
+}
+
+// PlanRead adds any other read to preload. Its blocks then wait in the cache.
+func (s *Session) PlanRead(preload *Preload, read func(*Session)) {
+	preload.store, preload.reads = s.store, append(preload.reads, read)
+}
+
+// IsEmpty reports whether nothing was planned.
+func (p *Preload) IsEmpty() bool { return p.store == nil }
+
+// Run blocks until the reads are done. It panics as a Session does.
+func (p *Preload) Run() {
+	p.store.preloadSlots <- struct{}{}
+	defer func() { <-p.store.preloadSlots }()
+	session := p.store.NewSession()
+	defer session.Close()
+	p.rows, p.generation = make(map[string]row, len(p.keys)), p.store.tableGeneration.Load()
+	session.recording = p
+	for index := 0; index < len(p.keys) && p.rowBytes <= parakvv1.MaxReadBytes; index++ {
+		session.findRow(p.keys[index])
+	}
+	session.recording = nil
+	for _, read := range p.reads {
+		read(session)
+	}
+}
+
+func (p *Preload) recordRow(key []byte, found row) {
+	p.rows[string(key)], p.rowBytes = copyBytes(found), p.rowBytes+len(found)
+}
+
+// UsePreload lets the session's reads take rows from a finished preload, or from none.
+func (s *Session) UsePreload(preload *Preload) { s.preload = preload }
+
+// findPreloadedRow is valid for as long as an iterator of the same age would be.
+func (s *Session) findPreloadedRow(key []byte) (found row, isKnown bool) {
+	if s.preload != nil && s.preload.generation == s.store.tableGeneration.Load() {
+		found, isKnown = s.preload.rows[string(key)]
+	}
+	return found, isKnown
+}

@@ -1,0 +1,105 @@
+package mvcc
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// Session reads and writes for one event loop. Writes collect in one atomic
+// batch. A read commits the batch first, so a caller must not read between
+// writes that have to be atomic.
+//
+// A read sees every batch that any session committed before it began. It may
+// see a part of a concurrent batch, so sessions touch disjoint keys.
+// The caller owns all returned bytes. A failure panics with a *StorageError.
+type Session struct {
+	store *Store
+	batch batch
+	// pinned is the buffers of the point reads since the last Commit, or nil.
+	pinned *bufferSet
+	// iterator serves point reads while Store.tableGeneration is iteratorGeneration.
+	iterator           *pebble.Iterator
+	iteratorGeneration uint64
+	keyBuffer          []byte
+	valueBuffer        []byte
+	// tableRow and cachedRow back the result of findRow.
+	tableRow  row
+	cachedRow cachedRow
+	// While isPlanning is set, a read of Pebble only sets needsTables.
+	isPlanning, needsTables bool
+	// recording receives the rows that are read from Pebble, and preload supplies them.
+	recording, preload *Preload
+}
+
+// NewSession returns a session, which must be closed before the store.
+func (s *Store) NewSession() *Session { return &Session{store: s} }
+
+// Put writes a version, or a deletion if it does not exist. It is idempotent,
+// and versions may arrive in any timestamp order.
+func (s *Session) Put(key []byte, version kv.Version) { s.putVersion(key, version) }
+
+// Insert is Put for a key that does not exist just below the version's timestamp.
+// Garbage collection then has no reason to visit the key.
+func (s *Session) Insert(key []byte, version kv.Version) { s.putVersion(key, version).setInsertion() }
+
+func (s *Session) putVersion(key []byte, version kv.Version) row {
+	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, version.Timestamp)
+	s.valueBuffer = appendVersionValue(s.valueBuffer[:0], version)
+	return s.batch.putRow(s.keyBuffer, s.valueBuffer)
+}
+
+// PutOutcome writes the outcome of a transaction. It belongs to the span that
+// contains recordKey, which may be empty.
+func (s *Session) PutOutcome(recordKey []byte, id kv.TransactionID, commitTimestamp hlc.Timestamp) {
+	s.keyBuffer = appendOutcomeKey(s.keyBuffer[:0], s.store.getOutcomePeriod(id.Deadline), recordKey, id)
+	s.valueBuffer = appendOutcomeValue(s.valueBuffer[:0], commitTimestamp)
+	s.batch.putRow(s.keyBuffer, s.valueBuffer)
+}
+
+// PutMetadata writes a metadata key.
+func (s *Session) PutMetadata(key, value []byte) {
+	s.keyBuffer = appendPrefix(s.keyBuffer[:0], keyspaceMetadata, key)
+	s.batch.putRow(s.keyBuffer, value)
+}
+
+// DeleteMetadata removes a metadata key.
+func (s *Session) DeleteMetadata(key []byte) {
+	s.keyBuffer = appendPrefix(s.keyBuffer[:0], keyspaceMetadata, key)
+	s.batch.deleteRow(s.keyBuffer)
+}
+
+// ClearSpans removes the versions of spans. Their outcomes remain until they expire.
+func (s *Session) ClearSpans(spans []kv.Span) {
+	if keys := makeVersionBounds(spans); len(keys) > 0 {
+		s.store.clearCount.Add(1)
+		s.batch.clearSpans(keys)
+	}
+}
+
+// InterruptCollection ends a running Collection before its next commit.
+func (s *Session) InterruptCollection() { s.store.clearCount.Add(1) }
+
+// Commit makes the batch visible, not durable, and releases obsolete tables. It
+// is nearly free when idle.
+func (s *Session) Commit() {
+	s.commitWrites()
+	s.unpinBuffers()
+	s.closeStaleIterator()
+	s.store.latch.panicOnError(nil)
+}
+
+func (s *Session) commitWrites() {
+	if len(s.batch.operations) > 0 {
+		err := s.store.commitBatch(s.batch.operations, nil)
+		s.batch.resetOperations()
+		s.store.latch.panicOnError(err)
+	}
+}
+
+// Close discards the uncommitted writes. It never panics: Store.Close reports a failure.
+func (s *Session) Close() {
+	s.unpinBuffers()
+	_ = s.store.latch.recordError(s.closeIterator())
+}

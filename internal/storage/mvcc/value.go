@@ -1,0 +1,69 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// The Pebble value of a deletion is empty. That of a restored version is
+// restoredMarker, its original timestamp and the value. That of any other version is
+// existsMarker and the value. That of an outcome is its commit timestamp.
+const (
+	existsMarker        = 1
+	restoredMarker      = 2
+	restoredHeaderBytes = 1 + 8
+	outcomeValueBytes   = 8
+)
+
+func appendVersionValue(buffer []byte, version kv.Version) []byte {
+	if !version.Exists {
+		return buffer
+	}
+	if version.OriginalTimestamp != 0 {
+		return append(binary.BigEndian.AppendUint64(append(buffer, restoredMarker), uint64(version.OriginalTimestamp)), version.Value...)
+	}
+	return append(append(buffer, existsMarker), version.Value...)
+}
+
+// decodeVersion returns a version whose Value aliases encoded.
+func decodeVersion(timestamp hlc.Timestamp, encoded []byte) (kv.Version, error) {
+	if len(encoded) == 0 {
+		return kv.Version{Timestamp: timestamp}, nil
+	}
+	if encoded[0] == restoredMarker && len(encoded) >= restoredHeaderBytes {
+		originalTimestamp := hlc.Timestamp(binary.BigEndian.Uint64(encoded[1:]))
+		return kv.Version{Timestamp: timestamp, Exists: true, Value: encoded[restoredHeaderBytes:], OriginalTimestamp: originalTimestamp}, nil
+	}
+	if encoded[0] != existsMarker {
+		return kv.Version{}, fmt.Errorf("%w: version has marker=%d, which is invalid for value_bytes=%d", ErrCorrupt, encoded[0], len(encoded))
+	}
+	return kv.Version{Timestamp: timestamp, Exists: true, Value: encoded[1:]}, nil
+}
+
+// copyVersion decodes the Pebble key and value of a version. The caller owns its Value.
+func copyVersion(encodedKey, encodedValue []byte) (kv.Version, error) {
+	key, err := decodeRowKey(encodedKey)
+	if err != nil {
+		return kv.Version{}, err
+	}
+	version, err := decodeVersion(key.timestamp, encodedValue)
+	version.Value = copyBytes(version.Value)
+	return version, err
+}
+
+func appendOutcomeValue(buffer []byte, commitTimestamp hlc.Timestamp) []byte {
+	return binary.BigEndian.AppendUint64(buffer, uint64(commitTimestamp))
+}
+
+func decodeOutcome(encoded []byte) (hlc.Timestamp, error) {
+	if len(encoded) != outcomeValueBytes {
+		return 0, fmt.Errorf("%w: outcome has value_bytes=%d, expected %d", ErrCorrupt, len(encoded), outcomeValueBytes)
+	}
+	return hlc.Timestamp(binary.BigEndian.Uint64(encoded)), nil
+}
+
+// copyBytes returns nil for empty data, as the codec package does.
+func copyBytes(data []byte) []byte { return append([]byte(nil), data...) }

@@ -1,0 +1,233 @@
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
+)
+
+const (
+	// DefaultSegmentBytes is the segment size when Options.SegmentBytes is zero.
+	DefaultSegmentBytes = 16 << 20
+	// MaxRecordBytes is the size limit of one record.
+	MaxRecordBytes = limits.MaxLogRecordBytes
+
+	maxRetainedBufferBytes = 4 << 20
+)
+
+var (
+	// ErrCorrupt marks damage that a power loss cannot explain.
+	ErrCorrupt = errors.New("log is corrupt")
+	// ErrClosed is returned by Sync and Truncate after Close.
+	ErrClosed = errors.New("log is closed")
+)
+
+// Position is the end offset of a record in the log. It increases across
+// segments and restarts. It counts headers and the padding of each Sync to a
+// 4 KiB block, so the difference of two Positions measures disk space.
+type Position uint64
+
+// Options configures a Log.
+type Options struct {
+	// Directory holds the log's files. Open creates it.
+	Directory string
+	// FS is the file system; nil selects the operating system's.
+	FS vfs.FS
+	// SegmentBytes is rounded up to 4 KiB; zero selects DefaultSegmentBytes.
+	SegmentBytes int
+	// RunInBackground runs a task that pre-writes a segment, now or at any
+	// later time; nil starts a goroutine.
+	RunInBackground func(func())
+	// ReadFileID returns a value that differs between a file and its copies; nil
+	// selects the operating system's inode number and birth time.
+	ReadFileID func(path string) uint64
+}
+
+// Log is an append-only sequence of records.
+type Log struct {
+	segments *segmentSet
+
+	// The goroutine that calls Sync owns these fields.
+	file       vfs.File
+	fileNumber segmentNumber
+	durableEnd Position
+	freeBuffer []byte
+
+	// mutex guards the fields below. It is never held during I/O.
+	mutex      sync.Mutex
+	batch      []byte // the records since the last Sync
+	batchStart Position
+	end        Position
+	failure    error
+}
+
+// Open passes the retained records to replay in order and returns the log.
+// replay owns each record. The records are durable when Open returns; if it
+// returns an error, the caller must discard them.
+func Open(options Options, replay func(record []byte) error) (*Log, error) {
+	if options.SegmentBytes < 0 {
+		return nil, fmt.Errorf("open log: segment_bytes=%d is negative", options.SegmentBytes)
+	}
+	options.SegmentBytes = roundUpToBlock(cmp.Or(options.SegmentBytes, DefaultSegmentBytes))
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	if options.RunInBackground == nil {
+		options.RunInBackground = func(task func()) { go task() }
+	}
+	log, err := recoverLog(options, replay)
+	if err != nil {
+		return nil, fmt.Errorf("open log in directory=%q: %w", options.Directory, err)
+	}
+	log.segments.ensureSpare()
+	return log, nil
+}
+
+func recoverLog(options Options, replay func(record []byte) error) (*Log, error) {
+	d := directory{fs: options.FS, path: options.Directory, readFileID: options.ReadFileID}
+	m, err := loadManifest(d)
+	if err != nil {
+		return nil, err
+	}
+	recovered, err := recoverSegments(d, m, int64(options.SegmentBytes), replay)
+	if err != nil {
+		return nil, err
+	}
+	log := &Log{durableEnd: recovered.end, end: recovered.end, batchStart: recovered.nextStart}
+	log.segments = &segmentSet{
+		directory:       d,
+		logID:           m.logID,
+		segmentBytes:    int64(options.SegmentBytes),
+		runInBackground: options.RunInBackground,
+		reportFailure:   log.recordFailure,
+		list:            recovered.segments,
+		activeIndex:     recovered.activeIndex,
+	}
+	if len(m.segments) == 0 {
+		// An empty segment grows until the first spare is ready, so Open pre-writes nothing.
+		return log, log.segments.addSegment(0)
+	}
+	log.segments.lastNumber = slices.Max(m.segments)
+	return log, nil
+}
+
+// Append copies record into the next batch and returns its end position. It
+// does no I/O. A record above MaxRecordBytes makes every later Sync fail.
+func (l *Log) Append(record []byte) Position {
+	if len(record) > MaxRecordBytes {
+		l.recordFailure(fmt.Errorf("record_bytes=%d exceeds max_record_bytes=%d", len(record), MaxRecordBytes))
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.failure != nil {
+		// No Sync will reach this position, so the record need not be kept.
+		l.end++
+		return l.end
+	}
+	l.batch = appendRecord(l.batch, record)
+	l.end = l.batchStart + Position(len(l.batch))
+	return l.end
+}
+
+// GetEndPosition returns the position of the last record, durable or not.
+func (l *Log) GetEndPosition() Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.end
+}
+
+// Sync writes the buffered records with one fdatasync and returns the position
+// of the last durable record. After an error, every later Sync fails.
+func (l *Log) Sync() (Position, error) {
+	batch, start, err := l.takeBatch()
+	if err != nil || len(batch) == 0 {
+		return l.durableEnd, err
+	}
+	end := start + Position(len(batch))
+	batch = finishBatch(batch, l.segments.logID, start)
+	if err := l.writeBatch(batch, start, end); err != nil {
+		err = fmt.Errorf("sync log at position=%d: %w", start, err)
+		l.recordFailure(err)
+		return l.durableEnd, err
+	}
+	l.durableEnd = end
+	if cap(batch) <= maxRetainedBufferBytes {
+		l.freeBuffer = batch[:0]
+	}
+	l.segments.ensureSpare()
+	return end, nil
+}
+
+func (l *Log) takeBatch() (batch []byte, start Position, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.failure != nil || len(l.batch) == 0 {
+		return nil, 0, l.failure
+	}
+	batch, start = l.batch, l.batchStart
+	l.batch, l.freeBuffer = l.freeBuffer, nil
+	l.batchStart += Position(roundUpToBlock(len(batch)))
+	return batch, start, nil
+}
+
+func (l *Log) writeBatch(batch []byte, start, end Position) error {
+	target, offset := l.segments.reserveSpace(start, len(batch))
+	if l.file == nil || l.fileNumber != target.number {
+		if err := l.closeFile(); err != nil {
+			return err
+		}
+		file, err := l.segments.directory.openSegment(target.number)
+		if err != nil {
+			return err
+		}
+		l.file, l.fileNumber = file, target.number
+	}
+	if err := writeDurably(l.file, batch, offset); err != nil {
+		return err
+	}
+	l.segments.markDurable(target, end)
+	return nil
+}
+
+// Truncate releases the records that end at or below before. It recycles whole
+// segments only, so Open may still replay some of them. It blocks on I/O when
+// it releases a segment, and an I/O error makes every later Sync fail.
+func (l *Log) Truncate(before Position) error {
+	if err := l.segments.truncate(before); err != nil {
+		err = fmt.Errorf("truncate log before position=%d: %w", before, err)
+		l.recordFailure(err)
+		return err
+	}
+	return nil
+}
+
+// Close releases the log's files. It discards the records since the last Sync.
+func (l *Log) Close() error {
+	l.recordFailure(ErrClosed)
+	l.segments.close()
+	return l.closeFile()
+}
+
+func (l *Log) closeFile() error {
+	file := l.file
+	if file == nil {
+		return nil
+	}
+	l.file = nil
+	return file.Close()
+}
+
+// recordFailure keeps the first error for every later Sync.
+func (l *Log) recordFailure(err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.failure == nil {
+		l.failure = err
+	}
+}

@@ -1,0 +1,132 @@
+package coordinator
+
+import (
+	"bytes"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+func (t *transaction) abort(failure *parakvv1.Error) { t.abortThen(func() { t.fail(failure) }) }
+
+// abortThen calls onAborted once the abort is certain. If the transaction may be
+// committed, that takes an ABORTED record: neither a timeout nor an unfenced refusal
+// is proof, because another delivery of the refused write may still land.
+func (t *transaction) abortThen(onAborted func()) {
+	t.calls.Cancel(t.router)
+	if t.mayBeCommitted {
+		t.decide(&wire.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey}, onAborted)
+		return
+	}
+	t.phase = phaseDeciding
+	t.releaseLocks(&wire.Outcome{}, func() {})
+	onAborted()
+}
+
+// abortWithProof ends a transaction with a Prepare that is fenced because key is being
+// created. Nobody can commit it, so its locks need not wait for the record.
+func (t *transaction) abortWithProof(key []byte) {
+	if t.mayBeCommitted {
+		t.router.Notify(t.recordGroup, &wire.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey})
+	}
+	t.mayBeCommitted = false
+	t.abortForCondition(key, nil)
+}
+
+// fail ends the transaction and answers its steps.
+func (t *transaction) fail(failure *parakvv1.Error) {
+	if failure.Reason == reasonAmbiguous {
+		t.context.Metrics.Count(metrics.TransactionAmbiguous)
+	} else {
+		t.context.Metrics.Count(metrics.TransactionAborted)
+		t.abortedIDs.Add(t.meta.ID)
+	}
+	failure.Priority = uint64(t.meta.Priority)
+	t.phase, t.failure, t.idleSince = phaseEnded, failure, t.context.Now
+	t.runSteps()
+}
+
+// abortForCondition aborts because the operations on key cannot succeed. A
+// failed condition is a read, so it is confirmed: the operations are run again,
+// in order, on one fresh snapshot, and the first that fails is reported. If none
+// does, the transaction fails with unconfirmed, or else with a conflict.
+func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error) {
+	if unconfirmed == nil {
+		unconfirmed = newChangedKeyError(key)
+	}
+	operationCount := len(t.operations)
+	for operationCount > 0 && !bytes.Equal(t.operations[operationCount-1].Key, key) {
+		operationCount--
+	}
+	operations := t.operations[:operationCount]
+	t.abortThen(func() {
+		t.phase = phaseConfirming
+		keyIndexes := t.listConditionKeys(operations)
+		keys := make([][]byte, len(keyIndexes))
+		for position, index := range keyIndexes {
+			keys[position] = t.keys[index].write.Key
+		}
+		deadline := t.context.Now + parakvv1.DefaultIdleTimeout
+		for _, s := range t.steps {
+			deadline = min(deadline, s.deadline)
+		}
+		r := t.newReader(deadline)
+		r.readKeys(wire.Read{Keys: keys, Fresh: true}, func(result keyReadResult) {
+			states := make([]kv.Version, len(t.keys))
+			for position, index := range keyIndexes {
+				states[index] = result.versions[position]
+				if entry := &t.keys[index]; entry.wasRead() && entry.version.Timestamp != states[index].Timestamp {
+					t.fail(newChangedKeyError(entry.write.Key))
+					return
+				}
+			}
+			failure := t.findFailedCondition(operations, states, result.validThrough)
+			if failure == nil {
+				t.context.Metrics.Count(metrics.ConditionUnconfirmed)
+				failure = unconfirmed
+			}
+			t.fail(failure)
+		})
+	})
+}
+
+// listConditionKeys returns the indexes of the keys that were read, or whose
+// committed state the operations depend on.
+func (t *transaction) listConditionKeys(operations []*parakvv1.Operation) []int {
+	isUsed := make([]bool, len(t.keys))
+	for _, operation := range operations {
+		isUsed[t.getKeyIndex(operation.Key)] = true
+	}
+	var indexes []int
+	for index := range t.keys {
+		if entry := &t.keys[index]; entry.wasRead() || (isUsed[index] && entry.write.Requires != 0) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (t *transaction) findFailedCondition(operations []*parakvv1.Operation, states []kv.Version, readTimestamp hlc.Timestamp) *parakvv1.Error {
+	for index, operation := range operations {
+		state := &states[t.getKeyIndex(operation.Key)]
+		var cause parakvv1.ConditionFailure
+		if *state, cause = kv.ApplyOperation(operation, *state); cause == kv.NoFailure {
+			continue
+		}
+		t.context.Metrics.Count(metrics.ConditionFailed)
+		failure := parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED, "operation %d (%v) on key %.200q failed: %v",
+			index, operation.Type, operation.Key, cause)
+		failure.Key = operation.Key
+		failure.Condition = &parakvv1.FailedCondition{
+			OperationIndex: uint32(index), OperationType: operation.Type, Failure: cause, Exists: state.Exists,
+			CurrentValue:          state.Value[:min(len(state.Value), parakvv1.MaxConditionValueBytes)],
+			CurrentValueTruncated: len(state.Value) > parakvv1.MaxConditionValueBytes,
+			ReadTimestamp:         uint64(readTimestamp),
+		}
+		return failure
+	}
+	return nil
+}

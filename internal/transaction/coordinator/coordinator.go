@@ -1,0 +1,237 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+const (
+	// maxClockLag is how far a timestamp from another node may be ahead of this
+	// node's clock.
+	maxClockLag = 2 * time.Second
+	// outcomeRetryInterval spaces the attempts to recover an undecidable transaction.
+	outcomeRetryInterval = 100 * time.Millisecond
+)
+
+// Coordinator holds the requests of one event loop.
+type Coordinator struct {
+	context             *eventloop.Context
+	router              *router.Router
+	maxTransactionCount int
+	budget              *MemoryBudget
+
+	transactions     map[kv.TransactionID]*transaction
+	transactionOrder []*transaction
+	// usedIDs keeps an ID from naming a second attempt, and abortedIDs has those of
+	// them that cannot commit. Both are complete for deadlines from idHorizon.
+	usedIDs, abortedIDs kv.TransactionSet
+	idHorizon           hlc.Timestamp
+	rejectedSteps       map[kv.TransactionID][]rejectedStep
+	timers              []timer
+	// heldReadBytes is the sum of reader.heldBytes.
+	heldReadBytes int
+	// groupIndexes and rangeIndexes are scratch space for partitioning keys.
+	groupIndexes, rangeIndexes indexer
+
+	freeTransactionBuffers hashtable.FreeList[transactionBuffers]
+	freePrepareBuffers     hashtable.FreeList[prepareBuffers]
+}
+
+type timer struct {
+	dueAt time.Duration
+	run   func()
+}
+
+// Respond receives the response to a request, without its request ID.
+type Respond func(*parakvv1.Response)
+
+func (r Respond) fail(failure *parakvv1.Error) {
+	r(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: failure}})
+}
+
+// New returns a Coordinator that refuses new transactions beyond maxTransactionCount.
+func New(context *eventloop.Context, callRouter *router.Router, maxTransactionCount int, budget *MemoryBudget) *Coordinator {
+	return &Coordinator{
+		context: context, router: callRouter, maxTransactionCount: maxTransactionCount, budget: budget,
+		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[kv.TransactionID][]rejectedStep{},
+	}
+}
+
+// GetTimeout converts a timeout field, in which zero is defaultTimeout.
+func GetTimeout(microseconds uint64, defaultTimeout time.Duration) time.Duration {
+	return cmp.Or(time.Duration(min(microseconds, uint64(parakvv1.MaxTimeout.Microseconds())))*time.Microsecond, defaultTimeout)
+}
+
+// Submit starts a request. transactionID is that of a batch or step. deadline is
+// on the monotonic clock.
+func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, deadline time.Duration, respond Respond) {
+	switch body := request.Body.(type) {
+	case *parakvv1.Request_CommitBatch:
+		s := &step{operations: body.CommitBatch.GetOperations(), isBatch: true, isCommit: true, deadline: deadline, respond: respond}
+		if len(s.operations) == 0 {
+			c.Reject(transactionID, parakvv1.NewError(reasonInvalid, "the batch has no operations"), deadline, respond)
+			return
+		}
+		c.submitStep(transactionID, &parakvv1.BeginTransaction{Options: body.CommitBatch.GetOptions()}, s)
+	case *parakvv1.Request_Step:
+		c.submitStep(transactionID, body.Step.GetBegin(), &step{
+			operations: body.Step.GetOperations(), get: body.Step.GetGet(), scan: body.Step.GetScan(),
+			isCommit: body.Step.GetCommit() != nil, isRollback: body.Step.GetRollback() != nil, deadline: deadline, respond: respond,
+		})
+	case *parakvv1.Request_Get:
+		c.serveGet(body.Get, deadline, respond)
+	case *parakvv1.Request_Scan:
+		c.serveScan(body.Scan, deadline, respond)
+	case *parakvv1.Request_OpenSnapshot:
+		c.serveOpenSnapshot(body.OpenSnapshot, deadline, respond)
+	case *parakvv1.Request_GetOutcome:
+		c.serveGetOutcome(body.GetOutcome, deadline, respond)
+	default:
+		respond.fail(parakvv1.NewError(reasonInvalid, "the request has no body"))
+	}
+}
+
+// Reject fails a request that may not run. If it has a transactionID, that transaction
+// aborts, because it must not commit without one of its steps.
+func (c *Coordinator) Reject(transactionID []byte, failure *parakvv1.Error, deadline time.Duration, respond Respond) {
+	if len(transactionID) == 0 {
+		respond.fail(failure)
+		return
+	}
+	c.submitStep(transactionID, nil, &step{rejection: failure, deadline: deadline, respond: respond})
+}
+
+// parseTransactionID checks that an ID could have been issued by this cluster.
+func (c *Coordinator) parseTransactionID(encoded []byte) (wire.Transaction, *parakvv1.Error) {
+	id, err := parakvv1.DecodeTransactionID(encoded)
+	if err != nil {
+		return wire.Transaction{}, parakvv1.NewError(reasonInvalid, "%v", err)
+	}
+	if id.ClusterID != c.context.Directory.ClusterID {
+		return wire.Transaction{}, parakvv1.NewError(reasonInvalid,
+			"transaction_id has cluster_id=%016x, but this is cluster %016x", id.ClusterID, c.context.Directory.ClusterID)
+	}
+	deadline := hlc.MakeTimestamp(id.DeadlineMicroseconds, id.NodeID)
+	if deadline > c.context.Clock.Peek().Add(parakvv1.MaxTimeout+maxClockLag) {
+		return wire.Transaction{}, parakvv1.NewError(reasonUnavailable,
+			"the deadline of transaction_id is more than max_timeout=%v ahead of the clock of node %d", parakvv1.MaxTimeout, c.context.NodeID)
+	}
+	return wire.Transaction{ID: kv.TransactionID{Deadline: deadline, Nonce: id.Nonce}, Incarnation: id.Incarnation, RecordKey: id.RecordKey}, nil
+}
+
+func (c *Coordinator) submitStep(encodedID []byte, begin *parakvv1.BeginTransaction, s *step) {
+	meta, failure := c.parseTransactionID(encodedID)
+	if failure != nil {
+		s.respond.fail(MakeAmbiguous(failure, encodedID))
+		return
+	}
+	t := c.transactions[meta.ID]
+	switch {
+	case begin != nil && (t != nil || c.getIDStatus(&meta).wasUsed()):
+		s.respond.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction_id %v was already used", meta.ID), encodedID))
+		return
+	case begin != nil:
+		t, failure = c.begin(meta, encodedID, begin)
+	case t == nil && s.isRollback:
+		s.succeed(&parakvv1.TransactionStepResponse{})
+		return
+	case t == nil && s.rejection != nil:
+		failure = s.rejection
+	case t == nil:
+		failure = parakvv1.NewError(reasonUnavailable, "node %d has no open transaction %v: it timed out, ended or never began", c.context.NodeID, meta.ID)
+	}
+	if failure != nil {
+		c.rejectStep(&meta, encodedID, s, failure)
+		return
+	}
+	t.enqueue(s)
+}
+
+func (c *Coordinator) begin(meta wire.Transaction, encodedID []byte, begin *parakvv1.BeginTransaction) (*transaction, *parakvv1.Error) {
+	now := c.context.Clock.Now()
+	protocol := begin.GetOptions().GetCommitProtocol()
+	switch {
+	case !c.isOwnID(&meta):
+		return nil, parakvv1.NewError(reasonUnavailable, "transaction_id is for node %d incarnation %d, but this is node %d incarnation %d",
+			meta.ID.Coordinator(), meta.Incarnation, c.context.NodeID, c.context.Incarnation)
+	case now >= meta.ID.Deadline:
+		return nil, parakvv1.NewError(reasonUnavailable, "the deadline of transaction %v passed %v ago", meta.ID, now.Sub(meta.ID.Deadline))
+	case protocol < 0 || protocol > parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND:
+		return nil, parakvv1.NewError(reasonInvalid, "commit_protocol=%d is unknown", protocol)
+	case len(c.transactions) >= c.maxTransactionCount:
+		c.context.Metrics.Count(metrics.RequestShed)
+		return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d has too many unfinished transactions: an event loop is at max_transaction_count=%d",
+			c.context.NodeID, c.maxTransactionCount)
+	}
+	c.usedIDs.Add(meta.ID)
+	meta.Priority = cmp.Or(hlc.Timestamp(begin.GetOptions().GetPriority()), now)
+	t := &transaction{
+		Coordinator: c, meta: meta, encodedID: encodedID, position: len(c.transactionOrder),
+		recordGroup: c.context.Directory.FindGroup(meta.RecordKey),
+		routeState:  routeState{indexedVersion: c.context.Directory.Version, initialGenerationSum: c.context.Directory.GetGenerationSum()},
+		isTwoRound:  protocol == parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND,
+		idleTimeout: GetTimeout(begin.GetIdleTimeoutMicroseconds(), parakvv1.DefaultIdleTimeout),
+		abortAfter:  meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now))),
+	}
+	t.takeBuffers()
+	c.transactions[meta.ID] = t
+	c.transactionOrder = append(c.transactionOrder, t)
+	return t, nil
+}
+
+func (c *Coordinator) removeTransaction(t *transaction) {
+	if c.transactions[t.meta.ID] != t {
+		return
+	}
+	last := len(c.transactionOrder) - 1
+	c.transactionOrder[t.position], c.transactionOrder[last].position = c.transactionOrder[last], t.position
+	c.transactionOrder[last] = nil
+	c.transactionOrder = c.transactionOrder[:last]
+	delete(c.transactions, t.meta.ID)
+}
+
+// HandlePush answers a leaseholder at which a transaction holds locks.
+func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
+	t := c.transactions[push.ID]
+	if t == nil || t.isReleased {
+		c.context.Send(envelope.From, wire.Envelope{Group: envelope.Group, Body: &wire.Stale{ID: push.ID}})
+	} else if push.WoundKey != nil && t.woundKey == nil {
+		t.woundKey, t.woundedAt = push.WoundKey, c.context.Now
+		t.checkWound()
+	}
+}
+
+func (c *Coordinator) runAfter(delay time.Duration, run func()) {
+	c.timers = append(c.timers, timer{dueAt: c.context.Now + delay, run: run})
+}
+
+// IsIdle reports whether Tick has nothing to do.
+func (c *Coordinator) IsIdle() bool { return len(c.transactionOrder) == 0 && len(c.timers) == 0 }
+
+// Tick enforces timeouts.
+func (c *Coordinator) Tick() {
+	clusterTime := c.context.Clock.Peek()
+	// Backward, because a transaction may remove itself.
+	for _, t := range slices.Backward(c.transactionOrder) {
+		t.tick(clusterTime)
+	}
+	timers := c.timers
+	c.timers = nil
+	for _, pending := range timers {
+		if c.context.Now >= pending.dueAt {
+			pending.run()
+		} else {
+			c.timers = append(c.timers, pending)
+		}
+	}
+}

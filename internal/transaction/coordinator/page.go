@@ -1,0 +1,126 @@
+package coordinator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// page collects the rows of one scan response.
+type page struct {
+	// span is the keys that the page starts from.
+	span        kv.Span
+	reverse     bool
+	timestamp   hlc.Timestamp
+	maxRowCount int
+	rows        []wire.Row
+	byteCount   int
+	// lastKey is the end of the page, or nil if the page reaches the end of span.
+	lastKey []byte
+}
+
+// pageToken resumes a scan after lastKey.
+type pageToken struct {
+	timestamp hlc.Timestamp
+	reverse   bool
+	lastKey   []byte
+}
+
+func (p *pageToken) Code(c *codec.Codec) {
+	c.Version("page_token", pageTokenVersion)
+	codec.Fixed(c, &p.timestamp)
+	c.Bool(&p.reverse)
+	c.Bytes(&p.lastKey)
+}
+
+func parseSpan(span *parakvv1.Span) (kv.Span, *parakvv1.Error) {
+	parsed := kv.Span{Start: span.GetStart(), End: span.GetEnd()}
+	if len(parsed.End) > 0 && string(parsed.Start) > string(parsed.End) {
+		return parsed, parakvv1.NewError(reasonInvalid, "span start %.200q is above its end %.200q", parsed.Start, parsed.End)
+	}
+	// A bound may be the successor of the longest key.
+	return parsed, parakvv1.CheckLimit("span_bound_bytes", max(len(parsed.Start), len(parsed.End)), parakvv1.MaxKeyBytes+1)
+}
+
+// newPage returns an empty page. Its timestamp is zero if the request pins none.
+func newPage(request *parakvv1.ScanRequest) (*page, *parakvv1.Error) {
+	span, failure := parseSpan(request.GetSpan())
+	if failure != nil {
+		return nil, failure
+	}
+	p := &page{
+		span: span, reverse: request.GetReverse(), timestamp: hlc.Timestamp(request.GetReadTimestamp()),
+		maxRowCount: cmp.Or(int(min(request.GetLimit(), math.MaxInt32)), math.MaxInt32),
+	}
+	if len(request.GetPageToken()) == 0 {
+		return p, nil
+	}
+	var token pageToken
+	if err := codec.Decode(request.PageToken, &token); err != nil {
+		return nil, parakvv1.NewError(reasonInvalid, "page_token: %v", err)
+	}
+	if token.timestamp == 0 || parakvv1.ValidateKey(token.lastKey) != nil || !span.Contains(token.lastKey) {
+		return nil, parakvv1.NewError(reasonInvalid, "page_token does not belong to this span")
+	}
+	if p.reverse != token.reverse {
+		return nil, parakvv1.NewError(reasonInvalid, "reverse=%t differs from the page_token's %t", p.reverse, token.reverse)
+	}
+	if p.timestamp != 0 && p.timestamp != token.timestamp {
+		return nil, parakvv1.NewError(reasonInvalid, "read_timestamp=%d differs from the page_token's %d", p.timestamp, token.timestamp)
+	}
+	_, p.span = span.SplitAfter(token.lastKey, p.reverse)
+	p.timestamp = token.timestamp
+	return p, nil
+}
+
+// add appends a row and reports whether the page has room for more.
+func (p *page) add(row wire.Row) bool {
+	if len(p.rows) == cap(p.rows) {
+		// append grows a long slice by a quarter, which copies each row five times.
+		p.rows = slices.Grow(p.rows, len(p.rows))
+	}
+	p.rows, p.byteCount = append(p.rows, row), p.byteCount+row.CountBytes()
+	if len(p.rows) < p.maxRowCount && p.byteCount < pageBytes {
+		return true
+	}
+	p.lastKey = row.Key
+	return false
+}
+
+func (p *page) getCoveredSpan() kv.Span {
+	if p.lastKey == nil {
+		return p.span
+	}
+	covered, _ := p.span.SplitAfter(p.lastKey, p.reverse)
+	return covered
+}
+
+// makeRows returns rowCount empty rows that share one allocation.
+func makeRows(rowCount int) []*parakvv1.Row {
+	rows, storage := make([]*parakvv1.Row, rowCount), make([]parakvv1.Row, rowCount)
+	for index := range rows {
+		rows[index] = &storage[index]
+	}
+	return rows
+}
+
+func setRow(row *parakvv1.Row, key []byte, version kv.Version) {
+	row.Key, row.Value, row.Exists, row.CommitTimestamp = key, version.Value, version.Exists, uint64(version.GetCommitTimestamp())
+}
+
+func (p *page) toResponse() *parakvv1.ScanResponse {
+	response := &parakvv1.ScanResponse{Rows: makeRows(len(p.rows)), ReadTimestamp: uint64(p.timestamp)}
+	for index, row := range p.rows {
+		setRow(response.Rows[index], row.Key, row.Version)
+	}
+	if p.lastKey != nil {
+		response.NextPageToken = codec.Append(nil, &pageToken{timestamp: p.timestamp, reverse: p.reverse, lastKey: p.lastKey})
+	}
+	return response
+}

@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"bytes"
+	"testing"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+func encodeToken(timestamp hlc.Timestamp, lastKey string, reverse bool) []byte {
+	return codec.Append(nil, &pageToken{timestamp: timestamp, reverse: reverse, lastKey: []byte(lastKey)})
+}
+
+func makeScanRequest(token []byte, reverse bool) *parakvv1.ScanRequest {
+	return &parakvv1.ScanRequest{Span: &parakvv1.Span{Start: []byte("b"), End: []byte("x")}, Reverse: reverse, PageToken: token}
+}
+
+func TestPageTokenPinsTheTimestampAndResumesAfterItsKey(t *testing.T) {
+	for reverse, expected := range map[bool][2]string{false: {"m\x00", "x"}, true: {"b", "m"}} {
+		token := (&page{timestamp: 7, reverse: reverse, lastKey: []byte("m")}).toResponse().NextPageToken
+		p, failure := newPage(makeScanRequest(token, reverse))
+		if failure != nil || p.timestamp != 7 || [2]string{string(p.span.Start), string(p.span.End)} != expected {
+			t.Errorf("reverse=%t: page=%+v error=%v, expected timestamp=7 and span=%q", reverse, p, failure, expected)
+		}
+	}
+}
+
+func TestForeignPageTokenIsRefused(t *testing.T) {
+	otherTimestamp := makeScanRequest(encodeToken(7, "m", false), false)
+	otherTimestamp.ReadTimestamp = 8
+	for name, request := range map[string]*parakvv1.ScanRequest{
+		"malformed":        makeScanRequest([]byte("token"), false),
+		"no timestamp":     makeScanRequest(encodeToken(0, "m", false), false),
+		"key outside span": makeScanRequest(encodeToken(7, "x", false), false),
+		"empty key":        {Reverse: true, PageToken: encodeToken(7, "", true)},
+		"forward token":    makeScanRequest(encodeToken(7, "m", false), true),
+		"reverse token":    makeScanRequest(encodeToken(7, "m", true), false),
+		"other timestamp":  otherTimestamp,
+	} {
+		if _, failure := newPage(request); failure.GetReason() != reasonInvalid {
+			t.Errorf("%s: error=%v, expected an invalid argument", name, failure)
+		}
+	}
+}
+
+func FuzzPageToken(f *testing.F) {
+	f.Add(encodeToken(7, "m", false), false)
+	f.Add(encodeToken(7, "b", true), true)
+	f.Fuzz(func(t *testing.T, token []byte, reverse bool) {
+		request := makeScanRequest(token, reverse)
+		p, failure := newPage(request)
+		if failure != nil {
+			if failure.Reason != reasonInvalid {
+				t.Fatalf("error=%v, expected an invalid argument", failure)
+			}
+			return
+		}
+		within := p.span.Intersect(kv.Span{Start: request.Span.Start, End: request.Span.End})
+		if !bytes.Equal(within.Start, p.span.Start) || !bytes.Equal(within.End, p.span.End) || (len(token) > 0 && p.timestamp == 0) {
+			t.Fatalf("page=%+v leaves the span of request=%v or has no timestamp", p, request)
+		}
+	})
+}

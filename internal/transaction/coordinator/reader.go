@@ -1,0 +1,225 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+// reader reads across groups, for a transaction or outside one. Each method ends
+// by calling either its done function or onFailure.
+type reader struct {
+	*Coordinator
+	calls *router.CallSet
+	// transaction and onWaiting are nil outside a transaction.
+	transaction *wire.Transaction
+	onWaiting   func()
+	deadline    time.Duration
+	// isHistorical is set if the client chose the timestamp.
+	isHistorical bool
+	onFailure    func(*parakvv1.Error)
+	// restart repeats the current read after a handover has moved some of its keys.
+	restart func()
+	// heldBytes counts the rows that a read outside a transaction has received.
+	heldBytes int
+}
+
+func (r *reader) fail(failure *parakvv1.Error) {
+	r.calls.Cancel(r.router)
+	r.onFailure(failure)
+}
+
+// newExpiredError is retryable unless a retry would read at the same timestamp.
+func (r *reader) newExpiredError(expired *wire.HistoryExpired) *parakvv1.Error {
+	reason := reasonUnavailable
+	if r.isHistorical {
+		reason = parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED
+	}
+	return parakvv1.NewError(reason, "read_timestamp=%d is below history_horizon=%d: versions older than history_retention=%v were collected",
+		expired.Timestamp, expired.Horizon, r.context.Directory.Settings.HistoryRetention)
+}
+
+// startCall passes a response of type R to handle, and fails the read if there is none.
+func startCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message, handle func(R)) *router.Call {
+	call := &router.Call{Group: group, Request: request, Deadline: r.deadline, OnWaiting: r.onWaiting, Handle: func(response wire.Message) {
+		if result, isAnswered := response.(R); isAnswered {
+			handle(result)
+		} else if expired, isExpired := response.(*wire.HistoryExpired); isExpired {
+			r.fail(r.newExpiredError(expired))
+		} else if _, isMoved := response.(*router.Moved); isMoved {
+			r.restartRead()
+		} else {
+			r.fail(newUnavailableError(group))
+		}
+	}}
+	r.calls.Start(r.router, call)
+	return call
+}
+
+// keyReadResult is a snapshot that holds at every timestamp from validFrom
+// through validThrough.
+type keyReadResult struct {
+	versions                []kv.Version
+	validFrom, validThrough hlc.Timestamp
+}
+
+// keyShare is the part of a multi-key read that one group serves.
+type keyShare struct {
+	group        kv.GroupID
+	keys         [][]byte
+	positions    []int
+	validThrough hlc.Timestamp
+	byteCount    int
+}
+
+// readKeys reads request.Keys from one snapshot. A fresh read takes the newest
+// versions; if one is above the timestamp through which another group's answer
+// is valid, that group is read again at it. So there are at most two rounds.
+func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
+	request.Reader = r.transaction
+	original := request
+	r.restart = func() { r.readKeys(original, done) }
+	result := keyReadResult{versions: make([]kv.Version, len(request.Keys)), validFrom: request.Timestamp}
+	var shares []keyShare
+	r.groupIndexes.reset()
+	for position, key := range request.Keys {
+		group := r.context.Directory.FindGroup(key)
+		index, isNew := r.groupIndexes.getIndex(int(group))
+		if isNew {
+			shares = append(shares, keyShare{group: group})
+		}
+		shares[index].keys, shares[index].positions = append(shares[index].keys, key), append(shares[index].positions, position)
+	}
+	pendingCount, byteCount := 0, 0
+	var startRound func()
+	readShare := func(share *keyShare) {
+		part := request
+		part.Keys = share.keys
+		pendingCount++
+		startCall(r, share.group, &part, func(answer *wire.ReadResult) {
+			if answer.IsShed {
+				r.fail(newReadOverloadError())
+				return
+			}
+			byteCount -= share.byteCount
+			share.byteCount, share.validThrough = 0, answer.ValidThrough
+			result.validFrom = max(result.validFrom, answer.ValidFrom)
+			for index, version := range answer.Versions {
+				result.versions[share.positions[index]], result.validFrom = version, max(result.validFrom, version.Timestamp)
+				share.byteCount += len(share.keys[index]) + len(version.Value)
+			}
+			byteCount += share.byteCount
+			if failure := parakvv1.CheckLimit("read_bytes", byteCount, parakvv1.MaxReadBytes); failure != nil {
+				r.fail(failure)
+			} else if !r.holdBytes(share.byteCount) {
+				return
+			} else if pendingCount--; pendingCount == 0 {
+				request.Fresh, request.Reserve, request.Timestamp = false, false, result.validFrom
+				startRound()
+			}
+		})
+	}
+	startRound = func() {
+		result.validThrough = hlc.MaxTimestamp
+		for index := range shares {
+			share := &shares[index]
+			if share.validThrough != 0 && share.validThrough >= result.validFrom {
+				result.validThrough = min(result.validThrough, share.validThrough)
+				continue
+			}
+			if share.validThrough != 0 {
+				r.context.Metrics.Count(metrics.ReadSecondRound)
+			}
+			readShare(share)
+		}
+		if len(shares) == 0 {
+			result.validThrough = max(request.Timestamp, r.context.Clock.Now())
+		}
+		if pendingCount == 0 {
+			done(result)
+		}
+	}
+	startRound()
+}
+
+// spanShare is the spans that concern one group.
+type spanShare struct {
+	group kv.GroupID
+	spans []kv.Span
+	// lastSpan is one more than the index of the last span that was added.
+	lastSpan int
+}
+
+// partitionSpans assigns spans to groups. If cut is set, each group gets only the
+// parts in its ranges; otherwise it gets each span that it overlaps, whole.
+func (r *reader) partitionSpans(spans []kv.Span, cut bool) []spanShare {
+	var shares []spanShare
+	r.groupIndexes.reset()
+	for spanIndex, span := range spans {
+		for group, part := range r.context.Directory.SplitSpan(span) {
+			index, isNew := r.groupIndexes.getIndex(int(group))
+			if isNew {
+				shares = append(shares, spanShare{group: group})
+			}
+			if share := &shares[index]; cut {
+				share.spans = append(share.spans, part)
+			} else if share.lastSpan <= spanIndex {
+				share.spans, share.lastSpan = append(share.spans, span), spanIndex+1
+			}
+		}
+	}
+	return shares
+}
+
+// readClocks returns a timestamp at which the spans include every transaction
+// that was acknowledged before the call, whatever the wall clocks say.
+func (r *reader) readClocks(spans []kv.Span, done func(hlc.Timestamp)) {
+	r.restart = func() { r.readClocks(spans, done) }
+	shares := r.partitionSpans(spans, false)
+	timestamp, pendingCount := r.context.Clock.Now(), len(shares)
+	if pendingCount == 0 {
+		done(timestamp)
+	}
+	for _, share := range shares {
+		request := &wire.ReadClock{Reader: r.transaction, Spans: share.spans, Generation: r.context.Directory.Groups[share.group].Generation}
+		startCall(r, share.group, request, func(answer *wire.ClockResult) {
+			timestamp = max(timestamp, answer.Timestamp)
+			if pendingCount--; pendingCount == 0 {
+				done(timestamp)
+			}
+		})
+	}
+}
+
+// maxValidateSpanCount bounds the size of a Validate, whatever the number of ranges.
+const maxValidateSpanCount = 2048
+
+// validate fails with a conflict unless the spans are the same at both timestamps.
+func (r *reader) validate(spans []kv.Span, from, to hlc.Timestamp, done func()) {
+	r.restart = func() { r.validate(spans, from, to, done) }
+	var shares []spanShare
+	for _, share := range r.partitionSpans(spans, true) {
+		for chunk := range slices.Chunk(share.spans, maxValidateSpanCount) {
+			shares = append(shares, spanShare{group: share.group, spans: chunk})
+		}
+	}
+	pendingCount := len(shares)
+	if pendingCount == 0 {
+		done()
+	}
+	for _, share := range shares {
+		startCall(r, share.group, &wire.Validate{Reader: r.transaction, Spans: share.spans, From: from, To: to}, func(answer *wire.ValidateResult) {
+			if answer.ChangedKey != nil {
+				r.fail(newChangedKeyError(answer.ChangedKey))
+			} else if pendingCount--; pendingCount == 0 {
+				done()
+			}
+		})
+	}
+}

@@ -1,0 +1,102 @@
+package coordinator
+
+import (
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// A definite error promises that the transaction ID never commits. A proxy can
+// deliver one request twice, in any order and to any node, so such an error needs
+// one of these proofs:
+//
+//  1. This coordinator is the only one that accepts the ID, has not run it, and
+//     will reject it from now on.
+//  2. This coordinator ran the ID and aborted it.
+//  3. The record's group reports the ID as aborted.
+//
+// Without a proof the error is AMBIGUOUS.
+
+// idRetention is how long past its deadline a coordinator remembers an ID, so that a
+// request that is late because of overload is rejected without a round of consensus.
+const idRetention = 10 * time.Second
+
+// idStatus is what a coordinator knows of an ID that has no running transaction.
+type idStatus uint8
+
+const (
+	// idUnknown is an ID of another coordinator, or one that is past idRetention.
+	idUnknown idStatus = iota
+	idUnused
+	idAborted
+	// idUsed may have committed.
+	idUsed
+)
+
+func (s idStatus) wasUsed() bool { return s == idAborted || s == idUsed }
+
+func (c *Coordinator) getIDStatus(meta *wire.Transaction) idStatus {
+	horizon := c.context.Clock.Peek().Add(-idRetention)
+	c.usedIDs.Expire(horizon)
+	c.abortedIDs.Expire(horizon)
+	c.idHorizon = max(c.idHorizon, horizon)
+	switch {
+	case !c.isOwnID(meta) || meta.ID.Deadline < c.idHorizon:
+		return idUnknown
+	case !c.usedIDs.Contains(meta.ID):
+		return idUnused
+	case c.abortedIDs.Contains(meta.ID):
+		return idAborted
+	default:
+		return idUsed
+	}
+}
+
+func (c *Coordinator) isOwnID(meta *wire.Transaction) bool {
+	return meta.ID.Coordinator() == c.context.NodeID && meta.Incarnation == c.context.Incarnation
+}
+
+// rejectedStep waits for the outcome of its transaction.
+type rejectedStep struct {
+	respond Respond
+	failure *parakvv1.Error
+}
+
+// rejectStep fails a step that has no running transaction.
+func (c *Coordinator) rejectStep(meta *wire.Transaction, encodedID []byte, s *step, failure *parakvv1.Error) {
+	switch c.getIDStatus(meta) {
+	case idUnused:
+		c.usedIDs.Add(meta.ID)
+		c.abortedIDs.Add(meta.ID)
+		s.respond.fail(failure)
+	case idAborted:
+		s.respond.fail(failure)
+	case idUnknown, idUsed:
+		id := meta.ID
+		if c.rejectedSteps[id] = append(c.rejectedSteps[id], rejectedStep{s.respond, failure}); len(c.rejectedSteps[id]) > 1 {
+			return
+		}
+		c.serveGetOutcome(&parakvv1.GetOutcomeRequest{TransactionId: encodedID}, s.deadline, func(response *parakvv1.Response) {
+			steps := c.rejectedSteps[id]
+			delete(c.rejectedSteps, id)
+			for _, rejected := range steps {
+				if response.GetGetOutcome().GetOutcome() != parakvv1.Outcome_OUTCOME_ABORTED {
+					rejected.failure = MakeAmbiguous(rejected.failure, encodedID)
+				}
+				rejected.respond.fail(rejected.failure)
+			}
+		})
+	}
+}
+
+// MakeAmbiguous returns the error for a request that was rejected with failure, by a
+// node that cannot exclude another delivery of transactionID. A request without an ID
+// keeps its definite error.
+func MakeAmbiguous(failure *parakvv1.Error, transactionID []byte) *parakvv1.Error {
+	if _, err := parakvv1.DecodeTransactionID(transactionID); err == nil {
+		failure = parakvv1.NewError(reasonAmbiguous, "%s; another request with this transaction_id may have committed, so call GetOutcome", failure.Message)
+		failure.TransactionId = transactionID
+	}
+	return failure
+}

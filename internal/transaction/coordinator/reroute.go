@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"slices"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+// routeState tracks the directory from which a transaction's cached routes stem.
+type routeState struct {
+	// indexedVersion is the directory version of the range indexes in keys.
+	indexedVersion uint64
+	// initialGenerationSum tells whether a handover has outdated lockedGroups.
+	initialGenerationSum uint64
+	// unsentParts are the locator parts of split Prepares that wait for their other parts.
+	unsentParts []*wire.Prepare
+}
+
+// refreshRoutes brings the cached routes up to date with the loop's directory.
+func (t *transaction) refreshRoutes() {
+	d := t.context.Directory
+	if t.indexedVersion == d.Version && t.initialGenerationSum == d.GetGenerationSum() {
+		return
+	}
+	t.recordGroup = d.FindGroup(t.meta.RecordKey)
+	if t.indexedVersion != d.Version {
+		t.indexedVersion = d.Version
+		for index := range t.keys {
+			t.keys[index].rangeIndex = d.FindRangeIndex(t.keys[index].write.Key)
+		}
+	}
+}
+
+// ListLockGroups implements recovery.LockHolder.
+func (t *transaction) ListLockGroups() []kv.GroupID {
+	d := t.context.Directory
+	if t.initialGenerationSum == d.GetGenerationSum() || len(t.lockedGroups) == 0 {
+		return t.lockedGroups
+	}
+	groups := []kv.GroupID{d.FindGroup(t.meta.RecordKey)}
+	for index := range t.keys {
+		groups = append(groups, d.FindGroup(t.keys[index].write.Key))
+	}
+	for _, span := range t.readSpans {
+		for group := range d.SplitSpan(span) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+func (t *transaction) handleMovedPrepare(moved *router.Moved) {
+	if moved.IsGroupRemoved {
+		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v wrote to group %d, which was removed", t.meta.ID, moved.Call.Group))
+		return
+	}
+	t.reroutePrepare(moved.Call.Request.(*wire.Prepare), moved.Call.Handle)
+}
+
+// reroutePrepare sends a Prepare to the groups that now have its keys. The record
+// may already list it by its locator alone, and cannot change. So the part with
+// the locator is sent last: once that has landed, all parts have, at lower stamps.
+func (t *transaction) reroutePrepare(prepare *wire.Prepare, handle router.Handler) {
+	parts := splitPrepare(t.context.Directory, prepare)
+	if len(parts) == 1 {
+		t.sendPart(parts[0], handle)
+		return
+	}
+	t.context.Metrics.Count(metrics.PrepareSplit)
+	last, pendingCount := &parts[0].request, len(parts)-1
+	if last.OneEntry {
+		t.refreshRoutes()
+		t.isOneEntry, last.OneEntry, last.Staging = false, false, t.buildRecord(nil)
+	}
+	t.unsentParts = append(t.unsentParts, last)
+	t.unlandedCount += pendingCount
+	for _, part := range parts[1:] {
+		t.sendPart(part, func(response wire.Message) {
+			t.handlePrepareResult(response)
+			if result, isAnswered := response.(*wire.PrepareResult); !isAnswered || result.Status != wire.PrepareLanded {
+				return
+			}
+			if pendingCount--; pendingCount == 0 {
+				t.context.Clock.Observe(t.maxStamp)
+				t.unsentParts = slices.DeleteFunc(t.unsentParts, func(other *wire.Prepare) bool { return other == last })
+				t.reroutePrepare(last, handle)
+			}
+		})
+	}
+}
+
+func (t *transaction) sendPart(part *prepareCall, handle router.Handler) {
+	part.call.Request, part.call.Deadline, part.call.Handle, part.call.OnWaiting = &part.request, noDeadline, handle, t.checkWound
+	t.calls.Start(t.router, &part.call)
+}
+
+// splitPrepare returns one part per group. The first has the locator and the record.
+func splitPrepare(d *directory.Directory, prepare *wire.Prepare) []*prepareCall {
+	var parts []*prepareCall
+	byGroup := map[kv.GroupID]*wire.Prepare{}
+	getPart := func(group kv.GroupID) *wire.Prepare {
+		if byGroup[group] == nil {
+			part := &prepareCall{call: router.Call{Group: group}, request: wire.Prepare{
+				Transaction: prepare.Transaction, Sequence: prepare.Sequence, ReadTimestamp: prepare.ReadTimestamp, Generation: d.Groups[group].Generation,
+			}}
+			parts, byGroup[group] = append(parts, part), &part.request
+		}
+		return byGroup[group]
+	}
+	first := getPart(d.FindGroup(prepare.GetLocator()))
+	first.Staging, first.OneEntry = prepare.Staging, prepare.OneEntry
+	for _, write := range prepare.Writes {
+		part := getPart(d.FindGroup(write.Key))
+		part.Writes = append(part.Writes, write)
+	}
+	for _, span := range prepare.ReadSpans {
+		for group, keys := range d.SplitSpan(span) {
+			part := getPart(group)
+			part.ReadSpans = append(part.ReadSpans, keys)
+		}
+	}
+	return parts
+}
+
+// restartRead cancels the calls of the current read and starts it again.
+func (r *reader) restartRead() {
+	for call := range r.calls.IterateOutstanding() {
+		if _, isPrepare := call.Request.(*wire.Prepare); !isPrepare {
+			r.router.Cancel(call)
+		}
+	}
+	r.restart()
+}

@@ -1,0 +1,109 @@
+package coordinator
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+const (
+	// pageBytes ends a page. With one more row, that stays below gRPC's default 4 MiB.
+	pageBytes = 2 << 20
+	// A scan reads a window of ranges in parallel. Each range may return
+	// shareFactor times its share of a page, and one that has more shrinks the
+	// window by that factor.
+	shareFactor     = 4
+	maxWindowGrowth = 16
+	maxWindowSize   = 512
+
+	pageTokenVersion = 2
+)
+
+// estimateWindowSize returns the number of ranges that fill the rest of the page,
+// if they are like the last rangeCount, which had rowCount rows of byteCount bytes.
+func (p *page) estimateWindowSize(rangeCount, rowCount, byteCount int) int {
+	size := min(rangeCount*maxWindowGrowth, maxWindowSize)
+	if rowCount == 0 {
+		return size
+	}
+	expected := min(rangeCount*(p.maxRowCount-len(p.rows))/rowCount, rangeCount*(pageBytes-p.byteCount)/byteCount)
+	// A window that falls short costs another round trip.
+	return min(size, expected+expected/8+2)
+}
+
+// fillPage reads remaining at the page's timestamp, windowSize ranges at a time.
+func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func()) {
+	directory := r.context.Directory
+	first, end := directory.FindRangeIndexes(remaining)
+	if first == end {
+		done()
+		return
+	}
+	count := min(windowSize, end-first)
+	results, calls, consumedCount := make([]*wire.ScanResult, count), make([]*router.Call, count), 0
+	initialRowCount, initialBytes := len(p.rows), p.byteCount
+	endWindow := func() {
+		for _, call := range calls {
+			r.router.Cancel(call)
+		}
+	}
+	getUnconsumed := func() kv.Span {
+		if p.reverse {
+			return remaining.Intersect(kv.Span{End: directory.GetRangeSpan(end - 1 - consumedCount).End})
+		}
+		return remaining.Intersect(kv.Span{Start: directory.Ranges[first+consumedCount].Start})
+	}
+	r.restart = func() { r.fillPage(p, getUnconsumed(), windowSize, done) }
+	// consume takes results in key order, so a lock beyond the page delays nothing.
+	consume := func() {
+		for ; consumedCount < count && results[consumedCount] != nil; consumedCount++ {
+			result := results[consumedCount]
+			if result.IsShed && len(p.rows) == 0 {
+				r.fail(newReadOverloadError())
+				return
+			} else if result.IsShed {
+				// The scan's own window may have spent the budget, so a retry could fail for ever.
+				p.lastKey = p.rows[len(p.rows)-1].Key
+				endWindow()
+				done()
+				return
+			}
+			for _, row := range result.Rows {
+				if !p.add(row) {
+					endWindow()
+					done()
+					return
+				}
+			}
+			if result.Truncated {
+				endWindow()
+				_, rest := remaining.SplitAfter(result.Rows[len(result.Rows)-1].Key, p.reverse)
+				r.fillPage(p, rest, max(1, windowSize/shareFactor), done)
+				return
+			}
+		}
+		switch {
+		case consumedCount < count:
+		case count == end-first:
+			done()
+		default:
+			r.fillPage(p, getUnconsumed(), p.estimateWindowSize(count, len(p.rows)-initialRowCount, p.byteCount-initialBytes), done)
+		}
+	}
+	freeBytes := pageBytes - p.byteCount
+	for position := range count {
+		index := first + position
+		if p.reverse {
+			index = end - 1 - position
+		}
+		request := &wire.Scan{
+			Reader: r.transaction, Span: directory.GetRangeSpan(index).Intersect(remaining), Timestamp: p.timestamp, Reverse: p.reverse,
+			MaxRowCount: uint32(p.maxRowCount - len(p.rows)), MaxBytes: uint32(min(freeBytes, freeBytes*shareFactor/count)),
+		}
+		calls[position] = startCall(r, directory.Ranges[index].Group, request, func(result *wire.ScanResult) {
+			if results[position] = result; r.holdRows(result.Rows) {
+				consume()
+			}
+		})
+	}
+}

@@ -1,0 +1,113 @@
+package coordinator
+
+import (
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+func (c *Coordinator) newStandaloneReader(deadline time.Duration, respond Respond) *reader {
+	r := &reader{Coordinator: c, calls: &router.CallSet{}, deadline: deadline}
+	r.onFailure = func(failure *parakvv1.Error) {
+		r.releaseBytes()
+		respond.fail(failure)
+	}
+	return r
+}
+
+// awaitTimestamp calls done once a client's read timestamp is in the past. The
+// clock never observes a client's value, which could otherwise advance it.
+func (r *reader) awaitTimestamp(timestamp hlc.Timestamp, done func()) {
+	now := r.context.Clock.Now()
+	switch {
+	case timestamp > now.Add(maxClockLag):
+		// The timestamp may be valid: the clock of a node that is cut off can lag without bound.
+		r.fail(parakvv1.NewError(reasonUnavailable, "read_timestamp=%d is in the future for node %d, whose cluster time is %d", timestamp, r.context.NodeID, now))
+	case timestamp > now && r.context.Now >= r.deadline:
+		r.fail(parakvv1.NewError(reasonUnavailable, "the clock of node %d has not reached read_timestamp=%d", r.context.NodeID, timestamp))
+	case timestamp > now:
+		r.runAfter(0, func() { r.awaitTimestamp(timestamp, done) })
+	case timestamp != 0 && timestamp < r.context.Directory.GetHistoryHorizon(now):
+		r.fail(r.context.Directory.NewHistoryExpiredError(timestamp, now))
+	default:
+		r.isHistorical = timestamp != 0
+		done()
+	}
+}
+
+func validateKeys(keys [][]byte) *parakvv1.Error {
+	for _, key := range keys {
+		if failure := parakvv1.ValidateKey(key); failure != nil {
+			return failure
+		}
+	}
+	return parakvv1.CheckLimit("read_key_count", len(keys), parakvv1.MaxReadKeyCount)
+}
+
+func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Duration, respond Respond) {
+	keys, timestamp := request.GetKeys(), hlc.Timestamp(request.GetReadTimestamp())
+	failure := validateKeys(keys)
+	if request.GetForUpdate() {
+		failure = parakvv1.NewError(reasonInvalid, "for_update is set outside a transaction")
+	}
+	if failure != nil {
+		respond.fail(failure)
+		return
+	}
+	r := c.newStandaloneReader(deadline, respond)
+	r.awaitTimestamp(timestamp, func() {
+		r.readKeys(wire.Read{Keys: keys, Timestamp: timestamp, Fresh: timestamp == 0}, func(result keyReadResult) {
+			response := &parakvv1.GetResponse{Rows: makeRows(len(keys)), ReadTimestamp: uint64(result.validThrough)}
+			if timestamp != 0 {
+				response.ReadTimestamp = uint64(timestamp)
+			}
+			for index, key := range keys {
+				setRow(response.Rows[index], key, result.versions[index])
+			}
+			r.releaseBytes()
+			respond(&parakvv1.Response{Body: &parakvv1.Response_Get{Get: response}})
+		})
+	})
+}
+
+func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, deadline time.Duration, respond Respond) {
+	p, failure := newPage(request)
+	if failure != nil {
+		respond.fail(failure)
+		return
+	}
+	r := c.newStandaloneReader(deadline, respond)
+	fill := func() {
+		r.fillPage(p, p.span, 1, func() {
+			r.releaseBytes()
+			respond(&parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: p.toResponse()}})
+		})
+	}
+	if p.timestamp != 0 {
+		r.awaitTimestamp(p.timestamp, fill)
+		return
+	}
+	r.readClocks([]kv.Span{p.span}, func(timestamp hlc.Timestamp) {
+		p.timestamp = timestamp
+		fill()
+	})
+}
+
+func (c *Coordinator) serveOpenSnapshot(request *parakvv1.OpenSnapshotRequest, deadline time.Duration, respond Respond) {
+	failure := parakvv1.CheckLimit("span_count", len(request.GetSpans()), parakvv1.MaxReadKeyCount)
+	spans := make([]kv.Span, max(1, len(request.GetSpans())))
+	for index := 0; index < len(request.GetSpans()) && failure == nil; index++ {
+		spans[index], failure = parseSpan(request.Spans[index])
+	}
+	if failure != nil {
+		respond.fail(failure)
+		return
+	}
+	c.newStandaloneReader(deadline, respond).readClocks(kv.MergeSpans(spans), func(timestamp hlc.Timestamp) {
+		respond(&parakvv1.Response{Body: &parakvv1.Response_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotResponse{ReadTimestamp: uint64(timestamp)}}})
+	})
+}

@@ -1,0 +1,283 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+const (
+	// woundGracePeriod is how long a wounded transaction that is not waiting for a lock
+	// may stay open.
+	woundGracePeriod = 20 * time.Millisecond
+	// maxAbortMargin is how long before its deadline an unfinished commit starts
+	// to abort, so that the client still gets a definite answer.
+	maxAbortMargin = 500 * time.Millisecond
+	// maxLinearKeyCount is the number of keys up to which no hash index is built.
+	maxLinearKeyCount = 16
+	// maxQueuedStepCount allows one step for each operation and read.
+	maxQueuedStepCount = parakvv1.MaxWriteCount + parakvv1.MaxReadKeyCount
+)
+
+type phase uint8
+
+const (
+	// phaseOpen accepts steps.
+	phaseOpen phase = iota
+	// phaseCommitting waits for the Prepares. The transaction may still abort.
+	phaseCommitting
+	// phaseDeciding waits for the record's answer.
+	phaseDeciding
+	// phaseConfirming has aborted, and reads to confirm the failed condition.
+	phaseConfirming
+	// phaseEnded answers every further step with transaction.failure.
+	phaseEnded
+)
+
+// step is one request of a transaction. A batch is a transaction of one step.
+type step struct {
+	operations                    []*parakvv1.Operation
+	get                           *parakvv1.GetRequest
+	scan                          *parakvv1.ScanRequest
+	isBatch, isCommit, isRollback bool
+	// rejection replaces the content of a step that may not run.
+	rejection *parakvv1.Error
+	// deadline and abortAt are on the monotonic clock.
+	deadline, abortAt time.Duration
+	respond           Respond
+}
+
+func (s *step) succeed(response *parakvv1.TransactionStepResponse) {
+	s.respond(&parakvv1.Response{Body: &parakvv1.Response_Step{Step: response}})
+}
+
+// keyEntry is everything that the transaction has done to one key.
+type keyEntry struct {
+	write      kv.Write
+	rangeIndex int
+	// version is the committed state that was read, if write requires that version.
+	version kv.Version
+	// isUnsent is set while write has changes that no Prepare has carried.
+	isUnsent bool
+	// isValueEvicted is set if version lacks its value.
+	isValueEvicted bool
+}
+
+func (e *keyEntry) wasRead() bool { return e.write.Requires&kv.RequireVersion != 0 }
+
+type transaction struct {
+	*Coordinator
+	meta        wire.Transaction
+	encodedID   []byte
+	position    int // in transactionOrder
+	recordGroup kv.GroupID
+	isTwoRound  bool
+	phase       phase
+	failure     *parakvv1.Error
+
+	// steps[0] is running if isStepRunning is set.
+	steps         []*step
+	isStepRunning bool
+	// isClientDone is set once a commit or rollback was answered, and isReleased
+	// once the coordinator has nothing more to do about the locks.
+	isClientDone, isReleased bool
+	calls                    router.CallSet
+
+	idleTimeout, idleSince time.Duration
+	abortAfter             hlc.Timestamp
+	woundKey               []byte
+	woundedAt              time.Duration
+
+	operations []*parakvv1.Operation
+	size       parakvv1.TransactionSize
+	keys       []keyEntry
+	keyIndexes map[string]int // nil while keys is short
+	// written has the indexes in keys that operations changed since the last Prepare.
+	written []int
+
+	buffers        *transactionBuffers
+	prepareBuffers *prepareBuffers
+
+	readSet
+	commitState
+	routeState
+	memoryUsage
+}
+
+func getAbortMargin(timeout time.Duration) time.Duration { return min(timeout/4, maxAbortMargin) }
+
+func (t *transaction) enqueue(s *step) {
+	s.abortAt = s.deadline - getAbortMargin(s.deadline-t.context.Now)
+	t.steps = append(t.steps, s)
+	if t.phase == phaseOpen {
+		if failure := parakvv1.CheckLimit("queued_step_count", len(t.steps), maxQueuedStepCount); failure != nil {
+			t.abort(failure)
+		} else if s.isRollback && !slices.ContainsFunc(t.steps, func(queued *step) bool { return queued.isCommit }) {
+			t.abort(parakvv1.NewError(reasonInvalid, "transaction %v was rolled back", t.meta.ID))
+		} else {
+			t.admitStep(s)
+		}
+	}
+	t.runSteps()
+}
+
+// runSteps starts queued steps until one has to wait.
+func (t *transaction) runSteps() {
+	for len(t.steps) > 0 && !t.isStepRunning && t.phase == phaseOpen {
+		t.isStepRunning = true
+		t.startStep(t.steps[0])
+	}
+	for len(t.steps) > 0 && t.phase == phaseEnded {
+		switch s := t.takeStep(); {
+		case s.isRollback:
+			s.succeed(&parakvv1.TransactionStepResponse{})
+		case t.failure != nil:
+			s.respond.fail(t.failure)
+		default:
+			s.respond.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction %v has ended, and the step was ignored", t.meta.ID), t.encodedID))
+		}
+	}
+	if t.phase == phaseEnded && t.isReleased {
+		t.releaseBytes()
+	}
+	if t.isClientDone && t.isReleased && len(t.steps) == 0 {
+		t.removeTransaction(t)
+	}
+}
+
+// takeStep removes the oldest step, which the caller must answer.
+func (t *transaction) takeStep() *step {
+	s := t.steps[0]
+	t.steps[0], t.steps = nil, t.steps[1:]
+	t.isStepRunning, t.idleSince = false, t.context.Now
+	t.isClientDone = t.isClientDone || s.isCommit || s.isRollback
+	return s
+}
+
+func (t *transaction) startStep(s *step) {
+	if s.rejection != nil {
+		t.abort(s.rejection)
+		return
+	}
+	t.refreshRoutes()
+	if !t.applyOperations(s.operations) {
+		return
+	}
+	if s.isCommit {
+		t.commit()
+		return
+	}
+	if !t.pipelineWrites() {
+		return
+	}
+	switch {
+	case s.get != nil:
+		t.runGet(s)
+	case s.scan != nil:
+		t.runScan(s)
+	default:
+		t.takeStep().succeed(&parakvv1.TransactionStepResponse{})
+	}
+}
+
+// applyOperations folds operations into the writes. It aborts and returns false
+// if one is invalid or cannot succeed.
+func (t *transaction) applyOperations(operations []*parakvv1.Operation) bool {
+	for _, operation := range operations {
+		if failure := t.size.AddOperation(operation); failure != nil {
+			t.abort(failure)
+			return false
+		}
+	}
+	t.keys, t.written = slices.Grow(t.keys, len(operations)), slices.Grow(t.written, len(operations))
+	t.operations = slices.Grow(t.operations, len(operations))
+	for _, operation := range operations {
+		t.operations = append(t.operations, operation)
+		index := t.getKeyIndex(operation.Key)
+		entry := &t.keys[index]
+		isLocalCheck := entry.write.Overwrites() && operation.Type >= parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE
+		if !entry.write.Fold(operation) {
+			t.abortForCondition(operation.Key, parakvv1.NewError(reasonInvalid,
+				"operation %d: the sum of the deltas on one key overflows a 64-bit integer", len(t.operations)-1))
+			return false
+		}
+		if !isLocalCheck {
+			entry.isUnsent = true
+			t.written = append(t.written, index)
+		}
+	}
+	return true
+}
+
+// getKeyIndex returns the index of key in t.keys, and adds it if it is absent.
+func (t *transaction) getKeyIndex(key []byte) int {
+	if t.keyIndexes == nil && len(t.keys) > maxLinearKeyCount {
+		t.keyIndexes = make(map[string]int, cap(t.keys))
+		for index := range t.keys {
+			t.keyIndexes[string(t.keys[index].write.Key)] = index
+		}
+	}
+	if t.keyIndexes != nil {
+		if index, found := t.keyIndexes[string(key)]; found {
+			return index
+		}
+		t.keyIndexes[string(key)] = len(t.keys)
+	} else {
+		for index := range t.keys {
+			if bytes.Equal(t.keys[index].write.Key, key) {
+				return index
+			}
+		}
+	}
+	t.keys = append(t.keys, keyEntry{write: kv.Write{Key: key}, rangeIndex: t.context.Directory.FindRangeIndex(key)})
+	return len(t.keys) - 1
+}
+
+func (t *transaction) getGroup(entry *keyEntry) kv.GroupID {
+	return t.context.Directory.GetRangeGroup(entry.rangeIndex)
+}
+
+func (t *transaction) canAbort() bool { return t.phase == phaseOpen || t.phase == phaseCommitting }
+
+// checkWound aborts a wounded transaction that could be part of a deadlock,
+// because it waits for a lock, or that the client keeps open. Any other is about
+// to finish, which releases its locks just as soon.
+func (t *transaction) checkWound() {
+	if t.woundKey == nil || !t.canAbort() {
+		return
+	}
+	if t.calls.IsWaiting() || (t.phase == phaseOpen && t.context.Now-t.woundedAt >= woundGracePeriod) {
+		t.context.Metrics.Count(metrics.TransactionWounded)
+		t.abort(newConflictError(t.woundKey, "an older transaction needs the lock on"))
+	}
+}
+
+func (t *transaction) tick(clusterTime hlc.Timestamp) {
+	now := t.context.Now
+	switch {
+	case t.phase == phaseConfirming && slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.deadline }):
+		// A step that arrived after the confirmation began may have an earlier deadline.
+		t.calls.Cancel(t.router)
+		t.fail(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted, and its failed condition was not confirmed before a step's deadline", t.meta.ID))
+	case !t.canAbort():
+		// A failure is kept for a while, for the next step of the client.
+		if t.phase == phaseEnded && t.isReleased && (clusterTime > t.meta.ID.Deadline || now-t.idleSince > 2*t.idleTimeout) {
+			t.removeTransaction(t)
+		}
+	case clusterTime > t.abortAfter || slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.abortAt }):
+		t.context.Metrics.Count(metrics.TransactionTimedOut)
+		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v reached its deadline before it could commit", t.meta.ID))
+	case len(t.steps) == 0 && now-t.idleSince >= t.idleTimeout:
+		t.context.Metrics.Count(metrics.TransactionTimedOut)
+		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v was idle for longer than idle_timeout=%v", t.meta.ID, t.idleTimeout))
+	default:
+		t.checkWound()
+	}
+}

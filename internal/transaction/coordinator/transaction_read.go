@@ -1,0 +1,212 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// readSet is the snapshot of a transaction. All its reads, the keys in
+// transaction.keys included, hold at every timestamp from validFrom through
+// validThrough. Both are zero before the first read.
+type readSet struct {
+	readSpans               []kv.Span
+	validFrom, validThrough hlc.Timestamp
+	readCount               int
+}
+
+func (t *transaction) getReadTimestamp() hlc.Timestamp {
+	if t.validThrough == 0 {
+		return t.context.Clock.Now()
+	}
+	return t.validThrough
+}
+
+func (t *transaction) newReader(deadline time.Duration) *reader {
+	r := &reader{Coordinator: t.Coordinator, calls: &t.calls, transaction: &t.meta, onWaiting: t.checkWound, deadline: deadline, onFailure: t.abort}
+	if !t.canAbort() {
+		r.onFailure = t.fail
+	}
+	return r
+}
+
+// extendSnapshot adds a read that holds from validFrom through validThrough. If
+// the earlier reads are not known to hold then, it validates them first.
+func (t *transaction) extendSnapshot(r *reader, validFrom, validThrough hlc.Timestamp, done func()) {
+	t.validFrom = validFrom
+	if t.validThrough == 0 || t.validThrough >= validFrom {
+		if t.validThrough == 0 || validThrough < t.validThrough {
+			t.validThrough = validThrough
+		}
+		done()
+		return
+	}
+	spans := slices.Clone(t.readSpans)
+	for index := range t.keys {
+		if entry := &t.keys[index]; entry.wasRead() {
+			spans = append(spans, kv.MakePointSpan(entry.write.Key))
+		}
+	}
+	r.validate(spans, t.validThrough, validThrough, func() {
+		t.validThrough = validThrough
+		done()
+	})
+}
+
+// admitRead aborts and returns false if the read is invalid or past the limit.
+func (t *transaction) admitRead(failure *parakvv1.Error, readTimestamp uint64, newReadCount int) bool {
+	t.readCount += newReadCount
+	if failure == nil && readTimestamp != 0 {
+		failure = parakvv1.NewError(reasonInvalid, "read_timestamp=%d is set within a transaction", readTimestamp)
+	}
+	if failure == nil {
+		failure = parakvv1.CheckLimit("read_key_count", t.readCount, parakvv1.MaxReadKeyCount)
+	}
+	if failure != nil {
+		t.abort(failure)
+	}
+	return failure == nil
+}
+
+// applyOwnWrite returns the key as the transaction sees it. It aborts and returns
+// false if the transaction's operations on the key fail on the committed version.
+func (t *transaction) applyOwnWrite(entry *keyEntry, committed kv.Version) (kv.Version, bool) {
+	if !entry.write.Overwrites() && !entry.write.Accepts(committed) {
+		t.abortForCondition(entry.write.Key, nil)
+		return kv.Version{}, false
+	}
+	return entry.write.Apply(committed), true
+}
+
+func (t *transaction) runGet(s *step) {
+	if !t.admitRead(validateKeys(s.get.Keys), s.get.ReadTimestamp, 0) {
+		return
+	}
+	indexes := make([]int, len(s.get.Keys))
+	var unread []int
+	for position, key := range s.get.Keys {
+		indexes[position] = t.getKeyIndex(key)
+		if entry := &t.keys[indexes[position]]; (!entry.wasRead() || entry.isValueEvicted) && !entry.write.Overwrites() {
+			unread = append(unread, indexes[position])
+		}
+	}
+	slices.Sort(unread)
+	unread = slices.Compact(unread)
+	if len(unread) == 0 {
+		t.answerGet(indexes)
+		return
+	}
+	newReadCount := 0
+	for _, index := range unread {
+		if !t.keys[index].wasRead() {
+			newReadCount++
+		}
+	}
+	if !t.admitRead(nil, 0, newReadCount) {
+		return
+	}
+	request := wire.Read{Keys: make([][]byte, len(unread)), Timestamp: t.validFrom, Fresh: true, Reserve: s.get.ForUpdate}
+	for position, index := range unread {
+		request.Keys[position] = t.keys[index].write.Key
+		if request.Reserve {
+			t.lockedGroups = append(t.lockedGroups, t.getGroup(&t.keys[index]))
+		}
+	}
+	r := t.newReader(s.deadline)
+	r.readKeys(request, func(result keyReadResult) {
+		t.extendSnapshot(r, result.validFrom, result.validThrough, func() {
+			for position, index := range unread {
+				entry := &t.keys[index]
+				entry.version, entry.isValueEvicted, entry.isUnsent = result.versions[position], false, entry.isUnsent || !entry.wasRead()
+				entry.write.Requires, entry.write.ReadVersion = entry.write.Requires|kv.RequireVersion, entry.version.Timestamp
+			}
+			if t.answerGet(indexes); t.phase == phaseOpen {
+				t.limitCachedValues(unread)
+			}
+			t.runSteps()
+		})
+	})
+}
+
+func (t *transaction) answerGet(indexes []int) {
+	response := &parakvv1.GetResponse{Rows: makeRows(len(indexes)), ReadTimestamp: uint64(t.getReadTimestamp())}
+	byteCount := 0
+	for position, index := range indexes {
+		entry := &t.keys[index]
+		version, isAccepted := t.applyOwnWrite(entry, entry.version)
+		if !isAccepted {
+			return
+		}
+		setRow(response.Rows[position], entry.write.Key, version)
+		byteCount += len(entry.write.Key) + len(version.Value)
+	}
+	if t.admitRead(parakvv1.CheckLimit("read_bytes", byteCount, parakvv1.MaxReadBytes), 0, 0) {
+		t.takeStep().succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Get{Get: response}})
+	}
+}
+
+func (t *transaction) runScan(s *step) {
+	p, failure := newPage(s.scan)
+	if !t.admitRead(failure, s.scan.ReadTimestamp, 1) {
+		return
+	}
+	r := t.newReader(s.deadline)
+	fill := func() {
+		p.timestamp, t.validFrom = t.validThrough, t.validThrough
+		r.fillPage(p, p.span, 1, func() {
+			if t.mergeOwnWrites(p) {
+				t.readSpans = kv.MergeSpans(append(t.readSpans, p.getCoveredSpan()))
+				t.takeStep().succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Scan{Scan: p.toResponse()}})
+				t.runSteps()
+			}
+		})
+	}
+	// The first page made the whole span fresh, so a later page reads the snapshot as it is.
+	if p.timestamp != 0 && p.timestamp <= t.validThrough {
+		fill()
+		return
+	}
+	r.readClocks([]kv.Span{p.span}, func(timestamp hlc.Timestamp) {
+		timestamp = max(timestamp, t.validFrom)
+		t.extendSnapshot(r, timestamp, timestamp, fill)
+	})
+}
+
+// mergeOwnWrites applies the transaction's writes to a page, which may end it
+// earlier. It returns false if it aborted the transaction.
+func (t *transaction) mergeOwnWrites(p *page) bool {
+	covered, direction := p.getCoveredSpan(), 1
+	if p.reverse {
+		direction = -1
+	}
+	var own []*keyEntry
+	for index := range t.keys {
+		if entry := &t.keys[index]; entry.write.Effect != kv.EffectNone && covered.Contains(entry.write.Key) {
+			own = append(own, entry)
+		}
+	}
+	slices.SortFunc(own, func(left, right *keyEntry) int { return direction * bytes.Compare(left.write.Key, right.write.Key) })
+	committed := p.rows
+	p.rows, p.byteCount = nil, 0
+	for hasCapacity := true; hasCapacity && len(own)+len(committed) > 0; {
+		if len(own) == 0 || (len(committed) > 0 && direction*bytes.Compare(committed[0].Key, own[0].write.Key) < 0) {
+			hasCapacity, committed = p.add(committed[0]), committed[1:]
+			continue
+		}
+		row := wire.Row{Key: own[0].write.Key}
+		if len(committed) > 0 && bytes.Equal(committed[0].Key, row.Key) {
+			row, committed = committed[0], committed[1:]
+		}
+		var isAccepted bool
+		if row.Version, isAccepted = t.applyOwnWrite(own[0], row.Version); !isAccepted {
+			return false
+		}
+		hasCapacity, own = !row.Version.Exists || p.add(row), own[1:]
+	}
+	return true
+}

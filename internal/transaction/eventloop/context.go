@@ -1,0 +1,75 @@
+package eventloop
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// Context is the injected clock, randomness and network of one event loop.
+type Context struct {
+	NodeID      kv.NodeID
+	Incarnation uint32
+	LoopIndex   int
+	// Now is the monotonic time at which the current batch of events began. It
+	// serves timers; a lease check uses ReadMonotonic.
+	Now           time.Duration
+	ReadMonotonic func() time.Duration
+	Clock         *hlc.Clock
+	Liveness      *liveness.Tracker
+	Directory     *directory.Directory
+	Random        *rand.Rand
+	Metrics       *metrics.Set
+	Logger        *slog.Logger
+	// Send queues a message for any node, this one included. It never calls back.
+	Send func(to kv.NodeID, envelope wire.Envelope)
+	// RequestRoutes asks for a Directory with the group's generation, which from has reported.
+	RequestRoutes func(from kv.NodeID, group kv.GroupID, generation kv.HandoverID)
+	// RunInBackground runs work off the loop and then done on the loop.
+	RunInBackground func(work, done func())
+}
+
+// Caller is the return address of a request.
+type Caller struct {
+	from, origin kv.NodeID
+	group        kv.GroupID
+	callID       wire.CallID
+}
+
+// GetCaller returns the return address of the request in envelope.
+func GetCaller(envelope *wire.Envelope) Caller {
+	return Caller{from: envelope.From, origin: envelope.Origin, group: envelope.Group, callID: envelope.CallID}
+}
+
+// GetAddress returns the node and call that a response goes to. The node is zero
+// for a relayed request.
+func (c Caller) GetAddress() (kv.NodeID, wire.CallID) {
+	if c.origin != 0 {
+		return 0, 0
+	}
+	return c.from, c.callID
+}
+
+// DropMessage reports an invalid message, which then counts as lost.
+func (c *Context) DropMessage(envelope *wire.Envelope, cause error) {
+	c.Logger.Error("dropped an invalid message", "peer", envelope.From, "group", envelope.Group, "kind", envelope.Body.GetKind(), "error", cause)
+}
+
+// Respond sends a response. It does nothing if the caller asked for none.
+func (c *Context) Respond(caller Caller, response wire.Message) {
+	c.SendResponse(caller, response, false)
+}
+
+// SendResponse is Respond with a value for wire.Envelope.MayWait.
+func (c *Context) SendResponse(caller Caller, response wire.Message, mayWait bool) {
+	if caller.callID != 0 {
+		c.Send(caller.from, wire.Envelope{Origin: caller.origin, Group: caller.group, CallID: caller.callID, Body: response, MayWait: mayWait})
+	}
+}

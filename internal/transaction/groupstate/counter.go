@@ -1,0 +1,130 @@
+package groupstate
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// counter orders the adds of a key while any is pending. Adds resolve out of
+// timestamp order, but the store holds only exact sums. So a committed delta is
+// stored once no pending add can commit below it, that is, once it is below the
+// lowest pending stamp. Later locks are stamped above it by the leader's clock.
+type counter struct {
+	key  []byte
+	hash uint64
+	// pendingStamps ascend.
+	pendingStamps []hlc.Timestamp
+	// deltas are committed but not stored. They ascend by timestamp.
+	deltas []delta
+	// base caches the stored value below the first delta.
+	base    int64
+	hasBase bool
+	// shortKey, firstStamp and firstDelta back the slices of a key with one add.
+	shortKey   [32]byte
+	firstStamp [1]hlc.Timestamp
+	firstDelta [1]delta
+}
+
+type delta struct {
+	timestamp hlc.Timestamp
+	amount    int64
+}
+
+func (k *counter) code(c *codec.Codec) {
+	c.Bytes(&k.key)
+	codec.UintSlice(c, &k.pendingStamps)
+	codec.Slice(c, &k.deltas, func(d *delta, c *codec.Codec) {
+		codec.Fixed(c, &d.timestamp)
+		codec.Int(c, &d.amount)
+	})
+}
+
+func (s *State) addPending(lock *wire.Lock) {
+	bases := lock.Bases
+	for index := range lock.Prepare.Writes {
+		write := &lock.Prepare.Writes[index]
+		if write.Effect != kv.EffectAdd {
+			continue
+		}
+		k := s.counters.findCounter(write.Key)
+		hasBase := len(bases) > 0 && int(bases[0].WriteIndex) == index
+		if k == nil {
+			k = s.freeCounters.Take()
+			*k = counter{}
+			k.pendingStamps, k.deltas = k.firstStamp[:0], k.firstDelta[:0]
+			k.key = append(k.shortKey[:0], write.Key...)
+			s.counters.addCounter(k)
+			if hasBase {
+				k.base, k.hasBase = bases[0].Value, true
+			}
+		}
+		if hasBase {
+			bases = bases[1:]
+		}
+		k.pendingStamps = append(k.pendingStamps, lock.Stamp)
+	}
+}
+
+func (k *counter) insertDelta(timestamp hlc.Timestamp, amount int64, metricSet *metrics.Set) {
+	index, _ := slices.BinarySearchFunc(k.deltas, timestamp, func(d delta, target hlc.Timestamp) int { return cmp.Compare(d.timestamp, target) })
+	if index < len(k.deltas) {
+		metricSet.Count(metrics.AddResolvedEarly)
+	}
+	k.deltas = slices.Insert(k.deltas, index, delta{timestamp: timestamp, amount: amount})
+}
+
+// removePending ends the adds of a resolved lock and stores the sums that are now final.
+func (s *State) removePending(lock *wire.Lock) {
+	for index := range lock.Prepare.Writes {
+		write := &lock.Prepare.Writes[index]
+		if write.Effect != kv.EffectAdd {
+			continue
+		}
+		k := s.counters.findCounter(write.Key)
+		// Resolutions are mostly near the front, so the earlier stamps move up.
+		position, _ := slices.BinarySearch(k.pendingStamps, lock.Stamp)
+		copy(k.pendingStamps[1:position+1], k.pendingStamps[:position])
+		k.pendingStamps = k.pendingStamps[1:]
+		for len(k.deltas) > 0 && (len(k.pendingStamps) == 0 || k.deltas[0].timestamp < k.pendingStamps[0]) {
+			k.base = s.getBase(write.Key, k) + k.deltas[0].amount
+			s.session.Put(write.Key, kv.Version{Timestamp: k.deltas[0].timestamp, Exists: true, Value: kv.FormatInteger(k.base)})
+			k.deltas = k.deltas[1:]
+		}
+		if len(k.pendingStamps) == 0 {
+			s.counters.removeCounter(k)
+			s.freeCounters.Free(k)
+		}
+	}
+}
+
+// getBase reads below the first delta, not the newest version, because a replay
+// finds later sums already stored.
+func (s *State) getBase(key []byte, k *counter) int64 {
+	if !k.hasBase {
+		k.base, _ = s.session.Get(key, k.deltas[0].timestamp-1).ReadInteger()
+		k.hasBase = true
+	}
+	return k.base
+}
+
+// readUnstored returns the key's version at a timestamp if that is a delta.
+func (s *State) readUnstored(key []byte, at hlc.Timestamp) (kv.Version, bool) {
+	k := s.counters.findCounter(key)
+	if k == nil || len(k.deltas) == 0 || k.deltas[0].timestamp > at {
+		return kv.Version{}, false
+	}
+	sum, newest := s.getBase(key, k), hlc.Timestamp(0)
+	for _, d := range k.deltas {
+		if d.timestamp > at {
+			break
+		}
+		sum, newest = sum+d.amount, d.timestamp
+	}
+	return kv.Version{Timestamp: newest, Exists: true, Value: kv.FormatInteger(sum)}, true
+}

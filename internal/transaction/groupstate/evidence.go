@@ -1,0 +1,221 @@
+package groupstate
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// evidence is what the group holds for one unfinished transaction. Commands stay
+// encoded, in their log entries: decoding one again is cheaper than the cache
+// misses of a decoded copy.
+type evidence struct {
+	id kv.TransactionID
+	// firstLock is the first landed Lock, or nil once the locks are resolved.
+	firstLock []byte
+	// extra is nil for the usual single Lock without a record.
+	extra *extraEvidence
+}
+
+type extraEvidence struct {
+	laterLocks [][]byte
+	// recordCommand is the Lock or Decide that created the record, if there is one.
+	recordCommand []byte
+	status        RecordStatus
+}
+
+// RecordStatus is the mutable part of a transaction record.
+type RecordStatus struct {
+	IsCommitted bool
+	// Timestamp is the commit timestamp, or the stamp of a STAGING record.
+	Timestamp hlc.Timestamp
+}
+
+// Transaction is the decoded evidence of a transaction.
+type Transaction struct {
+	Meta wire.Transaction
+	// Locks are the landed Prepares, in log order.
+	Locks []*wire.Lock
+	// Record is set in the record's group.
+	Record *wire.Record
+}
+
+func (e *evidence) getExtra() *extraEvidence {
+	if e.extra == nil {
+		e.extra = &extraEvidence{}
+	}
+	return e.extra
+}
+
+func (e *evidence) appendLock(encoded []byte) {
+	if e.firstLock == nil {
+		e.firstLock = encoded
+	} else {
+		e.getExtra().laterLocks = append(e.getExtra().laterLocks, encoded)
+	}
+}
+
+func (e *evidence) hasRecord() bool { return e.extra != nil && e.extra.recordCommand != nil }
+
+func (e *evidence) hasSeveralLocks() bool { return e.extra != nil && len(e.extra.laterLocks) > 0 }
+
+// iterateLocks yields the locks in log order. Each is valid until the decoder's next use.
+func (e *evidence) iterateLocks(decoder *wire.CommandDecoder) iter.Seq[*wire.Lock] {
+	return func(yield func(*wire.Lock) bool) {
+		if e.firstLock == nil || !yield(decodeStored(decoder, e.firstLock).(*wire.Lock)) || e.extra == nil {
+			return
+		}
+		for _, encoded := range e.extra.laterLocks {
+			if !yield(decodeStored(decoder, encoded).(*wire.Lock)) {
+				return
+			}
+		}
+	}
+}
+
+// decodeStored decodes a command that was checked when it was stored.
+func decodeStored(decoder *wire.CommandDecoder, encoded []byte) wire.Message {
+	command, _, err := decoder.DecodeCommand(encoded)
+	if err != nil {
+		panic(fmt.Errorf("stored command: %w", err))
+	}
+	return command
+}
+
+func (e *evidence) listEncodedLocks() [][]byte {
+	if e.firstLock == nil {
+		return nil
+	}
+	if e.extra == nil {
+		return [][]byte{e.firstLock}
+	}
+	return append([][]byte{e.firstLock}, e.extra.laterLocks...)
+}
+
+// decode returns a Transaction that the caller may keep.
+func (e *evidence) decode() *Transaction {
+	transaction := &Transaction{}
+	if e.hasRecord() {
+		switch command := decodeStored(&wire.CommandDecoder{}, e.extra.recordCommand).(type) {
+		case *wire.Lock:
+			transaction.Meta, transaction.Record = command.Prepare.Transaction, command.Prepare.Staging
+		case *wire.Decide:
+			transaction.Meta, transaction.Record = wire.Transaction{ID: command.ID, RecordKey: command.RecordKey}, command.Record
+		}
+	}
+	for _, encoded := range e.listEncodedLocks() {
+		lock := decodeStored(&wire.CommandDecoder{}, encoded).(*wire.Lock)
+		transaction.Meta, transaction.Locks = lock.Prepare.Transaction, append(transaction.Locks, lock)
+	}
+	return transaction
+}
+
+func (e *evidence) code(c *codec.Codec) {
+	e.id.Code(c)
+	locks, extra := e.listEncodedLocks(), extraEvidence{}
+	if e.extra != nil {
+		extra = *e.extra
+	}
+	c.BytesSlice(&locks)
+	c.Bytes(&extra.recordCommand)
+	c.Bool(&extra.status.IsCommitted)
+	codec.Fixed(c, &extra.status.Timestamp)
+	if !c.IsDecoding() {
+		return
+	}
+	isCommand := func(encoded []byte, kinds ...wire.Kind) bool {
+		command, _, err := new(wire.CommandDecoder).DecodeCommand(encoded)
+		return err == nil && slices.Contains(kinds, command.GetKind())
+	}
+	if slices.ContainsFunc(locks, func(encoded []byte) bool { return !isCommand(encoded, wire.KindLock) }) ||
+		(extra.recordCommand != nil && !isCommand(extra.recordCommand, wire.KindLock, wire.KindDecide)) {
+		c.Fail("transaction %v has a malformed lock or record", e.id)
+	}
+	if len(locks) > 0 {
+		e.firstLock, extra.laterLocks = locks[0], locks[1:]
+	}
+	e.extra = &extra
+}
+
+func (s *State) findEvidence(id kv.TransactionID) *evidence {
+	return s.transactions.Find(id.Hash(), func(e *evidence) bool { return e.id == id })
+}
+
+func (s *State) getEvidence(id kv.TransactionID) *evidence {
+	if e := s.findEvidence(id); e != nil {
+		return e
+	}
+	return s.transactions.Insert(id.Hash(), evidence{id: id})
+}
+
+func (s *State) deleteEvidence(id kv.TransactionID) {
+	s.transactions.Delete(id.Hash(), func(e *evidence) bool { return e.id == id })
+}
+
+func (s *State) listEvidence() []*evidence {
+	return slices.SortedFunc(s.transactions.IterateValues(), func(left, right *evidence) int { return left.id.Compare(right.id) })
+}
+
+// HasTransaction reports whether the transaction has a lock or a record here.
+func (s *State) HasTransaction(id kv.TransactionID) bool { return s.findEvidence(id) != nil }
+
+// FindRecordStatus reports whether the transaction has a record here, and its status.
+func (s *State) FindRecordStatus(id kv.TransactionID) (RecordStatus, bool) {
+	if e := s.findEvidence(id); e != nil && e.hasRecord() {
+		return e.extra.status, true
+	}
+	return RecordStatus{}, false
+}
+
+// FindTransaction returns the transaction's locks and record, or nil.
+func (s *State) FindTransaction(id kv.TransactionID) *Transaction {
+	if e := s.findEvidence(id); e != nil {
+		return e.decode()
+	}
+	return nil
+}
+
+// ListTransactions returns the unfinished transactions in ID order.
+func (s *State) ListTransactions() []*Transaction {
+	var transactions []*Transaction
+	for _, e := range s.listEvidence() {
+		transactions = append(transactions, e.decode())
+	}
+	return transactions
+}
+
+// CountEvidence returns the numbers of locks, records and STAGING records.
+func (s *State) CountEvidence() (lockCount, recordCount, stagingCount int) {
+	for e := range s.transactions.IterateValues() {
+		for lock := range e.iterateLocks(&s.storedDecoder) {
+			lockCount += len(lock.Prepare.Writes) + len(lock.Prepare.ReadSpans)
+		}
+		if e.hasRecord() {
+			recordCount++
+			if !e.extra.status.IsCommitted {
+				stagingCount++
+			}
+		}
+	}
+	return lockCount, recordCount, stagingCount
+}
+
+// GetCompleteTimestamp returns a timestamp below which no later entry writes a
+// version, or an outcome for a lower deadline.
+func (s *State) GetCompleteTimestamp() hlc.Timestamp {
+	complete := s.threshold
+	if frozen := s.ownership.Frozen; frozen != nil {
+		complete = min(complete, frozen.completeTimestamp)
+	}
+	for e := range s.transactions.IterateValues() {
+		for lock := range e.iterateLocks(&s.storedDecoder) {
+			complete = min(complete, lock.Stamp)
+		}
+	}
+	return complete
+}

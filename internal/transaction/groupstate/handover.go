@@ -1,0 +1,231 @@
+package groupstate
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// Ownership is the keys that a group serves and the history of its handovers.
+type Ownership struct {
+	// Spans leaves out the frozen spans.
+	Spans kv.SpanSet
+	// Frozen is set from a Freeze until its Unfreeze.
+	Frozen *Frozen
+	// LastID is the latest handover in the log, as source or target.
+	LastID         kv.HandoverID
+	IsLastAccepted bool
+	// LossID and GainID are the latest accepted handovers as source and as target.
+	LossID, GainID kv.HandoverID
+	// LossBeforeGainID was LossID at the latest gain. A key that the group served
+	// before that loss may have been in another group since.
+	LossBeforeGainID kv.HandoverID
+}
+
+// Frozen is a handover that the source has offered. It is immutable.
+type Frozen struct {
+	wire.Freeze
+	// Parcel is an encoded State that has the spans and their evidence.
+	Parcel []byte
+	// completeTimestamp is the parcel's GetCompleteTimestamp.
+	completeTimestamp hlc.Timestamp
+}
+
+// HandoverEvent describes what a handover command did to the state.
+type HandoverEvent struct {
+	// IsFreeze is set if the evidence of Ownership.Frozen has left the state.
+	IsFreeze bool
+	// Added is the evidence that has entered it.
+	Added []*Transaction
+}
+
+// GetGeneration returns the group's Generation in a directory that is up to date.
+func (o *Ownership) GetGeneration() kv.HandoverID { return max(o.LossID, o.GainID) }
+
+// ListStoredSpans returns the spans whose rows a replica must have.
+func (o *Ownership) ListStoredSpans() []kv.Span {
+	if o.Frozen == nil {
+		return o.Spans.ListSpans()
+	}
+	return o.Spans.AddSpans(o.Frozen.Spans.ListSpans()).ListSpans()
+}
+
+func (o *Ownership) code(c *codec.Codec) {
+	o.Spans.Code(c)
+	codec.Optional(c, &o.Frozen, func(frozen *Frozen, c *codec.Codec) {
+		frozen.Code(c)
+		c.Bytes(&frozen.Parcel)
+		codec.Fixed(c, &frozen.completeTimestamp)
+	})
+	c.Bool(&o.IsLastAccepted)
+	for _, id := range [...]*kv.HandoverID{&o.LastID, &o.LossID, &o.GainID, &o.LossBeforeGainID} {
+		codec.Uint(c, id)
+	}
+}
+
+// NewInitial returns the first state of a group that serves spans.
+func NewInitial(workspace *Workspace, spans []kv.Span) *State {
+	s := New(workspace)
+	s.ownership.Spans = kv.MakeSpanSet(kv.MergeSpans(spans))
+	return s
+}
+
+// GetOwnership returns the state's own value, which the caller must not change.
+func (s *State) GetOwnership() *Ownership { return &s.ownership }
+
+// TakeHandoverEvent returns nil unless the entry just applied was a handover command.
+func (s *State) TakeHandoverEvent() *HandoverEvent {
+	event := s.handoverEvent
+	s.handoverEvent = nil
+	return event
+}
+
+// ValidateParcel reports whether an Adopt of parcel can be applied.
+func ValidateParcel(parcel []byte) error { return codec.Decode(parcel, New(nil)) }
+
+func (s *State) applyFreeze(freeze *wire.Freeze) {
+	o := &s.ownership
+	s.handoverEvent = &HandoverEvent{IsFreeze: freeze.ID > o.LastID && o.Frozen == nil}
+	if s.handoverEvent.IsFreeze {
+		parcel := s.extractParcel(freeze.Spans)
+		o.LastID, o.IsLastAccepted = freeze.ID, false
+		o.Frozen = &Frozen{Freeze: *freeze, Parcel: codec.Append(nil, parcel), completeTimestamp: parcel.GetCompleteTimestamp()}
+	}
+}
+
+// applyAdopt makes the first decision on a handover final.
+func (s *State) applyAdopt(adopt *wire.Adopt) error {
+	o := &s.ownership
+	if s.handoverEvent = new(HandoverEvent); adopt.ID <= o.LastID {
+		return nil
+	}
+	if o.LastID, o.IsLastAccepted = adopt.ID, adopt.Parcel != nil; !o.IsLastAccepted {
+		return nil
+	}
+	o.GainID, o.LossBeforeGainID = adopt.ID, o.LossID
+	return s.mergeParcel(adopt.Parcel)
+}
+
+func (s *State) applyUnfreeze(unfreeze *wire.Unfreeze) error {
+	o, frozen := &s.ownership, s.ownership.Frozen
+	s.handoverEvent = new(HandoverEvent)
+	switch {
+	case frozen == nil && unfreeze.ID > o.LastID:
+		o.LastID, o.IsLastAccepted = unfreeze.ID, false
+	case frozen == nil || frozen.ID != unfreeze.ID:
+	case unfreeze.IsAccepted:
+		o.Frozen, o.LossID, o.IsLastAccepted = nil, unfreeze.ID, true
+	default:
+		o.Frozen = nil
+		return s.mergeParcel(frozen.Parcel)
+	}
+	return nil
+}
+
+// extractParcel moves the evidence of spans to a new State, so that no later
+// command of this group changes it. Of the receipts it copies only the fences.
+func (s *State) extractParcel(spans kv.SpanSet) *State {
+	parcel := New(s.Workspace)
+	parcel.threshold, parcel.fences = s.threshold, s.fences
+	parcel.ownership.Spans, s.ownership.Spans = spans, s.ownership.Spans.RemoveSpans(spans)
+	var emptied []kv.TransactionID
+	for _, e := range s.listEvidence() {
+		kept := evidence{id: e.id}
+		for _, encoded := range e.listEncodedLocks() {
+			inside, outside := partitionLock(decodeStored(&s.storedDecoder, encoded).(*wire.Lock), encoded, spans)
+			if inside != nil {
+				parcel.getEvidence(e.id).appendLock(inside)
+			}
+			if outside != nil {
+				kept.appendLock(outside)
+			}
+		}
+		if e.hasRecord() && spans.Contains(e.decode().Meta.RecordKey) {
+			parcel.getEvidence(e.id).copyRecord(e)
+		} else if e.hasRecord() {
+			kept.copyRecord(e)
+		}
+		if *e = kept; kept.firstLock == nil && !kept.hasRecord() {
+			emptied = append(emptied, e.id)
+		}
+	}
+	for _, id := range emptied {
+		s.deleteEvidence(id)
+	}
+	for _, k := range s.counters.listCounters(func(k *counter) bool { return spans.Contains(k.key) }) {
+		s.counters.removeCounter(k)
+		parcel.counters.addCounter(k)
+	}
+	return parcel
+}
+
+// partitionLock returns the encoded parts of a lock within and outside spans, or
+// nil for an empty part. Both keep the lock's sequence and stamp.
+func partitionLock(lock *wire.Lock, encoded []byte, spans kv.SpanSet) (inside, outside []byte) {
+	within := wire.Lock{Stamp: lock.Stamp, Prepare: lock.Prepare}
+	within.Prepare.Writes = nil
+	beyond := within
+	within.Prepare.ReadSpans, beyond.Prepare.ReadSpans = spans.Partition(lock.Prepare.ReadSpans)
+	for _, write := range lock.Prepare.Writes {
+		if spans.Contains(write.Key) {
+			within.Prepare.Writes = append(within.Prepare.Writes, write)
+		} else {
+			beyond.Prepare.Writes = append(beyond.Prepare.Writes, write)
+		}
+	}
+	if spans.Contains(lock.Prepare.Transaction.RecordKey) {
+		beyond.Prepare.Staging = nil
+	} else {
+		within.Prepare.Staging = nil
+	}
+	switch {
+	case within.Prepare.IsEmpty():
+		return nil, encoded
+	case beyond.Prepare.IsEmpty():
+		return encoded, nil
+	default:
+		return wire.EncodeCommand(&within), wire.EncodeCommand(&beyond)
+	}
+}
+
+func (s *State) mergeParcel(encoded []byte) error {
+	parcel := New(s.Workspace)
+	if err := codec.Decode(encoded, parcel); err != nil {
+		return fmt.Errorf("handover parcel: %w", err)
+	}
+	s.ownership.Spans = kv.MakeSpanSet(kv.MergeSpans(slices.Concat(s.ownership.Spans.ListSpans(), parcel.ownership.Spans.ListSpans())))
+	s.threshold = max(s.threshold, parcel.threshold)
+	for id := range parcel.fences.IterateIDs() {
+		s.addFence(id)
+	}
+	for _, added := range parcel.listEvidence() {
+		e := s.getEvidence(added.id)
+		for _, lock := range added.listEncodedLocks() {
+			e.appendLock(lock)
+		}
+		if added.hasRecord() {
+			e.copyRecord(added)
+		}
+	}
+	for _, k := range parcel.counters.listCounters(nil) {
+		s.counters.addCounter(k)
+	}
+	s.handoverEvent.Added = parcel.ListTransactions()
+	return nil
+}
+
+func (s *State) addFence(id kv.TransactionID) {
+	if !s.fences.Contains(id) {
+		s.fences.Add(id)
+		s.receipts.Add(id)
+	}
+}
+
+func (e *evidence) copyRecord(from *evidence) {
+	extra := e.getExtra()
+	extra.recordCommand, extra.status = from.extra.recordCommand, from.extra.status
+}

@@ -1,0 +1,243 @@
+package groupstate
+
+import (
+	"bytes"
+	"runtime"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+// Workspace is what the states of one event loop share.
+type Workspace struct {
+	session *mvcc.Session
+	metrics *metrics.Set
+	// entryDecoder holds the command that is being applied, and storedDecoder an earlier one.
+	entryDecoder, storedDecoder wire.CommandDecoder
+	freeCounters                hashtable.FreeList[counter]
+}
+
+// NewWorkspace returns a Workspace that writes to session.
+func NewWorkspace(session *mvcc.Session, metricSet *metrics.Set) *Workspace {
+	return &Workspace{session: session, metrics: metricSet}
+}
+
+// State is the applied state of one replica.
+type State struct {
+	*Workspace
+
+	// threshold is at or above every timestamp in the applied entries.
+	threshold    hlc.Timestamp
+	transactions hashtable.Table[evidence]
+	// receipts holds the transactions that were resolved or fenced here, until
+	// the threshold passes their deadline. None of them can lock again.
+	receipts kv.TransactionSet
+	// fences are the receipts that recovery made. The coordinator may not know of
+	// them and send a Prepare to a later owner of the keys, so a handover copies them.
+	fences   kv.TransactionSet
+	counters counterSet
+
+	ownership     Ownership
+	handoverEvent *HandoverEvent
+	// directoryChanges is empty except in the system group.
+	directoryChanges directory.ChangeLog
+}
+
+// New returns the state of a new group.
+func New(workspace *Workspace) *State {
+	return &State{Workspace: workspace}
+}
+
+// Apply applies the data of one entry, and keeps it. The state is unusable after an error.
+func (s *State) Apply(entry []byte) error {
+	prefetchBytes(entry)
+	threshold, commands, err := wire.DecodeHeader(entry)
+	if err != nil {
+		return err
+	}
+	for len(commands) > 0 {
+		command, byteCount, err := s.entryDecoder.DecodeCommand(commands)
+		if err != nil {
+			return err
+		}
+		if err := s.applyCommand(command, commands[:byteCount]); err != nil {
+			return err
+		}
+		commands = commands[byteCount:]
+	}
+	s.threshold = max(s.threshold, threshold)
+	s.receipts.Expire(s.threshold)
+	s.fences.Expire(s.threshold)
+	return nil
+}
+
+// prefetchBytes reads the first cache lines of data. Their misses overlap, unlike a decoder's.
+func prefetchBytes(data []byte) {
+	var sum byte
+	const lineBytes, maxBytes = 64, 32 << 10
+	for index := min(len(data), maxBytes) - 1; index >= 0; index -= lineBytes {
+		sum += data[index]
+	}
+	runtime.KeepAlive(sum)
+}
+
+func (s *State) applyCommand(command wire.Message, encoded []byte) error {
+	switch command := command.(type) {
+	case *wire.Lock:
+		s.applyLock(command, encoded)
+	case *wire.Decide:
+		if s.applyDecide(command, encoded); command.IsRecovery {
+			s.addFence(command.ID)
+		}
+	case *wire.Resolve:
+		if s.resolve(command.ID, command.CommitTimestamp); command.IsRecovery {
+			s.addFence(command.ID)
+		}
+	case *wire.Fence:
+		s.addFence(command.ID)
+	case *wire.Cleanup:
+		if status, _ := s.FindRecordStatus(command.ID); status.IsCommitted {
+			s.deleteEvidence(command.ID)
+		}
+	case *wire.UpdateDirectory:
+		if command.Version == s.directoryChanges.GetVersion()+1 {
+			s.directoryChanges.AppendChange(bytes.Clone(command.Change))
+		}
+	case *wire.Freeze:
+		s.applyFreeze(command)
+	case *wire.Adopt:
+		return s.applyAdopt(command)
+	case *wire.Unfreeze:
+		return s.applyUnfreeze(command)
+	}
+	return nil
+}
+
+func (s *State) applyLock(lock *wire.Lock, encoded []byte) {
+	prepare := &lock.Prepare
+	e := s.getEvidence(prepare.Transaction.ID)
+	e.appendLock(encoded)
+	s.addPending(lock)
+	if prepare.Staging != nil {
+		e.getExtra().recordCommand, e.getExtra().status = encoded, RecordStatus{Timestamp: lock.Stamp}
+	}
+	if prepare.OneEntry {
+		s.session.PutOutcome(prepare.Transaction.RecordKey, prepare.Transaction.ID, lock.Stamp)
+		s.resolve(prepare.Transaction.ID, lock.Stamp)
+	}
+}
+
+// applyDecide is the compare-and-set on the record. An aborted transaction
+// keeps no record: a receipt or a passed deadline, without an outcome, means aborted.
+func (s *State) applyDecide(decide *wire.Decide, encoded []byte) {
+	if decide.Record != nil {
+		s.getEvidence(decide.ID).getExtra().recordCommand = encoded
+	}
+	e := s.findEvidence(decide.ID)
+	hasRecord := e != nil && e.hasRecord()
+	switch {
+	case hasRecord && e.extra.status.IsCommitted:
+		s.resolve(decide.ID, e.extra.status.Timestamp) // A handover may have added locks.
+	case hasRecord && decide.CommitTimestamp != 0:
+		e.extra.status = RecordStatus{IsCommitted: true, Timestamp: decide.CommitTimestamp}
+		s.session.PutOutcome(decide.RecordKey, decide.ID, decide.CommitTimestamp)
+		s.resolve(decide.ID, decide.CommitTimestamp)
+	default:
+		if hasRecord {
+			e.extra.recordCommand = nil
+		}
+		s.resolve(decide.ID, 0)
+	}
+}
+
+// resolve turns the transaction's intents into versions, or discards them if
+// commitTimestamp is zero. Of several writes of a key, the highest sequence counts.
+func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
+	s.receipts.Add(id)
+	e := s.findEvidence(id)
+	if e == nil {
+		return
+	}
+	if !e.hasSeveralLocks() {
+		prefetchBytes(e.firstLock)
+		for lock := range e.iterateLocks(&s.storedDecoder) {
+			s.commitWrites(lock, commitTimestamp, nil)
+			s.removePending(lock)
+		}
+	} else {
+		s.resolveSeveralLocks(e, commitTimestamp)
+	}
+	if e.hasRecord() {
+		e.firstLock, e.extra.laterLocks = nil, nil
+	} else {
+		s.deleteEvidence(id)
+	}
+}
+
+func (s *State) resolveSeveralLocks(e *evidence, commitTimestamp hlc.Timestamp) {
+	latest := map[string]wire.Sequence{}
+	for lock := range e.iterateLocks(&s.storedDecoder) {
+		for _, write := range lock.Prepare.Writes {
+			latest[kv.ViewString(write.Key)] = max(latest[string(write.Key)], lock.Prepare.Sequence)
+		}
+	}
+	for lock := range e.iterateLocks(&s.storedDecoder) {
+		s.commitWrites(lock, commitTimestamp, latest)
+	}
+	for lock := range e.iterateLocks(&s.storedDecoder) {
+		s.removePending(lock)
+	}
+}
+
+// commitWrites skips the keys that have a higher sequence in latest.
+func (s *State) commitWrites(lock *wire.Lock, commitTimestamp hlc.Timestamp, latest map[string]wire.Sequence) {
+	for index := range lock.Prepare.Writes {
+		switch write := &lock.Prepare.Writes[index]; {
+		case commitTimestamp == 0 || (latest != nil && latest[string(write.Key)] > lock.Prepare.Sequence):
+		case write.Effect == kv.EffectAdd:
+			s.counters.findCounter(write.Key).insertDelta(commitTimestamp, write.Delta, s.metrics)
+		case write.IsInsertion():
+			s.session.Insert(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: true, Value: write.Value, OriginalTimestamp: write.OriginalTimestamp})
+		case write.Overwrites():
+			s.session.Put(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: write.Effect == kv.EffectPut, Value: write.Value, OriginalTimestamp: write.OriginalTimestamp})
+		}
+	}
+}
+
+// GetThreshold returns a timestamp at or above all that the state contains.
+func (s *State) GetThreshold() hlc.Timestamp { return s.threshold }
+
+// HasReceipt reports whether a transaction whose deadline has not passed was
+// resolved or fenced here.
+func (s *State) HasReceipt(id kv.TransactionID) bool { return s.receipts.Contains(id) }
+
+// ListDirectoryChanges returns the system group's changes after a directory version.
+func (s *State) ListDirectoryChanges(version uint64) [][]byte {
+	return s.directoryChanges.ListChangesSince(version)
+}
+
+// Code implements codec.Value. Decoding needs a State from New.
+func (s *State) Code(c *codec.Codec) {
+	codec.Fixed(c, &s.threshold)
+	s.receipts.Code(c)
+	s.fences.Code(c)
+	s.ownership.code(c)
+	s.directoryChanges.Code(c)
+	transactions := s.listEvidence()
+	codec.Slice(c, &transactions, func(e **evidence, c *codec.Codec) {
+		if !c.IsDecoding() {
+			(*e).code(c)
+			return
+		}
+		var decoded evidence
+		decoded.code(c)
+		*s.getEvidence(decoded.id) = decoded
+	})
+	s.counters.code(c)
+}

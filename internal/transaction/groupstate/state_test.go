@@ -1,0 +1,152 @@
+package groupstate
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/codec/codectest"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+var (
+	testKey = []byte("key")
+	testID  = kv.TransactionID{Deadline: 1000, Nonce: 1}
+)
+
+func openState(t testing.TB) *State {
+	t.Helper()
+	store, err := mvcc.Open(mvcc.Options{Directory: "store", FS: vfs.NewMem(), CacheBytes: 1 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	session := store.NewSession()
+	t.Cleanup(func() {
+		session.Close()
+		if err := store.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return New(NewWorkspace(session, metrics.New()))
+}
+
+// entry is the decoded form of a log entry.
+type entry struct {
+	Threshold hlc.Timestamp
+	Commands  []wire.Message
+}
+
+func (s *State) applyEntry(e *entry) {
+	var builder wire.EntryBuilder
+	for _, command := range e.Commands {
+		builder.AddCommand(command)
+	}
+	if err := s.Apply(builder.Finish(e.Threshold)); err != nil {
+		panic(err)
+	}
+}
+
+func applyCommands(state *State, commands ...wire.Message) {
+	state.applyEntry(&entry{Commands: commands})
+}
+
+func makePutLock(sequence wire.Sequence, value string, staging *wire.Record) *wire.Lock {
+	return &wire.Lock{Stamp: 10, Prepare: wire.Prepare{
+		Transaction: wire.Transaction{ID: testID, RecordKey: testKey}, Sequence: sequence, Staging: staging,
+		Writes: []kv.Write{{Key: testKey, Effect: kv.EffectPut, Value: []byte(value)}},
+	}}
+}
+
+func TestFirstDecisionOnARecordIsFinal(t *testing.T) {
+	for _, commitTimestamps := range [][]hlc.Timestamp{{20, 0, 30}, {0, 20}} {
+		for _, isCleanedUp := range []bool{false, true} {
+			state := openState(t)
+			// A cleanup must not delete a record that is still STAGING.
+			applyCommands(state, makePutLock(1, "value", &wire.Record{}), &wire.Cleanup{ID: testID})
+			for _, commitTimestamp := range commitTimestamps {
+				applyCommands(state, &wire.Decide{ID: testID, RecordKey: testKey, CommitTimestamp: commitTimestamp})
+				if isCleanedUp {
+					applyCommands(state, &wire.Cleanup{ID: testID})
+				}
+			}
+			outcome, _ := state.GetOutcome(testKey, testID)
+			if version := state.Get(testKey, hlc.MaxTimestamp); outcome != commitTimestamps[0] || version.Timestamp != outcome {
+				t.Errorf("decisions=%v cleaned_up=%t: outcome=%d version=%+v", commitTimestamps, isCleanedUp, outcome, version)
+			}
+		}
+	}
+}
+
+func TestHighestSequenceWinsInEitherLogOrder(t *testing.T) {
+	first, second := makePutLock(1, "first", nil), makePutLock(2, "second", nil)
+	for _, locks := range [][]wire.Message{{first, second}, {second, first}} {
+		state := openState(t)
+		applyCommands(state, append(locks, &wire.Resolve{ID: testID, CommitTimestamp: 20})...)
+		if version := state.Get(testKey, 20); string(version.Value) != "second" {
+			t.Errorf("value=%q, expected \"second\"", version.Value)
+		}
+	}
+}
+
+func TestReceiptLastsUntilTheThresholdPassesTheDeadline(t *testing.T) {
+	for _, command := range []wire.Message{&wire.Fence{ID: testID}, &wire.Resolve{ID: testID}, &wire.Decide{ID: testID}} {
+		state := openState(t)
+		state.applyEntry(&entry{Threshold: testID.Deadline, Commands: []wire.Message{command}})
+		isKeptAtDeadline := state.HasReceipt(testID)
+		state.applyEntry(&entry{Threshold: testID.Deadline.Add(2 * time.Second)})
+		if !isKeptAtDeadline || state.HasReceipt(testID) {
+			t.Errorf("%T: receipt=%t at the deadline and %t after it", command, isKeptAtDeadline, state.HasReceipt(testID))
+		}
+	}
+}
+
+func TestOnlyTheFirstUpdateToTheNextDirectoryVersionApplies(t *testing.T) {
+	state := New(NewWorkspace(nil, nil))
+	makeUpdate := func(version, clusterID uint64) *wire.UpdateDirectory {
+		return &wire.UpdateDirectory{Version: version, Change: (&directory.Directory{Version: version, ClusterID: clusterID}).EncodeFullChange()}
+	}
+	first := makeUpdate(2, 1)
+	applyCommands(state, makeUpdate(3, 1), first, makeUpdate(2, 2))
+	if changes := state.ListDirectoryChanges(0); len(changes) != 1 || !bytes.Equal(changes[0], first.Change) {
+		t.Fatalf("changes=%x, expected only %x", changes, first.Change)
+	}
+}
+
+func FuzzDecodeState(f *testing.F) {
+	state := openState(f)
+	applyCommands(state, makePutLock(1, "value", &wire.Record{LockKeys: [][]byte{testKey}}))
+	for index, step := range drawLog(1) {
+		if state.applyEntry(step.entry); index%20 == 0 {
+			f.Add(codec.Append(nil, state))
+		}
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		codectest.CheckDecoder(t, input, func() *State { return New(nil) })
+	})
+}
+
+func TestStoredThresholdStaysAtTheFreezeUntilTheUnfreeze(t *testing.T) {
+	state := NewInitial(openState(t).Workspace, []kv.Span{{}})
+	freeze := &wire.Freeze{ID: 2, Target: 2, Spans: kv.MakeSpanSet([]kv.Span{{Start: testKey}})}
+	for index, step := range []struct {
+		entry    entry
+		expected hlc.Timestamp
+	}{
+		{entry{Threshold: 10}, 10},
+		{entry{Threshold: 20, Commands: []wire.Message{freeze}}, 10},
+		{entry{Threshold: 30}, 10},
+		{entry{Threshold: 40, Commands: []wire.Message{&wire.Unfreeze{ID: 2, IsAccepted: true}}}, 40},
+	} {
+		if state.applyEntry(&step.entry); state.GetStoredThreshold() != step.expected {
+			t.Errorf("stored_threshold=%d after entry %d, expected %d", state.GetStoredThreshold(), index, step.expected)
+		}
+	}
+}

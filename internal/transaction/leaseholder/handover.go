@@ -1,0 +1,103 @@
+package leaseholder
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
+)
+
+// handoverState is a leaseholder's view of its group's current handover.
+type handoverState struct {
+	// frozenSpans are not served from the proposal of a Freeze until its Unfreeze is applied.
+	frozenSpans kv.SpanSet
+	// isHandoverProposed is set while a handover command is proposed and not applied.
+	// No command that releases locks follows it meanwhile, because the lock table
+	// predicts such a command's effect from the locks and records that it has now.
+	isHandoverProposed bool
+	held               []heldRequest
+}
+
+// IsHandoverProposed reports whether a handover command waits to be applied.
+func (l *Leaseholder) IsHandoverProposed() bool { return l.isHandoverProposed }
+
+// ProposeHandover proposes a Freeze, an Adopt or an Unfreeze as an entry of its
+// own. The caller has checked the lease and IsHandoverProposed.
+func (l *Leaseholder) ProposeHandover(command wire.Message) {
+	if freeze, isFreeze := command.(*wire.Freeze); isFreeze {
+		l.frozenSpans = freeze.Spans
+	}
+	l.markEntryDue()
+	l.Flush()
+	l.entry.AddCommand(command)
+	l.isHandoverProposed, l.next.isDue = true, true
+	l.Flush()
+}
+
+// ObserveHandover brings the lock table in line with an applied handover command.
+func (l *Leaseholder) ObserveHandover(event *groupstate.HandoverEvent) {
+	l.handoverState = handoverState{held: l.held}
+	if frozen := l.state.GetOwnership().Frozen; frozen != nil {
+		l.frozenSpans = frozen.Spans
+	}
+	if event.IsFreeze {
+		for _, p := range slices.Clone(l.participantOrder) {
+			p.useCount++
+			l.locks.ReleaseSpans(&p.Owner, l.frozenSpans)
+			l.releaseParticipant(p.participant)
+		}
+	}
+	l.adoptTransactions(event.Added)
+	for _, r := range l.waiting {
+		l.locks.Wake(&r.Waiter)
+	}
+	l.retryHeldRequests(l.replica.HasLease(l.Context.Clock.Peek()))
+}
+
+// adoptTransactions takes the locks of applied evidence that the lock table lacks.
+func (l *Leaseholder) adoptTransactions(transactions []*groupstate.Transaction) {
+	var locks []*wire.Lock
+	for _, transaction := range transactions {
+		// A participant that a Resolve created knows only the transaction's ID.
+		p := l.getParticipant(&transaction.Meta)
+		if len(transaction.Locks) > 0 || p.Transaction.RecordKey == nil {
+			p.Transaction = transaction.Meta
+		}
+		p.hasAdoptedEvidence = true
+		locks = append(locks, transaction.Locks...)
+	}
+	slices.SortFunc(locks, func(left, right *wire.Lock) int { return cmp.Compare(left.Stamp, right.Stamp) })
+	for _, lock := range locks {
+		l.acquireLocks(l.findParticipant(lock.Prepare.Transaction.ID), &lock.Prepare, lock.Stamp, func(index int) kv.Version {
+			if write := &lock.Prepare.Writes[index]; write.IsCommutative() {
+				return l.state.Get(write.Key, hlc.MaxTimestamp)
+			}
+			return kv.Version{}
+		})
+	}
+}
+
+// handleHandoverOffer runs in the target. Only the applied state answers an offer.
+func (l *Leaseholder) handleHandoverOffer(offer *wire.HandoverOffer, caller eventloop.Caller) {
+	switch ownership := l.state.GetOwnership(); {
+	case offer.IsDryRun:
+		l.Context.Respond(caller, &wire.HandoverResult{IsAccepted: l.replica.IsConfinedTo(offer.Nodes) && l.replica.AreFollowersHealthy()})
+	case offer.ID < ownership.LastID:
+		// The source learned the decision before a later handover began.
+	case offer.ID == ownership.LastID:
+		l.Context.Respond(caller, &wire.HandoverResult{IsAccepted: ownership.IsLastAccepted})
+	default:
+		if !l.isHandoverProposed {
+			adopt := &wire.Adopt{ID: offer.ID}
+			if l.replica.IsConfinedTo(offer.Nodes) && groupstate.ValidateParcel(offer.Parcel) == nil {
+				adopt.Parcel = offer.Parcel
+			}
+			l.ProposeHandover(adopt)
+		}
+		l.held = append(l.held, heldRequest{body: offer, caller: caller, heldAt: l.Context.Now})
+	}
+}

@@ -1,0 +1,34 @@
+package leaseholder
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// answerIfRetained sends the result of a read that depends on the versions at a
+// timestamp, unless those may have been collected. The horizon rises concurrently,
+// so this check follows the read.
+func (l *Leaseholder) answerIfRetained(r *request, at hlc.Timestamp, result wire.Message) {
+	horizon := l.state.GetHorizons().History
+	if at < horizon {
+		l.Context.Metrics.Count(metrics.ReadExpired)
+		result = &wire.HistoryExpired{Timestamp: at, Horizon: horizon}
+	} else if read, isRead := result.(*wire.ReadResult); isRead {
+		read.ValidFrom = horizon
+	}
+	l.answer(r, result)
+}
+
+// findChangedReadKey returns a key that invalidates the Prepare's read spans.
+// Below the horizon, a collected deletion could hide a change.
+func (l *Leaseholder) findChangedReadKey(prepare *wire.Prepare) (key []byte, isChanged bool) {
+	if key := l.state.FindChangedKey(prepare.ReadSpans, prepare.ReadTimestamp); key != nil {
+		return key, true
+	}
+	if len(prepare.ReadSpans) > 0 && prepare.ReadTimestamp < l.state.GetHorizons().History {
+		l.Context.Metrics.Count(metrics.ReadExpired)
+		return prepare.ReadSpans[0].Start, true
+	}
+	return nil, false
+}

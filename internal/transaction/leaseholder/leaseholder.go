@@ -1,0 +1,182 @@
+package leaseholder
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/rangestatistics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+// Replica is the Raft leader under a Leaseholder.
+type Replica interface {
+	// HasLease reports whether the lease is valid now and covers timestamp.
+	HasLease(timestamp hlc.Timestamp) bool
+	// Propose appends an entry in the current term. It copies data. The answers
+	// hold as soon as the entry is committed, so any replica may send them.
+	Propose(data []byte, answers []wire.Answer)
+	// FindStoragePressure returns the highest pressure among the voters, and its node.
+	FindStoragePressure() (wire.StoragePressure, kv.NodeID)
+	// ScheduleFlush makes the replica call FlushPaced at the end of the batch of events.
+	ScheduleFlush()
+	// IsConfinedTo reports whether every replica, now and in the log, is on one of nodes.
+	IsConfinedTo(nodes []kv.NodeID) bool
+	// AreFollowersHealthy reports whether every follower is live and up to date.
+	AreFollowersHealthy() bool
+}
+
+// Services are shared by the leaseholders of one event loop.
+type Services struct {
+	Context *eventloop.Context
+	Router  *router.Router
+	// Recover starts or joins the recovery of a transaction whose record is here.
+	Recover func(request *wire.Recover, caller eventloop.Caller)
+	// OnHandoverEnded receives the reports that the system group gets.
+	OnHandoverEnded func(report *wire.HandoverReport)
+	Sampler         rangestatistics.Sampler
+
+	readBudget       readBudget
+	lockPool         locktable.Pool
+	freeParticipants hashtable.FreeList[participant]
+	freeProposals    hashtable.FreeList[proposal]
+	freeRequests     hashtable.FreeList[request]
+	// lock is the command that is being evaluated.
+	lock wire.Lock
+	// versions is scratch space for what the evaluation of that command has read.
+	versions [8]kv.Version
+}
+
+// Leaseholder serves one group. It exists from the moment that the leader has
+// applied an entry of its own term until the term ends.
+type Leaseholder struct {
+	*Services
+	group   kv.GroupID
+	replica Replica
+	state   *groupstate.State
+	locks   *locktable.Table
+
+	participants     hashtable.Table[*participant]
+	participantOrder []orderedParticipant
+	// waiting may include requests that were answered since the last sweep.
+	waiting      []*request
+	waitingReads map[eventloop.Caller]*request
+	nextSweepAt  time.Duration
+
+	// entry and next collect the next entry, and proposed has the entries that are
+	// not yet applied, in log order.
+	entry    wire.EntryBuilder
+	next     *proposal
+	proposed []*proposal
+	// pacedAt is the earliest time for the next entry.
+	pacedAt time.Duration
+
+	handoverState
+	writeUsage
+}
+
+// New returns a Leaseholder whose lock table mirrors the applied state.
+func New(services *Services, group kv.GroupID, replica Replica, state *groupstate.State) *Leaseholder {
+	l := &Leaseholder{
+		Services: services, group: group, replica: replica, state: state,
+		locks: locktable.New(&services.lockPool), next: services.freeProposals.Take(),
+	}
+	l.adoptTransactions(state.ListTransactions())
+	for index, p := range l.participantOrder {
+		p.since, p.isOverdue = p.since-watchDelay, true // The transaction predates the term.
+		l.participantOrder[index].checkAt = 0
+	}
+	if frozen := state.GetOwnership().Frozen; frozen != nil {
+		l.frozenSpans = frozen.Spans
+	}
+	return l
+}
+
+// Handle evaluates a request. The caller has checked the lease.
+func (l *Leaseholder) Handle(envelope *wire.Envelope) {
+	l.dispatch(envelope.Body, eventloop.GetCaller(envelope))
+	l.locks.RetryWoken()
+}
+
+func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
+	switch body := message.(type) {
+	case *wire.Prepare:
+		l.handlePrepare(body, caller)
+	case *wire.Decide:
+		l.handleDecide(body, caller)
+	case *wire.Resolve:
+		l.handleResolve(body, caller)
+	case *wire.Cleanup:
+		l.handleCleanup(body, caller)
+	case *wire.Query:
+		l.handleQuery(body, caller)
+	case *wire.Inspect:
+		l.handleInspect(body, caller)
+	case *wire.Recover:
+		l.Recover(body, caller)
+	case *wire.Read:
+		l.handleRead(body, body.Reader, caller)
+	case *wire.Scan:
+		l.handleRead(body, body.Reader, caller)
+	case *wire.Validate:
+		l.handleRead(body, body.Reader, caller)
+	case *wire.ReadClock:
+		l.handleRead(body, body.Reader, caller)
+	case *wire.UpdateDirectory:
+		l.handleDirectoryUpdate(body, caller)
+	case *wire.Locate:
+		l.Context.Respond(caller, &wire.Redirect{Leader: l.Context.NodeID})
+	case *wire.HandoverOffer:
+		l.handleHandoverOffer(body, caller)
+	case *wire.HandoverReport:
+		l.OnHandoverEnded(body)
+		l.Context.Respond(caller, &wire.Done{})
+	}
+}
+
+// RetryWoken evaluates the requests that waited for the applied entries.
+func (l *Leaseholder) RetryWoken() {
+	l.locks.RetryWoken()
+	l.retryDelayedRequests()
+}
+
+// RedirectCallers tells every caller without an answer to look for the
+// leaseholder again. Its request may still take effect.
+func (l *Leaseholder) RedirectCallers() {
+	redirect := &wire.Redirect{}
+	for _, r := range l.waiting {
+		if !r.isAnswered {
+			l.answer(r, redirect)
+		}
+	}
+	l.waiting = nil
+	l.retryHeldRequests(false)
+	l.redirectDelayedRequests()
+	l.locks.RetryWoken()
+	redirectAll := func(p *proposal) {
+		for _, r := range p.responses {
+			l.Context.Respond(r.caller, redirect)
+		}
+		for _, done := range p.onApplied {
+			done(0)
+		}
+		p.responses, p.onApplied = nil, nil
+	}
+	for _, p := range l.proposed {
+		redirectAll(p)
+	}
+	redirectAll(l.next)
+}
+
+// Close ends the term.
+func (l *Leaseholder) Close() {
+	l.RedirectCallers()
+	for _, p := range l.participantOrder {
+		l.cancelRecovery(p.participant)
+	}
+}

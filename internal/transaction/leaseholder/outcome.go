@@ -1,0 +1,191 @@
+package leaseholder
+
+import (
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+)
+
+// addClosingCommand adds a command that leaves a receipt for the transaction to
+// the next entry, and refuses its waiting Prepares. None of these commands
+// enters a lock queue.
+func (l *Leaseholder) addClosingCommand(id kv.TransactionID, command wire.Message) *participant {
+	p := l.getParticipant(&wire.Transaction{ID: id})
+	p.closed = true
+	for _, r := range p.waiting {
+		l.locks.Wake(&r.Waiter)
+	}
+	l.addCommand(p, command, command.GetKind() != wire.KindFence)
+	return p
+}
+
+// resolve advances the clock before the locks are released, so that the next
+// lock on their keys is stamped above the commit.
+func (l *Leaseholder) resolve(command *wire.Resolve) {
+	l.Context.Clock.Observe(command.CommitTimestamp)
+	p := l.addClosingCommand(command.ID, command)
+	if !p.resolving && command.CommitTimestamp == 0 {
+		// An abort is final and changes no value, and later locks follow it in the log.
+		l.locks.Release(&p.Owner, false)
+	}
+	p.markResolving(command.CommitTimestamp != 0)
+	l.next.isDue = l.next.isDue || p.HasWaiters()
+}
+
+func (l *Leaseholder) handleResolve(resolve *wire.Resolve, caller eventloop.Caller) {
+	if !l.admitRequest(resolve, caller) {
+		return
+	}
+	if l.resolve(resolve); l.frozenSpans.CountSpans() > 0 {
+		l.holdRequest(resolve, caller) // The parcel may have more of its locks.
+		return
+	}
+	l.next.responses = append(l.next.responses, response{caller: caller, message: &wire.Done{}})
+}
+
+func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller) {
+	if !l.admitRequest(decide, caller) || (decide.Record != nil && !l.admitCommand(decide, caller, decide.Record.CountBytes())) {
+		return
+	}
+	l.Context.Clock.Observe(decide.CommitTimestamp)
+	p := l.getParticipant(&wire.Transaction{ID: decide.ID, RecordKey: decide.RecordKey})
+	if decide.Record != nil && l.isClosed(p, l.Context.Clock.Now()) {
+		// The record may not be created. An abort leaves an existing commit as it is.
+		decide = &wire.Decide{ID: decide.ID, RecordKey: decide.RecordKey}
+	}
+	if l.addClosingCommand(decide.ID, decide); p.hasAdoptedEvidence {
+		p.resolving = true
+	} else {
+		p.markResolving(decide.CommitTimestamp != 0)
+	}
+	l.respondAfterApply(response{caller: caller, request: decide})
+}
+
+// handleCleanup adds the command to the next entry without making that due.
+func (l *Leaseholder) handleCleanup(cleanup *wire.Cleanup, caller eventloop.Caller) {
+	if !l.admitRequest(cleanup, caller) {
+		return
+	}
+	// A handover may have moved the record, whose new leaseholder then recovers it.
+	if p := l.findParticipant(cleanup.ID); p != nil && p.CountLocks() == 0 && l.state.HasTransaction(cleanup.ID) {
+		p.resolving = true
+		l.addCommand(p, cleanup, false)
+		l.Context.Metrics.Count(metrics.RecordCleanedUp)
+	}
+}
+
+// handleQuery answers from applied state only: a write that is merely proposed
+// may still be lost, and one that is absent may still arrive until it is fenced.
+func (l *Leaseholder) handleQuery(query *wire.Query, caller eventloop.Caller) {
+	if !l.admitRequest(query, caller) {
+		return
+	}
+	if result := l.findLanded(query); result.Stamp != 0 {
+		l.Context.Respond(caller, result)
+		return
+	}
+	l.Context.Metrics.Count(metrics.WriteFenced)
+	l.addClosingCommand(query.ID, &wire.Fence{ID: query.ID})
+	l.respondAfterApply(response{caller: caller, request: query})
+}
+
+func (l *Leaseholder) findLanded(query *wire.Query) *wire.QueryResult {
+	transaction := l.state.FindTransaction(query.ID)
+	if transaction == nil {
+		return &wire.QueryResult{}
+	}
+	var stamp hlc.Timestamp
+	bySequence := make(map[wire.Sequence][]*wire.Lock, len(transaction.Locks))
+	for _, lock := range transaction.Locks {
+		bySequence[lock.Prepare.Sequence] = append(bySequence[lock.Prepare.Sequence], lock)
+	}
+	for _, write := range query.Writes {
+		parts := bySequence[write.Sequence]
+		index := slices.IndexFunc(parts, func(part *wire.Lock) bool { return part.Prepare.IsPartOf(write.Sequence, write.Key) })
+		if index < 0 {
+			return &wire.QueryResult{}
+		}
+		stamp = max(stamp, parts[index].Stamp)
+	}
+	return &wire.QueryResult{Stamp: stamp}
+}
+
+func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Caller) {
+	if !l.admitRequest(inspect, caller) {
+		return
+	}
+	if _, hasRecord := l.state.FindRecordStatus(inspect.ID); hasRecord {
+		l.Context.Respond(caller, l.answerFromState(inspect))
+		return
+	}
+	if inspect.IsReadOnly {
+		l.Context.Respond(caller, l.inspectWithoutFence(inspect))
+		return
+	}
+	l.addClosingCommand(inspect.ID, &wire.Fence{ID: inspect.ID})
+	l.respondAfterApply(response{caller: caller, request: inspect})
+}
+
+func (l *Leaseholder) answerFromState(request wire.Message) wire.Message {
+	switch request := request.(type) {
+	case *wire.Query:
+		return l.findLanded(request)
+	case *wire.Inspect:
+		outcome := l.readOutcome(request.ID, request.RecordKey)
+		if transaction := l.state.FindTransaction(request.ID); transaction != nil {
+			if outcome.Record = transaction.Record; len(transaction.Locks) == 0 {
+				l.markResolved(outcome)
+			}
+		}
+		return outcome
+	case *wire.Decide:
+		return l.markResolved(l.readOutcome(request.ID, request.RecordKey))
+	default:
+		return &wire.DirectoryResult{Changes: directory.LimitChanges(l.state.ListDirectoryChanges(request.(*wire.UpdateDirectory).Version - 1))}
+	}
+}
+
+// markResolved is for a transaction without applied locks. A parcel may still have some.
+func (l *Leaseholder) markResolved(outcome *wire.Outcome) *wire.Outcome {
+	ownership := l.state.GetOwnership()
+	outcome.IsResolved, outcome.Generation = ownership.Frozen == nil, ownership.GetGeneration()
+	return outcome
+}
+
+// readOutcome needs a transaction that has a record or can no longer create one.
+func (l *Leaseholder) readOutcome(id kv.TransactionID, recordKey []byte) *wire.Outcome {
+	if record, hasRecord := l.state.FindRecordStatus(id); hasRecord {
+		outcome := &wire.Outcome{Status: wire.StatusStaging, Timestamp: record.Timestamp}
+		if record.IsCommitted {
+			outcome.Status = wire.StatusCommitted
+		}
+		return outcome
+	}
+	// The horizon rises concurrently, so it is checked after the read.
+	commitTimestamp, committed := l.state.GetOutcome(recordKey, id)
+	if l.state.GetThreshold().Sub(id.Deadline) > l.Context.Directory.Settings.OutcomeRetention || id.Deadline < l.state.GetHorizons().Outcome {
+		return &wire.Outcome{Status: wire.StatusExpired}
+	}
+	if committed {
+		return &wire.Outcome{Status: wire.StatusCommitted, Timestamp: commitTimestamp}
+	}
+	return &wire.Outcome{Status: wire.StatusAborted}
+}
+
+// inspectWithoutFence answers for a transaction that has no record. The outcome
+// is final only if no record can appear: a replicated receipt or threshold
+// excludes one, and so does a lease past the deadline if nothing of the
+// transaction is proposed, because every successor starts above that lease.
+func (l *Leaseholder) inspectWithoutFence(inspect *wire.Inspect) *wire.Outcome {
+	id, now := inspect.ID, l.Context.Clock.Now()
+	isPastDeadline := now > id.Deadline && l.replica.HasLease(now) && l.findParticipant(id) == nil
+	if isPastDeadline || l.state.HasReceipt(id) || l.state.GetThreshold() > id.Deadline {
+		return l.readOutcome(id, inspect.RecordKey)
+	}
+	return &wire.Outcome{Status: wire.StatusUnknown}
+}

@@ -1,0 +1,157 @@
+package leaseholder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+)
+
+// routeVerdict says whether the group may serve a request. Of several, the highest counts.
+type routeVerdict uint8
+
+const (
+	routeServed routeVerdict = iota
+	routeMoved
+	routeFrozen
+)
+
+// heldRequest waits for a handover. A handover waits for no transaction, so
+// this wait cannot be part of a deadlock.
+type heldRequest struct {
+	body   wire.Message
+	caller eventloop.Caller
+	heldAt time.Duration
+}
+
+// admitRequest reports whether the group serves the request now. Otherwise it
+// answers Moved, or holds the request until the handover ends.
+func (l *Leaseholder) admitRequest(body wire.Message, caller eventloop.Caller) bool {
+	ownership := l.state.GetOwnership()
+	if ownership.LossID == 0 && l.frozenSpans.CountSpans() == 0 && !l.isHandoverProposed {
+		return true
+	}
+	switch l.checkRoute(body) {
+	case routeServed:
+		return true
+	case routeMoved:
+		l.Context.Metrics.Count(metrics.RequestMisrouted)
+		l.Context.Respond(caller, &wire.Moved{Generation: ownership.GetGeneration()})
+	case routeFrozen:
+		l.holdRequest(body, caller)
+	}
+	return false
+}
+
+func (l *Leaseholder) holdRequest(body wire.Message, caller eventloop.Caller) {
+	l.Context.Metrics.Count(metrics.RequestHeld)
+	l.held = append(l.held, heldRequest{body: body, caller: caller, heldAt: l.Context.Now})
+}
+
+func (l *Leaseholder) checkRoute(body wire.Message) routeVerdict {
+	ownership, verdict := l.state.GetOwnership(), routeServed
+	switch body := body.(type) {
+	case *wire.Prepare:
+		// Receipts stay behind, so a delayed delivery must not land on a key that left and returned.
+		if body.Generation < ownership.LossBeforeGainID {
+			return routeMoved
+		}
+		for index := range body.Writes {
+			verdict = max(verdict, l.checkKey(body.Writes[index].Key))
+		}
+		if body.HasRecord() {
+			verdict = max(verdict, l.checkKey(body.Transaction.RecordKey))
+		}
+		return max(verdict, l.checkSpans(body.ReadSpans...))
+	case *wire.Decide:
+		if l.isHandoverProposed {
+			return routeFrozen // See isHandoverProposed.
+		}
+		return l.checkKey(body.RecordKey)
+	case *wire.Resolve:
+		if l.isHandoverProposed {
+			return routeFrozen
+		}
+		return l.checkGeneration(body.Generation)
+	case *wire.Cleanup:
+		if l.isHandoverProposed {
+			return routeFrozen
+		}
+	case *wire.Inspect:
+		return l.checkKey(body.RecordKey)
+	case *wire.Query:
+		for _, write := range body.Writes {
+			verdict = max(verdict, l.checkKey(write.Key))
+		}
+	case *wire.Read:
+		for _, key := range body.Keys {
+			verdict = max(verdict, l.checkKey(key))
+		}
+	case *wire.Scan:
+		return l.checkSpans(body.Span)
+	case *wire.Validate:
+		return l.checkSpans(body.Spans...)
+	case *wire.ReadClock:
+		if slices.ContainsFunc(body.Spans, l.frozenSpans.Overlaps) {
+			return routeFrozen
+		}
+		return l.checkGeneration(body.Generation)
+	}
+	return verdict
+}
+
+// checkGeneration is for a request that covers all keys which the caller's
+// directory assigns to the group.
+func (l *Leaseholder) checkGeneration(generation kv.HandoverID) routeVerdict {
+	if generation < l.state.GetOwnership().LossID {
+		return routeMoved
+	}
+	return routeServed
+}
+
+func (l *Leaseholder) checkKey(key []byte) routeVerdict {
+	d, ownership := l.Context.Directory, l.state.GetOwnership()
+	switch {
+	case l.frozenSpans.CountSpans() > 0 && l.frozenSpans.Contains(key):
+		return routeFrozen
+	// A directory with the group's generation agrees with Spans, and is faster to search.
+	case d.Groups[l.group].Generation == ownership.GetGeneration() && d.FindGroup(key) == l.group, ownership.Spans.Contains(key):
+		return routeServed
+	default:
+		return routeMoved
+	}
+}
+
+func (l *Leaseholder) checkSpans(spans ...kv.Span) routeVerdict {
+	verdict := routeServed
+	for _, span := range spans {
+		if l.frozenSpans.Overlaps(span) {
+			return routeFrozen
+		}
+		if !l.state.GetOwnership().Spans.Covers(span) {
+			verdict = routeMoved
+		}
+	}
+	return verdict
+}
+
+// retryHeldRequests evaluates the held requests again, or redirects them without a lease.
+func (l *Leaseholder) retryHeldRequests(hasLease bool) {
+	held := l.held
+	l.held = nil
+	for _, r := range held {
+		if hasLease {
+			l.dispatch(r.body, r.caller)
+		} else {
+			l.Context.Respond(r.caller, &wire.Redirect{})
+		}
+	}
+}
+
+// expireHeldRequests drops the requests that their callers have re-sent.
+func (l *Leaseholder) expireHeldRequests() {
+	l.held = slices.DeleteFunc(l.held, func(r heldRequest) bool { return l.Context.Now-r.heldAt > readTimeout })
+}

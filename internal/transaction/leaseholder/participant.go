@@ -1,0 +1,103 @@
+package leaseholder
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
+)
+
+// participant is the leaseholder's view of one transaction.
+type participant struct {
+	locktable.Owner
+	position int // in participantOrder
+	since    time.Duration
+	// prepares are the accepted Prepares, proposed or applied. firstPrepare backs
+	// the usual single one.
+	prepares     []acceptedPrepare
+	firstPrepare [1]acceptedPrepare
+	maxSequence  wire.Sequence
+	// lockBytes is the size of prepares.
+	lockBytes int
+	// closed is set once a command that leaves a receipt is proposed, and
+	// resolving once one that releases the locks is.
+	closed, resolving bool
+	// hasAdoptedEvidence is set if a handover may have brought a final record and
+	// unresolved locks together, by moving either. A Decide then does not determine their outcome.
+	hasAdoptedEvidence bool
+	// useCount counts the proposed commands and current requests of the transaction.
+	useCount int
+	waiting  []*request
+	staleness
+}
+
+// orderedParticipant lets a sweep skip a young transaction without a cache miss.
+type orderedParticipant struct {
+	*participant
+	checkAt time.Duration
+}
+
+type acceptedPrepare struct {
+	request *wire.Prepare
+	stamp   hlc.Timestamp
+}
+
+func (l *Leaseholder) findParticipant(id kv.TransactionID) *participant {
+	if found := l.participants.Find(id.Hash(), func(p **participant) bool { return (*p).Transaction.ID == id }); found != nil {
+		return *found
+	}
+	return nil
+}
+
+func (l *Leaseholder) getParticipant(transaction *wire.Transaction) *participant {
+	p := l.findParticipant(transaction.ID)
+	if p == nil {
+		p = l.freeParticipants.Take()
+		p.Transaction, p.position, p.since, p.prepares = *transaction, len(l.participantOrder), l.Context.Now, p.firstPrepare[:0]
+		l.participants.Insert(transaction.ID.Hash(), p)
+		l.participantOrder = append(l.participantOrder, orderedParticipant{participant: p, checkAt: p.since + watchDelay})
+	}
+	return p
+}
+
+// releaseParticipant ends one use of p, and frees p if the group holds nothing of it.
+func (l *Leaseholder) releaseParticipant(p *participant) {
+	p.useCount--
+	if p.useCount > 0 || p.CountLocks() > 0 || l.state.HasTransaction(p.Transaction.ID) {
+		return
+	}
+	if p.HasWaiters() {
+		// They queued behind a request of p that ended without a lock, and must not refer to the recycled p.
+		l.locks.Release(&p.Owner, false)
+	}
+	last := len(l.participantOrder) - 1
+	l.participantOrder[p.position], l.participantOrder[last].position = l.participantOrder[last], p.position
+	l.participantOrder[last] = orderedParticipant{}
+	l.participantOrder = l.participantOrder[:last]
+	l.participants.Delete(p.Transaction.ID.Hash(), func(other **participant) bool { return *other == p })
+	l.cancelRecovery(p)
+	l.addLockBytes(p, -p.lockBytes) // A handover may have taken its locks.
+	*p = participant{}
+	l.freeParticipants.Free(p)
+}
+
+// isCommitted reports whether the command that has just released p's locks committed them.
+func (l *Leaseholder) isCommitted(p *participant) bool {
+	if p.ProposedOutcome != locktable.OutcomeUndecided {
+		return p.ProposedOutcome == locktable.OutcomeCommitting
+	}
+	status, _ := l.state.FindRecordStatus(p.Transaction.ID)
+	return status.IsCommitted
+}
+
+// markResolving records the outcome of the first command that releases the locks.
+func (p *participant) markResolving(isCommit bool) {
+	if !p.resolving && isCommit {
+		p.ProposedOutcome = locktable.OutcomeCommitting
+	} else if !p.resolving {
+		p.ProposedOutcome = locktable.OutcomeAborting
+	}
+	p.resolving = true
+}

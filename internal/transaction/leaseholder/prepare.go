@@ -1,0 +1,225 @@
+package leaseholder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
+)
+
+// boundClaimDelay is how long an add waits on a bound before it holds back later adds.
+const boundClaimDelay = 100 * time.Millisecond
+
+// handlePrepare evaluates the first delivery of a Prepare. A later delivery gets
+// the same answer and has no effect.
+func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Caller) {
+	if p := l.findParticipant(prepare.Transaction.ID); p != nil {
+		if prepare.Sequence <= p.maxSequence {
+			if index := slices.IndexFunc(p.prepares, func(a acceptedPrepare) bool { return a.request.IsPartOf(prepare.Sequence, prepare.GetLocator()) }); index >= 0 {
+				l.Context.Metrics.Count(metrics.WriteReplayed)
+				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, Stamp: p.prepares[index].stamp}})
+				return
+			}
+		}
+		for _, r := range p.waiting {
+			if other, isPrepare := r.body.(*wire.Prepare); isPrepare && other.Generation == prepare.Generation && other.IsPartOf(prepare.Sequence, prepare.GetLocator()) {
+				r.caller = caller
+				l.Context.Respond(caller, &wire.Waiting{})
+				return
+			}
+		}
+	}
+	l.startRequest(prepare, &prepare.Transaction, caller)
+}
+
+// isClosed reports whether the transaction may no longer lock in this group. A
+// receipt is dropped only after the deadline, so one of the two always applies.
+func (l *Leaseholder) isClosed(p *participant, now hlc.Timestamp) bool {
+	return p.closed || now > p.Transaction.ID.Deadline || l.state.HasReceipt(p.Transaction.ID)
+}
+
+// evaluatePrepare takes all locks of the Prepare at stamp now, or none.
+func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc.Timestamp) {
+	p := r.participant
+	if l.isClosed(p, now) {
+		if now > p.Transaction.ID.Deadline {
+			l.Context.Metrics.Count(metrics.WriteExpired)
+		}
+		l.answer(r, &wire.PrepareResult{Status: wire.PrepareClosed})
+		return
+	}
+	if l.applyStoragePressure(r, prepare) {
+		return
+	}
+	// Only now: Moved tells the coordinator that this group has not resolved the Prepare.
+	if !l.admitRequest(prepare, r.caller) {
+		l.answer(r, nil)
+		return
+	}
+	if !l.admitPrepare(r, prepare) {
+		return
+	}
+	for index := range prepare.Writes {
+		write := &prepare.Writes[index]
+		if l.locks.IsSuperseded(r.Owner, write.Key, prepare.Sequence) {
+			continue
+		}
+		if blocker := l.locks.FindLockBlocker(r.Owner, write.Key, locktable.GetMode(write), now); blocker != nil {
+			if !prepare.OneEntry && l.isDuplicate(r, write, blocker) {
+				l.refuseWithFence(r, write.Key)
+				return
+			}
+			l.block(r, blocker, write.Key, !write.IsCommutative() || r.isPastBoundClaimDelay(l.Context.Now))
+			return
+		}
+	}
+	if l.blockOnOlderWriter(r, prepare.ReadSpans) || l.blockOnSpans(r, prepare.ReadSpans, hlc.MaxTimestamp) {
+		return
+	}
+	if key, isChanged := l.findChangedReadKey(prepare); isChanged {
+		l.answer(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: key})
+		return
+	}
+	lock := &l.lock
+	*lock = wire.Lock{Prepare: *prepare, Stamp: now, Bases: lock.Bases[:0]}
+	defer clear(l.versions[:min(len(prepare.Writes), len(l.versions))])
+	committed, accepted := l.checkWrites(r, lock, l.versions[:0])
+	if !accepted {
+		return
+	}
+	l.acquireLocks(p, prepare, now, func(index int) kv.Version { return committed[index] })
+	if prepare.OneEntry {
+		p.closed = true
+		p.markResolving(true)
+	}
+	l.addCommand(p, lock, prepare.OneEntry)
+	l.answerAtCommit(r, wire.Answer{Stamp: now})
+}
+
+// answerAtCommit ends a Prepare with an answer that holds once the next entry is
+// committed, so that the follower in the caller's zone may send it first.
+func (l *Leaseholder) answerAtCommit(r *request, answer wire.Answer) {
+	d := l.Context.Directory
+	answer.Caller, answer.CallID = r.caller.GetAddress()
+	caller := d.FindNode(answer.Caller)
+	mayBeDelegated := caller != nil && caller.Zone != d.FindNode(l.Context.NodeID).Zone
+	if mayBeDelegated {
+		l.next.answers = append(l.next.answers, answer)
+	}
+	l.respondAfterApply(response{caller: r.caller, message: new(answer.GetResult()), mayBeDelegated: mayBeDelegated})
+	l.answer(r, nil)
+}
+
+// isDuplicate reports whether a write needs a key to be absent that an older
+// transaction is creating, as when one transfer is submitted twice.
+func (l *Leaseholder) isDuplicate(r *request, write *kv.Write, blocker *locktable.Owner) bool {
+	return write.Requires&kv.RequireAbsent != 0 && blocker.ProposedOutcome != locktable.OutcomeAborting && !l.isHandoverProposed &&
+		blocker.Transaction.Precedes(&r.Owner.Transaction) && l.locks.IsInserting(blocker, write.Key)
+}
+
+// refuseWithFence proves to the coordinator of a duplicate that it cannot commit.
+// It then releases its other locks, which the older transaction waits for, without
+// the round of consensus at its record.
+func (l *Leaseholder) refuseWithFence(r *request, key []byte) {
+	l.Context.Metrics.Count(metrics.DuplicateFenced)
+	id := r.Owner.Transaction.ID
+	l.addClosingCommand(id, &wire.Fence{ID: id})
+	l.answerAtCommit(r, wire.Answer{Key: key})
+}
+
+// blockOnOlderWriter queues a Prepare that locks spans behind an older transaction
+// that waits to write in them. Otherwise the retries of the transactions that the
+// writer wounds would take new span locks faster than it can remove them.
+func (l *Leaseholder) blockOnOlderWriter(r *request, spans []kv.Span) bool {
+	if len(spans) == 0 {
+		return false
+	}
+	keys := kv.MakeSpanSet(spans)
+	for _, other := range l.waiting {
+		waiting, isPrepare := other.body.(*wire.Prepare)
+		if !isPrepare || other.isAnswered || !other.Owner.Transaction.Precedes(&r.Owner.Transaction) || l.isBlockedByStalledLock(other) {
+			continue
+		}
+		for index := range waiting.Writes {
+			write := &waiting.Writes[index]
+			if write.Effect != kv.EffectNone && keys.Contains(write.Key) {
+				l.block(r, other.Owner, write.Key, false)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (l *Leaseholder) isBlockedByStalledLock(r *request) bool {
+	blocker := r.GetBlocker()
+	if blocker == nil {
+		return false
+	}
+	p := l.findParticipant(blocker.Transaction.ID)
+	return p != nil && p.CountLocks() > 0 && l.Context.Now-p.since > locktable.StalledLockAge
+}
+
+func (r *request) isPastBoundClaimDelay(now time.Duration) bool {
+	return now-r.arrivedAt > boundClaimDelay
+}
+
+// checkWrites checks the conditions of writes that no lock blocks, and returns
+// the versions that it read. Otherwise it answers or blocks the request.
+func (l *Leaseholder) checkWrites(r *request, lock *wire.Lock, committed []kv.Version) ([]kv.Version, bool) {
+	for index := range lock.Prepare.Writes {
+		write := &lock.Prepare.Writes[index]
+		committed = append(committed, kv.Version{})
+		if write.Requires == 0 || l.locks.IsSuperseded(r.Owner, write.Key, lock.Prepare.Sequence) {
+			continue
+		}
+		if write.IsCommutative() {
+			switch verdict, blocker := l.locks.CheckAdd(r.Owner, write); verdict {
+			case locktable.AddAccepted:
+				if value, isKnown := l.locks.PredictValue(write.Key); isKnown {
+					lock.Bases = append(lock.Bases, wire.Base{WriteIndex: uint32(index), Value: value})
+				}
+				continue
+			case locktable.AddRefused:
+				l.answer(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
+				return nil, false
+			case locktable.AddUndecided:
+				l.block(r, blocker, write.Key, r.isPastBoundClaimDelay(l.Context.Now))
+				return nil, false
+			case locktable.AddAlone:
+			}
+		}
+		version := l.state.Get(write.Key, hlc.MaxTimestamp)
+		if write.Requires&kv.RequireVersion != 0 && version.Timestamp != write.ReadVersion {
+			l.answer(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: write.Key})
+			return nil, false
+		}
+		if !write.Accepts(version) {
+			l.answer(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
+			return nil, false
+		}
+		committed[index] = version
+		if write.Effect == kv.EffectAdd {
+			value, _ := version.ReadInteger()
+			lock.Bases = append(lock.Bases, wire.Base{WriteIndex: uint32(index), Value: value})
+		}
+	}
+	return committed, true
+}
+
+func (l *Leaseholder) acquireLocks(p *participant, prepare *wire.Prepare, stamp hlc.Timestamp, getCommitted func(index int) kv.Version) {
+	for index := range prepare.Writes {
+		if write := &prepare.Writes[index]; !l.locks.IsSuperseded(&p.Owner, write.Key, prepare.Sequence) {
+			l.locks.Acquire(&p.Owner, write, prepare.Sequence, stamp, getCommitted(index))
+		}
+	}
+	l.locks.AcquireSpans(&p.Owner, prepare.ReadSpans)
+	p.prepares = append(p.prepares, acceptedPrepare{request: prepare, stamp: stamp})
+	l.addLockBytes(p, prepare.CountBytes())
+	p.maxSequence = max(p.maxSequence, prepare.Sequence)
+}

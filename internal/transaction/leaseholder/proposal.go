@@ -1,0 +1,163 @@
+package leaseholder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+)
+
+// targetEntryBytes is the size at which an entry is proposed without waiting for
+// the end of the batch of events.
+const targetEntryBytes = 512 << 10
+
+const (
+	// entryInterval is the least average time between a group's entries. An entry
+	// costs seven messages, and a more frequent one would only wait for the log's
+	// previous sync (journal/event-loop.md).
+	entryInterval = time.Millisecond
+	// burstEntryCount is how many entries may be proposed ahead of that pace.
+	burstEntryCount = 8
+)
+
+// proposal is what the leaseholder does when one entry is applied.
+type proposal struct {
+	commands   []proposedCommand
+	responses  []response
+	answers    []wire.Answer
+	proposedAt time.Duration
+	byteCount  int
+	// directoryVersion is that of the entry's last UpdateDirectory, or zero.
+	directoryVersion uint64
+	// isDue is unset while the entry has only commands that nobody waits for.
+	// Those share a later entry, or are proposed by the next sweep.
+	isDue     bool
+	onApplied []func(time.Duration)
+}
+
+type proposedCommand struct {
+	participant   *participant
+	releasesLocks bool
+}
+
+// response is sent when its entry is applied. If message is nil, it is computed
+// from request and the applied state.
+type response struct {
+	caller           eventloop.Caller
+	message, request wire.Message
+	// mayBeDelegated is set if the proposal has an answer for the caller.
+	mayBeDelegated bool
+}
+
+// addCommand adds a transaction's command to the next entry, without making that due.
+func (l *Leaseholder) addCommand(p *participant, command wire.Message, releasesLocks bool) {
+	p.useCount++
+	l.entry.AddCommand(command)
+	l.next.commands = append(l.next.commands, proposedCommand{participant: p, releasesLocks: releasesLocks})
+}
+
+// respondAfterApply sends a response once every command so far is applied.
+func (l *Leaseholder) respondAfterApply(r response) {
+	target := l.next
+	if l.entry.IsEmpty() && len(l.proposed) > 0 {
+		target = l.proposed[len(l.proposed)-1]
+	} else {
+		l.next.isDue = true
+	}
+	target.responses = append(target.responses, r)
+	if !l.entry.IsEmpty() && l.entry.CountBytes() >= targetEntryBytes {
+		l.Flush()
+	}
+}
+
+// handleDirectoryUpdate proposes a version once. A further update to that version, such
+// as a re-sent one, could have no effect, and may be as large as the directory.
+func (l *Leaseholder) handleDirectoryUpdate(update *wire.UpdateDirectory, caller eventloop.Caller) {
+	hasVersion := func(p *proposal) bool { return p.directoryVersion == update.Version }
+	if len(l.state.ListDirectoryChanges(update.Version-1)) == 0 && !slices.ContainsFunc(l.proposed, hasVersion) {
+		if !l.admitCommand(update, caller, len(update.Change)) {
+			return
+		}
+		l.entry.AddCommand(update)
+		l.next.directoryVersion = update.Version
+	}
+	l.respondAfterApply(response{caller: caller, request: update})
+}
+
+// markEntryDue makes the next entry due if it has any command.
+func (l *Leaseholder) markEntryDue() { l.next.isDue = l.next.isDue || !l.entry.IsEmpty() }
+
+// MeasureConsensus proposes an entry and reports the time until it is applied.
+func (l *Leaseholder) MeasureConsensus(done func(time.Duration)) {
+	l.next.onApplied = append(l.next.onApplied, done)
+	l.next.isDue = true
+}
+
+// FlushPaced is Flush, unless the group has proposed too many entries lately. It
+// then returns the time at which to call it again, and otherwise zero.
+func (l *Leaseholder) FlushPaced() (retryAt time.Duration) {
+	if !l.next.isDue {
+		return 0
+	}
+	if l.Context.Now < l.pacedAt {
+		return l.pacedAt
+	}
+	l.pacedAt = max(l.pacedAt, l.Context.Now-burstEntryCount*entryInterval) + entryInterval
+	l.Flush()
+	return 0
+}
+
+// Flush proposes the collected commands as one entry, if it is due.
+func (l *Leaseholder) Flush() {
+	proposed := l.next
+	if !proposed.isDue {
+		return
+	}
+	proposed.proposedAt = l.Context.ReadMonotonic()
+	l.proposed, l.next = append(l.proposed, proposed), l.freeProposals.Take()
+	l.Context.Metrics.Count(metrics.EntryProposed)
+	data := l.entry.Finish(l.Context.Clock.Now())
+	proposed.byteCount = len(data)
+	l.unappliedBytes += len(data)
+	l.replica.Propose(data, slices.Clone(proposed.answers))
+	// With thousands of groups, only a busy one is worth a buffer.
+	if cap(data) > targetEntryBytes || (cap(data) > maxIdleBufferBytes && len(l.proposed) == 1) {
+		l.entry = wire.EntryBuilder{}
+	}
+}
+
+const maxIdleBufferBytes = 4 << 10
+
+// ObserveApplied follows the application of the oldest proposed entry. isDelegated
+// is set if healthy followers were given its answers.
+func (l *Leaseholder) ObserveApplied(isDelegated bool) {
+	applied := l.proposed[0]
+	l.proposed = slices.Delete(l.proposed, 0, 1)
+	l.unappliedBytes -= applied.byteCount
+	elapsed := l.Context.ReadMonotonic() - applied.proposedAt
+	l.Context.Metrics.Observe(metrics.StageConsensus, elapsed)
+	for _, command := range applied.commands {
+		p := command.participant
+		if command.releasesLocks {
+			l.locks.Release(&p.Owner, l.isCommitted(p))
+			p.prepares, p.resolving = nil, false
+			l.addLockBytes(p, -p.lockBytes)
+		}
+		l.releaseParticipant(p)
+	}
+	for _, r := range applied.responses {
+		if r.message == nil {
+			r.message = l.answerFromState(r.request)
+		}
+		l.Context.SendResponse(r.caller, r.message, isDelegated && r.mayBeDelegated)
+	}
+	for _, done := range applied.onApplied {
+		done(elapsed)
+	}
+	clear(applied.responses)
+	clear(applied.answers)
+	*applied = proposal{commands: applied.commands[:0], responses: applied.responses[:0], answers: applied.answers[:0]}
+	l.freeProposals.Free(applied)
+}

@@ -1,0 +1,121 @@
+package leaseholder
+
+import (
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
+)
+
+// evaluateRead serves a point read. A fresh read waits for the write locks that
+// were present when it arrived, whatever their stamp, and then returns the newest
+// versions. If a later lock could commit below those, it pins their timestamp and
+// waits once more, so a stream of adds cannot starve it.
+func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestamp) {
+	if l.mustShedRead() {
+		l.answer(r, &wire.ReadResult{IsShed: true})
+		return
+	}
+	if read.Reserve && r.participant != nil && !l.isClosed(r.participant, now) && !l.reserveKeys(r, read.Keys, now) {
+		return
+	}
+	at := read.Timestamp
+	if read.Fresh {
+		at = r.bound
+	}
+	lowestStamp, blocked := l.blockOnKeys(r, read.Keys, at)
+	if blocked {
+		return
+	}
+	if !read.Fresh || r.isPinned {
+		l.answerIfRetained(r, at, &wire.ReadResult{Versions: l.readVersions(read.Keys, at), ValidThrough: at})
+		return
+	}
+	versions := l.readVersions(read.Keys, hlc.MaxTimestamp)
+	newest := r.bound
+	for _, version := range versions {
+		newest = max(newest, version.Timestamp)
+	}
+	if lowestStamp <= newest {
+		r.bound, r.isPinned = newest, true
+		l.evaluateRead(r, read, now)
+		return
+	}
+	l.answerIfRetained(r, r.bound, &wire.ReadResult{Versions: versions, ValidThrough: max(newest, min(now, lowestStamp.Add(-time.Microsecond)))})
+}
+
+func (l *Leaseholder) reserveKeys(r *request, keys [][]byte, now hlc.Timestamp) bool {
+	for _, key := range keys {
+		if blocker := l.locks.FindLockBlocker(r.Owner, key, locktable.ModeExclusive, now); blocker != nil {
+			l.block(r, blocker, key, true)
+			return false
+		}
+	}
+	for _, key := range keys {
+		l.locks.Reserve(r.Owner, key)
+	}
+	return true
+}
+
+func (l *Leaseholder) blockOnKeys(r *request, keys [][]byte, bound hlc.Timestamp) (lowestStamp hlc.Timestamp, blocked bool) {
+	lowestStamp = hlc.MaxTimestamp
+	for _, key := range keys {
+		blocker, stamp := l.locks.FindReadBlocker(r.Owner, key, bound)
+		if blocker != nil {
+			l.block(r, blocker, key, false)
+			return 0, true
+		}
+		lowestStamp = min(lowestStamp, stamp)
+	}
+	return lowestStamp, false
+}
+
+func (l *Leaseholder) blockOnSpans(r *request, spans []kv.Span, bound hlc.Timestamp) bool {
+	blocker, key := l.locks.FindSpanBlocker(r.Owner, spans, bound)
+	if blocker != nil {
+		l.block(r, blocker, key, false)
+	}
+	return blocker != nil
+}
+
+func (l *Leaseholder) readVersions(keys [][]byte, at hlc.Timestamp) []kv.Version {
+	versions := make([]kv.Version, 0, len(keys))
+	byteCount := 0
+	for _, key := range keys {
+		version := l.state.Get(key, at)
+		versions = append(versions, version)
+		if byteCount += len(key) + len(version.Value); byteCount > parakvv1.MaxReadBytes {
+			break
+		}
+	}
+	l.readBudget.addBytes(l.Context.Now, byteCount)
+	return versions
+}
+
+// evaluateScan reads first and then checks for locks, so that it waits only for
+// those within the part of the span that it returns.
+func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
+	if l.mustShedRead() {
+		l.answer(r, &wire.ScanResult{IsShed: true})
+		return
+	}
+	result := &wire.ScanResult{}
+	byteCount := 0
+	l.state.Scan(scan.Span, scan.Timestamp, scan.Reverse, func(key []byte, version kv.Version) bool {
+		result.Rows = append(result.Rows, wire.Row{Key: key, Version: version})
+		byteCount += result.Rows[len(result.Rows)-1].CountBytes()
+		result.Truncated = scan.IsLimitReached(len(result.Rows), byteCount)
+		return !result.Truncated
+	})
+	l.readBudget.addBytes(l.Context.Now, byteCount)
+	covered := scan.Span
+	if result.Truncated {
+		covered, _ = covered.SplitAfter(result.Rows[len(result.Rows)-1].Key, scan.Reverse)
+	}
+	if !l.blockOnSpans(r, []kv.Span{covered}, scan.Timestamp) {
+		l.answerIfRetained(r, scan.Timestamp, result)
+	}
+}

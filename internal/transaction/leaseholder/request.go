@@ -1,0 +1,144 @@
+package leaseholder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
+)
+
+// request is a Prepare or a read, which may have to wait for locks.
+type request struct {
+	locktable.Waiter
+	body        wire.Message
+	caller      eventloop.Caller
+	participant *participant // nil for a read outside a transaction
+	// arrivedAt is the time of the first delivery, and deliveredAt that of the latest.
+	arrivedAt, deliveredAt time.Duration
+	// bound is the stamp up to which a fresh read or ReadClock waits for locks.
+	// isPinned is set once a fresh read has chosen bound as its timestamp.
+	bound    hlc.Timestamp
+	isPinned bool
+	// blockedKey is the key that the request last waited for.
+	blockedKey            []byte
+	hasWaited, isAnswered bool
+}
+
+func (l *Leaseholder) startRequest(body wire.Message, transaction *wire.Transaction, caller eventloop.Caller) {
+	l.sampleKeys(body)
+	r := l.freeRequests.Take()
+	r.body, r.caller, r.arrivedAt, r.deliveredAt = body, caller, l.Context.Now, l.Context.Now
+	if transaction != nil {
+		r.participant = l.getParticipant(transaction)
+		r.participant.useCount++
+		r.Owner = &r.participant.Owner
+	}
+	if l.evaluate(r); !r.hasWaited {
+		*r = request{}
+		l.freeRequests.Free(r)
+	}
+}
+
+// evaluate answers or blocks the request. now is above every timestamp in the
+// request, and every lock that is taken later is stamped above now.
+func (l *Leaseholder) evaluate(r *request) {
+	if r.isAnswered {
+		return
+	}
+	l.Context.Clock.Observe(getReadTimestamp(r.body))
+	now := l.Context.Clock.Now()
+	if !l.replica.HasLease(now) {
+		l.answer(r, &wire.Redirect{})
+		return
+	}
+	if r.bound == 0 {
+		r.bound = now
+	}
+	if prepare, isPrepare := r.body.(*wire.Prepare); isPrepare {
+		l.evaluatePrepare(r, prepare, now)
+		return
+	}
+	if !l.admitRequest(r.body, r.caller) {
+		l.answer(r, nil)
+		return
+	}
+	switch body := r.body.(type) {
+	case *wire.Read:
+		l.evaluateRead(r, body, now)
+	case *wire.Scan:
+		l.evaluateScan(r, body)
+	case *wire.Validate:
+		if !l.blockOnSpans(r, body.Spans, body.To) {
+			l.answerIfRetained(r, body.From, &wire.ValidateResult{ChangedKey: l.state.FindChangedKey(body.Spans, body.From)})
+		}
+	case *wire.ReadClock:
+		if !l.blockOnSpans(r, body.Spans, r.bound) {
+			l.answer(r, &wire.ClockResult{Timestamp: now})
+		}
+	}
+}
+
+func getReadTimestamp(body wire.Message) hlc.Timestamp {
+	switch body := body.(type) {
+	case *wire.Prepare:
+		return body.ReadTimestamp
+	case *wire.Read:
+		return body.Timestamp
+	case *wire.Scan:
+		return body.Timestamp
+	case *wire.Validate:
+		return body.To
+	default:
+		return 0
+	}
+}
+
+// answer ends the request. It sends nothing if message is nil.
+func (l *Leaseholder) answer(r *request, message wire.Message) {
+	r.isAnswered = true
+	if message != nil {
+		l.Context.Respond(r.caller, message)
+	}
+	if r.hasWaited {
+		l.locks.Unblock(&r.Waiter)
+		delete(l.waitingReads, r.caller)
+		l.Context.Metrics.Observe(metrics.StageLockWait, l.Context.Now-r.arrivedAt)
+	}
+	if p := r.participant; p != nil {
+		p.waiting = slices.DeleteFunc(p.waiting, func(other *request) bool { return other == r })
+		l.releaseParticipant(p)
+	}
+}
+
+// block makes the request wait for blocker's lock on key.
+func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, claims bool) {
+	if !r.hasWaited {
+		r.hasWaited = true
+		r.Retry = func() { l.evaluate(r) }
+		l.waiting = append(l.waiting, r)
+		if r.body.GetKind() != wire.KindPrepare {
+			if l.waitingReads == nil {
+				l.waitingReads = map[eventloop.Caller]*request{}
+			}
+			l.waitingReads[r.caller] = r
+		}
+		l.Context.Metrics.Count(metrics.LockWait)
+		if r.participant != nil {
+			r.participant.waiting = append(r.participant.waiting, r)
+			l.Context.Respond(r.caller, &wire.Waiting{})
+		}
+	}
+	r.blockedKey = key
+	if !claims {
+		key = nil
+	}
+	l.locks.Block(&r.Waiter, blocker, key)
+	if blocker.ProposedOutcome != locktable.OutcomeUndecided {
+		l.markEntryDue()
+	}
+	l.woundBlocker(r)
+}

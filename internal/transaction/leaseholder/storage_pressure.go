@@ -1,0 +1,43 @@
+package leaseholder
+
+import (
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+const (
+	// bulkPrepareBytes is the size of rows from which a Prepare waits for a backlog.
+	bulkPrepareBytes = 32 << 10
+	// rowOverheadBytes is about what a write buffer adds to a key and its value.
+	rowOverheadBytes = 64
+)
+
+// applyStoragePressure reports whether it ended a Prepare that a voter's store
+// cannot take. Deletions always pass, because they are what frees space.
+func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bool {
+	switch pressure, node := l.replica.FindStoragePressure(); pressure {
+	case wire.PressureDiskFull:
+		if slices.ContainsFunc(prepare.Writes, func(write kv.Write) bool { return write.Effect == kv.EffectPut || write.Effect == kv.EffectAdd }) {
+			l.Context.Metrics.Count(metrics.WriteRefusedDiskFull)
+			l.answer(r, &wire.PrepareResult{Status: wire.PrepareDiskFull, FullNode: node})
+			return true
+		}
+	case wire.PressureBacklog:
+		byteCount := 0
+		for index := range prepare.Writes {
+			byteCount += len(prepare.Writes[index].Key) + len(prepare.Writes[index].Value) + rowOverheadBytes
+		}
+		if byteCount >= bulkPrepareBytes {
+			// The coordinator sends it again. That slows a bulk load to the pace of the
+			// disk before a full write buffer would block a loop.
+			l.Context.Metrics.Count(metrics.WriteDelayed)
+			l.answer(r, nil)
+			return true
+		}
+	case wire.PressureNone:
+	}
+	return false
+}

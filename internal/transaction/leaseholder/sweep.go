@@ -1,0 +1,170 @@
+package leaseholder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+const (
+	sweepInterval = 20 * time.Millisecond
+	// watchDelay is the age of a transaction from which its coordinator is watched.
+	watchDelay = 50 * time.Millisecond
+	// recordWatchDelay replaces it for a record without locks, which normally waits
+	// for deferred resolutions.
+	recordWatchDelay = 300 * time.Millisecond
+	// A transaction is pushed at half its age, within these bounds, whether or not
+	// requests wait. Heartbeats, not pushes, detect a coordinator that has failed.
+	minPushInterval = 400 * time.Millisecond
+	maxPushInterval = time.Second
+	// retryInterval spaces wounds, and requests for a recovery that was undecidable.
+	retryInterval = 100 * time.Millisecond
+	// recoveryDelay lets the record's leaseholder resolve a stale transaction
+	// first, which saves a request from each of its other groups. It also applies
+	// if requests wait, so that readers add no messages after a coordinator fails.
+	recoveryDelay   = 200 * time.Millisecond
+	recoveryTimeout = 2 * time.Second
+	// readTimeout is how long a read waits without another delivery from its caller.
+	readTimeout = 2 * router.ResendInterval
+)
+
+// staleness tracks whether a transaction's coordinator will finish it. Times are
+// monotonic, and zero is never.
+type staleness struct {
+	pushedAt, woundedAt time.Duration
+	staleSince          time.Duration
+	nextRecoveryAt      time.Duration
+	recovery            *router.Call
+	// isOverdue is set if no recovery can be expected to start at the record now:
+	// the coordinator does not know the transaction, or it predates this term.
+	isOverdue bool
+}
+
+// woundBlocker applies wound-wait: a transaction that waits for one of lower
+// priority tells that one's coordinator, which aborts it unless it is finishing.
+func (l *Leaseholder) woundBlocker(r *request) {
+	blocker := r.GetBlocker()
+	if r.Owner == nil || blocker == nil || !r.Owner.Transaction.Precedes(&blocker.Transaction) {
+		return
+	}
+	p := l.findParticipant(blocker.Transaction.ID)
+	if !p.resolving && (p.woundedAt == 0 || l.Context.Now-p.woundedAt >= retryInterval) {
+		p.woundedAt = l.Context.Now
+		l.sendPush(p, r.blockedKey)
+	}
+}
+
+func (l *Leaseholder) sendPush(p *participant, woundKey []byte) {
+	p.pushedAt = l.Context.Now
+	l.Context.Metrics.Count(metrics.PushSent)
+	l.Context.Send(p.Transaction.ID.Coordinator(), wire.Envelope{Group: l.group, Body: &wire.Push{ID: p.Transaction.ID, WoundKey: woundKey}})
+}
+
+// HandleStale starts the recovery of a transaction that its coordinator does not know.
+func (l *Leaseholder) HandleStale(stale *wire.Stale) {
+	if p := l.findParticipant(stale.ID); p != nil && p.staleSince == 0 {
+		p.staleSince, p.isOverdue = l.Context.Now, true
+		l.checkCoordinator(p)
+	}
+}
+
+// IsIdle reports whether Tick has nothing to do.
+func (l *Leaseholder) IsIdle() bool {
+	return len(l.participantOrder) == 0 && len(l.waiting) == 0 && len(l.held) == 0
+}
+
+// Tick expires waiting requests and checks the coordinators of old transactions.
+func (l *Leaseholder) Tick() {
+	now := l.Context.Now
+	if now < l.nextSweepAt {
+		return
+	}
+	l.nextSweepAt = now + sweepInterval
+	if !l.replica.HasLease(l.Context.Clock.Peek()) {
+		l.RedirectCallers()
+		return
+	}
+	l.markEntryDue()
+	l.expireHeldRequests()
+	l.waiting = slices.DeleteFunc(l.waiting, func(r *request) bool {
+		switch {
+		case r.isAnswered:
+		case r.body.GetKind() == wire.KindPrepare:
+			l.locks.Wake(&r.Waiter) // Its deadline, bound or queue position may have changed.
+		case now-r.deliveredAt > readTimeout:
+			l.answer(r, nil)
+		default:
+			l.woundBlocker(r)
+		}
+		return r.isAnswered
+	})
+	l.locks.RetryWoken()
+	for _, p := range l.participantOrder {
+		if now < p.checkAt {
+			continue
+		}
+		if age := now - p.since; age >= recordWatchDelay || (age >= watchDelay && (p.CountLocks() > 0 || p.isOverdue)) {
+			l.checkCoordinator(p.participant)
+		}
+	}
+}
+
+// checkCoordinator pushes or recovers a transaction that holds locks or a record.
+// All requests that wait for it share that one message.
+func (l *Leaseholder) checkCoordinator(p *participant) {
+	now, id := l.Context.Now, p.Transaction.ID
+	if p.resolving || (p.CountLocks() == 0 && !l.state.HasTransaction(id)) {
+		return
+	}
+	// A record that a two-round Decide created does not know its incarnation.
+	hasRestarted := p.Transaction.Incarnation != 0 && l.Context.Liveness.HasRestarted(id.Coordinator(), p.Transaction.Incarnation)
+	isBlockedBySlowNode := l.Context.Liveness.IsSlow(id.Coordinator()) && p.HasWaiters()
+	if p.staleSince == 0 && (hasRestarted || l.Context.Liveness.Watch(id.Coordinator(), now) || isBlockedBySlowNode) {
+		p.staleSince = now
+	}
+	if p.staleSince == 0 {
+		if now-max(p.pushedAt, p.since) >= min(max(minPushInterval, (now-p.since)/2), maxPushInterval) {
+			l.sendPush(p, nil)
+		}
+		return
+	}
+	_, hasRecord := l.state.FindRecordStatus(id)
+	isDue := p.isOverdue || hasRecord || now-p.staleSince >= recoveryDelay
+	if isDue && p.recovery == nil && now >= p.nextRecoveryAt {
+		l.requestRecovery(p, p.HasWaiters())
+	}
+}
+
+func (l *Leaseholder) requestRecovery(p *participant, isUrgent bool) {
+	id, recordGroup := p.Transaction.ID, l.Context.Directory.FindGroup(p.Transaction.RecordKey)
+	if l.Router.IsUnavailable(recordGroup) {
+		return
+	}
+	l.Context.Metrics.Count(metrics.RecoveryRequested)
+	request := &wire.Recover{ID: id, RecordKey: p.Transaction.RecordKey, Urgent: isUrgent}
+	p.recovery = l.Router.Call(recordGroup, request, l.Context.Now+recoveryTimeout, func(response wire.Message) {
+		p.recovery, p.nextRecoveryAt = nil, l.Context.Now+maxPushInterval
+		outcome, isFinal := response.(*wire.Outcome)
+		if !isFinal || outcome.Status == wire.StatusUnknown || l.isHandoverProposed {
+			p.nextRecoveryAt = l.Context.Now + retryInterval
+			return
+		}
+		// A committed record outlives all locks, so a lock of an expired transaction is aborted.
+		hasLocks := p.CountLocks() > 0 || len(p.prepares) > 0
+		if hasLocks && !p.resolving && l.replica.HasLease(l.Context.Clock.Peek()) {
+			l.resolve(&wire.Resolve{ID: id, CommitTimestamp: outcome.Timestamp, IsRecovery: true})
+			l.locks.RetryWoken()
+			l.replica.ScheduleFlush()
+		}
+	})
+}
+
+func (l *Leaseholder) cancelRecovery(p *participant) {
+	if p.recovery != nil {
+		l.Router.Cancel(p.recovery)
+		p.recovery = nil
+	}
+}

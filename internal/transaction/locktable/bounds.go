@@ -1,0 +1,122 @@
+package locktable
+
+import (
+	"math"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// bounds summarizes every outcome of the pending adds on one key.
+type bounds struct {
+	exists bool
+	// low is the committed value plus all pending debits, and high the committed
+	// value plus all pending credits. Accepted adds keep both within int64.
+	low, high int64
+	// floor is at least each pending add's floor, and ceiling at most each one's
+	// ceiling. Releasing an add does not relax them; see isWithinLimits.
+	floor, ceiling int64
+}
+
+// pendingAdd is an accepted add. Its own bounds hold for every outcome of the
+// others exactly while floor <= bounds.low and bounds.high <= ceiling.
+type pendingAdd struct {
+	delta, floor, ceiling int64
+}
+
+func (b *bounds) includeDelta(delta int64) {
+	b.low += min(delta, 0)
+	b.high += max(delta, 0)
+}
+
+func (b *bounds) resolveDelta(delta int64, committed bool) {
+	if committed {
+		b.exists = true
+		b.low += max(delta, 0)
+		b.high += min(delta, 0)
+	} else {
+		b.low -= min(delta, 0)
+		b.high -= max(delta, 0)
+	}
+}
+
+func (s *keyState) acceptAdd(l *lock, write *kv.Write, committed kv.Version) {
+	if s.first == s.last {
+		value, _ := committed.ReadInteger()
+		s.bounds = bounds{exists: committed.Exists, low: value, high: value, floor: math.MinInt64, ceiling: math.MaxInt64}
+	} else {
+		s.bounds.resolveDelta(l.add.delta, false) // The write replaces the owner's earlier add.
+	}
+	l.add = pendingAdd{delta: write.Delta, floor: write.Minimum + min(write.Delta, 0), ceiling: write.Maximum + max(write.Delta, 0)}
+	s.bounds.includeDelta(write.Delta)
+	s.bounds.floor, s.bounds.ceiling = max(s.bounds.floor, l.add.floor), min(s.bounds.ceiling, l.add.ceiling)
+}
+
+// isWithinLimits reports whether the adds of other owners tolerate the range of
+// values in proposed. It costs constant time unless a limit is near.
+func (s *keyState) isWithinLimits(owner *Owner, proposed bounds) bool {
+	if proposed.low >= s.bounds.floor && proposed.high <= s.bounds.ceiling {
+		return true
+	}
+	tolerated := true
+	s.bounds.floor, s.bounds.ceiling = math.MinInt64, math.MaxInt64
+	for l := s.first; l != nil; l = l.next {
+		s.bounds.floor, s.bounds.ceiling = max(s.bounds.floor, l.add.floor), min(s.bounds.ceiling, l.add.ceiling)
+		tolerated = tolerated && (l.owner == owner || (proposed.low >= l.add.floor && proposed.high <= l.add.ceiling))
+	}
+	return tolerated
+}
+
+// AddVerdict is the result of checking an add against the pending adds.
+type AddVerdict uint8
+
+const (
+	// AddAlone means that no other add is pending, so the committed value decides.
+	AddAlone AddVerdict = iota
+	// AddAccepted means that all bounds hold for every outcome of the pending adds.
+	AddAccepted
+	// AddRefused means that the add's conditions hold for no outcome.
+	AddRefused
+	// AddUndecided means that the add must wait for a pending one.
+	AddUndecided
+)
+
+// CheckAdd checks a commutative write that FindLockBlocker does not block. With
+// AddUndecided it returns the transaction to wait for.
+func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddVerdict, *Owner) {
+	state := t.findKey(write.Key)
+	if state == nil || state.findLastOtherLock(owner) == nil {
+		return AddAlone, nil
+	}
+	others := state.bounds
+	if own := state.findLock(owner); own != nil {
+		others.resolveDelta(own.add.delta, false)
+	}
+	if others.high < write.Minimum || others.low > write.Maximum {
+		return AddRefused, nil
+	}
+	if others.low >= write.Minimum && others.high <= write.Maximum && (others.exists || write.Requires&kv.RequireExists == 0) {
+		others.includeDelta(write.Delta)
+		if state.isWithinLimits(owner, others) {
+			return AddAccepted, nil
+		}
+	}
+	oldest := state.first
+	if oldest.owner == owner {
+		oldest = oldest.next
+	}
+	return AddUndecided, oldest.owner
+}
+
+// PredictValue returns the value that a key with pending adds has once their
+// resolutions are applied, if all of those are proposed.
+func (t *Table) PredictValue(key []byte) (int64, bool) {
+	state := t.findKey(key)
+	predicted := state.bounds
+	for l := state.last; l != nil; l = l.previous {
+		if l.owner.ProposedOutcome == OutcomeUndecided {
+			return 0, false
+		}
+		predicted.resolveDelta(l.add.delta, l.owner.ProposedOutcome == OutcomeCommitting)
+	}
+	return predicted.low, true
+}

@@ -1,0 +1,96 @@
+package locktable
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// listOutcomes returns the key's state after each subset of adds has committed.
+func listOutcomes(committed kv.Version, adds []kv.Write) []kv.Version {
+	outcomes := []kv.Version{committed}
+	for _, add := range adds {
+		for _, outcome := range outcomes {
+			outcomes = append(outcomes, add.Apply(outcome))
+		}
+	}
+	return outcomes
+}
+
+// computeVerdict decides an add by enumerating every outcome of the others.
+func computeVerdict(committed kv.Version, others []kv.Write, add kv.Write) AddVerdict {
+	if len(others) == 0 {
+		return AddAlone
+	}
+	bound := add
+	bound.Requires = kv.RequireInteger
+	if !slices.ContainsFunc(listOutcomes(committed, others), bound.Accepts) {
+		return AddRefused
+	}
+	all := append([]kv.Write{add}, others...)
+	for index, checked := range all {
+		for _, outcome := range listOutcomes(committed, slices.Delete(slices.Clone(all), index, index+1)) {
+			if !checked.Accepts(outcome) {
+				return AddUndecided
+			}
+		}
+	}
+	return AddAccepted
+}
+
+func drawAdd(random *rand.Rand, origin int64) *parakvv1.Operation {
+	add := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_ADD, Delta: random.Int64N(11) - 5, CreateIfAbsent: random.IntN(2) == 0}
+	if origin == math.MaxInt64-8 || random.IntN(2) == 0 {
+		add.AllowNegative = true
+	} else {
+		add.Minimum = new(origin - random.Int64N(8))
+	}
+	return add
+}
+
+func TestAddVerdictEqualsEnumerationOfAllOutcomes(t *testing.T) {
+	random, verdictCounts := rand.New(rand.NewPCG(1, 1)), map[AddVerdict]int{}
+	for round := range 3000 {
+		origin := []int64{0, math.MaxInt64 - 8, math.MinInt64 + 8}[round%3]
+		committed := kv.Version{Exists: origin != 0 || random.IntN(2) == 0, Value: kv.FormatInteger(origin)}
+		table, owners := New(&Pool{}), makeOwners(5)
+		pending := make([]kv.Write, len(owners))
+		for range 40 {
+			index := random.IntN(len(owners))
+			owner := owners[index]
+			if random.IntN(3) == 0 {
+				isCommitted := random.IntN(2) == 0
+				if table.Release(owner, isCommitted); isCommitted {
+					committed = pending[index].Apply(committed)
+				}
+				pending[index] = kv.Write{}
+				continue
+			}
+			// An owner's further add replaces its pending one with the fold of both.
+			add := pending[index]
+			if add.Key = testKey; !add.Fold(drawAdd(random, origin)) {
+				continue
+			}
+			others := slices.DeleteFunc(slices.Delete(slices.Clone(pending), index, index+1), func(other kv.Write) bool { return other.Key == nil })
+			verdict, blocker := table.CheckAdd(owner, &add)
+			verdictCounts[verdict]++
+			if expected := computeVerdict(committed, others, add); verdict != expected {
+				t.Fatalf("round=%d committed=%q others=%+v add=%+v: verdict=%d, expected %d", round, committed.Value, others, add, verdict, expected)
+			}
+			if verdict == AddUndecided && (blocker == owner || blocker.CountLocks() == 0) {
+				t.Fatalf("round=%d: blocker=%+v is not another holder of the key", round, blocker)
+			}
+			if verdict == AddAccepted || (verdict == AddAlone && add.Accepts(committed)) {
+				table.Acquire(owner, &add, 1, 1, committed)
+				pending[index] = add
+			}
+		}
+	}
+	if len(verdictCounts) != 4 {
+		t.Fatalf("verdict_counts=%v, expected all 4 verdicts", verdictCounts)
+	}
+}

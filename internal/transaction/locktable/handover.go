@@ -1,0 +1,32 @@
+package locktable
+
+import (
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// ReleaseSpans drops the owner's locks within spans, which the group has stopped
+// serving. The caller does so for every owner, and wakes all waiters.
+func (t *Table) ReleaseSpans(owner *Owner, spans kv.SpanSet) {
+	if owner.CountLocks() == 0 {
+		return
+	}
+	owner.locks = slices.DeleteFunc(owner.locks, func(l *lock) bool {
+		if !spans.Contains(l.state.key) {
+			return false
+		}
+		l.state.removeHolder(l)
+		t.dropIfUnused(l.state)
+		t.freeLocks.Free(l)
+		return true
+	})
+	if owner.spans.CountSpans() > 0 {
+		if owner.spans = owner.spans.RemoveSpans(spans); owner.spans.CountSpans() == 0 {
+			t.spanOwners = deleteItem(t.spanOwners, owner)
+		}
+	}
+	if owner.CountLocks() == 0 {
+		t.Release(owner, false)
+	}
+}

@@ -1,0 +1,134 @@
+package locktable
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+const testStamp = hlc.Timestamp(1 << 40)
+
+var (
+	testKey     = []byte("key")
+	testSpans   = []kv.Span{{Start: []byte("k"), End: []byte("l")}}
+	writeByMode = map[Mode]*kv.Write{
+		ModeShared:    {Key: testKey, Requires: kv.RequireVersion},
+		ModeAdd:       {Key: testKey, Effect: kv.EffectAdd, Requires: kv.RequireInteger, Minimum: math.MinInt64, Maximum: math.MaxInt64},
+		ModeExclusive: {Key: testKey, Effect: kv.EffectPut},
+	}
+)
+
+// makeOwners returns owners in order of priority.
+func makeOwners(count int) []*Owner {
+	owners := make([]*Owner, count)
+	for index := range owners {
+		owners[index] = &Owner{Transaction: wire.Transaction{Priority: hlc.Timestamp(index + 1)}}
+	}
+	return owners
+}
+
+func requireBlocker(t *testing.T, description string, actual, expected *Owner) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s: blocker=%+v, expected %+v", description, actual, expected)
+	}
+}
+
+func TestOnlyTwoSharedLocksOrTwoAddsAreCompatible(t *testing.T) {
+	for held, write := range writeByMode {
+		table, owners := New(&Pool{}), makeOwners(2)
+		table.Acquire(owners[0], write, 1, testStamp, kv.Version{})
+		for requested := range writeByMode {
+			isBlocked := table.FindLockBlocker(owners[1], testKey, requested, testStamp) != nil
+			if expected := held != requested || held == ModeExclusive; isBlocked != expected {
+				t.Errorf("held=%d requested=%d: blocked=%t, expected %t", held, requested, isBlocked, expected)
+			}
+			requireBlocker(t, "own lock", table.FindLockBlocker(owners[0], testKey, requested, testStamp), nil)
+		}
+	}
+}
+
+func TestReadWaitsOnlyForWritesOfOthersStampedAtOrBelowIt(t *testing.T) {
+	for mode, write := range writeByMode {
+		table, holder := New(&Pool{}), makeOwners(1)[0]
+		table.Acquire(holder, write, 1, testStamp, kv.Version{})
+		for _, reader := range []*Owner{nil, holder} {
+			for _, bound := range []hlc.Timestamp{testStamp - 1, testStamp} {
+				var expected *Owner
+				if mode != ModeShared && reader == nil && bound == testStamp {
+					expected = holder
+				}
+				blocker, _ := table.FindReadBlocker(reader, testKey, bound)
+				requireBlocker(t, "point read", blocker, expected)
+				blocker, _ = table.FindSpanBlocker(reader, testSpans, bound)
+				requireBlocker(t, "span read", blocker, expected)
+			}
+		}
+	}
+}
+
+func TestSpanLockBlocksWritesWithinItUntilReleased(t *testing.T) {
+	table, owners := New(&Pool{}), makeOwners(2)
+	table.AcquireSpans(owners[0], testSpans)
+	requireBlocker(t, "add", table.FindLockBlocker(owners[1], testKey, ModeAdd, testStamp), owners[0])
+	requireBlocker(t, "shared", table.FindLockBlocker(owners[1], testKey, ModeShared, testStamp), nil)
+	requireBlocker(t, "end key", table.FindLockBlocker(owners[1], testSpans[0].End, ModeExclusive, testStamp), nil)
+	table.Release(owners[0], true)
+	requireBlocker(t, "released", table.FindLockBlocker(owners[1], testKey, ModeAdd, testStamp), nil)
+}
+
+func TestReservationBlocksWritersButNotReaders(t *testing.T) {
+	table, owners := New(&Pool{}), makeOwners(2)
+	table.Reserve(owners[0], testKey)
+	requireBlocker(t, "write", table.FindLockBlocker(owners[1], testKey, ModeAdd, testStamp), owners[0])
+	blocker, _ := table.FindReadBlocker(nil, testKey, hlc.MaxTimestamp)
+	requireBlocker(t, "read", blocker, nil)
+}
+
+func TestLaterPrepareSupersedesAnEarlierOne(t *testing.T) {
+	table, owner := New(&Pool{}), makeOwners(1)[0]
+	table.Acquire(owner, writeByMode[ModeExclusive], 2, testStamp, kv.Version{})
+	if earlier, later := table.IsSuperseded(owner, testKey, 1), table.IsSuperseded(owner, testKey, 3); !earlier || later {
+		t.Fatalf("after sequence=2: superseded=%t for sequence=1 and %t for sequence=3", earlier, later)
+	}
+}
+
+func TestWaitingWriterBlocksYoungerAddsUntilTheLockIsStalled(t *testing.T) {
+	table, owners := New(&Pool{}), makeOwners(4)
+	holder, older, writer, younger := owners[0], owners[1], owners[2], owners[3]
+	table.Acquire(holder, writeByMode[ModeAdd], 1, testStamp, kv.Version{})
+	waiter := &Waiter{Owner: writer}
+	table.Block(waiter, holder, testKey)
+	requireBlocker(t, "older add", table.FindLockBlocker(older, testKey, ModeAdd, testStamp), nil)
+	requireBlocker(t, "younger add", table.FindLockBlocker(younger, testKey, ModeAdd, testStamp), writer)
+	requireBlocker(t, "stalled lock", table.FindLockBlocker(younger, testKey, ModeAdd, testStamp.Add(StalledLockAge+time.Millisecond)), nil)
+	table.Unblock(waiter)
+	requireBlocker(t, "abandoned wait", table.FindLockBlocker(younger, testKey, ModeAdd, testStamp), nil)
+}
+
+func TestReleaseRetriesReadsFirstAndThenByPriority(t *testing.T) {
+	table, owners := New(&Pool{}), makeOwners(3)
+	table.Acquire(owners[0], writeByMode[ModeExclusive], 1, testStamp, kv.Version{})
+	var retried []*Owner
+	for _, owner := range []*Owner{owners[2], nil, owners[1]} {
+		waiter := &Waiter{Owner: owner}
+		waiter.Retry = func() {
+			retried = append(retried, owner)
+			table.Unblock(waiter)
+		}
+		table.Block(waiter, owners[0], nil)
+	}
+	table.Release(owners[0], true)
+	table.RetryWoken()
+	if expected := []*Owner{nil, owners[1], owners[2]}; !slices.Equal(retried, expected) {
+		t.Errorf("retried=%v, expected %v", retried, expected)
+	}
+	if table.keys.Count() > 0 || len(table.owners) > 0 {
+		t.Errorf("key_count=%d owner_count=%d, expected an empty table", table.keys.Count(), len(table.owners))
+	}
+}

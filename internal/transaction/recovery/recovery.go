@@ -1,0 +1,200 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+const (
+	// maxRunningCount limits the recoveries that one event loop decides at a time.
+	maxRunningCount = 2048
+	callTimeout     = 2 * time.Second
+)
+
+// Manager runs the recoveries of one event loop.
+type Manager struct {
+	context *eventloop.Context
+	router  *router.Router
+	jobs    map[kv.TransactionID]*job
+	// A job may be in both queues; it starts from whichever reaches it first.
+	urgentQueue, backgroundQueue []*job
+	runningCount                 int
+}
+
+type job struct {
+	*Manager
+	id        kv.TransactionID
+	recordKey []byte
+	record    *wire.Record
+	callers   []eventloop.Caller
+	isStarted bool
+	// outcome is set once it is final. The job then only resolves locks.
+	outcome *wire.Outcome
+}
+
+// NewManager returns a Manager without recoveries.
+func NewManager(context *eventloop.Context, callRouter *router.Router) *Manager {
+	return &Manager{context: context, router: callRouter, jobs: map[kv.TransactionID]*job{}}
+}
+
+// Recover starts or joins a recovery. The caller receives a wire.Outcome that is
+// final, or StatusUnknown if a group that is needed did not answer.
+func (m *Manager) Recover(request *wire.Recover, caller eventloop.Caller) {
+	j := m.jobs[request.ID]
+	isNew := j == nil
+	if isNew {
+		j = &job{Manager: m, id: request.ID, recordKey: request.RecordKey}
+		m.jobs[request.ID] = j
+	}
+	if j.outcome != nil {
+		m.context.Respond(caller, j.outcome)
+		return
+	}
+	j.callers = append(j.callers, caller)
+	if request.Urgent && !j.isStarted {
+		m.urgentQueue = append(m.urgentQueue, j)
+	} else if isNew {
+		m.backgroundQueue = append(m.backgroundQueue, j)
+	}
+	m.startJobs()
+}
+
+func (m *Manager) startJobs() {
+	for _, queue := range [...]*[]*job{&m.urgentQueue, &m.backgroundQueue} {
+		for len(*queue) > 0 && m.runningCount < maxRunningCount {
+			j := (*queue)[0]
+			*queue = (*queue)[1:]
+			if !j.isStarted {
+				j.isStarted = true
+				m.runningCount++
+				j.callRecordGroup(&wire.Inspect{ID: j.id, RecordKey: j.recordKey}, j.handleRecord)
+			}
+		}
+	}
+}
+
+func (j *job) callRecordGroup(request wire.Message, handle router.Handler) {
+	j.router.Call(j.context.Directory.FindGroup(j.recordKey), request, j.context.Now+callTimeout, handle)
+}
+
+func (j *job) handleRecord(response wire.Message) {
+	outcome, _ := response.(*wire.Outcome)
+	if outcome == nil {
+		j.finish(nil)
+		return
+	}
+	j.record = outcome.Record
+	if outcome.Status == wire.StatusStaging {
+		j.context.Metrics.Count(metrics.RecoveryStarted)
+		j.queryWrites(max(outcome.Timestamp, j.record.MinTimestamp))
+		return
+	}
+	if outcome.Status == wire.StatusAborted {
+		j.context.Metrics.Count(metrics.RecoveryNoRecord)
+	}
+	j.finish(&wire.Outcome{Status: outcome.Status, Timestamp: outcome.Timestamp, IsResolved: outcome.IsResolved, Generation: outcome.Generation})
+}
+
+// queryWrites asks each group once about the listed writes. All landed means
+// committed, at the highest stamp; one fenced means that it never will be.
+func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
+	queries := map[kv.GroupID]*wire.Query{}
+	var groups []kv.GroupID
+	for _, write := range j.record.InFlight {
+		group := j.context.Directory.FindGroup(write.Key)
+		if queries[group] == nil {
+			queries[group] = &wire.Query{ID: j.id}
+			groups = append(groups, group)
+		}
+		queries[group].Writes = append(queries[group].Writes, write)
+	}
+	if len(groups) == 0 {
+		j.decide(commitTimestamp)
+		return
+	}
+	var calls router.CallSet
+	pendingCount, isUndecidable := len(groups), false
+	handle := func(response wire.Message) {
+		if _, isMoved := response.(*router.Moved); isMoved {
+			calls.Cancel(j.router)
+			j.queryWrites(commitTimestamp)
+			return
+		}
+		result, isAnswered := response.(*wire.QueryResult)
+		if isAnswered && result.Stamp == 0 {
+			calls.Cancel(j.router)
+			j.decide(0)
+			return
+		}
+		if isAnswered {
+			commitTimestamp = max(commitTimestamp, result.Stamp)
+		} else {
+			isUndecidable = true
+		}
+		if pendingCount--; pendingCount == 0 && isUndecidable {
+			j.finish(nil)
+		} else if pendingCount == 0 {
+			j.decide(commitTimestamp)
+		}
+	}
+	for _, group := range groups {
+		j.context.Metrics.Count(metrics.RecoveryQuerySent)
+		calls.Start(j.router, &router.Call{Group: group, Request: queries[group], Deadline: j.context.Now + callTimeout, Handle: handle})
+	}
+}
+
+// decide proposes the outcome. The record's answer counts, because the
+// coordinator or another recovery may have decided first.
+func (j *job) decide(commitTimestamp hlc.Timestamp) {
+	j.callRecordGroup(&wire.Decide{ID: j.id, RecordKey: j.recordKey, CommitTimestamp: commitTimestamp, IsRecovery: true}, func(response wire.Message) {
+		outcome, _ := response.(*wire.Outcome)
+		switch {
+		case outcome == nil:
+		case outcome.Status == wire.StatusCommitted:
+			j.context.Metrics.Count(metrics.RecoveryCommitted)
+		default:
+			j.context.Metrics.Count(metrics.RecoveryAborted)
+		}
+		j.finish(outcome)
+	})
+}
+
+// finish answers the callers and resolves the locks. outcome is nil if unknown.
+func (j *job) finish(outcome *wire.Outcome) {
+	j.outcome = outcome
+	if outcome == nil {
+		outcome = &wire.Outcome{}
+	}
+	for _, caller := range j.callers {
+		j.context.Respond(caller, outcome)
+	}
+	j.runningCount--
+	j.startJobs()
+	if j.outcome == nil || j.record == nil {
+		delete(j.jobs, j.id)
+		return
+	}
+	resolution := Resolution{ID: j.id, RecordKey: j.recordKey, Outcome: *outcome, Locks: j, IsRecovery: true}
+	for range resolution.Start(j.context, j.router, func() { delete(j.jobs, j.id) }) {
+		j.context.Metrics.Count(metrics.RecoveryResolved)
+	}
+}
+
+// ListLockGroups implements LockHolder.
+func (j *job) ListLockGroups() []kv.GroupID {
+	d, version := j.context.Directory, j.record.DirectoryVersion
+	groups := d.AppendGroupsSince(nil, j.recordKey, version)
+	for _, write := range j.record.InFlight {
+		groups = d.AppendGroupsSince(groups, write.Key, version)
+	}
+	for _, key := range j.record.LockKeys {
+		groups = d.AppendGroupsSince(groups, key, version)
+	}
+	return groups
+}

@@ -1,0 +1,136 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+const (
+	// The probe interval is a fraction of the outage's age, within these bounds.
+	minProbeInterval = 5 * time.Millisecond
+	maxProbeInterval = 100 * time.Millisecond
+	probeAgeDivisor  = 12
+	// unavailableAfter is longer than a failover. After it, calls fail at once.
+	unavailableAfter = 1500 * time.Millisecond
+	// outageLinger is how long a group is probed after the last call for it.
+	outageLinger = 5 * time.Second
+)
+
+// outage is a period in which the leaseholder of a group is unknown.
+type outage struct {
+	group       kv.GroupID
+	startedAt   time.Duration
+	neededAt    time.Duration
+	nextProbeAt time.Duration
+	// parked may include calls that have finished since, or that their owner has reused.
+	parked []*Call
+}
+
+// getProbeID returns a call ID that no call has, because serial is never zero.
+func (r *Router) getProbeID() wire.CallID { return 1<<loopBits | wire.CallID(r.context.LoopIndex) }
+
+// IsUnavailable reports whether the group has had no reachable leaseholder for
+// longer than a failover takes.
+func (r *Router) IsUnavailable(group kv.GroupID) bool {
+	o := r.outages[group]
+	if o == nil {
+		return false
+	}
+	o.neededAt = r.context.Now
+	return r.context.Now-o.startedAt >= unavailableAfter
+}
+
+func (r *Router) park(call *Call) {
+	o := r.outages[call.Group]
+	if o == nil {
+		o = &outage{group: call.Group, startedAt: r.context.Now}
+		r.outages[call.Group] = o
+		r.outageOrder = append(r.outageOrder, o)
+		r.probe(o)
+	}
+	r.clearTarget(call)
+	o.neededAt = r.context.Now
+	o.parked = append(o.parked, call)
+}
+
+func (r *Router) probe(o *outage) {
+	now := r.context.Now
+	o.nextProbeAt = now + min(max((now-o.startedAt)/probeAgeDivisor, minProbeInterval), maxProbeInterval)
+	o.parked = slices.DeleteFunc(o.parked, func(call *Call) bool { return call.id == 0 || call.Group != o.group })
+	for _, replica := range r.context.Directory.Groups[o.group].Replicas {
+		if !r.context.Liveness.Watch(replica.Node(), now) {
+			r.sendLocate(replica.Node(), o.group)
+		}
+	}
+}
+
+func (r *Router) sendLocate(to kv.NodeID, group kv.GroupID) {
+	r.context.Send(to, wire.Envelope{Group: group, CallID: r.getProbeID(), Body: &wire.Locate{}})
+}
+
+// checkRoute asks the other replicas of a group with an unanswered call whether
+// one of them holds the lease. Otherwise each silent node in a chain of calls
+// would cost a suspicion timeout, long after its groups have failed over.
+func (r *Router) checkRoute(group kv.GroupID) {
+	route := r.getRoute(group)
+	if r.context.Now < route.nextCheckAt {
+		return
+	}
+	route.nextCheckAt = r.context.Now + maxProbeInterval
+	for _, replica := range r.context.Directory.Groups[group].Replicas {
+		if replica.Node() != route.leader {
+			r.sendLocate(replica.Node(), group)
+		}
+	}
+}
+
+func (r *Router) probeOutages() {
+	now := r.context.Now
+	r.outageOrder = slices.DeleteFunc(r.outageOrder, func(o *outage) bool {
+		if r.outages[o.group] != o {
+			return true
+		}
+		if len(o.parked) == 0 && now-o.neededAt > outageLinger {
+			delete(r.outages, o.group)
+			return true
+		}
+		if now >= o.nextProbeAt {
+			r.probe(o)
+		}
+		return false
+	})
+}
+
+// handleProbeResponse ends an outage if the sender holds the lease, or if it
+// follows a live leader that this node suspects and can therefore relay.
+func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
+	o := r.outages[group]
+	if o == nil && from == leader {
+		// Tick re-sends the calls that went to another node.
+		*r.getRoute(group) = route{leader: leader}
+	}
+	if o == nil || leader == 0 {
+		return
+	}
+	switch {
+	case from == leader:
+		*r.getRoute(group) = route{leader: leader}
+	case r.context.Liveness.Watch(leader, r.context.Now):
+		*r.getRoute(group) = route{leader: leader, relay: from}
+	default:
+		if r.context.Directory.Groups[group].FindReplica(leader) == 0 {
+			r.sendLocate(leader, group)
+		}
+		return
+	}
+	delete(r.outages, group)
+	for _, call := range o.parked {
+		if call.id != 0 && call.Group == group && call.target == 0 {
+			call.redirectCount = 0
+			r.send(call)
+		}
+	}
+}

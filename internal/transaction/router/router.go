@@ -1,0 +1,314 @@
+package router
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+)
+
+const (
+	// watchDelay is how long a call is unanswered before its target is watched.
+	watchDelay = 50 * time.Millisecond
+	// deferredWatchDelay replaces it if the leaseholder may defer the answer.
+	deferredWatchDelay = 200 * time.Millisecond
+	// ResendInterval is how long a call is unanswered before it is sent again.
+	ResendInterval = time.Second
+	// maxBackoffCount is how often that interval doubles for a call that does not wait
+	// for a lock. A fixed interval would multiply the load on a leaseholder that is
+	// slow because of its load.
+	maxBackoffCount = 3
+	// relayResendInterval replaces ResendInterval for a relayed call, whose
+	// leaseholder this node cannot watch.
+	relayResendInterval = 100 * time.Millisecond
+	// maxRedirectCount is how many redirects a call follows before it waits for a probe.
+	maxRedirectCount = 2
+
+	loopBits = 8
+	slotBits = 24
+)
+
+// Handler receives the response to a call, or nil if the call's deadline passed
+// or its group is unavailable. A request may have taken effect in that case.
+type Handler func(response wire.Message)
+
+// Call is one request. Its owner sets the exported fields and passes it to Start.
+type Call struct {
+	Group kv.GroupID
+	// Request may be nil if IsRouted is false. The call then only waits for a
+	// leaseholder, and its response is wire.Done.
+	Request wire.Message
+	// Deadline is on the monotonic clock.
+	Deadline time.Duration
+	Handle   Handler
+	// IsDeferred is set if a healthy leaseholder may take tens of milliseconds to answer.
+	IsDeferred bool
+	// MayWait is as in wire.Envelope.
+	MayWait bool
+	// OnWaiting, if set, is called when the request starts to wait for a lock.
+	OnWaiting func()
+
+	id wire.CallID // zero unless the call is outstanding
+	// target is the node that has the request, or zero while the group is probed.
+	target        kv.NodeID
+	sentAt        time.Duration
+	redirectCount int
+	// backoffCount is how often the call's resend interval has doubled.
+	backoffCount int
+	waiting      bool
+	// isRelayed is set if target was to pass the request on.
+	isRelayed bool
+}
+
+// callSlot repeats what a response and a tick need of a call, which saves them a cache miss.
+type callSlot struct {
+	call *Call
+	id   wire.CallID
+	// checkAt is the earliest time at which Tick has anything to do for the call.
+	checkAt time.Duration
+}
+
+// route is the last known leaseholder of a group. relay is a follower that
+// reaches the leaseholder when this node does not.
+type route struct {
+	leader, relay kv.NodeID
+	// nextCheckAt limits the checks for another leaseholder.
+	nextCheckAt time.Duration
+}
+
+// Router holds the outstanding calls of one event loop.
+type Router struct {
+	context   *eventloop.Context
+	slots     []callSlot
+	freeSlots []uint32
+	// serial starts at a random value, so a response to an earlier run matches no call.
+	serial uint32
+	routes []route
+	// outages has the groups that are being probed, and outageOrder the same in
+	// a deterministic order.
+	outages     map[kv.GroupID]*outage
+	outageOrder []*outage
+	// moved may include calls that have finished since.
+	moved []movedCall
+	// rerouteCount counts the reroutes of the batch that began at reroutedAt.
+	rerouteCount int
+	reroutedAt   time.Duration
+}
+
+// New returns a Router without calls.
+func New(context *eventloop.Context) *Router {
+	return &Router{context: context, serial: context.Random.Uint32(), outages: map[kv.GroupID]*outage{}}
+}
+
+// IsIdle reports whether Tick has nothing to do.
+func (r *Router) IsIdle() bool { return len(r.freeSlots) == len(r.slots) && len(r.outageOrder) == 0 }
+
+// Start sends the call. Its handler runs later, never within Start.
+func (r *Router) Start(call *Call) {
+	slot := uint32(len(r.slots))
+	if last := len(r.freeSlots) - 1; last >= 0 {
+		slot, r.freeSlots = r.freeSlots[last], r.freeSlots[:last]
+	} else {
+		r.slots = append(r.slots, callSlot{})
+	}
+	r.serial = max(r.serial+1, 1)
+	call.id = wire.CallID(r.serial)<<(slotBits+loopBits) | wire.CallID(slot)<<loopBits | wire.CallID(r.context.LoopIndex)
+	r.slots[slot] = callSlot{call: call, id: call.id}
+	call.redirectCount, call.backoffCount = 0, 0
+	r.send(call)
+}
+
+// Call starts a call with the given fields and returns it.
+func (r *Router) Call(group kv.GroupID, request wire.Message, deadline time.Duration, handle Handler) *Call {
+	call := &Call{Group: group, Request: request, Deadline: deadline, Handle: handle}
+	r.Start(call)
+	return call
+}
+
+// Notify sends a request that has no response, once.
+func (r *Router) Notify(group kv.GroupID, request wire.Message) {
+	if target, origin := r.findTarget(group); target != 0 {
+		r.context.Send(target, wire.Envelope{Origin: origin, Group: group, Body: request})
+	}
+}
+
+// Cancel ends a call without running its handler. A finished call is unaffected.
+func (r *Router) Cancel(call *Call) {
+	if call.id != 0 {
+		slot := getSlot(call.id)
+		r.slots[slot], call.id = callSlot{}, 0
+		r.freeSlots = append(r.freeSlots, slot)
+	}
+}
+
+// clearTarget makes the call wait for a route.
+func (r *Router) clearTarget(call *Call) {
+	call.target, call.waiting, r.slots[getSlot(call.id)].checkAt = 0, false, 0
+}
+
+func getSlot(id wire.CallID) uint32 { return uint32(id>>loopBits) & (1<<slotBits - 1) }
+
+func (r *Router) finish(call *Call, response wire.Message) {
+	r.Cancel(call)
+	call.Handle(response)
+}
+
+func (r *Router) getRoute(group kv.GroupID) *route {
+	for groups := r.context.Directory.Groups; len(r.routes) < len(groups); {
+		// Any node can tell that a group is removed.
+		initial := route{leader: r.context.NodeID}
+		if listed := &groups[len(r.routes)]; !listed.IsRemoved() {
+			initial.leader = listed.Replicas[0].Node()
+		}
+		r.routes = append(r.routes, initial)
+	}
+	return &r.routes[group]
+}
+
+// findTarget returns the node to send to, or zero. origin is set for a relay.
+func (r *Router) findTarget(group kv.GroupID) (target, origin kv.NodeID) {
+	route := r.getRoute(group)
+	switch {
+	case len(r.outages) > 0 && r.outages[group] != nil:
+		return 0, 0
+	case !r.context.Liveness.IsSuspected(route.leader):
+		return route.leader, 0
+	case route.relay != 0 && !r.context.Liveness.IsSuspected(route.relay):
+		r.context.Liveness.Watch(route.leader, r.context.Now)
+		return route.relay, r.context.NodeID
+	default:
+		return 0, 0
+	}
+}
+
+// IsRouted reports whether a request to the group would be sent at once.
+func (r *Router) IsRouted(group kv.GroupID) bool {
+	target, _ := r.findTarget(group)
+	return target != 0
+}
+
+func (r *Router) send(call *Call) {
+	target, origin := r.findTarget(call.Group)
+	if target == 0 {
+		r.park(call)
+		return
+	}
+	if call.Request == nil {
+		r.finish(call, &wire.Done{})
+		return
+	}
+	if target != call.target || call.waiting {
+		call.backoffCount = 0
+	}
+	call.target, call.sentAt, call.waiting, call.isRelayed = target, r.context.Now, false, origin != 0
+	delay := watchDelay
+	if call.IsDeferred {
+		delay = deferredWatchDelay
+	}
+	r.slots[getSlot(call.id)].checkAt = min(call.Deadline, call.sentAt+delay)
+	r.context.Send(target, wire.Envelope{Origin: origin, Group: call.Group, CallID: call.id, Body: call.Request, MayWait: call.MayWait})
+}
+
+// HandleResponse passes a response to its call.
+func (r *Router) HandleResponse(envelope *wire.Envelope) {
+	redirect, isRedirect := envelope.Body.(*wire.Redirect)
+	slot := getSlot(envelope.CallID)
+	if envelope.CallID == r.getProbeID() {
+		if isRedirect {
+			r.handleProbeResponse(envelope.Group, envelope.From, redirect.Leader)
+		}
+		return
+	}
+	if int(slot) >= len(r.slots) || r.slots[slot].call == nil || r.slots[slot].id != envelope.CallID {
+		return
+	}
+	call := r.slots[slot].call
+	switch {
+	case isRedirect:
+		if envelope.From == call.target {
+			r.followRedirect(call, redirect.Leader)
+		}
+	case envelope.Body.GetKind() == wire.KindMoved:
+		r.handleMoved(call, envelope.From, *envelope.Body.(*wire.Moved))
+	case envelope.Body.GetKind() == wire.KindWaiting:
+		call.waiting, call.backoffCount = true, 0
+		if call.OnWaiting != nil {
+			call.OnWaiting()
+		}
+	default:
+		if err := wire.ValidateResponse(call.Request, envelope.Body); err != nil {
+			r.context.DropMessage(envelope, err)
+			return
+		}
+		r.finish(call, envelope.Body)
+	}
+}
+
+func (r *Router) followRedirect(call *Call, leader kv.NodeID) {
+	route := r.getRoute(call.Group)
+	call.redirectCount++
+	switch {
+	case call.redirectCount > maxRedirectCount:
+		r.park(call)
+	case route.leader != call.target && route.relay != call.target:
+		r.send(call) // The route changed after the call was sent.
+	case leader == 0 || leader == route.leader:
+		r.park(call)
+	default:
+		route.leader, route.relay = leader, 0
+		r.send(call)
+	}
+}
+
+// Tick ends calls that are past their deadline and re-sends unanswered ones.
+func (r *Router) Tick() {
+	now := r.context.Now
+	for slot := range r.slots {
+		call := r.slots[slot].call
+		switch {
+		case call == nil || now < r.slots[slot].checkAt:
+		case call.target == 0 && r.context.Directory.Groups[call.Group].IsRemoved():
+			r.handleMoved(call, 0, wire.Moved{IsGroupRemoved: true})
+		case now >= call.Deadline || (call.target == 0 && r.IsUnavailable(call.Group)):
+			r.finish(call, nil)
+		case call.target == 0:
+		case r.context.Liveness.Watch(call.target, now) || r.isResendDue(call):
+			r.resend(call)
+		case !call.waiting && (r.context.Liveness.IsQuiet(call.target) || r.context.Liveness.IsSlow(call.target)):
+			r.checkRoute(call.Group)
+		}
+	}
+	r.RerouteCalls()
+	r.probeOutages()
+}
+
+func (r *Router) resend(call *Call) {
+	r.context.Metrics.Count(metrics.RequestResent)
+	if r.context.Now-call.sentAt >= ResendInterval {
+		call.backoffCount = min(call.backoffCount+1, maxBackoffCount)
+	}
+	r.send(call)
+}
+
+func (r *Router) isResendDue(call *Call) bool {
+	switch route, age := r.getRoute(call.Group), r.context.Now-call.sentAt; call.target {
+	case route.leader:
+		// A relay that has become the leader may have passed the request to its predecessor.
+		return age >= ResendInterval<<call.backoffCount || call.isRelayed
+	case route.relay:
+		return age >= relayResendInterval
+	default:
+		return true
+	}
+}
+
+// ResendTo re-sends the calls that went to node, whose connection was lost.
+func (r *Router) ResendTo(node kv.NodeID) {
+	for _, slot := range r.slots {
+		if call := slot.call; call != nil && call.target == node {
+			r.resend(call)
+		}
+	}
+}
