@@ -43,7 +43,7 @@ func TestCommitDeadlineLeavesTimeToLearnTheOutcome(t *testing.T) {
 
 func TestConflictIsRetriedWithNewIDAndOriginalPriority(t *testing.T) {
 	cluster := startFakeCluster(t, "a")
-	cluster.scriptHandlers(answerConflict, answerConflict, answerConflict, answerConflict, answerConflict)
+	cluster.scriptHandlers(responseConflict, responseConflict, responseConflict, responseConflict, responseConflict)
 	result, err := cluster.connect(t, Config{}).Put(t.Context(), keyA, someValue)
 	testcheck.RequireNoError(t, err)
 	requireEqual(t, "attempt count", result.AttemptCount, 6)
@@ -57,7 +57,7 @@ func TestConflictIsRetriedWithNewIDAndOriginalPriority(t *testing.T) {
 
 func TestUnavailableIsRetriedOnAnotherNode(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b")
-	cluster.scriptHandlers(answerUnavailable)
+	cluster.scriptHandlers(responseUnavailable)
 	_, err := cluster.connect(t, Config{Zone: "a"}).Put(t.Context(), keyA, someValue)
 	testcheck.RequireNoError(t, err)
 	requests := cluster.listRequests(isAnyRequest)
@@ -76,7 +76,7 @@ func TestRetriesEndWithTheLastDefiniteError(t *testing.T) {
 
 func TestOverloadIsRetriedWithinABudget(t *testing.T) {
 	cluster := startFakeCluster(t, "a")
-	cluster.setHandler(answerOverloaded)
+	cluster.setHandler(responseOverloaded)
 	db := cluster.connect(t, Config{})
 	result, err := db.Put(t.Context(), keyA, someValue)
 	requireErrorIs(t, err, ErrOverloaded)
@@ -88,7 +88,7 @@ func TestOverloadIsRetriedWithinABudget(t *testing.T) {
 	requireErrorIs(t, err, ErrOverloaded)
 	requireEqual(t, "attempt count without budget", result.AttemptCount, 1)
 
-	cluster.scriptHandlers(answerSuccess, answerOverloaded)
+	cluster.scriptHandlers(responseSuccess, responseOverloaded)
 	for range 2 {
 		_, err = db.Put(t.Context(), keyA, someValue)
 		testcheck.RequireNoError(t, err)
@@ -104,7 +104,7 @@ func TestPermanentErrorsAreNotRetried(t *testing.T) {
 		parakvv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED:   ErrLimitExceeded,
 		parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED:  ErrHistoryExpired,
 	} {
-		cluster.scriptHandlers(answerError(reason))
+		cluster.scriptHandlers(responseError(reason))
 		_, err := db.Put(t.Context(), keyA, someValue)
 		requireErrorIs(t, err, expected)
 	}
@@ -137,7 +137,7 @@ func TestInvalidRequestsAreNotSent(t *testing.T) {
 	requireEqual(t, "request count", len(cluster.listRequests(isAnyRequest)), 0)
 }
 
-func TestCallBeyondMaxConcurrentCallsIsRefusedUnsent(t *testing.T) {
+func TestCallBeyondMaxConcurrentCallsIsRejectedUnsent(t *testing.T) {
 	cluster := startFakeCluster(t, "a")
 	db := cluster.connect(t, Config{MaxConcurrentCalls: 1})
 	cluster.scriptHandlers(func(*fakeNode, *parakvv1.Request) *parakvv1.Response { return nil })

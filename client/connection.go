@@ -129,7 +129,7 @@ func (c *connection) waitForCall(ctx context.Context, call *call) (*parakvv1.Res
 	case <-call.done:
 		return call.takeResult()
 	default:
-		return nil, &unansweredError{fmt.Errorf("no response from address=%s: %w", c.node.address, ctx.Err())}
+		return nil, &missingResponseError{fmt.Errorf("no response from address=%s: %w", c.node.address, ctx.Err())}
 	}
 }
 
@@ -234,9 +234,9 @@ func (c *connection) failCalls(failure error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.failure = failure
-	notSent, unanswered := wrapUnavailable(failure), &unansweredError{failure}
+	notSent, missingResponse := wrapUnavailable(failure), &missingResponseError{failure}
 	for _, call := range c.sent {
-		call.complete(nil, unanswered)
+		call.complete(nil, missingResponse)
 	}
 	for _, call := range c.queue {
 		call.state = callDropped

@@ -23,7 +23,7 @@ type DB struct {
 }
 
 // Connect returns once one of config.Endpoints has answered. It keeps trying
-// until ctx ends, unless most of them refuse the client; ctx does not affect the
+// until ctx ends, unless most of them reject the client; ctx does not affect the
 // returned DB.
 func Connect(ctx context.Context, config Config) (*DB, error) {
 	config.applyDefaults()

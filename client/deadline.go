@@ -7,7 +7,7 @@ import (
 
 // The last 1/outcomeReserveDivisor of a context's time, up to maxOutcomeReserve,
 // is kept for learning the outcome of a commit. Otherwise every commit that
-// times out would be ambiguous, because the node's answer would arrive too late.
+// times out would be ambiguous, because the node's response would arrive too late.
 const (
 	outcomeReserveDivisor = 5
 	maxOutcomeReserve     = time.Second

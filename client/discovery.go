@@ -33,7 +33,7 @@ func (p *pool) refreshCluster() {
 	}
 }
 
-// addConnection refuses a node of another cluster than the first one seen.
+// addConnection rejects a node of another cluster than the first one seen.
 func (p *pool) addConnection(connection *connection) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -45,7 +45,7 @@ func (p *pool) addConnection(connection *connection) error {
 			connection.node.zone = member.Zone
 		}
 	}
-	connection.node.refusal = nil
+	connection.node.rejection = nil
 	connection.node.connection.Store(connection)
 	p.publishRoutes()
 	return nil
@@ -104,7 +104,7 @@ func (p *pool) publishRoutes() {
 		// Without discovery, no refresh would report the end of the drain.
 		isDraining[member.Address] = member.Draining && !p.config.DisableDiscovery
 	}
-	routes := &routeTable{refusal: p.findRefusal(), replaced: make(chan struct{})}
+	routes := &routeTable{rejection: p.findRejection(), replaced: make(chan struct{})}
 	for _, node := range p.nodes {
 		switch {
 		case isAlias[node.address] && !node.isEndpoint:

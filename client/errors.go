@@ -17,7 +17,7 @@ var (
 	// ErrUnavailable means that no node or range answered before the context
 	// ended, or that a transaction timed out. A retry may succeed.
 	ErrUnavailable = errors.New("unavailable")
-	// ErrOverloaded means that the cluster or the client refused the request. Retry later.
+	// ErrOverloaded means that the cluster or the client rejected the request. Retry later.
 	ErrOverloaded = errors.New("overloaded")
 	// ErrInvalidArgument means that the request is malformed.
 	ErrInvalidArgument = errors.New("invalid argument")
@@ -118,20 +118,20 @@ func (e *AmbiguousCommitError) Error() string {
 }
 func (e *AmbiguousCommitError) Unwrap() error { return e.contextErr }
 
-// unansweredError reports a request that a node may have executed. For a read it
+// missingResponseError reports a request that a node may have executed. For a read it
 // is the same as ErrUnavailable. A commit must resolve it and never return it.
-type unansweredError struct{ cause error }
+type missingResponseError struct{ cause error }
 
-func (e *unansweredError) Error() string   { return fmt.Sprintf("%v: %v", ErrUnavailable, e.cause) }
-func (e *unansweredError) Unwrap() []error { return []error{ErrUnavailable, e.cause} }
+func (e *missingResponseError) Error() string   { return fmt.Sprintf("%v: %v", ErrUnavailable, e.cause) }
+func (e *missingResponseError) Unwrap() []error { return []error{ErrUnavailable, e.cause} }
 
-func isUnanswered(err error) bool {
-	_, found := errors.AsType[*unansweredError](err)
+func isResponseMissing(err error) bool {
+	_, found := errors.AsType[*missingResponseError](err)
 	return found
 }
 
 // errMalformedResponse reports a response whose body does not fit its request.
-var errMalformedResponse = &unansweredError{errors.New("the response does not match the request")}
+var errMalformedResponse = &missingResponseError{errors.New("the response does not match the request")}
 
 // wrapUnavailable reports a request that was not sent.
 func wrapUnavailable(cause error) error { return fmt.Errorf("%w: %w", ErrUnavailable, cause) }
@@ -173,7 +173,7 @@ func convertError(failure *parakvv1.Error) error {
 		sentinel = ErrPermissionDenied
 	default:
 		// AMBIGUOUS, or a reason of a newer node. Neither proves a failure.
-		return &unansweredError{fmt.Errorf("reason=%v: %s", failure.Reason, failure.Message)}
+		return &missingResponseError{fmt.Errorf("reason=%v: %s", failure.Reason, failure.Message)}
 	}
 	return fmt.Errorf("%w: %s", sentinel, failure.Message)
 }

@@ -113,10 +113,10 @@ func ExampleDB_GetOutcome() {
 		log.Panic(err) // Any other error means that nothing was written.
 	}
 
-	answer, err := db.GetOutcome(ctx, id)
+	response, err := db.GetOutcome(ctx, id)
 	if err != nil {
 		log.Panic(err)
 	}
-	fmt.Println(answer.Outcome)
+	fmt.Println(response.Outcome)
 	// Output: committed
 }

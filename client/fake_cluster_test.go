@@ -59,7 +59,7 @@ type fakeNode struct {
 }
 
 func startFakeCluster(t testing.TB, zones ...string) *fakeCluster {
-	cluster := &fakeCluster{id: 77, handle: answerSuccess}
+	cluster := &fakeCluster{id: 77, handle: responseSuccess}
 	cluster.clusterMicroseconds.Store(fakeClusterMicroseconds)
 	for index, zone := range zones {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -110,11 +110,11 @@ func (c *fakeCluster) setHandler(handle fakeHandler) {
 	c.handle = handle
 }
 
-// scriptHandlers uses each handler for one request, and then answerSuccess.
+// scriptHandlers uses each handler for one request, and then responseSuccess.
 // Rollbacks are not scripted.
 func (c *fakeCluster) scriptHandlers(handlers ...fakeHandler) {
 	c.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		handle := answerSuccess
+		handle := responseSuccess
 		if len(handlers) > 0 && !isRollback(request) {
 			handle, handlers = handlers[0], handlers[1:]
 		}
@@ -138,7 +138,7 @@ func (c *fakeCluster) readClusterTime() uint64 {
 	return c.clusterMicroseconds.Load() << parakvv1.TimestampNodeBits
 }
 
-func (c *fakeCluster) answerRequest(received receivedRequest) *parakvv1.Response {
+func (c *fakeCluster) respondToRequest(received receivedRequest) *parakvv1.Response {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if received.node.stopped.Load() {
@@ -180,17 +180,17 @@ func (n *fakeNode) serveFrame(ctx context.Context, stream parakvv1.KeyValue_Mult
 		return err
 	}
 	n.frameCount.Add(1)
-	answer := &parakvv1.ResponseFrame{ClusterTime: n.cluster.readClusterTime(), NodeIsSlow: n.isSlow.Load()}
+	reply := &parakvv1.ResponseFrame{ClusterTime: n.cluster.readClusterTime(), NodeIsSlow: n.isSlow.Load()}
 	for _, request := range frame.Requests {
-		if response := n.cluster.answerRequest(receivedRequest{request, n}); response != nil {
+		if response := n.cluster.respondToRequest(receivedRequest{request, n}); response != nil {
 			response.RequestId = request.RequestId
-			answer.Responses = append(answer.Responses, response)
+			reply.Responses = append(reply.Responses, response)
 		}
 	}
 	if n.silent.Load() || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return stream.Send(answer)
+	return stream.Send(reply)
 }
 
 func (n *fakeNode) stop() {
@@ -205,10 +205,10 @@ func (n *fakeNode) restart() {
 	n.stopped.Store(false)
 }
 
-// answerSuccess commits everything and finds no key.
-func answerSuccess(_ *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+// responseSuccess commits everything and finds no key.
+func responseSuccess(_ *fakeNode, request *parakvv1.Request) *parakvv1.Response {
 	commit := &parakvv1.CommitResponse{CommitTimestamp: fakeCommitTimestamp}
-	answerGet := func(get *parakvv1.GetRequest) *parakvv1.GetResponse {
+	respondToGet := func(get *parakvv1.GetRequest) *parakvv1.GetResponse {
 		response := &parakvv1.GetResponse{}
 		for _, key := range get.Keys {
 			response.Rows = append(response.Rows, &parakvv1.Row{Key: key})
@@ -219,18 +219,18 @@ func answerSuccess(_ *fakeNode, request *parakvv1.Request) *parakvv1.Response {
 	case *parakvv1.Request_CommitBatch:
 		return &parakvv1.Response{Body: &parakvv1.Response_CommitBatch{CommitBatch: commit}}
 	case *parakvv1.Request_Get:
-		return &parakvv1.Response{Body: &parakvv1.Response_Get{Get: answerGet(body.Get)}}
+		return &parakvv1.Response{Body: &parakvv1.Response_Get{Get: respondToGet(body.Get)}}
 	case *parakvv1.Request_Scan:
 		return &parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: &parakvv1.ScanResponse{ReadTimestamp: body.Scan.ReadTimestamp}}}
 	case *parakvv1.Request_OpenSnapshot:
 		return &parakvv1.Response{Body: &parakvv1.Response_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotResponse{ReadTimestamp: fakeCommitTimestamp}}}
 	case *parakvv1.Request_GetOutcome:
-		return answerOutcome(parakvv1.Outcome_OUTCOME_COMMITTED)(nil, request)
+		return responseOutcome(parakvv1.Outcome_OUTCOME_COMMITTED)(nil, request)
 	}
 	step := &parakvv1.TransactionStepResponse{}
 	switch action := request.GetStep().Action.(type) {
 	case *parakvv1.TransactionStep_Get:
-		step.Result = &parakvv1.TransactionStepResponse_Get{Get: answerGet(action.Get)}
+		step.Result = &parakvv1.TransactionStepResponse_Get{Get: respondToGet(action.Get)}
 	case *parakvv1.TransactionStep_Scan:
 		step.Result = &parakvv1.TransactionStepResponse_Scan{Scan: &parakvv1.ScanResponse{}}
 	case *parakvv1.TransactionStep_Commit:
@@ -239,7 +239,7 @@ func answerSuccess(_ *fakeNode, request *parakvv1.Request) *parakvv1.Response {
 	return &parakvv1.Response{Body: &parakvv1.Response_Step{Step: step}}
 }
 
-func answerOutcome(outcome parakvv1.Outcome) fakeHandler {
+func responseOutcome(outcome parakvv1.Outcome) fakeHandler {
 	return func(*fakeNode, *parakvv1.Request) *parakvv1.Response {
 		return &parakvv1.Response{Body: &parakvv1.Response_GetOutcome{
 			GetOutcome: &parakvv1.GetOutcomeResponse{Outcome: outcome, CommitTimestamp: fakeCommitTimestamp},
@@ -249,17 +249,17 @@ func answerOutcome(outcome parakvv1.Outcome) fakeHandler {
 
 const fakePriority = 999
 
-func answerError(reason parakvv1.ErrorReason) fakeHandler {
+func responseError(reason parakvv1.ErrorReason) fakeHandler {
 	return func(*fakeNode, *parakvv1.Request) *parakvv1.Response {
 		return &parakvv1.Response{Body: &parakvv1.Response_Error{Error: &parakvv1.Error{Reason: reason, Message: "scripted", Priority: fakePriority}}}
 	}
 }
 
 var (
-	answerConflict    = answerError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT)
-	answerUnavailable = answerError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
-	answerOverloaded  = answerError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED)
-	answerAmbiguous   = answerError(parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS)
+	responseConflict    = responseError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT)
+	responseUnavailable = responseError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
+	responseOverloaded  = responseError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED)
+	responseAmbiguous   = responseError(parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS)
 )
 
 func stopNode(node *fakeNode, _ *parakvv1.Request) *parakvv1.Response {

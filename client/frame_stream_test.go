@@ -54,7 +54,7 @@ func TestBothStreamsCarryTransactionsAndLargeFrames(t *testing.T) {
 	}
 }
 
-func TestDirectStreamRefusesADamagedResponseFrame(t *testing.T) {
+func TestDirectStreamRejectsADamagedResponseFrame(t *testing.T) {
 	for input, expected := range map[string]string{
 		string(binary.BigEndian.AppendUint32(nil, parakvv1.MaxMessageBytes+1)): "max_message_bytes",
 		"\x00\x00":                 io.EOF.Error(),

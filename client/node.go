@@ -27,14 +27,14 @@ type node struct {
 
 	// The pool's mutex guards the remaining fields.
 	zone string
-	// refusal is set while the latest connection failed because of TLS.
-	refusal error
+	// rejection is set while the latest connection failed because of TLS.
+	rejection error
 	// stop is nil until the node is started.
 	stop context.CancelFunc
 }
 
 // demote moves requests to the node's neighbors for a while. It is for a node
-// that answers pings but may be cut off from its peers. Its quick refusals would
+// that answers pings but may be cut off from its peers. Its quick rejections would
 // otherwise make it the least busy node.
 func (n *node) demote() {
 	if connection := n.connection.Load(); connection != nil {
@@ -80,8 +80,8 @@ func (p *pool) maintainConnection(ctx context.Context, node *node) {
 	for failureCount := 0; ; failureCount++ {
 		connection, err := dialNode(ctx, node, p.config)
 		if err == nil {
-			if refusal := p.addConnection(connection); refusal != nil {
-				connection.cancel(refusal)
+			if rejection := p.addConnection(connection); rejection != nil {
+				connection.cancel(rejection)
 			} else {
 				failureCount = 0
 			}

@@ -35,7 +35,7 @@ func (o Outcome) String() string {
 	}
 }
 
-// OutcomeResult is the answer of GetOutcome.
+// OutcomeResult is the response of GetOutcome.
 type OutcomeResult struct {
 	Outcome Outcome
 	// CommitTimestamp is set for OutcomeCommitted.
@@ -61,9 +61,9 @@ func (db *DB) fetchOutcome(ctx context.Context, id TransactionID, avoided *node)
 		return OutcomeResult{}, err
 	}
 	var result OutcomeResult
-	switch answer := response.GetGetOutcome(); answer.GetOutcome() {
+	switch reply := response.GetGetOutcome(); reply.GetOutcome() {
 	case parakvv1.Outcome_OUTCOME_COMMITTED:
-		result = OutcomeResult{Outcome: OutcomeCommitted, CommitTimestamp: Timestamp(answer.CommitTimestamp)}
+		result = OutcomeResult{Outcome: OutcomeCommitted, CommitTimestamp: Timestamp(reply.CommitTimestamp)}
 	case parakvv1.Outcome_OUTCOME_ABORTED:
 		result.Outcome = OutcomeAborted
 	case parakvv1.Outcome_OUTCOME_EXPIRED:
@@ -88,17 +88,17 @@ func (db *DB) newSentCommit(id TransactionID, node *node) sentCommit {
 	return sentCommit{id: id, node: node, sentAt: time.Now(), activeCallCount: db.activeCallCount.Load()}
 }
 
-// concludeCommit turns the answer to a commit, or the lack of one, into success,
+// concludeCommit turns the response to a commit, or the lack of one, into success,
 // a definite error or an *AmbiguousCommitError.
-func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, answer *parakvv1.CommitResponse, err error, listWrittenKeys func() []string) (CommitResult, error) {
-	if err == nil && answer == nil {
+func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, response *parakvv1.CommitResponse, err error, listWrittenKeys func() []string) (CommitResult, error) {
+	if err == nil && response == nil {
 		err = errMalformedResponse
 	}
-	timestamp := Timestamp(answer.GetCommitTimestamp())
-	if err != nil && isUnanswered(err) {
+	timestamp := Timestamp(response.GetCommitTimestamp())
+	if err != nil && isResponseMissing(err) {
 		// Without writes, a commit has no effect and can be reported as failed.
 		if writtenKeys := listWrittenKeys(); len(writtenKeys) > 0 {
-			timestamp, err = db.resolveUnanswered(ctx, commit, err, writtenKeys)
+			timestamp, err = db.resolveMissingResponse(ctx, commit, err, writtenKeys)
 		}
 	}
 	if err != nil {
@@ -109,8 +109,8 @@ func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, answer *par
 	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: latency}, nil
 }
 
-// resolveUnanswered asks other nodes for the outcome of a commit until ctx ends.
-func (db *DB) resolveUnanswered(ctx context.Context, commit sentCommit, cause error, writtenKeys []string) (Timestamp, error) {
+// resolveMissingResponse asks other nodes for the outcome of a commit until ctx ends.
+func (db *DB) resolveMissingResponse(ctx context.Context, commit sentCommit, cause error, writtenKeys []string) (Timestamp, error) {
 	result, err := db.fetchOutcome(ctx, commit.id, commit.node)
 	switch {
 	case err != nil:

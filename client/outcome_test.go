@@ -27,10 +27,10 @@ func isCommit(request *parakvv1.Request) bool { return isBatch(request) || isCom
 // with onQueries in turn. Everything else succeeds.
 func (c *fakeCluster) scriptCommit(onCommit fakeHandler, onQueries ...fakeHandler) {
 	c.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		handle := answerSuccess
+		handle := responseSuccess
 		switch {
 		case isCommit(request):
-			handle, onCommit = onCommit, answerSuccess
+			handle, onCommit = onCommit, responseSuccess
 		case isOutcomeQuery(request) && len(onQueries) > 0:
 			handle, onQueries = onQueries[0], onQueries[1:]
 		}
@@ -38,10 +38,10 @@ func (c *fakeCluster) scriptCommit(onCommit fakeHandler, onQueries ...fakeHandle
 	})
 }
 
-func TestUnansweredCommitIsResolvedThroughAnotherNode(t *testing.T) {
+func TestOutstandingCommitIsResolvedThroughAnotherNode(t *testing.T) {
 	faults := map[string]fakeHandler{
-		"ambiguous":      answerAmbiguous,
-		"unknown reason": answerError(100),
+		"ambiguous":      responseAmbiguous,
+		"unknown reason": responseError(100),
 		"empty response": func(*fakeNode, *parakvv1.Request) *parakvv1.Response { return &parakvv1.Response{} },
 		"stopped node":   stopNode,
 	}
@@ -50,7 +50,7 @@ func TestUnansweredCommitIsResolvedThroughAnotherNode(t *testing.T) {
 			for _, outcome := range []parakvv1.Outcome{parakvv1.Outcome_OUTCOME_COMMITTED, parakvv1.Outcome_OUTCOME_ABORTED} {
 				t.Run(apiName+"/"+faultName+"/"+outcome.String(), func(t *testing.T) {
 					cluster := startFakeCluster(t, "a", "b")
-					cluster.scriptCommit(fault, answerOutcome(outcome))
+					cluster.scriptCommit(fault, responseOutcome(outcome))
 					result, err := commit(t.Context(), cluster.connect(t, Config{Zone: "a"}))
 					testcheck.RequireNoError(t, err)
 					requireEqual(t, "commit timestamp", result.CommitTimestamp, fakeCommitTimestamp)
@@ -78,7 +78,7 @@ func TestCommitToSilentNodeIsResolved(t *testing.T) {
 
 func TestOutcomeQueryOutlastsOverloadAndOutage(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b")
-	cluster.scriptCommit(answerAmbiguous, answerOverloaded, answerOverloaded, answerOverloaded, answerOverloaded, answerUnavailable, stopNode)
+	cluster.scriptCommit(responseAmbiguous, responseOverloaded, responseOverloaded, responseOverloaded, responseOverloaded, responseUnavailable, stopNode)
 	result, err := cluster.connect(t, Config{}).Put(t.Context(), keyA, someValue)
 	testcheck.RequireNoError(t, err)
 	requireEqual(t, "attempt count", result.AttemptCount, 1)
@@ -89,14 +89,14 @@ func TestUnresolvedCommitIsAmbiguousAndNeverRepeated(t *testing.T) {
 	scripts := map[string]func(cluster *fakeCluster, db *DB, cancel func()){
 		"cancelled during the commit": func(c *fakeCluster, _ *DB, cancel func()) { c.scriptCommit(runAndIgnore(cancel)) },
 		"cancelled during the query": func(c *fakeCluster, _ *DB, cancel func()) {
-			c.scriptCommit(stopNode, answerUnavailable, runAndIgnore(cancel))
+			c.scriptCommit(stopNode, responseUnavailable, runAndIgnore(cancel))
 		},
 		"client closed": func(c *fakeCluster, db *DB, _ func()) { c.scriptCommit(runAndIgnore(func() { db.Close() })) },
 		"outcome expired": func(c *fakeCluster, _ *DB, _ func()) {
-			c.scriptCommit(stopNode, answerOutcome(parakvv1.Outcome_OUTCOME_EXPIRED))
+			c.scriptCommit(stopNode, responseOutcome(parakvv1.Outcome_OUTCOME_EXPIRED))
 		},
 		"query refused": func(c *fakeCluster, _ *DB, _ func()) {
-			c.scriptCommit(stopNode, answerError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT))
+			c.scriptCommit(stopNode, responseError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT))
 		},
 	}
 	for apiName, commit := range commitAPIs {

@@ -30,8 +30,8 @@ type pool struct {
 type routeTable struct {
 	// preferred holds the nodes of Config.Zone, and fallback the others, apart from draining ones.
 	preferred, fallback, draining []*node
-	// refusal ends the wait for a connection.
-	refusal error
+	// rejection ends the wait for a connection.
+	rejection error
 	// replaced is closed when a newer table exists.
 	replaced chan struct{}
 }
@@ -110,8 +110,8 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 		if connection := pickLastResort(tiers[:]); connection != nil {
 			return connection, nil
 		}
-		if routes.refusal != nil {
-			return nil, routes.refusal
+		if routes.rejection != nil {
+			return nil, routes.rejection
 		}
 		select {
 		case <-routes.replaced:
@@ -131,7 +131,7 @@ func (p *pool) pickFast(routes *routeTable, avoided *node) *connection {
 }
 
 // pickHealthy returns the less busy of two random healthy connections, or nil.
-// Nodes are dialed when they are first drawn, or all at once if none is healthy.
+// Nodes are dialed when they are first sampled, or all at once if none is healthy.
 func (p *pool) pickHealthy(nodes []*node, avoided *node, allowsSlow bool) *connection {
 	// demotedLoad is above any count of calls.
 	const demotedLoad = 1 << 32

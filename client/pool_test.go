@@ -70,10 +70,10 @@ func TestSuspectedNodeGetsRequestsOnlyAsLastResort(t *testing.T) {
 	requireEqual(t, "node without an alternative", readAndGetNode(t, cluster, db), cluster.nodes[0])
 }
 
-func TestNodeThatRefusedWhatAnotherServedIsDemotedWithinItsZone(t *testing.T) {
+func TestNodeThatRejectedWhatAnotherServedIsDemotedWithinItsZone(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "a", "b")
 	db := cluster.connect(t, Config{Zone: "a"})
-	cluster.scriptHandlers(answerUnavailable)
+	cluster.scriptHandlers(responseUnavailable)
 	serving := readAndGetNode(t, cluster, db)
 	for range 50 {
 		requireEqual(t, "node", readAndGetNode(t, cluster, db), serving)
@@ -95,7 +95,7 @@ func TestRestartedNodeIsUsedWithItsNewIncarnation(t *testing.T) {
 	requireEqual(t, "incarnation", decodeID(t, result.TransactionID).Incarnation, 2)
 }
 
-func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
+func TestNodeOfAnotherClusterIsRejected(t *testing.T) {
 	cluster, other := startFakeCluster(t, "a"), startFakeCluster(t, "a")
 	other.id++
 	other.nodes[0].stop()
@@ -120,7 +120,7 @@ func TestConnectFailsWhenItsContextEnds(t *testing.T) {
 	requireErrorIs(t, err, context.DeadlineExceeded)
 }
 
-func TestConnectRefusesInvalidConfig(t *testing.T) {
+func TestConnectRejectsInvalidConfig(t *testing.T) {
 	endpoints := []string{startFakeCluster(t, "a").nodes[0].address.Address}
 	for expected, config := range map[string]Config{
 		"Endpoints is empty":        {},

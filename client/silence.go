@@ -31,13 +31,13 @@ type trafficSample struct {
 	largeSentBytes     int
 }
 
-type silenceVerdict int
+type silenceResult int
 
 const (
-	verdictHealthy silenceVerdict = iota
-	verdictSendPing
-	verdictSuspected
-	verdictSilent
+	resultHealthy silenceResult = iota
+	resultSendPing
+	resultSuspected
+	resultSilent
 )
 
 // silenceDetector decides when a node is silent. It does no I/O.
@@ -47,11 +47,11 @@ type silenceDetector struct {
 	pingSent       bool
 }
 
-func (d *silenceDetector) observeTick(sample trafficSample) silenceVerdict {
+func (d *silenceDetector) observeTick(sample trafficSample) silenceResult {
 	if sample.receivedFrameCount != d.lastProgress.receivedFrameCount ||
 		sample.receivedByteCount-d.lastProgress.receivedByteCount >= progressBytes {
 		*d = silenceDetector{lastProgress: sample}
-		return verdictHealthy
+		return resultHealthy
 	}
 	d.quietTickCount++
 	switch {
@@ -59,14 +59,14 @@ func (d *silenceDetector) observeTick(sample trafficSample) silenceVerdict {
 		if d.quietTickCount >= idlePingTickCount || (sample.hasActiveCalls && d.quietTickCount >= pingTickCount) {
 			// Idle time before the ping is no evidence against the node.
 			d.pingSent, d.quietTickCount = true, pingTickCount
-			return verdictSendPing
+			return resultSendPing
 		}
 	case d.quietTickCount >= silenceTickCount+sample.largeSentBytes/uploadBytesPerTick:
-		return verdictSilent
+		return resultSilent
 	case d.quietTickCount >= suspectTickCount:
-		return verdictSuspected
+		return resultSuspected
 	}
-	return verdictHealthy
+	return resultHealthy
 }
 
 // monitorSilence returns when the node is silent or the connection has failed.
@@ -84,21 +84,21 @@ func (c *connection) monitorSilence(silenceTimeout time.Duration) error {
 			c.demotedTickCount.Add(-1)
 		}
 		c.mutex.Lock()
-		verdict := detector.observeTick(trafficSample{
+		result := detector.observeTick(trafficSample{
 			receivedFrameCount: c.receivedFrameCount.Load(),
 			receivedByteCount:  c.receivedByteCount.Load(),
 			hasActiveCalls:     c.activeCallCount.Load() > 0,
 			largeSentBytes:     c.largeSentBytes,
 		})
-		c.pingRequested = c.pingRequested || verdict == verdictSendPing
+		c.pingRequested = c.pingRequested || result == resultSendPing
 		c.mutex.Unlock()
-		switch verdict {
-		case verdictSilent:
+		switch result {
+		case resultSilent:
 			return fmt.Errorf("no response to a ping within SilenceTimeout=%v", silenceTimeout)
-		case verdictSendPing:
+		case resultSendPing:
 			c.wakeSender()
 		default:
-			c.suspected.Store(verdict == verdictSuspected)
+			c.suspected.Store(result == resultSuspected)
 		}
 	}
 }

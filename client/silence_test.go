@@ -7,28 +7,28 @@ import (
 
 func TestSilenceDetector(t *testing.T) {
 	const tickCount = 200
-	type firstTicks = map[silenceVerdict]int
+	type firstTicks = map[silenceResult]int
 	for name, test := range map[string]struct {
 		sampleAt func(tick int64) trafficSample
 		expected firstTicks
 	}{
 		"silent with calls": {
 			func(int64) trafficSample { return trafficSample{hasActiveCalls: true} },
-			firstTicks{verdictSendPing: 4, verdictSuspected: 6, verdictSilent: 16},
+			firstTicks{resultSendPing: 4, resultSuspected: 6, resultSilent: 16},
 		},
 		"silent and idle": {
 			func(int64) trafficSample { return trafficSample{} },
-			firstTicks{verdictSendPing: 20, verdictSuspected: 22, verdictSilent: 32},
+			firstTicks{resultSendPing: 20, resultSuspected: 22, resultSilent: 32},
 		},
 		"call after idle time": {
 			func(tick int64) trafficSample { return trafficSample{hasActiveCalls: tick >= 18} },
-			firstTicks{verdictSendPing: 18, verdictSuspected: 20, verdictSilent: 30},
+			firstTicks{resultSendPing: 18, resultSuspected: 20, resultSilent: 30},
 		},
 		"slow request and answered pings": {
 			func(tick int64) trafficSample {
 				return trafficSample{hasActiveCalls: true, receivedFrameCount: tick / 5}
 			},
-			firstTicks{verdictSendPing: 4},
+			firstTicks{resultSendPing: 4},
 		},
 		"large response arriving": {
 			func(tick int64) trafficSample {
@@ -40,18 +40,18 @@ func TestSilenceDetector(t *testing.T) {
 			func(tick int64) trafficSample {
 				return trafficSample{hasActiveCalls: true, receivedByteCount: tick * 30}
 			},
-			firstTicks{verdictSendPing: 4, verdictSuspected: 6, verdictSilent: 16},
+			firstTicks{resultSendPing: 4, resultSuspected: 6, resultSilent: 16},
 		},
 		"large request in transit": {
 			func(int64) trafficSample { return trafficSample{hasActiveCalls: true, largeSentBytes: 1 << 20} },
-			firstTicks{verdictSendPing: 4, verdictSuspected: 6, verdictSilent: 48},
+			firstTicks{resultSendPing: 4, resultSuspected: 6, resultSilent: 48},
 		},
 	} {
 		var detector silenceDetector
 		actual := firstTicks{}
 		for tick := 1; tick <= tickCount; tick++ {
-			if verdict := detector.observeTick(test.sampleAt(int64(tick))); verdict != verdictHealthy && actual[verdict] == 0 {
-				actual[verdict] = tick
+			if result := detector.observeTick(test.sampleAt(int64(tick))); result != resultHealthy && actual[result] == 0 {
+				actual[result] = tick
 			}
 		}
 		if !maps.Equal(actual, test.expected) {

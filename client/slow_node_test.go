@@ -7,12 +7,12 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-func TestCallThatASlowNodeLeavesUnansweredMovesToAnotherNode(t *testing.T) {
+func TestCallThatASlowNodeLeavesOutstandingMovesToAnotherNode(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b")
 	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 400 * time.Millisecond})
 	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
 		if node != cluster.nodes[0] {
-			return answerSuccess(node, request)
+			return responseSuccess(node, request)
 		}
 		node.isSlow.Store(true) // It keeps responding to pings.
 		return nil

@@ -10,21 +10,21 @@ import (
 
 func makeSpan(start, end string) Span { return Span{Start: []byte(start), End: []byte(end)} }
 
-func TestSnapshotRefusesReadsOutsideItsSpans(t *testing.T) {
+func TestSnapshotRejectsReadsOutsideItsSpans(t *testing.T) {
 	db := startFakeCluster(t, "a").connect(t, Config{})
 	spans := []Span{makeSpan("x", ""), makeSpan("d", "f"), makeSpan("b", "d"), makeSpan("c", "cc"), makeSpan("y", "z")}
 	snapshot, err := db.OpenSnapshot(t.Context(), spans)
 	testcheck.RequireNoError(t, err)
 	clear(spans[0].Start)
-	for key, refused := range map[string]bool{"a": true, "b": false, "ez": false, "f": true, "w": true, "zz": false} {
+	for key, rejected := range map[string]bool{"a": true, "b": false, "ez": false, "f": true, "w": true, "zz": false} {
 		_, err := snapshot.Get(t.Context(), []byte(key))
-		requireEqual(t, "refused key "+key, errors.Is(err, ErrInvalidArgument), refused)
+		requireEqual(t, "refused key "+key, errors.Is(err, ErrInvalidArgument), rejected)
 	}
-	for bounds, refused := range map[[2]string]bool{
+	for bounds, rejected := range map[[2]string]bool{
 		{"b", "f"}: false, {"x", ""}: false, {"", "c"}: true, {"b", "ff"}: true, {"b", ""}: true, {"e", "c"}: true,
 	} {
 		_, err := snapshot.ScanPage(t.Context(), makeSpan(bounds[0], bounds[1]), ScanOptions{})
-		requireEqual(t, fmt.Sprint("refused span ", bounds), errors.Is(err, ErrInvalidArgument), refused)
+		requireEqual(t, fmt.Sprint("refused span ", bounds), errors.Is(err, ErrInvalidArgument), rejected)
 	}
 	requireErrorIs(t, dropValue(db.OpenSnapshotAt(0)), ErrInvalidArgument)
 }

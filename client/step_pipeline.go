@@ -66,7 +66,7 @@ func (p *stepPipeline) roundTrip(ctx context.Context, recordKey []byte, step *pa
 }
 
 // waitForLast waits for the step that was sent last. If an earlier step was
-// refused, that is the reason for its failure.
+// rejected, that is the reason for its failure.
 func (p *stepPipeline) waitForLast(ctx context.Context) (*parakvv1.TransactionStepResponse, error) {
 	last := p.calls[len(p.calls)-1]
 	p.calls = p.calls[:len(p.calls)-1]
@@ -76,7 +76,7 @@ func (p *stepPipeline) waitForLast(ctx context.Context) (*parakvv1.TransactionSt
 	}
 	p.state.observePriority(response)
 	// Whether the last step was sent is known only from its own error.
-	if earlierErr := p.takeFinishedResults(); earlierErr != nil && response != nil && !isUnanswered(err) && !isUnanswered(earlierErr) {
+	if earlierErr := p.takeFinishedResults(); earlierErr != nil && response != nil && !isResponseMissing(err) && !isResponseMissing(earlierErr) {
 		return nil, earlierErr
 	}
 	return nil, err

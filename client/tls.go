@@ -29,28 +29,28 @@ func (c *Config) getTLSConfig() *tls.Config {
 }
 
 // recordFailure notes why node is not connected, and reports whether that changes
-// the result of findRefusal. The caller holds the mutex.
+// the result of findRejection. The caller holds the mutex.
 func (n *node) recordFailure(cause error) (hasChanged bool) {
-	wasRefused := n.refusal != nil
-	n.refusal = nil
-	if _, isRefusal := errors.AsType[*certs.RefusalError](cause); isRefusal {
-		n.refusal = cause
+	wasRejected := n.rejection != nil
+	n.rejection = nil
+	if _, isRejection := errors.AsType[*certs.RejectionError](cause); isRejection {
+		n.rejection = cause
 	}
-	return wasRefused != (n.refusal != nil)
+	return wasRejected != (n.rejection != nil)
 }
 
-// findRefusal returns an error if most nodes refused their latest connection.
-// Fewer refusals may be the fault of those nodes, so the others are worth waiting
+// findRejection returns an error if most nodes rejected their latest connection.
+// Fewer rejections may be the fault of those nodes, so the others are worth waiting
 // for. The caller holds the mutex.
-func (p *pool) findRefusal() error {
-	var refusals []error
+func (p *pool) findRejection() error {
+	var rejections []error
 	for _, node := range p.nodes {
-		if node.refusal != nil {
-			refusals = append(refusals, node.refusal)
+		if node.rejection != nil {
+			rejections = append(rejections, node.rejection)
 		}
 	}
-	if 2*len(refusals) <= len(p.nodes) {
+	if 2*len(rejections) <= len(p.nodes) {
 		return nil
 	}
-	return fmt.Errorf("%w: %s", ErrPermissionDenied, refusals[0].Error())
+	return fmt.Errorf("%w: %s", ErrPermissionDenied, rejections[0].Error())
 }

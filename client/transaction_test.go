@@ -76,7 +76,7 @@ func TestEmptyTransactionSendsNothing(t *testing.T) {
 func TestCommitReportsTheFailureOfAPipelinedStep(t *testing.T) {
 	cluster := startFakeCluster(t, "a")
 	// The first step fails and the node forgets the transaction.
-	cluster.scriptHandlers(answerError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED), answerUnavailable)
+	cluster.scriptHandlers(responseError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED), responseUnavailable)
 	txn := beginTransaction(t, cluster.connect(t, Config{}))
 	testcheck.RequireNoError(t, txn.Apply(t.Context(), PutIfAbsent(keyA, someValue)))
 	waitUntil(t, "the first step", func() bool { return len(cluster.listRequests(isAnyRequest)) == 1 })
@@ -97,7 +97,7 @@ func TestIgnoredErrorPreventsCommit(t *testing.T) {
 
 func TestRunTransactionRetriesConflictAndLostCoordinator(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b")
-	cluster.scriptHandlers(answerConflict, stopNode)
+	cluster.scriptHandlers(responseConflict, stopNode)
 	result, err := cluster.connect(t, Config{Zone: "a"}).RunTransaction(t.Context(), func(txn *Transaction) error {
 		if _, err := txn.Get(t.Context(), keyA); err != nil {
 			return fmt.Errorf("read the balance: %w", err)

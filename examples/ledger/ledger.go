@@ -152,8 +152,8 @@ func (l *Ledger) attemptCommit(ctx context.Context, r request, commit func(conte
 	ctx, cancel := context.WithTimeout(ctx, l.AttemptTimeout)
 	defer cancel()
 	result, err := commit(ctx)
-	failed, isRefused := errors.AsType[*client.ConditionFailedError](err)
-	if !isRefused {
+	failed, isRejected := errors.AsType[*client.ConditionFailedError](err)
+	if !isRejected {
 		return Receipt{CommitTimestamp: result.CommitTimestamp}, err
 	}
 	account := strings.TrimPrefix(string(failed.Key), balancePrefix)

@@ -92,7 +92,7 @@ func parseBatchLine(text []byte, encoding byteEncoding, size *parakvv1.Transacti
 	return operation, nil
 }
 
-// decodeBatchLine refuses what encoding/json would silently alter: an unpaired
+// decodeBatchLine rejects what encoding/json would silently alter: an unpaired
 // surrogate, a duplicate field, and a field name in another letter case.
 func decodeBatchLine(text []byte) (line batchLine, err error) {
 	if err := validateTextLine(text); err != nil {

@@ -31,12 +31,12 @@ func printBenchResult(output io.Writer, result benchResult) error {
 		result.CPUMicrosecondsPerTransfer, result.NodeCPUCores, result.PeakNodeMemoryBytes>>20, result.UnresolvedLockCount)
 	fmt.Fprintf(table, "Generator\t%.0f µs of CPU per transfer, start lag p50 %.2f ms, p99 %.2f ms\n",
 		result.GeneratorCPUMicrosecondsPerTransfer, result.GeneratorLagP50MS, result.GeneratorLagP99MS)
-	verdict := "verified"
+	checkResult := "verified"
 	if result.ViolationCount > 0 {
-		verdict = "WRONG"
+		checkResult = "WRONG"
 	}
 	fmt.Fprintf(table, "Ledger\t%s: %d violations in %d transfers, %d keys and %d snapshots, checked in %.1f s\n",
-		verdict, result.ViolationCount, result.CheckedTransferCount, result.CheckedKeyCount, result.SnapshotCount, result.CheckSeconds)
+		checkResult, result.ViolationCount, result.CheckedTransferCount, result.CheckedKeyCount, result.SnapshotCount, result.CheckSeconds)
 	for _, violation := range result.Violations {
 		fmt.Fprintf(table, "\t%s\n", violation)
 	}

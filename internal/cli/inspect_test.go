@@ -63,7 +63,7 @@ func TestStatusNamesTheTransactionThatInspectShows(t *testing.T) {
 	if result.TransactionID.String() != id {
 		t.Errorf("transaction_id=%v, but status reported %s", result.TransactionID, id)
 	}
-	// The record is still STAGING for a moment after the answer. outcome waits until it is final.
+	// The record is still STAGING for a moment after the response. outcome waits until it is final.
 	runOnCluster(exitSuccess, "outcome", id)
 	requireOutput(exitSuccess, "committed", "inspect", id)
 	requireOutput(exitFailure, "transaction_id=", "inspect", "not-an-id")

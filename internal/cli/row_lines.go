@@ -16,7 +16,7 @@ import (
 )
 
 // rowLineParser decodes the lines of `import`. Unlike encoding/json, jsontext
-// refuses duplicate fields and unpaired surrogates instead of altering the row.
+// rejects duplicate fields and unpaired surrogates instead of altering the row.
 type rowLineParser struct {
 	encoding byteEncoding
 	input    bytes.Buffer

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxActiveBytes is the size of unanswered requests at which large ones are refused.
+	// maxActiveBytes is the size of unanswered requests at which large ones are rejected.
 	maxActiveBytes = 256 << 20
 	// A request above smallRequestBytes counts only by its bytes, so that large
 	// requests cannot cause the rejection of transfers.
@@ -27,7 +27,7 @@ const (
 	// many transfers, so a limit on requests alone would admit more work than the
 	// cluster finishes before the requests time out.
 	smallReadKeyCount = 32
-	// maxBulkReadKeyCount is the keys of unanswered bulk reads above which new ones are refused.
+	// maxBulkReadKeyCount is the keys of unanswered bulk reads above which new ones are rejected.
 	maxBulkReadKeyCount = 32_768
 )
 
@@ -37,9 +37,9 @@ const (
 type admission struct {
 	requestCount, byteCount, bulkReadKeyCount atomic.Int64
 	limit                                     atomic.Int64
-	// answeredCount and slowCommitExcess cover the current interval. The latter is
+	// responseCount and slowCommitExcess cover the current interval. The latter is
 	// the commits that exceeded congestedLatency minus the others.
-	answeredCount, slowCommitExcess atomic.Int64
+	responseCount, slowCommitExcess atomic.Int64
 	// congestion covers timeouts for which limit is too high or drops too late.
 	congestion congestion.Estimator
 
@@ -89,7 +89,7 @@ func (a *admission) start(maxLimit int) {
 func (a *admission) observeResponse(response *parakvv1.Response, load requestLoad, activeCount int64, submittedAt time.Duration, readMonotonic func() time.Duration) {
 	a.addLoad(requestLoad{requestCount: -load.requestCount, byteCount: -load.byteCount, bulkReadKeyCount: -load.bulkReadKeyCount})
 	if response.GetError() == nil {
-		a.answeredCount.Add(1)
+		a.responseCount.Add(1)
 	}
 	if response.GetCommitBatch() != nil || response.GetStep().GetCommit() != nil {
 		now := readMonotonic()
@@ -108,10 +108,10 @@ func (a *admission) adjustLimit(now time.Duration) {
 		return
 	}
 	a.intervalStart = now
-	answeredCount, limit := a.answeredCount.Swap(0), a.limit.Load()
+	responseCount, limit := a.responseCount.Swap(0), a.limit.Load()
 	if a.slowCommitExcess.Swap(0) > 0 {
 		if a.congestedCount++; a.congestedCount >= 2 {
-			limit = min(limit, max(minActiveLimit, answeredCount*int64(congestedLatency)/int64(elapsed)))
+			limit = min(limit, max(minActiveLimit, responseCount*int64(congestedLatency)/int64(elapsed)))
 		}
 	} else {
 		a.congestedCount = 0
@@ -129,7 +129,7 @@ func (n *Node) admit(request *parakvv1.Request, active requestLoad, now time.Dur
 	if failure := n.checkRestoreState(request); failure != nil {
 		return failure
 	}
-	if failure := n.refuseIfDraining(request); failure != nil {
+	if failure := n.rejectIfDraining(request); failure != nil {
 		return failure
 	}
 	excess := n.admission.describeExcess(request, active)
@@ -143,7 +143,7 @@ func (n *Node) admit(request *parakvv1.Request, active requestLoad, now time.Dur
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d is overloaded: %s", n.id, excess)
 }
 
-// describeExcess names the limit that refuses request, or returns an empty string.
+// describeExcess names the limit that rejects request, or returns an empty string.
 func (a *admission) describeExcess(request *parakvv1.Request, active requestLoad) string {
 	limit := a.limit.Load()
 	if request.GetGetOutcome() != nil {

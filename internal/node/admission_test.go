@@ -22,14 +22,14 @@ var (
 	errorResponse = &parakvv1.Response{Body: &parakvv1.Response_Error{Error: &parakvv1.Error{}}}
 )
 
-type answers struct {
+type responses struct {
 	response *parakvv1.Response
 	count    int
 	latency  time.Duration
 }
 
-// runInterval observes the answers and ends one admission interval.
-func runInterval(a *admission, interval []answers) {
+// runInterval observes the responses and ends one admission interval.
+func runInterval(a *admission, interval []responses) {
 	for _, group := range interval {
 		for range group.count {
 			a.observeResponse(group.response, requestLoad{}, 0, 0, func() time.Duration { return group.latency })
@@ -40,23 +40,23 @@ func runInterval(a *admission, interval []answers) {
 
 func TestAdmissionLimitDropsOnlyForAStandingQueue(t *testing.T) {
 	// 200 answers in 200 ms are 300 in congestedLatency.
-	slow := answers{batchResponse, 200, slowLatency}
+	slow := responses{batchResponse, 200, slowLatency}
 	for name, test := range map[string]struct {
-		intervals [][]answers
+		intervals [][]responses
 		expected  int64
 	}{
-		"one slow interval":          {[][]answers{{slow}}, testMaxLimit},
-		"two slow intervals":         {[][]answers{{slow}, {slow}}, 300},
-		"slow interactive commits":   {[][]answers{{slow}, {{stepResponse, 200, slowLatency}}}, 300},
-		"half fast commits":          {[][]answers{{slow}, {slow, {batchResponse, 200, congestedLatency}}}, testMaxLimit},
-		"just under half fast":       {[][]answers{{slow}, {slow, {batchResponse, 199, congestedLatency}}}, 598},
-		"a few fast commits":         {[][]answers{{slow}, {slow, {batchResponse, 20, congestedLatency}}}, 330},
-		"an outage between":          {[][]answers{{slow}, {}, {slow}}, testMaxLimit},
-		"slow reads":                 {[][]answers{{slow}, {{readResponse, 200, slowLatency}}}, testMaxLimit},
-		"fast reads add throughput":  {[][]answers{{slow}, {slow, {readResponse, 200, 0}}}, 600},
-		"refusals add no throughput": {[][]answers{{slow}, {slow, {errorResponse, 5000, 0}}}, 300},
-		"no growth while congested":  {[][]answers{{slow}, {slow}, {slow, slow}}, 300},
-		"minimum":                    {[][]answers{{slow}, {{batchResponse, 1, slowLatency}}}, minActiveLimit},
+		"one slow interval":          {[][]responses{{slow}}, testMaxLimit},
+		"two slow intervals":         {[][]responses{{slow}, {slow}}, 300},
+		"slow interactive commits":   {[][]responses{{slow}, {{stepResponse, 200, slowLatency}}}, 300},
+		"half fast commits":          {[][]responses{{slow}, {slow, {batchResponse, 200, congestedLatency}}}, testMaxLimit},
+		"just under half fast":       {[][]responses{{slow}, {slow, {batchResponse, 199, congestedLatency}}}, 598},
+		"a few fast commits":         {[][]responses{{slow}, {slow, {batchResponse, 20, congestedLatency}}}, 330},
+		"an outage between":          {[][]responses{{slow}, {}, {slow}}, testMaxLimit},
+		"slow reads":                 {[][]responses{{slow}, {{readResponse, 200, slowLatency}}}, testMaxLimit},
+		"fast reads add throughput":  {[][]responses{{slow}, {slow, {readResponse, 200, 0}}}, 600},
+		"refusals add no throughput": {[][]responses{{slow}, {slow, {errorResponse, 5000, 0}}}, 300},
+		"no growth while congested":  {[][]responses{{slow}, {slow}, {slow, slow}}, 300},
+		"minimum":                    {[][]responses{{slow}, {{batchResponse, 1, slowLatency}}}, minActiveLimit},
 	} {
 		var a admission
 		a.start(testMaxLimit)
@@ -112,7 +112,7 @@ func TestBulkReadsAreLimitedByKeyCountAndLeaveRoomForOtherRequests(t *testing.T)
 		load := estimateLoad(request)
 		return load, a.describeExcess(request, a.addLoad(load))
 	}
-	answer := func(load requestLoad) {
+	response := func(load requestLoad) {
 		a.observeResponse(&parakvv1.Response{}, load, 0, 0, func() time.Duration { return 0 })
 	}
 	var admitted requestLoad
@@ -122,7 +122,7 @@ func TestBulkReadsAreLimitedByKeyCountAndLeaveRoomForOtherRequests(t *testing.T)
 			t.Fatalf("a read within the limit was refused: %s", excess)
 		}
 	}
-	refused, excess := submitGet(parakvv1.MaxReadKeyCount)
+	rejected, excess := submitGet(parakvv1.MaxReadKeyCount)
 	if !strings.Contains(excess, "max_bulk_read_key_count=32768") {
 		t.Fatalf("excess=%q, expected max_bulk_read_key_count", excess)
 	}
@@ -131,8 +131,8 @@ func TestBulkReadsAreLimitedByKeyCountAndLeaveRoomForOtherRequests(t *testing.T)
 			t.Fatalf("a read of key_count=%d was refused: %s", keyCount, excess)
 		}
 	}
-	answer(refused)
-	answer(admitted)
+	response(rejected)
+	response(admitted)
 	if _, excess = submitGet(parakvv1.MaxReadKeyCount); excess != "" {
 		t.Fatalf("a read was refused after another was answered: %s", excess)
 	}

@@ -86,8 +86,8 @@ func (c *control) handle(envelope *wire.Envelope) {
 		c.node.liveness.ObserveRoundTrip(envelope.From, body, c.context.Now)
 	case *wire.LagReport:
 		c.node.liveness.HandleLagReport(envelope.From, body, c.context.Now)
-	case *wire.SurveyRequest:
-		c.answerSurvey(envelope.From, body)
+	case *wire.LoadReportRequest:
+		c.respondToLoadReportRequest(envelope.From, body)
 	case *wire.NodeReport:
 		c.handleReport(envelope.From, body)
 	case *wire.DirectoryRequest:
@@ -108,7 +108,7 @@ func (c *control) tick() {
 		c.startOrphanSweepIfDue()
 		c.replaceWitnessIfApproved()
 		c.startRepairIfDue()
-		c.finishSurveys()
+		c.finishLoadReports()
 		c.startPlanIfDue()
 	}
 }

@@ -135,7 +135,7 @@ func (n *Node) requestRoutes(from kv.NodeID, group kv.GroupID, generation kv.Han
 
 // updateDirectory proposes a successor of the cached directory. Once done is
 // called with true, the cache has that or a competing version.
-func (c *control) updateDirectory(next *directory.Directory, deadline time.Duration, done func(isAnswered bool)) {
+func (c *control) updateDirectory(next *directory.Directory, deadline time.Duration, done func(hasResponse bool)) {
 	committed := c.directoryCache.committed
 	if next.Version != committed.Version+1 {
 		c.post(func() { done(true) })
@@ -152,11 +152,11 @@ func (c *control) updateDirectory(next *directory.Directory, deadline time.Durat
 		return
 	}
 	c.router.Call(kv.SystemGroupID, request, deadline, func(response wire.Message) {
-		result, isAnswered := response.(*wire.DirectoryResult)
-		if isAnswered {
+		result, hasResponse := response.(*wire.DirectoryResult)
+		if hasResponse {
 			c.adoptDirectory(result.Changes)
 		}
-		done(isAnswered)
+		done(hasResponse)
 	})
 }
 
@@ -200,9 +200,9 @@ func (n *Node) EditDirectory(edit func(*directory.Directory) (*directory.Directo
 			done(err)
 			return
 		}
-		c.updateDirectory(next, deadline, func(isAnswered bool) {
+		c.updateDirectory(next, deadline, func(hasResponse bool) {
 			switch {
-			case !isAnswered:
+			case !hasResponse:
 				done(ErrSystemGroupUnavailable)
 			case hasEffect(c.context.Directory, next):
 				done(nil)
@@ -214,6 +214,6 @@ func (n *Node) EditDirectory(edit func(*directory.Directory) (*directory.Directo
 	c.post(attempt)
 }
 
-// ErrSystemGroupUnavailable reports that a directory change got no answer. The
+// ErrSystemGroupUnavailable reports that a directory change got no response. The
 // caller may repeat it.
 var ErrSystemGroupUnavailable = errors.New("the system group did not answer")

@@ -206,7 +206,7 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	if l.context.Directory.FindNode(to) == nil {
 		return // The node has no known address until a newer directory arrives.
 	}
-	frame := l.getFrame(to)
+	frame := l.getOrCreateFrame(to)
 	if len(frame.Buffer()) == 0 {
 		frame.Reset(append(frame.Buffer(), make([]byte, wire.FrameHeaderBytes)...))
 		frame.dueAt = l.context.Now + maxDeferral
@@ -226,7 +226,7 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	}
 }
 
-func (l *loop) getFrame(to kv.NodeID) *outgoingFrame {
+func (l *loop) getOrCreateFrame(to kv.NodeID) *outgoingFrame {
 	if int(to) >= len(l.frames) {
 		l.frames = append(l.frames, make([]*outgoingFrame, int(to)+1-len(l.frames))...)
 	}

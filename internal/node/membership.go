@@ -26,8 +26,8 @@ func (n *Node) RegisterNode(storeID uint64, address, zone string, done func(kv.N
 	c := n.control
 	deadline := n.environment.ReadMonotonic() + directoryUpdateTimeout
 	var attempt func(bool)
-	attempt = func(isAnswered bool) {
-		if !isAnswered {
+	attempt = func(hasResponse bool) {
+		if !hasResponse {
 			done(0, nil, ErrSystemGroupUnavailable)
 			return
 		}
@@ -75,7 +75,7 @@ func (c *control) startRepairIfDue() {
 				c.planner = &placement.Planner{}
 			}
 			c.restartDelayOfSilentZones()
-			if next := placement.ReplaceLostReplicas(c.context.Directory, c.getHealth, c.latestSurvey); next != nil {
+			if next := placement.ReplaceLostReplicas(c.context.Directory, c.getHealth, c.latestLoadReport); next != nil {
 				c.context.Logger.Warn("replacing the replicas of lost nodes", "directory_version", next.Version)
 				c.updateDirectory(next, c.context.Now+repairInterval, func(bool) {})
 			}

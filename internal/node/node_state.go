@@ -13,24 +13,24 @@ import (
 // ErrDecommissioned reports that the node has left the cluster and holds no needed data.
 var ErrDecommissioned = errors.New("the node is decommissioned")
 
-// IsDraining reports whether this run of the node is to refuse new requests.
+// IsDraining reports whether this run of the node is to reject new requests.
 func (n *Node) IsDraining() bool {
 	node := n.GetDirectory().FindNode(n.id)
 	return node.State != directory.NodeActive && (node.State != directory.NodeDraining || node.DrainedIncarnation == n.run.Incarnation)
 }
 
-// refuseIfDraining lets the requests pass that end a transaction.
-func (n *Node) refuseIfDraining(request *parakvv1.Request) *parakvv1.Error {
+// rejectIfDraining lets the requests pass that end a transaction.
+func (n *Node) rejectIfDraining(request *parakvv1.Request) *parakvv1.Error {
 	if !n.IsDraining() || request.GetGetOutcome() != nil || continuesTransaction(request) {
 		return nil
 	}
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node %d is draining; use another node", n.id)
 }
 
-// SetNodeState drains, decommissions or activates any node, unless a fresh survey
+// SetNodeState drains, decommissions or activates any node, unless a fresh load report
 // shows that to be unsafe. It calls done on a loop.
 func (n *Node) SetNodeState(id kv.NodeID, state directory.NodeState, done func(error)) {
-	n.Survey(func(s *placement.Survey) {
+	n.LoadReport(func(s *placement.LoadReport) {
 		// A competing change is judged with the same reports.
 		n.EditDirectory(
 			func(current *directory.Directory) (*directory.Directory, error) {

@@ -20,15 +20,15 @@ const (
 // balancer runs placement on the system group's leaseholder.
 type balancer struct {
 	// planner is nil on other nodes.
-	planner    *placement.Planner
-	isPlanning bool
-	nextPlanAt time.Duration
-	surveys    []*survey
-	// latestSurvey is that of the last round.
-	latestSurvey *placement.Survey
+	planner     *placement.Planner
+	isPlanning  bool
+	nextPlanAt  time.Duration
+	loadReports []*loadReport
+	// latestLoadReport is that of the last round.
+	latestLoadReport *placement.LoadReport
 }
 
-// startPlanIfDue runs one round: it surveys the nodes, plans off the loop and proposes the result.
+// startPlanIfDue runs one round: it load reports the nodes, plans off the loop and proposes the result.
 func (c *control) startPlanIfDue() {
 	if c.planner == nil || c.isPlanning || c.context.Now < c.nextPlanAt {
 		return
@@ -36,17 +36,17 @@ func (c *control) startPlanIfDue() {
 	c.isPlanning = true
 	planner := c.planner
 	var lostNodes []kv.NodeID
-	c.startSurvey(func(node *directory.Node) bool {
+	c.startLoadReport(func(node *directory.Node) bool {
 		health := c.getHealth(node)
 		if health == placement.HealthLost {
 			lostNodes = append(lostNodes, node.ID)
 		}
 		return health == placement.HealthLive
-	}, func(s *placement.Survey) {
+	}, func(s *placement.LoadReport) {
 		var next *directory.Directory
 		var err error
 		now := c.context.Now
-		c.latestSurvey = s
+		c.latestLoadReport = s
 		c.runInBackground(func() { next, err = planner.Plan(s, lostNodes, now) }, func() {
 			if err != nil {
 				// Stopping would only pass the defect to the next leaseholder.

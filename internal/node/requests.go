@@ -74,7 +74,7 @@ func (n *Node) SubmitOrReject(request *parakvv1.Request, rejection *parakvv1.Err
 	load := estimateLoad(request)
 	active := n.admission.addLoad(load)
 	submittedAt := n.environment.ReadMonotonic()
-	answer := func(response *parakvv1.Response) {
+	reply := func(response *parakvv1.Response) {
 		n.admission.observeResponse(response, load, active.requestCount, submittedAt, n.environment.ReadMonotonic)
 		response.RequestId = request.RequestId
 		respond(response)
@@ -84,7 +84,7 @@ func (n *Node) SubmitOrReject(request *parakvv1.Request, rejection *parakvv1.Err
 	}
 	transactionID := request.GetTransactionID()
 	if rejection != nil && (len(transactionID) == 0 || !n.IsReady()) {
-		answer(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: coordinator.MakeAmbiguous(rejection, transactionID)}})
+		reply(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: coordinator.MakeAmbiguous(rejection, transactionID)}})
 		return
 	}
 	timeout := coordinator.GetTimeout(request.TimeoutMicroseconds, parakvv1.DefaultRequestTimeout)
@@ -99,8 +99,8 @@ func (n *Node) SubmitOrReject(request *parakvv1.Request, rejection *parakvv1.Err
 	}
 	s, deadline := n.getCoordinatorShard(id.Nonce), submittedAt+timeout
 	if rejection != nil {
-		s.post(func() { s.coordinator.Reject(transactionID, rejection, deadline, answer) })
+		s.post(func() { s.coordinator.Reject(transactionID, rejection, deadline, reply) })
 		return
 	}
-	s.post(func() { s.coordinator.Submit(request, transactionID, deadline, answer) })
+	s.post(func() { s.coordinator.Submit(request, transactionID, deadline, reply) })
 }

@@ -24,7 +24,7 @@ type shard struct {
 func newShard(n *Node, index int) *shard {
 	s := &shard{}
 	s.loop = newLoop(n, index, s)
-	// A transaction stays with its coordinator after the answer, until it is resolved.
+	// A transaction stays with its coordinator after the response, until it is resolved.
 	s.coordinator = coordinator.New(s.context, s.router, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, &n.memoryBudget)
 	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.context, s.router).Recover}
 	services.OnHandoverEnded = func(report *wire.HandoverReport) {
@@ -38,7 +38,7 @@ func newShard(n *Node, index int) *shard {
 		OnDirectory: func(changes [][]byte) { n.control.post(func() { n.control.adoptDirectory(changes) }) },
 		OnDataLoss:  func(cause error) { n.reportDataLoss(fmt.Errorf("%w: %w", ErrDataLoss, cause)) },
 	})
-	s.post(s.host.CreateFounderReplicas)
+	s.post(s.host.CreateInitialMemberReplicas)
 	return s
 }
 
@@ -46,7 +46,7 @@ func (s *shard) observe(durable raftlog.Position, hasNewDirectory bool) {
 	s.host.ConfirmDurable(durable)
 	if hasNewDirectory {
 		s.router.RerouteCalls()
-		s.host.CreateFounderReplicas()
+		s.host.CreateInitialMemberReplicas()
 		s.host.Activate()
 	}
 }

@@ -98,11 +98,11 @@ func (s *adminService) TransferLease(ctx context.Context, request *parakvv1.Tran
 	if err != nil {
 		return nil, err
 	}
-	refusal, err := waitForCallback(ctx, d, func(done func(error)) {
+	rejection, err := waitForCallback(ctx, d, func(done func(error)) {
 		d.node.TransferLease(kv.GroupID(request.GroupId), kv.NodeID(request.TargetNodeId), done)
 	})
-	if refusal != nil {
-		return nil, status.Error(codes.FailedPrecondition, refusal.Error())
+	if rejection != nil {
+		return nil, status.Error(codes.FailedPrecondition, rejection.Error())
 	}
 	return &parakvv1.TransferLeaseResponse{}, err
 }

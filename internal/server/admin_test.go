@@ -147,7 +147,7 @@ func TestSetFaultsNeedsTheFlagAndValidValues(t *testing.T) {
 	}
 }
 
-func TestUninitializedNodeReportsItsStateAndRefusesRequests(t *testing.T) {
+func TestUninitializedNodeReportsItsStateAndRejectsRequests(t *testing.T) {
 	node := connectNode(t, servertest.StartCluster(t, servertest.Options{NodeCount: 1, Uninitialized: true}).Endpoints[0])
 	status, err := node.GetNodeStatus(t.Context(), &parakvv1.GetNodeStatusRequest{})
 	requireNoError(t, err)

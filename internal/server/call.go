@@ -9,19 +9,19 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// maxAnswerMargin is the most that a request ends ahead of its gRPC deadline.
-const maxAnswerMargin = 250 * time.Millisecond
+// maxResponseMargin is the most that a request ends ahead of its gRPC deadline.
+const maxResponseMargin = 250 * time.Millisecond
 
 // getTimeoutMicroseconds returns the node's timeout for a call, or zero for the
 // default. It ends a little before the deadline, so that the caller receives the
-// node's definite answer instead of an ambiguous DEADLINE_EXCEEDED.
+// node's definite response instead of an ambiguous DEADLINE_EXCEEDED.
 func getTimeoutMicroseconds(ctx context.Context) uint64 {
 	deadline, found := ctx.Deadline()
 	if !found {
 		return 0
 	}
 	remaining := time.Until(deadline)
-	remaining -= min(remaining/10, maxAnswerMargin)
+	remaining -= min(remaining/10, maxResponseMargin)
 	return uint64(max(min(remaining, parakvv1.MaxTimeout).Microseconds(), 1))
 }
 

@@ -28,7 +28,7 @@ func writeAuthorities(t *testing.T, directories []string, authorities ...*certst
 }
 
 // waitForTrust waits until every node has a certificate of serverAuthority and
-// accepts, or refuses, a client of clientAuthority.
+// accepts, or rejects, a client of clientAuthority.
 func (c tlsCluster) waitForTrust(t *testing.T, serverAuthority, clientAuthority *certstest.Authority, isAccepted bool) {
 	t.Helper()
 	config := serverAuthority.NewClientConfig(clientAuthority.IssueIdentity(certs.RoleReader))
@@ -55,7 +55,7 @@ func TestCARotationNeedsNoRestartAndFailsNoCommit(t *testing.T) {
 	directories := []string{clientDirectory, cluster.nodeDirectory}
 	db, key := cluster.connectClient(t, client.Config{TLSDirectory: clientDirectory}), []byte("counter")
 	abandoned := directClient{t: t, socket: dialProtocol(t, cluster.Endpoints[0], cluster.issueConfig(certs.RoleWriter), parakvv1.DirectStreamPreface)}
-	abandoned.requirePingAnswer()
+	abandoned.requirePingResponse()
 
 	var load errgroup.Group
 	var committedCount atomic.Int64
@@ -76,7 +76,7 @@ func TestCARotationNeedsNoRestartAndFailsNoCommit(t *testing.T) {
 	next.ReplaceIdentity(clientDirectory, certs.RoleWriter, certs.DefaultLifetime)
 	next.ReplaceIdentity(cluster.nodeDirectory, certs.RoleNode, certs.DefaultLifetime)
 	cluster.waitForTrust(t, next, previous, true)
-	abandoned.requirePingAnswer()
+	abandoned.requirePingResponse()
 	writeAuthorities(t, directories, next)
 	cluster.waitForTrust(t, next, previous, false)
 	waitUntilStreamEnds(t, abandoned)

@@ -147,7 +147,7 @@ func isDialable(address string) bool {
 	return err == nil && portErr == nil && port != 0 && host != "" && !net.ParseIP(host).IsUnspecified()
 }
 
-// resolveListenAddress refuses an address that would expose the node without
+// resolveListenAddress rejects an address that would expose the node without
 // authentication, unless c.Insecure is set.
 func (c Config) resolveListenAddress(flag, address string, hasTLS bool, tlsFlags string) (*net.TCPAddr, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)

@@ -59,7 +59,7 @@ type connectionTable struct {
 func newConnectionTable(capacity int, logger *slog.Logger) *connectionTable {
 	return &connectionTable{
 		capacity: capacity, logger: logger,
-		evictionLog: rate.Sometimes{Interval: refusalLogInterval}, rejectionLog: rate.Sometimes{Interval: refusalLogInterval},
+		evictionLog: rate.Sometimes{Interval: rejectionLogInterval}, rejectionLog: rate.Sometimes{Interval: rejectionLogInterval},
 	}
 }
 

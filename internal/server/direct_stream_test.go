@@ -31,7 +31,7 @@ func openDirectStream(t *testing.T, address string) directClient {
 	requireNoError(t, socket.SetDeadline(time.Now().Add(conditionTimeout)))
 	c := directClient{t: t, socket: socket}
 	c.writeBytes([]byte(parakvv1.DirectStreamPreface))
-	c.requirePingAnswer()
+	c.requirePingResponse()
 	return c
 }
 
@@ -62,7 +62,7 @@ func (c directClient) Recv() (*parakvv1.ResponseFrame, error) {
 	return frame, frame.UnmarshalVT(body)
 }
 
-func (c directClient) requirePingAnswer() {
+func (c directClient) requirePingResponse() {
 	c.t.Helper()
 	sendRequests(c.t, c)
 	if frame, err := c.Recv(); err != nil || frame.ClusterTime == 0 || len(frame.Responses) > 0 {
@@ -113,7 +113,7 @@ func TestDirectStreamJoinsAFrameThatIsSplitAtAnyByte(t *testing.T) {
 		if splitIndex == len(frame) {
 			break
 		}
-		// The answer to the ping shows that the node has read the first part.
+		// The response to the ping shows that the node has read the first part.
 		stream.writeBytes(append(stream.encodeFrame(), frame[:splitIndex]...))
 		requireNoError(t, getError(stream.Recv()))
 		stream.writeBytes(frame[splitIndex:])
@@ -134,7 +134,7 @@ func TestDirectStreamAnswersAFrameOfTheMaximumSize(t *testing.T) {
 	if failure := receiveResponses(t, stream, 1)[0].GetError(); failure.GetLimit().GetActual() != uint64(len(value)) {
 		t.Fatalf("error=%v, expected a limit with actual=%d", failure, len(value))
 	}
-	stream.requirePingAnswer()
+	stream.requirePingResponse()
 }
 
 func TestEndOfADirectStreamRollsBackItsOpenTransaction(t *testing.T) {
@@ -164,7 +164,7 @@ func TestEndOfADirectStreamRollsBackItsOpenTransaction(t *testing.T) {
 		})
 		node.requireValue(key("a"), "")
 		node.requireValue(key("1"), "")
-		other.requirePingAnswer()
+		other.requirePingResponse()
 	}
 }
 
@@ -196,7 +196,7 @@ func TestDirectStreamIsNotReadWhileItsClientDoesNotRead(t *testing.T) {
 			t.Fatalf("request %d has error=%v or another value", requestID, response.GetError())
 		}
 	}
-	stream.requirePingAnswer()
+	stream.requirePingResponse()
 }
 
 func TestShutdownEndsIdleStalledAndBusyDirectStreams(t *testing.T) {

@@ -42,7 +42,7 @@ func (q quotaFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	return usage, err
 }
 
-func TestNearlyFullDiskRefusesPutsAndRecoversAfterDeletes(t *testing.T) {
+func TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes(t *testing.T) {
 	t.Parallel()
 	const quotaBytes = 16 << 20
 	var totalBytes atomic.Uint64

@@ -66,7 +66,7 @@ func checkReaderPath(request *http.Request) error {
 }
 
 // checkLoopbackHost keeps a web page, whose own DNS name may resolve to loopback,
-// from reading the answer through an operator's browser.
+// from reading the response through an operator's browser.
 func checkLoopbackHost(request *http.Request) error {
 	if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && net.ParseIP(host) == nil {
 		return fmt.Errorf("host=%q must be localhost or an IP address, because the node has no --http-tls", host)

@@ -162,7 +162,7 @@ func TestReadAtAFutureTimestampIsUnavailable(t *testing.T) {
 	requireFailure(t, err, codes.Aborted, parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
 }
 
-func TestInvalidRequestsAreRefused(t *testing.T) {
+func TestInvalidRequestsAreRejected(t *testing.T) {
 	node, ctx, key := connectSharedNode(t), t.Context(), []byte("a")
 	foreignID, err := parakvv1.DecodeTransactionID(node.createTransactionID(key))
 	requireNoError(t, err)

@@ -152,7 +152,7 @@ func requireErrorText(t *testing.T, err error, expected string) {
 	}
 }
 
-func TestNodeInTheWrongZoneIsRefused(t *testing.T) {
+func TestNodeInTheWrongZoneIsRejected(t *testing.T) {
 	cluster := startClusterWithData(t, servertest.Options{})
 	config := cluster.GetConfig(0)
 	config.Zone = "b"
@@ -228,7 +228,7 @@ func TestShutdownAnswersOrLeavesAmbiguousEveryRequest(t *testing.T) {
 	}
 }
 
-func TestListenRefusesAnInvalidConfiguration(t *testing.T) {
+func TestListenRejectsAnInvalidConfiguration(t *testing.T) {
 	for expected, change := range map[string]func(*server.Config){
 		`--listen="0.0.0.0:0" is not a loopback address`: func(c *server.Config) { c.ListenAddress = "0.0.0.0:0" },
 		`--http-listen=":0" is not a loopback address`:   func(c *server.Config) { c.HTTPListenAddress = ":0" },

@@ -70,7 +70,7 @@ func (c messageCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	case failure == nil:
 		return message.UnmarshalVT(buffer.ReadOnlyData())
 	case isLimited && failure.Limit != nil:
-		limited.refusal = failure
+		limited.rejection = failure
 		return nil
 	default:
 		return errors.New(failure.Message)

@@ -67,7 +67,7 @@ func generateDensestEncodings(descriptor protoreflect.MessageDescriptor, byteCou
 	}
 }
 
-func TestDenseMessageIsRefusedBeforeItIsDecoded(t *testing.T) {
+func TestDenseMessageIsRejectedBeforeItIsDecoded(t *testing.T) {
 	const byteCount = 4 << 20
 	for _, messageType := range listRequestTypes(t) {
 		generateDensestEncodings(messageType.Descriptor(), byteCount, func(encoded []byte) {

@@ -23,20 +23,20 @@ func validateEncoding(message proto.Message, encoded []byte) *parakvv1.Error {
 	return parakvv1.ValidateElementCount(message.ProtoReflect().Descriptor(), encoded, limit)
 }
 
-// limitedMessage receives the refusal of a message past a limit. gRPC would report
+// limitedMessage receives the rejection of a message past a limit. gRPC would report
 // an error of the codec as INTERNAL, which leaves a commit ambiguous.
 type limitedMessage struct {
-	message any
-	refusal *parakvv1.Error
+	message   any
+	rejection *parakvv1.Error
 }
 
 // receiveWithinLimits returns a definite failure for a message past a limit.
 func receiveWithinLimits(receive func(any) error, message any) error {
 	limited := limitedMessage{message: message}
-	if err := receive(&limited); err != nil || limited.refusal == nil {
+	if err := receive(&limited); err != nil || limited.rejection == nil {
 		return err
 	}
-	return convertError(limited.refusal)
+	return convertError(limited.rejection)
 }
 
 // limitingRegistrar makes the unary methods of a service use receiveWithinLimits.

@@ -13,7 +13,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-func TestMessagePastMaxElementCountIsRefusedOnEveryPath(t *testing.T) {
+func TestMessagePastMaxElementCountIsRejectedOnEveryPath(t *testing.T) {
 	const expected = "exceeds max_element_count=262144"
 	node, ctx := connectSharedNode(t), t.Context()
 	operations := slices.Repeat([]*parakvv1.Operation{{}}, parakvv1.MaxElementCount+1)

@@ -247,7 +247,7 @@ func TestInspectionReportsAbortedExpiredAndUnavailableTransactions(t *testing.T)
 	}
 }
 
-func TestMonitoringRefusesMalformedRequests(t *testing.T) {
+func TestMonitoringRejectsMalformedRequests(t *testing.T) {
 	monitoring := parakvv1.NewMonitoringClient(connectSharedNode(t).connection)
 	_, sampleErr := monitoring.SampleNode(t.Context(), &parakvv1.SampleNodeRequest{WindowMicroseconds: 1 << 63})
 	_, locksErr := monitoring.ListLocks(t.Context(), &parakvv1.ListLocksRequest{TransactionId: []byte("short")})

@@ -48,9 +48,9 @@ func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestSt
 		} else if err != nil {
 			requests.fail(err)
 			return
-		} else if limited.refusal != nil {
+		} else if limited.rejection != nil {
 			// The code is not a definite one, because earlier commits may be unanswered.
-			requests.fail(status.Error(codes.ResourceExhausted, limited.refusal.Message))
+			requests.fail(status.Error(codes.ResourceExhausted, limited.rejection.Message))
 			return
 		}
 		requests.submitFrame(&frame, true)

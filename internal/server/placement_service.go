@@ -18,11 +18,11 @@ import (
 )
 
 const (
-	// A refusal must last for refusalTimeout, because a lease in transit or a
+	// A rejection must last for rejectionTimeout, because a lease in transit or a
 	// node that has just restarted causes one for a moment.
-	refusalTimeout       = 3 * time.Second
-	refusalRetryInterval = 200 * time.Millisecond
-	maxSplitKeyCount     = 10_000
+	rejectionTimeout       = 3 * time.Second
+	rejectionRetryInterval = 200 * time.Millisecond
+	maxSplitKeyCount       = 10_000
 )
 
 // placementService implements the Placement service.
@@ -45,11 +45,11 @@ func (s *placementService) GetLayout(ctx context.Context, _ *parakvv1.GetLayoutR
 	if err != nil {
 		return nil, err
 	}
-	survey, err := waitForCallback(ctx, d, d.node.Survey)
+	loadReport, err := waitForCallback(ctx, d, d.node.LoadReport)
 	if err != nil {
 		return nil, err
 	}
-	return survey.DescribeLayout(), nil
+	return loadReport.DescribeLayout(), nil
 }
 
 func (s *placementService) SetNodeState(ctx context.Context, request *parakvv1.SetNodeStateRequest) (*parakvv1.SetNodeStateResponse, error) {
@@ -58,7 +58,7 @@ func (s *placementService) SetNodeState(ctx context.Context, request *parakvv1.S
 	if index < 0 {
 		return nil, status.Errorf(codes.InvalidArgument, "state=%v must be one of %v", request.State, states)
 	}
-	for deadline := time.Now().Add(refusalTimeout); ; time.Sleep(refusalRetryInterval) {
+	for deadline := time.Now().Add(rejectionTimeout); ; time.Sleep(rejectionRetryInterval) {
 		err := s.changeDirectory(ctx, func(n *node.Node, done func(error)) { n.SetNodeState(kv.NodeID(request.NodeId), states[index], done) })
 		if status.Code(err) != codes.FailedPrecondition || time.Now().After(deadline) {
 			return &parakvv1.SetNodeStateResponse{}, err
@@ -120,12 +120,12 @@ func (s *placementService) changeDirectory(ctx context.Context, change func(n *n
 	if err != nil {
 		return err
 	}
-	refusal, err := waitForCallback(ctx, d, func(done func(error)) { change(d.node, done) })
+	rejection, err := waitForCallback(ctx, d, func(done func(error)) { change(d.node, done) })
 	switch {
-	case errors.Is(refusal, node.ErrSystemGroupUnavailable):
-		return status.Error(codes.Unavailable, refusal.Error())
-	case refusal != nil:
-		return status.Error(codes.FailedPrecondition, refusal.Error())
+	case errors.Is(rejection, node.ErrSystemGroupUnavailable):
+		return status.Error(codes.Unavailable, rejection.Error())
+	case rejection != nil:
+		return status.Error(codes.FailedPrecondition, rejection.Error())
 	}
 	return err
 }

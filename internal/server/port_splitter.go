@@ -22,9 +22,9 @@ const (
 	prefaceTimeout = 10 * time.Second
 	// acceptRetryDelay follows a failed accept, such as one without a free descriptor.
 	acceptRetryDelay = 100 * time.Millisecond
-	// refusalLogInterval keeps a client that redials from filling the log.
-	refusalLogInterval = 5 * time.Second
-	// A refused client has lingerTimeout to read its alert and close.
+	// rejectionLogInterval keeps a client that redials from filling the log.
+	rejectionLogInterval = 5 * time.Second
+	// A rejected client has lingerTimeout to read its alert and close.
 	lingerTimeout  = time.Second
 	maxLingerBytes = 1 << 20
 
@@ -56,9 +56,9 @@ type portSplitter struct {
 	closed      chan struct{}
 	closeOnce   sync.Once
 
-	// unloggedRefusalCount counts the refusals since the last one in the log.
-	unloggedRefusalCount atomic.Int64
-	isLogPaused          atomic.Bool
+	// unloggedRejectionCount counts the rejections since the last one in the log.
+	unloggedRejectionCount atomic.Int64
+	isLogPaused            atomic.Bool
 }
 
 func newPortSplitter(socket trackedListener, routes map[string]route, credentials *certs.Credentials, logger *slog.Logger) *portSplitter {
@@ -90,12 +90,12 @@ func (p *portSplitter) routeConnection(socket *trackedConnection) {
 	}
 	connection, protocol, err := p.authenticate(socket, preface)
 	if err := errors.Join(err, socket.SetDeadline(time.Time{})); err != nil {
-		p.refuseConnection(socket, err)
+		p.rejectConnection(socket, err)
 		return
 	}
 	if route, found := p.routes[protocol]; found {
 		if failure := checkRole(connection.role, route.requiredRole, "protocol="+protocol); failure != nil {
-			p.refuseConnection(socket, errors.New(failure.Message))
+			p.rejectConnection(socket, errors.New(failure.Message))
 			return
 		}
 		defer socket.Close()
@@ -116,7 +116,7 @@ func (p *portSplitter) authenticate(socket *trackedConnection, preface []byte) (
 		return &acceptedConnection{Conn: socket.TCPConn, socket: socket, role: certs.RoleNode, unread: preface}, string(preface), nil
 	}
 	if preface[0] != tlsHandshakeRecord {
-		_, err := io.WriteString(socket, certs.PlaintextRefusal)
+		_, err := io.WriteString(socket, certs.PlaintextRejection)
 		return nil, "", errors.Join(errors.New("the client does not use TLS"), err)
 	}
 	secured, role, err := p.credentials.Accept(context.Background(), socket.TCPConn, preface, slices.AppendSeq([]string{grpcProtocol}, maps.Keys(p.routes)))
@@ -126,21 +126,21 @@ func (p *portSplitter) authenticate(socket *trackedConnection, preface []byte) (
 	return &acceptedConnection{Conn: secured, socket: socket, role: role}, secured.ConnectionState().NegotiatedProtocol, nil
 }
 
-// refuseConnection discards what the client still sends. A close with unread
+// rejectConnection discards what the client still sends. A close with unread
 // bytes would reset the connection, and the client could miss the alert.
-func (p *portSplitter) refuseConnection(socket *trackedConnection, cause error) {
+func (p *portSplitter) rejectConnection(socket *trackedConnection, cause error) {
 	defer socket.Close()
 	if errors.Is(cause, net.ErrClosed) {
 		return // The connectionTable has logged the eviction.
 	}
 	if errors.Is(cause, io.EOF) || errors.Is(cause, syscall.ECONNRESET) || errors.Is(cause, syscall.EPIPE) {
-		return // The client left, as a command does that got its answer from another node.
+		return // The client left, as a command does that got its response from another node.
 	}
 	if p.isLogPaused.Swap(true) {
-		p.unloggedRefusalCount.Add(1)
+		p.unloggedRejectionCount.Add(1)
 	} else {
-		p.logger.Warn("refused a connection", "remote_address", socket.RemoteAddr(), "error", cause, "unlogged_count", p.unloggedRefusalCount.Swap(0))
-		time.AfterFunc(refusalLogInterval, func() { p.isLogPaused.Store(false) })
+		p.logger.Warn("refused a connection", "remote_address", socket.RemoteAddr(), "error", cause, "unlogged_count", p.unloggedRejectionCount.Swap(0))
+		time.AfterFunc(rejectionLogInterval, func() { p.isLogPaused.Store(false) })
 	}
 	if socket.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_, _ = io.CopyN(io.Discard, socket, maxLingerBytes)

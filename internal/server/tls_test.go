@@ -145,7 +145,7 @@ func (c tlsCluster) listConnectionKinds() map[string]connectionKind {
 		// The transport answers any hello with its own, which is longer than an alert.
 		"peer": {certs.RoleNode, false, func(t *testing.T, config *tls.Config, _ []byte) error {
 			socket := dialProtocol(t, c.Endpoints[0], config, transport.Magic)
-			return errors.Join(getError(socket.Write(make([]byte, 64))), getError(io.ReadFull(socket, make([]byte, len(certs.PlaintextRefusal)+1))))
+			return errors.Join(getError(socket.Write(make([]byte, 64))), getError(io.ReadFull(socket, make([]byte, len(certs.PlaintextRejection)+1))))
 		}},
 		"metrics": {certs.RoleReader, false, func(_ *testing.T, config *tls.Config, _ []byte) error { return c.getHTTP(config, "/metrics") }},
 		"pprof":   {certs.RoleAdmin, false, func(_ *testing.T, config *tls.Config, _ []byte) error { return c.getHTTP(config, "/debug/pprof/") }},
@@ -171,7 +171,7 @@ func TestTLSCluster(t *testing.T) {
 	cluster := startTLSCluster(t)
 	t.Run("each kind of connection needs a valid certificate with its role", cluster.testConnectionKinds)
 	t.Run("each method needs its role", cluster.testMethodRoles)
-	t.Run("the Go client reports a refusal at once", cluster.testClientRefusals)
+	t.Run("the Go client reports a refusal at once", cluster.testClientRejections)
 	t.Run("a reader reads, and neither writes nor locks", cluster.testReaderClient)
 	t.Run("large values pass through the direct stream and the peers", cluster.testLargeValues)
 	t.Run("an open connection ends when its certificate expires", cluster.testExpiry)
@@ -264,7 +264,7 @@ func (c tlsCluster) connectClient(t *testing.T, config client.Config) *client.DB
 	return db
 }
 
-// requirePermissionDenied also refuses an error that a timeout ended.
+// requirePermissionDenied also rejects an error that a timeout ended.
 func requirePermissionDenied(t *testing.T, err error, expected string) {
 	t.Helper()
 	if !errors.Is(err, client.ErrPermissionDenied) || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "deadline") {
@@ -272,7 +272,7 @@ func requirePermissionDenied(t *testing.T, err error, expected string) {
 	}
 }
 
-func (c tlsCluster) testClientRefusals(t *testing.T) {
+func (c tlsCluster) testClientRejections(t *testing.T) {
 	connect := func(config client.Config) error {
 		config.RequestTimeout = conditionTimeout
 		return getError(client.Connect(t.Context(), config))
@@ -364,7 +364,7 @@ func waitUntilStreamEnds(t *testing.T, stream parakvv1.KeyValue_MultiplexClient)
 	})
 }
 
-func TestPlaintextHTTPRefusesForeignHostNames(t *testing.T) {
+func TestPlaintextHTTPRejectsForeignHostNames(t *testing.T) {
 	for host, expected := range map[string]int{"localhost:8080": http.StatusOK, "[::1]:8080": http.StatusOK, "other.example": http.StatusForbidden} {
 		request, err := http.NewRequest(http.MethodGet, "http://"+sharedCluster.GetHTTPAddress(0)+"/metrics", nil)
 		requireNoError(t, err)
@@ -377,7 +377,7 @@ func TestPlaintextHTTPRefusesForeignHostNames(t *testing.T) {
 	}
 }
 
-func TestNodeRefusesUnsafeTLSSettings(t *testing.T) {
+func TestNodeRejectsUnsafeTLSSettings(t *testing.T) {
 	authority := certstest.CreateAuthority(t)
 	nodeDirectory := authority.IssueIdentity(certs.RoleNode)
 	for expected, config := range map[string]server.Config{

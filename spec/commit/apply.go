@@ -29,20 +29,20 @@ func (m *model) leavesReceipt(kind requestKind) bool {
 	switch kind {
 	case kindPrepare:
 		return m.protocol == oneEntryCommit
-	case kindRefusal, kindQuery, kindInspect, kindDecide, kindCreateRecord, kindResolve:
+	case kindRejection, kindQuery, kindInspect, kindDecide, kindCreateRecord, kindResolve:
 		return true
 	default:
 		return false
 	}
 }
 
-func (s *system) applyLock(id writeID, stamp timestamp) {
-	s.lockStamps[id] = stamp
+func (s *system) applyLock(id writeID, lockTimestamp timestamp) {
+	s.lockTimestamps[id] = lockTimestamp
 	switch {
 	case s.protocol == oneEntryCommit:
-		s.commitInRecordGroup(stamp)
+		s.commitInRecordGroup(lockTimestamp)
 	case s.protocol == parallelCommit && id == recordWrite:
-		s.record = outcome{statusStaging, stamp}
+		s.record = outcome{statusStaging, lockTimestamp}
 	}
 }
 
@@ -69,13 +69,13 @@ func (s *system) commitInRecordGroup(commitTimestamp timestamp) {
 func (s *system) resolveLocks(id groupID, commitTimestamp timestamp) {
 	for write := range (s.getLockedWrites() & s.getGroupWrites(id)).iterateValues() {
 		s.observeOutcome(commitTimestamp, wrongResolution)
-		s.lockStamps[write] = 0
+		s.lockTimestamps[write] = 0
 	}
 }
 
 func (s *system) getLockedWrites() (locked set[writeID]) {
-	for id, stamp := range s.lockStamps {
-		if stamp != 0 {
+	for id, lockTimestamp := range s.lockTimestamps {
+		if lockTimestamp != 0 {
 			locked.add(writeID(id))
 		}
 	}

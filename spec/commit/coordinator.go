@@ -32,7 +32,7 @@ func (s *system) stageTransaction() {
 		s.staging.inFlight = p.awaitedWrites
 	}
 	s.staging.inFlight.remove(recordWrite)
-	if s.hasRule(recordAcknowledgedStamps) {
+	if s.hasRule(recordAcknowledgedLockTimestamps) {
 		s.staging.minTimestamp = p.timestamp
 	}
 }
@@ -44,22 +44,22 @@ func (s *system) abortTransaction() {
 		s.startDecide(coordinator, 0)
 		return
 	}
-	s.answerClient(getFinalOutcome(0))
+	s.respondToClient(getFinalOutcome(0))
 	s.startResolution(coordinator, 0, s.getGroups(s.network.prepares), false)
 }
 
 // handleFenced mirrors abortWithProof.
 func (s *system) handleFenced() {
 	s.network.decides.add(0)
-	s.answerClient(getFinalOutcome(0))
+	s.respondToClient(getFinalOutcome(0))
 	s.startResolution(coordinator, 0, s.getGroups(s.network.prepares), false)
 }
 
 // handleLanded mirrors handlePrepareResult and checkLanded.
-func (s *system) handleLanded(id writeID, stamp timestamp) {
+func (s *system) handleLanded(id writeID, lockTimestamp timestamp) {
 	p := s.getProcess(coordinator)
 	p.awaitedWrites.remove(id)
-	p.timestamp = max(p.timestamp, stamp)
+	p.timestamp = max(p.timestamp, lockTimestamp)
 	if p.awaitedWrites != 0 || p.phase != phaseCommitting {
 		return
 	}
@@ -69,10 +69,10 @@ func (s *system) handleLanded(id writeID, stamp timestamp) {
 		s.network.createRecords.add(commitTimestamp)
 		s.replaceProcess(coordinator, process{phase: phaseCreatingRecord, timestamp: commitTimestamp})
 	case oneEntryCommit:
-		s.answerClient(getFinalOutcome(commitTimestamp))
+		s.respondToClient(getFinalOutcome(commitTimestamp))
 		s.replaceProcess(coordinator, process{})
 	case parallelCommit:
-		s.answerClient(getFinalOutcome(commitTimestamp))
+		s.respondToClient(getFinalOutcome(commitTimestamp))
 		s.startDecide(coordinator, commitTimestamp)
 		if !s.hasRule(resolveAfterRecord) {
 			s.network.resolves.add(commitTimestamp)
@@ -81,11 +81,11 @@ func (s *system) handleLanded(id writeID, stamp timestamp) {
 }
 
 // handleCoordinatorDecided mirrors the handlers of the coordinator's Decide.
-func (s *system) handleCoordinatorDecided(answer outcome) {
-	s.answerClient(answer)
-	if answer.status == statusExpired {
+func (s *system) handleCoordinatorDecided(response outcome) {
+	s.respondToClient(response)
+	if response.status == statusExpired {
 		s.replaceProcess(coordinator, process{})
 	} else {
-		s.startResolution(coordinator, answer.timestamp, s.getAllGroups(), true)
+		s.startResolution(coordinator, response.timestamp, s.getAllGroups(), true)
 	}
 }

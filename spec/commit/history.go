@@ -6,7 +6,7 @@ type violation uint8
 
 const (
 	noViolation violation = iota
-	wrongAnswer
+	wrongResponse
 	wrongResolution
 	missingWrite
 	wrongTimestamp
@@ -14,7 +14,7 @@ const (
 )
 
 var properties = [...]search.Property{
-	wrongAnswer:     "every definite answer agrees with all earlier answers and resolutions",
+	wrongResponse:   "every definite answer agrees with all earlier answers and resolutions",
 	wrongResolution: "every lock is resolved as all earlier answers and resolutions say",
 	missingWrite:    "a transaction commits only after all its writes are replicated",
 	wrongTimestamp:  "the commit timestamp is the highest stamp of the replicated writes",
@@ -23,9 +23,9 @@ var properties = [...]search.Property{
 
 // history records what has happened, for the properties. The protocol never reads it.
 type history struct {
-	landedWrites set[writeID]
-	maxStamp     timestamp
-	// status is the outcome that an answer or a resolution has revealed.
+	landedWrites     set[writeID]
+	maxLockTimestamp timestamp
+	// status is the outcome that a response or a resolution has revealed.
 	status    status
 	violation violation
 }
@@ -36,10 +36,10 @@ func (h *history) require(holds bool, otherwise violation) {
 	}
 }
 
-func (h *history) observeLock(id writeID, stamp timestamp) {
+func (h *history) observeLock(id writeID, lockTimestamp timestamp) {
 	h.require(!h.landedWrites.contains(id), repeatedWrite)
 	h.landedWrites.add(id)
-	h.maxStamp = max(h.maxStamp, stamp)
+	h.maxLockTimestamp = max(h.maxLockTimestamp, lockTimestamp)
 }
 
 // observeOutcome records a commit, or an abort if commitTimestamp is zero. It
@@ -50,14 +50,14 @@ func (s *system) observeOutcome(commitTimestamp timestamp, onContradiction viola
 	h.status = observed
 	if observed == statusCommitted {
 		h.require(h.landedWrites == s.getAllWrites(), missingWrite)
-		h.require(commitTimestamp == h.maxStamp, wrongTimestamp)
+		h.require(commitTimestamp == h.maxLockTimestamp, wrongTimestamp)
 	}
 }
 
-// answerClient gives a final outcome to the client or to a caller of GetOutcome.
-func (s *system) answerClient(answer outcome) {
-	if answer.status != statusExpired {
-		s.observeOutcome(answer.timestamp, wrongAnswer)
+// respondToClient gives a final outcome to the client or to a caller of GetOutcome.
+func (s *system) respondToClient(response outcome) {
+	if response.status != statusExpired {
+		s.observeOutcome(response.timestamp, wrongResponse)
 	}
 }
 

@@ -2,7 +2,7 @@ package commit
 
 // evaluateRequest mirrors Leaseholder.Handle. It answers at once or proposes an entry.
 func (s *system) evaluateRequest(id groupID, e entry) {
-	isAnsweredEarly := false
+	hasEarlyResponse := false
 	switch e.kind {
 	case kindPrepare:
 		s.evaluatePrepare(id, e)
@@ -18,28 +18,28 @@ func (s *system) evaluateRequest(id groupID, e entry) {
 			return
 		}
 	case kindCreateRecord:
-		if s.isClosed(id) && s.hasRule(refuseClosedRecord) {
+		if s.isClosed(id) && s.hasRule(rejectClosedRecord) {
 			e.request = request{kind: kindDecide}
 		}
 	case kindResolve:
-		isAnsweredEarly = !s.hasRule(confirmAppliedResolve)
+		hasEarlyResponse = !s.hasRule(confirmAppliedResolve)
 	case kindCleanup:
-		isAnsweredEarly = true // Its sender expects no response and ends.
+		hasEarlyResponse = true // Its sender expects no response and ends.
 	default:
 	}
-	s.proposeEntry(id, e, isAnsweredEarly)
+	s.proposeEntry(id, e, hasEarlyResponse)
 }
 
 // evaluatePrepare mirrors handlePrepare and evaluatePrepare.
 func (s *system) evaluatePrepare(id groupID, e entry) {
-	switch stamp := s.findAcceptedStamp(e.write); {
-	case stamp != 0 && s.hasRule(replayAcceptedPrepare):
+	switch lockTimestamp := s.findAcceptedLockTimestamp(e.write); {
+	case lockTimestamp != 0 && s.hasRule(replayAcceptedPrepare):
 		if e.caller != noCaller {
-			s.proposeEntry(id, entry{request{kindReplay, e.write, stamp}, e.caller}, false)
+			s.proposeEntry(id, entry{request{kindReplay, e.write, lockTimestamp}, e.caller}, false)
 		}
 	case !s.isClosed(id) && e.timestamp == 0:
-		e.kind = kindRefusal
-		s.proposeEntry(id, e, !s.hasRule(acknowledgeAppliedRefusal))
+		e.kind = kindRejection
+		s.proposeEntry(id, e, !s.hasRule(acknowledgeAppliedRejection))
 	case !s.isClosed(id):
 		s.proposeEntry(id, e, !s.hasRule(acknowledgeAppliedPrepare))
 	case e.caller != noCaller:
@@ -47,14 +47,14 @@ func (s *system) evaluatePrepare(id groupID, e entry) {
 	}
 }
 
-// findAcceptedStamp returns the stamp of a write that is proposed or applied, or zero.
-func (s *system) findAcceptedStamp(id writeID) timestamp {
+// findAcceptedLockTimestamp returns the lock timestamp of a write that is proposed or applied, or zero.
+func (s *system) findAcceptedLockTimestamp(id writeID) timestamp {
 	for _, e := range s.groups[s.writes[id].group].proposed {
 		if e.kind == kindPrepare && e.write == id {
 			return e.timestamp
 		}
 	}
-	return s.lockStamps[id]
+	return s.lockTimestamps[id]
 }
 
 // isClosed reports whether the transaction may no longer lock or create its record.
@@ -68,19 +68,19 @@ func (s *system) isClosed(id groupID) bool {
 	return (g.hasReceipt && s.hasRule(closeOnReceipt)) || (g.threshold != beforeDeadline && s.hasRule(closeAtDeadline))
 }
 
-// findLanded returns the highest stamp of the group's listed writes, or zero if one is absent.
-func (s *system) findLanded(id groupID) (maxStamp timestamp) {
+// findLanded returns the highest lock timestamp of the group's listed writes, or zero if one is absent.
+func (s *system) findLanded(id groupID) (maxLockTimestamp timestamp) {
 	for write := range (s.staging.inFlight & s.getGroupWrites(id)).iterateValues() {
-		stamp := s.lockStamps[write]
+		lockTimestamp := s.lockTimestamps[write]
 		if !s.hasRule(queryAppliedState) {
-			stamp = s.findAcceptedStamp(write)
+			lockTimestamp = s.findAcceptedLockTimestamp(write)
 		}
-		if stamp == 0 {
+		if lockTimestamp == 0 {
 			return 0
 		}
-		maxStamp = max(maxStamp, stamp)
+		maxLockTimestamp = max(maxLockTimestamp, lockTimestamp)
 	}
-	return maxStamp
+	return maxLockTimestamp
 }
 
 // readOutcome mirrors Leaseholder.readOutcome.
@@ -103,7 +103,7 @@ func (s *system) sendResponse(from groupID, e entry) {
 	switch e.kind {
 	case kindPrepare, kindReplay:
 		s.handleLanded(e.write, e.timestamp)
-	case kindRefusal:
+	case kindRejection:
 		s.handleFenced()
 	case kindQuery:
 		s.handleQueried(e.caller, from, s.findLanded(from))

@@ -15,10 +15,10 @@ func (s *system) countProposed() (count int) {
 }
 
 // proposeEntry appends to a group's log. The response follows the entry's
-// application, unless isAnsweredEarly is set.
-func (s *system) proposeEntry(id groupID, e entry, isAnsweredEarly bool) {
+// application, unless hasEarlyResponse is set.
+func (s *system) proposeEntry(id groupID, e entry, hasEarlyResponse bool) {
 	g := &s.groups[id]
-	if isAnsweredEarly {
+	if hasEarlyResponse {
 		g.proposed[g.countProposed()] = entry{request: e.request}
 		s.sendResponse(id, e)
 	} else {
@@ -67,10 +67,10 @@ func (s *system) commitEntries(id groupID, count uint8) {
 // whose entry is committed, before the leaseholder has applied it.
 func (s system) acknowledgeDirectly(id groupID, index uint8, steps *stepList) {
 	e := s.groups[id].proposed[index]
-	if (e.kind != kindPrepare && e.kind != kindRefusal) || e.caller == noCaller {
+	if (e.kind != kindPrepare && e.kind != kindRejection) || e.caller == noCaller {
 		return
 	}
-	if s.hasRule(delegateCommittedPrepare) {
+	if s.hasRule(directAckCommittedPrepare) {
 		s.commitEntries(id, index+1)
 	}
 	s.groups[id].proposed[index].caller = noCaller

@@ -14,10 +14,10 @@ const (
 	kindCreateRecord
 	kindResolve
 	kindCleanup
-	// kindReplay is only proposed. It delays the answer to a repeated Prepare.
+	// kindReplay is only proposed. It delays the response to a repeated Prepare.
 	kindReplay
-	// kindRefusal is only proposed. It is the fence of a Prepare that gives way to another transaction.
-	kindRefusal
+	// kindRejection is only proposed. It is the fence of a Prepare that gives way to another transaction.
+	kindRejection
 )
 
 // request is a message to a leaseholder, or the command that it proposes for it.
@@ -25,14 +25,14 @@ const (
 type request struct {
 	kind  requestKind
 	write writeID
-	// timestamp is the commit timestamp, or the stamp of a proposed Prepare.
+	// timestamp is the commit timestamp, or the lock timestamp of a proposed Prepare.
 	timestamp timestamp
 }
 
 func (r request) String() string {
 	name := [...]string{"None", "Prepare", "Query", "Inspect", "Decide", "Decide with record", "Resolve", "Cleanup", "replay", "refusal"}[r.kind]
 	switch r.kind {
-	case kindPrepare, kindReplay, kindRefusal:
+	case kindPrepare, kindReplay, kindRejection:
 		return fmt.Sprintf("%s(write=%d stamp=%d)", name, r.write, r.timestamp)
 	case kindDecide, kindCreateRecord, kindResolve:
 		return fmt.Sprintf("%s(commit_timestamp=%d)", name, r.timestamp)
@@ -74,11 +74,11 @@ func (s system) listDelayedDeliveries(steps *stepList) {
 }
 
 // listPrepareDeliveries delivers a Prepare at each reading of the leaseholder's clock,
-// and with stamp zero, which makes the leaseholder refuse it if it is new.
+// and with stamp zero, which makes the leaseholder reject it if it is new.
 func (s system) listPrepareDeliveries(caller processID, id writeID, steps *stepList) {
-	for stamp := timestamp(0); stamp <= maxTimestamp; stamp++ {
-		if stamp != 0 || s.protocol != oneEntryCommit {
-			s.deliverRequest(caller, s.writes[id].group, request{kindPrepare, id, stamp}, steps)
+	for lockTimestamp := timestamp(0); lockTimestamp <= maxTimestamp; lockTimestamp++ {
+		if lockTimestamp != 0 || s.protocol != oneEntryCommit {
+			s.deliverRequest(caller, s.writes[id].group, request{kindPrepare, id, lockTimestamp}, steps)
 		}
 	}
 }

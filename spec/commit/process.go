@@ -17,7 +17,7 @@ const (
 // process is the volatile state of the coordinator or of a recovery.
 type process struct {
 	phase phase
-	// timestamp is the highest stamp so far, and later the commit timestamp.
+	// timestamp is the highest lock timestamp so far, and later the commit timestamp.
 	timestamp     timestamp
 	awaitedWrites set[writeID]
 	awaitedGroups set[groupID]

@@ -3,36 +3,36 @@ package commit
 // isSwept mirrors checkCoordinator: it reports whether some leaseholder will
 // request a recovery by itself.
 func (s *system) isSwept() bool {
-	hasEvidence := (s.getLockedWrites() != 0 && s.hasRule(sweepLocks)) || (s.record != outcome{} && s.hasRule(sweepRecords))
-	return hasEvidence && s.getProcess(coordinator).phase == phaseIdle
+	hasTransactionState := (s.getLockedWrites() != 0 && s.hasRule(sweepLocks)) || (s.record != outcome{} && s.hasRule(sweepRecords))
+	return hasTransactionState && s.getProcess(coordinator).phase == phaseIdle
 }
 
 // handleInspected mirrors handleRecord and queryWrites.
-func (s *system) handleInspected(id processID, answer outcome) {
+func (s *system) handleInspected(id processID, response outcome) {
 	switch {
-	case answer.status == statusStaging:
+	case response.status == statusStaging:
 		s.replaceProcess(id, process{
-			phase: phaseQuerying, timestamp: max(answer.timestamp, s.staging.minTimestamp), awaitedGroups: s.getGroups(s.staging.inFlight),
+			phase: phaseQuerying, timestamp: max(response.timestamp, s.staging.minTimestamp), awaitedGroups: s.getGroups(s.staging.inFlight),
 		})
 		s.checkQueried(id)
 	case s.record != outcome{}:
-		s.finishRecovery(id, answer)
+		s.finishRecovery(id, response)
 	default:
 		// Without a record, each leaseholder that asked resolves its own locks.
-		s.answerClient(answer)
-		s.startResolution(id, answer.timestamp, s.getGroups(s.getLockedWrites()), false)
+		s.respondToClient(response)
+		s.startResolution(id, response.timestamp, s.getGroups(s.getLockedWrites()), false)
 	}
 }
 
-// handleQueried takes the highest stamp of a group's listed writes, or zero if one is absent.
-func (s *system) handleQueried(id processID, from groupID, stamp timestamp) {
-	if stamp == 0 {
+// handleQueried takes the highest lock timestamp of a group's listed writes, or zero if one is absent.
+func (s *system) handleQueried(id processID, from groupID, lockTimestamp timestamp) {
+	if lockTimestamp == 0 {
 		s.startDecide(id, 0)
 		return
 	}
 	p := s.getProcess(id)
 	p.awaitedGroups.remove(from)
-	p.timestamp = max(p.timestamp, stamp)
+	p.timestamp = max(p.timestamp, lockTimestamp)
 	s.checkQueried(id)
 }
 
@@ -42,19 +42,19 @@ func (s *system) checkQueried(id processID) {
 	}
 }
 
-func (s *system) handleRecoveryDecided(id processID, answer outcome) {
-	if !s.hasRule(followRecordAnswer) {
-		answer = getFinalOutcome(s.getProcess(id).timestamp)
+func (s *system) handleRecoveryDecided(id processID, response outcome) {
+	if !s.hasRule(followRecordResponse) {
+		response = getFinalOutcome(s.getProcess(id).timestamp)
 	}
-	s.finishRecovery(id, answer)
+	s.finishRecovery(id, response)
 }
 
 // finishRecovery mirrors finish, for a recovery that has read the record.
-func (s *system) finishRecovery(id processID, answer outcome) {
-	s.answerClient(answer)
+func (s *system) finishRecovery(id processID, response outcome) {
+	s.respondToClient(response)
 	groups := s.getAllGroups()
 	if !s.hasRule(listLockGroups) {
 		groups = s.getGroups(s.staging.inFlight)
 	}
-	s.startResolution(id, answer.timestamp, groups, true)
+	s.startResolution(id, response.timestamp, groups, true)
 }

@@ -11,16 +11,16 @@ const (
 	resolveAfterRecord
 	listInFlightWrites
 	listLockGroups
-	recordAcknowledgedStamps
+	recordAcknowledgedLockTimestamps
 
 	// Leaseholder.
 	replayAcceptedPrepare
 	acknowledgeAppliedPrepare
-	acknowledgeAppliedRefusal
+	acknowledgeAppliedRejection
 	closeOnProposal
 	closeOnReceipt
 	closeAtDeadline
-	refuseClosedRecord
+	rejectClosedRecord
 	fenceAbsentWrite
 	fenceAbsentRecord
 	queryAppliedState
@@ -31,7 +31,7 @@ const (
 	sweepRecords
 
 	// Follower.
-	delegateCommittedPrepare
+	directAckCommittedPrepare
 
 	// Replicated state.
 	keepCommittedRecord
@@ -39,7 +39,7 @@ const (
 	storeOutcome
 
 	// Recovery and resolution.
-	followRecordAnswer
+	followRecordResponse
 	cleanUpAfterResolution
 
 	ruleCount

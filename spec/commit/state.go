@@ -111,8 +111,8 @@ type stagingRecord struct {
 
 type state struct {
 	groups [maxGroupCount]group
-	// lockStamps has the stamp of each write whose lock is applied and not resolved.
-	lockStamps [maxWriteCount]timestamp
+	// lockTimestamps has the lock timestamp of each write whose lock is applied and not resolved.
+	lockTimestamps [maxWriteCount]timestamp
 	// record is the zero value while the record's group has no record.
 	record outcome
 	// storedOutcome is the commit timestamp in the store of the record's group.

@@ -21,23 +21,23 @@ func (s *system) isAcceptable(o operation) bool {
 	return s.low >= o.minimum
 }
 
-// acceptAdd takes the lock. The transaction aborts, or commits at the stamp or at
+// acceptAdd takes the lock. The transaction aborts, or commits at the lock timestamp or at
 // any later timestamp, which another group issued.
 func (s system) acceptAdd(index int, o operation, steps *stepList) {
-	stamp := s.clock + 1
-	for s.isCommitTimestamp(stamp) {
-		stamp++
+	lockTimestamp := s.clock + 1
+	for s.isCommitTimestamp(lockTimestamp) {
+		lockTimestamp++
 	}
-	if stamp > s.lastTimestamp || !s.isAcceptable(o) {
+	if lockTimestamp > s.lastTimestamp || !s.isAcceptable(o) {
 		return
 	}
-	s.clock, s.adds[index] = stamp, add{operation: o, phase: phasePending, stamp: stamp}
+	s.clock, s.adds[index] = lockTimestamp, add{operation: o, phase: phasePending, lockTimestamp: lockTimestamp}
 	s.low += s.getPendingDelta(o.delta)
-	steps.Add(s.state, "add %d (delta=%d minimum=%d) locks at %d and will abort", index, o.delta, o.minimum, stamp)
-	for at := stamp; at <= s.lastTimestamp; at++ {
+	steps.Add(s.state, "add %d (delta=%d minimum=%d) locks at %d and will abort", index, o.delta, o.minimum, lockTimestamp)
+	for at := lockTimestamp; at <= s.lastTimestamp; at++ {
 		if next := s; !s.isCommitTimestamp(at) {
 			next.adds[index].commitTimestamp = at
-			steps.Add(next.state, "add %d (delta=%d minimum=%d) locks at %d and will commit at %d", index, o.delta, o.minimum, stamp, at)
+			steps.Add(next.state, "add %d (delta=%d minimum=%d) locks at %d and will commit at %d", index, o.delta, o.minimum, lockTimestamp, at)
 		}
 	}
 }
@@ -58,7 +58,7 @@ func (s system) resolveAdd(index int, steps *stepList) {
 		*a = add{}
 	} else {
 		s.low += a.delta
-		a.phase, a.stamp = phaseUnstored, 0
+		a.phase, a.lockTimestamp = phaseUnstored, 0
 	}
 	if s.hasRule(observeCommitTimestamp) {
 		s.clock = max(s.clock, a.commitTimestamp)

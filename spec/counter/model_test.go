@@ -34,12 +34,12 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		name     string
 		expected search.Property
 	}{
-		countPendingDebits:      {"countPendingDebits", boundsHold},
-		ignorePendingCredits:    {"ignorePendingCredits", boundsHold},
-		respectPendingBounds:    {"respectPendingBounds", boundsHold},
-		observeCommitTimestamp:  {"observeCommitTimestamp", boundsHold},
-		blockReadOnPendingAdd:   {"blockReadOnPendingAdd", exactSnapshot},
-		storeBelowPendingStamps: {"storeBelowPendingStamps", exactSnapshot},
+		countPendingDebits:              {"countPendingDebits", boundsHold},
+		ignorePendingCredits:            {"ignorePendingCredits", boundsHold},
+		respectPendingBounds:            {"respectPendingBounds", boundsHold},
+		observeCommitTimestamp:          {"observeCommitTimestamp", boundsHold},
+		blockReadOnPendingAdd:           {"blockReadOnPendingAdd", exactSnapshot},
+		storeBelowPendingLockTimestamps: {"storeBelowPendingStamps", exactSnapshot},
 	}
 	for omitted := noRule + 1; omitted < ruleCount; omitted++ {
 		test, m := tests[omitted], ledger

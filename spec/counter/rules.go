@@ -14,7 +14,7 @@ const (
 	blockReadOnPendingAdd
 
 	// Replicated state.
-	storeBelowPendingStamps
+	storeBelowPendingLockTimestamps
 
 	ruleCount
 )

@@ -28,8 +28,8 @@ const (
 
 type add struct {
 	operation
-	phase phase
-	stamp timestamp
+	phase         phase
+	lockTimestamp timestamp
 	// commitTimestamp is chosen at acceptance, and the leaseholder learns it at
 	// resolution. It is zero if the add will abort.
 	commitTimestamp timestamp

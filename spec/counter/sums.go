@@ -2,14 +2,14 @@ package counter
 
 import "slices"
 
-func (s *system) hasPendingStamp(atOrBelow timestamp) bool {
-	return slices.ContainsFunc(s.adds[:], func(a add) bool { return a.phase == phasePending && a.stamp <= atOrBelow })
+func (s *system) hasPendingLockTimestamp(atOrBelow timestamp) bool {
+	return slices.ContainsFunc(s.adds[:], func(a add) bool { return a.phase == phasePending && a.lockTimestamp <= atOrBelow })
 }
 
 // storeSums mirrors groupstate.State.removePending.
 func (s *system) storeSums() {
 	for at := timestamp(1); at <= s.lastTimestamp; at++ {
-		if s.hasPendingStamp(at) && s.hasRule(storeBelowPendingStamps) {
+		if s.hasPendingLockTimestamp(at) && s.hasRule(storeBelowPendingLockTimestamps) {
 			return
 		}
 		for index := range s.adds {
@@ -22,9 +22,9 @@ func (s *system) storeSums() {
 }
 
 // readValue mirrors FindReadBlocker and groupstate.State.Get. A read that waits is
-// not served, and every unstored delta is above a pending stamp.
+// not served, and every unstored delta is above a pending lock timestamp.
 func (s *system) readValue(at timestamp) (value amount, isServed bool) {
-	if s.hasPendingStamp(at) && s.hasRule(blockReadOnPendingAdd) {
+	if s.hasPendingLockTimestamp(at) && s.hasRule(blockReadOnPendingAdd) {
 		return 0, false
 	}
 	for !s.versions[at].exists {

@@ -11,7 +11,7 @@ func (s *system) enterTerm(id nodeID, t term) {
 	if n := &s.nodes[id]; t > n.term {
 		n.term, n.isLeader = t, false
 		if id == s.localNode {
-			s.resetDelegations()
+			s.resetDirectAcks()
 		}
 	}
 }

@@ -19,7 +19,7 @@ func (s system) listProposals(leader nodeID, steps *stepList) {
 	if s.prepare == (position{}) && n.term < s.lastTerm {
 		s.prepare = entry
 		if !s.hasRule(awaitLeaderSync) {
-			s.delegateAnswers(leader)
+			s.sendDirectAcks(leader)
 		}
 		steps.Add(s.state, "node %d proposes the Prepare at index %d", leader, entry.index)
 	}
@@ -62,7 +62,7 @@ func (s system) restartNode(id nodeID, steps *stepList) {
 	durable := s.nodes[id].durable
 	s.nodes[id] = node{logRecord: durable, durable: durable}
 	if id == s.localNode {
-		s.delegations = delegations{}
+		s.directAcks = directAcks{}
 	}
 	steps.AddFault(s.state, "node %d crashes and loses its unsynced writes", id)
 }

@@ -61,7 +61,7 @@ func (m *model) ListSteps(current state, steps *stepList) {
 	for t := s.nodes[m.localNode].term + 1; t <= m.lastTerm; t++ {
 		s.learnTerm(t, steps)
 	}
-	s.handleDelegation(steps)
+	s.handleDirectAck(steps)
 }
 
 func (m *model) FindViolation(current state) search.Property {

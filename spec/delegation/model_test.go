@@ -43,14 +43,14 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		name  string
 		model model
 	}{
-		awaitLeaderSync:           {"awaitLeaderSync", twoTerms},
-		delegateOnlyToVoter:       {"delegateOnlyToVoter", promotion},
-		requireMajorityOfTwo:      {"requireMajorityOfTwo", promotion},
-		awaitFollowerSync:         {"awaitFollowerSync", twoTerms},
-		matchDelegationTerm:       {"matchDelegationTerm", twoTerms},
-		discardDelegationWithTerm: {"discardDelegationWithTerm", twoTerms},
-		resetSyncedIndexWithTerm:  {"resetSyncedIndexWithTerm", threeTerms},
-		ignoreSyncOfEarlierTerm:   {"ignoreSyncOfEarlierTerm", threeTerms},
+		awaitLeaderSync:          {"awaitLeaderSync", twoTerms},
+		directAckOnlyToVoter:     {"delegateOnlyToVoter", promotion},
+		requireMajorityOfTwo:     {"requireMajorityOfTwo", promotion},
+		awaitFollowerSync:        {"awaitFollowerSync", twoTerms},
+		matchDirectAckTerm:       {"matchDelegationTerm", twoTerms},
+		discardDirectAckWithTerm: {"discardDelegationWithTerm", twoTerms},
+		resetSyncedIndexWithTerm: {"resetSyncedIndexWithTerm", threeTerms},
+		ignoreSyncOfEarlierTerm:  {"ignoreSyncOfEarlierTerm", threeTerms},
 	}
 	for omitted := noRule + 1; omitted < ruleCount; omitted++ {
 		test := tests[omitted]

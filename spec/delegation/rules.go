@@ -8,13 +8,13 @@ const (
 
 	// Leader.
 	awaitLeaderSync
-	delegateOnlyToVoter
+	directAckOnlyToVoter
 	requireMajorityOfTwo
 
 	// Follower.
 	awaitFollowerSync
-	matchDelegationTerm
-	discardDelegationWithTerm
+	matchDirectAckTerm
+	discardDirectAckWithTerm
 	resetSyncedIndexWithTerm
 	ignoreSyncOfEarlierTerm
 

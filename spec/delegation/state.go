@@ -63,8 +63,8 @@ type node struct {
 	hasAppliedChange bool
 }
 
-// delegations is the volatile state of the replica in the coordinator's zone.
-type delegations struct {
+// directAcks is the volatile state of the replica in the coordinator's zone.
+type directAcks struct {
 	// unsyncedResponse is the term and index of the last MsgAppResp that waits for a sync.
 	unsyncedResponse position
 	syncedIndex      logIndex
@@ -81,12 +81,12 @@ type leadership struct {
 type state struct {
 	nodes       [maxNodeCount]node
 	leaderships [maxTerm + 1]leadership
-	delegations delegations
+	directAcks  directAcks
 	// prepare and change are the entries of the Prepare and of the membership
 	// change. Each is zero until it is proposed.
 	prepare, change   position
 	isChangeCommitted bool
-	// isDelegated is set once the delegation is sent. It may then arrive any number of times.
-	isDelegated    bool
+	// hasDirectAck is set once the direct acknowledgement is sent. It may then arrive any number of times.
+	hasDirectAck   bool
 	isAcknowledged bool
 }

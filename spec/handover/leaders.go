@@ -55,8 +55,8 @@ func (s system) receiveConfirmations(steps *stepList) {
 	}
 }
 
-// offerParcel and sendCancellation mirror replica.advanceFrozenHandover.
-func (s system) offerParcel(steps *stepList) {
+// offerHandoverState and sendCancellation mirror replica.advanceFrozenHandover.
+func (s system) offerHandoverState(steps *stepList) {
 	isConfirmed := s.leader.confirmed == sourceNodes || (!s.hasRule(awaitEveryConfirmation) && s.leader.confirmed != 0)
 	if s.leader.hasOwnFreeze && isConfirmed {
 		s.offeredNodes = sourceNodes
@@ -85,7 +85,7 @@ func (s system) handleOffer(nodes nodeSet, steps *stepList) {
 		}
 	}
 	steps.AddFault(s.state, "the target has decision=%d after an offer of nodes=%03b, and its answer is lost", s.decision, nodes)
-	// A leader that never asked has no call that the answer could match.
+	// A leader that never asked has no call that the response could match.
 	if s.isFrozen() && (s.leader.hasOwnFreeze || (nodes == 0 && s.hasRule(cancelInheritedFreeze))) {
 		s.leader.decision = s.decision
 		steps.Add(s.state, "the target answers an offer of nodes=%03b with decision=%d", nodes, s.decision)

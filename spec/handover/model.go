@@ -30,7 +30,7 @@ func (m *model) ListSteps(current state, steps *stepList) {
 	s.replaceLeader(steps)
 	if s.isFrozen() {
 		s.receiveConfirmations(steps)
-		s.offerParcel(steps)
+		s.offerHandoverState(steps)
 		s.sendCancellation(steps)
 		s.proposeUnfreeze(steps)
 	}

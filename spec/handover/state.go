@@ -75,7 +75,7 @@ type state struct {
 	// deadNodes never answer again.
 	deadNodes nodeSet
 	// A message that was sent may arrive any number of times. offeredNodes is
-	// zero until the parcel is offered.
+	// zero until the handover state is offered.
 	sentConfirmations, offeredNodes nodeSet
 	isCancellationSent              bool
 	// hasTargetServed is set once the target has accepted.

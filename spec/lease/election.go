@@ -19,7 +19,7 @@ func (s *system) canRequestVotes(id nodeID) bool {
 
 // canCampaign mirrors tickElection.
 func (s *system) canCampaign(id nodeID) bool {
-	return s.canRequestVotes(id) && (!s.nodes[id].isSupporting() || !s.hasRule(refuseCampaignWhileSupporting))
+	return s.canRequestVotes(id) && (!s.nodes[id].isSupporting() || !s.hasRule(rejectCampaignWhileSupporting))
 }
 
 // requestVotes sends a request for the node's next term.
@@ -53,7 +53,7 @@ func (s system) startCampaign(id nodeID, steps *stepList) {
 	}
 }
 
-// deliverVoteRequest mirrors admitVoteRequest. The voter may also refuse, or
+// deliverVoteRequest mirrors admitVoteRequest. The voter may also reject, or
 // its vote may be lost.
 func (s system) deliverVoteRequest(request voteRequest, to nodeID, steps *stepList) {
 	voter := &s.nodes[to]
@@ -67,7 +67,7 @@ func (s system) deliverVoteRequest(request voteRequest, to nodeID, steps *stepLi
 	if isLater && (request.kind == kindTransferVote || request.from == voter.support.leader) {
 		voter.support = support{}
 	}
-	isAdmitted := request.kind != kindPreVote && (!voter.isSupporting() || !s.hasRule(refuseVoteWhileSupporting))
+	isAdmitted := request.kind != kindPreVote && (!voter.isSupporting() || !s.hasRule(rejectVoteWhileSupporting))
 	if isAdmitted && request.term > voter.term {
 		voter.becomeFollower(request.term)
 	}

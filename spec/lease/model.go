@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	exclusiveLease search.Property = "no node holds a lease once a later term has a leader"
-	stampAboveRead search.Property = "a leader stamps writes above every read served in an earlier term"
+	exclusiveLease         search.Property = "no node holds a lease once a later term has a leader"
+	lockTimestampAboveRead search.Property = "a leader stamps writes above every read served in an earlier term"
 )
 
 // model implements search.Model.
@@ -85,7 +85,7 @@ func (m *model) FindViolation(current state) search.Property {
 			return exclusiveLease
 		}
 		if n.role == leader && s.readTerm != 0 && n.term > s.readTerm && n.clock == belowRead {
-			return stampAboveRead
+			return lockTimestampAboveRead
 		}
 	}
 	return ""

@@ -43,23 +43,23 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		model    model
 		expected search.Property
 	}{
-		refuseVoteWhileSupporting:     {"refuseVoteWhileSupporting", oneElection, exclusiveLease},
-		refuseCampaignWhileSupporting: {"refuseCampaignWhileSupporting", oneElection, exclusiveLease},
+		rejectVoteWhileSupporting:     {"refuseVoteWhileSupporting", oneElection, exclusiveLease},
+		rejectCampaignWhileSupporting: {"refuseCampaignWhileSupporting", oneElection, exclusiveLease},
 		expireLeaseBeforePromise:      {"expireLeaseBeforePromise", oneElection, exclusiveLease},
 		acknowledgeTermInEpoch:        {"acknowledgeTermInEpoch", oneElection, exclusiveLease},
 		waitAfterRestart:              {"waitAfterRestart", oneElection, exclusiveLease},
 		endLeaseAtTransfer:            {"endLeaseAtTransfer", oneElection, exclusiveLease},
 		abandonTransferWithTerm:       {"abandonTransferWithTerm", oneElection, exclusiveLease},
 		releaseOnlyForLaterTerm:       {"releaseOnlyForLaterTerm", twoElections, exclusiveLease},
-		readBelowGrantedCeiling:       {"readBelowGrantedCeiling", oneElection, stampAboveRead},
-		readBelowOwnCeiling:           {"readBelowOwnCeiling", oneElection, stampAboveRead},
-		grantDurableCeiling:           {"grantDurableCeiling", oneElection, stampAboveRead},
-		observeCeilingAtWithdrawal:    {"observeCeilingAtWithdrawal", oneElection, stampAboveRead},
-		observeCeilingAtRestart:       {"observeCeilingAtRestart", oneElection, stampAboveRead},
-		observeClockOfVote:            {"observeClockOfVote", oneElection, stampAboveRead},
-		observeClockOfVoteRequest:     {"observeClockOfVoteRequest", twoElections, stampAboveRead},
-		observeClockOfTransfer:        {"observeClockOfTransfer", oneElection, stampAboveRead},
-		observeClockOfAppend:          {"observeClockOfAppend", readWithRestart, stampAboveRead},
+		readBelowGrantedCeiling:       {"readBelowGrantedCeiling", oneElection, lockTimestampAboveRead},
+		readBelowOwnCeiling:           {"readBelowOwnCeiling", oneElection, lockTimestampAboveRead},
+		grantDurableCeiling:           {"grantDurableCeiling", oneElection, lockTimestampAboveRead},
+		observeCeilingAtWithdrawal:    {"observeCeilingAtWithdrawal", oneElection, lockTimestampAboveRead},
+		observeCeilingAtRestart:       {"observeCeilingAtRestart", oneElection, lockTimestampAboveRead},
+		observeClockOfVote:            {"observeClockOfVote", oneElection, lockTimestampAboveRead},
+		observeClockOfVoteRequest:     {"observeClockOfVoteRequest", twoElections, lockTimestampAboveRead},
+		observeClockOfTransfer:        {"observeClockOfTransfer", oneElection, lockTimestampAboveRead},
+		observeClockOfAppend:          {"observeClockOfAppend", readWithRestart, lockTimestampAboveRead},
 	}
 	for omitted := noRule + 1; omitted < ruleCount; omitted++ {
 		test := tests[omitted]

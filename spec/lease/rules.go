@@ -7,8 +7,8 @@ const (
 	noRule rule = iota
 
 	// Exclusive leases.
-	refuseVoteWhileSupporting
-	refuseCampaignWhileSupporting
+	rejectVoteWhileSupporting
+	rejectCampaignWhileSupporting
 	expireLeaseBeforePromise
 	acknowledgeTermInEpoch
 	waitAfterRestart

@@ -68,7 +68,7 @@ func (m *model) FindViolation(current state) search.Property {
 	}
 }
 
-// handOver mirrors groupstate.extractParcel and groupstate.applyAdopt.
+// handOver mirrors groupstate.extractHandoverState and groupstate.applyAdopt.
 func (s system) handOver(keys keySet, steps *stepList) {
 	next := s.layouts[s.generation]
 	from := next.findGroup(keys)

@@ -24,7 +24,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		sendLocatorLast:         {"sendLocatorLast", commitIsWhole},
 		matchReplayByLocator:    {"matchReplayByLocator", commitIsWhole},
 		checkReceiptBeforeMoved: {"checkReceiptBeforeMoved", appliedAtMostOnce},
-		refuseAfterReturn:       {"refuseAfterReturn", appliedAtMostOnce},
+		rejectAfterReturn:       {"refuseAfterReturn", appliedAtMostOnce},
 		checkResolveGeneration:  {"checkResolveGeneration", recordOutlivesLocks},
 		copyFences:              {"copyFences", appliedAtMostOnce},
 	}

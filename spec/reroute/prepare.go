@@ -1,11 +1,11 @@
 package reroute
 
-type answer uint8
+type response uint8
 
 const (
-	answerLanded answer = iota
-	answerClosed
-	answerMoved
+	responseLanded response = iota
+	responseClosed
+	responseMoved
 )
 
 func (s *system) sendPart(keys keySet, routed generation) {
@@ -14,20 +14,20 @@ func (s *system) sendPart(keys keySet, routed generation) {
 }
 
 // evaluatePrepare mirrors leaseholder.handlePrepare and leaseholder.evaluatePrepare.
-func (s *system) evaluatePrepare(id int, keys keySet, routed generation) answer {
+func (s *system) evaluatePrepare(id int, keys keySet, routed generation) response {
 	g, owned := s.groups[id], s.layouts[s.generation][id]
 	replayed := keys.getLocator()
 	if !s.hasRule(matchReplayByLocator) {
 		replayed = bothKeys
 	}
-	isMoved := keys&^owned != 0 || (routed < g.lossBeforeGain && s.hasRule(refuseAfterReturn))
+	isMoved := keys&^owned != 0 || (routed < g.lossBeforeGain && s.hasRule(rejectAfterReturn))
 	switch {
 	case s.locked&owned&replayed != 0:
-		return answerLanded
+		return responseLanded
 	case g.hasReceipt && (!isMoved || s.hasRule(checkReceiptBeforeMoved)):
-		return answerClosed
+		return responseClosed
 	case isMoved:
-		return answerMoved
+		return responseMoved
 	}
 	if s.everLocked |= keys; s.isOneEntry && keys == bothKeys {
 		s.groups[id].hasReceipt = true
@@ -36,7 +36,7 @@ func (s *system) evaluatePrepare(id int, keys keySet, routed generation) answer 
 	} else {
 		s.locked |= keys
 	}
-	return answerLanded
+	return responseLanded
 }
 
 func (s system) deliverPrepare(keys keySet, routed generation, steps *stepList) {
@@ -48,13 +48,13 @@ func (s system) deliverPrepare(keys keySet, routed generation, steps *stepList) 
 		return
 	}
 	switch c.calls[keys] = (call{}); result {
-	case answerLanded:
+	case responseLanded:
 		if c.landed |= keys; c.unsent != 0 {
 			s.reroutePrepare(c.unsent, routed)
 		}
-	case answerMoved:
+	case responseMoved:
 		s.reroutePrepare(keys, s.generation)
-	case answerClosed:
+	case responseClosed:
 	}
 	steps.Add(s.state, "group %d gives answer=%d to keys=%02b of generation %d", id, result, keys, routed)
 }

@@ -12,7 +12,7 @@ const (
 	// Leaseholder.
 	matchReplayByLocator
 	checkReceiptBeforeMoved
-	refuseAfterReturn
+	rejectAfterReturn
 	checkResolveGeneration
 
 	// Parcel.

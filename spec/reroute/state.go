@@ -76,7 +76,7 @@ type state struct {
 	// sent has, by the keys of a part, one bit per generation at which it was routed.
 	sent        [bothKeys + 1]uint8
 	coordinator coordinator
-	// sawLanded and sawFenced are the answers that recoveries have received.
+	// sawLanded and sawFenced are the responses that recoveries have received.
 	sawLanded, sawFenced bool
 	outcome              outcome
 	resolution           resolution

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// placementCallTimeout covers a refusal's retries and a directory update.
+	// placementCallTimeout covers a rejection's retries and a directory update.
 	placementCallTimeout = 10 * time.Second
 	// contactTimeout is how long calls go round the nodes while none can answer.
 	contactTimeout     = 15 * time.Second
@@ -35,7 +35,7 @@ func (p *Pool) NewPlacement(addresses []string) *Placement {
 	return &Placement{pool: p, addresses: slices.Clone(addresses)}
 }
 
-// call runs send on one node after another, until one gives a definite answer.
+// call runs send on one node after another, until one gives a definite response.
 func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv1.PlacementClient) error) error {
 	if len(p.addresses) == 0 {
 		return errors.New("endpoints is empty, expected HOST:PORT addresses")
@@ -64,7 +64,7 @@ func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv
 	}
 }
 
-// GetLayout surveys the cluster.
+// GetLayout load reports the cluster.
 func (p *Placement) GetLayout(ctx context.Context) (layout *parakvv1.Layout, err error) {
 	err = p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) (err error) {
 		layout, err = service.GetLayout(ctx, &parakvv1.GetLayoutRequest{})

@@ -34,7 +34,7 @@ type Pool struct {
 	connections map[string]*grpc.ClientConn
 }
 
-// IsDenied reports whether a node refused the certificate or its role, which no retry changes.
+// IsDenied reports whether a node rejected the certificate or its role, which no retry changes.
 func IsDenied(err error) bool {
 	code := status.Code(err)
 	return code == codes.Unauthenticated || code == codes.PermissionDenied

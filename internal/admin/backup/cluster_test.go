@@ -109,7 +109,7 @@ func (c testCluster) interruptBackup(directory string, rowCount int64, options C
 	})
 }
 
-// waitUntilExpired returns once a read at timestamp is refused.
+// waitUntilExpired returns once a read at timestamp is rejected.
 func (c testCluster) waitUntilExpired(timestamp client.Timestamp) {
 	c.t.Helper()
 	snapshot, err := c.DB.OpenSnapshotAt(timestamp)
@@ -200,33 +200,33 @@ func TestInterruptedBackupFinishesItsSnapshotBeyondTheHistoryRetention(t *testin
 	target.checkRows(rows)
 }
 
-func TestBackupRefusesADirectoryThatItCannotFinish(t *testing.T) {
+func TestBackupRejectsADirectoryThatItCannotFinish(t *testing.T) {
 	source, other := startCluster(t, servertest.Options{HistoryRetention: 2 * time.Second}), startCluster(t, servertest.Options{})
 	source.putRows(makeRandomRows(2000))
-	checkRefusal := func(cluster testCluster, directory, expected string) {
+	checkRejection := func(cluster testCluster, directory, expected string) {
 		t.Helper()
 		_, err := Create(t.Context(), cluster.Cluster, directory, smallFiles)
 		testcheck.CheckErrorText(t, err, expected)
 	}
 	incomplete, complete, unrelated := t.TempDir(), t.TempDir(), t.TempDir()
 	source.interruptBackup(incomplete, 500, CreateOptions{ResumeWindow: time.Second})
-	checkRefusal(other, incomplete, "holds an incomplete backup of cluster_id=")
+	checkRejection(other, incomplete, "holds an incomplete backup of cluster_id=")
 	manifest, err := readManifest(incomplete)
 	testcheck.RequireNoError(t, err)
 	source.waitUntilExpired(manifest.SnapshotTimestamp)
-	checkRefusal(source, incomplete, "start again in an empty directory")
+	checkRejection(source, incomplete, "start again in an empty directory")
 
 	source.createBackup(complete)
-	checkRefusal(source, complete, "already holds the complete backup")
+	checkRejection(source, complete, "already holds the complete backup")
 	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(unrelated, "notes"), nil, 0o600))
-	checkRefusal(source, unrelated, "is not empty")
+	checkRejection(source, unrelated, "is not empty")
 	lock, err := lockDirectory(unrelated)
 	testcheck.RequireNoError(t, err)
 	defer lock.Close()
-	checkRefusal(source, unrelated, "another backup may be writing to it")
+	checkRejection(source, unrelated, "another backup may be writing to it")
 }
 
-func TestRestoreRefusesAClusterWithRowsAndLeavesItOpen(t *testing.T) {
+func TestRestoreRejectsAClusterWithRowsAndLeavesItOpen(t *testing.T) {
 	source, target, rows := startCluster(t, servertest.Options{}), startCluster(t, servertest.Options{}), makeRandomRows(100)
 	empty := source.createBackup(t.TempDir())
 	testcheck.RequireNoError(t, empty.Restore(t.Context(), target.Cluster))

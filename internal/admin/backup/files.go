@@ -48,7 +48,7 @@ func writeSyncedFile(path string, write func(io.Writer) error) error {
 	return nil
 }
 
-// openRegularFile refuses a pipe or a device, whose open or read may never end.
+// openRegularFile rejects a pipe or a device, whose open or read may never end.
 func openRegularFile(path string) (*os.File, error) {
 	info, err := os.Stat(path)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 var errMismatch = errors.New("the cluster differs from the backup")
 
 // Restore writes the backup into an empty cluster, or finishes its interrupted
-// restore. The cluster refuses other clients from before the first write until
+// restore. The cluster rejects other clients from before the first write until
 // it has been read back and found equal to the backup. A cluster that already
 // equals the backup is left as it is. Rows keep their commit timestamps, and the
 // cluster time advances above them all.

@@ -71,7 +71,7 @@ func (files backupFiles) verifyFiles(t *testing.T) error {
 	return err
 }
 
-func TestVerifyRefusesEveryTruncationAndChangedByte(t *testing.T) {
+func TestVerifyRejectsEveryTruncationAndChangedByte(t *testing.T) {
 	testcheck.RequireNoError(t, makeValidFiles(t).verifyFiles(t))
 	for name, content := range makeValidFiles(t) {
 		for offset := range content {

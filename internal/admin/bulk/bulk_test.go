@@ -100,10 +100,10 @@ func TestRangesAreListedInPages(t *testing.T) {
 	}
 }
 
-// keyGenerator draws keys with long common prefixes, and keys that are prefixes of others.
+// keyGenerator samples keys with long common prefixes, and keys that are prefixes of others.
 var keyGenerator = rapid.SliceOfN(rapid.SampledFrom([]byte{0, 0, 0, 1, 0xff}), 1, 12)
 
-func drawRanges(t *rapid.T) *Ranges {
+func sampleRanges(t *rapid.T) *Ranges {
 	starts := rapid.SliceOfDistinct(keyGenerator, func(key []byte) string { return string(key) }).Draw(t, "starts")
 	slices.SortFunc(starts, bytes.Compare)
 	ranges := &Ranges{starts: []*parakvv1.RangeStart{{}}}
@@ -115,7 +115,7 @@ func drawRanges(t *rapid.T) *Ranges {
 
 func TestBatchesHoldEveryRowOnceAndLargeOnesStayInOneGroup(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		ranges, prefix := drawRanges(t), rapid.SliceOfN(rapid.Byte(), 0, 1).Draw(t, "prefix")
+		ranges, prefix := sampleRanges(t), rapid.SliceOfN(rapid.Byte(), 0, 1).Draw(t, "prefix")
 		value := make([]byte, rapid.SampledFrom([]int{0, targetBatchBytes / 4}).Draw(t, "value_bytes"))
 		var rows []Row
 		for index, key := range rapid.SliceOf(keyGenerator).Draw(t, "keys") {
@@ -144,7 +144,7 @@ func TestBatchesHoldEveryRowOnceAndLargeOnesStayInOneGroup(t *testing.T) {
 
 func TestPartsOfASpanAreAdjacentAndNotEmpty(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		ranges, maxCount, bound := drawRanges(t), rapid.IntRange(1, 8).Draw(t, "max_count"), rapid.OneOf(keyGenerator, rapid.Just([]byte(nil)))
+		ranges, maxCount, bound := sampleRanges(t), rapid.IntRange(1, 8).Draw(t, "max_count"), rapid.OneOf(keyGenerator, rapid.Just([]byte(nil)))
 		span := kv.Span{Start: bound.Draw(t, "start"), End: bound.Draw(t, "end")}
 		if span.IsEmpty() {
 			span.End = nil

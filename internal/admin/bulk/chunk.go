@@ -47,7 +47,7 @@ type chunkReader struct {
 }
 
 // readChunk returns io.EOF with the last chunk. That includes a chunk that ends
-// within a line above MaxLineBytes, which parseRows refuses.
+// within a line above MaxLineBytes, which parseRows rejects.
 func (r *chunkReader) readChunk() (chunk, error) {
 	next := chunk{text: r.partialLine, precedingLineCount: r.lineCount}
 	for len(next.text) <= MaxLineBytes {

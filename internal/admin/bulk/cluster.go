@@ -79,7 +79,7 @@ func Connect(ctx context.Context, config Config) (*Cluster, error) {
 	return c, nil
 }
 
-// discoverNodes refuses endpoints of two clusters, because a restore would find one
+// discoverNodes rejects endpoints of two clusters, because a restore would find one
 // of them empty and close the other.
 func (c *Cluster) discoverNodes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)

@@ -18,7 +18,7 @@ const callTimeout = 2 * time.Second
 
 var allowLargeResponse = grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes)
 
-// nodeSample is the answer of one node. response is nil if err is set.
+// nodeSample is the response of one node. response is nil if err is set.
 type nodeSample struct {
 	member   *parakvv1.NodeAddress
 	response *parakvv1.SampleNodeResponse

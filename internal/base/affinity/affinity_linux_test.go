@@ -55,7 +55,7 @@ func TestPinFollowsItsGoroutineAndFreesThePreviousThread(t *testing.T) {
 	requireCores(cores[1:])
 }
 
-func TestPartitionRefusesAnUnknownCoreOrAllCores(t *testing.T) {
+func TestPartitionRejectsAnUnknownCoreOrAllCores(t *testing.T) {
 	for _, dedicated := range [][]int{{-1}, {1 << 20}, mustListCores(t)} {
 		if _, err := NewPartition(t.Context(), dedicated); err == nil {
 			t.Errorf("dedicated=%v was accepted", dedicated)

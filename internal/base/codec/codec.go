@@ -224,7 +224,7 @@ func Optional[T any](c *Codec, field **T, codeValue func(value *T, c *Codec)) {
 	}
 }
 
-// Version codes a format version and refuses any other.
+// Version codes a format version and rejects any other.
 func (c *Codec) Version(format string, expected uint8) {
 	version := expected
 	Uint(c, &version)

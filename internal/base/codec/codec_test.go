@@ -63,7 +63,7 @@ func TestEveryEncodingRoundTrips(t *testing.T) {
 	}
 }
 
-func TestMalformedInputIsRefused(t *testing.T) {
+func TestMalformedInputIsRejected(t *testing.T) {
 	encoded := Append(nil, samples[2])
 	inputs := [][]byte{
 		append(Append(nil, samples[2]), 0),                                    // trailing byte

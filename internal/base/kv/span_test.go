@@ -10,15 +10,15 @@ import (
 // sampleKeys includes adjacent keys and prefixes of one another.
 var sampleKeys = [][]byte{{0}, []byte("a"), []byte("a\x00"), []byte("a\x00\x00"), []byte("ab"), []byte("b"), {0xff}, {0xff, 0xff}}
 
-func drawSpan(random *rand.Rand) Span {
+func sampleSpan(random *rand.Rand) Span {
 	bounds := append([][]byte{nil}, sampleKeys...)
-	return Span{Start: drawElement(random, bounds), End: drawElement(random, bounds)}
+	return Span{Start: sampleElement(random, bounds), End: sampleElement(random, bounds)}
 }
 
 func TestIntersectionHasTheKeysOfBothSpans(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
-		left, right := drawSpan(random), drawSpan(random)
+		left, right := sampleSpan(random), sampleSpan(random)
 		both := left.Intersect(right)
 		for _, key := range sampleKeys {
 			if expected := left.Contains(key) && right.Contains(key); both.Contains(key) != expected || (expected && both.IsEmpty()) {
@@ -31,7 +31,7 @@ func TestIntersectionHasTheKeysOfBothSpans(t *testing.T) {
 func TestMergedSpansAreTheSortedDisjointUnion(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
-		spans := []Span{drawSpan(random), drawSpan(random), drawSpan(random), drawSpan(random)}
+		spans := []Span{sampleSpan(random), sampleSpan(random), sampleSpan(random), sampleSpan(random)}
 		merged := MergeSpans(slices.Clone(spans))
 		for index, span := range merged {
 			if span.IsEmpty() || (index > 0 && (len(merged[index-1].End) == 0 || bytes.Compare(merged[index-1].End, span.Start) >= 0)) {

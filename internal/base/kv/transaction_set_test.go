@@ -29,7 +29,7 @@ func TestTransactionSetKeepsEveryIDUntilItsDeadline(t *testing.T) {
 			}
 			set = decoded
 		}
-		earlier := drawElement(random, added[max(0, len(added)-1000):])
+		earlier := sampleElement(random, added[max(0, len(added)-1000):])
 		if age, isKept := threshold.Sub(earlier.Deadline), set.Contains(earlier); (age <= 0 && !isKept) || (age > 2*time.Second && isKept) {
 			t.Fatalf("step=%d: id=%v with age=%v past its deadline has contained=%t", step, earlier, age, isKept)
 		}

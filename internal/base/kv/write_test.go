@@ -23,26 +23,26 @@ func listSampleVersions() []Version {
 	return versions
 }
 
-func drawElement[T any](random *rand.Rand, elements []T) T {
+func sampleElement[T any](random *rand.Rand, elements []T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-func drawOperation(random *rand.Rand, versions []Version) *parakvv1.Operation {
+func generateOperation(random *rand.Rand, versions []Version) *parakvv1.Operation {
 	if operationType := parakvv1.OperationType(1 + random.IntN(14)); operationType <= parakvv1.OperationType_OPERATION_TYPE_CHECK_ABSENT {
-		return &parakvv1.Operation{Type: operationType, Value: drawElement(random, versions).Value}
+		return &parakvv1.Operation{Type: operationType, Value: sampleElement(random, versions).Value}
 	}
-	add := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_ADD, Delta: drawElement(random, sampleIntegers), CreateIfAbsent: random.IntN(2) == 0}
+	add := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_ADD, Delta: sampleElement(random, sampleIntegers), CreateIfAbsent: random.IntN(2) == 0}
 	switch random.IntN(3) {
 	case 0:
 		add.AllowNegative = true
 	case 1:
-		add.Minimum = new(drawElement(random, sampleIntegers))
+		add.Minimum = new(sampleElement(random, sampleIntegers))
 	}
 	return add
 }
 
 // hasDeltaOverflow reports whether the deltas before the first overwrite sum
-// past int64, which Fold may refuse although some committed value permits it.
+// past int64, which Fold may reject although some committed value permits it.
 func hasDeltaOverflow(operations []*parakvv1.Operation) bool {
 	sum := new(big.Int)
 	for _, operation := range operations {
@@ -62,7 +62,7 @@ func TestFoldedWriteEqualsSequentialOperations(t *testing.T) {
 		var operations []*parakvv1.Operation
 		write, isFolded := Write{}, true
 		for length := 1 + random.IntN(5); isFolded && len(operations) < length; {
-			operations = append(operations, drawOperation(random, versions))
+			operations = append(operations, generateOperation(random, versions))
 			isFolded = write.Fold(operations[len(operations)-1])
 		}
 		if hasDeltaOverflow(operations) {

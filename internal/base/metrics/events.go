@@ -72,14 +72,14 @@ var (
 
 // Events of the store.
 var (
-	CollectionFinished   = defineEvent("garbage_collection_finished")
-	VersionCollected     = defineEvent("version_collected")
-	RequestPreloaded     = defineEvent("request_preloaded")
-	WriteRefusedDiskFull = defineEvent("write_refused_disk_full")
-	WriteDelayed         = defineEvent("write_delayed_by_backlog")
-	TableRepaired        = defineEvent("table_repaired")
-	StoreRowsLost        = defineEvent("store_rows_lost")
-	ReadExpired          = defineEvent("read_expired")
+	CollectionFinished    = defineEvent("garbage_collection_finished")
+	VersionCollected      = defineEvent("version_collected")
+	RequestPreloaded      = defineEvent("request_preloaded")
+	WriteRejectedDiskFull = defineEvent("write_refused_disk_full")
+	WriteDelayed          = defineEvent("write_delayed_by_backlog")
+	TableRepaired         = defineEvent("table_repaired")
+	StoreRowsLost         = defineEvent("store_rows_lost")
+	ReadExpired           = defineEvent("read_expired")
 )
 
 // Events of handovers.

@@ -18,7 +18,7 @@ const (
 	StageLogSync
 	// StageConsensus runs from a leader's proposal to its commit.
 	StageConsensus
-	// StageCommit runs from the commit request to the coordinator's answer.
+	// StageCommit runs from the commit request to the coordinator's response.
 	StageCommit
 	// StageRecord runs from that answer until the COMMITTED record is replicated.
 	StageRecord

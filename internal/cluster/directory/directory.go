@@ -47,8 +47,8 @@ type Group struct {
 	// leaseholder. The group's own log is the authority on its membership. A
 	// removed group has none, and its ID is not used again.
 	Replicas []kv.ReplicaID
-	// Founders are the first voters of a group that was added to a running cluster.
-	Founders []kv.ReplicaID
+	// InitialMembers are the first voters of a group that was added to a running cluster.
+	InitialMembers []kv.ReplicaID
 	// Stripe never changes. A node runs a stripe's groups on one event loop, so
 	// they share that loop's frames to the same two peers.
 	Stripe uint32
@@ -142,17 +142,17 @@ func (d *Directory) CountDataGroups() int {
 // IsRemoved reports whether RemoveGroup has removed the group.
 func (g *Group) IsRemoved() bool { return len(g.Replicas) == 0 }
 
-// MayLackFounders reports whether the group might never reach a majority if
-// Replicas[position] is replaced. Only a listed founder creates its replica, and
-// only an accepted handover proves that the founders have done so.
-func (g *Group) MayLackFounders(position int) bool {
+// MayLackInitialMembers reports whether the group might never reach a majority if
+// Replicas[position] is replaced. Only a listed initial member creates its replica, and
+// only an accepted handover proves that the initial members have done so.
+func (g *Group) MayLackInitialMembers(position int) bool {
 	remainingCount := 0
 	for index, id := range g.Replicas {
-		if index != position && slices.Contains(g.Founders, id) {
+		if index != position && slices.Contains(g.InitialMembers, id) {
 			remainingCount++
 		}
 	}
-	return len(g.Founders) > 0 && g.Generation == 0 && remainingCount <= ReplicaCount/2
+	return len(g.InitialMembers) > 0 && g.Generation == 0 && remainingCount <= ReplicaCount/2
 }
 
 // IsColocated reports whether both groups list the same nodes, in any order.

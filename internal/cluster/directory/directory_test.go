@@ -13,9 +13,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// drawKey returns keys that often agree in the 8 bytes of the search prefix, or
+// sampleKey returns keys that often agree in the 8 bytes of the search prefix, or
 // differ only in trailing zeros.
-func drawKey(random *rand.Rand) []byte {
+func sampleKey(random *rand.Rand) []byte {
 	key := []byte("prefix\x00")[:7*random.IntN(2)]
 	for range 1 + random.IntN(3) {
 		key = append(key, []byte{0, 1, 0xff}[random.IntN(3)])
@@ -23,10 +23,10 @@ func drawKey(random *rand.Rand) []byte {
 	return key
 }
 
-func drawDirectory(t testing.TB, random *rand.Rand) *Directory {
+func generateDirectory(t testing.TB, random *rand.Rand) *Directory {
 	layout := Layout{ClusterID: random.Uint64(), Nodes: makeNodes(3)}
 	for range random.IntN(20) {
-		layout.SplitKeys = append(layout.SplitKeys, drawKey(random))
+		layout.SplitKeys = append(layout.SplitKeys, sampleKey(random))
 	}
 	return buildDirectory(t, layout)
 }
@@ -53,10 +53,10 @@ func requireRoute(t *testing.T, d *Directory, key []byte) {
 func TestKeyRoutesToTheRangeThatContainsIt(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 200 {
-		d := drawDirectory(t, random)
+		d := generateDirectory(t, random)
 		requireRoute(t, d, nil)
 		for range 50 {
-			requireRoute(t, d, drawKey(random))
+			requireRoute(t, d, sampleKey(random))
 		}
 	}
 }
@@ -64,7 +64,7 @@ func TestKeyRoutesToTheRangeThatContainsIt(t *testing.T) {
 func TestSplitSpanTilesTheSpanWithOnePartPerRange(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 3000 {
-		d, span := drawDirectory(t, random), kv.Span{Start: drawKey(random), End: drawKey(random)}
+		d, span := generateDirectory(t, random), kv.Span{Start: sampleKey(random), End: sampleKey(random)}
 		if random.IntN(4) == 0 {
 			span.End = nil
 		}
@@ -86,14 +86,14 @@ func TestSplitSpanTilesTheSpanWithOnePartPerRange(t *testing.T) {
 }
 
 func TestDirectoryRoundTrips(t *testing.T) {
-	original, decoded := drawDirectory(t, rand.New(rand.NewPCG(1, 1))).MakeSuccessor(), &Directory{}
+	original, decoded := generateDirectory(t, rand.New(rand.NewPCG(1, 1))).MakeSuccessor(), &Directory{}
 	original.Nodes[1].Retired = true
 	if err := codec.Decode(codec.Append(nil, original), decoded); err != nil || !reflect.DeepEqual(decoded, original) {
 		t.Fatalf("error=%v decoded=%+v, expected %+v", err, decoded, original)
 	}
 }
 
-func TestInconsistentDirectoryIsRefused(t *testing.T) {
+func TestInconsistentDirectoryIsRejected(t *testing.T) {
 	for name, damage := range map[string]func(*Directory){
 		"node ID":          func(d *Directory) { d.Nodes[0].ID = 2 },
 		"group ID":         func(d *Directory) { d.Groups[1].ID = 2 },
@@ -116,7 +116,7 @@ func TestInconsistentDirectoryIsRefused(t *testing.T) {
 func FuzzDecodeDirectory(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 4 {
-		f.Add(codec.Append(nil, drawDirectory(f, random)), drawKey(random))
+		f.Add(codec.Append(nil, generateDirectory(f, random)), sampleKey(random))
 	}
 	f.Fuzz(func(t *testing.T, input, key []byte) {
 		if d, isAccepted := codectest.CheckDecoder(t, input, func() *Directory { return &Directory{} }); isAccepted {

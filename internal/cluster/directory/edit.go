@@ -114,7 +114,7 @@ func (d *Directory) AddGroup(nodes []kv.NodeID, stripe uint32) (kv.GroupID, erro
 		return 0, fmt.Errorf("nodes=%v must be one node in each of %d zones", nodes, ReplicaCount)
 	}
 	id := kv.GroupID(len(d.Groups))
-	d.Groups = append(d.Groups, Group{ID: id, Replicas: replicas, Founders: slices.Clone(replicas), Stripe: stripe})
+	d.Groups = append(d.Groups, Group{ID: id, Replicas: replicas, InitialMembers: slices.Clone(replicas), Stripe: stripe})
 	d.rangeIndexes = append(slices.Clip(d.rangeIndexes), nil)
 	return id, nil
 }
@@ -129,6 +129,6 @@ func (d *Directory) RemoveGroup(group kv.GroupID) error {
 	case d.CountRanges(group) > 0 || d.FindHandover(group) != nil:
 		return fmt.Errorf("group %d has ranges or a pending handover", group)
 	}
-	d.Groups[group].Replicas, d.Groups[group].Founders = nil, nil
+	d.Groups[group].Replicas, d.Groups[group].InitialMembers = nil, nil
 	return nil
 }

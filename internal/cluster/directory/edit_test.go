@@ -10,14 +10,14 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// drawSuccessor makes a few random edits, of which some are refused.
-func drawSuccessor(random *rand.Rand, current *Directory) *Directory {
+// sampleSuccessor makes a few random edits, of which some are rejected.
+func sampleSuccessor(random *rand.Rand, current *Directory) *Directory {
 	next := current.MakeSuccessor()
 	for range random.IntN(4) {
 		group, other := kv.GroupID(random.IntN(len(next.Groups))), kv.GroupID(random.IntN(len(next.Groups)))
 		switch pending := next.FindHandover(group); random.IntN(7) {
 		case 0:
-			_, _ = next.SplitRanges(drawKey(random), drawKey(random))
+			_, _ = next.SplitRanges(sampleKey(random), sampleKey(random))
 		case 1:
 			_, _ = next.AddGroup([]kv.NodeID{3, 1, 2}, random.Uint32())
 		case 2:
@@ -37,12 +37,12 @@ func drawSuccessor(random *rand.Rand, current *Directory) *Directory {
 
 func TestChangeLogBringsEveryEarlierVersionUpToDate(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	versions := []*Directory{drawDirectory(t, random)}
+	versions := []*Directory{generateDirectory(t, random)}
 	encodings := [][]byte{codec.Append(nil, versions[0])}
 	var log ChangeLog
 	for range 2*fullChangeInterval + 10 {
 		current := versions[len(versions)-1]
-		next := drawSuccessor(random, current)
+		next := sampleSuccessor(random, current)
 		if _, isAppended := log.AppendChange(next.EncodeChange(current)); !isAppended || len(log.ListChangesSince(0)) > fullChangeInterval {
 			t.Fatalf("version=%d: appended=%t change_count=%d", next.Version, isAppended, len(log.ListChangesSince(0)))
 		}
@@ -52,8 +52,8 @@ func TestChangeLogBringsEveryEarlierVersionUpToDate(t *testing.T) {
 		if err != nil || !bytes.Equal(codec.Append(nil, updated), encodings[len(encodings)-1]) {
 			t.Fatalf("from version=%d: error=%v directory=%+v, expected %+v", stale.Version, err, updated, next)
 		}
-		requireRoute(t, updated, drawKey(random))
-		requireRoute(t, next, drawKey(random))
+		requireRoute(t, updated, sampleKey(random))
+		requireRoute(t, next, sampleKey(random))
 	}
 	for index, d := range versions {
 		if !bytes.Equal(codec.Append(nil, d), encodings[index]) {
@@ -75,10 +75,10 @@ func TestChangeAfterAGapIsIgnored(t *testing.T) {
 func TestGroupsSinceAVersionCoverTheRangeOfThatVersion(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 300 {
-		earlier := drawSuccessor(random, drawDirectory(t, random))
-		later, key := earlier, drawKey(random)
+		earlier := sampleSuccessor(random, generateDirectory(t, random))
+		later, key := earlier, sampleKey(random)
 		for range 40 {
-			later = drawSuccessor(random, later)
+			later = sampleSuccessor(random, later)
 		}
 		var expected []kv.GroupID
 		for group := range later.SplitSpan(earlier.GetRangeSpan(earlier.FindRangeIndex(key))) {
@@ -90,7 +90,7 @@ func TestGroupsSinceAVersionCoverTheRangeOfThatVersion(t *testing.T) {
 	}
 }
 
-func TestInvalidEditIsRefusedAndChangesNothing(t *testing.T) {
+func TestInvalidEditIsRejectedAndChangesNothing(t *testing.T) {
 	// Groups 1 to 3 share their nodes, group 4 is on others, and group g has range g-1.
 	for name, edit := range map[string]func(*Directory) error{
 		"empty split key":  func(d *Directory) error { _, err := d.SplitRanges([]byte("a"), nil); return err },
@@ -117,10 +117,10 @@ func TestInvalidEditIsRefusedAndChangesNothing(t *testing.T) {
 
 func FuzzApplyChange(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 1))
-	current := drawDirectory(f, random)
-	f.Add(current.MakeSuccessor().EncodeFullChange(), drawKey(random))
+	current := generateDirectory(f, random)
+	f.Add(current.MakeSuccessor().EncodeFullChange(), sampleKey(random))
 	for range 8 {
-		f.Add(drawSuccessor(random, current).EncodeChange(current), drawKey(random))
+		f.Add(sampleSuccessor(random, current).EncodeChange(current), sampleKey(random))
 	}
 	f.Fuzz(func(t *testing.T, change, key []byte) {
 		if next, err := current.ApplyChanges([][]byte{change}); err == nil {

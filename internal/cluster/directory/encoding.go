@@ -65,7 +65,7 @@ func (n *Node) Code(c *codec.Codec) {
 func (g *Group) Code(c *codec.Codec) {
 	codec.Uint(c, &g.ID)
 	codec.UintSlice(c, &g.Replicas)
-	codec.UintSlice(c, &g.Founders)
+	codec.UintSlice(c, &g.InitialMembers)
 	codec.Uint(c, &g.Stripe)
 	codec.Uint(c, &g.Generation)
 }

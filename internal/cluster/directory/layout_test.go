@@ -78,7 +78,7 @@ func TestLayoutIsBalancedAndBoundsThePeersOfANode(t *testing.T) {
 	}
 }
 
-func TestInvalidLayoutIsRefused(t *testing.T) {
+func TestInvalidLayoutIsRejected(t *testing.T) {
 	for expected, layout := range map[string]Layout{
 		"2 zones":          {Nodes: makeNodes(2)},
 		"4 zones":          {Nodes: append(makeNodes(3), Node{Zone: "d"})},

@@ -55,21 +55,21 @@ func TestRestoreExcludesOtherRestoresAndCannotCloseTheClusterAgain(t *testing.T)
 	d := &Directory{}
 	for index, step := range []struct {
 		restoreID, expectedID uint64
-		isClosed, isRefused   bool
+		isClosed, isRejected  bool
 	}{
 		{restoreID: 1, isClosed: true, expectedID: 1},
 		{restoreID: 1, isClosed: true, expectedID: 1},
-		{restoreID: 2, isClosed: true, isRefused: true, expectedID: 1},
-		{restoreID: 2, isRefused: true, expectedID: 1},
+		{restoreID: 2, isClosed: true, isRejected: true, expectedID: 1},
+		{restoreID: 2, isRejected: true, expectedID: 1},
 		{restoreID: 1},
 		{restoreID: 1},
-		{restoreID: 1, isClosed: true, isRefused: true},
+		{restoreID: 1, isClosed: true, isRejected: true},
 	} {
 		next, failure := d.SetRestore(step.restoreID, step.isClosed, hlc.Timestamp(index))
 		if failure == nil {
 			d = next
 		}
-		if (failure != nil) != step.isRefused || d.Maintenance.RestoreID != step.expectedID {
+		if (failure != nil) != step.isRejected || d.Maintenance.RestoreID != step.expectedID {
 			t.Errorf("step %d: failure=%v restore_id=%d, expected %+v", index, failure, d.Maintenance.RestoreID, step)
 		}
 	}

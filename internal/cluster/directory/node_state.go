@@ -12,7 +12,7 @@ type NodeState uint8
 const (
 	// NodeActive nodes hold replicas and leases, and accept requests.
 	NodeActive NodeState = iota
-	// NodeDraining nodes keep their replicas, but give up leases and refuse new requests.
+	// NodeDraining nodes keep their replicas, but give up leases and reject new requests.
 	NodeDraining
 	// NodeDecommissioning nodes also give up their replicas.
 	NodeDecommissioning

@@ -21,7 +21,7 @@ type abandonment struct {
 // waiting for its log. Heartbeats tell this node's peers.
 func (t *Tracker) AbandonNode(node kv.NodeID, now time.Duration) {
 	t.markAbandoned(node, now)
-	t.getPeer(node).announcedUntil = now + abandonmentDuration
+	t.getOrCreatePeer(node).announcedUntil = now + abandonmentDuration
 	if !slices.Contains(t.announcedAbandonments, node) {
 		t.announcedAbandonments = append(t.announcedAbandonments, node)
 	}
@@ -33,15 +33,15 @@ func (t *Tracker) AbandonNode(node kv.NodeID, now time.Duration) {
 }
 
 func (t *Tracker) markAbandoned(node kv.NodeID, now time.Duration) {
-	t.getPeer(node).abandonedUntil.Store(int64(now + abandonmentDuration))
+	t.getOrCreatePeer(node).abandonedUntil.Store(int64(now + abandonmentDuration))
 }
 
 // IsAbandoned reports whether any node has recently called AbandonNode for node. It
 // is safe for any goroutine.
 func (t *Tracker) IsAbandoned(node kv.NodeID, now time.Duration) bool {
-	return now < time.Duration(t.getPeer(node).abandonedUntil.Load())
+	return now < time.Duration(t.getOrCreatePeer(node).abandonedUntil.Load())
 }
 
 func (t *Tracker) expireAbandonments(now time.Duration) {
-	t.announcedAbandonments = slices.DeleteFunc(t.announcedAbandonments, func(node kv.NodeID) bool { return now >= t.getPeer(node).announcedUntil })
+	t.announcedAbandonments = slices.DeleteFunc(t.announcedAbandonments, func(node kv.NodeID) bool { return now >= t.getOrCreatePeer(node).announcedUntil })
 }

@@ -28,8 +28,8 @@ type exchange struct {
 	runIncarnation uint32
 	promiseExpiry  time.Duration
 	grantedCeiling hlc.Timestamp
-	// unansweredSince is when the oldest unanswered heartbeat was sent, or zero.
-	unansweredSince time.Duration
+	// awaitingResponseSince is when the oldest unanswered heartbeat was sent, or zero.
+	awaitingResponseSince time.Duration
 	// repliedAt is when the last reply arrived, and heartbeatAt the last heartbeat.
 	repliedAt, heartbeatAt time.Duration
 	// wallOffset is the peer's wall clock minus this node's monotonic clock.
@@ -115,7 +115,7 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 	if now >= t.nextReportAt || !t.synchronized.Load() {
 		t.nextReportAt = now + reportInterval
 		for _, replica := range t.directory.Groups[kv.SystemGroupID].Replicas {
-			if p := t.getPeer(replica.Node()); p.id != t.config.NodeID && !p.isMonitored(now) {
+			if p := t.getOrCreatePeer(replica.Node()); p.id != t.config.NodeID && !p.isMonitored(now) {
 				t.sendHeartbeat(p, now)
 			}
 		}
@@ -124,16 +124,16 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 		isMonitored, hasSentData := p.isMonitored(now), p.hasSentData.Swap(false)
 		p.isQuiet.Store(isMonitored && !hasSentData)
 		if !isMonitored {
-			p.unansweredSince = 0
+			p.awaitingResponseSince = 0
 			p.suspected.Store(false)
 			continue
 		}
-		if hasSentData && p.replicaCount.Load() == 0 && p.unansweredSince == 0 && p.hasReplied(now, busyWatchInterval) && !p.suspected.Load() {
+		if hasSentData && p.replicaCount.Load() == 0 && p.awaitingResponseSince == 0 && p.hasReplied(now, busyWatchInterval) && !p.suspected.Load() {
 			continue
 		}
-		if p.unansweredSince == 0 {
-			p.unansweredSince = now
-		} else if now-p.unansweredSince >= suspicionTimeout && !p.suspected.Swap(true) {
+		if p.awaitingResponseSince == 0 {
+			p.awaitingResponseSince = now
+		} else if now-p.awaitingResponseSince >= suspicionTimeout && !p.suspected.Swap(true) {
 			changed = true
 		}
 		t.sendHeartbeat(p, now)
@@ -193,7 +193,7 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	if t.isStalled(now) {
 		return
 	}
-	p := t.getPeer(from)
+	p := t.getOrCreatePeer(from)
 	reply := &wire.HeartbeatReply{
 		RunID: heartbeat.Run.ID, SentAt: heartbeat.SentAt, KnownRun: p.getRun(),
 		StoragePressure:  t.GetStoragePressure(t.config.NodeID),
@@ -231,7 +231,7 @@ func (t *Tracker) grantPromise(p *peer, ceiling hlc.Timestamp, now time.Duration
 	}
 }
 
-// HandleReply records a peer's answer to a heartbeat of this run.
+// HandleReply records a peer's response to a heartbeat of this run.
 func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	if reply.RunID != t.run.ID {
 		return
@@ -241,9 +241,9 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 		return
 	}
 	now := t.config.ReadMonotonic()
-	p := t.getPeer(from)
+	p := t.getOrCreatePeer(from)
 	wasSilent := !p.hasReplied(now, suspicionTimeout)
-	p.repliedAt, p.unansweredSince = now, 0
+	p.repliedAt, p.awaitingResponseSince = now, 0
 	p.storagePressure.Store(uint32(reply.StoragePressure))
 	p.wallOffset = time.Duration(reply.WallMicroseconds)*time.Microsecond - now
 	p.incarnation.Store(max(reply.Incarnation, p.incarnation.Load()))
@@ -271,14 +271,14 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 // ReportConnectionLost suspects node until it answers a heartbeat.
 func (t *Tracker) ReportConnectionLost(node kv.NodeID, now time.Duration) {
 	t.Watch(node, now)
-	if !t.getPeer(node).suspected.Swap(true) {
+	if !t.getOrCreatePeer(node).suspected.Swap(true) {
 		t.config.OnChange()
 	}
 }
 
 // GetLastHeartbeatTime returns when the last heartbeat from node arrived, or zero.
 func (t *Tracker) GetLastHeartbeatTime(node kv.NodeID) time.Duration {
-	return t.getPeer(node).heartbeatAt
+	return t.getOrCreatePeer(node).heartbeatAt
 }
 
 // followWallClocks advances cluster time to the slowest of this node's wall

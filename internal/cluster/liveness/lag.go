@@ -46,7 +46,7 @@ type ownLag struct {
 
 // IsSlow reports whether node, which may be this one, lags far more than its peers.
 // Any goroutine may call it.
-func (t *Tracker) IsSlow(node kv.NodeID) bool { return t.getPeer(node).lag.isSlow.Load() }
+func (t *Tracker) IsSlow(node kv.NodeID) bool { return t.getOrCreatePeer(node).lag.isSlow.Load() }
 
 // isExpiringLeases reports whether the node has just become slow, and therefore asks
 // for no promise. Its shards may be too far behind to transfer their leases, so their
@@ -68,7 +68,7 @@ func (t *Tracker) SendLagReport(to kv.NodeID) {
 
 // HandleLagReport records a peer's state.
 func (t *Tracker) HandleLagReport(from kv.NodeID, report *wire.LagReport, now time.Duration) {
-	lag := &t.getPeer(from).lag
+	lag := &t.getOrCreatePeer(from).lag
 	lag.report, lag.reportedAt, lag.isNeighbor = report, now, t.isInOwnZone(t.directory.FindNode(from))
 	if lag.isSlow.Swap(report.IsSlow) != report.IsSlow {
 		t.config.OnChange()
@@ -108,7 +108,7 @@ func (t *Tracker) ObserveLag(now, localLag time.Duration) (hasChanged bool) {
 	// Without a report from another zone, no sample is excessive.
 	lag := max(localLag, t.measureLinkLag(now))
 	if hasChanged = t.lag.observeSample(now, lag, computeMedian(peerPeakLags, lag)); hasChanged {
-		t.getPeer(t.config.NodeID).lag.isSlow.Store(t.lag.isSlow)
+		t.getOrCreatePeer(t.config.NodeID).lag.isSlow.Store(t.lag.isSlow)
 		t.config.OnChange()
 	}
 	if now >= t.lag.nextNeighborReportAt {

@@ -16,7 +16,7 @@ func (t *Tracker) GetStoragePressure(node kv.NodeID) wire.StoragePressure {
 	if node == t.config.NodeID {
 		return wire.StoragePressure(t.storagePressure.Load())
 	}
-	if p := t.getPeer(node); !p.suspected.Load() {
+	if p := t.getOrCreatePeer(node); !p.suspected.Load() {
 		return wire.StoragePressure(p.storagePressure.Load())
 	}
 	return wire.PressureNone

@@ -119,12 +119,12 @@ func (t *Tracker) Start(run wire.Run, persisted *State) {
 	t.requestedCeiling = persisted.Ceiling
 	t.durableCeiling.Store(uint64(persisted.Ceiling))
 	for _, known := range persisted.Peers {
-		t.getPeer(known.Node).acceptRun(known.Run)
+		t.getOrCreatePeer(known.Node).acceptRun(known.Run)
 	}
 	t.restoreWitnesses(persisted)
 }
 
-func (t *Tracker) getPeer(id kv.NodeID) *peer {
+func (t *Tracker) getOrCreatePeer(id kv.NodeID) *peer {
 	slot := &t.peers[id&hlc.MaxNodeID]
 	if p := slot.Load(); p != nil {
 		return p
@@ -152,7 +152,7 @@ func (t *Tracker) IsIsolated() bool { return t.isolated.Load() }
 // Such nodes exchange promises.
 func (t *Tracker) CountReplica(node kv.NodeID, delta int32) {
 	if node != t.config.NodeID {
-		t.getPeer(node).replicaCount.Add(delta)
+		t.getOrCreatePeer(node).replicaCount.Add(delta)
 	}
 }
 
@@ -161,39 +161,39 @@ func (t *Tracker) Watch(node kv.NodeID, now time.Duration) bool {
 	if node == t.config.NodeID {
 		return false
 	}
-	p := t.getPeer(node)
+	p := t.getOrCreatePeer(node)
 	p.watchedUntil.Store(int64(now + watchDuration))
 	return p.suspected.Load()
 }
 
 // IsSuspected reports whether heartbeats to node go unanswered. A node that
 // nobody watches is not suspected.
-func (t *Tracker) IsSuspected(node kv.NodeID) bool { return t.getPeer(node).suspected.Load() }
+func (t *Tracker) IsSuspected(node kv.NodeID) bool { return t.getOrCreatePeer(node).suspected.Load() }
 
 // IsQuiet reports whether a watched node has sent nothing but heartbeats lately.
-func (t *Tracker) IsQuiet(node kv.NodeID) bool { return t.getPeer(node).isQuiet.Load() }
+func (t *Tracker) IsQuiet(node kv.NodeID) bool { return t.getOrCreatePeer(node).isQuiet.Load() }
 
 // IsVerified reports whether node has confirmed that it never saw this node's
 // log reach further than it does now. Raft messages pass only then.
-func (t *Tracker) IsVerified(node kv.NodeID) bool { return t.getPeer(node).verified.Load() }
+func (t *Tracker) IsVerified(node kv.NodeID) bool { return t.getOrCreatePeer(node).verified.Load() }
 
 // HasRestarted reports whether node is known to have started after incarnation.
 func (t *Tracker) HasRestarted(node kv.NodeID, incarnation uint32) bool {
 	if node == t.config.NodeID {
 		return t.run.Incarnation > incarnation
 	}
-	return t.getPeer(node).incarnation.Load() > incarnation
+	return t.getOrCreatePeer(node).incarnation.Load() > incarnation
 }
 
 // GetPromisedEpoch returns the epoch of this node's promise to node, or zero.
 // When an epoch ends, the clock is already above the ceiling that it granted.
 func (t *Tracker) GetPromisedEpoch(node kv.NodeID) uint64 {
-	return t.getPeer(node).promisedEpoch.Load()
+	return t.getOrCreatePeer(node).promisedEpoch.Load()
 }
 
 // GetSupport returns the latest promise from node, which may have expired.
 func (t *Tracker) GetSupport(node kv.NodeID) Support {
-	if support := t.getPeer(node).support.Load(); support != nil {
+	if support := t.getOrCreatePeer(node).support.Load(); support != nil {
 		return *support
 	}
 	return Support{}
@@ -206,7 +206,7 @@ func (t *Tracker) GetDurableCeiling() hlc.Timestamp { return hlc.Timestamp(t.dur
 // hasData is set unless the frame is for the control loop.
 func (t *Tracker) ObserveFrame(from kv.NodeID, header wire.FrameHeader, hasData bool) {
 	t.config.Clock.Observe(header.Clock)
-	p := t.getPeer(from)
+	p := t.getOrCreatePeer(from)
 	if hasData && !p.hasSentData.Load() {
 		p.hasSentData.Store(true)
 	}

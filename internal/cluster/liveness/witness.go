@@ -21,7 +21,7 @@ type witnessState struct {
 
 func (t *Tracker) restoreWitnesses(persisted *State) {
 	for _, node := range persisted.Witnesses {
-		p := t.getPeer(node)
+		p := t.getOrCreatePeer(node)
 		p.isWitness = true
 		p.wasWitness.Store(true)
 	}
@@ -41,8 +41,8 @@ func (t *Tracker) addWitness(p *peer) {
 func (t *Tracker) dropSilentWitnesses(now time.Duration) {
 	hasChanged := false
 	for p := range t.iteratePeers() {
-		isSilent := p.unansweredSince != 0 && now-p.unansweredSince >= contactTimeout
-		if p.isWitness && (p.replicaCount.Load() == 0 || (isSilent && t.hasReplyFromThirdZone(p, p.unansweredSince+contactTimeout))) {
+		isSilent := p.awaitingResponseSince != 0 && now-p.awaitingResponseSince >= contactTimeout
+		if p.isWitness && (p.replicaCount.Load() == 0 || (isSilent && t.hasReplyFromThirdZone(p, p.awaitingResponseSince+contactTimeout))) {
 			p.isWitness, hasChanged = false, true
 		}
 	}
@@ -64,7 +64,7 @@ func (t *Tracker) hasReplyFromThirdZone(silent *peer, since time.Duration) bool 
 
 // WasWitness reports whether node was in contact with this node until its previous
 // run stopped. It is safe for any goroutine.
-func (t *Tracker) WasWitness(node kv.NodeID) bool { return t.getPeer(node).wasWitness.Load() }
+func (t *Tracker) WasWitness(node kv.NodeID) bool { return t.getOrCreatePeer(node).wasWitness.Load() }
 
 // CountUnconfirmedReplica adds delta to the number of local replicas that may lack
 // entries which they acknowledged. It is safe for any goroutine, also before Start.

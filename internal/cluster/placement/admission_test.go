@@ -55,7 +55,7 @@ func TestRegisteredStoreCannotJoinAtAnotherAddress(t *testing.T) {
 	}
 }
 
-func TestUnknownOrChangedZoneIsRefused(t *testing.T) {
+func TestUnknownOrChangedZoneIsRejected(t *testing.T) {
 	for storeID, zone := range map[uint64]string{99: "d", 1: "b"} {
 		if _, next, err := AdmitNode(buildDirectory(t, 3), storeID, "host-1", zone); err == nil || next != nil {
 			t.Errorf("store_id=%d zone=%q: error=%v directory=%+v, expected only an error", storeID, zone, err, next)

@@ -9,7 +9,7 @@ import (
 )
 
 // DescribeLayout returns where the leases, replicas, bytes and load are.
-func (s *Survey) DescribeLayout() *parakvv1.Layout {
+func (s *LoadReport) DescribeLayout() *parakvv1.Layout {
 	d := s.Directory
 	layout := &parakvv1.Layout{
 		DirectoryVersion: d.Version, RangeCount: uint32(len(d.Ranges)),
@@ -56,7 +56,7 @@ func (s *Survey) DescribeLayout() *parakvv1.Layout {
 	return layout
 }
 
-func (s *Survey) describeNode(node *directory.Node) *parakvv1.NodeLayout {
+func (s *LoadReport) describeNode(node *directory.Node) *parakvv1.NodeLayout {
 	report := s.nodes[node.ID]
 	described := &parakvv1.NodeLayout{
 		NodeId: uint32(node.ID), Address: node.Address, Zone: node.Zone, State: ConvertNodeState(node.State), Reachable: report != nil,

@@ -79,7 +79,7 @@ func (m *model) addNodes(zones string) {
 }
 
 func (m *model) setNodeState(id kv.NodeID, state directory.NodeState) error {
-	next, err := SetNodeState(m.takeSurvey(), id, state)
+	next, err := SetNodeState(m.takeLoadReport(), id, state)
 	if err == nil {
 		m.directory = next
 	}
@@ -120,7 +120,7 @@ func (m *model) measureRanges() (statistics []wire.RangeStatistics) {
 	return statistics
 }
 
-func (m *model) takeSurvey() *Survey {
+func (m *model) takeLoadReport() *LoadReport {
 	d, reports := m.directory, map[kv.NodeID]*wire.NodeReport{}
 	for _, node := range d.Nodes {
 		if !node.Retired && !slices.Contains(m.downNodes, node.ID) {
@@ -146,7 +146,7 @@ func (m *model) takeSurvey() *Survey {
 		}
 		AddStatistics(report, statistics)
 	}
-	return NewSurvey(d, reports)
+	return NewLoadReport(d, reports)
 }
 
 // applyChanges also checks the rules that hold for every directory.
@@ -193,18 +193,18 @@ func (m *model) runUntilConverged() {
 			m.planner, unchangedCount = &Planner{}, 0
 		}
 		m.now += roundInterval
-		survey := m.takeSurvey()
+		loadReport := m.takeLoadReport()
 		m.applyChanges()
-		before := codec.Append(nil, survey.Directory)
-		next, err := m.planner.Plan(survey, nil, m.now)
+		before := codec.Append(nil, loadReport.Directory)
+		next, err := m.planner.Plan(loadReport, nil, m.now)
 		m.requireNoError(err)
-		if !slices.Equal(before, codec.Append(nil, survey.Directory)) {
+		if !slices.Equal(before, codec.Append(nil, loadReport.Directory)) {
 			m.Fatal("the published directory was modified")
 		}
-		if next != nil || survey.Directory != m.directory {
+		if next != nil || loadReport.Directory != m.directory {
 			unchangedCount = 0
 		}
-		if next != nil && survey.Directory == m.directory && m.random.Float64() >= m.faultProbability {
+		if next != nil && loadReport.Directory == m.directory && m.random.Float64() >= m.faultProbability {
 			m.directory = next
 			m.changeCount++
 		}
@@ -212,7 +212,7 @@ func (m *model) runUntilConverged() {
 }
 
 func (m *model) getLayout() *parakvv1.Layout {
-	layout := m.takeSurvey().DescribeLayout()
+	layout := m.takeLoadReport().DescribeLayout()
 	layout.Nodes = slices.DeleteFunc(layout.Nodes, func(node *parakvv1.NodeLayout) bool { return node.State != parakvv1.NodeState_NODE_STATE_ACTIVE })
 	return layout
 }

@@ -8,9 +8,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
-// SetNodeState returns the next directory. It refuses a change that would cost a
+// SetNodeState returns the next directory. It rejects a change that would cost a
 // group its majority or a zone.
-func SetNodeState(s *Survey, id kv.NodeID, state directory.NodeState) (*directory.Directory, error) {
+func SetNodeState(s *LoadReport, id kv.NodeID, state directory.NodeState) (*directory.Directory, error) {
 	node, report := s.Directory.FindNode(id), s.nodes[id]
 	var incarnation uint32
 	var err error
@@ -38,7 +38,7 @@ func SetNodeState(s *Survey, id kv.NodeID, state directory.NodeState) (*director
 	return next, nil
 }
 
-func (s *Survey) checkDecommission(node *directory.Node) error {
+func (s *LoadReport) checkDecommission(node *directory.Node) error {
 	if !slices.ContainsFunc(s.Directory.Nodes, func(other directory.Node) bool {
 		return other.ID != node.ID && other.Zone == node.Zone && other.IsMember() && s.isAvailable(other.ID)
 	}) {
@@ -49,7 +49,7 @@ func (s *Survey) checkDecommission(node *directory.Node) error {
 
 // checkMajoritiesWithout requires a majority on other nodes in each group that
 // has, or is about to have, a voter on node.
-func (s *Survey) checkMajoritiesWithout(node kv.NodeID) error {
+func (s *LoadReport) checkMajoritiesWithout(node kv.NodeID) error {
 	for index := range s.Directory.Groups {
 		group := &s.Directory.Groups[index]
 		report := s.groups[group.ID]
@@ -88,7 +88,7 @@ func (r *round) finishNodeStates() {
 }
 
 // isUnreferenced needs a report of every group, since any of them may still count the node.
-func (s *Survey) isUnreferenced(node kv.NodeID) bool {
+func (s *LoadReport) isUnreferenced(node kv.NodeID) bool {
 	if report := s.nodes[node]; report != nil && (report.ReplicaCount > 0 || report.IsCoordinating) {
 		return false
 	}

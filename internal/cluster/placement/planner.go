@@ -30,22 +30,22 @@ type Planner struct {
 // round is one call of Plan.
 type round struct {
 	*Planner
-	*Survey
+	*LoadReport
 	topology
 	now time.Duration
 	// next is the successor of Directory, and hasChanged is set if it differs.
 	next       *directory.Directory
 	hasChanged bool
-	// err has the edits that the directory refused.
+	// err has the edits that the directory rejected.
 	err error
 }
 
 // Plan returns the next directory, or nil if nothing changes now. lostNodes have
 // been silent for the repair delay. now is positive and never decreases. After an
 // error, which is a defect, the Planner starts afresh.
-func (p *Planner) Plan(s *Survey, lostNodes []kv.NodeID, now time.Duration) (*directory.Directory, error) {
+func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) (*directory.Directory, error) {
 	d := s.Directory
-	r := &round{Planner: p, Survey: s, now: now, next: d.MakeSuccessor()}
+	r := &round{Planner: p, LoadReport: s, now: now, next: d.MakeSuccessor()}
 	r.topology = newTopology(d, func(node *directory.Node) bool { return node.IsMember() && !slices.Contains(lostNodes, node.ID) })
 	if p.merges == nil {
 		p.merges = map[kv.GroupID]*merge{}

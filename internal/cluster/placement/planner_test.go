@@ -153,28 +153,28 @@ func TestDecommissionedNodesLeaveAndGroupsMerge(t *testing.T) {
 	}
 }
 
-func TestUnsafeNodeStatesAreRefused(t *testing.T) {
+func TestUnsafeNodeStatesAreRejected(t *testing.T) {
 	m := newModel(t, 4, 1024, 8)
 	m.directory.Settings.IsBalancingPaused = true
-	requireRefusal := func(node kv.NodeID, state directory.NodeState, expected string) {
+	requireRejection := func(node kv.NodeID, state directory.NodeState, expected string) {
 		t.Helper()
 		if err := m.setNodeState(node, state); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("node %d to state=%v: error=%v, expected %q", node, state, err, expected)
 		}
 	}
-	requireRefusal(5, directory.NodeDraining, "does not exist")
-	requireRefusal(2, directory.NodeDecommissioning, `last active node of zone "b"`)
+	requireRejection(5, directory.NodeDraining, "does not exist")
+	requireRejection(2, directory.NodeDecommissioning, `last active node of zone "b"`)
 	m.downNodes = []kv.NodeID{3}
-	requireRefusal(3, directory.NodeDraining, "does not answer")
-	requireRefusal(2, directory.NodeDraining, "no majority without node 2")
-	requireRefusal(4, directory.NodeDecommissioning, "no majority without node 4")
+	requireRejection(3, directory.NodeDraining, "does not answer")
+	requireRejection(2, directory.NodeDraining, "no majority without node 2")
+	requireRejection(4, directory.NodeDecommissioning, "no majority without node 4")
 	m.downNodes = nil
 
 	m.requireNoError(m.setNodeState(1, directory.NodeDraining))
-	requireRefusal(4, directory.NodeDecommissioning, `last active node of zone "a"`)
+	requireRejection(4, directory.NodeDecommissioning, `last active node of zone "a"`)
 	m.requireNoError(m.setNodeState(4, directory.NodeDraining))
 	m.runUntilConverged()
-	requireRefusal(2, directory.NodeDraining, "no majority without node 2")
+	requireRejection(2, directory.NodeDraining, "no majority without node 2")
 	m.incarnations[1]++
 	m.requireNoError(m.setNodeState(4, directory.NodeActive))
 	m.runUntilConverged()
@@ -197,7 +197,7 @@ func TestRandomChangesConvergeToABalancedLayout(t *testing.T) {
 					m.addNodes(string(rune('a' + random.IntN(3))))
 				}
 				for range random.IntN(3) {
-					// A refusal changes nothing.
+					// A rejection changes nothing.
 					_ = m.setNodeState(kv.NodeID(1+random.IntN(len(m.directory.Nodes))), directory.NodeDecommissioning)
 				}
 				for first, index := random.IntN(modelKeyCount-64), 0; index < 64; index++ {

@@ -27,7 +27,7 @@ const (
 // on the live node of its zone that has the fewest, or nil if nothing changes.
 // A group without a live majority is left alone, since it cannot add a replica.
 // During a move, only a report in latest, which may be nil, shows that majority.
-func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory.Node) Health, latest *Survey) *directory.Directory {
+func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory.Node) Health, latest *LoadReport) *directory.Directory {
 	health := make([]Health, len(current.Nodes)+1)
 	for index := range current.Nodes {
 		health[index+1] = getHealth(&current.Nodes[index])
@@ -52,7 +52,7 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 		if position < 0 || (liveCount <= len(group.Replicas)/2 && !latest.hasLiveVoters(group.ID, health)) {
 			continue
 		}
-		if group.MayLackFounders(position) {
+		if group.MayLackInitialMembers(position) {
 			// It has no ranges, so it is dropped once its handover is withdrawn.
 			if current.FindHandover(group.ID) == nil {
 				next = cmp.Or(next, current.MakeSuccessor())
@@ -102,7 +102,7 @@ func countReplicas(d *directory.Directory) map[kv.NodeID]int {
 	return counts
 }
 
-func (s *Survey) hasLiveVoters(group kv.GroupID, health []Health) bool {
+func (s *LoadReport) hasLiveVoters(group kv.GroupID, health []Health) bool {
 	if s == nil || s.groups[group] == nil {
 		return false
 	}

@@ -76,7 +76,7 @@ func TestReplicaStaysWithoutALossAMajorityAndATarget(t *testing.T) {
 	}
 }
 
-func TestEmptyGroupThatLosesASecondFounderIsRemoved(t *testing.T) {
+func TestEmptyGroupThatLosesASecondInitialMemberIsRemoved(t *testing.T) {
 	current := buildDirectory(t, 6).MakeSuccessor()
 	added, err := current.AddGroup([]kv.NodeID{1, 2, 3}, 0)
 	if err != nil {

@@ -80,7 +80,7 @@ func (w *weight) add(other weight, factor float64) {
 }
 
 // isMeasured is false for a moment after a split, a handover or a lease move.
-func (s *Survey) isMeasured(id kv.GroupID) bool {
+func (s *LoadReport) isMeasured(id kv.GroupID) bool {
 	report := s.groups[id]
 	return report != nil && int(id) < len(s.Directory.Groups) && int(report.RangeCount) == s.Directory.CountRanges(id)
 }

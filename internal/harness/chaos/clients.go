@@ -28,7 +28,7 @@ func (r *run) connectClients(ctx context.Context, nodes []localcluster.Node) (cl
 	return set, nil
 }
 
-// connectToCoordinator returns a client that waits for the answers of one node,
+// connectToCoordinator returns a client that waits for the responses of one node,
 // however long that is silent.
 func (r *run) connectToCoordinator(ctx context.Context, node localcluster.Node) (*client.DB, error) {
 	return r.connectClient(ctx, client.Config{Endpoints: []string{node.Address}, SilenceTimeout: time.Minute})

@@ -14,8 +14,8 @@ import (
 // leaseMoveCount is the number of leases that one fault moves.
 const leaseMoveCount = 10
 
-// ClockSkewFigures describe the wrong wall clocks and their effect.
-type ClockSkewFigures struct {
+// ClockSkewMetrics describe the wrong wall clocks and their effect.
+type ClockSkewMetrics struct {
 	MaxClockOffsetSeconds float64 `json:"max_clock_offset_seconds"`
 	// MaxClusterTimeErrorMS is the largest distance of a commit timestamp from real time.
 	MaxClusterTimeErrorMS float64 `json:"max_cluster_time_error_ms"`
@@ -25,31 +25,31 @@ type ClockSkewFigures struct {
 // a node in another zone the opposite way, and moves leases between them.
 // Outcomes and history from before must not expire.
 func (r *run) runClockSkew(ctx context.Context) error {
-	figures := &ClockSkewFigures{}
-	r.report.ClockSkewFigures = figures
+	scenarioMetrics := &ClockSkewMetrics{}
+	r.report.ClockSkewMetrics = scenarioMetrics
 	return r.runUnderMainLoad(ctx, func(main *load) error {
 		keys := keySpace{namespace: "clock", partitions: r.partitions}
-		first, err := r.commitProbe(ctx, keys, figures)
+		first, err := r.commitProbe(ctx, keys, scenarioMetrics)
 		if err != nil {
 			return err
 		}
 		stepTime := r.config.Duration / time.Duration(2*len(r.config.ClockOffsets))
 		for _, magnitude := range r.config.ClockOffsets {
-			zoneNodes := r.listZoneNodes(drawElement(r.random, listZones(r.nodes)))
-			other := drawElement(r.random, r.listOtherNodes(zoneNodes...))
+			zoneNodes := r.listZoneNodes(sampleElement(r.random, listZones(r.nodes)))
+			other := sampleElement(r.random, r.listOtherNodes(zoneNodes...))
 			for _, offset := range []time.Duration{magnitude, -magnitude} {
 				err := runSteps(
 					func() error { return r.offsetClocks(ctx, offset, zoneNodes...) },
 					func() error { return r.offsetClocks(ctx, -offset, other) },
 					func() error { r.moveLeases(ctx, r.partitions, leaseMoveCount); return timers.SleepFor(ctx, stepTime) },
-					func() error { _, err := r.commitProbe(ctx, keys, figures); return err },
+					func() error { _, err := r.commitProbe(ctx, keys, scenarioMetrics); return err },
 					func() error { return r.queryPast(ctx, first) },
 				)
 				if err != nil {
 					return err
 				}
 			}
-			figures.MaxClockOffsetSeconds = max(figures.MaxClockOffsetSeconds, magnitude.Seconds())
+			scenarioMetrics.MaxClockOffsetSeconds = max(scenarioMetrics.MaxClockOffsetSeconds, magnitude.Seconds())
 			if err := r.cluster.Heal(ctx); err != nil {
 				return err
 			}
@@ -80,13 +80,13 @@ func (r *run) offsetClocks(ctx context.Context, offset time.Duration, nodes ...l
 }
 
 // commitProbe compares a commit timestamp with real time.
-func (r *run) commitProbe(ctx context.Context, keys keySpace, figures *ClockSkewFigures) (*attempt, error) {
+func (r *run) commitProbe(ctx context.Context, keys keySpace, scenarioMetrics *ClockSkewMetrics) (*attempt, error) {
 	value := r.readClock().String()
-	a, err := r.commitBatch(ctx, drawElement(r.random, r.clients), []history.Operation{{Type: history.OperationPut, Key: keys.formatKey("probe"), Value: value}})
+	a, err := r.commitBatch(ctx, sampleElement(r.random, r.clients), []history.Operation{{Type: history.OperationPut, Key: keys.formatKey("probe"), Value: value}})
 	if err != nil {
 		return nil, fmt.Errorf("commit with skewed clocks: %w", err)
 	}
-	figures.MaxClusterTimeErrorMS = max(figures.MaxClusterTimeErrorMS, convertToMilliseconds(time.Since(client.Timestamp(a.CommitTimestamp).ToTime()).Abs()))
+	scenarioMetrics.MaxClusterTimeErrorMS = max(scenarioMetrics.MaxClusterTimeErrorMS, convertToMilliseconds(time.Since(client.Timestamp(a.CommitTimestamp).ToTime()).Abs()))
 	return a, nil
 }
 

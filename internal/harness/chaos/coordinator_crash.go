@@ -16,8 +16,8 @@ const (
 	transfersPerReader = 6
 )
 
-// CoordinatorCrashFigures count from the failure until the cluster is healed.
-type CoordinatorCrashFigures struct {
+// CoordinatorCrashMetrics count from the failure until the cluster is healed.
+type CoordinatorCrashMetrics struct {
 	ReaderCount              int     `json:"reader_count"`
 	MaxReaderStallMS         float64 `json:"max_reader_stall_ms"`
 	Recovery99PercentMS      float64 `json:"recovery_99_percent_ms"`
@@ -31,8 +31,8 @@ type CoordinatorCrashFigures struct {
 // runCoordinatorCrash fails a coordinator with thousands of STAGING transfers,
 // half of them with a lost write, at the moment that readers ask for their keys.
 func (r *run) runCoordinatorCrash(ctx context.Context) error {
-	figures := &CoordinatorCrashFigures{ReaderCount: r.config.ReaderCount}
-	r.report.CoordinatorCrashFigures, r.report.Failure = figures, r.config.Failure
+	scenarioMetrics := &CoordinatorCrashMetrics{ReaderCount: r.config.ReaderCount}
+	r.report.CoordinatorCrashMetrics, r.report.Failure = scenarioMetrics, r.config.Failure
 	s, main, err := r.prepareStranding(ctx, addStrandingMargin(r.config.StrandedCount))
 	if err != nil {
 		return err
@@ -46,34 +46,34 @@ func (r *run) runCoordinatorCrash(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := r.failCoordinator(ctx, s, figures); err != nil {
+		if err := r.failCoordinator(ctx, s, scenarioMetrics); err != nil {
 			return err
 		}
 		recovered, err := r.sampleNodes(ctx)
 		if err != nil {
 			return err
 		}
-		figures.RecoveredCommittedCount = recovered.countEventsSince(stranded, metrics.RecoveryCommitted)
-		figures.RecoveredAbortedCount = recovered.countEventsSince(stranded, metrics.RecoveryAborted)
-		figures.RecoveriesPerTransaction = float64(recovered.countEventsSince(stranded, metrics.RecoveryStarted)) / float64(stranded.stagingCount)
-		figures.RecoveryMessageCount = recovered.countEventsSince(stranded,
+		scenarioMetrics.RecoveredCommittedCount = recovered.countEventsSince(stranded, metrics.RecoveryCommitted)
+		scenarioMetrics.RecoveredAbortedCount = recovered.countEventsSince(stranded, metrics.RecoveryAborted)
+		scenarioMetrics.RecoveriesPerTransaction = float64(recovered.countEventsSince(stranded, metrics.RecoveryStarted)) / float64(stranded.stagingCount)
+		scenarioMetrics.RecoveryMessageCount = recovered.countEventsSince(stranded,
 			metrics.PushSent, metrics.RecoveryRequested, metrics.RecoveryQuerySent, metrics.RecoveryResolved)
-		if figures.RecoveredCommittedCount == 0 || figures.RecoveredAbortedCount == 0 {
-			return fmt.Errorf("recovered_committed_count=%d and recovered_aborted_count=%d, expected both above 0", figures.RecoveredCommittedCount, figures.RecoveredAbortedCount)
+		if scenarioMetrics.RecoveredCommittedCount == 0 || scenarioMetrics.RecoveredAbortedCount == 0 {
+			return fmt.Errorf("recovered_committed_count=%d and recovered_aborted_count=%d, expected both above 0", scenarioMetrics.RecoveredCommittedCount, scenarioMetrics.RecoveredAbortedCount)
 		}
 		return r.healCluster(ctx)
 	}, main)
 }
 
 // failCoordinator returns when the failure has lasted for the configured duration.
-func (r *run) failCoordinator(ctx context.Context, s *stranding, figures *CoordinatorCrashFigures) error {
+func (r *run) failCoordinator(ctx context.Context, s *stranding, scenarioMetrics *CoordinatorCrashMetrics) error {
 	readers := &load{recorder: r.recorder}
 	r.loads = append(r.loads, readers)
 	var reads sync.WaitGroup
 	failedAt, initialCPUTime := r.readClock(), r.usage.CPUTime
 	defer func() {
 		reads.Wait()
-		figures.MaxReaderStallMS = readers.requireService(interval{failedAt, unboundedEnd}).getMaxStallMS()
+		scenarioMetrics.MaxReaderStallMS = readers.requireService(interval{failedAt, unboundedEnd}).getMaxStallMS()
 	}()
 	for reader := range r.config.ReaderCount {
 		var operations []history.Operation
@@ -97,7 +97,7 @@ func (r *run) failCoordinator(ctx context.Context, s *stranding, figures *Coordi
 	if err != nil {
 		return err
 	}
-	figures.Recovery99PercentMS = convertToMilliseconds(r.readClock() - failedAt)
-	figures.RecoveryCPUMS = convertToMilliseconds(r.usage.CPUTime - initialCPUTime)
+	scenarioMetrics.Recovery99PercentMS = convertToMilliseconds(r.readClock() - failedAt)
+	scenarioMetrics.RecoveryCPUMS = convertToMilliseconds(r.usage.CPUTime - initialCPUTime)
 	return timers.SleepFor(ctx, failedAt+r.config.Duration-r.readClock())
 }

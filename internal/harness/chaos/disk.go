@@ -16,12 +16,12 @@ import (
 
 const (
 	underReplicatedKeyCount = 20
-	// probeTimeout bounds a request that is expected to get no answer.
+	// probeTimeout bounds a request that is expected to get no response.
 	probeTimeout = time.Second
 )
 
-// DiskFigures describe the repair of a node that lost data.
-type DiskFigures struct {
+// DiskMetrics describe the repair of a node that lost data.
+type DiskMetrics struct {
 	OldNodeID uint32 `json:"old_node_id"`
 	NewNodeID uint32 `json:"new_node_id"`
 	// RepairMS runs from the return of the intact replica to full replication.
@@ -32,7 +32,7 @@ type DiskFigures struct {
 // runDiskLoss restarts a node with an empty data directory.
 func (r *run) runDiskLoss(ctx context.Context) error {
 	return r.runUnderMainLoad(ctx, func(*load) error {
-		p := drawElement(r.random, r.partitions)
+		p := sampleElement(r.random, r.partitions)
 		return r.damageReplica(ctx, p, func(node localcluster.Node) error {
 			r.logFault("wipe node=%d", node.Number)
 			return r.cluster.Wipe(ctx, []localcluster.Node{node})
@@ -43,7 +43,7 @@ func (r *run) runDiskLoss(ctx context.Context) error {
 // runDiskRollback restarts a node from an earlier copy of its data directory.
 func (r *run) runDiskRollback(ctx context.Context) error {
 	return r.runUnderMainLoad(ctx, func(*load) error {
-		p, copyDirectory := drawElement(r.random, r.partitions), filepath.Join(r.cluster.GetDirectory(), "data-copy")
+		p, copyDirectory := sampleElement(r.random, r.partitions), filepath.Join(r.cluster.GetDirectory(), "data-copy")
 		// The copy of a paused node is what a snapshot of its volume would hold.
 		err := runSteps(
 			func() error { return r.failNodes(ctx, FailurePause, p.getLeaseholder()) },
@@ -59,7 +59,7 @@ func (r *run) runDiskRollback(ctx context.Context) error {
 			r.logFault("roll back node=%d", node.Number)
 			return errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(copyDirectory, node.DataDirectory))
 		})
-		// A copy that the node refused to open would only repeat disk-loss.
+		// A copy that the node rejected to open would only repeat disk-loss.
 		if err == nil && r.usage.EventCounts[metrics.RollbackDetected.String()] == 0 {
 			return fmt.Errorf("no peer exposed the rollback: event=%s did not occur", metrics.RollbackDetected)
 		}
@@ -108,8 +108,8 @@ func (r *run) commitThrough(ctx context.Context, coordinator localcluster.Node, 
 	return err
 }
 
-// probeKeys reads the keys for the configured duration. A refusal is right, and
-// the history check judges an answer.
+// probeKeys reads the keys for the configured duration. A rejection is right, and
+// the history check judges a response.
 func (r *run) probeKeys(ctx context.Context, keys []string) error {
 	for sequence, end := 0, time.Now().Add(r.config.Duration); time.Now().Before(end); sequence++ {
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -131,14 +131,14 @@ func (r *run) awaitRepair(ctx context.Context, damaged localcluster.Node, before
 	if err != nil {
 		return err
 	}
-	figures := &DiskFigures{
+	scenarioMetrics := &DiskMetrics{
 		OldNodeID: before.getNodeID(damaged), NewNodeID: repaired.getNodeID(damaged), RepairMS: convertToMilliseconds(r.readClock() - healedAt),
 		SnapshotInstalledCount: repaired.countEventsSince(before, metrics.SnapshotInstalled),
 	}
-	r.report.DiskFigures = figures
-	if figures.NewNodeID == figures.OldNodeID {
-		r.addViolation("node=%d lost data and still has node_id=%d", damaged.Number, figures.OldNodeID)
-	} else if figures.SnapshotInstalledCount == 0 {
+	r.report.DiskMetrics = scenarioMetrics
+	if scenarioMetrics.NewNodeID == scenarioMetrics.OldNodeID {
+		r.addViolation("node=%d lost data and still has node_id=%d", damaged.Number, scenarioMetrics.OldNodeID)
+	} else if scenarioMetrics.SnapshotInstalledCount == 0 {
 		return fmt.Errorf("no replica of node=%d was rebuilt from a snapshot", damaged.Number)
 	}
 	return nil

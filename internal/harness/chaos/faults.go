@@ -81,7 +81,7 @@ func (r *run) moveLease(ctx context.Context, p partition) bool {
 func (r *run) moveLeases(ctx context.Context, partitions []partition, moveCount int) {
 	startedCount := 0
 	for range moveCount {
-		if r.moveLease(ctx, drawElement(r.random, partitions)) {
+		if r.moveLease(ctx, sampleElement(r.random, partitions)) {
 			startedCount++
 		}
 	}

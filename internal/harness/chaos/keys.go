@@ -92,7 +92,7 @@ func (s keySpace) selectPartition(name string) partition {
 	hash := fnv.New64a()
 	hash.Write([]byte(name))
 	// The generator spreads the hashes of names that differ only in their last byte.
-	return drawElement(rand.New(rand.NewPCG(hash.Sum64(), hash.Sum64())), s.partitions)
+	return sampleElement(rand.New(rand.NewPCG(hash.Sum64(), hash.Sum64())), s.partitions)
 }
 
 func (s keySpace) formatKey(format string, arguments ...any) string {

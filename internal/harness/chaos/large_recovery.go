@@ -33,7 +33,7 @@ func (w *largeWriter) measureRecovery(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f := w.figures
+	f := w.scenarioMetrics
 	w.report.StrandedCount, f.RemoteNodeCount = stranded.stagingCount, len(leaseholders)-1
 	f.RecoverFrameCount = recovered.countEventsSince(stranded, metrics.RecoverFrameSent)
 	f.QueryFrameCount = recovered.countEventsSince(stranded, metrics.QueryFrameSent)

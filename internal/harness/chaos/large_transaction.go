@@ -24,8 +24,8 @@ const (
 	leaseMoveSyncDelay = 20 * time.Millisecond
 )
 
-// LargeTransactionFigures hold median commit latencies and the cost of one recovery.
-type LargeTransactionFigures struct {
+// LargeTransactionMetrics hold median commit latencies and the cost of one recovery.
+type LargeTransactionMetrics struct {
 	SmallCommitMS      float64 `json:"small_commit_ms"`
 	LargeCommitMS      float64 `json:"large_commit_ms"`
 	CommitRatio        float64 `json:"commit_ratio"`
@@ -50,7 +50,7 @@ type LargeTransactionFigures struct {
 // changes what the next read returns.
 type largeWriter struct {
 	*run
-	figures *LargeTransactionFigures
+	scenarioMetrics *LargeTransactionMetrics
 	// faultTarget leads none of the keys' groups, so it is only a follower or a coordinator.
 	faultTarget      localcluster.Node
 	keys             keySpace
@@ -61,8 +61,8 @@ type largeWriter struct {
 // runLargeTransaction times commits after 500 pipelined writes, and repeats them
 // with a slow follower, a coordinator crash and lease moves.
 func (r *run) runLargeTransaction(ctx context.Context) error {
-	w := &largeWriter{run: r, figures: &LargeTransactionFigures{}, faultTarget: drawElement(r.random, r.partitions).replicas[1].Node}
-	r.report.LargeTransactionFigures = w.figures
+	w := &largeWriter{run: r, scenarioMetrics: &LargeTransactionMetrics{}, faultTarget: sampleElement(r.random, r.partitions).replicas[1].Node}
+	r.report.LargeTransactionMetrics = w.scenarioMetrics
 	var main *load
 	return runSteps(
 		func() (err error) {
@@ -70,7 +70,7 @@ func (r *run) runLargeTransaction(ctx context.Context) error {
 			return err
 		},
 		func() (err error) {
-			w.db, err = r.connectToCoordinator(ctx, drawElement(r.random, r.listOtherNodes(w.faultTarget)))
+			w.db, err = r.connectToCoordinator(ctx, sampleElement(r.random, r.listOtherNodes(w.faultTarget)))
 			return err
 		},
 		func() (err error) { main, err = r.newMainLoad(ctx, r.clients); return err },
@@ -118,7 +118,7 @@ func skipPacing(history.Operation) {}
 // call also waits for the work on every write.
 func (w *largeWriter) compareIdleCommits(ctx context.Context) error {
 	w.reportStage("timing commits on the idle cluster")
-	f := w.figures
+	f := w.scenarioMetrics
 	series := []struct {
 		writeCount  int
 		beforeWrite func(history.Operation)
@@ -160,7 +160,7 @@ func (w *largeWriter) commitWithSlowFollower(ctx context.Context) error {
 			return err
 		}
 		samples = append(samples, latency)
-		w.figures.SlowFollowerCommitMS = computeMedianMS(samples)
+		w.scenarioMetrics.SlowFollowerCommitMS = computeMedianMS(samples)
 	}
 	return w.healCluster(ctx)
 }
@@ -172,15 +172,15 @@ func (w *largeWriter) commitWithLeaseMoves(ctx context.Context) error {
 		err = w.injectFaults(ctx, fmt.Sprintf("sync_delay=%s", leaseMoveSyncDelay), w.nodes, func(faults *localcluster.Faults) { faults.SyncDelay = leaseMoveSyncDelay })
 	}
 	start := time.Now()
-	for err == nil && (w.figures.ReplayedWriteCount == 0 || time.Since(start) < w.config.Duration/2) {
+	for err == nil && (w.scenarioMetrics.ReplayedWriteCount == 0 || time.Since(start) < w.config.Duration/2) {
 		if time.Since(start) > w.config.Duration+waitTimeout {
-			return fmt.Errorf("lease_move_count=%d replayed no write", w.figures.LeaseMoveCount)
+			return fmt.Errorf("lease_move_count=%d replayed no write", w.scenarioMetrics.LeaseMoveCount)
 		}
 		var totals nodeTotals
 		if err = w.commitWhileLeasesMove(ctx); err == nil || workload.IsTransient(err) {
 			totals, err = w.sampleNodes(ctx)
-			w.figures.LeaseMoveCount = totals.countEventsSince(before, metrics.LeaseTransferred)
-			w.figures.ReplayedWriteCount = totals.countEventsSince(before, metrics.WriteReplayed)
+			w.scenarioMetrics.LeaseMoveCount = totals.countEventsSince(before, metrics.LeaseTransferred)
+			w.scenarioMetrics.ReplayedWriteCount = totals.countEventsSince(before, metrics.WriteReplayed)
 		}
 	}
 	if err != nil {

@@ -16,9 +16,9 @@ const (
 	lateQueryInterval = 500 * time.Millisecond
 )
 
-// LateQueryFigures count the answers about transactions that recovery committed
+// LateQueryMetrics count the responses about transactions that recovery committed
 // and cleaned up while their coordinator was paused.
-type LateQueryFigures struct {
+type LateQueryMetrics struct {
 	CoordinatorCommittedCount int `json:"late_coordinator_committed_count"`
 	ClientCommittedCount      int `json:"late_client_committed_count"`
 	ExpiredCount              int `json:"late_expired_count"`
@@ -29,8 +29,8 @@ type LateQueryFigures struct {
 // until no lock or record is left. Then the coordinator asks for the outcomes,
 // and clients keep asking until those expire.
 func (r *run) runLateQuery(ctx context.Context) error {
-	figures := &LateQueryFigures{}
-	r.report.LateQueryFigures = figures
+	scenarioMetrics := &LateQueryMetrics{}
+	r.report.LateQueryMetrics = scenarioMetrics
 	s, main, err := r.prepareStranding(ctx, addStrandingMargin(lateTransferCount))
 	if err != nil {
 		return err
@@ -49,14 +49,14 @@ func (r *run) runLateQuery(ctx context.Context) error {
 			return err
 		}
 		s.requests.Wait()
-		answered, err := r.sampleNodes(ctx)
+		responded, err := r.sampleNodes(ctx)
 		if err != nil {
 			return err
 		}
-		if figures.CoordinatorCommittedCount = answered.countEventsSince(cleanedUp, metrics.AbortFoundCommitted); figures.CoordinatorCommittedCount == 0 {
+		if scenarioMetrics.CoordinatorCommittedCount = responded.countEventsSince(cleanedUp, metrics.AbortFoundCommitted); scenarioMetrics.CoordinatorCommittedCount == 0 {
 			return fmt.Errorf("the coordinator learned no outcome from a record: event=%s did not occur", metrics.AbortFoundCommitted)
 		}
-		return r.queryUntilExpired(ctx, s.attempts, figures)
+		return r.queryUntilExpired(ctx, s.attempts, scenarioMetrics)
 	}, main)
 }
 
@@ -77,9 +77,9 @@ func (r *run) pauseUninformedCoordinator(ctx context.Context, s *stranding) erro
 	return r.failNodes(ctx, FailurePause, s.coordinator)
 }
 
-// queryUntilExpired leaves it to the history check to find an answer that
+// queryUntilExpired leaves it to the history check to find a response that
 // contradicts the commit or expires early.
-func (r *run) queryUntilExpired(ctx context.Context, attempts []*attempt, figures *LateQueryFigures) error {
+func (r *run) queryUntilExpired(ctx context.Context, attempts []*attempt, scenarioMetrics *LateQueryMetrics) error {
 	r.reportStage("querying outcomes until they expire")
 	for _, a := range attempts {
 		if a.Result != history.ResultCommitted {
@@ -92,14 +92,14 @@ func (r *run) queryUntilExpired(ctx context.Context, attempts []*attempt, figure
 		if err != nil {
 			return err
 		}
-		figures.ClientCommittedCount += counts[history.OutcomeCommitted]
-		figures.AbortedCount += counts[history.OutcomeAborted]
-		if figures.ExpiredCount = counts[history.OutcomeExpired]; figures.ExpiredCount == len(attempts) {
+		scenarioMetrics.ClientCommittedCount += counts[history.OutcomeCommitted]
+		scenarioMetrics.AbortedCount += counts[history.OutcomeAborted]
+		if scenarioMetrics.ExpiredCount = counts[history.OutcomeExpired]; scenarioMetrics.ExpiredCount == len(attempts) {
 			return nil
 		}
 		if err := timers.SleepFor(ctx, lateQueryInterval); err != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("expired_count=%d after timeout=%s, expected %d", figures.ExpiredCount, waitTimeout, len(attempts))
+	return fmt.Errorf("expired_count=%d after timeout=%s, expected %d", scenarioMetrics.ExpiredCount, waitTimeout, len(attempts))
 }

@@ -36,17 +36,17 @@ type ledger struct {
 
 func (l ledger) formatAccountKey(number int) string { return l.formatKey("account/%d", number) }
 
-func (l ledger) drawAccountKey(random *rand.Rand) string {
+func (l ledger) sampleAccountKey(random *rand.Rand) string {
 	return l.formatAccountKey(int(rand.NewZipf(random, accountSkew, 1, uint64(l.accountCount-1)).Uint64()))
 }
 
-// drawTransfer returns a duplicate if transferNumber was used before.
-func (l ledger) drawTransfer(random *rand.Rand, attemptNumber, transferNumber int) []history.Operation {
+// generateTransfer returns a duplicate if transferNumber was used before.
+func (l ledger) generateTransfer(random *rand.Rand, attemptNumber, transferNumber int) []history.Operation {
 	value, amount := "attempt-"+strconv.Itoa(attemptNumber), 1+random.Int64N(maxAmount)
 	operations := []history.Operation{
 		{Type: history.OperationPutIfAbsent, Key: l.formatKey("idempotency/%d", transferNumber), Value: value},
-		{Type: history.OperationAdd, Key: l.drawAccountKey(random), Delta: -amount},
-		{Type: history.OperationAdd, Key: l.drawAccountKey(random), Delta: amount},
+		{Type: history.OperationAdd, Key: l.sampleAccountKey(random), Delta: -amount},
+		{Type: history.OperationAdd, Key: l.sampleAccountKey(random), Delta: amount},
 	}
 	for row := range 1 + random.IntN(maxAuditRowCount) {
 		operations = append(operations, history.Operation{Type: history.OperationPutIfAbsent, Key: l.formatKey("audit/%d/%d", attemptNumber, row), Value: value})

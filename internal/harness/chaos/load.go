@@ -78,7 +78,7 @@ func (l *load) generateRequests(ctx context.Context, isOver *atomic.Bool) error 
 		sequence := int(l.lastSequence.Add(1))
 		requests.Go(func() {
 			random := rand.New(rand.NewPCG(l.seed, uint64(sequence)))
-			kind := drawElement(random, requestMix)
+			kind := sampleElement(random, requestMix)
 			l.measureRequest(ctx, intendedStart, kind.isWrite, func(ctx context.Context) error {
 				return kind.send(&request{load: l, db: l.clients.getClient(sequence), sequence: sequence, random: random}, ctx)
 			})

@@ -9,8 +9,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 )
 
-// MajorityLossFigures cover the requests that ran while the majority was lost.
-type MajorityLossFigures struct {
+// MajorityLossMetrics cover the requests that ran while the majority was lost.
+type MajorityLossMetrics struct {
 	LostGroup      GroupKind `json:"lost_group"`
 	LostRangeCount int       `json:"lost_range_count"`
 	// The healthy requests use only ranges that kept a majority.
@@ -20,11 +20,11 @@ type MajorityLossFigures struct {
 }
 
 // runMajorityLoss fails two replicas of one group. Half of the load uses all
-// ranges and must get no wrong answer. The other half uses only ranges that keep
+// ranges and must get no wrong response. The other half uses only ranges that keep
 // a majority and must also be served.
 func (r *run) runMajorityLoss(ctx context.Context) error {
-	figures := &MajorityLossFigures{LostGroup: r.config.LostGroup}
-	r.report.MajorityLossFigures, r.report.Failure = figures, r.config.Failure
+	scenarioMetrics := &MajorityLossMetrics{LostGroup: r.config.LostGroup}
+	r.report.MajorityLossMetrics, r.report.Failure = scenarioMetrics, r.config.Failure
 	faultTargets, err := r.selectMajority()
 	if err != nil {
 		return err
@@ -50,14 +50,14 @@ func (r *run) runMajorityLoss(ctx context.Context) error {
 	var outage interval
 	err = runUnderLoad(ctx, func() error {
 		outage.start = r.readClock()
-		err := r.holdMajorityLoss(ctx, faultTargets, lostKeys, figures)
+		err := r.holdMajorityLoss(ctx, faultTargets, lostKeys, scenarioMetrics)
 		if outage.end = r.readClock(); err != nil {
 			return err
 		}
 		return r.healCluster(ctx)
 	}, main, healthy)
 	summary := healthy.requireService(outage)
-	figures.HealthyServedCount, figures.HealthyFailedCount, figures.HealthyMaxStallMS = summary.servedCount, summary.failedCount, summary.getMaxStallMS()
+	scenarioMetrics.HealthyServedCount, scenarioMetrics.HealthyFailedCount, scenarioMetrics.HealthyMaxStallMS = summary.servedCount, summary.failedCount, summary.getMaxStallMS()
 	return err
 }
 
@@ -79,7 +79,7 @@ func (r *run) selectMajority() ([]localcluster.Node, error) {
 	return nil, fmt.Errorf("with nodes=%d and groups=%d, no group can lose its majority without the system group", len(r.nodes), r.report.GroupCount)
 }
 
-func (r *run) holdMajorityLoss(ctx context.Context, faultTargets []localcluster.Node, lostKeys keySpace, figures *MajorityLossFigures) error {
+func (r *run) holdMajorityLoss(ctx context.Context, faultTargets []localcluster.Node, lostKeys keySpace, scenarioMetrics *MajorityLossMetrics) error {
 	if err := r.failNodes(ctx, r.config.Failure, faultTargets...); err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func (r *run) holdMajorityLoss(ctx context.Context, faultTargets []localcluster.
 	if err != nil {
 		return err
 	}
-	figures.LostRangeCount = r.report.RangeCount - totals.leasedRangeCount
+	scenarioMetrics.LostRangeCount = r.report.RangeCount - totals.leasedRangeCount
 	r.requireNoCommit(ctx, lostKeys)
 	return nil
 }

@@ -17,9 +17,9 @@ const (
 	maxOpenLoopCount  = 4
 )
 
-// OverloadFigures compare the benchmark's closed loop with an open loop at
+// OverloadMetrics compare the benchmark's closed loop with an open loop at
 // overloadFactor times its throughput.
-type OverloadFigures struct {
+type OverloadMetrics struct {
 	PeakPerSecond           float64 `json:"peak_per_second"`
 	OfferedPerSecond        float64 `json:"overload_offered_per_second"`
 	CommittedPerSecond      float64 `json:"overload_committed_per_second"`
@@ -57,7 +57,7 @@ func (r *run) runOverload(ctx context.Context) error {
 				break
 			}
 		}
-		r.report.OverloadFigures = &OverloadFigures{
+		r.report.OverloadMetrics = &OverloadMetrics{
 			PeakPerSecond: peak.CommittedPerSecond, OfferedPerSecond: overload.OfferedPerSecond, CommittedPerSecond: overload.CommittedPerSecond,
 			FractionOfPeak: overload.CommittedPerSecond / peak.CommittedPerSecond,
 			ShedCount:      int(overload.EventCounts[metrics.RequestShed.String()]), OverloadAmbiguousCount: overload.AmbiguousCount,

@@ -30,7 +30,7 @@ func makeFailureFault(failure Failure) randomFault {
 
 func makeDelayFault(name string, selectField func(*localcluster.Faults) *time.Duration) randomFault {
 	return randomFault{inject: func(r *run, ctx context.Context, nodes []localcluster.Node) error {
-		delay := r.drawDuration(maxDelay)
+		delay := r.sampleDuration(maxDelay)
 		r.beginContactLoss()
 		return r.injectFaults(ctx, fmt.Sprintf("%s=%s", name, delay), nodes, func(faults *localcluster.Faults) { *selectField(faults) = delay })
 	}}
@@ -49,7 +49,7 @@ var randomFaults = []randomFault{
 	makeDelayFault("send_delay", func(faults *localcluster.Faults) *time.Duration { return &faults.SendDelay }),
 	makeDelayFault("sync_delay", func(faults *localcluster.Faults) *time.Duration { return &faults.SyncDelay }),
 	{inject: func(r *run, ctx context.Context, nodes []localcluster.Node) error {
-		offset := drawElement(r.random, r.config.ClockOffsets) * drawElement(r.random, []time.Duration{-1, 1})
+		offset := sampleElement(r.random, r.config.ClockOffsets) * sampleElement(r.random, []time.Duration{-1, 1})
 		return r.injectFaults(ctx, fmt.Sprintf("clock_offset=%s", offset), nodes, func(faults *localcluster.Faults) { faults.ClockOffset = offset })
 	}},
 	{inject: func(r *run, ctx context.Context, nodes []localcluster.Node) error {
@@ -71,7 +71,7 @@ func (r *run) runRandom(ctx context.Context) error {
 			}
 			err := runSteps(
 				func() error { r.moveLeases(ctx, r.partitions, leaseMoveCount); return rounds[index](ctx) },
-				func() error { return timers.SleepFor(ctx, r.drawDuration(maxHoldTime)) },
+				func() error { return timers.SleepFor(ctx, r.sampleDuration(maxHoldTime)) },
 				func() error { return r.healCluster(ctx) },
 				func() error { return r.locatePartitions(ctx) },
 			)
@@ -86,22 +86,22 @@ func (r *run) runRandom(ctx context.Context) error {
 func (r *run) overlapFaults(ctx context.Context, first randomFault) error {
 	before, err := r.sampleNodes(ctx)
 	if err == nil {
-		err = first.inject(r, ctx, r.drawNodes())
+		err = first.inject(r, ctx, r.chooseNodes())
 	}
 	if err == nil && first.silencesNodes {
 		err = r.waitForEvent(ctx, before, metrics.PromiseWithdrawn)
 	}
 	if err == nil {
-		err = timers.SleepFor(ctx, r.drawDuration(maxHoldTime/2))
+		err = timers.SleepFor(ctx, r.sampleDuration(maxHoldTime/2))
 	}
 	if err != nil {
 		return err
 	}
-	return drawElement(r.random, randomFaults).inject(r, ctx, r.drawNodes())
+	return sampleElement(r.random, randomFaults).inject(r, ctx, r.chooseNodes())
 }
 
 func (r *run) wipeRandomNode(ctx context.Context) error {
-	node := drawElement(r.random, r.nodes)
+	node := sampleElement(r.random, r.nodes)
 	if err := r.failNodes(ctx, FailureKill, node); err != nil {
 		return err
 	}
@@ -113,16 +113,16 @@ func (r *run) killAllNodes(ctx context.Context) error {
 	return r.failNodes(ctx, FailureKill, r.nodes...)
 }
 
-// drawNodes returns a node that holds replicas, or all nodes of its zone.
-func (r *run) drawNodes() []localcluster.Node {
-	node := drawElement(r.random, drawElement(r.random, r.partitions).replicas).Node
+// chooseNodes returns a node that holds replicas, or all nodes of its zone.
+func (r *run) chooseNodes() []localcluster.Node {
+	node := sampleElement(r.random, sampleElement(r.random, r.partitions).replicas).Node
 	if r.random.IntN(3) == 0 {
 		return r.listZoneNodes(node.Zone)
 	}
 	return []localcluster.Node{node}
 }
 
-// drawDuration returns whole milliseconds, from 1 to limit.
-func (r *run) drawDuration(limit time.Duration) time.Duration {
+// sampleDuration returns whole milliseconds, from 1 to limit.
+func (r *run) sampleDuration(limit time.Duration) time.Duration {
 	return time.Duration(1+r.random.Int64N(limit.Milliseconds())) * time.Millisecond
 }

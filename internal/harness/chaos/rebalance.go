@@ -23,8 +23,8 @@ const (
 	stablePeriod = 3 * time.Second
 )
 
-// RebalanceFigures count the changes of the layout, and the crashes during them.
-type RebalanceFigures struct {
+// RebalanceMetrics count the changes of the layout, and the crashes during them.
+type RebalanceMetrics struct {
 	SplitCount              int `json:"split_count"`
 	JoinedNodeCount         int `json:"joined_node_count"`
 	DecommissionedNodeCount int `json:"decommissioned_node_count"`
@@ -42,7 +42,7 @@ func (r *run) pauseBalancing(ctx context.Context, isPaused bool) error {
 // kills a node in the middle of each. One node is down at a time, so every
 // request must be served.
 func (r *run) runRebalance(ctx context.Context) error {
-	r.report.RebalanceFigures = &RebalanceFigures{}
+	r.report.RebalanceMetrics = &RebalanceMetrics{}
 	if err := r.pauseBalancing(ctx, false); err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func (r *run) splitUnderCrash(ctx context.Context, main *load) error {
 		_, err := placement.SplitRanges(ctx, keys)
 		return err
 	})
-	return errors.Join(timers.SleepFor(ctx, r.drawDuration(maxSplitCrashDelay)), r.crashAndRestart(ctx, faultTarget.Node), split.Wait())
+	return errors.Join(timers.SleepFor(ctx, r.sampleDuration(maxSplitCrashDelay)), r.crashAndRestart(ctx, faultTarget.Node), split.Wait())
 }
 
 func (r *run) joinUnderCrashes(ctx context.Context, _ *load) error {
@@ -130,7 +130,7 @@ func (r *run) decommissionUnderCrashes(ctx context.Context, _ *load) error {
 	}
 	var leaving []localcluster.Node
 	for _, zone := range listZones(r.nodes) {
-		node := drawElement(r.random, r.listZoneNodes(zone))
+		node := sampleElement(r.random, r.listZoneNodes(zone))
 		leaving = append(leaving, node)
 		if err := r.placement.SetNodeState(ctx, totals.getNodeID(node), parakvv1.NodeState_NODE_STATE_DECOMMISSIONING); err != nil {
 			return err
@@ -180,7 +180,7 @@ func (r *run) crashBusyNode(ctx context.Context, activity string, count func(*pa
 		}
 		if len(busy) > 0 {
 			*crashCount++
-			return r.crashAndRestart(ctx, drawElement(r.random, busy))
+			return r.crashAndRestart(ctx, sampleElement(r.random, busy))
 		}
 		if *crashCount > 0 && layout.GroupCount == layout.DesiredGroupCount && layout.ChangingGroupCount == 0 && !slices.ContainsFunc(layout.Nodes, isEmptyOrLeaving) {
 			return nil
@@ -197,7 +197,7 @@ func (r *run) crashAndRestart(ctx context.Context, node localcluster.Node) error
 	defer r.endContactLoss()
 	return runSteps(
 		func() error { return r.failNodes(ctx, FailureKill, node) },
-		func() error { return timers.SleepFor(ctx, r.drawDuration(maxDowntime)) },
+		func() error { return timers.SleepFor(ctx, r.sampleDuration(maxDowntime)) },
 		func() error { return r.restartNodes(ctx, node) },
 		func() error {
 			_, err := r.waitForNodes(ctx, "full replication", func(t nodeTotals) bool {

@@ -151,13 +151,13 @@ func (r *recorder) readKeys(ctx context.Context, db *client.DB, keys []string) e
 	return err
 }
 
-// queryOutcome adds the answer of GetOutcome to an attempt that has ended.
+// queryOutcome adds the response of GetOutcome to an attempt that has ended.
 func (r *recorder) queryOutcome(ctx context.Context, db *client.DB, a *attempt) (history.Outcome, error) {
 	result, err := workload.RetryThroughOutage(ctx, func() (client.OutcomeResult, error) { return db.GetOutcome(ctx, a.id) })
 	if err != nil {
 		return "", fmt.Errorf("get the outcome of transaction_id=%s: %w", a.id, err)
 	}
 	outcome := history.Outcome(result.Outcome.String())
-	a.Answers = append(a.Answers, history.Answer{Completed: r.readClock(), Outcome: outcome, CommitTimestamp: history.Timestamp(result.CommitTimestamp)})
+	a.Responses = append(a.Responses, history.Response{Completed: r.readClock(), Outcome: outcome, CommitTimestamp: history.Timestamp(result.CommitTimestamp)})
 	return outcome, nil
 }

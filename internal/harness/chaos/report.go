@@ -28,16 +28,16 @@ type Report struct {
 	StrandedCount   int     `json:"stranded_count"`
 	RecoveryCount   int     `json:"recovery_count"`
 
-	// Only the figures of the scenario are set.
-	*CoordinatorCrashFigures
-	*LargeTransactionFigures
-	*LateQueryFigures
-	*ZoneOutageFigures
-	*MajorityLossFigures
-	*DiskFigures
-	*ClockSkewFigures
-	*OverloadFigures
-	*RebalanceFigures
+	// Only the metrics of the scenario are set.
+	*CoordinatorCrashMetrics
+	*LargeTransactionMetrics
+	*LateQueryMetrics
+	*ZoneOutageMetrics
+	*MajorityLossMetrics
+	*DiskMetrics
+	*ClockSkewMetrics
+	*OverloadMetrics
+	*RebalanceMetrics
 	*SlowNodeMetrics
 
 	CheckedTransactionCount int `json:"checked_transaction_count"`

@@ -53,27 +53,27 @@ func (r *request) sendTransfer(ctx context.Context) error {
 		// The previous request is in another zone, and is often still running.
 		transferNumber--
 	}
-	_, err := r.commitBatch(ctx, r.db, r.ledger.drawTransfer(r.random, r.sequence, transferNumber))
+	_, err := r.commitBatch(ctx, r.db, r.ledger.generateTransfer(r.random, r.sequence, transferNumber))
 	return err
 }
 
 func (r *request) readBalances(ctx context.Context) error {
-	return r.readKeys(ctx, r.db, []string{r.ledger.drawAccountKey(r.random), r.ledger.drawAccountKey(r.random), r.drawListKey()})
+	return r.readKeys(ctx, r.db, []string{r.ledger.sampleAccountKey(r.random), r.ledger.sampleAccountKey(r.random), r.sampleListKey()})
 }
 
-func (r *request) drawListSetPrefix() string {
+func (r *request) sampleListSetPrefix() string {
 	return r.ledger.formatKey("lists/%d/", r.random.IntN(listSetCount))
 }
 
-func (r *request) drawListKey() string {
-	return r.drawListSetPrefix() + strconv.Itoa(r.sequence/requestsPerList+r.random.IntN(activeListCount))
+func (r *request) sampleListKey() string {
+	return r.sampleListSetPrefix() + strconv.Itoa(r.sequence/requestsPerList+r.random.IntN(activeListCount))
 }
 
 // appendToLists repeats an interactive transaction until it ends without a
 // transient error. It scans some lists and appends to others, which would
 // expose write skew and phantoms.
 func (r *request) appendToLists(ctx context.Context) error {
-	keys, span := slices.Compact([]string{r.drawListKey(), r.drawListKey()}), client.MakePrefixSpan([]byte(r.drawListSetPrefix()))
+	keys, span := slices.Compact([]string{r.sampleListKey(), r.sampleListKey()}), client.MakePrefixSpan([]byte(r.sampleListSetPrefix()))
 	isLocking := r.random.IntN(2) == 0
 	for attemptNumber := 0; ; attemptNumber++ {
 		element := fmt.Sprintf("%d.%d", r.sequence, attemptNumber)
@@ -102,7 +102,7 @@ func (r *request) appendToLists(ctx context.Context) error {
 
 // readSnapshot scans two sets of lists at one timestamp.
 func (r *request) readSnapshot(ctx context.Context) (err error) {
-	spans := []client.Span{client.MakePrefixSpan([]byte(r.drawListSetPrefix())), client.MakePrefixSpan([]byte(r.drawListSetPrefix()))}
+	spans := []client.Span{client.MakePrefixSpan([]byte(r.sampleListSetPrefix())), client.MakePrefixSpan([]byte(r.sampleListSetPrefix()))}
 	a := r.beginAttempt()
 	defer func() { r.endAttempt(a, client.CommitResult{}, err) }()
 	snapshot, err := r.db.OpenSnapshot(ctx, spans)

@@ -109,6 +109,6 @@ func runSteps(steps ...func() error) error {
 	return nil
 }
 
-func drawElement[T any](random *rand.Rand, elements []T) T {
+func sampleElement[T any](random *rand.Rand, elements []T) T {
 	return elements[random.IntN(len(elements))]
 }

@@ -50,7 +50,7 @@ func (r *run) runSlowNode(ctx context.Context) error {
 		return err
 	}
 	// The first replica is the preferred leaseholder.
-	slow := drawElement(r.random, r.partitions).replicas[0].Node
+	slow := sampleElement(r.random, r.partitions).replicas[0].Node
 	waitForLeases := func(expectation string, hasLeases bool, since time.Duration) (elapsedMS float64, err error) {
 		_, err = r.waitForNodes(ctx, expectation, func(t nodeTotals) bool {
 			report := t.statuses[slow.Number-1].Report

@@ -9,7 +9,7 @@ import (
 type stall struct {
 	interval
 	isWrite bool
-	// failure is set if the request timed out, was refused or is ambiguous.
+	// failure is set if the request timed out, was rejected or is ambiguous.
 	failure error
 }
 

@@ -39,10 +39,10 @@ type stranding struct {
 // of a scenario wait for the stranded locks. It also returns the main load, whose
 // clients avoid the coordinator for the same reason.
 func (r *run) prepareStranding(ctx context.Context, transferCount int) (*stranding, *load, error) {
-	s := &stranding{coordinator: drawElement(r.random, r.nodes), attempts: make([]*attempt, transferCount), cancel: func() {}}
+	s := &stranding{coordinator: sampleElement(r.random, r.nodes), attempts: make([]*attempt, transferCount), cancel: func() {}}
 	l := ledger{keySpace: keySpace{namespace: "stranded", partitions: r.partitions}, accountCount: strandedAccountCount, isAlwaysFunded: true}
 	for number := range transferCount {
-		s.transfers = append(s.transfers, l.drawTransfer(r.random, number, number))
+		s.transfers = append(s.transfers, l.generateTransfer(r.random, number, number))
 	}
 	var clients clientSet
 	var main *load
@@ -87,7 +87,7 @@ func (r *run) strandTransfers(ctx context.Context, s *stranding, minCount int) (
 	return totals, err
 }
 
-// abandonRequests ends the requests that have no answer as ambiguous.
+// abandonRequests ends the requests that have no response as ambiguous.
 func (s *stranding) abandonRequests() {
 	s.cancel()
 	s.requests.Wait()

@@ -55,7 +55,7 @@ func (r *run) queryFinalOutcomes(ctx context.Context) error {
 	_, err := r.queryOutcomes(ctx, slices.Concat(ambiguous, committed[:min(len(committed), outcomeSampleCount)]))
 	r.report.AmbiguousCount = len(ambiguous)
 	for _, a := range ambiguous {
-		if len(a.Answers) == 0 {
+		if len(a.Responses) == 0 {
 			r.report.UnresolvedCount++
 			r.addViolation("transaction_id=%s has no final outcome", a.id)
 		}
@@ -63,7 +63,7 @@ func (r *run) queryFinalOutcomes(ctx context.Context) error {
 	return err
 }
 
-// queryOutcomes records the outcome of each attempt and counts the answers.
+// queryOutcomes records the outcome of each attempt and counts the responses.
 func (r *run) queryOutcomes(ctx context.Context, attempts []*attempt) (map[history.Outcome]int, error) {
 	var mutex sync.Mutex
 	var sequence atomic.Int64

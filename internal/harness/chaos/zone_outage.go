@@ -6,8 +6,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
-// ZoneOutageFigures cover the requests that ran while the zone was down.
-type ZoneOutageFigures struct {
+// ZoneOutageMetrics cover the requests that ran while the zone was down.
+type ZoneOutageMetrics struct {
 	// ResumeMS is the longest that any of them waited.
 	ResumeMS          float64 `json:"resume_ms"`
 	OutageServedCount int     `json:"outage_served_count"`
@@ -24,7 +24,7 @@ func (r *run) runZoneOutage(ctx context.Context) error {
 	var outage interval
 	err = runUnderLoad(ctx, func() error {
 		outage.start = r.readClock()
-		if err := r.failNodes(ctx, r.config.Failure, r.listZoneNodes(drawElement(r.random, listZones(r.nodes)))...); err != nil {
+		if err := r.failNodes(ctx, r.config.Failure, r.listZoneNodes(sampleElement(r.random, listZones(r.nodes)))...); err != nil {
 			return err
 		}
 		if err := timers.SleepFor(ctx, r.config.Duration); err != nil {
@@ -39,6 +39,6 @@ func (r *run) runZoneOutage(ctx context.Context) error {
 		return r.healCluster(ctx)
 	}, main)
 	summary := main.requireService(outage)
-	r.report.ZoneOutageFigures = &ZoneOutageFigures{ResumeMS: summary.getMaxStallMS(), OutageServedCount: summary.servedCount}
+	r.report.ZoneOutageMetrics = &ZoneOutageMetrics{ResumeMS: summary.getMaxStallMS(), OutageServedCount: summary.servedCount}
 	return err
 }

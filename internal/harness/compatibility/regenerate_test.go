@@ -25,7 +25,7 @@ import (
 
 var fixtureName = flag.String("regenerate", "", "write the fixture testdata/`NAME` with this version's formats")
 
-// fixtureWriter commits to a cluster and derives the expected state from the answers.
+// fixtureWriter commits to a cluster and derives the expected state from the responses.
 type fixtureWriter struct {
 	t       *testing.T
 	cluster *bulk.Cluster

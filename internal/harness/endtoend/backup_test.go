@@ -150,7 +150,7 @@ func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testin
 		names, err := filepath.Glob(filepath.Join(directory, "*.data"))
 		return err == nil && len(names) >= 3
 	}, "backup", directory, "--max-rate=1", "--parallelism=4", formatEndpoints(source.ListNodes()...))
-	checkRefusal(t, "the backup is incomplete", "backup", "verify", directory)
+	checkRejection(t, "the backup is incomplete", "backup", "verify", directory)
 	afterSnapshot := load.waitForTransfers(t, 300)
 	killedNodes := source.ListNodes()[:1]
 	checkNoError(t, source.Kill(ctx, killedNodes))
@@ -171,7 +171,7 @@ func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testin
 	checkNoError(t, target.Kill(ctx, target.ListNodes()))
 	checkNoError(t, target.Restart(ctx, target.ListNodes()))
 	checkNoError(t, target.WaitUntilReady(ctx))
-	checkRefusal(t, "the cluster is closed", "put", "key", "value", "--timeout=2s", formatEndpoints(target.ListNodes()...))
+	checkRejection(t, "the cluster is closed", "put", "key", "value", "--timeout=2s", formatEndpoints(target.ListNodes()...))
 	runParakv(t, "restore", directory, formatEndpoints(target.ListNodes()...))
 
 	load.applyTransfers(expected, saved.SnapshotTimestamp)
@@ -186,6 +186,6 @@ func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testin
 	}
 	// The restored cluster has the rows of the first transfer, but the outcome of neither.
 	for _, transfer := range []ledgerTransfer{beforeBackup, afterSnapshot} {
-		checkRefusal(t, "transaction_id has cluster_id="+saved.ClusterID.String(), "outcome", transfer.result.TransactionID.String(), formatEndpoints(target.ListNodes()...))
+		checkRejection(t, "transaction_id has cluster_id="+saved.ClusterID.String(), "outcome", transfer.result.TransactionID.String(), formatEndpoints(target.ListNodes()...))
 	}
 }

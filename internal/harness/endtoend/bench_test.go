@@ -140,7 +140,7 @@ func TestTemporaryClusterEndsWithItsOwner(t *testing.T) {
 	}
 }
 
-func TestBenchRefusesInvalidFlags(t *testing.T) {
+func TestBenchRejectsInvalidFlags(t *testing.T) {
 	for flags, expected := range map[string]string{
 		"":                                        "[endpoints local] is required",
 		"--local --rate=-1":                       "rate=-1 must be between",
@@ -158,6 +158,6 @@ func TestBenchRefusesInvalidFlags(t *testing.T) {
 		"--local=false --nodes=3":                 "nodes=3 needs --local",
 		"--local --nodes=3 --node-flag=--no-such": "unknown flag: --no-such",
 	} {
-		checkRefusal(t, expected, append([]string{"bench"}, strings.Fields(flags)...)...)
+		checkRejection(t, expected, append([]string{"bench"}, strings.Fields(flags)...)...)
 	}
 }

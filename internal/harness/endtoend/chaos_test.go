@@ -67,7 +67,7 @@ func runChaosScenario(t *testing.T, scenario chaos.Scenario, flags, positiveFiel
 	}
 }
 
-func TestChaosRefusesBadFlags(t *testing.T) {
+func TestChaosRejectsBadFlags(t *testing.T) {
 	for expected, arguments := range map[string]string{
 		`scenario="" must be one of`:              "",
 		`scenario="crash" must be one of`:         "--scenario=crash",
@@ -81,6 +81,6 @@ func TestChaosRefusesBadFlags(t *testing.T) {
 		"nodes=2 must be between":                 "--scenario=random --nodes=2",
 		"no range suits the healthy keys":         "--scenario=majority-loss --lost-group=system --nodes=3 --ranges=6",
 	} {
-		checkRefusal(t, expected, append([]string{"chaos"}, strings.Fields(arguments)...)...)
+		checkRejection(t, expected, append([]string{"chaos"}, strings.Fields(arguments)...)...)
 	}
 }

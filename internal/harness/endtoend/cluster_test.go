@@ -62,12 +62,12 @@ func TestClusterCommandsControlNodesAndKeepData(t *testing.T) {
 	endpoint := "--endpoints=" + started.Endpoints[0].Address
 	runParakv(t, "put", endpoint, "greeting", "hello")
 
-	checkRefusal(t, "no node is selected", d.listArguments("kill")...)
-	checkRefusal(t, "node=4 must be between 1 and 3", d.listArguments("kill --node=4")...)
-	checkRefusal(t, `zone="d" must be one of`, d.listArguments("pause --zone=d")...)
-	checkRefusal(t, "enable-fault-injection=false", d.listArguments("partition --zone=a")...)
-	checkRefusal(t, "nodes=6 differs from nodes=3", d.listArguments("start --nodes=6")...)
-	checkRefusal(t, "stop the cluster first", d.listArguments("start --zone-delay=2ms")...)
+	checkRejection(t, "no node is selected", d.listArguments("kill")...)
+	checkRejection(t, "node=4 must be between 1 and 3", d.listArguments("kill --node=4")...)
+	checkRejection(t, `zone="d" must be one of`, d.listArguments("pause --zone=d")...)
+	checkRejection(t, "enable-fault-injection=false", d.listArguments("partition --zone=a")...)
+	checkRejection(t, "nodes=6 differs from nodes=3", d.listArguments("start --nodes=6")...)
+	checkRejection(t, "stop the cluster first", d.listArguments("start --zone-delay=2ms")...)
 	d.checkStates("running running running")
 
 	d.runCommand("kill --node=2")
@@ -133,11 +133,11 @@ func TestLocalClusterWithTLSKeepsItsCertificates(t *testing.T) {
 	d := newClusterDriver(t)
 	started := d.queryCluster("start --tls --nodes=3 --ranges=12")
 	endpoints, identity := "--endpoints="+started.Endpoints[0].Address, "--tls-directory="+started.TLSDirectory
-	checkRefusal(t, "the node requires TLS", "get", "key", endpoints)
+	checkRejection(t, "the node requires TLS", "get", "key", endpoints)
 	d.runCommand("wipe --node=2")
 	d.runCommand("restart --node=2")
 	d.runCommand("stop")
-	checkRefusal(t, "tls=false differs", d.listArguments("start --tls=false")...)
+	checkRejection(t, "tls=false differs", d.listArguments("start --tls=false")...)
 	d.runCommand("start")
 	runParakv(t, "bench", endpoints, identity, "--rate=100", "--duration=500ms", "--warmup=0s", "--accounts=100")
 }

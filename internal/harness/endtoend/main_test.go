@@ -81,8 +81,8 @@ func runForJSON[Result any](t *testing.T, arguments ...string) (result Result) {
 	return result
 }
 
-// checkRefusal requires a command to fail with a message that contains expected.
-func checkRefusal(t *testing.T, expected string, arguments ...string) {
+// checkRejection requires a command to fail with a message that contains expected.
+func checkRejection(t *testing.T, expected string, arguments ...string) {
 	t.Helper()
 	output, err := newCommand(t, arguments...).CombinedOutput()
 	if err == nil || !strings.Contains(string(output), expected) {

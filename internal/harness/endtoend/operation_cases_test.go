@@ -189,8 +189,8 @@ func newWriteCase(name string, commit commitMethod, writeCount, keyCount, valueB
 	}}
 }
 
-// newRefusalCase requires the error to name the limit, which is all that the command line reports.
-func newRefusalCase(limitName string, source *table, run func(context.Context, userInterface) error) operationCase {
+// newRejectionCase requires the error to name the limit, which is all that the command line reports.
+func newRejectionCase(limitName string, source *table, run func(context.Context, userInterface) error) operationCase {
 	return operationCase{name: "refuse-" + limitName, table: source, newAttempt: func() attempt {
 		return attempt{run: func(ctx context.Context, target userInterface) error {
 			switch err := run(ctx, target); {
@@ -268,28 +268,28 @@ func newOutcomeCase(committedID client.TransactionID) operationCase {
 	}}
 }
 
-func listRefusalCases() []operationCase {
-	refuseWrites := func(limitName string, writeCount, valueBytes int, makeKey func() []byte) operationCase {
+func listRejectionCases() []operationCase {
+	rejectWrites := func(limitName string, writeCount, valueBytes int, makeKey func() []byte) operationCase {
 		writes, _ := makeWrites(writeCount, writeCount, valueBytes, makeKey)
-		return newRefusalCase(limitName, nil, func(ctx context.Context, target userInterface) error { return target.commitBatch(ctx, writes) })
+		return newRejectionCase(limitName, nil, func(ctx context.Context, target userInterface) error { return target.commitBatch(ctx, writes) })
 	}
-	refuseSpans := func(limitName string, spans []client.Span) operationCase {
-		return newRefusalCase(limitName, nil, func(ctx context.Context, target userInterface) error { return target.openSnapshot(ctx, spans) })
+	rejectSpans := func(limitName string, spans []client.Span) operationCase {
+		return newRejectionCase(limitName, nil, func(ctx context.Context, target userInterface) error { return target.openSnapshot(ctx, spans) })
 	}
 	tooManyRows, _ := makeWrites(parakvv1.MaxReadKeyCount+1, parakvv1.MaxReadKeyCount+1, 0, makeSpreadKey)
 	return []operationCase{
-		refuseWrites("key_bytes", 1, 1, func() []byte { return make([]byte, parakvv1.MaxKeyBytes+1) }),
-		refuseWrites("value_bytes", 1, parakvv1.MaxValueBytes+1, makeSpreadKey),
-		refuseWrites("write_count", parakvv1.MaxWriteCount+1, 1, makeSpreadKey),
-		refuseWrites("transaction_bytes", 17, largeValueBytes, makeSpreadKey),
-		newRefusalCase("read_key_count", nil, newRowCheck(tooManyRows)),
-		newRefusalCase("read_bytes", largeTable, newRowCheck(generateSlice(largeTable.rowCount, largeTable.makeRow))),
-		refuseSpans("span_count", makePointSpans(parakvv1.MaxReadKeyCount+1, makeSpreadKey)),
-		refuseSpans("span_bound_bytes", []client.Span{{Start: make([]byte, parakvv1.MaxKeyBytes+2)}}),
+		rejectWrites("key_bytes", 1, 1, func() []byte { return make([]byte, parakvv1.MaxKeyBytes+1) }),
+		rejectWrites("value_bytes", 1, parakvv1.MaxValueBytes+1, makeSpreadKey),
+		rejectWrites("write_count", parakvv1.MaxWriteCount+1, 1, makeSpreadKey),
+		rejectWrites("transaction_bytes", 17, largeValueBytes, makeSpreadKey),
+		newRejectionCase("read_key_count", nil, newRowCheck(tooManyRows)),
+		newRejectionCase("read_bytes", largeTable, newRowCheck(generateSlice(largeTable.rowCount, largeTable.makeRow))),
+		rejectSpans("span_count", makePointSpans(parakvv1.MaxReadKeyCount+1, makeSpreadKey)),
+		rejectSpans("span_bound_bytes", []client.Span{{Start: make([]byte, parakvv1.MaxKeyBytes+2)}}),
 	}
 }
 
 func listOperationCases(committedID client.TransactionID) []operationCase {
-	return slices.Concat(listReadCases(), []operationCase{newOutcomeCase(committedID)}, listRefusalCases(),
+	return slices.Concat(listReadCases(), []operationCase{newOutcomeCase(committedID)}, listRejectionCases(),
 		listWriteCases("batch", userInterface.commitBatch), listWriteCases("interactive", userInterface.commitInteractive))
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // BenchmarkOperations times each operation through each interface on 9 nodes with
-// 20,000 ranges, one call at a time, and checks the answers. It also reports:
+// 20,000 ranges, one call at a time, and checks the responses. It also reports:
 //
 //   - node-cpu-ms/op: the CPU time of all nodes, idle work and transfers included.
 //   - max-transfer-ms: the slowest transfer of another client meanwhile.

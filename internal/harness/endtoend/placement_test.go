@@ -86,16 +86,16 @@ func TestRollingRestartFailsNoTransfer(t *testing.T) {
 	})
 }
 
-func TestNodeCommandsReplaceANodeAndRefuseUnsafeSteps(t *testing.T) {
+func TestNodeCommandsReplaceANodeAndRejectUnsafeSteps(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 3, 0)
 	nodes := cluster.ListNodes()
 	directory, endpoints := "--directory="+cluster.GetDirectory(), formatEndpoints(nodes[0])
 	runParakv(t, "put", "key", "value", endpoints)
-	checkRefusal(t, "neither the ID nor the address", "node", "drain", "9", endpoints)
-	checkRefusal(t, "last active node of zone", "node", "decommission", nodes[0].Address, endpoints)
+	checkRejection(t, "neither the ID nor the address", "node", "drain", "9", endpoints)
+	checkRejection(t, "last active node of zone", "node", "decommission", nodes[0].Address, endpoints)
 	runParakv(t, "node", "drain", nodes[1].Address, endpoints)
-	checkRefusal(t, "would have no majority", "node", "drain", nodes[2].Address, endpoints)
+	checkRejection(t, "would have no majority", "node", "drain", nodes[2].Address, endpoints)
 	if output := runParakv(t, "placement", "show", endpoints); !strings.Contains(output, " drained ") {
 		t.Errorf("output=%q shows no drained node", output)
 	}
@@ -107,7 +107,7 @@ func TestNodeCommandsReplaceANodeAndRefuseUnsafeSteps(t *testing.T) {
 		_, err := os.Stat(filepath.Join(nodes[0].DataDirectory, "log"))
 		return os.IsNotExist(err)
 	})
-	checkRefusal(t, "belongs to a decommissioned node", "cluster", "restart", "--node=1", directory)
+	checkRejection(t, "belongs to a decommissioned node", "cluster", "restart", "--node=1", directory)
 	runParakv(t, "cluster", "stop", directory)
 	runParakv(t, "cluster", "start", directory)
 	// Node 3 needs the added node for a majority.
@@ -120,9 +120,9 @@ func TestNodeCommandsReplaceANodeAndRefuseUnsafeSteps(t *testing.T) {
 
 func TestPlacementCommandsSplitRangesAndChangeSettings(t *testing.T) {
 	endpoints := formatEndpoints(startTestCluster(t, 3, 0).ListNodes()...)
-	checkRefusal(t, "max_range_bytes=5 must be between", "placement", "set", "--max-range-bytes=5", endpoints)
-	checkRefusal(t, "pass at least one of", "placement", "set", endpoints)
-	checkRefusal(t, "keys[0]", "placement", "split", "", endpoints)
+	checkRejection(t, "max_range_bytes=5 must be between", "placement", "set", "--max-range-bytes=5", endpoints)
+	checkRejection(t, "pass at least one of", "placement", "set", endpoints)
+	checkRejection(t, "keys[0]", "placement", "split", "", endpoints)
 	runParakv(t, "placement", "set", "--paused", endpoints)
 	if output, expected := runParakv(t, "placement", "set", "--max-range-bytes=1000000", endpoints), "--max-range-bytes=1000000 --groups=0"; !strings.Contains(output, expected) || !strings.Contains(output, "--paused=true") {
 		t.Errorf("output=%q, expected %q and --paused=true", output, expected)

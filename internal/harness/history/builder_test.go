@@ -38,8 +38,8 @@ func (t *Transaction) addRead(read Read) *Transaction {
 	return t
 }
 
-func (t *Transaction) addAnswer(completed time.Duration, outcome Outcome, timestamp Timestamp) *Transaction {
-	t.Answers = append(t.Answers, Answer{completed, outcome, timestamp})
+func (t *Transaction) addResponse(completed time.Duration, outcome Outcome, timestamp Timestamp) *Transaction {
+	t.Responses = append(t.Responses, Response{completed, outcome, timestamp})
 	return t
 }
 

@@ -62,7 +62,7 @@ type Report struct {
 	CommittedCount int
 	// InferredCount counts those of them whose commit only a read revealed.
 	InferredCount int
-	// LinearizedKeyCount counts the keys on which Porcupine reached a verdict.
+	// LinearizedKeyCount counts the keys on which Porcupine reached a result.
 	LinearizedKeyCount int
 }
 

@@ -19,13 +19,13 @@ func TestCheckRejectsMalformedHistories(t *testing.T) {
 func TestCheckComparesAnswers(t *testing.T) {
 	put := makePut("a", "1")
 	runCases(t, []testCase{
-		{"answers agree", []*Transaction{makeCommit(1, 2, 10, put).addAnswer(3, OutcomeCommitted, 10).addAnswer(200, OutcomeExpired, 0)}, nil},
-		{"commit later reported aborted", []*Transaction{makeCommit(1, 2, 10, put).addAnswer(3, OutcomeAborted, 0)}, []Kind{KindOutcome}},
-		{"abort later reported committed", []*Transaction{makeUncommitted(1, 2, ResultAborted, put).addAnswer(3, OutcomeCommitted, 10)}, []Kind{KindOutcome}},
-		{"two commit timestamps", []*Transaction{makeCommit(1, 2, 10, put).addAnswer(3, OutcomeCommitted, 11)}, []Kind{KindOutcome}},
-		{"premature expiry", []*Transaction{makeCommit(1, 2, 10, put).addAnswer(3, OutcomeExpired, 0)}, []Kind{KindOutcome}},
+		{"answers agree", []*Transaction{makeCommit(1, 2, 10, put).addResponse(3, OutcomeCommitted, 10).addResponse(200, OutcomeExpired, 0)}, nil},
+		{"commit later reported aborted", []*Transaction{makeCommit(1, 2, 10, put).addResponse(3, OutcomeAborted, 0)}, []Kind{KindOutcome}},
+		{"abort later reported committed", []*Transaction{makeUncommitted(1, 2, ResultAborted, put).addResponse(3, OutcomeCommitted, 10)}, []Kind{KindOutcome}},
+		{"two commit timestamps", []*Transaction{makeCommit(1, 2, 10, put).addResponse(3, OutcomeCommitted, 11)}, []Kind{KindOutcome}},
+		{"premature expiry", []*Transaction{makeCommit(1, 2, 10, put).addResponse(3, OutcomeExpired, 0)}, []Kind{KindOutcome}},
 		{"answers to an ambiguous commit differ", []*Transaction{
-			makeUncommitted(1, 2, ResultAmbiguous, put).addAnswer(3, OutcomeAborted, 0).addAnswer(4, OutcomeCommitted, 10),
+			makeUncommitted(1, 2, ResultAmbiguous, put).addResponse(3, OutcomeAborted, 0).addResponse(4, OutcomeCommitted, 10),
 		}, []Kind{KindOutcome}},
 		{"ambiguous without lost contact", []*Transaction{{Operations: []Operation{put}}}, []Kind{KindAmbiguity}},
 		{"shared commit timestamp", []*Transaction{makeCommit(1, 2, 10, put), makeCommit(1, 2, 10, makePut("b", "1"))}, []Kind{KindTimestamp}},
@@ -147,7 +147,7 @@ func TestCheckRequiresFreshness(t *testing.T) {
 		{"stale get", []*Transaction{put, makeCommit(0, 4, 0).addRead(staleA)}, []Kind{KindFreshness, KindLinearizability}},
 		{"stale scan", []*Transaction{put, makeScan(3, 4, 5, Scan{})}, []Kind{KindFreshness}},
 		{"stale after GetOutcome", []*Transaction{
-			makeUncommitted(0, 1, ResultAmbiguous, makePut("a", "1")).addAnswer(2, OutcomeCommitted, 10), makeScan(3, 4, 5, Scan{}),
+			makeUncommitted(0, 1, ResultAmbiguous, makePut("a", "1")).addResponse(2, OutcomeCommitted, 10), makeScan(3, 4, 5, Scan{}),
 		}, []Kind{KindFreshness}},
 		{"stale failed condition", []*Transaction{
 			put, makeFailure(3, 4, FailedCondition{Failure: FailureKeyAbsent, ReadTimestamp: 5}, Operation{Type: OperationCheckExists, Key: "a"}),

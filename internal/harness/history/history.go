@@ -31,8 +31,8 @@ type Transaction struct {
 	// LostContact reports that a fault or a cancellation may have separated the
 	// client from its coordinator, or the coordinator from a majority of a group.
 	LostContact bool
-	// Answers are the results of GetOutcome calls at any time.
-	Answers []Answer
+	// Responses are the results of GetOutcome calls at any time.
+	Responses []Response
 }
 
 // Result is what the client was told about a transaction.
@@ -140,7 +140,7 @@ type FailedCondition struct {
 	ValueTruncated bool
 }
 
-// Outcome is the content of an Answer.
+// Outcome is the content of an Response.
 type Outcome string
 
 // The outcomes that GetOutcome returns.
@@ -150,8 +150,8 @@ const (
 	OutcomeExpired   Outcome = "expired"
 )
 
-// Answer is the result of one GetOutcome call.
-type Answer struct {
+// Response is the result of one GetOutcome call.
+type Response struct {
 	Completed       time.Duration
 	Outcome         Outcome
 	CommitTimestamp Timestamp

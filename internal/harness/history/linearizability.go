@@ -54,11 +54,11 @@ func (c *checker) checkLinearizability() {
 		if r == nil || len(r.operations) > maxRegisterOperationCount || time.Since(started) > linearizabilityTimeout {
 			continue
 		}
-		verdict := porcupine.CheckOperationsTimeout(registerModel, r.operations, registerTimeout)
-		if verdict != porcupine.Unknown {
+		result := porcupine.CheckOperationsTimeout(registerModel, r.operations, registerTimeout)
+		if result != porcupine.Unknown {
 			c.report.LinearizedKeyCount++
 		}
-		if verdict == porcupine.Illegal {
+		if result == porcupine.Illegal {
 			c.addViolation(KindLinearizability, r.lastWriter, "the %d operations on key=%q have no linearization", len(r.operations), c.keys.sorted[key])
 		}
 	}

@@ -15,7 +15,7 @@ func (c *checker) resolveOutcomes(outcomeRetention time.Duration) {
 		if t.Result == ResultAmbiguous && !t.LostContact {
 			c.addViolation(KindAmbiguity, t, "the result at completed=%v is ambiguous, but contact was not lost", t.Completed)
 		}
-		if !c.mergeAnswers(t, outcomeRetention) {
+		if !c.mergeResponses(t, outcomeRetention) {
 			undecided = append(undecided, t)
 		}
 	}
@@ -36,9 +36,9 @@ func (c *checker) resolveOutcomes(outcomeRetention time.Duration) {
 	c.report.CommittedCount = len(c.writers)
 }
 
-// mergeAnswers combines the result with the GetOutcome answers and reports
+// mergeResponses combines the result with the GetOutcome answers and reports
 // whether any of them was definite.
-func (c *checker) mergeAnswers(t *transaction, outcomeRetention time.Duration) (decided bool) {
+func (c *checker) mergeResponses(t *transaction, outcomeRetention time.Duration) (decided bool) {
 	decided = t.Result != ResultAmbiguous
 	if t.Result == ResultCommitted {
 		t.committed, t.timestamp, t.acknowledged = true, t.CommitTimestamp, t.Completed
@@ -47,21 +47,21 @@ func (c *checker) mergeAnswers(t *transaction, outcomeRetention time.Duration) (
 		// The store keeps no outcome for a transaction without an effect.
 		return true
 	}
-	for _, answer := range t.Answers {
-		committed := answer.Outcome == OutcomeCommitted
+	for _, response := range t.Responses {
+		committed := response.Outcome == OutcomeCommitted
 		switch {
-		case answer.Outcome == OutcomeExpired:
-			if age := answer.Completed - t.Invoked; age < outcomeRetention {
+		case response.Outcome == OutcomeExpired:
+			if age := response.Completed - t.Invoked; age < outcomeRetention {
 				c.addViolation(KindOutcome, t, "the outcome expired at age=%v, within outcome_retention=%v", age, outcomeRetention)
 			}
 		case !decided:
 			decided = true
-			t.committed, t.timestamp, t.acknowledged = committed, answer.CommitTimestamp, answer.Completed
-		case committed != t.committed || (committed && answer.CommitTimestamp != t.timestamp):
+			t.committed, t.timestamp, t.acknowledged = committed, response.CommitTimestamp, response.Completed
+		case committed != t.committed || (committed && response.CommitTimestamp != t.timestamp):
 			c.addViolation(KindOutcome, t, "GetOutcome answered %s with commit_timestamp=%d, but another answer was committed=%t with commit_timestamp=%d",
-				answer.Outcome, answer.CommitTimestamp, t.committed, t.timestamp)
+				response.Outcome, response.CommitTimestamp, t.committed, t.timestamp)
 		default:
-			t.acknowledged = min(t.acknowledged, answer.Completed)
+			t.acknowledged = min(t.acknowledged, response.Completed)
 		}
 	}
 	return decided

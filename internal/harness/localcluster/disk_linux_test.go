@@ -8,7 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
-func TestTemporaryClusterRefusesTmpfs(t *testing.T) {
+func TestTemporaryClusterRejectsTmpfs(t *testing.T) {
 	const directory = "/dev/shm"
 	var fileSystem unix.Statfs_t
 	if unix.Statfs(directory, &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC {

@@ -111,7 +111,7 @@ func (c *Cluster) sendFaults(ctx context.Context, state *clusterState, nodes []N
 	statuses := c.admin.GetStatuses(ctx, ListAddresses(nodes))
 	return errors.Join(c.admin.CallEach(ListAddresses(nodes), func(index int, connection *grpc.ClientConn) error {
 		faults := state.getNode(nodes[index]).Faults
-		// A node that has not joined yet refuses SetFaults, and has no faults to remove.
+		// A node that has not joined yet rejects SetFaults, and has no faults to remove.
 		if statuses[index].Err == nil && !statuses[index].Initialized && reflect.ValueOf(faults).IsZero() {
 			return nil
 		}

@@ -42,7 +42,7 @@ func TestStoppedClustersKeepDistinctPortsOutsideEphemeralRange(t *testing.T) {
 	}
 }
 
-func TestStartRefusesOccupiedPort(t *testing.T) {
+func TestStartRejectsOccupiedPort(t *testing.T) {
 	options := GetDefaultOptions()
 	ports, err := findFreePorts(options.countPorts(), []portRange{getEphemeralPorts()})
 	testcheck.RequireNoError(t, err)
@@ -54,7 +54,7 @@ func TestStartRefusesOccupiedPort(t *testing.T) {
 	testcheck.CheckErrorText(t, err, fmt.Sprintf("base-port=%d needs ports", ports.First))
 }
 
-func TestStartRefusesDirectoryWithOtherFiles(t *testing.T) {
+func TestStartRejectsDirectoryWithOtherFiles(t *testing.T) {
 	directory := t.TempDir()
 	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, "notes.txt"), nil, 0o644))
 	_, err := Start(t.Context(), directory, GetDefaultOptions())
@@ -103,6 +103,6 @@ func TestPartitionBlocksOnlyTrafficBetweenSides(t *testing.T) {
 	testcheck.CheckErrorText(t, cluster.Partition(t.Context(), cluster.ListNodes(), false), "both sides")
 }
 
-func TestSupervisorRefusesOtherDirectory(t *testing.T) {
+func TestSupervisorRejectsOtherDirectory(t *testing.T) {
 	testcheck.CheckErrorText(t, RunSupervisor(t.TempDir(), strings.NewReader("")), "is not a temporary cluster")
 }

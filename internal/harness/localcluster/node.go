@@ -37,9 +37,9 @@ func (o Options) listNodes(clusterDirectory string) []Node {
 	nodes := make([]Node, o.NodeCount)
 	for index := range nodes {
 		nodeDirectory := getNodeDirectory(clusterDirectory, index+1)
-		port, httpPort := o.BasePort+index, o.BasePort+o.countFounders()+index
-		if index >= o.countFounders() {
-			port = o.AddedPorts[index-o.countFounders()]
+		port, httpPort := o.BasePort+index, o.BasePort+o.countInitialMembers()+index
+		if index >= o.countInitialMembers() {
+			port = o.AddedPorts[index-o.countInitialMembers()]
 			httpPort = port + 1
 		}
 		nodes[index] = Node{

@@ -20,7 +20,7 @@ type Options struct {
 	RangeCount int `json:"range_count"`
 	// GroupCount zero selects the server's default.
 	GroupCount int `json:"group_count"`
-	// BasePort starts a block of ports: the listen port of each founder, then the
+	// BasePort starts a block of ports: the listen port of each initial member, then the
 	// HTTP port of each. Zero selects free ports.
 	BasePort int `json:"base_port"`
 	// AddedPorts has the first of the two ports of each node that AddNodes added.
@@ -50,9 +50,9 @@ func GetDefaultOptions() Options {
 	return Options{NodeCount: 9, RangeCount: 20_000, ZoneDelay: time.Millisecond}
 }
 
-func (o Options) countFounders() int { return o.NodeCount - len(o.AddedPorts) }
+func (o Options) countInitialMembers() int { return o.NodeCount - len(o.AddedPorts) }
 
-func (o Options) countPorts() int { return 2 * o.countFounders() }
+func (o Options) countPorts() int { return 2 * o.countInitialMembers() }
 
 func (o Options) getPorts() portRange {
 	return portRange{First: o.BasePort, Last: o.BasePort + o.countPorts() - 1}
@@ -61,7 +61,7 @@ func (o Options) getPorts() portRange {
 func (o Options) validate() error {
 	maxBasePort := math.MaxUint16 - o.countPorts() + 1
 	switch {
-	case o.countFounders() < len(zoneNames) || o.NodeCount > maxNodeCount:
+	case o.countInitialMembers() < len(zoneNames) || o.NodeCount > maxNodeCount:
 		return fmt.Errorf("nodes=%d must be between %d and %d", o.NodeCount, len(zoneNames), maxNodeCount)
 	case o.RangeCount < 1 || o.RangeCount > directory.MaxRangeCount:
 		return fmt.Errorf("ranges=%d must be between 1 and %d", o.RangeCount, directory.MaxRangeCount)

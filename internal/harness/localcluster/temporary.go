@@ -54,8 +54,8 @@ func StartTemporary(ctx context.Context, parentDirectory string, options Options
 }
 
 // CreateDiskDirectory creates a directory below parentDirectory, or below a
-// default if that is empty. It refuses a file system in memory, where a sync is
-// free and latency figures would be meaningless.
+// default if that is empty. It rejects a file system in memory, where a sync is
+// free and latency metrics would be meaningless.
 func CreateDiskDirectory(parentDirectory string) (string, error) {
 	candidates := []string{parentDirectory}
 	if parentDirectory == "" {

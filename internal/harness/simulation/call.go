@@ -22,9 +22,9 @@ type Call struct {
 	// Submitted and Completed are the times at which the call began and ended.
 	Submitted, Completed time.Duration
 
-	host     *Host
-	timeout  time.Duration
-	answered bool
+	host      *Host
+	timeout   time.Duration
+	responded bool
 	// onCompletion may be nil.
 	onCompletion func()
 }
@@ -67,7 +67,7 @@ func (p *process) requireResponse(call *Call, requestID uint64) {
 	submitted := c.now
 	p.schedule(call.timeout+responseGracePeriod, func() {
 		switch {
-		case call.answered:
+		case call.responded:
 		case p.delayedUntil >= submitted:
 			p.requireResponse(call, requestID)
 		default:
@@ -81,11 +81,11 @@ func (p *process) sendResponse(call *Call, requestID uint64, response *parakvv1.
 	if !p.allowOutput() {
 		return
 	}
-	if call.answered || response.RequestId != requestID {
+	if call.responded || response.RequestId != requestID {
 		c.recordFailure("%v answered request_id=%d twice, or with another ID: %v", p.host, requestID, response)
 		return
 	}
-	call.answered = true
+	call.responded = true
 	p.calls = slices.DeleteFunc(p.calls, func(other *Call) bool { return other == call })
 	encoded, err := response.MarshalVT()
 	if err != nil {

@@ -43,18 +43,18 @@ func (w *workload) startClient(body func(*client)) {
 	})
 }
 
-func (c *client) drawHost() *Host {
+func (c *client) sampleHost() *Host {
 	for {
-		if host := drawElement(c.random, c.cluster.Hosts...); !host.destroyed && !host.joining && !slices.Contains(c.excludedHosts, host) {
+		if host := sampleElement(c.random, c.cluster.Hosts...); !host.destroyed && !host.joining && !slices.Contains(c.excludedHosts, host) {
 			return host
 		}
 	}
 }
 
-// drawTimeout sometimes returns a timeout that expires in the middle of a commit.
-func (c *client) drawTimeout() time.Duration {
-	if c.random.drawChance(0.15) {
-		return c.random.drawDuration(500*time.Microsecond, 300*time.Millisecond)
+// sampleTimeout sometimes returns a timeout that expires in the middle of a commit.
+func (c *client) sampleTimeout() time.Duration {
+	if c.random.sampleChance(0.15) {
+		return c.random.sampleDuration(500*time.Microsecond, 300*time.Millisecond)
 	}
 	return normalTimeout
 }
@@ -89,7 +89,7 @@ func (c *client) awaitCall(call *Call) *parakvv1.Response {
 	if failure := response.GetError(); failure != nil {
 		c.checkErrorReason(failure)
 	}
-	if response == nil || isRefusal(response.GetError()) {
+	if response == nil || isRejection(response.GetError()) {
 		c.task.sleep(retryInterval)
 	}
 	return response
@@ -104,7 +104,7 @@ func (c *client) checkLatency(call *Call) {
 	}
 }
 
-func isRefusal(failure *parakvv1.Error) bool {
+func isRejection(failure *parakvv1.Error) bool {
 	return failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED
 }
 
@@ -124,7 +124,7 @@ func (c *client) checkErrorReason(failure *parakvv1.Error) {
 
 // sendRequest sends a request to a random node and waits for the response.
 func (c *client) sendRequest(timeout time.Duration, request *parakvv1.Request) *parakvv1.Response {
-	return c.awaitCall(c.submitRequest(c.drawHost(), timeout, request))
+	return c.awaitCall(c.submitRequest(c.sampleHost(), timeout, request))
 }
 
 // createTransactionID returns an ID from the node or built by the client, or nil
@@ -135,7 +135,7 @@ func (c *client) createTransactionID(host *Host, recordKey string, timeout time.
 		c.task.sleep(retryInterval)
 		return nil
 	}
-	if c.random.drawChance(0.5) {
+	if c.random.sampleChance(0.5) {
 		id, _ := n.CreateTransactionID(&parakvv1.CreateTransactionIdRequest{RecordKey: []byte(recordKey), TimeoutMicroseconds: uint64(timeout.Microseconds())})
 		return id
 	}
@@ -150,10 +150,10 @@ func (c *client) createTransactionID(host *Host, recordKey string, timeout time.
 	}.Encode()
 }
 
-func (c *client) drawOptions() *parakvv1.TransactionOptions {
+func (c *client) sampleOptions() *parakvv1.TransactionOptions {
 	options := &parakvv1.TransactionOptions{Priority: c.priority}
 	c.priority = 0
-	if c.random.drawChance(c.scenario.twoRoundProbability) {
+	if c.random.sampleChance(c.scenario.twoRoundProbability) {
 		options.CommitProtocol = parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND
 	}
 	return options
@@ -163,7 +163,7 @@ func (c *client) drawOptions() *parakvv1.TransactionOptions {
 func (c *client) needsMarker(a *attempt) bool { return a.id == nil || c.scenario.permitsExpiry() }
 
 func (c *client) commitBatch(operations []history.Operation) {
-	c.commitBatchWithTimeout(operations, c.drawTimeout())
+	c.commitBatchWithTimeout(operations, c.sampleTimeout())
 }
 
 func (c *client) commitWithRetries(operations []history.Operation) {
@@ -173,35 +173,35 @@ func (c *client) commitWithRetries(operations []history.Operation) {
 }
 
 func (c *client) commitBatchWithTimeout(operations []history.Operation, timeout time.Duration) history.Result {
-	host, a := c.drawHost(), c.beginAttempt()
+	host, a := c.sampleHost(), c.beginAttempt()
 	a.Operations = slices.Clip(operations)
-	if c.random.drawChance(0.9) {
-		a.id = c.createTransactionID(host, drawElement(c.random, operations...).Key, timeout)
+	if c.random.sampleChance(0.9) {
+		a.id = c.createTransactionID(host, sampleElement(c.random, operations...).Key, timeout)
 	}
 	if c.needsMarker(a) {
 		a.Operations = append(a.Operations, c.createMarker())
 	}
-	batch := &parakvv1.CommitBatchRequest{Operations: encodeOperations(a.Operations), TransactionId: a.id, Options: c.drawOptions()}
+	batch := &parakvv1.CommitBatchRequest{Operations: encodeOperations(a.Operations), TransactionId: a.id, Options: c.sampleOptions()}
 	request := &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}}
 	call := c.submitRequest(host, timeout, request)
 	c.startConcurrentQuery(a)
 	response := c.awaitCall(call)
 	c.recordCommit(a, call, response.GetCommitBatch(), response.GetError())
-	if a.Result == history.ResultCommitted && a.id != nil && c.random.drawChance(0.03) {
-		c.startClient(func(other *client) { other.repeatRequest(drawElement(c.random, host, c.drawHost()), request) })
+	if a.Result == history.ResultCommitted && a.id != nil && c.random.sampleChance(0.03) {
+		c.startClient(func(other *client) { other.repeatRequest(sampleElement(c.random, host, c.sampleHost()), request) })
 	}
 	return a.Result
 }
 
 // repeatRequest sends a committed batch again, as a proxy might.
 func (c *client) repeatRequest(host *Host, request *parakvv1.Request) {
-	c.task.sleep(c.random.drawDuration(10*time.Microsecond, time.Second))
+	c.task.sleep(c.random.sampleDuration(10*time.Microsecond, time.Second))
 	if response := c.awaitCall(host.Submit(request)); response != nil && response.GetError().GetReason() != parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS {
 		c.cluster.recordFailure("%v gave a definite response to the second delivery of a committed batch: %v", host, response)
 	}
 }
 
-// recordCommit records the answer to a commit, which is absent if contact was lost.
+// recordCommit records the response to a commit, which is absent if contact was lost.
 func (c *client) recordCommit(a *attempt, call *Call, commit *parakvv1.CommitResponse, failure *parakvv1.Error) {
 	a.Completed = c.cluster.now
 	switch {
@@ -219,7 +219,7 @@ func (c *client) recordCommit(a *attempt, call *Call, commit *parakvv1.CommitRes
 			a.id = failure.GetTransactionId()
 		}
 		// Otherwise the cluster must settle the transaction by itself.
-		if a.id != nil && c.random.drawChance(0.5) {
+		if a.id != nil && c.random.sampleChance(0.5) {
 			c.queryOutcome(a)
 		}
 	default:
@@ -242,16 +242,16 @@ func (c *client) recordFailure(a *attempt, failure *parakvv1.Error) {
 
 // startConcurrentQuery sometimes calls GetOutcome while the transaction runs.
 func (c *client) startConcurrentQuery(a *attempt) {
-	if a.id != nil && c.random.drawChance(0.06) {
+	if a.id != nil && c.random.sampleChance(0.06) {
 		c.startClient(func(other *client) {
-			other.task.sleep(c.random.drawDuration(10*time.Microsecond, 20*time.Millisecond))
+			other.task.sleep(c.random.sampleDuration(10*time.Microsecond, 20*time.Millisecond))
 			other.queryOutcome(a)
 		})
 	}
 }
 
 func (c *client) queryRecentOutcome() {
-	age := c.random.IntN(min(len(c.attempts), drawElement(c.random, 5, 50, 1000)))
+	age := c.random.IntN(min(len(c.attempts), sampleElement(c.random, 5, 50, 1000)))
 	if a := c.attempts[len(c.attempts)-1-age]; a.id != nil {
 		c.queryOutcome(a)
 	} else {
@@ -262,16 +262,16 @@ func (c *client) queryRecentOutcome() {
 // queryOutcome calls GetOutcome once and reports whether it was answered.
 func (c *client) queryOutcome(a *attempt) bool {
 	request := &parakvv1.Request{Body: &parakvv1.Request_GetOutcome{GetOutcome: &parakvv1.GetOutcomeRequest{TransactionId: a.id}}}
-	answer := c.sendRequest(normalTimeout, request).GetGetOutcome()
-	if answer == nil {
+	response := c.sendRequest(normalTimeout, request).GetGetOutcome()
+	if response == nil {
 		return false
 	}
-	outcome, isKnown := outcomes[answer.Outcome]
+	outcome, isKnown := outcomes[response.Outcome]
 	if !isKnown {
-		c.cluster.recordFailure("GetOutcome answered outcome=%v", answer.Outcome)
+		c.cluster.recordFailure("GetOutcome answered outcome=%v", response.Outcome)
 	}
-	c.counts[answer.Outcome.String()]++
-	a.Answers = append(a.Answers, history.Answer{Completed: c.cluster.now, Outcome: outcome, CommitTimestamp: history.Timestamp(answer.CommitTimestamp)})
+	c.counts[response.Outcome.String()]++
+	a.Responses = append(a.Responses, history.Response{Completed: c.cluster.now, Outcome: outcome, CommitTimestamp: history.Timestamp(response.CommitTimestamp)})
 	return true
 }
 
@@ -282,7 +282,7 @@ func (c *client) auditStore() {
 		c.task.sleep(retryInterval)
 	}
 	for _, a := range c.attempts {
-		if a.id != nil && (a.Result == history.ResultAmbiguous || c.random.drawChance(0.05)) {
+		if a.id != nil && (a.Result == history.ResultAmbiguous || c.random.sampleChance(0.05)) {
 			for !c.queryOutcome(a) {
 				c.task.sleep(retryInterval)
 			}

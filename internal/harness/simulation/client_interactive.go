@@ -25,26 +25,26 @@ type interactiveTransaction struct {
 // runInteractive performs random steps, and then commits, rolls back or vanishes.
 func (c *client) runInteractive() {
 	r := c.random
-	t := &interactiveTransaction{client: c, attempt: c.beginAttempt(), host: c.drawHost(), timeout: c.drawTimeout()}
-	t.begin = &parakvv1.BeginTransaction{Options: c.drawOptions(), IdleTimeoutMicroseconds: uint64(r.drawDuration(30*time.Millisecond, time.Second).Microseconds())}
-	if t.id = c.createTransactionID(t.host, c.drawReadKeys()[0], 2*t.timeout); t.id == nil {
+	t := &interactiveTransaction{client: c, attempt: c.beginAttempt(), host: c.sampleHost(), timeout: c.sampleTimeout()}
+	t.begin = &parakvv1.BeginTransaction{Options: c.sampleOptions(), IdleTimeoutMicroseconds: uint64(r.sampleDuration(30*time.Millisecond, time.Second).Microseconds())}
+	if t.id = c.createTransactionID(t.host, c.sampleReadKeys()[0], 2*t.timeout); t.id == nil {
 		return
 	}
 	c.startConcurrentQuery(t.attempt)
-	for range r.drawInteger(1, 4) {
-		if !drawElement(r, t.appendToList, t.appendToList, t.getKeys, t.scanPages, t.writeKeys)() {
+	for range r.sampleInteger(1, 4) {
+		if !sampleElement(r, t.appendToList, t.appendToList, t.getKeys, t.scanPages, t.writeKeys)() {
 			t.rollBack()
 			return
 		}
-		if r.drawChance(0.1) {
-			c.task.sleep(r.drawDuration(time.Millisecond, 100*time.Millisecond))
+		if r.sampleChance(0.1) {
+			c.task.sleep(r.sampleDuration(time.Millisecond, 100*time.Millisecond))
 		}
 	}
-	switch draw := r.Float64(); {
-	case draw < 0.04:
+	switch sample := r.Float64(); {
+	case sample < 0.04:
 		c.counts["abandoned"]++
 		t.submitStep(&parakvv1.TransactionStep{})
-	case draw < 0.1:
+	case sample < 0.1:
 		t.rollBack()
 	default:
 		t.commit()
@@ -54,7 +54,7 @@ func (c *client) runInteractive() {
 func (t *interactiveTransaction) addOperations(operations ...history.Operation) {
 	t.Operations = append(t.Operations, operations...)
 	t.unsentCount += len(operations)
-	if t.random.drawChance(0.6) {
+	if t.random.sampleChance(0.6) {
 		t.pipelined = append(t.pipelined, t.submitStep(&parakvv1.TransactionStep{}))
 	}
 }
@@ -96,7 +96,7 @@ func (t *interactiveTransaction) executeRead(step *parakvv1.TransactionStep) *pa
 
 func (t *interactiveTransaction) executeGet(keys []string) bool {
 	options := readOptions{invoked: t.cluster.now}
-	request := &parakvv1.GetRequest{Keys: encodeKeys(keys), ForUpdate: t.random.drawChance(0.4)}
+	request := &parakvv1.GetRequest{Keys: encodeKeys(keys), ForUpdate: t.random.sampleChance(0.4)}
 	result := t.executeRead(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Get{Get: request}})
 	if result != nil {
 		t.recordGet(t.attempt, options, keys, result.GetGet())
@@ -105,15 +105,15 @@ func (t *interactiveTransaction) executeGet(keys []string) bool {
 }
 
 func (t *interactiveTransaction) getKeys() bool {
-	keys := t.drawReadKeys()
-	if len(t.Operations) > 0 && t.random.drawChance(0.5) {
-		keys = append(keys, drawElement(t.random, t.Operations...).Key)
+	keys := t.sampleReadKeys()
+	if len(t.Operations) > 0 && t.random.sampleChance(0.5) {
+		keys = append(keys, sampleElement(t.random, t.Operations...).Key)
 	}
 	return t.executeGet(keys)
 }
 
 func (t *interactiveTransaction) appendToList() bool {
-	key := t.drawKey(kindList)
+	key := t.sampleKey(kindList)
 	if !t.executeGet([]string{key}) {
 		return false
 	}
@@ -122,19 +122,19 @@ func (t *interactiveTransaction) appendToList() bool {
 }
 
 func (t *interactiveTransaction) writeKeys() bool {
-	if t.random.drawChance(0.3) {
-		t.addOperations(t.drawTransfer()...)
+	if t.random.sampleChance(0.3) {
+		t.addOperations(t.generateTransfer()...)
 	} else {
-		t.addOperations(t.drawOperations(t.drawOperationCount())...)
+		t.addOperations(t.generateOperations(t.sampleOperationCount())...)
 	}
 	return true
 }
 
 func (t *interactiveTransaction) scanPages() bool {
-	scan, limit := t.drawScan(), t.drawPageLimit()
+	scan, limit := t.sampleScan(), t.samplePageLimit()
 	request := &parakvv1.ScanRequest{Span: encodeSpan(scan), Reverse: scan.Reverse, Limit: limit}
 	options := readOptions{invoked: t.cluster.now}
-	for range t.random.drawInteger(1, 3) {
+	for range t.random.sampleInteger(1, 3) {
 		result := t.executeRead(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Scan{Scan: request}})
 		if result == nil {
 			return false
@@ -157,9 +157,9 @@ func (t *interactiveTransaction) commit() {
 		t.addOperations(t.createMarker())
 	}
 	call := t.submitStep(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}}})
-	if t.random.drawChance(0.05) {
+	if t.random.sampleChance(0.05) {
 		// A cancellation after the commit was sent must not decide the outcome.
-		t.cluster.Schedule(t.random.drawDuration(10*time.Microsecond, 10*time.Millisecond), t.rollBack)
+		t.cluster.Schedule(t.random.sampleDuration(10*time.Microsecond, 10*time.Millisecond), t.rollBack)
 	}
 	result, failure := t.awaitStep(call)
 	t.recordCommit(t.attempt, call, result.GetCommit(), failure)

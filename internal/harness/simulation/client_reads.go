@@ -18,48 +18,50 @@ type readOptions struct {
 	historical bool
 }
 
-func (c *client) drawReadOptions() readOptions {
+func (c *client) sampleReadOptions() readOptions {
 	options := readOptions{invoked: c.cluster.now}
-	if len(c.timestamps) > 0 && c.random.drawChance(0.2) {
-		age := c.random.IntN(min(len(c.timestamps), drawElement(c.random, 3, 1000)))
+	if len(c.timestamps) > 0 && c.random.sampleChance(0.2) {
+		age := c.random.IntN(min(len(c.timestamps), sampleElement(c.random, 3, 1000)))
 		options.timestamp, options.historical = c.timestamps[len(c.timestamps)-1-age]-c.random.Uint64N(2), true
 	}
 	return options
 }
 
-func (c *client) drawPageLimit() uint32 { return drawElement[uint32](c.random, 0, 0, 1, 3, 20) }
+func (c *client) samplePageLimit() uint32 { return sampleElement[uint32](c.random, 0, 0, 1, 3, 20) }
 
-func (c *client) readKeys() { c.executeGet(c.beginAttempt(), c.drawReadKeys(), c.drawReadOptions()) }
+func (c *client) readKeys() {
+	c.executeGet(c.beginAttempt(), c.sampleReadKeys(), c.sampleReadOptions())
+}
 
 func (c *client) scanSpan() {
-	c.scanPages(c.beginAttempt(), c.drawScan(), c.drawPageLimit(), c.drawReadOptions())
+	c.scanPages(c.beginAttempt(), c.sampleScan(), c.samplePageLimit(), c.sampleReadOptions())
 }
 
 // readSnapshot opens a snapshot and scans its spans through other nodes.
 func (c *client) readSnapshot() {
 	a := c.beginAttempt()
-	scans := []history.Scan{c.drawScan(), c.drawScan()}[:c.random.drawInteger(1, 2)]
+	scans := []history.Scan{c.sampleScan(), c.sampleScan()}[:c.random.sampleInteger(1, 2)]
 	request := &parakvv1.OpenSnapshotRequest{}
 	for _, scan := range scans {
 		request.Spans = append(request.Spans, encodeSpan(scan))
 	}
-	if c.random.drawChance(0.2) {
+	if c.random.sampleChance(0.2) {
 		request.Spans = nil
 	}
-	opened := c.sendRequest(c.drawTimeout(), &parakvv1.Request{Body: &parakvv1.Request_OpenSnapshot{OpenSnapshot: request}}).GetOpenSnapshot()
+	opened := c.sendRequest(c.sampleTimeout(), &parakvv1.Request{Body: &parakvv1.Request_OpenSnapshot{OpenSnapshot: request}}).GetOpenSnapshot()
 	if opened == nil {
 		return
 	}
 	for _, scan := range scans {
-		c.task.sleep(c.random.drawDuration(10*time.Microsecond, 300*time.Millisecond))
-		c.scanPages(a, scan, c.drawPageLimit(), readOptions{invoked: a.Invoked, timestamp: opened.ReadTimestamp})
+		c.task.sleep(c.random.sampleDuration(10*time.Microsecond, 300*time.Millisecond))
+		c.scanPages(a, scan, c.samplePageLimit(), readOptions{invoked: a.Invoked, timestamp: opened.ReadTimestamp})
 	}
 }
 
 // executeGet reports whether the read succeeded.
 func (c *client) executeGet(a *attempt, keys []string, options readOptions) bool {
 	request := &parakvv1.GetRequest{Keys: encodeKeys(keys), ReadTimestamp: options.timestamp}
-	response := c.sendRequest(c.drawTimeout(), &parakvv1.Request{Body: &parakvv1.Request_Get{Get: request}}).GetGet()
+	response := c.sendRequest(c.sampleTimeout(), &parakvv1.Request{Body: &parakvv1.Request_Get{Get: request}}).GetGet()
 	if response != nil {
 		c.recordGet(a, options, keys, response)
 	}
@@ -71,7 +73,7 @@ func (c *client) executeGet(a *attempt, keys []string, options readOptions) bool
 func (c *client) scanPages(a *attempt, scan history.Scan, limit uint32, options readOptions) bool {
 	request := &parakvv1.ScanRequest{Span: encodeSpan(scan), Reverse: scan.Reverse, Limit: limit, ReadTimestamp: options.timestamp}
 	for range maxPageCount {
-		page := c.sendRequest(c.drawTimeout(), &parakvv1.Request{Body: &parakvv1.Request_Scan{Scan: request}}).GetScan()
+		page := c.sendRequest(c.sampleTimeout(), &parakvv1.Request{Body: &parakvv1.Request_Scan{Scan: request}}).GetScan()
 		if page == nil {
 			return false
 		}

@@ -108,7 +108,7 @@ func (c *Cluster) newHost(zone string) *Host {
 		cluster:   c,
 		address:   fmt.Sprintf("host-%d:7000", len(c.Hosts)+1),
 		disk:      newDisk(),
-		clockRate: 1 + c.config.MaxClockRateError*drawElement(c.random, -1, 1, 2*c.random.Float64()-1),
+		clockRate: 1 + c.config.MaxClockRateError*sampleElement(c.random, -1, 1, 2*c.random.Float64()-1),
 	}
 	c.Hosts = append(c.Hosts, host)
 	return host
@@ -141,12 +141,12 @@ func (c *Cluster) Close() {
 	}
 }
 
-// drawSchedulingDelay returns the time that a runnable goroutine waits for a core.
-func (c *Cluster) drawSchedulingDelay() time.Duration {
-	if c.random.drawChance(0.002) {
-		return c.random.drawDuration(200*time.Microsecond, 10*time.Millisecond)
+// sampleSchedulingDelay returns the time that a runnable goroutine waits for a core.
+func (c *Cluster) sampleSchedulingDelay() time.Duration {
+	if c.random.sampleChance(0.002) {
+		return c.random.sampleDuration(200*time.Microsecond, 10*time.Millisecond)
 	}
-	return time.Duration(c.random.drawInteger(1, 200)) * time.Microsecond
+	return time.Duration(c.random.sampleInteger(1, 200)) * time.Microsecond
 }
 
 // GetLatestDirectory returns the newest directory that a running node has cached.

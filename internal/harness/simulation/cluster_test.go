@@ -61,11 +61,11 @@ func TestCommitSurvivesPowerLossOfAllNodes(t *testing.T) {
 
 func TestHeldFramesDelayCommit(t *testing.T) {
 	c := startCluster(t)
-	c.Network.Interceptor = func(frame *Frame) Verdict {
+	c.Network.Interceptor = func(frame *Frame) FrameAction {
 		if frame.Urgent {
-			return VerdictDeliver
+			return FrameDeliver
 		}
-		return VerdictHold
+		return FrameHold
 	}
 	call := submitPuts(c.Hosts[0], "1")
 	if err := c.RunUntil(100*time.Millisecond, call.IsDone); !errors.Is(err, ErrTimeout) {
@@ -79,11 +79,11 @@ func TestHeldFramesDelayCommit(t *testing.T) {
 func TestDelayedPrepareCommitsOnDelivery(t *testing.T) {
 	c := startCluster(t)
 	var delayed *Frame
-	c.Network.Interceptor = func(frame *Frame) Verdict {
+	c.Network.Interceptor = func(frame *Frame) FrameAction {
 		if extracted := frame.ExtractEnvelopes(func(e *wire.Envelope) bool { return e.Body.GetKind() == wire.KindPrepare }); extracted != nil {
 			delayed = extracted
 		}
-		return VerdictDeliver
+		return FrameDeliver
 	}
 	call := submitPuts(c.Hosts[0], "1")
 	testcheck.RequireNoError(t, c.RunFor(100*time.Millisecond))

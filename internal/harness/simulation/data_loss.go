@@ -34,10 +34,10 @@ func (h *Host) ReattachDisk(intact Disk) {
 
 // prepareDataLoss returns the fault, and the time that must pass before any fault starts.
 func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Duration) {
-	targets := slices.DeleteFunc(i.drawZone(), func(host *Host) bool { return host.destroyed })
+	targets := slices.DeleteFunc(i.sampleZone(), func(host *Host) bool { return host.destroyed })
 	zoneSize := len(targets)
-	if i.random.drawChance(0.8) {
-		targets = []*Host{drawElement(i.random, targets...)}
+	if i.random.sampleChance(0.8) {
+		targets = []*Host{sampleElement(i.random, targets...)}
 	}
 	copies := make([]Disk, len(targets))
 	if kind == dataLossRollback || kind == dataLossPartialRollback {
@@ -57,7 +57,7 @@ func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Durat
 			case dataLossPartialRollback:
 				host.Crash(CrashPowerLoss)
 				mixed := copies[index]
-				if i.random.drawChance(0.5) {
+				if i.random.sampleChance(0.5) {
 					mixed.store = host.disk.store
 				} else {
 					mixed.log = host.disk.log
@@ -85,7 +85,7 @@ func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Durat
 				}
 			}
 			restartHosts(targets)
-			if kind == dataLossDeath && (len(targets) == zoneSize || i.random.drawChance(0.3)) {
+			if kind == dataLossDeath && (len(targets) == zoneSize || i.random.sampleChance(0.3)) {
 				i.cluster.AddHost(targets[0].Zone)
 			}
 		}

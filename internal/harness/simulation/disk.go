@@ -52,7 +52,7 @@ func (d Disk) cloneSynced() Disk {
 // WithStoreOf returns a disk with the log of d and the store of other.
 func (d Disk) WithStoreOf(other Disk) Disk { return Disk{d.nodeID, other.store, d.log, d.fileID} }
 
-// captureDisk returns the disk as a crash leaves it. CrashClone draws in map
+// captureDisk returns the disk as a crash leaves it. CrashClone samples in map
 // order, so it is used only to keep all or none of the unsynced writes.
 func (p *process) captureDisk(mode CrashMode) Disk {
 	captured := p.disk.cloneSynced()
@@ -78,7 +78,7 @@ func copyRandomSectors(r random, source, target vfs.FS, path string) error {
 	}
 	return updateFile(target, path, func(file vfs.File) error {
 		for offset := 0; offset < len(written); offset += sectorBytes {
-			if !r.drawChance(0.5) {
+			if !r.sampleChance(0.5) {
 				continue
 			}
 			if _, err := file.WriteAt(written[offset:min(offset+sectorBytes, len(written))], int64(offset)); err != nil {
@@ -185,7 +185,7 @@ func (f logFile) Sync() error {
 	p := f.process
 	if p.syncTask.running {
 		p.syncingPath = f.path
-		p.scheduleAfterDisk(p.cluster.random.drawDuration(p.host.SyncDelay/3, 2*p.host.SyncDelay), p.syncTask.resume)
+		p.scheduleAfterDisk(p.cluster.random.sampleDuration(p.host.SyncDelay/3, 2*p.host.SyncDelay), p.syncTask.resume)
 		p.syncTask.suspend()
 	}
 	if p.logFailed {

@@ -43,38 +43,38 @@ func (h *Host) InjectDiskFault(kind DiskFault, older Disk, laterBatchCount int) 
 // three return in any order, under load.
 func (r *run) executeDiskFaultRound() error {
 	c, i, kind := r.cluster, r.injector, r.scenario.diskFault
-	faulty := drawElement(i.random, slices.DeleteFunc(slices.Clone(c.Hosts), func(host *Host) bool { return host.destroyed })...)
+	faulty := sampleElement(i.random, slices.DeleteFunc(slices.Clone(c.Hosts), func(host *Host) bool { return host.destroyed })...)
 	zones := slices.DeleteFunc(slices.Clone(zoneNames[:]), func(zone string) bool { return zone == faulty.Zone })
 	laggingIndex := i.random.IntN(len(zones))
-	drawDelay := func() time.Duration { return i.random.drawDuration(time.Millisecond, 1500*time.Millisecond) }
+	sampleDelay := func() time.Duration { return i.random.sampleDuration(time.Millisecond, 1500*time.Millisecond) }
 
-	lagAt, copyAt := drawDelay(), drawDelay()
+	lagAt, copyAt := sampleDelay(), sampleDelay()
 	if kind == DiskVolumeRestore {
 		copyAt += lagAt + separationPeriod
 	}
-	faultAt := max(lagAt, copyAt) + drawDelay()
+	faultAt := max(lagAt, copyAt) + sampleDelay()
 	var older Disk
 	var ends []func()
 	c.Schedule(lagAt, func() { ends = append(ends, i.startZoneAbsence(zones[laggingIndex])) })
 	c.Schedule(copyAt, func() { older = faulty.CopyDisk() })
 	c.Schedule(faultAt, func() {
-		if i.random.drawChance(0.85) {
+		if i.random.sampleChance(0.85) {
 			ends = append(ends, i.startZoneAbsence(zones[1-laggingIndex]))
 		}
 		ends = append(ends, i.startFault(string(kind), fault{func(*injector) func() {
-			faulty.InjectDiskFault(kind, older, drawElement(i.random, 0, 0, i.random.drawInteger(1, 30)))
+			faulty.InjectDiskFault(kind, older, sampleElement(i.random, 0, 0, i.random.sampleInteger(1, 30)))
 			return faulty.Restart
 		}, true}))
-		if i.random.drawChance(0.3) {
+		if i.random.sampleChance(0.3) {
 			ends = append(ends, func() {
-				i.startFault("repeated_restart", fault{func(*injector) func() { faulty.Crash(i.drawCrashMode()); return faulty.Restart }, true})()
+				i.startFault("repeated_restart", fault{func(*injector) func() { faulty.Crash(i.sampleCrashMode()); return faulty.Restart }, true})()
 			})
 		}
 		i.random.Shuffle(len(ends), func(left, right int) { ends[left], ends[right] = ends[right], ends[left] })
 	})
 	endAt := faultAt
 	for index := range 4 {
-		endAt += drawElement(i.random, drawDelay(), 1500*time.Millisecond)
+		endAt += sampleElement(i.random, sampleDelay(), 1500*time.Millisecond)
 		c.Schedule(endAt, func() {
 			if index < len(ends) {
 				ends[index]()
@@ -99,7 +99,7 @@ func (i *injector) startZoneAbsence(zone string) (end func()) {
 		case 1:
 			return applyToHosts(hosts, (*Host).Pause, (*Host).Resume)
 		default:
-			return applyToHosts(hosts, func(host *Host) { host.Crash(i.drawCrashMode()) }, (*Host).Restart)
+			return applyToHosts(hosts, func(host *Host) { host.Crash(i.sampleCrashMode()) }, (*Host).Restart)
 		}
 	}, true})
 }

@@ -64,12 +64,12 @@ func (i *injector) injectFaults(duration time.Duration) {
 	if len(i.scenario.faultNames) == 0 {
 		return
 	}
-	drawGap := func() time.Duration { return time.Duration(i.random.ExpFloat64() * float64(i.scenario.meanFaultGap)) }
-	for delay := drawGap(); delay < duration; delay += drawGap() {
+	sampleGap := func() time.Duration { return time.Duration(i.random.ExpFloat64() * float64(i.scenario.meanFaultGap)) }
+	for delay := sampleGap(); delay < duration; delay += sampleGap() {
 		i.cluster.Schedule(delay, func() {
-			name := drawElement(i.random, i.scenario.faultNames...)
+			name := sampleElement(i.random, i.scenario.faultNames...)
 			end := i.startFault(name, faultsByName[name])
-			i.cluster.Schedule(i.random.drawDuration(i.scenario.minFaultDuration, i.scenario.maxFaultDuration), end)
+			i.cluster.Schedule(i.random.sampleDuration(i.scenario.minFaultDuration, i.scenario.maxFaultDuration), end)
 		})
 	}
 }
@@ -109,28 +109,28 @@ func (i *injector) hasDisruptionSince(since time.Duration) bool {
 	return i.disruptionCount > 0 || i.disruptedUntil > since
 }
 
-func (i *injector) drawHost() *Host { return drawElement(i.random, i.cluster.Hosts...) }
+func (i *injector) sampleHost() *Host { return sampleElement(i.random, i.cluster.Hosts...) }
 
-func (i *injector) drawZone() []*Host {
-	zone := drawElement(i.random, zoneNames[:]...)
+func (i *injector) sampleZone() []*Host {
+	zone := sampleElement(i.random, zoneNames[:]...)
 	return slices.DeleteFunc(slices.Clone(i.cluster.Hosts), func(host *Host) bool { return host.Zone != zone })
 }
 
-// drawTargetHosts returns one host, two, a zone or all of them.
-func (i *injector) drawTargetHosts() []*Host {
-	switch draw := i.random.Float64(); {
-	case draw < 0.6:
-		return []*Host{i.drawHost()}
-	case draw < 0.75:
-		return []*Host{i.drawHost(), i.drawHost()}
-	case draw < 0.92:
-		return i.drawZone()
+// sampleTargetHosts returns one host, two, a zone or all of them.
+func (i *injector) sampleTargetHosts() []*Host {
+	switch sample := i.random.Float64(); {
+	case sample < 0.6:
+		return []*Host{i.sampleHost()}
+	case sample < 0.75:
+		return []*Host{i.sampleHost(), i.sampleHost()}
+	case sample < 0.92:
+		return i.sampleZone()
 	}
 	return slices.Clone(i.cluster.Hosts)
 }
 
-func (i *injector) drawCrashMode() CrashMode {
-	return drawElement(i.random, CrashPowerLoss, CrashTornWrite, CrashProcess)
+func (i *injector) sampleCrashMode() CrashMode {
+	return sampleElement(i.random, CrashPowerLoss, CrashTornWrite, CrashProcess)
 }
 
 func restartHosts(hosts []*Host) {
@@ -142,7 +142,7 @@ func restartHosts(hosts []*Host) {
 
 // applyToTargetHosts applies start to random hosts and returns a function that applies end.
 func (i *injector) applyToTargetHosts(start, end func(*Host)) func() {
-	return applyToHosts(i.drawTargetHosts(), start, end)
+	return applyToHosts(i.sampleTargetHosts(), start, end)
 }
 
 func applyToHosts(targets []*Host, start, end func(*Host)) func() {
@@ -158,34 +158,36 @@ func applyToHosts(targets []*Host, start, end func(*Host)) func() {
 
 func (i *injector) startCrash() func() {
 	return i.applyToTargetHosts(func(host *Host) {
-		if i.random.drawChance(0.3) {
+		if i.random.sampleChance(0.3) {
 			host.FlushStore()
 		}
-		host.Crash(i.drawCrashMode())
+		host.Crash(i.sampleCrashMode())
 	}, (*Host).Restart)
 }
 
 func (i *injector) startArmedCrash() func() {
-	host := i.drawHost()
-	host.ArmCrash(i.random.drawInteger(1, 40), i.drawCrashMode())
+	host := i.sampleHost()
+	host.ArmCrash(i.random.sampleInteger(1, 40), i.sampleCrashMode())
 	return func() { restartHosts([]*Host{host}) }
 }
 
 func (i *injector) startPause() func() { return i.applyToTargetHosts((*Host).Pause, (*Host).Resume) }
 
 func (i *injector) startLoopStall() func() {
-	if p := i.drawHost().process; p != nil {
-		p.stallLoop(i.random.IntN(len(p.loops)), i.random.drawDuration(10*time.Millisecond, maxLoopStall))
+	if p := i.sampleHost().process; p != nil {
+		p.stallLoop(i.random.IntN(len(p.loops)), i.random.sampleDuration(10*time.Millisecond, maxLoopStall))
 	}
 	return nil
 }
 
-func (i *injector) startPartition() func() { return i.cluster.Network.Isolate(i.drawTargetHosts()...) }
+func (i *injector) startPartition() func() {
+	return i.cluster.Network.Isolate(i.sampleTargetHosts()...)
+}
 
 func (i *injector) startOneWayPartition() func() {
-	targets := i.drawTargetHosts()
+	targets := i.sampleTargetHosts()
 	others := i.cluster.listOtherHosts(targets)
-	if i.random.drawChance(0.5) {
+	if i.random.sampleChance(0.5) {
 		return i.cluster.Network.Block(targets, others)
 	}
 	return i.cluster.Network.Block(others, targets)
@@ -193,16 +195,16 @@ func (i *injector) startOneWayPartition() func() {
 
 // startPartialPartition separates two sets of hosts that both reach all others.
 func (i *injector) startPartialPartition() func() {
-	return i.cluster.Network.Separate(i.drawTargetHosts(), i.drawZone())
+	return i.cluster.Network.Separate(i.sampleTargetHosts(), i.sampleZone())
 }
 
 // startStagedPartition isolates a host until its leases have moved, and then
 // reconnects all but one zone, so that it may not hear from its successors.
 func (i *injector) startStagedPartition() func() {
-	target := []*Host{i.drawHost()}
+	target := []*Host{i.sampleHost()}
 	reconnect := sync.OnceFunc(i.cluster.Network.Isolate(target...))
-	heal := i.cluster.Network.Separate(target, i.drawZone())
-	i.cluster.Schedule(i.random.drawDuration(450*time.Millisecond, 700*time.Millisecond), reconnect)
+	heal := i.cluster.Network.Separate(target, i.sampleZone())
+	i.cluster.Schedule(i.random.sampleDuration(450*time.Millisecond, 700*time.Millisecond), reconnect)
 	return func() {
 		reconnect()
 		heal()
@@ -210,16 +212,16 @@ func (i *injector) startStagedPartition() func() {
 }
 
 func (i *injector) startNoise() func() {
-	drawProbability := func() float64 { return drawElement(i.random, 0, 0.01, 0.05, 0.3) }
+	sampleProbability := func() float64 { return sampleElement(i.random, 0, 0.01, 0.05, 0.3) }
 	network := i.cluster.Network
-	network.Noise = Noise{drawProbability(), drawProbability(), drawProbability(), i.random.drawDuration(time.Millisecond, 5*time.Second)}
+	network.Noise = Noise{sampleProbability(), sampleProbability(), sampleProbability(), i.random.sampleDuration(time.Millisecond, 5*time.Second)}
 	i.cluster.tracer.writeLine("noise %+v", network.Noise)
 	return func() { network.Noise = Noise{} }
 }
 
 func (i *injector) startSlowDisk() func() {
 	return i.applyToTargetHosts(
-		func(host *Host) { host.SyncDelay = i.random.drawDuration(5*time.Millisecond, 500*time.Millisecond) },
+		func(host *Host) { host.SyncDelay = i.random.sampleDuration(5*time.Millisecond, 500*time.Millisecond) },
 		func(host *Host) { host.SyncDelay = defaultSyncDelay })
 }
 
@@ -228,9 +230,9 @@ func (i *injector) startDiskStall() func() {
 }
 
 func (i *injector) startDiskError() func() {
-	host := i.drawHost()
+	host := i.sampleHost()
 	p := host.process
-	drawElement(i.random, host.FailLog, host.FailStore)()
+	sampleElement(i.random, host.FailLog, host.FailStore)()
 	return func() {
 		if p != nil {
 			// An idle node may not have met the error yet.
@@ -243,11 +245,11 @@ func (i *injector) startDiskError() func() {
 func (i *injector) startClockStep() func() {
 	host := i.cluster.Hosts[i.scenario.skewedHostIndex]
 	if i.scenario.skewsAllClocks {
-		host = i.drawHost()
+		host = i.sampleHost()
 	}
-	host.WallClockOffset = drawElement[time.Duration](i.random, -1, 1) * drawElement(i.random, i.random.drawDuration(time.Millisecond, year), year)
+	host.WallClockOffset = sampleElement[time.Duration](i.random, -1, 1) * sampleElement(i.random, i.random.sampleDuration(time.Millisecond, year), year)
 	i.cluster.tracer.writeLine("%v wall_clock_offset=%v", host, host.WallClockOffset)
-	if i.random.drawChance(0.3) {
+	if i.random.sampleChance(0.3) {
 		return nil
 	}
 	return func() { host.WallClockOffset = 0 }
@@ -270,6 +272,6 @@ func (i *injector) startLeaseTransfer() func() {
 }
 
 func (i *injector) startStoreFlush() func() {
-	i.drawHost().FlushStore()
+	i.sampleHost().FlushStore()
 	return nil
 }

@@ -121,7 +121,7 @@ func (h *Host) requestJoin(storeID uint64) {
 			return
 		}
 		c.Schedule(joinRetryInterval, sendRequest)
-		peer := drawElement(c.random, c.Hosts...).process
+		peer := sampleElement(c.random, c.Hosts...).process
 		if peer == nil {
 			return
 		}

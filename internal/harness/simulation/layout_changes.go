@@ -35,17 +35,17 @@ type layoutChanger struct {
 	random   random
 }
 
-// drawLayoutChanges has its own stream, so it leaves the rest of a seed's scenario as it is.
-func (s *scenario) drawLayoutChanges(r random) {
-	if r.drawChance(0.25) {
+// sampleLayoutChanges has its own stream, so it leaves the rest of a seed's scenario as it is.
+func (s *scenario) sampleLayoutChanges(r random) {
+	if r.sampleChance(0.25) {
 		return
 	}
 	for _, name := range layoutChangeNames {
-		s.layoutChangeNames = append(s.layoutChangeNames, slices.Repeat([]string{name}, drawElement(r, 0, 1, 1, 3))...)
+		s.layoutChangeNames = append(s.layoutChangeNames, slices.Repeat([]string{name}, sampleElement(r, 0, 1, 1, 3))...)
 	}
 	s.layoutChangeNames = append(s.layoutChangeNames, "range_split", "handover", "group_split")
-	s.meanLayoutChangeGap = r.drawDuration(15*time.Millisecond, 200*time.Millisecond)
-	s.freezeFaultProbability = drawElement(r, 0, 0.1, 0.5)
+	s.meanLayoutChangeGap = r.sampleDuration(15*time.Millisecond, 200*time.Millisecond)
+	s.freezeFaultProbability = sampleElement(r, 0, 0.1, 0.5)
 }
 
 // changeLayout starts changes at random times within duration.
@@ -54,9 +54,9 @@ func (l *layoutChanger) changeLayout(duration time.Duration) {
 	if len(s.layoutChangeNames) == 0 {
 		return
 	}
-	drawGap := func() time.Duration { return time.Duration(l.random.ExpFloat64() * float64(s.meanLayoutChangeGap)) }
-	for delay := drawGap(); delay < duration; delay += drawGap() {
-		c.Schedule(delay, func() { l.startChange(drawElement(l.random, s.layoutChangeNames...)) })
+	sampleGap := func() time.Duration { return time.Duration(l.random.ExpFloat64() * float64(s.meanLayoutChangeGap)) }
+	for delay := sampleGap(); delay < duration; delay += sampleGap() {
+		c.Schedule(delay, func() { l.startChange(sampleElement(l.random, s.layoutChangeNames...)) })
 	}
 	if len(s.faultNames) > 0 && s.freezeFaultProbability > 0 {
 		l.watchFreezes(c.metrics.GetCount(metrics.HandoverFrozen), c.now+duration)
@@ -73,7 +73,7 @@ func (c *Cluster) ScheduleLayoutChanges(duration time.Duration) {
 
 func (l *layoutChanger) startChange(name string) {
 	c := l.injector.cluster
-	p := drawElement(l.random, c.Hosts...).process
+	p := sampleElement(l.random, c.Hosts...).process
 	if p == nil {
 		return
 	}
@@ -102,10 +102,10 @@ func IgnoreCompetingChange(_, _ *directory.Directory) bool { return true }
 func (l *layoutChanger) watchFreezes(previousCount uint64, end time.Duration) {
 	c, s := l.injector.cluster, l.injector.scenario
 	count := c.metrics.GetCount(metrics.HandoverFrozen)
-	if delay := time.Duration(l.random.Int64N(int64(12 * s.zoneDelay))); count > previousCount && c.now+delay < end && l.random.drawChance(s.freezeFaultProbability) {
+	if delay := time.Duration(l.random.Int64N(int64(12 * s.zoneDelay))); count > previousCount && c.now+delay < end && l.random.sampleChance(s.freezeFaultProbability) {
 		c.Schedule(delay, func() {
-			name := drawElement(l.random, append([]string{"crash"}, s.faultNames...)...)
-			c.Schedule(l.random.drawDuration(s.minFaultDuration, s.maxFaultDuration), l.injector.startFault(name, faultsByName[name]))
+			name := sampleElement(l.random, append([]string{"crash"}, s.faultNames...)...)
+			c.Schedule(l.random.sampleDuration(s.minFaultDuration, s.maxFaultDuration), l.injector.startFault(name, faultsByName[name]))
 		})
 	}
 	if c.now < end {
@@ -115,9 +115,9 @@ func (l *layoutChanger) watchFreezes(previousCount uint64, end time.Duration) {
 
 func (l *layoutChanger) splitRange(d *directory.Directory) error {
 	s := l.injector.scenario
-	keys := make([][]byte, l.random.drawInteger(1, 3))
+	keys := make([][]byte, l.random.sampleInteger(1, 3))
 	for index := range keys {
-		kind := drawElement(l.random, kindAccount, kindExtreme, kindList, kindRegister, kindUnique)
+		kind := sampleElement(l.random, kindAccount, kindExtreme, kindList, kindRegister, kindUnique)
 		keys[index] = []byte(formatKey(l.random.IntN(s.partitionCount), kind, l.random.IntN(s.keysPerKind)))
 	}
 	_, err := d.SplitRanges(keys...)
@@ -131,8 +131,8 @@ func (l *layoutChanger) isLost(node *directory.Node) bool {
 	return host == nil || host.destroyed || !node.IsMember()
 }
 
-// drawGroup returns a data group for which accept holds, or nil.
-func (l *layoutChanger) drawGroup(d *directory.Directory, accept func(*directory.Group) bool) *directory.Group {
+// sampleGroup returns a data group for which accept holds, or nil.
+func (l *layoutChanger) sampleGroup(d *directory.Directory, accept func(*directory.Group) bool) *directory.Group {
 	for _, index := range l.random.Perm(len(d.Groups) - 1) {
 		if group := &d.Groups[index+1]; !group.IsRemoved() && accept(group) {
 			return group
@@ -141,25 +141,25 @@ func (l *layoutChanger) drawGroup(d *directory.Directory, accept func(*directory
 	return nil
 }
 
-func (l *layoutChanger) drawSource(d *directory.Directory) *directory.Group {
-	return l.drawGroup(d, func(group *directory.Group) bool {
+func (l *layoutChanger) sampleSource(d *directory.Directory) *directory.Group {
+	return l.sampleGroup(d, func(group *directory.Group) bool {
 		return d.CountRanges(group.ID) > 0 && d.FindHandover(group.ID) == nil
 	})
 }
 
-func (l *layoutChanger) drawRanges(d *directory.Directory, group kv.GroupID) []int {
+func (l *layoutChanger) sampleRanges(d *directory.Directory, group kv.GroupID) []int {
 	indexes := slices.Collect(d.IterateRangeIndexes(group))
 	l.random.Shuffle(len(indexes), func(left, right int) { indexes[left], indexes[right] = indexes[right], indexes[left] })
-	return indexes[:l.random.drawInteger(1, len(indexes))]
+	return indexes[:l.random.sampleInteger(1, len(indexes))]
 }
 
 // requestHandover passes the ranges that listRanges selects to a co-located group.
 func (l *layoutChanger) requestHandover(d *directory.Directory, listRanges func(*directory.Directory, kv.GroupID) []int) error {
-	source := l.drawSource(d)
+	source := l.sampleSource(d)
 	if source == nil {
 		return errNoCandidate
 	}
-	target := l.drawGroup(d, func(group *directory.Group) bool {
+	target := l.sampleGroup(d, func(group *directory.Group) bool {
 		return group != source && group.IsColocated(source) && d.FindHandover(group.ID) == nil
 	})
 	if target == nil {
@@ -169,11 +169,11 @@ func (l *layoutChanger) requestHandover(d *directory.Directory, listRanges func(
 }
 
 func (l *layoutChanger) handOverRanges(d *directory.Directory) error {
-	return l.requestHandover(d, l.drawRanges)
+	return l.requestHandover(d, l.sampleRanges)
 }
 
 func (l *layoutChanger) splitGroup(d *directory.Directory) error {
-	source := l.drawSource(d)
+	source := l.sampleSource(d)
 	if source == nil || d.CountDataGroups() >= maxSimulatedGroupCount {
 		return errNoCandidate
 	}
@@ -188,12 +188,12 @@ func (l *layoutChanger) splitGroup(d *directory.Directory) error {
 	if err != nil {
 		return err
 	}
-	return d.RequestHandover(source.ID, target, l.drawRanges(d, source.ID))
+	return d.RequestHandover(source.ID, target, l.sampleRanges(d, source.ID))
 }
 
 // mergeGroups removes an empty group, however recently it was emptied, or else empties one.
 func (l *layoutChanger) mergeGroups(d *directory.Directory) error {
-	if empty := l.drawGroup(d, func(group *directory.Group) bool {
+	if empty := l.sampleGroup(d, func(group *directory.Group) bool {
 		return d.CountRanges(group.ID) == 0 && d.FindHandover(group.ID) == nil
 	}); empty != nil {
 		return d.RemoveGroup(empty.ID)
@@ -205,8 +205,8 @@ func (l *layoutChanger) mergeGroups(d *directory.Directory) error {
 
 // moveReplica reassigns one replica within its zone, also during a handover.
 func (l *layoutChanger) moveReplica(d *directory.Directory) error {
-	group := l.drawGroup(d, func(group *directory.Group) bool { return d.CountRanges(group.ID) > 0 })
-	target := drawElement(l.random, d.Nodes...)
+	group := l.sampleGroup(d, func(group *directory.Group) bool { return d.CountRanges(group.ID) > 0 })
+	target := sampleElement(l.random, d.Nodes...)
 	if l.isLost(&target) || group.FindReplica(target.ID) != 0 {
 		return errNoCandidate
 	}

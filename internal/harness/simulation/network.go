@@ -13,19 +13,19 @@ const (
 	lossReportInterval = 100 * time.Millisecond
 )
 
-// Verdict is what an Interceptor does with a frame.
-type Verdict int
+// FrameAction is what an Interceptor does with a frame.
+type FrameAction int
 
-// The verdicts.
+// The results.
 const (
-	VerdictDeliver Verdict = iota
-	VerdictDrop
-	// VerdictHold keeps the frame until ReleaseHeldFrames.
-	VerdictHold
+	FrameDeliver FrameAction = iota
+	FrameDrop
+	// FrameHold keeps the frame until ReleaseHeldFrames.
+	FrameHold
 )
 
 // Interceptor sees each frame as it is sent.
-type Interceptor func(frame *Frame) Verdict
+type Interceptor func(frame *Frame) FrameAction
 
 // Noise is the probability of each fault per frame.
 type Noise struct {
@@ -133,19 +133,19 @@ func (n *Network) sendFrame(sender *process, to kv.NodeID, data []byte, urgent b
 	frame := &Frame{From: sender.host.GetID(), To: to, Urgent: urgent, Data: slices.Clone(data)}
 	c.tracer.hashMessage(sender.host, data)
 	if n.Interceptor != nil {
-		verdict := n.Interceptor(frame)
-		if verdict == VerdictHold {
+		result := n.Interceptor(frame)
+		if result == FrameHold {
 			n.held = append(n.held, frame)
 		}
-		if verdict != VerdictDeliver {
+		if result != FrameDeliver {
 			return
 		}
 	}
 	receiver := c.FindHost(to)
 	route := n.getLink(sender.host, receiver)
-	if receiver == nil || receiver.process == nil || route.blockCount > 0 || c.random.drawChance(n.Noise.Loss) {
+	if receiver == nil || receiver.process == nil || route.blockCount > 0 || c.random.sampleChance(n.Noise.Loss) {
 		c.tracer.writeFrame(frame, "lost")
-		if c.now >= route.nextLossReport && c.random.drawChance(n.LossReportProbability) {
+		if c.now >= route.nextLossReport && c.random.sampleChance(n.LossReportProbability) {
 			route.nextLossReport = c.now + lossReportInterval
 			n.reportLoss(sender, to)
 		}
@@ -155,11 +155,11 @@ func (n *Network) sendFrame(sender *process, to kv.NodeID, data []byte, urgent b
 	if receiver.Zone != sender.host.Zone {
 		delay += n.ZoneDelay
 	}
-	if c.random.drawChance(n.Noise.Duplication) {
-		n.DeliverFrame(frame, delay+n.drawExtraDelay())
+	if c.random.sampleChance(n.Noise.Duplication) {
+		n.DeliverFrame(frame, delay+n.sampleExtraDelay())
 	}
-	if c.random.drawChance(n.Noise.Reordering) {
-		n.DeliverFrame(frame, delay+n.drawExtraDelay())
+	if c.random.sampleChance(n.Noise.Reordering) {
+		n.DeliverFrame(frame, delay+n.sampleExtraDelay())
 		return
 	}
 	lastArrival := &route.lastArrival
@@ -170,8 +170,8 @@ func (n *Network) sendFrame(sender *process, to kv.NodeID, data []byte, urgent b
 	n.DeliverFrame(frame, *lastArrival-c.now)
 }
 
-func (n *Network) drawExtraDelay() time.Duration {
-	return n.cluster.random.drawDuration(localDelay, max(localDelay, n.Noise.MaxExtraDelay))
+func (n *Network) sampleExtraDelay() time.Duration {
+	return n.cluster.random.sampleDuration(localDelay, max(localDelay, n.Noise.MaxExtraDelay))
 }
 
 func (n *Network) reportLoss(sender *process, peer kv.NodeID) {

@@ -15,18 +15,18 @@ const (
 	nodeStatePollInterval = 500 * time.Millisecond
 )
 
-// drawPlacement lets placement split and move ranges in half of the runs, and
+// samplePlacement lets placement split and move ranges in half of the runs, and
 // gives it time to do so under faults in some of those.
-func (s *scenario) drawPlacement(r random) {
-	if s.config.Settings.IsBalancingPaused = r.drawChance(0.5); s.config.Settings.IsBalancingPaused {
+func (s *scenario) samplePlacement(r random) {
+	if s.config.Settings.IsBalancingPaused = r.sampleChance(0.5); s.config.Settings.IsBalancingPaused {
 		return
 	}
-	s.config.Settings.MaxRangeBytes = drawElement[uint64](r, 0, 2<<10, 16<<10)
-	s.config.Settings.CopyBytesPerSecond = drawElement[uint64](r, 0, 64<<10)
-	if r.drawChance(0.5) {
+	s.config.Settings.MaxRangeBytes = sampleElement[uint64](r, 0, 2<<10, 16<<10)
+	s.config.Settings.CopyBytesPerSecond = sampleElement[uint64](r, 0, 64<<10)
+	if r.sampleChance(0.5) {
 		s.config.GroupCount = 0
 	}
-	if r.drawChance(0.3) && s.roundDuration < 10*time.Second {
+	if r.sampleChance(0.3) && s.roundDuration < 10*time.Second {
 		s.faultNames = append(s.faultNames, "join", "drain", "decommission")
 		s.roundDuration, s.meanFaultGap, s.meanArrivalGap = 4*s.roundDuration, 2*s.meanFaultGap, 4*s.meanArrivalGap
 	}
@@ -34,17 +34,17 @@ func (s *scenario) drawPlacement(r random) {
 
 func (i *injector) startJoin() func() {
 	if len(i.cluster.Hosts) < maxHostCount {
-		i.cluster.AddHost(drawElement(i.random, zoneNames[:]...))
+		i.cluster.AddHost(sampleElement(i.random, zoneNames[:]...))
 	}
 	return nil
 }
 
 // startDrain ends with an activation, or with the restart that a drain prepares for.
 func (i *injector) startDrain() func() {
-	host := i.drawHost()
+	host := i.sampleHost()
 	i.requestNodeState(host.GetID(), directory.NodeDraining)
 	return func() {
-		if n := host.GetNode(); n != nil && n.IsDraining() && i.random.drawChance(0.5) {
+		if n := host.GetNode(); n != nil && n.IsDraining() && i.random.sampleChance(0.5) {
 			i.startFault("drained_restart", fault{func(*injector) func() { host.Crash(CrashProcess); return host.Restart }, true})()
 		} else {
 			i.requestNodeState(host.GetID(), directory.NodeActive)
@@ -54,9 +54,9 @@ func (i *injector) startDrain() func() {
 
 // startDecommission sometimes cancels it again.
 func (i *injector) startDecommission() func() {
-	id := i.drawHost().GetID()
+	id := i.sampleHost().GetID()
 	i.requestNodeState(id, directory.NodeDecommissioning)
-	if i.random.drawChance(0.7) {
+	if i.random.sampleChance(0.7) {
 		return nil
 	}
 	return func() { i.requestNodeState(id, directory.NodeActive) }
@@ -64,7 +64,7 @@ func (i *injector) startDecommission() func() {
 
 // requestNodeState asks a random node once.
 func (i *injector) requestNodeState(id kv.NodeID, state directory.NodeState) {
-	p := i.drawHost().process
+	p := i.sampleHost().process
 	if p == nil {
 		return
 	}

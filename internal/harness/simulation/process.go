@@ -68,7 +68,7 @@ func (h *Host) startProcess(admitted *directory.Directory) {
 	c := h.cluster
 	c.tracer.writeLine("%v start", h)
 	p := &process{cluster: c, host: h, disk: h.disk}
-	p.monotonicOrigin = c.random.drawDuration(time.Millisecond, time.Hour) - p.ReadMonotonic()
+	p.monotonicOrigin = c.random.sampleDuration(time.Millisecond, time.Hour) - p.ReadMonotonic()
 	p.syncTask = c.newTask(p.runLogSyncs)
 	p.loops = make([]eventLoop, c.config.ShardCount+1)
 	h.process, h.unreleased = p, append(h.unreleased, p)
@@ -119,7 +119,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		MaxActiveRequests:  c.config.MaxActiveRequests,
 		SpanSizes:          spanSizes{p.store},
 		OnDataLoss: func(cause error) {
-			p.schedule(c.drawSchedulingDelay(), func() { p.host.handleDataLoss(cause) })
+			p.schedule(c.sampleSchedulingDelay(), func() { p.host.handleDataLoss(cause) })
 		},
 	})
 	return err
@@ -205,7 +205,7 @@ func (p *process) WakeLoop(loop int) { p.scheduleLoop(loop, 0) }
 
 func (p *process) scheduleLoop(loop int, sleep time.Duration) {
 	c, state := p.cluster, &p.loops[loop]
-	runTime := max(c.now+sleep, state.stalledUntil) + c.drawSchedulingDelay()
+	runTime := max(c.now+sleep, state.stalledUntil) + c.sampleSchedulingDelay()
 	if runTime >= state.nextRun {
 		return
 	}
@@ -229,7 +229,7 @@ func (p *process) stallLoop(loop int, duration time.Duration) {
 
 // RunInBackground implements node.Environment.
 func (p *process) RunInBackground(task func()) {
-	p.scheduleAfterDisk(p.host.BackgroundDelay+p.cluster.random.drawDuration(100*time.Microsecond, 30*time.Millisecond), task)
+	p.scheduleAfterDisk(p.host.BackgroundDelay+p.cluster.random.sampleDuration(100*time.Microsecond, 30*time.Millisecond), task)
 }
 
 func (p *process) scheduleAfterDisk(delay time.Duration, action func()) {
@@ -241,7 +241,7 @@ func (p *process) RequestLogSync() {
 	p.syncRequested = true
 	if !p.syncActive {
 		p.syncActive = true
-		p.schedule(p.cluster.drawSchedulingDelay(), p.syncTask.resume)
+		p.schedule(p.cluster.sampleSchedulingDelay(), p.syncTask.resume)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // Each consumer has its own stream of a seed, so that a change to one of them
-// does not change the draws of the others.
+// does not change the samples of the others.
 const (
 	streamScenario = iota + 1
 	streamCluster
@@ -25,14 +25,14 @@ func newRandom(seed, stream uint64) random {
 	return random{rand.New(rand.NewPCG(seed*(mixer.Uint64()|1), mixer.Uint64()^seed))}
 }
 
-func (r random) drawChance(probability float64) bool { return r.Float64() < probability }
+func (r random) sampleChance(probability float64) bool { return r.Float64() < probability }
 
-// drawInteger returns a value from lowest to highest, both inclusive.
-func (r random) drawInteger(lowest, highest int) int { return lowest + r.IntN(highest-lowest+1) }
+// sampleInteger returns a value from lowest to highest, both inclusive.
+func (r random) sampleInteger(lowest, highest int) int { return lowest + r.IntN(highest-lowest+1) }
 
-// drawDuration is log-uniform, so that every order of magnitude is as likely.
-func (r random) drawDuration(lowest, highest time.Duration) time.Duration {
+// sampleDuration is log-uniform, so that every order of magnitude is as likely.
+func (r random) sampleDuration(lowest, highest time.Duration) time.Duration {
 	return time.Duration(float64(lowest) * math.Pow(float64(highest)/float64(lowest), r.Float64()))
 }
 
-func drawElement[T any](r random, elements ...T) T { return elements[r.IntN(len(elements))] }
+func sampleElement[T any](r random, elements ...T) T { return elements[r.IntN(len(elements))] }

@@ -38,7 +38,7 @@ type run struct {
 // Run executes the scenario of the seed and returns the first broken guarantee
 // as an error. trace may be nil.
 func Run(seed uint64, trace io.Writer) (Result, error) {
-	s := drawScenario(seed)
+	s := generateScenario(seed)
 	if trace != nil {
 		fmt.Fprintf(trace, "scenario %+v\n", *s)
 	}
@@ -105,7 +105,7 @@ func (r *run) executeRound(loss dataLoss) error {
 			}
 		}
 		c.Schedule(time.Duration(r.injector.random.Int64N(int64(duration))), func() {
-			c.Schedule(r.injector.random.drawDuration(10*time.Millisecond, duration), r.injector.startFault(string(loss), lossFault))
+			c.Schedule(r.injector.random.sampleDuration(10*time.Millisecond, duration), r.injector.startFault(string(loss), lossFault))
 		})
 	}
 	loadEnd := c.now + duration + 300*time.Millisecond
@@ -140,13 +140,13 @@ func (r *run) finishRound(loss dataLoss) error {
 
 // checkZoneOutage requires a commit on every range while one zone is unreachable.
 func (r *run) checkZoneOutage() error {
-	zone := r.injector.drawZone()
+	zone := r.injector.sampleZone()
 	r.injector.startFault("zone_outage", fault{func(i *injector) func() {
-		if i.random.drawChance(0.5) {
+		if i.random.sampleChance(0.5) {
 			return r.cluster.Network.Isolate(zone...)
 		}
 		for _, host := range zone {
-			host.Crash(i.drawCrashMode())
+			host.Crash(i.sampleCrashMode())
 		}
 		return nil
 	}, true})

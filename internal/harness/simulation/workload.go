@@ -39,8 +39,8 @@ func formatKey(partition int, kind keyKind, number int) string {
 }
 
 var actionsByName = map[string]func(*client){
-	"transfer":    func(c *client) { c.commitBatch(c.drawTransfer()) },
-	"mixed_batch": func(c *client) { c.commitBatch(c.drawOperations(c.drawOperationCount())) },
+	"transfer":    func(c *client) { c.commitBatch(c.generateTransfer()) },
+	"mixed_batch": func(c *client) { c.commitBatch(c.generateOperations(c.sampleOperationCount())) },
 	"append":      (*client).appendWithCondition,
 	"interactive": (*client).runInteractive,
 	"get":         (*client).readKeys,
@@ -74,7 +74,7 @@ type workload struct {
 // low average rate.
 func (c *client) generateLoad(end time.Duration) {
 	for c.cluster.now < end {
-		burstSize := c.random.drawInteger(1, c.scenario.maxBurstSize)
+		burstSize := c.random.sampleInteger(1, c.scenario.maxBurstSize)
 		for range min(burstSize, maxClientCount-c.clientCount) {
 			c.startClient((*client).performActions)
 		}
@@ -83,52 +83,52 @@ func (c *client) generateLoad(end time.Duration) {
 }
 
 func (c *client) performActions() {
-	c.task.sleep(c.random.drawDuration(10*time.Microsecond, 10*time.Millisecond))
-	if c.random.drawChance(0.25) {
-		c.scope = new(c.drawPartition())
+	c.task.sleep(c.random.sampleDuration(10*time.Microsecond, 10*time.Millisecond))
+	if c.random.sampleChance(0.25) {
+		c.scope = new(c.samplePartition())
 	}
 	// An action that follows another at once tests freshness.
-	for hasNext := true; hasNext; hasNext = c.random.drawChance(0.4) {
-		actionsByName[drawElement(c.random, c.scenario.actionNames...)](c)
+	for hasNext := true; hasNext; hasNext = c.random.sampleChance(0.4) {
+		actionsByName[sampleElement(c.random, c.scenario.actionNames...)](c)
 	}
 }
 
-func (c *client) drawPartition() int {
+func (c *client) samplePartition() int {
 	if c.scope != nil {
 		return *c.scope
 	}
 	return c.random.IntN(c.scenario.partitionCount)
 }
 
-func (c *client) drawKey(kind keyKind) string {
+func (c *client) sampleKey(kind keyKind) string {
 	number := c.random.IntN(c.scenario.keysPerKind)
 	if kind == kindList {
 		number += c.appendCount / appendsPerListGeneration
 	}
-	return formatKey(c.drawPartition(), kind, number)
+	return formatKey(c.samplePartition(), kind, number)
 }
 
-func (c *client) drawReadKeys() []string {
-	keys := make([]string, drawElement(c.random, 1, 1, 2, 3, 6))
+func (c *client) sampleReadKeys() []string {
+	keys := make([]string, sampleElement(c.random, 1, 1, 2, 3, 6))
 	for index := range keys {
-		keys[index] = c.drawKey(drawElement(c.random, kindAccount, kindAccount, kindExtreme, kindList, kindRegister))
+		keys[index] = c.sampleKey(sampleElement(c.random, kindAccount, kindAccount, kindExtreme, kindList, kindRegister))
 	}
 	return keys
 }
 
-func (c *client) drawScan() history.Scan {
-	scan := history.Scan{Reverse: c.random.drawChance(0.3)}
-	switch prefix := formatPartition(c.drawPartition()) + "/"; c.random.IntN(4) {
+func (c *client) sampleScan() history.Scan {
+	scan := history.Scan{Reverse: c.random.sampleChance(0.3)}
+	switch prefix := formatPartition(c.samplePartition()) + "/"; c.random.IntN(4) {
 	case 0:
-		kind := string(drawElement(c.random, kindAccount, kindList, kindRegister))
+		kind := string(sampleElement(c.random, kindAccount, kindList, kindRegister))
 		scan.Start, scan.End = prefix+kind, prefix+kind+"0"
 	case 1:
 		scan.Start, scan.End = prefix, prefix+string(kindUnique)
 	case 2:
-		first, second := c.drawReadKeys()[0], c.drawReadKeys()[0]+"0"
+		first, second := c.sampleReadKeys()[0], c.sampleReadKeys()[0]+"0"
 		scan.Start, scan.End = min(first, second), max(first, second)
 	default:
-		scan.Start = drawElement(c.random, "", prefix)
+		scan.Start = sampleElement(c.random, "", prefix)
 	}
 	return scan
 }
@@ -141,7 +141,7 @@ func (w *workload) createUniqueValue() string {
 // createMarker returns a write that reveals its transaction's outcome to the final audit.
 func (c *client) createMarker() history.Operation {
 	value := c.createUniqueValue()
-	return history.Operation{Type: history.OperationPut, Key: formatKey(c.drawPartition(), kindUnique, c.uniqueCount), Value: value}
+	return history.Operation{Type: history.OperationPut, Key: formatKey(c.samplePartition(), kindUnique, c.uniqueCount), Value: value}
 }
 
 func (c *client) createAppend(key, list string) history.Operation {
@@ -149,13 +149,13 @@ func (c *client) createAppend(key, list string) history.Operation {
 	return history.Operation{Type: history.OperationAppend, Key: key, Value: history.AppendElement(list, c.createUniqueValue())}
 }
 
-// drawTransfer returns a ledger transfer, which is sometimes a duplicate.
-func (c *client) drawTransfer() []history.Operation {
+// generateTransfer returns a ledger transfer, which is sometimes a duplicate.
+func (c *client) generateTransfer() []history.Operation {
 	idempotency := c.createMarker()
 	idempotency.Type = history.OperationPutIfAbsent
 	// One draw with the combined probability would change the run of every seed.
 	for range 2 {
-		if c.newestTransfer != "" && c.random.drawChance(0.15) {
+		if c.newestTransfer != "" && c.random.sampleChance(0.15) {
 			idempotency.Key = c.newestTransfer
 			break
 		}
@@ -164,34 +164,34 @@ func (c *client) drawTransfer() []history.Operation {
 	amount, fee := int64(c.random.IntN(12)), int64(c.random.IntN(2))
 	return []history.Operation{
 		idempotency,
-		{Type: history.OperationAdd, Key: c.drawKey(kindAccount), Delta: -amount - fee},
-		{Type: history.OperationAdd, Key: c.drawKey(kindAccount), Delta: amount},
-		{Type: history.OperationAdd, Key: c.drawKey(kindAccount), Delta: fee, CreateIfAbsent: true},
-	}[:c.random.drawInteger(3, 4)]
+		{Type: history.OperationAdd, Key: c.sampleKey(kindAccount), Delta: -amount - fee},
+		{Type: history.OperationAdd, Key: c.sampleKey(kindAccount), Delta: amount},
+		{Type: history.OperationAdd, Key: c.sampleKey(kindAccount), Delta: fee, CreateIfAbsent: true},
+	}[:c.random.sampleInteger(3, 4)]
 }
 
-func (c *client) drawOperationCount() int {
-	return drawElement(c.random, 1, 1, 1, 2, 2, 2, 3, 3, 5, 12)
+func (c *client) sampleOperationCount() int {
+	return sampleElement(c.random, 1, 1, 1, 2, 2, 2, 3, 3, 5, 12)
 }
 
-func (c *client) drawOperations(count int) []history.Operation {
+func (c *client) generateOperations(count int) []history.Operation {
 	operations := make([]history.Operation, count)
 	for index := range operations {
-		operations[index] = c.drawOperation()
+		operations[index] = c.generateOperation()
 	}
 	return operations
 }
 
-func (c *client) drawOperation() history.Operation {
+func (c *client) generateOperation() history.Operation {
 	r := c.random
-	key, value := c.drawKey(kindRegister), drawElement(r, "", "0", "1", "1", "7", "07")
+	key, value := c.sampleKey(kindRegister), sampleElement(r, "", "0", "1", "1", "7", "07")
 	switch r.IntN(14) {
 	case 0, 1, 2:
-		return c.drawAdd(c.drawKey(kindAccount))
+		return c.sampleAdd(c.sampleKey(kindAccount))
 	case 3:
-		return c.drawAdd(key)
+		return c.sampleAdd(key)
 	case 4:
-		return history.Operation{Type: history.OperationAdd, Key: c.drawKey(kindExtreme), Delta: int64(r.drawInteger(-6, 6)), AllowNegative: true}
+		return history.Operation{Type: history.OperationAdd, Key: c.sampleKey(kindExtreme), Delta: int64(r.sampleInteger(-6, 6)), AllowNegative: true}
 	case 5, 6:
 		return history.Operation{Type: history.OperationPut, Key: key, Value: value}
 	case 7:
@@ -201,20 +201,20 @@ func (c *client) drawOperation() history.Operation {
 	case 10:
 		return history.Operation{Type: history.OperationCheckValue, Key: key, Value: value}
 	case 11:
-		return history.Operation{Type: drawElement(r, history.OperationCheckExists, history.OperationCheckAbsent), Key: key}
+		return history.Operation{Type: sampleElement(r, history.OperationCheckExists, history.OperationCheckAbsent), Key: key}
 	case 12:
-		return history.Operation{Type: history.OperationCheckExists, Key: c.drawKey(kindAccount)}
+		return history.Operation{Type: history.OperationCheckExists, Key: c.sampleKey(kindAccount)}
 	}
 	return c.createMarker()
 }
 
-func (c *client) drawAdd(key string) history.Operation {
-	add := history.Operation{Type: history.OperationAdd, Key: key, Delta: int64(c.random.drawInteger(-8, 9)), CreateIfAbsent: c.random.drawChance(0.6)}
+func (c *client) sampleAdd(key string) history.Operation {
+	add := history.Operation{Type: history.OperationAdd, Key: key, Delta: int64(c.random.sampleInteger(-8, 9)), CreateIfAbsent: c.random.sampleChance(0.6)}
 	switch c.random.IntN(5) {
 	case 0:
 		add.AllowNegative = true
 	case 1:
-		add.HasMinimum, add.Minimum = true, int64(c.random.drawInteger(-5, 8))
+		add.HasMinimum, add.Minimum = true, int64(c.random.sampleInteger(-5, 8))
 	}
 	return add
 }
@@ -224,7 +224,7 @@ func (c *client) openAccounts() {
 	var operations []history.Operation
 	for partition := range c.scenario.partitionCount {
 		for number := range c.scenario.keysPerKind {
-			extreme := drawElement[int64](c.random, math.MaxInt64-5, math.MinInt64+5)
+			extreme := sampleElement[int64](c.random, math.MaxInt64-5, math.MinInt64+5)
 			operations = append(operations,
 				history.Operation{Type: history.OperationPut, Key: formatKey(partition, kindAccount, number), Value: strconv.Itoa(c.random.IntN(30))},
 				history.Operation{Type: history.OperationPut, Key: formatKey(partition, kindExtreme, number), Value: strconv.FormatInt(extreme, 10)})
@@ -244,7 +244,7 @@ func (c *client) writeEveryRange() {
 
 // appendWithCondition appends to lists with a read and a conditional batch.
 func (c *client) appendWithCondition() {
-	keys := slices.Compact([]string{c.drawKey(kindList), c.drawKey(kindList)})
+	keys := slices.Compact([]string{c.sampleKey(kindList), c.sampleKey(kindList)})
 	reader := c.beginAttempt()
 	if !c.executeGet(reader, keys, readOptions{invoked: reader.Invoked}) {
 		return
@@ -256,7 +256,7 @@ func (c *client) appendWithCondition() {
 			condition.Type, condition.Value = history.OperationCheckValue, row.Value
 		}
 		operations = append(operations, condition)
-		if index == 0 || c.random.drawChance(0.5) {
+		if index == 0 || c.random.sampleChance(0.5) {
 			operations = append(operations, c.createAppend(row.Key, row.Value))
 		}
 	}

@@ -42,11 +42,11 @@ func runArrivalSource(ctx context.Context, rate float64, stream randomStream, or
 		return err
 	}
 	defer sleeper.close()
-	drawInterval := func() time.Duration {
-		return time.Duration(min(-math.Log1p(-stream.drawFraction())/rate, 2*maxDuration.Seconds()) * float64(time.Second))
+	sampleInterval := func() time.Duration {
+		return time.Duration(min(-math.Log1p(-stream.sampleFraction())/rate, 2*maxDuration.Seconds()) * float64(time.Second))
 	}
 	spinTime := time.Duration(min(maxSpinTime.Seconds(), maxSpinShare/rate) * float64(time.Second))
-	next := time.Since(origin) + drawInterval()
+	next := time.Since(origin) + sampleInterval()
 	for ctx.Err() == nil {
 		now := time.Since(origin)
 		if isOver(min(now, next)) {
@@ -54,7 +54,7 @@ func runArrivalSource(ctx context.Context, rate float64, stream randomStream, or
 		}
 		if next <= now {
 			start(next)
-			next += drawInterval()
+			next += sampleInterval()
 		} else if sleepTime := next - now - spinTime; sleepTime > 0 {
 			if err := sleeper.sleepFor(min(max(sleepTime, minArrivalSleep), pollInterval)); err != nil {
 				return err

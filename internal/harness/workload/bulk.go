@@ -60,30 +60,30 @@ func (r *run) createAccounts(ctx context.Context) error {
 
 // settleAmbiguousCommits replaces every ambiguous answer with its final outcome.
 func (r *run) settleAmbiguousCommits(ctx context.Context) error {
-	return processInBulk(ctx, r, "settling ambiguous commits", r.answers.ambiguous, 1, func(ctx context.Context, db *client.DB, batch []ambiguousCommit) error {
+	return processInBulk(ctx, r, "settling ambiguous commits", r.responses.ambiguous, 1, func(ctx context.Context, db *client.DB, batch []ambiguousCommit) error {
 		commit := batch[0]
 		result, err := settleCommit(ctx, db, commit.id)
 		if err != nil {
 			return fmt.Errorf("transfer=%d: %w", commit.number, err)
 		}
-		*commit.answer = answer{outcome: outcomeFailed}
+		*commit.response = response{outcome: outcomeFailed}
 		if result.Outcome == client.OutcomeCommitted {
-			*commit.answer = answer{outcome: outcomeCommitted, timestamp: result.CommitTimestamp}
+			*commit.response = response{outcome: outcomeCommitted, timestamp: result.CommitTimestamp}
 		}
 		return nil
 	})
 }
 
-// verifyLedger checks the answers, then reads every key that the run may have
+// verifyLedger checks the responses, then reads every key that the run may have
 // written. It returns the number of keys. Point reads keep its cost independent
 // of the other data in the cluster.
 func (r *run) verifyLedger(ctx context.Context) (int, error) {
 	r.config.reportProgress("replaying transfers", 0, 0)
 	var ids []keyID
 	var group sync.WaitGroup
-	group.Go(func() { ids = r.ledger.listKeysInOrder(r.answers.transferCount) })
-	checker := newChecker(r.ledger, &r.answers, &r.violations)
-	checker.checkAnswers()
+	group.Go(func() { ids = r.ledger.listKeysInOrder(r.responses.transferCount) })
+	checker := newChecker(r.ledger, &r.responses, &r.violations)
+	checker.checkResponses()
 	group.Wait()
 	return len(ids), processInBulk(ctx, r, "checking rows", ids, readBatchSize, func(ctx context.Context, db *client.DB, ids []keyID) error {
 		rows, err := r.readRows(ctx, db.GetMany, ids)
@@ -123,6 +123,6 @@ func (r *run) auditBalances(ctx context.Context, db *client.DB) error {
 	if err != nil {
 		return fmt.Errorf("read the audit snapshot at timestamp=%d: %w", result.timestamp, err)
 	}
-	r.answers.addSnapshot(result)
+	r.responses.addSnapshot(result)
 	return nil
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // checkRows compares stored rows with the final state. It requires
-// checkAnswers to have run, and is safe for concurrent use.
+// checkResponses to have run, and is safe for concurrent use.
 func (c *checker) checkRows(ids []keyID, rows []client.Row) {
 	var expectedValue []byte
 	for index, id := range ids {
@@ -20,11 +20,11 @@ func (c *checker) checkRows(ids []keyID, rows []client.Row) {
 			}
 			continue
 		}
-		answers := c.answers.getAnswers(id.getTransfer())
-		timestamp, committed := answers.findCommit()
+		responses := c.responses.getResponses(id.getTransfer())
+		timestamp, committed := responses.findCommit()
 		switch {
 		case !committed && row.Exists:
-			c.violations.addViolation("%s exists with commit_timestamp=%d, but the answer was %q", id, row.CommitTimestamp, answers[0].outcome)
+			c.violations.addViolation("%s exists with commit_timestamp=%d, but the answer was %q", id, row.CommitTimestamp, responses[0].outcome)
 		case !committed:
 		case !row.Exists:
 			c.violations.addViolation("%s is missing, but the transfer committed at commit_timestamp=%d", id, timestamp)

@@ -15,10 +15,10 @@ const (
 
 // modelRun is a run against a serial in-memory store, with the true answers.
 type modelRun struct {
-	ledger  *ledger
-	rows    map[keyID]client.Row
-	answers answerLog
-	clock   client.Timestamp
+	ledger    *ledger
+	rows      map[keyID]client.Row
+	responses responseLog
+	clock     client.Timestamp
 }
 
 func newTestLedger(feeAccountCount int) *ledger {
@@ -33,24 +33,24 @@ func newModelRun(feeAccountCount int) *modelRun {
 		m.addToBalance(owner, m.ledger.getInitialBalance(owner))
 	}
 	for range modelTransferCount {
-		number, answers := m.answers.addTransfer()
+		number, responses := m.responses.addTransfer()
 		t := m.ledger.deriveTransfer(number)
 		if number%50 == 49 {
-			answers[0].outcome = outcomeFailed
+			responses[0].outcome = outcomeFailed
 			continue
 		}
-		answers[0] = m.submitTransfer(t)
+		responses[0] = m.submitTransfer(t)
 		if t.isDuplicated {
-			answers[1] = m.submitTransfer(t)
+			responses[1] = m.submitTransfer(t)
 		}
 		timestamp := m.rows[makeBalanceID(t.target)].CommitTimestamp
-		m.answers.addRead(balanceRead{owner: t.target, balance: m.getBalance(t.target), timestamp: timestamp, acknowledged: timestamp})
+		m.responses.addRead(balanceRead{owner: t.target, balance: m.getBalance(t.target), timestamp: timestamp, acknowledged: timestamp})
 		if number%1000 == 500 {
 			snapshot := auditSnapshot{timestamp: m.clock}
 			for owner := range account(m.ledger.countBalances()) {
 				snapshot.summary.addAmount(owner, m.getBalance(owner))
 			}
-			m.answers.addSnapshot(snapshot)
+			m.responses.addSnapshot(snapshot)
 		}
 	}
 	return m
@@ -65,17 +65,17 @@ func (m *modelRun) addToBalance(owner account, amount int64) {
 	m.rows[makeBalanceID(owner)] = client.Row{Value: strconv.AppendInt(nil, m.getBalance(owner)+amount, 10), Exists: true, CommitTimestamp: m.clock}
 }
 
-func (m *modelRun) submitTransfer(t transfer) answer {
+func (m *modelRun) submitTransfer(t transfer) response {
 	switch {
 	case m.rows[makeRowID(t.number, rowIdempotency)].Exists:
-		return answer{m.clock, outcomeDuplicate}
+		return response{m.clock, outcomeDuplicate}
 	case m.getBalance(t.source) < t.getDebit():
-		return answer{m.clock, outcomeInsufficientFunds}
+		return response{m.clock, outcomeInsufficientFunds}
 	}
 	return m.applyTransfer(t)
 }
 
-func (m *modelRun) applyTransfer(t transfer) answer {
+func (m *modelRun) applyTransfer(t transfer) response {
 	m.clock++
 	m.addToBalance(t.source, -t.getDebit())
 	m.addToBalance(t.target, t.amount)
@@ -85,20 +85,20 @@ func (m *modelRun) applyTransfer(t transfer) answer {
 	for _, id := range m.ledger.appendRowIDs(nil, t.transferTerms) {
 		m.rows[id] = client.Row{Value: m.ledger.appendRowValue(nil, id), Exists: true, CommitTimestamp: m.clock}
 	}
-	return answer{m.clock, outcomeCommitted}
+	return response{m.clock, outcomeCommitted}
 }
 
 // findTransfer returns the last transfer with an audit row and the given answers.
-func (m *modelRun) findTransfer(first, second outcome) (transfer, *transferAnswers) {
+func (m *modelRun) findTransfer(first, second outcome) (transfer, *transferResponses) {
 	for number := transferNumber(modelTransferCount - 1); ; number-- {
-		t, answers := m.ledger.deriveTransfer(number), m.answers.getAnswers(number)
-		if answers[0].outcome == first && answers[1].outcome == second && t.auditRowCount > 0 {
-			return t, answers
+		t, responses := m.ledger.deriveTransfer(number), m.responses.getResponses(number)
+		if responses[0].outcome == first && responses[1].outcome == second && t.auditRowCount > 0 {
+			return t, responses
 		}
 	}
 }
 
-func (m *modelRun) findCommitted() (transfer, *transferAnswers) {
+func (m *modelRun) findCommitted() (transfer, *transferResponses) {
 	return m.findTransfer(outcomeCommitted, outcomeNotSubmitted)
 }
 
@@ -110,9 +110,9 @@ func (m *modelRun) updateRow(id keyID, update func(*client.Row)) {
 
 func (m *modelRun) listViolations() []string {
 	var violations violationLog
-	c := newChecker(m.ledger, &m.answers, &violations)
-	c.checkAnswers()
-	ids := m.ledger.listKeysInOrder(m.answers.transferCount)
+	c := newChecker(m.ledger, &m.responses, &violations)
+	c.checkResponses()
+	ids := m.ledger.listKeysInOrder(m.responses.transferCount)
 	rows := make([]client.Row, len(ids))
 	for index, id := range ids {
 		rows[index] = m.rows[id]
@@ -145,8 +145,8 @@ func TestCheckerDetectsWrongResults(t *testing.T) {
 			m.addToBalance(t.target, -t.amount)
 		}, "the final check found balance="},
 		{"lost acknowledged transfer", 0, func(m *modelRun) {
-			_, answers := m.findTransfer(outcomeFailed, outcomeNotSubmitted)
-			answers[0] = answer{m.clock + 1, outcomeCommitted}
+			_, responses := m.findTransfer(outcomeFailed, outcomeNotSubmitted)
+			responses[0] = response{m.clock + 1, outcomeCommitted}
 		}, "is missing"},
 		{"balances applied twice", 0, func(m *modelRun) {
 			t, _ := m.findCommitted()
@@ -178,45 +178,45 @@ func TestCheckerDetectsWrongResults(t *testing.T) {
 			m.rows[makeRowID(t.number, rowFirstAudit)] = client.Row{Exists: true}
 		}, `but the answer was "insufficient funds"`},
 		{"duplicate that also committed", 0, func(m *modelRun) {
-			t, answers := m.findTransfer(outcomeCommitted, outcomeDuplicate)
-			answers[1] = m.applyTransfer(t)
+			t, responses := m.findTransfer(outcomeCommitted, outcomeDuplicate)
+			responses[1] = m.applyTransfer(t)
 		}, "both committed"},
 		{"overdraft", 0, func(m *modelRun) {
-			_, answers := m.findTransfer(outcomeInsufficientFunds, outcomeNotSubmitted)
-			answers[0] = answer{creationTimestamp, outcomeCommitted}
+			_, responses := m.findTransfer(outcomeInsufficientFunds, outcomeNotSubmitted)
+			responses[0] = response{creationTimestamp, outcomeCommitted}
 		}, "negative balance"},
 		{"untrue insufficient funds", 0, func(m *modelRun) {
-			_, answers := m.findTransfer(outcomeFailed, outcomeNotSubmitted)
-			answers[0] = answer{m.clock, outcomeInsufficientFunds}
+			_, responses := m.findTransfer(outcomeFailed, outcomeNotSubmitted)
+			responses[0] = response{m.clock, outcomeInsufficientFunds}
 		}, `rejected as "insufficient funds"`},
 		{"duplicate of a transfer that never committed", 0, func(m *modelRun) {
-			_, answers := m.findTransfer(outcomeFailed, outcomeNotSubmitted)
-			answers[1] = answer{m.clock, outcomeDuplicate}
+			_, responses := m.findTransfer(outcomeFailed, outcomeNotSubmitted)
+			responses[1] = response{m.clock, outcomeDuplicate}
 		}, `rejected as "duplicate"`},
 		{"duplicate rejected before the original committed", 0, func(m *modelRun) {
-			_, answers := m.findTransfer(outcomeCommitted, outcomeDuplicate)
-			answers[1].timestamp--
+			_, responses := m.findTransfer(outcomeCommitted, outcomeDuplicate)
+			responses[1].timestamp--
 		}, `rejected as "duplicate"`},
 		{"duplicate reported as insufficient funds", 0, func(m *modelRun) {
-			_, answers := m.findTransfer(outcomeCommitted, outcomeDuplicate)
-			answers[1].outcome = outcomeInsufficientFunds
+			_, responses := m.findTransfer(outcomeCommitted, outcomeDuplicate)
+			responses[1].outcome = outcomeInsufficientFunds
 		}, `expected "duplicate"`},
 		{"shared commit timestamp", 0, func(m *modelRun) {
-			_, answers := m.findCommitted()
-			answers[0].timestamp--
+			_, responses := m.findCommitted()
+			responses[0].timestamp--
 		}, "share commit_timestamp"},
 		{"commit without a timestamp", 0, func(m *modelRun) {
-			_, answers := m.findCommitted()
-			answers[0].timestamp = 0
+			_, responses := m.findCommitted()
+			responses[0].timestamp = 0
 		}, "commit_timestamp=0"},
-		{"wrong read", 0, func(m *modelRun) { m.answers.reads[100].balance++ }, "a read under load found balance="},
+		{"wrong read", 0, func(m *modelRun) { m.responses.reads[100].balance++ }, "a read under load found balance="},
 		{"stale read", 0, func(m *modelRun) {
-			m.answers.addRead(balanceRead{balance: initialBalance, timestamp: creationTimestamp, acknowledged: m.clock})
+			m.responses.addRead(balanceRead{balance: initialBalance, timestamp: creationTimestamp, acknowledged: m.clock})
 		}, "stale read"},
-		{"snapshot with half of a transfer", 0, func(m *modelRun) { m.answers.snapshots[1].summary.addAmount(3, -5) }, "does not conserve money"},
+		{"snapshot with half of a transfer", 0, func(m *modelRun) { m.responses.snapshots[1].summary.addAmount(3, -5) }, "does not conserve money"},
 		{"snapshot with money in the wrong account", 1, func(m *modelRun) {
-			m.answers.snapshots[1].summary.addAmount(3, -5)
-			m.answers.snapshots[1].summary.addAmount(4, 5)
+			m.responses.snapshots[1].summary.addAmount(3, -5)
+			m.responses.snapshots[1].summary.addAmount(4, 5)
 		}, "wrong balances"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -234,19 +234,19 @@ func TestCheckerDetectsWrongResults(t *testing.T) {
 func BenchmarkCheckPreparation(b *testing.B) {
 	config := GetDefaultConfig()
 	l := newLedger(&config)
-	var answers answerLog
+	var responses responseLog
 	for index := range 1_000_000 {
-		_, stored := answers.addTransfer()
-		stored[0] = answer{client.Timestamp(index ^ 63 + 1), outcomeCommitted}
+		_, stored := responses.addTransfer()
+		stored[0] = response{client.Timestamp(index ^ 63 + 1), outcomeCommitted}
 	}
 	b.Run("replay", func(b *testing.B) {
 		for b.Loop() {
-			newChecker(l, &answers, &violationLog{}).checkAnswers()
+			newChecker(l, &responses, &violationLog{}).checkResponses()
 		}
 	})
 	b.Run("sort keys", func(b *testing.B) {
 		for b.Loop() {
-			l.listKeysInOrder(answers.transferCount)
+			l.listKeysInOrder(responses.transferCount)
 		}
 	})
 }

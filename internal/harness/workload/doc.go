@@ -1,5 +1,5 @@
 // Package workload drives the ledger transfer workload through the public
-// client, measures it, and checks the stored ledger against the answers that
+// client, measures it, and checks the stored ledger against the responses that
 // the clients received.
 //
 // Run is the entry point and lists the stages in order. Every key and value is a

@@ -166,22 +166,22 @@ func (l *ledger) deriveTerms(number transferNumber) (transferTerms, randomStream
 	stream := newRandomStream(l.seed, streamTransfers, uint64(number))
 	terms := transferTerms{
 		number:        number,
-		amount:        int64(1 + stream.drawInteger(maxAmount)),
-		fee:           int64(1 + stream.drawInteger(maxFee)),
-		auditRowCount: stream.drawInteger(maxAuditRowCount + 1),
-		isDuplicated:  stream.drawInteger(duplicateInterval) == 0,
+		amount:        int64(1 + stream.sampleInteger(maxAmount)),
+		fee:           int64(1 + stream.sampleInteger(maxFee)),
+		auditRowCount: stream.sampleInteger(maxAuditRowCount + 1),
+		isDuplicated:  stream.sampleInteger(duplicateInterval) == 0,
 	}
 	return terms, stream
 }
 
 func (l *ledger) deriveTransfer(number transferNumber) transfer {
 	terms, stream := l.deriveTerms(number)
-	t := transfer{transferTerms: terms, source: account(l.popularity.drawRank(&stream))}
+	t := transfer{transferTerms: terms, source: account(l.popularity.sampleRank(&stream))}
 	for t.target = t.source; t.target == t.source; {
-		t.target = account(l.popularity.drawRank(&stream))
+		t.target = account(l.popularity.sampleRank(&stream))
 	}
 	if l.feeAccountCount > 0 {
-		t.feeAccount = account(l.accountCount + stream.drawInteger(l.feeAccountCount))
+		t.feeAccount = account(l.accountCount + stream.sampleInteger(l.feeAccountCount))
 	}
 	return t
 }

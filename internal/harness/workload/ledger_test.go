@@ -56,7 +56,7 @@ func TestAccountsFollowZipfDistribution(t *testing.T) {
 		distribution, stream := newZipfDistribution(rankCount, exponent), newRandomStream(1, streamReads, 0)
 		var counts [rankCount]int
 		for range sampleCount {
-			counts[distribution.drawRank(&stream)]++
+			counts[distribution.sampleRank(&stream)]++
 		}
 		for rank, count := range counts {
 			checkShare(t, "draws of one rank", count, expectedShares[rank])

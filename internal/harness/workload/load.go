@@ -45,18 +45,18 @@ func (l *Load) GetElapsedTime() time.Duration { return time.Since(l.origin) }
 
 // WaitForCommits returns once count more transfers have been acknowledged.
 func (l *Load) WaitForCommits(ctx context.Context, count int) error {
-	return l.waitForAnswers(ctx, count, outcomeCommitted)
+	return l.waitForResponses(ctx, count, outcomeCommitted)
 }
 
 // WaitForFailures returns once count more transfers have failed or are ambiguous.
 func (l *Load) WaitForFailures(ctx context.Context, count int) error {
-	return l.waitForAnswers(ctx, count, outcomeFailed, outcomeAmbiguous)
+	return l.waitForResponses(ctx, count, outcomeFailed, outcomeAmbiguous)
 }
 
-func (l *Load) waitForAnswers(ctx context.Context, expectedCount int, outcomes ...outcome) error {
-	initialCount := l.recorder.countAnswers(outcomes...)
+func (l *Load) waitForResponses(ctx context.Context, expectedCount int, outcomes ...outcome) error {
+	initialCount := l.recorder.countResponses(outcomes...)
 	for {
-		count := l.recorder.countAnswers(outcomes...) - initialCount
+		count := l.recorder.countResponses(outcomes...) - initialCount
 		if count >= expectedCount {
 			return nil
 		}
@@ -75,7 +75,7 @@ func (c *Config) countNeededProcessors() int {
 }
 
 // runLoad runs the warm-up and the measured interval, and returns when every
-// request has its answer.
+// request has its response.
 func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
 	l := &Load{run: r, recorder: newRecorder(r.config.Timeout), acknowledged: make([]atomic.Uint64, r.config.AccountCount)}
 	if r.config.LimitProcessors {
@@ -115,7 +115,7 @@ func (l *Load) runClosedLoopClient(ctx context.Context) error {
 	for now := l.GetElapsedTime(); !l.isOver(now) && ctx.Err() == nil; now = l.GetElapsedTime() {
 		r := l.prepareTransfer(now)
 		l.runRequest(r)
-		if r.answers[kindTransfer].outcome == outcomeFailed {
+		if r.responses[kindTransfer].outcome == outcomeFailed {
 			time.Sleep(retryBackoff)
 		}
 	}
@@ -148,7 +148,7 @@ func (l *Load) measureUsage(ctx context.Context) (loadUsage, error) {
 			return loadUsage{}, err
 		}
 	}
-	usage.acknowledgedCount, usage.duration = l.recorder.countAnswers(outcomeCommitted), l.GetElapsedTime()
+	usage.acknowledgedCount, usage.duration = l.recorder.countResponses(outcomeCommitted), l.GetElapsedTime()
 	usage.generatorCPUTime = readOwnCPUTime() - initialCPUTime
 	return usage, nil
 }

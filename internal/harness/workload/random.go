@@ -30,21 +30,21 @@ func mixBits(value uint64) uint64 {
 	return value ^ value>>31
 }
 
-func (s *randomStream) drawBits() uint64 {
+func (s *randomStream) sampleBits() uint64 {
 	*s += 0x9e3779b97f4a7c15
 	return mixBits(uint64(*s))
 }
 
-// drawInteger returns a uniform value in [0, limit).
-func (s *randomStream) drawInteger(limit int) int { return int(s.drawBits() % uint64(limit)) }
+// sampleInteger returns a uniform value in [0, limit).
+func (s *randomStream) sampleInteger(limit int) int { return int(s.sampleBits() % uint64(limit)) }
 
-// drawFraction returns a uniform value in [0, 1).
-func (s *randomStream) drawFraction() float64 { return float64(s.drawBits()>>11) / (1 << 53) }
+// sampleFraction returns a uniform value in [0, 1).
+func (s *randomStream) sampleFraction() float64 { return float64(s.sampleBits()>>11) / (1 << 53) }
 
 func (s *randomStream) appendBytes(buffer []byte, byteCount int) []byte {
 	end := len(buffer) + byteCount
 	for len(buffer) < end {
-		buffer = binary.LittleEndian.AppendUint64(buffer, s.drawBits())
+		buffer = binary.LittleEndian.AppendUint64(buffer, s.sampleBits())
 	}
 	return buffer[:end]
 }
@@ -66,8 +66,8 @@ func newZipfDistribution(rankCount int, exponent float64) zipfDistribution {
 	return cumulative
 }
 
-// drawRank returns a rank from 0, which is the most probable.
-func (z zipfDistribution) drawRank(stream *randomStream) int {
-	rank, _ := slices.BinarySearch(z, stream.drawFraction())
+// sampleRank returns a rank from 0, which is the most probable.
+func (z zipfDistribution) sampleRank(stream *randomStream) int {
+	rank, _ := slices.BinarySearch(z, stream.sampleFraction())
 	return rank
 }

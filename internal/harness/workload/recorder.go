@@ -58,9 +58,9 @@ type recorder struct {
 	seconds                                               []*secondRecord
 	offeredCount, retryCount                              int
 	readCount, failedReadCount                            int
-	// answerCounts counts the answers that arrived after the warm-up, whenever
+	// responseCounts counts the responses that arrived after the warm-up, whenever
 	// their transfers started.
-	answerCounts [outcomeCount]int
+	responseCounts [outcomeCount]int
 }
 
 func newRecorder(timeout time.Duration) *recorder {
@@ -77,7 +77,7 @@ func (r *recorder) recordTransfer(sample transferSample) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if sample.end >= 0 {
-		r.answerCounts[sample.outcome]++
+		r.responseCounts[sample.outcome]++
 	}
 	if sample.intendedStart < 0 {
 		return
@@ -121,11 +121,11 @@ func (r *recorder) recordRead(intendedStart, end time.Duration, succeeded bool) 
 	r.readLatency.recordLatency(latency)
 }
 
-func (r *recorder) countAnswers(outcomes ...outcome) (count int) {
+func (r *recorder) countResponses(outcomes ...outcome) (count int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, outcome := range outcomes {
-		count += r.answerCounts[outcome]
+		count += r.responseCounts[outcome]
 	}
 	return count
 }

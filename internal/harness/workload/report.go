@@ -61,7 +61,7 @@ type Report struct {
 	Histograms map[string]string `json:"histograms,omitempty"`
 }
 
-// OutcomeCounts counts the answers to transfers and to their duplicates.
+// OutcomeCounts counts the responses to transfers and to their duplicates.
 type OutcomeCounts struct {
 	CommittedCount int `json:"committed_count"`
 	RejectedCount  int `json:"rejected_count"`

@@ -10,7 +10,7 @@ import (
 
 type requestKind uint8
 
-// The first two kinds are indexes into transferAnswers.
+// The first two kinds are indexes into transferResponses.
 const (
 	kindTransfer requestKind = iota
 	kindDuplicate
@@ -22,15 +22,15 @@ type request struct {
 	kind requestKind
 	// sequence is the number of the transfer or of the read.
 	sequence      uint64
-	answers       *transferAnswers
+	responses     *transferResponses
 	intendedStart time.Duration
 }
 
 // prepareTransfer returns the next transfer, after starting its duplicate and
 // its share of the reads.
 func (l *Load) prepareTransfer(intendedStart time.Duration) request {
-	number, answers := l.answers.addTransfer()
-	original := request{kind: kindTransfer, sequence: uint64(number), answers: answers, intendedStart: intendedStart}
+	number, responses := l.responses.addTransfer()
+	original := request{kind: kindTransfer, sequence: uint64(number), responses: responses, intendedStart: intendedStart}
 	if terms, _ := l.ledger.deriveTerms(number); terms.isDuplicated {
 		duplicate := original
 		duplicate.kind = kindDuplicate
@@ -52,7 +52,7 @@ func (l *Load) startRequest(r request) {
 	case r.kind == kindRead:
 		l.recorder.recordRead(r.intendedStart, r.intendedStart, false)
 	default:
-		r.answers[r.kind].outcome = outcomeFailed
+		r.responses[r.kind].outcome = outcomeFailed
 		l.recorder.recordTransfer(transferSample{
 			outcome: outcomeFailed, isDuplicate: r.kind == kindDuplicate,
 			intendedStart: r.intendedStart, actualStart: l.GetElapsedTime(), end: l.GetElapsedTime(),
@@ -88,18 +88,18 @@ func (l *Load) submitTransfer(ctx context.Context, r request) {
 	result, err := commit(s, ctx, db)
 	sample.end, sample.commitStart, sample.retryCount = l.GetElapsedTime(), s.commitStart.Sub(l.origin), max(0, result.AttemptCount-1)
 
-	stored := &r.answers[r.kind]
+	stored := &r.responses[r.kind]
 	if err == nil {
-		*stored = answer{result.CommitTimestamp, outcomeCommitted}
+		*stored = response{result.CommitTimestamp, outcomeCommitted}
 		// Any acknowledged timestamp is a valid lower bound for later reads, so a
 		// race that stores an older one only weakens the check.
 		l.acknowledged[s.transfer.source].Store(uint64(result.CommitTimestamp))
 		l.acknowledged[s.transfer.target].Store(uint64(result.CommitTimestamp))
 	} else if rejection, ok := errors.AsType[rejectionError](err); ok {
-		*stored = rejection.answer
+		*stored = rejection.response
 	} else if ambiguous, ok := errors.AsType[*client.AmbiguousCommitError](err); ok {
 		stored.outcome = outcomeAmbiguous
-		l.answers.addAmbiguous(ambiguousCommit{number: s.transfer.number, id: ambiguous.ID, answer: stored})
+		l.responses.addAmbiguous(ambiguousCommit{number: s.transfer.number, id: ambiguous.ID, response: stored})
 	} else {
 		stored.outcome = outcomeFailed
 		if !IsTransient(err) {
@@ -112,7 +112,7 @@ func (l *Load) submitTransfer(ctx context.Context, r request) {
 
 func (l *Load) readBalance(ctx context.Context, r request) {
 	stream := newRandomStream(l.ledger.seed, streamReads, r.sequence)
-	read := balanceRead{owner: account(l.ledger.popularity.drawRank(&stream))}
+	read := balanceRead{owner: account(l.ledger.popularity.sampleRank(&stream))}
 	read.acknowledged = client.Timestamp(l.acknowledged[read.owner].Load())
 	row, err := l.clients.getClient(r.sequence).Get(ctx, l.ledger.appendKey(make([]byte, 0, keyBytes), makeBalanceID(read.owner)))
 	l.recorder.recordRead(r.intendedStart, l.GetElapsedTime(), err == nil)
@@ -121,7 +121,7 @@ func (l *Load) readBalance(ctx context.Context, r request) {
 		read.balance, err = parseBalance(read.owner, row)
 	}
 	if err == nil {
-		l.answers.addRead(read)
+		l.responses.addRead(read)
 	} else if !IsTransient(err) {
 		l.violations.addViolation("a read under load failed unexpectedly: %v", err)
 	}

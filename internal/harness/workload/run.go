@@ -35,11 +35,11 @@ type run struct {
 	clients    *clientSet
 	ledger     *ledger
 	balanceIDs []keyID
-	answers    answerLog
+	responses  responseLog
 	violations violationLog
 }
 
-// Run creates the accounts, runs the load and checks the ledger. A wrong answer
+// Run creates the accounts, runs the load and checks the ledger. A wrong response
 // is not an error: it counts in Report.ViolationCount. An error means that a
 // stage could not finish.
 func Run(ctx context.Context, config Config) (*Report, error) {
@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	report.CheckSeconds = time.Since(stageStart).Seconds()
-	report.CheckedTransferCount, report.SnapshotCount = r.answers.transferCount, len(r.answers.snapshots)
+	report.CheckedTransferCount, report.SnapshotCount = r.responses.transferCount, len(r.responses.snapshots)
 	report.ViolationCount, report.Violations = r.violations.count, r.violations.messages
 	return report, nil
 }

@@ -18,8 +18,8 @@ const (
 	debitOperationIndex       = 1
 )
 
-// rejectionError is a transfer that the ledger's rules refuse.
-type rejectionError struct{ answer }
+// rejectionError is a transfer that the ledger's rules reject.
+type rejectionError struct{ response }
 
 func (e rejectionError) Error() string { return "transfer rejected: " + e.outcome.String() }
 
@@ -80,9 +80,9 @@ func (s *submission) commitBatch(ctx context.Context, db *client.DB) (client.Com
 	if failed, ok := errors.AsType[*client.ConditionFailedError](err); ok {
 		switch {
 		case failed.OperationIndex == idempotencyOperationIndex && failed.Failure == client.FailureKeyExists:
-			err = rejectionError{answer{failed.ReadTimestamp, outcomeDuplicate}}
+			err = rejectionError{response{failed.ReadTimestamp, outcomeDuplicate}}
 		case failed.OperationIndex == debitOperationIndex && failed.Failure == client.FailureBelowMinimum:
-			err = rejectionError{answer{failed.ReadTimestamp, outcomeInsufficientFunds}}
+			err = rejectionError{response{failed.ReadTimestamp, outcomeInsufficientFunds}}
 		}
 	}
 	return result, err
@@ -109,9 +109,9 @@ func (s *submission) commitInteractively(ctx context.Context, db *client.DB) (cl
 		case sourceErr != nil || targetErr != nil:
 			return errors.Join(sourceErr, targetErr)
 		case receipt.Exists:
-			return rejectionError{answer{readTimestamp, outcomeDuplicate}}
+			return rejectionError{response{readTimestamp, outcomeDuplicate}}
 		case sourceBalance < t.getDebit():
-			return rejectionError{answer{readTimestamp, outcomeInsufficientFunds}}
+			return rejectionError{response{readTimestamp, outcomeInsufficientFunds}}
 		}
 		err = txn.Apply(ctx, s.listOperations(client.Put,
 			client.Put(sourceKey, s.formatBalance(sourceBalance-t.getDebit())),

@@ -8,7 +8,7 @@ import (
 // maxViolationMessageCount limits the messages that a Report keeps.
 const maxViolationMessageCount = 20
 
-// violationLog collects wrong answers. It is safe for concurrent use.
+// violationLog collects wrong responses. It is safe for concurrent use.
 type violationLog struct {
 	mutex    sync.Mutex
 	count    int

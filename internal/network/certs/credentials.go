@@ -70,7 +70,7 @@ func (c *Credentials) Reload() (hasChanged bool, err error) {
 }
 
 // parseIdentity applies the checks that the other side of a connection would,
-// because its refusal cannot name the file.
+// because its rejection cannot name the file.
 func parseIdentity(files identityFiles, nodeHost string) (*identity, error) {
 	authorities, authoritiesErr := parseCertificates(CAFile, []byte(files.authorities))
 	chain, chainErr := parseCertificates(CertificateFile, []byte(files.certificate))

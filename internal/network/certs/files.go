@@ -54,7 +54,7 @@ func readPEMFile(directory, name string) ([]byte, error) {
 	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), nil
 }
 
-// parseCertificates refuses a damaged block, which pem.Decode would skip.
+// parseCertificates rejects a damaged block, which pem.Decode would skip.
 func parseCertificates(name string, content []byte) (certificates []*x509.Certificate, err error) {
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != certificateBlock {

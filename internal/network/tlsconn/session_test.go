@@ -118,15 +118,15 @@ func TestHandshakeLeavesLaterDataInTheSocket(t *testing.T) {
 func TestWrittenBytesArriveWhateverTheSocketTakes(t *testing.T) {
 	for seed := range uint64(20) {
 		random := mathrand.New(mathrand.NewPCG(seed, 0))
-		drawSize := func() int { return random.IntN(2 << random.IntN(19)) }
-		sender, stream, plaintext := detachPair(t, 1+drawSize())
+		sampleSize := func() int { return random.IntN(2 << random.IntN(19)) }
+		sender, stream, plaintext := detachPair(t, 1+sampleSize())
 		var expected []byte
 		for range 20 {
-			data := make([]byte, drawSize())
+			data := make([]byte, sampleSize())
 			_, _ = rand.Read(data)
 			expected = append(expected, data...)
 			for len(data) > 0 {
-				byteCount, err := sender.Write(data, func(ciphertext []byte) (int, error) { return feedStream(stream, ciphertext, drawSize()) })
+				byteCount, err := sender.Write(data, func(ciphertext []byte) (int, error) { return feedStream(stream, ciphertext, sampleSize()) })
 				testcheck.RequireNoError(t, err)
 				data = data[byteCount:]
 			}
@@ -139,11 +139,11 @@ func TestWrittenBytesArriveWhateverTheSocketTakes(t *testing.T) {
 
 func TestFailedPeerCheckStopsBothDirections(t *testing.T) {
 	sender, stream, plaintext := detachPair(t, 100)
-	refusal := errors.New("refused")
+	rejection := errors.New("refused")
 	deliver := func(ciphertext []byte) (int, error) { return feedStream(stream, ciphertext, len(ciphertext)) }
 	for _, conn := range []*Conn{sender.conn, stream.(*decryptingStream).conn} {
-		conn.CheckPeer = func() error { return refusal }
-		if _, err := sender.Write([]byte("data"), deliver); !errors.Is(err, refusal) || len(plaintext.received) > 0 {
+		conn.CheckPeer = func() error { return rejection }
+		if _, err := sender.Write([]byte("data"), deliver); !errors.Is(err, rejection) || len(plaintext.received) > 0 {
 			t.Fatalf("error=%v received=%q, expected the refusal and no data", err, plaintext.received)
 		}
 		conn.CheckPeer = nil

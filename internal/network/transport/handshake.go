@@ -22,7 +22,7 @@ const (
 )
 
 // hello follows Magic from the dialer, and the acceptor answers with its own.
-// Each side checks the other's, so both can name the reason for a refusal.
+// Each side checks the other's, so both can name the reason for a rejection.
 type hello struct {
 	Version     uint32
 	ClusterID   uint64
@@ -118,7 +118,7 @@ func (t *Transport) initiateHandshake(conn net.Conn, peer kv.NodeID, lane Lane) 
 		if processID == rejectedProcessID {
 			return fmt.Errorf("peer is connected to another process with node_id=%d", t.config.NodeID)
 		}
-		process, err = t.getPeer(peer).admitProcess(processID)
+		process, err = t.getOrCreatePeer(peer).admitProcess(processID)
 		return err
 	})
 	return process, err
@@ -140,7 +140,7 @@ func (t *Transport) acceptHandshake(conn net.Conn) (remote hello, process *peerP
 		if err != nil {
 			return err
 		}
-		if process, err = t.getPeer(remote.Source).admitProcess(processID); err != nil {
+		if process, err = t.getOrCreatePeer(remote.Source).admitProcess(processID); err != nil {
 			return errors.Join(err, writeProcessID(conn, rejectedProcessID))
 		}
 		return writeProcessID(conn, t.processID)

@@ -21,7 +21,7 @@ func (t *Transport) ServeConnection(conn net.Conn) {
 	defer t.tasks.Done()
 	remote, process, err := t.acceptHandshake(conn)
 	if err != nil {
-		// The dialer logs its first refusal as a warning; it retries too often to do so here.
+		// The dialer logs its first rejection as a warning; it retries too often to do so here.
 		t.config.Logger.Debug("refused a peer connection", "error", err)
 		return
 	}

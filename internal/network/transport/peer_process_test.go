@@ -24,7 +24,7 @@ func TestOnlyOneProcessPerNodeIDIsConnected(t *testing.T) {
 	receiver := network.createNode(Config{NodeID: 2})
 	_, firstServed, err := network.connectProcess(receiver)
 	requireNoError(t, err)
-	first := receiver.getPeer(1).process
+	first := receiver.getOrCreatePeer(1).process
 	if first.activeUntil.Load() == 0 {
 		t.Fatal("the heartbeat did not mark its process as active")
 	}

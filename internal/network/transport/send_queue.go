@@ -38,7 +38,7 @@ type sendQueue struct {
 
 // sendFrame returns false if it dropped frame.
 func (q *sendQueue) sendFrame(frame []byte) bool {
-	timing := encodeTiming(q.transport.drawDelay(q.crossesZones))
+	timing := encodeTiming(q.transport.sampleDelay(q.crossesZones))
 	q.mutex.Lock()
 	if len(frame) > largeFrameBytes && q.exemptBytes == 0 {
 		q.exemptBytes = len(frame)
@@ -128,7 +128,7 @@ func (q *sendQueue) getWriteError() error {
 	return q.writeError
 }
 
-// close drops the queued frames and refuses new ones.
+// close drops the queued frames and rejects new ones.
 func (q *sendQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

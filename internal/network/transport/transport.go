@@ -87,7 +87,7 @@ func New(config Config) *Transport {
 // It never blocks. It drops the frame when the peer's queue is full, the peer
 // is unreachable or the frame exceeds MaxFrameBytes.
 func (t *Transport) Send(to kv.NodeID, lane Lane, frame []byte) {
-	destination := t.getPeer(to)
+	destination := t.getOrCreatePeer(to)
 	if len(frame) > MaxFrameBytes {
 		t.config.Logger.Error("dropped an oversized frame", "peer", to, "frame_bytes", len(frame), "max_frame_bytes", MaxFrameBytes)
 		destination.reportLoss()
@@ -112,7 +112,7 @@ func (t *Transport) Close() {
 	t.tasks.Wait()
 }
 
-func (t *Transport) getPeer(id kv.NodeID) *peer {
+func (t *Transport) getOrCreatePeer(id kv.NodeID) *peer {
 	existing, found := t.peers.Load(id)
 	if !found {
 		existing, _ = t.peers.LoadOrStore(id, newPeer(t, id))
@@ -120,8 +120,8 @@ func (t *Transport) getPeer(id kv.NodeID) *peer {
 	return existing.(*peer)
 }
 
-// drawDelay returns the time for which to hold one frame.
-func (t *Transport) drawDelay(crossesZones bool) time.Duration {
+// sampleDelay returns the time for which to hold one frame.
+func (t *Transport) sampleDelay(crossesZones bool) time.Duration {
 	delay := t.faults.Load().extraDelay
 	if crossesZones {
 		delay += t.config.ZoneDelay

@@ -233,7 +233,7 @@ func TestLossReportsAreLimitedButNeverOmitted(t *testing.T) {
 	node := (&testNetwork{t: t}).createNode(Config{NodeID: 1})
 	start := time.Now()
 	for range 3 {
-		node.getPeer(3).reportLoss()
+		node.getOrCreatePeer(3).reportLoss()
 		node.requireLoss(t, 3)
 	}
 	if elapsed := time.Since(start); elapsed < 2*lossReportInterval {
@@ -241,7 +241,7 @@ func TestLossReportsAreLimitedButNeverOmitted(t *testing.T) {
 	}
 }
 
-func TestHandshakeRefusesAnotherVersionClusterOrNode(t *testing.T) {
+func TestHandshakeRejectsAnotherVersionClusterOrNode(t *testing.T) {
 	for parameter, modify := range map[string]func(*hello){
 		"protocol_version": func(h *hello) { h.Version++ },
 		"cluster_id":       func(h *hello) { h.ClusterID++ },
@@ -287,7 +287,7 @@ func TestEndOfStreamBehindAFrameIsNoticed(t *testing.T) {
 	}
 }
 
-func TestCloseEndsServeConnectionAndRefusesSends(t *testing.T) {
+func TestCloseEndsServeConnectionAndRejectsSends(t *testing.T) {
 	network := &testNetwork{t: t}
 	node := network.createNode(Config{NodeID: 2})
 	conn, served := network.dialNode(node)
@@ -295,7 +295,7 @@ func TestCloseEndsServeConnectionAndRefusesSends(t *testing.T) {
 	requireNoError(t, err)
 	node.Close()
 	waitForValue(t, served)
-	if node.getPeer(1).links[bulkLane].sendFrame([]byte("late")) {
+	if node.getOrCreatePeer(1).links[bulkLane].sendFrame([]byte("late")) {
 		t.Fatal("a frame was accepted after Close")
 	}
 }

@@ -38,7 +38,7 @@ func (*Redirect) GetKind() Kind { return KindRedirect }
 
 func (m *Redirect) Code(c *codec.Codec) { codec.Uint(c, &m.Leader) }
 
-// Waiting tells a caller that its request waits for a lock. The answer follows.
+// Waiting tells a caller that its request waits for a lock. The response follows.
 type Waiting struct{}
 
 func (*Waiting) GetKind() Kind { return KindWaiting }

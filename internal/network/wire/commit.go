@@ -23,7 +23,7 @@ func init() {
 // Sequence numbers the Prepare requests of one transaction, from 1.
 type Sequence uint32
 
-// PrepareStatus is the answer to a Prepare.
+// PrepareStatus is the response to a Prepare.
 type PrepareStatus uint8
 
 const (
@@ -102,7 +102,7 @@ type Record struct {
 	LockKeys [][]byte
 	// DirectoryVersion defines those ranges, which may have been split since.
 	DirectoryVersion uint64
-	// MinTimestamp is the highest stamp among the acknowledged Prepares.
+	// MinTimestamp is the highest lock timestamp among the acknowledged Prepares.
 	MinTimestamp hlc.Timestamp
 }
 
@@ -123,7 +123,7 @@ type Prepare struct {
 	ReadTimestamp hlc.Timestamp
 	// Staging creates the STAGING record in the same entry.
 	Staging *Record
-	// OneEntry commits the transaction at its stamp in the same entry.
+	// OneEntry commits the transaction at its lock timestamp in the same entry.
 	OneEntry bool
 	// Generation is the group's in the directory that routed the request.
 	Generation kv.HandoverID
@@ -172,8 +172,8 @@ func (m *Prepare) Code(c *codec.Codec) {
 
 // PrepareResult answers a Prepare.
 type PrepareResult struct {
-	Status PrepareStatus
-	Stamp  hlc.Timestamp
+	Status        PrepareStatus
+	LockTimestamp hlc.Timestamp
 	// Key is the cause of a conflict or failed condition.
 	Key []byte
 	// FullNode is set with PrepareDiskFull.
@@ -184,7 +184,7 @@ func (*PrepareResult) GetKind() Kind { return KindPrepareResult }
 
 func (m *PrepareResult) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Status)
-	codec.Fixed(c, &m.Stamp)
+	codec.Fixed(c, &m.LockTimestamp)
 	c.Bytes(&m.Key)
 	codec.Uint(c, &m.FullNode)
 }
@@ -203,16 +203,16 @@ func (m *Base) Code(c *codec.Codec) {
 
 // Lock is the command for an accepted Prepare.
 type Lock struct {
-	Prepare Prepare
-	Stamp   hlc.Timestamp
-	Bases   []Base
+	Prepare       Prepare
+	LockTimestamp hlc.Timestamp
+	Bases         []Base
 }
 
 func (*Lock) GetKind() Kind { return KindLock }
 
 func (m *Lock) Code(c *codec.Codec) {
 	m.Prepare.Code(c)
-	codec.Fixed(c, &m.Stamp)
+	codec.Fixed(c, &m.LockTimestamp)
 	codec.Slice(c, &m.Bases, (*Base).Code)
 }
 
@@ -242,9 +242,9 @@ func (m *Decide) Code(c *codec.Codec) {
 // Outcome is the state of a transaction in its record's group.
 type Outcome struct {
 	Status Status
-	// Timestamp is the commit timestamp, or the stamp of a STAGING record.
+	// Timestamp is the commit timestamp, or the lock timestamp of a STAGING record.
 	Timestamp hlc.Timestamp
-	// Record is set in the answer to Inspect until the record is cleaned up.
+	// Record is set in the response to Inspect until the record is cleaned up.
 	Record *Record
 	// IsResolved is set if the group, at Generation, has no lock of the transaction left.
 	IsResolved bool
@@ -291,7 +291,7 @@ func (*Done) GetKind() Kind { return KindDone }
 func (*Done) Code(*codec.Codec) {}
 
 // Cleanup is the request and command that deletes a COMMITTED record whose
-// locks are all resolved. It has no answer.
+// locks are all resolved. It has no response.
 type Cleanup struct {
 	ID kv.TransactionID
 }

@@ -77,8 +77,8 @@ func normalizeValue(random *rand.Rand, value any) {
 	}
 }
 
-// drawMessages returns one message of every kind.
-func drawMessages(random *rand.Rand) []Message {
+// generateMessages returns one message of every kind.
+func generateMessages(random *rand.Rand) []Message {
 	var messages []Message
 	for _, construct := range constructors {
 		if construct != nil {
@@ -104,7 +104,7 @@ func TestEveryKindRoundTripsInAFrame(t *testing.T) {
 		var header FrameHeader
 		fillValue(random, reflect.ValueOf(&header).Elem())
 		var sent []Envelope
-		for _, message := range drawMessages(random) {
+		for _, message := range generateMessages(random) {
 			sent = append(sent, Envelope{From: 7, Origin: kv.NodeID(random.Uint32()), Group: kv.GroupID(random.Uint32()), CallID: CallID(random.Uint64()), Body: message})
 		}
 		decodedHeader, received, err := DecodeFrame(7, encodeFrame(header, sent...), nil)
@@ -125,8 +125,8 @@ func TestHeaderHasItsDeclaredSize(t *testing.T) {
 	}
 }
 
-func TestTruncatedMessageIsRefused(t *testing.T) {
-	for _, message := range drawMessages(rand.New(rand.NewPCG(1, 1))) {
+func TestTruncatedMessageIsRejected(t *testing.T) {
+	for _, message := range generateMessages(rand.New(rand.NewPCG(1, 1))) {
 		frame := encodeFrame(FrameHeader{}, Envelope{Body: message})
 		for length := range frame {
 			if _, _, err := DecodeFrame(1, frame[:length], nil); length != FrameHeaderBytes && !errors.Is(err, codec.ErrMalformed) {
@@ -136,15 +136,15 @@ func TestTruncatedMessageIsRefused(t *testing.T) {
 	}
 }
 
-func drawCommands() []Message {
-	return slices.DeleteFunc(drawMessages(rand.New(rand.NewPCG(1, 1))), func(message Message) bool {
+func generateCommands() []Message {
+	return slices.DeleteFunc(generateMessages(rand.New(rand.NewPCG(1, 1))), func(message Message) bool {
 		return !slices.Contains([]Kind{KindLock, KindDecide, KindResolve, KindCleanup, KindFence, KindUpdateDirectory}, message.GetKind())
 	})
 }
 
-func TestEntryRoundTripsAndRefusesAnotherVersion(t *testing.T) {
+func TestEntryRoundTripsAndRejectsAnotherVersion(t *testing.T) {
 	var builder EntryBuilder
-	for _, command := range drawCommands() {
+	for _, command := range generateCommands() {
 		builder.AddCommand(command)
 	}
 	encoded := builder.Finish(99)
@@ -153,7 +153,7 @@ func TestEntryRoundTripsAndRefusesAnotherVersion(t *testing.T) {
 		t.Fatalf("error=%v threshold=%d, expected 99", err, threshold)
 	}
 	var decoder CommandDecoder
-	for _, expected := range drawCommands() {
+	for _, expected := range generateCommands() {
 		command, byteCount, err := decoder.DecodeCommand(remaining)
 		if err != nil || !slices.Equal(codec.Append(nil, command), codec.Append(nil, expected)) {
 			t.Fatalf("error=%v command=%+v, expected %+v", err, command, expected)
@@ -180,7 +180,7 @@ func TestRaftMessageKeepsItsFieldsThroughTheLibraryType(t *testing.T) {
 }
 
 func FuzzDecodeFrame(f *testing.F) {
-	for _, message := range drawMessages(rand.New(rand.NewPCG(1, 1))) {
+	for _, message := range generateMessages(rand.New(rand.NewPCG(1, 1))) {
 		f.Add(encodeFrame(FrameHeader{}, Envelope{Body: message}))
 	}
 	f.Add(append(encodeFrame(FrameHeader{}), 0, 0, 0, 0))
@@ -199,7 +199,7 @@ func FuzzDecodeFrame(f *testing.F) {
 }
 
 func FuzzDecodeCommand(f *testing.F) {
-	for _, command := range drawCommands() {
+	for _, command := range generateCommands() {
 		f.Add(codec.Append([]byte{byte(command.GetKind())}, command))
 	}
 	var reused CommandDecoder
@@ -221,7 +221,7 @@ func FuzzDecodeCommand(f *testing.F) {
 	})
 }
 
-func TestFramePastMaxItemCountIsRefused(t *testing.T) {
+func TestFramePastMaxItemCountIsRejected(t *testing.T) {
 	envelope := codec.Append(nil, &Envelope{Body: &Done{}})
 	for name, frame := range map[string][]byte{
 		"envelopes":  append(encodeFrame(FrameHeader{}), slices.Repeat(envelope, maxFrameItemCount+1)...),

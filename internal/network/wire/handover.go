@@ -90,8 +90,8 @@ type HandoverOffer struct {
 	ID kv.HandoverID
 	// Nodes have confirmed the Freeze.
 	Nodes []kv.NodeID
-	// Parcel is the encoded spans and evidence.
-	Parcel []byte
+	// HandoverState is the encoded spans and evidence.
+	HandoverState []byte
 	// IsDryRun asks only whether the target would accept. It precedes the Freeze.
 	IsDryRun bool
 }
@@ -101,11 +101,11 @@ func (*HandoverOffer) GetKind() Kind { return KindHandoverOffer }
 func (m *HandoverOffer) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ID)
 	codec.UintSlice(c, &m.Nodes)
-	c.Bytes(&m.Parcel)
+	c.Bytes(&m.HandoverState)
 	c.Bool(&m.IsDryRun)
 }
 
-// HandoverResult is the target's replicated decision, or its answer to a dry run.
+// HandoverResult is the target's replicated decision, or its response to a dry run.
 type HandoverResult struct {
 	IsAccepted bool
 }
@@ -117,15 +117,15 @@ func (m *HandoverResult) Code(c *codec.Codec) { c.Bool(&m.IsAccepted) }
 // Adopt is the command that decides a handover in the target's log. Without a
 // Parcel it cancels.
 type Adopt struct {
-	ID     kv.HandoverID
-	Parcel []byte
+	ID            kv.HandoverID
+	HandoverState []byte
 }
 
 func (*Adopt) GetKind() Kind { return KindAdopt }
 
 func (m *Adopt) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ID)
-	c.Bytes(&m.Parcel)
+	c.Bytes(&m.HandoverState)
 }
 
 // Unfreeze is the command that ends a handover in the source's log: it drops the

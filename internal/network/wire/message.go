@@ -44,7 +44,7 @@ const (
 	KindStale
 	KindLock
 	KindFence
-	KindDelegation
+	KindDirectAck
 	KindFreeze
 	KindAdopt
 	KindUnfreeze
@@ -82,7 +82,7 @@ const (
 	KindHeartbeatReply
 	KindDirectoryRequest
 	KindDirectoryOffer
-	KindSurveyRequest
+	KindLoadReportRequest
 	KindNodeReport
 	KindLagReport
 )

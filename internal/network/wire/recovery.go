@@ -89,13 +89,13 @@ func (m *Query) Code(c *codec.Codec) {
 
 // QueryResult answers a Query.
 type QueryResult struct {
-	// Stamp is the highest stamp if all the Prepares landed, and zero otherwise.
-	Stamp hlc.Timestamp
+	// LockTimestamp is the highest lock timestamp if all the Prepares landed, and zero otherwise.
+	LockTimestamp hlc.Timestamp
 }
 
 func (*QueryResult) GetKind() Kind { return KindQueryResult }
 
-func (m *QueryResult) Code(c *codec.Codec) { codec.Fixed(c, &m.Stamp) }
+func (m *QueryResult) Code(c *codec.Codec) { codec.Fixed(c, &m.LockTimestamp) }
 
 // Fence is the command that stops any further Prepare of a transaction from
 // landing in the group.

@@ -11,7 +11,7 @@ func init() {
 	register[SnapshotAck]()
 	register[MembershipQuery]()
 	register[Eviction]()
-	register[Delegation]()
+	register[DirectAck]()
 	register[LeaderQuery]()
 	register[Resignation]()
 }
@@ -94,47 +94,47 @@ func (*Eviction) GetKind() Kind { return KindEviction }
 
 func (m *Eviction) Code(c *codec.Codec) { codec.Uint(c, &m.Replica) }
 
-// Answer is the PrepareResult that a caller gets once its entry is committed.
-type Answer struct {
+// Response is the PrepareResult that a caller gets once its entry is committed.
+type Response struct {
 	Caller kv.NodeID
 	CallID CallID
-	// Stamp is zero if the entry fences the Prepare because of Key.
-	Stamp hlc.Timestamp
-	Key   []byte
+	// LockTimestamp is zero if the entry fences the Prepare because of Key.
+	LockTimestamp hlc.Timestamp
+	Key           []byte
 }
 
 // GetResult returns the message for the caller.
-func (m *Answer) GetResult() PrepareResult {
-	if m.Stamp == 0 {
+func (m *Response) GetResult() PrepareResult {
+	if m.LockTimestamp == 0 {
 		return PrepareResult{Status: PrepareFenced, Key: m.Key}
 	}
-	return PrepareResult{Status: PrepareLanded, Stamp: m.Stamp}
+	return PrepareResult{Status: PrepareLanded, LockTimestamp: m.LockTimestamp}
 }
 
-func (m *Answer) Code(c *codec.Codec) {
+func (m *Response) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Caller)
 	codec.Uint(c, &m.CallID)
-	codec.Fixed(c, &m.Stamp)
+	codec.Fixed(c, &m.LockTimestamp)
 	c.Bytes(&m.Key)
 }
 
-// Delegation tells a follower that the leader has synced its log through Index,
+// DirectAck tells a follower that the leader has synced its log through Index,
 // an entry of Term, and that the two of them are a majority. The follower sends
-// the Answers once it has synced that entry too.
-type Delegation struct {
-	To      kv.ReplicaID
-	Term    uint64
-	Index   uint64
-	Answers []Answer
+// the Responses once it has synced that entry too.
+type DirectAck struct {
+	To        kv.ReplicaID
+	Term      uint64
+	Index     uint64
+	Responses []Response
 }
 
-func (*Delegation) GetKind() Kind { return KindDelegation }
+func (*DirectAck) GetKind() Kind { return KindDirectAck }
 
-func (m *Delegation) Code(c *codec.Codec) {
+func (m *DirectAck) Code(c *codec.Codec) {
 	codec.Uint(c, &m.To)
 	codec.Uint(c, &m.Term)
 	codec.Uint(c, &m.Index)
-	codec.Slice(c, &m.Answers, (*Answer).Code)
+	codec.Slice(c, &m.Responses, (*Response).Code)
 }
 
 // LeaderQuery asks the node of Leader whether that replica still leads in Term.

@@ -9,7 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// The checks in this file refuse messages that decode but that no correct node
+// The checks in this file reject messages that decode but that no correct node
 // sends, and on which the receiver would panic. They do not make a node safe from
 // a peer that lies.
 

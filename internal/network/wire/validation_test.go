@@ -9,7 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-func TestInconsistentRaftMessageIsRefused(t *testing.T) {
+func TestInconsistentRaftMessageIsRejected(t *testing.T) {
 	const sender, receiver kv.ReplicaID = 1, 2
 	for name, change := range map[string]func(*Raft){
 		"valid":                   func(*Raft) {},
@@ -31,7 +31,7 @@ func TestInconsistentRaftMessageIsRefused(t *testing.T) {
 	}
 }
 
-func TestResponseThatDoesNotFitItsRequestIsRefused(t *testing.T) {
+func TestResponseThatDoesNotFitItsRequestIsRejected(t *testing.T) {
 	for _, pair := range [][2]Message{
 		{&Read{Keys: make([][]byte, 1)}, &ReadResult{Versions: make([]kv.Version, 2)}},
 		{&Scan{}, &ScanResult{Truncated: true}},

@@ -22,7 +22,7 @@ func newEmptyCheckpoint() *checkpoint {
 func makeCheckpoint() *checkpoint {
 	state := groupstate.New(groupstate.NewWorkspace(nil, nil))
 	var entry wire.EntryBuilder
-	entry.AddCommand(&wire.Lock{Stamp: 8, Prepare: wire.Prepare{Writes: []kv.Write{{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1}}, Staging: &wire.Record{}}})
+	entry.AddCommand(&wire.Lock{LockTimestamp: 8, Prepare: wire.Prepare{Writes: []kv.Write{{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1}}, Staging: &wire.Record{}}})
 	entry.AddCommand(&wire.Fence{ID: kv.TransactionID{Deadline: 10}})
 	if err := state.Apply(entry.Finish(9)); err != nil {
 		panic(err)
@@ -50,7 +50,7 @@ func describeValue(value codec.Value) any {
 	return []any{fields, state.GetThreshold(), state.ListDirectoryChanges(0), state.ListTransactions(), state.HasReceipt(kv.TransactionID{Deadline: 10})}
 }
 
-func TestCheckpointAndLogRecordRoundTripAndRefuseAnotherVersion(t *testing.T) {
+func TestCheckpointAndLogRecordRoundTripAndRejectAnotherVersion(t *testing.T) {
 	for original, decoded := range map[codec.Value]codec.Value{makeCheckpoint(): newEmptyCheckpoint(), makeRecord(4, 11, 13): &logRecord{}} {
 		encoded := codec.Append(nil, original)
 		if err := codec.Decode(encoded, decoded); err != nil || !bytes.Equal(codec.Append(nil, decoded), encoded) {

@@ -53,7 +53,7 @@ type confirmation struct {
 	votersIndex uint64
 }
 
-// startConfirmation also covers a founder's new replica, because a rolled-back node
+// startConfirmation also covers an initial member's new replica, because a rolled-back node
 // creates that a second time. A replica without a snapshot has no vote.
 func (r *Replica) startConfirmation() {
 	if r.context.Incarnation > 1 && r.isInitialized() && !r.isContradicted {

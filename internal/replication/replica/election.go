@@ -86,7 +86,7 @@ func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
 	return isTransfer || !r.hasQuorumSupport(0)
 }
 
-// observeOwnVote yields to a candidate that got this replica's vote. A refused
+// observeOwnVote yields to a candidate that got this replica's vote. A rejected
 // candidate usually has a shorter log, so this replica campaigns at once.
 func (r *Replica) observeOwnVote(granted bool) {
 	if granted {

@@ -19,9 +19,9 @@ import (
 // The source's leader carries out a handover that the directory requests:
 //
 //  1. It asks the target whether it would accept, so that a handover that would fail freezes nothing.
-//  2. It proposes Freeze. Applying that moves the evidence of the spans into a parcel.
+//  2. It proposes Freeze. Applying that moves the transaction state of the spans into a handover state.
 //  3. Every replica confirms the Freeze, so every node has all rows of the spans.
-//  4. It offers the parcel, or after a timeout a cancellation. The target's log decides.
+//  4. It offers the handover state, or after a timeout a cancellation. The target's log decides.
 //  5. It proposes Unfreeze with that decision, and reports it to the system group.
 //
 // A leader that inherits a Freeze starts at step 4 with a cancellation.
@@ -127,9 +127,9 @@ func (r *Replica) advanceFrozenHandover(run *handoverRun, frozen *groupstate.Fro
 		run.nextCallAt = 0
 		r.leaseholder.ProposeHandover(&wire.Unfreeze{ID: run.id, IsAccepted: run.decision.IsAccepted})
 		return
-	case run.freezeIndex == 0 || run.hasOffered || len(frozen.Parcel) > limits.MaxHandoverStateBytes:
+	case run.freezeIndex == 0 || run.hasOffered || len(frozen.HandoverState) > limits.MaxHandoverStateBytes:
 	case !slices.ContainsFunc(r.membership.Voters, func(id kv.ReplicaID) bool { return !slices.Contains(run.confirmed, id.Node()) }):
-		offer.Nodes, offer.Parcel = slices.Clone(run.confirmed), frozen.Parcel
+		offer.Nodes, offer.HandoverState = slices.Clone(run.confirmed), frozen.HandoverState
 	case r.context.Now < run.deadline:
 		r.notifyFollowersOfFreeze(run)
 		return
@@ -161,7 +161,7 @@ func (r *Replica) callForHandover(group kv.GroupID, request wire.Message, handle
 	run.isCalling = true
 	r.host.config.Services.Router.Call(group, request, r.context.Now+handoverCallTimeout, func(response wire.Message) {
 		run.isCalling, run.nextCallAt = false, r.context.Now+handoverRetryInterval
-		if result, isAnswered := response.(*wire.HandoverResult); isAnswered {
+		if result, hasResponse := response.(*wire.HandoverResult); hasResponse {
 			handle(result)
 		}
 		r.ScheduleFlush()

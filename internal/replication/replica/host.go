@@ -46,8 +46,8 @@ type Host struct {
 
 	byGroup  map[kv.GroupID]*Replica
 	replicas []*Replica
-	// founding has the groups whose first replica here waits for a flush of the store.
-	founding map[kv.GroupID]bool
+	// initializing has the groups whose first replica here waits for a flush of the store.
+	initializing map[kv.GroupID]bool
 	// scheduled replicas are flushed at the end of the batch of events, and
 	// active ones are ticked.
 	scheduled, active []*Replica
@@ -85,7 +85,7 @@ func NewHost(config Config) *Host {
 	context, session := config.Services.Context, config.Store.NewSession()
 	return &Host{
 		config: config, context: context, session: session, workspace: groupstate.NewWorkspace(session, context.Metrics),
-		byGroup: map[kv.GroupID]*Replica{}, founding: map[kv.GroupID]bool{},
+		byGroup: map[kv.GroupID]*Replica{}, initializing: map[kv.GroupID]bool{},
 	}
 }
 
@@ -132,9 +132,9 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		if r.accepts(envelope.From, body.To) {
 			r.handleSnapshotChunk(body)
 		}
-	case *wire.Delegation:
+	case *wire.DirectAck:
 		if r.accepts(envelope.From, body.To) {
-			r.handleDelegation(body)
+			r.handleDirectAck(body)
 		}
 	case *wire.SnapshotAck:
 		r.handleSnapshotAck(body)

@@ -54,7 +54,7 @@ func TestReplayRebuildsTheLogAfterTheCheckpoint(t *testing.T) {
 	}
 }
 
-func TestLogThatLacksEntriesIsRefused(t *testing.T) {
+func TestLogThatLacksEntriesIsRejected(t *testing.T) {
 	committedPastEnd := makeRecord(3, 11, 11)
 	committedPastEnd.commitIndex = 12
 	for _, record := range []*logRecord{makeRecord(3, 12, 13), committedPastEnd} {
@@ -66,7 +66,7 @@ func TestLogThatLacksEntriesIsRefused(t *testing.T) {
 	}
 }
 
-func TestStoreThatLacksAnInstalledSnapshotIsRefused(t *testing.T) {
+func TestStoreThatLacksAnInstalledSnapshotIsRejected(t *testing.T) {
 	for isProvisional, expected := range map[bool]error{true: nil, false: ErrMissingEntries} {
 		record := makeRecord(4, 21, 22)
 		record.logEpoch, record.isEpochProvisional = 6, isProvisional
@@ -77,7 +77,7 @@ func TestStoreThatLacksAnInstalledSnapshotIsRefused(t *testing.T) {
 	}
 }
 
-func TestStoreThatLacksAReplicaWithLogRecordsIsRefused(t *testing.T) {
+func TestStoreThatLacksAReplicaWithLogRecordsIsRejected(t *testing.T) {
 	for name, change := range map[string]func(*logRecord){
 		"later group":    func(record *logRecord) { record.group = 2 },
 		"later replica":  func(record *logRecord) { record.id = kv.MakeReplicaID(1, 2) },

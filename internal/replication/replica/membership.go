@@ -196,7 +196,7 @@ func (r *Replica) applyMembershipChange(data []byte) {
 // createIfListed creates the empty replica that the directory assigns to this node.
 func (h *Host) createIfListed(group kv.GroupID) *Replica {
 	id := h.context.Directory.Groups[group].FindReplica(h.context.NodeID)
-	if id == 0 || h.createFounderReplica(&h.context.Directory.Groups[group]) {
+	if id == 0 || h.createInitialMemberReplica(&h.context.Directory.Groups[group]) {
 		return nil
 	}
 	r := h.newReplica(group, id)

@@ -65,7 +65,7 @@ type Replica struct {
 	leadership  *leadership
 	leaseholder *leaseholder.Leaseholder
 	receiver    snapshotReceiver
-	delegations delegations
+	directAcks  directAcks
 	probes      []probe
 	replacement replacement
 
@@ -227,7 +227,7 @@ func (r *Replica) observeRole() {
 	if r.leadership != nil {
 		r.endLeadership()
 	}
-	r.term, r.role, r.delegations = term, status.RaftState, delegations{}
+	r.term, r.role, r.directAcks = term, status.RaftState, directAcks{}
 	switch r.role {
 	case raft.StateFollower, raft.StatePreCandidate:
 	case raft.StateLeader:
@@ -240,13 +240,13 @@ func (r *Replica) observeRole() {
 }
 
 // Propose implements leaseholder.Replica.
-func (r *Replica) Propose(data []byte, answers []wire.Answer) {
+func (r *Replica) Propose(data []byte, responses []wire.Response) {
 	if err := r.raft.Propose(data); err != nil {
 		panic(fmt.Errorf("group %d dropped a proposal of its leaseholder: %w", r.group, err))
 	}
 	r.leadership.lastIndex++
-	if len(answers) > 0 {
-		r.leadership.undelegated = append(r.leadership.undelegated, entryAnswers{index: r.leadership.lastIndex, answers: answers})
+	if len(responses) > 0 {
+		r.leadership.unsyncedResponses = append(r.leadership.unsyncedResponses, entryResponses{index: r.leadership.lastIndex, responses: responses})
 	}
 	r.ScheduleFlush()
 	r.activate() // A probe sends the commit index if no entry follows.
@@ -339,7 +339,7 @@ func (r *Replica) deliverResponses(messages []*raftpb.Message) {
 		isAcknowledgement := message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() == r.term
 		if message.GetTo() == uint64(r.id) {
 			if isAcknowledgement && r.leadership != nil {
-				r.delegateAnswers(message.GetIndex())
+				r.sendDirectAcks(message.GetIndex())
 			}
 			r.step(message)
 		} else {
@@ -354,7 +354,7 @@ func (r *Replica) deliverResponses(messages []*raftpb.Message) {
 func (r *Replica) sendRaft(message *raftpb.Message) {
 	messageType, to := message.GetType(), kv.ReplicaID(message.GetTo())
 	// An append that carries only a commit index is dropped: the next append or
-	// probe carries it too, and no answer to a client depends on a follower's apply.
+	// probe carries it too, and no response to a client depends on a follower's apply.
 	isCommitOnly := messageType == raftpb.MsgApp && len(message.Entries) == 0 && (r.leadership == nil || !r.leadership.isProbing)
 	if isCommitOnly || !r.context.Liveness.IsVerified(to.Node()) {
 		return
@@ -397,7 +397,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 				r.stopForMalformedEntry(err)
 			}
 			if r.leaseholder != nil {
-				r.leaseholder.ObserveApplied(r.leadership.takeDelegated(entry.GetIndex()))
+				r.leaseholder.ObserveApplied(r.leadership.takeDirectAckIndex(entry.GetIndex()))
 			}
 			if event := r.state.TakeHandoverEvent(); event != nil {
 				r.observeHandover(event)
@@ -408,7 +408,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 }
 
 // stopForMalformedEntry ends the node with an error, and keeps its data. Skipping a
-// committed entry would give wrong answers, and the other replicas may have it too.
+// committed entry would give wrong responses, and the other replicas may have it too.
 func (r *Replica) stopForMalformedEntry(cause error) {
 	panic(&mvcc.StorageError{Cause: fmt.Errorf("group=%d cannot apply the committed entry at index=%d: %w", r.group, r.appliedIndex, cause)})
 }

@@ -40,9 +40,9 @@ type snapshotSender struct {
 	// encodedImage is the part of the image that is not yet sent.
 	encodedImage []byte
 	// chunk is the last one sent.
-	chunk                           *wire.SnapshotChunk
-	firstSentAt, sentAt, answeredAt time.Duration
-	isReading, isCancelled          bool
+	chunk                            *wire.SnapshotChunk
+	firstSentAt, sentAt, respondedAt time.Duration
+	isReading, isCancelled           bool
 	// isPaced is set if the rate limit applies, and isThrottled while the next chunk waits for it.
 	isPaced, isThrottled bool
 }
@@ -104,7 +104,7 @@ func (h *Host) tickSnapshots() {
 		case s.isCancelled:
 		case s.isThrottled:
 			s.sendNextChunk()
-		case now-max(s.firstSentAt, s.answeredAt) >= snapshotTimeout || now-s.firstSentAt >= importTimeout ||
+		case now-max(s.firstSentAt, s.respondedAt) >= snapshotTimeout || now-s.firstSentAt >= importTimeout ||
 			h.context.Liveness.IsSuspected(s.follower.id.Node()):
 			s.finish(raft.SnapshotFailure)
 		case now-s.sentAt >= chunkResendInterval:
@@ -151,7 +151,7 @@ func (r *Replica) handleSnapshotAck(ack *wire.SnapshotAck) {
 		if s == nil || s.chunk == nil || s.isReading || s.isThrottled || s.chunk.StreamID != ack.StreamID {
 			continue
 		}
-		if s.answeredAt = r.context.Now; s.chunk.Index != ack.Index {
+		if s.respondedAt = r.context.Now; s.chunk.Index != ack.Index {
 			continue
 		}
 		switch s.chunk.Type {
@@ -164,7 +164,7 @@ func (r *Replica) handleSnapshotAck(ack *wire.SnapshotAck) {
 			captured := r.getImage()
 			s.encodedImage = codec.Append(nil, &captured)
 			s.exporter = r.host.config.Store.NewExporter(mvcc.ExportSource{
-				Spans: r.state.GetOwnership().ListStoredSpans(), Threshold: r.state.GetStoredThreshold(), LockStamps: r.state.ListLockStamps(),
+				Spans: r.state.GetOwnership().ListStoredSpans(), Threshold: r.state.GetStoredThreshold(), LockTimestamps: r.state.ListLockTimestamps(),
 			}, ack.Since)
 			s.sendNextChunk()
 		case wire.ChunkLastState:

@@ -39,7 +39,7 @@ func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
 	defer pool.Close()
 	addresses := listDistinct(slices.Concat(m.config.JoinAddresses, m.config.Former.Addresses))
 	interval := max(minPollInterval, time.Duration(len(addresses))*pollIntervalPerAddress)
-	var loggedRefusal string
+	var loggedRejection string
 	for {
 		current, err := m.getRecord()
 		switch held := current.reservation; {
@@ -58,8 +58,8 @@ func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
 			if err == nil || status.Code(err) == codes.InvalidArgument {
 				return admission, err
 			}
-			if ctx.Err() == nil && err.Error() != loggedRefusal {
-				loggedRefusal = err.Error()
+			if ctx.Err() == nil && err.Error() != loggedRejection {
+				loggedRejection = err.Error()
 				m.config.Logger.Warn("not admitted to the cluster yet; retrying", "error", err)
 			}
 		}

@@ -7,7 +7,7 @@
 //
 //  1. A store has at most one reservation, and takes none once it has a cluster ID.
 //  2. The cluster exists once the initiator has saved its ID, which it does only
-//     after every founder has saved a reservation.
+//     after every initial member has saved a reservation.
 //  3. A reservation is released only after the initiator's store has reported
 //     that the attempt ended without a cluster.
 //  4. A store's cluster ID never changes.

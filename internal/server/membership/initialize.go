@@ -14,7 +14,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
-// reserveTimeout ends an attempt that a paused founder would keep pending.
+// reserveTimeout ends an attempt that a paused initial member would keep pending.
 const reserveTimeout = 20 * time.Second
 
 // Initialize creates a cluster from the waiting nodes. Its errors are gRPC statuses.
@@ -29,7 +29,7 @@ func (m *Member) Initialize(ctx context.Context, request *parakvv1.InitializeReq
 	defer m.endAttempt()
 	pool := adminclient.Pool{Credentials: m.config.Credentials}
 	defer pool.Close()
-	if layout.Nodes, err = m.waitForFounders(ctx, &pool, int(request.NodeCount)); err != nil {
+	if layout.Nodes, err = m.waitForInitialMembers(ctx, &pool, int(request.NodeCount)); err != nil {
 		return nil, err
 	}
 	d, err := directory.Build(layout)
@@ -38,7 +38,7 @@ func (m *Member) Initialize(ctx context.Context, request *parakvv1.InitializeReq
 	}
 	addresses := DescribeCluster(d).Addresses
 	reserveRequest := &parakvv1.ReserveRequest{Initiator: m.describeSelf(), Directory: codec.Append(nil, d)}
-	// Concurrent attempts meet at the first founder, where all but one fail
+	// Concurrent attempts meet at the first initial member, where all but one fail
 	// before they reserve anything that the remaining one needs.
 	for _, batch := range [][]string{addresses[:1], addresses[1:]} {
 		if err := reserveAll(ctx, &pool, batch, reserveRequest); err != nil {
@@ -48,7 +48,7 @@ func (m *Member) Initialize(ctx context.Context, request *parakvv1.InitializeReq
 	if err := m.commitReservation(d.ClusterID); err != nil {
 		return nil, convertFailure(err)
 	}
-	// A founder that misses this probe learns the outcome from its own.
+	// An initial member that misses this probe learns the outcome from its own.
 	m.probeAll(ctx, &pool, addresses, false)
 	return &parakvv1.InitializeResponse{
 		ClusterId:  d.ClusterID,
@@ -91,7 +91,7 @@ func (m *Member) beginAttempt() (uint64, error) {
 	if m.pendingClusterID != 0 {
 		return 0, status.Errorf(codes.Aborted, "another init is running on the node at address=%s", m.config.Address)
 	}
-	m.pendingClusterID = drawID()
+	m.pendingClusterID = sampleID()
 	return m.pendingClusterID, nil
 }
 

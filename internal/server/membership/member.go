@@ -65,8 +65,8 @@ type Member struct {
 	// recordChanged wakes WaitForAdmission.
 	recordChanged   chan struct{}
 	probedAddresses addressCache
-	// refusedAddresses is the set that logRefusal has logged.
-	refusedAddresses sync.Map
+	// rejectedAddresses is the set that logRejection has logged.
+	rejectedAddresses sync.Map
 	// startsAtRegisteredAddress is false until AttachNode has read the directory.
 	startsAtRegisteredAddress atomic.Bool
 
@@ -82,10 +82,10 @@ type Member struct {
 
 // Open loads the record, or saves one with a new store ID.
 func Open(config Config) (*Member, error) {
-	m := &Member{config: config, processID: drawID(), recordChanged: make(chan struct{}, 1)}
+	m := &Member{config: config, processID: sampleID(), recordChanged: make(chan struct{}, 1)}
 	var err error
 	if config.Record == nil {
-		err = m.saveRecord(record{storeID: drawID(), clusterID: config.Former.ID})
+		err = m.saveRecord(record{storeID: sampleID(), clusterID: config.Former.ID})
 	} else {
 		err = codec.Decode(config.Record, &m.record)
 	}
@@ -159,8 +159,8 @@ func (m *Member) describeRecord(r record) *parakvv1.Member {
 	return &parakvv1.Member{StoreId: r.storeID, Address: m.config.Address, Zone: m.config.Zone, ClusterId: r.clusterID, ProcessId: m.processID}
 }
 
-// drawID returns a random number other than zero.
-func drawID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
+// sampleID returns a random number other than zero.
+func sampleID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
 // findStore returns the node of the store, or nil.
 func findStore(d *directory.Directory, storeID uint64) *directory.Node {

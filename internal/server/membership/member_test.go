@@ -207,7 +207,7 @@ func TestCommitSurvivesACrashOfTheInitiator(t *testing.T) {
 	if _, err := processes[1].initializeCluster(); err == nil {
 		t.Fatal("init succeeded despite the crash")
 	}
-	// The founders keep their reservations while the initiator is down.
+	// The initial members keep their reservations while the initiator is down.
 	held := processes[0].member.Load().record.reservation
 	err := getError(processes[0].member.Load().Reserve(t.Context(), &parakvv1.ReserveRequest{Directory: codec.Append(nil, &held.directory)}))
 	if status.Code(err) != codes.Aborted {
@@ -219,7 +219,7 @@ func TestCommitSurvivesACrashOfTheInitiator(t *testing.T) {
 	}
 }
 
-func TestFounderLearnsOfTheCommitFromAnotherFounder(t *testing.T) {
+func TestInitialMemberLearnsOfTheCommitFromAnotherInitialMember(t *testing.T) {
 	processes := startProcesses(t, 3)
 	processes[2].crashAtSave(false, isCommit)
 	response, err := processes[0].initializeCluster()
@@ -246,24 +246,24 @@ func TestInitializeNamesWhatIsMissingOrInvalid(t *testing.T) {
 		}
 	}
 
-	founder := func(zone string, joinAddresses ...string) *parakvv1.ProbeResponse {
-		return &parakvv1.ProbeResponse{Member: &parakvv1.Member{StoreId: drawID(), Address: zone + ":1", Zone: zone}, JoinAddresses: joinAddresses}
+	initialMember := func(zone string, joinAddresses ...string) *parakvv1.ProbeResponse {
+		return &parakvv1.ProbeResponse{Member: &parakvv1.Member{StoreId: sampleID(), Address: zone + ":1", Zone: zone}, JoinAddresses: joinAddresses}
 	}
 	for _, test := range []struct {
 		expected  string
 		responses map[string]*parakvv1.ProbeResponse
 		nodeCount int
 	}{
-		{"1 nodes are waiting, expected node_count=4", map[string]*parakvv1.ProbeResponse{"a:1": founder("a")}, 4},
-		{`the join addresses ["b:1"] do not answer`, map[string]*parakvv1.ProbeResponse{"a:1": founder("a", "b:1"), "b:1": nil}, 0},
-		{`2 nodes are waiting in the zones ["a" "b"], expected 3 zones`, map[string]*parakvv1.ProbeResponse{"a:1": founder("a"), "b:1": founder("b")}, 0},
+		{"1 nodes are waiting, expected node_count=4", map[string]*parakvv1.ProbeResponse{"a:1": initialMember("a")}, 4},
+		{`the join addresses ["b:1"] do not answer`, map[string]*parakvv1.ProbeResponse{"a:1": initialMember("a", "b:1"), "b:1": nil}, 0},
+		{`2 nodes are waiting in the zones ["a" "b"], expected 3 zones`, map[string]*parakvv1.ProbeResponse{"a:1": initialMember("a"), "b:1": initialMember("b")}, 0},
 	} {
-		founders, err := listFounders(test.responses)
-		if missing := describeMissingNodes(test.responses, founders, test.nodeCount); err != nil || missing != test.expected {
+		initialMembers, err := listInitialMembers(test.responses)
+		if missing := describeMissingNodes(test.responses, initialMembers, test.nodeCount); err != nil || missing != test.expected {
 			t.Errorf("missing=%q, error=%v, expected %q", missing, err, test.expected)
 		}
 	}
-	if _, err := listFounders(map[string]*parakvv1.ProbeResponse{"x:1": founder("a"), "y:1": founder("a")}); status.Code(err) != codes.FailedPrecondition {
+	if _, err := listInitialMembers(map[string]*parakvv1.ProbeResponse{"x:1": initialMember("a"), "y:1": initialMember("a")}); status.Code(err) != codes.FailedPrecondition {
 		t.Errorf("error=%v for two stores at one advertised address, expected FAILED_PRECONDITION", err)
 	}
 }

@@ -66,17 +66,17 @@ func (m *Member) sendProbes(ctx context.Context, pool *adminclient.Pool, address
 	failures := pool.CallEach(addresses, func(index int, connection *grpc.ClientConn) (err error) {
 		responses[index], err = parakvv1.NewMembershipClient(connection).Probe(ctx, request)
 		m.observeMember(responses[index].GetMember())
-		m.logRefusal(addresses[index], err)
+		m.logRejection(addresses[index], err)
 		return err
 	})
 	return responses, failures
 }
 
-// logRefusal logs a TLS failure once, because the node would otherwise wait in silence.
-func (m *Member) logRefusal(address string, err error) {
-	if refusal, isRefusal := errors.AsType[*certs.RefusalError](err); isRefusal {
-		if _, isLogged := m.refusedAddresses.LoadOrStore(address, true); !isLogged {
-			m.config.Logger.Warn("no TLS connection to another node", "address", address, "error", refusal)
+// logRejection logs a TLS failure once, because the node would otherwise wait in silence.
+func (m *Member) logRejection(address string, err error) {
+	if rejection, isRejection := errors.AsType[*certs.RejectionError](err); isRejection {
+		if _, isLogged := m.rejectedAddresses.LoadOrStore(address, true); !isLogged {
+			m.config.Logger.Warn("no TLS connection to another node", "address", address, "error", rejection)
 		}
 	}
 }

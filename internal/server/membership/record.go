@@ -12,7 +12,7 @@ type record struct {
 	storeID uint64
 	// clusterID is the existing cluster that the store belongs to or is joining.
 	clusterID uint64
-	// A founder keeps its reservation until its node has started.
+	// An initial member keeps its reservation until its node has started.
 	reservation *reservation
 }
 

@@ -51,12 +51,12 @@ func (m *Member) commitReservation(clusterID uint64) error {
 }
 
 // resolveReservation commits or releases held if the outcome of its attempt can
-// be learned. The caller read held before the probe starts, so the answer cannot
+// be learned. The caller read held before the probe starts, so the response cannot
 // date from before the attempt.
 func (m *Member) resolveReservation(ctx context.Context, pool *adminclient.Pool, held *reservation) {
 	initiator := m.probeAll(ctx, pool, []string{held.initiatorAddress}, false)[0]
 	if initiator.GetMember().GetStoreId() != held.initiatorStoreID {
-		// Any founder that has learned of a commit reports the cluster's ID.
+		// Any initial member that has learned of a commit reports the cluster's ID.
 		m.probeAll(ctx, pool, DescribeCluster(&held.directory).Addresses, false)
 		return
 	}

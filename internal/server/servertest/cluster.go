@@ -82,13 +82,13 @@ func Start(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{options: options, directory: directory}
-	if err := c.startFounders(); err != nil {
+	if err := c.startInitialMembers(); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
 }
 
-func (c *Cluster) startFounders() (err error) {
+func (c *Cluster) startInitialMembers() (err error) {
 	if c.admin.Credentials, err = certs.Load(c.options.TLSDirectory); err != nil {
 		return err
 	}

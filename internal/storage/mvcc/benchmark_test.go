@@ -98,8 +98,8 @@ func (w *ledgerWorkload) putBalance(account uint64) {
 	w.balanceTimestamps[account] = w.timestamp
 }
 
-// drawAccount returns one of the accounts of a replica, of which the first leads.
-func (w *ledgerWorkload) drawAccount(replica uint64) uint64 {
+// sampleAccount returns one of the accounts of a replica, of which the first leads.
+func (w *ledgerWorkload) sampleAccount(replica uint64) uint64 {
 	if w.variant.isUniform {
 		return 3*w.random.Uint64N(accountsPerSession/3) + replica
 	}
@@ -118,7 +118,7 @@ func (w *ledgerWorkload) runPass(b *testing.B) {
 			w.checkNewestVersion(b, w.random.Uint64(), 0)
 		}
 		for range 2 {
-			account := w.drawAccount(0)
+			account := w.sampleAccount(0)
 			w.checkNewestVersion(b, account, w.balanceTimestamps[account])
 		}
 	}
@@ -130,8 +130,8 @@ func (w *ledgerWorkload) runPass(b *testing.B) {
 		})
 	}
 	for replica := range uint64(3 * transfersPerPass) {
-		w.putBalance(w.drawAccount(replica % 3))
-		w.putBalance(w.drawAccount(replica % 3))
+		w.putBalance(w.sampleAccount(replica % 3))
+		w.putBalance(w.sampleAccount(replica % 3))
 		for _, valueBytes := range [...]int{32, 3, 100, 100, 100, 100} {
 			w.putValue(w.random.Uint64(), valueBytes)
 		}

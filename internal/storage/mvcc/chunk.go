@@ -36,8 +36,8 @@ type keyList struct {
 }
 
 type lockedKey struct {
-	key   []byte
-	stamp hlc.Timestamp
+	key           []byte
+	lockTimestamp hlc.Timestamp
 }
 
 // chunkItem is a Pebble key and value, or a keyList.
@@ -59,7 +59,7 @@ func (i *chunkItem) Code(c *codec.Codec) {
 	c.BytesSlice(&i.list.keys)
 	codec.Slice(c, &i.list.oldLocks, func(lock *lockedKey, c *codec.Codec) {
 		c.Bytes(&lock.key)
-		codec.Fixed(c, &lock.stamp)
+		codec.Fixed(c, &lock.lockTimestamp)
 	})
 }
 

@@ -279,7 +279,7 @@ func TestKeyListDeletesNoVersionThatTheExporterHasYetToStore(t *testing.T) {
 
 	exporter := source.store.NewExporter(ExportSource{
 		Spans: wholeStore.Spans, Threshold: makeTimestamp(6),
-		LockStamps: map[string]hlc.Timestamp{"resolved": makeTimestamp(1), "deleted and locked": makeTimestamp(5)},
+		LockTimestamps: map[string]hlc.Timestamp{"resolved": makeTimestamp(1), "deleted and locked": makeTimestamp(5)},
 	}, makeTimestamp(1))
 	defer exporter.Close()
 	for _, chunk := range readAllChunks(t, exporter, 1) {

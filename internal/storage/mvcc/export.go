@@ -19,9 +19,9 @@ type ExportSource struct {
 	// Spans are sorted and disjoint.
 	Spans []kv.Span
 	// The replica has had every version below Threshold, except those of a locked
-	// key at or above the lowest stamp of its locks, which LockStamps holds.
-	Threshold  hlc.Timestamp
-	LockStamps map[string]hlc.Timestamp
+	// key at or above the lowest lock timestamp of its locks, which LockTimestamps holds.
+	Threshold      hlc.Timestamp
+	LockTimestamps map[string]hlc.Timestamp
 }
 
 // Exporter reads versions and outcomes as of its creation.
@@ -51,9 +51,9 @@ func (s *Store) NewExporter(source ExportSource, since hlc.Timestamp) *Exporter 
 	if deletion := e.header.horizons.Deletion; deletion != 0 && deletion >= since {
 		e.unlisted, e.header.listedBelow = append([]kv.Span(nil), source.Spans...), min(deletion, source.Threshold)
 		spans := kv.MakeSpanSet(source.Spans)
-		for _, key := range slices.Sorted(maps.Keys(source.LockStamps)) {
-			if stamp := source.LockStamps[key]; stamp < e.header.listedBelow && spans.Contains([]byte(key)) {
-				e.oldLocks = append(e.oldLocks, lockedKey{key: []byte(key), stamp: stamp})
+		for _, key := range slices.Sorted(maps.Keys(source.LockTimestamps)) {
+			if lockTimestamp := source.LockTimestamps[key]; lockTimestamp < e.header.listedBelow && spans.Contains([]byte(key)) {
+				e.oldLocks = append(e.oldLocks, lockedKey{key: []byte(key), lockTimestamp: lockTimestamp})
 			}
 		}
 	}

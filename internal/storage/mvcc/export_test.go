@@ -79,7 +79,7 @@ var (
 	}
 )
 
-func TestImportRefusesMalformedChunks(t *testing.T) {
+func TestImportRejectsMalformedChunks(t *testing.T) {
 	for name, chunk := range malformedChunks {
 		t.Run(name, func(t *testing.T) {
 			store, _ := openTestSession(t, vfs.NewMem())
@@ -88,7 +88,7 @@ func TestImportRefusesMalformedChunks(t *testing.T) {
 	}
 }
 
-// FuzzImport requires that a refused chunk adds nothing, and that the store
+// FuzzImport requires that a rejected chunk adds nothing, and that the store
 // holds exactly the rows of an accepted one, and the deletions of its key lists.
 func FuzzImport(f *testing.F) {
 	f.Add(encodeChunk(validOutcomeRow, validVersionRow))

@@ -13,7 +13,7 @@ import (
 // failedCreateDelay paces Pebble, which retries a failed compaction without backoff.
 const failedCreateDelay = time.Millisecond
 
-// failStopFS refuses all writes once the store has failed. The disk then stays
+// failStopFS rejects all writes once the store has failed. The disk then stays
 // as a crash would leave it, so Pebble may keep running until Close:
 // it cannot retry a failed sync or delete a live table.
 //
@@ -27,7 +27,7 @@ type failStopFS struct {
 }
 
 func newFailStopFS(fs vfs.FS, latch *failureLatch) failStopFS {
-	refuseWrites := func(operation errorfs.Op) error {
+	rejectWrites := func(operation errorfs.Op) error {
 		err := latch.getError()
 		if err == nil || operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			return nil
@@ -37,7 +37,7 @@ func newFailStopFS(fs vfs.FS, latch *failureLatch) failStopFS {
 		}
 		return err
 	}
-	return failStopFS{FS: errorfs.Wrap(fs, errorfs.InjectorFunc(refuseWrites)), latch: latch}
+	return failStopFS{FS: errorfs.Wrap(fs, errorfs.InjectorFunc(rejectWrites)), latch: latch}
 }
 
 // Create implements vfs.FS.

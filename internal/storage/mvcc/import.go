@@ -55,16 +55,16 @@ func (i *Import) Run() error {
 func (i *Import) deleteUnlistedKeys(list *keyList, listedBelow hlc.Timestamp) error {
 	view := i.writer.store.openView()
 	defer view.closeView()
-	stamps := map[string]hlc.Timestamp{}
+	lockTimestamps := map[string]hlc.Timestamp{}
 	for _, lock := range list.oldLocks {
-		stamps[string(lock.key)] = lock.stamp
+		lockTimestamps[string(lock.key)] = lock.lockTimestamp
 	}
 	var commitErr error
 	err := view.iterateBounds(makeBounds(keyspaceVersion, list.span), func(iterator *mergedIterator) error {
 		return scanVersions(iterator, max(listedBelow, 1)-1, false, func(key []byte, version kv.Version) bool {
 			// A version at or above a lock's stamp is one that the exporter has yet to resolve.
-			stamp, isLocked := stamps[string(key)]
-			if _, isListed := slices.BinarySearchFunc(list.keys, key, bytes.Compare); !isListed && (!isLocked || version.Timestamp < stamp) {
+			lockTimestamp, isLocked := lockTimestamps[string(key)]
+			if _, isListed := slices.BinarySearchFunc(list.keys, key, bytes.Compare); !isListed && (!isLocked || version.Timestamp < lockTimestamp) {
 				i.writer.putRow(appendVersionKey(nil, key, version.Timestamp+1), nil)
 				commitErr = i.writer.commitIfFull()
 			}

@@ -66,7 +66,7 @@ type Store struct {
 	sortTask, flushTask, publishTask, reclaimTask, filterTask, chainTask, parityTask backgroundTask
 }
 
-// Open opens or creates the store in options.Directory. It refuses an unknown
+// Open opens or creates the store in options.Directory. It rejects an unknown
 // format version. The error matches ErrCorrupt if the store is damaged.
 func Open(options Options) (*Store, error) {
 	store := newStore(options)

@@ -89,7 +89,7 @@ func TestCloseKeepsOnlyFlushedWrites(t *testing.T) {
 	requireNoError(t, store.Close())
 }
 
-func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
+func TestOpenRejectsUnknownFormatVersion(t *testing.T) {
 	fs := vfs.NewMem()
 	store := openSmallStore(t, fs)
 	requireNoError(t, store.db.Set(formatVersionKey, []byte{formatVersion + 1}, pebble.NoSync))

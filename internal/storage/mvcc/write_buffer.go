@@ -60,7 +60,7 @@ func newWriteBuffer(pool *memoryPool, indexSlots int, fullBytes uint64) *writeBu
 
 var errBufferSealed = errors.New("the write buffer is sealed")
 
-// applyBatch refuses the batch if the buffer is sealed or precondition fails.
+// applyBatch rejects the batch if the buffer is sealed or precondition fails.
 func (b *writeBuffer) applyBatch(operations []batchOperation, precondition func() error) (unsortedCount int, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -103,7 +103,7 @@ func (b *writeBuffer) applyOperation(operation *batchOperation) (addedBytes int)
 }
 
 // sealBuffer ends the commits. It calls publish, which installs the next buffer,
-// before any commit is refused.
+// before any commit is rejected.
 func (b *writeBuffer) sealBuffer(publish func()) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -81,7 +81,7 @@ func TestLossOfEveryRetainedBatchIsCorruption(t *testing.T) {
 	requireError(t, err, ErrCorrupt)
 }
 
-func TestUnknownFormatVersionIsRefusedAsNotCorrupt(t *testing.T) {
+func TestUnknownFormatVersionIsRejectedAsNotCorrupt(t *testing.T) {
 	fs, _ := createPopulatedLog(t)
 	modifyFile(t, fs, manifestName, func(data []byte) []byte {
 		binary.LittleEndian.PutUint32(data[len(manifestMagic):], formatVersion+1)

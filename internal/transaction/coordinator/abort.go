@@ -13,8 +13,8 @@ import (
 func (t *transaction) abort(failure *parakvv1.Error) { t.abortThen(func() { t.fail(failure) }) }
 
 // abortThen calls onAborted once the abort is certain. If the transaction may be
-// committed, that takes an ABORTED record: neither a timeout nor an unfenced refusal
-// is proof, because another delivery of the refused write may still land.
+// committed, that takes an ABORTED record: neither a timeout nor an unfenced rejection
+// is proof, because another delivery of the rejected write may still land.
 func (t *transaction) abortThen(onAborted func()) {
 	t.calls.Cancel(t.router)
 	if t.mayBeCommitted {
@@ -98,7 +98,7 @@ func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error)
 func (t *transaction) listConditionKeys(operations []*parakvv1.Operation) []int {
 	isUsed := make([]bool, len(t.keys))
 	for _, operation := range operations {
-		isUsed[t.getKeyIndex(operation.Key)] = true
+		isUsed[t.getOrCreateKeyIndex(operation.Key)] = true
 	}
 	var indexes []int
 	for index := range t.keys {
@@ -111,7 +111,7 @@ func (t *transaction) listConditionKeys(operations []*parakvv1.Operation) []int 
 
 func (t *transaction) findFailedCondition(operations []*parakvv1.Operation, states []kv.Version, readTimestamp hlc.Timestamp) *parakvv1.Error {
 	for index, operation := range operations {
-		state := &states[t.getKeyIndex(operation.Key)]
+		state := &states[t.getOrCreateKeyIndex(operation.Key)]
 		var cause parakvv1.ConditionFailure
 		if *state, cause = kv.ApplyOperation(operation, *state); cause == kv.NoFailure {
 			continue

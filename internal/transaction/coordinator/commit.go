@@ -18,9 +18,9 @@ const (
 	// recordTimeout is how long the coordinator tries to mark a transaction
 	// COMMITTED after it has answered. Recovery takes over from there.
 	recordTimeout = 2 * time.Second
-	// answerGracePeriod is how long past a commit's deadline the coordinator still waits
-	// for the record, to give a definite answer.
-	answerGracePeriod = 500 * time.Millisecond
+	// responseGracePeriod is how long past a commit's deadline the coordinator still waits
+	// for the record, to give a definite response.
+	responseGracePeriod = 500 * time.Millisecond
 	// noDeadline is for Prepares, which end with their transaction.
 	noDeadline = time.Duration(math.MaxInt64)
 )
@@ -29,8 +29,8 @@ type commitState struct {
 	lastSequence wire.Sequence
 	// unlandedCount is the number of Prepares that are sent and not acknowledged.
 	unlandedCount int
-	// maxStamp is the highest acknowledged stamp. It ends as the commit timestamp.
-	maxStamp hlc.Timestamp
+	// maxLockTimestamp is the highest acknowledged lock timestamp. It ends as the commit timestamp.
+	maxLockTimestamp hlc.Timestamp
 	// lockedGroups has every group that may hold a lock, with duplicates.
 	lockedGroups []kv.GroupID
 	// mayBeCommitted is set once a request is sent that can commit the
@@ -70,7 +70,7 @@ func (t *transaction) pipelineWrites() bool {
 func (t *transaction) commit() {
 	t.phase, t.commitStartedAt = phaseCommitting, t.context.Now
 	if len(t.operations) == 0 {
-		t.answerCommitted(t.getReadTimestamp())
+		t.respondCommitted(t.getReadTimestamp())
 		t.releaseLocks(&wire.Outcome{}, func() {})
 		return
 	}
@@ -137,22 +137,22 @@ func (t *transaction) buildPrepares(keyIndexes []int, spans []kv.Span, hasRecord
 	t.groupIndexes.reset()
 	var buffer [16]groupShare
 	shares := buffer[:0]
-	getShare := func(group kv.GroupID) *groupShare {
-		index, isNew := t.groupIndexes.getIndex(int(group))
+	getOrCreateShare := func(group kv.GroupID) *groupShare {
+		index, isNew := t.groupIndexes.getOrCreateIndex(int(group))
 		if isNew {
 			shares = append(shares, groupShare{group: group})
 		}
 		return &shares[index]
 	}
 	if hasRecord {
-		getShare(t.recordGroup)
+		getOrCreateShare(t.recordGroup)
 	}
 	for _, index := range keyIndexes {
-		getShare(t.getGroup(&t.keys[index])).writeCount++
+		getOrCreateShare(t.getGroup(&t.keys[index])).writeCount++
 	}
 	for _, span := range spans {
 		for group, part := range t.context.Directory.SplitSpan(span) {
-			share := getShare(group)
+			share := getOrCreateShare(group)
 			share.spans = append(share.spans, part)
 		}
 	}
@@ -169,7 +169,7 @@ func (t *transaction) buildPrepares(keyIndexes []int, spans []kv.Span, hasRecord
 	}
 	for _, keyIndex := range keyIndexes {
 		if entry := &t.keys[keyIndex]; entry.isUnsent {
-			index, _ := t.groupIndexes.getIndex(int(t.getGroup(entry)))
+			index, _ := t.groupIndexes.getOrCreateIndex(int(t.getGroup(entry)))
 			prepares[index].request.Writes, entry.isUnsent = append(prepares[index].request.Writes, entry.write), false
 		}
 	}
@@ -183,7 +183,7 @@ type groupShare struct {
 }
 
 // buildStagingRecord lists the Prepares that are still in flight and those that
-// are sent with the record. Acknowledged ones contribute only their stamps.
+// are sent with the record. Acknowledged ones contribute only their lock timestamps.
 func (t *transaction) buildStagingRecord(others []prepareCall) *wire.Record {
 	inFlight := make([]wire.InFlightWrite, 0, t.unlandedCount+len(others))
 	list := func(prepare *wire.Prepare) {
@@ -204,7 +204,7 @@ func (t *transaction) buildStagingRecord(others []prepareCall) *wire.Record {
 }
 
 func (t *transaction) buildRecord(inFlight []wire.InFlightWrite) *wire.Record {
-	return &wire.Record{InFlight: inFlight, LockKeys: t.listLockKeys(inFlight), DirectoryVersion: t.context.Directory.Version, MinTimestamp: t.maxStamp}
+	return &wire.Record{InFlight: inFlight, LockKeys: t.listLockKeys(inFlight), DirectoryVersion: t.context.Directory.Version, MinTimestamp: t.maxLockTimestamp}
 }
 
 // listLockKeys returns a key in each range with a lock, except the ranges of the
@@ -212,20 +212,20 @@ func (t *transaction) buildRecord(inFlight []wire.InFlightWrite) *wire.Record {
 func (t *transaction) listLockKeys(listed []wire.InFlightWrite) [][]byte {
 	directory := t.context.Directory
 	t.rangeIndexes.reset()
-	t.rangeIndexes.getIndex(directory.FindRangeIndex(t.meta.RecordKey))
+	t.rangeIndexes.getOrCreateIndex(directory.FindRangeIndex(t.meta.RecordKey))
 	for _, write := range listed {
-		t.rangeIndexes.getIndex(directory.FindRangeIndex(write.Key))
+		t.rangeIndexes.getOrCreateIndex(directory.FindRangeIndex(write.Key))
 	}
 	var buffer [bufferedKeyCount][]byte
 	keys := buffer[:0]
 	for index := range t.keys {
-		if _, isNew := t.rangeIndexes.getIndex(t.keys[index].rangeIndex); isNew {
+		if _, isNew := t.rangeIndexes.getOrCreateIndex(t.keys[index].rangeIndex); isNew {
 			keys = append(keys, t.keys[index].write.Key)
 		}
 	}
 	for _, span := range t.readSpans {
 		for index, end := directory.FindRangeIndexes(span); index < end; index++ {
-			if _, isNew := t.rangeIndexes.getIndex(index); isNew {
+			if _, isNew := t.rangeIndexes.getOrCreateIndex(index); isNew {
 				keys = append(keys, directory.GetRangeSpan(index).Intersect(span).Start)
 			}
 		}
@@ -249,13 +249,13 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 		t.handleMovedPrepare(moved)
 		return
 	}
-	result, isAnswered := response.(*wire.PrepareResult)
+	result, hasResponse := response.(*wire.PrepareResult)
 	switch {
-	case !isAnswered:
+	case !hasResponse:
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v writes to a group without a reachable majority", t.meta.ID))
 	case result.Status == wire.PrepareLanded:
 		t.unlandedCount--
-		t.maxStamp = max(t.maxStamp, result.Stamp)
+		t.maxLockTimestamp = max(t.maxLockTimestamp, result.LockTimestamp)
 		t.checkLanded()
 	case result.Status == wire.PrepareConflict:
 		t.abort(newChangedKeyError(result.Key))
@@ -280,7 +280,7 @@ func (t *transaction) checkLanded() {
 	if t.unlandedCount > 0 || t.phase != phaseCommitting || (!t.mayBeCommitted && t.record == nil) {
 		return
 	}
-	decide := &wire.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, CommitTimestamp: t.maxStamp, Record: t.record}
+	decide := &wire.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, CommitTimestamp: t.maxLockTimestamp, Record: t.record}
 	if t.isTwoRound {
 		t.mayBeCommitted = true
 		t.decide(decide, func() {
@@ -293,23 +293,23 @@ func (t *transaction) checkLanded() {
 		t.context.Metrics.Count(metrics.OneEntryCommit)
 		t.freeBuffers()
 		t.isReleased = true
-		t.answerCommitted(t.maxStamp)
+		t.respondCommitted(t.maxLockTimestamp)
 		return
 	}
-	t.answerCommitted(t.maxStamp)
-	answeredAt := t.context.Now
-	t.router.Call(t.recordGroup, decide, answeredAt+recordTimeout, func(response wire.Message) {
-		outcome, isAnswered := response.(*wire.Outcome)
-		if !isAnswered || outcome.Status == wire.StatusExpired {
+	t.respondCommitted(t.maxLockTimestamp)
+	respondedAt := t.context.Now
+	t.router.Call(t.recordGroup, decide, respondedAt+recordTimeout, func(response wire.Message) {
+		outcome, hasResponse := response.(*wire.Outcome)
+		if !hasResponse || outcome.Status == wire.StatusExpired {
 			t.markReleased()
 			return
 		}
-		if outcome.Status != wire.StatusCommitted || outcome.Timestamp != t.maxStamp {
+		if outcome.Status != wire.StatusCommitted || outcome.Timestamp != t.maxLockTimestamp {
 			panic(fmt.Sprintf("transaction %v was implicitly committed at commit_timestamp=%d, but its record has status=%d and timestamp=%d",
-				t.meta.ID, t.maxStamp, outcome.Status, outcome.Timestamp))
+				t.meta.ID, t.maxLockTimestamp, outcome.Status, outcome.Timestamp))
 		}
 		decidedAt := t.context.Now
-		t.context.Metrics.Observe(metrics.StageRecord, decidedAt-answeredAt)
+		t.context.Metrics.Observe(metrics.StageRecord, decidedAt-respondedAt)
 		t.releaseLocks(outcome, func() {
 			t.context.Metrics.Observe(metrics.StageResolution, t.context.Now-decidedAt)
 			t.freeBuffers()
@@ -317,20 +317,20 @@ func (t *transaction) checkLanded() {
 	})
 }
 
-// decide asks the record for an outcome and follows its answer, which differs if
+// decide asks the record for an outcome and follows its response, which differs if
 // a recovery was first.
 func (t *transaction) decide(request *wire.Decide, onAborted func()) {
 	t.phase = phaseDeciding
-	t.router.Call(t.recordGroup, request, t.steps[0].deadline+answerGracePeriod, func(response wire.Message) {
-		outcome, isAnswered := response.(*wire.Outcome)
+	t.router.Call(t.recordGroup, request, t.steps[0].deadline+responseGracePeriod, func(response wire.Message) {
+		outcome, hasResponse := response.(*wire.Outcome)
 		switch {
-		case isAnswered && outcome.Status == wire.StatusCommitted:
+		case hasResponse && outcome.Status == wire.StatusCommitted:
 			if request.CommitTimestamp == 0 {
 				t.context.Metrics.Count(metrics.AbortFoundCommitted)
 			}
-			t.answerCommitted(outcome.Timestamp)
+			t.respondCommitted(outcome.Timestamp)
 			t.releaseLocks(outcome, func() {})
-		case isAnswered && outcome.Status == wire.StatusAborted:
+		case hasResponse && outcome.Status == wire.StatusAborted:
 			t.releaseLocks(outcome, func() {})
 			onAborted()
 		default:
@@ -341,7 +341,7 @@ func (t *transaction) decide(request *wire.Decide, onAborted func()) {
 	})
 }
 
-func (t *transaction) answerCommitted(commitTimestamp hlc.Timestamp) {
+func (t *transaction) respondCommitted(commitTimestamp hlc.Timestamp) {
 	t.phase = phaseEnded
 	t.context.Metrics.Count(metrics.TransactionCommitted)
 	t.context.Metrics.Observe(metrics.StageCommit, t.context.Now-t.commitStartedAt)

@@ -59,7 +59,7 @@ func (r Respond) fail(failure *parakvv1.Error) {
 	r(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: failure}})
 }
 
-// New returns a Coordinator that refuses new transactions beyond maxTransactionCount.
+// New returns a Coordinator that rejects new transactions beyond maxTransactionCount.
 func New(context *eventloop.Context, callRouter *router.Router, maxTransactionCount int, budget *MemoryBudget) *Coordinator {
 	return &Coordinator{
 		context: context, router: callRouter, maxTransactionCount: maxTransactionCount, budget: budget,

@@ -22,7 +22,7 @@ func (x *indexer) reset() {
 	x.count = 0
 }
 
-func (x *indexer) getIndex(value int) (index int, isNew bool) {
+func (x *indexer) getOrCreateIndex(value int) (index int, isNew bool) {
 	if index := slices.Index(x.firstValues[:min(x.count, len(x.firstValues))], value); index >= 0 {
 		return index, false
 	}

@@ -21,9 +21,9 @@ func (c *Coordinator) serveGetOutcome(request *parakvv1.GetOutcomeRequest, deadl
 	}
 	group := c.context.Directory.FindGroup(meta.RecordKey)
 	c.router.Call(group, &wire.Recover{ID: meta.ID, RecordKey: meta.RecordKey, Urgent: true}, deadline, func(response wire.Message) {
-		outcome, isAnswered := response.(*wire.Outcome)
+		outcome, hasResponse := response.(*wire.Outcome)
 		switch {
-		case !isAnswered:
+		case !hasResponse:
 			respond.fail(parakvv1.NewError(reasonUnavailable, "transaction %v is undecided: a group that it wrote to did not answer", meta.ID))
 		case outcome.Status == wire.StatusUnknown:
 			c.runAfter(outcomeRetryInterval, func() { c.serveGetOutcome(request, deadline, respond) })

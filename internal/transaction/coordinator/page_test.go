@@ -28,7 +28,7 @@ func TestPageTokenPinsTheTimestampAndResumesAfterItsKey(t *testing.T) {
 	}
 }
 
-func TestForeignPageTokenIsRefused(t *testing.T) {
+func TestForeignPageTokenIsRejected(t *testing.T) {
 	otherTimestamp := makeScanRequest(encodeToken(7, "m", false), false)
 	otherTimestamp.ReadTimestamp = 8
 	for name, request := range map[string]*parakvv1.ScanRequest{

@@ -48,7 +48,7 @@ func (r *reader) newExpiredError(expired *wire.HistoryExpired) *parakvv1.Error {
 // startCall passes a response of type R to handle, and fails the read if there is none.
 func startCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message, handle func(R)) *router.Call {
 	call := &router.Call{Group: group, Request: request, Deadline: r.deadline, OnWaiting: r.onWaiting, Handle: func(response wire.Message) {
-		if result, isAnswered := response.(R); isAnswered {
+		if result, hasResponse := response.(R); hasResponse {
 			handle(result)
 		} else if expired, isExpired := response.(*wire.HistoryExpired); isExpired {
 			r.fail(r.newExpiredError(expired))
@@ -79,7 +79,7 @@ type keyShare struct {
 }
 
 // readKeys reads request.Keys from one snapshot. A fresh read takes the newest
-// versions; if one is above the timestamp through which another group's answer
+// versions; if one is above the timestamp through which another group's response
 // is valid, that group is read again at it. So there are at most two rounds.
 func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 	request.Reader = r.transaction
@@ -90,7 +90,7 @@ func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 	r.groupIndexes.reset()
 	for position, key := range request.Keys {
 		group := r.context.Directory.FindGroup(key)
-		index, isNew := r.groupIndexes.getIndex(int(group))
+		index, isNew := r.groupIndexes.getOrCreateIndex(int(group))
 		if isNew {
 			shares = append(shares, keyShare{group: group})
 		}
@@ -102,15 +102,15 @@ func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 		part := request
 		part.Keys = share.keys
 		pendingCount++
-		startCall(r, share.group, &part, func(answer *wire.ReadResult) {
-			if answer.IsShed {
+		startCall(r, share.group, &part, func(response *wire.ReadResult) {
+			if response.IsShed {
 				r.fail(newReadOverloadError())
 				return
 			}
 			byteCount -= share.byteCount
-			share.byteCount, share.validThrough = 0, answer.ValidThrough
-			result.validFrom = max(result.validFrom, answer.ValidFrom)
-			for index, version := range answer.Versions {
+			share.byteCount, share.validThrough = 0, response.ValidThrough
+			result.validFrom = max(result.validFrom, response.ValidFrom)
+			for index, version := range response.Versions {
 				result.versions[share.positions[index]], result.validFrom = version, max(result.validFrom, version.Timestamp)
 				share.byteCount += len(share.keys[index]) + len(version.Value)
 			}
@@ -163,7 +163,7 @@ func (r *reader) partitionSpans(spans []kv.Span, cut bool) []spanShare {
 	r.groupIndexes.reset()
 	for spanIndex, span := range spans {
 		for group, part := range r.context.Directory.SplitSpan(span) {
-			index, isNew := r.groupIndexes.getIndex(int(group))
+			index, isNew := r.groupIndexes.getOrCreateIndex(int(group))
 			if isNew {
 				shares = append(shares, spanShare{group: group})
 			}
@@ -188,8 +188,8 @@ func (r *reader) readClocks(spans []kv.Span, done func(hlc.Timestamp)) {
 	}
 	for _, share := range shares {
 		request := &wire.ReadClock{Reader: r.transaction, Spans: share.spans, Generation: r.context.Directory.Groups[share.group].Generation}
-		startCall(r, share.group, request, func(answer *wire.ClockResult) {
-			timestamp = max(timestamp, answer.Timestamp)
+		startCall(r, share.group, request, func(response *wire.ClockResult) {
+			timestamp = max(timestamp, response.Timestamp)
 			if pendingCount--; pendingCount == 0 {
 				done(timestamp)
 			}
@@ -214,9 +214,9 @@ func (r *reader) validate(spans []kv.Span, from, to hlc.Timestamp, done func()) 
 		done()
 	}
 	for _, share := range shares {
-		startCall(r, share.group, &wire.Validate{Reader: r.transaction, Spans: share.spans, From: from, To: to}, func(answer *wire.ValidateResult) {
-			if answer.ChangedKey != nil {
-				r.fail(newChangedKeyError(answer.ChangedKey))
+		startCall(r, share.group, &wire.Validate{Reader: r.transaction, Spans: share.spans, From: from, To: to}, func(response *wire.ValidateResult) {
+			if response.ChangedKey != nil {
+				r.fail(newChangedKeyError(response.ChangedKey))
 			} else if pendingCount--; pendingCount == 0 {
 				done()
 			}

@@ -64,7 +64,7 @@ func (t *transaction) handleMovedPrepare(moved *router.Moved) {
 
 // reroutePrepare sends a Prepare to the groups that now have its keys. The record
 // may already list it by its locator alone, and cannot change. So the part with
-// the locator is sent last: once that has landed, all parts have, at lower stamps.
+// the locator is sent last: once that has landed, all parts have, at lower lock timestamps.
 func (t *transaction) reroutePrepare(prepare *wire.Prepare, handle router.Handler) {
 	parts := splitPrepare(t.context.Directory, prepare)
 	if len(parts) == 1 {
@@ -82,11 +82,11 @@ func (t *transaction) reroutePrepare(prepare *wire.Prepare, handle router.Handle
 	for _, part := range parts[1:] {
 		t.sendPart(part, func(response wire.Message) {
 			t.handlePrepareResult(response)
-			if result, isAnswered := response.(*wire.PrepareResult); !isAnswered || result.Status != wire.PrepareLanded {
+			if result, hasResponse := response.(*wire.PrepareResult); !hasResponse || result.Status != wire.PrepareLanded {
 				return
 			}
 			if pendingCount--; pendingCount == 0 {
-				t.context.Clock.Observe(t.maxStamp)
+				t.context.Clock.Observe(t.maxLockTimestamp)
 				t.unsentParts = slices.DeleteFunc(t.unsentParts, func(other *wire.Prepare) bool { return other == last })
 				t.reroutePrepare(last, handle)
 			}
@@ -103,7 +103,7 @@ func (t *transaction) sendPart(part *prepareCall, handle router.Handler) {
 func splitPrepare(d *directory.Directory, prepare *wire.Prepare) []*prepareCall {
 	var parts []*prepareCall
 	byGroup := map[kv.GroupID]*wire.Prepare{}
-	getPart := func(group kv.GroupID) *wire.Prepare {
+	getOrCreatePart := func(group kv.GroupID) *wire.Prepare {
 		if byGroup[group] == nil {
 			part := &prepareCall{call: router.Call{Group: group}, request: wire.Prepare{
 				Transaction: prepare.Transaction, Sequence: prepare.Sequence, ReadTimestamp: prepare.ReadTimestamp, Generation: d.Groups[group].Generation,
@@ -112,15 +112,15 @@ func splitPrepare(d *directory.Directory, prepare *wire.Prepare) []*prepareCall 
 		}
 		return byGroup[group]
 	}
-	first := getPart(d.FindGroup(prepare.GetLocator()))
+	first := getOrCreatePart(d.FindGroup(prepare.GetLocator()))
 	first.Staging, first.OneEntry = prepare.Staging, prepare.OneEntry
 	for _, write := range prepare.Writes {
-		part := getPart(d.FindGroup(write.Key))
+		part := getOrCreatePart(d.FindGroup(write.Key))
 		part.Writes = append(part.Writes, write)
 	}
 	for _, span := range prepare.ReadSpans {
 		for group, keys := range d.SplitSpan(span) {
-			part := getPart(group)
+			part := getOrCreatePart(group)
 			part.ReadSpans = append(part.ReadSpans, keys)
 		}
 	}

@@ -18,7 +18,7 @@ const (
 	// may stay open.
 	woundGracePeriod = 20 * time.Millisecond
 	// maxAbortMargin is how long before its deadline an unfinished commit starts
-	// to abort, so that the client still gets a definite answer.
+	// to abort, so that the client still gets a definite response.
 	maxAbortMargin = 500 * time.Millisecond
 	// maxLinearKeyCount is the number of keys up to which no hash index is built.
 	maxLinearKeyCount = 16
@@ -33,7 +33,7 @@ const (
 	phaseOpen phase = iota
 	// phaseCommitting waits for the Prepares. The transaction may still abort.
 	phaseCommitting
-	// phaseDeciding waits for the record's answer.
+	// phaseDeciding waits for the record's response.
 	phaseDeciding
 	// phaseConfirming has aborted, and reads to confirm the failed condition.
 	phaseConfirming
@@ -200,7 +200,7 @@ func (t *transaction) applyOperations(operations []*parakvv1.Operation) bool {
 	t.operations = slices.Grow(t.operations, len(operations))
 	for _, operation := range operations {
 		t.operations = append(t.operations, operation)
-		index := t.getKeyIndex(operation.Key)
+		index := t.getOrCreateKeyIndex(operation.Key)
 		entry := &t.keys[index]
 		isLocalCheck := entry.write.Overwrites() && operation.Type >= parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE
 		if !entry.write.Fold(operation) {
@@ -216,8 +216,8 @@ func (t *transaction) applyOperations(operations []*parakvv1.Operation) bool {
 	return true
 }
 
-// getKeyIndex returns the index of key in t.keys, and adds it if it is absent.
-func (t *transaction) getKeyIndex(key []byte) int {
+// getOrCreateKeyIndex returns the index of key in t.keys, and adds it if it is absent.
+func (t *transaction) getOrCreateKeyIndex(key []byte) int {
 	if t.keyIndexes == nil && len(t.keys) > maxLinearKeyCount {
 		t.keyIndexes = make(map[string]int, cap(t.keys))
 		for index := range t.keys {

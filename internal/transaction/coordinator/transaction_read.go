@@ -90,7 +90,7 @@ func (t *transaction) runGet(s *step) {
 	indexes := make([]int, len(s.get.Keys))
 	var unread []int
 	for position, key := range s.get.Keys {
-		indexes[position] = t.getKeyIndex(key)
+		indexes[position] = t.getOrCreateKeyIndex(key)
 		if entry := &t.keys[indexes[position]]; (!entry.wasRead() || entry.isValueEvicted) && !entry.write.Overwrites() {
 			unread = append(unread, indexes[position])
 		}
@@ -98,7 +98,7 @@ func (t *transaction) runGet(s *step) {
 	slices.Sort(unread)
 	unread = slices.Compact(unread)
 	if len(unread) == 0 {
-		t.answerGet(indexes)
+		t.respondToGet(indexes)
 		return
 	}
 	newReadCount := 0
@@ -125,7 +125,7 @@ func (t *transaction) runGet(s *step) {
 				entry.version, entry.isValueEvicted, entry.isUnsent = result.versions[position], false, entry.isUnsent || !entry.wasRead()
 				entry.write.Requires, entry.write.ReadVersion = entry.write.Requires|kv.RequireVersion, entry.version.Timestamp
 			}
-			if t.answerGet(indexes); t.phase == phaseOpen {
+			if t.respondToGet(indexes); t.phase == phaseOpen {
 				t.limitCachedValues(unread)
 			}
 			t.runSteps()
@@ -133,7 +133,7 @@ func (t *transaction) runGet(s *step) {
 	})
 }
 
-func (t *transaction) answerGet(indexes []int) {
+func (t *transaction) respondToGet(indexes []int) {
 	response := &parakvv1.GetResponse{Rows: makeRows(len(indexes)), ReadTimestamp: uint64(t.getReadTimestamp())}
 	byteCount := 0
 	for position, index := range indexes {

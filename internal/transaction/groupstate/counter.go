@@ -14,21 +14,21 @@ import (
 // counter orders the adds of a key while any is pending. Adds resolve out of
 // timestamp order, but the store holds only exact sums. So a committed delta is
 // stored once no pending add can commit below it, that is, once it is below the
-// lowest pending stamp. Later locks are stamped above it by the leader's clock.
+// lowest pending lock timestamp. Later locks are timestamped above it by the leader's clock.
 type counter struct {
 	key  []byte
 	hash uint64
-	// pendingStamps ascend.
-	pendingStamps []hlc.Timestamp
+	// pendingLockTimestamps ascend.
+	pendingLockTimestamps []hlc.Timestamp
 	// deltas are committed but not stored. They ascend by timestamp.
 	deltas []delta
 	// base caches the stored value below the first delta.
 	base    int64
 	hasBase bool
-	// shortKey, firstStamp and firstDelta back the slices of a key with one add.
-	shortKey   [32]byte
-	firstStamp [1]hlc.Timestamp
-	firstDelta [1]delta
+	// shortKey, firstLockTimestamp and firstDelta back the slices of a key with one add.
+	shortKey           [32]byte
+	firstLockTimestamp [1]hlc.Timestamp
+	firstDelta         [1]delta
 }
 
 type delta struct {
@@ -38,7 +38,7 @@ type delta struct {
 
 func (k *counter) code(c *codec.Codec) {
 	c.Bytes(&k.key)
-	codec.UintSlice(c, &k.pendingStamps)
+	codec.UintSlice(c, &k.pendingLockTimestamps)
 	codec.Slice(c, &k.deltas, func(d *delta, c *codec.Codec) {
 		codec.Fixed(c, &d.timestamp)
 		codec.Int(c, &d.amount)
@@ -57,7 +57,7 @@ func (s *State) addPending(lock *wire.Lock) {
 		if k == nil {
 			k = s.freeCounters.Take()
 			*k = counter{}
-			k.pendingStamps, k.deltas = k.firstStamp[:0], k.firstDelta[:0]
+			k.pendingLockTimestamps, k.deltas = k.firstLockTimestamp[:0], k.firstDelta[:0]
 			k.key = append(k.shortKey[:0], write.Key...)
 			s.counters.addCounter(k)
 			if hasBase {
@@ -67,7 +67,7 @@ func (s *State) addPending(lock *wire.Lock) {
 		if hasBase {
 			bases = bases[1:]
 		}
-		k.pendingStamps = append(k.pendingStamps, lock.Stamp)
+		k.pendingLockTimestamps = append(k.pendingLockTimestamps, lock.LockTimestamp)
 	}
 }
 
@@ -88,15 +88,15 @@ func (s *State) removePending(lock *wire.Lock) {
 		}
 		k := s.counters.findCounter(write.Key)
 		// Resolutions are mostly near the front, so the earlier stamps move up.
-		position, _ := slices.BinarySearch(k.pendingStamps, lock.Stamp)
-		copy(k.pendingStamps[1:position+1], k.pendingStamps[:position])
-		k.pendingStamps = k.pendingStamps[1:]
-		for len(k.deltas) > 0 && (len(k.pendingStamps) == 0 || k.deltas[0].timestamp < k.pendingStamps[0]) {
+		position, _ := slices.BinarySearch(k.pendingLockTimestamps, lock.LockTimestamp)
+		copy(k.pendingLockTimestamps[1:position+1], k.pendingLockTimestamps[:position])
+		k.pendingLockTimestamps = k.pendingLockTimestamps[1:]
+		for len(k.deltas) > 0 && (len(k.pendingLockTimestamps) == 0 || k.deltas[0].timestamp < k.pendingLockTimestamps[0]) {
 			k.base = s.getBase(write.Key, k) + k.deltas[0].amount
 			s.session.Put(write.Key, kv.Version{Timestamp: k.deltas[0].timestamp, Exists: true, Value: kv.FormatInteger(k.base)})
 			k.deltas = k.deltas[1:]
 		}
-		if len(k.pendingStamps) == 0 {
+		if len(k.pendingLockTimestamps) == 0 {
 			s.counters.removeCounter(k)
 			s.freeCounters.Free(k)
 		}

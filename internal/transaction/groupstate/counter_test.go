@@ -37,25 +37,25 @@ type logStep struct {
 	commits commits
 }
 
-// drawLog returns a log that a leaseholder could write: concurrent adds that
+// generateLog returns a log that a leaseholder could write: concurrent adds that
 // resolve in any order, and overwrites of keys that have no other lock.
-func drawLog(seed uint64) []logStep {
+func generateLog(seed uint64) []logStep {
 	random, resolved := rand.New(rand.NewPCG(seed, 1)), commits{}
 	var log []logStep
 	var pending []*wire.Lock
-	// Stamps are even and commit timestamps odd, as if issued by different nodes.
+	// LockTimestamps are even and commit timestamps odd, as if issued by different nodes.
 	var clock hlc.Timestamp
 	for len(log) < 80 || len(pending) > 0 {
 		clock += 2
 		key := counterKeys[random.IntN(len(counterKeys))]
-		lock := &wire.Lock{Stamp: clock, Prepare: wire.Prepare{Transaction: wire.Transaction{ID: kv.TransactionID{Deadline: hlc.MaxTimestamp, Nonce: uint64(clock)}}}}
+		lock := &wire.Lock{LockTimestamp: clock, Prepare: wire.Prepare{Transaction: wire.Transaction{ID: kv.TransactionID{Deadline: hlc.MaxTimestamp, Nonce: uint64(clock)}}}}
 		isAlone := !slices.ContainsFunc(pending, func(other *wire.Lock) bool { return string(other.Prepare.Writes[0].Key) == key })
 		var command wire.Message = lock
 		switch {
 		case len(pending) > 0 && (len(log) >= 80 || random.IntN(12) < len(pending)):
 			index := random.IntN(len(pending))
 			resolve := &wire.Resolve{ID: pending[index].Prepare.Transaction.ID}
-			timestamp := (pending[index].Stamp + hlc.Timestamp(random.Uint64N(uint64(clock-pending[index].Stamp)))) | 1
+			timestamp := (pending[index].LockTimestamp + hlc.Timestamp(random.Uint64N(uint64(clock-pending[index].LockTimestamp)))) | 1
 			if _, isTaken := resolved[timestamp]; !isTaken && random.IntN(5) > 0 {
 				resolve.CommitTimestamp, resolved[timestamp] = timestamp, pending[index].Prepare.Writes[0]
 			}
@@ -116,7 +116,7 @@ func requireSnapshot(t *testing.T, state *State, model commits, at hlc.Timestamp
 func TestAddsResolvedInAnyOrderAreExactAtEveryTimestamp(t *testing.T) {
 	for seed := range uint64(6) {
 		state := openState(t)
-		for _, step := range drawLog(seed) {
+		for _, step := range generateLog(seed) {
 			state.applyEntry(step.entry)
 			for at := range step.entry.Threshold + 2 {
 				requireSnapshot(t, state, step.commits, at)
@@ -134,7 +134,7 @@ func TestAddsResolvedInAnyOrderAreExactAtEveryTimestamp(t *testing.T) {
 // At a restart, the store may already have the rows of entries after the checkpoint.
 func TestReplayFromACheckpointReachesTheSameState(t *testing.T) {
 	for seed := range uint64(60) {
-		log, random := drawLog(seed), rand.New(rand.NewPCG(seed, 2))
+		log, random := generateLog(seed), rand.New(rand.NewPCG(seed, 2))
 		checkpointIndex := random.IntN(len(log))
 		crashIndex := checkpointIndex + random.IntN(len(log)-checkpointIndex)
 		crashed, reference := openState(t), openState(t)
@@ -165,7 +165,7 @@ func TestReplayFromACheckpointReachesTheSameState(t *testing.T) {
 
 // A snapshot omits the rows below the receiver's complete timestamp.
 func TestNoVersionIsStoredBelowAnEarlierCompleteTimestamp(t *testing.T) {
-	state, log := openState(t), drawLog(1)
+	state, log := openState(t), generateLog(1)
 	final := log[len(log)-1].commits
 	for _, step := range log {
 		state.applyEntry(step.entry)

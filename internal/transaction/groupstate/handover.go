@@ -29,17 +29,17 @@ type Ownership struct {
 // Frozen is a handover that the source has offered. It is immutable.
 type Frozen struct {
 	wire.Freeze
-	// Parcel is an encoded State that has the spans and their evidence.
-	Parcel []byte
-	// completeTimestamp is the parcel's GetCompleteTimestamp.
+	// HandoverState is an encoded State that has the spans and their transaction state.
+	HandoverState []byte
+	// completeTimestamp is the handover state's GetCompleteTimestamp.
 	completeTimestamp hlc.Timestamp
 }
 
 // HandoverEvent describes what a handover command did to the state.
 type HandoverEvent struct {
-	// IsFreeze is set if the evidence of Ownership.Frozen has left the state.
+	// IsFreeze is set if the transaction state of Ownership.Frozen has left the state.
 	IsFreeze bool
-	// Added is the evidence that has entered it.
+	// Added is the transaction state that has entered it.
 	Added []*Transaction
 }
 
@@ -58,7 +58,7 @@ func (o *Ownership) code(c *codec.Codec) {
 	o.Spans.Code(c)
 	codec.Optional(c, &o.Frozen, func(frozen *Frozen, c *codec.Codec) {
 		frozen.Code(c)
-		c.Bytes(&frozen.Parcel)
+		c.Bytes(&frozen.HandoverState)
 		codec.Fixed(c, &frozen.completeTimestamp)
 	})
 	c.Bool(&o.IsLastAccepted)
@@ -84,16 +84,16 @@ func (s *State) TakeHandoverEvent() *HandoverEvent {
 	return event
 }
 
-// ValidateParcel reports whether an Adopt of parcel can be applied.
-func ValidateParcel(parcel []byte) error { return codec.Decode(parcel, New(nil)) }
+// ValidateHandoverState reports whether an Adopt of handover state can be applied.
+func ValidateHandoverState(handoverState []byte) error { return codec.Decode(handoverState, New(nil)) }
 
 func (s *State) applyFreeze(freeze *wire.Freeze) {
 	o := &s.ownership
 	s.handoverEvent = &HandoverEvent{IsFreeze: freeze.ID > o.LastID && o.Frozen == nil}
 	if s.handoverEvent.IsFreeze {
-		parcel := s.extractParcel(freeze.Spans)
+		handoverState := s.extractHandoverState(freeze.Spans)
 		o.LastID, o.IsLastAccepted = freeze.ID, false
-		o.Frozen = &Frozen{Freeze: *freeze, Parcel: codec.Append(nil, parcel), completeTimestamp: parcel.GetCompleteTimestamp()}
+		o.Frozen = &Frozen{Freeze: *freeze, HandoverState: codec.Append(nil, handoverState), completeTimestamp: handoverState.GetCompleteTimestamp()}
 	}
 }
 
@@ -103,11 +103,11 @@ func (s *State) applyAdopt(adopt *wire.Adopt) error {
 	if s.handoverEvent = new(HandoverEvent); adopt.ID <= o.LastID {
 		return nil
 	}
-	if o.LastID, o.IsLastAccepted = adopt.ID, adopt.Parcel != nil; !o.IsLastAccepted {
+	if o.LastID, o.IsLastAccepted = adopt.ID, adopt.HandoverState != nil; !o.IsLastAccepted {
 		return nil
 	}
 	o.GainID, o.LossBeforeGainID = adopt.ID, o.LossID
-	return s.mergeParcel(adopt.Parcel)
+	return s.mergeHandoverState(adopt.HandoverState)
 }
 
 func (s *State) applyUnfreeze(unfreeze *wire.Unfreeze) error {
@@ -121,31 +121,31 @@ func (s *State) applyUnfreeze(unfreeze *wire.Unfreeze) error {
 		o.Frozen, o.LossID, o.IsLastAccepted = nil, unfreeze.ID, true
 	default:
 		o.Frozen = nil
-		return s.mergeParcel(frozen.Parcel)
+		return s.mergeHandoverState(frozen.HandoverState)
 	}
 	return nil
 }
 
-// extractParcel moves the evidence of spans to a new State, so that no later
+// extractHandoverState moves the transaction state of spans to a new State, so that no later
 // command of this group changes it. Of the receipts it copies only the fences.
-func (s *State) extractParcel(spans kv.SpanSet) *State {
-	parcel := New(s.Workspace)
-	parcel.threshold, parcel.fences = s.threshold, s.fences
-	parcel.ownership.Spans, s.ownership.Spans = spans, s.ownership.Spans.RemoveSpans(spans)
+func (s *State) extractHandoverState(spans kv.SpanSet) *State {
+	handoverState := New(s.Workspace)
+	handoverState.threshold, handoverState.fences = s.threshold, s.fences
+	handoverState.ownership.Spans, s.ownership.Spans = spans, s.ownership.Spans.RemoveSpans(spans)
 	var emptied []kv.TransactionID
-	for _, e := range s.listEvidence() {
-		kept := evidence{id: e.id}
+	for _, e := range s.listTransactionStates() {
+		kept := transactionState{id: e.id}
 		for _, encoded := range e.listEncodedLocks() {
 			inside, outside := partitionLock(decodeStored(&s.storedDecoder, encoded).(*wire.Lock), encoded, spans)
 			if inside != nil {
-				parcel.getEvidence(e.id).appendLock(inside)
+				handoverState.getOrCreateTransactionState(e.id).appendLock(inside)
 			}
 			if outside != nil {
 				kept.appendLock(outside)
 			}
 		}
 		if e.hasRecord() && spans.Contains(e.decode().Meta.RecordKey) {
-			parcel.getEvidence(e.id).copyRecord(e)
+			handoverState.getOrCreateTransactionState(e.id).copyRecord(e)
 		} else if e.hasRecord() {
 			kept.copyRecord(e)
 		}
@@ -154,19 +154,19 @@ func (s *State) extractParcel(spans kv.SpanSet) *State {
 		}
 	}
 	for _, id := range emptied {
-		s.deleteEvidence(id)
+		s.deleteTransactionState(id)
 	}
 	for _, k := range s.counters.listCounters(func(k *counter) bool { return spans.Contains(k.key) }) {
 		s.counters.removeCounter(k)
-		parcel.counters.addCounter(k)
+		handoverState.counters.addCounter(k)
 	}
-	return parcel
+	return handoverState
 }
 
 // partitionLock returns the encoded parts of a lock within and outside spans, or
-// nil for an empty part. Both keep the lock's sequence and stamp.
+// nil for an empty part. Both keep the lock's sequence and lock timestamp.
 func partitionLock(lock *wire.Lock, encoded []byte, spans kv.SpanSet) (inside, outside []byte) {
-	within := wire.Lock{Stamp: lock.Stamp, Prepare: lock.Prepare}
+	within := wire.Lock{LockTimestamp: lock.LockTimestamp, Prepare: lock.Prepare}
 	within.Prepare.Writes = nil
 	beyond := within
 	within.Prepare.ReadSpans, beyond.Prepare.ReadSpans = spans.Partition(lock.Prepare.ReadSpans)
@@ -192,18 +192,18 @@ func partitionLock(lock *wire.Lock, encoded []byte, spans kv.SpanSet) (inside, o
 	}
 }
 
-func (s *State) mergeParcel(encoded []byte) error {
-	parcel := New(s.Workspace)
-	if err := codec.Decode(encoded, parcel); err != nil {
+func (s *State) mergeHandoverState(encoded []byte) error {
+	handoverState := New(s.Workspace)
+	if err := codec.Decode(encoded, handoverState); err != nil {
 		return fmt.Errorf("handover parcel: %w", err)
 	}
-	s.ownership.Spans = kv.MakeSpanSet(kv.MergeSpans(slices.Concat(s.ownership.Spans.ListSpans(), parcel.ownership.Spans.ListSpans())))
-	s.threshold = max(s.threshold, parcel.threshold)
-	for id := range parcel.fences.IterateIDs() {
+	s.ownership.Spans = kv.MakeSpanSet(kv.MergeSpans(slices.Concat(s.ownership.Spans.ListSpans(), handoverState.ownership.Spans.ListSpans())))
+	s.threshold = max(s.threshold, handoverState.threshold)
+	for id := range handoverState.fences.IterateIDs() {
 		s.addFence(id)
 	}
-	for _, added := range parcel.listEvidence() {
-		e := s.getEvidence(added.id)
+	for _, added := range handoverState.listTransactionStates() {
+		e := s.getOrCreateTransactionState(added.id)
 		for _, lock := range added.listEncodedLocks() {
 			e.appendLock(lock)
 		}
@@ -211,10 +211,10 @@ func (s *State) mergeParcel(encoded []byte) error {
 			e.copyRecord(added)
 		}
 	}
-	for _, k := range parcel.counters.listCounters(nil) {
+	for _, k := range handoverState.counters.listCounters(nil) {
 		s.counters.addCounter(k)
 	}
-	s.handoverEvent.Added = parcel.ListTransactions()
+	s.handoverEvent.Added = handoverState.ListTransactions()
 	return nil
 }
 
@@ -225,7 +225,7 @@ func (s *State) addFence(id kv.TransactionID) {
 	}
 }
 
-func (e *evidence) copyRecord(from *evidence) {
-	extra := e.getExtra()
+func (e *transactionState) copyRecord(from *transactionState) {
+	extra := e.getOrCreateExtra()
 	extra.recordCommand, extra.status = from.extra.recordCommand, from.extra.status
 }

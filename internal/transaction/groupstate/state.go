@@ -34,7 +34,7 @@ type State struct {
 
 	// threshold is at or above every timestamp in the applied entries.
 	threshold    hlc.Timestamp
-	transactions hashtable.Table[evidence]
+	transactions hashtable.Table[transactionState]
 	// receipts holds the transactions that were resolved or fenced here, until
 	// the threshold passes their deadline. None of them can lock again.
 	receipts kv.TransactionSet
@@ -103,7 +103,7 @@ func (s *State) applyCommand(command wire.Message, encoded []byte) error {
 		s.addFence(command.ID)
 	case *wire.Cleanup:
 		if status, _ := s.FindRecordStatus(command.ID); status.IsCommitted {
-			s.deleteEvidence(command.ID)
+			s.deleteTransactionState(command.ID)
 		}
 	case *wire.UpdateDirectory:
 		if command.Version == s.directoryChanges.GetVersion()+1 {
@@ -121,15 +121,15 @@ func (s *State) applyCommand(command wire.Message, encoded []byte) error {
 
 func (s *State) applyLock(lock *wire.Lock, encoded []byte) {
 	prepare := &lock.Prepare
-	e := s.getEvidence(prepare.Transaction.ID)
+	e := s.getOrCreateTransactionState(prepare.Transaction.ID)
 	e.appendLock(encoded)
 	s.addPending(lock)
 	if prepare.Staging != nil {
-		e.getExtra().recordCommand, e.getExtra().status = encoded, RecordStatus{Timestamp: lock.Stamp}
+		e.getOrCreateExtra().recordCommand, e.getOrCreateExtra().status = encoded, RecordStatus{Timestamp: lock.LockTimestamp}
 	}
 	if prepare.OneEntry {
-		s.session.PutOutcome(prepare.Transaction.RecordKey, prepare.Transaction.ID, lock.Stamp)
-		s.resolve(prepare.Transaction.ID, lock.Stamp)
+		s.session.PutOutcome(prepare.Transaction.RecordKey, prepare.Transaction.ID, lock.LockTimestamp)
+		s.resolve(prepare.Transaction.ID, lock.LockTimestamp)
 	}
 }
 
@@ -137,9 +137,9 @@ func (s *State) applyLock(lock *wire.Lock, encoded []byte) {
 // keeps no record: a receipt or a passed deadline, without an outcome, means aborted.
 func (s *State) applyDecide(decide *wire.Decide, encoded []byte) {
 	if decide.Record != nil {
-		s.getEvidence(decide.ID).getExtra().recordCommand = encoded
+		s.getOrCreateTransactionState(decide.ID).getOrCreateExtra().recordCommand = encoded
 	}
-	e := s.findEvidence(decide.ID)
+	e := s.findTransactionState(decide.ID)
 	hasRecord := e != nil && e.hasRecord()
 	switch {
 	case hasRecord && e.extra.status.IsCommitted:
@@ -160,7 +160,7 @@ func (s *State) applyDecide(decide *wire.Decide, encoded []byte) {
 // commitTimestamp is zero. Of several writes of a key, the highest sequence counts.
 func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 	s.receipts.Add(id)
-	e := s.findEvidence(id)
+	e := s.findTransactionState(id)
 	if e == nil {
 		return
 	}
@@ -176,11 +176,11 @@ func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 	if e.hasRecord() {
 		e.firstLock, e.extra.laterLocks = nil, nil
 	} else {
-		s.deleteEvidence(id)
+		s.deleteTransactionState(id)
 	}
 }
 
-func (s *State) resolveSeveralLocks(e *evidence, commitTimestamp hlc.Timestamp) {
+func (s *State) resolveSeveralLocks(e *transactionState, commitTimestamp hlc.Timestamp) {
 	latest := map[string]wire.Sequence{}
 	for lock := range e.iterateLocks(&s.storedDecoder) {
 		for _, write := range lock.Prepare.Writes {
@@ -229,15 +229,15 @@ func (s *State) Code(c *codec.Codec) {
 	s.fences.Code(c)
 	s.ownership.code(c)
 	s.directoryChanges.Code(c)
-	transactions := s.listEvidence()
-	codec.Slice(c, &transactions, func(e **evidence, c *codec.Codec) {
+	transactions := s.listTransactionStates()
+	codec.Slice(c, &transactions, func(e **transactionState, c *codec.Codec) {
 		if !c.IsDecoding() {
 			(*e).code(c)
 			return
 		}
-		var decoded evidence
+		var decoded transactionState
 		decoded.code(c)
-		*s.getEvidence(decoded.id) = decoded
+		*s.getOrCreateTransactionState(decoded.id) = decoded
 	})
 	s.counters.code(c)
 }

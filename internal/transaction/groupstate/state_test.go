@@ -59,7 +59,7 @@ func applyCommands(state *State, commands ...wire.Message) {
 }
 
 func makePutLock(sequence wire.Sequence, value string, staging *wire.Record) *wire.Lock {
-	return &wire.Lock{Stamp: 10, Prepare: wire.Prepare{
+	return &wire.Lock{LockTimestamp: 10, Prepare: wire.Prepare{
 		Transaction: wire.Transaction{ID: testID, RecordKey: testKey}, Sequence: sequence, Staging: staging,
 		Writes: []kv.Write{{Key: testKey, Effect: kv.EffectPut, Value: []byte(value)}},
 	}}
@@ -123,7 +123,7 @@ func TestOnlyTheFirstUpdateToTheNextDirectoryVersionApplies(t *testing.T) {
 func FuzzDecodeState(f *testing.F) {
 	state := openState(f)
 	applyCommands(state, makePutLock(1, "value", &wire.Record{LockKeys: [][]byte{testKey}}))
-	for index, step := range drawLog(1) {
+	for index, step := range generateLog(1) {
 		if state.applyEntry(step.entry); index%20 == 0 {
 			f.Add(codec.Append(nil, state))
 		}

@@ -39,12 +39,12 @@ func (l *Leaseholder) AppendLocks(list *LockList) {
 		age := l.Context.Now - p.since
 		if len(p.prepares) > 0 {
 			// A replicated lock can be older than this term.
-			age = max(age, clusterTime.Sub(p.prepares[0].stamp))
+			age = max(age, clusterTime.Sub(p.prepares[0].lockTimestamp))
 		}
 		list.Holders = append(list.Holders, Holder{Owner: &p.Owner, Group: l.group, Age: age})
 	}
 	for _, r := range l.waiting {
-		if blocker := r.GetBlocker(); !r.isAnswered && blocker != nil {
+		if blocker := r.GetBlocker(); !r.hasResponse && blocker != nil {
 			list.Waits = append(list.Waits, Wait{Key: r.blockedKey, Waiter: r.Owner, Blocker: blocker, Age: l.Context.Now - r.arrivedAt})
 		}
 	}

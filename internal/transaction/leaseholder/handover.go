@@ -58,21 +58,21 @@ func (l *Leaseholder) ObserveHandover(event *groupstate.HandoverEvent) {
 	l.retryHeldRequests(l.replica.HasLease(l.Context.Clock.Peek()))
 }
 
-// adoptTransactions takes the locks of applied evidence that the lock table lacks.
+// adoptTransactions takes the locks of applied transaction state that the lock table lacks.
 func (l *Leaseholder) adoptTransactions(transactions []*groupstate.Transaction) {
 	var locks []*wire.Lock
 	for _, transaction := range transactions {
 		// A participant that a Resolve created knows only the transaction's ID.
-		p := l.getParticipant(&transaction.Meta)
+		p := l.getOrCreateParticipant(&transaction.Meta)
 		if len(transaction.Locks) > 0 || p.Transaction.RecordKey == nil {
 			p.Transaction = transaction.Meta
 		}
-		p.hasAdoptedEvidence = true
+		p.hasAdoptedState = true
 		locks = append(locks, transaction.Locks...)
 	}
-	slices.SortFunc(locks, func(left, right *wire.Lock) int { return cmp.Compare(left.Stamp, right.Stamp) })
+	slices.SortFunc(locks, func(left, right *wire.Lock) int { return cmp.Compare(left.LockTimestamp, right.LockTimestamp) })
 	for _, lock := range locks {
-		l.acquireLocks(l.findParticipant(lock.Prepare.Transaction.ID), &lock.Prepare, lock.Stamp, func(index int) kv.Version {
+		l.acquireLocks(l.findParticipant(lock.Prepare.Transaction.ID), &lock.Prepare, lock.LockTimestamp, func(index int) kv.Version {
 			if write := &lock.Prepare.Writes[index]; write.IsCommutative() {
 				return l.state.Get(write.Key, hlc.MaxTimestamp)
 			}
@@ -93,8 +93,8 @@ func (l *Leaseholder) handleHandoverOffer(offer *wire.HandoverOffer, caller even
 	default:
 		if !l.isHandoverProposed {
 			adopt := &wire.Adopt{ID: offer.ID}
-			if l.replica.IsConfinedTo(offer.Nodes) && groupstate.ValidateParcel(offer.Parcel) == nil {
-				adopt.Parcel = offer.Parcel
+			if l.replica.IsConfinedTo(offer.Nodes) && groupstate.ValidateHandoverState(offer.HandoverState) == nil {
+				adopt.HandoverState = offer.HandoverState
 			}
 			l.ProposeHandover(adopt)
 		}

@@ -6,10 +6,10 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// answerIfRetained sends the result of a read that depends on the versions at a
+// respondIfRetained sends the result of a read that depends on the versions at a
 // timestamp, unless those may have been collected. The horizon rises concurrently,
 // so this check follows the read.
-func (l *Leaseholder) answerIfRetained(r *request, at hlc.Timestamp, result wire.Message) {
+func (l *Leaseholder) respondIfRetained(r *request, at hlc.Timestamp, result wire.Message) {
 	horizon := l.state.GetHorizons().History
 	if at < horizon {
 		l.Context.Metrics.Count(metrics.ReadExpired)
@@ -17,7 +17,7 @@ func (l *Leaseholder) answerIfRetained(r *request, at hlc.Timestamp, result wire
 	} else if read, isRead := result.(*wire.ReadResult); isRead {
 		read.ValidFrom = horizon
 	}
-	l.answer(r, result)
+	l.finishRequest(r, result)
 }
 
 // findChangedReadKey returns a key that invalidates the Prepare's read spans.

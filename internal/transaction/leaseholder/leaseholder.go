@@ -18,9 +18,9 @@ import (
 type Replica interface {
 	// HasLease reports whether the lease is valid now and covers timestamp.
 	HasLease(timestamp hlc.Timestamp) bool
-	// Propose appends an entry in the current term. It copies data. The answers
+	// Propose appends an entry in the current term. It copies data. The responses
 	// hold as soon as the entry is committed, so any replica may send them.
-	Propose(data []byte, answers []wire.Answer)
+	Propose(data []byte, directAcks []wire.Response)
 	// FindStoragePressure returns the highest pressure among the voters, and its node.
 	FindStoragePressure() (wire.StoragePressure, kv.NodeID)
 	// ScheduleFlush makes the replica call FlushPaced at the end of the batch of events.
@@ -145,13 +145,13 @@ func (l *Leaseholder) RetryWoken() {
 	l.retryDelayedRequests()
 }
 
-// RedirectCallers tells every caller without an answer to look for the
+// RedirectCallers tells every caller without a response to look for the
 // leaseholder again. Its request may still take effect.
 func (l *Leaseholder) RedirectCallers() {
 	redirect := &wire.Redirect{}
 	for _, r := range l.waiting {
-		if !r.isAnswered {
-			l.answer(r, redirect)
+		if !r.hasResponse {
+			l.finishRequest(r, redirect)
 		}
 	}
 	l.waiting = nil

@@ -12,10 +12,10 @@ import (
 )
 
 // addClosingCommand adds a command that leaves a receipt for the transaction to
-// the next entry, and refuses its waiting Prepares. None of these commands
+// the next entry, and rejects its waiting Prepares. None of these commands
 // enters a lock queue.
 func (l *Leaseholder) addClosingCommand(id kv.TransactionID, command wire.Message) *participant {
-	p := l.getParticipant(&wire.Transaction{ID: id})
+	p := l.getOrCreateParticipant(&wire.Transaction{ID: id})
 	p.closed = true
 	for _, r := range p.waiting {
 		l.locks.Wake(&r.Waiter)
@@ -25,7 +25,7 @@ func (l *Leaseholder) addClosingCommand(id kv.TransactionID, command wire.Messag
 }
 
 // resolve advances the clock before the locks are released, so that the next
-// lock on their keys is stamped above the commit.
+// lock on their keys is timestamped above the commit.
 func (l *Leaseholder) resolve(command *wire.Resolve) {
 	l.Context.Clock.Observe(command.CommitTimestamp)
 	p := l.addClosingCommand(command.ID, command)
@@ -42,7 +42,7 @@ func (l *Leaseholder) handleResolve(resolve *wire.Resolve, caller eventloop.Call
 		return
 	}
 	if l.resolve(resolve); l.frozenSpans.CountSpans() > 0 {
-		l.holdRequest(resolve, caller) // The parcel may have more of its locks.
+		l.holdRequest(resolve, caller) // The handover state may have more of its locks.
 		return
 	}
 	l.next.responses = append(l.next.responses, response{caller: caller, message: &wire.Done{}})
@@ -53,12 +53,12 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 		return
 	}
 	l.Context.Clock.Observe(decide.CommitTimestamp)
-	p := l.getParticipant(&wire.Transaction{ID: decide.ID, RecordKey: decide.RecordKey})
+	p := l.getOrCreateParticipant(&wire.Transaction{ID: decide.ID, RecordKey: decide.RecordKey})
 	if decide.Record != nil && l.isClosed(p, l.Context.Clock.Now()) {
 		// The record may not be created. An abort leaves an existing commit as it is.
 		decide = &wire.Decide{ID: decide.ID, RecordKey: decide.RecordKey}
 	}
-	if l.addClosingCommand(decide.ID, decide); p.hasAdoptedEvidence {
+	if l.addClosingCommand(decide.ID, decide); p.hasAdoptedState {
 		p.resolving = true
 	} else {
 		p.markResolving(decide.CommitTimestamp != 0)
@@ -85,7 +85,7 @@ func (l *Leaseholder) handleQuery(query *wire.Query, caller eventloop.Caller) {
 	if !l.admitRequest(query, caller) {
 		return
 	}
-	if result := l.findLanded(query); result.Stamp != 0 {
+	if result := l.findLanded(query); result.LockTimestamp != 0 {
 		l.Context.Respond(caller, result)
 		return
 	}
@@ -99,7 +99,7 @@ func (l *Leaseholder) findLanded(query *wire.Query) *wire.QueryResult {
 	if transaction == nil {
 		return &wire.QueryResult{}
 	}
-	var stamp hlc.Timestamp
+	var lockTimestamp hlc.Timestamp
 	bySequence := make(map[wire.Sequence][]*wire.Lock, len(transaction.Locks))
 	for _, lock := range transaction.Locks {
 		bySequence[lock.Prepare.Sequence] = append(bySequence[lock.Prepare.Sequence], lock)
@@ -110,9 +110,9 @@ func (l *Leaseholder) findLanded(query *wire.Query) *wire.QueryResult {
 		if index < 0 {
 			return &wire.QueryResult{}
 		}
-		stamp = max(stamp, parts[index].Stamp)
+		lockTimestamp = max(lockTimestamp, parts[index].LockTimestamp)
 	}
-	return &wire.QueryResult{Stamp: stamp}
+	return &wire.QueryResult{LockTimestamp: lockTimestamp}
 }
 
 func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Caller) {
@@ -120,7 +120,7 @@ func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Call
 		return
 	}
 	if _, hasRecord := l.state.FindRecordStatus(inspect.ID); hasRecord {
-		l.Context.Respond(caller, l.answerFromState(inspect))
+		l.Context.Respond(caller, l.buildResponseFromState(inspect))
 		return
 	}
 	if inspect.IsReadOnly {
@@ -131,7 +131,7 @@ func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Call
 	l.respondAfterApply(response{caller: caller, request: inspect})
 }
 
-func (l *Leaseholder) answerFromState(request wire.Message) wire.Message {
+func (l *Leaseholder) buildResponseFromState(request wire.Message) wire.Message {
 	switch request := request.(type) {
 	case *wire.Query:
 		return l.findLanded(request)
@@ -150,7 +150,7 @@ func (l *Leaseholder) answerFromState(request wire.Message) wire.Message {
 	}
 }
 
-// markResolved is for a transaction without applied locks. A parcel may still have some.
+// markResolved is for a transaction without applied locks. A handover state may still have some.
 func (l *Leaseholder) markResolved(outcome *wire.Outcome) *wire.Outcome {
 	ownership := l.state.GetOwnership()
 	outcome.IsResolved, outcome.Generation = ownership.Frozen == nil, ownership.GetGeneration()

@@ -10,11 +10,11 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
-// routeVerdict says whether the group may serve a request. Of several, the highest counts.
-type routeVerdict uint8
+// routeResult says whether the group may serve a request. Of several, the highest counts.
+type routeResult uint8
 
 const (
-	routeServed routeVerdict = iota
+	routeServed routeResult = iota
 	routeMoved
 	routeFrozen
 )
@@ -51,8 +51,8 @@ func (l *Leaseholder) holdRequest(body wire.Message, caller eventloop.Caller) {
 	l.held = append(l.held, heldRequest{body: body, caller: caller, heldAt: l.Context.Now})
 }
 
-func (l *Leaseholder) checkRoute(body wire.Message) routeVerdict {
-	ownership, verdict := l.state.GetOwnership(), routeServed
+func (l *Leaseholder) checkRoute(body wire.Message) routeResult {
+	ownership, result := l.state.GetOwnership(), routeServed
 	switch body := body.(type) {
 	case *wire.Prepare:
 		// Receipts stay behind, so a delayed delivery must not land on a key that left and returned.
@@ -60,12 +60,12 @@ func (l *Leaseholder) checkRoute(body wire.Message) routeVerdict {
 			return routeMoved
 		}
 		for index := range body.Writes {
-			verdict = max(verdict, l.checkKey(body.Writes[index].Key))
+			result = max(result, l.checkKey(body.Writes[index].Key))
 		}
 		if body.HasRecord() {
-			verdict = max(verdict, l.checkKey(body.Transaction.RecordKey))
+			result = max(result, l.checkKey(body.Transaction.RecordKey))
 		}
-		return max(verdict, l.checkSpans(body.ReadSpans...))
+		return max(result, l.checkSpans(body.ReadSpans...))
 	case *wire.Decide:
 		if l.isHandoverProposed {
 			return routeFrozen // See isHandoverProposed.
@@ -84,11 +84,11 @@ func (l *Leaseholder) checkRoute(body wire.Message) routeVerdict {
 		return l.checkKey(body.RecordKey)
 	case *wire.Query:
 		for _, write := range body.Writes {
-			verdict = max(verdict, l.checkKey(write.Key))
+			result = max(result, l.checkKey(write.Key))
 		}
 	case *wire.Read:
 		for _, key := range body.Keys {
-			verdict = max(verdict, l.checkKey(key))
+			result = max(result, l.checkKey(key))
 		}
 	case *wire.Scan:
 		return l.checkSpans(body.Span)
@@ -100,19 +100,19 @@ func (l *Leaseholder) checkRoute(body wire.Message) routeVerdict {
 		}
 		return l.checkGeneration(body.Generation)
 	}
-	return verdict
+	return result
 }
 
 // checkGeneration is for a request that covers all keys which the caller's
 // directory assigns to the group.
-func (l *Leaseholder) checkGeneration(generation kv.HandoverID) routeVerdict {
+func (l *Leaseholder) checkGeneration(generation kv.HandoverID) routeResult {
 	if generation < l.state.GetOwnership().LossID {
 		return routeMoved
 	}
 	return routeServed
 }
 
-func (l *Leaseholder) checkKey(key []byte) routeVerdict {
+func (l *Leaseholder) checkKey(key []byte) routeResult {
 	d, ownership := l.Context.Directory, l.state.GetOwnership()
 	switch {
 	case l.frozenSpans.CountSpans() > 0 && l.frozenSpans.Contains(key):
@@ -125,17 +125,17 @@ func (l *Leaseholder) checkKey(key []byte) routeVerdict {
 	}
 }
 
-func (l *Leaseholder) checkSpans(spans ...kv.Span) routeVerdict {
-	verdict := routeServed
+func (l *Leaseholder) checkSpans(spans ...kv.Span) routeResult {
+	result := routeServed
 	for _, span := range spans {
 		if l.frozenSpans.Overlaps(span) {
 			return routeFrozen
 		}
 		if !l.state.GetOwnership().Spans.Covers(span) {
-			verdict = routeMoved
+			result = routeMoved
 		}
 	}
-	return verdict
+	return result
 }
 
 // retryHeldRequests evaluates the held requests again, or redirects them without a lease.

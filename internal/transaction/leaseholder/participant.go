@@ -24,9 +24,9 @@ type participant struct {
 	// closed is set once a command that leaves a receipt is proposed, and
 	// resolving once one that releases the locks is.
 	closed, resolving bool
-	// hasAdoptedEvidence is set if a handover may have brought a final record and
+	// hasAdoptedState is set if a handover may have brought a final record and
 	// unresolved locks together, by moving either. A Decide then does not determine their outcome.
-	hasAdoptedEvidence bool
+	hasAdoptedState bool
 	// useCount counts the proposed commands and current requests of the transaction.
 	useCount int
 	waiting  []*request
@@ -40,8 +40,8 @@ type orderedParticipant struct {
 }
 
 type acceptedPrepare struct {
-	request *wire.Prepare
-	stamp   hlc.Timestamp
+	request       *wire.Prepare
+	lockTimestamp hlc.Timestamp
 }
 
 func (l *Leaseholder) findParticipant(id kv.TransactionID) *participant {
@@ -51,7 +51,7 @@ func (l *Leaseholder) findParticipant(id kv.TransactionID) *participant {
 	return nil
 }
 
-func (l *Leaseholder) getParticipant(transaction *wire.Transaction) *participant {
+func (l *Leaseholder) getOrCreateParticipant(transaction *wire.Transaction) *participant {
 	p := l.findParticipant(transaction.ID)
 	if p == nil {
 		p = l.freeParticipants.Take()

@@ -16,13 +16,13 @@ import (
 const boundClaimDelay = 100 * time.Millisecond
 
 // handlePrepare evaluates the first delivery of a Prepare. A later delivery gets
-// the same answer and has no effect.
+// the same response and has no effect.
 func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Caller) {
 	if p := l.findParticipant(prepare.Transaction.ID); p != nil {
 		if prepare.Sequence <= p.maxSequence {
 			if index := slices.IndexFunc(p.prepares, func(a acceptedPrepare) bool { return a.request.IsPartOf(prepare.Sequence, prepare.GetLocator()) }); index >= 0 {
 				l.Context.Metrics.Count(metrics.WriteReplayed)
-				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, Stamp: p.prepares[index].stamp}})
+				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, LockTimestamp: p.prepares[index].lockTimestamp}})
 				return
 			}
 		}
@@ -43,14 +43,14 @@ func (l *Leaseholder) isClosed(p *participant, now hlc.Timestamp) bool {
 	return p.closed || now > p.Transaction.ID.Deadline || l.state.HasReceipt(p.Transaction.ID)
 }
 
-// evaluatePrepare takes all locks of the Prepare at stamp now, or none.
+// evaluatePrepare takes all locks of the Prepare at lock timestamp now, or none.
 func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc.Timestamp) {
 	p := r.participant
 	if l.isClosed(p, now) {
 		if now > p.Transaction.ID.Deadline {
 			l.Context.Metrics.Count(metrics.WriteExpired)
 		}
-		l.answer(r, &wire.PrepareResult{Status: wire.PrepareClosed})
+		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareClosed})
 		return
 	}
 	if l.applyStoragePressure(r, prepare) {
@@ -58,7 +58,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	}
 	// Only now: Moved tells the coordinator that this group has not resolved the Prepare.
 	if !l.admitRequest(prepare, r.caller) {
-		l.answer(r, nil)
+		l.finishRequest(r, nil)
 		return
 	}
 	if !l.admitPrepare(r, prepare) {
@@ -71,7 +71,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		}
 		if blocker := l.locks.FindLockBlocker(r.Owner, write.Key, locktable.GetMode(write), now); blocker != nil {
 			if !prepare.OneEntry && l.isDuplicate(r, write, blocker) {
-				l.refuseWithFence(r, write.Key)
+				l.rejectWithFence(r, write.Key)
 				return
 			}
 			l.block(r, blocker, write.Key, !write.IsCommutative() || r.isPastBoundClaimDelay(l.Context.Now))
@@ -82,11 +82,11 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		return
 	}
 	if key, isChanged := l.findChangedReadKey(prepare); isChanged {
-		l.answer(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: key})
+		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: key})
 		return
 	}
 	lock := &l.lock
-	*lock = wire.Lock{Prepare: *prepare, Stamp: now, Bases: lock.Bases[:0]}
+	*lock = wire.Lock{Prepare: *prepare, LockTimestamp: now, Bases: lock.Bases[:0]}
 	defer clear(l.versions[:min(len(prepare.Writes), len(l.versions))])
 	committed, accepted := l.checkWrites(r, lock, l.versions[:0])
 	if !accepted {
@@ -98,21 +98,21 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		p.markResolving(true)
 	}
 	l.addCommand(p, lock, prepare.OneEntry)
-	l.answerAtCommit(r, wire.Answer{Stamp: now})
+	l.respondAtCommit(r, wire.Response{LockTimestamp: now})
 }
 
-// answerAtCommit ends a Prepare with an answer that holds once the next entry is
+// respondAtCommit ends a Prepare with a response that holds once the next entry is
 // committed, so that the follower in the caller's zone may send it first.
-func (l *Leaseholder) answerAtCommit(r *request, answer wire.Answer) {
+func (l *Leaseholder) respondAtCommit(r *request, reply wire.Response) {
 	d := l.Context.Directory
-	answer.Caller, answer.CallID = r.caller.GetAddress()
-	caller := d.FindNode(answer.Caller)
-	mayBeDelegated := caller != nil && caller.Zone != d.FindNode(l.Context.NodeID).Zone
-	if mayBeDelegated {
-		l.next.answers = append(l.next.answers, answer)
+	reply.Caller, reply.CallID = r.caller.GetAddress()
+	caller := d.FindNode(reply.Caller)
+	mayHaveDirectAck := caller != nil && caller.Zone != d.FindNode(l.Context.NodeID).Zone
+	if mayHaveDirectAck {
+		l.next.directAcks = append(l.next.directAcks, reply)
 	}
-	l.respondAfterApply(response{caller: r.caller, message: new(answer.GetResult()), mayBeDelegated: mayBeDelegated})
-	l.answer(r, nil)
+	l.respondAfterApply(response{caller: r.caller, message: new(reply.GetResult()), mayHaveDirectAck: mayHaveDirectAck})
+	l.finishRequest(r, nil)
 }
 
 // isDuplicate reports whether a write needs a key to be absent that an older
@@ -122,14 +122,14 @@ func (l *Leaseholder) isDuplicate(r *request, write *kv.Write, blocker *locktabl
 		blocker.Transaction.Precedes(&r.Owner.Transaction) && l.locks.IsInserting(blocker, write.Key)
 }
 
-// refuseWithFence proves to the coordinator of a duplicate that it cannot commit.
+// rejectWithFence proves to the coordinator of a duplicate that it cannot commit.
 // It then releases its other locks, which the older transaction waits for, without
 // the round of consensus at its record.
-func (l *Leaseholder) refuseWithFence(r *request, key []byte) {
+func (l *Leaseholder) rejectWithFence(r *request, key []byte) {
 	l.Context.Metrics.Count(metrics.DuplicateFenced)
 	id := r.Owner.Transaction.ID
 	l.addClosingCommand(id, &wire.Fence{ID: id})
-	l.answerAtCommit(r, wire.Answer{Key: key})
+	l.respondAtCommit(r, wire.Response{Key: key})
 }
 
 // blockOnOlderWriter queues a Prepare that locks spans behind an older transaction
@@ -142,7 +142,7 @@ func (l *Leaseholder) blockOnOlderWriter(r *request, spans []kv.Span) bool {
 	keys := kv.MakeSpanSet(spans)
 	for _, other := range l.waiting {
 		waiting, isPrepare := other.body.(*wire.Prepare)
-		if !isPrepare || other.isAnswered || !other.Owner.Transaction.Precedes(&r.Owner.Transaction) || l.isBlockedByStalledLock(other) {
+		if !isPrepare || other.hasResponse || !other.Owner.Transaction.Precedes(&r.Owner.Transaction) || l.isBlockedByStalledLock(other) {
 			continue
 		}
 		for index := range waiting.Writes {
@@ -179,14 +179,14 @@ func (l *Leaseholder) checkWrites(r *request, lock *wire.Lock, committed []kv.Ve
 			continue
 		}
 		if write.IsCommutative() {
-			switch verdict, blocker := l.locks.CheckAdd(r.Owner, write); verdict {
+			switch result, blocker := l.locks.CheckAdd(r.Owner, write); result {
 			case locktable.AddAccepted:
 				if value, isKnown := l.locks.PredictValue(write.Key); isKnown {
 					lock.Bases = append(lock.Bases, wire.Base{WriteIndex: uint32(index), Value: value})
 				}
 				continue
-			case locktable.AddRefused:
-				l.answer(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
+			case locktable.AddRejected:
+				l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
 				return nil, false
 			case locktable.AddUndecided:
 				l.block(r, blocker, write.Key, r.isPastBoundClaimDelay(l.Context.Now))
@@ -196,11 +196,11 @@ func (l *Leaseholder) checkWrites(r *request, lock *wire.Lock, committed []kv.Ve
 		}
 		version := l.state.Get(write.Key, hlc.MaxTimestamp)
 		if write.Requires&kv.RequireVersion != 0 && version.Timestamp != write.ReadVersion {
-			l.answer(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: write.Key})
+			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: write.Key})
 			return nil, false
 		}
 		if !write.Accepts(version) {
-			l.answer(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
+			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
 			return nil, false
 		}
 		committed[index] = version
@@ -212,14 +212,14 @@ func (l *Leaseholder) checkWrites(r *request, lock *wire.Lock, committed []kv.Ve
 	return committed, true
 }
 
-func (l *Leaseholder) acquireLocks(p *participant, prepare *wire.Prepare, stamp hlc.Timestamp, getCommitted func(index int) kv.Version) {
+func (l *Leaseholder) acquireLocks(p *participant, prepare *wire.Prepare, lockTimestamp hlc.Timestamp, getCommitted func(index int) kv.Version) {
 	for index := range prepare.Writes {
 		if write := &prepare.Writes[index]; !l.locks.IsSuperseded(&p.Owner, write.Key, prepare.Sequence) {
-			l.locks.Acquire(&p.Owner, write, prepare.Sequence, stamp, getCommitted(index))
+			l.locks.Acquire(&p.Owner, write, prepare.Sequence, lockTimestamp, getCommitted(index))
 		}
 	}
 	l.locks.AcquireSpans(&p.Owner, prepare.ReadSpans)
-	p.prepares = append(p.prepares, acceptedPrepare{request: prepare, stamp: stamp})
+	p.prepares = append(p.prepares, acceptedPrepare{request: prepare, lockTimestamp: lockTimestamp})
 	l.addLockBytes(p, prepare.CountBytes())
 	p.maxSequence = max(p.maxSequence, prepare.Sequence)
 }

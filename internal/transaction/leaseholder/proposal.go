@@ -26,7 +26,7 @@ const (
 type proposal struct {
 	commands   []proposedCommand
 	responses  []response
-	answers    []wire.Answer
+	directAcks []wire.Response
 	proposedAt time.Duration
 	byteCount  int
 	// directoryVersion is that of the entry's last UpdateDirectory, or zero.
@@ -47,8 +47,8 @@ type proposedCommand struct {
 type response struct {
 	caller           eventloop.Caller
 	message, request wire.Message
-	// mayBeDelegated is set if the proposal has an answer for the caller.
-	mayBeDelegated bool
+	// mayHaveDirectAck is set if the proposal has a response for the caller.
+	mayHaveDirectAck bool
 }
 
 // addCommand adds a transaction's command to the next entry, without making that due.
@@ -121,7 +121,7 @@ func (l *Leaseholder) Flush() {
 	data := l.entry.Finish(l.Context.Clock.Now())
 	proposed.byteCount = len(data)
 	l.unappliedBytes += len(data)
-	l.replica.Propose(data, slices.Clone(proposed.answers))
+	l.replica.Propose(data, slices.Clone(proposed.directAcks))
 	// With thousands of groups, only a busy one is worth a buffer.
 	if cap(data) > targetEntryBytes || (cap(data) > maxIdleBufferBytes && len(l.proposed) == 1) {
 		l.entry = wire.EntryBuilder{}
@@ -130,9 +130,9 @@ func (l *Leaseholder) Flush() {
 
 const maxIdleBufferBytes = 4 << 10
 
-// ObserveApplied follows the application of the oldest proposed entry. isDelegated
-// is set if healthy followers were given its answers.
-func (l *Leaseholder) ObserveApplied(isDelegated bool) {
+// ObserveApplied follows the application of the oldest proposed entry. hasDirectAck
+// is set if healthy followers were given its responses.
+func (l *Leaseholder) ObserveApplied(hasDirectAck bool) {
 	applied := l.proposed[0]
 	l.proposed = slices.Delete(l.proposed, 0, 1)
 	l.unappliedBytes -= applied.byteCount
@@ -149,15 +149,15 @@ func (l *Leaseholder) ObserveApplied(isDelegated bool) {
 	}
 	for _, r := range applied.responses {
 		if r.message == nil {
-			r.message = l.answerFromState(r.request)
+			r.message = l.buildResponseFromState(r.request)
 		}
-		l.Context.SendResponse(r.caller, r.message, isDelegated && r.mayBeDelegated)
+		l.Context.SendResponse(r.caller, r.message, hasDirectAck && r.mayHaveDirectAck)
 	}
 	for _, done := range applied.onApplied {
 		done(elapsed)
 	}
 	clear(applied.responses)
-	clear(applied.answers)
-	*applied = proposal{commands: applied.commands[:0], responses: applied.responses[:0], answers: applied.answers[:0]}
+	clear(applied.directAcks)
+	*applied = proposal{commands: applied.commands[:0], responses: applied.responses[:0], directAcks: applied.directAcks[:0]}
 	l.freeProposals.Free(applied)
 }

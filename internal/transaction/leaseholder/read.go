@@ -11,12 +11,12 @@ import (
 )
 
 // evaluateRead serves a point read. A fresh read waits for the write locks that
-// were present when it arrived, whatever their stamp, and then returns the newest
+// were present when it arrived, whatever their lock timestamp, and then returns the newest
 // versions. If a later lock could commit below those, it pins their timestamp and
 // waits once more, so a stream of adds cannot starve it.
 func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestamp) {
 	if l.mustShedRead() {
-		l.answer(r, &wire.ReadResult{IsShed: true})
+		l.finishRequest(r, &wire.ReadResult{IsShed: true})
 		return
 	}
 	if read.Reserve && r.participant != nil && !l.isClosed(r.participant, now) && !l.reserveKeys(r, read.Keys, now) {
@@ -26,12 +26,12 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 	if read.Fresh {
 		at = r.bound
 	}
-	lowestStamp, blocked := l.blockOnKeys(r, read.Keys, at)
+	lowestLockTimestamp, blocked := l.blockOnKeys(r, read.Keys, at)
 	if blocked {
 		return
 	}
 	if !read.Fresh || r.isPinned {
-		l.answerIfRetained(r, at, &wire.ReadResult{Versions: l.readVersions(read.Keys, at), ValidThrough: at})
+		l.respondIfRetained(r, at, &wire.ReadResult{Versions: l.readVersions(read.Keys, at), ValidThrough: at})
 		return
 	}
 	versions := l.readVersions(read.Keys, hlc.MaxTimestamp)
@@ -39,12 +39,12 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 	for _, version := range versions {
 		newest = max(newest, version.Timestamp)
 	}
-	if lowestStamp <= newest {
+	if lowestLockTimestamp <= newest {
 		r.bound, r.isPinned = newest, true
 		l.evaluateRead(r, read, now)
 		return
 	}
-	l.answerIfRetained(r, r.bound, &wire.ReadResult{Versions: versions, ValidThrough: max(newest, min(now, lowestStamp.Add(-time.Microsecond)))})
+	l.respondIfRetained(r, r.bound, &wire.ReadResult{Versions: versions, ValidThrough: max(newest, min(now, lowestLockTimestamp.Add(-time.Microsecond)))})
 }
 
 func (l *Leaseholder) reserveKeys(r *request, keys [][]byte, now hlc.Timestamp) bool {
@@ -60,17 +60,17 @@ func (l *Leaseholder) reserveKeys(r *request, keys [][]byte, now hlc.Timestamp) 
 	return true
 }
 
-func (l *Leaseholder) blockOnKeys(r *request, keys [][]byte, bound hlc.Timestamp) (lowestStamp hlc.Timestamp, blocked bool) {
-	lowestStamp = hlc.MaxTimestamp
+func (l *Leaseholder) blockOnKeys(r *request, keys [][]byte, bound hlc.Timestamp) (lowestLockTimestamp hlc.Timestamp, blocked bool) {
+	lowestLockTimestamp = hlc.MaxTimestamp
 	for _, key := range keys {
-		blocker, stamp := l.locks.FindReadBlocker(r.Owner, key, bound)
+		blocker, lockTimestamp := l.locks.FindReadBlocker(r.Owner, key, bound)
 		if blocker != nil {
 			l.block(r, blocker, key, false)
 			return 0, true
 		}
-		lowestStamp = min(lowestStamp, stamp)
+		lowestLockTimestamp = min(lowestLockTimestamp, lockTimestamp)
 	}
-	return lowestStamp, false
+	return lowestLockTimestamp, false
 }
 
 func (l *Leaseholder) blockOnSpans(r *request, spans []kv.Span, bound hlc.Timestamp) bool {
@@ -99,7 +99,7 @@ func (l *Leaseholder) readVersions(keys [][]byte, at hlc.Timestamp) []kv.Version
 // those within the part of the span that it returns.
 func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 	if l.mustShedRead() {
-		l.answer(r, &wire.ScanResult{IsShed: true})
+		l.finishRequest(r, &wire.ScanResult{IsShed: true})
 		return
 	}
 	result := &wire.ScanResult{}
@@ -116,6 +116,6 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 		covered, _ = covered.SplitAfter(result.Rows[len(result.Rows)-1].Key, scan.Reverse)
 	}
 	if !l.blockOnSpans(r, []kv.Span{covered}, scan.Timestamp) {
-		l.answerIfRetained(r, scan.Timestamp, result)
+		l.respondIfRetained(r, scan.Timestamp, result)
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // maxBatchReadBytes bounds the rows that the leaseholders of one event loop return
-// in one batch. The size of a request says nothing about that of its answer, so
+// in one batch. The size of a request says nothing about that of its response, so
 // admission cannot: a few thousand short requests may ask for 16 MiB each.
 const maxBatchReadBytes = 128 << 20
 

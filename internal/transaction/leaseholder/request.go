@@ -19,13 +19,13 @@ type request struct {
 	participant *participant // nil for a read outside a transaction
 	// arrivedAt is the time of the first delivery, and deliveredAt that of the latest.
 	arrivedAt, deliveredAt time.Duration
-	// bound is the stamp up to which a fresh read or ReadClock waits for locks.
+	// bound is the lock timestamp up to which a fresh read or ReadClock waits for locks.
 	// isPinned is set once a fresh read has chosen bound as its timestamp.
 	bound    hlc.Timestamp
 	isPinned bool
 	// blockedKey is the key that the request last waited for.
-	blockedKey            []byte
-	hasWaited, isAnswered bool
+	blockedKey             []byte
+	hasWaited, hasResponse bool
 }
 
 func (l *Leaseholder) startRequest(body wire.Message, transaction *wire.Transaction, caller eventloop.Caller) {
@@ -33,7 +33,7 @@ func (l *Leaseholder) startRequest(body wire.Message, transaction *wire.Transact
 	r := l.freeRequests.Take()
 	r.body, r.caller, r.arrivedAt, r.deliveredAt = body, caller, l.Context.Now, l.Context.Now
 	if transaction != nil {
-		r.participant = l.getParticipant(transaction)
+		r.participant = l.getOrCreateParticipant(transaction)
 		r.participant.useCount++
 		r.Owner = &r.participant.Owner
 	}
@@ -44,15 +44,15 @@ func (l *Leaseholder) startRequest(body wire.Message, transaction *wire.Transact
 }
 
 // evaluate answers or blocks the request. now is above every timestamp in the
-// request, and every lock that is taken later is stamped above now.
+// request, and every lock that is taken later is timestamped above now.
 func (l *Leaseholder) evaluate(r *request) {
-	if r.isAnswered {
+	if r.hasResponse {
 		return
 	}
 	l.Context.Clock.Observe(getReadTimestamp(r.body))
 	now := l.Context.Clock.Now()
 	if !l.replica.HasLease(now) {
-		l.answer(r, &wire.Redirect{})
+		l.finishRequest(r, &wire.Redirect{})
 		return
 	}
 	if r.bound == 0 {
@@ -63,7 +63,7 @@ func (l *Leaseholder) evaluate(r *request) {
 		return
 	}
 	if !l.admitRequest(r.body, r.caller) {
-		l.answer(r, nil)
+		l.finishRequest(r, nil)
 		return
 	}
 	switch body := r.body.(type) {
@@ -73,11 +73,11 @@ func (l *Leaseholder) evaluate(r *request) {
 		l.evaluateScan(r, body)
 	case *wire.Validate:
 		if !l.blockOnSpans(r, body.Spans, body.To) {
-			l.answerIfRetained(r, body.From, &wire.ValidateResult{ChangedKey: l.state.FindChangedKey(body.Spans, body.From)})
+			l.respondIfRetained(r, body.From, &wire.ValidateResult{ChangedKey: l.state.FindChangedKey(body.Spans, body.From)})
 		}
 	case *wire.ReadClock:
 		if !l.blockOnSpans(r, body.Spans, r.bound) {
-			l.answer(r, &wire.ClockResult{Timestamp: now})
+			l.finishRequest(r, &wire.ClockResult{Timestamp: now})
 		}
 	}
 }
@@ -97,9 +97,9 @@ func getReadTimestamp(body wire.Message) hlc.Timestamp {
 	}
 }
 
-// answer ends the request. It sends nothing if message is nil.
-func (l *Leaseholder) answer(r *request, message wire.Message) {
-	r.isAnswered = true
+// response ends the request. It sends nothing if message is nil.
+func (l *Leaseholder) finishRequest(r *request, message wire.Message) {
+	r.hasResponse = true
 	if message != nil {
 		l.Context.Respond(r.caller, message)
 	}

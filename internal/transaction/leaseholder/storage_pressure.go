@@ -21,8 +21,8 @@ func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bo
 	switch pressure, node := l.replica.FindStoragePressure(); pressure {
 	case wire.PressureDiskFull:
 		if slices.ContainsFunc(prepare.Writes, func(write kv.Write) bool { return write.Effect == kv.EffectPut || write.Effect == kv.EffectAdd }) {
-			l.Context.Metrics.Count(metrics.WriteRefusedDiskFull)
-			l.answer(r, &wire.PrepareResult{Status: wire.PrepareDiskFull, FullNode: node})
+			l.Context.Metrics.Count(metrics.WriteRejectedDiskFull)
+			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareDiskFull, FullNode: node})
 			return true
 		}
 	case wire.PressureBacklog:
@@ -34,7 +34,7 @@ func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bo
 			// The coordinator sends it again. That slows a bulk load to the pace of the
 			// disk before a full write buffer would block a loop.
 			l.Context.Metrics.Count(metrics.WriteDelayed)
-			l.answer(r, nil)
+			l.finishRequest(r, nil)
 			return true
 		}
 	case wire.PressureNone:

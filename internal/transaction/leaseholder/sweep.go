@@ -91,15 +91,15 @@ func (l *Leaseholder) Tick() {
 	l.expireHeldRequests()
 	l.waiting = slices.DeleteFunc(l.waiting, func(r *request) bool {
 		switch {
-		case r.isAnswered:
+		case r.hasResponse:
 		case r.body.GetKind() == wire.KindPrepare:
 			l.locks.Wake(&r.Waiter) // Its deadline, bound or queue position may have changed.
 		case now-r.deliveredAt > readTimeout:
-			l.answer(r, nil)
+			l.finishRequest(r, nil)
 		default:
 			l.woundBlocker(r)
 		}
-		return r.isAnswered
+		return r.hasResponse
 	})
 	l.locks.RetryWoken()
 	for _, p := range l.participantOrder {

@@ -64,9 +64,9 @@ func (l *Leaseholder) admitPrepare(r *request, prepare *wire.Prepare) bool {
 	switch {
 	case l.lockBytes-ownBytes >= budgets[classifySize(ownBytes+byteCount)].lockBytes:
 		l.Context.Metrics.Count(metrics.RequestShed)
-		l.answer(r, &wire.PrepareResult{Status: wire.PrepareOverloaded})
+		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareOverloaded})
 	case !l.admitCommand(prepare, r.caller, byteCount):
-		l.answer(r, nil)
+		l.finishRequest(r, nil)
 	default:
 		return true
 	}

@@ -66,23 +66,23 @@ func (s *keyState) isWithinLimits(owner *Owner, proposed bounds) bool {
 	return tolerated
 }
 
-// AddVerdict is the result of checking an add against the pending adds.
-type AddVerdict uint8
+// AddResult is the result of checking an add against the pending adds.
+type AddResult uint8
 
 const (
 	// AddAlone means that no other add is pending, so the committed value decides.
-	AddAlone AddVerdict = iota
+	AddAlone AddResult = iota
 	// AddAccepted means that all bounds hold for every outcome of the pending adds.
 	AddAccepted
-	// AddRefused means that the add's conditions hold for no outcome.
-	AddRefused
+	// AddRejected means that the add's conditions hold for no outcome.
+	AddRejected
 	// AddUndecided means that the add must wait for a pending one.
 	AddUndecided
 )
 
 // CheckAdd checks a commutative write that FindLockBlocker does not block. With
 // AddUndecided it returns the transaction to wait for.
-func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddVerdict, *Owner) {
+func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddResult, *Owner) {
 	state := t.findKey(write.Key)
 	if state == nil || state.findLastOtherLock(owner) == nil {
 		return AddAlone, nil
@@ -92,7 +92,7 @@ func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddVerdict, *Owner) {
 		others.resolveDelta(own.add.delta, false)
 	}
 	if others.high < write.Minimum || others.low > write.Maximum {
-		return AddRefused, nil
+		return AddRejected, nil
 	}
 	if others.low >= write.Minimum && others.high <= write.Maximum && (others.exists || write.Requires&kv.RequireExists == 0) {
 		others.includeDelta(write.Delta)

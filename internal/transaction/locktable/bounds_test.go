@@ -21,15 +21,15 @@ func listOutcomes(committed kv.Version, adds []kv.Write) []kv.Version {
 	return outcomes
 }
 
-// computeVerdict decides an add by enumerating every outcome of the others.
-func computeVerdict(committed kv.Version, others []kv.Write, add kv.Write) AddVerdict {
+// computeResult decides an add by enumerating every outcome of the others.
+func computeResult(committed kv.Version, others []kv.Write, add kv.Write) AddResult {
 	if len(others) == 0 {
 		return AddAlone
 	}
 	bound := add
 	bound.Requires = kv.RequireInteger
 	if !slices.ContainsFunc(listOutcomes(committed, others), bound.Accepts) {
-		return AddRefused
+		return AddRejected
 	}
 	all := append([]kv.Write{add}, others...)
 	for index, checked := range all {
@@ -42,7 +42,7 @@ func computeVerdict(committed kv.Version, others []kv.Write, add kv.Write) AddVe
 	return AddAccepted
 }
 
-func drawAdd(random *rand.Rand, origin int64) *parakvv1.Operation {
+func sampleAdd(random *rand.Rand, origin int64) *parakvv1.Operation {
 	add := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_ADD, Delta: random.Int64N(11) - 5, CreateIfAbsent: random.IntN(2) == 0}
 	if origin == math.MaxInt64-8 || random.IntN(2) == 0 {
 		add.AllowNegative = true
@@ -52,8 +52,8 @@ func drawAdd(random *rand.Rand, origin int64) *parakvv1.Operation {
 	return add
 }
 
-func TestAddVerdictEqualsEnumerationOfAllOutcomes(t *testing.T) {
-	random, verdictCounts := rand.New(rand.NewPCG(1, 1)), map[AddVerdict]int{}
+func TestAddResultEqualsEnumerationOfAllOutcomes(t *testing.T) {
+	random, resultCounts := rand.New(rand.NewPCG(1, 1)), map[AddResult]int{}
 	for round := range 3000 {
 		origin := []int64{0, math.MaxInt64 - 8, math.MinInt64 + 8}[round%3]
 		committed := kv.Version{Exists: origin != 0 || random.IntN(2) == 0, Value: kv.FormatInteger(origin)}
@@ -72,25 +72,25 @@ func TestAddVerdictEqualsEnumerationOfAllOutcomes(t *testing.T) {
 			}
 			// An owner's further add replaces its pending one with the fold of both.
 			add := pending[index]
-			if add.Key = testKey; !add.Fold(drawAdd(random, origin)) {
+			if add.Key = testKey; !add.Fold(sampleAdd(random, origin)) {
 				continue
 			}
 			others := slices.DeleteFunc(slices.Delete(slices.Clone(pending), index, index+1), func(other kv.Write) bool { return other.Key == nil })
-			verdict, blocker := table.CheckAdd(owner, &add)
-			verdictCounts[verdict]++
-			if expected := computeVerdict(committed, others, add); verdict != expected {
-				t.Fatalf("round=%d committed=%q others=%+v add=%+v: verdict=%d, expected %d", round, committed.Value, others, add, verdict, expected)
+			result, blocker := table.CheckAdd(owner, &add)
+			resultCounts[result]++
+			if expected := computeResult(committed, others, add); result != expected {
+				t.Fatalf("round=%d committed=%q others=%+v add=%+v: verdict=%d, expected %d", round, committed.Value, others, add, result, expected)
 			}
-			if verdict == AddUndecided && (blocker == owner || blocker.CountLocks() == 0) {
+			if result == AddUndecided && (blocker == owner || blocker.CountLocks() == 0) {
 				t.Fatalf("round=%d: blocker=%+v is not another holder of the key", round, blocker)
 			}
-			if verdict == AddAccepted || (verdict == AddAlone && add.Accepts(committed)) {
+			if result == AddAccepted || (result == AddAlone && add.Accepts(committed)) {
 				table.Acquire(owner, &add, 1, 1, committed)
 				pending[index] = add
 			}
 		}
 	}
-	if len(verdictCounts) != 4 {
-		t.Fatalf("verdict_counts=%v, expected all 4 verdicts", verdictCounts)
+	if len(resultCounts) != 4 {
+		t.Fatalf("verdict_counts=%v, expected all 4 verdicts", resultCounts)
 	}
 }

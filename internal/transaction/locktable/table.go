@@ -75,11 +75,11 @@ type lock struct {
 	previous, next *lock
 	mode           Mode
 	isInsertion    bool
-	// writeStamp is the stamp of the first write with an effect, or zero. The
+	// writeLockTimestamp is the lock timestamp of the first write with an effect, or zero. The
 	// commit timestamp is at least that, so only readers at or above it wait.
-	writeStamp hlc.Timestamp
-	sequence   wire.Sequence
-	add        pendingAdd
+	writeLockTimestamp hlc.Timestamp
+	sequence           wire.Sequence
+	add                pendingAdd
 }
 
 type keyState struct {
@@ -204,7 +204,7 @@ func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Tim
 	if !mode.isCompatible(other.mode) {
 		return other.owner
 	}
-	if oldest := state.first.writeStamp; own != nil || (oldest != 0 && now.Sub(oldest) > StalledLockAge) {
+	if oldest := state.first.writeLockTimestamp; own != nil || (oldest != 0 && now.Sub(oldest) > StalledLockAge) {
 		return nil
 	}
 	for _, claim := range state.claims {
@@ -221,19 +221,19 @@ func (t *Table) IsInserting(owner *Owner, key []byte) bool {
 	return l != nil && l.isInsertion
 }
 
-// FindReadBlocker returns another transaction with a write lock on key stamped
-// at or below bound, or nil. It also returns the lowest stamp of any write lock
+// FindReadBlocker returns another transaction with a write lock on key timestamped
+// at or below bound, or nil. It also returns the lowest lock timestamp of any write lock
 // of another transaction, or hlc.MaxTimestamp.
 func (t *Table) FindReadBlocker(reader *Owner, key []byte, bound hlc.Timestamp) (*Owner, hlc.Timestamp) {
 	var blocker *Owner
 	lowest := hlc.MaxTimestamp
 	if state := t.findKey(key); state != nil {
 		for l := state.first; l != nil; l = l.next {
-			if l.owner == reader || l.writeStamp == 0 {
+			if l.owner == reader || l.writeLockTimestamp == 0 {
 				continue
 			}
-			lowest = min(lowest, l.writeStamp)
-			if l.writeStamp > bound {
+			lowest = min(lowest, l.writeLockTimestamp)
+			if l.writeLockTimestamp > bound {
 				break
 			}
 			blocker = l.owner
@@ -251,7 +251,7 @@ func (t *Table) FindSpanBlocker(reader *Owner, spans []kv.Span, bound hlc.Timest
 	var newest *lock
 	for _, owner := range t.owners {
 		for _, l := range owner.locks {
-			isCandidate := owner != reader && l.writeStamp != 0 && l.writeStamp <= bound && (newest == nil || l.writeStamp > newest.writeStamp)
+			isCandidate := owner != reader && l.writeLockTimestamp != 0 && l.writeLockTimestamp <= bound && (newest == nil || l.writeLockTimestamp > newest.writeLockTimestamp)
 			if isCandidate && keys.Contains(l.state.key) {
 				newest = l
 			}
@@ -270,7 +270,7 @@ func (t *Table) register(owner *Owner) {
 	}
 }
 
-func (t *Table) getLock(owner *Owner, key []byte, mode Mode) *lock {
+func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode) *lock {
 	state := t.findKey(key)
 	if state == nil {
 		state = t.freeKeys.Take()
@@ -294,17 +294,17 @@ func (t *Table) getLock(owner *Owner, key []byte, mode Mode) *lock {
 }
 
 // Reserve takes an exclusive lock that does not block readers.
-func (t *Table) Reserve(owner *Owner, key []byte) { t.getLock(owner, key, ModeExclusive) }
+func (t *Table) Reserve(owner *Owner, key []byte) { t.getOrCreateLock(owner, key, ModeExclusive) }
 
 // Acquire locks the key of a write that nothing blocks. committed is the key's
 // newest version; it is needed only for the first pending add of a key.
-func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence wire.Sequence, stamp hlc.Timestamp, committed kv.Version) {
-	l := t.getLock(owner, write.Key, GetMode(write))
+func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence wire.Sequence, lockTimestamp hlc.Timestamp, committed kv.Version) {
+	l := t.getOrCreateLock(owner, write.Key, GetMode(write))
 	if l.mode == ModeAdd {
 		l.state.acceptAdd(l, write, committed)
 	}
-	if l.writeStamp == 0 && write.Effect != kv.EffectNone {
-		l.writeStamp = stamp
+	if l.writeLockTimestamp == 0 && write.Effect != kv.EffectNone {
+		l.writeLockTimestamp = lockTimestamp
 	}
 	l.sequence, l.isInsertion = sequence, write.IsInsertion()
 }

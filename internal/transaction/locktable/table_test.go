@@ -11,7 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-const testStamp = hlc.Timestamp(1 << 40)
+const testLockTimestamp = hlc.Timestamp(1 << 40)
 
 var (
 	testKey     = []byte("key")
@@ -42,13 +42,13 @@ func requireBlocker(t *testing.T, description string, actual, expected *Owner) {
 func TestOnlyTwoSharedLocksOrTwoAddsAreCompatible(t *testing.T) {
 	for held, write := range writeByMode {
 		table, owners := New(&Pool{}), makeOwners(2)
-		table.Acquire(owners[0], write, 1, testStamp, kv.Version{})
+		table.Acquire(owners[0], write, 1, testLockTimestamp, kv.Version{})
 		for requested := range writeByMode {
-			isBlocked := table.FindLockBlocker(owners[1], testKey, requested, testStamp) != nil
+			isBlocked := table.FindLockBlocker(owners[1], testKey, requested, testLockTimestamp) != nil
 			if expected := held != requested || held == ModeExclusive; isBlocked != expected {
 				t.Errorf("held=%d requested=%d: blocked=%t, expected %t", held, requested, isBlocked, expected)
 			}
-			requireBlocker(t, "own lock", table.FindLockBlocker(owners[0], testKey, requested, testStamp), nil)
+			requireBlocker(t, "own lock", table.FindLockBlocker(owners[0], testKey, requested, testLockTimestamp), nil)
 		}
 	}
 }
@@ -56,11 +56,11 @@ func TestOnlyTwoSharedLocksOrTwoAddsAreCompatible(t *testing.T) {
 func TestReadWaitsOnlyForWritesOfOthersStampedAtOrBelowIt(t *testing.T) {
 	for mode, write := range writeByMode {
 		table, holder := New(&Pool{}), makeOwners(1)[0]
-		table.Acquire(holder, write, 1, testStamp, kv.Version{})
+		table.Acquire(holder, write, 1, testLockTimestamp, kv.Version{})
 		for _, reader := range []*Owner{nil, holder} {
-			for _, bound := range []hlc.Timestamp{testStamp - 1, testStamp} {
+			for _, bound := range []hlc.Timestamp{testLockTimestamp - 1, testLockTimestamp} {
 				var expected *Owner
-				if mode != ModeShared && reader == nil && bound == testStamp {
+				if mode != ModeShared && reader == nil && bound == testLockTimestamp {
 					expected = holder
 				}
 				blocker, _ := table.FindReadBlocker(reader, testKey, bound)
@@ -75,24 +75,24 @@ func TestReadWaitsOnlyForWritesOfOthersStampedAtOrBelowIt(t *testing.T) {
 func TestSpanLockBlocksWritesWithinItUntilReleased(t *testing.T) {
 	table, owners := New(&Pool{}), makeOwners(2)
 	table.AcquireSpans(owners[0], testSpans)
-	requireBlocker(t, "add", table.FindLockBlocker(owners[1], testKey, ModeAdd, testStamp), owners[0])
-	requireBlocker(t, "shared", table.FindLockBlocker(owners[1], testKey, ModeShared, testStamp), nil)
-	requireBlocker(t, "end key", table.FindLockBlocker(owners[1], testSpans[0].End, ModeExclusive, testStamp), nil)
+	requireBlocker(t, "add", table.FindLockBlocker(owners[1], testKey, ModeAdd, testLockTimestamp), owners[0])
+	requireBlocker(t, "shared", table.FindLockBlocker(owners[1], testKey, ModeShared, testLockTimestamp), nil)
+	requireBlocker(t, "end key", table.FindLockBlocker(owners[1], testSpans[0].End, ModeExclusive, testLockTimestamp), nil)
 	table.Release(owners[0], true)
-	requireBlocker(t, "released", table.FindLockBlocker(owners[1], testKey, ModeAdd, testStamp), nil)
+	requireBlocker(t, "released", table.FindLockBlocker(owners[1], testKey, ModeAdd, testLockTimestamp), nil)
 }
 
 func TestReservationBlocksWritersButNotReaders(t *testing.T) {
 	table, owners := New(&Pool{}), makeOwners(2)
 	table.Reserve(owners[0], testKey)
-	requireBlocker(t, "write", table.FindLockBlocker(owners[1], testKey, ModeAdd, testStamp), owners[0])
+	requireBlocker(t, "write", table.FindLockBlocker(owners[1], testKey, ModeAdd, testLockTimestamp), owners[0])
 	blocker, _ := table.FindReadBlocker(nil, testKey, hlc.MaxTimestamp)
 	requireBlocker(t, "read", blocker, nil)
 }
 
 func TestLaterPrepareSupersedesAnEarlierOne(t *testing.T) {
 	table, owner := New(&Pool{}), makeOwners(1)[0]
-	table.Acquire(owner, writeByMode[ModeExclusive], 2, testStamp, kv.Version{})
+	table.Acquire(owner, writeByMode[ModeExclusive], 2, testLockTimestamp, kv.Version{})
 	if earlier, later := table.IsSuperseded(owner, testKey, 1), table.IsSuperseded(owner, testKey, 3); !earlier || later {
 		t.Fatalf("after sequence=2: superseded=%t for sequence=1 and %t for sequence=3", earlier, later)
 	}
@@ -101,19 +101,19 @@ func TestLaterPrepareSupersedesAnEarlierOne(t *testing.T) {
 func TestWaitingWriterBlocksYoungerAddsUntilTheLockIsStalled(t *testing.T) {
 	table, owners := New(&Pool{}), makeOwners(4)
 	holder, older, writer, younger := owners[0], owners[1], owners[2], owners[3]
-	table.Acquire(holder, writeByMode[ModeAdd], 1, testStamp, kv.Version{})
+	table.Acquire(holder, writeByMode[ModeAdd], 1, testLockTimestamp, kv.Version{})
 	waiter := &Waiter{Owner: writer}
 	table.Block(waiter, holder, testKey)
-	requireBlocker(t, "older add", table.FindLockBlocker(older, testKey, ModeAdd, testStamp), nil)
-	requireBlocker(t, "younger add", table.FindLockBlocker(younger, testKey, ModeAdd, testStamp), writer)
-	requireBlocker(t, "stalled lock", table.FindLockBlocker(younger, testKey, ModeAdd, testStamp.Add(StalledLockAge+time.Millisecond)), nil)
+	requireBlocker(t, "older add", table.FindLockBlocker(older, testKey, ModeAdd, testLockTimestamp), nil)
+	requireBlocker(t, "younger add", table.FindLockBlocker(younger, testKey, ModeAdd, testLockTimestamp), writer)
+	requireBlocker(t, "stalled lock", table.FindLockBlocker(younger, testKey, ModeAdd, testLockTimestamp.Add(StalledLockAge+time.Millisecond)), nil)
 	table.Unblock(waiter)
-	requireBlocker(t, "abandoned wait", table.FindLockBlocker(younger, testKey, ModeAdd, testStamp), nil)
+	requireBlocker(t, "abandoned wait", table.FindLockBlocker(younger, testKey, ModeAdd, testLockTimestamp), nil)
 }
 
 func TestReleaseRetriesReadsFirstAndThenByPriority(t *testing.T) {
 	table, owners := New(&Pool{}), makeOwners(3)
-	table.Acquire(owners[0], writeByMode[ModeExclusive], 1, testStamp, kv.Version{})
+	table.Acquire(owners[0], writeByMode[ModeExclusive], 1, testLockTimestamp, kv.Version{})
 	var retried []*Owner
 	for _, owner := range []*Owner{owners[2], nil, owners[1]} {
 		waiter := &Waiter{Owner: owner}

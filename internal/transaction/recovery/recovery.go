@@ -102,7 +102,7 @@ func (j *job) handleRecord(response wire.Message) {
 }
 
 // queryWrites asks each group once about the listed writes. All landed means
-// committed, at the highest stamp; one fenced means that it never will be.
+// committed, at the highest lock timestamp; one fenced means that it never will be.
 func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 	queries := map[kv.GroupID]*wire.Query{}
 	var groups []kv.GroupID
@@ -126,14 +126,14 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 			j.queryWrites(commitTimestamp)
 			return
 		}
-		result, isAnswered := response.(*wire.QueryResult)
-		if isAnswered && result.Stamp == 0 {
+		result, hasResponse := response.(*wire.QueryResult)
+		if hasResponse && result.LockTimestamp == 0 {
 			calls.Cancel(j.router)
 			j.decide(0)
 			return
 		}
-		if isAnswered {
-			commitTimestamp = max(commitTimestamp, result.Stamp)
+		if hasResponse {
+			commitTimestamp = max(commitTimestamp, result.LockTimestamp)
 		} else {
 			isUndecidable = true
 		}
@@ -149,7 +149,7 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 	}
 }
 
-// decide proposes the outcome. The record's answer counts, because the
+// decide proposes the outcome. The record's response counts, because the
 // coordinator or another recovery may have decided first.
 func (j *job) decide(commitTimestamp hlc.Timestamp) {
 	j.callRecordGroup(&wire.Decide{ID: j.id, RecordKey: j.recordKey, CommitTimestamp: commitTimestamp, IsRecovery: true}, func(response wire.Message) {

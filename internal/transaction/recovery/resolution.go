@@ -21,7 +21,7 @@ type LockHolder interface {
 type Resolution struct {
 	ID        kv.TransactionID
 	RecordKey []byte
-	// Outcome is the record's answer. It is the zero value for an abort without a record.
+	// Outcome is the record's response. It is the zero value for an abort without a record.
 	Outcome    wire.Outcome
 	Locks      LockHolder
 	IsRecovery bool

@@ -48,7 +48,7 @@ func (r *Router) RerouteCalls() {
 	}
 }
 
-// maxReroutesPerBatch ends a batch in which a local group keeps refusing keys that
+// maxReroutesPerBatch ends a batch in which a local group keeps rejecting keys that
 // the directory assigns to it. Those calls then time out, and the loop serves the others.
 const maxReroutesPerBatch = 1024
 
@@ -66,7 +66,7 @@ func (r *Router) reroute(pending movedCall) bool {
 	}
 	r.context.Metrics.Count(metrics.RequestRerouted)
 	if request, isForRecord := call.Request.(wire.RecordRequest); isForRecord {
-		// A new call ID keeps a late answer of the old group from being taken for the new one's.
+		// A new call ID keeps a late response of the old group from being taken for the new one's.
 		r.Cancel(call)
 		call.Group = d.FindGroup(request.GetRecordKey())
 		r.Start(call)

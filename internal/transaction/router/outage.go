@@ -75,7 +75,7 @@ func (r *Router) sendLocate(to kv.NodeID, group kv.GroupID) {
 // one of them holds the lease. Otherwise each silent node in a chain of calls
 // would cost a suspicion timeout, long after its groups have failed over.
 func (r *Router) checkRoute(group kv.GroupID) {
-	route := r.getRoute(group)
+	route := r.getOrCreateRoute(group)
 	if r.context.Now < route.nextCheckAt {
 		return
 	}
@@ -110,16 +110,16 @@ func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
 	o := r.outages[group]
 	if o == nil && from == leader {
 		// Tick re-sends the calls that went to another node.
-		*r.getRoute(group) = route{leader: leader}
+		*r.getOrCreateRoute(group) = route{leader: leader}
 	}
 	if o == nil || leader == 0 {
 		return
 	}
 	switch {
 	case from == leader:
-		*r.getRoute(group) = route{leader: leader}
+		*r.getOrCreateRoute(group) = route{leader: leader}
 	case r.context.Liveness.Watch(leader, r.context.Now):
-		*r.getRoute(group) = route{leader: leader, relay: from}
+		*r.getOrCreateRoute(group) = route{leader: leader, relay: from}
 	default:
 		if r.context.Directory.Groups[group].FindReplica(leader) == 0 {
 			r.sendLocate(leader, group)

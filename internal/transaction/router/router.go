@@ -12,7 +12,7 @@ import (
 const (
 	// watchDelay is how long a call is unanswered before its target is watched.
 	watchDelay = 50 * time.Millisecond
-	// deferredWatchDelay replaces it if the leaseholder may defer the answer.
+	// deferredWatchDelay replaces it if the leaseholder may defer the response.
 	deferredWatchDelay = 200 * time.Millisecond
 	// ResendInterval is how long a call is unanswered before it is sent again.
 	ResendInterval = time.Second
@@ -155,7 +155,7 @@ func (r *Router) finish(call *Call, response wire.Message) {
 	call.Handle(response)
 }
 
-func (r *Router) getRoute(group kv.GroupID) *route {
+func (r *Router) getOrCreateRoute(group kv.GroupID) *route {
 	for groups := r.context.Directory.Groups; len(r.routes) < len(groups); {
 		// Any node can tell that a group is removed.
 		initial := route{leader: r.context.NodeID}
@@ -169,7 +169,7 @@ func (r *Router) getRoute(group kv.GroupID) *route {
 
 // findTarget returns the node to send to, or zero. origin is set for a relay.
 func (r *Router) findTarget(group kv.GroupID) (target, origin kv.NodeID) {
-	route := r.getRoute(group)
+	route := r.getOrCreateRoute(group)
 	switch {
 	case len(r.outages) > 0 && r.outages[group] != nil:
 		return 0, 0
@@ -247,7 +247,7 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 }
 
 func (r *Router) followRedirect(call *Call, leader kv.NodeID) {
-	route := r.getRoute(call.Group)
+	route := r.getOrCreateRoute(call.Group)
 	call.redirectCount++
 	switch {
 	case call.redirectCount > maxRedirectCount:
@@ -293,7 +293,7 @@ func (r *Router) resend(call *Call) {
 }
 
 func (r *Router) isResendDue(call *Call) bool {
-	switch route, age := r.getRoute(call.Group), r.context.Now-call.sentAt; call.target {
+	switch route, age := r.getOrCreateRoute(call.Group), r.context.Now-call.sentAt; call.target {
 	case route.leader:
 		// A relay that has become the leader may have passed the request to its predecessor.
 		return age >= ResendInterval<<call.backoffCount || call.isRelayed

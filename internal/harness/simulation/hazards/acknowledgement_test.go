@@ -8,7 +8,7 @@ import (
 
 func TestFollowerInTheCoordinatorsZoneAcknowledgesAWrite(t *testing.T) {
 	s := startScript(t)
-	leader, localFollower, _ := s.getFounders(bob)
+	leader, localFollower, _ := s.getInitialMembers(bob)
 	requireEqual(s, "follower_zone", localFollower.Zone, s.rival.Zone)
 	s.holdMessages(messages{class: appendReplies, key: bob})
 	s.commitBatch(makeAdd(bob, 10))
@@ -23,7 +23,7 @@ func TestWriteOnOneDiskIsNotAcknowledged(t *testing.T) {
 	for name, isOnLeader := range map[string]bool{"only on the leader": true, "only on the follower in the coordinator's zone": false} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
-			leader, localFollower, remoteFollower := s.getFounders(bob)
+			leader, localFollower, remoteFollower := s.getInitialMembers(bob)
 			requireEqual(s, "follower_zone", localFollower.Zone, s.rival.Zone)
 			s.stallDisk(remoteFollower)
 			if isOnLeader {
@@ -47,24 +47,24 @@ func TestFollowerDoesNotAcknowledgeAnEntryOfAnEarlierTerm(t *testing.T) {
 	for name, arrivesInTerm := range map[string]bool{"delegation arrives in its term": true, "delegation arrives in the next term": false} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
-			leader, localFollower, _ := s.getFounders(bob)
-			delegation := s.holdMessages(messages{class: delegations, to: localFollower})
+			leader, localFollower, _ := s.getInitialMembers(bob)
+			directAck := s.holdMessages(messages{class: directAcks, to: localFollower})
 			appends := s.holdMessages(messages{class: replication, key: bob, from: leader})
 			credit := s.submitBatch(s.rival, makeAdd(bob, 10))
-			delegation.awaitMessage()
+			directAck.awaitMessage()
 			s.holdMessages(messages{class: prepares, from: s.rival})
 			if arrivesInTerm {
-				delegation.deliverMessages()
+				directAck.deliverMessages()
 			}
 			lostIndex := s.inspectReplica(bob, leader).LastIndex
 			crashHosts(leader)
 			appends.dropMessages()
-			_, _, remoteFollower := s.getFounders(bob)
+			_, _, remoteFollower := s.getInitialMembers(bob)
 			s.transferLease(bob, remoteFollower)
 			s.submitBatch(s.coordinator, makeAdd(bob, 1)).requireCommit()
 			requireBelow(s, "lost_index", lostIndex, s.inspectReplica(bob, localFollower).LastIndex)
 
-			delegation.releaseMessages()
+			directAck.releaseMessages()
 			credit.requirePending()
 			credit.queryOutcome().requireOutcome(outcomeAborted)
 			s.requireBalances(100, 101)
@@ -74,7 +74,7 @@ func TestFollowerDoesNotAcknowledgeAnEntryOfAnEarlierTerm(t *testing.T) {
 
 func TestLearnerDoesNotCountTowardAMajority(t *testing.T) {
 	s := startScriptWith(t, quickRepair)
-	_, lost, voter := s.getFounders(bob)
+	_, lost, voter := s.getInitialMembers(bob)
 	offers := s.holdMessages(messages{class: snapshotOffers, key: bob})
 	lost.Destroy()
 	offers.awaitMessage()
@@ -93,7 +93,7 @@ func TestLearnerDoesNotCountTowardAMajority(t *testing.T) {
 
 func TestWriteBehindAnUnappliedMembershipChangeIsNotAcknowledged(t *testing.T) {
 	s := startScriptWith(t, quickRepair)
-	leader, localFollower, lost := s.getFounders(bob)
+	leader, localFollower, lost := s.getInitialMembers(bob)
 	requireEqual(s, "follower_zone", localFollower.Zone, s.rival.Zone)
 	replies := s.holdMessages(messages{class: appendReplies, key: bob})
 	lost.Destroy()
@@ -124,7 +124,7 @@ func TestMajorityOfOneSideOfAJointConfigurationIsNotAcknowledged(t *testing.T) {
 	for name, isSuccessorReachable := range map[string]bool{"the incoming voter": true, "the outgoing voter": false} {
 		t.Run(name, func(t *testing.T) {
 			s := startScriptWith(t, quickRepair)
-			leader, unreachable, follower := s.getFounders(bob)
+			leader, unreachable, follower := s.getInitialMembers(bob)
 			reachable := s.enterJointConfiguration(leader, unreachable)
 			if !isSuccessorReachable {
 				reachable, unreachable = unreachable, reachable
@@ -147,7 +147,7 @@ func TestMajorityOfOneSideOfAJointConfigurationIsNotAcknowledged(t *testing.T) {
 // Two of the four replicas are in that zone.
 func TestGroupServesWithoutTheZoneOfAMovingReplica(t *testing.T) {
 	s := startScriptWith(t, quickRepair)
-	leader, replaced, _ := s.getFounders(bob)
+	leader, replaced, _ := s.getInitialMembers(bob)
 	crashHosts(replaced, s.enterJointConfiguration(leader, replaced))
 
 	s.submitBatch(s.coordinator, makeAdd(bob, 10)).requireCommit()

@@ -64,7 +64,7 @@ func TestUnboundedDebitWaitsForAPendingDebitWhoseBoundItWouldBreak(t *testing.T)
 func TestAddsContinueWhileAWriterWaitsOnAnUndecidableAdd(t *testing.T) {
 	s := startScript(t)
 	_, replies := s.stageTransfer(stepTimeout)
-	recordLeader, recordFollower, _ := s.getFounders(alice)
+	recordLeader, recordFollower, _ := s.getInitialMembers(alice)
 	crashHosts(s.coordinator, recordLeader, recordFollower)
 	replies.dropMessages()
 	writer := s.submitBatch(s.observer, makePut(bob, "0"))

@@ -28,7 +28,7 @@ func TestMajorityKeepsServing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
-			leader, firstFollower, secondFollower := s.getFounders(bob)
+			leader, firstFollower, secondFollower := s.getInitialMembers(bob)
 			test.inject(s, leader, firstFollower, secondFollower)
 			for range 10 {
 				startedAt := s.cluster.Now()
@@ -46,8 +46,8 @@ func TestMajorityKeepsServing(t *testing.T) {
 // silent zone, each from a node that has not called it before.
 func TestSilentZoneCostsOneSuspicionTimeoutForAChainOfCalls(t *testing.T) {
 	s := startScript(t)
-	recordLeader, _, _ := s.getFounders(alice)
-	writeLeader, _, _ := s.getFounders(bob)
+	recordLeader, _, _ := s.getInitialMembers(alice)
+	writeLeader, _, _ := s.getInitialMembers(bob)
 	silentHosts := []*simulation.Host{s.coordinator, recordLeader, writeLeader}
 	s.holdMessages(messages{class: prepareReplies, to: s.coordinator})
 	s.submitBatch(s.coordinator, append(makeTransfer(10), makePut(carol, "1"))...)
@@ -66,9 +66,9 @@ func TestSilentZoneCostsOneSuspicionTimeoutForAChainOfCalls(t *testing.T) {
 }
 
 // The system group is on the same nodes as alice's group, so it is lost too.
-func TestGroupWithoutAMajorityRefusesWhileOthersServe(t *testing.T) {
+func TestGroupWithoutAMajorityRejectsWhileOthersServe(t *testing.T) {
 	s := startScript(t)
-	_, firstFollower, secondFollower := s.getFounders(alice)
+	_, firstFollower, secondFollower := s.getInitialMembers(alice)
 	crashHosts(firstFollower, secondFollower)
 	s.runFor(time.Second)
 

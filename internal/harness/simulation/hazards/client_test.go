@@ -99,7 +99,7 @@ func (c call) awaitSuccess() *parakvv1.Response {
 	return response
 }
 
-// requirePending runs the cluster for a while and requires that no answer arrives.
+// requirePending runs the cluster for a while and requires that no response arrives.
 func (c call) requirePending() {
 	c.script.Helper()
 	if c.script.runFor(quietPeriod); c.IsDone() {
@@ -137,12 +137,12 @@ func (c call) awaitPage() *parakvv1.ScanResponse {
 	return cmp.Or(response.GetScan(), response.GetStep().GetScan())
 }
 
-// requireOutcome checks the answer to an outcome query, and returns its commit timestamp.
+// requireOutcome checks the response to an outcome query, and returns its commit timestamp.
 func (c call) requireOutcome(expected parakvv1.Outcome) hlc.Timestamp {
 	c.script.Helper()
-	answer := c.awaitSuccess().GetGetOutcome()
-	requireEqual(c.script, "outcome", answer.Outcome, expected)
-	return hlc.Timestamp(answer.CommitTimestamp)
+	response := c.awaitSuccess().GetGetOutcome()
+	requireEqual(c.script, "outcome", response.Outcome, expected)
+	return hlc.Timestamp(response.CommitTimestamp)
 }
 
 func makeGetRequest(keys []string) *parakvv1.GetRequest {

@@ -26,7 +26,7 @@ func TestWriteAfterARestartIsAboveEveryEarlierRead(t *testing.T) {
 			crashHosts(s.cluster.Hosts...)
 			setWallClocks(0)
 
-			leader, firstFollower, partner := s.getFounders(bob)
+			leader, firstFollower, partner := s.getInitialMembers(bob)
 			if restartsLeader {
 				partner = leader
 			}
@@ -40,7 +40,7 @@ func TestWriteAfterARestartIsAboveEveryEarlierRead(t *testing.T) {
 // The leader serves a read just below its ceiling, and no other node hears of it.
 func TestSuccessorWithASlowerClockStartsAboveTheLastRead(t *testing.T) {
 	s := startScript(t)
-	leader, successor, _ := s.getFounders(bob)
+	leader, successor, _ := s.getInitialMembers(bob)
 	ceiling := s.recordMessages(messages{class: heartbeatReplies, from: successor, to: leader}).awaitPromise()
 	s.runFor(5 * time.Millisecond)
 	s.partitionHost(leader, s.cluster.Hosts...)

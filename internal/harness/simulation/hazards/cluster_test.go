@@ -200,9 +200,9 @@ func (s *script) awaitEvent(name string) {
 
 func (s *script) findGroup(key string) kv.GroupID { return s.cluster.Directory.FindGroup([]byte(key)) }
 
-// getFounders returns the hosts of the first replicas of the key's group. The
+// getInitialMembers returns the hosts of the first replicas of the key's group. The
 // leader holds the lease when the script begins.
-func (s *script) getFounders(key string) (leader, firstFollower, secondFollower *simulation.Host) {
+func (s *script) getInitialMembers(key string) (leader, firstFollower, secondFollower *simulation.Host) {
 	replicas := s.cluster.Directory.Groups[s.findGroup(key)].Replicas
 	getHost := func(index int) *simulation.Host { return s.cluster.Hosts[replicas[index].Node()-1] }
 	return getHost(0), getHost(1), getHost(2)
@@ -264,9 +264,9 @@ func (s *script) awaitProposal(key string, host *simulation.Host) {
 func (s *script) startLeaseTransfer(key string, target *simulation.Host) {
 	s.Helper()
 	s.waitUntil("a lease transfer starts", func() bool {
-		var isAnswered, isStarted bool
-		s.awaitLeaseholder(key).Host.GetNode().TransferLease(s.findGroup(key), target.GetID(), func(err error) { isAnswered, isStarted = true, err == nil })
-		s.requireSuccess(s.cluster.RunUntil(stepTimeout, func() bool { return isAnswered }))
+		var hasResponse, isStarted bool
+		s.awaitLeaseholder(key).Host.GetNode().TransferLease(s.findGroup(key), target.GetID(), func(err error) { hasResponse, isStarted = true, err == nil })
+		s.requireSuccess(s.cluster.RunUntil(stepTimeout, func() bool { return hasResponse }))
 		return isStarted
 	})
 }
@@ -280,7 +280,7 @@ func (s *script) transferLease(key string, target *simulation.Host) {
 // moveLease transfers the lease of the key's group to its first follower.
 func (s *script) moveLease(key string) (successor *simulation.Host) {
 	s.Helper()
-	_, successor, _ = s.getFounders(key)
+	_, successor, _ = s.getInitialMembers(key)
 	s.transferLease(key, successor)
 	return successor
 }

@@ -21,7 +21,7 @@ func (s *script) restartOnEmptyDisk(host *simulation.Host) (intact simulation.Di
 // Two voters of bob's group start without their volumes, which are mounted later.
 func TestDisplacedNodesThatAGroupNeedsKeepTheirData(t *testing.T) {
 	s := startScript(t)
-	first, second, _ := s.getFounders(bob)
+	first, second, _ := s.getInitialMembers(bob)
 	firstID, secondID := first.GetID(), second.GetID()
 	offers := s.holdMessages(messages{class: snapshotOffers, key: bob})
 	firstDisk, secondDisk := s.restartOnEmptyDisk(first), s.restartOnEmptyDisk(second)
@@ -39,7 +39,7 @@ func TestDisplacedNodesThatAGroupNeedsKeepTheirData(t *testing.T) {
 
 func TestDisplacedNodeIsRetiredOnlyAfterItsReplicasAreRebuilt(t *testing.T) {
 	s := startScript(t)
-	_, wiped, _ := s.getFounders(bob)
+	_, wiped, _ := s.getInitialMembers(bob)
 	wipedID := wiped.GetID()
 	isRetired := func() bool { return s.cluster.GetLatestDirectory().FindNode(wipedID).Retired }
 	offers := s.holdMessages(messages{class: snapshotOffers, key: bob})

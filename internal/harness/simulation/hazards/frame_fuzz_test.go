@@ -40,9 +40,9 @@ func appendFields(fields []reflect.Value, value reflect.Value) []reflect.Value {
 func changeField(random *rand.Rand, field reflect.Value) {
 	switch {
 	case field.CanUint():
-		field.SetUint(drawElement(random, 0, field.Uint()+1, field.Uint()-1, random.Uint64N(16), field.Uint()+1000, math.MaxUint64))
+		field.SetUint(sampleElement(random, 0, field.Uint()+1, field.Uint()-1, random.Uint64N(16), field.Uint()+1000, math.MaxUint64))
 	case field.CanInt():
-		field.SetInt(drawElement(random, 0, field.Int()+1, -1, math.MinInt64, math.MaxInt64))
+		field.SetInt(sampleElement(random, 0, field.Int()+1, -1, math.MinInt64, math.MaxInt64))
 	case field.Kind() == reflect.Bool:
 		field.SetBool(!field.Bool())
 	case field.Kind() == reflect.Pointer && field.IsNil():
@@ -50,7 +50,7 @@ func changeField(random *rand.Rand, field reflect.Value) {
 	case field.Kind() != reflect.Slice || random.IntN(3) == 0:
 		field.SetZero()
 	case field.Type().Elem().Kind() == reflect.Uint8:
-		field.SetBytes([]byte(drawElement(random, fuzzKeys...)))
+		field.SetBytes([]byte(sampleElement(random, fuzzKeys...)))
 	case field.Len() > 0 && random.IntN(2) == 0:
 		field.Set(reflect.Append(field, field.Index(0)))
 	default:
@@ -67,7 +67,7 @@ type frameMutator struct {
 	mutationCount int
 }
 
-func (m *frameMutator) mutateFrame(frame *simulation.Frame) simulation.Verdict {
+func (m *frameMutator) mutateFrame(frame *simulation.Frame) simulation.FrameAction {
 	header, envelopes := frame.Decode()
 	encoded := codec.Append(nil, &header)
 	for _, envelope := range envelopes {
@@ -78,7 +78,7 @@ func (m *frameMutator) mutateFrame(frame *simulation.Frame) simulation.Verdict {
 			if m.previous.Body != nil && m.IntN(8) == 0 {
 				envelope.Body = m.previous.Body
 			} else {
-				changeField(m.Rand, drawElement(m.Rand, fields...))
+				changeField(m.Rand, sampleElement(m.Rand, fields...))
 			}
 		}
 		encoded, m.previous = codec.Append(encoded, &envelope), envelope
@@ -86,7 +86,7 @@ func (m *frameMutator) mutateFrame(frame *simulation.Frame) simulation.Verdict {
 	if _, _, err := wire.DecodeFrame(frame.From, encoded, nil); err == nil {
 		frame.Data = encoded
 	}
-	return simulation.VerdictDeliver
+	return simulation.FrameDeliver
 }
 
 // deliberateStops are the failures after which a node must not continue.
@@ -99,7 +99,7 @@ func runWithMutatedFrames(t *testing.T, seed uint64, kind wire.Kind) (mutationCo
 	defer cluster.Close()
 	mutator := &frameMutator{Rand: random, kind: kind}
 	cluster.Network.Interceptor = mutator.mutateFrame
-	crashed := drawElement(random, cluster.Hosts...)
+	crashed := sampleElement(random, cluster.Hosts...)
 	cluster.Schedule(300*time.Millisecond, func() { crashed.Crash(simulation.CrashPowerLoss) })
 	cluster.Schedule(1500*time.Millisecond, crashed.Restart)
 	if _, err = submitRandomRequests(cluster, random, 500); err != nil && (!strings.Contains(err.Error(), "panicked") || deliberateStops.MatchString(err.Error())) {

@@ -72,7 +72,7 @@ func TestCollectedDeletionStillInvalidatesAnEarlierRead(t *testing.T) {
 
 func TestAddThatOutlivesTheRetentionIsExactAfterAPowerLoss(t *testing.T) {
 	s := startScriptWithShortRetention(t)
-	recordLeaseholder, _, _ := s.getFounders(alice)
+	recordLeaseholder, _, _ := s.getInitialMembers(alice)
 	s.holdMessages(messages{class: resolutions, key: bob, from: s.coordinator})
 	s.holdMessages(messages{class: resolutions, key: bob, from: recordLeaseholder})
 	s.holdMessages(messages{class: recoveryRequests})
@@ -99,7 +99,7 @@ func TestSnapshotRemovesAKeyWhoseDeletionWasCollected(t *testing.T) {
 	s := startScriptWith(t, config)
 	s.commitBatch(makePut("bob/deleted", "value"), makePut("bob/kept", "value"))
 	s.waitUntilConverged()
-	_, lagging, _ := s.getFounders(bob)
+	_, lagging, _ := s.getInitialMembers(bob)
 	crashHosts(lagging)
 	s.commitBatch(makeDelete("bob/deleted"))
 	s.fillGroup()
@@ -120,7 +120,7 @@ func TestCollectionIgnoresOneWallClockAYearAhead(t *testing.T) {
 	transfer := s.submitBatch(s.coordinator, makeTransfer(10)...)
 	commitTimestamp := transfer.requireCommit()
 	s.commitBatch(makeTransfer(10)...)
-	leaseholder, _, _ := s.getFounders(alice)
+	leaseholder, _, _ := s.getInitialMembers(alice)
 	leaseholder.WallClockOffset = 365 * 24 * time.Hour
 	s.runFor(retention * 3 / 4)
 

@@ -13,7 +13,7 @@ import (
 
 // getBystander returns the host that leads neither bob's nor carol's group.
 func (s *script) getBystander() *simulation.Host {
-	_, _, bystander := s.getFounders(bob)
+	_, _, bystander := s.getInitialMembers(bob)
 	return bystander
 }
 
@@ -83,7 +83,7 @@ func TestSnapshotOfTheTargetHasTheRowsOfAMissedHandover(t *testing.T) {
 	// The follower's replica of the target becomes complete above the pending add's commit.
 	s.commitBatch(makePut(carol, "1"))
 	s.runFor(quietPeriod)
-	offer := s.holdMessages(messages{class: parcelOffers})
+	offer := s.holdMessages(messages{class: handoverStateOffers})
 	s.requestHandover(bob, s.findGroup(carol))
 	offer.awaitMessage()
 	lag := s.holdMessages(messages{class: replication, key: carol, to: follower})
@@ -102,15 +102,15 @@ func TestSnapshotOfTheTargetHasTheRowsOfAMissedHandover(t *testing.T) {
 }
 
 func TestNodeFailureDuringAHandoverLeavesNoRangeFrozen(t *testing.T) {
-	steps := map[string]messageClass{"freeze": freezeAppends, "confirmation": freezeConfirmations, "offer": parcelOffers, "decision": handoverResults}
+	steps := map[string]messageClass{"freeze": freezeAppends, "confirmation": freezeConfirmations, "offer": handoverStateOffers, "decision": handoverResults}
 	for step, class := range steps {
 		for position, role := range []string{"source leader", "target leader", "follower"} {
 			t.Run(role+" at the "+step, func(t *testing.T) {
 				s := startScript(t)
-				source, target, follower := s.getFounders(bob)
+				source, target, follower := s.getInitialMembers(bob)
 				s.requestHandover(bob, s.findGroup(carol))
 				if step == "decision" {
-					s.recordMessages(messages{class: parcelOffers}).awaitMessage() // A dry run has a result too.
+					s.recordMessages(messages{class: handoverStateOffers}).awaitMessage() // A dry run has a result too.
 				}
 				held := s.holdMessages(messages{class: class})
 				held.awaitMessage()
@@ -128,7 +128,7 @@ func TestNodeFailureDuringAHandoverLeavesNoRangeFrozen(t *testing.T) {
 
 func TestHandoverNeedsNoSystemGroupOnceRequested(t *testing.T) {
 	s := startScript(t)
-	offer := s.holdMessages(messages{class: parcelOffers})
+	offer := s.holdMessages(messages{class: handoverStateOffers})
 	s.requestHandover(bob, s.findGroup(carol))
 	offer.awaitMessage()
 	crashHosts(s.cluster.Hosts[:3]...)
@@ -244,7 +244,7 @@ func TestRestartDoesNotReplayTheWritesOfARangeThatLeftAndReturned(t *testing.T) 
 func TestTwoPowerLossesAfterAHandoverAreNotMistakenForARollback(t *testing.T) {
 	s := startScript(t)
 	s.handOver(bob, carol)
-	source, target, bystander := s.getFounders(bob)
+	source, target, bystander := s.getInitialMembers(bob)
 	hosts := []*simulation.Host{source, target, bystander}
 	crashHosts(hosts...)
 	for _, host := range hosts {

@@ -54,7 +54,7 @@ func TestInspectionDoesNotRecoverAStagingRecord(t *testing.T) {
 func TestInspectionPastTheDeadlineDoesNotReportAProposedCommitAsAborted(t *testing.T) {
 	const timeout = 100 * time.Millisecond
 	s := startScript(t)
-	leader, _, _ := s.getFounders(carol)
+	leader, _, _ := s.getInitialMembers(carol)
 	appends := s.holdMessages(messages{class: replication, key: carol, from: leader})
 	put := s.createTransaction(s.coordinator, carol, timeout).submitBatch(makePut(carol, "1"))
 	s.awaitProposal(carol, leader)

@@ -7,7 +7,7 @@ import (
 
 func TestResumedLeaderServesNoReadAndNoFailedCondition(t *testing.T) {
 	s := startScript(t)
-	leader, firstFollower, secondFollower := s.getFounders(bob)
+	leader, firstFollower, secondFollower := s.getInitialMembers(bob)
 	leader.Pause()
 	s.partitionHost(leader, firstFollower, secondFollower)
 	// Both requests stay queued in the paused leader, and are also re-sent to its successor.
@@ -18,11 +18,11 @@ func TestResumedLeaderServesNoReadAndNoFailedCondition(t *testing.T) {
 
 	staleReads := s.recordMessages(messages{class: readReplies, from: leader})
 	staleConditions := s.recordMessages(messages{class: prepareReplies, from: leader})
-	readRefusals := s.recordMessages(messages{class: redirects, from: leader, to: s.observer})
-	writeRefusals := s.recordMessages(messages{class: redirects, from: leader, to: s.coordinator})
+	readRejections := s.recordMessages(messages{class: redirects, from: leader, to: s.observer})
+	writeRejections := s.recordMessages(messages{class: redirects, from: leader, to: s.coordinator})
 	leader.Resume()
-	readRefusals.awaitMessage()
-	writeRefusals.awaitMessage()
+	readRejections.awaitMessage()
+	writeRejections.awaitMessage()
 	s.runFor(quietPeriod)
 	requireEqual(s, "stale_answer_count", staleReads.countMessages()+staleConditions.countMessages(), 0)
 	requireBelow(s, "resumed_term", s.inspectReplica(bob, leader).Term, s.awaitLeaseholder(bob).Term)
@@ -30,7 +30,7 @@ func TestResumedLeaderServesNoReadAndNoFailedCondition(t *testing.T) {
 
 func TestNewLeaderWaitsForAnEntryOfItsOwnTerm(t *testing.T) {
 	s := startScript(t)
-	leader, successor, _ := s.getFounders(bob)
+	leader, successor, _ := s.getInitialMembers(bob)
 	s.submitBatch(s.coordinator, makeAdd(bob, 10)).requireCommit()
 	crashHosts(leader) // It has told no follower that the entry is committed.
 	acknowledgements := s.holdMessages(messages{class: appendReplies, key: bob, to: successor})
@@ -47,7 +47,7 @@ func TestNewLeaderWaitsForAnEntryOfItsOwnTerm(t *testing.T) {
 
 func TestHeartbeatReplyDoesNotReviveADeposedLeader(t *testing.T) {
 	s := startScript(t)
-	leader, _, bystander := s.getFounders(bob)
+	leader, _, bystander := s.getInitialMembers(bob)
 	term := s.inspectReplica(bob, leader).Term
 	s.holdMessages(messages{class: replication, key: bob, to: leader})
 	leader.Pause()
@@ -66,7 +66,7 @@ func TestHeartbeatReplyDoesNotReviveADeposedLeader(t *testing.T) {
 
 func TestDelayedTransferOrderElectsNoSecondLeaseholder(t *testing.T) {
 	s := startScript(t)
-	leader, target, _ := s.getFounders(bob)
+	leader, target, _ := s.getInitialMembers(bob)
 	transferTerm := s.inspectReplica(bob, leader).Term
 	order := s.holdMessages(messages{class: transferOrders})
 	s.startLeaseTransfer(bob, target)

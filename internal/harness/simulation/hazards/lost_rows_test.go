@@ -33,7 +33,7 @@ func TestTwoWitnessesAreReplacedInTurn(t *testing.T) {
 	for _, key := range []string{alice, bob} {
 		t.Run(key, func(t *testing.T) {
 			s := startScript(t)
-			leader, follower, intact := s.getFounders(key)
+			leader, follower, intact := s.getInitialMembers(key)
 			countReplaced := s.loseRows(leader, follower)
 			requireEqual(s, "leaseholder", s.awaitLeaseholder(key).Host, intact)
 			s.commitBatch(makeTransfer(10)...)
@@ -46,7 +46,7 @@ func TestTwoWitnessesAreReplacedInTurn(t *testing.T) {
 
 func TestWitnessVotesWhileAnotherVoterIsDown(t *testing.T) {
 	s := startScript(t)
-	witness, _, _ := s.getFounders(bob)
+	witness, _, _ := s.getInitialMembers(bob)
 	countReplaced := s.loseRows(witness)
 	leaseholder := s.awaitLeaseholder(bob).Host
 	for _, host := range s.cluster.Hosts {
@@ -64,7 +64,7 @@ func TestWitnessVotesWhileAnotherVoterIsDown(t *testing.T) {
 
 func TestWitnessWithTheLongestLogPassesItsEntriesOn(t *testing.T) {
 	s := startScript(t)
-	leader, follower, lagging := s.getFounders(bob)
+	leader, follower, lagging := s.getInitialMembers(bob)
 	crashHosts(lagging)
 	s.commitBatch(makeAdd(bob, 10))
 	countReplaced := s.loseRows(leader, follower)
@@ -78,7 +78,7 @@ func TestWitnessWithTheLongestLogPassesItsEntriesOn(t *testing.T) {
 
 func TestWitnessKeepsItsLogThroughCollectionPeriods(t *testing.T) {
 	s := startScriptWithShortRetention(t)
-	leader, follower, lagging := s.getFounders(bob)
+	leader, follower, lagging := s.getInitialMembers(bob)
 	s.awaitEvent("garbage_collection_finished")
 	s.runFor(quietPeriod) // The round ends on all nodes.
 	crashHosts(lagging)

@@ -22,7 +22,7 @@ func (s *script) awaitReplacement(key string, replaced kv.NodeID) {
 	})
 }
 
-// replaceVoter destroys a founder of bob's and carol's groups and waits for their repair.
+// replaceVoter destroys an initial member of bob's and carol's groups and waits for their repair.
 func (s *script) replaceVoter(host *simulation.Host) {
 	s.Helper()
 	id := host.GetID()
@@ -57,7 +57,7 @@ func (s *script) unlistVoter(host *simulation.Host) {
 // The configuration before it needs the vote of the leader.
 func TestPromotionSurvivesARestartOfTheFollowers(t *testing.T) {
 	s := startScriptWith(t, quickRepair)
-	leader, lost, _ := s.getFounders(bob)
+	leader, lost, _ := s.getInitialMembers(bob)
 	s.replaceVoter(lost)
 	s.waitUntilConverged()
 	s.runFor(quietPeriod)
@@ -76,7 +76,7 @@ func TestGroupSurvivesALeaderThatStopsRightAfterAPromotion(t *testing.T) {
 	for name, isCommitIndexDelayed := range map[string]bool{"once it has applied the promotion": false, "once it reports full replication": true} {
 		t.Run(name, func(t *testing.T) {
 			s := startScriptWith(t, quickRepair)
-			leader, lost, _ := s.getFounders(bob)
+			leader, lost, _ := s.getInitialMembers(bob)
 			lostID := lost.GetID()
 			lost.Destroy()
 			s.recordMessages(messages{class: promotions, key: bob}).awaitMessage()
@@ -102,7 +102,7 @@ func TestGroupSurvivesALeaderThatStopsRightAfterAPromotion(t *testing.T) {
 // longer lists, can confirm the removal. The repair waits for that node's new learner.
 func TestRemovedLearnerIsDestroyedWhenItsNodeGetsANewReplica(t *testing.T) {
 	s := startScriptWith(t, quickRepair)
-	lost, firstVoter, secondVoter := s.getFounders(bob)
+	lost, firstVoter, secondVoter := s.getInitialMembers(bob)
 	lost.Destroy()
 	s.recordMessages(messages{class: snapshotEnds, key: bob}).awaitMessage()
 	stale := s.awaitLearner(nil)
@@ -134,7 +134,7 @@ func TestRemovedLearnerIsDestroyedWhenItsNodeGetsANewReplica(t *testing.T) {
 // Both peers that the leader knows are gone, so no message tells it of a later term.
 func TestRemovedLeaderIsDestroyedAfterAllItsPeersHaveLeft(t *testing.T) {
 	s := startScriptWith(t, quickRepair)
-	removed, firstFollower, secondFollower := s.getFounders(bob)
+	removed, firstFollower, secondFollower := s.getInitialMembers(bob)
 	term := s.inspectReplica(bob, removed).Term
 	heal := s.cluster.Network.Isolate(removed)
 	s.awaitReplacement(bob, removed.GetID())
@@ -151,7 +151,7 @@ func TestRemovedLeaderIsDestroyedAfterAllItsPeersHaveLeft(t *testing.T) {
 // Only the outgoing voter has the entry that removes it, so only it can win.
 func TestGroupElectsAgainAfterItsLeaderCommitsItsOwnRemoval(t *testing.T) {
 	s := startScript(t)
-	leader, outgoing, remaining := s.getFounders(bob)
+	leader, outgoing, remaining := s.getInitialMembers(bob)
 	incoming := s.cluster.Hosts[outgoing.GetID()+2]
 	for _, host := range []*simulation.Host{remaining, incoming} {
 		s.holdMessages(messages{class: promotions, key: bob, from: leader, to: host})

@@ -51,7 +51,7 @@ func matchChunkType(chunkType wire.ChunkType) messageClass {
 
 var (
 	prepares = matchKinds(wire.KindPrepare)
-	// prepareReplies are the answers to a Prepare, from any replica.
+	// prepareReplies are the responses to a Prepare, from any replica.
 	prepareReplies = matchKinds(wire.KindPrepareResult)
 	decisions      = matchKinds(wire.KindDecide)
 	resolutions    = matchKinds(wire.KindResolve)
@@ -70,7 +70,7 @@ var (
 
 	// replication is every Raft message.
 	replication    = matchKinds(wire.KindRaft)
-	delegations    = matchKinds(wire.KindDelegation)
+	directAcks     = matchKinds(wire.KindDirectAck)
 	appendReplies  = matchRaftType(raftpb.MsgAppResp)
 	transferOrders = matchRaftType(raftpb.MsgTimeoutNow)
 
@@ -89,10 +89,10 @@ var (
 	directoryOffers     = matchKinds(wire.KindDirectoryOffer)
 	snapshotChunks      = matchKinds(wire.KindSnapshotChunk)
 
-	// parcelOffers are the offers that follow a confirmed Freeze.
-	parcelOffers messageClass = func(body wire.Message) bool {
+	// handoverStateOffers are the offers that follow a confirmed Freeze.
+	handoverStateOffers messageClass = func(body wire.Message) bool {
 		offer, isOffer := body.(*wire.HandoverOffer)
-		return isOffer && offer.Parcel != nil
+		return isOffer && offer.HandoverState != nil
 	}
 	freezeAppends messageClass = func(body wire.Message) bool {
 		message, isRaft := body.(*wire.Raft)
@@ -132,7 +132,7 @@ func (s *script) recordMessages(selected messages) *capture {
 	return c
 }
 
-func (s *script) interceptFrame(frame *simulation.Frame) simulation.Verdict {
+func (s *script) interceptFrame(frame *simulation.Frame) simulation.FrameAction {
 	for _, c := range s.captures {
 		if c.isActive && isHost(c.selected.from, frame.From) && isHost(c.selected.to, frame.To) {
 			c.captureMessages(frame)
@@ -140,9 +140,9 @@ func (s *script) interceptFrame(frame *simulation.Frame) simulation.Verdict {
 	}
 	if len(frame.Data) == wire.FrameHeaderBytes {
 		// The header alone would carry the sender's clock.
-		return simulation.VerdictDrop
+		return simulation.FrameDrop
 	}
-	return simulation.VerdictDeliver
+	return simulation.FrameDeliver
 }
 
 func isHost(host *simulation.Host, id kv.NodeID) bool { return host == nil || host.GetID() == id }
@@ -204,11 +204,11 @@ func (c *capture) awaitMessage() wire.Message {
 	return c.awaitMatch("any message", func(wire.Message) bool { return true })
 }
 
-// awaitPrepareStatus returns the stamp of the first of the prepareReplies with the status.
+// awaitPrepareStatus returns the lock timestamp of the first of the prepareReplies with the status.
 func (c *capture) awaitPrepareStatus(status wire.PrepareStatus) hlc.Timestamp {
 	c.script.Helper()
 	hasStatus := func(body wire.Message) bool { return body.(*wire.PrepareResult).Status == status }
-	return c.awaitMatch(fmt.Sprintf("a reply with status=%d", status), hasStatus).(*wire.PrepareResult).Stamp
+	return c.awaitMatch(fmt.Sprintf("a reply with status=%d", status), hasStatus).(*wire.PrepareResult).LockTimestamp
 }
 
 // awaitPromise returns the ceiling of the first of the heartbeatReplies that is a promise.

@@ -8,7 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-func TestCommitIsAnsweredWhileTheRecordIsStillStaging(t *testing.T) {
+func TestCommitGetsAResponseWhileTheRecordIsStillStaging(t *testing.T) {
 	s := startScript(t)
 	s.holdMessages(messages{class: decisions, from: s.coordinator})
 	commitTimestamp := s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
@@ -65,17 +65,17 @@ func TestCommitPastRetentionIsExpiredAndNeverAborted(t *testing.T) {
 	s.requireBalances(90, 110)
 }
 
-func TestResentWriteKeepsItsStampAtANewLeaseholder(t *testing.T) {
+func TestResentWriteKeepsItsLockTimestampAtANewLeaseholder(t *testing.T) {
 	s := startScript(t)
 	recordReplies := s.recordMessages(messages{class: prepareReplies, key: alice})
 	transfer, lostReplies := s.stageTransfer(stepTimeout)
-	stamp := lostReplies.awaitPrepareStatus(wire.PrepareLanded)
+	lockTimestamp := lostReplies.awaitPrepareStatus(wire.PrepareLanded)
 	successor := s.moveLease(bob)
 	lostReplies.dropMessages()
 	secondReplies := s.recordMessages(messages{class: prepareReplies, key: bob, from: successor})
 
-	requireEqual(s, "second_stamp", secondReplies.awaitPrepareStatus(wire.PrepareLanded), stamp)
-	requireEqual(s, "commit_timestamp", transfer.requireCommit(), max(stamp, recordReplies.awaitPrepareStatus(wire.PrepareLanded)))
+	requireEqual(s, "second_stamp", secondReplies.awaitPrepareStatus(wire.PrepareLanded), lockTimestamp)
+	requireEqual(s, "commit_timestamp", transfer.requireCommit(), max(lockTimestamp, recordReplies.awaitPrepareStatus(wire.PrepareLanded)))
 	s.requireEvent("write_replayed")
 	s.requireBalances(90, 110)
 }
@@ -129,7 +129,7 @@ func TestFirstDeliveryAfterTheSecondWasResolvedHasNoEffect(t *testing.T) {
 	}
 }
 
-func TestRefusedRetryIsNotReportedWhileTheFirstDeliveryCanLand(t *testing.T) {
+func TestRejectedRetryIsNotReportedWhileTheFirstDeliveryCanLand(t *testing.T) {
 	s := startScript(t)
 	firstDelivery := s.holdMessages(messages{class: prepares, key: bob})
 	abortRequest := s.holdMessages(messages{class: decisions, from: s.coordinator})
@@ -289,7 +289,7 @@ func TestConcurrentDuplicateIsFencedAndFreesItsLocksWithoutItsRecord(t *testing.
 
 func TestDuplicateOfAPendingCommitThatIsLostSucceeds(t *testing.T) {
 	s := startScript(t)
-	leader, _, _ := s.getFounders(carol)
+	leader, _, _ := s.getInitialMembers(carol)
 	appends := s.holdMessages(messages{class: replication, key: carol, from: leader})
 	original := s.submitBatch(s.coordinator, makePutIfAbsent(carol, "original"))
 	s.awaitProposal(carol, leader)

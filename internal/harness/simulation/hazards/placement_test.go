@@ -13,7 +13,7 @@ import (
 // A round trip takes about 2.5 ms of virtual time. Waiting for the next probe would add two.
 func TestLeaseTransferDelaysCommitsByAFewRoundTrips(t *testing.T) {
 	s := startScript(t)
-	_, _, successor := s.getFounders(bob)
+	_, _, successor := s.getInitialMembers(bob)
 	var commits []*transaction
 	s.startLeaseTransfer(bob, successor)
 	for index := range 30 {
@@ -51,7 +51,7 @@ func (s *script) listReplica(host *simulation.Host) {
 
 func TestMoveThatReturnsToItsVoterKeepsThreeVoters(t *testing.T) {
 	s := startScript(t)
-	leader, voter, _ := s.getFounders(bob)
+	leader, voter, _ := s.getInitialMembers(bob)
 	voterID := s.inspectReplica(bob, voter).ID
 	offers := s.holdMessages(messages{class: snapshotOffers, key: bob})
 	s.listReplica(s.rival)
@@ -69,7 +69,7 @@ func TestMoveThatReturnsToItsVoterKeepsThreeVoters(t *testing.T) {
 // Only one listed replica is live, but two voters are.
 func TestRepairContinuesAMoveWhoseTargetDied(t *testing.T) {
 	s := startScriptWith(t, quickRepair)
-	_, _, lost := s.getFounders(bob)
+	_, _, lost := s.getInitialMembers(bob)
 	offers := s.holdMessages(messages{class: snapshotOffers, key: bob})
 	s.listReplica(s.rival)
 	offers.awaitMessage()
@@ -88,7 +88,7 @@ func TestCopyIsLimitedUnlessItRepairs(t *testing.T) {
 	for name, isRepair := range map[string]bool{"move": false, "repair": true} {
 		t.Run(name, func(t *testing.T) {
 			s := startScriptWith(t, simulation.Config{Settings: directory.Settings{CopyBytesPerSecond: bytesPerSecond}})
-			_, replaced, _ := s.getFounders(bob)
+			_, replaced, _ := s.getInitialMembers(bob)
 			replacedID := replaced.GetID()
 			s.commitBatch(makePuts(bob+"/", 64, string(make([]byte, bytesPerSecond/32)))...)
 			s.waitUntilConverged()
@@ -119,7 +119,7 @@ func TestFirstNodeOfAReturningZoneGetsNoOtherReplicas(t *testing.T) {
 // The followers are still in the joint configuration, in which they need its vote.
 func TestOutgoingVoterStaysUntilTheFollowersKnowOfItsRemoval(t *testing.T) {
 	s := startScript(t)
-	leader, outgoing, follower := s.getFounders(bob)
+	leader, outgoing, follower := s.getInitialMembers(bob)
 	s.listReplica(s.rival)
 	s.recordMessages(messages{class: promotions, key: bob}).awaitMessage()
 	s.runFor(time.Microsecond) // The entry leaves for every replica.

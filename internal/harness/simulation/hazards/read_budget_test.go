@@ -43,7 +43,7 @@ func (s *script) countShedGets(calls []*simulation.Call) (shedCount int) {
 func TestLeaseholderShedsReadsPastTheBytesOfOneBatch(t *testing.T) {
 	s := startScript(t)
 	s.commitBatch(makePut(alice, largestValue))
-	leader, _, _ := s.getFounders(alice)
+	leader, _, _ := s.getInitialMembers(alice)
 	requireEqual(s, "shed_count", s.countShedGets(s.submitGets(leader, 140, 140, alice)), 140-128)
 	requireEqual(s, "shed_count", s.countShedGets(s.submitGets(leader, 1, 1, alice)), 0)
 }
@@ -51,8 +51,8 @@ func TestLeaseholderShedsReadsPastTheBytesOfOneBatch(t *testing.T) {
 func TestCoordinatorShedsLargeReadsWhileTheyWaitForAnotherGroup(t *testing.T) {
 	s := startScript(t)
 	s.commitBatch(makePut(alice, largestValue))
-	coordinator, _, _ := s.getFounders(alice)
-	first, second, third := s.getFounders(bob)
+	coordinator, _, _ := s.getInitialMembers(alice)
+	first, second, third := s.getInitialMembers(bob)
 	s.blockLinks([]*simulation.Host{first, second, third}, []*simulation.Host{coordinator})
 	calls := s.submitGets(coordinator, 140, 10, alice, bob)
 	small := s.submitGets(coordinator, 1, 1, audit)[0]
@@ -69,7 +69,7 @@ func TestShedScanEndsItsPageEarly(t *testing.T) {
 	s.requireSuccess(err)
 	defer cluster.Close()
 	s.waitUntilConverged()
-	s.coordinator, _, _ = s.getFounders(alice)
+	s.coordinator, _, _ = s.getInitialMembers(alice)
 	s.rival, s.observer = s.coordinator, s.coordinator
 	s.commitBatch(makePut(alice, "1"), makePut(bob, "2"), makePut(carol, largestValue))
 	s.waitUntilConverged()

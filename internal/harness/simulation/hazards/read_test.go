@@ -28,8 +28,8 @@ func TestReadSeesAnAcknowledgedIntentStampedAboveItsSnapshot(t *testing.T) {
 
 func TestScanSeesACommitThatResolvesAboveTheLeaseholdersClock(t *testing.T) {
 	s := startScript(t)
-	fastHost, _, _ := s.getFounders(alice)
-	slowHost, _, _ := s.getFounders(bob)
+	fastHost, _, _ := s.getInitialMembers(alice)
+	slowHost, _, _ := s.getInitialMembers(bob)
 	// Only the nodes of alice's group and the coordinator learn of the fast clock.
 	s.blockLinks(s.cluster.Hosts[:3], append(slices.Clone(s.cluster.Hosts[3:6]), s.observer))
 	s.injectFrame(s.rival, fastHost, fastHost.GetNode().ReadClusterTime().Add(200*time.Millisecond))

@@ -99,7 +99,7 @@ func TestScanOver10000AbandonedIntentsReleasesThemInBatches(t *testing.T) {
 func TestReadsStallUnderASecondBehind3000StagedTransactions(t *testing.T) {
 	const transactionCount, readerCount = 3000, 500
 	s := startScript(t)
-	coordinator, _, _ := s.getFounders(alice)
+	coordinator, _, _ := s.getInitialMembers(alice)
 	s.holdMessages(messages{class: prepareReplies, to: coordinator})
 	s.holdMessages(messages{class: prepares, key: carol})
 	// Even transactions land whole. Odd ones lack their write to carol's group.

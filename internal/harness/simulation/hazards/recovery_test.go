@@ -7,17 +7,17 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-func TestWriteThatRecoveryFoundAbsentIsRefusedLater(t *testing.T) {
+func TestWriteThatRecoveryFoundAbsentIsRejectedLater(t *testing.T) {
 	for name, movesLease := range map[string]bool{"same leaseholder": false, "new leaseholder": true} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
 			lateWrite := s.holdMessages(messages{class: prepares, key: bob})
 			transfer := s.submitBatch(s.coordinator, makeTransfer(10)...)
 			s.awaitRecordCount(alice, 1)
-			// While the answer is held, nothing but the fence can refuse the write.
-			answers := s.holdMessages(messages{class: queryReplies})
+			// While the response is held, nothing but the fence can reject the write.
+			responses := s.holdMessages(messages{class: queryReplies})
 			recovery := transfer.queryOutcome()
-			answers.awaitMessage()
+			responses.awaitMessage()
 			s.requireEventCount("write_fenced", 1)
 			if movesLease {
 				s.moveLease(bob)
@@ -26,7 +26,7 @@ func TestWriteThatRecoveryFoundAbsentIsRefusedLater(t *testing.T) {
 			lateWrite.releaseMessages()
 			replies.awaitPrepareStatus(wire.PrepareClosed)
 
-			answers.releaseMessages()
+			responses.releaseMessages()
 			recovery.requireOutcome(outcomeAborted)
 			transfer.requireError(reasonUnavailable)
 			s.requireBalances(100, 100)
@@ -36,7 +36,7 @@ func TestWriteThatRecoveryFoundAbsentIsRefusedLater(t *testing.T) {
 
 func TestRecoveryDoesNotCountAWriteThatIsOnlyProposed(t *testing.T) {
 	s := startScript(t)
-	leader, _, _ := s.getFounders(bob)
+	leader, _, _ := s.getInitialMembers(bob)
 	appends := s.holdMessages(messages{class: replication, key: bob, from: leader})
 	transfer := s.submitBatch(s.coordinator, makeTransfer(10)...)
 	s.awaitProposal(bob, leader)
@@ -57,7 +57,7 @@ func TestRecoveryDoesNotCountAWriteThatIsOnlyProposed(t *testing.T) {
 func TestRacingRecoveriesReachOneOutcome(t *testing.T) {
 	s := startScript(t)
 	transfer, _ := s.stageTransfer(stepTimeout)
-	firstRecoverer, _, _ := s.getFounders(alice)
+	firstRecoverer, _, _ := s.getInitialMembers(alice)
 	slowQuery := s.holdMessages(messages{class: queries, from: firstRecoverer})
 	first := transfer.queryOutcome()
 	slowQuery.awaitMessage()
@@ -97,7 +97,7 @@ func TestFenceAfterTheCoordinatorCommittedAbortsNothing(t *testing.T) {
 
 func TestDeposedLeaderDoesNotConfirmAResolution(t *testing.T) {
 	s := startScript(t)
-	leader, firstFollower, secondFollower := s.getFounders(bob)
+	leader, firstFollower, secondFollower := s.getInitialMembers(bob)
 	resolution := s.holdMessages(messages{class: resolutions, key: bob})
 	confirmed := s.recordMessages(messages{class: confirmations, from: leader})
 	s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
@@ -130,11 +130,11 @@ func TestDelayedMessagesAfterCleanupCreateNoRecord(t *testing.T) {
 	s.waitUntilConverged()
 	s.requireEventCount("record_cleaned_up", 1)
 
-	stagingReplies, pushAnswers := s.recordMessages(messages{class: prepareReplies}), s.recordMessages(messages{class: pushReplies})
+	stagingReplies, pushResponses := s.recordMessages(messages{class: prepareReplies}), s.recordMessages(messages{class: pushReplies})
 	staging.deliverMessages()
 	stagingReplies.awaitPrepareStatus(wire.PrepareClosed)
 	push.releaseMessages()
-	pushAnswers.awaitMessage()
+	pushResponses.awaitMessage()
 	recoveryRequest.releaseMessages()
 	requireEqual(s, "commit_timestamp", query.requireOutcome(outcomeCommitted), commitTimestamp)
 	requireEqual(s, "record_count", s.awaitLeaseholder(alice).RecordCount, 0)
@@ -173,7 +173,7 @@ func TestUnlistedWriteIsPresentWhenFirstReadPastRetention(t *testing.T) {
 	s := startScriptWithShortRetention(t)
 	s.holdMessages(messages{class: decisions, from: s.coordinator})
 	s.holdMessages(messages{class: resolutions, key: bob})
-	leaseholder, _, _ := s.getFounders(bob)
+	leaseholder, _, _ := s.getInitialMembers(bob)
 	requests := s.holdMessages(messages{class: recoveryRequests, from: leaseholder})
 	transfer := s.createTransaction(s.coordinator, alice, shortRetention).submitWrites(makeAdd(bob, 10))
 	s.runFor(quietPeriod) // The write is acknowledged, so the record does not list it.

@@ -43,7 +43,7 @@ func TestReplicaThatLostDataElectsNobody(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
-			leader, damaged, lagging := s.getFounders(bob)
+			leader, damaged, lagging := s.getInitialMembers(bob)
 			oldID, olderDisk := damaged.GetID(), damaged.CopyDisk()
 			appends := s.holdMessages(messages{class: replication, key: bob, to: lagging})
 			s.commitBatch(makeAdd(bob, 10))
@@ -66,7 +66,7 @@ func TestReplicaThatLostDataElectsNobody(t *testing.T) {
 
 func TestLaggingReplicaReceivesASnapshotWithLocks(t *testing.T) {
 	s := startScriptWith(t, smallLogs)
-	_, lagging, _ := s.getFounders(bob)
+	_, lagging, _ := s.getInitialMembers(bob)
 	crashHosts(lagging)
 	s.fillGroup()
 	open := s.beginTransaction(s.coordinator, alice).submitWrites(makeTransfer(10)...)
@@ -86,7 +86,7 @@ func TestLaggingReplicaReceivesASnapshotWithLocks(t *testing.T) {
 // An import waits for flushes, and a key list may delete millions of keys.
 func TestSnapshotOutlastsAnImportThatExceedsTheChunkTimeout(t *testing.T) {
 	s := startScriptWith(t, simulation.Config{RetainedLogBytes: 1 << 10})
-	_, lagging, _ := s.getFounders(bob)
+	_, lagging, _ := s.getInitialMembers(bob)
 	crashHosts(lagging)
 	s.fillGroup()
 	lagging.BackgroundDelay = 8 * time.Second
@@ -115,7 +115,7 @@ func TestPowerLossDuringASnapshotInstallLosesNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScriptWith(t, smallLogs)
-			_, receiver, _ := s.getFounders(bob)
+			_, receiver, _ := s.getInitialMembers(bob)
 			crashHosts(receiver)
 			s.fillGroup()
 			s.runFor(quietPeriod)
@@ -130,10 +130,10 @@ func TestPowerLossDuringASnapshotInstallLosesNothing(t *testing.T) {
 }
 
 // The log alone has a gap where the snapshot was. No peer is needed to detect it.
-func TestStoreRolledBackToBeforeASnapshotIsRefusedAtRestart(t *testing.T) {
+func TestStoreRolledBackToBeforeASnapshotIsRejectedAtRestart(t *testing.T) {
 	// A checkpoint between the copy and the crash would expose the rollback too.
 	s := startScriptWith(t, simulation.Config{RetainedLogBytes: smallLogs.RetainedLogBytes})
-	_, receiver, _ := s.getFounders(bob)
+	_, receiver, _ := s.getInitialMembers(bob)
 	crashHosts(receiver)
 	s.fillGroup()
 	s.runFor(quietPeriod)
@@ -153,7 +153,7 @@ func TestStoreRolledBackToBeforeASnapshotIsRefusedAtRestart(t *testing.T) {
 // Each round tears the log at a later output, with checkpoints in between.
 func TestPowerLossDuringWritesAndTruncationKeepsEveryAcknowledgedCommit(t *testing.T) {
 	s := startScriptWith(t, smallLogs)
-	leader, firstFollower, secondFollower := s.getFounders(bob)
+	leader, firstFollower, secondFollower := s.getInitialMembers(bob)
 	replicas := []*simulation.Host{leader, firstFollower, secondFollower}
 	isRunning := func(host *simulation.Host) bool { return host.GetNode() != nil }
 	balance := 100
@@ -183,14 +183,14 @@ func TestPowerLossDuringWritesAndTruncationKeepsEveryAcknowledgedCommit(t *testi
 
 func TestReplicasOfADeadNodeAreRebuiltInItsZone(t *testing.T) {
 	s := startScriptWith(t, quickRepair)
-	dead, survivor, _ := s.getFounders(bob)
+	dead, survivor, _ := s.getInitialMembers(bob)
 	s.fillGroup()
 	dead.Destroy()
 	s.commitBatch(makeTransfer(10)...)
 	s.waitUntilConverged()
 	s.requireEvent("snapshot_installed")
 
-	// The group now tolerates the loss of another founder.
+	// The group now tolerates the loss of another initial member.
 	replicas := s.inspectReplicas(bob)
 	replacement := replicas[slices.IndexFunc(replicas, func(replica simulation.Replica) bool { return replica.Host.Zone == dead.Zone })].Host
 	crashHosts(survivor)

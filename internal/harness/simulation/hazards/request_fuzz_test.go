@@ -17,7 +17,7 @@ import (
 
 var fuzzKeys = []string{alice, audit, batch, bob, carol, "", "\x00", "\xff\xff", strings.Repeat("b", parakvv1.MaxKeyBytes)}
 
-func drawElement[T any](random *rand.Rand, elements ...T) T {
+func sampleElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
 }
 
@@ -45,59 +45,59 @@ type requestGenerator struct {
 	pageTokens [][]byte
 }
 
-func (g *requestGenerator) drawTransactionID() []byte {
+func (g *requestGenerator) sampleTransactionID() []byte {
 	if len(g.ids) == 0 || g.IntN(4) == 0 {
 		encoded, _ := g.host.GetNode().CreateTransactionID(&parakvv1.CreateTransactionIdRequest{
-			RecordKey: []byte(drawElement(g.Rand, fuzzKeys...)), TimeoutMicroseconds: drawElement[uint64](g.Rand, 1, 3000, 1e6, 1e6),
+			RecordKey: []byte(sampleElement(g.Rand, fuzzKeys...)), TimeoutMicroseconds: sampleElement[uint64](g.Rand, 1, 3000, 1e6, 1e6),
 		})
 		id, _ := parakvv1.DecodeTransactionID(encoded)
 		g.ids = append(g.ids[max(0, len(g.ids)-3):], id)
 		return encoded
 	}
-	id := drawElement(g.Rand, g.ids...)
+	id := sampleElement(g.Rand, g.ids...)
 	switch g.IntN(20) {
 	case 0, 1, 2:
-		id.RecordKey = []byte(drawElement(g.Rand, fuzzKeys...))
+		id.RecordKey = []byte(sampleElement(g.Rand, fuzzKeys...))
 	case 3:
-		id.NodeID = drawElement[uint32](g.Rand, 0, 1, 2, hlc.MaxNodeID)
+		id.NodeID = sampleElement[uint32](g.Rand, 0, 1, 2, hlc.MaxNodeID)
 	case 4:
-		id.DeadlineMicroseconds = drawElement(g.Rand, 0, 1, id.DeadlineMicroseconds+1, 1<<52-1)
+		id.DeadlineMicroseconds = sampleElement(g.Rand, 0, 1, id.DeadlineMicroseconds+1, 1<<52-1)
 	}
 	return id.Encode()
 }
 
-func (g *requestGenerator) drawInteger(field protoreflect.FieldDescriptor) uint64 {
+func (g *requestGenerator) sampleInteger(field protoreflect.FieldDescriptor) uint64 {
 	if now := g.host.GetNode().ReadClusterTime(); field.Name() == "read_timestamp" && g.IntN(2) == 0 {
-		return uint64(now.Add(drawElement(g.Rand, -time.Hour, -time.Millisecond, 0, time.Millisecond, time.Second)))
+		return uint64(now.Add(sampleElement(g.Rand, -time.Hour, -time.Millisecond, 0, time.Millisecond, time.Second)))
 	}
-	return drawElement[uint64](g.Rand, 1, 2, 50, 5000, 1e6, math.MaxInt64, math.MaxInt64+1, math.MaxUint64)
+	return sampleElement[uint64](g.Rand, 1, 2, 50, 5000, 1e6, math.MaxInt64, math.MaxInt64+1, math.MaxUint64)
 }
 
-func (g *requestGenerator) drawValue(field protoreflect.FieldDescriptor, value protoreflect.Value) protoreflect.Value {
+func (g *requestGenerator) sampleValue(field protoreflect.FieldDescriptor, value protoreflect.Value) protoreflect.Value {
 	switch name := field.Name(); {
 	case field.Message() != nil:
 		g.fillMessage(value.Message())
 		return value
 	case name == "transaction_id":
-		return protoreflect.ValueOf(g.drawTransactionID())
+		return protoreflect.ValueOf(g.sampleTransactionID())
 	case name == "page_token" && len(g.pageTokens) > 0:
-		return protoreflect.ValueOf(drawElement(g.Rand, g.pageTokens...))
+		return protoreflect.ValueOf(sampleElement(g.Rand, g.pageTokens...))
 	case name == "value":
-		return protoreflect.ValueOf([]byte(drawElement(g.Rand, "0", "7", "text", "9223372036854775807", "-9223372036854775808")))
+		return protoreflect.ValueOf([]byte(sampleElement(g.Rand, "0", "7", "text", "9223372036854775807", "-9223372036854775808")))
 	}
 	switch field.Kind() {
 	case protoreflect.BytesKind:
-		return protoreflect.ValueOf([]byte(drawElement(g.Rand, fuzzKeys...)))
+		return protoreflect.ValueOf([]byte(sampleElement(g.Rand, fuzzKeys...)))
 	case protoreflect.BoolKind:
 		return protoreflect.ValueOf(true)
 	case protoreflect.EnumKind:
 		return protoreflect.ValueOf(protoreflect.EnumNumber(g.IntN(field.Enum().Values().Len()+2) - 1))
 	case protoreflect.Uint32Kind:
-		return protoreflect.ValueOf(uint32(g.drawInteger(field)))
+		return protoreflect.ValueOf(uint32(g.sampleInteger(field)))
 	case protoreflect.Sint64Kind:
-		return protoreflect.ValueOf(int64(g.drawInteger(field)))
+		return protoreflect.ValueOf(int64(g.sampleInteger(field)))
 	default:
-		return protoreflect.ValueOf(g.drawInteger(field))
+		return protoreflect.ValueOf(g.sampleInteger(field))
 	}
 }
 
@@ -114,11 +114,11 @@ func (g *requestGenerator) fillMessage(message protoreflect.Message) {
 			continue
 		}
 		if !field.IsList() {
-			message.Set(field, g.drawValue(field, message.NewField(field)))
+			message.Set(field, g.sampleValue(field, message.NewField(field)))
 			continue
 		}
 		for list := message.Mutable(field).List(); list.Len() == 0 || g.IntN(2) == 0; {
-			list.Append(g.drawValue(field, list.NewElement()))
+			list.Append(g.sampleValue(field, list.NewElement()))
 		}
 	}
 	if operation, isOperation := message.Interface().(*parakvv1.Operation); isOperation && g.IntN(20) > 0 {
@@ -132,7 +132,7 @@ func (g *requestGenerator) repairOperation(operation *parakvv1.Operation) {
 	if len(operation.Key) == 0 {
 		operation.Key = []byte(alice)
 	}
-	if operation.Type = drawElement(g.Rand, 1, 1, 1, 2, 3, add, add, add, 5, 6, 7); operation.Type != add {
+	if operation.Type = sampleElement(g.Rand, 1, 1, 1, 2, 3, add, add, add, 5, 6, 7); operation.Type != add {
 		operation.Delta, operation.Minimum, operation.AllowNegative, operation.CreateIfAbsent = 0, nil, false, false
 	}
 	operation.AllowNegative = operation.AllowNegative && operation.Minimum == nil
@@ -148,15 +148,15 @@ func submitRandomRequests(cluster *simulation.Cluster, random *rand.Rand, reques
 	var calls []*simulation.Call
 	for index := 0; index < requestCount && err == nil; index++ {
 		if g.host = cluster.Hosts[0]; g.IntN(10) == 0 {
-			g.host = drawElement(random, cluster.Hosts...)
+			g.host = sampleElement(random, cluster.Hosts...)
 		}
 		if g.host.GetNode() != nil {
 			request := &parakvv1.Request{}
 			g.fillMessage(request.ProtoReflect())
-			request.TimeoutMicroseconds = drawElement[uint64](random, 1, 2000, 1e6, 1e6, 1e6, 1e6)
+			request.TimeoutMicroseconds = sampleElement[uint64](random, 1, 2000, 1e6, 1e6, 1e6, 1e6)
 			calls = append(calls, g.host.Submit(request))
 		}
-		err = cluster.RunFor(drawElement(random, 0, 0, 100*time.Microsecond, time.Millisecond, 3*time.Millisecond, 30*time.Millisecond))
+		err = cluster.RunFor(sampleElement(random, 0, 0, 100*time.Microsecond, time.Millisecond, 3*time.Millisecond, 30*time.Millisecond))
 		for _, call := range calls[max(0, len(calls)-4):] {
 			if token := call.Response.GetScan().GetNextPageToken(); token != nil {
 				g.pageTokens = append(g.pageTokens, token)

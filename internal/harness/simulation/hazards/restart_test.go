@@ -17,7 +17,7 @@ const separationPeriod = time.Second
 // loseCommitOnFollower leaves bob=110 only on the leader, and the other two replicas down.
 func (s *script) loseCommitOnFollower(kind simulation.DiskFault, separation time.Duration, stopLeader func(*simulation.Host)) {
 	s.Helper()
-	leader, faulty, lagging := s.getFounders(bob)
+	leader, faulty, lagging := s.getInitialMembers(bob)
 	crashHosts(lagging)
 	s.runFor(separation)
 	olderDisk := faulty.CopyDisk()
@@ -44,7 +44,7 @@ func TestFaultyDiskAndLaggingReplicaWaitForTheIntactOne(t *testing.T) {
 		for absence, stopLeader := range map[string]func(*simulation.Host){"down": crashHost, "paused": (*simulation.Host).Pause} {
 			t.Run(string(kind)+"/"+absence, func(t *testing.T) {
 				s := startScript(t)
-				leader, faulty, lagging := s.getFounders(bob)
+				leader, faulty, lagging := s.getInitialMembers(bob)
 				// No other node can prove the loss.
 				s.partitionHost(faulty, slices.DeleteFunc(slices.Clone(s.cluster.Hosts), func(host *simulation.Host) bool {
 					return host == leader || host == faulty || host == lagging
@@ -67,7 +67,7 @@ func TestFaultyDiskAndLaggingReplicaWaitForTheIntactOne(t *testing.T) {
 
 func TestRestartsWhileAZoneIsDownKeepTheGroupAvailable(t *testing.T) {
 	s := startScript(t)
-	first, second, absent := s.getFounders(bob)
+	first, second, absent := s.getInitialMembers(bob)
 	crashHosts(absent)
 	s.runFor(separationPeriod)
 	for _, host := range []*simulation.Host{first, second, second, first} {
@@ -84,7 +84,7 @@ func TestTwoZonesServeAfterAllNodesCrash(t *testing.T) {
 	for _, mode := range []simulation.CrashMode{simulation.CrashPowerLoss, simulation.CrashTornWrite, simulation.CrashProcess} {
 		t.Run(string(mode), func(t *testing.T) {
 			s := startScript(t)
-			leader, follower, _ := s.getFounders(bob)
+			leader, follower, _ := s.getInitialMembers(bob)
 			s.commitBatch(makeTransfer(10)...)
 			follower.StallDisk()
 			s.submitBatch(s.rival, makePut(carol, strings.Repeat("v", 10_000)))
@@ -114,7 +114,7 @@ func TestReplicasStopWaitingForANodeWhoseDataIsLost(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
-			lost, current, lagging := s.getFounders(alice)
+			lost, current, lagging := s.getInitialMembers(alice)
 			crashHosts(lagging)
 			s.runFor(separationPeriod)
 			s.commitBatch(makeAdd(alice, 10))
@@ -132,7 +132,7 @@ func TestReplicasStopWaitingForANodeWhoseDataIsLost(t *testing.T) {
 
 func TestContradictedReplicaKeepsItsEntriesAndStops(t *testing.T) {
 	s := startScript(t)
-	intact, faulty, lagging := s.getFounders(bob)
+	intact, faulty, lagging := s.getInitialMembers(bob)
 	s.partitionHost(faulty, slices.Concat(s.cluster.Hosts[:3], s.cluster.Hosts[6:])...)
 	s.loseCommitOnFollower(simulation.DiskFileRestore, 0, crashHost)
 	s.restartHosts(faulty, lagging)

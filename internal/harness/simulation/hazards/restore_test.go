@@ -38,7 +38,7 @@ func TestRestoredTimestampsSurviveSnapshotReplayCollectionAndHandover(t *testing
 			config := smallLogs
 			config.Settings.HistoryRetention = shortRetention
 			s := startScriptWith(t, config)
-			leader, lagging, restarted := s.getFounders(bob)
+			leader, lagging, restarted := s.getInitialMembers(bob)
 			snapshotTimestamp := s.coordinator.GetNode().ReadClusterTime().Add(clockOffset)
 			s.setRestore(true, snapshotTimestamp)
 			crashHosts(lagging)

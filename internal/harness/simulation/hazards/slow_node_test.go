@@ -44,12 +44,12 @@ func (s *slowScript) repeatUntilHealed(delay, period time.Duration, action func(
 func (s *slowScript) delayFrames(delay time.Duration, matches func(from, to *simulation.Host) bool) {
 	network := s.cluster.Network
 	next := network.Interceptor
-	network.Interceptor = func(frame *simulation.Frame) simulation.Verdict {
+	network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
 		if s.isHealed || !matches(s.cluster.FindHost(frame.From), s.cluster.FindHost(frame.To)) {
 			return next(frame)
 		}
 		network.DeliverFrame(frame, delay)
-		return simulation.VerdictDrop
+		return simulation.FrameDrop
 	}
 }
 
@@ -128,7 +128,7 @@ func TestSlowNodeLosesItsLeaseOnceAndRegainsItWhenHealthy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSlowScript(t)
-			leader, _, _ := s.getFounders(bob)
+			leader, _, _ := s.getInitialMembers(bob)
 			// The slow node is then also the follower that acknowledges directly to this coordinator.
 			requireEqual(s.script, "zone", s.coordinator.Zone, leader.Zone)
 			injectFault(s, leader)
@@ -152,7 +152,7 @@ func TestSlowNodeLosesItsLeaseOnceAndRegainsItWhenHealthy(t *testing.T) {
 // each promise finally expires before it arrives.
 func TestSlowLeaderWithoutAValidLeaseTransfersItsLeadership(t *testing.T) {
 	s := startSlowScript(t)
-	leader, _, _ := s.getFounders(bob)
+	leader, _, _ := s.getInitialMembers(bob)
 	for _, delay := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 420 * time.Millisecond} {
 		makeSendFault(delay)(s, leader)
 		s.runFor(100 * time.Millisecond)
@@ -191,7 +191,7 @@ func TestLagWithoutAnOutlierMovesNoLease(t *testing.T) {
 			s.delayFrames(40*ms, func(from, to *simulation.Host) bool { return (from.Zone == "a") != (to.Zone == "a") })
 		},
 		"one node pauses once": func(s *slowScript) {
-			leader, _, _ := s.getFounders(bob)
+			leader, _, _ := s.getInitialMembers(bob)
 			makeProcessFault(300*ms, time.Hour)(s, leader)
 		},
 	} {

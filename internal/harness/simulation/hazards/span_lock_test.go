@@ -39,7 +39,7 @@ func TestSpanLockQueuesBehindAnOlderWaitingWriter(t *testing.T) {
 }
 
 // A periodic sweep also retries the span lock, so the delays cover its interval.
-func TestSpanLockProceedsOnceTheOlderWriterIsRefused(t *testing.T) {
+func TestSpanLockProceedsOnceTheOlderWriterIsRejected(t *testing.T) {
 	for delay := time.Duration(0); delay < 20*time.Millisecond; delay += 5 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			s := startScript(t)

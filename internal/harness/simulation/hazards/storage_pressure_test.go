@@ -11,7 +11,7 @@ import (
 // reportPressure makes a follower of the key's group report pressure until its next heartbeat reply.
 func (s *script) reportPressure(key string, pressure wire.StoragePressure) {
 	s.Helper()
-	leader, follower, _ := s.getFounders(key)
+	leader, follower, _ := s.getInitialMembers(key)
 	replies := s.holdMessages(messages{class: heartbeatReplies, from: follower, to: leader})
 	reply := *replies.awaitMessage().(*wire.HeartbeatReply)
 	replies.dropMessages()

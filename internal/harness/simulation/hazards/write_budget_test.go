@@ -58,7 +58,7 @@ func TestOpenTransactionsAreBoundedInBytes(t *testing.T) {
 
 func TestUnappliedEntriesAreBoundedInBytes(t *testing.T) {
 	s := startScript(t)
-	leader, follower, _ := s.getFounders(alice)
+	leader, follower, _ := s.getInitialMembers(alice)
 	acknowledgements := s.holdMessages(messages{class: appendReplies, key: alice})
 	appends := s.recordMessages(messages{class: replication, key: alice, from: leader, to: follower})
 	var batches []*transaction
@@ -112,11 +112,11 @@ func TestRepeatedReadFetchesAnEvictedValueFromTheSameSnapshot(t *testing.T) {
 // Each step sends the key's write again, with its condition.
 func TestRepeatedLargeConditionExceedsTheLockLimit(t *testing.T) {
 	s := startScript(t)
-	s.cluster.Network.Interceptor = func(frame *simulation.Frame) simulation.Verdict {
+	s.cluster.Network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
 		if len(frame.Data) > len(largestValue) {
-			return simulation.VerdictDrop
+			return simulation.FrameDrop
 		}
-		return simulation.VerdictDeliver
+		return simulation.FrameDeliver
 	}
 	check := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE, Key: []byte(carol), Value: []byte(largestValue)}
 	writer := s.beginTransaction(s.coordinator, bob).submitWrites(makeAdd(bob, 10), check)

@@ -1,22 +1,22 @@
 package delegation
 
-// delegateAnswers mirrors Replica.delegateAnswers, for the entry of the Prepare.
+// sendDirectAcks mirrors Replica.sendDirectAcks, for the entry of the Prepare.
 // Unlike the code, it also delegates while a membership change is not applied.
-func (s *system) delegateAnswers(leader nodeID) {
+func (s *system) sendDirectAcks(leader nodeID) {
 	applied := s.getConfiguration(leader)
 	switch {
 	case leader == s.localNode:
 	case applied.isJoint() && s.hasRule(requireMajorityOfTwo):
-	case !applied.getVoters().contains(s.localNode) && s.hasRule(delegateOnlyToVoter):
+	case !applied.getVoters().contains(s.localNode) && s.hasRule(directAckOnlyToVoter):
 	default:
-		s.isDelegated = true
+		s.hasDirectAck = true
 	}
 }
 
-// handleDelegation mirrors Replica.handleDelegation.
-func (s system) handleDelegation(steps *stepList) {
-	if s.isDelegated && (s.prepare.term == s.nodes[s.localNode].term || !s.hasRule(matchDelegationTerm)) {
-		s.delegations.isPending = true
+// handleDirectAck mirrors Replica.handleDirectAck.
+func (s system) handleDirectAck(steps *stepList) {
+	if s.hasDirectAck && (s.prepare.term == s.nodes[s.localNode].term || !s.hasRule(matchDirectAckTerm)) {
+		s.directAcks.isPending = true
 		s.observeSynced(0)
 		steps.Add(s.state, "node %d receives the delegation", s.localNode)
 	}
@@ -26,13 +26,13 @@ func (s system) handleDelegation(steps *stepList) {
 func (s *system) deliverResponses(id nodeID) {
 	n := &s.nodes[id]
 	if n.isLeader && n.term == s.prepare.term && !n.durable.log.contains(s.prepare) {
-		s.delegateAnswers(id)
+		s.sendDirectAcks(id)
 	}
 	if id != s.localNode {
 		return
 	}
-	response := s.delegations.unsyncedResponse
-	s.delegations.unsyncedResponse = position{}
+	response := s.directAcks.unsyncedResponse
+	s.directAcks.unsyncedResponse = position{}
 	if response.term == n.term || !s.hasRule(ignoreSyncOfEarlierTerm) {
 		s.observeSynced(response.index)
 	}
@@ -41,7 +41,7 @@ func (s *system) deliverResponses(id nodeID) {
 // holdResponse mirrors deliverWhenDurable, for a follower's MsgAppResp.
 func (s *system) holdResponse(response position) {
 	if s.hasRule(awaitFollowerSync) {
-		s.delegations.unsyncedResponse = response
+		s.directAcks.unsyncedResponse = response
 	} else {
 		s.observeSynced(response.index)
 	}
@@ -49,19 +49,19 @@ func (s *system) holdResponse(response position) {
 
 // observeSynced mirrors Replica.observeSynced.
 func (s *system) observeSynced(index logIndex) {
-	d := &s.delegations
+	d := &s.directAcks
 	d.syncedIndex = max(d.syncedIndex, index)
 	if d.isPending && s.prepare.index <= d.syncedIndex {
 		d.isPending, s.isAcknowledged = false, true
 	}
 }
 
-// resetDelegations mirrors observeRole, when the term of localNode changes.
-func (s *system) resetDelegations() {
-	if s.hasRule(discardDelegationWithTerm) {
-		s.delegations.isPending = false
+// resetDirectAcks mirrors observeRole, when the term of localNode changes.
+func (s *system) resetDirectAcks() {
+	if s.hasRule(discardDirectAckWithTerm) {
+		s.directAcks.isPending = false
 	}
 	if s.hasRule(resetSyncedIndexWithTerm) {
-		s.delegations.syncedIndex = 0
+		s.directAcks.syncedIndex = 0
 	}
 }

@@ -41,11 +41,11 @@ func TestStagedTransactionCommitsAfterItsRangesChange(t *testing.T) {
 
 			crashHosts(s.coordinator)
 			commitTimestamp := transfer.queryOutcome().requireOutcome(outcomeCommitted)
-			highestStamp := replies.envelopes[0].Body.(*wire.PrepareResult).Stamp
+			highestLockTimestamp := replies.envelopes[0].Body.(*wire.PrepareResult).LockTimestamp
 			for _, reply := range replies.envelopes {
-				highestStamp = max(highestStamp, reply.Body.(*wire.PrepareResult).Stamp)
+				highestLockTimestamp = max(highestLockTimestamp, reply.Body.(*wire.PrepareResult).LockTimestamp)
 			}
-			requireEqual(s, "commit_timestamp", commitTimestamp, highestStamp)
+			requireEqual(s, "commit_timestamp", commitTimestamp, highestLockTimestamp)
 			s.requireSplitTransferCount(1)
 		})
 	}
@@ -116,11 +116,11 @@ func TestOneEntryCommitThatIsResentAfterAHandoverAppliesOnce(t *testing.T) {
 	deposit := s.submitBatch(s.coordinator, makeAdd(bob, 10))
 	resent.awaitMessage()
 	resent.deliverMessages()
-	stamp := replies.awaitPrepareStatus(wire.PrepareLanded)
+	lockTimestamp := replies.awaitPrepareStatus(wire.PrepareLanded)
 	s.handOver(bob, carol)
 	replies.dropMessages()
 	resent.releaseMessages()
-	requireEqual(s, "commit_timestamp", deposit.requireCommit(), stamp)
+	requireEqual(s, "commit_timestamp", deposit.requireCommit(), lockTimestamp)
 	s.requireBalances(100, 110)
 }
 
@@ -171,7 +171,7 @@ func TestOpenTransactionKeepsItsLocksAcrossAHandover(t *testing.T) {
 
 func TestWriteAfterAHandoverCommitsAboveEarlierReads(t *testing.T) {
 	s := startScript(t).openSavings()
-	source, _, _ := s.getFounders(bob)
+	source, _, _ := s.getInitialMembers(bob)
 	s.injectFrame(s.rival, source, source.GetNode().ReadClusterTime().Add(20*time.Millisecond))
 	readTimestamp := s.submitGet(bob).requireRows("bob=100")
 	s.handOver(bob, carol)
@@ -207,12 +207,12 @@ func TestRequestsWithAStaleDirectoryAreRerouted(t *testing.T) {
 			deposit.requireCommit()
 			requireEqual(s, "directory_version", s.observer.GetNode().GetDirectory().Version, 1)
 			misroutedCount := s.countEvents("request_misrouted")
-			requireAnswer := submit(s, deposit)
+			requireResponse := submit(s, deposit)
 			if name != "outcome" { // Any leaseholder can run a recovery.
 				s.waitUntil("the request is misrouted", func() bool { return s.countEvents("request_misrouted") > misroutedCount })
 			}
 			offers.dropMessages()
-			requireAnswer()
+			requireResponse()
 		})
 	}
 }
@@ -247,12 +247,12 @@ func TestPartsOfAPrepareThatMeetInOneGroupBothLand(t *testing.T) {
 	s.requireSplitTransferCount(1)
 }
 
-func TestResolutionIsNotConfirmedWhileItsLockIsInAParcel(t *testing.T) {
+func TestResolutionIsNotConfirmedWhileItsLockIsInAHandoverState(t *testing.T) {
 	s := startScript(t)
 	resolution := s.holdMessages(messages{class: resolutions})
 	s.commitBatch(makeTransfer(10)...)
 	resolution.awaitMessage()
-	offer := s.holdMessages(messages{class: parcelOffers})
+	offer := s.holdMessages(messages{class: handoverStateOffers})
 	s.requestHandover(bob, s.findGroup(carol))
 	offer.awaitMessage()
 	resolution.releaseMessages()

@@ -11,33 +11,33 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 )
 
-// CreateFounderReplicas creates this loop's replicas of the groups that the directory has added.
-func (h *Host) CreateFounderReplicas() {
+// CreateInitialMemberReplicas creates this loop's replicas of the groups that the directory has added.
+func (h *Host) CreateInitialMemberReplicas() {
 	groups := h.context.Directory.Groups
 	for index := range groups {
-		if group := &groups[index]; len(group.Founders) > 0 && h.config.IsAssigned(group) {
-			h.createFounderReplica(group)
+		if group := &groups[index]; len(group.InitialMembers) > 0 && h.config.IsAssigned(group) {
+			h.createInitialMemberReplica(group)
 		}
 	}
 }
 
-// createFounderReplica reports whether the node is a founder of the group, and creates
+// createInitialMemberReplica reports whether the node is an initial member of the group, and creates
 // its replica once. The replica starts when its checkpoint is durable, because a
 // restart ignores the votes and entries of a replica without one.
-func (h *Host) createFounderReplica(group *directory.Group) bool {
+func (h *Host) createInitialMemberReplica(group *directory.Group) bool {
 	id := group.FindReplica(h.context.NodeID)
-	if !slices.Contains(group.Founders, id) {
+	if !slices.Contains(group.InitialMembers, id) {
 		return false
 	}
-	if h.byGroup[group.ID] != nil || h.founding[group.ID] {
+	if h.byGroup[group.ID] != nil || h.initializing[group.ID] {
 		return true
 	}
 	r := h.newReplica(group.ID, id)
-	r.restoreImage(makeInitialImage(group.Founders, groupstate.New(h.workspace)))
-	r.term, r.commitIndex, h.founding[group.ID] = r.appliedTerm, r.appliedIndex, true
+	r.restoreImage(makeInitialImage(group.InitialMembers, groupstate.New(h.workspace)))
+	r.term, r.commitIndex, h.initializing[group.ID] = r.appliedTerm, r.appliedIndex, true
 	r.writeCheckpoint()
 	h.snapshots.flushWaiters = append(h.snapshots.flushWaiters, func() {
-		delete(h.founding, r.group)
+		delete(h.initializing, r.group)
 		h.context.Metrics.Count(metrics.ReplicaFounded)
 		r.startRaft()
 	})

@@ -8,17 +8,17 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// Survey is a directory with the reports that the nodes sent at about the same time.
-type Survey struct {
+// LoadReport is a directory with the reports that the nodes sent at about the same time.
+type LoadReport struct {
 	Directory *directory.Directory
 	// nodes and groups lack those that did not answer or have no leaseholder.
 	nodes  map[kv.NodeID]*wire.NodeReport
 	groups map[kv.GroupID]*wire.GroupReport
 }
 
-// NewSurvey keeps reports, whose values may be nil.
-func NewSurvey(d *directory.Directory, reports map[kv.NodeID]*wire.NodeReport) *Survey {
-	s := &Survey{Directory: d, nodes: reports, groups: make(map[kv.GroupID]*wire.GroupReport, len(d.Groups))}
+// NewLoadReport keeps reports, whose values may be nil.
+func NewLoadReport(d *directory.Directory, reports map[kv.NodeID]*wire.NodeReport) *LoadReport {
+	s := &LoadReport{Directory: d, nodes: reports, groups: make(map[kv.GroupID]*wire.GroupReport, len(d.Groups))}
 	for _, node := range d.Nodes {
 		if report := reports[node.ID]; report != nil {
 			for index := range report.Groups {
@@ -30,25 +30,25 @@ func NewSurvey(d *directory.Directory, reports map[kv.NodeID]*wire.NodeReport) *
 }
 
 // Rebase returns the same reports with a later directory.
-func (s *Survey) Rebase(d *directory.Directory) *Survey {
-	return &Survey{Directory: d, nodes: s.nodes, groups: s.groups}
+func (s *LoadReport) Rebase(d *directory.Directory) *LoadReport {
+	return &LoadReport{Directory: d, nodes: s.nodes, groups: s.groups}
 }
 
 // isAvailable reports whether the node answered and is not about to be stopped.
-func (s *Survey) isAvailable(id kv.NodeID) bool {
+func (s *LoadReport) isAvailable(id kv.NodeID) bool {
 	node, report := s.Directory.FindNode(id), s.nodes[id]
 	return report != nil && !node.Retired && (node.State != directory.NodeDraining || report.Incarnation > node.DrainedIncarnation)
 }
 
 // hasListedVoters reports whether the group has carried out what the directory lists.
-func (s *Survey) hasListedVoters(group *directory.Group) bool {
+func (s *LoadReport) hasListedVoters(group *directory.Group) bool {
 	report := s.groups[group.ID]
 	return report != nil && !report.IsChanging && len(report.Voters) == len(group.Replicas) &&
 		!slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return !slices.Contains(report.Voters, id) })
 }
 
 // isStable also requires every voter to be healthy and available.
-func (s *Survey) isStable(group *directory.Group) bool {
+func (s *LoadReport) isStable(group *directory.Group) bool {
 	return s.hasListedVoters(group) && len(s.groups[group.ID].HealthyVoters) == len(group.Replicas) &&
 		!slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return !s.isAvailable(id.Node()) })
 }

@@ -17,13 +17,13 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
-// defaultFounderTimeout limits the wait for founders in a call without a deadline.
-const defaultFounderTimeout = time.Minute
+// defaultInitialMemberTimeout limits the wait for initial members in a call without a deadline.
+const defaultInitialMemberTimeout = time.Minute
 
-// waitForFounders returns the waiting nodes in the order of their node IDs. It
+// waitForInitialMembers returns the waiting nodes in the order of their node IDs. It
 // waits for nodeCount of them or, if that is zero, for every join address and zone.
-func (m *Member) waitForFounders(ctx context.Context, pool *adminclient.Pool, nodeCount int) ([]directory.Node, error) {
-	timeout := defaultFounderTimeout
+func (m *Member) waitForInitialMembers(ctx context.Context, pool *adminclient.Pool, nodeCount int) ([]directory.Node, error) {
+	timeout := defaultInitialMemberTimeout
 	if deadline, found := ctx.Deadline(); found {
 		// The remaining time lets the caller receive the list of what is missing.
 		timeout = time.Until(deadline) * 4 / 5
@@ -36,22 +36,22 @@ func (m *Member) waitForFounders(ctx context.Context, pool *adminclient.Pool, no
 		if ctx.Err() != nil {
 			return nil, status.Errorf(codes.FailedPrecondition, "after %v, %s", timeout.Round(time.Millisecond), missing)
 		}
-		founders, err := listFounders(responses)
+		initialMembers, err := listInitialMembers(responses)
 		if err != nil {
 			return nil, err
 		}
 		if responses[m.config.Address].GetMember().GetStoreId() != m.storeID {
 			missing = fmt.Sprintf("this node is not reachable at its advertised address=%s", m.config.Address)
-		} else if missing = describeMissingNodes(responses, founders, nodeCount); missing == "" {
-			return founders, nil
+		} else if missing = describeMissingNodes(responses, initialMembers, nodeCount); missing == "" {
+			return initialMembers, nil
 		}
 		sleep(ctx, minPollInterval, nil)
 	}
 }
 
-// listFounders returns one node per store, sorted by advertised address.
-func listFounders(responses map[string]*parakvv1.ProbeResponse) ([]directory.Node, error) {
-	var founders []directory.Node
+// listInitialMembers returns one node per store, sorted by advertised address.
+func listInitialMembers(responses map[string]*parakvv1.ProbeResponse) ([]directory.Node, error) {
+	var initialMembers []directory.Node
 	for response := range maps.Values(responses) {
 		member := response.GetMember()
 		if member == nil {
@@ -61,24 +61,24 @@ func listFounders(responses map[string]*parakvv1.ProbeResponse) ([]directory.Nod
 			return nil, newInitializedError(member)
 		}
 		node := directory.Node{StoreID: member.StoreId, Address: member.Address, Zone: member.Zone}
-		index := slices.IndexFunc(founders, func(other directory.Node) bool { return other.StoreID == node.StoreID || other.Address == node.Address })
+		index := slices.IndexFunc(initialMembers, func(other directory.Node) bool { return other.StoreID == node.StoreID || other.Address == node.Address })
 		if index < 0 {
-			founders = append(founders, node)
-		} else if other := founders[index]; other != node {
+			initialMembers = append(initialMembers, node)
+		} else if other := initialMembers[index]; other != node {
 			return nil, status.Errorf(codes.FailedPrecondition,
 				"store_id=%016x at address=%s conflicts with store_id=%016x at address=%s; each node needs its own data directory and advertised address",
 				node.StoreID, node.Address, other.StoreID, other.Address)
 		}
 	}
-	slices.SortFunc(founders, func(a, b directory.Node) int { return compareAddresses(a.Address, b.Address) })
-	return founders, nil
+	slices.SortFunc(initialMembers, func(a, b directory.Node) int { return compareAddresses(a.Address, b.Address) })
+	return initialMembers, nil
 }
 
-// describeMissingNodes returns an empty string if the founders are complete.
-func describeMissingNodes(responses map[string]*parakvv1.ProbeResponse, founders []directory.Node, nodeCount int) string {
+// describeMissingNodes returns an empty string if the initial members are complete.
+func describeMissingNodes(responses map[string]*parakvv1.ProbeResponse, initialMembers []directory.Node, nodeCount int) string {
 	if nodeCount > 0 {
-		if len(founders) < nodeCount {
-			return fmt.Sprintf("%d nodes are waiting, expected node_count=%d", len(founders), nodeCount)
+		if len(initialMembers) < nodeCount {
+			return fmt.Sprintf("%d nodes are waiting, expected node_count=%d", len(initialMembers), nodeCount)
 		}
 		return ""
 	}
@@ -94,11 +94,11 @@ func describeMissingNodes(responses map[string]*parakvv1.ProbeResponse, founders
 		return fmt.Sprintf("the join addresses %q do not answer", slices.Sorted(maps.Keys(unreachable)))
 	}
 	zones := map[string]bool{}
-	for _, node := range founders {
+	for _, node := range initialMembers {
 		zones[node.Zone] = true
 	}
 	if len(zones) < directory.ReplicaCount {
-		return fmt.Sprintf("%d nodes are waiting in the zones %q, expected %d zones", len(founders), slices.Sorted(maps.Keys(zones)), directory.ReplicaCount)
+		return fmt.Sprintf("%d nodes are waiting in the zones %q, expected %d zones", len(initialMembers), slices.Sorted(maps.Keys(zones)), directory.ReplicaCount)
 	}
 	return ""
 }

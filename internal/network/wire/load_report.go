@@ -6,24 +6,24 @@ import (
 )
 
 func init() {
-	register[SurveyRequest]()
+	register[LoadReportRequest]()
 	register[NodeReport]()
 }
 
-// SurveyRequest asks a node for a NodeReport.
-type SurveyRequest struct {
-	SurveyID uint64
+// LoadReportRequest asks a node for a NodeReport.
+type LoadReportRequest struct {
+	LoadReportID uint64
 }
 
-func (*SurveyRequest) GetKind() Kind { return KindSurveyRequest }
+func (*LoadReportRequest) GetKind() Kind { return KindLoadReportRequest }
 
-func (m *SurveyRequest) Code(c *codec.Codec) { codec.Fixed(c, &m.SurveyID) }
+func (m *LoadReportRequest) Code(c *codec.Codec) { codec.Fixed(c, &m.LoadReportID) }
 
 // NodeReport describes a node to placement.
 type NodeReport struct {
-	SurveyID    uint64
-	Incarnation uint32
-	IsDraining  bool
+	LoadReportID uint64
+	Incarnation  uint32
+	IsDraining   bool
 	// ReplicaCount includes replicas that the directory no longer lists.
 	ReplicaCount uint32
 	// IsCoordinating is set while the node has an unfinished request or transaction.
@@ -35,7 +35,7 @@ type NodeReport struct {
 func (*NodeReport) GetKind() Kind { return KindNodeReport }
 
 func (m *NodeReport) Code(c *codec.Codec) {
-	codec.Fixed(c, &m.SurveyID)
+	codec.Fixed(c, &m.LoadReportID)
 	codec.Uint(c, &m.Incarnation)
 	c.Bool(&m.IsDraining)
 	codec.Uint(c, &m.ReplicaCount)

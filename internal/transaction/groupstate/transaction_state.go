@@ -11,18 +11,18 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// evidence is what the group holds for one unfinished transaction. Commands stay
+// transactionState is what the group holds for one unfinished transaction. Commands stay
 // encoded, in their log entries: decoding one again is cheaper than the cache
 // misses of a decoded copy.
-type evidence struct {
+type transactionState struct {
 	id kv.TransactionID
 	// firstLock is the first landed Lock, or nil once the locks are resolved.
 	firstLock []byte
 	// extra is nil for the usual single Lock without a record.
-	extra *extraEvidence
+	extra *extraTransactionState
 }
 
-type extraEvidence struct {
+type extraTransactionState struct {
 	laterLocks [][]byte
 	// recordCommand is the Lock or Decide that created the record, if there is one.
 	recordCommand []byte
@@ -32,11 +32,11 @@ type extraEvidence struct {
 // RecordStatus is the mutable part of a transaction record.
 type RecordStatus struct {
 	IsCommitted bool
-	// Timestamp is the commit timestamp, or the stamp of a STAGING record.
+	// Timestamp is the commit timestamp, or the lock timestamp of a STAGING record.
 	Timestamp hlc.Timestamp
 }
 
-// Transaction is the decoded evidence of a transaction.
+// Transaction is the decoded transaction state of a transaction.
 type Transaction struct {
 	Meta wire.Transaction
 	// Locks are the landed Prepares, in log order.
@@ -45,27 +45,29 @@ type Transaction struct {
 	Record *wire.Record
 }
 
-func (e *evidence) getExtra() *extraEvidence {
+func (e *transactionState) getOrCreateExtra() *extraTransactionState {
 	if e.extra == nil {
-		e.extra = &extraEvidence{}
+		e.extra = &extraTransactionState{}
 	}
 	return e.extra
 }
 
-func (e *evidence) appendLock(encoded []byte) {
+func (e *transactionState) appendLock(encoded []byte) {
 	if e.firstLock == nil {
 		e.firstLock = encoded
 	} else {
-		e.getExtra().laterLocks = append(e.getExtra().laterLocks, encoded)
+		e.getOrCreateExtra().laterLocks = append(e.getOrCreateExtra().laterLocks, encoded)
 	}
 }
 
-func (e *evidence) hasRecord() bool { return e.extra != nil && e.extra.recordCommand != nil }
+func (e *transactionState) hasRecord() bool { return e.extra != nil && e.extra.recordCommand != nil }
 
-func (e *evidence) hasSeveralLocks() bool { return e.extra != nil && len(e.extra.laterLocks) > 0 }
+func (e *transactionState) hasSeveralLocks() bool {
+	return e.extra != nil && len(e.extra.laterLocks) > 0
+}
 
 // iterateLocks yields the locks in log order. Each is valid until the decoder's next use.
-func (e *evidence) iterateLocks(decoder *wire.CommandDecoder) iter.Seq[*wire.Lock] {
+func (e *transactionState) iterateLocks(decoder *wire.CommandDecoder) iter.Seq[*wire.Lock] {
 	return func(yield func(*wire.Lock) bool) {
 		if e.firstLock == nil || !yield(decodeStored(decoder, e.firstLock).(*wire.Lock)) || e.extra == nil {
 			return
@@ -87,7 +89,7 @@ func decodeStored(decoder *wire.CommandDecoder, encoded []byte) wire.Message {
 	return command
 }
 
-func (e *evidence) listEncodedLocks() [][]byte {
+func (e *transactionState) listEncodedLocks() [][]byte {
 	if e.firstLock == nil {
 		return nil
 	}
@@ -98,7 +100,7 @@ func (e *evidence) listEncodedLocks() [][]byte {
 }
 
 // decode returns a Transaction that the caller may keep.
-func (e *evidence) decode() *Transaction {
+func (e *transactionState) decode() *Transaction {
 	transaction := &Transaction{}
 	if e.hasRecord() {
 		switch command := decodeStored(&wire.CommandDecoder{}, e.extra.recordCommand).(type) {
@@ -115,9 +117,9 @@ func (e *evidence) decode() *Transaction {
 	return transaction
 }
 
-func (e *evidence) code(c *codec.Codec) {
+func (e *transactionState) code(c *codec.Codec) {
 	e.id.Code(c)
-	locks, extra := e.listEncodedLocks(), extraEvidence{}
+	locks, extra := e.listEncodedLocks(), extraTransactionState{}
 	if e.extra != nil {
 		extra = *e.extra
 	}
@@ -142,31 +144,31 @@ func (e *evidence) code(c *codec.Codec) {
 	e.extra = &extra
 }
 
-func (s *State) findEvidence(id kv.TransactionID) *evidence {
-	return s.transactions.Find(id.Hash(), func(e *evidence) bool { return e.id == id })
+func (s *State) findTransactionState(id kv.TransactionID) *transactionState {
+	return s.transactions.Find(id.Hash(), func(e *transactionState) bool { return e.id == id })
 }
 
-func (s *State) getEvidence(id kv.TransactionID) *evidence {
-	if e := s.findEvidence(id); e != nil {
+func (s *State) getOrCreateTransactionState(id kv.TransactionID) *transactionState {
+	if e := s.findTransactionState(id); e != nil {
 		return e
 	}
-	return s.transactions.Insert(id.Hash(), evidence{id: id})
+	return s.transactions.Insert(id.Hash(), transactionState{id: id})
 }
 
-func (s *State) deleteEvidence(id kv.TransactionID) {
-	s.transactions.Delete(id.Hash(), func(e *evidence) bool { return e.id == id })
+func (s *State) deleteTransactionState(id kv.TransactionID) {
+	s.transactions.Delete(id.Hash(), func(e *transactionState) bool { return e.id == id })
 }
 
-func (s *State) listEvidence() []*evidence {
-	return slices.SortedFunc(s.transactions.IterateValues(), func(left, right *evidence) int { return left.id.Compare(right.id) })
+func (s *State) listTransactionStates() []*transactionState {
+	return slices.SortedFunc(s.transactions.IterateValues(), func(left, right *transactionState) int { return left.id.Compare(right.id) })
 }
 
 // HasTransaction reports whether the transaction has a lock or a record here.
-func (s *State) HasTransaction(id kv.TransactionID) bool { return s.findEvidence(id) != nil }
+func (s *State) HasTransaction(id kv.TransactionID) bool { return s.findTransactionState(id) != nil }
 
 // FindRecordStatus reports whether the transaction has a record here, and its status.
 func (s *State) FindRecordStatus(id kv.TransactionID) (RecordStatus, bool) {
-	if e := s.findEvidence(id); e != nil && e.hasRecord() {
+	if e := s.findTransactionState(id); e != nil && e.hasRecord() {
 		return e.extra.status, true
 	}
 	return RecordStatus{}, false
@@ -174,7 +176,7 @@ func (s *State) FindRecordStatus(id kv.TransactionID) (RecordStatus, bool) {
 
 // FindTransaction returns the transaction's locks and record, or nil.
 func (s *State) FindTransaction(id kv.TransactionID) *Transaction {
-	if e := s.findEvidence(id); e != nil {
+	if e := s.findTransactionState(id); e != nil {
 		return e.decode()
 	}
 	return nil
@@ -183,14 +185,14 @@ func (s *State) FindTransaction(id kv.TransactionID) *Transaction {
 // ListTransactions returns the unfinished transactions in ID order.
 func (s *State) ListTransactions() []*Transaction {
 	var transactions []*Transaction
-	for _, e := range s.listEvidence() {
+	for _, e := range s.listTransactionStates() {
 		transactions = append(transactions, e.decode())
 	}
 	return transactions
 }
 
-// CountEvidence returns the numbers of locks, records and STAGING records.
-func (s *State) CountEvidence() (lockCount, recordCount, stagingCount int) {
+// CountLocksAndRecords returns the numbers of locks, records and STAGING records.
+func (s *State) CountLocksAndRecords() (lockCount, recordCount, stagingCount int) {
 	for e := range s.transactions.IterateValues() {
 		for lock := range e.iterateLocks(&s.storedDecoder) {
 			lockCount += len(lock.Prepare.Writes) + len(lock.Prepare.ReadSpans)
@@ -214,7 +216,7 @@ func (s *State) GetCompleteTimestamp() hlc.Timestamp {
 	}
 	for e := range s.transactions.IterateValues() {
 		for lock := range e.iterateLocks(&s.storedDecoder) {
-			complete = min(complete, lock.Stamp)
+			complete = min(complete, lock.LockTimestamp)
 		}
 	}
 	return complete

@@ -24,20 +24,20 @@ func (o outcome) String() string {
 	return [outcomeCount]string{"not submitted", "committed", "duplicate", "insufficient funds", "failed", "ambiguous"}[o]
 }
 
-type answer struct {
+type response struct {
 	// timestamp is that of the commit, or of the snapshot behind a rejection.
 	timestamp client.Timestamp
 	outcome   outcome
 }
 
-// transferAnswers holds the answers to a transfer and to its duplicate.
-type transferAnswers [2]answer
+// transferResponses holds the responses to a transfer and to its duplicate.
+type transferResponses [2]response
 
 // findCommit returns the commit timestamp of the first committed submission.
-func (a *transferAnswers) findCommit() (client.Timestamp, bool) {
-	for _, answer := range a {
-		if answer.outcome == outcomeCommitted {
-			return answer.timestamp, true
+func (a *transferResponses) findCommit() (client.Timestamp, bool) {
+	for _, response := range a {
+		if response.outcome == outcomeCommitted {
+			return response.timestamp, true
 		}
 	}
 	return 0, false
@@ -72,57 +72,57 @@ type auditSnapshot struct {
 	summary   balanceSummary
 }
 
-// ambiguousCommit is an answer that GetOutcome has yet to settle.
+// ambiguousCommit is a response that GetOutcome has yet to settle.
 type ambiguousCommit struct {
-	number transferNumber
-	id     client.TransactionID
-	answer *answer
+	number   transferNumber
+	id       client.TransactionID
+	response *response
 }
 
-// answerChunkSize is the number of transfers per allocation. Chunks never move
+// responseChunkSize is the number of transfers per allocation. Chunks never move
 // and hold no pointers, so the garbage collector does not scan them.
-const answerChunkSize = 1 << 14
+const responseChunkSize = 1 << 14
 
-// answerLog holds everything that the clients were told. The methods that add
+// responseLog holds everything that the clients were told. The methods that add
 // to it are safe for concurrent use; it is read after the load has ended.
-type answerLog struct {
+type responseLog struct {
 	mutex         sync.Mutex
-	chunks        []*[answerChunkSize]transferAnswers
+	chunks        []*[responseChunkSize]transferResponses
 	transferCount int
 	reads         []balanceRead
 	snapshots     []auditSnapshot
 	ambiguous     []ambiguousCommit
 }
 
-// addTransfer returns the next transfer number and the storage for its answers.
-func (a *answerLog) addTransfer() (transferNumber, *transferAnswers) {
+// addTransfer returns the next transfer number and the storage for its responses.
+func (a *responseLog) addTransfer() (transferNumber, *transferResponses) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.transferCount%answerChunkSize == 0 {
-		a.chunks = append(a.chunks, new([answerChunkSize]transferAnswers))
+	if a.transferCount%responseChunkSize == 0 {
+		a.chunks = append(a.chunks, new([responseChunkSize]transferResponses))
 	}
 	number := transferNumber(a.transferCount)
 	a.transferCount++
-	return number, a.getAnswers(number)
+	return number, a.getResponses(number)
 }
 
-func (a *answerLog) getAnswers(number transferNumber) *transferAnswers {
-	return &a.chunks[number/answerChunkSize][number%answerChunkSize]
+func (a *responseLog) getResponses(number transferNumber) *transferResponses {
+	return &a.chunks[number/responseChunkSize][number%responseChunkSize]
 }
 
-func (a *answerLog) addRead(read balanceRead) {
+func (a *responseLog) addRead(read balanceRead) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.reads = append(a.reads, read)
 }
 
-func (a *answerLog) addSnapshot(snapshot auditSnapshot) {
+func (a *responseLog) addSnapshot(snapshot auditSnapshot) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.snapshots = append(a.snapshots, snapshot)
 }
 
-func (a *answerLog) addAmbiguous(commit ambiguousCommit) {
+func (a *responseLog) addAmbiguous(commit ambiguousCommit) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.ambiguous = append(a.ambiguous, commit)

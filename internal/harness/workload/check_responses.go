@@ -7,22 +7,22 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 )
 
-// checker compares the answers with each other and with the stored rows.
+// checker compares the responses with each other and with the stored rows.
 type checker struct {
 	ledger     *ledger
-	answers    *answerLog
+	responses  *responseLog
 	violations *violationLog
 
-	// The state of the replay. After checkAnswers, it is the expected final state.
+	// The state of the replay. After checkResponses, it is the expected final state.
 	balances []int64
 	// versions holds the commit timestamp of each balance's last transfer, or 0.
 	versions []client.Timestamp
 	summary  balanceSummary
 }
 
-func newChecker(l *ledger, answers *answerLog, violations *violationLog) *checker {
+func newChecker(l *ledger, responses *responseLog, violations *violationLog) *checker {
 	c := &checker{
-		ledger: l, answers: answers, violations: violations,
+		ledger: l, responses: responses, violations: violations,
 		balances: make([]int64, l.countBalances()),
 		versions: make([]client.Timestamp, l.countBalances()),
 	}
@@ -52,10 +52,10 @@ type assertion struct {
 	check     func()
 }
 
-// checkAnswers replays the committed transfers in timestamp order, which is the
+// checkResponses replays the committed transfers in timestamp order, which is the
 // serial order, and checks every rejection, read and snapshot against the state
 // at its own timestamp.
-func (c *checker) checkAnswers() {
+func (c *checker) checkResponses() {
 	assertions := c.listAssertions()
 	var previous committedTransfer
 	for _, commit := range c.listCommits() {
@@ -81,16 +81,16 @@ func (c *checker) checkAnswers() {
 }
 
 func (c *checker) listCommits() []committedTransfer {
-	commits := make([]committedTransfer, c.answers.transferCount)
+	commits := make([]committedTransfer, c.responses.transferCount)
 	computeInParallel(len(commits), func(index int) {
 		number := transferNumber(index)
-		answers := c.answers.getAnswers(number)
-		timestamp, committed := answers.findCommit()
+		responses := c.responses.getResponses(number)
+		timestamp, committed := responses.findCommit()
 		if !committed {
 			return
 		}
-		if answers[0].outcome == answers[1].outcome {
-			c.violations.addViolation("transfer=%d and its duplicate both committed, at timestamps %d and %d", number, answers[0].timestamp, answers[1].timestamp)
+		if responses[0].outcome == responses[1].outcome {
+			c.violations.addViolation("transfer=%d and its duplicate both committed, at timestamps %d and %d", number, responses[0].timestamp, responses[1].timestamp)
 		}
 		if timestamp == 0 {
 			c.violations.addViolation("transfer=%d committed with commit_timestamp=0", number)
@@ -108,17 +108,17 @@ func (c *checker) listCommits() []committedTransfer {
 
 func (c *checker) listAssertions() []assertion {
 	var assertions []assertion
-	for number := range transferNumber(c.answers.transferCount) {
-		for _, answer := range c.answers.getAnswers(number) {
-			if answer.outcome == outcomeDuplicate || answer.outcome == outcomeInsufficientFunds {
-				assertions = append(assertions, assertion{answer.timestamp, func() { c.checkRejection(number, answer) }})
+	for number := range transferNumber(c.responses.transferCount) {
+		for _, response := range c.responses.getResponses(number) {
+			if response.outcome == outcomeDuplicate || response.outcome == outcomeInsufficientFunds {
+				assertions = append(assertions, assertion{response.timestamp, func() { c.checkRejection(number, response) }})
 			}
 		}
 	}
-	for _, read := range c.answers.reads {
+	for _, read := range c.responses.reads {
 		assertions = append(assertions, assertion{read.timestamp, func() { c.checkRead(read) }})
 	}
-	for _, snapshot := range c.answers.snapshots {
+	for _, snapshot := range c.responses.snapshots {
 		assertions = append(assertions, assertion{snapshot.timestamp, func() { c.checkSnapshot(snapshot) }})
 	}
 	slices.SortFunc(assertions, func(a, b assertion) int { return cmp.Compare(a.timestamp, b.timestamp) })
@@ -127,10 +127,10 @@ func (c *checker) listAssertions() []assertion {
 
 // checkRejection requires the first condition that was false at the rejection's
 // timestamp to be the reported one.
-func (c *checker) checkRejection(number transferNumber, rejection answer) {
+func (c *checker) checkRejection(number transferNumber, rejection response) {
 	t := c.ledger.deriveTransfer(number)
 	expected := outcomeCommitted
-	if timestamp, committed := c.answers.getAnswers(number).findCommit(); committed && timestamp <= rejection.timestamp {
+	if timestamp, committed := c.responses.getResponses(number).findCommit(); committed && timestamp <= rejection.timestamp {
 		expected = outcomeDuplicate
 	} else if c.balances[t.source] < t.getDebit() {
 		expected = outcomeInsufficientFunds
