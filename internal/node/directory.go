@@ -12,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
@@ -141,7 +142,7 @@ func (c *control) updateDirectory(next *directory.Directory, deadline time.Durat
 		c.post(func() { done(true) })
 		return
 	}
-	request := &wire.UpdateDirectory{Version: next.Version, Change: next.EncodeChange(committed)}
+	request := &wire.UpdateDirectory{UpdateDirectory: command.UpdateDirectory{Version: next.Version, Change: next.EncodeChange(committed)}}
 	if c.directoryCache.changes.CountBytes()+len(request.Change) > limits.MaxDirectoryBytes {
 		// A full change replaces the earlier ones, which are in the system group's checkpoint.
 		request.Change = next.EncodeFullChange()

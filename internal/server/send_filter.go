@@ -7,11 +7,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 // lostSequence is the Prepare that a transaction loses. In a batch it is the
 // first that does not carry the record.
-const lostSequence wire.Sequence = 2
+const lostSequence command.Sequence = 2
 
 // newSendFilter returns the filter for the message faults of a node, or nil if it has none.
 func newSendFilter(self kv.NodeID, faults *parakvv1.SetFaultsRequest) node.SendFilter {

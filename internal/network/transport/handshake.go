@@ -16,7 +16,7 @@ import (
 const Magic = "PKV1"
 
 const (
-	protocolVersion   = 1
+	protocolVersion   = 2
 	handshakeTimeout  = 3 * time.Second
 	rejectedProcessID = 0
 )

@@ -6,9 +6,11 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 func init() {
+	register[UpdateDirectory]()
 	register[Locate]()
 	register[Redirect]()
 	register[Waiting]()
@@ -16,7 +18,6 @@ func init() {
 	register[HeartbeatReply]()
 	register[DirectoryRequest]()
 	register[DirectoryOffer]()
-	register[UpdateDirectory]()
 	register[DirectoryResult]()
 }
 
@@ -141,20 +142,6 @@ func (*DirectoryOffer) GetKind() Kind { return KindDirectoryOffer }
 
 func (m *DirectoryOffer) Code(c *codec.Codec) { c.BytesSlice(&m.Changes) }
 
-// UpdateDirectory is the request and command that changes the directory if
-// Version is the successor of the current version.
-type UpdateDirectory struct {
-	Version uint64
-	Change  []byte
-}
-
-func (*UpdateDirectory) GetKind() Kind { return KindUpdateDirectory }
-
-func (m *UpdateDirectory) Code(c *codec.Codec) {
-	codec.Uint(c, &m.Version)
-	c.Bytes(&m.Change)
-}
-
 // DirectoryResult answers an UpdateDirectory with the committed changes from its Version on.
 type DirectoryResult struct {
 	Changes [][]byte
@@ -163,3 +150,8 @@ type DirectoryResult struct {
 func (*DirectoryResult) GetKind() Kind { return KindDirectoryResult }
 
 func (m *DirectoryResult) Code(c *codec.Codec) { c.BytesSlice(&m.Changes) }
+
+// UpdateDirectory asks the system group for the command. DirectoryResult is its response.
+type UpdateDirectory struct{ command.UpdateDirectory }
+
+func (*UpdateDirectory) GetKind() Kind { return KindUpdateDirectory }

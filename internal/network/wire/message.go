@@ -6,13 +6,13 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 )
 
-// Message is the body of an Envelope or a command in an Entry.
+// Message is the body of an Envelope.
 type Message interface {
 	codec.Value
 	GetKind() Kind
 }
 
-// Kind identifies the type of a Message. The values are stored in Raft entries.
+// Kind identifies the type of a Message.
 type Kind uint8
 
 // Requests to a group's leaseholder.
@@ -34,7 +34,7 @@ const (
 	KindHandoverReport
 )
 
-// Other messages to a replica, and commands that are not requests.
+// Other messages to a replica.
 const (
 	KindRaft Kind = iota + 32
 	KindSnapshotChunk
@@ -42,12 +42,7 @@ const (
 	KindMembershipQuery
 	KindEviction
 	KindStale
-	KindLock
-	KindFence
 	KindDirectAck
-	KindFreeze
-	KindAdopt
-	KindUnfreeze
 	KindFreezeConfirmation
 	KindLeaderQuery
 	KindResignation

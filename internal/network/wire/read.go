@@ -4,6 +4,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 func init() {
@@ -21,7 +22,7 @@ func init() {
 // Read reads keys of one group.
 type Read struct {
 	// Reader is the transaction that reads, if any. Its own locks do not block it.
-	Reader    *Transaction
+	Reader    *command.Transaction
 	Keys      [][]byte
 	Timestamp hlc.Timestamp
 	// Fresh waits for every write lock that is present and reads the newest
@@ -34,7 +35,7 @@ type Read struct {
 func (*Read) GetKind() Kind { return KindRead }
 
 func (m *Read) Code(c *codec.Codec) {
-	codec.Optional(c, &m.Reader, (*Transaction).Code)
+	codec.Optional(c, &m.Reader, (*command.Transaction).Code)
 	c.BytesSlice(&m.Keys)
 	codec.Fixed(c, &m.Timestamp)
 	c.Bool(&m.Fresh)
@@ -64,7 +65,7 @@ func (m *ReadResult) Code(c *codec.Codec) {
 
 // Scan reads a span within one range. It returns at least one row if any exists.
 type Scan struct {
-	Reader      *Transaction
+	Reader      *command.Transaction
 	Span        kv.Span
 	Timestamp   hlc.Timestamp
 	Reverse     bool
@@ -75,7 +76,7 @@ type Scan struct {
 func (*Scan) GetKind() Kind { return KindScan }
 
 func (m *Scan) Code(c *codec.Codec) {
-	codec.Optional(c, &m.Reader, (*Transaction).Code)
+	codec.Optional(c, &m.Reader, (*command.Transaction).Code)
 	m.Span.Code(c)
 	codec.Fixed(c, &m.Timestamp)
 	c.Bool(&m.Reverse)
@@ -121,7 +122,7 @@ func (m *ScanResult) Code(c *codec.Codec) {
 
 // Validate checks that reads which are valid through From are valid through To.
 type Validate struct {
-	Reader *Transaction
+	Reader *command.Transaction
 	Spans  []kv.Span
 	From   hlc.Timestamp
 	To     hlc.Timestamp
@@ -130,7 +131,7 @@ type Validate struct {
 func (*Validate) GetKind() Kind { return KindValidate }
 
 func (m *Validate) Code(c *codec.Codec) {
-	codec.Optional(c, &m.Reader, (*Transaction).Code)
+	codec.Optional(c, &m.Reader, (*command.Transaction).Code)
 	codec.Slice(c, &m.Spans, (*kv.Span).Code)
 	codec.Fixed(c, &m.From)
 	codec.Fixed(c, &m.To)
@@ -148,7 +149,7 @@ func (m *ValidateResult) Code(c *codec.Codec) { c.Bytes(&m.ChangedKey) }
 
 // ReadClock waits for the write locks that are present in the spans.
 type ReadClock struct {
-	Reader *Transaction
+	Reader *command.Transaction
 	Spans  []kv.Span
 	// Generation is as in Prepare. Spans may include keys of other groups.
 	Generation kv.HandoverID
@@ -157,7 +158,7 @@ type ReadClock struct {
 func (*ReadClock) GetKind() Kind { return KindReadClock }
 
 func (m *ReadClock) Code(c *codec.Codec) {
-	codec.Optional(c, &m.Reader, (*Transaction).Code)
+	codec.Optional(c, &m.Reader, (*command.Transaction).Code)
 	codec.Slice(c, &m.Spans, (*kv.Span).Code)
 	codec.Uint(c, &m.Generation)
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 func init() {
@@ -13,7 +14,6 @@ func init() {
 	register[Inspect]()
 	register[Query]()
 	register[QueryResult]()
-	register[Fence]()
 }
 
 // Push asks a coordinator about a transaction that holds locks. The coordinator
@@ -77,14 +77,14 @@ func (m *Inspect) Code(c *codec.Codec) {
 // Query asks whether Prepares landed, and fences the transaction if not.
 type Query struct {
 	ID     kv.TransactionID
-	Writes []InFlightWrite
+	Writes []command.InFlightWrite
 }
 
 func (*Query) GetKind() Kind { return KindQuery }
 
 func (m *Query) Code(c *codec.Codec) {
 	m.ID.Code(c)
-	codec.Slice(c, &m.Writes, (*InFlightWrite).Code)
+	codec.Slice(c, &m.Writes, (*command.InFlightWrite).Code)
 }
 
 // QueryResult answers a Query.
@@ -96,13 +96,3 @@ type QueryResult struct {
 func (*QueryResult) GetKind() Kind { return KindQueryResult }
 
 func (m *QueryResult) Code(c *codec.Codec) { codec.Fixed(c, &m.LockTimestamp) }
-
-// Fence is the command that stops any further Prepare of a transaction from
-// landing in the group.
-type Fence struct {
-	ID kv.TransactionID
-}
-
-func (*Fence) GetKind() Kind { return KindFence }
-
-func (m *Fence) Code(c *codec.Codec) { m.ID.Code(c) }

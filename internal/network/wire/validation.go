@@ -51,7 +51,14 @@ func ValidateResponse(request, response Message) error {
 		if response.Truncated && len(response.Rows) == 0 {
 			return fmt.Errorf("a truncated scan has row_count=%d", len(response.Rows))
 		}
+	case *PrepareResult:
+		if response.Status == PrepareLanded && response.LockTimestamp == 0 {
+			return fmt.Errorf("status=%d is landed, but the lock timestamp is missing", response.Status)
+		}
 	case *Outcome:
+		if (response.Status == StatusCommitted || response.Status == StatusStaging) && response.Timestamp == 0 {
+			return fmt.Errorf("status=%d needs a timestamp", response.Status)
+		}
 		if _, isInspect := request.(*Inspect); isInspect && response.Status == StatusStaging && response.Record == nil {
 			return fmt.Errorf("status=%d is staging, but the record is missing", response.Status)
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/codec/codectest"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 )
 
@@ -21,9 +21,9 @@ func newEmptyCheckpoint() *checkpoint {
 
 func makeCheckpoint() *checkpoint {
 	state := groupstate.New(groupstate.NewWorkspace(nil, nil))
-	var entry wire.EntryBuilder
-	entry.AddCommand(&wire.Lock{LockTimestamp: 8, Prepare: wire.Prepare{Writes: []kv.Write{{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1}}, Staging: &wire.Record{}}})
-	entry.AddCommand(&wire.Fence{ID: kv.TransactionID{Deadline: 10}})
+	var entry command.EntryBuilder
+	entry.AddCommand(&command.Lock{LockTimestamp: 8, Prepare: command.Prepare{Writes: []kv.Write{{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1}}, Staging: &command.Record{}}})
+	entry.AddCommand(&command.Fence{ID: kv.TransactionID{Deadline: 10}})
 	if err := state.Apply(entry.Finish(9)); err != nil {
 		panic(err)
 	}

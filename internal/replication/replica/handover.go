@@ -12,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 )
@@ -98,14 +99,14 @@ func (r *Replica) advanceRequestedHandover(run *handoverRun, requested *director
 	switch {
 	case r.context.Now >= run.deadline || len(foreign) > 0:
 		r.context.Metrics.Count(metrics.HandoverWithdrawn)
-		r.leaseholder.ProposeHandover(&wire.Unfreeze{ID: run.id})
+		r.leaseholder.ProposeHandover(&command.Unfreeze{ID: run.id})
 	case !r.AreFollowersHealthy() || r.leadership.proposedVoters != nil || len(r.membership.Learners) > 0 || r.membership.isJoint():
 		// Only the voters confirm a Freeze. Another member could apply earlier entries to rows that its node has cleared.
 		run.isTargetReady = false
 	case run.isTargetReady:
 		r.context.Metrics.Count(metrics.HandoverFrozen)
 		run.frozenAt, run.nextCallAt = r.context.Now, 0
-		r.leaseholder.ProposeHandover(&wire.Freeze{ID: run.id, Target: requested.Target, Spans: kv.MakeSpanSet(requested.Spans)})
+		r.leaseholder.ProposeHandover(&command.Freeze{ID: run.id, Target: requested.Target, Spans: kv.MakeSpanSet(requested.Spans)})
 	case r.context.Now >= run.nextCallAt:
 		offer := &wire.HandoverOffer{ID: run.id, IsDryRun: true}
 		for _, id := range r.membership.Voters {
@@ -125,7 +126,7 @@ func (r *Replica) advanceFrozenHandover(run *handoverRun, frozen *groupstate.Fro
 		}
 		r.context.Metrics.Count(event)
 		run.nextCallAt = 0
-		r.leaseholder.ProposeHandover(&wire.Unfreeze{ID: run.id, IsAccepted: run.decision.IsAccepted})
+		r.leaseholder.ProposeHandover(&command.Unfreeze{ID: run.id, IsAccepted: run.decision.IsAccepted})
 		return
 	case run.freezeIndex == 0 || run.hasOffered || len(frozen.HandoverState) > limits.MaxHandoverStateBytes:
 	case !slices.ContainsFunc(r.membership.Voters, func(id kv.ReplicaID) bool { return !slices.Contains(run.confirmed, id.Node()) }):
@@ -236,7 +237,7 @@ func (r *Replica) AreFollowersHealthy() bool {
 // that its source had written when this node confirmed the Freeze.
 func (l *Loader) replayFreezes() {
 	type loggedFreeze struct {
-		*wire.Freeze
+		*command.Freeze
 		replica *Replica
 		index   uint64
 	}
@@ -256,9 +257,9 @@ func (l *Loader) replayFreezes() {
 	}
 }
 
-func findFreeze(entry *raftpb.Entry) *wire.Freeze {
+func findFreeze(entry *raftpb.Entry) *command.Freeze {
 	if entry.GetType() != raftpb.EntryNormal {
 		return nil
 	}
-	return wire.FindFreeze(entry.Data)
+	return command.FindFreeze(entry.Data)
 }

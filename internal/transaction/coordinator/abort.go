@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 func (t *transaction) abort(failure *parakvv1.Error) { t.abortThen(func() { t.fail(failure) }) }
@@ -18,7 +19,7 @@ func (t *transaction) abort(failure *parakvv1.Error) { t.abortThen(func() { t.fa
 func (t *transaction) abortThen(onAborted func()) {
 	t.calls.Cancel(t.router)
 	if t.mayBeCommitted {
-		t.decide(&wire.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey}, onAborted)
+		t.decide(&wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: command.MakeAbort()}}, onAborted)
 		return
 	}
 	t.phase = phaseDeciding
@@ -30,7 +31,7 @@ func (t *transaction) abortThen(onAborted func()) {
 // created. Nobody can commit it, so its locks need not wait for the record.
 func (t *transaction) abortWithProof(key []byte) {
 	if t.mayBeCommitted {
-		t.router.Notify(t.recordGroup, &wire.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey})
+		t.router.Notify(t.recordGroup, &wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: command.MakeAbort()}})
 	}
 	t.mayBeCommitted = false
 	t.abortForCondition(key, nil)

@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/recovery"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
@@ -26,7 +27,7 @@ const (
 )
 
 type commitState struct {
-	lastSequence wire.Sequence
+	lastSequence command.Sequence
 	// unlandedCount is the number of Prepares that are sent and not acknowledged.
 	unlandedCount int
 	// maxLockTimestamp is the highest acknowledged lock timestamp. It ends as the commit timestamp.
@@ -40,7 +41,7 @@ type commitState struct {
 	// hasOverwrites is set unless every key is added to or created, and none was read.
 	hasOverwrites bool
 	// record is the two-round protocol's COMMITTED record.
-	record          *wire.Record
+	record          *command.Record
 	commitStartedAt time.Duration
 }
 
@@ -160,7 +161,7 @@ func (t *transaction) buildPrepares(keyIndexes []int, spans []kv.Span, hasRecord
 	for index, share := range shares {
 		t.lastSequence++
 		prepares[index].call.Group = share.group
-		prepares[index].request = wire.Prepare{Transaction: t.meta, Sequence: t.lastSequence, Writes: writes[:0:share.writeCount], ReadSpans: share.spans}
+		prepares[index].request = wire.Prepare{Prepare: command.Prepare{Transaction: t.meta, Sequence: t.lastSequence, Writes: writes[:0:share.writeCount], ReadSpans: share.spans}}
 		prepares[index].request.Generation = t.context.Directory.Groups[share.group].Generation
 		if len(share.spans) > 0 {
 			prepares[index].request.ReadTimestamp = t.validThrough
@@ -184,10 +185,10 @@ type groupShare struct {
 
 // buildStagingRecord lists the Prepares that are still in flight and those that
 // are sent with the record. Acknowledged ones contribute only their lock timestamps.
-func (t *transaction) buildStagingRecord(others []prepareCall) *wire.Record {
-	inFlight := make([]wire.InFlightWrite, 0, t.unlandedCount+len(others))
+func (t *transaction) buildStagingRecord(others []prepareCall) *command.Record {
+	inFlight := make([]command.InFlightWrite, 0, t.unlandedCount+len(others))
 	list := func(prepare *wire.Prepare) {
-		inFlight = append(inFlight, wire.InFlightWrite{Key: prepare.GetLocator(), Sequence: prepare.Sequence})
+		inFlight = append(inFlight, command.InFlightWrite{Key: prepare.GetLocator(), Sequence: prepare.Sequence})
 	}
 	for _, prepare := range t.unsentParts {
 		list(prepare)
@@ -203,13 +204,13 @@ func (t *transaction) buildStagingRecord(others []prepareCall) *wire.Record {
 	return t.buildRecord(inFlight)
 }
 
-func (t *transaction) buildRecord(inFlight []wire.InFlightWrite) *wire.Record {
-	return &wire.Record{InFlight: inFlight, LockKeys: t.listLockKeys(inFlight), DirectoryVersion: t.context.Directory.Version, MinTimestamp: t.maxLockTimestamp}
+func (t *transaction) buildRecord(inFlight []command.InFlightWrite) *command.Record {
+	return &command.Record{InFlight: inFlight, LockKeys: t.listLockKeys(inFlight), DirectoryVersion: t.context.Directory.Version, MinTimestamp: t.maxLockTimestamp}
 }
 
 // listLockKeys returns a key in each range with a lock, except the ranges of the
 // record and of the listed writes.
-func (t *transaction) listLockKeys(listed []wire.InFlightWrite) [][]byte {
+func (t *transaction) listLockKeys(listed []command.InFlightWrite) [][]byte {
 	directory := t.context.Directory
 	t.rangeIndexes.reset()
 	t.rangeIndexes.getOrCreateIndex(directory.FindRangeIndex(t.meta.RecordKey))
@@ -280,7 +281,7 @@ func (t *transaction) checkLanded() {
 	if t.unlandedCount > 0 || t.phase != phaseCommitting || (!t.mayBeCommitted && t.record == nil) {
 		return
 	}
-	decide := &wire.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, CommitTimestamp: t.maxLockTimestamp, Record: t.record}
+	decide := &wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: command.MakeCommit(t.maxLockTimestamp), Record: t.record}}
 	if t.isTwoRound {
 		t.mayBeCommitted = true
 		t.decide(decide, func() {

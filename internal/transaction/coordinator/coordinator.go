@@ -11,6 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
@@ -112,21 +113,21 @@ func (c *Coordinator) Reject(transactionID []byte, failure *parakvv1.Error, dead
 }
 
 // parseTransactionID checks that an ID could have been issued by this cluster.
-func (c *Coordinator) parseTransactionID(encoded []byte) (wire.Transaction, *parakvv1.Error) {
+func (c *Coordinator) parseTransactionID(encoded []byte) (command.Transaction, *parakvv1.Error) {
 	id, err := parakvv1.DecodeTransactionID(encoded)
 	if err != nil {
-		return wire.Transaction{}, parakvv1.NewError(reasonInvalid, "%v", err)
+		return command.Transaction{}, parakvv1.NewError(reasonInvalid, "%v", err)
 	}
 	if id.ClusterID != c.context.Directory.ClusterID {
-		return wire.Transaction{}, parakvv1.NewError(reasonInvalid,
+		return command.Transaction{}, parakvv1.NewError(reasonInvalid,
 			"transaction_id has cluster_id=%016x, but this is cluster %016x", id.ClusterID, c.context.Directory.ClusterID)
 	}
 	deadline := hlc.MakeTimestamp(id.DeadlineMicroseconds, id.NodeID)
 	if deadline > c.context.Clock.Peek().Add(parakvv1.MaxTimeout+maxClockLag) {
-		return wire.Transaction{}, parakvv1.NewError(reasonUnavailable,
+		return command.Transaction{}, parakvv1.NewError(reasonUnavailable,
 			"the deadline of transaction_id is more than max_timeout=%v ahead of the clock of node %d", parakvv1.MaxTimeout, c.context.NodeID)
 	}
-	return wire.Transaction{ID: kv.TransactionID{Deadline: deadline, Nonce: id.Nonce}, Incarnation: id.Incarnation, RecordKey: id.RecordKey}, nil
+	return command.Transaction{ID: kv.TransactionID{Deadline: deadline, Nonce: id.Nonce}, Incarnation: id.Incarnation, RecordKey: id.RecordKey}, nil
 }
 
 func (c *Coordinator) submitStep(encodedID []byte, begin *parakvv1.BeginTransaction, s *step) {
@@ -157,7 +158,7 @@ func (c *Coordinator) submitStep(encodedID []byte, begin *parakvv1.BeginTransact
 	t.enqueue(s)
 }
 
-func (c *Coordinator) begin(meta wire.Transaction, encodedID []byte, begin *parakvv1.BeginTransaction) (*transaction, *parakvv1.Error) {
+func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *parakvv1.BeginTransaction) (*transaction, *parakvv1.Error) {
 	now := c.context.Clock.Now()
 	protocol := begin.GetOptions().GetCommitProtocol()
 	switch {

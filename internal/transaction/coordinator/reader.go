@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -18,7 +19,7 @@ type reader struct {
 	*Coordinator
 	calls *router.CallSet
 	// transaction and onWaiting are nil outside a transaction.
-	transaction *wire.Transaction
+	transaction *command.Transaction
 	onWaiting   func()
 	deadline    time.Duration
 	// isHistorical is set if the client chose the timestamp.

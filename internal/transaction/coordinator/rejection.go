@@ -4,7 +4,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 // A definite error promises that the transaction ID never commits. A proxy can
@@ -36,7 +36,7 @@ const (
 
 func (s idStatus) wasUsed() bool { return s == idAborted || s == idUsed }
 
-func (c *Coordinator) getIDStatus(meta *wire.Transaction) idStatus {
+func (c *Coordinator) getIDStatus(meta *command.Transaction) idStatus {
 	horizon := c.context.Clock.Peek().Add(-idRetention)
 	c.usedIDs.Expire(horizon)
 	c.abortedIDs.Expire(horizon)
@@ -53,7 +53,7 @@ func (c *Coordinator) getIDStatus(meta *wire.Transaction) idStatus {
 	}
 }
 
-func (c *Coordinator) isOwnID(meta *wire.Transaction) bool {
+func (c *Coordinator) isOwnID(meta *command.Transaction) bool {
 	return meta.ID.Coordinator() == c.context.NodeID && meta.Incarnation == c.context.Incarnation
 }
 
@@ -64,7 +64,7 @@ type rejectedStep struct {
 }
 
 // rejectStep fails a step that has no running transaction.
-func (c *Coordinator) rejectStep(meta *wire.Transaction, encodedID []byte, s *step, failure *parakvv1.Error) {
+func (c *Coordinator) rejectStep(meta *command.Transaction, encodedID []byte, s *step, failure *parakvv1.Error) {
 	switch c.getIDStatus(meta) {
 	case idUnused:
 		c.usedIDs.Add(meta.ID)

@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -105,9 +106,9 @@ func splitPrepare(d *directory.Directory, prepare *wire.Prepare) []*prepareCall 
 	byGroup := map[kv.GroupID]*wire.Prepare{}
 	getOrCreatePart := func(group kv.GroupID) *wire.Prepare {
 		if byGroup[group] == nil {
-			part := &prepareCall{call: router.Call{Group: group}, request: wire.Prepare{
+			part := &prepareCall{call: router.Call{Group: group}, request: wire.Prepare{Prepare: command.Prepare{
 				Transaction: prepare.Transaction, Sequence: prepare.Sequence, ReadTimestamp: prepare.ReadTimestamp, Generation: d.Groups[group].Generation,
-			}}
+			}}}
 			parts, byGroup[group] = append(parts, part), &part.request
 		}
 		return byGroup[group]

@@ -9,7 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -74,7 +74,7 @@ func (e *keyEntry) wasRead() bool { return e.write.Requires&kv.RequireVersion !=
 
 type transaction struct {
 	*Coordinator
-	meta        wire.Transaction
+	meta        command.Transaction
 	encodedID   []byte
 	position    int // in transactionOrder
 	recordGroup kv.GroupID

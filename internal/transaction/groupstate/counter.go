@@ -8,7 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 // counter orders the adds of a key while any is pending. Adds resolve out of
@@ -45,7 +45,7 @@ func (k *counter) code(c *codec.Codec) {
 	})
 }
 
-func (s *State) addPending(lock *wire.Lock) {
+func (s *State) addPending(lock *command.Lock) {
 	bases := lock.Bases
 	for index := range lock.Prepare.Writes {
 		write := &lock.Prepare.Writes[index]
@@ -80,7 +80,7 @@ func (k *counter) insertDelta(timestamp hlc.Timestamp, amount int64, metricSet *
 }
 
 // removePending ends the adds of a resolved lock and stores the sums that are now final.
-func (s *State) removePending(lock *wire.Lock) {
+func (s *State) removePending(lock *command.Lock) {
 	for index := range lock.Prepare.Writes {
 		write := &lock.Prepare.Writes[index]
 		if write.Effect != kv.EffectAdd {

@@ -12,7 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 var counterKeys = []string{"a", "b", "c"}
@@ -42,24 +42,24 @@ type logStep struct {
 func generateLog(seed uint64) []logStep {
 	random, resolved := rand.New(rand.NewPCG(seed, 1)), commits{}
 	var log []logStep
-	var pending []*wire.Lock
+	var pending []*command.Lock
 	// LockTimestamps are even and commit timestamps odd, as if issued by different nodes.
 	var clock hlc.Timestamp
 	for len(log) < 80 || len(pending) > 0 {
 		clock += 2
 		key := counterKeys[random.IntN(len(counterKeys))]
-		lock := &wire.Lock{LockTimestamp: clock, Prepare: wire.Prepare{Transaction: wire.Transaction{ID: kv.TransactionID{Deadline: hlc.MaxTimestamp, Nonce: uint64(clock)}}}}
-		isAlone := !slices.ContainsFunc(pending, func(other *wire.Lock) bool { return string(other.Prepare.Writes[0].Key) == key })
-		var command wire.Message = lock
+		lock := &command.Lock{LockTimestamp: clock, Prepare: command.Prepare{Transaction: command.Transaction{ID: kv.TransactionID{Deadline: hlc.MaxTimestamp, Nonce: uint64(clock)}}}}
+		isAlone := !slices.ContainsFunc(pending, func(other *command.Lock) bool { return string(other.Prepare.Writes[0].Key) == key })
+		var decoded command.Command = lock
 		switch {
 		case len(pending) > 0 && (len(log) >= 80 || random.IntN(12) < len(pending)):
 			index := random.IntN(len(pending))
-			resolve := &wire.Resolve{ID: pending[index].Prepare.Transaction.ID}
+			resolve := &command.Resolve{ID: pending[index].Prepare.Transaction.ID, Decision: command.MakeAbort()}
 			timestamp := (pending[index].LockTimestamp + hlc.Timestamp(random.Uint64N(uint64(clock-pending[index].LockTimestamp)))) | 1
 			if _, isTaken := resolved[timestamp]; !isTaken && random.IntN(5) > 0 {
-				resolve.CommitTimestamp, resolved[timestamp] = timestamp, pending[index].Prepare.Writes[0]
+				resolve.Decision, resolved[timestamp] = command.MakeCommit(timestamp), pending[index].Prepare.Writes[0]
 			}
-			command, pending = resolve, slices.Delete(pending, index, index+1)
+			decoded, pending = resolve, slices.Delete(pending, index, index+1)
 		case isAlone && random.IntN(3) == 0:
 			write := kv.Write{Key: []byte(key), Effect: kv.EffectDelete}
 			if random.IntN(2) == 0 {
@@ -69,11 +69,11 @@ func generateLog(seed uint64) []logStep {
 		default:
 			lock.Prepare.Writes = []kv.Write{{Key: []byte(key), Effect: kv.EffectAdd, Delta: random.Int64N(2001) - 1000}}
 			if base, _ := resolved.getVersion(key, clock).ReadInteger(); isAlone && random.IntN(2) == 0 {
-				lock.Bases = []wire.Base{{Value: base}}
+				lock.Bases = []command.Base{{Value: base}}
 			}
 			pending = append(pending, lock)
 		}
-		log = append(log, logStep{&entry{Threshold: clock, Commands: []wire.Message{command}}, maps.Clone(resolved)})
+		log = append(log, logStep{&entry{Threshold: clock, Commands: []command.Command{decoded}}, maps.Clone(resolved)})
 	}
 	return log
 }

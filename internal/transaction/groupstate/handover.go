@@ -7,7 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 // Ownership is the keys that a group serves and the history of its handovers.
@@ -28,7 +28,7 @@ type Ownership struct {
 
 // Frozen is a handover that the source has offered. It is immutable.
 type Frozen struct {
-	wire.Freeze
+	command.Freeze
 	// HandoverState is an encoded State that has the spans and their transaction state.
 	HandoverState []byte
 	// completeTimestamp is the handover state's GetCompleteTimestamp.
@@ -87,7 +87,7 @@ func (s *State) TakeHandoverEvent() *HandoverEvent {
 // ValidateHandoverState reports whether an Adopt of handover state can be applied.
 func ValidateHandoverState(handoverState []byte) error { return codec.Decode(handoverState, New(nil)) }
 
-func (s *State) applyFreeze(freeze *wire.Freeze) {
+func (s *State) applyFreeze(freeze *command.Freeze) {
 	o := &s.ownership
 	s.handoverEvent = &HandoverEvent{IsFreeze: freeze.ID > o.LastID && o.Frozen == nil}
 	if s.handoverEvent.IsFreeze {
@@ -98,7 +98,7 @@ func (s *State) applyFreeze(freeze *wire.Freeze) {
 }
 
 // applyAdopt makes the first decision on a handover final.
-func (s *State) applyAdopt(adopt *wire.Adopt) error {
+func (s *State) applyAdopt(adopt *command.Adopt) error {
 	o := &s.ownership
 	if s.handoverEvent = new(HandoverEvent); adopt.ID <= o.LastID {
 		return nil
@@ -110,7 +110,7 @@ func (s *State) applyAdopt(adopt *wire.Adopt) error {
 	return s.mergeHandoverState(adopt.HandoverState)
 }
 
-func (s *State) applyUnfreeze(unfreeze *wire.Unfreeze) error {
+func (s *State) applyUnfreeze(unfreeze *command.Unfreeze) error {
 	o, frozen := &s.ownership, s.ownership.Frozen
 	s.handoverEvent = new(HandoverEvent)
 	switch {
@@ -136,7 +136,7 @@ func (s *State) extractHandoverState(spans kv.SpanSet) *State {
 	for _, e := range s.listTransactionStates() {
 		kept := transactionState{id: e.id}
 		for _, encoded := range e.listEncodedLocks() {
-			inside, outside := partitionLock(decodeStored(&s.storedDecoder, encoded).(*wire.Lock), encoded, spans)
+			inside, outside := partitionLock(decodeStored(&s.storedDecoder, encoded).(*command.Lock), encoded, spans)
 			if inside != nil {
 				handoverState.getOrCreateTransactionState(e.id).appendLock(inside)
 			}
@@ -165,8 +165,8 @@ func (s *State) extractHandoverState(spans kv.SpanSet) *State {
 
 // partitionLock returns the encoded parts of a lock within and outside spans, or
 // nil for an empty part. Both keep the lock's sequence and lock timestamp.
-func partitionLock(lock *wire.Lock, encoded []byte, spans kv.SpanSet) (inside, outside []byte) {
-	within := wire.Lock{LockTimestamp: lock.LockTimestamp, Prepare: lock.Prepare}
+func partitionLock(lock *command.Lock, encoded []byte, spans kv.SpanSet) (inside, outside []byte) {
+	within := command.Lock{LockTimestamp: lock.LockTimestamp, Prepare: lock.Prepare}
 	within.Prepare.Writes = nil
 	beyond := within
 	within.Prepare.ReadSpans, beyond.Prepare.ReadSpans = spans.Partition(lock.Prepare.ReadSpans)
@@ -188,7 +188,7 @@ func partitionLock(lock *wire.Lock, encoded []byte, spans kv.SpanSet) (inside, o
 	case beyond.Prepare.IsEmpty():
 		return encoded, nil
 	default:
-		return wire.EncodeCommand(&within), wire.EncodeCommand(&beyond)
+		return command.Encode(&within), command.Encode(&beyond)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
@@ -19,7 +19,7 @@ type Workspace struct {
 	session *mvcc.Session
 	metrics *metrics.Set
 	// entryDecoder holds the command that is being applied, and storedDecoder an earlier one.
-	entryDecoder, storedDecoder wire.CommandDecoder
+	entryDecoder, storedDecoder command.Decoder
 	freeCounters                hashtable.FreeList[counter]
 }
 
@@ -57,16 +57,16 @@ func New(workspace *Workspace) *State {
 // Apply applies the data of one entry, and keeps it. The state is unusable after an error.
 func (s *State) Apply(entry []byte) error {
 	prefetchBytes(entry)
-	threshold, commands, err := wire.DecodeHeader(entry)
+	threshold, commands, err := command.DecodeHeader(entry)
 	if err != nil {
 		return err
 	}
 	for len(commands) > 0 {
-		command, byteCount, err := s.entryDecoder.DecodeCommand(commands)
+		decoded, byteCount, err := s.entryDecoder.DecodeCommand(commands)
 		if err != nil {
 			return err
 		}
-		if err := s.applyCommand(command, commands[:byteCount]); err != nil {
+		if err := s.applyCommand(decoded, commands[:byteCount]); err != nil {
 			return err
 		}
 		commands = commands[byteCount:]
@@ -87,39 +87,39 @@ func prefetchBytes(data []byte) {
 	runtime.KeepAlive(sum)
 }
 
-func (s *State) applyCommand(command wire.Message, encoded []byte) error {
-	switch command := command.(type) {
-	case *wire.Lock:
-		s.applyLock(command, encoded)
-	case *wire.Decide:
-		if s.applyDecide(command, encoded); command.IsRecovery {
-			s.addFence(command.ID)
+func (s *State) applyCommand(decoded command.Command, encoded []byte) error {
+	switch decoded := decoded.(type) {
+	case *command.Lock:
+		s.applyLock(decoded, encoded)
+	case *command.Decide:
+		if s.applyDecide(decoded, encoded); decoded.IsRecovery {
+			s.addFence(decoded.ID)
 		}
-	case *wire.Resolve:
-		if s.resolve(command.ID, command.CommitTimestamp); command.IsRecovery {
-			s.addFence(command.ID)
+	case *command.Resolve:
+		if s.resolve(decoded.ID, decoded.CommitTimestamp); decoded.IsRecovery {
+			s.addFence(decoded.ID)
 		}
-	case *wire.Fence:
-		s.addFence(command.ID)
-	case *wire.Cleanup:
-		if status, _ := s.FindRecordStatus(command.ID); status.IsCommitted {
-			s.deleteTransactionState(command.ID)
+	case *command.Fence:
+		s.addFence(decoded.ID)
+	case *command.Cleanup:
+		if status, _ := s.FindRecordStatus(decoded.ID); status.IsCommitted {
+			s.deleteTransactionState(decoded.ID)
 		}
-	case *wire.UpdateDirectory:
-		if command.Version == s.directoryChanges.GetVersion()+1 {
-			s.directoryChanges.AppendChange(bytes.Clone(command.Change))
+	case *command.UpdateDirectory:
+		if decoded.Version == s.directoryChanges.GetVersion()+1 {
+			s.directoryChanges.AppendChange(bytes.Clone(decoded.Change))
 		}
-	case *wire.Freeze:
-		s.applyFreeze(command)
-	case *wire.Adopt:
-		return s.applyAdopt(command)
-	case *wire.Unfreeze:
-		return s.applyUnfreeze(command)
+	case *command.Freeze:
+		s.applyFreeze(decoded)
+	case *command.Adopt:
+		return s.applyAdopt(decoded)
+	case *command.Unfreeze:
+		return s.applyUnfreeze(decoded)
 	}
 	return nil
 }
 
-func (s *State) applyLock(lock *wire.Lock, encoded []byte) {
+func (s *State) applyLock(lock *command.Lock, encoded []byte) {
 	prepare := &lock.Prepare
 	e := s.getOrCreateTransactionState(prepare.Transaction.ID)
 	e.appendLock(encoded)
@@ -135,7 +135,7 @@ func (s *State) applyLock(lock *wire.Lock, encoded []byte) {
 
 // applyDecide is the compare-and-set on the record. An aborted transaction
 // keeps no record: a receipt or a passed deadline, without an outcome, means aborted.
-func (s *State) applyDecide(decide *wire.Decide, encoded []byte) {
+func (s *State) applyDecide(decide *command.Decide, encoded []byte) {
 	if decide.Record != nil {
 		s.getOrCreateTransactionState(decide.ID).getOrCreateExtra().recordCommand = encoded
 	}
@@ -181,7 +181,7 @@ func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 }
 
 func (s *State) resolveSeveralLocks(e *transactionState, commitTimestamp hlc.Timestamp) {
-	latest := map[string]wire.Sequence{}
+	latest := map[string]command.Sequence{}
 	for lock := range e.iterateLocks(&s.storedDecoder) {
 		for _, write := range lock.Prepare.Writes {
 			latest[kv.ViewString(write.Key)] = max(latest[string(write.Key)], lock.Prepare.Sequence)
@@ -196,7 +196,7 @@ func (s *State) resolveSeveralLocks(e *transactionState, commitTimestamp hlc.Tim
 }
 
 // commitWrites skips the keys that have a higher sequence in latest.
-func (s *State) commitWrites(lock *wire.Lock, commitTimestamp hlc.Timestamp, latest map[string]wire.Sequence) {
+func (s *State) commitWrites(lock *command.Lock, commitTimestamp hlc.Timestamp, latest map[string]command.Sequence) {
 	for index := range lock.Prepare.Writes {
 		switch write := &lock.Prepare.Writes[index]; {
 		case commitTimestamp == 0 || (latest != nil && latest[string(write.Key)] > lock.Prepare.Sequence):

@@ -13,7 +13,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
@@ -41,26 +41,26 @@ func openState(t testing.TB) *State {
 // entry is the decoded form of a log entry.
 type entry struct {
 	Threshold hlc.Timestamp
-	Commands  []wire.Message
+	Commands  []command.Command
 }
 
 func (s *State) applyEntry(e *entry) {
-	var builder wire.EntryBuilder
-	for _, command := range e.Commands {
-		builder.AddCommand(command)
+	var builder command.EntryBuilder
+	for _, decoded := range e.Commands {
+		builder.AddCommand(decoded)
 	}
 	if err := s.Apply(builder.Finish(e.Threshold)); err != nil {
 		panic(err)
 	}
 }
 
-func applyCommands(state *State, commands ...wire.Message) {
+func applyCommands(state *State, commands ...command.Command) {
 	state.applyEntry(&entry{Commands: commands})
 }
 
-func makePutLock(sequence wire.Sequence, value string, staging *wire.Record) *wire.Lock {
-	return &wire.Lock{LockTimestamp: 10, Prepare: wire.Prepare{
-		Transaction: wire.Transaction{ID: testID, RecordKey: testKey}, Sequence: sequence, Staging: staging,
+func makePutLock(sequence command.Sequence, value string, staging *command.Record) *command.Lock {
+	return &command.Lock{LockTimestamp: 10, Prepare: command.Prepare{
+		Transaction: command.Transaction{ID: testID, RecordKey: testKey}, Sequence: sequence, Staging: staging,
 		Writes: []kv.Write{{Key: testKey, Effect: kv.EffectPut, Value: []byte(value)}},
 	}}
 }
@@ -70,11 +70,11 @@ func TestFirstDecisionOnARecordIsFinal(t *testing.T) {
 		for _, isCleanedUp := range []bool{false, true} {
 			state := openState(t)
 			// A cleanup must not delete a record that is still STAGING.
-			applyCommands(state, makePutLock(1, "value", &wire.Record{}), &wire.Cleanup{ID: testID})
+			applyCommands(state, makePutLock(1, "value", &command.Record{}), &command.Cleanup{ID: testID})
 			for _, commitTimestamp := range commitTimestamps {
-				applyCommands(state, &wire.Decide{ID: testID, RecordKey: testKey, CommitTimestamp: commitTimestamp})
+				applyCommands(state, &command.Decide{ID: testID, RecordKey: testKey, Decision: command.MakeCommit(commitTimestamp)})
 				if isCleanedUp {
-					applyCommands(state, &wire.Cleanup{ID: testID})
+					applyCommands(state, &command.Cleanup{ID: testID})
 				}
 			}
 			outcome, _ := state.GetOutcome(testKey, testID)
@@ -87,9 +87,9 @@ func TestFirstDecisionOnARecordIsFinal(t *testing.T) {
 
 func TestHighestSequenceWinsInEitherLogOrder(t *testing.T) {
 	first, second := makePutLock(1, "first", nil), makePutLock(2, "second", nil)
-	for _, locks := range [][]wire.Message{{first, second}, {second, first}} {
+	for _, locks := range [][]command.Command{{first, second}, {second, first}} {
 		state := openState(t)
-		applyCommands(state, append(locks, &wire.Resolve{ID: testID, CommitTimestamp: 20})...)
+		applyCommands(state, append(locks, &command.Resolve{ID: testID, Decision: command.MakeCommit(20)})...)
 		if version := state.Get(testKey, 20); string(version.Value) != "second" {
 			t.Errorf("value=%q, expected \"second\"", version.Value)
 		}
@@ -97,21 +97,21 @@ func TestHighestSequenceWinsInEitherLogOrder(t *testing.T) {
 }
 
 func TestReceiptLastsUntilTheThresholdPassesTheDeadline(t *testing.T) {
-	for _, command := range []wire.Message{&wire.Fence{ID: testID}, &wire.Resolve{ID: testID}, &wire.Decide{ID: testID}} {
+	for _, decoded := range []command.Command{&command.Fence{ID: testID}, &command.Resolve{ID: testID, Decision: command.MakeAbort()}, &command.Decide{ID: testID, Decision: command.MakeAbort()}} {
 		state := openState(t)
-		state.applyEntry(&entry{Threshold: testID.Deadline, Commands: []wire.Message{command}})
+		state.applyEntry(&entry{Threshold: testID.Deadline, Commands: []command.Command{decoded}})
 		isKeptAtDeadline := state.HasReceipt(testID)
 		state.applyEntry(&entry{Threshold: testID.Deadline.Add(2 * time.Second)})
 		if !isKeptAtDeadline || state.HasReceipt(testID) {
-			t.Errorf("%T: receipt=%t at the deadline and %t after it", command, isKeptAtDeadline, state.HasReceipt(testID))
+			t.Errorf("%T: receipt=%t at the deadline and %t after it", decoded, isKeptAtDeadline, state.HasReceipt(testID))
 		}
 	}
 }
 
 func TestOnlyTheFirstUpdateToTheNextDirectoryVersionApplies(t *testing.T) {
 	state := New(NewWorkspace(nil, nil))
-	makeUpdate := func(version, clusterID uint64) *wire.UpdateDirectory {
-		return &wire.UpdateDirectory{Version: version, Change: (&directory.Directory{Version: version, ClusterID: clusterID}).EncodeFullChange()}
+	makeUpdate := func(version, clusterID uint64) *command.UpdateDirectory {
+		return &command.UpdateDirectory{Version: version, Change: (&directory.Directory{Version: version, ClusterID: clusterID}).EncodeFullChange()}
 	}
 	first := makeUpdate(2, 1)
 	applyCommands(state, makeUpdate(3, 1), first, makeUpdate(2, 2))
@@ -122,7 +122,7 @@ func TestOnlyTheFirstUpdateToTheNextDirectoryVersionApplies(t *testing.T) {
 
 func FuzzDecodeState(f *testing.F) {
 	state := openState(f)
-	applyCommands(state, makePutLock(1, "value", &wire.Record{LockKeys: [][]byte{testKey}}))
+	applyCommands(state, makePutLock(1, "value", &command.Record{LockKeys: [][]byte{testKey}}))
 	for index, step := range generateLog(1) {
 		if state.applyEntry(step.entry); index%20 == 0 {
 			f.Add(codec.Append(nil, state))
@@ -135,15 +135,15 @@ func FuzzDecodeState(f *testing.F) {
 
 func TestStoredThresholdStaysAtTheFreezeUntilTheUnfreeze(t *testing.T) {
 	state := NewInitial(openState(t).Workspace, []kv.Span{{}})
-	freeze := &wire.Freeze{ID: 2, Target: 2, Spans: kv.MakeSpanSet([]kv.Span{{Start: testKey}})}
+	freeze := &command.Freeze{ID: 2, Target: 2, Spans: kv.MakeSpanSet([]kv.Span{{Start: testKey}})}
 	for index, step := range []struct {
 		entry    entry
 		expected hlc.Timestamp
 	}{
 		{entry{Threshold: 10}, 10},
-		{entry{Threshold: 20, Commands: []wire.Message{freeze}}, 10},
+		{entry{Threshold: 20, Commands: []command.Command{freeze}}, 10},
 		{entry{Threshold: 30}, 10},
-		{entry{Threshold: 40, Commands: []wire.Message{&wire.Unfreeze{ID: 2, IsAccepted: true}}}, 40},
+		{entry{Threshold: 40, Commands: []command.Command{&command.Unfreeze{ID: 2, IsAccepted: true}}}, 40},
 	} {
 		if state.applyEntry(&step.entry); state.GetStoredThreshold() != step.expected {
 			t.Errorf("stored_threshold=%d after entry %d, expected %d", state.GetStoredThreshold(), index, step.expected)

@@ -8,7 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 // transactionState is what the group holds for one unfinished transaction. Commands stay
@@ -38,11 +38,11 @@ type RecordStatus struct {
 
 // Transaction is the decoded transaction state of a transaction.
 type Transaction struct {
-	Meta wire.Transaction
+	Meta command.Transaction
 	// Locks are the landed Prepares, in log order.
-	Locks []*wire.Lock
+	Locks []*command.Lock
 	// Record is set in the record's group.
-	Record *wire.Record
+	Record *command.Record
 }
 
 func (e *transactionState) getOrCreateExtra() *extraTransactionState {
@@ -67,13 +67,13 @@ func (e *transactionState) hasSeveralLocks() bool {
 }
 
 // iterateLocks yields the locks in log order. Each is valid until the decoder's next use.
-func (e *transactionState) iterateLocks(decoder *wire.CommandDecoder) iter.Seq[*wire.Lock] {
-	return func(yield func(*wire.Lock) bool) {
-		if e.firstLock == nil || !yield(decodeStored(decoder, e.firstLock).(*wire.Lock)) || e.extra == nil {
+func (e *transactionState) iterateLocks(decoder *command.Decoder) iter.Seq[*command.Lock] {
+	return func(yield func(*command.Lock) bool) {
+		if e.firstLock == nil || !yield(decodeStored(decoder, e.firstLock).(*command.Lock)) || e.extra == nil {
 			return
 		}
 		for _, encoded := range e.extra.laterLocks {
-			if !yield(decodeStored(decoder, encoded).(*wire.Lock)) {
+			if !yield(decodeStored(decoder, encoded).(*command.Lock)) {
 				return
 			}
 		}
@@ -81,12 +81,12 @@ func (e *transactionState) iterateLocks(decoder *wire.CommandDecoder) iter.Seq[*
 }
 
 // decodeStored decodes a command that was checked when it was stored.
-func decodeStored(decoder *wire.CommandDecoder, encoded []byte) wire.Message {
-	command, _, err := decoder.DecodeCommand(encoded)
+func decodeStored(decoder *command.Decoder, encoded []byte) command.Command {
+	decoded, _, err := decoder.DecodeCommand(encoded)
 	if err != nil {
 		panic(fmt.Errorf("stored command: %w", err))
 	}
-	return command
+	return decoded
 }
 
 func (e *transactionState) listEncodedLocks() [][]byte {
@@ -103,15 +103,15 @@ func (e *transactionState) listEncodedLocks() [][]byte {
 func (e *transactionState) decode() *Transaction {
 	transaction := &Transaction{}
 	if e.hasRecord() {
-		switch command := decodeStored(&wire.CommandDecoder{}, e.extra.recordCommand).(type) {
-		case *wire.Lock:
-			transaction.Meta, transaction.Record = command.Prepare.Transaction, command.Prepare.Staging
-		case *wire.Decide:
-			transaction.Meta, transaction.Record = wire.Transaction{ID: command.ID, RecordKey: command.RecordKey}, command.Record
+		switch decoded := decodeStored(&command.Decoder{}, e.extra.recordCommand).(type) {
+		case *command.Lock:
+			transaction.Meta, transaction.Record = decoded.Prepare.Transaction, decoded.Prepare.Staging
+		case *command.Decide:
+			transaction.Meta, transaction.Record = command.Transaction{ID: decoded.ID, RecordKey: decoded.RecordKey}, decoded.Record
 		}
 	}
 	for _, encoded := range e.listEncodedLocks() {
-		lock := decodeStored(&wire.CommandDecoder{}, encoded).(*wire.Lock)
+		lock := decodeStored(&command.Decoder{}, encoded).(*command.Lock)
 		transaction.Meta, transaction.Locks = lock.Prepare.Transaction, append(transaction.Locks, lock)
 	}
 	return transaction
@@ -130,12 +130,12 @@ func (e *transactionState) code(c *codec.Codec) {
 	if !c.IsDecoding() {
 		return
 	}
-	isCommand := func(encoded []byte, kinds ...wire.Kind) bool {
-		command, _, err := new(wire.CommandDecoder).DecodeCommand(encoded)
-		return err == nil && slices.Contains(kinds, command.GetKind())
+	isCommand := func(encoded []byte, kinds ...command.Kind) bool {
+		decoded, _, err := new(command.Decoder).DecodeCommand(encoded)
+		return err == nil && slices.Contains(kinds, decoded.GetKind())
 	}
-	if slices.ContainsFunc(locks, func(encoded []byte) bool { return !isCommand(encoded, wire.KindLock) }) ||
-		(extra.recordCommand != nil && !isCommand(extra.recordCommand, wire.KindLock, wire.KindDecide)) {
+	if slices.ContainsFunc(locks, func(encoded []byte) bool { return !isCommand(encoded, command.KindLock) }) ||
+		(extra.recordCommand != nil && !isCommand(extra.recordCommand, command.KindLock, command.KindDecide)) {
 		c.Fail("transaction %v has a malformed lock or record", e.id)
 	}
 	if len(locks) > 0 {

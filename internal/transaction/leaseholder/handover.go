@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 )
@@ -27,13 +28,13 @@ func (l *Leaseholder) IsHandoverProposed() bool { return l.isHandoverProposed }
 
 // ProposeHandover proposes a Freeze, an Adopt or an Unfreeze as an entry of its
 // own. The caller has checked the lease and IsHandoverProposed.
-func (l *Leaseholder) ProposeHandover(command wire.Message) {
-	if freeze, isFreeze := command.(*wire.Freeze); isFreeze {
+func (l *Leaseholder) ProposeHandover(added command.Command) {
+	if freeze, isFreeze := added.(*command.Freeze); isFreeze {
 		l.frozenSpans = freeze.Spans
 	}
 	l.markEntryDue()
 	l.Flush()
-	l.entry.AddCommand(command)
+	l.entry.AddCommand(added)
 	l.isHandoverProposed, l.next.isDue = true, true
 	l.Flush()
 }
@@ -60,7 +61,7 @@ func (l *Leaseholder) ObserveHandover(event *groupstate.HandoverEvent) {
 
 // adoptTransactions takes the locks of applied transaction state that the lock table lacks.
 func (l *Leaseholder) adoptTransactions(transactions []*groupstate.Transaction) {
-	var locks []*wire.Lock
+	var locks []*command.Lock
 	for _, transaction := range transactions {
 		// A participant that a Resolve created knows only the transaction's ID.
 		p := l.getOrCreateParticipant(&transaction.Meta)
@@ -70,7 +71,7 @@ func (l *Leaseholder) adoptTransactions(transactions []*groupstate.Transaction) 
 		p.hasAdoptedState = true
 		locks = append(locks, transaction.Locks...)
 	}
-	slices.SortFunc(locks, func(left, right *wire.Lock) int { return cmp.Compare(left.LockTimestamp, right.LockTimestamp) })
+	slices.SortFunc(locks, func(left, right *command.Lock) int { return cmp.Compare(left.LockTimestamp, right.LockTimestamp) })
 	for _, lock := range locks {
 		l.acquireLocks(l.findParticipant(lock.Prepare.Transaction.ID), &lock.Prepare, lock.LockTimestamp, func(index int) kv.Version {
 			if write := &lock.Prepare.Writes[index]; write.IsCommutative() {
@@ -92,7 +93,7 @@ func (l *Leaseholder) handleHandoverOffer(offer *wire.HandoverOffer, caller even
 		l.Context.Respond(caller, &wire.HandoverResult{IsAccepted: ownership.IsLastAccepted})
 	default:
 		if !l.isHandoverProposed {
-			adopt := &wire.Adopt{ID: offer.ID}
+			adopt := &command.Adopt{ID: offer.ID}
 			if l.replica.IsConfinedTo(offer.Nodes) && groupstate.ValidateHandoverState(offer.HandoverState) == nil {
 				adopt.HandoverState = offer.HandoverState
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/rangestatistics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
@@ -47,7 +48,7 @@ type Services struct {
 	freeProposals    hashtable.FreeList[proposal]
 	freeRequests     hashtable.FreeList[request]
 	// lock is the command that is being evaluated.
-	lock wire.Lock
+	lock command.Lock
 	// versions is scratch space for what the evaluation of that command has read.
 	versions [8]kv.Version
 }
@@ -70,7 +71,7 @@ type Leaseholder struct {
 
 	// entry and next collect the next entry, and proposed has the entries that are
 	// not yet applied, in log order.
-	entry    wire.EntryBuilder
+	entry    command.EntryBuilder
 	next     *proposal
 	proposed []*proposal
 	// pacedAt is the earliest time for the next entry.

@@ -8,32 +8,33 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
 // addClosingCommand adds a command that leaves a receipt for the transaction to
 // the next entry, and rejects its waiting Prepares. None of these commands
 // enters a lock queue.
-func (l *Leaseholder) addClosingCommand(id kv.TransactionID, command wire.Message) *participant {
-	p := l.getOrCreateParticipant(&wire.Transaction{ID: id})
+func (l *Leaseholder) addClosingCommand(id kv.TransactionID, added command.Command) *participant {
+	p := l.getOrCreateParticipant(&command.Transaction{ID: id})
 	p.closed = true
 	for _, r := range p.waiting {
 		l.locks.Wake(&r.Waiter)
 	}
-	l.addCommand(p, command, command.GetKind() != wire.KindFence)
+	l.addCommand(p, added, added.GetKind() != command.KindFence)
 	return p
 }
 
 // resolve advances the clock before the locks are released, so that the next
 // lock on their keys is timestamped above the commit.
-func (l *Leaseholder) resolve(command *wire.Resolve) {
-	l.Context.Clock.Observe(command.CommitTimestamp)
-	p := l.addClosingCommand(command.ID, command)
-	if !p.resolving && command.CommitTimestamp == 0 {
+func (l *Leaseholder) resolve(added *command.Resolve) {
+	l.Context.Clock.Observe(added.CommitTimestamp)
+	p := l.addClosingCommand(added.ID, added)
+	if !p.resolving && !added.IsCommit() {
 		// An abort is final and changes no value, and later locks follow it in the log.
 		l.locks.Release(&p.Owner, false)
 	}
-	p.markResolving(command.CommitTimestamp != 0)
+	p.markResolving(added.IsCommit())
 	l.next.isDue = l.next.isDue || p.HasWaiters()
 }
 
@@ -41,7 +42,7 @@ func (l *Leaseholder) handleResolve(resolve *wire.Resolve, caller eventloop.Call
 	if !l.admitRequest(resolve, caller) {
 		return
 	}
-	if l.resolve(resolve); l.frozenSpans.CountSpans() > 0 {
+	if l.resolve(&resolve.Resolve); l.frozenSpans.CountSpans() > 0 {
 		l.holdRequest(resolve, caller) // The handover state may have more of its locks.
 		return
 	}
@@ -53,15 +54,15 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 		return
 	}
 	l.Context.Clock.Observe(decide.CommitTimestamp)
-	p := l.getOrCreateParticipant(&wire.Transaction{ID: decide.ID, RecordKey: decide.RecordKey})
+	p := l.getOrCreateParticipant(&command.Transaction{ID: decide.ID, RecordKey: decide.RecordKey})
 	if decide.Record != nil && l.isClosed(p, l.Context.Clock.Now()) {
 		// The record may not be created. An abort leaves an existing commit as it is.
-		decide = &wire.Decide{ID: decide.ID, RecordKey: decide.RecordKey}
+		decide = &wire.Decide{Decide: command.Decide{ID: decide.ID, RecordKey: decide.RecordKey, Decision: command.MakeAbort()}}
 	}
-	if l.addClosingCommand(decide.ID, decide); p.hasAdoptedState {
+	if l.addClosingCommand(decide.ID, &decide.Decide); p.hasAdoptedState {
 		p.resolving = true
 	} else {
-		p.markResolving(decide.CommitTimestamp != 0)
+		p.markResolving(decide.IsCommit())
 	}
 	l.respondAfterApply(response{caller: caller, request: decide})
 }
@@ -74,7 +75,7 @@ func (l *Leaseholder) handleCleanup(cleanup *wire.Cleanup, caller eventloop.Call
 	// A handover may have moved the record, whose new leaseholder then recovers it.
 	if p := l.findParticipant(cleanup.ID); p != nil && p.CountLocks() == 0 && l.state.HasTransaction(cleanup.ID) {
 		p.resolving = true
-		l.addCommand(p, cleanup, false)
+		l.addCommand(p, &cleanup.Cleanup, false)
 		l.Context.Metrics.Count(metrics.RecordCleanedUp)
 	}
 }
@@ -90,7 +91,7 @@ func (l *Leaseholder) handleQuery(query *wire.Query, caller eventloop.Caller) {
 		return
 	}
 	l.Context.Metrics.Count(metrics.WriteFenced)
-	l.addClosingCommand(query.ID, &wire.Fence{ID: query.ID})
+	l.addClosingCommand(query.ID, &command.Fence{ID: query.ID})
 	l.respondAfterApply(response{caller: caller, request: query})
 }
 
@@ -100,13 +101,13 @@ func (l *Leaseholder) findLanded(query *wire.Query) *wire.QueryResult {
 		return &wire.QueryResult{}
 	}
 	var lockTimestamp hlc.Timestamp
-	bySequence := make(map[wire.Sequence][]*wire.Lock, len(transaction.Locks))
+	bySequence := make(map[command.Sequence][]*command.Lock, len(transaction.Locks))
 	for _, lock := range transaction.Locks {
 		bySequence[lock.Prepare.Sequence] = append(bySequence[lock.Prepare.Sequence], lock)
 	}
 	for _, write := range query.Writes {
 		parts := bySequence[write.Sequence]
-		index := slices.IndexFunc(parts, func(part *wire.Lock) bool { return part.Prepare.IsPartOf(write.Sequence, write.Key) })
+		index := slices.IndexFunc(parts, func(part *command.Lock) bool { return part.Prepare.IsPartOf(write.Sequence, write.Key) })
 		if index < 0 {
 			return &wire.QueryResult{}
 		}
@@ -127,7 +128,7 @@ func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Call
 		l.Context.Respond(caller, l.inspectWithoutFence(inspect))
 		return
 	}
-	l.addClosingCommand(inspect.ID, &wire.Fence{ID: inspect.ID})
+	l.addClosingCommand(inspect.ID, &command.Fence{ID: inspect.ID})
 	l.respondAfterApply(response{caller: caller, request: inspect})
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
@@ -18,7 +18,7 @@ type participant struct {
 	// the usual single one.
 	prepares     []acceptedPrepare
 	firstPrepare [1]acceptedPrepare
-	maxSequence  wire.Sequence
+	maxSequence  command.Sequence
 	// lockBytes is the size of prepares.
 	lockBytes int
 	// closed is set once a command that leaves a receipt is proposed, and
@@ -40,7 +40,7 @@ type orderedParticipant struct {
 }
 
 type acceptedPrepare struct {
-	request       *wire.Prepare
+	request       *command.Prepare
 	lockTimestamp hlc.Timestamp
 }
 
@@ -51,7 +51,7 @@ func (l *Leaseholder) findParticipant(id kv.TransactionID) *participant {
 	return nil
 }
 
-func (l *Leaseholder) getOrCreateParticipant(transaction *wire.Transaction) *participant {
+func (l *Leaseholder) getOrCreateParticipant(transaction *command.Transaction) *participant {
 	p := l.findParticipant(transaction.ID)
 	if p == nil {
 		p = l.freeParticipants.Take()

@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
@@ -86,13 +87,13 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		return
 	}
 	lock := &l.lock
-	*lock = wire.Lock{Prepare: *prepare, LockTimestamp: now, Bases: lock.Bases[:0]}
+	*lock = command.Lock{Prepare: prepare.Prepare, LockTimestamp: now, Bases: lock.Bases[:0]}
 	defer clear(l.versions[:min(len(prepare.Writes), len(l.versions))])
 	committed, accepted := l.checkWrites(r, lock, l.versions[:0])
 	if !accepted {
 		return
 	}
-	l.acquireLocks(p, prepare, now, func(index int) kv.Version { return committed[index] })
+	l.acquireLocks(p, &prepare.Prepare, now, func(index int) kv.Version { return committed[index] })
 	if prepare.OneEntry {
 		p.closed = true
 		p.markResolving(true)
@@ -128,7 +129,7 @@ func (l *Leaseholder) isDuplicate(r *request, write *kv.Write, blocker *locktabl
 func (l *Leaseholder) rejectWithFence(r *request, key []byte) {
 	l.Context.Metrics.Count(metrics.DuplicateFenced)
 	id := r.Owner.Transaction.ID
-	l.addClosingCommand(id, &wire.Fence{ID: id})
+	l.addClosingCommand(id, &command.Fence{ID: id})
 	l.respondAtCommit(r, wire.Response{Key: key})
 }
 
@@ -171,7 +172,7 @@ func (r *request) isPastBoundClaimDelay(now time.Duration) bool {
 
 // checkWrites checks the conditions of writes that no lock blocks, and returns
 // the versions that it read. Otherwise it answers or blocks the request.
-func (l *Leaseholder) checkWrites(r *request, lock *wire.Lock, committed []kv.Version) ([]kv.Version, bool) {
+func (l *Leaseholder) checkWrites(r *request, lock *command.Lock, committed []kv.Version) ([]kv.Version, bool) {
 	for index := range lock.Prepare.Writes {
 		write := &lock.Prepare.Writes[index]
 		committed = append(committed, kv.Version{})
@@ -182,7 +183,7 @@ func (l *Leaseholder) checkWrites(r *request, lock *wire.Lock, committed []kv.Ve
 			switch result, blocker := l.locks.CheckAdd(r.Owner, write); result {
 			case locktable.AddAccepted:
 				if value, isKnown := l.locks.PredictValue(write.Key); isKnown {
-					lock.Bases = append(lock.Bases, wire.Base{WriteIndex: uint32(index), Value: value})
+					lock.Bases = append(lock.Bases, command.Base{WriteIndex: uint32(index), Value: value})
 				}
 				continue
 			case locktable.AddRejected:
@@ -206,13 +207,13 @@ func (l *Leaseholder) checkWrites(r *request, lock *wire.Lock, committed []kv.Ve
 		committed[index] = version
 		if write.Effect == kv.EffectAdd {
 			value, _ := version.ReadInteger()
-			lock.Bases = append(lock.Bases, wire.Base{WriteIndex: uint32(index), Value: value})
+			lock.Bases = append(lock.Bases, command.Base{WriteIndex: uint32(index), Value: value})
 		}
 	}
 	return committed, true
 }
 
-func (l *Leaseholder) acquireLocks(p *participant, prepare *wire.Prepare, lockTimestamp hlc.Timestamp, getCommitted func(index int) kv.Version) {
+func (l *Leaseholder) acquireLocks(p *participant, prepare *command.Prepare, lockTimestamp hlc.Timestamp, getCommitted func(index int) kv.Version) {
 	for index := range prepare.Writes {
 		if write := &prepare.Writes[index]; !l.locks.IsSuperseded(&p.Owner, write.Key, prepare.Sequence) {
 			l.locks.Acquire(&p.Owner, write, prepare.Sequence, lockTimestamp, getCommitted(index))

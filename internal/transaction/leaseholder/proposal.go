@@ -6,6 +6,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
@@ -52,9 +53,9 @@ type response struct {
 }
 
 // addCommand adds a transaction's command to the next entry, without making that due.
-func (l *Leaseholder) addCommand(p *participant, command wire.Message, releasesLocks bool) {
+func (l *Leaseholder) addCommand(p *participant, added command.Command, releasesLocks bool) {
 	p.useCount++
-	l.entry.AddCommand(command)
+	l.entry.AddCommand(added)
 	l.next.commands = append(l.next.commands, proposedCommand{participant: p, releasesLocks: releasesLocks})
 }
 
@@ -80,7 +81,7 @@ func (l *Leaseholder) handleDirectoryUpdate(update *wire.UpdateDirectory, caller
 		if !l.admitCommand(update, caller, len(update.Change)) {
 			return
 		}
-		l.entry.AddCommand(update)
+		l.entry.AddCommand(&update.UpdateDirectory)
 		l.next.directoryVersion = update.Version
 	}
 	l.respondAfterApply(response{caller: caller, request: update})
@@ -124,7 +125,7 @@ func (l *Leaseholder) Flush() {
 	l.replica.Propose(data, slices.Clone(proposed.directAcks))
 	// With thousands of groups, only a busy one is worth a buffer.
 	if cap(data) > targetEntryBytes || (cap(data) > maxIdleBufferBytes && len(l.proposed) == 1) {
-		l.entry = wire.EntryBuilder{}
+		l.entry = command.EntryBuilder{}
 	}
 }
 
@@ -138,9 +139,9 @@ func (l *Leaseholder) ObserveApplied(hasDirectAck bool) {
 	l.unappliedBytes -= applied.byteCount
 	elapsed := l.Context.ReadMonotonic() - applied.proposedAt
 	l.Context.Metrics.Observe(metrics.StageConsensus, elapsed)
-	for _, command := range applied.commands {
-		p := command.participant
-		if command.releasesLocks {
+	for _, added := range applied.commands {
+		p := added.participant
+		if added.releasesLocks {
 			l.locks.Release(&p.Owner, l.isCommitted(p))
 			p.prepares, p.resolving = nil, false
 			l.addLockBytes(p, -p.lockBytes)

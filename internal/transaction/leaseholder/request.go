@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
@@ -28,7 +29,7 @@ type request struct {
 	hasWaited, hasResponse bool
 }
 
-func (l *Leaseholder) startRequest(body wire.Message, transaction *wire.Transaction, caller eventloop.Caller) {
+func (l *Leaseholder) startRequest(body wire.Message, transaction *command.Transaction, caller eventloop.Caller) {
 	l.sampleKeys(body)
 	r := l.freeRequests.Take()
 	r.body, r.caller, r.arrivedAt, r.deliveredAt = body, caller, l.Context.Now, l.Context.Now

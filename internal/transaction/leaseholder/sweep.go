@@ -6,6 +6,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -152,10 +153,9 @@ func (l *Leaseholder) requestRecovery(p *participant, isUrgent bool) {
 			p.nextRecoveryAt = l.Context.Now + retryInterval
 			return
 		}
-		// A committed record outlives all locks, so a lock of an expired transaction is aborted.
 		hasLocks := p.CountLocks() > 0 || len(p.prepares) > 0
 		if hasLocks && !p.resolving && l.replica.HasLease(l.Context.Clock.Peek()) {
-			l.resolve(&wire.Resolve{ID: id, CommitTimestamp: outcome.Timestamp, IsRecovery: true})
+			l.resolve(&command.Resolve{ID: id, Decision: outcome.GetDecision(), IsRecovery: true})
 			l.locks.RetryWoken()
 			l.replica.ScheduleFlush()
 		}

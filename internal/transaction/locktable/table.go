@@ -9,7 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 // Mode is the conflict class of a lock. Locks of different transactions on one
@@ -53,7 +53,7 @@ const (
 
 // Owner is one transaction's locks in the table.
 type Owner struct {
-	Transaction     wire.Transaction
+	Transaction     command.Transaction
 	ProposedOutcome ProposedOutcome
 	// firstLocks backs locks while it is short.
 	locks      []*lock
@@ -78,7 +78,7 @@ type lock struct {
 	// writeLockTimestamp is the lock timestamp of the first write with an effect, or zero. The
 	// commit timestamp is at least that, so only readers at or above it wait.
 	writeLockTimestamp hlc.Timestamp
-	sequence           wire.Sequence
+	sequence           command.Sequence
 	add                pendingAdd
 }
 
@@ -175,7 +175,7 @@ func (s *keyState) findLastOtherLock(owner *Owner) *lock {
 }
 
 // IsSuperseded reports whether a later Prepare of the owner has locked key.
-func (t *Table) IsSuperseded(owner *Owner, key []byte, sequence wire.Sequence) bool {
+func (t *Table) IsSuperseded(owner *Owner, key []byte, sequence command.Sequence) bool {
 	if len(owner.locks) == 0 {
 		return false
 	}
@@ -298,7 +298,7 @@ func (t *Table) Reserve(owner *Owner, key []byte) { t.getOrCreateLock(owner, key
 
 // Acquire locks the key of a write that nothing blocks. committed is the key's
 // newest version; it is needed only for the first pending add of a key.
-func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence wire.Sequence, lockTimestamp hlc.Timestamp, committed kv.Version) {
+func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence command.Sequence, lockTimestamp hlc.Timestamp, committed kv.Version) {
 	l := t.getOrCreateLock(owner, write.Key, GetMode(write))
 	if l.mode == ModeAdd {
 		l.state.acceptAdd(l, write, committed)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 const testLockTimestamp = hlc.Timestamp(1 << 40)
@@ -27,7 +27,7 @@ var (
 func makeOwners(count int) []*Owner {
 	owners := make([]*Owner, count)
 	for index := range owners {
-		owners[index] = &Owner{Transaction: wire.Transaction{Priority: hlc.Timestamp(index + 1)}}
+		owners[index] = &Owner{Transaction: command.Transaction{Priority: hlc.Timestamp(index + 1)}}
 	}
 	return owners
 }

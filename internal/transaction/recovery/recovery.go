@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
@@ -31,7 +32,7 @@ type job struct {
 	*Manager
 	id        kv.TransactionID
 	recordKey []byte
-	record    *wire.Record
+	record    *command.Record
 	callers   []eventloop.Caller
 	isStarted bool
 	// outcome is set once it is final. The job then only resolves locks.
@@ -115,7 +116,7 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 		queries[group].Writes = append(queries[group].Writes, write)
 	}
 	if len(groups) == 0 {
-		j.decide(commitTimestamp)
+		j.decide(command.MakeCommit(commitTimestamp))
 		return
 	}
 	var calls router.CallSet
@@ -129,7 +130,7 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 		result, hasResponse := response.(*wire.QueryResult)
 		if hasResponse && result.LockTimestamp == 0 {
 			calls.Cancel(j.router)
-			j.decide(0)
+			j.decide(command.MakeAbort())
 			return
 		}
 		if hasResponse {
@@ -140,7 +141,7 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 		if pendingCount--; pendingCount == 0 && isUndecidable {
 			j.finish(nil)
 		} else if pendingCount == 0 {
-			j.decide(commitTimestamp)
+			j.decide(command.MakeCommit(commitTimestamp))
 		}
 	}
 	for _, group := range groups {
@@ -151,8 +152,8 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 
 // decide proposes the outcome. The record's response counts, because the
 // coordinator or another recovery may have decided first.
-func (j *job) decide(commitTimestamp hlc.Timestamp) {
-	j.callRecordGroup(&wire.Decide{ID: j.id, RecordKey: j.recordKey, CommitTimestamp: commitTimestamp, IsRecovery: true}, func(response wire.Message) {
+func (j *job) decide(decision command.Decision) {
+	j.callRecordGroup(&wire.Decide{Decide: command.Decide{ID: j.id, RecordKey: j.recordKey, Decision: decision, IsRecovery: true}}, func(response wire.Message) {
 		outcome, _ := response.(*wire.Outcome)
 		switch {
 		case outcome == nil:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
@@ -64,13 +65,13 @@ func (r Resolution) Start(context *eventloop.Context, callRouter *router.Router,
 			return
 		}
 		if isConfirmed && r.Outcome.Timestamp != 0 {
-			callRouter.Notify(context.Directory.FindGroup(r.RecordKey), &wire.Cleanup{ID: r.ID})
+			callRouter.Notify(context.Directory.FindGroup(r.RecordKey), &wire.Cleanup{Cleanup: command.Cleanup{ID: r.ID}})
 		}
 		done()
 	}
 	for index, group := range groups {
 		c := &calls[index]
-		c.request = wire.Resolve{ID: r.ID, CommitTimestamp: r.Outcome.Timestamp, Generation: d.Groups[group].Generation, IsRecovery: r.IsRecovery}
+		c.request = wire.Resolve{Resolve: command.Resolve{ID: r.ID, Decision: r.Outcome.GetDecision(), Generation: d.Groups[group].Generation, IsRecovery: r.IsRecovery}}
 		c.call = router.Call{Group: group, Request: &c.request, Deadline: context.Now + callTimeout, Handle: handle, IsDeferred: true, MayWait: r.MayWait}
 		callRouter.Start(&c.call)
 	}

@@ -7,6 +7,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 // layoutChanges move the record, a whole Prepare, or a part of one, of makeSplitTransfer.
@@ -276,7 +277,7 @@ func TestLateAbortOfACommittedRecordSettlesAnAdoptedDebitAsCommitted(t *testing.
 	s.handOver(bob, carol)
 	s.awaitLockCount(carol, 2)
 
-	abort := wire.Envelope{Group: s.findGroup(carol), Body: &wire.Decide{ID: decide.ID, RecordKey: decide.RecordKey}}
+	abort := wire.Envelope{Group: s.findGroup(carol), Body: &wire.Decide{Decide: command.Decide{ID: decide.ID, RecordKey: decide.RecordKey, Decision: command.MakeAbort()}}}
 	s.injectFrame(s.rival, s.awaitLeaseholder(carol).Host, 0, abort)
 	s.awaitLockCount(carol, 1)
 	overdraft := s.submitBatch(s.rival, makeAdd(bob, -50))
@@ -301,7 +302,7 @@ func TestLateAbortOfAnAdoptedCommittedRecordLosesNoAdd(t *testing.T) {
 	// The deposit is evaluated while the abort is proposed and not applied.
 	leaseholder := s.awaitLeaseholder(bob).Host
 	acknowledgements := s.holdMessages(messages{class: appendReplies, key: bob})
-	s.injectFrame(s.rival, leaseholder, 0, wire.Envelope{Group: s.findGroup(bob), Body: &wire.Decide{ID: decide.ID, RecordKey: decide.RecordKey}})
+	s.injectFrame(s.rival, leaseholder, 0, wire.Envelope{Group: s.findGroup(bob), Body: &wire.Decide{Decide: command.Decide{ID: decide.ID, RecordKey: decide.RecordKey, Decision: command.MakeAbort()}}})
 	s.awaitProposal(bob, leaseholder)
 	deposit := s.submitBatch(s.rival, makeAdd(bob, 1))
 	deposit.requireCommit()

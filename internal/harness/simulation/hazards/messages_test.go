@@ -12,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 // messageClass is the messages that play one role in the protocol.
@@ -96,7 +97,7 @@ var (
 	}
 	freezeAppends messageClass = func(body wire.Message) bool {
 		message, isRaft := body.(*wire.Raft)
-		return isRaft && slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool { return wire.FindFreeze(entry.Data) != nil })
+		return isRaft && slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool { return command.FindFreeze(entry.Data) != nil })
 	}
 )
 

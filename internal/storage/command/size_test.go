@@ -1,4 +1,4 @@
-package wire
+package command
 
 import (
 	"math"
@@ -27,7 +27,7 @@ func TestPrepareSizeCoversItsLockCommand(t *testing.T) {
 	} {
 		prepare.Transaction, prepare.Sequence, prepare.Generation = Transaction{RecordKey: key, Incarnation: math.MaxUint32}, math.MaxUint32, math.MaxUint64
 		lock := &Lock{Prepare: prepare, Bases: slices.Repeat([]Base{{WriteIndex: math.MaxUint32, Value: math.MinInt64}}, len(prepare.Writes))}
-		if encodedBytes := len(EncodeCommand(lock)); encodedBytes > prepare.CountBytes() || prepare.CountBytes() > limits.MaxPrepareBytes {
+		if encodedBytes := len(Encode(lock)); encodedBytes > prepare.CountBytes() || prepare.CountBytes() > limits.MaxPrepareBytes {
 			t.Errorf("%s: counted_bytes=%d, expected between encoded_bytes=%d and %d", name, prepare.CountBytes(), encodedBytes, limits.MaxPrepareBytes)
 		}
 	}

@@ -1,4 +1,4 @@
-package wire
+package command
 
 import "github.com/lemonfield-pay/parakv/internal/base/limits"
 

@@ -1,4 +1,4 @@
-package wire
+package command
 
 import (
 	"fmt"
@@ -25,12 +25,12 @@ type EntryBuilder struct {
 }
 
 // AddCommand encodes command at once, so the caller may reuse it.
-func (b *EntryBuilder) AddCommand(command Message) {
+func (b *EntryBuilder) AddCommand(command Command) {
 	if b.commandCount == 0 {
 		b.writeHeader()
 	}
 	b.commandCount++
-	codeMessage(&command, &b.encoder)
+	encodeCommand(command, &b.encoder)
 }
 
 func (b *EntryBuilder) writeHeader() {
@@ -56,16 +56,16 @@ func (b *EntryBuilder) Finish(threshold hlc.Timestamp) []byte {
 	return data
 }
 
-// EncodeCommand returns a command as DecodeCommand reads it.
-func EncodeCommand(command Message) []byte {
+// Encode returns a command as DecodeCommand reads it.
+func Encode(command Command) []byte {
 	var c codec.Codec
-	codeMessage(&command, &c)
+	encodeCommand(command, &c)
 	return c.Buffer()
 }
 
-// CommandDecoder decodes commands without allocating. A command that it returns
+// Decoder decodes commands without allocating. A command that it returns
 // is valid until its next call; the byte slices in it alias the input.
-type CommandDecoder struct {
+type Decoder struct {
 	decoder codec.Codec
 	lock    Lock
 	record  Record
@@ -84,7 +84,7 @@ func DecodeHeader(entry []byte) (threshold hlc.Timestamp, commands []byte, err e
 }
 
 // DecodeCommand returns the first command in data and its size.
-func (d *CommandDecoder) DecodeCommand(data []byte) (command Message, byteCount int, err error) {
+func (d *Decoder) DecodeCommand(data []byte) (command Command, byteCount int, err error) {
 	d.decoder = codec.MakeDecoder(data)
 	var kind Kind
 	switch codec.Uint(&d.decoder, &kind); kind {
@@ -100,8 +100,12 @@ func (d *CommandDecoder) DecodeCommand(data []byte) (command Message, byteCount 
 		command = &d.fence
 	case KindUpdateDirectory:
 		command = &d.update
-	case KindFreeze, KindAdopt, KindUnfreeze:
-		command = constructors[kind]()
+	case KindFreeze:
+		command = &Freeze{}
+	case KindAdopt:
+		command = &Adopt{}
+	case KindUnfreeze:
+		command = &Unfreeze{}
 	default:
 		return nil, 0, fmt.Errorf("%w: kind=%d is not a command", codec.ErrMalformed, kind)
 	}

@@ -1,0 +1,74 @@
+// Package commandtest generates commands and messages for tests of their encodings.
+package commandtest
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
+)
+
+// FillValue sets every field at random, so a field that Code omits fails the round trip.
+func FillValue(random *rand.Rand, value reflect.Value) {
+	switch {
+	case value.Type() == reflect.TypeFor[[]*raftpb.Entry]():
+		// Their indexes depend on the message, so the caller sets them.
+	case value.Type() == reflect.TypeFor[kv.SpanSet]():
+		value.Set(reflect.ValueOf(kv.MakeSpanSet([]kv.Span{kv.MakePointSpan([]byte{byte(random.Uint32())})})))
+	case value.CanUint():
+		value.SetUint(random.Uint64() >> random.IntN(64))
+	case value.CanInt():
+		value.SetInt(int64(random.Uint64()) >> random.IntN(64))
+	case value.Kind() == reflect.Bool:
+		value.SetBool(random.IntN(2) == 0)
+	case value.Kind() == reflect.String:
+		value.SetString(strings.Repeat("s", random.IntN(4)))
+	case value.Kind() == reflect.Struct:
+		for index := range value.NumField() {
+			FillValue(random, value.Field(index))
+		}
+		normalizeValue(random, value.Addr().Interface())
+	case random.IntN(4) == 0:
+		// A pointer or slice stays nil.
+	case value.Kind() == reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		FillValue(random, value.Elem())
+	default:
+		length := 1 + random.IntN(3)
+		value.Set(reflect.MakeSlice(value.Type(), length, length))
+		for index := range length {
+			FillValue(random, value.Index(index))
+		}
+	}
+}
+
+// normalizeValue restores the relations between fields that an encoding relies on.
+func normalizeValue(random *rand.Rand, value any) {
+	switch value := value.(type) {
+	case *command.Decision:
+		if *value = command.MakeCommit(value.CommitTimestamp); value.CommitTimestamp == 0 {
+			*value = command.MakeAbort()
+		}
+	case *kv.Write:
+		value.Effect %= kv.EffectAdd + 1
+		if value.Effect != kv.EffectPut {
+			value.Value = nil
+		}
+		if value.Effect != kv.EffectAdd {
+			value.Delta = 0
+		}
+		if value.Requires&kv.RequireValue == 0 {
+			value.ExpectedValue = nil
+		}
+		if value.Requires&kv.RequireInteger == 0 {
+			value.Minimum, value.Maximum = 0, 0
+		}
+		if value.Requires&kv.RequireVersion == 0 {
+			value.ReadVersion = 0
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package command
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// Freeze is the command that takes spans and their evidence out of the source's
+// service. Like Adopt and Unfreeze, it is alone in its entry.
+type Freeze struct {
+	ID     kv.HandoverID
+	Target kv.GroupID
+	Spans  kv.SpanSet
+}
+
+func (*Freeze) GetKind() Kind { return KindFreeze }
+
+func (m *Freeze) Code(c *codec.Codec) {
+	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.Target)
+	m.Spans.Code(c)
+}
+
+// Adopt is the command that decides a handover in the target's log. Without a
+// Parcel it cancels.
+type Adopt struct {
+	ID            kv.HandoverID
+	HandoverState []byte
+}
+
+func (*Adopt) GetKind() Kind { return KindAdopt }
+
+func (m *Adopt) Code(c *codec.Codec) {
+	codec.Uint(c, &m.ID)
+	c.Bytes(&m.HandoverState)
+}
+
+// Unfreeze is the command that ends a handover in the source's log: it drops the
+// frozen spans or serves them again. Without a Freeze it withdraws the handover.
+type Unfreeze struct {
+	ID         kv.HandoverID
+	IsAccepted bool
+}
+
+func (*Unfreeze) GetKind() Kind { return KindUnfreeze }
+
+func (m *Unfreeze) Code(c *codec.Codec) {
+	codec.Uint(c, &m.ID)
+	c.Bool(&m.IsAccepted)
+}
+
+// FindFreeze returns the command of an entry that is a Freeze, or nil.
+func FindFreeze(entry []byte) *Freeze {
+	_, commands, err := DecodeHeader(entry)
+	if err != nil || len(commands) == 0 || Kind(commands[0]) != KindFreeze {
+		return nil
+	}
+	freeze := &Freeze{}
+	if codec.Decode(commands[1:], freeze) != nil {
+		return nil
+	}
+	return freeze
+}

@@ -1,0 +1,152 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// Sequence numbers the Prepare requests of one transaction, from 1.
+type Sequence uint32
+
+// Transaction is what a lock records about its owner.
+type Transaction struct {
+	ID kv.TransactionID
+	// Incarnation is the coordinator's start count.
+	Incarnation uint32
+	// Priority is the start of the first attempt. The lower value wins a conflict.
+	Priority  hlc.Timestamp
+	RecordKey []byte
+}
+
+// Precedes reports whether m wins a conflict against other.
+func (m *Transaction) Precedes(other *Transaction) bool {
+	if m.Priority != other.Priority {
+		return m.Priority < other.Priority
+	}
+	return m.ID.Compare(other.ID) < 0
+}
+
+func (m *Transaction) Code(c *codec.Codec) {
+	m.ID.Code(c)
+	codec.Uint(c, &m.Incarnation)
+	codec.Fixed(c, &m.Priority)
+	c.Bytes(&m.RecordKey)
+}
+
+// InFlightWrite names one Prepare. Key is its locator: the Prepare has landed
+// whole once the group that has Key holds that part.
+type InFlightWrite struct {
+	Key      []byte
+	Sequence Sequence
+}
+
+func (m *InFlightWrite) Code(c *codec.Codec) {
+	c.Bytes(&m.Key)
+	codec.Uint(c, &m.Sequence)
+}
+
+// Record is the immutable content of a transaction record.
+type Record struct {
+	// InFlight lists every Prepare that was unacknowledged at commit, except the
+	// one that carries the record.
+	InFlight []InFlightWrite
+	// LockKeys has a key in each further range in which the transaction has locks.
+	LockKeys [][]byte
+	// DirectoryVersion defines those ranges, which may have been split since.
+	DirectoryVersion uint64
+	// MinTimestamp is the highest lock timestamp among the acknowledged Prepares.
+	MinTimestamp hlc.Timestamp
+}
+
+func (m *Record) Code(c *codec.Codec) {
+	codec.Slice(c, &m.InFlight, (*InFlightWrite).Code)
+	c.BytesSlice(&m.LockKeys)
+	codec.Uint(c, &m.DirectoryVersion)
+	codec.Fixed(c, &m.MinTimestamp)
+}
+
+// Prepare takes and replicates locks in one group, all or none.
+type Prepare struct {
+	Transaction Transaction
+	Sequence    Sequence
+	Writes      []kv.Write
+	// ReadSpans take shared locks if they have no version above ReadTimestamp.
+	ReadSpans     []kv.Span
+	ReadTimestamp hlc.Timestamp
+	// Staging creates the STAGING record in the same entry.
+	Staging *Record
+	// OneEntry commits the transaction at its lock timestamp in the same entry.
+	OneEntry bool
+	// Generation is the group's in the directory that routed the request.
+	Generation kv.HandoverID
+}
+
+// HasRecord reports whether the Prepare creates the record or the outcome.
+func (m *Prepare) HasRecord() bool { return m.Staging != nil || m.OneEntry }
+
+// IsEmpty reports whether the Prepare has neither locks nor a record.
+func (m *Prepare) IsEmpty() bool {
+	return len(m.Writes) == 0 && len(m.ReadSpans) == 0 && !m.HasRecord()
+}
+
+// GetLocator returns the key that stands for the Prepare. After a handover, several
+// parts can share its Sequence, and this key tells them apart.
+func (m *Prepare) GetLocator() []byte {
+	switch {
+	case m.HasRecord() || m.IsEmpty():
+		return m.Transaction.RecordKey
+	case len(m.Writes) > 0:
+		return m.Writes[0].Key
+	default:
+		return m.ReadSpans[0].Start
+	}
+}
+
+// IsPartOf reports whether this is the part of Prepare sequence that has locator.
+func (m *Prepare) IsPartOf(sequence Sequence, locator []byte) bool {
+	return m.Sequence == sequence && ((m.HasRecord() && bytes.Equal(m.Transaction.RecordKey, locator)) ||
+		slices.ContainsFunc(m.Writes, func(write kv.Write) bool { return bytes.Equal(write.Key, locator) }) ||
+		slices.ContainsFunc(m.ReadSpans, func(span kv.Span) bool { return span.Contains(locator) }))
+}
+
+func (m *Prepare) Code(c *codec.Codec) {
+	m.Transaction.Code(c)
+	codec.Uint(c, &m.Sequence)
+	codec.Slice(c, &m.Writes, (*kv.Write).Code)
+	codec.Slice(c, &m.ReadSpans, (*kv.Span).Code)
+	codec.Fixed(c, &m.ReadTimestamp)
+	codec.Optional(c, &m.Staging, (*Record).Code)
+	c.Bool(&m.OneEntry)
+	codec.Uint(c, &m.Generation)
+}
+
+// Base is the committed value of the key of an add that will be the only one
+// pending when it is applied. It saves each replica a lookup.
+type Base struct {
+	WriteIndex uint32
+	Value      int64
+}
+
+func (m *Base) Code(c *codec.Codec) {
+	codec.Uint(c, &m.WriteIndex)
+	codec.Int(c, &m.Value)
+}
+
+// Lock is the command for an accepted Prepare.
+type Lock struct {
+	Prepare       Prepare
+	LockTimestamp hlc.Timestamp
+	Bases         []Base
+}
+
+func (*Lock) GetKind() Kind { return KindLock }
+
+func (m *Lock) Code(c *codec.Codec) {
+	m.Prepare.Code(c)
+	codec.Fixed(c, &m.LockTimestamp)
+	codec.Slice(c, &m.Bases, (*Base).Code)
+}
