@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -8,13 +9,13 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// ReceiveFrame passes the messages of a frame to their loops. It keeps frame.
+// ReceiveFrame passes the messages of a frame to their loops. frame is valid only during the call.
 func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 	if from == 0 || from > hlc.MaxNodeID {
 		return fmt.Errorf("frame from node_id=%d, which is out of range", from)
 	}
 	buffer := n.receiveBuffers.Get().(*[]wire.Envelope)
-	header, envelopes, err := wire.DecodeFrame(from, frame, *buffer)
+	header, envelopes, err := wire.DecodeFrame(from, bytes.Clone(frame), *buffer)
 	if err == nil {
 		n.liveness.ObserveFrame(from, header, len(envelopes) > 0 && n.findLoop(&envelopes[0]) != n.control.loop)
 		n.distributeEnvelopes(envelopes)

@@ -102,5 +102,5 @@ func (n *Node) SubmitOrReject(request *parakvv1.Request, rejection *parakvv1.Err
 		s.post(func() { s.coordinator.Reject(transactionID, rejection, deadline, reply) })
 		return
 	}
-	s.post(func() { s.coordinator.Submit(request, transactionID, deadline, reply) })
+	s.post(func() { s.coordinator.Submit(request, transactionID, deadline, coordinator.Respond(reply)) })
 }

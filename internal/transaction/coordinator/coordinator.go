@@ -53,13 +53,6 @@ type timer struct {
 	run   func()
 }
 
-// Respond receives the response to a request, without its request ID.
-type Respond func(*parakvv1.Response)
-
-func (r Respond) fail(failure *parakvv1.Error) {
-	r(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: failure}})
-}
-
 // New returns a Coordinator that rejects new transactions beyond maxTransactionCount.
 func New(context *eventloop.Context, callRouter *router.Router, maxTransactionCount int, budget *MemoryBudget) *Coordinator {
 	return &Coordinator{
@@ -75,7 +68,8 @@ func GetTimeout(microseconds uint64, defaultTimeout time.Duration) time.Duration
 
 // Submit starts a request. transactionID is that of a batch or step. deadline is
 // on the monotonic clock.
-func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, deadline time.Duration, respond Respond) {
+func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, deadline time.Duration, caller Caller) {
+	respond := Respond(caller.Respond)
 	switch body := request.Body.(type) {
 	case *parakvv1.Request_CommitBatch:
 		s := &step{operations: body.CommitBatch.GetOperations(), isBatch: true, isCommit: true, deadline: deadline, respond: respond}

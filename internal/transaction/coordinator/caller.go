@@ -1,0 +1,27 @@
+package coordinator
+
+import parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+
+// Caller is the client's side of one request. Its methods run on an event loop and must not block.
+type Caller interface {
+	// Respond is called exactly once. It may set the response's request ID. The response,
+	// and the bytes that it refers to, are valid only during the call.
+	Respond(response *parakvv1.Response)
+	// Release reports, after Respond, that nothing refers to the request's memory any more.
+	// It is called at most once, and only on the common paths: a request without the call
+	// is left to the garbage collector.
+	Release()
+}
+
+// Respond is a Caller that does not reuse its request.
+type Respond func(*parakvv1.Response)
+
+// Respond implements Caller.
+func (r Respond) Respond(response *parakvv1.Response) { r(response) }
+
+// Release implements Caller.
+func (Respond) Release() {}
+
+func (r Respond) fail(failure *parakvv1.Error) {
+	r(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: failure}})
+}
