@@ -14,6 +14,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/storage/command/commandtest"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
@@ -72,7 +73,7 @@ func TestFirstDecisionOnARecordIsFinal(t *testing.T) {
 			// A cleanup must not delete a record that is still STAGING.
 			applyCommands(state, makePutLock(1, "value", &command.Record{}), &command.Cleanup{ID: testID})
 			for _, commitTimestamp := range commitTimestamps {
-				applyCommands(state, &command.Decide{ID: testID, RecordKey: testKey, Decision: command.MakeCommit(commitTimestamp)})
+				applyCommands(state, &command.Decide{ID: testID, RecordKey: testKey, Decision: commandtest.MakeDecision(commitTimestamp)})
 				if isCleanedUp {
 					applyCommands(state, &command.Cleanup{ID: testID})
 				}

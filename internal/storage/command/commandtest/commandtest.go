@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -50,9 +51,7 @@ func FillValue(random *rand.Rand, value reflect.Value) {
 func normalizeValue(random *rand.Rand, value any) {
 	switch value := value.(type) {
 	case *command.Decision:
-		if *value = command.MakeCommit(value.CommitTimestamp); value.CommitTimestamp == 0 {
-			*value = command.MakeAbort()
-		}
+		*value = MakeDecision(value.CommitTimestamp)
 	case *kv.Write:
 		value.Effect %= kv.EffectAdd + 1
 		if value.Effect != kv.EffectPut {
@@ -71,4 +70,12 @@ func normalizeValue(random *rand.Rand, value any) {
 			value.ReadVersion = 0
 		}
 	}
+}
+
+// MakeDecision returns a commit, or an abort if commitTimestamp is zero.
+func MakeDecision(commitTimestamp hlc.Timestamp) command.Decision {
+	if commitTimestamp == 0 {
+		return command.MakeAbort()
+	}
+	return command.MakeCommit(commitTimestamp)
 }
