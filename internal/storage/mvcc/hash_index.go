@@ -3,6 +3,8 @@ package mvcc
 import (
 	"bytes"
 	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 )
 
 const (
@@ -25,9 +27,7 @@ func newHashTable(slotCount int) hashTable {
 	return makeResidentSlice[atomic.Uint64](max(slotCount, minIndexSlots))
 }
 
-// prefetchSlot loads the slot of hash. The cache misses of consecutive calls
-// overlap, unlike those of probes, which branch on the result.
-func (t hashTable) prefetchSlot(hash uint64) { t[scaleHash(hash, len(t))].Load() }
+func (t hashTable) prefetchSlot(hash uint64) { prefetch.LoadLine(&t[scaleHash(hash, len(t))]) }
 
 // findSlot returns the slot of prefix and its row, or the free slot for it and nil.
 func (t hashTable) findSlot(rows *arena, prefix hashedPrefix) (*atomic.Uint64, row) {

@@ -3,6 +3,8 @@ package mvcc
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 )
 
 const (
@@ -53,6 +55,15 @@ func (f *keyFilter) mayContain(hash uint64) bool {
 	return stages == nil || containsHash(*stages, hash)
 }
 
+// prefetchWords prepares mayContain.
+func (f *keyFilter) prefetchWords(hash uint64) {
+	if stages := f.readableStages.Load(); stages != nil {
+		for _, stage := range *stages {
+			prefetch.LoadLine(stage.getWord(hash))
+		}
+	}
+}
+
 func containsHash(stages []filterStage, hash uint64) bool {
 	mask := makeFilterMask(hash)
 	for _, stage := range stages {
@@ -73,9 +84,8 @@ func (f *keyFilter) addHashes(hashes []uint64, expectedKeyCount int) (newMask ui
 		return 0, true
 	}
 	for _, stage := range f.stages {
-		// These loads are independent, so their cache misses overlap.
 		for _, hash := range hashes {
-			stage.getWord(hash).Load()
+			prefetch.LoadLine(stage.getWord(hash))
 		}
 	}
 	last := f.stages[len(f.stages)-1]

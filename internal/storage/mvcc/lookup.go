@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -16,17 +17,48 @@ const storedBytesPerFilterByte = 100
 // deletion, or the zero Version if there is none. A deletion at or below the
 // history horizon counts as none, whether or not it was collected yet.
 func (s *Session) Get(key []byte, at hlc.Timestamp) kv.Version {
+	version := s.PeekVersion(key, at)
+	version.Value = copyBytes(version.Value)
+	return version
+}
+
+// PeekVersion is Get without an allocation. The version's Value must not be
+// modified, and is valid until the session's next call.
+func (s *Session) PeekVersion(key []byte, at hlc.Timestamp) kv.Version {
 	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, at)
 	found := s.findRow(s.keyBuffer)
 	if found == nil {
 		return kv.Version{}
 	}
-	version, err := copyVersion(found.getKey(), found.getValue())
+	version, err := decodeVersionRow(found.getKey(), found.getValue())
 	s.store.latch.panicOnError(err)
 	if !version.Exists && version.Timestamp <= s.GetHorizons().History {
 		return kv.Version{}
 	}
+	if len(version.Value) == 0 {
+		version.Value = nil
+	} else if invariants.Enabled {
+		s.peekedValue = copyBytes(version.Value)
+		version.Value = s.peekedValue
+	}
 	return version
+}
+
+// PrefetchKey starts the cache misses of a following Get of key, and does not wait
+// for them. Unlike a read, it does not commit the batch.
+func (s *Session) PrefetchKey(key []byte) {
+	s.keyBuffer = appendPrefix(s.keyBuffer[:0], keyspaceVersion, key)
+	hash := hashPrefix(s.keyBuffer).hash
+	s.store.buffers.Load().prefetchSlots(hash)
+	s.store.keyFilter.prefetchWords(hash)
+	s.store.versionCache.prefetchBucket(hash)
+}
+
+func (s *bufferSet) prefetchSlots(hash uint64) {
+	s.active.index.prefetchSlots(hash)
+	if s.sealed != nil {
+		s.sealed.index.prefetchSlots(hash)
+	}
 }
 
 // GetOutcome returns the commit timestamp that PutOutcome stored.
@@ -49,10 +81,7 @@ func (s *Session) findRow(key []byte) row {
 	s.store.latch.panicOnError(nil)
 	prefix, buffers := hashPrefix(key), s.pinBuffers()
 	// The cache misses of the indexes and of the filter overlap.
-	buffers.active.index.prefetchSlots(prefix.hash)
-	if buffers.sealed != nil {
-		buffers.sealed.index.prefetchSlots(prefix.hash)
-	}
+	buffers.prefetchSlots(prefix.hash)
 	mayBeFlushed := s.store.keyFilter.mayContain(prefix.hash)
 	found, isCleared := buffers.active.findRow(prefix, key)
 	if !isCleared && buffers.sealed != nil {

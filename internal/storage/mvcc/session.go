@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -13,7 +14,8 @@ import (
 //
 // A read sees every batch that any session committed before it began. It may
 // see a part of a concurrent batch, so sessions touch disjoint keys.
-// The caller owns all returned bytes. A failure panics with a *StorageError.
+// The caller owns all returned bytes, except those of PeekVersion.
+// A failure panics with a *StorageError.
 type Session struct {
 	store *Store
 	batch batch
@@ -27,6 +29,8 @@ type Session struct {
 	// tableRow and cachedRow back the result of findRow.
 	tableRow  row
 	cachedRow cachedRow
+	// peekedValue is the latest value of PeekVersion in a build with invariants.
+	peekedValue []byte
 	// While isPlanning is set, a read of Pebble only sets needsTables.
 	isPlanning, needsTables bool
 	// recording receives the rows that are read from Pebble, and preload supplies them.
@@ -91,6 +95,7 @@ func (s *Session) Commit() {
 }
 
 func (s *Session) commitWrites() {
+	invariants.PoisonBytes(s.peekedValue)
 	if len(s.batch.operations) > 0 {
 		err := s.store.commitBatch(s.batch.operations, nil)
 		s.batch.resetOperations()

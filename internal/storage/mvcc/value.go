@@ -3,6 +3,7 @@ package mvcc
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -45,13 +46,18 @@ func decodeVersion(timestamp hlc.Timestamp, encoded []byte) (kv.Version, error) 
 
 // copyVersion decodes the Pebble key and value of a version. The caller owns its Value.
 func copyVersion(encodedKey, encodedValue []byte) (kv.Version, error) {
+	version, err := decodeVersionRow(encodedKey, encodedValue)
+	version.Value = copyBytes(version.Value)
+	return version, err
+}
+
+// decodeVersionRow is copyVersion with a Value that aliases encodedValue.
+func decodeVersionRow(encodedKey, encodedValue []byte) (kv.Version, error) {
 	key, err := decodeRowKey(encodedKey)
 	if err != nil {
 		return kv.Version{}, err
 	}
-	version, err := decodeVersion(key.timestamp, encodedValue)
-	version.Value = copyBytes(version.Value)
-	return version, err
+	return decodeVersion(key.timestamp, slices.Clip(encodedValue))
 }
 
 func appendOutcomeValue(buffer []byte, commitTimestamp hlc.Timestamp) []byte {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 )
 
 const (
@@ -61,6 +63,12 @@ func (c *versionCache) replaceTable(tableBytes int64) {
 func (c *versionCache) growTable() { c.replaceTable(c.capacityBytes) }
 
 func makeCacheTag(hash uint64) uint32 { return uint32(hash>>32) | 1 }
+
+// prefetchBucket prepares lockBucket.
+func (c *versionCache) prefetchBucket(hash uint64) {
+	buckets := c.table.Load().buckets
+	prefetch.LoadLine(&buckets[scaleHash(hash, len(buckets))])
+}
 
 // lockBucket returns the locked bucket of prefix and its rows. slot is the index
 // of prefix in them, or -1.
