@@ -35,14 +35,18 @@ type TransactionID struct {
 
 // Encode returns the value for a transaction_id field.
 func (id TransactionID) Encode() []byte {
-	encoded := make([]byte, 0, minTransactionIDBytes+len(id.RecordKey))
-	encoded = append(encoded, transactionIDVersion)
+	return id.AppendEncoded(make([]byte, 0, minTransactionIDBytes+len(id.RecordKey)))
+}
+
+// AppendEncoded appends the result of Encode to buffer.
+func (id TransactionID) AppendEncoded(buffer []byte) []byte {
+	encoded := append(buffer, transactionIDVersion) //nolint:gocritic // The checksum needs the original length.
 	encoded = binary.BigEndian.AppendUint64(encoded, id.ClusterID)
 	encoded = binary.BigEndian.AppendUint64(encoded, id.DeadlineMicroseconds<<TimestampNodeBits|uint64(id.NodeID))
 	encoded = binary.BigEndian.AppendUint64(encoded, id.Nonce)
 	encoded = binary.BigEndian.AppendUint32(encoded, id.Incarnation)
 	encoded = append(encoded, id.RecordKey...)
-	return binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
+	return binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded[len(buffer):]))
 }
 
 // DecodeTransactionID parses a transaction_id field. RecordKey aliases encoded.
