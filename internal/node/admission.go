@@ -52,18 +52,19 @@ type admission struct {
 // requestLoad is what one request, or all unanswered ones, count against the limits.
 type requestLoad struct {
 	requestCount, byteCount, bulkReadKeyCount int64
+	isLarge                                   bool
 }
 
 // estimateLoad includes the memory of the list items, which is many times their
 // encoded size if they are short.
-func estimateLoad(request *parakvv1.Request) requestLoad {
+func estimateLoad(request *parakvv1.Request, requestBytes int) requestLoad {
 	const itemBytes = 128
 	step := request.GetStep()
 	keyCount := len(request.GetGet().GetKeys()) + len(step.GetGet().GetKeys())
 	itemCount := keyCount + len(request.GetCommitBatch().GetOperations()) + len(step.GetOperations()) + len(request.GetOpenSnapshot().GetSpans())
-	load := requestLoad{requestCount: 1, byteCount: int64(request.SizeVT() + itemBytes*itemCount)}
+	load := requestLoad{requestCount: 1, byteCount: int64(requestBytes + itemBytes*itemCount)}
 	if load.byteCount > smallRequestBytes {
-		load.requestCount = 0
+		load.requestCount, load.isLarge = 0, true
 	}
 	// A Get above MaxReadKeyCount must get its own error, which is not retryable.
 	if keyCount > smallReadKeyCount && keyCount <= parakvv1.MaxReadKeyCount {
@@ -72,9 +73,10 @@ func estimateLoad(request *parakvv1.Request) requestLoad {
 	return load
 }
 
-// addLoad returns the new totals. Their bulkReadKeyCount is zero unless load is a bulk read.
+// addLoad returns the new totals. Their bulkReadKeyCount is zero unless load is a bulk
+// read, and isLarge is that of load.
 func (a *admission) addLoad(load requestLoad) requestLoad {
-	active := requestLoad{requestCount: a.requestCount.Add(load.requestCount), byteCount: a.byteCount.Add(load.byteCount)}
+	active := requestLoad{requestCount: a.requestCount.Add(load.requestCount), byteCount: a.byteCount.Add(load.byteCount), isLarge: load.isLarge}
 	if load.bulkReadKeyCount != 0 {
 		active.bulkReadKeyCount = a.bulkReadKeyCount.Add(load.bulkReadKeyCount)
 	}
@@ -86,13 +88,12 @@ func (a *admission) start(maxLimit int) {
 	a.limit.Store(a.maxLimit)
 }
 
-func (a *admission) observeResponse(response *parakvv1.Response, load requestLoad, activeCount int64, submittedAt time.Duration, readMonotonic func() time.Duration) {
+func (a *admission) observeResponse(response *parakvv1.Response, load requestLoad, activeCount int64, submittedAt, now time.Duration) {
 	a.addLoad(requestLoad{requestCount: -load.requestCount, byteCount: -load.byteCount, bulkReadKeyCount: -load.bulkReadKeyCount})
 	if response.GetError() == nil {
 		a.responseCount.Add(1)
 	}
 	if response.GetCommitBatch() != nil || response.GetStep().GetCommit() != nil {
-		now := readMonotonic()
 		a.congestion.ObserveCommit(now, now-submittedAt, activeCount)
 		if now-submittedAt > congestedLatency {
 			a.slowCommitExcess.Add(1)
@@ -152,7 +153,7 @@ func (a *admission) describeExcess(request *parakvv1.Request, active requestLoad
 	switch {
 	case continuesTransaction(request):
 		return ""
-	case active.requestCount > limit || (active.byteCount > maxActiveBytes && estimateLoad(request).byteCount > smallRequestBytes):
+	case active.requestCount > limit || (active.byteCount > maxActiveBytes && active.isLarge):
 		return fmt.Sprintf("request_count=%d and request_bytes=%d, with max_request_count=%d and max_request_bytes=%d",
 			active.requestCount, active.byteCount, limit, maxActiveBytes)
 	case active.bulkReadKeyCount > maxBulkReadKeyCount:

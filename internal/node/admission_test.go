@@ -32,7 +32,7 @@ type responses struct {
 func runInterval(a *admission, interval []responses) {
 	for _, group := range interval {
 		for range group.count {
-			a.observeResponse(group.response, requestLoad{}, 0, 0, func() time.Duration { return group.latency })
+			a.observeResponse(group.response, requestLoad{}, 0, 0, group.latency)
 		}
 	}
 	a.adjustLimit(a.intervalStart + admissionInterval)
@@ -94,7 +94,7 @@ func TestLargeRequestsCauseNoRejectionOfASmallOne(t *testing.T) {
 	submitPut := func(valueBytes int) (excess string) {
 		batch := &parakvv1.CommitBatchRequest{Operations: []*parakvv1.Operation{{Value: value[:valueBytes]}}}
 		request := &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}}
-		return a.describeExcess(request, a.addLoad(estimateLoad(request)))
+		return a.describeExcess(request, a.addLoad(estimateLoad(request, request.SizeVT())))
 	}
 	for range maxActiveBytes / len(value) {
 		submitPut(len(value))
@@ -109,11 +109,11 @@ func TestBulkReadsAreLimitedByKeyCountAndLeaveRoomForOtherRequests(t *testing.T)
 	a.start(4096)
 	submitGet := func(keyCount int) (requestLoad, string) {
 		request := &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: make([][]byte, keyCount)}}}
-		load := estimateLoad(request)
+		load := estimateLoad(request, request.SizeVT())
 		return load, a.describeExcess(request, a.addLoad(load))
 	}
 	response := func(load requestLoad) {
-		a.observeResponse(&parakvv1.Response{}, load, 0, 0, func() time.Duration { return 0 })
+		a.observeResponse(&parakvv1.Response{}, load, 0, 0, 0)
 	}
 	var admitted requestLoad
 	for range maxBulkReadKeyCount / parakvv1.MaxReadKeyCount {

@@ -46,11 +46,21 @@ func (d *driver) executeRequest(ctx context.Context, request *parakvv1.Request) 
 		return nil, status.FromContextError(err).Err()
 	}
 	request.TimeoutMicroseconds = getTimeoutMicroseconds(ctx)
-	response, err := waitForCallback(ctx, d, func(respond func(*parakvv1.Response)) { d.node.Submit(request, respond) })
+	encoded, err := waitForCallback(ctx, d, func(respond func([]byte)) {
+		// The response is valid only during the callback, and encoding is the cheapest copy.
+		d.node.Submit(request, func(response *parakvv1.Response) { respond(appendMessage(nil, response, response.SizeVT())) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &parakvv1.Response{}
+	if err := response.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, err
+	}
 	if failure := response.GetError(); failure != nil {
 		return nil, convertError(failure)
 	}
-	return response, err
+	return response, nil
 }
 
 // rollBackTransaction has no effect on a transaction that has ended or is committing.

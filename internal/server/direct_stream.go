@@ -32,7 +32,7 @@ type directStream struct {
 
 	// input starts at a frame header.
 	input    []byte
-	requests parakvv1.RequestFrame
+	requests decodedFrame
 	// requestStream.mutex guards isPaused.
 	isPaused bool
 
@@ -84,7 +84,8 @@ func (s *Server) serveDirectStream(connection net.Conn, role certs.Role) {
 	if d.ctx.Err() != nil {
 		return
 	}
-	stream := &directStream{poller: d.pollers[s.directStreamSerial.Add(1)%int64(d.config.ShardCount)]}
+	loop := int(s.directStreamSerial.Add(1) % int64(d.config.ShardCount))
+	stream := &directStream{requestStream: requestStream{readingLoop: loop}, poller: d.pollers[loop]}
 	var err error
 	if stream.socket, err = stream.poller.Adopt(connection); err != nil {
 		return
@@ -125,8 +126,8 @@ func (s *directStream) Consume(byteCount int) error {
 	if s.protocolError != "" {
 		return nil
 	}
-	if err := s.decodeFrames(byteCount, func(frame *parakvv1.RequestFrame) { s.submitFrame(frame, false) }); err != nil {
-		s.input, s.requests = nil, parakvv1.RequestFrame{}
+	if err := s.decodeFrames(byteCount, func(frame *decodedFrame) { s.submitFrame(frame, false) }); err != nil {
+		s.input, s.requests = nil, decodedFrame{}
 		s.reportProtocolError(err)
 	}
 	s.updateReading()
@@ -135,7 +136,7 @@ func (s *directStream) Consume(byteCount int) error {
 }
 
 // decodeFrames passes each complete frame to submit, which must reset it.
-func (s *directStream) decodeFrames(byteCount int, submit func(*parakvv1.RequestFrame)) error {
+func (s *directStream) decodeFrames(byteCount int, submit func(*decodedFrame)) error {
 	s.input = s.input[:len(s.input)+byteCount]
 	remaining := s.input
 	for len(remaining) >= parakvv1.DirectFrameHeaderBytes {
@@ -149,8 +150,7 @@ func (s *directStream) decodeFrames(byteCount int, submit func(*parakvv1.Request
 		if failure := parakvv1.ValidateRequestFrame(body[:frameBytes]); failure != nil {
 			return errors.New(failure.Message)
 		}
-		// The requests alias the copy, which saves an allocation per key and value.
-		if err := s.requests.UnmarshalVTUnsafe(slices.Clone(body[:frameBytes])); err != nil {
+		if err := s.requests.UnmarshalVT(body[:frameBytes]); err != nil {
 			return err
 		}
 		submit(&s.requests)
@@ -180,12 +180,9 @@ func (s *directStream) updateReading() {
 	}
 }
 
-func (s *directStream) appendFrame(frame *parakvv1.ResponseFrame) error {
-	frameBytes := frame.SizeVT()
-	s.output = slices.Grow(binary.BigEndian.AppendUint32(s.output, uint32(frameBytes)), frameBytes)
-	s.output = s.output[:len(s.output)+frameBytes]
-	_, err := frame.MarshalToSizedBufferVT(s.output[len(s.output)-frameBytes:])
-	return err
+func (s *directStream) appendFrame(frame encodedFrame) error {
+	s.output = append(binary.BigEndian.AppendUint32(s.output, uint32(len(frame))), frame...)
+	return nil
 }
 
 // flush writes the queued responses without blocking. If the socket does not

@@ -50,9 +50,14 @@ func FuzzDecodeDirectFrames(f *testing.F) {
 		var err error
 		for remaining := input; len(remaining) > 0 && err == nil; {
 			byteCount := copy(s.GetFreeSpace(), remaining[:min(len(remaining), int(readBytes)+1)])
-			remaining, err = remaining[byteCount:], s.decodeFrames(byteCount, func(frame *parakvv1.RequestFrame) {
-				actual = append(actual, &parakvv1.RequestFrame{Requests: frame.Requests})
-				frame.Reset()
+			remaining, err = remaining[byteCount:], s.decodeFrames(byteCount, func(frame *decodedFrame) {
+				copied := &parakvv1.RequestFrame{}
+				for _, request := range frame.requests {
+					copied.Requests = append(copied.Requests, &request.message)
+					t.Cleanup(request.Release)
+				}
+				actual = append(actual, copied)
+				frame.clearRequests()
 			})
 		}
 		expected, isValid := decodeWholeStream(input)

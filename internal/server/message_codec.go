@@ -6,14 +6,15 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// generatedMessage has the methods that vtprotobuf generates.
-type generatedMessage interface {
-	protoreflect.ProtoMessage
+// encodableMessage and decodableMessage have the methods that vtprotobuf generates.
+type encodableMessage interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+type decodableMessage interface {
 	UnmarshalVT(data []byte) error
 }
 
@@ -36,7 +37,7 @@ func newMessageCodec() messageCodec {
 }
 
 func (c messageCodec) Marshal(value any) (mem.BufferSlice, error) {
-	message, isGenerated := value.(generatedMessage)
+	message, isGenerated := value.(encodableMessage)
 	if !isGenerated {
 		return c.CodecV2.Marshal(value)
 	}
@@ -56,7 +57,7 @@ func (c messageCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	if isLimited {
 		value = limited.message
 	}
-	message, isGenerated := value.(generatedMessage)
+	message, isGenerated := value.(decodableMessage)
 	if !isGenerated {
 		return c.CodecV2.Unmarshal(data, value)
 	}

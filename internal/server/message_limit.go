@@ -12,15 +12,15 @@ import (
 )
 
 // validateEncoding bounds the memory that decoding encoded into message takes.
-func validateEncoding(message proto.Message, encoded []byte) *parakvv1.Error {
+func validateEncoding(message decodableMessage, encoded []byte) *parakvv1.Error {
 	limit := parakvv1.MaxElementCount
 	switch message.(type) {
-	case *parakvv1.RequestFrame:
+	case *decodedFrame:
 		return parakvv1.ValidateRequestFrame(encoded)
 	case *parakvv1.InitializeRequest:
 		limit = directory.MaxRangeCount
 	}
-	return parakvv1.ValidateElementCount(message.ProtoReflect().Descriptor(), encoded, limit)
+	return parakvv1.ValidateElementCount(message.(proto.Message).ProtoReflect().Descriptor(), encoded, limit)
 }
 
 // limitedMessage receives the rejection of a message past a limit. gRPC would report

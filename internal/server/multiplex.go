@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/node"
 )
 
 // Multiplex uses two goroutines: one submits requests, and the handler's own
@@ -18,7 +19,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	if err != nil {
 		return err
 	}
-	requests, senderWakeup := &requestStream{}, newWakeup()
+	requests, senderWakeup := &requestStream{readingLoop: node.AnyLoop}, newWakeup()
 	release, err := requests.open(s.server, d, getCallerRole(stream.Context()), senderWakeup.notify)
 	if err != nil {
 		return err
@@ -29,7 +30,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	go receiveFrames(stream, requests)
 	for err == nil {
 		<-senderWakeup
-		err = requests.sendQueued(stream.Send)
+		err = requests.sendQueued(func(frame encodedFrame) error { return stream.SendMsg(frame) })
 	}
 	requests.fail(err)
 	return ignoreEOF(err)
@@ -39,7 +40,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 // stops the client.
 func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestStream) {
 	defer requests.rollBackOpenTransactions()
-	var frame parakvv1.RequestFrame
+	var frame decodedFrame
 	limited := limitedMessage{message: &frame}
 	for {
 		if err := stream.RecvMsg(&limited); errors.Is(err, io.EOF) {

@@ -9,6 +9,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/node"
 )
 
 // The limits of one stream of requests.
@@ -24,9 +25,10 @@ const (
 	// is answered with OVERLOADED, and above maxUnsentBytes the stream fails.
 	shedUnsentBytes = 128 << 20
 	maxUnsentBytes  = 256 << 20
-	// responseOverheadBytes covers the tag and length of a response in its frame,
-	// and the memory of a response that encodes to a few bytes.
-	responseOverheadBytes = 128
+	// The loop that reads a stream also coordinates its requests while these are not
+	// exceeded. A busier stream needs all loops, and its requests share hand-offs.
+	maxLocalRequestCount = 64
+	maxLocalRequestBytes = 128 << 10
 )
 
 var (
@@ -43,18 +45,21 @@ type requestStream struct {
 	role   certs.Role
 	// wakeSender asks for a call of sendQueued. It is called with mutex held.
 	wakeSender func()
-	// taken and frame belong to the sender.
-	taken []queuedResponse
-	frame parakvv1.ResponseFrame
+	// readingLoop reads the stream. It is node.AnyLoop if a goroutine does.
+	readingLoop int
+	// submissions belongs to the receiver.
+	submissions []*node.Submission
+	// taken and trailer belong to the sender. trailer has the fields that follow the responses.
+	taken   []encodedFrame
+	trailer parakvv1.ResponseFrame
 
 	mutex sync.Mutex
 	// capacityFreed wakes the receiver.
 	capacityFreed                          sync.Cond
 	activeRequestCount, activeRequestBytes int
-	queue                                  []queuedResponse
+	queue, spareFrames                     []encodedFrame
 	// unsentBytes counts queue and the responses that the sender has taken from it.
 	unsentBytes  int
-	pingPending  bool
 	transactions openTransactions
 	// closeCause ends the stream once every request has its response. It is
 	// io.EOF after the client's last frame.
@@ -63,11 +68,6 @@ type requestStream struct {
 	protocolError string
 	// failure ends the stream at once.
 	failure error
-}
-
-type queuedResponse struct {
-	response  *parakvv1.Response
-	byteCount int
 }
 
 // open ties the stream to the node and the server. The caller must call release.
@@ -113,8 +113,8 @@ func (r *requestStream) closeAfterResponses(cause error) {
 func (r *requestStream) reportProtocolError(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.protocolError, r.pingPending, r.closeCause = err.Error(), true, err
-	r.wakeSender()
+	r.protocolError, r.closeCause = err.Error(), err
+	r.queuePing()
 }
 
 // rollBackOpenTransactions must follow the last submitFrame.
@@ -133,135 +133,70 @@ func (r *requestStream) isAtLimit() bool {
 	return r.failure == nil && (r.activeRequestCount >= maxActiveRequestCount || r.activeRequestBytes > maxActiveRequestBytes || r.unsentBytes > pauseUnsentBytes)
 }
 
-// submitFrame submits the requests, or answers a ping. If mayWait is set, it
-// waits before each request while the stream is at a limit.
-func (r *requestStream) submitFrame(frame *parakvv1.RequestFrame, mayWait bool) {
+// choosePreferredLoop requires mutex.
+func (r *requestStream) choosePreferredLoop() int {
+	if r.activeRequestCount > maxLocalRequestCount || r.activeRequestBytes > maxLocalRequestBytes {
+		return node.AnyLoop
+	}
+	return r.readingLoop
+}
+
+// submitFrame submits the requests and clears frame, or responds to a ping. If mayWait
+// is set, it waits before each request while the stream is at a limit.
+func (r *requestStream) submitFrame(frame *decodedFrame, mayWait bool) {
 	if r.driver.node.IsIsolated() {
 		r.fail(errIsolated)
 	}
-	if len(frame.Requests) == 0 {
+	if len(frame.requests) == 0 {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.pingPending = true
-		r.wakeSender()
+		r.queuePing()
 	}
-	for _, request := range frame.Requests {
-		r.submitRequest(request, mayWait)
+	for remaining := frame.requests; len(remaining) > 0; {
+		acceptedCount, preferredLoop := r.acceptRequests(remaining, mayWait)
+		if acceptedCount == 0 {
+			break
+		}
+		r.submitRequests(remaining[:acceptedCount], preferredLoop)
+		remaining = remaining[acceptedCount:]
 	}
-	clear(frame.Requests)
-	*frame = parakvv1.RequestFrame{Requests: frame.Requests[:0]}
+	frame.clearRequests()
 }
 
-func (r *requestStream) submitRequest(request *parakvv1.Request, mayWait bool) {
-	requestBytes, step := request.SizeVT(), request.GetStep()
+// acceptRequests counts a prefix of requests as active. It is empty if the stream has failed.
+func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) (acceptedCount, preferredLoop int) {
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for mayWait && r.isAtLimit() {
 		r.capacityFreed.Wait()
 	}
-	if r.failure != nil {
-		r.mutex.Unlock()
-		return
-	}
-	r.activeRequestCount++
-	r.activeRequestBytes += requestBytes
-	denial := authorizeRequest(r.role, request)
-	var rejection *parakvv1.Error
-	if r.closeCause != nil {
-		rejection = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the node is shutting down")
-	} else if denial == nil && step.GetBegin() != nil {
-		rejection = r.transactions.addTransaction(step.TransactionId, r.driver.node.ReadClusterTime)
-	}
-	r.mutex.Unlock()
-	if denial != nil {
-		// A role that may not write may not abort a transaction either.
-		r.queueResponse(makeErrorResponse(request.RequestId, denial), requestBytes, nil)
-		return
-	}
-	transactionID, isFinal := step.GetTransactionId(), isFinalStep(step)
-	r.driver.node.SubmitOrReject(request, rejection, func(response *parakvv1.Response) {
-		var endedID []byte
-		if isFinal || response.GetError() != nil {
-			endedID = transactionID
-		}
-		r.queueResponse(response, requestBytes, endedID)
-	})
-}
-
-// queueResponse runs on an event loop. endedID names the transaction that the
-// response ends, if any.
-func (r *requestStream) queueResponse(response *parakvv1.Response, requestBytes int, endedID []byte) {
-	byteCount := response.SizeVT() + responseOverheadBytes
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.activeRequestCount--
-	r.activeRequestBytes -= requestBytes
-	delete(r.transactions, string(endedID))
-	if r.failure != nil {
-		return
-	}
-	if r.unsentBytes > shedUnsentBytes && (response.GetGet() != nil || response.GetScan() != nil) {
-		response = makeErrorResponse(response.RequestId, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
-			"the stream's unsent_bytes=%d exceeds %d", r.unsentBytes, shedUnsentBytes))
-		byteCount = response.SizeVT() + responseOverheadBytes
-	}
-	if r.unsentBytes > maxUnsentBytes {
-		r.failLocked(status.Errorf(codes.ResourceExhausted, "the stream's unsent_bytes=%d exceeds max_unsent_bytes=%d", r.unsentBytes, maxUnsentBytes))
-		return
-	}
-	r.queue = append(r.queue, queuedResponse{response, byteCount})
-	r.unsentBytes += byteCount
-	r.wakeSender()
-}
-
-func makeErrorResponse(requestID uint64, failure *parakvv1.Error) *parakvv1.Response {
-	return &parakvv1.Response{RequestId: requestID, Body: &parakvv1.Response_Error{Error: failure}}
-}
-
-// sendQueued passes the queued responses to send, in frames. A frame holds
-// whatever was queued since the previous call, so batching adds no delay. It
-// returns a non-nil cause once the stream has ended.
-func (r *requestStream) sendQueued(send func(*parakvv1.ResponseFrame) error) (cause error) {
-	r.mutex.Lock()
-	r.taken, r.queue = r.queue, r.taken[:0]
-	pingPending, failure, closeCause, isIdle := r.pingPending, r.failure, r.closeCause, r.activeRequestCount == 0
-	r.pingPending, r.frame.ProtocolError = false, r.protocolError
-	r.mutex.Unlock()
-	if failure != nil {
-		return failure
-	}
-	for remaining := r.taken; len(remaining) > 0 || pingPending; pingPending = false {
-		sentCount, err := r.sendFrame(send, remaining)
-		if err != nil {
-			return err
-		}
-		remaining = remaining[sentCount:]
-	}
-	if isIdle {
-		return closeCause
-	}
-	return nil
-}
-
-// sendFrame sends the first responses that fit in one frame and returns their count.
-func (r *requestStream) sendFrame(send func(*parakvv1.ResponseFrame) error, responses []queuedResponse) (int, error) {
-	frame := &r.frame
-	frame.Responses = frame.Responses[:0]
-	frameBytes := 0
-	for _, queued := range responses {
-		if frameBytes > 0 && frameBytes+queued.byteCount > maxFrameBytes {
+	for _, request := range requests {
+		if r.failure != nil || (mayWait && r.isAtLimit()) {
 			break
 		}
-		frame.Responses = append(frame.Responses, queued.response)
-		frameBytes += queued.byteCount
+		acceptedCount++
+		request.stream = r
+		r.activeRequestCount++
+		r.activeRequestBytes += request.submission.RequestBytes
+		if r.closeCause != nil {
+			request.submission.Rejection = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the node is shutting down")
+		} else if step := request.message.GetStep(); step.GetBegin() != nil && authorizeRequest(r.role, &request.message) == nil {
+			request.submission.Rejection = r.transactions.addTransaction(step.TransactionId, r.driver.node.ReadClusterTime)
+		}
 	}
-	frame.ClusterTime, frame.NodeIsSlow = uint64(r.driver.node.ReadClusterTime()), r.driver.node.IsSlow()
-	err := send(frame)
-	clear(responses[:len(frame.Responses)])
-	clear(frame.Responses)
+	return acceptedCount, r.choosePreferredLoop()
+}
 
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.unsentBytes -= frameBytes
-	r.capacityFreed.Signal()
-	return len(frame.Responses), err
+func (r *requestStream) submitRequests(requests []*streamRequest, preferredLoop int) {
+	for _, request := range requests {
+		if denial := authorizeRequest(r.role, &request.message); denial != nil {
+			// A role that may not write may not abort a transaction either.
+			r.queueResponse(makeErrorResponse(request.message.RequestId, denial), request.submission.RequestBytes, nil)
+		} else {
+			r.submissions = append(r.submissions, &request.submission)
+		}
+	}
+	r.driver.node.SubmitAll(r.submissions, preferredLoop)
+	clear(r.submissions)
+	r.submissions = r.submissions[:0]
 }

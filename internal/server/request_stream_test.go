@@ -12,7 +12,11 @@ func TestStreamShedsOnlyReadsPastItsUnsentBytes(t *testing.T) {
 	commit := &parakvv1.Response{Body: &parakvv1.Response_CommitBatch{CommitBatch: &parakvv1.CommitResponse{}}}
 	for index, response := range []*parakvv1.Response{read, read, commit} {
 		stream.queueResponse(response, 0, nil)
-		if queued := stream.queue[index].response; (queued.GetError().GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED) != (index == 1) {
+		var frame parakvv1.ResponseFrame
+		if err := frame.UnmarshalVT(stream.queue[0]); err != nil {
+			t.Fatal(err)
+		}
+		if queued := frame.Responses[index]; (queued.GetError().GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED) != (index == 1) {
 			t.Errorf("response_index=%d is %v, expected OVERLOADED only at index 1", index, queued)
 		}
 	}

@@ -2240,9 +2240,13 @@ type ResponseFrame struct {
 	// frame and all later ones, answers the earlier requests and closes the stream.
 	ProtocolError string `protobuf:"bytes,3,opt,name=protocol_error,json=protocolError,proto3" json:"protocol_error,omitempty"`
 	// The node lags far behind its peers. It serves requests, but any other node is faster.
-	NodeIsSlow    bool `protobuf:"varint,4,opt,name=node_is_slow,json=nodeIsSlow,proto3" json:"node_is_slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeIsSlow bool `protobuf:"varint,4,opt,name=node_is_slow,json=nodeIsSlow,proto3" json:"node_is_slow,omitempty"`
+	// If nonce_modulus is set, a transaction is fastest if the nonce of its ID has this
+	// remainder, because the thread that reads the stream then coordinates it.
+	NonceModulus   uint32 `protobuf:"varint,5,opt,name=nonce_modulus,json=nonceModulus,proto3" json:"nonce_modulus,omitempty"`
+	NonceRemainder uint32 `protobuf:"varint,6,opt,name=nonce_remainder,json=nonceRemainder,proto3" json:"nonce_remainder,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResponseFrame) Reset() {
@@ -2301,6 +2305,20 @@ func (x *ResponseFrame) GetNodeIsSlow() bool {
 		return x.NodeIsSlow
 	}
 	return false
+}
+
+func (x *ResponseFrame) GetNonceModulus() uint32 {
+	if x != nil {
+		return x.NonceModulus
+	}
+	return 0
+}
+
+func (x *ResponseFrame) GetNonceRemainder() uint32 {
+	if x != nil {
+		return x.NonceRemainder
+	}
+	return 0
 }
 
 type FailedCondition struct {
@@ -2691,13 +2709,15 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x04step\x18\b \x01(\v2\".parakv.v1.TransactionStepResponseH\x00R\x04stepB\x06\n" +
 	"\x04body\">\n" +
 	"\fRequestFrame\x12.\n" +
-	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\"\xae\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\"\xfc\x01\n" +
 	"\rResponseFrame\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.parakv.v1.ResponseR\tresponses\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x04R\vclusterTime\x12%\n" +
 	"\x0eprotocol_error\x18\x03 \x01(\tR\rprotocolError\x12 \n" +
 	"\fnode_is_slow\x18\x04 \x01(\bR\n" +
-	"nodeIsSlow\"\xce\x02\n" +
+	"nodeIsSlow\x12#\n" +
+	"\rnonce_modulus\x18\x05 \x01(\rR\fnonceModulus\x12'\n" +
+	"\x0fnonce_remainder\x18\x06 \x01(\rR\x0enonceRemainder\"\xce\x02\n" +
 	"\x0fFailedCondition\x12'\n" +
 	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12?\n" +
 	"\x0eoperation_type\x18\x02 \x01(\x0e2\x18.parakv.v1.OperationTypeR\roperationType\x125\n" +

@@ -1900,6 +1900,16 @@ func (m *ResponseFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NonceRemainder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NonceRemainder))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.NonceModulus != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NonceModulus))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.NodeIsSlow {
 		i--
 		if m.NodeIsSlow {
@@ -2970,6 +2980,12 @@ func (m *ResponseFrame) SizeVT() (n int) {
 	}
 	if m.NodeIsSlow {
 		n += 2
+	}
+	if m.NonceModulus != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NonceModulus))
+	}
+	if m.NonceRemainder != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NonceRemainder))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7017,6 +7033,44 @@ func (m *ResponseFrame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NodeIsSlow = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NonceModulus", wireType)
+			}
+			m.NonceModulus = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NonceModulus |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NonceRemainder", wireType)
+			}
+			m.NonceRemainder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NonceRemainder |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11545,6 +11599,44 @@ func (m *ResponseFrame) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NodeIsSlow = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NonceModulus", wireType)
+			}
+			m.NonceModulus = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NonceModulus |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NonceRemainder", wireType)
+			}
+			m.NonceRemainder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NonceRemainder |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
+)
+
+// Submission is one client request and the node's state for it. The submitter
+// provides the memory, and may reuse it once Caller is released.
+type Submission struct {
+	Request *parakvv1.Request
+	// RequestBytes is the encoded size of Request.
+	RequestBytes int
+	// Rejection, if set, fails the request and aborts its transaction. The request is
+	// ambiguous instead if that transaction may have committed.
+	Rejection *parakvv1.Error
+	// Caller may get its response within SubmitAll.
+	Caller coordinator.Caller
+
+	// shard is nil for a request that no loop has to see.
+	shard                 *shard
+	admission             *admission
+	load                  requestLoad
+	activeCount           int64
+	transactionID         []byte
+	submittedAt, deadline time.Duration
+}
+
+// AnyLoop is the preferredLoop that spreads requests over the loops.
+const AnyLoop = -1
+
+// Submit is SubmitAll for one request, which it keeps. The response is valid only
+// during the call of respond.
+func (n *Node) Submit(request *parakvv1.Request, respond func(*parakvv1.Response)) {
+	n.SubmitAll([]*Submission{{Request: request, RequestBytes: request.SizeVT(), Caller: coordinator.Respond(respond)}}, AnyLoop)
+}
+
+// SubmitAll starts requests that arrived together. The steps of one transaction run and
+// get their responses in the order of submission. A transaction runs on the loop that its
+// nonce selects, and a small Get on preferredLoop.
+func (n *Node) SubmitAll(submissions []*Submission, preferredLoop int) {
+	now := n.environment.ReadMonotonic()
+	for _, s := range submissions {
+		n.startSubmission(s, preferredLoop, now)
+	}
+}
+
+func (n *Node) startSubmission(s *Submission, preferredLoop int, now time.Duration) {
+	timeout := coordinator.GetTimeout(s.Request.TimeoutMicroseconds, parakvv1.DefaultRequestTimeout)
+	s.shard, s.admission, s.submittedAt, s.deadline = nil, &n.admission, now, now+timeout
+	s.load, s.transactionID = estimateLoad(s.Request, s.RequestBytes), s.Request.GetTransactionID()
+	active := n.admission.addLoad(s.load)
+	if s.activeCount = active.requestCount; s.Rejection == nil {
+		s.Rejection = n.admit(s.Request, active, now)
+	}
+	if s.Rejection != nil && (len(s.transactionID) == 0 || !n.IsReady()) {
+		s.Respond(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: coordinator.MakeAmbiguous(s.Rejection, s.transactionID)}})
+		return
+	}
+	if operations := s.Request.GetCommitBatch().GetOperations(); len(s.transactionID) == 0 && len(operations) > 0 {
+		recordKey := operations[0].GetKey()
+		s.transactionID = n.makeTransactionID(recordKey[:min(len(recordKey), parakvv1.MaxKeyBytes)], timeout)
+	}
+	// The coordinator reports a malformed ID; any shard serves for that.
+	switch nonce, found := parakvv1.ReadNonce(s.transactionID); {
+	case found:
+		s.shard = n.getCoordinatorShard(nonce)
+	case preferredLoop != AnyLoop && s.Request.GetGet() != nil && s.load.bulkReadKeyCount == 0:
+		s.shard = n.shards[preferredLoop]
+	default:
+		s.shard = n.getCoordinatorShard(n.requestSerial.Add(1))
+	}
+	s.shard.post(func() { s.runOnShard(s.shard) })
+}
+
+func (s *Submission) runOnShard(owner *shard) {
+	if s.Rejection != nil {
+		owner.coordinator.Reject(s.transactionID, s.Rejection, s.deadline, s.Respond)
+	} else {
+		owner.coordinator.Submit(s.Request, s.transactionID, s.deadline, s)
+	}
+}
+
+// Respond implements coordinator.Caller. Only the node calls it.
+func (s *Submission) Respond(response *parakvv1.Response) {
+	now := s.submittedAt
+	if s.shard != nil {
+		now = max(now, s.shard.context.Now)
+	}
+	s.admission.observeResponse(response, s.load, s.activeCount, s.submittedAt, now)
+	response.RequestId = s.Request.RequestId
+	s.Caller.Respond(response)
+}
+
+// Release implements coordinator.Caller. Only the node calls it.
+func (s *Submission) Release() { s.Caller.Release() }

@@ -1,0 +1,131 @@
+package server
+
+import (
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
+	"github.com/lemonfield-pay/parakv/internal/node"
+)
+
+// encodedFrame is an encoded ResponseFrame.
+type encodedFrame []byte
+
+// SizeVT implements encodableMessage.
+func (f encodedFrame) SizeVT() int { return len(f) }
+
+// MarshalToSizedBufferVT implements encodableMessage.
+func (f encodedFrame) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, f), nil }
+
+// appendMessage requires that messageBytes is the encoded size of message.
+func appendMessage(buffer []byte, message encodableMessage, messageBytes int) []byte {
+	// The spare capacity is for the fields that follow the responses of a frame.
+	const spareBytes = 32
+	buffer = slices.Grow(buffer, messageBytes+spareBytes)[:len(buffer)+messageBytes]
+	if _, err := message.MarshalToSizedBufferVT(buffer[len(buffer)-messageBytes:]); err != nil {
+		panic("encode a response: " + err.Error())
+	}
+	return buffer
+}
+
+// queueResponse encodes response, on an event loop. endedID names the transaction
+// that the response ends, if any.
+func (r *requestStream) queueResponse(response *parakvv1.Response, requestBytes int, endedID []byte) {
+	responseBytes := response.SizeVT()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.activeRequestCount--
+	r.activeRequestBytes -= requestBytes
+	if endedID != nil {
+		delete(r.transactions, string(endedID))
+	}
+	if r.failure != nil {
+		return
+	}
+	if r.unsentBytes > shedUnsentBytes && (response.GetGet() != nil || response.GetScan() != nil) {
+		response = makeErrorResponse(response.RequestId, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
+			"the stream's unsent_bytes=%d exceeds %d", r.unsentBytes, shedUnsentBytes))
+		responseBytes = response.SizeVT()
+	}
+	if r.unsentBytes > maxUnsentBytes {
+		r.failLocked(status.Errorf(codes.ResourceExhausted, "the stream's unsent_bytes=%d exceeds max_unsent_bytes=%d", r.unsentBytes, maxUnsentBytes))
+		return
+	}
+	framedBytes := 1 + protowire.SizeBytes(responseBytes)
+	if len(r.queue) == 0 || len(r.queue[len(r.queue)-1])+framedBytes > maxFrameBytes {
+		r.startFrame()
+	}
+	frame := &r.queue[len(r.queue)-1]
+	*frame = appendMessage(protowire.AppendVarint(append(*frame, frameItemTag), uint64(responseBytes)), response, responseBytes)
+	r.unsentBytes += framedBytes
+	r.wakeSender()
+}
+
+// startFrame requires mutex.
+func (r *requestStream) startFrame() {
+	var frame encodedFrame
+	if last := len(r.spareFrames) - 1; last >= 0 {
+		frame, r.spareFrames = r.spareFrames[last], r.spareFrames[:last]
+	}
+	r.queue = append(r.queue, frame)
+}
+
+// queuePing makes the sender send a frame even without a response. It requires mutex.
+func (r *requestStream) queuePing() {
+	if len(r.queue) == 0 {
+		r.startFrame()
+	}
+	r.wakeSender()
+}
+
+func makeErrorResponse(requestID uint64, failure *parakvv1.Error) *parakvv1.Response {
+	return &parakvv1.Response{RequestId: requestID, Body: &parakvv1.Response_Error{Error: failure}}
+}
+
+// sendQueued passes the queued frames to send, which must copy them. A frame holds
+// whatever was queued since the previous call, so batching adds no delay. It
+// returns a non-nil cause once the stream has ended.
+func (r *requestStream) sendQueued(send func(encodedFrame) error) (cause error) {
+	r.mutex.Lock()
+	r.taken, r.queue = r.queue, r.taken[:0]
+	failure, closeCause, isIdle := r.failure, r.closeCause, r.activeRequestCount == 0
+	r.trailer.ProtocolError, r.trailer.NonceModulus, r.trailer.NonceRemainder = r.protocolError, 0, 0
+	if loop := r.choosePreferredLoop(); loop != node.AnyLoop {
+		r.trailer.NonceModulus, r.trailer.NonceRemainder = uint32(r.driver.config.ShardCount), uint32(loop)
+	}
+	r.mutex.Unlock()
+	defer clear(r.taken)
+	if failure != nil {
+		return failure
+	}
+	for _, frame := range r.taken {
+		if err := r.sendFrame(send, frame); err != nil {
+			return err
+		}
+	}
+	if isIdle {
+		return closeCause
+	}
+	return nil
+}
+
+func (r *requestStream) sendFrame(send func(encodedFrame) error, responses encodedFrame) error {
+	r.trailer.ClusterTime, r.trailer.NodeIsSlow = uint64(r.driver.node.ReadClusterTime()), r.driver.node.IsSlow()
+	frame := appendMessage(responses, &r.trailer, r.trailer.SizeVT())
+	err := send(frame)
+	invariants.PoisonBytes(frame)
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unsentBytes -= len(responses)
+	// One frame is filled while another is sent.
+	if len(r.spareFrames) < 2 {
+		r.spareFrames = append(r.spareFrames, shrinkBuffer(frame))
+	}
+	r.capacityFreed.Signal()
+	return err
+}

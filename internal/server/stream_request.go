@@ -1,0 +1,179 @@
+package server
+
+import (
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
+	"github.com/lemonfield-pay/parakv/internal/node"
+)
+
+// A batch above either limit is not pooled, so a small request never holds much memory.
+const (
+	maxPooledRequestBytes   = 8 << 10
+	maxPooledOperationCount = 32
+)
+
+// The one-byte protobuf tags of the fields that a batch usually has.
+const (
+	varintTag, bytesTag = byte(protowire.VarintType), byte(protowire.BytesType)
+
+	frameItemTag     = 1<<3 | bytesTag // RequestFrame.requests and ResponseFrame.responses
+	requestIDTag     = 1<<3 | varintTag
+	timeoutTag       = 2<<3 | varintTag
+	commitBatchTag   = 3<<3 | bytesTag
+	operationTag     = 1<<3 | bytesTag
+	transactionIDTag = 2<<3 | bytesTag
+)
+
+// streamRequest is one request of a stream, and its coordinator.Caller.
+type streamRequest struct {
+	submission node.Submission
+	stream     *requestStream
+	message    parakvv1.Request
+
+	// The remaining fields are the memory of message if the request is pooled.
+	isPooled   bool
+	encoded    []byte
+	body       parakvv1.Request_CommitBatch
+	batch      parakvv1.CommitBatchRequest
+	operations []parakvv1.Operation
+}
+
+var batchRequestPool = sync.Pool{New: func() any { return &streamRequest{isPooled: true} }}
+
+// Respond implements coordinator.Caller.
+func (r *streamRequest) Respond(response *parakvv1.Response) {
+	var endedID []byte
+	if step := r.message.GetStep(); step != nil && (isFinalStep(step) || response.GetError() != nil) {
+		endedID = step.TransactionId
+	}
+	r.stream.queueResponse(response, r.submission.RequestBytes, endedID)
+}
+
+// Release implements coordinator.Caller.
+func (r *streamRequest) Release() {
+	if !r.isPooled {
+		return
+	}
+	if invariants.Enabled {
+		invariants.PoisonBytes(r.encoded)
+		clear(r.batch.Operations)
+	}
+	r.submission, r.stream = node.Submission{}, nil
+	batchRequestPool.Put(r)
+}
+
+// decodeRequest returns a request that does not alias encoded.
+func decodeRequest(encoded []byte) (*streamRequest, error) {
+	r := batchRequestPool.Get().(*streamRequest)
+	if !r.decodeBatch(encoded) {
+		r.Release()
+		// The message aliases the copy, which saves an allocation per key and value.
+		r = &streamRequest{}
+		if err := r.message.UnmarshalVTUnsafe(slices.Clone(encoded)); err != nil {
+			return nil, err
+		}
+	}
+	r.submission = node.Submission{Request: &r.message, RequestBytes: len(encoded), Caller: r}
+	return r, nil
+}
+
+// decodeBatch decodes a small batch without allocating. It returns false for any
+// other request, and for a malformed one.
+func (r *streamRequest) decodeBatch(encoded []byte) bool {
+	var body []byte
+	r.message.RequestId, r.message.TimeoutMicroseconds = 0, 0
+	for len(encoded) > 0 {
+		switch tag, integer, content := takeField(&encoded); {
+		case tag == requestIDTag:
+			r.message.RequestId = integer
+		case tag == timeoutTag:
+			r.message.TimeoutMicroseconds = integer
+		case tag == commitBatchTag && body == nil && len(content) <= maxPooledRequestBytes:
+			body = content
+		default:
+			return false
+		}
+	}
+	r.message.Body, r.body.CommitBatch = &r.body, &r.batch
+	r.encoded = append(r.encoded[:0], body...)
+	return body != nil && r.decodeBatchBody()
+}
+
+func (r *streamRequest) decodeBatchBody() bool {
+	encodedOperations := make([][]byte, 0, maxPooledOperationCount)
+	r.batch.Operations, r.batch.TransactionId = r.batch.Operations[:0], nil
+	for remaining := r.encoded; len(remaining) > 0; {
+		switch tag, _, content := takeField(&remaining); {
+		case tag == operationTag && len(encodedOperations) < maxPooledOperationCount:
+			encodedOperations = append(encodedOperations, content)
+		case tag == transactionIDTag:
+			r.batch.TransactionId = content
+		default:
+			return false
+		}
+	}
+	r.operations = slices.Grow(r.operations[:0], len(encodedOperations))[:len(encodedOperations)]
+	r.batch.Operations = slices.Grow(r.batch.Operations, len(encodedOperations))
+	clear(r.operations)
+	for index, encoded := range encodedOperations {
+		if r.operations[index].UnmarshalVTUnsafe(encoded) != nil {
+			return false
+		}
+		r.batch.Operations = append(r.batch.Operations, &r.operations[index])
+	}
+	return true
+}
+
+// takeField removes the first field of the non-empty *encoded, if it is a varint or
+// bytes with a one-byte tag. For any other field it returns tag 0.
+func takeField(encoded *[]byte) (tag byte, integer uint64, content []byte) {
+	tag, value, valueBytes := (*encoded)[0], (*encoded)[1:], -1
+	const continuationAndTypeMask = 0x87
+	switch tag & continuationAndTypeMask {
+	case varintTag:
+		integer, valueBytes = protowire.ConsumeVarint(value)
+	case bytesTag:
+		content, valueBytes = protowire.ConsumeBytes(value)
+	}
+	if valueBytes < 0 {
+		return 0, 0, nil
+	}
+	*encoded = value[valueBytes:]
+	return tag, integer, content
+}
+
+// decodedFrame is a RequestFrame in the form that a stream submits.
+type decodedFrame struct{ requests []*streamRequest }
+
+// UnmarshalVT appends the requests of encoded.
+func (f *decodedFrame) UnmarshalVT(encoded []byte) error {
+	for len(encoded) > 0 {
+		number, wireType, fieldBytes := protowire.ConsumeField(encoded)
+		if fieldBytes < 0 {
+			return protowire.ParseError(fieldBytes)
+		}
+		if protowire.EncodeTag(number, wireType) == uint64(frameItemTag) {
+			_, _, tagBytes := protowire.ConsumeTag(encoded)
+			content, _ := protowire.ConsumeBytes(encoded[tagBytes:])
+			request, err := decodeRequest(content)
+			if err != nil {
+				return err
+			}
+			f.requests = append(f.requests, request)
+		} else if err := new(parakvv1.RequestFrame).UnmarshalVTUnsafe(encoded[:fieldBytes]); err != nil {
+			return err
+		}
+		encoded = encoded[fieldBytes:]
+	}
+	return nil
+}
+
+func (f *decodedFrame) clearRequests() {
+	clear(f.requests)
+	f.requests = f.requests[:0]
+}

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+func encodeBatchRequest(operationCount int, operation *parakvv1.Operation, options *parakvv1.TransactionOptions) []byte {
+	request := &parakvv1.Request{RequestId: 7, TimeoutMicroseconds: 1e6, Body: &parakvv1.Request_CommitBatch{CommitBatch: &parakvv1.CommitBatchRequest{
+		Operations: slices.Repeat([]*parakvv1.Operation{operation}, operationCount), TransactionId: []byte("id"), Options: options,
+	}}}
+	return appendMessage(nil, request, request.SizeVT())
+}
+
+var transferOperation = &parakvv1.Operation{
+	Type: parakvv1.OperationType_OPERATION_TYPE_PUT, Key: bytes.Repeat([]byte("k"), 24), Value: bytes.Repeat([]byte("v"), 100),
+}
+
+// The pooled request has held a batch with every field, so a stale field fails.
+func FuzzDecodePooledRequest(f *testing.F) {
+	previous := encodeBatchRequest(3, &parakvv1.Operation{
+		Type: 1, Key: []byte("k"), Value: []byte("v"), Delta: 1, Minimum: new(int64(1)), AllowNegative: true, CreateIfAbsent: true, OriginalTimestamp: 1,
+	}, nil)
+	f.Add(previous)
+	f.Add(slices.Concat(previous, previous))
+	f.Add([]byte{commitBatchTag, 0})
+	f.Add(encodeBatchRequest(2, &parakvv1.Operation{}, nil))
+	f.Add(encodeBatchRequest(maxPooledOperationCount+1, &parakvv1.Operation{}, nil))
+	f.Add(encodeBatchRequest(1, transferOperation, &parakvv1.TransactionOptions{Priority: 1}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		request, _ := decodeRequest(previous)
+		request.Release()
+		input, expected := slices.Clone(encoded), &parakvv1.Request{}
+		request, err := decodeRequest(input)
+		clear(input)
+		if expectedErr := expected.UnmarshalVT(encoded); (err == nil) != (expectedErr == nil) {
+			t.Fatalf("error=%v, expected %v", err, expectedErr)
+		}
+		if err == nil && !proto.Equal(&request.message, expected) {
+			t.Fatalf("request=%v, expected %v", &request.message, expected)
+		}
+	})
+}
+
+func TestReusedRequestDecodesAndRespondsWithoutAllocation(t *testing.T) {
+	encoded := encodeBatchRequest(12, transferOperation, nil)
+	response := &parakvv1.Response{Body: &parakvv1.Response_CommitBatch{CommitBatch: &parakvv1.CommitResponse{CommitTimestamp: 1}}}
+	request := &streamRequest{stream: &requestStream{wakeSender: func() {}}}
+	allocationCount := testing.AllocsPerRun(100, func() {
+		if !request.decodeBatch(encoded) {
+			t.Fatal("decodeBatch rejected a transfer")
+		}
+		request.Respond(response)
+		request.stream.queue[0] = request.stream.queue[0][:0]
+	})
+	if allocationCount != 0 {
+		t.Fatalf("allocation_count=%v, expected 0", allocationCount)
+	}
+}
+
+func BenchmarkDecodeTransfer(b *testing.B) {
+	encoded := encodeBatchRequest(8, transferOperation, nil)
+	b.Run("pooled", func(b *testing.B) {
+		for b.Loop() {
+			request, _ := decodeRequest(encoded)
+			request.Release()
+		}
+	})
+	b.Run("generated", func(b *testing.B) {
+		for b.Loop() {
+			_ = new(parakvv1.Request).UnmarshalVTUnsafe(slices.Clone(encoded))
+		}
+	})
+}
