@@ -23,9 +23,10 @@ func generateMessages(random *rand.Rand) []Message {
 			message := construct()
 			commandtest.FillValue(random, reflect.ValueOf(message).Elem())
 			if value, isRaft := message.(*Raft); isRaft {
+				value.Entries = nil // Their indexes depend on the message.
 				for offset := range random.Uint64N(3) {
-					value.Entries = append(value.Entries, &raftpb.Entry{
-						Term: new(random.Uint64()), Index: new(value.Index + 1 + offset), Type: raftpb.EntryType(offset).Enum(), Data: []byte("data"),
+					value.Entries = append(value.Entries, RaftEntry{
+						Term: random.Uint64(), Index: value.Index + 1 + offset, Type: raftpb.EntryType(offset), Data: []byte("data"),
 					})
 				}
 			}
@@ -86,8 +87,9 @@ func TestRaftMessageKeepsItsFieldsThroughTheLibraryType(t *testing.T) {
 	for range 20 {
 		var original Raft
 		commandtest.FillValue(random, reflect.ValueOf(&original).Elem())
-		original.Entries = []*raftpb.Entry{{Data: []byte("data")}}
-		converted := FromRaftMessage(original.ToRaftMessage())
+		original.Entries = []RaftEntry{{Data: []byte("data")}}
+		converted := &Raft{}
+		converted.SetRaftMessage(original.ToRaftMessage())
 		converted.Epoch, converted.MatchedIndex = original.Epoch, original.MatchedIndex
 		if !reflect.DeepEqual(converted, &original) {
 			t.Fatalf("converted=%+v, expected %+v", converted, &original)

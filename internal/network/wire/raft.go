@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
@@ -10,7 +12,8 @@ import (
 func init() { register[Raft]() }
 
 // Raft carries a raftpb.Message other than a snapshot, with the facts that
-// leases and log truncation need.
+// leases and log truncation need. Senders and decoders reuse the value, so it is
+// valid, with its entries and their data, only during the call that receives it.
 type Raft struct {
 	Type                                     uint8
 	From, To                                 kv.ReplicaID
@@ -18,7 +21,7 @@ type Raft struct {
 	Reject                                   bool
 	Context                                  []byte
 	// Entries have consecutive indexes from Index+1.
-	Entries []*raftpb.Entry
+	Entries []RaftEntry
 	// Epoch is nonzero if the sender supports the receiver as the leader of Term
 	// for as long as its promise of that epoch lasts.
 	Epoch uint64
@@ -40,46 +43,71 @@ func (m *Raft) Code(c *codec.Codec) {
 	CodeRaftEntries(c, &m.Entries, m.Index+1)
 }
 
-// FromRaftMessage converts a message from the Raft library.
-func FromRaftMessage(message *raftpb.Message) *Raft {
-	return &Raft{
+// SetRaftMessage overwrites m with a message from the Raft library, whose data it aliases.
+func (m *Raft) SetRaftMessage(message *raftpb.Message) {
+	*m = Raft{
 		Type: uint8(message.GetType()), From: kv.ReplicaID(message.GetFrom()), To: kv.ReplicaID(message.GetTo()),
 		Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
-		RejectHint: message.GetRejectHint(), Reject: message.GetReject(), Context: message.GetContext(), Entries: message.GetEntries(),
+		RejectHint: message.GetRejectHint(), Reject: message.GetReject(), Context: message.GetContext(), Entries: FromRaftEntries(message.GetEntries()),
 	}
 }
 
 // GetType returns the Raft message type.
 func (m *Raft) GetType() raftpb.MessageType { return raftpb.MessageType(m.Type) }
 
-// ToRaftMessage returns a message for the Raft library that points into m.
+// ToRaftMessage returns a copy that the Raft library may keep.
 func (m *Raft) ToRaftMessage() *raftpb.Message {
+	copied := new(*m)
 	return &raftpb.Message{
-		Type: m.GetType().Enum(), From: (*uint64)(&m.From), To: (*uint64)(&m.To),
-		Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index, Commit: &m.Commit,
-		RejectHint: &m.RejectHint, Reject: &m.Reject, Context: m.Context, Entries: m.Entries,
+		Type: m.GetType().Enum(), From: (*uint64)(&copied.From), To: (*uint64)(&copied.To),
+		Term: &copied.Term, LogTerm: &copied.LogTerm, Index: &copied.Index, Commit: &copied.Commit,
+		RejectHint: &copied.RejectHint, Reject: &copied.Reject, Context: bytes.Clone(m.Context), Entries: ToRaftEntries(m.Entries),
 	}
 }
 
-// decodedEntry holds a raftpb.Entry and the targets of its pointers in one allocation.
-type decodedEntry struct {
-	entry       raftpb.Entry
-	term, index uint64
-	entryType   raftpb.EntryType
+// RaftEntry is a raftpb.Entry without its pointers.
+type RaftEntry struct {
+	Term, Index uint64
+	Type        raftpb.EntryType
+	Data        []byte
 }
 
-// CodeRaftEntries codes entries with consecutive indexes from firstIndex.
-func CodeRaftEntries(c *codec.Codec, entries *[]*raftpb.Entry, firstIndex uint64) {
+// FromRaftEntries converts entries from the Raft library, whose data it aliases.
+func FromRaftEntries(entries []*raftpb.Entry) []RaftEntry {
+	converted := make([]RaftEntry, len(entries))
+	for index, entry := range entries {
+		converted[index] = RaftEntry{Term: entry.GetTerm(), Index: entry.GetIndex(), Type: entry.GetType(), Data: entry.GetData()}
+	}
+	return converted
+}
+
+// ToRaftEntries returns copies that the Raft library may keep.
+func ToRaftEntries(entries []RaftEntry) []*raftpb.Entry {
+	converted := make([]*raftpb.Entry, len(entries))
+	copies := make([]struct {
+		entry  raftpb.Entry
+		fields RaftEntry
+	}, len(entries))
+	for index := range copies {
+		entry, fields := &copies[index].entry, &copies[index].fields
+		*fields = entries[index]
+		fields.Data = bytes.Clone(fields.Data)
+		entry.Term, entry.Index, entry.Type, entry.Data = &fields.Term, &fields.Index, &fields.Type, fields.Data
+		converted[index] = entry
+	}
+	return converted
+}
+
+// CodeRaftEntries codes entries with consecutive indexes from firstIndex. Decoding
+// reuses the slice, and the data aliases the input.
+func CodeRaftEntries(c *codec.Codec, entries *[]RaftEntry, firstIndex uint64) {
 	nextIndex := firstIndex
-	codec.Slice(c, entries, func(entry **raftpb.Entry, c *codec.Codec) {
-		term, entryType, data := (*entry).GetTerm(), uint8((*entry).GetType()), (*entry).GetData()
-		codec.Uint(c, &term)
+	codec.Slice(c, entries, func(entry *RaftEntry, c *codec.Codec) {
+		entryType := uint8(entry.Type)
+		codec.Uint(c, &entry.Term)
 		codec.Uint(c, &entryType)
-		c.Bytes(&data)
-		if c.IsDecoding() {
-			d := &decodedEntry{term: term, index: nextIndex, entryType: raftpb.EntryType(entryType)}
-			d.entry.Term, d.entry.Index, d.entry.Type, d.entry.Data = &d.term, &d.index, &d.entryType, data
-			*entry = &d.entry
+		if c.Bytes(&entry.Data); c.IsDecoding() {
+			entry.Index, entry.Type = nextIndex, raftpb.EntryType(entryType)
 			nextIndex++
 		}
 	})

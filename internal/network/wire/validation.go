@@ -19,7 +19,7 @@ const maxRaftCounter = math.MaxInt64
 // Validate checks a message from the node sender.
 func (m *Raft) Validate(sender kv.NodeID) error {
 	switch {
-	case m.From.Node() != sender || m.From == m.To:
+	case m.From.Node() != sender || m.From.Node() == m.To.Node():
 		return fmt.Errorf("from=%d is not a replica on node_id=%d", m.From, sender)
 	case m.Term == 0 || max(m.Term, m.Index) > maxRaftCounter:
 		// Raft takes a message without a term for a local one.
@@ -29,13 +29,13 @@ func (m *Raft) Validate(sender kv.NodeID) error {
 	}
 	previousTerm := m.LogTerm
 	for _, entry := range m.Entries {
-		if entry.GetTerm() < max(previousTerm, 1) || entry.GetTerm() > m.Term {
-			return fmt.Errorf("index=%d has term=%d, expected %d to %d", entry.GetIndex(), entry.GetTerm(), previousTerm, m.Term)
+		if entry.Term < max(previousTerm, 1) || entry.Term > m.Term {
+			return fmt.Errorf("index=%d has term=%d, expected %d to %d", entry.Index, entry.Term, previousTerm, m.Term)
 		}
-		if entryType := entry.GetType(); entryType != raftpb.EntryNormal && entryType != raftpb.EntryConfChangeV2 {
-			return fmt.Errorf("index=%d has entry_type=%d", entry.GetIndex(), entryType)
+		if entryType := entry.Type; entryType != raftpb.EntryNormal && entryType != raftpb.EntryConfChangeV2 {
+			return fmt.Errorf("index=%d has entry_type=%d", entry.Index, entryType)
 		}
-		previousTerm = entry.GetTerm()
+		previousTerm = entry.Term
 	}
 	return nil
 }

@@ -21,9 +21,9 @@ func TestInconsistentRaftMessageIsRejected(t *testing.T) {
 		"context":                 func(m *Raft) { m.Context = []byte("short") },
 		"entry of a later term":   func(m *Raft) { m.Term = 4 },
 		"decreasing terms":        func(m *Raft) { m.LogTerm = 6 },
-		"unknown entry type":      func(m *Raft) { m.Entries[0].Type = raftpb.EntryConfChange.Enum() },
+		"unknown entry type":      func(m *Raft) { m.Entries[0].Type = raftpb.EntryConfChange },
 	} {
-		message := &Raft{Type: uint8(raftpb.MsgApp), From: sender, To: receiver, Term: 7, LogTerm: 5, Entries: []*raftpb.Entry{{Term: new(uint64(5))}}}
+		message := &Raft{Type: uint8(raftpb.MsgApp), From: sender, To: receiver, Term: 7, LogTerm: 5, Entries: []RaftEntry{{Term: 5}}}
 		change(message)
 		if err := message.Validate(sender.Node()); (err == nil) != (name == "valid") {
 			t.Errorf("%s: error=%v", name, err)

@@ -3,8 +3,6 @@ package replica
 import (
 	"encoding/binary"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -56,7 +54,7 @@ type logRecord struct {
 	id                                kv.ReplicaID
 	term, vote, commitIndex, logEpoch uint64
 	firstIndex                        uint64
-	entries                           []*raftpb.Entry
+	entries                           []wire.RaftEntry
 	// isEpochProvisional is set until the checkpoint that began logEpoch is durable.
 	isEpochProvisional bool
 }
@@ -87,11 +85,11 @@ func (h *Host) encode(value codec.Value) []byte {
 	return h.encoder.Buffer()
 }
 
-func (r *Replica) appendRecord(entries []*raftpb.Entry) {
+func (r *Replica) appendRecord(entries []wire.RaftEntry) {
 	record := logRecord{group: r.group, id: r.id, term: r.term, vote: r.vote, commitIndex: r.commitIndex, logEpoch: r.logEpoch, entries: entries}
 	record.isEpochProvisional = r.receiver.isInstalling
 	if len(entries) > 0 {
-		record.firstIndex = entries[0].GetIndex()
+		record.firstIndex = entries[0].Index
 	}
 	r.logPosition, r.needsCheckpoint = r.host.config.AppendLog(r.host.encode(&record)), true
 }

@@ -6,11 +6,10 @@ import (
 	"reflect"
 	"testing"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/codec/codectest"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 )
@@ -34,7 +33,7 @@ func makeCheckpoint() *checkpoint {
 func makeRecord(term, firstIndex, lastIndex uint64) *logRecord {
 	record := &logRecord{group: 1, id: 1, term: term, vote: term, commitIndex: 10, logEpoch: 5, firstIndex: firstIndex}
 	for index := firstIndex; index <= lastIndex; index++ {
-		record.entries = append(record.entries, &raftpb.Entry{Term: new(term), Index: new(index), Type: raftpb.EntryNormal.Enum(), Data: []byte("data")})
+		record.entries = append(record.entries, wire.RaftEntry{Term: term, Index: index, Data: []byte("data")})
 	}
 	return record
 }

@@ -36,7 +36,7 @@ func (r *Replica) detectContradiction(message *wire.Raft) bool {
 	}
 	index, leaderTerm := min(r.commitIndex, message.Index+uint64(len(message.Entries))), message.LogTerm
 	if index > message.Index {
-		leaderTerm = message.Entries[index-message.Index-1].GetTerm()
+		leaderTerm = message.Entries[index-message.Index-1].Term
 	}
 	// The term of a compacted entry is known only to be at most compactedTerm.
 	ownTerm := r.getEntryTerm(max(index, r.log.compactedIndex))

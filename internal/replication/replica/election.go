@@ -78,7 +78,8 @@ func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
 	}
 	if r.isSupporting() {
 		if request.GetType() == raftpb.MsgPreVote {
-			r.deferredPreVote = request
+			r.deferredPreVote = &wire.Raft{}
+			r.deferredPreVote.SetRaftMessage(request.ToRaftMessage()) // The request is valid only during the call.
 			r.queryLeader()
 		}
 		return false

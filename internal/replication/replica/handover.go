@@ -245,7 +245,7 @@ func (l *Loader) replayFreezes() {
 	for _, r := range l.replicas {
 		for _, entry := range r.log.getEntriesAfter(r.appliedIndex)[:r.commitIndex-r.appliedIndex] {
 			if freeze := findFreeze(entry); freeze != nil {
-				freezes = append(freezes, loggedFreeze{Freeze: freeze, replica: r, index: entry.GetIndex()})
+				freezes = append(freezes, loggedFreeze{Freeze: freeze, replica: r, index: entry.Index})
 			}
 		}
 	}
@@ -257,8 +257,8 @@ func (l *Loader) replayFreezes() {
 	}
 }
 
-func findFreeze(entry *raftpb.Entry) *command.Freeze {
-	if entry.GetType() != raftpb.EntryNormal {
+func findFreeze(entry wire.RaftEntry) *command.Freeze {
+	if entry.Type != raftpb.EntryNormal {
 		return nil
 	}
 	return command.FindFreeze(entry.Data)

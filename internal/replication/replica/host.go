@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
@@ -43,6 +44,10 @@ type Host struct {
 	session   *mvcc.Session
 	workspace *groupstate.Workspace
 	encoder   codec.Codec
+	// entryBuffers holds the data of the memory logs.
+	entryBuffers bufferpool.Pool
+	// outgoing is the Raft message that is being sent.
+	outgoing wire.Raft
 
 	byGroup  map[kv.GroupID]*Replica
 	replicas []*Replica

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/codec/codectest"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -13,7 +14,7 @@ import (
 
 // makeLoader returns a Loader with one replica whose checkpoint is at index 10.
 func makeLoader() (*Loader, *Replica) {
-	r := &Replica{group: 1, id: 1, term: 3, logEpoch: 5, appliedIndex: 10, log: memoryLog{hostByteCount: new(int)}}
+	r := &Replica{group: 1, id: 1, term: 3, logEpoch: 5, appliedIndex: 10, log: memoryLog{hostByteCount: new(int), buffers: &bufferpool.Pool{}}}
 	r.log.reset(10, 3)
 	stored := &directory.Directory{Version: 1, Groups: []directory.Group{{}, {Replicas: []kv.ReplicaID{1, 3}}}}
 	return &Loader{directory: stored, replicas: []*Replica{r}, byGroup: map[kv.GroupID]*Replica{1: r}, hasGap: map[kv.GroupID]bool{}}, r
@@ -46,7 +47,7 @@ func TestReplayRebuildsTheLogAfterTheCheckpoint(t *testing.T) {
 		replayRecords(t, loader, test.records...)
 		var terms []uint64
 		for _, entry := range r.log.getEntriesAfter(10) {
-			terms = append(terms, entry.GetTerm())
+			terms = append(terms, entry.Term)
 		}
 		if !slices.Equal(terms, test.expectedTerms) || r.vote != test.expectedVote || loader.hasGap[1] {
 			t.Errorf("%s: terms=%v vote=%d gap=%t, expected %v, %d and no gap", name, terms, r.vote, loader.hasGap[1], test.expectedTerms, test.expectedVote)

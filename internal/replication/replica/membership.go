@@ -208,7 +208,7 @@ func (h *Host) newReplica(group kv.GroupID, id kv.ReplicaID) *Replica {
 	h.config.Registry.setHosted(group, true)
 	return &Replica{
 		host: h, context: h.context, group: group, id: id,
-		log: memoryLog{hostByteCount: &h.retainedBytes}, state: groupstate.New(h.workspace),
+		log: memoryLog{hostByteCount: &h.retainedBytes, buffers: &h.entryBuffers}, state: groupstate.New(h.workspace),
 	}
 }
 

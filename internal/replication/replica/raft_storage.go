@@ -2,10 +2,11 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // raftStorage implements raft.Storage.
@@ -26,10 +27,10 @@ func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, erro
 	byteCount := uint64(0)
 	for index, entry := range entries {
 		if byteCount += uint64(len(entry.Data) + entryOverheadBytes); index > 0 && byteCount > maxBytes {
-			return slices.Clip(entries[:index]), nil
+			return wire.ToRaftEntries(entries[:index]), nil
 		}
 	}
-	return slices.Clip(entries), nil
+	return wire.ToRaftEntries(entries), nil
 }
 
 func (s *raftStorage) Term(index uint64) (uint64, error) {
@@ -41,7 +42,7 @@ func (s *raftStorage) Term(index uint64) (uint64, error) {
 	case index > s.log.getLastIndex():
 		return 0, raft.ErrUnavailable
 	default:
-		return s.log.getEntriesAfter(index - 1)[0].GetTerm(), nil
+		return s.log.getEntriesAfter(index - 1)[0].Term, nil
 	}
 }
 

@@ -292,7 +292,7 @@ func (r *Replica) handleReady() {
 		r.leadership.isProbing = false
 	}
 	if committed != nil {
-		r.apply(committed.GetEntries())
+		r.apply(r.log.getEntriesAfter(r.appliedIndex)[:len(committed.GetEntries())])
 		for _, response := range committed.GetResponses() {
 			r.step(response)
 		}
@@ -308,9 +308,10 @@ func (r *Replica) persist(message *raftpb.Message, mustSync bool) {
 	if message.Snapshot != nil {
 		r.installSnapshot()
 	}
-	r.log.append(message.Entries)
+	entries := wire.FromRaftEntries(message.Entries)
+	r.log.append(entries)
 	if mustSync && r.isInitialized() {
-		r.appendRecord(message.Entries)
+		r.appendRecord(entries)
 	}
 	r.deliverWhenDurable(message.Responses)
 }
@@ -359,7 +360,8 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	if isCommitOnly || !r.context.Liveness.IsVerified(to.Node()) {
 		return
 	}
-	converted := wire.FromRaftMessage(message)
+	converted := &r.host.outgoing
+	converted.SetRaftMessage(message)
 	switch messageType {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		converted.Commit = r.commitIndex
@@ -372,22 +374,23 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 		converted.MatchedIndex = r.matchedIndex
 	}
 	r.send(to, converted)
+	*converted = wire.Raft{}
 }
 
 func (r *Replica) send(to kv.ReplicaID, message wire.Message) {
 	r.context.Send(to.Node(), wire.Envelope{Group: r.group, Body: message})
 }
 
-func (r *Replica) apply(entries []*raftpb.Entry) {
+func (r *Replica) apply(entries []wire.RaftEntry) {
 	for _, entry := range entries {
-		r.appliedIndex, r.appliedTerm, r.needsCheckpoint = entry.GetIndex(), entry.GetTerm(), true
+		r.appliedIndex, r.appliedTerm, r.needsCheckpoint = entry.Index, entry.Term, true
 		switch {
-		case entry.GetType() == raftpb.EntryConfChangeV2:
+		case entry.Type == raftpb.EntryConfChangeV2:
 			r.applyMembershipChange(entry.Data)
 		case len(entry.Data) == 0:
-			if r.leadership != nil && r.leaseholder == nil && entry.GetTerm() == r.term && !r.isWitness() {
+			if r.leadership != nil && r.leaseholder == nil && entry.Term == r.term && !r.isWitness() {
 				r.context.Clock.Observe(r.state.GetThreshold())
-				r.leadership.lastIndex = entry.GetIndex()
+				r.leadership.lastIndex = entry.Index
 				r.leaseholder = leaseholder.New(r.host.config.Services, r.group, r, r.state)
 				r.announceLease()
 				r.activate()
@@ -397,7 +400,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 				r.stopForMalformedEntry(err)
 			}
 			if r.leaseholder != nil {
-				r.leaseholder.ObserveApplied(r.leadership.takeDirectAckIndex(entry.GetIndex()))
+				r.leaseholder.ObserveApplied(r.leadership.takeDirectAckIndex(entry.Index))
 			}
 			if event := r.state.TakeHandoverEvent(); event != nil {
 				r.observeHandover(event)

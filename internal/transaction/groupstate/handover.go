@@ -138,10 +138,10 @@ func (s *State) extractHandoverState(spans kv.SpanSet) *State {
 		for _, encoded := range e.listEncodedLocks() {
 			inside, outside := partitionLock(decodeStored(&s.storedDecoder, encoded).(*command.Lock), encoded, spans)
 			if inside != nil {
-				handoverState.getOrCreateTransactionState(e.id).appendLock(inside)
+				handoverState.getOrCreateTransactionState(e.id).appendEncodedLock(inside, &s.storedDecoder)
 			}
 			if outside != nil {
-				kept.appendLock(outside)
+				kept.appendEncodedLock(outside, &s.storedDecoder)
 			}
 		}
 		if e.hasRecord() && spans.Contains(e.decode().Meta.RecordKey) {
@@ -154,7 +154,7 @@ func (s *State) extractHandoverState(spans kv.SpanSet) *State {
 		}
 	}
 	for _, id := range emptied {
-		s.deleteTransactionState(id)
+		s.deleteTransactionState(s.findTransactionState(id))
 	}
 	for _, k := range s.counters.listCounters(func(k *counter) bool { return spans.Contains(k.key) }) {
 		s.counters.removeCounter(k)
@@ -205,7 +205,7 @@ func (s *State) mergeHandoverState(encoded []byte) error {
 	for _, added := range handoverState.listTransactionStates() {
 		e := s.getOrCreateTransactionState(added.id)
 		for _, lock := range added.listEncodedLocks() {
-			e.appendLock(lock)
+			e.appendEncodedLock(lock, &s.storedDecoder)
 		}
 		if added.hasRecord() {
 			e.copyRecord(added)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -21,6 +22,9 @@ type Workspace struct {
 	// entryDecoder holds the command that is being applied, and storedDecoder an earlier one.
 	entryDecoder, storedDecoder command.Decoder
 	freeCounters                hashtable.FreeList[counter]
+	freeExtras                  hashtable.FreeList[extraTransactionState]
+	// buffers holds the encoded locks and records.
+	buffers bufferpool.Pool
 }
 
 // NewWorkspace returns a Workspace that writes to session.
@@ -54,7 +58,7 @@ func New(workspace *Workspace) *State {
 	return &State{Workspace: workspace}
 }
 
-// Apply applies the data of one entry, and keeps it. The state is unusable after an error.
+// Apply applies the data of one entry, and copies what it keeps. The state is unusable after an error.
 func (s *State) Apply(entry []byte) error {
 	prefetchBytes(entry)
 	threshold, commands, err := command.DecodeHeader(entry)
@@ -102,8 +106,8 @@ func (s *State) applyCommand(decoded command.Command, encoded []byte) error {
 	case *command.Fence:
 		s.addFence(decoded.ID)
 	case *command.Cleanup:
-		if status, _ := s.FindRecordStatus(decoded.ID); status.IsCommitted {
-			s.deleteTransactionState(decoded.ID)
+		if e := s.findTransactionState(decoded.ID); e != nil && e.hasRecord() && e.extra.status.IsCommitted {
+			s.deleteTransactionState(e)
 		}
 	case *command.UpdateDirectory:
 		if decoded.Version == s.directoryChanges.GetVersion()+1 {
@@ -122,10 +126,11 @@ func (s *State) applyCommand(decoded command.Command, encoded []byte) error {
 func (s *State) applyLock(lock *command.Lock, encoded []byte) {
 	prepare := &lock.Prepare
 	e := s.getOrCreateTransactionState(prepare.Transaction.ID)
-	e.appendLock(encoded)
+	e.appendLock(s.buffers.CopyBytes(encoded), lock)
 	s.addPending(lock)
 	if prepare.Staging != nil {
-		e.getOrCreateExtra().recordCommand, e.getOrCreateExtra().status = encoded, RecordStatus{Timestamp: lock.LockTimestamp}
+		s.setRecordCommand(e, encoded)
+		e.extra.status = RecordStatus{Timestamp: lock.LockTimestamp}
 	}
 	if prepare.OneEntry {
 		s.session.PutOutcome(prepare.Transaction.RecordKey, prepare.Transaction.ID, lock.LockTimestamp)
@@ -137,7 +142,7 @@ func (s *State) applyLock(lock *command.Lock, encoded []byte) {
 // keeps no record: a receipt or a passed deadline, without an outcome, means aborted.
 func (s *State) applyDecide(decide *command.Decide, encoded []byte) {
 	if decide.Record != nil {
-		s.getOrCreateTransactionState(decide.ID).getOrCreateExtra().recordCommand = encoded
+		s.setRecordCommand(s.getOrCreateTransactionState(decide.ID), encoded)
 	}
 	e := s.findTransactionState(decide.ID)
 	hasRecord := e != nil && e.hasRecord()
@@ -150,7 +155,7 @@ func (s *State) applyDecide(decide *command.Decide, encoded []byte) {
 		s.resolve(decide.ID, decide.CommitTimestamp)
 	default:
 		if hasRecord {
-			e.extra.recordCommand = nil
+			s.setRecordCommand(e, nil)
 		}
 		s.resolve(decide.ID, 0)
 	}
@@ -174,9 +179,9 @@ func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 		s.resolveSeveralLocks(e, commitTimestamp)
 	}
 	if e.hasRecord() {
-		e.firstLock, e.extra.laterLocks = nil, nil
+		s.freeLocks(e)
 	} else {
-		s.deleteTransactionState(id)
+		s.deleteTransactionState(e)
 	}
 }
 

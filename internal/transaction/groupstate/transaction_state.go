@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"slices"
@@ -12,12 +13,15 @@ import (
 )
 
 // transactionState is what the group holds for one unfinished transaction. Commands stay
-// encoded, in their log entries: decoding one again is cheaper than the cache
+// encoded, each in its own buffer: decoding one again is cheaper than the cache
 // misses of a decoded copy.
 type transactionState struct {
 	id kv.TransactionID
 	// firstLock is the first landed Lock, or nil once the locks are resolved.
 	firstLock []byte
+	// minLockTimestamp and lockCount summarize the locks, so that a sweep decodes none.
+	minLockTimestamp hlc.Timestamp
+	lockCount        int
 	// extra is nil for the usual single Lock without a record.
 	extra *extraTransactionState
 }
@@ -52,12 +56,38 @@ func (e *transactionState) getOrCreateExtra() *extraTransactionState {
 	return e.extra
 }
 
-func (e *transactionState) appendLock(encoded []byte) {
+// appendLock takes the ownership of encoded, which is the encoding of lock.
+func (e *transactionState) appendLock(encoded []byte, lock *command.Lock) {
+	e.lockCount += len(lock.Prepare.Writes) + len(lock.Prepare.ReadSpans)
 	if e.firstLock == nil {
-		e.firstLock = encoded
+		e.firstLock, e.minLockTimestamp = encoded, lock.LockTimestamp
 	} else {
-		e.getOrCreateExtra().laterLocks = append(e.getOrCreateExtra().laterLocks, encoded)
+		extra := e.getOrCreateExtra()
+		extra.laterLocks, e.minLockTimestamp = append(extra.laterLocks, encoded), min(e.minLockTimestamp, lock.LockTimestamp)
 	}
+}
+
+func (e *transactionState) appendEncodedLock(encoded []byte, decoder *command.Decoder) {
+	e.appendLock(encoded, decodeStored(decoder, encoded).(*command.Lock))
+}
+
+func (w *Workspace) freeLocks(e *transactionState) {
+	w.buffers.FreeBytes(e.firstLock)
+	if e.firstLock, e.lockCount = nil, 0; e.extra != nil {
+		for _, encoded := range e.extra.laterLocks {
+			w.buffers.FreeBytes(encoded)
+		}
+		e.extra.laterLocks = nil
+	}
+}
+
+// setRecordCommand copies encoded. If that is nil, it deletes the record.
+func (w *Workspace) setRecordCommand(e *transactionState, encoded []byte) {
+	if e.extra == nil {
+		e.extra = w.freeExtras.Take()
+	}
+	w.buffers.FreeBytes(e.extra.recordCommand)
+	e.extra.recordCommand = w.buffers.CopyBytes(encoded)
 }
 
 func (e *transactionState) hasRecord() bool { return e.extra != nil && e.extra.recordCommand != nil }
@@ -103,7 +133,7 @@ func (e *transactionState) listEncodedLocks() [][]byte {
 func (e *transactionState) decode() *Transaction {
 	transaction := &Transaction{}
 	if e.hasRecord() {
-		switch decoded := decodeStored(&command.Decoder{}, e.extra.recordCommand).(type) {
+		switch decoded := decodeStored(&command.Decoder{}, bytes.Clone(e.extra.recordCommand)).(type) {
 		case *command.Lock:
 			transaction.Meta, transaction.Record = decoded.Prepare.Transaction, decoded.Prepare.Staging
 		case *command.Decide:
@@ -111,7 +141,7 @@ func (e *transactionState) decode() *Transaction {
 		}
 	}
 	for _, encoded := range e.listEncodedLocks() {
-		lock := decodeStored(&command.Decoder{}, encoded).(*command.Lock)
+		lock := decodeStored(&command.Decoder{}, bytes.Clone(encoded)).(*command.Lock)
 		transaction.Meta, transaction.Locks = lock.Prepare.Transaction, append(transaction.Locks, lock)
 	}
 	return transaction
@@ -130,18 +160,21 @@ func (e *transactionState) code(c *codec.Codec) {
 	if !c.IsDecoding() {
 		return
 	}
+	decoder := &command.Decoder{}
 	isCommand := func(encoded []byte, kinds ...command.Kind) bool {
-		decoded, _, err := new(command.Decoder).DecodeCommand(encoded)
+		decoded, _, err := decoder.DecodeCommand(encoded)
 		return err == nil && slices.Contains(kinds, decoded.GetKind())
 	}
 	if slices.ContainsFunc(locks, func(encoded []byte) bool { return !isCommand(encoded, command.KindLock) }) ||
 		(extra.recordCommand != nil && !isCommand(extra.recordCommand, command.KindLock, command.KindDecide)) {
 		c.Fail("transaction %v has a malformed lock or record", e.id)
+		return
 	}
-	if len(locks) > 0 {
-		e.firstLock, extra.laterLocks = locks[0], locks[1:]
+	extra.recordCommand = bytes.Clone(extra.recordCommand)
+	e.extra = new(extra)
+	for _, encoded := range locks {
+		e.appendEncodedLock(bytes.Clone(encoded), decoder)
 	}
-	e.extra = &extra
 }
 
 func (s *State) findTransactionState(id kv.TransactionID) *transactionState {
@@ -155,7 +188,13 @@ func (s *State) getOrCreateTransactionState(id kv.TransactionID) *transactionSta
 	return s.transactions.Insert(id.Hash(), transactionState{id: id})
 }
 
-func (s *State) deleteTransactionState(id kv.TransactionID) {
+func (s *State) deleteTransactionState(deleted *transactionState) {
+	if s.freeLocks(deleted); deleted.extra != nil {
+		s.buffers.FreeBytes(deleted.extra.recordCommand)
+		*deleted.extra = extraTransactionState{}
+		s.freeExtras.Free(deleted.extra)
+	}
+	id := deleted.id
 	s.transactions.Delete(id.Hash(), func(e *transactionState) bool { return e.id == id })
 }
 
@@ -194,9 +233,7 @@ func (s *State) ListTransactions() []*Transaction {
 // CountLocksAndRecords returns the numbers of locks, records and STAGING records.
 func (s *State) CountLocksAndRecords() (lockCount, recordCount, stagingCount int) {
 	for e := range s.transactions.IterateValues() {
-		for lock := range e.iterateLocks(&s.storedDecoder) {
-			lockCount += len(lock.Prepare.Writes) + len(lock.Prepare.ReadSpans)
-		}
+		lockCount += e.lockCount
 		if e.hasRecord() {
 			recordCount++
 			if !e.extra.status.IsCommitted {
@@ -215,8 +252,8 @@ func (s *State) GetCompleteTimestamp() hlc.Timestamp {
 		complete = min(complete, frozen.completeTimestamp)
 	}
 	for e := range s.transactions.IterateValues() {
-		for lock := range e.iterateLocks(&s.storedDecoder) {
-			complete = min(complete, lock.LockTimestamp)
+		if e.firstLock != nil {
+			complete = min(complete, e.minLockTimestamp)
 		}
 	}
 	return complete

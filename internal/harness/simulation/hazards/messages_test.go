@@ -36,9 +36,9 @@ func matchMembershipChange(changeTypes ...raftpb.ConfChangeType) messageClass {
 	}
 	return func(body wire.Message) bool {
 		message, isRaft := body.(*wire.Raft)
-		return isRaft && slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool {
+		return isRaft && slices.ContainsFunc(message.Entries, func(entry wire.RaftEntry) bool {
 			change := &raftpb.ConfChangeV2{}
-			return entry.GetType() == raftpb.EntryConfChangeV2 && proto.Unmarshal(entry.Data, change) == nil && slices.EqualFunc(change.Changes, changeTypes, hasType)
+			return entry.Type == raftpb.EntryConfChangeV2 && proto.Unmarshal(entry.Data, change) == nil && slices.EqualFunc(change.Changes, changeTypes, hasType)
 		})
 	}
 }
@@ -97,7 +97,7 @@ var (
 	}
 	freezeAppends messageClass = func(body wire.Message) bool {
 		message, isRaft := body.(*wire.Raft)
-		return isRaft && slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool { return command.FindFreeze(entry.Data) != nil })
+		return isRaft && slices.ContainsFunc(message.Entries, func(entry wire.RaftEntry) bool { return command.FindFreeze(entry.Data) != nil })
 	}
 )
 

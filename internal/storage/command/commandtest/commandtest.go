@@ -6,8 +6,6 @@ import (
 	"reflect"
 	"strings"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -16,8 +14,6 @@ import (
 // FillValue sets every field at random, so a field that Code omits fails the round trip.
 func FillValue(random *rand.Rand, value reflect.Value) {
 	switch {
-	case value.Type() == reflect.TypeFor[[]*raftpb.Entry]():
-		// Their indexes depend on the message, so the caller sets them.
 	case value.Type() == reflect.TypeFor[kv.SpanSet]():
 		value.Set(reflect.ValueOf(kv.MakeSpanSet([]kv.Span{kv.MakePointSpan([]byte{byte(random.Uint32())})})))
 	case value.CanUint():
