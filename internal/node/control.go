@@ -81,7 +81,12 @@ func (c *control) handle(envelope *wire.Envelope) {
 		c.observeDirectoryVersion(envelope.From, body.DirectoryVersion)
 		c.node.liveness.SendLagReport(envelope.From)
 	case *wire.HeartbeatReply:
+		wasVerified := c.node.liveness.IsVerified(envelope.From)
 		c.node.liveness.HandleReply(envelope.From, body)
+		if c.context.Incarnation == 1 && !wasVerified {
+			// A peer drops its responses until its directory lists this node.
+			c.resendCallsTo(envelope.From)
+		}
 		c.observeDirectoryVersion(envelope.From, body.DirectoryVersion)
 		c.node.liveness.ObserveRoundTrip(envelope.From, body, c.context.Now)
 	case *wire.LagReport:
@@ -94,6 +99,12 @@ func (c *control) handle(envelope *wire.Envelope) {
 		c.handleDirectoryRequest(envelope.From, body)
 	case *wire.DirectoryOffer:
 		c.adoptDirectory(body.Changes)
+	}
+}
+
+func (c *control) resendCallsTo(peer kv.NodeID) {
+	for _, l := range c.node.loops {
+		l.post(func() { l.router.ResendTo(peer) })
 	}
 }
 

@@ -46,16 +46,20 @@ func MoveNode(current *directory.Directory, id kv.NodeID, address string) *direc
 	return next
 }
 
-// ReinstateNode returns the next directory, in which the displaced node id is
-// active again, or nil if it is retired or not displaced. It displaces only later
-// nodes, so two running nodes cannot displace each other forever.
+// ReinstateNode returns the next directory, in which the running node id has its
+// address again, or nil if it is retired or no store has joined there. It displaces only
+// later nodes, so two running nodes cannot displace each other forever.
 func ReinstateNode(current *directory.Directory, id kv.NodeID) *directory.Directory {
 	node := current.FindNode(id)
-	if node.Retired || node.State != directory.NodeDisplaced {
+	hasSuccessor := node.State == directory.NodeDecommissioning &&
+		slices.ContainsFunc(current.Nodes[id:], func(later directory.Node) bool { return later.Address == node.Address && later.IsMember() })
+	if node.Retired || (node.HasAddress() && !hasSuccessor) {
 		return nil
 	}
 	next := current.MakeSuccessor()
-	next.FindNode(id).State = directory.NodeActive
+	if !node.HasAddress() {
+		next.FindNode(id).State = directory.NodeActive
+	}
 	displaceNodes(next.Nodes[id:], node.Address)
 	return next
 }

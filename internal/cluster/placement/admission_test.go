@@ -62,3 +62,13 @@ func TestUnknownOrChangedZoneIsRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestReturningDecommissioningNodeDisplacesItsSuccessor(t *testing.T) {
+	d := buildDirectory(t, 3)
+	d.FindNode(1).State = directory.NodeDecommissioning
+	_, next, _ := AdmitNode(d, 99, "host-1", "a")
+	if next = ReinstateNode(next, 1); next == nil || next.FindNode(1).State != directory.NodeDecommissioning || ReinstateNode(next, 1) != nil {
+		t.Fatalf("directory=%+v, expected one change after which node 1 is still decommissioning", next)
+	}
+	requireDisplacedNodes(t, next, 4)
+}
