@@ -18,6 +18,8 @@ type control struct {
 	*loop
 	session  *mvcc.Session
 	identity identity
+	// hasJoinedInThisRun is false for an initial member, which every directory lists.
+	hasJoinedInThisRun bool
 
 	livenessDueAt      time.Duration
 	hasLivenessChanged bool
@@ -40,7 +42,7 @@ type syncWaiter struct {
 }
 
 func newControl(n *Node, stored identity) *control {
-	c := &control{session: n.config.Store.NewSession(), identity: stored}
+	c := &control{session: n.config.Store.NewSession(), identity: stored, hasJoinedInThisRun: stored.incarnation == 1 && n.GetDirectory().Version > 1}
 	n.liveness = liveness.NewTracker(liveness.Config{
 		NodeID: n.id, Clock: n.clock, Metrics: n.config.Metrics,
 		ReadMonotonic: n.environment.ReadMonotonic, ReadWallClock: n.environment.ReadWallClock,
@@ -83,7 +85,7 @@ func (c *control) handle(envelope *wire.Envelope) {
 	case *wire.HeartbeatReply:
 		wasVerified := c.node.liveness.IsVerified(envelope.From)
 		c.node.liveness.HandleReply(envelope.From, body)
-		if c.context.Incarnation == 1 && !wasVerified {
+		if c.hasJoinedInThisRun && !wasVerified {
 			// A peer drops its responses until its directory lists this node.
 			c.resendCallsTo(envelope.From)
 		}

@@ -243,7 +243,7 @@ func (l *loop) sendFrame(frame *outgoingFrame) {
 		return
 	}
 	frame.Reset(encoded[:0])
-	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, LogPosition: l.node.durablePosition.Load()}
+	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, Incarnation: uint64(l.node.run.Incarnation), LogPosition: l.node.durablePosition.Load()}
 	header.Code(&frame.Codec)
 	if !l.node.isSilenced.Load() {
 		l.node.environment.SendFrame(l.context.LoopIndex, frame.to, encoded)
@@ -268,7 +268,7 @@ func (l *loop) sendPending() {
 		return !frame.isPending
 	})
 	if len(l.siblings) > 0 {
-		l.node.distributeEnvelopes(l.siblings)
+		l.node.distributeEnvelopes(l.siblings, nil)
 		clear(l.siblings)
 		l.siblings = l.siblings[:0]
 	}

@@ -18,7 +18,7 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 	header, envelopes, err := wire.DecodeFrame(from, bytes.Clone(frame), *buffer)
 	if err == nil {
 		n.liveness.ObserveFrame(from, header, len(envelopes) > 0 && n.findLoop(&envelopes[0]) != n.control.loop)
-		n.distributeEnvelopes(envelopes)
+		n.distributeEnvelopes(envelopes, &header)
 	}
 	clear(envelopes)
 	*buffer = envelopes[:0]
@@ -26,8 +26,9 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 	return err
 }
 
-// distributeEnvelopes queues envelopes with one lock acquisition per loop.
-func (n *Node) distributeEnvelopes(envelopes []wire.Envelope) {
+// distributeEnvelopes queues envelopes with one lock acquisition per loop. header is
+// nil for the node's own messages.
+func (n *Node) distributeEnvelopes(envelopes []wire.Envelope, header *wire.FrameHeader) {
 	var buffer [256]*loop
 	targets := buffer[:0]
 	for index := range envelopes {
@@ -38,6 +39,12 @@ func (n *Node) distributeEnvelopes(envelopes []wire.Envelope) {
 			continue
 		}
 		l.mutex.Lock()
+		// A shard must get no message of a peer's previous run after one of its next run, so
+		// the check needs the mutex. The control loop tells the sender that it is superseded.
+		if header != nil && l != n.control.loop && n.liveness.IsSuperseded(envelopes[first].From, header) {
+			l.mutex.Unlock()
+			continue
+		}
 		for index := first; index < len(targets); index++ {
 			if targets[index] == l {
 				l.inbox.envelopes, targets[index] = append(l.inbox.envelopes, envelopes[index]), nil

@@ -25,7 +25,6 @@ const (
 
 // exchange is the heartbeat state of one peer. Times are monotonic.
 type exchange struct {
-	runIncarnation uint32
 	promiseExpiry  time.Duration
 	grantedCeiling hlc.Timestamp
 	// awaitingResponseSince is when the oldest unanswered heartbeat was sent, or zero.
@@ -56,23 +55,6 @@ func (t *Tracker) iteratePeers() iter.Seq[*peer] {
 			}
 		}
 	}
-}
-
-func (p *peer) acceptRun(run wire.Run) {
-	p.runIncarnation = run.Incarnation
-	p.incarnation.Store(max(run.Incarnation, p.incarnation.Load()))
-	p.logPosition.Store(run.LogPosition)
-	p.runID.Store(run.ID)
-}
-
-func (p *peer) getRun() wire.Run {
-	return wire.Run{Incarnation: p.runIncarnation, ID: p.runID.Load(), LogPosition: p.logPosition.Load()}
-}
-
-// continuesRun reports whether the run that began as start is the run seen, or a
-// later one that still has everything that was seen.
-func continuesRun(start, seen wire.Run) bool {
-	return start.ID == seen.ID || (start.Incarnation > seen.Incarnation && start.LogPosition >= seen.LogPosition)
 }
 
 // SetDirectory must be called before Tick and after each change.
@@ -198,17 +180,10 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		RunID: heartbeat.Run.ID, SentAt: heartbeat.SentAt, KnownRun: p.getRun(),
 		StoragePressure:  t.GetStoragePressure(t.config.NodeID),
 		WallMicroseconds: t.config.ReadWallClock().UnixMicro(),
-		Incarnation:      t.run.Incarnation, DirectoryVersion: t.directory.Version,
+		Run:              t.run, DirectoryVersion: t.directory.Version,
 	}
-	if continuesRun(heartbeat.Run, reply.KnownRun) {
+	if t.admitRun(p, heartbeat.Run) {
 		p.heartbeatAt = now
-		if heartbeat.Run.ID != reply.KnownRun.ID {
-			p.acceptRun(heartbeat.Run)
-			if p.promisedEpoch.Load() != 0 {
-				t.withdrawPromise(p)
-			}
-			t.config.OnChange()
-		}
 		for _, node := range heartbeat.AbandonedNodes {
 			t.markAbandoned(node, now)
 		}
@@ -242,11 +217,15 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	}
 	now := t.config.ReadMonotonic()
 	p := t.getOrCreatePeer(from)
+	if !t.admitRun(p, reply.Run) {
+		// The replier may send no heartbeat to this node, and would then never learn of its rollback.
+		t.config.Send(from, &wire.HeartbeatReply{RunID: reply.Run.ID, KnownRun: p.getRun(), Run: t.run})
+		return
+	}
 	wasSilent := !p.hasReplied(now, suspicionTimeout)
 	p.repliedAt, p.awaitingResponseSince = now, 0
 	p.storagePressure.Store(uint32(reply.StoragePressure))
 	p.wallOffset = time.Duration(reply.WallMicroseconds)*time.Microsecond - now
-	p.incarnation.Store(max(reply.Incarnation, p.incarnation.Load()))
 	if !t.synchronized.Load() {
 		t.followWallClocks(now, 0)
 	}

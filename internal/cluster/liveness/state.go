@@ -66,6 +66,7 @@ func (t *Tracker) GetState() *State {
 // ConfirmDurable reports that a state passed to Config.Persist is synced.
 func (t *Tracker) ConfirmDurable(state *State, now time.Duration) {
 	t.durableCeiling.Store(uint64(max(state.Ceiling, t.GetDurableCeiling())))
+	t.markRunsDurable(state)
 	t.syncPendingSince = 0
 	if state.Ceiling < t.requestedCeiling {
 		t.syncPendingSince = now

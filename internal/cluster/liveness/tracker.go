@@ -71,18 +71,15 @@ type peer struct {
 	// the peer is monitored and a heartbeat interval passed without one.
 	hasSentData, isQuiet atomic.Bool
 	verified             atomic.Bool
-	incarnation          atomic.Uint32
 	// promisedEpoch is the epoch of this node's promise to the peer, or zero.
-	promisedEpoch atomic.Uint64
-	support       atomic.Pointer[Support]
-	// runID and logPosition are those of the peer's latest accepted run.
-	runID           atomic.Uint64
-	logPosition     atomic.Uint64
+	promisedEpoch   atomic.Uint64
+	support         atomic.Pointer[Support]
 	storagePressure atomic.Uint32
 
 	lag peerLag
 
 	exchange // control loop only
+	acceptedRun
 	witnessState
 	abandonment
 }
@@ -121,6 +118,7 @@ func (t *Tracker) Start(run wire.Run, persisted *State) {
 	for _, known := range persisted.Peers {
 		t.getOrCreatePeer(known.Node).acceptRun(known.Run)
 	}
+	t.markRunsDurable(persisted)
 	t.restoreWitnesses(persisted)
 }
 

@@ -64,7 +64,7 @@ func TestUnknownOrChangedZoneIsRejected(t *testing.T) {
 }
 
 func TestReturningDecommissioningNodeDisplacesItsSuccessor(t *testing.T) {
-	d := buildDirectory(t, 3)
+	d := buildDirectory(t, 3).MakeSuccessor()
 	d.FindNode(1).State = directory.NodeDecommissioning
 	_, next, _ := AdmitNode(d, 99, "host-1", "a")
 	if next = ReinstateNode(next, 1); next == nil || next.FindNode(1).State != directory.NodeDecommissioning || ReinstateNode(next, 1) != nil {

@@ -106,8 +106,9 @@ type HeartbeatReply struct {
 	Ceiling          hlc.Timestamp
 	WallMicroseconds int64
 	StoragePressure  StoragePressure
-	Incarnation      uint32
 	DirectoryVersion uint64
+	// Run has the log position at which the replier started.
+	Run Run
 }
 
 func (*HeartbeatReply) GetKind() Kind { return KindHeartbeatReply }
@@ -120,7 +121,7 @@ func (m *HeartbeatReply) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.Ceiling)
 	codec.Int(c, &m.WallMicroseconds)
 	codec.Uint(c, &m.StoragePressure)
-	codec.Uint(c, &m.Incarnation)
+	m.Run.Code(c)
 	codec.Uint(c, &m.DirectoryVersion)
 }
 

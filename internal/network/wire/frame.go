@@ -37,7 +37,7 @@ func (e *Envelope) Code(c *codec.Codec) {
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.
-const FrameHeaderBytes = 24
+const FrameHeaderBytes = 32
 
 // FrameHeader precedes the envelopes of a frame and describes the sender.
 type FrameHeader struct {
@@ -45,6 +45,8 @@ type FrameHeader struct {
 	Clock hlc.Timestamp
 	// RunID is a random number that the sender chose when it started.
 	RunID uint64
+	// Incarnation counts the starts of the sender's store.
+	Incarnation uint64
 	// LogPosition is the durable end of the sender's Raft log.
 	LogPosition uint64
 }
@@ -53,6 +55,7 @@ type FrameHeader struct {
 func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.Clock)
 	codec.Fixed(c, &h.RunID)
+	codec.Fixed(c, &h.Incarnation)
 	codec.Fixed(c, &h.LogPosition)
 }
 

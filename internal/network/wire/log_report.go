@@ -13,15 +13,15 @@ func init() {
 // LogQuery asks Replica, on behalf of a restarted replica, where its log ends.
 type LogQuery struct {
 	Replica kv.ReplicaID
-	// Nonce tells the response from a response to an earlier run.
-	Nonce uint64
+	// RunID is that of the restarted node.
+	RunID uint64
 }
 
 func (*LogQuery) GetKind() Kind { return KindLogQuery }
 
 func (m *LogQuery) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Replica)
-	codec.Fixed(c, &m.Nonce)
+	codec.Fixed(c, &m.RunID)
 }
 
 // LogReport is the response to a LogQuery. It is empty if the replica does not exist and never will.

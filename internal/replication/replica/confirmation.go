@@ -45,7 +45,6 @@ type logReport struct {
 }
 
 type confirmation struct {
-	nonce       uint64
 	nextQueryAt time.Duration
 	reports     map[kv.ReplicaID]logReport
 	// voters is the latest known configuration, which was applied at votersIndex.
@@ -58,7 +57,7 @@ type confirmation struct {
 func (r *Replica) startConfirmation() {
 	if r.context.Incarnation > 1 && r.isInitialized() && !r.isContradicted {
 		r.confirmation = &confirmation{
-			nonce: r.context.Random.Uint64(), reports: map[kv.ReplicaID]logReport{}, voters: r.listAllVoters(), votersIndex: r.appliedIndex,
+			reports: map[kv.ReplicaID]logReport{}, voters: r.listAllVoters(), votersIndex: r.appliedIndex,
 		}
 		r.context.Liveness.CountUnconfirmedReplica(1)
 	}
@@ -169,13 +168,18 @@ func (r *Replica) tickConfirmation() bool {
 	for _, id := range mergeReplicaIDs(c.voters, r.context.Directory.Groups[r.group].Replicas) {
 		r.context.Liveness.Watch(id.Node(), now)
 		if report, isReported := c.reports[id]; r.isReachablePeer(id) && (!isReported || now-report.receivedAt >= logReportLifetime) {
-			r.send(id, &wire.LogQuery{Replica: id, Nonce: c.nonce})
+			r.send(id, &wire.LogQuery{Replica: id, RunID: r.context.Liveness.GetRunID()})
 		}
 	}
 	return true
 }
 
+// handleLogQuery responds only once the sender's previous run is superseded. A delayed append
+// and DirectAck of that run could otherwise commit an entry that the report lacks.
 func (h *Host) handleLogQuery(from kv.NodeID, group kv.GroupID, query *wire.LogQuery) {
+	if !h.context.Liveness.IsRunDurable(from, query.RunID) {
+		return
+	}
 	if r := h.byGroup[group]; r != nil && r.id == query.Replica {
 		r.sendLogReport(from, query)
 	} else if isDelisted(h.context.Directory, group, query.Replica) {
@@ -193,7 +197,7 @@ func (r *Replica) sendLogReport(to kv.NodeID, query *wire.LogQuery) {
 
 func (r *Replica) handleLogReport(from kv.NodeID, response *wire.LogReport) {
 	c := r.confirmation
-	if c == nil || response.Nonce != c.nonce || response.Replica.Node() != from {
+	if c == nil || response.RunID != r.context.Liveness.GetRunID() || response.Replica.Node() != from {
 		return
 	}
 	report := logReport{term: response.Term, end: logEnd{term: response.LastTerm, index: response.LastIndex}, receivedAt: r.context.Now, isEmpty: len(response.Voters) == 0}

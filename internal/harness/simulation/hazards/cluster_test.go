@@ -11,6 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // Each key starts the range of its own group. The groups of alice, audit and
@@ -46,6 +47,8 @@ type script struct {
 	// heals undo the partitions and disk stalls. Each may be called twice.
 	heals         []func()
 	initialCounts map[string]uint64
+	// latestHeaders has the header of each node's latest frame.
+	latestHeaders map[kv.NodeID]wire.FrameHeader
 }
 
 func startScript(t *testing.T) *script { return startScriptWith(t, simulation.Config{}) }
@@ -67,6 +70,7 @@ func startScriptWith(t *testing.T, config simulation.Config) *script {
 	}
 	t.Cleanup(cluster.Close)
 	s := &script{T: t, cluster: cluster, coordinator: cluster.Hosts[6], rival: cluster.Hosts[7], observer: cluster.Hosts[8]}
+	s.latestHeaders = map[kv.NodeID]wire.FrameHeader{}
 	cluster.Network.Interceptor = s.interceptFrame
 	s.waitUntilConverged()
 	s.commitBatch(makePut(alice, "100"), makePut(bob, "100"))

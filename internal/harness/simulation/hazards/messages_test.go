@@ -134,6 +134,7 @@ func (s *script) recordMessages(selected messages) *capture {
 }
 
 func (s *script) interceptFrame(frame *simulation.Frame) simulation.FrameAction {
+	s.latestHeaders[frame.From], _ = (&simulation.Frame{Data: frame.Data[:wire.FrameHeaderBytes]}).Decode()
 	for _, c := range s.captures {
 		if c.isActive && isHost(c.selected.from, frame.From) && isHost(c.selected.to, frame.To) {
 			c.captureMessages(frame)
@@ -221,7 +222,9 @@ func (c *capture) awaitPromise() hlc.Timestamp {
 
 // injectFrame delivers a frame as if the clock of its sender had reached clock.
 func (s *script) injectFrame(from, to *simulation.Host, clock hlc.Timestamp, envelopes ...wire.Envelope) {
-	data := codec.Append(nil, &wire.FrameHeader{Clock: clock})
+	header := s.latestHeaders[from.GetID()]
+	header.Clock = clock
+	data := codec.Append(nil, &header)
 	for _, envelope := range envelopes {
 		data = codec.Append(data, &envelope)
 	}

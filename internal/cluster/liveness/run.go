@@ -1,0 +1,71 @@
+package liveness
+
+import (
+	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// acceptedRun is the latest run of a peer that has all that was seen of its earlier runs.
+type acceptedRun struct {
+	incarnation        atomic.Uint32
+	runID, logPosition atomic.Uint64
+	// durableRunID is the value that runID would have after a restart of this node.
+	durableRunID atomic.Uint64
+}
+
+// acceptRun stores runID before incarnation, so that IsSuperseded never holds for run.
+func (p *peer) acceptRun(run wire.Run) {
+	p.logPosition.Store(run.LogPosition)
+	p.runID.Store(run.ID)
+	p.incarnation.Store(run.Incarnation)
+}
+
+func (p *peer) getRun() wire.Run {
+	return wire.Run{Incarnation: p.incarnation.Load(), ID: p.runID.Load(), LogPosition: p.logPosition.Load()}
+}
+
+// continuesRun reports whether the run that began as start is the run seen, or a
+// later one that still has everything that was seen.
+func continuesRun(start, seen wire.Run) bool {
+	return start.ID == seen.ID || (start.Incarnation > seen.Incarnation && start.LogPosition >= seen.LogPosition)
+}
+
+// admitRun reports whether start is the accepted run of p, or replaces it.
+func (t *Tracker) admitRun(p *peer, start wire.Run) bool {
+	if !continuesRun(start, p.getRun()) {
+		return false
+	}
+	if start.ID != p.runID.Load() {
+		p.acceptRun(start)
+		if p.promisedEpoch.Load() != 0 {
+			t.withdrawPromise(p)
+		}
+		t.config.Persist(t.GetState())
+		t.config.OnChange()
+	}
+	return true
+}
+
+func (t *Tracker) markRunsDurable(state *State) {
+	for _, known := range state.Peers {
+		t.getOrCreatePeer(known.Node).durableRunID.Store(known.Run.ID)
+	}
+}
+
+// IsSuperseded reports whether the frame with header is from a run of node that can
+// no longer be accepted: an earlier one, or a copy's. It is safe for any goroutine.
+func (t *Tracker) IsSuperseded(node kv.NodeID, header *wire.FrameHeader) bool {
+	p := t.getOrCreatePeer(node)
+	return header.Incarnation <= uint64(p.incarnation.Load()) && header.RunID != p.runID.Load()
+}
+
+// IsRunDurable reports whether the runs of node before runID stay superseded after a
+// restart of this node. It is safe for any goroutine.
+func (t *Tracker) IsRunDurable(node kv.NodeID, runID uint64) bool {
+	return t.getOrCreatePeer(node).durableRunID.Load() == runID
+}
+
+// GetRunID returns the ID of this node's run. It is safe for any goroutine after Start.
+func (t *Tracker) GetRunID() uint64 { return t.run.ID }
