@@ -107,7 +107,7 @@ func (s *State) removePending(lock *command.Lock) {
 // finds later sums already stored.
 func (s *State) getBase(key []byte, k *counter) int64 {
 	if !k.hasBase {
-		k.base, _ = s.session.Get(key, k.deltas[0].timestamp-1).ReadInteger()
+		k.base, _ = s.session.PeekVersion(key, k.deltas[0].timestamp-1).ReadInteger()
 		k.hasBase = true
 	}
 	return k.base

@@ -17,6 +17,15 @@ func (s *State) Get(key []byte, at hlc.Timestamp) kv.Version {
 	return s.session.Get(key, at)
 }
 
+// PeekVersion is Get without a copy of a stored value. The version's Value must not
+// be modified, and is valid until the next call on any State of the same session.
+func (s *State) PeekVersion(key []byte, at hlc.Timestamp) kv.Version {
+	if version, found := s.readUnstored(key, at); found {
+		return version
+	}
+	return s.session.PeekVersion(key, at)
+}
+
 // listUnstoredKeys returns the sorted keys in span that have a delta for which accept holds.
 func (s *State) listUnstoredKeys(span kv.Span, accept func(deltas []delta) bool) [][]byte {
 	var keys [][]byte
