@@ -45,14 +45,10 @@ not, those commits are lost. Start the node instead, if its disk still exists.`
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(report.Nodes, func(node clusterstatus.Node) bool {
-			isNamed := arguments[0] == node.Address || arguments[0] == strconv.Itoa(int(node.NodeID))
-			return isNamed && node.State != clusterstatus.NodeStateUp && slices.Contains(report.AwaitedNodeIDs, node.NodeID)
-		})
-		if index < 0 {
+		nodeID := findAwaitedNode(report, arguments[0])
+		if nodeID == 0 {
 			return fmt.Errorf("NODE=%.80q is not the ID or address of a node that is down and that a group waits for; see 'parakv status'", arguments[0])
 		}
-		nodeID := report.Nodes[index].NodeID
 		if err := abandonNode(command.Context(), pool, report.Nodes, nodeID); err != nil {
 			return err
 		}
@@ -60,6 +56,22 @@ not, those commits are lost. Start the node instead, if its disk still exists.`
 		return err
 	}
 	return command
+}
+
+// findAwaitedNode returns the ID of the awaited node that name identifies, or zero if there is
+// none or it is up. The report does not list a displaced node, so only its ID identifies that.
+func findAwaitedNode(report *clusterstatus.Report, name string) uint32 {
+	for _, nodeID := range report.AwaitedNodeIDs {
+		var node clusterstatus.Node
+		index := slices.IndexFunc(report.Nodes, func(listed clusterstatus.Node) bool { return listed.NodeID == nodeID })
+		if index >= 0 {
+			node = report.Nodes[index]
+		}
+		if node.State != clusterstatus.NodeStateUp && (name == strconv.Itoa(int(nodeID)) || (index >= 0 && name == node.Address)) {
+			return nodeID
+		}
+	}
+	return 0
 }
 
 // abandonNode calls every node that is up.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 )
 
 // AbandonNode makes the restarted replicas of all reachable nodes stop waiting for the
@@ -24,12 +25,11 @@ func (n *Node) AbandonNode(id kv.NodeID, done func(error)) {
 	})
 }
 
-// abandonReplacedNode handles a new store that asks to join at the address of a node.
-// That node has the one faulty disk, and its retirement may need a group that waits for it.
-func (c *control) abandonReplacedNode(storeID uint64, address string) {
-	for _, node := range c.context.Directory.Nodes {
-		if node.Address == address && node.StoreID != storeID && node.HasAddress() {
-			c.node.liveness.AbandonNode(node.ID, c.context.Now)
-		}
+// abandonQuarantinedNode ends the wait for the node with the one faulty disk, because
+// the system group may be waiting too. An empty data directory proves no fault: the
+// node's volume may only be unmounted.
+func (c *control) abandonQuarantinedNode(quarantinedStoreID uint64, address string) {
+	if node := placement.FindQuarantinedNode(c.context.Directory, quarantinedStoreID, address); node != nil {
+		c.node.liveness.AbandonNode(node.ID, c.context.Now)
 	}
 }

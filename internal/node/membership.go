@@ -21,8 +21,9 @@ type membership struct {
 	observedSince map[kv.NodeID]time.Duration
 }
 
-// RegisterNode adds a node to the directory.
-func (n *Node) RegisterNode(storeID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error)) {
+// RegisterNode adds a node to the directory. quarantinedStoreID is the previous store
+// of its data directory, or zero.
+func (n *Node) RegisterNode(storeID, quarantinedStoreID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error)) {
 	c := n.control
 	deadline := n.environment.ReadMonotonic() + directoryUpdateTimeout
 	var attempt func(bool)
@@ -31,11 +32,14 @@ func (n *Node) RegisterNode(storeID uint64, address, zone string, done func(kv.N
 			done(0, nil, ErrSystemGroupUnavailable)
 			return
 		}
-		c.abandonReplacedNode(storeID, address)
+		c.abandonQuarantinedNode(quarantinedStoreID, address)
 		id, next, err := placement.AdmitNode(c.context.Directory, storeID, address, zone)
 		if next == nil {
 			done(id, c.context.Directory, err)
 			return
+		}
+		if previous := placement.FindQuarantinedNode(next, quarantinedStoreID, address); previous != nil && previous.State.IsDisplaced() {
+			previous.State = directory.NodeQuarantined
 		}
 		c.updateDirectory(next, deadline, attempt)
 	}
@@ -119,7 +123,7 @@ func (c *control) getHealth(node *directory.Node) placement.Health {
 		repairDelay = livenessTimeout
 	}
 	heartbeatAt := c.node.liveness.GetLastHeartbeatTime(node.ID)
-	isDisplaced := node.State == directory.NodeDisplaced
+	isDisplaced := node.State.IsDisplaced()
 	switch {
 	case node.Retired || (isDisplaced && c.node.liveness.Watch(node.ID, now)):
 		return placement.HealthLost

@@ -199,7 +199,9 @@ func (s *Server) maintainPeerCache(d *driver) {
 	for {
 		if current := d.node.GetDirectory(); current.Version != cachedVersion {
 			cachedVersion = current.Version
-			if err := s.dataDirectory.writePeerCache(membership.DescribeCluster(current)); err != nil {
+			cluster := membership.DescribeCluster(current)
+			cluster.StoreID = current.FindNode(d.node.GetID()).StoreID
+			if err := s.dataDirectory.writePeerCache(cluster); err != nil {
 				s.config.Logger.Warn("could not write the peer cache", "error", err)
 			}
 		}

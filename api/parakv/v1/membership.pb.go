@@ -360,10 +360,12 @@ func (*ReserveResponse) Descriptor() ([]byte, []int) {
 }
 
 type JoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The store that the member's data directory held until it was quarantined, or zero.
+	QuarantinedStoreId uint64 `protobuf:"fixed64,2,opt,name=quarantined_store_id,json=quarantinedStoreId,proto3" json:"quarantined_store_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -401,6 +403,13 @@ func (x *JoinRequest) GetMember() *Member {
 		return x.Member
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetQuarantinedStoreId() uint64 {
+	if x != nil {
+		return x.QuarantinedStoreId
+	}
+	return 0
 }
 
 type JoinResponse struct {
@@ -487,9 +496,10 @@ const file_parakv_v1_membership_proto_rawDesc = "" +
 	"\x0eReserveRequest\x12/\n" +
 	"\tinitiator\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\tinitiator\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\"\x11\n" +
-	"\x0fReserveResponse\"8\n" +
+	"\x0fReserveResponse\"j\n" +
 	"\vJoinRequest\x12)\n" +
-	"\x06member\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\x06member\"E\n" +
+	"\x06member\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\x06member\x120\n" +
+	"\x14quarantined_store_id\x18\x02 \x01(\x06R\x12quarantinedStoreId\"E\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory2\xc3\x01\n" +

@@ -76,7 +76,7 @@ func (d *Directory) describeInconsistency() string {
 		if int(node.ID) != index+1 {
 			return fmt.Sprintf("node_index=%d has node_id=%d, expected %d", index, node.ID, index+1)
 		}
-		if node.State > NodeDisplaced {
+		if node.State > NodeQuarantined {
 			return fmt.Sprintf("node_id=%d has unknown state=%d", node.ID, node.State)
 		}
 	}

@@ -72,3 +72,14 @@ func displaceNodes(nodes []directory.Node, address string) {
 		}
 	}
 }
+
+// FindQuarantinedNode returns the node whose store a joining store at address has
+// replaced, or nil. A store at another address was only a copy.
+func FindQuarantinedNode(d *directory.Directory, quarantinedStoreID uint64, address string) *directory.Node {
+	for index := range d.Nodes {
+		if node := &d.Nodes[index]; quarantinedStoreID != 0 && node.StoreID == quarantinedStoreID && node.Address == address && !node.Retired {
+			return node
+		}
+	}
+	return nil
+}

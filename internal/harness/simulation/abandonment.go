@@ -13,7 +13,7 @@ import (
 const operatorDelay = 10 * time.Second
 
 // abandonDeadNodes is the operator of a healed cluster in which a replica that restarted
-// without a witness waits for a node whose machine is gone.
+// without a witness waits for a node whose machine or disk is gone.
 func (r *run) abandonDeadNodes() error {
 	c := r.cluster
 	var deadNodes []kv.NodeID

@@ -58,6 +58,8 @@ type Cluster struct {
 	metrics *metrics.Set
 	// highestClusterTime is the maximum of the samples of all nodes' clocks.
 	highestClusterTime hlc.Timestamp
+	// storeIDs has the nodes that have started.
+	storeIDs map[kv.NodeID]uint64
 }
 
 // NewCluster bootstraps and starts the nodes. No virtual time has passed when it
@@ -66,7 +68,7 @@ func NewCluster(config Config) (*Cluster, error) {
 	config.NodeCount = cmp.Or(config.NodeCount, directory.ReplicaCount)
 	config.ShardCount = cmp.Or(config.ShardCount, 1)
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
-	c := &Cluster{config: config, random: newRandom(config.Seed, streamCluster), metrics: metrics.New()}
+	c := &Cluster{config: config, random: newRandom(config.Seed, streamCluster), metrics: metrics.New(), storeIDs: map[kv.NodeID]uint64{}}
 	c.tracer = tracer{scheduler: &c.scheduler, output: config.Trace}
 	c.Network = newNetwork(c)
 	layout := directory.Layout{ClusterID: clusterID, GroupCount: config.GroupCount, Settings: config.Settings}

@@ -41,6 +41,8 @@ type Host struct {
 	damage     damage
 	// hasDisplacedNode is set if RestoreDisk replaced the disk of a node with another ID.
 	hasDisplacedNode bool
+	// quarantinedStoreID is the previous store on the disk, if the node discarded it itself.
+	quarantinedStoreID uint64
 	// decommissionedAt is when a decommissioned node last exited, which ends its clients' contact.
 	decommissionedAt time.Duration
 }
@@ -126,7 +128,7 @@ func (h *Host) requestJoin(storeID uint64) {
 			return
 		}
 		peer.schedule(c.Network.ZoneDelay, func() {
-			peer.node.RegisterNode(storeID, h.address, h.Zone, func(id kv.NodeID, admitted *directory.Directory, err error) {
+			peer.node.RegisterNode(storeID, h.quarantinedStoreID, h.address, h.Zone, func(id kv.NodeID, admitted *directory.Directory, err error) {
 				c.tracer.writeLine("%v registered address=%s as node=%d error=%v", peer.host, h.address, id, err)
 				if err != nil || registered || !peer.allowOutput() {
 					return
@@ -178,7 +180,7 @@ func (h *Host) ResumeDisk() {
 func (h *Host) Wipe() {
 	h.Crash(CrashPowerLoss)
 	h.cluster.tracer.writeLine("%v wipe", h)
-	h.disk, h.damage, h.hasDisplacedNode = newDisk(), damageNone, false
+	h.disk, h.damage, h.hasDisplacedNode, h.quarantinedStoreID = newDisk(), damageNone, false, 0
 }
 
 // Destroy wipes the host and keeps it down permanently.
@@ -224,7 +226,9 @@ func (h *Host) handleDataLoss(cause error) {
 		return
 	}
 	h.cluster.tracer.writeLine("%v data loss: %v", h, cause)
+	storeID := h.cluster.storeIDs[h.GetID()]
 	h.Wipe()
+	h.quarantinedStoreID = storeID
 	h.Restart()
 }
 

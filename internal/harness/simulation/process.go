@@ -67,6 +67,9 @@ type eventLoop struct {
 func (h *Host) startProcess(admitted *directory.Directory) {
 	c := h.cluster
 	c.tracer.writeLine("%v start", h)
+	if admitted != nil {
+		c.storeIDs[h.GetID()] = admitted.FindNode(h.GetID()).StoreID
+	}
 	p := &process{cluster: c, host: h, disk: h.disk}
 	p.monotonicOrigin = c.random.sampleDuration(time.Millisecond, time.Hour) - p.ReadMonotonic()
 	p.syncTask = c.newTask(p.runLogSyncs)

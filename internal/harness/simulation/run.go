@@ -124,7 +124,7 @@ func (r *run) finishRound(loss dataLoss) error {
 		// Until its replicas are rebuilt, a group has lost a member.
 		defer r.injector.startFault("repair", fault{func(*injector) func() { return nil }, true})()
 	}
-	if loss == dataLossDeath {
+	if loss == dataLossDeath || loss == dataLossWipe || loss == dataLossRetiredReturn {
 		if err := r.abandonDeadNodes(); err != nil {
 			return fmt.Errorf("abandon dead nodes: %w", err)
 		}

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -112,7 +113,7 @@ func (r *Replica) listRequiredVoters() []kv.ReplicaID {
 	})
 	return slices.DeleteFunc(voters, func(id kv.ReplicaID) bool {
 		node := d.FindNode(id.Node())
-		isLost := liveness.IsAbandoned(id.Node(), r.context.Now) || (node != nil && !node.HasAddress())
+		isLost := liveness.IsAbandoned(id.Node(), r.context.Now) || (node != nil && node.State == directory.NodeQuarantined)
 		return liveness.IsSuspected(id.Node()) && (hasWitness || isLost)
 	})
 }

@@ -100,10 +100,18 @@ func (m *Member) requestAdmission(ctx context.Context, pool *adminclient.Pool, a
 		return Admission{}, err
 	}
 	response, err := parakvv1.NewMembershipClient(connection).Join(ctx,
-		&parakvv1.JoinRequest{Member: m.describeSelf()}, grpc.MaxCallRecvMsgSize(limits.MaxFrameBytes))
+		&parakvv1.JoinRequest{Member: m.describeSelf(), QuarantinedStoreId: m.getQuarantinedStoreID()}, grpc.MaxCallRecvMsgSize(limits.MaxFrameBytes))
 	if err != nil {
 		return Admission{}, fmt.Errorf("join through address=%s: %w", address, err)
 	}
 	admission := Admission{NodeID: kv.NodeID(response.NodeId), Directory: &directory.Directory{}}
 	return admission, codec.Decode(response.Directory, admission.Directory)
+}
+
+// getQuarantinedStoreID returns the store that ran in the data directory before this one, or zero.
+func (m *Member) getQuarantinedStoreID() uint64 {
+	if m.config.Former.StoreID == m.storeID {
+		return 0
+	}
+	return m.config.Former.StoreID
 }

@@ -45,6 +45,8 @@ type Config struct {
 type Cluster struct {
 	ID        uint64   `json:"cluster_id"`
 	Addresses []string `json:"addresses"`
+	// StoreID is the store that was a member of the cluster, or zero if it is unknown.
+	StoreID uint64 `json:"store_id,omitempty"`
 }
 
 // Node is the running node of a store that was admitted.
@@ -54,7 +56,7 @@ type Node interface {
 	IsReady() bool
 	IsIsolated() bool
 	RegisterAddress(address string, done func(error))
-	RegisterNode(storeID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error))
+	RegisterNode(storeID, quarantinedStoreID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error))
 }
 
 // Member is the membership state of one store.

@@ -30,7 +30,7 @@ func (m *Member) Join(ctx context.Context, request *parakvv1.JoinRequest) (*para
 	if err := checkRegistration(node.GetDirectory(), request.Member); err != nil {
 		return nil, err
 	}
-	admission, err := m.registerStore(ctx, node, request.Member)
+	admission, err := m.registerStore(ctx, node, request)
 	if errors.Is(err, errIdentityConflict) || errors.Is(err, placement.ErrStoreRegistered) {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	} else if err != nil {
@@ -93,13 +93,14 @@ func (m *Member) publishAddress(ctx context.Context, pool *adminclient.Pool, nod
 }
 
 // registerStore first verifies the address, because a new store displaces the node that had it.
-func (m *Member) registerStore(ctx context.Context, node Node, member *parakvv1.Member) (*Admission, error) {
+func (m *Member) registerStore(ctx context.Context, node Node, request *parakvv1.JoinRequest) (*Admission, error) {
+	member := request.Member
 	if err := checkReachedMember(member, m.identifyProcess(ctx, member.Address)); err != nil {
 		return nil, err
 	}
 	admission := &Admission{}
 	return admission, waitForCallback(ctx, func(done func(error)) {
-		node.RegisterNode(member.StoreId, member.Address, member.Zone, func(id kv.NodeID, d *directory.Directory, err error) {
+		node.RegisterNode(member.StoreId, request.QuarantinedStoreId, member.Address, member.Zone, func(id kv.NodeID, d *directory.Directory, err error) {
 			*admission = Admission{NodeID: id, Directory: d}
 			done(err)
 		})

@@ -107,8 +107,8 @@ func TestReplicasStopWaitingForANodeWhoseDataIsLost(t *testing.T) {
 		"operator": func(s *script, lost *simulation.Host) {
 			s.observer.GetNode().AbandonNode(lost.GetID(), s.requireSuccess)
 		},
-		"empty disk": func(_ *script, lost *simulation.Host) {
-			lost.Wipe()
+		"quarantine": func(_ *script, lost *simulation.Host) {
+			lost.CorruptLog()
 			lost.Restart()
 		},
 	} {
@@ -128,6 +128,36 @@ func TestReplicasStopWaitingForANodeWhoseDataIsLost(t *testing.T) {
 			s.requireBalances(110, 100)
 		})
 	}
+}
+
+func TestReplicasKeepWaitingForANodeWhoseVolumeIsUnmounted(t *testing.T) {
+	s := startScript(t)
+	intact, faulty, lagging := s.getInitialMembers(bob)
+	s.partitionHost(faulty, slices.Concat(s.cluster.Hosts[:3], s.cluster.Hosts[6:])...)
+	s.loseCommitOnFollower(simulation.DiskFileRestore, 0, crashHost)
+	s.restartHosts(faulty, lagging)
+	volume := s.restartOnEmptyDisk(intact)
+	s.runFor(3 * time.Second)
+	s.submitGet(bob).requireError(reasonUnavailable)
+
+	intact.ReattachDisk(volume)
+	s.healFaults()
+	s.requireBalances(100, 110)
+}
+
+// The directory records the quarantine for a replica that returns later.
+func TestReturningReplicasDoNotWaitForAQuarantinedNode(t *testing.T) {
+	s := startScript(t)
+	corrupt, current, lagging := s.getInitialMembers(bob)
+	crashHosts(lagging)
+	s.runFor(separationPeriod)
+	s.commitBatch(makeAdd(bob, 10))
+	crashHosts(current)
+	corrupt.CorruptLog()
+	s.restartHosts(corrupt)
+	s.runFor(15 * time.Second)
+	s.healFaults()
+	s.requireBalances(100, 110)
 }
 
 func TestContradictedReplicaKeepsItsEntriesAndStops(t *testing.T) {
