@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -8,8 +9,10 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
@@ -20,12 +23,6 @@ const (
 	// tickInterval is the resolution of timers while a loop has any.
 	tickInterval = 10 * time.Millisecond
 	idleSleep    = time.Hour
-	// maxDeferral is how long a message that nothing waits for may wait for a frame
-	// that is sent anyway.
-	maxDeferral = 20 * time.Millisecond
-	// busyLinkGap is the longest pause between the frames of a busy link, and the
-	// longest that a message with wire.Envelope.MayWait waits there.
-	busyLinkGap = 10 * time.Millisecond
 	// targetFrameBytes is the size at which a frame is sent before the end of a batch.
 	targetFrameBytes = 256 << 10
 )
@@ -43,18 +40,13 @@ type machine interface {
 	finishBatch() time.Duration
 }
 
-type inbox struct {
-	envelopes []wire.Envelope
-	tasks     []func()
-}
-
 type outgoingFrame struct {
 	codec.Codec
 	to     kv.NodeID
 	phases framePhases
 	// dueAt is in the future while the frame has only deferrable messages.
 	dueAt time.Duration
-	// busyUntil is busyLinkGap after the last message that could not wait.
+	// busyUntil is pacing.BusyLinkGap after the last message that could not wait.
 	busyUntil time.Duration
 	isPending bool
 }
@@ -73,12 +65,13 @@ type loop struct {
 
 	spare inbox
 	// own holds messages for this loop, and siblings those for the node's other loops.
-	own, siblings []wire.Envelope
+	own, spareOwn, siblings codec.Codec
+	decoder                 wire.Decoder
 	// frames is indexed by node ID, and pendingFrames lists those that are not empty.
 	frames        []*outgoingFrame
 	pendingFrames []*outgoingFrame
-	// outgoing keeps the envelope that is being sent from escaping to the heap.
-	outgoing wire.Envelope
+	// incoming and outgoing keep the current envelopes from escaping to the heap.
+	incoming, outgoing wire.Envelope
 
 	appendedPosition, confirmedPosition atomic.Uint64
 	needsSync                           bool
@@ -88,7 +81,7 @@ func newLoop(n *Node, index int, m machine) *loop {
 	l := &loop{node: n, machine: m, isWoken: true}
 	l.context = &eventloop.Context{
 		NodeID: n.id, Incarnation: n.run.Incarnation, LoopIndex: index,
-		ReadMonotonic: n.environment.ReadMonotonic, Clock: n.clock, Liveness: n.liveness, Directory: n.GetDirectory(),
+		ReadMonotonic: n.environment.ReadMonotonic, ReadWallClock: n.environment.ReadWallClock, Clock: n.clock, Liveness: n.liveness, Directory: n.GetDirectory(),
 		Random: rand.New(rand.NewPCG(n.run.ID, uint64(index))), Metrics: n.config.Metrics, Logger: n.config.Logger,
 		Send: l.send, RequestRoutes: n.requestRoutes, RunInBackground: l.runInBackground,
 	}
@@ -131,11 +124,7 @@ func (l *loop) run() time.Duration {
 	batch := l.inbox
 	l.inbox, l.isWoken = l.spare, false
 	l.mutex.Unlock()
-	defer func() {
-		clear(batch.envelopes)
-		clear(batch.tasks)
-		l.spare = inbox{envelopes: batch.envelopes[:0], tasks: batch.tasks[:0]}
-	}()
+	defer func() { l.spare = batch.resetQueues() }()
 	if l.node.isSilenced.Load() {
 		return idleSleep
 	}
@@ -146,21 +135,28 @@ func (l *loop) run() time.Duration {
 	l.context.Directory = l.node.GetDirectory()
 	l.confirmedPosition.Store(durable)
 	l.machine.observe(raftlog.Position(durable), l.context.Directory != previous)
-	for index := range batch.envelopes {
-		l.dispatch(&batch.envelopes[index])
+	for _, source := range batch.sources {
+		l.handleEnvelopes(source.node, batch.envelopes[source.start:source.end])
+	}
+	for _, request := range batch.requests {
+		request.runOnShard(l.node.shards[l.context.LoopIndex])
 	}
 	for _, task := range batch.tasks {
 		task()
 	}
 	l.machine.tick()
+	l.router.SendDueCalls() // Requests to this loop share the entries of the other messages.
 	for l.handleOwn(); ; l.handleOwn() {
-		if l.machine.flush(); len(l.own) == 0 {
+		l.machine.flush()
+		if l.router.SendDueCalls(); len(l.own.Buffer()) == 0 {
 			break
 		}
 	}
 	l.sendPending()
-	dueAt := l.machine.finishBatch()
-	l.sendPending()
+	dueAt := min(l.machine.finishBatch(), l.router.GetNextSendTime())
+	if l.sendPending(); len(l.own.Buffer()) > 0 {
+		dueAt = l.context.Now
+	}
 	for _, frame := range l.pendingFrames {
 		dueAt = min(dueAt, frame.dueAt)
 	}
@@ -170,11 +166,29 @@ func (l *loop) run() time.Duration {
 }
 
 func (l *loop) handleOwn() {
-	for index := 0; index < len(l.own); index++ {
-		l.dispatch(&l.own[index])
+	for len(l.own.Buffer()) > 0 {
+		l.own, l.spareOwn = l.spareOwn, l.own
+		l.handleEnvelopes(l.node.id, l.spareOwn.Buffer())
+		l.spareOwn.Reset(resetBuffer(l.spareOwn.Buffer()))
 	}
-	clear(l.own)
-	l.own = l.own[:0]
+}
+
+// handleEnvelopes takes encoded envelopes whose addresses are valid.
+func (l *loop) handleEnvelopes(from kv.NodeID, encoded []byte) {
+	for envelope := &l.incoming; len(encoded) > 0; {
+		kind, body, byteCount, err := envelope.DecodeAddress(encoded)
+		if err != nil {
+			panic(fmt.Errorf("queued envelope: %w", err))
+		}
+		envelope.From = from
+		if envelope.Body, err = l.decoder.DecodeBody(kind, body); err != nil {
+			l.context.DropMessage(envelope, err)
+		} else {
+			l.dispatch(envelope)
+		}
+		invariants.PoisonBytes(encoded[:byteCount])
+		encoded = encoded[byteCount:]
+	}
 }
 
 func (l *loop) dispatch(envelope *wire.Envelope) {
@@ -189,17 +203,16 @@ func (l *loop) dispatch(envelope *wire.Envelope) {
 }
 
 func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
-	if l.node.isFiltered(to, envelope.Body) {
+	if envelope.Body = l.node.filterMessage(to, envelope.Body); envelope.Body == nil {
 		return
 	}
 	l.outgoing = envelope
 	l.outgoing.From = l.node.id
 	if to == l.node.id {
-		l.outgoing.Body = wire.Detach(envelope.Body)
-		if l.node.findLoop(&l.outgoing) == l {
-			l.own = append(l.own, l.outgoing)
+		if l.node.findLoop(&l.outgoing, envelope.Body.GetKind()) == l {
+			l.outgoing.Code(&l.own)
 		} else {
-			l.siblings = append(l.siblings, l.outgoing)
+			l.outgoing.Code(&l.siblings)
 		}
 		return
 	}
@@ -209,12 +222,12 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	frame := l.getOrCreateFrame(to)
 	if len(frame.Buffer()) == 0 {
 		frame.Reset(append(frame.Buffer(), make([]byte, wire.FrameHeaderBytes)...))
-		frame.dueAt = l.context.Now + maxDeferral
+		frame.dueAt = l.context.Now + pacing.MaxDeferral
 	}
 	if envelope.MayWait {
 		frame.dueAt = min(frame.dueAt, frame.busyUntil)
 	} else if !envelope.Body.GetKind().IsDeferrable() {
-		frame.dueAt, frame.busyUntil = 0, l.context.Now+busyLinkGap
+		frame.dueAt, frame.busyUntil = 0, l.context.Now+pacing.BusyLinkGap
 	}
 	if !frame.isPending {
 		frame.isPending, l.pendingFrames = true, append(l.pendingFrames, frame)
@@ -243,7 +256,7 @@ func (l *loop) sendFrame(frame *outgoingFrame) {
 		return
 	}
 	frame.Reset(encoded[:0])
-	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, Incarnation: uint64(l.node.run.Incarnation), LogPosition: l.node.durablePosition.Load()}
+	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, LogPosition: l.node.durablePosition.Load()}
 	header.Code(&frame.Codec)
 	if !l.node.isSilenced.Load() {
 		l.node.environment.SendFrame(l.context.LoopIndex, frame.to, encoded)
@@ -257,6 +270,12 @@ func (l *loop) sendFrame(frame *outgoingFrame) {
 }
 
 func (l *loop) sendPending() {
+	if encoded := l.siblings.Buffer(); len(encoded) > 0 {
+		if err := l.node.distributeEnvelopes(l.node.id, nil, encoded); err != nil {
+			panic(fmt.Errorf("envelope for another loop: %w", err))
+		}
+		l.siblings.Reset(resetBuffer(encoded))
+	}
 	if l.needsSync {
 		l.needsSync = false
 		l.node.environment.RequestLogSync()
@@ -267,9 +286,4 @@ func (l *loop) sendPending() {
 		}
 		return !frame.isPending
 	})
-	if len(l.siblings) > 0 {
-		l.node.distributeEnvelopes(l.siblings, nil)
-		clear(l.siblings)
-		l.siblings = l.siblings[:0]
-	}
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +44,6 @@ type Node struct {
 	admission       admission
 	memoryBudget    coordinator.MemoryBudget
 	requestSerial   atomic.Uint64
-	receiveBuffers  sync.Pool
 }
 
 func (n *Node) getShard(group kv.GroupID) *shard {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -14,52 +13,53 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 	if from == 0 || from > hlc.MaxNodeID {
 		return fmt.Errorf("frame from node_id=%d, which is out of range", from)
 	}
-	buffer := n.receiveBuffers.Get().(*[]wire.Envelope)
-	header, envelopes, err := wire.DecodeFrame(from, bytes.Clone(frame), *buffer)
-	if err == nil {
-		n.liveness.ObserveFrame(from, header, len(envelopes) > 0 && n.findLoop(&envelopes[0]) != n.control.loop)
-		n.distributeEnvelopes(envelopes, &header)
+	header, encoded, err := wire.DecodeFrameHeader(frame)
+	if err != nil {
+		return err
 	}
-	clear(envelopes)
-	*buffer = envelopes[:0]
-	n.receiveBuffers.Put(buffer)
-	return err
+	hasData := false
+	if first := (wire.Envelope{}); len(encoded) > 0 {
+		kind, _, _, err := first.DecodeAddress(encoded)
+		if err != nil {
+			return err
+		}
+		hasData = n.findLoop(&first, kind) != n.control.loop
+	}
+	n.liveness.ObserveFrame(from, header, hasData)
+	return n.distributeEnvelopes(from, &header, encoded)
 }
 
-// distributeEnvelopes queues envelopes with one lock acquisition per loop. header is
-// nil for the node's own messages.
-func (n *Node) distributeEnvelopes(envelopes []wire.Envelope, header *wire.FrameHeader) {
-	var buffer [256]*loop
-	targets := buffer[:0]
-	for index := range envelopes {
-		targets = append(targets, n.findLoop(&envelopes[index]))
-	}
-	for first, l := range targets {
-		if l == nil {
-			continue
-		}
-		l.mutex.Lock()
-		// A shard must get no message of a peer's previous run after one of its next run, so
-		// the check needs the mutex. The control loop tells the sender that it is superseded.
-		if header != nil && l != n.control.loop && n.liveness.IsSuperseded(envelopes[first].From, header) {
-			l.mutex.Unlock()
-			continue
-		}
-		for index := first; index < len(targets); index++ {
-			if targets[index] == l {
-				l.inbox.envelopes, targets[index] = append(l.inbox.envelopes, envelopes[index]), nil
+// distributeEnvelopes copies each run of envelopes for one loop to that loop. header is nil
+// for the node's own messages.
+func (n *Node) distributeEnvelopes(from kv.NodeID, header *wire.FrameHeader, encoded []byte) error {
+	for len(encoded) > 0 {
+		var target *loop
+		runBytes := 0
+		for envelope := (wire.Envelope{}); runBytes < len(encoded); {
+			kind, _, byteCount, err := envelope.DecodeAddress(encoded[runBytes:])
+			if err != nil {
+				return err
 			}
+			l := n.findLoop(&envelope, kind)
+			if runBytes > 0 && l != target {
+				break
+			}
+			target, runBytes = l, runBytes+byteCount
 		}
-		l.unlockAndWake()
+		if target != nil {
+			target.postEnvelopes(from, header, encoded[:runBytes])
+		}
+		encoded = encoded[runBytes:]
 	}
+	return nil
 }
 
 // findLoop returns the loop that handles the envelope, or nil if it is misaddressed.
-func (n *Node) findLoop(envelope *wire.Envelope) *loop {
+func (n *Node) findLoop(envelope *wire.Envelope, kind wire.Kind) *loop {
 	if int(envelope.Group) >= len(n.GetDirectory().Groups) || envelope.Origin > hlc.MaxNodeID {
 		return nil
 	}
-	switch kind := envelope.Body.GetKind(); {
+	switch {
 	case kind.IsForReplica() || (kind.IsResponse() && n.isRelayed(envelope)):
 		return n.getShard(envelope.Group).loop
 	case kind.IsResponse():
@@ -68,7 +68,7 @@ func (n *Node) findLoop(envelope *wire.Envelope) *loop {
 		}
 		return nil
 	case kind == wire.KindPush:
-		return n.getCoordinatorShard(envelope.Body.(*wire.Push).ID.Nonce).loop
+		return n.getCoordinatorShard(uint64(envelope.CallID)).loop
 	default:
 		return n.control.loop
 	}

@@ -38,7 +38,6 @@ func Open(config Config) (opened *Node, err error) {
 	n.directory.Store(cached)
 	config.Store.SetCollectionPeriod(getCollectionPeriod(&cached.Settings))
 	n.admission.start(config.MaxActiveRequests)
-	n.receiveBuffers.New = func() any { return new([]wire.Envelope) }
 	n.registry = replica.NewRegistry(n.GetDirectory)
 	n.control = newControl(n, stored)
 	n.control.directoryCache = cache

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -18,7 +20,22 @@ func (n *Node) SetSendFilter(filter SendFilter) {
 	}
 }
 
-func (n *Node) isFiltered(to kv.NodeID, message wire.Message) bool {
+// filterMessage returns what remains of message, or nil. The filter first sees the Prepares
+// of a batch one by one, and those that it drops are removed from the batch.
+func (n *Node) filterMessage(to kv.NodeID, message wire.Message) wire.Message {
 	filter := n.sendFilter.Load()
-	return filter != nil && (*filter)(to, message)
+	if filter == nil {
+		return message
+	}
+	if batch, isBatch := message.(*wire.PrepareBatch); isBatch {
+		for index := len(batch.Items) - 1; index >= 0; index-- {
+			if (*filter)(to, &batch.Items[index].Prepare) {
+				batch.Items = slices.Delete(batch.Items, index, index+1)
+			}
+		}
+	}
+	if (*filter)(to, message) {
+		return nil
+	}
+	return message
 }

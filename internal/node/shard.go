@@ -18,15 +18,17 @@ type shard struct {
 	*loop
 	host        *replica.Host
 	coordinator *coordinator.Coordinator
+	resolver    *recovery.Resolver
 	nextTickAt  time.Duration
 }
 
 func newShard(n *Node, index int) *shard {
 	s := &shard{}
 	s.loop = newLoop(n, index, s)
+	s.resolver = recovery.NewResolver(s.context, s.router)
 	// A transaction stays with its coordinator after the response, until it is resolved.
-	s.coordinator = coordinator.New(s.context, s.router, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, &n.memoryBudget)
-	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.context, s.router).Recover}
+	s.coordinator = coordinator.New(s.context, s.router, s.resolver, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, &n.memoryBudget)
+	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.resolver).Recover}
 	services.OnHandoverEnded = func(report *wire.HandoverReport) {
 		n.control.post(func() { n.control.directoryCache.reports = append(n.control.directoryCache.reports, report) })
 	}
@@ -73,10 +75,18 @@ func (s *shard) tick() {
 	}
 }
 
-func (s *shard) flush() { s.host.Flush() }
+func (s *shard) flush() {
+	s.host.Flush()
+	s.resolver.SendDueBatches()
+}
 
 func (s *shard) finishBatch() time.Duration {
 	s.host.CommitWrites()
+	s.coordinator.RecycleTransactions()
+	return min(s.getNextTickTime(), s.resolver.GetNextSendTime())
+}
+
+func (s *shard) getNextTickTime() time.Duration {
 	switch flushAt, isPaced := s.host.GetNextFlushTime(); {
 	case s.host.IsCheckpointing():
 		return s.context.Now

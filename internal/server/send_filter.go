@@ -29,7 +29,7 @@ func newSendFilter(self kv.NodeID, faults *parakvv1.SetFaultsRequest) node.SendF
 			// The random nonce selects the transaction, so that every re-send is lost too.
 			id := message.Transaction.ID
 			return id.Coordinator() == self && message.Sequence == lostSequence && float64(id.Nonce) < faults.LostWriteFraction*math.MaxUint64
-		case *wire.PrepareResult:
+		case *wire.PrepareResult, *wire.BatchResult:
 			return to == kv.NodeID(faults.UnacknowledgedNodeId)
 		default:
 			return false

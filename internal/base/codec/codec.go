@@ -182,6 +182,16 @@ const maxPreallocatedItems = 1024
 // Slice codes a slice. codeItem must code at least one byte. Decoding reuses the
 // field's capacity.
 func Slice[T any](c *Codec, field *[]T, codeItem func(item *T, c *Codec)) {
+	codeSlice(c, field, codeItem, true)
+}
+
+// ReusedSlice is Slice for a codeItem that sets every field. It also reuses the
+// capacity within the items.
+func ReusedSlice[T any](c *Codec, field *[]T, codeItem func(item *T, c *Codec)) {
+	codeSlice(c, field, codeItem, false)
+}
+
+func codeSlice[T any](c *Codec, field *[]T, codeItem func(item *T, c *Codec), clearsItems bool) {
 	if !c.decoding {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(len(*field)))
 		for index := range *field {
@@ -193,8 +203,11 @@ func Slice[T any](c *Codec, field *[]T, codeItem func(item *T, c *Codec)) {
 	c.CountItems(length)
 	items := slices.Grow((*field)[:0], min(length, maxPreallocatedItems))
 	for index := 0; index < length && c.err == nil; index++ {
-		var zero T
-		items = append(items, zero)
+		if clearsItems || index == cap(items) {
+			var zero T
+			items = append(items, zero)
+		}
+		items = items[:index+1]
 		codeItem(&items[index], c)
 	}
 	*field = items

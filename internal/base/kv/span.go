@@ -69,3 +69,12 @@ func (s *Span) Code(c *codec.Codec) {
 	c.Bytes(&s.Start)
 	c.Bytes(&s.End)
 }
+
+// CloneSpans returns a copy of spans that shares no bytes with them.
+func CloneSpans(spans []Span) []Span {
+	cloned := slices.Clone(spans)
+	for index, span := range spans {
+		cloned[index] = Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
+	}
+	return cloned
+}

@@ -121,3 +121,9 @@ func (d *Directory) IterateRangeIndexes(group kv.GroupID) iter.Seq[int] {
 
 // CountRanges returns the number of ranges in a group.
 func (d *Directory) CountRanges(group kv.GroupID) int { return len(d.rangeIndexes[group]) }
+
+// AreInOneZone reports whether both nodes are known and have the same zone.
+func (d *Directory) AreInOneZone(first, second kv.NodeID) bool {
+	firstNode, secondNode := d.FindNode(first), d.FindNode(second)
+	return firstNode != nil && secondNode != nil && firstNode.Zone == secondNode.Zone
+}

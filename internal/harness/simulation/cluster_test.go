@@ -80,7 +80,7 @@ func TestDelayedPrepareCommitsOnDelivery(t *testing.T) {
 	c := startCluster(t)
 	var delayed *Frame
 	c.Network.Interceptor = func(frame *Frame) FrameAction {
-		if extracted := frame.ExtractEnvelopes(func(e *wire.Envelope) bool { return e.Body.GetKind() == wire.KindPrepare }); extracted != nil {
+		if extracted := frame.ExtractEnvelopes(func(e *wire.Envelope) bool { return e.Body.GetKind() == wire.KindPrepareBatch }); extracted != nil {
 			delayed = extracted
 		}
 		return FrameDeliver

@@ -107,18 +107,32 @@ func (*Done) GetKind() Kind { return KindDone }
 
 func (*Done) Code(*codec.Codec) {}
 
-// Prepare asks for locks. PrepareResult is its response.
+// Prepare asks for locks. It travels in a PrepareBatch, and PrepareResult is its response.
 type Prepare struct{ command.Prepare }
 
 func (*Prepare) GetKind() Kind { return KindPrepare }
 
 // Decide asks for the command. Outcome is its response.
-type Decide struct{ command.Decide }
+type Decide struct {
+	command.Decide
+	// MayWait is set if no client waits for the response.
+	MayWait bool
+}
+
+func (m *Decide) Code(c *codec.Codec) {
+	m.Decide.Code(c)
+	c.Bool(&m.MayWait)
+}
 
 func (*Decide) GetKind() Kind { return KindDecide }
 
-// Resolve asks for the command. Done is its response.
-type Resolve struct{ command.Resolve }
+// Resolve asks for its commands, which one Done confirms. The group does not confirm
+// them if it has lost keys since the Generation of any.
+type Resolve struct {
+	Commands []command.Resolve
+}
+
+func (m *Resolve) Code(c *codec.Codec) { codec.Slice(c, &m.Commands, (*command.Resolve).Code) }
 
 func (*Resolve) GetKind() Kind { return KindResolve }
 

@@ -1,10 +1,12 @@
 package wire
 
 import (
+	"encoding/binary"
+	"fmt"
+
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/limits"
 )
 
 // CallID matches a response to its request. Its low 8 bits are the index of the
@@ -28,12 +30,39 @@ type Envelope struct {
 	MayWait bool
 }
 
-// Code implements codec.Value.
+// envelopeLengthBytes precede an envelope, so that it can be routed without decoding its body.
+const envelopeLengthBytes = 4
+
+// Code implements codec.Value for encoding only; see Decoder.
 func (e *Envelope) Code(c *codec.Codec) {
+	start := len(c.Buffer())
+	c.Reset(append(c.Buffer(), 0, 0, 0, 0))
+	kind := e.Body.GetKind()
+	e.codeAddress(&kind, c)
+	if e.Body.Code(c); c.Err() != nil {
+		return
+	}
+	binary.LittleEndian.PutUint32(c.Buffer()[start:], uint32(len(c.Buffer())-start-envelopeLengthBytes))
+}
+
+func (e *Envelope) codeAddress(kind *Kind, c *codec.Codec) {
+	codec.Uint(c, kind)
 	codec.Uint(c, &e.Origin)
 	codec.Uint(c, &e.Group)
-	codec.Uint(c, &e.CallID)
-	codeMessage(&e.Body, c)
+	codec.Fixed(c, &e.CallID)
+}
+
+// DecodeAddress reads all but the body of the first envelope in data, and returns its size.
+func (e *Envelope) DecodeAddress(data []byte) (kind Kind, body []byte, byteCount int, err error) {
+	if len(data) < envelopeLengthBytes || int(binary.LittleEndian.Uint32(data)) > len(data)-envelopeLengthBytes {
+		return 0, nil, 0, fmt.Errorf("%w: an envelope is truncated to remaining_bytes=%d", codec.ErrMalformed, len(data))
+	}
+	byteCount = envelopeLengthBytes + int(binary.LittleEndian.Uint32(data))
+	c := codec.MakeDecoder(data[envelopeLengthBytes:byteCount])
+	if e.codeAddress(&kind, &c); constructors[kind] == nil {
+		c.Fail("unknown message kind=%d", kind)
+	}
+	return kind, c.Buffer(), byteCount, c.Err()
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.
@@ -57,21 +86,4 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.RunID)
 	codec.Fixed(c, &h.Incarnation)
 	codec.Fixed(c, &h.LogPosition)
-}
-
-// maxFrameItemCount limits the envelopes and list items of a frame.
-const maxFrameItemCount = limits.MaxFrameItemCount
-
-// DecodeFrame appends the envelopes of frame to envelopes. They alias frame.
-func DecodeFrame(from kv.NodeID, frame []byte, envelopes []Envelope) (FrameHeader, []Envelope, error) {
-	c := codec.NewDecoder(frame)
-	c.LimitItems(maxFrameItemCount)
-	var header FrameHeader
-	header.Code(c)
-	for len(c.Buffer()) > 0 {
-		envelopes = append(envelopes, Envelope{From: from})
-		envelopes[len(envelopes)-1].Code(c)
-		c.CountItems(1)
-	}
-	return header, envelopes, c.Err()
 }

@@ -30,6 +30,13 @@ func generateMessages(random *rand.Rand) []Message {
 					})
 				}
 			}
+			if batch, isBatch := message.(*PrepareBatch); isBatch {
+				for index, item := range batch.Items {
+					if item.Prepare.Staging != nil {
+						batch.Items[index].record = *item.Prepare.Staging
+					}
+				}
+			}
 			messages = append(messages, message)
 		}
 	}
@@ -119,8 +126,8 @@ func FuzzDecodeFrame(f *testing.F) {
 func TestFramePastMaxItemCountIsRejected(t *testing.T) {
 	envelope := codec.Append(nil, &Envelope{Body: &Done{}})
 	for name, frame := range map[string][]byte{
-		"envelopes":  append(encodeFrame(FrameHeader{}), slices.Repeat(envelope, maxFrameItemCount+1)...),
-		"list items": encodeFrame(FrameHeader{}, Envelope{Body: &Read{Keys: make([][]byte, maxFrameItemCount+1)}}),
+		"envelopes":  append(encodeFrame(FrameHeader{}), slices.Repeat(envelope, maxItemCount+1)...),
+		"list items": encodeFrame(FrameHeader{}, Envelope{Body: &Read{Keys: make([][]byte, maxItemCount+1)}}),
 	} {
 		if _, _, err := DecodeFrame(7, frame, nil); err == nil || !strings.Contains(err.Error(), "max_item_count") {
 			t.Errorf("%s: error=%v, expected max_item_count", name, err)

@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"slices"
-
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 )
 
@@ -32,6 +30,7 @@ const (
 	KindUpdateDirectory
 	KindHandoverOffer
 	KindHandoverReport
+	KindPrepareBatch
 )
 
 // Other messages to a replica.
@@ -68,6 +67,7 @@ const (
 	KindHistoryExpired
 	KindMoved
 	KindHandoverResult
+	KindBatchResult
 )
 
 // Messages to a coordinator or to the control loop.
@@ -94,6 +94,17 @@ func (k Kind) IsResponse() bool { return k >= KindRedirect && k < KindPush }
 // IsDeferrable reports whether only the deletion of a record waits for the message.
 func (k Kind) IsDeferrable() bool { return k == KindDone || k == KindCleanup }
 
+// IsBorrowed reports whether a received message, and the bytes that it refers to, are valid
+// only during its handler. That holds for the messages of a commit, so they allocate nothing.
+func (k Kind) IsBorrowed() bool {
+	switch k {
+	case KindPrepare, KindPrepareBatch, KindBatchResult, KindDecide, KindOutcome, KindResolve, KindDone, KindCleanup, KindDirectAck, KindRaft:
+		return true
+	default:
+		return false
+	}
+}
+
 var constructors [256]func() Message
 
 func register[T any, P interface {
@@ -101,35 +112,4 @@ func register[T any, P interface {
 	Message
 }]() {
 	constructors[P(nil).GetKind()] = func() Message { return P(new(T)) }
-}
-
-func codeMessage(message *Message, c *codec.Codec) {
-	var kind Kind
-	if !c.IsDecoding() {
-		kind = (*message).GetKind()
-	}
-	codec.Uint(c, &kind)
-	if c.IsDecoding() {
-		if constructors[kind] == nil {
-			c.Fail("unknown message kind=%d", kind)
-			return
-		}
-		*message = constructors[kind]()
-	}
-	(*message).Code(c)
-}
-
-// Detach returns a message that the receiver may keep. The senders of a Prepare and
-// of a Resolve reuse them and the Writes once their calls have ended.
-func Detach(message Message) Message {
-	switch message := message.(type) {
-	case *Prepare:
-		detached := *message
-		detached.Writes = slices.Clone(message.Writes)
-		return &detached
-	case *Resolve:
-		return new(*message)
-	default:
-		return message
-	}
 }

@@ -16,7 +16,8 @@ func init() {
 	register[QueryResult]()
 }
 
-// Push asks a coordinator about a transaction that holds locks. The coordinator
+// Push asks a coordinator about a transaction that holds locks. The call ID of its envelope
+// is the nonce of the transaction, which selects the event loop. The coordinator
 // answers Stale if it does not know the transaction.
 type Push struct {
 	ID kv.TransactionID

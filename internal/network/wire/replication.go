@@ -94,38 +94,14 @@ func (*Eviction) GetKind() Kind { return KindEviction }
 
 func (m *Eviction) Code(c *codec.Codec) { codec.Uint(c, &m.Replica) }
 
-// Response is the PrepareResult that a caller gets once its entry is committed.
-type Response struct {
-	Caller kv.NodeID
-	CallID CallID
-	// LockTimestamp is zero if the entry fences the Prepare because of Key.
-	LockTimestamp hlc.Timestamp
-	Key           []byte
-}
-
-// GetResult returns the message for the caller.
-func (m *Response) GetResult() PrepareResult {
-	if m.LockTimestamp == 0 {
-		return PrepareResult{Status: PrepareFenced, Key: m.Key}
-	}
-	return PrepareResult{Status: PrepareLanded, LockTimestamp: m.LockTimestamp}
-}
-
-func (m *Response) Code(c *codec.Codec) {
-	codec.Uint(c, &m.Caller)
-	codec.Uint(c, &m.CallID)
-	codec.Fixed(c, &m.LockTimestamp)
-	c.Bytes(&m.Key)
-}
-
 // DirectAck tells a follower that the leader has synced its log through Index,
 // an entry of Term, and that the two of them are a majority. The follower sends
-// the Responses once it has synced that entry too.
+// the Acknowledgements once it has synced that entry too.
 type DirectAck struct {
-	To        kv.ReplicaID
-	Term      uint64
-	Index     uint64
-	Responses []Response
+	To               kv.ReplicaID
+	Term             uint64
+	Index            uint64
+	Acknowledgements []Acknowledgement
 }
 
 func (*DirectAck) GetKind() Kind { return KindDirectAck }
@@ -134,7 +110,7 @@ func (m *DirectAck) Code(c *codec.Codec) {
 	codec.Uint(c, &m.To)
 	codec.Uint(c, &m.Term)
 	codec.Uint(c, &m.Index)
-	codec.Slice(c, &m.Responses, (*Response).Code)
+	codec.Slice(c, &m.Acknowledgements, (*Acknowledgement).Code)
 }
 
 // LeaderQuery asks the node of Leader whether that replica still leads in Term.

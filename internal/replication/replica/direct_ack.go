@@ -15,90 +15,106 @@ import (
 // the leader and that follower have both synced it in the term that created it.
 // The leader still answers as well, with its next frame, so a lost or slow direct acknowledgement costs only time.
 
-// maxPendingDirectAcks bounds what a follower holds while its disk is behind.
-const maxPendingDirectAcks = 256
+// maxPendingAcknowledgementCount bounds what a follower holds while its disk is behind.
+const maxPendingAcknowledgementCount = 16 << 10
 
-type entryResponses struct {
-	index     uint64
-	responses []wire.Response
+// acknowledgementQueue holds acknowledgements in the order of their entries.
+type acknowledgementQueue struct {
+	entryIndexes     []uint64
+	acknowledgements []wire.Acknowledgement
+}
+
+func (q *acknowledgementQueue) appendAll(entryIndex uint64, acknowledgements []wire.Acknowledgement) {
+	q.acknowledgements = append(q.acknowledgements, acknowledgements...)
+	for range acknowledgements {
+		q.entryIndexes = append(q.entryIndexes, entryIndex)
+	}
+}
+
+// countThrough returns the length of the prefix whose entries are at or below entryIndex.
+func (q *acknowledgementQueue) countThrough(entryIndex uint64) (count int) {
+	for count < len(q.entryIndexes) && q.entryIndexes[count] <= entryIndex {
+		count++
+	}
+	return count
+}
+
+func (q *acknowledgementQueue) removePrefix(count int) {
+	q.entryIndexes, q.acknowledgements = slices.Delete(q.entryIndexes, 0, count), slices.Delete(q.acknowledgements, 0, count)
+}
+
+// directAckSender is a leader's state in the current term.
+type directAckSender struct {
+	// unsynced has the acknowledgements of the entries that the leader has not synced.
+	unsynced acknowledgementQueue
+	// sentIndexes has the unapplied entries whose acknowledgements healthy followers hold.
+	sentIndexes []uint64
+	message     wire.DirectAck
 }
 
 // directAcks is a follower's state in the current term.
 type directAcks struct {
 	// syncedIndex is the highest index that it has acknowledged to the leader.
 	syncedIndex uint64
-	pending     []*wire.DirectAck
+	pending     acknowledgementQueue
 }
 
 // sendDirectAcks runs when the leader has synced its log through syncedIndex.
 func (r *Replica) sendDirectAcks(syncedIndex uint64) {
 	l := r.leadership
-	syncedCount := 0
-	for syncedCount < len(l.unsyncedResponses) && l.unsyncedResponses[syncedCount].index <= syncedIndex {
-		syncedCount++
-	}
+	l.unsynced.removePrefix(l.unsynced.countThrough(min(r.commitIndex, syncedIndex)))
+	syncedCount := l.unsynced.countThrough(syncedIndex)
 	// Two replicas must be a majority of every configuration in the log.
-	if l.proposedVoters == nil && !r.membership.isJoint() {
-		for _, entry := range l.unsyncedResponses[:syncedCount] {
-			if entry.index <= r.commitIndex {
-				continue
-			}
-			for _, id := range r.membership.Voters {
-				if id != r.id {
-					r.sendDirectAck(id, entry)
-				}
-			}
-			if len(r.membership.Voters) == directory.ReplicaCount && r.AreFollowersHealthy() {
-				l.directAckIndexes = append(l.directAckIndexes, entry.index)
+	if syncedCount > 0 && l.proposedVoters == nil && !r.membership.isJoint() {
+		for _, id := range r.membership.Voters {
+			if id != r.id {
+				r.sendDirectAck(id, l.unsynced.entryIndexes[syncedCount-1], l.unsynced.acknowledgements[:syncedCount])
 			}
 		}
+		if len(r.membership.Voters) == directory.ReplicaCount && r.AreFollowersHealthy() {
+			l.sentIndexes = slices.Compact(append(l.sentIndexes, l.unsynced.entryIndexes[:syncedCount]...))
+		}
 	}
-	l.unsyncedResponses = slices.Delete(l.unsyncedResponses, 0, syncedCount)
+	l.unsynced.removePrefix(syncedCount)
 }
 
-// takeDirectAckIndex reports whether healthy followers hold the responses of the entry that is being applied.
-func (l *leadership) takeDirectAckIndex(index uint64) bool {
-	if len(l.directAckIndexes) == 0 || l.directAckIndexes[0] != index {
+// takeDirectAckIndex reports whether healthy followers hold the acknowledgements of the entry that is being applied.
+func (s *directAckSender) takeDirectAckIndex(index uint64) bool {
+	if len(s.sentIndexes) == 0 || s.sentIndexes[0] != index {
 		return false
 	}
-	l.directAckIndexes = slices.Delete(l.directAckIndexes, 0, 1)
+	s.sentIndexes = slices.Delete(s.sentIndexes, 0, 1)
 	return true
 }
 
-func (r *Replica) sendDirectAck(to kv.ReplicaID, entry entryResponses) {
-	d := r.context.Directory
-	follower := d.FindNode(to.Node())
-	var responses []wire.Response
-	for _, response := range entry.responses {
-		if caller := d.FindNode(response.Caller); caller != nil && follower != nil && caller.Zone == follower.Zone {
-			responses = append(slices.Grow(responses, len(entry.responses)-len(responses)), response)
+// sendDirectAck gives a follower the acknowledgements for the callers in its zone.
+func (r *Replica) sendDirectAck(to kv.ReplicaID, entryIndex uint64, acknowledgements []wire.Acknowledgement) {
+	message := &r.leadership.message
+	*message = wire.DirectAck{To: to, Term: r.term, Index: entryIndex, Acknowledgements: message.Acknowledgements[:0]}
+	for _, acknowledgement := range acknowledgements {
+		if r.context.Directory.AreInOneZone(acknowledgement.Caller, to.Node()) {
+			message.Acknowledgements = append(message.Acknowledgements, acknowledgement)
 		}
 	}
-	if len(responses) > 0 {
-		r.send(to, &wire.DirectAck{To: to, Term: r.term, Index: entry.index, Responses: responses})
+	if len(message.Acknowledgements) > 0 {
+		r.send(to, message)
 	}
 }
 
 func (r *Replica) handleDirectAck(directAck *wire.DirectAck) {
-	if directAck.Term == r.term && len(r.directAcks.pending) < maxPendingDirectAcks {
-		r.directAcks.pending = append(r.directAcks.pending, directAck)
+	if directAck.Term == r.term && len(r.directAcks.pending.entryIndexes) < maxPendingAcknowledgementCount {
+		r.directAcks.pending.appendAll(directAck.Index, directAck.Acknowledgements)
 		r.observeSynced(0)
 	}
 }
 
-// observeSynced sends the responses of the entries that both replicas have synced.
+// observeSynced sends the acknowledgements of the entries that both replicas have synced.
 func (r *Replica) observeSynced(index uint64) {
-	r.directAcks.syncedIndex = max(r.directAcks.syncedIndex, index)
-	r.directAcks.pending = slices.DeleteFunc(r.directAcks.pending, func(directAck *wire.DirectAck) bool {
-		if directAck.Index > r.directAcks.syncedIndex {
-			return false
-		}
-		results := make([]wire.PrepareResult, len(directAck.Responses))
-		for position, response := range directAck.Responses {
-			results[position] = response.GetResult()
-			r.context.Send(response.Caller, wire.Envelope{Group: r.group, CallID: response.CallID, Body: &results[position]})
-			r.context.Metrics.Count(metrics.DirectAcknowledgement)
-		}
-		return true
-	})
+	state := &r.directAcks
+	state.syncedIndex = max(state.syncedIndex, index)
+	if count := state.pending.countThrough(state.syncedIndex); count > 0 {
+		r.context.SendAcknowledgements(r.group, state.pending.acknowledgements[:count], false)
+		r.context.Metrics.Add(metrics.DirectAcknowledgement, uint64(count))
+		state.pending.removePrefix(count)
+	}
 }

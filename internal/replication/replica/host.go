@@ -107,7 +107,7 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 	r := h.byGroup[envelope.Group]
 	if envelope.Body.GetKind().IsRequest() {
 		if r == nil {
-			h.context.Respond(eventloop.GetCaller(envelope), h.makeAbsentResponse(envelope.Group))
+			h.context.RespondToAll(envelope, h.makeAbsentResponse(envelope.Group))
 		} else {
 			r.handleRequest(envelope)
 		}

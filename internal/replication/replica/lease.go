@@ -29,11 +29,8 @@ type leadership struct {
 	membershipIndex uint64
 	// lastIndex is the last proposed entry, once there is a leaseholder.
 	lastIndex uint64
-	// unsyncedResponses has the responses of the entries that the leader has not synced.
-	unsyncedResponses []entryResponses
-	// directAckIndexes has the indexes of the unapplied entries whose answers healthy followers hold.
-	directAckIndexes []uint64
-	nextProbeAt      time.Duration
+	directAckSender
+	nextProbeAt time.Duration
 	// commitAtProbe is the commit index at the previous probe interval.
 	commitAtProbe uint64
 	// isProbing lets appends without entries through, in answer to a follower.

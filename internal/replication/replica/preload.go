@@ -20,6 +20,7 @@ func (h *Host) startPreload(envelope *wire.Envelope) bool {
 	}
 	h.context.Metrics.Count(metrics.RequestPreloaded)
 	preload, delayed := new(planned), *envelope
+	delayed.Body = wire.Retain(delayed.Body)
 	h.context.RunInBackground(preload.Run, func() {
 		h.isPreloaded = true
 		h.session.UsePreload(preload)
@@ -32,13 +33,10 @@ func (h *Host) startPreload(envelope *wire.Envelope) bool {
 
 func (h *Host) planReads(preload *mvcc.Preload, request wire.Message) {
 	switch request := request.(type) {
-	case *wire.Prepare:
-		for index := range request.Writes {
-			if write := &request.Writes[index]; write.Requires != 0 {
-				h.session.PlanGet(preload, write.Key, hlc.MaxTimestamp)
-			}
+	case *wire.PrepareBatch:
+		for index := range request.Items {
+			h.planPrepare(preload, &request.Items[index].Prepare)
 		}
-		h.planValidation(preload, request.ReadSpans, request.ReadTimestamp)
 	case *wire.Read:
 		at := request.Timestamp
 		if request.Fresh {
@@ -61,6 +59,15 @@ func (h *Host) planReads(preload *mvcc.Preload, request wire.Message) {
 	case *wire.Inspect:
 		h.session.PlanRead(preload, func(session *mvcc.Session) { session.GetOutcome(request.RecordKey, request.ID) })
 	}
+}
+
+func (h *Host) planPrepare(preload *mvcc.Preload, prepare *wire.Prepare) {
+	for index := range prepare.Writes {
+		if write := &prepare.Writes[index]; write.Requires != 0 {
+			h.session.PlanGet(preload, write.Key, hlc.MaxTimestamp)
+		}
+	}
+	h.planValidation(preload, kv.CloneSpans(prepare.ReadSpans), prepare.ReadTimestamp)
 }
 
 func (h *Host) planValidation(preload *mvcc.Preload, spans []kv.Span, after hlc.Timestamp) {

@@ -148,7 +148,7 @@ func (r *Replica) handleRequest(envelope *wire.Envelope) {
 		r.context.Send(leader, *envelope)
 		return
 	}
-	r.context.Respond(eventloop.GetCaller(envelope), &wire.Redirect{Leader: leader})
+	r.context.RespondToAll(envelope, &wire.Redirect{Leader: leader})
 }
 
 // accepts reports whether a replication message may be processed. A node takes
@@ -240,14 +240,12 @@ func (r *Replica) observeRole() {
 }
 
 // Propose implements leaseholder.Replica.
-func (r *Replica) Propose(data []byte, responses []wire.Response) {
+func (r *Replica) Propose(data []byte, acknowledgements []wire.Acknowledgement) {
 	if err := r.raft.Propose(data); err != nil {
 		panic(fmt.Errorf("group %d dropped a proposal of its leaseholder: %w", r.group, err))
 	}
 	r.leadership.lastIndex++
-	if len(responses) > 0 {
-		r.leadership.unsyncedResponses = append(r.leadership.unsyncedResponses, entryResponses{index: r.leadership.lastIndex, responses: responses})
-	}
+	r.leadership.unsynced.appendAll(r.leadership.lastIndex, acknowledgements)
 	r.ScheduleFlush()
 	r.activate() // A probe sends the commit index if no entry follows.
 }

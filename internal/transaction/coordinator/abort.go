@@ -17,44 +17,56 @@ func (t *transaction) abort(failure *parakvv1.Error) { t.abortThen(func() { t.fa
 // committed, that takes an ABORTED record: neither a timeout nor an unfenced rejection
 // is proof, because another delivery of the rejected write may still land.
 func (t *transaction) abortThen(onAborted func()) {
-	t.calls.Cancel(t.router)
-	if t.mayBeCommitted {
-		t.decide(&wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: command.MakeAbort()}}, onAborted)
+	if t.state == stateStaged {
+		t.calls.Cancel(t.router)
+		t.requestOutcome(command.MakeAbort(), onAborted)
 		return
 	}
-	t.phase = phaseDeciding
-	t.releaseLocks(&wire.Outcome{}, func() {})
+	t.abortLocally()
 	onAborted()
+}
+
+// abortLocally requires a transaction that nobody can commit.
+func (t *transaction) abortLocally() {
+	t.calls.Cancel(t.router)
+	t.enterState(stateAborting)
+	t.releaseLocks(&wire.Outcome{Status: wire.StatusAborted})
 }
 
 // abortWithProof ends a transaction with a Prepare that is fenced because key is being
 // created. Nobody can commit it, so its locks need not wait for the record.
 func (t *transaction) abortWithProof(key []byte) {
-	if t.mayBeCommitted {
+	if t.state == stateStaged {
 		t.router.Notify(t.recordGroup, &wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: command.MakeAbort()}})
 	}
-	t.mayBeCommitted = false
-	t.abortForCondition(key, nil)
+	t.abortLocally()
+	t.confirmCondition(bytes.Clone(key), nil)
 }
 
 // fail ends the transaction and answers its steps.
 func (t *transaction) fail(failure *parakvv1.Error) {
 	if failure.Reason == reasonAmbiguous {
+		t.enterState(stateAmbiguous)
 		t.context.Metrics.Count(metrics.TransactionAmbiguous)
 	} else {
+		t.enterState(stateAborted)
 		t.context.Metrics.Count(metrics.TransactionAborted)
 		t.abortedIDs.Add(t.meta.ID)
 	}
 	failure.Priority = uint64(t.meta.Priority)
-	t.phase, t.failure, t.idleSince = phaseEnded, failure, t.context.Now
+	t.failure, t.idleSince = failure, t.context.Now
 	t.runSteps()
 }
 
-// abortForCondition aborts because the operations on key cannot succeed. A
-// failed condition is a read, so it is confirmed: the operations are run again,
-// in order, on one fresh snapshot, and the first that fails is reported. If none
-// does, the transaction fails with unconfirmed, or else with a conflict.
+// abortForCondition aborts because the operations on key cannot succeed.
 func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error) {
+	t.abortThen(func() { t.confirmCondition(key, unconfirmed) })
+}
+
+// confirmCondition treats a failed condition as the read that it is: the operations are run
+// again, in order, on one fresh snapshot, and the first that fails is reported. If none
+// does, the transaction fails with unconfirmed, or else with a conflict.
+func (t *transaction) confirmCondition(key []byte, unconfirmed *parakvv1.Error) {
 	if unconfirmed == nil {
 		unconfirmed = newChangedKeyError(key)
 	}
@@ -63,34 +75,31 @@ func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error)
 		operationCount--
 	}
 	operations := t.operations[:operationCount]
-	t.abortThen(func() {
-		t.phase = phaseConfirming
-		keyIndexes := t.listConditionKeys(operations)
-		keys := make([][]byte, len(keyIndexes))
+	keyIndexes := t.listConditionKeys(operations)
+	keys := make([][]byte, len(keyIndexes))
+	for position, index := range keyIndexes {
+		keys[position] = t.keys[index].write.Key
+	}
+	deadline := t.context.Now + parakvv1.DefaultIdleTimeout
+	for _, s := range t.steps {
+		deadline = min(deadline, s.deadline)
+	}
+	r := t.newReader(deadline)
+	r.readKeys(wire.Read{Keys: keys, Fresh: true}, func(result keyReadResult) {
+		states := make([]kv.Version, len(t.keys))
 		for position, index := range keyIndexes {
-			keys[position] = t.keys[index].write.Key
-		}
-		deadline := t.context.Now + parakvv1.DefaultIdleTimeout
-		for _, s := range t.steps {
-			deadline = min(deadline, s.deadline)
-		}
-		r := t.newReader(deadline)
-		r.readKeys(wire.Read{Keys: keys, Fresh: true}, func(result keyReadResult) {
-			states := make([]kv.Version, len(t.keys))
-			for position, index := range keyIndexes {
-				states[index] = result.versions[position]
-				if entry := &t.keys[index]; entry.wasRead() && entry.version.Timestamp != states[index].Timestamp {
-					t.fail(newChangedKeyError(entry.write.Key))
-					return
-				}
+			states[index] = result.versions[position]
+			if entry := &t.keys[index]; entry.wasRead() && entry.version.Timestamp != states[index].Timestamp {
+				t.fail(newChangedKeyError(entry.write.Key))
+				return
 			}
-			failure := t.findFailedCondition(operations, states, result.validThrough)
-			if failure == nil {
-				t.context.Metrics.Count(metrics.ConditionUnconfirmed)
-				failure = unconfirmed
-			}
-			t.fail(failure)
-		})
+		}
+		failure := t.findFailedCondition(operations, states, result.validThrough)
+		if failure == nil {
+			t.context.Metrics.Count(metrics.ConditionUnconfirmed)
+			failure = unconfirmed
+		}
+		t.fail(failure)
 	})
 }
 

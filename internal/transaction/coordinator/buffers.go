@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/transaction/recovery"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -11,60 +13,116 @@ import (
 // buffers. A transfer has at most 13 keys.
 const bufferedKeyCount = 16
 
-// A transaction that commits returns its buffers for reuse, while they are still
-// in the processor's cache. Any other leaves them to the garbage collector.
+// A transaction that commits is reused, with its buffers and its requests. Any other
+// is left to the garbage collector, because cancelled work may still refer to it.
 
-// transactionBuffers back a transaction's slices until its locks are resolved.
+// transactionBuffers hold a transaction and back its slices until its locks are resolved.
 type transactionBuffers struct {
+	transaction transaction
+	// The handlers are bound to transaction once, because a method value allocates.
+	handlePrepareResult, handleRecordOutcome router.Handler
+	checkWound                               func()
+
+	firstStep    step
+	steps        [1]*step
+	callers      [4]Caller
 	lockedGroups [bufferedKeyCount]kv.GroupID
 	written      [bufferedKeyCount]int
 	operations   [bufferedKeyCount]*parakvv1.Operation
 	calls        [bufferedKeyCount]*router.Call
 	keys         [bufferedKeyCount]keyEntry
-	resolutions  [bufferedKeyCount]recovery.ResolveCall
 }
 
 // prepareBuffers back the Prepares of a commit until they have landed.
 type prepareBuffers struct {
-	prepareCount, writeCount int
-	prepares                 [bufferedKeyCount]prepareCall
-	writes                   [bufferedKeyCount]kv.Write
+	record   command.Record
+	inFlight [bufferedKeyCount]command.InFlightWrite
+	lockKeys [bufferedKeyCount][]byte
+	prepares [bufferedKeyCount]prepareCall
+	writes   [bufferedKeyCount]kv.Write
 }
 
-func (t *transaction) takeBuffers() {
-	b := t.freeTransactionBuffers.Take()
-	t.buffers, t.lockedGroups, t.written, t.operations, t.keys = b, b.lockedGroups[:0], b.written[:0], b.operations[:0], b.keys[:0]
-	t.calls = router.MakeCallSet(b.calls[:0])
+// allocateTransaction returns a transaction in stateFree.
+func (c *Coordinator) allocateTransaction() *transaction {
+	b := c.freeTransactionBuffers.Take()
+	t := &b.transaction
+	if b.checkWound == nil {
+		b.handlePrepareResult, b.handleRecordOutcome, b.checkWound = t.handlePrepareResult, t.handleRecordOutcome, t.checkWound
+	}
+	*t = transaction{
+		Coordinator: c, buffers: b, steps: b.steps[:0], callers: b.callers[:0], calls: router.MakeCallSet(b.calls[:0]),
+		written: b.written[:0], operations: b.operations[:0], keys: b.keys[:0],
+	}
+	t.lockedGroups = b.lockedGroups[:0]
+	return t
 }
 
-// freeBuffers requires an ended transaction without outstanding calls.
-func (t *transaction) freeBuffers() {
-	b := t.buffers
-	clear(b.keys[:min(len(t.keys), bufferedKeyCount)])
-	clear(b.resolutions[:min(len(t.lockedGroups), bufferedKeyCount)])
-	clear(b.operations[:])
-	clear(b.calls[:])
-	t.buffers, t.lockedGroups, t.written, t.operations, t.keys, t.calls = nil, nil, nil, nil, nil, router.CallSet{}
-	t.freeTransactionBuffers.Free(b)
+func (t *transaction) allocateStep() *step {
+	if len(t.callers) == 0 {
+		return &t.buffers.firstStep
+	}
+	return new(step)
 }
 
-// allocatePrepares returns zeroed slices.
+// RecycleTransactions must follow each batch of events. By then no method of a
+// finished transaction is running.
+func (c *Coordinator) RecycleTransactions() {
+	for _, t := range c.finished {
+		t.enterState(stateFree)
+		for _, caller := range t.callers {
+			caller.Release()
+		}
+		c.freeTransactionBuffers.Free(t.buffers)
+		if invariants.Enabled {
+			*t = transaction{}
+		}
+	}
+	c.finished = c.finished[:0]
+}
+
+// allocatePrepares returns slices whose items the caller must overwrite.
 func (t *transaction) allocatePrepares(prepareCount, writeCount int) ([]prepareCall, []kv.Write) {
-	if t.phase != phaseCommitting || max(prepareCount, writeCount) > bufferedKeyCount {
+	if t.state != stateCommitting || max(prepareCount, writeCount) > bufferedKeyCount || t.isLarge() {
 		return make([]prepareCall, prepareCount), make([]kv.Write, writeCount)
 	}
-	b := t.freePrepareBuffers.Take()
-	t.prepareBuffers, b.prepareCount, b.writeCount = b, prepareCount, writeCount
-	return b.prepares[:prepareCount], b.writes[:writeCount]
+	t.prepareBuffers = t.freePrepareBuffers.Take()
+	return t.prepareBuffers.prepares[:prepareCount], t.prepareBuffers.writes[:writeCount]
+}
+
+// allocateRecord returns an empty record.
+func (t *transaction) allocateRecord() *command.Record {
+	b := t.prepareBuffers
+	if b == nil {
+		return new(command.Record)
+	}
+	b.record = command.Record{InFlight: b.inFlight[:0], LockKeys: b.lockKeys[:0]}
+	return &b.record
 }
 
 // freePrepares requires that every Prepare has landed.
 func (t *transaction) freePrepares() {
 	t.calls.Cancel(t.router)
 	if b := t.prepareBuffers; b != nil {
-		clear(b.prepares[:b.prepareCount])
-		clear(b.writes[:b.writeCount])
-		t.prepareBuffers = nil
+		if t.prepareBuffers = nil; invariants.Enabled {
+			*b = prepareBuffers{}
+		}
 		t.freePrepareBuffers.Free(b)
 	}
+}
+
+// commitResponses are the reused responses to a commit.
+type commitResponses struct {
+	commit    parakvv1.CommitResponse
+	batchBody parakvv1.Response_CommitBatch
+	response  parakvv1.Response
+}
+
+func (r *commitResponses) respondCommitted(s *step, commitTimestamp hlc.Timestamp) {
+	r.commit.CommitTimestamp = uint64(commitTimestamp)
+	if !s.isBatch {
+		s.succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Commit{Commit: &r.commit}})
+		return
+	}
+	r.batchBody.CommitBatch, r.response.Body = &r.commit, &r.batchBody
+	s.caller.Respond(&r.response)
 }

@@ -1,14 +1,12 @@
 package coordinator
 
 import (
-	"fmt"
 	"math"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/recovery"
@@ -16,12 +14,6 @@ import (
 )
 
 const (
-	// recordTimeout is how long the coordinator tries to mark a transaction
-	// COMMITTED after it has answered. Recovery takes over from there.
-	recordTimeout = 2 * time.Second
-	// responseGracePeriod is how long past a commit's deadline the coordinator still waits
-	// for the record, to give a definite response.
-	responseGracePeriod = 500 * time.Millisecond
 	// noDeadline is for Prepares, which end with their transaction.
 	noDeadline = time.Duration(math.MaxInt64)
 )
@@ -34,15 +26,15 @@ type commitState struct {
 	maxLockTimestamp hlc.Timestamp
 	// lockedGroups has every group that may hold a lock, with duplicates.
 	lockedGroups []kv.GroupID
-	// mayBeCommitted is set once a request is sent that can commit the
-	// transaction. From then on only the record can abort it.
-	mayBeCommitted bool
-	isOneEntry     bool
+	isOneEntry   bool
 	// hasOverwrites is set unless every key is added to or created, and none was read.
 	hasOverwrites bool
 	// record is the two-round protocol's COMMITTED record.
-	record          *command.Record
-	commitStartedAt time.Duration
+	record *command.Record
+	// stageStartedAt is the start of the current metrics.Stage.
+	stageStartedAt time.Duration
+	decide         decideCall
+	resolution     recovery.Resolution
 }
 
 // prepareCall is a Prepare and the call that carries it.
@@ -69,10 +61,11 @@ func (t *transaction) pipelineWrites() bool {
 // commit sends the remaining writes, the validation of the reads and the STAGING
 // record at the same time. The transaction is committed once they have all landed.
 func (t *transaction) commit() {
-	t.phase, t.commitStartedAt = phaseCommitting, t.context.Now
+	t.enterState(stateCommitting)
+	t.stageStartedAt = t.context.Now
 	if len(t.operations) == 0 {
 		t.respondCommitted(t.getReadTimestamp())
-		t.releaseLocks(&wire.Outcome{}, func() {})
+		t.releaseLocks(&wire.Outcome{Status: wire.StatusAborted})
 		return
 	}
 	t.written = t.written[:0]
@@ -94,16 +87,20 @@ func (t *transaction) stageCommit() {
 	prepares := t.buildPrepares(t.written, t.readSpans, !t.isTwoRound)
 	switch {
 	case t.isTwoRound:
-		t.record = t.buildRecord(nil)
+		t.record = t.completeRecord(t.allocateRecord())
 	case len(prepares) == 1 && len(t.lockedGroups) == 0:
-		prepares[0].request.OneEntry, t.isOneEntry, t.mayBeCommitted = true, true, true
+		prepares[0].request.OneEntry, t.isOneEntry = true, true
 	default:
-		prepares[0].request.Staging, t.mayBeCommitted = t.buildStagingRecord(prepares[1:]), true
+		prepares[0].request.Staging = t.buildStagingRecord(prepares[1:])
 	}
-	if t.admitPrepares(prepares) {
-		t.sendPrepares(prepares)
-		t.checkLanded()
+	if !t.admitPrepares(prepares) {
+		return
 	}
+	if !t.isTwoRound {
+		t.enterState(stateStaged)
+	}
+	t.sendPrepares(prepares)
+	t.checkLanded()
 }
 
 // checkAvailability reports whether the keys' groups and the record's group all
@@ -132,110 +129,8 @@ func (t *transaction) checkAvailability(keyIndexes []int, retry func()) bool {
 	return len(keyIndexes) == 0 && retry == nil || isAvailable(t.recordGroup)
 }
 
-// buildPrepares returns one Prepare per group for the unsent keys and the spans.
-// If hasRecord is set, the first is for the record's group, even if it is empty.
-func (t *transaction) buildPrepares(keyIndexes []int, spans []kv.Span, hasRecord bool) []prepareCall {
-	t.groupIndexes.reset()
-	var buffer [16]groupShare
-	shares := buffer[:0]
-	getOrCreateShare := func(group kv.GroupID) *groupShare {
-		index, isNew := t.groupIndexes.getOrCreateIndex(int(group))
-		if isNew {
-			shares = append(shares, groupShare{group: group})
-		}
-		return &shares[index]
-	}
-	if hasRecord {
-		getOrCreateShare(t.recordGroup)
-	}
-	for _, index := range keyIndexes {
-		getOrCreateShare(t.getGroup(&t.keys[index])).writeCount++
-	}
-	for _, span := range spans {
-		for group, part := range t.context.Directory.SplitSpan(span) {
-			share := getOrCreateShare(group)
-			share.spans = append(share.spans, part)
-		}
-	}
-	prepares, writes := t.allocatePrepares(len(shares), len(keyIndexes))
-	for index, share := range shares {
-		t.lastSequence++
-		prepares[index].call.Group = share.group
-		prepares[index].request = wire.Prepare{Prepare: command.Prepare{Transaction: t.meta, Sequence: t.lastSequence, Writes: writes[:0:share.writeCount], ReadSpans: share.spans}}
-		prepares[index].request.Generation = t.context.Directory.Groups[share.group].Generation
-		if len(share.spans) > 0 {
-			prepares[index].request.ReadTimestamp = t.validThrough
-		}
-		writes = writes[share.writeCount:]
-	}
-	for _, keyIndex := range keyIndexes {
-		if entry := &t.keys[keyIndex]; entry.isUnsent {
-			index, _ := t.groupIndexes.getOrCreateIndex(int(t.getGroup(entry)))
-			prepares[index].request.Writes, entry.isUnsent = append(prepares[index].request.Writes, entry.write), false
-		}
-	}
-	return prepares
-}
-
-type groupShare struct {
-	group      kv.GroupID
-	writeCount int
-	spans      []kv.Span
-}
-
-// buildStagingRecord lists the Prepares that are still in flight and those that
-// are sent with the record. Acknowledged ones contribute only their lock timestamps.
-func (t *transaction) buildStagingRecord(others []prepareCall) *command.Record {
-	inFlight := make([]command.InFlightWrite, 0, t.unlandedCount+len(others))
-	list := func(prepare *wire.Prepare) {
-		inFlight = append(inFlight, command.InFlightWrite{Key: prepare.GetLocator(), Sequence: prepare.Sequence})
-	}
-	for _, prepare := range t.unsentParts {
-		list(prepare)
-	}
-	for call := range t.calls.IterateOutstanding() {
-		if prepare, isPrepare := call.Request.(*wire.Prepare); isPrepare {
-			list(prepare)
-		}
-	}
-	for index := range others {
-		list(&others[index].request)
-	}
-	return t.buildRecord(inFlight)
-}
-
-func (t *transaction) buildRecord(inFlight []command.InFlightWrite) *command.Record {
-	return &command.Record{InFlight: inFlight, LockKeys: t.listLockKeys(inFlight), DirectoryVersion: t.context.Directory.Version, MinTimestamp: t.maxLockTimestamp}
-}
-
-// listLockKeys returns a key in each range with a lock, except the ranges of the
-// record and of the listed writes.
-func (t *transaction) listLockKeys(listed []command.InFlightWrite) [][]byte {
-	directory := t.context.Directory
-	t.rangeIndexes.reset()
-	t.rangeIndexes.getOrCreateIndex(directory.FindRangeIndex(t.meta.RecordKey))
-	for _, write := range listed {
-		t.rangeIndexes.getOrCreateIndex(directory.FindRangeIndex(write.Key))
-	}
-	var buffer [bufferedKeyCount][]byte
-	keys := buffer[:0]
-	for index := range t.keys {
-		if _, isNew := t.rangeIndexes.getOrCreateIndex(t.keys[index].rangeIndex); isNew {
-			keys = append(keys, t.keys[index].write.Key)
-		}
-	}
-	for _, span := range t.readSpans {
-		for index, end := directory.FindRangeIndexes(span); index < end; index++ {
-			if _, isNew := t.rangeIndexes.getOrCreateIndex(index); isNew {
-				keys = append(keys, directory.GetRangeSpan(index).Intersect(span).Start)
-			}
-		}
-	}
-	return append([][]byte(nil), keys...)
-}
-
 func (t *transaction) sendPrepares(prepares []prepareCall) {
-	handle, onWaiting := t.handlePrepareResult, t.checkWound
+	handle, onWaiting := t.buffers.handlePrepareResult, t.buffers.checkWound
 	for index := range prepares {
 		call := &prepares[index].call
 		call.Request, call.Deadline, call.Handle, call.OnWaiting = &prepares[index].request, noDeadline, handle, onWaiting
@@ -273,99 +168,4 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	default:
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted by recovery or reached its deadline", t.meta.ID))
 	}
-}
-
-// checkLanded answers the client at the implicit commit, and only then marks the
-// record COMMITTED and resolves the locks.
-func (t *transaction) checkLanded() {
-	if t.unlandedCount > 0 || t.phase != phaseCommitting || (!t.mayBeCommitted && t.record == nil) {
-		return
-	}
-	decide := &wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: command.MakeCommit(t.maxLockTimestamp), Record: t.record}}
-	if t.isTwoRound {
-		t.mayBeCommitted = true
-		t.decide(decide, func() {
-			t.fail(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted by recovery", t.meta.ID))
-		})
-		return
-	}
-	t.freePrepares()
-	if t.isOneEntry {
-		t.context.Metrics.Count(metrics.OneEntryCommit)
-		t.freeBuffers()
-		t.isReleased = true
-		t.respondCommitted(t.maxLockTimestamp)
-		return
-	}
-	t.respondCommitted(t.maxLockTimestamp)
-	respondedAt := t.context.Now
-	t.router.Call(t.recordGroup, decide, respondedAt+recordTimeout, func(response wire.Message) {
-		outcome, hasResponse := response.(*wire.Outcome)
-		if !hasResponse || outcome.Status == wire.StatusExpired {
-			t.markReleased()
-			return
-		}
-		if outcome.Status != wire.StatusCommitted || outcome.Timestamp != t.maxLockTimestamp {
-			panic(fmt.Sprintf("transaction %v was implicitly committed at commit_timestamp=%d, but its record has status=%d and timestamp=%d",
-				t.meta.ID, t.maxLockTimestamp, outcome.Status, outcome.Timestamp))
-		}
-		decidedAt := t.context.Now
-		t.context.Metrics.Observe(metrics.StageRecord, decidedAt-respondedAt)
-		t.releaseLocks(outcome, func() {
-			t.context.Metrics.Observe(metrics.StageResolution, t.context.Now-decidedAt)
-			t.freeBuffers()
-		})
-	})
-}
-
-// decide asks the record for an outcome and follows its response, which differs if
-// a recovery was first.
-func (t *transaction) decide(request *wire.Decide, onAborted func()) {
-	t.phase = phaseDeciding
-	t.router.Call(t.recordGroup, request, t.steps[0].deadline+responseGracePeriod, func(response wire.Message) {
-		outcome, hasResponse := response.(*wire.Outcome)
-		switch {
-		case hasResponse && outcome.Status == wire.StatusCommitted:
-			if request.CommitTimestamp == 0 {
-				t.context.Metrics.Count(metrics.AbortFoundCommitted)
-			}
-			t.respondCommitted(outcome.Timestamp)
-			t.releaseLocks(outcome, func() {})
-		case hasResponse && outcome.Status == wire.StatusAborted:
-			t.releaseLocks(outcome, func() {})
-			onAborted()
-		default:
-			failure := parakvv1.NewError(reasonAmbiguous, "the outcome of transaction %v is unknown: group %d, which holds its record, did not answer in time", t.meta.ID, t.recordGroup)
-			failure.TransactionId, t.isReleased = t.encodedID, true
-			t.fail(failure)
-		}
-	})
-}
-
-func (t *transaction) respondCommitted(commitTimestamp hlc.Timestamp) {
-	t.phase = phaseEnded
-	t.context.Metrics.Count(metrics.TransactionCommitted)
-	t.context.Metrics.Observe(metrics.StageCommit, t.context.Now-t.commitStartedAt)
-	response := &parakvv1.CommitResponse{CommitTimestamp: uint64(commitTimestamp)}
-	if s := t.takeStep(); s.isBatch {
-		s.respond(&parakvv1.Response{Body: &parakvv1.Response_CommitBatch{CommitBatch: response}})
-	} else {
-		s.succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Commit{Commit: response}})
-	}
-	t.runSteps()
-}
-
-// releaseLocks resolves the locks in the background.
-func (t *transaction) releaseLocks(outcome *wire.Outcome, done func()) {
-	resolution := recovery.Resolution{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Outcome: *outcome, Locks: t, Buffer: t.buffers.resolutions[:0]}
-	resolution.MayWait = outcome.Timestamp != 0 && !t.hasOverwrites
-	resolution.Start(t.context, t.router, func() {
-		done()
-		t.markReleased()
-	})
-}
-
-func (t *transaction) markReleased() {
-	t.isReleased = true
-	t.runSteps()
 }

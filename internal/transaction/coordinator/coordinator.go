@@ -13,6 +13,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/transaction/recovery"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -28,6 +29,7 @@ const (
 type Coordinator struct {
 	context             *eventloop.Context
 	router              *router.Router
+	resolver            *recovery.Resolver
 	maxTransactionCount int
 	budget              *MemoryBudget
 
@@ -44,6 +46,9 @@ type Coordinator struct {
 	// groupIndexes and rangeIndexes are scratch space for partitioning keys.
 	groupIndexes, rangeIndexes indexer
 
+	// finished has the committed transactions that RecycleTransactions will reuse.
+	finished               []*transaction
+	responses              commitResponses
 	freeTransactionBuffers hashtable.FreeList[transactionBuffers]
 	freePrepareBuffers     hashtable.FreeList[prepareBuffers]
 }
@@ -54,9 +59,9 @@ type timer struct {
 }
 
 // New returns a Coordinator that rejects new transactions beyond maxTransactionCount.
-func New(context *eventloop.Context, callRouter *router.Router, maxTransactionCount int, budget *MemoryBudget) *Coordinator {
+func New(context *eventloop.Context, callRouter *router.Router, resolver *recovery.Resolver, maxTransactionCount int, budget *MemoryBudget) *Coordinator {
 	return &Coordinator{
-		context: context, router: callRouter, maxTransactionCount: maxTransactionCount, budget: budget,
+		context: context, router: callRouter, resolver: resolver, maxTransactionCount: maxTransactionCount, budget: budget,
 		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[kv.TransactionID][]rejectedStep{},
 	}
 }
@@ -69,30 +74,29 @@ func GetTimeout(microseconds uint64, defaultTimeout time.Duration) time.Duration
 // Submit starts a request. transactionID is that of a batch or step. deadline is
 // on the monotonic clock.
 func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, deadline time.Duration, caller Caller) {
-	respond := Respond(caller.Respond)
 	switch body := request.Body.(type) {
 	case *parakvv1.Request_CommitBatch:
-		s := &step{operations: body.CommitBatch.GetOperations(), isBatch: true, isCommit: true, deadline: deadline, respond: respond}
+		s := &step{operations: body.CommitBatch.GetOperations(), isBatch: true, isCommit: true, deadline: deadline, caller: caller}
 		if len(s.operations) == 0 {
-			c.Reject(transactionID, parakvv1.NewError(reasonInvalid, "the batch has no operations"), deadline, respond)
+			c.Reject(transactionID, parakvv1.NewError(reasonInvalid, "the batch has no operations"), deadline, caller.Respond)
 			return
 		}
 		c.submitStep(transactionID, &parakvv1.BeginTransaction{Options: body.CommitBatch.GetOptions()}, s)
 	case *parakvv1.Request_Step:
 		c.submitStep(transactionID, body.Step.GetBegin(), &step{
 			operations: body.Step.GetOperations(), get: body.Step.GetGet(), scan: body.Step.GetScan(),
-			isCommit: body.Step.GetCommit() != nil, isRollback: body.Step.GetRollback() != nil, deadline: deadline, respond: respond,
+			isCommit: body.Step.GetCommit() != nil, isRollback: body.Step.GetRollback() != nil, deadline: deadline, caller: caller,
 		})
 	case *parakvv1.Request_Get:
-		c.serveGet(body.Get, deadline, respond)
+		c.serveGet(body.Get, deadline, caller.Respond)
 	case *parakvv1.Request_Scan:
-		c.serveScan(body.Scan, deadline, respond)
+		c.serveScan(body.Scan, deadline, caller.Respond)
 	case *parakvv1.Request_OpenSnapshot:
-		c.serveOpenSnapshot(body.OpenSnapshot, deadline, respond)
+		c.serveOpenSnapshot(body.OpenSnapshot, deadline, caller.Respond)
 	case *parakvv1.Request_GetOutcome:
-		c.serveGetOutcome(body.GetOutcome, deadline, respond)
+		c.serveGetOutcome(body.GetOutcome, deadline, caller.Respond)
 	default:
-		respond.fail(parakvv1.NewError(reasonInvalid, "the request has no body"))
+		Respond(caller.Respond).fail(parakvv1.NewError(reasonInvalid, "the request has no body"))
 	}
 }
 
@@ -103,7 +107,7 @@ func (c *Coordinator) Reject(transactionID []byte, failure *parakvv1.Error, dead
 		respond.fail(failure)
 		return
 	}
-	c.submitStep(transactionID, nil, &step{rejection: failure, deadline: deadline, respond: respond})
+	c.submitStep(transactionID, nil, &step{rejection: failure, deadline: deadline, caller: respond})
 }
 
 // parseTransactionID checks that an ID could have been issued by this cluster.
@@ -127,13 +131,13 @@ func (c *Coordinator) parseTransactionID(encoded []byte) (command.Transaction, *
 func (c *Coordinator) submitStep(encodedID []byte, begin *parakvv1.BeginTransaction, s *step) {
 	meta, failure := c.parseTransactionID(encodedID)
 	if failure != nil {
-		s.respond.fail(MakeAmbiguous(failure, encodedID))
+		s.fail(MakeAmbiguous(failure, encodedID))
 		return
 	}
 	t := c.transactions[meta.ID]
 	switch {
 	case begin != nil && (t != nil || c.getIDStatus(&meta).wasUsed()):
-		s.respond.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction_id %v was already used", meta.ID), encodedID))
+		s.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction_id %v was already used", meta.ID), encodedID))
 		return
 	case begin != nil:
 		t, failure = c.begin(meta, encodedID, begin)
@@ -170,15 +174,14 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 	}
 	c.usedIDs.Add(meta.ID)
 	meta.Priority = cmp.Or(hlc.Timestamp(begin.GetOptions().GetPriority()), now)
-	t := &transaction{
-		Coordinator: c, meta: meta, encodedID: encodedID, position: len(c.transactionOrder),
-		recordGroup: c.context.Directory.FindGroup(meta.RecordKey),
-		routeState:  routeState{indexedVersion: c.context.Directory.Version, initialGenerationSum: c.context.Directory.GetGenerationSum()},
-		isTwoRound:  protocol == parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND,
-		idleTimeout: GetTimeout(begin.GetIdleTimeoutMicroseconds(), parakvv1.DefaultIdleTimeout),
-		abortAfter:  meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now))),
-	}
-	t.takeBuffers()
+	t := c.allocateTransaction()
+	t.enterState(stateOpen)
+	t.meta, t.encodedID, t.position = meta, encodedID, len(c.transactionOrder)
+	t.recordGroup = c.context.Directory.FindGroup(meta.RecordKey)
+	t.routeState = routeState{indexedVersion: c.context.Directory.Version, initialGenerationSum: c.context.Directory.GetGenerationSum()}
+	t.isTwoRound = protocol == parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND
+	t.idleTimeout = GetTimeout(begin.GetIdleTimeoutMicroseconds(), parakvv1.DefaultIdleTimeout)
+	t.abortAfter = meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now)))
 	c.transactions[meta.ID] = t
 	c.transactionOrder = append(c.transactionOrder, t)
 	return t, nil
@@ -193,6 +196,9 @@ func (c *Coordinator) removeTransaction(t *transaction) {
 	c.transactionOrder[last] = nil
 	c.transactionOrder = c.transactionOrder[:last]
 	delete(c.transactions, t.meta.ID)
+	if t.state == stateCommitted && !t.wasLarge {
+		c.finished = append(c.finished, t)
+	}
 }
 
 // HandlePush answers a leaseholder at which a transaction holds locks.

@@ -6,6 +6,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // MemoryBudget counts the bytes of a node's unfinished large transactions. The
@@ -21,6 +22,8 @@ type memoryUsage struct {
 	cachedValueBytes int
 	// lockBytes counts its Prepares and its record.
 	lockBytes int
+	// wasLarge is set once a large transaction has dropped its memory. It is not reused.
+	wasLarge bool
 }
 
 func (u *memoryUsage) isLarge() bool { return u.retainedBytes > limits.SmallTransactionBytes }
@@ -50,7 +53,13 @@ func (t *transaction) releaseBytes() {
 		t.budget.usedBytes.Add(-int64(t.retainedBytes))
 		t.retainedBytes = 0
 		t.operations, t.keys, t.keyIndexes, t.readSpans, t.record, t.unsentParts = nil, nil, nil, nil, nil, nil
-		t.buffers, t.prepareBuffers, t.lockedGroups, t.written = nil, nil, nil, nil
+		t.prepareBuffers, t.lockedGroups, t.written, t.wasLarge = nil, nil, nil, true
+		b := t.buffers
+		b.firstStep, t.decide.request = step{}, wire.Decide{}
+		clear(b.keys[:])
+		clear(b.operations[:])
+		clear(b.callers[:])
+		clear(t.callers)
 	}
 }
 
@@ -75,7 +84,6 @@ func (t *transaction) admitPrepares(prepares []prepareCall) bool {
 	}
 	failure := parakvv1.CheckLimit("lock_bytes", t.lockBytes, limits.MaxPrepareBytes)
 	if failure != nil {
-		t.mayBeCommitted = false // The record was not sent.
 		t.abort(failure)
 	}
 	return failure == nil

@@ -69,12 +69,12 @@ func (c *Coordinator) rejectStep(meta *command.Transaction, encodedID []byte, s 
 	case idUnused:
 		c.usedIDs.Add(meta.ID)
 		c.abortedIDs.Add(meta.ID)
-		s.respond.fail(failure)
+		s.fail(failure)
 	case idAborted:
-		s.respond.fail(failure)
+		s.fail(failure)
 	case idUnknown, idUsed:
 		id := meta.ID
-		if c.rejectedSteps[id] = append(c.rejectedSteps[id], rejectedStep{s.respond, failure}); len(c.rejectedSteps[id]) > 1 {
+		if c.rejectedSteps[id] = append(c.rejectedSteps[id], rejectedStep{s.caller.Respond, failure}); len(c.rejectedSteps[id]) > 1 {
 			return
 		}
 		c.serveGetOutcome(&parakvv1.GetOutcomeRequest{TransactionId: encodedID}, s.deadline, func(response *parakvv1.Response) {

@@ -76,7 +76,7 @@ func (t *transaction) reroutePrepare(prepare *wire.Prepare, handle router.Handle
 	last, pendingCount := &parts[0].request, len(parts)-1
 	if last.OneEntry {
 		t.refreshRoutes()
-		t.isOneEntry, last.OneEntry, last.Staging = false, false, t.buildRecord(nil)
+		t.isOneEntry, last.OneEntry, last.Staging = false, false, t.completeRecord(t.allocateRecord())
 	}
 	t.unsentParts = append(t.unsentParts, last)
 	t.unlandedCount += pendingCount

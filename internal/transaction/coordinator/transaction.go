@@ -26,21 +26,6 @@ const (
 	maxQueuedStepCount = parakvv1.MaxWriteCount + parakvv1.MaxReadKeyCount
 )
 
-type phase uint8
-
-const (
-	// phaseOpen accepts steps.
-	phaseOpen phase = iota
-	// phaseCommitting waits for the Prepares. The transaction may still abort.
-	phaseCommitting
-	// phaseDeciding waits for the record's response.
-	phaseDeciding
-	// phaseConfirming has aborted, and reads to confirm the failed condition.
-	phaseConfirming
-	// phaseEnded answers every further step with transaction.failure.
-	phaseEnded
-)
-
 // step is one request of a transaction. A batch is a transaction of one step.
 type step struct {
 	operations                    []*parakvv1.Operation
@@ -51,12 +36,14 @@ type step struct {
 	rejection *parakvv1.Error
 	// deadline and abortAt are on the monotonic clock.
 	deadline, abortAt time.Duration
-	respond           Respond
+	caller            Caller
 }
 
 func (s *step) succeed(response *parakvv1.TransactionStepResponse) {
-	s.respond(&parakvv1.Response{Body: &parakvv1.Response_Step{Step: response}})
+	s.caller.Respond(&parakvv1.Response{Body: &parakvv1.Response_Step{Step: response}})
 }
+
+func (s *step) fail(failure *parakvv1.Error) { Respond(s.caller.Respond).fail(failure) }
 
 // keyEntry is everything that the transaction has done to one key.
 type keyEntry struct {
@@ -79,7 +66,7 @@ type transaction struct {
 	position    int // in transactionOrder
 	recordGroup kv.GroupID
 	isTwoRound  bool
-	phase       phase
+	state       state
 	failure     *parakvv1.Error
 
 	// steps[0] is running if isStepRunning is set.
@@ -102,6 +89,8 @@ type transaction struct {
 	// written has the indexes in keys that operations changed since the last Prepare.
 	written []int
 
+	// callers have steps whose bytes the transaction refers to.
+	callers        []Caller
 	buffers        *transactionBuffers
 	prepareBuffers *prepareBuffers
 
@@ -113,10 +102,12 @@ type transaction struct {
 
 func getAbortMargin(timeout time.Duration) time.Duration { return min(timeout/4, maxAbortMargin) }
 
-func (t *transaction) enqueue(s *step) {
+func (t *transaction) enqueue(added *step) {
+	s := t.allocateStep()
+	*s, t.callers = *added, append(t.callers, added.caller)
 	s.abortAt = s.deadline - getAbortMargin(s.deadline-t.context.Now)
 	t.steps = append(t.steps, s)
-	if t.phase == phaseOpen {
+	if t.state == stateOpen {
 		if failure := parakvv1.CheckLimit("queued_step_count", len(t.steps), maxQueuedStepCount); failure != nil {
 			t.abort(failure)
 		} else if s.isRollback && !slices.ContainsFunc(t.steps, func(queued *step) bool { return queued.isCommit }) {
@@ -130,21 +121,21 @@ func (t *transaction) enqueue(s *step) {
 
 // runSteps starts queued steps until one has to wait.
 func (t *transaction) runSteps() {
-	for len(t.steps) > 0 && !t.isStepRunning && t.phase == phaseOpen {
+	for len(t.steps) > 0 && !t.isStepRunning && t.state == stateOpen {
 		t.isStepRunning = true
 		t.startStep(t.steps[0])
 	}
-	for len(t.steps) > 0 && t.phase == phaseEnded {
+	for len(t.steps) > 0 && t.state.hasEnded() {
 		switch s := t.takeStep(); {
 		case s.isRollback:
 			s.succeed(&parakvv1.TransactionStepResponse{})
 		case t.failure != nil:
-			s.respond.fail(t.failure)
+			s.fail(t.failure)
 		default:
-			s.respond.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction %v has ended, and the step was ignored", t.meta.ID), t.encodedID))
+			s.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction %v has ended, and the step was ignored", t.meta.ID), t.encodedID))
 		}
 	}
-	if t.phase == phaseEnded && t.isReleased {
+	if t.state.hasEnded() && t.isReleased {
 		t.releaseBytes()
 	}
 	if t.isClientDone && t.isReleased && len(t.steps) == 0 {
@@ -244,16 +235,14 @@ func (t *transaction) getGroup(entry *keyEntry) kv.GroupID {
 	return t.context.Directory.GetRangeGroup(entry.rangeIndex)
 }
 
-func (t *transaction) canAbort() bool { return t.phase == phaseOpen || t.phase == phaseCommitting }
-
 // checkWound aborts a wounded transaction that could be part of a deadlock,
 // because it waits for a lock, or that the client keeps open. Any other is about
 // to finish, which releases its locks just as soon.
 func (t *transaction) checkWound() {
-	if t.woundKey == nil || !t.canAbort() {
+	if t.woundKey == nil || !t.state.canAbort() {
 		return
 	}
-	if t.calls.IsWaiting() || (t.phase == phaseOpen && t.context.Now-t.woundedAt >= woundGracePeriod) {
+	if t.calls.IsWaiting() || (t.state == stateOpen && t.context.Now-t.woundedAt >= woundGracePeriod) {
 		t.context.Metrics.Count(metrics.TransactionWounded)
 		t.abort(newConflictError(t.woundKey, "an older transaction needs the lock on"))
 	}
@@ -262,13 +251,13 @@ func (t *transaction) checkWound() {
 func (t *transaction) tick(clusterTime hlc.Timestamp) {
 	now := t.context.Now
 	switch {
-	case t.phase == phaseConfirming && slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.deadline }):
+	case t.state == stateAborting && slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.deadline }):
 		// A step that arrived after the confirmation began may have an earlier deadline.
 		t.calls.Cancel(t.router)
 		t.fail(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted, and its failed condition was not confirmed before a step's deadline", t.meta.ID))
-	case !t.canAbort():
+	case !t.state.canAbort():
 		// A failure is kept for a while, for the next step of the client.
-		if t.phase == phaseEnded && t.isReleased && (clusterTime > t.meta.ID.Deadline || now-t.idleSince > 2*t.idleTimeout) {
+		if t.state.hasEnded() && t.isReleased && (clusterTime > t.meta.ID.Deadline || now-t.idleSince > 2*t.idleTimeout) {
 			t.removeTransaction(t)
 		}
 	case clusterTime > t.abortAfter || slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.abortAt }):

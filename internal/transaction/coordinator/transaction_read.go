@@ -29,7 +29,7 @@ func (t *transaction) getReadTimestamp() hlc.Timestamp {
 
 func (t *transaction) newReader(deadline time.Duration) *reader {
 	r := &reader{Coordinator: t.Coordinator, calls: &t.calls, transaction: &t.meta, onWaiting: t.checkWound, deadline: deadline, onFailure: t.abort}
-	if !t.canAbort() {
+	if !t.state.canAbort() {
 		r.onFailure = t.fail
 	}
 	return r
@@ -125,7 +125,7 @@ func (t *transaction) runGet(s *step) {
 				entry.version, entry.isValueEvicted, entry.isUnsent = result.versions[position], false, entry.isUnsent || !entry.wasRead()
 				entry.write.Requires, entry.write.ReadVersion = entry.write.Requires|kv.RequireVersion, entry.version.Timestamp
 			}
-			if t.respondToGet(indexes); t.phase == phaseOpen {
+			if t.respondToGet(indexes); t.state == stateOpen {
 				t.limitCachedValues(unread)
 			}
 			t.runSteps()

@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -22,18 +23,22 @@ type Context struct {
 	// serves timers; a lease check uses ReadMonotonic.
 	Now           time.Duration
 	ReadMonotonic func() time.Duration
+	ReadWallClock func() time.Time
 	Clock         *hlc.Clock
 	Liveness      *liveness.Tracker
 	Directory     *directory.Directory
 	Random        *rand.Rand
 	Metrics       *metrics.Set
 	Logger        *slog.Logger
-	// Send queues a message for any node, this one included. It never calls back.
+	// Send encodes a message for any node, this one included, so the caller may reuse it.
+	// It never calls back.
 	Send func(to kv.NodeID, envelope wire.Envelope)
 	// RequestRoutes asks for a Directory with the group's generation, which from has reported.
 	RequestRoutes func(from kv.NodeID, group kv.GroupID, generation kv.HandoverID)
 	// RunInBackground runs work off the loop and then done on the loop.
 	RunInBackground func(work, done func())
+
+	batchResult wire.BatchResult
 }
 
 // Caller is the return address of a request.
@@ -72,4 +77,39 @@ func (c *Context) SendResponse(caller Caller, response wire.Message, mayWait boo
 	if caller.callID != 0 {
 		c.Send(caller.from, wire.Envelope{Origin: caller.origin, Group: caller.group, CallID: caller.callID, Body: response, MayWait: mayWait})
 	}
+}
+
+// WithCallID returns the return address of one call in a batch.
+func (c Caller) WithCallID(id wire.CallID) Caller {
+	c.callID = id
+	return c
+}
+
+// RespondToAll sends response to the call of a request, or to every call of a batch.
+func (c *Context) RespondToAll(request *wire.Envelope, response wire.Message) {
+	caller := GetCaller(request)
+	c.Respond(caller, response)
+	if batch, isBatch := request.Body.(*wire.PrepareBatch); isBatch {
+		for index := range batch.Items {
+			c.Respond(caller.WithCallID(batch.Items[index].CallID), response)
+		}
+	}
+}
+
+// SendAcknowledgements sends one message for each run of acknowledgements to one event loop.
+func (c *Context) SendAcknowledgements(group kv.GroupID, acknowledgements []wire.Acknowledgement, mayWait bool) {
+	for len(acknowledgements) > 0 {
+		first, count := &acknowledgements[0], 1
+		for count < len(acknowledgements) && acknowledgements[count].Caller == first.Caller && acknowledgements[count].CallID.GetLoop() == first.CallID.GetLoop() {
+			count++
+		}
+		c.batchResult.Acknowledgements, acknowledgements = acknowledgements[:count], acknowledgements[count:]
+		c.Send(first.Caller, wire.Envelope{Group: group, CallID: first.CallID, Body: &c.batchResult, MayWait: mayWait})
+	}
+}
+
+// ScheduleBatch returns when pacer lets a batch leave that begins now.
+func (c *Context) ScheduleBatch(pacer *pacing.Pacer, interval time.Duration) time.Duration {
+	wallTime := time.Duration(c.ReadWallClock().UnixNano()) - (c.ReadMonotonic() - c.Now)
+	return pacer.ScheduleBatch(c.Now, wallTime, interval)
 }

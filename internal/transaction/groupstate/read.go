@@ -88,3 +88,6 @@ func (s *State) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timestamp
 
 // GetHorizons returns what the store may have collected.
 func (s *State) GetHorizons() mvcc.Horizons { return s.session.GetHorizons() }
+
+// PrefetchKey starts the cache misses of a following read of key.
+func (s *State) PrefetchKey(key []byte) { s.session.PrefetchKey(key) }

@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
 // handoverState is a leaseholder's view of its group's current handover.
@@ -65,7 +66,7 @@ func (l *Leaseholder) adoptTransactions(transactions []*groupstate.Transaction) 
 	for _, transaction := range transactions {
 		// A participant that a Resolve created knows only the transaction's ID.
 		p := l.getOrCreateParticipant(&transaction.Meta)
-		if len(transaction.Locks) > 0 || p.Transaction.RecordKey == nil {
+		if len(transaction.Locks) > 0 || len(p.Transaction.RecordKey) == 0 {
 			p.Transaction = transaction.Meta
 		}
 		p.hasAdoptedState = true
@@ -73,11 +74,11 @@ func (l *Leaseholder) adoptTransactions(transactions []*groupstate.Transaction) 
 	}
 	slices.SortFunc(locks, func(left, right *command.Lock) int { return cmp.Compare(left.LockTimestamp, right.LockTimestamp) })
 	for _, lock := range locks {
-		l.acquireLocks(l.findParticipant(lock.Prepare.Transaction.ID), &lock.Prepare, lock.LockTimestamp, func(index int) kv.Version {
+		l.acquireLocks(l.findParticipant(lock.Prepare.Transaction.ID), &lock.Prepare, lock.LockTimestamp, func(index int) locktable.Balance {
 			if write := &lock.Prepare.Writes[index]; write.IsCommutative() {
-				return l.state.Get(write.Key, hlc.MaxTimestamp)
+				return locktable.ReadBalance(l.state.PeekVersion(write.Key, hlc.MaxTimestamp))
 			}
-			return kv.Version{}
+			return locktable.Balance{}
 		})
 	}
 }

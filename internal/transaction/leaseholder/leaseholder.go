@@ -6,6 +6,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/cluster/rangestatistics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -19,9 +20,9 @@ import (
 type Replica interface {
 	// HasLease reports whether the lease is valid now and covers timestamp.
 	HasLease(timestamp hlc.Timestamp) bool
-	// Propose appends an entry in the current term. It copies data. The responses
-	// hold as soon as the entry is committed, so any replica may send them.
-	Propose(data []byte, directAcks []wire.Response)
+	// Propose appends an entry in the current term, and copies its arguments. The
+	// acknowledgements hold as soon as the entry is committed, so any replica may send them.
+	Propose(data []byte, acknowledgements []wire.Acknowledgement)
 	// FindStoragePressure returns the highest pressure among the voters, and its node.
 	FindStoragePressure() (wire.StoragePressure, kv.NodeID)
 	// ScheduleFlush makes the replica call FlushPaced at the end of the batch of events.
@@ -49,8 +50,10 @@ type Services struct {
 	freeRequests     hashtable.FreeList[request]
 	// lock is the command that is being evaluated.
 	lock command.Lock
-	// versions is scratch space for what the evaluation of that command has read.
-	versions [8]kv.Version
+	// balances is scratch space for what the evaluation of that command has read.
+	balances [16]locktable.Balance
+	// outcome is the response that is being sent.
+	outcome wire.Outcome
 }
 
 // Leaseholder serves one group. It exists from the moment that the leader has
@@ -89,7 +92,7 @@ func New(services *Services, group kv.GroupID, replica Replica, state *groupstat
 	}
 	l.adoptTransactions(state.ListTransactions())
 	for index, p := range l.participantOrder {
-		p.since, p.isOverdue = p.since-watchDelay, true // The transaction predates the term.
+		p.since, p.isOverdue = p.since-pacing.WatchDelay, true // The transaction predates the term.
 		l.participantOrder[index].checkAt = 0
 	}
 	if frozen := state.GetOwnership().Frozen; frozen != nil {
@@ -106,6 +109,8 @@ func (l *Leaseholder) Handle(envelope *wire.Envelope) {
 
 func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
 	switch body := message.(type) {
+	case *wire.PrepareBatch:
+		l.handleBatch(body, caller)
 	case *wire.Prepare:
 		l.handlePrepare(body, caller)
 	case *wire.Decide:

@@ -42,7 +42,10 @@ func (l *Leaseholder) handleResolve(resolve *wire.Resolve, caller eventloop.Call
 	if !l.admitRequest(resolve, caller) {
 		return
 	}
-	if l.resolve(&resolve.Resolve); l.frozenSpans.CountSpans() > 0 {
+	for index := range resolve.Commands {
+		l.resolve(&resolve.Commands[index])
+	}
+	if l.frozenSpans.CountSpans() > 0 {
 		l.holdRequest(resolve, caller) // The handover state may have more of its locks.
 		return
 	}
@@ -64,7 +67,11 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 	} else {
 		p.markResolving(decide.IsCommit())
 	}
-	l.respondAfterApply(response{caller: caller, request: decide})
+	next := l.next
+	next.recordKeys = append(next.recordKeys, decide.RecordKey...)
+	next.decisions = append(next.decisions, decisionResponse{caller: caller, id: decide.ID, recordKey: next.recordKeys[len(next.recordKeys)-len(decide.RecordKey):], mayWait: decide.MayWait})
+	next.isDue = next.isDue || !decide.MayWait || p.HasWaiters() || len(l.proposed) == 0
+	l.flushIfFull()
 }
 
 // handleCleanup adds the command to the next entry without making that due.
@@ -144,8 +151,6 @@ func (l *Leaseholder) buildResponseFromState(request wire.Message) wire.Message 
 			}
 		}
 		return outcome
-	case *wire.Decide:
-		return l.markResolved(l.readOutcome(request.ID, request.RecordKey))
 	default:
 		return &wire.DirectoryResult{Changes: directory.LimitChanges(l.state.ListDirectoryChanges(request.(*wire.UpdateDirectory).Version - 1))}
 	}
@@ -158,10 +163,12 @@ func (l *Leaseholder) markResolved(outcome *wire.Outcome) *wire.Outcome {
 	return outcome
 }
 
-// readOutcome needs a transaction that has a record or can no longer create one.
+// readOutcome needs a transaction that has a record or can no longer create one. The
+// result is valid until the next call.
 func (l *Leaseholder) readOutcome(id kv.TransactionID, recordKey []byte) *wire.Outcome {
 	if record, hasRecord := l.state.FindRecordStatus(id); hasRecord {
-		outcome := &wire.Outcome{Status: wire.StatusStaging, Timestamp: record.Timestamp}
+		outcome := &l.outcome
+		*outcome = wire.Outcome{Status: wire.StatusStaging, Timestamp: record.Timestamp}
 		if record.IsCommitted {
 			outcome.Status = wire.StatusCommitted
 		}

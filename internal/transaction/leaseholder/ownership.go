@@ -48,7 +48,7 @@ func (l *Leaseholder) admitRequest(body wire.Message, caller eventloop.Caller) b
 
 func (l *Leaseholder) holdRequest(body wire.Message, caller eventloop.Caller) {
 	l.Context.Metrics.Count(metrics.RequestHeld)
-	l.held = append(l.held, heldRequest{body: body, caller: caller, heldAt: l.Context.Now})
+	l.held = append(l.held, heldRequest{body: wire.Retain(body), caller: caller, heldAt: l.Context.Now})
 }
 
 func (l *Leaseholder) checkRoute(body wire.Message) routeResult {
@@ -75,7 +75,9 @@ func (l *Leaseholder) checkRoute(body wire.Message) routeResult {
 		if l.isHandoverProposed {
 			return routeFrozen
 		}
-		return l.checkGeneration(body.Generation)
+		for index := range body.Commands {
+			result = max(result, l.checkGeneration(body.Commands[index].Generation))
+		}
 	case *wire.Cleanup:
 		if l.isHandoverProposed {
 			return routeFrozen

@@ -1,10 +1,13 @@
 package leaseholder
 
 import (
+	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
@@ -31,6 +34,11 @@ type participant struct {
 	useCount int
 	waiting  []*request
 	staleness
+
+	// keyBytes backs the record key and the encoded keys while they are short, and
+	// freeKeyBytes is its unused capacity.
+	freeKeyBytes []byte
+	keyBytes     [128]byte
 }
 
 // orderedParticipant lets a sweep skip a young transaction without a cache miss.
@@ -39,9 +47,41 @@ type orderedParticipant struct {
 	checkAt time.Duration
 }
 
+// acceptedPrepare is what recognizes a later delivery of a Prepare.
 type acceptedPrepare struct {
-	request       *command.Prepare
+	sequence      command.Sequence
+	hasRecord     bool
 	lockTimestamp hlc.Timestamp
+	// encodedKeys has each written key after its length.
+	encodedKeys []byte
+	readSpans   []kv.Span
+}
+
+// acceptPrepare copies what it keeps of prepare.
+func (p *participant) acceptPrepare(prepare *command.Prepare, lockTimestamp hlc.Timestamp) *acceptedPrepare {
+	var keys codec.Codec
+	keys.Reset(p.freeKeyBytes)
+	for index := range prepare.Writes {
+		keys.Bytes(&prepare.Writes[index].Key)
+	}
+	p.freeKeyBytes, p.maxSequence = keys.Buffer()[len(keys.Buffer()):], max(p.maxSequence, prepare.Sequence)
+	p.prepares = append(p.prepares, acceptedPrepare{
+		sequence: prepare.Sequence, hasRecord: prepare.HasRecord(), lockTimestamp: lockTimestamp, encodedKeys: keys.Buffer(), readSpans: kv.CloneSpans(prepare.ReadSpans),
+	})
+	return &p.prepares[len(p.prepares)-1]
+}
+
+// isPartOf is command.Prepare.IsPartOf for an accepted Prepare.
+func (p *participant) isPartOf(accepted *acceptedPrepare, sequence command.Sequence, locator []byte) bool {
+	if accepted.sequence != sequence {
+		return false
+	}
+	prepare := command.Prepare{Transaction: p.Transaction, Sequence: sequence, OneEntry: accepted.hasRecord, ReadSpans: accepted.readSpans}
+	for keys := codec.MakeDecoder(accepted.encodedKeys); len(keys.Buffer()) > 0; {
+		prepare.Writes = append(prepare.Writes, kv.Write{})
+		keys.Bytes(&prepare.Writes[len(prepare.Writes)-1].Key)
+	}
+	return prepare.IsPartOf(sequence, locator)
 }
 
 func (l *Leaseholder) findParticipant(id kv.TransactionID) *participant {
@@ -56,8 +96,10 @@ func (l *Leaseholder) getOrCreateParticipant(transaction *command.Transaction) *
 	if p == nil {
 		p = l.freeParticipants.Take()
 		p.Transaction, p.position, p.since, p.prepares = *transaction, len(l.participantOrder), l.Context.Now, p.firstPrepare[:0]
+		recordKey := append(p.keyBytes[:0], transaction.RecordKey...)
+		p.Transaction.RecordKey, p.freeKeyBytes = slices.Clip(recordKey), recordKey[len(recordKey):]
 		l.participants.Insert(transaction.ID.Hash(), p)
-		l.participantOrder = append(l.participantOrder, orderedParticipant{participant: p, checkAt: p.since + watchDelay})
+		l.participantOrder = append(l.participantOrder, orderedParticipant{participant: p, checkAt: p.since + pacing.WatchDelay})
 	}
 	return p
 }

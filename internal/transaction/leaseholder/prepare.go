@@ -1,6 +1,7 @@
 package leaseholder
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -16,12 +17,33 @@ import (
 // boundClaimDelay is how long an add waits on a bound before it holds back later adds.
 const boundClaimDelay = 100 * time.Millisecond
 
+// maxPrefetchCount keeps the prefetched lines of a batch within the cache.
+const maxPrefetchCount = 256
+
+// handleBatch starts the cache misses of all keys before it evaluates the first.
+func (l *Leaseholder) handleBatch(batch *wire.PrepareBatch, caller eventloop.Caller) {
+	prefetchCount := 0
+	for index := range batch.Items {
+		writes := batch.Items[index].Prepare.Writes
+		for position := 0; position < len(writes) && prefetchCount < maxPrefetchCount; position++ {
+			if writes[position].Requires != 0 {
+				prefetchCount++
+				l.state.PrefetchKey(writes[position].Key)
+			}
+		}
+	}
+	for index := range batch.Items {
+		item := &batch.Items[index]
+		l.handlePrepare(&item.Prepare, caller.WithCallID(item.CallID))
+	}
+}
+
 // handlePrepare evaluates the first delivery of a Prepare. A later delivery gets
 // the same response and has no effect.
 func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Caller) {
 	if p := l.findParticipant(prepare.Transaction.ID); p != nil {
 		if prepare.Sequence <= p.maxSequence {
-			if index := slices.IndexFunc(p.prepares, func(a acceptedPrepare) bool { return a.request.IsPartOf(prepare.Sequence, prepare.GetLocator()) }); index >= 0 {
+			if index := slices.IndexFunc(p.prepares, func(a acceptedPrepare) bool { return p.isPartOf(&a, prepare.Sequence, prepare.GetLocator()) }); index >= 0 {
 				l.Context.Metrics.Count(metrics.WriteReplayed)
 				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, LockTimestamp: p.prepares[index].lockTimestamp}})
 				return
@@ -88,31 +110,33 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	}
 	lock := &l.lock
 	*lock = command.Lock{Prepare: prepare.Prepare, LockTimestamp: now, Bases: lock.Bases[:0]}
-	defer clear(l.versions[:min(len(prepare.Writes), len(l.versions))])
-	committed, accepted := l.checkWrites(r, lock, l.versions[:0])
+	committed, accepted := l.checkWrites(r, lock, l.balances[:0])
 	if !accepted {
 		return
 	}
-	l.acquireLocks(p, &prepare.Prepare, now, func(index int) kv.Version { return committed[index] })
+	l.acquireLocks(p, &prepare.Prepare, now, func(index int) locktable.Balance { return committed[index] })
 	if prepare.OneEntry {
 		p.closed = true
 		p.markResolving(true)
 	}
 	l.addCommand(p, lock, prepare.OneEntry)
-	l.respondAtCommit(r, wire.Response{LockTimestamp: now})
+	l.respondAtCommit(r, wire.Acknowledgement{LockTimestamp: now})
 }
 
 // respondAtCommit ends a Prepare with a response that holds once the next entry is
 // committed, so that the follower in the caller's zone may send it first.
-func (l *Leaseholder) respondAtCommit(r *request, reply wire.Response) {
-	d := l.Context.Directory
-	reply.Caller, reply.CallID = r.caller.GetAddress()
-	caller := d.FindNode(reply.Caller)
-	mayHaveDirectAck := caller != nil && caller.Zone != d.FindNode(l.Context.NodeID).Zone
-	if mayHaveDirectAck {
-		l.next.directAcks = append(l.next.directAcks, reply)
+func (l *Leaseholder) respondAtCommit(r *request, acknowledgement wire.Acknowledgement) {
+	acknowledgement.Caller, acknowledgement.CallID = r.caller.GetAddress()
+	switch next := l.next; {
+	case acknowledgement.Caller == 0:
+		next.responses = append(next.responses, response{caller: r.caller, message: new(acknowledgement.GetResult())})
+	case l.Context.Directory.AreInOneZone(acknowledgement.Caller, l.Context.NodeID):
+		next.ownZoneAcks = append(next.ownZoneAcks, acknowledgement)
+	default:
+		next.directAcks = append(next.directAcks, acknowledgement)
 	}
-	l.respondAfterApply(response{caller: r.caller, message: new(reply.GetResult()), mayHaveDirectAck: mayHaveDirectAck})
+	l.next.isDue = true
+	l.flushIfFull()
 	l.finishRequest(r, nil)
 }
 
@@ -130,7 +154,7 @@ func (l *Leaseholder) rejectWithFence(r *request, key []byte) {
 	l.Context.Metrics.Count(metrics.DuplicateFenced)
 	id := r.Owner.Transaction.ID
 	l.addClosingCommand(id, &command.Fence{ID: id})
-	l.respondAtCommit(r, wire.Response{Key: key})
+	l.respondAtCommit(r, wire.Acknowledgement{FencedKey: bytes.Clone(key)})
 }
 
 // blockOnOlderWriter queues a Prepare that locks spans behind an older transaction
@@ -171,11 +195,11 @@ func (r *request) isPastBoundClaimDelay(now time.Duration) bool {
 }
 
 // checkWrites checks the conditions of writes that no lock blocks, and returns
-// the versions that it read. Otherwise it answers or blocks the request.
-func (l *Leaseholder) checkWrites(r *request, lock *command.Lock, committed []kv.Version) ([]kv.Version, bool) {
+// the balances that it read. Otherwise it answers or blocks the request.
+func (l *Leaseholder) checkWrites(r *request, lock *command.Lock, committed []locktable.Balance) ([]locktable.Balance, bool) {
 	for index := range lock.Prepare.Writes {
 		write := &lock.Prepare.Writes[index]
-		committed = append(committed, kv.Version{})
+		committed = append(committed, locktable.Balance{})
 		if write.Requires == 0 || l.locks.IsSuperseded(r.Owner, write.Key, lock.Prepare.Sequence) {
 			continue
 		}
@@ -195,7 +219,7 @@ func (l *Leaseholder) checkWrites(r *request, lock *command.Lock, committed []kv
 			case locktable.AddAlone:
 			}
 		}
-		version := l.state.Get(write.Key, hlc.MaxTimestamp)
+		version := l.state.PeekVersion(write.Key, hlc.MaxTimestamp)
 		if write.Requires&kv.RequireVersion != 0 && version.Timestamp != write.ReadVersion {
 			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: write.Key})
 			return nil, false
@@ -204,23 +228,20 @@ func (l *Leaseholder) checkWrites(r *request, lock *command.Lock, committed []kv
 			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
 			return nil, false
 		}
-		committed[index] = version
 		if write.Effect == kv.EffectAdd {
-			value, _ := version.ReadInteger()
-			lock.Bases = append(lock.Bases, command.Base{WriteIndex: uint32(index), Value: value})
+			committed[index] = locktable.ReadBalance(version)
+			lock.Bases = append(lock.Bases, command.Base{WriteIndex: uint32(index), Value: committed[index].Value})
 		}
 	}
 	return committed, true
 }
 
-func (l *Leaseholder) acquireLocks(p *participant, prepare *command.Prepare, lockTimestamp hlc.Timestamp, getCommitted func(index int) kv.Version) {
+func (l *Leaseholder) acquireLocks(p *participant, prepare *command.Prepare, lockTimestamp hlc.Timestamp, getCommitted func(index int) locktable.Balance) {
 	for index := range prepare.Writes {
 		if write := &prepare.Writes[index]; !l.locks.IsSuperseded(&p.Owner, write.Key, prepare.Sequence) {
 			l.locks.Acquire(&p.Owner, write, prepare.Sequence, lockTimestamp, getCommitted(index))
 		}
 	}
-	l.locks.AcquireSpans(&p.Owner, prepare.ReadSpans)
-	p.prepares = append(p.prepares, acceptedPrepare{request: prepare, lockTimestamp: lockTimestamp})
+	l.locks.AcquireSpans(&p.Owner, p.acceptPrepare(prepare, lockTimestamp).readSpans)
 	l.addLockBytes(p, prepare.CountBytes())
-	p.maxSequence = max(p.maxSequence, prepare.Sequence)
 }

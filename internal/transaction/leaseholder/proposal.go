@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -25,9 +26,13 @@ const (
 
 // proposal is what the leaseholder does when one entry is applied.
 type proposal struct {
-	commands   []proposedCommand
-	responses  []response
-	directAcks []wire.Response
+	commands  []proposedCommand
+	responses []response
+	// directAcks are for callers in other zones, which a follower may reach first.
+	ownZoneAcks, directAcks []wire.Acknowledgement
+	decisions               []decisionResponse
+	// recordKeys backs the keys of decisions.
+	recordKeys []byte
 	proposedAt time.Duration
 	byteCount  int
 	// directoryVersion is that of the entry's last UpdateDirectory, or zero.
@@ -48,8 +53,14 @@ type proposedCommand struct {
 type response struct {
 	caller           eventloop.Caller
 	message, request wire.Message
-	// mayHaveDirectAck is set if the proposal has a response for the caller.
-	mayHaveDirectAck bool
+}
+
+// decisionResponse is the Outcome that a Decide gets when its entry is applied.
+type decisionResponse struct {
+	caller    eventloop.Caller
+	id        kv.TransactionID
+	recordKey []byte
+	mayWait   bool
 }
 
 // addCommand adds a transaction's command to the next entry, without making that due.
@@ -68,6 +79,10 @@ func (l *Leaseholder) respondAfterApply(r response) {
 		l.next.isDue = true
 	}
 	target.responses = append(target.responses, r)
+	l.flushIfFull()
+}
+
+func (l *Leaseholder) flushIfFull() {
 	if !l.entry.IsEmpty() && l.entry.CountBytes() >= targetEntryBytes {
 		l.Flush()
 	}
@@ -122,9 +137,9 @@ func (l *Leaseholder) Flush() {
 	data := l.entry.Finish(l.Context.Clock.Now())
 	proposed.byteCount = len(data)
 	l.unappliedBytes += len(data)
-	l.replica.Propose(data, slices.Clone(proposed.directAcks))
+	l.replica.Propose(data, proposed.directAcks)
 	// With thousands of groups, only a busy one is worth a buffer.
-	if cap(data) > targetEntryBytes || (cap(data) > maxIdleBufferBytes && len(l.proposed) == 1) {
+	if cap(data) > targetEntryBytes || (cap(data) > maxIdleBufferBytes && len(l.proposed) == 1 && len(l.participantOrder) <= 1) {
 		l.entry = command.EntryBuilder{}
 	}
 }
@@ -139,6 +154,8 @@ func (l *Leaseholder) ObserveApplied(hasDirectAck bool) {
 	l.unappliedBytes -= applied.byteCount
 	elapsed := l.Context.ReadMonotonic() - applied.proposedAt
 	l.Context.Metrics.Observe(metrics.StageConsensus, elapsed)
+	l.Context.SendAcknowledgements(l.group, applied.ownZoneAcks, false)
+	l.Context.SendAcknowledgements(l.group, applied.directAcks, hasDirectAck)
 	for _, added := range applied.commands {
 		p := added.participant
 		if added.releasesLocks {
@@ -152,13 +169,23 @@ func (l *Leaseholder) ObserveApplied(hasDirectAck bool) {
 		if r.message == nil {
 			r.message = l.buildResponseFromState(r.request)
 		}
-		l.Context.SendResponse(r.caller, r.message, hasDirectAck && r.mayHaveDirectAck)
+		l.Context.Respond(r.caller, r.message)
+	}
+	for _, d := range applied.decisions {
+		l.Context.SendResponse(d.caller, l.markResolved(l.readOutcome(d.id, d.recordKey)), d.mayWait)
+	}
+	// A Decide waits for another entry only while entries are in flight.
+	if len(l.proposed) == 0 && len(l.next.decisions) > 0 {
+		l.next.isDue = true
+		l.replica.ScheduleFlush()
 	}
 	for _, done := range applied.onApplied {
 		done(elapsed)
 	}
 	clear(applied.responses)
-	clear(applied.directAcks)
-	*applied = proposal{commands: applied.commands[:0], responses: applied.responses[:0], directAcks: applied.directAcks[:0]}
+	*applied = proposal{
+		commands: applied.commands[:0], responses: applied.responses[:0], ownZoneAcks: applied.ownZoneAcks[:0], directAcks: applied.directAcks[:0],
+		decisions: applied.decisions[:0], recordKeys: applied.recordKeys[:0],
+	}
 	l.freeProposals.Free(applied)
 }

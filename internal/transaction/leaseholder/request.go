@@ -118,7 +118,7 @@ func (l *Leaseholder) finishRequest(r *request, message wire.Message) {
 // block makes the request wait for blocker's lock on key.
 func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, claims bool) {
 	if !r.hasWaited {
-		r.hasWaited = true
+		r.hasWaited, r.body = true, wire.Retain(r.body)
 		r.Retry = func() { l.evaluate(r) }
 		l.waiting = append(l.waiting, r)
 		if r.body.GetKind() != wire.KindPrepare {
@@ -133,7 +133,7 @@ func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, cl
 			l.Context.Respond(r.caller, &wire.Waiting{})
 		}
 	}
-	r.blockedKey = key
+	r.blockedKey = append(r.blockedKey[:0], key...)
 	if !claims {
 		key = nil
 	}

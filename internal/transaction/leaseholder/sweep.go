@@ -1,22 +1,18 @@
 package leaseholder
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
 const (
-	sweepInterval = 20 * time.Millisecond
-	// watchDelay is the age of a transaction from which its coordinator is watched.
-	watchDelay = 50 * time.Millisecond
-	// recordWatchDelay replaces it for a record without locks, which normally waits
-	// for deferred resolutions.
-	recordWatchDelay = 300 * time.Millisecond
 	// A transaction is pushed at half its age, within these bounds, whether or not
 	// requests wait. Heartbeats, not pushes, detect a coordinator that has failed.
 	minPushInterval = 400 * time.Millisecond
@@ -61,7 +57,7 @@ func (l *Leaseholder) woundBlocker(r *request) {
 func (l *Leaseholder) sendPush(p *participant, woundKey []byte) {
 	p.pushedAt = l.Context.Now
 	l.Context.Metrics.Count(metrics.PushSent)
-	l.Context.Send(p.Transaction.ID.Coordinator(), wire.Envelope{Group: l.group, Body: &wire.Push{ID: p.Transaction.ID, WoundKey: woundKey}})
+	l.Context.Send(p.Transaction.ID.Coordinator(), wire.Envelope{Group: l.group, CallID: wire.CallID(p.Transaction.ID.Nonce), Body: &wire.Push{ID: p.Transaction.ID, WoundKey: woundKey}})
 }
 
 // HandleStale starts the recovery of a transaction that its coordinator does not know.
@@ -83,7 +79,7 @@ func (l *Leaseholder) Tick() {
 	if now < l.nextSweepAt {
 		return
 	}
-	l.nextSweepAt = now + sweepInterval
+	l.nextSweepAt = now + pacing.SweepInterval
 	if !l.replica.HasLease(l.Context.Clock.Peek()) {
 		l.RedirectCallers()
 		return
@@ -107,7 +103,7 @@ func (l *Leaseholder) Tick() {
 		if now < p.checkAt {
 			continue
 		}
-		if age := now - p.since; age >= recordWatchDelay || (age >= watchDelay && (p.CountLocks() > 0 || p.isOverdue)) {
+		if age := now - p.since; age >= pacing.RecordWatchDelay || (age >= pacing.WatchDelay && (p.CountLocks() > 0 || p.isOverdue)) {
 			l.checkCoordinator(p.participant)
 		}
 	}
@@ -145,7 +141,7 @@ func (l *Leaseholder) requestRecovery(p *participant, isUrgent bool) {
 		return
 	}
 	l.Context.Metrics.Count(metrics.RecoveryRequested)
-	request := &wire.Recover{ID: id, RecordKey: p.Transaction.RecordKey, Urgent: isUrgent}
+	request := &wire.Recover{ID: id, RecordKey: bytes.Clone(p.Transaction.RecordKey), Urgent: isUrgent}
 	p.recovery = l.Router.Call(recordGroup, request, l.Context.Now+recoveryTimeout, func(response wire.Message) {
 		p.recovery, p.nextRecoveryAt = nil, l.Context.Now+maxPushInterval
 		outcome, isFinal := response.(*wire.Outcome)

@@ -81,7 +81,7 @@ func (l *Leaseholder) admitCommand(body wire.Message, caller eventloop.Caller, b
 		return true
 	}
 	if queue := &l.delayed[class]; queue.byteCount < maxDelayedBytes {
-		queue.requests = append(queue.requests, delayedRequest{body: body, caller: caller, byteCount: byteCount})
+		queue.requests = append(queue.requests, delayedRequest{body: wire.Retain(body), caller: caller, byteCount: byteCount})
 		queue.byteCount += byteCount
 	}
 	return false

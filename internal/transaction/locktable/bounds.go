@@ -6,6 +6,18 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
+// Balance is the committed state of a key to which a transaction adds.
+type Balance struct {
+	Value  int64
+	Exists bool
+}
+
+// ReadBalance takes a version that is absent or an integer.
+func ReadBalance(version kv.Version) Balance {
+	value, _ := version.ReadInteger()
+	return Balance{Value: value, Exists: version.Exists}
+}
+
 // bounds summarizes every outcome of the pending adds on one key.
 type bounds struct {
 	exists bool
@@ -39,10 +51,9 @@ func (b *bounds) resolveDelta(delta int64, committed bool) {
 	}
 }
 
-func (s *keyState) acceptAdd(l *lock, write *kv.Write, committed kv.Version) {
+func (s *keyState) acceptAdd(l *lock, write *kv.Write, committed Balance) {
 	if s.first == s.last {
-		value, _ := committed.ReadInteger()
-		s.bounds = bounds{exists: committed.Exists, low: value, high: value, floor: math.MinInt64, ceiling: math.MaxInt64}
+		s.bounds = bounds{exists: committed.Exists, low: committed.Value, high: committed.Value, floor: math.MinInt64, ceiling: math.MaxInt64}
 	} else {
 		s.bounds.resolveDelta(l.add.delta, false) // The write replaces the owner's earlier add.
 	}

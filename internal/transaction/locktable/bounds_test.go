@@ -85,7 +85,7 @@ func TestAddResultEqualsEnumerationOfAllOutcomes(t *testing.T) {
 				t.Fatalf("round=%d: blocker=%+v is not another holder of the key", round, blocker)
 			}
 			if result == AddAccepted || (result == AddAlone && add.Accepts(committed)) {
-				table.Acquire(owner, &add, 1, 1, committed)
+				table.Acquire(owner, &add, 1, 1, ReadBalance(committed))
 				pending[index] = add
 			}
 		}

@@ -57,7 +57,7 @@ type Owner struct {
 	ProposedOutcome ProposedOutcome
 	// firstLocks backs locks while it is short.
 	locks      []*lock
-	firstLocks [2]*lock
+	firstLocks [4]*lock
 	spans      kv.SpanSet
 	// waiters may include requests that have stopped waiting for this owner.
 	waiters []*Waiter
@@ -83,8 +83,10 @@ type lock struct {
 }
 
 type keyState struct {
-	key  []byte
-	hash uint64
+	// key is a copy, which shortKey backs if it fits.
+	key      []byte
+	shortKey [48]byte
+	hash     uint64
 	// first and last are the ends of the list of holders, in order of acquisition.
 	first, last *lock
 	// claims are the waiting writers that later requests of lower priority queue behind.
@@ -274,7 +276,8 @@ func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode) *lock {
 	state := t.findKey(key)
 	if state == nil {
 		state = t.freeKeys.Take()
-		*state = keyState{key: key, hash: maphash.Bytes(hashSeed, key)}
+		*state = keyState{hash: maphash.Bytes(hashSeed, key)}
+		state.key = append(state.shortKey[:0], key...)
 		t.keys.Insert(state.hash, state)
 	}
 	l := state.findLock(owner)
@@ -298,7 +301,7 @@ func (t *Table) Reserve(owner *Owner, key []byte) { t.getOrCreateLock(owner, key
 
 // Acquire locks the key of a write that nothing blocks. committed is the key's
 // newest version; it is needed only for the first pending add of a key.
-func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence command.Sequence, lockTimestamp hlc.Timestamp, committed kv.Version) {
+func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence command.Sequence, lockTimestamp hlc.Timestamp, committed Balance) {
 	l := t.getOrCreateLock(owner, write.Key, GetMode(write))
 	if l.mode == ModeAdd {
 		l.state.acceptAdd(l, write, committed)
@@ -309,7 +312,7 @@ func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence command.Sequence
 	l.sequence, l.isInsertion = sequence, write.IsInsertion()
 }
 
-// AcquireSpans takes shared locks on spans.
+// AcquireSpans takes shared locks on spans, whose bytes it keeps.
 func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span) {
 	if len(spans) == 0 {
 		return

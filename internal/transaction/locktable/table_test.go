@@ -42,7 +42,7 @@ func requireBlocker(t *testing.T, description string, actual, expected *Owner) {
 func TestOnlyTwoSharedLocksOrTwoAddsAreCompatible(t *testing.T) {
 	for held, write := range writeByMode {
 		table, owners := New(&Pool{}), makeOwners(2)
-		table.Acquire(owners[0], write, 1, testLockTimestamp, kv.Version{})
+		table.Acquire(owners[0], write, 1, testLockTimestamp, Balance{})
 		for requested := range writeByMode {
 			isBlocked := table.FindLockBlocker(owners[1], testKey, requested, testLockTimestamp) != nil
 			if expected := held != requested || held == ModeExclusive; isBlocked != expected {
@@ -56,7 +56,7 @@ func TestOnlyTwoSharedLocksOrTwoAddsAreCompatible(t *testing.T) {
 func TestReadWaitsOnlyForWritesOfOthersStampedAtOrBelowIt(t *testing.T) {
 	for mode, write := range writeByMode {
 		table, holder := New(&Pool{}), makeOwners(1)[0]
-		table.Acquire(holder, write, 1, testLockTimestamp, kv.Version{})
+		table.Acquire(holder, write, 1, testLockTimestamp, Balance{})
 		for _, reader := range []*Owner{nil, holder} {
 			for _, bound := range []hlc.Timestamp{testLockTimestamp - 1, testLockTimestamp} {
 				var expected *Owner
@@ -92,7 +92,7 @@ func TestReservationBlocksWritersButNotReaders(t *testing.T) {
 
 func TestLaterPrepareSupersedesAnEarlierOne(t *testing.T) {
 	table, owner := New(&Pool{}), makeOwners(1)[0]
-	table.Acquire(owner, writeByMode[ModeExclusive], 2, testLockTimestamp, kv.Version{})
+	table.Acquire(owner, writeByMode[ModeExclusive], 2, testLockTimestamp, Balance{})
 	if earlier, later := table.IsSuperseded(owner, testKey, 1), table.IsSuperseded(owner, testKey, 3); !earlier || later {
 		t.Fatalf("after sequence=2: superseded=%t for sequence=1 and %t for sequence=3", earlier, later)
 	}
@@ -101,7 +101,7 @@ func TestLaterPrepareSupersedesAnEarlierOne(t *testing.T) {
 func TestWaitingWriterBlocksYoungerAddsUntilTheLockIsStalled(t *testing.T) {
 	table, owners := New(&Pool{}), makeOwners(4)
 	holder, older, writer, younger := owners[0], owners[1], owners[2], owners[3]
-	table.Acquire(holder, writeByMode[ModeAdd], 1, testLockTimestamp, kv.Version{})
+	table.Acquire(holder, writeByMode[ModeAdd], 1, testLockTimestamp, Balance{})
 	waiter := &Waiter{Owner: writer}
 	table.Block(waiter, holder, testKey)
 	requireBlocker(t, "older add", table.FindLockBlocker(older, testKey, ModeAdd, testLockTimestamp), nil)
@@ -113,7 +113,7 @@ func TestWaitingWriterBlocksYoungerAddsUntilTheLockIsStalled(t *testing.T) {
 
 func TestReleaseRetriesReadsFirstAndThenByPriority(t *testing.T) {
 	table, owners := New(&Pool{}), makeOwners(3)
-	table.Acquire(owners[0], writeByMode[ModeExclusive], 1, testLockTimestamp, kv.Version{})
+	table.Acquire(owners[0], writeByMode[ModeExclusive], 1, testLockTimestamp, Balance{})
 	var retried []*Owner
 	for _, owner := range []*Owner{owners[2], nil, owners[1]} {
 		waiter := &Waiter{Owner: owner}

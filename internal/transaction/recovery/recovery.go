@@ -20,9 +20,10 @@ const (
 
 // Manager runs the recoveries of one event loop.
 type Manager struct {
-	context *eventloop.Context
-	router  *router.Router
-	jobs    map[kv.TransactionID]*job
+	context  *eventloop.Context
+	router   *router.Router
+	resolver *Resolver
+	jobs     map[kv.TransactionID]*job
 	// A job may be in both queues; it starts from whichever reaches it first.
 	urgentQueue, backgroundQueue []*job
 	runningCount                 int
@@ -40,8 +41,8 @@ type job struct {
 }
 
 // NewManager returns a Manager without recoveries.
-func NewManager(context *eventloop.Context, callRouter *router.Router) *Manager {
-	return &Manager{context: context, router: callRouter, jobs: map[kv.TransactionID]*job{}}
+func NewManager(resolver *Resolver) *Manager {
+	return &Manager{context: resolver.context, router: resolver.router, resolver: resolver, jobs: map[kv.TransactionID]*job{}}
 }
 
 // Recover starts or joins a recovery. The caller receives a wire.Outcome that is
@@ -81,7 +82,12 @@ func (m *Manager) startJobs() {
 }
 
 func (j *job) callRecordGroup(request wire.Message, handle router.Handler) {
-	j.router.Call(j.context.Directory.FindGroup(j.recordKey), request, j.context.Now+callTimeout, handle)
+	j.router.Call(j.context.Directory.FindGroup(j.recordKey), request, j.context.Now+callTimeout, func(response wire.Message) {
+		if response != nil {
+			response = wire.Retain(response)
+		}
+		handle(response)
+	})
 }
 
 func (j *job) handleRecord(response wire.Message) {
@@ -181,11 +187,12 @@ func (j *job) finish(outcome *wire.Outcome) {
 		delete(j.jobs, j.id)
 		return
 	}
-	resolution := Resolution{ID: j.id, RecordKey: j.recordKey, Outcome: *outcome, Locks: j, IsRecovery: true}
-	for range resolution.Start(j.context, j.router, func() { delete(j.jobs, j.id) }) {
-		j.context.Metrics.Count(metrics.RecoveryResolved)
-	}
+	groupCount := j.resolver.Start(&Resolution{ID: j.id, RecordKey: j.recordKey, Outcome: *outcome, Locks: j, IsRecovery: true})
+	j.context.Metrics.Add(metrics.RecoveryResolved, uint64(groupCount))
 }
+
+// FinishResolution implements LockHolder.
+func (j *job) FinishResolution() { delete(j.jobs, j.id) }
 
 // ListLockGroups implements LockHolder.
 func (j *job) ListLockGroups() []kv.GroupID {

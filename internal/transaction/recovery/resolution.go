@@ -6,75 +6,76 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
-	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
-// LockHolder locates the locks of a transaction.
+// LockHolder is a transaction whose locks are being resolved.
 type LockHolder interface {
 	// ListLockGroups returns the groups to which the loop's directory assigns a
-	// key that may be locked. The caller may reorder them and remove duplicates.
+	// key that may be locked. The caller may reorder them.
 	ListLockGroups() []kv.GroupID
+	// FinishResolution is called once every group has confirmed or timed out.
+	FinishResolution()
 }
 
 // Resolution applies a final outcome to a transaction's locks. Coordinators and
-// recoveries both end with it.
+// recoveries both end with it. Its owner may reuse it after FinishResolution.
 type Resolution struct {
 	ID        kv.TransactionID
 	RecordKey []byte
-	// Outcome is the record's response. It is the zero value for an abort without a record.
+	// Outcome is the record's response, or only StatusAborted for an abort without a record.
 	Outcome    wire.Outcome
 	Locks      LockHolder
 	IsRecovery bool
-	// MayWait is set if a request is unlikely to wait for the locks, so that their
-	// release is worth less than a frame.
+	// MayWait is set if a request is unlikely to wait for the locks. The resolutions then
+	// wait for others to the same group, and for the next outgoing frame.
 	MayWait bool
-	// Buffer may offer capacity for the calls. It is in use until done is called.
-	Buffer []ResolveCall
+
+	// attempt tells a response to the latest Resolver.Start from an earlier one.
+	attempt      uint64
+	pendingCount int
+	isConfirmed  bool
 }
 
-// ResolveCall is a Resolve and the call that carries it.
-type ResolveCall struct {
-	call    router.Call
-	request wire.Resolve
-}
-
-// Start sends one request to each group and returns their number. A COMMITTED
-// record is deleted only if every group confirms through consensus; otherwise it
-// stays, and its leaseholder starts another recovery. done may run within Start.
-func (r Resolution) Start(context *eventloop.Context, callRouter *router.Router, done func()) int {
-	d, groups := context.Directory, r.Locks.ListLockGroups()
+// Start queues one command for each group and returns their number. A COMMITTED record is
+// deleted only if every group confirms through consensus; otherwise it stays, and its
+// leaseholder starts another recovery. FinishResolution may run within Start.
+func (s *Resolver) Start(r *Resolution) int {
+	d, groups := s.context.Directory, r.Locks.ListLockGroups()
 	slices.Sort(groups)
-	groups = slices.Compact(groups)
-	recordGroup := d.FindGroup(r.RecordKey)
-	if r.Outcome.IsResolved && r.Outcome.Generation == d.Groups[recordGroup].Generation {
-		groups = slices.DeleteFunc(groups, func(group kv.GroupID) bool { return group == recordGroup })
-	}
-	calls := slices.Grow(r.Buffer, len(groups))[:len(groups)]
-	pendingCount, isConfirmed := len(groups)+1, true
-	handle := func(response wire.Message) {
-		if _, isMoved := response.(*router.Moved); isMoved {
-			for index := range calls {
-				callRouter.Cancel(&calls[index].call)
-			}
-			r.Start(context, callRouter, done)
-			return
-		}
-		isConfirmed = isConfirmed && response != nil
-		if pendingCount--; pendingCount > 0 {
-			return
-		}
-		if isConfirmed && r.Outcome.Timestamp != 0 {
-			callRouter.Notify(context.Directory.FindGroup(r.RecordKey), &wire.Cleanup{Cleanup: command.Cleanup{ID: r.ID}})
-		}
-		done()
-	}
+	s.attemptCount++
+	r.attempt, r.pendingCount, r.isConfirmed = s.attemptCount, 0, true
+	recordGroup, decision := d.FindGroup(r.RecordKey), r.Outcome.GetDecision()
 	for index, group := range groups {
-		c := &calls[index]
-		c.request = wire.Resolve{Resolve: command.Resolve{ID: r.ID, Decision: r.Outcome.GetDecision(), Generation: d.Groups[group].Generation, IsRecovery: r.IsRecovery}}
-		c.call = router.Call{Group: group, Request: &c.request, Deadline: context.Now + callTimeout, Handle: handle, IsDeferred: true, MayWait: r.MayWait}
-		callRouter.Start(&c.call)
+		generation := d.Groups[group].Generation
+		isResolved := group == recordGroup && r.Outcome.IsResolved && r.Outcome.Generation == generation
+		if !isResolved && (index == 0 || group != groups[index-1]) {
+			r.pendingCount++
+			s.queueCommand(group, command.Resolve{ID: r.ID, Decision: decision, Generation: generation, IsRecovery: r.IsRecovery}, r)
+		}
 	}
-	handle(&wire.Done{})
-	return len(groups)
+	groupCount := r.pendingCount
+	s.finishIfDone(r)
+	return groupCount
+}
+
+func (s *Resolver) handleResponse(r *Resolution, response wire.Message) {
+	if _, isMoved := response.(*router.Moved); isMoved {
+		s.Start(r)
+		return
+	}
+	r.pendingCount--
+	r.isConfirmed = r.isConfirmed && response != nil
+	s.finishIfDone(r)
+}
+
+func (s *Resolver) finishIfDone(r *Resolution) {
+	if r.pendingCount > 0 {
+		return
+	}
+	if r.isConfirmed && r.Outcome.Status == wire.StatusCommitted {
+		s.cleanup.ID = r.ID
+		s.router.Notify(s.context.Directory.FindGroup(r.RecordKey), &s.cleanup)
+	}
+	r.Locks.FinishResolution()
 }

@@ -29,7 +29,8 @@ func (s *CallSet) Cancel(router *Router) {
 	for _, call := range s.calls {
 		router.Cancel(call)
 	}
-	s.calls = nil
+	clear(s.calls)
+	s.calls = s.calls[:0]
 }
 
 // IterateOutstanding yields the calls that have not finished.

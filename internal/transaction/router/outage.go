@@ -25,8 +25,8 @@ type outage struct {
 	startedAt   time.Duration
 	neededAt    time.Duration
 	nextProbeAt time.Duration
-	// parked may include calls that have finished since, or that their owner has reused.
-	parked []*Call
+	// parked may include calls that have finished since.
+	parked []wire.CallID
 }
 
 // getProbeID returns a call ID that no call has, because serial is never zero.
@@ -53,13 +53,13 @@ func (r *Router) park(call *Call) {
 	}
 	r.clearTarget(call)
 	o.neededAt = r.context.Now
-	o.parked = append(o.parked, call)
+	o.parked = append(o.parked, call.id)
 }
 
 func (r *Router) probe(o *outage) {
 	now := r.context.Now
 	o.nextProbeAt = now + min(max((now-o.startedAt)/probeAgeDivisor, minProbeInterval), maxProbeInterval)
-	o.parked = slices.DeleteFunc(o.parked, func(call *Call) bool { return call.id == 0 || call.Group != o.group })
+	o.parked = slices.DeleteFunc(o.parked, func(id wire.CallID) bool { return r.findCall(id) == nil })
 	for _, replica := range r.context.Directory.Groups[o.group].Replicas {
 		if !r.context.Liveness.Watch(replica.Node(), now) {
 			r.sendLocate(replica.Node(), o.group)
@@ -127,8 +127,8 @@ func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
 		return
 	}
 	delete(r.outages, group)
-	for _, call := range o.parked {
-		if call.id != 0 && call.Group == group && call.target == 0 {
+	for _, id := range o.parked {
+		if call := r.findCall(id); call != nil && call.target == 0 {
 			call.redirectCount = 0
 			r.send(call)
 		}

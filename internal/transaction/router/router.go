@@ -5,15 +5,12 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
 const (
-	// watchDelay is how long a call is unanswered before its target is watched.
-	watchDelay = 50 * time.Millisecond
-	// deferredWatchDelay replaces it if the leaseholder may defer the response.
-	deferredWatchDelay = 200 * time.Millisecond
 	// ResendInterval is how long a call is unanswered before it is sent again.
 	ResendInterval = time.Second
 	// maxBackoffCount is how often that interval doubles for a call that does not wait
@@ -31,7 +28,8 @@ const (
 )
 
 // Handler receives the response to a call, or nil if the call's deadline passed
-// or its group is unavailable. A request may have taken effect in that case.
+// or its group is unavailable. A request may have taken effect in that case. The
+// response is valid only during the call if its kind is borrowed, or if it is a PrepareResult.
 type Handler func(response wire.Message)
 
 // Call is one request. Its owner sets the exported fields and passes it to Start.
@@ -60,6 +58,8 @@ type Call struct {
 	waiting      bool
 	// isRelayed is set if target was to pass the request on.
 	isRelayed bool
+	// isQueued is set while the call waits in the outbox.
+	isQueued bool
 }
 
 // callSlot repeats what a response and a tick need of a call, which saves them a cache miss.
@@ -95,6 +95,8 @@ type Router struct {
 	// rerouteCount counts the reroutes of the batch that began at reroutedAt.
 	rerouteCount int
 	reroutedAt   time.Duration
+
+	outbox
 }
 
 // New returns a Router without calls.
@@ -116,7 +118,7 @@ func (r *Router) Start(call *Call) {
 	r.serial = max(r.serial+1, 1)
 	call.id = wire.CallID(r.serial)<<(slotBits+loopBits) | wire.CallID(slot)<<loopBits | wire.CallID(r.context.LoopIndex)
 	r.slots[slot] = callSlot{call: call, id: call.id}
-	call.redirectCount, call.backoffCount = 0, 0
+	call.redirectCount, call.backoffCount, call.isQueued = 0, 0, false
 	r.send(call)
 }
 
@@ -149,6 +151,14 @@ func (r *Router) clearTarget(call *Call) {
 }
 
 func getSlot(id wire.CallID) uint32 { return uint32(id>>loopBits) & (1<<slotBits - 1) }
+
+// findCall returns the outstanding call with the ID, or nil.
+func (r *Router) findCall(id wire.CallID) *Call {
+	if slot := getSlot(id); int(slot) < len(r.slots) && r.slots[slot].id == id {
+		return r.slots[slot].call
+	}
+	return nil
+}
 
 func (r *Router) finish(call *Call, response wire.Message) {
 	r.Cancel(call)
@@ -203,29 +213,34 @@ func (r *Router) send(call *Call) {
 		call.backoffCount = 0
 	}
 	call.target, call.sentAt, call.waiting, call.isRelayed = target, r.context.Now, false, origin != 0
-	delay := watchDelay
+	delay := pacing.WatchDelay
 	if call.IsDeferred {
-		delay = deferredWatchDelay
+		delay = pacing.DeferredWatchDelay
 	}
 	r.slots[getSlot(call.id)].checkAt = min(call.Deadline, call.sentAt+delay)
-	r.context.Send(target, wire.Envelope{Origin: origin, Group: call.Group, CallID: call.id, Body: call.Request, MayWait: call.MayWait})
+	if call.MayWait || call.IsDeferred {
+		r.sendRequest(call, call.id, call.Request)
+	} else {
+		r.queueCall(call)
+	}
 }
 
 // HandleResponse passes a response to its call.
 func (r *Router) HandleResponse(envelope *wire.Envelope) {
+	if result, isBatch := envelope.Body.(*wire.BatchResult); isBatch {
+		r.handleBatchResult(result)
+		return
+	}
 	redirect, isRedirect := envelope.Body.(*wire.Redirect)
-	slot := getSlot(envelope.CallID)
 	if envelope.CallID == r.getProbeID() {
 		if isRedirect {
 			r.handleProbeResponse(envelope.Group, envelope.From, redirect.Leader)
 		}
 		return
 	}
-	if int(slot) >= len(r.slots) || r.slots[slot].call == nil || r.slots[slot].id != envelope.CallID {
-		return
-	}
-	call := r.slots[slot].call
+	call := r.findCall(envelope.CallID)
 	switch {
+	case call == nil:
 	case isRedirect:
 		if envelope.From == call.target {
 			r.followRedirect(call, redirect.Leader)

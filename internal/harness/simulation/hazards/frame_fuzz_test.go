@@ -12,12 +12,17 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/storage/command/commandtest"
 )
 
 // appendFields appends the exported fields of value at any depth.
 func appendFields(fields []reflect.Value, value reflect.Value) []reflect.Value {
 	switch value.Kind() {
 	case reflect.Struct:
+		if value.Type() == reflect.TypeFor[command.Decision]() {
+			break
+		}
 		for field, fieldValue := range value.Fields() {
 			if field.IsExported() {
 				fields = appendFields(fields, fieldValue)
@@ -39,6 +44,11 @@ func appendFields(fields []reflect.Value, value reflect.Value) []reflect.Value {
 
 func changeField(random *rand.Rand, field reflect.Value) {
 	switch {
+	case field.Type() == reflect.TypeFor[command.Decision]():
+		// Only the timestamp is encoded.
+		timestamp := field.Interface().(command.Decision).CommitTimestamp
+		changeField(random, reflect.ValueOf(&timestamp).Elem())
+		field.Set(reflect.ValueOf(commandtest.MakeDecision(timestamp)))
 	case field.CanUint():
 		field.SetUint(sampleElement(random, 0, field.Uint()+1, field.Uint()-1, random.Uint64N(16), field.Uint()+1000, math.MaxUint64))
 	case field.CanInt():
@@ -109,7 +119,7 @@ func runWithMutatedFrames(t *testing.T, seed uint64, kind wire.Kind) (mutationCo
 }
 
 func TestInconsistentMessagesCauseNoPanic(t *testing.T) {
-	for _, kind := range []wire.Kind{wire.KindPrepare, wire.KindPrepareResult, wire.KindReadResult, wire.KindScanResult, wire.KindRaft, wire.KindHeartbeat} {
+	for _, kind := range []wire.Kind{wire.KindPrepareBatch, wire.KindBatchResult, wire.KindPrepareResult, wire.KindReadResult, wire.KindScanResult, wire.KindRaft, wire.KindHeartbeat} {
 		for seed := range uint64(3) {
 			if mutationCount, err := runWithMutatedFrames(t, seed, kind); err != nil || mutationCount == 0 {
 				t.Errorf("kind=%d seed=%d mutation_count=%d: %v", kind, seed, mutationCount, err)

@@ -42,9 +42,9 @@ func TestStagedTransactionCommitsAfterItsRangesChange(t *testing.T) {
 
 			crashHosts(s.coordinator)
 			commitTimestamp := transfer.queryOutcome().requireOutcome(outcomeCommitted)
-			highestLockTimestamp := replies.envelopes[0].Body.(*wire.PrepareResult).LockTimestamp
+			highestLockTimestamp := listPrepareResults(replies.envelopes[0].Body)[0].LockTimestamp
 			for _, reply := range replies.envelopes {
-				highestLockTimestamp = max(highestLockTimestamp, reply.Body.(*wire.PrepareResult).LockTimestamp)
+				highestLockTimestamp = max(highestLockTimestamp, listPrepareResults(reply.Body)[0].LockTimestamp)
 			}
 			requireEqual(s, "commit_timestamp", commitTimestamp, highestLockTimestamp)
 			s.requireSplitTransferCount(1)

@@ -51,9 +51,9 @@ func matchChunkType(chunkType wire.ChunkType) messageClass {
 }
 
 var (
-	prepares = matchKinds(wire.KindPrepare)
+	prepares = matchKinds(wire.KindPrepareBatch)
 	// prepareReplies are the responses to a Prepare, from any replica.
-	prepareReplies = matchKinds(wire.KindPrepareResult)
+	prepareReplies = matchKinds(wire.KindPrepareResult, wire.KindBatchResult)
 	decisions      = matchKinds(wire.KindDecide)
 	resolutions    = matchKinds(wire.KindResolve)
 	// confirmations report that a resolution is replicated.
@@ -209,8 +209,22 @@ func (c *capture) awaitMessage() wire.Message {
 // awaitPrepareStatus returns the lock timestamp of the first of the prepareReplies with the status.
 func (c *capture) awaitPrepareStatus(status wire.PrepareStatus) hlc.Timestamp {
 	c.script.Helper()
-	hasStatus := func(body wire.Message) bool { return body.(*wire.PrepareResult).Status == status }
-	return c.awaitMatch(fmt.Sprintf("a reply with status=%d", status), hasStatus).(*wire.PrepareResult).LockTimestamp
+	hasStatus := func(result wire.PrepareResult) bool { return result.Status == status }
+	results := listPrepareResults(c.awaitMatch(fmt.Sprintf("a reply with status=%d", status), func(body wire.Message) bool {
+		return slices.ContainsFunc(listPrepareResults(body), hasStatus)
+	}))
+	return results[slices.IndexFunc(results, hasStatus)].LockTimestamp
+}
+
+// listPrepareResults takes one of the prepareReplies.
+func listPrepareResults(body wire.Message) (results []wire.PrepareResult) {
+	if result, isSingle := body.(*wire.PrepareResult); isSingle {
+		return append(results, *result)
+	}
+	for _, acknowledgement := range body.(*wire.BatchResult).Acknowledgements {
+		results = append(results, acknowledgement.GetResult())
+	}
+	return results
 }
 
 // awaitPromise returns the ceiling of the first of the heartbeatReplies that is a promise.

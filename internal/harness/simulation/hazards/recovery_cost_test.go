@@ -28,7 +28,7 @@ func TestRecoveryOf500WritesCostsOneQueryAndOneResolutionPerGroup(t *testing.T) 
 		}
 	}
 	large.submitCommit()
-	requireEqual(s, "listed_write_count", len(staging.awaitMessage().(*wire.Prepare).Staging.InFlight), 500)
+	requireEqual(s, "listed_write_count", len(staging.awaitMessage().(*wire.PrepareBatch).Items[0].Prepare.Staging.InFlight), 500)
 	for _, prefix := range prefixes {
 		s.awaitLockCount(prefix, writesPerGroup)
 	}

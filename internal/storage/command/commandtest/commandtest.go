@@ -26,7 +26,9 @@ func FillValue(random *rand.Rand, value reflect.Value) {
 		value.SetString(strings.Repeat("s", random.IntN(4)))
 	case value.Kind() == reflect.Struct:
 		for index := range value.NumField() {
-			FillValue(random, value.Field(index))
+			if value.Field(index).CanSet() {
+				FillValue(random, value.Field(index))
+			}
 		}
 		normalizeValue(random, value.Addr().Interface())
 	case random.IntN(4) == 0:

@@ -1,0 +1,79 @@
+package wire
+
+import (
+	"bytes"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
+)
+
+func init() {
+	register[PrepareBatch]()
+	register[BatchResult]()
+}
+
+// PrepareBatch carries the Prepares of one coordinator's step to one group. One BatchResult
+// acknowledges those that land at once. A Prepare that waits or fails gets its own response.
+type PrepareBatch struct {
+	Items []PrepareItem
+}
+
+// PrepareItem is a Prepare and its call.
+type PrepareItem struct {
+	CallID  CallID
+	Prepare Prepare
+	// record backs a decoded Prepare.Staging.
+	record command.Record
+}
+
+func (*PrepareBatch) GetKind() Kind { return KindPrepareBatch }
+
+func (m *PrepareBatch) Code(c *codec.Codec) {
+	codec.ReusedSlice(c, &m.Items, func(item *PrepareItem, c *codec.Codec) {
+		codec.Fixed(c, &item.CallID)
+		if c.IsDecoding() {
+			item.Prepare.Staging = &item.record
+		}
+		item.Prepare.Code(c)
+	})
+}
+
+// Acknowledgement is the result that a Prepare has once its entry is committed.
+type Acknowledgement struct {
+	Caller kv.NodeID
+	CallID CallID
+	// LockTimestamp is zero if the entry fences the Prepare because of FencedKey.
+	LockTimestamp hlc.Timestamp
+	FencedKey     []byte
+}
+
+// GetResult returns the response to the Prepare.
+func (m *Acknowledgement) GetResult() PrepareResult {
+	if m.LockTimestamp == 0 {
+		return PrepareResult{Status: PrepareFenced, Key: m.FencedKey}
+	}
+	return PrepareResult{Status: PrepareLanded, LockTimestamp: m.LockTimestamp}
+}
+
+// Code copies a decoded FencedKey, so an Acknowledgement may outlive its message.
+func (m *Acknowledgement) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Caller)
+	codec.Fixed(c, &m.CallID)
+	codec.Fixed(c, &m.LockTimestamp)
+	if c.Bytes(&m.FencedKey); c.IsDecoding() {
+		m.FencedKey = bytes.Clone(m.FencedKey)
+	}
+}
+
+// BatchResult acknowledges calls of the event loop that its envelope's call ID names.
+type BatchResult struct {
+	Acknowledgements []Acknowledgement
+}
+
+func (*BatchResult) GetKind() Kind { return KindBatchResult }
+
+func (m *BatchResult) Code(c *codec.Codec) {
+	codec.Slice(c, &m.Acknowledgements, (*Acknowledgement).Code)
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// maxRetainedBufferBytes is the largest message buffer that a loop reuses.
+const maxRetainedBufferBytes = 2 << 20
+
+// requestTask is a client's request on its way to its coordinator.
+type requestTask interface{ runOnShard(*shard) }
+
+// inbox holds the events that other goroutines have queued for a loop. Messages stay encoded
+// until the loop handles them, one at a time.
+type inbox struct {
+	envelopes []byte
+	sources   []envelopeSource
+	requests  []requestTask
+	tasks     []func()
+}
+
+// envelopeSource is the sender of a part of inbox.envelopes.
+type envelopeSource struct {
+	node       kv.NodeID
+	start, end int
+}
+
+// resetQueues returns an empty inbox that reuses the memory.
+func (i *inbox) resetQueues() inbox {
+	clear(i.requests)
+	clear(i.tasks)
+	return inbox{envelopes: resetBuffer(i.envelopes), sources: i.sources[:0], requests: i.requests[:0], tasks: i.tasks[:0]}
+}
+
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedBufferBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// postEnvelopes queues a copy of encoded. Any goroutine may call it.
+func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, encoded []byte) {
+	l.mutex.Lock()
+	// A shard must get no message of a peer's previous run after one of its next run, so
+	// the check needs the mutex. The control loop tells the sender that it is superseded.
+	if header != nil && l != l.node.control.loop && l.node.liveness.IsSuperseded(from, header) {
+		l.mutex.Unlock()
+		return
+	}
+	start := len(l.inbox.envelopes)
+	l.inbox.envelopes = append(l.inbox.envelopes, encoded...)
+	l.inbox.sources = append(l.inbox.sources, envelopeSource{node: from, start: start, end: len(l.inbox.envelopes)})
+	l.unlockAndWake()
+}
+
+// postRequest queues a request. Any goroutine may call it.
+func (s *shard) postRequest(task requestTask) {
+	s.mutex.Lock()
+	s.inbox.requests = append(s.inbox.requests, task)
+	s.unlockAndWake()
+}

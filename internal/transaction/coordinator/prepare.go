@@ -1,0 +1,109 @@
+package coordinator
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+// buildPrepares returns one Prepare per group for the unsent keys and the spans.
+// If hasRecord is set, the first is for the record's group, even if it is empty.
+func (t *transaction) buildPrepares(keyIndexes []int, spans []kv.Span, hasRecord bool) []prepareCall {
+	t.groupIndexes.reset()
+	var buffer [16]groupShare
+	shares := buffer[:0]
+	getOrCreateShare := func(group kv.GroupID) *groupShare {
+		index, isNew := t.groupIndexes.getOrCreateIndex(int(group))
+		if isNew {
+			shares = append(shares, groupShare{group: group})
+		}
+		return &shares[index]
+	}
+	if hasRecord {
+		getOrCreateShare(t.recordGroup)
+	}
+	for _, index := range keyIndexes {
+		getOrCreateShare(t.getGroup(&t.keys[index])).writeCount++
+	}
+	for _, span := range spans {
+		for group, part := range t.context.Directory.SplitSpan(span) {
+			share := getOrCreateShare(group)
+			share.spans = append(share.spans, part)
+		}
+	}
+	prepares, writes := t.allocatePrepares(len(shares), len(keyIndexes))
+	for index, share := range shares {
+		t.lastSequence++
+		prepares[index].call = router.Call{Group: share.group}
+		prepares[index].request = wire.Prepare{Prepare: command.Prepare{Transaction: t.meta, Sequence: t.lastSequence, Writes: writes[:0:share.writeCount], ReadSpans: share.spans}}
+		prepares[index].request.Generation = t.context.Directory.Groups[share.group].Generation
+		if len(share.spans) > 0 {
+			prepares[index].request.ReadTimestamp = t.validThrough
+		}
+		writes = writes[share.writeCount:]
+	}
+	for _, keyIndex := range keyIndexes {
+		if entry := &t.keys[keyIndex]; entry.isUnsent {
+			index, _ := t.groupIndexes.getOrCreateIndex(int(t.getGroup(entry)))
+			prepares[index].request.Writes, entry.isUnsent = append(prepares[index].request.Writes, entry.write), false
+		}
+	}
+	return prepares
+}
+
+type groupShare struct {
+	group      kv.GroupID
+	writeCount int
+	spans      []kv.Span
+}
+
+// buildStagingRecord lists the Prepares that are still in flight and those that
+// are sent with the record. Acknowledged ones contribute only their lock timestamps.
+func (t *transaction) buildStagingRecord(others []prepareCall) *command.Record {
+	record := t.allocateRecord()
+	list := func(prepare *wire.Prepare) {
+		record.InFlight = append(record.InFlight, command.InFlightWrite{Key: prepare.GetLocator(), Sequence: prepare.Sequence})
+	}
+	for _, prepare := range t.unsentParts {
+		list(prepare)
+	}
+	for call := range t.calls.IterateOutstanding() {
+		if prepare, isPrepare := call.Request.(*wire.Prepare); isPrepare {
+			list(prepare)
+		}
+	}
+	for index := range others {
+		list(&others[index].request)
+	}
+	return t.completeRecord(record)
+}
+
+func (t *transaction) completeRecord(record *command.Record) *command.Record {
+	record.LockKeys, record.DirectoryVersion, record.MinTimestamp = t.appendLockKeys(record.LockKeys, record.InFlight), t.context.Directory.Version, t.maxLockTimestamp
+	return record
+}
+
+// appendLockKeys appends a key in each range with a lock, except the ranges of the
+// record and of the listed writes.
+func (t *transaction) appendLockKeys(keys [][]byte, listed []command.InFlightWrite) [][]byte {
+	directory := t.context.Directory
+	t.rangeIndexes.reset()
+	t.rangeIndexes.getOrCreateIndex(directory.FindRangeIndex(t.meta.RecordKey))
+	for _, write := range listed {
+		t.rangeIndexes.getOrCreateIndex(directory.FindRangeIndex(write.Key))
+	}
+	for index := range t.keys {
+		if _, isNew := t.rangeIndexes.getOrCreateIndex(t.keys[index].rangeIndex); isNew {
+			keys = append(keys, t.keys[index].write.Key)
+		}
+	}
+	for _, span := range t.readSpans {
+		for index, end := directory.FindRangeIndexes(span); index < end; index++ {
+			if _, isNew := t.rangeIndexes.getOrCreateIndex(index); isNew {
+				keys = append(keys, directory.GetRangeSpan(index).Intersect(span).Start)
+			}
+		}
+	}
+	return keys
+}

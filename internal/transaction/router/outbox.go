@@ -1,0 +1,111 @@
+package router
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// maxBatchBytes ends a batch, so that its evaluation is one short step of the leaseholder.
+const maxBatchBytes = 64 << 10
+
+// outbox holds the calls of the current step. It names them by ID, so a call that ends or
+// is reused before the step is left out.
+type outbox struct {
+	pacer  pacing.Pacer
+	queue  []queuedCall
+	sendAt time.Duration
+	batch  wire.PrepareBatch
+	result wire.PrepareResult
+}
+
+type queuedCall struct {
+	group kv.GroupID
+	id    wire.CallID
+}
+
+func (r *Router) queueCall(call *Call) {
+	if len(r.queue) == 0 {
+		r.sendAt = r.context.ScheduleBatch(&r.pacer, pacing.StepInterval)
+	}
+	if !call.isQueued {
+		call.isQueued, r.queue = true, append(r.queue, queuedCall{call.Group, call.id})
+	}
+}
+
+// GetNextSendTime returns when SendDueCalls has calls to send.
+func (r *Router) GetNextSendTime() time.Duration {
+	if len(r.queue) == 0 {
+		return math.MaxInt64
+	}
+	return r.sendAt
+}
+
+// SendDueCalls ends the step if it is due. Consecutive Prepares for a group share a message.
+func (r *Router) SendDueCalls() {
+	if r.context.Now < r.GetNextSendTime() {
+		return
+	}
+	slices.SortStableFunc(r.queue, func(left, right queuedCall) int { return cmp.Compare(left.group, right.group) })
+	// first is the first call of the open batch.
+	var first *Call
+	batchBytes := 0
+	for _, queued := range r.queue {
+		call := r.findCall(queued.id)
+		if call == nil {
+			continue
+		}
+		if call.isQueued = false; call.target == 0 {
+			continue // It lost its route, and is sent when it has another.
+		}
+		prepare, isPrepare := call.Request.(*wire.Prepare)
+		if first != nil && (!isPrepare || batchBytes >= maxBatchBytes || !first.sharesRoute(call)) {
+			r.sendBatch(first)
+			first, batchBytes = nil, 0
+		}
+		if !isPrepare {
+			r.sendRequest(call, call.id, call.Request)
+			continue
+		}
+		first, batchBytes = cmp.Or(first, call), batchBytes+prepare.CountBytes()
+		r.batch.Items = append(r.batch.Items, wire.PrepareItem{CallID: call.id, Prepare: *prepare})
+	}
+	if first != nil {
+		r.sendBatch(first)
+	}
+	r.queue = r.queue[:0]
+}
+
+func (c *Call) sharesRoute(other *Call) bool {
+	return c.Group == other.Group && c.target == other.target && c.isRelayed == other.isRelayed
+}
+
+func (r *Router) sendBatch(first *Call) {
+	r.sendRequest(first, 0, &r.batch)
+	clear(r.batch.Items)
+	r.batch.Items = r.batch.Items[:0]
+}
+
+// sendRequest sends request on the route of call.
+func (r *Router) sendRequest(call *Call, id wire.CallID, request wire.Message) {
+	envelope := wire.Envelope{Group: call.Group, CallID: id, Body: request, MayWait: call.MayWait}
+	if call.isRelayed {
+		envelope.Origin = r.context.NodeID
+	}
+	r.context.Send(call.target, envelope)
+}
+
+func (r *Router) handleBatchResult(batch *wire.BatchResult) {
+	for index := range batch.Acknowledgements {
+		acknowledgement := &batch.Acknowledgements[index]
+		if call := r.findCall(acknowledgement.CallID); call != nil {
+			r.result = acknowledgement.GetResult()
+			r.finish(call, &r.result)
+		}
+	}
+}
