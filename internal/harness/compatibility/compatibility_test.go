@@ -63,6 +63,11 @@ func TestEarlierDataDirectoriesOpenWhole(t *testing.T) {
 				t.Errorf("outcome=%+v error=%v, expected %+v", result, err, transaction)
 			}
 		}
+		for _, id := range expected.IncompleteIDs {
+			if result, err := cluster.DB.GetOutcome(t.Context(), id); err != nil || result.Outcome != client.OutcomeAborted {
+				t.Errorf("transaction=%v has outcome=%+v error=%v, expected an abort", id, result, err)
+			}
+		}
 		// A node that cannot read its data gets a new ID, or a copy from the others.
 		for index, status := range listStatuses(t, nodes.Endpoints) {
 			snapshotCount := status.EventCounts[metrics.SnapshotInstalled.String()]
