@@ -53,7 +53,8 @@ If they have none yet, it waits for 'parakv init'.`,
 	flags.BoolVar(&config.Insecure, "insecure", false, "permit addresses other than loopback without TLS or authentication")
 	flags.IntVar(&config.ShardCount, "shards", 0, "number of event loops (default: one per 2 usable cores, at most 4)")
 	flags.IntSliceVar(&config.LoopCores, "loop-cores", nil, "a dedicated core for each event loop, separated by commas; sets --shards (Linux)")
-	flags.IntSliceVar(&config.LogCores, "log-core", nil, "a dedicated core for the syncs of the log (Linux)")
+	flags.IntSlice("log-core", nil, "ignored")
+	_ = flags.MarkDeprecated("log-core", "it has no effect, because the event loops write the log") // It fails only for an unknown flag.
 	flags.DurationVar(&config.SpinTime, "spin-time", server.DefaultSpinTime, "how long an event loop polls after an event before it sleeps")
 	flags.DurationVar(&config.BatchInterval, "batch-interval", 0, "least average time between the batches of an event loop; saves CPU if nodes share cores")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", server.DefaultCacheBytes, "size limit of the block cache; the key filter and the version cache add up to 5/8 as much")

@@ -27,8 +27,9 @@ type Environment interface {
 	SendFrame(loop int, to kv.NodeID, frame []byte)
 	// WakeLoop asks for a call of RunLoop.
 	WakeLoop(loop int)
-	// RequestLogSync asks for a call of SyncLog that starts after this call.
-	RequestLogSync()
+	// RequestLogSync asks for a sync that starts after this call. As an exception, it
+	// may call StartLogSync and FinishLogSync.
+	RequestLogSync(loop int)
 	// RunInBackground runs a task that blocks on the disk.
 	RunInBackground(task func())
 }

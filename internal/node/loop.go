@@ -278,7 +278,7 @@ func (l *loop) sendPending() {
 	}
 	if l.needsSync {
 		l.needsSync = false
-		l.node.environment.RequestLogSync()
+		l.node.environment.RequestLogSync(l.context.LoopIndex)
 	}
 	l.pendingFrames = slices.DeleteFunc(l.pendingFrames, func(frame *outgoingFrame) bool {
 		if frame.isPending = frame.dueAt > l.context.Now; !frame.isPending {

@@ -37,6 +37,7 @@ type Node struct {
 	control  *control
 	registry *replica.Registry
 
+	syncStartedAt   time.Duration
 	durablePosition atomic.Uint64
 	freeDiskBytes   atomic.Uint64
 	isSilenced      atomic.Bool
@@ -76,16 +77,34 @@ func (n *Node) CountLoops() int { return len(n.loops) }
 // again after WakeLoop or once the returned duration has passed.
 func (n *Node) RunLoop(index int) time.Duration { return n.loops[index].run() }
 
-// SyncLog makes the appended records durable. An error must stop the node.
+// SyncLog blocks until the appended records are durable. An error must stop the node.
 func (n *Node) SyncLog() error {
-	startedAt := n.environment.ReadMonotonic()
-	position, err := n.log.Sync()
+	write, err := n.StartLogSync()
+	if write == nil {
+		return err
+	}
+	return n.FinishLogSync(write.Execute())
+}
+
+// NewLogWriter returns a writer for the results of StartLogSync, as raftlog.Log.NewAsyncWriter does.
+func (n *Node) NewLogWriter() (*raftlog.AsyncWriter, error) { return n.log.NewAsyncWriter() }
+
+// StartLogSync returns the write of the appended records, or nil if there are none. The
+// driver passes its result to FinishLogSync before the next call. An error must stop the node.
+func (n *Node) StartLogSync() (*raftlog.Write, error) {
+	n.syncStartedAt = n.environment.ReadMonotonic()
+	return n.log.StartSync()
+}
+
+// FinishLogSync wakes the loops that wait for the log. An error must stop the node.
+func (n *Node) FinishLogSync(writeErr error) error {
+	position, err := n.log.FinishSync(writeErr)
 	if err != nil {
 		return err
 	}
 	if n.durablePosition.Swap(uint64(position)) != uint64(position) {
 		n.config.Metrics.Count(metrics.LogSynced)
-		n.config.Metrics.Observe(metrics.StageLogSync, n.environment.ReadMonotonic()-startedAt)
+		n.config.Metrics.Observe(metrics.StageLogSync, n.environment.ReadMonotonic()-n.syncStartedAt)
 	}
 	for _, l := range n.loops {
 		if l.appendedPosition.Load() > l.confirmedPosition.Load() {

@@ -144,7 +144,7 @@ func (s *adminService) SetFaults(_ context.Context, request *parakvv1.SetFaultsR
 	}
 	d.transport.Load().SetFaults(blocked, time.Duration(request.SendDelayMicroseconds)*time.Microsecond)
 	d.clockOffset.Store(request.ClockOffsetMicroseconds * int64(time.Microsecond))
-	d.syncDelay.Store(int64(request.SyncDelayMicroseconds) * int64(time.Microsecond))
+	d.logSyncer.injectedDelay.Store(int64(request.SyncDelayMicroseconds) * int64(time.Microsecond))
 	s.server.config.Logger.Warn("injected faults", "faults", request)
 	return &parakvv1.SetFaultsResponse{}, nil
 }

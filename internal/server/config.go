@@ -70,13 +70,13 @@ type Config struct {
 	// default is short, because polling occupies a core. With LoopCores and a low
 	// load, 30 ms saves 0.4 ms at the median but doubles the p99 (journal/event-loop.md).
 	SpinTime time.Duration
-	// LoopCores has a dedicated core for each event loop, and LogCores at most one
-	// for the log's syncs. They are empty by default, because a node cannot know
+	// LoopCores has a dedicated core for each event loop.
+	// It is empty by default, because a node cannot know
 	// which cores other processes use. Set them if it can have some to itself: they
 	// halve the p99 of 9 nodes at 50,000 transfers/s (journal/event-loop.md).
-	LoopCores, LogCores []int
-	CacheBytes          int64
-	MemtableBytes       uint64
+	LoopCores     []int
+	CacheBytes    int64
+	MemtableBytes uint64
 	// MaxConnectionCount lets a test reach the limit on accepted connections, which
 	// zero derives from the descriptor limit.
 	MaxConnectionCount int
@@ -117,8 +117,6 @@ func (c Config) validate() error {
 		return fmt.Errorf("--shards=%d must be between 1 and %d", c.ShardCount, node.MaxShardCount)
 	case len(c.LoopCores) > 0 && len(c.LoopCores) != c.ShardCount:
 		return fmt.Errorf("--loop-cores=%v must have one core for each of --shards=%d", c.LoopCores, c.ShardCount)
-	case len(c.LogCores) > 1:
-		return fmt.Errorf("--log-core=%v must be one core", c.LogCores)
 	case c.BatchInterval < 0 || c.BatchInterval > maxBatchInterval:
 		return fmt.Errorf("--batch-interval=%v must be between 0 and %v", c.BatchInterval, maxBatchInterval)
 	case c.SpinTime < 0:

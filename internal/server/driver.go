@@ -42,13 +42,14 @@ type driver struct {
 	cancel context.CancelCauseFunc
 	tasks  sync.WaitGroup
 
-	// pollers has one per loop of the node, and then the one that syncs the log.
-	pollers []*poller.Poller
+	// pollers has one per loop of the node.
+	pollers   []*poller.Poller
+	logSyncer *logSyncer
 	// socketUsers is held for reading while a direct stream uses a poller.
 	socketUsers sync.RWMutex
 	unflushed   unflushedStreams
-	// The injected faults, in nanoseconds.
-	clockOffset, syncDelay atomic.Int64
+	// clockOffset is an injected fault, in nanoseconds.
+	clockOffset atomic.Int64
 }
 
 // openDriver opens the node in store. The caller must call waitUntilStopped.
@@ -56,11 +57,11 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 	d := &driver{config: config, clock: newMonotonicClock(readBootTime)}
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
 	err := catchStorageError(func() (err error) {
-		for index := range config.ShardCount + 2 {
+		for index := range config.ShardCount + 1 {
 			options := poller.Options{SpinTime: config.SpinTime, StepInterval: config.BatchInterval}
 			if index == config.ShardCount {
 				options = poller.Options{}
-			} else if index > config.ShardCount || config.BatchInterval > 0 {
+			} else if config.BatchInterval > 0 {
 				options.SpinTime = 0
 			}
 			if pins[index] != nil {
@@ -75,7 +76,7 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 		d.node, err = node.Open(node.Config{
 			Environment:   d,
 			Store:         store,
-			Log:           raftlog.Options{Directory: dataDirectory(config.DataDirectory).getLogPath(), FS: config.FS},
+			Log:           raftlog.Options{Directory: dataDirectory(config.DataDirectory).getLogPath(), FS: config.FS, PreferDirectIO: true},
 			ShardCount:    config.ShardCount,
 			Seed:          rand.Uint64(),
 			Logger:        config.Logger,
@@ -93,6 +94,7 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 		d.closePollers()
 		return nil, err
 	}
+	d.openLogSyncer()
 	return d, nil
 }
 
@@ -124,26 +126,29 @@ func (d *driver) startLoops(credentials *certs.Credentials, lookupAddress func(*
 		OnConnectionLost: d.node.ReportConnectionLost,
 		Logger:           d.config.Logger,
 	}))
+	d.RunInBackground(func() { d.logSyncer.runWorker(d.ctx) })
 	for loop, p := range d.pollers {
 		step := func() time.Duration {
 			defer d.unflushed.flushStreams()
 			return d.node.RunLoop(loop)
-		}
-		if loop == d.node.CountLoops() {
-			step = d.syncLog
 		}
 		context.AfterFunc(d.ctx, p.Stop)
 		d.RunInBackground(func() { p.Run(step) })
 	}
 }
 
-func (d *driver) syncLog() time.Duration {
-	if d.waitForSyncDelay(); d.ctx.Err() == nil {
-		if err := d.node.SyncLog(); err != nil {
-			d.cancel(fmt.Errorf("sync the log: %w", err))
-		}
+// openLogSyncer lets whichever shard is free first finish a write of the log.
+func (d *driver) openLogSyncer() {
+	writer, err := d.node.NewLogWriter()
+	d.logSyncer = newLogSyncer(d.node, writer, d.cancel)
+	for index := 0; err == nil && index < d.config.ShardCount; index++ {
+		err = d.pollers[index].WatchEvent(writer.GetEventDescriptor(), d.logSyncer.advanceWrites)
 	}
-	return time.Hour
+	if err != nil {
+		d.config.Logger.Info("the log uses blocking writes", "cause", err)
+		d.logSyncer.close()
+		d.logSyncer.writer = nil
+	}
 }
 
 func (d *driver) closePollers() {
@@ -151,20 +156,6 @@ func (d *driver) closePollers() {
 	defer d.socketUsers.Unlock()
 	for _, p := range d.pollers {
 		p.Close()
-	}
-}
-
-// waitForSyncDelay rereads the injected delay, so removing a long one takes effect at once.
-func (d *driver) waitForSyncDelay() {
-	const maxSleep = 10 * time.Millisecond
-	if d.syncDelay.Load() == 0 {
-		return
-	}
-	for start := time.Now(); ; {
-		remaining := time.Duration(d.syncDelay.Load()) - time.Since(start)
-		if remaining <= 0 || !d.sleep(min(remaining, maxSleep)) {
-			return
-		}
 	}
 }
 
@@ -183,6 +174,7 @@ func (d *driver) waitUntilStopped() error {
 	go func() {
 		d.tasks.Wait()
 		d.closePollers()
+		d.logSyncer.close()
 		closed <- catchStorageError(d.node.Close)
 	}()
 	select {
@@ -214,7 +206,13 @@ func (d *driver) SendFrame(loop int, to kv.NodeID, frame []byte) {
 func (d *driver) WakeLoop(loop int) { d.pollers[loop].Wake() }
 
 // RequestLogSync implements node.Environment.
-func (d *driver) RequestLogSync() { d.pollers[d.config.ShardCount+1].Wake() }
+func (d *driver) RequestLogSync(loop int) {
+	if loop == d.config.ShardCount {
+		d.logSyncer.requestSupervisedSync()
+	} else {
+		d.logSyncer.requestSync()
+	}
+}
 
 // RunInBackground implements node.Environment. A storage failure in task stops the node.
 func (d *driver) RunInBackground(task func()) {

@@ -12,10 +12,8 @@ import (
 )
 
 const (
-	// nodesPerLogCore is low enough that a sync rarely waits for another's core.
-	nodesPerLogCore = 3
 	// maxDedicatedPercent leaves cores for flushes, garbage collection and clients.
-	maxDedicatedPercent = 70
+	maxDedicatedPercent = 60
 )
 
 // The cores are read before any restriction of this process.
@@ -26,8 +24,8 @@ var (
 
 // corePlan divides the machine among the nodes. It is empty if the machine is too small.
 type corePlan struct {
-	shardCount                       int
-	loopCores, logCores, sharedCores []int
+	shardCount             int
+	loopCores, sharedCores []int
 }
 
 // countNodeProcessors returns each node's share of the cores, plus one for uneven load.
@@ -36,13 +34,12 @@ func (o Options) countNodeProcessors() int { return (usableCoreCount+o.NodeCount
 func (o Options) planCores() corePlan {
 	cores, _ := listUsableCores()
 	shardCount := server.GetDefaultShardCount(o.countNodeProcessors())
-	loopCount, logCount := o.NodeCount*shardCount, (o.NodeCount+nodesPerLogCore-1)/nodesPerLogCore
-	if o.ShareCores || 100*(loopCount+logCount) > maxDedicatedPercent*min(len(cores), usableCoreCount) ||
+	loopCount := o.NodeCount * shardCount
+	if o.ShareCores || 100*loopCount > maxDedicatedPercent*min(len(cores), usableCoreCount) ||
 		slices.ContainsFunc(o.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, "--shards") }) {
 		return corePlan{}
 	}
-	firstLogIndex := len(cores) - logCount
-	return corePlan{shardCount: shardCount, loopCores: cores[:loopCount], sharedCores: cores[loopCount:firstLogIndex], logCores: cores[firstLogIndex:]}
+	return corePlan{shardCount: shardCount, loopCores: cores[:loopCount], sharedCores: cores[loopCount:]}
 }
 
 // listArguments returns the `node start` flags of a node. One that joined later has no cores of its own.
@@ -54,7 +51,7 @@ func (p corePlan) listArguments(node Node) (arguments []string) {
 	for _, core := range p.loopCores[index*p.shardCount:][:p.shardCount] {
 		arguments = append(arguments, "--loop-cores="+strconv.Itoa(core))
 	}
-	return append(arguments, "--log-core="+strconv.Itoa(p.logCores[index%len(p.logCores)]))
+	return arguments
 }
 
 // startProcess keeps the process that start launches off the dedicated cores.

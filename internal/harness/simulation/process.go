@@ -240,7 +240,7 @@ func (p *process) scheduleAfterDisk(delay time.Duration, action func()) {
 }
 
 // RequestLogSync implements node.Environment.
-func (p *process) RequestLogSync() {
+func (p *process) RequestLogSync(int) {
 	p.syncRequested = true
 	if !p.syncActive {
 		p.syncActive = true

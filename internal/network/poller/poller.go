@@ -78,6 +78,12 @@ func (p *Poller) interrupt() {
 	}
 }
 
+// WatchEvent makes Run call handler after increments of an eventfd, which it does not
+// read, so several Pollers can watch one. It may be called once, before Run.
+func (p *Poller) WatchEvent(descriptor int, handler func()) error {
+	return p.system.watchEvent(descriptor, handler)
+}
+
 // SetAlarmHandler must be called before Run and SetAlarm.
 func (p *Poller) SetAlarmHandler(handler func()) { p.onAlarm = handler }
 

@@ -13,14 +13,18 @@ import (
 // maxRawTransferBytes bounds a system call that the scheduler cannot preempt.
 const maxRawTransferBytes = 256 << 10
 
+// watchedEventKey replaces the descriptor in the events of Poller.WatchEvent.
+const watchedEventKey = -1
+
 // systemPoller is an epoll instance with an eventfd and a timerfd. Both are
 // edge-triggered and never read. Its calls are raw, because an ordinary system
 // call wakes the runtime's monitor thread, which then polls every 20 µs.
 type systemPoller struct {
 	epoll, event, timer int
 	// timerAt is when the timer expires. It is left running if nothing is due earlier.
-	timerAt time.Duration
-	events  [128]unix.EpollEvent
+	timerAt        time.Duration
+	events         [128]unix.EpollEvent
+	onWatchedEvent func()
 	// gate is in the runtime's poller and contains epoll, armed only while parked.
 	gate           *os.File
 	gateDescriptor int
@@ -61,6 +65,12 @@ func (s *systemPoller) setInterest(descriptor int, isReading bool) error {
 	return os.NewSyscallError("epoll_ctl", controlEpoll(s.epoll, operation, descriptor, unix.EPOLLIN))
 }
 
+func (s *systemPoller) watchEvent(descriptor int, handler func()) error {
+	s.onWatchedEvent = handler
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: watchedEventKey}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, descriptor, &event))
+}
+
 func (s *systemPoller) interrupt() {
 	increment := uint64(1)
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(s.event), uintptr(unsafe.Pointer(&increment)), 8)
@@ -93,6 +103,8 @@ func (s *systemPoller) wait(now, deadline time.Duration, mayPark bool, onReadabl
 	for _, event := range s.events[:s.collectEvents(s.epoll, timeout)] {
 		if descriptor := int(event.Fd); descriptor == s.timer {
 			s.timerAt = 0
+		} else if descriptor == watchedEventKey {
+			s.onWatchedEvent()
 		} else if descriptor != s.event {
 			onReadable(descriptor)
 		}

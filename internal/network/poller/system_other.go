@@ -41,6 +41,8 @@ func (s *systemPoller) setInterest(descriptor int, isReading bool) error {
 	return nil
 }
 
+func (*systemPoller) watchEvent(int, func()) error { return errors.ErrUnsupported }
+
 // interrupt may find the pipe full, which interrupts just as well.
 func (s *systemPoller) interrupt() { _, _ = unix.Write(s.pipe[1], []byte{0}) }
 

@@ -31,6 +31,8 @@ type directory struct {
 	path string
 	// readFileID is Options.ReadFileID.
 	readFileID func(path string) uint64
+	// isDirect is set if writes of segments bypass the page cache.
+	isDirect bool
 }
 
 func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
@@ -81,7 +83,21 @@ func (d directory) listSegments() ([]segmentNumber, error) {
 }
 
 func (d directory) openSegment(number segmentNumber) (vfs.File, error) {
-	return d.fs.OpenReadWrite(d.getPath(number.formatName()), vfs.WriteCategoryUnspecified)
+	file, err := d.fs.OpenReadWrite(d.getPath(number.formatName()), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.configureSegment(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (d directory) configureSegment(file vfs.File) error {
+	if !d.isDirect {
+		return nil
+	}
+	return enableDirectIO(file)
 }
 
 func (d directory) removeSegment(number segmentNumber) error {

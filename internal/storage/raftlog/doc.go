@@ -5,7 +5,8 @@
 // segment file. The manifest lists the segment files in the order of their
 // use, spare segments last. A spare is either filled with zeros in the
 // background or recycled by Truncate, so a Sync is one overwrite and one
-// fdatasync and changes no file system metadata.
+// fdatasync and changes no file system metadata. StartSync and FinishSync are
+// the halves of Sync, between which an AsyncWriter can write without blocking.
 //
 // Recovery relies on these invariants:
 //
@@ -25,7 +26,7 @@
 // can compare with a Position that it published. IsDamaged and IsCopyOf report
 // the cases that a power loss cannot explain.
 //
-// Append, GetEndPosition and Truncate may be called from any goroutine. Sync
-// and Close may be called by one goroutine at a time. The package starts
-// goroutines only through Options.RunInBackground.
+// Append, GetEndPosition and Truncate may be called from any goroutine. The
+// steps of a sync and Close may be called by one goroutine at a time. The package
+// starts goroutines only through Options.RunInBackground.
 package raftlog

@@ -39,6 +39,9 @@ type Options struct {
 	Directory string
 	// FS is the file system; nil selects the operating system's.
 	FS vfs.FS
+	// PreferDirectIO bypasses the page cache if FS is nil and the file system
+	// supports it. An AsyncWriter requires that.
+	PreferDirectIO bool
 	// SegmentBytes is rounded up to 4 KiB; zero selects DefaultSegmentBytes.
 	SegmentBytes int
 	// RunInBackground runs a task that pre-writes a segment, now or at any
@@ -53,7 +56,8 @@ type Options struct {
 type Log struct {
 	segments *segmentSet
 
-	// The goroutine that calls Sync owns these fields.
+	// The sync in progress owns these fields.
+	write      Write
 	file       vfs.File
 	fileNumber segmentNumber
 	durableEnd Position
@@ -77,6 +81,8 @@ func Open(options Options, replay func(record []byte) error) (*Log, error) {
 	options.SegmentBytes = roundUpToBlock(cmp.Or(options.SegmentBytes, DefaultSegmentBytes))
 	if options.FS == nil {
 		options.FS = vfs.Default
+	} else {
+		options.PreferDirectIO = false
 	}
 	if options.RunInBackground == nil {
 		options.RunInBackground = func(task func()) { go task() }
@@ -99,6 +105,7 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 	if err != nil {
 		return nil, err
 	}
+	d.isDirect = options.PreferDirectIO && supportsDirectIO(d.getPath(manifestName))
 	log := &Log{durableEnd: recovered.end, end: recovered.end, batchStart: recovered.nextStart}
 	log.segments = &segmentSet{
 		directory:       d,
@@ -140,59 +147,6 @@ func (l *Log) GetEndPosition() Position {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.end
-}
-
-// Sync writes the buffered records with one fdatasync and returns the position
-// of the last durable record. After an error, every later Sync fails.
-func (l *Log) Sync() (Position, error) {
-	batch, start, err := l.takeBatch()
-	if err != nil || len(batch) == 0 {
-		return l.durableEnd, err
-	}
-	end := start + Position(len(batch))
-	batch = finishBatch(batch, l.segments.logID, start)
-	if err := l.writeBatch(batch, start, end); err != nil {
-		err = fmt.Errorf("sync log at position=%d: %w", start, err)
-		l.recordFailure(err)
-		return l.durableEnd, err
-	}
-	l.durableEnd = end
-	if cap(batch) <= maxRetainedBufferBytes {
-		l.freeBuffer = batch[:0]
-	}
-	l.segments.ensureSpare()
-	return end, nil
-}
-
-func (l *Log) takeBatch() (batch []byte, start Position, err error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.failure != nil || len(l.batch) == 0 {
-		return nil, 0, l.failure
-	}
-	batch, start = l.batch, l.batchStart
-	l.batch, l.freeBuffer = l.freeBuffer, nil
-	l.batchStart += Position(roundUpToBlock(len(batch)))
-	return batch, start, nil
-}
-
-func (l *Log) writeBatch(batch []byte, start, end Position) error {
-	target, offset := l.segments.reserveSpace(start, len(batch))
-	if l.file == nil || l.fileNumber != target.number {
-		if err := l.closeFile(); err != nil {
-			return err
-		}
-		file, err := l.segments.directory.openSegment(target.number)
-		if err != nil {
-			return err
-		}
-		l.file, l.fileNumber = file, target.number
-	}
-	if err := writeDurably(l.file, batch, offset); err != nil {
-		return err
-	}
-	l.segments.markDurable(target, end)
-	return nil
 }
 
 // Truncate releases the records that end at or below before. It recycles whole

@@ -45,22 +45,36 @@ type segmentSet struct {
 	list              []*segment // full segments, the active one, then spares
 	activeIndex       int
 	prewriteScheduled bool
+	// spareFile is the open file of the first spare, or nil.
+	spareFile     vfs.File
+	openScheduled bool
 }
 
-// reserveSpace returns the segment and file offset for the batch at start. When
-// the batch does not fit and no spare is ready, the active segment grows.
-func (s *segmentSet) reserveSpace(start Position, batchBytes int) (target *segment, offset int64) {
+// reservation is the location of a batch.
+type reservation struct {
+	target      *segment
+	offset      int64
+	extendsFile bool
+	// openedFile is the file of target, if the batch is its first and openSpare has run.
+	openedFile vfs.File
+}
+
+// reserveSpace locates the batch at start. When the batch does not fit and no spare
+// is ready, the active segment grows.
+func (s *segmentSet) reserveSpace(start Position, batchBytes int) reservation {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	target = s.list[s.activeIndex]
-	offset = int64(start - target.start)
-	if offset+int64(batchBytes) > target.sizeBytes && s.countSpares() > 0 {
+	active := s.list[s.activeIndex]
+	r := reservation{target: active, offset: int64(start - active.start)}
+	if r.offset+int64(batchBytes) > active.sizeBytes && s.countSpares() > 0 {
 		s.activeIndex++
-		target, offset = s.list[s.activeIndex], 0
-		target.start = start
+		r = reservation{target: s.list[s.activeIndex], openedFile: s.spareFile}
+		r.target.start, s.spareFile, s.openScheduled = start, nil, false
 	}
-	target.sizeBytes = max(target.sizeBytes, offset+int64(batchBytes))
-	return target, offset
+	if endOffset := r.offset + int64(batchBytes); endOffset > r.target.sizeBytes {
+		r.target.sizeBytes, r.extendsFile = endOffset, true
+	}
+	return r
 }
 
 // markDurable records that target holds durable records up to end.
@@ -74,10 +88,16 @@ func (s *segmentSet) markDurable(target *segment, end Position) {
 func (s *segmentSet) countSpares() int { return len(s.list) - s.activeIndex - 1 }
 
 // ensureSpare schedules a pre-write task unless a spare is ready or in preparation.
+// With direct I/O, it also schedules the opening of a ready spare.
 func (s *segmentSet) ensureSpare() {
 	s.mutex.Lock()
 	needed := s.countSpares() == 0 && !s.prewriteScheduled
 	s.prewriteScheduled = s.prewriteScheduled || needed
+	if s.directory.isDirect && s.countSpares() > 0 && !s.openScheduled {
+		s.openScheduled = true
+		spare := s.list[s.activeIndex+1]
+		defer s.runInBackground(func() { s.openSpare(spare) })
+	}
 	s.mutex.Unlock()
 	if !needed {
 		return
@@ -118,7 +138,10 @@ func (s *segmentSet) addSegment(sizeBytes int64) error {
 }
 
 func (s *segmentSet) writeZeros(file vfs.File, sizeBytes int64) error {
-	zeros := make([]byte, min(sizeBytes, prewriteChunkBytes))
+	if err := s.directory.configureSegment(file); err != nil {
+		return err
+	}
+	zeros := allocateBlocks(int(min(sizeBytes, prewriteChunkBytes)))
 	for offset := int64(0); offset < sizeBytes; offset += prewriteChunkBytes {
 		if s.closed.Load() {
 			return ErrClosed
@@ -199,4 +222,8 @@ func (s *segmentSet) close() {
 	defer s.prewriteMutex.Unlock()
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
+	if s.spareFile != nil {
+		s.spareFile.Close()
+		s.spareFile = nil
+	}
 }
