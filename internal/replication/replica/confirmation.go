@@ -51,23 +51,39 @@ type confirmation struct {
 	// voters is the latest known configuration, which was applied at votersIndex.
 	voters      []kv.ReplicaID
 	votersIndex uint64
+	// isCounted is set once the replica keeps its node from gaining witnesses.
+	isCounted bool
 }
 
-// startConfirmation also covers an initial member's new replica, because a rolled-back node
-// creates that a second time. A replica without a snapshot has no vote.
+// startConfirmation also covers a new replica, because a rolled-back node creates one
+// a second time, under the ID with which it has voted and acknowledged before.
 func (r *Replica) startConfirmation() {
-	if r.context.Incarnation > 1 && r.isInitialized() && !r.isContradicted {
-		r.confirmation = &confirmation{
-			reports: map[kv.ReplicaID]logReport{}, voters: r.listAllVoters(), votersIndex: r.appliedIndex,
-		}
+	if r.context.Incarnation > 1 && !r.isContradicted {
+		r.confirmation = &confirmation{reports: map[kv.ReplicaID]logReport{}, voters: r.listAllVoters(), votersIndex: r.appliedIndex}
+		r.countUnconfirmed()
+	}
+}
+
+// countUnconfirmed skips a replica without a snapshot, for which no witness vouches.
+func (r *Replica) countUnconfirmed() {
+	if c := r.confirmation; c != nil && !c.isCounted && r.isInitialized() {
+		c.isCounted = true
 		r.context.Liveness.CountUnconfirmedReplica(1)
 	}
 }
 
 func (r *Replica) endConfirmation() {
-	if r.confirmation != nil {
-		r.confirmation = nil
+	if r.confirmation != nil && r.confirmation.isCounted {
 		r.context.Liveness.CountUnconfirmedReplica(-1)
+	}
+	r.confirmation = nil
+}
+
+// observeSender gives a new replica a voter to ask for the configuration. The
+// directory may list none that has it.
+func (r *Replica) observeSender(sender kv.ReplicaID) {
+	if c := r.confirmation; c != nil && c.votersIndex == 0 {
+		c.voters = []kv.ReplicaID{sender}
 	}
 }
 
@@ -108,7 +124,7 @@ func (r *Replica) listRequiredVoters() []kv.ReplicaID {
 		node := d.FindNode(id.Node())
 		return node != nil && (node.Retired || node.Zone == d.FindNode(r.id.Node()).Zone)
 	})
-	hasWitness := slices.ContainsFunc(voters, func(id kv.ReplicaID) bool {
+	hasWitness := r.isInitialized() && slices.ContainsFunc(voters, func(id kv.ReplicaID) bool {
 		return r.isReachablePeer(id) && liveness.WasWitness(id.Node()) && !r.confirmation.reports[id].isEmpty
 	})
 	return slices.DeleteFunc(voters, func(id kv.ReplicaID) bool {
@@ -130,6 +146,14 @@ func (r *Replica) listBlockingNodes(end logEnd) (nodes []kv.NodeID) {
 		}
 	}
 	return nodes
+}
+
+// listAwaitedNodes omits the nodes for which a new replica waits, since no majority needs that.
+func (r *Replica) listAwaitedNodes() []kv.NodeID {
+	if !r.isInitialized() {
+		return nil
+	}
+	return r.listBlockingNodes(r.getLogEnd())
 }
 
 // updateConfirmation reports whether the replica has all required reports.

@@ -47,7 +47,7 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 		}
 		d.Spans, d.IsFrozen = r.state.GetOwnership().Spans.ListSpans(), r.state.GetOwnership().Frozen != nil
 		d.IsUnderReplicated = d.HasLease && r.isUnderReplicated()
-		d.AwaitedNodes, d.IsCommitStalled, d.IsContradicted = r.listBlockingNodes(r.getLogEnd()), r.isCommitStalled(), r.isContradicted
+		d.AwaitedNodes, d.IsCommitStalled, d.IsContradicted = r.listAwaitedNodes(), r.isCommitStalled(), r.isContradicted
 		d.LockCount, d.RecordCount, d.StagingCount = r.state.CountLocksAndRecords()
 		descriptions = append(descriptions, d)
 	}

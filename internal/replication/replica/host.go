@@ -130,7 +130,7 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 	case *wire.Raft:
 		if err := body.Validate(envelope.From); err != nil {
 			h.context.DropMessage(envelope, err)
-		} else if r.accepts(envelope.From, body.To) {
+		} else if r.observeSender(body.From); r.accepts(envelope.From, body.To) {
 			r.handleRaft(body)
 		}
 	case *wire.SnapshotChunk:

@@ -129,6 +129,7 @@ func (r *Replica) processChunk(chunk *wire.SnapshotChunk) error {
 func (r *Replica) installSnapshot() {
 	s := &r.receiver
 	r.restoreImage(*s.offered)
+	r.countUnconfirmed()
 	r.logEpoch = uint64(r.context.Clock.Now())
 	r.writeCheckpoint()
 	r.host.session.Commit()

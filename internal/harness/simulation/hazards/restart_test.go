@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
@@ -63,6 +64,43 @@ func TestFaultyDiskAndLaggingReplicaWaitForTheIntactOne(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The paused leader has missed an election, and would give the empty replica a snapshot.
+func TestReplicaRolledBackToBeforeItsFirstSnapshotSupportsNoDeposedLeader(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	deposed, lost, intact := s.getInitialMembers(bob)
+	offers := s.holdMessages(messages{class: snapshotOffers})
+	lostID := lost.GetID()
+	lost.Destroy()
+	faulty := s.awaitLearner(nil)
+	olderDisk := faulty.CopyDisk()
+	// No node can prove the rollback.
+	s.cluster.Network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
+		header, _ := frame.Decode()
+		header.LogPosition = 0
+		copy(frame.Data, codec.Append(nil, &header))
+		return s.interceptFrame(frame)
+	}
+	offers.releaseMessages()
+	s.awaitReplacement(bob, lostID)
+
+	// In its new term, the leader knows no index that the faulty replica has.
+	s.transferLease(bob, intact)
+	appends := s.holdMessages(messages{class: replication, key: bob, from: deposed, to: faulty})
+	s.transferLease(bob, deposed)
+	s.partitionHost(deposed, intact)
+	reconnect := s.cluster.Network.Isolate(deposed)
+	s.submitBatch(s.observer, makeAdd(bob, 10)).requireCommit()
+	crashHosts(intact)
+	faulty.InjectDiskFault(simulation.DiskVolumeRestore, olderDisk, 0)
+	reconnect()
+	appends.dropMessages()
+	s.restartHosts(faulty)
+	s.runFor(2 * time.Second)
+	s.submitGet(bob).requireError(reasonUnavailable)
+	s.healFaults()
+	s.requireBalances(100, 110)
 }
 
 func TestRestartsWhileAZoneIsDownKeepTheGroupAvailable(t *testing.T) {
