@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 // FrameAction is what an Interceptor does with a frame.
 type FrameAction int
 
-// The results.
+// The values of FrameAction.
 const (
 	FrameDeliver FrameAction = iota
 	FrameDrop
@@ -121,8 +123,10 @@ func (n *Network) DeliverFrame(frame *Frame, delay time.Duration) {
 		p := receiver.process
 		p.execute(func() {
 			n.cluster.tracer.writeFrame(frame, "received")
-			if err := p.node.ReceiveFrame(frame.From, slices.Clone(frame.Data)); err != nil {
-				n.cluster.recordFailure("%v refused a frame from node=%d: %w", receiver, frame.From, err)
+			data := slices.Clone(frame.Data)
+			defer invariants.PoisonBytes(data)
+			if err := p.node.ReceiveFrame(frame.From, data); err != nil {
+				n.cluster.recordFailure("%v rejected a frame from node=%d: %w", receiver, frame.From, err)
 			}
 		})
 	})
@@ -130,6 +134,10 @@ func (n *Network) DeliverFrame(frame *Frame, delay time.Duration) {
 
 func (n *Network) sendFrame(sender *process, to kv.NodeID, data []byte, urgent bool) {
 	c := n.cluster
+	if len(data) > limits.MaxFrameBytes {
+		c.recordFailure("%v sent frame_bytes=%d to node=%d, which exceeds max_frame_bytes=%d", sender.host, len(data), to, limits.MaxFrameBytes)
+		return
+	}
 	frame := &Frame{From: sender.host.GetID(), To: to, Urgent: urgent, Data: slices.Clone(data)}
 	c.tracer.hashMessage(sender.host, data)
 	if n.Interceptor != nil {
