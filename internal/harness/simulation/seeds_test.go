@@ -16,9 +16,11 @@ import (
 	"text/tabwriter"
 )
 
+const defaultSeedCount = 32
+
 var (
 	firstSeed  = flag.Uint64("first-seed", 1, "the first seed of the range")
-	seedCount  = flag.Uint64("seed-count", 32, "the number of seeds in the range")
+	seedCount  = flag.Uint64("seed-count", defaultSeedCount, "the number of seeds in the range")
 	singleSeed = flag.Uint64("seed", 0, "run only this seed")
 	traceFile  = flag.String("trace-file", "", "write the trace of -seed to this file")
 )
@@ -91,6 +93,9 @@ func TestSeedsKeepEveryGuarantee(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Logf("how often each path ran:\n%s", &table)
+	if *singleSeed == 0 && *firstSeed == 1 && *seedCount >= defaultSeedCount {
+		checkPathCounts(t, totalCounts)
+	}
 }
 
 // The second run writes a trace, because tracing must not change a run either.
