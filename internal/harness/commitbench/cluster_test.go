@@ -190,7 +190,7 @@ func (h *host) WakeLoop(loop int) {
 
 func (h *host) RunInBackground(task func()) { *h.backgroundTasks.push(h.now + backgroundDelay) = task }
 
-func (h *host) RequestLogSync() {
+func (h *host) RequestLogSync(int) {
 	if h.isSyncRequested = true; !h.isSyncing {
 		h.isSyncing = true
 		*h.syncStarts.push(h.now) = h
