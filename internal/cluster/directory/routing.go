@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 )
 
 const radixBits = 11
@@ -54,6 +55,16 @@ func (d *Directory) FindRangeIndex(key []byte) int {
 		}
 		return bytes.Compare(d.Ranges[first+offset].Start, key) > 0
 	}) - 1
+}
+
+// PrefetchRoute starts the cache misses of a following FindRangeIndex of key.
+func (d *Directory) PrefetchRoute(key []byte) {
+	const routesPerLine, maxLineCount = 4, 4
+	radix := readPrefix(key) >> (64 - radixBits)
+	first := max(int(d.firstRoutes[radix])-1, 0)
+	for index := first; index < min(int(d.firstRoutes[radix+1]), first+routesPerLine*maxLineCount); index += routesPerLine {
+		prefetch.LoadLine(&d.routes[index])
+	}
 }
 
 // FindGroup returns the group that stores key.

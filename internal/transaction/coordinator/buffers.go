@@ -13,8 +13,8 @@ import (
 // buffers. A transfer has at most 13 keys.
 const bufferedKeyCount = 16
 
-// A transaction that commits is reused, with its buffers and its requests. Any other
-// is left to the garbage collector, because cancelled work may still refer to it.
+// A transaction is reused, with its buffers and its requests, once it has ended, its locks
+// are released and its calls are cancelled. Nothing can call it after that.
 
 // transactionBuffers hold a transaction and back its slices until its locks are resolved.
 type transactionBuffers struct {
@@ -58,7 +58,7 @@ func (c *Coordinator) allocateTransaction() *transaction {
 }
 
 func (t *transaction) allocateStep() *step {
-	if len(t.callers) == 0 {
+	if len(t.steps) == 0 && len(t.callers) == 0 {
 		return &t.buffers.firstStep
 	}
 	return new(step)
@@ -69,6 +69,7 @@ func (t *transaction) allocateStep() *step {
 func (c *Coordinator) RecycleTransactions() {
 	for _, t := range c.finished {
 		t.enterState(stateFree)
+		t.freePrepares()
 		for _, caller := range t.callers {
 			caller.Release()
 		}
@@ -99,7 +100,7 @@ func (t *transaction) allocateRecord() *command.Record {
 	return &b.record
 }
 
-// freePrepares requires that every Prepare has landed.
+// freePrepares requires that no Prepare will be sent again.
 func (t *transaction) freePrepares() {
 	t.calls.Cancel(t.router)
 	if b := t.prepareBuffers; b != nil {

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/slab"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
@@ -46,11 +46,11 @@ type Coordinator struct {
 	// groupIndexes and rangeIndexes are scratch space for partitioning keys.
 	groupIndexes, rangeIndexes indexer
 
-	// finished has the committed transactions that RecycleTransactions will reuse.
+	// finished has the transactions that RecycleTransactions will reuse.
 	finished               []*transaction
 	responses              commitResponses
-	freeTransactionBuffers hashtable.FreeList[transactionBuffers]
-	freePrepareBuffers     hashtable.FreeList[prepareBuffers]
+	freeTransactionBuffers slab.Slab[transactionBuffers]
+	freePrepareBuffers     slab.Slab[prepareBuffers]
 }
 
 type timer struct {
@@ -196,9 +196,8 @@ func (c *Coordinator) removeTransaction(t *transaction) {
 	c.transactionOrder[last] = nil
 	c.transactionOrder = c.transactionOrder[:last]
 	delete(c.transactions, t.meta.ID)
-	if t.state == stateCommitted && !t.wasLarge {
-		c.finished = append(c.finished, t)
-	}
+	t.calls.Cancel(c.router)
+	c.finished = append(c.finished, t)
 }
 
 // HandlePush answers a leaseholder at which a transaction holds locks.

@@ -22,8 +22,6 @@ type memoryUsage struct {
 	cachedValueBytes int
 	// lockBytes counts its Prepares and its record.
 	lockBytes int
-	// wasLarge is set once a large transaction has dropped its memory. It is not reused.
-	wasLarge bool
 }
 
 func (u *memoryUsage) isLarge() bool { return u.retainedBytes > limits.SmallTransactionBytes }
@@ -53,13 +51,12 @@ func (t *transaction) releaseBytes() {
 		t.budget.usedBytes.Add(-int64(t.retainedBytes))
 		t.retainedBytes = 0
 		t.operations, t.keys, t.keyIndexes, t.readSpans, t.record, t.unsentParts = nil, nil, nil, nil, nil, nil
-		t.prepareBuffers, t.lockedGroups, t.written, t.wasLarge = nil, nil, nil, true
+		t.lockedGroups, t.written, t.callers = nil, nil, nil
 		b := t.buffers
 		b.firstStep, t.decide.request = step{}, wire.Decide{}
 		clear(b.keys[:])
 		clear(b.operations[:])
 		clear(b.callers[:])
-		clear(t.callers)
 	}
 }
 

@@ -40,8 +40,8 @@ var states = [...]struct {
 	stateDeciding:   {"deciding", []state{stateCommitted, stateAborting, stateAmbiguous}},
 	stateAborting:   {"aborting", []state{stateAborted}},
 	stateCommitted:  {"committed", []state{stateFree}},
-	stateAborted:    {name: "aborted"},
-	stateAmbiguous:  {name: "ambiguous"},
+	stateAborted:    {"aborted", []state{stateFree}},
+	stateAmbiguous:  {"ambiguous", []state{stateFree}},
 }
 
 func (s state) String() string { return states[s].name }

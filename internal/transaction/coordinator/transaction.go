@@ -186,6 +186,7 @@ func (t *transaction) applyOperations(operations []*parakvv1.Operation) bool {
 			t.abort(failure)
 			return false
 		}
+		t.context.Directory.PrefetchRoute(operation.Key)
 	}
 	t.keys, t.written = slices.Grow(t.keys, len(operations)), slices.Grow(t.written, len(operations))
 	t.operations = slices.Grow(t.operations, len(operations))

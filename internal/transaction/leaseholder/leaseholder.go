@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/base/slab"
 	"github.com/lemonfield-pay/parakv/internal/cluster/rangestatistics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -45,7 +46,7 @@ type Services struct {
 
 	readBudget       readBudget
 	lockPool         locktable.Pool
-	freeParticipants hashtable.FreeList[participant]
+	freeParticipants slab.Slab[participant]
 	freeProposals    hashtable.FreeList[proposal]
 	freeRequests     hashtable.FreeList[request]
 	// lock is the command that is being evaluated.
@@ -53,7 +54,8 @@ type Services struct {
 	// balances is scratch space for what the evaluation of that command has read.
 	balances [16]locktable.Balance
 	// outcome is the response that is being sent.
-	outcome wire.Outcome
+	outcome          wire.Outcome
+	prefetchedOwners []*locktable.Owner
 }
 
 // Leaseholder serves one group. It exists from the moment that the leader has

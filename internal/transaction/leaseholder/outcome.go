@@ -42,6 +42,7 @@ func (l *Leaseholder) handleResolve(resolve *wire.Resolve, caller eventloop.Call
 	if !l.admitRequest(resolve, caller) {
 		return
 	}
+	l.prefetchResolutions(resolve.Commands)
 	for index := range resolve.Commands {
 		l.resolve(&resolve.Commands[index])
 	}

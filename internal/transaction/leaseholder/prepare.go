@@ -17,21 +17,8 @@ import (
 // boundClaimDelay is how long an add waits on a bound before it holds back later adds.
 const boundClaimDelay = 100 * time.Millisecond
 
-// maxPrefetchCount keeps the prefetched lines of a batch within the cache.
-const maxPrefetchCount = 256
-
-// handleBatch starts the cache misses of all keys before it evaluates the first.
 func (l *Leaseholder) handleBatch(batch *wire.PrepareBatch, caller eventloop.Caller) {
-	prefetchCount := 0
-	for index := range batch.Items {
-		writes := batch.Items[index].Prepare.Writes
-		for position := 0; position < len(writes) && prefetchCount < maxPrefetchCount; position++ {
-			if writes[position].Requires != 0 {
-				prefetchCount++
-				l.state.PrefetchKey(writes[position].Key)
-			}
-		}
-	}
+	l.prefetchPrepares(batch)
 	for index := range batch.Items {
 		item := &batch.Items[index]
 		l.handlePrepare(&item.Prepare, caller.WithCallID(item.CallID))

@@ -156,6 +156,7 @@ func (l *Leaseholder) ObserveApplied(hasDirectAck bool) {
 	l.Context.Metrics.Observe(metrics.StageConsensus, elapsed)
 	l.Context.SendAcknowledgements(l.group, applied.ownZoneAcks, false)
 	l.Context.SendAcknowledgements(l.group, applied.directAcks, hasDirectAck)
+	l.prefetchApplied(applied.commands)
 	for _, added := range applied.commands {
 		p := added.participant
 		if added.releasesLocks {

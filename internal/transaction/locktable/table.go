@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/slab"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
@@ -106,8 +107,8 @@ type Table struct {
 
 // Pool recycles the memory of the tables of one event loop. The zero value is ready.
 type Pool struct {
-	freeLocks hashtable.FreeList[lock]
-	freeKeys  hashtable.FreeList[keyState]
+	freeLocks slab.Slab[lock]
+	freeKeys  slab.Slab[keyState]
 }
 
 // New returns an empty Table.
