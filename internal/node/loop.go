@@ -256,7 +256,7 @@ func (l *loop) sendFrame(frame *outgoingFrame) {
 		return
 	}
 	frame.Reset(encoded[:0])
-	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, LogPosition: l.node.durablePosition.Load()}
+	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, Incarnation: uint64(l.node.run.Incarnation), LogPosition: l.node.durablePosition.Load()}
 	header.Code(&frame.Codec)
 	if !l.node.isSilenced.Load() {
 		l.node.environment.SendFrame(l.context.LoopIndex, frame.to, encoded)
