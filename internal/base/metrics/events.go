@@ -70,6 +70,14 @@ var (
 	FrameSent             = defineEvent("frame_sent")
 )
 
+// Events of the steady periods, in which replication bypasses the Raft library.
+var (
+	SteadyPeriodFilled        = defineEvent("steady_period_filled")
+	SteadyLeaderInterrupted   = defineEvent("steady_leader_interrupted")
+	SteadyFollowerInterrupted = defineEvent("steady_follower_interrupted")
+	SteadyEntrySyncedLate     = defineEvent("steady_entry_synced_late")
+)
+
 // Events of the store.
 var (
 	CollectionFinished    = defineEvent("garbage_collection_finished")

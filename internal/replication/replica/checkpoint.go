@@ -101,6 +101,7 @@ func (r *Replica) getImage() image {
 func (r *Replica) restoreImage(restored image) {
 	r.appliedIndex, r.appliedTerm, r.state = restored.appliedIndex, restored.appliedTerm, restored.state
 	r.log.reset(r.appliedIndex, r.appliedTerm)
+	r.backlog.reset(r.appliedIndex)
 	r.setMembership(restored.membership)
 	r.publishDirectory()
 }

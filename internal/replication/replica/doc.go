@@ -3,4 +3,24 @@
 //
 // No group has a timer. A replica is ticked only while it has something to do,
 // and a change in node liveness reactivates it. A Host belongs to one event loop.
+//
+// # Steady periods
+//
+// The Raft library allocates over a hundred objects per entry. While only ordinary
+// entries of one term are appended and acknowledged, a replica therefore handles them
+// itself (steady.go), and later replays them to the library all at once
+// (steady_replay.go). Peers and the disk see only messages and records that the
+// library could have produced, so the protocol is unchanged:
+//
+//   - S1. A period begins when the library has no pending output, the log ends with an
+//     entry of the current term, and it has no unapplied membership change.
+//   - S2. Any other input goes through getRaft, which replays the period first. So the
+//     term, vote, role and membership are constant within a period, and the library
+//     never votes, probes, truncates or restores with an incomplete log.
+//   - S3. A follower takes only an append that continues the end of its log, and
+//     acknowledges it once it is durable, in order with the library's responses.
+//   - S4. A leader has committed an entry of its term, so it may commit any later one
+//     that a majority of voters has synced. It sends only to followers that the
+//     library streams to, and a period is short, so flow control still holds.
+//   - S5. The replay must reach the same commit index, or the node stops.
 package replica

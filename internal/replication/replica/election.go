@@ -132,7 +132,7 @@ func (r *Replica) tickElection() bool {
 	r.preVoteInterval = min(max(2*r.preVoteInterval, minPreVoteInterval), maxPreVoteInterval)
 	r.campaignAt = now + r.addJitter(r.preVoteInterval)
 	r.context.Metrics.Count(metrics.ElectionStarted)
-	_ = r.raft.Campaign() // It never fails for a local message.
+	_ = r.getRaft().Campaign() // It never fails for a local message.
 	r.observeRole()
 	r.ScheduleFlush()
 	return true

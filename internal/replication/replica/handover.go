@@ -252,8 +252,9 @@ func (l *Loader) replayFreezes() {
 	slices.SortStableFunc(freezes, func(left, right loggedFreeze) int { return cmp.Compare(left.ID, right.ID) })
 	for _, freeze := range freezes {
 		r := freeze.replica
-		r.apply(r.log.getEntriesAfter(r.appliedIndex)[:freeze.index-r.appliedIndex])
-		r.raft = r.newRawNode() // A RawNode learns the applied index only when it starts.
+		r.markApplicable(freeze.index)
+		r.applyThrough(freeze.index)
+		r.rawNode = r.newRawNode() // A RawNode learns the applied index only when it starts.
 	}
 }
 

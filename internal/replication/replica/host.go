@@ -47,7 +47,9 @@ type Host struct {
 	// entryBuffers holds the data of the memory logs.
 	entryBuffers bufferpool.Pool
 	// outgoing is the Raft message that is being sent.
-	outgoing wire.Raft
+	outgoing      wire.Raft
+	proposedEntry [1]wire.RaftEntry
+	placeholders  placeholders
 
 	byGroup  map[kv.GroupID]*Replica
 	replicas []*Replica
@@ -83,6 +85,9 @@ type unsyncedResponses struct {
 	replica  *Replica
 	position raftlog.Position
 	messages []*raftpb.Message
+	// steadyEnd and leader replace messages for an append of a steady period.
+	steadyEnd logEnd
+	leader    kv.ReplicaID
 }
 
 // NewHost returns a Host without replicas.
@@ -176,8 +181,17 @@ func (h *Host) ConfirmDurable(position raftlog.Position) {
 			break
 		}
 		syncedCount++
-		responses.replica.unsyncedCount--
-		responses.replica.deliverResponses(responses.messages)
+		if responses.messages == nil {
+			responses.replica.syncedSteadyEnd = responses.steadyEnd
+		}
+	}
+	for _, responses := range h.unsynced[:syncedCount] {
+		r, end := responses.replica, responses.steadyEnd
+		if r.unsyncedCount--; responses.messages != nil {
+			r.deliverResponses(responses.messages)
+		} else if end == r.syncedSteadyEnd || end.term != r.syncedSteadyEnd.term {
+			r.acknowledgeSteadyEntries(responses.leader, end) // It covers the earlier entries of the term.
+		}
 	}
 	h.unsynced = slices.Delete(h.unsynced, 0, syncedCount)
 	h.confirmFreezes()
@@ -241,7 +255,7 @@ func (h *Host) ReportUnreachable(node kv.NodeID) {
 		}
 		for _, f := range r.leadership.followers {
 			if f.id.Node() == node {
-				r.raft.ReportUnreachable(uint64(f.id))
+				r.getRaft().ReportUnreachable(uint64(f.id))
 			}
 		}
 	}

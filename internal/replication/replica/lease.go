@@ -210,7 +210,7 @@ func (r *Replica) hasUnacknowledgedEpoch(f *follower) bool {
 }
 
 func (r *Replica) sendRaftHeartbeat() {
-	r.raft.Tick()
+	r.getRaft().Tick()
 	r.ScheduleFlush()
 }
 

@@ -99,7 +99,7 @@ func (r *Replica) startTransfer(target kv.ReplicaID) {
 		r.leaseholder.Flush()
 	}
 	r.leadership.transferDeadline = r.context.Now + transferTimeout
-	r.raft.TransferLeader(uint64(target))
+	r.getRaft().TransferLeader(uint64(target))
 	r.context.Metrics.Count(metrics.LeaseTransferred)
 	r.ScheduleFlush()
 	r.activate()

@@ -158,7 +158,7 @@ func (r *Replica) proposeMembershipChange(voters []kv.ReplicaID, changes ...*raf
 	if len(changes) > 1 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
-	if err := r.raft.ProposeConfChange(change); err != nil {
+	if err := r.getRaft().ProposeConfChange(change); err != nil {
 		panic(fmt.Errorf("group %d dropped a membership change of its leaseholder: %w", r.group, err))
 	}
 	r.leadership.lastIndex++
@@ -173,7 +173,7 @@ func (r *Replica) applyMembershipChange(data []byte) {
 	} else if len(change.Context) != binary.Size(uint64(0)) {
 		r.stopForMalformedEntry(fmt.Errorf("the membership change has context_bytes=%d", len(change.Context)))
 	}
-	applied := r.raft.ApplyConfChange(change)
+	applied := r.getRaft().ApplyConfChange(change)
 	r.setMembership(membership{
 		Voters: convertIDs[kv.ReplicaID](applied.Voters), Learners: convertIDs[kv.ReplicaID](applied.Learners),
 		Outgoing: convertIDs[kv.ReplicaID](applied.VotersOutgoing), DirectoryVersion: binary.BigEndian.Uint64(change.Context),
@@ -248,7 +248,8 @@ func (h *Host) destroy(r *Replica) {
 	if r.leadership != nil {
 		r.endLeadership()
 	}
-	r.isDestroyed = true
+	r.isDestroyed, r.steady = true, steadyPeriod{}
+	r.backlog.reset(r.appliedIndex)
 	r.endConfirmation()
 	r.setMembership(membership{})
 	r.log.reset(0, 0)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -18,6 +20,8 @@ type memoryLog struct {
 	compactedIndex, compactedTerm uint64
 	entries                       []wire.RaftEntry
 	byteCount                     int
+	// membershipIndex is at or above the last membership change that was appended.
+	membershipIndex uint64
 	// hostByteCount is the sum over the host's replicas.
 	hostByteCount *int
 	buffers       *bufferpool.Pool
@@ -58,6 +62,9 @@ func (l *memoryLog) truncateAfter(index uint64) {
 func (l *memoryLog) append(entries []wire.RaftEntry) {
 	for _, entry := range entries {
 		l.truncateAfter(entry.Index - 1)
+		if entry.Type != raftpb.EntryNormal {
+			l.membershipIndex = max(l.membershipIndex, entry.Index)
+		}
 		entry.Data = l.buffers.CopyBytes(entry.Data)
 		l.addByteCount(&entry, 1)
 		isGrowing := len(l.entries) == cap(l.entries)

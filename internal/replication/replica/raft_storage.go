@@ -9,7 +9,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// raftStorage implements raft.Storage.
+// raftStorage implements raft.Storage. During the replay of a steady period it shows
+// the bounds of the log as the library knows them, and placeholders for the entries.
 type raftStorage Replica
 
 func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -17,6 +18,9 @@ func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, erro
 }
 
 func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if s.steady.isReplaying {
+		return s.host.placeholders.makeEntries(s.term, low, high), nil
+	}
 	if low <= s.log.compactedIndex {
 		return nil, raft.ErrCompacted
 	}
@@ -35,9 +39,9 @@ func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, erro
 
 func (s *raftStorage) Term(index uint64) (uint64, error) {
 	switch {
-	case index < s.log.compactedIndex:
+	case index < s.log.compactedIndex && !s.steady.isReplaying:
 		return 0, raft.ErrCompacted
-	case index == s.log.compactedIndex:
+	case index <= s.log.compactedIndex:
 		return s.log.compactedTerm, nil
 	case index > s.log.getLastIndex():
 		return 0, raft.ErrUnavailable
@@ -46,8 +50,19 @@ func (s *raftStorage) Term(index uint64) (uint64, error) {
 	}
 }
 
-func (s *raftStorage) LastIndex() (uint64, error)  { return s.log.getLastIndex(), nil }
-func (s *raftStorage) FirstIndex() (uint64, error) { return s.log.compactedIndex + 1, nil }
+func (s *raftStorage) LastIndex() (uint64, error) {
+	if s.steady.isReplaying {
+		return s.steady.lastIndex, nil
+	}
+	return s.log.getLastIndex(), nil
+}
+
+func (s *raftStorage) FirstIndex() (uint64, error) {
+	if s.steady.isReplaying {
+		return s.steady.firstIndex, nil
+	}
+	return s.log.compactedIndex + 1, nil
+}
 
 // Snapshot only makes Raft emit MsgSnap. The stream captures its own, later state.
 func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {

@@ -10,7 +10,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
-	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
@@ -30,7 +29,8 @@ type Replica struct {
 	context *eventloop.Context
 	group   kv.GroupID
 	id      kv.ReplicaID
-	raft    *raft.RawNode
+	// rawNode lacks the events of a steady period, so use getRaft.
+	rawNode *raft.RawNode
 	log     memoryLog
 	state   *groupstate.State
 
@@ -42,6 +42,12 @@ type Replica struct {
 	membership membership
 	// matchedIndex is the highest index that every replica is known to have.
 	matchedIndex uint64
+
+	backlog          backlog
+	steady           steadyPeriod
+	steadyEntryLimit int
+	// syncedSteadyEnd is the last durable entry that a steady period appended.
+	syncedSteadyEnd logEnd
 
 	// logEpoch changes when a snapshot replaces the log, so that a replay
 	// ignores the entries from before it.
@@ -90,7 +96,7 @@ func (r *Replica) newRawNode() *raft.RawNode {
 }
 
 func (r *Replica) startRaft() {
-	r.raft = r.newRawNode()
+	r.rawNode = r.newRawNode()
 	r.startConfirmation()
 	r.host.byGroup[r.group] = r
 	r.host.replicas = append(r.host.replicas, r)
@@ -191,7 +197,9 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 	default:
 		return
 	}
-	r.step(message.ToRaftMessage())
+	if !r.trySteadyStep(message) {
+		r.step(message.ToRaftMessage())
+	}
 	if message.Term != r.term {
 		return
 	}
@@ -209,7 +217,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 
 func (r *Replica) step(message *raftpb.Message) {
 	// The only errors are for messages from a replica that has left the group.
-	_ = r.raft.Step(message)
+	_ = r.getRaft().Step(message)
 	if message.GetTerm() > r.term || r.role == raft.StatePreCandidate || r.role == raft.StateCandidate || message.GetType() == raftpb.MsgTimeoutNow {
 		r.observeRole()
 	}
@@ -219,7 +227,7 @@ func (r *Replica) step(message *raftpb.Message) {
 // observeRole follows a change of term or role at once, so that no request is
 // evaluated for a term that has ended.
 func (r *Replica) observeRole() {
-	status := r.raft.BasicStatus()
+	status := r.getRaft().BasicStatus()
 	term := status.GetTerm()
 	if term == r.term && status.RaftState == r.role {
 		return
@@ -241,8 +249,10 @@ func (r *Replica) observeRole() {
 
 // Propose implements leaseholder.Replica.
 func (r *Replica) Propose(data []byte, acknowledgements []wire.Acknowledgement) {
-	if err := r.raft.Propose(data); err != nil {
-		panic(fmt.Errorf("group %d dropped a proposal of its leaseholder: %w", r.group, err))
+	if !r.trySteadyProposal(data) {
+		if err := r.getRaft().Propose(data); err != nil {
+			panic(fmt.Errorf("group %d dropped a proposal of its leaseholder: %w", r.group, err))
+		}
 	}
 	r.leadership.lastIndex++
 	r.leadership.unsynced.appendAll(r.leadership.lastIndex, acknowledgements)
@@ -252,6 +262,9 @@ func (r *Replica) Propose(data []byte, acknowledgements []wire.Acknowledgement) 
 
 func (r *Replica) flush() {
 	for !r.isDestroyed {
+		r.drainReady() // A steady period can begin only after that.
+		r.applyThrough(r.backlog.lastIndex)
+		r.log.compact(min(r.matchedIndex, r.appliedIndex))
 		if r.leaseholder != nil {
 			if r.leadership.handover != nil {
 				r.advanceHandover()
@@ -261,15 +274,22 @@ func (r *Replica) flush() {
 				r.host.scheduleFlushAt(r, retryAt)
 			}
 		}
-		if !r.raft.HasReady() {
+		if !r.hasReady() && r.appliedIndex == r.backlog.lastIndex {
 			return
 		}
+	}
+}
+
+func (r *Replica) hasReady() bool { return !r.isSteady() && r.rawNode.HasReady() }
+
+func (r *Replica) drainReady() {
+	for r.hasReady() {
 		r.handleReady()
 	}
 }
 
 func (r *Replica) handleReady() {
-	ready := r.raft.Ready()
+	ready := r.rawNode.Ready()
 	if ready.HardState != nil {
 		r.commitIndex = ready.GetCommit()
 	}
@@ -290,12 +310,11 @@ func (r *Replica) handleReady() {
 		r.leadership.isProbing = false
 	}
 	if committed != nil {
-		r.apply(r.log.getEntriesAfter(r.appliedIndex)[:len(committed.GetEntries())])
+		r.markApplicable(getLastEntryIndex(committed))
 		for _, response := range committed.GetResponses() {
 			r.step(response)
 		}
 	}
-	r.log.compact(min(r.matchedIndex, r.appliedIndex))
 }
 
 // persist appends to the shared log and holds the responses until that is durable.
@@ -351,71 +370,35 @@ func (r *Replica) deliverResponses(messages []*raftpb.Message) {
 }
 
 func (r *Replica) sendRaft(message *raftpb.Message) {
-	messageType, to := message.GetType(), kv.ReplicaID(message.GetTo())
 	// An append that carries only a commit index is dropped: the next append or
 	// probe carries it too, and no response to a client depends on a follower's apply.
-	isCommitOnly := messageType == raftpb.MsgApp && len(message.Entries) == 0 && (r.leadership == nil || !r.leadership.isProbing)
-	if isCommitOnly || !r.context.Liveness.IsVerified(to.Node()) {
+	if message.GetType() != raftpb.MsgApp || len(message.Entries) > 0 || (r.leadership != nil && r.leadership.isProbing) {
+		r.host.outgoing.SetRaftMessage(message)
+		r.sendOutgoing()
+	}
+}
+
+// sendOutgoing sends Host.outgoing, with the facts for leases and log truncation.
+func (r *Replica) sendOutgoing() {
+	message, to := &r.host.outgoing, r.host.outgoing.To
+	if !r.context.Liveness.IsVerified(to.Node()) {
 		return
 	}
-	converted := &r.host.outgoing
-	converted.SetRaftMessage(message)
-	switch messageType {
+	switch message.GetType() {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		converted.Commit = r.commitIndex
-		if r.support.leader == to && r.support.term == converted.Term {
-			converted.Epoch = r.support.epoch
+		message.Commit = r.commitIndex
+		if r.support.leader == to && r.support.term == message.Term {
+			message.Epoch = r.support.epoch
 		}
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		r.observeOwnVote(!converted.Reject)
+		r.observeOwnVote(!message.Reject)
 	default:
-		converted.MatchedIndex = r.matchedIndex
+		message.MatchedIndex = r.matchedIndex
 	}
-	r.send(to, converted)
-	*converted = wire.Raft{}
+	r.send(to, message)
+	*message = wire.Raft{}
 }
 
 func (r *Replica) send(to kv.ReplicaID, message wire.Message) {
 	r.context.Send(to.Node(), wire.Envelope{Group: r.group, Body: message})
-}
-
-func (r *Replica) apply(entries []wire.RaftEntry) {
-	for _, entry := range entries {
-		r.appliedIndex, r.appliedTerm, r.needsCheckpoint = entry.Index, entry.Term, true
-		switch {
-		case entry.Type == raftpb.EntryConfChangeV2:
-			r.applyMembershipChange(entry.Data)
-		case len(entry.Data) == 0:
-			if r.leadership != nil && r.leaseholder == nil && entry.Term == r.term && !r.isWitness() {
-				r.context.Clock.Observe(r.state.GetThreshold())
-				r.leadership.lastIndex = entry.Index
-				r.leaseholder = leaseholder.New(r.host.config.Services, r.group, r, r.state)
-				r.announceLease()
-				r.activate()
-			}
-		default:
-			if err := r.state.Apply(entry.Data); err != nil {
-				r.stopForMalformedEntry(err)
-			}
-			if r.leaseholder != nil {
-				r.leaseholder.ObserveApplied(r.leadership.takeDirectAckIndex(entry.Index))
-			}
-			if event := r.state.TakeHandoverEvent(); event != nil {
-				r.observeHandover(event)
-			}
-		}
-	}
-	r.publishDirectory()
-}
-
-// stopForMalformedEntry ends the node with an error, and keeps its data. Skipping a
-// committed entry would give wrong responses, and the other replicas may have it too.
-func (r *Replica) stopForMalformedEntry(cause error) {
-	panic(&mvcc.StorageError{Cause: fmt.Errorf("group=%d cannot apply the committed entry at index=%d: %w", r.group, r.appliedIndex, cause)})
-}
-
-func (r *Replica) publishDirectory() {
-	if changes := r.state.ListDirectoryChanges(r.context.Directory.Version); len(changes) > 0 {
-		r.host.config.OnDirectory(changes)
-	}
 }

@@ -129,7 +129,7 @@ func (s *snapshotSender) closeExporter() {
 func (s *snapshotSender) finish(status raft.SnapshotStatus) {
 	r := s.replica
 	r.host.cancelSnapshot(s.follower)
-	r.raft.ReportSnapshot(uint64(s.follower.id), status)
+	r.getRaft().ReportSnapshot(uint64(s.follower.id), status)
 	r.ScheduleFlush()
 	r.activate()
 }
