@@ -1,14 +1,19 @@
 package mvcc
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
+)
 
 const (
-	addressOffsetBits = 17
+	addressOffsetBits = 21
 	// addressBits leaves room for a hash tag in the same word.
-	addressBits     = 40
-	minChunkBytes   = 4 << 10
-	maxChunkBytes   = 1 << addressOffsetBits
-	spareChunkCount = 8
+	addressBits   = 40
+	minChunkBytes = 4 << 10
+	maxChunkBytes = 1 << addressOffsetBits
+	// maxHeapChunkBytes limits the chunks that a commit allocates if the pool has none.
+	maxHeapChunkBytes = 64 << 10
 	// largeRowBytes is the size from which an arena keeps a row instead of a copy.
 	largeRowBytes = maxChunkBytes / 8
 )
@@ -44,10 +49,9 @@ func (a *arena) appendRow(r row) rowAddress {
 		return address
 	}
 	if len(r) > len(a.free) {
-		if a.free = a.pool.takeChunk(); a.free == nil {
-			a.free = make([]byte, max(min(len(*a.chunks.Load())*minChunkBytes, maxChunkBytes), len(r)))
-		}
-		if len(a.free) == maxChunkBytes {
+		if a.free = a.pool.takeChunk(len(r)); a.free == nil {
+			a.free = make([]byte, max(min(len(*a.chunks.Load())*minChunkBytes, maxHeapChunkBytes), len(r)))
+		} else {
 			a.pooledChunks = append(a.pooledChunks, a.free)
 		}
 		a.nextAddress = a.appendChunk(a.free)
@@ -66,4 +70,13 @@ func (a *arena) appendChunk(chunk []byte) rowAddress {
 
 func (a *arena) getRow(address rowAddress) row {
 	return (*a.chunks.Load())[address>>addressOffsetBits][address&(maxChunkBytes-1):]
+}
+
+// prefetchRow starts loading the cache lines of a typical row.
+func (a *arena) prefetchRow(address rowAddress) {
+	const lineBytes, typicalRowBytes = 64, 192
+	r := a.getRow(address)
+	for offset := 0; offset < min(len(r), typicalRowBytes); offset += lineBytes {
+		prefetch.LoadLine(&r[offset])
+	}
 }

@@ -53,8 +53,28 @@ func (s *Store) sortActiveBuffer() {
 	buffers := s.pinBuffers()
 	defer buffers.unpinBuffers()
 	if buffer := buffers.active; len(buffer.getView().unsorted) >= rowsPerRun {
-		buffer.pool.allocateSpareChunks()
-		buffer.growIndex()
+		if buffers.needsSpareChunk() || buffer.getMissingSlotCount() > 0 {
+			s.growthTask.requestRun()
+		}
 		buffer.sortRows(false)
+	}
+}
+
+func (s *bufferSet) needsSpareChunk() bool {
+	usedBytes := s.active.usedBytes.Load()
+	if s.sealed != nil {
+		usedBytes += s.sealed.usedBytes.Load()
+	}
+	return s.active.pool.needsSpareChunk(usedBytes)
+}
+
+// growActiveBuffer allocates ahead of the commits. One that allocates takes page
+// faults and assists the garbage collector, while it holds the buffer's mutex.
+func (s *Store) growActiveBuffer() {
+	buffers := s.pinBuffers()
+	defer buffers.unpinBuffers()
+	buffer := buffers.active
+	for buffer.growIndex(); buffers.needsSpareChunk(); buffer.growIndex() {
+		buffer.pool.allocateSpareChunk()
 	}
 }

@@ -59,6 +59,7 @@ func (s *Store) releaseSealedBuffer() {
 	// A reader that no longer sees the buffer must replace its iterator.
 	s.publishTables()
 	s.buffers.Swap(&bufferSet{active: s.buffers.Load().active}).sealed.unpinBuffer()
+	s.releaseTask.requestRun()
 }
 
 func (s *Store) waitForCompactions() {

@@ -8,6 +8,7 @@ import (
 )
 
 const (
+	slotBytes         = 8
 	minIndexSlots     = 512
 	indexGrowthFactor = 16
 	// bufferBytesPerSlot gives a table that suffices for a full buffer of typical rows.
@@ -16,16 +17,19 @@ const (
 	// large one takes milliseconds. A writer adds it at maxLoadPercent.
 	growthLoadPercent = 60
 	maxLoadPercent    = 85
-	addressMask       = 1<<addressBits - 1
+	// smallTableSlots are quick enough for a writer to allocate.
+	smallTableSlots = 32 << 10
+	addressMask     = 1<<addressBits - 1
 )
 
 // hashTable is open addressing with linear probing. A slot is zero, or the high
 // bits of a prefix's hash and the address of its first row in key order.
-type hashTable []atomic.Uint64
+type hashTable []indexSlot
 
-func newHashTable(slotCount int) hashTable {
-	return makeResidentSlice[atomic.Uint64](max(slotCount, minIndexSlots))
-}
+type indexSlot = atomic.Uint64
+
+// newHashTable is for a commit. Its page faults are spread over the later insertions.
+func newHashTable(slotCount int) hashTable { return make(hashTable, max(slotCount, minIndexSlots)) }
 
 func (t hashTable) prefetchSlot(hash uint64) { prefetch.LoadLine(&t[scaleHash(hash, len(t))]) }
 
@@ -76,6 +80,15 @@ func (x *hashIndex) isLoadedTo(percent int) bool { return x.lastUsedSlots*100 >=
 
 func (x *hashIndex) getNextSlotCount() int { return min(indexGrowthFactor*len(x.last), x.maxNewSlots) }
 
+// needsTable starts earlier for a table that is far larger than the last one,
+// whose remaining slots must last while the new one is allocated.
+func (x *hashIndex) needsTable() bool {
+	if x.getNextSlotCount() > 2*len(x.last) {
+		return x.isLoadedTo(growthLoadPercent / 4)
+	}
+	return x.isLoadedTo(growthLoadPercent)
+}
+
 // prefetchSlots prepares findFirstRow.
 func (x *hashIndex) prefetchSlots(hash uint64) {
 	for _, table := range *x.tables.Load() {
@@ -85,7 +98,7 @@ func (x *hashIndex) prefetchSlots(hash uint64) {
 
 func (x *hashIndex) insertRow(prefix hashedPrefix, key []byte, address rowAddress) {
 	if x.isLoadedTo(maxLoadPercent) {
-		x.appendTable(newHashTable(x.getNextSlotCount()))
+		x.appendTable(newHashTable(min(x.getNextSlotCount(), max(x.usedSlots, smallTableSlots))))
 	}
 	slot, first := x.last.findSlot(x.rows, prefix)
 	if first == nil {

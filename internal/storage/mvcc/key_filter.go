@@ -1,25 +1,39 @@
 package mvcc
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hugepage"
 	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 )
 
 const (
 	// A stage is full at keysPerWord, with 0.15% of false positives. The last one
 	// is used up to maxKeysPerWord, with about 25%.
-	keysPerWord        = 3
-	maxKeysPerWord     = 16
-	minStageWords      = 1 << 10
-	filterGrowthFactor = 8
+	keysPerWord    = 3
+	maxKeysPerWord = 16
+	minStageWords  = 1 << 10
+	// A new stage is filterGrowthFactor times the last, and holds at least minFlushesPerStage.
+	filterGrowthFactor = 4
+	minFlushesPerStage = 8
 )
 
 // filterStage is a Bloom filter that keeps all bits of a key in one word.
-type filterStage []atomic.Uint64
+type filterStage struct {
+	words   []atomic.Uint64
+	mapping *hugepage.Mapping
+}
 
-func (s filterStage) getWord(hash uint64) *atomic.Uint64 { return &s[scaleHash(hash, len(s))] }
+func newFilterStage(wordCount int) (stage filterStage) {
+	stage.words, stage.mapping = hugepage.MakeSlice[atomic.Uint64](wordCount)
+	return stage
+}
+
+func (s filterStage) getWord(hash uint64) *atomic.Uint64 {
+	return &s.words[scaleHash(hash, len(s.words))]
+}
 
 // makeFilterMask derives 6 bits from the whole hash.
 func makeFilterMask(hash uint64) uint64 {
@@ -67,7 +81,9 @@ func (f *keyFilter) prefetchWords(hash uint64) {
 func containsHash(stages []filterStage, hash uint64) bool {
 	mask := makeFilterMask(hash)
 	for _, stage := range stages {
-		if stage.getWord(hash).Load()&mask == mask {
+		word := stage.getWord(hash).Load()
+		runtime.KeepAlive(stage.mapping) // The filter may be dropped meanwhile.
+		if word&mask == mask {
 			return true
 		}
 	}
@@ -104,14 +120,14 @@ func (f *keyFilter) addHashes(hashes []uint64, expectedKeyCount int) (newMask ui
 }
 
 func (f *keyFilter) growOrDrop(expectedKeyCount int) {
-	last := f.stages[len(f.stages)-1]
+	last := f.stages[len(f.stages)-1].words
 	switch {
 	case f.lastStageKeys >= keysPerWord*len(last) && f.remainingWords >= len(last):
-		wordCount := filterGrowthFactor * max(len(last), expectedKeyCount/keysPerWord)
+		wordCount := max(filterGrowthFactor*len(last), minFlushesPerStage*expectedKeyCount/keysPerWord)
 		if 2*wordCount > f.remainingWords {
 			wordCount = f.remainingWords // No later stage could be larger.
 		}
-		f.stages, f.lastStageKeys = append(f.stages, makeResidentSlice[atomic.Uint64](wordCount)), 0
+		f.stages, f.lastStageKeys = append(f.stages, newFilterStage(wordCount)), 0
 		f.remainingWords -= wordCount
 		f.publishStages()
 	case f.lastStageKeys >= maxKeysPerWord*len(last):
@@ -143,7 +159,7 @@ func (f *keyFilter) resetIfDropped() (isReset bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if isReset = f.isDropped; isReset {
-		f.stages, f.lastStageKeys, f.remainingWords = []filterStage{make(filterStage, minStageWords)}, 0, f.capacityWords
+		f.stages, f.lastStageKeys, f.remainingWords = []filterStage{newFilterStage(minStageWords)}, 0, f.capacityWords
 		f.isComplete, f.isDropped = false, false
 	}
 	return isReset

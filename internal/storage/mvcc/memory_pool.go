@@ -2,109 +2,154 @@ package mvcc
 
 import (
 	"math/bits"
-	"sync"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hugepage"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 )
 
-// maxPooledEntries limits each size class, which may always hold an output and its scratch.
-const maxPooledEntries = 512 << 10
+const (
+	// A full buffer has at least minChunksPerBuffer pooled chunks.
+	minChunksPerBuffer = 16
+	maxSpareChunkCount = 4
+	// clearedSlotsPerStep bounds a clear, which the runtime cannot preempt.
+	clearedSlotsPerStep = 16 << 10
+)
 
-// memoryPool recycles the memory of write buffers. Allocating it anew would be a
-// quarter of a node's garbage, and the event loops would take its page faults.
+// memoryPool recycles the chunks, index tables and sort entries of write buffers, as
+// blocks whose size is a power of two. Each block that is taken must be put back,
+// because the large ones are outside Go's heap.
 type memoryPool struct {
-	// chunks have maxChunkBytes each.
-	chunks chan []byte
+	chunkBytes int
 
-	mutex sync.Mutex
-	// entries[n] holds slices with a capacity of 1<<n.
-	entries [bits.UintSize][][]sortEntry
-	table   hashTable
+	mutex spinMutex
+	// free[n] holds blocks of 1<<n bytes, in the order in which they were freed.
+	free     [bits.UintSize][]freeBlock
+	mappings map[*byte]*hugepage.Mapping
+}
+
+type freeBlock struct {
+	bytes   []byte
+	freedAt time.Time
 }
 
 func newMemoryPool(bufferBytes uint64) *memoryPool {
-	return &memoryPool{chunks: make(chan []byte, bufferBytes/maxChunkBytes+spareChunkCount)}
+	chunkBytes := min(max(int(bufferBytes/minChunksPerBuffer), minChunkBytes), maxChunkBytes)
+	return &memoryPool{chunkBytes: 1 << getSizeClass(chunkBytes), mappings: map[*byte]*hugepage.Mapping{}}
 }
 
-// takeChunk returns nil if the pool is empty or nil.
-func (p *memoryPool) takeChunk() []byte {
-	if p == nil {
+func getSizeClass(byteCount int) int { return bits.Len(uint(max(byteCount, 1) - 1)) }
+
+// takeFreeBlock returns nil if the class has no free block.
+func (p *memoryPool) takeFreeBlock(class int) (block []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if last := len(p.free[class]) - 1; last >= 0 {
+		block = p.free[class][last].bytes
+		p.free[class] = slices.Delete(p.free[class], last, last+1)
+	}
+	return block
+}
+
+// allocateBlock takes page faults, so it runs in the background.
+func (p *memoryPool) allocateBlock(class int) []byte {
+	block, mapping := hugepage.MakeSlice[byte](1 << class)
+	if mapping != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.mappings[&block[0]] = mapping
+	}
+	return block
+}
+
+// putBlock takes a block of the pool, or any other memory of Go's heap.
+func (p *memoryPool) putBlock(block []byte) {
+	if class := getSizeClass(len(block)); len(block) == 1<<class {
+		invariants.PoisonBytes(block)
+		freed := freeBlock{bytes: block, freedAt: time.Now()}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.free[class] = append(p.free[class], freed)
+	}
+}
+
+// takeChunk never allocates. It returns nil if the pool is nil, or has no free chunk of minBytes.
+func (p *memoryPool) takeChunk(minBytes int) []byte {
+	if p == nil || minBytes > p.chunkBytes {
 		return nil
 	}
-	select {
-	case chunk := <-p.chunks:
-		return chunk
-	default:
-		return nil
-	}
+	return p.takeFreeBlock(getSizeClass(p.chunkBytes))
 }
 
-func (p *memoryPool) putChunk(chunk []byte) {
-	select {
-	case p.chunks <- chunk:
-	default:
-	}
+// needsSpareChunk reports whether a buffer of usedBytes may soon exhaust the free chunks.
+func (p *memoryPool) needsSpareChunk(usedBytes uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.free[getSizeClass(p.chunkBytes)]) < min(2*int(usedBytes)/p.chunkBytes, maxSpareChunkCount)
 }
 
-// allocateSpareChunks runs in the background. A commit that allocates takes page
-// faults and helps the garbage collector, while it holds the buffer's mutex.
-func (p *memoryPool) allocateSpareChunks() {
-	for len(p.chunks) < spareChunkCount {
-		p.putChunk(makeResidentSlice[byte](maxChunkBytes))
-	}
-}
-
-func getSizeClass(count int) int { return bits.Len(uint(max(count, 1) - 1)) }
+func (p *memoryPool) allocateSpareChunk() { p.putBlock(p.allocateBlock(getSizeClass(p.chunkBytes))) }
 
 // takeEntries returns count entries with arbitrary content.
 func (p *memoryPool) takeEntries(count int) []sortEntry {
-	class := getSizeClass(count)
-	p.mutex.Lock()
-	free := p.entries[class]
-	if len(free) == 0 {
-		p.mutex.Unlock()
-		return make([]sortEntry, count, 1<<class)
+	class := getSizeClass(count * int(unsafe.Sizeof(sortEntry{})))
+	block := p.takeFreeBlock(class)
+	if block == nil {
+		block = p.allocateBlock(class)
 	}
-	defer p.mutex.Unlock()
-	entries := free[len(free)-1]
-	free[len(free)-1], p.entries[class] = nil, free[:len(free)-1]
-	return entries[:count]
+	return hugepage.CastSlice[sortEntry](block)[:count]
 }
 
-func (p *memoryPool) putEntries(entries []sortEntry) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	class := getSizeClass(cap(entries))
-	if cap(entries) == 1<<class && len(p.entries[class]) < min(max(maxPooledEntries>>class, 2), 2*runsPerMerge) {
-		p.entries[class] = append(p.entries[class], entries)
-	}
-}
+func (p *memoryPool) putEntries(entries []sortEntry) { p.putBlock(hugepage.CastSlice[byte](entries)) }
 
-// takeTable returns an empty table of about slotCount slots.
+// takeTable returns an empty table of at least slotCount slots.
 func (p *memoryPool) takeTable(slotCount int) hashTable {
-	p.mutex.Lock()
-	table := p.table
-	p.table = nil
-	p.mutex.Unlock()
-	if len(table) == 0 || len(table) < slotCount*4/5 || len(table) > 2*slotCount {
-		return newHashTable(slotCount)
+	class := getSizeClass(max(slotCount, minIndexSlots) * slotBytes)
+	block := p.takeFreeBlock(class)
+	if block == nil {
+		return hugepage.CastSlice[indexSlot](p.allocateBlock(class))
 	}
-	clear(table)
-	return table
+	var yielder yielder
+	for part := range slices.Chunk(block, clearedSlotsPerStep*slotBytes) {
+		clear(part)
+		yielder.yieldIfDue()
+	}
+	return hugepage.CastSlice[indexSlot](block)
 }
 
-// recycleBuffer takes the memory of a buffer that nothing reads any more. It drops
-// what a buffer of that size does not need, so an idle store shrinks.
+func (p *memoryPool) putTable(table hashTable) { p.putBlock(hugepage.CastSlice[byte](table)) }
+
+// recycleBuffer takes the memory of a buffer that nothing reads any more.
 func (p *memoryPool) recycleBuffer(b *writeBuffer) {
-	for len(p.chunks) > len(b.rows.pooledChunks)/4 {
-		p.takeChunk()
-	}
 	for _, chunk := range b.rows.pooledChunks {
-		p.putChunk(chunk)
+		p.putBlock(chunk)
 	}
-	for _, run := range b.runs {
+	for _, run := range slices.Concat(b.runs, b.retired) {
 		p.putEntries(run)
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.table = b.index.last
-	clear(p.entries[getSizeClass(countEntries(b.runs))+1:])
+	p.putEntries(b.unsortedBlock)
+	for _, table := range *b.index.tables.Load() {
+		p.putTable(table)
+	}
+}
+
+// releaseBlocks drops the blocks that have been free since before limit.
+func (p *memoryPool) releaseBlocks(limit time.Time) (hasFreeBlocks bool) {
+	for class := range p.free {
+		p.mutex.Lock()
+		for len(p.free[class]) > 0 && p.free[class][0].freedAt.Before(limit) {
+			address := &p.free[class][0].bytes[0]
+			mapping := p.mappings[address]
+			delete(p.mappings, address)
+			p.free[class] = slices.Delete(p.free[class], 0, 1)
+			p.mutex.Unlock()
+			mapping.Release()
+			p.mutex.Lock()
+		}
+		hasFreeBlocks = hasFreeBlocks || len(p.free[class]) > 0
+		p.mutex.Unlock()
+	}
+	return hasFreeBlocks
 }

@@ -20,7 +20,7 @@ func (s *Session) Scan(span kv.Span, at hlc.Timestamp, reverse bool, visit func(
 // FindNewerKey returns a key of span that has a version or a deletion above after.
 func (s *Session) FindNewerKey(span kv.Span, after hlc.Timestamp) (key []byte, found bool) {
 	if isPointSpan(span) {
-		if s.Get(span.Start, hlc.MaxTimestamp).Timestamp <= after {
+		if s.PeekVersion(span.Start, hlc.MaxTimestamp).Timestamp <= after {
 			return nil, false
 		}
 		return copyBytes(span.Start), true

@@ -5,6 +5,9 @@ import (
 	"sort"
 )
 
+// entriesPerMergeStep exceeds what a scan usually sorts, so that it does not yield.
+const entriesPerMergeStep = 2 * rowsPerRun
+
 // sortEntry refers to a row of an arena. Entries with different abbreviations
 // are ordered without reading their rows.
 type sortEntry struct {
@@ -92,7 +95,22 @@ func (a *arena) mergeRuns(runs []sortedRun, output, scratch []sortEntry) sortedR
 
 // mergeTwoRuns keeps the later of two entries with equal keys.
 func (a *arena) mergeTwoRuns(earlier, later sortedRun, output []sortEntry) sortedRun {
-	earlierIndex, laterIndex, count := 0, 0, 0
+	var yielder yielder
+	count := 0
+	for len(earlier) > 0 && len(later) > 0 {
+		if count >= entriesPerMergeStep {
+			yielder.yieldIfDue()
+		}
+		earlierCount, laterCount, outputCount := a.mergeHeads(earlier[:min(len(earlier), entriesPerMergeStep)], later[:min(len(later), entriesPerMergeStep)], output[count:])
+		earlier, later, count = earlier[earlierCount:], later[laterCount:], count+outputCount
+	}
+	count += copy(output[count:], earlier)
+	count += copy(output[count:], later)
+	return output[:count]
+}
+
+// mergeHeads merges until either run ends, and returns the entries read and written.
+func (a *arena) mergeHeads(earlier, later sortedRun, output []sortEntry) (earlierIndex, laterIndex, count int) {
 	for earlierIndex < len(earlier) && laterIndex < len(later) {
 		first, second := earlier[earlierIndex], later[laterIndex]
 		// The borrow selects the lower entry without a branch, which would be
@@ -116,7 +134,5 @@ func (a *arena) mergeTwoRuns(earlier, later sortedRun, output []sortEntry) sorte
 		laterIndex += int(takesLater)
 		earlierIndex += 1 - int(takesLater)
 	}
-	count += copy(output[count:], earlier[earlierIndex:])
-	count += copy(output[count:], later[laterIndex:])
-	return output[:count]
+	return earlierIndex, laterIndex, count
 }

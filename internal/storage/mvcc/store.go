@@ -64,6 +64,7 @@ type Store struct {
 
 	background                                                                       backgroundGroup
 	sortTask, flushTask, publishTask, reclaimTask, filterTask, chainTask, parityTask backgroundTask
+	growthTask, releaseTask                                                          backgroundTask
 }
 
 // Open opens or creates the store in options.Directory. It rejects an unknown
@@ -95,6 +96,8 @@ func newStore(options Options) *Store {
 	s.pebbleOptions.EventListener.CompactionEnd = s.handleCompaction
 	s.buffers.Store(&bufferSet{active: newWriteBuffer(newMemoryPool(options.MemtableBytes), 0, options.MemtableBytes)})
 	s.sortTask = backgroundTask{run: s.sortActiveBuffer, group: &s.background}
+	s.growthTask = backgroundTask{run: s.growActiveBuffer, group: &s.background}
+	s.releaseTask = backgroundTask{run: s.releaseSpares, group: &s.background}
 	s.flushTask = backgroundTask{run: s.flushFullBuffer, group: &s.background}
 	s.publishTask = backgroundTask{run: s.publishTables, group: &s.background}
 	s.reclaimTask = backgroundTask{run: s.reclaimSpace, group: &s.background}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -18,6 +17,9 @@ import (
 
 // stagedTablePrefix starts the name of a table until Pebble has ingested it.
 const stagedTablePrefix = "staged-"
+
+// rowPrefetchDistance is how many rows a flush writes while the next one is loaded.
+const rowPrefetchDistance = 8
 
 var newestFlushedKey = appendPrefix(nil, keyspaceFormat, []byte("newest"))
 
@@ -124,10 +126,13 @@ func (w *flushWriter) writeRows(writer *sstable.Writer, entries sortedRun, clear
 	}
 	var previousPrefix []byte
 	firstRows := make([]sortEntry, 0, prefetchCount)
+	remaining := entries
 	for group := range slices.Chunk(entries, prefetchCount) {
-		prefetchRows(w.view.rows, group)
 		firstRows = firstRows[:0]
 		for _, entry := range group {
+			if remaining = remaining[1:]; len(remaining) > rowPrefetchDistance {
+				w.view.rows.prefetchRow(remaining[rowPrefetchDistance].address)
+			}
 			r := w.view.rows.getRow(entry.address)
 			key := r.getKey()
 			if w.view.cleared.hidesRow(key, entry.address) {
@@ -161,6 +166,7 @@ func (w *flushWriter) indexFirstRows(entries []sortEntry) {
 	var hashes [prefetchCount]uint64
 	for index, entry := range entries {
 		hashes[index] = hashPrefix(w.view.rows.getKey(entry)).hash
+		w.versionCache.prefetchBucket(hashes[index])
 	}
 	newMask, _ := w.keyFilter.addHashes(hashes[:len(entries)], len(w.run))
 	for index, entry := range entries {
@@ -188,14 +194,4 @@ func writeRow(writer *sstable.Writer, r row) error {
 		return writer.Delete(r.getKey())
 	}
 	return writer.Set(r.getKey(), r.getValue())
-}
-
-// prefetchRows reads the first cache lines of rows in a loop whose misses overlap.
-func prefetchRows(rows *arena, entries []sortEntry) {
-	var sum byte
-	for _, entry := range entries {
-		r := rows.getRow(entry.address)
-		sum += r[0] + r[min(64, len(r)-1)] + r[min(128, len(r)-1)]
-	}
-	runtime.KeepAlive(sum)
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hugepage"
 	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 )
 
@@ -38,6 +39,8 @@ type cacheTable struct {
 	buckets []cacheBucket
 	// rows are apart from the buckets, so that a miss reads one cache line.
 	rows [][slotsPerBucket]cachedRow
+	// Only the initial table is replaced, and it is too small for a mapping.
+	bucketMapping, rowMapping *hugepage.Mapping
 }
 
 type cacheBucket struct {
@@ -54,10 +57,10 @@ func newVersionCache(capacityBytes int64) *versionCache {
 
 func (c *versionCache) replaceTable(tableBytes int64) {
 	bucketCount := max(int(tableBytes/(slotsPerBucket*cachedRowBytes)), 1)
-	c.table.Store(&cacheTable{
-		buckets: makeResidentSlice[cacheBucket](bucketCount),
-		rows:    makeResidentSlice[[slotsPerBucket]cachedRow](bucketCount),
-	})
+	table := &cacheTable{}
+	table.buckets, table.bucketMapping = hugepage.MakeSlice[cacheBucket](bucketCount)
+	table.rows, table.rowMapping = hugepage.MakeSlice[[slotsPerBucket]cachedRow](bucketCount)
+	c.table.Store(table)
 }
 
 func (c *versionCache) growTable() { c.replaceTable(c.capacityBytes) }

@@ -17,7 +17,9 @@ const (
 	// operationOverheadBytes estimates the index slots and the sort entry of a
 	// row, or the bounds of a cleared span.
 	operationOverheadBytes = 40
-	prefetchCount          = 32
+	// maxUnsortedCapacity holds the rows that arrive during the longest merge.
+	maxUnsortedCapacity = 64 << 10
+	prefetchCount       = 32
 )
 
 // writeBuffer holds committed rows until they are flushed. A commit only appends
@@ -37,26 +39,34 @@ type writeBuffer struct {
 	pinCount, viewCount atomic.Int32
 
 	// mutex serializes commits and guards the fields below.
-	mutex    sync.Mutex
+	mutex    spinMutex
 	isSealed bool
 	// runs are in the order of their writes, and unsorted follows them. Neither
 	// slice is modified in place.
 	runs     []sortedRun
 	unsorted []sortEntry
 
-	// sortMutex serializes sorts and guards runLevels.
+	// sortMutex serializes sorts and guards the fields below.
 	sortMutex sync.Mutex
 	// runLevels is the number of merges behind each run.
 	runLevels []int
+	// unsortedBlock is the pool's block in which unsorted advances.
+	unsortedBlock []sortEntry
+	// retired are replaced entries that an open view may still read.
+	retired []sortedRun
 }
 
 func newWriteBuffer(pool *memoryPool, indexSlots int, fullBytes uint64) *writeBuffer {
 	rows := newArena(pool)
 	b := &writeBuffer{pool: pool, rows: rows, index: newHashIndex(rows, pool.takeTable(indexSlots), fullBytes), sealed: make(chan struct{})}
+	b.unsortedBlock = pool.takeEntries(getUnsortedCapacity(indexSlots))
+	b.unsorted = b.unsortedBlock[:0]
 	b.pinCount.Store(1)
 	b.cleared.Store(new(clearedSpans))
 	return b
 }
+
+func getUnsortedCapacity(rowCount int) int { return min(max(rowCount/2, 1), maxUnsortedCapacity) }
 
 var errBufferSealed = errors.New("the write buffer is sealed")
 
@@ -117,21 +127,25 @@ func (b *writeBuffer) sealBuffer(publish func()) {
 func (b *writeBuffer) estimateNextIndexSlots() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return max(b.index.usedSlots*5/2, len(b.index.last)/2)
+	return max(2*b.index.usedSlots, len(b.index.last)/2)
+}
+
+// getMissingSlotCount returns the size of the index table to add, or 0.
+func (b *writeBuffer) getMissingSlotCount() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.index.needsTable() {
+		return 0
+	}
+	return b.index.getNextSlotCount()
 }
 
 // growIndex adds an index table before a commit has to.
 func (b *writeBuffer) growIndex() {
-	b.mutex.Lock()
-	slotCount, needsTable := b.index.getNextSlotCount(), b.index.isLoadedTo(growthLoadPercent)
-	b.mutex.Unlock()
-	if !needsTable {
-		return
-	}
-	table := newHashTable(slotCount)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.index.isLoadedTo(growthLoadPercent) {
+	if slotCount := b.getMissingSlotCount(); slotCount > 0 {
+		table := b.pool.takeTable(slotCount)
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
 		b.index.appendTable(table)
 	}
 }
@@ -144,8 +158,14 @@ func (b *writeBuffer) findRow(prefix hashedPrefix, key []byte) (found row, isCle
 	if first == nil || (!isCleared && bytes.Compare(first.getKey(), key) >= 0) {
 		return first, isCleared
 	}
+	view := b.openView()
 	defer b.closeView()
-	iterator := newMergedIterator([]bufferView{b.openView()}, nil, bounds{lower: key, upper: makePrefixSuccessor(prefix.prefix)})
+	if !isCleared {
+		if found = view.findRow(prefix, key); found == nil || !found.isTombstone() {
+			return found, false
+		}
+	}
+	iterator := newMergedIterator([]bufferView{view}, nil, bounds{lower: key, upper: makePrefixSuccessor(prefix.prefix)})
 	if !iterator.First() {
 		return nil, isCleared
 	}
@@ -173,6 +193,28 @@ func (b *writeBuffer) getView() bufferView {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return bufferView{rows: b.rows, runs: b.runs, unsorted: b.unsorted, cleared: *b.cleared.Load()}
+}
+
+// findRow returns the latest write of the first key of prefix at or above key, or nil.
+// It ignores cleared spans, and may return a tombstone.
+func (v bufferView) findRow(prefix hashedPrefix, key []byte) (found row) {
+	abbreviation := abbreviateKey(key)
+	visitEntry := func(entry sortEntry) {
+		if entry.abbreviation == abbreviation {
+			if r := v.rows.getRow(entry.address); prefix.matchesRow(r) && bytes.Compare(r.getKey(), key) >= 0 {
+				found = chooseFirstRow(r, found)
+			}
+		}
+	}
+	for _, run := range v.runs {
+		if index := v.rows.countEntriesBelow(run, key); index < len(run) {
+			visitEntry(run[index])
+		}
+	}
+	for _, entry := range v.unsorted {
+		visitEntry(entry)
+	}
+	return found
 }
 
 // listRuns returns the rows within keys as non-empty runs, latest writes first.
@@ -228,21 +270,28 @@ func (b *writeBuffer) sortRows(mergesAll bool) {
 
 // publishSortedRun installs runs, which include the first sortedCount unsorted rows.
 func (b *writeBuffer) publishSortedRun(runs []sortedRun, sortedCount int) {
-	next := b.pool.takeEntries(4 * rowsPerRun)
+	capacity := getUnsortedCapacity(16 * countEntries(runs))
 	b.mutex.Lock()
-	previous := b.unsorted
-	next = append(next[:0], previous[sortedCount:]...)
-	b.runs, b.unsorted = runs, next
+	b.runs, b.unsorted = runs, b.unsorted[sortedCount:]
+	needsBlock := !b.isSealed && cap(b.unsorted) < capacity/2
 	b.mutex.Unlock()
-	b.recycleEntries(previous)
+	if needsBlock {
+		previous := b.unsortedBlock
+		b.unsortedBlock = b.pool.takeEntries(capacity)
+		b.mutex.Lock()
+		b.unsorted = append(b.unsortedBlock[:0], b.unsorted...)
+		b.mutex.Unlock()
+		b.recycleEntries(previous)
+	}
 }
 
-// recycleEntries takes slices that a new view no longer gets. If an open view may
-// have them, they are left to the garbage collector.
+// recycleEntries takes slices that a new view no longer gets. While an open view
+// may have them, they wait for a later call.
 func (b *writeBuffer) recycleEntries(replaced ...sortedRun) {
-	if b.viewCount.Load() == 0 {
-		for _, entries := range replaced {
+	if b.retired = append(b.retired, replaced...); b.viewCount.Load() == 0 {
+		for _, entries := range b.retired {
 			b.pool.putEntries(entries)
 		}
+		b.retired = slices.Delete(b.retired, 0, len(b.retired))
 	}
 }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package mvcc
+
+import "runtime"
+
+func yieldCore() { runtime.Gosched() }
