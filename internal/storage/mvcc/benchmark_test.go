@@ -85,16 +85,16 @@ func (w *ledgerWorkload) makeKey(id uint64) []byte {
 	return w.key
 }
 
-func (w *ledgerWorkload) putValue(id uint64, valueBytes int) {
+func (w *ledgerWorkload) makeNextVersion(valueBytes int) kv.Version {
 	w.timestamp++
 	for offset := 0; offset < valueBytes; offset += 8 {
 		binary.LittleEndian.PutUint64(w.value[offset:], w.random.Uint64())
 	}
-	w.session.Put(w.makeKey(id), kv.Version{Timestamp: w.timestamp, Exists: true, Value: w.value[:valueBytes]})
+	return kv.Version{Timestamp: w.timestamp, Exists: true, Value: w.value[:valueBytes]}
 }
 
 func (w *ledgerWorkload) putBalance(account uint64) {
-	w.putValue(account, 8)
+	w.session.Put(w.makeKey(account), w.makeNextVersion(8))
 	w.balanceTimestamps[account] = w.timestamp
 }
 
@@ -107,20 +107,26 @@ func (w *ledgerWorkload) sampleAccount(replica uint64) uint64 {
 }
 
 func (w *ledgerWorkload) checkNewestVersion(b *testing.B, id uint64, expected hlc.Timestamp) {
-	if actual := w.session.Get(w.makeKey(id), hlc.MaxTimestamp).Timestamp; actual != expected {
+	if actual := w.session.PeekVersion(w.makeKey(id), hlc.MaxTimestamp).Timestamp; actual != expected {
 		b.Errorf("key=%x has timestamp=%d, expected %d", w.key, actual, expected)
 	}
 }
 
 func (w *ledgerWorkload) runPass(b *testing.B) {
-	for range transfersPerPass {
-		for range 6 {
-			w.checkNewestVersion(b, w.random.Uint64(), 0)
+	// A transfer reads 2 balances and 6 absent keys.
+	var ids [8 * transfersPerPass]uint64
+	var expected [len(ids)]hlc.Timestamp
+	for index := range ids {
+		if ids[index] = w.random.Uint64(); index%4 == 0 {
+			ids[index] = w.sampleAccount(0)
+			expected[index] = w.balanceTimestamps[ids[index]]
 		}
-		for range 2 {
-			account := w.sampleAccount(0)
-			w.checkNewestVersion(b, account, w.balanceTimestamps[account])
-		}
+	}
+	for _, id := range ids {
+		w.session.PrefetchKey(w.makeKey(id))
+	}
+	for index, id := range ids {
+		w.checkNewestVersion(b, id, expected[index])
 	}
 	for range w.variant.scansPerPass {
 		rowCount := 0
@@ -133,7 +139,7 @@ func (w *ledgerWorkload) runPass(b *testing.B) {
 		w.putBalance(w.sampleAccount(replica % 3))
 		w.putBalance(w.sampleAccount(replica % 3))
 		for _, valueBytes := range [...]int{32, 3, 100, 100, 100, 100} {
-			w.putValue(w.random.Uint64(), valueBytes)
+			w.session.Insert(w.makeKey(w.random.Uint64()), w.makeNextVersion(valueBytes))
 		}
 		id := kv.TransactionID{Deadline: w.timestamp, Nonce: w.random.Uint64()}
 		w.session.PutOutcome(w.makeKey(id.Nonce), id, w.timestamp)
@@ -201,6 +207,7 @@ func runLedgerVariant(b *testing.B, variant ledgerVariant) {
 		variant.tuneStore(store)
 	}
 	requireNoError(b, store.openDatabase())
+	store.StartScrub()
 	var workloads []*ledgerWorkload
 	for number := range uint64(sessionCount) {
 		workloads = append(workloads, newLedgerWorkload(store, variant, number))
@@ -218,6 +225,7 @@ func runLedgerVariant(b *testing.B, variant ledgerVariant) {
 	checkpointer.Wait()
 	waitUntilCompacted(b, store)
 
+	b.ReportAllocs()
 	b.ReportMetric(float64((readProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
 	passes := workloads[0].passNanoseconds
 	for _, workload := range workloads[1:] {
