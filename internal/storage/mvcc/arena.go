@@ -72,11 +72,17 @@ func (a *arena) getRow(address rowAddress) row {
 	return (*a.chunks.Load())[address>>addressOffsetBits][address&(maxChunkBytes-1):]
 }
 
-// prefetchRow starts loading the cache lines of a typical row.
-func (a *arena) prefetchRow(address rowAddress) {
+// prefetchRows starts loading up to prefetchCount typical rows. A prefetch waits for
+// its TLB miss, so only those of a tight loop overlap.
+func (a *arena) prefetchRows(entries []sortEntry) {
 	const lineBytes, typicalRowBytes = 64, 192
-	r := a.getRow(address)
-	for offset := 0; offset < min(len(r), typicalRowBytes); offset += lineBytes {
-		prefetch.LoadLine(&r[offset])
+	var rows [prefetchCount]row
+	for index, entry := range entries {
+		rows[index] = a.getRow(entry.address)
+	}
+	for offset := 0; offset < typicalRowBytes; offset += lineBytes {
+		for _, r := range rows[:len(entries)] {
+			prefetch.LoadLine(&r[min(offset, len(r)-1)])
+		}
 	}
 }

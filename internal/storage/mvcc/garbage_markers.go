@@ -51,21 +51,25 @@ func (m markerSchedule) getDueTime(timestamp hlc.Timestamp) hlc.Timestamp {
 // Pebble's order.
 type markerList struct {
 	markerSchedule
-	keysByDueTime map[hlc.Timestamp][][]byte
-	// previous is the Pebble key of the last version, and markedAt the due time of
+	rows *arena
+	// marked has the address of a version for each marker, and its due time as the
+	// abbreviation. It is a block of the pool.
+	marked          []sortEntry
+	countsByDueTime map[hlc.Timestamp]int
+	// previous is the last version, and markedAt the due time of
 	// the last marker for its key, or zero.
-	previous []byte
+	previous sortEntry
 	markedAt hlc.Timestamp
 }
 
-func (s *Store) newMarkerList() markerList {
-	return markerList{markerSchedule: s.getMarkerSchedule(), keysByDueTime: map[hlc.Timestamp][][]byte{}}
+func (s *Store) newMarkerList(rows *arena, versionCount int) markerList {
+	return markerList{markerSchedule: s.getMarkerSchedule(), rows: rows, marked: rows.pool.takeEntries(versionCount)[:0], countsByDueTime: map[hlc.Timestamp]int{}}
 }
 
 // addNewestVersion starts a key. createsGarbage is set for a deletion, and for a
 // version that may overwrite a flushed one.
-func (l *markerList) addNewestVersion(versionKey []byte, createsGarbage bool) {
-	l.previous, l.markedAt = versionKey, 0
+func (l *markerList) addNewestVersion(version sortEntry, createsGarbage bool) {
+	l.previous, l.markedAt = version, 0
 	if createsGarbage {
 		l.markPrevious()
 	}
@@ -73,28 +77,41 @@ func (l *markerList) addNewestVersion(versionKey []byte, createsGarbage bool) {
 
 // addOlderVersion takes a version that the previous one overwrites. It is marked
 // too, because it may be a deletion or overwrite a flushed version.
-func (l *markerList) addOlderVersion(versionKey []byte) {
+func (l *markerList) addOlderVersion(version sortEntry) {
 	l.markPrevious()
-	l.previous = versionKey
+	l.previous = version
 	l.markPrevious()
 }
 
 func (l *markerList) markPrevious() {
-	if dueAt := l.getDueTime(getVersionTimestamp(l.previous)); dueAt != l.markedAt {
+	if dueAt := l.getDueTime(getVersionTimestamp(l.rows.getKey(l.previous))); dueAt != l.markedAt {
 		l.markedAt = dueAt
-		l.keysByDueTime[dueAt] = append(l.keysByDueTime[dueAt], trimPrefix(getPrefix(l.previous)))
+		l.marked = append(l.marked, sortEntry{abbreviation: uint64(dueAt), address: l.previous.address})
+		l.countsByDueTime[dueAt]++
 	}
 }
 
-// appendRows adds the markers to the arena of the sealed buffer.
-func (l *markerList) appendRows(rows *arena) (run sortedRun) {
+// appendRows adds the markers to the arena of the sealed buffer, and returns them in
+// a block of the pool. A counting sort by due time keeps their key order.
+func (l *markerList) appendRows() sortedRun {
+	nextIndexes, markerCount := map[hlc.Timestamp]int{}, 0
+	for _, dueAt := range slices.Sorted(maps.Keys(l.countsByDueTime)) {
+		nextIndexes[dueAt] = markerCount
+		markerCount += l.countsByDueTime[dueAt]
+	}
+	run := l.rows.pool.takeEntries(markerCount)
 	var markerKey, encoded []byte
-	for _, dueAt := range slices.Sorted(maps.Keys(l.keysByDueTime)) {
-		for _, key := range l.keysByDueTime[dueAt] {
-			markerKey = appendMarkerKey(markerKey[:0], dueAt, key)
+	var yielder yielder
+	for group := range slices.Chunk(l.marked, prefetchCount) {
+		l.rows.prefetchRows(group)
+		for _, version := range group {
+			dueAt := hlc.Timestamp(version.abbreviation)
+			markerKey = appendMarkerKey(markerKey[:0], dueAt, trimPrefix(getPrefix(l.rows.getKey(version))))
 			encoded = appendRow(encoded[:0], markerKey, nil)
-			run = append(run, rows.appendEntry(encoded))
+			run[nextIndexes[dueAt]] = l.rows.appendEntry(encoded)
+			nextIndexes[dueAt]++
 		}
+		yielder.yieldIfDue()
 	}
 	return run
 }

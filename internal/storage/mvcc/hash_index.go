@@ -33,6 +33,13 @@ func newHashTable(slotCount int) hashTable { return make(hashTable, max(slotCoun
 
 func (t hashTable) prefetchSlot(hash uint64) { prefetch.LoadLine(&t[scaleHash(hash, len(t))]) }
 
+// prefetchRow starts loading the row that findSlot is most likely to compare.
+func (t hashTable) prefetchRow(rows *arena, hash uint64) {
+	if content := t[scaleHash(hash, len(t))].Load(); content != 0 && (content^hash)>>addressBits == 0 {
+		prefetch.LoadLine(&rows.getRow(rowAddress(content & addressMask))[0])
+	}
+}
+
 // findSlot returns the slot of prefix and its row, or the free slot for it and nil.
 func (t hashTable) findSlot(rows *arena, prefix hashedPrefix) (*atomic.Uint64, row) {
 	for index := scaleHash(prefix.hash, len(t)); ; index++ {

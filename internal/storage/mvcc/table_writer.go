@@ -18,9 +18,6 @@ import (
 // stagedTablePrefix starts the name of a table until Pebble has ingested it.
 const stagedTablePrefix = "staged-"
 
-// rowPrefetchDistance is how many rows a flush writes while the next one is loaded.
-const rowPrefetchDistance = 8
-
 var newestFlushedKey = appendPrefix(nil, keyspaceFormat, []byte("newest"))
 
 // removeStagedTables removes what an interrupted flush has left.
@@ -49,10 +46,12 @@ type flushWriter struct {
 // garbage. It also brings the key filter and the version cache up to date.
 func (s *Store) writeTables(buffer *writeBuffer) (paths []string, err error) {
 	buffer.sortRows(true)
-	w := &flushWriter{Store: s, view: buffer.getView(), markers: s.newMarkerList(), newest: hlc.Timestamp(s.newestFlushed.Load())}
+	w := &flushWriter{Store: s, view: buffer.getView(), newest: hlc.Timestamp(s.newestFlushed.Load())}
 	if len(w.view.runs) > 0 {
 		w.run = w.view.runs[0]
 	}
+	w.markers = s.newMarkerList(w.view.rows, len(w.run))
+	defer buffer.pool.putEntries(w.markers.marked)
 	if cleared := w.listClearedBounds(allVersions); len(cleared) > 0 {
 		s.versionCache.removeAllRows()
 		s.countClearedBytes(cleared)
@@ -67,7 +66,9 @@ func (s *Store) writeTables(buffer *writeBuffer) (paths []string, err error) {
 			return nil, err
 		}
 	}
-	if err := w.writeTable(bounds{firstMarker, allMarkers.upper}, w.markers.appendRows(w.view.rows)); err != nil {
+	markers := w.markers.appendRows()
+	defer buffer.pool.putEntries(markers)
+	if err := w.writeTable(bounds{firstMarker, allMarkers.upper}, markers); err != nil {
 		return nil, err
 	}
 	s.newestFlushed.Store(uint64(w.newest))
@@ -100,7 +101,8 @@ func (w *flushWriter) listClearedBounds(keys bounds) (cleared []bounds) {
 func (w *flushWriter) writeTable(keys bounds, added sortedRun) error {
 	entries, cleared := w.view.rows.sliceRun(w.run, keys), w.listClearedBounds(keys)
 	if len(added) > 0 {
-		entries = w.view.rows.mergeTwoRuns(entries, added, make([]sortEntry, len(entries)+len(added)))
+		entries = w.view.rows.mergeTwoRuns(entries, added, w.view.rows.pool.takeEntries(len(entries)+len(added)))
+		defer w.view.rows.pool.putEntries(entries)
 	}
 	if (len(entries) == 0 && len(cleared) == 0) || (w.hasLostRows && keyspace(keys.lower[0]) > keyspaceMetadata) {
 		return nil
@@ -126,13 +128,10 @@ func (w *flushWriter) writeRows(writer *sstable.Writer, entries sortedRun, clear
 	}
 	var previousPrefix []byte
 	firstRows := make([]sortEntry, 0, prefetchCount)
-	remaining := entries
 	for group := range slices.Chunk(entries, prefetchCount) {
+		w.view.rows.prefetchRows(group)
 		firstRows = firstRows[:0]
 		for _, entry := range group {
-			if remaining = remaining[1:]; len(remaining) > rowPrefetchDistance {
-				w.view.rows.prefetchRow(remaining[rowPrefetchDistance].address)
-			}
 			r := w.view.rows.getRow(entry.address)
 			key := r.getKey()
 			if w.view.cleared.hidesRow(key, entry.address) {
@@ -150,7 +149,7 @@ func (w *flushWriter) writeRows(writer *sstable.Writer, entries sortedRun, clear
 				// The rows before it must be listed first, to keep the markers in key order.
 				w.indexFirstRows(firstRows)
 				firstRows = firstRows[:0]
-				w.markers.addOlderVersion(key)
+				w.markers.addOlderVersion(entry)
 			}
 		}
 		w.indexFirstRows(firstRows)
@@ -166,9 +165,9 @@ func (w *flushWriter) indexFirstRows(entries []sortEntry) {
 	var hashes [prefetchCount]uint64
 	for index, entry := range entries {
 		hashes[index] = hashPrefix(w.view.rows.getKey(entry)).hash
-		w.versionCache.prefetchBucket(hashes[index])
 	}
 	newMask, _ := w.keyFilter.addHashes(hashes[:len(entries)], len(w.run))
+	updates := make([]cacheUpdate, 0, prefetchCount)
 	for index, entry := range entries {
 		r := w.view.rows.getRow(entry.address)
 		key, isNewKey := r.getKey(), newMask>>index&1 != 0
@@ -176,17 +175,16 @@ func (w *flushWriter) indexFirstRows(entries []sortEntry) {
 			continue
 		}
 		w.newest = max(w.newest, getVersionTimestamp(key))
-		w.markers.addNewestVersion(key, len(r.getValue()) == 0 || !isNewKey && !r.isInsertion())
+		w.markers.addNewestVersion(entry, len(r.getValue()) == 0 || !isNewKey && !r.isInsertion())
 		// An inserted key is seldom read. If it is new to Pebble, it can be in the cache
 		// only with a deletion that was collected.
 		if isNewKey && r.isInsertion() && w.GetHorizons().Deletion == 0 {
 			continue
 		}
 		isNewest := !r.isInsertion() && (isNewKey || w.isAboveFlushedRows(r))
-		if w.versionCache.updateRow(hashedPrefix{prefix: getPrefix(key), hash: hashes[index]}, r, isNewest) {
-			w.versionCache.growTable()
-		}
+		updates = append(updates, cacheUpdate{hashedPrefix{prefix: getPrefix(key), hash: hashes[index]}, r, isNewest})
 	}
+	w.versionCache.updateRows(updates)
 }
 
 func writeRow(writer *sstable.Writer, r row) error {

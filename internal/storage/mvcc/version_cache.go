@@ -124,6 +124,38 @@ func (c *versionCache) countInsertion() (needsGrowth bool) {
 	return c.insertCount.Add(1) == initialCacheBytes/cachedRowBytes/2 && c.capacityBytes > initialCacheBytes
 }
 
+// cacheUpdate is the arguments of updateRow.
+type cacheUpdate struct {
+	prefix   hashedPrefix
+	flushed  row
+	isNewest bool
+}
+
+// updateRows overlaps the cache misses of the buckets, and then those of the rows.
+func (c *versionCache) updateRows(updates []cacheUpdate) {
+	for index := range updates {
+		c.prefetchBucket(updates[index].prefix.hash)
+	}
+	table, targets := c.table.Load(), make([]*cachedRow, 0, prefetchCount)
+	for _, update := range updates {
+		index := scaleHash(update.prefix.hash, len(table.buckets))
+		bucket := &table.buckets[index]
+		bucket.mutex.Lock()
+		if slot := slices.IndexFunc(bucket.tags[:], func(tag uint32) bool { return tag == 0 || tag == makeCacheTag(update.prefix.hash) }); slot >= 0 {
+			targets = append(targets, &table.rows[index][slot])
+		}
+		bucket.mutex.Unlock()
+	}
+	for _, target := range targets {
+		prefetch.LoadLine(target)
+	}
+	for _, update := range updates {
+		if c.updateRow(update.prefix, update.flushed, update.isNewest) {
+			c.growTable()
+		}
+	}
+}
+
 // updateRow replaces the cached row of prefix, unless flushed is older. If
 // isNewest, Pebble has no newer version, and the row may also take a free slot.
 func (c *versionCache) updateRow(prefix hashedPrefix, flushed row, isNewest bool) (needsGrowth bool) {

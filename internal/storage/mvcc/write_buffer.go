@@ -72,6 +72,11 @@ var errBufferSealed = errors.New("the write buffer is sealed")
 
 // applyBatch rejects the batch if the buffer is sealed or precondition fails.
 func (b *writeBuffer) applyBatch(operations []batchOperation, precondition func() error) (unsortedCount int, err error) {
+	// The slots are loaded before the lock, for which other loops may wait.
+	tables := *b.index.tables.Load()
+	for index := range operations {
+		tables[len(tables)-1].prefetchSlot(operations[index].prefix.hash)
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isSealed {
@@ -85,7 +90,7 @@ func (b *writeBuffer) applyBatch(operations []batchOperation, precondition func(
 	addedBytes := 0
 	for group := range slices.Chunk(operations, prefetchCount) {
 		for index := range group {
-			b.index.last.prefetchSlot(group[index].prefix.hash)
+			b.index.last.prefetchRow(b.rows, group[index].prefix.hash)
 		}
 		for index := range group {
 			addedBytes += b.applyOperation(&group[index])
