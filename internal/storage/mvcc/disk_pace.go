@@ -1,33 +1,53 @@
 package mvcc
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
-	minFlushBytesPerSecond      = 64 << 20
+	// A flush takes at most 1/flushSpeedFactor of the time in which its buffer was filled.
+	flushSpeedFactor       = 1.5
+	minFlushBytesPerSecond = 32 << 20
+	// maxFillDuration keeps an idle period from slowing the flush of a large buffer.
+	maxFillDuration = 6 * time.Second
+	// queuedFlushFactor accelerates a flush for which another one waits.
+	queuedFlushFactor           = 2
 	minCompactionBytesPerSecond = 16 << 20
 	maxCompactionBytesPerSecond = 512 << 20
 )
 
-// diskPace holds the rates at which tables are written. That of compactions
-// follows the demand, so that they run most of the time and slowly. At a fixed rate
+// diskPace holds the rates at which tables are written. They follow the
+// demand, so that flushes and compactions run most of the time and slowly. At a fixed rate
 // they take a whole core in some seconds and none in others.
 type diskPace struct {
-	flushBytesPerSecond      int64
+	flushBytesPerSecond atomic.Int64
+	// flushCount counts the running flush and those that wait for it.
+	flushCount               atomic.Int64
 	compactionBytesPerSecond atomic.Int64
 }
 
-func newDiskPace(bufferBytes uint64) *diskPace {
-	// A flush takes at most 2 s.
-	pace := &diskPace{flushBytesPerSecond: max(minFlushBytesPerSecond, int64(bufferBytes/2))}
+func newDiskPace() *diskPace {
+	pace := &diskPace{}
+	pace.flushBytesPerSecond.Store(minFlushBytesPerSecond)
 	pace.compactionBytesPerSecond.Store(2 * minCompactionBytesPerSecond)
 	return pace
 }
 
 func (p *diskPace) getBytesPerSecond(isFlush bool) int64 {
-	if isFlush {
-		return p.flushBytesPerSecond
+	switch {
+	case !isFlush:
+		return p.compactionBytesPerSecond.Load()
+	case p.flushCount.Load() > 1:
+		return queuedFlushFactor * p.flushBytesPerSecond.Load()
 	}
-	return p.compactionBytesPerSecond.Load()
+	return p.flushBytesPerSecond.Load()
+}
+
+// adjustFlushRate precedes the flush of a buffer that got usedBytes within fillDuration.
+func (p *diskPace) adjustFlushRate(usedBytes uint64, fillDuration time.Duration) {
+	fillDuration = min(max(fillDuration, time.Millisecond), maxFillDuration)
+	p.flushBytesPerSecond.Store(max(int64(flushSpeedFactor*float64(usedBytes)/fillDuration.Seconds()), minFlushBytesPerSecond))
 }
 
 // adjustCompactionRate follows each flush.

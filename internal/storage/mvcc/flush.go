@@ -25,6 +25,8 @@ func (s *Store) flushFullBuffer() {
 // to Pebble in one ingestion, which is atomic and durable. A crash therefore
 // keeps a prefix of the batches.
 func (s *Store) flushBufferIf(isDue func(*writeBuffer) bool) error {
+	s.pace.flushCount.Add(1)
+	defer s.pace.flushCount.Add(-1)
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	buffer := s.buffers.Load().active
@@ -48,6 +50,7 @@ func (s *Store) sealActiveBuffer() {
 	buffer := s.buffers.Load().active
 	next := &bufferSet{active: newWriteBuffer(buffer.pool, buffer.estimateNextIndexSlots(), s.options.MemtableBytes), sealed: buffer}
 	buffer.sealBuffer(func() { s.buffers.Store(next) })
+	s.pace.adjustFlushRate(buffer.usedBytes.Load(), time.Since(buffer.createdAt))
 }
 
 func (s *Store) ingestTables(paths []string) error {

@@ -98,7 +98,7 @@ func TestTableWritesArePacedUnlessTheStoreIsBehind(t *testing.T) {
 // Level 0 gains a sublevel each second, and loses 16 for each 16 seconds of demand.
 func TestCompactionRateConvergesToTheDemand(t *testing.T) {
 	for _, demand := range []int64{20 << 20, 80 << 20, 300 << 20} {
-		pace, sublevelCount, compactedBytes := newDiskPace(0), 0, int64(0)
+		pace, sublevelCount, compactedBytes := newDiskPace(), 0, int64(0)
 		for second := range 1000 {
 			rate := pace.getBytesPerSecond(false)
 			if sublevelCount++; sublevelCount >= levelZeroDepth {

@@ -19,7 +19,7 @@ const (
 	dataBlockBytes       = 16 << 10
 	maxOpenTables        = 32 << 10
 	maxTableBytes        = 32 << 20
-	tablePieceBytes      = 256 << 10
+	tablePieceBytes      = 128 << 10
 	minOutcomePeriod     = 10 * time.Millisecond
 	// The key filter and the version cache take up to CacheBytes divided by these.
 	keyFilterDivisor    = 2

@@ -45,6 +45,7 @@ func computeParitySizes(tableBytes int64) (checksumBytes, stripeBytes int64) {
 // visitSectors reads tableBytes from table. Only the last sector may be short.
 func visitSectors(table io.ReaderAt, tableBytes int64, visit func(index int, sector []byte)) error {
 	buffer, index := make([]byte, min(tableBytes, tablePieceBytes)), 0
+	var yielder yielder
 	for offset := int64(0); offset < tableBytes; offset += tablePieceBytes {
 		piece := buffer[:min(tableBytes-offset, tablePieceBytes)]
 		if byteCount, err := table.ReadAt(piece, offset); byteCount < len(piece) {
@@ -54,6 +55,7 @@ func visitSectors(table io.ReaderAt, tableBytes int64, visit func(index int, sec
 			visit(index, sector)
 			index++
 		}
+		yielder.yieldIfDue()
 	}
 	return nil
 }
@@ -112,7 +114,8 @@ func (p *tableParity) Code(c *codec.Codec) {
 }
 
 func encodeParity(p *tableParity) []byte {
-	encoded := codec.Append(nil, p)
+	const maxHeaderBytes = 64
+	encoded := codec.Append(make([]byte, 0, maxHeaderBytes+len(p.checksums)+len(p.stripes)), p)
 	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
 }
 

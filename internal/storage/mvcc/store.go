@@ -83,7 +83,7 @@ func newStore(options Options) *Store {
 	s := &Store{
 		options:      options,
 		preloadSlots: make(chan struct{}, maxRunningPreloads),
-		pace:         newDiskPace(options.MemtableBytes),
+		pace:         newDiskPace(),
 		latch:        newFailureLatch(options.Logger),
 		keyFilter:    newKeyFilter(options.CacheBytes / keyFilterDivisor),
 		splitter:     tableSplitter{targetBytes: options.MemtableBytes / tablesPerBuffer},

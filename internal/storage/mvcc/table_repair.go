@@ -109,7 +109,12 @@ func readParity(options Options, path string) (*tableParity, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	encoded, err := io.ReadAll(file)
+	var encoded []byte
+	info, err := file.Stat()
+	if err == nil {
+		encoded = make([]byte, info.Size())
+		_, err = io.ReadFull(file, encoded)
+	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
@@ -172,7 +177,7 @@ func validateTable(table vfs.File, tableBytes int64) error {
 	if err := checkTableFormat(table, tableBytes); err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(borrowedFile{table})
+	readable, err := sstable.NewSimpleReadable(&borrowedFile{File: table})
 	if err != nil {
 		return err
 	}
@@ -183,10 +188,18 @@ func validateTable(table vfs.File, tableBytes int64) error {
 	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
 
-// borrowedFile leaves closing to the file's owner.
-type borrowedFile struct{ vfs.File }
+// borrowedFile leaves closing to the file's owner, and yields between reads.
+type borrowedFile struct {
+	vfs.File
+	yielder yielder
+}
 
-func (borrowedFile) Close() error { return nil }
+func (f *borrowedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.yielder.yieldIfDue()
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (*borrowedFile) Close() error { return nil }
 
 type pacedReader struct {
 	vfs.File

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -32,8 +33,9 @@ type writeBuffer struct {
 	// usedBytes is positive once the buffer has anything to flush.
 	usedBytes atomic.Uint64
 	// sealed is closed once the buffer accepts no more batches.
-	sealed chan struct{}
-	pool   *memoryPool
+	sealed    chan struct{}
+	pool      *memoryPool
+	createdAt time.Time
 	// pinCount counts the readers of rows and index, and the store until the flush.
 	// viewCount counts the readers of runs and unsorted, who also hold a pin.
 	pinCount, viewCount atomic.Int32
@@ -58,7 +60,7 @@ type writeBuffer struct {
 
 func newWriteBuffer(pool *memoryPool, indexSlots int, fullBytes uint64) *writeBuffer {
 	rows := newArena(pool)
-	b := &writeBuffer{pool: pool, rows: rows, index: newHashIndex(rows, pool.takeTable(indexSlots), fullBytes), sealed: make(chan struct{})}
+	b := &writeBuffer{pool: pool, createdAt: time.Now(), rows: rows, index: newHashIndex(rows, pool.takeTable(indexSlots), fullBytes), sealed: make(chan struct{})}
 	b.unsortedBlock = pool.takeEntries(getUnsortedCapacity(indexSlots))
 	b.unsorted = b.unsortedBlock[:0]
 	b.pinCount.Store(1)
