@@ -23,8 +23,8 @@ type loadReport struct {
 	done         func(*placement.LoadReport)
 }
 
-// LoadReport asks every node for its report, and calls done on a loop.
-func (n *Node) LoadReport(done func(*placement.LoadReport)) {
+// CollectLoadReport asks every node for its report, and calls done on a loop.
+func (n *Node) CollectLoadReport(done func(*placement.LoadReport)) {
 	n.control.post(func() { n.control.startLoadReport(includeEveryNode, done) })
 }
 

@@ -30,7 +30,7 @@ func (n *Node) rejectIfDraining(request *parakvv1.Request) *parakvv1.Error {
 // SetNodeState drains, decommissions or activates any node, unless a fresh load report
 // shows that to be unsafe. It calls done on a loop.
 func (n *Node) SetNodeState(id kv.NodeID, state directory.NodeState, done func(error)) {
-	n.LoadReport(func(s *placement.LoadReport) {
+	n.CollectLoadReport(func(s *placement.LoadReport) {
 		// A competing change is judged with the same reports.
 		n.EditDirectory(
 			func(current *directory.Directory) (*directory.Directory, error) {

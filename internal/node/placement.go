@@ -28,7 +28,7 @@ type balancer struct {
 	latestLoadReport *placement.LoadReport
 }
 
-// startPlanIfDue runs one round: it load reports the nodes, plans off the loop and proposes the result.
+// startPlanIfDue runs one round: it collects a load report, plans off the loop and proposes the result.
 func (c *control) startPlanIfDue() {
 	if c.planner == nil || c.isPlanning || c.context.Now < c.nextPlanAt {
 		return

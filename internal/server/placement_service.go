@@ -45,7 +45,7 @@ func (s *placementService) GetLayout(ctx context.Context, _ *parakvv1.GetLayoutR
 	if err != nil {
 		return nil, err
 	}
-	loadReport, err := waitForCallback(ctx, d, d.node.LoadReport)
+	loadReport, err := waitForCallback(ctx, d, d.node.CollectLoadReport)
 	if err != nil {
 		return nil, err
 	}

@@ -140,7 +140,7 @@ type FailedCondition struct {
 	ValueTruncated bool
 }
 
-// Outcome is the content of an Response.
+// Outcome is the content of a Response.
 type Outcome string
 
 // The outcomes that GetOutcome returns.

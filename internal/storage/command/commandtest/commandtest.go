@@ -30,7 +30,7 @@ func FillValue(random *rand.Rand, value reflect.Value) {
 				FillValue(random, value.Field(index))
 			}
 		}
-		normalizeValue(random, value.Addr().Interface())
+		normalizeValue(value.Addr().Interface())
 	case random.IntN(4) == 0:
 		// A pointer or slice stays nil.
 	case value.Kind() == reflect.Pointer:
@@ -46,7 +46,7 @@ func FillValue(random *rand.Rand, value reflect.Value) {
 }
 
 // normalizeValue restores the relations between fields that an encoding relies on.
-func normalizeValue(random *rand.Rand, value any) {
+func normalizeValue(value any) {
 	switch value := value.(type) {
 	case *command.Decision:
 		*value = MakeDecision(value.CommitTimestamp)
