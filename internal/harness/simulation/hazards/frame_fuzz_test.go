@@ -81,7 +81,9 @@ func (m *frameMutator) mutateFrame(frame *simulation.Frame) simulation.FrameActi
 	header, envelopes := frame.Decode()
 	encoded := codec.Append(nil, &header)
 	for _, envelope := range envelopes {
-		if envelope.Body.GetKind() == m.kind && m.IntN(3+m.mutationCount) == 0 {
+		// The results of Prepares travel in two kinds of messages.
+		isSelected := envelope.Body.GetKind() == m.kind || (m.kind == wire.KindPrepareResult && prepareReplies(envelope.Body))
+		if isSelected && m.IntN(3+m.mutationCount) == 0 {
 			m.mutationCount++
 			body := reflect.ValueOf(envelope.Body).Elem()
 			fields := appendFields([]reflect.Value{reflect.ValueOf(&envelope.Group).Elem(), reflect.ValueOf(&envelope.Origin).Elem(), reflect.ValueOf(&envelope.CallID).Elem()}, body)
@@ -119,7 +121,7 @@ func runWithMutatedFrames(t *testing.T, seed uint64, kind wire.Kind) (mutationCo
 }
 
 func TestInconsistentMessagesCauseNoPanic(t *testing.T) {
-	for _, kind := range []wire.Kind{wire.KindPrepareBatch, wire.KindBatchResult, wire.KindPrepareResult, wire.KindReadResult, wire.KindScanResult, wire.KindRaft, wire.KindHeartbeat} {
+	for _, kind := range []wire.Kind{wire.KindPrepareBatch, wire.KindPrepareResult, wire.KindReadResult, wire.KindScanResult, wire.KindRaft, wire.KindHeartbeat} {
 		for seed := range uint64(3) {
 			if mutationCount, err := runWithMutatedFrames(t, seed, kind); err != nil || mutationCount == 0 {
 				t.Errorf("kind=%d seed=%d mutation_count=%d: %v", kind, seed, mutationCount, err)
