@@ -36,10 +36,13 @@ func (t *transaction) abortLocally() {
 // abortWithProof ends a transaction with a Prepare that is fenced because key is being
 // created. Nobody can commit it, so its locks need not wait for the record.
 func (t *transaction) abortWithProof(key []byte) {
-	if t.state == stateStaged {
+	hasRecord := t.state == stateStaged
+	t.abortLocally()
+	if hasRecord {
+		// The resolutions go first: behind the Decide, locks would stay until that is replicated.
+		t.resolver.SendDueBatches()
 		t.router.Notify(t.recordGroup, &wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: command.MakeAbort()}})
 	}
-	t.abortLocally()
 	t.confirmCondition(bytes.Clone(key), nil)
 }
 
