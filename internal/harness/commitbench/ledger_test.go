@@ -10,6 +10,8 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
+	"github.com/lemonfield-pay/parakv/internal/node"
 )
 
 const (
@@ -44,7 +46,7 @@ type ledger struct {
 	submittedCount, committedCount uint64
 	totalLatency                   time.Duration
 	finishedTransfers              delayQueue[*transfer]
-	// arena is the space for keys and values. It is never reused, because Submit may keep them.
+	// arena is the space for keys and values. It is never reused, because a node need not release a request.
 	arena               []byte
 	allocatedArenaBytes uint64
 }
@@ -58,7 +60,8 @@ type transfer struct {
 	pointers    [maxRowCount + 2]*parakvv1.Operation
 	buffer      []byte
 	submittedAt time.Duration
-	respond     func(*parakvv1.Response)
+	submission  node.Submission
+	ledger      *ledger
 }
 
 func hashRow(number uint64, row int) uint64 {
@@ -158,25 +161,32 @@ func (l *ledger) submitTransfer() {
 		DeadlineMicroseconds: coordinator.ReadClusterTime().Add(5 * time.Second).Microseconds(), RecordKey: t.operations[0].Key,
 	}.AppendEncoded(t.buffer))
 	l.arena, t.submittedAt = t.buffer[len(t.buffer):], l.now
-	coordinator.Submit(&t.request, t.respond)
+	t.submission = node.Submission{Request: &t.request, RequestBytes: len(t.buffer), Caller: t}
+	coordinator.SubmitAll([]*node.Submission{&t.submission}, node.AnyLoop)
 }
 
 func (l *ledger) allocateTransfer() *transfer {
 	if l.finishedTransfers.getDueTime() <= l.now {
 		return *l.finishedTransfers.pop()
 	}
-	t := &transfer{}
+	t := &transfer{ledger: l}
 	t.request.Body, t.body.CommitBatch = &t.body, &t.batch
-	t.respond = func(response *parakvv1.Response) {
-		if response.GetCommitBatch().GetCommitTimestamp() == 0 {
-			l.t.Fatalf("a transfer has response=%v, expected a commit", response)
-		}
-		l.committedCount++
-		l.totalLatency += l.now - t.submittedAt
-		*l.finishedTransfers.push(l.now + reuseDelay) = t
-	}
 	return t
 }
+
+// Respond implements coordinator.Caller.
+func (t *transfer) Respond(response *parakvv1.Response) {
+	l := t.ledger
+	if response.GetCommitBatch().GetCommitTimestamp() == 0 {
+		l.t.Fatalf("a transfer has response=%v, expected a commit", response)
+	}
+	l.committedCount++
+	l.totalLatency += l.now - t.submittedAt
+	*l.finishedTransfers.push(l.now + reuseDelay) = t
+}
+
+// Release implements coordinator.Caller. A remaining reference then causes a wrong result.
+func (t *transfer) Release() { invariants.PoisonBytes(t.buffer) }
 
 func (t *transfer) addOperation(operationType parakvv1.OperationType, number uint64, row int) *parakvv1.Operation {
 	operation := &t.operations[len(t.batch.Operations)]
