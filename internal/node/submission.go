@@ -72,7 +72,7 @@ func (n *Node) startSubmission(s *Submission, preferredLoop int, now time.Durati
 	default:
 		s.shard = n.getCoordinatorShard(n.requestSerial.Add(1))
 	}
-	s.shard.post(func() { s.runOnShard(s.shard) })
+	s.shard.postRequest(s)
 }
 
 func (s *Submission) runOnShard(owner *shard) {
