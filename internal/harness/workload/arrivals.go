@@ -3,60 +3,96 @@ package workload
 import (
 	"context"
 	"math"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 const (
 	// minArrivalSleep lets arrivals share a wake-up at high rates. The wait counts
 	// as latency.
 	minArrivalSleep = 25 * time.Microsecond
+	// After maxBurstCount arrivals the dispatcher waits in the runtime's network poller, so
+	// that responses are read too. Otherwise a backlog would start thousands of workers,
+	// whose new stacks would prolong it.
+	maxBurstCount = 64
 	// Waking an idle core takes about 0.2 ms, so at low rates the generator wakes
 	// early and spins: for at most maxSpinTime, and maxSpinShare of one core.
 	maxSpinTime  = 300 * time.Microsecond
 	maxSpinShare = 0.1
-	// maxRatePerSource leaves a source time to catch up after a delay. Waking a
-	// worker can cost it 30 µs.
-	maxRatePerSource = 25_000
 )
 
 // GenerateArrivals calls start at Poisson arrivals, with their offsets from
-// origin, until isOver. A high rate is the sum of several concurrent sources,
-// which is again a Poisson process.
+// origin, until isOver.
 func GenerateArrivals(ctx context.Context, rate float64, seed uint64, origin time.Time, isOver func(time.Duration) bool, start func(time.Duration)) error {
-	sourceCount := math.Ceil(rate / maxRatePerSource)
-	group, ctx := errgroup.WithContext(ctx)
-	for index := range uint64(sourceCount) {
-		group.Go(func() error {
-			return runArrivalSource(ctx, rate/sourceCount, newRandomStream(seed, streamArrivals, index), origin, isOver, start)
-		})
-	}
-	return group.Wait()
+	return newArrivalSchedule(rate, seed, origin, isOver).dispatchArrivals(ctx, start)
 }
 
-// runArrivalSource catches up after a delay without skipping an arrival.
-func runArrivalSource(ctx context.Context, rate float64, stream randomStream, origin time.Time, isOver func(time.Duration) bool, start func(time.Duration)) error {
+// arrivalSchedule is a Poisson process that starts when it is created. It is safe for concurrent use.
+type arrivalSchedule struct {
+	rate   float64
+	origin time.Time
+	isOver func(time.Duration) bool
+
+	mutex     sync.Mutex
+	stream    randomStream
+	next      time.Duration
+	isStopped bool
+}
+
+func newArrivalSchedule(rate float64, seed uint64, origin time.Time, isOver func(time.Duration) bool) *arrivalSchedule {
+	s := &arrivalSchedule{rate: rate, origin: origin, isOver: isOver, stream: newRandomStream(seed, streamArrivals, 0)}
+	s.next = time.Since(origin) + s.sampleInterval()
+	return s
+}
+
+func (s *arrivalSchedule) sampleInterval() time.Duration {
+	return time.Duration(min(-math.Log1p(-s.stream.sampleFraction())/s.rate, 2*maxDuration.Seconds()) * float64(time.Second))
+}
+
+// takeArrival returns the offset of the next arrival, and removes it if it is due.
+func (s *arrivalSchedule) takeArrival(now time.Duration) (offset time.Duration, isDue bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	offset = s.next
+	if isDue = offset <= now && !s.isStopped && !s.isOver(offset); isDue {
+		s.next += s.sampleInterval()
+	}
+	return offset, isDue
+}
+
+func (s *arrivalSchedule) stopArrivals() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopped = true
+}
+
+// dispatchArrivals passes to start each arrival that no other goroutine takes first.
+// It catches up after a delay without skipping one.
+func (s *arrivalSchedule) dispatchArrivals(ctx context.Context, start func(time.Duration)) error {
+	defer s.stopArrivals()
 	sleeper, err := newSleeper()
 	if err != nil {
 		return err
 	}
 	defer sleeper.close()
-	sampleInterval := func() time.Duration {
-		return time.Duration(min(-math.Log1p(-stream.sampleFraction())/rate, 2*maxDuration.Seconds()) * float64(time.Second))
-	}
-	spinTime := time.Duration(min(maxSpinTime.Seconds(), maxSpinShare/rate) * float64(time.Second))
-	next := time.Since(origin) + sampleInterval()
-	for ctx.Err() == nil {
-		now := time.Since(origin)
-		if isOver(min(now, next)) {
-			return nil
-		}
-		if next <= now {
+	spinTime := time.Duration(min(maxSpinTime.Seconds(), maxSpinShare/s.rate) * float64(time.Second))
+	for burstCount := 0; ctx.Err() == nil; {
+		now := time.Since(s.origin)
+		var sleepTime time.Duration
+		switch next, isDue := s.takeArrival(now); {
+		case isDue:
 			start(next)
-			next += sampleInterval()
-		} else if sleepTime := next - now - spinTime; sleepTime > 0 {
-			if err := sleeper.sleepFor(min(max(sleepTime, minArrivalSleep), pollInterval)); err != nil {
+			if burstCount++; burstCount == maxBurstCount {
+				sleepTime = minArrivalSleep
+			}
+		case s.isOver(min(now, next)):
+			return nil
+		case next-now > spinTime:
+			sleepTime = min(max(next-now-spinTime, minArrivalSleep), pollInterval)
+		}
+		if sleepTime > 0 {
+			burstCount = 0
+			if err := sleeper.sleepFor(sleepTime); err != nil {
 				return err
 			}
 		}

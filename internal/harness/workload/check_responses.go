@@ -115,7 +115,7 @@ func (c *checker) listAssertions() []assertion {
 			}
 		}
 	}
-	for _, read := range c.responses.reads {
+	for _, read := range slices.Concat(c.responses.readChunks...) {
 		assertions = append(assertions, assertion{read.timestamp, func() { c.checkRead(read) }})
 	}
 	for _, snapshot := range c.responses.snapshots {

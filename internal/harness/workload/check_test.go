@@ -209,7 +209,7 @@ func TestCheckerDetectsWrongResults(t *testing.T) {
 			_, responses := m.findCommitted()
 			responses[0].timestamp = 0
 		}, "commit_timestamp=0"},
-		{"wrong read", 0, func(m *modelRun) { m.responses.reads[100].balance++ }, "a read under load found balance="},
+		{"wrong read", 0, func(m *modelRun) { m.responses.readChunks[0][100].balance++ }, "a read under load found balance="},
 		{"stale read", 0, func(m *modelRun) {
 			m.responses.addRead(balanceRead{balance: initialBalance, timestamp: creationTimestamp, acknowledged: m.clock})
 		}, "stale read"},

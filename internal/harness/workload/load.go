@@ -25,8 +25,9 @@ type Load struct {
 	endOffset atomic.Int64
 	workers   *workerPool[request]
 	recorder  *recorder
-	// acknowledged holds a recently acknowledged commit timestamp of each account.
-	acknowledged []atomic.Uint64
+	deadlines *deadlineCache
+	// arrivals is nil for a closed loop.
+	arrivals *arrivalSchedule
 }
 
 // loadUsage is what the measured interval, without the requests still in flight
@@ -71,17 +72,17 @@ func (c *Config) countNeededProcessors() int {
 	if c.Rate == 0 {
 		return closedLoopCount
 	}
-	return spareCount + int(math.Ceil(c.Rate/transfersPerProcessor))
+	return min(closedLoopCount, spareCount+int(math.Ceil(c.Rate/transfersPerProcessor)))
 }
 
 // runLoad runs the warm-up and the measured interval, and returns when every
 // request has its response.
 func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
-	l := &Load{run: r, recorder: newRecorder(r.config.Timeout), acknowledged: make([]atomic.Uint64, r.config.AccountCount)}
+	l := &Load{run: r, recorder: newRecorder(r.config.Timeout)}
 	if r.config.LimitProcessors {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), r.config.countNeededProcessors())))
 	}
-	l.workers = newWorkerPool(l.runRequest)
+	l.workers, l.deadlines = newWorkerPool(l.runJob), newDeadlineCache(r.config.Timeout)
 	l.origin = time.Now().Add(r.config.Warmup)
 	l.endOffset.Store(int64(r.config.Duration))
 	if r.config.DuringLoad != nil {
@@ -89,8 +90,9 @@ func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if r.config.Rate > 0 {
+		l.arrivals = newArrivalSchedule(r.config.Rate, r.config.Seed, l.origin, l.isOver)
 		group.Go(func() error {
-			return GenerateArrivals(ctx, r.config.Rate, r.config.Seed, l.origin, l.isOver, func(intendedStart time.Duration) {
+			return l.arrivals.dispatchArrivals(ctx, func(intendedStart time.Duration) {
 				l.startRequest(l.prepareTransfer(intendedStart))
 			})
 		})

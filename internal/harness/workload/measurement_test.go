@@ -74,7 +74,7 @@ func TestWorstWindowFindsStallAcrossWindowBoundary(t *testing.T) {
 }
 
 func TestArrivalsArePoissonAndNeverEarly(t *testing.T) {
-	const rate = 2.5 * maxRatePerSource
+	const rate = 62_500
 	const duration = sampleCount * time.Second / rate
 	// Arrivals begin at a negative offset, as in a warm-up.
 	origin := time.Now().Add(duration)

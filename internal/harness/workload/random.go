@@ -51,10 +51,17 @@ func (s *randomStream) appendBytes(buffer []byte, byteCount int) []byte {
 
 // zipfDistribution holds the cumulative probability of each rank. The standard
 // library's generator does not support exponents up to 1.
-type zipfDistribution []float64
+type zipfDistribution struct {
+	cumulative []float64
+	// guide[i] is the rank of the fraction i/guideCount. It saves most cache misses of a search.
+	guide []uint32
+}
+
+// guideCount is a power of two, so that multiplying a fraction by it is exact.
+const guideCount = 1 << 16
 
 func newZipfDistribution(rankCount int, exponent float64) zipfDistribution {
-	cumulative := make(zipfDistribution, rankCount)
+	cumulative := make([]float64, rankCount)
 	total := 0.0
 	for rank := range cumulative {
 		total += math.Pow(float64(rank+1), -exponent)
@@ -63,11 +70,18 @@ func newZipfDistribution(rankCount int, exponent float64) zipfDistribution {
 	for rank := range cumulative {
 		cumulative[rank] /= total
 	}
-	return cumulative
+	guide := make([]uint32, guideCount+1)
+	for index := range guide {
+		rank, _ := slices.BinarySearch(cumulative, float64(index)/guideCount)
+		guide[index] = uint32(rank)
+	}
+	return zipfDistribution{cumulative, guide}
 }
 
 // sampleRank returns a rank from 0, which is the most probable.
 func (z zipfDistribution) sampleRank(stream *randomStream) int {
-	rank, _ := slices.BinarySearch(z, stream.sampleFraction())
-	return rank
+	fraction := stream.sampleFraction()
+	bounds := z.guide[int(fraction*guideCount):]
+	offset, _ := slices.BinarySearch(z.cumulative[bounds[0]:bounds[1]], fraction)
+	return int(bounds[0]) + offset
 }

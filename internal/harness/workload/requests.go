@@ -43,12 +43,37 @@ func (l *Load) prepareTransfer(intendedStart time.Duration) request {
 	return original
 }
 
-// startRequest counts a request as failed if the generator has no worker for it
-// or is late by a fifth of the timeout. A saturated generator would otherwise
-// send every request just before its deadline.
+// isLate reports whether the generator is late for r by a fifth of the timeout. A
+// saturated generator would send every request just before its deadline.
+func (l *Load) isLate(r request) bool {
+	return l.GetElapsedTime()-r.intendedStart >= l.config.Timeout/5
+}
+
+// runJob runs r and then the transfers that are due, which saves waking a worker whose
+// memory is in another core's cache.
+func (l *Load) runJob(r request) {
+	// Without a limit, a worker whose requests fail at once would never yield.
+	const maxArrivalCount = 16
+	if l.runRequest(r); l.arrivals == nil {
+		return
+	}
+	for range maxArrivalCount {
+		intendedStart, isDue := l.arrivals.takeArrival(l.GetElapsedTime())
+		if !isDue {
+			return
+		}
+		if r = l.prepareTransfer(intendedStart); l.isLate(r) {
+			l.startRequest(r)
+		} else {
+			l.runRequest(r)
+		}
+	}
+}
+
+// startRequest counts a request as failed if it is late or the generator has no worker for it.
 func (l *Load) startRequest(r request) {
 	switch {
-	case l.GetElapsedTime()-r.intendedStart < l.config.Timeout/5 && l.workers.startJob(r):
+	case !l.isLate(r) && l.workers.startJob(r):
 	case r.kind == kindRead:
 		l.recorder.recordRead(r.intendedStart, r.intendedStart, false)
 	default:
@@ -61,10 +86,7 @@ func (l *Load) startRequest(r request) {
 }
 
 func (l *Load) runRequest(r request) {
-	// A shared parent context would serialize all workers on its mutex. Closing
-	// the clients cancels the requests instead.
-	ctx, cancel := context.WithDeadline(context.Background(), l.origin.Add(r.intendedStart+l.config.Timeout))
-	defer cancel()
+	ctx := l.deadlines.getOrCreateContext(l.origin.Add(r.intendedStart + l.config.Timeout))
 	if r.kind == kindRead {
 		l.readBalance(ctx, r)
 	} else {

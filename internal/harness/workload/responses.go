@@ -79,9 +79,9 @@ type ambiguousCommit struct {
 	response *response
 }
 
-// responseChunkSize is the number of transfers per allocation. Chunks never move
+// responseChunkSize is the number of transfers or reads per allocation. Chunks never move
 // and hold no pointers, so the garbage collector does not scan them.
-const responseChunkSize = 1 << 14
+const responseChunkSize = 1 << 11
 
 // responseLog holds everything that the clients were told. The methods that add
 // to it are safe for concurrent use; it is read after the load has ended.
@@ -89,7 +89,7 @@ type responseLog struct {
 	mutex         sync.Mutex
 	chunks        []*[responseChunkSize]transferResponses
 	transferCount int
-	reads         []balanceRead
+	readChunks    [][]balanceRead
 	snapshots     []auditSnapshot
 	ambiguous     []ambiguousCommit
 }
@@ -113,7 +113,11 @@ func (a *responseLog) getResponses(number transferNumber) *transferResponses {
 func (a *responseLog) addRead(read balanceRead) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.reads = append(a.reads, read)
+	if len(a.readChunks) == 0 || len(a.readChunks[len(a.readChunks)-1]) == responseChunkSize {
+		a.readChunks = append(a.readChunks, make([]balanceRead, 0, responseChunkSize))
+	}
+	chunk := &a.readChunks[len(a.readChunks)-1]
+	*chunk = append(*chunk, read)
 }
 
 func (a *responseLog) addSnapshot(snapshot auditSnapshot) {

@@ -37,6 +37,8 @@ type run struct {
 	balanceIDs []keyID
 	responses  responseLog
 	violations violationLog
+	// acknowledged holds a recently acknowledged commit timestamp of each account.
+	acknowledged []atomic.Uint64
 }
 
 // Run creates the accounts, runs the load and checks the ledger. A wrong response
@@ -71,6 +73,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	report.AccountCreationSeconds = time.Since(stageStart).Seconds()
 
+	r.prepareMemory()
 	roundTrip, err := r.measureIdleConsensus(ctx)
 	if err != nil {
 		return nil, err
@@ -140,7 +143,7 @@ func (r *run) chooseClientCount(cluster *parakvv1.GetClusterResponse) int {
 	if r.config.API == APIInteractive {
 		// Interactive transfers of one account run one at a time, so more clients
 		// would only wait in the queue of the busiest account until they time out.
-		hottestShare := 2 * r.ledger.popularity[0]
+		hottestShare := 2 * r.ledger.popularity.cumulative[0]
 		clientCount = min(clientCount, int(math.Ceil(clientsPerHottestAccount/hottestShare)))
 	}
 	return clientCount
