@@ -13,23 +13,18 @@ func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitR
 	if len(operations) == 0 {
 		return CommitResult{}, fmt.Errorf("%w: operations is empty", ErrInvalidArgument)
 	}
-	buffer, err := convertOperations(operations, &parakvv1.TransactionSize{})
-	if err != nil {
+	if err := validateOperations(operations, &parakvv1.TransactionSize{}); err != nil {
 		return CommitResult{}, err
 	}
-	defer buffer.release()
 	ctx, cancel := ensureDeadline(ctx, db.config.RequestTimeout)
 	defer cancel()
-	if err := db.checkCongestion(ctx); err != nil {
-		return CommitResult{}, err
-	}
 	if err := db.settleAmbiguous(ctx, listCheckedKeys(operations), nil); err != nil {
 		return CommitResult{}, err
 	}
 	var result CommitResult
 	state := attemptState{deadline: computeCommitDeadline(ctx)}
-	err = db.runAttempts(ctx, &state, func() (err error) {
-		result, err = db.attemptBatch(ctx, &state, operations, buffer.messages)
+	err := db.runAttempts(ctx, &state, func() (err error) {
+		result, err = db.attemptBatch(ctx, &state, operations)
 		return err
 	})
 	result.AttemptCount = state.attemptCount
@@ -46,21 +41,22 @@ func (db *DB) Delete(ctx context.Context, key []byte) (CommitResult, error) {
 	return db.CommitBatch(ctx, Delete(key))
 }
 
-func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations []Operation, messages []*parakvv1.Operation) (CommitResult, error) {
+func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations []Operation) (CommitResult, error) {
 	connection, err := state.pickConnection(ctx, db.pool)
 	if err != nil {
 		return CommitResult{}, err
 	}
 	deadline := state.limitDeadline(parakvv1.DefaultRequestTimeout)
-	commit := db.newSentCommit(connection.createTransactionID(chooseRecordKey(operations), deadline), connection.node)
-	response, err := connection.roundTrip(ctx, &parakvv1.Request{
-		TimeoutMicroseconds: countMicrosecondsUntil(deadline),
-		Body: &parakvv1.Request_CommitBatch{CommitBatch: &parakvv1.CommitBatchRequest{
-			Operations:    messages,
-			TransactionId: commit.id,
-			Options:       db.config.buildOptions(state.priority),
-		}},
-	})
+	commit := db.newSentCommit(connection.createTransactionID(chooseRecordKey(operations), db.limitWriteDeadline(deadline)), connection.node)
+	// The buffer is released before the wait, so the next call finds it in this core's cache.
+	buffer := convertOperations(operations)
+	call, err := connection.queueCall(buffer.buildBatchRequest(commit.id, db.config.buildOptions(state.priority), countMicrosecondsUntil(deadline)))
+	buffer.release()
+	if err != nil {
+		return CommitResult{}, err
+	}
+	connection.sendFromCaller()
+	response, err := connection.waitForCall(ctx, call)
 	state.observePriority(response)
 	return db.concludeCommit(ctx, commit, response.GetCommitBatch(), err, func() []string {
 		return appendWrittenKeys(nil, operations)

@@ -24,9 +24,10 @@ const (
 // other goroutine ever reads the caller's keys and values.
 type call struct {
 	id uint64
-	// encoded and state are guarded by the connection's mutex once queued.
-	encoded []byte
-	state   callState
+	// The connection's mutex guards these three once queued. encoded is nil once sent.
+	encoded      *byteBuffer
+	requestBytes int
+	state        callState
 	// done receives once, after response or err is set.
 	done     chan struct{}
 	response *parakvv1.Response
@@ -38,17 +39,18 @@ var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}
 // appendRequest encodes request after any earlier one. Protobuf decodes
 // concatenated messages as their merge.
 func (c *call) appendRequest(request *parakvv1.Request, requestBytes int) {
-	offset := len(c.encoded)
-	c.encoded = slices.Grow(c.encoded, requestBytes)[:offset+requestBytes]
-	if _, err := request.MarshalToSizedBufferVT(c.encoded[offset:]); err != nil {
+	offset := c.requestBytes
+	c.requestBytes += requestBytes
+	c.encoded.bytes = slices.Grow(c.encoded.bytes, requestBytes)[:c.requestBytes]
+	if _, err := request.MarshalToSizedBufferVT(c.encoded.bytes[offset:]); err != nil {
 		panic("encode request: " + err.Error())
 	}
 }
 
 // countLargeBytes returns the size of a large request, and 0 for any other.
 func (c *call) countLargeBytes() int {
-	if len(c.encoded) > largeRequestBytes {
-		return len(c.encoded)
+	if c.requestBytes > largeRequestBytes {
+		return c.requestBytes
 	}
 	return 0
 }
@@ -61,10 +63,8 @@ func (c *call) complete(response *parakvv1.Response, err error) {
 // takeResult recycles a call whose done was received.
 func (c *call) takeResult() (*parakvv1.Response, error) {
 	response, err := c.response, c.err
-	if cap(c.encoded) <= largeRequestBytes {
-		*c = call{done: c.done, encoded: c.encoded[:0]}
-		callPool.Put(c)
-	}
+	*c = call{done: c.done}
+	callPool.Put(c)
 	if err == nil {
 		err = convertError(response.GetError())
 	}

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -41,14 +43,15 @@ func measureFramedBytes(requestBytes int) int {
 	return protowire.SizeTag(requestsFieldNumber) + protowire.SizeBytes(requestBytes)
 }
 
-// encodeFrame returns the RequestFrame of calls. Without calls it is a ping.
-func encodeFrame(calls []*call, frameBytes int) mem.Buffer {
-	pooled := mem.DefaultBufferPool().Get(frameBytes)
-	frame := (*pooled)[:0]
+// encodeFrame returns the RequestFrame of calls after a direct stream's header, and
+// releases their buffers. Without calls it is a ping.
+func encodeFrame(calls []*call, frameBytes int) *byteBuffer {
+	frame := takeByteBuffer()
+	frame.bytes = binary.BigEndian.AppendUint32(slices.Grow(frame.bytes, parakvv1.DirectFrameHeaderBytes+frameBytes), uint32(frameBytes))
 	for _, call := range calls {
-		frame = protowire.AppendTag(frame, requestsFieldNumber, protowire.BytesType)
-		frame = protowire.AppendBytes(frame, call.encoded)
+		frame.bytes = protowire.AppendBytes(protowire.AppendTag(frame.bytes, requestsFieldNumber, protowire.BytesType), call.encoded.bytes)
+		call.encoded.release()
+		call.encoded = nil
 	}
-	*pooled = frame
-	return mem.NewBuffer(pooled, mem.DefaultBufferPool())
+	return frame
 }

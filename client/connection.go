@@ -3,20 +3,13 @@ package client
 import (
 	"context"
 	"fmt"
-	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
-
-// maxFrameBytes bounds the requests that share a frame. A larger request gets a
-// frame of its own.
-const maxFrameBytes = 256 << 10
 
 // connection is one stream of frames to one incarnation of a node. It is never
 // reopened, so a request is delivered at most once.
@@ -27,9 +20,10 @@ type connection struct {
 	stream    frameStream
 	restoreID uint64
 	// ctx ends, with the cause, when the connection fails.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	clock  clusterClock
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	clock     clusterClock
+	nonceHint nonceHint
 
 	receivedByteCount  atomic.Int64
 	receivedFrameCount atomic.Int64
@@ -42,6 +36,11 @@ type connection struct {
 	// activeCallCount counts the calls in queue and in sent.
 	activeCallCount atomic.Int64
 	senderWakeup    chan struct{}
+
+	// sendMutex is held while a frame is taken and sent. It guards unsentFrame, which has
+	// the bytes that a caller could not write.
+	sendMutex   sync.Mutex
+	unsentFrame *byteBuffer
 
 	mutex sync.Mutex
 	queue []*call
@@ -69,14 +68,22 @@ func (c *connection) run(config *Config) error {
 // roundTrip sends request and waits for its response. It also returns the
 // response that carried an error.
 func (c *connection) roundTrip(ctx context.Context, request *parakvv1.Request) (*parakvv1.Response, error) {
-	call, err := c.startCall(request)
+	call, err := c.queueCall(request)
 	if err != nil {
 		return nil, err
 	}
+	c.sendFromCaller()
 	return c.waitForCall(ctx, call)
 }
 
+// startCall leaves request to the sender, so that extendCall may still add to it.
 func (c *connection) startCall(request *parakvv1.Request) (*call, error) {
+	defer c.wakeSender()
+	return c.queueCall(request)
+}
+
+// queueCall must be followed by sendFromCaller or wakeSender.
+func (c *connection) queueCall(request *parakvv1.Request) (*call, error) {
 	request.RequestId, request.RestoreId = c.lastRequestID.Add(1), c.restoreID
 	requestBytes := request.SizeVT()
 	// An oversized message would end the stream and every other call on it.
@@ -84,7 +91,7 @@ func (c *connection) startCall(request *parakvv1.Request) (*call, error) {
 		return nil, convertError(failure)
 	}
 	call := callPool.Get().(*call)
-	call.id = request.RequestId
+	call.id, call.encoded = request.RequestId, takeByteBuffer()
 	call.appendRequest(request, requestBytes)
 
 	c.mutex.Lock()
@@ -97,7 +104,6 @@ func (c *connection) startCall(request *parakvv1.Request) (*call, error) {
 	if failure != nil {
 		return nil, wrapUnavailable(failure)
 	}
-	c.wakeSender()
 	return call, nil
 }
 
@@ -106,7 +112,7 @@ func (c *connection) extendCall(call *call, request *parakvv1.Request) bool {
 	requestBytes := request.SizeVT()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if call.state != callQueued || len(call.encoded)+requestBytes > maxFrameBytes {
+	if call.state != callQueued || call.requestBytes+requestBytes > maxFrameBytes {
 		return false
 	}
 	call.appendRequest(request, requestBytes)
@@ -133,78 +139,17 @@ func (c *connection) waitForCall(ctx context.Context, call *call) (*parakvv1.Res
 	}
 }
 
-func (c *connection) wakeSender() {
-	select {
-	case c.senderWakeup <- struct{}{}:
-	default:
-	}
-}
-
-func (c *connection) sendFrames() {
-	for {
-		select {
-		case <-c.ctx.Done():
-			return
-		case <-c.senderWakeup:
-		}
-		// The scheduler runs a woken goroutine next, ahead of callers that are
-		// about to queue a request. Yielding lets them share this frame.
-		if c.activeCallCount.Load() > 1 {
-			runtime.Gosched()
-		}
-		for frame := c.takeFrame(); frame != nil; frame = c.takeFrame() {
-			// After a failed send, the receiver gets the status of the stream.
-			if c.stream.sendFrame(frame) != nil {
-				return
-			}
-		}
-	}
-}
-
-// takeFrame moves queued calls to sent and returns their frame. It returns nil
-// if there is neither a call nor a ping to send.
-func (c *connection) takeFrame() mem.Buffer {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.pingRequested {
-		c.pingRequested = false
-		return encodeFrame(nil, 0)
-	}
-	if len(c.queue) == 0 {
-		return nil
-	}
-	calls, frameBytes, takenCount := c.queue[:0], 0, 0
-	for _, call := range c.queue {
-		framedBytes := measureFramedBytes(len(call.encoded))
-		if len(calls) == parakvv1.MaxFrameRequestCount || (len(calls) > 0 && frameBytes+framedBytes > maxFrameBytes) {
-			break
-		}
-		takenCount++
-		if call.state == callDropped {
-			c.activeCallCount.Add(-1)
-			continue
-		}
-		call.state = callSent
-		c.sent[call.id] = call
-		c.largeSentBytes += call.countLargeBytes()
-		calls = append(calls, call)
-		frameBytes += framedBytes
-	}
-	frame := encodeFrame(calls, frameBytes)
-	c.queue = slices.Delete(c.queue, 0, takenCount)
-	return frame
-}
-
 func (c *connection) receiveFrames() error {
 	var frame parakvv1.ResponseFrame
 	var calls []*call
 	for {
-		frame.Responses, frame.ClusterTime, frame.NodeIsSlow = frame.Responses[:0], 0, false
+		frame = parakvv1.ResponseFrame{Responses: frame.Responses[:0]}
 		if err := c.stream.receiveFrame(&frame); err != nil {
 			return err
 		}
 		c.receivedFrameCount.Add(1)
 		c.clock.observe(frame.ClusterTime)
+		c.nonceHint.observeFrame(&frame)
 		c.node.setSlow(frame.NodeIsSlow)
 
 		c.mutex.Lock()

@@ -17,7 +17,7 @@ func newManualConnection() *connection {
 
 func takeRequests(t *testing.T, c *connection) []*parakvv1.Request {
 	var frame parakvv1.RequestFrame
-	testcheck.RequireNoError(t, frame.UnmarshalVT(c.takeFrame().ReadOnlyData()))
+	testcheck.RequireNoError(t, frame.UnmarshalVT(c.takeFrame().bytes[parakvv1.DirectFrameHeaderBytes:]))
 	return frame.Requests
 }
 

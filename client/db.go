@@ -16,6 +16,8 @@ type DB struct {
 	ambiguous      ambiguousSet
 	overloadBudget overloadBudget
 	congestion     congestion.Estimator
+	// overloadedUntil is an offset from monotonicOrigin.
+	overloadedUntil atomic.Int64
 	// activeCallCount counts the calls in runAttempts and settleAmbiguous.
 	// errTooManyCalls is built once, because it is returned when the process has no CPU to spare.
 	activeCallCount atomic.Int64

@@ -79,7 +79,7 @@ func (c *connection) performHandshake(config *Config) error {
 
 func exchangePing(stream frameStream) error {
 	// After a failed send, the receive returns the status of the stream.
-	_ = stream.sendFrame(encodeFrame(nil, 0))
+	_ = stream.sendFrame(encodeFrame(nil, 0).bytes)
 	return stream.receiveFrame(&parakvv1.ResponseFrame{})
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -14,14 +15,14 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
-// directBufferBytes is the size of each buffer of a direct stream.
+// directBufferBytes is the size of a direct stream's read buffer.
 const directBufferBytes = 64 << 10
 
 // frameStream carries frames to and from a node, until the connection's context
-// ends. One goroutine sends, and one receives.
+// ends. One goroutine at a time sends, and one receives.
 type frameStream interface {
-	// sendFrame frees frame.
-	sendFrame(frame mem.Buffer) error
+	// sendFrame takes the bytes of encodeFrame, and does not keep them.
+	sendFrame(frame []byte) error
 	receiveFrame(frame *parakvv1.ResponseFrame) error
 }
 
@@ -32,20 +33,30 @@ func (c *connection) openGRPCStream() (frameStream, error) {
 	return grpcStream{stream}, err
 }
 
-func (s grpcStream) sendFrame(frame mem.Buffer) error                 { return s.SendMsg(frame) }
+func (s grpcStream) sendFrame(frame []byte) error {
+	return s.SendMsg(mem.Copy(frame[parakvv1.DirectFrameHeaderBytes:], mem.DefaultBufferPool()))
+}
+
 func (s grpcStream) receiveFrame(frame *parakvv1.ResponseFrame) error { return s.RecvMsg(frame) }
 
 // directStream saves the goroutine hand-offs of gRPC on both ends.
 type directStream struct {
 	reader *bufio.Reader
-	writer *bufio.Writer
+	socket io.Writer
+	// writer is nil under TLS, whose records cannot be written in part.
+	writer nonblockingWriter
 }
+
+// nonblockingWriter writes the prefix of data that the socket accepts at once. Its
+// calls must not be concurrent.
+type nonblockingWriter func(data []byte) (byteCount int)
 
 func (c *connection) openDirectStream(config *Config) (frameStream, error) {
 	socket, err := c.dialSocket(c.ctx, c.node.address)
 	if err != nil {
 		return nil, err
 	}
+	var writer nonblockingWriter
 	if tlsConfig := config.getTLSConfig(); tlsConfig != nil {
 		secured := tls.Client(socket, certs.BindConfig(tlsConfig, c.node.address, parakvv1.DirectStreamPreface))
 		if err := secured.HandshakeContext(c.ctx); err != nil {
@@ -53,17 +64,28 @@ func (c *connection) openDirectStream(config *Config) (frameStream, error) {
 		}
 		socket = config.credentials.EnforcePeerCheck(secured, new(secured.ConnectionState()))
 	} else {
+		writer = newNonblockingWriter(socket.(countingSocket).Conn)
 		_, err = io.WriteString(socket, parakvv1.DirectStreamPreface)
 	}
-	return directStream{reader: bufio.NewReaderSize(socket, directBufferBytes), writer: bufio.NewWriterSize(socket, directBufferBytes)}, err
+	return directStream{reader: bufio.NewReaderSize(socket, directBufferBytes), socket: socket, writer: writer}, err
 }
 
-func (s directStream) sendFrame(frame mem.Buffer) error {
-	defer frame.Free()
-	// The writer keeps its first error for Flush.
-	_, _ = s.writer.Write(binary.BigEndian.AppendUint32(s.writer.AvailableBuffer(), uint32(frame.Len())))
-	_, _ = s.writer.Write(frame.ReadOnlyData())
-	return s.writer.Flush()
+func (s directStream) sendFrame(frame []byte) error {
+	_, err := s.socket.Write(frame)
+	return err
+}
+
+// trySendFrame returns frame without the bytes that were written, or nil if none remain.
+func (s directStream) trySendFrame(frame *byteBuffer) *byteBuffer {
+	if frame == nil {
+		return nil
+	}
+	if byteCount := s.writer(frame.bytes); byteCount < len(frame.bytes) {
+		frame.bytes = slices.Delete(frame.bytes, 0, byteCount)
+		return frame
+	}
+	frame.release()
+	return nil
 }
 
 func (s directStream) receiveFrame(frame *parakvv1.ResponseFrame) error {
@@ -74,6 +96,12 @@ func (s directStream) receiveFrame(frame *parakvv1.ResponseFrame) error {
 	frameBytes := int(binary.BigEndian.Uint32(header))
 	if failure := parakvv1.CheckLimit("message_bytes", frameBytes, parakvv1.MaxMessageBytes); failure != nil {
 		return errors.New(failure.Message)
+	}
+	if totalBytes := len(header) + frameBytes; totalBytes <= s.reader.Buffered() {
+		// Neither call can fail for buffered bytes.
+		encoded, _ := s.reader.Peek(totalBytes)
+		defer func() { _, _ = s.reader.Discard(totalBytes) }()
+		return frame.UnmarshalVT(encoded[len(header):])
 	}
 	buffer := mem.DefaultBufferPool().Get(len(header) + frameBytes)
 	defer mem.DefaultBufferPool().Put(buffer)

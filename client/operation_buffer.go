@@ -15,6 +15,10 @@ const maxPooledOperationCount = 64
 type operationBuffer struct {
 	messages []*parakvv1.Operation
 	storage  []operationStorage
+	// The remaining fields are the memory of buildBatchRequest's result.
+	request parakvv1.Request
+	body    parakvv1.Request_CommitBatch
+	batch   parakvv1.CommitBatchRequest
 }
 
 type operationStorage struct {
@@ -24,27 +28,49 @@ type operationStorage struct {
 
 var operationBufferPool = sync.Pool{New: func() any { return &operationBuffer{} }}
 
-// convertOperations validates operations and adds them to size. The result
-// aliases their keys and values until it is released.
-func convertOperations(operations []Operation, size *parakvv1.TransactionSize) (*operationBuffer, error) {
+// validateOperations also adds operations to size.
+func validateOperations(operations []Operation, size *parakvv1.TransactionSize) error {
+	var message parakvv1.Operation
+	for index := range operations {
+		operation := &operations[index]
+		operation.fillMessage(&message)
+		if operation.hasMinimum {
+			message.Minimum = &operation.minimum
+		}
+		if failure := size.AddOperation(&message); failure != nil {
+			return convertError(failure)
+		}
+	}
+	return nil
+}
+
+// fillMessage leaves Minimum nil, because that needs storage.
+func (o *Operation) fillMessage(message *parakvv1.Operation) {
+	message.Type, message.Key, message.Value = o.operationType, o.key, o.value
+	message.Delta, message.AllowNegative, message.CreateIfAbsent = o.delta, o.allowNegative, o.createIfAbsent
+	message.OriginalTimestamp, message.Minimum = uint64(o.originalTimestamp), nil
+}
+
+// convertOperations returns a buffer that aliases the keys and values until it is released.
+func convertOperations(operations []Operation) *operationBuffer {
 	buffer := operationBufferPool.Get().(*operationBuffer)
 	buffer.storage = slices.Grow(buffer.storage, len(operations))[:len(operations)]
 	for index := range operations {
 		operation, storage := &operations[index], &buffer.storage[index]
-		message := &storage.message
-		message.Type, message.Key, message.Value = operation.operationType, operation.key, operation.value
-		message.Delta, message.AllowNegative, message.CreateIfAbsent = operation.delta, operation.allowNegative, operation.createIfAbsent
-		message.OriginalTimestamp = uint64(operation.originalTimestamp)
+		operation.fillMessage(&storage.message)
 		if operation.hasMinimum {
-			storage.minimum = operation.minimum
-			message.Minimum = &storage.minimum
+			storage.minimum, storage.message.Minimum = operation.minimum, &storage.minimum
 		}
-		if failure := size.AddOperation(message); failure != nil {
-			return nil, convertError(failure)
-		}
-		buffer.messages = append(buffer.messages, message)
+		buffer.messages = append(buffer.messages, &storage.message)
 	}
-	return buffer, nil
+	return buffer
+}
+
+// buildBatchRequest returns a request that is valid until b is released.
+func (b *operationBuffer) buildBatchRequest(id TransactionID, options *parakvv1.TransactionOptions, timeoutMicroseconds uint64) *parakvv1.Request {
+	b.batch.Operations, b.batch.TransactionId, b.batch.Options = b.messages, id, options
+	b.request.TimeoutMicroseconds, b.request.Body, b.body.CommitBatch = timeoutMicroseconds, &b.body, &b.batch
+	return &b.request
 }
 
 func (b *operationBuffer) release() {

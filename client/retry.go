@@ -123,6 +123,9 @@ func (db *DB) runAttempts(ctx context.Context, state *attemptState, attempt func
 		return db.errTooManyCalls
 	}
 	for {
+		if !state.persistent && ctx.Err() == nil && db.isCongested(state.deadline) {
+			return errCongested
+		}
 		state.attemptCount++
 		err := attempt()
 		if err == nil {
@@ -158,6 +161,7 @@ func (db *DB) planRetry(state *attemptState, err error) (delay time.Duration, re
 		return unavailableBackoff.computeDelay(state.unavailableCount - 1), true
 	case errors.Is(err, ErrOverloaded):
 		state.overloadCount++
+		db.recordOverload()
 		return overloadBackoff.computeDelay(state.overloadCount - 1),
 			state.persistent || (state.overloadCount <= maxOverloadRetryCount && db.overloadBudget.allowRetry())
 	}

@@ -49,9 +49,6 @@ func (db *DB) BeginTransaction(ctx context.Context) (*Transaction, error) {
 func (db *DB) RunTransaction(ctx context.Context, body func(txn *Transaction) error) (CommitResult, error) {
 	ctx, cancel := ensureDeadline(ctx, db.config.TransactionTimeout)
 	defer cancel()
-	if err := db.checkCongestion(ctx); err != nil {
-		return CommitResult{}, err
-	}
 	var result CommitResult
 	var bodyErr error
 	state := &attemptState{deadline: computeCommitDeadline(ctx)}
@@ -98,10 +95,10 @@ func (t *Transaction) Apply(ctx context.Context, operations ...Operation) error 
 		return t.failure
 	}
 	return t.runStep(func() error {
-		buffer, err := convertOperations(operations, &t.size)
-		if err != nil {
+		if err := validateOperations(operations, &t.size); err != nil {
 			return err
 		}
+		buffer := convertOperations(operations)
 		defer buffer.release()
 		if err := t.db.settleAmbiguous(ctx, listCheckedKeys(operations), nil); err != nil {
 			return err

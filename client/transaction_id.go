@@ -37,6 +37,23 @@ func (c *clusterClock) readMicroseconds() uint64 {
 	return uint64(readSlowedMicroseconds() + c.offsetMicroseconds.Load())
 }
 
+// nonceHint holds the latest frame's nonce_modulus in its high half and nonce_remainder in its low half.
+type nonceHint struct{ packed atomic.Uint64 }
+
+func (h *nonceHint) observeFrame(frame *parakvv1.ResponseFrame) {
+	if packed := uint64(frame.NonceModulus)<<32 | uint64(frame.NonceRemainder); packed != h.packed.Load() {
+		h.packed.Store(packed)
+	}
+}
+
+func (h *nonceHint) generateNonce() uint64 {
+	nonce, packed := rand.Uint64(), h.packed.Load()
+	if modulus := packed >> 32; modulus > 0 {
+		return nonce - nonce%modulus + uint64(uint32(packed))
+	}
+	return nonce
+}
+
 // createTransactionID returns an ID that only this connection's node can commit,
 // and only until deadline.
 func (c *connection) createTransactionID(recordKey []byte, deadline time.Time) TransactionID {
@@ -45,7 +62,7 @@ func (c *connection) createTransactionID(recordKey []byte, deadline time.Time) T
 		NodeID:               c.identity.NodeId,
 		Incarnation:          c.identity.Incarnation,
 		DeadlineMicroseconds: c.clock.readMicroseconds() + countMicrosecondsUntil(deadline),
-		Nonce:                rand.Uint64(),
+		Nonce:                c.nonceHint.generateNonce(),
 		RecordKey:            recordKey[:min(len(recordKey), parakvv1.MaxKeyBytes)],
 	}.Encode()
 }

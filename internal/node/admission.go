@@ -163,11 +163,12 @@ func (a *admission) describeExcess(request *parakvv1.Request, active requestLoad
 	}
 }
 
-// describeCongestion is describeExcess for a new transaction whose timeout is too short for the queues.
+// describeCongestion is describeExcess for a new transaction or Get whose timeout is too
+// short for the queues. Admitting every Get would leave no capacity for transactions.
 func (a *admission) describeCongestion(request *parakvv1.Request, activeCount int64, now time.Duration) string {
 	timeout := coordinator.GetTimeout(request.TimeoutMicroseconds, parakvv1.DefaultRequestTimeout)
-	beginsTransaction := request.GetCommitBatch() != nil || request.GetStep().GetBegin() != nil
-	if !beginsTransaction || !a.congestion.IsCongested(now, timeout, activeCount) {
+	isRejectable := request.GetCommitBatch() != nil || request.GetGet() != nil || request.GetStep().GetBegin() != nil
+	if !isRejectable || !a.congestion.IsCongested(now, timeout, activeCount) {
 		return ""
 	}
 	return fmt.Sprintf("recent commits were too slow for timeout=%v at request_count=%d", timeout, activeCount)

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
@@ -15,19 +16,23 @@ const (
 	// An open loop that commits more than maxServedFraction of its offered rate is no overload.
 	maxServedFraction = 0.95
 	maxOpenLoopCount  = 4
+	// shortTimeout is below the queueing time that the fixed limits permit.
+	shortTimeout = time.Second
 )
 
 // OverloadMetrics compare the benchmark's closed loop with an open loop at
 // overloadFactor times its throughput.
 type OverloadMetrics struct {
-	PeakPerSecond           float64 `json:"peak_per_second"`
-	OfferedPerSecond        float64 `json:"overload_offered_per_second"`
-	CommittedPerSecond      float64 `json:"overload_committed_per_second"`
-	FractionOfPeak          float64 `json:"overload_fraction_of_peak"`
-	ShedCount               int     `json:"overload_shed_count"`
-	OverloadAmbiguousCount  int     `json:"overload_ambiguous_count"`
-	PeakLoadNodeMemoryBytes uint64  `json:"peak_load_node_memory_bytes"`
-	OverloadNodeMemoryBytes uint64  `json:"overload_node_memory_bytes"`
+	PeakPerSecond              float64 `json:"peak_per_second"`
+	OfferedPerSecond           float64 `json:"overload_offered_per_second"`
+	CommittedPerSecond         float64 `json:"overload_committed_per_second"`
+	FractionOfPeak             float64 `json:"overload_fraction_of_peak"`
+	ShedCount                  int     `json:"overload_shed_count"`
+	OverloadAmbiguousCount     int     `json:"overload_ambiguous_count"`
+	ShortTimeoutFractionOfPeak float64 `json:"short_timeout_fraction_of_peak"`
+	ShortTimeoutAmbiguousCount int     `json:"short_timeout_ambiguous_count"`
+	PeakLoadNodeMemoryBytes    uint64  `json:"peak_load_node_memory_bytes"`
+	OverloadNodeMemoryBytes    uint64  `json:"overload_node_memory_bytes"`
 }
 
 // runOverload runs the benchmark, which checks its own ledger, beside the recorded load.
@@ -36,7 +41,8 @@ func (r *run) runOverload(ctx context.Context) error {
 		// Saturated cores delay heartbeats and pings, which is lost contact.
 		r.beginContactLoss()
 		r.reportStage("measuring peak throughput")
-		peak, err := r.runBenchmark(ctx, 0)
+		timeout := workload.GetDefaultConfig().Timeout
+		peak, err := r.runBenchmark(ctx, 0, timeout)
 		if err != nil {
 			return err
 		}
@@ -50,17 +56,23 @@ func (r *run) runOverload(ctx context.Context) error {
 				peak = overload
 			}
 			r.logFault("overload with rate=%.0f", overloadFactor*peak.CommittedPerSecond)
-			if overload, err = r.runBenchmark(ctx, overloadFactor*peak.CommittedPerSecond); err != nil {
+			if overload, err = r.runBenchmark(ctx, overloadFactor*peak.CommittedPerSecond, timeout); err != nil {
 				return err
 			}
 			if isOverloaded(overload) {
 				break
 			}
 		}
+		r.logFault("overload with timeout=%v", shortTimeout)
+		short, err := r.runBenchmark(ctx, overloadFactor*peak.CommittedPerSecond, shortTimeout)
+		if err != nil {
+			return err
+		}
 		r.report.OverloadMetrics = &OverloadMetrics{
 			PeakPerSecond: peak.CommittedPerSecond, OfferedPerSecond: overload.OfferedPerSecond, CommittedPerSecond: overload.CommittedPerSecond,
 			FractionOfPeak: overload.CommittedPerSecond / peak.CommittedPerSecond,
 			ShedCount:      int(overload.EventCounts[metrics.RequestShed.String()]), OverloadAmbiguousCount: overload.AmbiguousCount,
+			ShortTimeoutFractionOfPeak: short.CommittedPerSecond / peak.CommittedPerSecond, ShortTimeoutAmbiguousCount: short.AmbiguousCount,
 			PeakLoadNodeMemoryBytes: peak.PeakNodeMemoryBytes, OverloadNodeMemoryBytes: overload.PeakNodeMemoryBytes,
 		}
 		if !isOverloaded(overload) {
@@ -75,9 +87,9 @@ func isOverloaded(report *workload.Report) bool {
 }
 
 // runBenchmark runs a closed loop if rate is 0.
-func (r *run) runBenchmark(ctx context.Context, rate float64) (*workload.Report, error) {
+func (r *run) runBenchmark(ctx context.Context, rate float64, timeout time.Duration) (*workload.Report, error) {
 	config := workload.GetDefaultConfig()
-	config.Endpoints, config.Seed = localcluster.ListAddresses(r.nodes), r.config.Seed
+	config.Endpoints, config.Seed, config.Timeout = localcluster.ListAddresses(r.nodes), r.config.Seed, timeout
 	config.Rate, config.Duration, config.AccountCount = rate, r.config.Duration, overloadAccountCount
 	config.TLSDirectory, config.LimitProcessors = r.cluster.GetTLSDirectory(), true
 	report, err := workload.Run(ctx, config)
@@ -86,7 +98,7 @@ func (r *run) runBenchmark(ctx context.Context, rate float64) (*workload.Report,
 	}
 	r.addViolations(report.ViolationCount, report.Violations...)
 	if report.AmbiguousCount > 0 {
-		r.addViolations(report.AmbiguousCount, fmt.Sprintf("ambiguous_count=%d at rate=%.0f without a fault, expected 0", report.AmbiguousCount, rate))
+		r.addViolations(report.AmbiguousCount, fmt.Sprintf("ambiguous_count=%d at rate=%.0f and timeout=%v without a fault, expected 0", report.AmbiguousCount, rate, timeout))
 	}
 	return report, nil
 }

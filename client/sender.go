@@ -1,0 +1,112 @@
+package client
+
+import (
+	"runtime"
+	"slices"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+const (
+	// maxFrameBytes bounds the requests that share a frame. A larger request gets a
+	// frame of its own.
+	maxFrameBytes = 256 << 10
+	// Above maxUnbatchedCallCount active calls, sharing frames saves more than a hand-off
+	// to the sender costs.
+	maxUnbatchedCallCount = 64
+)
+
+// sendFromCaller sends a queued call on this goroutine if that cannot block, and
+// otherwise leaves it to the sender.
+func (c *connection) sendFromCaller() {
+	stream, isDirect := c.stream.(directStream)
+	if !isDirect || stream.writer == nil || c.activeCallCount.Load() > maxUnbatchedCallCount || !c.sendMutex.TryLock() {
+		c.wakeSender()
+		return
+	}
+	defer c.sendMutex.Unlock()
+	if c.unsentFrame == nil {
+		c.unsentFrame = stream.trySendFrame(c.takeFrame())
+	}
+	if c.unsentFrame != nil {
+		c.wakeSender()
+	}
+}
+
+func (c *connection) wakeSender() {
+	select {
+	case c.senderWakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) sendFrames() {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.senderWakeup:
+		}
+		// The scheduler runs a woken goroutine next, ahead of callers that are
+		// about to queue a request. Yielding lets them share this frame.
+		if c.activeCallCount.Load() > 1 {
+			runtime.Gosched()
+		}
+		// After a failed send, the receiver gets the status of the stream.
+		if c.sendQueued() != nil {
+			return
+		}
+	}
+}
+
+func (c *connection) sendQueued() error {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	frame := c.unsentFrame
+	if c.unsentFrame = nil; frame == nil {
+		frame = c.takeFrame()
+	}
+	for ; frame != nil; frame = c.takeFrame() {
+		if err := c.stream.sendFrame(frame.bytes); err != nil {
+			// No caller may write after a partial frame.
+			c.unsentFrame = frame
+			return err
+		}
+		frame.release()
+	}
+	return nil
+}
+
+// takeFrame moves queued calls to sent and returns their frame. It returns nil
+// if there is neither a call nor a ping to send.
+func (c *connection) takeFrame() *byteBuffer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pingRequested {
+		c.pingRequested = false
+		return encodeFrame(nil, 0)
+	}
+	if len(c.queue) == 0 {
+		return nil
+	}
+	calls, frameBytes, takenCount := c.queue[:0], 0, 0
+	for _, call := range c.queue {
+		framedBytes := measureFramedBytes(call.requestBytes)
+		if len(calls) == parakvv1.MaxFrameRequestCount || (len(calls) > 0 && frameBytes+framedBytes > maxFrameBytes) {
+			break
+		}
+		takenCount++
+		if call.state == callDropped {
+			c.activeCallCount.Add(-1)
+			continue
+		}
+		call.state = callSent
+		c.sent[call.id] = call
+		c.largeSentBytes += call.countLargeBytes()
+		calls = append(calls, call)
+		frameBytes += framedBytes
+	}
+	frame := encodeFrame(calls, frameBytes)
+	c.queue = slices.Delete(c.queue, 0, takenCount)
+	return frame
+}
