@@ -81,9 +81,11 @@ func (s *shard) flush() {
 }
 
 func (s *shard) finishBatch() time.Duration {
+	s.host.ApplyEntries()
+	s.flush()
 	s.host.CommitWrites()
 	s.coordinator.RecycleTransactions()
-	return min(s.getNextTickTime(), s.resolver.GetNextSendTime())
+	return min(s.host.LimitToApplyTime(s.getNextTickTime()), s.resolver.GetNextSendTime())
 }
 
 func (s *shard) getNextTickTime() time.Duration {

@@ -2,40 +2,114 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/transaction/leaseholder"
 )
 
+const (
+	// followerApplyDelay lets a steady follower apply many entries while the group's
+	// state is in the cache. No response waits for them.
+	followerApplyDelay = 4 * time.Millisecond
+	// applyBytesPerPass takes about 250 µs.
+	applyBytesPerPass = 32 << 10
+	// A pass also applies at least 1/backlogDivisor of the backlog, which therefore stays
+	// below backlogDivisor times what one batch of events can commit.
+	backlogDivisor = 4
+)
+
 // backlog is the entries that are committed and durable here, but not applied.
 type backlog struct {
 	lastIndex uint64
+	byteCount int
+	// since is when the replica entered Host.backlogged, or zero.
+	since time.Duration
 }
 
-func (b *backlog) reset(appliedIndex uint64) { b.lastIndex = appliedIndex }
+func (b *backlog) reset(appliedIndex uint64) { b.lastIndex, b.byteCount = appliedIndex, 0 }
 
 // markApplicable extends the backlog through index. It applies a membership change at
 // once, because the library takes the backlog for applied, and may start an election.
 func (r *Replica) markApplicable(index uint64) {
 	for b := &r.backlog; b.lastIndex < index; {
 		entry := &r.log.getEntriesAfter(b.lastIndex)[0]
-		if b.lastIndex++; entry.Type != raftpb.EntryNormal {
-			r.applyThrough(b.lastIndex)
+		b.lastIndex, b.byteCount = entry.Index, b.byteCount+len(entry.Data)
+		if entry.Type != raftpb.EntryNormal {
+			r.applyBacklog(b.byteCount)
+		} else if b.since == 0 {
+			b.since, r.host.backlogged = max(r.context.Now, 1), append(r.host.backlogged, r)
 		}
 	}
-	r.ScheduleFlush()
 }
 
-// applyThrough requires that index is within the backlog.
-func (r *Replica) applyThrough(index uint64) {
-	for r.appliedIndex < index {
-		r.applyEntry(r.log.getEntriesAfter(r.appliedIndex)[0])
+// getApplyTime delays only a steady follower, so a heartbeat or an election ends the delay.
+func (r *Replica) getApplyTime() time.Duration {
+	if r.isSteady() && r.leadership == nil && r.group != kv.SystemGroupID && r.backlog.byteCount < applyBytesPerPass {
+		return r.backlog.since + followerApplyDelay
 	}
-	r.publishDirectory()
+	return r.context.Now
 }
+
+// ApplyEntries applies a part of the backlog, the leaders' first. The loop calls it after
+// it has sent its messages and requested the sync, so that no acknowledgement waits for it.
+func (h *Host) ApplyEntries() {
+	backlogBytes := 0
+	for _, r := range h.backlogged {
+		backlogBytes += r.backlog.byteCount
+	}
+	remainingBytes := max(applyBytesPerPass, backlogBytes/backlogDivisor)
+	for _, isLeader := range [...]bool{true, false} {
+		for _, r := range h.backlogged {
+			if remainingBytes > 0 && (r.leadership != nil) == isLeader && r.getApplyTime() <= h.context.Now && !r.isDestroyed {
+				remainingBytes -= r.applyBacklog(remainingBytes)
+				if r.compactLog(); isLeader {
+					r.ScheduleFlush() // Released locks let waiting requests proceed.
+				}
+			}
+		}
+	}
+	h.backlogged = slices.DeleteFunc(h.backlogged, func(r *Replica) bool {
+		if r.appliedIndex == r.backlog.lastIndex {
+			r.backlog.since = 0
+		}
+		return r.backlog.since == 0
+	})
+}
+
+// LimitToApplyTime returns deadline, or the earlier time at which ApplyEntries has work.
+func (h *Host) LimitToApplyTime(deadline time.Duration) time.Duration {
+	for _, r := range h.backlogged {
+		deadline = min(deadline, r.getApplyTime())
+	}
+	return deadline
+}
+
+// applyBacklog stops once it has exceeded maxBytes, and returns the bytes that it applied.
+func (r *Replica) applyBacklog(maxBytes int) (byteCount int) {
+	for r.appliedIndex < r.backlog.lastIndex && byteCount <= maxBytes {
+		entries := r.log.getEntriesAfter(r.appliedIndex)
+		if byteCount == 0 {
+			prefetch.LoadBytes(entries[0].Data)
+		}
+		if entries[0].Index < r.backlog.lastIndex {
+			prefetch.LoadBytes(entries[1].Data)
+		}
+		byteCount += len(entries[0].Data)
+		r.applyEntry(entries[0])
+	}
+	r.backlog.byteCount -= byteCount
+	r.publishDirectory()
+	return byteCount
+}
+
+func (r *Replica) compactLog() { r.log.compact(min(r.matchedIndex, r.appliedIndex)) }
 
 func (r *Replica) applyEntry(entry wire.RaftEntry) {
 	r.appliedIndex, r.appliedTerm, r.needsCheckpoint = entry.Index, entry.Term, true

@@ -58,6 +58,8 @@ type Host struct {
 	// scheduled replicas are flushed at the end of the batch of events, and
 	// active ones are ticked.
 	scheduled, active []*Replica
+	// backlogged replicas have entries for ApplyEntries.
+	backlogged []*Replica
 	// paced replicas have an entry to propose. The earliest may do so at pacedUntil.
 	paced      []*Replica
 	pacedUntil time.Duration
@@ -197,7 +199,7 @@ func (h *Host) ConfirmDurable(position raftlog.Position) {
 	h.confirmFreezes()
 }
 
-// Flush proposes, persists, sends and applies all that the handled events made ready.
+// Flush proposes, persists and sends all that the handled events made ready.
 func (h *Host) Flush() {
 	if len(h.paced) > 0 && h.context.Now >= h.pacedUntil {
 		for _, r := range h.paced {

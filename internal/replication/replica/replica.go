@@ -263,8 +263,7 @@ func (r *Replica) Propose(data []byte, acknowledgements []wire.Acknowledgement) 
 func (r *Replica) flush() {
 	for !r.isDestroyed {
 		r.drainReady() // A steady period can begin only after that.
-		r.applyThrough(r.backlog.lastIndex)
-		r.log.compact(min(r.matchedIndex, r.appliedIndex))
+		r.compactLog()
 		if r.leaseholder != nil {
 			if r.leadership.handover != nil {
 				r.advanceHandover()
@@ -274,7 +273,7 @@ func (r *Replica) flush() {
 				r.host.scheduleFlushAt(r, retryAt)
 			}
 		}
-		if !r.hasReady() && r.appliedIndex == r.backlog.lastIndex {
+		if !r.hasReady() {
 			return
 		}
 	}

@@ -2,7 +2,6 @@ package groupstate
 
 import (
 	"bytes"
-	"runtime"
 
 	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
@@ -10,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
@@ -60,7 +60,6 @@ func New(workspace *Workspace) *State {
 
 // Apply applies the data of one entry, and copies what it keeps. The state is unusable after an error.
 func (s *State) Apply(entry []byte) error {
-	prefetchBytes(entry)
 	threshold, commands, err := command.DecodeHeader(entry)
 	if err != nil {
 		return err
@@ -79,16 +78,6 @@ func (s *State) Apply(entry []byte) error {
 	s.receipts.Expire(s.threshold)
 	s.fences.Expire(s.threshold)
 	return nil
-}
-
-// prefetchBytes reads the first cache lines of data. Their misses overlap, unlike a decoder's.
-func prefetchBytes(data []byte) {
-	var sum byte
-	const lineBytes, maxBytes = 64, 32 << 10
-	for index := min(len(data), maxBytes) - 1; index >= 0; index -= lineBytes {
-		sum += data[index]
-	}
-	runtime.KeepAlive(sum)
 }
 
 func (s *State) applyCommand(decoded command.Command, encoded []byte) error {
@@ -170,7 +159,7 @@ func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 		return
 	}
 	if !e.hasSeveralLocks() {
-		prefetchBytes(e.firstLock)
+		prefetch.LoadBytes(e.firstLock)
 		for lock := range e.iterateLocks(&s.storedDecoder) {
 			s.commitWrites(lock, commitTimestamp, nil)
 			s.removePending(lock)
