@@ -26,7 +26,10 @@ func ParseInteger(text []byte) (int64, bool) {
 }
 
 // FormatInteger returns the text that ParseInteger accepts.
-func FormatInteger(value int64) []byte { return strconv.AppendInt(nil, value, 10) }
+func FormatInteger(value int64) []byte { return AppendInteger(nil, value) }
+
+// AppendInteger is FormatInteger into a buffer.
+func AppendInteger(buffer []byte, value int64) []byte { return strconv.AppendInt(buffer, value, 10) }
 
 // ReadInteger returns the version's integer value. An absent key counts as 0.
 func (v Version) ReadInteger() (int64, bool) {

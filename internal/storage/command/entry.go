@@ -85,6 +85,9 @@ func DecodeHeader(entry []byte) (threshold hlc.Timestamp, commands []byte, err e
 
 // DecodeCommand returns the first command in data and its size.
 func (d *Decoder) DecodeCommand(data []byte) (command Command, byteCount int, err error) {
+	if reader := (lockReader{data: data}); reader.readLock(&d.lock, &d.record) {
+		return &d.lock, reader.offset, nil
+	}
 	d.decoder = codec.MakeDecoder(data)
 	var kind Kind
 	switch codec.Uint(&d.decoder, &kind); kind {

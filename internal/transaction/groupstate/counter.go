@@ -93,7 +93,7 @@ func (s *State) removePending(lock *command.Lock) {
 		k.pendingLockTimestamps = k.pendingLockTimestamps[1:]
 		for len(k.deltas) > 0 && (len(k.pendingLockTimestamps) == 0 || k.deltas[0].timestamp < k.pendingLockTimestamps[0]) {
 			k.base = s.getBase(write.Key, k) + k.deltas[0].amount
-			s.session.Put(write.Key, kv.Version{Timestamp: k.deltas[0].timestamp, Exists: true, Value: kv.FormatInteger(k.base)})
+			s.session.Put(write.Key, kv.Version{Timestamp: k.deltas[0].timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)})
 			k.deltas = k.deltas[1:]
 		}
 		if len(k.pendingLockTimestamps) == 0 {
@@ -113,8 +113,8 @@ func (s *State) getBase(key []byte, k *counter) int64 {
 	return k.base
 }
 
-// readUnstored returns the key's version at a timestamp if that is a delta.
-func (s *State) readUnstored(key []byte, at hlc.Timestamp) (kv.Version, bool) {
+// readUnstored returns the key's version at a timestamp if that is a delta. It appends the value to buffer.
+func (s *State) readUnstored(key []byte, at hlc.Timestamp, buffer []byte) (kv.Version, bool) {
 	k := s.counters.findCounter(key)
 	if k == nil || len(k.deltas) == 0 || k.deltas[0].timestamp > at {
 		return kv.Version{}, false
@@ -126,5 +126,5 @@ func (s *State) readUnstored(key []byte, at hlc.Timestamp) (kv.Version, bool) {
 		}
 		sum, newest = sum+d.amount, d.timestamp
 	}
-	return kv.Version{Timestamp: newest, Exists: true, Value: kv.FormatInteger(sum)}, true
+	return kv.Version{Timestamp: newest, Exists: true, Value: kv.AppendInteger(buffer, sum)}, true
 }

@@ -11,7 +11,7 @@ import (
 
 // Get returns the resolved version of key at a timestamp. It ignores locks.
 func (s *State) Get(key []byte, at hlc.Timestamp) kv.Version {
-	if version, found := s.readUnstored(key, at); found {
+	if version, found := s.readUnstored(key, at, nil); found {
 		return version
 	}
 	return s.session.Get(key, at)
@@ -20,7 +20,7 @@ func (s *State) Get(key []byte, at hlc.Timestamp) kv.Version {
 // PeekVersion is Get without a copy of a stored value. The version's Value must not
 // be modified, and is valid until the next call on any State of the same session.
 func (s *State) PeekVersion(key []byte, at hlc.Timestamp) kv.Version {
-	if version, found := s.readUnstored(key, at); found {
+	if version, found := s.readUnstored(key, at, s.integerBuffer[:0]); found {
 		return version
 	}
 	return s.session.PeekVersion(key, at)

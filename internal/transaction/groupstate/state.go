@@ -24,7 +24,8 @@ type Workspace struct {
 	freeCounters                hashtable.FreeList[counter]
 	freeExtras                  hashtable.FreeList[extraTransactionState]
 	// buffers holds the encoded locks and records.
-	buffers bufferpool.Pool
+	buffers       bufferpool.Pool
+	integerBuffer [20]byte
 }
 
 // NewWorkspace returns a Workspace that writes to session.
