@@ -15,14 +15,26 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
+// windowCommandCount commands are decoded before the first is applied, so that their cache misses overlap.
+const windowCommandCount = 8
+
+type decodedCommand struct {
+	command command.Command
+	encoded []byte
+	// resolvedID is set if the command ends a transaction's locks or its record.
+	resolvedID *kv.TransactionID
+	decoder    command.Decoder
+}
+
 // Workspace is what the states of one event loop share.
 type Workspace struct {
 	session *mvcc.Session
 	metrics *metrics.Set
-	// entryDecoder holds the command that is being applied, and storedDecoder an earlier one.
-	entryDecoder, storedDecoder command.Decoder
-	freeCounters                hashtable.FreeList[counter]
-	freeExtras                  hashtable.FreeList[extraTransactionState]
+	// window holds the commands that are being applied, and storedDecoder an earlier one.
+	window        [windowCommandCount]decodedCommand
+	storedDecoder command.Decoder
+	freeCounters  hashtable.FreeList[counter]
+	freeExtras    hashtable.FreeList[extraTransactionState]
 	// buffers holds the encoded locks and records.
 	buffers       bufferpool.Pool
 	integerBuffer [20]byte
@@ -66,19 +78,59 @@ func (s *State) Apply(entry []byte) error {
 		return err
 	}
 	for len(commands) > 0 {
-		decoded, byteCount, err := s.entryDecoder.DecodeCommand(commands)
-		if err != nil {
+		var window []decodedCommand
+		if window, commands, err = s.decodeWindow(commands); err != nil {
 			return err
 		}
-		if err := s.applyCommand(decoded, commands[:byteCount]); err != nil {
-			return err
+		for index := range window {
+			if id := window[index].resolvedID; id != nil {
+				s.prefetchTransactionState(*id)
+			}
 		}
-		commands = commands[byteCount:]
+		for index := range window {
+			if err := s.applyCommand(window[index].command, window[index].encoded); err != nil {
+				return err
+			}
+		}
 	}
 	s.threshold = max(s.threshold, threshold)
 	s.receipts.Expire(s.threshold)
 	s.fences.Expire(s.threshold)
 	return nil
+}
+
+// decodeWindow decodes the first commands, and prefetches their transactions' slots.
+func (s *State) decodeWindow(commands []byte) (window []decodedCommand, remaining []byte, err error) {
+	count := 0
+	for ; count < len(s.window) && len(commands) > 0; count++ {
+		next, byteCount := &s.window[count], 0
+		if next.command, byteCount, err = next.decoder.DecodeCommand(commands); err != nil {
+			return nil, nil, err
+		}
+		next.encoded, next.resolvedID, commands = commands[:byteCount], nil, commands[byteCount:]
+		switch decoded := next.command.(type) {
+		case *command.Lock:
+			s.transactions.PrefetchSlot(decoded.Prepare.Transaction.ID.Hash())
+		case *command.Decide:
+			next.resolvedID = &decoded.ID
+		case *command.Resolve:
+			next.resolvedID = &decoded.ID
+		case *command.Cleanup:
+			next.resolvedID = &decoded.ID
+		}
+		if next.resolvedID != nil {
+			s.transactions.PrefetchSlot(next.resolvedID.Hash())
+		}
+	}
+	return s.window[:count], commands, nil
+}
+
+func (s *State) prefetchTransactionState(id kv.TransactionID) {
+	if e := s.findTransactionState(id); e != nil {
+		if prefetch.LoadBytes(e.firstLock); e.extra != nil {
+			prefetch.LoadLine(e.extra)
+		}
+	}
 }
 
 func (s *State) applyCommand(decoded command.Command, encoded []byte) error {
@@ -160,7 +212,6 @@ func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 		return
 	}
 	if !e.hasSeveralLocks() {
-		prefetch.LoadBytes(e.firstLock)
 		for lock := range e.iterateLocks(&s.storedDecoder) {
 			s.commitWrites(lock, commitTimestamp, nil)
 			s.removePending(lock)
