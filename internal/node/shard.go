@@ -90,8 +90,6 @@ func (s *shard) finishBatch() time.Duration {
 
 func (s *shard) getNextTickTime() time.Duration {
 	switch flushAt, isPaced := s.host.GetNextFlushTime(); {
-	case s.host.IsCheckpointing():
-		return s.context.Now
 	case isPaced:
 		return min(flushAt, s.nextTickAt)
 	case s.router.IsIdle() && s.coordinator.IsIdle() && s.host.IsIdle():

@@ -8,15 +8,13 @@ import (
 // Words codes a slice as little-endian bytes, with one copy.
 // T must consist of 64-bit integers only.
 func Words[T comparable](c *Codec, field *[]T) {
-	itemBytes := int(unsafe.Sizeof(*new(T)))
-	viewBytes := func(items []T) []byte {
-		return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(items))), len(items)*itemBytes)
-	}
-	encoded := viewBytes(*field)
-	if c.Bytes(&encoded); !c.decoding {
-		convertByteOrder(c.buffer[len(c.buffer)-len(encoded):])
+	if !c.decoding {
+		EncodeWords(c, *field)
 		return
 	}
+	var encoded []byte
+	c.Bytes(&encoded)
+	itemBytes := int(unsafe.Sizeof(*new(T)))
 	if *field = nil; len(encoded)%itemBytes != 0 {
 		c.Fail("byte_count=%d is not a multiple of item_bytes=%d", len(encoded), itemBytes)
 	} else if len(encoded) > 0 {
@@ -24,6 +22,23 @@ func Words[T comparable](c *Codec, field *[]T) {
 		copy(viewBytes(*field), encoded)
 		convertByteOrder(viewBytes(*field))
 	}
+}
+
+// EncodeWords encodes the concatenation of parts as Words does.
+func EncodeWords[T comparable](c *Codec, parts ...[]T) {
+	byteCount := 0
+	for _, part := range parts {
+		byteCount += len(viewBytes(part))
+	}
+	c.buffer = binary.AppendUvarint(c.buffer, uint64(byteCount))
+	for _, part := range parts {
+		c.buffer = append(c.buffer, viewBytes(part)...)
+	}
+	convertByteOrder(c.buffer[len(c.buffer)-byteCount:])
+}
+
+func viewBytes[T any](items []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(items))), len(items)*int(unsafe.Sizeof(*new(T))))
 }
 
 // convertByteOrder converts 64-bit integers between native and little-endian order.

@@ -1,13 +1,14 @@
 package kv
 
 import (
-	"cmp"
 	"iter"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 )
 
 const (
@@ -17,12 +18,18 @@ const (
 	maxUnfilteredCount = 16
 	// maxIDsPerFilterWord keeps false positives, which cost a scan, below 0.1%.
 	maxIDsPerFilterWord = 2
+	// maxBucketIDCount bounds the duration of a scan, a copy and the rebuild of a filter.
+	maxBucketIDCount = 16 << 10
 )
 
 // TransactionSet holds transaction IDs until their deadlines pass. Add only
 // appends, so a follower, which never calls Contains, builds no filter.
 type TransactionSet struct {
-	buckets []transactionBucket // sorted by period
+	buckets []transactionBucket // sorted by period; a busy period has several
+	// expired holds the most recently expired buckets for reuse.
+	expired []transactionBucket
+	// viewCount views share the IDs, so no bucket may be reused.
+	viewCount int
 }
 
 type transactionBucket struct {
@@ -33,21 +40,31 @@ type transactionBucket struct {
 	filteredCount int
 }
 
-func (s *TransactionSet) findBucket(id TransactionID) (int, bool) {
-	return slices.BinarySearchFunc(s.buckets, uint64(id.Deadline>>bucketShift), func(bucket transactionBucket, period uint64) int {
-		return cmp.Compare(bucket.period, period)
-	})
+func getPeriod(timestamp hlc.Timestamp) uint64 { return uint64(timestamp >> bucketShift) }
+
+// countBucketsThrough returns the number of buckets of period and earlier ones.
+func (s *TransactionSet) countBucketsThrough(period uint64) int {
+	if count := len(s.buckets); count == 0 || s.buckets[count-1].period <= period {
+		return count
+	}
+	return sort.Search(len(s.buckets), func(index int) bool { return s.buckets[index].period > period })
 }
 
 // Add inserts id.
 func (s *TransactionSet) Add(id TransactionID) {
-	index, found := s.findBucket(id)
-	if !found {
-		bucket := transactionBucket{period: uint64(id.Deadline >> bucketShift)}
-		if index > 0 {
-			// The previous period predicts the size, which saves growing the slice.
-			bucket.ids = make([]TransactionID, 0, len(s.buckets[index-1].ids)*9/8)
+	period := getPeriod(id.Deadline)
+	index := s.countBucketsThrough(period) - 1
+	if index < 0 || s.buckets[index].period != period || len(s.buckets[index].ids) >= maxBucketIDCount {
+		bucket := transactionBucket{period: period}
+		if len(s.expired) > 0 {
+			bucket.ids, bucket.filter = s.expired[0].ids[:0], s.expired[0].filter
+			clear(bucket.filter)
+			s.expired = slices.Delete(s.expired, 0, 1)
+		} else if index >= 0 {
+			// The previous bucket predicts the size, which saves growing the slice.
+			bucket.ids = make([]TransactionID, 0, min(len(s.buckets[index].ids)*9/8, maxBucketIDCount))
 		}
+		index++
 		s.buckets = slices.Insert(s.buckets, index, bucket)
 	}
 	s.buckets[index].ids = append(s.buckets[index].ids, id)
@@ -55,19 +72,24 @@ func (s *TransactionSet) Add(id TransactionID) {
 
 // Contains reports whether id was added and has not been expired.
 func (s *TransactionSet) Contains(id TransactionID) bool {
-	index, found := s.findBucket(id)
-	if !found {
-		return false
+	period := getPeriod(id.Deadline)
+	for index := s.countBucketsThrough(period) - 1; index >= 0 && s.buckets[index].period == period; index-- {
+		if s.buckets[index].containsID(id) {
+			return true
+		}
 	}
-	bucket := &s.buckets[index]
-	if len(bucket.ids) > maxUnfilteredCount {
-		bucket.updateFilter()
-		if word, mask := bucket.findFilterBits(id); *word&mask != mask {
+	return false
+}
+
+func (b *transactionBucket) containsID(id TransactionID) bool {
+	if len(b.ids) > maxUnfilteredCount {
+		b.updateFilter()
+		if word, mask := b.findFilterBits(id); *word&mask != mask {
 			return false
 		}
 	}
 	// A re-sent request is usually recent.
-	for _, added := range slices.Backward(bucket.ids) {
+	for _, added := range slices.Backward(b.ids) {
 		if added == id {
 			return true
 		}
@@ -98,18 +120,56 @@ func (b *transactionBucket) findFilterBits(id TransactionID) (word *uint64, mask
 // Expire may drop IDs whose deadline is below threshold, and no others.
 func (s *TransactionSet) Expire(threshold hlc.Timestamp) {
 	expiredCount := 0
-	for expiredCount < len(s.buckets) && s.buckets[expiredCount].period < uint64(threshold>>bucketShift) {
+	for expiredCount < len(s.buckets) && s.buckets[expiredCount].period < getPeriod(threshold) {
 		expiredCount++
+	}
+	if expiredCount == 0 {
+		return
+	}
+	if s.viewCount == 0 {
+		clear(s.expired)
+		s.expired = append(s.expired[:0], s.buckets[:expiredCount]...)
+		for index := 0; invariants.Enabled && index < expiredCount; index++ {
+			clear(s.expired[index].ids)
+		}
 	}
 	s.buckets = slices.Delete(s.buckets, 0, expiredCount)
 }
 
-// Code implements codec.Value.
+// AcquireView returns the present IDs without copying them. Any goroutine may encode
+// the view until ReleaseView, while s changes.
+func (s *TransactionSet) AcquireView() TransactionSet {
+	s.viewCount++
+	return TransactionSet{buckets: slices.Clone(s.buckets)}
+}
+
+// ReleaseView ends the use of a view of s.
+func (s *TransactionSet) ReleaseView() { s.viewCount-- }
+
+// Code implements codec.Value. The encoding has one bucket per period.
 func (s *TransactionSet) Code(c *codec.Codec) {
-	codec.Slice(c, &s.buckets, func(bucket *transactionBucket, c *codec.Codec) {
-		codec.Uint(c, &bucket.period)
-		// A busy group has 100,000 IDs, and its event loop waits for their encoding.
-		codec.Words(c, &bucket.ids)
+	if c.IsDecoding() {
+		codec.Slice(c, &s.buckets, func(bucket *transactionBucket, c *codec.Codec) {
+			codec.Uint(c, &bucket.period)
+			codec.Words(c, &bucket.ids)
+		})
+		return
+	}
+	type periodIDs struct {
+		period uint64
+		parts  [][]TransactionID
+	}
+	var periods []periodIDs
+	for index, bucket := range s.buckets {
+		if index == 0 || bucket.period != s.buckets[index-1].period {
+			periods = append(periods, periodIDs{period: bucket.period})
+		}
+		last := &periods[len(periods)-1]
+		last.parts = append(last.parts, bucket.ids)
+	}
+	codec.Slice(c, &periods, func(ids *periodIDs, c *codec.Codec) {
+		codec.Uint(c, &ids.period)
+		codec.EncodeWords(c, ids.parts...)
 	})
 }
 

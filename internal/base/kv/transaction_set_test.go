@@ -35,3 +35,32 @@ func TestTransactionSetKeepsEveryIDUntilItsDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestViewOfBusyPeriodsIsUnaffectedByLaterChanges(t *testing.T) {
+	const idCount = 2*maxBucketIDCount + 100
+	makeID := func(period, nonce uint64) TransactionID {
+		return TransactionID{Deadline: hlc.Timestamp(period << bucketShift), Nonce: nonce}
+	}
+	requirePeriod := func(set *TransactionSet, period uint64) {
+		t.Helper()
+		for nonce := uint64(0); nonce < 2*idCount; nonce += 97 {
+			if isContained := set.Contains(makeID(period, nonce)); isContained != (nonce < idCount) {
+				t.Fatalf("period=%d nonce=%d: contained=%t with id_count=%d", period, nonce, isContained, idCount)
+			}
+		}
+	}
+	var set, view, decoded TransactionSet
+	for period := range uint64(6) {
+		set.Expire(makeID(period, 0).Deadline)
+		for nonce := range uint64(idCount) {
+			set.Add(makeID(period, nonce))
+		}
+		if requirePeriod(&set, period); period == 2 {
+			view = set.AcquireView()
+		}
+	}
+	if err := codec.Decode(codec.Append(nil, &view), &decoded); err != nil || len(decoded.buckets) != 1 {
+		t.Fatalf("error=%v bucket_count=%d, expected one bucket", err, len(decoded.buckets))
+	}
+	requirePeriod(&decoded, 2)
+}

@@ -64,6 +64,7 @@ var (
 	ReplicaRemoved        = defineEvent("replica_removed")
 	RollbackDetected      = defineEvent("rollback_detected")
 	LogTruncated          = defineEvent("log_truncated")
+	CheckpointSuperseded  = defineEvent("checkpoint_superseded")
 	LogSynced             = defineEvent("log_synced")
 	DirectAcknowledgement = defineEvent("direct_acknowledgement")
 	EntryProposed         = defineEvent("entry_proposed")

@@ -14,8 +14,8 @@ const (
 	checkpointFormatVersion = 1
 	// LogRecordTag is the first byte of a replica's records in the shared log.
 	LogRecordTag = 1
-	// checkpointBytesPerPass bounds how long a checkpoint delays other events.
-	checkpointBytesPerPass = 64 << 10
+	// maxRetainedBufferBytes bounds an encoding buffer that is kept for reuse.
+	maxRetainedBufferBytes = 8 * maxAppendBytes
 )
 
 // image is a group's replicated state at one index: the content of a snapshot.
@@ -23,6 +23,8 @@ type image struct {
 	appliedIndex, appliedTerm uint64
 	membership                membership
 	state                     *groupstate.State
+	// capture replaces state in an image that a worker encodes.
+	capture *groupstate.Capture
 }
 
 func (i *image) Code(c *codec.Codec) {
@@ -30,7 +32,11 @@ func (i *image) Code(c *codec.Codec) {
 	codec.Uint(c, &i.appliedIndex)
 	codec.Uint(c, &i.appliedTerm)
 	i.membership.Code(c)
-	i.state.Code(c)
+	if i.capture != nil {
+		i.capture.Code(c)
+	} else {
+		i.state.Code(c)
+	}
 }
 
 // checkpoint is what the store holds of a replica beside its versions.
@@ -77,7 +83,7 @@ func makeCheckpointKey(group kv.GroupID) []byte {
 // encode returns bytes that are valid until the next call.
 func (h *Host) encode(value codec.Value) []byte {
 	buffer := h.encoder.Buffer()[:0]
-	if cap(buffer) > 8*maxAppendBytes {
+	if cap(buffer) > maxRetainedBufferBytes {
 		buffer = nil
 	}
 	h.encoder.Reset(buffer)
@@ -106,44 +112,13 @@ func (r *Replica) restoreImage(restored image) {
 	r.publishDirectory()
 }
 
-// writeCheckpoint returns the number of bytes that it wrote.
-func (r *Replica) writeCheckpoint() int {
-	encoded := r.host.encode(&checkpoint{image: r.getImage(), id: r.id, term: r.term, vote: r.vote, logEpoch: r.logEpoch})
-	r.host.session.PutMetadata(makeCheckpointKey(r.group), encoded)
+func (r *Replica) getCheckpoint() checkpoint {
+	return checkpoint{image: r.getImage(), id: r.id, term: r.term, vote: r.vote, logEpoch: r.logEpoch}
+}
+
+// writeCheckpoint adds the checkpoint to the loop's session, before any later row.
+func (r *Replica) writeCheckpoint() {
+	r.supersedeCheckpoint()
+	r.host.session.PutMetadata(makeCheckpointKey(r.group), r.host.encode(new(r.getCheckpoint())))
 	r.needsCheckpoint = false
-	return len(encoded)
-}
-
-// StartCheckpoint makes the shared log's present records unnecessary: each
-// replica writes its state to the store and appends its unapplied entries again.
-// Once done was called, a store flush and a log sync complete that.
-func (h *Host) StartCheckpoint(done func()) {
-	h.onCheckpointed = done
-	for _, r := range h.replicas {
-		if r.needsCheckpoint {
-			h.checkpointQueue = append(h.checkpointQueue, r)
-		}
-	}
-}
-
-// IsCheckpointing reports whether CommitWrites has checkpoints left to write.
-func (h *Host) IsCheckpointing() bool { return h.onCheckpointed != nil }
-
-func (h *Host) continueCheckpoint() {
-	for byteCount := 0; len(h.checkpointQueue) > 0 && byteCount < checkpointBytesPerPass; {
-		r := h.checkpointQueue[0]
-		h.checkpointQueue = h.checkpointQueue[1:]
-		if r.isDestroyed || !r.isInitialized() {
-			continue
-		}
-		byteCount += r.writeCheckpoint()
-		if unapplied := r.log.getEntriesAfter(r.appliedIndex); len(unapplied) > 0 {
-			r.appendRecord(unapplied)
-		}
-	}
-	if done := h.onCheckpointed; done != nil && len(h.checkpointQueue) == 0 {
-		h.session.Commit()
-		h.onCheckpointed, h.checkpointQueue = nil, nil
-		done()
-	}
 }

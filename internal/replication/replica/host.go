@@ -71,6 +71,9 @@ type Host struct {
 
 	checkpointQueue []*Replica
 	onCheckpointed  func()
+	// checkpointBuffer belongs to the worker while isStoringCheckpoints is set.
+	checkpointBuffer     []byte
+	isStoringCheckpoints bool
 
 	// isPreloaded is set while a request is handled after its preload.
 	isPreloaded bool
@@ -235,8 +238,8 @@ func (h *Host) GetNextFlushTime() (at time.Duration, isPending bool) {
 // CommitWrites passes the applied versions to the store. Nothing waits for it,
 // so the loop calls it after it has sent its messages.
 func (h *Host) CommitWrites() {
-	h.continueCheckpoint()
 	h.session.Commit()
+	h.continueCheckpoint()
 }
 
 // Activate makes every replica check its leader, followers and membership.

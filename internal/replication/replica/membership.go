@@ -255,6 +255,7 @@ func (h *Host) destroy(r *Replica) {
 	r.log.reset(0, 0)
 	delete(h.byGroup, r.group)
 	h.replicas = slices.DeleteFunc(h.replicas, func(other *Replica) bool { return other == r })
+	r.supersedeCheckpoint()
 	h.session.DeleteMetadata(makeCheckpointKey(r.group))
 	h.config.Registry.setHosted(r.group, false)
 	h.config.Registry.ClearUnclaimedSpans(h.session, h.context.Directory.GetGroupSpans(r.group))

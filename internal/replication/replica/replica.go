@@ -55,7 +55,8 @@ type Replica struct {
 	logPosition   raftlog.Position
 	unsyncedCount int
 	// needsCheckpoint is set while the shared log has records that the store lacks.
-	needsCheckpoint bool
+	needsCheckpoint   bool
+	pendingCheckpoint *pendingCheckpoint
 
 	election
 	// confirmation is set from a restart until the log is known to have every entry

@@ -272,6 +272,10 @@ func (s *State) ListDirectoryChanges(version uint64) [][]byte {
 func (s *State) Code(c *codec.Codec) {
 	codec.Fixed(c, &s.threshold)
 	s.receipts.Code(c)
+	s.codeRemainder(c)
+}
+
+func (s *State) codeRemainder(c *codec.Codec) {
 	s.fences.Code(c)
 	s.ownership.code(c)
 	s.directoryChanges.Code(c)
