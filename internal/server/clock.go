@@ -10,6 +10,10 @@ import (
 // above which a monotonicClock checks for a suspend.
 const maxWallClockStep = time.Millisecond
 
+// suspendCheckInterval is far less than the monotonic time that the kernel takes to
+// freeze all processes, suspend its devices and resume them.
+const suspendCheckInterval = 100 * time.Microsecond
+
 // monotonicClock keeps counting while the machine is suspended, so a resumed
 // leaseholder sees that its lease has expired. Go's monotonic clock stops during
 // a suspend, and the boot clock costs a system call. A suspend also moves the
@@ -23,6 +27,8 @@ type monotonicClock struct {
 	mutex         sync.Mutex
 	suspended     atomic.Int64
 	wallClockLead atomic.Int64
+	// checkDueAt is the monotonic time from which a read also needs the wall clock.
+	checkDueAt atomic.Int64
 }
 
 func newMonotonicClock(readBootTime func() time.Duration) *monotonicClock {
@@ -30,9 +36,13 @@ func newMonotonicClock(readBootTime func() time.Duration) *monotonicClock {
 }
 
 func (c *monotonicClock) readElapsed() time.Duration {
-	now := time.Now()
-	running := now.Sub(c.start)
-	return running + c.measureSuspendedTime(time.Duration(now.UnixNano()-c.start.UnixNano())-running)
+	running := time.Since(c.start)
+	if int64(running) >= c.checkDueAt.Load() {
+		now := time.Now()
+		c.measureSuspendedTime(time.Duration(now.UnixNano()-c.start.UnixNano()) - now.Sub(c.start))
+		c.checkDueAt.Store(int64(running + suspendCheckInterval))
+	}
+	return running + time.Duration(c.suspended.Load())
 }
 
 // measureSuspendedTime takes the time that the wall clock has gained since the start.

@@ -137,10 +137,11 @@ func (s *Socket) writeRaw(data []byte, timeout time.Duration) (int, error) {
 	return 0, net.ErrClosed
 }
 
-// SetQuickAcknowledgement(true) sends a pending TCP acknowledgement at once. With
-// false, the kernel delays the next one. Only the Stream may call it.
-func (s *Socket) SetQuickAcknowledgement(isQuick bool) {
-	setQuickAcknowledgement(s.descriptor, isQuick)
+// SendAcknowledgement sends a pending TCP acknowledgement at once, and makes the
+// kernel delay the next ones. Only the Stream may call it.
+func (s *Socket) SendAcknowledgement() {
+	setQuickAcknowledgement(s.descriptor, true)
+	setQuickAcknowledgement(s.descriptor, false)
 }
 
 // End stops reading and writing, and makes WaitUntilEnded return the first cause.

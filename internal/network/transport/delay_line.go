@@ -3,9 +3,11 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
 )
@@ -18,6 +20,8 @@ const (
 	clockDriftDivisor = 10_000
 	// heldFrameOverheadBytes estimates the memory of a held frame without its data.
 	heldFrameOverheadBytes = 64
+	// maxFreeBufferBytes bounds the buffers that a delayLine keeps for reuse.
+	maxFreeBufferBytes = 4 << 20
 )
 
 func encodeTiming(delay time.Duration) (timing [timingBytes]byte) {
@@ -67,7 +71,7 @@ func (r *receiver) handlePayload(payload []byte) error {
 	if delay > 0 {
 		r.lastDue = max(r.lastDue, r.convertSendTime(sentAt, poller.ReadClock())+delay)
 	}
-	r.line.pending.add(release{due: r.lastDue, receiver: r, frame: frame})
+	r.line.pending.add(release{due: r.lastDue, receiver: r, frame: r.line.copyFrame(frame)})
 	r.line.poller.SetAlarm(r.lastDue)
 	return nil
 }
@@ -112,6 +116,9 @@ type release struct {
 type delayLine struct {
 	poller  *poller.Poller
 	pending releaseHeap
+	// freeBuffers have a total capacity of freeBytes.
+	freeBuffers [][]byte
+	freeBytes   int
 }
 
 func newDelayLine(p *poller.Poller) *delayLine {
@@ -120,10 +127,28 @@ func newDelayLine(p *poller.Poller) *delayLine {
 	return d
 }
 
+func (d *delayLine) copyFrame(frame []byte) []byte {
+	var buffer []byte
+	if last := len(d.freeBuffers) - 1; last >= 0 {
+		buffer = d.freeBuffers[last]
+		d.freeBuffers = slices.Delete(d.freeBuffers, last, last+1)
+		d.freeBytes -= cap(buffer)
+	}
+	return append(buffer, frame...)
+}
+
+func (d *delayLine) recycleBuffer(buffer []byte) {
+	invariants.PoisonBytes(buffer)
+	if size := cap(buffer); size > 0 && size <= maxRetainedBufferBytes && d.freeBytes+size <= maxFreeBufferBytes {
+		d.freeBuffers, d.freeBytes = append(d.freeBuffers, buffer[:0]), d.freeBytes+size
+	}
+}
+
 func (d *delayLine) releaseDueFrames() {
 	for now := poller.ReadClock(); len(d.pending) > 0 && d.pending[0].due <= now; {
 		r := d.pending.removeEarliest()
 		r.receiver.releaseFrame(r.frame)
+		d.recycleBuffer(r.frame)
 	}
 	if len(d.pending) > 0 {
 		d.poller.SetAlarm(d.pending[0].due)

@@ -6,7 +6,32 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/poller"
 )
+
+func TestReceivingAllocatesNothingPerFrame(t *testing.T) {
+	p, err := poller.New(poller.Options{})
+	requireNoError(t, err)
+	defer p.Close()
+	for _, delay := range []time.Duration{0, time.Microsecond} {
+		isReceived := false
+		frames := &receiver{line: newDelayLine(p), receive: func(kv.NodeID, []byte) error { isReceived = true; return nil }}
+		timing, decoder := encodeTiming(delay), newFrameDecoder(frames.handlePayload)
+		stream := appendPayload(nil, make([]byte, 500), timing[:])
+		allocationCount := testing.AllocsPerRun(100, func() {
+			isReceived = false
+			requireNoError(t, decoder.Consume(copy(decoder.GetFreeSpace(), stream)))
+			for !isReceived {
+				frames.line.releaseDueFrames()
+			}
+		})
+		if allocationCount != 0 {
+			t.Errorf("allocation_count=%v with delay=%v, expected 0", allocationCount, delay)
+		}
+	}
+}
 
 func TestReleaseHeapRemovesTheEarliest(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"sync"
@@ -78,7 +79,7 @@ func (n *testNetwork) createNode(config Config) *testNode {
 	}
 	if config.Receive == nil {
 		config.Receive = func(from kv.NodeID, frame []byte) error {
-			node.frames <- receivedFrame{from: from, frame: frame}
+			node.frames <- receivedFrame{from: from, frame: bytes.Clone(frame)}
 			return nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 )
 
@@ -46,6 +47,7 @@ func appendPayload(stream []byte, parts ...[]byte) []byte {
 // frameDecoder splits a byte stream into frames. The caller alternately reads
 // into GetFreeSpace and reports the byte count to Consume.
 type frameDecoder struct {
+	// deliver must not retain frame.
 	deliver func(frame []byte) error
 
 	buffer []byte // received bytes that start at a frame header
@@ -112,7 +114,7 @@ func (d *frameDecoder) deliverBufferedFrames(data []byte) (remainder []byte, err
 			d.growLargeFrame(received)
 			return nil, nil
 		}
-		if err := d.verifyAndDeliver(copyWithCapacity(received[:frameBytes], frameBytes), checksum); err != nil {
+		if err := d.verifyAndDeliver(received[:frameBytes:frameBytes], checksum); err != nil {
 			return nil, err
 		}
 		data = received[frameBytes:]
@@ -124,6 +126,7 @@ func (d *frameDecoder) verifyAndDeliver(frame []byte, expectedChecksum uint32) e
 	if checksum := computeChecksum(frame); checksum != expectedChecksum {
 		return fmt.Errorf("frame with frame_bytes=%d has checksum=%#08x, expected %#08x", len(frame), checksum, expectedChecksum)
 	}
+	defer invariants.PoisonBytes(frame)
 	return d.deliver(frame)
 }
 

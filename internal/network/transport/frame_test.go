@@ -19,7 +19,7 @@ func encodeFrames(frames ...[]byte) (stream []byte) {
 // decodeStream feeds stream to a decoder in reads of at most readBytes.
 func decodeStream(stream []byte, readBytes int) (frames [][]byte, decoder *frameDecoder, err error) {
 	decoder = newFrameDecoder(func(frame []byte) error {
-		frames = append(frames, frame)
+		frames = append(frames, bytes.Clone(frame))
 		return nil
 	})
 	for len(stream) > 0 && err == nil {

@@ -41,9 +41,8 @@ func (t *Transport) ServeConnection(conn net.Conn) {
 				process.markActive()
 			}
 			if frameCount++; frameCount%framesPerAcknowledgement == 0 {
-				socket.SetQuickAcknowledgement(true)
+				socket.SendAcknowledgement()
 			}
-			socket.SetQuickAcknowledgement(false)
 			return frames.handlePayload(payload)
 		}))
 		err = socket.WaitUntilEnded()

@@ -37,7 +37,7 @@ type Config struct {
 	ZoneDelay, ZoneJitter time.Duration
 	// LookupNode is called before every dial, also within Send.
 	LookupNode func(kv.NodeID) (address, zone string, found bool)
-	// Receive owns frame. An error closes the connection.
+	// Receive must not retain frame. An error closes the connection.
 	Receive func(from kv.NodeID, frame []byte) error
 	// OnConnectionLost follows every possible loss of frames to peer, at most
 	// once per 100 ms and peer. It may be nil.
