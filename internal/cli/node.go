@@ -19,6 +19,7 @@ func newNodeCommand() *cobra.Command {
 func newNodeStartCommand() *cobra.Command {
 	var config server.Config
 	var logLevel slog.Level
+	var sharesCores bool
 	command := &cobra.Command{
 		Use:   "start",
 		Short: "Run a node until SIGTERM or SIGINT",
@@ -29,15 +30,16 @@ If they have none yet, it waits for 'parakv init'.`,
 		Example: "  parakv node start --data-directory data/a --listen 127.0.0.1:7401 --zone a --join 127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			server.ConfigureGarbageCollector()
 			// The Go runtime would end the process at a write to a standard error without a reader.
 			signal.Ignore(syscall.SIGPIPE)
 			command.Root().SetErr(&logQueue{output: command.ErrOrStderr()})
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+			config.MaySelectCores = !sharesCores
 			running, err := server.Listen(config)
 			if err != nil {
 				return err
 			}
+			running.ConfigureGarbageCollector(command.Context())
 			return running.Run(command.Context())
 		},
 	}
@@ -53,9 +55,10 @@ If they have none yet, it waits for 'parakv init'.`,
 	flags.BoolVar(&config.Insecure, "insecure", false, "permit addresses other than loopback without TLS or authentication")
 	flags.IntVar(&config.ShardCount, "shards", 0, "number of event loops (default: one per 2 usable cores, at most 4)")
 	flags.IntSliceVar(&config.LoopCores, "loop-cores", nil, "a dedicated core for each event loop, separated by commas; sets --shards (Linux)")
+	flags.BoolVar(&sharesCores, "share-cores", false, "do not select dedicated cores for the event loops; for a machine with other work")
 	flags.IntSlice("log-core", nil, "ignored")
 	_ = flags.MarkDeprecated("log-core", "it has no effect, because the event loops write the log") // It fails only for an unknown flag.
-	flags.DurationVar(&config.SpinTime, "spin-time", server.DefaultSpinTime, "how long an event loop polls after an event before it sleeps")
+	flags.DurationVar(&config.SpinTime, "spin-time", 0, "how long an event loop polls after an event before it sleeps (default: 50µs, or 1ms on a dedicated core)")
 	flags.DurationVar(&config.BatchInterval, "batch-interval", 0, "least average time between the batches of an event loop; saves CPU if nodes share cores")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", server.DefaultCacheBytes, "size limit of the block cache; the key filter and the version cache add up to 5/8 as much")
 	flags.Uint64Var(&config.MemtableBytes, "memtable-bytes", server.DefaultMemtableBytes, "size at which the write buffer is flushed")

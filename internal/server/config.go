@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/base/affinity"
 	"github.com/lemonfield-pay/parakv/internal/node"
 )
 
@@ -20,17 +21,19 @@ import (
 const (
 	DefaultListenAddress     = "127.0.0.1:7400"
 	DefaultHTTPListenAddress = "127.0.0.1:0"
-	// DefaultSpinTime is about the cost of a sleep and a wake-up.
-	DefaultSpinTime      = 50 * time.Microsecond
-	DefaultCacheBytes    = 128 << 20
-	DefaultMemtableBytes = 128 << 20
+	DefaultCacheBytes        = 128 << 20
+	DefaultMemtableBytes     = 128 << 20
 )
 
 const (
-	// coresPerShard leaves cores for gRPC, the transport, the log and compactions.
+	// coresPerShard leaves cores for gRPC, garbage collection, flushes and compactions.
 	coresPerShard        = 2
 	maxDefaultShardCount = 4
 	maxBatchInterval     = 20 * time.Millisecond
+	// sharedSpinTime is about the cost of a sleep and a wake-up.
+	sharedSpinTime = 50 * time.Microsecond
+	// dedicatedSpinTime outlasts a sync and the gaps between batches (journal/loop-io.md).
+	dedicatedSpinTime = time.Millisecond
 	// maxMemtableBytes bounds the time of a flush and the memory of the write buffers.
 	maxMemtableBytes = 1 << 30
 )
@@ -66,17 +69,16 @@ type Config struct {
 	// nodes share cores: 2 ms more than halves the latency of 60 nodes on 32 cores
 	// (journal/event-loop.md).
 	BatchInterval time.Duration
-	// SpinTime is how long an event loop polls after an event before it sleeps. The
-	// default is short, because polling occupies a core. With LoopCores and a low
-	// load, 30 ms saves 0.4 ms at the median but doubles the p99 (journal/event-loop.md).
+	// SpinTime is how long an event loop polls after an event before it sleeps. Zero
+	// selects sharedSpinTime or dedicatedSpinTime.
 	SpinTime time.Duration
 	// LoopCores has a dedicated core for each event loop.
-	// It is empty by default, because a node cannot know
-	// which cores other processes use. Set them if it can have some to itself: they
-	// halve the p99 of 9 nodes at 50,000 transfers/s (journal/event-loop.md).
-	LoopCores     []int
-	CacheBytes    int64
-	MemtableBytes uint64
+	LoopCores []int
+	// MaySelectCores lets a node without LoopCores select them, if its CPU quota covers
+	// all its cores. The node must be the only one in its process.
+	MaySelectCores bool
+	CacheBytes     int64
+	MemtableBytes  uint64
 	// MaxConnectionCount lets a test reach the limit on accepted connections, which
 	// zero derives from the descriptor limit.
 	MaxConnectionCount int
@@ -97,7 +99,10 @@ func (c Config) applyDefaults() Config {
 	c.ListenAddress = cmp.Or(c.ListenAddress, DefaultListenAddress)
 	c.HTTPListenAddress = cmp.Or(c.HTTPListenAddress, DefaultHTTPListenAddress)
 	c.ShardCount = cmp.Or(c.ShardCount, len(c.LoopCores), GetDefaultShardCount(usableCoreCount))
-	c.SpinTime = cmp.Or(c.SpinTime, DefaultSpinTime)
+	if c.MaySelectCores = c.MaySelectCores && len(c.LoopCores) == 0 && c.BatchInterval == 0; c.MaySelectCores {
+		cores, _ := affinity.ListQuietCores() // Other systems than Linux list none.
+		c.LoopCores = selectLoopCores(cores, usableCoreCount, c.ShardCount)
+	}
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, DefaultMemtableBytes)
 	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, getDefaultMaxConnectionCount())

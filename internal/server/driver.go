@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,14 +59,17 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
 	err := catchStorageError(func() (err error) {
 		for index := range config.ShardCount + 1 {
-			options := poller.Options{SpinTime: config.SpinTime, StepInterval: config.BatchInterval}
+			options := poller.Options{
+				SpinTime: cmp.Or(config.SpinTime, sharedSpinTime), DedicatedSpinTime: cmp.Or(config.SpinTime, dedicatedSpinTime),
+				StepInterval: config.BatchInterval,
+			}
 			if index == config.ShardCount {
 				options = poller.Options{}
 			} else if config.BatchInterval > 0 {
-				options.SpinTime = 0
+				options.SpinTime, options.DedicatedSpinTime = 0, 0
 			}
 			if pins[index] != nil {
-				options.BeforeWait = pins[index].MoveToCore
+				options.MoveToCore = pins[index].MoveToCore
 			}
 			p, err := poller.New(options)
 			if err != nil {

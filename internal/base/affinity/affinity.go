@@ -7,7 +7,10 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
 // sweepInterval is how long a new thread may run on the core that it inherited.
@@ -15,21 +18,25 @@ const sweepInterval = 100 * time.Millisecond
 
 // Partition divides the cores of the process into dedicated and shared ones.
 type Partition struct {
-	shared []int
+	allowed, shared []int
+	// generation counts the changes of isReleased.
+	isReleased atomic.Bool
+	generation atomic.Uint64
 
 	mutex sync.Mutex
 	// owners has the pin of each thread that is on a dedicated core.
 	owners map[int]*Pin
 }
 
-// NewPartition moves every thread off the dedicated cores, until ctx ends.
-func NewPartition(ctx context.Context, dedicated []int) (*Partition, error) {
+// NewPartition moves every thread off the dedicated cores, until ctx ends. Unless
+// onRelease is nil, it releases the cores for a while if other processes use them.
+func NewPartition(ctx context.Context, dedicated []int, onRelease func(time.Duration)) (*Partition, error) {
 	allowed, err := ListCores()
 	if err != nil {
 		return nil, err
 	}
-	p := &Partition{owners: map[int]*Pin{}}
-	if p.shared = slices.DeleteFunc(allowed, func(core int) bool { return slices.Contains(dedicated, core) }); len(p.shared) == 0 {
+	p := &Partition{allowed: allowed, owners: map[int]*Pin{}}
+	if p.shared = slices.DeleteFunc(slices.Clone(allowed), func(core int) bool { return slices.Contains(dedicated, core) }); len(p.shared) == 0 {
 		return nil, fmt.Errorf("cores=%v leave no core for the other threads", dedicated)
 	}
 	for _, core := range dedicated {
@@ -38,21 +45,26 @@ func NewPartition(ctx context.Context, dedicated []int) (*Partition, error) {
 		}
 	}
 	p.moveOtherThreads()
-	go p.moveNewThreads(ctx)
+	go p.sweepThreads(ctx, onRelease)
 	return p, nil
 }
 
 func (p *Partition) moveOtherThreads() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	cores := p.shared
+	if p.isReleased.Load() {
+		cores = p.allowed
+	}
 	for _, thread := range listThreads() {
+		p.mutex.Lock()
 		if p.owners[thread] == nil {
-			_ = setThreadCores(thread, p.shared) // It fails only if the thread has exited.
+			_ = setThreadCores(thread, cores) // It fails only if the thread has exited.
 		}
+		p.mutex.Unlock()
 	}
 }
 
-func (p *Partition) moveNewThreads(ctx context.Context) {
+func (p *Partition) sweepThreads(ctx context.Context, onRelease func(time.Duration)) {
+	releaseTime := minReleaseTime
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
 	// The runtime counts a thread before it exists, so each change is swept twice.
@@ -62,6 +74,15 @@ func (p *Partition) moveNewThreads(ctx context.Context) {
 			p.moveOtherThreads()
 		}
 		olderCount, previousCount = previousCount, count
+		if onRelease != nil && p.detectContention() {
+			p.setReleased(true)
+			onRelease(releaseTime)
+			if timers.SleepFor(ctx, releaseTime) != nil {
+				return
+			}
+			p.setReleased(false)
+			releaseTime = min(2*releaseTime, maxReleaseTime)
+		}
 	}
 }
 
@@ -69,9 +90,12 @@ func (p *Partition) moveNewThreads(ctx context.Context) {
 // runtime preempts a busy goroutine every 10 ms, and a locked one then waits
 // for two threads to wake up.
 type Pin struct {
-	partition *Partition
-	core      int
-	thread    int
+	partition  *Partition
+	core       int
+	thread     int
+	generation uint64
+	// detector belongs to the goroutine of sweepThreads.
+	detector contentionDetector
 }
 
 // NewPin returns a Pin for a dedicated core.
@@ -79,13 +103,18 @@ func (p *Partition) NewPin(core int) *Pin { return &Pin{partition: p, core: core
 
 // MoveToCore moves the calling goroutine's present thread to the core, and its
 // previous thread off it. It is nearly free if the thread is the same.
-func (p *Pin) MoveToCore() {
-	thread := getThreadID()
-	if thread == p.thread {
-		return
-	}
+// It returns false while the Partition has released its cores.
+func (p *Pin) MoveToCore() (isDedicated bool) {
 	partition := p.partition
+	if partition.isReleased.Load() {
+		return false
+	}
+	thread := getThreadID()
+	if thread == p.thread && p.generation == partition.generation.Load() {
+		return true
+	}
 	partition.mutex.Lock()
+	p.generation = partition.generation.Load()
 	if partition.owners[p.thread] == p {
 		delete(partition.owners, p.thread)
 		_ = setThreadCores(p.thread, partition.shared)
@@ -93,6 +122,27 @@ func (p *Pin) MoveToCore() {
 	p.thread, partition.owners[thread] = thread, p
 	partition.mutex.Unlock()
 	_ = setThreadCores(thread, []int{p.core}) // NewPartition has checked the core.
+	if partition.isReleased.Load() {
+		partition.setReleased(true) // The release may have preceded this move.
+	}
+	return true
+}
+
+// ListQuietCores is ListCores without a core that handles most of the disks' interrupts.
+// Every sync waits for kernel threads on that core.
+func ListQuietCores() ([]int, error) {
+	cores, err := ListCores()
+	diskCore := findDominantCore(countDiskInterrupts())
+	return slices.DeleteFunc(cores, func(core int) bool { return core == diskCore }), err
+}
+
+// findDominantCore returns the index with more than half of the total, or -1.
+func findDominantCore(counts []uint64) int {
+	var total uint64
+	for _, count := range counts {
+		total += count
+	}
+	return slices.IndexFunc(counts, func(count uint64) bool { return count > total/2 })
 }
 
 // RestrictProcess moves every thread of the process to cores.

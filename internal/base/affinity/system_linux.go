@@ -1,10 +1,13 @@
 package affinity
 
 import (
+	"fmt"
 	"os"
 	"strconv"
+	"time"
 	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -33,6 +36,24 @@ func setThreadCores(thread int, cores []int) error {
 		}
 	}
 	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(thread, &set))
+}
+
+// countDiskInterrupts returns a count per core, or nil if the kernel reports none.
+func countDiskInterrupts() []uint64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil
+	}
+	interrupts, _ := proc.Softirqs()
+	return interrupts.Block
+}
+
+// readQueueTime returns how long thread has waited for a core, or zero if that is unknown.
+func readQueueTime(thread int) (queueTime time.Duration) {
+	var runTime time.Duration
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/schedstat", thread))
+	_, _ = fmt.Sscan(string(content), &runTime, &queueTime)
+	return queueTime
 }
 
 func listThreads() []int {

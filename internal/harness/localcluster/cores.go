@@ -18,7 +18,7 @@ const (
 
 // The cores are read before any restriction of this process.
 var (
-	listUsableCores = sync.OnceValues(affinity.ListCores)
+	listUsableCores = sync.OnceValues(affinity.ListQuietCores)
 	usableCoreCount = runtime.GOMAXPROCS(0)
 )
 

@@ -30,8 +30,11 @@ type Options struct {
 	// StepInterval is the least average time between steps, and a sixth of the most
 	// that a busy Poller waits. It trades latency for larger batches.
 	StepInterval time.Duration
-	// BeforeWait, if set, is called before each check for events.
-	BeforeWait func()
+	// MoveToCore, if set, is called before each check for events, and reports whether
+	// the Poller has a core of its own.
+	MoveToCore func() bool
+	// DedicatedSpinTime replaces SpinTime on such a core, while sockets receive data.
+	DedicatedSpinTime time.Duration
 }
 
 // Poller waits for sockets, wake-ups and one alarm.
@@ -42,6 +45,8 @@ type Poller struct {
 	isWoken, isSleeping, isStopped atomic.Bool
 	alarmAt                        atomic.Int64
 	onAlarm                        func()
+	// hasReceived is set by each socket event, and cleared by Run.
+	hasReceived bool
 
 	// sockets is indexed by descriptor. mutex serializes its replacement.
 	mutex   sync.Mutex
@@ -120,10 +125,13 @@ func addProcessors(count int) {
 func (p *Poller) Run(step func() time.Duration) {
 	addProcessors(1)
 	defer addProcessors(-1)
-	var stepAt, activeAt, yieldedAt, pacedAt time.Duration
+	var stepAt, activeAt, receivedAt, yieldedAt, pacedAt time.Duration
 	for !p.isStopped.Load() {
 		p.runDueAlarm()
 		now := ReadClock()
+		if p.hasReceived {
+			receivedAt, p.hasReceived = now, false
+		}
 		if p.isWoken.Load() || now >= stepAt {
 			p.isWoken.Store(false)
 			sleepTime := step()
@@ -140,10 +148,11 @@ func (p *Poller) Run(step func() time.Duration) {
 			yieldedAt = now
 			runtime.Gosched()
 		}
-		if p.options.BeforeWait != nil {
-			p.options.BeforeWait()
+		spinTime := p.options.SpinTime
+		if p.options.MoveToCore != nil && p.options.MoveToCore() && now-receivedAt < holdTime {
+			spinTime = p.options.DedicatedSpinTime
 		}
-		if now-activeAt < p.options.SpinTime {
+		if now-activeAt < spinTime {
 			p.system.wait(now, now, false, p.readSocket)
 			continue
 		}
@@ -166,6 +175,7 @@ func (p *Poller) Run(step func() time.Duration) {
 
 func (p *Poller) readSocket(descriptor int) {
 	p.isSleeping.Store(false)
+	p.hasReceived = true
 	if sockets := *p.sockets.Load(); descriptor < len(sockets) && sockets[descriptor] != nil {
 		sockets[descriptor].readAvailable()
 	}
