@@ -138,8 +138,8 @@ func (d *delayLine) copyFrame(frame []byte) []byte {
 }
 
 func (d *delayLine) recycleBuffer(buffer []byte) {
-	invariants.PoisonBytes(buffer)
 	if size := cap(buffer); size > 0 && size <= maxRetainedBufferBytes && d.freeBytes+size <= maxFreeBufferBytes {
+		invariants.PoisonBytes(buffer)
 		d.freeBuffers, d.freeBytes = append(d.freeBuffers, buffer[:0]), d.freeBytes+size
 	}
 }
@@ -147,7 +147,7 @@ func (d *delayLine) recycleBuffer(buffer []byte) {
 func (d *delayLine) releaseDueFrames() {
 	for now := poller.ReadClock(); len(d.pending) > 0 && d.pending[0].due <= now; {
 		r := d.pending.removeEarliest()
-		r.receiver.releaseFrame(r.frame)
+		r.receiver.releaseFrame(slices.Clip(r.frame))
 		d.recycleBuffer(r.frame)
 	}
 	if len(d.pending) > 0 {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"io"
 	"net"
 	"sync"
@@ -79,7 +78,7 @@ func (n *testNetwork) createNode(config Config) *testNode {
 	}
 	if config.Receive == nil {
 		config.Receive = func(from kv.NodeID, frame []byte) error {
-			node.frames <- receivedFrame{from: from, frame: bytes.Clone(frame)}
+			node.frames <- receivedFrame{from: from, frame: copyWithCapacity(frame, cap(frame))}
 			return nil
 		}
 	}

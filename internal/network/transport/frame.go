@@ -117,6 +117,7 @@ func (d *frameDecoder) deliverBufferedFrames(data []byte) (remainder []byte, err
 		if err := d.verifyAndDeliver(received[:frameBytes:frameBytes], checksum); err != nil {
 			return nil, err
 		}
+		invariants.PoisonBytes(received[:frameBytes])
 		data = received[frameBytes:]
 	}
 	return data, nil
@@ -126,7 +127,6 @@ func (d *frameDecoder) verifyAndDeliver(frame []byte, expectedChecksum uint32) e
 	if checksum := computeChecksum(frame); checksum != expectedChecksum {
 		return fmt.Errorf("frame with frame_bytes=%d has checksum=%#08x, expected %#08x", len(frame), checksum, expectedChecksum)
 	}
-	defer invariants.PoisonBytes(frame)
 	return d.deliver(frame)
 }
 
