@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	cachedRowBytes    = 128
-	slotsPerBucket    = 6
+	cachedRowBytes = 128
+	// slotsPerBucket fills a cache line. A larger bucket overflows more rarely.
+	slotsPerBucket    = 28
 	initialCacheBytes = 128 << 10
 )
 
@@ -46,7 +47,7 @@ type cacheTable struct {
 type cacheBucket struct {
 	mutex sync.Mutex
 	// tags are zero for a free slot.
-	tags [slotsPerBucket]uint32
+	tags [slotsPerBucket]uint16
 }
 
 func newVersionCache(capacityBytes int64) *versionCache {
@@ -65,7 +66,7 @@ func (c *versionCache) replaceTable(tableBytes int64) {
 
 func (c *versionCache) growTable() { c.replaceTable(c.capacityBytes) }
 
-func makeCacheTag(hash uint64) uint32 { return uint32(hash>>32) | 1 }
+func makeCacheTag(hash uint64) uint16 { return uint16(hash>>32) | 1 }
 
 // prefetchBucket prepares lockBucket.
 func (c *versionCache) prefetchBucket(hash uint64) {
@@ -141,7 +142,7 @@ func (c *versionCache) updateRows(updates []cacheUpdate) {
 		index := scaleHash(update.prefix.hash, len(table.buckets))
 		bucket := &table.buckets[index]
 		bucket.mutex.Lock()
-		if slot := slices.IndexFunc(bucket.tags[:], func(tag uint32) bool { return tag == 0 || tag == makeCacheTag(update.prefix.hash) }); slot >= 0 {
+		if slot := slices.IndexFunc(bucket.tags[:], func(tag uint16) bool { return tag == 0 || tag == makeCacheTag(update.prefix.hash) }); slot >= 0 {
 			targets = append(targets, &table.rows[index][slot])
 		}
 		bucket.mutex.Unlock()
