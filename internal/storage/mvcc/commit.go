@@ -9,6 +9,11 @@ import (
 // The sealed buffer is no larger, so that bounds the memory of both.
 const stallFactor = 2
 
+const (
+	sortPollInterval = 5 * time.Millisecond
+	maxIdleSortPolls = 2
+)
+
 // commitBatch applies operations to the active buffer as one unit, and starts
 // the background work that is due. If precondition is not nil, it runs atomically
 // with the commit, and its error prevents it.
@@ -49,7 +54,20 @@ func (s *Store) waitUntilSealed(buffer *writeBuffer) {
 	}
 }
 
-func (s *Store) sortActiveBuffer() {
+// sortWhileBusy polls, so that the commits of a busy store need not wake a thread.
+func (s *Store) sortWhileBusy() {
+	for idleCount := 0; !s.background.isStopped(); idleCount++ {
+		if s.sortActiveBuffer() {
+			idleCount = 0
+		}
+		if idleCount == maxIdleSortPolls {
+			return
+		}
+		time.Sleep(sortPollInterval)
+	}
+}
+
+func (s *Store) sortActiveBuffer() (hasSorted bool) {
 	buffers := s.pinBuffers()
 	defer buffers.unpinBuffers()
 	if buffer := buffers.active; len(buffer.getView().unsorted) >= rowsPerRun {
@@ -57,7 +75,9 @@ func (s *Store) sortActiveBuffer() {
 			s.growthTask.requestRun()
 		}
 		buffer.sortRows(false)
+		return true
 	}
+	return false
 }
 
 func (s *bufferSet) needsSpareChunk() bool {

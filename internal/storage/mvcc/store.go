@@ -102,7 +102,7 @@ func newStore(options Options) *Store {
 	s.pebbleOptions.EventListener.CompactionEnd = s.handleCompaction
 	s.pebbleOptions.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { s.releaseTask.requestRun() }
 	s.buffers.Store(&bufferSet{active: newWriteBuffer(newMemoryPool(options.MemtableBytes), 0, options.MemtableBytes)})
-	s.sortTask = backgroundTask{run: s.sortActiveBuffer, group: &s.background}
+	s.sortTask = backgroundTask{run: s.sortWhileBusy, group: &s.background}
 	s.growthTask = backgroundTask{run: s.growActiveBuffer, group: &s.background}
 	s.releaseTask = backgroundTask{run: s.releaseSpares, group: &s.background}
 	s.flushTask = backgroundTask{run: s.flushFullBuffer, group: &s.background}
