@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"sync"
@@ -34,10 +35,13 @@ type ledgerVariant struct {
 	keyPrefix string
 	// scansPerPass is the number of scans of 10 rows.
 	scansPerPass int
+	// transfersPerSecond replaces the default rate.
+	transfersPerSecond int
 }
 
 var ledgerVariants = []ledgerVariant{
 	{name: "default"},
+	{name: "peak", transfersPerSecond: 185_000 / 9},
 	{name: "uniform", isUniform: true},
 	{name: "common_prefix", keyPrefix: "ledger/rows/"},
 	{name: "scans", scansPerPass: 1},
@@ -151,7 +155,7 @@ func (w *ledgerWorkload) runTransfers(b *testing.B, transferCount int) {
 	defer w.session.Close()
 	start := time.Now()
 	for index := 0; index < transferCount; index += transfersPerPass {
-		time.Sleep(time.Until(start.Add(time.Duration(index) * sessionCount * time.Second / transfersPerSecond)))
+		time.Sleep(time.Until(start.Add(time.Duration(index) * sessionCount * time.Second / time.Duration(cmp.Or(w.variant.transfersPerSecond, transfersPerSecond)))))
 		passStart := time.Now()
 		w.runPass(b)
 		_ = w.passNanoseconds.RecordValue(int64(time.Since(passStart)))
@@ -220,7 +224,10 @@ func runLedgerVariant(b *testing.B, variant ledgerVariant) {
 	for _, workload := range workloads {
 		loops.Go(func() { workload.runTransfers(b, b.N/sessionCount) })
 	}
+	start := time.Now()
 	loops.Wait()
+	b.ReportMetric(float64(b.N)/time.Since(start).Seconds(), "transfers/s")
+	b.ReportMetric(float64(store.sublevelCount.Load()), "sublevels")
 	close(stop)
 	checkpointer.Wait()
 	waitUntilCompacted(b, store)

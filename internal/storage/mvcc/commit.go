@@ -26,11 +26,15 @@ func (s *Store) commitBatch(operations []batchOperation, precondition func() err
 			s.options.Logger.Warn("a write waited for flushes or compactions", "duration", time.Since(start))
 			continue
 		}
+		chunks := buffer.rows.chunks.Load()
 		unsortedCount, err := buffer.applyBatch(operations, precondition)
 		if errors.Is(err, errBufferSealed) {
 			continue
 		} else if err != nil {
 			return err
+		}
+		if buffer.rows.chunks.Load() != chunks && (s.buffers.Load().needsSpareChunk() || buffer.getMissingSlotCount() > 0) {
+			s.growthTask.requestRun()
 		}
 		if unsortedCount >= rowsPerRun {
 			s.sortTask.requestRun()
@@ -71,9 +75,6 @@ func (s *Store) sortActiveBuffer() (hasSorted bool) {
 	buffers := s.pinBuffers()
 	defer buffers.unpinBuffers()
 	if buffer := buffers.active; len(buffer.getView().unsorted) >= rowsPerRun {
-		if buffers.needsSpareChunk() || buffer.getMissingSlotCount() > 0 {
-			s.growthTask.requestRun()
-		}
 		buffer.sortRows(false)
 		return true
 	}

@@ -87,7 +87,7 @@ func (p *memoryPool) takeChunk(minBytes int) []byte {
 func (p *memoryPool) needsSpareChunk(usedBytes uint64) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.free[getSizeClass(p.chunkBytes)]) < min(2*int(usedBytes)/p.chunkBytes, maxSpareChunkCount)
+	return len(p.free[getSizeClass(p.chunkBytes)]) < min(2*maxSpareChunkCount*int(usedBytes)/p.chunkBytes, maxSpareChunkCount)
 }
 
 func (p *memoryPool) allocateSpareChunk() { p.putBlock(p.allocateBlock(getSizeClass(p.chunkBytes))) }

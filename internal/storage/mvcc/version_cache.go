@@ -148,7 +148,8 @@ func (c *versionCache) updateRows(updates []cacheUpdate) {
 		bucket.mutex.Unlock()
 	}
 	for _, target := range targets {
-		prefetch.LoadLine(target)
+		prefetch.LoadLine(&target[0])
+		prefetch.LoadLine(&target[cachedRowBytes-1])
 	}
 	for _, update := range updates {
 		if c.updateRow(update.prefix, update.flushed, update.isNewest) {

@@ -59,7 +59,7 @@ type writeBuffer struct {
 }
 
 func newWriteBuffer(pool *memoryPool, indexSlots int, fullBytes uint64) *writeBuffer {
-	rows := newArena(pool)
+	rows, indexSlots := newArena(pool), max(indexSlots, int(fullBytes/bufferBytesPerSlot/indexGrowthFactor))
 	b := &writeBuffer{pool: pool, createdAt: time.Now(), rows: rows, index: newHashIndex(rows, pool.takeTable(indexSlots), fullBytes), sealed: make(chan struct{})}
 	b.unsortedBlock = pool.takeEntries(getUnsortedCapacity(indexSlots))
 	b.unsorted = b.unsortedBlock[:0]
