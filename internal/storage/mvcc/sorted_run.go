@@ -123,7 +123,9 @@ func (a *arena) mergeHeads(earlier, later sortedRun, output []sortEntry) (earlie
 				continue
 			}
 			if order < 0 {
-				takesLater = 1
+				takenCount := copy(output[count:], a.selectTiedEntriesBelow(later[laterIndex:], first))
+				laterIndex, count = laterIndex+takenCount, count+takenCount
+				continue
 			}
 		}
 		output[count] = sortEntry{
@@ -135,4 +137,19 @@ func (a *arena) mergeHeads(earlier, later sortedRun, output []sortEntry) (earlie
 		earlierIndex += 1 - int(takesLater)
 	}
 	return earlierIndex, laterIndex, count
+}
+
+// selectTiedEntriesBelow returns a prefix of run, whose first entry is below limit and
+// has its abbreviation. A later run's versions of a hot key usually all precede an
+// earlier run's, so one comparison saves a cache miss for each of them.
+func (a *arena) selectTiedEntriesBelow(run sortedRun, limit sortEntry) sortedRun {
+	const maxTiedCount = 16
+	count := 1
+	for count < min(len(run), maxTiedCount) && run[count].abbreviation == limit.abbreviation {
+		count++
+	}
+	if count > 1 && compareKeys(a.getKey(run[count-1]), a.getKey(limit)) >= 0 {
+		count = 1
+	}
+	return run[:count]
 }

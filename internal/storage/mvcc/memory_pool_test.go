@@ -1,0 +1,74 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// The buffer is large enough for chunks, tables and entries outside Go's heap.
+func TestLargeBuffersReadCorrectlyAndReturnAllTheirMemory(t *testing.T) {
+	const keyCount, rowCount, roundCount = 50_000, 70_000, 3
+	store, err := Open(Options{Directory: "store", FS: vfs.NewMem(), CacheBytes: 64 << 20, MemtableBytes: 32 << 20})
+	requireNoError(t, err)
+	session, pool := store.NewSession(), store.buffers.Load().active.pool
+	makeKey := func(timestamp hlc.Timestamp) []byte {
+		return binary.LittleEndian.AppendUint32(nil, uint32(timestamp%keyCount))
+	}
+	makeExpected := func(timestamp hlc.Timestamp) kv.Version { return makeVersion(timestamp, string(makeKey(timestamp/2))) }
+	var newest hlc.Timestamp
+	for range roundCount {
+		// An open view delays the recycling of sorted runs.
+		view := store.openView()
+		for range rowCount {
+			newest++
+			session.Put(makeKey(newest), makeExpected(newest))
+			session.Commit()
+		}
+		view.closeView()
+		pool.releaseBlocks(time.Now())
+		runtime.GC()
+		for at := hlc.Timestamp(1); at <= newest; at += 997 {
+			requireEqual(t, "version", session.Get(makeKey(at), at), makeExpected(at))
+		}
+		requireNoError(t, store.Flush())
+	}
+	session.Close()
+	requireNoError(t, store.Close())
+	store.buffers.Load().unpinBuffers()
+	pool.releaseBlocks(time.Now().Add(time.Hour))
+	requireEqual(t, "mapping_count", len(pool.mappings), 0)
+}
+
+func TestPeekOfABufferedVersionDoesNotAllocate(t *testing.T) {
+	if invariants.Enabled {
+		t.Skip("PeekVersion copies the value in order to poison it")
+	}
+	store, session := openTestSession(t, vfs.NewMem())
+	store.background.stopGoroutines()
+	key := []byte("key")
+	session.Put(key, makeVersion(1, "old"))
+	session.Put(key, makeVersion(2, "new"))
+	requireEqual(t, "allocation_count", testing.AllocsPerRun(1000, func() {
+		session.PrefetchKey(key)
+		if string(session.PeekVersion(key, 1).Value) != "old" || string(session.PeekVersion(key, 2).Value) != "new" {
+			t.Fatal("a peeked value differs from the written one")
+		}
+	}), 0)
+}
+
+func TestPrefetchDoesNotCommitTheBatch(t *testing.T) {
+	store, session := openTestSession(t, vfs.NewMem())
+	session.PutMetadata([]byte("name"), []byte("value"))
+	session.PrefetchKey([]byte("key"))
+	_, found, err := store.GetMetadata([]byte("name"))
+	requireNoError(t, err)
+	requireEqual(t, "found", found, false)
+}
