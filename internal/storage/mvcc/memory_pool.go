@@ -94,7 +94,7 @@ func (p *memoryPool) allocateSpareChunk() { p.putBlock(p.allocateBlock(getSizeCl
 
 // takeEntries returns count entries with arbitrary content.
 func (p *memoryPool) takeEntries(count int) []sortEntry {
-	class := getSizeClass(count * int(unsafe.Sizeof(sortEntry{})))
+	class := getSizeClass(max(count, 1) * int(unsafe.Sizeof(sortEntry{})))
 	block := p.takeFreeBlock(class)
 	if block == nil {
 		block = p.allocateBlock(class)
