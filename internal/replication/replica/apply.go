@@ -49,12 +49,10 @@ func (r *Replica) markApplicable(index uint64) {
 	}
 }
 
-// getApplyTime delays only a steady follower, so a heartbeat or an election ends the delay.
-func (r *Replica) getApplyTime() time.Duration {
-	if r.isSteady() && r.leadership == nil && r.group != kv.SystemGroupID && r.backlog.byteCount < applyBytesPerPass {
-		return r.backlog.since + followerApplyDelay
-	}
-	return r.context.Now
+// mayDelayApply holds only for a steady follower, so a heartbeat or an election ends the delay.
+func (r *Replica) mayDelayApply() bool {
+	return r.isSteady() && r.leadership == nil && r.group != kv.SystemGroupID &&
+		r.backlog.byteCount < applyBytesPerPass && r.context.Now < r.backlog.since+followerApplyDelay
 }
 
 // ApplyEntries applies a part of the backlog, the leaders' first. The loop calls it after
@@ -67,7 +65,7 @@ func (h *Host) ApplyEntries() {
 	remainingBytes := max(applyBytesPerPass, backlogBytes/backlogDivisor)
 	for _, isLeader := range [...]bool{true, false} {
 		for _, r := range h.backlogged {
-			if remainingBytes > 0 && (r.leadership != nil) == isLeader && r.getApplyTime() <= h.context.Now && !r.isDestroyed {
+			if remainingBytes > 0 && (r.leadership != nil) == isLeader && !r.mayDelayApply() && !r.isDestroyed {
 				remainingBytes -= r.applyBacklog(remainingBytes)
 				if r.compactLog(); isLeader {
 					r.ScheduleFlush() // Released locks let waiting requests proceed.
@@ -86,7 +84,11 @@ func (h *Host) ApplyEntries() {
 // LimitToApplyTime returns deadline, or the earlier time at which ApplyEntries has work.
 func (h *Host) LimitToApplyTime(deadline time.Duration) time.Duration {
 	for _, r := range h.backlogged {
-		deadline = min(deadline, r.getApplyTime())
+		if !r.mayDelayApply() {
+			return h.context.Now
+		}
+		// A busy loop runs before this timer, and so needs no further wakeup.
+		deadline = min(deadline, r.backlog.since+2*followerApplyDelay)
 	}
 	return deadline
 }

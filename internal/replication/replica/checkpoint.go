@@ -92,12 +92,14 @@ func (h *Host) encode(value codec.Value) []byte {
 }
 
 func (r *Replica) appendRecord(entries []wire.RaftEntry) {
-	record := logRecord{group: r.group, id: r.id, term: r.term, vote: r.vote, commitIndex: r.commitIndex, logEpoch: r.logEpoch, entries: entries}
+	record := &r.host.record
+	*record = logRecord{group: r.group, id: r.id, term: r.term, vote: r.vote, commitIndex: r.commitIndex, logEpoch: r.logEpoch, entries: entries}
 	record.isEpochProvisional = r.receiver.isInstalling
 	if len(entries) > 0 {
 		record.firstIndex = entries[0].Index
 	}
-	r.logPosition, r.needsCheckpoint = r.host.config.AppendLog(r.host.encode(&record)), true
+	r.logPosition, r.needsCheckpoint = r.host.config.AppendLog(r.host.encode(record)), true
+	record.entries = nil
 }
 
 func (r *Replica) getImage() image {

@@ -44,6 +44,7 @@ type Host struct {
 	session   *mvcc.Session
 	workspace *groupstate.Workspace
 	encoder   codec.Codec
+	record    logRecord
 	// entryBuffers holds the data of the memory logs.
 	entryBuffers bufferpool.Pool
 	// outgoing is the Raft message that is being sent.
@@ -57,7 +58,7 @@ type Host struct {
 	initializing map[kv.GroupID]bool
 	// scheduled replicas are flushed at the end of the batch of events, and
 	// active ones are ticked.
-	scheduled, active []*Replica
+	scheduled, active, spareActive []*Replica
 	// backlogged replicas have entries for ApplyEntries.
 	backlogged []*Replica
 	// paced replicas have an entry to propose. The earliest may do so at pacedUntil.
@@ -275,13 +276,15 @@ func (h *Host) IsIdle() bool {
 func (h *Host) Tick() {
 	h.remainingTransferCount = maxTransfersPerTick
 	active := h.active
-	h.active = make([]*Replica, 0, len(active))
+	h.active = h.spareActive
 	for _, r := range active {
 		r.isActive = false
 		if !r.isDestroyed && r.tick() {
 			r.activate()
 		}
 	}
+	clear(active)
+	h.spareActive = active[:0]
 	h.tickSnapshots()
 	h.limitRetainedEntries()
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
+// maxRecycledAddCount bounds the capacity that a recycled counter keeps in its empty slices.
+const maxRecycledAddCount = 64
+
 // counter orders the adds of a key while any is pending. Adds resolve out of
 // timestamp order, but the store holds only exact sums. So a committed delta is
 // stored once no pending add can commit below it, that is, once it is below the
@@ -56,8 +59,9 @@ func (s *State) addPending(lock *command.Lock) {
 		hasBase := len(bases) > 0 && int(bases[0].WriteIndex) == index
 		if k == nil {
 			k = s.freeCounters.Take()
-			*k = counter{}
-			k.pendingLockTimestamps, k.deltas = k.firstLockTimestamp[:0], k.firstDelta[:0]
+			if k.hasBase, k.base = false, 0; cap(k.pendingLockTimestamps) == 0 || max(cap(k.pendingLockTimestamps), cap(k.deltas)) > maxRecycledAddCount {
+				k.pendingLockTimestamps, k.deltas = k.firstLockTimestamp[:0], k.firstDelta[:0]
+			}
 			k.key = append(k.shortKey[:0], write.Key...)
 			s.counters.addCounter(k)
 			if hasBase {
@@ -87,15 +91,18 @@ func (s *State) removePending(lock *command.Lock) {
 			continue
 		}
 		k := s.counters.findCounter(write.Key)
-		// Resolutions are mostly near the front, so the earlier stamps move up.
 		position, _ := slices.BinarySearch(k.pendingLockTimestamps, lock.LockTimestamp)
-		copy(k.pendingLockTimestamps[1:position+1], k.pendingLockTimestamps[:position])
-		k.pendingLockTimestamps = k.pendingLockTimestamps[1:]
-		for len(k.deltas) > 0 && (len(k.pendingLockTimestamps) == 0 || k.deltas[0].timestamp < k.pendingLockTimestamps[0]) {
-			k.base = s.getBase(write.Key, k) + k.deltas[0].amount
-			s.session.Put(write.Key, kv.Version{Timestamp: k.deltas[0].timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)})
-			k.deltas = k.deltas[1:]
+		k.pendingLockTimestamps = slices.Delete(k.pendingLockTimestamps, position, position+1)
+		storedCount := 0
+		for _, d := range k.deltas {
+			if len(k.pendingLockTimestamps) > 0 && d.timestamp >= k.pendingLockTimestamps[0] {
+				break
+			}
+			k.base = s.getBase(write.Key, k) + d.amount
+			s.session.Put(write.Key, kv.Version{Timestamp: d.timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)})
+			storedCount++
 		}
+		k.deltas = slices.Delete(k.deltas, 0, storedCount)
 		if len(k.pendingLockTimestamps) == 0 {
 			s.counters.removeCounter(k)
 			s.freeCounters.Free(k)
