@@ -31,6 +31,8 @@ type LogReport struct {
 	// Voters includes the outgoing voters of the configuration at AppliedIndex.
 	AppliedIndex uint64
 	Voters       []kv.ReplicaID
+	// HasLeader is set if the replica leads, or follows a live leader.
+	HasLeader bool
 }
 
 func (*LogReport) GetKind() Kind { return KindLogReport }
@@ -41,4 +43,5 @@ func (m *LogReport) Code(c *codec.Codec) {
 		codec.Uint(c, field)
 	}
 	codec.UintSlice(c, &m.Voters)
+	c.Bool(&m.HasLeader)
 }

@@ -41,6 +41,16 @@ type SnapshotChunk struct {
 	Data     []byte
 	// GainID is the latest handover by which the group gained keys.
 	GainID kv.HandoverID
+	// TermBoundaries has the committed entries on both sides of the latest term changes.
+	TermBoundaries []EntryID
+}
+
+// EntryID identifies an entry of a group's log.
+type EntryID struct{ Term, Index uint64 }
+
+func (m *EntryID) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.Index)
 }
 
 func (*SnapshotChunk) GetKind() Kind { return KindSnapshotChunk }
@@ -54,6 +64,7 @@ func (m *SnapshotChunk) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Type)
 	c.Bytes(&m.Data)
 	codec.Uint(c, &m.GainID)
+	codec.Slice(c, &m.TermBoundaries, (*EntryID).Code)
 }
 
 // SnapshotAck acknowledges a SnapshotChunk.

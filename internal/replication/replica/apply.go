@@ -119,6 +119,7 @@ func (r *Replica) applyEntry(entry wire.RaftEntry) {
 	case entry.Type == raftpb.EntryConfChangeV2:
 		r.applyMembershipChange(entry.Data)
 	case len(entry.Data) == 0:
+		r.recordTermBoundary()
 		if r.leadership != nil && r.leaseholder == nil && entry.Term == r.term && !r.isWitness() {
 			r.context.Clock.Observe(r.state.GetThreshold())
 			r.leadership.lastIndex = entry.Index

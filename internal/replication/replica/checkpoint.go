@@ -44,6 +44,7 @@ type checkpoint struct {
 	image
 	id                   kv.ReplicaID
 	term, vote, logEpoch uint64
+	termBoundaries       []wire.EntryID
 }
 
 func (k *checkpoint) Code(c *codec.Codec) {
@@ -52,6 +53,10 @@ func (k *checkpoint) Code(c *codec.Codec) {
 	codec.Uint(c, &k.term)
 	codec.Uint(c, &k.vote)
 	codec.Uint(c, &k.logEpoch)
+	// A checkpoint of the first format ends here.
+	if len(k.termBoundaries) > 0 || (c.IsDecoding() && len(c.Buffer()) > 0) {
+		codec.Slice(c, &k.termBoundaries, (*wire.EntryID).Code)
+	}
 }
 
 // logRecord is a replica's hard state, and entries that replace all from firstIndex on.
@@ -115,7 +120,7 @@ func (r *Replica) restoreImage(restored image) {
 }
 
 func (r *Replica) getCheckpoint() checkpoint {
-	return checkpoint{image: r.getImage(), id: r.id, term: r.term, vote: r.vote, logEpoch: r.logEpoch}
+	return checkpoint{image: r.getImage(), id: r.id, term: r.term, vote: r.vote, logEpoch: r.logEpoch, termBoundaries: r.termBoundaries}
 }
 
 // writeCheckpoint adds the checkpoint to the loop's session, before any later row.

@@ -26,6 +26,8 @@ const (
 	// logReportLifetime is how long a voter that has responded is not queried again.
 	// Its log may lose unsynced entries, and its configuration may change.
 	logReportLifetime = time.Second
+	// skipUnknownTerms skips a random number of terms within these bounds.
+	minSkippedTermCount, maxSkippedTermCount = 1 << 10, 1 << 20
 )
 
 // logEnd identifies the last entry of a log.
@@ -42,7 +44,8 @@ type logReport struct {
 	end        logEnd
 	receivedAt time.Duration
 	// isEmpty is set if the voter was never created, or has been removed.
-	isEmpty bool
+	isEmpty   bool
+	hasLeader bool
 }
 
 type confirmation struct {
@@ -52,7 +55,8 @@ type confirmation struct {
 	voters      []kv.ReplicaID
 	votersIndex uint64
 	// isCounted is set once the replica keeps its node from gaining witnesses.
-	isCounted bool
+	isCounted       bool
+	hasSkippedTerms bool
 }
 
 // startConfirmation also covers a new replica, because a rolled-back node creates one
@@ -116,14 +120,18 @@ func (r *Replica) getLogEnd() logEnd {
 	return logEnd{term: r.getEntryTerm(r.log.getLastIndex()), index: r.log.getLastIndex()}
 }
 
-// listRequiredVoters leaves out the replica's own zone, because a configuration has
+// listVotersInOtherZones leaves out the replica's own zone, because a configuration has
 // one voter per zone, so no majority with this replica depends on another one there.
-func (r *Replica) listRequiredVoters() []kv.ReplicaID {
-	d, liveness := r.context.Directory, r.context.Liveness
-	voters := slices.DeleteFunc(slices.Clone(r.listLatestVoters()), func(id kv.ReplicaID) bool {
+func (r *Replica) listVotersInOtherZones() []kv.ReplicaID {
+	d := r.context.Directory
+	return slices.DeleteFunc(slices.Clone(r.listLatestVoters()), func(id kv.ReplicaID) bool {
 		node := d.FindNode(id.Node())
 		return node != nil && (node.Retired || node.Zone == d.FindNode(r.id.Node()).Zone)
 	})
+}
+
+func (r *Replica) listRequiredVoters() []kv.ReplicaID {
+	d, liveness, voters := r.context.Directory, r.context.Liveness, r.listVotersInOtherZones()
 	hasWitness := r.isInitialized() && slices.ContainsFunc(voters, func(id kv.ReplicaID) bool {
 		return r.isReachablePeer(id) && liveness.WasWitness(id.Node()) && !r.confirmation.reports[id].isEmpty
 	})
@@ -169,6 +177,7 @@ func (r *Replica) updateConfirmation() bool {
 		}
 		r.lastUncertainTerm = max(r.lastUncertainTerm, report.term)
 	}
+	r.skipUnknownTerms(voters)
 	switch {
 	case r.term < r.lastUncertainTerm:
 		// Any message of a later term makes Raft a follower in it, and this one does nothing else.
@@ -177,6 +186,21 @@ func (r *Replica) updateConfirmation() bool {
 		r.endConfirmation()
 	}
 	return true
+}
+
+// skipUnknownTerms keeps the next election from reusing a term that only a voter without
+// a report knows. If the disk has lost that term, two different entries would have the
+// same index and term, and that voter could not detect the contradiction.
+func (r *Replica) skipUnknownTerms(reporters []kv.ReplicaID) {
+	c := r.confirmation
+	if c.hasSkippedTerms {
+		return
+	}
+	c.hasSkippedTerms = true
+	lacksReport := slices.ContainsFunc(r.listVotersInOtherZones(), func(id kv.ReplicaID) bool { return c.reports[id].receivedAt == 0 })
+	if lacksReport && r.isInitialized() && !slices.ContainsFunc(reporters, func(id kv.ReplicaID) bool { return c.reports[id].hasLeader }) {
+		r.lastUncertainTerm = max(r.lastUncertainTerm, r.term) + minSkippedTermCount + r.context.Random.Uint64N(maxSkippedTermCount-minSkippedTermCount)
+	}
 }
 
 // tickConfirmation reports whether the replica is still unconfirmed. It also queries
@@ -225,7 +249,7 @@ func (r *Replica) handleLogReport(from kv.NodeID, response *wire.LogReport) {
 	if c == nil || response.RunID != r.context.Liveness.GetRunID() || response.Replica.Node() != from {
 		return
 	}
-	report := logReport{term: response.Term, end: logEnd{term: response.LastTerm, index: response.LastIndex}, receivedAt: r.context.Now, isEmpty: len(response.Voters) == 0}
+	report := logReport{term: response.Term, end: logEnd{term: response.LastTerm, index: response.LastIndex}, receivedAt: r.context.Now, isEmpty: len(response.Voters) == 0, hasLeader: response.HasLeader}
 	if previous, isReported := c.reports[response.Replica]; isReported {
 		if report.term = min(report.term, previous.term); previous.end.isBefore(report.end) {
 			report.end = previous.end

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
@@ -10,6 +12,9 @@ import (
 // contradictionPrefix starts the metadata key of each contradicted replica. After a
 // restart, a snapshot could otherwise replace its data.
 const contradictionPrefix = "contradicted/"
+
+// maxBoundaryEntryCount limits Replica.termBoundaries to 32 term changes.
+const maxBoundaryEntryCount = 64
 
 func (r *Replica) makeContradictionKey() string {
 	return fmt.Sprintf("%s%d/%d", contradictionPrefix, r.group, r.id)
@@ -43,12 +48,38 @@ func (r *Replica) detectContradiction(message *wire.Raft) bool {
 	if leaderTerm == ownTerm || (index < r.log.compactedIndex && leaderTerm < ownTerm) {
 		return false
 	}
+	r.stopForContradiction(message.From, wire.EntryID{Term: leaderTerm, Index: index})
+	return true
+}
+
+// recordTermBoundary runs for an applied entry without data, with which each term starts.
+func (r *Replica) recordTermBoundary() {
+	if previousTerm := r.getEntryTerm(r.appliedIndex - 1); previousTerm != r.appliedTerm {
+		kept := r.termBoundaries[max(0, len(r.termBoundaries)+2-maxBoundaryEntryCount):]
+		r.termBoundaries = append(slices.Clip(kept), wire.EntryID{Term: previousTerm, Index: r.appliedIndex - 1}, wire.EntryID{Term: r.appliedTerm, Index: r.appliedIndex})
+	}
+}
+
+// detectSnapshotContradiction is detectContradiction for a leader that has dropped the
+// entries in question. The terms of a group's committed entries never decrease.
+func (r *Replica) detectSnapshotContradiction(offer *wire.SnapshotChunk) bool {
+	own := wire.EntryID{Term: r.getEntryTerm(r.commitIndex), Index: r.commitIndex}
+	for _, entry := range offer.TermBoundaries {
+		if (entry.Index <= own.Index && entry.Term > own.Term) || (entry.Index >= own.Index && entry.Term < own.Term) {
+			r.stopForContradiction(offer.From, entry)
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) stopForContradiction(leader kv.ReplicaID, leaderEntry wire.EntryID) {
 	r.isContradicted = true
 	r.endConfirmation()
 	r.host.session.PutMetadata([]byte(r.makeContradictionKey()), nil)
 	r.host.snapshots.flushWaiters = append(r.host.snapshots.flushWaiters, func() {})
 	r.host.flushStore()
 	r.context.Logger.Error("the leader lacks a committed entry, so acknowledged commits may be lost; this replica keeps its data and stops serving",
-		"group", r.group, "leader_node_id", message.From.Node(), "index", index, "committed_term", ownTerm, "leader_entry_term", leaderTerm)
-	return true
+		"group", r.group, "leader_node_id", leader.Node(), "leader_entry_index", leaderEntry.Index, "leader_entry_term", leaderEntry.Term,
+		"commit_index", r.commitIndex, "committed_term", r.getEntryTerm(r.commitIndex))
 }

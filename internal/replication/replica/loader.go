@@ -37,6 +37,7 @@ func NewLoader(store *mvcc.Store, stored *directory.Directory, getHost func(kv.G
 			return fmt.Errorf("checkpoint of group %d: %w", group, err)
 		}
 		r.id, r.term, r.vote, r.logEpoch, r.commitIndex = stored.id, stored.term, stored.vote, stored.logEpoch, stored.appliedIndex
+		r.termBoundaries = stored.termBoundaries
 		r.restoreImage(stored.image)
 		l.replicas, l.byGroup[group] = append(l.replicas, r), r
 		return nil

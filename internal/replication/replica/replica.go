@@ -66,6 +66,8 @@ type Replica struct {
 	lastUncertainTerm uint64
 	// isContradicted is set once a leader lacks an entry that is committed here.
 	isContradicted bool
+	// termBoundaries has the committed entries on both sides of the latest term changes.
+	termBoundaries []wire.EntryID
 	commitProgress commitProgress
 	// leadership is set in the leader role, and leaseholder once the leader has
 	// applied an entry of its own term.

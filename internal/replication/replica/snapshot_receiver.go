@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -45,6 +46,9 @@ func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
 		return
 	}
 	if chunk.Type == wire.ChunkOffer && chunk.StreamID != s.ack.StreamID {
+		if r.detectSnapshotContradiction(chunk) {
+			return
+		}
 		s.ack, s.encodedImage = wire.SnapshotAck{StreamID: chunk.StreamID, Index: chunk.Index, Since: r.state.GetCompleteTimestamp()}, nil
 		if s.gainID = chunk.GainID; r.hasMissedGain() {
 			// The complete timestamp says nothing about keys that this replica has not gained.
@@ -114,7 +118,9 @@ func (r *Replica) processChunk(chunk *wire.SnapshotChunk) error {
 	if err := codec.Decode(s.encodedImage, s.offered); err != nil {
 		return err
 	}
-	r.flush()
+	if r.flush(); s.offered.appliedIndex > r.appliedIndex {
+		r.termBoundaries = slices.Clone(chunk.TermBoundaries)
+	}
 	r.step(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(uint64(chunk.From)), To: new(uint64(r.id)), Term: new(chunk.Term),
 		Snapshot: s.offered.membership.toSnapshot(s.offered.appliedIndex, s.offered.appliedTerm),

@@ -83,6 +83,7 @@ func (h *Host) startSnapshots() {
 		h.snapshots.running = append(h.snapshots.running, s)
 		s.chunk = &wire.SnapshotChunk{From: s.replica.id, To: s.follower.id, Term: s.replica.term, StreamID: uint64(h.context.Clock.Now())}
 		s.chunk.GainID = s.replica.state.GetOwnership().GainID
+		s.chunk.TermBoundaries = s.replica.termBoundaries
 		s.sendChunk(wire.ChunkOffer, nil)
 	}
 }

@@ -224,6 +224,39 @@ func TestContradictedReplicaKeepsItsEntriesAndStops(t *testing.T) {
 	s.requireBalances(100, 100)
 }
 
+// The lost commit is in a term of which neither remaining disk has a record.
+func TestContradictionIsDetectedAfterALostElection(t *testing.T) {
+	for name, needsSnapshot := range map[string]bool{"append": false, "snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startScriptWith(t, smallLogs)
+			lagging, intact, faulty := s.getInitialMembers(bob)
+			s.partitionHost(faulty, slices.Concat(s.cluster.Hosts[:3], s.cluster.Hosts[6:])...)
+			olderDisk := faulty.CopyDisk()
+			crashHosts(lagging)
+			s.commitBatch(makeAdd(bob, 10))
+			s.commitBatch(makeAdd(bob, 10))
+			crashHosts(intact)
+			faulty.InjectDiskFault(simulation.DiskFileRestore, olderDisk, 0)
+			s.restartHosts(faulty, lagging)
+			lagging.GetNode().AbandonNode(intact.GetID(), s.requireSuccess)
+			s.awaitLeaseholder(bob)
+			if needsSnapshot {
+				s.fillGroup()
+				s.runFor(separationPeriod)
+				crashHosts(faulty, lagging)
+				s.restartHosts(faulty, lagging)
+				s.awaitLeaseholder(bob)
+			}
+
+			offers := s.recordMessages(messages{class: snapshotOffers, key: bob, to: intact})
+			s.restartHosts(intact)
+			s.waitUntil("the replica reports the contradiction", func() bool { return s.inspectReplica(bob, intact).IsContradicted })
+			requireEqual(s, "has_snapshot_offer", offers.countMessages() > 0, needsSnapshot)
+			intact.Wipe()
+		})
+	}
+}
+
 func TestLeaseholderThatCannotCommitReportsAStall(t *testing.T) {
 	s := startScript(t)
 	s.runFor(2 * time.Second)
