@@ -23,6 +23,7 @@ const (
 	dataLossRetiredReturn dataLoss = "retired_node_return"
 	dataLossCorruption    dataLoss = "log_corruption"
 	dataLossDeath         dataLoss = "permanent_death"
+	dataLossRows          dataLoss = "lost_rows"
 )
 
 // ReattachDisk crashes the node and puts back the intact disk of the node that it
@@ -72,6 +73,8 @@ func (i *injector) prepareDataLoss(kind dataLoss) (loss fault, margin time.Durat
 				host.Restart()
 			case dataLossCorruption:
 				host.CorruptLog()
+			case dataLossRows:
+				host.LoseRows()
 			case dataLossDeath:
 				host.Destroy()
 			default:

@@ -87,6 +87,9 @@ func generateScenario(seed uint64) *scenario {
 	if r.sampleChance(0.5) {
 		s.diskFault = sampleElement(r, DiskBitFlip, DiskTruncation, DiskFileRestore, DiskVolumeRestore)
 	}
+	if s.roundDuration < 10*time.Second && r.sampleChance(0.15) {
+		s.rounds = append(s.rounds, dataLossRows)
+	}
 	return s
 }
 
