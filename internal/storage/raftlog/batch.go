@@ -6,8 +6,8 @@ import (
 	"hash/crc32"
 )
 
-// A batch is a header, a body and zero padding up to a multiple of blockBytes.
-// Integers are little-endian.
+// A batch is a header and a body, in the payload of the sectors of whole blocks. In format
+// version 1, sectors have no checksum. Integers are little-endian.
 //
 //	header: log ID (8) | start position (8) | body length (8) | body CRC32C (4) | header CRC32C (4)
 //	body:   repeated record length (4) | record
@@ -43,6 +43,11 @@ type batchHeader struct {
 	bodyChecksum uint32
 }
 
+// limitBatchBytes returns the size of the header and of at most maxBodyBytes of the body.
+func (h batchHeader) limitBatchBytes(maxBodyBytes int) int {
+	return batchHeaderBytes + int(min(h.bodyBytes, uint64(maxBodyBytes)))
+}
+
 // appendRecord adds record to an unfinished batch, which may be empty.
 func appendRecord(batch, record []byte) []byte {
 	if len(batch) == 0 {
@@ -52,7 +57,7 @@ func appendRecord(batch, record []byte) []byte {
 	return append(batch, record...)
 }
 
-// finishBatch fills in the header of a non-empty batch and pads the batch.
+// finishBatch fills in the header of a non-empty batch and returns its blocks.
 func finishBatch(batch []byte, logID uint64, start Position) []byte {
 	body := batch[batchHeaderBytes:]
 	header := binary.LittleEndian.AppendUint64(batch[:0], logID)
@@ -60,7 +65,7 @@ func finishBatch(batch []byte, logID uint64, start Position) []byte {
 	header = binary.LittleEndian.AppendUint64(header, uint64(len(body)))
 	header = binary.LittleEndian.AppendUint32(header, computeChecksum(body))
 	appendChecksum(header)
-	return append(batch, make([]byte, roundUpToBlock(len(batch))-len(batch))...)
+	return encodeSectors(batch)
 }
 
 // decodeBatchHeader reports whether data starts with an intact header of the log logID.

@@ -1,74 +1,48 @@
 package raftlog
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// sectorBytes is the unit that a power loss writes either whole or not at all.
-	sectorBytes = 512
-	// damageMarkerName is an empty file that outlives the erasure of a damaged batch.
-	damageMarkerName = "DAMAGED"
-)
+// damageMarkerName is an empty file that outlives the erasure of a damaged batch.
+const damageMarkerName = "DAMAGED"
 
-// isDamagedHeader reports whether data, which starts with no valid header, has part of
-// the header of the batch at start. A header lies in one sector, so it is never torn.
-func isDamagedHeader(data []byte, logID uint64, start Position) bool {
-	if len(data) < batchHeaderBytes {
-		return false
+// isDamagedTail reports whether a power loss cannot explain what follows the last
+// valid batch of a segment, which ends at offset.
+func (r *recovery) isDamagedTail(number segmentNumber, data []byte, offset int) bool {
+	tail := data[min(offset, len(data)):]
+	header, found := decodeBatchHeader(tail, r.logID)
+	hasInvalidBody := found && header.start == r.nextStart
+	if number <= r.lastLegacyNumber {
+		// Without sector checksums, a torn batch counts as damaged too.
+		hasPartialHeader := !found && len(tail) >= batchHeaderBytes &&
+			(binary.LittleEndian.Uint64(tail) == r.logID || (r.nextStart != 0 && Position(binary.LittleEndian.Uint64(tail[8:])) == r.nextStart))
+		return hasInvalidBody || hasPartialHeader
 	}
-	return binary.LittleEndian.Uint64(data) == logID || (start != 0 && Position(binary.LittleEndian.Uint64(data[8:])) == start)
+	checkedBytes := sectorBytes
+	if hasInvalidBody {
+		checkedBytes = countStoredBytes(header.limitBatchBytes(len(tail)))
+	}
+	return hasDamagedSector(tail[:min(checkedBytes, len(tail))], r.getPrewrittenBytes(number)-int64(offset))
 }
 
-// isDamagedBody reports whether a torn write cannot explain the invalid body of the
-// batch with which data, the rest of a segment, starts. A torn batch has a sector with
-// the segment's previous contents: zeros, or unknown bytes if it was recycled.
-func isDamagedBody(data []byte, header batchHeader) bool {
-	if header.bodyBytes > uint64(len(data)-batchHeaderBytes) {
-		return false // isTruncated decides.
+// getPrewrittenBytes returns zero for the log's first segment, which starts empty.
+func (r *recovery) getPrewrittenBytes(number segmentNumber) int64 {
+	if number == 1 {
+		return 0
 	}
-	batchBytes := batchHeaderBytes + int(header.bodyBytes)
-	if batchBytes <= sectorBytes || hasSingleBitError(data[batchHeaderBytes:batchBytes], header.bodyChecksum) {
-		return true
-	}
-	remainder := data[min(roundUpToBlock(batchBytes), len(data)):]
-	if len(remainder) == 0 || !isZero(remainder) {
-		return false
-	}
-	for offset := sectorBytes; offset < batchBytes; offset += sectorBytes {
-		if isZero(data[offset : offset+sectorBytes]) {
-			return false
-		}
-	}
-	return true
-}
-
-func isZero(data []byte) bool { return len(bytes.TrimLeft(data, "\x00")) == 0 }
-
-// hasSingleBitError reports whether flipping one bit gives body the expected checksum.
-// A CRC is linear, so the change depends only on the bit's distance from the end.
-func hasSingleBitError(body []byte, expected uint32) bool {
-	syndrome, change := computeChecksum(body)^expected, uint32(1)
-	for range 8 * len(body) {
-		if change = change>>1 ^ crc32.Castagnoli*(change&1); change == syndrome {
-			return true
-		}
-	}
-	return false
+	return r.segmentBytes
 }
 
 // isTruncated reports whether a segment that may have held the log's end has lost bytes.
-// Every segment but the log's first is pre-written with segmentBytes.
-func (r *recovery) isTruncated(segmentBytes int64) bool {
+func (r *recovery) isTruncated() bool {
 	return slices.ContainsFunc(r.segments[r.activeIndex:min(r.activeIndex+2, len(r.segments))], func(s *segment) bool {
-		return s.sizeBytes%sectorBytes != 0 || (s.number > 1 && s.sizeBytes < segmentBytes)
+		return s.sizeBytes%sectorBytes != 0 || s.sizeBytes < r.getPrewrittenBytes(s.number)
 	})
 }
 

@@ -12,22 +12,26 @@ import (
 
 const lastRecordBytes = 5000
 
-// reopenWithModifiedBatch passes the segment that starts with the log's last batch to modify.
-func reopenWithModifiedBatch(t testReporter, isRecycled bool, modify func(segment []byte) []byte) (vfs.FS, *fixture) {
-	const batchCount = testSegmentBytes / blockBytes
+// reopenWithModifiedBatch passes the segment that starts with the log's last batch to
+// modify, together with its contents before that batch.
+func reopenWithModifiedBatch(t testReporter, isRecycled bool, modify func(segment, previous []byte) []byte) (vfs.FS, *fixture) {
+	const batchesPerSegment = testSegmentBytes / blockBytes
 	fs := vfs.NewCrashableMem()
 	f := openFixture(t, fs)
-	records := f.writeBatches(batchCount)
+	name, _ := locateBatch(2 * batchesPerSegment)
+	f.writeRecords(bytes.Repeat([]byte("p"), testSegmentBytes-blockBytes))
+	records := f.writeBatches(1)
+	if isRecycled {
+		name, _ = locateBatch(0)
+		requireNoError(t, f.Truncate(f.GetEndPosition()))
+	}
+	records = append(records, f.writeBatches(batchesPerSegment-1)...)
+	previous, _, err := f.segments.directory.readDurably(name, testSegmentBytes)
+	requireNoError(t, err)
 	f.writeRecords(bytes.Repeat([]byte("v"), lastRecordBytes))
-	name, _ := locateBatch(batchCount)
-	modifyFile(t, fs, name, func(segment []byte) []byte {
-		if isRecycled {
-			segment[len(segment)-1] = 1
-		}
-		return modify(segment)
-	})
+	modifyFile(t, fs, name, func(segment []byte) []byte { return modify(segment, previous) })
 	f = openFixture(t, fs)
-	requireRecords(t, f.replayed, records)
+	requireRecords(t, f.replayed[len(f.replayed)-len(records):], records)
 	return fs, f
 }
 
@@ -41,13 +45,18 @@ func requireDamage(t testReporter, f *fixture, expected bool) {
 func TestDamagedLastBatchIsReportedUntilCleared(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		offset := rapid.IntRange(0, batchHeaderBytes+recordHeaderBytes+lastRecordBytes-1).Draw(t, "offset")
-		kind := rapid.SampledFrom([]string{"bit", "byte", "truncation"}).Draw(t, "kind")
-		fs, f := reopenWithModifiedBatch(t, kind != "byte" && rapid.Bool().Draw(t, "is_recycled"), func(segment []byte) []byte {
+		offset += offset / sectorPayloadBytes * checksumBytes
+		kind := rapid.SampledFrom([]string{"bit", "byte", "zeroed sector", "zeroed segment", "truncation"}).Draw(t, "kind")
+		fs, f := reopenWithModifiedBatch(t, rapid.Bool().Draw(t, "is_recycled"), func(segment, _ []byte) []byte {
 			switch kind {
 			case "bit":
 				segment[offset] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
 			case "byte":
 				segment[offset] ^= 0xff
+			case "zeroed sector":
+				clear(segment[offset/sectorBytes*sectorBytes:][:sectorBytes])
+			case "zeroed segment":
+				clear(segment)
 			default:
 				return segment[:offset]
 			}
@@ -63,10 +72,10 @@ func TestDamagedLastBatchIsReportedUntilCleared(t *testing.T) {
 }
 
 func TestTornLastBatchIsNotReportedAsDamage(t *testing.T) {
-	for previousByte, isRecycled := range []bool{false, true} {
+	for _, isRecycled := range []bool{false, true} {
 		for offset := 0; offset < lastRecordBytes; offset += sectorBytes {
-			_, f := reopenWithModifiedBatch(t, isRecycled, func(segment []byte) []byte {
-				copy(segment[offset:], bytes.Repeat([]byte{byte(previousByte)}, sectorBytes))
+			_, f := reopenWithModifiedBatch(t, isRecycled, func(segment, previous []byte) []byte {
+				copy(segment[offset:], previous[offset:][:sectorBytes])
 				return segment
 			})
 			requireDamage(t, f, false)

@@ -3,7 +3,7 @@
 //
 // Each Sync writes the buffered records as one checksummed batch into a
 // segment file. The manifest lists the segment files in the order of their
-// use, spare segments last. A spare is either filled with zeros in the
+// use, spare segments last. A spare is either pre-written in the
 // background or recycled by Truncate, so a Sync is one overwrite and one
 // fdatasync and changes no file system metadata. StartSync and FinishSync are
 // the halves of Sync, between which an AsyncWriter can write without blocking.

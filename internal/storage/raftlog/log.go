@@ -108,19 +108,25 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 	d.isDirect = options.PreferDirectIO && supportsDirectIO(d.getPath(manifestName))
 	log := &Log{durableEnd: recovered.end, end: recovered.end, batchStart: recovered.nextStart}
 	log.segments = &segmentSet{
-		directory:       d,
-		logID:           m.logID,
-		segmentBytes:    int64(options.SegmentBytes),
-		runInBackground: options.RunInBackground,
-		reportFailure:   log.recordFailure,
-		list:            recovered.segments,
-		activeIndex:     recovered.activeIndex,
+		directory:        d,
+		logID:            m.logID,
+		lastLegacyNumber: m.lastLegacyNumber,
+		segmentBytes:     int64(options.SegmentBytes),
+		runInBackground:  options.RunInBackground,
+		reportFailure:    log.recordFailure,
+		list:             recovered.segments,
+		activeIndex:      recovered.activeIndex,
 	}
 	if len(m.segments) == 0 {
 		// An empty segment grows until the first spare is ready, so Open pre-writes nothing.
 		return log, log.segments.addSegment(0)
 	}
 	log.segments.lastNumber = slices.Max(m.segments)
+	if log.segments.lastNumber == m.lastLegacyNumber {
+		// The next batch goes to a new segment. The next Open removes the unlisted spares.
+		log.segments.list = log.segments.list[:recovered.activeIndex+1]
+		return log, log.segments.addSegment(log.segments.segmentBytes)
+	}
 	return log, nil
 }
 

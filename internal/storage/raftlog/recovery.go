@@ -55,27 +55,29 @@ func loadManifest(d directory) (manifest, error) {
 
 // recovery reads the segments of a manifest in order and finds the log's end.
 type recovery struct {
-	directory directory
-	logID     uint64
-	replay    func(record []byte) error
+	directory        directory
+	logID            uint64
+	lastLegacyNumber segmentNumber
+	segmentBytes     int64
+	replay           func(record []byte) error
 
 	segments    []*segment
 	activeIndex int
 	nextStart   Position // of the next batch
 	end         Position // of the last replayed record
-	tornHeaders []headerLocation
-	// isDamaged is set if a power loss cannot explain what follows the last valid batch.
-	isDamaged bool
+	tornHeaders []extent
+	// damagedTails follow the last valid batch, and a power loss cannot explain them.
+	damagedTails []extent
 }
 
-type headerLocation struct {
-	number segmentNumber
-	offset int64
+type extent struct {
+	number              segmentNumber
+	offset, lengthBytes int
 }
 
 // recoverSegments replays the log and erases a torn batch at its end.
 func recoverSegments(d directory, m manifest, segmentBytes int64, replay func(record []byte) error) (*recovery, error) {
-	r := &recovery{directory: d, logID: m.logID, replay: replay, nextStart: m.start}
+	r := &recovery{directory: d, logID: m.logID, lastLegacyNumber: m.lastLegacyNumber, segmentBytes: segmentBytes, replay: replay, nextStart: m.start}
 	for index, number := range m.segments {
 		if err := r.readSegment(index, number); err != nil {
 			return nil, fmt.Errorf("segment=%s: %w", number.formatName(), err)
@@ -84,19 +86,24 @@ func recoverSegments(d directory, m manifest, segmentBytes int64, replay func(re
 	if r.end < m.start {
 		return nil, fmt.Errorf("%w: the oldest retained batch at position=%d is invalid", ErrCorrupt, m.start)
 	}
-	if r.isDamaged || r.isTruncated(segmentBytes) {
+	if len(r.damagedTails) > 0 || r.isTruncated() {
 		if err := d.markDamaged(); err != nil {
 			return nil, err
 		}
 	}
 	// A later write could otherwise supply the missing blocks of the torn batch.
-	for _, torn := range r.tornHeaders {
-		file, err := d.openSegment(torn.number)
+	for _, erased := range slices.Concat(r.tornHeaders, r.damagedTails) {
+		file, err := d.openSegment(erased.number)
 		if err != nil {
 			return nil, err
 		}
-		if err := errors.Join(writeDurably(file, make([]byte, blockBytes), torn.offset), file.Close()); err != nil {
+		if err := errors.Join(writeDurably(file, fillWithEmptySectors(make([]byte, erased.lengthBytes)), int64(erased.offset)), file.Close()); err != nil {
 			return nil, err
+		}
+	}
+	for _, s := range r.segments {
+		if s.number <= m.lastLegacyNumber {
+			s.sizeBytes = 0 // It takes no batch and is not recycled.
 		}
 	}
 	return r, nil
@@ -118,10 +125,6 @@ func (r *recovery) readSegment(index int, number segmentNumber) error {
 	r.segments = append(r.segments, current)
 	for offset := 0; offset < len(data); {
 		header, found := decodeBatchHeader(data[offset:], r.logID)
-		if !found && isDamagedHeader(data[offset:], r.logID, r.nextStart) {
-			r.isDamaged = true
-			r.tornHeaders = append(r.tornHeaders, headerLocation{number: number, offset: int64(offset)})
-		}
 		if !found || header.start < r.nextStart {
 			offset += blockBytes
 			continue
@@ -130,25 +133,32 @@ func (r *recovery) readSegment(index int, number segmentNumber) error {
 			return fmt.Errorf("%w: expected a batch at position=%d, but the next one has position=%d and offset=%d",
 				ErrCorrupt, r.nextStart, header.start, offset)
 		}
-		body, intact := decodeBody(data[offset:], header)
+		batch, batchBytes := data[offset:], header.limitBatchBytes(len(data))
+		storedBytes := roundUpToBlock(batchBytes)
+		if number > r.lastLegacyNumber {
+			batch, storedBytes = decodeSectors(batch, batchBytes), countStoredBytes(batchBytes)
+		}
+		body, intact := decodeBody(batch, header)
 		if !intact {
-			r.isDamaged = r.isDamaged || isDamagedBody(data[offset:], header)
-			r.tornHeaders = append(r.tornHeaders, headerLocation{number: number, offset: int64(offset)})
+			r.tornHeaders = append(r.tornHeaders, extent{number, offset, blockBytes})
 			offset += blockBytes
 			continue
 		}
 		if err := r.replayBatch(body); err != nil {
 			return err
 		}
-		r.activeIndex, current.end = index, r.end
-		offset = int(r.nextStart - current.start)
+		r.activeIndex, current.end, r.damagedTails = index, r.end, nil
+		r.nextStart += Position(storedBytes)
+		offset += storedBytes
+	}
+	if offset := int(r.nextStart - current.start); mayContinue && r.isDamagedTail(number, data, offset) {
+		r.damagedTails = append(r.damagedTails, extent{number, offset, roundUpToBlock(len(data) - offset)})
 	}
 	return nil
 }
 
 func (r *recovery) replayBatch(body []byte) error {
 	r.end = r.nextStart + Position(batchHeaderBytes+len(body))
-	r.nextStart += Position(roundUpToBlock(batchHeaderBytes + len(body)))
 	for len(body) > 0 {
 		record, remainder, err := decodeRecord(body)
 		if err != nil {

@@ -87,8 +87,8 @@ func TestUnknownFormatVersionIsRejectedAsNotCorrupt(t *testing.T) {
 		binary.LittleEndian.PutUint32(data[len(manifestMagic):], formatVersion+1)
 		return appendChecksum(data[:len(data)-checksumBytes])
 	})
-	if _, err := tryOpenFixture(t, fs); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format_version=2") {
-		t.Fatalf("err=%v, expected a refusal of format_version=2", err)
+	if _, err := tryOpenFixture(t, fs); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format_version=3") {
+		t.Fatalf("err=%v, expected a refusal of format_version=3", err)
 	}
 }
 

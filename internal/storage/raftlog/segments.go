@@ -27,11 +27,12 @@ type segment struct {
 
 // segmentSet owns the list of segments and the manifest that stores it.
 type segmentSet struct {
-	directory       directory
-	logID           uint64
-	segmentBytes    int64
-	runInBackground func(func())
-	reportFailure   func(error)
+	directory        directory
+	logID            uint64
+	lastLegacyNumber segmentNumber
+	segmentBytes     int64
+	runInBackground  func(func())
+	reportFailure    func(error)
 
 	closed atomic.Bool
 	// prewriteMutex is held by a running pre-write task and guards lastNumber.
@@ -109,7 +110,7 @@ func (s *segmentSet) ensureSpare() {
 	})
 }
 
-// addSegment appends a new segment of sizeBytes zeros to the list.
+// addSegment appends an empty segment of sizeBytes to the list.
 func (s *segmentSet) addSegment(sizeBytes int64) error {
 	s.prewriteMutex.Lock()
 	defer s.prewriteMutex.Unlock()
@@ -118,7 +119,7 @@ func (s *segmentSet) addSegment(sizeBytes int64) error {
 	}
 	s.lastNumber++
 	added := &segment{number: s.lastNumber, sizeBytes: sizeBytes}
-	if err := s.directory.createFile(added.number.formatName(), func(file vfs.File) error { return s.writeZeros(file, sizeBytes) }); err != nil {
+	if err := s.directory.createFile(added.number.formatName(), func(file vfs.File) error { return s.writeEmptySectors(file, sizeBytes) }); err != nil {
 		return err
 	}
 	added.fileID = s.directory.readSegmentFileID(added.number)
@@ -137,16 +138,16 @@ func (s *segmentSet) addSegment(sizeBytes int64) error {
 	return nil
 }
 
-func (s *segmentSet) writeZeros(file vfs.File, sizeBytes int64) error {
+func (s *segmentSet) writeEmptySectors(file vfs.File, sizeBytes int64) error {
 	if err := s.directory.configureSegment(file); err != nil {
 		return err
 	}
-	zeros := allocateBlocks(int(min(sizeBytes, prewriteChunkBytes)))
+	chunk := fillWithEmptySectors(allocateBlocks(int(min(sizeBytes, prewriteChunkBytes))))
 	for offset := int64(0); offset < sizeBytes; offset += prewriteChunkBytes {
 		if s.closed.Load() {
 			return ErrClosed
 		}
-		if err := writeDurably(file, zeros[:min(sizeBytes-offset, prewriteChunkBytes)], offset); err != nil {
+		if err := writeDurably(file, chunk[:min(sizeBytes-offset, prewriteChunkBytes)], offset); err != nil {
 			return err
 		}
 	}
@@ -158,7 +159,7 @@ func (s *segmentSet) writeZeros(file vfs.File, sizeBytes int64) error {
 func (s *segmentSet) replaceSegments(removedCount int, spares []*segment) error {
 	s.mutex.Lock()
 	list := slices.Concat(s.list[removedCount:], spares)
-	updated := manifest{logID: s.logID, start: list[0].start}
+	updated := manifest{logID: s.logID, start: list[0].start, lastLegacyNumber: s.lastLegacyNumber}
 	s.mutex.Unlock()
 	for _, listed := range list {
 		updated.segments = append(updated.segments, listed.number)

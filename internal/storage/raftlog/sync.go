@@ -55,7 +55,7 @@ func (l *Log) takeBatch() (batch []byte, start Position, err error) {
 	}
 	batch, start = l.batch, l.batchStart
 	l.batch, l.freeBuffer = l.freeBuffer, nil
-	l.batchStart += Position(roundUpToBlock(len(batch)))
+	l.batchStart += Position(countStoredBytes(len(batch)))
 	return batch, start, nil
 }
 
