@@ -66,7 +66,17 @@ func TestFaultyDiskAndLaggingReplicaWaitForTheIntactOne(t *testing.T) {
 	}
 }
 
-// The paused leader has missed an election, and would give the empty replica a snapshot.
+// hideLogPositions keeps all nodes from proving a rollback to this or a later time.
+func (s *script) hideLogPositions() {
+	s.cluster.Network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
+		header, _ := frame.Decode()
+		header.LogPosition = 0
+		copy(frame.Data, codec.Append(nil, &header))
+		return s.interceptFrame(frame)
+	}
+}
+
+// The isolated leader has missed an election, and would give the empty replica a snapshot.
 func TestReplicaRolledBackToBeforeItsFirstSnapshotSupportsNoDeposedLeader(t *testing.T) {
 	s := startScriptWith(t, quickRepair)
 	deposed, lost, intact := s.getInitialMembers(bob)
@@ -75,13 +85,7 @@ func TestReplicaRolledBackToBeforeItsFirstSnapshotSupportsNoDeposedLeader(t *tes
 	lost.Destroy()
 	faulty := s.awaitLearner(nil)
 	olderDisk := faulty.CopyDisk()
-	// No node can prove the rollback.
-	s.cluster.Network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
-		header, _ := frame.Decode()
-		header.LogPosition = 0
-		copy(frame.Data, codec.Append(nil, &header))
-		return s.interceptFrame(frame)
-	}
+	s.hideLogPositions()
 	offers.releaseMessages()
 	s.awaitReplacement(bob, lostID)
 
@@ -230,7 +234,7 @@ func TestContradictionIsDetectedAfterALostElection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startScriptWith(t, smallLogs)
 			lagging, intact, faulty := s.getInitialMembers(bob)
-			s.partitionHost(faulty, slices.Concat(s.cluster.Hosts[:3], s.cluster.Hosts[6:])...)
+			s.hideLogPositions()
 			olderDisk := faulty.CopyDisk()
 			crashHosts(lagging)
 			s.commitBatch(makeAdd(bob, 10))
