@@ -51,8 +51,7 @@ func MoveNode(current *directory.Directory, id kv.NodeID, address string) *direc
 // later nodes, so two running nodes cannot displace each other forever.
 func ReinstateNode(current *directory.Directory, id kv.NodeID) *directory.Directory {
 	node := current.FindNode(id)
-	hasSuccessor := node.State == directory.NodeDecommissioning &&
-		slices.ContainsFunc(current.Nodes[id:], func(later directory.Node) bool { return later.Address == node.Address && later.IsMember() })
+	hasSuccessor := node.State == directory.NodeDecommissioning && hasLaterMemberAtAddress(current, node)
 	if node.Retired || (node.HasAddress() && !hasSuccessor) {
 		return nil
 	}
@@ -62,6 +61,10 @@ func ReinstateNode(current *directory.Directory, id kv.NodeID) *directory.Direct
 	}
 	displaceNodes(next.Nodes[id:], node.Address)
 	return next
+}
+
+func hasLaterMemberAtAddress(d *directory.Directory, node *directory.Node) bool {
+	return slices.ContainsFunc(d.Nodes[node.ID:], func(later directory.Node) bool { return later.Address == node.Address && later.IsMember() })
 }
 
 // displaceNodes skips a decommissioning node, which is already replaced without the repair delay.

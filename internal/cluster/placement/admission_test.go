@@ -67,6 +67,9 @@ func TestReturningDecommissioningNodeDisplacesItsSuccessor(t *testing.T) {
 	d := buildDirectory(t, 3).MakeSuccessor()
 	d.FindNode(1).State = directory.NodeDecommissioning
 	_, next, _ := AdmitNode(d, 99, "host-1", "a")
+	if _, err := SetNodeState(&LoadReport{Directory: next}, 1, directory.NodeActive); err == nil {
+		t.Fatal("node 1 was activated, although node 4 has its address")
+	}
 	if next = ReinstateNode(next, 1); next == nil || next.FindNode(1).State != directory.NodeDecommissioning || ReinstateNode(next, 1) != nil {
 		t.Fatalf("directory=%+v, expected one change after which node 1 is still decommissioning", next)
 	}

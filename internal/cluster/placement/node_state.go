@@ -23,6 +23,8 @@ func SetNodeState(s *LoadReport, id kv.NodeID, state directory.NodeState) (*dire
 		return nil, fmt.Errorf("node %d has left the cluster", id)
 	case state == directory.NodeDraining && node.State == directory.NodeDecommissioning:
 		return nil, fmt.Errorf("node %d is being decommissioned; activate it first", id)
+	case state == directory.NodeActive && node.State == directory.NodeDecommissioning && hasLaterMemberAtAddress(s.Directory, node):
+		return nil, fmt.Errorf("node %d cannot be activated, because another store has joined at its address=%s", id, node.Address)
 	case state == directory.NodeDraining && report == nil:
 		return nil, fmt.Errorf("node %d does not answer", id)
 	case state == directory.NodeDraining:
