@@ -43,7 +43,7 @@ type Disk struct {
 	fileID uint64
 }
 
-func newDisk() Disk { return Disk{store: vfs.NewCrashableMem(), log: vfs.NewCrashableMem()} }
+func newDisk() Disk { return Disk{store: vfs.NewCrashableMem(), log: vfs.NewCrashableMem(), fileID: 1} }
 
 func (d Disk) cloneSynced() Disk {
 	return Disk{d.nodeID, d.store.CrashClone(vfs.CrashCloneCfg{}), d.log.CrashClone(vfs.CrashCloneCfg{}), d.fileID}

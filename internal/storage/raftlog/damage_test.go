@@ -100,3 +100,22 @@ func TestCopiedLogDiffersFromRenamedLog(t *testing.T) {
 		}
 	}
 }
+
+func TestRecycledSegmentIsNotACopy(t *testing.T) {
+	options := Options{
+		Directory: testDirectory, FS: vfs.NewMem(), SegmentBytes: testSegmentBytes,
+		RunInBackground: func(task func()) { task() }, ReadFileID: func(path string) uint64 { return uint64(computeChecksum([]byte(path))) },
+	}
+	log, err := Open(options, func([]byte) error { return nil })
+	requireNoError(t, err)
+	for range 5 * testSegmentBytes / blockBytes {
+		log.Append([]byte("record"))
+		end, err := log.Sync()
+		requireNoError(t, err)
+		requireNoError(t, log.Truncate(end))
+		active := log.GetSegmentFile()
+		if expected := log.segments.directory.readSegmentFileID(segmentNumber(active.Number)); active.FileID != expected {
+			t.Fatalf("segment_file=%+v, expected file_id=%d", active, expected)
+		}
+	}
+}

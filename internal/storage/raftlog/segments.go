@@ -207,7 +207,7 @@ func (s *segmentSet) selectReleased(before Position) (recycled []*segment, obsol
 			break
 		}
 		if released.sizeBytes == s.segmentBytes && s.countSpares()+len(recycled) < maxSpareCount {
-			recycled = append(recycled, &segment{number: released.number, sizeBytes: released.sizeBytes})
+			recycled = append(recycled, &segment{number: released.number, fileID: released.fileID, sizeBytes: released.sizeBytes})
 		} else {
 			obsolete = append(obsolete, released.number)
 		}
