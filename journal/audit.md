@@ -371,3 +371,28 @@ The decommission, growth and backup scenarios each passed once with these change
 At bdcec18, the last change to the product's code: the black-box audit passed its 6 scenarios and 18 checks, and simulation seeds
 1 to 10,008 passed. A few commits earlier, with the same node and client code, every `chaos` scenario passed on 9 nodes:
 ten scenarios once in each layout, and `rebalance` six times.
+
+## Review of the tests changed from 9d3c639 to 787578d
+
+A model that wrote none of these changes read each diff up to the renaming commits, which it did not review.
+
+| Change | Verdict |
+|---|---|
+| `deliberateStops` in the frame fuzzer | As strict as intended. The old pattern named a message that the coordinator no longer had at 9d3c639. The new one matches only that same panic |
+| `TestRecoveryCostIsTheSameFor50And500Readers` waits for two pushes | As strict. The counts are still exact, and the longer wait counts toward the same 1 s limit |
+| `permanent_death`: an operator abandons a dead node after 10 s | As strict for answers and convergence. Weaker for availability, as the rule for restarts requires. It excuses any wait for a dead node, also a needless one; two scripts in `restart_test.go` cover those |
+| `retired_node_return`: the returning node may keep its data | Follows the product. It no longer requires a quarantine, and does not forbid a premature one. `displacement_test.go` checks both |
+| `placement/admission_test.go` | Follows the product and checks every node. The retired store's request now fails for its address too, so that assertion no longer tested retirement. Restored: it uses the registered address |
+| The corrupt store of `TestDamagedDataIsQuarantinedAndReplaced` also loses its parity | As strict: more damage and the same assertions |
+| `verify_test.go`: a block with 23 instead of 60 times the row limit | As strict in its error and its allocation limit. Rows now have a timestamp, so fewer fit a block. Three cases are new |
+| `TestStalledConnectionDelaysNoOtherAndIsEnded` | Equal: it sends 64 MiB into a queue of 80 MiB, as before |
+| A repeated batch, and the timestamps of restored fixtures | Stricter |
+| The other changes | New arguments or new cases |
+
+The reviewer then changed these tests itself, and no other model has checked them.
+
+| Change | Reason |
+|---|---|
+| The operator also acts in the `disk_wipe` and `retired_node_return` rounds. `TestReplicasStopWaitingForANodeWhoseDataIsLost` corrupts the log instead of wiping the disk | Weaker for availability: an empty disk no longer ends the wait. A new script requires that wait |
+| `raftlog/damage_test.go` uses a really recycled segment | It now also requires damaged bytes there, and zeros, to be reported |
+| The test of an unknown log version expects 3, and `injectFrame` uses the sender's run | The formats changed |

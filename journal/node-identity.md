@@ -66,5 +66,3 @@ The fifth checks that two nodes can still swap addresses.
 
 - A clone and its original on different sides of a partition cannot detect each other. To the peers on each side, that
   is a move or a restart while a zone is down.
-- If a clone takes over from a partitioned original and then stops, the transport admits the original again. Its frames
-  are accepted until the next heartbeat reply tells it that it is outdated.

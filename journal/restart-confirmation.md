@@ -30,7 +30,7 @@ The first model exceeded 4 million states. With one lagging node, and one node t
 ## Failures on the way
 
 - Two intact nodes could wait for an emptied third, whose replacement needs the system group that waits. A request to join at
-  a node's address therefore abandons that node, through heartbeats.
+  a node's address therefore abandoned that node, through heartbeats. The review below narrowed that.
 - 5 of 1,200 seeds waited forever for a voter that did not exist, because the directory had dropped it before its node created
   it. Such a node now sends an empty report.
 - In 2 of 1,200 seeds a replica waits for a node whose machine is gone. That is intended, so the simulation abandons the node
@@ -45,9 +45,27 @@ The first model exceeded 4 million states. With one lagging node, and one node t
 | 1,200 seeds, 602 of them with a disk fault round | None of those rounds fails. Three seeds fail before it: two in a decommission, one on latency before any restart |
 | `kill -9` of all nodes under load, then two zones start (8 shared cores, one run each) | Every range serves after 1.1 s with 6 nodes and 200 ranges, and after 3.8 s with 3 nodes and 20,000 groups |
 
+## Defects that a review found
+
+A model that wrote none of the above reviewed it.
+
+| Defect | Fix | Options not built |
+|---|---|---|
+| An append and a direct acknowledgement of a leader's previous run committed an entry after the follower's report. Frames of a superseded clone counted too | Frames carry the incarnation, and shards drop those of a superseded run. A peer reports once the new run is durable. A heartbeat reply passes the same run check as a heartbeat | A fence at the reported term misses a follower that had not reached the leader's term |
+| A rollback to before a replica's first snapshot gave a deposed leader a lease. The script read 100 instead of 110 | A new replica on a restarted node needs the reports of both other zones. A move to such a node therefore waits while a zone is down | Confirming after the snapshot is too late, because its acknowledgement carries the promise |
+| An empty store at a node's address abandoned that node, whose volume might only be unmounted | A join names the store that its data directory has quarantined, and only that ends the wait. A wiped disk needs the operator | Without any automatic step, the original fault would leave the two intact nodes waiting for the quarantined one |
+| Zeros, or several damaged bits in a recycled segment, read as a torn batch | A checksum in every sector, also in pre-written ones, for 0.8% of the log's bytes. It replaces the one-bit syndrome and the search for zeros | Erasing recycled segments doubles the log's writes. A marker after each sync costs a second write |
+| A snapshot replaced contradicted entries | Checkpoints and offers carry the entries at the last 32 term changes | |
+| Two replicas reused a term that only the third knew, so different entries had one index and term | A replica that lacks a voter's report and finds no leader skips a random number of terms | A fixed number collides if the lost history has skipped too |
+| A recycled segment lost its file ID. Every later restart looked like a copy and waited for all three zones | The ID is kept. The simulation missed this because its file IDs were zero, and the runs with processes evidently ended before a recycled segment became active | |
+
+The test of the delayed acknowledgement first passed without its fix, because the follower had already campaigned.
+
+The three seeds that failed above had two causes. A decommissioning node that returned left the store that had joined at its
+address listed as active, and placement waited for that store. A peer dropped its responses to a node that its directory did not
+list yet, and the call was re-sent only after 1 s. A later seed activated a decommissioning node whose address another store had.
+
 ## Not covered
 
-- Damage of several bits in the last batch of a recycled segment reads as a torn write. Checksums per sector would expose it.
-- An append and a delegation of a leader's previous run can reach a follower after its log report, which then lacks that entry.
-  A loss also needs that leader's disk to have lost the entry.
-- A rollback to before a replica's first snapshot leaves an empty replica, which accepts a snapshot without log reports.
+- A disk that drops its last synced writes leaves what a power loss leaves.
+- An abandoned node that returns can prove a peer's rollback while it is contradicted itself. The group then has one voter left.

@@ -29,7 +29,7 @@ func TestNewStoreDisplacesTheNodeAtItsAddressOnce(t *testing.T) {
 		t.Errorf("repeated request: id=%d directory=%+v error=%v, expected node 4 and no change", id, unchanged, err)
 	}
 	next.FindNode(1).Retired = true
-	if _, _, err := AdmitNode(next, 1, "host-9", "a"); err == nil || ReinstateNode(next, 1) != nil {
+	if _, _, err := AdmitNode(next, 1, "host-1", "a"); err == nil || ReinstateNode(next, 1) != nil {
 		t.Error("the retired store was admitted again")
 	}
 }
