@@ -19,7 +19,7 @@ const (
 	// state is in the cache. No response waits for them.
 	followerApplyDelay = 4 * time.Millisecond
 	// applyBytesPerPass takes about 250 µs.
-	applyBytesPerPass = 32 << 10
+	applyBytesPerPass = 12 << 10
 	// A pass also applies at least 1/backlogDivisor of the backlog, which therefore stays
 	// below backlogDivisor times what one batch of events can commit.
 	backlogDivisor = 4

@@ -48,14 +48,15 @@ func (k *counter) code(c *codec.Codec) {
 	})
 }
 
-func (s *State) addPending(lock *command.Lock) {
+// addPending returns the counter of the lock's last add, or nil.
+func (s *State) addPending(lock *command.Lock) (k *counter) {
 	bases := lock.Bases
 	for index := range lock.Prepare.Writes {
 		write := &lock.Prepare.Writes[index]
 		if write.Effect != kv.EffectAdd {
 			continue
 		}
-		k := s.counters.findCounter(write.Key)
+		k = s.counters.findCounter(write.Key)
 		hasBase := len(bases) > 0 && int(bases[0].WriteIndex) == index
 		if k == nil {
 			k = s.freeCounters.Take()
@@ -73,6 +74,7 @@ func (s *State) addPending(lock *command.Lock) {
 		}
 		k.pendingLockTimestamps = append(k.pendingLockTimestamps, lock.LockTimestamp)
 	}
+	return k
 }
 
 func (k *counter) insertDelta(timestamp hlc.Timestamp, amount int64, metricSet *metrics.Set) {
@@ -83,30 +85,31 @@ func (k *counter) insertDelta(timestamp hlc.Timestamp, amount int64, metricSet *
 	k.deltas = slices.Insert(k.deltas, index, delta{timestamp: timestamp, amount: amount})
 }
 
-// removePending ends the adds of a resolved lock and stores the sums that are now final.
 func (s *State) removePending(lock *command.Lock) {
 	for index := range lock.Prepare.Writes {
-		write := &lock.Prepare.Writes[index]
-		if write.Effect != kv.EffectAdd {
-			continue
+		if write := &lock.Prepare.Writes[index]; write.Effect == kv.EffectAdd {
+			s.removePendingAdd(s.counters.findCounter(write.Key), lock.LockTimestamp)
 		}
-		k := s.counters.findCounter(write.Key)
-		position, _ := slices.BinarySearch(k.pendingLockTimestamps, lock.LockTimestamp)
-		k.pendingLockTimestamps = slices.Delete(k.pendingLockTimestamps, position, position+1)
-		storedCount := 0
-		for _, d := range k.deltas {
-			if len(k.pendingLockTimestamps) > 0 && d.timestamp >= k.pendingLockTimestamps[0] {
-				break
-			}
-			k.base = s.getBase(write.Key, k) + d.amount
-			s.session.Put(write.Key, kv.Version{Timestamp: d.timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)})
-			storedCount++
+	}
+}
+
+// removePendingAdd ends a resolved add and stores the sums that are now final.
+func (s *State) removePendingAdd(k *counter, lockTimestamp hlc.Timestamp) {
+	position, _ := slices.BinarySearch(k.pendingLockTimestamps, lockTimestamp)
+	k.pendingLockTimestamps = slices.Delete(k.pendingLockTimestamps, position, position+1)
+	storedCount := 0
+	for _, d := range k.deltas {
+		if len(k.pendingLockTimestamps) > 0 && d.timestamp >= k.pendingLockTimestamps[0] {
+			break
 		}
-		k.deltas = slices.Delete(k.deltas, 0, storedCount)
-		if len(k.pendingLockTimestamps) == 0 {
-			s.counters.removeCounter(k)
-			s.freeCounters.Free(k)
-		}
+		k.base = s.getBase(k.key, k) + d.amount
+		s.session.Put(k.key, kv.Version{Timestamp: d.timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)})
+		storedCount++
+	}
+	k.deltas = slices.Delete(k.deltas, 0, storedCount)
+	if len(k.pendingLockTimestamps) == 0 {
+		s.counters.removeCounter(k)
+		s.freeCounters.Free(k)
 	}
 }
 

@@ -127,7 +127,14 @@ func (s *State) decodeWindow(commands []byte) (window []decodedCommand, remainin
 
 func (s *State) prefetchTransactionState(id kv.TransactionID) {
 	if e := s.findTransactionState(id); e != nil {
-		if prefetch.LoadBytes(e.firstLock); e.extra != nil {
+		if e.soleCounter != nil {
+			prefetch.LoadLine(&e.soleCounter.pendingLockTimestamps)
+			prefetch.LoadLine(&e.soleCounter.base)
+			prefetch.LoadLine(&e.soleCounter.firstDelta)
+		} else {
+			prefetch.LoadBytes(e.firstLock)
+		}
+		if e.extra != nil {
 			prefetch.LoadLine(e.extra)
 		}
 	}
@@ -169,7 +176,9 @@ func (s *State) applyLock(lock *command.Lock, encoded []byte) {
 	prepare := &lock.Prepare
 	e := s.getOrCreateTransactionState(prepare.Transaction.ID)
 	e.appendLock(s.buffers.CopyBytes(encoded), lock)
-	s.addPending(lock)
+	if k := s.addPending(lock); len(prepare.Writes) == 1 {
+		e.soleCounter, e.soleDelta = k, prepare.Writes[0].Delta
+	}
 	if prepare.Staging != nil {
 		s.setRecordCommand(e, encoded)
 		e.extra.status = RecordStatus{Timestamp: lock.LockTimestamp}
@@ -211,13 +220,18 @@ func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 	if e == nil {
 		return
 	}
-	if !e.hasSeveralLocks() {
-		for lock := range e.iterateLocks(&s.storedDecoder) {
-			s.commitWrites(lock, commitTimestamp, nil)
-			s.removePending(lock)
-		}
-	} else {
+	switch {
+	case e.hasSeveralLocks():
 		s.resolveSeveralLocks(e, commitTimestamp)
+	case e.soleCounter != nil:
+		if commitTimestamp != 0 {
+			e.soleCounter.insertDelta(commitTimestamp, e.soleDelta, s.metrics)
+		}
+		s.removePendingAdd(e.soleCounter, e.minLockTimestamp)
+	case e.firstLock != nil:
+		lock := decodeStored(&s.storedDecoder, e.firstLock).(*command.Lock)
+		s.commitWrites(lock, commitTimestamp, nil)
+		s.removePending(lock)
 	}
 	if e.hasRecord() {
 		s.freeLocks(e)

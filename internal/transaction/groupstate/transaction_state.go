@@ -22,6 +22,10 @@ type transactionState struct {
 	// minLockTimestamp and lockCount summarize the locks, so that a sweep decodes none.
 	minLockTimestamp hlc.Timestamp
 	lockCount        int
+	// soleCounter and soleDelta may be set if the only lock is one add, whose resolution
+	// then needs no decoding and no lookup. A counter outlives its pending adds.
+	soleCounter *counter
+	soleDelta   int64
 	// extra is nil for the usual single Lock without a record.
 	extra *extraTransactionState
 }
@@ -58,6 +62,7 @@ func (e *transactionState) getOrCreateExtra() *extraTransactionState {
 
 // appendLock takes the ownership of encoded, which is the encoding of lock.
 func (e *transactionState) appendLock(encoded []byte, lock *command.Lock) {
+	e.soleCounter = nil
 	e.lockCount += len(lock.Prepare.Writes) + len(lock.Prepare.ReadSpans)
 	if e.firstLock == nil {
 		e.firstLock, e.minLockTimestamp = encoded, lock.LockTimestamp
@@ -73,7 +78,7 @@ func (e *transactionState) appendEncodedLock(encoded []byte, decoder *command.De
 
 func (w *Workspace) freeLocks(e *transactionState) {
 	w.buffers.FreeBytes(e.firstLock)
-	if e.firstLock, e.lockCount = nil, 0; e.extra != nil {
+	if e.firstLock, e.soleCounter, e.lockCount = nil, nil, 0; e.extra != nil {
 		for _, encoded := range e.extra.laterLocks {
 			w.buffers.FreeBytes(encoded)
 		}
