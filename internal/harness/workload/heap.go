@@ -1,7 +1,7 @@
 package workload
 
 import (
-	"os"
+	"bytes"
 	"runtime"
 	"sync/atomic"
 )
@@ -21,10 +21,11 @@ func touchHeap() {
 	runtime.GC()
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
-	const maxBytes = 256 << 20
-	garbage := make([]byte, min(statistics.NextGC-statistics.HeapAlloc, maxBytes))
-	for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
-		garbage[offset] = 1
+	// One large block would skip the free pages between live objects, which the load uses first.
+	const maxBytes, blockBytes = 256 << 20, 8 << 10
+	garbage := make([][]byte, min(statistics.NextGC-statistics.HeapAlloc, maxBytes)/blockBytes)
+	for index := range garbage {
+		garbage[index] = bytes.Repeat([]byte{1}, blockBytes)
 	}
 	runtime.KeepAlive(garbage)
 	runtime.GC()
