@@ -1,0 +1,48 @@
+# Overload and deadlines
+
+**Problem.** At twice the peak with 1 s timeouts and no fault, 1,500 to 1,800 commits were ambiguous. Admission limited
+the number of requests and ignored their timeouts, and no node sees the queues of the client's process.
+
+**Why the checks missed it.** `chaos --scenario overload` used only the 5 s timeout, which exceeds the queueing time that
+the fixed limits permit, and an ambiguous transfer was no violation. It now is one, and a last phase uses 1 s.
+
+## The rule
+
+Client and node predict latency from recent commits and the requests in progress (`internal/base/congestion`), and reject what
+would take more than a tenth of its timeout. On 3 nodes and 5 cores, 50f50c1 cut ambiguous commits from 25,612 to 0 and raised
+commits from 2,708 to 9,295/s, at 48,400/s offered and a peak of 16,136/s. That was not enough on 9 nodes.
+
+Each figure is one run of 6 or 7 s on 32 cores, with 100,000 accounts and `--timeout 1s`. Other changes raised the peak meanwhile.
+
+| Version | Peak/s | Offered/s | Committed/s | Ambiguous |
+|---|---|---|---|---|
+| 50f50c1 | 59,958 | 280,000 | 28,775 | 8 |
+| + a cheaper generator, and the backlog allowance | 63,816 | 240,000 | 50,412 | 5 |
+| + half of the timeout reserved under overload (not kept) | not measured | 240,000 | 31,623; 45,185 | 0; 4,399 |
+| + the five changes below (78e82f2) | 68,685 | 240,000 | 66,528; 48,539 with 6 generator processors | 0; 0 |
+| The same, later | 85,423 | 256,269 | 78,865; 64,988 | 0; 0 |
+
+The five changes were measured only together:
+
+- **Reads are rejected too.** They count as requests in progress, so unlimited reads displace commits.
+- **The client is stricter than the nodes.** The larger reserve shortened the timeout that nodes saw, so they rejected first:
+  over 620,000 requests per run, against 5,500 to 36,000 now.
+- **Only the ID's deadline is shortened under overload.** A late batch starts its abort earlier, and the request keeps its timeout.
+- **Every attempt is checked,** because a retry has less time left.
+- **A generator worker yields after 16 arrivals.** In the run with 4,399 ambiguous commits, workers returned 0.2 to 0.6 s after
+  their deadlines. The likely cause is that workers whose calls failed at once never yielded. No rule helps a process that
+  does not run its callers.
+
+With the 5 s timeout, overload commits 75% and 79% of the peak (4 s runs), short of the goal of 80%. The first two seconds of one run
+were the slow ones, while the longer queues filled. A tighter limit for long timeouts was not tried, because it could reject the backlog
+of a zone outage.
+
+## A stall is not overload
+
+After a stall, the first commits are slow although they began with few requests in progress, so the prediction for the backlog is
+far too high. The two cases differ in that a backlog shrinks by itself. An episode of congestion therefore admits 1.5 times its
+initial requests, falling to zero in 2 s. A fixed delay before any rejection was considered, but at three times the peak the queue
+grows by 2 s per second.
+
+At 25,000/s on 9 nodes with `--timeout 1s`, a pause of one node for about 0.2 s and then the kill of another failed no transfer or
+read. Nodes rejected 7 requests, whose retries succeeded.
