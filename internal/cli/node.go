@@ -60,7 +60,7 @@ If they have none yet, it waits for 'parakv init'.`,
 	_ = flags.MarkDeprecated("log-core", "it has no effect, because the event loops write the log") // It fails only for an unknown flag.
 	flags.DurationVar(&config.SpinTime, "spin-time", 0, "how long an event loop polls after an event before it sleeps (default: 50µs, or 1ms on a dedicated core)")
 	flags.DurationVar(&config.BatchInterval, "batch-interval", 0, "least average time between the batches of an event loop; saves CPU if nodes share cores")
-	flags.Int64Var(&config.CacheBytes, "cache-bytes", server.DefaultCacheBytes, "size limit of the block cache; the key filter and the version cache add up to 5/8 as much")
+	flags.Int64Var(&config.CacheBytes, "cache-bytes", server.DefaultCacheBytes, "size limit of the block cache; the key filter and the version cache add up to 3/4 as much")
 	flags.Uint64Var(&config.MemtableBytes, "memtable-bytes", server.DefaultMemtableBytes, "size at which the write buffer is flushed")
 	flags.DurationVar(&config.ZoneDelay, "zone-delay", 0, "for tests: one-way delay on every link to another zone")
 	flags.DurationVar(&config.ZoneJitter, "zone-jitter", 0, "for tests: upper bound of a random extra delay to another zone")

@@ -15,7 +15,7 @@ const maxBatchInterval = 5 * time.Millisecond
 func (o Options) listSharedArguments() []string {
 	// The nodes share one memory budget, within bounds that keep each node useful.
 	const mebibyte = 1 << 20
-	cacheBytes := min(max(4096/o.NodeCount, 32), 512) * mebibyte
+	cacheBytes := min(max(2048/o.NodeCount, 32), 512) * mebibyte
 	memtableBytes := min(max(1536/o.NodeCount, 16), 128) * mebibyte
 	// Nodes that have fewer than two cores each must batch instead of waking each other.
 	var batchInterval time.Duration

@@ -23,7 +23,7 @@ const (
 	minOutcomePeriod     = 10 * time.Millisecond
 	// The key filter and the version cache take up to CacheBytes divided by these.
 	keyFilterDivisor    = 2
-	versionCacheDivisor = 8
+	versionCacheDivisor = 4
 	// levelZeroDepth is how many flushes one compaction merges.
 	levelZeroDepth = 16
 	// pebbleFormat is the last format with row blocks. The columnar writer passes each
@@ -40,7 +40,7 @@ type Options struct {
 	// FS is the file system; nil is the disk.
 	FS vfs.FS
 	// CacheBytes limits the block cache; 0 is 256 MiB. The key filter and the
-	// version cache add up to 5/8 as much. All three grow on use.
+	// version cache add up to 3/4 as much. All three grow on use.
 	CacheBytes int64
 	// MemtableBytes is the size at which the write buffer is flushed; 0 is 32 MiB.
 	// It grows on use. A slow disk lets the buffers reach 4 times as much.
