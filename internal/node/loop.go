@@ -161,6 +161,7 @@ func (l *loop) run() time.Duration {
 		dueAt = min(dueAt, frame.dueAt)
 	}
 	finishedAt := l.context.ReadMonotonic()
+	l.context.Load.ObserveRun(l.context.Now, finishedAt)
 	l.context.Metrics.Observe(metrics.StageEventBatch, finishedAt-l.context.Now)
 	return max(0, dueAt-finishedAt)
 }

@@ -3,8 +3,12 @@ package pacing
 import "time"
 
 const (
-	// StepInterval is the time between the batches of a busy coordinator.
-	StepInterval = 250 * time.Microsecond
+	// A step is the time between the batches of a busy coordinator. It doubles with the
+	// load of its loop, so that longer steps still end at instants of the shorter ones.
+	minStep = 250 * time.Microsecond
+	maxStep = 4 * minStep
+	// A busy group waits a step divided by this for the other batches of that step.
+	entryWindowDivisor = 5
 	// ResolutionInterval is how long a busy coordinator collects the resolutions of
 	// committed adds and insertions, so that one call carries many.
 	ResolutionInterval = 2 * time.Millisecond

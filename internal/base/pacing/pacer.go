@@ -20,10 +20,22 @@ type Pacer struct {
 // ScheduleBatch returns when to send a batch whose first item arrives at now. sharedTime
 // is that instant on a clock that the senders roughly agree on; it affects only speed.
 func (p *Pacer) ScheduleBatch(now, sharedTime, interval time.Duration) time.Duration {
-	isBusy := p.idleAt-now > burstCount*idleGap
-	p.idleAt = min(max(p.idleAt, now)+idleGap, now+2*burstCount*idleGap)
-	if !isBusy {
+	if !p.countBatch(now) || interval == 0 {
 		return now
 	}
 	return now + interval - sharedTime.Abs()%interval
+}
+
+// ScheduleEntry returns when to propose an entry whose first awaited command arrives at now.
+func (p *Pacer) ScheduleEntry(now, step time.Duration) time.Duration {
+	if !p.countBatch(now) {
+		return now
+	}
+	return now + step/entryWindowDivisor
+}
+
+func (p *Pacer) countBatch(now time.Duration) (isBusy bool) {
+	isBusy = p.idleAt-now > burstCount*idleGap
+	p.idleAt = min(max(p.idleAt, now)+idleGap, now+2*burstCount*idleGap)
+	return isBusy
 }

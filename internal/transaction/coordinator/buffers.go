@@ -21,7 +21,7 @@ type transactionBuffers struct {
 	transaction transaction
 	// The handlers are bound to transaction once, because a method value allocates.
 	handlePrepareResult, handleRecordOutcome router.Handler
-	checkWound                               func()
+	checkWound, stageCommit                  func()
 
 	firstStep    step
 	steps        [1]*step
@@ -48,6 +48,7 @@ func (c *Coordinator) allocateTransaction() *transaction {
 	t := &b.transaction
 	if b.checkWound == nil {
 		b.handlePrepareResult, b.handleRecordOutcome, b.checkWound = t.handlePrepareResult, t.handleRecordOutcome, t.checkWound
+		b.stageCommit = t.stageCommit
 	}
 	*t = transaction{
 		Coordinator: c, buffers: b, steps: b.steps[:0], callers: b.callers[:0], calls: router.MakeCallSet(b.calls[:0]),

@@ -81,7 +81,7 @@ func (t *transaction) commit() {
 
 func (t *transaction) stageCommit() {
 	t.refreshRoutes()
-	if !t.checkAvailability(t.written, t.stageCommit) {
+	if !t.checkAvailability(t.written, t.buffers.stageCommit) {
 		return
 	}
 	prepares := t.buildPrepares(t.written, t.readSpans, !t.isTwoRound)

@@ -38,6 +38,8 @@ type Context struct {
 	// RunInBackground runs work off the loop and then done on the loop.
 	RunInBackground func(work, done func())
 
+	Load pacing.LoadMeter
+
 	batchResult wire.BatchResult
 }
 

@@ -79,8 +79,7 @@ type Leaseholder struct {
 	entry    command.EntryBuilder
 	next     *proposal
 	proposed []*proposal
-	// pacedAt is the earliest time for the next entry.
-	pacedAt time.Duration
+	pacer    pacing.Pacer
 
 	handoverState
 	writeUsage

@@ -15,15 +15,6 @@ import (
 // the end of the batch of events.
 const targetEntryBytes = 512 << 10
 
-const (
-	// entryInterval is the least average time between a group's entries. An entry
-	// costs seven messages, and a more frequent one would only wait for the log's
-	// previous sync (journal/event-loop.md).
-	entryInterval = time.Millisecond
-	// burstEntryCount is how many entries may be proposed ahead of that pace.
-	burstEntryCount = 8
-)
-
 // proposal is what the leaseholder does when one entry is applied.
 type proposal struct {
 	commands  []proposedCommand
@@ -33,8 +24,9 @@ type proposal struct {
 	decisions               []decisionResponse
 	// recordKeys backs the keys of decisions.
 	recordKeys []byte
-	proposedAt time.Duration
-	byteCount  int
+	// dueAt is set by the first FlushPaced after isDue.
+	dueAt, proposedAt time.Duration
+	byteCount         int
 	// directoryVersion is that of the entry's last UpdateDirectory, or zero.
 	directoryVersion uint64
 	// isDue is unset while the entry has only commands that nobody waits for.
@@ -111,16 +103,18 @@ func (l *Leaseholder) MeasureConsensus(done func(time.Duration)) {
 	l.next.isDue = true
 }
 
-// FlushPaced is Flush, unless the group has proposed too many entries lately. It
+// FlushPaced is Flush, unless the entry waits for the rest of a step. It
 // then returns the time at which to call it again, and otherwise zero.
 func (l *Leaseholder) FlushPaced() (retryAt time.Duration) {
 	if !l.next.isDue {
 		return 0
 	}
-	if l.Context.Now < l.pacedAt {
-		return l.pacedAt
+	if l.next.dueAt == 0 {
+		l.next.dueAt = l.pacer.ScheduleEntry(l.Context.Now, l.Context.Load.GetStep())
 	}
-	l.pacedAt = max(l.pacedAt, l.Context.Now-burstEntryCount*entryInterval) + entryInterval
+	if l.Context.Now < l.next.dueAt {
+		return l.next.dueAt
+	}
 	l.Flush()
 	return 0
 }
