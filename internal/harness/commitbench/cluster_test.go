@@ -94,8 +94,10 @@ func (c *cluster) startHost(id kv.NodeID, initial *directory.Directory) *host {
 		OnDataLoss: func(cause error) { c.t.Errorf("node=%d reported data loss: %v", id, cause) },
 	})
 	testcheck.RequireNoError(c.t, err)
-	h.node.SetSendFilter(func(kv.NodeID, wire.Message) bool {
-		c.messageCount++
+	h.node.SetSendFilter(func(_ kv.NodeID, message wire.Message) bool {
+		if message.GetKind() != wire.KindPrepare { // The filter also sees the items of a batch.
+			c.messageCount++
+		}
 		return false
 	})
 	var stopSyncs func()

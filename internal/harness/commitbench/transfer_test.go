@@ -29,8 +29,8 @@ var (
 
 // budgets has the highest permitted cost of a transfer, by unit.
 var budgets = map[string]float64{
-	"allocs/op":   175,
-	"messages/op": 36,
+	"allocs/op":   12,
+	"messages/op": 32,
 }
 
 // readTotals returns the cost of everything so far, by the unit of its quotient per transfer.
