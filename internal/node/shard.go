@@ -19,6 +19,7 @@ type shard struct {
 	host        *replica.Host
 	coordinator *coordinator.Coordinator
 	resolver    *recovery.Resolver
+	bulkReads   []wire.Envelope
 	nextTickAt  time.Duration
 }
 
@@ -61,7 +62,7 @@ func (s *shard) observeLiveness() {
 func (s *shard) handle(envelope *wire.Envelope) {
 	if push, isPush := envelope.Body.(*wire.Push); isPush {
 		s.coordinator.HandlePush(envelope, push)
-	} else {
+	} else if !s.queueBulkRead(envelope) {
 		s.host.Handle(envelope)
 	}
 }
@@ -82,6 +83,7 @@ func (s *shard) flush() {
 
 func (s *shard) finishBatch() time.Duration {
 	s.host.ApplyEntries()
+	s.serveBulkReads()
 	s.flush()
 	s.host.CommitWrites()
 	s.coordinator.RecycleTransactions()
@@ -90,6 +92,8 @@ func (s *shard) finishBatch() time.Duration {
 
 func (s *shard) getNextTickTime() time.Duration {
 	switch flushAt, isPaced := s.host.GetNextFlushTime(); {
+	case len(s.bulkReads) > 0:
+		return s.context.Now
 	case isPaced:
 		return min(flushAt, s.nextTickAt)
 	case s.router.IsIdle() && s.coordinator.IsIdle() && s.host.IsIdle():
