@@ -1,4 +1,16 @@
-// Package coordinator runs clients' requests: transactions with parallel
-// commits, consistent reads across groups, and outcome queries. The commit path
-// is in commit.go. A Coordinator belongs to one event loop.
+// Package coordinator runs the requests of clients. A Coordinator belongs to one event loop.
+//
+// A commit passes through these files, and state.go checks each of its transitions:
+//
+//  1. transaction.go folds the operations of each step into one write per key.
+//  2. prepare.go builds one Prepare per group and the STAGING record, and commit.go sends them.
+//  3. decide.go responds once all have landed, marks the record COMMITTED and resolves the locks.
+//  4. abort.go ends a transaction that cannot commit, and buffers.go recycles either kind.
+//
+// The invariants are:
+//
+//   - C1. From stateStaged on, only the record or a replicated fence aborts a transaction.
+//   - C2. The locks of a commit are resolved only after its record is final.
+//   - C3. A definite error holds for every delivery of its transaction ID (rejection.go).
+//   - C4. A transaction is recycled only once it has no call and no resolution in progress.
 package coordinator
