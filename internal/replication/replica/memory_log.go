@@ -86,7 +86,8 @@ func (l *memoryLog) compact(index uint64) {
 		if cap(l.array) > max(maxIdleEntryCount, 16*len(kept)) {
 			l.array = nil
 		}
-		l.entries = append(l.array[:0], kept...)
+		l.entries = l.array
+		l.entries = append(l.entries, kept...)
 		l.array = l.entries[:0]
 		clear(kept)
 	}
