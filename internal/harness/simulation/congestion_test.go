@@ -52,10 +52,10 @@ func TestSlowCommitsRejectOnlyShortTimeouts(t *testing.T) {
 func TestShortStallCausesNoRejection(t *testing.T) {
 	count := countCongestionRejections(t, time.Second, func(host *Host, elapsed time.Duration) {
 		if elapsed == time.Second {
-			host.StallDisk()
+			host.SyncDelay = 120 * time.Millisecond
 		}
 		if elapsed == 1200*time.Millisecond {
-			host.ResumeDisk()
+			host.SyncDelay = 0
 		}
 	})
 	if count > 0 {
