@@ -1,8 +1,8 @@
 package affinity
 
 import (
-"maps"
-"time"
+	"maps"
+	"time"
 )
 
 const (

@@ -14,6 +14,10 @@ const (
 	holdTime = 30 * time.Millisecond
 	// yieldInterval keeps the runtime from preempting a busy Poller, which costs more.
 	yieldInterval = 8 * time.Millisecond
+	// A step above backlogStepTime shows that events queue for far longer than a wake-up
+	// takes, so Options.DedicatedSpinTime is not worth its CPU for backlogHoldTime.
+	backlogStepTime = time.Millisecond
+	backlogHoldTime = 10 * time.Millisecond
 	// burstStepCount is how many steps may run early before Options.StepInterval applies.
 	burstStepCount = 32
 	// The interval grows to pacingFactor times a step's duration, by at most maxPacingGrowth.
@@ -125,7 +129,8 @@ func addProcessors(count int) {
 func (p *Poller) Run(step func() time.Duration) {
 	addProcessors(1)
 	defer addProcessors(-1)
-	var stepAt, activeAt, receivedAt, yieldedAt, pacedAt time.Duration
+	var stepAt, activeAt, receivedAt, backloggedAt, yieldedAt, pacedAt time.Duration
+	wasParked := false
 	for !p.isStopped.Load() {
 		p.runDueAlarm()
 		now := ReadClock()
@@ -140,16 +145,23 @@ func (p *Poller) Run(step func() time.Duration) {
 			interval := min(max(p.options.StepInterval, pacingFactor*(now-startedAt)), maxPacingGrowth*p.options.StepInterval)
 			pacedAt = max(pacedAt, startedAt-burstStepCount*p.options.StepInterval) + interval
 			activeAt, stepAt = now, now+sleepTime
+			if now-startedAt > backlogStepTime {
+				backloggedAt = now
+			}
 			if now < pacedAt {
 				sleepFor(pacedAt - now)
 			}
 		}
-		if now-yieldedAt > yieldInterval {
-			yieldedAt = now
+		if wasParked {
+			// This thread was the runtime's network poller. Gosched starts another.
+			yieldedAt, wasParked = now, false
 			runtime.Gosched()
+		} else if now-yieldedAt > yieldInterval {
+			yieldedAt = now
+			renewTimeSlice()
 		}
 		spinTime := p.options.SpinTime
-		if p.options.MoveToCore != nil && p.options.MoveToCore() && now-receivedAt < holdTime {
+		if p.options.MoveToCore != nil && p.options.MoveToCore() && now-receivedAt < holdTime && now-backloggedAt > backlogHoldTime {
 			spinTime = p.options.DedicatedSpinTime
 		}
 		if now-activeAt < spinTime {
@@ -166,10 +178,7 @@ func (p *Poller) Run(step func() time.Duration) {
 		}
 		p.system.wait(now, deadline, mayPark, p.readSocket)
 		p.isSleeping.Store(false)
-		if mayPark {
-			// This thread was the runtime's network poller. Yielding starts another.
-			yieldedAt = -yieldInterval
-		}
+		wasParked = mayPark
 	}
 }
 
