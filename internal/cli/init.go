@@ -130,6 +130,9 @@ func (f *initFlags) buildRequest(command *cobra.Command) (*parakvv1.InitializeRe
 	if err != nil {
 		return nil, fmt.Errorf("--split-keys=%s: %w", f.splitKeysPath, err)
 	}
+	if requestBytes := request.SizeVT(); requestBytes > parakvv1.MaxMessageBytes {
+		return nil, fmt.Errorf("--split-keys=%s: request_bytes=%d exceeds max_message_bytes=%d; use fewer or shorter keys", f.splitKeysPath, requestBytes, parakvv1.MaxMessageBytes)
+	}
 	return request, nil
 }
 

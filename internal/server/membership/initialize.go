@@ -38,6 +38,9 @@ func (m *Member) Initialize(ctx context.Context, request *parakvv1.InitializeReq
 	}
 	addresses := DescribeCluster(d).Addresses
 	reserveRequest := &parakvv1.ReserveRequest{Initiator: m.describeSelf(), Directory: codec.Append(nil, d)}
+	if directoryBytes := reserveRequest.SizeVT(); directoryBytes > parakvv1.MaxMessageBytes {
+		return nil, status.Errorf(codes.InvalidArgument, "initial_directory_bytes=%d exceeds max_message_bytes=%d; use fewer ranges or shorter split keys", directoryBytes, parakvv1.MaxMessageBytes)
+	}
 	// Concurrent attempts meet at the first initial member, where all but one fail
 	// before they reserve anything that the remaining one needs.
 	for _, batch := range [][]string{addresses[:1], addresses[1:]} {

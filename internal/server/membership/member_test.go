@@ -237,7 +237,12 @@ func TestInitialMemberLearnsOfTheCommitFromAnotherInitialMember(t *testing.T) {
 func TestInitializeNamesWhatIsMissingOrInvalid(t *testing.T) {
 	processes := startProcesses(t, 3)
 	member := processes[0].member.Load()
+	longKeys := make([][]byte, parakvv1.MaxMessageBytes/parakvv1.MaxKeyBytes)
+	for index := range longKeys {
+		longKeys[index] = fmt.Appendf(nil, "%-*d", parakvv1.MaxKeyBytes, 10_000+index)
+	}
 	for expected, request := range map[string]*parakvv1.InitializeRequest{
+		"initial_directory_bytes=":       {NodeCount: 3, SplitKeys: longKeys},
 		"group_count=11":                 {RangeCount: 10, GroupCount: 11},
 		"history_retention_microseconds": {HistoryRetentionMicroseconds: 1 << 63},
 	} {
