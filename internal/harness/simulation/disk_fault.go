@@ -16,6 +16,8 @@ type DiskFault string
 const (
 	DiskBitFlip    DiskFault = "log_bit_flip"
 	DiskTruncation DiskFault = "log_truncation"
+	// DiskZeroing erases a segment from a sector of a batch on.
+	DiskZeroing DiskFault = "log_zeroing"
 	// DiskFileRestore replaces the files with copies, and DiskVolumeRestore the whole file system.
 	DiskFileRestore   DiskFault = "file_restore"
 	DiskVolumeRestore DiskFault = "volume_restore"
@@ -26,7 +28,7 @@ const (
 func (h *Host) InjectDiskFault(kind DiskFault, older Disk, laterBatchCount int) {
 	h.Crash(CrashPowerLoss)
 	switch kind {
-	case DiskBitFlip, DiskTruncation:
+	case DiskBitFlip, DiskTruncation, DiskZeroing:
 		h.damageLog(kind, laterBatchCount)
 	case DiskFileRestore:
 		older.fileID = h.cluster.random.Uint64()

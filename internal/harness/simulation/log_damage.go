@@ -46,6 +46,8 @@ func (d Disk) damageBatch(r random, kind DiskFault, batch logBatch) error {
 	offset := min(batch.offset+r.IntN(batch.lengthBytes), len(data)-1)
 	if data[offset] ^= 1 << r.IntN(8); kind == DiskTruncation {
 		data = data[:offset]
+	} else if kind == DiskZeroing {
+		clear(data[offset/sectorBytes*sectorBytes:])
 	}
 	file, err := d.log.Create(batch.path, vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -90,6 +90,9 @@ func generateScenario(seed uint64) *scenario {
 	if s.roundDuration < 10*time.Second && r.sampleChance(0.15) {
 		s.rounds = append(s.rounds, dataLossRows)
 	}
+	if s.diskFault == "" && r.sampleChance(0.2) {
+		s.diskFault = DiskZeroing
+	}
 	return s
 }
 

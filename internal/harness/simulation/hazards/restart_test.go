@@ -40,7 +40,8 @@ func (s *script) requireWaitingFor(host, awaited *simulation.Host) {
 
 func TestFaultyDiskAndLaggingReplicaWaitForTheIntactOne(t *testing.T) {
 	for kind, separation := range map[simulation.DiskFault]time.Duration{
-		simulation.DiskBitFlip: 0, simulation.DiskTruncation: 0, simulation.DiskFileRestore: 0, simulation.DiskVolumeRestore: separationPeriod,
+		simulation.DiskBitFlip: 0, simulation.DiskTruncation: 0, simulation.DiskZeroing: 0,
+		simulation.DiskFileRestore: 0, simulation.DiskVolumeRestore: separationPeriod,
 	} {
 		for absence, stopLeader := range map[string]func(*simulation.Host){"down": crashHost, "paused": (*simulation.Host).Pause} {
 			t.Run(string(kind)+"/"+absence, func(t *testing.T) {
