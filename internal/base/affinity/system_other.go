@@ -2,7 +2,10 @@
 
 package affinity
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 var errUnsupported = errors.New("only Linux can dedicate cores")
 
@@ -14,3 +17,7 @@ func getThreadID() int { return 0 }
 func setThreadCores(int, []int) error { return errUnsupported }
 
 func listThreads() []int { return nil }
+
+func countDiskInterrupts() []uint64 { return nil }
+
+func readQueueTime(int) time.Duration { return 0 }
