@@ -57,3 +57,9 @@ directory with `malformed encoding: trailing_bytes=10`.
 Seven guards were removed one at a time, and each removal failed one of the new direct tests: both clock advances to a
 ceiling, the durable limit of a granted ceiling, the wait after a restart, the reply that a request for a promise needs, the
 log position of a run, and the unconfirmed replicas that block a witness.
+
+## Race detector
+
+Its pointer checks stopped every flush in an early version of the store's memory pool, which cast a block of one byte to
+a sort entry of 16. Three server tests with very large messages are left out of the race pass: one failed there because
+its 200 reads of 1 MiB outlasted the request timeout, and two did not finish within 30 s on six busy cores.
