@@ -396,3 +396,11 @@ The reviewer then changed these tests itself, and no other model has checked the
 | The operator also acts in the `disk_wipe` and `retired_node_return` rounds. `TestReplicasStopWaitingForANodeWhoseDataIsLost` corrupts the log instead of wiping the disk | Weaker for availability: an empty disk no longer ends the wait. A new script requires that wait |
 | `raftlog/damage_test.go` uses a really recycled segment | It now also requires damaged bytes there, and zeros, to be reported |
 | The test of an unknown log version expects 3, and `injectFrame` uses the sender's run | The formats changed |
+
+It also read the other authors' test changes from 787578d to b167c5f, except benchmarks.
+
+| Change | Verdict |
+|---|---|
+| `TestCongestedClientSendsNoCommit` needs ten times the calls and a begun episode. The estimator's table tests `predictsExcess` | Follows a more tolerant policy. New tests bound the latency under overload |
+| The handover script takes the first result of a batch | As strict with its one transaction. A missed timestamp would fail the equality |
+| The other changes | New types and arguments |
