@@ -40,9 +40,9 @@ Nine real nodes, `parakv bench --local --rate 0 --accounts 100000 --duration 3s`
 
 | Change | Transfers/s | µs of CPU per transfer |
 |---|---|---|
-| Before | 89,401; 109,454 | 222, 195 |
-| Steady periods | 96,139; 101,076 | 204, 191 |
-| Apply after sending | 123,412; 115,013 | 174, 182 |
+| Before | 89,401; 109,454; 72,991 | 222, 195, 271 |
+| Steady periods | 96,139; 101,076; 74,148 | 204, 191, 262 |
+| Apply after sending | 123,412; 115,013; 84,840 | 174, 182, 244 |
 
 ## Wrong guesses and failures
 
