@@ -1,7 +1,7 @@
 // Package hugepage allocates large tables that event loops access at random. They
-// are resident from the start, backed by transparent huge pages where the system
-// permits, and outside Go's heap, so they do not raise its collection threshold.
+// are resident from the start, backed by transparent huge pages while their
+// faults are quick, and outside Go's heap, whose goal they would raise.
 //
-// An allocation blocks for up to tens of milliseconds per huge page, so any goroutine
+// An allocation blocks for up to 10 ms per MiB, so any goroutine
 // other than an event loop may call the package.
 package hugepage

@@ -3,9 +3,20 @@
 package hugepage
 
 import (
+	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 )
+
+// maxFaultDuration is about ten times as long as clearing a huge page.
+const maxFaultDuration = 2 * time.Millisecond
+
+// hasSlowFaults ends the use of huge pages in the process. If a hypervisor backs memory
+// on first use, each one blocks a core for about 20 ms, and every thread that waits for it.
+var hasSlowFaults atomic.Bool
 
 // mapRegion returns a mapping and its aligned, resident byteCount bytes, or nil.
 func mapRegion(byteCount int) (region, aligned []byte) {
@@ -14,9 +25,22 @@ func mapRegion(byteCount int) (region, aligned []byte) {
 		return nil, nil
 	}
 	aligned = region[-uintptr(unsafe.Pointer(&region[0]))%PageBytes:][:byteCount:byteCount]
-	_ = syscall.Madvise(aligned, syscall.MADV_HUGEPAGE) // Without it the pages are small.
-	for offset := 0; offset < byteCount; offset += smallPageBytes {
+	usesHugePages := !hasSlowFaults.Load() && syscall.Madvise(aligned, syscall.MADV_HUGEPAGE) == nil
+	var yielder cpuyield.Yielder
+	offset := 0
+	for ; usesHugePages && offset < byteCount && !hasSlowFaults.Load(); offset += smallPageBytes {
+		start := time.Now()
+		if touchPage(&aligned[offset]); offset%PageBytes == 0 && time.Since(start) > maxFaultDuration {
+			hasSlowFaults.Store(true)
+		}
+		yielder.YieldIfDue()
+	}
+	if nextPage := (offset + PageBytes - 1) / PageBytes * PageBytes; nextPage < byteCount {
+		_ = syscall.Madvise(aligned[nextPage:], syscall.MADV_NOHUGEPAGE) // It fails only if the kernel has no huge pages.
+	}
+	for ; offset < byteCount; offset += smallPageBytes {
 		touchPage(&aligned[offset])
+		yielder.YieldIfDue()
 	}
 	return region, aligned
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
@@ -101,7 +102,7 @@ func (l *markerList) appendRows() sortedRun {
 	}
 	run := l.rows.pool.takeEntries(markerCount)
 	var markerKey, encoded []byte
-	var yielder yielder
+	var yielder cpuyield.Yielder
 	for group := range slices.Chunk(l.marked, prefetchCount) {
 		l.rows.prefetchRows(group)
 		for _, version := range group {
@@ -111,7 +112,7 @@ func (l *markerList) appendRows() sortedRun {
 			run[nextIndexes[dueAt]] = l.rows.appendEntry(encoded)
 			nextIndexes[dueAt]++
 		}
-		yielder.yieldIfDue()
+		yielder.YieldIfDue()
 	}
 	return run
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 )
 
 const maxTimerLateness = 2 * time.Millisecond
@@ -72,11 +74,11 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 type bufferedFile struct {
 	vfs.File
 	writer  *bufio.Writer
-	yielder yielder
+	yielder cpuyield.Yielder
 }
 
 func (f *bufferedFile) Write(data []byte) (int, error) {
-	f.yielder.yieldIfDue()
+	f.yielder.YieldIfDue()
 	return f.writer.Write(data)
 }
 

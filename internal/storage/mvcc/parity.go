@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 )
 
 const (
@@ -45,7 +46,7 @@ func computeParitySizes(tableBytes int64) (checksumBytes, stripeBytes int64) {
 // visitSectors reads tableBytes from table. Only the last sector may be short.
 func visitSectors(table io.ReaderAt, tableBytes int64, visit func(index int, sector []byte)) error {
 	buffer, index := make([]byte, min(tableBytes, tablePieceBytes)), 0
-	var yielder yielder
+	var yielder cpuyield.Yielder
 	for offset := int64(0); offset < tableBytes; offset += tablePieceBytes {
 		piece := buffer[:min(tableBytes-offset, tablePieceBytes)]
 		if byteCount, err := table.ReadAt(piece, offset); byteCount < len(piece) {
@@ -55,7 +56,7 @@ func visitSectors(table io.ReaderAt, tableBytes int64, visit func(index int, sec
 			visit(index, sector)
 			index++
 		}
-		yielder.yieldIfDue()
+		yielder.YieldIfDue()
 	}
 	return nil
 }

@@ -3,6 +3,8 @@ package mvcc
 import (
 	"math/bits"
 	"sort"
+
+	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 )
 
 // entriesPerMergeStep exceeds what a scan usually sorts, so that it does not yield.
@@ -95,11 +97,11 @@ func (a *arena) mergeRuns(runs []sortedRun, output, scratch []sortEntry) sortedR
 
 // mergeTwoRuns keeps the later of two entries with equal keys.
 func (a *arena) mergeTwoRuns(earlier, later sortedRun, output []sortEntry) sortedRun {
-	var yielder yielder
+	var yielder cpuyield.Yielder
 	count := 0
 	for len(earlier) > 0 && len(later) > 0 {
 		if count >= entriesPerMergeStep {
-			yielder.yieldIfDue()
+			yielder.YieldIfDue()
 		}
 		earlierCount, laterCount, outputCount := a.mergeHeads(earlier[:min(len(earlier), entriesPerMergeStep)], later[:min(len(later), entriesPerMergeStep)], output[count:])
 		earlier, later, count = earlier[earlierCount:], later[laterCount:], count+outputCount

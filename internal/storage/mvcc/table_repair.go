@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 )
 
 const (
@@ -191,11 +193,11 @@ func validateTable(table vfs.File, tableBytes int64) error {
 // borrowedFile leaves closing to the file's owner, and yields between reads.
 type borrowedFile struct {
 	vfs.File
-	yielder yielder
+	yielder cpuyield.Yielder
 }
 
 func (f *borrowedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	f.yielder.yieldIfDue()
+	f.yielder.YieldIfDue()
 	return f.File.ReadAt(buffer, offset)
 }
 

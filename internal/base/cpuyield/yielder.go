@@ -1,4 +1,4 @@
-package mvcc
+package cpuyield
 
 import "time"
 
@@ -9,13 +9,14 @@ const (
 	maxWaitFactor = 2
 )
 
-// yielder gives background work a low CPU priority, by offering its core to other
+// Yielder gives background work a low CPU priority, by offering its core to other
 // threads at points where it holds no lock that an event loop needs. A thread with a
 // high nice value would be descheduled anywhere, and then delay each stop-the-world.
 // One that waits in a system call does not. The zero value is ready.
-type yielder struct{ yieldAt time.Time }
+type Yielder struct{ yieldAt time.Time }
 
-func (y *yielder) yieldIfDue() {
+// YieldIfDue offers the core if the caller has worked for long enough since the last offer.
+func (y *Yielder) YieldIfDue() {
 	switch {
 	case y.yieldAt.IsZero():
 		y.yieldAt = time.Now().Add(yieldInterval)

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package mvcc
+package cpuyield
 
 import "runtime"
 
