@@ -30,8 +30,13 @@ func isBulkRead(message wire.Message) bool {
 
 // queueBulkRead reports whether the request waits for serveBulkReads, as if the network had
 // delayed it. One scan sends hundreds at once, and commits would wait behind them all.
+// The first one of a batch of events runs in arrival order.
 func (s *shard) queueBulkRead(envelope *wire.Envelope) bool {
 	if !isBulkRead(envelope.Body) || len(s.bulkReads) >= maxQueuedBulkReadCount {
+		return false
+	}
+	if len(s.bulkReads) == 0 && !s.hasServedBulkRead {
+		s.hasServedBulkRead = true
 		return false
 	}
 	s.bulkReads = append(s.bulkReads, *envelope)
@@ -41,6 +46,7 @@ func (s *shard) queueBulkRead(envelope *wire.Envelope) bool {
 // serveBulkReads runs after the loop has sent its messages. On a saturated loop, it may take
 // as long as the rest of the batch did.
 func (s *shard) serveBulkReads() {
+	s.hasServedBulkRead = false
 	if len(s.bulkReads) == 0 {
 		return
 	}

@@ -20,7 +20,9 @@ type shard struct {
 	coordinator *coordinator.Coordinator
 	resolver    *recovery.Resolver
 	bulkReads   []wire.Envelope
-	nextTickAt  time.Duration
+	// hasServedBulkRead is set once a bulk read of this batch of events has skipped the queue.
+	hasServedBulkRead bool
+	nextTickAt        time.Duration
 }
 
 func newShard(n *Node, index int) *shard {
