@@ -34,10 +34,10 @@ func (l *Leaseholder) ProposeHandover(added command.Command) {
 		l.frozenSpans = freeze.Spans
 	}
 	l.markEntryDue()
-	l.Flush()
+	l.proposeDueEntry()
 	l.entry.AddCommand(added)
 	l.isHandoverProposed, l.next.isDue = true, true
-	l.Flush()
+	l.proposeDueEntry()
 }
 
 // ObserveHandover brings the lock table in line with an applied handover command.

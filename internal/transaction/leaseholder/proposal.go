@@ -76,7 +76,7 @@ func (l *Leaseholder) respondAfterApply(r response) {
 
 func (l *Leaseholder) flushIfFull() {
 	if !l.entry.IsEmpty() && l.entry.CountBytes() >= targetEntryBytes {
-		l.Flush()
+		l.proposeDueEntry()
 	}
 }
 
@@ -103,7 +103,7 @@ func (l *Leaseholder) MeasureConsensus(done func(time.Duration)) {
 	l.next.isDue = true
 }
 
-// FlushPaced is Flush, unless the entry waits for the rest of a step. It
+// FlushPaced proposes a due entry, unless that waits for the rest of a step. It
 // then returns the time at which to call it again, and otherwise zero.
 func (l *Leaseholder) FlushPaced() (retryAt time.Duration) {
 	if !l.next.isDue {
@@ -115,12 +115,19 @@ func (l *Leaseholder) FlushPaced() (retryAt time.Duration) {
 	if l.Context.Now < l.next.dueAt {
 		return l.next.dueAt
 	}
-	l.Flush()
+	l.proposeDueEntry()
 	return 0
 }
 
-// Flush proposes the collected commands as one entry, if it is due.
+// Flush proposes every collected command, also those that could wait. It precedes a
+// lease transfer, during which Raft drops proposals.
 func (l *Leaseholder) Flush() {
+	l.markEntryDue()
+	l.proposeDueEntry()
+}
+
+// proposeDueEntry proposes the collected commands as one entry, if it is due.
+func (l *Leaseholder) proposeDueEntry() {
 	proposed := l.next
 	if !proposed.isDue {
 		return
