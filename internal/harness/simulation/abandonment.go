@@ -14,11 +14,11 @@ const operatorDelay = 10 * time.Second
 
 // abandonDeadNodes is the operator of a healed cluster in which a replica that restarted
 // without a witness waits for a node whose machine or disk is gone.
-func (r *run) abandonDeadNodes() error {
+func (r *run) abandonDeadNodes() (abandonedCount int, err error) {
 	c := r.cluster
 	var deadNodes []kv.NodeID
 	var waitingHost *Host
-	err := c.pollReplicas(operatorDelay, func(groups [][]Replica) string {
+	err = c.pollReplicas(operatorDelay, func(groups [][]Replica) string {
 		deadNodes = nil
 		for _, replica := range slices.Concat(groups...) {
 			for _, id := range replica.AwaitedNodes {
@@ -33,11 +33,11 @@ func (r *run) abandonDeadNodes() error {
 		return fmt.Sprintf("replicas wait for dead_nodes=%v", deadNodes)
 	})
 	if !errors.Is(err, ErrTimeout) {
-		return err
+		return 0, err
 	}
 	for _, id := range deadNodes {
 		r.injector.faultCounts["node_abandoned"]++
 		waitingHost.GetNode().AbandonNode(id, func(err error) { c.tracer.writeLine("%v abandoned node=%d error=%v", waitingHost, id, err) })
 	}
-	return nil
+	return len(deadNodes), nil
 }

@@ -124,8 +124,9 @@ func (r *run) finishRound(loss dataLoss) error {
 		// Until its replicas are rebuilt, a group has lost a member.
 		defer r.injector.startFault("repair", fault{func(*injector) func() { return nil }, true})()
 	}
-	if loss == dataLossDeath || loss == dataLossWipe || loss == dataLossRetiredReturn {
-		if err := r.abandonDeadNodes(); err != nil {
+	hasDeadNode := loss == dataLossDeath || loss == dataLossWipe || loss == dataLossRetiredReturn
+	if hasDeadNode {
+		if _, err := r.abandonDeadNodes(); err != nil {
 			return fmt.Errorf("abandon dead nodes: %w", err)
 		}
 	}
@@ -134,6 +135,14 @@ func (r *run) finishRound(loss dataLoss) error {
 	}
 	if err := r.finishNodeChanges(); err != nil {
 		return err
+	}
+	err := r.cluster.WaitUntilConverged(convergenceTimeout)
+	if !hasDeadNode || !errors.Is(err, ErrTimeout) {
+		return err
+	}
+	// A group that was created after the first look may also wait for the dead node.
+	if abandonedCount, abandonErr := r.abandonDeadNodes(); abandonedCount == 0 {
+		return errors.Join(err, abandonErr)
 	}
 	return r.cluster.WaitUntilConverged(convergenceTimeout)
 }
