@@ -16,6 +16,7 @@ const maxFaultDuration = 2 * time.Millisecond
 
 // hasSlowFaults ends the use of huge pages in the process. If a hypervisor backs memory
 // on first use, each one blocks a core for about 20 ms, and every thread that waits for it.
+// Small pages cost about 7 µs per transfer: see journal/store-stalls.md.
 var hasSlowFaults atomic.Bool
 
 // mapRegion returns a mapping and its aligned, resident byteCount bytes, or nil.
