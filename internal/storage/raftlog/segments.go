@@ -15,6 +15,8 @@ const (
 	maxSpareCount = 16
 	// prewriteChunkBytes bounds the write that can precede a Sync in the disk's queue.
 	prewriteChunkBytes = 256 << 10
+	// A direct write needs no sync to reach the disk, so smaller ones are affordable.
+	directPrewriteChunkBytes = 64 << 10
 )
 
 type segment struct {
@@ -142,12 +144,20 @@ func (s *segmentSet) writeEmptySectors(file vfs.File, sizeBytes int64) error {
 	if err := s.directory.configureSegment(file); err != nil {
 		return err
 	}
-	chunk := fillWithEmptySectors(allocateBlocks(int(min(sizeBytes, prewriteChunkBytes))))
-	for offset := int64(0); offset < sizeBytes; offset += prewriteChunkBytes {
+	chunkBytes := int64(prewriteChunkBytes)
+	if s.directory.isDirect {
+		chunkBytes = directPrewriteChunkBytes
+	}
+	chunk := fillWithEmptySectors(allocateBlocks(int(min(sizeBytes, chunkBytes))))
+	for offset := int64(0); offset < sizeBytes; offset += chunkBytes {
 		if s.closed.Load() {
 			return ErrClosed
 		}
-		if err := writeDurably(file, chunk[:min(sizeBytes-offset, prewriteChunkBytes)], offset); err != nil {
+		_, err := file.WriteAt(chunk[:min(sizeBytes-offset, chunkBytes)], offset)
+		if err == nil && !s.directory.isDirect {
+			err = file.SyncData()
+		}
+		if err != nil {
 			return err
 		}
 	}
