@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
@@ -97,7 +98,7 @@ func (r *run) damageReplica(ctx context.Context, p partition, damageDisk func(lo
 		return err
 	}
 	r.requireNoCommit(ctx, keys)
-	return r.awaitRepair(ctx, damaged, before)
+	return r.awaitRepair(ctx, damaged, intact, before)
 }
 
 func (r *run) commitThrough(ctx context.Context, coordinator localcluster.Node, writes []history.Operation) error {
@@ -122,8 +123,13 @@ func (r *run) probeKeys(ctx context.Context, keys []string) error {
 	return nil
 }
 
-func (r *run) awaitRepair(ctx context.Context, damaged localcluster.Node, before nodeTotals) error {
+func (r *run) awaitRepair(ctx context.Context, damaged, intact localcluster.Node, before nodeTotals) error {
 	healedAt := r.readClock()
+	if r.config.Scenario == ScenarioDiskLoss {
+		if err := r.abandonWipedNode(ctx, intact, before.getNodeID(damaged)); err != nil {
+			return err
+		}
+	}
 	if err := r.healCluster(ctx); err != nil {
 		return err
 	}
@@ -142,4 +148,24 @@ func (r *run) awaitRepair(ctx context.Context, damaged localcluster.Node, before
 		return fmt.Errorf("no replica of node=%d was rebuilt from a snapshot", damaged.Number)
 	}
 	return nil
+}
+
+// abandonWipedNode restarts intact and acts as `parakv node abandon`. If intact has dropped
+// the lagging replica as its witness, it waits for wipedID, and an empty disk does not end that.
+func (r *run) abandonWipedNode(ctx context.Context, intact localcluster.Node, wipedID uint32) error {
+	connection, err := r.cluster.GetConnection(intact)
+	if err == nil {
+		err = r.restartNodes(ctx, intact)
+	}
+	if err != nil {
+		return err
+	}
+	r.logFault("abandon node_id=%d", wipedID)
+	_, err = r.waitForNodes(ctx, "the abandonment of the wiped node", func(nodeTotals) bool {
+		callContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		_, err := parakvv1.NewAdminClient(connection).AbandonNode(callContext, &parakvv1.AbandonNodeRequest{NodeId: wipedID})
+		return err == nil
+	})
+	return err
 }
