@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
@@ -26,6 +28,28 @@ func TestLeaseTransferDelaysCommitsByAFewRoundTrips(t *testing.T) {
 		slowest = max(slowest, commit.Completed-commit.Submitted)
 	}
 	requireBelow(s, "slowest_commit", slowest, 13*time.Millisecond)
+}
+
+// Raft drops proposals during a transfer, so no command may become due then.
+func TestDecideThatWaitsForAnEntryIsProposedBeforeALeaseTransfer(t *testing.T) {
+	s := startScript(t)
+	leader, successor, _ := s.getInitialMembers(alice)
+	decision := s.holdMessages(messages{class: decisions, from: s.coordinator})
+	s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
+	requireEqual(s, "may_wait", decision.awaitMessage().(*wire.Decide).MayWait, true)
+	acknowledgements := s.holdMessages(messages{class: appendReplies, key: alice})
+	other := s.submitBatch(s.rival, makePut(alice+"2", "value"))
+	acknowledgements.awaitMessage()
+	decision.releaseMessages()
+	s.runFor(time.Millisecond)
+	order := s.holdMessages(messages{class: transferOrders})
+	s.startLeaseTransfer(alice, successor)
+	acknowledgements.releaseMessages()
+	order.awaitMessage()
+	s.waitUntil("the old leader applies the Decide", func() bool { return s.inspectReplica(alice, leader).StagingCount == 0 })
+	order.releaseMessages()
+	other.requireCommit()
+	s.requireBalances(90, 110)
 }
 
 // listReplica replaces the listed replica of bob's group in the zone of host.
