@@ -74,6 +74,10 @@ func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
 	isTransfer := string(request.Context) == transferContext
 	if request.Term > r.support.term && (isTransfer || request.From == r.support.leader) {
 		r.support.epoch = 0
+		if isTransfer {
+			// observeOwnVote runs only once the vote is durable, and a tick may come first.
+			r.campaignAt = r.context.Now + voteTimeout
+		}
 		r.activate()
 	}
 	if r.isSupporting() {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -28,6 +30,17 @@ func TestLeaseTransferDelaysCommitsByAFewRoundTrips(t *testing.T) {
 		slowest = max(slowest, commit.Completed-commit.Submitted)
 	}
 	requireBelow(s, "slowest_commit", slowest, 13*time.Millisecond)
+}
+
+func TestVoterDoesNotCampaignWhileItSyncsItsVoteForALeaseTransfer(t *testing.T) {
+	s := startScript(t)
+	_, voter, successor := s.getInitialMembers(bob)
+	preVotes := s.recordMessages(messages{class: matchRaftType(raftpb.MsgPreVote), key: bob, from: voter})
+	s.stallDisk(voter)
+	s.startLeaseTransfer(bob, successor)
+	s.holdMessages(messages{class: matchRaftType(raftpb.MsgApp), key: bob, to: voter})
+	s.runFor(50 * time.Millisecond)
+	requireEqual(s, "pre_vote_count", preVotes.countMessages(), 0)
 }
 
 // Raft drops proposals during a transfer, so no command may become due then.
