@@ -39,12 +39,14 @@ collection early, and huge pages, were not measured apart from the rest.
 
 | Load | 50 µs | 1 ms |
 |---|---|---|
-| 200/s, uniform: commit p50 and cores of all nodes | R + 1.9 ms (disturbed), 3.5 | R + 0.56 ms, 11.8 |
+| 200/s, uniform: commit p50 and cores of all nodes | R + 1.9 ms (disturbed), 3.5 | R + 0.56 and 0.48 ms, 11.8 and 10.5 |
 | 50,000/s: stalls in late wake-ups, ms/s | 12, 33 | 0 |
 | Peak: transfers/s and µs per transfer | 111,700, 197 | 103,600, 221 |
 
-So a loop spins for 1 ms only on its own core, within 30 ms of traffic, and not within 10 ms of a step above 1 ms. The last
-rule answers the peak's row. The price is about 8 cores at a low load.
+So a loop spins for 1 ms only on its own core, within 30 ms of traffic, and not within 10 ms of a step above 1 ms. The price
+is about 8 cores at a low load. The last rule is meant for the peak, but its gain is not shown: in two disturbed pairs, the
+peak still cost 265 and 256 µs against 219 and 223 with 50 µs. Thresholds of 20 ms and 0.5 ms gave 199 µs in one less disturbed
+run. They were not kept, because no quiet run showed their effect on latency.
 
 ## Default cores
 
