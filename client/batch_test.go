@@ -88,7 +88,7 @@ func TestOverloadIsRetriedWithinABudget(t *testing.T) {
 	requireErrorIs(t, err, ErrOverloaded)
 	requireEqual(t, "attempt count without budget", result.AttemptCount, 1)
 
-	cluster.scriptHandlers(responseSuccess, responseOverloaded)
+	cluster.scriptHandlers(respondWithSuccess, responseOverloaded)
 	for range 2 {
 		_, err = db.Put(t.Context(), keyA, someValue)
 		testcheck.RequireNoError(t, err)
@@ -104,7 +104,7 @@ func TestPermanentErrorsAreNotRetried(t *testing.T) {
 		parakvv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED:   ErrLimitExceeded,
 		parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED:  ErrHistoryExpired,
 	} {
-		cluster.scriptHandlers(responseError(reason))
+		cluster.scriptHandlers(respondWithError(reason))
 		_, err := db.Put(t.Context(), keyA, someValue)
 		requireErrorIs(t, err, expected)
 	}

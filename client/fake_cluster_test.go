@@ -59,7 +59,7 @@ type fakeNode struct {
 }
 
 func startFakeCluster(t testing.TB, zones ...string) *fakeCluster {
-	cluster := &fakeCluster{id: 77, handle: responseSuccess}
+	cluster := &fakeCluster{id: 77, handle: respondWithSuccess}
 	cluster.clusterMicroseconds.Store(fakeClusterMicroseconds)
 	for index, zone := range zones {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -110,11 +110,11 @@ func (c *fakeCluster) setHandler(handle fakeHandler) {
 	c.handle = handle
 }
 
-// scriptHandlers uses each handler for one request, and then responseSuccess.
+// scriptHandlers uses each handler for one request, and then respondWithSuccess.
 // Rollbacks are not scripted.
 func (c *fakeCluster) scriptHandlers(handlers ...fakeHandler) {
 	c.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		handle := responseSuccess
+		handle := respondWithSuccess
 		if len(handlers) > 0 && !isRollback(request) {
 			handle, handlers = handlers[0], handlers[1:]
 		}
@@ -205,8 +205,8 @@ func (n *fakeNode) restart() {
 	n.stopped.Store(false)
 }
 
-// responseSuccess commits everything and finds no key.
-func responseSuccess(_ *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+// respondWithSuccess commits everything and finds no key.
+func respondWithSuccess(_ *fakeNode, request *parakvv1.Request) *parakvv1.Response {
 	commit := &parakvv1.CommitResponse{CommitTimestamp: fakeCommitTimestamp}
 	respondToGet := func(get *parakvv1.GetRequest) *parakvv1.GetResponse {
 		response := &parakvv1.GetResponse{}
@@ -225,7 +225,7 @@ func responseSuccess(_ *fakeNode, request *parakvv1.Request) *parakvv1.Response 
 	case *parakvv1.Request_OpenSnapshot:
 		return &parakvv1.Response{Body: &parakvv1.Response_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotResponse{ReadTimestamp: fakeCommitTimestamp}}}
 	case *parakvv1.Request_GetOutcome:
-		return responseOutcome(parakvv1.Outcome_OUTCOME_COMMITTED)(nil, request)
+		return respondWithOutcome(parakvv1.Outcome_OUTCOME_COMMITTED)(nil, request)
 	}
 	step := &parakvv1.TransactionStepResponse{}
 	switch action := request.GetStep().Action.(type) {
@@ -239,7 +239,7 @@ func responseSuccess(_ *fakeNode, request *parakvv1.Request) *parakvv1.Response 
 	return &parakvv1.Response{Body: &parakvv1.Response_Step{Step: step}}
 }
 
-func responseOutcome(outcome parakvv1.Outcome) fakeHandler {
+func respondWithOutcome(outcome parakvv1.Outcome) fakeHandler {
 	return func(*fakeNode, *parakvv1.Request) *parakvv1.Response {
 		return &parakvv1.Response{Body: &parakvv1.Response_GetOutcome{
 			GetOutcome: &parakvv1.GetOutcomeResponse{Outcome: outcome, CommitTimestamp: fakeCommitTimestamp},
@@ -249,17 +249,17 @@ func responseOutcome(outcome parakvv1.Outcome) fakeHandler {
 
 const fakePriority = 999
 
-func responseError(reason parakvv1.ErrorReason) fakeHandler {
+func respondWithError(reason parakvv1.ErrorReason) fakeHandler {
 	return func(*fakeNode, *parakvv1.Request) *parakvv1.Response {
 		return &parakvv1.Response{Body: &parakvv1.Response_Error{Error: &parakvv1.Error{Reason: reason, Message: "scripted", Priority: fakePriority}}}
 	}
 }
 
 var (
-	responseConflict    = responseError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT)
-	responseUnavailable = responseError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
-	responseOverloaded  = responseError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED)
-	responseAmbiguous   = responseError(parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS)
+	responseConflict    = respondWithError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT)
+	responseUnavailable = respondWithError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
+	responseOverloaded  = respondWithError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED)
+	responseAmbiguous   = respondWithError(parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS)
 )
 
 func stopNode(node *fakeNode, _ *parakvv1.Request) *parakvv1.Response {

@@ -27,10 +27,10 @@ func isCommit(request *parakvv1.Request) bool { return isBatch(request) || isCom
 // with onQueries in turn. Everything else succeeds.
 func (c *fakeCluster) scriptCommit(onCommit fakeHandler, onQueries ...fakeHandler) {
 	c.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		handle := responseSuccess
+		handle := respondWithSuccess
 		switch {
 		case isCommit(request):
-			handle, onCommit = onCommit, responseSuccess
+			handle, onCommit = onCommit, respondWithSuccess
 		case isOutcomeQuery(request) && len(onQueries) > 0:
 			handle, onQueries = onQueries[0], onQueries[1:]
 		}
@@ -41,7 +41,7 @@ func (c *fakeCluster) scriptCommit(onCommit fakeHandler, onQueries ...fakeHandle
 func TestOutstandingCommitIsResolvedThroughAnotherNode(t *testing.T) {
 	faults := map[string]fakeHandler{
 		"ambiguous":      responseAmbiguous,
-		"unknown reason": responseError(100),
+		"unknown reason": respondWithError(100),
 		"empty response": func(*fakeNode, *parakvv1.Request) *parakvv1.Response { return &parakvv1.Response{} },
 		"stopped node":   stopNode,
 	}
@@ -50,7 +50,7 @@ func TestOutstandingCommitIsResolvedThroughAnotherNode(t *testing.T) {
 			for _, outcome := range []parakvv1.Outcome{parakvv1.Outcome_OUTCOME_COMMITTED, parakvv1.Outcome_OUTCOME_ABORTED} {
 				t.Run(apiName+"/"+faultName+"/"+outcome.String(), func(t *testing.T) {
 					cluster := startFakeCluster(t, "a", "b")
-					cluster.scriptCommit(fault, responseOutcome(outcome))
+					cluster.scriptCommit(fault, respondWithOutcome(outcome))
 					result, err := commit(t.Context(), cluster.connect(t, Config{Zone: "a"}))
 					testcheck.RequireNoError(t, err)
 					requireEqual(t, "commit timestamp", result.CommitTimestamp, fakeCommitTimestamp)
@@ -93,10 +93,10 @@ func TestUnresolvedCommitIsAmbiguousAndNeverRepeated(t *testing.T) {
 		},
 		"client closed": func(c *fakeCluster, db *DB, _ func()) { c.scriptCommit(runAndIgnore(func() { db.Close() })) },
 		"outcome expired": func(c *fakeCluster, _ *DB, _ func()) {
-			c.scriptCommit(stopNode, responseOutcome(parakvv1.Outcome_OUTCOME_EXPIRED))
+			c.scriptCommit(stopNode, respondWithOutcome(parakvv1.Outcome_OUTCOME_EXPIRED))
 		},
 		"query refused": func(c *fakeCluster, _ *DB, _ func()) {
-			c.scriptCommit(stopNode, responseError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT))
+			c.scriptCommit(stopNode, respondWithError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT))
 		},
 	}
 	for apiName, commit := range commitAPIs {

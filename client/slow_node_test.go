@@ -12,7 +12,7 @@ func TestCallThatASlowNodeLeavesOutstandingMovesToAnotherNode(t *testing.T) {
 	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 400 * time.Millisecond})
 	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
 		if node != cluster.nodes[0] {
-			return responseSuccess(node, request)
+			return respondWithSuccess(node, request)
 		}
 		node.isSlow.Store(true) // It keeps responding to pings.
 		return nil

@@ -76,7 +76,7 @@ func TestEmptyTransactionSendsNothing(t *testing.T) {
 func TestCommitReportsTheFailureOfAPipelinedStep(t *testing.T) {
 	cluster := startFakeCluster(t, "a")
 	// The first step fails and the node forgets the transaction.
-	cluster.scriptHandlers(responseError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED), responseUnavailable)
+	cluster.scriptHandlers(respondWithError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED), responseUnavailable)
 	txn := beginTransaction(t, cluster.connect(t, Config{}))
 	testcheck.RequireNoError(t, txn.Apply(t.Context(), PutIfAbsent(keyA, someValue)))
 	waitUntil(t, "the first step", func() bool { return len(cluster.listRequests(isAnyRequest)) == 1 })

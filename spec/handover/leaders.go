@@ -60,7 +60,7 @@ func (s system) offerHandoverState(steps *stepList) {
 	isConfirmed := s.leader.confirmed == sourceNodes || (!s.hasRule(awaitEveryConfirmation) && s.leader.confirmed != 0)
 	if s.leader.hasOwnFreeze && isConfirmed {
 		s.offeredNodes = sourceNodes
-		steps.Add(s.state, "the source offers the parcel")
+		steps.Add(s.state, "the source offers the handover state")
 	}
 }
 

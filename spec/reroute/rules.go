@@ -15,7 +15,7 @@ const (
 	rejectAfterReturn
 	checkResolveGeneration
 
-	// Parcel.
+	// HandoverState.
 	copyFences
 
 	ruleCount

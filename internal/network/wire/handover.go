@@ -58,7 +58,7 @@ type HandoverOffer struct {
 	ID kv.HandoverID
 	// Nodes have confirmed the Freeze.
 	Nodes []kv.NodeID
-	// HandoverState is the encoded spans and evidence.
+	// HandoverState is the encoded spans, locks and transaction records.
 	HandoverState []byte
 	// IsDryRun asks only whether the target would accept. It precedes the Freeze.
 	IsDryRun bool

@@ -22,7 +22,7 @@ func (m *Freeze) Code(c *codec.Codec) {
 }
 
 // Adopt is the command that decides a handover in the target's log. Without a
-// Parcel it cancels.
+// HandoverState it cancels.
 type Adopt struct {
 	ID            kv.HandoverID
 	HandoverState []byte

@@ -195,7 +195,7 @@ func partitionLock(lock *command.Lock, encoded []byte, spans kv.SpanSet) (inside
 func (s *State) mergeHandoverState(encoded []byte) error {
 	handoverState := New(s.Workspace)
 	if err := codec.Decode(encoded, handoverState); err != nil {
-		return fmt.Errorf("handover parcel: %w", err)
+		return fmt.Errorf("handover state: %w", err)
 	}
 	s.ownership.Spans = kv.MakeSpanSet(kv.MergeSpans(slices.Concat(s.ownership.Spans.ListSpans(), handoverState.ownership.Spans.ListSpans())))
 	s.threshold = max(s.threshold, handoverState.threshold)

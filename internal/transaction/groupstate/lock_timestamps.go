@@ -38,7 +38,7 @@ func (s *State) GetStoredThreshold() hlc.Timestamp {
 func (s *State) decodeHandoverState(frozen *Frozen) *State {
 	handoverState := New(s.Workspace)
 	if err := codec.Decode(frozen.HandoverState, handoverState); err != nil {
-		panic(fmt.Errorf("frozen parcel: %w", err))
+		panic(fmt.Errorf("frozen handover state: %w", err))
 	}
 	return handoverState
 }

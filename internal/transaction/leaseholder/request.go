@@ -98,7 +98,7 @@ func getReadTimestamp(body wire.Message) hlc.Timestamp {
 	}
 }
 
-// response ends the request. It sends nothing if message is nil.
+// finishRequest ends the request. It sends nothing if message is nil.
 func (l *Leaseholder) finishRequest(r *request, message wire.Message) {
 	r.hasResponse = true
 	if message != nil {
