@@ -56,6 +56,10 @@ ambiguous. 300 simulation seeds passed with `Host.LoseRows` in place of every ot
 - The first witness still ran garbage collection, whose checkpoint truncates the log. With two witnesses and a lagging third
   replica, that dropped the only copy of a commit (`TestWitnessKeepsItsLogThroughCollectionPeriods`).
 - The first test of `Close` passed without the fix. It fails with overlapping tables and the single compaction slot of a full disk.
+- `TestTwoNodesThatLostATableAreReplacedInTurn` hung in 1 of 102 runs, and restart confirmation was suspected. The replica
+  states showed a group whose second replacement was still a learner. Its lease was returning to the first replacement, and
+  only leaseholders counted under-replicated groups, so every node reported none. Now a leader counts during a transfer too,
+  and the lease returns after the repair.
 
 ## Not solved
 

@@ -40,6 +40,9 @@ func (n *Node) CollectStatus(done func(*parakvv1.GetNodeStatusResponse)) {
 				continue
 			}
 			status.ReplicaCount++
+			if state.IsUnderReplicated {
+				status.UnderReplicatedGroupCount++
+			}
 			if !state.HasLease {
 				continue
 			}
@@ -48,9 +51,6 @@ func (n *Node) CollectStatus(done func(*parakvv1.GetNodeStatusResponse)) {
 			status.LockCount += uint64(state.LockCount)
 			status.RecordCount += uint64(state.RecordCount)
 			status.StagingRecordCount += uint64(state.StagingCount)
-			if state.IsUnderReplicated {
-				status.UnderReplicatedGroupCount++
-			}
 		}
 		done(status)
 	})

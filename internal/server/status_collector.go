@@ -41,7 +41,7 @@ var gauges = []gauge{
 	defineGauge("parakv_replicas", "Replicas of data groups on this node.", gaugeSource.GetReplicaCount),
 	defineGauge("parakv_leased_groups", "Data groups whose lease this node holds.", gaugeSource.GetLeasedGroupCount),
 	defineGauge("parakv_leased_ranges", "Ranges in the leased groups.", gaugeSource.GetLeasedRangeCount),
-	defineGauge("parakv_under_replicated_groups", "Leased groups in which a follower is unreachable or behind.", gaugeSource.GetUnderReplicatedGroupCount),
+	defineGauge("parakv_under_replicated_groups", "Groups that the node leads in which a follower is unreachable or behind.", gaugeSource.GetUnderReplicatedGroupCount),
 	defineGauge("parakv_system_group_lease", "1 if this node holds the lease of the system group, otherwise 0.", func(s gaugeSource) int { return convertBool(s.LeadsSystemGroup) }),
 	defineGauge("parakv_free_disk_bytes", "Free space on the disk of the data directory.", gaugeSource.GetFreeDiskBytes),
 	defineGauge("parakv_disk_full", "1 if this node's groups refuse puts and adds for lack of space, otherwise 0.", func(s gaugeSource) int { return convertBool(s.IsDiskFull) }),

@@ -244,7 +244,7 @@ type GetNodeStatusResponse struct {
 	// Groups for which this node holds a valid lease, and the ranges in them.
 	LeasedGroupCount uint32 `protobuf:"varint,7,opt,name=leased_group_count,json=leasedGroupCount,proto3" json:"leased_group_count,omitempty"`
 	LeasedRangeCount uint32 `protobuf:"varint,8,opt,name=leased_range_count,json=leasedRangeCount,proto3" json:"leased_range_count,omitempty"`
-	// Leased groups in which a follower is unreachable or behind.
+	// Groups that the node leads in which a follower is unreachable or behind.
 	UnderReplicatedGroupCount uint32 `protobuf:"varint,9,opt,name=under_replicated_group_count,json=underReplicatedGroupCount,proto3" json:"under_replicated_group_count,omitempty"`
 	// Locks and transaction records in the leased groups.
 	LockCount               uint64 `protobuf:"varint,10,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`

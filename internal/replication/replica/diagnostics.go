@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -46,7 +47,9 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 			Term: r.term, AppliedIndex: r.appliedIndex, LastIndex: r.log.getLastIndex(), HasLease: r.isServing(),
 		}
 		d.Spans, d.IsFrozen = r.state.GetOwnership().Spans.ListSpans(), r.state.GetOwnership().Frozen != nil
-		d.IsUnderReplicated = d.HasLease && r.isUnderReplicated()
+		// A leader also reports during a transfer or a lapse of its lease, but an isolated one may have been deposed.
+		isConnectedLeader := r.leadership != nil && slices.ContainsFunc(r.membership.Voters, r.isReachablePeer)
+		d.IsUnderReplicated = (d.HasLease || isConnectedLeader) && r.isUnderReplicated()
 		d.AwaitedNodes, d.IsCommitStalled, d.IsContradicted = r.listAwaitedNodes(), r.isCommitStalled(), r.isContradicted
 		d.LockCount, d.RecordCount, d.StagingCount = r.state.CountLocksAndRecords()
 		descriptions = append(descriptions, d)

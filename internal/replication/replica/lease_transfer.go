@@ -27,6 +27,8 @@ func (r *Replica) rebalanceLease() bool {
 	candidates := r.context.Directory.ListLeaseCandidates(r.group)
 	mayKeepLease := slices.Contains(candidates, r.id)
 	switch {
+	case mayKeepLease && r.isRepairing():
+		return true // A transfer would cancel the snapshot and delay the promotion.
 	case mayKeepLease:
 		candidates = candidates[:1]
 	case !slices.Contains(r.membership.Voters, r.id):

@@ -119,6 +119,12 @@ func (r *Replica) reconcileMembership() bool {
 	return true
 }
 
+// isRepairing reports whether the leader of an under-replicated group is adding a
+// live replica, which then is a learner or in a joint configuration.
+func (r *Replica) isRepairing() bool {
+	return (r.membership.isJoint() || slices.ContainsFunc(r.membership.Learners, r.isReachablePeer)) && r.isUnderReplicated()
+}
+
 // findReplacement returns a listed replica that is not a voter, and the voter of
 // its zone. It prefers a zone without a healthy voter, and skips its own.
 func (r *Replica) findReplacement(listed []kv.ReplicaID) (joining, leaving kv.ReplicaID) {

@@ -3,6 +3,7 @@ package hazards
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
@@ -96,6 +97,33 @@ func TestGroupSurvivesALeaderThatStopsRightAfterAPromotion(t *testing.T) {
 			s.requireBalances(100, 100)
 		})
 	}
+}
+
+func TestLeaseReturnsToThePreferredNodeOnlyAfterARepair(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	preferred, interim, lost := s.getInitialMembers(bob)
+	lastChunks := s.holdMessages(messages{class: snapshotEnds, key: bob})
+	lost.Destroy()
+	s.awaitLearner(nil)
+	s.transferLease(bob, interim)
+	s.runFor(5 * time.Second)
+	requireEqual(s, "leaseholder", s.awaitLeaseholder(bob).Host, interim)
+
+	lastChunks.releaseMessages()
+	s.waitUntil("the lease returns", func() bool { return s.awaitLeaseholder(bob).Host == preferred })
+}
+
+func TestLeaderReportsUnderReplicationDuringALeaseTransfer(t *testing.T) {
+	s := startScript(t)
+	leader, target, lost := s.getInitialMembers(bob)
+	crashHosts(lost)
+	s.waitUntil("the group is under-replicated", func() bool { return s.inspectReplica(bob, leader).IsUnderReplicated })
+	s.holdMessages(messages{class: transferOrders, key: bob})
+	s.startLeaseTransfer(bob, target)
+
+	replica := s.inspectReplica(bob, leader)
+	requireEqual(s, "has_lease", replica.HasLease, false)
+	requireEqual(s, "is_under_replicated", replica.IsUnderReplicated, true)
 }
 
 // No replica that the directory lists has data, so only the leader, which it no
