@@ -72,6 +72,7 @@ var (
 	// replication is every Raft message.
 	replication    = matchKinds(wire.KindRaft)
 	directAcks     = matchKinds(wire.KindDirectAck)
+	appends        = matchRaftType(raftpb.MsgApp)
 	appendReplies  = matchRaftType(raftpb.MsgAppResp)
 	transferOrders = matchRaftType(raftpb.MsgTimeoutNow)
 

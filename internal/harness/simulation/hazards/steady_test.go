@@ -2,10 +2,12 @@ package hazards
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // steadyAddCount adds are enough for several steady periods.
@@ -52,4 +54,122 @@ func TestSteadyPeriodsContinueWithoutOneFollower(t *testing.T) {
 	s.waitUntilConverged()
 	s.transferLease(bob, lagging)
 	s.requireBalances(100, 100+steadyAddCount)
+}
+
+// submitSteadyAdds submits adds of 1 to bob, each in its own entry.
+func (s *script) submitSteadyAdds(addCount int) (pending []*transaction) {
+	s.Helper()
+	for range addCount {
+		pending = append(pending, s.submitBatch(s.coordinator, makeAdd(bob, 1)))
+		s.runFor(2 * time.Millisecond)
+	}
+	return pending
+}
+
+func requireCommits(pending []*transaction) {
+	for _, submitted := range pending {
+		submitted.requireCommit()
+	}
+}
+
+func TestReversedAndDuplicatedSteadyMessagesApplyEachEntryOnce(t *testing.T) {
+	for name, class := range map[string]messageClass{"appends": appends, "acknowledgements": appendReplies} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			s.commitSteadyAdds()
+			held := s.holdMessages(messages{class: class, key: bob})
+			pending := s.submitSteadyAdds(8)
+			held.stopCapturing()
+			frames := slices.Concat(held.frames, held.frames, held.frames)
+			slices.Reverse(frames[:len(held.frames)])
+			for _, frame := range frames {
+				s.cluster.Network.DeliverFrame(frame, 0)
+				s.runFor(100 * time.Microsecond)
+			}
+			requireCommits(pending)
+			s.moveLease(bob)
+			s.requireBalances(100, 100+steadyAddCount+len(pending))
+		})
+	}
+}
+
+func TestOldDuplicatesWithinASteadyPeriodUndoNothing(t *testing.T) {
+	s := startScript(t)
+	leader, follower, _ := s.getInitialMembers(bob)
+	s.commitSteadyAdds()
+	recorded := s.recordMessages(messages{class: replication, key: bob})
+	requireCommits(s.submitSteadyAdds(4))
+	s.runFor(5 * time.Millisecond)
+	recorded.stopCapturing()
+	lastIndex := s.inspectReplica(bob, leader).LastIndex
+	for _, frame := range slices.Backward(recorded.frames) {
+		s.cluster.Network.DeliverFrame(frame, 0)
+		s.runFor(100 * time.Microsecond)
+	}
+	requireEqual(s, "last_index", s.inspectReplica(bob, follower).LastIndex, lastIndex)
+	s.moveLease(bob)
+	s.requireBalances(100, 104+steadyAddCount)
+}
+
+func TestSteadyLeaderIgnoresAcknowledgementsOfAnEarlierTerm(t *testing.T) {
+	s := startScript(t)
+	leader, first, second := s.getInitialMembers(bob)
+	recorded := s.recordMessages(messages{class: appendReplies, key: bob, from: first})
+	s.commitBatch(makeAdd(bob, 1))
+	stale := *recorded.awaitMessage().(*wire.Raft)
+	s.moveLease(bob)
+	s.transferLease(bob, leader)
+	s.commitSteadyAdds()
+	s.stallDisk(first)
+	s.stallDisk(second)
+	pending := s.submitSteadyAdds(2)
+	stale.Index = s.inspectReplica(bob, leader).LastIndex
+	s.injectFrame(first, leader, 0, wire.Envelope{Group: s.findGroup(bob), Body: &stale})
+	pending[0].requirePending()
+	s.healFaults()
+	requireCommits(pending)
+}
+
+// The current follower's last entries are known to the Raft library only after a replay.
+func TestSteadyFollowerRejectsACandidateWithoutItsEntries(t *testing.T) {
+	s := startScript(t)
+	leader, lagging, current := s.getInitialMembers(bob)
+	s.commitSteadyAdds()
+	lost := s.holdMessages(messages{class: replication, key: bob, from: leader, to: lagging})
+	s.commitBatch(makeAdd(bob, 1))
+	crashHosts(leader)
+	lost.dropMessages()
+	requireEqual(s, "leaseholder", s.awaitLeaseholder(bob).Host, current)
+	s.requireBalances(100, 101+steadyAddCount)
+}
+
+func TestSuccessorReplacesTheSteadyEntriesOfADeposedLeader(t *testing.T) {
+	for name, config := range map[string]simulation.Config{"entries": {}, "snapshot": smallLogs} {
+		for _, isSynced := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/is_synced=", isSynced), func(t *testing.T) {
+				s := startScriptWith(t, config)
+				deposed, first, second := s.getInitialMembers(bob)
+				s.commitSteadyAdds()
+				s.partitionHost(deposed, first, second)
+				reconnections := slices.Clone(s.heals)
+				if !isSynced {
+					s.stallDisk(deposed)
+				}
+				s.submitSteadyAdds(8)
+				s.awaitProposal(bob, deposed)
+				crashHosts(s.coordinator)
+				s.restartHosts(s.coordinator)
+				s.fillGroup()
+				for _, reconnect := range reconnections {
+					reconnect()
+				}
+				s.runFor(quietPeriod)
+				requireCommits(s.submitSteadyAdds(steadyAddCount))
+				s.healFaults()
+				s.runFor(15 * time.Second) // A node passes on its leases while it counts as slow.
+				s.transferLease(bob, deposed)
+				s.requireBalances(100, 100+2*steadyAddCount)
+			})
+		}
+	}
 }
