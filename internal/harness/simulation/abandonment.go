@@ -12,19 +12,24 @@ import (
 // operatorDelay is how long a replica waits for a dead node before an operator acts.
 const operatorDelay = 10 * time.Second
 
+// deadNodeWait is the wait of a group's replica on host for deadNode.
+type deadNodeWait struct {
+	group    int
+	host     *Host
+	deadNode kv.NodeID
+}
+
 // abandonDeadNodes is the operator of a healed cluster in which a replica that restarted
 // without a witness waits for a node whose machine or disk is gone.
-func (r *run) abandonDeadNodes() (abandonedCount int, err error) {
+func (r *run) abandonDeadNodes() (waits []deadNodeWait, err error) {
 	c := r.cluster
 	var deadNodes []kv.NodeID
 	var waitingHost *Host
 	err = c.pollReplicas(operatorDelay, func(groups [][]Replica) string {
-		deadNodes = nil
-		for _, replica := range slices.Concat(groups...) {
-			for _, id := range replica.AwaitedNodes {
-				if c.FindHost(id) == nil && !slices.Contains(deadNodes, id) {
-					deadNodes, waitingHost = append(deadNodes, id), replica.Host
-				}
+		deadNodes, waits = nil, c.listDeadNodeWaits(groups)
+		for _, wait := range waits {
+			if !slices.Contains(deadNodes, wait.deadNode) {
+				deadNodes, waitingHost = append(deadNodes, wait.deadNode), wait.host
 			}
 		}
 		if len(deadNodes) == 0 {
@@ -33,11 +38,24 @@ func (r *run) abandonDeadNodes() (abandonedCount int, err error) {
 		return fmt.Sprintf("replicas wait for dead_nodes=%v", deadNodes)
 	})
 	if !errors.Is(err, ErrTimeout) {
-		return 0, err
+		return nil, err
 	}
 	for _, id := range deadNodes {
 		r.injector.faultCounts["node_abandoned"]++
 		waitingHost.GetNode().AbandonNode(id, func(err error) { c.tracer.writeLine("%v abandoned node=%d error=%v", waitingHost, id, err) })
 	}
-	return len(deadNodes), nil
+	return waits, nil
+}
+
+func (c *Cluster) listDeadNodeWaits(groups [][]Replica) (waits []deadNodeWait) {
+	for group, replicas := range groups {
+		for _, replica := range replicas {
+			for _, id := range replica.AwaitedNodes {
+				if c.FindHost(id) == nil {
+					waits = append(waits, deadNodeWait{group: group, host: replica.Host, deadNode: id})
+				}
+			}
+		}
+	}
+	return waits
 }

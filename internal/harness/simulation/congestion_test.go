@@ -50,15 +50,20 @@ func TestSlowCommitsRejectOnlyShortTimeouts(t *testing.T) {
 }
 
 func TestShortStallCausesNoRejection(t *testing.T) {
-	count := countCongestionRejections(t, time.Second, func(host *Host, elapsed time.Duration) {
-		if elapsed == time.Second {
-			host.SyncDelay = 120 * time.Millisecond
+	for name, stall := range map[string]struct{ start, end func(*Host) }{
+		"stalled disks": {(*Host).StallDisk, (*Host).ResumeDisk},
+		"slow syncs":    {func(host *Host) { host.SyncDelay = 120 * time.Millisecond }, func(host *Host) { host.SyncDelay = 0 }},
+	} {
+		count := countCongestionRejections(t, time.Second, func(host *Host, elapsed time.Duration) {
+			if elapsed == time.Second {
+				stall.start(host)
+			}
+			if elapsed == 1200*time.Millisecond {
+				stall.end(host)
+			}
+		})
+		if count > 0 {
+			t.Errorf("%s: rejection_count=%d, expected 0", name, count)
 		}
-		if elapsed == 1200*time.Millisecond {
-			host.SyncDelay = 0
-		}
-	})
-	if count > 0 {
-		t.Errorf("rejection_count=%d, expected 0", count)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
@@ -125,8 +126,10 @@ func (r *run) finishRound(loss dataLoss) error {
 		defer r.injector.startFault("repair", fault{func(*injector) func() { return nil }, true})()
 	}
 	hasDeadNode := loss == dataLossDeath || loss == dataLossWipe || loss == dataLossRetiredReturn
+	var endedWaits []deadNodeWait
 	if hasDeadNode {
-		if _, err := r.abandonDeadNodes(); err != nil {
+		var err error
+		if endedWaits, err = r.abandonDeadNodes(); err != nil {
 			return fmt.Errorf("abandon dead nodes: %w", err)
 		}
 	}
@@ -140,8 +143,10 @@ func (r *run) finishRound(loss dataLoss) error {
 	if !hasDeadNode || !errors.Is(err, ErrTimeout) {
 		return err
 	}
-	// A group that was created after the first look may also wait for the dead node.
-	if abandonedCount, abandonErr := r.abandonDeadNodes(); abandonedCount == 0 {
+	// A group that was created after the first call may also wait for the dead node.
+	// A wait that has outlasted that call is a failure.
+	waits, abandonErr := r.abandonDeadNodes()
+	if len(waits) == 0 || slices.ContainsFunc(waits, func(wait deadNodeWait) bool { return slices.Contains(endedWaits, wait) }) {
 		return errors.Join(err, abandonErr)
 	}
 	return r.cluster.WaitUntilConverged(convergenceTimeout)

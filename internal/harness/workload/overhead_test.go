@@ -15,6 +15,9 @@ import (
 
 const fixedDelayVariable = "PARAKV_TEST_FIXED_DELAY_CLUSTER"
 
+// saturatingRate exceeds what the generator sustains on a few cores, so transfers may fail.
+const saturatingRate = 200_000
+
 // BenchmarkOverhead measures the latency and CPU time that the generator and the client
 // add, against nodes in another process that respond after fixedDelay.
 func BenchmarkOverhead(b *testing.B) {
@@ -23,7 +26,7 @@ func BenchmarkOverhead(b *testing.B) {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		return
 	}
-	for _, rate := range []float64{200, 50_000, 200_000} {
+	for _, rate := range []float64{200, 50_000, saturatingRate} {
 		b.Run(fmt.Sprintf("rate=%.0f", rate), func(b *testing.B) {
 			config := GetDefaultConfig()
 			config.Endpoints, config.Rate, config.Duration, config.LimitProcessors = []string{startFixedDelayProcess(b)}, rate, 2*time.Second, true
@@ -60,10 +63,11 @@ func measureOverhead(b *testing.B, config *Config) {
 	recorder, usage, err := r.runLoad(b.Context())
 	runtime.ReadMemStats(&after)
 	testcheck.RequireNoError(b, err)
-	if r.violations.count > 0 {
-		b.Errorf("violations=%q, expected none", r.violations.messages)
+	failedCount := recorder.countResponses(outcomeFailed, outcomeAmbiguous)
+	if (failedCount > 0 && config.Rate < saturatingRate) || r.violations.count > 0 {
+		b.Errorf("failed_count=%d and violations=%q, expected none", failedCount, r.violations.messages)
 	}
-	b.ReportMetric(float64(recorder.countResponses(outcomeFailed, outcomeAmbiguous)), "failures")
+	b.ReportMetric(float64(failedCount), "failures")
 	for _, percentile := range []float64{50, 99} {
 		b.ReportMetric(recorder.transferLatency.getMilliseconds(percentile)-fixedDelay.Seconds()*1000, fmt.Sprintf("added-p%v-ms", percentile))
 	}

@@ -81,9 +81,7 @@ func (m *frameMutator) mutateFrame(frame *simulation.Frame) simulation.FrameActi
 	header, envelopes := frame.Decode()
 	encoded := codec.Append(nil, &header)
 	for _, envelope := range envelopes {
-		// The results of Prepares travel in two kinds of messages.
-		isSelected := envelope.Body.GetKind() == m.kind || (m.kind == wire.KindPrepareResult && prepareReplies(envelope.Body))
-		if isSelected && m.IntN(3+m.mutationCount) == 0 {
+		if envelope.Body.GetKind() == m.kind && m.IntN(3+m.mutationCount) == 0 {
 			m.mutationCount++
 			body := reflect.ValueOf(envelope.Body).Elem()
 			fields := appendFields([]reflect.Value{reflect.ValueOf(&envelope.Group).Elem(), reflect.ValueOf(&envelope.Origin).Elem(), reflect.ValueOf(&envelope.CallID).Elem()}, body)
@@ -120,12 +118,20 @@ func runWithMutatedFrames(t *testing.T, seed uint64, kind wire.Kind) (mutationCo
 	return mutator.mutationCount, err
 }
 
+// A seed that mutates no message of a rare kind does not count as a run.
 func TestInconsistentMessagesCauseNoPanic(t *testing.T) {
-	for _, kind := range []wire.Kind{wire.KindPrepareBatch, wire.KindPrepareResult, wire.KindReadResult, wire.KindScanResult, wire.KindRaft, wire.KindHeartbeat} {
-		for seed := range uint64(3) {
-			if mutationCount, err := runWithMutatedFrames(t, seed, kind); err != nil || mutationCount == 0 {
+	const expectedRunCount, maxSeedCount = 3, 6
+	for _, kind := range []wire.Kind{wire.KindPrepareBatch, wire.KindBatchResult, wire.KindPrepareResult, wire.KindReadResult, wire.KindScanResult, wire.KindRaft, wire.KindHeartbeat} {
+		runCount := 0
+		for seed := uint64(0); seed < maxSeedCount && runCount < expectedRunCount; seed++ {
+			mutationCount, err := runWithMutatedFrames(t, seed, kind)
+			if err != nil {
 				t.Errorf("kind=%d seed=%d mutation_count=%d: %v", kind, seed, mutationCount, err)
 			}
+			runCount += min(mutationCount, 1)
+		}
+		if runCount < expectedRunCount {
+			t.Errorf("kind=%d was mutated in run_count=%d, expected %d", kind, runCount, expectedRunCount)
 		}
 	}
 }

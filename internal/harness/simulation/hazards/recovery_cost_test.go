@@ -39,6 +39,9 @@ func TestRecoveryOf500WritesCostsOneQueryAndOneResolutionPerGroup(t *testing.T) 
 	s.requireEventCount("recovery_committed", 1)
 	for _, cost := range costs {
 		requireEqual(s, "message_count of "+cost.selected.key, cost.countMessages(), 1)
+		if resolve, isResolve := cost.awaitMessage().(*wire.Resolve); isResolve {
+			requireEqual(s, "resolution_count of "+cost.selected.key, len(resolve.Commands), 1)
+		}
 	}
 	for _, prefix := range prefixes {
 		requireEqual(s, "row_count", len(s.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(prefix)}).awaitPage().Rows), writesPerGroup)
