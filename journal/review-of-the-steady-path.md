@@ -18,11 +18,10 @@ The review read the code beside the source of etcd raft 3.7.0, and found no faul
 | A worker's checkpoint overwrites a later one | The loop cancels it under a mutex. Its rows are committed before the capture |
 | A buffer used after its release | The library, the store and the group state keep only copies. Receipt buckets are not reused while a view exists |
 
-Five new scripts in `hazards/steady_test.go` cover reordering, duplicates, an earlier term, a vote and a log conflict. They detect
-three deliberate faults: no term check for an acknowledgement, a duplicate append taken again, and a match index that falls.
-
-Three other deliberate faults passed the first version of that file's scripts, and the seeds were not run against them: a
-rejection counted as an acknowledgement, a learner counted as a voter, and no term check for a late sync.
+Six deliberate faults passed the two earlier scripts in `hazards/steady_test.go`, and each fails one of the eight new ones: no term
+check for an acknowledgement or for a late sync, a duplicate append taken again, a match index that falls, a rejection counted as
+an acknowledgement, and a learner counted as a voter. The seeds were not run against them. No deliberate fault confirms the
+scripts for a vote and for a log conflict.
 
 ## Tests that the authors of the code changed
 

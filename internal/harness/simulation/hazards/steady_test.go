@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -172,4 +174,64 @@ func TestSuccessorReplacesTheSteadyEntriesOfADeposedLeader(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRejectedSteadyAppendCommitsNothing(t *testing.T) {
+	s := startScript(t)
+	s.commitSteadyAdds()
+	held := s.holdMessages(messages{class: appends, key: bob})
+	responses := s.recordMessages(messages{class: appendReplies, key: bob})
+	pending := s.submitSteadyAdds(4)
+	s.cluster.Network.DeliverFrame(held.frames[len(held.frames)-1], 0)
+	responses.awaitMatch("a rejection", func(body wire.Message) bool { return body.(*wire.Raft).Reject })
+	pending[0].requirePending()
+	s.healFaults()
+	requireCommits(pending)
+}
+
+func TestSteadyMajorityExcludesALearner(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	leader, lost, voter := s.getInitialMembers(bob)
+	offers := s.holdMessages(messages{class: snapshotOffers, key: bob})
+	lost.Destroy()
+	learner := s.awaitLearner(nil)
+	offers.awaitMessage()
+	responses := s.holdMessages(messages{class: appendReplies, key: bob, from: learner})
+	offers.releaseMessages()
+	responses.awaitMatch("an acknowledgement", func(body wire.Message) bool { return !body.(*wire.Raft).Reject })
+	// A learner whose promise has expired is not promoted.
+	s.holdMessages(messages{class: heartbeatReplies, from: learner, to: leader})
+	s.runFor(2 * time.Second)
+	responses.releaseMessages()
+	s.commitSteadyAdds()
+
+	s.stallDisk(voter)
+	responses = s.recordMessages(messages{class: appendReplies, key: bob, from: learner})
+	pending := s.submitSteadyAdds(2)
+	responses.awaitMessage()
+	pending[0].requirePending()
+	voter.ResumeDisk()
+	requireCommits(pending)
+	s.stallDisk(learner)
+	requireCommits(s.submitSteadyAdds(2))
+}
+
+func TestLateSyncAcknowledgesSteadyEntriesInTheirOwnTerm(t *testing.T) {
+	s := startScript(t)
+	_, _, stalled := s.getInitialMembers(bob)
+	s.commitSteadyAdds()
+	s.runFor(quietPeriod)
+	s.stallDisk(stalled)
+	sent := s.recordMessages(messages{class: appends, key: bob, to: stalled})
+	responses := s.recordMessages(messages{class: appendReplies, key: bob, from: stalled})
+	requireCommits(s.submitSteadyAdds(2))
+	s.moveLease(bob)
+	// An acknowledgement of an old entry makes the successor stream to the follower.
+	first, last := sent.envelopes[0].Body.(*wire.Raft), sent.envelopes[sent.countMessages()-1].Body.(*wire.Raft)
+	s.injectFrame(stalled, s.awaitLeaseholder(bob).Host, 0, wire.Envelope{Group: s.findGroup(bob), Body: &wire.Raft{
+		Type: uint8(raftpb.MsgAppResp), From: last.To, To: last.From, Term: last.Term, Index: first.Index,
+	}})
+	requireCommits(s.submitSteadyAdds(4))
+	stalled.ResumeDisk()
+	requireEqual(s, "acknowledged_term", responses.awaitMessage().(*wire.Raft).Term, first.Term)
 }
