@@ -38,8 +38,8 @@ func (n *Node) RegisterNode(storeID, quarantinedStoreID uint64, address, zone st
 			done(id, c.context.Directory, err)
 			return
 		}
-		if previous := placement.FindQuarantinedNode(next, quarantinedStoreID, address); previous != nil && previous.State.IsDisplaced() {
-			previous.State = directory.NodeQuarantined
+		if previous := placement.FindQuarantinedNode(next, quarantinedStoreID, address); previous != nil {
+			previous.IsQuarantined = true
 		}
 		c.updateDirectory(next, deadline, attempt)
 	}
@@ -123,7 +123,7 @@ func (c *control) getHealth(node *directory.Node) placement.Health {
 		repairDelay = livenessTimeout
 	}
 	heartbeatAt := c.node.liveness.GetLastHeartbeatTime(node.ID)
-	isDisplaced := node.State.IsDisplaced()
+	isDisplaced := node.State == directory.NodeDisplaced
 	switch {
 	case node.Retired || (isDisplaced && c.node.liveness.Watch(node.ID, now)):
 		return placement.HealthLost

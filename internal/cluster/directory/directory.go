@@ -36,6 +36,9 @@ type Node struct {
 	// Retired is set once no group counts a displaced or decommissioning node. It is final.
 	Retired bool
 	State   NodeState
+	// IsQuarantined is set once a new store has joined from the node's own data
+	// directory, so its data is known to be lost.
+	IsQuarantined bool
 	// DrainedIncarnation is the run of the node to which NodeDraining applies.
 	DrainedIncarnation uint32
 }

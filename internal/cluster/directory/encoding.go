@@ -11,6 +11,9 @@ import (
 // formatVersion 1 lacks Maintenance.HistoryStart, and is still decoded.
 const formatVersion = 2
 
+// quarantinedFlag is Node.IsQuarantined in the encoding of Node.State.
+const quarantinedFlag = 1 << 6
+
 // Code implements codec.Value.
 func (d *Directory) Code(c *codec.Codec) {
 	d.codeFields(c)
@@ -57,7 +60,13 @@ func (n *Node) Code(c *codec.Codec) {
 	c.String(&n.Address)
 	c.String(&n.Zone)
 	c.Bool(&n.Retired)
-	codec.Uint(c, &n.State)
+	state := n.State
+	if n.IsQuarantined {
+		state |= quarantinedFlag
+	}
+	if codec.Uint(c, &state); c.IsDecoding() {
+		n.State, n.IsQuarantined = state&^quarantinedFlag, state&quarantinedFlag != 0
+	}
 	codec.Uint(c, &n.DrainedIncarnation)
 }
 
@@ -76,7 +85,7 @@ func (d *Directory) describeInconsistency() string {
 		if int(node.ID) != index+1 {
 			return fmt.Sprintf("node_index=%d has node_id=%d, expected %d", index, node.ID, index+1)
 		}
-		if node.State > NodeQuarantined {
+		if node.State > NodeDisplaced {
 			return fmt.Sprintf("node_id=%d has unknown state=%d", node.ID, node.State)
 		}
 	}

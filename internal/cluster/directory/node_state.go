@@ -21,23 +21,17 @@ const (
 	// NodeDisplaced nodes lost their address to a new store, so their disks are empty or
 	// unmounted. They are Retired once no group counts them, unless they return first.
 	NodeDisplaced
-	// NodeQuarantined nodes are displaced by a new store in their own data directory, so
-	// their data is known to be lost.
-	NodeQuarantined
 )
 
 func (s NodeState) String() string {
-	return [...]string{"active", "draining", "decommissioning", "decommissioned", "displaced", "quarantined"}[s]
+	return [...]string{"active", "draining", "decommissioning", "decommissioned", "displaced"}[s]
 }
 
 // IsMember reports whether the node is to hold replicas.
 func (n *Node) IsMember() bool { return !n.Retired && n.State <= NodeDraining }
 
 // HasAddress reports whether the node is expected to run at its address.
-func (n *Node) HasAddress() bool { return !n.Retired && !n.State.IsDisplaced() }
-
-// IsDisplaced reports whether another store has joined at the node's address.
-func (s NodeState) IsDisplaced() bool { return s == NodeDisplaced || s == NodeQuarantined }
+func (n *Node) HasAddress() bool { return !n.Retired && n.State != NodeDisplaced }
 
 // ListLeaseCandidates returns the group's replicas on active nodes, in order of
 // preference. The caller must not modify them.

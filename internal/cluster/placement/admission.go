@@ -52,10 +52,11 @@ func MoveNode(current *directory.Directory, id kv.NodeID, address string) *direc
 func ReinstateNode(current *directory.Directory, id kv.NodeID) *directory.Directory {
 	node := current.FindNode(id)
 	hasSuccessor := node.State == directory.NodeDecommissioning && hasLaterMemberAtAddress(current, node)
-	if node.Retired || (node.HasAddress() && !hasSuccessor) {
+	if node.Retired || (node.HasAddress() && !hasSuccessor && !node.IsQuarantined) {
 		return nil
 	}
 	next := current.MakeSuccessor()
+	next.FindNode(id).IsQuarantined = false
 	if !node.HasAddress() {
 		next.FindNode(id).State = directory.NodeActive
 	}

@@ -77,7 +77,7 @@ func (s *LoadReport) describeNode(node *directory.Node) *parakvv1.NodeLayout {
 
 // ConvertNodeState returns the API's value for state.
 func ConvertNodeState(state directory.NodeState) parakvv1.NodeState {
-	if state.IsDisplaced() {
+	if state == directory.NodeDisplaced {
 		state = directory.NodeDraining // It rejects requests until it is reinstated.
 	}
 	return parakvv1.NodeState(state + 1)

@@ -83,7 +83,7 @@ func (r *round) finishNodeStates() {
 			node.State, node.DrainedIncarnation, r.hasChanged = directory.NodeActive, 0, true
 		case node.State == directory.NodeDecommissioning && r.isUnreferenced(node.ID):
 			node.State, node.Retired, r.hasChanged = directory.NodeDecommissioned, true, true
-		case node.State.IsDisplaced() && !node.Retired && r.isUnreferenced(node.ID):
+		case node.State == directory.NodeDisplaced && !node.Retired && r.isUnreferenced(node.ID):
 			node.Retired, r.hasChanged = true, true
 		}
 	}

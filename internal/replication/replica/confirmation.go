@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -137,7 +136,7 @@ func (r *Replica) listRequiredVoters() []kv.ReplicaID {
 	})
 	return slices.DeleteFunc(voters, func(id kv.ReplicaID) bool {
 		node := d.FindNode(id.Node())
-		isLost := liveness.IsAbandoned(id.Node(), r.context.Now) || (node != nil && node.State == directory.NodeQuarantined)
+		isLost := liveness.IsAbandoned(id.Node(), r.context.Now) || (node != nil && node.IsQuarantined)
 		return liveness.IsSuspected(id.Node()) && (hasWitness || isLost)
 	})
 }
@@ -231,6 +230,10 @@ func (h *Host) handleLogQuery(from kv.NodeID, group kv.GroupID, query *wire.LogQ
 	}
 	if r := h.byGroup[group]; r != nil && r.id == query.Replica {
 		r.sendLogReport(from, query)
+		if r.isSupporting() && r.support.leader.Node() == from {
+			// An append that waited on this loop during the restart is credited to the new run.
+			r.queryLeader()
+		}
 	} else if isDelisted(h.context.Directory, group, query.Replica) {
 		h.context.Send(from, wire.Envelope{Group: group, Body: &wire.LogReport{LogQuery: *query}})
 	}
