@@ -62,3 +62,5 @@ the cores of the reference program. One run on 60 local nodes had a p50 of 76 ms
 | A node stopped with "dropped a proposal" | 1 of 4,000 seeds | A waiting Decide became due during a lease transfer. The transfer now proposes every command first |
 | A lease transfer paused commits for 22 ms instead of at most 13 | 1 of 20 seeds of the scripted cases | A voter campaigned while it synced its vote |
 | A new group never elected a leader | 1 of 4,000 seeds | By design, a restarted replica without a witness waits until a dead voter is abandoned. The simulated operator had looked before the group existed, and now looks again |
+| A follower supported a restarted leader for ever, while the third voter was dead | 1 of 10,000 seeds | Its stalled loop credited the old run's last append to the new run. It now asks a leader that queries its log whether that still leads |
+| Replicas waited for a quarantined node | 1 of 10,000 seeds | Quarantine was a node state, and the node was already decommissioning. It is now a flag |

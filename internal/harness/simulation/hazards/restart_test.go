@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
@@ -190,17 +192,41 @@ func TestReplicasKeepWaitingForANodeWhoseVolumeIsUnmounted(t *testing.T) {
 
 // The directory records the quarantine for a replica that returns later.
 func TestReturningReplicasDoNotWaitForAQuarantinedNode(t *testing.T) {
+	for _, state := range []directory.NodeState{directory.NodeActive, directory.NodeDecommissioning} {
+		t.Run(state.String(), func(t *testing.T) {
+			s := startScript(t)
+			corrupt, current, lagging := s.getInitialMembers(bob)
+			s.holdMessages(messages{class: snapshotOffers})
+			s.observer.GetNode().SetNodeState(corrupt.GetID(), state, s.requireSuccess)
+			s.waitUntil("the state changes", func() bool { return s.cluster.GetLatestDirectory().FindNode(corrupt.GetID()).State == state })
+			crashHosts(lagging)
+			s.runFor(separationPeriod)
+			s.commitBatch(makeAdd(bob, 10))
+			crashHosts(current)
+			corrupt.CorruptLog()
+			s.restartHosts(corrupt)
+			s.runFor(15 * time.Second)
+			s.healFaults()
+			s.requireBalances(100, 110)
+		})
+	}
+}
+
+// The restarted leader lacks its last entry, so only the follower can campaign.
+func TestFollowerStopsSupportingALeaderThatRestartedDuringItsStall(t *testing.T) {
 	s := startScript(t)
-	corrupt, current, lagging := s.getInitialMembers(bob)
-	crashHosts(lagging)
+	leader, follower, absent := s.getInitialMembers(bob)
+	crashHosts(absent)
 	s.runFor(separationPeriod)
-	s.commitBatch(makeAdd(bob, 10))
-	crashHosts(current)
-	corrupt.CorruptLog()
-	s.restartHosts(corrupt)
-	s.runFor(15 * time.Second)
-	s.healFaults()
-	s.requireBalances(100, 110)
+	leader.StallDisk()
+	follower.StallShard(0, 120*time.Millisecond)
+	s.submitBatch(s.coordinator, makePut(bob+"2", "value"))
+	s.runFor(10 * time.Millisecond)
+	leader.Crash(simulation.CrashPowerLoss)
+	leader.ResumeDisk()
+	s.restartHosts(leader)
+	s.runFor(time.Second)
+	requireEqual(s, "leaseholder", s.awaitLeaseholder(bob).Host, follower)
 }
 
 func TestContradictedReplicaKeepsItsEntriesAndStops(t *testing.T) {
