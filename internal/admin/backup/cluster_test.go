@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -248,7 +249,11 @@ func TestRestoreRejectsAClusterWithRowsAndLeavesItOpen(t *testing.T) {
 		break
 	}
 	target.putRows(existing)
-	testcheck.CheckErrorText(t, saved.Restore(t.Context(), target.Cluster), "nothing was written: the cluster differs from the backup: it lacks key=")
+	// Blocks are compared in parallel, and the existing row has another commit timestamp.
+	expected := regexp.MustCompile("nothing was written: the cluster differs from the backup: it (lacks key|has commit_timestamp)=")
+	if err := saved.Restore(t.Context(), target.Cluster); err == nil || !expected.MatchString(err.Error()) {
+		t.Errorf("error=%v, expected a match of %q", err, expected)
+	}
 	testcheck.CheckErrorText(t, empty.Restore(t.Context(), target.Cluster), "it has the additional key=")
 	target.checkRows(existing)
 }
