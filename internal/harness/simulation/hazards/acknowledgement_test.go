@@ -1,6 +1,7 @@
 package hazards
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
@@ -40,6 +41,21 @@ func TestWriteOnOneDiskIsNotAcknowledged(t *testing.T) {
 			s.requireBalances(100, 110)
 		})
 	}
+}
+
+// The entry is too large for a steady period, so the Raft library appends it.
+func TestLargeEntryOnOneDiskIsNotAcknowledged(t *testing.T) {
+	s := startScript(t)
+	_, firstFollower, secondFollower := s.getInitialMembers(bob)
+	s.stallDisk(firstFollower)
+	s.stallDisk(secondFollower)
+	credit := s.submitBatch(s.coordinator, append(makePuts(bob+"/", 10, strings.Repeat("v", 64<<10)), makeAdd(bob, 10))...)
+	s.awaitProposal(bob, firstFollower)
+	credit.requirePending()
+
+	s.healFaults()
+	credit.requireCommit()
+	s.requireBalances(100, 110)
 }
 
 // The follower later syncs another leader's entry at the delegated index.

@@ -3,6 +3,8 @@ package hazards
 import (
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestResumedLeaderServesNoReadAndNoFailedCondition(t *testing.T) {
@@ -83,5 +85,27 @@ func TestDelayedTransferOrderElectsNoSecondLeaseholder(t *testing.T) {
 	for _, replica := range s.inspectReplicas(bob) {
 		requireEqual(s, "term", replica.Term, resumed.Term)
 		requireEqual(s, "has_lease", replica.HasLease, replica.Host == resumed.Host)
+	}
+}
+
+// The voter gets no heartbeat reply from the leader, but keeps renewing its promise.
+func TestFollowerThatSuspectsTheLeaderKeepsItsPromise(t *testing.T) {
+	s := startScript(t)
+	leader, candidate, voter := s.getInitialMembers(bob)
+	s.holdMessages(messages{class: heartbeatReplies, from: leader, to: voter})
+	s.holdMessages(messages{class: replication, key: bob, to: leader})
+	preVotes := s.recordMessages(messages{class: matchRaftType(raftpb.MsgPreVote), key: bob, from: candidate, to: voter})
+	s.partitionHost(leader, candidate)
+	preVotes.awaitMessage()
+
+	for range 200 {
+		s.runFor(5 * time.Millisecond)
+		leaseCount := 0
+		for _, replica := range s.inspectReplicas(bob) {
+			if replica.HasLease {
+				leaseCount++
+			}
+		}
+		requireBelow(s, "lease_count", leaseCount, 2)
 	}
 }
