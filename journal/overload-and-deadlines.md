@@ -46,3 +46,13 @@ grows by 2 s per second.
 
 At 25,000/s on 9 nodes with `--timeout 1s`, a pause of one node for about 0.2 s and then the kill of another failed no transfer or
 read. Nodes rejected 7 requests, whose retries succeeded.
+
+## Still open
+
+After the commit path's rebuild raised the peak to about 128,000/s, one run at three times that had **573 ambiguous commits**
+(3f59f2b, `bench --local --rate 390000 --duration 8s --timeout 1s`). It committed 56,412/s, and the ledger was right. The
+generator started transfers 1.9 s late at p99, so its process was starved as in the run with 4,399. That is not proven to be the cause.
+
+`chaos --scenario disk-loss` reported one ambiguous commit without lost contact in 2 of the last 4 runs. In one, the attempt began
+and ended within about 0.25 s after the repair. It was probably a retry whose context the outage had used up. The client needs a
+rule that sends no commit with less time than a commit takes, also without congestion. The check is unchanged.
