@@ -78,3 +78,20 @@ the measured time; that cause was not investigated.
 | 53e59e9 | `--rate 0 --duration 10s` | 100,494 | 51 | 0 | 1.46 |
 | b636d43 | `--rate 50000 --duration 10s` | 23,836 | 5,001 | 261,882 | 10.46 |
 | | Then `--rate 0 --duration 15s` | 72,811 | 116 | 0 | 7.37 |
+| 98d1d2f | `--rate 50000 --duration 20s` | 49,828 | 32 | 0 | 1.60 |
+| | Then `--rate 0 --duration 25s` | 118,662 | 45 | 0 | 0.51 |
+| 98d1d2f | `--rate 50000 --duration 20s` | 49,917 | 13 | 0 | 0.12 |
+| | Then `--rate 0 --duration 15s` | 130,399 | 39 | 0 | 0.13 |
+| | Then `--rate 50000 --duration 16s`, which counted allocations | 49,870 | 16 | 0 | 0.48 |
+
+Between b636d43 and 98d1d2f, 99c4e4b added the fallback to small pages after a slow huge-page fault. Each first run had
+its own machine, so these runs do not separate that change from the hosts' load.
+
+## Open findings at 98d1d2f
+
+- In all three 60-second runs, seconds 0 to 10 and 30 to 40 are slow: their median per-second p99 is 8.6 to 10.5 ms,
+  against 6.1 to 7.7 ms in 11 of the 12 other windows.
+- The 180-second run with a 1-minute retention failed 258,015 transfers, and its p99 was the timeout between seconds 80 and
+  110. It was not profiled, and neither the default retention nor 9d3c639 ran that long. Garbage collection, compaction
+  and the shared disk are therefore all possible causes.
+- At 200 transfers/s the nodes use 10 cores, against about 3 at 9d3c639, for a commit p50 of R + 0.56 ms instead of R + 0.9.

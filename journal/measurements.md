@@ -1,6 +1,6 @@
 # Measurements against the targets
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the current figures and their method. This file has the commits that they
+[benchmarks-before-the-rebuild.md](benchmarks-before-the-rebuild.md) has the figures of release 9d3c639 and their method. This file has the commits that they
 came from and the comparisons with older code. Each set ran on a fresh 32-core machine. No run of `parakv bench` found a violation, and no run
 was left out.
 
@@ -24,7 +24,7 @@ was left out.
 | Stolen cores | 0.08, 0.01, 0.01 | 0.08, 0.02, 0.02 | |
 
 The last change to the product's code, at bdcec18, gave 3.17 on a machine with heavy steal, and 3.43 in one repeat with a
-longer warm-up. docs/benchmarks.md has both. Its median of 85,126/s is 9% below c1e60aa's, and `baseline` was 6% lower on that machine too.
+longer warm-up. benchmarks-before-the-rebuild.md has both. Its median of 85,126/s is 9% below c1e60aa's, and `baseline` was 6% lower on that machine too.
 
 ## Before and after splits, placement and garbage collection
 
