@@ -95,3 +95,18 @@ its own machine, so these runs do not separate that change from the hosts' load.
   110. It was not profiled, and neither the default retention nor 9d3c639 ran that long. Garbage collection, compaction
   and the shared disk are therefore all possible causes.
 - At 200 transfers/s the nodes use 10 cores, against about 3 at 9d3c639, for a commit p50 of R + 0.56 ms instead of R + 0.9.
+
+## Is the collapse with a short retention new?
+
+The test was inconclusive. `bench --local --nodes 3 --rate 16700 --accounts 333000 --duration 140s` gives a node the same share
+of the load. Each run had its own 8-core virtual machine, and all were near saturation, with a p50 of 13 to 131 ms.
+
+| Code | Retention | Failed transfers | Peak memory per node, MiB |
+|---|---|---|---|
+| 9d3c639 | Default | 44,024; 316,161 | 1,738; 1,911 |
+| 9d3c639 | 1 minute | 577; 116,290 | 2,492; 2,540 |
+| 3f59f2b | Default | 6,587; 49,856 | 1,131; 1,295 |
+| 3f59f2b | 1 minute | 114,203; 289,362 | 2,188; 2,073 |
+
+Every ledger was right. The short retention adds 0.6 to 1 GiB in both versions, and both runs of the new code failed more with it.
+The next step is a CPU and heap profile of seconds 80 to 110 on 32 cores.
