@@ -8,10 +8,9 @@ import (
 )
 
 const (
-	// sampleCount is the number of rows from which a run's mean row size is taken.
-	sampledRowsPerRun   = 8
-	sampledRowsPerTable = 256
-	maxBisectionCount   = 64
+	// sampledRowsPerRun is the number of rows from which a run's mean row size is taken.
+	sampledRowsPerRun = 8
+	maxBisectionCount = 64
 )
 
 // EstimateSpanBytes returns the approximate size of the versions of span.
@@ -36,20 +35,20 @@ func (s *Store) EstimateSpanBytes(span kv.Span) (uint64, error) {
 		byteCount += tableBytes - min(boundaryBytes, tableBytes)
 		for _, buffer := range buffers {
 			for _, run := range buffer.listRuns(keys) {
-				byteCount += buffer.rows.estimateRunBytes(run, sampledRowsPerRun)
+				byteCount += buffer.rows.estimateRunBytes(run)
 			}
 		}
 	}
 	return byteCount, nil
 }
 
-func (a *arena) estimateRunBytes(run sortedRun, sampleCount int) uint64 {
+func (a *arena) estimateRunBytes(run sortedRun) uint64 {
 	if len(run) == 0 {
 		return 0
 	}
 	sampledBytes := 0
-	for sample := range sampleCount {
-		sampled := a.getRow(run[(2*sample+1)*len(run)/(2*sampleCount)].address)
+	for sample := range sampledRowsPerRun {
+		sampled := a.getRow(run[(2*sample+1)*len(run)/(2*sampledRowsPerRun)].address)
 		if sampledBytes += len(sampled.getKey()); !sampled.isTombstone() {
 			sampledBytes += len(sampled.getValue())
 		}

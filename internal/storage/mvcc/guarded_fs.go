@@ -80,5 +80,4 @@ func (s *Store) RemoveObsoleteTables() {
 	for _, path := range paths {
 		_ = s.guard.Remove(path) // failStopFS latches any error but a missing file.
 	}
-	s.releaseTask.requestRun()
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -71,4 +72,18 @@ func TestPrefetchDoesNotCommitTheBatch(t *testing.T) {
 	_, found, err := store.GetMetadata([]byte("name"))
 	requireNoError(t, err)
 	requireEqual(t, "found", found, false)
+}
+
+func TestIdleStoreReleasesItsSpareMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, err := Open(Options{Directory: "store", FS: vfs.NewMem(), MemtableBytes: 1 << 20})
+		requireNoError(t, err)
+		requireNoError(t, store.Flush())
+		pool := store.buffers.Load().active.pool
+		time.Sleep(2 * spareCheckInterval) // Virtual time, as below.
+		requireEqual(t, "has_free_blocks", pool.releaseBlocks(time.Time{}), true)
+		time.Sleep(2 * spareRetention)
+		requireEqual(t, "has_free_blocks", pool.releaseBlocks(time.Time{}), false)
+		requireNoError(t, store.Close())
+	})
 }

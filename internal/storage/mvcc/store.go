@@ -27,7 +27,6 @@ type Store struct {
 	pebbleOptions *pebble.Options
 	db            *pebble.DB
 	latch         *failureLatch
-	recycler      *recyclingFS
 	guard         *guardedFS
 	buffers       atomic.Pointer[bufferSet]
 	keyFilter     *keyFilter
@@ -89,18 +88,12 @@ func newStore(options Options) *Store {
 		splitter:     tableSplitter{targetBytes: options.MemtableBytes / tablesPerBuffer},
 		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
 	}
-	s.recycler = &recyclingFS{
-		FS: options.FS, directory: options.Directory, compactedTableBytes: min(int64(options.MemtableBytes), maxTableBytes),
-		hasSpaceFor: s.hasSpaceForSpares, isBehind: s.isBehind, expectedSizes: map[string]int64{},
-	}
-	s.options.FS = s.recycler
 	s.pebbleOptions = makePebbleOptions(s.options, s.latch, s.pace, s.isBehind)
 	s.guard = &guardedFS{FS: s.pebbleOptions.FS, defersRemovals: options.KeepsObsoleteTables}
 	s.pebbleOptions.FS = s.guard
 	s.pebbleOptions.CompactionConcurrencyRange = s.getCompactionConcurrency
 	s.pebbleOptions.EventListener.TableIngested = s.handleIngestion
 	s.pebbleOptions.EventListener.CompactionEnd = s.handleCompaction
-	s.pebbleOptions.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { s.releaseTask.requestRun() }
 	s.buffers.Store(&bufferSet{active: newWriteBuffer(newMemoryPool(options.MemtableBytes), 0, options.MemtableBytes)})
 	s.sortTask = backgroundTask{run: s.sortWhileBusy, group: &s.background}
 	s.growthTask = backgroundTask{run: s.growActiveBuffer, group: &s.background}

@@ -159,15 +159,11 @@ func writeParity(fs vfs.FS, path string) error {
 		return err
 	}
 	stagedPath := fs.PathJoin(fs.PathDir(path), stagedParityName)
-	encoded := encodeParity(parity)
-	if recycler, isRecycling := fs.(*recyclingFS); isRecycling {
-		recycler.setExpectedSize(stagedPath, int64(len(encoded)))
-	}
 	file, err := fs.Create(stagedPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(encoded)
+	_, err = file.Write(encodeParity(parity))
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

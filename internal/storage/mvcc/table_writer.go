@@ -109,7 +109,6 @@ func (w *flushWriter) writeTable(keys bounds, added sortedRun) error {
 	}
 	path := w.pebbleOptions.FS.PathJoin(w.options.Directory, fmt.Sprintf("%s%d.sst", stagedTablePrefix, len(w.paths)))
 	w.paths = append(w.paths, path)
-	w.recycler.setExpectedSize(path, int64(w.view.rows.estimateRunBytes(entries, sampledRowsPerTable)))
 	file, err := w.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.pebbleOptions.MakeWriterOptions(0, w.db.TableFormat()))
