@@ -22,6 +22,7 @@ type stepPipeline struct {
 	connection       *connection
 	id               TransactionID
 	stopAutoRollback func() bool
+	lastStepNumber   uint32
 	// calls are the steps whose results were not taken yet, oldest first.
 	calls []*call
 }
@@ -46,7 +47,8 @@ func (p *stepPipeline) send(ctx context.Context, recordKey []byte, step *parakvv
 	if len(p.calls) > 0 && p.connection.extendCall(p.calls[len(p.calls)-1], request) {
 		return nil
 	}
-	step.TransactionId = p.id
+	p.lastStepNumber++
+	step.TransactionId, step.StepNumber = p.id, p.lastStepNumber
 	call, err := p.connection.startCall(request)
 	if err == nil {
 		p.calls = append(p.calls, call)

@@ -31,6 +31,27 @@ transaction. The Go client makes its first error permanent, and `Transact` ends 
 **Why the checks missed it.** Overload and drains let later steps pass on purpose. Only a restore rejected them, and no
 simulation closed the cluster during a transaction.
 
+## A debit applied twice
+
+At e58cde6 a proxy replayed an open transaction's `Multiplex` steps on a second stream. The repeated `begin` was rejected, but
+the coordinator found the transaction of the other steps by its ID alone, and committed alice=80, bob=110 from 100 each.
+The same gap let a step be repeated on its own stream, overtaken by the commit, or dropped.
+
+| Option | Result |
+|---|---|
+| The stream rejects a step whose `begin` it has not seen | Not enough: the steps are pipelined, so the second stream submits them before it learns that its `begin` failed |
+| Ignore a misplaced step, and let the original continue | Wrong without numbers: if the proxy moved the step instead of copying it, the rest commits without it |
+| Require rising `request_id`s | Breaks clients, which may choose any, and finds no gap, because other requests share the sequence |
+| Require `step_number` | Breaks every existing client |
+| The coordinator ties a transaction to its first step's stream and checks an optional `step_number`; a misplaced step becomes a rejection in the queue | Kept |
+
+Without numbers, a copy on the same stream is recognized by its `request_id` and content. A client may reuse IDs, so the check ends
+at the first reuse for a different step. One valid sequence is now rejected: the first reuse being an equal write.
+Reordering and loss cannot be detected without numbers. `Transact` checks the numbers before it merges steps.
+
+**Why the checks missed it.** The simulation and the scripts repeated only batches and single steps after the end of a
+transaction. The simulation now drops and repeats steps of open ones, and `step_order_test.go` has schedules over three streams.
+
 ## A starved reader
 
 A fresh read waits for the locks that are present when it arrives. The leaseholder dropped it after 2 s, and each re-sent copy

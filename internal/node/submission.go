@@ -13,6 +13,8 @@ type Submission struct {
 	Request *parakvv1.Request
 	// RequestBytes is the encoded size of Request.
 	RequestBytes int
+	// Stream is the multiplexed stream of Request, or 0.
+	Stream coordinator.StreamID
 	// Rejection, if set, fails the request and aborts its transaction. The request is
 	// ambiguous instead if that transaction may have committed.
 	Rejection *parakvv1.Error
@@ -79,7 +81,7 @@ func (s *Submission) runOnShard(owner *shard) {
 	if s.Rejection != nil {
 		owner.coordinator.Reject(s.transactionID, s.Rejection, s.deadline, s.Respond)
 	} else {
-		owner.coordinator.Submit(s.Request, s.transactionID, s.deadline, s)
+		owner.coordinator.Submit(s.Request, s.transactionID, s.Stream, s.deadline, s)
 	}
 }
 

@@ -2,12 +2,17 @@ package server
 
 import (
 	"maps"
+	"sync/atomic"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
 const maxOpenTransactionCount = 1 << 15
+
+// lastStreamID numbers the multiplexed streams, each of which may continue only the
+// transactions that it began.
+var lastStreamID atomic.Uint64
 
 // openTransactions maps the ID of each transaction that a stream began and has
 // not ended to its deadline, in microseconds of cluster time.

@@ -10,6 +10,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // The limits of one stream of requests.
@@ -43,6 +44,7 @@ var (
 type requestStream struct {
 	driver *driver
 	role   certs.Role
+	id     coordinator.StreamID
 	// wakeSender asks for a call of sendQueued. It is called with mutex held.
 	wakeSender func()
 	// readingLoop reads the stream. It is node.AnyLoop if a goroutine does.
@@ -80,6 +82,7 @@ func (r *requestStream) open(s *Server, d *driver, role certs.Role, wakeSender f
 		return nil, errIsolated
 	}
 	r.driver, r.role, r.wakeSender, r.transactions, r.capacityFreed.L = d, role, wakeSender, openTransactions{}, &r.mutex
+	r.id = coordinator.StreamID(lastStreamID.Add(1))
 	stopFailing := context.AfterFunc(d.ctx, func() { r.fail(errNodeStopped) })
 	stopClosing := context.AfterFunc(s.draining, func() { r.closeAfterResponses(errShuttingDown) })
 	return func() {
@@ -175,7 +178,7 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 			break
 		}
 		acceptedCount++
-		request.stream = r
+		request.stream, request.submission.Stream = r, r.id
 		r.activeRequestCount++
 		r.activeRequestBytes += request.submission.RequestBytes
 		if r.closeCause != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // A stepReader holds at most maxReadAheadStepCount steps of maxReadAheadStepBytes,
@@ -14,10 +15,13 @@ const (
 )
 
 // stepReader receives the steps of a Transact stream ahead of their execution,
-// so that consecutive small writes share one request to the event loop.
+// so that consecutive small writes share one request to the event loop. It checks
+// and clears their numbers, in which a merge would leave gaps.
 type stepReader struct {
 	ctx      context.Context
 	received chan receivedStep
+	// counter belongs to the receiver.
+	counter coordinator.StepCounter
 	// resume lets the receiver continue after a step that is not mergeable.
 	resume chan struct{}
 	// pending was received and ended the previous merge.
@@ -33,11 +37,24 @@ type receivedStep struct {
 	isMergeable bool
 }
 
-// startStepReader receives until the stream ends, from the first call of takeSteps.
-func startStepReader(stream parakvv1.KeyValue_TransactServer) *stepReader {
+// startStepReader receives the steps after first until the stream ends, from the first
+// call of takeSteps.
+func startStepReader(stream parakvv1.KeyValue_TransactServer, first *parakvv1.TransactionStep) *stepReader {
 	r := &stepReader{ctx: stream.Context(), received: make(chan receivedStep, maxReadAheadStepCount), resume: make(chan struct{}, 1), isPaused: true}
+	// The coordinator rejects a wrong number in first, because only it knows whether
+	// another delivery of the transaction ID may commit.
+	_ = r.takeStepNumber(first)
 	go r.receiveSteps(stream)
 	return r
+}
+
+// takeStepNumber clears the number of step, or returns an error if that is not the next.
+func (r *stepReader) takeStepNumber(step *parakvv1.TransactionStep) error {
+	if failure := r.counter.CountStep(step.StepNumber); failure != nil {
+		return convertError(failure)
+	}
+	step.StepNumber = 0
+	return nil
 }
 
 func (r *stepReader) receiveSteps(stream parakvv1.KeyValue_TransactServer) {
@@ -50,6 +67,9 @@ func (r *stepReader) receiveSteps(stream parakvv1.KeyValue_TransactServer) {
 			}
 		}
 		step, err := receiveStep(stream)
+		if err == nil && step.GetRollback() == nil {
+			err = r.takeStepNumber(step)
+		}
 		last = receivedStep{step, err, err == nil && step.Action == nil && step.Begin == nil && step.SizeVT() <= maxReadAheadStepBytes}
 		select {
 		case r.received <- last:

@@ -33,7 +33,7 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	step.Begin = cmp.Or(step.Begin, &parakvv1.BeginTransaction{})
 	defer d.rollBackTransaction(transactionID)
 
-	reader := startStepReader(stream)
+	reader := startStepReader(stream, step)
 	for reportedID, stepCount := transactionID, 1; ; reportedID = nil {
 		step.TransactionId = transactionID
 		isFinal := isFinalStep(step)

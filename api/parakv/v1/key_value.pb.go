@@ -1610,7 +1610,11 @@ type TransactionStep struct {
 	//	*TransactionStep_Scan
 	//	*TransactionStep_Commit
 	//	*TransactionStep_Rollback
-	Action        isTransactionStep_Action `protobuf_oneof:"action"`
+	Action isTransactionStep_Action `protobuf_oneof:"action"`
+	// 1 in the first step, and one more in each later step; a rollback needs none.
+	// Any other number aborts the transaction. If the first step has 0, so must all,
+	// and the node cannot detect a step that a proxy reorders or drops.
+	StepNumber    uint32 `protobuf:"varint,8,opt,name=step_number,json=stepNumber,proto3" json:"step_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1707,6 +1711,13 @@ func (x *TransactionStep) GetRollback() *RollbackTransaction {
 		}
 	}
 	return nil
+}
+
+func (x *TransactionStep) GetStepNumber() uint32 {
+	if x != nil {
+		return x.StepNumber
+	}
+	return 0
 }
 
 type isTransactionStep_Action interface {
@@ -2664,7 +2675,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\aoptions\x18\x01 \x01(\v2\x1d.parakv.v1.TransactionOptionsR\aoptions\x12:\n" +
 	"\x19idle_timeout_microseconds\x18\x02 \x01(\x04R\x17idleTimeoutMicroseconds\"\x13\n" +
 	"\x11CommitTransaction\"\x15\n" +
-	"\x13RollbackTransaction\"\xfa\x02\n" +
+	"\x13RollbackTransaction\"\x9b\x03\n" +
 	"\x0fTransactionStep\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x121\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.parakv.v1.BeginTransactionR\x05begin\x124\n" +
@@ -2674,7 +2685,9 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x03get\x18\x04 \x01(\v2\x15.parakv.v1.GetRequestH\x00R\x03get\x12,\n" +
 	"\x04scan\x18\x05 \x01(\v2\x16.parakv.v1.ScanRequestH\x00R\x04scan\x126\n" +
 	"\x06commit\x18\x06 \x01(\v2\x1c.parakv.v1.CommitTransactionH\x00R\x06commit\x12<\n" +
-	"\brollback\x18\a \x01(\v2\x1e.parakv.v1.RollbackTransactionH\x00R\brollbackB\b\n" +
+	"\brollback\x18\a \x01(\v2\x1e.parakv.v1.RollbackTransactionH\x00R\brollback\x12\x1f\n" +
+	"\vstep_number\x18\b \x01(\rR\n" +
+	"stepNumberB\b\n" +
 	"\x06action\"\xda\x01\n" +
 	"\x17TransactionStepResponse\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12*\n" +

@@ -14,6 +14,8 @@ type interactiveTransaction struct {
 	*attempt
 	host  *Host
 	begin *parakvv1.BeginTransaction
+	// stepCount includes the steps that a proxy dropped.
+	stepCount uint32
 	// unsentCount is the number of trailing Operations that no step has carried yet.
 	unsentCount int
 	// pipelined holds the steps whose responses the client has not waited for.
@@ -54,16 +56,34 @@ func (c *client) runInteractive() {
 func (t *interactiveTransaction) addOperations(operations ...history.Operation) {
 	t.Operations = append(t.Operations, operations...)
 	t.unsentCount += len(operations)
-	if t.random.sampleChance(0.6) {
-		t.pipelined = append(t.pipelined, t.submitStep(&parakvv1.TransactionStep{}))
+	sample := t.random.Float64()
+	if sample >= 0.6 {
+		return
+	}
+	deliveryCount := 1
+	if sample < 0.01 {
+		t.counts["dropped_step"]++
+		deliveryCount = 0
+	} else if sample < 0.02 {
+		t.counts["repeated_step"]++
+		deliveryCount = 2
+	}
+	request := t.buildRequest(&parakvv1.TransactionStep{})
+	for range deliveryCount {
+		t.pipelined = append(t.pipelined, t.submitRequest(t.host, t.timeout, request))
 	}
 }
 
 func (t *interactiveTransaction) submitStep(step *parakvv1.TransactionStep) *Call {
-	step.TransactionId, step.Begin = t.id, t.begin
+	return t.submitRequest(t.host, t.timeout, t.buildRequest(step))
+}
+
+func (t *interactiveTransaction) buildRequest(step *parakvv1.TransactionStep) *parakvv1.Request {
+	t.stepCount++
+	step.TransactionId, step.Begin, step.StepNumber = t.id, t.begin, t.stepCount
 	step.Operations = encodeOperations(t.Operations[len(t.Operations)-t.unsentCount:])
 	t.begin, t.unsentCount = nil, 0
-	return t.submitRequest(t.host, t.timeout, &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
+	return &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}
 }
 
 // awaitStep returns the call's result and the first error of it and the pipelined steps.

@@ -73,7 +73,7 @@ func GetTimeout(microseconds uint64, defaultTimeout time.Duration) time.Duration
 
 // Submit starts a request. transactionID is that of a batch or step. deadline is
 // on the monotonic clock.
-func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, deadline time.Duration, caller Caller) {
+func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, stream StreamID, deadline time.Duration, caller Caller) {
 	switch body := request.Body.(type) {
 	case *parakvv1.Request_CommitBatch:
 		s := &step{operations: body.CommitBatch.GetOperations(), isBatch: true, isCommit: true, deadline: deadline, caller: caller}
@@ -81,12 +81,17 @@ func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, de
 			c.Reject(transactionID, parakvv1.NewError(reasonInvalid, "the batch has no operations"), deadline, caller.Respond)
 			return
 		}
-		c.submitStep(transactionID, &parakvv1.BeginTransaction{Options: body.CommitBatch.GetOptions()}, s)
+		if t := c.findTransaction(transactionID, &parakvv1.BeginTransaction{Options: body.CommitBatch.GetOptions()}, s); t != nil {
+			t.enqueue(s)
+		}
 	case *parakvv1.Request_Step:
-		c.submitStep(transactionID, body.Step.GetBegin(), &step{
+		s := &step{
 			operations: body.Step.GetOperations(), get: body.Step.GetGet(), scan: body.Step.GetScan(),
 			isCommit: body.Step.GetCommit() != nil, isRollback: body.Step.GetRollback() != nil, deadline: deadline, caller: caller,
-		})
+		}
+		if t := c.findTransaction(transactionID, body.Step.GetBegin(), s); t != nil {
+			t.enqueueInOrder(request, stream, s)
+		}
 	case *parakvv1.Request_Get:
 		c.serveGet(body.Get, deadline, caller.Respond)
 	case *parakvv1.Request_Scan:
@@ -107,7 +112,10 @@ func (c *Coordinator) Reject(transactionID []byte, failure *parakvv1.Error, dead
 		respond.fail(failure)
 		return
 	}
-	c.submitStep(transactionID, nil, &step{rejection: failure, deadline: deadline, caller: respond})
+	s := &step{rejection: failure, deadline: deadline, caller: respond}
+	if t := c.findTransaction(transactionID, nil, s); t != nil {
+		t.enqueue(s)
+	}
 }
 
 // parseTransactionID checks that an ID could have been issued by this cluster.
@@ -128,32 +136,36 @@ func (c *Coordinator) parseTransactionID(encoded []byte) (command.Transaction, *
 	return command.Transaction{ID: kv.TransactionID{Deadline: deadline, Nonce: id.Nonce}, Incarnation: id.Incarnation, RecordKey: id.RecordKey}, nil
 }
 
-func (c *Coordinator) submitStep(encodedID []byte, begin *parakvv1.BeginTransaction, s *step) {
+// findTransaction returns the transaction of s, which it starts if begin is set. If there
+// is none, it responds to s and returns nil.
+func (c *Coordinator) findTransaction(encodedID []byte, begin *parakvv1.BeginTransaction, s *step) *transaction {
 	meta, failure := c.parseTransactionID(encodedID)
 	if failure != nil {
 		s.fail(MakeAmbiguous(failure, encodedID))
-		return
+		return nil
 	}
 	t := c.transactions[meta.ID]
 	switch {
+	case t != nil && !s.isBatch:
+		// A second begin goes into the queue too, ahead of the steps that follow it.
 	case begin != nil && (t != nil || c.getIDStatus(&meta).wasUsed()):
 		s.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction_id %v was already used", meta.ID), encodedID))
-		return
+		return nil
 	case begin != nil:
 		t, failure = c.begin(meta, encodedID, begin)
-	case t == nil && s.isRollback:
+	case s.isRollback:
 		s.succeed(&parakvv1.TransactionStepResponse{})
-		return
-	case t == nil && s.rejection != nil:
+		return nil
+	case s.rejection != nil:
 		failure = s.rejection
-	case t == nil:
+	default:
 		failure = parakvv1.NewError(reasonUnavailable, "node %d has no open transaction %v: it timed out, ended or never began", c.context.NodeID, meta.ID)
 	}
 	if failure != nil {
 		c.rejectStep(&meta, encodedID, s, failure)
-		return
+		return nil
 	}
-	t.enqueue(s)
+	return t
 }
 
 func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *parakvv1.BeginTransaction) (*transaction, *parakvv1.Error) {

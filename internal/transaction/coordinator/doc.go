@@ -13,4 +13,5 @@
 //   - C2. The locks of a commit are resolved only after its record is final.
 //   - C3. A definite error holds for every delivery of its transaction ID (rejection.go).
 //   - C4. A transaction is recycled only once it has no call and no resolution in progress.
+//   - C5. A transaction commits only if its steps arrived once, in order, on one stream (step_order.go).
 package coordinator

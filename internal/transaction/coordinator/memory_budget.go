@@ -51,7 +51,7 @@ func (t *transaction) releaseBytes() {
 		t.budget.usedBytes.Add(-int64(t.retainedBytes))
 		t.retainedBytes = 0
 		t.operations, t.keys, t.keyIndexes, t.readSpans, t.record, t.unsentParts = nil, nil, nil, nil, nil, nil
-		t.lockedGroups, t.written, t.callers = nil, nil, nil
+		t.lockedGroups, t.written, t.callers, t.order.stepsByRequestID = nil, nil, nil, nil
 		b := t.buffers
 		b.firstStep, t.decide.request = step{}, wire.Decide{}
 		clear(b.keys[:])

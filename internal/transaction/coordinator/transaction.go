@@ -72,6 +72,7 @@ type transaction struct {
 	// steps[0] is running if isStepRunning is set.
 	steps         []*step
 	isStepRunning bool
+	order         stepOrder
 	// isClientDone is set once a commit or rollback was answered, and isReleased
 	// once the coordinator has nothing more to do about the locks.
 	isClientDone, isReleased bool
