@@ -61,6 +61,9 @@ func (n *Node) Close() error {
 	if n.log == nil {
 		return nil
 	}
+	if err := n.log.RecordCleanStop(); err != nil {
+		n.config.Logger.Warn("could not record the clean stop of the log", "error", err)
+	}
 	return n.log.Close()
 }
 

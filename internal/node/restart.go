@@ -95,7 +95,10 @@ func (n *Node) restore() error {
 	}
 	n.control.checkpointer.startPosition = stored.truncationPosition
 	n.control.writeIdentity()
-	return n.config.Store.Flush()
+	if err := n.config.Store.Flush(); err != nil {
+		return err
+	}
+	return n.log.StartRun()
 }
 
 // startLiveness durably drops the witnesses of a log that shows signs of lost

@@ -88,6 +88,9 @@ func (s *Server) acquireResources() error {
 	if err := s.dataDirectory.checkNotDecommissioned(); err != nil {
 		return err
 	}
+	if err := s.dataDirectory.checkInventory(); err != nil {
+		return err
+	}
 	if s.listener, err = net.ListenTCP("tcp", address); err != nil {
 		return fmt.Errorf("--listen=%q: %w", s.config.ListenAddress, err)
 	}

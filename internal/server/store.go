@@ -13,6 +13,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
 const (
@@ -27,10 +28,19 @@ const (
 // runStores runs the store in the data directory, and a new one each time that
 // the store's data is lost. It returns nil once ctx has ended.
 func (s *Server) runStores(ctx context.Context) error {
+	if err := s.dataDirectory.removeInventory(); err != nil {
+		return err
+	}
 	for replacementCount := 0; ; replacementCount++ {
 		err := s.runStoreWithRepairs(ctx)
 		if errors.Is(err, context.Canceled) {
+			if err := s.dataDirectory.writeInventory(); err != nil {
+				s.config.Logger.Warn("could not write the inventory, which detects an incomplete copy of the data directory", "error", err)
+			}
 			return nil
+		}
+		if errors.Is(err, raftlog.ErrIncompleteCopy) {
+			return s.dataDirectory.newIncompleteCopyError(err)
 		}
 		if errors.Is(err, node.ErrDecommissioned) {
 			return s.finishDecommission()

@@ -24,9 +24,10 @@
 // Open treats damage that reaches the end of the log, such as a corrupt last
 // batch, as a torn write. It then reports a lower end Position, which the caller
 // can compare with a Position that it published. IsDamaged and IsCopyOf report
-// the cases that a power loss cannot explain.
+// the cases that a power loss cannot explain. Open rejects a copy that lacks part of
+// its original with ErrIncompleteCopy (end_marker.go).
 //
 // Append, GetEndPosition and Truncate may be called from any goroutine. The
-// steps of a sync and Close may be called by one goroutine at a time. The package
-// starts goroutines only through Options.RunInBackground.
+// other methods may be called by one goroutine at a time. The package starts
+// goroutines only through Options.RunInBackground and Options.RunLater.
 package raftlog

@@ -8,9 +8,6 @@ type SegmentFile struct {
 }
 
 func (d directory) readSegmentFileID(number segmentNumber) uint64 {
-	if d.readFileID == nil {
-		return readFileID(d.getPath(number.formatName()))
-	}
 	return d.readFileID(d.getPath(number.formatName()))
 }
 

@@ -4,8 +4,8 @@ package raftlog
 
 import "golang.org/x/sys/unix"
 
-// readFileID returns the inode number, or zero if the file system does not report it.
-func readFileID(path string) uint64 {
+// ReadFileID returns the inode number, or zero if the file system does not report it.
+func ReadFileID(path string) uint64 {
 	var status unix.Stat_t
 	if unix.Stat(path, &status) != nil {
 		return 0

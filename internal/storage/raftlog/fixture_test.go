@@ -30,11 +30,17 @@ type fixture struct {
 }
 
 func tryOpenFixture(t testReporter, fs vfs.FS) (*fixture, error) {
+	return tryOpenFixtureWithFileID(t, fs, 1)
+}
+
+// tryOpenFixtureWithFileID gives every file the ID fileID.
+func tryOpenFixtureWithFileID(t testReporter, fs vfs.FS, fileID uint64) (*fixture, error) {
 	f := &fixture{t: t}
+	queueTask := func(task func()) { f.tasks = append(f.tasks, task) }
 	var err error
 	f.Log, err = Open(Options{
 		Directory: testDirectory, FS: fs, SegmentBytes: testSegmentBytes,
-		RunInBackground: func(task func()) { f.tasks = append(f.tasks, task) },
+		RunInBackground: queueTask, RunLater: queueTask, ReadFileID: func(string) uint64 { return fileID },
 	}, func(record []byte) error {
 		f.replayed = append(f.replayed, record)
 		return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -47,14 +48,20 @@ type Options struct {
 	// RunInBackground runs a task that pre-writes a segment, now or at any
 	// later time; nil starts a goroutine.
 	RunInBackground func(func())
+	// RunLater runs a task that appends to the end marker, after about EndMarkerDelay; nil
+	// selects time.AfterFunc.
+	RunLater func(func())
 	// ReadFileID returns a value that differs between a file and its copies; nil
-	// selects the operating system's inode number and birth time.
+	// selects the function of that name.
 	ReadFileID func(path string) uint64
 }
 
 // Log is an append-only sequence of records.
 type Log struct {
 	segments *segmentSet
+	runLater func(func())
+	// endMarker is nil until StartRun.
+	endMarker *endMarker
 
 	// The sync in progress owns these fields.
 	write      Write
@@ -87,6 +94,12 @@ func Open(options Options, replay func(record []byte) error) (*Log, error) {
 	if options.RunInBackground == nil {
 		options.RunInBackground = func(task func()) { go task() }
 	}
+	if options.RunLater == nil {
+		options.RunLater = func(task func()) { time.AfterFunc(EndMarkerDelay, task) }
+	}
+	if options.ReadFileID == nil {
+		options.ReadFileID = ReadFileID
+	}
 	log, err := recoverLog(options, replay)
 	if err != nil {
 		return nil, fmt.Errorf("open log in directory=%q: %w", options.Directory, err)
@@ -97,23 +110,32 @@ func Open(options Options, replay func(record []byte) error) (*Log, error) {
 
 func recoverLog(options Options, replay func(record []byte) error) (*Log, error) {
 	d := directory{fs: options.FS, path: options.Directory, readFileID: options.ReadFileID}
-	m, err := loadManifest(d)
+	marked, isCopy, err := d.readEndMarker()
 	if err != nil {
 		return nil, err
 	}
-	recovered, err := recoverSegments(d, m, int64(options.SegmentBytes), replay)
-	if err != nil {
+	var recovered *recovery
+	m, err := loadManifest(d)
+	if err == nil {
+		recovered, err = recoverSegments(d, m, int64(options.SegmentBytes), replay)
+	}
+	if err == nil {
+		err = marked.checkEnd(d, recovered.end, isCopy)
+	}
+	if isCopy && errors.Is(err, ErrCorrupt) {
+		return nil, fmt.Errorf("%w: %s", ErrIncompleteCopy, err.Error())
+	} else if err != nil {
 		return nil, err
 	}
 	d.isDirect = options.PreferDirectIO && supportsDirectIO(d.getPath(manifestName))
-	log := &Log{durableEnd: recovered.end, end: recovered.end, batchStart: recovered.nextStart}
+	log := &Log{runLater: options.RunLater, durableEnd: recovered.end, end: recovered.end, batchStart: recovered.nextStart}
 	log.segments = &segmentSet{
 		directory:        d,
 		logID:            m.logID,
 		lastLegacyNumber: m.lastLegacyNumber,
 		segmentBytes:     int64(options.SegmentBytes),
 		runInBackground:  options.RunInBackground,
-		reportFailure:    log.recordFailure,
+		reportFailure:    func(err error) { log.recordFailure(err) },
 		list:             recovered.segments,
 		activeIndex:      recovered.activeIndex,
 	}
@@ -171,7 +193,10 @@ func (l *Log) Truncate(before Position) error {
 func (l *Log) Close() error {
 	l.recordFailure(ErrClosed)
 	l.segments.close()
-	return l.closeFile()
+	if l.endMarker == nil {
+		return l.closeFile()
+	}
+	return errors.Join(l.endMarker.close(false), l.closeFile())
 }
 
 func (l *Log) closeFile() error {
@@ -184,10 +209,11 @@ func (l *Log) closeFile() error {
 }
 
 // recordFailure keeps the first error for every later Sync.
-func (l *Log) recordFailure(err error) {
+func (l *Log) recordFailure(err error) (isFirst bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.failure == nil {
+	if isFirst = l.failure == nil; isFirst {
 		l.failure = err
 	}
+	return isFirst
 }

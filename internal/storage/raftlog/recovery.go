@@ -130,8 +130,8 @@ func (r *recovery) readSegment(index int, number segmentNumber) error {
 			continue
 		}
 		if !mayContinue || header.start != r.nextStart || header.start != current.start+Position(offset) {
-			return fmt.Errorf("%w: expected a batch at position=%d, but the next one has position=%d and offset=%d",
-				ErrCorrupt, r.nextStart, header.start, offset)
+			return fmt.Errorf("%w: expected a batch at position=%d, after the last one of segment=%s, but the next one has position=%d and offset=%d",
+				ErrCorrupt, r.nextStart, r.segments[r.activeIndex].number.formatName(), header.start, offset)
 		}
 		batch, batchBytes := data[offset:], header.limitBatchBytes(len(data))
 		storedBytes := roundUpToBlock(batchBytes)

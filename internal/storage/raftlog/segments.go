@@ -87,6 +87,17 @@ func (s *segmentSet) markDurable(target *segment, end Position) {
 	target.end = end
 }
 
+// getDurableEnd returns the last durable record's segment and position.
+func (s *segmentSet) getDurableEnd() (segmentNumber, Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := s.list[s.activeIndex]
+	if last.end == 0 && s.activeIndex > 0 {
+		last = s.list[s.activeIndex-1]
+	}
+	return last.number, last.end
+}
+
 // countSpares requires s.mutex.
 func (s *segmentSet) countSpares() int { return len(s.list) - s.activeIndex - 1 }
 

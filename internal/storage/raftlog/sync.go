@@ -93,6 +93,9 @@ func (l *Log) FinishSync(writeErr error) (Position, error) {
 		invariants.PoisonBytes(write.batch)
 		l.freeBuffer = write.batch[:0]
 	}
+	if l.endMarker != nil {
+		l.endMarker.scheduleEntry()
+	}
 	l.segments.ensureSpare()
 	return write.end, nil
 }

@@ -1,0 +1,29 @@
+# Incomplete copies of a data directory
+
+## Problem
+
+An operator copies all nodes with `rsync -a` while they run, stops them, and copies again. rsync skips a file of equal size and
+whole-second modification time. A segment is pre-written and overwritten, so its last writes can change neither. All three
+copies then lacked the last commits, agreed with each other, and reported a healthy cluster.
+
+## Why the checks missed it
+
+Every disk fault of the simulation hit one zone, and restored all files from one instant. The peers' records of a log's
+position are in their own last batches, so three outdated logs confirm each other.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Advance the modification times of the log's files by 1 s at a clean stop | Chosen. The second pass then copies them: 0 outdated files in 3 attempts. It does nothing after a kill, or for `--size-only` |
+| Record the log's end only at a clean stop | Rejected: with SIGKILL in place of SIGTERM, all three copies were outdated in 3 of 3 attempts, and no file differed in name, size or second |
+| Change a file's size in each sync | Rejected by reasoning: a metadata update can wait for the file system's journal on the commit path |
+| Append the durable end to a marker file, 10 ms after a sync, on another goroutine | Chosen. After SIGKILL, all 3 attempts were rejected with the segment's name. A sync pays one atomic load, and at most 100 times a second starts a timer |
+| Checksum every file at a clean stop | Rejected by reasoning: a stop would read the whole store. The store only appends, so an inventory of sizes suffices, and block checksums cover the rest |
+| Quarantine an incomplete copy, like other damage | Rejected: the original is intact, and three quarantined copies are a lost cluster. The node exits |
+| Exit for any mismatch, also in the original | Rejected: a node with a damaged disk has to recover without an operator. The marker and the inventory hold their own file IDs, which tell a copy from the original |
+
+## Not covered
+
+- A copy of a killed node whose live pass read the active segment within the last 10 ms before the kill.
+- A copy of a running or killed node whose `END` file is outdated too, as when the last pass never ran. It is a consistent older copy.
