@@ -47,10 +47,14 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 		return CommitResult{}, err
 	}
 	deadline := state.limitDeadline(parakvv1.DefaultRequestTimeout)
-	commit := db.newSentCommit(connection.createTransactionID(chooseRecordKey(operations), db.limitWriteDeadline(deadline)), connection.node)
+	sendDeadline, err := connection.computeSendDeadline(deadline)
+	if err != nil {
+		return CommitResult{}, err
+	}
+	commit := db.newSentCommit(connection.createTransactionID(chooseRecordKey(operations), db.limitWriteDeadline(deadline)), connection)
 	// The buffer is released before the wait, so the next call finds it in this core's cache.
 	buffer := convertOperations(operations)
-	call, err := connection.queueCall(buffer.buildBatchRequest(commit.id, db.config.buildOptions(state.priority), countMicrosecondsUntil(deadline)))
+	call, err := connection.queueCallUntil(buffer.buildBatchRequest(commit.id, db.config.buildOptions(state.priority), countMicrosecondsUntil(deadline)), sendDeadline)
 	buffer.release()
 	if err != nil {
 		return CommitResult{}, err

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"sync"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -24,10 +25,12 @@ const (
 // other goroutine ever reads the caller's keys and values.
 type call struct {
 	id uint64
-	// The connection's mutex guards these three once queued. encoded is nil once sent.
+	// The connection's mutex guards these four once queued. encoded is nil once sent.
 	encoded      *byteBuffer
 	requestBytes int
 	state        callState
+	// sendDeadline is set for a commit, which fails instead of being sent later.
+	sendDeadline time.Time
 	// done receives once, after response or err is set.
 	done     chan struct{}
 	response *parakvv1.Response

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -20,10 +21,11 @@ type connection struct {
 	stream    frameStream
 	restoreID uint64
 	// ctx ends, with the cause, when the connection fails.
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
-	clock     clusterClock
-	nonceHint nonceHint
+	ctx            context.Context
+	cancel         context.CancelCauseFunc
+	clock          clusterClock
+	nonceHint      nonceHint
+	roundTripMeter roundTripMeter
 
 	receivedByteCount  atomic.Int64
 	receivedFrameCount atomic.Int64
@@ -84,6 +86,11 @@ func (c *connection) startCall(request *parakvv1.Request) (*call, error) {
 
 // queueCall must be followed by sendFromCaller or wakeSender.
 func (c *connection) queueCall(request *parakvv1.Request) (*call, error) {
+	return c.queueCallUntil(request, time.Time{})
+}
+
+// queueCallUntil is queueCall with a call.sendDeadline.
+func (c *connection) queueCallUntil(request *parakvv1.Request, sendDeadline time.Time) (*call, error) {
 	request.RequestId, request.RestoreId = c.lastRequestID.Add(1), c.restoreID
 	requestBytes := request.SizeVT()
 	// An oversized message would end the stream and every other call on it.
@@ -91,7 +98,7 @@ func (c *connection) queueCall(request *parakvv1.Request) (*call, error) {
 		return nil, convertError(failure)
 	}
 	call := callPool.Get().(*call)
-	call.id, call.encoded = request.RequestId, takeByteBuffer()
+	call.id, call.encoded, call.sendDeadline = request.RequestId, takeByteBuffer(), sendDeadline
 	call.appendRequest(request, requestBytes)
 
 	c.mutex.Lock()
@@ -117,6 +124,13 @@ func (c *connection) extendCall(call *call, request *parakvv1.Request) bool {
 	}
 	call.appendRequest(request, requestBytes)
 	return true
+}
+
+// setSendDeadline has no effect on a call that was sent.
+func (c *connection) setSendDeadline(call *call, sendDeadline time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	call.sendDeadline = sendDeadline
 }
 
 func (c *connection) waitForCall(ctx context.Context, call *call) (*parakvv1.Response, error) {
@@ -153,6 +167,7 @@ func (c *connection) receiveFrames() error {
 		c.node.setSlow(frame.NodeIsSlow)
 
 		c.mutex.Lock()
+		c.roundTripMeter.observeFrame()
 		for _, response := range frame.Responses {
 			call := c.sent[response.RequestId]
 			calls = append(calls, call)

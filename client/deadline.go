@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
 // The last 1/outcomeReserveDivisor of a context's time, up to maxOutcomeReserve,
@@ -26,6 +29,20 @@ func ensureDeadline(ctx context.Context, defaultTimeout time.Duration) (context.
 func computeCommitDeadline(ctx context.Context) time.Time {
 	deadline, _ := ctx.Deadline()
 	return deadline.Add(-min(time.Until(deadline)/outcomeReserveDivisor, maxOutcomeReserve))
+}
+
+// errCommitTooLate is definite, because the commit was not sent.
+var errCommitTooLate = wrapUnavailable(fmt.Errorf("the commit was not sent, because its deadline leaves less than one round trip and min_commit_timeout=%v: %w",
+	parakvv1.MinCommitTimeout, context.DeadlineExceeded))
+
+// computeSendDeadline returns the time after which a commit with the given deadline stays
+// unsent. The node would reject it, and even that response could arrive too late.
+func (c *connection) computeSendDeadline(commitDeadline time.Time) (time.Time, error) {
+	sendDeadline := commitDeadline.Add(-parakvv1.MinCommitTimeout - c.roundTripMeter.getEstimate())
+	if time.Until(sendDeadline) < 0 {
+		return time.Time{}, errCommitTooLate
+	}
+	return sendDeadline, nil
 }
 
 func pickEarlier(first, second time.Time) time.Time {

@@ -64,12 +64,16 @@ func (c *connection) performHandshake(config *Config) error {
 	if err != nil {
 		return err
 	}
+	pingSentAt := time.Now()
 	if err := exchangePing(c.stream); err != nil {
 		return cmp.Or(c.fetchRejection(), err)
 	}
+	c.roundTripMeter.addSample(time.Since(pingSentAt))
+	fetchStartedAt := time.Now()
 	if c.identity, err = c.fetchCluster(c.ctx); err != nil {
 		return err
 	}
+	c.roundTripMeter.addSample(time.Since(fetchStartedAt))
 	if c.identity.ClusterId == 0 {
 		return errors.New("the node is not part of an initialized cluster")
 	}

@@ -77,15 +77,15 @@ func (db *DB) fetchOutcome(ctx context.Context, id TransactionID, avoided *node)
 
 // sentCommit is a commit that was handed to a connection.
 type sentCommit struct {
-	id     TransactionID
-	node   *node
-	sentAt time.Time
+	id         TransactionID
+	connection *connection
+	sentAt     time.Time
 	// activeCallCount is that of the DB at sentAt.
 	activeCallCount int64
 }
 
-func (db *DB) newSentCommit(id TransactionID, node *node) sentCommit {
-	return sentCommit{id: id, node: node, sentAt: time.Now(), activeCallCount: db.activeCallCount.Load()}
+func (db *DB) newSentCommit(id TransactionID, connection *connection) sentCommit {
+	return sentCommit{id: id, connection: connection, sentAt: time.Now(), activeCallCount: db.activeCallCount.Load()}
 }
 
 // concludeCommit turns the response to a commit, or the lack of one, into success,
@@ -105,13 +105,14 @@ func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, response *p
 		return CommitResult{}, err
 	}
 	latency := time.Since(commit.sentAt)
+	commit.connection.roundTripMeter.observeLatency(latency)
 	db.congestion.ObserveCommit(commit.sentAt.Sub(monotonicOrigin)+latency, latency, commit.activeCallCount)
 	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: latency}, nil
 }
 
 // resolveMissingResponse asks other nodes for the outcome of a commit until ctx ends.
 func (db *DB) resolveMissingResponse(ctx context.Context, commit sentCommit, cause error, writtenKeys []string) (Timestamp, error) {
-	result, err := db.fetchOutcome(ctx, commit.id, commit.node)
+	result, err := db.fetchOutcome(ctx, commit.id, commit.connection.node)
 	switch {
 	case err != nil:
 		cause = fmt.Errorf("commit: %w; outcome query: %w", cause, err)

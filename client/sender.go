@@ -3,6 +3,7 @@ package client
 import (
 	"runtime"
 	"slices"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -83,19 +84,25 @@ func (c *connection) takeFrame() *byteBuffer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pingRequested {
-		c.pingRequested = false
+		c.pingRequested, c.roundTripMeter.pingSentAt = false, time.Now()
 		return encodeFrame(nil, 0)
 	}
 	if len(c.queue) == 0 {
 		return nil
 	}
-	calls, frameBytes, takenCount := c.queue[:0], 0, 0
+	calls, frameBytes, takenCount, now := c.queue[:0], 0, 0, time.Now()
 	for _, call := range c.queue {
 		framedBytes := measureFramedBytes(call.requestBytes)
 		if len(calls) == parakvv1.MaxFrameRequestCount || (len(calls) > 0 && frameBytes+framedBytes > maxFrameBytes) {
 			break
 		}
 		takenCount++
+		if call.state == callQueued && !call.sendDeadline.IsZero() && now.After(call.sendDeadline) {
+			c.activeCallCount.Add(-1)
+			call.state = callDropped
+			call.complete(nil, errCommitTooLate)
+			continue
+		}
 		if call.state == callDropped {
 			c.activeCallCount.Add(-1)
 			continue

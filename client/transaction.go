@@ -145,9 +145,8 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 		}
 		ctx, cancel := ensureDeadline(ctx, t.db.config.RequestTimeout)
 		defer cancel()
-		commit := t.db.newSentCommit(t.steps.id, t.steps.connection.node)
-		step := &parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}}}
-		if err := t.steps.send(ctx, nil, step, computeCommitDeadline(ctx)); err != nil {
+		commit := t.db.newSentCommit(t.steps.id, t.steps.connection)
+		if err := t.sendCommit(ctx); err != nil {
 			// No commit was sent, so an unanswered earlier step is a definite failure.
 			return err
 		}
@@ -161,6 +160,23 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 	}
 	t.failure = ErrTransactionDone
 	return result, err
+}
+
+// sendCommit queues the commit step, unless its response could miss the deadline of ctx.
+func (t *Transaction) sendCommit(ctx context.Context) (err error) {
+	connection, deadline := t.steps.connection, computeCommitDeadline(ctx)
+	var sendDeadline time.Time
+	// Without writes, a commit is never ambiguous.
+	if len(t.writtenKeys) > 0 {
+		if sendDeadline, err = connection.computeSendDeadline(deadline); err != nil {
+			return err
+		}
+	}
+	commit := &parakvv1.CommitTransaction{DeadlineMicroseconds: connection.convertToClusterTime(deadline)}
+	if err = t.steps.send(ctx, nil, &parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Commit{Commit: commit}}, deadline); err == nil {
+		connection.setSendDeadline(t.steps.calls[len(t.steps.calls)-1], sendDeadline)
+	}
+	return err
 }
 
 // Rollback ends the transaction without committing it. It does not wait for the

@@ -54,6 +54,12 @@ func (h *nonceHint) generateNonce() uint64 {
 	return nonce
 }
 
+// convertToClusterTime returns microseconds. A response that the node sends by then arrives by
+// deadline, because the clock lags by the delay of the node's frames.
+func (c *connection) convertToClusterTime(deadline time.Time) uint64 {
+	return c.clock.readMicroseconds() + countMicrosecondsUntil(deadline)
+}
+
 // createTransactionID returns an ID that only this connection's node can commit,
 // and only until deadline.
 func (c *connection) createTransactionID(recordKey []byte, deadline time.Time) TransactionID {
@@ -61,7 +67,7 @@ func (c *connection) createTransactionID(recordKey []byte, deadline time.Time) T
 		ClusterID:            c.identity.ClusterId,
 		NodeID:               c.identity.NodeId,
 		Incarnation:          c.identity.Incarnation,
-		DeadlineMicroseconds: c.clock.readMicroseconds() + countMicrosecondsUntil(deadline),
+		DeadlineMicroseconds: c.convertToClusterTime(deadline),
 		Nonce:                c.nonceHint.generateNonce(),
 		RecordKey:            recordKey[:min(len(recordKey), parakvv1.MaxKeyBytes)],
 	}.Encode()

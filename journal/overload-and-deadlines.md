@@ -53,6 +53,22 @@ After the commit path's rebuild raised the peak to about 128,000/s, one run at t
 (3f59f2b, `bench --local --rate 390000 --duration 8s --timeout 1s`). It committed 56,412/s, and the ledger was right. The
 generator started transfers 1.9 s late at p99, so its process was starved as in the run with 4,399. That is not proven to be the cause.
 
-`chaos --scenario disk-loss` reported one ambiguous commit without lost contact in 2 of the last 4 runs. In one, the attempt began
-and ended within about 0.25 s after the repair. It was probably a retry whose context the outage had used up. The client needs a
-rule that sends no commit with less time than a commit takes, also without congestion. The check is unchanged.
+## A minimum time for every commit
+
+**Problem.** Without any fault or load, 47 to 98% of commits with 10 ms left were ambiguous. Every reserve was a fraction of the
+time left, but an abort needs a fixed time: up to 10 ms until the coordinator's timer, and one replicated command.
+
+**Why the checks missed it.** The simulation counts any timeout below 1.5 s as lost contact, and `chaos` only used timeouts of 1 s and more.
+
+| Option | Verdict |
+|---|---|
+| A fixed minimum in the client | Wrong for distant zones, slow disks and gRPC callers |
+| A minimum from recent commit latency | Lock waits and stalls raise it, and once it rejects everything it gets no samples |
+| Heartbeat round trips and the lag probes (first attempt) | With 40 ms syncs on an idle cluster, a commit with 44 ms responded after 112 ms: the probe of an idle log rarely meets a sync |
+| The same with two durations of the last sync | A commit with 108 ms responded after 149 ms, because an abort also waits for syncs in progress |
+| The same with four (kept) | Every response is within its timeout, from 1 ms to 1 s, with 30 ms between zones or 40 ms syncs, with and without a lock wait |
+
+The node decides, because only it knows the cluster's round trip. The client only withholds a commit whose rejection could not
+return in time, also if it has waited in the connection's queue. A relative timeout hides the time spent in sockets, so the commit step
+now carries a deadline in cluster time, as a batch's ID always did. A raw gRPC caller whose deadline is shorter than its own
+round trip to the node still gets `DEADLINE_EXCEEDED`; the node starts no commit below the minimum.

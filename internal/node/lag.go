@@ -47,7 +47,7 @@ func (c *control) sampleLagIfDue() {
 	if now < sampler.dueAt {
 		return
 	}
-	lag := sampler.logProbe.measureLag(now)
+	lag, isPending := sampler.logProbe.measureLag(now), sampler.logProbe.isPending()
 	if sampler.dueAt != 0 {
 		lag = max(lag, now-sampler.dueAt)
 	}
@@ -56,7 +56,13 @@ func (c *control) sampleLagIfDue() {
 		probe := &sampler.shardProbes[index]
 		if lag = max(lag, probe.measureLag(now)); !probe.isPending() {
 			s.post(c.startLagProbe(probe))
+		} else {
+			isPending = true
 		}
+	}
+	if !isPending {
+		// The probe of an idle log rarely meets a sync.
+		c.node.liveness.ObserveCompletedLag(now, max(lag, time.Duration(c.node.lastSyncDuration.Load())))
 	}
 	c.startLogProbe()
 	switch hasChanged := c.node.liveness.ObserveLag(now, lag); {

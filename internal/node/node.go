@@ -37,14 +37,15 @@ type Node struct {
 	control  *control
 	registry *replica.Registry
 
-	syncStartedAt   time.Duration
-	durablePosition atomic.Uint64
-	freeDiskBytes   atomic.Uint64
-	isSilenced      atomic.Bool
-	sendFilter      atomic.Pointer[SendFilter]
-	admission       admission
-	memoryBudget    coordinator.MemoryBudget
-	requestSerial   atomic.Uint64
+	syncStartedAt    time.Duration
+	lastSyncDuration atomic.Int64
+	durablePosition  atomic.Uint64
+	freeDiskBytes    atomic.Uint64
+	isSilenced       atomic.Bool
+	sendFilter       atomic.Pointer[SendFilter]
+	admission        admission
+	memoryBudget     coordinator.MemoryBudget
+	requestSerial    atomic.Uint64
 }
 
 func (n *Node) getShard(group kv.GroupID) *shard {
@@ -107,7 +108,9 @@ func (n *Node) FinishLogSync(writeErr error) error {
 	}
 	if n.durablePosition.Swap(uint64(position)) != uint64(position) {
 		n.config.Metrics.Count(metrics.LogSynced)
-		n.config.Metrics.Observe(metrics.StageLogSync, n.environment.ReadMonotonic()-n.syncStartedAt)
+		duration := n.environment.ReadMonotonic() - n.syncStartedAt
+		n.config.Metrics.Observe(metrics.StageLogSync, duration)
+		n.lastSyncDuration.Store(int64(duration))
 	}
 	for _, l := range n.loops {
 		if l.appendedPosition.Load() > l.confirmedPosition.Load() {

@@ -1524,9 +1524,12 @@ func (x *BeginTransaction) GetIdleTimeoutMicroseconds() uint64 {
 }
 
 type CommitTransaction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Optional. The cluster time, in microseconds, by which the response is due. Unlike a
+	// timeout, it covers the time that the request spends in queues and in the network.
+	DeadlineMicroseconds uint64 `protobuf:"varint,1,opt,name=deadline_microseconds,json=deadlineMicroseconds,proto3" json:"deadline_microseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CommitTransaction) Reset() {
@@ -1557,6 +1560,13 @@ func (x *CommitTransaction) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CommitTransaction.ProtoReflect.Descriptor instead.
 func (*CommitTransaction) Descriptor() ([]byte, []int) {
 	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CommitTransaction) GetDeadlineMicroseconds() uint64 {
+	if x != nil {
+		return x.DeadlineMicroseconds
+	}
+	return 0
 }
 
 type RollbackTransaction struct {
@@ -2673,8 +2683,9 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\x87\x01\n" +
 	"\x10BeginTransaction\x127\n" +
 	"\aoptions\x18\x01 \x01(\v2\x1d.parakv.v1.TransactionOptionsR\aoptions\x12:\n" +
-	"\x19idle_timeout_microseconds\x18\x02 \x01(\x04R\x17idleTimeoutMicroseconds\"\x13\n" +
-	"\x11CommitTransaction\"\x15\n" +
+	"\x19idle_timeout_microseconds\x18\x02 \x01(\x04R\x17idleTimeoutMicroseconds\"H\n" +
+	"\x11CommitTransaction\x123\n" +
+	"\x15deadline_microseconds\x18\x01 \x01(\x04R\x14deadlineMicroseconds\"\x15\n" +
 	"\x13RollbackTransaction\"\x9b\x03\n" +
 	"\x0fTransactionStep\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x121\n" +

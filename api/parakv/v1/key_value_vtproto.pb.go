@@ -1104,6 +1104,11 @@ func (m *CommitTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeadlineMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineMicroseconds))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2572,6 +2577,9 @@ func (m *CommitTransaction) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.DeadlineMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineMicroseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5520,6 +5528,25 @@ func (m *CommitTransaction) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: CommitTransaction: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineMicroseconds", wireType)
+			}
+			m.DeadlineMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10107,6 +10134,25 @@ func (m *CommitTransaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: CommitTransaction: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineMicroseconds", wireType)
+			}
+			m.DeadlineMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

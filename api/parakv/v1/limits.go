@@ -41,6 +41,9 @@ const (
 	DefaultTransactionTimeout = 30 * time.Second
 	// DefaultIdleTimeout is the longest pause between the steps of a transaction.
 	DefaultIdleTimeout = 5 * time.Second
+	// MinCommitTimeout is the time that a commit needs beyond the cluster's round trips. A node
+	// rejects a commit with less, because an abort could not respond before the deadline.
+	MinCommitTimeout = 20 * time.Millisecond
 	// MaxTimeout limits every request and transaction.
 	MaxTimeout = 5 * time.Minute
 	// MaxHistoryHold limits the time from a Bulk.HoldHistory call to the expiry of its hold.

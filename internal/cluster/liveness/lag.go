@@ -33,15 +33,19 @@ type peerLag struct {
 // time in the latest sample interval that had a reply.
 type zoneLink struct {
 	wire.ZoneRoundTrip
+	// peer sent the reply that Duration is from.
+	peer            kv.NodeID
 	measuredAt      time.Duration
 	lowestRoundTrip time.Duration
 }
 
-// ownLag belongs to the control loop.
+// ownLag belongs to the control loop, apart from roundTime.
 type ownLag struct {
 	slownessDetector
-	links                []zoneLink
-	nextNeighborReportAt time.Duration
+	typicalLag, typicalRoundTrip movingMedian
+	roundTime                    atomic.Int64
+	links                        []zoneLink
+	nextNeighborReportAt         time.Duration
 }
 
 // IsSlow reports whether node, which may be this one, lags far more than its peers.
@@ -57,7 +61,7 @@ func (t *Tracker) isExpiringLeases(now time.Duration) bool {
 
 // SendLagReport sends this node's state to a peer.
 func (t *Tracker) SendLagReport(to kv.NodeID) {
-	report := &wire.LagReport{PeakLag: t.lag.peakLag, IsSlow: t.lag.isSlow}
+	report := &wire.LagReport{PeakLag: t.lag.peakLag, TypicalLag: t.lag.typicalLag.median, IsSlow: t.lag.isSlow}
 	if t.isInOwnZone(t.directory.FindNode(to)) {
 		for _, link := range t.lag.links {
 			report.RoundTrips = append(report.RoundTrips, link.ZoneRoundTrip)
@@ -88,11 +92,11 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 	index := slices.IndexFunc(t.lag.links, func(link zoneLink) bool { return link.Zone == node.Zone })
 	if index < 0 {
 		index = len(t.lag.links)
-		t.lag.links = append(t.lag.links, zoneLink{ZoneRoundTrip: wire.ZoneRoundTrip{Zone: node.Zone, Duration: roundTrip}, lowestRoundTrip: roundTrip})
+		t.lag.links = append(t.lag.links, zoneLink{ZoneRoundTrip: wire.ZoneRoundTrip{Zone: node.Zone, Duration: roundTrip}, peer: from, lowestRoundTrip: roundTrip})
 	}
 	link := &t.lag.links[index]
 	if link.measuredAt < t.lag.sampledAt || roundTrip < link.Duration {
-		link.Duration = roundTrip
+		link.Duration, link.peer = roundTrip, from
 	}
 	link.measuredAt, link.lowestRoundTrip = now, min(link.lowestRoundTrip, roundTrip)
 }

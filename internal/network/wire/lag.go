@@ -12,6 +12,8 @@ func init() { register[LagReport]() }
 type LagReport struct {
 	// PeakLag is the decaying maximum of the sender's lag samples.
 	PeakLag time.Duration
+	// TypicalLag is the median of its recent samples.
+	TypicalLag time.Duration
 	// IsSlow is set while the sender is to hold no lease.
 	IsSlow bool
 	// RoundTrips is set only in a report to a node of the sender's zone.
@@ -28,6 +30,7 @@ func (*LagReport) GetKind() Kind { return KindLagReport }
 
 func (m *LagReport) Code(c *codec.Codec) {
 	codec.Int(c, &m.PeakLag)
+	codec.Int(c, &m.TypicalLag)
 	c.Bool(&m.IsSlow)
 	codec.Slice(c, &m.RoundTrips, func(roundTrip *ZoneRoundTrip, c *codec.Codec) {
 		c.String(&roundTrip.Zone)

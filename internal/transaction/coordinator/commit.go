@@ -80,6 +80,10 @@ func (t *transaction) commit() {
 }
 
 func (t *transaction) stageCommit() {
+	if t.isCommitLate(t.getMinCommitTimeout()) {
+		t.abortLateCommit()
+		return
+	}
 	t.refreshRoutes()
 	if !t.checkAvailability(t.written, t.buffers.stageCommit) {
 		return

@@ -87,7 +87,8 @@ func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, st
 	case *parakvv1.Request_Step:
 		s := &step{
 			operations: body.Step.GetOperations(), get: body.Step.GetGet(), scan: body.Step.GetScan(),
-			isCommit: body.Step.GetCommit() != nil, isRollback: body.Step.GetRollback() != nil, deadline: deadline, caller: caller,
+			isCommit: body.Step.GetCommit() != nil, isRollback: body.Step.GetRollback() != nil,
+			deadline: c.getStepDeadline(body.Step.GetCommit(), deadline), caller: caller,
 		}
 		if t := c.findTransaction(transactionID, body.Step.GetBegin(), s); t != nil {
 			t.enqueueInOrder(request, stream, s)

@@ -14,4 +14,5 @@
 //   - C3. A definite error holds for every delivery of its transaction ID (rejection.go).
 //   - C4. A transaction is recycled only once it has no call and no resolution in progress.
 //   - C5. A transaction commits only if its steps arrived once, in order, on one stream (step_order.go).
+//   - C6. A commit starts and continues only while its abort could respond in time (deadline.go).
 package coordinator

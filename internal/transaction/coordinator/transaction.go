@@ -17,9 +17,6 @@ const (
 	// woundGracePeriod is how long a wounded transaction that is not waiting for a lock
 	// may stay open.
 	woundGracePeriod = 20 * time.Millisecond
-	// maxAbortMargin is how long before its deadline an unfinished commit starts
-	// to abort, so that the client still gets a definite response.
-	maxAbortMargin = 500 * time.Millisecond
 	// maxLinearKeyCount is the number of keys up to which no hash index is built.
 	maxLinearKeyCount = 16
 	// maxQueuedStepCount allows one step for each operation and read.
@@ -42,6 +39,8 @@ type step struct {
 func (s *step) succeed(response *parakvv1.TransactionStepResponse) {
 	s.caller.Respond(&parakvv1.Response{Body: &parakvv1.Response_Step{Step: response}})
 }
+
+func (s *step) hasOperations() bool { return len(s.operations) > 0 }
 
 func (s *step) fail(failure *parakvv1.Error) { Respond(s.caller.Respond).fail(failure) }
 
@@ -80,8 +79,10 @@ type transaction struct {
 
 	idleTimeout, idleSince time.Duration
 	abortAfter             hlc.Timestamp
-	woundKey               []byte
-	woundedAt              time.Duration
+	// commitDeadline is zero until a commit step with anything to write is queued.
+	commitDeadline time.Duration
+	woundKey       []byte
+	woundedAt      time.Duration
 
 	operations []*parakvv1.Operation
 	size       parakvv1.TransactionSize
@@ -101,13 +102,14 @@ type transaction struct {
 	memoryUsage
 }
 
-func getAbortMargin(timeout time.Duration) time.Duration { return min(timeout/4, maxAbortMargin) }
-
 func (t *transaction) enqueue(added *step) {
 	s := t.allocateStep()
 	*s, t.callers = *added, append(t.callers, added.caller)
 	s.abortAt = s.deadline - getAbortMargin(s.deadline-t.context.Now)
 	t.steps = append(t.steps, s)
+	if s.isCommit && t.commitDeadline == 0 && (len(t.operations) > 0 || slices.ContainsFunc(t.steps, (*step).hasOperations)) {
+		t.commitDeadline = max(min(s.deadline, t.convertToMonotonic(t.meta.ID.Deadline)), 1)
+	}
 	if t.state == stateOpen {
 		if failure := parakvv1.CheckLimit("queued_step_count", len(t.steps), maxQueuedStepCount); failure != nil {
 			t.abort(failure)
@@ -253,7 +255,7 @@ func (t *transaction) checkWound() {
 func (t *transaction) tick(clusterTime hlc.Timestamp) {
 	now := t.context.Now
 	switch {
-	case t.state == stateAborting && slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.deadline }):
+	case t.state == stateAborting && (t.isCommitLate(parakvv1.MinCommitTimeout) || slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.deadline })):
 		// A step that arrived after the confirmation began may have an earlier deadline.
 		t.calls.Cancel(t.router)
 		t.fail(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted, and its failed condition was not confirmed before a step's deadline", t.meta.ID))
@@ -265,6 +267,8 @@ func (t *transaction) tick(clusterTime hlc.Timestamp) {
 	case clusterTime > t.abortAfter || slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.abortAt }):
 		t.context.Metrics.Count(metrics.TransactionTimedOut)
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v reached its deadline before it could commit", t.meta.ID))
+	case t.isCommitLate(t.getMinCommitTimeout()):
+		t.abortLateCommit()
 	case len(t.steps) == 0 && now-t.idleSince >= t.idleTimeout:
 		t.context.Metrics.Count(metrics.TransactionTimedOut)
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v was idle for longer than idle_timeout=%v", t.meta.ID, t.idleTimeout))

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// roundTripMeter measures the round-trip time to a node without the node's work on requests.
+type roundTripMeter struct {
+	estimate atomic.Int64
+	// The connection's mutex guards the remaining fields.
+	pingSentAt     time.Time
+	previousSample time.Duration
+}
+
+func (m *roundTripMeter) getEstimate() time.Duration { return time.Duration(m.estimate.Load()) }
+
+// addSample uses the lower of the last two samples, so that one stall rejects no commit.
+func (m *roundTripMeter) addSample(sample time.Duration) {
+	m.estimate.Store(int64(min(sample, m.previousSample)))
+	m.previousSample = sample
+}
+
+// observeFrame takes any frame for the response to a ping, which can only lower the sample.
+func (m *roundTripMeter) observeFrame() {
+	if !m.pingSentAt.IsZero() {
+		m.addSample(time.Since(m.pingSentAt))
+		m.pingSentAt = time.Time{}
+	}
+}
+
+// observeLatency takes an upper bound. A busy connection has no other samples.
+func (m *roundTripMeter) observeLatency(latency time.Duration) {
+	if latency < m.getEstimate() {
+		m.estimate.Store(int64(latency))
+	}
+}

@@ -1,0 +1,66 @@
+package hazards
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// submitTimedCommit commits writes with a timeout, as a batch without an ID or as the last step of a transaction.
+func (s *script) submitTimedCommit(isBatch bool, timeout time.Duration, writes operations) call {
+	request := &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: &parakvv1.CommitBatchRequest{Operations: writes}}}
+	if !isBatch {
+		t := s.beginTransaction(s.coordinator, string(writes[0].Key)).submitWrites(writes[0])
+		t.awaitSuccess()
+		request.Body = &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{
+			TransactionId: t.id, Operations: writes[1:], Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}},
+		}}
+	}
+	request.TimeoutMicroseconds = uint64(timeout.Microseconds())
+	return s.submitRequest(s.coordinator, request)
+}
+
+func TestEveryCommitGetsADefiniteResponseWithinItsTimeout(t *testing.T) {
+	const millisecond = time.Millisecond
+	for _, latency := range []struct{ zoneDelay, syncDelay time.Duration }{{millisecond, 0}, {30 * millisecond, 0}, {millisecond, 40 * millisecond}} {
+		for _, isLocked := range []bool{false, true} {
+			t.Run(fmt.Sprintf("zone_delay=%v/sync_delay=%v/is_locked=%t", latency.zoneDelay, latency.syncDelay, isLocked), func(t *testing.T) {
+				s := startScript(t)
+				s.cluster.Network.ZoneDelay = latency.zoneDelay
+				for _, host := range s.cluster.Hosts {
+					host.SyncDelay = latency.syncDelay
+				}
+				s.runFor(2 * time.Second)
+				for timeout := millisecond; timeout < time.Second; timeout = timeout * 5 / 4 {
+					for _, isBatch := range []bool{false, true} {
+						holder := s.beginTransaction(s.rival, bob)
+						if isLocked {
+							holder.submitWrites(makePut(bob, "0"))
+							s.awaitLockCount(bob, 1)
+						}
+						commit := s.submitTimedCommit(isBatch, timeout, operations{makePut(alice, "1"), makePut(bob, "1")})
+						if !isLocked && timeout > 500*millisecond {
+							commit.requireCommit()
+						} else if failure := commit.awaitResponse().GetError(); failure != nil || isLocked {
+							commit.requireError(reasonUnavailable)
+						}
+						requireBelow(s, "latency", commit.Completed-commit.Submitted, timeout)
+						holder.submitRollback().awaitSuccess()
+						s.awaitLockCount(bob, 0)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestCommitThatWasDelayedPastItsClusterDeadlineIsRejected(t *testing.T) {
+	s := startScript(t)
+	transfer := s.beginTransaction(s.coordinator, alice).submitWrites(makeTransfer(10)...)
+	commit := &parakvv1.CommitTransaction{DeadlineMicroseconds: s.coordinator.GetNode().ReadClusterTime().Add(quietPeriod).Microseconds()}
+	s.runFor(quietPeriod - time.Millisecond)
+	transfer.submitStep(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Commit{Commit: commit}}).requireError(reasonUnavailable)
+	s.requireBalances(100, 100)
+}

@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+)
+
+// maxAbortMargin limits the part of a long timeout that is kept for the abort.
+const maxAbortMargin = 500 * time.Millisecond
+
+func getAbortMargin(timeout time.Duration) time.Duration { return min(timeout/4, maxAbortMargin) }
+
+// getMinCommitTimeout returns the time that an abort needs to give a definite response:
+// a timer's delay and one replicated command. No commit starts or continues with less.
+func (c *Coordinator) getMinCommitTimeout() time.Duration {
+	return parakvv1.MinCommitTimeout + c.context.Liveness.GetRoundTime()
+}
+
+// convertToMonotonic returns the monotonic time at which cluster time reaches timestamp.
+func (c *Coordinator) convertToMonotonic(timestamp hlc.Timestamp) time.Duration {
+	return c.context.Now + timestamp.Sub(c.context.Clock.Peek())
+}
+
+// getStepDeadline applies the deadline in cluster time that a commit may carry. Unlike the
+// request's timeout, it accounts for the time that the request spent on its way.
+func (c *Coordinator) getStepDeadline(commit *parakvv1.CommitTransaction, requestDeadline time.Duration) time.Duration {
+	deadline := commit.GetDeadlineMicroseconds()
+	if deadline == 0 || deadline > c.context.Clock.Peek().Add(parakvv1.MaxTimeout).Microseconds() {
+		return requestDeadline
+	}
+	return min(requestDeadline, c.convertToMonotonic(hlc.MakeTimestamp(deadline, 0)))
+}
+
+// isCommitLate reports whether a commit with operations is queued and has less than minTimeout left.
+func (t *transaction) isCommitLate(minTimeout time.Duration) bool {
+	return t.commitDeadline != 0 && t.commitDeadline-t.context.Now < minTimeout
+}
+
+func (t *transaction) abortLateCommit() {
+	t.context.Metrics.Count(metrics.TransactionTimedOut)
+	t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v reached its deadline before it could commit: remaining_time=%v is below min_commit_timeout=%v",
+		t.meta.ID, max(t.commitDeadline-t.context.Now, 0).Round(time.Microsecond), t.getMinCommitTimeout().Round(time.Microsecond)))
+}
