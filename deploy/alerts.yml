@@ -75,6 +75,28 @@ groups:
         annotations:
           summary: "The p99 log sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
 
+      - alert: ParakvStoreBacklog
+        expr: avg_over_time(parakv_store_backlog{job="parakv"}[5m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Flushes or compactions on {{ $labels.instance }} do not keep up with its writes."
+
+      - alert: ParakvWriteStalls
+        expr: increase(parakv_store_write_stalls_total{job="parakv"}[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "An event loop of {{ $labels.instance }} waited for a flush."
+
+      - alert: ParakvKeyFilterSaturated
+        expr: |
+          rate(parakv_store_filter_false_positives_total{job="parakv"}[10m])
+            > 100 + 0.05 * rate(parakv_store_filter_negatives_total{job="parakv"}[10m])
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} reads of absent keys per second reach the tables of {{ $labels.instance }}."
+
       - alert: ParakvOverloaded
         expr: rate(parakv_events_total{job="parakv", event="request_shed"}[2m]) > 0
         for: 5m

@@ -25,6 +25,10 @@ tests:
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="consensus", le="+Inf"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="log_sync", le="0.01"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="log_sync", le="+Inf"}', values: 0+100x60}
+      - {series: 'parakv_store_backlog{job="parakv", instance="a"}', values: 0x60}
+      - {series: 'parakv_store_write_stalls_total{job="parakv", instance="a"}', values: 7x60}
+      - {series: 'parakv_store_filter_negatives_total{job="parakv", instance="a"}', values: 0+2000000x60}
+      - {series: 'parakv_store_filter_false_positives_total{job="parakv", instance="a"}', values: 0+20000x60}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 45m, exp_samples: []}
 
@@ -53,6 +57,10 @@ tests:
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="consensus", le="+Inf"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="log_sync", le="0.1"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="log_sync", le="+Inf"}', values: 0+100x60}
+      - {series: 'parakv_store_backlog{job="parakv", instance="a"}', values: 0.5x60}
+      - {series: 'parakv_store_write_stalls_total{job="parakv", instance="a"}', values: 0+7x60}
+      - {series: 'parakv_store_filter_negatives_total{job="parakv", instance="a"}', values: 0+2000000x60}
+      - {series: 'parakv_store_filter_false_positives_total{job="parakv", instance="a"}', values: 0+500000x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 45m
@@ -73,3 +81,6 @@ tests:
           - {labels: '{alertname="ParakvDataQuarantined"}', value: 1}
           - {labels: '{alertname="ParakvDiskCorruption"}', value: 1}
           - {labels: '{alertname="ParakvCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="ParakvStoreBacklog"}', value: 1}
+          - {labels: '{alertname="ParakvWriteStalls"}', value: 1}
+          - {labels: '{alertname="ParakvKeyFilterSaturated"}', value: 1}

@@ -67,6 +67,7 @@ func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, g := range gauges {
 		descriptions <- g.description
 	}
+	describeStoreMetrics(descriptions)
 }
 
 // Collect implements prometheus.Collector. A node that is not running, or whose
@@ -80,6 +81,7 @@ func (c statusCollector) Collect(samples chan<- prometheus.Metric) {
 			for _, g := range gauges {
 				samples <- prometheus.MustNewConstMetric(g.description, prometheus.GaugeValue, g.read(source))
 			}
+			collectStoreMetrics(source.Store, samples)
 		}
 	}
 	samples <- prometheus.MustNewConstMetric(nodeInfoDescription, prometheus.GaugeValue, 1, strconv.Itoa(nodeID), c.server.config.Zone, buildinfo.GetVersion())

@@ -262,7 +262,8 @@ type GetNodeStatusResponse struct {
 	// Set while the node's groups refuse puts and adds.
 	IsDiskFull bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// Set while the store is corrupt beyond repair, and the node only votes.
-	HasLostRows   bool `protobuf:"varint,21,opt,name=has_lost_rows,json=hasLostRows,proto3" json:"has_lost_rows,omitempty"`
+	HasLostRows   bool         `protobuf:"varint,21,opt,name=has_lost_rows,json=hasLostRows,proto3" json:"has_lost_rows,omitempty"`
+	Store         *StoreStatus `protobuf:"bytes,22,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +445,148 @@ func (x *GetNodeStatusResponse) GetHasLostRows() bool {
 	return false
 }
 
+func (x *GetNodeStatusResponse) GetStore() *StoreStatus {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+// The counters start when the store is opened. docs/monitoring.md describes each field's metric.
+type StoreStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of the tables of each level, the newest first.
+	LevelBytes          []uint64 `protobuf:"varint,1,rep,packed,name=level_bytes,json=levelBytes,proto3" json:"level_bytes,omitempty"`
+	SortedRunCount      uint32   `protobuf:"varint,2,opt,name=sorted_run_count,json=sortedRunCount,proto3" json:"sorted_run_count,omitempty"`
+	FlushedBytes        uint64   `protobuf:"varint,3,opt,name=flushed_bytes,json=flushedBytes,proto3" json:"flushed_bytes,omitempty"`
+	CompactedBytes      uint64   `protobuf:"varint,4,opt,name=compacted_bytes,json=compactedBytes,proto3" json:"compacted_bytes,omitempty"`
+	CompactionDebtBytes uint64   `protobuf:"varint,5,opt,name=compaction_debt_bytes,json=compactionDebtBytes,proto3" json:"compaction_debt_bytes,omitempty"`
+	GarbageBytes        uint64   `protobuf:"varint,6,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	// 0 while flushes and compactions keep up, and 1 when writes wait for them.
+	Backlog                  float64 `protobuf:"fixed64,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	WriteStallCount          uint64  `protobuf:"varint,8,opt,name=write_stall_count,json=writeStallCount,proto3" json:"write_stall_count,omitempty"`
+	WriteStallMicroseconds   uint64  `protobuf:"varint,9,opt,name=write_stall_microseconds,json=writeStallMicroseconds,proto3" json:"write_stall_microseconds,omitempty"`
+	FilterNegativeCount      uint64  `protobuf:"varint,10,opt,name=filter_negative_count,json=filterNegativeCount,proto3" json:"filter_negative_count,omitempty"`
+	FilterFalsePositiveCount uint64  `protobuf:"varint,11,opt,name=filter_false_positive_count,json=filterFalsePositiveCount,proto3" json:"filter_false_positive_count,omitempty"`
+	KeyFilterBytes           uint64  `protobuf:"varint,12,opt,name=key_filter_bytes,json=keyFilterBytes,proto3" json:"key_filter_bytes,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *StoreStatus) Reset() {
+	*x = StoreStatus{}
+	mi := &file_parakv_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreStatus) ProtoMessage() {}
+
+func (x *StoreStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
+func (*StoreStatus) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoreStatus) GetLevelBytes() []uint64 {
+	if x != nil {
+		return x.LevelBytes
+	}
+	return nil
+}
+
+func (x *StoreStatus) GetSortedRunCount() uint32 {
+	if x != nil {
+		return x.SortedRunCount
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetFlushedBytes() uint64 {
+	if x != nil {
+		return x.FlushedBytes
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetCompactedBytes() uint64 {
+	if x != nil {
+		return x.CompactedBytes
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetCompactionDebtBytes() uint64 {
+	if x != nil {
+		return x.CompactionDebtBytes
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetGarbageBytes() uint64 {
+	if x != nil {
+		return x.GarbageBytes
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetBacklog() float64 {
+	if x != nil {
+		return x.Backlog
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetWriteStallCount() uint64 {
+	if x != nil {
+		return x.WriteStallCount
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetWriteStallMicroseconds() uint64 {
+	if x != nil {
+		return x.WriteStallMicroseconds
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetFilterNegativeCount() uint64 {
+	if x != nil {
+		return x.FilterNegativeCount
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetFilterFalsePositiveCount() uint64 {
+	if x != nil {
+		return x.FilterFalsePositiveCount
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetKeyFilterBytes() uint64 {
+	if x != nil {
+		return x.KeyFilterBytes
+	}
+	return 0
+}
+
 type LocateKeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -453,7 +596,7 @@ type LocateKeysRequest struct {
 
 func (x *LocateKeysRequest) Reset() {
 	*x = LocateKeysRequest{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[4]
+	mi := &file_parakv_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +608,7 @@ func (x *LocateKeysRequest) String() string {
 func (*LocateKeysRequest) ProtoMessage() {}
 
 func (x *LocateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[4]
+	mi := &file_parakv_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +621,7 @@ func (x *LocateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeysRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocateKeysRequest) GetKeys() [][]byte {
@@ -499,7 +642,7 @@ type KeyLocation struct {
 
 func (x *KeyLocation) Reset() {
 	*x = KeyLocation{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[5]
+	mi := &file_parakv_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +654,7 @@ func (x *KeyLocation) String() string {
 func (*KeyLocation) ProtoMessage() {}
 
 func (x *KeyLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[5]
+	mi := &file_parakv_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +667,7 @@ func (x *KeyLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLocation.ProtoReflect.Descriptor instead.
 func (*KeyLocation) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeyLocation) GetRangeId() uint32 {
@@ -558,7 +701,7 @@ type LocateKeysResponse struct {
 
 func (x *LocateKeysResponse) Reset() {
 	*x = LocateKeysResponse{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[6]
+	mi := &file_parakv_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +713,7 @@ func (x *LocateKeysResponse) String() string {
 func (*LocateKeysResponse) ProtoMessage() {}
 
 func (x *LocateKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[6]
+	mi := &file_parakv_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +726,7 @@ func (x *LocateKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeysResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeysResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateKeysResponse) GetLocations() []*KeyLocation {
@@ -609,7 +752,7 @@ type MeasureConsensusRequest struct {
 
 func (x *MeasureConsensusRequest) Reset() {
 	*x = MeasureConsensusRequest{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[7]
+	mi := &file_parakv_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +764,7 @@ func (x *MeasureConsensusRequest) String() string {
 func (*MeasureConsensusRequest) ProtoMessage() {}
 
 func (x *MeasureConsensusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[7]
+	mi := &file_parakv_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +777,7 @@ func (x *MeasureConsensusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureConsensusRequest.ProtoReflect.Descriptor instead.
 func (*MeasureConsensusRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MeasureConsensusRequest) GetSampleCount() uint32 {
@@ -654,7 +797,7 @@ type MeasureConsensusResponse struct {
 
 func (x *MeasureConsensusResponse) Reset() {
 	*x = MeasureConsensusResponse{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[8]
+	mi := &file_parakv_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +809,7 @@ func (x *MeasureConsensusResponse) String() string {
 func (*MeasureConsensusResponse) ProtoMessage() {}
 
 func (x *MeasureConsensusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[8]
+	mi := &file_parakv_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +822,7 @@ func (x *MeasureConsensusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureConsensusResponse.ProtoReflect.Descriptor instead.
 func (*MeasureConsensusResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MeasureConsensusResponse) GetSampleNanoseconds() []uint64 {
@@ -699,7 +842,7 @@ type TransferLeaseRequest struct {
 
 func (x *TransferLeaseRequest) Reset() {
 	*x = TransferLeaseRequest{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[9]
+	mi := &file_parakv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +854,7 @@ func (x *TransferLeaseRequest) String() string {
 func (*TransferLeaseRequest) ProtoMessage() {}
 
 func (x *TransferLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[9]
+	mi := &file_parakv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +867,7 @@ func (x *TransferLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaseRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransferLeaseRequest) GetGroupId() uint32 {
@@ -749,7 +892,7 @@ type TransferLeaseResponse struct {
 
 func (x *TransferLeaseResponse) Reset() {
 	*x = TransferLeaseResponse{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[10]
+	mi := &file_parakv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +904,7 @@ func (x *TransferLeaseResponse) String() string {
 func (*TransferLeaseResponse) ProtoMessage() {}
 
 func (x *TransferLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[10]
+	mi := &file_parakv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +917,7 @@ func (x *TransferLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaseResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type AbandonNodeRequest struct {
@@ -786,7 +929,7 @@ type AbandonNodeRequest struct {
 
 func (x *AbandonNodeRequest) Reset() {
 	*x = AbandonNodeRequest{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[11]
+	mi := &file_parakv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +941,7 @@ func (x *AbandonNodeRequest) String() string {
 func (*AbandonNodeRequest) ProtoMessage() {}
 
 func (x *AbandonNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[11]
+	mi := &file_parakv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +954,7 @@ func (x *AbandonNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonNodeRequest.ProtoReflect.Descriptor instead.
 func (*AbandonNodeRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AbandonNodeRequest) GetNodeId() uint32 {
@@ -829,7 +972,7 @@ type AbandonNodeResponse struct {
 
 func (x *AbandonNodeResponse) Reset() {
 	*x = AbandonNodeResponse{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[12]
+	mi := &file_parakv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +984,7 @@ func (x *AbandonNodeResponse) String() string {
 func (*AbandonNodeResponse) ProtoMessage() {}
 
 func (x *AbandonNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[12]
+	mi := &file_parakv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +997,7 @@ func (x *AbandonNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonNodeResponse.ProtoReflect.Descriptor instead.
 func (*AbandonNodeResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type SetFaultsRequest struct {
@@ -881,7 +1024,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[13]
+	mi := &file_parakv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1036,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[13]
+	mi := &file_parakv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1049,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetFaultsRequest) GetBlockedNodeIds() []uint32 {
@@ -966,7 +1109,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_parakv_v1_admin_proto_msgTypes[14]
+	mi := &file_parakv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1121,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_admin_proto_msgTypes[14]
+	mi := &file_parakv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1134,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 var File_parakv_v1_admin_proto protoreflect.FileDescriptor
@@ -1021,7 +1164,7 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12\x1c\n" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xdb\a\n" +
+	"\x14GetNodeStatusRequest\"\x89\b\n" +
 	"\x15GetNodeStatusResponse\x12 \n" +
 	"\vinitialized\x18\x01 \x01(\bR\vinitialized\x12\x1d\n" +
 	"\n" +
@@ -1047,10 +1190,26 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x0ffree_disk_bytes\x18\x13 \x01(\x04R\rfreeDiskBytes\x12 \n" +
 	"\fis_disk_full\x18\x14 \x01(\bR\n" +
 	"isDiskFull\x12\"\n" +
-	"\rhas_lost_rows\x18\x15 \x01(\bR\vhasLostRows\x1a>\n" +
+	"\rhas_lost_rows\x18\x15 \x01(\bR\vhasLostRows\x12,\n" +
+	"\x05store\x18\x16 \x01(\v2\x16.parakv.v1.StoreStatusR\x05store\x1a>\n" +
 	"\x10EventCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9c\x04\n" +
+	"\vStoreStatus\x12\x1f\n" +
+	"\vlevel_bytes\x18\x01 \x03(\x04R\n" +
+	"levelBytes\x12(\n" +
+	"\x10sorted_run_count\x18\x02 \x01(\rR\x0esortedRunCount\x12#\n" +
+	"\rflushed_bytes\x18\x03 \x01(\x04R\fflushedBytes\x12'\n" +
+	"\x0fcompacted_bytes\x18\x04 \x01(\x04R\x0ecompactedBytes\x122\n" +
+	"\x15compaction_debt_bytes\x18\x05 \x01(\x04R\x13compactionDebtBytes\x12#\n" +
+	"\rgarbage_bytes\x18\x06 \x01(\x04R\fgarbageBytes\x12\x18\n" +
+	"\abacklog\x18\a \x01(\x01R\abacklog\x12*\n" +
+	"\x11write_stall_count\x18\b \x01(\x04R\x0fwriteStallCount\x128\n" +
+	"\x18write_stall_microseconds\x18\t \x01(\x04R\x16writeStallMicroseconds\x122\n" +
+	"\x15filter_negative_count\x18\n" +
+	" \x01(\x04R\x13filterNegativeCount\x12=\n" +
+	"\x1bfilter_false_positive_count\x18\v \x01(\x04R\x18filterFalsePositiveCount\x12(\n" +
+	"\x10key_filter_bytes\x18\f \x01(\x04R\x0ekeyFilterBytes\"'\n" +
 	"\x11LocateKeysRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"m\n" +
 	"\vKeyLocation\x12\x19\n" +
@@ -1103,47 +1262,49 @@ func file_parakv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_parakv_v1_admin_proto_rawDescData
 }
 
-var file_parakv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_parakv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_parakv_v1_admin_proto_goTypes = []any{
 	(*InitializeRequest)(nil),        // 0: parakv.v1.InitializeRequest
 	(*InitializeResponse)(nil),       // 1: parakv.v1.InitializeResponse
 	(*GetNodeStatusRequest)(nil),     // 2: parakv.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),    // 3: parakv.v1.GetNodeStatusResponse
-	(*LocateKeysRequest)(nil),        // 4: parakv.v1.LocateKeysRequest
-	(*KeyLocation)(nil),              // 5: parakv.v1.KeyLocation
-	(*LocateKeysResponse)(nil),       // 6: parakv.v1.LocateKeysResponse
-	(*MeasureConsensusRequest)(nil),  // 7: parakv.v1.MeasureConsensusRequest
-	(*MeasureConsensusResponse)(nil), // 8: parakv.v1.MeasureConsensusResponse
-	(*TransferLeaseRequest)(nil),     // 9: parakv.v1.TransferLeaseRequest
-	(*TransferLeaseResponse)(nil),    // 10: parakv.v1.TransferLeaseResponse
-	(*AbandonNodeRequest)(nil),       // 11: parakv.v1.AbandonNodeRequest
-	(*AbandonNodeResponse)(nil),      // 12: parakv.v1.AbandonNodeResponse
-	(*SetFaultsRequest)(nil),         // 13: parakv.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 14: parakv.v1.SetFaultsResponse
-	nil,                              // 15: parakv.v1.GetNodeStatusResponse.EventCountsEntry
+	(*StoreStatus)(nil),              // 4: parakv.v1.StoreStatus
+	(*LocateKeysRequest)(nil),        // 5: parakv.v1.LocateKeysRequest
+	(*KeyLocation)(nil),              // 6: parakv.v1.KeyLocation
+	(*LocateKeysResponse)(nil),       // 7: parakv.v1.LocateKeysResponse
+	(*MeasureConsensusRequest)(nil),  // 8: parakv.v1.MeasureConsensusRequest
+	(*MeasureConsensusResponse)(nil), // 9: parakv.v1.MeasureConsensusResponse
+	(*TransferLeaseRequest)(nil),     // 10: parakv.v1.TransferLeaseRequest
+	(*TransferLeaseResponse)(nil),    // 11: parakv.v1.TransferLeaseResponse
+	(*AbandonNodeRequest)(nil),       // 12: parakv.v1.AbandonNodeRequest
+	(*AbandonNodeResponse)(nil),      // 13: parakv.v1.AbandonNodeResponse
+	(*SetFaultsRequest)(nil),         // 14: parakv.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 15: parakv.v1.SetFaultsResponse
+	nil,                              // 16: parakv.v1.GetNodeStatusResponse.EventCountsEntry
 }
 var file_parakv_v1_admin_proto_depIdxs = []int32{
-	15, // 0: parakv.v1.GetNodeStatusResponse.event_counts:type_name -> parakv.v1.GetNodeStatusResponse.EventCountsEntry
-	5,  // 1: parakv.v1.LocateKeysResponse.locations:type_name -> parakv.v1.KeyLocation
-	0,  // 2: parakv.v1.Admin.Initialize:input_type -> parakv.v1.InitializeRequest
-	2,  // 3: parakv.v1.Admin.GetNodeStatus:input_type -> parakv.v1.GetNodeStatusRequest
-	4,  // 4: parakv.v1.Admin.LocateKeys:input_type -> parakv.v1.LocateKeysRequest
-	7,  // 5: parakv.v1.Admin.MeasureConsensus:input_type -> parakv.v1.MeasureConsensusRequest
-	9,  // 6: parakv.v1.Admin.TransferLease:input_type -> parakv.v1.TransferLeaseRequest
-	11, // 7: parakv.v1.Admin.AbandonNode:input_type -> parakv.v1.AbandonNodeRequest
-	13, // 8: parakv.v1.Admin.SetFaults:input_type -> parakv.v1.SetFaultsRequest
-	1,  // 9: parakv.v1.Admin.Initialize:output_type -> parakv.v1.InitializeResponse
-	3,  // 10: parakv.v1.Admin.GetNodeStatus:output_type -> parakv.v1.GetNodeStatusResponse
-	6,  // 11: parakv.v1.Admin.LocateKeys:output_type -> parakv.v1.LocateKeysResponse
-	8,  // 12: parakv.v1.Admin.MeasureConsensus:output_type -> parakv.v1.MeasureConsensusResponse
-	10, // 13: parakv.v1.Admin.TransferLease:output_type -> parakv.v1.TransferLeaseResponse
-	12, // 14: parakv.v1.Admin.AbandonNode:output_type -> parakv.v1.AbandonNodeResponse
-	14, // 15: parakv.v1.Admin.SetFaults:output_type -> parakv.v1.SetFaultsResponse
-	9,  // [9:16] is the sub-list for method output_type
-	2,  // [2:9] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	16, // 0: parakv.v1.GetNodeStatusResponse.event_counts:type_name -> parakv.v1.GetNodeStatusResponse.EventCountsEntry
+	4,  // 1: parakv.v1.GetNodeStatusResponse.store:type_name -> parakv.v1.StoreStatus
+	6,  // 2: parakv.v1.LocateKeysResponse.locations:type_name -> parakv.v1.KeyLocation
+	0,  // 3: parakv.v1.Admin.Initialize:input_type -> parakv.v1.InitializeRequest
+	2,  // 4: parakv.v1.Admin.GetNodeStatus:input_type -> parakv.v1.GetNodeStatusRequest
+	5,  // 5: parakv.v1.Admin.LocateKeys:input_type -> parakv.v1.LocateKeysRequest
+	8,  // 6: parakv.v1.Admin.MeasureConsensus:input_type -> parakv.v1.MeasureConsensusRequest
+	10, // 7: parakv.v1.Admin.TransferLease:input_type -> parakv.v1.TransferLeaseRequest
+	12, // 8: parakv.v1.Admin.AbandonNode:input_type -> parakv.v1.AbandonNodeRequest
+	14, // 9: parakv.v1.Admin.SetFaults:input_type -> parakv.v1.SetFaultsRequest
+	1,  // 10: parakv.v1.Admin.Initialize:output_type -> parakv.v1.InitializeResponse
+	3,  // 11: parakv.v1.Admin.GetNodeStatus:output_type -> parakv.v1.GetNodeStatusResponse
+	7,  // 12: parakv.v1.Admin.LocateKeys:output_type -> parakv.v1.LocateKeysResponse
+	9,  // 13: parakv.v1.Admin.MeasureConsensus:output_type -> parakv.v1.MeasureConsensusResponse
+	11, // 14: parakv.v1.Admin.TransferLease:output_type -> parakv.v1.TransferLeaseResponse
+	13, // 15: parakv.v1.Admin.AbandonNode:output_type -> parakv.v1.AbandonNodeResponse
+	15, // 16: parakv.v1.Admin.SetFaults:output_type -> parakv.v1.SetFaultsResponse
+	10, // [10:17] is the sub-list for method output_type
+	3,  // [3:10] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_admin_proto_init() }
@@ -1157,7 +1318,7 @@ func file_parakv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_admin_proto_rawDesc), len(file_parakv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

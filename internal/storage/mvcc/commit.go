@@ -23,6 +23,8 @@ func (s *Store) commitBatch(operations []batchOperation, precondition func() err
 		if buffer.usedBytes.Load() >= stallFactor*s.options.MemtableBytes {
 			start := time.Now()
 			s.waitUntilSealed(buffer)
+			s.counters.writeStallCount.Add(1)
+			s.counters.writeStallNanoseconds.Add(uint64(time.Since(start)))
 			s.options.Logger.Warn("a write waited for flushes or compactions", "duration", time.Since(start))
 			continue
 		}

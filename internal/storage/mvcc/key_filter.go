@@ -164,3 +164,12 @@ func (f *keyFilter) resetIfDropped() (isReset bool) {
 	}
 	return isReset
 }
+
+func (f *keyFilter) getAllocatedBytes() (byteCount uint64) {
+	if stages := f.readableStages.Load(); stages != nil {
+		for _, stage := range *stages {
+			byteCount += 8 * uint64(len(stage.words))
+		}
+	}
+	return byteCount
+}

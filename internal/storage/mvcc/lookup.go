@@ -89,7 +89,11 @@ func (s *Session) findRow(key []byte) row {
 		sealed, isCleared = buffers.sealed.findRow(prefix, key)
 		found = chooseFirstRow(found, sealed)
 	}
-	if isCleared || !mayBeFlushed || s.store.isAboveFlushedRows(found) {
+	if !mayBeFlushed {
+		s.filterNegativeCount++
+		return found
+	}
+	if isCleared || s.store.isAboveFlushedRows(found) {
 		return found
 	}
 	return chooseFirstRow(found, s.findFlushedRow(buffers, prefix, key))
@@ -107,6 +111,9 @@ func (s *Session) findFlushedRow(buffers *bufferSet, prefix hashedPrefix, key []
 	newest := s.store.versionCache.copyRow(&s.cachedRow, prefix)
 	if newest == nil {
 		if newest = s.seekTables(prefix.prefix); newest == nil {
+			if !s.isPlanning && s.recording == nil {
+				s.store.counters.filterFalsePositiveCount.Add(1)
+			}
 			return nil
 		}
 		if buffers.sealed != nil {

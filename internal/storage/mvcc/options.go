@@ -39,9 +39,11 @@ type Options struct {
 	Directory string
 	// FS is the file system; nil is the disk.
 	FS vfs.FS
-	// CacheBytes limits the block cache; 0 is 256 MiB. The key filter and the
-	// version cache add up to 3/4 as much. All three grow on use.
+	// CacheBytes limits the block cache; 0 is 256 MiB. The version cache adds a
+	// quarter as much. Both grow on use.
 	CacheBytes int64
+	// KeyFilterBytes limits the key filter, which grows on use; 0 is half of CacheBytes.
+	KeyFilterBytes int64
 	// MemtableBytes is the size at which the write buffer is flushed; 0 is 32 MiB.
 	// It grows on use. A slow disk lets the buffers reach 4 times as much.
 	MemtableBytes uint64
@@ -70,6 +72,7 @@ func (o Options) applyDefaults() Options {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.KeyFilterBytes = cmp.Or(o.KeyFilterBytes, o.CacheBytes/keyFilterDivisor)
 	o.MemtableBytes = max(cmp.Or(o.MemtableBytes, defaultMemtableBytes), minMemtableBytes)
 	o.OutcomePeriod = max(cmp.Or(o.OutcomePeriod, time.Minute), minOutcomePeriod)
 	return o

@@ -138,3 +138,9 @@ func (s *Store) compactKeys(keys bounds) error {
 	}
 	return s.latch.getError()
 }
+
+func (r *reclaimer) getGarbageBytes() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.garbage[0].byteCount + r.garbage[1].byteCount
+}

@@ -33,6 +33,8 @@ type Session struct {
 	peekedValue []byte
 	// While isPlanning is set, a read of Pebble only sets needsTables.
 	isPlanning, needsTables bool
+	// filterNegativeCount is added to the store's counter by Commit.
+	filterNegativeCount uint64
 	// recording receives the rows that are read from Pebble, and preload supplies them.
 	recording, preload *Preload
 }
@@ -91,6 +93,10 @@ func (s *Session) Commit() {
 	s.commitWrites()
 	s.unpinBuffers()
 	s.closeStaleIterator()
+	if s.filterNegativeCount > 0 {
+		s.store.counters.filterNegativeCount.Add(s.filterNegativeCount)
+		s.filterNegativeCount = 0
+	}
 	s.store.latch.panicOnError(nil)
 }
 

@@ -41,6 +41,7 @@ type Store struct {
 	isCompacting atomic.Bool
 	tableBytes   atomic.Int64
 
+	counters     storeCounters
 	readWait     readWaitMonitor
 	preloadSlots chan struct{}
 
@@ -84,7 +85,7 @@ func newStore(options Options) *Store {
 		preloadSlots: make(chan struct{}, maxRunningPreloads),
 		pace:         newDiskPace(),
 		latch:        newFailureLatch(options.Logger),
-		keyFilter:    newKeyFilter(options.CacheBytes / keyFilterDivisor),
+		keyFilter:    newKeyFilter(options.KeyFilterBytes),
 		splitter:     tableSplitter{targetBytes: options.MemtableBytes / tablesPerBuffer},
 		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
 	}
