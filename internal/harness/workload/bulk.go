@@ -16,27 +16,24 @@ const (
 	readBatchSize  = 1000
 	// bulkBatchesPerNode is the concurrency of loading and of the final check.
 	bulkBatchesPerNode = 6
+	// maxFinalReadConcurrency bounds the memory of the pages in transit.
+	maxFinalReadConcurrency = 96
 	// auditConcurrency makes the audit a steady reader and not a second benchmark.
 	auditConcurrency = 2
 )
 
-// processInBulk runs process for batches of items, spread over the clients, and
-// reports the progress of the stage.
-func processInBulk[T any](ctx context.Context, r *run, stage string, items []T, batchSize int, process func(context.Context, *client.DB, []T) error) error {
-	var batchCount, completedCount atomic.Uint64
-	err := ProcessBatches(ctx, items, batchSize, bulkBatchesPerNode*len(r.addresses), func(ctx context.Context, batch []T) error {
-		err := process(ctx, r.clients.getClient(batchCount.Add(1)), batch)
-		r.config.reportProgress(stage, int(completedCount.Add(uint64(len(batch)))), len(items))
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("%s: %w", stage, err)
+// getBulkConcurrency leaves capacity for other generators if Config.StartTime implies some.
+func (r *run) getBulkConcurrency() int {
+	if !r.config.StartTime.IsZero() {
+		return 2 * bulkBatchesPerNode
 	}
-	return nil
+	return bulkBatchesPerNode * len(r.addresses)
 }
 
 func (r *run) createAccounts(ctx context.Context) error {
-	return processInBulk(ctx, r, "creating accounts", r.balanceIDs, writeBatchSize, func(ctx context.Context, db *client.DB, ids []keyID) error {
+	var batchCount, createdCount atomic.Uint64
+	err := ProcessBatches(ctx, r.balanceIDs, writeBatchSize, r.getBulkConcurrency(), func(ctx context.Context, ids []keyID) error {
+		db := r.clients.getClient(batchCount.Add(1))
 		operations := make([]client.Operation, len(ids))
 		for index, key := range r.ledger.makeKeys(ids) {
 			operations[index] = client.Put(key, strconv.AppendInt(nil, r.ledger.getInitialBalance(ids[index].getAccount()), 10))
@@ -54,53 +51,34 @@ func (r *run) createAccounts(ctx context.Context) error {
 			}
 			return result, err
 		})
+		r.config.reportProgress("creating accounts", int(createdCount.Add(uint64(len(ids)))), len(r.balanceIDs))
 		return err
 	})
+	if err != nil {
+		return fmt.Errorf("creating accounts: %w", err)
+	}
+	return nil
 }
 
-// settleAmbiguousCommits replaces every ambiguous answer with its final outcome.
-func (r *run) settleAmbiguousCommits(ctx context.Context) error {
-	return processInBulk(ctx, r, "settling ambiguous commits", r.responses.ambiguous, 1, func(ctx context.Context, db *client.DB, batch []ambiguousCommit) error {
-		commit := batch[0]
-		result, err := settleCommit(ctx, db, commit.id)
-		if err != nil {
-			return fmt.Errorf("transfer=%d: %w", commit.number, err)
-		}
-		*commit.response = response{outcome: outcomeFailed}
-		if result.Outcome == client.OutcomeCommitted {
-			*commit.response = response{outcome: outcomeCommitted, timestamp: result.CommitTimestamp}
-		}
-		return nil
-	})
+// checkStoredLedger reads every key that the run may have written.
+func (r *run) checkStoredLedger(ctx context.Context) error {
+	var requestCount atomic.Uint64
+	reader := finalReader{
+		checker: r.checker, concurrency: min(r.getBulkConcurrency(), maxFinalReadConcurrency), reportProgress: r.config.reportProgress,
+		getSource: func() rowSource { return r.clients.getClient(requestCount.Add(1)) },
+	}
+	return reader.checkStoredRows(ctx)
 }
 
-// verifyLedger checks the responses, then reads every key that the run may have
-// written. It returns the number of keys. Point reads keep its cost independent
-// of the other data in the cluster.
-func (r *run) verifyLedger(ctx context.Context) (int, error) {
-	r.config.reportProgress("replaying transfers", 0, 0)
-	var ids []keyID
-	var group sync.WaitGroup
-	group.Go(func() { ids = r.ledger.listKeysInOrder(r.responses.transferCount) })
-	checker := newChecker(r.ledger, &r.responses, &r.violations)
-	checker.checkResponses()
-	group.Wait()
-	return len(ids), processInBulk(ctx, r, "checking rows", ids, readBatchSize, func(ctx context.Context, db *client.DB, ids []keyID) error {
-		rows, err := r.readRows(ctx, db.GetMany, ids)
-		if err == nil {
-			checker.checkRows(ids, rows)
-		}
-		return err
-	})
-}
-
-func (r *run) readRows(ctx context.Context, getMany func(context.Context, ...[]byte) ([]client.Row, error), ids []keyID) ([]client.Row, error) {
-	keys := r.ledger.makeKeys(ids)
+func (l *ledger) readRows(ctx context.Context, getMany func(context.Context, ...[]byte) ([]client.Row, error), ids []keyID) ([]client.Row, error) {
+	keys := l.makeKeys(ids)
 	return RetryThroughOutage(ctx, func() ([]client.Row, error) { return getMany(ctx, keys...) })
 }
 
 // auditBalances reads all balances from one snapshot and logs their summary.
 func (r *run) auditBalances(ctx context.Context, db *client.DB) error {
+	chunk := r.responses.beginSnapshot()
+	defer chunk.endRequest()
 	snapshot, err := RetryThroughOutage(ctx, func() (*client.Snapshot, error) { return db.OpenSnapshot(ctx, nil) })
 	if err != nil {
 		return fmt.Errorf("open an audit snapshot: %w", err)
@@ -108,7 +86,7 @@ func (r *run) auditBalances(ctx context.Context, db *client.DB) error {
 	result := auditSnapshot{timestamp: snapshot.GetTimestamp()}
 	var mutex sync.Mutex
 	err = ProcessBatches(ctx, r.balanceIDs, readBatchSize, auditConcurrency, func(ctx context.Context, ids []keyID) error {
-		rows, err := r.readRows(ctx, snapshot.GetMany, ids)
+		rows, err := r.ledger.readRows(ctx, snapshot.GetMany, ids)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for index, row := range rows {
@@ -123,6 +101,6 @@ func (r *run) auditBalances(ctx context.Context, db *client.DB) error {
 	if err != nil {
 		return fmt.Errorf("read the audit snapshot at timestamp=%d: %w", result.timestamp, err)
 	}
-	r.responses.addSnapshot(result)
+	chunk.addSnapshot(result)
 	return nil
 }

@@ -3,28 +3,47 @@ package workload
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
 )
 
-// checker compares the responses with each other and with the stored rows.
+// maxReorderTime bounds how far timestamps may contradict real time: a request must get
+// a higher timestamp than any that a client received this long before the request began.
+// It lets the replay follow the load at that distance. A commit that breaks it is a violation.
+const maxReorderTime = 5 * time.Second
+
+// checker compares the responses with each other and with the stored rows. It replays
+// the committed transfers in timestamp order, which is the serial order, and checks every
+// rejection, read and snapshot against the state at its own timestamp.
 type checker struct {
 	ledger     *ledger
-	responses  *responseLog
 	violations *violationLog
 
-	// The state of the replay. After checkResponses, it is the expected final state.
+	// queue holds the chunks with events above replayedTimestamp, oldest first.
+	queue             []queuedChunk
+	replayedTimestamp client.Timestamp
+	previousCommit    event
+	// batch is a buffer of replayThrough.
+	batch []event
+
+	// The state of the replay. After finishReplay, it is the expected final state.
 	balances []int64
 	// versions holds the commit timestamp of each balance's last transfer, or 0.
 	versions []client.Timestamp
 	summary  balanceSummary
+
+	summaries                              []*chunkSummary
+	isBalanceChecked                       []bool
+	transferCount, keyCount, snapshotCount int
 }
 
-func newChecker(l *ledger, responses *responseLog, violations *violationLog) *checker {
+func newChecker(l *ledger, violations *violationLog) *checker {
 	c := &checker{
-		ledger: l, responses: responses, violations: violations,
-		balances: make([]int64, l.countBalances()),
-		versions: make([]client.Timestamp, l.countBalances()),
+		ledger: l, violations: violations, keyCount: l.countBalances(),
+		balances:         make([]int64, l.countBalances()),
+		versions:         make([]client.Timestamp, l.countBalances()),
+		isBalanceChecked: make([]bool, l.countBalances()),
 	}
 	for owner := range account(l.countBalances()) {
 		c.addToBalance(owner, l.getInitialBalance(owner), 0)
@@ -38,99 +57,139 @@ func (c *checker) addToBalance(owner account, amount int64, timestamp client.Tim
 	c.summary.addAmount(owner, amount)
 }
 
-// committedTransfer is a transfer in the replay, in 40 bytes.
-type committedTransfer struct {
-	timestamp                  client.Timestamp
-	number                     transferNumber
-	source, target, feeAccount account
-	amount, fee                int32
-}
-
-// assertion is checked once the replay includes every commit up to its timestamp.
-type assertion struct {
+// event is a commit, or an assertion that is checked once the replay includes every
+// commit up to its timestamp.
+type event struct {
 	timestamp client.Timestamp
-	check     func()
+	number    transferNumber
+	// check is nil for a commit.
+	check func()
 }
 
-// checkResponses replays the committed transfers in timestamp order, which is the
-// serial order, and checks every rejection, read and snapshot against the state
-// at its own timestamp.
-func (c *checker) checkResponses() {
-	assertions := c.listAssertions()
-	var previous committedTransfer
-	for _, commit := range c.listCommits() {
-		for ; len(assertions) > 0 && assertions[0].timestamp < commit.timestamp; assertions = assertions[1:] {
-			assertions[0].check()
-		}
-		if commit.timestamp == previous.timestamp {
-			c.violations.addViolation("transfer=%d and transfer=%d share commit_timestamp=%d", previous.number, commit.number, commit.timestamp)
-		}
-		previous = commit
-		c.addToBalance(commit.source, -int64(commit.amount+commit.fee), commit.timestamp)
-		c.addToBalance(commit.target, int64(commit.amount), commit.timestamp)
-		if c.ledger.feeAccountCount > 0 {
-			c.addToBalance(commit.feeAccount, int64(commit.fee), commit.timestamp)
-		}
-		if balance := c.balances[commit.source]; balance < 0 {
-			c.violations.addViolation("transfer=%d committed and left account=%d with negative balance=%d", commit.number, commit.source, balance)
-		}
-	}
-	for _, assertion := range assertions {
-		assertion.check()
+func compareEvents(a, b event) int {
+	switch {
+	case a.timestamp != b.timestamp:
+		return cmp.Compare(a.timestamp, b.timestamp)
+	case (a.check == nil) == (b.check == nil):
+		return 0
+	case a.check == nil:
+		return -1
+	default:
+		return 1
 	}
 }
 
-func (c *checker) listCommits() []committedTransfer {
-	commits := make([]committedTransfer, c.responses.transferCount)
-	computeInParallel(len(commits), func(index int) {
-		number := transferNumber(index)
-		responses := c.responses.getResponses(number)
+type queuedChunk struct {
+	// events are sorted and not yet replayed.
+	events []event
+	// receivedAt follows the last response of the chunk.
+	receivedAt time.Time
+}
+
+// addChunk requires complete chunks in order. It replays the events that no request of a
+// later chunk may precede.
+func (c *checker) addChunk(chunk *responseChunk, now time.Time) {
+	c.summarizeChunk(chunk)
+	c.snapshotCount += len(chunk.snapshots)
+	c.queue = append(c.queue, queuedChunk{c.listEvents(chunk), now})
+	for len(c.queue) > 0 && chunk.closedAt.Sub(c.queue[0].receivedAt) >= maxReorderTime {
+		c.replayOldestChunk()
+	}
+}
+
+// finishReplay follows the last addChunk.
+func (c *checker) finishReplay() {
+	for len(c.queue) > 0 {
+		c.replayOldestChunk()
+	}
+}
+
+func (c *checker) replayOldestChunk() {
+	if events := c.queue[0].events; len(events) > 0 {
+		c.replayThrough(events[len(events)-1].timestamp)
+	}
+	c.queue[0] = queuedChunk{}
+	c.queue = c.queue[1:]
+}
+
+// replayThrough replays the events up to limit. A read of a row that has not changed for
+// long has a timestamp below replayedTimestamp; its row must then still be the current one.
+func (c *checker) replayThrough(limit client.Timestamp) {
+	c.batch = c.batch[:0]
+	for index := range c.queue {
+		events, count := c.queue[index].events, 0
+		for count < len(events) && events[count].timestamp <= limit {
+			count++
+		}
+		c.batch, c.queue[index].events = append(c.batch, events[:count]...), events[count:]
+	}
+	slices.SortFunc(c.batch, compareEvents)
+	for _, e := range c.batch {
+		if e.check == nil {
+			c.replayCommit(e)
+		} else {
+			e.check()
+		}
+	}
+	c.replayedTimestamp = max(c.replayedTimestamp, limit)
+}
+
+func (c *checker) replayCommit(commit event) {
+	if commit.timestamp == c.previousCommit.timestamp {
+		c.violations.addViolation("transfer=%d and transfer=%d share commit_timestamp=%d", c.previousCommit.number, commit.number, commit.timestamp)
+	} else if commit.timestamp <= c.replayedTimestamp {
+		c.violations.addViolation("transfer=%d has commit_timestamp=%d, but a client received timestamp=%d more than %s before it began",
+			commit.number, commit.timestamp, c.replayedTimestamp, maxReorderTime)
+	}
+	c.previousCommit = commit
+	t := c.ledger.deriveTransfer(commit.number)
+	c.addToBalance(t.source, -t.getDebit(), commit.timestamp)
+	c.addToBalance(t.target, t.amount, commit.timestamp)
+	if c.ledger.feeAccountCount > 0 {
+		c.addToBalance(t.feeAccount, t.fee, commit.timestamp)
+	}
+	if balance := c.balances[t.source]; balance < 0 {
+		c.violations.addViolation("transfer=%d committed and left account=%d with negative balance=%d", t.number, t.source, balance)
+	}
+}
+
+// listEvents returns the sorted events of chunk. They do not refer to chunk.
+func (c *checker) listEvents(chunk *responseChunk) []event {
+	events := make([]event, 0, len(chunk.transfers)+len(chunk.reads)+len(chunk.transfers)/duplicateInterval*4)
+	for index := range chunk.transfers {
+		number, responses := chunk.firstNumber+transferNumber(index), &chunk.transfers[index]
 		timestamp, committed := responses.findCommit()
-		if !committed {
-			return
-		}
-		if responses[0].outcome == responses[1].outcome {
+		if committed && responses[0].outcome == responses[1].outcome {
 			c.violations.addViolation("transfer=%d and its duplicate both committed, at timestamps %d and %d", number, responses[0].timestamp, responses[1].timestamp)
 		}
-		if timestamp == 0 {
+		if committed && timestamp == 0 {
 			c.violations.addViolation("transfer=%d committed with commit_timestamp=0", number)
+		} else if committed {
+			events = append(events, event{timestamp: timestamp, number: number})
 		}
-		t := c.ledger.deriveTransfer(number)
-		commits[index] = committedTransfer{
-			timestamp: timestamp, number: number, source: t.source, target: t.target, feeAccount: t.feeAccount,
-			amount: int32(t.amount), fee: int32(t.fee),
-		}
-	})
-	commits = slices.DeleteFunc(commits, func(commit committedTransfer) bool { return commit.timestamp == 0 })
-	slices.SortFunc(commits, func(a, b committedTransfer) int { return cmp.Compare(a.timestamp, b.timestamp) })
-	return commits
-}
-
-func (c *checker) listAssertions() []assertion {
-	var assertions []assertion
-	for number := range transferNumber(c.responses.transferCount) {
-		for _, response := range c.responses.getResponses(number) {
-			if response.outcome == outcomeDuplicate || response.outcome == outcomeInsufficientFunds {
-				assertions = append(assertions, assertion{response.timestamp, func() { c.checkRejection(number, response) }})
+		for _, rejection := range responses {
+			if rejection.outcome == outcomeDuplicate || rejection.outcome == outcomeInsufficientFunds {
+				isDuplicate := committed && timestamp <= rejection.timestamp
+				events = append(events, event{timestamp: rejection.timestamp, check: func() { c.checkRejection(number, rejection, isDuplicate) }})
 			}
 		}
 	}
-	for _, read := range slices.Concat(c.responses.readChunks...) {
-		assertions = append(assertions, assertion{read.timestamp, func() { c.checkRead(read) }})
+	for _, read := range chunk.reads {
+		events = append(events, event{timestamp: read.timestamp, check: func() { c.checkRead(read) }})
 	}
-	for _, snapshot := range c.responses.snapshots {
-		assertions = append(assertions, assertion{snapshot.timestamp, func() { c.checkSnapshot(snapshot) }})
+	for _, snapshot := range chunk.snapshots {
+		events = append(events, event{timestamp: snapshot.timestamp, check: func() { c.checkSnapshot(snapshot) }})
 	}
-	slices.SortFunc(assertions, func(a, b assertion) int { return cmp.Compare(a.timestamp, b.timestamp) })
-	return assertions
+	slices.SortFunc(events, compareEvents)
+	return events
 }
 
 // checkRejection requires the first condition that was false at the rejection's
 // timestamp to be the reported one.
-func (c *checker) checkRejection(number transferNumber, rejection response) {
+func (c *checker) checkRejection(number transferNumber, rejection response, isDuplicate bool) {
 	t := c.ledger.deriveTransfer(number)
 	expected := outcomeCommitted
-	if timestamp, committed := c.responses.getResponses(number).findCommit(); committed && timestamp <= rejection.timestamp {
+	if isDuplicate {
 		expected = outcomeDuplicate
 	} else if c.balances[t.source] < t.getDebit() {
 		expected = outcomeInsufficientFunds

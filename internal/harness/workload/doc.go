@@ -3,7 +3,7 @@
 // the clients received.
 //
 // Run is the entry point and lists the stages in order. Every key and value is a
-// function of the seed and the transfer number, so a run stores only an outcome
-// and a timestamp per transfer. Any goroutine may call Run, which owns the clients and
+// function of the seed and the transfer number, and responses are replayed during the load, so a run
+// keeps only one byte per transfer. Any goroutine may call Run, which owns the clients and
 // the goroutines that it starts.
 package workload

@@ -8,6 +8,7 @@ import (
 
 // prepareMemory must precede the load.
 func (r *run) prepareMemory() {
+	r.checker = newChecker(r.ledger, &r.violations)
 	r.acknowledged = make([]atomic.Uint64, r.config.AccountCount)
 	clear(r.acknowledged) // This faults its pages in.
 	if r.config.LimitProcessors {

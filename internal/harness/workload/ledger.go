@@ -119,6 +119,27 @@ func (l *ledger) appendKey(buffer []byte, id keyID) []byte {
 	return binary.BigEndian.AppendUint64(buffer, uint64(id))
 }
 
+// parseKey returns the ID in key, if key has the form of this run's keys.
+func (l *ledger) parseKey(key []byte) (id keyID, isOwn bool) {
+	if len(key) != keyBytes || binary.BigEndian.Uint64(key[4:]) != l.runID {
+		return 0, false
+	}
+	id = keyID(binary.BigEndian.Uint64(key[12:]))
+	return id, binary.BigEndian.Uint32(key) == l.getKeyPrefix(id)
+}
+
+// containsKey reports whether id is a balance or a row of the first transferCount transfers.
+func (l *ledger) containsKey(id keyID, transferCount int) bool {
+	row := id.getRow()
+	if row == rowBalance {
+		return id.getTransfer() < transferNumber(l.countBalances())
+	}
+	terms, _ := l.deriveTerms(id.getTransfer())
+	return id.getTransfer() < transferNumber(transferCount) && row < rowFirstAudit+rowIndex(terms.auditRowCount) && l.hasRow(row)
+}
+
+func (l *ledger) hasRow(row rowIndex) bool { return row != rowFee || l.feeAccountCount == 0 }
+
 // makeKeys returns the keys of ids, in one allocation for their bytes.
 func (l *ledger) makeKeys(ids []keyID) [][]byte {
 	buffer := make([]byte, len(ids)*keyBytes)
@@ -189,7 +210,7 @@ func (l *ledger) deriveTransfer(number transferNumber) transfer {
 // appendRowIDs appends the keys that a transfer creates, the idempotency key first.
 func (l *ledger) appendRowIDs(ids []keyID, terms transferTerms) []keyID {
 	for row := range rowFirstAudit + rowIndex(terms.auditRowCount) {
-		if row != rowFee || l.feeAccountCount == 0 {
+		if l.hasRow(row) {
 			ids = append(ids, makeRowID(terms.number, row))
 		}
 	}

@@ -115,9 +115,7 @@ func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
 
 func (l *Load) runClosedLoopClient(ctx context.Context) error {
 	for now := l.GetElapsedTime(); !l.isOver(now) && ctx.Err() == nil; now = l.GetElapsedTime() {
-		r := l.prepareTransfer(now)
-		l.runRequest(r)
-		if r.responses[kindTransfer].outcome == outcomeFailed {
+		if isFailed := l.runRequest(l.prepareTransfer(now)); isFailed {
 			time.Sleep(retryBackoff)
 		}
 	}

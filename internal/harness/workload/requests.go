@@ -21,24 +21,28 @@ const (
 type request struct {
 	kind requestKind
 	// sequence is the number of the transfer or of the read.
-	sequence      uint64
-	responses     *transferResponses
+	sequence  uint64
+	responses *transferResponses
+	// chunk counts the request as pending.
+	chunk         *responseChunk
 	intendedStart time.Duration
 }
 
 // prepareTransfer returns the next transfer, after starting its duplicate and
 // its share of the reads.
 func (l *Load) prepareTransfer(intendedStart time.Duration) request {
-	number, responses := l.responses.addTransfer()
-	original := request{kind: kindTransfer, sequence: uint64(number), responses: responses, intendedStart: intendedStart}
+	number, responses, chunk := l.responses.beginTransfer()
+	original := request{kind: kindTransfer, sequence: uint64(number), responses: responses, chunk: chunk, intendedStart: intendedStart}
 	if terms, _ := l.ledger.deriveTerms(number); terms.isDuplicated {
 		duplicate := original
 		duplicate.kind = kindDuplicate
+		chunk.beginRequest()
 		l.startRequest(duplicate)
 	}
 	readRatio := l.config.ReadsPerTransfer
 	for sequence := uint64(float64(number) * readRatio); sequence < uint64(float64(number+1)*readRatio); sequence++ {
-		l.startRequest(request{kind: kindRead, sequence: sequence, intendedStart: intendedStart})
+		chunk.beginRequest()
+		l.startRequest(request{kind: kindRead, sequence: sequence, chunk: chunk, intendedStart: intendedStart})
 	}
 	return original
 }
@@ -72,29 +76,35 @@ func (l *Load) runJob(r request) {
 
 // startRequest counts a request as failed if it is late or the generator has no worker for it.
 func (l *Load) startRequest(r request) {
-	switch {
-	case !l.isLate(r) && l.workers.startJob(r):
-	case r.kind == kindRead:
-		l.recorder.recordRead(r.intendedStart, r.intendedStart, false)
-	default:
-		r.responses[r.kind].outcome = outcomeFailed
-		l.recorder.recordTransfer(transferSample{
-			outcome: outcomeFailed, isDuplicate: r.kind == kindDuplicate,
-			intendedStart: r.intendedStart, actualStart: l.GetElapsedTime(), end: l.GetElapsedTime(),
-		})
+	if l.isLate(r) || !l.workers.startJob(r) {
+		l.shedRequest(r, l.GetElapsedTime())
 	}
 }
 
-func (l *Load) runRequest(r request) {
+// shedRequest counts a request as failed without sending it.
+func (l *Load) shedRequest(r request, now time.Duration) {
+	if r.kind == kindRead {
+		l.recorder.recordRead(r.intendedStart, now, false)
+	} else {
+		l.recorder.recordTransfer(transferSample{
+			outcome: outcomeFailed, isDuplicate: r.kind == kindDuplicate, intendedStart: r.intendedStart, actualStart: now, end: now,
+		})
+	}
+	r.chunk.endRequest()
+}
+
+// runRequest reports whether r is a transfer that failed.
+func (l *Load) runRequest(r request) (isFailed bool) {
+	defer r.chunk.endRequest()
 	ctx := l.deadlines.getOrCreateContext(l.origin.Add(r.intendedStart + l.config.Timeout))
 	if r.kind == kindRead {
 		l.readBalance(ctx, r)
-	} else {
-		l.submitTransfer(ctx, r)
+		return false
 	}
+	return l.submitTransfer(ctx, r) == outcomeFailed
 }
 
-func (l *Load) submitTransfer(ctx context.Context, r request) {
+func (l *Load) submitTransfer(ctx context.Context, r request) outcome {
 	sample := transferSample{isDuplicate: r.kind == kindDuplicate, intendedStart: r.intendedStart, actualStart: l.GetElapsedTime()}
 	s := submissionPool.Get().(*submission)
 	defer submissionPool.Put(s)
@@ -121,7 +131,8 @@ func (l *Load) submitTransfer(ctx context.Context, r request) {
 		*stored = rejection.response
 	} else if ambiguous, ok := errors.AsType[*client.AmbiguousCommitError](err); ok {
 		stored.outcome = outcomeAmbiguous
-		l.responses.addAmbiguous(ambiguousCommit{number: s.transfer.number, id: ambiguous.ID, response: stored})
+		r.chunk.beginRequest()
+		defer l.ambiguous.addCommit(ambiguousCommit{r, ambiguous.ID})
 	} else {
 		stored.outcome = outcomeFailed
 		if !IsTransient(err) {
@@ -130,6 +141,7 @@ func (l *Load) submitTransfer(ctx context.Context, r request) {
 	}
 	sample.outcome = stored.outcome
 	l.recorder.recordTransfer(sample)
+	return sample.outcome
 }
 
 func (l *Load) readBalance(ctx context.Context, r request) {
@@ -143,7 +155,7 @@ func (l *Load) readBalance(ctx context.Context, r request) {
 		read.balance, err = parseBalance(read.owner, row)
 	}
 	if err == nil {
-		l.responses.addRead(read)
+		r.chunk.addRead(read)
 	} else if !IsTransient(err) {
 		l.violations.addViolation("a read under load failed unexpectedly: %v", err)
 	}

@@ -1,7 +1,7 @@
 package workload
 
 import (
-	"sync"
+	"cmp"
 
 	"github.com/lemonfield-pay/parakv/client"
 )
@@ -43,6 +43,14 @@ func (a *transferResponses) findCommit() (client.Timestamp, bool) {
 	return 0, false
 }
 
+// getOutcome returns the outcome that decides whether the transfer's rows exist.
+func (a *transferResponses) getOutcome() outcome {
+	if _, committed := a.findCommit(); committed {
+		return outcomeCommitted
+	}
+	return cmp.Or(a[kindTransfer].outcome, a[kindDuplicate].outcome)
+}
+
 // balanceRead is the result of reading one balance under load.
 type balanceRead struct {
 	owner   account
@@ -70,64 +78,4 @@ func (s *balanceSummary) addAmount(owner account, amount int64) {
 type auditSnapshot struct {
 	timestamp client.Timestamp
 	summary   balanceSummary
-}
-
-// ambiguousCommit is a response that GetOutcome has yet to settle.
-type ambiguousCommit struct {
-	number   transferNumber
-	id       client.TransactionID
-	response *response
-}
-
-// responseChunkSize is the number of transfers or reads per allocation. Chunks never move
-// and hold no pointers, so the garbage collector does not scan them.
-const responseChunkSize = 1 << 11
-
-// responseLog holds everything that the clients were told. The methods that add
-// to it are safe for concurrent use; it is read after the load has ended.
-type responseLog struct {
-	mutex         sync.Mutex
-	chunks        []*[responseChunkSize]transferResponses
-	transferCount int
-	readChunks    [][]balanceRead
-	snapshots     []auditSnapshot
-	ambiguous     []ambiguousCommit
-}
-
-// addTransfer returns the next transfer number and the storage for its responses.
-func (a *responseLog) addTransfer() (transferNumber, *transferResponses) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.transferCount%responseChunkSize == 0 {
-		a.chunks = append(a.chunks, new([responseChunkSize]transferResponses))
-	}
-	number := transferNumber(a.transferCount)
-	a.transferCount++
-	return number, a.getResponses(number)
-}
-
-func (a *responseLog) getResponses(number transferNumber) *transferResponses {
-	return &a.chunks[number/responseChunkSize][number%responseChunkSize]
-}
-
-func (a *responseLog) addRead(read balanceRead) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if len(a.readChunks) == 0 || len(a.readChunks[len(a.readChunks)-1]) == responseChunkSize {
-		a.readChunks = append(a.readChunks, make([]balanceRead, 0, responseChunkSize))
-	}
-	chunk := &a.readChunks[len(a.readChunks)-1]
-	*chunk = append(*chunk, read)
-}
-
-func (a *responseLog) addSnapshot(snapshot auditSnapshot) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.snapshots = append(a.snapshots, snapshot)
-}
-
-func (a *responseLog) addAmbiguous(commit ambiguousCommit) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.ambiguous = append(a.ambiguous, commit)
 }

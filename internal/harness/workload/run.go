@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 	// idleTimeout bounds the wait for the cleanup of account creation, and is the
 	// time before Config.StartTime at which consensus is measured.
 	idleTimeout = 2 * time.Second
+	// checkInterval keeps each step of the replay well below a millisecond.
+	checkInterval = 10 * time.Millisecond
 )
 
 // run is the state that the stages of Run share.
@@ -36,6 +39,8 @@ type run struct {
 	ledger     *ledger
 	balanceIDs []keyID
 	responses  responseLog
+	ambiguous  ambiguousQueue
+	checker    *checker
 	violations violationLog
 	// acknowledged holds a recently acknowledged commit timestamp of each account.
 	acknowledged []atomic.Uint64
@@ -61,7 +66,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	defer r.clients.closeClients()
 	defer context.AfterFunc(ctx, r.clients.closeClients)()
 	r.ledger = newLedger(&config)
-	r.balanceIDs = r.ledger.listKeysInOrder(0)
+	r.balanceIDs = r.ledger.listKeysInOrder(0, includeEveryKey)
 	if config.Rate == 0 && config.ClientCount == 0 {
 		config.ClientCount = r.chooseClientCount(cluster)
 	}
@@ -80,19 +85,17 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	report.ConsensusRoundTripMS = float64(roundTrip.Microseconds()) / 1000
 
-	if err := r.runLoadWithAudit(ctx, report); err != nil {
+	if err := r.runCheckedLoad(ctx, report); err != nil {
 		return nil, err
 	}
 
 	stageStart = time.Now()
-	if err := r.settleAmbiguousCommits(ctx); err != nil {
-		return nil, err
-	}
-	if report.CheckedKeyCount, err = r.verifyLedger(ctx); err != nil {
+	r.checker.finishReplay()
+	if err := r.checkStoredLedger(ctx); err != nil {
 		return nil, err
 	}
 	report.CheckSeconds = time.Since(stageStart).Seconds()
-	report.CheckedTransferCount, report.SnapshotCount = r.responses.transferCount, len(r.responses.snapshots)
+	report.CheckedTransferCount, report.CheckedKeyCount, report.SnapshotCount = r.checker.transferCount, r.checker.keyCount, r.checker.snapshotCount
 	report.ViolationCount, report.Violations = r.violations.count, r.violations.messages
 	return report, nil
 }
@@ -179,6 +182,40 @@ func (r *run) measureIdleConsensus(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	return roundTrip, timers.SleepUntil(ctx, r.config.StartTime)
+}
+
+// runCheckedLoad settles ambiguous commits and replays responses during the load, so that
+// neither memory nor the outcome retention limits its duration.
+func (r *run) runCheckedLoad(ctx context.Context, report *Report) error {
+	var isLoadOver atomic.Bool
+	group, groupContext := errgroup.WithContext(ctx)
+	repeatUntilLoadEnds := func(step func() error) error {
+		for !isLoadOver.Load() {
+			if err := cmp.Or(step(), timers.SleepFor(groupContext, checkInterval)); err != nil {
+				return err
+			}
+		}
+		return step()
+	}
+	replayCompleteChunks := func() error {
+		for chunk := r.responses.takeCompleteChunk(); chunk != nil; chunk = r.responses.takeCompleteChunk() {
+			r.checker.addChunk(chunk, time.Now())
+		}
+		return nil
+	}
+	group.Go(func() error {
+		defer isLoadOver.Store(true)
+		return r.runLoadWithAudit(groupContext, report)
+	})
+	group.Go(func() error {
+		return repeatUntilLoadEnds(func() error { return r.settleAmbiguousCommits(groupContext, isLoadOver.Load) })
+	})
+	group.Go(func() error { return repeatUntilLoadEnds(replayCompleteChunks) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	r.responses.closeLog()
+	return replayCompleteChunks()
 }
 
 // runLoadWithAudit also waits for the audit snapshot that is open when the load ends.
