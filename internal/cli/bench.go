@@ -78,14 +78,19 @@ func newBenchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *asJSON {
-			err = json.NewEncoder(command.OutOrStdout()).Encode(result)
-		} else {
-			err = printBenchResult(command.OutOrStdout(), result)
-		}
-		return errors.Join(err, checkViolations(result.Report))
+		return printAndCheckResult(command, result, *asJSON)
 	}
+	command.AddCommand(newBenchMergeCommand())
 	return command
+}
+
+func printAndCheckResult(command *cobra.Command, result benchResult, asJSON bool) (err error) {
+	if asJSON {
+		err = json.NewEncoder(command.OutOrStdout()).Encode(result)
+	} else {
+		err = printBenchResult(command.OutOrStdout(), result)
+	}
+	return errors.Join(err, checkViolations(result.Report))
 }
 
 func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config) {
@@ -108,7 +113,8 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config) {
 	flags.StringVar(&config.Zone, "zone", "", "put all clients in this zone (default: spread them over the zones)")
 	flags.BoolVar(&config.Discovery, "discovery", false, "also use nodes that --endpoints does not list (default: true without --zone)")
 	flags.TimeVar(&config.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which the warm-up starts, to align several processes")
-	flags.BoolVar(&config.IncludeHistograms, "histograms", false, "add mergeable HdrHistogram encodings to the JSON output")
+	flags.BoolVar(&config.NodeFigures, "node-figures", config.NodeFigures, "measure R and poll every node's status; one of several processes is enough")
+	flags.BoolVar(&config.IncludeHistograms, "histograms", false, "add the histograms that 'bench merge' needs to the JSON output")
 }
 
 func runWorkload(command *cobra.Command, config workload.Config) (*workload.Report, error) {

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/HdrHistogram/hdrhistogram-go"
-
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 	"github.com/lemonfield-pay/parakv/internal/harness/workload"
@@ -42,17 +40,9 @@ func runWorkload(b *testing.B, config workload.Config) *workload.Report {
 
 // computeP99 returns the milliseconds of the transfers that started in seconds.
 func computeP99(b *testing.B, seconds []workload.Second) float64 {
-	var total *hdrhistogram.Histogram
-	for _, second := range seconds {
-		histogram, err := hdrhistogram.Decode([]byte(second.TransferHistogram))
-		checkNoError(b, err)
-		if total == nil {
-			total = histogram
-		} else {
-			total.Merge(histogram)
-		}
-	}
-	return float64(total.ValueAtQuantile(99)) / 1000
+	p99, err := workload.ComputeP99(seconds)
+	checkNoError(b, err)
+	return p99
 }
 
 // measureChange runs change after steadyPeriod of load, and reports the p99 of both.

@@ -67,6 +67,9 @@ type Config struct {
 	ReadsPerTransfer float64        `json:"reads_per_transfer"`
 	Audit            bool           `json:"audit"`
 	CommitProtocol   CommitProtocol `json:"commit_protocol"`
+	// NodeFigures measures R and polls the status of every node. One of several
+	// concurrent runs is enough for that.
+	NodeFigures bool `json:"node_figures"`
 	// IncludeHistograms adds encoded histograms to the Report.
 	IncludeHistograms bool `json:"-"`
 
@@ -94,6 +97,7 @@ func GetDefaultConfig() Config {
 	return Config{
 		Seed:             rand.Uint64N(1 << 53),
 		Discovery:        true,
+		NodeFigures:      true,
 		Rate:             1000,
 		AccountCount:     1_000_000,
 		API:              APIBatch,

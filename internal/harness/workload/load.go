@@ -139,7 +139,7 @@ func (l *Load) measureUsage(ctx context.Context) (loadUsage, error) {
 	if err := timers.SleepUntil(ctx, l.origin); err != nil {
 		return loadUsage{}, err
 	}
-	usage := loadUsage{nodes: newUsageMeter(l.admin, l.addresses)}
+	usage := loadUsage{nodes: newUsageMeter(l.admin, l.measuredAddresses)}
 	defer usage.nodes.startSampling(ctx)()
 	initialCPUTime := readOwnCPUTime()
 	for now := l.GetElapsedTime(); !l.isOver(now); now = l.GetElapsedTime() {

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
@@ -33,6 +34,15 @@ func (h latencyHistogram) getMilliseconds(percentile float64) float64 {
 	return float64(h.ValueAtPercentile(percentile)) / 1000
 }
 
+func (h latencyHistogram) addEncoded(encoded string) error {
+	other, err := hdrhistogram.Decode([]byte(encoded))
+	if err != nil {
+		return fmt.Errorf("decode histogram=%.20q: %w", encoded, err)
+	}
+	h.Merge(other)
+	return nil
+}
+
 // transferSample is the measurement of one submission.
 type transferSample struct {
 	outcome     outcome
@@ -44,7 +54,7 @@ type transferSample struct {
 
 // secondRecord covers the transfers that were intended to start in one second.
 type secondRecord struct {
-	outcomeCounts   [outcomeCount]int
+	OutcomeCounts
 	transferLatency latencyHistogram
 }
 
@@ -73,6 +83,18 @@ func newRecorder(timeout time.Duration) *recorder {
 	}
 }
 
+// listHistograms returns the histograms of Report.Histograms by name.
+func (r *recorder) listHistograms() map[string]latencyHistogram {
+	return map[string]latencyHistogram{"commit": r.commitLatency, "transfer": r.transferLatency, "read": r.readLatency}
+}
+
+func (r *recorder) getSecond(index int) *secondRecord {
+	for len(r.seconds) <= index {
+		r.seconds = append(r.seconds, &secondRecord{transferLatency: newLatencyHistogram(secondSignificantDigits)})
+	}
+	return r.seconds[index]
+}
+
 func (r *recorder) recordTransfer(sample transferSample) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -82,12 +104,8 @@ func (r *recorder) recordTransfer(sample transferSample) {
 	if sample.intendedStart < 0 {
 		return
 	}
-	secondIndex := int(sample.intendedStart / time.Second)
-	for len(r.seconds) <= secondIndex {
-		r.seconds = append(r.seconds, &secondRecord{transferLatency: newLatencyHistogram(secondSignificantDigits)})
-	}
-	second := r.seconds[secondIndex]
-	second.outcomeCounts[sample.outcome]++
+	second := r.getSecond(int(sample.intendedStart / time.Second))
+	second.addOutcome(sample.outcome)
 	r.retryCount += sample.retryCount
 	r.startLag.recordLatency(sample.actualStart - sample.intendedStart)
 	if !sample.isDuplicate {

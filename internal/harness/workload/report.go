@@ -17,9 +17,10 @@ type Report struct {
 	WarmupSeconds   float64 `json:"warmup"`
 	TimeoutSeconds  float64 `json:"timeout"`
 
-	NodeCount  int `json:"node_count"`
-	RangeCount int `json:"range_count"`
-	GroupCount int `json:"group_count"`
+	GeneratorCount int `json:"generator_count"`
+	NodeCount      int `json:"node_count"`
+	RangeCount     int `json:"range_count"`
+	GroupCount     int `json:"group_count"`
 
 	OfferedPerSecond      float64 `json:"offered_per_second"`
 	CommittedPerSecond    float64 `json:"committed_per_second"`
@@ -28,23 +29,22 @@ type Report struct {
 	TransferP50MS         float64 `json:"transfer_p50_ms"`
 	TransferP99MS         float64 `json:"transfer_p99_ms"`
 	TransferP999MS        float64 `json:"transfer_p999_ms"`
+	TransferMaxMS         float64 `json:"transfer_max_ms"`
 	Worst10sTransferP99MS float64 `json:"worst_10s_transfer_p99_ms"`
 	ReadP50MS             float64 `json:"read_p50_ms"`
 	ReadP99MS             float64 `json:"read_p99_ms"`
-	ConsensusRoundTripMS  float64 `json:"consensus_round_trip_ms"`
 
 	OutcomeCounts
-	RetryCount          int      `json:"retry_count"`
-	ReadCount           int      `json:"read_count"`
-	FailedReadCount     int      `json:"failed_read_count"`
-	SnapshotCount       int      `json:"snapshot_count"`
-	UnresolvedLockCount uint64   `json:"unresolved_lock_count"`
-	ViolationCount      int      `json:"violation_count"`
-	Violations          []string `json:"violations,omitempty"`
+	RetryCount      int      `json:"retry_count"`
+	ReadCount       int      `json:"read_count"`
+	FailedReadCount int      `json:"failed_read_count"`
+	SnapshotCount   int      `json:"snapshot_count"`
+	ViolationCount  int      `json:"violation_count"`
+	Violations      []string `json:"violations,omitempty"`
 
+	NodeMeasurements
+	PeakGeneratorMemoryBytes            uint64  `json:"peak_generator_memory_bytes"`
 	CPUMicrosecondsPerTransfer          float64 `json:"cpu_microseconds_per_transfer"`
-	NodeCPUCores                        float64 `json:"node_cpu_cores"`
-	PeakNodeMemoryBytes                 uint64  `json:"peak_node_memory_bytes"`
 	GeneratorCPUMicrosecondsPerTransfer float64 `json:"generator_cpu_microseconds_per_transfer"`
 	GeneratorLagP50MS                   float64 `json:"generator_lag_p50_ms"`
 	GeneratorLagP99MS                   float64 `json:"generator_lag_p99_ms"`
@@ -55,10 +55,18 @@ type Report struct {
 	CheckedTransferCount   int     `json:"checked_transfer_count"`
 	CheckedKeyCount        int     `json:"checked_key_count"`
 
-	EventCounts map[string]uint64 `json:"event_counts"`
-	Timeline    []Second          `json:"timeline"`
+	Timeline []Second `json:"timeline"`
 	// Histograms holds the encoded latency histograms by name.
 	Histograms map[string]string `json:"histograms,omitempty"`
+}
+
+// NodeMeasurements describe the whole cluster. They are zero without Config.NodeFigures.
+type NodeMeasurements struct {
+	ConsensusRoundTripMS float64           `json:"consensus_round_trip_ms"`
+	UnresolvedLockCount  uint64            `json:"unresolved_lock_count"`
+	NodeCPUCores         float64           `json:"node_cpu_cores"`
+	PeakNodeMemoryBytes  uint64            `json:"peak_node_memory_bytes"`
+	EventCounts          map[string]uint64 `json:"event_counts"`
 }
 
 // OutcomeCounts counts the responses to transfers and to their duplicates.
@@ -69,11 +77,24 @@ type OutcomeCounts struct {
 	AmbiguousCount int `json:"ambiguous_count"`
 }
 
-func (c *OutcomeCounts) addOutcomes(counts [outcomeCount]int) {
-	c.CommittedCount += counts[outcomeCommitted]
-	c.RejectedCount += counts[outcomeDuplicate] + counts[outcomeInsufficientFunds]
-	c.FailedCount += counts[outcomeFailed]
-	c.AmbiguousCount += counts[outcomeAmbiguous]
+func (c *OutcomeCounts) addOutcome(result outcome) {
+	switch result {
+	case outcomeCommitted:
+		c.CommittedCount++
+	case outcomeDuplicate, outcomeInsufficientFunds:
+		c.RejectedCount++
+	case outcomeAmbiguous:
+		c.AmbiguousCount++
+	default:
+		c.FailedCount++
+	}
+}
+
+func (c *OutcomeCounts) addCounts(other OutcomeCounts) {
+	c.CommittedCount += other.CommittedCount
+	c.RejectedCount += other.RejectedCount
+	c.FailedCount += other.FailedCount
+	c.AmbiguousCount += other.AmbiguousCount
 }
 
 // Second describes the transfers that were intended to start in one second.
@@ -81,6 +102,7 @@ type Second struct {
 	OutcomeCounts
 	TransferP50MS     float64 `json:"transfer_p50_ms"`
 	TransferP99MS     float64 `json:"transfer_p99_ms"`
+	TransferMaxMS     float64 `json:"transfer_max_ms"`
 	TransferHistogram string  `json:"transfer_histogram,omitempty"`
 }
 
@@ -90,6 +112,7 @@ func newReport(config *Config, cluster *parakvv1.GetClusterResponse) *Report {
 		DurationSeconds: config.Duration.Seconds(),
 		WarmupSeconds:   config.Warmup.Seconds(),
 		TimeoutSeconds:  config.Timeout.Seconds(),
+		GeneratorCount:  1,
 		NodeCount:       len(cluster.Nodes),
 		RangeCount:      int(cluster.RangeCount),
 		GroupCount:      int(cluster.GroupCount),
@@ -100,14 +123,6 @@ func (r *Report) addMeasurements(recorder *recorder, usage loadUsage) error {
 	r.MeasuredSeconds = usage.duration.Seconds()
 	r.OfferedPerSecond = float64(recorder.offeredCount) / r.MeasuredSeconds
 	r.CommittedPerSecond = float64(usage.acknowledgedCount) / r.MeasuredSeconds
-	r.CommitP50MS = recorder.commitLatency.getMilliseconds(50)
-	r.CommitP99MS = recorder.commitLatency.getMilliseconds(99)
-	r.TransferP50MS = recorder.transferLatency.getMilliseconds(50)
-	r.TransferP99MS = recorder.transferLatency.getMilliseconds(99)
-	r.TransferP999MS = recorder.transferLatency.getMilliseconds(99.9)
-	r.Worst10sTransferP99MS = recorder.findWorstP99(10)
-	r.ReadP50MS = recorder.readLatency.getMilliseconds(50)
-	r.ReadP99MS = recorder.readLatency.getMilliseconds(99)
 	r.GeneratorLagP50MS = recorder.startLag.getMilliseconds(50)
 	r.GeneratorLagP99MS = recorder.startLag.getMilliseconds(99)
 	r.RetryCount, r.ReadCount, r.FailedReadCount = recorder.retryCount, recorder.readCount, recorder.failedReadCount
@@ -119,27 +134,54 @@ func (r *Report) addMeasurements(recorder *recorder, usage loadUsage) error {
 		r.GeneratorCPUMicrosecondsPerTransfer = float64(usage.generatorCPUTime) / divisor
 	}
 
-	var encodingErr error
+	return r.addLatencies(recorder)
+}
+
+// addLatencies sets the percentiles, the timeline and the counts of outcomes.
+func (r *Report) addLatencies(recorder *recorder) (err error) {
+	r.CommitP50MS = recorder.commitLatency.getMilliseconds(50)
+	r.CommitP99MS = recorder.commitLatency.getMilliseconds(99)
+	r.TransferP50MS = recorder.transferLatency.getMilliseconds(50)
+	r.TransferP99MS = recorder.transferLatency.getMilliseconds(99)
+	r.TransferP999MS = recorder.transferLatency.getMilliseconds(99.9)
+	r.TransferMaxMS = recorder.transferLatency.getMilliseconds(100)
+	r.Worst10sTransferP99MS = recorder.findWorstP99(10)
+	r.ReadP50MS = recorder.readLatency.getMilliseconds(50)
+	r.ReadP99MS = recorder.readLatency.getMilliseconds(99)
 	encodeHistogram := func(histogram latencyHistogram) string {
-		encoded, err := histogram.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
-		encodingErr = errors.Join(encodingErr, err)
+		encoded, encodingErr := histogram.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+		err = errors.Join(err, encodingErr)
 		return string(encoded)
 	}
 	for _, record := range recorder.seconds {
-		second := Second{TransferP50MS: record.transferLatency.getMilliseconds(50), TransferP99MS: record.transferLatency.getMilliseconds(99)}
-		second.addOutcomes(record.outcomeCounts)
-		r.addOutcomes(record.outcomeCounts)
-		if r.IncludeHistograms {
-			second.TransferHistogram = encodeHistogram(record.transferLatency)
+		latency := record.transferLatency
+		second := Second{
+			OutcomeCounts: record.OutcomeCounts,
+			TransferP50MS: latency.getMilliseconds(50), TransferP99MS: latency.getMilliseconds(99), TransferMaxMS: latency.getMilliseconds(100),
 		}
+		if r.IncludeHistograms {
+			second.TransferHistogram = encodeHistogram(latency)
+		}
+		r.addCounts(second.OutcomeCounts)
 		r.Timeline = append(r.Timeline, second)
 	}
 	if r.IncludeHistograms {
-		r.Histograms = map[string]string{
-			"commit":   encodeHistogram(recorder.commitLatency),
-			"transfer": encodeHistogram(recorder.transferLatency),
-			"read":     encodeHistogram(recorder.readLatency),
+		r.Histograms = map[string]string{}
+		for name, histogram := range recorder.listHistograms() {
+			r.Histograms[name] = encodeHistogram(histogram)
 		}
 	}
-	return encodingErr
+	return err
+}
+
+// ComputeP99 returns the milliseconds of the transfers that started in seconds. It needs
+// Config.IncludeHistograms.
+func ComputeP99(seconds []Second) (float64, error) {
+	total := newLatencyHistogram(secondSignificantDigits)
+	for _, second := range seconds {
+		if err := total.addEncoded(second.TransferHistogram); err != nil {
+			return 0, err
+		}
+	}
+	return total.getMilliseconds(99), nil
 }

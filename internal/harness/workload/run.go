@@ -33,15 +33,15 @@ const (
 type run struct {
 	config *Config
 	admin  *adminclient.Pool
-	// addresses are those of all nodes of the cluster.
-	addresses  []string
-	clients    *clientSet
-	ledger     *ledger
-	balanceIDs []keyID
-	responses  responseLog
-	ambiguous  ambiguousQueue
-	checker    *checker
-	violations violationLog
+	// addresses are those of all nodes. measuredAddresses is empty without Config.NodeFigures.
+	addresses, measuredAddresses []string
+	clients                      *clientSet
+	ledger                       *ledger
+	balanceIDs                   []keyID
+	responses                    responseLog
+	ambiguous                    ambiguousQueue
+	checker                      *checker
+	violations                   violationLog
 	// acknowledged holds a recently acknowledged commit timestamp of each account.
 	acknowledged []atomic.Uint64
 }
@@ -96,6 +96,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	report.CheckSeconds = time.Since(stageStart).Seconds()
 	report.CheckedTransferCount, report.CheckedKeyCount, report.SnapshotCount = r.checker.transferCount, r.checker.keyCount, r.checker.snapshotCount
+	report.PeakGeneratorMemoryBytes = readOwnPeakMemory()
 	report.ViolationCount, report.Violations = r.violations.count, r.violations.messages
 	return report, nil
 }
@@ -114,6 +115,9 @@ func (r *run) connectToCluster(ctx context.Context) (*parakvv1.GetClusterRespons
 	}
 	for _, node := range cluster.Nodes {
 		r.addresses = append(r.addresses, node.Address)
+	}
+	if r.config.NodeFigures {
+		r.measuredAddresses = r.addresses
 	}
 	// The measurements need the admin role. Without it they would be retried for minutes.
 	for _, status := range r.admin.GetStatuses(ctx, r.config.Endpoints[:1]) {
@@ -153,7 +157,7 @@ func (r *run) chooseClientCount(cluster *parakvv1.GetClusterResponse) int {
 }
 
 func (r *run) countLocks(ctx context.Context) (lockCount uint64) {
-	for _, status := range r.admin.GetStatuses(ctx, r.addresses) {
+	for _, status := range r.admin.GetStatuses(ctx, r.measuredAddresses) {
 		lockCount += status.GetLockCount()
 	}
 	return lockCount
@@ -164,6 +168,9 @@ func (r *run) measureIdleConsensus(ctx context.Context) (time.Duration, error) {
 	r.config.reportProgress("measuring the consensus round trip", 0, 0)
 	if startTime := r.config.StartTime; !startTime.IsZero() && time.Now().After(startTime) {
 		return 0, fmt.Errorf("start-time=%s passed before the accounts were created", startTime.Format(time.RFC3339))
+	}
+	if !r.config.NodeFigures {
+		return 0, timers.SleepUntil(ctx, r.config.StartTime)
 	}
 	if err := timers.SleepUntil(ctx, r.config.StartTime.Add(-idleTimeout)); err != nil {
 		return 0, err

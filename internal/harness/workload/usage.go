@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -54,10 +55,22 @@ func (m *usageMeter) startSampling(ctx context.Context) (stop func()) {
 	}
 }
 
-// readOwnCPUTime returns the user and system time of this process.
-func readOwnCPUTime() time.Duration {
-	var usage syscall.Rusage
+func readOwnUsage() (usage syscall.Rusage) {
 	// Getrusage fails only for invalid arguments.
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return usage
+}
+
+// readOwnCPUTime returns the user and system time of this process.
+func readOwnCPUTime() time.Duration {
+	usage := readOwnUsage()
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// readOwnPeakMemory returns the highest resident size of this process, in bytes.
+func readOwnPeakMemory() uint64 {
+	if runtime.GOOS == "darwin" {
+		return uint64(readOwnUsage().Maxrss)
+	}
+	return uint64(readOwnUsage().Maxrss) << 10
 }
