@@ -62,6 +62,42 @@ Time from the start of a wiped node to a healthy `status`, with 3 nodes and 16 r
 Four of the five tests in `internal/server/identity_test.go` and both in `hazards/displacement_test.go` fail at 9d3c639.
 The fifth checks that two nodes can still swap addresses.
 
+## A node that returns after its abandonment
+
+At e58cde6, `node abandon` was a notice in the heartbeats that expired after 5 s. It ended the wait and left the node a
+member. When the node returned, it had proof that a survivor's disk was rolled back, so that survivor quarantined its store.
+Its own replicas then stopped, because the leader lacked their entries, which left one replica of three. If the node had been
+decommissioned meanwhile, it deleted the only copy of the lost commits instead.
+
+The checks missed this for two reasons. The simulation abandoned only nodes whose disks were gone. Two hazard tests did
+restart an abandoned node, but as a way to provoke a contradiction, and they stopped before the quarantine mattered. The manual
+said not to start such a node, which a service manager does not read.
+
+**An abandonment is now a permanent fact in each node's store.** Every heartbeat and reply carries the whole set, which only
+grows, so no order of delivery matters. A node drops all messages from and to an abandoned node, except that it answers a
+heartbeat with the set. The abandoned node then exits and leaves its files in place. Dropping the messages *to* it matters for
+a paused node: an append, a snapshot or an eviction would reach its replicas before the rejection does.
+
+**The command has two phases.** In the first, each running node checks that it hears no heartbeat of the node, and drops its
+messages for 5 s. With one phase, a node that returned during the command could make one survivor quarantine its store while
+the other abandons the node.
+
+**A decommissioned node deletes its store only if that has no replicas**, which means that each group's leader has evicted its
+replica. This also protects a node that was abandoned by an earlier version, or never.
+
+| Option | Why not |
+|---|---|
+| A flag in the directory | The system group is often among the waiting groups, and could record the flag only after the wait has ended |
+| Keep the set in the log's node record | That record is rewritten several times a second. The set changes a few times in a cluster's life |
+| Quarantine the returning node's store and join under a new ID | It restores three replicas unattended, but needs twice the disk space, and hides that the node may hold lost commits |
+| Readmit the node if its logs turn out to be prefixes of its groups' | Until every group has compared, it could prove a rollback. A rebuild costs only time |
+| Make the quarantine notice permanent too | It is an automatic step, and an operator may move a quarantined store back |
+
+| Injected fault | Failed tests and subtests in `hazards/abandonment_test.go` |
+|---|---|
+| No message is dropped | 12 |
+| The set is not restored at a start | 4 |
+
 ## Open
 
 - A clone and its original on different sides of a partition cannot detect each other. To the peers on each side, that

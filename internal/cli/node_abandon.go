@@ -14,9 +14,15 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 )
 
-const abandonCallTimeout = 5 * time.Second
+const (
+	// prepareTimeout leaves time for the second call to arrive before the preparation expires.
+	prepareTimeout = liveness.AbandonmentPreparationDuration / 2
+	// abandonTimeout includes a flush of each node's store.
+	abandonTimeout = time.Minute
+)
 
 func newNodeAbandonCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -74,18 +80,25 @@ func findAwaitedNode(report *clusterstatus.Report, name string) uint32 {
 	return 0
 }
 
-// abandonNode calls every node that is up.
+// abandonNode calls every node that is up, in two phases. A node that returned in between
+// could otherwise make one survivor quarantine its store while the other rejects that node.
 func abandonNode(ctx context.Context, pool *adminclient.Pool, nodes []clusterstatus.Node, nodeID uint32) error {
-	ctx, cancel := context.WithTimeout(ctx, abandonCallTimeout)
-	defer cancel()
 	var addresses []string
 	for _, node := range nodes {
 		if node.State == clusterstatus.NodeStateUp {
 			addresses = append(addresses, node.Address)
 		}
 	}
-	return errors.Join(pool.CallEach(addresses, func(_ int, connection *grpc.ClientConn) error {
-		_, err := parakvv1.NewAdminClient(connection).AbandonNode(ctx, &parakvv1.AbandonNodeRequest{NodeId: nodeID})
-		return err
-	})...)
+	callNodes := func(timeout time.Duration, request *parakvv1.AbandonNodeRequest) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return errors.Join(pool.CallEach(addresses, func(_ int, connection *grpc.ClientConn) error {
+			_, err := parakvv1.NewAdminClient(connection).AbandonNode(ctx, request)
+			return err
+		})...)
+	}
+	if err := callNodes(prepareTimeout, &parakvv1.AbandonNodeRequest{NodeId: nodeID, Prepare: true}); err != nil {
+		return fmt.Errorf("node_id=%d was not abandoned: %w", nodeID, err)
+	}
+	return callNodes(abandonTimeout, &parakvv1.AbandonNodeRequest{NodeId: nodeID})
 }

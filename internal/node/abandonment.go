@@ -1,35 +1,110 @@
 package node
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// AbandonNode makes the restarted replicas of all reachable nodes stop waiting for the
-// unreachable node id, although it may hold the only copy of a commit. It calls done on a loop.
-func (n *Node) AbandonNode(id kv.NodeID, done func(error)) {
+// abandonmentPrefix precedes the ID of each abandoned node in the store's metadata. The
+// directory cannot hold the abandonments, because the system group may be waiting too.
+const abandonmentPrefix = "node/abandoned/"
+
+// ErrAbandoned reports that the cluster rejects the node. Its data directory may hold
+// the only copy of acknowledged commits.
+var ErrAbandoned = errors.New("an operator has abandoned the node")
+
+// PrepareAbandonment checks that node id is not in contact, and drops its messages
+// until AbandonNode follows or the preparation expires. It calls done on a loop.
+func (n *Node) PrepareAbandonment(id kv.NodeID, done func(error)) {
 	c := n.control
 	c.post(func() {
-		switch {
-		case c.context.Directory.FindNode(id) == nil:
-			done(fmt.Errorf("node_id=%d does not exist", id))
-		case id == n.id:
-			done(fmt.Errorf("node_id=%d is running", id))
-		default:
-			c.context.Logger.Warn("an operator has abandoned a node; commits that only it holds are lost", "abandoned_node_id", id)
-			n.liveness.AbandonNode(id, c.context.Now)
-			done(nil)
+		err := c.checkAbandonedNodeID(id)
+		if err == nil {
+			err = n.liveness.PrepareAbandonment(id, c.context.Now)
 		}
+		done(err)
 	})
 }
 
-// abandonQuarantinedNode ends the wait for the node with the one faulty disk, because
-// the system group may be waiting too. An empty data directory proves no fault: the
-// node's volume may only be unmounted.
-func (c *control) abandonQuarantinedNode(quarantinedStoreID uint64, address string) {
-	if node := placement.FindQuarantinedNode(c.context.Directory, quarantinedStoreID, address); node != nil {
-		c.node.liveness.AbandonNode(node.ID, c.context.Now)
+// AbandonNode makes the cluster reject node id permanently, and its restarted replicas stop
+// waiting for it, although it may hold the only copy of a commit. It calls done on a loop,
+// once the abandonment is durable on this node.
+func (n *Node) AbandonNode(id kv.NodeID, done func(error)) {
+	c := n.control
+	c.post(func() {
+		if err := c.checkAbandonedNodeID(id); err != nil {
+			done(err)
+			return
+		}
+		n.liveness.AddAbandonment(id)
+		n.liveness.WatchAll(c.context.Now)
+		c.storeAbandonment(id, func() { done(nil) })
+	})
+}
+
+func (c *control) checkAbandonedNodeID(id kv.NodeID) error {
+	switch {
+	case c.context.Directory.FindNode(id) == nil:
+		return fmt.Errorf("node_id=%d does not exist", id)
+	case id == c.node.id:
+		return fmt.Errorf("node_id=%d is running", id)
+	}
+	return nil
+}
+
+func (c *control) storeAbandonment(id kv.NodeID, done func()) {
+	c.context.Logger.Warn("an operator has abandoned a node; it is rejected, and commits that only it holds are lost", "abandoned_node_id", id)
+	c.session.PutMetadata(binary.BigEndian.AppendUint32([]byte(abandonmentPrefix), uint32(id)), nil)
+	c.session.Commit()
+	c.runDiskTask(c.node.config.Store.Flush, func() {
+		c.node.liveness.ConfirmAbandonment(id)
+		c.hasLivenessChanged = true
+		done()
+	})
+}
+
+func (n *Node) restoreAbandonments() error {
+	return n.config.Store.ScanMetadata([]byte(abandonmentPrefix), func(key, _ []byte) error {
+		id := kv.NodeID(binary.BigEndian.Uint32(key[len(abandonmentPrefix):]))
+		n.liveness.AddAbandonment(id)
+		n.liveness.ConfirmAbandonment(id)
+		return nil
+	})
+}
+
+// admitEnvelope reports whether the control loop is to handle envelope. It adopts the sender's
+// abandonments first, so that an abandoned node never acts on the rest of the message.
+func (c *control) admitEnvelope(envelope *wire.Envelope) bool {
+	tracker := c.node.liveness
+	if tracker.IsFenced(envelope.From) {
+		_, isHeartbeat := envelope.Body.(*wire.Heartbeat)
+		if abandoned := tracker.ListAbandonedNodes(); isHeartbeat && slices.Contains(abandoned, envelope.From) {
+			c.send(envelope.From, wire.Envelope{Body: &wire.HeartbeatReply{AbandonedNodes: abandoned}})
+		}
+		return false
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.Heartbeat:
+		c.adoptAbandonments(envelope.From, body.AbandonedNodes)
+	case *wire.HeartbeatReply:
+		c.adoptAbandonments(envelope.From, body.AbandonedNodes)
+	}
+	return !c.node.isSilenced.Load()
+}
+
+func (c *control) adoptAbandonments(from kv.NodeID, abandoned []kv.NodeID) {
+	if slices.Contains(abandoned, c.node.id) {
+		c.node.reportDataLoss(fmt.Errorf("node_id=%d is rejected by node_id=%d: %w", c.node.id, from, ErrAbandoned))
+		return
+	}
+	for _, id := range abandoned {
+		if c.checkAbandonedNodeID(id) == nil && c.node.liveness.AddAbandonment(id) {
+			c.storeAbandonment(id, func() {})
+		}
 	}
 }

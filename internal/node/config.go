@@ -59,7 +59,7 @@ type Config struct {
 	// SpanSizes measures the ranges. Nil selects Store.
 	SpanSizes rangestatistics.Store
 	// OnDataLoss is called once if a peer proves that the disk was rolled back, or
-	// if the node is retired or decommissioned. The node is silent from then on.
+	// if the node is retired, decommissioned or abandoned. The node is silent from then on.
 	OnDataLoss func(cause error)
 }
 

@@ -77,6 +77,9 @@ func (c *control) observe(durable raftlog.Position, _ bool) {
 }
 
 func (c *control) handle(envelope *wire.Envelope) {
+	if !c.admitEnvelope(envelope) {
+		return
+	}
 	switch body := envelope.Body.(type) {
 	case *wire.Heartbeat:
 		c.node.liveness.HandleHeartbeat(envelope.From, body)

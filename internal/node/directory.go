@@ -109,7 +109,7 @@ func (c *control) adoptDirectory(changes [][]byte) {
 	}
 	c.publishDirectory(next)
 	if next.FindNode(c.node.id).Retired {
-		c.node.reportDataLoss(newRetiredError(next.FindNode(c.node.id)))
+		c.node.reportDataLoss(newRetiredError(next.FindNode(c.node.id), c.node.registry.HasReplicas()))
 	}
 }
 

@@ -44,8 +44,8 @@ func resetBuffer(buffer []byte) []byte {
 func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, encoded []byte) {
 	l.mutex.Lock()
 	// A shard must get no message of a peer's previous run after one of its next run, so
-	// the check needs the mutex. The control loop tells the sender that it is superseded.
-	if header != nil && l != l.node.control.loop && l.node.liveness.IsSuperseded(from, header) {
+	// the check needs the mutex. The control loop tells the sender that it is superseded or abandoned.
+	if header != nil && l != l.node.control.loop && (l.node.liveness.IsSuperseded(from, header) || l.node.liveness.IsFenced(from)) {
 		l.mutex.Unlock()
 		return
 	}

@@ -259,7 +259,8 @@ func (l *loop) sendFrame(frame *outgoingFrame) {
 	frame.Reset(encoded[:0])
 	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, Incarnation: uint64(l.node.run.Incarnation), LogPosition: l.node.durablePosition.Load()}
 	header.Code(&frame.Codec)
-	if !l.node.isSilenced.Load() {
+	// An append, a snapshot or an eviction would change the data of an abandoned node.
+	if !l.node.isSilenced.Load() && (l == l.node.control.loop || !l.node.liveness.IsFenced(frame.to)) {
 		l.node.environment.SendFrame(l.context.LoopIndex, frame.to, encoded)
 		l.context.Metrics.Count(metrics.FrameSent)
 		frame.phases.countFrame(l.context.Metrics)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -32,7 +33,7 @@ func (n *Node) RegisterNode(storeID, quarantinedStoreID uint64, address, zone st
 			done(0, nil, ErrSystemGroupUnavailable)
 			return
 		}
-		c.abandonQuarantinedNode(quarantinedStoreID, address)
+		c.announceQuarantine(quarantinedStoreID, address)
 		id, next, err := placement.AdmitNode(c.context.Directory, storeID, address, zone)
 		if next == nil {
 			done(id, c.context.Directory, err)
@@ -44,6 +45,15 @@ func (n *Node) RegisterNode(storeID, quarantinedStoreID uint64, address, zone st
 		c.updateDirectory(next, deadline, attempt)
 	}
 	c.post(func() { attempt(true) })
+}
+
+// announceQuarantine ends the wait for the node with the one faulty disk, because
+// the system group may be waiting too. An empty data directory proves no fault: the
+// node's volume may only be unmounted.
+func (c *control) announceQuarantine(quarantinedStoreID uint64, address string) {
+	if node := placement.FindQuarantinedNode(c.context.Directory, quarantinedStoreID, address); node != nil {
+		c.node.liveness.AnnounceQuarantine(node.ID, c.context.Now)
+	}
 }
 
 // RegisterAddress changes this node's address in the directory. It calls done on a loop.
@@ -125,7 +135,7 @@ func (c *control) getHealth(node *directory.Node) placement.Health {
 	heartbeatAt := c.node.liveness.GetLastHeartbeatTime(node.ID)
 	isDisplaced := node.State == directory.NodeDisplaced
 	switch {
-	case node.Retired || (isDisplaced && c.node.liveness.Watch(node.ID, now)):
+	case node.Retired || slices.Contains(c.node.liveness.ListAbandonedNodes(), node.ID) || (isDisplaced && c.node.liveness.Watch(node.ID, now)):
 		return placement.HealthLost
 	case node.ID == c.node.id || (heartbeatAt != 0 && now-heartbeatAt < livenessTimeout):
 		return placement.HealthLive

@@ -125,7 +125,7 @@ func (n *Node) getCoordinatorShard(nonce uint64) *shard { return n.shards[nonce%
 // reportDataLoss silences the node before it can vote or answer again.
 func (n *Node) reportDataLoss(cause error) {
 	if !n.isSilenced.Swap(true) {
-		if !errors.Is(cause, ErrDecommissioned) {
+		if errors.Is(cause, ErrDataLoss) {
 			n.config.Metrics.Count(metrics.RollbackDetected)
 		}
 		n.config.OnDataLoss(cause)

@@ -10,8 +10,13 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 )
 
-// ErrDecommissioned reports that the node has left the cluster and holds no needed data.
-var ErrDecommissioned = errors.New("the node is decommissioned")
+var (
+	// ErrDecommissioned reports that the node has left the cluster.
+	ErrDecommissioned = errors.New("the node is decommissioned")
+	// ErrReplicasRemain accompanies ErrDecommissioned if the node was unreachable meanwhile.
+	// No leader has then confirmed that its groups have all of its commits.
+	ErrReplicasRemain = errors.New("its store still has replicas")
+)
 
 // IsDraining reports whether this run of the node is to reject new requests.
 func (n *Node) IsDraining() bool {
@@ -40,8 +45,11 @@ func (n *Node) SetNodeState(id kv.NodeID, state directory.NodeState, done func(e
 	})
 }
 
-func newRetiredError(node *directory.Node) error {
-	if node.State == directory.NodeDecommissioned {
+func newRetiredError(node *directory.Node, mayHaveReplicas bool) error {
+	switch {
+	case node.State == directory.NodeDecommissioned && mayHaveReplicas:
+		return fmt.Errorf("node %d: %w, and %w", node.ID, ErrDecommissioned, ErrReplicasRemain)
+	case node.State == directory.NodeDecommissioned:
 		return fmt.Errorf("node %d: %w", node.ID, ErrDecommissioned)
 	}
 	return fmt.Errorf("%w: node %d is retired, because another node joined at its address and its replicas were rebuilt", ErrDataLoss, node.ID)

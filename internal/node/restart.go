@@ -29,7 +29,7 @@ func Open(config Config) (opened *Node, err error) {
 	}
 	cached := cache.committed
 	if cached.FindNode(stored.id).Retired {
-		return nil, newRetiredError(cached.FindNode(stored.id))
+		return nil, newRetiredError(cached.FindNode(stored.id), true)
 	}
 	stored.incarnation++
 	n := &Node{config: config, environment: config.Environment, id: stored.id}
@@ -52,6 +52,9 @@ func Open(config Config) (opened *Node, err error) {
 			err = errors.Join(err, n.Close())
 		}
 	}()
+	if err := n.restoreAbandonments(); err != nil {
+		return nil, err
+	}
 	if err := n.restore(); err != nil {
 		return nil, err
 	}

@@ -112,7 +112,11 @@ func (s *adminService) AbandonNode(ctx context.Context, request *parakvv1.Abando
 	if err != nil {
 		return nil, err
 	}
-	rejection, err := waitForCallback(ctx, d, func(done func(error)) { d.node.AbandonNode(kv.NodeID(request.NodeId), done) })
+	start := d.node.AbandonNode
+	if request.Prepare {
+		start = d.node.PrepareAbandonment
+	}
+	rejection, err := waitForCallback(ctx, d, func(done func(error)) { start(kv.NodeID(request.NodeId), done) })
 	if rejection != nil {
 		return nil, status.Error(codes.FailedPrecondition, rejection.Error())
 	}

@@ -85,7 +85,7 @@ func (s *Server) acquireResources() error {
 	if s.directoryLock, err = s.dataDirectory.acquireLock(); err != nil {
 		return err
 	}
-	if err := s.dataDirectory.checkNotDecommissioned(); err != nil {
+	if err := s.dataDirectory.checkMembership(); err != nil {
 		return err
 	}
 	if err := s.dataDirectory.checkInventory(); err != nil {

@@ -43,7 +43,10 @@ func (s *Server) runStores(ctx context.Context) error {
 			return s.dataDirectory.newIncompleteCopyError(err)
 		}
 		if errors.Is(err, node.ErrDecommissioned) {
-			return s.finishDecommission()
+			return s.finishDecommission(err)
+		}
+		if errors.Is(err, node.ErrAbandoned) {
+			return s.dataDirectory.markAbandoned(err)
 		}
 		if !errors.Is(err, node.ErrDataLoss) && !errors.Is(err, mvcc.ErrCorrupt) {
 			return err

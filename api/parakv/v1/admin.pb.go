@@ -921,8 +921,10 @@ func (*TransferLeaseResponse) Descriptor() ([]byte, []int) {
 }
 
 type AbandonNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Only drops the node's messages for 5 seconds, and fails if it sends heartbeats.
+	Prepare       bool `protobuf:"varint,2,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,6 +964,13 @@ func (x *AbandonNodeRequest) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *AbandonNodeRequest) GetPrepare() bool {
+	if x != nil {
+		return x.Prepare
+	}
+	return false
 }
 
 type AbandonNodeResponse struct {
@@ -1226,9 +1235,10 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x14TransferLeaseRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0etarget_node_id\x18\x02 \x01(\rR\ftargetNodeId\"\x17\n" +
-	"\x15TransferLeaseResponse\"-\n" +
+	"\x15TransferLeaseResponse\"G\n" +
 	"\x12AbandonNodeRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x15\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
+	"\aprepare\x18\x02 \x01(\bR\aprepare\"\x15\n" +
 	"\x13AbandonNodeResponse\"\xff\x02\n" +
 	"\x10SetFaultsRequest\x12(\n" +
 	"\x10blocked_node_ids\x18\x01 \x03(\rR\x0eblockedNodeIds\x126\n" +

@@ -45,8 +45,9 @@ type AdminClient interface {
 	MeasureConsensus(ctx context.Context, in *MeasureConsensusRequest, opts ...grpc.CallOption) (*MeasureConsensusResponse, error)
 	// TransferLease moves the lease of a group that this node leads.
 	TransferLease(ctx context.Context, in *TransferLeaseRequest, opts ...grpc.CallOption) (*TransferLeaseResponse, error)
-	// AbandonNode makes the restarted replicas of all reachable nodes stop waiting for an
-	// unreachable node. If one of their disks has lost data, acknowledged commits can be lost.
+	// AbandonNode makes the cluster reject a node permanently, so that restarted replicas stop
+	// waiting for it. If one of their disks has lost data, acknowledged commits can be lost.
+	// Call every running node with prepare, and then every one without it.
 	AbandonNode(ctx context.Context, in *AbandonNodeRequest, opts ...grpc.CallOption) (*AbandonNodeResponse, error)
 	// SetFaults replaces the injected faults. It needs --enable-fault-injection.
 	SetFaults(ctx context.Context, in *SetFaultsRequest, opts ...grpc.CallOption) (*SetFaultsResponse, error)
@@ -147,8 +148,9 @@ type AdminServer interface {
 	MeasureConsensus(context.Context, *MeasureConsensusRequest) (*MeasureConsensusResponse, error)
 	// TransferLease moves the lease of a group that this node leads.
 	TransferLease(context.Context, *TransferLeaseRequest) (*TransferLeaseResponse, error)
-	// AbandonNode makes the restarted replicas of all reachable nodes stop waiting for an
-	// unreachable node. If one of their disks has lost data, acknowledged commits can be lost.
+	// AbandonNode makes the cluster reject a node permanently, so that restarted replicas stop
+	// waiting for it. If one of their disks has lost data, acknowledged commits can be lost.
+	// Call every running node with prepare, and then every one without it.
 	AbandonNode(context.Context, *AbandonNodeRequest) (*AbandonNodeResponse, error)
 	// SetFaults replaces the injected faults. It needs --enable-fault-injection.
 	SetFaults(context.Context, *SetFaultsRequest) (*SetFaultsResponse, error)

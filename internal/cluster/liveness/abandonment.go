@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -8,40 +9,73 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// abandonmentDuration is how long a call of AbandonNode is announced, and how long an
-// announcement holds. It is short, so that it does not cover a later outage of the node.
-const abandonmentDuration = 5 * time.Second
+// An abandoned node may hold commits that its groups have continued without, and proof
+// that a surviving disk was rolled back. Either would cost those groups their majority.
+//
+//  1. An abandonment is final. Every heartbeat and reply lists all that the sender knows.
+//  2. A node that knows of one exchanges only that list with the abandoned node.
+//  3. A replica stops waiting for the abandoned node only once its own node has the
+//     abandonment on disk, so no restart lets the two meet.
 
+// AbandonmentPreparationDuration is how long PrepareAbandonment fences a node.
+const AbandonmentPreparationDuration = 5 * time.Second
+
+// abandonment is what this node knows of a peer's abandonment.
 type abandonment struct {
-	abandonedUntil atomic.Int64
-	announcedUntil time.Duration // control loop only
+	// isFenced is set while the peer is abandoned, or until preparedUntil.
+	isFenced             atomic.Bool
+	isAbandonmentDurable atomic.Bool
+	preparedUntil        time.Duration // control loop only
 }
 
-// AbandonNode declares the data of node lost, so that restarted replicas stop
-// waiting for its log. Heartbeats tell this node's peers.
-func (t *Tracker) AbandonNode(node kv.NodeID, now time.Duration) {
-	t.markAbandoned(node, now)
-	t.getOrCreatePeer(node).announcedUntil = now + abandonmentDuration
-	if !slices.Contains(t.announcedAbandonments, node) {
-		t.announcedAbandonments = append(t.announcedAbandonments, node)
+// PrepareAbandonment fences node for AbandonmentPreparationDuration, unless it is in
+// contact. Once all running nodes have done so, it cannot return to some of them
+// while the others abandon it.
+func (t *Tracker) PrepareAbandonment(node kv.NodeID, now time.Duration) error {
+	p := t.getOrCreatePeer(node)
+	if contactAt := max(p.heartbeatAt, p.repliedAt); contactAt != 0 && now-contactAt < suspicionTimeout {
+		return fmt.Errorf("node_id=%d is running and sends heartbeats to node_id=%d", node, t.config.NodeID)
 	}
-	for _, listed := range t.directory.Nodes {
-		if !listed.Retired {
-			t.Watch(listed.ID, now)
+	p.preparedUntil = now + AbandonmentPreparationDuration
+	p.isFenced.Store(true)
+	return nil
+}
+
+func (t *Tracker) expirePreparations(now time.Duration) {
+	for p := range t.iteratePeers() {
+		if p.preparedUntil != 0 && now >= p.preparedUntil {
+			p.preparedUntil = 0
+			p.isFenced.Store(slices.Contains(t.abandonedNodes, p.id))
 		}
 	}
 }
 
-func (t *Tracker) markAbandoned(node kv.NodeID, now time.Duration) {
-	t.getOrCreatePeer(node).abandonedUntil.Store(int64(now + abandonmentDuration))
+// AddAbandonment fences node permanently, and reports whether the abandonment is new.
+// The caller then stores it and calls ConfirmAbandonment.
+func (t *Tracker) AddAbandonment(node kv.NodeID) bool {
+	if slices.Contains(t.abandonedNodes, node) {
+		return false
+	}
+	t.abandonedNodes = append(slices.Clip(t.abandonedNodes), node)
+	t.getOrCreatePeer(node).isFenced.Store(true)
+	return true
 }
 
-// IsAbandoned reports whether any node has recently called AbandonNode for node. It
-// is safe for any goroutine.
+// ConfirmAbandonment reports that the abandonment of node is durable.
+func (t *Tracker) ConfirmAbandonment(node kv.NodeID) {
+	t.getOrCreatePeer(node).isAbandonmentDurable.Store(true)
+}
+
+// ListAbandonedNodes returns the arguments of AddAbandonment. The slice is never modified.
+func (t *Tracker) ListAbandonedNodes() []kv.NodeID { return t.abandonedNodes }
+
+// IsFenced reports whether all messages from and to node are to be dropped, except
+// for the list of abandoned nodes. It is safe for any goroutine.
+func (t *Tracker) IsFenced(node kv.NodeID) bool { return t.getOrCreatePeer(node).isFenced.Load() }
+
+// IsAbandoned reports whether restarted replicas need not wait for node, because its
+// abandonment is durable or it has quarantined its store. It is safe for any goroutine.
 func (t *Tracker) IsAbandoned(node kv.NodeID, now time.Duration) bool {
-	return now < time.Duration(t.getOrCreatePeer(node).abandonedUntil.Load())
-}
-
-func (t *Tracker) expireAbandonments(now time.Duration) {
-	t.announcedAbandonments = slices.DeleteFunc(t.announcedAbandonments, func(node kv.NodeID) bool { return now >= t.getOrCreatePeer(node).announcedUntil })
+	p := t.getOrCreatePeer(node)
+	return p.isAbandonmentDurable.Load() || now < time.Duration(p.quarantinedUntil.Load())
 }

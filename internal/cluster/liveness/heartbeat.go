@@ -43,8 +43,9 @@ type schedule struct {
 	requestedCeiling hlc.Timestamp
 	// syncPendingSince is when the oldest ceiling that is not durable was requested.
 	syncPendingSince time.Duration
-	// announcedAbandonments are the nodes of the recent calls of AbandonNode.
-	announcedAbandonments []kv.NodeID
+	// announcedQuarantines are the nodes of the recent calls of AnnounceQuarantine.
+	announcedQuarantines []kv.NodeID
+	abandonedNodes       []kv.NodeID
 }
 
 func (t *Tracker) iteratePeers() iter.Seq[*peer] {
@@ -72,7 +73,8 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
 		changed = t.sendHeartbeats(now)
 		t.dropSilentWitnesses(now)
-		t.expireAbandonments(now)
+		t.expireQuarantineNotices(now)
+		t.expirePreparations(now)
 		t.isolated.Store(t.detectIsolation(now))
 	}
 	due := t.nextHeartbeatAt
@@ -152,7 +154,7 @@ func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
 	if t.isStalled(now) {
 		return
 	}
-	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version, AbandonedNodes: t.announcedAbandonments}
+	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version, QuarantinedNodes: t.announcedQuarantines, AbandonedNodes: t.abandonedNodes}
 	// A node that hears no replies asks for no promise. Otherwise a one-way
 	// partition would keep its followers from electing a leader that can serve.
 	if p.replicaCount.Load() > 0 && p.hasReplied(now, suspicionTimeout) && !t.isExpiringLeases(now) {
@@ -180,12 +182,12 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		RunID: heartbeat.Run.ID, SentAt: heartbeat.SentAt, KnownRun: p.getRun(),
 		StoragePressure:  t.GetStoragePressure(t.config.NodeID),
 		WallMicroseconds: t.config.ReadWallClock().UnixMicro(),
-		Run:              t.run, DirectoryVersion: t.directory.Version,
+		Run:              t.run, DirectoryVersion: t.directory.Version, AbandonedNodes: t.abandonedNodes,
 	}
 	if t.admitRun(p, heartbeat.Run) {
 		p.heartbeatAt = now
-		for _, node := range heartbeat.AbandonedNodes {
-			t.markAbandoned(node, now)
+		for _, node := range heartbeat.QuarantinedNodes {
+			t.markQuarantined(node, now)
 		}
 		if heartbeat.Ceiling != 0 {
 			t.grantPromise(p, heartbeat.Ceiling, now)
@@ -219,7 +221,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	p := t.getOrCreatePeer(from)
 	if !t.admitRun(p, reply.Run) {
 		// The replier may send no heartbeat to this node, and would then never learn of its rollback.
-		t.config.Send(from, &wire.HeartbeatReply{RunID: reply.Run.ID, KnownRun: p.getRun(), Run: t.run})
+		t.config.Send(from, &wire.HeartbeatReply{RunID: reply.Run.ID, KnownRun: p.getRun(), Run: t.run, AbandonedNodes: t.abandonedNodes})
 		return
 	}
 	wasSilent := !p.hasReplied(now, suspicionTimeout)

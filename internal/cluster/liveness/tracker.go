@@ -82,6 +82,7 @@ type peer struct {
 	acceptedRun
 	witnessState
 	abandonment
+	quarantineNotice
 }
 
 // Tracker holds the state of all node pairs that include this node.

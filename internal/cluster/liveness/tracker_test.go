@@ -120,12 +120,12 @@ func TestUnconfirmedReplicaPreventsNewWitnesses(t *testing.T) {
 	}
 }
 
-func TestAbandonmentReachesPeersAndExpires(t *testing.T) {
+func TestQuarantineNoticeReachesPeersAndExpires(t *testing.T) {
 	c, n, peer, lost := startTestCluster(t)
 	lost.setIsolated(true)
-	n.AbandonNode(lost.id, c.now)
+	n.AnnounceQuarantine(lost.id, c.now)
 	c.runUntil(2*heartbeatInterval, func() bool { return peer.IsAbandoned(lost.id, c.now) })
-	duration := c.runUntil(3*abandonmentDuration, func() bool { return !peer.IsAbandoned(lost.id, c.now) })
-	requireAtLeast(t, "abandonment_duration", duration, abandonmentDuration)
+	duration := c.runUntil(3*quarantineNoticeDuration, func() bool { return !peer.IsAbandoned(lost.id, c.now) })
+	requireAtLeast(t, "notice_duration", duration, quarantineNoticeDuration)
 	requireEqual(t, "is_abandoned", n.IsAbandoned(lost.id, c.now), false)
 }

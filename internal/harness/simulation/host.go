@@ -38,6 +38,7 @@ type Host struct {
 	unreleased []*process
 	joining    bool
 	destroyed  bool
+	isRejected bool
 	damage     damage
 	// hasDisplacedNode is set if RestoreDisk replaced the disk of a node with another ID.
 	hasDisplacedNode bool
@@ -68,6 +69,9 @@ func (h *Host) GetNode() *node.Node {
 	}
 	return h.process.node
 }
+
+// IsRejected reports whether the node has exited, because an operator abandoned it.
+func (h *Host) IsRejected() bool { return h.isRejected }
 
 func (h *Host) sampleClusterTime() {
 	if n := h.GetNode(); n != nil {
@@ -212,6 +216,12 @@ func (h *Host) CorruptLog() {
 
 // handleDataLoss does what the server does: it discards the data and rejoins.
 func (h *Host) handleDataLoss(cause error) {
+	if errors.Is(cause, node.ErrAbandoned) {
+		// The server exits permanently, and keeps its data.
+		h.Crash(CrashProcess)
+		h.destroyed, h.isRejected, h.decommissionedAt = true, true, h.cluster.now
+		return
+	}
 	if errors.Is(cause, node.ErrDecommissioned) {
 		h.decommissionedAt = h.cluster.now
 		// The server exits permanently. If a later node was displaced, the rejoin below stands

@@ -68,7 +68,9 @@ type Heartbeat struct {
 	// Ceiling is nonzero if the sender asks for a promise.
 	Ceiling          hlc.Timestamp
 	DirectoryVersion uint64
-	// AbandonedNodes have lost their data, so no restarted replica is to wait for them.
+	// QuarantinedNodes have lost their data, so no restarted replica is to wait for them.
+	QuarantinedNodes []kv.NodeID
+	// AbandonedNodes are rejected permanently. They may include the receiver.
 	AbandonedNodes []kv.NodeID
 }
 
@@ -79,6 +81,7 @@ func (m *Heartbeat) Code(c *codec.Codec) {
 	codec.Int(c, &m.SentAt)
 	codec.Fixed(c, &m.Ceiling)
 	codec.Uint(c, &m.DirectoryVersion)
+	codec.UintSlice(c, &m.QuarantinedNodes)
 	codec.UintSlice(c, &m.AbandonedNodes)
 }
 
@@ -109,6 +112,8 @@ type HeartbeatReply struct {
 	DirectoryVersion uint64
 	// Run has the log position at which the replier started.
 	Run Run
+	// AbandonedNodes is as in Heartbeat. It is the only field of a reply to one of them.
+	AbandonedNodes []kv.NodeID
 }
 
 func (*HeartbeatReply) GetKind() Kind { return KindHeartbeatReply }
@@ -123,6 +128,7 @@ func (m *HeartbeatReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.StoragePressure)
 	m.Run.Code(c)
 	codec.Uint(c, &m.DirectoryVersion)
+	codec.UintSlice(c, &m.AbandonedNodes)
 }
 
 // DirectoryRequest asks a node for the directory changes after Version.

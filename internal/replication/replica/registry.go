@@ -35,6 +35,13 @@ func (g *Registry) setHosted(group kv.GroupID, isHosted bool) {
 	}
 }
 
+// HasReplicas reports whether any loop of the node has a replica.
+func (g *Registry) HasReplicas() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(g.groups) > 0
+}
+
 // selectUnclaimed returns the parts of spans that no replica on the node needs.
 // The caller holds the mutex. A replica's own spans are not used: it may have
 // missed a handover.

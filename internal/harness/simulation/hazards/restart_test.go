@@ -233,9 +233,9 @@ func TestContradictedReplicaKeepsItsEntriesAndStops(t *testing.T) {
 	s := startScript(t)
 	intact, faulty, lagging := s.getInitialMembers(bob)
 	s.partitionHost(faulty, slices.Concat(s.cluster.Hosts[:3], s.cluster.Hosts[6:])...)
-	s.loseCommitOnFollower(simulation.DiskFileRestore, 0, crashHost)
+	// A volume snapshot in which the lagging replica is a witness looks like a power loss.
+	s.loseCommitOnFollower(simulation.DiskVolumeRestore, 0, crashHost)
 	s.restartHosts(faulty, lagging)
-	lagging.GetNode().AbandonNode(intact.GetID(), s.requireSuccess)
 	s.awaitLeaseholder(bob)
 
 	s.restartHosts(intact)
@@ -267,9 +267,8 @@ func TestContradictionIsDetectedAfterALostElection(t *testing.T) {
 			s.commitBatch(makeAdd(bob, 10))
 			s.commitBatch(makeAdd(bob, 10))
 			crashHosts(intact)
-			faulty.InjectDiskFault(simulation.DiskFileRestore, olderDisk, 0)
+			faulty.InjectDiskFault(simulation.DiskVolumeRestore, olderDisk, 0)
 			s.restartHosts(faulty, lagging)
-			lagging.GetNode().AbandonNode(intact.GetID(), s.requireSuccess)
 			s.awaitLeaseholder(bob)
 			if needsSnapshot {
 				s.fillGroup()
