@@ -21,8 +21,6 @@ import (
 const (
 	DefaultListenAddress     = "127.0.0.1:7400"
 	DefaultHTTPListenAddress = "127.0.0.1:0"
-	DefaultCacheBytes        = 128 << 20
-	DefaultMemtableBytes     = 128 << 20
 )
 
 const (
@@ -77,8 +75,11 @@ type Config struct {
 	// MaySelectCores lets a node without LoopCores select them, if its CPU quota covers
 	// all its cores. The node must be the only one in its process.
 	MaySelectCores bool
-	CacheBytes     int64
-	MemtableBytes  uint64
+	// MemoryBytes is the memory from which the defaults of CacheBytes, MemtableBytes,
+	// the key filter and the retained log derive. Zero is ReadMemoryLimit.
+	MemoryBytes   uint64
+	CacheBytes    int64
+	MemtableBytes uint64
 	// MaxConnectionCount lets a test reach the limit on accepted connections, which
 	// zero derives from the descriptor limit.
 	MaxConnectionCount int
@@ -103,8 +104,7 @@ func (c Config) applyDefaults() Config {
 		cores, _ := affinity.ListQuietCores() // Other systems than Linux list none.
 		c.LoopCores = selectLoopCores(cores, usableCoreCount, c.ShardCount)
 	}
-	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
-	c.MemtableBytes = cmp.Or(c.MemtableBytes, DefaultMemtableBytes)
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, ReadMemoryLimit())
 	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, getDefaultMaxConnectionCount())
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	return c

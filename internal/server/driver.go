@@ -89,6 +89,7 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 			OnDataLoss:    d.cancel,
 
 			CheckpointLogBytes: config.CheckpointLogBytes,
+			RetainedLogBytes:   config.planMemory().retainedLogBytes,
 			HasBatchInterval:   config.BatchInterval > 0,
 		})
 		return err

@@ -37,7 +37,7 @@ func (s *Server) ConfigureGarbageCollector(ctx context.Context) {
 		heapBallast = make([]byte, minHeadroomBytes)
 		return
 	}
-	headroomBytes := min(max(readMemoryLimit(os.DirFS("/"))/memoryPerHeadroomByte, minHeadroomBytes), maxHeadroomBytes)
+	headroomBytes := min(max(s.config.MemoryBytes/memoryPerHeadroomByte, minHeadroomBytes), maxHeadroomBytes)
 	heapBallast = make([]byte, headroomBytes*5/4)
 	// Once collected, this block holds the headroom and the start of the live heap.
 	populate := useHugePages(make([]byte, headroomBytes*3/2))

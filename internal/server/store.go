@@ -70,11 +70,13 @@ func (s *Server) quarantineData(cause error) error {
 }
 
 func (s *Server) getStoreOptions() mvcc.Options {
+	memory := s.config.planMemory()
 	return mvcc.Options{
 		Directory:           s.dataDirectory.getStorePath(),
 		FS:                  s.config.FS,
-		CacheBytes:          s.config.CacheBytes,
-		MemtableBytes:       s.config.MemtableBytes,
+		CacheBytes:          memory.cacheBytes,
+		KeyFilterBytes:      memory.keyFilterBytes,
+		MemtableBytes:       memory.memtableBytes,
 		Logger:              s.config.Logger,
 		KeepsObsoleteTables: true,
 		OnTableRepaired:     func() { s.metrics.Count(metrics.TableRepaired) },

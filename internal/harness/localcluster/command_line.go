@@ -7,16 +7,16 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/server"
 )
 
 const maxBatchInterval = 5 * time.Millisecond
 
 // listSharedArguments returns the `node start` flags that all nodes have in common.
 func (o Options) listSharedArguments() []string {
-	// The nodes share one memory budget, within bounds that keep each node useful.
-	const mebibyte = 1 << 20
-	cacheBytes := min(max(2048/o.NodeCount, 32), 512) * mebibyte
-	memtableBytes := min(max(1536/o.NodeCount, 16), 128) * mebibyte
+	// The nodes leave half of the memory to their clients and to other programs.
+	memoryBytes := server.ReadMemoryLimit() / 2 / uint64(o.NodeCount)
 	// Nodes that have fewer than two cores each must batch instead of waking each other.
 	var batchInterval time.Duration
 	if 2*o.NodeCount > usableCoreCount {
@@ -27,8 +27,7 @@ func (o Options) listSharedArguments() []string {
 		"--zone-delay=" + o.ZoneDelay.String(),
 		"--zone-jitter=" + o.ZoneJitter.String(),
 		"--enable-fault-injection=" + strconv.FormatBool(o.EnableFaultInjection),
-		"--cache-bytes=" + strconv.Itoa(cacheBytes),
-		"--memtable-bytes=" + strconv.Itoa(memtableBytes),
+		"--memory-bytes=" + strconv.FormatUint(memoryBytes, 10),
 	}, o.NodeFlags)
 }
 
