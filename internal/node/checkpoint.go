@@ -11,6 +11,8 @@ type checkpointer struct {
 	isRunning bool
 	// startPosition is where the log ended when the latest checkpoint started.
 	startPosition raftlog.Position
+	// dueBytes is the growth of the log at which the next checkpoint starts, or zero.
+	dueBytes raftlog.Position
 	// durableGeneration is the number of checkpoints that the store has flushed.
 	durableGeneration uint64
 	// requests wait for the next checkpoint, and waiters for the running one.
@@ -24,13 +26,18 @@ func (c *control) requestCheckpoint(done func()) {
 }
 
 func (c *control) startCheckpointIfDue() {
+	if c.checkpointer.dueBytes == 0 {
+		// The logs of a group's replicas grow alike. With equal limits they would all flush at
+		// once, and a commit could not proceed on a majority that is not flushing.
+		c.checkpointer.dueBytes = raftlog.Position(float64(c.node.config.CheckpointLogBytes) * (0.75 + 0.5*c.context.Random.Float64()))
+	}
 	end := c.node.log.GetEndPosition()
-	isDue := len(c.checkpointer.requests) > 0 || end-c.checkpointer.startPosition >= raftlog.Position(c.node.config.CheckpointLogBytes)
+	isDue := len(c.checkpointer.requests) > 0 || end-c.checkpointer.startPosition >= c.checkpointer.dueBytes
 	if c.checkpointer.isRunning || !isDue {
 		return
 	}
 	c.checkpointer.waiters, c.checkpointer.requests = c.checkpointer.requests, nil
-	c.checkpointer.isRunning, c.checkpointer.startPosition = true, end
+	c.checkpointer.isRunning, c.checkpointer.startPosition, c.checkpointer.dueBytes = true, end, 0
 	pendingCount := len(c.node.shards)
 	onShardDone := func() {
 		if pendingCount--; pendingCount == 0 {

@@ -43,7 +43,7 @@ func (w *backgroundWriter) commitOperations() error {
 		return nil
 	}
 	defer w.resetOperations()
-	if buffer := w.store.buffers.Load().active; w.store.isBufferFull(buffer) {
+	if buffer := w.store.buffers.Load().active; buffer.isFull() {
 		w.store.waitUntilSealed(buffer)
 	}
 	return w.store.commitBatch(w.operations, func() error {

@@ -41,16 +41,12 @@ func (s *Store) commitBatch(operations []batchOperation, precondition func() err
 		if unsortedCount >= rowsPerRun {
 			s.sortTask.requestRun()
 		}
-		if s.isBufferFull(buffer) {
+		if buffer.isFull() {
 			s.flushTask.requestRun()
 		}
 		return nil
 	}
 	return s.latch.getError()
-}
-
-func (s *Store) isBufferFull(buffer *writeBuffer) bool {
-	return buffer.usedBytes.Load() >= s.options.MemtableBytes
 }
 
 func (s *Store) waitUntilSealed(buffer *writeBuffer) {

@@ -18,7 +18,7 @@ func (s *Store) Flush() error {
 }
 
 func (s *Store) flushFullBuffer() {
-	_ = s.flushBufferIf(func(buffer *writeBuffer) bool { return s.isBufferFull(buffer) && !s.background.isStopped() })
+	_ = s.flushBufferIf(func(buffer *writeBuffer) bool { return buffer.isFull() && !s.background.isStopped() })
 }
 
 // flushBufferIf seals the active buffer between two batches and adds all of it
@@ -83,5 +83,5 @@ func (s *Store) isBehind() bool {
 // commits wait for them. Writes that can be postponed should be.
 func (s *Store) HasBacklog() bool {
 	buffers := s.buffers.Load()
-	return (buffers.sealed != nil && s.isBufferFull(buffers.active)) || s.sublevelCount.Load() >= maxLevelZeroSublevels/2
+	return (buffers.sealed != nil && buffers.active.usedBytes.Load() >= s.options.MemtableBytes) || s.sublevelCount.Load() >= maxLevelZeroSublevels/2
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,8 @@ type writeBuffer struct {
 	cleared atomic.Pointer[clearedSpans]
 	// usedBytes is positive once the buffer has anything to flush.
 	usedBytes atomic.Uint64
+	// flushBytes is the usedBytes at which the buffer is flushed.
+	flushBytes uint64
 	// sealed is closed once the buffer accepts no more batches.
 	sealed    chan struct{}
 	pool      *memoryPool
@@ -61,12 +64,16 @@ type writeBuffer struct {
 func newWriteBuffer(pool *memoryPool, indexSlots int, fullBytes uint64) *writeBuffer {
 	rows, indexSlots := newArena(pool), max(indexSlots, int(fullBytes/bufferBytesPerSlot/indexGrowthFactor))
 	b := &writeBuffer{pool: pool, createdAt: time.Now(), rows: rows, index: newHashIndex(rows, pool.takeTable(indexSlots), fullBytes), sealed: make(chan struct{})}
+	// Random sizes keep the replicas of a group, which get the same rows, from flushing at once.
+	b.flushBytes = fullBytes - rand.Uint64N(fullBytes/4+1)
 	b.unsortedBlock = pool.takeEntries(getUnsortedCapacity(indexSlots))
 	b.unsorted = b.unsortedBlock[:0]
 	b.pinCount.Store(1)
 	b.cleared.Store(new(clearedSpans))
 	return b
 }
+
+func (b *writeBuffer) isFull() bool { return b.usedBytes.Load() >= b.flushBytes }
 
 func getUnsortedCapacity(rowCount int) int { return min(max(rowCount/2, 1), maxUnsortedCapacity) }
 
