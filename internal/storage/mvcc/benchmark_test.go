@@ -22,7 +22,9 @@ const (
 	transfersPerSecond = 100_000 / 9
 	accountsPerSession = 1_000_000 / 3 / sessionCount
 	transfersPerPass   = 4
-	checkpointInterval = 3 * time.Second
+	// transfersPerCheckpoint write 128 MiB of log.
+	transfersPerCheckpoint = 26_000
+	memtableBytes          = 128 << 20
 )
 
 // ledgerVariant is one departure from the production configuration.
@@ -37,6 +39,10 @@ type ledgerVariant struct {
 	scansPerPass int
 	// transfersPerSecond replaces the default rate.
 	transfersPerSecond int
+	// retention enables garbage collection.
+	retention time.Duration
+	// scaleDivisor shrinks the buffers, so that a store has the shape of one that many times as large.
+	scaleDivisor int
 }
 
 var ledgerVariants = []ledgerVariant{
@@ -47,10 +53,9 @@ var ledgerVariants = []ledgerVariant{
 	{name: "scans", scansPerPass: 1},
 	{name: "no_key_filter", tuneStore: func(s *Store) { s.keyFilter.finishLoading(false) }},
 	{name: "no_version_cache", tuneStore: func(s *Store) { s.versionCache = newVersionCache(0) }},
-	{name: "no_split_keys", tuneStore: func(s *Store) { s.splitter.targetBytes = 1 << 40 }},
-	{name: "depth_4", tuneStore: func(s *Store) { s.pebbleOptions.L0CompactionThreshold = 8 }},
-	{name: "depth_8", tuneStore: func(s *Store) { s.pebbleOptions.L0CompactionThreshold = 16 }},
-	{name: "depth_32", tuneStore: func(s *Store) { s.pebbleOptions.L0CompactionThreshold = 64 }},
+	{name: "sustained", transfersPerSecond: 50_000 / 9, retention: time.Hour},
+	{name: "short_retention", transfersPerSecond: 50_000 / 9, retention: time.Minute},
+	{name: "scaled", transfersPerSecond: 100_000 / 9, retention: time.Minute, scaleDivisor: 16},
 }
 
 // ledgerWorkload issues the storage calls of one event loop. A node writes as
@@ -155,23 +160,43 @@ func (w *ledgerWorkload) runTransfers(b *testing.B, transferCount int) {
 	defer w.session.Close()
 	start := time.Now()
 	for index := 0; index < transferCount; index += transfersPerPass {
-		time.Sleep(time.Until(start.Add(time.Duration(index) * sessionCount * time.Second / time.Duration(cmp.Or(w.variant.transfersPerSecond, transfersPerSecond)))))
+		time.Sleep(time.Until(start.Add(time.Duration(index) * sessionCount * time.Second / time.Duration(w.variant.transfersPerSecond))))
 		passStart := time.Now()
+		w.timestamp = max(w.timestamp, getWallTimestamp())
 		w.runPass(b)
 		_ = w.passNanoseconds.RecordValue(int64(time.Since(passStart)))
 	}
 }
 
-// writeCheckpoints writes metadata and flushes periodically, until stop is closed.
-func writeCheckpoints(b *testing.B, store *Store, stop <-chan struct{}) {
-	session, image := store.NewSession(), make([]byte, 256<<10)
-	defer session.Close()
-	for ticks := time.Tick(checkpointInterval); ; {
+func getWallTimestamp() hlc.Timestamp { return hlc.MakeTimestamp(uint64(time.Now().UnixMicro()), 0) }
+
+func runPeriodically(stop <-chan struct{}, interval time.Duration, run func()) {
+	for ticks := time.Tick(interval); ; run() {
 		select {
 		case <-stop:
 			return
 		case <-ticks:
 		}
+	}
+}
+
+func collectPeriodically(b *testing.B, store *Store, retention time.Duration, stop <-chan struct{}) {
+	store.SetCollectionPeriod(retention / 2)
+	runPeriodically(stop, retention/2, func() {
+		horizon := getWallTimestamp().Add(-retention)
+		collection := store.StartCollection(horizon, horizon)
+		collection.SetSpans([]CompleteSpans{wholeStore})
+		for isDone, err := false, store.Flush(); !isDone; isDone, err = collection.RunStep() {
+			requireNoError(b, err)
+		}
+	})
+}
+
+// writeCheckpoints writes metadata and flushes periodically, until stop is closed.
+func writeCheckpoints(b *testing.B, store *Store, variant ledgerVariant, stop <-chan struct{}) {
+	session, image := store.NewSession(), make([]byte, 256<<10/variant.scaleDivisor)
+	defer session.Close()
+	runPeriodically(stop, transfersPerCheckpoint*time.Second/time.Duration(variant.transfersPerSecond*variant.scaleDivisor), func() {
 		for group := range byte(8) {
 			session.PutMetadata([]byte{group}, image)
 		}
@@ -179,7 +204,7 @@ func writeCheckpoints(b *testing.B, store *Store, stop <-chan struct{}) {
 		if err := store.Flush(); err != nil {
 			b.Error(err)
 		}
-	}
+	})
 }
 
 func readProcessCPUTime(b *testing.B) time.Duration {
@@ -188,11 +213,18 @@ func readProcessCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func waitUntilCompacted(b *testing.B, store *Store) {
-	requireNoError(b, store.Flush())
-	for store.db.Metrics().Compact.NumInProgress > 0 {
-		time.Sleep(10 * time.Millisecond)
-	}
+// logIntervals shows with -v how even the background work is.
+func logIntervals(b *testing.B, store *Store, stop <-chan struct{}) {
+	const interval = 10 * time.Second
+	previous, previousCPUTime := store.GetStatistics(), readProcessCPUTime(b)
+	runPeriodically(stop, interval, func() {
+		current, cpuTime := store.GetStatistics(), readProcessCPUTime(b)
+		b.Logf("cores=%.2f stored_mib=%d flushed_mib=%d compacted_mib=%d sorted_runs=%d debt_mib=%d garbage_mib=%d false_positives=%d stalls=%d",
+			float64(cpuTime-previousCPUTime)/float64(interval), store.tableBytes.Load()>>20, (current.FlushedBytes-previous.FlushedBytes)>>20,
+			(current.CompactedBytes-previous.CompactedBytes)>>20, current.SortedRunCount, current.CompactionDebtBytes>>20, current.GarbageBytes>>20,
+			current.FilterFalsePositiveCount-previous.FilterFalsePositiveCount, current.WriteStallCount)
+		previous, previousCPUTime = current, cpuTime
+	})
 }
 
 // BenchmarkLedgerNode runs at a fixed rate. It reports the process's CPU time per
@@ -206,7 +238,8 @@ func BenchmarkLedgerNode(b *testing.B) {
 }
 
 func runLedgerVariant(b *testing.B, variant ledgerVariant) {
-	store := newStore(Options{Directory: b.TempDir(), MemtableBytes: 128 << 20, CacheBytes: 455 << 20})
+	variant.transfersPerSecond, variant.scaleDivisor = cmp.Or(variant.transfersPerSecond, transfersPerSecond), cmp.Or(variant.scaleDivisor, 1)
+	store := newStore(Options{Directory: b.TempDir(), MemtableBytes: memtableBytes / uint64(variant.scaleDivisor), CacheBytes: 512 << 20, KeyFilterBytes: 4 << 30})
 	if variant.tuneStore != nil {
 		variant.tuneStore(store)
 	}
@@ -216,24 +249,27 @@ func runLedgerVariant(b *testing.B, variant ledgerVariant) {
 	for number := range uint64(sessionCount) {
 		workloads = append(workloads, newLedgerWorkload(store, variant, number))
 	}
-	waitUntilCompacted(b, store)
+	requireNoError(b, store.Flush())
 
 	startCPUTime, stop := readProcessCPUTime(b), make(chan struct{})
-	var loops, checkpointer sync.WaitGroup
-	checkpointer.Go(func() { writeCheckpoints(b, store, stop) })
+	var loops, tasks sync.WaitGroup
+	tasks.Go(func() { writeCheckpoints(b, store, variant, stop) })
+	if variant.retention > 0 {
+		tasks.Go(func() { collectPeriodically(b, store, variant.retention, stop) })
+	}
+	tasks.Go(func() { logIntervals(b, store, stop) })
 	for _, workload := range workloads {
 		loops.Go(func() { workload.runTransfers(b, b.N/sessionCount) })
 	}
 	start := time.Now()
 	loops.Wait()
 	b.ReportMetric(float64(b.N)/time.Since(start).Seconds(), "transfers/s")
-	b.ReportMetric(float64(store.sublevelCount.Load()), "sublevels")
+	b.ReportMetric(float64((readProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
+	statistics := store.GetStatistics()
 	close(stop)
-	checkpointer.Wait()
-	waitUntilCompacted(b, store)
+	tasks.Wait()
 
 	b.ReportAllocs()
-	b.ReportMetric(float64((readProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
 	passes := workloads[0].passNanoseconds
 	for _, workload := range workloads[1:] {
 		passes.Merge(workload.passNanoseconds)
@@ -242,9 +278,8 @@ func runLedgerVariant(b *testing.B, variant ledgerVariant) {
 	b.ReportMetric(float64(passes.ValueAtQuantile(99))/1000, "pass-p99-µs")
 	b.ReportMetric(float64(passes.ValueAtQuantile(99.9))/1000, "pass-p99.9-µs")
 	b.ReportMetric(float64(passes.Max())/1000, "pass-max-µs")
-	total := store.db.Metrics().Total()
-	b.ReportMetric(float64(total.TablesSize>>20), "stored-MiB")
-	b.ReportMetric(float64((total.TableBytesFlushed+total.TableBytesCompacted)>>20), "written-MiB")
+	b.ReportMetric(float64(store.tableBytes.Load()>>20), "stored-MiB")
+	b.ReportMetric(1+float64(statistics.CompactedBytes)/float64(statistics.FlushedBytes), "write-amplification")
 	requireNoError(b, store.Close())
 }
 
