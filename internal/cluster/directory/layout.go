@@ -20,14 +20,10 @@ const (
 	ReplicaCount = 3
 	// MaxRangeCount limits the ranges of a cluster.
 	MaxRangeCount = 1_000_000
-	// DefaultGroupsPerNode is the number of groups that each node leads by default.
+	// DefaultGroupsPerNode is the default number of groups, divided by that of nodes.
 	DefaultGroupsPerNode = 2
 	// initialVersion is the Version of a new cluster's directory.
 	initialVersion = 1
-	// tripleRotationCount bounds the nodes that share groups with one node, and
-	// thereby its heartbeats and idle connections. With 2, a failed node's leases
-	// spread over four others.
-	tripleRotationCount = 2
 )
 
 // Layout is the input for a new cluster's directory.
@@ -87,12 +83,11 @@ func Build(layout Layout) (*Directory, error) {
 	for index, name := range zoneNames {
 		zones[index] = nodesByZone[name]
 	}
-	// Each node leads one group of a stripe.
-	stripeSize := ReplicaCount * max(len(zones[0]), len(zones[1]), len(zones[2]))
 	d.LastRangeID = kv.RangeID(len(starts))
-	d.Groups = []Group{{ID: kv.SystemGroupID, Replicas: placeGroup(zones, 0)}}
+	d.Groups = []Group{placeGroup(zones, 0, groupCount)}
+	d.Groups[0].ID = kv.SystemGroupID
 	for index := range groupCount {
-		d.Groups = append(d.Groups, Group{ID: kv.GroupID(index + 1), Replicas: placeGroup(zones, index), Stripe: uint32(index / stripeSize)})
+		d.Groups = append(d.Groups, placeGroup(zones, index, groupCount))
 	}
 	for index, start := range starts {
 		d.Ranges = append(d.Ranges, Range{ID: kv.RangeID(index + 1), Start: start, Group: kv.GroupID(index%groupCount + 1)})
@@ -101,20 +96,28 @@ func Build(layout Layout) (*Directory, error) {
 	return d, nil
 }
 
-// placeGroup returns the replicas of the group with the index. Three
-// consecutive groups share a node triple and prefer different leaseholders, so
-// their messages share connections.
-func placeGroup(zones [ReplicaCount][]kv.NodeID, index int) []kv.ReplicaID {
-	largestZoneSize := max(len(zones[0]), len(zones[1]), len(zones[2]))
-	triple := index / ReplicaCount
-	rotation := triple / largestZoneSize % tripleRotationCount
-	replicas := make([]kv.ReplicaID, ReplicaCount)
-	for position := range replicas {
-		zone := (index + position) % ReplicaCount
-		nodes := zones[zone]
-		replicas[position] = kv.MakeReplicaID(nodes[(triple+zone*rotation)%len(nodes)], initialVersion)
+// placeGroup returns the data group with the index. Equal zones form disjoint triples, and
+// a smaller zone's nodes span several. Consecutive groups have different leaseholders.
+func placeGroup(zones [ReplicaCount][]kv.NodeID, index, groupCount int) Group {
+	tripleCount := max(len(zones[0]), len(zones[1]), len(zones[2]))
+	leaseholdersPerTriple := ReplicaCount
+	if IsLargeCluster(tripleCount) {
+		leaseholdersPerTriple = 1
 	}
-	return replicas
+	leaseholderCount := tripleCount * leaseholdersPerTriple
+	leaseholderIndex := index % leaseholderCount
+	tripleIndex := leaseholderIndex / leaseholdersPerTriple
+	indexInTriple := index/leaseholderCount*leaseholdersPerTriple + index%leaseholdersPerTriple
+	groupsPerTriple := (groupCount + leaseholderCount - 1) / leaseholderCount * leaseholdersPerTriple
+	var nodes Triple
+	for zone, members := range zones {
+		nodes[zone] = members[(tripleIndex*groupsPerTriple+indexInTriple)*len(members)/(tripleCount*groupsPerTriple)]
+	}
+	group := Group{ID: kv.GroupID(index + 1), Stripe: uint32(indexInTriple / ReplicaCount)}
+	for _, node := range nodes.OrderByPreference(nodes[leaseholderIndex%ReplicaCount], group.Stripe) {
+		group.Replicas = append(group.Replicas, kv.MakeReplicaID(node, initialVersion))
+	}
+	return group
 }
 
 func makeRangeStarts(layout Layout) ([][]byte, error) {

@@ -60,14 +60,19 @@ func TestLayoutIsBalancedAndBoundsThePeersOfANode(t *testing.T) {
 				}
 			}
 		}
+		if tripleCount := test.nodeCount / ReplicaCount; IsLargeCluster(tripleCount) {
+			if leasedCounts = slices.DeleteFunc(leasedCounts, func(count int) bool { return count == 0 }); len(leasedCounts) != tripleCount {
+				t.Errorf("%+v: leaseholder_count=%d, expected %d", test, len(leasedCounts), tripleCount)
+			}
+		}
 		for _, counts := range [][]int{leasedCounts, storedCounts} {
 			if slices.Max(counts)*100 > slices.Min(counts)*101 {
 				t.Errorf("%+v: range counts per node %v differ by more than 1%%", test, counts)
 			}
 		}
 		for node, nodes := range peers {
-			if delete(nodes, node); len(nodes) > 4 {
-				t.Errorf("%+v: node=%d shares groups with nodes %v, expected at most 4", test, node, slices.Collect(maps.Keys(nodes)))
+			if delete(nodes, node); len(nodes) > 2 {
+				t.Errorf("%+v: node=%d shares groups with nodes %v, expected at most 2", test, node, slices.Collect(maps.Keys(nodes)))
 			}
 		}
 		for index := 1; index < len(d.Ranges); index++ {
@@ -92,6 +97,26 @@ func TestInvalidLayoutIsRejected(t *testing.T) {
 	} {
 		if _, err := Build(layout); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error=%v, expected one that names %q", err, expected)
+		}
+	}
+}
+
+func TestFollowersAreTheFirstCoordinatorsOfALargeCluster(t *testing.T) {
+	if ranks := buildDirectory(t, Layout{Nodes: makeNodes(12), RangeCount: 200}).RankCoordinators(); ranks != nil {
+		t.Errorf("a small cluster has ranks=%v, expected none", ranks)
+	}
+	d := buildDirectory(t, Layout{Nodes: makeNodes(60), RangeCount: 200})
+	d.Nodes[1].State = NodeDraining
+	ranks, isTaken := d.RankCoordinators(), map[string]bool{}
+	for node, rank := range ranks {
+		isTaken[fmt.Sprint(d.FindNode(node).Zone, rank)] = true
+	}
+	if len(isTaken) != 59 || ranks[2] != 0 {
+		t.Errorf("ranks=%v, expected a unique rank in its zone for each active node", ranks)
+	}
+	for _, group := range d.Groups {
+		if node := group.Replicas[0].Node(); ranks[node] <= 12 {
+			t.Errorf("the leaseholder %d has rank=%d, ahead of a follower", node, ranks[node])
 		}
 	}
 }

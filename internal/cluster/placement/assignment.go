@@ -9,33 +9,15 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
-// triplesPerNode is the number of triples that a node of the largest zone is in.
-// The groups of a triple share their frames, so fewer triples batch better.
-const triplesPerNode = 2
+// excessTripleDivisor tolerates a quarter more triples than necessary, as after a repair.
+const excessTripleDivisor = 4
 
-// triple has one node of each zone, in the order of the zone names.
-type triple [directory.ReplicaCount]kv.NodeID
-
-func (t triple) countCommonNodes(other triple) (count int) {
-	for zone := range t {
-		if t[zone] == other[zone] {
-			count++
-		}
-	}
-	return count
-}
+type triple = directory.Triple
 
 // site is where a group's replicas and lease are.
 type site struct {
 	nodes       triple
 	leaseholder kv.NodeID
-}
-
-// listNodes starts with the leaseholder and continues in zone order, so that the
-// successors of different leaseholders differ too.
-func (s site) listNodes() []kv.NodeID {
-	first := slices.Index(s.nodes[:], s.leaseholder)
-	return slices.Concat(s.nodes[first:], s.nodes[:first])
 }
 
 // topology has the nodes that may hold replicas, by zone.
@@ -69,15 +51,41 @@ func (t *topology) findSite(d *directory.Directory, replicas []kv.ReplicaID) sit
 	return s
 }
 
-// assignSites returns an even site for each of the current ones. It returns
-// sites that are already even unchanged, so it cannot oscillate.
-func (t *topology) assignSites(current []site) []site {
-	assigned := slices.Clone(current)
-	if quotas, isEven := t.computeQuotas(current); !isEven {
-		t.assignTriples(assigned, quotas)
+// countTriples returns the fewest triples that can cover the members.
+func (t *topology) countTriples() int {
+	return max(len(t.members[0]), len(t.members[1]), len(t.members[2]))
+}
+
+func (t *topology) isLarge() bool { return directory.IsLargeCluster(t.countTriples()) }
+
+// assignNodes returns sites with an even number of replicas on each member, and with
+// the current leaseholders. It changes even sites only to reduce the triples of a large
+// cluster, whose groups share frames per triple. It therefore cannot oscillate.
+func (t *topology) assignNodes(current []site) []site {
+	quotas, isEven := t.computeQuotas(current)
+	currentCount := len(groupByTriple(current))
+	isExcessive := func(neededCount int) bool { return currentCount > neededCount+neededCount/excessTripleDivisor }
+	if isEven && (!t.isLarge() || !isExcessive(t.countTriples())) {
+		return slices.Clone(current)
 	}
-	t.assignLeases(assigned)
+	assigned := slices.Clone(current)
+	if t.assignTriples(assigned, quotas); isEven && !isExcessive(len(groupByTriple(assigned))) {
+		return slices.Clone(current)
+	}
 	return assigned
+}
+
+// groupByTriple returns the sites of each triple, in the order of their first site.
+func groupByTriple(sites []site) (batches [][]*site) {
+	indexes := map[triple]int{}
+	for index := range sites {
+		s := &sites[index]
+		if _, isKnown := indexes[s.nodes]; !isKnown {
+			indexes[s.nodes], batches = len(batches), append(batches, nil)
+		}
+		batches[indexes[s.nodes]] = append(batches[indexes[s.nodes]], s)
+	}
+	return batches
 }
 
 // computeQuotas returns an even number of replicas for each member. isEven is
@@ -106,7 +114,7 @@ func (t *topology) computeQuotas(sites []site) (quotas map[kv.NodeID]int, isEven
 // assignTriples fills one triple after another with a batch of groups. Each is
 // built around the groups that can keep the most replicas where they are.
 func (t *topology) assignTriples(sites []site, quotas map[kv.NodeID]int) {
-	tripleCount := triplesPerNode * max(len(t.members[0]), len(t.members[1]), len(t.members[2]))
+	tripleCount := t.countTriples()
 	batchSize := max(directory.ReplicaCount, (len(sites)+tripleCount-1)/tripleCount)
 	sharesGroup := map[[2]kv.NodeID]bool{}
 	unassigned := make([]*site, len(sites))
@@ -125,7 +133,7 @@ func (t *topology) assignTriples(sites []site, quotas map[kv.NodeID]int) {
 			size = min(size, quotas[next[zone]])
 		}
 		closest := slices.SortedStableFunc(slices.Values(unassigned), func(left, right *site) int {
-			return cmp.Or(right.nodes.countCommonNodes(next)-left.nodes.countCommonNodes(next), right.nodes.countCommonNodes(seed)-left.nodes.countCommonNodes(seed))
+			return cmp.Or(right.nodes.CountCommonNodes(next)-left.nodes.CountCommonNodes(next), right.nodes.CountCommonNodes(seed)-left.nodes.CountCommonNodes(seed))
 		})
 		isAssigned := map[*site]bool{}
 		for _, s := range closest[:size] {
@@ -167,57 +175,4 @@ func countPeers(sharesGroup map[[2]kv.NodeID]bool, nodes triple, candidate kv.No
 		}
 	}
 	return count
-}
-
-// assignLeases moves leases until no node can pass one, directly or along a chain
-// of groups, to a node that has at least two fewer.
-func (t *topology) assignLeases(sites []site) {
-	leases := map[kv.NodeID][]*site{}
-	compareLeaseCounts := func(left, right kv.NodeID) int { return len(leases[left]) - len(leases[right]) }
-	for _, isKept := range []bool{true, false} {
-		for index := range sites {
-			if s := &sites[index]; slices.Contains(s.nodes[:], s.leaseholder) == isKept {
-				if !isKept {
-					s.leaseholder = slices.MinFunc(s.nodes[:], compareLeaseCounts)
-				}
-				leases[s.leaseholder] = append(leases[s.leaseholder], s)
-			}
-		}
-	}
-	members := t.listMembers()
-	for hasChanged := true; hasChanged; {
-		hasChanged = false
-		for _, node := range members {
-			for len(leases[node]) > len(leases[slices.MinFunc(members, compareLeaseCounts)])+1 && shiftLeases(leases, node) {
-				hasChanged = true
-			}
-		}
-	}
-}
-
-// shiftLeases searches breadth-first for a chain from source and shifts the leases along it.
-func shiftLeases(leases map[kv.NodeID][]*site, source kv.NodeID) bool {
-	reachedThrough := map[kv.NodeID]*site{source: nil}
-	for queue := []kv.NodeID{source}; len(queue) > 0; queue = queue[1:] {
-		for _, s := range slices.Backward(leases[queue[0]]) {
-			for _, node := range s.nodes {
-				if _, isReached := reachedThrough[node]; isReached {
-					continue
-				}
-				reachedThrough[node], queue = s, append(queue, node)
-				if len(leases[node])+1 >= len(leases[source]) {
-					continue
-				}
-				for node != source {
-					passed := reachedThrough[node]
-					previous := passed.leaseholder
-					leases[previous] = slices.DeleteFunc(leases[previous], func(other *site) bool { return other == passed })
-					leases[node], passed.leaseholder = append(leases[node], passed), node
-					node = previous
-				}
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -48,7 +48,13 @@ func (r *round) assignGroups() {
 	if len(groups) < desiredCount && !slices.ContainsFunc(r.listMembers(), func(node kv.NodeID) bool { return !r.isAvailable(node) }) {
 		sites = append(sites, make([]site, desiredCount-len(groups))...)
 	}
-	for index, assigned := range r.assignSites(sites) {
+	assignedSites := r.assignNodes(sites)
+	if r.areLeasesGathered() {
+		r.gatherLeases(assignedSites)
+	} else {
+		r.spreadLeases(assignedSites)
+	}
+	for index, assigned := range assignedSites {
 		switch {
 		case index >= len(groups):
 			r.addGroup(assigned, r.chooseStripe(assigned.nodes))
@@ -88,7 +94,7 @@ func (r *round) startMerges(surplus, targets []kv.GroupID) {
 	for _, id := range surplus {
 		nodes := r.getSite(id).nodes
 		target := slices.MinFunc(targets, func(left, right kv.GroupID) int {
-			return cmp.Or(mergeCounts[left]-mergeCounts[right], targetNodes[right].countCommonNodes(nodes)-targetNodes[left].countCommonNodes(nodes),
+			return cmp.Or(mergeCounts[left]-mergeCounts[right], targetNodes[right].CountCommonNodes(nodes)-targetNodes[left].CountCommonNodes(nodes),
 				r.next.CountRanges(left)-r.next.CountRanges(right))
 		})
 		mergeCounts[target]++
@@ -103,26 +109,18 @@ func (r *round) startMerges(surplus, targets []kv.GroupID) {
 }
 
 func (r *round) addGroup(s site, stripe uint32) kv.GroupID {
-	id, err := r.next.AddGroup(s.listNodes(), stripe)
+	id, err := r.next.AddGroup(s.nodes.OrderByPreference(s.leaseholder, stripe), stripe)
 	r.recordEdit(err)
 	return id
 }
 
-// chooseStripe returns the stripe of the triple's groups. A new triple gets the
-// stripe that has the fewest groups on its nodes.
+// chooseStripe returns the stripe that has the fewest groups on the nodes.
 func (r *round) chooseStripe(nodes triple) uint32 {
-	var counts [triplesPerNode]int
+	var counts [directory.DefaultGroupsPerNode]int
 	for _, group := range r.next.Groups[1:] {
-		commonCount := 0
-		for _, id := range group.Replicas {
-			if slices.Contains(nodes[:], id.Node()) {
-				commonCount++
-			}
+		if !group.IsRemoved() && r.merges[group.ID] == nil {
+			counts[group.Stripe%uint32(len(counts))] += r.getFinalSite(group.ID).nodes.CountCommonNodes(nodes)
 		}
-		if commonCount == len(nodes) {
-			return group.Stripe
-		}
-		counts[group.Stripe%triplesPerNode] += commonCount
 	}
 	return uint32(slices.Index(counts[:], slices.Min(counts[:])))
 }

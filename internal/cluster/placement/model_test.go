@@ -240,9 +240,37 @@ func (m *model) requireEven(name, zones string, getValue func(*parakvv1.NodeLayo
 func (m *model) requireBalanced() {
 	m.Helper()
 	layout := m.getLayout()
-	if maxTripleCount := triplesPerNode * len(layout.Nodes) / 3; int(layout.TripleCount) > maxTripleCount || layout.GroupCount != layout.DesiredGroupCount {
+	if maxTripleCount := len(layout.Nodes) / 3 * 5 / 4; int(layout.TripleCount) > maxTripleCount || layout.GroupCount != layout.DesiredGroupCount {
 		m.Errorf("triple_count=%d group_count=%d, expected at most %d and %d", layout.TripleCount, layout.GroupCount, maxTripleCount, layout.DesiredGroupCount)
 	}
-	m.requireEven("leased_ranges", "abc", getLeasedRanges, 0.15)
 	m.requireEven("stored_bytes", "abc", getStoredBytes, 0.15)
+	if !directory.IsLargeCluster(len(layout.Nodes)/3) || m.planner.leaseMode == leaseModeSpread {
+		m.requireEven("leased_ranges", "abc", getLeasedRanges, 0.15)
+	} else {
+		m.requireGathered()
+	}
+}
+
+// requireGathered expects one leaseholder per triple, in equal zones, with even ranges.
+func (m *model) requireGathered() {
+	m.Helper()
+	layout := m.getLayout()
+	tripleCount := len(layout.Nodes) / 3
+	leaseholders := slices.DeleteFunc(layout.Nodes, func(node *parakvv1.NodeLayout) bool { return node.LeasedGroupCount == 0 })
+	if len(leaseholders) != tripleCount {
+		m.Fatalf("leaseholder_count=%d, expected %d", len(leaseholders), tripleCount)
+	}
+	zoneCounts, meanRangeCount := map[string]int{}, float64(layout.RangeCount)/float64(tripleCount)
+	for _, node := range leaseholders {
+		if zoneCounts[node.Zone]++; zoneCounts[node.Zone] > (tripleCount+2)/3 {
+			m.Errorf("zone %s has more than a third of leaseholder_count=%d", node.Zone, tripleCount)
+		}
+		if math.Abs(getLeasedRanges(node)-meanRangeCount) > 0.15*meanRangeCount {
+			m.Errorf("node %d has leased_range_count=%d, expected within 15%% of %.0f", node.NodeId, node.LeasedRangeCount, meanRangeCount)
+		}
+	}
+}
+
+func (m *model) setTripleLoad(keysPerSecond float64) {
+	m.keyLoads = slices.Repeat([]float64{keysPerSecond * float64(len(m.directory.Nodes)/3) / modelKeyCount}, modelKeyCount)
 }

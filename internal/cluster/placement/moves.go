@@ -118,7 +118,7 @@ func replaceNode(current, destination site, zone int) site {
 func (r *round) listSite(id kv.GroupID, s site) {
 	group := &r.next.Groups[id]
 	var replicas []kv.ReplicaID
-	for _, node := range s.listNodes() {
+	for _, node := range s.nodes.OrderByPreference(s.leaseholder, group.Stripe) {
 		replica := group.FindReplica(node)
 		if replica == 0 {
 			replica = kv.MakeReplicaID(node, r.next.Version)

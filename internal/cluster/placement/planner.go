@@ -25,6 +25,9 @@ type Planner struct {
 	merges map[kv.GroupID]*merge
 	// overloadedSince is when the load became uneven, or zero.
 	overloadedSince time.Duration
+	leaseMode       leaseMode
+	// highLoadAt is when the load was last too high for gathering the leases.
+	highLoadAt time.Duration
 }
 
 // round is one call of Plan.
@@ -57,7 +60,7 @@ func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) 
 	r.finishNodeStates()
 	r.relistVoters()
 	if now-p.membersSince >= stableMembersDelay && !slices.ContainsFunc(r.topology.members[:], func(zone []kv.NodeID) bool { return len(zone) == 0 }) {
-		if !d.Settings.IsBalancingPaused {
+		if r.updateLeaseMode(); !d.Settings.IsBalancingPaused {
 			r.assignGroups()
 		}
 		r.evacuateGroups()

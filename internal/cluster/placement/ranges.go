@@ -39,7 +39,7 @@ func AddStatistics(report *wire.NodeReport, statistics []wire.RangeStatistics) {
 
 // balanceRanges moves ranges from heavy groups to light ones.
 func (r *round) balanceRanges(s *clusterWeights) {
-	if !slices.ContainsFunc(r.Planner.members, s.isOverloaded) {
+	if !s.hasUnderloadedNode && !slices.ContainsFunc(r.Planner.members, s.isOverloaded) {
 		r.overloadedSince = 0
 	} else if r.overloadedSince == 0 {
 		r.overloadedSince = r.now
@@ -73,7 +73,7 @@ type candidate struct {
 // leaseholder, or the size of the group.
 func (s *clusterWeights) getLevel(c candidate, d dimension) float64 {
 	if d == dimensionLoad {
-		return s.leaseWeights[c.leaseholder][d]
+		return s.scaleByShare(c.leaseholder, s.leaseWeights[c.leaseholder][d])
 	}
 	return s.groupWeights[c.id][d]
 }
@@ -93,7 +93,7 @@ func (r *round) balanceDimension(s *clusterWeights, d dimension, eligible []kv.G
 		switch c := (candidate{id, r.getSite(id)}); {
 		case s.getExcess(c, d) < 0:
 			targets = append(targets, c)
-		case d != dimensionLoad || s.isOverloaded(c.leaseholder):
+		case d != dimensionLoad || s.hasUnderloadedNode || s.isOverloaded(c.leaseholder):
 			sources = append(sources, c)
 		}
 	}
@@ -126,7 +126,7 @@ func (s *clusterWeights) chooseTarget(source candidate, targets []candidate, d d
 	best := slices.MinFunc(targets, compareLevels)
 	limit := (s.getLevel(best, d) + s.means[d]) / 2
 	for _, c := range targets {
-		if s.getLevel(c, d) <= limit && cmp.Or(best.nodes.countCommonNodes(source.nodes)-c.nodes.countCommonNodes(source.nodes), compareLevels(c, best)) < 0 {
+		if s.getLevel(c, d) <= limit && cmp.Or(best.nodes.CountCommonNodes(source.nodes)-c.nodes.CountCommonNodes(source.nodes), compareLevels(c, best)) < 0 {
 			best = c
 		}
 	}
@@ -162,7 +162,12 @@ func (s *clusterWeights) reducesImbalance(source, target candidate, moved weight
 		if d != dimensionLoad || source.leaseholder != target.leaseholder {
 			scale := max(s.means[d], s.floors[d])
 			gap := s.getLevel(source, d) - s.getLevel(target, d) - noiseMargins[d]*scale
-			gain += priorities[d] * moved[d] * (gap - 1.5*moved[d]) / (scale * scale)
+			// levelChange is the mean of what the source loses and the target gains.
+			levelChange := moved[d]
+			if d == dimensionLoad {
+				levelChange = (s.scaleByShare(source.leaseholder, moved[d]) + s.scaleByShare(target.leaseholder, moved[d])) / 2
+			}
+			gain += s.priorities[d] * moved[d] * (gap - 1.5*levelChange) / (scale * scale)
 		}
 	}
 	return gain > 0

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -29,7 +30,7 @@ var (
 	// noiseMargins are the errors of the statistics, relative to the mean.
 	noiseMargins = weight{dimensionLoad: 0.08, dimensionBytes: 0.02}
 	// priorities weigh the dimensions against each other. The load is that of a
-	// node, which leads two groups.
+	// node, which leads two groups while the leases are spread.
 	priorities = weight{dimensionLoad: 2, dimensionBytes: 1, dimensionRanges: 0.05}
 )
 
@@ -53,10 +54,16 @@ type clusterWeights struct {
 	// leaseWeights and replicaBytes sum the groups that a node leads, and that it stores.
 	leaseWeights map[kv.NodeID]*weight
 	replicaBytes map[kv.NodeID]float64
+	// leaseShares has the nodes that are to hold leases, and their share of the load
+	// and the ranges, where the mean is 1.
+	leaseShares map[kv.NodeID]float64
+	priorities  weight
+	// hasUnderloadedNode lets every node above the mean load give up ranges.
+	hasUnderloadedNode bool
 	// pinnedRanges has each node's busiest range, if that is hot and cannot be split.
 	// Moving it would only move the hot spot, so its load does not count as uneven.
 	pinnedRanges map[kv.NodeID]pinnedRange
-	// means has a node's load without pinned ranges, and a group's bytes and ranges.
+	// means has a leaseholder's load without pinned ranges, and a group's bytes and ranges.
 	means weight
 	// floors are the smallest deviations that count.
 	floors weight
@@ -85,13 +92,9 @@ func (s *LoadReport) isMeasured(id kv.GroupID) bool {
 	return report != nil && int(id) < len(s.Directory.Groups) && int(report.RangeCount) == s.Directory.CountRanges(id)
 }
 
-func (r *round) computeWeights() *clusterWeights {
-	s := &clusterWeights{
-		groupIDs: r.listRetainedGroups(), groupWeights: map[kv.GroupID]*weight{},
-		leaseWeights: map[kv.NodeID]*weight{}, replicaBytes: map[kv.NodeID]float64{}, pinnedRanges: map[kv.NodeID]pinnedRange{},
-		floors: weight{minLoadDeviation, float64(r.Directory.Settings.MaxRangeBytes), 1},
-	}
-	var measured, total weight
+// estimateTotalWeight extrapolates from the measured groups.
+func (r *round) estimateTotalWeight() (total weight) {
+	var measured weight
 	for _, group := range r.Directory.Groups[1:] {
 		if report := r.groups[group.ID]; r.isMeasured(group.ID) {
 			measured.add(makeGroupWeight(report), 1)
@@ -99,7 +102,36 @@ func (r *round) computeWeights() *clusterWeights {
 	}
 	total.add(measured, float64(len(r.Directory.Ranges))/max(measured[dimensionRanges], 1))
 	total[dimensionRanges] = float64(len(r.Directory.Ranges))
-	s.hotLoad = max(minSplitLoad, total[dimensionLoad]/float64(rangesPerNode*len(r.Planner.members)))
+	return total
+}
+
+// computeLeaseShares follows the group counts while the leases are gathered, because the
+// triples of unequal zones differ in size.
+func (r *round) computeLeaseShares(groupCount int) map[kv.NodeID]float64 {
+	shares := map[kv.NodeID]float64{}
+	if !r.areLeasesGathered() {
+		for _, node := range r.Planner.members {
+			shares[node] = 1
+		}
+		return shares
+	}
+	counts := r.countFinalLeases()
+	for node, count := range counts {
+		shares[node] = float64(count*len(counts)) / float64(groupCount)
+	}
+	return shares
+}
+
+func (r *round) computeWeights() *clusterWeights {
+	s := &clusterWeights{
+		groupIDs: r.listRetainedGroups(), groupWeights: map[kv.GroupID]*weight{},
+		leaseWeights: map[kv.NodeID]*weight{}, replicaBytes: map[kv.NodeID]float64{}, pinnedRanges: map[kv.NodeID]pinnedRange{},
+		floors: weight{minLoadDeviation, float64(r.Directory.Settings.MaxRangeBytes), 1}, priorities: priorities,
+	}
+	s.leaseShares = r.computeLeaseShares(len(s.groupIDs))
+	s.priorities[dimensionLoad] *= float64(len(r.Planner.members)) / float64(len(s.leaseShares))
+	total := r.estimateTotalWeight()
+	s.hotLoad = max(minSplitLoad, total[dimensionLoad]/float64(rangesPerNode*len(s.leaseShares)))
 	for _, id := range s.groupIDs {
 		s.groupWeights[id] = &weight{}
 	}
@@ -115,7 +147,8 @@ func (r *round) computeWeights() *clusterWeights {
 		total[dimensionLoad] -= s.pinnedRanges[node].load
 	}
 	s.means.add(total, 1/float64(len(s.groupIDs)))
-	s.means[dimensionLoad] = total[dimensionLoad] / float64(len(r.Planner.members))
+	s.means[dimensionLoad] = total[dimensionLoad] / float64(len(s.leaseShares))
+	s.hasUnderloadedNode = slices.ContainsFunc(r.Planner.members, s.isUnderloaded)
 	return s
 }
 
@@ -147,13 +180,24 @@ func (s *clusterWeights) getTolerance(d dimension, mean float64) float64 {
 	return max(tolerances[d]*mean, s.floors[d])
 }
 
+// scaleByShare returns the value that node would have with a mean share of the leases.
+func (s *clusterWeights) scaleByShare(node kv.NodeID, value float64) float64 {
+	return value / cmp.Or(s.leaseShares[node], 1)
+}
+
 func (s *clusterWeights) getMovableLoad(node kv.NodeID) float64 {
-	return s.leaseWeights[node][dimensionLoad] - s.pinnedRanges[node].load
+	return s.scaleByShare(node, s.leaseWeights[node][dimensionLoad]-s.pinnedRanges[node].load)
 }
 
 func (s *clusterWeights) isOverloaded(node kv.NodeID) bool {
 	mean := s.means[dimensionLoad]
 	return s.getMovableLoad(node)-mean > s.getTolerance(dimensionLoad, mean)
+}
+
+// isUnderloaded has a wider tolerance than isOverloaded, because it delays no request.
+func (s *clusterWeights) isUnderloaded(node kv.NodeID) bool {
+	mean := s.means[dimensionLoad]
+	return s.leaseShares[node] > 0 && mean-s.scaleByShare(node, s.leaseWeights[node][dimensionLoad]) > 1.5*s.getTolerance(dimensionLoad, mean)
 }
 
 // isUneven judges nodes, not groups, because the deviations of a node's groups cancel out.
@@ -171,6 +215,8 @@ func (r *round) isUneven(s *clusterWeights, d dimension) bool {
 		})
 	default:
 		return slices.ContainsFunc(s.groupIDs, func(id kv.GroupID) bool { return s.groupWeights[id][d] <= s.means[d]/2 }) ||
-			slices.ContainsFunc(r.Planner.members, func(node kv.NodeID) bool { return deviates(s.leaseWeights[node][d], len(r.Planner.members)) })
+			slices.ContainsFunc(r.Planner.members, func(node kv.NodeID) bool {
+				return s.leaseShares[node] > 0 && deviates(s.scaleByShare(node, s.leaseWeights[node][d]), len(s.leaseShares))
+			})
 	}
 }
