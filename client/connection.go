@@ -29,6 +29,8 @@ type connection struct {
 
 	receivedByteCount  atomic.Int64
 	receivedFrameCount atomic.Int64
+	// loadPercent is the latest frame's coordinator_load_percent.
+	loadPercent atomic.Uint32
 	// suspected is set while a ping is overdue, and after a failure.
 	suspected atomic.Bool
 	// demotedTickCount is positive while the node gets requests only if no other
@@ -165,6 +167,7 @@ func (c *connection) receiveFrames() error {
 		c.clock.observe(frame.ClusterTime)
 		c.nonceHint.observeFrame(&frame)
 		c.node.setSlow(frame.NodeIsSlow)
+		c.loadPercent.Store(frame.CoordinatorLoadPercent)
 
 		c.mutex.Lock()
 		c.roundTripMeter.observeFrame()

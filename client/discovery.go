@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -54,7 +55,7 @@ func (p *pool) addConnection(connection *connection) error {
 func (p *pool) removeConnection(node *node, cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastFailure = cause
+	p.lastFailure, node.hasFailed = cause, true
 	if hasChanged := node.recordFailure(cause); node.connection.Swap(nil) != nil || hasChanged {
 		p.publishRoutes()
 	}
@@ -92,15 +93,19 @@ func (p *pool) adoptCluster(cluster *parakvv1.GetClusterResponse) error {
 func (p *pool) publishRoutes() {
 	// An endpoint may be another name for an advertised address. The node then
 	// gets one share of the requests, through the endpoint.
-	connectedEndpoints := map[uint32]bool{}
+	connectedEndpoints := map[uint32]*node{}
 	for _, node := range p.nodes {
+		node.rank = 0
 		if connection := node.connection.Load(); connection != nil && node.isEndpoint {
-			connectedEndpoints[connection.identity.NodeId] = true
+			connectedEndpoints[connection.identity.NodeId] = node
 		}
 	}
 	isAlias, isDraining := map[string]bool{}, map[string]bool{}
 	for _, member := range p.cluster.GetNodes() {
-		isAlias[member.Address] = connectedEndpoints[member.NodeId]
+		isAlias[member.Address] = connectedEndpoints[member.NodeId] != nil
+		if node := cmp.Or(connectedEndpoints[member.NodeId], p.nodes[member.Address]); node != nil && !p.config.DisableDiscovery {
+			node.rank = member.CoordinatorRank
+		}
 		// Without discovery, no refresh would report the end of the drain.
 		isDraining[member.Address] = member.Draining && !p.config.DisableDiscovery
 	}
@@ -116,7 +121,11 @@ func (p *pool) publishRoutes() {
 			routes.fallback = append(routes.fallback, node)
 		}
 	}
+	routes.preferred, routes.preferredOthers = p.preferredSet.splitNodes(routes.preferred)
+	routes.fallback, routes.fallbackOthers = p.fallbackSet.splitNodes(routes.fallback)
 	if previous := p.routes.Swap(routes); previous != nil {
 		close(previous.replaced)
 	}
 }
+
+func hasCoordinatorRank(member *parakvv1.NodeAddress) bool { return member.CoordinatorRank > 0 }

@@ -51,11 +51,11 @@ type fakeNode struct {
 	cluster *fakeCluster
 	address *parakvv1.NodeAddress
 	// A silent node reads requests and sends nothing. A stopped one ends streams.
-	silent, stopped atomic.Bool
-	isSlow          atomic.Bool
-	incarnation     atomic.Uint32
-	frameCount      atomic.Int64
-	streams         sync.Map // *context.CancelFunc to nothing
+	silent, stopped          atomic.Bool
+	isSlow                   atomic.Bool
+	incarnation, loadPercent atomic.Uint32
+	frameCount               atomic.Int64
+	streams                  sync.Map // *context.CancelFunc to nothing
 }
 
 func startFakeCluster(t testing.TB, zones ...string) *fakeCluster {
@@ -180,7 +180,7 @@ func (n *fakeNode) serveFrame(ctx context.Context, stream parakvv1.KeyValue_Mult
 		return err
 	}
 	n.frameCount.Add(1)
-	reply := &parakvv1.ResponseFrame{ClusterTime: n.cluster.readClusterTime(), NodeIsSlow: n.isSlow.Load()}
+	reply := &parakvv1.ResponseFrame{ClusterTime: n.cluster.readClusterTime(), NodeIsSlow: n.isSlow.Load(), CoordinatorLoadPercent: n.loadPercent.Load()}
 	for _, request := range frame.Requests {
 		if response := n.cluster.respondToRequest(receivedRequest{request, n}); response != nil {
 			response.RequestId = request.RequestId

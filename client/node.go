@@ -27,6 +27,10 @@ type node struct {
 
 	// The pool's mutex guards the remaining fields.
 	zone string
+	// rank is the coordinator_rank, or 0.
+	rank uint32
+	// hasFailed is set once a dial or a connection has failed.
+	hasFailed bool
 	// rejection is set while the latest connection failed because of TLS.
 	rejection error
 	// stop is nil until the node is started.

@@ -22,14 +22,17 @@ type pool struct {
 	mutex sync.Mutex
 	nodes map[string]*node
 	// cluster is the latest description. Its ClusterId never changes.
-	cluster     *parakvv1.GetClusterResponse
-	lastFailure error
+	cluster                   *parakvv1.GetClusterResponse
+	lastFailure               error
+	preferredSet, fallbackSet coordinatorSet
 }
 
 // routeTable is an immutable view of the nodes.
 type routeTable struct {
 	// preferred holds the nodes of Config.Zone, and fallback the others, apart from draining ones.
 	preferred, fallback, draining []*node
+	// preferredOthers and fallbackOthers are their nodes outside the coordinatorSet.
+	preferredOthers, fallbackOthers []*node
 	// rejection ends the wait for a connection.
 	rejection error
 	// replaced is closed when a newer table exists.
@@ -48,6 +51,7 @@ func newPool(config *Config) *pool {
 	}
 	if !config.DisableDiscovery {
 		p.goroutines.Go(p.refreshClusterPeriodically)
+		p.goroutines.Go(p.updateCoordinatorsPeriodically)
 	}
 	return p
 }
@@ -101,7 +105,7 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 		if connection := p.pickFast(routes, avoided); connection != nil {
 			return connection, nil
 		}
-		tiers := [...][]*node{routes.preferred, routes.fallback, routes.draining}
+		tiers := [...][]*node{routes.preferred, routes.preferredOthers, routes.fallback, routes.fallbackOthers, routes.draining}
 		for _, nodes := range tiers {
 			if connection := p.pickHealthy(nodes, avoided, true); connection != nil {
 				return connection, nil
@@ -124,10 +128,12 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 
 // pickFast returns a healthy connection to an active node that is not slow, or nil.
 func (p *pool) pickFast(routes *routeTable, avoided *node) *connection {
-	if connection := p.pickHealthy(routes.preferred, avoided, false); connection != nil {
-		return connection
+	for _, nodes := range [...][]*node{routes.preferred, routes.preferredOthers, routes.fallback, routes.fallbackOthers} {
+		if connection := p.pickHealthy(nodes, avoided, false); connection != nil {
+			return connection
+		}
 	}
-	return p.pickHealthy(routes.fallback, avoided, false)
+	return nil
 }
 
 // pickHealthy returns the less busy of two random healthy connections, or nil.

@@ -24,14 +24,15 @@ type control struct {
 	livenessDueAt      time.Duration
 	hasLivenessChanged bool
 	// syncWaiters are in order of position.
-	syncWaiters    []syncWaiter
-	checkpointer   checkpointer
-	collector      collector
-	diskMonitor    diskMonitor
-	statistics     statisticsCollector
-	directoryCache directoryCache
-	orphanSweeper  orphanSweeper
-	lagSampler     lagSampler
+	syncWaiters     []syncWaiter
+	checkpointer    checkpointer
+	collector       collector
+	diskMonitor     diskMonitor
+	statistics      statisticsCollector
+	directoryCache  directoryCache
+	orphanSweeper   orphanSweeper
+	lagSampler      lagSampler
+	coordinatorLoad coordinatorLoadMeter
 	membership
 	balancer
 }
@@ -118,6 +119,7 @@ func (c *control) tick() {
 		c.livenessDueAt = c.node.liveness.Tick(c.context.Now)
 		c.router.Tick()
 		c.node.admission.adjustLimit(c.context.Now)
+		c.coordinatorLoad.measureIfDue(c.context.Metrics, c.context.Now)
 		c.startCheckpointIfDue()
 		c.startCollectionIfDue()
 		c.updateStoragePressure()

@@ -181,7 +181,9 @@ func (l *loop) handleEnvelopes(from kv.NodeID, encoded []byte) {
 		if err != nil {
 			panic(fmt.Errorf("queued envelope: %w", err))
 		}
-		envelope.From = from
+		if envelope.From = from; kind == wire.KindReadResult || kind == wire.KindScanResult {
+			l.context.Metrics.Add(metrics.CallBytes, uint64(byteCount))
+		}
 		if envelope.Body, err = l.decoder.DecodeBody(kind, body); err != nil {
 			l.context.DropMessage(envelope, err)
 		} else {

@@ -27,10 +27,12 @@ func (n *Node) DescribeCluster() *parakvv1.GetClusterResponse {
 		ClusterId: d.ClusterID, NodeId: uint32(n.id), Incarnation: n.run.Incarnation, ClusterTime: uint64(n.clock.Peek()),
 		RangeCount: uint32(len(d.Ranges)), GroupCount: uint32(d.CountDataGroups()),
 	}
+	ranks := d.RankCoordinators()
 	for _, node := range d.Nodes {
 		if node.HasAddress() {
 			response.Nodes = append(response.Nodes, &parakvv1.NodeAddress{
 				NodeId: uint32(node.ID), Address: node.Address, Zone: node.Zone, Draining: node.State != directory.NodeActive,
+				CoordinatorRank: ranks[node.ID],
 			})
 		}
 	}

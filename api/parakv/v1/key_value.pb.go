@@ -623,9 +623,13 @@ type NodeAddress struct {
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The node refuses new requests, because it is being drained or decommissioned.
-	Draining      bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Draining bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	// In a large cluster, the node's position in its zone's order of coordinators, from 1.
+	// Requests are fastest if all clients use only the first few nodes: as many as keep
+	// the mean coordinator_load_percent below 100. With 0, all nodes are equally good.
+	CoordinatorRank uint32 `protobuf:"varint,5,opt,name=coordinator_rank,json=coordinatorRank,proto3" json:"coordinator_rank,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeAddress) Reset() {
@@ -684,6 +688,13 @@ func (x *NodeAddress) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *NodeAddress) GetCoordinatorRank() uint32 {
+	if x != nil {
+		return x.CoordinatorRank
+	}
+	return 0
 }
 
 type GetClusterRequest struct {
@@ -2266,8 +2277,11 @@ type ResponseFrame struct {
 	// remainder, because the thread that reads the stream then coordinates it.
 	NonceModulus   uint32 `protobuf:"varint,5,opt,name=nonce_modulus,json=nonceModulus,proto3" json:"nonce_modulus,omitempty"`
 	NonceRemainder uint32 `protobuf:"varint,6,opt,name=nonce_remainder,json=nonceRemainder,proto3" json:"nonce_remainder,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The requests that the node coordinates for all its clients, relative to the load
+	// from which another coordinator lowers the latency. That is about half its capacity.
+	CoordinatorLoadPercent uint32 `protobuf:"varint,7,opt,name=coordinator_load_percent,json=coordinatorLoadPercent,proto3" json:"coordinator_load_percent,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ResponseFrame) Reset() {
@@ -2338,6 +2352,13 @@ func (x *ResponseFrame) GetNonceModulus() uint32 {
 func (x *ResponseFrame) GetNonceRemainder() uint32 {
 	if x != nil {
 		return x.NonceRemainder
+	}
+	return 0
+}
+
+func (x *ResponseFrame) GetCoordinatorLoadPercent() uint32 {
+	if x != nil {
+		return x.CoordinatorLoadPercent
 	}
 	return 0
 }
@@ -2619,12 +2640,13 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\b_minimum\"t\n" +
 	"\x12TransactionOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12B\n" +
-	"\x0fcommit_protocol\x18\x02 \x01(\x0e2\x19.parakv.v1.CommitProtocolR\x0ecommitProtocol\"p\n" +
+	"\x0fcommit_protocol\x18\x02 \x01(\x0e2\x19.parakv.v1.CommitProtocolR\x0ecommitProtocol\"\x9b\x01\n" +
 	"\vNodeAddress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\"\x13\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\x12)\n" +
+	"\x10coordinator_rank\x18\x05 \x01(\rR\x0fcoordinatorRank\"\x13\n" +
 	"\x11GetClusterRequest\"\xb5\x02\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
@@ -2733,7 +2755,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x04step\x18\b \x01(\v2\".parakv.v1.TransactionStepResponseH\x00R\x04stepB\x06\n" +
 	"\x04body\">\n" +
 	"\fRequestFrame\x12.\n" +
-	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\"\xfc\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\"\xb6\x02\n" +
 	"\rResponseFrame\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.parakv.v1.ResponseR\tresponses\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x04R\vclusterTime\x12%\n" +
@@ -2741,7 +2763,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\fnode_is_slow\x18\x04 \x01(\bR\n" +
 	"nodeIsSlow\x12#\n" +
 	"\rnonce_modulus\x18\x05 \x01(\rR\fnonceModulus\x12'\n" +
-	"\x0fnonce_remainder\x18\x06 \x01(\rR\x0enonceRemainder\"\xce\x02\n" +
+	"\x0fnonce_remainder\x18\x06 \x01(\rR\x0enonceRemainder\x128\n" +
+	"\x18coordinator_load_percent\x18\a \x01(\rR\x16coordinatorLoadPercent\"\xce\x02\n" +
 	"\x0fFailedCondition\x12'\n" +
 	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12?\n" +
 	"\x0eoperation_type\x18\x02 \x01(\x0e2\x18.parakv.v1.OperationTypeR\roperationType\x125\n" +

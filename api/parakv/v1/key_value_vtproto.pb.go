@@ -290,6 +290,11 @@ func (m *NodeAddress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoordinatorRank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoordinatorRank))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Draining {
 		i--
 		if m.Draining {
@@ -1910,6 +1915,11 @@ func (m *ResponseFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoordinatorLoadPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoordinatorLoadPercent))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.NonceRemainder != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NonceRemainder))
 		i--
@@ -2284,6 +2294,9 @@ func (m *NodeAddress) SizeVT() (n int) {
 	}
 	if m.Draining {
 		n += 2
+	}
+	if m.CoordinatorRank != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoordinatorRank))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3002,6 +3015,9 @@ func (m *ResponseFrame) SizeVT() (n int) {
 	}
 	if m.NonceRemainder != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NonceRemainder))
+	}
+	if m.CoordinatorLoadPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoordinatorLoadPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3824,6 +3840,25 @@ func (m *NodeAddress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorRank", wireType)
+			}
+			m.CoordinatorRank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoordinatorRank |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7125,6 +7160,25 @@ func (m *ResponseFrame) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorLoadPercent", wireType)
+			}
+			m.CoordinatorLoadPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoordinatorLoadPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8449,6 +8503,25 @@ func (m *NodeAddress) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorRank", wireType)
+			}
+			m.CoordinatorRank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoordinatorRank |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11725,6 +11798,25 @@ func (m *ResponseFrame) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NonceRemainder |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorLoadPercent", wireType)
+			}
+			m.CoordinatorLoadPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoordinatorLoadPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -68,7 +68,11 @@ var (
 	LogSynced             = defineEvent("log_synced")
 	DirectAcknowledgement = defineEvent("direct_acknowledgement")
 	EntryProposed         = defineEvent("entry_proposed")
-	FrameSent             = defineEvent("frame_sent")
+	// CallSent counts the Prepares and reads that a coordinator sends, and CallBytes their
+	// writes and the responses to them.
+	CallSent  = defineEvent("call_sent")
+	CallBytes = defineEvent("call_bytes")
+	FrameSent = defineEvent("frame_sent")
 )
 
 // Events of the steady periods, in which replication bypasses the Raft library.

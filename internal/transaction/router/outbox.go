@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -54,7 +55,7 @@ func (r *Router) SendDueCalls() {
 	slices.SortStableFunc(r.queue, func(left, right queuedCall) int { return cmp.Compare(left.group, right.group) })
 	// first is the first call of the open batch.
 	var first *Call
-	batchBytes := 0
+	batchBytes, totalBytes := 0, 0
 	for _, queued := range r.queue {
 		call := r.findCall(queued.id)
 		if call == nil {
@@ -72,12 +73,15 @@ func (r *Router) SendDueCalls() {
 			r.sendRequest(call, call.id, call.Request)
 			continue
 		}
-		first, batchBytes = cmp.Or(first, call), batchBytes+prepare.CountBytes()
+		prepareBytes := prepare.CountBytes()
+		first, batchBytes, totalBytes = cmp.Or(first, call), batchBytes+prepareBytes, totalBytes+prepareBytes
 		r.batch.Items = append(r.batch.Items, wire.PrepareItem{CallID: call.id, Prepare: *prepare})
 	}
 	if first != nil {
 		r.sendBatch(first)
 	}
+	r.context.Metrics.Add(metrics.CallSent, uint64(len(r.queue)))
+	r.context.Metrics.Add(metrics.CallBytes, uint64(totalBytes))
 	r.queue = r.queue[:0]
 }
 
