@@ -2,7 +2,10 @@ package restart
 
 import "github.com/lemonfield-pay/parakv/spec/search"
 
-const commitIsKept search.Property = "every serving majority has every acknowledged commit"
+const (
+	commitIsKept search.Property = "every serving majority has every acknowledged commit"
+	intactCounts search.Property = "without a power loss or a disk fault, every running replica counts"
+)
 
 // model implements search.TerminatingModel.
 type model struct {
@@ -23,7 +26,7 @@ func (m *model) hasRule(r rule) bool { return m.omittedRule != r }
 func (m *model) GetInitialState() (s state) {
 	for id := range s.nodes {
 		peers := getPeers(id)
-		s.nodes[id] = node{disk: disk{witnesses: peers}, isRunning: true, isConfirmed: true}
+		s.nodes[id] = node{disk: disk{contacts: peers}, isRunning: true, isConfirmed: true}
 	}
 	s.diskCopy = s.nodes[faultyNode].disk
 	return s
@@ -38,7 +41,7 @@ func (m *model) ListSteps(current state, steps *stepList) {
 				continue
 			}
 			s.exchangeHeartbeat(id, peer, steps)
-			// The third node keeps its witnesses, which allows more than the code does.
+			// The third node keeps its contacts, which allows more than the code does.
 			if id == faultyNode || id == laggingNode {
 				s.expireContact(id, getThirdNode(id, peer), steps)
 			}
@@ -53,6 +56,11 @@ func (m *model) FindViolation(current state) search.Property {
 	if current.isCommitLost {
 		return commitIsKept
 	}
+	for _, n := range current.nodes {
+		if n.isRunning && !n.isConfirmed && !current.hasLostPower {
+			return intactCounts
+		}
+	}
 	return ""
 }
 
@@ -61,53 +69,67 @@ func (m *model) IsFinal(current state) bool {
 	return current.nodes[1].isConfirmed && current.nodes[2].isConfirmed && (current.isEmptied || current.nodes[faultyNode].isConfirmed)
 }
 
-// stopOrStart mirrors liveness.Tracker.Start.
+// stopOrStart mirrors node.Node.restore.
 func (s system) stopOrStart(id int, steps *stepList) {
 	n := &s.nodes[id]
 	if n.isRunning {
-		*n = node{disk: n.disk}
-		steps.AddFault(s.state, "node %d stops", id)
+		isConfirmed := s.hasRule(acceptProofOfContinuity) && (n.isConfirmed || !s.hasRule(keepUnconfirmedMark))
+		*n = node{disk: n.disk, isConfirmed: isConfirmed}
+		steps.AddFault(s.state, "node %d is killed or stops cleanly", id)
+		n.isConfirmed, s.hasLostPower = false, true
+		steps.AddFault(s.state, "node %d loses power", id)
 	} else if id != faultyNode || !s.isEmptied {
-		n.isRunning = true
+		n.isRunning, n.isBehind = true, true
 		steps.Add(s.state, "node %d starts", id)
 	}
 }
 
-// exchangeHeartbeat mirrors liveness.Tracker.addWitness.
+// exchangeHeartbeat mirrors liveness.Tracker.addContact.
 func (s system) exchangeHeartbeat(id, peer int, steps *stepList) {
 	n := &s.nodes[id]
-	if n.witnesses.contains(peer) && !s.hasRule(queryWitness) {
+	if n.contacts.contains(peer) && !s.hasRule(queryLastContact) {
 		n.confirm()
 	}
-	if n.isConfirmed || !s.hasRule(addWitnessOnlyIfConfirmed) {
-		n.witnesses |= 1 << peer
+	if !n.isBehind || !s.hasRule(addContactOnlyIfCurrent) {
+		n.contacts |= 1 << peer
 	}
 	n.hasRunSeparately = n.hasRunSeparately && id+peer != faultyNode+laggingNode
 	steps.Add(s.state, "node %d gets a heartbeat reply from node %d", id, peer)
 }
 
-func (n *node) confirm() { n.isConfirmed, n.responders, n.requiredIndex = true, 0, 0 }
+func (n *node) confirm() {
+	n.isConfirmed, n.isBehind, n.responders, n.requiredIndex = true, false, 0, 0
+}
 
-// expireContact mirrors liveness.Tracker.dropSilentWitnesses.
+// mayVouch mirrors replica.Replica.mayVouchFor.
+func (s system) mayVouch(id, restarted int) bool {
+	return !s.nodes[id].isBehind || s.nodes[id].contacts.contains(restarted) || !s.hasRule(vouchOnlyIfCurrent)
+}
+
+// expireContact mirrors liveness.Tracker.separateSilentContacts.
 func (s system) expireContact(id, silentPeer int, steps *stepList) {
 	n := &s.nodes[id]
 	n.hasRunSeparately = n.hasRunSeparately || id+silentPeer == faultyNode+laggingNode
-	if s.hasRule(dropSilentWitness) {
-		n.witnesses &^= 1 << silentPeer
+	if s.hasRule(dropSilentContact) {
+		n.contacts &^= 1 << silentPeer
 	}
 	steps.AddFault(s.state, "node %d runs without node %d for the contact timeout", id, silentPeer)
 }
 
-// queryLog mirrors replica.Replica.updateConfirmation.
+// queryLog mirrors replica.Replica.updateConfirmation and tickResynchronization.
 func (s system) queryLog(id, peer int, steps *stepList) {
 	n := &s.nodes[id]
 	if n.isConfirmed {
+		if s.nodes[peer].isConfirmed && n.lastIndex >= s.nodes[peer].lastIndex {
+			n.isBehind = false
+			steps.Add(s.state, "node %d has reached the log of node %d", id, peer)
+		}
 		return
 	}
 	if s.isEmptied {
 		n.requiredIndex = 0 // The report of an abandoned voter is discarded.
 	}
-	if n.responders |= 1 << peer; n.witnesses.contains(peer) {
+	if n.responders |= 1 << peer; n.contacts.contains(peer) && s.mayVouch(peer, id) {
 		n.responders = getPeers(id)
 	}
 	n.requiredIndex = max(n.requiredIndex, s.nodes[peer].lastIndex)
@@ -135,7 +157,7 @@ func (s system) serveRequests(leaderID, followerID int, steps *stepList) {
 		return
 	}
 	s.isCommitLost = leader.lastIndex < s.acknowledgedIndex
-	follower.lastIndex = leader.lastIndex
+	follower.lastIndex, leader.isBehind = leader.lastIndex, false
 	steps.Add(s.state, "node %d serves a read with node %d", leaderID, followerID)
 	if !s.isCommitLost && s.acknowledgedIndex < s.commitCount && getThirdNode(leaderID, followerID) == laggingNode {
 		s.acknowledgedIndex++
@@ -152,12 +174,13 @@ func (s system) listDiskFaults(steps *stepList) {
 	s.diskCopy = n.disk
 	steps.AddFault(s.state, "the disk is copied")
 
-	s.hasFailed, s.diskCopy, *n = true, disk{}, node{disk: older}
+	// A disk fault ends intactCounts as a power loss does.
+	s.hasFailed, s.hasLostPower, s.diskCopy, *n = true, true, disk{}, node{disk: older, isConfirmed: !s.hasRule(checkLastBatch)}
 	if !s.resemblesPowerLoss() {
 		steps.AddFault(s.state, "the disk is rolled back without evidence")
 	}
-	if s.hasRule(dropWitnessesOfSuspectLog) {
-		n.witnesses = 0
+	if s.hasRule(dropContactsOfSuspectLog) {
+		n.contacts = 0
 	}
 	steps.AddFault(s.state, "the log is damaged, truncated or restored from a copy of its files")
 	s.isEmptied, *n = true, node{}

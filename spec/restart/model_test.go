@@ -16,13 +16,17 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		name     string
 		violated search.Property
 	}{
-		dropSilentWitness:         {"dropSilentWitness", commitIsKept},
-		dropWitnessesOfSuspectLog: {"dropWitnessesOfSuspectLog", commitIsKept},
-		addWitnessOnlyIfConfirmed: {"addWitnessOnlyIfConfirmed", commitIsKept},
-		queryWitness:              {"queryWitness", commitIsKept},
-		queryAllVoters:            {"queryAllVoters", commitIsKept},
-		reachLongestLog:           {"reachLongestLog", commitIsKept},
-		skipAbandonedVoter:        {"skipAbandonedVoter", search.Progress},
+		dropSilentContact:        {"dropSilentContact", commitIsKept},
+		dropContactsOfSuspectLog: {"dropContactsOfSuspectLog", commitIsKept},
+		addContactOnlyIfCurrent:  {"addContactOnlyIfCurrent", commitIsKept},
+		queryLastContact:         {"queryLastContact", commitIsKept},
+		acceptProofOfContinuity:  {"acceptProofOfContinuity", intactCounts},
+		checkLastBatch:           {"checkLastBatch", commitIsKept},
+		keepUnconfirmedMark:      {"keepUnconfirmedMark", commitIsKept},
+		vouchOnlyIfCurrent:       {"vouchOnlyIfCurrent", commitIsKept},
+		queryAllVoters:           {"queryAllVoters", commitIsKept},
+		reachLongestLog:          {"reachLongestLog", commitIsKept},
+		skipAbandonedVoter:       {"skipAbandonedVoter", search.Progress},
 	}
 	for omitted := noRule + 1; omitted < ruleCount; omitted++ {
 		t.Run(tests[omitted].name, func(t *testing.T) {

@@ -7,12 +7,16 @@ const (
 	noRule rule = iota
 
 	// Node.
-	dropSilentWitness
-	dropWitnessesOfSuspectLog
-	addWitnessOnlyIfConfirmed
+	acceptProofOfContinuity
+	checkLastBatch
+	keepUnconfirmedMark
+	dropSilentContact
+	dropContactsOfSuspectLog
+	addContactOnlyIfCurrent
 
 	// Replica.
-	queryWitness
+	queryLastContact
+	vouchOnlyIfCurrent
 	queryAllVoters
 	reachLongestLog
 	skipAbandonedVoter

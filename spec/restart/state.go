@@ -22,7 +22,7 @@ func getThirdNode(first, second int) int { return nodeCount - first - second }
 // disk is the state that survives a restart.
 type disk struct {
 	lastIndex uint8
-	witnesses nodeSet
+	contacts  nodeSet
 	// hasRunSeparately is a history variable of faultyNode and laggingNode: the node has
 	// run without the other for the contact timeout since their last heartbeat.
 	hasRunSeparately bool
@@ -30,7 +30,11 @@ type disk struct {
 
 type node struct {
 	disk
-	isRunning, isConfirmed bool
+	isRunning bool
+	// isConfirmed outlives a stop that leaves proof of continuity.
+	isConfirmed bool
+	// isBehind is set from a start until the log has reached that of a confirmed peer.
+	isBehind bool
 	// responders have reported their logs, of which the longest ends at requiredIndex.
 	responders    nodeSet
 	requiredIndex uint8
@@ -42,4 +46,5 @@ type state struct {
 	// diskCopy is an earlier disk of faultyNode.
 	diskCopy                           disk
 	hasFailed, isEmptied, isCommitLost bool
+	hasLostPower                       bool
 }
