@@ -62,9 +62,7 @@ func (n *Node) Close() error {
 	if n.log == nil {
 		return nil
 	}
-	if err := n.log.RecordCleanStop(); err != nil {
-		n.config.Logger.Warn("could not record the clean stop of the log", "error", err)
-	}
+	n.RecordCleanStop()
 	return n.log.Close()
 }
 

@@ -74,52 +74,81 @@ func (n *Node) restore() error {
 		}
 		return codec.Decode(record, &latest)
 	})
-	var end raftlog.Position
-	if err == nil {
-		// Finish appends records, which are not durable until the first SyncLog.
-		end = n.log.GetEndPosition()
-		err = loader.Finish()
+	if err != nil {
+		return convertReplayError(err)
 	}
-	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrMissingEntries) {
-		return fmt.Errorf("%w: %w", ErrDataLoss, err)
-	} else if err != nil {
-		return err
-	}
-	stored := &n.control.identity
+	stored, end := &n.control.identity, n.log.GetEndPosition()
 	if end < stored.logPosition || latest.generation > stored.generation {
 		return fmt.Errorf("%w: the log ends at position %d and follows checkpoint %d, but the store has checkpoint %d at position %d",
 			ErrDataLoss, end, latest.generation, stored.generation, stored.logPosition)
 	}
 	n.run.LogPosition = uint64(end)
 	n.durablePosition.Store(uint64(end))
-	n.control.checkpointer.durableGeneration = stored.generation
-	if err := n.startLiveness(&latest); err != nil {
+	n.control.checkpointer.durableGeneration, n.control.checkpointer.startPosition = stored.generation, stored.truncationPosition
+	if err := n.startLogRun(loader, &latest); err != nil {
 		return err
 	}
-	n.control.checkpointer.startPosition = stored.truncationPosition
-	n.control.writeIdentity()
-	if err := n.config.Store.Flush(); err != nil {
-		return err
+	for _, s := range n.shards {
+		s.host.SetDiscontinuity(loader.HasDiscontinuity())
 	}
-	return n.log.StartRun()
-}
-
-// startLiveness durably drops the witnesses of a log that shows signs of lost
-// records, so that each replica needs the log reports of all other voters.
-func (n *Node) startLiveness(latest *nodeRecord) error {
-	isDamaged, isCopy := n.log.IsDamaged(), n.log.IsCopyOf(latest.segmentFile)
-	if isDamaged || isCopy {
-		n.config.Logger.Warn("the log may lack acknowledged records; each replica waits for all other voters", "is_damaged", isDamaged, "is_copy", isCopy)
-		latest.liveness.Witnesses, latest.segmentFile = nil, n.log.GetSegmentFile()
-		n.log.Append(codec.Append(nil, latest))
-		if err := n.SyncLog(); err != nil {
-			return err
-		}
-		if err := n.log.ClearDamage(); err != nil {
-			return err
-		}
+	if err := loader.Finish(); err != nil {
+		return convertReplayError(err)
 	}
 	n.liveness.Start(n.run, &latest.liveness)
 	n.liveness.SetDirectory(n.GetDirectory())
-	return nil
+	n.control.writeIdentity()
+	return n.config.Store.Flush()
+}
+
+func convertReplayError(err error) error {
+	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrMissingEntries) {
+		return fmt.Errorf("%w: %w", ErrDataLoss, err)
+	}
+	return err
+}
+
+// startLogRun decides from the log's evidence when the replicas count, and makes that
+// decision durable before the new run replaces the evidence.
+func (n *Node) startLogRun(loader *replica.Loader, latest *nodeRecord) error {
+	continuity := n.log.GetContinuity()
+	isDamaged, isCopy, isChanged := n.log.IsDamaged(), n.log.IsCopyOf(latest.segmentFile), continuity == raftlog.ContinuityBroken
+	isSuspect := isDamaged || isCopy || isChanged
+	if isSuspect || (n.run.Incarnation > 1 && continuity != raftlog.ContinuityProven) {
+		if !isSuspect {
+			n.config.Logger.Info("the log has no proof of continuity, as after a power loss; each replica waits for its last contact or for all other voters")
+		}
+		loader.MarkDiscontinuity(n.control.session)
+		if err := n.config.Store.Flush(); err != nil {
+			return err
+		}
+	}
+	if isSuspect {
+		n.config.Logger.Warn("the log may lack acknowledged records; each replica waits for all other voters", "is_damaged", isDamaged, "is_copy", isCopy, "is_changed", isChanged)
+		if err := n.dropContacts(latest); err != nil {
+			return err
+		}
+	}
+	err := n.log.StartRun()
+	if errors.Is(err, raftlog.ErrNoSharedMemory) {
+		n.config.Logger.Warn("a restart after a crash of this process will count as one after a power loss", "error", err)
+		return nil
+	}
+	return err
+}
+
+// RecordCleanStop ends the log's writes, and leaves proof of continuity that outlives a reboot. Close calls it.
+func (n *Node) RecordCleanStop() {
+	if err := n.log.RecordCleanStop(); err != nil {
+		n.config.Logger.Warn("could not record the clean stop of the log", "error", err)
+	}
+}
+
+// dropContacts makes each unconfirmed replica need the log reports of all other voters.
+func (n *Node) dropContacts(latest *nodeRecord) error {
+	latest.liveness.Contacts, latest.liveness.Separations, latest.segmentFile = nil, nil, n.log.GetSegmentFile()
+	n.log.Append(codec.Append(nil, latest))
+	if err := n.SyncLog(); err != nil {
+		return err
+	}
+	return n.log.ClearDamage()
 }

@@ -42,6 +42,14 @@ type testNode struct {
 	isInboundBlocked, isOutboundBlocked bool
 }
 
+// storedState is a State as the node's log record has it.
+type storedState State
+
+func (s *storedState) Code(c *codec.Codec) {
+	(*State)(s).Code(c)
+	(*State)(s).CodeSeparations(c)
+}
+
 type testDisk struct {
 	state       []byte
 	incarnation uint32
@@ -94,7 +102,7 @@ func (c *testCluster) restartNode(n *testNode) {
 		n.CountReplica(peer.id, 1)
 	}
 	var state State
-	testcheck.RequireNoError(c.t, codec.Decode(n.disk.state, &state))
+	testcheck.RequireNoError(c.t, codec.Decode(n.disk.state, (*storedState)(&state)))
 	n.unsyncedState = nil
 	n.disk.incarnation++
 	n.Start(wire.Run{Incarnation: n.disk.incarnation, ID: uint64(c.now) + uint64(n.id), LogPosition: n.disk.logPosition}, &state)
@@ -107,7 +115,7 @@ func (c *testCluster) runStep() {
 	c.messages = nil
 	for _, n := range c.nodes {
 		if state := n.unsyncedState; state != nil && !n.isDiskStalled {
-			n.unsyncedState, n.disk.state = nil, codec.Append(nil, state)
+			n.unsyncedState, n.disk.state = nil, codec.Append(nil, (*storedState)(state))
 			n.disk.logPosition++
 			n.ConfirmDurable(state, c.now)
 		}

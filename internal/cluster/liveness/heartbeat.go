@@ -72,9 +72,9 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.followWallClocks(now, slewPerHeartbeat)
 		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
 		changed = t.sendHeartbeats(now)
-		t.dropSilentWitnesses(now)
 		t.expireQuarantineNotices(now)
 		t.expirePreparations(now)
+		t.separateSilentContacts(now)
 		t.isolated.Store(t.detectIsolation(now))
 	}
 	due := t.nextHeartbeatAt
@@ -231,7 +231,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	if !t.synchronized.Load() {
 		t.followWallClocks(now, 0)
 	}
-	t.addWitness(p)
+	t.addContact(p)
 	changed := p.suspected.Swap(false)
 	changed = !p.verified.Swap(true) || changed
 	if previous := t.GetSupport(from); reply.Epoch != 0 && reply.SentAt+leaseDuration > previous.Expiry {

@@ -14,8 +14,9 @@ type State struct {
 	// Ceiling is above every ceiling that the node granted or used.
 	Ceiling hlc.Timestamp
 	Peers   []PeerRun
-	// Witnesses are the peers that may vouch for the node after a restart.
-	Witnesses []kv.NodeID
+	// Contacts may vouch for the node after a restart, except for the groups of Separations.
+	Contacts    []kv.NodeID
+	Separations []Separation
 }
 
 // PeerRun is the latest known run of a peer.
@@ -24,7 +25,7 @@ type PeerRun struct {
 	Run  wire.Run
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value, for all fields but Separations.
 func (s *State) Code(c *codec.Codec) {
 	codec.Fixed(c, &s.Ceiling)
 	codec.Slice(c, &s.Peers, func(p *PeerRun, c *codec.Codec) {
@@ -33,7 +34,17 @@ func (s *State) Code(c *codec.Codec) {
 	})
 	// A log record of the first format ends here.
 	if !c.IsDecoding() || len(c.Buffer()) > 0 {
-		codec.UintSlice(c, &s.Witnesses)
+		codec.UintSlice(c, &s.Contacts)
+	}
+}
+
+// CodeSeparations is for the end of a log record, because earlier formats lack the field.
+func (s *State) CodeSeparations(c *codec.Codec) {
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		codec.Slice(c, &s.Separations, func(separation *Separation, c *codec.Codec) {
+			codec.Uint(c, &separation.Contact)
+			codec.Uint(c, &separation.Third)
+		})
 	}
 }
 
@@ -56,8 +67,11 @@ func (t *Tracker) GetState() *State {
 		if run := p.getRun(); run.ID != 0 {
 			state.Peers = append(state.Peers, PeerRun{Node: p.id, Run: run})
 		}
-		if p.isWitness {
-			state.Witnesses = append(state.Witnesses, p.id)
+		if p.isContact {
+			state.Contacts = append(state.Contacts, p.id)
+		}
+		for _, third := range p.thirdNodes {
+			state.Separations = append(state.Separations, Separation{Contact: p.id, Third: third})
 		}
 	}
 	return state

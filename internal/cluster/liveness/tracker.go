@@ -58,7 +58,7 @@ type Config struct {
 	// OnChange reports that an epoch, or the suspicion of a peer, has changed.
 	OnChange func()
 	// OnRollback reports a peer's proof that this node's disk was rolled back.
-	OnRollback func(witness kv.NodeID, seen wire.Run)
+	OnRollback func(peer kv.NodeID, seen wire.Run)
 }
 
 type peer struct {
@@ -80,7 +80,7 @@ type peer struct {
 
 	exchange // control loop only
 	acceptedRun
-	witnessState
+	contactState
 	abandonment
 	quarantineNotice
 }
@@ -100,7 +100,9 @@ type Tracker struct {
 
 	lag ownLag
 
-	unconfirmedReplicaCount atomic.Int32
+	// initialState is the argument of Start, which nobody modifies.
+	initialState           *State
+	restartingReplicaCount atomic.Int32
 
 	schedule // control loop only
 }
@@ -120,7 +122,7 @@ func (t *Tracker) Start(run wire.Run, persisted *State) {
 		t.getOrCreatePeer(known.Node).acceptRun(known.Run)
 	}
 	t.markRunsDurable(persisted)
-	t.restoreWitnesses(persisted)
+	t.restoreContacts(persisted)
 }
 
 func (t *Tracker) getOrCreatePeer(id kv.NodeID) *peer {

@@ -3,6 +3,8 @@ package liveness
 import (
 	"testing"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 func TestPromiseOutlastsTheLeaseAndEndsAboveItsCeiling(t *testing.T) {
@@ -95,28 +97,31 @@ func TestClusterTimeFollowsOnlyTheSlowestWallClock(t *testing.T) {
 	c.runUntil(time.Second, hasJumped)
 }
 
-func TestWitnessIsDroppedOnlyIfTheThirdZoneStillResponds(t *testing.T) {
+func TestContactEndsOnlyForGroupsWhoseThirdVoterStillResponds(t *testing.T) {
 	for _, isThirdZoneDown := range []bool{false, true} {
 		c, n, second, third := startTestCluster(t)
 		second.setIsolated(true)
 		third.setIsolated(isThirdZoneDown)
 		c.runFor(2 * contactTimeout)
 		c.restartNode(n)
-		requireEqual(t, "second_was_witness", n.WasWitness(second.id), isThirdZoneDown)
-		requireEqual(t, "third_was_witness", n.WasWitness(third.id), true)
+		voters := c.directory.Groups[0].Replicas
+		requireEqual(t, "second_was_last_contact", n.WasLastContact(second.id, voters), isThirdZoneDown)
+		requireEqual(t, "third_was_last_contact", n.WasLastContact(third.id, voters), true)
+		otherVoters := []kv.ReplicaID{kv.MakeReplicaID(n.id, 1), kv.MakeReplicaID(second.id, 1), kv.MakeReplicaID(third.id+1, 1)}
+		requireEqual(t, "second_was_last_contact in another group", n.WasLastContact(second.id, otherVoters), true)
 	}
 }
 
-func TestUnconfirmedReplicaPreventsNewWitnesses(t *testing.T) {
+func TestRestartingReplicaPreventsNewContacts(t *testing.T) {
 	for unconfirmedCount := range int32(2) {
 		c, n, peer, _ := startTestCluster(t)
 		peer.setIsolated(true)
 		c.runFor(2 * contactTimeout)
-		n.CountUnconfirmedReplica(unconfirmedCount)
+		n.CountRestartingReplica(unconfirmedCount)
 		peer.setIsolated(false)
 		c.runFor(time.Second)
 		c.restartNode(n)
-		requireEqual(t, "was_witness", n.WasWitness(peer.id), unconfirmedCount == 0)
+		requireEqual(t, "was_last_contact", n.WasLastContact(peer.id, c.directory.Groups[0].Replicas), unconfirmedCount == 0)
 	}
 }
 

@@ -20,7 +20,7 @@ type deadNodeWait struct {
 }
 
 // abandonDeadNodes is the operator of a healed cluster in which a replica that restarted
-// without a witness waits for a node whose machine or disk is gone.
+// without a last contact waits for a node whose machine or disk is gone.
 func (r *run) abandonDeadNodes() (waits []deadNodeWait, err error) {
 	c := r.cluster
 	var deadNodes []kv.NodeID

@@ -29,7 +29,7 @@ const (
 	CrashPowerLoss CrashMode = "power_loss"
 	// CrashTornWrite is a power loss that keeps random sectors of the sync in progress.
 	CrashTornWrite CrashMode = "torn_write"
-	// CrashProcess keeps every write and resets the connections, as SIGKILL does.
+	// CrashProcess keeps every write and the shared memory, and resets the connections, as SIGKILL does.
 	CrashProcess CrashMode = "process"
 )
 
@@ -39,18 +39,24 @@ type Disk struct {
 	// nodeID is zero while the disk is empty.
 	nodeID     kv.NodeID
 	store, log *vfs.MemFS
-	// fileID stands for the inode numbers of the files.
-	fileID uint64
+	// fileID stands for the inode numbers of the files. changeTime stands for their change
+	// times, but only a change from outside the node alters it.
+	fileID     uint64
+	changeTime int64
 }
 
 func newDisk() Disk { return Disk{store: vfs.NewCrashableMem(), log: vfs.NewCrashableMem(), fileID: 1} }
 
 func (d Disk) cloneSynced() Disk {
-	return Disk{d.nodeID, d.store.CrashClone(vfs.CrashCloneCfg{}), d.log.CrashClone(vfs.CrashCloneCfg{}), d.fileID}
+	d.store, d.log = d.store.CrashClone(vfs.CrashCloneCfg{}), d.log.CrashClone(vfs.CrashCloneCfg{})
+	return d
 }
 
 // WithStoreOf returns a disk with the log of d and the store of other.
-func (d Disk) WithStoreOf(other Disk) Disk { return Disk{d.nodeID, other.store, d.log, d.fileID} }
+func (d Disk) WithStoreOf(other Disk) Disk {
+	d.store = other.store
+	return d
+}
 
 // captureDisk returns the disk as a crash leaves it. CrashClone samples in map
 // order, so it is used only to keep all or none of the unsynced writes.

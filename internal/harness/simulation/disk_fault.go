@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// separationPeriod exceeds the time after which a node has durably dropped a silent
-// witness. A volume snapshot from before that is what a power loss of all nodes leaves.
+// separationPeriod exceeds the time after which a node is durably separated from a silent
+// contact. A volume snapshot from before that is what a power loss of all nodes leaves.
 const separationPeriod = 700 * time.Millisecond
 
 // DiskFault is a way in which a disk loses synced records, without necessarily showing it.
@@ -21,9 +21,11 @@ const (
 	// DiskFileRestore replaces the files with copies, and DiskVolumeRestore the whole file system.
 	DiskFileRestore   DiskFault = "file_restore"
 	DiskVolumeRestore DiskFault = "volume_restore"
+	// DiskFileOverwrite writes the contents of copies into the existing files.
+	DiskFileOverwrite DiskFault = "file_overwrite"
 )
 
-// InjectDiskFault crashes the node. It then restores older, or damages the batch of
+// InjectDiskFault cuts the power if the node is running. It then restores older, or damages the batch of
 // the log that precedes laterBatchCount others.
 func (h *Host) InjectDiskFault(kind DiskFault, older Disk, laterBatchCount int) {
 	h.Crash(CrashPowerLoss)
@@ -32,6 +34,9 @@ func (h *Host) InjectDiskFault(kind DiskFault, older Disk, laterBatchCount int) 
 		h.damageLog(kind, laterBatchCount)
 	case DiskFileRestore:
 		older.fileID = h.cluster.random.Uint64()
+		h.RestoreDisk(older)
+	case DiskFileOverwrite:
+		older.changeTime = h.disk.changeTime + 1
 		h.RestoreDisk(older)
 	case DiskVolumeRestore:
 		h.RestoreDisk(older)
@@ -51,25 +56,42 @@ func (r *run) executeDiskFaultRound() error {
 	sampleDelay := func() time.Duration { return i.random.sampleDuration(time.Millisecond, 1500*time.Millisecond) }
 
 	lagAt, copyAt := sampleDelay(), sampleDelay()
-	if kind == DiskVolumeRestore {
+	// A rollback leaves evidence in shared memory, or in the record of a clean stop unless the
+	// whole volume returns to it. Without evidence, it must not equal a power loss of all nodes.
+	keepsMemory := i.random.sampleChance(0.4)
+	isCopiedAfterStop := i.random.sampleChance(0.3) && (keepsMemory || kind != DiskVolumeRestore)
+	if !keepsMemory && (kind == DiskVolumeRestore || (kind == DiskFileOverwrite && !isCopiedAfterStop)) {
 		copyAt += lagAt + separationPeriod
 	}
 	faultAt := max(lagAt, copyAt) + sampleDelay()
 	var older Disk
 	var ends []func()
 	c.Schedule(lagAt, func() { ends = append(ends, i.startZoneAbsence(zones[laggingIndex])) })
-	c.Schedule(copyAt, func() { older = faulty.CopyDisk() })
+	c.Schedule(copyAt, func() {
+		if isCopiedAfterStop {
+			defer i.startFault("clean_stop", fault{func(*injector) func() { faulty.Stop(); return faulty.Restart }, true})()
+		}
+		older = faulty.CopyDisk()
+	})
 	c.Schedule(faultAt, func() {
 		if i.random.sampleChance(0.85) {
 			ends = append(ends, i.startZoneAbsence(zones[1-laggingIndex]))
 		}
 		ends = append(ends, i.startFault(string(kind), fault{func(*injector) func() {
+			if keepsMemory {
+				sampleElement(i.random, faulty.Stop, func() { faulty.Crash(CrashProcess) })()
+			}
 			faulty.InjectDiskFault(kind, older, sampleElement(i.random, 0, 0, i.random.sampleInteger(1, 30)))
 			return faulty.Restart
 		}, true}))
 		if i.random.sampleChance(0.3) {
 			ends = append(ends, func() {
-				i.startFault("repeated_restart", fault{func(*injector) func() { faulty.Crash(i.sampleCrashMode()); return faulty.Restart }, true})()
+				i.startFault("repeated_restart", fault{func(*injector) func() {
+					if faulty.process != nil { // A reboot before the first start could erase the evidence.
+						i.stopHost(faulty)
+					}
+					return faulty.Restart
+				}, true})()
 			})
 		}
 		i.random.Shuffle(len(ends), func(left, right int) { ends[left], ends[right] = ends[right], ends[left] })
@@ -101,7 +123,7 @@ func (i *injector) startZoneAbsence(zone string) (end func()) {
 		case 1:
 			return applyToHosts(hosts, (*Host).Pause, (*Host).Resume)
 		default:
-			return applyToHosts(hosts, func(host *Host) { host.Crash(i.sampleCrashMode()) }, (*Host).Restart)
+			return applyToHosts(hosts, i.stopHost, (*Host).Restart)
 		}
 	}, true})
 }

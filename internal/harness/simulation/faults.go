@@ -133,6 +133,17 @@ func (i *injector) sampleCrashMode() CrashMode {
 	return sampleElement(i.random, CrashPowerLoss, CrashTornWrite, CrashProcess)
 }
 
+// stopHost crashes the node or stops it cleanly, with or without a reboot.
+func (i *injector) stopHost(host *Host) {
+	if !i.random.sampleChance(0.25) {
+		host.Crash(i.sampleCrashMode())
+		return
+	}
+	if host.Stop(); i.random.sampleChance(0.5) {
+		host.Reboot()
+	}
+}
+
 func restartHosts(hosts []*Host) {
 	for _, host := range hosts {
 		host.ArmCrash(0, "")
@@ -161,7 +172,7 @@ func (i *injector) startCrash() func() {
 		if i.random.sampleChance(0.3) {
 			host.FlushStore()
 		}
-		host.Crash(i.sampleCrashMode())
+		i.stopHost(host)
 	}, (*Host).Restart)
 }
 

@@ -30,6 +30,9 @@ type Host struct {
 	address   string
 	clockRate float64
 	disk      Disk
+	memory    sharedMemory
+	// originalDisk is set from MoveDisk until the node has accepted a copy.
+	originalDisk *Disk
 	// diskGate is closed while the disk is stalled.
 	diskGate gate
 	// process is nil while the host is down or joining.
@@ -91,7 +94,8 @@ func (h *Host) Crash(mode CrashMode) {
 	h.disk = p.captureDisk(mode)
 	h.process, p.stopped = nil, true
 	p.disconnectClients()
-	if mode == CrashProcess {
+	if h.memory = nil; mode == CrashProcess {
+		h.memory = p.memory.clone()
 		h.cluster.Network.resetConnections(h)
 	}
 	h.cluster.Schedule(0, h.releaseProcesses)

@@ -35,6 +35,7 @@ type process struct {
 	store   *mvcc.Store
 	node    *node.Node
 	disk    Disk
+	memory  sharedMemory
 	// monotonicOrigin differs in each process, as it does after a reboot.
 	monotonicOrigin time.Duration
 	loops           []eventLoop
@@ -70,18 +71,21 @@ func (h *Host) startProcess(admitted *directory.Directory) {
 	if admitted != nil {
 		c.storeIDs[h.GetID()] = admitted.FindNode(h.GetID()).StoreID
 	}
-	p := &process{cluster: c, host: h, disk: h.disk}
+	p := &process{cluster: c, host: h, disk: h.disk, memory: h.memory.clone()}
 	p.monotonicOrigin = c.random.sampleDuration(time.Millisecond, time.Hour) - p.ReadMonotonic()
 	p.syncTask = c.newTask(p.runLogSyncs)
 	p.loops = make([]eventLoop, c.config.ShardCount+1)
 	h.process, h.unreleased = p, append(h.unreleased, p)
 	p.execute(func() {
 		switch err := p.openNode(admitted); {
+		case errors.Is(err, raftlog.ErrIncompleteCopy) && h.originalDisk != nil:
+			h.repeatDiskMove()
 		case errors.Is(err, node.ErrDataLoss), errors.Is(err, node.ErrDecommissioned):
 			h.handleDataLoss(err)
 		case err != nil:
 			c.recordFailure("start %v: %w", h, err)
 		default:
+			h.originalDisk = nil
 			for loop := range p.node.CountLoops() {
 				p.loops[loop].nextRun = maxDuration
 				p.WakeLoop(loop)
@@ -106,8 +110,10 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 	}
 	logOptions := raftlog.Options{
 		Directory: logDirectory, FS: logFS{p.disk.log, p}, SegmentBytes: c.config.SegmentBytes, RunInBackground: p.RunInBackground,
-		RunLater:   func(task func()) { p.scheduleAfterDisk(raftlog.EndMarkerDelay, task) },
-		ReadFileID: func(string) uint64 { return p.disk.fileID },
+		RunLater:       func(task func()) { p.scheduleAfterDisk(raftlog.EndMarkerDelay, task) },
+		ReadFileID:     func(string) uint64 { return p.disk.fileID },
+		ReadChangeTime: func(string) int64 { return p.disk.changeTime },
+		SharedMemory:   p.memory,
 	}
 	p.node, err = node.Open(node.Config{
 		Environment:        p,

@@ -83,6 +83,11 @@ func (r *run) executePhases() error {
 			return fmt.Errorf("disk_fault=%s: %w", r.scenario.diskFault, err)
 		}
 	}
+	if r.scenario.movesDisks {
+		if err := r.executeDiskMoveRound(); err != nil {
+			return fmt.Errorf("disk move: %w", err)
+		}
+	}
 	if r.scenario.checksZoneOutage {
 		if err := r.checkZoneOutage(); err != nil {
 			return fmt.Errorf("zone outage: %w", err)

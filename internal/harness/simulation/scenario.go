@@ -23,6 +23,8 @@ type scenario struct {
 	skewsAllClocks  bool
 	// diskFault, if not empty, adds a round in which one disk fails while its peers are away.
 	diskFault DiskFault
+	// movesDisks adds a round in which all nodes move to copies that a tool made in two passes.
+	movesDisks bool
 	// checksZoneOutage adds a final test that two zones serve every range.
 	checksZoneOutage bool
 
@@ -93,6 +95,10 @@ func generateScenario(seed uint64) *scenario {
 	if s.diskFault == "" && r.sampleChance(0.2) {
 		s.diskFault = DiskZeroing
 	}
+	if s.diskFault == "" && r.sampleChance(0.4) {
+		s.diskFault = DiskFileOverwrite
+	}
+	s.movesDisks = r.sampleChance(0.15)
 	return s
 }
 

@@ -31,8 +31,12 @@ type LogReport struct {
 	// Voters includes the outgoing voters of the configuration at AppliedIndex.
 	AppliedIndex uint64
 	Voters       []kv.ReplicaID
-	// HasLeader is set if the replica leads, or follows a live leader.
+	// HasLeader is set if the replica holds the lease, or follows a live leader.
 	HasLeader bool
+	// IsConfirmed is set if the replica is known to have forgotten nothing.
+	IsConfirmed bool
+	// MayVouch is set unless the replica may have been down while the restarted one committed entries.
+	MayVouch bool
 }
 
 func (*LogReport) GetKind() Kind { return KindLogReport }
@@ -44,4 +48,6 @@ func (m *LogReport) Code(c *codec.Codec) {
 	}
 	codec.UintSlice(c, &m.Voters)
 	c.Bool(&m.HasLeader)
+	c.Bool(&m.IsConfirmed)
+	c.Bool(&m.MayVouch)
 }

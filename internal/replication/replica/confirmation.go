@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,10 +11,10 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// A restarted replica cannot tell whether its disk has lost entries or votes. Each
-// majority that it was part of includes another voter, so it asks those for their
-// terms and the ends of their logs. An unreachable voter may be left out only if a
-// reachable one was in contact with the node until it stopped, or if its data is lost.
+// Without proof of continuity (continuity.go), a restarted replica cannot tell whether its
+// disk has lost entries or votes. Each majority that it was part of includes another voter,
+// so it asks those for their terms and the ends of their logs. A silent voter may be left
+// out only if its data is lost, or if the other was the node's last contact and vouches for it.
 //
 //  1. Without the required reports, the replica processes no Raft message.
 //  2. With them, it follows a leader of the highest reported term or a later one, and
@@ -25,6 +26,8 @@ const (
 	// logReportLifetime is how long a voter that has responded is not queried again.
 	// Its log may lose unsynced entries, and its configuration may change.
 	logReportLifetime = time.Second
+	// logQueryTimeout is how long a voter on a live node may ignore queries before it counts as silent.
+	logQueryTimeout = time.Second
 	// skipUnknownTerms skips a random number of terms within these bounds.
 	minSkippedTermCount, maxSkippedTermCount = 1 << 10, 1 << 20
 )
@@ -43,42 +46,53 @@ type logReport struct {
 	end        logEnd
 	receivedAt time.Duration
 	// isEmpty is set if the voter was never created, or has been removed.
-	isEmpty   bool
-	hasLeader bool
+	isEmpty                          bool
+	hasLeader, isConfirmed, mayVouch bool
 }
 
 type confirmation struct {
 	nextQueryAt time.Duration
 	reports     map[kv.ReplicaID]logReport
+	// queriedAt has the time of each reachable voter's oldest query without a response.
+	queriedAt map[kv.ReplicaID]time.Duration
 	// voters is the latest known configuration, which was applied at votersIndex.
 	voters      []kv.ReplicaID
 	votersIndex uint64
-	// isCounted is set once the replica keeps its node from gaining witnesses.
+	// isCounted is set once the replica keeps its node from gaining contacts.
 	isCounted       bool
 	hasSkippedTerms bool
 }
 
-// startConfirmation also covers a new replica, because a rolled-back node creates one
-// a second time, under the ID with which it has voted and acknowledged before.
 func (r *Replica) startConfirmation() {
-	if r.context.Incarnation > 1 && !r.isContradicted {
-		r.confirmation = &confirmation{reports: map[kv.ReplicaID]logReport{}, voters: r.listAllVoters(), votersIndex: r.appliedIndex}
+	switch {
+	case r.isContradicted:
+	case r.isMarkedUnconfirmed:
+		r.confirmation = &confirmation{
+			reports: map[kv.ReplicaID]logReport{}, queriedAt: map[kv.ReplicaID]time.Duration{}, voters: r.listAllVoters(), votersIndex: r.appliedIndex,
+		}
 		r.countUnconfirmed()
+	case r.context.Incarnation > 1 && r.isInitialized():
+		r.startResynchronization()
 	}
 }
 
-// countUnconfirmed skips a replica without a snapshot, for which no witness vouches.
+// countUnconfirmed skips a replica without a snapshot, for which no contact vouches.
 func (r *Replica) countUnconfirmed() {
 	if c := r.confirmation; c != nil && !c.isCounted && r.isInitialized() {
 		c.isCounted = true
-		r.context.Liveness.CountUnconfirmedReplica(1)
+		r.context.Liveness.CountRestartingReplica(1)
 	}
 }
 
+// endConfirmation is also for a replica that is removed or contradicted.
 func (r *Replica) endConfirmation() {
 	if r.confirmation != nil && r.confirmation.isCounted {
-		r.context.Liveness.CountUnconfirmedReplica(-1)
+		r.context.Liveness.CountRestartingReplica(-1)
 	}
+	if r.isMarkedUnconfirmed {
+		r.scheduleUnmarking()
+	}
+	r.endResynchronization()
 	r.confirmation = nil
 }
 
@@ -131,14 +145,30 @@ func (r *Replica) listVotersInOtherZones() []kv.ReplicaID {
 
 func (r *Replica) listRequiredVoters() []kv.ReplicaID {
 	d, liveness, voters := r.context.Directory, r.context.Liveness, r.listVotersInOtherZones()
-	hasWitness := r.isInitialized() && slices.ContainsFunc(voters, func(id kv.ReplicaID) bool {
-		return r.isReachablePeer(id) && liveness.WasWitness(id.Node()) && !r.confirmation.reports[id].isEmpty
+	hasVoucher := r.isInitialized() && slices.ContainsFunc(voters, func(id kv.ReplicaID) bool {
+		return r.confirmation.reports[id].mayVouch && !r.isSilent(id) && r.wasLastContact(id.Node())
 	})
 	return slices.DeleteFunc(voters, func(id kv.ReplicaID) bool {
 		node := d.FindNode(id.Node())
 		isLost := liveness.IsAbandoned(id.Node(), r.context.Now) || (node != nil && node.IsQuarantined)
-		return liveness.IsSuspected(id.Node()) && (hasWitness || isLost)
+		return r.isSilent(id) && (hasVoucher || isLost)
 	})
+}
+
+// isSilent also holds for a voter whose shard is stalled, although its node responds to heartbeats.
+func (r *Replica) isSilent(voter kv.ReplicaID) bool {
+	queriedAt, isQueried := r.confirmation.queriedAt[voter]
+	return r.context.Liveness.IsSuspected(voter.Node()) || (isQueried && r.context.Now-queriedAt >= logQueryTimeout)
+}
+
+func (r *Replica) wasLastContact(node kv.NodeID) bool {
+	return r.context.Liveness.WasLastContact(node, r.listAllVoters())
+}
+
+// mayVouchFor reports whether the group can have committed entries only while this replica
+// was running, or in contact with restarted, or before a log that this replica has reached.
+func (r *Replica) mayVouchFor(restarted kv.NodeID) bool {
+	return (r.confirmation == nil && r.resynchronization == nil) || r.wasLastContact(restarted)
 }
 
 // listBlockingNodes returns the nodes of the required voters that have not reported,
@@ -182,6 +212,7 @@ func (r *Replica) updateConfirmation() bool {
 		// Any message of a later term makes Raft a follower in it, and this one does nothing else.
 		r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(r.lastUncertainTerm)})
 	case !r.receiver.isInstalling && len(r.listBlockingNodes(r.getLogEnd())) == 0:
+		r.flush() // scheduleUnmarking needs the log position of the current term.
 		r.endConfirmation()
 	}
 	return true
@@ -215,11 +246,18 @@ func (r *Replica) tickConfirmation() bool {
 	c.nextQueryAt = now + logQueryInterval
 	for _, id := range mergeReplicaIDs(c.voters, r.context.Directory.Groups[r.group].Replicas) {
 		r.context.Liveness.Watch(id.Node(), now)
-		if report, isReported := c.reports[id]; r.isReachablePeer(id) && (!isReported || now-report.receivedAt >= logReportLifetime) {
-			r.send(id, &wire.LogQuery{Replica: id, RunID: r.context.Liveness.GetRunID()})
+		if report, isReported := c.reports[id]; !r.isReachablePeer(id) {
+			delete(c.queriedAt, id)
+		} else if !isReported || now-report.receivedAt >= logReportLifetime {
+			c.queriedAt[id] = cmp.Or(c.queriedAt[id], now)
+			r.sendLogQuery(id)
 		}
 	}
 	return true
+}
+
+func (r *Replica) sendLogQuery(to kv.ReplicaID) {
+	r.send(to, &wire.LogQuery{Replica: to, RunID: r.context.Liveness.GetRunID()})
 }
 
 // handleLogQuery responds only once the sender's previous run is superseded. A delayed append
@@ -244,15 +282,27 @@ func (r *Replica) sendLogReport(to kv.NodeID, query *wire.LogQuery) {
 	end := r.getLogEnd()
 	r.context.Send(to, wire.Envelope{Group: r.group, Body: &wire.LogReport{
 		LogQuery: *query, Term: r.term, LastTerm: end.term, LastIndex: end.index, AppliedIndex: r.appliedIndex, Voters: r.listAllVoters(),
+		HasLeader:   r.hasQuorumSupport(0) || r.getLiveLeader() != 0,
+		IsConfirmed: r.isInitialized() && r.confirmation == nil, MayVouch: r.isInitialized() && r.mayVouchFor(to),
 	}})
 }
 
 func (r *Replica) handleLogReport(from kv.NodeID, response *wire.LogReport) {
-	c := r.confirmation
-	if c == nil || response.RunID != r.context.Liveness.GetRunID() || response.Replica.Node() != from {
+	if response.RunID != r.context.Liveness.GetRunID() || response.Replica.Node() != from {
 		return
 	}
-	report := logReport{term: response.Term, end: logEnd{term: response.LastTerm, index: response.LastIndex}, receivedAt: r.context.Now, isEmpty: len(response.Voters) == 0, hasLeader: response.HasLeader}
+	report := logReport{
+		term: response.Term, end: logEnd{term: response.LastTerm, index: response.LastIndex}, receivedAt: r.context.Now,
+		isEmpty: len(response.Voters) == 0, hasLeader: response.HasLeader, isConfirmed: response.IsConfirmed, mayVouch: response.MayVouch,
+	}
+	if r.resynchronization != nil {
+		r.resynchronization.observeReport(report)
+	}
+	c := r.confirmation
+	if c == nil {
+		return
+	}
+	delete(c.queriedAt, response.Replica)
 	if previous, isReported := c.reports[response.Replica]; isReported {
 		if report.term = min(report.term, previous.term); previous.end.isBefore(report.end) {
 			report.end = previous.end

@@ -21,11 +21,7 @@ func (r *Replica) makeContradictionKey() string {
 }
 
 func (l *Loader) restoreContradictions(store *mvcc.Store) error {
-	keys := map[string]bool{}
-	err := store.ScanMetadata([]byte(contradictionPrefix), func(key, _ []byte) error {
-		keys[string(key)] = true
-		return nil
-	})
+	keys, err := readMetadataKeys(store, contradictionPrefix)
 	for _, r := range l.replicas {
 		r.isContradicted = keys[r.makeContradictionKey()]
 	}
@@ -77,8 +73,7 @@ func (r *Replica) stopForContradiction(leader kv.ReplicaID, leaderEntry wire.Ent
 	r.isContradicted = true
 	r.endConfirmation()
 	r.host.session.PutMetadata([]byte(r.makeContradictionKey()), nil)
-	r.host.snapshots.flushWaiters = append(r.host.snapshots.flushWaiters, func() {})
-	r.host.flushStore()
+	r.host.requestStoreFlush()
 	r.context.Logger.Error("the leader lacks a committed entry, so acknowledged commits may be lost; this replica keeps its data and stops serving",
 		"group", r.group, "leader_node_id", leader.Node(), "leader_entry_index", leaderEntry.Index, "leader_entry_term", leaderEntry.Term,
 		"commit_index", r.commitIndex, "committed_term", r.getEntryTerm(r.commitIndex))

@@ -70,6 +70,9 @@ type Host struct {
 	unsyncedFreezes []unsyncedFreeze
 	retainedBytes   int
 
+	hasDiscontinuity      bool
+	unsyncedConfirmations []unsyncedConfirmation
+
 	checkpointQueue []*Replica
 	onCheckpointed  func()
 	// checkpointBuffer belongs to the worker while isStoringCheckpoints is set.
@@ -201,6 +204,7 @@ func (h *Host) ConfirmDurable(position raftlog.Position) {
 	}
 	h.unsynced = slices.Delete(h.unsynced, 0, syncedCount)
 	h.confirmFreezes()
+	h.deleteSyncedMarks()
 }
 
 // Flush proposes, persists and sends all that the handled events made ready.

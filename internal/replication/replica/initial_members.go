@@ -35,6 +35,7 @@ func (h *Host) createInitialMemberReplica(group *directory.Group) bool {
 	r := h.newReplica(group.ID, id)
 	r.restoreImage(makeInitialImage(group.InitialMembers, groupstate.New(h.workspace)))
 	r.term, r.commitIndex, h.initializing[group.ID] = r.appliedTerm, r.appliedIndex, true
+	r.markNewReplica()
 	r.writeCheckpoint()
 	h.snapshots.flushWaiters = append(h.snapshots.flushWaiters, func() {
 		delete(h.initializing, r.group)

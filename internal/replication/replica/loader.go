@@ -23,7 +23,8 @@ type Loader struct {
 	// That is normal for a record from just before the group's checkpoint.
 	hasGap map[kv.GroupID]bool
 	// directory is the one in the store.
-	directory *directory.Directory
+	directory        *directory.Directory
+	hasDiscontinuity bool
 }
 
 // NewLoader reads the checkpoints. getHost returns the Host that runs a group.
@@ -42,7 +43,7 @@ func NewLoader(store *mvcc.Store, stored *directory.Directory, getHost func(kv.G
 		l.replicas, l.byGroup[group] = append(l.replicas, r), r
 		return nil
 	})
-	return l, errors.Join(err, l.restoreContradictions(store))
+	return l, errors.Join(err, l.restoreContradictions(store), l.restoreUnconfirmedMarks(store))
 }
 
 // Replay takes the next record of the shared log that starts with LogRecordTag.

@@ -206,6 +206,7 @@ func (h *Host) createIfListed(group kv.GroupID) *Replica {
 		return nil
 	}
 	r := h.newReplica(group, id)
+	r.markNewReplica()
 	r.startRaft()
 	return r
 }

@@ -61,7 +61,9 @@ type Replica struct {
 	election
 	// confirmation is set from a restart until the log is known to have every entry
 	// that the replica acknowledged before.
-	confirmation *confirmation
+	confirmation        *confirmation
+	isMarkedUnconfirmed bool
+	resynchronization   *resynchronization
 	// lastUncertainTerm is the highest term in which the replica may have forgotten its vote.
 	lastUncertainTerm uint64
 	// isContradicted is set once a leader lacks an entry that is committed here.
@@ -129,16 +131,17 @@ func (r *Replica) tick() bool {
 		return false
 	}
 	// A leader asks too: if all its peers have left the group, nobody deposes it.
-	isLeaving := r.tickRemoval()
-	isLeaving = r.tickWitness() || isLeaving
+	needsTick := r.tickRemoval()
+	needsTick = r.tickWitness() || needsTick
+	needsTick = r.tickResynchronization() || needsTick
 	if r.leadership != nil {
 		r.sampleCommitProgress()
-		return r.tickLeader() || isLeaving
+		return r.tickLeader() || needsTick
 	}
 	if r.confirmation != nil && r.tickConfirmation() {
 		return true
 	}
-	return !r.isDestroyed && (r.tickElection() || isLeaving)
+	return !r.isDestroyed && (r.tickElection() || needsTick)
 }
 
 func (r *Replica) handleRequest(envelope *wire.Envelope) {

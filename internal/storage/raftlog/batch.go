@@ -76,9 +76,11 @@ func decodeBatchHeader(data []byte, logID uint64) (batchHeader, bool) {
 	return batchHeader{
 		start:        Position(binary.LittleEndian.Uint64(data[8:])),
 		bodyBytes:    binary.LittleEndian.Uint64(data[16:]),
-		bodyChecksum: binary.LittleEndian.Uint32(data[24:]),
+		bodyChecksum: getBodyChecksum(data),
 	}, true
 }
+
+func getBodyChecksum(header []byte) uint32 { return binary.LittleEndian.Uint32(header[24:]) }
 
 // decodeBody returns the body of the batch at the beginning of data and reports
 // whether it matches header.

@@ -64,7 +64,7 @@ func (l *Log) IsDamaged() bool {
 // ClearDamage resets IsDamaged, once the caller has durably recorded the damage.
 func (l *Log) ClearDamage() error {
 	d := l.segments.directory
-	if err := d.fs.Remove(d.getPath(damageMarkerName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := d.removeIfPresent(damageMarkerName); err != nil {
 		return err
 	}
 	return d.sync()

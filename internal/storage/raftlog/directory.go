@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	manifestName          = "MANIFEST"
-	temporaryManifestName = "MANIFEST.tmp"
-	segmentSuffix         = ".segment"
+	manifestName    = "MANIFEST"
+	temporarySuffix = ".tmp"
+	segmentSuffix   = ".segment"
 )
 
 // segmentNumber names a segment file. Recycling keeps the name, so numbers say
@@ -29,8 +29,9 @@ func (n segmentNumber) formatName() string { return fmt.Sprintf("%06d%s", n, seg
 type directory struct {
 	fs   vfs.FS
 	path string
-	// readFileID is Options.ReadFileID.
-	readFileID func(path string) uint64
+	// readFileID and readChangeTime are those of Options.
+	readFileID     func(path string) uint64
+	readChangeTime func(path string) int64
 	// isDirect is set if writes of segments bypass the page cache.
 	isDirect bool
 }
@@ -141,16 +142,25 @@ func (d directory) readDurably(name string, maxBytes int64) (data []byte, sizeBy
 	return data, info.Size(), err
 }
 
-// writeManifest replaces the manifest atomically and durably.
-func (d directory) writeManifest(m manifest) error {
-	err := d.createFile(temporaryManifestName, func(file vfs.File) error {
-		_, err := file.Write(m.encode())
+func (d directory) removeIfPresent(name string) error {
+	if err := d.fs.Remove(d.getPath(name)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (d directory) writeManifest(m manifest) error { return d.replaceFile(manifestName, m.encode()) }
+
+// replaceFile is atomic and durable.
+func (d directory) replaceFile(name string, content []byte) error {
+	err := d.createFile(name+temporarySuffix, func(file vfs.File) error {
+		_, err := file.Write(content)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err := d.fs.Rename(d.getPath(temporaryManifestName), d.getPath(manifestName)); err != nil {
+	if err := d.fs.Rename(d.getPath(name+temporarySuffix), d.getPath(name)); err != nil {
 		return err
 	}
 	return d.sync()

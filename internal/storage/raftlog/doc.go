@@ -25,7 +25,8 @@
 // batch, as a torn write. It then reports a lower end Position, which the caller
 // can compare with a Position that it published. IsDamaged and IsCopyOf report
 // the cases that a power loss cannot explain. Open rejects a copy that lacks part of
-// its original with ErrIncompleteCopy (end_marker.go).
+// its original with ErrIncompleteCopy (end_marker.go). GetContinuity reports whether
+// the log provably lacks nothing (continuity.go).
 //
 // Append, GetEndPosition and Truncate may be called from any goroutine. The
 // other methods may be called by one goroutine at a time. The package starts

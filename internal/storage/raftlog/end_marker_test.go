@@ -18,7 +18,7 @@ func readFile(t testReporter, fs vfs.FS, name string) []byte {
 // writeLogWithOutdatedSegment leaves the segment of the batch with outdatedIndex as it was before that batch.
 func writeLogWithOutdatedSegment(t *testing.T, fs vfs.FS, outdatedIndex, batchCount int) (name string) {
 	log := openFixture(t, fs)
-	requireNoError(t, log.StartRun())
+	requireError(t, log.StartRun(), ErrNoSharedMemory)
 	log.writeBatches(outdatedIndex)
 	name, _ = locateBatch(outdatedIndex)
 	outdated := readFile(t, fs, name)
@@ -54,7 +54,7 @@ func TestOriginalWithAnOutdatedSegmentIsDamaged(t *testing.T) {
 func TestEndMarkerIsBoundedAndHasTheLastSync(t *testing.T) {
 	fs := vfs.NewMem()
 	log := openFixture(t, fs)
-	requireNoError(t, log.StartRun())
+	requireError(t, log.StartRun(), ErrNoSharedMemory)
 	for range maxEndMarkerEntryCount {
 		log.endMarker.runScheduledEntry()
 	}

@@ -1,10 +1,23 @@
 package raftlog
 
-import "slices"
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
 
 // SegmentFile identifies the file of one segment. A copy has another FileID.
 type SegmentFile struct {
 	Number, FileID uint64
+}
+
+// readChangeTime returns nanoseconds, or zero for a file that it cannot examine.
+func readChangeTime(path string) int64 {
+	var status unix.Stat_t
+	if unix.Stat(path, &status) != nil {
+		return 0
+	}
+	return status.Ctim.Nano()
 }
 
 func (d directory) readSegmentFileID(number segmentNumber) uint64 {

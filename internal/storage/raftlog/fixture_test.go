@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +42,7 @@ func tryOpenFixtureWithFileID(t testReporter, fs vfs.FS, fileID uint64) (*fixtur
 	f.Log, err = Open(Options{
 		Directory: testDirectory, FS: fs, SegmentBytes: testSegmentBytes,
 		RunInBackground: queueTask, RunLater: queueTask, ReadFileID: func(string) uint64 { return fileID },
+		SharedMemory: memoryDirectory(os.DevNull),
 	}, func(record []byte) error {
 		f.replayed = append(f.replayed, record)
 		return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,20 +55,30 @@ type Options struct {
 	// ReadFileID returns a value that differs between a file and its copies; nil
 	// selects the function of that name.
 	ReadFileID func(path string) uint64
+	// ReadChangeTime returns a value that each change of a file alters; nil selects the
+	// operating system's ctime.
+	ReadChangeTime func(path string) int64
+	// SharedMemory keeps the log's last batch for the next process; nil selects /dev/shm.
+	SharedMemory SharedMemory
 }
 
 // Log is an append-only sequence of records.
 type Log struct {
-	segments *segmentSet
-	runLater func(func())
-	// endMarker is nil until StartRun.
-	endMarker *endMarker
+	segments     *segmentSet
+	runLater     func(func())
+	sharedMemory SharedMemory
+	continuity   Continuity
+	// These fields are nil until StartRun.
+	endMarker         *endMarker
+	sharedWord        *atomic.Uint64
+	releaseSharedWord func() error
 
 	// The sync in progress owns these fields.
 	write      Write
 	file       vfs.File
 	fileNumber segmentNumber
 	durableEnd Position
+	lastBatch  batchID
 	freeBuffer []byte
 
 	// mutex guards the fields below. It is never held during I/O.
@@ -100,6 +111,12 @@ func Open(options Options, replay func(record []byte) error) (*Log, error) {
 	if options.ReadFileID == nil {
 		options.ReadFileID = ReadFileID
 	}
+	if options.ReadChangeTime == nil {
+		options.ReadChangeTime = readChangeTime
+	}
+	if options.SharedMemory == nil {
+		options.SharedMemory = systemSharedMemory
+	}
 	log, err := recoverLog(options, replay)
 	if err != nil {
 		return nil, fmt.Errorf("open log in directory=%q: %w", options.Directory, err)
@@ -109,7 +126,7 @@ func Open(options Options, replay func(record []byte) error) (*Log, error) {
 }
 
 func recoverLog(options Options, replay func(record []byte) error) (*Log, error) {
-	d := directory{fs: options.FS, path: options.Directory, readFileID: options.ReadFileID}
+	d := directory{fs: options.FS, path: options.Directory, readFileID: options.ReadFileID, readChangeTime: options.ReadChangeTime}
 	marked, isCopy, err := d.readEndMarker()
 	if err != nil {
 		return nil, err
@@ -128,7 +145,10 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 		return nil, err
 	}
 	d.isDirect = options.PreferDirectIO && supportsDirectIO(d.getPath(manifestName))
-	log := &Log{runLater: options.RunLater, durableEnd: recovered.end, end: recovered.end, batchStart: recovered.nextStart}
+	log := &Log{
+		runLater: options.RunLater, sharedMemory: options.SharedMemory,
+		durableEnd: recovered.end, lastBatch: recovered.lastBatches[1], end: recovered.end, batchStart: recovered.nextStart,
+	}
 	log.segments = &segmentSet{
 		directory:        d,
 		logID:            m.logID,
@@ -138,6 +158,9 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 		reportFailure:    func(err error) { log.recordFailure(err) },
 		list:             recovered.segments,
 		activeIndex:      recovered.activeIndex,
+	}
+	if log.continuity, err = log.checkContinuity(recovered.lastBatches); err != nil {
+		return nil, err
 	}
 	if len(m.segments) == 0 {
 		// An empty segment grows until the first spare is ready, so Open pre-writes nothing.
@@ -193,10 +216,7 @@ func (l *Log) Truncate(before Position) error {
 func (l *Log) Close() error {
 	l.recordFailure(ErrClosed)
 	l.segments.close()
-	if l.endMarker == nil {
-		return l.closeFile()
-	}
-	return errors.Join(l.endMarker.close(false), l.closeFile())
+	return errors.Join(l.closeRun(), l.closeFile())
 }
 
 func (l *Log) closeFile() error {

@@ -65,6 +65,8 @@ type recovery struct {
 	activeIndex int
 	nextStart   Position // of the next batch
 	end         Position // of the last replayed record
+	// lastBatches are the last two replayed batches, in order.
+	lastBatches [2]batchID
 	tornHeaders []extent
 	// damagedTails follow the last valid batch, and a power loss cannot explain them.
 	damagedTails []extent
@@ -148,6 +150,7 @@ func (r *recovery) readSegment(index int, number segmentNumber) error {
 			return err
 		}
 		r.activeIndex, current.end, r.damagedTails = index, r.end, nil
+		r.lastBatches = [2]batchID{r.lastBatches[1], makeBatchID(r.end, header.bodyChecksum)}
 		r.nextStart += Position(storedBytes)
 		offset += storedBytes
 	}

@@ -87,6 +87,8 @@ func (l *Log) FinishSync(writeErr error) (Position, error) {
 		l.recordFailure(err)
 		return l.durableEnd, err
 	}
+	// Truncate keeps the recorded batch only if it is recorded before markDurable.
+	l.recordDurableBatch(makeBatchID(write.end, getBodyChecksum(write.batch)))
 	l.segments.markDurable(write.target, write.end)
 	l.durableEnd = write.end
 	if cap(write.batch) <= maxRetainedBufferBytes {

@@ -72,6 +72,7 @@ func TestWitnessWithTheLongestLogPassesItsEntriesOn(t *testing.T) {
 	requireEqual(s, "replaced_count", countReplaced(), 0)
 	s.restartHosts(lagging)
 	requireEqual(s, "leaseholder", s.awaitLeaseholder(bob).Host, lagging)
+	s.runFor(quietPeriod) // The observer's next probe ends the outage that it has seen.
 	s.requireBalances(100, 110)
 	s.awaitReplacements(countReplaced, 2)
 }

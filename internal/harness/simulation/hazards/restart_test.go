@@ -14,7 +14,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
-// separationPeriod is long enough for a node to drop a silent witness.
+// separationPeriod is long enough for a node to be separated from a silent contact.
 const separationPeriod = time.Second
 
 // loseCommitOnFollower leaves bob=110 only on the leader, and the other two replicas down.
@@ -233,7 +233,7 @@ func TestContradictedReplicaKeepsItsEntriesAndStops(t *testing.T) {
 	s := startScript(t)
 	intact, faulty, lagging := s.getInitialMembers(bob)
 	s.partitionHost(faulty, slices.Concat(s.cluster.Hosts[:3], s.cluster.Hosts[6:])...)
-	// A volume snapshot in which the lagging replica is a witness looks like a power loss.
+	// A volume snapshot in which the lagging replica is a contact looks like a power loss.
 	s.loseCommitOnFollower(simulation.DiskVolumeRestore, 0, crashHost)
 	s.restartHosts(faulty, lagging)
 	s.awaitLeaseholder(bob)
