@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -103,7 +101,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config) {
 	flags.IntVar(&config.AccountCount, "accounts", config.AccountCount, "number of accounts")
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "seed of the transfers and their arrivals")
 	flags.Lookup("seed").DefValue = "random"
-	flags.StringVar((*string)(&config.API), "api", string(config.API), "batch, or interactive to read both balances and then write")
+	flags.StringVar((*string)(&config.API), "api", string(config.API), "batch; interactive to read both balances and then write; or grpc for unary batches to all nodes in turn")
 	flags.Float64Var(&config.Skew, "skew", config.Skew, "Zipf exponent for both accounts; 0 is uniform")
 	flags.IntVar(&config.FeeAccountCount, "fee-accounts", 0, "number of balances that receive the fees; with 0, each fee is a new row")
 	flags.StringVar((*string)(&config.KeyLayout), "key-layout", string(config.KeyLayout), "spread, or sequential for time-ordered audit keys")
@@ -118,12 +116,6 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config) {
 }
 
 func runWorkload(command *cobra.Command, config workload.Config) (*workload.Report, error) {
-	// A collection delays the generator, and the delay counts as latency. The
-	// generator's heap is small, so it can afford fewer collections.
-	const generatorGCPercent = 400
-	if os.Getenv("GOGC") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(generatorGCPercent))
-	}
 	progress := newProgressDisplay(command.ErrOrStderr())
 	defer progress.clearProgress()
 	config.ReportProgress = progress.showProgress

@@ -25,10 +25,16 @@ func printBenchResult(output io.Writer, result benchResult) error {
 	fmt.Fprintf(table, "Transfer\tp50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, slowest %.0f ms, p99 of the worst 10 s %.2f ms\n",
 		result.TransferP50MS, result.TransferP99MS, result.TransferP999MS, result.TransferMaxMS, result.Worst10sTransferP99MS)
 	fmt.Fprintf(table, "Read\tp50 %.2f ms, p99 %.2f ms, %d reads, %d failed\n", result.ReadP50MS, result.ReadP99MS, result.ReadCount, result.FailedReadCount)
-	fmt.Fprintf(table, "Answers\t%d committed, %d rejected, %d failed, %d ambiguous, %d retries\n",
-		result.CommittedCount, result.RejectedCount, result.FailedCount, result.AmbiguousCount, result.RetryCount)
+	fmt.Fprintf(table, "Answers\t%d committed, %d rejected, %d failed (%d not sent), %d ambiguous, %d retries\n",
+		result.CommittedCount, result.RejectedCount, result.FailedCount, result.GeneratorShedCount, result.AmbiguousCount, result.RetryCount)
 	fmt.Fprintf(table, "Nodes\t%.0f µs of CPU per transfer (%.1f cores), peak %d MiB per node, %d locks at the end\n",
 		result.CPUMicrosecondsPerTransfer, result.NodeCPUCores, result.PeakNodeMemoryBytes>>20, result.UnresolvedLockCount)
+	compaction := "not in a steady state"
+	if result.IsCompactionSteady {
+		compaction = "in a steady state"
+	}
+	fmt.Fprintf(table, "Compaction\t%s, write amplification %.1f, highest backlog %.2f, %d write stalls\n",
+		compaction, result.WriteAmplification, result.MaxStoreBacklog, result.WriteStallCount)
 	fmt.Fprintf(table, "Generator\t%.0f µs of CPU per transfer, peak %d MiB, start lag p50 %.2f ms, p99 %.2f ms\n",
 		result.GeneratorCPUMicrosecondsPerTransfer, result.PeakGeneratorMemoryBytes>>20, result.GeneratorLagP50MS, result.GeneratorLagP99MS)
 	checkResult := "verified"

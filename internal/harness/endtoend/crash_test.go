@@ -59,6 +59,7 @@ func TestLedgerSurvivesKillAndRestartUnderLoad(t *testing.T) {
 			configure  func(*workload.Config)
 		}{
 			{"batch with shared groups", 0, func(config *workload.Config) { config.FeeAccountCount = 1 }},
+			{"unary gRPC", 0, func(config *workload.Config) { config.API = workload.APIGRPC }},
 			{"interactive with one group per range", 120, func(config *workload.Config) { config.API, config.Skew = workload.APIInteractive, 0 }},
 		} {
 			t.Run(fault.name+", "+variant.name, func(t *testing.T) {
@@ -87,9 +88,15 @@ func TestLedgerSurvivesKillAndRestartUnderLoad(t *testing.T) {
 }
 
 func TestAmbiguousCommitsAreSettledAfterOutage(t *testing.T) {
+	for _, api := range []workload.API{workload.APIBatch, workload.APIGRPC} {
+		t.Run(string(api), func(t *testing.T) { checkSettlingAfterOutage(t, api) })
+	}
+}
+
+func checkSettlingAfterOutage(t *testing.T, api workload.API) {
 	cluster := startTestCluster(t, 3, 0)
 	config := newSmallConfig(cluster)
-	config.Timeout = 2 * time.Second
+	config.API, config.Timeout = api, 2*time.Second
 	report := runVerifiedWorkload(t, config, func(ctx context.Context, load *workload.Load) error {
 		return runSteps(
 			func() error { return load.WaitForCommits(ctx, 300) },

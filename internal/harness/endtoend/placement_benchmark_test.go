@@ -15,7 +15,7 @@ import (
 
 // Each of these benchmarks runs once, whatever -benchtime is, and fails if it misses its bound.
 
-var transferRate = flag.Float64("rate", 10_000, "transfers per second in the placement benchmarks")
+var transferRate = flag.Float64("rate", 10_000, "transfers per second in the placement and fault benchmarks")
 
 const (
 	steadyPeriod = 20 * time.Second

@@ -159,7 +159,7 @@ func (c *checker) listEvents(chunk *responseChunk) []event {
 	for index := range chunk.transfers {
 		number, responses := chunk.firstNumber+transferNumber(index), &chunk.transfers[index]
 		timestamp, committed := responses.findCommit()
-		if committed && responses[0].outcome == responses[1].outcome {
+		if responses.hasTwoCommits() {
 			c.violations.addViolation("transfer=%d and its duplicate both committed, at timestamps %d and %d", number, responses[0].timestamp, responses[1].timestamp)
 		}
 		if committed && timestamp == 0 {

@@ -321,6 +321,10 @@ func TestCheckerDetectsWrongResults(t *testing.T) {
 			t, responses := m.findTransfer(outcomeCommitted, outcomeDuplicate)
 			responses[1] = m.applyTransfer(t)
 		}, "both committed"},
+		{"duplicate that found another commit timestamp", 0, func(m *modelRun) {
+			_, responses := m.findTransfer(outcomeCommitted, outcomeDuplicate)
+			responses[1] = response{responses[0].timestamp + 1, outcomeFoundCommitted}
+		}, "both committed"},
 		{"overdraft", 0, func(m *modelRun) {
 			_, responses := m.findTransfer(outcomeInsufficientFunds, outcomeNotSubmitted)
 			responses[0].outcome = outcomeCommitted

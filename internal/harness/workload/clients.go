@@ -10,12 +10,19 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 )
 
+// requestsPerZone is the default of client.Config.MaxConcurrentCalls.
+const requestsPerZone = 16_384
+
 // clientSet holds one client per zone of the cluster.
 type clientSet struct {
 	clients []*client.DB
 	// loadZoneCount is the number of leading clients that carry the load. The
 	// others send only duplicates.
 	loadZoneCount int
+	// maxRequestCount bounds the requests in progress, apart from those of a closed loop.
+	maxRequestCount int
+	// unary is set for APIGRPC, and then carries the load.
+	unary *unaryClient
 }
 
 func connectClients(ctx context.Context, config *Config, nodes []*parakvv1.NodeAddress) (*clientSet, error) {
@@ -33,6 +40,7 @@ func connectClients(ctx context.Context, config *Config, nodes []*parakvv1.NodeA
 		index := slices.Index(zones, config.Zone)
 		zones, set.loadZoneCount = slices.Concat(zones[index:], zones[:index]), 1
 	}
+	set.maxRequestCount = requestsPerZone * set.loadZoneCount
 	protocol := client.CommitProtocolParallel
 	if config.CommitProtocol == CommitProtocolTwoRound {
 		protocol = client.CommitProtocolTwoRound
@@ -45,6 +53,8 @@ func connectClients(ctx context.Context, config *Config, nodes []*parakvv1.NodeA
 			Zone:             zone,
 			DisableDiscovery: !config.Discovery && index < set.loadZoneCount,
 			CommitProtocol:   protocol,
+			// The limit of the workers applies first.
+			MaxConcurrentCalls: 2*set.maxRequestCount + config.ClientCount,
 		})
 		if err != nil {
 			set.closeClients()
@@ -64,6 +74,13 @@ func (s *clientSet) getClient(sequence uint64) *client.DB {
 // therefore with another coordinator.
 func (s *clientSet) getDuplicateClient(sequence uint64) *client.DB {
 	return s.clients[(sequence%uint64(s.loadZoneCount)+1)%uint64(len(s.clients))]
+}
+
+func (s *clientSet) getRow(ctx context.Context, sequence uint64, key []byte) (client.Row, error) {
+	if s.unary != nil {
+		return s.unary.getRow(ctx, key)
+	}
+	return s.getClient(sequence).Get(ctx, key)
 }
 
 func (s *clientSet) closeClients() {

@@ -16,6 +16,7 @@ type API string
 const (
 	APIBatch       API = "batch"
 	APIInteractive API = "interactive"
+	APIGRPC        API = "grpc"
 )
 
 // KeyLayout selects the order of audit keys.
@@ -38,6 +39,7 @@ const (
 
 const (
 	maxAccountCount     = 100_000_000
+	maxClientCount      = 200_000
 	maxRate             = 10_000_000
 	maxSkew             = 4
 	maxReadsPerTransfer = 1000
@@ -83,6 +85,7 @@ type Config struct {
 
 	// LimitProcessors lowers GOMAXPROCS during the load. Each idle processor makes
 	// the runtime wake a thread per transfer, which doubles the generator's CPU time.
+	// It also makes garbage collections rarer.
 	LimitProcessors bool `json:"-"`
 	// DuringLoad, if set, is called when the warm-up ends, for example to inject
 	// faults. The load continues past Duration until it returns.
@@ -122,7 +125,7 @@ func (c *Config) Validate() error {
 	}
 	return errors.Join(
 		CheckBounds("rate", c.Rate, 0, maxRate),
-		CheckBounds("clients", c.ClientCount, 0, maxWorkerCount),
+		CheckBounds("clients", c.ClientCount, 0, maxClientCount),
 		CheckBounds("accounts", c.AccountCount, 2, maxAccountCount),
 		CheckBounds("fee-accounts", c.FeeAccountCount, 0, maxAccountCount),
 		CheckBounds("skew", c.Skew, 0, maxSkew),
@@ -130,7 +133,7 @@ func (c *Config) Validate() error {
 		CheckBounds("warmup", c.Warmup, 0, time.Hour),
 		CheckBounds("duration", c.Duration, time.Millisecond, maxDuration),
 		CheckBounds("timeout", c.Timeout, time.Millisecond, maxTimeout),
-		CheckChoice("api", c.API, APIBatch, APIInteractive),
+		CheckChoice("api", c.API, APIBatch, APIInteractive, APIGRPC),
 		CheckChoice("key-layout", c.KeyLayout, KeyLayoutSpread, KeyLayoutSequential),
 		CheckChoice("commit-protocol", c.CommitProtocol, CommitProtocolParallel, CommitProtocolTwoRound),
 		closedLoopErr, startTimeErr,

@@ -2,18 +2,30 @@ package workload
 
 import (
 	"bytes"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 )
 
-// prepareMemory must precede the load.
-func (r *run) prepareMemory() {
+// generatorGCPercent makes collections rare, because their delay counts as latency. The
+// generator's heap is small, so it can afford that.
+const generatorGCPercent = 400
+
+// prepareMemory must precede the load. The returned function restores the runtime's settings.
+func (r *run) prepareMemory() (restore func()) {
 	r.checker = newChecker(r.ledger, &r.violations)
 	r.acknowledged = make([]atomic.Uint64, r.config.AccountCount)
 	clear(r.acknowledged) // This faults its pages in.
-	if r.config.LimitProcessors {
-		touchHeap()
+	if !r.config.LimitProcessors {
+		return func() {}
 	}
+	defer touchHeap()
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	previousPercent := debug.SetGCPercent(generatorGCPercent)
+	return func() { debug.SetGCPercent(previousPercent) }
 }
 
 // touchHeap faults in the pages that the load allocates before its first garbage

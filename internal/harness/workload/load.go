@@ -69,10 +69,16 @@ func (l *Load) waitForResponses(ctx context.Context, expectedCount int, outcomes
 
 func (c *Config) countNeededProcessors() int {
 	const closedLoopCount, spareCount, transfersPerProcessor = 8, 2, 20_000
-	if c.Rate == 0 {
-		return closedLoopCount
+	// A unary call costs this many times as much as a call of the Go client.
+	const unaryCostFactor = 3
+	costFactor := 1
+	if c.API == APIGRPC {
+		costFactor = unaryCostFactor
 	}
-	return min(closedLoopCount, spareCount+int(math.Ceil(c.Rate/transfersPerProcessor)))
+	if c.Rate == 0 {
+		return costFactor * closedLoopCount
+	}
+	return min(costFactor*closedLoopCount, spareCount+costFactor*int(math.Ceil(c.Rate/transfersPerProcessor)))
 }
 
 // runLoad runs the warm-up and the measured interval, and returns when every
@@ -82,7 +88,7 @@ func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
 	if r.config.LimitProcessors {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), r.config.countNeededProcessors())))
 	}
-	l.workers, l.deadlines = newWorkerPool(l.runJob), newDeadlineCache(r.config.Timeout)
+	l.workers, l.deadlines = l.newWorkers(), newDeadlineCache(r.config.Timeout)
 	l.origin = time.Now().Add(r.config.Warmup)
 	l.endOffset.Store(int64(r.config.Duration))
 	if r.config.DuringLoad != nil {

@@ -112,14 +112,14 @@ func BenchmarkArrivalLag(b *testing.B) {
 			lags := make([]time.Duration, 0, int(2*rate*duration.Seconds()))
 			origin, initialCPUTime := time.Now(), readOwnCPUTime()
 			var mutex sync.Mutex
-			workers := newWorkerPool(func(intendedStart time.Duration) {
+			workers := newWorkerPool(workerPolicy[time.Duration]{maxWorkerCount: math.MaxInt, run: func(intendedStart time.Duration) {
 				lag := time.Since(origin) - intendedStart
 				mutex.Lock()
 				defer mutex.Unlock()
 				lags = append(lags, lag)
-			})
+			}})
 			isOver := func(offset time.Duration) bool { return offset >= duration }
-			if err := GenerateArrivals(context.Background(), rate, 1, origin, isOver, func(start time.Duration) { workers.startJob(start) }); err != nil {
+			if err := GenerateArrivals(context.Background(), rate, 1, origin, isOver, workers.startJob); err != nil {
 				b.Fatal(err)
 			}
 			workers.drainJobs()

@@ -52,6 +52,7 @@ func (r *Report) addTotals(other *Report) {
 	r.OfferedPerSecond += other.OfferedPerSecond
 	r.CommittedPerSecond += other.CommittedPerSecond
 	r.GeneratorCPUMicrosecondsPerTransfer += other.GeneratorCPUMicrosecondsPerTransfer * other.CommittedPerSecond
+	r.GeneratorShedCount += other.GeneratorShedCount
 	r.RetryCount += other.RetryCount
 	r.ReadCount += other.ReadCount
 	r.FailedReadCount += other.FailedReadCount

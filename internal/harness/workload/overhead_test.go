@@ -57,7 +57,7 @@ func measureOverhead(b *testing.B, config *Config) {
 	_, err := r.connectToCluster(b.Context())
 	testcheck.RequireNoError(b, err)
 	defer r.clients.closeClients()
-	r.prepareMemory()
+	defer r.prepareMemory()()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	recorder, usage, err := r.runLoad(b.Context())

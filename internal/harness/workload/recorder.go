@@ -45,9 +45,9 @@ func (h latencyHistogram) addEncoded(encoded string) error {
 
 // transferSample is the measurement of one submission.
 type transferSample struct {
-	outcome     outcome
-	isDuplicate bool
-	retryCount  int
+	outcome             outcome
+	isDuplicate, isShed bool
+	retryCount          int
 	// The times are offsets from the end of the warm-up.
 	intendedStart, actualStart, commitStart, end time.Duration
 }
@@ -66,7 +66,7 @@ type recorder struct {
 	mutex                                                 sync.Mutex
 	commitLatency, transferLatency, readLatency, startLag latencyHistogram
 	seconds                                               []*secondRecord
-	offeredCount, retryCount                              int
+	offeredCount, retryCount, shedCount                   int
 	readCount, failedReadCount                            int
 	// responseCounts counts the responses that arrived after the warm-up, whenever
 	// their transfers started.
@@ -108,6 +108,9 @@ func (r *recorder) recordTransfer(sample transferSample) {
 	second.addOutcome(sample.outcome)
 	r.retryCount += sample.retryCount
 	r.startLag.recordLatency(sample.actualStart - sample.intendedStart)
+	if sample.isShed {
+		r.shedCount++
+	}
 	if !sample.isDuplicate {
 		r.offeredCount++
 	}

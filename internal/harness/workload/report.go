@@ -35,12 +35,13 @@ type Report struct {
 	ReadP99MS             float64 `json:"read_p99_ms"`
 
 	OutcomeCounts
-	RetryCount      int      `json:"retry_count"`
-	ReadCount       int      `json:"read_count"`
-	FailedReadCount int      `json:"failed_read_count"`
-	SnapshotCount   int      `json:"snapshot_count"`
-	ViolationCount  int      `json:"violation_count"`
-	Violations      []string `json:"violations,omitempty"`
+	GeneratorShedCount int      `json:"generator_shed_count"`
+	RetryCount         int      `json:"retry_count"`
+	ReadCount          int      `json:"read_count"`
+	FailedReadCount    int      `json:"failed_read_count"`
+	SnapshotCount      int      `json:"snapshot_count"`
+	ViolationCount     int      `json:"violation_count"`
+	Violations         []string `json:"violations,omitempty"`
 
 	NodeMeasurements
 	PeakGeneratorMemoryBytes            uint64  `json:"peak_generator_memory_bytes"`
@@ -62,11 +63,12 @@ type Report struct {
 
 // NodeMeasurements describe the whole cluster. They are zero without Config.NodeFigures.
 type NodeMeasurements struct {
-	ConsensusRoundTripMS float64           `json:"consensus_round_trip_ms"`
-	UnresolvedLockCount  uint64            `json:"unresolved_lock_count"`
-	NodeCPUCores         float64           `json:"node_cpu_cores"`
-	PeakNodeMemoryBytes  uint64            `json:"peak_node_memory_bytes"`
-	EventCounts          map[string]uint64 `json:"event_counts"`
+	ConsensusRoundTripMS float64 `json:"consensus_round_trip_ms"`
+	UnresolvedLockCount  uint64  `json:"unresolved_lock_count"`
+	NodeCPUCores         float64 `json:"node_cpu_cores"`
+	PeakNodeMemoryBytes  uint64  `json:"peak_node_memory_bytes"`
+	StoreMeasurements
+	EventCounts map[string]uint64 `json:"event_counts"`
 }
 
 // OutcomeCounts counts the responses to transfers and to their duplicates.
@@ -125,9 +127,11 @@ func (r *Report) addMeasurements(recorder *recorder, usage loadUsage) error {
 	r.CommittedPerSecond = float64(usage.acknowledgedCount) / r.MeasuredSeconds
 	r.GeneratorLagP50MS = recorder.startLag.getMilliseconds(50)
 	r.GeneratorLagP99MS = recorder.startLag.getMilliseconds(99)
+	r.GeneratorShedCount = recorder.shedCount
 	r.RetryCount, r.ReadCount, r.FailedReadCount = recorder.retryCount, recorder.readCount, recorder.failedReadCount
 
 	r.NodeCPUCores = usage.nodes.CPUTime.Seconds() / r.MeasuredSeconds
+	r.StoreMeasurements = usage.nodes.summarizeStores()
 	r.PeakNodeMemoryBytes, r.EventCounts = usage.nodes.PeakMemoryBytes, usage.nodes.EventCounts
 	if divisor := float64(usage.acknowledgedCount) * float64(time.Microsecond); divisor > 0 {
 		r.CPUMicrosecondsPerTransfer = float64(usage.nodes.CPUTime) / divisor

@@ -47,11 +47,20 @@ func (l *Load) prepareTransfer(intendedStart time.Duration) request {
 	return original
 }
 
-// isLate reports whether the generator is late for r by a fifth of the timeout. A
-// saturated generator would send every request just before its deadline.
-func (l *Load) isLate(r request) bool {
-	return l.GetElapsedTime()-r.intendedStart >= l.config.Timeout/5
+// newWorkers bounds the requests in progress as the Go client does by default. The others
+// wait here, where one that is never served costs a hundredth of one that is sent.
+func (l *Load) newWorkers() *workerPool[request] {
+	return newWorkerPool(workerPolicy[request]{
+		maxWorkerCount: l.clients.maxRequestCount, run: l.runJob, shed: l.shedRequest, getAge: l.getAge,
+		staleAge: l.config.Timeout / 5, maxAge: l.config.Timeout * 3 / 5,
+	})
 }
+
+func (l *Load) getAge(r request) time.Duration { return l.GetElapsedTime() - r.intendedStart }
+
+// isLate reports whether the generator is late for the arrival of r by a fifth of the timeout.
+// A saturated generator would send every request just before its deadline.
+func (l *Load) isLate(r request) bool { return l.getAge(r) >= l.config.Timeout/5 }
 
 // runJob runs r and then the transfers that are due, which saves waking a worker whose
 // memory is in another core's cache.
@@ -62,6 +71,9 @@ func (l *Load) runJob(r request) {
 		return
 	}
 	for range maxArrivalCount {
+		if l.workers.hasBacklog.Load() {
+			return
+		}
 		intendedStart, isDue := l.arrivals.takeArrival(l.GetElapsedTime())
 		if !isDue {
 			return
@@ -74,20 +86,22 @@ func (l *Load) runJob(r request) {
 	}
 }
 
-// startRequest counts a request as failed if it is late or the generator has no worker for it.
 func (l *Load) startRequest(r request) {
-	if l.isLate(r) || !l.workers.startJob(r) {
-		l.shedRequest(r, l.GetElapsedTime())
+	if l.isLate(r) {
+		l.shedRequest(r)
+	} else {
+		l.workers.startJob(r)
 	}
 }
 
 // shedRequest counts a request as failed without sending it.
-func (l *Load) shedRequest(r request, now time.Duration) {
+func (l *Load) shedRequest(r request) {
+	now := l.GetElapsedTime()
 	if r.kind == kindRead {
 		l.recorder.recordRead(r.intendedStart, now, false)
 	} else {
 		l.recorder.recordTransfer(transferSample{
-			outcome: outcomeFailed, isDuplicate: r.kind == kindDuplicate, intendedStart: r.intendedStart, actualStart: now, end: now,
+			outcome: outcomeFailed, isShed: true, isDuplicate: r.kind == kindDuplicate, intendedStart: r.intendedStart, actualStart: now, end: now,
 		})
 	}
 	r.chunk.endRequest()
@@ -113,33 +127,34 @@ func (l *Load) submitTransfer(ctx context.Context, r request) outcome {
 	if sample.isDuplicate {
 		db = l.clients.getDuplicateClient(r.sequence)
 	}
-	commit := (*submission).commitBatch
-	if l.config.API == APIInteractive {
-		commit = (*submission).commitInteractively
+	var result client.CommitResult
+	var err error
+	switch l.config.API {
+	case APIBatch:
+		result, err = s.commitBatch(ctx, db)
+	case APIInteractive:
+		result, err = s.commitInteractively(ctx, db)
+	case APIGRPC:
+		result, err = s.commitUnary(ctx, l.clients.unary, false)
 	}
-	result, err := commit(s, ctx, db)
 	sample.end, sample.commitStart, sample.retryCount = l.GetElapsedTime(), s.commitStart.Sub(l.origin), max(0, result.AttemptCount-1)
 
 	stored := &r.responses[r.kind]
-	if err == nil {
-		*stored = response{result.CommitTimestamp, outcomeCommitted}
+	*stored, err = s.makeResponse(result, err)
+	sample.outcome = stored.outcome
+	if stored.isCommit() {
+		sample.outcome = outcomeCommitted
 		// Any acknowledged timestamp is a valid lower bound for later reads, so a
 		// race that stores an older one only weakens the check.
 		l.acknowledged[s.transfer.source].Store(uint64(result.CommitTimestamp))
 		l.acknowledged[s.transfer.target].Store(uint64(result.CommitTimestamp))
-	} else if rejection, ok := errors.AsType[rejectionError](err); ok {
-		*stored = rejection.response
 	} else if ambiguous, ok := errors.AsType[*client.AmbiguousCommitError](err); ok {
-		stored.outcome = outcomeAmbiguous
+		sample.outcome = outcomeAmbiguous
 		r.chunk.beginRequest()
-		defer l.ambiguous.addCommit(ambiguousCommit{r, ambiguous.ID})
-	} else {
-		stored.outcome = outcomeFailed
-		if !IsTransient(err) {
-			l.violations.addViolation("transfer=%d failed unexpectedly: %v", s.transfer.number, err)
-		}
+		l.ambiguous.addCommit(ambiguousCommit{r, ambiguous.ID})
+	} else if err != nil && !IsTransient(err) {
+		l.violations.addViolation("transfer=%d failed unexpectedly: %v", s.transfer.number, err)
 	}
-	sample.outcome = stored.outcome
 	l.recorder.recordTransfer(sample)
 	return sample.outcome
 }
@@ -148,7 +163,7 @@ func (l *Load) readBalance(ctx context.Context, r request) {
 	stream := newRandomStream(l.ledger.seed, streamReads, r.sequence)
 	read := balanceRead{owner: account(l.ledger.popularity.sampleRank(&stream))}
 	read.acknowledged = client.Timestamp(l.acknowledged[read.owner].Load())
-	row, err := l.clients.getClient(r.sequence).Get(ctx, l.ledger.appendKey(make([]byte, 0, keyBytes), makeBalanceID(read.owner)))
+	row, err := l.clients.getRow(ctx, r.sequence, l.ledger.appendKey(make([]byte, 0, keyBytes), makeBalanceID(read.owner)))
 	l.recorder.recordRead(r.intendedStart, l.GetElapsedTime(), err == nil)
 	if err == nil {
 		read.timestamp = row.CommitTimestamp

@@ -12,6 +12,9 @@ type outcome uint8
 const (
 	outcomeNotSubmitted outcome = iota
 	outcomeCommitted
+	// outcomeFoundCommitted is a commit by this submission or by the other one. It results from
+	// an ambiguous attempt without a transaction ID.
+	outcomeFoundCommitted
 	outcomeDuplicate
 	outcomeInsufficientFunds
 	// outcomeFailed is any other definite failure, such as a timeout.
@@ -21,7 +24,7 @@ const (
 )
 
 func (o outcome) String() string {
-	return [outcomeCount]string{"not submitted", "committed", "duplicate", "insufficient funds", "failed", "ambiguous"}[o]
+	return [outcomeCount]string{"not submitted", "committed", "found committed", "duplicate", "insufficient funds", "failed", "ambiguous"}[o]
 }
 
 type response struct {
@@ -30,17 +33,27 @@ type response struct {
 	outcome   outcome
 }
 
+func (r response) isCommit() bool {
+	return r.outcome == outcomeCommitted || r.outcome == outcomeFoundCommitted
+}
+
 // transferResponses holds the responses to a transfer and to its duplicate.
 type transferResponses [2]response
 
 // findCommit returns the commit timestamp of the first committed submission.
 func (a *transferResponses) findCommit() (client.Timestamp, bool) {
 	for _, response := range a {
-		if response.outcome == outcomeCommitted {
+		if response.isCommit() {
 			return response.timestamp, true
 		}
 	}
 	return 0, false
+}
+
+// hasTwoCommits reports whether the responses cannot describe one commit.
+func (a *transferResponses) hasTwoCommits() bool {
+	areBothDirect := a[0].outcome == outcomeCommitted && a[1].outcome == outcomeCommitted
+	return a[0].isCommit() && a[1].isCommit() && (areBothDirect || a[0].timestamp != a[1].timestamp)
 }
 
 // getOutcome returns the outcome that decides whether the transfer's rows exist.

@@ -78,7 +78,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	report.AccountCreationSeconds = time.Since(stageStart).Seconds()
 
-	r.prepareMemory()
+	defer r.prepareMemory()()
 	roundTrip, err := r.measureIdleConsensus(ctx)
 	if err != nil {
 		return nil, err
@@ -127,25 +127,34 @@ func (r *run) connectToCluster(ctx context.Context) (*parakvv1.GetClusterRespons
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	r.clients, err = connectClients(ctx, r.config, cluster.Nodes)
+	if r.clients, err = connectClients(ctx, r.config, cluster.Nodes); err != nil || r.config.API != APIGRPC {
+		return cluster, err
+	}
+	addresses := r.config.Endpoints
+	if r.config.Discovery {
+		addresses = r.addresses
+	}
+	if r.clients.unary, err = connectUnaryClient(r.config, r.admin, addresses); err != nil {
+		r.clients.closeClients()
+	}
 	return cluster, err
 }
 
 // chooseClientCount returns a concurrency that keeps the coordinators in use
 // busy and stays below their admission limit.
 func (r *run) chooseClientCount(cluster *parakvv1.GetClusterResponse) int {
-	const clientsPerNode, maxClientCount, clientsPerHottestAccount = 256, 8192, 4
+	const clientsPerNode, maxDerivedCount, clientsPerHottestAccount = 256, 8192, 4
 	// With thousands of groups, nothing batches and the cluster is several times slower.
-	const manyGroups, maxClientCountForManyGroups = 1000, 2560
+	const manyGroups, maxCountForManyGroups = 1000, 2560
 	nodeCount := len(r.config.Endpoints)
 	if r.config.Discovery {
 		nodeCount = len(slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *parakvv1.NodeAddress) bool {
 			return r.config.Zone != "" && node.Zone != r.config.Zone
 		}))
 	}
-	clientCount := min(clientsPerNode*nodeCount, maxClientCount)
+	clientCount := min(clientsPerNode*nodeCount, maxDerivedCount)
 	if cluster.GroupCount >= manyGroups {
-		clientCount = min(clientCount, maxClientCountForManyGroups)
+		clientCount = min(clientCount, maxCountForManyGroups)
 	}
 	if r.config.API == APIInteractive {
 		// Interactive transfers of one account run one at a time, so more clients

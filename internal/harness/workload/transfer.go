@@ -33,11 +33,15 @@ type submission struct {
 	operations []client.Operation
 	// commitStart is the time of the last commit call.
 	commitStart time.Time
+	// isInferred is set if the commit was learned from the idempotency key's row.
+	isInferred bool
 }
 
 var submissionPool = sync.Pool{New: func() any { return new(submission) }}
 
-func (s *submission) resetBuffers() { s.buffer, s.operations = s.buffer[:0], s.operations[:0] }
+func (s *submission) resetBuffers() {
+	s.buffer, s.operations, s.isInferred = s.buffer[:0], s.operations[:0], false
+}
 
 // claimBytes returns the bytes that were appended to s.buffer to make extended.
 func (s *submission) claimBytes(extended []byte) []byte {
@@ -56,17 +60,22 @@ func (s *submission) formatBalance(balance int64) []byte {
 
 // listOperations returns the transfer's 4 to 12 writes. insert creates a row.
 func (s *submission) listOperations(insert func(key, value []byte) client.Operation, debit, credit client.Operation) []client.Operation {
+	s.operations = appendOperations(s.operations, s, insert, client.Add, debit, credit)
+	return s.operations
+}
+
+func appendOperations[T any](operations []T, s *submission, insert func(key, value []byte) T, add func(key []byte, delta int64) T, debit, credit T) []T {
 	s.rowIDs = s.ledger.appendRowIDs(s.rowIDs[:0], s.transfer.transferTerms)
 	for _, id := range s.rowIDs {
-		s.operations = append(s.operations, insert(s.makeKey(id), s.claimBytes(s.ledger.appendRowValue(s.buffer, id))))
+		operations = append(operations, insert(s.makeKey(id), s.claimBytes(s.ledger.appendRowValue(s.buffer, id))))
 		if id.getRow() == rowIdempotency {
-			s.operations = append(s.operations, debit, credit)
+			operations = append(operations, debit, credit)
 		}
 	}
 	if s.ledger.feeAccountCount > 0 {
-		s.operations = append(s.operations, client.Add(s.makeBalanceKey(s.transfer.feeAccount), s.transfer.fee))
+		operations = append(operations, add(s.makeBalanceKey(s.transfer.feeAccount), s.transfer.fee))
 	}
-	return s.operations
+	return operations
 }
 
 // commitBatch sends the whole transfer in one request.
@@ -78,14 +87,36 @@ func (s *submission) commitBatch(ctx context.Context, db *client.DB) (client.Com
 	s.commitStart = time.Now()
 	result, err := db.CommitBatch(ctx, operations...)
 	if failed, ok := errors.AsType[*client.ConditionFailedError](err); ok {
-		switch {
-		case failed.OperationIndex == idempotencyOperationIndex && failed.Failure == client.FailureKeyExists:
-			err = rejectionError{response{failed.ReadTimestamp, outcomeDuplicate}}
-		case failed.OperationIndex == debitOperationIndex && failed.Failure == client.FailureBelowMinimum:
-			err = rejectionError{response{failed.ReadTimestamp, outcomeInsufficientFunds}}
-		}
+		err = convertFailedCondition(failed)
 	}
 	return result, err
+}
+
+// convertFailedCondition returns a rejectionError if the ledger's rules explain failed.
+func convertFailedCondition(failed *client.ConditionFailedError) error {
+	switch {
+	case failed.OperationIndex == idempotencyOperationIndex && failed.Failure == client.FailureKeyExists:
+		return rejectionError{response{failed.ReadTimestamp, outcomeDuplicate}}
+	case failed.OperationIndex == debitOperationIndex && failed.Failure == client.FailureBelowMinimum:
+		return rejectionError{response{failed.ReadTimestamp, outcomeInsufficientFunds}}
+	default:
+		return failed
+	}
+}
+
+// makeResponse converts the result of a commit. It returns err only if the response does not describe it.
+func (s *submission) makeResponse(result client.CommitResult, err error) (response, error) {
+	if rejection, isRejection := errors.AsType[rejectionError](err); isRejection {
+		return rejection.response, nil
+	}
+	switch {
+	case err != nil:
+		return response{outcome: outcomeFailed}, err
+	case s.isInferred:
+		return response{result.CommitTimestamp, outcomeFoundCommitted}, nil
+	default:
+		return response{result.CommitTimestamp, outcomeCommitted}, nil
+	}
 }
 
 // commitInteractively reads the idempotency key and both balances, then writes

@@ -16,6 +16,7 @@ const usageSampleInterval = 2 * time.Second
 // usageMeter samples the counters of the nodes. One goroutine uses it at a time.
 type usageMeter struct {
 	adminclient.Usage
+	storeMeter
 	admin     *adminclient.Pool
 	addresses []string
 }
@@ -29,6 +30,7 @@ func (m *usageMeter) sampleNodes(ctx context.Context) {
 	for index, status := range m.admin.GetStatuses(ctx, m.addresses) {
 		if status.Err == nil {
 			m.AddStatus(index, status.GetNodeStatusResponse)
+			m.addStoreStatus(index, status.Store)
 		}
 	}
 }

@@ -1,0 +1,167 @@
+package endtoend
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
+	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
+	"github.com/lemonfield-pay/parakv/internal/harness/workload"
+)
+
+var (
+	faultNodeCount = flag.Int("nodes", localcluster.GetDefaultOptions().NodeCount, "nodes in BenchmarkFaults")
+	phaseSeconds   = flag.Int("phase-seconds", 10, "length of each phase of BenchmarkFaults")
+)
+
+const (
+	// A failover must keep these bounds.
+	maxFailoverTransferMS, maxFailoverRecoverySeconds = 1000, 2
+
+	slowStallTime, slowRunTime = 200 * time.Millisecond, 5 * time.Millisecond
+	slowSyncDelay              = 200 * time.Millisecond
+)
+
+// faultTarget is a cluster under load, with the nodes that a fault affects.
+type faultTarget struct {
+	*localcluster.Cluster
+	nodes []localcluster.Node
+}
+
+// faultPhase starts at a whole second, and lasts for -phase-seconds or until start returns.
+type faultPhase struct {
+	name  string
+	start func(faultTarget, context.Context) error
+}
+
+var (
+	killPhases = []faultPhase{
+		{"kill", func(t faultTarget, ctx context.Context) error { return t.Kill(ctx, t.nodes) }},
+		{"restart", func(t faultTarget, ctx context.Context) error { return t.Restart(ctx, t.nodes) }},
+	}
+	healPhase = faultPhase{"heal", func(t faultTarget, ctx context.Context) error { return t.Heal(ctx) }}
+)
+
+func (t faultTarget) throttleNodes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(*phaseSeconds)*time.Second-slowStallTime)
+	defer cancel()
+	return localcluster.Throttle(ctx, t.nodes, slowStallTime, slowRunTime)
+}
+
+func (t faultTarget) delaySyncs(ctx context.Context) error {
+	return t.UpdateFaults(ctx, t.nodes, func(_ localcluster.Node, faults *localcluster.Faults) { faults.SyncDelay = slowSyncDelay })
+}
+
+func (t faultTarget) pauseForOneSecond(ctx context.Context) error {
+	return runSteps(
+		func() error { return t.Pause(ctx, t.nodes) },
+		func() error { return timers.SleepFor(ctx, time.Second) },
+		func() error { return t.Resume(ctx, t.nodes) },
+	)
+}
+
+func (t faultTarget) restartInTurn(ctx context.Context) error {
+	return restartInTurn(ctx, t.Cluster, t.NewPlacement())
+}
+
+// nodeSelector gets the statuses in order of their leases, and then of their CPU time, the most first.
+type nodeSelector func(statuses []localcluster.NodeStatus) []localcluster.NodeStatus
+
+func selectLeader(statuses []localcluster.NodeStatus) []localcluster.NodeStatus { return statuses[:1] }
+
+func selectAll(statuses []localcluster.NodeStatus) []localcluster.NodeStatus { return statuses }
+
+// selectCoordinator takes the busiest of the nodes with the fewest leases.
+func selectCoordinator(statuses []localcluster.NodeStatus) []localcluster.NodeStatus {
+	fewestCount := statuses[len(statuses)-1].Report.GetLeasedGroupCount()
+	return statuses[slices.IndexFunc(statuses, func(s localcluster.NodeStatus) bool { return s.Report.GetLeasedGroupCount() == fewestCount }):][:1]
+}
+
+func selectZone(statuses []localcluster.NodeStatus) []localcluster.NodeStatus {
+	zone := statuses[0].Zone
+	return slices.DeleteFunc(statuses, func(s localcluster.NodeStatus) bool { return s.Zone != zone })
+}
+
+// BenchmarkFaults injects each fault into a new cluster under the ledger load of -rate. It runs
+// once, whatever -benchtime is. It fails if a transfer fails, or if a failover misses its bounds.
+func BenchmarkFaults(b *testing.B) {
+	for _, fault := range []struct {
+		name        string
+		selectNodes nodeSelector
+		isFailover  bool
+		phases      []faultPhase
+	}{
+		{"leader-killed", selectLeader, true, killPhases},
+		{"coordinator-killed", selectCoordinator, true, killPhases},
+		{"zone-killed", selectZone, true, killPhases},
+		{"leader-slow", selectLeader, true, []faultPhase{{"slow", faultTarget.throttleNodes}, healPhase}},
+		{"slow-syncs", selectLeader, false, []faultPhase{{"slow", faultTarget.delaySyncs}, healPhase}},
+		{"all-paused", selectAll, false, []faultPhase{{"pause", faultTarget.pauseForOneSecond}}},
+		{"rolling-restart", selectAll, false, []faultPhase{{"restart", faultTarget.restartInTurn}}},
+	} {
+		b.Run(fault.name, func(b *testing.B) {
+			report, phaseStarts := runFaultPhases(b, fault.selectNodes, fault.phases)
+			steadyP99 := computeP99(b, report.Timeline[:phaseStarts[0]])
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(steadyP99, "steady-p99-ms")
+			b.ReportMetric(float64(report.FailedCount+report.AmbiguousCount), "failed")
+			for index, phase := range fault.phases {
+				slowestMS, recoverySeconds, p99s := 0.0, 0, []float64(nil)
+				for offset, second := range report.Timeline[phaseStarts[index]:min(phaseStarts[index+1], len(report.Timeline))] {
+					if slowestMS, p99s = max(slowestMS, second.TransferMaxMS), append(p99s, second.TransferP99MS); second.TransferP99MS > 2*steadyP99 {
+						recoverySeconds = offset + 1
+					}
+				}
+				b.ReportMetric(slowestMS, phase.name+"-slowest-ms")
+				b.ReportMetric(float64(recoverySeconds), phase.name+"-recovery-s")
+				b.Logf("phase=%s steady_p99_ms=%.1f slowest_ms=%.0f recovery_seconds=%d; p99 of each second: %.0f", phase.name, steadyP99, slowestMS, recoverySeconds, p99s)
+				if fault.isFailover && (slowestMS > maxFailoverTransferMS || recoverySeconds > maxFailoverRecoverySeconds) {
+					b.Errorf("phase=%s exceeds slowest_ms=%d or recovery_seconds=%d", phase.name, maxFailoverTransferMS, maxFailoverRecoverySeconds)
+				}
+			}
+		})
+	}
+}
+
+// runFaultPhases also returns the second in which each phase starts, and the end of the last.
+func runFaultPhases(b *testing.B, selectNodes nodeSelector, phases []faultPhase) (_ *workload.Report, phaseStarts []int) {
+	options := localcluster.GetDefaultOptions()
+	options.NodeCount, options.EnableFaultInjection = *faultNodeCount, true
+	target := faultTarget{Cluster: startClusterWithOptions(b, options)}
+	config := makeBenchmarkConfig(target.Cluster)
+	config.Duration = time.Millisecond
+	config.DuringLoad = func(ctx context.Context, load *workload.Load) error {
+		waitUntilSecond := func(second int) error {
+			return timers.SleepFor(ctx, time.Duration(second)*time.Second-load.GetElapsedTime())
+		}
+		if err := waitUntilSecond(*phaseSeconds - 1); err != nil {
+			return err
+		}
+		statuses, err := target.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(statuses, func(a, b localcluster.NodeStatus) int {
+			return cmp.Or(cmp.Compare(b.Report.GetLeasedGroupCount(), a.Report.GetLeasedGroupCount()), cmp.Compare(b.Report.GetCpuMicroseconds(), a.Report.GetCpuMicroseconds()))
+		})
+		for _, status := range selectNodes(statuses) {
+			target.nodes = append(target.nodes, status.Node)
+		}
+		for index, start := 0, 0; ; index++ {
+			start = max(start+*phaseSeconds, int(math.Ceil(load.GetElapsedTime().Seconds())))
+			phaseStarts = append(phaseStarts, start)
+			if err := waitUntilSecond(start); err != nil || index == len(phases) {
+				return err
+			}
+			if err := phases[index].start(target, ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return runWorkload(b, config), phaseStarts
+}
