@@ -34,7 +34,7 @@ type Coordinator struct {
 	budget              *MemoryBudget
 
 	transactions     map[kv.TransactionID]*transaction
-	transactionOrder []*transaction
+	transactionOrder []orderedTransaction
 	// usedIDs keeps an ID from naming a second attempt, and abortedIDs has those of
 	// them that cannot commit. Both are complete for deadlines from idHorizon.
 	usedIDs, abortedIDs kv.TransactionSet
@@ -51,6 +51,12 @@ type Coordinator struct {
 	responses              commitResponses
 	freeTransactionBuffers slab.Slab[transactionBuffers]
 	freePrepareBuffers     slab.Slab[prepareBuffers]
+}
+
+// orderedTransaction lets Tick skip a transaction until checkAt without a cache miss.
+type orderedTransaction struct {
+	*transaction
+	checkAt time.Duration
 }
 
 type timer struct {
@@ -196,7 +202,7 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 	t.idleTimeout = GetTimeout(begin.GetIdleTimeoutMicroseconds(), parakvv1.DefaultIdleTimeout)
 	t.abortAfter = meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now)))
 	c.transactions[meta.ID] = t
-	c.transactionOrder = append(c.transactionOrder, t)
+	c.transactionOrder = append(c.transactionOrder, orderedTransaction{transaction: t})
 	return t, nil
 }
 
@@ -206,7 +212,7 @@ func (c *Coordinator) removeTransaction(t *transaction) {
 	}
 	last := len(c.transactionOrder) - 1
 	c.transactionOrder[t.position], c.transactionOrder[last].position = c.transactionOrder[last], t.position
-	c.transactionOrder[last] = nil
+	c.transactionOrder[last] = orderedTransaction{}
 	c.transactionOrder = c.transactionOrder[:last]
 	delete(c.transactions, t.meta.ID)
 	t.calls.Cancel(c.router)
@@ -220,6 +226,7 @@ func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 		c.context.Send(envelope.From, wire.Envelope{Group: envelope.Group, Body: &wire.Stale{ID: push.ID}})
 	} else if push.WoundKey != nil && t.woundKey == nil {
 		t.woundKey, t.woundedAt = push.WoundKey, c.context.Now
+		t.requestTick()
 		t.checkWound()
 	}
 }
@@ -235,8 +242,11 @@ func (c *Coordinator) IsIdle() bool { return len(c.transactionOrder) == 0 && len
 func (c *Coordinator) Tick() {
 	clusterTime := c.context.Clock.Peek()
 	// Backward, because a transaction may remove itself.
-	for _, t := range slices.Backward(c.transactionOrder) {
-		t.tick(clusterTime)
+	for index, t := range slices.Backward(c.transactionOrder) {
+		if c.context.Now >= t.checkAt {
+			c.transactionOrder[index].checkAt = t.getNextCheckTime(clusterTime)
+			t.tick(clusterTime)
+		}
 	}
 	timers := c.timers
 	c.timers = nil

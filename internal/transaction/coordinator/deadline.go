@@ -8,8 +8,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 )
 
-// maxAbortMargin limits the part of a long timeout that is kept for the abort.
-const maxAbortMargin = 500 * time.Millisecond
+const (
+	// maxAbortMargin limits the part of a long timeout that is kept for the abort.
+	maxAbortMargin = 500 * time.Millisecond
+	// maxCheckInterval bounds the effect of a step of cluster time, or a longer round, on a timeout.
+	maxCheckInterval = 200 * time.Millisecond
+)
 
 func getAbortMargin(timeout time.Duration) time.Duration { return min(timeout/4, maxAbortMargin) }
 
@@ -44,3 +48,28 @@ func (t *transaction) abortLateCommit() {
 	t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v reached its deadline before it could commit: remaining_time=%v is below min_commit_timeout=%v",
 		t.meta.ID, max(t.commitDeadline-t.context.Now, 0).Round(time.Microsecond), t.getMinCommitTimeout().Round(time.Microsecond)))
 }
+
+// getNextCheckTime returns a time before which tick has nothing to do, unless requestTick is called.
+func (t *transaction) getNextCheckTime(clusterTime hlc.Timestamp) time.Duration {
+	now := t.context.Now
+	if t.state.hasEnded() {
+		return now + maxCheckInterval
+	}
+	if t.woundKey != nil {
+		return now
+	}
+	checkAt := min(now+maxCheckInterval, now+t.abortAfter.Sub(clusterTime), now+t.idleTimeout)
+	if len(t.steps) == 0 {
+		checkAt = min(checkAt, t.idleSince+t.idleTimeout)
+	}
+	if t.commitDeadline != 0 {
+		checkAt = min(checkAt, t.commitDeadline-2*t.getMinCommitTimeout())
+	}
+	for _, s := range t.steps {
+		checkAt = min(checkAt, s.abortAt)
+	}
+	return checkAt
+}
+
+// requestTick requires a transaction that is not removed.
+func (t *transaction) requestTick() { t.transactionOrder[t.position].checkAt = 0 }

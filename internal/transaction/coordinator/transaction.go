@@ -107,6 +107,7 @@ func (t *transaction) enqueue(added *step) {
 	*s, t.callers = *added, append(t.callers, added.caller)
 	s.abortAt = s.deadline - getAbortMargin(s.deadline-t.context.Now)
 	t.steps = append(t.steps, s)
+	t.requestTick()
 	if s.isCommit && t.commitDeadline == 0 && (len(t.operations) > 0 || slices.ContainsFunc(t.steps, (*step).hasOperations)) {
 		t.commitDeadline = max(min(s.deadline, t.convertToMonotonic(t.meta.ID.Deadline)), 1)
 	}

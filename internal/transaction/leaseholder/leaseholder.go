@@ -44,7 +44,9 @@ type Services struct {
 	OnHandoverEnded func(report *wire.HandoverReport)
 	Sampler         rangestatistics.Sampler
 
-	readBudget       readBudget
+	readBudget readBudget
+	// coordinators is indexed by node ID.
+	coordinators     []coordinatorState
 	lockPool         locktable.Pool
 	freeParticipants slab.Slab[participant]
 	freeProposals    hashtable.FreeList[proposal]

@@ -41,10 +41,13 @@ type participant struct {
 	keyBytes     [128]byte
 }
 
-// orderedParticipant lets a sweep skip a young transaction without a cache miss.
+// orderedParticipant lets a sweep skip a transaction without a cache miss: until checkAt, and
+// until recheckAt while its coordinator is healthy. recheckAt is zero before the first check.
 type orderedParticipant struct {
 	*participant
-	checkAt time.Duration
+	checkAt, recheckAt time.Duration
+	coordinator        kv.NodeID
+	incarnation        uint32
 }
 
 // acceptedPrepare is what recognizes a later delivery of a Prepare.

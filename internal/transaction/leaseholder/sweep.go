@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -13,10 +14,12 @@ import (
 )
 
 const (
-	// A transaction is pushed at half its age, within these bounds, whether or not
-	// requests wait. Heartbeats, not pushes, detect a coordinator that has failed.
+	// A transaction is pushed at half its age, within these bounds, and within the push budget
+	// unless requests wait. Heartbeats, not pushes, detect a coordinator that has failed.
 	minPushInterval = 400 * time.Millisecond
 	maxPushInterval = time.Second
+	// recheckInterval spaces the checks of a transaction whose coordinator is healthy.
+	recheckInterval = minPushInterval / 2
 	// retryInterval spaces wounds, and requests for a recovery that was undecidable.
 	retryInterval = 100 * time.Millisecond
 	// recoveryDelay lets the record's leaseholder resolve a stale transaction
@@ -63,7 +66,8 @@ func (l *Leaseholder) sendPush(p *participant, woundKey []byte) {
 // HandleStale starts the recovery of a transaction that its coordinator does not know.
 func (l *Leaseholder) HandleStale(stale *wire.Stale) {
 	if p := l.findParticipant(stale.ID); p != nil && p.staleSince == 0 {
-		p.staleSince, p.isOverdue = l.Context.Now, true
+		p.staleSince, p.isOverdue, l.participantOrder[p.position].recheckAt = l.Context.Now, true, 0
+		l.getOrCreateCoordinatorState(stale.ID.Coordinator()).extraPushCount += 2
 		l.checkCoordinator(p)
 	}
 }
@@ -99,14 +103,37 @@ func (l *Leaseholder) Tick() {
 		return r.hasResponse
 	})
 	l.locks.RetryWoken()
-	for _, p := range l.participantOrder {
-		if now < p.checkAt {
+	l.checkCoordinators()
+}
+
+func (l *Leaseholder) checkCoordinators() {
+	now := l.Context.Now
+	for index := range l.participantOrder {
+		p := &l.participantOrder[index]
+		if now < p.checkAt || (now < p.recheckAt && !l.isCoordinatorImpaired(p.coordinator) && !l.hasRestarted(p.coordinator, p.incarnation)) {
 			continue
 		}
 		if age := now - p.since; age >= pacing.RecordWatchDelay || (age >= pacing.WatchDelay && (p.CountLocks() > 0 || p.isOverdue)) {
 			l.checkCoordinator(p.participant)
 		}
+		if p.staleSince == 0 {
+			p.recheckAt, p.coordinator, p.incarnation = now+recheckInterval, p.Transaction.ID.Coordinator(), p.Transaction.Incarnation
+			if pushAt := p.getPushTime(now); pushAt > now {
+				p.recheckAt = min(p.recheckAt, pushAt)
+			}
+		} else {
+			p.recheckAt = 0
+		}
 	}
+}
+
+// hasRestarted is false for a record that a two-round Decide created, whose incarnation is 0.
+func (l *Leaseholder) hasRestarted(coordinator kv.NodeID, incarnation uint32) bool {
+	return incarnation != 0 && l.Context.Liveness.HasRestarted(coordinator, incarnation)
+}
+
+func (p *participant) getPushTime(now time.Duration) time.Duration {
+	return max(p.pushedAt, p.since) + min(max(minPushInterval, (now-p.since)/2), maxPushInterval)
 }
 
 // checkCoordinator pushes or recovers a transaction that holds locks or a record.
@@ -116,14 +143,13 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 	if p.resolving || (p.CountLocks() == 0 && !l.state.HasTransaction(id)) {
 		return
 	}
-	// A record that a two-round Decide created does not know its incarnation.
-	hasRestarted := p.Transaction.Incarnation != 0 && l.Context.Liveness.HasRestarted(id.Coordinator(), p.Transaction.Incarnation)
-	isBlockedBySlowNode := l.Context.Liveness.IsSlow(id.Coordinator()) && p.HasWaiters()
-	if p.staleSince == 0 && (hasRestarted || l.Context.Liveness.Watch(id.Coordinator(), now) || isBlockedBySlowNode) {
+	// A coordinator that is only slow keeps the transactions that nobody waits for.
+	isAbandoned := l.isCoordinatorImpaired(id.Coordinator()) && (l.Context.Liveness.IsSuspected(id.Coordinator()) || p.HasWaiters())
+	if p.staleSince == 0 && (isAbandoned || l.hasRestarted(id.Coordinator(), p.Transaction.Incarnation)) {
 		p.staleSince = now
 	}
 	if p.staleSince == 0 {
-		if now-max(p.pushedAt, p.since) >= min(max(minPushInterval, (now-p.since)/2), maxPushInterval) {
+		if now >= p.getPushTime(now) && (p.HasWaiters() || now-p.since >= unbudgetedPushAge || l.getOrCreateCoordinatorState(id.Coordinator()).spendPush(now)) {
 			l.sendPush(p, nil)
 		}
 		return

@@ -239,6 +239,10 @@ func (t *Table) FindReadBlocker(reader *Owner, key []byte, bound hlc.Timestamp) 
 			if l.writeLockTimestamp > bound {
 				break
 			}
+			// A fresh read of a hot key waits for its newest add, and visits none between.
+			if last := state.last; last.owner != reader && last.writeLockTimestamp != 0 && last.writeLockTimestamp <= bound {
+				return last.owner, lowest
+			}
 			blocker = l.owner
 		}
 	}
