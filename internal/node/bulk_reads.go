@@ -30,10 +30,9 @@ func isBulkRead(message wire.Message) bool {
 
 // queueBulkRead reports whether the request waits for serveBulkReads, as if the network had
 // delayed it. One scan sends hundreds at once, and commits would wait behind them all.
-// The first one of a batch of events runs in arrival order. So do all with a batch interval,
-// which would separate the turns and leave scans a fraction of the loop's time.
+// The first one of a batch of events runs in arrival order.
 func (s *shard) queueBulkRead(envelope *wire.Envelope) bool {
-	if !isBulkRead(envelope.Body) || s.node.config.HasBatchInterval || len(s.bulkReads) >= maxQueuedBulkReadCount {
+	if !isBulkRead(envelope.Body) || len(s.bulkReads) >= maxQueuedBulkReadCount {
 		return false
 	}
 	if len(s.bulkReads) == 0 && !s.hasServedBulkRead {

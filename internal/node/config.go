@@ -50,8 +50,8 @@ type Config struct {
 	// RetainedLogBytes bounds the entries kept in memory for lagging followers.
 	RetainedLogBytes   int
 	SnapshotChunkBytes int
-	// HasBatchInterval is set if the Environment may delay a loop that has pending work.
-	HasBatchInterval bool
+	// BatchInterval replaces the batch interval that each loop derives, unless it is zero.
+	BatchInterval time.Duration
 	// MaxActiveRequests is the highest admission limit, in unanswered requests.
 	MaxActiveRequests int
 	// ReadDiskUsage describes the disk of the store, and may block. With nil, it is never full.

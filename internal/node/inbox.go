@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -18,6 +20,8 @@ type inbox struct {
 	sources   []envelopeSource
 	requests  []requestTask
 	tasks     []func()
+	// peerInterval is the highest batch interval in the headers of the frames.
+	peerInterval time.Duration
 }
 
 // envelopeSource is the sender of a part of inbox.envelopes.
@@ -48,6 +52,9 @@ func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, encoded [
 	if header != nil && l != l.node.control.loop && (l.node.liveness.IsSuperseded(from, header) || l.node.liveness.IsFenced(from)) {
 		l.mutex.Unlock()
 		return
+	}
+	if header != nil {
+		l.inbox.peerInterval = max(l.inbox.peerInterval, time.Duration(header.BatchInterval))
 	}
 	start := len(l.inbox.envelopes)
 	l.inbox.envelopes = append(l.inbox.envelopes, encoded...)

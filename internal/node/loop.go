@@ -48,6 +48,7 @@ type outgoingFrame struct {
 	dueAt time.Duration
 	// busyUntil is pacing.BusyLinkGap after the last message that could not wait.
 	busyUntil time.Duration
+	sentAt    time.Duration
 	isPending bool
 }
 
@@ -85,6 +86,7 @@ func newLoop(n *Node, index int, m machine) *loop {
 		Random: rand.New(rand.NewPCG(n.run.ID, uint64(index))), Metrics: n.config.Metrics, Logger: n.config.Logger,
 		Send: l.send, RequestRoutes: n.requestRoutes, RunInBackground: l.runInBackground,
 	}
+	l.context.Load.FixedInterval = n.config.BatchInterval
 	l.router = router.New(l.context)
 	return l
 }
@@ -134,6 +136,7 @@ func (l *loop) run() time.Duration {
 	previous, durable := l.context.Directory, l.node.durablePosition.Load()
 	l.context.Directory = l.node.GetDirectory()
 	l.confirmedPosition.Store(durable)
+	l.context.Load.ObservePeerInterval(batch.peerInterval)
 	l.machine.observe(raftlog.Position(durable), l.context.Directory != previous)
 	for _, source := range batch.sources {
 		l.handleEnvelopes(source.node, batch.envelopes[source.start:source.end])
@@ -229,6 +232,9 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	}
 	if envelope.MayWait {
 		frame.dueAt = min(frame.dueAt, frame.busyUntil)
+		if pacing.LimitsDuplicates && frame.busyUntil <= l.context.Now {
+			frame.busyUntil = l.context.Now + pacing.BusyLinkGap
+		}
 	} else if !envelope.Body.GetKind().IsDeferrable() {
 		frame.dueAt, frame.busyUntil = 0, l.context.Now+pacing.BusyLinkGap
 	}
@@ -260,7 +266,10 @@ func (l *loop) sendFrame(frame *outgoingFrame) {
 	}
 	frame.Reset(encoded[:0])
 	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, Incarnation: uint64(l.node.run.Incarnation), LogPosition: l.node.durablePosition.Load()}
+	header.BatchInterval = uint64(l.context.Load.GetFanOutInterval())
 	header.Code(&frame.Codec)
+	l.context.Load.ObserveFrame(frame.sentAt)
+	frame.sentAt = l.context.Now
 	// An append, a snapshot or an eviction would change the data of an abandoned node.
 	if !l.node.isSilenced.Load() && (l == l.node.control.loop || !l.node.liveness.IsFenced(frame.to)) {
 		l.node.environment.SendFrame(l.context.LoopIndex, frame.to, encoded)

@@ -62,10 +62,9 @@ type Config struct {
 	EnableFaultInjection  bool
 	// ShardCount is the number of event loops. Zero is one per 2 usable cores, at most 4.
 	ShardCount int
-	// BatchInterval is the least average time between the batches of a loop. It is
-	// off by default, because it adds up to that much latency at each hop. Set it if
-	// nodes share cores: 2 ms more than halves the latency of 60 nodes on 32 cores
-	// (journal/event-loop.md).
+	// BatchInterval replaces the time between a busy coordinator's batches, which zero derives
+	// from the load and the fan-out. Set it for a network whose packets cost unusually
+	// much or little (journal/few-busy-links.md).
 	BatchInterval time.Duration
 	// SpinTime is how long an event loop polls after an event before it sleeps. Zero
 	// selects sharedSpinTime or dedicatedSpinTime.
@@ -100,7 +99,7 @@ func (c Config) applyDefaults() Config {
 	c.ListenAddress = cmp.Or(c.ListenAddress, DefaultListenAddress)
 	c.HTTPListenAddress = cmp.Or(c.HTTPListenAddress, DefaultHTTPListenAddress)
 	c.ShardCount = cmp.Or(c.ShardCount, len(c.LoopCores), GetDefaultShardCount(usableCoreCount))
-	if c.MaySelectCores = c.MaySelectCores && len(c.LoopCores) == 0 && c.BatchInterval == 0; c.MaySelectCores {
+	if c.MaySelectCores = c.MaySelectCores && len(c.LoopCores) == 0; c.MaySelectCores {
 		cores, _ := affinity.ListQuietCores() // Other systems than Linux list none.
 		c.LoopCores = selectLoopCores(cores, usableCoreCount, c.ShardCount)
 	}

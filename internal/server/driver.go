@@ -61,12 +61,9 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 		for index := range config.ShardCount + 1 {
 			options := poller.Options{
 				SpinTime: cmp.Or(config.SpinTime, sharedSpinTime), DedicatedSpinTime: cmp.Or(config.SpinTime, dedicatedSpinTime),
-				StepInterval: config.BatchInterval,
 			}
 			if index == config.ShardCount {
 				options = poller.Options{}
-			} else if config.BatchInterval > 0 {
-				options.SpinTime, options.DedicatedSpinTime = 0, 0
 			}
 			if pins[index] != nil {
 				options.MoveToCore = pins[index].MoveToCore
@@ -90,7 +87,7 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 
 			CheckpointLogBytes: config.CheckpointLogBytes,
 			RetainedLogBytes:   config.planMemory().retainedLogBytes,
-			HasBatchInterval:   config.BatchInterval > 0,
+			BatchInterval:      config.BatchInterval,
 		})
 		return err
 	})

@@ -3,12 +3,11 @@ package pacing
 import "time"
 
 const (
-	// A step is the time between the batches of a busy coordinator. It doubles with the
-	// load of its loop, so that longer steps still end at instants of the shorter ones.
-	minStep = 250 * time.Microsecond
-	maxStep = 4 * minStep
-	// A busy group waits a step divided by this for the other batches of that step.
-	entryWindowDivisor = 5
+	// The batch interval is the time between the batches of a busy coordinator. It is
+	// minInterval times a power of two, so that all intervals end at common instants.
+	minInterval = 250 * time.Microsecond
+	// MaxInterval keeps a busy link's frames less than BusyLinkGap apart.
+	MaxInterval = 32 * minInterval
 	// ResolutionInterval is how long a busy coordinator collects the resolutions of
 	// committed adds and insertions, so that one call carries many.
 	ResolutionInterval = 2 * time.Millisecond

@@ -1,9 +1,9 @@
 // Package pacing owns every delay that the commit path accepts for the sake of batching,
 // and the timeouts that must exceed those delays.
 //
-// A request that a client waits for is delayed until its coordinator's next step, and then by
-// a fraction of a step, so that the batches of all coordinators share an entry. The other
-// delays apply only to messages and commands for which no request is known to wait.
+// A request that a client waits for is delayed until the end of its coordinator's batch
+// interval, and then by a fraction of one, so that the batches of all coordinators share an
+// entry. The other delays apply only to messages and commands for which no request is known to wait.
 //
-// A Pacer or LoadMeter belongs to one event loop.
+// A Pacer, EntryPacer or LoadMeter belongs to one event loop.
 package pacing

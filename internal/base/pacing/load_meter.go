@@ -1,20 +1,50 @@
 package pacing
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	measurementInterval = 50 * time.Millisecond
-	// The step doubles with each busyPercentPerDoubling of the time that the loop works.
+	// The interval doubles with each busyPercentPerDoubling of the time that the loop works, up to maxLoadInterval.
 	busyPercentPerDoubling = 20
+	maxLoadInterval        = 4 * minInterval
 	// From selfPacedRunGap between a loop's runs, a delayed batch would wait for another whole run.
-	selfPacedRunGap = 2 * minStep
+	selfPacedRunGap = 2 * minInterval
+	// The frames of a cluster grow with the square of the peers that a loop sends to, and so
+	// does the interval: 2 ms for 20 peers. It applies from a frame per busyFrameGap.
+	intervalPerSquaredPeer = 5 * time.Microsecond
+	busyFrameGap           = 500 * time.Microsecond
 )
 
-// LoadMeter derives the step from the load of an event loop. A frame costs far more than
-// a request in it, so a loaded loop responds sooner if it sends fewer.
+// LoadMeter derives the batch interval from the load and the fan-out of an event loop and
+// of its peers. A frame costs far more than a request in it, so a busy cluster responds
+// sooner if it sends fewer.
 type LoadMeter struct {
-	startedAt, busyTime, step time.Duration
-	runCount                  int
+	// FixedInterval replaces the derived interval unless it is zero.
+	FixedInterval time.Duration
+
+	interval, fanOutInterval time.Duration
+	measurement
+}
+
+type measurement struct {
+	startedAt, busyTime, peerInterval time.Duration
+	runCount, frameCount, peerCount   int
+}
+
+// ObserveFrame counts a frame to a peer whose previous frame left at previousAt.
+func (m *LoadMeter) ObserveFrame(previousAt time.Duration) {
+	if m.frameCount++; previousAt < m.startedAt {
+		m.peerCount++
+	}
+}
+
+// ObservePeerInterval takes a peer's GetFanOutInterval. A leaseholder with many
+// coordinators thereby slows each of them.
+func (m *LoadMeter) ObservePeerInterval(interval time.Duration) {
+	m.peerInterval = max(m.peerInterval, interval)
 }
 
 // ObserveRun takes the start and end of one batch of events.
@@ -25,12 +55,29 @@ func (m *LoadMeter) ObserveRun(startedAt, finishedAt time.Duration) {
 	if elapsed < measurementInterval {
 		return
 	}
-	step := min(minStep<<(100*m.busyTime/elapsed/busyPercentPerDoubling), maxStep)
-	if elapsed/time.Duration(m.runCount) >= selfPacedRunGap {
-		step = 0
+	var loadInterval time.Duration
+	if elapsed/time.Duration(m.runCount) < selfPacedRunGap {
+		loadInterval = min(minInterval<<(100*m.busyTime/elapsed/busyPercentPerDoubling), maxLoadInterval)
 	}
-	*m = LoadMeter{startedAt: finishedAt, step: step}
+	if m.fanOutInterval = 0; time.Duration(m.frameCount)*busyFrameGap >= elapsed {
+		m.fanOutInterval = roundInterval(time.Duration(m.peerCount*m.peerCount) * intervalPerSquaredPeer)
+	}
+	m.interval = max(loadInterval, m.fanOutInterval, roundInterval(m.peerInterval))
+	m.measurement = measurement{startedAt: finishedAt}
 }
 
-// GetStep returns zero while the loop runs so rarely that it needs no pacing.
-func (m *LoadMeter) GetStep() time.Duration { return m.step }
+// roundInterval returns the highest valid interval at or below limit, or zero.
+func roundInterval(limit time.Duration) time.Duration {
+	for interval := MaxInterval; interval >= minInterval; interval /= 2 {
+		if interval <= limit {
+			return interval
+		}
+	}
+	return 0
+}
+
+// GetInterval returns zero while the loop runs so rarely that it needs no pacing.
+func (m *LoadMeter) GetInterval() time.Duration { return cmp.Or(m.FixedInterval, m.interval) }
+
+// GetFanOutInterval leaves out the peers' intervals, which could otherwise sustain each other.
+func (m *LoadMeter) GetFanOutInterval() time.Duration { return m.fanOutInterval }

@@ -1,12 +1,22 @@
 package pacing
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
-	// A sender is busy while its batches are less than idleGap apart on average. It may
-	// send burstCount batches ahead of that rate.
-	idleGap    = 4 * time.Millisecond
+	// A sender is busy while its batches are less than minIdleGap, or two intervals, apart
+	// on average. It may send burstCount batches ahead of that rate.
+	minIdleGap = 4 * time.Millisecond
 	burstCount = 8
+)
+
+// A busy loop waits an interval divided by entryWindowDivisor for the other batches of
+// that interval, and proposes at most maxEntriesPerInterval times in it.
+var (
+	entryWindowDivisor    = time.Duration(cmp.Or(readNumber("X_WDIV"), 5))
+	maxEntriesPerInterval = time.Duration(cmp.Or(readNumber("X_GAPDIV"), 5))
 )
 
 // Pacer decides when a sender's next batch leaves. An idle sender sends at once. A busy one
@@ -20,22 +30,34 @@ type Pacer struct {
 // ScheduleBatch returns when to send a batch whose first item arrives at now. sharedTime
 // is that instant on a clock that the senders roughly agree on; it affects only speed.
 func (p *Pacer) ScheduleBatch(now, sharedTime, interval time.Duration) time.Duration {
-	if !p.countBatch(now) || interval == 0 {
+	if !p.countBatch(now, interval) || interval == 0 {
 		return now
 	}
 	return now + interval - sharedTime.Abs()%interval
 }
 
-// ScheduleEntry returns when to propose an entry whose first awaited command arrives at now.
-func (p *Pacer) ScheduleEntry(now, step time.Duration) time.Duration {
-	if !p.countBatch(now) {
-		return now
-	}
-	return now + step/entryWindowDivisor
-}
-
-func (p *Pacer) countBatch(now time.Duration) (isBusy bool) {
+func (p *Pacer) countBatch(now, interval time.Duration) (isBusy bool) {
+	idleGap := max(minIdleGap, 2*interval)
 	isBusy = p.idleAt-now > burstCount*idleGap
 	p.idleAt = min(max(p.idleAt, now)+idleGap, now+2*burstCount*idleGap)
 	return isBusy
+}
+
+// EntryPacer makes the groups of a loop propose together, so that their entries share
+// frames and a sync. The zero value is idle.
+type EntryPacer struct {
+	pacer Pacer
+	dueAt time.Duration
+}
+
+// ScheduleEntry returns when to propose an entry whose first awaited command arrives at now.
+func (p *EntryPacer) ScheduleEntry(now, interval time.Duration) time.Duration {
+	switch {
+	case now <= p.dueAt:
+	case p.pacer.countBatch(now, interval):
+		p.dueAt = max(now+interval/entryWindowDivisor, p.dueAt+interval/maxEntriesPerInterval)
+	default:
+		p.dueAt = now
+	}
+	return p.dueAt
 }

@@ -5,39 +5,85 @@ import (
 	"time"
 )
 
-func TestOnlyABusySenderWaitsForTheNextStep(t *testing.T) {
+func TestOnlyABusySenderWaitsForTheNextInterval(t *testing.T) {
 	const clockOffset = 70 * time.Microsecond
 	var pacer Pacer
 	now := time.Second
 	for _, phase := range []struct {
 		gap    time.Duration
 		isBusy bool
-	}{{idleGap, false}, {333 * time.Microsecond, true}, {2 * idleGap, false}} {
+	}{{minIdleGap, false}, {333 * time.Microsecond, true}, {2 * minIdleGap, false}} {
 		var dueAt time.Duration
 		for range 100 {
 			now += phase.gap
-			dueAt = pacer.ScheduleBatch(now, now+clockOffset, minStep)
+			dueAt = pacer.ScheduleBatch(now, now+clockOffset, minInterval)
 		}
-		isAligned := (dueAt+clockOffset)%minStep == 0 && dueAt > now && dueAt <= now+minStep
+		isAligned := (dueAt+clockOffset)%minInterval == 0 && dueAt > now && dueAt <= now+minInterval
 		if (phase.isBusy && !isAligned) || (!phase.isBusy && dueAt != now) {
 			t.Errorf("gap=%v: a batch that began at %v is due at %v", phase.gap, now, dueAt)
 		}
 	}
 }
 
-func TestStepFollowsTheLoadOfTheLoop(t *testing.T) {
+func TestIntervalFollowsTheLoadOfTheLoop(t *testing.T) {
 	var meter LoadMeter
 	var now time.Duration
 	const microsecond = time.Microsecond
-	for _, load := range []struct{ runGap, busyTime, expectedStep time.Duration }{
-		{100 * microsecond, 10 * microsecond, minStep}, {100 * microsecond, 30 * microsecond, 2 * minStep}, {100 * microsecond, 90 * microsecond, maxStep},
+	for _, load := range []struct{ runGap, busyTime, expectedInterval time.Duration }{
+		{100 * microsecond, 10 * microsecond, minInterval}, {100 * microsecond, 30 * microsecond, 2 * minInterval}, {100 * microsecond, 90 * microsecond, maxLoadInterval},
 		{2 * time.Millisecond, 2 * time.Millisecond, 0}, {10 * time.Millisecond, 10 * microsecond, 0},
 	} {
 		for end := now + 3*measurementInterval; now < end; now += load.runGap {
 			meter.ObserveRun(now, now+load.busyTime)
 		}
-		if step := meter.GetStep(); step != load.expectedStep {
-			t.Errorf("load=%+v: step=%v", load, step)
+		if interval := meter.GetInterval(); interval != load.expectedInterval {
+			t.Errorf("load=%+v: interval=%v", load, interval)
 		}
+	}
+}
+
+func TestIntervalFollowsTheFanOutOfABusyLoopAndOfItsPeers(t *testing.T) {
+	const millisecond = time.Millisecond
+	var meter LoadMeter
+	now := time.Second
+	for _, load := range []struct {
+		peerCount                                                        int
+		frameGap, peerInterval, expectedInterval, expectedFanOutInterval time.Duration
+	}{
+		{20, millisecond, 0, 0, 0}, {20, millisecond / 10, 0, 2 * millisecond, 2 * millisecond}, {59, millisecond / 10, 0, MaxInterval, MaxInterval},
+		{2, millisecond / 10, 4 * millisecond, 4 * millisecond, 0}, {2, millisecond / 10, time.Hour, MaxInterval, 0}, {2, millisecond / 10, 0, 0, 0},
+	} {
+		sentAt, frameCount := make([]time.Duration, load.peerCount), 0
+		for end := now + 3*measurementInterval; now < end; now += millisecond {
+			for range millisecond / load.frameGap {
+				frameCount++
+				meter.ObserveFrame(sentAt[frameCount%load.peerCount])
+				sentAt[frameCount%load.peerCount] = now
+			}
+			meter.ObservePeerInterval(load.peerInterval)
+			meter.ObserveRun(now, now+millisecond/100)
+		}
+		if meter.GetInterval() != load.expectedInterval || meter.GetFanOutInterval() != load.expectedFanOutInterval {
+			t.Errorf("load=%+v: interval=%v fan_out_interval=%v", load, meter.GetInterval(), meter.GetFanOutInterval())
+		}
+	}
+}
+
+func TestGroupsOfABusyLoopProposeTogether(t *testing.T) {
+	const interval = 2 * time.Millisecond
+	var pacer EntryPacer
+	now := time.Second
+	if dueAt := pacer.ScheduleEntry(now, interval); dueAt != now {
+		t.Errorf("an idle loop proposes at %v, expected %v", dueAt, now)
+	}
+	dueTimes := map[time.Duration]bool{}
+	for end := now + 100*interval; now < end; now += interval / 100 {
+		dueAt := pacer.ScheduleEntry(now, interval)
+		if dueTimes[dueAt] = true; dueAt < now || dueAt > now+interval/2 {
+			t.Fatalf("a command that arrives at %v is proposed at %v", now, dueAt)
+		}
+	}
+	if limit := 100*int(maxEntriesPerInterval) + 2*burstCount; len(dueTimes) > limit {
+		t.Errorf("proposal_count=%d exceeds %d", len(dueTimes), limit)
 	}
 }

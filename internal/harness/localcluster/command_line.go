@@ -6,24 +6,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/server"
 )
-
-const maxBatchInterval = 5 * time.Millisecond
 
 // listSharedArguments returns the `node start` flags that all nodes have in common.
 func (o Options) listSharedArguments() []string {
 	// The nodes leave half of the memory to their clients and to other programs.
 	memoryBytes := server.ReadMemoryLimit() / 2 / uint64(o.NodeCount)
-	// Nodes that have fewer than two cores each must batch instead of waking each other.
-	var batchInterval time.Duration
-	if 2*o.NodeCount > usableCoreCount {
-		batchInterval = min(time.Millisecond*time.Duration(o.NodeCount)/time.Duration(usableCoreCount), maxBatchInterval)
-	}
 	return slices.Concat([]string{
-		"--batch-interval=" + batchInterval.String(),
 		"--zone-delay=" + o.ZoneDelay.String(),
 		"--zone-jitter=" + o.ZoneJitter.String(),
 		"--enable-fault-injection=" + strconv.FormatBool(o.EnableFaultInjection),

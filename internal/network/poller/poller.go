@@ -18,11 +18,6 @@ const (
 	// takes, so Options.DedicatedSpinTime is not worth its CPU for backlogHoldTime.
 	backlogStepTime = time.Millisecond
 	backlogHoldTime = 10 * time.Millisecond
-	// burstStepCount is how many steps may run early before Options.StepInterval applies.
-	burstStepCount = 32
-	// The interval grows to pacingFactor times a step's duration, by at most maxPacingGrowth.
-	pacingFactor    = 12
-	maxPacingGrowth = 6
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -31,9 +26,6 @@ const (
 type Options struct {
 	// SpinTime is how long the Poller keeps polling after an event before it sleeps.
 	SpinTime time.Duration
-	// StepInterval is the least average time between steps, and a sixth of the most
-	// that a busy Poller waits. It trades latency for larger batches.
-	StepInterval time.Duration
 	// MoveToCore, if set, is called before each check for events, and reports whether
 	// the Poller has a core of its own.
 	MoveToCore func() bool
@@ -129,7 +121,7 @@ func addProcessors(count int) {
 func (p *Poller) Run(step func() time.Duration) {
 	addProcessors(1)
 	defer addProcessors(-1)
-	var stepAt, activeAt, receivedAt, backloggedAt, yieldedAt, pacedAt time.Duration
+	var stepAt, activeAt, receivedAt, backloggedAt, yieldedAt time.Duration
 	wasParked := false
 	for !p.isStopped.Load() {
 		p.runDueAlarm()
@@ -142,14 +134,9 @@ func (p *Poller) Run(step func() time.Duration) {
 			sleepTime := step()
 			startedAt := now
 			now = ReadClock()
-			interval := min(max(p.options.StepInterval, pacingFactor*(now-startedAt)), maxPacingGrowth*p.options.StepInterval)
-			pacedAt = max(pacedAt, startedAt-burstStepCount*p.options.StepInterval) + interval
 			activeAt, stepAt = now, now+sleepTime
 			if now-startedAt > backlogStepTime {
 				backloggedAt = now
-			}
-			if now < pacedAt {
-				sleepFor(pacedAt - now)
 			}
 		}
 		if wasParked {

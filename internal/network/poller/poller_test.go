@@ -13,7 +13,6 @@ const testTimeout = time.Minute
 var testOptions = map[string]Options{
 	"sleeping": {},
 	"spinning": {SpinTime: 50 * time.Microsecond},
-	"paced":    {StepInterval: 100 * time.Microsecond},
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -104,21 +103,6 @@ func TestStepRunsAgainAfterItsDurationAndNotBefore(t *testing.T) {
 			t.Fatalf("step ran after elapsed=%v, expected at least %v", current-previous, duration)
 		}
 		previous = current
-	}
-}
-
-func TestStepIntervalLimitsTheStepsAfterABurst(t *testing.T) {
-	const stepInterval, pacedStepCount = time.Millisecond, 20
-	p, stepCount, start := createPoller(t, Options{StepInterval: stepInterval}), 0, ReadClock()
-	p.Run(func() time.Duration {
-		if stepCount++; stepCount == burstStepCount+pacedStepCount {
-			p.Stop()
-		}
-		return 0
-	})
-	// A signal may cut the last sleeps short.
-	if elapsed := ReadClock() - start; elapsed < pacedStepCount/2*stepInterval {
-		t.Fatalf("step_count=%d took elapsed=%v with step_interval=%v", stepCount, elapsed, stepInterval)
 	}
 }
 

@@ -132,11 +132,6 @@ func (s *systemPoller) close() {
 	}
 }
 
-func sleepFor(duration time.Duration) {
-	interval := unix.NsecToTimespec(int64(duration))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0)
-}
-
 // ReadDescriptor reads from a non-blocking socket.
 func ReadDescriptor(descriptor int, buffer []byte) (int, error) {
 	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer, 0)

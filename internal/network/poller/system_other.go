@@ -67,8 +67,6 @@ func (s *systemPoller) close() {
 	unix.Close(s.pipe[1])
 }
 
-func sleepFor(duration time.Duration) { time.Sleep(duration) }
-
 // ReadDescriptor reads from a non-blocking socket.
 func ReadDescriptor(descriptor int, buffer []byte) (int, error) {
 	byteCount, err := unix.Read(descriptor, buffer)

@@ -66,7 +66,7 @@ func (e *Envelope) DecodeAddress(data []byte) (kind Kind, body []byte, byteCount
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.
-const FrameHeaderBytes = 32
+const FrameHeaderBytes = 40
 
 // FrameHeader precedes the envelopes of a frame and describes the sender.
 type FrameHeader struct {
@@ -78,6 +78,8 @@ type FrameHeader struct {
 	Incarnation uint64
 	// LogPosition is the durable end of the sender's Raft log.
 	LogPosition uint64
+	// BatchInterval is what the sending loop asks of the nodes that send it requests, in nanoseconds.
+	BatchInterval uint64
 }
 
 // Code implements codec.Value.
@@ -86,4 +88,5 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.RunID)
 	codec.Fixed(c, &h.Incarnation)
 	codec.Fixed(c, &h.LogPosition)
+	codec.Fixed(c, &h.BatchInterval)
 }

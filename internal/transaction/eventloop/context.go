@@ -38,7 +38,8 @@ type Context struct {
 	// RunInBackground runs work off the loop and then done on the loop.
 	RunInBackground func(work, done func())
 
-	Load pacing.LoadMeter
+	Load       pacing.LoadMeter
+	EntryPacer pacing.EntryPacer
 
 	batchResult wire.BatchResult
 }
@@ -113,5 +114,8 @@ func (c *Context) SendAcknowledgements(group kv.GroupID, acknowledgements []wire
 // ScheduleBatch returns when pacer lets a batch leave that begins now.
 func (c *Context) ScheduleBatch(pacer *pacing.Pacer, interval time.Duration) time.Duration {
 	wallTime := time.Duration(c.ReadWallClock().UnixNano()) - (c.ReadMonotonic() - c.Now)
+	if pacing.AlignsByClusterTime {
+		wallTime = time.Duration(c.Clock.Peek().Microseconds())*time.Microsecond - (c.ReadMonotonic() - c.Now)
+	}
 	return pacer.ScheduleBatch(c.Now, wallTime, interval)
 }

@@ -81,7 +81,6 @@ type Leaseholder struct {
 	entry    command.EntryBuilder
 	next     *proposal
 	proposed []*proposal
-	pacer    pacing.Pacer
 
 	handoverState
 	writeUsage
