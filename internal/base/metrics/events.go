@@ -75,6 +75,13 @@ var (
 	FrameSent = defineEvent("frame_sent")
 )
 
+// Events of lagging replicas. SnapshotInstalled follows once the rows have arrived too.
+var (
+	SnapshotStateInstalled = defineEvent("snapshot_state_installed")
+	SnapshotByteReceived   = defineEvent("snapshot_byte_received")
+	CatchUpPaced           = defineEvent("catch_up_paced")
+)
+
 // Events of the steady periods, in which replication bypasses the Raft library.
 var (
 	SteadyPeriodFilled        = defineEvent("steady_period_filled")

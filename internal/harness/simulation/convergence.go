@@ -127,6 +127,8 @@ func describeUnsettledGroup(replicas []Replica) string {
 			return "does not have one voter per zone"
 		case replica.Term != leaseholder.Term || replica.LastIndex != leaseholder.LastIndex || replica.AppliedIndex != leaseholder.LastIndex:
 			return "has a replica that is behind"
+		case replica.HasRowGaps:
+			return "has a replica that lacks rows"
 		case replica.LockCount > 0 || replica.RecordCount > 0:
 			return "has locks or records"
 		}

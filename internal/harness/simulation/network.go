@@ -43,6 +43,8 @@ type Network struct {
 	// ZoneDelay is the one-way delay between zones, and Jitter a random extra on every link.
 	ZoneDelay, Jitter time.Duration
 	Noise             Noise
+	// BytesPerSecond, if not zero, limits each link. All its connections share one queue.
+	BytesPerSecond int
 	// LossReportProbability is the chance that the sender learns of a lost frame
 	// through ReportConnectionLost.
 	LossReportProbability float64
@@ -58,7 +60,7 @@ type link struct {
 	blockCount int
 	// lastArrival and lastUrgentArrival keep the frames of each connection in order.
 	lastArrival, lastUrgentArrival time.Duration
-	nextLossReport                 time.Duration
+	nextLossReport, busyUntil      time.Duration
 }
 
 func newNetwork(cluster *Cluster) *Network {
@@ -162,6 +164,10 @@ func (n *Network) sendFrame(sender *process, to kv.NodeID, data []byte, urgent b
 	delay := localDelay + time.Duration(c.random.Int64N(int64(n.Jitter)+1))
 	if receiver.Zone != sender.host.Zone {
 		delay += n.ZoneDelay
+	}
+	if n.BytesPerSecond > 0 {
+		route.busyUntil = max(route.busyUntil, c.now) + time.Duration(len(data))*time.Second/time.Duration(n.BytesPerSecond)
+		delay += route.busyUntil - c.now
 	}
 	if c.random.sampleChance(n.Noise.Duplication) {
 		n.DeliverFrame(frame, delay+n.sampleExtraDelay())

@@ -97,7 +97,7 @@ func TestRaftMessageKeepsItsFieldsThroughTheLibraryType(t *testing.T) {
 		original.Entries = []RaftEntry{{Data: []byte("data")}}
 		converted := &Raft{}
 		converted.SetRaftMessage(original.ToRaftMessage())
-		converted.Epoch, converted.MatchedIndex = original.Epoch, original.MatchedIndex
+		converted.Epoch, converted.MatchedIndex, converted.Lag = original.Epoch, original.MatchedIndex, original.Lag
 		if !reflect.DeepEqual(converted, &original) {
 			t.Fatalf("converted=%+v, expected %+v", converted, &original)
 		}

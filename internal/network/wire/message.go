@@ -37,7 +37,7 @@ const (
 const (
 	KindRaft Kind = iota + 32
 	KindSnapshotChunk
-	KindSnapshotAck
+	KindSnapshotRequest
 	KindMembershipQuery
 	KindEviction
 	KindStale

@@ -27,7 +27,21 @@ type Raft struct {
 	Epoch uint64
 	// MatchedIndex, from a leader, is the highest index that all replicas have.
 	MatchedIndex uint64
+	// Lag, from a follower, is what it lacks although its log has reached Index.
+	Lag ReplicaLag
 }
+
+// ReplicaLag says why a replica with a current log cannot serve yet.
+type ReplicaLag uint8
+
+// The values of ReplicaLag.
+const (
+	LagNone ReplicaLag = iota
+	// LagApply means that the replica has a large backlog of committed entries.
+	LagApply
+	// LagRows means that it lacks the rows of some applied entries.
+	LagRows
+)
 
 func (*Raft) GetKind() Kind { return KindRaft }
 
@@ -39,6 +53,7 @@ func (m *Raft) Code(c *codec.Codec) {
 		codec.Uint(c, field)
 	}
 	c.Bool(&m.Reject)
+	codec.Uint(c, &m.Lag)
 	c.Bytes(&m.Context)
 	CodeRaftEntries(c, &m.Entries, m.Index+1)
 }

@@ -120,16 +120,13 @@ func (r *Replica) applyEntry(entry wire.RaftEntry) {
 		r.applyMembershipChange(entry.Data)
 	case len(entry.Data) == 0:
 		r.recordTermBoundary()
-		if r.leadership != nil && r.leaseholder == nil && entry.Term == r.term && !r.isWitness() {
-			r.context.Clock.Observe(r.state.GetThreshold())
-			r.leadership.lastIndex = entry.Index
-			r.leaseholder = leaseholder.New(r.host.config.Services, r.group, r, r.state)
-			r.announceLease()
-			r.activate()
-		}
+		r.startLeaseholderIfReady()
 	default:
 		if err := r.state.Apply(entry.Data); err != nil {
 			r.stopForMalformedEntry(err)
+		}
+		if r.rowGaps != nil && r.state.TakeOmittedSum() {
+			r.rowGaps.addGap(entry.Index, entry.Index, entry.Term)
 		}
 		if r.leaseholder != nil {
 			r.leaseholder.ObserveApplied(r.leadership.takeDirectAckIndex(entry.Index))
@@ -137,6 +134,17 @@ func (r *Replica) applyEntry(entry wire.RaftEntry) {
 		if event := r.state.TakeHandoverEvent(); event != nil {
 			r.observeHandover(event)
 		}
+	}
+}
+
+// startLeaseholderIfReady requires a leader that has all rows, and has applied the entry that began its term.
+func (r *Replica) startLeaseholderIfReady() {
+	if r.leadership != nil && r.leaseholder == nil && r.appliedTerm == r.term && !r.lacksRows() {
+		r.context.Clock.Observe(r.state.GetThreshold())
+		r.leadership.lastIndex = r.appliedIndex
+		r.leaseholder = leaseholder.New(r.host.config.Services, r.group, r, r.state)
+		r.announceLease()
+		r.activate()
 	}
 }
 

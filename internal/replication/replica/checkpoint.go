@@ -18,7 +18,7 @@ const (
 	maxRetainedBufferBytes = 8 * maxAppendBytes
 )
 
-// image is a group's replicated state at one index: the content of a snapshot.
+// image is a group's replicated state at one index, without its rows.
 type image struct {
 	appliedIndex, appliedTerm uint64
 	membership                membership
@@ -45,6 +45,9 @@ type checkpoint struct {
 	id                   kv.ReplicaID
 	term, vote, logEpoch uint64
 	termBoundaries       []wire.EntryID
+	// bases accompanies rowGaps.
+	rowGaps *rowGaps
+	bases   groupstate.Bases
 }
 
 func (k *checkpoint) Code(c *codec.Codec) {
@@ -54,9 +57,34 @@ func (k *checkpoint) Code(c *codec.Codec) {
 	codec.Uint(c, &k.vote)
 	codec.Uint(c, &k.logEpoch)
 	// A checkpoint of the first format ends here.
-	if len(k.termBoundaries) > 0 || (c.IsDecoding() && len(c.Buffer()) > 0) {
+	if hasOptionalSuffix(c, len(k.termBoundaries) > 0 || k.rowGaps != nil) {
 		codec.Slice(c, &k.termBoundaries, (*wire.EntryID).Code)
 	}
+	if hasOptionalSuffix(c, k.rowGaps != nil) {
+		codec.Optional(c, &k.rowGaps, (*rowGaps).Code)
+		k.bases.Code(c)
+	}
+}
+
+// hasOptionalSuffix reports whether to code fields that an encoding has only if isSet.
+func hasOptionalSuffix(c *codec.Codec, isSet bool) bool {
+	if c.IsDecoding() {
+		return len(c.Buffer()) > 0
+	}
+	return isSet
+}
+
+// snapshotState is the part of a snapshot that precedes the rows.
+type snapshotState struct {
+	image
+	termBoundaries []wire.EntryID
+	bases          groupstate.Bases
+}
+
+func (s *snapshotState) Code(c *codec.Codec) {
+	s.image.Code(c)
+	codec.Slice(c, &s.termBoundaries, (*wire.EntryID).Code)
+	s.bases.Code(c)
 }
 
 // logRecord is a replica's hard state, and entries that replace all from firstIndex on.
@@ -68,6 +96,8 @@ type logRecord struct {
 	entries                           []wire.RaftEntry
 	// isEpochProvisional is set until the checkpoint that began logEpoch is durable.
 	isEpochProvisional bool
+	// hasFilledRowGaps is set in one record, once a checkpoint of logEpoch without row gaps is durable.
+	hasFilledRowGaps bool
 }
 
 func (l *logRecord) Code(c *codec.Codec) {
@@ -79,6 +109,9 @@ func (l *logRecord) Code(c *codec.Codec) {
 	}
 	c.Bool(&l.isEpochProvisional)
 	wire.CodeRaftEntries(c, &l.entries, l.firstIndex)
+	if hasOptionalSuffix(c, l.hasFilledRowGaps) {
+		c.Bool(&l.hasFilledRowGaps)
+	}
 }
 
 func makeCheckpointKey(group kv.GroupID) []byte {
@@ -96,10 +129,12 @@ func (h *Host) encode(value codec.Value) []byte {
 	return h.encoder.Buffer()
 }
 
-func (r *Replica) appendRecord(entries []wire.RaftEntry) {
+func (r *Replica) appendRecord(entries []wire.RaftEntry) { r.appendMarkedRecord(entries, false) }
+
+func (r *Replica) appendMarkedRecord(entries []wire.RaftEntry, hasFilledRowGaps bool) {
 	record := &r.host.record
 	*record = logRecord{group: r.group, id: r.id, term: r.term, vote: r.vote, commitIndex: r.commitIndex, logEpoch: r.logEpoch, entries: entries}
-	record.isEpochProvisional = r.receiver.isInstalling
+	record.isEpochProvisional, record.hasFilledRowGaps = r.receiver.isInstalling, hasFilledRowGaps
 	if len(entries) > 0 {
 		record.firstIndex = entries[0].Index
 	}
@@ -120,7 +155,11 @@ func (r *Replica) restoreImage(restored image) {
 }
 
 func (r *Replica) getCheckpoint() checkpoint {
-	return checkpoint{image: r.getImage(), id: r.id, term: r.term, vote: r.vote, logEpoch: r.logEpoch, termBoundaries: r.termBoundaries}
+	current := checkpoint{image: r.getImage(), id: r.id, term: r.term, vote: r.vote, logEpoch: r.logEpoch, termBoundaries: r.termBoundaries}
+	if r.rowGaps != nil {
+		current.rowGaps, current.bases = new(*r.rowGaps), r.state.ListBases()
+	}
+	return current
 }
 
 // writeCheckpoint adds the checkpoint to the loop's session, before any later row.

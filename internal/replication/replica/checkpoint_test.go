@@ -30,6 +30,18 @@ func makeCheckpoint() *checkpoint {
 	return &checkpoint{image: image{appliedIndex: 10, appliedTerm: 3, membership: members, state: state}, id: 1, term: 4, vote: 2, logEpoch: 5}
 }
 
+func makeCheckpointWithRowGaps() *checkpoint {
+	gapped := makeCheckpoint()
+	gapped.rowGaps = &rowGaps{spans: kv.MakeSpanSet([]kv.Span{{Start: []byte("a"), End: []byte("b")}}), complete: 6, gainID: 7}
+	gapped.rowGaps.addGap(2, 4, 1)
+	gapped.rowGaps.addGap(7, 9, 3)
+	// One base of the key "key".
+	if err := codec.Decode([]byte("\x01\x03key\x0a"), &gapped.bases); err != nil {
+		panic(err)
+	}
+	return gapped
+}
+
 func makeRecord(term, firstIndex, lastIndex uint64) *logRecord {
 	record := &logRecord{group: 1, id: 1, term: term, vote: term, commitIndex: 10, logEpoch: 5, firstIndex: firstIndex}
 	for index := firstIndex; index <= lastIndex; index++ {
@@ -50,7 +62,10 @@ func describeValue(value codec.Value) any {
 }
 
 func TestCheckpointAndLogRecordRoundTripAndRejectAnotherVersion(t *testing.T) {
-	for original, decoded := range map[codec.Value]codec.Value{makeCheckpoint(): newEmptyCheckpoint(), makeRecord(4, 11, 13): &logRecord{}} {
+	for original, decoded := range map[codec.Value]codec.Value{
+		makeCheckpoint(): newEmptyCheckpoint(), makeCheckpointWithRowGaps(): newEmptyCheckpoint(),
+		makeRecord(4, 11, 13): &logRecord{}, &logRecord{hasFilledRowGaps: true}: &logRecord{},
+	} {
 		encoded := codec.Append(nil, original)
 		if err := codec.Decode(encoded, decoded); err != nil || !bytes.Equal(codec.Append(nil, decoded), encoded) {
 			t.Errorf("error=%v decoded=%+v, expected %+v", err, decoded, original)
@@ -66,7 +81,16 @@ func TestCheckpointAndLogRecordRoundTripAndRejectAnotherVersion(t *testing.T) {
 	}
 }
 
+func FuzzDecodeSnapshotState(f *testing.F) {
+	seed := makeCheckpointWithRowGaps()
+	f.Add(codec.Append(nil, &snapshotState{image: seed.image, termBoundaries: []wire.EntryID{{Term: 3, Index: 5}}, bases: seed.bases}))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		codectest.CheckDecoder(t, input, func() *snapshotState { return &snapshotState{image: newEmptyCheckpoint().image} })
+	})
+}
+
 func FuzzDecodeCheckpoint(f *testing.F) {
 	f.Add(codec.Append(nil, makeCheckpoint()))
+	f.Add(codec.Append(nil, makeCheckpointWithRowGaps()))
 	f.Fuzz(func(t *testing.T, input []byte) { codectest.CheckDecoder(t, input, newEmptyCheckpoint) })
 }

@@ -63,6 +63,7 @@ func (h *Host) continueCheckpoint() {
 		if r.isDestroyed || !r.isInitialized() || r.pendingCheckpoint != nil {
 			continue
 		}
+		r.trimTermBoundaries()
 		pending := &pendingCheckpoint{checkpoint: r.getCheckpoint(), replica: r}
 		pending.state, pending.capture = nil, r.state.CaptureState()
 		r.pendingCheckpoint, r.needsCheckpoint = pending, false

@@ -95,10 +95,7 @@ func (h *Host) deleteSyncedMarks() {
 	}
 }
 
-func (h *Host) requestStoreFlush() {
-	h.snapshots.flushWaiters = append(h.snapshots.flushWaiters, func() {})
-	h.flushStore()
-}
+func (h *Host) requestStoreFlush() { h.runAfterFlush(func() {}) }
 
 // resynchronization lasts from a restart with proof of continuity until the replica's log has
 // reached that of another confirmed voter. It does not keep the replica from counting.

@@ -13,8 +13,8 @@ import (
 // restart, a snapshot could otherwise replace its data.
 const contradictionPrefix = "contradicted/"
 
-// maxBoundaryEntryCount limits Replica.termBoundaries to 32 term changes.
-const maxBoundaryEntryCount = 64
+// Replica.termBoundaries keeps at least 32 term changes, and up to 2,048 for a lagging replica.
+const minBoundaryEntryCount, maxBoundaryEntryCount = 64, 4096
 
 func (r *Replica) makeContradictionKey() string {
 	return fmt.Sprintf("%s%d/%d", contradictionPrefix, r.group, r.id)
@@ -56,6 +56,13 @@ func (r *Replica) recordTermBoundary() {
 	}
 }
 
+// trimTermBoundaries keeps those from which a lagging replica can tell its committed entries.
+func (r *Replica) trimTermBoundaries() {
+	for len(r.termBoundaries) > minBoundaryEntryCount && r.termBoundaries[1].Index <= r.matchedIndex {
+		r.termBoundaries = r.termBoundaries[2:]
+	}
+}
+
 // detectSnapshotContradiction is detectContradiction for a leader that has dropped the
 // entries in question. The terms of a group's committed entries never decrease.
 func (r *Replica) detectSnapshotContradiction(offer *wire.SnapshotChunk) bool {
@@ -71,6 +78,7 @@ func (r *Replica) detectSnapshotContradiction(offer *wire.SnapshotChunk) bool {
 
 func (r *Replica) stopForContradiction(leader kv.ReplicaID, leaderEntry wire.EntryID) {
 	r.isContradicted = true
+	r.cancelFetch()
 	r.endConfirmation()
 	r.host.session.PutMetadata([]byte(r.makeContradictionKey()), nil)
 	r.host.requestStoreFlush()

@@ -37,6 +37,8 @@ type Description struct {
 	IsCommitStalled bool
 	// IsContradicted is set if it has stopped, because its leader lacks a committed entry.
 	IsContradicted bool
+	// HasRowGaps is set while it votes and appends, but still receives the rows of a snapshot.
+	HasRowGaps bool
 }
 
 // DescribeReplicas appends a Description of each replica.
@@ -51,6 +53,7 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 		isConnectedLeader := r.leadership != nil && slices.ContainsFunc(r.membership.Voters, r.isReachablePeer)
 		d.IsUnderReplicated = (d.HasLease || isConnectedLeader) && r.isUnderReplicated()
 		d.AwaitedNodes, d.IsCommitStalled, d.IsContradicted = r.listAwaitedNodes(), r.isCommitStalled(), r.isContradicted
+		d.HasRowGaps = r.hasRowGaps()
 		d.LockCount, d.RecordCount, d.StagingCount = r.state.CountLocksAndRecords()
 		descriptions = append(descriptions, d)
 	}

@@ -23,4 +23,23 @@
 //     that a majority of voters has synced. It sends only to followers that the
 //     library streams to, and a period is short, so flow control still holds.
 //   - S5. The replay must reach the same commit index, or the node stops.
+//
+// # Row gaps
+//
+// A follower whose entries were dropped installs the leader's state first, and then counts
+// toward the majority while it fetches the rows. The entries that it skipped are a row gap
+// (row_gaps.go). journal/catch-up.md has the argument for these invariants:
+//
+//   - G1. A replica with row gaps votes, appends and applies like any other, and the rows
+//     that it writes are exact. Its checkpoint has the gaps.
+//   - G2. A majority has each committed entry, in its log or as rows. So a replica applies
+//     the committed part of its log before a snapshot replaces it, and the gaps of two
+//     voters never overlap.
+//   - G3. Like a witness, it may win an election but has no leaseholder. Unlike one, it
+//     provides its state and rows, so any two voters can restore each other.
+//   - G4. Only one whole stream closes the gaps, from a replica that lacks none of their
+//     entries. The replica first applies as far as that source, and flushes.
+//   - G5. It confirms no Freeze, and its spans are not collected.
+//   - G6. A stream is for the spans of one generation, which both nodes still store.
+//   - G7. A joint configuration ends only once G2 holds without the outgoing voter.
 package replica

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -151,6 +152,9 @@ func (r *Replica) getRankDelay() time.Duration {
 	step, delay := rankDelay, time.Duration(0)
 	if r.support.leader == 0 {
 		step = startupRankDelay
+	}
+	if r.lacksRows() {
+		delay = directory.ReplicaCount * rankDelay // As a leader it could only transfer the leadership.
 	}
 	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
 		if id == r.id {

@@ -12,11 +12,8 @@ import (
 func (h *Host) ListCompleteSpans() (owners []mvcc.CompleteSpans) {
 	for _, r := range h.replicas {
 		owner := mvcc.CompleteSpans{Spans: r.state.GetOwnership().ListStoredSpans(), Complete: r.state.GetCompleteTimestamp()}
-		if r.receiver.isImporting {
-			owner.Complete = 0
-		}
-		if d := h.context.Directory; !r.isInitialized() || r.hasMissedGain() {
-			// A full snapshot could restore a version whose deletion was just collected.
+		if d := h.context.Directory; !r.isInitialized() || r.hasRowGaps() {
+			// An import could restore a version whose deletion was just collected.
 			owner = mvcc.CompleteSpans{Spans: slices.Concat(owner.Spans, d.GetGroupSpans(r.group))}
 			if pending := d.FindHandover(r.group); pending != nil {
 				owner.Spans = append(owner.Spans, pending.Spans...)

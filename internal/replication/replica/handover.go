@@ -179,8 +179,11 @@ func (r *Replica) observeHandover(event *groupstate.HandoverEvent) {
 		// The target may run on another loop, and Raft does not sync the commit index.
 		r.host.session.Commit()
 		r.appendRecord(nil)
-		r.host.unsyncedFreezes = append(r.host.unsyncedFreezes, unsyncedFreeze{replica: r, id: r.state.GetOwnership().LastID, position: r.logPosition})
+		if !r.hasRowGaps() {
+			r.host.unsyncedFreezes = append(r.host.unsyncedFreezes, unsyncedFreeze{replica: r, id: r.state.GetOwnership().LastID, position: r.logPosition})
+		}
 	}
+	r.observeGeneration()
 	if r.leaseholder == nil {
 		return
 	}

@@ -83,6 +83,8 @@ type Host struct {
 	isPreloaded bool
 
 	snapshots snapshotScheduler
+	// roundTrips has the lowest round trip to each peer that has taken part in a catch-up.
+	roundTrips map[kv.NodeID]*minRoundTrip
 	// remainingTransferCount limits the lease transfers that start in one tick.
 	remainingTransferCount int
 	measuredCount          int
@@ -104,7 +106,7 @@ func NewHost(config Config) *Host {
 	context, session := config.Services.Context, config.Store.NewSession()
 	return &Host{
 		config: config, context: context, session: session, workspace: groupstate.NewWorkspace(session, context.Metrics),
-		byGroup: map[kv.GroupID]*Replica{}, initializing: map[kv.GroupID]bool{},
+		byGroup: map[kv.GroupID]*Replica{}, initializing: map[kv.GroupID]bool{}, roundTrips: map[kv.NodeID]*minRoundTrip{},
 	}
 }
 
@@ -155,8 +157,10 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		if r.accepts(envelope.From, body.To) {
 			r.handleDirectAck(body)
 		}
-	case *wire.SnapshotAck:
-		r.handleSnapshotAck(body)
+	case *wire.SnapshotRequest:
+		if r.accepts(envelope.From, body.To) {
+			r.handleSnapshotRequest(body)
+		}
 	case *wire.MembershipQuery:
 		r.handleMembershipQuery(body)
 	case *wire.Eviction:
@@ -273,7 +277,7 @@ func (h *Host) ReportUnreachable(node kv.NodeID) {
 
 // IsIdle reports whether Tick has nothing to do.
 func (h *Host) IsIdle() bool {
-	return len(h.active) == 0 && len(h.snapshots.running) == 0 && h.retainedBytes <= h.config.RetainedLogBytes
+	return len(h.active) == 0 && len(h.snapshots.running) == 0 && len(h.snapshots.fetches) == 0 && h.retainedBytes <= h.config.RetainedLogBytes
 }
 
 // Tick runs the timers of the active replicas.
@@ -290,6 +294,7 @@ func (h *Host) Tick() {
 	clear(active)
 	h.spareActive = active[:0]
 	h.tickSnapshots()
+	h.tickFetches()
 	h.limitRetainedEntries()
 }
 

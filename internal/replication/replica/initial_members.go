@@ -37,12 +37,11 @@ func (h *Host) createInitialMemberReplica(group *directory.Group) bool {
 	r.term, r.commitIndex, h.initializing[group.ID] = r.appliedTerm, r.appliedIndex, true
 	r.markNewReplica()
 	r.writeCheckpoint()
-	h.snapshots.flushWaiters = append(h.snapshots.flushWaiters, func() {
+	h.runAfterFlush(func() {
 		delete(h.initializing, r.group)
 		h.context.Metrics.Count(metrics.ReplicaFounded)
 		r.startRaft()
 	})
-	h.flushStore()
 	return true
 }
 

@@ -45,9 +45,13 @@ type follower struct {
 	epoch                   uint64
 	matchIndex, commitIndex uint64
 	matchAtProbe            uint64
-	// isCurrent is set if the follower lagged by less than one probe interval.
+	// isCurrent is set if the follower has its rows, and lagged by less than one probe interval.
 	isCurrent bool
-	snapshot  *snapshotSender
+	lag       wire.ReplicaLag
+	// completeIndex is the highest index that it has acknowledged without row gaps.
+	completeIndex uint64
+	snapshot      *snapshotSender
+	catchUp       *logCatchUp
 }
 
 func (r *Replica) beginLeadership() {
@@ -102,11 +106,14 @@ func (r *Replica) observeFollower(response *wire.Raft) {
 		return
 	}
 	f.epoch, f.commitIndex = max(f.epoch, response.Epoch), max(f.commitIndex, response.Commit)
-	if response.Reject || response.GetType() == raftpb.MsgHeartbeatResp {
+	isProbing := response.Reject || response.GetType() == raftpb.MsgHeartbeatResp
+	if !isProbing {
+		f.matchIndex = max(f.matchIndex, response.Index)
+	}
+	if r.observeLag(f, response.Lag); isProbing {
 		r.leadership.isProbing = true
 		return
 	}
-	f.matchIndex = max(f.matchIndex, response.Index)
 	r.matchedIndex = f.matchIndex
 	for _, other := range r.leadership.followers {
 		r.matchedIndex = min(r.matchedIndex, other.matchIndex)
@@ -215,12 +222,12 @@ func (r *Replica) sendRaftHeartbeat() {
 }
 
 // probeFollowers reports whether any live follower lacks an entry, the commit
-// index or the term. It sends a heartbeat if one has also stopped progressing.
+// index, rows or the term. It sends a heartbeat if one has also stopped progressing.
 func (r *Replica) probeFollowers() (isBehind bool) {
 	l, isStalled := r.leadership, false
 	for _, f := range l.followers {
-		f.isCurrent = f.matchIndex > 0 && f.matchIndex >= l.commitAtProbe
-		if r.hasPromise(f) && (f.matchIndex < r.log.getLastIndex() || f.commitIndex < r.commitIndex || r.hasUnacknowledgedEpoch(f)) {
+		f.isCurrent = f.matchIndex > 0 && f.matchIndex >= l.commitAtProbe && f.lag != wire.LagRows
+		if r.hasPromise(f) && (f.matchIndex < r.log.getLastIndex() || f.commitIndex < r.commitIndex || f.lag != wire.LagNone || r.hasUnacknowledgedEpoch(f)) {
 			isBehind = true
 			isStalled = isStalled || f.matchIndex == f.matchAtProbe
 		}

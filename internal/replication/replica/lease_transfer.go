@@ -89,7 +89,7 @@ func (r *Replica) transferLease(target kv.NodeID) error {
 	if index < 0 {
 		return fmt.Errorf("node %d has no voter of group %d", target, r.group)
 	}
-	if !r.isReadyToLead(r.findFollower(r.membership.Voters[index])) || r.leadership.proposedVoters != nil {
+	if !r.isCaughtUp(r.findFollower(r.membership.Voters[index])) || r.leadership.proposedVoters != nil {
 		return fmt.Errorf("the replica of group %d on node %d is unreachable or behind, or the membership is changing", r.group, target)
 	}
 	r.startTransfer(r.membership.Voters[index])

@@ -40,6 +40,7 @@ func NewLoader(store *mvcc.Store, stored *directory.Directory, getHost func(kv.G
 		r.id, r.term, r.vote, r.logEpoch, r.commitIndex = stored.id, stored.term, stored.vote, stored.logEpoch, stored.appliedIndex
 		r.termBoundaries = stored.termBoundaries
 		r.restoreImage(stored.image)
+		r.setRowGaps(stored.rowGaps, stored.bases)
 		l.replicas, l.byGroup[group] = append(l.replicas, r), r
 		return nil
 	})
@@ -69,6 +70,9 @@ func (l *Loader) Replay(data []byte) error {
 	}
 	if record.logEpoch != r.logEpoch {
 		return nil
+	}
+	if record.hasFilledRowGaps && r.rowGaps != nil {
+		return fmt.Errorf("%w: the store lacks the rows of a snapshot that group %d installed", ErrMissingEntries, r.group)
 	}
 	if len(record.entries) > 0 {
 		if l.hasGap[r.group] = record.firstIndex > r.log.getLastIndex()+1; l.hasGap[r.group] {

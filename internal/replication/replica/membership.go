@@ -146,9 +146,9 @@ func (r *Replica) findReplacement(listed []kv.ReplicaID) (joining, leaving kv.Re
 }
 
 // leaveJointMembership drops the outgoing voter, unless that is this leader: its
-// followers would keep supporting it.
+// followers would keep supporting it. It may also be the second copy of some rows.
 func (r *Replica) leaveJointMembership() {
-	if r.leadership.proposedVoters == nil && slices.Contains(r.membership.Voters, r.id) {
+	if r.leadership.proposedVoters == nil && slices.Contains(r.membership.Voters, r.id) && r.hasSecondCompleteVoter() {
 		r.proposeMembershipChange(r.membership.Voters)
 	}
 }
@@ -255,6 +255,7 @@ func (h *Host) destroy(r *Replica) {
 	if r.leadership != nil {
 		r.endLeadership()
 	}
+	r.cancelFetch()
 	r.isDestroyed, r.steady = true, steadyPeriod{}
 	r.backlog.reset(r.appliedIndex)
 	r.endConfirmation()

@@ -76,6 +76,8 @@ type Replica struct {
 	leadership  *leadership
 	leaseholder *leaseholder.Leaseholder
 	receiver    snapshotReceiver
+	// rowGaps is set from the installation of a snapshot's state until its rows have arrived.
+	rowGaps     *rowGaps
 	directAcks  directAcks
 	probes      []probe
 	replacement replacement
@@ -133,6 +135,7 @@ func (r *Replica) tick() bool {
 	// A leader asks too: if all its peers have left the group, nobody deposes it.
 	needsTick := r.tickRemoval()
 	needsTick = r.tickWitness() || needsTick
+	needsTick = r.tickRowGaps() || needsTick
 	needsTick = r.tickResynchronization() || needsTick
 	if r.leadership != nil {
 		r.sampleCommitProgress()
@@ -203,7 +206,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 	default:
 		return
 	}
-	if !r.trySteadyStep(message) {
+	if !r.tryCatchUpStep(message) && !r.trySteadyStep(message) {
 		r.step(message.ToRaftMessage())
 	}
 	if message.Term != r.term {
@@ -391,7 +394,7 @@ func (r *Replica) sendOutgoing() {
 	}
 	switch message.GetType() {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		message.Commit = r.commitIndex
+		message.Commit, message.Lag = r.commitIndex, r.getLag()
 		if r.support.leader == to && r.support.term == message.Term {
 			message.Epoch = r.support.epoch
 		}

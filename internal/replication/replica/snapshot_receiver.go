@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,144 +14,147 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 )
 
-// snapshotReceiver is a follower's end of a snapshot stream. Rows go straight to
-// the store: they are committed facts, so a stream that stops halfway leaves
-// nothing wrong. The image then replaces the checkpoint in one write.
+// snapshotReceiver is a replica's end of a snapshot. The state replaces the checkpoint
+// in one write. The rows follow (snapshot_rows.go).
 type snapshotReceiver struct {
-	// ack acknowledges the last chunk that was processed.
-	ack          wire.SnapshotAck
-	leader       kv.ReplicaID
-	encodedImage []byte
-	// offered is the image while Raft decides whether to accept it.
-	offered *image
+	stateFetch   *snapshotFetch
+	encodedState []byte
+	// offered is the state while Raft decides whether to accept it.
+	offered *snapshotState
 	// isInstalling is set until the new checkpoint is durable. No response
 	// leaves the replica meanwhile.
 	isInstalling  bool
 	heldResponses []*raftpb.Message
-	// isImporting is set while a chunk of rows is written in the background.
-	isImporting bool
-	// gainID is that of the latest offer.
-	gainID kv.HandoverID
+
+	rowFetch      *snapshotFetch
+	rowGeneration kv.HandoverID
+	// rowFetchCount selects the next source, which is asked at nextRowFetchAt.
+	rowFetchCount  int
+	nextRowFetchAt time.Duration
+	// importedIndex is the source's applied index, once a whole stream of rows is imported.
+	importedIndex uint64
+	// isImporting is set while a chunk of rows is written in the background, and
+	// isFlushingRows until the checkpoint without row gaps is durable.
+	isImporting, isFlushingRows bool
 }
 
 func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
-	s := &r.receiver
-	if s.isImporting && chunk.StreamID == s.ack.StreamID {
-		r.send(s.leader, new(s.ack)) // The repeated acknowledgement keeps the sender waiting.
-	}
-	if r.isWitness() && !r.isInitialized() {
-		return // The node takes no new replica.
-	}
-	if s.isInstalling || s.isImporting || r.lacksSpaceForRows() || chunk.Term < r.term || !r.host.isDirectoryCurrent(chunk.GainID) {
-		return
-	}
-	if chunk.Type == wire.ChunkOffer && chunk.StreamID != s.ack.StreamID {
-		if r.detectSnapshotContradiction(chunk) {
-			return
-		}
-		s.ack, s.encodedImage = wire.SnapshotAck{StreamID: chunk.StreamID, Index: chunk.Index, Since: r.state.GetCompleteTimestamp()}, nil
-		if s.gainID = chunk.GainID; r.hasMissedGain() {
-			// The complete timestamp says nothing about keys that this replica has not gained.
-			s.ack.Since = 0
-			r.host.session.InterruptCollection()
-		}
-	}
-	if chunk.StreamID != s.ack.StreamID {
-		return
-	}
-	s.leader = chunk.From
-	switch {
-	case chunk.Index != s.ack.Index+1:
-		r.send(s.leader, new(s.ack))
-	case chunk.Type == wire.ChunkRows:
-		r.importRows(chunk.Data)
-	default:
-		r.finishChunk(r.processChunk(chunk))
+	switch s := &r.receiver; {
+	case chunk.Type == wire.ChunkOffer:
+		r.handleSnapshotOffer(chunk)
+	case s.rowFetch.acceptChunk(chunk):
+		r.importRows(chunk)
+	case s.stateFetch.acceptChunk(chunk):
+		r.handleStateChunk(chunk)
 	}
 }
 
-func (r *Replica) finishChunk(err error) {
+func (r *Replica) mayAcceptState(chunk *wire.SnapshotChunk) bool {
+	takesNoNewReplica := r.isWitness() && !r.isInitialized()
+	return !takesNoNewReplica && !r.receiver.isInstalling && !r.lacksSpaceForRows() && chunk.Term >= r.term && r.host.isDirectoryCurrent(chunk.GainID)
+}
+
+func (r *Replica) handleSnapshotOffer(offer *wire.SnapshotChunk) {
 	s := &r.receiver
-	if err != nil {
-		r.context.Logger.Error("snapshot refused", "group", r.group, "from", s.leader.Node(), "error", err)
-		*s = snapshotReceiver{}
+	// Stream IDs are timestamps, so a delayed offer does not end a later stream.
+	if (s.stateFetch.isActive() && offer.StreamID <= s.stateFetch.request.StreamID) || !r.mayAcceptState(offer) || r.detectSnapshotContradiction(offer) {
 		return
 	}
-	if s.ack.Index++; !s.isInstalling {
-		r.send(s.leader, new(s.ack))
-	}
+	s.stateFetch.endStream(false)
+	s.stateFetch, s.encodedState = r.startFetch(wire.SnapshotRequest{To: offer.From, StreamID: offer.StreamID}, nil), nil
 }
 
-// importRows acknowledges the chunk once the store has taken it, so a stream slows
-// down to the pace of the flushes and never blocks the loop.
-func (r *Replica) importRows(chunk []byte) {
-	s, since := &r.receiver, r.receiver.ack.Since
-	if since != 0 {
-		since = max(since, r.state.GetCompleteTimestamp())
-	}
-	// A pending ClearSpans must precede the rows.
-	r.host.session.Commit()
-	s.isImporting = true
-	rows := r.host.config.Store.NewImport(chunk, since)
-	var err error
-	r.context.RunInBackground(func() { err = rows.Run() }, func() {
-		s.isImporting = false
-		if failure, hasFailed := errors.AsType[*mvcc.StorageError](err); hasFailed {
-			panic(failure)
-		}
-		switch {
-		case r.isDestroyed:
-		case errors.Is(err, mvcc.ErrSpansCleared):
-			r.importRows(chunk)
-		default:
-			r.finishChunk(err)
-		}
-	})
-}
-
-func (r *Replica) processChunk(chunk *wire.SnapshotChunk) error {
+func (r *Replica) handleStateChunk(chunk *wire.SnapshotChunk) {
 	s := &r.receiver
-	if s.encodedImage = append(s.encodedImage, chunk.Data...); chunk.Type != wire.ChunkLastState {
-		return nil
+	r.host.pauseRows()
+	if s.encodedState = append(s.encodedState, chunk.Data...); chunk.Type != wire.ChunkLastState {
+		s.stateFetch.requestNextChunk()
+		return
 	}
-	s.offered = &image{state: groupstate.New(r.host.workspace)}
-	if err := codec.Decode(s.encodedImage, s.offered); err != nil {
-		return err
+	encoded, offered := s.encodedState, &snapshotState{image: image{state: groupstate.New(r.host.workspace)}}
+	if s.encodedState = nil; !r.mayAcceptState(chunk) {
+		s.stateFetch.endStream(false)
+		return
 	}
-	if r.flush(); s.offered.appliedIndex > r.appliedIndex {
-		r.termBoundaries = slices.Clone(chunk.TermBoundaries)
+	if err := codec.Decode(encoded, offered); err != nil {
+		r.refuseStream(s.stateFetch, err)
+		return
 	}
-	r.step(&raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: new(uint64(chunk.From)), To: new(uint64(r.id)), Term: new(chunk.Term),
-		Snapshot: s.offered.membership.toSnapshot(s.offered.appliedIndex, s.offered.appliedTerm),
-	})
+	from, to, term := new(uint64(chunk.From)), new(uint64(r.id)), new(chunk.Term)
+	// Another replica may have skipped these entries, so their rows must not be lost with the log (G2).
+	r.flush()
+	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: from, To: to, Term: term, Commit: new(r.findLastCommittedIndex(offered))})
+	r.flush()
+	r.applyBacklog(r.backlog.byteCount)
+	s.offered = offered
+	r.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: from, To: to, Term: term, Snapshot: offered.membership.toSnapshot(offered.appliedIndex, offered.appliedTerm)})
 	r.supportLeader(chunk.From, chunk.Term)
 	r.flush()
-	s.offered, s.encodedImage = nil, nil
-	return nil
+	if s.offered = nil; !s.isInstalling {
+		s.stateFetch.endStream(true)
+	}
 }
 
-// installSnapshot runs within processChunk, if Raft accepts the offered image.
+func (r *Replica) refuseStream(f *snapshotFetch, cause error) {
+	r.context.Logger.Error("snapshot refused", "group", r.group, "from", f.request.To.Node(), "error", cause)
+	f.endStream(false)
+}
+
+// findLastCommittedIndex returns the last entry of the log that offered includes. One leader
+// created all entries of a term, so each precedes any committed one with a higher index.
+func (r *Replica) findLastCommittedIndex(offered *snapshotState) uint64 {
+	lastIndexes := map[uint64]uint64{}
+	for _, entry := range append(slices.Clip(offered.termBoundaries), wire.EntryID{Term: offered.appliedTerm, Index: offered.appliedIndex}) {
+		lastIndexes[entry.Term] = max(lastIndexes[entry.Term], entry.Index)
+	}
+	index := r.log.getLastIndex()
+	for index > r.commitIndex && index > lastIndexes[r.getEntryTerm(index)] {
+		index--
+	}
+	return index
+}
+
+// installSnapshot runs within handleStateChunk, if Raft accepts the offered state.
 func (r *Replica) installSnapshot() {
 	s := &r.receiver
-	r.restoreImage(*s.offered)
+	r.cancelRowFetch()
+	// A running round must not collect a deletion before the version below it is imported.
+	r.host.session.InterruptCollection()
+	gaps := r.makeRowGaps(&s.offered.image)
+	r.termBoundaries = s.offered.termBoundaries
+	r.restoreImage(s.offered.image)
+	r.setRowGaps(gaps, s.offered.bases)
 	r.countUnconfirmed()
 	r.logEpoch = uint64(r.context.Clock.Now())
 	r.writeCheckpoint()
 	r.host.session.Commit()
 	r.host.config.Registry.serial.Add(1)
 	s.isInstalling = true
-	r.host.snapshots.flushWaiters = append(r.host.snapshots.flushWaiters, func() {
+	r.host.runAfterFlush(func() {
 		held := s.heldResponses
 		s.isInstalling, s.heldResponses = false, nil
-		r.context.Metrics.Count(metrics.SnapshotInstalled)
+		if r.context.Metrics.Count(metrics.SnapshotStateInstalled); r.rowGaps == nil {
+			r.context.Metrics.Count(metrics.SnapshotInstalled)
+		}
 		// The record exposes a later rollback of the store to before the snapshot.
 		r.appendRecord(nil)
 		r.deliverWhenDurable(held)
-		r.send(s.leader, new(s.ack))
+		s.stateFetch.endStream(true)
+		r.host.pauseRows()
 		r.activate()
 	})
-	r.host.flushStore()
+}
+
+// cancelFetch ends the streams of a replica that is destroyed or stopped.
+func (r *Replica) cancelFetch() {
+	r.receiver.stateFetch.endStream(false)
+	r.cancelRowFetch()
+}
+
+// runAfterFlush calls done once all that the session has written is durable.
+func (h *Host) runAfterFlush(done func()) {
+	h.snapshots.flushWaiters = append(h.snapshots.flushWaiters, done)
+	h.flushStore()
 }
 
 // flushStore shares one flush among all installations that wait for one.
@@ -174,6 +177,3 @@ func (h *Host) flushStore() {
 		h.flushStore()
 	})
 }
-
-// hasMissedGain reports whether a snapshot was offered for keys that the replica has not gained.
-func (r *Replica) hasMissedGain() bool { return r.receiver.gainID > r.state.GetOwnership().GainID }

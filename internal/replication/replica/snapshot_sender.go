@@ -14,51 +14,43 @@ import (
 )
 
 const (
-	// maxRunningSnapshots limits the streams that one event loop sends at a time.
-	maxRunningSnapshots = 8
-	chunkResendInterval = 250 * time.Millisecond
-	// snapshotTimeout is how long the follower may leave a chunk unanswered, and
-	// importTimeout how long it may answer that it is still importing it.
-	snapshotTimeout = 5 * time.Second
-	importTimeout   = 2 * time.Minute
+	// One event loop sends at most this many streams of states and of rows at a time.
+	maxStateSenderCount = 8
+	maxRowSenderCount   = 4 * maxRowFetchCount
+	// streamProbeInterval is how often an offer or the latest request is repeated.
+	streamProbeInterval = 250 * time.Millisecond
+	// senderTimeout is how long the receiver may send no request.
+	senderTimeout = 5 * time.Second
 )
 
-const (
-	// pacedChunkBytes keeps a chunk from delaying the commits that share its connection.
-	pacedChunkBytes = 128 << 10
-	// pacingBurst covers the time between two ticks.
-	pacingBurst = 20 * time.Millisecond
-)
-
-// snapshotSender streams a group to a follower whose entries were dropped. Stored
-// rows never change, so it sends only those that the follower may lack, and then
-// the group's image.
+// snapshotSender answers the requests of one stream. A leader offers its state to a
+// follower whose entries were dropped. Any replica that has the rows provides them.
 type snapshotSender struct {
-	replica  *Replica
+	replica *Replica
+	// follower is set for a state, and exporter for rows that remain to be read.
 	follower *follower
 	exporter *mvcc.Exporter
-	// encodedImage is the part of the image that is not yet sent.
-	encodedImage []byte
-	// chunk is the last one sent.
-	chunk                            *wire.SnapshotChunk
-	firstSentAt, sentAt, respondedAt time.Duration
-	isReading, isCancelled           bool
-	// isPaced is set if the rate limit applies, and isThrottled while the next chunk waits for it.
-	isPaced, isThrottled bool
+	// encodedState is the part of the state that is not yet sent.
+	encodedState []byte
+	// chunk is the offer, or the chunk of the latest request.
+	chunk                  wire.SnapshotChunk
+	offeredAt, requestedAt time.Duration
+	isReading, isCancelled bool
 }
 
 type snapshotScheduler struct {
 	queued, running []*snapshotSender
+	fetches         []*snapshotFetch
 	// flushWaiters wait for the next flush of the store, after an installation.
 	flushWaiters []func()
 	isFlushing   bool
-	// pacedUntil is when the chunks sent so far would have ended at the rate limit.
-	pacedUntil time.Duration
+	// No rows are requested before rowsPausedUntil, nor limited ones before rateLimitedUntil.
+	rowsPausedUntil, rateLimitedUntil time.Duration
 }
 
 func (r *Replica) isSendingSnapshot() bool {
 	return r.leadership != nil && slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
-		return f.snapshot != nil && f.snapshot.chunk != nil
+		return f.snapshot != nil && f.snapshot.chunk.Index > 0
 	})
 }
 
@@ -73,19 +65,37 @@ func (r *Replica) queueSnapshot(to kv.ReplicaID) {
 	}
 }
 
+func (h *Host) countSenders() (stateCount, rowCount int) {
+	for _, s := range h.snapshots.running {
+		if s.follower != nil && !s.isCancelled {
+			stateCount++
+		} else if s.exporter != nil {
+			rowCount++
+		}
+	}
+	return stateCount, rowCount
+}
+
 func (h *Host) startSnapshots() {
-	for len(h.snapshots.queued) > 0 && len(h.snapshots.running) < maxRunningSnapshots {
+	for stateCount, _ := h.countSenders(); len(h.snapshots.queued) > 0 && stateCount < maxStateSenderCount; {
 		s := h.snapshots.queued[0]
 		h.snapshots.queued = h.snapshots.queued[1:]
 		if s.isCancelled {
 			continue
 		}
+		stateCount++
 		h.snapshots.running = append(h.snapshots.running, s)
-		s.chunk = &wire.SnapshotChunk{From: s.replica.id, To: s.follower.id, Term: s.replica.term, StreamID: uint64(h.context.Clock.Now())}
-		s.chunk.GainID = s.replica.state.GetOwnership().GainID
-		s.chunk.TermBoundaries = s.replica.termBoundaries
-		s.sendChunk(wire.ChunkOffer, nil)
+		s.chunk = wire.SnapshotChunk{From: s.replica.id, To: s.follower.id, Term: s.replica.term, StreamID: uint64(h.context.Clock.Now())}
+		s.requestedAt = h.context.Now
+		s.sendOffer()
 	}
+}
+
+func (s *snapshotSender) sendOffer() {
+	offer := s.chunk
+	offer.GainID, offer.TermBoundaries = s.replica.state.GetOwnership().GainID, s.replica.termBoundaries
+	s.offeredAt = s.replica.context.Now
+	s.replica.send(offer.To, &offer)
 }
 
 // cancelSnapshot detaches the follower's stream. tickSnapshots frees its slot.
@@ -103,14 +113,10 @@ func (h *Host) tickSnapshots() {
 		case s.isReading:
 			return false
 		case s.isCancelled:
-		case s.isThrottled:
-			s.sendNextChunk()
-		case now-max(s.firstSentAt, s.respondedAt) >= snapshotTimeout || now-s.firstSentAt >= importTimeout ||
-			h.context.Liveness.IsSuspected(s.follower.id.Node()):
-			s.finish(raft.SnapshotFailure)
-		case now-s.sentAt >= chunkResendInterval:
-			s.sentAt = now
-			s.replica.send(s.follower.id, s.chunk)
+		case s.replica.isDestroyed || now-s.requestedAt >= senderTimeout || h.context.Liveness.IsSuspected(s.chunk.To.Node()):
+			s.endStream(raft.SnapshotFailure)
+		case s.chunk.Index == 0 && now-s.offeredAt >= streamProbeInterval:
+			s.sendOffer()
 		}
 		if s.isCancelled {
 			s.closeExporter()
@@ -127,7 +133,10 @@ func (s *snapshotSender) closeExporter() {
 	}
 }
 
-func (s *snapshotSender) finish(status raft.SnapshotStatus) {
+func (s *snapshotSender) endStream(status raft.SnapshotStatus) {
+	if s.isCancelled = true; s.follower == nil {
+		return
+	}
 	r := s.replica
 	r.host.cancelSnapshot(s.follower)
 	r.getRaft().ReportSnapshot(uint64(s.follower.id), status)
@@ -135,99 +144,141 @@ func (s *snapshotSender) finish(status raft.SnapshotStatus) {
 	r.activate()
 }
 
-func (s *snapshotSender) sendChunk(chunkType wire.ChunkType, data []byte) {
-	s.chargeChunk(len(data))
-	next := *s.chunk
-	next.Index, next.Type, next.Data = next.Index+1, chunkType, data
-	s.chunk, s.firstSentAt, s.sentAt = &next, s.replica.context.Now, s.replica.context.Now
-	s.replica.send(s.follower.id, s.chunk)
-}
-
-func (r *Replica) handleSnapshotAck(ack *wire.SnapshotAck) {
-	if r.leadership == nil {
+func (r *Replica) handleSnapshotRequest(request *wire.SnapshotRequest) {
+	var s *snapshotSender
+	if index := slices.IndexFunc(r.host.snapshots.running, func(s *snapshotSender) bool {
+		return s.replica == r && s.chunk.To == request.From && s.chunk.StreamID == request.StreamID && !s.isCancelled
+	}); index >= 0 {
+		s = r.host.snapshots.running[index]
+	} else if request.TargetBytes == 0 {
+		return
+	} else if s = r.startRowSender(request); s == nil {
+		r.send(request.From, &wire.SnapshotChunk{From: r.id, To: request.From, StreamID: request.StreamID, Type: wire.ChunkRefused})
 		return
 	}
-	for _, f := range r.leadership.followers {
-		s := f.snapshot
-		if s == nil || s.chunk == nil || s.isReading || s.isThrottled || s.chunk.StreamID != ack.StreamID {
-			continue
-		}
-		if s.respondedAt = r.context.Now; s.chunk.Index != ack.Index {
-			continue
-		}
-		switch s.chunk.Type {
-		case wire.ChunkOffer:
-			if s.chunk.GainID != r.state.GetOwnership().GainID {
-				s.finish(raft.SnapshotFailure) // The follower has answered for other spans.
-				continue
-			}
-			r.host.session.Commit()
-			captured := r.getImage()
-			s.encodedImage = codec.Append(nil, &captured)
-			s.exporter = r.host.config.Store.NewExporter(mvcc.ExportSource{
-				Spans: r.state.GetOwnership().ListStoredSpans(), Threshold: r.state.GetStoredThreshold(), LockTimestamps: r.state.ListLockTimestamps(),
-			}, ack.Since)
-			s.sendNextChunk()
-		case wire.ChunkLastState:
-			r.context.Metrics.Count(metrics.SnapshotSent)
-			s.finish(raft.SnapshotFinish)
-		default:
-			s.sendNextChunk()
-		}
+	s.requestedAt = r.context.Now
+	isLast := !s.isReading && (s.chunk.Type == wire.ChunkLastState || s.chunk.Type == wire.ChunkLastRows)
+	switch isNext := request.Index == s.chunk.Index+1; {
+	case request.TargetBytes == 0 && isNext && isLast && s.follower != nil:
+		r.context.Metrics.Count(metrics.SnapshotSent)
+		s.endStream(raft.SnapshotFinish)
+	case request.TargetBytes == 0:
+		s.endStream(raft.SnapshotFailure)
+	case isNext && !isLast && !s.isReading:
+		s.chunk.Index, s.chunk.Attempt = request.Index, request.Attempt
+		s.readChunk(min(int(request.TargetBytes), r.host.config.SnapshotChunkBytes))
+	case request.Index != s.chunk.Index:
+	case s.isReading:
+		s.sendStatus(wire.ChunkPending)
+	case request.Attempt > s.chunk.Attempt:
+		s.chunk.Attempt, s.chunk.ReadDuration = request.Attempt, 0
+		r.send(request.From, &s.chunk)
+	default:
+		s.sendStatus(wire.ChunkSent)
 	}
 }
 
-func (s *snapshotSender) sendNextChunk() {
-	chunkBytes := s.limitChunk()
-	if s.isThrottled = chunkBytes == 0; s.isThrottled {
-		return
+func (s *snapshotSender) sendStatus(status wire.ChunkType) {
+	message := s.chunk
+	message.Type, message.Data = status, nil
+	s.replica.send(message.To, &message)
+}
+
+// canProvideRows reports whether the store has the rows of all requested gaps.
+func (r *Replica) canProvideRows(request *wire.RowRequest) bool {
+	lacksGap := func(gap wire.RowGap) bool {
+		return gap.Last.Index > r.appliedIndex || gap.Last.Term > r.appliedTerm || (r.rowGaps != nil && r.rowGaps.overlaps(gap))
 	}
-	if s.exporter == nil {
-		data := s.encodedImage[:min(chunkBytes, len(s.encodedImage))]
-		if s.encodedImage = s.encodedImage[len(data):]; len(s.encodedImage) > 0 {
-			s.sendChunk(wire.ChunkState, data)
-		} else {
-			s.sendChunk(wire.ChunkLastState, data)
-		}
-		return
+	return r.isInitialized() && !r.isWitness() && !slices.ContainsFunc(request.Gaps, lacksGap) && request.Generation == r.state.GetOwnership().GetGeneration()
+}
+
+// startRowSender returns nil to refuse the request. Stored rows never change, so
+// the stream has only those that the receiver may lack.
+func (r *Replica) startRowSender(request *wire.SnapshotRequest) *snapshotSender {
+	h := r.host
+	if _, rowCount := h.countSenders(); request.Rows == nil || request.Index != 1 || rowCount >= maxRowSenderCount || !r.canProvideRows(request.Rows) {
+		return nil
 	}
-	var data []byte
-	var isDone bool
-	var err error
+	source := mvcc.ExportSource{Spans: r.state.GetOwnership().ListStoredSpans(), Threshold: r.state.GetStoredThreshold(), LockTimestamps: r.state.ListLockTimestamps()}
+	if r.rowGaps != nil {
+		source.Threshold, source.IncompleteSpans = min(source.Threshold, r.rowGaps.complete), r.getGainedSpans()
+	}
+	h.session.Commit()
+	s := &snapshotSender{
+		replica: r, exporter: h.config.Store.NewExporter(source, request.Rows.Since),
+		chunk: wire.SnapshotChunk{From: r.id, To: request.From, StreamID: request.StreamID, AppliedIndex: r.appliedIndex},
+	}
+	// Another loop may clear spans at any time, so this check follows the exporter's view.
+	if !r.hasAppliedKnownHandovers() {
+		s.closeExporter()
+		return nil
+	}
+	h.snapshots.running = append(h.snapshots.running, s)
+	return s
+}
+
+func (s *snapshotSender) readChunk(targetBytes int) {
+	switch {
+	case s.follower == nil:
+		s.readRows(targetBytes)
+	case s.chunk.Index == 1:
+		s.encodeState(targetBytes)
+	default:
+		s.sendState(targetBytes, 0)
+	}
+}
+
+// readInBackground calls done with the duration of read.
+func (s *snapshotSender) readInBackground(read func(), done func(time.Duration)) {
+	context := s.replica.context
+	startedAt := context.Now
 	s.isReading = true
-	s.replica.context.RunInBackground(func() { data, isDone, err = s.exporter.ReadChunk(chunkBytes) }, func() {
-		if s.isReading = false; err != nil {
-			panic(&mvcc.StorageError{Cause: err})
-		}
-		if isDone {
-			s.closeExporter()
-		}
-		switch {
-		case s.isCancelled:
-		case len(data) == 0:
-			s.sendNextChunk()
-		default:
-			s.sendChunk(wire.ChunkRows, data)
-		}
+	context.RunInBackground(read, func() {
+		s.isReading = false
+		done(context.Now - startedAt)
 	})
 }
 
-// limitChunk returns the size of the next chunk, or zero if it must wait. Only a
-// copy for a group with three healthy voters is limited; a repair is urgent.
-func (s *snapshotSender) limitChunk() int {
+// encodeState captures the state on the loop, and leaves its megabytes of receipts to a worker.
+func (s *snapshotSender) encodeState(targetBytes int) {
 	r := s.replica
-	switch s.isPaced = !r.isUnderReplicated(); {
-	case !s.isPaced:
-		return r.host.config.SnapshotChunkBytes
-	case r.host.snapshots.pacedUntil > r.context.Now+pacingBurst:
-		return 0
-	default:
-		return min(r.host.config.SnapshotChunkBytes, pacedChunkBytes)
-	}
+	captured := snapshotState{image: r.getImage(), termBoundaries: r.termBoundaries, bases: r.state.ListBases()}
+	captured.state, captured.capture = nil, r.state.CaptureState()
+	s.chunk.GainID = r.state.GetOwnership().GainID
+	s.readInBackground(func() { s.encodedState = codec.Append(nil, &captured) }, func(duration time.Duration) {
+		captured.capture.ReleaseCapture()
+		s.sendState(targetBytes, duration)
+	})
 }
 
-func (s *snapshotSender) chargeChunk(byteCount int) {
-	if context, pacedUntil := s.replica.context, &s.replica.host.snapshots.pacedUntil; s.isPaced {
-		*pacedUntil = max(*pacedUntil, context.Now) + time.Duration(byteCount)*time.Second/time.Duration(context.Directory.Settings.CopyBytesPerSecond)
+func (s *snapshotSender) sendState(targetBytes int, readDuration time.Duration) {
+	data, chunkType := s.encodedState[:min(targetBytes, len(s.encodedState))], wire.ChunkState
+	if s.encodedState = s.encodedState[len(data):]; len(s.encodedState) == 0 {
+		chunkType = wire.ChunkLastState
+	}
+	s.sendChunk(chunkType, data, readDuration)
+}
+
+func (s *snapshotSender) readRows(targetBytes int) {
+	var data []byte
+	var isDone bool
+	var err error
+	s.readInBackground(func() { data, isDone, err = s.exporter.ReadChunk(targetBytes) }, func(duration time.Duration) {
+		if err != nil {
+			panic(&mvcc.StorageError{Cause: err})
+		}
+		chunkType := wire.ChunkRows
+		if isDone {
+			chunkType = wire.ChunkLastRows
+			s.closeExporter()
+		}
+		s.sendChunk(chunkType, data, duration)
+	})
+}
+
+func (s *snapshotSender) sendChunk(chunkType wire.ChunkType, data []byte, readDuration time.Duration) {
+	if !s.isCancelled {
+		s.chunk.Type, s.chunk.Data, s.chunk.ReadDuration = chunkType, data, readDuration
+		s.replica.send(s.chunk.To, &s.chunk)
 	}
 }

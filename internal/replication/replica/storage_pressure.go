@@ -15,7 +15,7 @@ func (r *Replica) FindStoragePressure() (highest wire.StoragePressure, node kv.N
 	return highest, node
 }
 
-// lacksSpaceForRows reports that a new replica must not receive its first snapshot yet.
+// lacksSpaceForRows reports that a new replica must not receive its snapshot yet.
 func (r *Replica) lacksSpaceForRows() bool {
-	return !r.isInitialized() && r.context.Liveness.GetStoragePressure(r.context.NodeID) == wire.PressureDiskFull
+	return !r.membership.hasVote(r.id) && r.context.Liveness.GetStoragePressure(r.context.NodeID) == wire.PressureDiskFull
 }

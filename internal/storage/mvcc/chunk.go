@@ -25,9 +25,8 @@ func (h *chunkHeader) Code(c *codec.Codec) {
 	codec.Uint(c, &h.listedBelow)
 }
 
-// keyList is the sorted keys of span that have a version at or below the history
-// horizon. Collection keeps the newest of those unless it is a deletion. So if an
-// unlisted key once had one, the key was deleted.
+// keyList is the sorted keys of span that exist at the history horizon. So if an
+// unlisted key once had a version below that, the key was deleted.
 type keyList struct {
 	span kv.Span
 	keys [][]byte

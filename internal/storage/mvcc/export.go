@@ -22,6 +22,8 @@ type ExportSource struct {
 	// key at or above the lowest lock timestamp of its locks, which LockTimestamps holds.
 	Threshold      hlc.Timestamp
 	LockTimestamps map[string]hlc.Timestamp
+	// IncompleteSpans are exempt from that, and none of their deletions was collected.
+	IncompleteSpans kv.SpanSet
 }
 
 // Exporter reads versions and outcomes as of its creation.
@@ -49,8 +51,8 @@ func (s *Store) NewExporter(source ExportSource, since hlc.Timestamp) *Exporter 
 	outcomes := bounds{appendOutcomePrefix(nil, s.getOutcomePeriod(max(since, e.header.horizons.Outcome)), nil), allOutcomes.upper}
 	e.remaining = append([]bounds{outcomes}, makeVersionBounds(source.Spans)...)
 	if deletion := e.header.horizons.Deletion; deletion != 0 && deletion >= since {
-		e.unlisted, e.header.listedBelow = append([]kv.Span(nil), source.Spans...), min(deletion, source.Threshold)
-		spans := kv.MakeSpanSet(source.Spans)
+		spans := kv.MakeSpanSet(source.Spans).RemoveSpans(source.IncompleteSpans)
+		e.unlisted, e.header.listedBelow = slices.Clone(spans.ListSpans()), min(deletion, source.Threshold)
 		for _, key := range slices.Sorted(maps.Keys(source.LockTimestamps)) {
 			if lockTimestamp := source.LockTimestamps[key]; lockTimestamp < e.header.listedBelow && spans.Contains([]byte(key)) {
 				e.oldLocks = append(e.oldLocks, lockedKey{key: []byte(key), lockTimestamp: lockTimestamp})
@@ -155,7 +157,16 @@ func (e *Exporter) listKeys(iterator *mergedIterator, writer *chunkWriter) error
 				continue
 			}
 		} else {
-			list.keys, listBytes = append(list.keys, key), listBytes+len(key)+1
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			// An imported list may have put the deletion below since, where exportRows omits it.
+			if len(value) > 0 {
+				list.keys, listBytes = append(list.keys, key), listBytes+len(key)+1
+			} else {
+				writer.skipCount++
+			}
 			valid = iterator.NextPrefix()
 		}
 		if valid && (listBytes >= writer.targetBytes || writer.isFull()) {

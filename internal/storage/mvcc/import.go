@@ -15,6 +15,8 @@ type Import struct {
 	writer backgroundWriter
 	chunk  []byte
 	since  hlc.Timestamp
+	// IncompleteSpans may lack versions below since, so none of theirs is dropped.
+	IncompleteSpans kv.SpanSet
 }
 
 // NewImport does not block. The store must be complete below since: it drops
@@ -31,13 +33,16 @@ func (i *Import) Run() error {
 		return fmt.Errorf("import chunk with chunk_bytes=%d: %w", len(i.chunk), err)
 	}
 	err = i.writer.store.commitHorizons(header.horizons)
+	hasKeyFilter := i.writer.store.keyFilter.readableStages.Load() != nil
 	for index := 0; index < len(items) && err == nil; index++ {
 		if item := &items[index]; item.list != nil {
 			err = i.deleteUnlistedKeys(item.list, header.listedBelow)
-		} else if keyspace(item.key[0]) == keyspaceOutcome || getVersionTimestamp(item.key) >= i.since {
-			// In a new replica, only a key's older versions need a marker.
+		} else if keyspace(item.key[0]) == keyspaceOutcome || getVersionTimestamp(item.key) >= i.since ||
+			i.IncompleteSpans.Contains(trimPrefix(getPrefix(item.key))) {
+			// In a new replica, only a key's older versions need a marker. But a flush that has
+			// the key filter gave none to a version that was applied before its key was imported.
 			isNewest := index > 0 && !bytes.Equal(getPrefix(item.key), getPrefix(items[index-1].key))
-			if imported := i.writer.putRow(item.key, item.value); i.since == 0 && isNewest {
+			if imported := i.writer.putRow(item.key, item.value); i.since == 0 && isNewest && !hasKeyFilter {
 				imported.setInsertion()
 			}
 			err = i.writer.commitIfFull()

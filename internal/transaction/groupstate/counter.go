@@ -65,11 +65,11 @@ func (s *State) addPending(lock *command.Lock) (k *counter) {
 			}
 			k.key = append(k.shortKey[:0], write.Key...)
 			s.counters.addCounter(k)
-			if hasBase {
-				k.base, k.hasBase = bases[0].Value, true
-			}
 		}
 		if hasBase {
+			if !k.hasBase && len(k.deltas) == 0 {
+				k.base, k.hasBase = bases[0].Value, true
+			}
 			bases = bases[1:]
 		}
 		k.pendingLockTimestamps = append(k.pendingLockTimestamps, lock.LockTimestamp)
@@ -102,9 +102,12 @@ func (s *State) removePendingAdd(k *counter, lockTimestamp hlc.Timestamp) {
 		if len(k.pendingLockTimestamps) > 0 && d.timestamp >= k.pendingLockTimestamps[0] {
 			break
 		}
+		if storedCount++; !k.hasBase && s.missingRows != nil {
+			s.omitSum(k)
+			continue
+		}
 		k.base = s.getBase(k.key, k) + d.amount
 		s.session.Put(k.key, kv.Version{Timestamp: d.timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)})
-		storedCount++
 	}
 	k.deltas = slices.Delete(k.deltas, 0, storedCount)
 	if len(k.pendingLockTimestamps) == 0 {

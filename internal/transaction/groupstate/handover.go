@@ -92,6 +92,9 @@ func (s *State) applyFreeze(freeze *command.Freeze) {
 	s.handoverEvent = &HandoverEvent{IsFreeze: freeze.ID > o.LastID && o.Frozen == nil}
 	if s.handoverEvent.IsFreeze {
 		handoverState := s.extractHandoverState(freeze.Spans)
+		if s.missingRows != nil {
+			s.missingRows.frozenBases = handoverState.listKnownBases()
+		}
 		o.LastID, o.IsLastAccepted = freeze.ID, false
 		o.Frozen = &Frozen{Freeze: *freeze, HandoverState: codec.Append(nil, handoverState), completeTimestamp: handoverState.GetCompleteTimestamp()}
 	}
@@ -107,7 +110,7 @@ func (s *State) applyAdopt(adopt *command.Adopt) error {
 		return nil
 	}
 	o.GainID, o.LossBeforeGainID = adopt.ID, o.LossID
-	return s.mergeHandoverState(adopt.HandoverState)
+	return s.mergeHandoverState(adopt.HandoverState, (*State).loadBases)
 }
 
 func (s *State) applyUnfreeze(unfreeze *command.Unfreeze) error {
@@ -121,7 +124,7 @@ func (s *State) applyUnfreeze(unfreeze *command.Unfreeze) error {
 		o.Frozen, o.LossID, o.IsLastAccepted = nil, unfreeze.ID, true
 	default:
 		o.Frozen = nil
-		return s.mergeHandoverState(frozen.HandoverState)
+		return s.mergeHandoverState(frozen.HandoverState, func(unfrozen *State) { unfrozen.setBases(s.missingRows.frozenBases) })
 	}
 	return nil
 }
@@ -192,10 +195,14 @@ func partitionLock(lock *command.Lock, encoded []byte, spans kv.SpanSet) (inside
 	}
 }
 
-func (s *State) mergeHandoverState(encoded []byte) error {
+// mergeHandoverState calls provideBases with the decoded state if rows are missing.
+func (s *State) mergeHandoverState(encoded []byte, provideBases func(handoverState *State)) error {
 	handoverState := New(s.Workspace)
 	if err := codec.Decode(encoded, handoverState); err != nil {
 		return fmt.Errorf("handover state: %w", err)
+	}
+	if s.missingRows != nil {
+		provideBases(handoverState)
 	}
 	s.ownership.Spans = kv.MakeSpanSet(kv.MergeSpans(slices.Concat(s.ownership.Spans.ListSpans(), handoverState.ownership.Spans.ListSpans())))
 	s.threshold = max(s.threshold, handoverState.threshold)

@@ -59,6 +59,8 @@ type State struct {
 	// them and send a Prepare to a later owner of the keys, so a handover copies them.
 	fences   kv.TransactionSet
 	counters counterSet
+	// missingRows is set while the store may lack rows of applied entries.
+	missingRows *missingRows
 
 	ownership     Ownership
 	handoverEvent *HandoverEvent

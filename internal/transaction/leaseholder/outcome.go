@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
 // addClosingCommand adds a command that leaves a receipt for the transaction to
@@ -63,8 +64,8 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 		// The record may not be created. An abort leaves an existing commit as it is.
 		decide = &wire.Decide{Decide: command.Decide{ID: decide.ID, RecordKey: decide.RecordKey, Decision: command.MakeAbort()}}
 	}
-	if l.addClosingCommand(decide.ID, &decide.Decide); p.hasAdoptedState {
-		p.resolving = true
+	if l.addClosingCommand(decide.ID, &decide.Decide); p.hasAdoptedState && !p.resolving {
+		p.resolving, p.ProposedOutcome = true, l.predictAdoptedOutcome(&decide.Decide)
 	} else {
 		p.markResolving(decide.IsCommit())
 	}
@@ -73,6 +74,19 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 	next.decisions = append(next.decisions, decisionResponse{caller: caller, id: decide.ID, recordKey: next.recordKeys[len(next.recordKeys)-len(decide.RecordKey):], mayWait: decide.MayWait})
 	next.isDue = next.isDue || !decide.MayWait || p.HasWaiters() || len(l.proposed) == 0
 	l.flushIfFull()
+}
+
+// predictAdoptedOutcome returns the effect of the first command that releases the locks of a
+// transaction with adopted state. Only a Lock that is not yet applied can still change its record.
+func (l *Leaseholder) predictAdoptedOutcome(decide *command.Decide) locktable.ProposedOutcome {
+	switch status, hasRecord := l.state.FindRecordStatus(decide.ID); {
+	case status.IsCommitted || (decide.IsCommit() && (hasRecord || decide.Record != nil)):
+		return locktable.OutcomeCommitting
+	case decide.IsCommit():
+		return locktable.OutcomeUnpredictable
+	default:
+		return locktable.OutcomeAborting
+	}
 }
 
 // handleCleanup adds the command to the next entry without making that due.

@@ -28,7 +28,7 @@ type participant struct {
 	// resolving once one that releases the locks is.
 	closed, resolving bool
 	// hasAdoptedState is set if a handover may have brought a final record and
-	// unresolved locks together, by moving either. A Decide then does not determine their outcome.
+	// unresolved locks together, by moving either. A Decide alone then does not determine their outcome.
 	hasAdoptedState bool
 	// useCount counts the proposed commands and current requests of the transaction.
 	useCount int
@@ -133,7 +133,7 @@ func (l *Leaseholder) releaseParticipant(p *participant) {
 
 // isCommitted reports whether the command that has just released p's locks committed them.
 func (l *Leaseholder) isCommitted(p *participant) bool {
-	if p.ProposedOutcome != locktable.OutcomeUndecided {
+	if p.ProposedOutcome == locktable.OutcomeCommitting || p.ProposedOutcome == locktable.OutcomeAborting {
 		return p.ProposedOutcome == locktable.OutcomeCommitting
 	}
 	status, _ := l.state.FindRecordStatus(p.Transaction.ID)

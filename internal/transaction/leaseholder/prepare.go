@@ -193,8 +193,12 @@ func (l *Leaseholder) checkWrites(r *request, lock *command.Lock, committed []lo
 		if write.IsCommutative() {
 			switch result, blocker := l.locks.CheckAdd(r.Owner, write); result {
 			case locktable.AddAccepted:
-				if value, isKnown := l.locks.PredictValue(write.Key); isKnown {
+				// The first pending add of a key needs a base, which a replica with row gaps cannot read.
+				if value, isKnown, unpredictable := l.locks.PredictValue(write.Key); isKnown {
 					lock.Bases = append(lock.Bases, command.Base{WriteIndex: uint32(index), Value: value})
+				} else if unpredictable != nil {
+					l.block(r, unpredictable, write.Key, false)
+					return nil, false
 				}
 				continue
 			case locktable.AddRejected:

@@ -119,15 +119,19 @@ func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddResult, *Owner) {
 }
 
 // PredictValue returns the value that a key with pending adds has once their
-// resolutions are applied, if all of those are proposed.
-func (t *Table) PredictValue(key []byte) (int64, bool) {
+// resolutions are applied, if all of those are proposed. If the effect of one is then
+// unpredictable, it returns that transaction instead.
+func (t *Table) PredictValue(key []byte) (value int64, isKnown bool, unpredictable *Owner) {
 	state := t.findKey(key)
 	predicted := state.bounds
 	for l := state.last; l != nil; l = l.previous {
 		if l.owner.ProposedOutcome == OutcomeUndecided {
-			return 0, false
+			return 0, false, nil
+		}
+		if l.owner.ProposedOutcome == OutcomeUnpredictable {
+			unpredictable = l.owner
 		}
 		predicted.resolveDelta(l.add.delta, l.owner.ProposedOutcome == OutcomeCommitting)
 	}
-	return predicted.low, true
+	return predicted.low, unpredictable == nil, unpredictable
 }

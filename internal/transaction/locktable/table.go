@@ -50,6 +50,8 @@ const (
 	OutcomeUndecided ProposedOutcome = iota
 	OutcomeCommitting
 	OutcomeAborting
+	// OutcomeUnpredictable is a proposed resolution whose effect is known only once it is applied.
+	OutcomeUnpredictable
 )
 
 // Owner is one transaction's locks in the table.

@@ -43,10 +43,10 @@ func matchMembershipChange(changeTypes ...raftpb.ConfChangeType) messageClass {
 	}
 }
 
-func matchChunkType(chunkType wire.ChunkType) messageClass {
+func matchChunkType(chunkTypes ...wire.ChunkType) messageClass {
 	return func(body wire.Message) bool {
 		chunk, isChunk := body.(*wire.SnapshotChunk)
-		return isChunk && chunk.Type == chunkType
+		return isChunk && slices.Contains(chunkTypes, chunk.Type)
 	}
 }
 
@@ -81,7 +81,7 @@ var (
 	promotions = matchMembershipChange()
 
 	snapshotOffers = matchChunkType(wire.ChunkOffer)
-	snapshotRows   = matchChunkType(wire.ChunkRows)
+	snapshotRows   = matchChunkType(wire.ChunkRows, wire.ChunkLastRows)
 	snapshotEnds   = matchChunkType(wire.ChunkLastState)
 )
 

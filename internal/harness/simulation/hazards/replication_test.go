@@ -9,6 +9,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // smallLogs makes a few kilobytes of writes enough for a snapshot in many chunks,
@@ -99,8 +100,8 @@ func TestSnapshotOutlastsAnImportThatExceedsTheChunkTimeout(t *testing.T) {
 
 func TestPowerLossDuringASnapshotInstallLosesNothing(t *testing.T) {
 	for name, awaitCrashPoint := range map[string]func(*script, *simulation.Host){
-		"rows flushed without the state": func(s *script, receiver *simulation.Host) {
-			lastChunk := s.holdMessages(messages{class: snapshotEnds, key: bob})
+		"rows flushed without the last": func(s *script, receiver *simulation.Host) {
+			lastChunk := s.holdMessages(messages{class: matchChunkType(wire.ChunkLastRows), key: bob})
 			lastChunk.awaitMessage()
 			lastChunk.dropMessages()
 			receiver.FlushStore()
@@ -109,9 +110,10 @@ func TestPowerLossDuringASnapshotInstallLosesNothing(t *testing.T) {
 			s.recordMessages(messages{class: snapshotEnds, key: bob}).awaitMessage()
 			s.stallDisk(receiver)
 			s.waitUntil("the snapshot is applied", func() bool { return s.inspectReplica(bob, receiver).AppliedIndex > fillRowCount })
-			s.requireEventCount("snapshot_installed", 0)
+			s.requireEventCount("snapshot_state_installed", 0)
 		},
-		"acknowledged": func(s *script, _ *simulation.Host) { s.awaitEvent("snapshot_sent") },
+		"state acknowledged": func(s *script, _ *simulation.Host) { s.awaitEvent("snapshot_sent") },
+		"rows flushed":       func(s *script, _ *simulation.Host) { s.awaitEvent("snapshot_installed") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScriptWith(t, smallLogs)

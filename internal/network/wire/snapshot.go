@@ -1,0 +1,119 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+func init() {
+	register[SnapshotChunk]()
+	register[SnapshotRequest]()
+}
+
+// ChunkType is the content of a SnapshotChunk.
+type ChunkType uint8
+
+// A snapshot is two streams: the state from the leader, and then the rows from any replica.
+const (
+	// ChunkOffer asks a follower to request the state.
+	ChunkOffer ChunkType = iota
+	ChunkState
+	ChunkLastState
+	ChunkRows
+	ChunkLastRows
+	// ChunkPending answers a repeated request whose chunk is still being read.
+	ChunkPending
+	// ChunkSent answers a repeated request whose chunk precedes this message on the connection.
+	ChunkSent
+	// ChunkRefused means that the sender cannot provide the stream, or no longer has it.
+	ChunkRefused
+)
+
+// SnapshotChunk is an offer, or the response to a SnapshotRequest.
+type SnapshotChunk struct {
+	From, To       kv.ReplicaID
+	Term           uint64
+	StreamID       uint64
+	Index, Attempt uint32
+	Type           ChunkType
+	Data           []byte
+	// ReadDuration is how long the request waited for Data.
+	ReadDuration time.Duration
+	// AppliedIndex is the entry as of which a stream of rows was read.
+	AppliedIndex uint64
+	// GainID is the latest handover by which the group gained keys.
+	GainID kv.HandoverID
+	// TermBoundaries, in an offer, has the committed entries on both sides of the latest term changes.
+	TermBoundaries []EntryID
+}
+
+func (*SnapshotChunk) GetKind() Kind { return KindSnapshotChunk }
+
+func (m *SnapshotChunk) Code(c *codec.Codec) {
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.StreamID)
+	codec.Uint(c, &m.Index)
+	codec.Uint(c, &m.Attempt)
+	codec.Uint(c, &m.Type)
+	c.Bytes(&m.Data)
+	codec.Int(c, &m.ReadDuration)
+	codec.Uint(c, &m.AppliedIndex)
+	codec.Uint(c, &m.GainID)
+	codec.Slice(c, &m.TermBoundaries, (*EntryID).Code)
+}
+
+// SnapshotRequest asks for the chunk with Index, which starts at 1. The sender transmits
+// the data once per Attempt, so a repeated request costs no bandwidth.
+type SnapshotRequest struct {
+	From, To       kv.ReplicaID
+	StreamID       uint64
+	Index, Attempt uint32
+	// TargetBytes is zero to end the stream.
+	TargetBytes uint32
+	// Rows is set in the first request of a stream of rows.
+	Rows *RowRequest
+}
+
+func (*SnapshotRequest) GetKind() Kind { return KindSnapshotRequest }
+
+func (m *SnapshotRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.StreamID)
+	codec.Uint(c, &m.Index)
+	codec.Uint(c, &m.Attempt)
+	codec.Uint(c, &m.TargetBytes)
+	codec.Optional(c, &m.Rows, (*RowRequest).Code)
+}
+
+// RowRequest describes the rows that a replica lacks.
+type RowRequest struct {
+	// Gaps ascend.
+	Gaps []RowGap
+	// Since is a timestamp below which the replica has every version.
+	Since hlc.Timestamp
+	// Generation identifies the spans that it stores.
+	Generation kv.HandoverID
+}
+
+func (m *RowRequest) Code(c *codec.Codec) {
+	codec.Slice(c, &m.Gaps, (*RowGap).Code)
+	codec.Fixed(c, &m.Since)
+	codec.Uint(c, &m.Generation)
+}
+
+// RowGap is consecutive committed entries whose rows a replica may lack.
+type RowGap struct {
+	FirstIndex uint64
+	Last       EntryID
+}
+
+func (m *RowGap) Code(c *codec.Codec) {
+	codec.Uint(c, &m.FirstIndex)
+	m.Last.Code(c)
+}

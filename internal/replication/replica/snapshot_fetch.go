@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+const (
+	// fetchTimeout is how long the sender may not respond. Its response follows the
+	// chunk, which may be one row of the maximum size on a slow link.
+	fetchTimeout = 30 * time.Second
+	// stateQueueDelay exceeds targetQueueDelay, because commits may wait for a state.
+	stateQueueDelay = 20 * time.Millisecond
+)
+
+// snapshotFetch requests the chunks of one stream, one at a time. It repeats the latest
+// request, which has no data, as a probe. It asks for a chunk again only if the response
+// to a probe arrives first, so no delay of the link duplicates data.
+type snapshotFetch struct {
+	replica *Replica
+	// request is the latest, and rows is set if the stream has rows.
+	request                            wire.SnapshotRequest
+	rows                               *wire.RowRequest
+	window                             flowWindow
+	requestedAt, probedAt, respondedAt time.Duration
+	// isWaiting is set until the requested chunk arrives, and isThrottled while the next request is not yet due.
+	isWaiting, isThrottled, isEnded bool
+}
+
+func (r *Replica) startFetch(request wire.SnapshotRequest, rows *wire.RowRequest) *snapshotFetch {
+	request.From = r.id
+	f := &snapshotFetch{replica: r, request: request, rows: rows, respondedAt: r.context.Now}
+	r.host.snapshots.fetches = append(r.host.snapshots.fetches, f)
+	f.requestNextChunk()
+	return f
+}
+
+func (f *snapshotFetch) isActive() bool { return f != nil && !f.isEnded }
+
+func (f *snapshotFetch) requestNextChunk() {
+	f.request.Index, f.request.Attempt, f.request.Rows = f.request.Index+1, 0, nil
+	if f.request.TargetBytes = uint32(f.window.getByteCount()); f.request.Index == 1 {
+		f.request.Rows = f.rows
+	}
+	f.isWaiting, f.isThrottled, f.requestedAt = true, false, f.replica.context.Now
+	f.sendRequest()
+}
+
+func (f *snapshotFetch) sendRequest() {
+	f.probedAt = f.replica.context.Now
+	f.replica.send(f.request.To, &f.request)
+}
+
+// endStream releases the sender. isComplete acknowledges the last chunk.
+func (f *snapshotFetch) endStream(isComplete bool) {
+	if !f.isActive() {
+		return
+	}
+	if f.isEnded, f.request.TargetBytes = true, 0; isComplete {
+		f.request.Index++
+	}
+	f.sendRequest()
+}
+
+// acceptChunk reports whether the message has the data of the latest request.
+func (f *snapshotFetch) acceptChunk(chunk *wire.SnapshotChunk) bool {
+	if !f.isActive() || chunk.From != f.request.To || chunk.StreamID != f.request.StreamID {
+		return false
+	}
+	h, now := f.replica.host, f.replica.context.Now
+	switch f.respondedAt = now; {
+	case chunk.Type == wire.ChunkRefused:
+		f.isEnded = true
+	case !f.isWaiting || chunk.Index != f.request.Index || chunk.Type == wire.ChunkPending:
+	case chunk.Type == wire.ChunkSent:
+		if chunk.Attempt == f.request.Attempt {
+			f.request.Attempt, f.requestedAt = f.request.Attempt+1, now
+			f.sendRequest()
+		}
+	default:
+		target := stateQueueDelay
+		if f.isWaiting = false; f.rows != nil {
+			target = targetQueueDelay
+		}
+		if roundTrip := now - f.requestedAt - chunk.ReadDuration; chunk.Attempt == f.request.Attempt && roundTrip >= 0 {
+			f.window.observeDelay(h.measureQueueDelay(chunk.From.Node(), roundTrip), target, h.config.SnapshotChunkBytes)
+		}
+		h.context.Metrics.Add(metrics.SnapshotByteReceived, uint64(len(chunk.Data)))
+		return true
+	}
+	return false
+}
+
+func (h *Host) tickFetches() {
+	now := h.context.Now
+	h.snapshots.fetches = slices.DeleteFunc(h.snapshots.fetches, func(f *snapshotFetch) bool { return f.isEnded })
+	for _, f := range h.snapshots.fetches {
+		switch {
+		case now-f.respondedAt >= fetchTimeout || h.context.Liveness.IsSuspected(f.request.To.Node()):
+			f.endStream(false)
+		case f.isThrottled && f.replica.mayRequestRows():
+			f.requestNextChunk()
+		case now-f.probedAt >= streamProbeInterval:
+			f.sendRequest()
+		}
+	}
+}

@@ -1,0 +1,88 @@
+# Catching up
+
+## The problems
+
+| Fault | Cause |
+|---|---|
+| A majority that included a lagging replica committed nothing until its snapshot was installed: 7 s on a small store, minutes at 100 GB | The rows came first and the state last, and Raft pauses a follower until it has the state |
+| At 100 Mbit/s a snapshot never finished, and transfers failed | Each of up to 8 streams per loop re-sent its 1 MiB chunk every 250 ms, which is 270 Mbit/s |
+| A returning node delayed transfers | The library sends a follower up to 32 MiB of entries at once, and a repair had no limit at all |
+
+The earlier checks missed them because the simulated network had no bandwidth, stores were small, and no scenario failed a
+second node during a snapshot.
+
+## Options for counting a replica early
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Append without applying until the rows have arrived | The log grows for minutes, in memory, and each checkpoint appends the unapplied entries again |
+| Apply without storing rows, as a witness does, and repeat incremental snapshots until one is short | Every commit meanwhile has its rows on the leader's disk alone, once the log is truncated |
+| Install the state first only when the group needs the replica | Two orders of one protocol, of which the rare one would be the dangerous one. It also starts only after a failure is detected |
+| **Always install the state first, apply and store new rows, and fetch the old ones** | |
+
+A witness and a replica with row gaps share the rules for elections (`lacksRows`). They differ in that the second keeps
+what it applies.
+
+## Why it is safe
+
+A *row gap* is the entries between a replica's applied index and the index of a state that it installs.
+
+**Voting.** The replica has a real Raft log from the state's index on, and the state is durable before its first
+acknowledgement. It votes for the same candidates as any follower, and its promises count. It must be able to win, because it
+may have the longest log.
+
+**Serving.** A leaseholder is created in one function, which requires no gaps. The gaps are in the checkpoint, so a restart keeps
+them. A leader with gaps commits the entry of its term, brings the followers up to date, and transfers the leadership to one
+without gaps. If its own gaps close first, it serves.
+
+**Exact rows.** Applying reads the store only for the base of a counter. The state and the checkpoints of such a replica list
+all bases, and the Lock that creates a counter has its base. That had one exception: after a handover the lock table predicted
+nothing for a Decide. It now predicts from the applied record, and in the one undetermined case the add waits for the apply.
+A counter without a base can therefore come only from an entry of an earlier release. Its sum is then omitted and the entry
+joins the gaps.
+
+**No single copy.** Each committed entry is on two voters, in the log or as rows. The leader counts an acknowledgement only for
+entries that the replica has logged, or that were committed without it. A replica drops logged entries only for a state, and
+first applies those that are committed, which it can tell from the leader's term boundaries. So the gaps of two voters never
+overlap, and after the loss of any one disk the other two can restore each other. That needs no retained log, so truncation is
+unchanged. A membership change is the one step that removes a copy: the joint configuration lasts until a second new voter has
+acknowledged it without gaps. A witness is replaced only while the other two have none.
+
+**A failure in mid-stream.** Rows are final facts, so a partial stream leaves nothing wrong. If the source or the receiver
+fails, a new stream starts from the same timestamp, perhaps at another replica. A change of leader does not affect it. The
+gaps count as closed once a checkpoint without them is flushed. A log record then exposes a later rollback of the store.
+
+**Garbage collection.** The replica's spans are not collected, and a running round is interrupted, so no deletion disappears
+before the version below it arrives. The source may have collected versions that entries up to its own applied index read, so
+the receiver applies that far before it closes the gaps. A source with gaps lists keys only below its own complete timestamp,
+and only in the spans that it had then.
+
+**Handovers.** A leader proposes no Freeze while a follower has gaps, and such a follower confirms none, so a target finds all
+rows. A stream belongs to one generation and ends when that changes. A replica whose directory is ahead of its log neither sends
+nor imports rows, because its node may have cleared a span that it still lists.
+
+## Wrong guesses
+
+- Gaps could be closed piecewise, by intersecting them with those of each source. But a version from the second source may have a
+  deletion that the first has collected. One stream must cover all gaps.
+- A replica that missed a gain could import everything, as before. A source with gaps would then restore a version whose deletion
+  the receiver had collected. The receiver's complete timestamp now still applies to the spans that it had.
+- An add could simply wait for every Decide of an adopted transaction. `TestLateAbortOfAnAdoptedCommittedRecordLosesNoAdd` requires
+  that it does not.
+- Key lists were thought to be right. A deletion that a list causes is placed just above the deleted version. The next snapshot
+  from that store omitted it as too old, and listed the key because it had a version. A third replica kept the key for good
+  (`TestKeyListPassesOnADeletionThatAnEarlierListCaused`).
+
+## Flow control
+
+The receiver requests one chunk at a time, and sizes the next by the round trip above the lowest that it has seen to that peer:
+up to double below 3 ms, down to half above. A repeated request has no data, and the sender answers it with a status. A connection
+keeps its order, so a status that overtakes its chunk proves a loss, and nothing else causes a second transmission.
+
+Rows come from the other follower if it has them, so they use neither the leader's loop nor its link. For a move they come from
+the outgoing replica, within the zone.
+
+Catch-up from the memory log bypasses the library, whose limit of bytes in flight is also that of ordinary appends. A fixed window
+would never catch up if the load times the round trip exceeds it, so each append has the log's growth plus the window.
