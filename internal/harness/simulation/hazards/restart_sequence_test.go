@@ -90,10 +90,10 @@ func TestGroupsWithTwoRunningNodesServeAfterRandomSequences(t *testing.T) {
 	}
 }
 
-// The last node to lose power still hears from the dead node's zone, but only in other groups.
+// The last node to lose power still hears from the other node of the dead one's zone, which is in other groups.
 func TestContactIsJudgedPerGroup(t *testing.T) {
-	q := startRestartSequence(t, 9, *seed)
-	dead, second, last := q.cluster.Hosts[2], q.cluster.Hosts[1], q.cluster.Hosts[0]
+	q := startRestartSequence(t, 4, *seed)
+	dead, second, last := q.cluster.Hosts[0], q.cluster.Hosts[1], q.cluster.Hosts[2]
 	for _, host := range []*simulation.Host{dead, second, last} {
 		crashHosts(host)
 		q.runFor(separationPeriod)
