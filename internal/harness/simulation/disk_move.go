@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// minSecondPassDelay exceeds raftlog.EndMarkerDelay. A killed node cannot reveal a shorter one.
+// minSecondPassDelay exceeds the interval of the log's end marker. A killed node cannot reveal a shorter one.
 const minSecondPassDelay = 30 * time.Millisecond
 
 // executeDiskMoveRound copies every node under load, stops them all, and starts them on

@@ -19,7 +19,7 @@ func (m *machine) reboot() { m.memory = memoryDirectory(m.TempDir()) }
 func (m *machine) startLog() *Log {
 	log, err := Open(Options{
 		Directory: m.path, SegmentBytes: testSegmentBytes, SharedMemory: m.memory,
-		RunInBackground: func(task func()) { task() }, RunLater: func(func()) {},
+		RunInBackground: func(task func()) { task() }, RunAfter: func(time.Duration, func()) {},
 	}, func([]byte) error { return nil })
 	requireNoError(m, err)
 	requireNoError(m, log.StartRun())

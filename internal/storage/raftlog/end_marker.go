@@ -26,8 +26,9 @@ const (
 	endMarkerEntryBytes = 28
 	// maxEndMarkerEntryCount is the length at which a new file replaces the marker.
 	maxEndMarkerEntryCount = 1 << 15
-	// EndMarkerDelay is the time from a sync to its entry, which also covers later syncs.
-	EndMarkerDelay = 10 * time.Millisecond
+	// endMarkerInterval is the shortest time between entries. A sync after a longer pause gets
+	// its entry at once, because it may be the only one that a copy lacks.
+	endMarkerInterval = 10 * time.Millisecond
 )
 
 // ErrIncompleteCopy marks a copy of a log whose files are from different times.
@@ -83,7 +84,7 @@ func (e endMarkerEntry) checkEnd(d directory, end Position, isCopy bool) error {
 // endMarker appends to the marker file, never on the goroutine of a sync.
 type endMarker struct {
 	segments    *segmentSet
-	runLater    func(task func())
+	runAfter    func(delay time.Duration, task func())
 	isScheduled atomic.Bool
 
 	// mutex guards the fields below, and is held during I/O.
@@ -91,12 +92,13 @@ type endMarker struct {
 	file       vfs.File
 	fileID     uint64
 	entryCount int
+	lastEnd    Position
 	isClosed   bool
 }
 
 // createEndMarker durably replaces the marker of an earlier run, which may exceed the log's end.
-func createEndMarker(segments *segmentSet, runLater func(task func())) (*endMarker, error) {
-	m := &endMarker{segments: segments, runLater: runLater}
+func createEndMarker(segments *segmentSet, runAfter func(time.Duration, func())) (*endMarker, error) {
+	m := &endMarker{segments: segments, runAfter: runAfter}
 	err := m.appendEntry()
 	if err == nil {
 		err = errors.Join(m.file.Sync(), segments.directory.sync())
@@ -107,10 +109,9 @@ func createEndMarker(segments *segmentSet, runLater func(task func())) (*endMark
 	return m, nil
 }
 
-func (m *endMarker) scheduleEntry() {
-	if !m.isScheduled.Load() {
-		m.isScheduled.Store(true)
-		m.runLater(m.runScheduledEntry)
+func (m *endMarker) scheduleEntry(delay time.Duration) {
+	if !m.isScheduled.Load() && !m.isScheduled.Swap(true) {
+		m.runAfter(delay, m.runScheduledEntry)
 	}
 }
 
@@ -118,7 +119,8 @@ func (m *endMarker) runScheduledEntry() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isScheduled.Store(false)
-	if !m.isClosed {
+	if _, end := m.segments.getDurableEnd(); !m.isClosed && end != m.lastEnd {
+		m.scheduleEntry(endMarkerInterval)
 		// No record depends on the marker, and the next entry starts a new file.
 		_ = m.appendEntry()
 	}
@@ -134,6 +136,7 @@ func (m *endMarker) appendEntry() (err error) {
 		m.file, m.fileID, m.entryCount = file, d.readFileID(d.getPath(endMarkerName)), 0
 	}
 	number, end := m.segments.getDurableEnd()
+	m.lastEnd = end
 	_, err = m.file.Write(endMarkerEntry{m.fileID, number, end}.encode())
 	if m.entryCount++; err != nil || m.entryCount == maxEndMarkerEntryCount {
 		return errors.Join(err, m.closeFile())

@@ -2,8 +2,10 @@ package raftlog
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -56,13 +58,29 @@ func TestEndMarkerIsBoundedAndHasTheLastSync(t *testing.T) {
 	log := openFixture(t, fs)
 	requireError(t, log.StartRun(), ErrNoSharedMemory)
 	for range maxEndMarkerEntryCount {
-		log.endMarker.runScheduledEntry()
+		requireNoError(t, log.endMarker.appendEntry())
 	}
 	end := log.writeRecords([]byte("last"))
 	requireNoError(t, log.RecordCleanStop())
 	data := readFile(t, fs, endMarkerName)
 	if last, _ := decodeEndMarker(data); last.end != end || len(data) != 2*endMarkerEntryBytes {
 		t.Fatalf("position=%d size_bytes=%d, expected %d and %d", last.end, len(data), end, 2*endMarkerEntryBytes)
+	}
+}
+
+func TestOnlyTheFirstSyncAfterAPauseGetsItsEntryAtOnce(t *testing.T) {
+	log := openFixture(t, vfs.NewMem())
+	var delays []time.Duration
+	log.runAfter = func(delay time.Duration, task func()) {
+		delays, log.tasks = append(delays, delay), append(log.tasks, task)
+	}
+	requireError(t, log.StartRun(), ErrNoSharedMemory)
+	log.writeBatches(3)
+	log.runTasks()
+	log.runTasks()
+	log.writeBatches(1)
+	if expected := []time.Duration{0, endMarkerInterval, endMarkerInterval, endMarkerInterval, 0}; !slices.Equal(delays, expected) {
+		t.Fatalf("delays=%v, expected %v", delays, expected)
 	}
 }
 

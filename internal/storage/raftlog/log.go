@@ -49,9 +49,9 @@ type Options struct {
 	// RunInBackground runs a task that pre-writes a segment, now or at any
 	// later time; nil starts a goroutine.
 	RunInBackground func(func())
-	// RunLater runs a task that appends to the end marker, after about EndMarkerDelay; nil
+	// RunAfter runs a task that appends to the end marker, never within the call; nil
 	// selects time.AfterFunc.
-	RunLater func(func())
+	RunAfter func(delay time.Duration, task func())
 	// ReadFileID returns a value that differs between a file and its copies; nil
 	// selects the function of that name.
 	ReadFileID func(path string) uint64
@@ -65,7 +65,7 @@ type Options struct {
 // Log is an append-only sequence of records.
 type Log struct {
 	segments     *segmentSet
-	runLater     func(func())
+	runAfter     func(time.Duration, func())
 	sharedMemory SharedMemory
 	continuity   Continuity
 	// These fields are nil until StartRun.
@@ -105,8 +105,8 @@ func Open(options Options, replay func(record []byte) error) (*Log, error) {
 	if options.RunInBackground == nil {
 		options.RunInBackground = func(task func()) { go task() }
 	}
-	if options.RunLater == nil {
-		options.RunLater = func(task func()) { time.AfterFunc(EndMarkerDelay, task) }
+	if options.RunAfter == nil {
+		options.RunAfter = func(delay time.Duration, task func()) { time.AfterFunc(delay, task) }
 	}
 	if options.ReadFileID == nil {
 		options.ReadFileID = ReadFileID
@@ -146,7 +146,7 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 	}
 	d.isDirect = options.PreferDirectIO && supportsDirectIO(d.getPath(manifestName))
 	log := &Log{
-		runLater: options.RunLater, sharedMemory: options.SharedMemory,
+		runAfter: options.RunAfter, sharedMemory: options.SharedMemory,
 		durableEnd: recovered.end, lastBatch: recovered.lastBatches[1], end: recovered.end, batchStart: recovered.nextStart,
 	}
 	log.segments = &segmentSet{

@@ -20,7 +20,7 @@ func (l *Log) StartRun() error {
 	// createEndMarker makes the removal durable.
 	err := l.segments.directory.removeIfPresent(cleanStopName)
 	if err == nil {
-		l.endMarker, err = createEndMarker(l.segments, l.runLater)
+		l.endMarker, err = createEndMarker(l.segments, l.runAfter)
 	}
 	if err != nil {
 		return fmt.Errorf("start a run of the log: %w", err)
