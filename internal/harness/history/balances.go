@@ -33,9 +33,6 @@ func (s *deltaSums) addDelta(delta int64) {
 // completed. With no concurrent add the bounds are equal, so the check is exact.
 func (c *checker) checkBalances() {
 	accounts := c.findAccounts()
-	if len(accounts) == 0 {
-		return
-	}
 	var events timeline
 	for _, t := range c.writers {
 		events.addAction(t.Invoked, phaseInvocation, func() {
@@ -46,17 +43,17 @@ func (c *checker) checkBalances() {
 		})
 	}
 	for _, t := range c.transactions {
-		for read, row := range c.walkFreshRows(t) {
-			a := accounts[row.Key]
+		for key, row := range c.walkFreshRows(t) {
+			a := accounts[key]
 			if a == nil {
 				continue
 			}
 			var lowest, highest big.Int
-			events.addAction(read.Invoked, phaseInvocation, func() {
+			events.addAction(row.read.Invoked, phaseInvocation, func() {
 				lowest.Set(&a.acknowledged.credits)
 				highest.Set(&a.acknowledged.debits)
 			})
-			events.addAction(read.Completed, phaseCompletion, func() {
+			events.addAction(row.read.Completed, phaseCompletion, func() {
 				lowest.Add(&lowest, &a.invoked.debits)
 				highest.Add(&highest, &a.invoked.credits)
 				balance, isInteger := parseBalance(row.getContent())
@@ -69,25 +66,25 @@ func (c *checker) checkBalances() {
 	events.runActions()
 }
 
-// findAccounts returns the keys that are written only by adds, apart from one
+// findAccounts returns, by key index, the keys that are written only by adds, apart from one
 // put of an opening balance that was acknowledged before them.
-func (c *checker) findAccounts() map[string]*account {
-	accounts := map[string]*account{}
+func (c *checker) findAccounts() []*account {
+	accounts := make([]*account, len(c.keys.sorted))
 	for _, t := range c.writers {
-		for _, operation := range t.Operations {
+		for key, operation := range t.walkOperations() {
 			if operation.Type != OperationAdd {
 				continue
 			}
-			if accounts[operation.Key] == nil {
-				accounts[operation.Key] = &account{firstAddInvoked: math.MaxInt64}
+			if accounts[key] == nil {
+				accounts[key] = &account{firstAddInvoked: math.MaxInt64}
 			}
-			a := accounts[operation.Key]
+			a := accounts[key]
 			a.firstAddInvoked = min(a.firstAddInvoked, t.Invoked)
 		}
 	}
 	for _, t := range c.writers {
-		for _, operation := range t.Operations {
-			if a := accounts[operation.Key]; a != nil && operation.isOverwrite() {
+		for key, operation := range t.walkOperations() {
+			if a := accounts[key]; a != nil && operation.isOverwrite() {
 				_, isInteger := parseBalance(content{operation.Value, true})
 				a.excluded = a.excluded || a.opening != nil || !isInteger || t.acknowledged >= a.firstAddInvoked
 				a.opening = t
@@ -95,16 +92,16 @@ func (c *checker) findAccounts() map[string]*account {
 		}
 	}
 	for key, a := range accounts {
-		if a.excluded {
-			delete(accounts, key)
+		if a != nil && a.excluded {
+			accounts[key] = nil
 		}
 	}
 	return accounts
 }
 
-func visitDeltas(t *transaction, accounts map[string]*account, visit func(*account, int64)) {
-	for _, operation := range t.Operations {
-		switch a := accounts[operation.Key]; {
+func visitDeltas(t *transaction, accounts []*account, visit func(*account, int64)) {
+	for key, operation := range t.walkOperations() {
+		switch a := accounts[key]; {
 		case a == nil:
 		case operation.Type == OperationAdd:
 			visit(a, operation.Delta)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -78,9 +79,12 @@ func (r *Report) JoinViolations() error {
 // transaction is a Transaction with the outcome that the whole history implies.
 type transaction struct {
 	*Transaction
-	index     int
-	hasWrites bool
-	committed bool
+	index int
+	// operationKeys holds the key index of each operation.
+	operationKeys []int
+	reads         []indexedRead
+	hasWrites     bool
+	committed     bool
 	// timestamp and acknowledged are set if committed is. acknowledged is when a
 	// client first learned of the commit.
 	timestamp    Timestamp
@@ -110,12 +114,25 @@ func Check(history History) *Report {
 	}
 	c.keys = newKeyIndex(c.transactions)
 	c.resolveOutcomes(history.OutcomeRetention)
-	c.checkReplay()
-	c.checkFreshness()
-	c.checkBalances()
-	c.checkDependencies()
-	c.checkLinearizability()
+	c.runConcurrently((*checker).checkReplay, (*checker).checkFreshness, (*checker).checkBalances, (*checker).checkDependencies, (*checker).checkLinearizability)
 	return &c.report
+}
+
+// runConcurrently requires checks that change only their report, and report different kinds
+// of violation. It adds their reports in order, so the result does not depend on scheduling.
+func (c *checker) runConcurrently(checks ...func(*checker)) {
+	copies := make([]checker, len(checks))
+	var group sync.WaitGroup
+	for index, check := range checks {
+		copies[index] = checker{transactions: c.transactions, writers: c.writers, keys: c.keys, countsByKind: map[Kind]int{}}
+		group.Go(func() { check(&copies[index]) })
+	}
+	group.Wait()
+	for _, finished := range copies {
+		c.report.Violations = append(c.report.Violations, finished.report.Violations...)
+		c.report.ViolationCount += finished.report.ViolationCount
+		c.report.LinearizedKeyCount += finished.report.LinearizedKeyCount
+	}
 }
 
 func (c *checker) addViolation(kind Kind, t *transaction, format string, arguments ...any) {

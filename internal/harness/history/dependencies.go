@@ -42,9 +42,9 @@ type dependencyChecker struct {
 func (c *checker) checkDependencies() {
 	d := &dependencyChecker{checker: c, authors: map[keyValue]*transaction{}, successors: map[keyValue]*transaction{}}
 	for _, t := range c.transactions {
-		for _, operation := range t.Operations {
+		for key, operation := range t.walkOperations() {
 			if operation.Type == OperationAppend {
-				d.listKeys = append(d.listKeys, c.keys.indexes[operation.Key])
+				d.listKeys = append(d.listKeys, key)
 			}
 		}
 	}
@@ -120,10 +120,10 @@ func (d *dependencyChecker) addTreeEdges() {
 	}
 }
 
-func (d *dependencyChecker) addReadEdges(t *transaction, read *Read, known *keySet) {
+func (d *dependencyChecker) addReadEdges(t *transaction, read indexedRead, known *keySet) {
 	var seenPositions []int
-	for _, row := range read.Rows {
-		key := d.keys.indexes[row.Key]
+	for index, row := range read.Rows {
+		key := read.rowKeys[index]
 		position, isList := slices.BinarySearch(d.listKeys, key)
 		if !isList {
 			continue

@@ -15,5 +15,5 @@
 //     other transaction puts, at a key without adds that a final read covers.
 //     The checker treats the transaction as committed if a read saw that value.
 //
-// Check does not modify its input and is safe for concurrent use.
+// Check uses several cores, does not modify its input and is safe for concurrent use.
 package history

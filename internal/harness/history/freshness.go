@@ -27,9 +27,9 @@ func (c *checker) checkFreshness() {
 		if len(t.Operations) > 0 && (t.committed || t.FailedCondition != nil) {
 			events.addAction(t.Invoked, phaseInvocation, func() { f.checkOperations(t) })
 		}
-		for index, read := range t.Reads {
+		for _, read := range t.reads {
 			if !read.Historical {
-				events.addAction(read.Invoked, phaseInvocation, func() { f.checkRead(t, &t.Reads[index]) })
+				events.addAction(read.Invoked, phaseInvocation, func() { f.checkRead(t, read) })
 			}
 		}
 	}
@@ -37,8 +37,7 @@ func (c *checker) checkFreshness() {
 }
 
 func (f *freshnessChecker) acknowledgeWrites(t *transaction) {
-	for _, operation := range t.Operations {
-		key := f.keys.indexes[operation.Key]
+	for key, operation := range t.walkOperations() {
 		if operation.isWrite() {
 			f.newestWrites.setTimestamp(key, max(t.timestamp, f.newestWrites.getTimestamp(key)))
 		}
@@ -50,8 +49,7 @@ func (f *freshnessChecker) acknowledgeWrites(t *transaction) {
 
 func (f *freshnessChecker) checkOperations(t *transaction) {
 	if t.committed {
-		for _, operation := range t.Operations {
-			key := f.keys.indexes[operation.Key]
+		for key, operation := range t.walkOperations() {
 			newest := f.newestWrites.getTimestamp(key)
 			if operation.Type == OperationAdd {
 				newest = f.newestOverwrites[key]
@@ -61,8 +59,8 @@ func (f *freshnessChecker) checkOperations(t *transaction) {
 		return
 	}
 	var overwritten keySet
-	for _, operation := range t.Operations[:t.FailedCondition.OperationIndex+1] {
-		key := f.keys.indexes[operation.Key]
+	for index, operation := range t.Operations[:t.FailedCondition.OperationIndex+1] {
+		key := t.operationKeys[index]
 		if operation.isConditional() && !overwritten.containsKey(key) {
 			f.compareTimestamps(t, "the failed condition", t.FailedCondition.ReadTimestamp, key, f.newestWrites.getTimestamp(key))
 		}
@@ -72,13 +70,13 @@ func (f *freshnessChecker) checkOperations(t *transaction) {
 	}
 }
 
-func (f *freshnessChecker) checkRead(t *transaction, read *Read) {
+func (f *freshnessChecker) checkRead(t *transaction, read indexedRead) {
 	var staleKeys []int
 	if read.Scan != nil {
 		staleKeys = f.newestWrites.appendKeysAbove(nil, f.keys.findScanInterval(read), read.Timestamp)
 	} else {
-		for _, row := range read.Rows {
-			if key := f.keys.indexes[row.Key]; f.newestWrites.getTimestamp(key) > read.Timestamp {
+		for _, key := range read.rowKeys {
+			if f.newestWrites.getTimestamp(key) > read.Timestamp {
 				staleKeys = append(staleKeys, key)
 			}
 		}
@@ -88,7 +86,7 @@ func (f *freshnessChecker) checkRead(t *transaction, read *Read) {
 	}
 	// A transaction repeats what it has already read or written.
 	for candidate, known := range f.walkReads(t) {
-		if candidate == read {
+		if candidate.Read == read.Read {
 			staleKeys = slices.DeleteFunc(staleKeys, known.containsKey)
 			break
 		}

@@ -2,41 +2,80 @@ package history
 
 import (
 	"iter"
-	"maps"
+	"runtime"
 	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // keyIndex numbers a set of keys in sorted order, so that a span is an interval.
-type keyIndex struct {
-	sorted  []string
-	indexes map[string]int
-}
+type keyIndex struct{ sorted []string }
 
 // interval is the key indexes from first, inclusive, to end, exclusive.
 type interval struct{ first, end int }
 
-// newKeyIndex numbers every key in the operations and rows of the transactions.
+// indexedRead is a Read with the key index of each row.
+type indexedRead struct {
+	*Read
+	rowKeys []int
+}
+
+// keyUse is one occurrence of a key, and the variable that receives its index.
+type keyUse struct {
+	key   string
+	index *int
+}
+
+// newKeyIndex numbers every key in the operations and rows of the transactions, and sets their
+// operationKeys and reads. A map lookup per use would be most of the time of every check.
 func newKeyIndex(transactions []*transaction) *keyIndex {
-	indexes := map[string]int{}
+	var buckets [1 << 8][]keyUse
+	addUse := func(key string, index *int) {
+		bucket := &buckets[0]
+		if key != "" {
+			bucket = &buckets[key[0]]
+		}
+		*bucket = append(*bucket, keyUse{key, index})
+	}
 	for _, t := range transactions {
-		for _, operation := range t.Operations {
-			indexes[operation.Key] = 0
+		t.operationKeys, t.reads = make([]int, len(t.Operations)), make([]indexedRead, len(t.Reads))
+		for index := range t.Operations {
+			addUse(t.Operations[index].Key, &t.operationKeys[index])
 		}
-		for _, read := range t.Reads {
-			for _, row := range read.Rows {
-				indexes[row.Key] = 0
+		for readIndex := range t.Reads {
+			read := indexedRead{&t.Reads[readIndex], make([]int, len(t.Reads[readIndex].Rows))}
+			for index := range read.Rows {
+				addUse(read.Rows[index].Key, &read.rowKeys[index])
 			}
+			t.reads[readIndex] = read
 		}
 	}
-	sorted := slices.Sorted(maps.Keys(indexes))
-	for index, key := range sorted {
-		indexes[key] = index
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, uses := range &buckets {
+		if len(uses) > 1 {
+			group.Go(func() error {
+				slices.SortFunc(uses, func(a, b keyUse) int { return strings.Compare(a.key, b.key) })
+				return nil
+			})
+		}
 	}
-	return &keyIndex{sorted, indexes}
+	_ = group.Wait() // No sort fails.
+	var sorted []string
+	for _, uses := range &buckets {
+		for position, use := range uses {
+			if position == 0 || use.key != uses[position-1].key {
+				sorted = append(sorted, use.key)
+			}
+			*use.index = len(sorted) - 1
+		}
+	}
+	return &keyIndex{sorted}
 }
 
 // findScanInterval returns the keys about which a scan makes a statement.
-func (k *keyIndex) findScanInterval(read *Read) interval {
+func (k *keyIndex) findScanInterval(read indexedRead) interval {
 	scan := read.Scan
 	covered := interval{end: len(k.sorted)}
 	covered.first, _ = slices.BinarySearch(k.sorted, scan.Start)
@@ -48,9 +87,9 @@ func (k *keyIndex) findScanInterval(read *Read) interval {
 	case len(read.Rows) == 0:
 		return interval{}
 	case scan.Reverse:
-		covered.first = max(covered.first, k.indexes[read.Rows[len(read.Rows)-1].Key])
+		covered.first = max(covered.first, read.rowKeys[len(read.Rows)-1])
 	default:
-		covered.end = min(covered.end, k.indexes[read.Rows[len(read.Rows)-1].Key]+1)
+		covered.end = min(covered.end, read.rowKeys[len(read.Rows)-1]+1)
 	}
 	return covered
 }
@@ -84,18 +123,16 @@ func (s *keySet) containsKey(key int) bool {
 
 // walkReads yields each read with the keys that the transaction read or wrote
 // before it. The read says nothing new about the store's state at those keys.
-func (c *checker) walkReads(t *transaction) iter.Seq2[*Read, *keySet] {
-	return func(yield func(*Read, *keySet) bool) {
+func (c *checker) walkReads(t *transaction) iter.Seq2[indexedRead, *keySet] {
+	return func(yield func(indexedRead, *keySet) bool) {
 		var known keySet
 		operationCount := 0
-		for index := range t.Reads {
-			read := &t.Reads[index]
-			for _, operation := range t.Operations[operationCount:read.OperationCount] {
-				if operation.isWrite() {
-					known.addPoint(c.keys.indexes[operation.Key])
+		for index, read := range t.reads {
+			for ; operationCount < read.OperationCount; operationCount++ {
+				if t.Operations[operationCount].isWrite() {
+					known.addPoint(t.operationKeys[operationCount])
 				}
 			}
-			operationCount = read.OperationCount
 			if !yield(read, &known) || index == len(t.Reads)-1 {
 				return
 			}
@@ -103,22 +140,38 @@ func (c *checker) walkReads(t *transaction) iter.Seq2[*Read, *keySet] {
 				known.addInterval(c.keys.findScanInterval(read))
 				continue
 			}
-			for _, row := range read.Rows {
-				known.addPoint(c.keys.indexes[row.Key])
+			for _, key := range read.rowKeys {
+				known.addPoint(key)
 			}
 		}
 	}
 }
 
-// walkFreshRows yields the rows that must reflect every write acknowledged
-// before their read was invoked.
-func (c *checker) walkFreshRows(t *transaction) iter.Seq2[*Read, Row] {
-	return func(yield func(*Read, Row) bool) {
+// walkFreshRows yields the key index of each row that must reflect every write
+// acknowledged before its read was invoked.
+func (c *checker) walkFreshRows(t *transaction) iter.Seq2[int, freshRow] {
+	return func(yield func(int, freshRow) bool) {
 		for read, known := range c.walkReads(t) {
-			for _, row := range read.Rows {
-				if !read.Historical && !known.containsKey(c.keys.indexes[row.Key]) && !yield(read, row) {
+			for index, key := range read.rowKeys {
+				if !read.Historical && !known.containsKey(key) && !yield(key, freshRow{&read.Rows[index], read.Read}) {
 					return
 				}
+			}
+		}
+	}
+}
+
+type freshRow struct {
+	*Row
+	read *Read
+}
+
+// walkOperations yields each operation with its key index.
+func (t *transaction) walkOperations() iter.Seq2[int, *Operation] {
+	return func(yield func(int, *Operation) bool) {
+		for index, key := range t.operationKeys {
+			if !yield(key, &t.Operations[index]) {
+				return
 			}
 		}
 	}

@@ -69,8 +69,8 @@ func (c *checker) checkLinearizability() {
 func (c *checker) selectRegisters() []*register {
 	candidates := make([]register, len(c.keys.sorted))
 	for _, t := range c.writers {
-		for _, operation := range t.Operations {
-			if r := &candidates[c.keys.indexes[operation.Key]]; operation.isWrite() {
+		for key, operation := range t.walkOperations() {
+			if r := &candidates[key]; operation.isWrite() {
 				r.writeCount++
 				r.lastWriter = t
 				r.hasAdd = r.hasAdd || operation.Type == OperationAdd
@@ -91,27 +91,27 @@ func (c *checker) selectRegisters() []*register {
 }
 
 func (c *checker) addRegisterOperations(t *transaction, registers []*register) {
-	addOperation := func(key string, step *registerStep, invoked, completed time.Duration) {
-		r := registers[c.keys.indexes[key]]
+	addOperation := func(key int, step *registerStep, invoked, completed time.Duration) {
+		r := registers[key]
 		r.operations = append(r.operations, porcupine.Operation{Input: step, Call: int64(invoked), Return: int64(completed)})
 	}
-	writes := map[string]*registerStep{}
-	for _, operation := range t.Operations {
-		if !t.committed || !operation.isWrite() || registers[c.keys.indexes[operation.Key]] == nil {
+	writes := map[int]*registerStep{}
+	for key, operation := range t.walkOperations() {
+		if !t.committed || !operation.isWrite() || registers[key] == nil {
 			continue
 		}
-		if writes[operation.Key] == nil {
-			writes[operation.Key] = &registerStep{}
-			addOperation(operation.Key, writes[operation.Key], t.Invoked, t.acknowledged)
+		if writes[key] == nil {
+			writes[key] = &registerStep{}
+			addOperation(key, writes[key], t.Invoked, t.acknowledged)
 		}
 		written, _ := operation.applyTo(content{})
-		writes[operation.Key].written = &written
+		writes[key].written = &written
 	}
-	for read, row := range c.walkFreshRows(t) {
-		if write := writes[row.Key]; write != nil {
+	for key, row := range c.walkFreshRows(t) {
+		if write := writes[key]; write != nil {
 			write.read = new(row.getContent())
-		} else if registers[c.keys.indexes[row.Key]] != nil {
-			addOperation(row.Key, &registerStep{read: new(row.getContent())}, read.Invoked, read.Completed)
+		} else if registers[key] != nil {
+			addOperation(key, &registerStep{read: new(row.getContent())}, row.read.Invoked, row.read.Completed)
 		}
 	}
 }

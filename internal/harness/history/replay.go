@@ -86,13 +86,13 @@ func (c *checker) checkClaim(pending *view, claimed claim) {
 	var problem string
 	switch claimed.kind {
 	case KindCondition:
-		problem = pending.describeWrongFailure(t.Operations, t.FailedCondition)
+		problem = pending.describeWrongFailure(t)
 	case KindSnapshot:
-		reads := t.Reads[:claimed.readCount]
-		problem, _ = pending.executeSteps(t.Operations[:reads[len(reads)-1].OperationCount], reads)
+		reads := t.reads[:claimed.readCount]
+		problem, _ = pending.executeSteps(t, reads[len(reads)-1].OperationCount, reads)
 	default:
 		var failed *FailedCondition
-		if problem, failed = pending.executeSteps(t.Operations, t.Reads); failed != nil {
+		if problem, failed = pending.executeSteps(t, len(t.Operations), t.reads); failed != nil {
 			problem = "committed, but " + describeFailure(t.Operations, failed)
 		}
 	}
@@ -134,20 +134,20 @@ func (v *view) getVersion(key int) version {
 	return v.store.versions[key]
 }
 
-// executeSteps runs all operations and reads in order. It returns a description
+// executeSteps runs the first operationCount operations of t and reads in order. It returns a description
 // of the first wrong read, and the first failed operation.
-func (v *view) executeSteps(operations []Operation, reads []Read) (problem string, failed *FailedCondition) {
-	readIndex := 0
+func (v *view) executeSteps(t *transaction, operationCount int, reads []indexedRead) (problem string, failed *FailedCondition) {
+	operations, readIndex := t.Operations[:operationCount], 0
 	for index := 0; index <= len(operations); index++ {
 		for ; readIndex < len(reads) && reads[readIndex].OperationCount == index; readIndex++ {
-			if wrong := v.describeWrongRead(&reads[readIndex]); wrong != "" && problem == "" {
+			if wrong := v.describeWrongRead(reads[readIndex]); wrong != "" && problem == "" {
 				problem = fmt.Sprintf("read=%d %s", readIndex, wrong)
 			}
 		}
 		if index == len(operations) {
 			break
 		}
-		key := v.store.keys.indexes[operations[index].Key]
+		key := t.operationKeys[index]
 		before := v.getVersion(key).content
 		after, failure := operations[index].applyTo(before)
 		if failure != "" && failed == nil {
@@ -160,10 +160,10 @@ func (v *view) executeSteps(operations []Operation, reads []Read) (problem strin
 	return problem, failed
 }
 
-func (v *view) describeWrongRead(read *Read) string {
+func (v *view) describeWrongRead(read indexedRead) string {
 	keys := v.store.keys
-	for _, row := range read.Rows {
-		expected := v.getVersion(keys.indexes[row.Key])
+	for index, row := range read.Rows {
+		expected := v.getVersion(read.rowKeys[index])
 		if !expected.exists && row.CommitTimestamp == 0 && expected.timestamp <= read.HistoryHorizon {
 			expected.timestamp = 0
 		}
@@ -180,7 +180,7 @@ func (v *view) describeWrongRead(read *Read) string {
 		slices.Reverse(expectedKeys)
 	}
 	for position, key := range expectedKeys {
-		if position == len(read.Rows) || read.Rows[position].Key != keys.sorted[key] {
+		if position == len(read.Rows) || read.rowKeys[position] != key {
 			return fmt.Sprintf("lacks key=%q at row=%d of scan=%+v", keys.sorted[key], position, *read.Scan)
 		}
 	}
@@ -204,8 +204,9 @@ func (v *view) listExistingKeys(covered interval) []int {
 	return slices.DeleteFunc(slices.Compact(keys), func(key int) bool { return !v.getVersion(key).exists })
 }
 
-func (v *view) describeWrongFailure(operations []Operation, reported *FailedCondition) string {
-	_, expected := v.executeSteps(operations[:reported.OperationIndex+1], nil)
+func (v *view) describeWrongFailure(t *transaction) string {
+	operations, reported := t.Operations, t.FailedCondition
+	_, expected := v.executeSteps(t, reported.OperationIndex+1, nil)
 	if expected == nil {
 		return fmt.Sprintf("reported that %s, but the operation succeeds", describeFailure(operations, reported))
 	}

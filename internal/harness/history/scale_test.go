@@ -3,19 +3,23 @@ package history
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
 
 // generateLedger returns a valid history of overlapping transfers, list appends
-// and scans. Most keys in a scanned span are created only later.
+// and scans, which ends with reads of all audit rows. Most keys in a scanned span are
+// created only later.
 func generateLedger(transactionCount int) []*Transaction {
-	const accountCount, appendsPerList = 1_000, 8
+	const accountCount, appendsPerList, maxAuditRowCount, finalReadRowCount = 1_000, 8, 10, 500
 	random := rand.New(rand.NewPCG(1, 2))
 	balances := make([]int64, accountCount)
 	var transactions []*Transaction
 	var list Row
+	var auditRows []Row
 	for index := range transactionCount {
 		now, timestamp := time.Duration(index), Timestamp(2*index+2)
 		source, target := random.IntN(accountCount), random.IntN(accountCount)
@@ -29,10 +33,20 @@ func generateLedger(transactionCount int) []*Transaction {
 		}
 		extension := makeAppend(list.Key, list.Value, strconv.Itoa(index))
 		list = makeRow(list.Key, extension.Value, timestamp)
-		transactions = append(transactions, makeCommit(now, now+5, timestamp, debit, credit, extension, makeInsert(fmt.Sprint("audit/", index), "row")).addRead(scan))
+		operations := []Operation{debit, credit, extension}
+		for range 1 + random.IntN(maxAuditRowCount) {
+			row := makeRow(fmt.Sprintf("%04x/audit/%d", random.IntN(1<<16), len(auditRows)), "row", timestamp)
+			operations, auditRows = append(operations, makeInsert(row.Key, row.Value)), append(auditRows, row)
+		}
+		transactions = append(transactions, makeCommit(now, now+5, timestamp, operations...).addRead(scan))
 		if index%10 == 0 {
 			transactions = append(transactions, makeGet(now, now+1, timestamp, makeRow(credit.Key, strconv.FormatInt(balances[target], 10), timestamp), list))
 		}
+	}
+	end := time.Duration(transactionCount + 10)
+	slices.SortFunc(auditRows, func(a, b Row) int { return strings.Compare(a.Key, b.Key) })
+	for rows := range slices.Chunk(auditRows, finalReadRowCount) {
+		transactions = append(transactions, makeGet(end, end+1, Timestamp(2*end), rows...))
 	}
 	return transactions
 }
