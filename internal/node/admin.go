@@ -32,7 +32,8 @@ func (n *Node) CollectStatus(done func(*parakvv1.GetNodeStatusResponse)) {
 			Initialized: true, ClusterId: d.ClusterID, NodeId: uint32(n.id), Zone: d.FindNode(n.id).Zone, Address: d.FindNode(n.id).Address,
 			FreeDiskBytes: n.freeDiskBytes.Load(), IsDiskFull: n.liveness.GetStoragePressure(n.id) == wire.PressureDiskFull,
 			HasLostRows: n.config.Store.HasLostRows(), Store: convertStoreStatistics(n.config.Store.GetStatistics()),
-			EventCounts: n.config.Metrics.GetEventCounts(), WallClockMicroseconds: n.environment.ReadWallClock().UnixMicro(),
+			StagingRecordCountsByCoordinator: map[uint32]uint64{},
+			EventCounts:                      n.config.Metrics.GetEventCounts(), WallClockMicroseconds: n.environment.ReadWallClock().UnixMicro(),
 		}
 		for _, state := range states {
 			if state.Group == kv.SystemGroupID {
@@ -51,6 +52,9 @@ func (n *Node) CollectStatus(done func(*parakvv1.GetNodeStatusResponse)) {
 			status.LockCount += uint64(state.LockCount)
 			status.RecordCount += uint64(state.RecordCount)
 			status.StagingRecordCount += uint64(state.StagingCount)
+			for _, coordinator := range state.StagingCoordinators {
+				status.StagingRecordCountsByCoordinator[uint32(coordinator)]++
+			}
 		}
 		done(status)
 	})

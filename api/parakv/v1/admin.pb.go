@@ -262,10 +262,12 @@ type GetNodeStatusResponse struct {
 	// Set while the node's groups refuse puts and adds.
 	IsDiskFull bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// Set while the store is corrupt beyond repair, and the node only votes.
-	HasLostRows   bool         `protobuf:"varint,21,opt,name=has_lost_rows,json=hasLostRows,proto3" json:"has_lost_rows,omitempty"`
-	Store         *StoreStatus `protobuf:"bytes,22,opt,name=store,proto3" json:"store,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLostRows bool         `protobuf:"varint,21,opt,name=has_lost_rows,json=hasLostRows,proto3" json:"has_lost_rows,omitempty"`
+	Store       *StoreStatus `protobuf:"bytes,22,opt,name=store,proto3" json:"store,omitempty"`
+	// staging_record_count by the ID of the node that coordinates the transaction.
+	StagingRecordCountsByCoordinator map[uint32]uint64 `protobuf:"bytes,23,rep,name=staging_record_counts_by_coordinator,json=stagingRecordCountsByCoordinator,proto3" json:"staging_record_counts_by_coordinator,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields                    protoimpl.UnknownFields
+	sizeCache                        protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
@@ -448,6 +450,13 @@ func (x *GetNodeStatusResponse) GetHasLostRows() bool {
 func (x *GetNodeStatusResponse) GetStore() *StoreStatus {
 	if x != nil {
 		return x.Store
+	}
+	return nil
+}
+
+func (x *GetNodeStatusResponse) GetStagingRecordCountsByCoordinator() map[uint32]uint64 {
+	if x != nil {
+		return x.StagingRecordCountsByCoordinator
 	}
 	return nil
 }
@@ -1173,7 +1182,7 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12\x1c\n" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x89\b\n" +
+	"\x14GetNodeStatusRequest\"\xf7\t\n" +
 	"\x15GetNodeStatusResponse\x12 \n" +
 	"\vinitialized\x18\x01 \x01(\bR\vinitialized\x12\x1d\n" +
 	"\n" +
@@ -1200,9 +1209,13 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\fis_disk_full\x18\x14 \x01(\bR\n" +
 	"isDiskFull\x12\"\n" +
 	"\rhas_lost_rows\x18\x15 \x01(\bR\vhasLostRows\x12,\n" +
-	"\x05store\x18\x16 \x01(\v2\x16.parakv.v1.StoreStatusR\x05store\x1a>\n" +
+	"\x05store\x18\x16 \x01(\v2\x16.parakv.v1.StoreStatusR\x05store\x12\x96\x01\n" +
+	"$staging_record_counts_by_coordinator\x18\x17 \x03(\v2F.parakv.v1.GetNodeStatusResponse.StagingRecordCountsByCoordinatorEntryR stagingRecordCountsByCoordinator\x1a>\n" +
 	"\x10EventCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aS\n" +
+	"%StagingRecordCountsByCoordinatorEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9c\x04\n" +
 	"\vStoreStatus\x12\x1f\n" +
 	"\vlevel_bytes\x18\x01 \x03(\x04R\n" +
@@ -1272,7 +1285,7 @@ func file_parakv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_parakv_v1_admin_proto_rawDescData
 }
 
-var file_parakv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_parakv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_parakv_v1_admin_proto_goTypes = []any{
 	(*InitializeRequest)(nil),        // 0: parakv.v1.InitializeRequest
 	(*InitializeResponse)(nil),       // 1: parakv.v1.InitializeResponse
@@ -1291,30 +1304,32 @@ var file_parakv_v1_admin_proto_goTypes = []any{
 	(*SetFaultsRequest)(nil),         // 14: parakv.v1.SetFaultsRequest
 	(*SetFaultsResponse)(nil),        // 15: parakv.v1.SetFaultsResponse
 	nil,                              // 16: parakv.v1.GetNodeStatusResponse.EventCountsEntry
+	nil,                              // 17: parakv.v1.GetNodeStatusResponse.StagingRecordCountsByCoordinatorEntry
 }
 var file_parakv_v1_admin_proto_depIdxs = []int32{
 	16, // 0: parakv.v1.GetNodeStatusResponse.event_counts:type_name -> parakv.v1.GetNodeStatusResponse.EventCountsEntry
 	4,  // 1: parakv.v1.GetNodeStatusResponse.store:type_name -> parakv.v1.StoreStatus
-	6,  // 2: parakv.v1.LocateKeysResponse.locations:type_name -> parakv.v1.KeyLocation
-	0,  // 3: parakv.v1.Admin.Initialize:input_type -> parakv.v1.InitializeRequest
-	2,  // 4: parakv.v1.Admin.GetNodeStatus:input_type -> parakv.v1.GetNodeStatusRequest
-	5,  // 5: parakv.v1.Admin.LocateKeys:input_type -> parakv.v1.LocateKeysRequest
-	8,  // 6: parakv.v1.Admin.MeasureConsensus:input_type -> parakv.v1.MeasureConsensusRequest
-	10, // 7: parakv.v1.Admin.TransferLease:input_type -> parakv.v1.TransferLeaseRequest
-	12, // 8: parakv.v1.Admin.AbandonNode:input_type -> parakv.v1.AbandonNodeRequest
-	14, // 9: parakv.v1.Admin.SetFaults:input_type -> parakv.v1.SetFaultsRequest
-	1,  // 10: parakv.v1.Admin.Initialize:output_type -> parakv.v1.InitializeResponse
-	3,  // 11: parakv.v1.Admin.GetNodeStatus:output_type -> parakv.v1.GetNodeStatusResponse
-	7,  // 12: parakv.v1.Admin.LocateKeys:output_type -> parakv.v1.LocateKeysResponse
-	9,  // 13: parakv.v1.Admin.MeasureConsensus:output_type -> parakv.v1.MeasureConsensusResponse
-	11, // 14: parakv.v1.Admin.TransferLease:output_type -> parakv.v1.TransferLeaseResponse
-	13, // 15: parakv.v1.Admin.AbandonNode:output_type -> parakv.v1.AbandonNodeResponse
-	15, // 16: parakv.v1.Admin.SetFaults:output_type -> parakv.v1.SetFaultsResponse
-	10, // [10:17] is the sub-list for method output_type
-	3,  // [3:10] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	17, // 2: parakv.v1.GetNodeStatusResponse.staging_record_counts_by_coordinator:type_name -> parakv.v1.GetNodeStatusResponse.StagingRecordCountsByCoordinatorEntry
+	6,  // 3: parakv.v1.LocateKeysResponse.locations:type_name -> parakv.v1.KeyLocation
+	0,  // 4: parakv.v1.Admin.Initialize:input_type -> parakv.v1.InitializeRequest
+	2,  // 5: parakv.v1.Admin.GetNodeStatus:input_type -> parakv.v1.GetNodeStatusRequest
+	5,  // 6: parakv.v1.Admin.LocateKeys:input_type -> parakv.v1.LocateKeysRequest
+	8,  // 7: parakv.v1.Admin.MeasureConsensus:input_type -> parakv.v1.MeasureConsensusRequest
+	10, // 8: parakv.v1.Admin.TransferLease:input_type -> parakv.v1.TransferLeaseRequest
+	12, // 9: parakv.v1.Admin.AbandonNode:input_type -> parakv.v1.AbandonNodeRequest
+	14, // 10: parakv.v1.Admin.SetFaults:input_type -> parakv.v1.SetFaultsRequest
+	1,  // 11: parakv.v1.Admin.Initialize:output_type -> parakv.v1.InitializeResponse
+	3,  // 12: parakv.v1.Admin.GetNodeStatus:output_type -> parakv.v1.GetNodeStatusResponse
+	7,  // 13: parakv.v1.Admin.LocateKeys:output_type -> parakv.v1.LocateKeysResponse
+	9,  // 14: parakv.v1.Admin.MeasureConsensus:output_type -> parakv.v1.MeasureConsensusResponse
+	11, // 15: parakv.v1.Admin.TransferLease:output_type -> parakv.v1.TransferLeaseResponse
+	13, // 16: parakv.v1.Admin.AbandonNode:output_type -> parakv.v1.AbandonNodeResponse
+	15, // 17: parakv.v1.Admin.SetFaults:output_type -> parakv.v1.SetFaultsResponse
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_admin_proto_init() }
@@ -1328,7 +1343,7 @@ func file_parakv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_admin_proto_rawDesc), len(file_parakv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

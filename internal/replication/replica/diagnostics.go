@@ -28,6 +28,8 @@ type Description struct {
 	HasLease, IsUnderReplicated   bool
 	LockCount                     int
 	RecordCount, StagingCount     int
+	// StagingCoordinators has the coordinator of each STAGING record.
+	StagingCoordinators []kv.NodeID
 	// Spans are served, and IsFrozen is set while a handover has taken out more.
 	Spans    []kv.Span
 	IsFrozen bool
@@ -54,7 +56,8 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 		d.IsUnderReplicated = (d.HasLease || isConnectedLeader) && r.isUnderReplicated()
 		d.AwaitedNodes, d.IsCommitStalled, d.IsContradicted = r.listAwaitedNodes(), r.isCommitStalled(), r.isContradicted
 		d.HasRowGaps = r.hasRowGaps()
-		d.LockCount, d.RecordCount, d.StagingCount = r.state.CountLocksAndRecords()
+		d.LockCount, d.RecordCount, d.StagingCoordinators = r.state.CountLocksAndRecords()
+		d.StagingCount = len(d.StagingCoordinators)
 		descriptions = append(descriptions, d)
 	}
 	return descriptions

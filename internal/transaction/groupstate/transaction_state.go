@@ -235,18 +235,18 @@ func (s *State) ListTransactions() []*Transaction {
 	return transactions
 }
 
-// CountLocksAndRecords returns the numbers of locks, records and STAGING records.
-func (s *State) CountLocksAndRecords() (lockCount, recordCount, stagingCount int) {
+// CountLocksAndRecords returns the numbers of locks and records, and the coordinator of each STAGING record.
+func (s *State) CountLocksAndRecords() (lockCount, recordCount int, stagingCoordinators []kv.NodeID) {
 	for e := range s.transactions.IterateValues() {
 		lockCount += e.lockCount
 		if e.hasRecord() {
 			recordCount++
 			if !e.extra.status.IsCommitted {
-				stagingCount++
+				stagingCoordinators = append(stagingCoordinators, e.id.Coordinator())
 			}
 		}
 	}
-	return lockCount, recordCount, stagingCount
+	return lockCount, recordCount, stagingCoordinators
 }
 
 // GetCompleteTimestamp returns a timestamp below which no later entry writes a
