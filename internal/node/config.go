@@ -52,6 +52,9 @@ type Config struct {
 	SnapshotChunkBytes int
 	// BatchInterval replaces the batch interval that each loop derives, unless it is zero.
 	BatchInterval time.Duration
+	// AlternatesShardMerge merges and splits the shards whatever their load. It is for
+	// the simulation, whose loops take no time, and gains a server nothing.
+	AlternatesShardMerge bool
 	// MaxActiveRequests is the highest admission limit, in unanswered requests.
 	MaxActiveRequests int
 	// ReadDiskUsage describes the disk of the store, and may block. With nil, it is never full.

@@ -4,5 +4,6 @@
 //
 // A node has several shard loops, which each run some replicas and a
 // coordinator, and one control loop. The driver calls RunLoop from one goroutine
-// per loop and runs one log sync at a time. Any goroutine may call the other methods.
+// per loop and runs one log sync at a time. While frames cost more than the shards' work,
+// the first goroutine runs all shards (runner.go). Any goroutine may call the other methods.
 package node

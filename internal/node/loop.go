@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
-	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
@@ -23,8 +21,6 @@ const (
 	// tickInterval is the resolution of timers while a loop has any.
 	tickInterval = 10 * time.Millisecond
 	idleSleep    = time.Hour
-	// targetFrameBytes is the size at which a frame is sent before the end of a batch.
-	targetFrameBytes = 256 << 10
 )
 
 // machine is the state machines that a loop drives.
@@ -40,25 +36,14 @@ type machine interface {
 	finishBatch() time.Duration
 }
 
-type outgoingFrame struct {
-	codec.Codec
-	to     kv.NodeID
-	phases framePhases
-	// dueAt is in the future while the frame has only deferrable messages.
-	dueAt time.Duration
-	// busyUntil is pacing.BusyLinkGap after the last message that could not wait.
-	busyUntil time.Duration
-	sentAt    time.Duration
-	isPending bool
-}
-
-// loop handles events in batches. All that a batch sends to one node shares a
-// frame, and all that it appends to the log shares a sync.
+// loop handles events in batches, on a runner.
 type loop struct {
 	node    *Node
 	machine machine
 	context *eventloop.Context
 	router  *router.Router
+	// runner is ownRunner or, while the shards are merged, that of the first shard.
+	runner, ownRunner *runner
 
 	mutex   sync.Mutex
 	inbox   inbox
@@ -68,14 +53,10 @@ type loop struct {
 	// own holds messages for this loop, and siblings those for the node's other loops.
 	own, spareOwn, siblings codec.Codec
 	decoder                 wire.Decoder
-	// frames is indexed by node ID, and pendingFrames lists those that are not empty.
-	frames        []*outgoingFrame
-	pendingFrames []*outgoingFrame
 	// incoming and outgoing keep the current envelopes from escaping to the heap.
 	incoming, outgoing wire.Envelope
 
 	appendedPosition, confirmedPosition atomic.Uint64
-	needsSync                           bool
 }
 
 func newLoop(n *Node, index int, m machine) *loop {
@@ -86,10 +67,13 @@ func newLoop(n *Node, index int, m machine) *loop {
 		Random: rand.New(rand.NewPCG(n.run.ID, uint64(index))), Metrics: n.config.Metrics, Logger: n.config.Logger,
 		Send: l.send, RequestRoutes: n.requestRoutes, RunInBackground: l.runInBackground,
 	}
-	l.context.Load.FixedInterval = n.config.BatchInterval
+	l.ownRunner = newRunner(l)
+	l.setRunner(l.ownRunner)
 	l.router = router.New(l.context)
 	return l
 }
+
+func (l *loop) setRunner(r *runner) { l.runner, l.context.Pacing = r, &r.pacing }
 
 // post queues tasks for the loop and wakes it. Any goroutine may call it.
 func (l *loop) post(tasks ...func()) {
@@ -103,7 +87,7 @@ func (l *loop) unlockAndWake() {
 	l.isWoken = true
 	l.mutex.Unlock()
 	if !wasWoken {
-		l.node.environment.WakeLoop(l.context.LoopIndex)
+		l.node.wakeRunner(l.context.LoopIndex)
 	}
 }
 
@@ -117,26 +101,26 @@ func (l *loop) runInBackground(work, done func()) {
 func (l *loop) appendLog(record []byte) raftlog.Position {
 	position := l.node.log.Append(record)
 	l.appendedPosition.Store(uint64(position))
-	l.needsSync = true
+	l.runner.needsSync = true
 	return position
 }
 
-func (l *loop) run() time.Duration {
+// handleEvents turns the queued events into messages and log records.
+func (l *loop) handleEvents(now time.Duration) {
 	l.mutex.Lock()
 	batch := l.inbox
 	l.inbox, l.isWoken = l.spare, false
 	l.mutex.Unlock()
 	defer func() { l.spare = batch.resetQueues() }()
 	if l.node.isSilenced.Load() {
-		return idleSleep
+		return
 	}
 
-	// The monotonic clock may start at zero, which timers use to mean unset.
-	l.context.Now = max(l.context.ReadMonotonic(), 1)
+	l.context.Now = now
 	previous, durable := l.context.Directory, l.node.durablePosition.Load()
 	l.context.Directory = l.node.GetDirectory()
 	l.confirmedPosition.Store(durable)
-	l.context.Load.ObservePeerInterval(batch.peerInterval)
+	l.context.Pacing.ObservePeerInterval(batch.peerInterval)
 	l.machine.observe(raftlog.Position(durable), l.context.Directory != previous)
 	for _, source := range batch.sources {
 		l.handleEnvelopes(source.node, batch.envelopes[source.start:source.end])
@@ -155,18 +139,16 @@ func (l *loop) run() time.Duration {
 			break
 		}
 	}
-	l.sendPending()
+	l.sendToSiblings()
+}
+
+// finishBatch does the work that nothing waits for, and returns when the loop is due again.
+func (l *loop) finishBatch() time.Duration {
 	dueAt := min(l.machine.finishBatch(), l.router.GetNextSendTime())
-	if l.sendPending(); len(l.own.Buffer()) > 0 {
-		dueAt = l.context.Now
+	if l.sendToSiblings(); len(l.own.Buffer()) > 0 {
+		return l.context.Now
 	}
-	for _, frame := range l.pendingFrames {
-		dueAt = min(dueAt, frame.dueAt)
-	}
-	finishedAt := l.context.ReadMonotonic()
-	l.context.Load.ObserveRun(l.context.Now, finishedAt)
-	l.context.Metrics.Observe(metrics.StageEventBatch, finishedAt-l.context.Now)
-	return max(0, dueAt-finishedAt)
+	return dueAt
 }
 
 func (l *loop) handleOwn() {
@@ -225,78 +207,14 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	if l.context.Directory.FindNode(to) == nil {
 		return // The node has no known address until a newer directory arrives.
 	}
-	frame := l.getOrCreateFrame(to)
-	if len(frame.Buffer()) == 0 {
-		frame.Reset(append(frame.Buffer(), make([]byte, wire.FrameHeaderBytes)...))
-		frame.dueAt = l.context.Now + pacing.MaxDeferral
-	}
-	if envelope.MayWait {
-		frame.dueAt = min(frame.dueAt, frame.busyUntil)
-		if pacing.LimitsDuplicates && frame.busyUntil <= l.context.Now {
-			frame.busyUntil = l.context.Now + pacing.BusyLinkGap
-		}
-	} else if !envelope.Body.GetKind().IsDeferrable() {
-		frame.dueAt, frame.busyUntil = 0, l.context.Now+pacing.BusyLinkGap
-	}
-	if !frame.isPending {
-		frame.isPending, l.pendingFrames = true, append(l.pendingFrames, frame)
-	}
-	l.outgoing.Code(&frame.Codec)
-	frame.phases.addMessage(envelope.Body.GetKind())
-	if len(frame.Buffer()) >= targetFrameBytes {
-		l.sendFrame(frame)
-	}
+	l.runner.addEnvelope(to, &l.outgoing)
 }
 
-func (l *loop) getOrCreateFrame(to kv.NodeID) *outgoingFrame {
-	if int(to) >= len(l.frames) {
-		l.frames = append(l.frames, make([]*outgoingFrame, int(to)+1-len(l.frames))...)
-	}
-	if l.frames[to] == nil {
-		l.frames[to] = &outgoingFrame{to: to}
-	}
-	return l.frames[to]
-}
-
-// sendFrame writes the header last, so that its clock covers every message.
-func (l *loop) sendFrame(frame *outgoingFrame) {
-	encoded := frame.Buffer()
-	if len(encoded) == 0 {
-		return
-	}
-	frame.Reset(encoded[:0])
-	header := wire.FrameHeader{Clock: l.node.clock.Peek(), RunID: l.node.run.ID, Incarnation: uint64(l.node.run.Incarnation), LogPosition: l.node.durablePosition.Load()}
-	header.BatchInterval = uint64(l.context.Load.GetFanOutInterval())
-	header.Code(&frame.Codec)
-	l.context.Load.ObserveFrame(frame.sentAt)
-	frame.sentAt = l.context.Now
-	// An append, a snapshot or an eviction would change the data of an abandoned node.
-	if !l.node.isSilenced.Load() && (l == l.node.control.loop || !l.node.liveness.IsFenced(frame.to)) {
-		l.node.environment.SendFrame(l.context.LoopIndex, frame.to, encoded)
-		l.context.Metrics.Count(metrics.FrameSent)
-		frame.phases.countFrame(l.context.Metrics)
-	}
-	if cap(encoded) > targetFrameBytes {
-		encoded = nil
-	}
-	frame.Reset(encoded[:0])
-}
-
-func (l *loop) sendPending() {
+func (l *loop) sendToSiblings() {
 	if encoded := l.siblings.Buffer(); len(encoded) > 0 {
 		if err := l.node.distributeEnvelopes(l.node.id, nil, encoded); err != nil {
 			panic(fmt.Errorf("envelope for another loop: %w", err))
 		}
 		l.siblings.Reset(resetBuffer(encoded))
 	}
-	if l.needsSync {
-		l.needsSync = false
-		l.node.environment.RequestLogSync(l.context.LoopIndex)
-	}
-	l.pendingFrames = slices.DeleteFunc(l.pendingFrames, func(frame *outgoingFrame) bool {
-		if frame.isPending = frame.dueAt > l.context.Now; !frame.isPending {
-			l.sendFrame(frame)
-		}
-		return !frame.isPending
-	})
 }

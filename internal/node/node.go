@@ -36,6 +36,7 @@ type Node struct {
 	shards   []*shard
 	control  *control
 	registry *replica.Registry
+	shardMerger
 
 	syncStartedAt    time.Duration
 	lastSyncDuration atomic.Int64
@@ -74,10 +75,6 @@ func (n *Node) GetDirectory() *directory.Directory { return n.directory.Load() }
 
 // CountLoops returns the number of loops that the driver must run.
 func (n *Node) CountLoops() int { return len(n.loops) }
-
-// RunLoop handles a loop's queued events and due timers. The driver calls it
-// again after WakeLoop or once the returned duration has passed.
-func (n *Node) RunLoop(index int) time.Duration { return n.loops[index].run() }
 
 // SyncLog blocks until the appended records are durable. An error must stop the node.
 func (n *Node) SyncLog() error {

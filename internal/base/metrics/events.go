@@ -70,9 +70,10 @@ var (
 	EntryProposed         = defineEvent("entry_proposed")
 	// CallSent counts the Prepares and reads that a coordinator sends, and CallBytes their
 	// writes and the responses to them.
-	CallSent  = defineEvent("call_sent")
-	CallBytes = defineEvent("call_bytes")
-	FrameSent = defineEvent("frame_sent")
+	CallSent          = defineEvent("call_sent")
+	CallBytes         = defineEvent("call_bytes")
+	ShardMergeChanged = defineEvent("shard_merge_changed")
+	FrameSent         = defineEvent("frame_sent")
 )
 
 // Events of lagging replicas. SnapshotInstalled follows once the rows have arrived too.

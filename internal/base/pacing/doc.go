@@ -5,5 +5,5 @@
 // interval, and then by a fraction of one, so that the batches of all coordinators share an
 // entry. The other delays apply only to messages and commands for which no request is known to wait.
 //
-// A Pacer, EntryPacer or LoadMeter belongs to one event loop.
+// Each value of this package's types belongs to one goroutine at a time.
 package pacing

@@ -26,6 +26,7 @@ type LoadMeter struct {
 	FixedInterval time.Duration
 
 	interval, fanOutInterval time.Duration
+	hasHighFanOut            bool
 	measurement
 }
 
@@ -63,12 +64,13 @@ func (m *LoadMeter) ObserveRun(startedAt, finishedAt time.Duration) {
 		m.fanOutInterval = roundInterval(time.Duration(m.peerCount*m.peerCount) * intervalPerSquaredPeer)
 	}
 	m.interval = max(loadInterval, m.fanOutInterval, roundInterval(m.peerInterval))
+	m.hasHighFanOut = max(m.fanOutInterval, m.peerInterval) >= maxLoadInterval
 	m.measurement = measurement{startedAt: finishedAt}
 }
 
 // roundInterval returns the highest valid interval at or below limit, or zero.
 func roundInterval(limit time.Duration) time.Duration {
-	for interval := MaxInterval; interval >= minInterval; interval /= 2 {
+	for interval := maxInterval; interval >= minInterval; interval /= 2 {
 		if interval <= limit {
 			return interval
 		}
@@ -81,3 +83,6 @@ func (m *LoadMeter) GetInterval() time.Duration { return cmp.Or(m.FixedInterval,
 
 // GetFanOutInterval leaves out the peers' intervals, which could otherwise sustain each other.
 func (m *LoadMeter) GetFanOutInterval() time.Duration { return m.fanOutInterval }
+
+// HasHighFanOut reports whether the fan-out, and not the load, determines the interval.
+func (m *LoadMeter) HasHighFanOut() bool { return m.hasHighFanOut }

@@ -43,15 +43,14 @@ func (p *Pacer) countBatch(now, interval time.Duration) (isBusy bool) {
 	return isBusy
 }
 
-// EntryPacer makes the groups of a loop propose together, so that their entries share
+// entryPacer makes the groups of a thread propose together, so that their entries share
 // frames and a sync. The zero value is idle.
-type EntryPacer struct {
+type entryPacer struct {
 	pacer Pacer
 	dueAt time.Duration
 }
 
-// ScheduleEntry returns when to propose an entry whose first awaited command arrives at now.
-func (p *EntryPacer) ScheduleEntry(now, interval time.Duration) time.Duration {
+func (p *entryPacer) scheduleEntry(now, interval time.Duration) time.Duration {
 	switch {
 	case now <= p.dueAt:
 	case p.pacer.countBatch(now, interval):

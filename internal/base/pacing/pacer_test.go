@@ -50,8 +50,8 @@ func TestIntervalFollowsTheFanOutOfABusyLoopAndOfItsPeers(t *testing.T) {
 		peerCount                                                        int
 		frameGap, peerInterval, expectedInterval, expectedFanOutInterval time.Duration
 	}{
-		{20, millisecond, 0, 0, 0}, {20, millisecond / 10, 0, 2 * millisecond, 2 * millisecond}, {59, millisecond / 10, 0, MaxInterval, MaxInterval},
-		{2, millisecond / 10, 4 * millisecond, 4 * millisecond, 0}, {2, millisecond / 10, time.Hour, MaxInterval, 0}, {2, millisecond / 10, 0, 0, 0},
+		{20, millisecond, 0, 0, 0}, {20, millisecond / 10, 0, 2 * millisecond, 2 * millisecond}, {59, millisecond / 10, 0, maxInterval, maxInterval},
+		{2, millisecond / 10, 4 * millisecond, 4 * millisecond, 0}, {2, millisecond / 10, time.Hour, maxInterval, 0}, {2, millisecond / 10, 0, 0, 0},
 	} {
 		sentAt, frameCount := make([]time.Duration, load.peerCount), 0
 		for end := now + 3*measurementInterval; now < end; now += millisecond {
@@ -71,19 +71,36 @@ func TestIntervalFollowsTheFanOutOfABusyLoopAndOfItsPeers(t *testing.T) {
 
 func TestGroupsOfABusyLoopProposeTogether(t *testing.T) {
 	const interval = 2 * time.Millisecond
-	var pacer EntryPacer
+	var pacer entryPacer
 	now := time.Second
-	if dueAt := pacer.ScheduleEntry(now, interval); dueAt != now {
+	if dueAt := pacer.scheduleEntry(now, interval); dueAt != now {
 		t.Errorf("an idle loop proposes at %v, expected %v", dueAt, now)
 	}
 	dueTimes := map[time.Duration]bool{}
 	for end := now + 100*interval; now < end; now += interval / 100 {
-		dueAt := pacer.ScheduleEntry(now, interval)
+		dueAt := pacer.scheduleEntry(now, interval)
 		if dueTimes[dueAt] = true; dueAt < now || dueAt > now+interval/2 {
 			t.Fatalf("a command that arrives at %v is proposed at %v", now, dueAt)
 		}
 	}
 	if limit := 100*int(maxEntriesPerInterval) + 2*burstCount; len(dueTimes) > limit {
 		t.Errorf("proposal_count=%d exceeds %d", len(dueTimes), limit)
+	}
+}
+
+func TestLoopsMergeForAHighFanOutAndSplitForTheirLoad(t *testing.T) {
+	var policy MergePolicy
+	var now time.Duration
+	isMerged := false
+	for _, phase := range []struct {
+		busyPercent                    time.Duration
+		hasHighFanOut, isMergeExpected bool
+	}{{10, false, false}, {60, true, false}, {50, true, true}, {75, true, true}, {0, false, true}, {85, true, false}} {
+		if now += mergeInterval; !policy.IsDue(now) {
+			t.Fatalf("no decision is due at %v", now)
+		}
+		if isMerged = policy.DecideMerge(now, mergeInterval*phase.busyPercent/100, phase.hasHighFanOut, isMerged); isMerged != phase.isMergeExpected {
+			t.Errorf("phase=%+v: is_merged=%t", phase, isMerged)
+		}
 	}
 }

@@ -35,6 +35,8 @@ type Config struct {
 	CheckpointLogBytes, RetainedLogBytes, SnapshotChunkBytes, MaxActiveRequests int
 	// ForcesPreloads is as in mvcc.Options.
 	ForcesPreloads bool
+	// AlternatesShardMerge is as in node.Config.
+	AlternatesShardMerge bool
 	// SegmentBytes is the size of a log segment; zero is 64 KiB.
 	SegmentBytes int
 	// MaxClockRateError bounds the relative error of each monotonic clock.

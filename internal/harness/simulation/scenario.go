@@ -86,6 +86,7 @@ func generateScenario(seed uint64) *scenario {
 	}
 	s.samplePlacement(r)
 	s.config.ForcesPreloads = r.sampleChance(0.15)
+	s.config.AlternatesShardMerge = seed%3 == 0
 	if r.sampleChance(0.5) {
 		s.diskFault = sampleElement(r, DiskBitFlip, DiskTruncation, DiskFileRestore, DiskVolumeRestore)
 	}

@@ -155,13 +155,14 @@ func (p *Poller) Run(step func() time.Duration) {
 			p.system.wait(now, now, false, p.readSocket)
 			continue
 		}
-		mayPark := now-activeAt >= holdTime
+		parkAt := max(activeAt, receivedAt) + holdTime
+		mayPark := now >= parkAt
 		p.isSleeping.Store(true)
 		deadline := min(stepAt, time.Duration(p.alarmAt.Load()))
 		if p.isWoken.Load() || p.isStopped.Load() {
 			deadline = now
 		} else if !mayPark {
-			deadline = min(deadline, activeAt+holdTime)
+			deadline = min(deadline, parkAt)
 		}
 		p.system.wait(now, deadline, mayPark, p.readSocket)
 		p.isSleeping.Store(false)

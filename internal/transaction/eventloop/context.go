@@ -38,8 +38,8 @@ type Context struct {
 	// RunInBackground runs work off the loop and then done on the loop.
 	RunInBackground func(work, done func())
 
-	Load       pacing.LoadMeter
-	EntryPacer pacing.EntryPacer
+	// Pacing is shared with the other loops on the same goroutine.
+	Pacing *pacing.Thread
 
 	batchResult wire.BatchResult
 }

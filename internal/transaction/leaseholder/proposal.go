@@ -110,7 +110,7 @@ func (l *Leaseholder) FlushPaced() (retryAt time.Duration) {
 		return 0
 	}
 	if l.next.dueAt == 0 {
-		l.next.dueAt = l.Context.EntryPacer.ScheduleEntry(l.Context.Now, l.Context.Load.GetInterval())
+		l.next.dueAt = l.Context.Pacing.ScheduleEntry(l.Context.Now)
 	}
 	if l.Context.Now < l.next.dueAt {
 		return l.next.dueAt

@@ -32,7 +32,7 @@ type queuedCall struct {
 
 func (r *Router) queueCall(call *Call) {
 	if len(r.queue) == 0 {
-		r.sendAt = r.context.ScheduleBatch(&r.pacer, r.context.Load.GetInterval())
+		r.sendAt = r.context.ScheduleBatch(&r.pacer, r.context.Pacing.GetInterval())
 	}
 	if !call.isQueued {
 		call.isQueued, r.queue = true, append(r.queue, queuedCall{call.Group, call.id})

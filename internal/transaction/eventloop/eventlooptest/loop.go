@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -37,6 +38,7 @@ func New(t testing.TB) *Loop {
 	l := &Loop{Context: &eventloop.Context{}}
 	readMonotonic := func() time.Duration { return l.Now }
 	l.Context = &eventloop.Context{
+		Pacing: &pacing.Thread{},
 		NodeID: 1, Now: time.Second, Directory: d, Clock: hlc.NewClock(1, readMonotonic),
 		ReadMonotonic: readMonotonic, ReadWallClock: func() time.Time { return time.Unix(0, int64(l.Now)) },
 		Liveness: liveness.NewTracker(liveness.Config{NodeID: 1, ReadMonotonic: readMonotonic}),

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// targetFrameBytes is the size at which a frame is sent before the end of a batch.
+const targetFrameBytes = 256 << 10
+
+// outgoingFrame collects a runner's messages to one node.
+type outgoingFrame struct {
+	codec.Codec
+	to     kv.NodeID
+	phases framePhases
+	// dueAt is in the future while the frame has only deferrable messages.
+	dueAt time.Duration
+	// busyUntil is the link gap after the last message that could not wait.
+	busyUntil time.Duration
+	sentAt    time.Duration
+	isPending bool
+}
+
+func (r *runner) addEnvelope(to kv.NodeID, envelope *wire.Envelope) {
+	frame, kind, linkGap := r.getOrCreateFrame(to), envelope.Body.GetKind(), r.pacing.GetLinkGap()
+	if len(frame.Buffer()) == 0 {
+		frame.Reset(append(frame.Buffer(), make([]byte, wire.FrameHeaderBytes)...))
+		frame.dueAt = r.now + max(pacing.MaxDeferral, linkGap)
+	}
+	if envelope.MayWait {
+		frame.dueAt = min(frame.dueAt, frame.busyUntil)
+		if pacing.LimitsDuplicates && frame.busyUntil <= r.now {
+			frame.busyUntil = r.now + linkGap
+		}
+	} else if !kind.IsDeferrable() {
+		frame.dueAt, frame.busyUntil = 0, r.now+linkGap
+	}
+	if !frame.isPending {
+		frame.isPending, r.pendingFrames = true, append(r.pendingFrames, frame)
+	}
+	envelope.Code(&frame.Codec)
+	frame.phases.addMessage(kind)
+	if len(frame.Buffer()) >= targetFrameBytes {
+		r.sendFrame(frame)
+	}
+}
+
+func (r *runner) getOrCreateFrame(to kv.NodeID) *outgoingFrame {
+	if int(to) >= len(r.frames) {
+		r.frames = append(r.frames, make([]*outgoingFrame, int(to)+1-len(r.frames))...)
+	}
+	if r.frames[to] == nil {
+		r.frames[to] = &outgoingFrame{to: to}
+	}
+	return r.frames[to]
+}
+
+// sendFrame writes the header last, so that its clock covers every message.
+func (r *runner) sendFrame(frame *outgoingFrame) {
+	n, encoded := r.loop.node, frame.Buffer()
+	if len(encoded) == 0 {
+		return
+	}
+	frame.Reset(encoded[:0])
+	header := wire.FrameHeader{
+		Clock: n.clock.Peek(), RunID: n.run.ID, Incarnation: uint64(n.run.Incarnation), LogPosition: n.durablePosition.Load(),
+		BatchInterval: uint64(r.pacing.GetFanOutInterval()),
+	}
+	header.Code(&frame.Codec)
+	r.pacing.ObserveFrame(frame.sentAt)
+	frame.sentAt = r.now
+	// An append, a snapshot or an eviction would change the data of an abandoned node.
+	if !n.isSilenced.Load() && (r.loop == n.control.loop || !n.liveness.IsFenced(frame.to)) {
+		n.environment.SendFrame(r.loop.context.LoopIndex, frame.to, encoded)
+		n.config.Metrics.Count(metrics.FrameSent)
+		frame.phases.countFrame(n.config.Metrics)
+	}
+	if cap(encoded) > targetFrameBytes {
+		encoded = nil
+	}
+	frame.Reset(encoded[:0])
+}
+
+// sendPending starts the log's sync, and sends the frames that are due at deadline.
+func (r *runner) sendPending(deadline time.Duration) {
+	if r.needsSync {
+		r.needsSync = false
+		r.loop.node.environment.RequestLogSync(r.loop.context.LoopIndex)
+	}
+	r.pendingFrames = slices.DeleteFunc(r.pendingFrames, func(frame *outgoingFrame) bool {
+		if frame.isPending = frame.dueAt > deadline; !frame.isPending {
+			r.sendFrame(frame)
+		}
+		return !frame.isPending
+	})
+}
