@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
@@ -24,6 +25,10 @@ var connectParameters = grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 200 * time.Millisecond},
 	MinConnectTimeout: 5 * time.Second,
 }
+
+// keepaliveParameters replace a connection that a proxy has stopped forwarding. gRPC pings
+// only during calls, and permits no shorter Time.
+var keepaliveParameters = keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}
 
 // Pool holds one connection per node address. The zero value is ready for use.
 type Pool struct {
@@ -58,7 +63,8 @@ func (p *Pool) GetConnection(address string) (*grpc.ClientConn, error) {
 		return connection, nil
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		append(certs.NewDialOptions(p.getTLSConfig, p.Credentials), grpc.WithConnectParams(connectParameters), grpc.WithNoProxy())...)
+		append(certs.NewDialOptions(p.getTLSConfig, p.Credentials),
+			grpc.WithConnectParams(connectParameters), grpc.WithKeepaliveParams(keepaliveParameters), grpc.WithNoProxy())...)
 	if err != nil {
 		return nil, fmt.Errorf("address=%q: %w", address, err)
 	}

@@ -7,7 +7,8 @@
 // lane, and the loop that handles a lane reads it. Send writes to the socket
 // without blocking; the receiving loop holds a delayed frame until it is due.
 // A writer goroutine exists only while a connection has a backlog, so a slow
-// peer delays no other, and an idle transport wakes no goroutine.
+// peer delays no other, and an idle transport wakes no goroutine. The acceptor
+// reports what it has read, and the dialer replaces a connection without progress.
 //
 // The handshake prevents misconfiguration only. TLS authenticates a connection
 // before it: the dialer uses Config.Credentials, and the caller of

@@ -30,13 +30,12 @@ func (t *Transport) ServeConnection(conn net.Conn) {
 	if err == nil {
 		defer socket.Close()
 		defer context.AfterFunc(process.lifetime, func() { socket.End(io.EOF) })()
+		process.replaceInbound(remote.Lane, socket)
 		frames := &receiver{line: line, from: remote.Source, receive: t.config.Receive, fail: socket.End}
 		defer frames.close()
-		if remote.Lane == heartbeatLane {
-			defer process.markInactive()
-		}
+		defer process.removeInbound(remote.Lane, socket)
 		frameCount := 0
-		socket.Start(newFrameDecoder(func(payload []byte) error {
+		socket.Start(&acknowledger{socket: socket, frameDecoder: newFrameDecoder(func(payload []byte) error {
 			if remote.Lane == heartbeatLane {
 				process.markActive()
 			}
@@ -44,7 +43,7 @@ func (t *Transport) ServeConnection(conn net.Conn) {
 				socket.SendAcknowledgement()
 			}
 			return frames.handlePayload(payload)
-		}))
+		})})
 		err = socket.WaitUntilEnded()
 	}
 	if !errors.Is(err, io.EOF) {

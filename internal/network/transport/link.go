@@ -97,11 +97,8 @@ func (l *link) connectAndWait(queue *sendQueue) (connected bool, err error) {
 	}
 	defer context.AfterFunc(process.lifetime, func() { writer.conn.Close() })()
 	queue.attachWriter(writer)
-
-	// The acceptor sends nothing more, so this read ends with the connection.
-	if _, err = writer.conn.Read(make([]byte, 1)); err == nil {
-		err = errors.New("peer sent data after the handshake")
-	}
+	defer writer.abort()
+	err = queue.readAcknowledgements()
 	return true, errors.Join(queue.getWriteError(), err)
 }
 

@@ -28,6 +28,7 @@ type sendQueue struct {
 	writer     *socketWriter // nil during the dial
 	closed     bool
 	writeError error
+	progress   deliveryProgress
 
 	ready    bytes.Buffer
 	writing  bytes.Buffer // the flushing goroutine reads its bytes without the mutex
@@ -109,6 +110,9 @@ func (q *sendQueue) advanceFlush(writtenBytes int, err error) (next []byte) {
 	}
 	if q.closed {
 		return nil
+	}
+	if q.progress.writtenBytes += uint64(writtenBytes); !q.progress.isChecked {
+		q.updateCheck()
 	}
 	q.writing.Next(writtenBytes)
 	if q.writing.Len() == 0 {

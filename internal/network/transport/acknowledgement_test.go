@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const silenceTimeout = maxSilentCheckCount * silenceCheckPeriod
+
+// proxiedPair is two nodes with a proxy before the destination.
+type proxiedPair struct {
+	source, destination *testNode
+	// endedCount counts the connections that the destination has closed.
+	connectionCount, endedCount atomic.Int32
+}
+
+// writerFunc adapts a function to io.Writer.
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+// startProxiedPair passes the bytes of the first connection through forward. The proxy
+// never closes a connection, so only the nodes can detect a fault.
+func startProxiedPair(t *testing.T, forward func(target net.Conn, isToDestination bool, data []byte)) *proxiedPair {
+	network := &testNetwork{t: t}
+	p := &proxiedPair{source: network.createNode(Config{NodeID: 1}), destination: network.createNode(Config{NodeID: 2})}
+	network.listen(2, "", func(conn net.Conn) {
+		p.destination.ServeConnection(conn)
+		p.endedCount.Add(1)
+	})
+	address, _, _ := network.lookupNode(2)
+	network.listen(2, "", func(dialer net.Conn) {
+		acceptor, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer acceptor.Close()
+		_, _ = io.WriteString(acceptor, Magic)
+		isFirst := p.connectionCount.Add(1) == 1
+		copyBytes := func(target, source net.Conn) {
+			_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+				if !isFirst {
+					return target.Write(data)
+				}
+				forward(target, target == acceptor, data)
+				return len(data), nil
+			}), source)
+		}
+		go copyBytes(acceptor, dialer)
+		go copyBytes(dialer, acceptor)
+		<-t.Context().Done()
+	})
+	p.requireDelivery(t, "first")
+	return p
+}
+
+func (p *proxiedPair) requireDelivery(t *testing.T, frame string) {
+	t.Helper()
+	p.source.Send(2, bulkLane, []byte(frame))
+	p.destination.requireFrame(t, 1, frame)
+}
+
+func TestConnectionThatAProxyStopsForwardingIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, isStalled := range map[string]func(isToDestination bool) bool{
+		"both directions": func(bool) bool { return true },
+		"frames only":     func(isToDestination bool) bool { return isToDestination },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var hasFault atomic.Bool
+			pair := startProxiedPair(t, func(target net.Conn, isToDestination bool, data []byte) {
+				if !hasFault.Load() || !isStalled(isToDestination) {
+					_, _ = target.Write(data)
+				}
+			})
+			hasFault.Store(true)
+			pair.source.Send(2, bulkLane, []byte("lost"))
+			pair.source.requireLoss(t, 2)
+			pair.requireDelivery(t, "redialed")
+			waitUntil(t, func() bool { return pair.endedCount.Load() == 1 })
+		})
+	}
+}
+
+func TestIdleAndSlowConnectionIsKept(t *testing.T) {
+	t.Parallel()
+	const slowFrameBytes = 50
+	var isSlow atomic.Bool
+	pair := startProxiedPair(t, func(target net.Conn, isToDestination bool, data []byte) {
+		for index := range data {
+			if isToDestination && isSlow.Load() {
+				time.Sleep(silenceTimeout / slowFrameBytes)
+			}
+			_, _ = target.Write(data[index:][:1])
+		}
+	})
+	time.Sleep(acknowledgementDelay + silenceTimeout + silenceCheckPeriod)
+	isSlow.Store(true)
+	pair.requireDelivery(t, string(make([]byte, slowFrameBytes)))
+	if connectionCount, lossCount := pair.connectionCount.Load(), len(pair.source.losses); connectionCount != 1 || lossCount != 0 {
+		t.Fatalf("connection_count=%d and loss_count=%d, expected 1 and 0", connectionCount, lossCount)
+	}
+}
