@@ -51,7 +51,8 @@ func (s *bulkService) GetRestore(context.Context, *parakvv1.GetRestoreRequest) (
 	if err != nil {
 		return nil, err
 	}
-	return &parakvv1.GetRestoreResponse{RestoreId: d.node.GetDirectory().Maintenance.RestoreID}, nil
+	state := &d.node.GetDirectory().Maintenance
+	return &parakvv1.GetRestoreResponse{RestoreId: state.RestoreID, EndedRestoreId: state.EndedRestoreID}, nil
 }
 
 func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetRestoreRequest) (*parakvv1.SetRestoreResponse, error) {

@@ -310,9 +310,11 @@ func (*GetRestoreRequest) Descriptor() ([]byte, []int) {
 type GetRestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero if the cluster is open.
-	RestoreId     uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreId uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// The last restore that was finished or abandoned, or zero.
+	EndedRestoreId uint64 `protobuf:"fixed64,2,opt,name=ended_restore_id,json=endedRestoreId,proto3" json:"ended_restore_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetRestoreResponse) Reset() {
@@ -348,6 +350,13 @@ func (*GetRestoreResponse) Descriptor() ([]byte, []int) {
 func (x *GetRestoreResponse) GetRestoreId() uint64 {
 	if x != nil {
 		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *GetRestoreResponse) GetEndedRestoreId() uint64 {
+	if x != nil {
+		return x.EndedRestoreId
 	}
 	return 0
 }
@@ -482,10 +491,11 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\x123\n" +
 	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\"\x15\n" +
 	"\x13HoldHistoryResponse\"\x13\n" +
-	"\x11GetRestoreRequest\"3\n" +
+	"\x11GetRestoreRequest\"]\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x01 \x01(\x06R\trestoreId\"\x93\x01\n" +
+	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12(\n" +
+	"\x10ended_restore_id\x18\x02 \x01(\x06R\x0eendedRestoreId\"\x93\x01\n" +
 	"\x11SetRestoreRequest\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x16\n" +

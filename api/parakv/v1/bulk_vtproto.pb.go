@@ -301,6 +301,12 @@ func (m *GetRestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndedRestoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndedRestoreId))
+		i--
+		dAtA[i] = 0x11
+	}
 	if m.RestoreId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoreId))
@@ -500,6 +506,9 @@ func (m *GetRestoreResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.RestoreId != 0 {
+		n += 9
+	}
+	if m.EndedRestoreId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1085,6 +1094,16 @@ func (m *GetRestoreResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedRestoreId", wireType)
+			}
+			m.EndedRestoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndedRestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -1807,6 +1826,16 @@ func (m *GetRestoreResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedRestoreId", wireType)
+			}
+			m.EndedRestoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndedRestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

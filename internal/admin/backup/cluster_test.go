@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -231,6 +230,9 @@ func TestRestoreRejectsAClusterWithRowsAndLeavesItOpen(t *testing.T) {
 	source, target, rows := startCluster(t, servertest.Options{}), startCluster(t, servertest.Options{}), makeRandomRows(100)
 	empty := source.createBackup(t.TempDir())
 	testcheck.RequireNoError(t, empty.Restore(t.Context(), target.Cluster))
+	existing := map[string]string{"existing": "row"}
+	source.putRows(existing)
+	subset := source.createBackup(t.TempDir())
 	source.putRows(rows)
 	saved := source.createBackup(t.TempDir())
 	testcheck.CheckErrorText(t, saved.Restore(t.Context(), source.Cluster), "the backup was taken from this cluster")
@@ -243,19 +245,45 @@ func TestRestoreRejectsAClusterWithRowsAndLeavesItOpen(t *testing.T) {
 	testcheck.CheckErrorText(t, target.SetRestore(t.Context(), 1, true, 0), "but this is cluster")
 	target.ID--
 
-	existing := map[string]string{}
-	for existingKey, value := range rows {
-		existing[existingKey] = value
-		break
-	}
+	// Each comparison has one kind of difference, because blocks are compared in parallel.
+	const prefix = "nothing was written: the cluster differs from the backup: "
+	testcheck.RequireNoError(t, subset.Restore(t.Context(), target.Cluster))
+	testcheck.CheckErrorText(t, saved.Restore(t.Context(), target.Cluster), prefix+"it lacks key=")
+	testcheck.CheckErrorText(t, empty.Restore(t.Context(), target.Cluster), prefix+"it has the additional key=")
 	target.putRows(existing)
-	// Blocks are compared in parallel, and the existing row has another commit timestamp.
-	expected := regexp.MustCompile("nothing was written: the cluster differs from the backup: it (lacks key|has commit_timestamp)=")
-	if err := saved.Restore(t.Context(), target.Cluster); err == nil || !expected.MatchString(err.Error()) {
-		t.Errorf("error=%v, expected a match of %q", err, expected)
-	}
-	testcheck.CheckErrorText(t, empty.Restore(t.Context(), target.Cluster), "it has the additional key=")
+	testcheck.CheckErrorText(t, subset.Restore(t.Context(), target.Cluster), prefix+"it has commit_timestamp=")
 	target.checkRows(existing)
+	target.putRows(map[string]string{"existing": "changed"})
+	testcheck.CheckErrorText(t, subset.Restore(t.Context(), target.Cluster), prefix+"it has another value for key=")
+}
+
+func TestSupersededRestoreStopsAndReportsAnOpenCluster(t *testing.T) {
+	source := startCluster(t, servertest.Options{})
+	source.putRows(makeRandomRows(3000))
+	saved := source.createBackup(t.TempDir())
+	for name, supersede := range map[string]func(*bulk.Cluster) error{
+		"finished": func(other *bulk.Cluster) error { return saved.Restore(t.Context(), other) },
+		"abandoned": func(other *bulk.Cluster) error {
+			_, err := AbandonRestore(t.Context(), other)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			target := startCluster(t, servertest.Options{})
+			other, err := bulk.Connect(t.Context(), target.Config)
+			testcheck.RequireNoError(t, err)
+			defer other.Close()
+			supersedeOnce := sync.OnceValue(func() error { return supersede(other) })
+			target.OnProgress = func(bulk.Progress) { _ = supersedeOnce() }
+			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout/2)
+			defer cancel()
+			if err := saved.Restore(ctx, target.Cluster); !errors.Is(err, errSuperseded) || ctx.Err() != nil {
+				t.Errorf("error=%v and context_error=%v, expected errSuperseded before the timeout", err, ctx.Err())
+			}
+			testcheck.RequireNoError(t, supersedeOnce())
+			target.putRows(map[string]string{"open": "true"})
+		})
+	}
 }
 
 func TestInterruptedRestoreKeepsTheClusterClosedUntilItIsFinished(t *testing.T) {
@@ -292,7 +320,9 @@ func TestRestoreNeitherOverwritesNorAcceptsARowOfAnotherClient(t *testing.T) {
 		writeOnce := sync.OnceFunc(func() { testCluster{Cluster: admitted, t: t}.putRows(map[string]string{key: "other"}) })
 		target.OnProgress = func(bulk.Progress) { writeOnce() }
 		testcheck.CheckErrorText(t, saved.Restore(t.Context(), target.Cluster), expected)
-		testcheck.CheckErrorText(t, saved.Restore(t.Context(), target.Cluster), "the cluster differs from the backup")
+		err = saved.Restore(t.Context(), target.Cluster)
+		testcheck.CheckErrorText(t, err, "the cluster differs from the backup")
+		testcheck.CheckErrorText(t, err, "the cluster refuses clients")
 
 		id, err := AbandonRestore(t.Context(), target.Cluster)
 		if err != nil || id != saved.BackupID {

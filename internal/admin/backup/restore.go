@@ -23,11 +23,11 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster) error {
 		// It would report transactions after the snapshot as committed.
 		return fmt.Errorf("the backup was taken from this cluster, cluster_id=%v; restore into a new cluster", s.ClusterID)
 	}
-	restoreID, err := cluster.GetRestoreID(ctx)
+	state, err := cluster.GetRestoreState(ctx)
 	if err != nil {
 		return err
 	}
-	isResumed := restoreID != 0
+	isResumed := state.RestoreId != 0
 	if !isResumed {
 		// A cluster that is in use must not be closed, even for a moment.
 		hasRows, err := checkForRows(ctx, cluster)
@@ -44,9 +44,10 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster) error {
 	if err := cluster.SetRestore(ctx, uint64(s.BackupID), true, s.SnapshotTimestamp); err != nil {
 		return err
 	}
-	endTimestamp, err := s.restoreIntoClosedCluster(ctx, cluster.Config, isResumed)
-	if err != nil {
-		return fmt.Errorf("%w; the cluster refuses clients until `parakv restore` finishes or is run with --abandon", err)
+	watched, stopWatching := s.watchRestore(ctx, cluster)
+	endTimestamp, err := s.restoreIntoClosedCluster(watched, cluster.Config, isResumed)
+	if stopWatching(); err != nil {
+		return s.describeFailure(watched, cluster, err)
 	}
 	return cluster.SetRestore(ctx, uint64(s.BackupID), false, endTimestamp)
 }
@@ -54,14 +55,14 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster) error {
 // AbandonRestore opens a cluster with the rows that its unfinished restore has
 // written, and returns the ID of that backup.
 func AbandonRestore(ctx context.Context, cluster *bulk.Cluster) (ID, error) {
-	restoreID, err := cluster.GetRestoreID(ctx)
+	state, err := cluster.GetRestoreState(ctx)
 	if err != nil {
 		return 0, err
 	}
-	if restoreID == 0 {
+	if state.RestoreId == 0 {
 		return 0, errors.New("the cluster has no unfinished restore")
 	}
-	return ID(restoreID), cluster.SetRestore(ctx, restoreID, false, 0)
+	return ID(state.RestoreId), cluster.SetRestore(ctx, state.RestoreId, false, 0)
 }
 
 // restoreIntoClosedCluster returns a timestamp at or above all commits of the restore.

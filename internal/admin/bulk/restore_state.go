@@ -9,14 +9,13 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
-// GetRestoreID returns the restore for which the cluster is closed, or zero.
-func (c *Cluster) GetRestoreID(ctx context.Context) (restoreID uint64, err error) {
-	err = c.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) error {
-		response, err := node.GetRestore(ctx, &parakvv1.GetRestoreRequest{})
-		restoreID = response.GetRestoreId()
+// GetRestoreState returns one node's state, which may be outdated.
+func (c *Cluster) GetRestoreState(ctx context.Context) (state *parakvv1.GetRestoreResponse, err error) {
+	err = c.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) (err error) {
+		state, err = node.GetRestore(ctx, &parakvv1.GetRestoreRequest{})
 		return err
 	})
-	return restoreID, err
+	return state, err
 }
 
 // SetRestore closes the cluster for a restore or opens it, and waits until the
