@@ -7,7 +7,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -34,6 +36,13 @@ standard output. FILE appears only once it is complete.`,
 		span, err := getSpan()
 		if err != nil {
 			return err
+		}
+		// Both signals would end the process before it releases its history hold.
+		signal.Ignore(syscall.SIGPIPE)
+		if !signal.Ignored(syscall.SIGHUP) {
+			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
+			defer stop()
+			command.SetContext(ctx)
 		}
 		options := bulk.ExportOptions{Span: kv.Span(span), Unordered: *unordered, FormatRows: func(rows []client.Row) ([]byte, error) {
 			return formatRowLines(rows, flags.encoding)

@@ -36,11 +36,17 @@ type ExportOptions struct {
 
 // Export writes the rows of a span of the snapshot.
 func (c *Cluster) Export(ctx context.Context, options ExportOptions) (Totals, error) {
-	hold, err := c.HoldHistory(ctx, rand.Uint64(), options.Snapshot.GetTimestamp(), exportGracePeriod)
+	holdID := rand.Uint64()
+	hold, err := c.HoldHistory(ctx, holdID, options.Snapshot.GetTimestamp(), exportGracePeriod)
 	if err != nil {
+		// A cancelled request may have placed the hold.
+		(&Hold{cluster: c, id: holdID}).removeFromCluster(ctx)
 		return Totals{}, err
 	}
-	defer hold.Release(ctx)
+	release := sync.OnceFunc(func() { hold.Release(ctx) })
+	defer release()
+	// A write to Output may block beyond the end of ctx, until the process is killed.
+	defer context.AfterFunc(ctx, release)()
 	ranges := c.GetRanges(ctx)
 	e := &exporter{ExportOptions: options, cluster: c, ranges: ranges, tracker: NewTracker("exporting", ranges.CountEndingRanges(options.Span), c.OnProgress)}
 	export := e.exportInOrder

@@ -78,5 +78,9 @@ func (h *Hold) StopRenewals() {
 // Release ends the hold, also after ctx has ended. If that fails, the hold expires.
 func (h *Hold) Release(ctx context.Context) {
 	h.StopRenewals()
+	h.removeFromCluster(ctx)
+}
+
+func (h *Hold) removeFromCluster(ctx context.Context) {
 	_ = h.setDuration(context.WithoutCancel(ctx), 0)
 }
