@@ -10,11 +10,14 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
@@ -40,6 +43,51 @@ func (q quotaFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	})
 	usage.AvailBytes = usage.TotalBytes - min(usage.UsedBytes, usage.TotalBytes)
 	return usage, err
+}
+
+// Each start finds the files of all earlier failed ones.
+func TestNodeStartsAfterAFullDiskAtAnyWriteOfItsStart(t *testing.T) {
+	t.Parallel()
+	for name, isDiskNew := range map[string]bool{"restart": false, "first start": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var remainingWriteCount atomic.Int64
+			cluster := startClusterWithData(t, servertest.Options{})
+			node, config := connectNode(t, cluster.Endpoints[0]), cluster.GetConfig(0)
+			nodeID := node.getNodeID()
+			config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpRemove && remainingWriteCount.Add(-1) < 0 {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			startNode := cluster.RestartNode
+			if isDiskNew {
+				startNode, nodeID = cluster.WipeNode, 4
+			}
+			for writeCount, isServing := int64(0), false; !isServing; writeCount, startNode = writeCount+1, cluster.RestartNode {
+				remainingWriteCount.Store(writeCount)
+				requireNoError(t, startNode(0))
+				waitUntil(t, func() error {
+					if remainingWriteCount.Load() < 0 {
+						return nil
+					}
+					_, err := node.GetCluster(t.Context(), &parakvv1.GetClusterRequest{})
+					isServing = err == nil
+					return err
+				})
+				if err := cluster.StopNode(0); err != nil && !errors.Is(err, syscall.ENOSPC) {
+					t.Fatalf("error=%v after write_count=%d, expected ENOSPC", err, writeCount)
+				}
+			}
+			config.FS = nil
+			requireNoError(t, cluster.RestartNode(0))
+			node.requireValue(durableKey, "v")
+			if actual := node.getNodeID(); actual != nodeID {
+				t.Fatalf("node_id=%d, expected %d", actual, nodeID)
+			}
+		})
+	}
 }
 
 func TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes(t *testing.T) {

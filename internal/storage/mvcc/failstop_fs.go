@@ -18,9 +18,10 @@ const failedCreateDelay = time.Millisecond
 // it cannot retry a failed sync or delete a live table.
 //
 // Pebble handles a failed write of a table, but a failed update of the manifest
-// makes it panic on a background goroutine. So the errors of other files, of
-// directory syncs and of removals go only to the latch, and Pebble's memory
-// stays consistent. Open and Flush check the latch last, so they report them.
+// makes it panic on a background goroutine. So does a failure late in its Open,
+// which frees the caches of a running compaction. So the errors of other files, of
+// directory syncs, of renames and of removals go only to the latch, and Pebble's
+// memory stays consistent. Open and Flush check the latch last, so they report them.
 type failStopFS struct {
 	vfs.FS
 	latch *failureLatch
@@ -62,6 +63,12 @@ func (fs failStopFS) OpenDir(name string) (vfs.File, error) {
 	return latchedFile{File: directory, latch: fs.latch}, nil
 }
 
+// Rename implements vfs.FS.
+func (fs failStopFS) Rename(oldName, newName string) error {
+	_ = fs.latch.recordError(fs.FS.Rename(oldName, newName))
+	return nil
+}
+
 // Remove implements vfs.FS.
 func (fs failStopFS) Remove(name string) error {
 	err := fs.FS.Remove(name)
@@ -88,6 +95,11 @@ func (f latchedFile) Write(data []byte) (int, error) {
 		_ = f.latch.recordError(err)
 	}
 	return len(data), nil
+}
+
+func (f latchedFile) Close() error {
+	_ = f.latch.recordError(f.File.Close())
+	return nil
 }
 
 func (f latchedFile) Sync() error {

@@ -5,6 +5,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -124,6 +126,44 @@ func TestReadOfDamagedTableReportsCorruption(t *testing.T) {
 			session.Close()
 			requireStorageError(t, store.Close(), ErrCorrupt)
 		})
+	}
+}
+
+// Pebble starts a due compaction early in its Open, and frees the caches of that
+// compaction if Open then fails.
+func TestOpenOnAFullDiskWithADueCompactionFailsWithoutAPanic(t *testing.T) {
+	const batchCount = 4 * levelZeroDepth
+	original := vfs.NewCrashableMem()
+	store := newStore(makeSmallOptions(original))
+	store.disableTableMaintenance()
+	requireNoError(t, store.openDatabase())
+	session := store.NewSession()
+	for batchNumber := range batchCount {
+		commitNumberedBatch(session, batchNumber+1)
+		requireNoError(t, store.Flush())
+	}
+	session.Close()
+	requireNoError(t, store.Close())
+
+	for firstFailingIndex, isOpen := int64(1), false; !isOpen; firstFailingIndex++ {
+		fs := original.CrashClone(vfs.CrashCloneCfg{})
+		// The compaction races with the failure.
+		for range 5 {
+			var writeCount atomic.Int64
+			store, err := Open(makeSmallOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && writeCount.Add(1) >= firstFailingIndex {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))))
+			if isOpen = err == nil; isOpen {
+				err = store.Close()
+			}
+			if err != nil {
+				requireStorageError(t, err, syscall.ENOSPC)
+			}
+		}
+		checkBatchPrefix(t, fs, batchCount)
 	}
 }
 
