@@ -58,3 +58,50 @@ read and write, and reloads its directory to detect a removed CA.
 
 The first regression test passed without the fix. It restarted the nodes with a short-lived certificate, whose expiry also cut
 them off from each other. The test now lets them reload it, so that only the client's connections use it.
+
+## Connections that a proxy stops forwarding
+
+Outside tests of e58cde6 found this fault and those below. A proxy's kernel acknowledges bytes that the proxy never forwards, so
+`TCP_USER_TIMEOUT` did not fire, and heartbeats need many minutes to fill the buffers for the write deadline. The cluster stayed down.
+
+| Option | Result |
+|---|---|
+| Redial every lane when heartbeats get no reply | Not built. It misses one stalled lane beside a working heartbeat lane |
+| The acceptor sends a keepalive | Not built. It misses a stall of the forward direction alone |
+| A ping frame that the acceptor answers | Not built. On a slow link it waits behind the backlog, and a working connection would be closed |
+| The acceptor reports its count of read bytes, 1 s after a read | Chosen. An idle connection costs nothing, and a busy one a 16-byte write per second |
+
+The dialer closes a connection after three checks, a second apart, with unacknowledged bytes and no report. A receiving loop that is
+blocked for that long also loses its connections, which costs a re-send. The acceptor closes a lane's previous connection at the next
+one, or each stall would leak a descriptor. Administrative gRPC connections had the same gap, and now use keepalive pings.
+
+**Why the checks missed it.** The tests stalled a connection by dropping packets or by filling its buffers, and TCP shows both.
+
+## A start on a full disk
+
+Pebble's `Open` starts a due compaction and then renames its options file. The store rejects all writes after its first failure, so the
+rename failed, and `Open` freed the caches under the compaction: 22 panics in 143 rounds of two starts on a full tmpfs. The errors
+of renames now go only to the latch, like those of the manifest. The earlier test failed each write of `Open`, but with no compaction due.
+
+The same report had one node that did not start after space was freed, without its log. Those 143 rounds, which left 0 to 12 MB free,
+did not reproduce that. Neither does a test that fails a node's start from each write on, for a restart and for a first start.
+
+## Cores
+
+A node selected cores for its loops and then treated a rejection by the kernel like a wrong `--loop-cores`. It now tries the cores before it
+selects them. The Go runtime reads only the CPU quota of the process's own cgroup, so under a limited slice or pod a node ran four spinning
+loops. It now takes the least quota of all ancestors, as it did for memory.
+
+## An export to a closed pipe
+
+`SIGPIPE` ended `export | head` before it released its history hold, and 64 of those left none for a backup. `SIGHUP` did the same, and so
+did a `SIGINT` while a write to the pipe blocked. A shorter hold would bound the leak, but end long exports during an outage.
+
+## A superseded restore
+
+After a second command had opened the cluster, the first retried its rejected writes until its timeout and then claimed that the cluster
+was closed. It now polls the state. An open cluster is no proof, because a lagging node may not know of the restore yet, so `GetRestore`
+also returns the ID of the last ended restore.
+
+The test of a rejected restore accepted either of two differences since beedd34, and so passed without the check for missing rows.
+Its target is now restored from an earlier backup, so that missing rows are the only difference.

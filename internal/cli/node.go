@@ -3,6 +3,7 @@ package cli
 import (
 	"log/slog"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -35,6 +36,7 @@ If they have none yet, it waits for 'parakv init'.`,
 			command.Root().SetErr(&logQueue{output: command.ErrOrStderr()})
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
 			config.MaySelectCores = !sharesCores
+			runtime.GOMAXPROCS(server.GetUsableCoreCount())
 			running, err := server.Listen(config)
 			if err != nil {
 				return err

@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"strconv"
 	"time"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lemonfield-pay/parakv/internal/base/affinity"
 	"github.com/lemonfield-pay/parakv/internal/node"
 )
 
@@ -35,9 +33,6 @@ const (
 	// maxMemtableBytes bounds the time of a flush and the memory of the write buffers.
 	maxMemtableBytes = 1 << 30
 )
-
-// usableCoreCount is read before any poller raises GOMAXPROCS.
-var usableCoreCount = runtime.GOMAXPROCS(0)
 
 // Config configures a Server. Its errors name the flags of `parakv node start`.
 type Config struct {
@@ -96,16 +91,15 @@ func GetDefaultShardCount(coreCount int) int {
 }
 
 func (c Config) applyDefaults() Config {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.ListenAddress = cmp.Or(c.ListenAddress, DefaultListenAddress)
 	c.HTTPListenAddress = cmp.Or(c.HTTPListenAddress, DefaultHTTPListenAddress)
 	c.ShardCount = cmp.Or(c.ShardCount, len(c.LoopCores), GetDefaultShardCount(usableCoreCount))
 	if c.MaySelectCores = c.MaySelectCores && len(c.LoopCores) == 0; c.MaySelectCores {
-		cores, _ := affinity.ListQuietCores() // Other systems than Linux list none.
-		c.LoopCores = selectLoopCores(cores, usableCoreCount, c.ShardCount)
+		c.LoopCores = c.findLoopCores()
 	}
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, ReadMemoryLimit())
 	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, getDefaultMaxConnectionCount())
-	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	return c
 }
 

@@ -3,14 +3,60 @@ package server
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
+	"os"
+	"runtime"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/affinity"
 )
 
-// minDedicatingCoreCount is the size of the smallest machine on which loops get cores of their own.
-const minDedicatingCoreCount = 4
+const (
+	// minDedicatingCoreCount is the size of the smallest machine on which loops get cores of their own.
+	minDedicatingCoreCount = 4
+	// minQuotaCoreCount is the Go runtime's lower bound for a GOMAXPROCS that follows a quota.
+	minQuotaCoreCount = 2
+)
+
+// usableCoreCount is read before any poller raises GOMAXPROCS.
+var usableCoreCount = countUsableCores()
+
+// GetUsableCoreCount returns the number of cores that the affinity and the CPU quotas of the
+// process permitted at its start, or the GOMAXPROCS environment variable.
+func GetUsableCoreCount() int { return usableCoreCount }
+
+func countUsableCores() int {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return runtime.GOMAXPROCS(0)
+	}
+	return limitToCPUQuotas(os.DirFS("/"), runtime.GOMAXPROCS(0))
+}
+
+// limitToCPUQuotas includes the ancestors of the process's cgroup, which the Go runtime ignores.
+func limitToCPUQuotas(root fs.FS, coreCount int) int {
+	for _, directory := range listCgroupDirectories(root, "cpu") {
+		var quota, period int
+		isFound := scanFile(root, directory+"/cpu.max", "%d %d", &quota, &period) ||
+			(scanFile(root, directory+"/cpu.cfs_quota_us", "%d", &quota) && scanFile(root, directory+"/cpu.cfs_period_us", "%d", &period))
+		if isFound && quota > 0 && period > 0 {
+			coreCount = min(coreCount, max((quota+period-1)/period, minQuotaCoreCount))
+		}
+	}
+	return coreCount
+}
+
+// findLoopCores returns the cores for a node that named none. Dedicated cores only lower
+// its latency, so it returns none if the system rejects them.
+func (c Config) findLoopCores() []int {
+	cores, _ := affinity.ListQuietCores() // Other systems than Linux list none.
+	cores = selectLoopCores(cores, usableCoreCount, c.ShardCount)
+	if err := affinity.CheckCores(cores); err != nil {
+		c.Logger.Info("the event loops cannot have cores of their own; sharing all cores", "error", err)
+		return nil
+	}
+	return cores
+}
 
 // selectLoopCores returns shardCount of cores. It returns none if the loops would get more
 // than half of quotaCoreCount, or if that quota shows that the cores are shared.

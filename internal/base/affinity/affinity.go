@@ -39,14 +39,22 @@ func NewPartition(ctx context.Context, dedicated []int, onRelease func(time.Dura
 	if p.shared = slices.DeleteFunc(slices.Clone(allowed), func(core int) bool { return slices.Contains(dedicated, core) }); len(p.shared) == 0 {
 		return nil, fmt.Errorf("cores=%v leave no core for the other threads", dedicated)
 	}
-	for _, core := range dedicated {
-		if err := RunOnCores([]int{core}, func() error { return nil }); err != nil {
-			return nil, fmt.Errorf("core=%d is not usable: %w", core, err)
-		}
+	if err := CheckCores(dedicated); err != nil {
+		return nil, err
 	}
 	p.moveOtherThreads()
 	go p.sweepThreads(ctx, onRelease)
 	return p, nil
+}
+
+// CheckCores returns an error unless a thread can move to each of cores.
+func CheckCores(cores []int) error {
+	for _, core := range cores {
+		if err := RunOnCores([]int{core}, func() error { return nil }); err != nil {
+			return fmt.Errorf("core=%d is not usable: %w", core, err)
+		}
+	}
+	return nil
 }
 
 func (p *Partition) moveOtherThreads() {

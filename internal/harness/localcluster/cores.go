@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,7 +18,7 @@ const (
 // The cores are read before any restriction of this process.
 var (
 	listUsableCores = sync.OnceValues(affinity.ListQuietCores)
-	usableCoreCount = runtime.GOMAXPROCS(0)
+	usableCoreCount = server.GetUsableCoreCount()
 )
 
 // corePlan divides the machine among the nodes. It is empty if the machine is too small.
