@@ -44,7 +44,9 @@ func skipNoFile(_, _ fs.FileInfo) bool { return false }
 func moveDisksInTwoPasses(t *testing.T, cluster *servertest.Cluster, isSkipped func(source, target fs.FileInfo) bool) (originals []string) {
 	var copies []string
 	for index := range cluster.Endpoints {
-		originals, copies = append(originals, cluster.GetConfig(index).DataDirectory), append(copies, t.TempDir())
+		// A t.TempDir would be removed before the cluster stops.
+		original := cluster.GetConfig(index).DataDirectory
+		originals, copies = append(originals, original), append(copies, original+"-copy")
 		synchronizeDirectory(t, originals[index], copies[index], isSkipped)
 	}
 	connectNode(t, cluster.Endpoints[0]).commitPuts(makePut(durableKey, "moved"))
