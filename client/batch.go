@@ -51,7 +51,7 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 	if err != nil {
 		return CommitResult{}, err
 	}
-	commit := db.newSentCommit(connection.createTransactionID(chooseRecordKey(operations), db.limitWriteDeadline(deadline)), connection)
+	commit := newSentCommit(connection.createTransactionID(chooseRecordKey(operations), deadline), connection)
 	// The buffer is released before the wait, so the next call finds it in this core's cache.
 	buffer := convertOperations(operations)
 	call, err := connection.queueCallUntil(buffer.buildBatchRequest(commit.id, db.config.buildOptions(state.priority), countMicrosecondsUntil(deadline)), sendDeadline)

@@ -24,7 +24,7 @@ const (
 
 const (
 	defaultSilenceTimeout     = 400 * time.Millisecond
-	defaultMaxConcurrentCalls = 16_384
+	defaultMaxConcurrentCalls = 65_536
 	minConfigTimeout          = time.Millisecond
 )
 
@@ -61,7 +61,7 @@ type Config struct {
 	SilenceTimeout time.Duration
 	// MaxConcurrentCalls is the number of calls in progress above which a new one
 	// fails with ErrOverloaded. Without a limit, an overloaded process queues calls
-	// until they expire. The default, 16,384, covers a failover at 25,000 calls/s.
+	// until they expire. The default, 65,536, covers a stall of 1 s at that many calls/s.
 	MaxConcurrentCalls int
 
 	// credentials is loaded from TLSDirectory.

@@ -26,6 +26,7 @@ type connection struct {
 	clock          clusterClock
 	nonceHint      nonceHint
 	roundTripMeter roundTripMeter
+	callLimit      callLimit
 
 	receivedByteCount  atomic.Int64
 	receivedFrameCount atomic.Int64
@@ -167,6 +168,7 @@ func (c *connection) receiveFrames() error {
 		c.clock.observe(frame.ClusterTime)
 		c.nonceHint.observeFrame(&frame)
 		c.node.setSlow(frame.NodeIsSlow)
+		c.callLimit.observeResponses(frame.Responses, c.activeCallCount.Load())
 		c.loadPercent.Store(frame.CoordinatorLoadPercent)
 
 		c.mutex.Lock()

@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
-
-	"github.com/lemonfield-pay/parakv/internal/base/congestion"
 )
 
 // DB is a client of one cluster. One DB is enough for a whole process.
@@ -15,9 +13,6 @@ type DB struct {
 	pool           *pool
 	ambiguous      ambiguousSet
 	overloadBudget overloadBudget
-	congestion     congestion.Estimator
-	// overloadedUntil is an offset from monotonicOrigin.
-	overloadedUntil atomic.Int64
 	// activeCallCount counts the calls in runAttempts and settleAmbiguous.
 	// errTooManyCalls is built once, because it is returned when the process has no CPU to spare.
 	activeCallCount atomic.Int64

@@ -70,3 +70,15 @@ func TestRoundTripEstimateIgnoresOneSlowPing(t *testing.T) {
 		requireEqual(t, "estimate after a fast commit", meter.getEstimate(), 5*time.Millisecond)
 	})
 }
+
+func TestLongBackoffRetriesUntilTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state := attemptState{deadline: time.Now().Add(100 * time.Millisecond)}
+		retryCount := 0
+		for state.waitForRetry(context.Background(), time.Hour) == nil {
+			retryCount++
+		}
+		requireEqual(t, "retry count", retryCount, 5)
+		requireEqual(t, "remaining time", time.Until(state.deadline), 0)
+	})
+}

@@ -80,12 +80,10 @@ type sentCommit struct {
 	id         TransactionID
 	connection *connection
 	sentAt     time.Time
-	// activeCallCount is that of the DB at sentAt.
-	activeCallCount int64
 }
 
-func (db *DB) newSentCommit(id TransactionID, connection *connection) sentCommit {
-	return sentCommit{id: id, connection: connection, sentAt: time.Now(), activeCallCount: db.activeCallCount.Load()}
+func newSentCommit(id TransactionID, connection *connection) sentCommit {
+	return sentCommit{id: id, connection: connection, sentAt: time.Now()}
 }
 
 // concludeCommit turns the response to a commit, or the lack of one, into success,
@@ -106,7 +104,6 @@ func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, response *p
 	}
 	latency := time.Since(commit.sentAt)
 	commit.connection.roundTripMeter.observeLatency(latency)
-	db.congestion.ObserveCommit(commit.sentAt.Sub(monotonicOrigin)+latency, latency, commit.activeCallCount)
 	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: latency}, nil
 }
 

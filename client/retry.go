@@ -85,10 +85,13 @@ type attemptState struct {
 
 func (s *attemptState) pickConnection(ctx context.Context, pool *pool) (*connection, error) {
 	connection, err := pool.pickConnection(ctx, s.node)
-	if err == nil {
-		s.node = connection.node
+	if err != nil {
+		return nil, err
 	}
-	return connection, err
+	if s.node = connection.node; !s.persistent && connection.callLimit.isReached(connection.activeCallCount.Load()) {
+		return nil, errQueueFull
+	}
+	return connection, nil
 }
 
 func (s *attemptState) limitDeadline(timeout time.Duration) time.Time {
@@ -123,9 +126,6 @@ func (db *DB) runAttempts(ctx context.Context, state *attemptState, attempt func
 		return db.errTooManyCalls
 	}
 	for {
-		if !state.persistent && ctx.Err() == nil && db.isCongested(state.deadline) {
-			return errCongested
-		}
 		state.attemptCount++
 		err := attempt()
 		if err == nil {
@@ -161,7 +161,6 @@ func (db *DB) planRetry(state *attemptState, err error) (delay time.Duration, re
 		return unavailableBackoff.computeDelay(state.unavailableCount - 1), true
 	case errors.Is(err, ErrOverloaded):
 		state.overloadCount++
-		db.recordOverload()
 		return overloadBackoff.computeDelay(state.overloadCount - 1),
 			state.persistent || (state.overloadCount <= maxOverloadRetryCount && db.overloadBudget.allowRetry())
 	}

@@ -145,7 +145,7 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 		}
 		ctx, cancel := ensureDeadline(ctx, t.db.config.RequestTimeout)
 		defer cancel()
-		commit := t.db.newSentCommit(t.steps.id, t.steps.connection)
+		commit := newSentCommit(t.steps.id, t.steps.connection)
 		if err := t.sendCommit(ctx); err != nil {
 			// No commit was sent, so an unanswered earlier step is a definite failure.
 			return err

@@ -55,7 +55,7 @@ type Config struct {
 	// AlternatesShardMerge merges and splits the shards whatever their load. It is for
 	// the simulation, whose loops take no time, and gains a server nothing.
 	AlternatesShardMerge bool
-	// MaxActiveRequests is the highest admission limit, in unanswered requests.
+	// MaxActiveRequests is the highest sum of the admission windows of the loops.
 	MaxActiveRequests int
 	// ReadDiskUsage describes the disk of the store, and may block. With nil, it is never full.
 	ReadDiskUsage func() (vfs.DiskUsage, error)
@@ -71,7 +71,7 @@ func (c Config) applyDefaults() Config {
 	c.CheckpointLogBytes = cmp.Or(c.CheckpointLogBytes, 128<<20)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 128<<20)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
-	c.MaxActiveRequests = cmp.Or(c.MaxActiveRequests, 4096)
+	c.MaxActiveRequests = cmp.Or(c.MaxActiveRequests, 16_384)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.SpanSizes = cmp.Or[rangestatistics.Store](c.SpanSizes, c.Store)
 	if c.Metrics == nil {

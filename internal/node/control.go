@@ -118,7 +118,6 @@ func (c *control) tick() {
 	if c.context.Now >= c.livenessDueAt {
 		c.livenessDueAt = c.node.liveness.Tick(c.context.Now)
 		c.router.Tick()
-		c.node.admission.adjustLimit(c.context.Now)
 		c.coordinatorLoad.measureIfDue(c.context.Metrics, c.context.Now)
 		c.startCheckpointIfDue()
 		c.startCollectionIfDue()

@@ -70,7 +70,7 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 	frame.Reset(encoded[:0])
 	header := wire.FrameHeader{
 		Clock: n.clock.Peek(), RunID: n.run.ID, Incarnation: uint64(n.run.Incarnation), LogPosition: n.durablePosition.Load(),
-		BatchInterval: uint64(r.pacing.GetFanOutInterval()),
+		BatchInterval: uint64(r.pacing.GetFanOutInterval()), QueueDelay: uint64(r.queueDelay),
 	}
 	header.Code(&frame.Codec)
 	r.pacing.ObserveFrame(frame.sentAt)

@@ -10,15 +10,12 @@ import (
 // maxRetainedBufferBytes is the largest message buffer that a loop reuses.
 const maxRetainedBufferBytes = 2 << 20
 
-// requestTask is a client's request on its way to its coordinator.
-type requestTask interface{ runOnShard(*shard) }
-
 // inbox holds the events that other goroutines have queued for a loop. Messages stay encoded
 // until the loop handles them, one at a time.
 type inbox struct {
 	envelopes []byte
 	sources   []envelopeSource
-	requests  []requestTask
+	requests  []*Submission
 	tasks     []func()
 	// peerInterval is the highest batch interval in the headers of the frames.
 	peerInterval time.Duration
@@ -28,6 +25,7 @@ type inbox struct {
 type envelopeSource struct {
 	node       kv.NodeID
 	start, end int
+	queueDelay time.Duration
 }
 
 // resetQueues returns an empty inbox that reuses the memory.
@@ -53,18 +51,19 @@ func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, encoded [
 		l.mutex.Unlock()
 		return
 	}
+	source := envelopeSource{node: from, start: len(l.inbox.envelopes), end: len(l.inbox.envelopes) + len(encoded)}
 	if header != nil {
+		source.queueDelay = time.Duration(header.QueueDelay)
 		l.inbox.peerInterval = max(l.inbox.peerInterval, time.Duration(header.BatchInterval))
 	}
-	start := len(l.inbox.envelopes)
 	l.inbox.envelopes = append(l.inbox.envelopes, encoded...)
-	l.inbox.sources = append(l.inbox.sources, envelopeSource{node: from, start: start, end: len(l.inbox.envelopes)})
+	l.inbox.sources = append(l.inbox.sources, source)
 	l.unlockAndWake()
 }
 
 // postRequest queues a request. Any goroutine may call it.
-func (s *shard) postRequest(task requestTask) {
+func (s *shard) postRequest(submission *Submission) {
 	s.mutex.Lock()
-	s.inbox.requests = append(s.inbox.requests, task)
+	s.inbox.requests = append(s.inbox.requests, submission)
 	s.unlockAndWake()
 }

@@ -56,6 +56,9 @@ type loop struct {
 	// incoming and outgoing keep the current envelopes from escaping to the heap.
 	incoming, outgoing wire.Envelope
 
+	// hasHandledResponse is set by each response to a call of this loop.
+	hasHandledResponse bool
+
 	appendedPosition, confirmedPosition atomic.Uint64
 }
 
@@ -123,10 +126,13 @@ func (l *loop) handleEvents(now time.Duration) {
 	l.context.Pacing.ObservePeerInterval(batch.peerInterval)
 	l.machine.observe(raftlog.Position(durable), l.context.Directory != previous)
 	for _, source := range batch.sources {
-		l.handleEnvelopes(source.node, batch.envelopes[source.start:source.end])
+		l.hasHandledResponse = false
+		if l.handleEnvelopes(source.node, batch.envelopes[source.start:source.end]); l.hasHandledResponse && l != l.node.control.loop {
+			l.node.shards[l.context.LoopIndex].observeQueueDelay(source.node, source.queueDelay)
+		}
 	}
 	for _, request := range batch.requests {
-		request.runOnShard(l.node.shards[l.context.LoopIndex])
+		request.shard.admitRequest(request)
 	}
 	for _, task := range batch.tasks {
 		task()
@@ -186,6 +192,7 @@ func (l *loop) dispatch(envelope *wire.Envelope) {
 	case l.node.isRelayed(envelope):
 		l.send(envelope.Origin, *envelope)
 	default:
+		l.hasHandledResponse = true
 		l.router.HandleResponse(envelope)
 	}
 }

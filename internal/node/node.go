@@ -11,6 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/node/admission"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
@@ -38,15 +39,16 @@ type Node struct {
 	registry *replica.Registry
 	shardMerger
 
-	syncStartedAt    time.Duration
-	lastSyncDuration atomic.Int64
-	durablePosition  atomic.Uint64
-	freeDiskBytes    atomic.Uint64
-	isSilenced       atomic.Bool
-	sendFilter       atomic.Pointer[SendFilter]
-	admission        admission
-	memoryBudget     coordinator.MemoryBudget
-	requestSerial    atomic.Uint64
+	syncStartedAt              time.Duration
+	logDelayMeter              admission.LogDelayMeter
+	logDelay, lastSyncDuration atomic.Int64
+	durablePosition            atomic.Uint64
+	freeDiskBytes              atomic.Uint64
+	isSilenced                 atomic.Bool
+	sendFilter                 atomic.Pointer[SendFilter]
+	requestBudgets             *requestBudgets
+	memoryBudget               coordinator.MemoryBudget
+	requestSerial              atomic.Uint64
 }
 
 func (n *Node) getShard(group kv.GroupID) *shard {
@@ -101,11 +103,15 @@ func (n *Node) FinishLogSync(writeErr error) error {
 	if err != nil {
 		return err
 	}
-	if n.durablePosition.Swap(uint64(position)) != uint64(position) {
+	if previous := n.durablePosition.Swap(uint64(position)); previous != uint64(position) {
 		n.config.Metrics.Count(metrics.LogSynced)
 		duration := n.environment.ReadMonotonic() - n.syncStartedAt
 		n.config.Metrics.Observe(metrics.StageLogSync, duration)
 		n.lastSyncDuration.Store(int64(duration))
+		if previous != 0 {
+			n.logDelayMeter.ObserveWrite(n.syncStartedAt+duration, duration, int(uint64(position)-previous))
+			n.logDelay.Store(int64(n.logDelayMeter.GetDelay()))
+		}
 	}
 	for _, l := range n.loops {
 		if l.appendedPosition.Load() > l.confirmedPosition.Load() {

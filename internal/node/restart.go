@@ -37,7 +37,7 @@ func Open(config Config) (opened *Node, err error) {
 	n.clock = hlc.NewClock(uint32(n.id), n.environment.ReadMonotonic)
 	n.directory.Store(cached)
 	config.Store.SetCollectionPeriod(getCollectionPeriod(&cached.Settings))
-	n.admission.start(config.MaxActiveRequests)
+	n.requestBudgets = newRequestBudgets()
 	n.registry = replica.NewRegistry(n.GetDirectory)
 	n.control = newControl(n, stored)
 	n.control.directoryCache = cache

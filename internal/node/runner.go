@@ -8,6 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/node/admission"
 )
 
 // runner is what one goroutine of the driver runs: its own loop or, while the shards are
@@ -20,6 +21,9 @@ type runner struct {
 	mutex  sync.Mutex
 	now    time.Duration
 	pacing pacing.Thread
+	// queueDelay is the highest of the standing delays of delayMeter, the log and the store.
+	delayMeter admission.DelayMeter
+	queueDelay time.Duration
 	// frames is indexed by node ID, and pendingFrames lists those that are not empty.
 	frames        []*outgoingFrame
 	pendingFrames []*outgoingFrame
@@ -87,6 +91,7 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 	}
 	finishedAt := n.environment.ReadMonotonic()
 	r.pacing.ObserveRun(r.now, finishedAt)
+	r.updateQueueDelay(loops, finishedAt)
 	if r.loop != n.control.loop {
 		n.shardBusyTime.Add(int64(finishedAt - r.now))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/node/admission"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
@@ -19,6 +20,7 @@ type shard struct {
 	host        *replica.Host
 	coordinator *coordinator.Coordinator
 	resolver    *recovery.Resolver
+	requests    requestQueue
 	bulkReads   []wire.Envelope
 	// hasServedBulkRead is set once a bulk read of this batch of events has skipped the queue.
 	hasServedBulkRead bool
@@ -28,6 +30,8 @@ type shard struct {
 func newShard(n *Node, index int) *shard {
 	s := &shard{}
 	s.loop = newLoop(n, index, s)
+	s.requests.controller = admission.NewController[*Submission](max(n.config.MaxActiveRequests/n.config.ShardCount, 1))
+	s.requests.laterSteps = map[string][]*Submission{}
 	s.resolver = recovery.NewResolver(s.context, s.router)
 	// A transaction stays with its coordinator after the response, until it is resolved.
 	s.coordinator = coordinator.New(s.context, s.router, s.resolver, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, &n.memoryBudget)
@@ -75,7 +79,9 @@ func (s *shard) tick() {
 		s.router.Tick()
 		s.coordinator.Tick()
 		s.host.Tick()
+		s.tickAdmission()
 	}
+	s.startQueuedRequests()
 }
 
 func (s *shard) flush() {
@@ -94,11 +100,11 @@ func (s *shard) finishBatch() time.Duration {
 
 func (s *shard) getNextTickTime() time.Duration {
 	switch flushAt, isPaced := s.host.GetNextFlushTime(); {
-	case len(s.bulkReads) > 0:
+	case len(s.bulkReads) > 0 || s.requests.controller.CanStartNext():
 		return s.context.Now
 	case isPaced:
 		return min(flushAt, s.nextTickAt)
-	case s.router.IsIdle() && s.coordinator.IsIdle() && s.host.IsIdle():
+	case s.router.IsIdle() && s.coordinator.IsIdle() && s.host.IsIdle() && s.requests.controller.GetState().QueueLength == 0:
 		return s.context.Now + idleSleep
 	default:
 		return s.nextTickAt

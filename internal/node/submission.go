@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
@@ -22,12 +24,13 @@ type Submission struct {
 	Caller coordinator.Caller
 
 	// shard is nil for a request that no loop has to see.
-	shard                 *shard
-	admission             *admission
-	load                  requestLoad
-	activeCount           int64
-	transactionID         []byte
-	submittedAt, deadline time.Duration
+	shard *shard
+	// budgets is set while load counts against them.
+	budgets                *requestBudgets
+	load                   requestLoad
+	isStarted, hasResponse bool
+	transactionID          []byte
+	submittedAt, deadline  time.Duration
 }
 
 // AnyLoop is the preferredLoop that spreads requests over the loops.
@@ -51,11 +54,10 @@ func (n *Node) SubmitAll(submissions []*Submission, preferredLoop int) {
 
 func (n *Node) startSubmission(s *Submission, preferredLoop int, now time.Duration) {
 	timeout := coordinator.GetTimeout(s.Request.TimeoutMicroseconds, parakvv1.DefaultRequestTimeout)
-	s.shard, s.admission, s.submittedAt, s.deadline = nil, &n.admission, now, now+timeout
+	s.shard, s.submittedAt, s.deadline = nil, now, now+timeout
 	s.load, s.transactionID = estimateLoad(s.Request, s.RequestBytes), s.Request.GetTransactionID()
-	active := n.admission.addLoad(s.load)
-	if s.activeCount = active.requestCount; s.Rejection == nil {
-		s.Rejection = n.admit(s.Request, active, now)
+	if s.Rejection == nil {
+		s.Rejection = n.checkSubmission(s)
 	}
 	if s.Rejection != nil && (len(s.transactionID) == 0 || !n.IsReady()) {
 		s.Respond(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: coordinator.MakeAmbiguous(s.Rejection, s.transactionID)}})
@@ -69,7 +71,7 @@ func (n *Node) startSubmission(s *Submission, preferredLoop int, now time.Durati
 	switch nonce, found := parakvv1.ReadNonce(s.transactionID); {
 	case found:
 		s.shard = n.getCoordinatorShard(nonce)
-	case preferredLoop != AnyLoop && s.Request.GetGet() != nil && s.load.bulkReadKeyCount == 0:
+	case preferredLoop != AnyLoop && s.Request.GetGet() != nil && s.load.bulkReadBytes == 0:
 		s.shard = n.shards[preferredLoop]
 	default:
 		s.shard = n.getCoordinatorShard(n.requestSerial.Add(1))
@@ -77,21 +79,33 @@ func (n *Node) startSubmission(s *Submission, preferredLoop int, now time.Durati
 	s.shard.postRequest(s)
 }
 
-func (s *Submission) runOnShard(owner *shard) {
-	if s.Rejection != nil {
-		owner.coordinator.Reject(s.transactionID, s.Rejection, s.deadline, s.Respond)
-	} else {
-		owner.coordinator.Submit(s.Request, s.transactionID, s.Stream, s.deadline, s)
+// checkSubmission reserves the request's load, unless it returns an error. The later steps of a
+// transaction always fit, because they release locks.
+func (n *Node) checkSubmission(s *Submission) *parakvv1.Error {
+	if !n.IsReady() {
+		return n.newNotReadyError()
 	}
+	if failure := cmp.Or(n.checkRestoreState(s.Request), n.rejectIfDraining(s.Request)); failure != nil {
+		return failure
+	}
+	if continuesTransaction(s.Request) {
+		n.requestBudgets.addLoad(s.load, 1)
+	} else if failure := n.requestBudgets.reserveLoad(s.load); failure != nil {
+		n.config.Metrics.Count(metrics.RequestShed)
+		return failure
+	}
+	s.budgets = n.requestBudgets
+	return nil
 }
 
 // Respond implements coordinator.Caller. Only the node calls it.
 func (s *Submission) Respond(response *parakvv1.Response) {
-	now := s.submittedAt
-	if s.shard != nil {
-		now = max(now, s.shard.context.Now)
+	if s.hasResponse = true; s.isStarted {
+		s.shard.requests.controller.Finish()
 	}
-	s.admission.observeResponse(response, s.load, s.activeCount, s.submittedAt, now)
+	if s.budgets != nil {
+		s.budgets.addLoad(s.load, -1)
+	}
 	response.RequestId = s.Request.RequestId
 	s.Caller.Respond(response)
 }

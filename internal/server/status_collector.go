@@ -25,6 +25,7 @@ type gaugeSource struct {
 	*parakvv1.GetNodeStatusResponse
 	rangeCount    int
 	oldestLockAge time.Duration
+	admission     node.AdmissionState
 }
 
 type gauge struct {
@@ -47,6 +48,8 @@ var gauges = []gauge{
 	defineGauge("parakv_disk_full", "1 if this node's groups refuse puts and adds for lack of space, otherwise 0.", func(s gaugeSource) int { return convertBool(s.IsDiskFull) }),
 	defineGauge("parakv_locks", "Replicated locks in the leased groups.", gaugeSource.GetLockCount),
 	defineGauge("parakv_staging_records", "STAGING transaction records in the leased groups.", gaugeSource.GetStagingRecordCount),
+	defineGauge("parakv_admission_window", "Requests that this node lets run at a time.", func(s gaugeSource) int { return s.admission.Window }),
+	defineGauge("parakv_admission_queue_length", "Requests that wait for that window.", func(s gaugeSource) int { return s.admission.QueueLength }),
 	defineGauge("parakv_oldest_lock_age_seconds", "Age of the oldest lock in the leased groups, or 0.", func(s gaugeSource) float64 { return s.oldestLockAge.Seconds() }),
 }
 
@@ -94,7 +97,7 @@ func (c statusCollector) readSource(d *driver) (source gaugeSource, err error) {
 	if source.GetNodeStatusResponse, err = c.server.collectNodeStatus(ctx); err != nil {
 		return source, err
 	}
-	source.rangeCount = len(d.node.GetDirectory().Ranges)
+	source.rangeCount, source.admission = len(d.node.GetDirectory().Ranges), d.node.GetAdmissionState()
 	locks, err := d.listLocks(ctx, node.LockQuery{Limit: 1})
 	for _, holder := range locks.GetHolders() {
 		source.oldestLockAge = time.Duration(holder.AgeMicroseconds) * time.Microsecond

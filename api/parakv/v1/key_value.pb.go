@@ -2530,7 +2530,9 @@ type Error struct {
 	// For AMBIGUOUS.
 	TransactionId []byte `protobuf:"bytes,6,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// The priority for a retry.
-	Priority      uint64 `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority uint64 `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"`
+	// For OVERLOADED: the node serves no more than it does now, so send it fewer requests at a time.
+	IsQueueFull   bool `protobuf:"varint,8,opt,name=is_queue_full,json=isQueueFull,proto3" json:"is_queue_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2612,6 +2614,13 @@ func (x *Error) GetPriority() uint64 {
 		return x.Priority
 	}
 	return 0
+}
+
+func (x *Error) GetIsQueueFull() bool {
+	if x != nil {
+		return x.IsQueueFull
+	}
+	return false
 }
 
 var File_parakv_v1_key_value_proto protoreflect.FileDescriptor
@@ -2776,7 +2785,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\rExceededLimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x16\n" +
-	"\x06actual\x18\x03 \x01(\x04R\x06actual\"\x90\x02\n" +
+	"\x06actual\x18\x03 \x01(\x04R\x06actual\"\xb4\x02\n" +
 	"\x05Error\x12.\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x16.parakv.v1.ErrorReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -2784,7 +2793,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\tcondition\x18\x04 \x01(\v2\x1a.parakv.v1.FailedConditionR\tcondition\x12.\n" +
 	"\x05limit\x18\x05 \x01(\v2\x18.parakv.v1.ExceededLimitR\x05limit\x12%\n" +
 	"\x0etransaction_id\x18\x06 \x01(\fR\rtransactionId\x12\x1a\n" +
-	"\bpriority\x18\a \x01(\x04R\bpriority*\xfe\x01\n" +
+	"\bpriority\x18\a \x01(\x04R\bpriority\x12\"\n" +
+	"\ris_queue_full\x18\b \x01(\bR\visQueueFull*\xfe\x01\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_PUT\x10\x01\x12 \n" +

@@ -28,10 +28,12 @@ const (
 	StageEventBatch
 	// StageHandoverFreeze is the time for which a source did not serve the spans of a handover.
 	StageHandoverFreeze
+	// StageAdmission is the time that a request waited for its coordinator's window, if it had to.
+	StageAdmission
 	stageCount
 )
 
-var stageNames = [stageCount]string{"lock_wait", "log_sync", "consensus", "commit", "record", "resolution", "event_batch", "handover_freeze"}
+var stageNames = [stageCount]string{"lock_wait", "log_sync", "consensus", "commit", "record", "resolution", "event_batch", "handover_freeze", "admission"}
 
 var eventDescription = prometheus.NewDesc("parakv_events_total", "Protocol events on this node.", []string{"event"}, nil)
 

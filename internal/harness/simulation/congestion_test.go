@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +30,7 @@ func countCongestionRejections(t *testing.T, timeout time.Duration, beforePut fu
 	for _, call := range calls {
 		response, err := c.AwaitResponse(call)
 		testcheck.RequireNoError(t, err)
-		if failure := response.GetError(); failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED && strings.Contains(failure.Message, "too slow for timeout") {
+		if failure := response.GetError(); failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED {
 			rejectionCount++
 		} else if response.GetCommitBatch() == nil {
 			t.Fatalf("response=%v, expected a commit or a rejection for congestion", response)
@@ -40,11 +39,10 @@ func countCongestionRejections(t *testing.T, timeout time.Duration, beforePut fu
 	return rejectionCount
 }
 
-func TestSlowCommitsRejectOnlyShortTimeouts(t *testing.T) {
-	for timeout, expectsRejections := range map[time.Duration]bool{time.Second: true, 10 * time.Second: false} {
-		count := countCongestionRejections(t, timeout, func(host *Host, _ time.Duration) { host.SyncDelay = 80 * time.Millisecond })
-		if (count > 0) != expectsRejections {
-			t.Errorf("timeout=%v: rejection_count=%d, expected any=%t", timeout, count, expectsRejections)
+func TestSlowSyncsCauseNoRejection(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Second, 10 * time.Second} {
+		if count := countCongestionRejections(t, timeout, func(host *Host, _ time.Duration) { host.SyncDelay = 80 * time.Millisecond }); count > 0 {
+			t.Errorf("timeout=%v: rejection_count=%d, expected 0", timeout, count)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (e *Envelope) DecodeAddress(data []byte) (kind Kind, body []byte, byteCount
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.
-const FrameHeaderBytes = 40
+const FrameHeaderBytes = 48
 
 // FrameHeader precedes the envelopes of a frame and describes the sender.
 type FrameHeader struct {
@@ -80,6 +80,8 @@ type FrameHeader struct {
 	LogPosition uint64
 	// BatchInterval is what the sending loop asks of the nodes that send it requests, in nanoseconds.
 	BatchInterval uint64
+	// QueueDelay is the standing delay of the sending loop, its log or its store, in nanoseconds.
+	QueueDelay uint64
 }
 
 // Code implements codec.Value.
@@ -89,4 +91,5 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.Incarnation)
 	codec.Fixed(c, &h.LogPosition)
 	codec.Fixed(c, &h.BatchInterval)
+	codec.Fixed(c, &h.QueueDelay)
 }

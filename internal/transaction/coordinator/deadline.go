@@ -28,6 +28,18 @@ func (c *Coordinator) convertToMonotonic(timestamp hlc.Timestamp) time.Duration 
 	return c.context.Now + timestamp.Sub(c.context.Clock.Peek())
 }
 
+// LimitDeadline returns the deadline of transactionID, if that is valid and precedes deadline.
+func (c *Coordinator) LimitDeadline(transactionID []byte, deadline time.Duration) time.Duration {
+	if len(transactionID) == 0 {
+		return deadline
+	}
+	meta, failure := c.parseTransactionID(transactionID)
+	if failure != nil {
+		return deadline
+	}
+	return min(deadline, c.convertToMonotonic(meta.ID.Deadline))
+}
+
 // getStepDeadline applies the deadline in cluster time that a commit may carry. Unlike the
 // request's timeout, it accounts for the time that the request spent on its way.
 func (c *Coordinator) getStepDeadline(commit *parakvv1.CommitTransaction, requestDeadline time.Duration) time.Duration {

@@ -1,0 +1,116 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// maxStartReserve is the most time that a request must have left when it leaves the queue.
+const maxStartReserve = 1500 * time.Millisecond
+
+// Controller is a window of started requests and a FIFO queue in front of it.
+type Controller[Request any] struct {
+	window   window
+	overload overloadDetector
+	queue    []queuedRequest[Request]
+	// nextExpiry is at most the least expiresAt in queue.
+	nextExpiry time.Duration
+}
+
+type queuedRequest[Request any] struct {
+	request   Request
+	expiresAt time.Duration
+}
+
+// NewController returns a Controller whose window never exceeds maxWindow.
+func NewController[Request any](maxWindow int) *Controller[Request] {
+	return &Controller[Request]{window: window{size: min(idleWindow, maxWindow), maxSize: maxWindow}}
+}
+
+// TryStart counts a new request, and reports whether it has started. Otherwise the caller
+// passes it to Enqueue.
+func (c *Controller[Request]) TryStart() bool {
+	c.overload.arrivalCount++
+	if len(c.queue) > 0 || !c.window.hasFreeSlot() {
+		return false
+	}
+	c.window.countStart()
+	return true
+}
+
+// ForceStart counts a request that may not wait, because it releases locks.
+func (c *Controller[Request]) ForceStart() {
+	c.overload.arrivalCount++
+	c.window.countStart()
+}
+
+// Finish follows the response to a started request.
+func (c *Controller[Request]) Finish() {
+	c.overload.finishCount++
+	c.window.countFinish()
+}
+
+// Enqueue returns false if the request must be rejected because of overload. A queued request
+// expires with half of its time left, which is for its commit, its abort or a retry.
+func (c *Controller[Request]) Enqueue(now time.Duration, request Request, deadline time.Duration) bool {
+	if c.overload.isOverloaded(now) && len(c.queue) > c.overload.getMaxQueueLength() {
+		c.overload.extendOverload(now)
+		return false
+	}
+	expiresAt := deadline - min((deadline-now)/2, maxStartReserve)
+	c.queue, c.nextExpiry = append(c.queue, queuedRequest[Request]{request, expiresAt}), min(c.nextExpiry, expiresAt)
+	return true
+}
+
+// CanStartNext reports whether StartNext has a request to return.
+func (c *Controller[Request]) CanStartNext() bool { return len(c.queue) > 0 && c.window.hasFreeSlot() }
+
+// StartNext requires CanStartNext.
+func (c *Controller[Request]) StartNext() Request {
+	request := c.queue[0].request
+	if c.queue[0], c.queue = (queuedRequest[Request]{}), c.queue[1:]; len(c.queue) == 0 {
+		c.queue = nil // The array may be as large as the longest backlog.
+	}
+	c.window.countStart()
+	return request
+}
+
+// ObserveDelay takes the standing delay of this loop.
+func (c *Controller[Request]) ObserveDelay(delay time.Duration) { c.window.reports.addOwnDelay(delay) }
+
+// ObservePeerDelay takes the standing delay of a node that has responded to this loop.
+func (c *Controller[Request]) ObservePeerDelay(node kv.NodeID, delay time.Duration) {
+	c.window.reports.addPeerDelay(node, delay)
+}
+
+// Tick adjusts the window, at most once per roundTime, and passes the expired requests to reject.
+func (c *Controller[Request]) Tick(now, roundTime time.Duration, reject func(Request)) {
+	c.window.adjustIfDue(now, roundTime, c.overload.isOverloaded(now))
+	c.overload.isSaturated = c.overload.isSaturated || c.window.isSaturated
+	if now >= c.nextExpiry {
+		c.nextExpiry = math.MaxInt64
+		c.queue = slices.DeleteFunc(c.queue, func(queued queuedRequest[Request]) bool {
+			if now < queued.expiresAt {
+				c.nextExpiry = min(c.nextExpiry, queued.expiresAt)
+				return false
+			}
+			c.overload.hasExpired = true
+			reject(queued.request)
+			return true
+		})
+	}
+	c.overload.finishIntervalIfDue(now, len(c.queue))
+}
+
+// State is what a Controller exports.
+type State struct {
+	Window, ActiveCount, QueueLength int
+}
+
+// GetState returns the current State.
+func (c *Controller[Request]) GetState() State {
+	return State{Window: c.window.size, ActiveCount: c.window.activeCount, QueueLength: len(c.queue)}
+}

@@ -1,0 +1,197 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+const (
+	millisecond = time.Millisecond
+	// requestCost gives the modeled server a capacity of almost 20,000 requests/s.
+	requestCost, batchCost = 50 * time.Microsecond, 300 * time.Microsecond
+	capacity               = 20_000
+)
+
+// model is a Controller in front of one server that works in batches and reports its delay.
+type model struct {
+	timeout, roundTrip time.Duration
+	getRate            func(now time.Duration) int
+	// isStalled stops the server. isStuck holds one request in four, as a dead leaseholder does.
+	isStalled, isStuck func(now time.Duration) bool
+}
+
+type modelResult struct {
+	// These have an item per second, by the time of arrival.
+	commitCounts, rejectionCounts []int
+	maxLatencies                  []time.Duration
+	maxHealthyLatency             time.Duration
+}
+
+type modelRequest struct {
+	arrivedAt, respondAt time.Duration
+	isAffected           bool
+	reportedDelay        time.Duration
+}
+
+func isBetween(start, end time.Duration) func(time.Duration) bool {
+	return func(now time.Duration) bool { return now >= start && now < end }
+}
+
+func (m model) run(secondCount int) modelResult {
+	const step = 100 * time.Microsecond
+	result := modelResult{commitCounts: make([]int, secondCount), rejectionCounts: make([]int, secondCount), maxLatencies: make([]time.Duration, secondCount)}
+	controller := NewController[modelRequest](16_384)
+	reject := func(request modelRequest) { result.rejectionCounts[request.arrivedAt/time.Second]++ }
+	var meter DelayMeter
+	var inbox, stuck, responses []modelRequest
+	var busyUntil time.Duration
+	var arrivalCount int
+	var dueCount float64
+	for now := step; now < time.Duration(secondCount+5)*time.Second; now += step {
+		for ; len(responses) > 0 && responses[0].respondAt <= now; responses = responses[1:] {
+			second, latency := responses[0].arrivedAt/time.Second, now-responses[0].arrivedAt
+			result.commitCounts[second]++
+			if result.maxLatencies[second] = max(result.maxLatencies[second], latency); !responses[0].isAffected {
+				result.maxHealthyLatency = max(result.maxHealthyLatency, latency)
+			}
+			controller.ObserveDelay(responses[0].reportedDelay)
+			controller.Finish()
+		}
+		start := func(request modelRequest) {
+			if request.isAffected && m.isStuck != nil && m.isStuck(now) {
+				stuck = append(stuck, request)
+			} else {
+				inbox = append(inbox, request)
+			}
+		}
+		if now < time.Duration(secondCount)*time.Second {
+			dueCount += float64(m.getRate(now)) * step.Seconds()
+		}
+		for ; float64(arrivalCount) < dueCount; arrivalCount++ {
+			if request := (modelRequest{arrivedAt: now, isAffected: arrivalCount%4 == 0}); controller.TryStart() {
+				start(request)
+			} else if !controller.Enqueue(now, request, now+m.timeout) {
+				reject(request)
+			}
+		}
+		if now%(10*millisecond) == 0 {
+			controller.Tick(now, m.roundTrip, reject)
+		}
+		for controller.CanStartNext() {
+			start(controller.StartNext())
+		}
+		if len(stuck) > 0 && !m.isStuck(now) {
+			inbox, stuck = append(inbox, stuck...), nil
+		}
+		if len(inbox) > 0 && now >= busyUntil && (m.isStalled == nil || !m.isStalled(now)) {
+			duration := batchCost + time.Duration(len(inbox))*requestCost
+			busyUntil = now + duration
+			meter.ObserveBatch(busyUntil, duration)
+			for _, request := range inbox {
+				request.respondAt, request.reportedDelay = busyUntil+m.roundTrip, meter.GetDelay()
+				responses = append(responses, request)
+			}
+			inbox = inbox[:0]
+		}
+	}
+	return result
+}
+
+func makeConstantRate(rate int) func(time.Duration) int {
+	return func(time.Duration) int { return rate }
+}
+
+func TestOverloadKeepsThroughputAndEndsWithTheLoad(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Second, 5 * time.Second} {
+		for _, roundTrip := range []time.Duration{3 * millisecond, 30 * millisecond} {
+			for _, factor := range []int{2, 3, 10} {
+				result := model{timeout: timeout, roundTrip: roundTrip, getRate: func(now time.Duration) int {
+					if isBetween(2*time.Second, 10*time.Second)(now) {
+						return factor * capacity
+					}
+					return capacity / 2
+				}}.run(12)
+				// With one server and a long round trip, requests travel in convoys, between which it idles.
+				minPercent := map[time.Duration]int{3 * millisecond: 90, 30 * millisecond: 85}[roundTrip]
+				if slices.Min(result.commitCounts[7:10]) < capacity*minPercent/100 || slices.Max(result.maxLatencies[7:10]) > 200*millisecond ||
+					result.rejectionCounts[11] > 0 || result.maxLatencies[11] > roundTrip+5*millisecond {
+					t.Errorf("timeout=%v round_trip=%v factor=%d: result=%+v", timeout, roundTrip, factor, result)
+				}
+			}
+		}
+	}
+}
+
+func TestMildOverloadIsDetectedByAnExpiredRequest(t *testing.T) {
+	result := model{timeout: time.Second, roundTrip: 3 * millisecond, getRate: makeConstantRate(capacity * 12 / 10)}.run(8)
+	if result.commitCounts[7] < capacity*9/10 || result.maxLatencies[7] > 200*millisecond {
+		t.Errorf("result=%+v", result)
+	}
+}
+
+func TestBacklogOfAStallDrainsWithoutARejection(t *testing.T) {
+	for _, loadPercent := range []int{5, 50, 75} {
+		for _, stallTime := range []time.Duration{60 * millisecond, 300 * millisecond, time.Second, 2 * time.Second} {
+			result := model{
+				timeout: 5 * time.Second, roundTrip: 3 * millisecond, getRate: makeConstantRate(capacity * loadPercent / 100),
+				isStalled: isBetween(2*time.Second, 2*time.Second+stallTime),
+			}.run(12)
+			if slices.Max(result.rejectionCounts) > 0 || slices.Max(result.maxLatencies) > stallTime*5/4+100*millisecond {
+				t.Errorf("load_percent=%d stall_time=%v: result=%+v", loadPercent, stallTime, result)
+			}
+		}
+	}
+}
+
+func TestStuckRequestsDoNotBlockTheOthers(t *testing.T) {
+	result := model{
+		timeout: 5 * time.Second, roundTrip: 3 * millisecond, getRate: makeConstantRate(capacity / 2), isStuck: isBetween(time.Second, 4*time.Second),
+	}.run(3)
+	if slices.Max(result.rejectionCounts) > 0 || result.maxHealthyLatency > 20*millisecond {
+		t.Errorf("result=%+v", result)
+	}
+}
+
+func TestWindowOpensForDistantZones(t *testing.T) {
+	const roundTrip = 300 * millisecond
+	result := model{timeout: 5 * time.Second, roundTrip: roundTrip, getRate: makeConstantRate(capacity / 2)}.run(8)
+	if slices.Max(result.rejectionCounts) > 0 || result.maxLatencies[7] > roundTrip+20*millisecond {
+		t.Errorf("result=%+v", result)
+	}
+}
+
+func TestShortTimeoutExpiresBehindLongOnes(t *testing.T) {
+	controller := NewController[string](1)
+	controller.ForceStart()
+	controller.Enqueue(0, "long", time.Minute)
+	controller.Enqueue(0, "short", 100*millisecond)
+	var rejected []string
+	for _, now := range []time.Duration{49 * millisecond, 50 * millisecond} {
+		controller.Tick(now, 0, func(request string) { rejected = append(rejected, request+"@"+now.String()) })
+	}
+	if controller.Finish(); !slices.Equal(rejected, []string{"short@50ms"}) || controller.StartNext() != "long" {
+		t.Errorf("rejected=%v, expected short@50ms", rejected)
+	}
+}
+
+func TestOneLaggingPeerShrinksTheWindowOnlyFarAboveTheTarget(t *testing.T) {
+	for name, test := range map[string]struct {
+		delays    []time.Duration
+		isReduced bool
+	}{
+		"one peer":            {[]time.Duration{millisecond, 3 * TargetDelay, millisecond}, false},
+		"one peer far behind": {[]time.Duration{millisecond, 5 * TargetDelay, millisecond}, true},
+		"two peers":           {[]time.Duration{2 * TargetDelay, 3 * TargetDelay, millisecond}, true},
+	} {
+		controller := NewController[int](16_384)
+		for index, delay := range slices.Repeat(test.delays, 2) {
+			controller.ObservePeerDelay(kv.NodeID(index%len(test.delays)+1), delay)
+		}
+		if controller.Tick(reportInterval, 0, nil); (controller.GetState().Window < idleWindow) != test.isReduced {
+			t.Errorf("%s: state=%+v, expected is_reduced=%t", name, controller.GetState(), test.isReduced)
+		}
+	}
+}

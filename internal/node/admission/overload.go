@@ -1,0 +1,59 @@
+package admission
+
+import "time"
+
+const (
+	detectionInterval = 150 * time.Millisecond
+	// Arrivals of excessFactor times the responses, in excessIntervalCount intervals in a row, are
+	// overload. A milder one is detected when the first request expires in the queue.
+	excessFactor        = 1.5
+	excessIntervalCount = 2
+	// Responses below stallFraction of their average rate show a fault, whose backlog can drain later.
+	stallFraction = 0.7
+	averagingTime = 3 * time.Second
+	// overloadMemory is how long overload lasts after a rejection.
+	overloadMemory = 500 * time.Millisecond
+	// overloadQueueTime is the queue that keeps the window full under overload.
+	overloadQueueTime = 50 * time.Millisecond
+)
+
+// overloadDetector finds a queue that will not drain although the cluster works at its capacity.
+type overloadDetector struct {
+	// These fields cover the time since intervalStart.
+	intervalStart             time.Duration
+	arrivalCount, finishCount int
+	isSaturated, hasExpired   bool
+
+	// The rates are in responses per second.
+	lastRate, averageRate float64
+	excessCount           int
+	overloadedUntil       time.Duration
+}
+
+func (d *overloadDetector) isOverloaded(now time.Duration) bool { return now < d.overloadedUntil }
+
+func (d *overloadDetector) extendOverload(now time.Duration) {
+	d.overloadedUntil = now + overloadMemory
+}
+
+// getMaxQueueLength applies under overload.
+func (d *overloadDetector) getMaxQueueLength() int {
+	return int(max(d.lastRate, d.averageRate) * overloadQueueTime.Seconds())
+}
+
+func (d *overloadDetector) finishIntervalIfDue(now time.Duration, queueLength int) {
+	elapsed := now - d.intervalStart
+	if elapsed < detectionInterval {
+		return
+	}
+	d.lastRate = float64(d.finishCount) / elapsed.Seconds()
+	isAtCapacity := d.isSaturated && d.finishCount > 0 && d.lastRate >= stallFraction*d.averageRate && queueLength > d.getMaxQueueLength()
+	if d.excessCount++; !isAtCapacity || float64(d.arrivalCount) < excessFactor*float64(d.finishCount) {
+		d.excessCount = 0
+	}
+	if d.excessCount >= excessIntervalCount || (isAtCapacity && d.hasExpired) {
+		d.extendOverload(now)
+	}
+	d.averageRate += (d.lastRate - d.averageRate) * min(float64(elapsed)/float64(averagingTime), 1)
+	d.intervalStart, d.arrivalCount, d.finishCount, d.isSaturated, d.hasExpired = now, 0, 0, false, false
+}

@@ -1,0 +1,108 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+const (
+	// minWindow keeps requests flowing past a delay that they do not cause.
+	minWindow = 64
+	// idleWindow lets a burst start at once. A window beyond it must have been half used.
+	idleWindow = 512
+	// reportInterval is about the time in which a DelayMeter shows a change.
+	reportInterval  = 3 * delayInterval
+	maxGrowthFactor = 2
+	// overloadGrowthFactor applies under overload, when a low delay is more likely a stall than spare capacity.
+	overloadGrowthFactor = 1.25
+)
+
+// outlierFactor is the multiple of TargetDelay that a single peer may have. Holding it at the
+// target would slow the whole cluster to its pace, and hide it from the detection of slow nodes.
+const outlierFactor = 4
+
+// delayReports combines the reports of one interval.
+type delayReports struct {
+	highestNode kv.NodeID
+	// otherDelay is the highest of this loop and of all peers except highestNode.
+	highestDelay, otherDelay time.Duration
+}
+
+func (r *delayReports) addOwnDelay(delay time.Duration) { r.otherDelay = max(r.otherDelay, delay) }
+
+func (r *delayReports) addPeerDelay(node kv.NodeID, delay time.Duration) {
+	if node != r.highestNode {
+		r.otherDelay = max(r.otherDelay, min(delay, r.highestDelay))
+	}
+	if delay > r.highestDelay {
+		r.highestNode, r.highestDelay = node, delay
+	}
+}
+
+func (r *delayReports) getDelay() time.Duration {
+	return max(r.otherDelay, r.highestDelay/outlierFactor)
+}
+
+// window limits the requests that are started and have no response.
+type window struct {
+	size, maxSize int
+	activeCount   int
+
+	// These fields cover the time since adjustedAt.
+	adjustedAt      time.Duration
+	peakActiveCount int
+	hasFinished     bool
+	// standingDelay is the least delay of the finished intervals. With a long round trip,
+	// requests start in bursts, whose delay says nothing about the time between them.
+	standingDelay time.Duration
+
+	// reports covers the time since intervalStart.
+	reports       delayReports
+	intervalStart time.Duration
+	isSaturated   bool
+}
+
+func (w *window) hasFreeSlot() bool { return w.activeCount < w.size }
+
+func (w *window) countStart() {
+	w.activeCount++
+	w.peakActiveCount = max(w.peakActiveCount, w.activeCount)
+}
+
+func (w *window) countFinish() { w.activeCount, w.hasFinished = w.activeCount-1, true }
+
+// adjustIfDue changes the size at most once per roundTime, because only then do reports reflect it.
+func (w *window) adjustIfDue(now, roundTime time.Duration, isOverloaded bool) {
+	if now-w.intervalStart < reportInterval {
+		return
+	}
+	if delay := w.reports.getDelay(); w.intervalStart == w.adjustedAt || delay < w.standingDelay {
+		w.standingDelay = delay
+	}
+	if w.intervalStart, w.reports = now, (delayReports{}); now-w.adjustedAt >= roundTime {
+		w.adjustSize(isOverloaded)
+		w.isSaturated = w.standingDelay >= TargetDelay/2 || w.activeCount >= w.maxSize
+		w.adjustedAt, w.peakActiveCount, w.hasFinished = now, w.activeCount, false
+	}
+}
+
+// adjustSize moves the delay toward TargetDelay. At saturation the delay is
+// proportional to the window, so the square root closes half of the gap in each step.
+func (w *window) adjustSize(isOverloaded bool) {
+	factor := math.Sqrt(float64(TargetDelay) / float64(max(w.standingDelay, 1)))
+	size := float64(w.size)
+	switch {
+	case factor < 1:
+		size = float64(min(w.size, max(w.peakActiveCount, idleWindow))) * max(factor, 1.0/maxGrowthFactor)
+	case !w.hasFinished:
+		// Requests to healthy groups may wait behind stuck ones, but all may be stuck.
+		size += minWindow
+	case isOverloaded:
+		size *= min(factor, overloadGrowthFactor)
+	default:
+		size *= min(factor, maxGrowthFactor)
+	}
+	w.size = min(max(int(size), minWindow), max(idleWindow, maxGrowthFactor*w.peakActiveCount), w.maxSize)
+}

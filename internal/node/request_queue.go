@@ -1,0 +1,167 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/node/admission"
+)
+
+// requestQueue connects a shard's requests to its admission.Controller.
+type requestQueue struct {
+	controller *admission.Controller[*Submission]
+	// laterSteps has an item for each interactive transaction whose first step is queued.
+	laterSteps map[string][]*Submission
+	// These copies are for other goroutines.
+	window, length, delay atomic.Int64
+}
+
+// AdmissionState is the sum over the node's loops.
+type AdmissionState struct{ Window, QueueLength int }
+
+// GetAdmissionState may be called by any goroutine.
+func (n *Node) GetAdmissionState() (state AdmissionState) {
+	for _, s := range n.shards {
+		state.Window += int(s.requests.window.Load())
+		state.QueueLength += int(s.requests.length.Load())
+	}
+	return state
+}
+
+// IsQueueing reports whether requests wait for a window. Any goroutine may call it.
+func (n *Node) IsQueueing() bool { return n.GetAdmissionState().QueueLength > 0 }
+
+// updateQueueDelay follows each batch of events of loops. The runner's frames report the result.
+func (r *runner) updateQueueDelay(loops []*loop, finishedAt time.Duration) {
+	n := r.loop.node
+	if r.loop == n.control.loop {
+		return
+	}
+	r.delayMeter.ObserveBatch(finishedAt, finishedAt-r.now)
+	delay := max(r.delayMeter.GetDelay(), time.Duration(n.logDelay.Load()), admission.ConvertStoreBacklog(n.config.Store.GetBacklog()))
+	r.queueDelay = delay
+	for _, l := range loops {
+		if stored := &n.shards[l.context.LoopIndex].requests.delay; stored.Load() != int64(delay) {
+			stored.Store(int64(delay))
+		}
+	}
+}
+
+// observeQueueDelay takes the report in a frame that had responses for this loop. A slow node
+// is giving up its work, so its delay says nothing about the cluster's capacity.
+func (s *shard) observeQueueDelay(from kv.NodeID, delay time.Duration) {
+	if from == s.node.id {
+		for _, sibling := range s.node.shards {
+			delay = max(delay, time.Duration(sibling.requests.delay.Load()))
+		}
+	}
+	if delay > 0 && !s.context.Liveness.IsSlow(from) {
+		s.requests.controller.ObservePeerDelay(from, delay)
+	}
+}
+
+// admitRequest starts, queues or rejects a request that has arrived.
+func (s *shard) admitRequest(submission *Submission) {
+	q, request := &s.requests, submission.Request
+	if len(q.laterSteps) > 0 && request.GetStep() != nil {
+		if steps, isQueued := q.laterSteps[string(submission.transactionID)]; isQueued {
+			q.laterSteps[string(submission.transactionID)] = append(steps, submission)
+			return
+		}
+	}
+	switch {
+	case submission.Rejection != nil:
+		s.rejectRequest(submission, submission.Rejection)
+	case releasesLocks(request):
+		q.controller.ForceStart()
+		s.startRequest(submission)
+	case q.controller.TryStart():
+		s.startRequest(submission)
+	case !q.controller.Enqueue(s.context.Now, submission, s.coordinator.LimitDeadline(submission.transactionID, submission.deadline)):
+		s.context.Metrics.Count(metrics.RequestShed)
+		// The message is constant, because most requests get it under overload.
+		s.rejectRequest(submission, &parakvv1.Error{
+			Reason: parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, IsQueueFull: true,
+			Message: "the node is overloaded: requests arrive faster than the cluster serves them, and its queue is full",
+		})
+	case request.GetStep() != nil:
+		q.laterSteps[string(submission.transactionID)] = nil
+	}
+}
+
+// releasesLocks reports whether request is an outcome query or a step other than the first.
+func releasesLocks(request *parakvv1.Request) bool {
+	return request.GetGetOutcome() != nil || continuesTransaction(request)
+}
+
+// continuesTransaction reports whether request is a step other than the first.
+func continuesTransaction(request *parakvv1.Request) bool {
+	step := request.GetStep()
+	return step != nil && step.Begin == nil
+}
+
+func (s *shard) startRequest(submission *Submission) {
+	submission.isStarted = true
+	s.coordinator.Submit(submission.Request, submission.transactionID, submission.Stream, submission.deadline, submission)
+}
+
+func (s *shard) rejectRequest(submission *Submission, failure *parakvv1.Error) {
+	// Only a rejection that waits for an outcome or for earlier steps keeps the request.
+	if s.coordinator.Reject(submission.transactionID, failure, submission.deadline, submission.Respond); submission.hasResponse {
+		submission.Release()
+	}
+}
+
+// dequeueRequest starts a request and its later steps, or rejects them all if failure is set.
+func (s *shard) dequeueRequest(submission *Submission, failure *parakvv1.Error) {
+	s.context.Metrics.Observe(metrics.StageAdmission, s.context.Now-submission.submittedAt)
+	var laterSteps []*Submission
+	if submission.Request.GetStep() != nil {
+		laterSteps = s.requests.laterSteps[string(submission.transactionID)]
+		delete(s.requests.laterSteps, string(submission.transactionID))
+	}
+	if failure == nil {
+		s.startRequest(submission)
+	} else {
+		s.rejectRequest(submission, failure)
+	}
+	for _, step := range laterSteps {
+		switch {
+		case step.Rejection != nil:
+			s.rejectRequest(step, step.Rejection)
+		case failure != nil && step.Request.GetStep().GetRollback() == nil:
+			s.rejectRequest(step, newExpiredError())
+		default:
+			s.requests.controller.ForceStart()
+			s.startRequest(step)
+		}
+	}
+}
+
+func newExpiredError() *parakvv1.Error {
+	return &parakvv1.Error{
+		Reason:  parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
+		Message: "the request waited in the node's queue until too little of its timeout was left: the cluster is overloaded or stalled",
+	}
+}
+
+func (s *shard) tickAdmission() {
+	controller := s.requests.controller
+	controller.ObserveDelay(s.runner.queueDelay)
+	controller.Tick(s.context.Now, s.context.Liveness.GetRoundTime(), func(submission *Submission) {
+		s.context.Metrics.Count(metrics.RequestShed)
+		s.dequeueRequest(submission, newExpiredError())
+	})
+	state := controller.GetState()
+	s.requests.window.Store(int64(state.Window))
+	s.requests.length.Store(int64(state.QueueLength))
+}
+
+func (s *shard) startQueuedRequests() {
+	for s.requests.controller.CanStartNext() {
+		s.dequeueRequest(s.requests.controller.StartNext(), nil)
+	}
+}
