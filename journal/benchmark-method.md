@@ -32,7 +32,7 @@ a single goroutine puts a ceiling on the rate, and it has no effect up to 100,00
 
 Storing each transfer's keys and values would take about 600 bytes and several pointers, which the garbage collector
 would scan during the measurement. Instead they are a function of the seed and the transfer number. Building one
-transfer takes 1.0 µs and no allocation (`BenchmarkTransferGeneration`), and the run keeps 32 pointer-free bytes.
+transfer takes 1.0 µs and no allocation (`BenchmarkTransferGeneration`), and the run keeps one byte.
 
 The whole `bench` process used 62 to 141 µs per transfer at 10,000 to 15,000/s on the busy machine. In a profile, gRPC's
 writer and the scheduler each took 20%, and `CommitBatch` 15%. Frames were small at that rate, so batching in the client
@@ -61,7 +61,60 @@ on 9 nodes, with 1,000,000 accounts and 1.4 to 1.6 million keys to check:
 | Sorted (chosen) | 2.0, 1.3, 1.4 | 1.3, 1.8, 0.8 |
 | Random | 2.2, 2.7, 2.0 | 5.8, 6.9, 4.7 |
 
-The replay and the sort each take 0.4 to 0.5 s per million transfers (`BenchmarkCheckPreparation`) and run concurrently.
+That was enough for runs of 10 s. The next section replaces it for a run that owns most of the rows.
+
+## Long runs
+
+After 170 s at 50,000/s the check took 71 s, and needed 130 bytes per transfer: 6 GB for 15 minutes. It also asked for the
+outcomes of ambiguous commits only at the end, when a retention of one minute had expired them.
+
+**Reading.** 11.6 million rows on 9 nodes that shared 16 cores with other work, 54 requests at a time, one run each:
+
+| Method | Time, s | Client CPU, s |
+|---|--:|--:|
+| `GetMany` of 1,000 sorted keys | 12.0 | 12.5 |
+| The same for every ninth key, as one of 9 generators would read | 1.7 | 1.0 |
+| Scans of 256 spans | 3.3 | 9.2 |
+
+A scan is 3.6 times as fast per row, and nine generators that each scanned everything would take twice as long as with point reads. So each span
+starts with a scan of 256 rows, and continues with point reads once three quarters of its rows belong to others. A scan also finds stray keys of the run.
+A key prefix per run would let every generator scan, but it would give the store longer common prefixes than the published workload has.
+I did not build that, or a shared scan in which generators exchange digests, which needs a barrier between machines.
+
+**Memory.** A timestamp per transfer would still be 360 MB for 15 minutes, which the collector's setting multiplies by five. So the replay
+runs during the load, in chunks of 512 transfers, and leaves one outcome byte per transfer and one digest of row IDs and commit timestamps per chunk.
+Existence and value are still checked row by row; only a wrong timestamp in all rows of a transfer is reported by chunk instead of by row.
+`BenchmarkReplay` with 45 million transfers: 0.73 µs each and 80 MiB live at the end, of which 25 are the accounts.
+
+The replay must know that no earlier commit will arrive. The store is not strictly serializable, so no bound is promised. The check assumes 5 s, and reports a
+commit that breaks it as a violation instead of replaying it silently. That is stricter than before, and so is a read of an old version that no acknowledgement
+exposes: it is now compared with the state 5 s before it began.
+
+## Three times the peak
+
+An arrival used to get a goroutine, up to 200,000 of them, and a call to the client. Once the client makes callers wait for a slot, each would
+hold a stack and wake at its deadline. Now only as many run as the client would admit, and the others wait as 40-byte records. In a first-in,
+first-out queue every request of a lasting overload would start with little time left, so the newest starts first once the oldest has waited for a fifth of the timeout.
+Shedding at that age instead would fail transfers after a pause of 1 s. The check skips transfers that were never sent.
+
+## Unary gRPC
+
+A client behind a load balancer cannot know which node gets its call, so it cannot create a transaction ID. It retries with its idempotency key, and the
+generator does the same. Reading the key after the deadline would be simpler, but a paused node can start a request long after the client gave up.
+One gap remains: if the retry is rejected for insufficient funds, nothing fences the first attempt. Its late commit would be reported as a violation.
+
+## Fault scenarios at 50,000 requests/s
+
+`coordinator-crash` did not finish in 5 minutes, at 13 GB. I expected the checker to be superlinear. It was only slow; there were four causes:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The scenario waited until at most 31 STAGING records were left in the cluster. A load always has rate × latency of them | At 15,000/s it ran into its timeout of 2 minutes, with 3.8 million attempts and 10.9 GB. `stranded_count` also included the load's records | The status counts STAGING records by coordinator |
+| Each scan returned all lists of one of 64 spans, and their number grew with the requests | By calculation, 50 million rows after a million requests | Spans scale with the rate and are replaced |
+| A rejected list transaction was retried about 60 times, and each attempt was recorded | Half of those attempts | A longer delay after a rejection; an attempt without reads or writes is not kept |
+| Every check looked each key up in one map of millions of strings | 85 s for a million transfers with final reads (`BenchmarkCheck`), 40% of it in the map | Keys are numbered once by a parallel sort, and the five checks run concurrently: 19 s |
+
+The earlier benchmark of the checker had one audit row per transfer and no final reads, and the scenarios had only run at 500 requests/s or less.
 
 ## Choices that make the figures stricter
 

@@ -15,11 +15,12 @@ type clientSet []*client.DB
 // getClient spreads consecutive sequence numbers evenly over the zones.
 func (s clientSet) getClient(sequence int) *client.DB { return s[sequence%len(s)] }
 
-// connectClients returns clients that use only the given nodes.
+// connectClients returns clients that use only the given nodes. If those are all nodes, the
+// clients discover the cluster as by default, and so follow its ranks of coordinators.
 func (r *run) connectClients(ctx context.Context, nodes []localcluster.Node) (clientSet, error) {
 	var set clientSet
 	for _, zone := range listZones(nodes) {
-		db, err := r.connectClient(ctx, client.Config{Endpoints: localcluster.ListAddresses(nodes), Zone: zone})
+		db, err := r.connectClient(ctx, client.Config{Endpoints: localcluster.ListAddresses(nodes), Zone: zone, DisableDiscovery: len(nodes) < len(r.nodes)})
 		if err != nil {
 			return nil, err
 		}
@@ -31,12 +32,11 @@ func (r *run) connectClients(ctx context.Context, nodes []localcluster.Node) (cl
 // connectToCoordinator returns a client that waits for the responses of one node,
 // however long that is silent.
 func (r *run) connectToCoordinator(ctx context.Context, node localcluster.Node) (*client.DB, error) {
-	return r.connectClient(ctx, client.Config{Endpoints: []string{node.Address}, SilenceTimeout: time.Minute})
+	return r.connectClient(ctx, client.Config{Endpoints: []string{node.Address}, SilenceTimeout: time.Minute, DisableDiscovery: true})
 }
 
 func (r *run) connectClient(ctx context.Context, config client.Config) (*client.DB, error) {
-	// Rebalancing may decommission every endpoint.
-	config.DisableDiscovery, config.TLSDirectory = r.config.Scenario != ScenarioRebalance, r.cluster.GetTLSDirectory()
+	config.TLSDirectory = r.cluster.GetTLSDirectory()
 	db, err := client.Connect(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("connect to endpoints=%q: %w", config.Endpoints, err)

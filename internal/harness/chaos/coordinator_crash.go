@@ -39,7 +39,7 @@ func (r *run) runCoordinatorCrash(ctx context.Context) error {
 	}
 	defer s.abandonRequests()
 	return runUnderLoad(ctx, func() error {
-		if err := r.injectStranding(ctx, lostWriteFraction, s.coordinator); err != nil {
+		if err := r.injectStranding(ctx, lostWriteFraction, s.coordinator.Node); err != nil {
 			return err
 		}
 		stranded, err := r.strandTransfers(ctx, s, r.config.StrandedCount)
@@ -55,7 +55,7 @@ func (r *run) runCoordinatorCrash(ctx context.Context) error {
 		}
 		scenarioMetrics.RecoveredCommittedCount = recovered.countEventsSince(stranded, metrics.RecoveryCommitted)
 		scenarioMetrics.RecoveredAbortedCount = recovered.countEventsSince(stranded, metrics.RecoveryAborted)
-		scenarioMetrics.RecoveriesPerTransaction = float64(recovered.countEventsSince(stranded, metrics.RecoveryStarted)) / float64(stranded.stagingCount)
+		scenarioMetrics.RecoveriesPerTransaction = float64(recovered.countEventsSince(stranded, metrics.RecoveryStarted)) / float64(r.report.StrandedCount)
 		scenarioMetrics.RecoveryMessageCount = recovered.countEventsSince(stranded,
 			metrics.PushSent, metrics.RecoveryRequested, metrics.RecoveryQuerySent, metrics.RecoveryResolved)
 		if scenarioMetrics.RecoveredCommittedCount == 0 || scenarioMetrics.RecoveredAbortedCount == 0 {
@@ -81,18 +81,18 @@ func (r *run) failCoordinator(ctx context.Context, s *stranding, scenarioMetrics
 			operations = append(operations, s.transfers[(reader*transfersPerReader+offset)%len(s.transfers)]...)
 		}
 		reads.Go(func() {
-			readers.measureRequest(ctx, failedAt, false, func(ctx context.Context) error {
+			readers.measureRequest(ctx, failedAt, classRead, func(ctx context.Context) error {
 				return r.readKeys(ctx, r.clients.getClient(reader), listKeys(operations))
 			})
 		})
 	}
 	// Cancellation sends nothing. It keeps the writer from spinning on a closed port.
 	s.cancel()
-	if err := r.failNodes(ctx, r.config.Failure, s.coordinator); err != nil {
+	if err := r.failNodes(ctx, r.config.Failure, s.coordinator.Node); err != nil {
 		return err
 	}
 	_, err := r.waitForNodes(ctx, "the recovery of the stranded transactions", func(t nodeTotals) bool {
-		return r.hasAllLeases(t) && t.stagingCount <= r.report.StrandedCount/100
+		return r.hasAllLeases(t) && t.countStagingRecords(s.coordinator.id) <= r.report.StrandedCount/100
 	})
 	if err != nil {
 		return err

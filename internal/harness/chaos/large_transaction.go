@@ -33,6 +33,8 @@ type LargeTransactionMetrics struct {
 	BurstLargeCommitMS float64 `json:"burst_large_commit_ms"`
 	BurstCommitRatio   float64 `json:"burst_commit_ratio"`
 
+	BurstsUnderLoad
+
 	SlowFollowerCommitMS float64 `json:"slow_follower_commit_ms"`
 	LeaseMoveCount       int     `json:"lease_move_count"`
 	ReplayedWriteCount   int     `json:"replayed_write_count"`
@@ -75,6 +77,7 @@ func (r *run) runLargeTransaction(ctx context.Context) error {
 		},
 		func() (err error) { main, err = r.newMainLoad(ctx, r.clients); return err },
 		func() error { return w.compareIdleCommits(ctx) },
+		func() error { return w.compareBurstsUnderLoad(ctx, main) },
 		func() error { return runUnderLoad(ctx, func() error { return w.commitWithSlowFollower(ctx) }, main) },
 		func() error { return w.measureRecovery(ctx) },
 		func() error { return runUnderLoad(ctx, func() error { return w.commitWithLeaseMoves(ctx) }, main) },
@@ -95,6 +98,14 @@ func (w *largeWriter) listWrites(writeCount int) []history.Operation {
 // the last, and reads the keys. It returns the latency of the commit.
 func (w *largeWriter) commitPipelined(ctx context.Context, writeCount int, beforeWrite func(history.Operation)) (time.Duration, error) {
 	writes := w.listWrites(writeCount)
+	latency, err := w.commitWrites(ctx, writes, beforeWrite)
+	if err != nil {
+		return 0, err
+	}
+	return latency, w.readKeys(ctx, w.db, listKeys(writes))
+}
+
+func (w *largeWriter) commitWrites(ctx context.Context, writes []history.Operation, beforeWrite func(history.Operation)) (time.Duration, error) {
 	result, err := w.runTransaction(ctx, w.db, func(a *attempt, txn *client.Transaction) error {
 		for _, write := range writes {
 			beforeWrite(write)
@@ -105,9 +116,9 @@ func (w *largeWriter) commitPipelined(ctx context.Context, writeCount int, befor
 		return nil
 	})
 	if err != nil {
-		return 0, fmt.Errorf("commit write_count=%d: %w", writeCount, err)
+		return 0, fmt.Errorf("commit write_count=%d: %w", len(writes), err)
 	}
-	return result.CommitLatency, w.readKeys(ctx, w.db, listKeys(writes))
+	return result.CommitLatency, nil
 }
 
 func paceWrite(history.Operation) { time.Sleep(writeInterval) }

@@ -61,12 +61,8 @@ func (r *run) runLateQuery(ctx context.Context) error {
 }
 
 func (r *run) pauseUninformedCoordinator(ctx context.Context, s *stranding) error {
-	totals, err := r.sampleNodes(ctx)
-	if err != nil {
-		return err
-	}
-	err = r.injectFaults(ctx, fmt.Sprintf("drop acknowledgements to node=%d", s.coordinator.Number), r.nodes, func(faults *localcluster.Faults) {
-		faults.UnacknowledgedNodeID = totals.getNodeID(s.coordinator)
+	err := r.injectFaults(ctx, fmt.Sprintf("drop acknowledgements to node=%d", s.coordinator.Number), r.nodes, func(faults *localcluster.Faults) {
+		faults.UnacknowledgedNodeID = s.coordinator.id
 	})
 	if err == nil {
 		_, err = r.strandTransfers(ctx, s, lateTransferCount)
@@ -74,7 +70,7 @@ func (r *run) pauseUninformedCoordinator(ctx context.Context, s *stranding) erro
 	if err != nil {
 		return err
 	}
-	return r.failNodes(ctx, FailurePause, s.coordinator)
+	return r.failNodes(ctx, FailurePause, s.coordinator.Node)
 }
 
 // queryUntilExpired leaves it to the history check to find a response that

@@ -79,7 +79,7 @@ func (l *load) generateRequests(ctx context.Context, isOver *atomic.Bool) error 
 		requests.Go(func() {
 			random := rand.New(rand.NewPCG(l.seed, uint64(sequence)))
 			kind := sampleElement(random, requestMix)
-			l.measureRequest(ctx, intendedStart, kind.isWrite, func(ctx context.Context) error {
+			l.measureRequest(ctx, intendedStart, kind.class, func(ctx context.Context) error {
 				return kind.send(&request{load: l, db: l.clients.getClient(sequence), sequence: sequence, random: random}, ctx)
 			})
 		})
@@ -87,14 +87,14 @@ func (l *load) generateRequests(ctx context.Context, isOver *atomic.Bool) error 
 }
 
 // measureRequest runs send with the request timeout and logs its stall.
-func (l *load) measureRequest(ctx context.Context, intendedStart time.Duration, isWrite bool, send func(context.Context) error) {
+func (l *load) measureRequest(ctx context.Context, intendedStart time.Duration, class requestClass, send func(context.Context) error) {
 	ctx, cancel := context.WithDeadline(ctx, l.origin.Add(intendedStart+requestTimeout))
 	defer cancel()
 	err := send(ctx)
 	if errors.Is(err, client.ErrConditionFailed) {
 		err = nil
 	}
-	l.addStall(stall{interval: interval{intendedStart, l.readClock()}, isWrite: isWrite, failure: err})
+	l.addStall(stall{interval: interval{intendedStart, l.readClock()}, class: class, failure: err})
 }
 
 // requireService adds a violation if a request of the period was not served.

@@ -45,6 +45,15 @@ func (t nodeTotals) getNodeID(node localcluster.Node) uint32 {
 	return t.statuses[node.Number-1].Report.GetNodeId()
 }
 
+// countStagingRecords leaves out the transactions of other coordinators, of which a load
+// always has some.
+func (t nodeTotals) countStagingRecords(coordinatorID uint32) (count int) {
+	for _, status := range t.statuses {
+		count += int(status.Report.GetStagingRecordCountsByCoordinator()[coordinatorID])
+	}
+	return count
+}
+
 // findMembers leaves out the IDs that no running node has.
 func (t nodeTotals) findMembers(ids []uint32) (members []member) {
 	for _, id := range ids {

@@ -90,6 +90,9 @@ func (r *recorder) endAttempt(a *attempt, result client.CommitResult, err error)
 		if !workload.IsTransient(err) && !errors.Is(err, context.Canceled) {
 			r.addViolation("a valid request failed at %v: %v", a.Completed, err)
 		}
+		if len(a.Operations)+len(a.Reads) == 0 {
+			return // It has no effect and claims nothing.
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -25,6 +25,7 @@ type Report struct {
 	FaultCount      int     `json:"fault_count"`
 	MaxReadStallMS  float64 `json:"max_read_stall_ms"`
 	MaxWriteStallMS float64 `json:"max_write_stall_ms"`
+	TransferP99MS   float64 `json:"transfer_p99_ms"`
 	StrandedCount   int     `json:"stranded_count"`
 	RecoveryCount   int     `json:"recovery_count"`
 
@@ -40,7 +41,8 @@ type Report struct {
 	*RebalanceMetrics
 	*SlowNodeMetrics
 
-	CheckedTransactionCount int `json:"checked_transaction_count"`
+	CheckedTransactionCount int     `json:"checked_transaction_count"`
+	CheckSeconds            float64 `json:"check_seconds"`
 	// Faults describes each fault and its time, and Violations the first few violations.
 	Faults      []string          `json:"faults"`
 	Violations  []string          `json:"violations,omitempty"`

@@ -2,8 +2,10 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -18,25 +20,31 @@ import (
 const (
 	// duplicateInterval is the number of transfers per duplicate.
 	duplicateInterval = 50
-	// Lists are in listSetCount spans. In each, activeListCount lists get appends,
-	// and a new one replaces the oldest after requestsPerList requests.
-	listSetCount    = 64
-	activeListCount = 4
-	requestsPerList = 2000
-	retryDelay      = 5 * time.Millisecond
+	// Lists are in listSetCount spans for each listSetRate requests per second, which bounds the
+	// conflicts of their transactions. In each span, activeListCount lists get appends, and a new
+	// one replaces the oldest after requestsPerList requests per listSetCount spans.
+	listSetCount, listSetRate = 64, 1000
+	activeListCount           = 4
+	requestsPerList           = 2000
+	// New spans replace all others after listsPerSet lists. Otherwise each scan would
+	// return more rows than the last, and the history would grow quadratically.
+	listsPerSet               = 32
+	retryDelay, maxRetryShift = 5 * time.Millisecond, 4
+	// overloadDelayFactor keeps the retries of rejected transactions from multiplying the load.
+	overloadDelayFactor = 8
 )
 
 type requestKind struct {
-	send    func(*request, context.Context) error
-	isWrite bool
+	send  func(*request, context.Context) error
+	class requestClass
 }
 
 // requestMix has one element for each 5% of the requests.
 var requestMix = slices.Concat(
-	slices.Repeat([]requestKind{{(*request).sendTransfer, true}}, 13),
-	slices.Repeat([]requestKind{{(*request).appendToLists, true}}, 2),
-	slices.Repeat([]requestKind{{(*request).readBalances, false}}, 4),
-	[]requestKind{{(*request).readSnapshot, false}},
+	slices.Repeat([]requestKind{{(*request).sendTransfer, classTransfer}}, 13),
+	slices.Repeat([]requestKind{{(*request).appendToLists, classInteractive}}, 2),
+	slices.Repeat([]requestKind{{(*request).readBalances, classRead}}, 4),
+	[]requestKind{{(*request).readSnapshot, classRead}},
 )
 
 // request is one arrival of a load.
@@ -61,12 +69,20 @@ func (r *request) readBalances(ctx context.Context) error {
 	return r.readKeys(ctx, r.db, []string{r.ledger.sampleAccountKey(r.random), r.ledger.sampleAccountKey(r.random), r.sampleListKey()})
 }
 
+func (l *load) countListSetGroups() int { return int(math.Ceil(l.rate / listSetRate)) }
+
+// getFirstActiveList returns the number of the oldest list that still gets appends.
+func (r *request) getFirstActiveList() int {
+	return r.sequence / (requestsPerList * r.countListSetGroups())
+}
+
 func (r *request) sampleListSetPrefix() string {
-	return r.ledger.formatKey("lists/%d/", r.random.IntN(listSetCount))
+	setCount := listSetCount * r.countListSetGroups()
+	return r.ledger.formatKey("lists/%d/", r.getFirstActiveList()/listsPerSet*setCount+r.random.IntN(setCount))
 }
 
 func (r *request) sampleListKey() string {
-	return r.sampleListSetPrefix() + strconv.Itoa(r.sequence/requestsPerList+r.random.IntN(activeListCount))
+	return r.sampleListSetPrefix() + strconv.Itoa(r.getFirstActiveList()+r.random.IntN(activeListCount))
 }
 
 // appendToLists repeats an interactive transaction until it ends without a
@@ -94,7 +110,11 @@ func (r *request) appendToLists(ctx context.Context) error {
 			}
 			return applyOperations(ctx, a, txn, operations...)
 		})
-		if !workload.IsTransient(err) || timers.SleepFor(ctx, retryDelay<<min(attemptNumber, 4)) != nil {
+		delay := retryDelay << min(attemptNumber, maxRetryShift)
+		if errors.Is(err, client.ErrOverloaded) {
+			delay *= overloadDelayFactor
+		}
+		if !workload.IsTransient(err) || timers.SleepFor(ctx, delay) != nil {
 			return err
 		}
 	}

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 )
+
+// scenarioGCPercent makes collections of the growing history rare, because they delay requests.
+const scenarioGCPercent = 300
 
 // run is the state that the stages of Run share.
 type run struct {
@@ -46,7 +50,9 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, config Config) (*Re
 	if err := r.connectToCluster(ctx); err != nil {
 		return nil, err
 	}
+	previousGCPercent := debug.SetGCPercent(scenarioGCPercent)
 	err := scenarios[config.Scenario](r, ctx)
+	debug.SetGCPercent(previousGCPercent)
 	if err != nil {
 		err = fmt.Errorf("scenario=%s: %w", config.Scenario, err)
 	}
@@ -85,6 +91,7 @@ func (r *run) completeReport() {
 	var stalls stallSummary
 	for _, l := range r.loads {
 		stalls.addSummary(l.summarizeStalls(0, r.readClock()))
+		r.report.TransferP99MS = max(r.report.TransferP99MS, l.computeTransferP99MS([]interval{{0, unboundedEnd}}))
 	}
 	r.report.MaxReadStallMS, r.report.MaxWriteStallMS = convertToMilliseconds(stalls.maxRead), convertToMilliseconds(stalls.maxWrite)
 	r.report.FailedCount = stalls.failedCount

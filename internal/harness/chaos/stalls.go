@@ -1,14 +1,23 @@
 package chaos
 
 import (
+	"slices"
 	"sync"
 	"time"
+)
+
+type requestClass uint8
+
+const (
+	classRead requestClass = iota
+	classTransfer
+	classInteractive
 )
 
 // stall is the time from a request's intended start to its end, with all retries.
 type stall struct {
 	interval
-	isWrite bool
+	class requestClass
 	// failure is set if the request timed out, was rejected or is ambiguous.
 	failure error
 }
@@ -50,7 +59,7 @@ func (l *stallLog) summarizeStalls(start, end time.Duration) (summary stallSumma
 		if !s.overlaps(interval{start, end}) {
 			continue
 		}
-		if s.isWrite {
+		if s.class != classRead {
 			summary.maxWrite = max(summary.maxWrite, s.end-s.start)
 		} else {
 			summary.maxRead = max(summary.maxRead, s.end-s.start)
@@ -62,4 +71,26 @@ func (l *stallLog) summarizeStalls(start, end time.Duration) (summary stallSumma
 		}
 	}
 	return summary
+}
+
+// computeTransferP99MS covers the transfers that were intended to start in one of the periods.
+// A failed one counts as its timeout.
+func (l *stallLog) computeTransferP99MS(periods []interval) float64 {
+	l.stallMutex.Lock()
+	defer l.stallMutex.Unlock()
+	var latencies []time.Duration
+	for _, s := range l.stalls {
+		switch {
+		case s.class != classTransfer || !slices.ContainsFunc(periods, interval{s.start, s.start}.overlaps):
+		case s.failure != nil:
+			latencies = append(latencies, requestTimeout)
+		default:
+			latencies = append(latencies, s.end-s.start)
+		}
+	}
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return convertToMilliseconds(latencies[len(latencies)*99/100])
 }

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +27,7 @@ const (
 // stranding is transfers that all go through one coordinator, whose injected
 // faults keep it from finishing them.
 type stranding struct {
-	coordinator localcluster.Node
+	coordinator member
 	db          *client.DB
 	transfers   [][]history.Operation
 	// attempts is complete once requests has been waited for.
@@ -39,20 +40,44 @@ type stranding struct {
 // of a scenario wait for the stranded locks. It also returns the main load, whose
 // clients avoid the coordinator for the same reason.
 func (r *run) prepareStranding(ctx context.Context, transferCount int) (*stranding, *load, error) {
-	s := &stranding{coordinator: sampleElement(r.random, r.nodes), attempts: make([]*attempt, transferCount), cancel: func() {}}
+	coordinator, isRankedLast, err := r.selectStrandedCoordinator(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &stranding{coordinator: coordinator, attempts: make([]*attempt, transferCount), cancel: func() {}}
 	l := ledger{keySpace: keySpace{namespace: "stranded", partitions: r.partitions}, accountCount: strandedAccountCount, isAlwaysFunded: true}
 	for number := range transferCount {
 		s.transfers = append(s.transfers, l.generateTransfer(r.random, number, number))
 	}
-	var clients clientSet
+	clients := r.clients
 	var main *load
-	err := runSteps(
+	err = runSteps(
 		func() error { return r.openAccounts(ctx, l) },
-		func() (err error) { s.db, err = r.connectToCoordinator(ctx, s.coordinator); return err },
-		func() (err error) { clients, err = r.connectClients(ctx, r.listOtherNodes(s.coordinator)); return err },
+		func() (err error) { s.db, err = r.connectToCoordinator(ctx, s.coordinator.Node); return err },
+		func() (err error) {
+			if !isRankedLast {
+				clients, err = r.connectClients(ctx, r.listOtherNodes(s.coordinator.Node))
+			}
+			return err
+		},
 		func() (err error) { main, err = r.newMainLoad(ctx, clients); return err },
 	)
 	return s, main, err
+}
+
+// selectStrandedCoordinator returns a leaseholder, so that its failure includes a failover. If the
+// cluster ranks its coordinators, that is the last of its zone, which clients use only under overload.
+func (r *run) selectStrandedCoordinator(ctx context.Context) (node member, isRankedLast bool, err error) {
+	node = sampleElement(r.random, r.partitions).replicas[0]
+	description, err := r.cluster.Describe(ctx)
+	zone, highestRank := node.Zone, uint32(0)
+	for _, candidate := range description.GetNodes() {
+		if candidate.Zone == zone && candidate.CoordinatorRank > highestRank {
+			index := slices.IndexFunc(r.nodes, func(n localcluster.Node) bool { return n.Address == candidate.Address })
+			node, highestRank = member{r.nodes[index], candidate.NodeId}, candidate.CoordinatorRank
+		}
+	}
+	return node, highestRank > 0, err
 }
 
 // injectStranding keeps the transactions of the coordinators STAGING, and makes a
@@ -65,7 +90,7 @@ func (r *run) injectStranding(ctx context.Context, lostFraction float64, coordin
 }
 
 // strandTransfers sends the transfers, and returns once at least minCount
-// records are STAGING at the same time.
+// of their records are STAGING at the same time.
 func (r *run) strandTransfers(ctx context.Context, s *stranding, minCount int) (nodeTotals, error) {
 	requestContext, cancel := context.WithCancel(ctx)
 	s.cancel = cancel
@@ -78,11 +103,11 @@ func (r *run) strandTransfers(ctx context.Context, s *stranding, minCount int) (
 	// After its deadline, the client's outcome query recovers a transaction.
 	settledAt, deadline := time.Now().Add(settleTime), start.Add(parakvv1.DefaultRequestTimeout)
 	totals, err := r.waitForNodes(ctx, "stranded transactions", func(t nodeTotals) bool {
-		return (t.stagingCount >= minCount && time.Now().After(settledAt)) || time.Now().After(deadline)
+		return (t.countStagingRecords(s.coordinator.id) >= minCount && time.Now().After(settledAt)) || time.Now().After(deadline)
 	})
-	r.report.StrandedCount = totals.stagingCount
-	if err == nil && totals.stagingCount < minCount {
-		err = fmt.Errorf("staging_record_count=%d, expected at least %d", totals.stagingCount, minCount)
+	r.report.StrandedCount = totals.countStagingRecords(s.coordinator.id)
+	if err == nil && r.report.StrandedCount < minCount {
+		err = fmt.Errorf("staging_record_count=%d, expected at least %d", r.report.StrandedCount, minCount)
 	}
 	return totals, err
 }
@@ -94,5 +119,5 @@ func (s *stranding) abandonRequests() {
 }
 
 // addStrandingMargin allows for transfers that lie within one group and so have
-// no record, and for the STAGING records of the load.
+// no record.
 func addStrandingMargin(minCount int) int { return minCount + minCount/50 + 10 }

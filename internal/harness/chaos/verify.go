@@ -14,7 +14,7 @@ import (
 
 const (
 	finalReadBatchSize = 500
-	finalConcurrency   = 8
+	finalConcurrency   = 32
 	outcomeConcurrency = 32
 	// outcomeSampleCount is the number of acknowledged commits whose outcome is queried.
 	outcomeSampleCount = 200
@@ -33,11 +33,13 @@ func (r *run) verifyRun(ctx context.Context) error {
 		r.addViolation("the healed cluster did not converge: %v", err)
 	}
 	r.reportStage("checking the history")
+	checkStart := time.Now()
 	err = runSteps(func() error { return r.queryFinalOutcomes(ctx) }, func() error { return r.readFinalState(ctx, r.clients) })
 	if err == nil {
 		r.report.CommittedCount = r.checkHistory(r.config.getOutcomeRetention())
 		r.report.CheckedTransactionCount = len(r.attempts)
 	}
+	r.report.CheckSeconds = time.Since(checkStart).Seconds()
 	return err
 }
 

@@ -13,7 +13,7 @@ type ZoneOutageMetrics struct {
 	OutageServedCount int     `json:"outage_served_count"`
 }
 
-// runZoneOutage fails every node of one zone. The other zones must take over all
+// runZoneOutage fails every node of a zone that holds leases. The other zones must take over all
 // leases and serve every request.
 func (r *run) runZoneOutage(ctx context.Context) error {
 	r.report.Failure = r.config.Failure
@@ -24,7 +24,7 @@ func (r *run) runZoneOutage(ctx context.Context) error {
 	var outage interval
 	err = runUnderLoad(ctx, func() error {
 		outage.start = r.readClock()
-		if err := r.failNodes(ctx, r.config.Failure, r.listZoneNodes(sampleElement(r.random, listZones(r.nodes)))...); err != nil {
+		if err := r.failNodes(ctx, r.config.Failure, r.listZoneNodes(sampleElement(r.random, r.partitions).getLeaseholder().Zone)...); err != nil {
 			return err
 		}
 		if err := timers.SleepFor(ctx, r.config.Duration); err != nil {

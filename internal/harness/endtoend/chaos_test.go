@@ -22,7 +22,7 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 		{chaos.ScenarioRandom, "--duration=8s", ""},
 		{chaos.ScenarioCoordinatorCrash, "--stranded=200 --readers=50", "stranded_count recovery_count ambiguous_count recovered_committed_count recovered_aborted_count"},
 		{chaos.ScenarioCoordinatorCrash, "--stranded=200 --readers=50 --failure=pause --groups=120", "stranded_count recovery_count"},
-		{chaos.ScenarioLargeTransaction, "", "commit_ratio replayed_write_count query_frame_count"},
+		{chaos.ScenarioLargeTransaction, "", "commit_ratio burst_commit_ratio loaded_burst_commit_ratio burst_transfer_p99_ratio replayed_write_count query_frame_count"},
 		{chaos.ScenarioLateQuery, "", "late_coordinator_committed_count late_expired_count"},
 		{chaos.ScenarioZoneOutage, "--groups=120", "outage_served_count"},
 		{chaos.ScenarioZoneOutage, "--failure=partition --duration=6s", "outage_served_count"},
