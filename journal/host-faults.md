@@ -84,7 +84,7 @@ rename failed, and `Open` freed the caches under the compaction: 22 panics in 14
 of renames now go only to the latch, like those of the manifest. The earlier test failed each write of `Open`, but with no compaction due.
 
 The same report had one node that did not start after space was freed, without its log. Those 143 rounds, which left 0 to 12 MB free,
-did not reproduce that. Neither does a test that fails a node's start from each write on, for a restart and for a first start.
+did not reproduce that, nor did 88 after the fix, which had no panic. Neither does a test that fails a node's start from each write on, for a restart and for a first start.
 
 ## Cores
 

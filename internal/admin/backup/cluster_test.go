@@ -275,10 +275,10 @@ func TestSupersededRestoreStopsAndReportsAnOpenCluster(t *testing.T) {
 			defer other.Close()
 			supersedeOnce := sync.OnceValue(func() error { return supersede(other) })
 			target.OnProgress = func(bulk.Progress) { _ = supersedeOnce() }
-			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout/2)
-			defer cancel()
-			if err := saved.Restore(ctx, target.Cluster); !errors.Is(err, errSuperseded) || ctx.Err() != nil {
-				t.Errorf("error=%v and context_error=%v, expected errSuperseded before the timeout", err, ctx.Err())
+			startedAt := time.Now()
+			err = saved.Restore(t.Context(), target.Cluster)
+			if elapsed := time.Since(startedAt); !errors.Is(err, errSuperseded) || elapsed > hangTimeout/2 {
+				t.Errorf("error=%v after elapsed=%v, expected errSuperseded long before request_timeout=%v", err, elapsed, hangTimeout)
 			}
 			testcheck.RequireNoError(t, supersedeOnce())
 			target.putRows(map[string]string{"open": "true"})
