@@ -13,6 +13,7 @@ type DB struct {
 	pool           *pool
 	ambiguous      ambiguousSet
 	overloadBudget overloadBudget
+	outage         outageTracker
 	// activeCallCount counts the calls in runAttempts and settleAmbiguous.
 	// errTooManyCalls is built once, because it is returned when the process has no CPU to spare.
 	activeCallCount atomic.Int64

@@ -79,6 +79,8 @@ type attemptState struct {
 	node *node
 	// unavailableNode got the latest attempt that failed with ErrUnavailable.
 	unavailableNode *node
+	// earlierFailure is the latest that the deadline cannot have caused.
+	earlierFailure error
 
 	attemptCount, conflictCount, unavailableCount, overloadCount int
 }
@@ -123,8 +125,9 @@ func (s *attemptState) waitForRetry(ctx context.Context, delay time.Duration) er
 func (db *DB) runAttempts(ctx context.Context, state *attemptState, attempt func() error) error {
 	defer db.activeCallCount.Add(-1)
 	if db.activeCallCount.Add(1) > int64(db.config.MaxConcurrentCalls) && !state.persistent {
-		return db.errTooManyCalls
+		return db.explainRejection(db.errTooManyCalls)
 	}
+	defer db.outage.finishCall(state)
 	for {
 		state.attemptCount++
 		err := attempt()
@@ -136,6 +139,9 @@ func (db *DB) runAttempts(ctx context.Context, state *attemptState, attempt func
 			return nil
 		}
 		delay, retryable := db.planRetry(state, err)
+		if retryable {
+			err = state.explainTimeout(err)
+		}
 		if !retryable || (ctx.Err() != nil && errors.Is(err, ctx.Err())) {
 			return err
 		}
@@ -158,6 +164,7 @@ func (db *DB) planRetry(state *attemptState, err error) (delay time.Duration, re
 	case errors.Is(err, ErrUnavailable):
 		state.unavailableCount++
 		state.unavailableNode = state.node
+		db.outage.recordFailure(state, err)
 		return unavailableBackoff.computeDelay(state.unavailableCount - 1), true
 	case errors.Is(err, ErrOverloaded):
 		state.overloadCount++

@@ -15,14 +15,14 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No scraped node accepts requests.
+          summary: No scraped node is ready.
 
       - alert: ParakvNodeDown
         expr: up{job="parakv"} == 0 or parakv_ready{job="parakv"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} does not accept requests."
+          summary: "{{ $labels.instance }} is down or not ready."
 
       - alert: ParakvUnderReplicated
         expr: sum(parakv_under_replicated_groups{job="parakv"}) > 0

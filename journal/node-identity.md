@@ -98,7 +98,31 @@ replica. This also protects a node that was abandoned by an earlier version, or 
 | No message is dropped | 12 |
 | The set is not restored at a start | 4 |
 
+## Explaining a wait
+
+With one node down and another on a copied disk, e58cde6 logged `serving`, exported `parakv_ready` 1 and suggested no command.
+Status listed every voter with a longer log as awaited, also running ones. No test read any of these outputs during a wait.
+
+- **Readiness is separate from accepting requests.** Withholding the existing gRPC health status until a node has caught up would
+  let a supervisor kill it during a long snapshot, and a load balancer drop a node that can coordinate. Learners do not count,
+  or every rebalancing would make its target unready. The exception is a node that has displaced another at its address.
+- **A replica's redirect names the node that it waits for**, so any coordinator can put it in its error. Such a group fails
+  requests after 250 ms instead of 1.5 s. Before, a `put` with a timeout of 1 s was ambiguous, and a `get` reported only a timeout.
+- **The signs of loss are stored.** A start replaces the log's evidence, so a dry run after a second restart would find none.
+
+Wrong guess: that nodes told clients `overloaded` during the wait. Under 5,000 transfers/s, `request_shed` stayed 0 for the whole
+wait and rose only in the backlog after it. The source is the Go client, whose `MaxConcurrentCalls` fills with calls that retry
+`UNAVAILABLE`. It now returns their error.
+
+`chaos --scenario disk-loss` had abandoned its wiped node since 6d22675, because the killed intact replica waited for it. That
+replica now has proof of continuity, so the scenario has no operator again, and `abandonment` covers the wait.
+
 ## Open
+
+- A third node that was down during an abandonment may later prove a survivor's rollback, whose loss the operator has accepted.
+  The survivor then quarantines its store, which costs the majority if the abandoned replicas are not rebuilt yet. The zone form
+  abandons all such nodes of the lost zone, and the command warns of others. Discarding all recorded runs at an abandonment would
+  end this, but would also discard the proof against any other node that is down at the time.
 
 - A clone and its original on different sides of a partition cannot detect each other. To the peers on each side, that
   is a move or a restart while a zone is down.

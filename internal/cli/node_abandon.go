@@ -1,104 +1,113 @@
 package cli
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"strconv"
-	"time"
+	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc"
 
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/admin/abandonment"
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
-	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 )
 
-const (
-	// prepareTimeout leaves time for the second call to arrive before the preparation expires.
-	prepareTimeout = liveness.AbandonmentPreparationDuration / 2
-	// abandonTimeout includes a flush of each node's store.
-	abandonTimeout = time.Minute
-)
+// abandonmentResult is the JSON output of `node abandon`.
+type abandonmentResult struct {
+	*abandonment.Plan
+	IsDryRun bool `json:"is_dry_run"`
+}
 
 func newNodeAbandonCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "abandon NODE",
-		Short:   "Let restarted replicas serve without the unreachable node that they wait for",
-		Example: "  parakv node abandon 4 --accept-data-loss --endpoints 127.0.0.1:7401",
-		Args:    cobra.ExactArgs(1),
+		Use:   "abandon {NODE | --zone ZONE}",
+		Short: "Let restarted replicas serve without the unreachable nodes that they wait for",
+		Example: `  parakv node abandon 4 --dry-run --endpoints 127.0.0.1:7401
+  parakv node abandon --zone b --accept-data-loss --endpoints 127.0.0.1:7401`,
+		Args: cobra.MaximumNArgs(1),
 	}
 	command.Long = command.Short + `.
 
-Only that node can confirm that their disks have every acknowledged commit. If one does
-not, those commits are lost. Start the node instead, if its disk still exists.`
-	var endpoints []string
-	addEndpointsFlag(command, &endpoints)
-	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that commits which only NODE holds may be lost")
+Only those nodes can confirm that the remaining disks have every acknowledged commit. If
+one does not, those commits are lost. Start the nodes instead, if their disks still exist.
+An abandoned node is rejected permanently, and keeps its data.`
+	flags := addReportFlags(command)
+	zone := command.Flags().String("zone", "", "abandon every node of this zone that is down")
+	isDryRun := command.Flags().Bool("dry-run", false, "only show the effect, and whether a remaining disk has signs of loss")
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that commits which only these nodes hold may be lost")
+	acceptsUnavailableGroups := command.Flags().Bool("accept-unavailable-groups", false, "continue although a group has a second replica down")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if !*acceptsDataLoss {
-			return errors.New("--accept-data-loss is required, because NODE may hold the only copy of acknowledged commits")
+		if (len(arguments) == 0) == (*zone == "") {
+			return errors.New("pass either a NODE or --zone")
+		}
+		if !*acceptsDataLoss && !*isDryRun {
+			return errors.New("--accept-data-loss is required, because an abandoned node may hold the only copy of acknowledged commits; --dry-run shows the risk")
 		}
 		pool, err := newAdminPool(command)
 		if err != nil {
 			return err
 		}
 		defer pool.Close()
-		report, err := clusterstatus.Collect(command.Context(), pool, endpoints, 0)
+		report, err := clusterstatus.Collect(command.Context(), pool, flags.endpoints, 0)
 		if err != nil {
 			return err
 		}
-		nodeID := findAwaitedNode(report, arguments[0])
-		if nodeID == 0 {
-			return fmt.Errorf("NODE=%.80q is not the ID or address of a node that is down and that a group waits for; see 'parakv status'", arguments[0])
-		}
-		if err := abandonNode(command.Context(), pool, report.Nodes, nodeID); err != nil {
+		nodeIDs, err := selectAbandonedNodes(report, arguments, *zone)
+		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "The running replicas no longer wait for node %d.\n", nodeID)
-		return err
+		plan := abandonment.MakePlan(report, nodeIDs)
+		if !*isDryRun {
+			if plan.DependentGroupCount > 0 && !*acceptsUnavailableGroups {
+				return fmt.Errorf("%s; start it first, or pass --accept-unavailable-groups", describeDependentGroups(plan))
+			}
+			if err := plan.Execute(command.Context(), pool); err != nil {
+				return err
+			}
+		}
+		return flags.printReport(command.OutOrStdout(), abandonmentResult{plan, *isDryRun}, func(table io.Writer) { printAbandonment(table, plan, *isDryRun) })
 	}
 	return command
 }
 
-// findAwaitedNode returns the ID of the awaited node that name identifies, or zero if there is
-// none or it is up. The report does not list a displaced node, so only its ID identifies that.
-func findAwaitedNode(report *clusterstatus.Report, name string) uint32 {
-	for _, nodeID := range report.AwaitedNodeIDs {
-		var node clusterstatus.Node
-		index := slices.IndexFunc(report.Nodes, func(listed clusterstatus.Node) bool { return listed.NodeID == nodeID })
-		if index >= 0 {
-			node = report.Nodes[index]
-		}
-		if node.State != clusterstatus.NodeStateUp && (name == strconv.Itoa(int(nodeID)) || (index >= 0 && name == node.Address)) {
-			return nodeID
-		}
+func selectAbandonedNodes(report *clusterstatus.Report, arguments []string, zone string) ([]uint32, error) {
+	if zone != "" {
+		return abandonment.SelectZone(report, zone)
 	}
-	return 0
+	nodeID, err := abandonment.SelectNode(report, arguments[0])
+	return []uint32{nodeID}, err
 }
 
-// abandonNode calls every node that is up, in two phases. A node that returned in between
-// could otherwise make one survivor quarantine its store while the other rejects that node.
-func abandonNode(ctx context.Context, pool *adminclient.Pool, nodes []clusterstatus.Node, nodeID uint32) error {
-	var addresses []string
-	for _, node := range nodes {
-		if node.State == clusterstatus.NodeStateUp {
-			addresses = append(addresses, node.Address)
+func describeDependentGroups(plan *abandonment.Plan) string {
+	return fmt.Sprintf("%d groups also lack node %s, and could then regain a majority only through it",
+		plan.DependentGroupCount, clusterstatus.FormatNodeIDs(plan.RequiredNodeIDs))
+}
+
+func printAbandonment(table io.Writer, plan *abandonment.Plan, isDryRun bool) {
+	nodes := clusterstatus.FormatNodeIDs(plan.NodeIDs)
+	if isDryRun {
+		fmt.Fprintf(table, "Dry run: nothing was changed. Abandoning node %s would resume %d groups with %d ranges.\n", nodes, plan.ResumedGroupCount, plan.ResumedRangeCount)
+	} else {
+		fmt.Fprintf(table, "The running replicas no longer wait for node %s, which the cluster rejects from now on.\n", nodes)
+	}
+	printRows(table, "REMAINING NODE\tZONE\tREPLICAS\tSIGNS OF LOSS", plan.Survivors, func(survivor abandonment.Survivor) string {
+		state := "confirmed"
+		if survivor.IsUnconfirmed {
+			state = "unconfirmed"
 		}
+		return fmt.Sprintf("%d\t%s\t%s\t%s", survivor.NodeID, quoteIfUnprintable(survivor.Zone), state, quoteIfUnprintable(cmp.Or(strings.Join(survivor.LossSigns, ", "), "none")))
+	})
+	if plan.HasLossSigns {
+		fmt.Fprintln(table, "\nA remaining disk shows signs of loss. Acknowledged commits may be lost, unless it is a complete copy of a stopped node.")
+	} else {
+		fmt.Fprintln(table, "\nNo remaining disk shows signs of loss. No commit is lost, unless an unconfirmed one was restored from a volume snapshot or ignores syncs.")
 	}
-	callNodes := func(timeout time.Duration, request *parakvv1.AbandonNodeRequest) error {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		return errors.Join(pool.CallEach(addresses, func(_ int, connection *grpc.ClientConn) error {
-			_, err := parakvv1.NewAdminClient(connection).AbandonNode(ctx, request)
-			return err
-		})...)
+	if plan.DependentGroupCount > 0 {
+		fmt.Fprintf(table, "Warning: %s.\n", describeDependentGroups(plan))
 	}
-	if err := callNodes(prepareTimeout, &parakvv1.AbandonNodeRequest{NodeId: nodeID, Prepare: true}); err != nil {
-		return fmt.Errorf("node_id=%d was not abandoned: %w", nodeID, err)
+	if plan.HasLossSigns && len(plan.OtherDownNodeIDs) > 0 {
+		fmt.Fprintf(table, "Warning: node %s is down too, and may prove the loss. Start it only after the repair, because that disk would then be quarantined.\n",
+			clusterstatus.FormatNodeIDs(plan.OtherDownNodeIDs))
 	}
-	return callNodes(abandonTimeout, &parakvv1.AbandonNodeRequest{NodeId: nodeID})
 }

@@ -2,12 +2,17 @@ package cli
 
 import (
 	"errors"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
@@ -58,6 +63,28 @@ func (c commandCluster) requireStoredData(index int) {
 	}
 }
 
+// waitForReadiness waits until the metric parakv_ready and the health service both report expected.
+func (c commandCluster) waitForReadiness(index int, expected bool) {
+	c.t.Helper()
+	pool := adminclient.Pool{}
+	defer pool.Close()
+	connection, err := pool.GetConnection(c.Endpoints[index])
+	c.requireSuccess(err)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(healthPollInterval) {
+		health, err := healthv1.NewHealthClient(connection).Check(c.t.Context(), &healthv1.HealthCheckRequest{Service: "readiness"})
+		c.requireSuccess(err)
+		response, err := http.Get("http://" + c.GetHTTPAddress(index) + "/metrics")
+		c.requireSuccess(err)
+		metrics, err := io.ReadAll(response.Body)
+		c.requireSuccess(errors.Join(err, response.Body.Close()))
+		if isReady := strings.Contains(string(metrics), "\nparakv_ready 1"); isReady == expected && (health.Status == healthv1.HealthCheckResponse_SERVING) == expected {
+			return
+		} else if time.Now().After(deadline) {
+			c.t.Fatalf("node_index=%d has is_ready=%t and health=%v, expected readiness=%t", index, isReady, health.Status, expected)
+		}
+	}
+}
+
 func TestCopiedNodeWaitsUntilTheStoppedNodeIsAbandoned(t *testing.T) {
 	cluster := commandCluster{t, servertest.StartCluster(t, servertest.Options{})}
 	cluster.requireOutput(exitSuccess, "healthy", "status", "--window=0", "--wait-healthy=2m")
@@ -66,11 +93,25 @@ func TestCopiedNodeWaitsUntilTheStoppedNodeIsAbandoned(t *testing.T) {
 	cluster.requireSuccess(errors.Join(cluster.StopNode(2), cluster.StopNode(1), os.CopyFS(copied, os.DirFS(original)), os.RemoveAll(original),
 		os.CopyFS(original, os.DirFS(copied)), cluster.RestartNode(1)))
 	cluster.waitForOutput("1 of 3 nodes down", "status", "--window=0")
-	cluster.waitForOutput("restarted replicas wait for node", "status", "--window=0")
+	cluster.waitForOutput("--dry-run", "status", "--window=0")
+	// The second start finds the log intact, and must remember that it is a copy.
+	cluster.requireSuccess(cluster.RestartNode(1))
+	cluster.waitForOutput("log_copied", "node", "abandon", cluster.Endpoints[2], "--dry-run")
+	cluster.waitForOutput("waits for the unreachable node", "get", "alice", "--timeout=2s")
+	cluster.waitForReadiness(0, false)
+	cluster.waitForReadiness(1, false)
 
+	lostZone := "--zone=" + cluster.GetConfig(2).Zone
+	cluster.requireOutput(exitSuccess, `"has_loss_signs":true`, "node", "abandon", lostZone, "--dry-run", "--json")
+	cluster.requireOutput(exitFailure, "either a NODE or --zone", "node", "abandon", "--dry-run")
+	cluster.requireOutput(exitFailure, "either a NODE or --zone", "node", "abandon", "1", lostZone, "--dry-run")
+	cluster.requireOutput(exitFailure, "no node that is down", "node", "abandon", "--zone="+cluster.GetConfig(1).Zone, "--accept-data-loss")
 	cluster.requireOutput(exitFailure, "--accept-data-loss is required", "node", "abandon", cluster.Endpoints[2])
 	cluster.requireOutput(exitFailure, "a node that is down", "node", "abandon", cluster.Endpoints[1], "--accept-data-loss")
-	cluster.requireOutput(exitSuccess, "no longer wait", "node", "abandon", cluster.Endpoints[2], "--accept-data-loss")
+	cluster.requireOutput(exitSuccess, "no longer wait", "node", "abandon", lostZone, "--accept-data-loss")
+	cluster.waitForReadiness(0, true)
+	cluster.waitForReadiness(1, true)
+	cluster.waitForOutput("is abandoned", "status", "--window=0")
 	cluster.requireOutput(exitSuccess, "100", "get", "alice", "--timeout=2m")
 
 	// The first start is rejected by a peer, and the second by the data directory itself.

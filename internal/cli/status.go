@@ -66,6 +66,9 @@ func waitForHealthyReport(ctx context.Context, timeout time.Duration, collect fu
 
 func printStatus(table io.Writer, report *clusterstatus.Report) {
 	fmt.Fprintf(table, "Health:\t%s\n", cmp.Or(strings.Join(report.Problems, "; "), "healthy"))
+	for _, action := range report.Actions {
+		fmt.Fprintf(table, "Action:\t%s\n", quoteIfUnprintable(action))
+	}
 	if report.Initialized {
 		printStatusSummary(table, report)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
@@ -20,6 +21,7 @@ type control struct {
 	identity identity
 	// hasJoinedInThisRun is false for an initial member, which every directory lists.
 	hasJoinedInThisRun bool
+	lossSigns          []parakvv1.LossSign
 
 	livenessDueAt      time.Duration
 	hasLivenessChanged bool

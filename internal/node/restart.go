@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -113,6 +114,11 @@ func (n *Node) startLogRun(loader *replica.Loader, latest *nodeRecord) error {
 	continuity := n.log.GetContinuity()
 	isDamaged, isCopy, isChanged := n.log.IsDamaged(), n.log.IsCopyOf(latest.segmentFile), continuity == raftlog.ContinuityBroken
 	isSuspect := isDamaged || isCopy || isChanged
+	if err := n.control.recordLossSigns(map[parakvv1.LossSign]bool{
+		parakvv1.LossSign_LOSS_SIGN_LOG_DAMAGED: isDamaged, parakvv1.LossSign_LOSS_SIGN_LOG_COPIED: isCopy, parakvv1.LossSign_LOSS_SIGN_LOG_CHANGED: isChanged && !isCopy,
+	}, loader.HasUnconfirmedReplicas()); err != nil {
+		return err
+	}
 	if isSuspect || (n.run.Incarnation > 1 && continuity != raftlog.ContinuityProven) {
 		if !isSuspect {
 			n.config.Logger.Info("the log has no proof of continuity, as after a power loss; each replica waits for its last contact or for all other voters")

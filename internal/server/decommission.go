@@ -24,6 +24,9 @@ const (
 // IsDecommissioned reports whether the node of a data directory has left its cluster.
 func IsDecommissioned(path string) bool { return dataDirectory(path).hasMarker(decommissionedFileName) }
 
+// IsAbandoned reports whether the cluster has rejected the node of a data directory.
+func IsAbandoned(path string) bool { return dataDirectory(path).hasMarker(abandonedFileName) }
+
 func (d dataDirectory) hasMarker(name string) bool {
 	_, err := os.Stat(d.getPath(name))
 	return err == nil
@@ -36,9 +39,9 @@ func (d dataDirectory) writeMarker(name string) error {
 // checkMembership rejects the data directory of a node that has left its cluster.
 func (d dataDirectory) checkMembership() error {
 	switch {
-	case d.hasMarker(abandonedFileName):
+	case IsAbandoned(string(d)):
 		return d.newAbandonedError()
-	case d.hasMarker(decommissionedFileName):
+	case IsDecommissioned(string(d)):
 		return fmt.Errorf("--data-directory=%q belongs to a decommissioned node; delete it to join as a new node", d)
 	}
 	return nil

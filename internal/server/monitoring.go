@@ -49,6 +49,9 @@ func (s *monitoringService) SampleNode(ctx context.Context, request *parakvv1.Sa
 		if err := d.addLeasesAndLocks(ctx, response); err != nil {
 			return nil, err
 		}
+		if _, err := waitForCallback(ctx, d, func(done func(struct{})) { d.node.AddWaitDetails(response, func() { done(struct{}{}) }) }); err != nil {
+			return nil, err
+		}
 	}
 	response.Status, err = s.server.collectNodeStatus(ctx)
 	return response, err

@@ -70,6 +70,7 @@ func Listen(config Config) (*Server, error) {
 		return nil, err
 	}
 	s.setHealth(healthv1.HealthCheckResponse_NOT_SERVING)
+	s.health.SetServingStatus(readinessServiceName, healthv1.HealthCheckResponse_NOT_SERVING)
 	return s, nil
 }
 

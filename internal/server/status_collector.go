@@ -17,7 +17,7 @@ const scrapeTimeout = 2 * time.Second
 
 var (
 	nodeInfoDescription = prometheus.NewDesc("parakv_node_info", "The identity of this node. node_id is 0 until it has joined a cluster.", []string{"node_id", "zone", "version"}, nil)
-	readyDescription    = prometheus.NewDesc("parakv_ready", "1 if this node accepts requests, otherwise 0.", nil, nil)
+	readyDescription    = prometheus.NewDesc("parakv_ready", "1 if this node accepts requests and its replicas are confirmed, caught up and have leaseholders, otherwise 0.", nil, nil)
 )
 
 // gaugeSource is what the gauges of one scrape are read from.
@@ -26,6 +26,7 @@ type gaugeSource struct {
 	rangeCount    int
 	oldestLockAge time.Duration
 	admission     node.AdmissionState
+	readiness     node.Readiness
 }
 
 type gauge struct {
@@ -40,6 +41,8 @@ func defineGauge[Value int | uint32 | uint64 | float64](name, help string, read 
 var gauges = []gauge{
 	defineGauge("parakv_ranges", "Ranges in the whole cluster.", func(s gaugeSource) int { return s.rangeCount }),
 	defineGauge("parakv_replicas", "Replicas of data groups on this node.", gaugeSource.GetReplicaCount),
+	defineGauge("parakv_unconfirmed_replicas", "Restarted voters on this node that do not count until other voters have reported.", func(s gaugeSource) int { return s.readiness.UnconfirmedCount }),
+	defineGauge("parakv_lagging_replicas", "Voters on this node that are catching up after a restart, or are being rebuilt.", func(s gaugeSource) int { return s.readiness.LaggingCount }),
 	defineGauge("parakv_leased_groups", "Data groups whose lease this node holds.", gaugeSource.GetLeasedGroupCount),
 	defineGauge("parakv_leased_ranges", "Ranges in the leased groups.", gaugeSource.GetLeasedRangeCount),
 	defineGauge("parakv_under_replicated_groups", "Groups that the node leads in which a follower is unreachable or behind.", gaugeSource.GetUnderReplicatedGroupCount),
@@ -80,7 +83,7 @@ func (c statusCollector) Collect(samples chan<- prometheus.Metric) {
 	if d := c.server.driver.Load(); d != nil {
 		nodeID = int(d.node.GetID())
 		if source, err := c.readSource(d); err == nil {
-			isReady = d.node.IsReady() && !d.node.IsIsolated()
+			isReady = source.readiness.DescribeObstacle() == ""
 			for _, g := range gauges {
 				samples <- prometheus.MustNewConstMetric(g.description, prometheus.GaugeValue, g.read(source))
 			}
@@ -95,6 +98,9 @@ func (c statusCollector) readSource(d *driver) (source gaugeSource, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
 	if source.GetNodeStatusResponse, err = c.server.collectNodeStatus(ctx); err != nil {
+		return source, err
+	}
+	if source.readiness, err = waitForCallback(ctx, d, d.node.CollectReadiness); err != nil {
 		return source, err
 	}
 	source.rangeCount, source.admission = len(d.node.GetDirectory().Ranges), d.node.GetAdmissionState()

@@ -188,6 +188,7 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 	var tasks sync.WaitGroup
 	// The log continues the store, so the manifest has lost no table that the node needs.
 	tasks.Go(store.RemoveObsoleteTables)
+	tasks.Go(func() { s.reportAcceptance(d) })
 	tasks.Go(func() { s.reportReadiness(d) })
 	tasks.Go(func() { s.maintainPeerCache(d) })
 	tasks.Go(func() { d.cancel(member.MaintainIdentity(d.ctx, d.node)) })
@@ -196,17 +197,6 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 	tasks.Wait()
 	s.setHealth(healthv1.HealthCheckResponse_NOT_SERVING)
 	return d.waitUntilStopped()
-}
-
-func (s *Server) reportReadiness(d *driver) {
-	for !d.node.IsReady() {
-		if !d.sleep(readinessPollInterval) {
-			return
-		}
-	}
-	s.setHealth(healthv1.HealthCheckResponse_SERVING)
-	s.config.Logger.Info("serving")
-	s.reportDraining(d)
 }
 
 func (s *Server) maintainPeerCache(d *driver) {

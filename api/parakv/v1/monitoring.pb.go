@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// LossSign is evidence that a log may lack acknowledged records. A power loss leaves none.
+type LossSign int32
+
+const (
+	LossSign_LOSS_SIGN_UNSPECIFIED LossSign = 0
+	// The log ends in damage that a torn write cannot explain.
+	LossSign_LOSS_SIGN_LOG_DAMAGED LossSign = 1
+	// Its files are copies of those that the node wrote.
+	LossSign_LOSS_SIGN_LOG_COPIED LossSign = 2
+	// Its files were changed while the node was down.
+	LossSign_LOSS_SIGN_LOG_CHANGED LossSign = 3
+)
+
+// Enum value maps for LossSign.
+var (
+	LossSign_name = map[int32]string{
+		0: "LOSS_SIGN_UNSPECIFIED",
+		1: "LOSS_SIGN_LOG_DAMAGED",
+		2: "LOSS_SIGN_LOG_COPIED",
+		3: "LOSS_SIGN_LOG_CHANGED",
+	}
+	LossSign_value = map[string]int32{
+		"LOSS_SIGN_UNSPECIFIED": 0,
+		"LOSS_SIGN_LOG_DAMAGED": 1,
+		"LOSS_SIGN_LOG_COPIED":  2,
+		"LOSS_SIGN_LOG_CHANGED": 3,
+	}
+)
+
+func (x LossSign) Enum() *LossSign {
+	p := new(LossSign)
+	*p = x
+	return p
+}
+
+func (x LossSign) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LossSign) Descriptor() protoreflect.EnumDescriptor {
+	return file_parakv_v1_monitoring_proto_enumTypes[0].Descriptor()
+}
+
+func (LossSign) Type() protoreflect.EnumType {
+	return &file_parakv_v1_monitoring_proto_enumTypes[0]
+}
+
+func (x LossSign) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LossSign.Descriptor instead.
+func (LossSign) EnumDescriptor() ([]byte, []int) {
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{0}
+}
+
 type TransactionState int32
 
 const (
@@ -67,11 +123,11 @@ func (x TransactionState) String() string {
 }
 
 func (TransactionState) Descriptor() protoreflect.EnumDescriptor {
-	return file_parakv_v1_monitoring_proto_enumTypes[0].Descriptor()
+	return file_parakv_v1_monitoring_proto_enumTypes[1].Descriptor()
 }
 
 func (TransactionState) Type() protoreflect.EnumType {
-	return &file_parakv_v1_monitoring_proto_enumTypes[0]
+	return &file_parakv_v1_monitoring_proto_enumTypes[1]
 }
 
 func (x TransactionState) Number() protoreflect.EnumNumber {
@@ -80,7 +136,7 @@ func (x TransactionState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransactionState.Descriptor instead.
 func (TransactionState) EnumDescriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{0}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{1}
 }
 
 type LockMode int32
@@ -123,11 +179,11 @@ func (x LockMode) String() string {
 }
 
 func (LockMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_parakv_v1_monitoring_proto_enumTypes[1].Descriptor()
+	return file_parakv_v1_monitoring_proto_enumTypes[2].Descriptor()
 }
 
 func (LockMode) Type() protoreflect.EnumType {
-	return &file_parakv_v1_monitoring_proto_enumTypes[1]
+	return &file_parakv_v1_monitoring_proto_enumTypes[2]
 }
 
 func (x LockMode) Number() protoreflect.EnumNumber {
@@ -136,7 +192,7 @@ func (x LockMode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LockMode.Descriptor instead.
 func (LockMode) EnumDescriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{1}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{2}
 }
 
 type SampleNodeRequest struct {
@@ -201,6 +257,13 @@ type SampleNodeResponse struct {
 	StalledGroupIds []uint32 `protobuf:"varint,13,rep,packed,name=stalled_group_ids,json=stalledGroupIds,proto3" json:"stalled_group_ids,omitempty"`
 	// Groups whose replica here has stopped, because the leader lacks a committed entry.
 	ContradictedGroupIds []uint32 `protobuf:"varint,14,rep,packed,name=contradicted_group_ids,json=contradictedGroupIds,proto3" json:"contradicted_group_ids,omitempty"`
+	// The nodes that waiting_replicas name.
+	AwaitedNodes []*AwaitedNode `protobuf:"bytes,15,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	// What the node found in its log at the starts that its waiting replicas followed.
+	LossSigns        []LossSign `protobuf:"varint,16,rep,packed,name=loss_signs,json=lossSigns,proto3,enum=parakv.v1.LossSign" json:"loss_signs,omitempty"`
+	AbandonedNodeIds []uint32   `protobuf:"varint,17,rep,packed,name=abandoned_node_ids,json=abandonedNodeIds,proto3" json:"abandoned_node_ids,omitempty"`
+	// A voter on the node is unconfirmed, or lacks entries or rows of its group.
+	IsCatchingUp bool `protobuf:"varint,18,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// These fields describe the window.
 	WindowEventCounts  map[string]uint64 `protobuf:"bytes,6,rep,name=window_event_counts,json=windowEventCounts,proto3" json:"window_event_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	CommitLatencies    []*LatencyBucket  `protobuf:"bytes,7,rep,name=commit_latencies,json=commitLatencies,proto3" json:"commit_latencies,omitempty"`
@@ -310,6 +373,34 @@ func (x *SampleNodeResponse) GetContradictedGroupIds() []uint32 {
 	return nil
 }
 
+func (x *SampleNodeResponse) GetAwaitedNodes() []*AwaitedNode {
+	if x != nil {
+		return x.AwaitedNodes
+	}
+	return nil
+}
+
+func (x *SampleNodeResponse) GetLossSigns() []LossSign {
+	if x != nil {
+		return x.LossSigns
+	}
+	return nil
+}
+
+func (x *SampleNodeResponse) GetAbandonedNodeIds() []uint32 {
+	if x != nil {
+		return x.AbandonedNodeIds
+	}
+	return nil
+}
+
+func (x *SampleNodeResponse) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
+}
+
 func (x *SampleNodeResponse) GetWindowEventCounts() map[string]uint64 {
 	if x != nil {
 		return x.WindowEventCounts
@@ -392,6 +483,75 @@ func (x *WaitingReplica) GetAwaitedNodeIds() []uint32 {
 	return nil
 }
 
+type AwaitedNode struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// It does not answer this node's heartbeats.
+	IsSuspected   bool `protobuf:"varint,4,opt,name=is_suspected,json=isSuspected,proto3" json:"is_suspected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedNode) Reset() {
+	*x = AwaitedNode{}
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedNode) ProtoMessage() {}
+
+func (x *AwaitedNode) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedNode.ProtoReflect.Descriptor instead.
+func (*AwaitedNode) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AwaitedNode) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *AwaitedNode) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *AwaitedNode) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *AwaitedNode) GetIsSuspected() bool {
+	if x != nil {
+		return x.IsSuspected
+	}
+	return false
+}
+
 // LatencyBucket counts the durations above lower_seconds and up to upper_seconds.
 // The bounds are equal in the last bucket, which has no upper limit.
 type LatencyBucket struct {
@@ -405,7 +565,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +577,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +590,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{3}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LatencyBucket) GetLowerSeconds() float64 {
@@ -468,7 +628,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +640,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +653,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{4}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -525,7 +685,7 @@ type ListGroupsRequest struct {
 
 func (x *ListGroupsRequest) Reset() {
 	*x = ListGroupsRequest{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +697,7 @@ func (x *ListGroupsRequest) String() string {
 func (*ListGroupsRequest) ProtoMessage() {}
 
 func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +710,7 @@ func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{5}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{6}
 }
 
 type GroupDescription struct {
@@ -564,7 +724,7 @@ type GroupDescription struct {
 
 func (x *GroupDescription) Reset() {
 	*x = GroupDescription{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +736,7 @@ func (x *GroupDescription) String() string {
 func (*GroupDescription) ProtoMessage() {}
 
 func (x *GroupDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +749,7 @@ func (x *GroupDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription.ProtoReflect.Descriptor instead.
 func (*GroupDescription) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{6}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupDescription) GetGroupId() uint32 {
@@ -622,7 +782,7 @@ type ListGroupsResponse struct {
 
 func (x *ListGroupsResponse) Reset() {
 	*x = ListGroupsResponse{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +794,7 @@ func (x *ListGroupsResponse) String() string {
 func (*ListGroupsResponse) ProtoMessage() {}
 
 func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +807,7 @@ func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ListGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{7}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListGroupsResponse) GetGroups() []*GroupDescription {
@@ -666,7 +826,7 @@ type InspectTransactionRequest struct {
 
 func (x *InspectTransactionRequest) Reset() {
 	*x = InspectTransactionRequest{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +838,7 @@ func (x *InspectTransactionRequest) String() string {
 func (*InspectTransactionRequest) ProtoMessage() {}
 
 func (x *InspectTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +851,7 @@ func (x *InspectTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectTransactionRequest.ProtoReflect.Descriptor instead.
 func (*InspectTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{8}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InspectTransactionRequest) GetTransactionId() []byte {
@@ -714,7 +874,7 @@ type InspectTransactionResponse struct {
 
 func (x *InspectTransactionResponse) Reset() {
 	*x = InspectTransactionResponse{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +886,7 @@ func (x *InspectTransactionResponse) String() string {
 func (*InspectTransactionResponse) ProtoMessage() {}
 
 func (x *InspectTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +899,7 @@ func (x *InspectTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectTransactionResponse.ProtoReflect.Descriptor instead.
 func (*InspectTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{9}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InspectTransactionResponse) GetState() TransactionState {
@@ -773,7 +933,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +945,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +958,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{10}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListLocksRequest) GetTransactionId() []byte {
@@ -818,7 +978,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +990,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1003,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{11}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -876,7 +1036,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1048,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1061,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{12}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockHolder) GetTransactionId() []byte {
@@ -959,7 +1119,7 @@ type LockWait struct {
 
 func (x *LockWait) Reset() {
 	*x = LockWait{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1131,7 @@ func (x *LockWait) String() string {
 func (*LockWait) ProtoMessage() {}
 
 func (x *LockWait) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1144,7 @@ func (x *LockWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
 func (*LockWait) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{13}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockWait) GetKey() []byte {
@@ -1026,7 +1186,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[14]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1198,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[14]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1211,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{14}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListLocksResponse) GetHolders() []*LockHolder {
@@ -1074,7 +1234,7 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\x1aparakv/v1/monitoring.proto\x12\tparakv.v1\x1a\x15parakv/v1/admin.proto\x1a\x19parakv/v1/placement.proto\"D\n" +
 	"\x11SampleNodeRequest\x12/\n" +
-	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\x81\a\n" +
+	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\xc6\b\n" +
 	"\x12SampleNodeResponse\x128\n" +
 	"\x06status\x18\x01 \x01(\v2 .parakv.v1.GetNodeStatusResponseR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12(\n" +
@@ -1086,7 +1246,12 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\x0fplacement_state\x18\v \x01(\x0e2\x14.parakv.v1.NodeStateR\x0eplacementState\x12D\n" +
 	"\x10waiting_replicas\x18\f \x03(\v2\x19.parakv.v1.WaitingReplicaR\x0fwaitingReplicas\x12*\n" +
 	"\x11stalled_group_ids\x18\r \x03(\rR\x0fstalledGroupIds\x124\n" +
-	"\x16contradicted_group_ids\x18\x0e \x03(\rR\x14contradictedGroupIds\x12d\n" +
+	"\x16contradicted_group_ids\x18\x0e \x03(\rR\x14contradictedGroupIds\x12;\n" +
+	"\rawaited_nodes\x18\x0f \x03(\v2\x16.parakv.v1.AwaitedNodeR\fawaitedNodes\x122\n" +
+	"\n" +
+	"loss_signs\x18\x10 \x03(\x0e2\x13.parakv.v1.LossSignR\tlossSigns\x12,\n" +
+	"\x12abandoned_node_ids\x18\x11 \x03(\rR\x10abandonedNodeIds\x12$\n" +
+	"\x0eis_catching_up\x18\x12 \x01(\bR\fisCatchingUp\x12d\n" +
 	"\x13window_event_counts\x18\x06 \x03(\v24.parakv.v1.SampleNodeResponse.WindowEventCountsEntryR\x11windowEventCounts\x12C\n" +
 	"\x10commit_latencies\x18\a \x03(\v2\x18.parakv.v1.LatencyBucketR\x0fcommitLatencies\x12I\n" +
 	"\x13consensus_latencies\x18\b \x03(\v2\x18.parakv.v1.LatencyBucketR\x12consensusLatencies\x12,\n" +
@@ -1096,7 +1261,12 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"U\n" +
 	"\x0eWaitingReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12(\n" +
-	"\x10awaited_node_ids\x18\x02 \x03(\rR\x0eawaitedNodeIds\"o\n" +
+	"\x10awaited_node_ids\x18\x02 \x03(\rR\x0eawaitedNodeIds\"w\n" +
+	"\vAwaitedNode\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12!\n" +
+	"\fis_suspected\x18\x04 \x01(\bR\visSuspected\"o\n" +
 	"\rLatencyBucket\x12#\n" +
 	"\rlower_seconds\x18\x01 \x01(\x01R\flowerSeconds\x12#\n" +
 	"\rupper_seconds\x18\x02 \x01(\x01R\fupperSeconds\x12\x14\n" +
@@ -1140,7 +1310,12 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\x10age_microseconds\x18\x04 \x01(\x04R\x0fageMicroseconds\"o\n" +
 	"\x11ListLocksResponse\x12/\n" +
 	"\aholders\x18\x01 \x03(\v2\x15.parakv.v1.LockHolderR\aholders\x12)\n" +
-	"\x05waits\x18\x02 \x03(\v2\x13.parakv.v1.LockWaitR\x05waits*\xd2\x01\n" +
+	"\x05waits\x18\x02 \x03(\v2\x13.parakv.v1.LockWaitR\x05waits*u\n" +
+	"\bLossSign\x12\x19\n" +
+	"\x15LOSS_SIGN_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15LOSS_SIGN_LOG_DAMAGED\x10\x01\x12\x18\n" +
+	"\x14LOSS_SIGN_LOG_COPIED\x10\x02\x12\x19\n" +
+	"\x15LOSS_SIGN_LOG_CHANGED\x10\x03*\xd2\x01\n" +
 	"\x10TransactionState\x12!\n" +
 	"\x1dTRANSACTION_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_PENDING\x10\x01\x12\x1d\n" +
@@ -1175,58 +1350,62 @@ func file_parakv_v1_monitoring_proto_rawDescGZIP() []byte {
 	return file_parakv_v1_monitoring_proto_rawDescData
 }
 
-var file_parakv_v1_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_parakv_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_parakv_v1_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_parakv_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_parakv_v1_monitoring_proto_goTypes = []any{
-	(TransactionState)(0),              // 0: parakv.v1.TransactionState
-	(LockMode)(0),                      // 1: parakv.v1.LockMode
-	(*SampleNodeRequest)(nil),          // 2: parakv.v1.SampleNodeRequest
-	(*SampleNodeResponse)(nil),         // 3: parakv.v1.SampleNodeResponse
-	(*WaitingReplica)(nil),             // 4: parakv.v1.WaitingReplica
-	(*LatencyBucket)(nil),              // 5: parakv.v1.LatencyBucket
-	(*HotKey)(nil),                     // 6: parakv.v1.HotKey
-	(*ListGroupsRequest)(nil),          // 7: parakv.v1.ListGroupsRequest
-	(*GroupDescription)(nil),           // 8: parakv.v1.GroupDescription
-	(*ListGroupsResponse)(nil),         // 9: parakv.v1.ListGroupsResponse
-	(*InspectTransactionRequest)(nil),  // 10: parakv.v1.InspectTransactionRequest
-	(*InspectTransactionResponse)(nil), // 11: parakv.v1.InspectTransactionResponse
-	(*ListLocksRequest)(nil),           // 12: parakv.v1.ListLocksRequest
-	(*Lock)(nil),                       // 13: parakv.v1.Lock
-	(*LockHolder)(nil),                 // 14: parakv.v1.LockHolder
-	(*LockWait)(nil),                   // 15: parakv.v1.LockWait
-	(*ListLocksResponse)(nil),          // 16: parakv.v1.ListLocksResponse
-	nil,                                // 17: parakv.v1.SampleNodeResponse.WindowEventCountsEntry
-	(*GetNodeStatusResponse)(nil),      // 18: parakv.v1.GetNodeStatusResponse
-	(NodeState)(0),                     // 19: parakv.v1.NodeState
+	(LossSign)(0),                      // 0: parakv.v1.LossSign
+	(TransactionState)(0),              // 1: parakv.v1.TransactionState
+	(LockMode)(0),                      // 2: parakv.v1.LockMode
+	(*SampleNodeRequest)(nil),          // 3: parakv.v1.SampleNodeRequest
+	(*SampleNodeResponse)(nil),         // 4: parakv.v1.SampleNodeResponse
+	(*WaitingReplica)(nil),             // 5: parakv.v1.WaitingReplica
+	(*AwaitedNode)(nil),                // 6: parakv.v1.AwaitedNode
+	(*LatencyBucket)(nil),              // 7: parakv.v1.LatencyBucket
+	(*HotKey)(nil),                     // 8: parakv.v1.HotKey
+	(*ListGroupsRequest)(nil),          // 9: parakv.v1.ListGroupsRequest
+	(*GroupDescription)(nil),           // 10: parakv.v1.GroupDescription
+	(*ListGroupsResponse)(nil),         // 11: parakv.v1.ListGroupsResponse
+	(*InspectTransactionRequest)(nil),  // 12: parakv.v1.InspectTransactionRequest
+	(*InspectTransactionResponse)(nil), // 13: parakv.v1.InspectTransactionResponse
+	(*ListLocksRequest)(nil),           // 14: parakv.v1.ListLocksRequest
+	(*Lock)(nil),                       // 15: parakv.v1.Lock
+	(*LockHolder)(nil),                 // 16: parakv.v1.LockHolder
+	(*LockWait)(nil),                   // 17: parakv.v1.LockWait
+	(*ListLocksResponse)(nil),          // 18: parakv.v1.ListLocksResponse
+	nil,                                // 19: parakv.v1.SampleNodeResponse.WindowEventCountsEntry
+	(*GetNodeStatusResponse)(nil),      // 20: parakv.v1.GetNodeStatusResponse
+	(NodeState)(0),                     // 21: parakv.v1.NodeState
 }
 var file_parakv_v1_monitoring_proto_depIdxs = []int32{
-	18, // 0: parakv.v1.SampleNodeResponse.status:type_name -> parakv.v1.GetNodeStatusResponse
-	14, // 1: parakv.v1.SampleNodeResponse.oldest_holders:type_name -> parakv.v1.LockHolder
-	19, // 2: parakv.v1.SampleNodeResponse.placement_state:type_name -> parakv.v1.NodeState
-	4,  // 3: parakv.v1.SampleNodeResponse.waiting_replicas:type_name -> parakv.v1.WaitingReplica
-	17, // 4: parakv.v1.SampleNodeResponse.window_event_counts:type_name -> parakv.v1.SampleNodeResponse.WindowEventCountsEntry
-	5,  // 5: parakv.v1.SampleNodeResponse.commit_latencies:type_name -> parakv.v1.LatencyBucket
-	5,  // 6: parakv.v1.SampleNodeResponse.consensus_latencies:type_name -> parakv.v1.LatencyBucket
-	6,  // 7: parakv.v1.SampleNodeResponse.hot_keys:type_name -> parakv.v1.HotKey
-	8,  // 8: parakv.v1.ListGroupsResponse.groups:type_name -> parakv.v1.GroupDescription
-	0,  // 9: parakv.v1.InspectTransactionResponse.state:type_name -> parakv.v1.TransactionState
-	1,  // 10: parakv.v1.Lock.mode:type_name -> parakv.v1.LockMode
-	13, // 11: parakv.v1.LockHolder.locks:type_name -> parakv.v1.Lock
-	14, // 12: parakv.v1.ListLocksResponse.holders:type_name -> parakv.v1.LockHolder
-	15, // 13: parakv.v1.ListLocksResponse.waits:type_name -> parakv.v1.LockWait
-	2,  // 14: parakv.v1.Monitoring.SampleNode:input_type -> parakv.v1.SampleNodeRequest
-	7,  // 15: parakv.v1.Monitoring.ListGroups:input_type -> parakv.v1.ListGroupsRequest
-	10, // 16: parakv.v1.Monitoring.InspectTransaction:input_type -> parakv.v1.InspectTransactionRequest
-	12, // 17: parakv.v1.Monitoring.ListLocks:input_type -> parakv.v1.ListLocksRequest
-	3,  // 18: parakv.v1.Monitoring.SampleNode:output_type -> parakv.v1.SampleNodeResponse
-	9,  // 19: parakv.v1.Monitoring.ListGroups:output_type -> parakv.v1.ListGroupsResponse
-	11, // 20: parakv.v1.Monitoring.InspectTransaction:output_type -> parakv.v1.InspectTransactionResponse
-	16, // 21: parakv.v1.Monitoring.ListLocks:output_type -> parakv.v1.ListLocksResponse
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 0: parakv.v1.SampleNodeResponse.status:type_name -> parakv.v1.GetNodeStatusResponse
+	16, // 1: parakv.v1.SampleNodeResponse.oldest_holders:type_name -> parakv.v1.LockHolder
+	21, // 2: parakv.v1.SampleNodeResponse.placement_state:type_name -> parakv.v1.NodeState
+	5,  // 3: parakv.v1.SampleNodeResponse.waiting_replicas:type_name -> parakv.v1.WaitingReplica
+	6,  // 4: parakv.v1.SampleNodeResponse.awaited_nodes:type_name -> parakv.v1.AwaitedNode
+	0,  // 5: parakv.v1.SampleNodeResponse.loss_signs:type_name -> parakv.v1.LossSign
+	19, // 6: parakv.v1.SampleNodeResponse.window_event_counts:type_name -> parakv.v1.SampleNodeResponse.WindowEventCountsEntry
+	7,  // 7: parakv.v1.SampleNodeResponse.commit_latencies:type_name -> parakv.v1.LatencyBucket
+	7,  // 8: parakv.v1.SampleNodeResponse.consensus_latencies:type_name -> parakv.v1.LatencyBucket
+	8,  // 9: parakv.v1.SampleNodeResponse.hot_keys:type_name -> parakv.v1.HotKey
+	10, // 10: parakv.v1.ListGroupsResponse.groups:type_name -> parakv.v1.GroupDescription
+	1,  // 11: parakv.v1.InspectTransactionResponse.state:type_name -> parakv.v1.TransactionState
+	2,  // 12: parakv.v1.Lock.mode:type_name -> parakv.v1.LockMode
+	15, // 13: parakv.v1.LockHolder.locks:type_name -> parakv.v1.Lock
+	16, // 14: parakv.v1.ListLocksResponse.holders:type_name -> parakv.v1.LockHolder
+	17, // 15: parakv.v1.ListLocksResponse.waits:type_name -> parakv.v1.LockWait
+	3,  // 16: parakv.v1.Monitoring.SampleNode:input_type -> parakv.v1.SampleNodeRequest
+	9,  // 17: parakv.v1.Monitoring.ListGroups:input_type -> parakv.v1.ListGroupsRequest
+	12, // 18: parakv.v1.Monitoring.InspectTransaction:input_type -> parakv.v1.InspectTransactionRequest
+	14, // 19: parakv.v1.Monitoring.ListLocks:input_type -> parakv.v1.ListLocksRequest
+	4,  // 20: parakv.v1.Monitoring.SampleNode:output_type -> parakv.v1.SampleNodeResponse
+	11, // 21: parakv.v1.Monitoring.ListGroups:output_type -> parakv.v1.ListGroupsResponse
+	13, // 22: parakv.v1.Monitoring.InspectTransaction:output_type -> parakv.v1.InspectTransactionResponse
+	18, // 23: parakv.v1.Monitoring.ListLocks:output_type -> parakv.v1.ListLocksResponse
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_monitoring_proto_init() }
@@ -1241,8 +1420,8 @@ func file_parakv_v1_monitoring_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_monitoring_proto_rawDesc), len(file_parakv_v1_monitoring_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   16,
+			NumEnums:      3,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,7 +25,9 @@ type Report struct {
 	Initialized bool   `json:"initialized"`
 	ClusterID   string `json:"cluster_id,omitempty"`
 	// Problems is empty if the cluster is healthy.
-	Problems           []string `json:"problems"`
+	Problems []string `json:"problems"`
+	// Actions are for an operator, if a problem will not end by itself.
+	Actions            []string `json:"actions,omitempty"`
 	NodeCount          int      `json:"node_count"`
 	ReachableNodeCount int      `json:"reachable_node_count"`
 	RangeCount         uint32   `json:"range_count"`
@@ -39,6 +41,10 @@ type Report struct {
 	DegradedGroups     []Group `json:"degraded_groups"`
 	// AwaitedNodeIDs is the union of the AwaitedNodeIDs of the unavailable groups.
 	AwaitedNodeIDs []uint32 `json:"awaited_node_ids,omitempty"`
+	// AwaitedNodes describes AwaitedNodeIDs.
+	AwaitedNodes []AwaitedNode `json:"awaited_nodes,omitempty"`
+	// UnavailableGroups is complete, unlike DegradedGroups.
+	UnavailableGroups []Group `json:"-"`
 	// Recoveries covers the time since each node started.
 	Recoveries Recoveries `json:"recoveries"`
 	// Activity is nil if the window is zero.
@@ -79,10 +85,35 @@ type Node struct {
 	IsDiskFull          bool   `json:"is_disk_full"`
 	HasLostRows         bool   `json:"has_lost_rows"`
 	RepairedTableCount  uint64 `json:"repaired_table_count"`
+	// IsCatchingUp is set while a voter on the node is unconfirmed, or lacks entries or rows.
+	IsCatchingUp bool `json:"is_catching_up"`
+	// LossSigns says why the node's unconfirmed replicas may have lost entries.
+	LossSigns   []string `json:"loss_signs,omitempty"`
+	IsAbandoned bool     `json:"is_abandoned"`
 }
 
-// DescribeState returns Transition, or else State.
-func (n Node) DescribeState() string { return cmp.Or(n.Transition, string(n.State)) }
+// AwaitedNode is a node for whose log a restarted replica waits.
+type AwaitedNode struct {
+	NodeID  uint32 `json:"node_id"`
+	Zone    string `json:"zone"`
+	Address string `json:"address"`
+	// IsUp is set if the node is running, and only the replica cannot reach it.
+	IsUp bool `json:"is_up"`
+	// IsDisplaced is set if another node has taken its address, so Report.Nodes lacks it.
+	IsDisplaced bool `json:"is_displaced"`
+}
+
+// DescribeState returns the most specific of the node's states.
+func (n Node) DescribeState() string {
+	switch {
+	case n.IsAbandoned:
+		return "abandoned"
+	case n.IsCatchingUp && n.Transition == "":
+		return "catching-up"
+	default:
+		return cmp.Or(n.Transition, string(n.State))
+	}
+}
 
 // DescribeFreeDisk returns the free space, whether it is too little for writes, and any corruption.
 func (n Node) DescribeFreeDisk() string {
@@ -124,8 +155,9 @@ type Group struct {
 	ReplicaNodeIDs []uint32   `json:"replica_node_ids"`
 	// DownNodeIDs are those of ReplicaNodeIDs that are not up.
 	DownNodeIDs []uint32 `json:"down_node_ids"`
-	// AwaitedNodeIDs are the nodes for whose logs a restarted replica waits.
-	AwaitedNodeIDs []uint32 `json:"awaited_node_ids,omitempty"`
+	// AwaitedNodeIDs are the unreachable nodes for whose logs the replicas on UnconfirmedNodeIDs wait.
+	AwaitedNodeIDs     []uint32 `json:"awaited_node_ids,omitempty"`
+	UnconfirmedNodeIDs []uint32 `json:"unconfirmed_node_ids,omitempty"`
 	// ContradictedNodeIDs have a replica with committed entries that the leader lacks.
 	ContradictedNodeIDs []uint32 `json:"contradicted_node_ids,omitempty"`
 }

@@ -13,18 +13,21 @@ import (
 // reportBuilder holds what a Report is derived from.
 type reportBuilder struct {
 	Report
-	// awaitedNodeIDs and contradictedNodeIDs are indexed by group ID.
-	awaitedNodeIDs, contradictedNodeIDs                map[uint32][]uint32
-	upNodeIDs, leasedGroupIDs, underReplicatedGroupIDs map[uint32]bool
-	isRestoring                                        bool
-	leavingNodeCount, fullNodeCount, corruptNodeCount  int
+	// awaitedNodeIDs, unconfirmedNodeIDs and contradictedNodeIDs are indexed by group ID.
+	awaitedNodeIDs, unconfirmedNodeIDs, contradictedNodeIDs map[uint32][]uint32
+	// awaitedNodes is indexed by node ID.
+	awaitedNodes                                                           map[uint32]*parakvv1.AwaitedNode
+	upNodeIDs, abandonedNodeIDs, leasedGroupIDs, underReplicatedGroupIDs   map[uint32]bool
+	isRestoring                                                            bool
+	leavingNodeCount, fullNodeCount, corruptNodeCount, catchingUpNodeCount int
 }
 
 // buildReport merges the samples. cluster is nil if no endpoint is in one.
 func buildReport(cluster *parakvv1.GetClusterResponse, samples []nodeSample, window time.Duration) *reportBuilder {
 	b := &reportBuilder{
 		Report:         Report{Initialized: cluster != nil, GroupCount: cluster.GetGroupCount(), Problems: []string{}, DegradedGroups: []Group{}, OldestLocks: []LockHolder{}},
-		awaitedNodeIDs: map[uint32][]uint32{}, contradictedNodeIDs: map[uint32][]uint32{},
+		awaitedNodeIDs: map[uint32][]uint32{}, unconfirmedNodeIDs: map[uint32][]uint32{}, contradictedNodeIDs: map[uint32][]uint32{},
+		awaitedNodes: map[uint32]*parakvv1.AwaitedNode{}, abandonedNodeIDs: map[uint32]bool{},
 		upNodeIDs: map[uint32]bool{}, leasedGroupIDs: map[uint32]bool{}, underReplicatedGroupIDs: map[uint32]bool{},
 	}
 	if b.Initialized {
@@ -35,6 +38,12 @@ func buildReport(cluster *parakvv1.GetClusterResponse, samples []nodeSample, win
 		if b.addNode(sample, cluster.GetClusterId()) == NodeStateUp {
 			responses = append(responses, sample.response)
 		}
+	}
+	for _, response := range responses {
+		b.addWaits(response)
+	}
+	for index := range b.Nodes {
+		b.Nodes[index].IsAbandoned = b.abandonedNodeIDs[b.Nodes[index].NodeID]
 	}
 	slices.SortStableFunc(b.Nodes, func(left, right Node) int { return cmp.Compare(left.Zone, right.Zone) })
 	sortByAge(b.OldestLocks)
@@ -71,6 +80,12 @@ func (b *reportBuilder) addNode(sample nodeSample, clusterID uint64) NodeState {
 		if node.RepairedTableCount, node.HasLostRows = status.EventCounts[metrics.TableRepaired.String()], status.HasLostRows; node.HasLostRows {
 			b.corruptNodeCount++
 		}
+		if node.IsCatchingUp = sample.response.IsCatchingUp; node.IsCatchingUp {
+			b.catchingUpNodeCount++
+		}
+		for _, sign := range sample.response.LossSigns {
+			node.LossSigns = append(node.LossSigns, formatEnum(sign, "LOSS_SIGN_"))
+		}
 		node.addStatus(status)
 		b.addSample(sample.response)
 		b.ReachableNodeCount++
@@ -99,11 +114,11 @@ func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
 	for _, groupID := range response.StalledGroupIds {
 		delete(b.leasedGroupIDs, groupID)
 	}
-	for _, waiting := range response.WaitingReplicas {
-		b.awaitedNodeIDs[waiting.GroupId] = mergeNodeIDs(b.awaitedNodeIDs[waiting.GroupId], waiting.AwaitedNodeIds...)
+	for _, nodeID := range response.AbandonedNodeIds {
+		b.abandonedNodeIDs[nodeID] = true
 	}
 	for _, groupID := range response.ContradictedGroupIds {
-		b.contradictedNodeIDs[groupID] = mergeNodeIDs(b.contradictedNodeIDs[groupID], status.NodeId)
+		b.contradictedNodeIDs[groupID] = MergeNodeIDs(b.contradictedNodeIDs[groupID], status.NodeId)
 	}
 	for _, groupID := range response.UnderReplicatedGroupIds {
 		b.underReplicatedGroupIDs[groupID] = true
@@ -112,7 +127,31 @@ func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
 	b.OldestLocks = appendHolders(b.OldestLocks, status.NodeId, response.OldestHolders)
 }
 
-func mergeNodeIDs(nodeIDs []uint32, added ...uint32) []uint32 {
+// addWaits needs all of upNodeIDs. It leaves out a voter that the replica reaches,
+// because the replica then only needs that voter's entries.
+func (b *reportBuilder) addWaits(response *parakvv1.SampleNodeResponse) {
+	isSuspected := map[uint32]bool{}
+	for _, awaited := range response.AwaitedNodes {
+		b.awaitedNodes[awaited.NodeId], isSuspected[awaited.NodeId] = awaited, awaited.IsSuspected
+	}
+	for _, waiting := range response.WaitingReplicas {
+		missingIDs := slices.DeleteFunc(slices.Clone(waiting.AwaitedNodeIds), func(nodeID uint32) bool { return b.upNodeIDs[nodeID] && !isSuspected[nodeID] })
+		b.awaitedNodeIDs[waiting.GroupId] = MergeNodeIDs(b.awaitedNodeIDs[waiting.GroupId], missingIDs...)
+		b.unconfirmedNodeIDs[waiting.GroupId] = MergeNodeIDs(b.unconfirmedNodeIDs[waiting.GroupId], response.Status.NodeId)
+	}
+}
+
+func (b *reportBuilder) describeAwaitedNodes() {
+	for _, nodeID := range b.AwaitedNodeIDs {
+		b.AwaitedNodes = append(b.AwaitedNodes, AwaitedNode{
+			NodeID: nodeID, Zone: b.awaitedNodes[nodeID].GetZone(), Address: b.awaitedNodes[nodeID].GetAddress(), IsUp: b.upNodeIDs[nodeID],
+			IsDisplaced: !slices.ContainsFunc(b.Nodes, func(node Node) bool { return node.NodeID == nodeID }),
+		})
+	}
+}
+
+// MergeNodeIDs returns the sorted union in a new slice.
+func MergeNodeIDs(nodeIDs []uint32, added ...uint32) []uint32 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodeIDs, added))))
 }
 
@@ -133,13 +172,14 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 		group := Group{GroupID: description.GroupId, RangeCount: description.RangeCount, ReplicaNodeIDs: slices.Sorted(slices.Values(description.ReplicaNodeIds))}
 		group.DownNodeIDs = slices.DeleteFunc(slices.Clone(group.ReplicaNodeIDs), func(nodeID uint32) bool { return b.upNodeIDs[nodeID] })
 		group.AwaitedNodeIDs, group.ContradictedNodeIDs = b.awaitedNodeIDs[group.GroupID], b.contradictedNodeIDs[group.GroupID]
-		contradictedNodeIDs = mergeNodeIDs(contradictedNodeIDs, group.ContradictedNodeIDs...)
+		group.UnconfirmedNodeIDs = b.unconfirmedNodeIDs[group.GroupID]
+		contradictedNodeIDs = MergeNodeIDs(contradictedNodeIDs, group.ContradictedNodeIDs...)
 		b.RangeCount += group.RangeCount
 		switch {
 		case !b.leasedGroupIDs[group.GroupID]:
 			group.State = GroupStateUnavailable
 			b.UnleasedRangeCount += group.RangeCount
-			b.AwaitedNodeIDs = mergeNodeIDs(b.AwaitedNodeIDs, group.AwaitedNodeIDs...)
+			b.AwaitedNodeIDs = MergeNodeIDs(b.AwaitedNodeIDs, group.AwaitedNodeIDs...)
 			unavailable = append(unavailable, group)
 		case b.underReplicatedGroupIDs[group.GroupID]:
 			group.State = GroupStateUnderReplicated
@@ -147,6 +187,9 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 			underReplicated = append(underReplicated, group)
 		}
 	}
+	b.UnavailableGroups = unavailable
+	b.describeAwaitedNodes()
+	b.addActions(contradictedNodeIDs)
 	degraded := slices.Concat(unavailable, underReplicated)
 	b.DegradedGroupCount, b.DegradedGroups = len(degraded), append(b.DegradedGroups, keepFirst(degraded)...)
 
@@ -169,6 +212,7 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	addProblem(b.fullNodeCount, b.NodeCount, "nodes refusing writes on a full disk")
 	addProblem(int(b.UnderReplicatedRangeCount), int(b.RangeCount), "ranges under-replicated")
 	addProblem(b.NodeCount-len(b.upNodeIDs), b.NodeCount, "nodes down")
+	addProblem(b.catchingUpNodeCount, b.NodeCount, "nodes catching up")
 	addProblem(b.leavingNodeCount, b.NodeCount, "nodes draining or decommissioning")
 	if index := slices.IndexFunc(degraded, func(group Group) bool { return group.GroupID == 0 }); index >= 0 {
 		b.Problems = append(b.Problems, "system group "+string(degraded[index].State))

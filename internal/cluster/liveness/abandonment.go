@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
 )
 
 // An abandoned node may hold commits that its groups have continued without, and proof
@@ -17,9 +18,6 @@ import (
 //  3. A replica stops waiting for the abandoned node only once its own node has the
 //     abandonment on disk, so no restart lets the two meet.
 
-// AbandonmentPreparationDuration is how long PrepareAbandonment fences a node.
-const AbandonmentPreparationDuration = 5 * time.Second
-
 // abandonment is what this node knows of a peer's abandonment.
 type abandonment struct {
 	// isFenced is set while the peer is abandoned, or until preparedUntil.
@@ -28,7 +26,7 @@ type abandonment struct {
 	preparedUntil        time.Duration // control loop only
 }
 
-// PrepareAbandonment fences node for AbandonmentPreparationDuration, unless it is in
+// PrepareAbandonment fences node for limits.AbandonmentPreparationDuration, unless it is in
 // contact. Once all running nodes have done so, it cannot return to some of them
 // while the others abandon it.
 func (t *Tracker) PrepareAbandonment(node kv.NodeID, now time.Duration) error {
@@ -36,7 +34,7 @@ func (t *Tracker) PrepareAbandonment(node kv.NodeID, now time.Duration) error {
 	if contactAt := max(p.heartbeatAt, p.repliedAt); contactAt != 0 && now-contactAt < suspicionTimeout {
 		return fmt.Errorf("node_id=%d is running and sends heartbeats to node_id=%d", node, t.config.NodeID)
 	}
-	p.preparedUntil = now + AbandonmentPreparationDuration
+	p.preparedUntil = now + limits.AbandonmentPreparationDuration
 	p.isFenced.Store(true)
 	return nil
 }

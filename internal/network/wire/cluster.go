@@ -33,11 +33,16 @@ type Redirect struct {
 	// Leader is zero if the replica knows no live leader. It is the sender only
 	// if the sender holds the lease.
 	Leader kv.NodeID
+	// AwaitedNode, if not zero, is an unreachable node for which the restarted replica waits.
+	AwaitedNode kv.NodeID
 }
 
 func (*Redirect) GetKind() Kind { return KindRedirect }
 
-func (m *Redirect) Code(c *codec.Codec) { codec.Uint(c, &m.Leader) }
+func (m *Redirect) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Leader)
+	codec.Uint(c, &m.AwaitedNode)
+}
 
 // Waiting tells a caller that its request waits for a lock. The response follows.
 type Waiting struct{}

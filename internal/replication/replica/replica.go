@@ -163,7 +163,7 @@ func (r *Replica) handleRequest(envelope *wire.Envelope) {
 		r.context.Send(leader, *envelope)
 		return
 	}
-	r.context.RespondToAll(envelope, &wire.Redirect{Leader: leader})
+	r.context.RespondToAll(envelope, &wire.Redirect{Leader: leader, AwaitedNode: r.getAwaitedNode()})
 }
 
 // accepts reports whether a replication message may be processed. A node takes

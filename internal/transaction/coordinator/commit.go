@@ -117,7 +117,7 @@ func (t *transaction) checkAvailability(keyIndexes []int, retry func()) bool {
 			return true
 		}
 		if t.router.IsUnavailable(group) {
-			t.abort(newUnavailableError(group))
+			t.abort(newUnavailableError(t.router, group))
 			return false
 		}
 		if retry != nil {
@@ -152,7 +152,7 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	result, hasResponse := response.(*wire.PrepareResult)
 	switch {
 	case !hasResponse:
-		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v writes to a group without a reachable majority", t.meta.ID))
+		t.abort(t.newUnansweredPrepareError())
 	case result.Status == wire.PrepareLanded:
 		t.unlandedCount--
 		t.maxLockTimestamp = max(t.maxLockTimestamp, result.LockTimestamp)

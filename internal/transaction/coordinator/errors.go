@@ -3,6 +3,7 @@ package coordinator
 import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
 const (
@@ -12,8 +13,20 @@ const (
 	reasonAmbiguous   = parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS
 )
 
-func newUnavailableError(group kv.GroupID) *parakvv1.Error {
+func newUnavailableError(routes *router.Router, group kv.GroupID) *parakvv1.Error {
+	if awaited := routes.GetAwaitedNode(group); awaited != 0 {
+		return parakvv1.NewError(reasonUnavailable, "group %d has no majority, because a restarted replica waits for the unreachable node %d; see `parakv status`", group, awaited)
+	}
 	return parakvv1.NewError(reasonUnavailable, "group %d did not answer in time: it has no reachable majority, or a key stayed locked", group)
+}
+
+func (t *transaction) newUnansweredPrepareError() *parakvv1.Error {
+	for _, group := range t.lockedGroups {
+		if t.router.GetAwaitedNode(group) != 0 {
+			return newUnavailableError(t.router, group)
+		}
+	}
+	return parakvv1.NewError(reasonUnavailable, "transaction %v writes to a group without a reachable majority", t.meta.ID)
 }
 
 func newConflictError(key []byte, cause string) *parakvv1.Error {

@@ -56,7 +56,7 @@ func startCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message
 		} else if _, isMoved := response.(*router.Moved); isMoved {
 			r.restartRead()
 		} else {
-			r.fail(newUnavailableError(group))
+			r.fail(newUnavailableError(r.router, group))
 		}
 	}}
 	r.calls.Start(r.router, call)

@@ -15,6 +15,9 @@ const (
 	probeAgeDivisor  = 12
 	// unavailableAfter is longer than a failover. After it, calls fail at once.
 	unavailableAfter = 1500 * time.Millisecond
+	// awaitingUnavailableAfter replaces it once a replica waits for an unreachable node,
+	// because no election is then in progress.
+	awaitingUnavailableAfter = 250 * time.Millisecond
 	// outageLinger is how long a group is probed after the last call for it.
 	outageLinger = 5 * time.Second
 )
@@ -27,6 +30,8 @@ type outage struct {
 	nextProbeAt time.Duration
 	// parked may include calls that have finished since.
 	parked []wire.CallID
+	// awaitedNode, if not zero, is the node for which the replica on waitingNode waits.
+	waitingNode, awaitedNode kv.NodeID
 }
 
 // getProbeID returns a call ID that no call has, because serial is never zero.
@@ -40,7 +45,22 @@ func (r *Router) IsUnavailable(group kv.GroupID) bool {
 		return false
 	}
 	o.neededAt = r.context.Now
-	return r.context.Now-o.startedAt >= unavailableAfter
+	age := r.context.Now - o.startedAt
+	return age >= unavailableAfter || (o.awaitedNode != 0 && age >= awaitingUnavailableAfter)
+}
+
+// GetAwaitedNode returns the node for which a restarted replica of an unavailable group waits, or zero.
+func (r *Router) GetAwaitedNode(group kv.GroupID) kv.NodeID {
+	if o := r.outages[group]; o != nil {
+		return o.awaitedNode
+	}
+	return 0
+}
+
+func (r *Router) recordAwaitedNode(group kv.GroupID, from, awaited kv.NodeID) {
+	if o := r.outages[group]; o != nil && (awaited != 0 || from == o.waitingNode) {
+		o.waitingNode, o.awaitedNode = from, awaited
+	}
 }
 
 func (r *Router) park(call *Call) {

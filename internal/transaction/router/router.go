@@ -234,6 +234,7 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 	redirect, isRedirect := envelope.Body.(*wire.Redirect)
 	if envelope.CallID == r.getProbeID() {
 		if isRedirect {
+			r.recordAwaitedNode(envelope.Group, envelope.From, redirect.AwaitedNode)
 			r.handleProbeResponse(envelope.Group, envelope.From, redirect.Leader)
 		}
 		return

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
-	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -105,7 +105,7 @@ func TestAbandonedNodeIsRejectedWheneverItReturns(t *testing.T) {
 			offers := g.holdMessages(messages{class: snapshotOffers, key: key})
 			g.abandonNode(g.lagging, g.absent)
 			offers.awaitMessage()
-			g.runFor(2 * liveness.AbandonmentPreparationDuration)
+			g.runFor(2 * limits.AbandonmentPreparationDuration)
 			for _, host := range g.cluster.Hosts {
 				if host != g.absent {
 					crashHosts(host)
@@ -147,8 +147,11 @@ func TestNodeThatReturnsBetweenThePhasesOfItsAbandonmentIsRejected(t *testing.T)
 	for name, startAbsence := range absences {
 		t.Run(name, func(t *testing.T) {
 			g := startWaitingGroup(t, alice, startAbsence)
-			g.requireSuccess(g.prepareAbandonment(g.faulty, g.absent))
-			g.requireSuccess(g.prepareAbandonment(g.lagging, g.absent))
+			for _, host := range g.cluster.Hosts {
+				if host != g.absent {
+					g.requireSuccess(g.prepareAbandonment(host, g.absent))
+				}
+			}
 			g.endAbsence()
 			g.endAbsence = func() {}
 			g.runFor(time.Second)
@@ -162,7 +165,7 @@ func TestUnfinishedAbandonmentExpiresAndLosesNoCommit(t *testing.T) {
 	g := startWaitingGroup(t, alice, absences["crashed"])
 	g.requireSuccess(g.prepareAbandonment(g.lagging, g.absent))
 	g.endAbsence()
-	g.runFor(liveness.AbandonmentPreparationDuration + time.Second)
+	g.runFor(limits.AbandonmentPreparationDuration + time.Second)
 	if g.prepareAbandonment(g.lagging, g.absent) == nil {
 		t.Fatal("the preparation accepted a node that sends heartbeats")
 	}
@@ -185,7 +188,7 @@ func TestNodeThatMissedAnAbandonmentLearnsOfIt(t *testing.T) {
 	g := startWaitingGroup(t, bob, absences["crashed"])
 	crashHosts(g.observer)
 	g.abandonNode(g.lagging, g.absent)
-	g.runFor(2 * liveness.AbandonmentPreparationDuration)
+	g.runFor(2 * limits.AbandonmentPreparationDuration)
 	g.restartHosts(g.observer)
 	g.recordMessages(messages{class: heartbeats, from: g.observer}).awaitMatch("a heartbeat lists the abandoned node", func(body wire.Message) bool {
 		abandoned := body.(*wire.Heartbeat).AbandonedNodes

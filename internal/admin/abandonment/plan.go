@@ -1,0 +1,115 @@
+package abandonment
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
+)
+
+// Plan is the effect of an abandonment, and the JSON output of `parakv node abandon`.
+type Plan struct {
+	// NodeIDs are the nodes to abandon.
+	NodeIDs []uint32 `json:"node_ids"`
+	// ResumedGroupCount groups, with ResumedRangeCount ranges, wait for no other node.
+	ResumedGroupCount int    `json:"resumed_group_count"`
+	ResumedRangeCount uint32 `json:"resumed_range_count"`
+	// Survivors have the other replicas of the groups that wait for NodeIDs.
+	Survivors    []Survivor `json:"survivors"`
+	HasLossSigns bool       `json:"has_loss_signs"`
+	// DependentGroupCount groups have a replica on one of NodeIDs and another on one of
+	// RequiredNodeIDs, which are down. They could regain a majority only through those.
+	DependentGroupCount int      `json:"dependent_group_count"`
+	RequiredNodeIDs     []uint32 `json:"required_node_ids"`
+	// OtherDownNodeIDs are down and stay members.
+	OtherDownNodeIDs []uint32 `json:"other_down_node_ids"`
+
+	upAddresses []string
+}
+
+// Survivor is a running node on whose disk the waiting groups would rely.
+type Survivor struct {
+	NodeID uint32 `json:"node_id"`
+	Zone   string `json:"zone"`
+	// IsUnconfirmed is set if one of those replicas cannot tell whether it has lost entries.
+	IsUnconfirmed bool `json:"is_unconfirmed"`
+	// LossSigns is empty if the node found nothing wrong with its log.
+	LossSigns []string `json:"loss_signs"`
+}
+
+// SelectNode returns the ID of the node that name identifies, which must be down and awaited
+// by a group. Only its ID identifies a node whose address another has taken.
+func SelectNode(report *clusterstatus.Report, name string) (uint32, error) {
+	for _, awaited := range report.AwaitedNodes {
+		if !awaited.IsUp && (name == strconv.Itoa(int(awaited.NodeID)) || (name == awaited.Address && !awaited.IsDisplaced)) {
+			return awaited.NodeID, nil
+		}
+	}
+	return 0, fmt.Errorf("NODE=%.80q is not the ID or address of a node that is down and that a group waits for; see 'parakv status'", name)
+}
+
+// SelectZone returns the nodes of zone that are down, of which a group must wait for one.
+// It includes the others, because any of them may have proof that a survivor was rolled back.
+func SelectZone(report *clusterstatus.Report, zone string) (nodeIDs []uint32, err error) {
+	for _, awaited := range report.AwaitedNodes {
+		if !awaited.IsUp && awaited.Zone == zone {
+			nodeIDs = append(nodeIDs, awaited.NodeID)
+		}
+	}
+	if len(nodeIDs) == 0 {
+		return nil, fmt.Errorf("--zone=%.80q has no node that is down and that a group waits for; see 'parakv status'", zone)
+	}
+	for _, node := range report.Nodes {
+		if node.Zone == zone && isDownMember(node) {
+			nodeIDs = clusterstatus.MergeNodeIDs(nodeIDs, node.NodeID)
+		}
+	}
+	return nodeIDs, nil
+}
+
+func isDownMember(node clusterstatus.Node) bool {
+	return node.State != clusterstatus.NodeStateUp && !node.IsAbandoned
+}
+
+// MakePlan assesses the abandonment of nodeIDs.
+func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
+	p := &Plan{NodeIDs: nodeIDs, Survivors: []Survivor{}, RequiredNodeIDs: []uint32{}, OtherDownNodeIDs: []uint32{}}
+	isSelected := func(nodeID uint32) bool { return slices.Contains(nodeIDs, nodeID) }
+	var survivorIDs, unconfirmedIDs []uint32
+	for _, group := range report.UnavailableGroups {
+		missingIDs := clusterstatus.MergeNodeIDs(group.DownNodeIDs, group.AwaitedNodeIDs...)
+		if !slices.ContainsFunc(missingIDs, isSelected) {
+			continue
+		}
+		if requiredIDs := slices.DeleteFunc(missingIDs, isSelected); len(requiredIDs) > 0 {
+			p.DependentGroupCount++
+			p.RequiredNodeIDs = clusterstatus.MergeNodeIDs(p.RequiredNodeIDs, requiredIDs...)
+		} else if len(group.AwaitedNodeIDs) > 0 {
+			p.ResumedGroupCount, p.ResumedRangeCount = p.ResumedGroupCount+1, p.ResumedRangeCount+group.RangeCount
+		}
+		survivorIDs = clusterstatus.MergeNodeIDs(survivorIDs, slices.Concat(group.ReplicaNodeIDs, group.UnconfirmedNodeIDs)...)
+		unconfirmedIDs = clusterstatus.MergeNodeIDs(unconfirmedIDs, group.UnconfirmedNodeIDs...)
+	}
+	for _, node := range report.Nodes {
+		switch {
+		case node.State == clusterstatus.NodeStateUp:
+			p.upAddresses = append(p.upAddresses, node.Address)
+			if slices.Contains(survivorIDs, node.NodeID) {
+				p.addSurvivor(node, slices.Contains(unconfirmedIDs, node.NodeID))
+			}
+		case isDownMember(node) && !isSelected(node.NodeID):
+			p.OtherDownNodeIDs = clusterstatus.MergeNodeIDs(p.OtherDownNodeIDs, node.NodeID)
+		}
+	}
+	return p
+}
+
+// addSurvivor ignores the signs of a node whose replicas in these groups were confirmed since.
+func (p *Plan) addSurvivor(node clusterstatus.Node, isUnconfirmed bool) {
+	survivor := Survivor{NodeID: node.NodeID, Zone: node.Zone, IsUnconfirmed: isUnconfirmed, LossSigns: []string{}}
+	if isUnconfirmed {
+		survivor.LossSigns = append(survivor.LossSigns, node.LossSigns...)
+	}
+	p.Survivors, p.HasLossSigns = append(p.Survivors, survivor), p.HasLossSigns || len(survivor.LossSigns) > 0
+}

@@ -1,0 +1,63 @@
+package abandonment
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
+)
+
+// makeReport has nodes 1, 4 and 7 of zone a down, and node 5 of zone b. Group 1 waits
+// for node 1, group 2 has two replicas down, and group 3 waits for the displaced node 9.
+func makeReport() *clusterstatus.Report {
+	report := &clusterstatus.Report{
+		AwaitedNodes: []clusterstatus.AwaitedNode{
+			{NodeID: 1, Zone: "a", Address: "host:1"}, {NodeID: 3, Zone: "c", Address: "host:3", IsUp: true},
+			{NodeID: 9, Zone: "a", Address: "host:7", IsDisplaced: true},
+		},
+		UnavailableGroups: []clusterstatus.Group{
+			{GroupID: 1, RangeCount: 10, ReplicaNodeIDs: []uint32{1, 2, 3}, DownNodeIDs: []uint32{1}, AwaitedNodeIDs: []uint32{1}, UnconfirmedNodeIDs: []uint32{2}},
+			{GroupID: 2, RangeCount: 20, ReplicaNodeIDs: []uint32{4, 5, 6}, DownNodeIDs: []uint32{4, 5}},
+			{GroupID: 3, RangeCount: 40, ReplicaNodeIDs: []uint32{2, 6, 7}, DownNodeIDs: []uint32{7}, AwaitedNodeIDs: []uint32{9}, UnconfirmedNodeIDs: []uint32{6}},
+		},
+	}
+	for nodeID := uint32(1); nodeID <= 7; nodeID++ {
+		node := clusterstatus.Node{NodeID: nodeID, Zone: string(rune('a' + (nodeID-1)%3)), State: clusterstatus.NodeStateUp}
+		switch nodeID {
+		case 1, 4, 5, 7:
+			node.State = clusterstatus.NodeStateUnreachable
+		case 3, 6:
+			node.LossSigns = []string{"log_copied"}
+		}
+		report.Nodes = append(report.Nodes, node)
+	}
+	return report
+}
+
+func TestOnlyAnAwaitedNodeThatIsDownIsSelected(t *testing.T) {
+	for name, expected := range map[string]uint32{"1": 1, "host:1": 1, "9": 9, "host:7": 0, "3": 0, "4": 0, "": 0} {
+		if actual, err := SelectNode(makeReport(), name); actual != expected || (err == nil) != (expected != 0) {
+			t.Errorf("name=%q selects node_id=%d with error=%v, expected %d", name, actual, err, expected)
+		}
+	}
+	for zone, expected := range map[string]string{"a": "[1 4 7 9]", "b": "[]", "c": "[]", "d": "[]"} {
+		if actual, err := SelectZone(makeReport(), zone); fmt.Sprint(actual) != expected || (err == nil) != (len(actual) > 0) {
+			t.Errorf("zone=%q selects node_ids=%v with error=%v, expected %s", zone, actual, err, expected)
+		}
+	}
+}
+
+func TestPlanNamesTheRisksOfItsGroups(t *testing.T) {
+	for expected, nodeIDs := range map[string][]uint32{
+		// The signs of node 3 do not concern group 1, whose replica there is confirmed.
+		"resumed=1/10 survivors=[{2 b true []} {3 c false []}] has_loss_signs=false dependent=0/[] other_down=[4 5 7]":                     {1},
+		"resumed=2/50 survivors=[{2 b true []} {3 c false []} {6 c true [log_copied]}] has_loss_signs=true dependent=1/[5] other_down=[5]": {1, 4, 7, 9},
+	} {
+		p := MakePlan(makeReport(), nodeIDs)
+		actual := fmt.Sprintf("resumed=%d/%d survivors=%v has_loss_signs=%t dependent=%d/%v other_down=%v",
+			p.ResumedGroupCount, p.ResumedRangeCount, p.Survivors, p.HasLossSigns, p.DependentGroupCount, p.RequiredNodeIDs, p.OtherDownNodeIDs)
+		if actual != expected {
+			t.Errorf("node_ids=%v have plan=%q, expected %q", nodeIDs, actual, expected)
+		}
+	}
+}

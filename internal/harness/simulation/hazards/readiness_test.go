@@ -1,0 +1,76 @@
+package hazards
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/node"
+)
+
+// describeObstacle returns why the host's node is not ready, or an empty string.
+func (s *script) describeObstacle(host *simulation.Host) (obstacle string) {
+	s.Helper()
+	s.waitUntil(host.String()+" runs", func() bool { return host.GetNode() != nil })
+	s.requireSuccess(s.awaitCallback(func(done func(error)) {
+		host.GetNode().CollectReadiness(func(readiness node.Readiness) { obstacle = readiness.DescribeObstacle(); done(nil) })
+	}))
+	return obstacle
+}
+
+func (s *script) requireObstacle(host *simulation.Host, expected string) {
+	s.Helper()
+	if obstacle := s.describeObstacle(host); !strings.Contains(obstacle, expected) {
+		s.Fatalf("%v has obstacle=%q, expected %q", host, obstacle, expected)
+	}
+}
+
+func TestWaitingGroupNamesTheAwaitedNodeToOperatorsAndClients(t *testing.T) {
+	g := startWaitingGroup(t, bob, absences["crashed"])
+	g.requireObstacle(g.faulty, fmt.Sprintf("wait for the unreachable node_ids=[%d]", g.absent.GetID()))
+	startedAt := g.cluster.Now()
+	failure := g.submitBatch(g.rival, makeAdd(alice, 1), makeAdd(bob, 1)).awaitResponse().GetError()
+	if expected := fmt.Sprintf("waits for the unreachable node %d", g.absent.GetID()); failure.GetReason() != reasonUnavailable || !strings.Contains(failure.GetMessage(), expected) {
+		t.Fatalf("error=%v, expected an unavailable group that %s", failure, expected)
+	}
+	requireBelow(g.script, "response_delay", g.cluster.Now()-startedAt, time.Second)
+	g.endAbsence()
+}
+
+// A peer is stopped as soon as the node reports readiness.
+func TestNodeIsReadyOnlyOnceAPeerMayBeStopped(t *testing.T) {
+	for name, stop := range map[string]func(*simulation.Host){
+		"process crash": func(host *simulation.Host) { host.Crash(simulation.CrashProcess) },
+		"power loss":    crashHost,
+		"empty disk":    (*simulation.Host).Wipe,
+	} {
+		for _, config := range []simulation.Config{{}, smallLogs} {
+			t.Run(fmt.Sprintf("%s/retained_log_bytes=%d", name, config.RetainedLogBytes), func(t *testing.T) {
+				s := startScriptWith(t, config)
+				leader, restarted, _ := s.getInitialMembers(bob)
+				stop(restarted)
+				s.fillGroup()
+				s.commitBatch(makeAdd(bob, 1))
+				leaderEnd := s.inspectReplica(bob, leader).LastIndex
+				held := []*capture{s.holdMessages(messages{class: appends, to: restarted}), s.holdMessages(messages{class: snapshotChunks, to: restarted})}
+				s.restartHosts(restarted)
+				for range 20 {
+					if s.runFor(100 * time.Millisecond); s.describeObstacle(restarted) == "" {
+						t.Fatal("the node is ready without the entries of its groups")
+					}
+				}
+				for _, c := range held {
+					c.releaseMessages()
+				}
+				s.waitUntil("the node is ready", func() bool { return s.describeObstacle(restarted) == "" })
+				if replica := s.inspectReplica(bob, restarted); replica.ID != 0 {
+					requireBelow(s, "leader_last_index", leaderEnd, replica.LastIndex+1)
+				}
+				crashHosts(leader)
+				s.commitBatch(makeAdd(bob, 1))
+			})
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/replication/replica"
+)
+
+// Readiness says whether the node could stand in for a peer that stops. It may
+// accept requests long before.
+type Readiness struct {
+	replica.Readiness
+	// IsConnected is set if the node accepts requests and reaches another zone.
+	IsConnected bool
+}
+
+// CollectReadiness calls done on a loop.
+func (n *Node) CollectReadiness(done func(Readiness)) {
+	var readiness Readiness
+	visitShards(n.shards, func(s *shard) {
+		s.host.AddToReadiness(&readiness.Readiness)
+		readiness.LaggingCount += s.countMissingReplacements()
+	}, func() {
+		readiness.IsConnected = n.IsReady() && !n.IsIsolated()
+		done(readiness)
+	})
+}
+
+// countMissingReplacements counts the shard's groups that may still need a voter on this
+// node, because it has an empty disk and has displaced the node that had its address.
+func (s *shard) countMissingReplacements() (groupCount int) {
+	d := s.context.Directory
+	index := slices.IndexFunc(d.Nodes[:s.node.id-1], func(earlier directory.Node) bool {
+		return earlier.State == directory.NodeDisplaced && !earlier.Retired && earlier.Address == d.FindNode(s.node.id).Address
+	})
+	if index < 0 {
+		return 0
+	}
+	for _, group := range d.Groups {
+		isListed := group.FindReplica(d.Nodes[index].ID) != 0 || group.FindReplica(s.node.id) != 0
+		if isListed && s.node.getShard(group.ID) == s && !s.host.IsVoter(group.ID) {
+			groupCount++
+		}
+	}
+	return groupCount
+}
+
+// AddWaitDetails adds to response what explains its WaitingReplicas. It calls done on a loop.
+func (n *Node) AddWaitDetails(response *parakvv1.SampleNodeResponse, done func()) {
+	n.CollectReadiness(func(readiness Readiness) {
+		n.control.post(func() {
+			response.IsCatchingUp = readiness.IsCatchingUp()
+			if readiness.UnconfirmedCount > 0 {
+				response.LossSigns = n.control.lossSigns
+			}
+			isAwaited := map[uint32]bool{}
+			for _, waiting := range response.WaitingReplicas {
+				for _, id := range waiting.AwaitedNodeIds {
+					isAwaited[id] = true
+				}
+			}
+			for _, node := range n.GetDirectory().Nodes {
+				if isAwaited[uint32(node.ID)] {
+					response.AwaitedNodes = append(response.AwaitedNodes,
+						&parakvv1.AwaitedNode{NodeId: uint32(node.ID), Address: node.Address, Zone: node.Zone, IsSuspected: n.liveness.IsSuspected(node.ID)})
+				}
+			}
+			for _, id := range n.liveness.ListAbandonedNodes() {
+				response.AbandonedNodeIds = append(response.AbandonedNodeIds, uint32(id))
+			}
+			done()
+		})
+	})
+}
+
+// IsCatchingUp reports whether any voter is unconfirmed or lagging.
+func (r Readiness) IsCatchingUp() bool { return r.UnconfirmedCount+r.LaggingCount > 0 }
+
+// DescribeObstacle returns why the node is not ready, or an empty string. It has no
+// counts, so it changes only with the cause.
+func (r Readiness) DescribeObstacle() string {
+	switch {
+	case !r.IsConnected:
+		return "the node has no contact with another zone"
+	case len(r.AwaitedNodes) > 0:
+		return fmt.Sprintf("restarted replicas wait for the unreachable node_ids=%v; `parakv status` shows what to do", r.AwaitedNodes)
+	case r.UnconfirmedCount > 0:
+		return "restarted replicas are comparing their logs with those of other voters"
+	case r.LaggingCount > 0:
+		return "replicas have not caught up with their groups"
+	case r.LeaderlessCount > 0:
+		return "groups of this node have no leaseholder; `parakv status` shows what they lack"
+	default:
+		return ""
+	}
+}
