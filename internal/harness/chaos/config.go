@@ -26,6 +26,7 @@ const (
 	ScenarioMajorityLoss     Scenario = "majority-loss"
 	ScenarioDiskLoss         Scenario = "disk-loss"
 	ScenarioDiskRollback     Scenario = "disk-rollback"
+	ScenarioAbandonment      Scenario = "abandonment"
 	ScenarioClockSkew        Scenario = "clock-skew"
 	ScenarioOverload         Scenario = "overload"
 	ScenarioRebalance        Scenario = "rebalance"
@@ -41,6 +42,7 @@ var scenarios = map[Scenario]func(*run, context.Context) error{
 	ScenarioMajorityLoss:     (*run).runMajorityLoss,
 	ScenarioDiskLoss:         (*run).runDiskLoss,
 	ScenarioDiskRollback:     (*run).runDiskRollback,
+	ScenarioAbandonment:      (*run).runAbandonment,
 	ScenarioClockSkew:        (*run).runClockSkew,
 	ScenarioOverload:         (*run).runOverload,
 	ScenarioRebalance:        (*run).runRebalance,

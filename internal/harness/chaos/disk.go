@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"time"
 
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
@@ -34,10 +33,14 @@ type DiskMetrics struct {
 func (r *run) runDiskLoss(ctx context.Context) error {
 	return r.runUnderMainLoad(ctx, func(*load) error {
 		p := sampleElement(r.random, r.partitions)
-		return r.damageReplica(ctx, p, func(node localcluster.Node) error {
+		_, before, err := r.damageReplica(ctx, p, func(node localcluster.Node) error {
 			r.logFault("wipe node=%d", node.Number)
 			return r.cluster.Wipe(ctx, []localcluster.Node{node})
 		})
+		if err != nil {
+			return err
+		}
+		return r.awaitRepair(ctx, p.getLeaseholder(), before)
 	})
 }
 
@@ -56,10 +59,13 @@ func (r *run) runDiskRollback(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		err = r.damageReplica(ctx, p, func(node localcluster.Node) error {
+		_, before, err := r.damageReplica(ctx, p, func(node localcluster.Node) error {
 			r.logFault("roll back node=%d", node.Number)
 			return errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(copyDirectory, node.DataDirectory))
 		})
+		if err == nil {
+			err = r.awaitRepair(ctx, p.getLeaseholder(), before)
+		}
 		// A copy that the node rejected to open would only repeat disk-loss.
 		if err == nil && r.usage.EventCounts[metrics.RollbackDetected.String()] == 0 {
 			return fmt.Errorf("no peer exposed the rollback: event=%s did not occur", metrics.RollbackDetected)
@@ -71,19 +77,16 @@ func (r *run) runDiskRollback(ctx context.Context) error {
 // damageReplica commits writes on only two replicas of a partition. It damages
 // the preferred leaseholder's disk and keeps the other replica down, while the
 // third, which lacks the writes, returns. Those two form a majority that must
-// not serve.
-func (r *run) damageReplica(ctx context.Context, p partition, damageDisk func(localcluster.Node) error) error {
+// not serve. It returns the keys of the writes, and a sample from before the faults.
+func (r *run) damageReplica(ctx context.Context, p partition, damageDisk func(localcluster.Node) error) (keys keySpace, before nodeTotals, err error) {
 	damaged, intact, lagging := p.getLeaseholder(), p.replicas[1].Node, p.replicas[2].Node
-	keys := keySpace{namespace: "endangered", partitions: []partition{p}}
+	keys = keySpace{namespace: "endangered", partitions: []partition{p}}
 	var writes []history.Operation
 	for number := range underReplicatedKeyCount {
 		writes = append(writes, history.Operation{Type: history.OperationPut, Key: keys.formatKey("%d", number), Value: "acknowledged"})
 	}
-	before, err := r.sampleNodes(ctx)
-	if err != nil {
-		return err
-	}
 	err = runSteps(
+		func() (err error) { before, err = r.sampleNodes(ctx); return err },
 		// A paused node would find the writes in its socket buffers.
 		func() error { return r.failNodes(ctx, FailurePartition, lagging) },
 		func() error { return r.waitForEvent(ctx, before, metrics.PromiseWithdrawn) },
@@ -94,11 +97,10 @@ func (r *run) damageReplica(ctx context.Context, p partition, damageDisk func(lo
 		func() error { return r.restartNodes(ctx, damaged) },
 		func() error { return r.probeKeys(ctx, listKeys(writes)) },
 	)
-	if err != nil {
-		return err
+	if err == nil {
+		r.requireNoCommit(ctx, keys)
 	}
-	r.requireNoCommit(ctx, keys)
-	return r.awaitRepair(ctx, damaged, intact, before)
+	return keys, before, err
 }
 
 func (r *run) commitThrough(ctx context.Context, coordinator localcluster.Node, writes []history.Operation) error {
@@ -123,13 +125,8 @@ func (r *run) probeKeys(ctx context.Context, keys []string) error {
 	return nil
 }
 
-func (r *run) awaitRepair(ctx context.Context, damaged, intact localcluster.Node, before nodeTotals) error {
+func (r *run) awaitRepair(ctx context.Context, damaged localcluster.Node, before nodeTotals) error {
 	healedAt := r.readClock()
-	if r.config.Scenario == ScenarioDiskLoss {
-		if err := r.abandonWipedNode(ctx, intact, before.getNodeID(damaged)); err != nil {
-			return err
-		}
-	}
 	if err := r.healCluster(ctx); err != nil {
 		return err
 	}
@@ -148,24 +145,4 @@ func (r *run) awaitRepair(ctx context.Context, damaged, intact localcluster.Node
 		return fmt.Errorf("no replica of node=%d was rebuilt from a snapshot", damaged.Number)
 	}
 	return nil
-}
-
-// abandonWipedNode restarts intact and acts as `parakv node abandon`. If intact has dropped
-// the lagging replica as its witness, it waits for wipedID, and an empty disk does not end that.
-func (r *run) abandonWipedNode(ctx context.Context, intact localcluster.Node, wipedID uint32) error {
-	connection, err := r.cluster.GetConnection(intact)
-	if err == nil {
-		err = r.restartNodes(ctx, intact)
-	}
-	if err != nil {
-		return err
-	}
-	r.logFault("abandon node_id=%d", wipedID)
-	_, err = r.waitForNodes(ctx, "the abandonment of the wiped node", func(nodeTotals) bool {
-		callContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		_, err := parakvv1.NewAdminClient(connection).AbandonNode(callContext, &parakvv1.AbandonNodeRequest{NodeId: wipedID})
-		return err == nil
-	})
-	return err
 }

@@ -30,6 +30,7 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 		{chaos.ScenarioMajorityLoss, "--lost-group=system", "lost_range_count healthy_served_count"},
 		{chaos.ScenarioDiskLoss, "", "snapshot_installed_count"},
 		{chaos.ScenarioDiskRollback, "", "snapshot_installed_count"},
+		{chaos.ScenarioAbandonment, "--nodes=3", "snapshot_installed_count"},
 		{chaos.ScenarioClockSkew, "--clock-offsets=100ms,8760h", "max_clock_offset_seconds"},
 		{chaos.ScenarioOverload, "--nodes=3 --duration=1s", "peak_per_second"},
 		{chaos.ScenarioOverload, "--nodes=3 --duration=1s --tls", "peak_per_second"},

@@ -174,6 +174,9 @@ func (c *Cluster) NewPlacement() *adminclient.Placement {
 	return c.admin.NewPlacement(ListAddresses(c.ListMembers()))
 }
 
+// GetAdminPool returns the connections to the nodes. The Cluster owns them.
+func (c *Cluster) GetAdminPool() *adminclient.Pool { return &c.admin }
+
 // GetConnection returns a gRPC connection to the node. The Cluster owns it.
 func (c *Cluster) GetConnection(node Node) (*grpc.ClientConn, error) {
 	return c.admin.GetConnection(node.Address)
