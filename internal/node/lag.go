@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/node/admission"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
@@ -65,7 +66,7 @@ func (c *control) sampleLagIfDue() {
 		c.node.liveness.ObserveCompletedLag(now, max(lag, time.Duration(c.node.lastSyncDuration.Load())))
 	}
 	c.startLogProbe()
-	switch hasChanged := c.node.liveness.ObserveLag(now, lag); {
+	switch hasChanged := c.node.liveness.ObserveLag(now, lag, c.node.getBusyLag()); {
 	case !hasChanged:
 	case c.node.IsSlow():
 		c.context.Metrics.Count(metrics.SlownessDetected)
@@ -74,6 +75,13 @@ func (c *control) sampleLagIfDue() {
 		c.context.Metrics.Count(metrics.SlownessEnded)
 		c.context.Logger.Info("the node no longer lags; accepting leases and clients")
 	}
+}
+
+// getBusyLag returns the lag that a load within the node's capacity explains. Admission holds a
+// saturated loop at its target, and a probe waits for up to two batches of varying length.
+func (n *Node) getBusyLag() time.Duration {
+	const batchCount = 3
+	return batchCount * min(n.getQueueDelay(), admission.TargetDelay)
 }
 
 // startLogProbe appends nothing: it waits for the unsynced records of any loop. An

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -14,7 +15,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/node/admission"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
-	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // ErrDataLoss reports that the node has lost data that it acknowledged, so it
@@ -47,7 +47,7 @@ type Node struct {
 	isSilenced                 atomic.Bool
 	sendFilter                 atomic.Pointer[SendFilter]
 	requestBudgets             *requestBudgets
-	memoryBudget               coordinator.MemoryBudget
+	memoryBudget               *budget.Budget
 	requestSerial              atomic.Uint64
 }
 

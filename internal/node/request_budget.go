@@ -44,11 +44,11 @@ func estimateLoad(request *parakvv1.Request, encodedBytes int) requestLoad {
 
 // reserveLoad counts nothing if it returns an error.
 func (b *requestBudgets) reserveLoad(load requestLoad) *parakvv1.Error {
-	if !b.requests.Reserve(0, load.requestBytes) {
+	if !b.requests.Reserve(load.requestBytes) {
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the node is overloaded: request_bytes=%d, with max_request_bytes=%d",
 			b.requests.GetUsedBytes(), b.requests.GetLimit(load.requestBytes))
 	}
-	if load.bulkReadBytes != 0 && !b.bulkReads.Reserve(0, load.bulkReadBytes) {
+	if load.bulkReadBytes != 0 && !b.bulkReads.Reserve(load.bulkReadBytes) {
 		b.requests.Add(-load.requestBytes)
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the node is overloaded: bulk_read_key_count=%d, with max_bulk_read_key_count=%d",
 			b.bulkReads.GetUsedBytes()/itemBytes, maxBulkReadKeyCount)

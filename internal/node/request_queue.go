@@ -50,13 +50,19 @@ func (r *runner) updateQueueDelay(loops []*loop, finishedAt time.Duration) {
 	}
 }
 
+// getQueueDelay returns the highest standing delay of the shards. Any goroutine may call it.
+func (n *Node) getQueueDelay() (delay time.Duration) {
+	for _, s := range n.shards {
+		delay = max(delay, time.Duration(s.requests.delay.Load()))
+	}
+	return delay
+}
+
 // observeQueueDelay takes the report in a frame that had responses for this loop. A slow node
 // is giving up its work, so its delay says nothing about the cluster's capacity.
 func (s *shard) observeQueueDelay(from kv.NodeID, delay time.Duration) {
 	if from == s.node.id {
-		for _, sibling := range s.node.shards {
-			delay = max(delay, time.Duration(sibling.requests.delay.Load()))
-		}
+		delay = s.node.getQueueDelay()
 	}
 	if delay > 0 && !s.context.Liveness.IsSlow(from) {
 		s.requests.controller.ObservePeerDelay(from, delay)

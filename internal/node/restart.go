@@ -12,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // Open restores a bootstrapped node from its store and log.
@@ -38,7 +39,7 @@ func Open(config Config) (opened *Node, err error) {
 	n.clock = hlc.NewClock(uint32(n.id), n.environment.ReadMonotonic)
 	n.directory.Store(cached)
 	config.Store.SetCollectionPeriod(getCollectionPeriod(&cached.Settings))
-	n.requestBudgets = newRequestBudgets()
+	n.requestBudgets, n.memoryBudget = newRequestBudgets(), coordinator.NewMemoryBudget()
 	n.registry = replica.NewRegistry(n.GetDirectory)
 	n.control = newControl(n, stored)
 	n.control.directoryCache = cache

@@ -34,7 +34,7 @@ func newShard(n *Node, index int) *shard {
 	s.requests.laterSteps = map[string][]*Submission{}
 	s.resolver = recovery.NewResolver(s.context, s.router)
 	// A transaction stays with its coordinator after the response, until it is resolved.
-	s.coordinator = coordinator.New(s.context, s.router, s.resolver, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, &n.memoryBudget)
+	s.coordinator = coordinator.New(s.context, s.router, s.resolver, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, n.memoryBudget)
 	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.resolver).Recover}
 	services.OnHandoverEnded = func(report *wire.HandoverReport) {
 		n.control.post(func() { n.control.directoryCache.reports = append(n.control.directoryCache.reports, report) })

@@ -1,5 +1,4 @@
-// Package budget limits the bytes that concurrent requests hold. Every limit is compared with
-// what the other requests hold, so the largest valid request always fits in an idle cluster.
+// Package budget limits the bytes that concurrent requests hold, and has the one definition of a small request.
 package budget
 
 import (
@@ -18,7 +17,7 @@ func IsSmall(byteCount int) bool { return byteCount <= limits.SmallTransactionBy
 // Limits gives large requests only a part of a budget, so that they cannot displace small ones.
 type Limits struct{ SmallBytes, LargeBytes int }
 
-// GetLimit returns the usage by others from which a request of byteCount bytes is rejected.
+// GetLimit returns the usage at which a request of byteCount bytes is rejected.
 func (l Limits) GetLimit(byteCount int) int {
 	if IsSmall(byteCount) {
 		return l.SmallBytes
@@ -32,12 +31,12 @@ type Budget struct {
 	usedBytes atomic.Int64
 }
 
-// Reserve raises a request's bytes from heldBytes to totalBytes, unless the others are at its limit.
-func (b *Budget) Reserve(heldBytes, totalBytes int) bool {
-	if int(b.usedBytes.Load())-heldBytes >= b.GetLimit(totalBytes) {
+// Reserve counts a new request, unless the others are at its limit.
+func (b *Budget) Reserve(byteCount int) bool {
+	if b.GetUsedBytes() >= b.GetLimit(byteCount) {
 		return false
 	}
-	b.Add(totalBytes - heldBytes)
+	b.Add(byteCount)
 	return true
 }
 

@@ -102,8 +102,8 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 }
 
 // ObserveLag takes a sample of the wait for this node's loops and log, and reports
-// whether IsSlow has changed for this node.
-func (t *Tracker) ObserveLag(now, localLag time.Duration) (hasChanged bool) {
+// whether IsSlow has changed for this node. busyLag is the part that its own load explains.
+func (t *Tracker) ObserveLag(now, localLag, busyLag time.Duration) (hasChanged bool) {
 	t.expireLagReports(now)
 	var peerPeakLags []time.Duration
 	for _, report := range t.listLagReports(false) {
@@ -111,7 +111,12 @@ func (t *Tracker) ObserveLag(now, localLag time.Duration) (hasChanged bool) {
 	}
 	// Without a report from another zone, no sample is excessive.
 	lag := max(localLag, t.measureLinkLag(now))
-	if hasChanged = t.lag.observeSample(now, lag, computeMedian(peerPeakLags, lag)); hasChanged {
+	// A third of the nodes may lead while the others only follow, and those are the ones to compare with.
+	peerPeakLag := lag
+	if slices.Sort(peerPeakLags); len(peerPeakLags) > 0 {
+		peerPeakLag = peerPeakLags[len(peerPeakLags)*3/4]
+	}
+	if hasChanged = t.lag.observeSample(now, lag, lagMargin+busyLag+lagFactor*peerPeakLag); hasChanged {
 		t.getOrCreatePeer(t.config.NodeID).lag.isSlow.Store(t.lag.isSlow)
 		t.config.OnChange()
 	}

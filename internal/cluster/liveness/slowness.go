@@ -3,7 +3,8 @@ package liveness
 import "time"
 
 const (
-	// A sample is excessive above lagMargin plus lagFactor times the peers' peak lag.
+	// A sample is excessive above lagMargin, plus what the node's load explains, plus lagFactor
+	// times the peers' peak lag.
 	lagMargin = 15 * time.Millisecond
 	lagFactor = 2
 	// peakDecayTime is the time constant of the peak lag's decay.
@@ -34,11 +35,11 @@ type slownessDetector struct {
 }
 
 // observeSample takes the lag since the previous sample, and reports whether isSlow changed.
-func (d *slownessDetector) observeSample(now, lag, peerPeakLag time.Duration) (hasChanged bool) {
+func (d *slownessDetector) observeSample(now, lag, maxLag time.Duration) (hasChanged bool) {
 	weight := min(now-d.sampledAt, maxSampleWeight)
 	d.sampledAt = now
 	d.peakLag = max(lag, time.Duration(float64(d.peakLag)*(1-float64(weight)/float64(peakDecayTime))))
-	if lag > lagMargin+lagFactor*peerPeakLag {
+	if lag > maxLag {
 		d.score = min(d.score+weight, slowScore)
 	} else {
 		d.score = max(d.score-weight/scoreDecayDivisor, 0)

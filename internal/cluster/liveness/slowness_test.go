@@ -3,14 +3,16 @@ package liveness
 import (
 	"testing"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // sampleUntilChange returns how long samples of lag take to change d.isSlow, or timeout.
 func sampleUntilChange(d *slownessDetector, lag, timeout time.Duration) time.Duration {
-	const sampleInterval, peerPeakLag = 50 * time.Millisecond, time.Millisecond
+	const sampleInterval = 50 * time.Millisecond
 	start := d.sampledAt
 	for hasChanged := false; !hasChanged && d.sampledAt-start < timeout; {
-		hasChanged = d.observeSample(d.sampledAt+sampleInterval, lag, peerPeakLag)
+		hasChanged = d.observeSample(d.sampledAt+sampleInterval, lag, lagMargin)
 	}
 	return d.sampledAt - start
 }
@@ -29,4 +31,18 @@ func TestNodeThatLagsOnlyWithLeasesStaysSlowLongerEachTime(t *testing.T) {
 	}
 	sampleUntilChange(&detector, 0, recurrenceWindow)
 	requireSlowDuration(minSlowDuration)
+}
+
+func TestBusyLeaderIsNotSlowBesideIdleFollowers(t *testing.T) {
+	const lag = 40 * time.Millisecond
+	for busyLag, isSlow := range map[time.Duration]bool{0: true, 36 * time.Millisecond: false} {
+		c, leader, second, third := startTestCluster(t)
+		for now := c.now; now < c.now+3*time.Second; now += 50 * time.Millisecond {
+			for _, follower := range []*testNode{second, third} {
+				leader.HandleLagReport(follower.id, &wire.LagReport{PeakLag: time.Millisecond}, now)
+			}
+			leader.ObserveLag(now, lag, busyLag)
+		}
+		requireEqual(t, "is_slow with busy_lag="+busyLag.String(), leader.IsSlow(leader.id), isSlow)
+	}
 }

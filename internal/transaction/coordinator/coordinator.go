@@ -6,6 +6,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -31,7 +32,7 @@ type Coordinator struct {
 	router              *router.Router
 	resolver            *recovery.Resolver
 	maxTransactionCount int
-	budget              *MemoryBudget
+	memoryBudget        *budget.Budget
 
 	transactions     map[kv.TransactionID]*transaction
 	transactionOrder []orderedTransaction
@@ -65,9 +66,9 @@ type timer struct {
 }
 
 // New returns a Coordinator that rejects new transactions beyond maxTransactionCount.
-func New(context *eventloop.Context, callRouter *router.Router, resolver *recovery.Resolver, maxTransactionCount int, budget *MemoryBudget) *Coordinator {
+func New(context *eventloop.Context, callRouter *router.Router, resolver *recovery.Resolver, maxTransactionCount int, memoryBudget *budget.Budget) *Coordinator {
 	return &Coordinator{
-		context: context, router: callRouter, resolver: resolver, maxTransactionCount: maxTransactionCount, budget: budget,
+		context: context, router: callRouter, resolver: resolver, maxTransactionCount: maxTransactionCount, memoryBudget: memoryBudget,
 		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[kv.TransactionID][]rejectedStep{},
 	}
 }

@@ -1,22 +1,23 @@
 package coordinator
 
 import (
-	"sync/atomic"
-
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// MemoryBudget counts the bytes of a node's unfinished large transactions. The
-// node's coordinators share it. Small transactions are bounded by their count.
-type MemoryBudget struct{ usedBytes atomic.Int64 }
+// NewMemoryBudget returns the budget of a node's unfinished large transactions, which its
+// coordinators share. Small transactions are bounded by their count.
+func NewMemoryBudget() *budget.Budget {
+	return &budget.Budget{Limits: budget.Limits{SmallBytes: budget.Unlimited, LargeBytes: limits.CoordinatorBudgetBytes}}
+}
 
 // memoryUsage is the size of one transaction.
 type memoryUsage struct {
 	// retainedBytes counts its steps and cachedValueBytes. It is part of the
-	// MemoryBudget if it exceeds limits.SmallTransactionBytes.
+	// memory budget unless it is small.
 	retainedBytes int
 	// cachedValueBytes counts the values that it keeps for a repeated read.
 	cachedValueBytes int
@@ -24,21 +25,21 @@ type memoryUsage struct {
 	lockBytes int
 }
 
-func (u *memoryUsage) isLarge() bool { return u.retainedBytes > limits.SmallTransactionBytes }
+func (u *memoryUsage) isLarge() bool { return !budget.IsSmall(u.retainedBytes) }
 
 // reserveBytes fails if other transactions fill the budget. A transaction that is
 // not yet large gets half of it, so that new ones cannot keep all from finishing.
 func (t *transaction) reserveBytes(byteCount int) *parakvv1.Error {
-	if total := t.retainedBytes + byteCount; total > limits.SmallTransactionBytes && byteCount > 0 {
-		addedBytes, limit := int64(total), int64(limits.CoordinatorBudgetBytes/2)
+	if total := t.retainedBytes + byteCount; !budget.IsSmall(total) && byteCount > 0 {
+		heldBytes, limit := 0, t.memoryBudget.LargeBytes/2
 		if t.isLarge() {
-			addedBytes, limit = int64(byteCount), limits.CoordinatorBudgetBytes
+			heldBytes, limit = t.retainedBytes, t.memoryBudget.LargeBytes
 		}
-		if otherBytes := t.budget.usedBytes.Load() + addedBytes - int64(total); otherBytes >= limit {
+		if otherBytes := t.memoryBudget.GetUsedBytes() - heldBytes; otherBytes >= limit {
 			return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
 				"node %d has too many large transactions: unfinished_transaction_bytes=%d, with max_unfinished_transaction_bytes=%d", t.context.NodeID, otherBytes, limit)
 		}
-		t.budget.usedBytes.Add(addedBytes)
+		t.memoryBudget.Add(total - heldBytes)
 	}
 	t.retainedBytes += byteCount
 	return nil
@@ -48,7 +49,7 @@ func (t *transaction) reserveBytes(byteCount int) *parakvv1.Error {
 // its client's next step.
 func (t *transaction) releaseBytes() {
 	if t.isLarge() {
-		t.budget.usedBytes.Add(-int64(t.retainedBytes))
+		t.memoryBudget.Add(-t.retainedBytes)
 		t.retainedBytes = 0
 		t.operations, t.keys, t.keyIndexes, t.readSpans, t.record, t.unsentParts = nil, nil, nil, nil, nil, nil
 		t.lockedGroups, t.written, t.callers, t.order.stepsByRequestID = nil, nil, nil, nil

@@ -2,16 +2,13 @@ package coordinator
 
 import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-const (
-	// maxHeldReadBytes bounds the rows of one event loop's reads outside transactions
-	// that still wait for other groups. Beyond it, only a read of up to smallReadBytes continues.
-	maxHeldReadBytes = 128 << 20
-	smallReadBytes   = 16 << 10
-)
+// heldReadLimits bound the rows of one event loop's reads outside transactions that still wait for other groups.
+var heldReadLimits = budget.Limits{SmallBytes: budget.Unlimited, LargeBytes: 128 << 20}
 
 func newReadOverloadError() *parakvv1.Error {
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "too many large reads are in progress; retry, or run fewer at a time")
@@ -26,7 +23,7 @@ func (r *reader) holdBytes(byteCount int) bool {
 	}
 	byteCount = min(byteCount, parakvv1.MaxReadBytes-r.heldBytes)
 	r.heldBytes += byteCount
-	if r.heldReadBytes += byteCount; r.heldReadBytes <= maxHeldReadBytes || r.heldBytes <= smallReadBytes {
+	if r.heldReadBytes += byteCount; r.heldReadBytes <= heldReadLimits.GetLimit(r.heldBytes) {
 		return true
 	}
 	r.context.Metrics.Count(metrics.RequestShed)

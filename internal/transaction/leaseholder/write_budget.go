@@ -1,43 +1,28 @@
 package leaseholder
 
 import (
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
-// sizeClass selects the budgets of a request or transaction.
-type sizeClass int
-
-const (
-	sizeSmall sizeClass = iota
-	sizeLarge
-	sizeClassCount
+// A transfer follows few bytes in the log, and large transactions cannot cause its rejection.
+var (
+	unappliedLimits = budget.Limits{SmallBytes: limits.UnappliedBudgetBytes, LargeBytes: limits.UnappliedBudgetBytes / 8}
+	lockLimits      = budget.Limits{SmallBytes: limits.GroupLockBudgetBytes, LargeBytes: limits.GroupLockBudgetBytes / 4}
 )
-
-// budgets gives large requests only a part of each budget. A transfer therefore
-// follows few bytes in the log, and large transactions cannot cause its rejection.
-var budgets = [sizeClassCount]struct{ unappliedBytes, lockBytes int }{
-	sizeSmall: {limits.UnappliedBudgetBytes, limits.GroupLockBudgetBytes},
-	sizeLarge: {limits.UnappliedBudgetBytes / 8, limits.GroupLockBudgetBytes / 4},
-}
 
 // maxDelayedBytes is the size from which a delayQueue drops requests.
 const maxDelayedBytes = 64 << 20
-
-func classifySize(byteCount int) sizeClass {
-	if byteCount <= limits.SmallTransactionBytes {
-		return sizeSmall
-	}
-	return sizeLarge
-}
 
 // writeUsage is what a group's writes count against the budgets.
 type writeUsage struct {
 	// unappliedBytes is the sum of proposal.byteCount, and lockBytes that of participant.lockBytes.
 	unappliedBytes, lockBytes int
-	delayed                   [sizeClassCount]delayQueue
+	// delayed has the queue of small requests, and then that of large ones.
+	delayed [2]delayQueue
 }
 
 // delayQueue holds requests until earlier entries are applied. They have had no
@@ -57,12 +42,12 @@ type delayedRequest struct {
 // admitPrepare reports whether the budgets allow the Prepare now. Otherwise it
 // ends the request, after rejecting or delaying the Prepare.
 func (l *Leaseholder) admitPrepare(r *request, prepare *wire.Prepare) bool {
-	if l.lockBytes < budgets[sizeLarge].lockBytes && l.unappliedBytes < budgets[sizeLarge].unappliedBytes {
+	if l.lockBytes < lockLimits.LargeBytes && l.unappliedBytes < unappliedLimits.LargeBytes {
 		return true
 	}
 	byteCount, ownBytes := prepare.CountBytes(), r.participant.lockBytes
 	switch {
-	case l.lockBytes-ownBytes >= budgets[classifySize(ownBytes+byteCount)].lockBytes:
+	case l.lockBytes-ownBytes >= lockLimits.GetLimit(ownBytes+byteCount):
 		l.Context.Metrics.Count(metrics.RequestShed)
 		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareOverloaded})
 	case !l.admitCommand(prepare, r.caller, byteCount):
@@ -76,11 +61,14 @@ func (l *Leaseholder) admitPrepare(r *request, prepare *wire.Prepare) bool {
 // admitCommand reports whether the log may take the request's command of byteCount
 // bytes now. Otherwise it delays the request, or drops it for its caller to re-send.
 func (l *Leaseholder) admitCommand(body wire.Message, caller eventloop.Caller, byteCount int) bool {
-	class := classifySize(byteCount)
-	if l.unappliedBytes < budgets[class].unappliedBytes {
+	if l.unappliedBytes < unappliedLimits.GetLimit(byteCount) {
 		return true
 	}
-	if queue := &l.delayed[class]; queue.byteCount < maxDelayedBytes {
+	queue := &l.delayed[0]
+	if !budget.IsSmall(byteCount) {
+		queue = &l.delayed[1]
+	}
+	if queue.byteCount < maxDelayedBytes {
 		queue.requests = append(queue.requests, delayedRequest{body: wire.Retain(body), caller: caller, byteCount: byteCount})
 		queue.byteCount += byteCount
 	}
@@ -89,9 +77,9 @@ func (l *Leaseholder) admitCommand(body wire.Message, caller eventloop.Caller, b
 
 // retryDelayedRequests evaluates the delayed requests that the log can now take.
 func (l *Leaseholder) retryDelayedRequests() {
-	for class := range l.delayed {
-		queue := &l.delayed[class]
-		for len(queue.requests) > 0 && l.unappliedBytes < budgets[class].unappliedBytes && l.replica.HasLease(l.Context.Clock.Peek()) {
+	for index := range l.delayed {
+		queue := &l.delayed[index]
+		for len(queue.requests) > 0 && l.unappliedBytes < unappliedLimits.GetLimit(queue.requests[0].byteCount) && l.replica.HasLease(l.Context.Clock.Peek()) {
 			oldest := queue.requests[0]
 			queue.requests[0], queue.requests = delayedRequest{}, queue.requests[1:]
 			queue.byteCount -= oldest.byteCount
