@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
@@ -17,10 +19,25 @@ type checkpointer struct {
 	durableGeneration uint64
 	// requests wait for the next checkpoint, and waiters for the running one.
 	requests, waiters []func()
+	// requestsDueAt is when the requests start a checkpoint themselves.
+	requestsDueAt time.Duration
+	// logFilledAt is when the growth of the log last started one, or zero.
+	logFilledAt time.Duration
 }
 
 // requestCheckpoint calls done once a checkpoint that starts after the call is durable.
-func (c *control) requestCheckpoint(done func()) {
+func (c *control) requestCheckpoint(done func()) { c.waitForCheckpoint(0, done) }
+
+// waitForCheckpoint is requestCheckpoint, but a busy node waits up to maxDelay for the
+// checkpoint that its log causes. A request that all nodes make at once then adds no flush.
+func (c *control) waitForCheckpoint(maxDelay time.Duration, done func()) {
+	dueAt := c.context.Now
+	if c.checkpointer.logFilledAt != 0 {
+		dueAt = max(dueAt, c.checkpointer.logFilledAt+maxDelay)
+	}
+	if len(c.checkpointer.requests) == 0 || dueAt < c.checkpointer.requestsDueAt {
+		c.checkpointer.requestsDueAt = dueAt
+	}
 	c.checkpointer.requests = append(c.checkpointer.requests, done)
 	c.startCheckpointIfDue()
 }
@@ -32,9 +49,12 @@ func (c *control) startCheckpointIfDue() {
 		c.checkpointer.dueBytes = raftlog.Position(float64(c.node.config.CheckpointLogBytes) * (0.75 + 0.5*c.context.Random.Float64()))
 	}
 	end := c.node.log.GetEndPosition()
-	isDue := len(c.checkpointer.requests) > 0 || end-c.checkpointer.startPosition >= c.checkpointer.dueBytes
-	if c.checkpointer.isRunning || !isDue {
+	isLogFull := end-c.checkpointer.startPosition >= c.checkpointer.dueBytes
+	isRequested := len(c.checkpointer.requests) > 0 && c.context.Now >= c.checkpointer.requestsDueAt
+	if c.checkpointer.isRunning || !isLogFull && !isRequested {
 		return
+	} else if isLogFull {
+		c.checkpointer.logFilledAt = c.context.Now
 	}
 	c.checkpointer.waiters, c.checkpointer.requests = c.checkpointer.requests, nil
 	c.checkpointer.isRunning, c.checkpointer.startPosition, c.checkpointer.dueBytes = true, end, 0

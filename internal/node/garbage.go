@@ -8,8 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
-// A round visits each key that changed in its period once, so a long period costs
-// less CPU and keeps more garbage (journal/garbage-collection.md).
+// A round needs a checkpoint, which wakes an idle node. Garbage outlives its retention by up to a period.
 const (
 	minCollectionPeriod = 100 * time.Millisecond
 	maxCollectionPeriod = 15 * time.Minute
@@ -30,13 +29,14 @@ func getCollectionPeriod(settings *directory.Settings) time.Duration {
 // startCollectionIfDue takes the horizons from cluster time, which one wrong wall
 // clock cannot move. Every shard has seen them before anything is deleted.
 func (c *control) startCollectionIfDue() {
+	c.context.Metrics.Add(metrics.VersionCollected, c.node.config.Store.TakeCollectedCount())
 	// A round truncates the log, which may be the only copy of a witness's latest rows.
 	if c.collector.isRunning || !c.node.IsReady() || c.node.config.Store.HasLostRows() {
 		return
 	}
 	now, settings := c.node.clock.Peek(), &c.context.Directory.Settings
-	previous := c.collector.periodNumber
-	c.collector.periodNumber = now.Microseconds() / uint64(getCollectionPeriod(settings).Microseconds())
+	previous, period := c.collector.periodNumber, getCollectionPeriod(settings)
+	c.collector.periodNumber = now.Microseconds() / uint64(period.Microseconds())
 	if previous == 0 || previous >= c.collector.periodNumber {
 		return
 	}
@@ -51,28 +51,17 @@ func (c *control) startCollectionIfDue() {
 				owners = append(owners, listed...)
 				if pendingCount--; pendingCount == 0 {
 					// After the checkpoint, no replay starts before the states that were listed.
-					c.requestCheckpoint(func() { c.continueCollection(collection, owners) })
+					c.waitForCheckpoint(period/2, func() { c.finishCollection(collection, owners) })
 				}
 			})
 		})
 	}
 }
 
-func (c *control) continueCollection(collection *mvcc.Collection, owners []mvcc.CompleteSpans) {
-	var isDone bool
-	c.runDiskTask(func() (err error) {
-		if owners != nil {
-			collection.SetSpans(owners)
-		}
-		isDone, err = collection.RunStep()
-		return err
-	}, func() {
-		if !isDone {
-			c.continueCollection(collection, nil)
-			return
-		}
+// finishCollection leaves the garbage to the store's merges.
+func (c *control) finishCollection(collection *mvcc.Collection, owners []mvcc.CompleteSpans) {
+	c.runDiskTask(func() error { return collection.PublishSpans(owners) }, func() {
 		c.collector.isRunning = false
 		c.context.Metrics.Count(metrics.CollectionFinished)
-		c.context.Metrics.Add(metrics.VersionCollected, uint64(collection.DeletedCount))
 	})
 }

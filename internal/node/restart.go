@@ -38,7 +38,6 @@ func Open(config Config) (opened *Node, err error) {
 	n.run = wire.Run{Incarnation: stored.incarnation, ID: rand.New(rand.NewPCG(config.Seed, uint64(stored.incarnation))).Uint64() | 1}
 	n.clock = hlc.NewClock(uint32(n.id), n.environment.ReadMonotonic)
 	n.directory.Store(cached)
-	config.Store.SetCollectionPeriod(getCollectionPeriod(&cached.Settings))
 	n.requestBudgets, n.memoryBudget = newRequestBudgets(), coordinator.NewMemoryBudget()
 	n.registry = replica.NewRegistry(n.GetDirectory)
 	n.control = newControl(n, stored)

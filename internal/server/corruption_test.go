@@ -34,20 +34,33 @@ func stopClusterWithTables(t *testing.T) (*servertest.Cluster, []string) {
 	}
 	for index := range tables {
 		waitUntil(t, func() error {
-			paths, _ := filepath.Glob(filepath.Join(cluster.GetConfig(index).DataDirectory, "store", "*.sst.parity"))
-			for _, path := range paths {
-				tables[index] = strings.TrimSuffix(path, ".parity")
-				if content, _ := os.ReadFile(tables[index]); bytes.Contains(content, []byte(storedValue)) {
-					return nil
-				}
-			}
-			return fmt.Errorf("node_index=%d has no table with parity and the value", index)
+			_, err := findStoredTable(cluster, index)
+			return err
 		})
 	}
 	for index := range tables {
-		requireNoError(t, cluster.StopNode(index))
+		tables[index] = stopNodeAndFindTable(t, cluster, index)
 	}
 	return cluster, tables
+}
+
+// findStoredTable returns the newest table with parity that has storedValue. An older one is the input of a merge.
+func findStoredTable(cluster *servertest.Cluster, index int) (string, error) {
+	paths, _ := filepath.Glob(filepath.Join(cluster.GetConfig(index).DataDirectory, "store", "*.sst.parity"))
+	for _, path := range slices.Backward(paths) {
+		path = strings.TrimSuffix(path, ".parity")
+		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(storedValue)) {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("node_index=%d has no table with parity and the value", index)
+}
+
+func stopNodeAndFindTable(t *testing.T, cluster *servertest.Cluster, index int) string {
+	requireNoError(t, cluster.StopNode(index))
+	path, err := findStoredTable(cluster, index)
+	requireNoError(t, err)
+	return path
 }
 
 func restartAllNodes(t *testing.T, cluster *servertest.Cluster) {
@@ -75,10 +88,10 @@ func TestBitErrorsOnAllNodesAreRepaired(t *testing.T) {
 }
 
 func TestNodeThatLostATableKeepsVotingAndReportsIt(t *testing.T) {
-	cluster, tables := stopClusterWithTables(t)
+	cluster, _ := stopClusterWithTables(t)
 	restartAllNodes(t, cluster)
 	requireNoError(t, cluster.WaitUntilReady())
-	requireNoError(t, errors.Join(cluster.StopNode(2), cluster.StopNode(0), os.Remove(tables[0]), cluster.RestartNode(0)))
+	requireNoError(t, errors.Join(cluster.StopNode(2), os.Remove(stopNodeAndFindTable(t, cluster, 0)), cluster.RestartNode(0)))
 	node := connectNode(t, cluster.Endpoints[0])
 	node.requireValue(durableKey, storedValue)
 	node.commitPuts(makePut(durableKey, "new"))

@@ -98,7 +98,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 	c := p.cluster
 	p.store, err = mvcc.Open(mvcc.Options{
 		Directory: storeDirectory, FS: p.wrapStoreFS(), CacheBytes: cacheBytes, MemtableBytes: memtableBytes, OutcomePeriod: outcomePeriod,
-		ForcesPreloads: c.config.ForcesPreloads,
+		ForcesPreloads: c.config.ForcesPreloads, MergesSynchronously: true,
 	})
 	if err != nil {
 		return err

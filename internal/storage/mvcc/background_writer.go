@@ -14,8 +14,8 @@ const (
 	pacingInterval = 500 * time.Microsecond
 )
 
-// ErrSpansCleared reports that ClearSpans was called after an import or a
-// collection began, so that its keys may have changed their owner.
+// ErrSpansCleared reports that ClearSpans was called after an import
+// began, so that its keys may have changed their owner.
 var ErrSpansCleared = errors.New("spans were cleared meanwhile")
 
 // backgroundWriter commits rows off the event loops. It waits while the write

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"syscall"
@@ -56,6 +57,10 @@ var ledgerVariants = []ledgerVariant{
 	{name: "sustained", transfersPerSecond: 50_000 / 9, retention: time.Hour},
 	{name: "short_retention", transfersPerSecond: 50_000 / 9, retention: time.Minute},
 	{name: "scaled", transfersPerSecond: 100_000 / 9, retention: time.Minute, scaleDivisor: 16},
+	{name: "scaled_one_tier", transfersPerSecond: 100_000 / 9, retention: time.Minute, scaleDivisor: 16, tuneStore: func(s *Store) {
+		s.merger.flushTier, s.merger.backlogDepth = lowerTier, 192
+		s.merger.partitions[lowerPartition].targetDepth, s.merger.partitions[lowerPartition].flushesPerRun = 64, 1
+	}},
 }
 
 // ledgerWorkload issues the storage calls of one event loop. A node writes as
@@ -81,6 +86,7 @@ func newLedgerWorkload(store *Store, variant ledgerVariant, number uint64) *ledg
 		balanceTimestamps: make([]hlc.Timestamp, accountsPerSession), value: make([]byte, 104),
 		passNanoseconds: hdrhistogram.New(1, int64(time.Minute), 2),
 	}
+	w.timestamp = getWallTimestamp()
 	for account := range uint64(accountsPerSession) {
 		w.putBalance(account)
 		w.session.Commit()
@@ -181,14 +187,10 @@ func runPeriodically(stop <-chan struct{}, interval time.Duration, run func()) {
 }
 
 func collectPeriodically(b *testing.B, store *Store, retention time.Duration, stop <-chan struct{}) {
-	store.SetCollectionPeriod(retention / 2)
 	runPeriodically(stop, retention/2, func() {
 		horizon := getWallTimestamp().Add(-retention)
 		collection := store.StartCollection(horizon, horizon)
-		collection.SetSpans([]CompleteSpans{wholeStore})
-		for isDone, err := false, store.Flush(); !isDone; isDone, err = collection.RunStep() {
-			requireNoError(b, err)
-		}
+		requireNoError(b, errors.Join(store.Flush(), collection.PublishSpans([]CompleteSpans{wholeStore})))
 	})
 }
 
@@ -220,7 +222,7 @@ func logIntervals(b *testing.B, store *Store, stop <-chan struct{}) {
 	runPeriodically(stop, interval, func() {
 		current, cpuTime := store.GetStatistics(), readProcessCPUTime(b)
 		b.Logf("cores=%.2f stored_mib=%d flushed_mib=%d compacted_mib=%d sorted_runs=%d debt_mib=%d garbage_mib=%d false_positives=%d stalls=%d",
-			float64(cpuTime-previousCPUTime)/float64(interval), store.tableBytes.Load()>>20, (current.FlushedBytes-previous.FlushedBytes)>>20,
+			float64(cpuTime-previousCPUTime)/float64(interval), store.getLayout().byteCount>>20, (current.FlushedBytes-previous.FlushedBytes)>>20,
 			(current.CompactedBytes-previous.CompactedBytes)>>20, current.SortedRunCount, current.CompactionDebtBytes>>20, current.GarbageBytes>>20,
 			current.FilterFalsePositiveCount-previous.FilterFalsePositiveCount, current.WriteStallCount)
 		previous, previousCPUTime = current, cpuTime
@@ -278,7 +280,7 @@ func runLedgerVariant(b *testing.B, variant ledgerVariant) {
 	b.ReportMetric(float64(passes.ValueAtQuantile(99))/1000, "pass-p99-µs")
 	b.ReportMetric(float64(passes.ValueAtQuantile(99.9))/1000, "pass-p99.9-µs")
 	b.ReportMetric(float64(passes.Max())/1000, "pass-max-µs")
-	b.ReportMetric(float64(store.tableBytes.Load()>>20), "stored-MiB")
+	b.ReportMetric(float64(store.getLayout().byteCount>>20), "stored-MiB")
 	b.ReportMetric(1+float64(statistics.CompactedBytes)/float64(statistics.FlushedBytes), "write-amplification")
 	requireNoError(b, store.Close())
 }

@@ -4,10 +4,10 @@ package mvcc
 func (s *Store) pinBuffers() *bufferSet {
 	for {
 		buffers := s.buffers.Load()
-		if !buffers.active.pinBuffer() {
+		if !buffers.active.pinCount.addPin() {
 			continue
 		}
-		if buffers.sealed == nil || buffers.sealed.pinBuffer() {
+		if buffers.sealed == nil || buffers.sealed.pinCount.addPin() {
 			return buffers
 		}
 		buffers.active.unpinBuffer()
@@ -19,16 +19,6 @@ func (s *bufferSet) unpinBuffers() {
 	if s.sealed != nil {
 		s.sealed.unpinBuffer()
 	}
-}
-
-// pinBuffer fails if the buffer was recycled.
-func (b *writeBuffer) pinBuffer() bool {
-	for count := b.pinCount.Load(); count > 0; count = b.pinCount.Load() {
-		if b.pinCount.CompareAndSwap(count, count+1) {
-			return true
-		}
-	}
-	return false
 }
 
 func (b *writeBuffer) unpinBuffer() {

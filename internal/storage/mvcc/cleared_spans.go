@@ -24,6 +24,16 @@ func (c clearedSpans) findSpan(key []byte) *clearedSpan {
 	return &c[index]
 }
 
+// listParts returns the cleared keys within keys.
+func (c clearedSpans) listParts(keys bounds) (parts []bounds) {
+	for _, span := range c {
+		if part := span.intersect(keys); !part.isEmpty() {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
 // hidesRow reports whether a row of the same buffer was cleared.
 func (c clearedSpans) hidesRow(key []byte, address rowAddress) bool {
 	span := c.findSpan(key)

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ func makeTimestamp(seconds int) hlc.Timestamp {
 	return hlc.Timestamp(0).Add(time.Duration(seconds) * time.Second)
 }
 
-// collectedStore has collection and outcome periods of one second.
+// collectedStore has outcome periods of one second, and merges synchronously.
 type collectedStore struct {
 	*Session
 	t  *testing.T
@@ -33,7 +34,7 @@ func openCollectedStore(t *testing.T) *collectedStore {
 
 func (s *collectedStore) openStore() {
 	options := makeSmallOptions(s.fs)
-	options.OutcomePeriod, options.MemtableBytes = time.Second, 1<<20
+	options.OutcomePeriod, options.MemtableBytes, options.MergesSynchronously = time.Second, 1<<20, true
 	store, err := Open(options)
 	requireNoError(s.t, err)
 	waitUntilFilterLoaded(store)
@@ -50,25 +51,20 @@ func (s *collectedStore) flushStore() {
 	requireNoError(s.t, s.store.Flush())
 }
 
-func (s *collectedStore) startCollection(horizon hlc.Timestamp, owners ...CompleteSpans) *Collection {
+func (s *collectedStore) startCollection(horizon hlc.Timestamp) *Collection {
 	collection := s.store.StartCollection(horizon, horizon)
 	s.flushStore()
-	collection.SetSpans(owners)
 	return collection
 }
 
-func (s *collectedStore) finishCollection(collection *Collection) (deletedCount int) {
-	for isDone := false; !isDone; {
-		var err error
-		isDone, err = collection.RunStep()
-		requireNoError(s.t, err)
-	}
-	return collection.DeletedCount
+// runCollection returns the versions that were dropped since its last call.
+func (s *collectedStore) runCollection(horizon hlc.Timestamp, owners ...CompleteSpans) (droppedCount uint64) {
+	requireNoError(s.t, s.startCollection(horizon).PublishSpans(owners))
+	return s.store.TakeCollectedCount()
 }
 
-// collectAll takes two rounds, because the first defers the rows that it flushes.
-func (s *collectedStore) collectAll(seconds int) (deletedCount int) {
-	return s.finishCollection(s.startCollection(makeTimestamp(seconds-1), wholeStore)) + s.finishCollection(s.startCollection(makeTimestamp(seconds), wholeStore))
+func (s *collectedStore) collectAll(seconds int) (droppedCount uint64) {
+	return s.runCollection(makeTimestamp(seconds), wholeStore)
 }
 
 func (s *collectedStore) countRows(keys bounds) (rowCount int) {
@@ -142,10 +138,10 @@ func TestCollectionKeepsReadsAndLeavesNoGarbage(t *testing.T) {
 				followerSince = makeTimestamp(second + 1)
 				requireSameReads(follower)
 			case 2:
-				follower.finishCollection(follower.startCollection(horizon, CompleteSpans{wholeStore.Spans, followerSince}))
+				follower.runCollection(horizon, CompleteSpans{wholeStore.Spans, followerSince})
 			default:
 				lagging := CompleteSpans{[]kv.Span{{Start: []byte{byte(random.IntN(keyCount))}}}, makeTimestamp(random.IntN(2 * second))}
-				leader.finishCollection(leader.startCollection(horizon, wholeStore, lagging))
+				leader.runCollection(horizon, wholeStore, lagging)
 			}
 			requireSameReads(leader)
 		}
@@ -155,30 +151,25 @@ func TestCollectionKeepsReadsAndLeavesNoGarbage(t *testing.T) {
 		for _, s := range []*collectedStore{leader, follower} {
 			s.collectAll(endSeconds + 3)
 			requireSameReads(s)
-			requireEqual(t, fmt.Sprintf("seed=%d versions, outcomes, markers", seed),
-				[]int{s.countRows(allVersions), s.countRows(allOutcomes), s.countRows(allMarkers)}, []int{liveKeyCount, 0, 0})
+			requireEqual(t, fmt.Sprintf("seed=%d versions, outcomes", seed),
+				[]int{s.countRows(allVersions), s.countRows(allOutcomes)}, []int{liveKeyCount, 0})
 		}
 	}
 }
 
-func TestCollectionVisitsOnlyKeysThatChanged(t *testing.T) {
-	for _, hasKeyFilter := range []bool{true, false} {
-		s, write := openCollectedStore(t), (*Session).Put
-		if !hasKeyFilter {
-			s.store.keyFilter.finishLoading(false)
-			write = (*Session).Insert
-		}
-		for index := range 3000 {
-			write(s.Session, fmt.Appendf(nil, "key%d", index), makeVersion(makeTimestamp(1), "first"))
-		}
-		s.flushStore()
-		s.Put([]byte("key7"), makeVersion(makeTimestamp(2), "second"))
-		s.flushStore()
-		// The key filter has a few false positives.
-		if markerCount := s.countRows(allMarkers); markerCount == 0 || markerCount > 30 {
-			t.Fatalf("has_key_filter=%t: marker_count=%d for one overwrite of 3000 keys", hasKeyFilter, markerCount)
-		}
-		requireEqual(t, "deleted_count", s.collectAll(5), 1)
+func TestCollectionRewritesOnlyTablesWithGarbage(t *testing.T) {
+	s, value := openCollectedStore(t), strings.Repeat("v", 1000)
+	for index := range 10_000 {
+		s.Insert(makeNumberedKey(index), makeVersion(makeTimestamp(1), value))
+		s.Commit()
+	}
+	requireEqual(t, "dropped_count", s.collectAll(2), 0)
+	s.Put(makeNumberedKey(7), makeVersion(makeTimestamp(3), "second"))
+	s.flushStore()
+	mergedBytes := s.store.GetStatistics().CompactedBytes
+	requireEqual(t, "dropped_count", s.collectAll(5), 1)
+	if rewrittenBytes := s.store.GetStatistics().CompactedBytes - mergedBytes; rewrittenBytes > 1<<20 {
+		t.Fatalf("rewritten_bytes=%d for one overwrite in a store of 10 MB", rewrittenBytes)
 	}
 }
 
@@ -190,9 +181,9 @@ func TestCollectionSkipsKeysAboveTheirCompleteTimestamp(t *testing.T) {
 		}
 	}
 	s.flushStore()
-	requireEqual(t, "deleted_count", s.finishCollection(s.startCollection(makeTimestamp(10),
+	requireEqual(t, "deleted_count", s.runCollection(makeTimestamp(10),
 		CompleteSpans{[]kv.Span{{End: []byte("d")}, {Start: []byte("l"), End: []byte("m")}}, makeTimestamp(20)},
-		CompleteSpans{[]kv.Span{kv.MakePointSpan([]byte("lagging"))}, makeTimestamp(3)})), 3)
+		CompleteSpans{[]kv.Span{kv.MakePointSpan([]byte("lagging"))}, makeTimestamp(3)}), 3)
 	s.flushStore()
 	requireEqual(t, "base of a replayed add", s.Get([]byte("lagging"), makeTimestamp(3)-1).Timestamp, makeTimestamp(2))
 	requireEqual(t, "deleted_count of later rounds", s.collectAll(12), 3)
@@ -202,35 +193,51 @@ func TestClearSpansEndsCollectionsAndImports(t *testing.T) {
 	s := openCollectedStore(t)
 	s.Put([]byte("key"), kv.Version{Timestamp: makeTimestamp(2)})
 	s.flushStore()
-	collection, rows := s.startCollection(makeTimestamp(10), wholeStore), s.store.NewImport(encodeChunk(validVersionRow), 0)
+	collection, rows := s.startCollection(makeTimestamp(10)), s.store.NewImport(encodeChunk(validVersionRow), 0)
 	s.ClearSpans([]kv.Span{{Start: []byte("other")}})
-	s.finishCollection(collection)
+	requireNoError(t, collection.PublishSpans([]CompleteSpans{wholeStore}))
 	requireErrorIs(t, rows.Run(), ErrSpansCleared)
 	requireEqual(t, "version_count", s.countRows(allVersions), 1)
 	s.collectAll(12)
 	requireEqual(t, "version_count after the next round", s.countRows(allVersions), 0)
 }
 
-// TestCrashDuringCollectionRestoresNoDeletedKey deletes a history that spans many flushes.
+// The versions of the key are in both tiers and in several tables, in either order of arrival.
 func TestCrashDuringCollectionRestoresNoDeletedKey(t *testing.T) {
 	const versionCount = 40_000
-	s := openCollectedStore(t)
-	for index := range versionCount {
-		s.Put([]byte("key"), makeVersion(makeTimestamp(1)+hlc.Timestamp(index), "value"))
+	for _, isDeletionFirst := range []bool{false, true} {
+		s := openCollectedStore(t)
+		writes := []func(){func() {
+			for index := range versionCount {
+				s.Put([]byte("key"), makeVersion(makeTimestamp(1)+hlc.Timestamp(index), "value"))
+			}
+		}, func() { s.Put([]byte("key"), kv.Version{Timestamp: makeTimestamp(2)}) }}
+		if isDeletionFirst {
+			slices.Reverse(writes)
+		}
+		writes[0]()
+		s.flushStore()
+		mergeAllKeys(t, s.store, upperTier, lowerTier)
+		writes[1]()
+		s.flushStore()
+		plan := &s.store.StartCollection(makeTimestamp(10), 0).plan
+		plan.setLimits([]CompleteSpans{wholeStore})
+		s.store.collectionPlan.Store(plan)
+		for _, tiers := range [][2]tier{{upperTier, upperTier}, {lowerTier, lowerTier}, {upperTier, lowerTier}, {lowerTier, lowerTier}} {
+			mergeAllKeys(t, s.store, tiers[0], tiers[1])
+			crashed := &collectedStore{t: t, fs: s.fs.CrashClone(vfs.CrashCloneCfg{})}
+			crashed.openStore()
+			requireEqual(t, "exists", crashed.Get([]byte("key"), hlc.MaxTimestamp).Exists, false)
+			if crashed.countRows(allVersions) <= versionCount {
+				requireEqual(t, "history_horizon", crashed.GetHorizons().History, makeTimestamp(10))
+			}
+			crashed.collectAll(12)
+			requireEqual(t, "version_count", crashed.countRows(allVersions), 0)
+			requireEqual(t, "covers_deletion", crashed.GetHorizons().Deletion >= makeTimestamp(2), true)
+			crashed.closeStore()
+		}
+		requireEqual(t, "version_count", s.countRows(allVersions), 0)
 	}
-	s.Put([]byte("key"), kv.Version{Timestamp: makeTimestamp(2)})
-	s.flushStore()
-	s.finishCollection(s.startCollection(makeTimestamp(10), wholeStore))
-	crashed := &collectedStore{t: t, fs: s.fs.CrashClone(vfs.CrashCloneCfg{})}
-	crashed.openStore()
-	defer crashed.closeStore()
-	if rowCount := crashed.countRows(allVersions); rowCount > versionCount {
-		t.Fatalf("version_count=%d, expected that some deletions were flushed", rowCount)
-	}
-	requireEqual(t, "history_horizon", crashed.GetHorizons().History, makeTimestamp(10))
-	requireEqual(t, "version", crashed.Get([]byte("key"), hlc.MaxTimestamp), kv.Version{})
-	crashed.collectAll(12)
-	requireEqual(t, "version_count", crashed.countRows(allVersions), 0)
 }
 
 func TestIdleStoreFreesTheDiskSpaceOfGarbage(t *testing.T) {
@@ -254,7 +261,7 @@ func TestIdleStoreFreesTheDiskSpaceOfGarbage(t *testing.T) {
 			}
 			s.flushStore()
 			removeRows(s)
-			for s.store.db.Metrics().Total().TablesSize > 4*valueBytes {
+			for s.Commit(); measureTableFiles(t, s.store) > 4*valueBytes; {
 				time.Sleep(time.Millisecond)
 			}
 			requireEqual(t, "version_count", s.countRows(allVersions), 1)

@@ -25,7 +25,7 @@ func (s *Store) commitBatch(operations []batchOperation, precondition func() err
 			s.waitUntilSealed(buffer)
 			s.counters.writeStallCount.Add(1)
 			s.counters.writeStallNanoseconds.Add(uint64(time.Since(start)))
-			s.options.Logger.Warn("a write waited for flushes or compactions", "duration", time.Since(start))
+			s.options.Logger.Warn("a write waited for flushes or merges", "duration", time.Since(start))
 			continue
 		}
 		chunks := buffer.rows.chunks.Load()

@@ -244,7 +244,7 @@ func TestStoreWithLostRowsKeepsItsMetadataUsable(t *testing.T) {
 		requireNoError(t, err)
 		requireEqual(t, "metadata", string(value), expected)
 		session := store.NewSession()
-		for index := range maxLevelZeroSublevels + 1 {
+		for index := range 4*backlogDepth + 5 {
 			expected = fmt.Sprint(index)
 			session.Get(makeNumberedKey(0), hlc.MaxTimestamp)
 			session.ClearSpans([]kv.Span{{Start: makeNumberedKey(2)}})
@@ -256,7 +256,7 @@ func TestStoreWithLostRowsKeepsItsMetadataUsable(t *testing.T) {
 		session.Close()
 		_, middleErr := store.FindMiddleKey(kv.Span{Start: makeNumberedKey(1)})
 		_, listErr := store.ListOccupiedSpans([]kv.Span{{}})
-		_, collectionErr := store.StartCollection(hlc.MakeTimestamp(1<<40, 0), hlc.MakeTimestamp(1<<40, 0)).RunStep()
+		collectionErr := store.StartCollection(hlc.MakeTimestamp(1<<40, 0), hlc.MakeTimestamp(1<<40, 0)).PublishSpans([]CompleteSpans{wholeStore})
 		requireNoError(t, errors.Join(middleErr, listErr, collectionErr, store.Close()))
 	}
 }

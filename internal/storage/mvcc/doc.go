@@ -7,8 +7,10 @@
 // version cache and only then Pebble. A scan merges the buffers with Pebble
 // (merged_iterator.go).
 //
-// Garbage collection (collection.go) visits the keys that flushes have marked
-// (garbage_markers.go), and deletes what no read above the horizons needs.
+// Pebble's compactions are not used either. Versions pass through two tiers (tier.go).
+// Merges (merge_step.go) rewrite one table's keys at a time, at rates that follow the
+// debt (merge_policy.go), and drop what no read above the horizons needs
+// (garbage_filter.go). Readers pin the tables of one moment (table_set.go).
 //
 // The store has no write-ahead log. A committed batch is visible at once and
 // durable after the next Flush. A crash keeps a prefix of the committed batches,

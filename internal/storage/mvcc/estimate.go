@@ -24,11 +24,11 @@ func (s *Store) EstimateSpanBytes(span kv.Span) (uint64, error) {
 	defer pinned.closeBufferViews()
 	for _, keys := range makeVersionBounds([]kv.Span{span}) {
 		// Pebble counts whole blocks, so the blocks at the upper bound are left to the next span.
-		tableBytes, err := s.db.EstimateDiskUsage(keys.lower, keys.upper)
+		tableBytes, err := s.estimateVersionBytes(keys)
 		if err != nil {
 			return 0, s.latch.recordError(err)
 		}
-		boundaryBytes, err := s.db.EstimateDiskUsage(keys.upper, keys.upper)
+		boundaryBytes, err := s.estimateVersionBytes(bounds{keys.upper, keys.upper})
 		if err != nil {
 			return 0, s.latch.recordError(err)
 		}

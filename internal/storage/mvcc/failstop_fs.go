@@ -4,24 +4,19 @@ import (
 	"errors"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
-
-// failedCreateDelay paces Pebble, which retries a failed compaction without backoff.
-const failedCreateDelay = time.Millisecond
 
 // failStopFS rejects all writes once the store has failed. The disk then stays
 // as a crash would leave it, so Pebble may keep running until Close:
 // it cannot retry a failed sync or delete a live table.
 //
 // Pebble handles a failed write of a table, but a failed update of the manifest
-// makes it panic on a background goroutine. So does a failure late in its Open,
-// which frees the caches of a running compaction. So the errors of other files, of
-// directory syncs, of renames and of removals go only to the latch, and Pebble's
-// memory stays consistent. Open and Flush check the latch last, so they report them.
+// makes it panic. So the errors of other files, of directory syncs, of renames and
+// of removals go only to the latch, and Pebble's memory stays consistent. Open and
+// each ingestion check the latch last, so they report them.
 type failStopFS struct {
 	vfs.FS
 	latch *failureLatch
@@ -29,14 +24,10 @@ type failStopFS struct {
 
 func newFailStopFS(fs vfs.FS, latch *failureLatch) failStopFS {
 	rejectWrites := func(operation errorfs.Op) error {
-		err := latch.getError()
-		if err == nil || operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			return nil
 		}
-		if operation.Kind == errorfs.OpCreate {
-			time.Sleep(failedCreateDelay)
-		}
-		return err
+		return latch.getError()
 	}
 	return failStopFS{FS: errorfs.Wrap(fs, errorfs.InjectorFunc(rejectWrites)), latch: latch}
 }

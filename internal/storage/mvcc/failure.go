@@ -87,11 +87,7 @@ func (l *failureLatch) panicOnError(cause error) {
 
 func (l *failureLatch) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
-		BackgroundError: func(err error) {
-			if !errors.Is(err, pebble.ErrCancelledCompaction) {
-				_ = l.recordError(err)
-			}
-		},
+		BackgroundError: func(err error) { _ = l.recordError(err) },
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			_ = l.recordError(&tableError{path: info.Path, cause: info.Details})
 		},

@@ -129,13 +129,11 @@ func TestReadOfDamagedTableReportsCorruption(t *testing.T) {
 	}
 }
 
-// Pebble starts a due compaction early in its Open, and frees the caches of that
-// compaction if Open then fails.
-func TestOpenOnAFullDiskWithADueCompactionFailsWithoutAPanic(t *testing.T) {
-	const batchCount = 4 * levelZeroDepth
+func TestOpenOnAFullDiskWithADueMergeFailsWithoutAPanic(t *testing.T) {
+	const batchCount = 4 * runsPerTier
 	original := vfs.NewCrashableMem()
 	store := newStore(makeSmallOptions(original))
-	store.disableTableMaintenance()
+	store.mergeTask.run = func() {}
 	requireNoError(t, store.openDatabase())
 	session := store.NewSession()
 	for batchNumber := range batchCount {
@@ -147,7 +145,7 @@ func TestOpenOnAFullDiskWithADueCompactionFailsWithoutAPanic(t *testing.T) {
 
 	for firstFailingIndex, isOpen := int64(1), false; !isOpen; firstFailingIndex++ {
 		fs := original.CrashClone(vfs.CrashCloneCfg{})
-		// The compaction races with the failure.
+		// The merge races with the failure.
 		for range 5 {
 			var writeCount atomic.Int64
 			store, err := Open(makeSmallOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {

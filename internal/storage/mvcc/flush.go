@@ -1,16 +1,8 @@
 package mvcc
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
-const (
-	// maxLevelZeroSublevels bounds the tables that one read consults. Beyond it,
-	// flushes wait for compactions, and commits soon wait for flushes.
-	maxLevelZeroSublevels  = 100
-	compactionPollInterval = 10 * time.Millisecond
-)
+const mergePollInterval = 10 * time.Millisecond
 
 // Flush blocks until everything committed before the call is durable.
 func (s *Store) Flush() error {
@@ -34,15 +26,15 @@ func (s *Store) flushBufferIf(isDue func(*writeBuffer) bool) error {
 		return err
 	}
 	s.sealActiveBuffer()
-	paths, err := s.writeTables(buffer)
+	tables, err := s.writeTables(buffer)
 	if err == nil {
-		err = s.ingestTables(paths)
+		err = s.ingestFlush(buffer, tables)
 	}
 	if err := s.latch.recordError(err); err != nil {
 		return err
 	}
 	s.releaseSealedBuffer()
-	s.pace.adjustCompactionRate(int(s.sublevelCount.Load()), s.isCompacting.Load())
+	s.requestMerges()
 	return s.latch.getError()
 }
 
@@ -50,38 +42,23 @@ func (s *Store) sealActiveBuffer() {
 	buffer := s.buffers.Load().active
 	next := &bufferSet{active: newWriteBuffer(buffer.pool, buffer.estimateNextIndexSlots(), s.options.MemtableBytes), sealed: buffer}
 	buffer.sealBuffer(func() { s.buffers.Store(next) })
-	s.pace.adjustFlushRate(buffer.usedBytes.Load(), time.Since(buffer.createdAt))
+	s.pace.startFlush(buffer.usedBytes.Load(), time.Since(buffer.createdAt))
 }
 
-func (s *Store) ingestTables(paths []string) error {
-	s.waitForCompactions()
-	return s.db.Ingest(context.Background(), paths)
+// ingestFlush first waits until merges have bounded the tables that one read consults.
+func (s *Store) ingestFlush(buffer *writeBuffer, tables []stagedTable) error {
+	for s.latch.getError() == nil && !s.background.isStopped() && s.getMergeBacklog() >= 1 {
+		time.Sleep(mergePollInterval)
+	}
+	s.ingestion.lockForFlush(buffer.getView())
+	defer s.ingestion.unlock()
+	s.counters.flushedBytes.Add(sumFileBytes(tables))
+	return s.ingestTables(tables, bounds{})
 }
 
+// releaseSealedBuffer follows the publication of its tables, so a reader that no
+// longer sees the buffer sees those.
 func (s *Store) releaseSealedBuffer() {
-	// A reader that no longer sees the buffer must replace its iterator.
-	s.publishTables()
 	s.buffers.Swap(&bufferSet{active: s.buffers.Load().active}).sealed.unpinBuffer()
 	s.releaseTask.requestRun()
-}
-
-func (s *Store) waitForCompactions() {
-	for s.latch.getError() == nil && !s.background.isStopped() && !s.hasLostRows && s.db.Metrics().Levels[0].Sublevels >= maxLevelZeroSublevels {
-		time.Sleep(compactionPollInterval)
-	}
-}
-
-// isBehind reports that flushes or compactions are too slow for the commits at
-// their usual pace, or that Close or a full disk is waiting for them.
-func (s *Store) isBehind() bool {
-	buffers := s.buffers.Load()
-	isFlushBehind := buffers.sealed != nil && buffers.active.usedBytes.Load() > s.options.MemtableBytes*2/3
-	return isFlushBehind || s.sublevelCount.Load() > 2*levelZeroDepth || s.reclaimer.isUrgent.Load() || s.background.isStopped()
-}
-
-// HasBacklog reports that flushes or compactions are halfway to the point at which
-// commits wait for them. Writes that can be postponed should be.
-func (s *Store) HasBacklog() bool {
-	buffers := s.buffers.Load()
-	return (buffers.sealed != nil && buffers.active.usedBytes.Load() >= s.options.MemtableBytes) || s.sublevelCount.Load() >= maxLevelZeroSublevels/2
 }

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -9,7 +10,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
-var horizonsKey = appendPrefix(nil, keyspaceFormat, []byte("horizons"))
+// Batches write horizonsKey and merges mergedHorizonsKey. With one key, the flush of an
+// older batch could overwrite the value of a merge.
+var (
+	horizonsKey       = appendPrefix(nil, keyspaceFormat, []byte("horizons"))
+	mergedHorizonsKey = appendPrefix(nil, keyspaceFormat, []byte("merged horizons"))
+)
 
 // Horizons say what a store may lack because of garbage collection, its own or
 // that of a store from which it imported rows. They never decrease.
@@ -49,13 +55,18 @@ func (s *Store) GetHorizons() Horizons { return *s.horizons.current.Load() }
 func (s *Session) GetHorizons() Horizons { return s.store.GetHorizons() }
 
 func (s *Store) loadHorizons() error {
-	stored, found, err := s.getValue(horizonsKey)
+	err := cmp.Or(s.readHorizons(horizonsKey, &s.horizons.committed), s.readHorizons(mergedHorizonsKey, &s.merger.durableHorizons))
+	s.horizons.current.Store(new(s.horizons.committed.Merge(s.merger.durableHorizons)))
+	return err
+}
+
+func (s *Store) readHorizons(key []byte, horizons *Horizons) error {
+	stored, found, err := s.getValue(key)
 	if found && err == nil {
-		if err = codec.Decode(stored, &s.horizons.committed); err != nil {
+		if err = codec.Decode(stored, horizons); err != nil {
 			err = fmt.Errorf("%w: horizons: %w", ErrCorrupt, err)
 		}
 	}
-	s.horizons.current.Store(new(s.horizons.committed))
 	return err
 }
 

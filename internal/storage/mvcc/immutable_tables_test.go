@@ -59,7 +59,8 @@ func checkRemovedTables(t *testing.T, fs vfs.FS) {
 			expectedContents[file], err = io.ReadAll(file)
 			requireNoError(t, err)
 		}
-		requireNoError(t, store.compactKeys(allVersions))
+		mergeAllKeys(t, store, upperTier, lowerTier)
+		mergeAllKeys(t, store, lowerTier, lowerTier)
 	}
 	session.Close()
 	requireNoError(t, store.Close())

@@ -32,19 +32,14 @@ func (i *Import) Run() error {
 	if err != nil {
 		return fmt.Errorf("import chunk with chunk_bytes=%d: %w", len(i.chunk), err)
 	}
+	i.writer.store.waitForRevokedMerge()
 	err = i.writer.store.commitHorizons(header.horizons)
-	hasKeyFilter := i.writer.store.keyFilter.readableStages.Load() != nil
 	for index := 0; index < len(items) && err == nil; index++ {
 		if item := &items[index]; item.list != nil {
 			err = i.deleteUnlistedKeys(item.list, header.listedBelow)
 		} else if keyspace(item.key[0]) == keyspaceOutcome || getVersionTimestamp(item.key) >= i.since ||
 			i.IncompleteSpans.Contains(trimPrefix(getPrefix(item.key))) {
-			// In a new replica, only a key's older versions need a marker. But a flush that has
-			// the key filter gave none to a version that was applied before its key was imported.
-			isNewest := index > 0 && !bytes.Equal(getPrefix(item.key), getPrefix(items[index-1].key))
-			if imported := i.writer.putRow(item.key, item.value); i.since == 0 && isNewest && !hasKeyFilter {
-				imported.setInsertion()
-			}
+			i.writer.putRow(item.key, item.value)
 			err = i.writer.commitIfFull()
 		}
 	}

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -13,7 +14,6 @@ import (
 //
 //	prefix:         keyspace, key, 0x00
 //	outcome key:    period of the deadline, record key
-//	marker key:     time at which it is due, key
 //	version suffix: ^timestamp, 0x09
 //	outcome suffix: ^deadline, nonce, 0x11
 //
@@ -36,8 +36,10 @@ const (
 	keyspaceMetadata
 	keyspaceOutcome
 	keyspaceVersion
-	// keyspaceMarker lists the keys that may have garbage (garbage_markers.go).
+	// keyspaceMarker has rows only in a store of format version 2, until the first merge.
 	keyspaceMarker
+	// keyspaceUpperVersion stores the versions of the upper tier (tier.go).
+	keyspaceUpperVersion
 )
 
 // hasPointReads reports whether the hash index and the key filter cover the keyspace.
@@ -58,11 +60,16 @@ func getVersionTimestamp(encoded []byte) hlc.Timestamp {
 }
 
 // outcomePeriod numbers intervals of Options.OutcomePeriod. Outcomes sort by it, so
-// one range deletion expires a whole period, and compactions leave old ones alone.
+// one excise expires a whole period, and merges leave old ones alone.
 type outcomePeriod uint64
 
 func (s *Store) getOutcomePeriod(deadline hlc.Timestamp) outcomePeriod {
 	return outcomePeriod(deadline.Microseconds() / uint64(s.options.OutcomePeriod.Microseconds()))
+}
+
+// roundDownToPeriod returns the start of the period that contains timestamp.
+func roundDownToPeriod(timestamp hlc.Timestamp, period time.Duration) hlc.Timestamp {
+	return hlc.MakeTimestamp(timestamp.Microseconds()-timestamp.Microseconds()%uint64(period.Microseconds()), 0)
 }
 
 func appendOutcomePrefix(buffer []byte, period outcomePeriod, recordKey []byte) []byte {

@@ -3,15 +3,10 @@ package mvcc
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
-
-// storedBytesPerFilterByte is the size of tables relative to their filters, for rows of 125 bytes.
-const storedBytesPerFilterByte = 100
 
 // Get returns the newest version of key at or below at, which may be a
 // deletion, or the zero Version if there is none. A deletion at or below the
@@ -140,8 +135,11 @@ func (s *Session) seekTables(key []byte) row {
 	}
 	found, isPreloaded := s.findPreloadedRow(key)
 	if !isPreloaded {
-		found = s.seekIterator(key)
-		s.store.readWait.observeLookup(s.iterator)
+		s.closeStaleIterators()
+		if found = s.seekTier(lowerTier, key); keyspace(key[0]) == keyspaceVersion {
+			found = chooseFirstRow(s.seekTier(upperTier, key), found)
+		}
+		s.store.readWait.observeLookup(s.iterators[:])
 	}
 	if s.recording != nil {
 		s.recording.recordRow(key, found)
@@ -149,48 +147,42 @@ func (s *Session) seekTables(key []byte) row {
 	return found
 }
 
-func (s *Session) seekIterator(key []byte) row {
-	s.closeStaleIterator()
-	if s.iterator == nil {
-		s.iteratorGeneration = s.store.tableGeneration.Load()
-		iterator, err := s.store.newPointIterator()
-		s.iterator = iterator
+func (s *Session) seekTier(source tier, key []byte) row {
+	if s.iteratorTables == nil {
+		s.iteratorTables = s.store.pinTables()
+	}
+	iterator := s.iterators[source]
+	if iterator == nil {
+		var err error
+		iterator, err = s.iteratorTables.newPointIterator(source)
+		s.iterators[source] = iterator
 		s.store.latch.panicOnError(err)
 	}
-	if !s.iterator.SeekPrefixGE(key) {
-		s.store.latch.panicOnError(s.iterator.Error())
+	if !iterator.SeekPrefixGE(key) {
+		s.store.latch.panicOnError(iterator.Error())
 		return nil
 	}
-	value, err := s.iterator.ValueAndErr()
+	value, err := iterator.ValueAndErr()
 	s.store.latch.panicOnError(err)
-	s.tableRow = appendRow(s.tableRow[:0], s.iterator.Key(), value)
-	return s.tableRow
+	s.tableRows[source] = appendRow(s.tableRows[source][:0], iterator.Key(), value)
+	return s.tableRows[source]
 }
 
-// newPointIterator uses the filters of the last level too, because most point
-// reads are of absent keys. That ends once the filters outgrow the cache: loading
-// one costs far more than the data block that it saves.
-func (s *Store) newPointIterator() (*pebble.Iterator, error) {
-	return s.db.NewIter(&pebble.IterOptions{UseL6Filters: s.tableBytes.Load()/storedBytesPerFilterByte <= s.options.CacheBytes/2})
+// closeStaleIterators closes iterators that lack a flush or pin obsolete tables.
+func (s *Session) closeStaleIterators() {
+	if s.iteratorTables != nil && s.iteratorTables != s.store.tables.Load() {
+		s.closeIterators()
+	}
 }
 
-// closeStaleIterator closes an iterator that lacks a flush or pins obsolete tables.
-// The last user of those waits for Pebble's mutex, so it closes in the background.
-func (s *Session) closeStaleIterator() {
-	if s.iterator != nil && s.iteratorGeneration != s.store.tableGeneration.Load() {
-		store, stale := s.store, s.iterator
-		if store.background.startGoroutine(func() { _ = store.latch.recordError(stale.Close()) }) {
-			s.iterator = nil
+func (s *Session) closeIterators() {
+	for _, iterator := range s.iterators {
+		if iterator != nil {
+			_ = s.store.latch.recordError(iterator.Close())
 		}
-		store.latch.panicOnError(s.closeIterator())
 	}
-}
-
-func (s *Session) closeIterator() error {
-	iterator := s.iterator
-	if iterator == nil {
-		return nil
+	if s.iteratorTables != nil {
+		s.iteratorTables.unpinTables()
 	}
-	s.iterator = nil
-	return iterator.Close()
+	s.iterators, s.iteratorTables = [tierCount]*tierIterator{}, nil
 }

@@ -44,11 +44,3 @@ func readLostRowsMark(options Options) (isMarked bool, err error) {
 
 // HasLostRows reports whether MarkRowsLost preceded Open.
 func (s *Store) HasLostRows() bool { return s.hasLostRows }
-
-// disableTableMaintenance stops the background work that would read damaged tables.
-func (s *Store) disableTableMaintenance() {
-	s.pebbleOptions.DisableAutomaticCompactions, s.pebbleOptions.DisableTableStats = true, true
-	for _, task := range []*backgroundTask{&s.reclaimTask, &s.filterTask, &s.chainTask} {
-		task.run = func() {}
-	}
-}

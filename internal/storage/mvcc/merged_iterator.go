@@ -1,10 +1,6 @@
 package mvcc
 
-import (
-	"bytes"
-
-	"github.com/cockroachdb/pebble/v2"
-)
+import "bytes"
 
 // cursor is the part of *pebble.Iterator that a mergedIterator moves.
 type cursor interface {
@@ -45,11 +41,12 @@ func (c *runCursor) Prev() bool { return c.moveTo(c.index - 1) }
 
 func (c *runCursor) Key() []byte { return c.rows.getKey(c.run[c.index]) }
 
-// mergeSource is a run of a buffer, or Pebble.
+// mergeSource is a run of a buffer, or a tier.
 type mergeSource struct {
 	cursor cursor
-	// run is the same as cursor, or nil for Pebble.
-	run *runCursor
+	// Either run or tier is the same as cursor, and the other is nil.
+	run  *runCursor
+	tier *tierIterator
 	// rank is lower for later writes.
 	rank int
 	// bufferIndex is the number of newer buffers.
@@ -62,8 +59,8 @@ type mergeSource struct {
 // direction, and that an error is permanent.
 type mergedIterator struct {
 	buffers []bufferView
-	// tables is nil if only the buffers are read.
-	tables  *pebble.Iterator
+	// tiers is empty if only the buffers are read.
+	tiers   []*tierIterator
 	keys    bounds
 	sources []mergeSource
 	// heap holds the sources that are on a row. The first is on the current one.
@@ -73,17 +70,17 @@ type mergedIterator struct {
 	err       error
 }
 
-// newMergedIterator takes the buffers newest first. tables is bounded by keys.
-func newMergedIterator(buffers []bufferView, tables *pebble.Iterator, keys bounds) *mergedIterator {
-	m := &mergedIterator{buffers: buffers, tables: tables, keys: keys}
+// newMergedIterator takes the buffers and tiers newest first. The tiers are bounded by keys.
+func newMergedIterator(buffers []bufferView, tiers []*tierIterator, keys bounds) *mergedIterator {
+	m := &mergedIterator{buffers: buffers, tiers: tiers, keys: keys}
 	for bufferIndex, buffer := range buffers {
 		for _, run := range buffer.listRuns(keys) {
 			c := &runCursor{rows: buffer.rows, run: run}
 			m.sources = append(m.sources, mergeSource{cursor: c, run: c, rank: len(m.sources), bufferIndex: bufferIndex})
 		}
 	}
-	if tables != nil {
-		m.sources = append(m.sources, mergeSource{cursor: tables, rank: len(m.sources), bufferIndex: len(buffers)})
+	for _, tier := range tiers {
+		m.sources = append(m.sources, mergeSource{cursor: tier, tier: tier, rank: len(m.sources), bufferIndex: len(buffers)})
 	}
 	m.heap = make([]*mergeSource, 0, len(m.sources))
 	return m
@@ -117,7 +114,7 @@ func (m *mergedIterator) Key() []byte { return m.heap[0].key }
 
 func (m *mergedIterator) ValueAndErr() ([]byte, error) {
 	if m.heap[0].run == nil {
-		return m.tables.ValueAndErr()
+		return m.heap[0].tier.ValueAndErr()
 	}
 	return m.getBufferedRow().getValue(), nil
 }
@@ -146,7 +143,7 @@ func (m *mergedIterator) loadKey(source *mergeSource, isValid bool) bool {
 	if isValid {
 		source.key = source.cursor.Key()
 	} else if source.run == nil && m.err == nil {
-		m.err = m.tables.Error()
+		m.err = source.tier.Error()
 	}
 	return isValid
 }

@@ -81,14 +81,14 @@ type modelMachine struct {
 	flushSteps []func()
 }
 
-// openStore returns a store that flushes only when the machine says so, into
+// openStore returns a store that flushes and merges only when the machine says so, into
 // several tables.
 func (m *modelMachine) openStore(t *rapid.T) {
 	options := makeSmallOptions(m.fs)
-	options.MemtableBytes = 1 << 30
+	options.MemtableBytes, options.MergesSynchronously = 1<<30, true
 	store, err := Open(options)
 	requireNoError(t, err)
-	store.splitter.targetBytes = 8 << 10
+	store.tableBytes = 4 << 10
 	waitUntilFilterLoaded(store)
 	m.store, m.session = store, store.NewSession()
 }
@@ -288,16 +288,26 @@ func (m *modelMachine) stepFlush(t *rapid.T) {
 		m.putVersions(t)
 		m.session.Commit()
 		buffer := m.store.buffers.Load().active
-		var paths []string
+		var tables []stagedTable
 		m.flushSteps = []func(){m.store.sealActiveBuffer, func() {
 			var err error
-			paths, err = m.store.writeTables(buffer)
+			tables, err = m.store.writeTables(buffer)
 			requireNoError(t, err)
-		}, func() { requireNoError(t, m.store.ingestTables(paths)) }, m.store.releaseSealedBuffer}
+		}, func() { requireNoError(t, m.store.ingestFlush(buffer, tables)) }, m.store.releaseSealedBuffer}
 	}
 	m.flushSteps[0]()
 	m.flushSteps = m.flushSteps[1:]
 	m.checkAllKeys(t)
+}
+
+// mergeSpan merges up to one table from a random key on.
+func (m *modelMachine) mergeSpan(t *rapid.T) {
+	if span := spanGenerator.Draw(t, "span"); !span.IsEmpty() {
+		tiers := rapid.SampledFrom([][2]tier{{upperTier, lowerTier}, {lowerTier, lowerTier}, {upperTier, upperTier}}).Draw(t, "tiers")
+		_, err := m.store.newMergeStep(tiers[0], tiers[1]).mergeBounds(makeBounds(keyspaceVersion, span))
+		requireNoError(t, err)
+		m.deleteAndCheckRows(t, func(modelKey) bool { return false })
+	}
 }
 
 func (m *modelMachine) checkAllKeys(t *rapid.T) {
@@ -341,6 +351,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			"checkMetadata": machine.checkMetadata, "clearSpan": machine.clearSpan, "reimportSpans": machine.reimportSpans,
 			"flushStore": machine.flushStore, "reopenStore": machine.reopenStore, "sortBuffer": machine.sortBuffer,
 			"growIndex": machine.growIndex, "stepFlush": machine.stepFlush, "stepFlushAgain": machine.stepFlush, "runPreload": machine.runPreload,
+			"mergeSpan": machine.mergeSpan, "mergeSpanAgain": machine.mergeSpan,
 		})
 	})
 }

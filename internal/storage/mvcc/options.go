@@ -24,8 +24,8 @@ const (
 	// The key filter and the version cache take up to CacheBytes divided by these.
 	keyFilterDivisor    = 2
 	versionCacheDivisor = 4
-	// levelZeroDepth is how many flushes one compaction merges.
-	levelZeroDepth = 16
+	// tablesPerBuffer is the size of a full write buffer relative to a table, up to maxTableBytes.
+	tablesPerBuffer = 4
 	// pebbleFormat is the last format with row blocks. The columnar writer passes each
 	// block to another goroutine, which costs a quarter more CPU in total.
 	pebbleFormat = pebble.FormatFlushableIngestExcises
@@ -53,6 +53,9 @@ type Options struct {
 	// ForcesPreloads plans every read for a preload, whatever the caches hold. It is
 	// for the simulation, which must not depend on them, and gains a server nothing.
 	ForcesPreloads bool
+	// MergesSynchronously runs all merges, without pacing, within Flush and PublishSpans. It is
+	// for the simulation, which must not depend on goroutines, and would stall a server's flushes.
+	MergesSynchronously bool
 	// KeepsObsoleteTables removes no table until RemoveObsoleteTables. Pebble ignores a
 	// manifest from its first damaged record on, so live tables can appear obsolete.
 	KeepsObsoleteTables bool
@@ -79,13 +82,9 @@ func (o Options) applyDefaults() Options {
 }
 
 // makePebbleOptions returns the tuning that journal/storage-engine.md measures.
-func makePebbleOptions(options Options, latch *failureLatch, pace *diskPace, isBehind func() bool) *pebble.Options {
-	memtableBytes := int64(options.MemtableBytes)
+func makePebbleOptions(options Options, latch *failureLatch) *pebble.Options {
 	result := &pebble.Options{
-		FS: &pacedFS{
-			FS: newFailStopFS(options.FS, latch), pieceBytes: tablePieceBytes, isBehind: isBehind,
-			getBytesPerSecond: pace.getBytesPerSecond,
-		},
+		FS:            newFailStopFS(options.FS, latch),
 		Logger:        latch,
 		EventListener: latch.newEventListener(),
 		Comparer:      comparer,
@@ -97,23 +96,14 @@ func makePebbleOptions(options Options, latch *failureLatch, pace *diskPace, isB
 		CacheSize:               options.CacheBytes + 2*minMemtableBytes,
 		// Rows arrive only by ingestion, so Pebble's memtable stays empty.
 		MemTableSize: minMemtableBytes,
-		// Pebble compacts at half as many sublevels as this threshold.
-		L0CompactionThreshold: 2 * levelZeroDepth,
-		LBaseMaxBytes:         levelZeroDepth * memtableBytes,
-		// Store.waitForCompactions replaces Pebble's write stall.
-		L0StopWritesThreshold: math.MaxInt32,
-	}
-	result.Experimental.L0CompactionConcurrency = 2 * levelZeroDepth
-	result.Experimental.CompactionDebtConcurrency = 4 * levelZeroDepth * options.MemtableBytes
-	for index := range result.TargetFileSizes {
-		// A table's filter is one block, which a read that misses the cache loads whole.
-		result.TargetFileSizes[index] = min(memtableBytes/tablesPerBuffer<<index, memtableBytes, maxTableBytes)
+		// The store merges its tables itself, and waits for that itself.
+		DisableAutomaticCompactions: true,
+		DisableTableStats:           true,
+		L0StopWritesThreshold:       math.MaxInt32,
 	}
 	result.Levels[0].BlockSize = dataBlockBytes
 	result.Levels[0].IndexBlockSize = 256 << 10
 	result.Experimental.ReadSamplingMultiplier = -1
-	// Store.reclaimSpace decides when deletions are worth a compaction.
-	result.Experimental.TombstoneDenseCompactionThreshold = -1
 	result.Levels[0].FilterPolicy = filterPolicy
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return result

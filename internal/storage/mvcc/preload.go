@@ -4,8 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
@@ -40,16 +38,27 @@ func (m *readWaitMonitor) addSample(wait time.Duration) {
 	}
 }
 
-// observeLookup resets the statistics of the iterator.
-func (m *readWaitMonitor) observeLookup(iterator *pebble.Iterator) {
-	m.addSample(iterator.Stats().InternalStats.BlockReadDuration)
-	iterator.ResetStats()
+// observeLookup resets the statistics of the iterators, of which some may be nil.
+func (m *readWaitMonitor) observeLookup(tiers []*tierIterator) {
+	var wait time.Duration
+	for _, iterator := range tiers {
+		if iterator != nil {
+			wait += iterator.Stats().InternalStats.BlockReadDuration
+			iterator.ResetStats()
+		}
+	}
+	m.addSample(wait)
 }
 
 // observeScan adds the mean wait of the blocks that missed the cache.
-func (m *readWaitMonitor) observeScan(iterator *pebble.Iterator) {
-	stats := iterator.Stats().InternalStats
-	m.addSample(stats.BlockReadDuration / time.Duration(1+(stats.BlockBytes-stats.BlockBytesInCache)/dataBlockBytes))
+func (m *readWaitMonitor) observeScan(tiers []*tierIterator) {
+	var wait time.Duration
+	var missedBytes uint64
+	for _, iterator := range tiers {
+		stats := iterator.Stats().InternalStats
+		wait, missedBytes = wait+stats.BlockReadDuration, missedBytes+stats.BlockBytes-stats.BlockBytesInCache
+	}
+	m.addSample(wait / time.Duration(1+missedBytes/dataBlockBytes))
 }
 
 // Preload performs the reads of one request off the event loop, so that they do
@@ -59,10 +68,10 @@ type Preload struct {
 	// keys are Pebble keys of versions.
 	keys  [][]byte
 	reads []func(*Session)
-	// rows holds the results of Session.seekTables at generation.
-	rows       map[string]row
-	generation uint64
-	rowBytes   int
+	// rows holds the results of Session.seekTables for tables, which it does not pin.
+	rows     map[string]row
+	tables   *tableSet
+	rowBytes int
 }
 
 // NeedsPreloads reports whether reads of flushed rows are likely to wait for the disk.
@@ -94,7 +103,7 @@ func (p *Preload) Run() {
 	defer func() { <-p.store.preloadSlots }()
 	session := p.store.NewSession()
 	defer session.Close()
-	p.rows, p.generation = make(map[string]row, len(p.keys)), p.store.tableGeneration.Load()
+	p.rows, p.tables = make(map[string]row, len(p.keys)), p.store.tables.Load()
 	session.recording = p
 	for index := 0; index < len(p.keys) && p.rowBytes <= parakvv1.MaxReadBytes; index++ {
 		session.findRow(p.keys[index])
@@ -114,7 +123,7 @@ func (s *Session) UsePreload(preload *Preload) { s.preload = preload }
 
 // findPreloadedRow is valid for as long as an iterator of the same age would be.
 func (s *Session) findPreloadedRow(key []byte) (found row, isKnown bool) {
-	if s.preload != nil && s.preload.generation == s.store.tableGeneration.Load() {
+	if s.preload != nil && s.preload.tables == s.store.tables.Load() {
 		found, isKnown = s.preload.rows[string(key)]
 	}
 	return found, isKnown

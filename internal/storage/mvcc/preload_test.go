@@ -32,7 +32,7 @@ func TestPreloadTakesTheReadsOfASlowDiskOffTheSession(t *testing.T) {
 	}
 	session.Commit()
 	requireNoError(t, store.Flush())
-	requireNoError(t, store.compactInPieces(allVersions))
+	mergeAllKeys(t, store, upperTier, lowerTier)
 	store.background.stopGoroutines()
 	requireEqual(t, "needs_preloads", session.NeedsPreloads(), false)
 

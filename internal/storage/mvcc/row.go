@@ -9,7 +9,7 @@ import (
 
 const (
 	rowHeaderBytes = 8
-	// tombstoneLength is the value length of a row that removes its Pebble key.
+	// tombstoneLength is the value length of a row that removes a metadata key.
 	tombstoneLength = math.MaxUint32
 	// insertionFlag is set in the key length of a version that overwrites no value.
 	insertionFlag = 1 << 31

@@ -48,11 +48,10 @@ func isPointSpan(span kv.Span) bool {
 func (s *Session) iterateVersions(span kv.Span, read func(*mergedIterator) error) {
 	s.commitWrites()
 	if !span.IsEmpty() {
-		// The buffers come first, so that Pebble has whatever has left them.
-		pinned, buffers := s.store.openBufferViews()
-		defer pinned.closeBufferViews()
-		s.store.latch.panicOnError(iterateBounds(s.store.latch, buffers, s.store.db, makeBounds(keyspaceVersion, span), func(iterator *mergedIterator) error {
-			defer s.store.readWait.observeScan(iterator.tables)
+		view := s.store.openView()
+		defer view.closeView()
+		s.store.latch.panicOnError(view.iterateBounds(makeBounds(keyspaceVersion, span), func(iterator *mergedIterator) error {
+			defer s.store.readWait.observeScan(iterator.tiers)
 			return read(iterator)
 		}))
 	}

@@ -29,7 +29,11 @@ func TestScanCostDoesNotGrowWithHistory(t *testing.T) {
 			var actual []scannedRow
 			var pointCount uint64
 			session.iterateVersions(kv.Span{}, func(iterator *mergedIterator) error {
-				defer func() { pointCount = iterator.tables.Stats().InternalStats.PointCount }()
+				defer func() {
+					for _, tier := range iterator.tiers {
+						pointCount += tier.Stats().InternalStats.PointCount
+					}
+				}()
 				return scanVersions(iterator, at, reverse, func(key []byte, version kv.Version) bool {
 					actual = append(actual, scannedRow{string(key), version})
 					return true

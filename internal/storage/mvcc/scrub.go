@@ -76,16 +76,14 @@ func (s *Store) visitLiveTables(visit func(path string) error) {
 	}
 }
 
-// listLiveTables returns the size of each table by its path.
-func (s *Store) listLiveTables() map[string]int64 {
-	levels, _ := s.db.SSTables() // It fails only with options that read the tables.
-	sizes := map[string]int64{}
-	for _, tables := range levels {
-		for _, table := range tables {
-			sizes[s.options.FS.PathJoin(s.options.Directory, table.BackingSSTNum.String()+tableSuffix)] = int64(table.Size)
-		}
+// listLiveTables returns the tables by the paths of their files.
+func (s *Store) listLiveTables() map[string]layoutTable {
+	// A merge removes its inputs only after it has published its outputs.
+	tables := map[string]layoutTable{}
+	for _, table := range s.getLayout().tables {
+		tables[s.options.FS.PathJoin(s.options.Directory, table.fileName)] = table
 	}
-	return sizes
+	return tables
 }
 
 // checkTableSizes replaces Pebble's consistency check, whose errors have no type.
@@ -93,14 +91,18 @@ func (s *Store) checkTableSizes() error {
 	if s.hasLostRows {
 		return nil
 	}
-	for path, expectedBytes := range s.listLiveTables() {
-		info, err := s.options.FS.Stat(path)
-		if err == nil && info.Size() != expectedBytes {
-			err = newTableSizeError(info.Size(), expectedBytes)
+	for path, table := range s.listLiveTables() {
+		var err error
+		if table.isVirtual {
+			// Pebble does not tell the size of its file, but a truncated one lacks the footer.
+			err = readTable(s.options.FS, path, checkTableFormat)
+		} else if info, statErr := s.options.FS.Stat(path); statErr != nil {
+			err = &tableError{path: path, cause: markCorruption(statErr, os.ErrNotExist)}
+		} else if info.Size() != int64(table.byteCount) {
+			err = &tableError{path: path, cause: newTableSizeError(info.Size(), int64(table.byteCount))}
 		}
-		// A compaction may have removed the table meanwhile.
-		if err != nil && s.listLiveTables()[path] != 0 {
-			return &tableError{path: path, cause: markCorruption(err, os.ErrNotExist)}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

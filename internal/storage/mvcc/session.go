@@ -1,8 +1,6 @@
 package mvcc
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -21,13 +19,13 @@ type Session struct {
 	batch batch
 	// pinned is the buffers of the point reads since the last Commit, or nil.
 	pinned *bufferSet
-	// iterator serves point reads while Store.tableGeneration is iteratorGeneration.
-	iterator           *pebble.Iterator
-	iteratorGeneration uint64
-	keyBuffer          []byte
-	valueBuffer        []byte
-	// tableRow and cachedRow back the result of findRow.
-	tableRow  row
+	// iterators serve point reads while iteratorTables is current. They are opened on use.
+	iterators      [tierCount]*tierIterator
+	iteratorTables *tableSet
+	keyBuffer      []byte
+	valueBuffer    []byte
+	// tableRows and cachedRow back the result of findRow.
+	tableRows [tierCount]row
 	cachedRow cachedRow
 	// peekedValue is the latest value of PeekVersion in a build with invariants.
 	peekedValue []byte
@@ -47,7 +45,7 @@ func (s *Store) NewSession() *Session { return &Session{store: s} }
 func (s *Session) Put(key []byte, version kv.Version) { s.putVersion(key, version) }
 
 // Insert is Put for a key that does not exist just below the version's timestamp.
-// Garbage collection then has no reason to visit the key.
+// Garbage collection then expects no garbage from it.
 func (s *Session) Insert(key []byte, version kv.Version) { s.putVersion(key, version).setInsertion() }
 
 func (s *Session) putVersion(key []byte, version kv.Version) row {
@@ -84,7 +82,7 @@ func (s *Session) ClearSpans(spans []kv.Span) {
 	}
 }
 
-// InterruptCollection ends a running Collection before its next commit.
+// InterruptCollection keeps merges from dropping versions until the next Collection.
 func (s *Session) InterruptCollection() { s.store.clearCount.Add(1) }
 
 // Commit makes the batch visible, not durable, and releases obsolete tables. It
@@ -92,7 +90,7 @@ func (s *Session) InterruptCollection() { s.store.clearCount.Add(1) }
 func (s *Session) Commit() {
 	s.commitWrites()
 	s.unpinBuffers()
-	s.closeStaleIterator()
+	s.closeStaleIterators()
 	if s.filterNegativeCount > 0 {
 		s.store.counters.filterNegativeCount.Add(s.filterNegativeCount)
 		s.filterNegativeCount = 0
@@ -112,5 +110,5 @@ func (s *Session) commitWrites() {
 // Close discards the uncommitted writes. It never panics: Store.Close reports a failure.
 func (s *Session) Close() {
 	s.unpinBuffers()
-	_ = s.store.latch.recordError(s.closeIterator())
+	s.closeIterators()
 }

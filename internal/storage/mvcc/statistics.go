@@ -8,13 +8,13 @@ import (
 
 // Statistics describes a store. Its counters start at Open.
 type Statistics struct {
-	// LevelBytes is the size of the tables of each level, the newest first.
+	// LevelBytes is the size of the tables of the upper tier and of the lower one.
 	LevelBytes []uint64
 	// SortedRunCount is the most tables that the read of one key may consult.
 	SortedRunCount int
 	// FlushedBytes and CompactedBytes count the bytes of the tables that were written.
 	FlushedBytes, CompactedBytes uint64
-	// CompactionDebtBytes estimates what compactions would write if flushes stopped.
+	// CompactionDebtBytes is the tables that wait for a merge, weighted by how near that is.
 	CompactionDebtBytes uint64
 	// GarbageBytes estimates the rows that are no longer readable but still stored.
 	GarbageBytes uint64
@@ -31,37 +31,37 @@ type Statistics struct {
 
 // storeCounters are the cumulative fields of Statistics.
 type storeCounters struct {
-	writeStallCount, writeStallNanoseconds        atomic.Uint64
-	filterNegativeCount, filterFalsePositiveCount atomic.Uint64
+	flushedBytes, mergedBytes, garbageBytes, collectedCount atomic.Uint64
+	writeStallCount, writeStallNanoseconds                  atomic.Uint64
+	filterNegativeCount, filterFalsePositiveCount           atomic.Uint64
 }
 
-// GetStatistics may block briefly, so no event loop calls it.
+// GetStatistics does not block.
 func (s *Store) GetStatistics() Statistics {
-	metrics := s.db.Metrics()
+	layout, counters := s.getLayout(), &s.counters
+	upper, lower := layout.partitions[upperPartition], layout.partitions[lowerPartition]
 	statistics := Statistics{
-		SortedRunCount: metrics.ReadAmp(), CompactionDebtBytes: metrics.Compact.EstimatedDebt,
-		FlushedBytes: metrics.Total().TableBytesIngested, CompactedBytes: metrics.Total().TableBytesCompacted,
-		GarbageBytes: s.reclaimer.getGarbageBytes(), Backlog: s.GetBacklog(),
-		WriteStallCount: s.counters.writeStallCount.Load(), WriteStallDuration: time.Duration(s.counters.writeStallNanoseconds.Load()),
-		FilterNegativeCount: s.counters.filterNegativeCount.Load(), FilterFalsePositiveCount: s.counters.filterFalsePositiveCount.Load(),
-		KeyFilterBytes: s.keyFilter.getAllocatedBytes(),
+		LevelBytes:     []uint64{uint64(upper.byteCount), layout.byteCount - min(uint64(upper.byteCount), layout.byteCount)},
+		SortedRunCount: upper.depth + lower.depth, Backlog: s.GetBacklog(), KeyFilterBytes: s.keyFilter.getAllocatedBytes(),
+		FlushedBytes: counters.flushedBytes.Load(), CompactedBytes: counters.mergedBytes.Load(), GarbageBytes: counters.garbageBytes.Load(),
+		WriteStallCount: counters.writeStallCount.Load(), WriteStallDuration: time.Duration(counters.writeStallNanoseconds.Load()),
+		FilterNegativeCount: counters.filterNegativeCount.Load(), FilterFalsePositiveCount: counters.filterFalsePositiveCount.Load(),
 	}
-	for _, level := range metrics.Levels {
-		statistics.LevelBytes = append(statistics.LevelBytes, uint64(level.TablesSize))
+	for index := range partitionCount {
+		statistics.CompactionDebtBytes += uint64(s.getMergeDebt(layout, index))
 	}
 	return statistics
 }
 
-// GetBacklog is 0 while flushes and compactions keep up, and rises linearly to 1, at
+// GetBacklog is 0 while flushes and merges keep up, and rises linearly to 1, at
 // which commits wait for them. It only loads atomics.
 func (s *Store) GetBacklog() float64 {
 	bufferBytes := float64(s.options.MemtableBytes)
-	flushBacklog := scaleToUnitInterval(float64(s.buffers.Load().active.usedBytes.Load()), bufferBytes, stallFactor*bufferBytes)
-	if s.hasLostRows {
-		return flushBacklog
-	}
-	return max(flushBacklog, scaleToUnitInterval(float64(s.sublevelCount.Load()), maxLevelZeroSublevels/2, maxLevelZeroSublevels))
+	return max(scaleToUnitInterval(float64(s.buffers.Load().active.usedBytes.Load()), bufferBytes, stallFactor*bufferBytes), s.getMergeBacklog())
 }
+
+// HasBacklog reports that writes that can be postponed should be.
+func (s *Store) HasBacklog() bool { return s.GetBacklog() > 0 }
 
 // scaleToUnitInterval maps [low, high] to [0, 1], and clamps any other value.
 func scaleToUnitInterval(value, low, high float64) float64 {

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -12,8 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// formatVersion numbers the encodings in key.go and value.go.
-const formatVersion = 2
+// formatVersion numbers the encodings in key.go and value.go. A store of version 2 is
+// valid as one of version 3 with an empty upper tier.
+const (
+	formatVersion    = 3
+	minFormatVersion = 2
+)
 
 // closeParityTimeout bounds how long Close writes parity files, which all tables of
 // a large store may lack.
@@ -31,41 +34,36 @@ type Store struct {
 	buffers       atomic.Pointer[bufferSet]
 	keyFilter     *keyFilter
 	versionCache  *versionCache
-	newTables     newTables
-	pace          *diskPace
-	// tableGeneration increases after each flush and compaction.
-	tableGeneration atomic.Uint64
-	// sublevelCount is the depth of level 0 at the latest tableGeneration.
-	sublevelCount atomic.Int32
-	// isCompacting and the size of all tables are from the same time.
-	isCompacting atomic.Bool
-	tableBytes   atomic.Int64
+	tables        atomic.Pointer[tableSet]
+	ingestion     *ingestionLock
+	// tableBytes is the size at which a table ends. A read that misses the cache loads its whole filter.
+	tableBytes       int
+	stagedTableCount atomic.Uint64
+	merger           merger
+	isSpaceUrgent    atomic.Bool
 
 	counters     storeCounters
 	readWait     readWaitMonitor
 	preloadSlots chan struct{}
 
-	horizons horizonState
-	// markerPeriod is the time.Duration of SetCollectionPeriod.
-	markerPeriod atomic.Int64
+	horizons       horizonState
+	collectionPlan atomic.Pointer[collectionPlan]
 	// newestFlushed is at or above the timestamp of every version in Pebble.
 	newestFlushed atomic.Uint64
 	// clearCount counts the calls of ClearSpans and InterruptCollection.
 	clearCount atomic.Uint64
-	reclaimer  reclaimer
 
 	hasLostRows bool
 	isScrubbing atomic.Bool
 	// parityDeadline is nil until Close.
 	parityDeadline atomic.Pointer[time.Time]
 
-	// flushMutex serializes flushes and guards splitter.
+	// flushMutex serializes flushes.
 	flushMutex sync.Mutex
-	splitter   tableSplitter
+	pace       *flushPace
 
-	background                                                                       backgroundGroup
-	sortTask, flushTask, publishTask, reclaimTask, filterTask, chainTask, parityTask backgroundTask
-	growthTask, releaseTask                                                          backgroundTask
+	background                                                                      backgroundGroup
+	sortTask, flushTask, mergeTask, filterTask, parityTask, growthTask, releaseTask backgroundTask
 }
 
 // Open opens or creates the store in options.Directory. It rejects an unknown
@@ -83,29 +81,25 @@ func newStore(options Options) *Store {
 	s := &Store{
 		options:      options,
 		preloadSlots: make(chan struct{}, maxRunningPreloads),
-		pace:         newDiskPace(),
+		pace:         newFlushPace(),
+		ingestion:    newIngestionLock(),
 		latch:        newFailureLatch(options.Logger),
 		keyFilter:    newKeyFilter(options.KeyFilterBytes),
-		splitter:     tableSplitter{targetBytes: options.MemtableBytes / tablesPerBuffer},
+		tableBytes:   int(min(options.MemtableBytes/tablesPerBuffer, maxTableBytes)),
+		merger:       merger{partitions: defaultPartitions, backlogDepth: backlogDepth, summaries: map[string]tableSummary{}},
 		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
 	}
-	s.pebbleOptions = makePebbleOptions(s.options, s.latch, s.pace, s.isBehind)
+	s.pebbleOptions = makePebbleOptions(s.options, s.latch)
 	s.guard = &guardedFS{FS: s.pebbleOptions.FS, defersRemovals: options.KeepsObsoleteTables}
 	s.pebbleOptions.FS = s.guard
-	s.pebbleOptions.CompactionConcurrencyRange = s.getCompactionConcurrency
-	s.pebbleOptions.EventListener.TableIngested = s.handleIngestion
-	s.pebbleOptions.EventListener.CompactionEnd = s.handleCompaction
 	s.buffers.Store(&bufferSet{active: newWriteBuffer(newMemoryPool(options.MemtableBytes), 0, options.MemtableBytes)})
 	s.sortTask = backgroundTask{run: s.sortWhileBusy, group: &s.background}
 	s.growthTask = backgroundTask{run: s.growActiveBuffer, group: &s.background}
 	s.releaseTask = backgroundTask{run: s.releaseSpares, group: &s.background}
 	s.flushTask = backgroundTask{run: s.flushFullBuffer, group: &s.background}
-	s.publishTask = backgroundTask{run: s.publishTables, group: &s.background}
-	s.reclaimTask = backgroundTask{run: s.reclaimSpace, group: &s.background}
+	s.mergeTask = backgroundTask{run: s.mergeWhileDue, group: &s.background}
 	s.filterTask = backgroundTask{run: func() { _ = s.latch.recordError(s.reloadKeyFilter()) }, group: &s.background}
-	s.chainTask = backgroundTask{run: func() { _ = s.latch.recordError(s.compactChains()) }, group: &s.background}
 	s.parityTask = backgroundTask{run: s.writeMissingParity, group: &s.background}
-	s.SetCollectionPeriod(options.OutcomePeriod)
 	return s
 }
 
@@ -117,8 +111,6 @@ func (s *Store) openPebble() error {
 	}
 	if s.hasLostRows, err = readLostRowsMark(s.options); err != nil {
 		return err
-	} else if s.hasLostRows {
-		s.disableTableMaintenance()
 	}
 	s.pebbleOptions.ErrorIfNotExists = len(tables) > 0
 	s.pebbleOptions.EnsureDefaults()
@@ -130,12 +122,14 @@ func (s *Store) openDatabase() error {
 	if err := s.openPebble(); err != nil {
 		return s.latch.recordError(err)
 	}
-	if err := s.checkTableSizes(); err != nil {
-		// Pebble's goroutines may have latched an error that does not name the table.
-		_, _ = s.latch.recordError(err), s.db.Close()
-		return &StorageError{Cause: err}
+	err := s.publishTables(nil)
+	if err == nil {
+		err = s.checkTableSizes()
 	}
-	err := s.latch.recordError(removeStagedTables(s.pebbleOptions.FS, s.options.Directory))
+	if err == nil {
+		err = removeStagedTables(s.pebbleOptions.FS, s.options.Directory)
+	}
+	err = s.latch.recordError(err)
 	if err == nil {
 		err = s.checkFormatVersion()
 	}
@@ -143,34 +137,32 @@ func (s *Store) openDatabase() error {
 		err = errors.Join(s.loadHorizons(), s.loadNewestFlushed())
 	}
 	if err != nil {
-		return errors.Join(err, s.db.Close())
+		return errors.Join(err, s.closeDatabase())
 	}
 	s.background.isRunning.Store(true)
 	if s.hasLostRows {
 		return nil
 	}
-	s.observeTables()
-	s.chainTask.requestRun()
+	s.requestMerges()
 	s.background.startGoroutine(func() { _ = s.latch.recordError(s.loadKeyFilter()) })
 	return nil
 }
 
-// checkFormatVersion writes the version to a new store. That needs no flush:
+// checkFormatVersion writes the version to a new or older store. That needs no flush:
 // it is the first batch, so it is durable whenever any other is.
 func (s *Store) checkFormatVersion() error {
-	expected := []byte{formatVersion}
 	stored, found, err := s.getValue(formatVersionKey)
 	switch {
 	case err != nil:
 		return err
-	case !found:
-		var first batch
-		first.putRow(formatVersionKey, expected)
-		return s.commitBatch(first.operations, nil)
-	case !bytes.Equal(stored, expected):
-		return fmt.Errorf("store has format_version=%d, expected %d", stored, expected)
+	case found && (len(stored) != 1 || stored[0] < minFormatVersion || stored[0] > formatVersion):
+		return fmt.Errorf("store has format_version=%d, expected %d to %d", stored, minFormatVersion, formatVersion)
+	case found && stored[0] == formatVersion:
+		return nil
 	}
-	return nil
+	var first batch
+	first.putRow(formatVersionKey, []byte{formatVersion})
+	return s.commitBatch(first.operations, nil)
 }
 
 // Close releases the store without starting a flush. It returns the store's
@@ -179,5 +171,5 @@ func (s *Store) Close() error {
 	s.latch.cancel(nil)
 	s.parityDeadline.Store(new(time.Now().Add(closeParityTimeout)))
 	s.background.stopGoroutines()
-	return s.latch.recordError(s.db.Close())
+	return s.latch.recordError(s.closeDatabase())
 }

@@ -42,7 +42,7 @@ func RepairTables(options Options, cause error) (isRepaired bool, err error) {
 	for _, name := range names {
 		if isTableName(name) && !strings.HasPrefix(name, stagedTablePrefix) {
 			path := options.FS.PathJoin(options.Directory, name)
-			// A table without parity may be the incomplete output of a compaction.
+			// A table without parity may be the incomplete output of a compaction by format version 2.
 			if _, statErr := options.FS.Stat(path + paritySuffix); statErr == nil {
 				isTableRepaired, tableErr := repairTable(options, path, nil)
 				isRepaired, err = isRepaired || isTableRepaired, errors.Join(err, tableErr)
@@ -131,7 +131,7 @@ func readParity(options Options, path string) (*tableParity, error) {
 // writePatches writes in place, so Pebble's open descriptors read the corrected
 // bytes. An interrupted write damages no other sector.
 func writePatches(fs vfs.FS, path string, patches []sectorPatch) error {
-	// OpenReadWrite would create a table that a compaction has removed.
+	// OpenReadWrite would create a table that a merge has removed.
 	if _, err := fs.Stat(path); err != nil {
 		return err
 	}
@@ -172,6 +172,10 @@ func writeParity(fs vfs.FS, path string) error {
 
 // validateTable checks the footer and the checksum of every block.
 func validateTable(table vfs.File, tableBytes int64) error {
+	return useTableReader(table, tableBytes, (*sstable.Reader).ValidateBlockChecksums)
+}
+
+func useTableReader(table vfs.File, tableBytes int64, use func(*sstable.Reader) error) error {
 	if err := checkTableFormat(table, tableBytes); err != nil {
 		return err
 	}
@@ -183,7 +187,7 @@ func validateTable(table vfs.File, tableBytes int64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return errors.Join(use(reader), reader.Close())
 }
 
 // borrowedFile leaves closing to the file's owner, and yields between reads.

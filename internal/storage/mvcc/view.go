@@ -1,7 +1,5 @@
 package mvcc
 
-import "github.com/cockroachdb/pebble/v2"
-
 // bufferSet is the buffers whose rows Pebble may lack. It is immutable.
 type bufferSet struct {
 	active *writeBuffer
@@ -9,7 +7,7 @@ type bufferSet struct {
 	sealed *writeBuffer
 }
 
-// storeView is the committed rows at one moment. Its snapshot holds all that
+// storeView is the committed rows at one moment. Its tables hold all that
 // precede its buffers, and perhaps also those of the sealed buffer.
 type storeView struct {
 	latch       *failureLatch
@@ -17,8 +15,8 @@ type storeView struct {
 	// buffers are newest first.
 	buffers []bufferView
 	// pinned is nil once buffers is a copy.
-	pinned   *bufferSet
-	snapshot *pebble.Snapshot
+	pinned *bufferSet
+	tables *tableSet
 }
 
 // openBufferViews returns the buffers newest first. They are valid until the
@@ -44,8 +42,8 @@ func (s *bufferSet) closeBufferViews() {
 func (s *Store) openView() *storeView {
 	for {
 		pinned, buffers := s.openBufferViews()
-		view := &storeView{latch: s.latch, hasLostRows: s.hasLostRows, pinned: pinned, buffers: buffers, snapshot: s.db.NewSnapshot()}
-		// Otherwise the snapshot might hold rows that the active buffer got later.
+		view := &storeView{latch: s.latch, hasLostRows: s.hasLostRows, pinned: pinned, buffers: buffers, tables: s.pinTables()}
+		// Otherwise the tables might hold rows that the active buffer got later.
 		if s.buffers.Load() == pinned {
 			return view
 		}
@@ -57,12 +55,11 @@ func (v *storeView) closeView() {
 	if v.pinned != nil {
 		v.pinned.closeBufferViews()
 	}
-	_ = v.latch.recordError(v.snapshot.Close())
+	v.tables.unpinTables()
 }
 
 // copyBuffers replaces the buffers with a copy of their rows within spans, which
-// are sorted. The view then no longer keeps the buffers in memory. It also loses
-// their tombstones, so it shows garbage that Pebble still has.
+// are sorted. The view then no longer keeps the buffers in memory.
 func (v *storeView) copyBuffers(spans []bounds) {
 	copied := bufferView{rows: newArena(nil), runs: make([]sortedRun, 1)}
 	for _, keys := range spans {
@@ -83,24 +80,28 @@ func (v *storeView) copyBuffers(spans []bounds) {
 	v.buffers, v.pinned = []bufferView{copied}, nil
 }
 
-func (v *storeView) iterateBounds(keys bounds, read func(*mergedIterator) error) error {
-	if v.hasLostRows && keyspace(keys.lower[0]) > keyspaceMetadata {
-		return v.latch.recordError(read(newMergedIterator(v.buffers, nil, keys)))
-	}
-	return iterateBounds(v.latch, v.buffers, v.snapshot, keys, read)
-}
-
-// iterateBounds passes a new iterator to read and closes it, also on a panic.
-// An error of read or of the iterator fails the store.
-func iterateBounds(latch *failureLatch, buffers []bufferView, reader pebble.Reader, keys bounds, read func(*mergedIterator) error) (err error) {
-	tables, err := reader.NewIter(&pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper})
-	if err != nil {
-		return latch.recordError(err)
-	}
-	iterator := newMergedIterator(buffers, tables, keys)
+// iterateBounds passes a new iterator to read and closes it, also on a panic. keys are
+// either all versions or none. An error of read or of the iterator fails the store.
+func (v *storeView) iterateBounds(keys bounds, read func(*mergedIterator) error) (err error) {
+	tiers := make([]*tierIterator, 0, tierCount)
 	defer func() {
-		_ = latch.recordError(iterator.Error())
-		err = latch.recordError(tables.Close())
+		for _, iterator := range tiers {
+			err = v.latch.recordError(iterator.Close())
+		}
 	}()
-	return latch.recordError(read(iterator))
+	space := keyspace(keys.lower[0])
+	for source := range tierCount {
+		if source == upperTier && space != keyspaceVersion || v.hasLostRows && space > keyspaceMetadata {
+			continue
+		}
+		iterator, err := v.tables.newIterator(source, keys)
+		if err != nil {
+			return v.latch.recordError(err)
+		}
+		tiers = append(tiers, iterator)
+	}
+	iterator := newMergedIterator(v.buffers, tiers, keys)
+	readErr := read(iterator)
+	_ = v.latch.recordError(iterator.Error())
+	return v.latch.recordError(readErr)
 }

@@ -41,7 +41,8 @@ type writeBuffer struct {
 	createdAt time.Time
 	// pinCount counts the readers of rows and index, and the store until the flush.
 	// viewCount counts the readers of runs and unsorted, who also hold a pin.
-	pinCount, viewCount atomic.Int32
+	pinCount  pinCounter
+	viewCount atomic.Int32
 
 	// mutex serializes commits and guards the fields below.
 	mutex    spinMutex
@@ -118,8 +119,7 @@ func (b *writeBuffer) applyOperation(operation *batchOperation) (addedBytes int)
 		return addedBytes
 	}
 	key, entry := operation.row.getKey(), b.rows.appendEntry(operation.row)
-	// A point read may still find a collected version, which no permitted read selects.
-	if keyspace(key[0]).hasPointReads() && !operation.row.isTombstone() {
+	if keyspace(key[0]).hasPointReads() {
 		b.index.insertRow(operation.prefix, key, entry.address)
 	}
 	b.unsorted = append(b.unsorted, entry)
@@ -175,9 +175,7 @@ func (b *writeBuffer) findRow(prefix hashedPrefix, key []byte) (found row, isCle
 	view := b.openView()
 	defer b.closeView()
 	if !isCleared {
-		if found = view.findRow(prefix, key); found == nil || !found.isTombstone() {
-			return found, false
-		}
+		return view.findRow(prefix, key), false
 	}
 	iterator := newMergedIterator([]bufferView{view}, nil, bounds{lower: key, upper: makePrefixSuccessor(prefix.prefix)})
 	if !iterator.First() {
@@ -210,7 +208,7 @@ func (b *writeBuffer) getView() bufferView {
 }
 
 // findRow returns the latest write of the first key of prefix at or above key, or nil.
-// It ignores cleared spans, and may return a tombstone.
+// It ignores cleared spans.
 func (v bufferView) findRow(prefix hashedPrefix, key []byte) (found row) {
 	abbreviation := abbreviateKey(key)
 	visitEntry := func(entry sortEntry) {

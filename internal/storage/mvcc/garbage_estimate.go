@@ -1,0 +1,194 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+)
+
+const (
+	// Tables are dense if denseGarbageFraction of them is garbage, so the bytes that their
+	// merge writes are a small multiple of those that it frees. They are merged at
+	// minDenseBytesPerSecond or within denseMergeSeconds. Any other garbage waits for the
+	// merges that new rows cause, or is collected at minMergeBytesPerSecond.
+	denseGarbageFraction   = 0.25
+	minDenseBytesPerSecond = 8 << 20
+	denseMergeSeconds      = 600
+	// maxUnusedFraction of the store may be the excised parts of files that are still in use.
+	maxUnusedFraction = 0.125
+)
+
+// garbageEstimate is the versions that merges could drop now.
+type garbageEstimate struct {
+	byteCount float64
+	// denseBytes is the size of the dense intervals, with their live rows.
+	denseBytes float64
+	// densestIndex is an interval of the layout, if byteCount is positive.
+	densestIndex int
+	// firstTier is lowerTier if the estimate omits the upper tier.
+	firstTier tier
+}
+
+func (g garbageEstimate) getMergeRate() float64 {
+	if g.denseBytes > 0 {
+		return max(g.denseBytes/denseMergeSeconds, minDenseBytesPerSecond)
+	} else if g.byteCount > 0 {
+		return minMergeBytesPerSecond
+	}
+	return 0
+}
+
+// loadSummaries reads the summaries of new tables. Only a merge removes a table, so all exist.
+func (s *Store) loadSummaries(layout *tableLayout) (err error) {
+	summaries := make(map[string]tableSummary, len(layout.tables))
+	for _, table := range layout.tables {
+		summary, isKnown := s.merger.summaries[table.fileName]
+		if !isKnown {
+			if summary, err = readTableSummary(s.options.FS, s.options.FS.PathJoin(s.options.Directory, table.fileName)); err != nil {
+				return err
+			}
+		}
+		summaries[table.fileName], s.merger.summaries[table.fileName] = summary, summary
+	}
+	s.merger.summaries = summaries
+	return nil
+}
+
+// estimateGarbage leaves sparse garbage in a busy upper tier to its cursor. plan may be nil.
+func (s *Store) estimateGarbage(layout *tableLayout, plan *collectionPlan) (garbageEstimate, error) {
+	if err := s.loadSummaries(layout); err != nil {
+		return garbageEstimate{}, err
+	}
+	estimate := s.estimateGarbageFrom(upperTier, layout, plan)
+	if estimate.denseBytes == 0 && layout.movesRows(upperPartition) && s.getMergeDebt(layout, upperPartition) > 0 {
+		estimate = s.estimateGarbageFrom(lowerTier, layout, plan)
+	}
+	return estimate, nil
+}
+
+// estimateGarbageFrom assumes that the rows of an interval have equal sizes.
+func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, plan *collectionPlan) garbageEstimate {
+	estimate := garbageEstimate{firstTier: firstTier}
+	var horizon hlc.Timestamp
+	if plan != nil {
+		horizon = plan.horizons.History
+	}
+	intervals := make([]struct{ rowCount, garbageRowCount, garbageBytes float64 }, len(layout.intervals))
+	unusedBytes := s.measureUnusedBytes(layout)
+	for _, table := range layout.tables {
+		summary, intervalCount := s.merger.summaries[table.fileName], float64(table.end-table.start)
+		share := min(float64(table.byteCount)/float64(summary.fileBytes), 1) / intervalCount
+		dueRowCount, unusedShare := summary.garbage.estimateDueRowCount(horizon), unusedBytes[table.fileName]/intervalCount
+		for index := table.start; index < table.end; index++ {
+			intervals[index].rowCount += share * float64(summary.rowCount)
+			if table.tier >= firstTier {
+				intervals[index].garbageRowCount += share * dueRowCount
+				intervals[index].garbageBytes += share*float64(summary.garbage.clearedBytes) + unusedShare
+			}
+		}
+	}
+	highestFraction, versions := 0.0, layout.partitions[lowerPartition]
+	for index := versions.start; index < versions.end; index++ {
+		interval, tiers := intervals[index], layout.intervals[index].tiers
+		if byteCount := tiers[upperTier].byteCount + tiers[lowerTier].byteCount; byteCount > 0 {
+			fraction := min(interval.garbageRowCount/max(interval.rowCount, 1)+interval.garbageBytes/byteCount, 1)
+			if estimate.byteCount += fraction * byteCount; fraction >= denseGarbageFraction {
+				estimate.denseBytes += byteCount
+			}
+			if fraction > highestFraction {
+				highestFraction, estimate.densestIndex = fraction, index
+			}
+		}
+	}
+	return estimate
+}
+
+// measureUnusedBytes returns the excised bytes of the files that are mostly excised, if they
+// exceed maxUnusedFraction. It omits a tier with merges due, whose cursor removes such files.
+func (s *Store) measureUnusedBytes(layout *tableLayout) map[string]float64 {
+	isResting := [tierCount]bool{upperTier: s.getMergeDebt(layout, upperPartition) == 0, lowerTier: s.getMergeDebt(layout, lowerPartition) == 0}
+	usedBytes, unusedBytes := map[string]float64{}, map[string]float64{}
+	for _, table := range layout.tables {
+		if table.isVirtual && isResting[table.tier] {
+			usedBytes[table.fileName] += float64(table.byteCount)
+		}
+	}
+	var totalBytes uint64
+	for fileName, byteCount := range usedBytes {
+		if fileBytes := float64(s.merger.summaries[fileName].fileBytes); byteCount < fileBytes/2 {
+			unusedBytes[fileName] = fileBytes - byteCount
+			totalBytes += uint64(fileBytes - byteCount)
+		}
+	}
+	if float64(totalBytes) <= maxUnusedFraction*float64(layout.byteCount) {
+		return nil
+	}
+	return unusedBytes
+}
+
+// mergeGarbage merges the tiers around the densest interval.
+func (s *Store) mergeGarbage(layout *tableLayout, garbage garbageEstimate) (readBytes int, err error) {
+	keys, err := s.selectGarbageBounds(layout, garbage.densestIndex)
+	for source := garbage.firstTier; source < tierCount; source++ {
+		// Ending early would leave the rest of a table, which would then be the densest.
+		for rest := keys; err == nil && !rest.isEmpty() && s.getLayout().hasTables(source, rest); {
+			step, start := s.newMergeStep(source, lowerTier), rest.lower
+			if rest.lower, err = step.mergeBounds(rest); bytes.Equal(rest.lower, start) {
+				return readBytes, err
+			}
+			readBytes += step.readBytes
+		}
+	}
+	s.merger.garbageCursor = keys.upper
+	return readBytes, err
+}
+
+// selectGarbageBounds returns about one table's keys from the interval at index on. They
+// end between two tables of the lower tier, unless that is far.
+func (s *Store) selectGarbageBounds(layout *tableLayout, index int) (keys bounds, err error) {
+	keys.lower, err = s.extendToGap(layout, s.merger.partitions[lowerPartition], index, s.merger.garbageCursor)
+	end, maxEnd := index+1, layout.partitions[lowerPartition].end
+	estimateBytesBefore := func(end int) (byteCount uint64) {
+		if err == nil {
+			byteCount, err = s.estimateVersionBytes(bounds{layout.intervals[index].lower.roundDown(), layout.intervals[end].lower.roundUp()})
+		}
+		return byteCount
+	}
+	for stepCount := 1; end < maxEnd && estimateBytesBefore(end) < uint64(s.tableBytes)/2; stepCount += 1 + stepCount/4 {
+		end = min(end+stepCount, maxEnd)
+	}
+	if gap := layout.findGapAfter(lowerTier, end-1, maxEnd); estimateBytesBefore(gap) <= 3*uint64(s.tableBytes) {
+		end = gap
+	}
+	keys.upper = layout.intervals[end].lower.roundUp()
+	return keys, err
+}
+
+// inheritGarbage adds to the summary of a merge of the upper tier within keys what its
+// inputs overwrite in the lower tier, which the merge does not read.
+func (s *Store) inheritGarbage(summary *garbageSummary, keys bounds, droppedCount uint64) error {
+	stored := upperTier.makeStoredBounds(keys)
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(stored.lower, stored.upper), pebble.WithApproximateSpanBytes())
+	if err != nil || !s.getLayout().hasTables(lowerTier, keys) {
+		return err
+	}
+	if err := s.loadSummaries(s.getLayout()); err != nil {
+		return err
+	}
+	var inherited garbageSummary
+	for _, tables := range levels {
+		for _, table := range tables {
+			if input := s.merger.summaries[table.BackingSSTNum.String()+tableSuffix]; input.garbage.rowCount > 0 {
+				// ApproximateSpanBytes is the size of the whole file, or of the data blocks within keys.
+				share := min(float64(table.ApproximateSpanBytes)/float64(input.fileBytes), 1)
+				inherited.addRows(1+uint64(share*float64(input.garbage.rowCount)), input.garbage.oldest, input.garbage.newest)
+			}
+		}
+	}
+	if inherited.rowCount > 0 {
+		summary.addRows(inherited.rowCount-min(summary.rowCount+droppedCount, inherited.rowCount-1), inherited.oldest, inherited.newest)
+	}
+	return nil
+}

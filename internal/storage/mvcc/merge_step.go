@@ -1,0 +1,244 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+)
+
+// errMergeCanceled ends a merge of a store that closes or has failed, or one whose plan was revoked.
+var errMergeCanceled = errors.New("the merge was canceled")
+
+// mergeStep replaces all tables of one tier within a key range with one sorted run, in
+// the same tier or the one below. It omits garbage.
+type mergeStep struct {
+	*Store
+	source, target tier
+	// inputs and filter are replaced whenever the step takes the ingestion lock.
+	inputs *tableSet
+	filter garbageFilter
+
+	outputs []stagedTable
+	// table is the unfinished output, or nil. Its input starts at tableStart.
+	table      *tableWriter
+	tableStart []byte
+	readBytes  int
+	pacedBytes int
+	// droppedCount is the garbage within the bounds of outputs.
+	droppedCount uint64
+	// deletionPlan is the plan under which a deletion was dropped, or nil.
+	deletionPlan *collectionPlan
+}
+
+func (s *Store) newMergeStep(source, target tier) *mergeStep {
+	return &mergeStep{Store: s, source: source, target: target}
+}
+
+// mergeBounds merges from the start of keys until it has written one table or a flush
+// is waiting. It returns the prefix at which it ended.
+func (m *mergeStep) mergeBounds(keys bounds) (end []byte, err error) {
+	m.ingestion.lock()
+	defer m.ingestion.unlock()
+	m.pinInputs()
+	defer m.unpinInputs()
+	if end, err = m.writeRows(keys, true); err == nil && splitKey(end) < len(end) {
+		end, err = m.mergeLongHistory(bounds{keys.lower, end})
+	}
+	if merged := (bounds{keys.lower, end}); err == nil && !merged.isEmpty() {
+		if err = m.installOutputs(merged); !errors.Is(err, errMergeCanceled) {
+			return end, err
+		}
+	}
+	if errors.Is(err, errMergeCanceled) {
+		err = nil
+	}
+	return keys.lower, errors.Join(err, m.discardOutputs())
+}
+
+func (m *mergeStep) pinInputs() {
+	m.inputs = m.pinTables()
+	// The plan is checked after the pin, so no row of an import that revoked it is in inputs.
+	m.filter = garbageFilter{plan: m.getCollectionPlan(), tables: m.inputs, otherTier: m.source.getOther()}
+}
+
+func (m *mergeStep) unpinInputs() {
+	_ = m.latch.recordError(m.filter.closeIterator())
+	m.inputs.unpinTables()
+}
+
+// mergeLongHistory merges head and the rest of the prefix in which head ends. An excise
+// cannot end within a prefix, and a flush cannot wait for millions of versions. New
+// versions sort first, so the rest is written without the lock, and then head again.
+func (m *mergeStep) mergeLongHistory(head bounds) (end []byte, err error) {
+	tail := bounds{head.upper, makePrefixSuccessor(getPrefix(head.upper))}
+	if err := m.discardOutputs(); err != nil {
+		return nil, err
+	}
+	if !m.ingestion.runUnlocked(tail, func() { _, err = m.writeRows(tail, false) }) {
+		return head.lower, err
+	}
+	m.unpinInputs()
+	m.pinInputs()
+	// Dropping a deletion from head would expose the older versions in tail.
+	m.filter.retainedPrefix = getPrefix(tail.lower)
+	if err == nil {
+		_, err = m.writeRows(head, false)
+	}
+	return tail.upper, err
+}
+
+// writeRows adds the rows of keys to outputs, and returns the first key that it omitted.
+// With mayStop that can be a prefix within keys, or a row of a prefix that fills a table.
+func (m *mergeStep) writeRows(keys bounds, mayStop bool) (end []byte, err error) {
+	rows, err := m.inputs.newIterator(m.source, keys)
+	if err != nil {
+		return nil, err
+	}
+	m.tableStart = keys.lower
+	end, err = m.copyRows(rows, mayStop)
+	if m.filter.hasDroppedDeletion {
+		m.deletionPlan = cmp.Or(m.deletionPlan, m.filter.plan)
+		m.raiseHorizons(Horizons{Deletion: m.filter.plan.horizons.History})
+	}
+	if err = cmp.Or(rows.Close(), err); end == nil {
+		end = keys.upper
+	}
+	return end, m.finishOutput(end, err)
+}
+
+// copyRows returns nil if it reached the end of rows.
+func (m *mergeStep) copyRows(rows *tierIterator, mayStop bool) (end []byte, err error) {
+	var prefix []byte
+	prefixBytes := 0
+	for isValid := rows.First(); isValid; {
+		key := rows.Key()
+		if !bytes.Equal(getPrefix(key), prefix) {
+			if mayStop && prefix != nil && (m.table != nil && m.table.rowBytes >= m.tableBytes || m.ingestion.isFlushWaiting.Load()) {
+				return copyBytes(getPrefix(key)), nil
+			}
+			prefix, prefixBytes = append(prefix[:0], getPrefix(key)...), 0
+			m.filter.startPrefix()
+		}
+		value, err := rows.ValueAndErr()
+		if err == nil {
+			err = m.countReadBytes(len(key) + len(value))
+		}
+		isGarbage := false
+		if err == nil && keyspace(key[0]) == keyspaceVersion {
+			isGarbage, err = m.filter.isGarbage(key, value)
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case isGarbage:
+			m.droppedCount++
+			if m.filter.hasLongGarbage() {
+				isValid = rows.NextPrefix()
+				continue
+			}
+		case mayStop && prefixBytes >= m.tableBytes:
+			return copyBytes(key), nil
+		default:
+			if err := m.writeRow(key, value); err != nil {
+				return nil, err
+			}
+			prefixBytes += len(key) + len(value)
+		}
+		isValid = rows.Next()
+	}
+	return nil, nil
+}
+
+func (m *mergeStep) countReadBytes(byteCount int) error {
+	if m.readBytes += byteCount; m.readBytes-m.pacedBytes < tablePieceBytes {
+		return nil
+	}
+	m.waitForMergeRead(m.readBytes - m.pacedBytes)
+	if m.pacedBytes = m.readBytes; m.latch.ctx.Err() != nil {
+		return errMergeCanceled
+	}
+	return nil
+}
+
+func (m *mergeStep) writeRow(key, value []byte) (err error) {
+	if m.table != nil && m.table.rowBytes >= 2*m.tableBytes {
+		if err := m.finishOutput(copyBytes(key), nil); err != nil {
+			return err
+		}
+	}
+	if m.table == nil {
+		if m.table, err = m.createTable(m.target, nil); err != nil {
+			return err
+		}
+	}
+	if keyspace(key[0]) == keyspaceVersion {
+		m.filter.summarizeRetainedRow(&m.table.garbage, value)
+	}
+	return m.table.putRow(key, value)
+}
+
+// finishOutput ends the present table, if any, whose input ends at end. cause may be nil.
+func (m *mergeStep) finishOutput(end []byte, cause error) error {
+	if m.table == nil {
+		return cause
+	}
+	if cause == nil && m.source == upperTier {
+		cause = m.inheritGarbage(&m.table.garbage, bounds{m.tableStart, end}, m.droppedCount)
+	}
+	output, err := m.table.finishTable(cause)
+	m.outputs, m.table, m.tableStart = append(m.outputs, output), nil, end
+	return err
+}
+
+func (m *mergeStep) discardOutputs() (err error) {
+	for _, output := range m.outputs {
+		err = errors.Join(err, m.pebbleOptions.FS.Remove(output.path))
+	}
+	m.outputs, m.droppedCount = nil, 0
+	return err
+}
+
+func (m *mergeStep) installOutputs(merged bounds) (err error) {
+	if m.deletionPlan != nil {
+		// An import that saw the deletion may rely on it to hide the versions that it adds.
+		m.merger.deletionMutex.Lock()
+		defer m.merger.deletionMutex.Unlock()
+		if m.deletionPlan.clearCount != m.clearCount.Load() {
+			return errMergeCanceled
+		}
+	}
+	if m.droppedCount > 0 {
+		if m.outputs, err = m.appendHorizonsTable(m.outputs); err != nil {
+			return err
+		}
+	}
+	m.counters.mergedBytes.Add(sumFileBytes(m.outputs))
+	if err := m.ingestTables(m.outputs, m.source.makeStoredBounds(merged)); err != nil {
+		return err
+	}
+	m.counters.collectedCount.Add(m.droppedCount)
+	return nil
+}
+
+// waitForRevokedMerge follows a revocation of the plan. No deletion is dropped under that plan afterwards.
+func (s *Store) waitForRevokedMerge() {
+	s.merger.deletionMutex.Lock()
+	defer s.merger.deletionMutex.Unlock()
+}
+
+// appendHorizonsTable makes the horizons durable with the ingestion that removes rows below them.
+func (s *Store) appendHorizonsTable(tables []stagedTable) ([]stagedTable, error) {
+	horizons := s.GetHorizons()
+	if horizons == s.merger.durableHorizons {
+		return tables, nil
+	}
+	writer, err := s.createTable(lowerTier, nil)
+	if err != nil {
+		return nil, err
+	}
+	table, err := writer.finishTable(writer.putRow(mergedHorizonsKey, codec.Append(nil, &horizons)))
+	s.merger.durableHorizons = horizons
+	return append(tables, table), err
+}

@@ -1,0 +1,248 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+func mergeAllKeys(t *testing.T, store *Store, source, target tier) {
+	t.Helper()
+	store.merger.mutex.Lock()
+	defer store.merger.mutex.Unlock()
+	for keys := allVersions; !keys.isEmpty(); {
+		var err error
+		keys.lower, err = store.newMergeStep(source, target).mergeBounds(keys)
+		requireNoError(t, err)
+	}
+}
+
+// measureTableFiles returns the bytes that the tables occupy, whether or not they are live.
+func measureTableFiles(t *testing.T, store *Store) (byteCount int64) {
+	fs := store.options.FS
+	names, err := fs.List(store.options.Directory)
+	requireNoError(t, err)
+	for _, name := range names {
+		if info, err := fs.Stat(fs.PathJoin(store.options.Directory, name)); !errors.Is(err, os.ErrNotExist) && isTableName(name) {
+			requireNoError(t, err)
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
+}
+
+// openManualStore returns a store that neither flushes nor merges in the background.
+func openManualStore(t *testing.T, fs vfs.FS, tableBytes int) (*Store, *Session) {
+	store := newStore(Options{Directory: "store", FS: fs, MemtableBytes: 1 << 30})
+	store.tableBytes, store.mergeTask.run = tableBytes, func() {}
+	requireNoError(t, store.openDatabase())
+	session := store.NewSession()
+	t.Cleanup(func() {
+		session.Close()
+		requireNoError(t, store.Close())
+	})
+	return store, session
+}
+
+// Each flush is followed by the merges that the rates permit until the next one.
+func TestMergesKeepTheDepthBoundedWithEvenWork(t *testing.T) {
+	const flushCount, rowsPerFlush, flushesPerWindow = 400, 500, 20
+	for name, makeKey := range map[string]func(random *rand.Rand, index uint64) uint64{
+		"uniform":    func(random *rand.Rand, _ uint64) uint64 { return random.Uint64() },
+		"ascending":  func(random *rand.Rand, index uint64) uint64 { return index<<8 + random.Uint64N(1<<12) },
+		"two ranges": func(random *rand.Rand, index uint64) uint64 { return random.Uint64() >> (index % 2 * 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store, session := openManualStore(t, vfs.NewMem(), 32<<10)
+			store.SetSpaceUrgent(true)
+			random, value := rand.New(rand.NewPCG(1, 1)), strings.Repeat("v", 100)
+			var credits [partitionCount]float64
+			var previous Statistics
+			for flush := range uint64(flushCount) {
+				for index := range uint64(rowsPerFlush) {
+					session.Insert(binary.BigEndian.AppendUint64(nil, makeKey(random, flush*rowsPerFlush+index)), makeVersion(hlc.Timestamp(flush+1), value))
+				}
+				session.Commit()
+				requireNoError(t, store.Flush())
+				for index := range credits {
+					for credits[index] += store.getMergeBytesPerFlush(store.getLayout(), index); credits[index] > 0 && store.getMergeDebt(store.getLayout(), index) > 0; {
+						readBytes, err := store.mergePartition(store.getLayout(), index)
+						requireNoError(t, err)
+						credits[index] -= float64(readBytes)
+					}
+				}
+				current := store.GetStatistics()
+				if current.SortedRunCount > 3*runsPerTier || current.Backlog > 0 {
+					t.Fatalf("statistics=%+v after flush=%d", current, flush)
+				}
+				if (flush+1)%flushesPerWindow == 0 {
+					if ratio := float64(current.CompactedBytes-previous.CompactedBytes) / float64(current.FlushedBytes-previous.FlushedBytes); ratio > 4 {
+						t.Fatalf("merged_per_flushed_byte=%.1f before flush=%d, expected at most 4", ratio, flush)
+					}
+					previous = current
+				}
+			}
+			if fileBytes, liveBytes := measureTableFiles(t, store), store.getLayout().byteCount; uint64(fileBytes) > liveBytes*5/4 {
+				t.Fatalf("file_bytes=%d for live_bytes=%d", fileBytes, liveBytes)
+			}
+		})
+	}
+}
+
+func TestOutcomesInTimeOrderAddNoSublevels(t *testing.T) {
+	s := openCollectedStore(t)
+	for second := range 4 * runsPerTier {
+		// Each table overlaps the previous one only.
+		s.PutOutcome([]byte("a"), kv.TransactionID{Deadline: makeTimestamp(second)}, 1)
+		s.PutOutcome([]byte("b"), kv.TransactionID{Deadline: makeTimestamp(second + 1)}, 1)
+		s.flushStore()
+		requireEqual(t, "has_few_sublevels", s.store.db.Metrics().Levels[0].Sublevels <= minMergeHeight, true)
+	}
+	requireEqual(t, "outcome_count", s.countRows(allOutcomes), 8*runsPerTier)
+}
+
+// The flush runs while the merge writes the old versions of a key without the ingestion lock.
+func TestFlushDoesNotWaitForTheMergeOfALongHistory(t *testing.T) {
+	const versionCount, firstTimestamp = 2000, 10
+	for name, test := range map[string]struct {
+		write        func(*Session)
+		versionCount int
+		isMerged     bool
+	}{
+		"newer version": {func(s *Session) { s.Put([]byte("hot"), makeVersion(1<<20, "newer")) }, versionCount + 3, true},
+		"earlier key":   {func(s *Session) { s.Put([]byte("b"), makeVersion(1, "new")) }, versionCount + 3, true},
+		"older version": {func(s *Session) { s.Put([]byte("hot"), makeVersion(1, "older")) }, versionCount + 3, false},
+		"cleared key":   {func(s *Session) { s.ClearSpans([]kv.Span{kv.MakePointSpan([]byte("hot"))}) }, 2, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var beforeCreate atomic.Pointer[func()]
+			store, session := openManualStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if run := beforeCreate.Load(); run != nil && operation.Kind == errorfs.OpCreate && isTableName(operation.Path) {
+					(*run)()
+				}
+				return nil
+			})), 4<<10)
+			session.Put([]byte("a"), makeVersion(1, "value"))
+			session.Put([]byte("z"), makeVersion(1, "value"))
+			for index := range hlc.Timestamp(versionCount) {
+				session.Put([]byte("hot"), makeVersion(firstTimestamp+index, "value"))
+			}
+			session.Commit()
+			requireNoError(t, store.Flush())
+			beforeCreate.Store(new(func() {
+				if len(store.ingestion.token) == 0 {
+					beforeCreate.Store(nil)
+					test.write(session)
+					session.Commit()
+					requireNoError(t, store.Flush())
+				}
+			}))
+			end, err := store.newMergeStep(upperTier, lowerTier).mergeBounds(allVersions)
+			requireNoError(t, err)
+			requireEqual(t, "has_flushed", beforeCreate.Load() == nil, true)
+			requireEqual(t, "is_merged", compareKeys(end, allVersions.lower) > 0, test.isMerged)
+			requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(allVersions), test.versionCount)
+			mergeAllKeys(t, store, upperTier, lowerTier)
+			requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(allVersions), test.versionCount)
+		})
+	}
+}
+
+func TestViewKeepsTheRowsThatAMergeReplaces(t *testing.T) {
+	s := openCollectedStore(t)
+	s.Put([]byte("key"), makeVersion(makeTimestamp(1), "first"))
+	s.Put([]byte("key"), makeVersion(makeTimestamp(2), "second"))
+	s.flushStore()
+	exporter := s.store.NewExporter(ExportSource{Spans: wholeStore.Spans}, 0)
+	defer exporter.Close()
+	requireEqual(t, "dropped_count", s.collectAll(5), 1)
+	requireEqual(t, "row_count", len(collectRows(t, readAllChunks(t, exporter, 1<<20))), 2)
+}
+
+func TestFailedMergeFailsTheStore(t *testing.T) {
+	var isFull atomic.Bool
+	store := openSmallStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && operation.Kind == errorfs.OpCreate && isTableName(operation.Path) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	store.merger.mutex.Lock()
+	for range minMergeHeight {
+		putNumberedKeys(t, store, 0, 10)
+	}
+	isFull.Store(true)
+	store.merger.mutex.Unlock()
+	<-store.latch.ctx.Done()
+	requireStorageError(t, store.Close(), syscall.ENOSPC)
+}
+
+// Pebble's compactions wrote tables of several keyspaces, with tombstones and without a summary.
+func TestStoreOfFormatVersion2IsMergedAndCollected(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	options := makeSmallOptions(fs).applyDefaults()
+	db, err := pebble.Open(options.Directory, makePebbleOptions(options, newFailureLatch(options.Logger)))
+	requireNoError(t, err)
+	putVersion := func(key string, seconds int) error {
+		return db.Set(appendVersionKey(nil, []byte(key), makeTimestamp(seconds)), appendVersionValue(nil, makeVersion(0, "value")), pebble.NoSync)
+	}
+	requireNoError(t, errors.Join(
+		db.Set(formatVersionKey, []byte{minFormatVersion}, pebble.NoSync), db.Set(appendPrefix(nil, keyspaceMarker, []byte("12345678a")), nil, pebble.NoSync),
+		putVersion("a", 1), putVersion("a", 2), putVersion("collected", 1), db.Flush(),
+		db.Delete(appendVersionKey(nil, []byte("collected"), makeTimestamp(1)), pebble.NoSync), putVersion("z", 1), db.Flush(), db.Close()))
+
+	s := &collectedStore{t: t, fs: fs}
+	s.openStore()
+	defer s.closeStore()
+	requireEqual(t, "versions, markers", []int{s.countRows(allVersions), s.countRows(allMarkers)}, []int{3, 0})
+	requireEqual(t, "dropped_count", s.collectAll(5), 1)
+	requireEqual(t, "version_count", s.countRows(allVersions), 2)
+	stored, _, err := s.store.getValue(formatVersionKey)
+	requireNoError(t, err)
+	requireEqual(t, "format_version", stored, []byte{formatVersion})
+}
+
+func TestMergeRateFollowsTheFrequencyOfFlushes(t *testing.T) {
+	pace, history := newFlushPace(), [flushHistoryLength + 1]time.Time{}
+	for idleSeconds, expected := range map[int]float64{0: 0.2, 5: 0.2, 385: 0.01} {
+		for index := range history {
+			history[index] = time.Now().Add(-time.Duration(idleSeconds+5*(flushHistoryLength-index)) * time.Second)
+		}
+		pace.history.Store(&history)
+		if actual := pace.getFlushesPerSecond(); actual < 0.9*expected || actual > 1.1*expected {
+			t.Errorf("flushes_per_second=%v after idle_seconds=%d, expected %v", actual, idleSeconds, expected)
+		}
+	}
+}
+
+func TestInterruptedMergeDropsNoDeletion(t *testing.T) {
+	var isInterrupting atomic.Bool
+	var session *Session
+	store, session := openManualStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && isInterrupting.Swap(false) {
+			session.InterruptCollection()
+		}
+		return nil
+	})), 4<<10)
+	session.Put([]byte("deleted"), kv.Version{Timestamp: 1})
+	session.Put([]byte("live"), makeVersion(1, "value"))
+	session.Commit()
+	requireNoError(t, errors.Join(store.Flush(), store.StartCollection(10, 0).PublishSpans([]CompleteSpans{wholeStore})))
+	isInterrupting.Store(true)
+	mergeAllKeys(t, store, upperTier, lowerTier)
+	requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(allVersions), 2)
+}

@@ -1,0 +1,83 @@
+package mvcc
+
+import (
+	"bufio"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
+)
+
+const maxTimerLateness = 2 * time.Millisecond
+
+// bytePacer spaces pieces of work evenly.
+type bytePacer struct{ nextAt time.Time }
+
+// reserveBytes returns how long a piece of byteCount must wait.
+func (p *bytePacer) reserveBytes(byteCount int, bytesPerSecond float64) time.Duration {
+	now, interval := time.Now(), time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second))
+	// The wait is shorter by as much as the timer was late, and never exceeds that of the present rate.
+	if wait := p.nextAt.Sub(now); wait < -maxTimerLateness {
+		p.nextAt = now
+	} else if wait > interval {
+		p.nextAt = now.Add(interval)
+	}
+	wait := p.nextAt.Sub(now)
+	p.nextAt = p.nextAt.Add(interval)
+	return wait
+}
+
+// pacedFile is a new table, which goes to the disk in small pieces. A sync of the Raft
+// log waits for whatever is queued on the same disk, so a table that is written at once
+// delays commits by tens of milliseconds. Its writes also yield the core.
+type pacedFile struct {
+	vfs.File
+	writer  *bufio.Writer
+	yielder cpuyield.Yielder
+}
+
+// newPacedFile calls waitForWrite, if that is not nil, before each piece. A file in memory has none.
+func newPacedFile(file vfs.File, waitForWrite func(byteCount int)) vfs.File {
+	if file.Fd() == vfs.InvalidFd {
+		return file
+	}
+	return &pacedFile{File: file, writer: bufio.NewWriterSize(&pieceWriter{file: file, waitForWrite: waitForWrite}, tablePieceBytes)}
+}
+
+func (f *pacedFile) Write(data []byte) (int, error) {
+	f.yielder.YieldIfDue()
+	return f.writer.Write(data)
+}
+
+func (f *pacedFile) Sync() error { return errors.Join(f.writer.Flush(), f.File.Sync()) }
+
+func (f *pacedFile) Close() error { return errors.Join(f.writer.Flush(), f.File.Close()) }
+
+// pieceWriter starts the write-back of each piece.
+type pieceWriter struct {
+	file         vfs.File
+	waitForWrite func(byteCount int)
+	writtenBytes int64
+	// lacksWriteBack is set if the system can only sync the whole file.
+	lacksWriteBack bool
+}
+
+func (w *pieceWriter) Write(data []byte) (int, error) {
+	for piece := range slices.Chunk(data, tablePieceBytes) {
+		if w.waitForWrite != nil {
+			w.waitForWrite(len(piece))
+		}
+		_, err := w.file.Write(piece)
+		w.writtenBytes += int64(len(piece))
+		if err == nil && len(piece) == tablePieceBytes && !w.lacksWriteBack {
+			w.lacksWriteBack, err = w.file.SyncTo(w.writtenBytes)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}

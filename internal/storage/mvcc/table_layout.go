@@ -1,0 +1,176 @@
+package mvcc
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// tableLayout describes how the tables of a tableSet overlap. It is immutable.
+type tableLayout struct {
+	tables []layoutTable
+	// intervals divide the logical keys at every bound of a table or a partition. The
+	// last one is empty, and only ends the one before it.
+	intervals  []keyInterval
+	partitions [partitionCount]partitionLayout
+	byteCount  uint64
+}
+
+// layoutTable is a table, or what excises have left of one.
+type layoutTable struct {
+	tier     tier
+	fileName string
+	// byteCount is an estimate if isVirtual, which means that the file has other rows too.
+	byteCount uint64
+	isVirtual bool
+	// The table overlaps tableLayout.intervals[start:end].
+	start, end int
+}
+
+// keyBoundary is the position just before a logical key, or just after it.
+type keyBoundary struct {
+	key     []byte
+	isAfter bool
+}
+
+func compareBoundaries(left, right keyBoundary) int {
+	if order := compareKeys(left.key, right.key); order != 0 || left.isAfter == right.isAfter {
+		return order
+	} else if left.isAfter {
+		return 1
+	}
+	return -1
+}
+
+// roundDown and roundUp return the nearest prefix, at which an excise can start or end.
+func (b keyBoundary) roundDown() []byte { return getPrefix(b.key) }
+
+func (b keyBoundary) roundUp() []byte {
+	if !b.isAfter && splitKey(b.key) == len(b.key) {
+		return b.key
+	}
+	return makePrefixSuccessor(getPrefix(b.key))
+}
+
+type keyInterval struct {
+	lower keyBoundary
+	tiers [tierCount]tableStack
+}
+
+// tableStack is the tables of one tier that overlap an interval.
+type tableStack struct {
+	depth int
+	// height is the longest chain of overlapping tables that ends here. It exceeds depth
+	// if each table overlaps only its neighbors. Every read passes over that many sublevels.
+	height int
+	// byteCount assumes that a table has equal parts in all its intervals.
+	byteCount float64
+}
+
+// getReadCost is the depth, unless a chain of tables costs a read more.
+func (s tableStack) getReadCost() float64 { return max(float64(s.depth), float64(s.height)/2) }
+
+type partitionLayout struct {
+	// The partition is tableLayout.intervals[start:end].
+	start, end int
+	// The depth and the height are the highest of those intervals, and byteCount is their sum.
+	tableStack
+	// overlapBytes is the sum of each interval's bytes times its depth above 1.
+	overlapBytes float64
+}
+
+func newTableLayout(levels [][]pebble.SSTableInfo, partitions [partitionCount]partition) *tableLayout {
+	l := &tableLayout{}
+	var tableBounds [][2]keyBoundary
+	for _, tables := range slices.Backward(levels) {
+		slices.SortFunc(tables, func(left, right pebble.SSTableInfo) int { return cmp.Compare(left.LargestSeqNum, right.LargestSeqNum) })
+		for _, table := range tables {
+			l.tables = append(l.tables, layoutTable{
+				tier: getTier(table.Smallest.UserKey), fileName: table.BackingSSTNum.String() + tableSuffix, byteCount: table.Size, isVirtual: table.Virtual,
+			})
+			tableBounds = append(tableBounds, [2]keyBoundary{
+				{key: appendLogicalKey(nil, table.Smallest.UserKey)},
+				{key: appendLogicalKey(nil, table.Largest.UserKey), isAfter: !table.Largest.IsExclusiveSentinel()},
+			})
+		}
+	}
+	l.makeIntervals(tableBounds, partitions)
+	for index, pair := range tableBounds {
+		table := &l.tables[index]
+		table.start, table.end = l.findInterval(pair[0]), l.findInterval(pair[1])
+		l.stackTable(table)
+	}
+	for index, p := range partitions {
+		l.partitions[index] = l.measurePartition(p)
+	}
+	return l
+}
+
+func (l *tableLayout) makeIntervals(tableBounds [][2]keyBoundary, partitions [partitionCount]partition) {
+	boundaries := append(make([]keyBoundary, 0, 2*(len(tableBounds)+len(partitions))+1), keyBoundary{key: allMarkers.upper})
+	for _, p := range partitions {
+		boundaries = append(boundaries, keyBoundary{key: p.keys.lower}, keyBoundary{key: p.keys.upper})
+	}
+	for _, pair := range tableBounds {
+		boundaries = append(boundaries, pair[:]...)
+	}
+	slices.SortFunc(boundaries, compareBoundaries)
+	boundaries = slices.CompactFunc(boundaries, func(left, right keyBoundary) bool { return compareBoundaries(left, right) == 0 })
+	l.intervals = make([]keyInterval, len(boundaries))
+	for index, boundary := range boundaries {
+		l.intervals[index].lower = boundary
+	}
+}
+
+// findInterval returns the index of the first interval that starts at or above boundary.
+func (l *tableLayout) findInterval(boundary keyBoundary) int {
+	index, _ := slices.BinarySearchFunc(l.intervals, boundary, func(interval keyInterval, target keyBoundary) int { return compareBoundaries(interval.lower, target) })
+	return index
+}
+
+// stackTable takes the tables from the oldest to the newest.
+func (l *tableLayout) stackTable(table *layoutTable) {
+	height, intervals := 0, l.intervals[table.start:table.end]
+	for index := range intervals {
+		height = max(height, intervals[index].tiers[table.tier].height)
+	}
+	for index := range intervals {
+		stack := &intervals[index].tiers[table.tier]
+		*stack = tableStack{depth: stack.depth + 1, height: height + 1, byteCount: stack.byteCount + float64(table.byteCount)/float64(len(intervals))}
+	}
+	l.byteCount += table.byteCount
+}
+
+func (l *tableLayout) measurePartition(p partition) partitionLayout {
+	result := partitionLayout{start: l.findInterval(keyBoundary{key: p.keys.lower}), end: l.findInterval(keyBoundary{key: p.keys.upper})}
+	for index := result.start; index < result.end; index++ {
+		stack := l.intervals[index].tiers[p.tier]
+		result.depth, result.height = max(result.depth, stack.depth), max(result.height, stack.height)
+		result.byteCount += stack.byteCount
+		result.overlapBytes += stack.byteCount * float64(max(stack.depth-1, 0))
+	}
+	return result
+}
+
+// hasTables reports whether a table of source overlaps keys.
+func (l *tableLayout) hasTables(source tier, keys bounds) bool {
+	start, end := l.findInterval(keyBoundary{key: keys.lower, isAfter: true}), l.findInterval(keyBoundary{key: keys.upper})
+	return slices.ContainsFunc(l.intervals[max(start-1, 0):end], func(interval keyInterval) bool { return interval.tiers[source].depth > 0 })
+}
+
+// findGapBefore returns the lowest index from which source has tables up to index.
+func (l *tableLayout) findGapBefore(source tier, index, minIndex int) int {
+	for index > minIndex && l.intervals[index-1].tiers[source].depth > 0 {
+		index--
+	}
+	return index
+}
+
+// findGapAfter returns the first interval above index in which source has no table, or maxIndex.
+func (l *tableLayout) findGapAfter(source tier, index, maxIndex int) int {
+	for index++; index < maxIndex && l.intervals[index].tiers[source].depth > 0; {
+		index++
+	}
+	return index
+}

@@ -1,0 +1,91 @@
+package mvcc
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+)
+
+const garbagePropertyName = "parakv.garbage"
+
+// garbageSummary estimates the garbage that the rows of a table cause, in it or in the
+// tables that it overlaps. It is a property of the table, and only directs the merges.
+type garbageSummary struct {
+	// rowCount versions become garbage while the history horizon moves from oldest to newest.
+	rowCount       uint64
+	oldest, newest hlc.Timestamp
+	// clearedBytes are hidden by the table's range deletions.
+	clearedBytes uint64
+}
+
+// Code implements codec.Value.
+func (g *garbageSummary) Code(c *codec.Codec) {
+	codec.Uint(c, &g.rowCount)
+	codec.Uint(c, &g.oldest)
+	codec.Uint(c, &g.newest)
+	codec.Uint(c, &g.clearedBytes)
+}
+
+func (g *garbageSummary) addRows(rowCount uint64, oldest, newest hlc.Timestamp) {
+	if g.rowCount > 0 {
+		oldest, newest = min(oldest, g.oldest), max(newest, g.newest)
+	}
+	g.rowCount, g.oldest, g.newest = g.rowCount+rowCount, oldest, newest
+}
+
+// estimateDueRowCount is positive if any row may be garbage at horizon.
+func (g *garbageSummary) estimateDueRowCount(horizon hlc.Timestamp) float64 {
+	if g.rowCount == 0 || horizon < g.oldest {
+		return 0
+	} else if horizon >= g.newest {
+		return float64(g.rowCount)
+	}
+	return max(float64(g.rowCount)*float64(horizon-g.oldest)/float64(g.newest-g.oldest), 1)
+}
+
+// tableSummary describes a whole file.
+type tableSummary struct {
+	garbage             garbageSummary
+	rowCount, fileBytes uint64
+}
+
+func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) {
+	err = readTable(fs, path, func(table vfs.File, tableBytes int64) error {
+		return useTableReader(table, tableBytes, func(reader *sstable.Reader) error {
+			properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
+			summary.rowCount, summary.fileBytes = properties.NumEntries, uint64(tableBytes)
+			// Pebble puts the number of the collector before its property.
+			if encoded := properties.UserProperties[garbagePropertyName]; len(encoded) == 0 {
+				// A table of format version 2 may have any garbage.
+				summary.garbage.addRows(cmp.Or(2*properties.NumDeletions, 1), 1, 1)
+			} else if err := codec.Decode([]byte(encoded[1:]), &summary.garbage); err != nil {
+				return fmt.Errorf("%w: property=%s: %w", ErrCorrupt, garbagePropertyName, err)
+			}
+			return err
+		})
+	})
+	return summary, err
+}
+
+// garbageProperty stores a summary in a table. Pebble offers that only to a collector of block properties.
+type garbageProperty struct{ summary *garbageSummary }
+
+// FinishTable implements sstable.BlockPropertyCollector, as do the methods below.
+func (p garbageProperty) FinishTable(buffer []byte) ([]byte, error) {
+	return codec.Append(buffer, p.summary), nil
+}
+
+func (garbageProperty) Name() string                                           { return garbagePropertyName }
+func (garbageProperty) AddPointKey(sstable.InternalKey, []byte) error          { return nil }
+func (garbageProperty) AddRangeKeys(sstable.Span) error                        { return nil }
+func (garbageProperty) AddCollectedWithSuffixReplacement(_, _, _ []byte) error { return nil }
+func (garbageProperty) SupportsSuffixReplacement() bool                        { return false }
+func (garbageProperty) FinishDataBlock(buffer []byte) ([]byte, error)          { return buffer, nil }
+func (garbageProperty) AddPrevDataBlockToIndexBlock()                          {}
+func (garbageProperty) FinishIndexBlock(buffer []byte) ([]byte, error)         { return buffer, nil }
