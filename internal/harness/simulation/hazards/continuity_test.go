@@ -117,7 +117,7 @@ func TestContinuousReplicasVouchForEachOtherOnceTheyHaveCaughtUp(t *testing.T) {
 }
 
 // The restarted follower reaches the leader, whose lease stays valid, but not the other follower.
-func TestRestartedFollowerThatFindsALeaderSkipsNoTerms(t *testing.T) {
+func TestRestartedFollowerKeepsTheTermOfALiveLeader(t *testing.T) {
 	s := startScript(t)
 	leader, restarted, other := s.getInitialMembers(bob)
 	initialTerm := s.inspectReplica(bob, leader).Term

@@ -36,14 +36,14 @@ var stopKinds = []struct {
 	}},
 }
 
-// restartStep stops its host in the way of stopKinds[kindIndex] if it runs, and otherwise starts or resumes it.
-type restartStep struct{ hostIndex, kindIndex int }
+// sequenceStep stops its host in the way of stopKinds[kindIndex] if it runs, and otherwise starts or resumes it.
+type sequenceStep struct{ hostIndex, kindIndex int }
 
 // listRestartSequences returns the sequences of stepCount steps on three hosts, up to their
 // symmetry. Each stop is of the first kindCount kinds.
-func listRestartSequences(prefix []restartStep, stepCount, kindCount int) (sequences [][]restartStep) {
+func listRestartSequences(prefix []sequenceStep, stepCount, kindCount int) (sequences [][]sequenceStep) {
 	if len(prefix) == stepCount {
-		return [][]restartStep{prefix}
+		return [][]sequenceStep{prefix}
 	}
 	var isDown [3]bool
 	usedCount := 0
@@ -52,7 +52,7 @@ func listRestartSequences(prefix []restartStep, stepCount, kindCount int) (seque
 	}
 	for hostIndex := range min(usedCount+1, len(isDown)) {
 		for kindIndex := 0; kindIndex == 0 || (kindIndex < kindCount && !isDown[hostIndex]); kindIndex++ {
-			sequences = append(sequences, listRestartSequences(append(slices.Clip(prefix), restartStep{hostIndex, kindIndex}), stepCount, kindCount)...)
+			sequences = append(sequences, listRestartSequences(append(slices.Clip(prefix), sequenceStep{hostIndex, kindIndex}), stepCount, kindCount)...)
 		}
 	}
 	return sequences
@@ -70,7 +70,7 @@ func TestTwoOfThreeNodesServeAfterEverySequenceOfSixSteps(t *testing.T) {
 			for stepIndex := 0; stepIndex < len(steps) && !*runsAllSequences; stepIndex++ {
 				steps[stepIndex].kindIndex = random.IntN(len(stopKinds))
 			}
-			runRestartSequence(t, 3, steps, random)
+			runSequenceSteps(t, 3, steps, random)
 		})
 	}
 }
@@ -81,11 +81,11 @@ func TestGroupsWithTwoRunningNodesServeAfterRandomSequences(t *testing.T) {
 	for index := range *sequenceCount {
 		t.Run(strconv.Itoa(index), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(*seed, uint64(index)))
-			steps := make([]restartStep, stepCount)
+			steps := make([]sequenceStep, stepCount)
 			for stepIndex := range steps {
-				steps[stepIndex] = restartStep{random.IntN(nodeCount), random.IntN(len(stopKinds))}
+				steps[stepIndex] = sequenceStep{random.IntN(nodeCount), random.IntN(len(stopKinds))}
 			}
-			runRestartSequence(t, nodeCount, steps, random)
+			runSequenceSteps(t, nodeCount, steps, random)
 		})
 	}
 }
@@ -93,6 +93,7 @@ func TestGroupsWithTwoRunningNodesServeAfterRandomSequences(t *testing.T) {
 // The last node to lose power still hears from the other node of the dead one's zone, which is in other groups.
 func TestContactIsJudgedPerGroup(t *testing.T) {
 	q := startRestartSequence(t, 4, *seed)
+	defer q.cluster.Close()
 	dead, second, last := q.cluster.Hosts[0], q.cluster.Hosts[1], q.cluster.Hosts[2]
 	for _, host := range []*simulation.Host{dead, second, last} {
 		crashHosts(host)
@@ -111,7 +112,8 @@ type restartSequence struct {
 	isDown map[*simulation.Host]bool
 }
 
-// startRestartSequence creates two groups per node, with one key each.
+// startRestartSequence creates two groups per node, with one key each. The caller closes the
+// cluster, because a testing.T keeps its cleanups, and with them thousands of clusters.
 func startRestartSequence(t *testing.T, nodeCount int, seed uint64) *restartSequence {
 	t.Parallel()
 	q := &restartSequence{keys: []string{alice}, adds: map[string][]call{}, isDown: map[*simulation.Host]bool{}}
@@ -124,7 +126,6 @@ func startRestartSequence(t *testing.T, nodeCount int, seed uint64) *restartSequ
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(cluster.Close)
 	q.script = &script{T: t, cluster: cluster, observer: cluster.Hosts[0]}
 	q.waitUntilConverged()
 	for _, key := range q.keys {
@@ -133,10 +134,11 @@ func startRestartSequence(t *testing.T, nodeCount int, seed uint64) *restartSequ
 	return q
 }
 
-// runRestartSequence follows each step at once, after a part of settledDelay, or after all
+// runSequenceSteps follows each step at once, after a part of settledDelay, or after all
 // of it. After the latter and at the end, each group with two running nodes must commit.
-func runRestartSequence(t *testing.T, nodeCount int, steps []restartStep, random *rand.Rand) {
+func runSequenceSteps(t *testing.T, nodeCount int, steps []sequenceStep, random *rand.Rand) {
 	q := startRestartSequence(t, nodeCount, random.Uint64())
+	defer q.cluster.Close()
 	var descriptions []string
 	defer func() { t.Log(strings.Join(descriptions, ", ")) }()
 	for index, step := range steps {
