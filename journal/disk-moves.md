@@ -18,12 +18,27 @@ position are in their own last batches, so three outdated logs confirm each othe
 | Advance the modification times of the log's files by 1 s at a clean stop | Chosen. The second pass then copies them: 0 outdated files in 3 attempts. It does nothing after a kill, or for `--size-only` |
 | Record the log's end only at a clean stop | Rejected: with SIGKILL in place of SIGTERM, all three copies were outdated in 3 of 3 attempts, and no file differed in name, size or second |
 | Change a file's size in each sync | Rejected by reasoning: a metadata update can wait for the file system's journal on the commit path |
-| Append the durable end to a marker file, 10 ms after a sync, on another goroutine | Chosen. After SIGKILL, all 3 attempts were rejected with the segment's name. A sync pays one atomic load, and at most 100 times a second starts a timer |
+| Append the durable end to a marker file, 10 ms after a sync, on another goroutine | Built first (d305901). 6 of 1,500 seeds failed: a quiet node's only sync after the live pass came within 10 ms of its kill |
+| The same, but at once after a pause, and then at most every 10 ms | Chosen. After SIGKILL, all 3 attempts were rejected with the segment's name, also with a single commit between the passes |
 | Checksum every file at a clean stop | Rejected by reasoning: a stop would read the whole store. The store only appends, so an inventory of sizes suffices, and block checksums cover the rest |
 | Quarantine an incomplete copy, like other damage | Rejected: the original is intact, and three quarantined copies are a lost cluster. The node exits |
 | Exit for any mismatch, also in the original | Rejected: a node with a damaged disk has to recover without an operator. The marker and the inventory hold their own file IDs, which tell a copy from the original |
 
+## Cost
+
+`FinishSync` with and without the marker and the shared word of [restart-confirmation.md](restart-confirmation.md), in five alternating
+rounds each, on ext4 and a machine with a load average of 37:
+
+| Syncs | p50 without | p50 with | Whole sync, p50 |
+|---|--:|--:|--:|
+| Back to back | 0.28 µs | 0.34 µs | 306 and 328 µs |
+| 20 ms apart | 2 µs | 28 µs | 589 and 605 µs |
+
+A sync after a pause wakes a thread. Starting the timer before the write would hide that, but delays the entry by up to the
+timer's resolution of 1 ms.
+
 ## Not covered
 
-- A copy of a killed node whose live pass read the active segment within the last 10 ms before the kill.
+- A copy of a killed node whose live pass read the active segment within the last 10 ms before the kill, or whose only later
+  sync ended within a thread's wake-up time of the kill.
 - A copy of a running or killed node whose `END` file is outdated too, as when the last pass never ran. It is a consistent older copy.

@@ -65,7 +65,36 @@ The three seeds that failed above had two causes. A decommissioning node that re
 address listed as active, and placement waited for that store. A peer dropped its responses to a node that its directory did not
 list yet, and the call was re-sent only after 1 s. A later seed activated a decommissioning node whose address another store had.
 
+## Proof of continuity
+
+The rule above treated every restart as a possible rollback. Two nodes with intact disks then waited for the third after a
+staggered clean shutdown, and after kills with at most one process down at a time. The checks missed it because the simulation
+restarted every node before it required progress, and the model's progress property allowed all nodes to start. The word
+*witness* above is now *contact*.
+
+| Option | Result |
+|---|---|
+| A flag for a clean stop | Rejected by reasoning: an older copy has the flag too, and a kill has none |
+| Boot ID, and the segment's change time against the time in its last batch | Rejected by reasoning. It needs a tolerance: a stalled write exceeds a small one, and a quick overwrite in place fits in a large one |
+| The log's end in shared memory | Not enough: two copies can reach the same position with different batches |
+| The last batch's end and checksum in one word of shared memory | Chosen for kills. It is exact, costs one store per sync, and also exposes a volume snapshot within one boot |
+| The same with each segment's file ID and change time, in a file written at a clean stop | Chosen for reboots. The shared word overrides it |
+| Remove the shared word at a clean stop, to leave nothing in `/dev/shm` | Rejected: a snapshot of the stopped volume would pass as current |
+| One flag per node for "all replicas were confirmed" | Rejected by reasoning: a new replica can install its snapshot before the flag is durable. A mark per replica is in the store, before its checkpoint |
+| A replica with proof is simply confirmed | The model found an 8-step counterexample, for a fault that was safe before: it vouched for a peer whose disk was rolled back to before its own stop. It now vouches only after a mutual contact, or once it has caught up |
+
+The model keeps its excluded fault unchanged, and has 508,501 states. Each of its 11 rules is necessary, so the contacts and the
+log reports stay, for power losses. Only the node-wide end of a contact is gone: a third zone's response now ends it for the
+groups of that responder.
+
+Three more faults of the earlier rule: no report set `HasLeader`, so a restarted follower deposed a healthy leader; a voter with
+a stalled shard was never suspected, so a replica waited for it; and an abandonment expired during a slow snapshot.
+
+One scripted test began to fail, because it read in the millisecond in which a lease began, before the router's next probe.
+The test of per-group contact passed without its rule once groups had disjoint triples, and now uses four nodes.
+
 ## Not covered
 
-- A disk that drops its last synced writes leaves what a power loss leaves.
-- An abandoned node that returns can prove a peer's rollback while it is contradicted itself. The group then has one voter left.
+- A disk that drops its last synced writes leaves what a power loss leaves, if its machine reboots.
+- A snapshot of a cleanly stopped volume that is restored across a reboot, and an original whose copy has run on another machine,
+  have a valid proof. Before, such a node waited if it had outlived a peer. It leaves the same two disks as a staggered shutdown.
