@@ -92,10 +92,20 @@ exposes: it is now compared with the state 5 s before it began.
 
 ## Three times the peak
 
-An arrival used to get a goroutine, up to 200,000 of them, and a call to the client. Once the client makes callers wait for a slot, each would
-hold a stack and wake at its deadline. Now only as many run as the client would admit, and the others wait as 40-byte records. In a first-in,
+An arrival used to get a goroutine, up to 200,000 of them, and a call to the client. Now 16,384 per zone run, and the others wait as 40-byte records. In a first-in,
 first-out queue every request of a lasting overload would start with little time left, so the newest starts first once the oldest has waited for a fifth of the timeout.
 Shedding at that age instead would fail transfers after a pause of 1 s. The check skips transfers that were never sent.
+
+That limit alone gained nothing, because the client rejects quickly and the limit was never reached: every arrival was still built, validated and rejected.
+So the limit also falls by one for each transfer that fails as overloaded, and rises by one per eight finished requests. Cutting it to the number in progress at
+the first rejection would be quicker, but one rejection would then throttle a later failover. 3 nodes on busy shared cores, 100,000/s offered with 1 s timeouts, alternating runs of 8 s:
+
+| Limit | Committed/s | Generator cores | Sent and failed |
+|---|--:|--:|--:|
+| Fixed | 12,554 and 17,474 | 1.3 and 1.6 | 705,000 and 670,000 |
+| Follows rejections (chosen) | 13,715 and 12,351 | 1.0 and 1.0 | 27,000 and 24,000 |
+
+The throughput follows the other work on those cores. The price is that the nodes see only a little more than they can serve, however high the rate is.
 
 ## Unary gRPC
 

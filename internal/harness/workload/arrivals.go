@@ -11,6 +11,8 @@ const (
 	// minArrivalSleep lets arrivals share a wake-up at high rates. The wait counts
 	// as latency.
 	minArrivalSleep = 25 * time.Microsecond
+	// backlogSleep replaces it while arrivals have to wait anyway.
+	backlogSleep = 500 * time.Microsecond
 	// After maxBurstCount arrivals the dispatcher waits in the runtime's network poller, so
 	// that responses are read too. Otherwise a backlog would start thousands of workers,
 	// whose new stacks would prolong it.
@@ -32,6 +34,8 @@ type arrivalSchedule struct {
 	rate   float64
 	origin time.Time
 	isOver func(time.Duration) bool
+	// hasBacklog, if set, reports whether started arrivals are waiting.
+	hasBacklog func() bool
 
 	mutex     sync.Mutex
 	stream    randomStream
@@ -87,6 +91,8 @@ func (s *arrivalSchedule) dispatchArrivals(ctx context.Context, start func(time.
 			}
 		case s.isOver(min(now, next)):
 			return nil
+		case s.hasBacklog != nil && s.hasBacklog():
+			sleepTime = backlogSleep
 		case next-now > spinTime:
 			sleepTime = min(max(next-now-spinTime, minArrivalSleep), pollInterval)
 		}

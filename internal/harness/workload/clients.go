@@ -10,7 +10,8 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 )
 
-// requestsPerZone is the default of client.Config.MaxConcurrentCalls.
+// requestsPerZone is several times what a cluster at its peak has in progress, so that overload
+// reaches its admission control.
 const requestsPerZone = 16_384
 
 // clientSet holds one client per zone of the cluster.

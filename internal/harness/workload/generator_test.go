@@ -77,3 +77,36 @@ func TestBacklogStartsNewestJobWhileOldestIsStale(t *testing.T) {
 		}
 	})
 }
+
+// The simulated cluster serves 100 jobs at a time and rejects the others. It gets ten times its capacity.
+func TestRejectionsLimitTheJobsThatStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, jobTime, arrivalCount = 100, 10 * time.Millisecond, 100_000
+		var pool *workerPool[time.Time]
+		var servingCount, servedCount, rejectedCount, shedCount atomic.Int64
+		pool = newWorkerPool(workerPolicy[time.Time]{
+			maxWorkerCount: 1000, staleAge: 10 * time.Millisecond, maxAge: 30 * time.Millisecond,
+			getAge: time.Since, shed: func(time.Time) { shedCount.Add(1) },
+			run: func(time.Time) {
+				if servingCount.Add(1) > capacity {
+					servingCount.Add(-1)
+					rejectedCount.Add(1)
+					pool.recordRejection()
+					return
+				}
+				time.Sleep(jobTime)
+				servingCount.Add(-1)
+				servedCount.Add(1)
+			},
+		})
+		for range arrivalCount {
+			pool.startJob(time.Now())
+			time.Sleep(jobTime / capacity / 10)
+		}
+		pool.drainJobs()
+		served, rejected, shed := servedCount.Load(), rejectedCount.Load(), shedCount.Load()
+		if served < arrivalCount/10*95/100 || rejected > served/3 || served+rejected+shed != arrivalCount {
+			t.Errorf("served_count=%d rejected_count=%d shed_count=%d of arrival_count=%d, expected a tenth served and few rejected", served, rejected, shed, arrivalCount)
+		}
+	})
+}

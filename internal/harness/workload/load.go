@@ -97,6 +97,7 @@ func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	if r.config.Rate > 0 {
 		l.arrivals = newArrivalSchedule(r.config.Rate, r.config.Seed, l.origin, l.isOver)
+		l.arrivals.hasBacklog = l.workers.hasBacklog.Load
 		group.Go(func() error {
 			return l.arrivals.dispatchArrivals(ctx, func(intendedStart time.Duration) {
 				l.startRequest(l.prepareTransfer(intendedStart))

@@ -107,9 +107,10 @@ func (r *recorder) recordTransfer(sample transferSample) {
 	second := r.getSecond(int(sample.intendedStart / time.Second))
 	second.addOutcome(sample.outcome)
 	r.retryCount += sample.retryCount
-	r.startLag.recordLatency(sample.actualStart - sample.intendedStart)
 	if sample.isShed {
 		r.shedCount++
+	} else {
+		r.startLag.recordLatency(sample.actualStart - sample.intendedStart)
 	}
 	if !sample.isDuplicate {
 		r.offeredCount++

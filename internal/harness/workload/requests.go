@@ -47,8 +47,8 @@ func (l *Load) prepareTransfer(intendedStart time.Duration) request {
 	return original
 }
 
-// newWorkers bounds the requests in progress as the Go client does by default. The others
-// wait here, where one that is never served costs a hundredth of one that is sent.
+// newWorkers bounds the requests in progress. The others wait here, where they cost less
+// than a goroutine that waits in the client.
 func (l *Load) newWorkers() *workerPool[request] {
 	return newWorkerPool(workerPolicy[request]{
 		maxWorkerCount: l.clients.maxRequestCount, run: l.runJob, shed: l.shedRequest, getAge: l.getAge,
@@ -101,7 +101,7 @@ func (l *Load) shedRequest(r request) {
 		l.recorder.recordRead(r.intendedStart, now, false)
 	} else {
 		l.recorder.recordTransfer(transferSample{
-			outcome: outcomeFailed, isShed: true, isDuplicate: r.kind == kindDuplicate, intendedStart: r.intendedStart, actualStart: now, end: now,
+			outcome: outcomeFailed, isShed: true, isDuplicate: r.kind == kindDuplicate, intendedStart: r.intendedStart, end: now,
 		})
 	}
 	r.chunk.endRequest()
@@ -152,6 +152,8 @@ func (l *Load) submitTransfer(ctx context.Context, r request) outcome {
 		sample.outcome = outcomeAmbiguous
 		r.chunk.beginRequest()
 		l.ambiguous.addCommit(ambiguousCommit{r, ambiguous.ID})
+	} else if errors.Is(err, client.ErrOverloaded) {
+		l.workers.recordRejection()
 	} else if err != nil && !IsTransient(err) {
 		l.violations.addViolation("transfer=%d failed unexpectedly: %v", s.transfer.number, err)
 	}

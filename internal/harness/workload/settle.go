@@ -12,6 +12,9 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 )
 
+// settleConcurrency lets the outcome queries of many commits share their syncs.
+const settleConcurrency = 256
+
 // ambiguousCommit is a transfer that stays pending until its outcome is known.
 type ambiguousCommit struct {
 	request
@@ -41,7 +44,7 @@ func (q *ambiguousQueue) takeCommits() (commits []ambiguousCommit) {
 // While isLoadOver is false, an outage of any length is not an error.
 func (r *run) settleAmbiguousCommits(ctx context.Context, isLoadOver func() bool) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(r.getBulkConcurrency())
+	group.SetLimit(settleConcurrency)
 	for _, commit := range r.ambiguous.takeCommits() {
 		group.Go(func() error {
 			for {

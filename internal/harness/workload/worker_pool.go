@@ -6,8 +6,15 @@ import (
 	"time"
 )
 
-// maxBacklogCount bounds the memory of waiting jobs.
-const maxBacklogCount = 4 << 20
+const (
+	// maxBacklogCount bounds the memory of waiting jobs.
+	maxBacklogCount = 4 << 20
+	// Each rejection lowers the limit of running jobs by 1, and jobsPerRejection finished jobs raise it
+	// by 1. Under overload the limit settles where that share is rejected, and the other jobs are shed.
+	jobsPerRejection = 8
+	// maxLimitReduction is the ratio of the highest limit to the lowest.
+	maxLimitReduction = 64
+)
 
 // workerPolicy configures a workerPool.
 type workerPolicy[Job any] struct {
@@ -30,8 +37,10 @@ type workerPool[Job any] struct {
 
 	mutex sync.Mutex
 	// idleWorkers is a stack, because the memory of the latest worker is still cached.
-	idleWorkers []chan Job
-	workerCount int
+	idleWorkers  []chan Job
+	runningCount int
+	// rejectionDebt is jobsPerRejection times the amount by which the limit is lowered.
+	rejectionDebt int
 	// backlog holds the waiting jobs, oldest first.
 	backlog    []Job
 	isDraining bool
@@ -39,6 +48,19 @@ type workerPool[Job any] struct {
 
 func newWorkerPool[Job any](policy workerPolicy[Job]) *workerPool[Job] {
 	return &workerPool[Job]{workerPolicy: policy}
+}
+
+// recordRejection reports that the cluster rejected a job as overloaded.
+func (p *workerPool[Job]) recordRejection() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.getLimitLocked() > max(1, p.maxWorkerCount/maxLimitReduction) {
+		p.rejectionDebt += jobsPerRejection
+	}
+}
+
+func (p *workerPool[Job]) getLimitLocked() int {
+	return p.maxWorkerCount - p.rejectionDebt/jobsPerRejection
 }
 
 func (p *workerPool[Job]) startJob(job Job) {
@@ -51,16 +73,18 @@ func (p *workerPool[Job]) startJob(job Job) {
 func (p *workerPool[Job]) takeWorkerOrQueue(job Job) (jobs chan Job) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if last := len(p.idleWorkers) - 1; last >= 0 {
-		jobs, p.idleWorkers = p.idleWorkers[last], p.idleWorkers[:last]
-	} else if p.workerCount < p.maxWorkerCount {
-		p.workerCount++
-		jobs = p.startWorker()
-	} else {
+	if p.runningCount >= p.getLimitLocked() {
 		p.shedExpiredLocked()
 		p.backlog = append(p.backlog, job)
 		p.hasBacklog.Store(true)
+		return nil
 	}
+	p.runningCount++
+	last := len(p.idleWorkers) - 1
+	if last < 0 {
+		return p.startWorker()
+	}
+	jobs, p.idleWorkers = p.idleWorkers[last], p.idleWorkers[:last]
 	return jobs
 }
 
@@ -86,23 +110,24 @@ func (p *workerPool[Job]) startWorker() chan Job {
 func (p *workerPool[Job]) takeJobOrIdle(jobs chan Job) (job Job, found bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.rejectionDebt = max(0, p.rejectionDebt-1)
 	p.shedExpiredLocked()
 	switch last := len(p.backlog) - 1; {
-	case last >= 0 && p.getAge(p.backlog[0]) > p.staleAge:
-		job, p.backlog = p.backlog[last], p.backlog[:last]
-		return job, true
-	case last >= 0:
-		job, p.backlog = p.backlog[0], p.backlog[1:]
-		return job, true
-	case p.isDraining:
-		p.workerCount--
-		close(jobs)
-	default:
-		p.idleWorkers = append(p.idleWorkers, jobs)
-	}
-	if p.backlog != nil {
+	case last < 0:
 		p.backlog = nil
 		p.hasBacklog.Store(false)
+	case p.runningCount > p.getLimitLocked():
+	case p.getAge(p.backlog[0]) > p.staleAge:
+		job, p.backlog = p.backlog[last], p.backlog[:last]
+		return job, true
+	default:
+		job, p.backlog = p.backlog[0], p.backlog[1:]
+		return job, true
+	}
+	if p.runningCount--; p.isDraining {
+		close(jobs)
+	} else {
+		p.idleWorkers = append(p.idleWorkers, jobs)
 	}
 	return job, false
 }
@@ -114,7 +139,6 @@ func (p *workerPool[Job]) drainJobs() {
 	for _, jobs := range p.idleWorkers {
 		close(jobs)
 	}
-	p.workerCount -= len(p.idleWorkers)
 	p.idleWorkers = nil
 	p.mutex.Unlock()
 	p.group.Wait()
