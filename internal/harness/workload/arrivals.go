@@ -15,7 +15,7 @@ const (
 	backlogSleep = 500 * time.Microsecond
 	// After maxBurstCount arrivals the dispatcher waits in the runtime's network poller, so
 	// that responses are read too. Otherwise a backlog would start thousands of workers,
-	// whose new stacks would prolong it.
+	// whose new stacks would prolong it. Arrivals that only join the workers' backlog start none.
 	maxBurstCount = 64
 	// Waking an idle core takes about 0.2 ms, so at low rates the generator wakes
 	// early and spins: for at most maxSpinTime, and maxSpinShare of one core.
@@ -34,7 +34,7 @@ type arrivalSchedule struct {
 	rate   float64
 	origin time.Time
 	isOver func(time.Duration) bool
-	// hasBacklog, if set, reports whether started arrivals are waiting.
+	// hasBacklog reports whether started arrivals are waiting.
 	hasBacklog func() bool
 
 	mutex     sync.Mutex
@@ -45,6 +45,7 @@ type arrivalSchedule struct {
 
 func newArrivalSchedule(rate float64, seed uint64, origin time.Time, isOver func(time.Duration) bool) *arrivalSchedule {
 	s := &arrivalSchedule{rate: rate, origin: origin, isOver: isOver, stream: newRandomStream(seed, streamArrivals, 0)}
+	s.hasBacklog = func() bool { return false }
 	s.next = time.Since(origin) + s.sampleInterval()
 	return s
 }
@@ -86,12 +87,12 @@ func (s *arrivalSchedule) dispatchArrivals(ctx context.Context, start func(time.
 		switch next, isDue := s.takeArrival(now); {
 		case isDue:
 			start(next)
-			if burstCount++; burstCount == maxBurstCount {
+			if burstCount++; burstCount >= maxBurstCount && !s.hasBacklog() {
 				sleepTime = minArrivalSleep
 			}
 		case s.isOver(min(now, next)):
 			return nil
-		case s.hasBacklog != nil && s.hasBacklog():
+		case s.hasBacklog():
 			sleepTime = backlogSleep
 		case next-now > spinTime:
 			sleepTime = min(max(next-now-spinTime, minArrivalSleep), pollInterval)
