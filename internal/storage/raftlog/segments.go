@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,6 +18,10 @@ const (
 	prewriteChunkBytes = 256 << 10
 	// A direct write needs no sync to reach the disk, so smaller ones are affordable.
 	directPrewriteChunkBytes = 64 << 10
+	// A direct pre-write runs prewriteSpeedFactor times as fast as the active segment fills,
+	// and pauses for at most maxPrewritePause between two chunks.
+	prewriteSpeedFactor = 1.5
+	maxPrewritePause    = 20 * time.Millisecond
 )
 
 type segment struct {
@@ -171,8 +176,21 @@ func (s *segmentSet) writeEmptySectors(file vfs.File, sizeBytes int64) error {
 		if err != nil {
 			return err
 		}
+		if s.directory.isDirect && s.isPrewriteAhead(offset) {
+			time.Sleep(maxPrewritePause)
+		}
 	}
 	return nil
+}
+
+// isPrewriteAhead reports whether a spare with writtenBytes will be ready in time without
+// using the disk now. The logs of a cluster fill alike, so they would all pre-write at once.
+func (s *segmentSet) isPrewriteAhead(writtenBytes int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	active := s.list[s.activeIndex]
+	usedBytes := max(active.end, active.start) - active.start
+	return active.sizeBytes == s.segmentBytes && s.countSpares() == 0 && float64(writtenBytes) > prewriteSpeedFactor*float64(usedBytes)
 }
 
 // replaceSegments removes the first removedCount segments and appends spares,
