@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// callLimitLifetime is how long a limit lasts after the node's latest rejection.
+	// callLimitLifetime is how long a limit lasts after it was last in use.
 	callLimitLifetime = 500 * time.Millisecond
 	minCallLimit      = 4
 	// The limit rises by one after probeInterval responses, so about that many pass per rejection.
@@ -53,9 +53,13 @@ func (l *callLimit) observeResponses(responses []*parakvv1.Response, activeCallC
 			return
 		}
 	}
+	if rejectionCount > 0 {
+		// The calls of an earlier, longer queue may have left without a rejection.
+		limit = min(limit, activeCallCount*5/4)
+	}
 	l.responseCount += len(responses) - int(rejectionCount)
 	l.limit.Store(max(limit+int64(l.responseCount/probeInterval)-rejectionCount, minCallLimit))
-	if l.responseCount %= probeInterval; rejectionCount > 0 {
+	if l.responseCount %= probeInterval; rejectionCount > 0 || activeCallCount >= limit {
 		l.expiresAt.Store(int64(time.Since(monotonicOrigin) + callLimitLifetime))
 	}
 }

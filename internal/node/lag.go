@@ -78,10 +78,10 @@ func (c *control) sampleLagIfDue() {
 }
 
 // getBusyLag returns the lag that a load within the node's capacity explains. Admission holds a
-// saturated loop at its target, and a probe waits for up to two batches of varying length.
+// saturated loop near its target, and a probe waits for up to two batches of varying length.
 func (n *Node) getBusyLag() time.Duration {
 	const batchCount = 3
-	return batchCount * min(n.getQueueDelay(), admission.TargetDelay)
+	return batchCount * min(n.getQueueDelay(), 2*admission.TargetDelay)
 }
 
 // startLogProbe appends nothing: it waits for the unsynced records of any loop. An

@@ -56,9 +56,11 @@ func (c *Controller[Request]) Finish() {
 // Enqueue returns false if the request must be rejected because of overload. A queued request
 // expires with half of its time left, which is for its commit, its abort or a retry.
 func (c *Controller[Request]) Enqueue(now time.Duration, request Request, deadline time.Duration) bool {
-	if c.overload.isOverloaded(now) && len(c.queue) > c.overload.getMaxQueueLength() {
-		c.overload.extendOverload(now)
-		return false
+	if c.overload.isOverloaded(now) {
+		// Clients that limit their calls cause few rejections, but keep the window full.
+		if c.overload.extendOverload(now); len(c.queue) > c.overload.getMaxQueueLength() {
+			return false
+		}
 	}
 	expiresAt := deadline - min((deadline-now)/2, maxStartReserve)
 	c.queue, c.nextExpiry = append(c.queue, queuedRequest[Request]{request, expiresAt}), min(c.nextExpiry, expiresAt)
@@ -88,7 +90,7 @@ func (c *Controller[Request]) ObservePeerDelay(node kv.NodeID, delay time.Durati
 
 // Tick adjusts the window, at most once per roundTime, and passes the expired requests to reject.
 func (c *Controller[Request]) Tick(now, roundTime time.Duration, reject func(Request)) {
-	c.window.adjustIfDue(now, roundTime, c.overload.isOverloaded(now))
+	c.window.adjustIfDue(now, roundTime, &c.overload)
 	c.overload.isSaturated = c.overload.isSaturated || c.window.isSaturated
 	if now >= c.nextExpiry {
 		c.nextExpiry = math.MaxInt64

@@ -18,7 +18,9 @@ const (
 // model is a Controller in front of one server that works in batches and reports its delay.
 type model struct {
 	timeout, roundTrip time.Duration
-	getRate            func(now time.Duration) int
+	// foreignDelay is reported from the second second on, whatever the window.
+	foreignDelay time.Duration
+	getRate      func(now time.Duration) int
 	// isStalled stops the server. isStuck holds one request in four, as a dead leaseholder does.
 	isStalled, isStuck func(now time.Duration) bool
 }
@@ -31,9 +33,9 @@ type modelResult struct {
 }
 
 type modelRequest struct {
-	arrivedAt, respondAt time.Duration
-	isAffected           bool
-	reportedDelay        time.Duration
+	arrivedAt     time.Duration
+	isAffected    bool
+	reportedDelay time.Duration
 }
 
 func isBetween(start, end time.Duration) func(time.Duration) bool {
@@ -46,20 +48,22 @@ func (m model) run(secondCount int) modelResult {
 	controller := NewController[modelRequest](16_384)
 	reject := func(request modelRequest) { result.rejectionCounts[request.arrivedAt/time.Second]++ }
 	var meter DelayMeter
-	var inbox, stuck, responses []modelRequest
+	var inbox, stuck []modelRequest
+	responses := map[time.Duration][]modelRequest{}
 	var busyUntil time.Duration
 	var arrivalCount int
 	var dueCount float64
 	for now := step; now < time.Duration(secondCount+5)*time.Second; now += step {
-		for ; len(responses) > 0 && responses[0].respondAt <= now; responses = responses[1:] {
-			second, latency := responses[0].arrivedAt/time.Second, now-responses[0].arrivedAt
+		for _, response := range responses[now] {
+			second, latency := response.arrivedAt/time.Second, now-response.arrivedAt
 			result.commitCounts[second]++
-			if result.maxLatencies[second] = max(result.maxLatencies[second], latency); !responses[0].isAffected {
+			if result.maxLatencies[second] = max(result.maxLatencies[second], latency); !response.isAffected {
 				result.maxHealthyLatency = max(result.maxHealthyLatency, latency)
 			}
-			controller.ObserveDelay(responses[0].reportedDelay)
+			controller.ObserveDelay(response.reportedDelay)
 			controller.Finish()
 		}
+		delete(responses, now)
 		start := func(request modelRequest) {
 			if request.isAffected && m.isStuck != nil && m.isStuck(now) {
 				stuck = append(stuck, request)
@@ -90,9 +94,13 @@ func (m model) run(secondCount int) modelResult {
 			duration := batchCost + time.Duration(len(inbox))*requestCost
 			busyUntil = now + duration
 			meter.ObserveBatch(busyUntil, duration)
-			for _, request := range inbox {
-				request.respondAt, request.reportedDelay = busyUntil+m.roundTrip, meter.GetDelay()
-				responses = append(responses, request)
+			for index, request := range inbox {
+				// Paths differ, so a response takes from half of roundTrip to all of it.
+				respondAt := (busyUntil + m.roundTrip - m.roundTrip/2*time.Duration(index%8)/8).Truncate(step)
+				if request.reportedDelay = meter.GetDelay(); now > time.Second {
+					request.reportedDelay += m.foreignDelay
+				}
+				responses[respondAt] = append(responses[respondAt], request)
 			}
 			inbox = inbox[:0]
 		}
@@ -114,9 +122,7 @@ func TestOverloadKeepsThroughputAndEndsWithTheLoad(t *testing.T) {
 					}
 					return capacity / 2
 				}}.run(12)
-				// With one server and a long round trip, requests travel in convoys, between which it idles.
-				minPercent := map[time.Duration]int{3 * millisecond: 90, 30 * millisecond: 85}[roundTrip]
-				if slices.Min(result.commitCounts[7:10]) < capacity*minPercent/100 || slices.Max(result.maxLatencies[7:10]) > 200*millisecond ||
+				if slices.Min(result.commitCounts[7:10]) < capacity*85/100 || slices.Max(result.maxLatencies[7:10]) > 200*millisecond ||
 					result.rejectionCounts[11] > 0 || result.maxLatencies[11] > roundTrip+5*millisecond {
 					t.Errorf("timeout=%v round_trip=%v factor=%d: result=%+v", timeout, roundTrip, factor, result)
 				}
@@ -183,7 +189,7 @@ func TestOneLaggingPeerShrinksTheWindowOnlyFarAboveTheTarget(t *testing.T) {
 		isReduced bool
 	}{
 		"one peer":            {[]time.Duration{millisecond, 3 * TargetDelay, millisecond}, false},
-		"one peer far behind": {[]time.Duration{millisecond, 5 * TargetDelay, millisecond}, true},
+		"one peer far behind": {[]time.Duration{millisecond, (outlierFactor + 1) * TargetDelay, millisecond}, true},
 		"two peers":           {[]time.Duration{2 * TargetDelay, 3 * TargetDelay, millisecond}, true},
 	} {
 		controller := NewController[int](16_384)
@@ -193,5 +199,13 @@ func TestOneLaggingPeerShrinksTheWindowOnlyFarAboveTheTarget(t *testing.T) {
 		if controller.Tick(reportInterval, 0, nil); (controller.GetState().Window < idleWindow) != test.isReduced {
 			t.Errorf("%s: state=%+v, expected is_reduced=%t", name, controller.GetState(), test.isReduced)
 		}
+	}
+}
+
+func TestDelayThatTheWindowDoesNotCauseCostsNoThroughput(t *testing.T) {
+	const roundTrip = 25 * millisecond
+	result := model{timeout: 5 * time.Second, roundTrip: roundTrip, foreignDelay: 5 * TargetDelay, getRate: makeConstantRate(capacity / 2)}.run(10)
+	if slices.Max(result.rejectionCounts) > 0 || slices.Max(result.maxLatencies) > roundTrip+5*millisecond {
+		t.Errorf("result=%+v", result)
 	}
 }

@@ -7,13 +7,15 @@ import (
 )
 
 const (
-	// TargetDelay is the standing delay at which the window holds the bottleneck. A shorter
-	// one would make its batches smaller and so lower its throughput.
-	TargetDelay = 12 * time.Millisecond
+	// TargetDelay is the standing delay at which the window holds the bottleneck. Shorter
+	// batches send more frames, and longer ones miss the CPU's caches.
+	TargetDelay = 6 * time.Millisecond
 	// delayInterval is the least time that one sample covers.
 	delayInterval = 20 * time.Millisecond
 	// diskEpoch is half of the time for which a LogDelayMeter remembers the disk's best writes.
 	diskEpoch = 5 * time.Second
+	// The duration of a write of up to freeWriteBytes is the disk's latency, which other users of it may raise.
+	freeWriteBytes = 1 << 20
 	// fullBacklogDelay is the delay that stands for a store whose commits are about to block.
 	fullBacklogDelay = 2 * outlierFactor * TargetDelay
 )
@@ -62,7 +64,7 @@ func (m *LogDelayMeter) ObserveWrite(now, duration time.Duration, byteCount int)
 	}
 	elapsed := float64(max(duration, 1))
 	m.current = bestWrites{max(m.current.byteRate, float64(max(byteCount, 1))/elapsed), max(m.current.writeRate, 1/elapsed)}
-	transferTime := float64(byteCount) / max(m.current.byteRate, m.previous.byteRate)
+	transferTime := float64(max(byteCount-freeWriteBytes, 0)) / max(m.current.byteRate, m.previous.byteRate)
 	excessTime := elapsed - 1/max(m.current.writeRate, m.previous.writeRate)
 	m.addQueueing(now, duration, time.Duration(math.Round(min(transferTime, excessTime))))
 }

@@ -36,6 +36,7 @@ func TestLogReportsADelayOnlyIfItsBandwidthIsTheLimit(t *testing.T) {
 	}{
 		"syncs are always slow":  {[]writes{{200 * millisecond, 4 << 10}, {200 * millisecond, 4 << 20}}, false},
 		"syncs become slow":      {[]writes{fast, burst, {200 * millisecond, 4 << 20}}, false},
+		"the disk is shared":     {[]writes{fast, {40 * millisecond, 256 << 10}}, false},
 		"bandwidth is exhausted": {[]writes{fast, {40 * millisecond, 4 << 20}}, true},
 	} {
 		var meter LogDelayMeter

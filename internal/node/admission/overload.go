@@ -7,11 +7,11 @@ const (
 	// Arrivals of excessFactor times the responses, in excessIntervalCount intervals in a row, are
 	// overload. A milder one is detected when the first request expires in the queue.
 	excessFactor        = 1.5
-	excessIntervalCount = 2
+	excessIntervalCount = 3
 	// Responses below stallFraction of their average rate show a fault, whose backlog can drain later.
 	stallFraction = 0.7
 	averagingTime = 3 * time.Second
-	// overloadMemory is how long overload lasts after a rejection.
+	// overloadMemory is how long overload lasts after a request had to wait.
 	overloadMemory = 500 * time.Millisecond
 	// overloadQueueTime is the queue that keeps the window full under overload.
 	overloadQueueTime = 50 * time.Millisecond
@@ -36,9 +36,12 @@ func (d *overloadDetector) extendOverload(now time.Duration) {
 	d.overloadedUntil = now + overloadMemory
 }
 
+// getRate returns the recent responses per second, which a short stall does not lower.
+func (d *overloadDetector) getRate() float64 { return max(d.lastRate, d.averageRate) }
+
 // getMaxQueueLength applies under overload.
 func (d *overloadDetector) getMaxQueueLength() int {
-	return int(max(d.lastRate, d.averageRate) * overloadQueueTime.Seconds())
+	return int(d.getRate() * overloadQueueTime.Seconds())
 }
 
 func (d *overloadDetector) finishIntervalIfDue(now time.Duration, queueLength int) {

@@ -8,8 +8,11 @@ import (
 )
 
 const (
-	// minWindow keeps requests flowing past a delay that they do not cause.
-	minWindow = 64
+	// A host or a shared disk can cause a delay that no smaller window cures. So the window
+	// always sustains the recent throughput at a latency of one round plus an allowance.
+	normalLatencyAllowance   = 100 * time.Millisecond
+	overloadLatencyAllowance = 20 * time.Millisecond
+	minWindow                = 64
 	// idleWindow lets a burst start at once. A window beyond it must have been half used.
 	idleWindow = 512
 	// reportInterval is about the time in which a DelayMeter shows a change.
@@ -21,7 +24,7 @@ const (
 
 // outlierFactor is the multiple of TargetDelay that a single peer may have. Holding it at the
 // target would slow the whole cluster to its pace, and hide it from the detection of slow nodes.
-const outlierFactor = 4
+const outlierFactor = 8
 
 // delayReports combines the reports of one interval.
 type delayReports struct {
@@ -74,7 +77,7 @@ func (w *window) countStart() {
 func (w *window) countFinish() { w.activeCount, w.hasFinished = w.activeCount-1, true }
 
 // adjustIfDue changes the size at most once per roundTime, because only then do reports reflect it.
-func (w *window) adjustIfDue(now, roundTime time.Duration, isOverloaded bool) {
+func (w *window) adjustIfDue(now, roundTime time.Duration, overload *overloadDetector) {
 	if now-w.intervalStart < reportInterval {
 		return
 	}
@@ -82,7 +85,11 @@ func (w *window) adjustIfDue(now, roundTime time.Duration, isOverloaded bool) {
 		w.standingDelay = delay
 	}
 	if w.intervalStart, w.reports = now, (delayReports{}); now-w.adjustedAt >= roundTime {
-		w.adjustSize(isOverloaded)
+		isOverloaded, latencyAllowance := overload.isOverloaded(now), normalLatencyAllowance
+		if isOverloaded {
+			latencyAllowance = overloadLatencyAllowance
+		}
+		w.adjustSize(int(overload.getRate()*(roundTime+latencyAllowance).Seconds()), isOverloaded)
 		w.isSaturated = w.standingDelay >= TargetDelay/2 || w.activeCount >= w.maxSize
 		w.adjustedAt, w.peakActiveCount, w.hasFinished = now, w.activeCount, false
 	}
@@ -90,7 +97,7 @@ func (w *window) adjustIfDue(now, roundTime time.Duration, isOverloaded bool) {
 
 // adjustSize moves the delay toward TargetDelay. At saturation the delay is
 // proportional to the window, so the square root closes half of the gap in each step.
-func (w *window) adjustSize(isOverloaded bool) {
+func (w *window) adjustSize(minSize int, isOverloaded bool) {
 	factor := math.Sqrt(float64(TargetDelay) / float64(max(w.standingDelay, 1)))
 	size := float64(w.size)
 	switch {
@@ -104,5 +111,5 @@ func (w *window) adjustSize(isOverloaded bool) {
 	default:
 		size *= min(factor, maxGrowthFactor)
 	}
-	w.size = min(max(int(size), minWindow), max(idleWindow, maxGrowthFactor*w.peakActiveCount), w.maxSize)
+	w.size = min(max(int(size), minSize, minWindow), max(idleWindow, maxGrowthFactor*w.peakActiveCount), w.maxSize)
 }
