@@ -112,7 +112,8 @@ Status listed every voter with a longer log as awaited, also running ones. No te
 
 Wrong guess: that nodes told clients `overloaded` during the wait. Under 5,000 transfers/s, `request_shed` stayed 0 for the whole
 wait and rose only in the backlog after it. The source is the Go client, whose `MaxConcurrentCalls` fills with calls that retry
-`UNAVAILABLE`. It now returns their error.
+`UNAVAILABLE`. It now returns their error. Of 40,000 puts at 5,000/s with a timeout of 5 s and a limit of 16,384 calls,
+7,240 were `overloaded` at e58cde6, 7,233 with only the nodes changed, and none with the client changed too.
 
 `chaos --scenario disk-loss` had abandoned its wiped node since 6d22675, because the killed intact replica waited for it. That
 replica now has proof of continuity, so the scenario has no operator again, and `abandonment` covers the wait.

@@ -22,7 +22,7 @@ type Plan struct {
 	// RequiredNodeIDs, which are down. They could regain a majority only through those.
 	DependentGroupCount int      `json:"dependent_group_count"`
 	RequiredNodeIDs     []uint32 `json:"required_node_ids"`
-	// OtherDownNodeIDs are down and stay members.
+	// OtherDownNodeIDs are the remaining members that are down.
 	OtherDownNodeIDs []uint32 `json:"other_down_node_ids"`
 
 	upAddresses []string
@@ -98,7 +98,7 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 			if slices.Contains(survivorIDs, node.NodeID) {
 				p.addSurvivor(node, slices.Contains(unconfirmedIDs, node.NodeID))
 			}
-		case isDownMember(node) && !isSelected(node.NodeID):
+		case isDownMember(node) && !isSelected(node.NodeID) && !slices.Contains(p.RequiredNodeIDs, node.NodeID):
 			p.OtherDownNodeIDs = clusterstatus.MergeNodeIDs(p.OtherDownNodeIDs, node.NodeID)
 		}
 	}

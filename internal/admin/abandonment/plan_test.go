@@ -50,8 +50,8 @@ func TestOnlyAnAwaitedNodeThatIsDownIsSelected(t *testing.T) {
 func TestPlanNamesTheRisksOfItsGroups(t *testing.T) {
 	for expected, nodeIDs := range map[string][]uint32{
 		// The signs of node 3 do not concern group 1, whose replica there is confirmed.
-		"resumed=1/10 survivors=[{2 b true []} {3 c false []}] has_loss_signs=false dependent=0/[] other_down=[4 5 7]":                     {1},
-		"resumed=2/50 survivors=[{2 b true []} {3 c false []} {6 c true [log_copied]}] has_loss_signs=true dependent=1/[5] other_down=[5]": {1, 4, 7, 9},
+		"resumed=1/10 survivors=[{2 b true []} {3 c false []}] has_loss_signs=false dependent=0/[] other_down=[4 5 7]":                    {1},
+		"resumed=2/50 survivors=[{2 b true []} {3 c false []} {6 c true [log_copied]}] has_loss_signs=true dependent=1/[5] other_down=[]": {1, 4, 7, 9},
 	} {
 		p := MakePlan(makeReport(), nodeIDs)
 		actual := fmt.Sprintf("resumed=%d/%d survivors=%v has_loss_signs=%t dependent=%d/%v other_down=%v",

@@ -74,3 +74,17 @@ func TestNodeIsReadyOnlyOnceAPeerMayBeStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeIsNotReadyWhileItFetchesTheRowsOfASnapshot(t *testing.T) {
+	s := startScriptWith(t, smallLogs)
+	_, restarted, _ := s.getInitialMembers(bob)
+	restarted.Crash(simulation.CrashProcess)
+	s.fillGroup()
+	rows := s.holdMessages(messages{class: snapshotRows, to: restarted})
+	s.restartHosts(restarted)
+	s.runFor(2 * time.Second)
+	requireEqual(s, "has_row_gaps", s.inspectReplica(bob, restarted).HasRowGaps, true)
+	s.requireObstacle(restarted, "have not caught up")
+	rows.releaseMessages()
+	s.waitUntil("the node is ready", func() bool { return s.describeObstacle(restarted) == "" })
+}
