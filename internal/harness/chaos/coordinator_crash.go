@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -55,13 +56,13 @@ func (r *run) runCoordinatorCrash(ctx context.Context) error {
 		}
 		scenarioMetrics.RecoveredCommittedCount = recovered.countEventsSince(stranded, metrics.RecoveryCommitted)
 		scenarioMetrics.RecoveredAbortedCount = recovered.countEventsSince(stranded, metrics.RecoveryAborted)
-		scenarioMetrics.RecoveriesPerTransaction = float64(recovered.countEventsSince(stranded, metrics.RecoveryStarted)) / float64(r.report.StrandedCount)
+		scenarioMetrics.RecoveriesPerTransaction = float64(recovered.countEventsSince(stranded, metrics.RecoveryStarted)) / float64(max(r.report.StrandedCount, 1))
 		scenarioMetrics.RecoveryMessageCount = recovered.countEventsSince(stranded,
 			metrics.PushSent, metrics.RecoveryRequested, metrics.RecoveryQuerySent, metrics.RecoveryResolved)
 		if scenarioMetrics.RecoveredCommittedCount == 0 || scenarioMetrics.RecoveredAbortedCount == 0 {
 			return fmt.Errorf("recovered_committed_count=%d and recovered_aborted_count=%d, expected both above 0", scenarioMetrics.RecoveredCommittedCount, scenarioMetrics.RecoveredAbortedCount)
 		}
-		return r.healCluster(ctx)
+		return errors.Join(r.healCluster(ctx), r.requireStrandedCount(r.config.StrandedCount))
 	}, main)
 }
 

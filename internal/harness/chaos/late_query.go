@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -67,7 +68,7 @@ func (r *run) pauseUninformedCoordinator(ctx context.Context, s *stranding) erro
 	if err == nil {
 		_, err = r.strandTransfers(ctx, s, lateTransferCount)
 	}
-	if err != nil {
+	if err = cmp.Or(err, r.requireStrandedCount(lateTransferCount)); err != nil {
 		return err
 	}
 	return r.failNodes(ctx, FailurePause, s.coordinator.Node)

@@ -90,7 +90,7 @@ func (r *run) injectStranding(ctx context.Context, lostFraction float64, coordin
 }
 
 // strandTransfers sends the transfers, and returns once at least minCount
-// of their records are STAGING at the same time.
+// of their records are STAGING at the same time, or else shortly before the first would time out.
 func (r *run) strandTransfers(ctx context.Context, s *stranding, minCount int) (nodeTotals, error) {
 	requestContext, cancel := context.WithCancel(ctx)
 	s.cancel = cancel
@@ -101,15 +101,19 @@ func (r *run) strandTransfers(ctx context.Context, s *stranding, minCount int) (
 		s.requests.Go(func() { s.attempts[index], _ = r.commitBatch(requestContext, s.db, operations) })
 	}
 	// After its deadline, the client's outcome query recovers a transaction.
-	settledAt, deadline := time.Now().Add(settleTime), start.Add(parakvv1.DefaultRequestTimeout)
+	settledAt, deadline := time.Now().Add(settleTime), start.Add(parakvv1.DefaultRequestTimeout*4/5)
 	totals, err := r.waitForNodes(ctx, "stranded transactions", func(t nodeTotals) bool {
 		return (t.countStagingRecords(s.coordinator.id) >= minCount && time.Now().After(settledAt)) || time.Now().After(deadline)
 	})
 	r.report.StrandedCount = totals.countStagingRecords(s.coordinator.id)
-	if err == nil && r.report.StrandedCount < minCount {
-		err = fmt.Errorf("staging_record_count=%d, expected at least %d", r.report.StrandedCount, minCount)
-	}
 	return totals, err
+}
+
+func (r *run) requireStrandedCount(minCount int) error {
+	if r.report.StrandedCount >= minCount {
+		return nil
+	}
+	return fmt.Errorf("stranded_count=%d, expected at least %d; on a saturated cluster, a coordinator admits fewer unfinished transactions", r.report.StrandedCount, minCount)
 }
 
 // abandonRequests ends the requests that have no response as ambiguous.

@@ -213,12 +213,6 @@ func (r *run) runCheckedLoad(ctx context.Context, report *Report) error {
 		}
 		return step()
 	}
-	replayCompleteChunks := func() error {
-		for chunk := r.responses.takeCompleteChunk(); chunk != nil; chunk = r.responses.takeCompleteChunk() {
-			r.checker.addChunk(chunk, time.Now())
-		}
-		return nil
-	}
 	group.Go(func() error {
 		defer isLoadOver.Store(true)
 		return r.runLoadWithAudit(groupContext, report)
@@ -226,12 +220,21 @@ func (r *run) runCheckedLoad(ctx context.Context, report *Report) error {
 	group.Go(func() error {
 		return repeatUntilLoadEnds(func() error { return r.settleAmbiguousCommits(groupContext, isLoadOver.Load) })
 	})
-	group.Go(func() error { return repeatUntilLoadEnds(replayCompleteChunks) })
+	group.Go(func() error {
+		return repeatUntilLoadEnds(func() error { r.replayCompleteChunks(); return nil })
+	})
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	r.responses.closeLog()
-	return replayCompleteChunks()
+	r.replayCompleteChunks()
+	return nil
+}
+
+func (r *run) replayCompleteChunks() {
+	for chunk := r.responses.takeCompleteChunk(); chunk != nil; chunk = r.responses.takeCompleteChunk() {
+		r.checker.addChunk(chunk, time.Now())
+	}
 }
 
 // runLoadWithAudit also waits for the audit snapshot that is open when the load ends.

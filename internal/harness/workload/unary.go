@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -53,10 +54,7 @@ func classifyUnaryError(err error) (failure unaryFailure) {
 	for _, detail := range callStatus.Details() {
 		failure.detail, _ = detail.(*parakvv1.Error)
 	}
-	switch callStatus.Code() {
-	case codes.Aborted, codes.FailedPrecondition, codes.InvalidArgument, codes.OutOfRange:
-		failure.isDefinite = true
-	}
+	failure.isDefinite = slices.Contains([]codes.Code{codes.Aborted, codes.FailedPrecondition, codes.InvalidArgument, codes.OutOfRange}, callStatus.Code())
 	return failure
 }
 
