@@ -89,8 +89,13 @@ func (r *run) executePhases() error {
 		}
 	}
 	if r.scenario.checksZoneOutage {
-		if err := r.checkZoneOutage(); err != nil {
+		if err := r.checkZoneOutage(failoverTimeout); err != nil {
 			return fmt.Errorf("zone outage: %w", err)
+		}
+	}
+	if r.scenario.opensRowGaps {
+		if err := r.executeRowGapRound(); err != nil {
+			return fmt.Errorf("row gaps: %w", err)
 		}
 	}
 	if err := r.runClient(clientTimeout, (*client).auditStore); err != nil {
@@ -158,7 +163,7 @@ func (r *run) finishRound(loss dataLoss) error {
 }
 
 // checkZoneOutage requires a commit on every range while one zone is unreachable.
-func (r *run) checkZoneOutage() error {
+func (r *run) checkZoneOutage(timeout time.Duration) error {
 	zone := r.injector.sampleZone()
 	r.injector.startFault("zone_outage", fault{func(i *injector) func() {
 		if i.random.sampleChance(0.5) {
@@ -169,7 +174,7 @@ func (r *run) checkZoneOutage() error {
 		}
 		return nil
 	}, true})
-	err := r.runClient(failoverTimeout, func(c *client) {
+	err := r.runClient(timeout, func(c *client) {
 		c.excludedHosts = zone
 		c.writeEveryRange()
 	})

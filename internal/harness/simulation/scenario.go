@@ -27,6 +27,8 @@ type scenario struct {
 	movesDisks bool
 	// checksZoneOutage adds a final test that two zones serve every range.
 	checksZoneOutage bool
+	// opensRowGaps adds a round in which the zones lag in turn, and snapshots deliver no rows.
+	opensRowGaps bool
 
 	// layoutChangeNames repeats a name to raise its probability.
 	layoutChangeNames   []string
@@ -100,6 +102,7 @@ func generateScenario(seed uint64) *scenario {
 		s.diskFault = DiskFileOverwrite
 	}
 	s.movesDisks = r.sampleChance(0.15)
+	s.opensRowGaps = s.config.RetainedLogBytes > 0 && s.config.RetainedLogBytes <= 16<<10 && r.sampleChance(0.6)
 	return s
 }
 
