@@ -130,7 +130,12 @@ func (r *Replica) installSnapshot() {
 	r.host.session.Commit()
 	r.host.config.Registry.serial.Add(1)
 	s.isInstalling = true
+	resumePacing := func() {}
+	if r.membership.hasVote(r.id) {
+		resumePacing = r.host.config.Store.SuspendFlushPacing() // Commits may wait for the flush.
+	}
 	r.host.runAfterFlush(func() {
+		resumePacing()
 		held := s.heldResponses
 		s.isInstalling, s.heldResponses = false, nil
 		if r.context.Metrics.Count(metrics.SnapshotStateInstalled); r.rowGaps == nil {
@@ -140,7 +145,6 @@ func (r *Replica) installSnapshot() {
 		r.appendRecord(nil)
 		r.deliverWhenDurable(held)
 		s.stateFetch.endStream(true)
-		r.host.pauseRows()
 		r.activate()
 	})
 }

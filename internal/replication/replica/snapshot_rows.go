@@ -35,7 +35,8 @@ func (r *Replica) isRepair() bool {
 // mayRequestRows gives precedence to states and to the log, and limits the rate of a move.
 func (r *Replica) mayRequestRows() bool {
 	scheduler, now := &r.host.snapshots, r.context.Now
-	return now >= scheduler.rowsPausedUntil && r.backlog.byteCount < maxCaughtUpBacklogBytes && !r.lacksSpaceForRows() &&
+	return now >= scheduler.rowsPausedUntil && !r.host.config.Store.IsFlushPacingSuspended() &&
+		r.backlog.byteCount < maxCaughtUpBacklogBytes && !r.lacksSpaceForRows() &&
 		(now+pacingBurst >= scheduler.rateLimitedUntil || r.isRepair())
 }
 

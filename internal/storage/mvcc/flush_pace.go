@@ -22,6 +22,8 @@ const (
 type flushPace struct {
 	// flushCount counts the running flush and those that wait for it.
 	flushCount atomic.Int64
+	// suspensionCount counts the calls of SuspendFlushPacing that are in effect.
+	suspensionCount atomic.Int64
 	// history is when the latest flushes started, the newest last.
 	history atomic.Pointer[[flushHistoryLength + 1]time.Time]
 
@@ -54,12 +56,21 @@ func (p *flushPace) getFlushesPerSecond() float64 {
 	return flushHistoryLength / max(history[flushHistoryLength].Sub(history[0]), time.Since(history[1]), time.Millisecond).Seconds()
 }
 
+// SuspendFlushPacing lets flushes, also a running one, write at full speed until resume is called.
+func (s *Store) SuspendFlushPacing() (resume func()) {
+	s.pace.suspensionCount.Add(1)
+	return func() { s.pace.suspensionCount.Add(-1) }
+}
+
+// IsFlushPacingSuspended reports that somebody waits for a flush, which bulk writes would delay.
+func (s *Store) IsFlushPacingSuspended() bool { return s.pace.suspensionCount.Load() > 0 }
+
 func (s *Store) waitForFlushWrite(byteCount int) {
 	bytesPerSecond := s.pace.bytesPerSecond
 	if s.pace.flushCount.Load() > 1 {
 		bytesPerSecond *= queuedFlushFactor
 	}
-	isBehind := s.buffers.Load().active.usedBytes.Load() > s.options.MemtableBytes*2/3
+	isBehind := s.IsFlushPacingSuspended() || s.buffers.Load().active.usedBytes.Load() > s.options.MemtableBytes*2/3
 	if wait := s.pace.pacer.reserveBytes(byteCount, bytesPerSecond); !isBehind && !s.isSpaceUrgent.Load() && !s.background.isStopped() {
 		time.Sleep(wait)
 	}
