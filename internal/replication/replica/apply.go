@@ -23,6 +23,9 @@ const (
 	// A pass also applies at least 1/backlogDivisor of the backlog, which therefore stays
 	// below backlogDivisor times what one batch of events can commit.
 	backlogDivisor = 4
+	// replayBytesPerPass is added for the log of a restart, which is not part of that fraction:
+	// a quarter of it would stall the loop for hundreds of milliseconds.
+	replayBytesPerPass = 48 << 10
 )
 
 // backlog is the entries that are committed and durable here, but not applied.
@@ -62,7 +65,7 @@ func (h *Host) ApplyEntries() {
 	for _, r := range h.backlogged {
 		backlogBytes += r.backlog.byteCount
 	}
-	remainingBytes := max(applyBytesPerPass, backlogBytes/backlogDivisor)
+	remainingBytes := h.takePassBytes(backlogBytes)
 	for _, isLeader := range [...]bool{true, false} {
 		for _, r := range h.backlogged {
 			if remainingBytes > 0 && (r.leadership != nil) == isLeader && !r.mayDelayApply() && !r.isDestroyed {
@@ -79,6 +82,14 @@ func (h *Host) ApplyEntries() {
 		}
 		return r.backlog.since == 0
 	})
+}
+
+// takePassBytes returns how much of backlogBytes the next pass applies.
+func (h *Host) takePassBytes(backlogBytes int) int {
+	replayBytes := min(h.replayBytes, backlogBytes)
+	replayedBytes := min(replayBytes, replayBytesPerPass)
+	h.replayBytes = replayBytes - replayedBytes
+	return max(applyBytesPerPass, (backlogBytes-replayBytes)/backlogDivisor) + replayedBytes
 }
 
 // LimitToApplyTime returns deadline, or the earlier time at which ApplyEntries has work.

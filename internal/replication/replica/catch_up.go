@@ -33,12 +33,14 @@ type logCatchUp struct {
 	sentAt                 time.Duration
 }
 
+func (r *Replica) hasLargeBacklog() bool { return r.backlog.byteCount >= maxCaughtUpBacklogBytes }
+
 // getLag is what a follower reports with each response.
 func (r *Replica) getLag() wire.ReplicaLag {
 	switch {
 	case r.hasRowGaps() || !r.isInitialized():
 		return wire.LagRows
-	case r.backlog.byteCount >= maxCaughtUpBacklogBytes:
+	case r.hasLargeBacklog():
 		return wire.LagApply
 	default:
 		return wire.LagNone

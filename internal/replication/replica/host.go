@@ -61,6 +61,8 @@ type Host struct {
 	scheduled, active, spareActive []*Replica
 	// backlogged replicas have entries for ApplyEntries.
 	backlogged []*Replica
+	// replayBytes estimates the entries from before a restart that are not yet applied.
+	replayBytes int
 	// paced replicas have an entry to propose. The earliest may do so at pacedUntil.
 	paced      []*Replica
 	pacedUntil time.Duration

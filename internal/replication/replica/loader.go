@@ -97,6 +97,7 @@ func (l *Loader) Finish() error {
 		if l.hasGap[r.group] || r.commitIndex > r.log.getLastIndex() {
 			return fmt.Errorf("%w: group %d, applied_index=%d, commit_index=%d", ErrMissingEntries, r.group, r.appliedIndex, r.commitIndex)
 		}
+		r.host.replayBytes += r.log.byteCount
 		r.startRaft()
 		r.ScheduleFlush()
 	}

@@ -31,8 +31,8 @@ type snapshotFetch struct {
 }
 
 func (r *Replica) startFetch(request wire.SnapshotRequest, rows *wire.RowRequest) *snapshotFetch {
-	request.From = r.id
-	f := &snapshotFetch{replica: r, request: request, rows: rows, respondedAt: r.context.Now}
+	request.From, request.TargetBytes = r.id, minWindowBytes
+	f := &snapshotFetch{replica: r, request: request, rows: rows, probedAt: r.context.Now, respondedAt: r.context.Now}
 	r.host.snapshots.fetches = append(r.host.snapshots.fetches, f)
 	f.requestNextChunk()
 	return f
@@ -40,12 +40,21 @@ func (r *Replica) startFetch(request wire.SnapshotRequest, rows *wire.RowRequest
 
 func (f *snapshotFetch) isActive() bool { return f != nil && !f.isEnded }
 
+// mayRequestChunk lets the log go first. An installation applies the rest of the backlog at once.
+func (f *snapshotFetch) mayRequestChunk() bool {
+	return !f.replica.hasLargeBacklog() && (f.rows == nil || f.replica.mayRequestRows())
+}
+
+// requestNextChunk may leave the request to a later tick.
 func (f *snapshotFetch) requestNextChunk() {
+	if f.isThrottled = !f.mayRequestChunk(); f.isThrottled {
+		return
+	}
 	f.request.Index, f.request.Attempt, f.request.Rows = f.request.Index+1, 0, nil
 	if f.request.TargetBytes = uint32(f.window.getByteCount()); f.request.Index == 1 {
 		f.request.Rows = f.rows
 	}
-	f.isWaiting, f.isThrottled, f.requestedAt = true, false, f.replica.context.Now
+	f.isWaiting, f.requestedAt = true, f.replica.context.Now
 	f.sendRequest()
 }
 
@@ -101,7 +110,7 @@ func (h *Host) tickFetches() {
 		switch {
 		case now-f.respondedAt >= fetchTimeout || h.context.Liveness.IsSuspected(f.request.To.Node()):
 			f.endStream(false)
-		case f.isThrottled && f.replica.mayRequestRows():
+		case f.isThrottled && f.mayRequestChunk():
 			f.requestNextChunk()
 		case now-f.probedAt >= streamProbeInterval:
 			f.sendRequest()

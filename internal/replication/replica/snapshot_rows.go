@@ -32,11 +32,10 @@ func (r *Replica) isRepair() bool {
 	return r.membership.hasVote(r.id) || slices.ContainsFunc(r.membership.Voters, func(id kv.ReplicaID) bool { return !r.isReachablePeer(id) })
 }
 
-// mayRequestRows gives precedence to states and to the log, and limits the rate of a move.
+// mayRequestRows gives precedence to states, and limits the rate of a move.
 func (r *Replica) mayRequestRows() bool {
 	scheduler, now := &r.host.snapshots, r.context.Now
-	return now >= scheduler.rowsPausedUntil && !r.host.config.Store.IsFlushPacingSuspended() &&
-		r.backlog.byteCount < maxCaughtUpBacklogBytes && !r.lacksSpaceForRows() &&
+	return now >= scheduler.rowsPausedUntil && !r.host.config.Store.IsFlushPacingSuspended() && !r.lacksSpaceForRows() &&
 		(now+pacingBurst >= scheduler.rateLimitedUntil || r.isRepair())
 }
 
@@ -63,7 +62,7 @@ func (r *Replica) listRowSources() []kv.ReplicaID {
 func (r *Replica) startRowFetchIfDue() {
 	s, ownership := &r.receiver, r.state.GetOwnership()
 	if len(r.host.snapshots.fetches) >= maxRowFetchCount || s.rowFetch.isActive() || s.isImporting || s.isInstalling ||
-		r.context.Now < s.nextRowFetchAt || !r.mayRequestRows() || !r.hasAppliedKnownHandovers() {
+		r.context.Now < s.nextRowFetchAt || r.hasLargeBacklog() || !r.mayRequestRows() || !r.hasAppliedKnownHandovers() {
 		return
 	}
 	s.nextRowFetchAt = r.context.Now + rowFetchInterval
@@ -122,11 +121,8 @@ func (r *Replica) importRows(chunk *wire.SnapshotChunk) {
 		case chunk.Type == wire.ChunkLastRows:
 			s.importedIndex = chunk.AppliedIndex
 			f.endStream(true)
-		case f.isEnded:
-		case r.mayRequestRows():
+		case f.isActive():
 			f.requestNextChunk()
-		default:
-			f.isThrottled = true
 		}
 	})
 }
