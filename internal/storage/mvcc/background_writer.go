@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -18,8 +19,7 @@ const (
 // began, so that its keys may have changed their owner.
 var ErrSpansCleared = errors.New("spans were cleared meanwhile")
 
-// backgroundWriter commits rows off the event loops. It waits while the write
-// buffer is full, which leaves the room up to the stall limit to the loops.
+// backgroundWriter commits the rows of an import.
 type backgroundWriter struct {
 	batch
 	store *Store
@@ -39,19 +39,28 @@ func (w *backgroundWriter) commitIfFull() error {
 }
 
 func (w *backgroundWriter) commitOperations() error {
-	if len(w.operations) == 0 {
-		return nil
-	}
-	defer w.resetOperations()
-	if buffer := w.store.buffers.Load().active; buffer.isFull() {
-		w.store.waitUntilSealed(buffer)
-	}
-	return w.store.commitBatch(w.operations, func() error {
+	return w.store.commitInBackground(&w.batch, func() error {
 		if w.store.clearCount.Load() != w.clearCount {
 			return ErrSpansCleared
 		}
 		return nil
 	})
+}
+
+// commitInBackground empties rows. It waits while the write buffer is full, which
+// leaves the room up to the stall limit to the loops. precondition is as in commitBatch.
+func (s *Store) commitInBackground(rows *batch, precondition func() error) error {
+	if len(rows.operations) == 0 {
+		return nil
+	}
+	defer rows.resetOperations()
+	if buffer := s.buffers.Load().active; buffer.isFull() {
+		s.waitUntilSealed(buffer)
+	}
+	if s.latch.ctx.Err() != nil {
+		return cmp.Or(s.latch.getError(), errCanceled)
+	}
+	return s.commitBatch(rows.operations, precondition)
 }
 
 // pacer limits a background task to a share of one core and of the disk. It works

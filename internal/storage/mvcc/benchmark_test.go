@@ -52,15 +52,11 @@ var ledgerVariants = []ledgerVariant{
 	{name: "uniform", isUniform: true},
 	{name: "common_prefix", keyPrefix: "ledger/rows/"},
 	{name: "scans", scansPerPass: 1},
-	{name: "no_key_filter", tuneStore: func(s *Store) { s.keyFilter.finishLoading(false) }},
+	{name: "no_key_filter", tuneStore: func(s *Store) { s.filterTask.run = func() {} }},
 	{name: "no_version_cache", tuneStore: func(s *Store) { s.versionCache = newVersionCache(0) }},
 	{name: "sustained", transfersPerSecond: 50_000 / 9, retention: time.Hour},
 	{name: "short_retention", transfersPerSecond: 50_000 / 9, retention: time.Minute},
-	{name: "scaled", transfersPerSecond: 100_000 / 9, retention: time.Minute, scaleDivisor: 16},
-	{name: "scaled_one_tier", transfersPerSecond: 100_000 / 9, retention: time.Minute, scaleDivisor: 16, tuneStore: func(s *Store) {
-		s.merger.flushTier, s.merger.backlogDepth = lowerTier, 192
-		s.merger.partitions[lowerPartition].targetDepth, s.merger.partitions[lowerPartition].flushesPerRun = 64, 1
-	}},
+	{name: "scaled", transfersPerSecond: 50_000 / 9, retention: time.Minute, scaleDivisor: 16},
 }
 
 // ledgerWorkload issues the storage calls of one event loop. A node writes as

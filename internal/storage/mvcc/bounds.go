@@ -44,6 +44,9 @@ func makeBounds(space keyspace, span kv.Span) bounds {
 }
 
 var (
+	allKeyLogRows = makeBounds(keyspaceKeyLog, kv.Span{})
+	// allMetadata includes the key log and the rows of the format.
+	allMetadata = bounds{allKeyLogRows.lower, allOutcomes.lower}
 	allOutcomes = makeBounds(keyspaceOutcome, kv.Span{})
 	allVersions = makeBounds(keyspaceVersion, kv.Span{})
 	allMarkers  = makeBounds(keyspaceMarker, kv.Span{})

@@ -55,7 +55,6 @@ func (c *Collection) PublishSpans(owners []CompleteSpans) error {
 	}
 	c.store.collectionPlan.Store(&c.plan)
 	c.store.requestMerges()
-	c.store.filterTask.requestRun()
 	return c.store.latch.getError()
 }
 
@@ -101,6 +100,9 @@ func (p *collectionPlan) findLimit(key []byte) hlc.Timestamp {
 func (s *Store) findExpiredBounds(layout *tableLayout) bounds {
 	if layout.hasTables(lowerTier, allMarkers) {
 		return allMarkers
+	}
+	if replaced := (bounds{allKeyLogRows.lower, makeKeyLogKey(s.keyLog.durableStart.Load())}); layout.hasTables(lowerTier, replaced) {
+		return replaced
 	}
 	// Outcomes belong to no span, so a revoked plan is valid for them.
 	if plan := s.collectionPlan.Load(); plan != nil {

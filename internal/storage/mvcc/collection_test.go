@@ -300,7 +300,7 @@ func TestKeyListDeletesNoVersionThatTheExporterHasYetToStore(t *testing.T) {
 	requireEqual(t, "keys", keys, []string{"resolved", "unapplied"})
 }
 
-func TestCollectionRebuildsADroppedKeyFilter(t *testing.T) {
+func TestRebuiltKeyFilterKeepsTheVersionCacheCurrent(t *testing.T) {
 	s := openCollectedStore(t)
 	for index := range 500 {
 		s.Put(fmt.Appendf(nil, "key%d", index), makeVersion(makeTimestamp(1), "value"))
@@ -309,13 +309,8 @@ func TestCollectionRebuildsADroppedKeyFilter(t *testing.T) {
 	s.flushStore()
 	// The version cache keeps the deletion, which the new filter lacks.
 	s.Get([]byte("recreated"), hlc.MaxTimestamp)
-	s.collectAll(3)
-	s.flushStore()
-	s.store.keyFilter.finishLoading(false)
-	s.collectAll(5)
-	for s.store.keyFilter.readableStages.Load() == nil {
-		time.Sleep(time.Millisecond)
-	}
+	requireEqual(t, "dropped_count", s.collectAll(3), 1)
+	requireNoError(t, s.store.buildKeyFilter(500, s.store.rewriteKeyLog))
 	s.Insert([]byte("recreated"), makeVersion(makeTimestamp(6), "value"))
 	s.flushStore()
 	requireEqual(t, "exists", s.Get([]byte("recreated"), hlc.MaxTimestamp).Exists, true)

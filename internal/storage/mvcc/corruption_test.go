@@ -244,7 +244,7 @@ func TestStoreWithLostRowsKeepsItsMetadataUsable(t *testing.T) {
 		requireNoError(t, err)
 		requireEqual(t, "metadata", string(value), expected)
 		session := store.NewSession()
-		for index := range 4*backlogDepth + 5 {
+		for index := range 16 * maxRunsPerTier {
 			expected = fmt.Sprint(index)
 			session.Get(makeNumberedKey(0), hlc.MaxTimestamp)
 			session.ClearSpans([]kv.Span{{Start: makeNumberedKey(2)}})

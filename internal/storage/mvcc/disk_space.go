@@ -4,7 +4,7 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // maxWorkingBuffers times Options.MemtableBytes covers the write buffers, the Raft log,
 // and the parts of tables that merges have excised but cannot remove yet.
-const maxWorkingBuffers = runsPerTier * 3 / 2
+const maxWorkingBuffers = minRunsPerTier * 3 / 2
 
 // GetWorkingSpaceBytes returns the free disk space that the store needs to finish
 // its writes and to reclaim garbage. No merge writes more than it reads.

@@ -12,6 +12,8 @@
 // debt (merge_policy.go), and drop what no read above the horizons needs
 // (garbage_filter.go). Readers pin the tables of one moment (table_set.go).
 //
+// The key filter (key_filter.go) is built from a log of hashes (key_log.go).
+//
 // The store has no write-ahead log. A committed batch is visible at once and
 // durable after the next Flush. A crash keeps a prefix of the committed batches,
 // each one whole, and the caller replays the rest from the Raft log.

@@ -15,6 +15,9 @@ import (
 // ErrCorrupt reports stored bytes that fail a checksum or cannot be decoded.
 var ErrCorrupt = errors.New("corrupt storage")
 
+// errCanceled ends background work without failing the store.
+var errCanceled = errors.New("the store is closed, or the plan of a merge was revoked")
+
 // StorageError is the permanent failure of a Store.
 type StorageError struct {
 	// Cause matches ErrCorrupt if the failure is corruption.

@@ -130,7 +130,7 @@ func TestReadOfDamagedTableReportsCorruption(t *testing.T) {
 }
 
 func TestOpenOnAFullDiskWithADueMergeFailsWithoutAPanic(t *testing.T) {
-	const batchCount = 4 * runsPerTier
+	const batchCount = 4 * minRunsPerTier
 	original := vfs.NewCrashableMem()
 	store := newStore(makeSmallOptions(original))
 	store.mergeTask.run = func() {}

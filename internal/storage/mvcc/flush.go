@@ -17,25 +17,32 @@ func (s *Store) flushFullBuffer() {
 // to Pebble in one ingestion, which is atomic and durable. A crash therefore
 // keeps a prefix of the batches.
 func (s *Store) flushBufferIf(isDue func(*writeBuffer) bool) error {
+	if s.writeBufferIf(isDue) {
+		s.requestFilterMaintenance()
+		s.requestMerges()
+	}
+	return s.latch.getError()
+}
+
+func (s *Store) writeBufferIf(isDue func(*writeBuffer) bool) (isWritten bool) {
 	s.pace.flushCount.Add(1)
 	defer s.pace.flushCount.Add(-1)
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	buffer := s.buffers.Load().active
-	if err := s.latch.getError(); err != nil || !isDue(buffer) {
-		return err
+	if s.latch.getError() != nil || !isDue(buffer) {
+		return false
 	}
 	s.sealActiveBuffer()
 	tables, err := s.writeTables(buffer)
 	if err == nil {
 		err = s.ingestFlush(buffer, tables)
 	}
-	if err := s.latch.recordError(err); err != nil {
-		return err
+	if s.latch.recordError(err) != nil {
+		return false
 	}
 	s.releaseSealedBuffer()
-	s.requestMerges()
-	return s.latch.getError()
+	return true
 }
 
 func (s *Store) sealActiveBuffer() {

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -19,6 +18,10 @@ type flushWriter struct {
 	// newest is the highest timestamp of a version, in Pebble or written so far.
 	newest hlc.Timestamp
 	tables []stagedTable
+	// addedMetadata is the rows that the flush itself writes, in key order.
+	addedMetadata sortedRun
+	log           keyLogWriter
+	rowBuffer     []byte
 }
 
 // writeTables writes a sealed buffer to synced tables. It also brings the key filter
@@ -26,6 +29,7 @@ type flushWriter struct {
 func (s *Store) writeTables(buffer *writeBuffer) (tables []stagedTable, err error) {
 	buffer.sortRows(true)
 	w := &flushWriter{Store: s, view: buffer.getView(), newest: hlc.Timestamp(s.newestFlushed.Load())}
+	w.log = keyLogWriter{log: &s.keyLog, putRow: w.addMetadata}
 	if len(w.view.runs) > 0 {
 		w.run = w.view.runs[0]
 	}
@@ -38,10 +42,16 @@ func (s *Store) writeTables(buffer *writeBuffer) (tables []stagedTable, err erro
 		}
 	}
 	s.newestFlushed.Store(uint64(w.newest))
-	newest := w.view.rows.appendEntry(appendRow(nil, newestFlushedKey, binary.BigEndian.AppendUint64(nil, uint64(w.newest))))
-	metadata := w.view.rows.sliceRun(w.run, bounds{formatVersionKey, allOutcomes.lower})
-	err = w.writeTable(lowerTier, w.view.rows.mergeTwoRuns(metadata, sortedRun{newest}, make([]sortEntry, len(metadata)+1)), nil)
+	w.log.finishRow()
+	w.addMetadata(newestFlushedKey, binary.BigEndian.AppendUint64(nil, uint64(w.newest)))
+	metadata := w.view.rows.sliceRun(w.run, allMetadata)
+	err = w.writeTable(lowerTier, w.view.rows.mergeTwoRuns(metadata, w.addedMetadata, make([]sortEntry, len(metadata)+len(w.addedMetadata))), nil)
 	return w.tables, err
+}
+
+func (w *flushWriter) addMetadata(key, value []byte) {
+	w.rowBuffer = appendRow(w.rowBuffer[:0], key, value)
+	w.addedMetadata = append(w.addedMetadata, w.view.rows.appendEntry(w.rowBuffer))
 }
 
 func (w *flushWriter) writeRowTables() error {
@@ -51,25 +61,23 @@ func (w *flushWriter) writeRowTables() error {
 			keys.upper = getPrefix(w.view.rows.getKey(versions[len(versions)/tableCount]))
 		}
 		entries := w.view.rows.sliceRun(versions, keys)
-		if err := w.writeTable(w.merger.flushTier, entries, w.view.cleared.listParts(keys)); err != nil {
+		if err := w.writeTable(upperTier, entries, w.view.cleared.listParts(keys)); err != nil {
 			return err
 		}
 		versions, keys.lower = versions[len(entries):], keys.upper
 	}
-	if w.merger.flushTier == upperTier {
-		if err := w.writeTable(lowerTier, nil, w.view.cleared.listParts(allVersions)); err != nil {
-			return err
-		}
+	if err := w.writeTable(lowerTier, nil, w.view.cleared.listParts(allVersions)); err != nil {
+		return err
 	}
 	return w.writeTable(lowerTier, w.view.rows.sliceRun(w.run, allOutcomes), nil)
 }
 
 func (s *Store) loadNewestFlushed() error {
 	stored, found, err := s.getValue(newestFlushedKey)
-	if found && len(stored) != 8 {
-		return fmt.Errorf("%w: the newest flushed timestamp has value_bytes=%d, expected 8", ErrCorrupt, len(stored))
-	} else if found {
-		s.newestFlushed.Store(binary.BigEndian.Uint64(stored))
+	if found && err == nil {
+		var newest uint64
+		newest, err = decodeUint64("the newest flushed timestamp", stored)
+		s.newestFlushed.Store(newest)
 	}
 	return err
 }
@@ -143,14 +151,13 @@ func (w *flushWriter) indexFirstRows(entries []sortEntry, garbage *garbageSummar
 	if len(entries) == 0 {
 		return
 	}
-	var hashes [prefetchCount]uint64
-	for index, entry := range entries {
-		hashes[index] = hashPrefix(w.view.rows.getKey(entry)).hash
+	hashes := make([]filterHash, 0, prefetchCount)
+	for _, entry := range entries {
+		hashes = append(hashes, hashFilterKey(getPrefix(w.view.rows.getKey(entry))))
 	}
-	newMask, _ := w.keyFilter.addHashes(hashes[:len(entries)], len(w.run))
-	if w.options.MergesSynchronously {
-		newMask = 0 // It depends on the filter's random seed and on its loading.
-	}
+	newMask := w.keyFilter.Load().addHashes(hashes)
+	w.filterBuilder.next.addHashes(hashes)
+	w.log.addHashes(hashes)
 	updates := make([]cacheUpdate, 0, prefetchCount)
 	for index, entry := range entries {
 		r := w.view.rows.getRow(entry.address)
@@ -172,7 +179,7 @@ func (w *flushWriter) indexFirstRows(entries []sortEntry, garbage *garbageSummar
 			continue
 		}
 		isNewest := !r.isInsertion() && (isNewKey || w.isAboveFlushedRows(r))
-		updates = append(updates, cacheUpdate{hashedPrefix{prefix: getPrefix(key), hash: hashes[index]}, r, isNewest})
+		updates = append(updates, cacheUpdate{hashPrefix(key), r, isNewest})
 	}
 	w.versionCache.updateRows(updates)
 }

@@ -29,6 +29,8 @@ type garbageEstimate struct {
 	densestIndex int
 	// firstTier is lowerTier if the estimate omits the upper tier.
 	firstTier tier
+	// storedRowCount covers all tables.
+	storedRowCount float64
 }
 
 func (g garbageEstimate) getMergeRate() float64 {
@@ -80,6 +82,7 @@ func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, plan *c
 	for _, table := range layout.tables {
 		summary, intervalCount := s.merger.summaries[table.fileName], float64(table.end-table.start)
 		share := min(float64(table.byteCount)/float64(summary.fileBytes), 1) / intervalCount
+		estimate.storedRowCount += share * intervalCount * float64(summary.rowCount)
 		dueRowCount, unusedShare := summary.garbage.estimateDueRowCount(horizon), unusedBytes[table.fileName]/intervalCount
 		for index := table.start; index < table.end; index++ {
 			intervals[index].rowCount += share * float64(summary.rowCount)
@@ -148,7 +151,7 @@ func (s *Store) mergeGarbage(layout *tableLayout, garbage garbageEstimate) (read
 // selectGarbageBounds returns about one table's keys from the interval at index on. They
 // end between two tables of the lower tier, unless that is far.
 func (s *Store) selectGarbageBounds(layout *tableLayout, index int) (keys bounds, err error) {
-	keys.lower, err = s.extendToGap(layout, s.merger.partitions[lowerPartition], index, s.merger.garbageCursor)
+	keys.lower, err = s.extendToGap(layout, partitions[lowerPartition], index, s.merger.garbageCursor)
 	end, maxEnd := index+1, layout.partitions[lowerPartition].end
 	estimateBytesBefore := func(end int) (byteCount uint64) {
 		if err == nil {

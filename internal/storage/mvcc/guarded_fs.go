@@ -60,7 +60,7 @@ func checkTableFormat(table vfs.File, tableBytes int64) error {
 // Remove implements vfs.FS.
 func (fs *guardedFS) Remove(path string) error {
 	fs.mutex.Lock()
-	isDeferred := fs.defersRemovals && isTableName(path) && !strings.HasPrefix(fs.PathBase(path), stagedTablePrefix)
+	isDeferred := fs.defersRemovals && isTableName(path) && !isStagedName(fs.PathBase(path))
 	if isDeferred {
 		fs.deferredPaths = append(fs.deferredPaths, path)
 	}

@@ -38,6 +38,7 @@ func checkRemovedTables(t *testing.T, fs vfs.FS) {
 	options := Options{Directory: t.TempDir(), FS: fs, MemtableBytes: 1 << 20}
 	store, err := Open(options)
 	requireNoError(t, err)
+	store.SetSpaceUrgent(true) // It ends the pacing.
 	session, expectedContents := store.NewSession(), map[*os.File][]byte{}
 	makeValue := func(round int) string { return strings.Repeat("v", 1000-10*round) }
 	for round := 1; round <= roundCount; round++ {

@@ -32,7 +32,8 @@ const (
 type keyspace byte
 
 const (
-	keyspaceFormat keyspace = iota + 1
+	keyspaceKeyLog keyspace = iota
+	keyspaceFormat
 	keyspaceMetadata
 	keyspaceOutcome
 	keyspaceVersion

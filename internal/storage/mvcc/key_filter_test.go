@@ -2,20 +2,22 @@ package mvcc
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 func waitUntilFilterLoaded(store *Store) {
-	for filter, isLoaded := store.keyFilter, false; !isLoaded; runtime.Gosched() {
-		filter.mutex.Lock()
-		isLoaded = filter.isComplete || filter.isDropped
-		filter.mutex.Unlock()
+	for store.filterTask.requestCount.Load() > 0 {
+		runtime.Gosched()
 	}
 }
 
@@ -37,20 +39,21 @@ func checkNumberedKeys(t *testing.T, store *Store, keyCount int) float64 {
 		requireEqual(t, "version", session.Get(fmt.Appendf(nil, "%d-present", index), hlc.MaxTimestamp), makeVersion(1, "value"))
 		absent := fmt.Appendf(nil, "%d-absent", index)
 		requireEqual(t, "version", session.Get(absent, hlc.MaxTimestamp), kv.Version{})
-		if store.keyFilter.mayContain(hashPrefix(appendVersionKey(nil, absent, 1)).hash) {
+		if store.keyFilter.Load().mayContain(hashFilterKey(appendPrefix(nil, keyspaceVersion, absent))) {
 			passedCount++
 		}
 	}
 	return float64(passedCount) / float64(keyCount)
 }
 
-func TestKeyFilterGrowsAndIsRebuiltOrDropped(t *testing.T) {
+func TestKeyFilterGrowsAndIsRebuiltOrSaturates(t *testing.T) {
 	const keyCount = 20_000
 	for name, test := range map[string]struct {
 		cacheBytes               int64
 		minFraction, maxFraction float64
 	}{
 		"enough memory":     {cacheBytes: 1 << 20, maxFraction: 0.02},
+		"little memory":     {cacheBytes: 80 << 10, minFraction: 0.001, maxFraction: 0.06},
 		"too little memory": {cacheBytes: 1 << 10, minFraction: 1, maxFraction: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -68,4 +71,68 @@ func TestKeyFilterGrowsAndIsRebuiltOrDropped(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestartBuildsTheKeyFilterWithoutReadingTheRows(t *testing.T) {
+	const keyCount, valueBytes = 5000, 1000
+	s := openCollectedStore(t)
+	for index := range keyCount {
+		s.Insert(fmt.Appendf(nil, "%d-present", index), makeVersion(1, strings.Repeat("v", valueBytes)))
+	}
+	s.flushStore()
+	var readCount atomic.Int64
+	store := newStore(makeSmallOptions(errorfs.Wrap(s.fs.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	}))))
+	store.mergeTask.run = func() {}
+	requireNoError(t, store.openDatabase())
+	waitUntilFilterLoaded(store)
+	if count := readCount.Load(); count > keyCount*valueBytes/dataBlockBytes/3 {
+		t.Fatalf("read_count=%d, expected far fewer than the blocks of the store", count)
+	}
+	requireEqual(t, "key_count", store.keyFilter.Load().keyCount.Load() > keyCount*9/10, true)
+	requireNoError(t, store.Close())
+}
+
+// Keys are inserted, deleted and collected, so the key log is replaced several times.
+func TestKeyLogStaysSmallAndCompleteThroughCrashes(t *testing.T) {
+	const roundCount, keysPerRound = 60, 3000
+	s, random, logStarts := openCollectedStore(t), rand.New(rand.NewPCG(1, 1)), map[uint64]bool{}
+	makeKey := func(round, index int) []byte { return fmt.Appendf(nil, "%d/%d", index, round) }
+	for round := 1; round <= roundCount; round++ {
+		for index := range keysPerRound {
+			requireEqual(t, "exists", s.Get(makeKey(round-1, index), hlc.MaxTimestamp).Exists, round > 1)
+			s.Put(makeKey(round-1, index), kv.Version{Timestamp: makeTimestamp(round)})
+			s.Insert(makeKey(round, index), makeVersion(makeTimestamp(round), "value"))
+		}
+		s.collectAll(round)
+		logStarts[s.store.filterBuilder.logStart] = true
+		// The first crash loses a new log that is not flushed yet.
+		if isReplacing := s.store.filterBuilder.logStart != s.store.keyLog.durableStart.Load(); isReplacing && len(logStarts) == 2 || random.IntN(5) == 0 {
+			crashed := s.fs.CrashClone(vfs.CrashCloneCfg{})
+			s.closeStore()
+			s.fs = crashed
+			s.openStore()
+		}
+	}
+	logBytes, err := s.store.estimateTierBytes(lowerTier, allKeyLogRows)
+	requireNoError(t, err)
+	if len(logStarts) < 3 || logBytes > roundCount*keysPerRound*filterHashBytes {
+		t.Fatalf("log_count=%d and log_bytes=%d, expected that the log was replaced twice", len(logStarts), logBytes)
+	}
+}
+
+func FuzzKeyLogRow(f *testing.F) {
+	f.Add([]byte("0123456789"))
+	f.Fuzz(func(t *testing.T, value []byte) {
+		var encoded []byte
+		writer := keyLogWriter{log: &keyLog{}, putRow: func(_, row []byte) { encoded = append(encoded, row...) }}
+		if decodeKeyLogRow(value, writer.addHashes) == nil {
+			writer.finishRow()
+			requireEqual(t, "row", string(encoded), string(value))
+		}
+	})
 }

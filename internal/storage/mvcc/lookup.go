@@ -45,7 +45,7 @@ func (s *Session) PrefetchKey(key []byte) {
 	s.keyBuffer = appendPrefix(s.keyBuffer[:0], keyspaceVersion, key)
 	hash := hashPrefix(s.keyBuffer).hash
 	s.store.buffers.Load().prefetchSlots(hash)
-	s.store.keyFilter.prefetchWords(hash)
+	s.store.keyFilter.Load().prefetchWord(hashFilterKey(s.keyBuffer))
 	s.store.versionCache.prefetchBucket(hash)
 }
 
@@ -75,9 +75,10 @@ func (s *Session) findRow(key []byte) row {
 	s.commitWrites()
 	s.store.latch.panicOnError(nil)
 	prefix, buffers := hashPrefix(key), s.pinBuffers()
-	// The cache misses of the indexes and of the filter overlap.
+	// The cache misses of the indexes and of the filter overlap. The filter is loaded after
+	// the buffers, so it has the keys of all flushes that have left them.
 	buffers.prefetchSlots(prefix.hash)
-	mayBeFlushed := s.store.keyFilter.mayContain(prefix.hash)
+	mayBeFlushed := s.store.keyFilter.Load().mayContain(hashFilterKey(prefix.prefix))
 	found, isCleared := buffers.active.findRow(prefix, key)
 	if !isCleared && buffers.sealed != nil {
 		var sealed row

@@ -4,12 +4,13 @@ import "math"
 
 // journal/rolling-merges.md derives and measures this policy.
 const (
-	// runsPerTier is the depth at which a key range of a tier is merged in a steady state.
-	runsPerTier = 16
+	// A steady state merges a key range of a tier once it has getRunsPerTier sorted runs.
+	minRunsPerTier = 16
+	maxRunsPerTier = 32
+	// runsPerOtherPartition is that depth for the metadata and the outcomes.
+	runsPerOtherPartition = 8
 	// minMergeHeight leaves a store with few tables alone.
 	minMergeHeight = 4
-	// A partition has a backlog from backlogDepth, and flushes wait at twice that.
-	backlogDepth = 3 * runsPerTier
 	// minMergeBytesPerSecond finishes the merges of a store that is written slowly or no more.
 	minMergeBytesPerSecond = 1 << 20
 	maxMergeBytesPerSecond = 1 << 30
@@ -22,10 +23,6 @@ const (
 type partition struct {
 	keys bounds
 	tier tier
-	// targetDepth is the depth at which a steady state merges a key range.
-	targetDepth float64
-	// flushesPerRun is the number of flushes in which the partition gains a sorted run.
-	flushesPerRun float64
 }
 
 const (
@@ -36,11 +33,25 @@ const (
 	partitionCount
 )
 
-var defaultPartitions = [partitionCount]partition{
-	metadataPartition: {keys: bounds{formatVersionKey, allOutcomes.lower}, tier: lowerTier, targetDepth: runsPerTier / 2, flushesPerRun: 1},
-	outcomePartition:  {keys: allOutcomes, tier: lowerTier, targetDepth: runsPerTier / 2, flushesPerRun: 1},
-	upperPartition:    {keys: allVersions, tier: upperTier, targetDepth: runsPerTier, flushesPerRun: 1},
-	lowerPartition:    {keys: allVersions, tier: lowerTier, targetDepth: runsPerTier, flushesPerRun: runsPerTier},
+var partitions = [partitionCount]partition{
+	metadataPartition: {allMetadata, lowerTier},
+	outcomePartition:  {allOutcomes, lowerTier},
+	upperPartition:    {allVersions, upperTier},
+	lowerPartition:    {allVersions, lowerTier},
+}
+
+// getRunsPerTier grows with the store. With N runs per tier, the lower tier is rewritten once in
+// N*N flushes, each of about half a buffer. This N rewrites 2 bytes of it for each flushed byte.
+func (s *Store) getRunsPerTier(l *tableLayout) float64 {
+	return min(max(math.Sqrt(l.partitions[lowerPartition].byteCount/float64(s.options.MemtableBytes)), minRunsPerTier), maxRunsPerTier)
+}
+
+// getTargetDepth returns the depth at which a steady state merges a key range of a partition.
+func (s *Store) getTargetDepth(l *tableLayout, index int) float64 {
+	if index == upperPartition || index == lowerPartition {
+		return s.getRunsPerTier(l)
+	}
+	return runsPerOtherPartition
 }
 
 // getMergeTarget returns the tier that receives the merges of a partition.
@@ -62,19 +73,23 @@ func (s *Store) getMergeDebt(l *tableLayout, index int) float64 {
 	case l.movesRows(index) && (measured.height >= minMergeHeight || measured.byteCount >= float64(s.options.MemtableBytes)):
 		return measured.byteCount
 	case measured.height >= minMergeHeight:
-		return measured.overlapBytes / s.merger.partitions[index].targetDepth
+		return measured.overlapBytes / s.getTargetDepth(l, index)
 	}
 	return 0
 }
 
 // getMergeBytesPerFlush returns the input of a partition's merges. A cursor that passes all
-// keys once in targetDepth runs leaves a debt of half of what it merges in a pass. This is
-// the inverse of that relation, so the depth converges to targetDepth and the work is even.
+// keys once in the target depth of runs leaves a debt of half of what it merges in a pass. This is
+// the inverse of that relation, so the depth converges to its target and the work is even.
 func (s *Store) getMergeBytesPerFlush(l *tableLayout, index int) float64 {
-	p := s.merger.partitions[index]
-	// The work doubles with each quarter of the depth by which a partition is far too high.
-	excess := l.partitions[index].getReadCost()/max(p.targetDepth, runsPerTier) - 1.5
-	return 2 * s.getMergeDebt(l, index) / p.targetDepth / p.flushesPerRun * math.Exp2(4*min(max(excess, 0), 2))
+	runsPerTier := s.getRunsPerTier(l)
+	bytesPerRun := 2 * s.getMergeDebt(l, index) / s.getTargetDepth(l, index)
+	// The work doubles with each quarter of runsPerTier by which a partition is far too deep.
+	bytesPerRun *= math.Exp2(4 * min(max(l.partitions[index].getReadCost()/runsPerTier-1.5, 0), 2))
+	if index == lowerPartition {
+		return bytesPerRun / runsPerTier // It gains a run with each pass over the upper tier.
+	}
+	return bytesPerRun
 }
 
 // getMergeRate returns bytes per second, or zero if the partition needs no merge.
@@ -84,27 +99,31 @@ func (s *Store) getMergeRate(l *tableLayout, index int) float64 {
 		return 0
 	case s.options.MergesSynchronously:
 		return minMergeBytesPerSecond // The frequency of flushes depends on the clock.
-	case l.partitions[index].getReadCost() >= s.merger.backlogDepth:
+	case s.getPartitionBacklog(l, index) > 0:
 		return maxMergeBytesPerSecond // The flushes may be waiting.
 	default:
 		return max(bytesPerFlush*s.pace.getFlushesPerSecond(), minMergeBytesPerSecond)
 	}
 }
 
-// getMergeBacklog is the part of GetBacklog that merges cause.
+// getMergeBacklog is the part of GetBacklog that merges cause. Flushes wait while it is 1.
 func (s *Store) getMergeBacklog() (backlog float64) {
-	if !s.hasLostRows {
-		for _, measured := range s.getLayout().partitions {
-			backlog = max(backlog, scaleToUnitInterval(measured.getReadCost(), s.merger.backlogDepth, 2*s.merger.backlogDepth))
-		}
+	layout := s.getLayout()
+	for index := range partitionCount {
+		backlog = max(backlog, s.getPartitionBacklog(layout, index))
 	}
 	return backlog
+}
+
+func (s *Store) getPartitionBacklog(l *tableLayout, index int) float64 {
+	backlogDepth := 2*s.getRunsPerTier(l) + minRunsPerTier
+	return scaleToUnitInterval(l.partitions[index].getReadCost(), backlogDepth, backlogDepth+3*minRunsPerTier)
 }
 
 // selectMergeBounds returns the next keys from the partition's cursor on that are nearly as
 // deep as any. A merge of them ends after one table.
 func (s *Store) selectMergeBounds(l *tableLayout, index int) (bounds, error) {
-	p, measured, cursor := s.merger.partitions[index], l.partitions[index], s.merger.cursors[index]
+	p, measured, cursor := partitions[index], l.partitions[index], s.merger.cursors[index]
 	minDepth, cursorIndex := (3*measured.depth+3)/4, measured.start
 	if cursor != nil {
 		cursorIndex = l.findInterval(keyBoundary{key: cursor})

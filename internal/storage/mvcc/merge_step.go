@@ -8,9 +8,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 )
 
-// errMergeCanceled ends a merge of a store that closes or has failed, or one whose plan was revoked.
-var errMergeCanceled = errors.New("the merge was canceled")
-
 // mergeStep replaces all tables of one tier within a key range with one sorted run, in
 // the same tier or the one below. It omits garbage.
 type mergeStep struct {
@@ -47,11 +44,11 @@ func (m *mergeStep) mergeBounds(keys bounds) (end []byte, err error) {
 		end, err = m.mergeLongHistory(bounds{keys.lower, end})
 	}
 	if merged := (bounds{keys.lower, end}); err == nil && !merged.isEmpty() {
-		if err = m.installOutputs(merged); !errors.Is(err, errMergeCanceled) {
+		if err = m.installOutputs(merged); !errors.Is(err, errCanceled) {
 			return end, err
 		}
 	}
-	if errors.Is(err, errMergeCanceled) {
+	if errors.Is(err, errCanceled) {
 		err = nil
 	}
 	return keys.lower, errors.Join(err, m.discardOutputs())
@@ -157,7 +154,7 @@ func (m *mergeStep) countReadBytes(byteCount int) error {
 	}
 	m.waitForMergeRead(m.readBytes - m.pacedBytes)
 	if m.pacedBytes = m.readBytes; m.latch.ctx.Err() != nil {
-		return errMergeCanceled
+		return errCanceled
 	}
 	return nil
 }
@@ -206,7 +203,7 @@ func (m *mergeStep) installOutputs(merged bounds) (err error) {
 		m.merger.deletionMutex.Lock()
 		defer m.merger.deletionMutex.Unlock()
 		if m.deletionPlan.clearCount != m.clearCount.Load() {
-			return errMergeCanceled
+			return errCanceled
 		}
 	}
 	if m.droppedCount > 0 {

@@ -59,7 +59,7 @@ func openManualStore(t *testing.T, fs vfs.FS, tableBytes int) (*Store, *Session)
 
 // Each flush is followed by the merges that the rates permit until the next one.
 func TestMergesKeepTheDepthBoundedWithEvenWork(t *testing.T) {
-	const flushCount, rowsPerFlush, flushesPerWindow = 400, 500, 20
+	const flushCount, rowsPerFlush, flushesPerWindow = 300, 200, 20
 	for name, makeKey := range map[string]func(random *rand.Rand, index uint64) uint64{
 		"uniform":    func(random *rand.Rand, _ uint64) uint64 { return random.Uint64() },
 		"ascending":  func(random *rand.Rand, index uint64) uint64 { return index<<8 + random.Uint64N(1<<12) },
@@ -69,7 +69,7 @@ func TestMergesKeepTheDepthBoundedWithEvenWork(t *testing.T) {
 			t.Parallel()
 			store, session := openManualStore(t, vfs.NewMem(), 32<<10)
 			store.SetSpaceUrgent(true)
-			random, value := rand.New(rand.NewPCG(1, 1)), strings.Repeat("v", 100)
+			random, value := rand.New(rand.NewPCG(1, 1)), strings.Repeat("v", 300)
 			var credits [partitionCount]float64
 			var previous Statistics
 			for flush := range uint64(flushCount) {
@@ -86,7 +86,7 @@ func TestMergesKeepTheDepthBoundedWithEvenWork(t *testing.T) {
 					}
 				}
 				current := store.GetStatistics()
-				if current.SortedRunCount > 3*runsPerTier || current.Backlog > 0 {
+				if current.SortedRunCount > 3*minRunsPerTier || current.Backlog > 0 {
 					t.Fatalf("statistics=%+v after flush=%d", current, flush)
 				}
 				if (flush+1)%flushesPerWindow == 0 {
@@ -105,14 +105,14 @@ func TestMergesKeepTheDepthBoundedWithEvenWork(t *testing.T) {
 
 func TestOutcomesInTimeOrderAddNoSublevels(t *testing.T) {
 	s := openCollectedStore(t)
-	for second := range 4 * runsPerTier {
+	for second := range 4 * minRunsPerTier {
 		// Each table overlaps the previous one only.
 		s.PutOutcome([]byte("a"), kv.TransactionID{Deadline: makeTimestamp(second)}, 1)
 		s.PutOutcome([]byte("b"), kv.TransactionID{Deadline: makeTimestamp(second + 1)}, 1)
 		s.flushStore()
 		requireEqual(t, "has_few_sublevels", s.store.db.Metrics().Levels[0].Sublevels <= minMergeHeight, true)
 	}
-	requireEqual(t, "outcome_count", s.countRows(allOutcomes), 8*runsPerTier)
+	requireEqual(t, "outcome_count", s.countRows(allOutcomes), 8*minRunsPerTier)
 }
 
 // The flush runs while the merge writes the old versions of a key without the ingestion lock.

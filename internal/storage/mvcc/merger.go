@@ -15,10 +15,6 @@ const (
 
 // merger holds the state of the merges, which replace Pebble's compactions.
 type merger struct {
-	partitions   [partitionCount]partition
-	backlogDepth float64
-	flushTier    tier
-
 	// deletionMutex covers the last check of a plan and the ingestion that drops deletions under it.
 	deletionMutex sync.Mutex
 
@@ -69,6 +65,7 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 	}
 	m.garbageRate = garbage.getMergeRate()
 	s.counters.garbageBytes.Store(uint64(garbage.byteCount))
+	s.counters.rowCount.Store(&garbage.storedRowCount)
 	rates, totalRate := s.listMergeRates(layout)
 	if totalRate == 0 {
 		return false, nil
@@ -115,7 +112,7 @@ func (s *Store) mergePartition(layout *tableLayout, index int) (readBytes int, e
 	if err != nil {
 		return 0, err
 	}
-	step := s.newMergeStep(s.merger.partitions[index].tier, layout.getMergeTarget(index))
+	step := s.newMergeStep(partitions[index].tier, layout.getMergeTarget(index))
 	s.merger.cursors[index], err = step.mergeBounds(keys)
 	return step.readBytes, err
 }

@@ -15,7 +15,11 @@ func (s *Store) GetMetadata(key []byte) (value []byte, found bool, err error) {
 func (s *Store) getValue(encodedKey []byte) (value []byte, found bool, err error) {
 	view := s.openView()
 	defer view.closeView()
-	err = view.iterateBounds(bounds{lower: encodedKey, upper: makePrefixSuccessor(encodedKey)}, func(iterator *mergedIterator) error {
+	return view.getValue(encodedKey)
+}
+
+func (v *storeView) getValue(encodedKey []byte) (value []byte, found bool, err error) {
+	err = v.iterateBounds(bounds{lower: encodedKey, upper: makePrefixSuccessor(encodedKey)}, func(iterator *mergedIterator) error {
 		if found = iterator.First(); !found {
 			return nil
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"log/slog"
 	"math"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -53,7 +52,7 @@ type Options struct {
 	// ForcesPreloads plans every read for a preload, whatever the caches hold. It is
 	// for the simulation, which must not depend on them, and gains a server nothing.
 	ForcesPreloads bool
-	// MergesSynchronously runs all merges, without pacing, within Flush and PublishSpans. It is
+	// MergesSynchronously runs all merges and filter builds within Flush and PublishSpans. It is
 	// for the simulation, which must not depend on goroutines, and would stall a server's flushes.
 	MergesSynchronously bool
 	// KeepsObsoleteTables removes no table until RemoveObsoleteTables. Pebble ignores a
@@ -84,14 +83,14 @@ func (o Options) applyDefaults() Options {
 // makePebbleOptions returns the tuning that journal/storage-engine.md measures.
 func makePebbleOptions(options Options, latch *failureLatch) *pebble.Options {
 	result := &pebble.Options{
-		FS:            newFailStopFS(options.FS, latch),
+		FS:            newDescriptorPoolFS(newFailStopFS(options.FS, latch), getMaxTableDescriptors()),
 		Logger:        latch,
 		EventListener: latch.newEventListener(),
 		Comparer:      comparer,
 		// Store.checkTableSizes does that.
 		DisableConsistencyCheck: true,
 		FormatMajorVersion:      pebbleFormat,
-		MaxOpenFiles:            getMaxOpenTables(),
+		MaxOpenFiles:            maxOpenTables,
 		DisableWAL:              true,
 		CacheSize:               options.CacheBytes + 2*minMemtableBytes,
 		// Rows arrive only by ingestion, so Pebble's memtable stays empty.
@@ -107,12 +106,4 @@ func makePebbleOptions(options Options, latch *failureLatch) *pebble.Options {
 	result.Levels[0].FilterPolicy = filterPolicy
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return result
-}
-
-// getMaxOpenTables leaves half of the process's file descriptors to its sockets.
-// Pebble's default of 1,000 would cover only 32 GiB of tables.
-func getMaxOpenTables() int {
-	limit := syscall.Rlimit{Cur: 1024}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	return int(min(limit.Cur/2, maxOpenTables))
 }

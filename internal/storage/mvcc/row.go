@@ -55,7 +55,7 @@ func chooseFirstRow(overwriting, overwritten row) row {
 }
 
 // hashedPrefix is the prefix of a Pebble key, and the hash by which the write
-// buffers, the key filter and the version cache find it.
+// buffers and the version cache find it.
 type hashedPrefix struct {
 	prefix []byte
 	hash   uint64

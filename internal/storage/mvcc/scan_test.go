@@ -63,7 +63,7 @@ func TestBloomFiltersServeReadsOfAbsentKeys(t *testing.T) {
 	session.Commit()
 	requireNoError(t, store.Flush())
 	waitUntilFilterLoaded(store)
-	store.keyFilter.finishLoading(false)
+	store.keyFilter.Store(nil)
 	keys := makeBounds(keyspaceVersion, kv.Span{})
 	requireNoError(t, store.db.Compact(t.Context(), keys.lower, keys.upper, false))
 	for index := range keyCount {

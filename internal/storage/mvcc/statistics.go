@@ -34,6 +34,8 @@ type storeCounters struct {
 	flushedBytes, mergedBytes, garbageBytes, collectedCount atomic.Uint64
 	writeStallCount, writeStallNanoseconds                  atomic.Uint64
 	filterNegativeCount, filterFalsePositiveCount           atomic.Uint64
+	// rowCount estimates the rows of the tables. It is nil until their summaries are read.
+	rowCount atomic.Pointer[float64]
 }
 
 // GetStatistics does not block.
@@ -42,7 +44,7 @@ func (s *Store) GetStatistics() Statistics {
 	upper, lower := layout.partitions[upperPartition], layout.partitions[lowerPartition]
 	statistics := Statistics{
 		LevelBytes:     []uint64{uint64(upper.byteCount), layout.byteCount - min(uint64(upper.byteCount), layout.byteCount)},
-		SortedRunCount: upper.depth + lower.depth, Backlog: s.GetBacklog(), KeyFilterBytes: s.keyFilter.getAllocatedBytes(),
+		SortedRunCount: upper.depth + lower.depth, Backlog: s.GetBacklog(), KeyFilterBytes: s.keyFilter.Load().getAllocatedBytes(),
 		FlushedBytes: counters.flushedBytes.Load(), CompactedBytes: counters.mergedBytes.Load(), GarbageBytes: counters.garbageBytes.Load(),
 		WriteStallCount: counters.writeStallCount.Load(), WriteStallDuration: time.Duration(counters.writeStallNanoseconds.Load()),
 		FilterNegativeCount: counters.filterNegativeCount.Load(), FilterFalsePositiveCount: counters.filterFalsePositiveCount.Load(),

@@ -32,7 +32,10 @@ type Store struct {
 	latch         *failureLatch
 	guard         *guardedFS
 	buffers       atomic.Pointer[bufferSet]
-	keyFilter     *keyFilter
+	// keyFilter is nil until it is built.
+	keyFilter     atomic.Pointer[keyFilter]
+	filterBuilder filterBuilder
+	keyLog        keyLog
 	versionCache  *versionCache
 	tables        atomic.Pointer[tableSet]
 	ingestion     *ingestionLock
@@ -84,9 +87,8 @@ func newStore(options Options) *Store {
 		pace:         newFlushPace(),
 		ingestion:    newIngestionLock(),
 		latch:        newFailureLatch(options.Logger),
-		keyFilter:    newKeyFilter(options.KeyFilterBytes),
 		tableBytes:   int(min(options.MemtableBytes/tablesPerBuffer, maxTableBytes)),
-		merger:       merger{partitions: defaultPartitions, backlogDepth: backlogDepth, summaries: map[string]tableSummary{}},
+		merger:       merger{summaries: map[string]tableSummary{}},
 		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
 	}
 	s.pebbleOptions = makePebbleOptions(s.options, s.latch)
@@ -98,7 +100,7 @@ func newStore(options Options) *Store {
 	s.releaseTask = backgroundTask{run: s.releaseSpares, group: &s.background}
 	s.flushTask = backgroundTask{run: s.flushFullBuffer, group: &s.background}
 	s.mergeTask = backgroundTask{run: s.mergeWhileDue, group: &s.background}
-	s.filterTask = backgroundTask{run: func() { _ = s.latch.recordError(s.reloadKeyFilter()) }, group: &s.background}
+	s.filterTask = backgroundTask{run: s.maintainKeyFilter, group: &s.background}
 	s.parityTask = backgroundTask{run: s.writeMissingParity, group: &s.background}
 	return s
 }
@@ -136,15 +138,15 @@ func (s *Store) openDatabase() error {
 	if err == nil {
 		err = errors.Join(s.loadHorizons(), s.loadNewestFlushed())
 	}
+	if err == nil && !s.hasLostRows {
+		err = s.openKeyLog()
+	}
 	if err != nil {
 		return errors.Join(err, s.closeDatabase())
 	}
 	s.background.isRunning.Store(true)
-	if s.hasLostRows {
-		return nil
-	}
+	s.requestFilterMaintenance()
 	s.requestMerges()
-	s.background.startGoroutine(func() { _ = s.latch.recordError(s.loadKeyFilter()) })
 	return nil
 }
 

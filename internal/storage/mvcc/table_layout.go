@@ -80,7 +80,7 @@ type partitionLayout struct {
 	overlapBytes float64
 }
 
-func newTableLayout(levels [][]pebble.SSTableInfo, partitions [partitionCount]partition) *tableLayout {
+func newTableLayout(levels [][]pebble.SSTableInfo) *tableLayout {
 	l := &tableLayout{}
 	var tableBounds [][2]keyBoundary
 	for _, tables := range slices.Backward(levels) {
@@ -95,7 +95,7 @@ func newTableLayout(levels [][]pebble.SSTableInfo, partitions [partitionCount]pa
 			})
 		}
 	}
-	l.makeIntervals(tableBounds, partitions)
+	l.makeIntervals(tableBounds)
 	for index, pair := range tableBounds {
 		table := &l.tables[index]
 		table.start, table.end = l.findInterval(pair[0]), l.findInterval(pair[1])
@@ -107,7 +107,7 @@ func newTableLayout(levels [][]pebble.SSTableInfo, partitions [partitionCount]pa
 	return l
 }
 
-func (l *tableLayout) makeIntervals(tableBounds [][2]keyBoundary, partitions [partitionCount]partition) {
+func (l *tableLayout) makeIntervals(tableBounds [][2]keyBoundary) {
 	boundaries := append(make([]keyBoundary, 0, 2*(len(tableBounds)+len(partitions))+1), keyBoundary{key: allMarkers.upper})
 	for _, p := range partitions {
 		boundaries = append(boundaries, keyBoundary{key: p.keys.lower}, keyBoundary{key: p.keys.upper})

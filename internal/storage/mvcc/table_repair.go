@@ -40,7 +40,7 @@ func RepairTables(options Options, cause error) (isRepaired bool, err error) {
 	}
 	names, err := options.FS.List(options.Directory)
 	for _, name := range names {
-		if isTableName(name) && !strings.HasPrefix(name, stagedTablePrefix) {
+		if isTableName(name) && !isStagedName(name) {
 			path := options.FS.PathJoin(options.Directory, name)
 			// A table without parity may be the incomplete output of a compaction by format version 2.
 			if _, statErr := options.FS.Stat(path + paritySuffix); statErr == nil {

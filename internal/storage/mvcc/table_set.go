@@ -99,7 +99,7 @@ func (s *Store) publishTables(added []stagedTable) (err error) {
 			return err
 		}
 	}
-	tables := &tableSet{store: s, layout: newTableLayout(levels, s.merger.partitions)}
+	tables := &tableSet{store: s, layout: newTableLayout(levels)}
 	if tables.origin, err = s.db.NewIter(nil); err != nil {
 		return err
 	}

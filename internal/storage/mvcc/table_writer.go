@@ -13,6 +13,8 @@ import (
 // stagedTablePrefix starts the name of a table until Pebble has ingested it.
 const stagedTablePrefix = "staged-"
 
+func isStagedName(name string) bool { return strings.HasPrefix(name, stagedTablePrefix) }
+
 // stagedTable is a synced table that Pebble has yet to ingest.
 type stagedTable struct {
 	path string
@@ -93,7 +95,7 @@ func sumFileBytes(tables []stagedTable) (byteCount uint64) {
 func removeStagedTables(fs vfs.FS, directory string) error {
 	names, err := fs.List(directory)
 	for _, name := range names {
-		if strings.HasPrefix(name, stagedTablePrefix) {
+		if isStagedName(name) {
 			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
 		}
 	}

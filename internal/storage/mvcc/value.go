@@ -16,7 +16,6 @@ const (
 	existsMarker        = 1
 	restoredMarker      = 2
 	restoredHeaderBytes = 1 + 8
-	outcomeValueBytes   = 8
 )
 
 func appendVersionValue(buffer []byte, version kv.Version) []byte {
@@ -65,10 +64,15 @@ func appendOutcomeValue(buffer []byte, commitTimestamp hlc.Timestamp) []byte {
 }
 
 func decodeOutcome(encoded []byte) (hlc.Timestamp, error) {
-	if len(encoded) != outcomeValueBytes {
-		return 0, fmt.Errorf("%w: outcome has value_bytes=%d, expected %d", ErrCorrupt, len(encoded), outcomeValueBytes)
+	commitTimestamp, err := decodeUint64("outcome", encoded)
+	return hlc.Timestamp(commitTimestamp), err
+}
+
+func decodeUint64(name string, encoded []byte) (uint64, error) {
+	if len(encoded) != 8 {
+		return 0, fmt.Errorf("%w: %s has value_bytes=%d, expected 8", ErrCorrupt, name, len(encoded))
 	}
-	return hlc.Timestamp(binary.BigEndian.Uint64(encoded)), nil
+	return binary.BigEndian.Uint64(encoded), nil
 }
 
 // copyBytes returns nil for empty data, as the codec package does.

@@ -14,7 +14,7 @@ type storeView struct {
 	hasLostRows bool
 	// buffers are newest first.
 	buffers []bufferView
-	// pinned is nil once buffers is a copy.
+	// pinned is nil unless buffers are those of the store.
 	pinned *bufferSet
 	tables *tableSet
 }
@@ -49,6 +49,11 @@ func (s *Store) openView() *storeView {
 		}
 		view.closeView()
 	}
+}
+
+// openTableView is openView without the buffers.
+func (s *Store) openTableView() *storeView {
+	return &storeView{latch: s.latch, hasLostRows: s.hasLostRows, tables: s.pinTables()}
 }
 
 func (v *storeView) closeView() {

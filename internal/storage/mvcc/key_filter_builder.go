@@ -1,0 +1,176 @@
+package mvcc
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"sync"
+)
+
+const (
+	// A filter is built for initialKeysPerWord, and replaced by a larger one at maxKeysPerWord.
+	initialKeysPerWord = 1.5
+	maxKeysPerWord     = 4
+	// The smallest filter is Options.MemtableBytes divided by this, which holds several flushes.
+	minFilterDivisor = 8
+	// storedBytesPerKey sizes the filter of a store without a key log.
+	storedBytesPerKey = 100
+	// The key log is replaced once it has maxHashesPerRow for each row of the store, and more
+	// than the smallest filter has bytes. The surplus is overwritten and collected keys.
+	maxHashesPerRow = 2
+	// bytesPerView bounds how long a build pins buffers and tables.
+	bytesPerView = 4 << 20
+	// replacementSleepFactor limits a build to a quarter of a core while a filter is readable.
+	replacementSleepFactor = 3
+)
+
+// filterBuilder is the state of maintainKeyFilter.
+type filterBuilder struct {
+	// mutex is held by the running maintenance.
+	mutex sync.Mutex
+	// logStart is the sequence number from which the key log covers all prefixes, or zero.
+	logStart uint64
+	// next is the filter that is being built, or nil. Store.flushMutex guards it.
+	next *keyFilter
+}
+
+// requestFilterMaintenance follows each flush.
+func (s *Store) requestFilterMaintenance() {
+	if s.options.MergesSynchronously {
+		s.filterTask.run()
+	} else {
+		s.filterTask.requestRun()
+	}
+}
+
+// maintainKeyFilter builds a filter if there is none, or if a new one would be better.
+// The present one stays readable meanwhile.
+func (s *Store) maintainKeyFilter() {
+	// With Options.MergesSynchronously, a build may wait for a flush that calls this.
+	if s.hasLostRows || !s.filterBuilder.mutex.TryLock() {
+		return
+	}
+	defer s.filterBuilder.mutex.Unlock()
+	if err := s.buildKeyFilterIfDue(); !errors.Is(err, errCanceled) {
+		_ = s.latch.recordError(err)
+	}
+}
+
+func (s *Store) buildKeyFilterIfDue() error {
+	logStart, current := s.filterBuilder.logStart, s.keyFilter.Load()
+	if logStart != s.keyLog.durableStart.Load() {
+		if err := s.readDurableKeyLogStart(); err != nil {
+			return err
+		}
+	}
+	logBytes, err := s.estimateTierBytes(lowerTier, makeKeyLogBounds(logStart))
+	hashCount, rowCount := float64(logBytes/filterHashBytes), s.counters.rowCount.Load()
+	switch {
+	case err != nil:
+		return err
+	case logStart == 0:
+		return s.buildKeyFilter(float64(s.getLayout().byteCount/storedBytesPerKey), s.rewriteKeyLog)
+	case current == nil:
+		return s.buildKeyFilter(hashCount, s.readKeyLog)
+	case rowCount != nil && hashCount > maxHashesPerRow**rowCount+float64(s.options.MemtableBytes/minFilterDivisor):
+		return s.buildKeyFilter(*rowCount, s.rewriteKeyLog)
+	}
+	if keyCount := float64(current.keyCount.Load()); keyCount > maxKeysPerWord*float64(len(current.words)) && s.getFilterWordCount(hashCount) > len(current.words)*5/4 {
+		return s.buildKeyFilter(hashCount, s.readKeyLog)
+	}
+	return nil
+}
+
+func (s *Store) getFilterWordCount(keyCount float64) int {
+	return int(max(min(max(keyCount/initialKeysPerWord, float64(s.options.MemtableBytes/minFilterDivisor/8)), float64(s.options.KeyFilterBytes/8)), 1))
+}
+
+// buildKeyFilter takes a function that adds the prefixes that Pebble has. Flushes add the later ones.
+func (s *Store) buildKeyFilter(keyCount float64, addKeys func(*keyFilter, *pacer) error) error {
+	next, pace := newKeyFilter(s.getFilterWordCount(keyCount)), &pacer{}
+	if s.keyFilter.Load() != nil && !s.options.MergesSynchronously {
+		pace.sleepFactor = replacementSleepFactor
+	}
+	s.flushMutex.Lock()
+	s.filterBuilder.next = next
+	s.flushMutex.Unlock()
+	err := addKeys(next, pace)
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	if s.filterBuilder.next = nil; err == nil {
+		s.keyFilter.Store(next)
+	}
+	return err
+}
+
+func (s *Store) readKeyLog(filter *keyFilter, pace *pacer) (err error) {
+	addHashes := func(hashes []filterHash) { filter.addHashes(hashes) }
+	for keys := makeKeyLogBounds(s.filterBuilder.logStart); !keys.isEmpty() && err == nil; {
+		keys.lower, err = s.visitPrefixes(s.openView(), keys, func(_, value []byte) error {
+			pace.sleepIfDue()
+			return decodeKeyLogRow(value, addHashes)
+		})
+	}
+	return err
+}
+
+// rewriteKeyLog scans the store. The old log stays valid until the batch with the new start is durable.
+func (s *Store) rewriteKeyLog(filter *keyFilter, pace *pacer) (err error) {
+	// A running flush could have rows below start and keys that the scan misses.
+	s.flushMutex.Lock()
+	start := s.keyLog.nextSequence.Load()
+	s.flushMutex.Unlock()
+	var rows batch
+	log, hashes := keyLogWriter{log: &s.keyLog, putRow: func(key, value []byte) { rows.putRow(key, value) }}, make([]filterHash, 0, prefetchCount)
+	addHashes := func() {
+		filter.addHashes(hashes)
+		log.addHashes(hashes)
+		hashes = hashes[:0]
+		pace.sleepIfDue()
+	}
+	for _, keys := range []bounds{allOutcomes, allVersions} {
+		for !keys.isEmpty() {
+			keys.lower, err = s.visitPrefixes(s.openTableView(), keys, func(key, _ []byte) error {
+				if hashes = append(hashes, hashFilterKey(getPrefix(key))); len(hashes) == cap(hashes) {
+					addHashes()
+				}
+				return nil
+			})
+			if err = cmp.Or(err, s.commitInBackground(&rows, nil)); err != nil {
+				return err
+			}
+		}
+	}
+	addHashes()
+	log.finishRow()
+	rows.putRow(keyLogStartKey, binary.BigEndian.AppendUint64(nil, start))
+	s.filterBuilder.logStart = start
+	return s.commitInBackground(&rows, nil)
+}
+
+// visitPrefixes visits the first row of each prefix, up to bytesPerView, and closes view.
+// It returns where to resume.
+func (s *Store) visitPrefixes(view *storeView, keys bounds, visit func(key, value []byte) error) (end []byte, err error) {
+	defer view.closeView()
+	if s.latch.ctx.Err() != nil {
+		return nil, errCanceled
+	}
+	end = keys.upper
+	err = view.iterateBounds(keys, func(iterator *mergedIterator) error {
+		for isValid, byteCount := iterator.First(), 0; isValid; isValid = iterator.NextPrefix() {
+			if byteCount >= bytesPerView {
+				end = copyBytes(getPrefix(iterator.Key()))
+				return nil
+			}
+			value, err := iterator.ValueAndErr()
+			if err == nil {
+				err = visit(iterator.Key(), value)
+			}
+			if byteCount += len(iterator.Key()) + len(value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return end, err
+}
