@@ -42,6 +42,8 @@ type Context struct {
 	Pacing *pacing.Thread
 
 	batchResult wire.BatchResult
+	// nodeHealth is indexed by node ID.
+	nodeHealth []nodeHealth
 }
 
 // Caller is the return address of a request.

@@ -45,8 +45,8 @@ type Services struct {
 	Sampler         rangestatistics.Sampler
 
 	readBudget readBudget
-	// coordinators is indexed by node ID.
-	coordinators     []coordinatorState
+	// pushBudgets is indexed by node ID.
+	pushBudgets      []pushBudget
 	lockPool         locktable.Pool
 	freeParticipants slab.Slab[participant]
 	freeProposals    hashtable.FreeList[proposal]

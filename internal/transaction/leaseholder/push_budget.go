@@ -16,44 +16,32 @@ const (
 	unbudgetedPushAge = 5 * time.Second
 )
 
-// coordinatorState is what the leaseholders of one event loop know of one coordinator.
-type coordinatorState struct {
-	// budgetFullAt is when all pushes so far are paid for, apart from those of extraPushCount.
-	budgetFullAt time.Duration
+// pushBudget limits the pushes of one event loop to one coordinator.
+type pushBudget struct {
+	// fullAt is when all pushes so far are paid for, apart from those of extraPushCount.
+	fullAt time.Duration
 	// extraPushCount grows by two with each push that finds an abandoned transaction, so
 	// the pushes double with each sweep while all do.
 	extraPushCount int
-	// isImpaired is whether the node was suspected or slow in the batch of events at checkedAt.
-	checkedAt  time.Duration
-	isImpaired bool
 }
 
-func (s *Services) getOrCreateCoordinatorState(node kv.NodeID) *coordinatorState {
-	if int(node) >= len(s.coordinators) {
-		s.coordinators = append(s.coordinators, make([]coordinatorState, int(node)+1-len(s.coordinators))...)
+func (s *Services) getOrCreatePushBudget(node kv.NodeID) *pushBudget {
+	if int(node) >= len(s.pushBudgets) {
+		s.pushBudgets = append(s.pushBudgets, make([]pushBudget, int(node)+1-len(s.pushBudgets))...)
 	}
-	return &s.coordinators[node]
-}
-
-// isCoordinatorImpaired reads the liveness of node once per batch of events, and keeps it watched.
-func (s *Services) isCoordinatorImpaired(node kv.NodeID) bool {
-	state := s.getOrCreateCoordinatorState(node)
-	if now := s.Context.Now; state.checkedAt != now {
-		state.checkedAt, state.isImpaired = now, s.Context.Liveness.Watch(node, now) || s.Context.Liveness.IsSlow(node)
-	}
-	return state.isImpaired
+	return &s.pushBudgets[node]
 }
 
 // spendPush reports whether a transaction that no request waits for may be pushed. In a backlog
 // every transaction is old and none is abandoned, so a sample of them tells as much as all.
-func (c *coordinatorState) spendPush(now time.Duration) bool {
-	if c.extraPushCount > 0 {
-		c.extraPushCount--
+func (b *pushBudget) spendPush(now time.Duration) bool {
+	if b.extraPushCount > 0 {
+		b.extraPushCount--
 		return true
 	}
-	if c.budgetFullAt-now >= pushBurstCount*pushCost {
+	if b.fullAt-now >= pushBurstCount*pushCost {
 		return false
 	}
-	c.budgetFullAt = max(c.budgetFullAt, now) + pushCost
+	b.fullAt = max(b.fullAt, now) + pushCost
 	return true
 }

@@ -67,7 +67,7 @@ func (l *Leaseholder) sendPush(p *participant, woundKey []byte) {
 func (l *Leaseholder) HandleStale(stale *wire.Stale) {
 	if p := l.findParticipant(stale.ID); p != nil && p.staleSince == 0 {
 		p.staleSince, p.isOverdue, l.participantOrder[p.position].recheckAt = l.Context.Now, true, 0
-		l.getOrCreateCoordinatorState(stale.ID.Coordinator()).extraPushCount += 2
+		l.getOrCreatePushBudget(stale.ID.Coordinator()).extraPushCount += 2
 		l.checkCoordinator(p)
 	}
 }
@@ -110,7 +110,7 @@ func (l *Leaseholder) checkCoordinators() {
 	now := l.Context.Now
 	for index := range l.participantOrder {
 		p := &l.participantOrder[index]
-		if now < p.checkAt || (now < p.recheckAt && !l.isCoordinatorImpaired(p.coordinator) && !l.hasRestarted(p.coordinator, p.incarnation)) {
+		if now < p.checkAt || (now < p.recheckAt && l.Context.IsNodeHealthy(p.coordinator) && !l.hasRestarted(p.coordinator, p.incarnation)) {
 			continue
 		}
 		if age := now - p.since; age >= pacing.RecordWatchDelay || (age >= pacing.WatchDelay && (p.CountLocks() > 0 || p.isOverdue)) {
@@ -144,12 +144,12 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 		return
 	}
 	// A coordinator that is only slow keeps the transactions that nobody waits for.
-	isAbandoned := l.isCoordinatorImpaired(id.Coordinator()) && (l.Context.Liveness.IsSuspected(id.Coordinator()) || p.HasWaiters())
+	isAbandoned := !l.Context.IsNodeHealthy(id.Coordinator()) && (l.Context.Liveness.IsSuspected(id.Coordinator()) || p.HasWaiters())
 	if p.staleSince == 0 && (isAbandoned || l.hasRestarted(id.Coordinator(), p.Transaction.Incarnation)) {
 		p.staleSince = now
 	}
 	if p.staleSince == 0 {
-		if now >= p.getPushTime(now) && (p.HasWaiters() || now-p.since >= unbudgetedPushAge || l.getOrCreateCoordinatorState(id.Coordinator()).spendPush(now)) {
+		if now >= p.getPushTime(now) && (p.HasWaiters() || now-p.since >= unbudgetedPushAge || l.getOrCreatePushBudget(id.Coordinator()).spendPush(now)) {
 			l.sendPush(p, nil)
 		}
 		return

@@ -20,6 +20,9 @@ const (
 	// relayResendInterval replaces ResendInterval for a relayed call, whose
 	// leaseholder this node cannot watch.
 	relayResendInterval = 100 * time.Millisecond
+	// recheckInterval spaces the checks of a call to a healthy node, which would otherwise
+	// cost a backlog more than its commits.
+	recheckInterval = 100 * time.Millisecond
 	// maxRedirectCount is how many redirects a call follows before it waits for a probe.
 	maxRedirectCount = 2
 
@@ -68,6 +71,9 @@ type callSlot struct {
 	id   wire.CallID
 	// checkAt is the earliest time at which Tick has anything to do for the call.
 	checkAt time.Duration
+	// While target is healthy, Tick also skips the call until recheckAt.
+	recheckAt time.Duration
+	target    kv.NodeID
 }
 
 // route is the last known leaseholder of a group. relay is a follower that
@@ -147,7 +153,8 @@ func (r *Router) Cancel(call *Call) {
 
 // clearTarget makes the call wait for a route.
 func (r *Router) clearTarget(call *Call) {
-	call.target, call.waiting, r.slots[getSlot(call.id)].checkAt = 0, false, 0
+	call.target, call.waiting = 0, false
+	r.slots[getSlot(call.id)] = callSlot{call: call, id: call.id}
 }
 
 func getSlot(id wire.CallID) uint32 { return uint32(id>>loopBits) & (1<<slotBits - 1) }
@@ -217,7 +224,7 @@ func (r *Router) send(call *Call) {
 	if call.IsDeferred {
 		delay = pacing.DeferredWatchDelay
 	}
-	r.slots[getSlot(call.id)].checkAt = min(call.Deadline, call.sentAt+delay)
+	r.slots[getSlot(call.id)] = callSlot{call: call, id: call.id, checkAt: min(call.Deadline, call.sentAt+delay)}
 	if call.MayWait || call.IsDeferred {
 		r.sendRequest(call, call.id, call.Request)
 	} else {
@@ -285,6 +292,7 @@ func (r *Router) Tick() {
 		call := r.slots[slot].call
 		switch {
 		case call == nil || now < r.slots[slot].checkAt:
+		case now < r.slots[slot].recheckAt && r.context.IsNodeHealthy(r.slots[slot].target) && !r.context.Liveness.IsQuiet(r.slots[slot].target):
 		case call.target == 0 && r.context.Directory.Groups[call.Group].IsRemoved():
 			r.handleMoved(call, 0, wire.Moved{IsGroupRemoved: true})
 		case now >= call.Deadline || (call.target == 0 && r.IsUnavailable(call.Group)):
@@ -294,6 +302,8 @@ func (r *Router) Tick() {
 			r.resend(call)
 		case !call.waiting && (r.context.Liveness.IsQuiet(call.target) || r.context.Liveness.IsSlow(call.target)):
 			r.checkRoute(call.Group)
+		case !call.isRelayed:
+			r.slots[slot].recheckAt, r.slots[slot].target = min(now+recheckInterval, call.Deadline), call.target
 		}
 	}
 	r.RerouteCalls()
