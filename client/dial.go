@@ -65,9 +65,11 @@ func (c *connection) performHandshake(config *Config) error {
 		return err
 	}
 	pingSentAt := time.Now()
-	if err := exchangePing(c.stream); err != nil {
+	var reply parakvv1.ResponseFrame
+	if err := exchangePing(c.stream, &reply); err != nil {
 		return cmp.Or(c.fetchRejection(), err)
 	}
+	c.node.setSlow(reply.NodeIsSlow)
 	c.roundTripMeter.addSample(time.Since(pingSentAt))
 	fetchStartedAt := time.Now()
 	if c.identity, err = c.fetchCluster(c.ctx); err != nil {
@@ -81,10 +83,10 @@ func (c *connection) performHandshake(config *Config) error {
 	return nil
 }
 
-func exchangePing(stream frameStream) error {
+func exchangePing(stream frameStream, reply *parakvv1.ResponseFrame) error {
 	// After a failed send, the receive returns the status of the stream.
 	_ = stream.sendFrame(encodeFrame(nil, 0).bytes)
-	return stream.receiveFrame(&parakvv1.ResponseFrame{})
+	return stream.receiveFrame(reply)
 }
 
 // fetchRejection returns why the node rejects a stream, or nil. It asks through
@@ -94,7 +96,7 @@ func (c *connection) fetchRejection() error {
 	if err != nil {
 		return err
 	}
-	return exchangePing(stream)
+	return exchangePing(stream, &parakvv1.ResponseFrame{})
 }
 
 func (c *connection) fetchCluster(ctx context.Context) (*parakvv1.GetClusterResponse, error) {

@@ -34,6 +34,7 @@ type control struct {
 	directoryCache  directoryCache
 	orphanSweeper   orphanSweeper
 	lagSampler      lagSampler
+	warmUp          warmUp
 	coordinatorLoad coordinatorLoadMeter
 	membership
 	balancer
@@ -121,6 +122,7 @@ func (c *control) tick() {
 		c.livenessDueAt = c.node.liveness.Tick(c.context.Now)
 		c.router.Tick()
 		c.coordinatorLoad.measureIfDue(c.context.Metrics, c.context.Now)
+		c.checkWarmUpIfDue()
 		c.startCheckpointIfDue()
 		c.startCollectionIfDue()
 		c.updateStoragePressure()

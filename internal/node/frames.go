@@ -33,13 +33,16 @@ func (r *runner) addEnvelope(to kv.NodeID, envelope *wire.Envelope) {
 		frame.Reset(append(frame.Buffer(), make([]byte, wire.FrameHeaderBytes)...))
 		frame.dueAt = r.now + max(pacing.MaxDeferral, linkGap)
 	}
-	if envelope.MayWait {
-		frame.dueAt = min(frame.dueAt, frame.busyUntil)
-		if pacing.LimitsDuplicates && frame.busyUntil <= r.now {
+	switch {
+	case envelope.MayWait:
+		if frame.dueAt = min(frame.dueAt, frame.busyUntil); frame.busyUntil <= r.now && r.pacing.HasHighFanOut() {
 			frame.busyUntil = r.now + linkGap
 		}
-	} else if !kind.IsDeferrable() {
+	case kind.IsDeferrable():
+	case isPacedBySender(kind) || r.loop == r.loop.node.control.loop:
 		frame.dueAt, frame.busyUntil = 0, r.now+linkGap
+	default:
+		frame.dueAt, frame.busyUntil = min(frame.dueAt, r.pacing.ScheduleStrayFrame(frame.sentAt)), r.now+linkGap
 	}
 	if !frame.isPending {
 		frame.isPending, r.pendingFrames = true, append(r.pendingFrames, frame)
@@ -49,6 +52,11 @@ func (r *runner) addEnvelope(to kv.NodeID, envelope *wire.Envelope) {
 	if len(frame.Buffer()) >= targetFrameBytes {
 		r.sendFrame(frame)
 	}
+}
+
+// isPacedBySender reports whether messages of the kind leave a few times per batch interval.
+func isPacedBySender(kind wire.Kind) bool {
+	return kind == wire.KindPrepareBatch || kind == wire.KindBatchResult || (kind.IsForReplica() && !kind.IsRequest())
 }
 
 func (r *runner) getOrCreateFrame(to kv.NodeID) *outgoingFrame {

@@ -66,7 +66,7 @@ func newLoop(n *Node, index int, m machine) *loop {
 	l := &loop{node: n, machine: m, isWoken: true}
 	l.context = &eventloop.Context{
 		NodeID: n.id, Incarnation: n.run.Incarnation, LoopIndex: index,
-		ReadMonotonic: n.environment.ReadMonotonic, ReadWallClock: n.environment.ReadWallClock, Clock: n.clock, Liveness: n.liveness, Directory: n.GetDirectory(),
+		ReadMonotonic: n.environment.ReadMonotonic, Clock: n.clock, Liveness: n.liveness, Directory: n.GetDirectory(),
 		Random: rand.New(rand.NewPCG(n.run.ID, uint64(index))), Metrics: n.config.Metrics, Logger: n.config.Logger,
 		Send: l.send, RequestRoutes: n.requestRoutes, RunInBackground: l.runInBackground,
 	}

@@ -90,6 +90,7 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 		dueAt = min(dueAt, frame.dueAt)
 	}
 	finishedAt := n.environment.ReadMonotonic()
+	r.pacing.HasSiblings = len(loops) < len(n.shards)
 	r.pacing.ObserveRun(r.now, finishedAt)
 	r.updateQueueDelay(loops, finishedAt)
 	if r.loop != n.control.loop {

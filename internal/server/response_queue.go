@@ -114,7 +114,7 @@ func (r *requestStream) sendQueued(send func(encodedFrame) error) (cause error) 
 }
 
 func (r *requestStream) sendFrame(send func(encodedFrame) error, responses encodedFrame) error {
-	r.trailer.ClusterTime, r.trailer.NodeIsSlow = uint64(r.driver.node.ReadClusterTime()), r.driver.node.IsSlow()
+	r.trailer.ClusterTime, r.trailer.NodeIsSlow = uint64(r.driver.node.ReadClusterTime()), r.driver.node.IsSlowForClients()
 	r.trailer.CoordinatorLoadPercent = r.driver.node.GetCoordinatorLoadPercent()
 	frame := appendMessage(responses, &r.trailer, r.trailer.SizeVT())
 	err := send(frame)

@@ -2271,7 +2271,8 @@ type ResponseFrame struct {
 	// Set once a direct stream has received an invalid frame. The node ignores that
 	// frame and all later ones, answers the earlier requests and closes the stream.
 	ProtocolError string `protobuf:"bytes,3,opt,name=protocol_error,json=protocolError,proto3" json:"protocol_error,omitempty"`
-	// The node lags far behind its peers. It serves requests, but any other node is faster.
+	// The node lags far behind its peers, or is catching up after a restart.
+	// It serves requests, but any other node is faster.
 	NodeIsSlow bool `protobuf:"varint,4,opt,name=node_is_slow,json=nodeIsSlow,proto3" json:"node_is_slow,omitempty"`
 	// If nonce_modulus is set, a transaction is fastest if the nonce of its ID has this
 	// remainder, because the thread that reads the stream then coordinates it.

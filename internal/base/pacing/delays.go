@@ -6,7 +6,7 @@ const (
 	// The batch interval is the time between the batches of a busy coordinator. It is
 	// minInterval times a power of two, so that all intervals end at common instants.
 	minInterval = 250 * time.Microsecond
-	maxInterval = 64 * minInterval
+	maxInterval = 128 * minInterval
 	// ResolutionInterval is how long a busy coordinator collects the resolutions of
 	// committed adds and insertions, so that one call carries many.
 	ResolutionInterval = 2 * time.Millisecond

@@ -9,7 +9,7 @@ func readNumber(name string) int { number, _ := strconv.Atoi(os.Getenv(name)); r
 
 // These switches select the alternatives that journal/few-busy-links.md compares.
 var (
-	AlignsByClusterTime = readNumber("X_HLC") > 0
-	DisablesMerge       = readNumber("X_NOMERGE") > 0
-	LimitsDuplicates    = readNumber("X_DUP") > 0
+	AcknowledgementInterval = readNumber("X_ACK")
+	DisablesStray           = readNumber("X_NOSTRAY") > 0
+	maxShift                = readNumber("X_MAXSHIFT")
 )

@@ -24,6 +24,8 @@ const (
 type LoadMeter struct {
 	// FixedInterval replaces the derived interval unless it is zero.
 	FixedInterval time.Duration
+	// HasSiblings is set while other threads of the node send to the same peers.
+	HasSiblings bool
 
 	interval, fanOutInterval time.Duration
 	hasHighFanOut            bool
@@ -61,7 +63,11 @@ func (m *LoadMeter) ObserveRun(startedAt, finishedAt time.Duration) {
 		loadInterval = min(minInterval<<(100*m.busyTime/elapsed/busyPercentPerDoubling), maxLoadInterval)
 	}
 	if m.fanOutInterval = 0; time.Duration(m.frameCount)*busyFrameGap >= elapsed {
-		m.fanOutInterval = roundInterval(time.Duration(m.peerCount*m.peerCount) * intervalPerSquaredPeer)
+		limit := time.Duration(m.peerCount*m.peerCount) * intervalPerSquaredPeer
+		if m.HasSiblings && limit >= minSharedInterval {
+			limit *= 2
+		}
+		m.fanOutInterval = roundInterval(limit << maxShift)
 	}
 	m.interval = max(loadInterval, m.fanOutInterval, roundInterval(m.peerInterval))
 	m.hasHighFanOut = max(m.fanOutInterval, m.peerInterval) >= maxLoadInterval

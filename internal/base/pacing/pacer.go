@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"cmp"
 	"time"
 )
 
@@ -10,13 +9,6 @@ const (
 	// on average. It may send burstCount batches ahead of that rate.
 	minIdleGap = 4 * time.Millisecond
 	burstCount = 8
-)
-
-// A busy loop waits an interval divided by entryWindowDivisor for the other batches of
-// that interval, and proposes at most maxEntriesPerInterval times in it.
-var (
-	entryWindowDivisor    = time.Duration(cmp.Or(readNumber("X_WDIV"), 5))
-	maxEntriesPerInterval = time.Duration(cmp.Or(readNumber("X_GAPDIV"), 5))
 )
 
 // Pacer decides when a sender's next batch leaves. An idle sender sends at once. A busy one
@@ -50,11 +42,12 @@ type entryPacer struct {
 	dueAt time.Duration
 }
 
-func (p *entryPacer) scheduleEntry(now, interval time.Duration) time.Duration {
+// scheduleEntry waits window for further commands, and keeps gap between two proposals.
+func (p *entryPacer) scheduleEntry(now, interval, window, gap time.Duration) time.Duration {
 	switch {
 	case now <= p.dueAt:
 	case p.pacer.countBatch(now, interval):
-		p.dueAt = max(now+interval/entryWindowDivisor, p.dueAt+interval/maxEntriesPerInterval)
+		p.dueAt = max(now+window, p.dueAt+gap)
 	default:
 		p.dueAt = now
 	}

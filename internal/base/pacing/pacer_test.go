@@ -50,7 +50,7 @@ func TestIntervalFollowsTheFanOutOfABusyLoopAndOfItsPeers(t *testing.T) {
 		peerCount                                                        int
 		frameGap, peerInterval, expectedInterval, expectedFanOutInterval time.Duration
 	}{
-		{20, millisecond, 0, 0, 0}, {20, millisecond / 10, 0, 2 * millisecond, 2 * millisecond}, {59, millisecond / 10, 0, maxInterval, maxInterval},
+		{20, millisecond, 0, 0, 0}, {20, millisecond / 10, 0, 2 * millisecond, 2 * millisecond}, {59, millisecond / 10, 0, 16 * millisecond, 16 * millisecond},
 		{2, millisecond / 10, 4 * millisecond, 4 * millisecond, 0}, {2, millisecond / 10, time.Hour, maxInterval, 0}, {2, millisecond / 10, 0, 0, 0},
 	} {
 		sentAt, frameCount := make([]time.Duration, load.peerCount), 0
@@ -71,19 +71,19 @@ func TestIntervalFollowsTheFanOutOfABusyLoopAndOfItsPeers(t *testing.T) {
 
 func TestGroupsOfABusyLoopProposeTogether(t *testing.T) {
 	const interval = 2 * time.Millisecond
-	var pacer entryPacer
+	thread := Thread{LoadMeter: LoadMeter{interval: interval, hasHighFanOut: true}}
 	now := time.Second
-	if dueAt := pacer.scheduleEntry(now, interval); dueAt != now {
+	if dueAt := thread.ScheduleEntry(now); dueAt != now {
 		t.Errorf("an idle loop proposes at %v, expected %v", dueAt, now)
 	}
 	dueTimes := map[time.Duration]bool{}
 	for end := now + 100*interval; now < end; now += interval / 100 {
-		dueAt := pacer.scheduleEntry(now, interval)
-		if dueTimes[dueAt] = true; dueAt < now || dueAt > now+interval/2 {
+		dueAt := thread.ScheduleEntry(now)
+		if dueTimes[dueAt] = true; dueAt < now || dueAt > now+interval {
 			t.Fatalf("a command that arrives at %v is proposed at %v", now, dueAt)
 		}
 	}
-	if limit := 100*int(maxEntriesPerInterval) + 2*burstCount; len(dueTimes) > limit {
+	if limit := 100 + 2*burstCount; len(dueTimes) > limit {
 		t.Errorf("proposal_count=%d exceeds %d", len(dueTimes), limit)
 	}
 }

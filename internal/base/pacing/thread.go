@@ -3,6 +3,14 @@ package pacing
 import "time"
 
 const (
+	// A busy thread waits an interval divided by entryWindowDivisor for the other batches of that
+	// interval. With a high fan-out those arrive over a longer time, so it proposes once per
+	// interval, or per maxEntryGap.
+	entryWindowDivisor = 5
+	maxEntryGap        = 16 * minInterval
+	// minSharedInterval is the batch interval from which frames limit the cluster's throughput.
+	minSharedInterval = 16 * minInterval
+
 	mergeInterval = 250 * time.Millisecond
 	// Event loops merge below mergeBusyPercent of one thread, and split above splitBusyPercent.
 	// The time leaves out the reading of sockets.
@@ -18,12 +26,25 @@ type Thread struct {
 
 // ScheduleEntry returns when to propose an entry whose first awaited command arrives at now.
 func (t *Thread) ScheduleEntry(now time.Duration) time.Duration {
-	return t.entryPacer.scheduleEntry(now, t.GetInterval())
+	interval := t.GetInterval()
+	if t.HasHighFanOut() {
+		return t.entryPacer.scheduleEntry(now, interval, min(interval, maxEntryGap)/2, min(interval, maxEntryGap))
+	}
+	return t.entryPacer.scheduleEntry(now, interval, interval/entryWindowDivisor, 0)
 }
 
 // GetLinkGap returns the longest pause between the frames of a busy link, and the longest
 // that a message waits there for a frame that is sent anyway.
 func (t *Thread) GetLinkGap() time.Duration { return max(minLinkGap, 2*t.GetInterval()) }
+
+// ScheduleStrayFrame returns when to send a message that no Pacer has delayed, on a link whose
+// last frame left at sentAt. With a long interval, it waits for that link's next batch.
+func (t *Thread) ScheduleStrayFrame(sentAt time.Duration) time.Duration {
+	if interval := t.GetInterval(); interval >= minSharedInterval && !DisablesStray {
+		return sentAt + interval + interval/8
+	}
+	return 0
+}
 
 // MergePolicy decides whether a node's event loops share one thread. Each thread sends its
 // own frames, so with a high fan-out a second one costs the network more than it saves the node.
@@ -38,5 +59,5 @@ func (p *MergePolicy) DecideMerge(now, busyTime time.Duration, hasHighFanOut, wa
 	if p.decidedAt = now; wasMerged {
 		return busyPercent < splitBusyPercent
 	}
-	return hasHighFanOut && busyPercent < mergeBusyPercent && !DisablesMerge
+	return hasHighFanOut && busyPercent < mergeBusyPercent
 }

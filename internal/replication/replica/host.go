@@ -89,6 +89,8 @@ type Host struct {
 	roundTrips map[kv.NodeID]*minRoundTrip
 	// remainingTransferCount limits the lease transfers that start in one tick.
 	remainingTransferCount int
+	// nextReturnAt is when the next lease may return to its preferred replica.
+	nextReturnAt time.Duration
 	measuredCount          int
 }
 

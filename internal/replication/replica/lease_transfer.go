@@ -19,6 +19,9 @@ const (
 	// been stable before the lease moves back.
 	rebalanceDelay      = 2 * time.Second
 	maxTransfersPerTick = 4
+	// A loop returns a lease to a preferred replica at most every returnTime, divided by its
+	// replicas. That node's caches are cold, and each transfer delays the group's requests.
+	returnTime = 1500 * time.Millisecond
 )
 
 // rebalanceLease returns the lease to the preferred replica, or passes it to any
@@ -44,8 +47,10 @@ func (r *Replica) rebalanceLease() bool {
 		}
 		isPending = true
 		stableSince := max(r.leadership.since, r.context.Liveness.GetSupport(id.Node()).Since)
-		if r.host.remainingTransferCount > 0 && r.context.Now-stableSince >= rebalanceDelay && r.transferLease(id.Node()) == nil {
+		isDue := r.context.Now-stableSince >= rebalanceDelay && (!mayKeepLease || r.context.Now >= r.host.nextReturnAt)
+		if isDue && r.host.remainingTransferCount > 0 && r.transferLease(id.Node()) == nil {
 			r.host.remainingTransferCount--
+			r.host.nextReturnAt = max(r.host.nextReturnAt, r.context.Now-probeInterval) + returnTime/time.Duration(len(r.host.replicas))
 			break
 		}
 	}

@@ -23,7 +23,6 @@ type Context struct {
 	// serves timers; a lease check uses ReadMonotonic.
 	Now           time.Duration
 	ReadMonotonic func() time.Duration
-	ReadWallClock func() time.Time
 	Clock         *hlc.Clock
 	Liveness      *liveness.Tracker
 	Directory     *directory.Directory
@@ -115,9 +114,7 @@ func (c *Context) SendAcknowledgements(group kv.GroupID, acknowledgements []wire
 
 // ScheduleBatch returns when pacer lets a batch leave that begins now.
 func (c *Context) ScheduleBatch(pacer *pacing.Pacer, interval time.Duration) time.Duration {
-	wallTime := time.Duration(c.ReadWallClock().UnixNano()) - (c.ReadMonotonic() - c.Now)
-	if pacing.AlignsByClusterTime {
-		wallTime = time.Duration(c.Clock.Peek().Microseconds())*time.Microsecond - (c.ReadMonotonic() - c.Now)
-	}
-	return pacer.ScheduleBatch(c.Now, wallTime, interval)
+	// Cluster time differs between nodes by a one-way delay at most, whatever their wall clocks say.
+	clusterTime := time.Duration(c.Clock.Peek().Microseconds())*time.Microsecond - (c.ReadMonotonic() - c.Now)
+	return pacer.ScheduleBatch(c.Now, clusterTime, interval)
 }

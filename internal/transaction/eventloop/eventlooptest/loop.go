@@ -40,9 +40,9 @@ func New(t testing.TB) *Loop {
 	l.Context = &eventloop.Context{
 		Pacing: &pacing.Thread{},
 		NodeID: 1, Now: time.Second, Directory: d, Clock: hlc.NewClock(1, readMonotonic),
-		ReadMonotonic: readMonotonic, ReadWallClock: func() time.Time { return time.Unix(0, int64(l.Now)) },
-		Liveness: liveness.NewTracker(liveness.Config{NodeID: 1, ReadMonotonic: readMonotonic}),
-		Random:   rand.New(rand.NewPCG(1, 1)), Metrics: metrics.New(), Logger: slog.New(slog.DiscardHandler),
+		ReadMonotonic: readMonotonic,
+		Liveness:      liveness.NewTracker(liveness.Config{NodeID: 1, ReadMonotonic: readMonotonic}),
+		Random:        rand.New(rand.NewPCG(1, 1)), Metrics: metrics.New(), Logger: slog.New(slog.DiscardHandler),
 		Send: func(to kv.NodeID, envelope wire.Envelope) {
 			envelope.Body = wire.Retain(envelope.Body)
 			l.sent = append(l.sent, Sent{envelope, to})
