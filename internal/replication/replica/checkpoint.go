@@ -166,5 +166,5 @@ func (r *Replica) getCheckpoint() checkpoint {
 func (r *Replica) writeCheckpoint() {
 	r.supersedeCheckpoint()
 	r.host.session.PutMetadata(makeCheckpointKey(r.group), r.host.encode(new(r.getCheckpoint())))
-	r.needsCheckpoint = false
+	r.needsCheckpoint = r.log.getLastIndex() > r.appliedIndex // Only the shared log has those entries.
 }

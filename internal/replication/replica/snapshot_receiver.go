@@ -136,8 +136,8 @@ func (r *Replica) installSnapshot() {
 	}
 	r.host.runAfterFlush(func() {
 		resumePacing()
-		held := s.heldResponses
-		s.isInstalling, s.heldResponses = false, nil
+		held := r.takeHeldResponses()
+		s.isInstalling = false
 		if r.context.Metrics.Count(metrics.SnapshotStateInstalled); r.rowGaps == nil {
 			r.context.Metrics.Count(metrics.SnapshotInstalled)
 		}
@@ -147,6 +147,18 @@ func (r *Replica) installSnapshot() {
 		s.stateFetch.endStream(true)
 		r.activate()
 	})
+}
+
+// takeHeldResponses includes the later responses that still wait for the log. If one of those
+// reached the library first, it would take the snapshot's index for the end of its log.
+func (r *Replica) takeHeldResponses() (held []*raftpb.Message) {
+	held, r.receiver.heldResponses = r.receiver.heldResponses, nil
+	for index := range r.host.unsynced {
+		if waiting := &r.host.unsynced[index]; waiting.replica == r && waiting.messages != nil {
+			held, waiting.messages = append(held, waiting.messages...), waiting.messages[:0]
+		}
+	}
+	return held
 }
 
 // cancelFetch ends the streams of a replica that is destroyed or stopped.
