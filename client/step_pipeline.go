@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -81,7 +82,16 @@ func (p *stepPipeline) waitForLast(ctx context.Context) (*parakvv1.TransactionSt
 	if earlierErr := p.takeFinishedResults(); earlierErr != nil && response != nil && !isResponseMissing(err) && !isResponseMissing(earlierErr) {
 		return nil, earlierErr
 	}
-	return nil, err
+	return nil, p.convertRollbackError(err)
+}
+
+// convertRollbackError reports the end of p.ctx instead of the ErrInvalidArgument with
+// which the node fails the steps that the automatic rollback has overtaken.
+func (p *stepPipeline) convertRollbackError(err error) error {
+	if p.ctx.Err() != nil && errors.Is(err, ErrInvalidArgument) {
+		return wrapUnavailable(p.ctx.Err())
+	}
+	return err
 }
 
 // takeFinishedResults returns the first error among the steps that have finished.
@@ -96,7 +106,7 @@ func (p *stepPipeline) takeFinishedResults() error {
 		p.calls = p.calls[1:]
 		if response, err := call.takeResult(); err != nil {
 			p.state.observePriority(response)
-			return err
+			return p.convertRollbackError(err)
 		}
 	}
 	return nil

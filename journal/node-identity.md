@@ -116,7 +116,9 @@ wait and rose only in the backlog after it. The source is the Go client, whose `
 7,240 were `overloaded` at e58cde6, 7,233 with only the nodes changed, and none with the client changed too.
 
 `chaos --scenario disk-loss` had abandoned its wiped node since 6d22675, because the killed intact replica waited for it. That
-replica now has proof of continuity, so the scenario has no operator again, and `abandonment` covers the wait.
+replica now has proof of continuity, so the scenario has no operator again, and `abandonment` covers the wait. In 20 runs of the
+two on an overloaded machine, 2 found a race in the Go client: when a transaction's context ended, the node's `INVALID_ARGUMENT` for
+a step that the automatic rollback had overtaken could arrive before the caller noticed the context. It is now the context's error.
 
 ## Open
 
