@@ -86,6 +86,8 @@ runs during the load, in chunks of 512 transfers, and leaves one outcome byte pe
 Existence and value are still checked row by row; only a wrong timestamp in all rows of a transfer is reported by chunk instead of by row.
 `BenchmarkReplay` with 45 million transfers: 0.73 µs each and 80 MiB live at the end, of which 25 are the accounts.
 
+A run of 170 s at 15,000/s on 3 nodes, with `--audit` and both retentions at one minute, checked 16.4 million keys in 15.8 s on busy cores. The process peaked at 985 MiB.
+
 The replay must know that no earlier commit will arrive. The store is not strictly serializable, so no bound is promised. The check assumes 5 s, and reports a
 commit that breaks it as a violation instead of replaying it silently. That is stricter than before, and so is a read of an old version that no acknowledgement
 exposes: it is now compared with the state 5 s before it began.
@@ -106,6 +108,9 @@ the first rejection would be quicker, but one rejection would then throttle a la
 | Follows rejections (chosen) | 13,715 and 12,351 | 1.0 and 1.0 | 27,000 and 24,000 |
 
 The throughput follows the other work on those cores. The price is that the nodes see only a little more than they can serve, however high the rate is.
+
+At 390,000/s the dispatcher then ran 200 ms late, because it paused after every 64 arrivals even when they only joined the backlog. Without those pauses the
+median lag of a sent transfer fell from 240 ms to 2 ms, and the process used 1.4 to 2.0 cores while it committed 27,000 to 45,000/s.
 
 ## Unary gRPC
 

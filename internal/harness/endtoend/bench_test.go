@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"os"
@@ -69,6 +70,24 @@ func TestConcurrentRunsVerifyTheirOwnLedgers(t *testing.T) {
 			runVerifiedWorkload(t, config, func(ctx context.Context, load *workload.Load) error { return load.WaitForCommits(ctx, 500) })
 		})
 	}
+}
+
+func TestBenchMergeAddsUpReports(t *testing.T) {
+	endpoint := startTestCluster(t, 3, 0).ListNodes()[0].Address
+	arguments, expectedCount := []string{"bench", "merge"}, 0
+	for _, flag := range []string{"--node-figures=false", "--api=grpc"} {
+		output := runParakv(t, "bench", "--endpoints", endpoint, "--accounts=1000", "--rate=200", "--duration=1s", "--json", "--histograms", flag)
+		var report workload.Report
+		checkNoError(t, json.Unmarshal([]byte(output), &report))
+		path := filepath.Join(t.TempDir(), "report.json")
+		checkNoError(t, os.WriteFile(path, []byte("an earlier line\n"+output), 0o600))
+		arguments, expectedCount = append(arguments, path), expectedCount+report.CommittedCount
+	}
+	merged := runForJSON[workload.Report](t, arguments...)
+	if merged.GeneratorCount != 2 || merged.CommittedCount != expectedCount || merged.TransferP99MS == 0 || merged.ConsensusRoundTripMS == 0 {
+		t.Errorf("merged report %+v, expected 2 generators, committed_count=%d, a p99 and R", merged, expectedCount)
+	}
+	checkRejection(t, "is not a JSON report", "bench", "merge", os.DevNull)
 }
 
 func TestWorkloadDetectsDeletedRow(t *testing.T) {

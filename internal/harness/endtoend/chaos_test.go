@@ -22,6 +22,8 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 		{chaos.ScenarioRandom, "--duration=8s", ""},
 		{chaos.ScenarioCoordinatorCrash, "--stranded=200 --readers=50", "stranded_count recovery_count ambiguous_count recovered_committed_count recovered_aborted_count"},
 		{chaos.ScenarioCoordinatorCrash, "--stranded=200 --readers=50 --failure=pause --groups=120", "stranded_count recovery_count"},
+		// With this delay, the load always has STAGING records of its own.
+		{chaos.ScenarioCoordinatorCrash, "--stranded=50 --readers=5 --rate=200 --zone-delay=50ms", "recovery_99_percent_ms"},
 		{chaos.ScenarioLargeTransaction, "", "commit_ratio burst_commit_ratio loaded_burst_commit_ratio burst_transfer_p99_ratio replayed_write_count query_frame_count"},
 		{chaos.ScenarioLateQuery, "", "late_coordinator_committed_count late_expired_count"},
 		{chaos.ScenarioZoneOutage, "--groups=120", "outage_served_count"},
