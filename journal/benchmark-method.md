@@ -129,6 +129,9 @@ One gap remains: if the retry is rejected for insufficient funds, nothing fences
 | A rejected list transaction was retried about 60 times, and each attempt was recorded | Half of those attempts | A longer delay after a rejection; an attempt without reads or writes is not kept |
 | Every check looked each key up in one map of millions of strings | 85 s for a million transfers with final reads (`BenchmarkCheck`), 40% of it in the map | Keys are numbered once by a parallel sort, and the five checks run concurrently: 19 s |
 
+With those fixed, the same command on 16 cores that other work saturated still had not finished after 200 s, at 9.6 GB: each arrival had a goroutine, and one
+read ended 175 s after its start. The scenarios now use the benchmark's bounded workers, and it ends after 33 s at 1 GB, although those cores served less than a tenth of the requests.
+
 The earlier benchmark of the checker had one audit row per transfer and no final reads, and the scenarios had only run at 500 requests/s or less.
 
 ## Choices that make the figures stricter

@@ -82,7 +82,8 @@ func (r *run) failCoordinator(ctx context.Context, s *stranding, scenarioMetrics
 			operations = append(operations, s.transfers[(reader*transfersPerReader+offset)%len(s.transfers)]...)
 		}
 		reads.Go(func() {
-			readers.measureRequest(ctx, failedAt, classRead, func(ctx context.Context) error {
+			// requireService reports a failure.
+			_ = readers.measureRequest(ctx, failedAt, classRead, func(ctx context.Context) error {
 				return r.readKeys(ctx, r.clients.getClient(reader), listKeys(operations))
 			})
 		})

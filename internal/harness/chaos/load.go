@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +21,8 @@ const (
 	// warmupTime is the load before the first fault and after the last.
 	warmupTime = time.Second
 )
+
+var errNotSent = errors.New("the request was not sent, because earlier ones filled the generator or it lacks CPU time")
 
 // load is an open-loop stream of recorded requests, on keys of its own.
 type load struct {
@@ -71,23 +72,30 @@ func runUnderLoad(ctx context.Context, body func() error, loads ...*load) error 
 }
 
 func (l *load) generateRequests(ctx context.Context, isOver *atomic.Bool) error {
-	var requests sync.WaitGroup
-	defer requests.Wait()
-	arrivalSeed := l.seed + uint64(l.lastSequence.Load())
-	return workload.GenerateArrivals(ctx, l.rate, arrivalSeed, l.origin, func(time.Duration) bool { return isOver.Load() }, func(intendedStart time.Duration) {
-		sequence := int(l.lastSequence.Add(1))
-		requests.Go(func() {
-			random := rand.New(rand.NewPCG(l.seed, uint64(sequence)))
-			kind := sampleElement(random, requestMix)
-			l.measureRequest(ctx, intendedStart, kind.class, func(ctx context.Context) error {
-				return kind.send(&request{load: l, db: l.clients.getClient(sequence), sequence: sequence, random: random}, ctx)
-			})
-		})
-	})
+	firstSequence := int(l.lastSequence.Load()) + 1
+	// prepareRequest is called once per arrival.
+	prepareRequest := func(arrival workload.Arrival) (*request, requestKind) {
+		l.lastSequence.Add(1)
+		sequence := firstSequence + arrival.Index
+		random := rand.New(rand.NewPCG(l.seed, uint64(sequence)))
+		return &request{load: l, db: l.clients.getClient(sequence), sequence: sequence, random: random}, sampleElement(random, requestMix)
+	}
+	return workload.OpenLoop{
+		Rate: l.rate, Seed: l.seed + uint64(firstSequence-1), Origin: l.origin, Timeout: requestTimeout, ZoneCount: len(l.clients),
+		IsOver: func(time.Duration) bool { return isOver.Load() },
+		Send: func(arrival workload.Arrival) error {
+			r, kind := prepareRequest(arrival)
+			return l.measureRequest(ctx, arrival.IntendedStart, kind.class, func(ctx context.Context) error { return kind.send(r, ctx) })
+		},
+		Shed: func(arrival workload.Arrival) {
+			_, kind := prepareRequest(arrival)
+			l.addStall(stall{interval: interval{arrival.IntendedStart, l.readClock()}, class: kind.class, failure: errNotSent})
+		},
+	}.Run(ctx)
 }
 
-// measureRequest runs send with the request timeout and logs its stall.
-func (l *load) measureRequest(ctx context.Context, intendedStart time.Duration, class requestClass, send func(context.Context) error) {
+// measureRequest runs send with the request timeout, logs its stall and returns its failure.
+func (l *load) measureRequest(ctx context.Context, intendedStart time.Duration, class requestClass, send func(context.Context) error) error {
 	ctx, cancel := context.WithDeadline(ctx, l.origin.Add(intendedStart+requestTimeout))
 	defer cancel()
 	err := send(ctx)
@@ -95,6 +103,7 @@ func (l *load) measureRequest(ctx context.Context, intendedStart time.Duration, 
 		err = nil
 	}
 	l.addStall(stall{interval: interval{intendedStart, l.readClock()}, class: class, failure: err})
+	return err
 }
 
 // requireService adds a violation if a request of the period was not served.

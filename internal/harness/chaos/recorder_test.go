@@ -76,9 +76,9 @@ func TestPermanentErrorIsAViolation(t *testing.T) {
 func TestStallRunsFromTheIntendedStartAndFailureIsAViolation(t *testing.T) {
 	l := &load{recorder: newRecorder()}
 	l.origin = l.origin.Add(-time.Second)
-	l.measureRequest(t.Context(), 0, classRead, func(context.Context) error { return client.ErrConditionFailed })
+	_ = l.measureRequest(t.Context(), 0, classRead, func(context.Context) error { return client.ErrConditionFailed })
 	boundary := l.readClock()
-	l.measureRequest(t.Context(), boundary+1, classTransfer, func(context.Context) error { return errors.New("no answer") })
+	_ = l.measureRequest(t.Context(), boundary+1, classTransfer, func(context.Context) error { return errors.New("no answer") })
 	if summary := l.requireService(interval{0, boundary}); summary.maxRead < time.Second || summary.servedCount != 1 || l.violationCount != 0 {
 		t.Errorf("summary=%+v and violations=%q, expected one served read of at least 1s", summary, l.violations)
 	}

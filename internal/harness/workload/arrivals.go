@@ -23,12 +23,6 @@ const (
 	maxSpinShare = 0.1
 )
 
-// GenerateArrivals calls start at Poisson arrivals, with their offsets from
-// origin, until isOver.
-func GenerateArrivals(ctx context.Context, rate float64, seed uint64, origin time.Time, isOver func(time.Duration) bool, start func(time.Duration)) error {
-	return newArrivalSchedule(rate, seed, origin, isOver).dispatchArrivals(ctx, start)
-}
-
 // arrivalSchedule is a Poisson process that starts when it is created. It is safe for concurrent use.
 type arrivalSchedule struct {
 	rate   float64

@@ -80,7 +80,7 @@ func TestArrivalsArePoissonAndNeverEarly(t *testing.T) {
 	origin := time.Now().Add(duration)
 	var starts []time.Duration
 	var mutex sync.Mutex
-	err := GenerateArrivals(t.Context(), rate, 1, origin, func(offset time.Duration) bool { return offset >= duration }, func(intendedStart time.Duration) {
+	err := newArrivalSchedule(rate, 1, origin, func(offset time.Duration) bool { return offset >= duration }).dispatchArrivals(t.Context(), func(intendedStart time.Duration) {
 		if now := time.Since(origin); now < intendedStart {
 			t.Errorf("an arrival started at %s, before intended_start=%s", now, intendedStart)
 		}
@@ -119,7 +119,7 @@ func BenchmarkArrivalLag(b *testing.B) {
 				lags = append(lags, lag)
 			}})
 			isOver := func(offset time.Duration) bool { return offset >= duration }
-			if err := GenerateArrivals(context.Background(), rate, 1, origin, isOver, workers.startJob); err != nil {
+			if err := newArrivalSchedule(rate, 1, origin, isOver).dispatchArrivals(context.Background(), workers.startJob); err != nil {
 				b.Fatal(err)
 			}
 			workers.drainJobs()

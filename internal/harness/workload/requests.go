@@ -52,7 +52,7 @@ func (l *Load) prepareTransfer(intendedStart time.Duration) request {
 func (l *Load) newWorkers() *workerPool[request] {
 	return newWorkerPool(workerPolicy[request]{
 		maxWorkerCount: l.clients.maxRequestCount, run: l.runJob, shed: l.shedRequest, getAge: l.getAge,
-		staleAge: l.config.Timeout / 5, maxAge: l.config.Timeout * 3 / 5,
+		staleAge: getStaleAge(l.config.Timeout), maxAge: getMaxAge(l.config.Timeout),
 	})
 }
 
@@ -60,7 +60,7 @@ func (l *Load) getAge(r request) time.Duration { return l.GetElapsedTime() - r.i
 
 // isLate reports whether the generator is late for the arrival of r by a fifth of the timeout.
 // A saturated generator would send every request just before its deadline.
-func (l *Load) isLate(r request) bool { return l.getAge(r) >= l.config.Timeout/5 }
+func (l *Load) isLate(r request) bool { return l.getAge(r) >= l.workers.staleAge }
 
 // runJob runs r and then the transfers that are due, which saves waking a worker whose
 // memory is in another core's cache.
