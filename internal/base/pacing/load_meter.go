@@ -12,10 +12,12 @@ const (
 	maxLoadInterval        = 4 * minInterval
 	// From selfPacedRunGap between a loop's runs, a delayed batch would wait for another whole run.
 	selfPacedRunGap = 2 * minInterval
-	// The frames of a cluster grow with the square of the peers that a loop sends to, and so
-	// does the interval: 2 ms for 20 peers. It applies from a frame per busyFrameGap.
-	intervalPerSquaredPeer = 5 * time.Microsecond
-	busyFrameGap           = 500 * time.Microsecond
+	// The fan-out interval doubles while a thread sends more than maxFramesPerSecond, and halves
+	// below minFramesPerSecond. The frames of a cluster grow with the square of a thread's peers,
+	// and so does the limit of that interval: 4 ms for 20 peers.
+	maxFramesPerSecond     = 6000
+	minFramesPerSecond     = 2500
+	intervalPerSquaredPeer = 10 * time.Microsecond
 )
 
 // LoadMeter derives the batch interval from the load and the fan-out of an event loop and
@@ -62,16 +64,27 @@ func (m *LoadMeter) ObserveRun(startedAt, finishedAt time.Duration) {
 	if elapsed/time.Duration(m.runCount) < selfPacedRunGap {
 		loadInterval = min(minInterval<<(100*m.busyTime/elapsed/busyPercentPerDoubling), maxLoadInterval)
 	}
-	if m.fanOutInterval = 0; time.Duration(m.frameCount)*busyFrameGap >= elapsed {
-		limit := time.Duration(m.peerCount*m.peerCount) * intervalPerSquaredPeer
-		if m.HasSiblings && limit >= minSharedInterval {
-			limit *= 2
-		}
-		m.fanOutInterval = roundInterval(limit << maxShift)
-	}
+	m.updateFanOutInterval(elapsed)
 	m.interval = max(loadInterval, m.fanOutInterval, roundInterval(m.peerInterval))
 	m.hasHighFanOut = max(m.fanOutInterval, m.peerInterval) >= maxLoadInterval
 	m.measurement = measurement{startedAt: finishedAt}
+}
+
+func (m *LoadMeter) updateFanOutInterval(elapsed time.Duration) {
+	limit := min(time.Duration(m.peerCount*m.peerCount)*intervalPerSquaredPeer, maxInterval/2)
+	if m.HasSiblings && limit >= 2*minSharedInterval {
+		limit *= 2
+	}
+	framesPerSecond := float64(m.frameCount) / elapsed.Seconds()
+	if m.HasSiblings {
+		framesPerSecond *= 2
+	}
+	if framesPerSecond > maxFramesPerSecond {
+		m.fanOutInterval = max(2*m.fanOutInterval, minInterval)
+	} else if framesPerSecond < minFramesPerSecond {
+		m.fanOutInterval /= 2
+	}
+	m.fanOutInterval = roundInterval(min(m.fanOutInterval, limit))
 }
 
 // roundInterval returns the highest valid interval at or below limit, or zero.

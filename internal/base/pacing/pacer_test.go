@@ -50,11 +50,11 @@ func TestIntervalFollowsTheFanOutOfABusyLoopAndOfItsPeers(t *testing.T) {
 		peerCount                                                        int
 		frameGap, peerInterval, expectedInterval, expectedFanOutInterval time.Duration
 	}{
-		{20, millisecond, 0, 0, 0}, {20, millisecond / 10, 0, 2 * millisecond, 2 * millisecond}, {59, millisecond / 10, 0, 16 * millisecond, 16 * millisecond},
+		{20, millisecond, 0, 0, 0}, {20, millisecond / 10, 0, 4 * millisecond, 4 * millisecond}, {59, millisecond / 10, 0, maxInterval / 2, maxInterval / 2}, {59, millisecond / 4, 0, maxInterval / 2, maxInterval / 2},
 		{2, millisecond / 10, 4 * millisecond, 4 * millisecond, 0}, {2, millisecond / 10, time.Hour, maxInterval, 0}, {2, millisecond / 10, 0, 0, 0},
 	} {
 		sentAt, frameCount := make([]time.Duration, load.peerCount), 0
-		for end := now + 3*measurementInterval; now < end; now += millisecond {
+		for end := now + 10*measurementInterval; now < end; now += millisecond {
 			for range millisecond / load.frameGap {
 				frameCount++
 				meter.ObserveFrame(sentAt[frameCount%load.peerCount])

@@ -40,7 +40,7 @@ func (t *Thread) GetLinkGap() time.Duration { return max(minLinkGap, 2*t.GetInte
 // ScheduleStrayFrame returns when to send a message that no Pacer has delayed, on a link whose
 // last frame left at sentAt. With a long interval, it waits for that link's next batch.
 func (t *Thread) ScheduleStrayFrame(sentAt time.Duration) time.Duration {
-	if interval := t.GetInterval(); interval >= minSharedInterval && !DisablesStray {
+	if interval := t.GetInterval(); interval >= minSharedInterval {
 		return sentAt + interval + interval/8
 	}
 	return 0

@@ -16,7 +16,7 @@ import (
 const Magic = "PKV1"
 
 const (
-	protocolVersion   = 2
+	protocolVersion   = 3
 	handshakeTimeout  = 3 * time.Second
 	rejectedProcessID = 0
 )

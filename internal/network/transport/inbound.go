@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"io"
 	"net"
 )
@@ -41,7 +39,7 @@ func (t *Transport) ServeConnection(conn net.Conn) {
 			if remote.Lane == heartbeatLane {
 				process.markActive()
 			}
-			if frameCount++; frameCount%cmp.Or(pacing.AcknowledgementInterval, framesPerAcknowledgement) == 0 {
+			if frameCount++; frameCount%framesPerAcknowledgement == 0 {
 				socket.SendAcknowledgement()
 			}
 			return frames.handlePayload(payload)

@@ -103,7 +103,7 @@ func (l *Leaseholder) MeasureConsensus(done func(time.Duration)) {
 	l.next.isDue = true
 }
 
-// FlushPaced proposes a due entry, unless that waits for the rest of a step. It
+// FlushPaced proposes a due entry, unless that waits for the other batches of an interval. It
 // then returns the time at which to call it again, and otherwise zero.
 func (l *Leaseholder) FlushPaced() (retryAt time.Duration) {
 	if !l.next.isDue {

@@ -3,7 +3,7 @@
 // leaseholder once on behalf of all waiting calls. Every request is idempotent.
 // A Router belongs to one event loop.
 //
-// A call waits in the outbox (outbox.go) for the end of its step, and is re-sent until it has
+// A call waits in the outbox (outbox.go) for the end of the batch interval, and is re-sent until it has
 // a response. outage.go finds a lost leaseholder, and moved.go follows a handover.
 //
 //   - R1. A handler runs at most once, and never after Cancel.

@@ -15,8 +15,8 @@ import (
 // maxBatchBytes ends a batch, so that its evaluation is one short step of the leaseholder.
 const maxBatchBytes = 64 << 10
 
-// outbox holds the calls of the current step. It names them by ID, so a call that ends or
-// is reused before the step is left out.
+// outbox holds the calls of the current batch interval. It names them by ID, so a call that ends or
+// is reused before the batch leaves is left out.
 type outbox struct {
 	pacer  pacing.Pacer
 	queue  []queuedCall
@@ -47,7 +47,7 @@ func (r *Router) GetNextSendTime() time.Duration {
 	return r.sendAt
 }
 
-// SendDueCalls ends the step if it is due. Consecutive Prepares for a group share a message.
+// SendDueCalls sends the batch if it is due. Consecutive Prepares for a group share a message.
 func (r *Router) SendDueCalls() {
 	if r.context.Now < r.GetNextSendTime() {
 		return

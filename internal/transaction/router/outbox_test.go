@@ -18,7 +18,7 @@ func startPrepare(r *Router, group kv.GroupID, valueBytes int, handle Handler) *
 	return r.Call(group, prepare, time.Hour, handle)
 }
 
-func TestStepSendsOneBatchPerGroupWithoutCancelledCalls(t *testing.T) {
+func TestRouterSendsOneBatchPerGroupWithoutCancelledCalls(t *testing.T) {
 	loop := eventlooptest.New(t)
 	r := New(loop.Context)
 	for _, group := range []kv.GroupID{2, 1, 2, 1, 2} {
