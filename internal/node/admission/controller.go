@@ -8,8 +8,13 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// maxStartReserve is the most time that a request must have left when it leaves the queue.
-const maxStartReserve = 1500 * time.Millisecond
+const (
+	// maxStartReserve is the most time that a request must have left when it leaves the queue.
+	maxStartReserve = 1500 * time.Millisecond
+	// overloadStartReserve is the least under overload. There are then more requests than slots,
+	// and those with little time left would be ambiguous after a short stall.
+	overloadStartReserve = 500 * time.Millisecond
+)
 
 // Controller is a window of started requests and a FIFO queue in front of it.
 type Controller[Request any] struct {
@@ -56,13 +61,15 @@ func (c *Controller[Request]) Finish() {
 // Enqueue returns false if the request must be rejected because of overload. A queued request
 // expires with half of its time left, which is for its commit, its abort or a retry.
 func (c *Controller[Request]) Enqueue(now time.Duration, request Request, deadline time.Duration) bool {
+	expiresAt := deadline - min((deadline-now)/2, maxStartReserve)
+	c.overload.toleratedWait = max(c.overload.toleratedWait, expiresAt-now)
 	if c.overload.isOverloaded(now) {
 		// Clients that limit their calls cause few rejections, but keep the window full.
-		if c.overload.extendOverload(now); len(c.queue) > c.overload.getMaxQueueLength() {
+		c.overload.extendOverload(now)
+		if expiresAt = min(expiresAt, deadline-overloadStartReserve); expiresAt <= now || len(c.queue) > c.overload.getMaxQueueLength() {
 			return false
 		}
 	}
-	expiresAt := deadline - min((deadline-now)/2, maxStartReserve)
 	c.queue, c.nextExpiry = append(c.queue, queuedRequest[Request]{request, expiresAt}), min(c.nextExpiry, expiresAt)
 	return true
 }

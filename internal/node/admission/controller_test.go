@@ -209,3 +209,22 @@ func TestDelayThatTheWindowDoesNotCauseCostsNoThroughput(t *testing.T) {
 		t.Errorf("result=%+v", result)
 	}
 }
+
+func TestBurstThatDrainsInTimeCausesNoRejection(t *testing.T) {
+	result := model{timeout: 5 * time.Second, roundTrip: 3 * millisecond, getRate: func(now time.Duration) int {
+		if isBetween(time.Second, 1900*millisecond)(now) {
+			return 2 * capacity
+		}
+		return capacity / 2
+	}}.run(5)
+	if slices.Max(result.rejectionCounts) > 0 {
+		t.Errorf("result=%+v", result)
+	}
+}
+
+func TestOverloadWithShortTimeoutsKeepsThroughput(t *testing.T) {
+	result := model{timeout: 300 * millisecond, roundTrip: 3 * millisecond, getRate: makeConstantRate(3 * capacity)}.run(5)
+	if result.commitCounts[4] < capacity*85/100 || result.maxLatencies[4] > 100*millisecond {
+		t.Errorf("result=%+v", result)
+	}
+}

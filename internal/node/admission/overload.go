@@ -5,9 +5,11 @@ import "time"
 const (
 	detectionInterval = 150 * time.Millisecond
 	// Arrivals of excessFactor times the responses, in excessIntervalCount intervals in a row, are
-	// overload. A milder one is detected when the first request expires in the queue.
-	excessFactor        = 1.5
-	excessIntervalCount = 3
+	// overload once the queue takes criticalWaitFraction of the time that requests can wait.
+	// A milder one is detected when the first request expires in the queue.
+	excessFactor         = 1.5
+	excessIntervalCount  = 3
+	criticalWaitFraction = 0.5
 	// Responses below stallFraction of their average rate show a fault, whose backlog can drain later.
 	stallFraction = 0.7
 	averagingTime = 3 * time.Second
@@ -23,6 +25,8 @@ type overloadDetector struct {
 	intervalStart             time.Duration
 	arrivalCount, finishCount int
 	isSaturated, hasExpired   bool
+	// toleratedWait is the longest that a request of the interval could stay in the queue.
+	toleratedWait time.Duration
 
 	// The rates are in responses per second.
 	lastRate, averageRate float64
@@ -54,9 +58,10 @@ func (d *overloadDetector) finishIntervalIfDue(now time.Duration, queueLength in
 	if d.excessCount++; !isAtCapacity || float64(d.arrivalCount) < excessFactor*float64(d.finishCount) {
 		d.excessCount = 0
 	}
-	if d.excessCount >= excessIntervalCount || (isAtCapacity && d.hasExpired) {
+	isCritical := float64(queueLength) >= criticalWaitFraction*d.toleratedWait.Seconds()*d.getRate()
+	if (d.excessCount >= excessIntervalCount && isCritical) || (isAtCapacity && d.hasExpired) {
 		d.extendOverload(now)
 	}
 	d.averageRate += (d.lastRate - d.averageRate) * min(float64(elapsed)/float64(averagingTime), 1)
-	d.intervalStart, d.arrivalCount, d.finishCount, d.isSaturated, d.hasExpired = now, 0, 0, false, false
+	d.intervalStart, d.arrivalCount, d.finishCount, d.isSaturated, d.hasExpired, d.toleratedWait = now, 0, 0, false, false, 0
 }
