@@ -23,7 +23,7 @@ const (
 	// Lists are in listSetCount spans for each listSetRate requests per second, which bounds the
 	// conflicts of their transactions. In each span, activeListCount lists get appends, and a new
 	// one replaces the oldest after requestsPerList requests per listSetCount spans.
-	listSetCount, listSetRate = 64, 1000
+	listSetCount, listSetRate = 64, 500
 	activeListCount           = 4
 	requestsPerList           = 2000
 	// New spans replace all others after listsPerSet lists. Otherwise each scan would
