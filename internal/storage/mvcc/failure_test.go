@@ -46,6 +46,7 @@ func TestBackPressureBoundsMemoryAndEndsWhenTheFlushFails(t *testing.T) {
 			<-releaseFlush
 			return errorfs.ErrInjected
 		})))
+		synctest.Wait() // The build of the key filter must not wait for the flush's mutex.
 		session := store.NewSession()
 		result := make(chan error)
 		go func() {

@@ -89,9 +89,13 @@ func (m *mergeStep) mergeLongHistory(head bounds) (end []byte, err error) {
 // writeRows adds the rows of keys to outputs, and returns the first key that it omitted.
 // With mayStop that can be a prefix within keys, or a row of a prefix that fills a table.
 func (m *mergeStep) writeRows(keys bounds, mayStop bool) (end []byte, err error) {
-	rows, err := m.inputs.newIterator(m.source, keys)
+	inputs, err := m.openInputs(keys)
 	if err != nil {
 		return nil, err
+	}
+	rows := newMergedIterator(nil, nil, keys)
+	for _, input := range inputs {
+		rows.addTables(input)
 	}
 	m.tableStart = keys.lower
 	end, err = m.copyRows(rows, mayStop)
@@ -99,14 +103,32 @@ func (m *mergeStep) writeRows(keys bounds, mayStop bool) (end []byte, err error)
 		m.deletionPlan = cmp.Or(m.deletionPlan, m.filter.plan)
 		m.raiseHorizons(Horizons{Deletion: m.filter.plan.horizons.History})
 	}
-	if err = cmp.Or(rows.Close(), err); end == nil {
+	for _, input := range inputs {
+		err = cmp.Or(input.Close(), err)
+	}
+	if end == nil {
 		end = keys.upper
 	}
 	return end, m.finishOutput(end, err)
 }
 
+// openInputs leaves tombstones to Pebble's iterator.
+func (m *mergeStep) openInputs(keys bounds) (inputs []tableCursor, err error) {
+	readers, isPlain, err := m.listRunReaders(m.inputs.layout, m.source, keys)
+	if err != nil {
+		return nil, err
+	} else if !isPlain {
+		iterator, err := m.inputs.newIterator(m.source, keys)
+		return []tableCursor{iterator}, err
+	}
+	for _, reader := range readers {
+		inputs = append(inputs, reader)
+	}
+	return inputs, nil
+}
+
 // copyRows returns nil if it reached the end of rows.
-func (m *mergeStep) copyRows(rows *tierIterator, mayStop bool) (end []byte, err error) {
+func (m *mergeStep) copyRows(rows *mergedIterator, mayStop bool) (end []byte, err error) {
 	var prefix []byte
 	prefixBytes := 0
 	for isValid := rows.First(); isValid; {
@@ -145,7 +167,7 @@ func (m *mergeStep) copyRows(rows *tierIterator, mayStop bool) (end []byte, err 
 		}
 		isValid = rows.Next()
 	}
-	return nil, nil
+	return nil, rows.Error()
 }
 
 func (m *mergeStep) countReadBytes(byteCount int) error {

@@ -246,3 +246,26 @@ func TestInterruptedMergeDropsNoDeletion(t *testing.T) {
 	mergeAllKeys(t, store, upperTier, lowerTier)
 	requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(allVersions), 2)
 }
+
+func TestMergeOfADamagedTableNamesItAndLosesNoRow(t *testing.T) {
+	files := createStoreFiles(t, 2000)
+	path := files.findLargestTable()
+	for _, offset := range []int{20, len(files.readFile(path)) / 2, len(files.readFile(path)) - 100} {
+		damaged := files.cloneFiles()
+		damaged.flipBits(path, offset, 1, 1)
+		store := newStore(damaged.options)
+		store.mergeTask.run = func() {}
+		requireNoError(t, store.openDatabase())
+		store.SetSpaceUrgent(true)
+		var cause error
+		for keys := allVersions; cause == nil && !keys.isEmpty(); {
+			keys.lower, cause = store.newMergeStep(upperTier, lowerTier).mergeBounds(keys)
+		}
+		requireErrorIs(t, cause, ErrCorrupt)
+		_ = store.Close()
+		isRepaired, err := RepairTables(damaged.options, cause)
+		requireNoError(t, err)
+		requireEqual(t, "is_repaired", isRepaired, true)
+		requireNoError(t, damaged.readAllRows())
+	}
+}

@@ -12,6 +12,14 @@ type cursor interface {
 	Key() []byte
 }
 
+// tableCursor is a cursor over rows on the disk.
+type tableCursor interface {
+	cursor
+	ValueAndErr() ([]byte, error)
+	Error() error
+	Close() error
+}
+
 // runCursor is a cursor over a sorted run.
 type runCursor struct {
 	rows  *arena
@@ -41,17 +49,17 @@ func (c *runCursor) Prev() bool { return c.moveTo(c.index - 1) }
 
 func (c *runCursor) Key() []byte { return c.rows.getKey(c.run[c.index]) }
 
-// mergeSource is a run of a buffer, or a tier.
+// mergeSource is a run of a buffer, or tables.
 type mergeSource struct {
 	cursor cursor
-	// Either run or tier is the same as cursor, and the other is nil.
-	run  *runCursor
-	tier *tierIterator
+	// Either run or tables is the same as cursor, and the other is nil.
+	run    *runCursor
+	tables tableCursor
 	// rank is lower for later writes.
 	rank int
 	// bufferIndex is the number of newer buffers.
 	bufferIndex int
-	key         []byte
+	key         abbreviatedKey
 }
 
 // mergedIterator reads write buffers and Pebble as one sequence of rows. Its
@@ -80,10 +88,15 @@ func newMergedIterator(buffers []bufferView, tiers []*tierIterator, keys bounds)
 		}
 	}
 	for _, tier := range tiers {
-		m.sources = append(m.sources, mergeSource{cursor: tier, tier: tier, rank: len(m.sources), bufferIndex: len(buffers)})
+		m.addTables(tier)
 	}
 	m.heap = make([]*mergeSource, 0, len(m.sources))
 	return m
+}
+
+// addTables adds a source below all others, before the first seek.
+func (m *mergedIterator) addTables(tables tableCursor) {
+	m.sources = append(m.sources, mergeSource{cursor: tables, tables: tables, rank: len(m.sources), bufferIndex: len(m.buffers)})
 }
 
 func (m *mergedIterator) First() bool { return m.SeekGE(m.keys.lower) }
@@ -110,11 +123,11 @@ func (m *mergedIterator) Valid() bool { return len(m.heap) > 0 && m.err == nil }
 
 func (m *mergedIterator) Error() error { return m.err }
 
-func (m *mergedIterator) Key() []byte { return m.heap[0].key }
+func (m *mergedIterator) Key() []byte { return m.heap[0].key.key }
 
 func (m *mergedIterator) ValueAndErr() ([]byte, error) {
 	if m.heap[0].run == nil {
-		return m.heap[0].tier.ValueAndErr()
+		return m.heap[0].tables.ValueAndErr()
 	}
 	return m.getBufferedRow().getValue(), nil
 }
@@ -141,9 +154,9 @@ func (m *mergedIterator) seekSources(seek func(cursor, []byte) bool, key []byte,
 // loadKey records the result of moving a source's cursor, and returns isValid.
 func (m *mergedIterator) loadKey(source *mergeSource, isValid bool) bool {
 	if isValid {
-		source.key = source.cursor.Key()
+		source.key = makeAbbreviatedKey(source.cursor.Key())
 	} else if source.run == nil && m.err == nil {
-		m.err = source.tier.Error()
+		m.err = source.tables.Error()
 	}
 	return isValid
 }
@@ -171,7 +184,7 @@ func (m *mergedIterator) skipHiddenRows() bool {
 		case span != nil:
 			m.reorderFirst(source.cursor.SeekGE(span.upper))
 		case source.run != nil && (m.getBufferedRow().isTombstone() ||
-			m.buffers[source.bufferIndex].cleared.hidesRow(source.key, source.run.run[source.run.index].address)):
+			m.buffers[source.bufferIndex].cleared.hidesRow(source.key.key, source.run.run[source.run.index].address)):
 			m.leaveKey()
 		default:
 			return true
@@ -182,7 +195,7 @@ func (m *mergedIterator) skipHiddenRows() bool {
 
 func (m *mergedIterator) findNewerClearedSpan(source *mergeSource) *clearedSpan {
 	for index := range source.bufferIndex {
-		if span := m.buffers[index].cleared.findSpan(source.key); span != nil {
+		if span := m.buffers[index].cleared.findSpan(source.key.key); span != nil {
 			return span
 		}
 	}
@@ -211,7 +224,10 @@ func (m *mergedIterator) siftDown(index int) {
 }
 
 func (m *mergedIterator) comesBefore(left, right *mergeSource) bool {
-	if order := compareKeys(left.key, right.key); order != 0 {
+	if left.key.abbreviation != right.key.abbreviation {
+		return (left.key.abbreviation < right.key.abbreviation) != m.isReverse
+	}
+	if order := compareKeys(left.key.key, right.key.key); order != 0 {
 		return (order < 0) != m.isReverse
 	}
 	return left.rank < right.rank

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"errors"
-	"os"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
@@ -97,9 +96,9 @@ func (s *Store) checkTableSizes() error {
 			// Pebble does not tell the size of its file, but a truncated one lacks the footer.
 			err = readTable(s.options.FS, path, checkTableFormat)
 		} else if info, statErr := s.options.FS.Stat(path); statErr != nil {
-			err = &tableError{path: path, cause: markCorruption(statErr, os.ErrNotExist)}
+			err = newTableError(path, statErr)
 		} else if info.Size() != int64(table.byteCount) {
-			err = &tableError{path: path, cause: newTableSizeError(info.Size(), int64(table.byteCount))}
+			err = newTableError(path, newTableSizeError(info.Size(), int64(table.byteCount)))
 		}
 		if err != nil {
 			return err

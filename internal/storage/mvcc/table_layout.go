@@ -26,6 +26,8 @@ type layoutTable struct {
 	isVirtual bool
 	// The table overlaps tableLayout.intervals[start:end].
 	start, end int
+	// height is that of its stacks just after it was added.
+	height int
 }
 
 // keyBoundary is the position just before a logical key, or just after it.
@@ -139,7 +141,7 @@ func (l *tableLayout) stackTable(table *layoutTable) {
 		stack := &intervals[index].tiers[table.tier]
 		*stack = tableStack{depth: stack.depth + 1, height: height + 1, byteCount: stack.byteCount + float64(table.byteCount)/float64(len(intervals))}
 	}
-	l.byteCount += table.byteCount
+	table.height, l.byteCount = height+1, l.byteCount+table.byteCount
 }
 
 func (l *tableLayout) measurePartition(p partition) partitionLayout {

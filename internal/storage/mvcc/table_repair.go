@@ -27,6 +27,10 @@ type tableError struct {
 	cause error
 }
 
+func newTableError(path string, cause error) error {
+	return &tableError{path: path, cause: markCorruption(cause, os.ErrNotExist)}
+}
+
 func (e *tableError) Error() string { return fmt.Sprintf("path=%s: %v", e.path, e.cause) }
 
 func (e *tableError) Unwrap() error { return e.cause }
@@ -98,7 +102,7 @@ func readTable(fs vfs.FS, path string, read func(table vfs.File, tableBytes int6
 		}
 	}
 	if err != nil {
-		return &tableError{path: path, cause: markCorruption(err, os.ErrNotExist)}
+		return newTableError(path, err)
 	}
 	return nil
 }
@@ -179,15 +183,23 @@ func useTableReader(table vfs.File, tableBytes int64, use func(*sstable.Reader) 
 	if err := checkTableFormat(table, tableBytes); err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(&borrowedFile{File: table})
-	if err != nil {
-		return err
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{Comparer: comparer, Filters: filterPolicies})
+	reader, err := newTableReader(&borrowedFile{File: table})
 	if err != nil {
 		return err
 	}
 	return errors.Join(use(reader), reader.Close())
+}
+
+// newTableReader returns a reader without a cache, which closes table. After an error, table is closed.
+func newTableReader(table vfs.File) (*sstable.Reader, error) {
+	readable, err := sstable.NewSimpleReadable(table)
+	if err == nil {
+		var reader *sstable.Reader
+		if reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{Comparer: comparer, Filters: filterPolicies}); err == nil {
+			return reader, nil
+		}
+	}
+	return nil, errors.Join(err, table.Close())
 }
 
 // borrowedFile leaves closing to the file's owner, and yields between reads.

@@ -53,6 +53,8 @@ func (g *garbageSummary) estimateDueRowCount(horizon hlc.Timestamp) float64 {
 type tableSummary struct {
 	garbage             garbageSummary
 	rowCount, fileBytes uint64
+	// isPlain is set if the file has one value for each key, in place, and no tombstone.
+	isPlain bool
 }
 
 func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) {
@@ -61,7 +63,8 @@ func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) 
 			properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
 			summary.rowCount, summary.fileBytes = properties.NumEntries, uint64(tableBytes)
 			// Pebble puts the number of the collector before its property.
-			if encoded := properties.UserProperties[garbagePropertyName]; len(encoded) == 0 {
+			encoded := properties.UserProperties[garbagePropertyName]
+			if summary.isPlain = len(encoded) > 0 && properties.NumDeletions == 0; len(encoded) == 0 {
 				// A table of format version 2 may have any garbage.
 				summary.garbage.addRows(cmp.Or(2*properties.NumDeletions, 1), 1, 1)
 			} else if err := codec.Decode([]byte(encoded[1:]), &summary.garbage); err != nil {
