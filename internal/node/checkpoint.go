@@ -25,12 +25,10 @@ type checkpointer struct {
 	logFilledAt time.Duration
 }
 
-// requestCheckpoint calls done once a checkpoint that starts after the call is durable.
-func (c *control) requestCheckpoint(done func()) { c.waitForCheckpoint(0, done) }
-
-// waitForCheckpoint is requestCheckpoint, but a busy node waits up to maxDelay for the
-// checkpoint that its log causes. A request that all nodes make at once then adds no flush.
-func (c *control) waitForCheckpoint(maxDelay time.Duration, done func()) {
+// requestCheckpoint calls done once a checkpoint that starts after the call is durable. A node
+// whose log caused one within maxDelay waits that long for the next, so that a request that
+// all busy nodes make at once adds no flush.
+func (c *control) requestCheckpoint(maxDelay time.Duration, done func()) {
 	dueAt := c.context.Now
 	if c.checkpointer.logFilledAt != 0 {
 		dueAt = max(dueAt, c.checkpointer.logFilledAt+maxDelay)

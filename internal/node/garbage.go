@@ -51,7 +51,7 @@ func (c *control) startCollectionIfDue() {
 				owners = append(owners, listed...)
 				if pendingCount--; pendingCount == 0 {
 					// After the checkpoint, no replay starts before the states that were listed.
-					c.waitForCheckpoint(period/2, func() { c.finishCollection(collection, owners) })
+					c.requestCheckpoint(period/2, func() { c.finishCollection(collection, owners) })
 				}
 			})
 		})

@@ -40,6 +40,8 @@ type ledgerVariant struct {
 	scansPerPass int
 	// transfersPerSecond replaces the default rate.
 	transfersPerSecond int
+	// hotVersionsPerPass are added to one key per session.
+	hotVersionsPerPass int
 	// retention enables garbage collection.
 	retention time.Duration
 	// scaleDivisor shrinks the buffers, so that a store has the shape of one that many times as large.
@@ -56,6 +58,8 @@ var ledgerVariants = []ledgerVariant{
 	{name: "no_version_cache", tuneStore: func(s *Store) { s.versionCache = newVersionCache(0) }},
 	{name: "sustained", transfersPerSecond: 50_000 / 9, retention: time.Hour},
 	{name: "short_retention", transfersPerSecond: 50_000 / 9, retention: time.Minute},
+	// Within a minute, each hot key gets as many versions as 6,000/s give in half an hour.
+	{name: "hot_keys", transfersPerSecond: 50_000 / 9, retention: time.Minute, hotVersionsPerPass: 260},
 	{name: "scaled", transfersPerSecond: 50_000 / 9, retention: time.Minute, scaleDivisor: 16},
 }
 
@@ -145,6 +149,9 @@ func (w *ledgerWorkload) runPass(b *testing.B) {
 			rowCount++
 			return rowCount < 10
 		})
+	}
+	for range w.variant.hotVersionsPerPass {
+		w.putBalance(0)
 	}
 	for replica := range uint64(3 * transfersPerPass) {
 		w.putBalance(w.sampleAccount(replica % 3))

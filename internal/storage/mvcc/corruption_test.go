@@ -222,13 +222,17 @@ func TestScrubRepairsTablesAndParityAndReportsWorseDamage(t *testing.T) {
 }
 
 func TestDamagedTableGetsNoParity(t *testing.T) {
-	files := createStoreFiles(t, 3)
-	table := files.findLargestTable()
-	requireNoError(t, files.fs.Remove(table+paritySuffix))
-	files.flipBits(table, 20, 1, 1)
-	requireErrorIs(t, writeParity(files.fs, table), ErrCorrupt)
-	_, err := repairTable(files.options.applyDefaults(), table, nil)
-	requireErrorIs(t, err, ErrCorrupt)
+	const footerBytes = 53
+	original := createStoreFiles(t, 3)
+	table := original.findLargestTable()
+	requireNoError(t, original.fs.Remove(table+paritySuffix))
+	for offset := range len(original.readFile(table)) - footerBytes {
+		files := original.cloneFiles()
+		files.flipBits(table, offset, 1, 1)
+		requireErrorIs(t, writeParity(files.fs, table), ErrCorrupt)
+		_, err := repairTable(files.options.applyDefaults(), table, nil)
+		requireErrorIs(t, err, ErrCorrupt)
+	}
 }
 
 func TestStoreWithLostRowsKeepsItsMetadataUsable(t *testing.T) {

@@ -159,7 +159,7 @@ func (f *pooledFile) ReadAt(buffer []byte, offset int64) (byteCount int, err err
 	return byteCount, err
 }
 
-func (f *pooledFile) Stat() (vfs.FileInfo, error) { return f.pool.FS.Stat(f.path) }
+func (f *pooledFile) Stat() (vfs.FileInfo, error) { return f.pool.Stat(f.path) }
 
 func (f *pooledFile) Prefetch(offset, length int64) error {
 	return f.useDescriptor(func(descriptor vfs.File) error { return descriptor.Prefetch(offset, length) })

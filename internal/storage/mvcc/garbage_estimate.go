@@ -10,12 +10,13 @@ import (
 
 const (
 	// Tables are dense if denseGarbageFraction of them is garbage, so the bytes that their
-	// merge writes are a small multiple of those that it frees. They are merged at
-	// minDenseBytesPerSecond or within denseMergeSeconds. Any other garbage waits for the
-	// merges that new rows cause, or is collected at minMergeBytesPerSecond.
+	// merge writes are a small multiple of those that it frees. They are merged within
+	// denseMergeSeconds, but at a rate within the limits below. Any other garbage waits for
+	// the merges that new rows cause, or is collected at minMergeBytesPerSecond.
 	denseGarbageFraction   = 0.25
+	denseMergeSeconds      = 120
 	minDenseBytesPerSecond = 8 << 20
-	denseMergeSeconds      = 600
+	maxDenseBytesPerSecond = 32 << 20
 	// maxUnusedFraction of the store may be the excised parts of files that are still in use.
 	maxUnusedFraction = 0.125
 )
@@ -35,7 +36,7 @@ type garbageEstimate struct {
 
 func (g garbageEstimate) getMergeRate() float64 {
 	if g.denseBytes > 0 {
-		return max(g.denseBytes/denseMergeSeconds, minDenseBytesPerSecond)
+		return min(max(g.denseBytes/denseMergeSeconds, minDenseBytesPerSecond), maxDenseBytesPerSecond)
 	} else if g.byteCount > 0 {
 		return minMergeBytesPerSecond
 	}

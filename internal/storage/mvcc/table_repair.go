@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
@@ -176,7 +178,37 @@ func writeParity(fs vfs.FS, path string) error {
 
 // validateTable checks the footer and the checksum of every block.
 func validateTable(table vfs.File, tableBytes int64) error {
-	return useTableReader(table, tableBytes, (*sstable.Reader).ValidateBlockChecksums)
+	return useTableReader(table, tableBytes, func(reader *sstable.Reader) error { return validateBlocks(reader, &borrowedFile{File: table}) })
+}
+
+// validateBlocks replaces Reader.ValidateBlockChecksums, which allocates each block, and
+// omits those with values. Opening the reader and its layout validates all other kinds.
+func validateBlocks(reader *sstable.Reader, table io.ReaderAt) error {
+	layout, err := reader.Layout()
+	if err != nil {
+		return err
+	}
+	handles := append(make([]block.Handle, 0, len(layout.Data)+len(layout.Filter)+1), layout.RangeDel)
+	for _, data := range layout.Data {
+		handles = append(handles, data.Handle)
+	}
+	for _, filter := range layout.Filter {
+		handles = append(handles, filter.Handle)
+	}
+	var buffer []byte
+	for _, handle := range append(handles, layout.ValueBlock...) {
+		if handle.Length == 0 {
+			continue
+		}
+		buffer = slices.Grow(buffer[:0], int(handle.Length)+block.TrailerLen)[:handle.Length+block.TrailerLen]
+		if byteCount, err := table.ReadAt(buffer, int64(handle.Offset)); byteCount < len(buffer) {
+			return err
+		}
+		if err := block.ValidateChecksum(reader.BlockReader().ChecksumType(), buffer, handle); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func useTableReader(table vfs.File, tableBytes int64, use func(*sstable.Reader) error) error {
