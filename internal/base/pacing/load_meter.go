@@ -14,10 +14,11 @@ const (
 	selfPacedRunGap = 2 * minInterval
 	// The fan-out interval doubles while a thread sends more than maxFramesPerSecond, and halves
 	// below minFramesPerSecond. The frames of a cluster grow with the square of a thread's peers,
-	// and so does the limit of that interval: 4 ms for 20 peers.
+	// and so does the limit of that interval: 4 ms for 20 peers. It is at least the queueing
+	// of the thread's rounds of consensus, beside which it adds little.
 	maxFramesPerSecond     = 6000
 	minFramesPerSecond     = 2500
-	intervalPerSquaredPeer = 10 * time.Microsecond
+	intervalPerSquaredPeer = 10500 * time.Nanosecond
 )
 
 // LoadMeter derives the batch interval from the load and the fan-out of an event loop and
@@ -32,6 +33,7 @@ type LoadMeter struct {
 	interval, fanOutInterval time.Duration
 	hasHighFanOut            bool
 	measurement
+	roundMeter
 }
 
 type measurement struct {
@@ -41,7 +43,7 @@ type measurement struct {
 
 // ObserveFrame counts a frame to a peer whose previous frame left at previousAt.
 func (m *LoadMeter) ObserveFrame(previousAt time.Duration) {
-	if m.frameCount++; previousAt < m.startedAt {
+	if m.frameCount++; previousAt <= m.startedAt {
 		m.peerCount++
 	}
 }
@@ -64,9 +66,10 @@ func (m *LoadMeter) ObserveRun(startedAt, finishedAt time.Duration) {
 	if elapsed/time.Duration(m.runCount) < selfPacedRunGap {
 		loadInterval = min(minInterval<<(100*m.busyTime/elapsed/busyPercentPerDoubling), maxLoadInterval)
 	}
+	m.finishMeasurement(finishedAt)
 	m.updateFanOutInterval(elapsed)
 	m.interval = max(loadInterval, m.fanOutInterval, roundInterval(m.peerInterval))
-	m.hasHighFanOut = max(m.fanOutInterval, m.peerInterval) >= maxLoadInterval
+	m.hasHighFanOut = max(m.fanOutInterval, m.peerInterval) > maxLoadInterval
 	m.measurement = measurement{startedAt: finishedAt}
 }
 
@@ -84,7 +87,7 @@ func (m *LoadMeter) updateFanOutInterval(elapsed time.Duration) {
 	} else if framesPerSecond < minFramesPerSecond {
 		m.fanOutInterval /= 2
 	}
-	m.fanOutInterval = roundInterval(min(m.fanOutInterval, limit))
+	m.fanOutInterval = roundInterval(min(m.fanOutInterval, max(limit, m.queueing)))
 }
 
 // roundInterval returns the highest valid interval at or below limit, or zero.

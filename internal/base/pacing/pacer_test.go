@@ -104,3 +104,25 @@ func TestLoopsMergeForAHighFanOutAndSplitForTheirLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestIntervalFollowsTheQueueingOfRoundsButNotTheirDistance(t *testing.T) {
+	const millisecond, peerCount = time.Millisecond, 8
+	var meter LoadMeter
+	now, sentAt := time.Second, make([]time.Duration, peerCount)
+	for _, phase := range []struct{ roundTime, duration, expectedInterval time.Duration }{
+		{40 * millisecond, time.Second, 2 * minInterval}, {500 * millisecond, measurementInterval, 2 * minInterval}, {40 * millisecond, time.Second, 2 * minInterval},
+		{45 * millisecond, 3 * time.Second, 4 * millisecond}, {40 * millisecond, 3 * time.Second, 2 * minInterval},
+	} {
+		for end := now + phase.duration; now < end; now += millisecond {
+			for peer := range sentAt {
+				meter.ObserveFrame(sentAt[peer])
+				sentAt[peer] = now
+			}
+			meter.ObserveRound(phase.roundTime)
+			meter.ObserveRun(now, now)
+		}
+		if meter.GetInterval() != phase.expectedInterval {
+			t.Errorf("phase=%+v: interval=%v", phase, meter.GetInterval())
+		}
+	}
+}

@@ -90,8 +90,8 @@ type Host struct {
 	// remainingTransferCount limits the lease transfers that start in one tick.
 	remainingTransferCount int
 	// nextReturnAt is when the next lease may return to its preferred replica.
-	nextReturnAt time.Duration
-	measuredCount          int
+	nextReturnAt  time.Duration
+	measuredCount int
 }
 
 // unsyncedResponses are Raft messages that may be delivered only once the log is

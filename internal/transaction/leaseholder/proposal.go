@@ -155,6 +155,7 @@ func (l *Leaseholder) ObserveApplied(hasDirectAck bool) {
 	l.unappliedBytes -= applied.byteCount
 	elapsed := l.Context.ReadMonotonic() - applied.proposedAt
 	l.Context.Metrics.Observe(metrics.StageConsensus, elapsed)
+	l.Context.Pacing.ObserveRound(elapsed)
 	l.Context.SendAcknowledgements(l.group, applied.ownZoneAcks, false)
 	l.Context.SendAcknowledgements(l.group, applied.directAcks, hasDirectAck)
 	l.prefetchApplied(applied.commands)
