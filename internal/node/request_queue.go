@@ -84,7 +84,7 @@ func (s *shard) admitRequest(submission *Submission) {
 	case releasesLocks(request):
 		q.controller.ForceStart()
 		s.startRequest(submission)
-	case q.controller.TryStart():
+	case q.controller.TryStart(s.context.Now):
 		s.startRequest(submission)
 	case !q.controller.Enqueue(s.context.Now, submission, s.coordinator.LimitDeadline(submission.transactionID, submission.deadline)):
 		s.context.Metrics.Count(metrics.RequestShed)

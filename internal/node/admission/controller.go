@@ -11,8 +11,8 @@ import (
 const (
 	// maxStartReserve is the most time that a request must have left when it leaves the queue.
 	maxStartReserve = 1500 * time.Millisecond
-	// overloadStartReserve is the least under overload. There are then more requests than slots,
-	// and those with little time left would be ambiguous after a short stall.
+	// overloadStartReserve is the least under overload, unless all timeouts are shorter. There are then
+	// more requests than slots, and those with little time left would be ambiguous after a short stall.
 	overloadStartReserve = 500 * time.Millisecond
 )
 
@@ -37,9 +37,9 @@ func NewController[Request any](maxWindow int) *Controller[Request] {
 
 // TryStart counts a new request, and reports whether it has started. Otherwise the caller
 // passes it to Enqueue.
-func (c *Controller[Request]) TryStart() bool {
+func (c *Controller[Request]) TryStart(now time.Duration) bool {
 	c.overload.arrivalCount++
-	if len(c.queue) > 0 || !c.window.hasFreeSlot() {
+	if len(c.queue) > 0 || !c.window.hasFreeSlot() || c.overload.isOverloaded(now) {
 		return false
 	}
 	c.window.countStart()
@@ -58,15 +58,22 @@ func (c *Controller[Request]) Finish() {
 	c.window.countFinish()
 }
 
-// Enqueue returns false if the request must be rejected because of overload. A queued request
-// expires with half of its time left, which is for its commit, its abort or a retry.
+// getMaxWait leaves half of a timeout for the commit, its abort or a retry.
+func getMaxWait(timeout time.Duration) time.Duration {
+	return timeout - min(timeout/2, maxStartReserve)
+}
+
+// Enqueue returns false if the request must be rejected because of overload.
 func (c *Controller[Request]) Enqueue(now time.Duration, request Request, deadline time.Duration) bool {
-	expiresAt := deadline - min((deadline-now)/2, maxStartReserve)
-	c.overload.toleratedWait = max(c.overload.toleratedWait, expiresAt-now)
+	expiresAt := now + getMaxWait(deadline-now)
+	c.overload.longestTimeout = max(c.overload.longestTimeout, deadline-now)
 	if c.overload.isOverloaded(now) {
 		// Clients that limit their calls cause few rejections, but keep the window full.
-		c.overload.extendOverload(now)
-		if expiresAt = min(expiresAt, deadline-overloadStartReserve); expiresAt <= now || len(c.queue) > c.overload.getMaxQueueLength() {
+		if len(c.queue) >= c.window.size-c.window.activeCount {
+			c.overload.extendOverload(now)
+		}
+		reserve := min(overloadStartReserve, c.overload.getLongestTimeout()*2/3)
+		if expiresAt = min(expiresAt, deadline-reserve); expiresAt <= now || len(c.queue) > c.overload.getMaxQueueLength() {
 			return false
 		}
 	}

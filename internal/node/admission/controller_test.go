@@ -75,7 +75,7 @@ func (m model) run(secondCount int) modelResult {
 			dueCount += float64(m.getRate(now)) * step.Seconds()
 		}
 		for ; float64(arrivalCount) < dueCount; arrivalCount++ {
-			if request := (modelRequest{arrivedAt: now, isAffected: arrivalCount%4 == 0}); controller.TryStart() {
+			if request := (modelRequest{arrivedAt: now, isAffected: arrivalCount%4 == 0}); controller.TryStart(now) {
 				start(request)
 			} else if !controller.Enqueue(now, request, now+m.timeout) {
 				reject(request)
@@ -226,5 +226,15 @@ func TestOverloadWithShortTimeoutsKeepsThroughput(t *testing.T) {
 	result := model{timeout: 300 * millisecond, roundTrip: 3 * millisecond, getRate: makeConstantRate(3 * capacity)}.run(5)
 	if result.commitCounts[4] < capacity*85/100 || result.maxLatencies[4] > 100*millisecond {
 		t.Errorf("result=%+v", result)
+	}
+}
+
+func TestOverloadStartsNoRequestWithLittleTimeLeft(t *testing.T) {
+	controller := NewController[int](16_384)
+	controller.overload.extendOverload(0)
+	isAdmitted := func(timeout time.Duration) bool { return controller.TryStart(0) || controller.Enqueue(0, 0, timeout) }
+	controller.overload.lastRate = capacity
+	if !isAdmitted(800*millisecond) || isAdmitted(300*millisecond) {
+		t.Errorf("state=%+v, expected only the request with 800ms", controller.GetState())
 	}
 }

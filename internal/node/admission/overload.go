@@ -4,9 +4,8 @@ import "time"
 
 const (
 	detectionInterval = 150 * time.Millisecond
-	// Arrivals of excessFactor times the responses, in excessIntervalCount intervals in a row, are
-	// overload once the queue takes criticalWaitFraction of the time that requests can wait.
-	// A milder one is detected when the first request expires in the queue.
+	// Overload needs a queue that takes criticalWaitFraction of the time that requests can wait. It also
+	// needs an expired request, or excessIntervalCount intervals with excessFactor arrivals per response.
 	excessFactor         = 1.5
 	excessIntervalCount  = 3
 	criticalWaitFraction = 0.5
@@ -25,19 +24,24 @@ type overloadDetector struct {
 	intervalStart             time.Duration
 	arrivalCount, finishCount int
 	isSaturated, hasExpired   bool
-	// toleratedWait is the longest that a request of the interval could stay in the queue.
-	toleratedWait time.Duration
+	// longestTimeout is the most time left of a request that could not start at once.
+	longestTimeout time.Duration
 
 	// The rates are in responses per second.
-	lastRate, averageRate float64
-	excessCount           int
-	overloadedUntil       time.Duration
+	lastRate, averageRate  float64
+	previousLongestTimeout time.Duration
+	excessCount            int
+	overloadedUntil        time.Duration
 }
 
 func (d *overloadDetector) isOverloaded(now time.Duration) bool { return now < d.overloadedUntil }
 
 func (d *overloadDetector) extendOverload(now time.Duration) {
 	d.overloadedUntil = now + overloadMemory
+}
+
+func (d *overloadDetector) getLongestTimeout() time.Duration {
+	return max(d.longestTimeout, d.previousLongestTimeout)
 }
 
 // getRate returns the recent responses per second, which a short stall does not lower.
@@ -58,10 +62,11 @@ func (d *overloadDetector) finishIntervalIfDue(now time.Duration, queueLength in
 	if d.excessCount++; !isAtCapacity || float64(d.arrivalCount) < excessFactor*float64(d.finishCount) {
 		d.excessCount = 0
 	}
-	isCritical := float64(queueLength) >= criticalWaitFraction*d.toleratedWait.Seconds()*d.getRate()
-	if (d.excessCount >= excessIntervalCount && isCritical) || (isAtCapacity && d.hasExpired) {
+	isCritical := float64(queueLength) >= criticalWaitFraction*getMaxWait(d.getLongestTimeout()).Seconds()*d.getRate()
+	if isCritical && (d.excessCount >= excessIntervalCount || (isAtCapacity && d.hasExpired)) {
 		d.extendOverload(now)
 	}
 	d.averageRate += (d.lastRate - d.averageRate) * min(float64(elapsed)/float64(averagingTime), 1)
-	d.intervalStart, d.arrivalCount, d.finishCount, d.isSaturated, d.hasExpired, d.toleratedWait = now, 0, 0, false, false, 0
+	d.previousLongestTimeout, d.longestTimeout = d.longestTimeout, 0
+	d.intervalStart, d.arrivalCount, d.finishCount, d.isSaturated, d.hasExpired = now, 0, 0, false, false
 }
