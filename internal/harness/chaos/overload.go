@@ -16,7 +16,9 @@ const (
 	// An open loop that commits more than maxServedFraction of its offered rate is no overload.
 	maxServedFraction = 0.95
 	maxOpenLoopCount  = 4
-	// shortTimeout is below the queueing time that the fixed limits permit.
+	// minFractionOfPeak leaves room for the generator, which shares the nodes' cores, and for short runs.
+	minFractionOfPeak = 0.5
+	// shortTimeout is below the queueing time that the nodes' byte budgets permit.
 	shortTimeout = time.Second
 )
 
@@ -78,8 +80,20 @@ func (r *run) runOverload(ctx context.Context) error {
 		if !isOverloaded(overload) {
 			return fmt.Errorf("committed_per_second=%.0f of offered_per_second=%.0f is no overload", overload.CommittedPerSecond, overload.OfferedPerSecond)
 		}
+		r.checkOverload(overload, peak.CommittedPerSecond, timeout)
+		r.checkOverload(short, peak.CommittedPerSecond, shortTimeout)
+		if r.report.ShedCount += int(short.EventCounts[metrics.RequestShed.String()]); r.report.ShedCount == 0 {
+			r.addViolations(1, fmt.Sprintf("shed_count=0 at offered_per_second=%.0f, expected the nodes to reject requests", overload.OfferedPerSecond))
+		}
 		return r.healCluster(ctx)
 	})
+}
+
+func (r *run) checkOverload(report *workload.Report, peakPerSecond float64, timeout time.Duration) {
+	if report.CommittedPerSecond < minFractionOfPeak*peakPerSecond {
+		r.addViolations(1, fmt.Sprintf("committed_per_second=%.0f with timeout=%v, expected at least %.0f%% of peak_per_second=%.0f",
+			report.CommittedPerSecond, timeout, 100*minFractionOfPeak, peakPerSecond))
+	}
 }
 
 func isOverloaded(report *workload.Report) bool {
