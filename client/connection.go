@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -141,6 +142,9 @@ func (c *connection) waitForCall(ctx context.Context, call *call) (*parakvv1.Res
 	case <-call.done:
 		return call.takeResult()
 	case <-ctx.Done():
+	}
+	if !call.sendDeadline.IsZero() && errors.Is(ctx.Err(), context.DeadlineExceeded) && call.waitForUnreadResponse() {
+		return call.takeResult()
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
