@@ -6,7 +6,7 @@ the number of requests and ignored their timeouts, and no node sees the queues o
 **Why the checks missed it.** `chaos --scenario overload` used only the 5 s timeout, which exceeds the queueing time that
 the fixed limits permit, and an ambiguous transfer was no violation. It now is one, and a last phase uses 1 s.
 
-## The rule
+## First design: predicting latency (removed by 9f27888)
 
 Client and node predict latency from recent commits and the requests in progress (`internal/base/congestion`), and reject what
 would take more than a tenth of its timeout. On 3 nodes and 5 cores, 50f50c1 cut ambiguous commits from 25,612 to 0 and raised
@@ -37,7 +37,7 @@ With the 5 s timeout, overload commits 75% and 79% of the peak (4 s runs), short
 were the slow ones, while the longer queues filled. A tighter limit for long timeouts was not tried, because it could reject the backlog
 of a zone outage.
 
-## A stall is not overload
+### A stall is not overload
 
 After a stall, the first commits are slow although they began with few requests in progress, so the prediction for the backlog is
 far too high. The two cases differ in that a backlog shrinks by itself. An episode of congestion therefore admits 1.5 times its
@@ -47,7 +47,7 @@ grows by 2 s per second.
 At 25,000/s on 9 nodes with `--timeout 1s`, a pause of one node for about 0.2 s and then the kill of another failed no transfer or
 read. Nodes rejected 7 requests, whose retries succeeded.
 
-## Still open
+### Where it ended
 
 After the commit path's rebuild raised the peak to about 128,000/s, one run at three times that had **573 ambiguous commits**
 (3f59f2b, `bench --local --rate 390000 --duration 8s --timeout 1s`). It committed 56,412/s, and the ledger was right. The
@@ -72,3 +72,66 @@ The node decides, because only it knows the cluster's round trip. The client onl
 return in time, also if it has waited in the connection's queue. A relative timeout hides the time spent in sockets, so the commit step
 now carries a deadline in cluster time, as a batch's ID always did. A raw gRPC caller whose deadline is shorter than its own
 round trip to the node still gets `DEADLINE_EXCEEDED`; the node starts no commit below the minimum.
+
+A pause of the client's own process had the same effect: its timers fired before its receiver read the responses. Three pauses of
+1.1 s at 8,000 transfers/s with `--timeout 1s` made 144 commits ambiguous, and none once the receiver got eight more turns. This is the
+likely cause of the ambiguous commits of saturated generators above.
+
+## A backlog at its steady cost
+
+Three nodes on 8 shared cores, 10,000 transfers/s, one run each. `--zone-delay 100ms` stands for a backlog, at 220 to 250 ms of latency.
+
+| Per transfer, or share of a node's CPU | 1 ms | 100 ms before | 100 ms after | Change |
+|---|--:|--:|--:|---|
+| Pushes | 0.017 | 5.17 | 0.25 | A budget per loop and coordinator for transactions without waiters |
+| `Router.Tick` | | 7.5% | not measured | A call to a healthy node is checked every 100 ms, not every 10 |
+| `FindReadBlocker` | | 3.0% | not measured | A fresh read of a hot key takes the newest add without visiting the others |
+
+The remaining pushes are presumably for locks with waiters, which a longer lock lifetime makes more common. The sweeps of the leaseholder and the
+coordinator also skip a transaction without touching it; they took 2.3% and 0.9% afterwards. CPU per transfer varied too much
+on that machine to compare (336 to 451 µs).
+
+One message that lists all old transactions of a coordinator was considered. It still costs a lookup per lock, and nothing is saved
+with one group per range. Asking only about the oldest lets one long transaction hide the abandoned ones.
+
+## One controller
+
+**Problem.** Three rules reacted to commit latency, which also rises in a fault. At half of the peak, a pause of all nodes for 1 s
+failed 2,800 to 23,800 transfers that had seconds left. docs/architecture.md has the rules that replaced them.
+
+Nine nodes on 32 cores: a closed loop, then three times its rate with `--timeout 1s`, then half of it with a pause of all nodes
+for 1 s, and with one node that runs 30 of every 330 ms. Three runs each. The host took up to 1.3 cores.
+
+| Version | Overload, % of the peak | Ambiguous | Failed in the pause | Failed with the slow node |
+|---|---|---|---|---|
+| Latency prediction (8a5d0c0) | 52, 45, 78 | 0, 726, 0 | 2,845; 23,767; 3,512 | 0; 15,436; 12,406 |
+| Window and queue (587728c) | 82, 85, 83 | 27, 1, 13 | 24,330; 0; 0 | 11,790; 0; 0 |
+| + shedding only with a critical queue (97e258a) | 89, 98, 91 | 0, 3, 1 | 24,258; 0; 0 | 0; 0; 0 |
+| The same with a target of 3 ms | 75, 90, 107 | 3,776; 29; 0 | 0; 3,466; 0 | 0; 0; 0 |
+
+The first two rows compare with the closed loop before the overload, and the others with the mean of the loops before and after it,
+so their percentages are not comparable. The first row also has an older generator, which did not limit its own concurrency.
+
+### Wrong guesses
+
+- **That larger batches are more efficient.** On 3 nodes, a closed loop of 3,000 clients committed 24,700/s, and one of 768 committed
+  28,500/s. Under overload a target of 12 ms gave about 90% of the adjacent peaks at a median of 120 ms, and 3 or 6 ms gave about 94% at 65 to 78 ms.
+- **That a reported delay is queueing.** Sixty nodes on one machine failed 50,000 to 193,000 transfers at 50,000/s (7e85c3d), where the
+  earlier rules had failed none in one run. Of the reports above 6 ms, 74 to 96% came from loops, probably preempted ones, and the rest from the shared disk. With the
+  floor by Little's law, two runs failed none; a third, in which the host took 7 cores, failed 124,000.
+- **That overload ends when rejections do.** The client's limit stops most rejections, so both sides forgot the overload every
+  500 ms, and the queue flooded again. Nodes rejected one request per commit instead of about 0.1.
+- **That the highest report of a round trip is the standing delay.** In a model with 300 ms of round trip, requests start in bursts,
+  and the window collapsed at half of the capacity. It now takes the lowest of the round's intervals.
+- **That the worst node should set the window.** This was changed by reasoning: the window would hold one starved node at the target, so that it
+  never counts as slow, and the cluster would run at its pace.
+
+The client does not queue calls at its cap. It would need the nodes' distinction between a stall and overload, and the nodes would
+no longer see the excess. The cap is four times higher instead, and a limit per connection follows the node's rejections.
+
+### Still open
+
+- The floor keeps the window from lowering throughput, so a store's backlog only stops its growth.
+- On 3 nodes of 2 cores at 12,000/s, with one node running 50 of every 350 ms, one run of three failed 35 transfers. Its p99.9 was 3.5 s,
+  against 1.7 and 2.0 s. The cause was not traced.
+- After a pause of all nodes, the client resolves and repeats every outstanding commit, so the backlog drains in 2 to 3 s instead of 1.

@@ -68,6 +68,13 @@ The last run regained its throughput after 1 s. It had 9,917 elections where abo
 A fixed threshold is not enough. With the peers' lag left out, all four equal-overload cases of
 `TestLagWithoutAnOutlierMovesNoLease` fail.
 
+## Busy is not slow
+
+Once a third of the nodes lead and the others only follow, the median peer is nearly idle, and a leader at its capacity exceeds the
+threshold. A node is therefore compared with the upper quartile, and may lag by three times its own standing delay, up to 36 ms. A paused or
+throttled node reports no standing delay, so its threshold stays. In 12 runs of 9 nodes at the peak and at three times the peak, no node
+became slow. The earlier rule had none in its 3 runs either, so only the unit test shows the difference.
+
 ## Cost
 
 The samples wake the control loop and each shard 20 times per second, also on an idle node, and each node sends 10
