@@ -25,7 +25,7 @@ const (
 	// coresPerShard leaves cores for gRPC, garbage collection, flushes and compactions.
 	coresPerShard        = 2
 	maxDefaultShardCount = 4
-	maxBatchInterval     = 20 * time.Millisecond
+	maxBatchInterval     = 32 * time.Millisecond
 	// sharedSpinTime is about the cost of a sleep and a wake-up.
 	sharedSpinTime = 50 * time.Microsecond
 	// dedicatedSpinTime outlasts a sync and the gaps between batches (journal/loop-io.md).
