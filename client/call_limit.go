@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// callLimitLifetime is how long a limit lasts after it was last in use.
-	callLimitLifetime = 500 * time.Millisecond
-	minCallLimit      = 4
+	// callLimitLifetime is how long a limit lasts after the node's latest rejection. It is
+	// shorter than the node's memory of overload, so a node that is still overloaded renews it at once.
+	callLimitLifetime = 250 * time.Millisecond
+	minCallLimit      = 16
 	// The limit rises by one after probeInterval responses, so about that many pass per rejection.
 	probeInterval = 16
 )
@@ -56,10 +57,12 @@ func (l *callLimit) observeResponses(responses []*parakvv1.Response, activeCallC
 	if rejectionCount > 0 {
 		// The calls of an earlier, longer queue may have left without a rejection.
 		limit = min(limit, activeCallCount*5/4)
+		// The rejection of a call that was already beyond the limit says nothing new.
+		limit = max(limit-rejectionCount, min(limit, activeCallCount-rejectionCount))
 	}
 	l.responseCount += len(responses) - int(rejectionCount)
-	l.limit.Store(max(limit+int64(l.responseCount/probeInterval)-rejectionCount, minCallLimit))
-	if l.responseCount %= probeInterval; rejectionCount > 0 || activeCallCount >= limit {
+	l.limit.Store(max(limit+int64(l.responseCount/probeInterval), minCallLimit))
+	if l.responseCount %= probeInterval; rejectionCount > 0 {
 		l.expiresAt.Store(int64(time.Since(monotonicOrigin) + callLimitLifetime))
 	}
 }

@@ -43,3 +43,15 @@ func TestLimitedClientSendsOnlyOutcomeQueries(t *testing.T) {
 	requireEqual(t, "request count", len(cluster.listRequests(isAnyRequest)), 1)
 	testcheck.RequireNoError(t, dropValue(db.GetOutcome(t.Context(), result.TransactionID)))
 }
+
+func TestCallLimitEndsSoonAfterTheLastRejectionAlthoughItIsReached(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limit callLimit
+		limit.observeResponses(makeResponses(1000, &parakvv1.Error{IsQueueFull: true}), 1000)
+		for range 3 {
+			time.Sleep(100 * time.Millisecond)
+			limit.observeResponses(makeResponses(minCallLimit, nil), limit.limit.Load())
+		}
+		requireEqual(t, "limited after 300ms", limit.isReached(5000), false)
+	})
+}

@@ -16,14 +16,15 @@ const (
 	// A retry after a conflict keeps its priority and waits in the key's lock
 	// queue, so the first few need no backoff.
 	immediateConflictRetryCount = 3
-	maxOverloadRetryCount       = 3
+	// The backoffs of maxOverloadRetryCount retries add up to about 1.4 s, in which a backlog drains.
+	maxOverloadRetryCount = 12
 	// minRetryTimeout is the remaining time in which no attempt could succeed.
 	minRetryTimeout = 5 * time.Millisecond
 
 	// One retry after ErrOverloaded costs overloadRetryCost, and one success
 	// repays 1. Sustained overload therefore adds at most 10% to the requests.
 	overloadRetryCost = 10
-	maxOverloadDebt   = 1000 * overloadRetryCost
+	maxOverloadDebt   = 16_384 * overloadRetryCost
 )
 
 var (

@@ -65,7 +65,7 @@ func (s *shard) observeQueueDelay(from kv.NodeID, delay time.Duration) {
 		delay = s.node.getQueueDelay()
 	}
 	if delay > 0 && !s.context.Liveness.IsSlow(from) {
-		s.requests.controller.ObservePeerDelay(from, delay)
+		s.requests.controller.ObserveDelay(from, delay)
 	}
 }
 
@@ -156,7 +156,7 @@ func newExpiredError() *parakvv1.Error {
 
 func (s *shard) tickAdmission() {
 	controller := s.requests.controller
-	controller.ObserveDelay(s.runner.queueDelay)
+	controller.ObserveDelay(s.node.id, s.runner.queueDelay)
 	controller.Tick(s.context.Now, s.context.Liveness.GetRoundTime(), func(submission *Submission) {
 		s.context.Metrics.Count(metrics.RequestShed)
 		s.dequeueRequest(submission, newExpiredError())

@@ -68,12 +68,11 @@ func (c *Controller[Request]) Enqueue(now time.Duration, request Request, deadli
 	expiresAt := now + getMaxWait(deadline-now)
 	c.overload.longestTimeout = max(c.overload.longestTimeout, deadline-now)
 	if c.overload.isOverloaded(now) {
-		// Clients that limit their calls cause few rejections, but keep the window full.
-		if len(c.queue) >= c.window.size-c.window.activeCount {
-			c.overload.extendOverload(now)
-		}
 		reserve := min(overloadStartReserve, c.overload.getLongestTimeout()*2/3)
 		if expiresAt = min(expiresAt, deadline-reserve); expiresAt <= now || len(c.queue) > c.overload.getMaxQueueLength() {
+			if len(c.queue) > 0 {
+				c.overload.extendOverload(now)
+			}
 			return false
 		}
 	}
@@ -94,12 +93,10 @@ func (c *Controller[Request]) StartNext() Request {
 	return request
 }
 
-// ObserveDelay takes the standing delay of this loop.
-func (c *Controller[Request]) ObserveDelay(delay time.Duration) { c.window.reports.addOwnDelay(delay) }
-
-// ObservePeerDelay takes the standing delay of a node that has responded to this loop.
-func (c *Controller[Request]) ObservePeerDelay(node kv.NodeID, delay time.Duration) {
-	c.window.reports.addPeerDelay(node, delay)
+// ObserveDelay takes the standing delay of this node, or of one that has responded to this loop.
+// Both count alike, so that a busy node does not starve its own clients.
+func (c *Controller[Request]) ObserveDelay(node kv.NodeID, delay time.Duration) {
+	c.window.reports.addDelay(node, delay)
 }
 
 // Tick adjusts the window, at most once per roundTime, and passes the expired requests to reject.

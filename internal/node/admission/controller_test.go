@@ -18,6 +18,7 @@ const (
 // model is a Controller in front of one server that works in batches and reports its delay.
 type model struct {
 	timeout, roundTrip time.Duration
+	hidesRoundTrip     bool
 	// foreignDelay is reported from the second second on, whatever the window.
 	foreignDelay time.Duration
 	getRate      func(now time.Duration) int
@@ -60,7 +61,9 @@ func (m model) run(secondCount int) modelResult {
 			if result.maxLatencies[second] = max(result.maxLatencies[second], latency); !response.isAffected {
 				result.maxHealthyLatency = max(result.maxHealthyLatency, latency)
 			}
-			controller.ObserveDelay(response.reportedDelay)
+			// The server stands for two equally loaded nodes.
+			controller.ObserveDelay(1, response.reportedDelay)
+			controller.ObserveDelay(2, response.reportedDelay)
 			controller.Finish()
 		}
 		delete(responses, now)
@@ -82,7 +85,11 @@ func (m model) run(secondCount int) modelResult {
 			}
 		}
 		if now%(10*millisecond) == 0 {
-			controller.Tick(now, m.roundTrip, reject)
+			roundTime := m.roundTrip
+			if m.hidesRoundTrip {
+				roundTime = 0
+			}
+			controller.Tick(now, roundTime, reject)
 		}
 		for controller.CanStartNext() {
 			start(controller.StartNext())
@@ -194,7 +201,7 @@ func TestOneLaggingPeerShrinksTheWindowOnlyFarAboveTheTarget(t *testing.T) {
 	} {
 		controller := NewController[int](16_384)
 		for index, delay := range slices.Repeat(test.delays, 2) {
-			controller.ObservePeerDelay(kv.NodeID(index%len(test.delays)+1), delay)
+			controller.ObserveDelay(kv.NodeID(index%len(test.delays)+1), delay)
 		}
 		if controller.Tick(reportInterval, 0, nil); (controller.GetState().Window < idleWindow) != test.isReduced {
 			t.Errorf("%s: state=%+v, expected is_reduced=%t", name, controller.GetState(), test.isReduced)
@@ -236,5 +243,13 @@ func TestOverloadStartsNoRequestWithLittleTimeLeft(t *testing.T) {
 	controller.overload.lastRate = capacity
 	if !isAdmitted(800*millisecond) || isAdmitted(300*millisecond) {
 		t.Errorf("state=%+v, expected only the request with 800ms", controller.GetState())
+	}
+}
+
+func TestOverloadedLoopKeepsItsShareAtADelayThatOthersCause(t *testing.T) {
+	// The round trip exceeds overloadLatencyAllowance, and the controller is told of none.
+	result := model{timeout: time.Second, roundTrip: 80 * millisecond, hidesRoundTrip: true, foreignDelay: 2 * TargetDelay, getRate: makeConstantRate(2 * capacity)}.run(20)
+	if result.commitCounts[19] < capacity*4/10 {
+		t.Errorf("result=%+v", result)
 	}
 }

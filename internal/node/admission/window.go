@@ -22,20 +22,18 @@ const (
 	overloadGrowthFactor = 1.25
 )
 
-// outlierFactor is the multiple of TargetDelay that a single peer may have. Holding it at the
+// outlierFactor is the multiple of TargetDelay that a single node may have. Holding it at the
 // target would slow the whole cluster to its pace, and hide it from the detection of slow nodes.
 const outlierFactor = 8
 
 // delayReports combines the reports of one interval.
 type delayReports struct {
 	highestNode kv.NodeID
-	// otherDelay is the highest of this loop and of all peers except highestNode.
+	// otherDelay is the highest of all nodes except highestNode.
 	highestDelay, otherDelay time.Duration
 }
 
-func (r *delayReports) addOwnDelay(delay time.Duration) { r.otherDelay = max(r.otherDelay, delay) }
-
-func (r *delayReports) addPeerDelay(node kv.NodeID, delay time.Duration) {
+func (r *delayReports) addDelay(node kv.NodeID, delay time.Duration) {
 	if node != r.highestNode {
 		r.otherDelay = max(r.otherDelay, min(delay, r.highestDelay))
 	}
@@ -85,11 +83,11 @@ func (w *window) adjustIfDue(now, roundTime time.Duration, overload *overloadDet
 		w.standingDelay = delay
 	}
 	if w.intervalStart, w.reports = now, (delayReports{}); now-w.adjustedAt >= roundTime {
-		isOverloaded, latencyAllowance := overload.isOverloaded(now), normalLatencyAllowance
-		if isOverloaded {
+		latencyAllowance := normalLatencyAllowance
+		if overload.isOverloaded(now) && overload.keepsThroughput() {
 			latencyAllowance = overloadLatencyAllowance
 		}
-		w.adjustSize(int(overload.getRate()*(roundTime+latencyAllowance).Seconds()), isOverloaded)
+		w.adjustSize(int(overload.getRate()*(roundTime+latencyAllowance).Seconds()), overload.isOverloaded(now))
 		w.isSaturated = w.standingDelay >= TargetDelay/2 || w.activeCount >= w.maxSize
 		w.adjustedAt, w.peakActiveCount, w.hasFinished = now, w.activeCount, false
 	}
