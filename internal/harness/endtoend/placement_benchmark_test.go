@@ -9,6 +9,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 	"github.com/lemonfield-pay/parakv/internal/harness/workload"
 )
@@ -46,8 +47,8 @@ func computeP99(b *testing.B, seconds []workload.Second) float64 {
 }
 
 // measureChange runs change after steadyPeriod of load, and reports the p99 of both.
-// change returns how long it waited after its last effect.
-func measureChange(b *testing.B, cluster *localcluster.Cluster, change func(context.Context) (time.Duration, error)) {
+// change returns how long it waited after its last effect. maxP99Ratio bounds the second p99.
+func measureChange(b *testing.B, cluster *localcluster.Cluster, maxP99Ratio float64, change func(context.Context) (time.Duration, error)) {
 	config := makeBenchmarkConfig(cluster)
 	var end time.Duration
 	config.DuringLoad = func(ctx context.Context, load *workload.Load) error {
@@ -73,17 +74,17 @@ func measureChange(b *testing.B, cluster *localcluster.Cluster, change func(cont
 	b.ReportMetric(steadyP99, "steady-p99-ms")
 	b.ReportMetric(changeP99, "change-p99-ms")
 	b.ReportMetric(worstP99, "worst-10s-p99-ms")
-	if changeP99 > 2*steadyP99 {
-		b.Errorf("change_p99_ms=%.1f exceeds twice steady_p99_ms=%.1f; worst_10s_p99_ms=%.1f", changeP99, steadyP99, worstP99)
+	if changeP99 > maxP99Ratio*steadyP99 {
+		b.Errorf("change_p99_ms=%.1f exceeds %g times steady_p99_ms=%.1f; worst_10s_p99_ms=%.1f", changeP99, maxP99Ratio, steadyP99, worstP99)
 	}
 }
 
 // reportDeviation reports the largest relative distance of a node from the mean.
-func reportDeviation[T uint32 | uint64](b *testing.B, layout *parakvv1.Layout, name string, getValue func(*parakvv1.NodeLayout) T, maxPercent float64) {
+func reportDeviation[T uint32 | uint64](b *testing.B, nodes []*parakvv1.NodeLayout, name string, getValue func(*parakvv1.NodeLayout) T, maxPercent float64) {
 	var values []float64
 	mean := 0.0
-	for _, node := range layout.Nodes {
-		values, mean = append(values, float64(getValue(node))), mean+float64(getValue(node))/float64(len(layout.Nodes))
+	for _, node := range nodes {
+		values, mean = append(values, float64(getValue(node))), mean+float64(getValue(node))/float64(len(nodes))
 	}
 	percent := 100 * math.Max(slices.Max(values)-mean, mean-slices.Min(values)) / mean
 	b.ReportMetric(percent, name+"-deviation-%")
@@ -93,27 +94,39 @@ func reportDeviation[T uint32 | uint64](b *testing.B, layout *parakvv1.Layout, n
 	}
 }
 
+// checkLargeLayout requires disjoint triples, with leases on one node of each or on all nodes.
+// It returns the leaseholders.
+func checkLargeLayout(b *testing.B, layout *parakvv1.Layout) (leaseholders []*parakvv1.NodeLayout) {
+	leaseholders = slices.DeleteFunc(slices.Clone(layout.Nodes), func(node *parakvv1.NodeLayout) bool { return node.LeasedGroupCount == 0 })
+	tripleCount := len(layout.Nodes) / directory.ReplicaCount
+	if int(layout.TripleCount) != tripleCount || (len(leaseholders) != tripleCount && len(leaseholders) != len(layout.Nodes)) {
+		b.Fatalf("triple_count=%d leaseholder_count=%d, expected %d triples with one or three leaseholders each", layout.TripleCount, len(leaseholders), tripleCount)
+	}
+	b.ReportMetric(float64(len(leaseholders)), "leaseholders")
+	return leaseholders
+}
+
 // BenchmarkGrowth doubles 9 nodes under load.
 func BenchmarkGrowth(b *testing.B) {
 	cluster := startClusterWithOptions(b, localcluster.GetDefaultOptions())
 	var layout *parakvv1.Layout
-	measureChange(b, cluster, func(ctx context.Context) (_ time.Duration, err error) {
+	measureChange(b, cluster, 1.5, func(ctx context.Context) (_ time.Duration, err error) {
 		if _, err = cluster.AddNodes(ctx, 9); err == nil {
 			layout, err = cluster.NewPlacement().WaitUntilStable(ctx, stillPeriod)
 		}
 		return stillPeriod, err
 	})
-	reportDeviation(b, layout, "leases", (*parakvv1.NodeLayout).GetLeasedGroupCount, 15)
-	reportDeviation(b, layout, "leased-ranges", (*parakvv1.NodeLayout).GetLeasedRangeCount, 15)
-	reportDeviation(b, layout, "bytes", (*parakvv1.NodeLayout).GetStoredBytes, 15)
+	leaseholders := checkLargeLayout(b, layout)
+	reportDeviation(b, leaseholders, "leases", (*parakvv1.NodeLayout).GetLeasedGroupCount, 15)
+	reportDeviation(b, leaseholders, "leased-ranges", (*parakvv1.NodeLayout).GetLeasedRangeCount, 15)
+	reportDeviation(b, layout.Nodes, "bytes", (*parakvv1.NodeLayout).GetStoredBytes, 15)
 	b.ReportMetric(float64(layout.Nodes[0].StoredBytes>>20), "node-MiB")
-	b.ReportMetric(float64(layout.TripleCount), "triples")
 }
 
 // BenchmarkRollingRestart drains and restarts each of 9 nodes under load.
 func BenchmarkRollingRestart(b *testing.B) {
 	cluster := startClusterWithOptions(b, localcluster.GetDefaultOptions())
-	measureChange(b, cluster, func(ctx context.Context) (time.Duration, error) {
+	measureChange(b, cluster, 2, func(ctx context.Context) (time.Duration, error) {
 		return 0, restartInTurn(ctx, cluster, cluster.NewPlacement())
 	})
 }
@@ -134,8 +147,8 @@ func BenchmarkSpreadFromOneRange(b *testing.B) {
 	runWorkload(b, config)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(layout.RangeCount), "ranges")
-	reportDeviation(b, layout, "leases", (*parakvv1.NodeLayout).GetLeasedGroupCount, 15)
-	reportDeviation(b, layout, "load", (*parakvv1.NodeLayout).GetKeysPerSecond, 50)
+	reportDeviation(b, layout.Nodes, "leases", (*parakvv1.NodeLayout).GetLeasedGroupCount, 15)
+	reportDeviation(b, layout.Nodes, "load", (*parakvv1.NodeLayout).GetKeysPerSecond, 50)
 }
 
 // BenchmarkKeyLayouts alternates closed-loop runs of both layouts on new clusters.
@@ -176,10 +189,10 @@ func computeMedian(values []float64) float64 {
 	return slices.Sorted(slices.Values(values))[len(values)/2]
 }
 
-// BenchmarkScale compares the idle CPU time of a node in two cluster sizes, and
-// then checks that the cluster serves transfers.
+// BenchmarkScale compares the idle CPU time of a node and of a leaseholder in two cluster
+// sizes, and then checks that the cluster serves transfers.
 func BenchmarkScale(b *testing.B) {
-	var idleCosts []float64
+	var idleCosts []idleCost
 	for _, size := range []struct {
 		name                  string
 		nodeCount, rangeCount int
@@ -192,35 +205,45 @@ func BenchmarkScale(b *testing.B) {
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(time.Since(startTime).Seconds(), "start-s")
 			time.Sleep(stillPeriod)
+			layout, err := cluster.NewPlacement().GetLayout(b.Context())
+			checkNoError(b, err)
+			reportDeviation(b, checkLargeLayout(b, layout), "leases", (*parakvv1.NodeLayout).GetLeasedGroupCount, 15)
 			idleCosts = append(idleCosts, measureIdleCost(b, cluster))
 			config := makeBenchmarkConfig(cluster)
 			config.Rate, config.AccountCount = 1000, 100_000
 			b.ReportMetric(runWorkload(b, config).TransferP99MS, "p99-ms")
 		})
 	}
-	if len(idleCosts) == 2 && idleCosts[1] > 2*idleCosts[0] {
-		b.Errorf("idle CPU time per node=%.1f ms/s, expected the second within twice the first", idleCosts)
+	if len(idleCosts) == 2 && (idleCosts[1].perNode > 2*idleCosts[0].perNode || idleCosts[1].perLeaseholder > 2*idleCosts[0].perLeaseholder) {
+		b.Errorf("idle CPU time per node and per leaseholder=%.1f ms/s, expected the second within twice the first", idleCosts)
 	}
 }
 
-// measureIdleCost returns the mean CPU milliseconds per second of a node.
-func measureIdleCost(b *testing.B, cluster *localcluster.Cluster) (mean float64) {
+// idleCost has mean CPU milliseconds per second.
+type idleCost struct{ perNode, perLeaseholder float64 }
+
+func measureIdleCost(b *testing.B, cluster *localcluster.Cluster) (mean idleCost) {
 	before, err := cluster.GetStatus(b.Context())
 	checkNoError(b, err)
 	time.Sleep(steadyPeriod)
 	after, err := cluster.GetStatus(b.Context())
 	checkNoError(b, err)
-	var highest, memoryBytes float64
+	var highest, memoryBytes, leaseholderSum, leaseholderCount float64
 	for index, status := range after {
 		if status.Report == nil || before[index].Report == nil {
 			b.Fatalf("node=%d did not answer", status.Number)
 		}
 		cost := float64(status.Report.CpuMicroseconds-before[index].Report.CpuMicroseconds) / 1000 / steadyPeriod.Seconds()
-		mean, highest = mean+cost/float64(len(after)), max(highest, cost)
+		mean.perNode, highest = mean.perNode+cost/float64(len(after)), max(highest, cost)
+		if status.Report.LeasedGroupCount > 0 {
+			leaseholderSum, leaseholderCount = leaseholderSum+cost, leaseholderCount+1
+		}
 		memoryBytes += float64(status.Report.ResidentMemoryBytes) / float64(len(after))
 	}
+	mean.perLeaseholder = leaseholderSum / leaseholderCount
 	b.Logf("idle_cpu_ms_per_second=%.1f", mean) // A failed benchmark prints no metrics.
-	b.ReportMetric(mean, "idle-cpu-ms/s")
+	b.ReportMetric(mean.perNode, "idle-cpu-ms/s")
+	b.ReportMetric(mean.perLeaseholder, "leaseholder-idle-cpu-ms/s")
 	b.ReportMetric(highest, "max-idle-cpu-ms/s")
 	b.ReportMetric(memoryBytes/(1<<20), "idle-MiB")
 	return mean
