@@ -112,6 +112,9 @@ for 1 s, and with one node that runs 30 of every 330 ms. Three runs each. The ho
 The first two rows compare with the closed loop before the overload, and the others with the mean of the loops before and after it,
 so their percentages are not comparable. The first row also has an older generator, which did not limit its own concurrency.
 
+0cc8b05 was measured only on 3 nodes and 8 shared cores. Three overloads committed 81%, 87% and 114% of the adjacent peaks, with none
+ambiguous. Their first second was low and the others near the peak. A pause and a slow node failed no transfer.
+
 ### Wrong guesses
 
 - **That larger batches are more efficient.** On 3 nodes, a closed loop of 3,000 clients committed 24,700/s, and one of 768 committed
@@ -121,6 +124,11 @@ so their percentages are not comparable. The first row also has an older generat
   floor by Little's law, two runs failed none; a third, in which the host took 7 cores, failed 124,000.
 - **That overload ends when rejections do.** The client's limit stops most rejections, so both sides forgot the overload every
   500 ms, and the queue flooded again. Nodes rejected one request per commit instead of about 0.1.
+- **That the client's limit should then last while it is reached** (587728c). On 60 machines, one stall of 2 s collapsed it to 4, and it
+  failed 10,000 to 20,000 calls/s per client for 8 more seconds. It now ends after 250 ms, within the node's 500 ms, so the node renews it without a flood.
+- **That an overloaded loop may keep a lower least window than the others.** At a delay that others cause, it then loses its share: 4% of the
+  capacity in the model, and over 40% once it returns to the normal floor after losing a fifth of its throughput. One allowance of 75 ms for both states
+  also removes the asymmetry, but raised the model's latency under overload from below 200 ms to 300 ms.
 - **That the highest report of a round trip is the standing delay.** In a model with 300 ms of round trip, requests start in bursts,
   and the window collapsed at half of the capacity. It now takes the lowest of the round's intervals.
 - **That the worst node should set the window.** This was changed by reasoning: the window would hold one starved node at the target, so that it
