@@ -75,6 +75,17 @@ nor imports rows, because its node may have cleared a span that it still lists.
   from that store omitted it as too old, and listed the key because it had a version. A third replica kept the key for good
   (`TestKeyListPassesOnADeletionThatAnEarlierListCaused`).
 
+## What the tests found
+
+Removing each of 13 rules in turn failed a test only after three tests were corrected: two catch-up scripts had waited for the
+node to be ready, by which time it had caught up, and the bases of frozen counters needed a unit test. Every counter had its
+base in 600 seeds with a temporary check on all replicas. Those seeds passed, but of the next 500, two failed:
+
+| Failure | Cause |
+|---|---|
+| **A replica lost entries that it had acknowledged**, and reported it at its restart | The checkpoint that closes the gaps cleared `needsCheckpoint` although the log had unapplied entries. The earlier callers of that function had none, or appended a record next |
+| The library panicked on a commit index past its log | The response to an entry overtook the held response to the snapshot before it. That order was possible before, but needed a change of leader during the flush |
+
 ## Flow control
 
 The receiver requests one chunk at a time, and sizes the next by the round trip above the lowest that it has seen to that peer:
@@ -86,3 +97,37 @@ the outgoing replica, within the zone.
 
 Catch-up from the memory log bypasses the library, whose limit of bytes in flight is also that of ordinary appends. A fixed window
 would never catch up if the load times the round trip exceeds it, so each append has the log's growth plus the window.
+
+Two more delays appeared with real processes:
+
+- A state is durable after a flush, which ran at its usual pace. Four groups took 1.6 s in three flushes. Pacing is now suspended
+  while a voter waits for one, and no rows are requested meanwhile.
+- A pass applied a quarter of the backlog, and at a restart that is the whole replayed log. After 5 s of load the first passes
+  took 66 and 73 ms, while the node already coordinated requests. The replay now adds 48 KiB to each pass.
+
+## Measurements
+
+Three local nodes with 1 ms between zones. Other work kept all cores busy (a load average of 20 to 125 on 32 cores), and each
+figure is one run, so the latencies are upper bounds and do not show small effects.
+
+| Scenario | Before | After |
+|---|---|---|
+| A replica is rebuilt from 100 MB over 100 Mbit/s | Not finished in 60 s, as reported | 100 and 101 MB forwarded; the whole script takes 14 s |
+| A node is 5 GB behind, and another is killed 3.5 s after its start, at 2,000 transfers/s | | It counted 0.4 s after its start. No transfer failed in two runs, and the slowest took 545 and 575 ms. Rows arrived at 135 MB/s |
+| The same, but the other node is killed 1 s before that start | | All groups had a leaseholder 1.3 s after the start. The transfers that had queued without a majority needed about 3 s more, and 1,267 timed out or were shed |
+| A node returns after 8 s at 8,000 transfers/s | 3,653 failed transfers | None; the slowest took 311 ms |
+| A node returns after 20 s at 8,000 transfers/s, at a load average of 24 | | p99 of 49 and 27 ms in the next two seconds, against 7 ms before. All rows after 2.7 s |
+| Nodes of 2 cores: one returns after 35 s, and another is killed 2 s later, at 8,000 transfers/s | 18,990 failed | None |
+| The same at 12,000 transfers/s | 78,868 failed, from the kill on | 23,137 and 28,878 failed, from 4 and 7 s after the kill |
+
+Not measured: the p99 of a return at peak load on idle cores, and the gain of each pacing rule alone.
+
+## Not solved
+
+- In the last scenario commits resume, but one node then leads every group and its loop is saturated. The queue from the failover
+  does not drain, and requests are shed. The loop's delay also holds the rows at 2 MB/s, so the other node cannot take leases for
+  20 s. Subtracting twice the leader's batch duration from the delay raised that to about 50 MB/s and ended the stream after 8 s,
+  but 59,889 transfers failed, in a run during which the load average rose to 82. It was not kept, and deserves a repeat on idle cores.
+- An interrupted stream starts again from the first key. A cursor would have to say which source had listed which keys.
+- A follower tells its committed entries from at most 2,048 term changes. Beyond that it may drop entries that a gap of the other
+  follower also covers, which leaves their rows on the leader alone until one of the two has finished.
