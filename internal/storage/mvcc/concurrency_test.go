@@ -2,11 +2,14 @@ package mvcc
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -131,4 +134,56 @@ func TestReadsAreExactDuringSortsFlushesAndCompactions(t *testing.T) {
 	}
 	writers.Wait()
 	requireNoError(t, store.Close())
+}
+
+// The merges run in the background, and drop versions and deletions while the keys are read.
+func TestReadsAreExactDuringCollections(t *testing.T) {
+	const keyCount, stepCount, retainedSteps = 2000, 60_000, 3000
+	store, session := openTestSession(t, vfs.NewMem())
+	store.SetSpaceUrgent(true) // It ends the pacing.
+	var committed atomic.Uint64
+	var collector sync.WaitGroup
+	defer collector.Wait()
+	defer committed.Store(stepCount)
+	collector.Go(func() {
+		for timestamp := committed.Load(); timestamp < stepCount; timestamp = committed.Load() {
+			collection := store.StartCollection(hlc.Timestamp(max(timestamp, retainedSteps)-retainedSteps), 0)
+			if err := errors.Join(store.Flush(), collection.PublishSpans([]CompleteSpans{wholeStore})); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(time.Millisecond)
+		}
+	})
+	random, histories, liveCount := rand.New(rand.NewPCG(1, 1)), make([][]kv.Version, keyCount), 0
+	getExpected := func(index int, at hlc.Timestamp) (expected kv.Version) {
+		for _, version := range slices.Backward(histories[index]) {
+			if version.Timestamp <= at {
+				return version
+			}
+		}
+		return expected
+	}
+	for step := hlc.Timestamp(1); step < stepCount; step++ {
+		// Key 0 has a history of several tables.
+		index, version := random.IntN(2)*random.IntN(keyCount), kv.Version{Timestamp: step}
+		at := step - hlc.Timestamp(random.Uint64N(min(uint64(step), retainedSteps)))
+		requireEqual(t, "value", session.Get(makeNumberedKey(index), at).Value, getExpected(index, at).Value)
+		if getExpected(index, step).Exists {
+			liveCount--
+		}
+		if random.IntN(2) == 0 {
+			version, liveCount = makeVersion(step, fmt.Sprintf("%040d", step)), liveCount+1
+		}
+		session.Put(makeNumberedKey(index), version)
+		session.Commit()
+		histories[index] = append(histories[index], version)
+		if committed.Store(uint64(step)); step%incrementsPerScan == 0 {
+			rowCount := 0
+			session.Scan(kv.Span{}, step, random.IntN(2) == 0, func([]byte, kv.Version) bool { rowCount++; return true })
+			requireEqual(t, "row_count", rowCount, liveCount)
+		}
+	}
+	if droppedCount := store.TakeCollectedCount(); droppedCount < stepCount/10 || store.GetHorizons().Deletion == 0 {
+		t.Fatalf("dropped_count=%d and horizons=%+v, expected that merges dropped versions and deletions", droppedCount, store.GetHorizons())
+	}
 }

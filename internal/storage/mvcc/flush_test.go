@@ -56,9 +56,9 @@ func TestFlushesArePacedUnlessTheDiskIsFull(t *testing.T) {
 	for isUrgent, expected := range map[bool]time.Duration{false: pieceCount * time.Second, true: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			store, path, start := newStore(Options{}), filepath.Join(t.TempDir(), "000001.sst"), time.Now()
+			store.SetSpaceUrgent(isUrgent)
 			store.background.isRunning.Store(true)
 			store.pace.bytesPerSecond = tablePieceBytes
-			store.SetSpaceUrgent(isUrgent)
 			file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 			requireNoError(t, err)
 			file = newPacedFile(file, store.waitForFlushWrite)

@@ -269,3 +269,24 @@ func TestMergeOfADamagedTableNamesItAndLosesNoRow(t *testing.T) {
 		requireNoError(t, damaged.readAllRows())
 	}
 }
+
+func TestMergesOnAFullDiskWaitForAReaderOfTheirInputs(t *testing.T) {
+	const keyCount, valueBytes = 1000, 10 << 10
+	s := openCollectedStore(t)
+	for second := 1; second <= 2; second++ {
+		for index := range keyCount {
+			s.Put(makeNumberedKey(index), makeVersion(makeTimestamp(second), strings.Repeat("v", valueBytes)))
+		}
+		s.flushStore()
+	}
+	s.store.SetSpaceUrgent(true)
+	exporter, liveBytes := s.store.NewExporter(ExportSource{Spans: wholeStore.Spans}, 0), int64(s.store.getLayout().byteCount)
+	droppedCount := s.collectAll(5)
+	s.store.db.TestOnlyWaitForCleaning()
+	if fileBytes := measureTableFiles(t, s.store); fileBytes > liveBytes+liveBytes/4 {
+		t.Errorf("file_bytes=%d while a reader pins live_bytes=%d", fileBytes, liveBytes)
+	}
+	for exporter.Close(); droppedCount < keyCount; {
+		droppedCount += s.collectAll(5)
+	}
+}

@@ -67,7 +67,7 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 	s.counters.garbageBytes.Store(uint64(garbage.byteCount))
 	s.counters.rowCount.Store(&garbage.storedRowCount)
 	rates, totalRate := s.listMergeRates(layout)
-	if totalRate == 0 {
+	if totalRate == 0 || s.wouldExhaustDisk() {
 		return false, nil
 	}
 	source := m.selectSource(rates)
@@ -132,5 +132,16 @@ func (s *Store) waitForMergeRead(byteCount int) {
 	}
 }
 
-// SetSpaceUrgent tells the store whether the disk is nearly full. It then merges without pacing.
-func (s *Store) SetSpaceUrgent(isUrgent bool) { s.isSpaceUrgent.Store(isUrgent) }
+// wouldExhaustDisk reports that the disk is nearly full and that a reader pins the inputs
+// of earlier merges, so that more merges would only take space. A backlog has priority.
+func (s *Store) wouldExhaustDisk() bool {
+	return s.isSpaceUrgent.Load() && s.getMergeBacklog() == 0 && s.db.Metrics().Table.ZombieSize > s.options.MemtableBytes
+}
+
+// SetSpaceUrgent tells the store whether the disk is nearly full. It then merges without
+// pacing. The caller repeats the call periodically, which resumes merges that have paused.
+func (s *Store) SetSpaceUrgent(isUrgent bool) {
+	if wasUrgent := s.isSpaceUrgent.Swap(isUrgent); (isUrgent || wasUrgent) && !s.options.MergesSynchronously {
+		s.mergeTask.requestRun()
+	}
+}
