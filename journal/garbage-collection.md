@@ -1,5 +1,8 @@
 # Garbage collection
 
+[rolling-merges.md](rolling-merges.md) has since replaced the markers, the rounds' pacing and the freeing of space. The rules for
+what is safe and for snapshots still hold.
+
 ## Problem
 
 Nothing was ever deleted. A transfer leaves two overwritten balances and an outcome, about 150 of its 750 stored bytes,

@@ -10,7 +10,8 @@ about 150 µs for storage. The first working version took 460 µs.
 Rounds 1 to 3 tuned Pebble and ended at 200 to 320 µs, which was still half of a node's CPU. The goal of 100,000
 transfers/s at 250 µs leaves storage about 70 µs, half of it on the event loops. Round 4 therefore replaced Pebble's
 memtable, and round 5 paced the disk writes. They describe the present design, which [large-data.md](large-data.md) and
-[garbage-collection.md](garbage-collection.md) extend.
+[garbage-collection.md](garbage-collection.md) extend. [rolling-merges.md](rolling-merges.md) replaced the compactions, and
+[key-filter.md](key-filter.md) the filter's stages.
 
 ## Method of rounds 1 to 3
 
