@@ -16,8 +16,10 @@ const (
 	// An open loop that commits more than maxServedFraction of its offered rate is no overload.
 	maxServedFraction = 0.95
 	maxOpenLoopCount  = 4
-	// minFractionOfPeak leaves room for the generator, which shares the nodes' cores, and for short runs.
+	// minFractionOfPeak leaves room for the generator, which shares the nodes' cores.
 	minFractionOfPeak = 0.5
+	// A run below minSustainedDuration measures only the onset, in which the generator starts its workers.
+	minSustainedDuration = 4 * time.Second
 	// shortTimeout is below the queueing time that the nodes' byte budgets permit.
 	shortTimeout = time.Second
 )
@@ -90,7 +92,7 @@ func (r *run) runOverload(ctx context.Context) error {
 }
 
 func (r *run) checkOverload(report *workload.Report, peakPerSecond float64, timeout time.Duration) {
-	if report.CommittedPerSecond < minFractionOfPeak*peakPerSecond {
+	if r.config.Duration >= minSustainedDuration && report.CommittedPerSecond < minFractionOfPeak*peakPerSecond {
 		r.addViolations(1, fmt.Sprintf("committed_per_second=%.0f with timeout=%v, expected at least %.0f%% of peak_per_second=%.0f",
 			report.CommittedPerSecond, timeout, 100*minFractionOfPeak, peakPerSecond))
 	}
