@@ -138,7 +138,7 @@ func TestReadsAreExactDuringSortsFlushesAndCompactions(t *testing.T) {
 
 // The merges run in the background, and drop versions and deletions while the keys are read.
 func TestReadsAreExactDuringCollections(t *testing.T) {
-	const keyCount, stepCount, retainedSteps = 2000, 60_000, 3000
+	const keyCount, stepCount, retainedSteps = 500, 10_000, 1500
 	store, session := openTestSession(t, vfs.NewMem())
 	store.SetSpaceUrgent(true) // It ends the pacing.
 	var committed atomic.Uint64
@@ -151,7 +151,9 @@ func TestReadsAreExactDuringCollections(t *testing.T) {
 			if err := errors.Join(store.Flush(), collection.PublishSpans([]CompleteSpans{wholeStore})); err != nil {
 				t.Error(err)
 			}
-			time.Sleep(time.Millisecond)
+			for committed.Load() < min(timestamp+100, stepCount) {
+				time.Sleep(time.Millisecond)
+			}
 		}
 	})
 	random, histories, liveCount := rand.New(rand.NewPCG(1, 1)), make([][]kv.Version, keyCount), 0

@@ -22,6 +22,7 @@ func TestOpenRemovesTheTablesOfAnInterruptedFlush(t *testing.T) {
 	session.Put([]byte("key"), makeVersion(1, "value"))
 	session.Commit()
 	session.Close()
+	waitUntilFilterLoaded(store)
 	store.sealActiveBuffer()
 	_, err := store.writeTables(store.buffers.Load().sealed)
 	requireNoError(t, err)
