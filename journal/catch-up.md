@@ -122,6 +122,14 @@ figure is one run, so the latencies are upper bounds and do not show small effec
 
 Not measured: the p99 of a return at peak load on idle cores, and the gain of each pacing rule alone.
 
+## A witness as the leader of a voter with row gaps
+
+Simulation seed 23524 never converged. The leader lost its rows just after it had sent its state to one follower. The other follower
+had the last entry of that gap in its log, did not know that it was committed, and needed a snapshot. A witness sends none, and it passed
+the leadership only to a follower with all rows, so the group stayed unavailable although the two followers had every row between them.
+A witness now passes the leadership to a follower with gaps while a voter needs a snapshot. Letting the witness send its state was
+rejected, because the state has the bases of pending adds, which come from rows. The scripts had tested witnesses and gaps only separately.
+
 ## Not solved
 
 - In the last scenario commits resume, but one node then leads every group and its loop is saturated. The queue from the failover

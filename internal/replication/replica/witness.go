@@ -57,9 +57,26 @@ func (r *Replica) tickWitness() bool {
 func (r *Replica) transferWitnessLeadership() {
 	l := r.leadership
 	index := slices.IndexFunc(l.followers, func(f *follower) bool { return r.membership.hasVote(f.id) && r.isReadyToLead(f) })
+	if index < 0 && r.isWitness() {
+		index = r.findSnapshotProvider()
+	}
 	if index >= 0 && l.transferDeadline == 0 {
 		r.startTransfer(l.followers[index].id)
 	}
+}
+
+// findSnapshotProvider returns the index of a follower with row gaps that can lead, or -1. It
+// returns one only if a voter needs a snapshot, which a witness cannot send. That voter may
+// have the missing rows as entries, and learn only from the snapshot that they are committed.
+func (r *Replica) findSnapshotProvider() int {
+	l := r.leadership
+	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return r.membership.hasVote(f.id) && f.matchIndex < r.log.compactedIndex }) {
+		return -1
+	}
+	return slices.IndexFunc(l.followers, func(f *follower) bool {
+		return r.membership.hasVote(f.id) && f.lag == wire.LagRows && f.matchIndex >= r.commitIndex &&
+			f.commitIndex >= l.membershipIndex && r.isReachablePeer(f.id)
+	})
 }
 
 func (r *Replica) handleReplacementRequest(request *wire.ReplacementRequest) {

@@ -92,3 +92,31 @@ func TestWitnessKeepsItsLogThroughCollectionPeriods(t *testing.T) {
 	s.requireBalances(100, 110)
 	s.awaitReplacements(countReplaced, 2)
 }
+
+// Only a snapshot tells the stale voter that its last entry is committed, and the other voter's gap ends with that entry.
+func TestWitnessPassesTheLeadershipToAVoterWithRowGaps(t *testing.T) {
+	s := startScriptWith(t, smallLogs)
+	leader, incomplete, stale := s.getInitialMembers(bob)
+	crashHosts(incomplete)
+	s.fillGroup()
+	s.runFor(quietPeriod)
+	s.commitBatch(makeAdd(bob, 1))
+	entries := s.holdMessages(messages{class: replication, key: bob, from: leader, to: stale})
+	rows := s.openRowGap(incomplete)
+	s.runFor(time.Second)
+	requireBelow(s, "applied_index", s.inspectReplica(bob, stale).AppliedIndex, s.inspectReplica(bob, stale).LastIndex)
+	s.commitBatch(makeAdd(bob, 10))
+	for range 4 {
+		s.commitLargeValue("bobby")
+	}
+	// The witness then has the longest log, and wins the election.
+	crashHosts(incomplete)
+	entries.dropMessages()
+	rows.dropMessages()
+	countReplaced := s.loseRows(leader)
+	s.runFor(stepTimeout)
+	s.restartHosts(incomplete)
+
+	s.awaitReplacements(countReplaced, 1)
+	s.requireBalances(100, 111)
+}
