@@ -110,7 +110,11 @@ func (r *Replica) observeFollower(response *wire.Raft) {
 	if !isProbing {
 		f.matchIndex = max(f.matchIndex, response.Index)
 	}
-	if r.observeLag(f, response.Lag); isProbing {
+	// A snapshot raises the commit index, so a delayed response from before a row gap has a lower one.
+	if response.Lag == wire.LagRows || response.Commit == f.commitIndex {
+		r.observeLag(f, response.Lag)
+	}
+	if isProbing {
 		r.leadership.isProbing = true
 		return
 	}

@@ -208,6 +208,38 @@ func TestOutgoingVoterStaysWhileItHasTheSecondCopyOfARow(t *testing.T) {
 	s.awaitReplacement(bob, outgoingID)
 }
 
+// The new voter's response from before its row gap arrives after those that report the gap.
+func TestDelayedResponseDoesNotReleaseTheSecondCopyOfARow(t *testing.T) {
+	s := startScriptWith(t, smallLogs)
+	leader, outgoing, lagging := s.getInitialMembers(bob)
+	outgoingID := outgoing.GetID()
+	crashHosts(lagging)
+	s.fillGroup()
+	rows := s.openRowGap(lagging)
+	earlierResponses := s.recordMessages(messages{class: replication, key: bob, from: s.rival})
+	jointEntry := s.holdMessages(messages{class: matchMembershipChange(raftpb.ConfChangeAddNode, raftpb.ConfChangeRemoveNode), key: bob, to: s.rival})
+	s.listReplica(s.rival)
+	jointEntry.awaitMessage()
+	earlierResponses.stopCapturing()
+	lag := s.holdMessages(messages{class: replication, key: bob, to: s.rival})
+	s.commitLargeValue("bobby")
+	s.runFor(time.Second)
+	laterRows := s.holdMessages(messages{class: snapshotRows, key: bob, to: s.rival})
+	jointEntry.dropMessages()
+	lag.dropMessages()
+	laterRows.awaitMessage()
+	s.runFor(quietPeriod)
+	requireEqual(s, "has_row_gaps", s.inspectReplica(bob, s.rival).HasRowGaps, true)
+
+	earlierResponses.deliverMessages()
+	s.runFor(time.Second)
+	requireEqual(s, "is_joint", len(s.inspectReplica(bob, leader).Outgoing) > 0, true)
+
+	laterRows.releaseMessages()
+	rows.releaseMessages()
+	s.awaitReplacement(bob, outgoingID)
+}
+
 // The stream was read before the deletion, and its rows arrive after the retention.
 func TestCollectionWaitsForTheRowsOfASnapshot(t *testing.T) {
 	config := smallLogs
