@@ -105,5 +105,6 @@ func TestOverloadThatDelaysHeartbeatsGivesOnlyTrueAnswers(t *testing.T) {
 			transfer.requireError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED)
 		}
 	}
+	s.requireEvent("request_shed")
 	s.requireBalances(balance, balance)
 }
