@@ -116,8 +116,42 @@ func TestOutcomesInTimeOrderAddNoSublevels(t *testing.T) {
 }
 
 // The flush runs while the merge writes the old versions of a key without the ingestion lock.
+const longHistoryVersionCount = 2000
+
+// mergeLongHistoryDuringFlush flushes the batch of write while the merge of the key "hot" has
+// released the ingestion lock. end is the result of that merge.
+func mergeLongHistoryDuringFlush(t *testing.T, write func(*Session)) (store *Store, session *Session, end []byte) {
+	const firstTimestamp = 10
+	var beforeCreate atomic.Pointer[func()]
+	store, session = openManualStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if run := beforeCreate.Load(); run != nil && operation.Kind == errorfs.OpCreate && isTableName(operation.Path) {
+			(*run)()
+		}
+		return nil
+	})), 4<<10)
+	session.Put([]byte("a"), makeVersion(1, "value"))
+	session.Put([]byte("z"), makeVersion(1, "value"))
+	for index := range hlc.Timestamp(longHistoryVersionCount) {
+		session.Put([]byte("hot"), makeVersion(firstTimestamp+index, "value"))
+	}
+	session.Commit()
+	requireNoError(t, store.Flush())
+	beforeCreate.Store(new(func() {
+		if len(store.ingestion.token) == 0 {
+			beforeCreate.Store(nil)
+			write(session)
+			session.Commit()
+			requireNoError(t, store.Flush())
+		}
+	}))
+	end, err := store.newMergeStep(upperTier, lowerTier).mergeBounds(allVersions)
+	requireNoError(t, err)
+	requireEqual(t, "has_flushed", beforeCreate.Load() == nil, true)
+	return store, session, end
+}
+
 func TestFlushDoesNotWaitForTheMergeOfALongHistory(t *testing.T) {
-	const versionCount, firstTimestamp = 2000, 10
+	const versionCount = longHistoryVersionCount
 	for name, test := range map[string]struct {
 		write        func(*Session)
 		versionCount int
@@ -129,37 +163,26 @@ func TestFlushDoesNotWaitForTheMergeOfALongHistory(t *testing.T) {
 		"cleared key":   {func(s *Session) { s.ClearSpans([]kv.Span{kv.MakePointSpan([]byte("hot"))}) }, 2, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var beforeCreate atomic.Pointer[func()]
-			store, session := openManualStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if run := beforeCreate.Load(); run != nil && operation.Kind == errorfs.OpCreate && isTableName(operation.Path) {
-					(*run)()
-				}
-				return nil
-			})), 4<<10)
-			session.Put([]byte("a"), makeVersion(1, "value"))
-			session.Put([]byte("z"), makeVersion(1, "value"))
-			for index := range hlc.Timestamp(versionCount) {
-				session.Put([]byte("hot"), makeVersion(firstTimestamp+index, "value"))
-			}
-			session.Commit()
-			requireNoError(t, store.Flush())
-			beforeCreate.Store(new(func() {
-				if len(store.ingestion.token) == 0 {
-					beforeCreate.Store(nil)
-					test.write(session)
-					session.Commit()
-					requireNoError(t, store.Flush())
-				}
-			}))
-			end, err := store.newMergeStep(upperTier, lowerTier).mergeBounds(allVersions)
-			requireNoError(t, err)
-			requireEqual(t, "has_flushed", beforeCreate.Load() == nil, true)
+			store, session, end := mergeLongHistoryDuringFlush(t, test.write)
 			requireEqual(t, "is_merged", compareKeys(end, allVersions.lower) > 0, test.isMerged)
 			requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(allVersions), test.versionCount)
 			mergeAllKeys(t, store, upperTier, lowerTier)
 			requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(allVersions), test.versionCount)
 		})
 	}
+}
+
+// The older versions were written before the plan that lets the merge drop the deletion.
+func TestMergeOfALongHistoryKeepsADeletionThatArrivesMeanwhile(t *testing.T) {
+	_, session, _ := mergeLongHistoryDuringFlush(t, func(s *Session) {
+		s.Put([]byte("hot"), kv.Version{Timestamp: makeTimestamp(1)})
+		requireNoError(t, s.store.StartCollection(makeTimestamp(2), 0).PublishSpans([]CompleteSpans{wholeStore}))
+	})
+	// Unlike Get, a scan does not find the deletion in the version cache.
+	session.Scan(kv.MakePointSpan([]byte("hot")), hlc.MaxTimestamp, false, func(_ []byte, version kv.Version) bool {
+		t.Errorf("the deleted key has version=%+v", version)
+		return false
+	})
 }
 
 func TestViewKeepsTheRowsThatAMergeReplaces(t *testing.T) {
