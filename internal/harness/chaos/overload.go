@@ -53,42 +53,49 @@ func (r *run) runOverload(ctx context.Context) error {
 		if peak.CommittedPerSecond == 0 {
 			return fmt.Errorf("the closed loop committed nothing in duration=%s", r.config.Duration)
 		}
-		var overload *workload.Report
-		for range maxOpenLoopCount {
-			if overload != nil {
-				// A stall made the previous measurement underestimate the peak.
-				peak = overload
-			}
-			r.logFault("overload with rate=%.0f", overloadFactor*peak.CommittedPerSecond)
-			if overload, err = r.runBenchmark(ctx, overloadFactor*peak.CommittedPerSecond, timeout); err != nil {
-				return err
-			}
-			if isOverloaded(overload) {
-				break
-			}
+		overload, peakPerSecond, err := r.runOpenLoops(ctx, peak.CommittedPerSecond, timeout, isOverloaded)
+		if err != nil {
+			return err
 		}
-		r.logFault("overload with timeout=%v", shortTimeout)
-		short, err := r.runBenchmark(ctx, overloadFactor*peak.CommittedPerSecond, shortTimeout)
+		// The nodes queue a brief or mild overload, so this loop must exceed what they can queue.
+		short, shortPeakPerSecond, err := r.runOpenLoops(ctx, peakPerSecond, shortTimeout, func(report *workload.Report) bool { return countShedRequests(report) > 0 })
 		if err != nil {
 			return err
 		}
 		r.report.OverloadMetrics = &OverloadMetrics{
-			PeakPerSecond: peak.CommittedPerSecond, OfferedPerSecond: overload.OfferedPerSecond, CommittedPerSecond: overload.CommittedPerSecond,
-			FractionOfPeak: overload.CommittedPerSecond / peak.CommittedPerSecond,
-			ShedCount:      int(overload.EventCounts[metrics.RequestShed.String()]), OverloadAmbiguousCount: overload.AmbiguousCount,
-			ShortTimeoutFractionOfPeak: short.CommittedPerSecond / peak.CommittedPerSecond, ShortTimeoutAmbiguousCount: short.AmbiguousCount,
+			PeakPerSecond: peakPerSecond, OfferedPerSecond: overload.OfferedPerSecond, CommittedPerSecond: overload.CommittedPerSecond,
+			FractionOfPeak: overload.CommittedPerSecond / peakPerSecond,
+			ShedCount:      countShedRequests(overload), OverloadAmbiguousCount: overload.AmbiguousCount,
+			ShortTimeoutFractionOfPeak: short.CommittedPerSecond / shortPeakPerSecond, ShortTimeoutAmbiguousCount: short.AmbiguousCount,
 			PeakLoadNodeMemoryBytes: peak.PeakNodeMemoryBytes, OverloadNodeMemoryBytes: overload.PeakNodeMemoryBytes,
 		}
 		if !isOverloaded(overload) {
 			return fmt.Errorf("committed_per_second=%.0f of offered_per_second=%.0f is no overload", overload.CommittedPerSecond, overload.OfferedPerSecond)
 		}
-		r.checkOverload(overload, peak.CommittedPerSecond, timeout)
-		r.checkOverload(short, peak.CommittedPerSecond, shortTimeout)
-		if r.report.ShedCount += int(short.EventCounts[metrics.RequestShed.String()]); r.report.ShedCount == 0 {
+		r.checkOverload(overload, peakPerSecond, timeout)
+		r.checkOverload(short, shortPeakPerSecond, shortTimeout)
+		if r.report.ShedCount += countShedRequests(short); r.report.ShedCount == 0 {
 			r.addViolations(1, fmt.Sprintf("shed_count=0 at offered_per_second=%.0f, expected the nodes to reject requests", overload.OfferedPerSecond))
 		}
 		return r.healCluster(ctx)
 	})
+}
+
+// runOpenLoops offers overloadFactor times peakPerSecond, and returns the last loop with its peak. A loop
+// that is not sufficient shows that a stall made the peak too low, so its throughput is the next peak.
+func (r *run) runOpenLoops(ctx context.Context, peakPerSecond float64, timeout time.Duration, isSufficient func(*workload.Report) bool) (*workload.Report, float64, error) {
+	for loopCount := 1; ; loopCount++ {
+		r.logFault("overload with rate=%.0f and timeout=%v", overloadFactor*peakPerSecond, timeout)
+		report, err := r.runBenchmark(ctx, overloadFactor*peakPerSecond, timeout)
+		if err != nil || isSufficient(report) || loopCount == maxOpenLoopCount {
+			return report, peakPerSecond, err
+		}
+		peakPerSecond = max(peakPerSecond, report.CommittedPerSecond)
+	}
+}
+
+func countShedRequests(report *workload.Report) int {
+	return int(report.EventCounts[metrics.RequestShed.String()])
 }
 
 func (r *run) checkOverload(report *workload.Report, peakPerSecond float64, timeout time.Duration) {
