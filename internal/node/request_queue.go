@@ -41,7 +41,8 @@ func (r *runner) updateQueueDelay(loops []*loop, finishedAt time.Duration) {
 		return
 	}
 	r.delayMeter.ObserveBatch(finishedAt, finishedAt-r.now)
-	delay := max(r.delayMeter.GetDelay(), time.Duration(n.logDelay.Load()), admission.ConvertStoreBacklog(n.config.Store.GetBacklog()))
+	delay := max(r.delayMeter.GetDelay(), time.Duration(n.logDelay.Load()), admission.ConvertStoreBacklog(n.config.Store.GetBacklog()),
+		admission.ConvertRoundQueueing(r.pacing.GetStandingQueueing()))
 	r.queueDelay = delay
 	for _, l := range loops {
 		if stored := &n.shards[l.context.LoopIndex].requests.delay; stored.Load() != int64(delay) {

@@ -126,3 +126,19 @@ func TestIntervalFollowsTheQueueingOfRoundsButNotTheirDistance(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLastingExcessOfRoundsIsStandingQueueing(t *testing.T) {
+	const fastest, slow = 40 * time.Millisecond, 340 * time.Millisecond
+	var meter LoadMeter
+	now := time.Second
+	for index, phase := range []struct{ roundTime, expected time.Duration }{
+		{fastest, 0}, {slow, 0}, {slow, 0}, {fastest, 0}, {slow, 0}, {slow, 0}, {slow, slow - fastest}, {0, slow - fastest}, {0, slow - fastest}, {0, slow - fastest}, {0, 0},
+	} {
+		if now += measurementInterval; phase.roundTime > 0 {
+			meter.ObserveRound(phase.roundTime)
+		}
+		if meter.ObserveRun(now, now); meter.GetStandingQueueing() != phase.expected {
+			t.Errorf("measurement %d: standing_queueing=%v, expected %v", index, meter.GetStandingQueueing(), phase.expected)
+		}
+	}
+}

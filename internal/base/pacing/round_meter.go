@@ -3,6 +3,7 @@ package pacing
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -13,12 +14,17 @@ const (
 	// so that a stall of the disk or a failover changes the result little.
 	queueingSmoothing = 16
 	maxQueueing       = 12 * time.Millisecond
+	// idleRoundGap without a round shows that no entry is queued, or that the group has stalled.
+	idleRoundGap = 4 * measurementInterval
 )
 
 // roundMeter measures by how much the rounds of consensus exceed the fastest one. That time
 // is spent in queues, which on a network that is limited by packets shrink with the frames.
 type roundMeter struct {
 	queueing time.Duration
+	// samples are the latest measurements with a round, the last of which ended at sampledAt.
+	samples   [3]time.Duration
+	sampledAt time.Duration
 
 	epochStartedAt, fastest, previousFastest time.Duration
 	// totalTime and count cover the current measurement.
@@ -36,9 +42,16 @@ func (m *roundMeter) finishMeasurement(now time.Duration) {
 	var queueing time.Duration
 	if m.count > 0 {
 		queueing = m.totalTime/time.Duration(m.count) - min(m.fastest, cmp.Or(m.previousFastest, math.MaxInt64))
+		m.samples, m.sampledAt = [...]time.Duration{m.samples[1], m.samples[2], queueing}, now
+	} else if now-m.sampledAt >= idleRoundGap {
+		clear(m.samples[:])
 	}
 	m.queueing += (min(queueing, maxQueueing) - m.queueing) / queueingSmoothing
 	if m.totalTime, m.count = 0, 0; now-m.epochStartedAt >= roundEpoch {
 		m.epochStartedAt, m.previousFastest, m.fastest = now, m.fastest, 0
 	}
 }
+
+// GetStandingQueueing returns the queueing that has lasted for three measurements, which a single
+// stall does not. It covers the network, the followers' loops and logs, and the backlog of apply.
+func (m *roundMeter) GetStandingQueueing() time.Duration { return slices.Min(m.samples[:]) }

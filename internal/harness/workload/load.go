@@ -121,8 +121,12 @@ func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
 }
 
 func (l *Load) runClosedLoopClient(ctx context.Context) error {
+	readRatio := l.config.ReadsPerTransfer
 	for now := l.GetElapsedTime(); !l.isOver(now) && ctx.Err() == nil; now = l.GetElapsedTime() {
-		if isFailed := l.runRequest(l.prepareTransfer(now)); isFailed {
+		isFailed := l.runRequest(l.prepareTransferWithReads(now, readRatio))
+		if readRatio = l.config.ReadsPerTransfer; isFailed {
+			// Reads are outside the closed loop, so quick rejections would multiply them.
+			readRatio = 0
 			time.Sleep(retryBackoff)
 		}
 	}

@@ -31,6 +31,10 @@ type request struct {
 // prepareTransfer returns the next transfer, after starting its duplicate and
 // its share of the reads.
 func (l *Load) prepareTransfer(intendedStart time.Duration) request {
+	return l.prepareTransferWithReads(intendedStart, l.config.ReadsPerTransfer)
+}
+
+func (l *Load) prepareTransferWithReads(intendedStart time.Duration, readRatio float64) request {
 	number, responses, chunk := l.responses.beginTransfer()
 	original := request{kind: kindTransfer, sequence: uint64(number), responses: responses, chunk: chunk, intendedStart: intendedStart}
 	if terms, _ := l.ledger.deriveTerms(number); terms.isDuplicated {
@@ -39,7 +43,6 @@ func (l *Load) prepareTransfer(intendedStart time.Duration) request {
 		chunk.beginRequest()
 		l.startRequest(duplicate)
 	}
-	readRatio := l.config.ReadsPerTransfer
 	for sequence := uint64(float64(number) * readRatio); sequence < uint64(float64(number+1)*readRatio); sequence++ {
 		chunk.beginRequest()
 		l.startRequest(request{kind: kindRead, sequence: sequence, chunk: chunk, intendedStart: intendedStart})

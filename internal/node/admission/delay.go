@@ -73,3 +73,11 @@ func (m *LogDelayMeter) ObserveWrite(now, duration time.Duration, byteCount int)
 func ConvertStoreBacklog(backlog float64) time.Duration {
 	return time.Duration(backlog * float64(fullBacklogDelay))
 }
+
+// ConvertRoundQueueing returns the delay for the standing queueing of a leaseholder's rounds. A loop
+// bounds its batches, so a backlog in its sockets, its followers or its apply shows only there.
+func ConvertRoundQueueing(queueing time.Duration) time.Duration {
+	// A round passes about this many queues, each of which may have TargetDelay.
+	const queueCount = 4
+	return queueing / queueCount
+}

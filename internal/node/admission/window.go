@@ -13,6 +13,10 @@ const (
 	normalLatencyAllowance   = 100 * time.Millisecond
 	overloadLatencyAllowance = 20 * time.Millisecond
 	minWindow                = 64
+	// A window that holds more than the recent throughput of maxBacklogTime plus backlogRoundCount rounds
+	// grows only by minWindow. All of it reaches a new leaseholder at once, and cannot be recalled.
+	maxBacklogTime    = 500 * time.Millisecond
+	backlogRoundCount = 4
 	// idleWindow lets a burst start at once. A window beyond it must have been half used.
 	idleWindow = 512
 	// reportInterval is about the time in which a DelayMeter shows a change.
@@ -87,7 +91,8 @@ func (w *window) adjustIfDue(now, roundTime time.Duration, overload *overloadDet
 		if overload.isOverloaded(now) && overload.keepsThroughput() {
 			latencyAllowance = overloadLatencyAllowance
 		}
-		w.adjustSize(int(overload.getRate()*(roundTime+latencyAllowance).Seconds()), overload.isOverloaded(now))
+		getSize := func(latency time.Duration) int { return int(overload.getRate() * latency.Seconds()) }
+		w.adjustSize(getSize(roundTime+latencyAllowance), getSize(maxBacklogTime+backlogRoundCount*roundTime), overload.isOverloaded(now))
 		w.isSaturated = w.standingDelay >= TargetDelay/2 || w.activeCount >= w.maxSize
 		w.adjustedAt, w.peakActiveCount, w.hasFinished = now, w.activeCount, false
 	}
@@ -95,7 +100,7 @@ func (w *window) adjustIfDue(now, roundTime time.Duration, overload *overloadDet
 
 // adjustSize moves the delay toward TargetDelay. At saturation the delay is
 // proportional to the window, so the square root closes half of the gap in each step.
-func (w *window) adjustSize(minSize int, isOverloaded bool) {
+func (w *window) adjustSize(minSize, backlogSize int, isOverloaded bool) {
 	factor := math.Sqrt(float64(TargetDelay) / float64(max(w.standingDelay, 1)))
 	size := float64(w.size)
 	switch {
@@ -109,5 +114,6 @@ func (w *window) adjustSize(minSize int, isOverloaded bool) {
 	default:
 		size *= min(factor, maxGrowthFactor)
 	}
+	size = min(size, float64(max(backlogSize, w.size+minWindow)))
 	w.size = min(max(int(size), minSize, minWindow), max(idleWindow, maxGrowthFactor*w.peakActiveCount), w.maxSize)
 }
