@@ -101,7 +101,8 @@ func (n *Node) checkSubmission(s *Submission) *parakvv1.Error {
 // Respond implements coordinator.Caller. Only the node calls it.
 func (s *Submission) Respond(response *parakvv1.Response) {
 	if s.hasResponse = true; s.isStarted {
-		s.shard.requests.controller.Finish()
+		reason := response.GetError().GetReason()
+		s.shard.requests.controller.Finish(reason == parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || reason == parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS)
 	}
 	if s.budgets != nil {
 		s.budgets.addLoad(s.load, -1)

@@ -52,10 +52,15 @@ func (c *Controller[Request]) ForceStart() {
 	c.window.countStart()
 }
 
-// Finish follows the response to a started request.
-func (c *Controller[Request]) Finish() {
+// Finish follows the response to a started request. One that isTimedOut is no throughput:
+// otherwise a window whose requests all time out would sustain itself.
+func (c *Controller[Request]) Finish(isTimedOut bool) {
+	if c.window.activeCount--; isTimedOut {
+		c.window.failedCount++
+		return
+	}
+	c.window.servedCount++
 	c.overload.finishCount++
-	c.window.countFinish()
 }
 
 // getMaxWait leaves half of a timeout for the commit, its abort or a retry.

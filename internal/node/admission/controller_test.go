@@ -64,7 +64,7 @@ func (m model) run(secondCount int) modelResult {
 			// The server stands for two equally loaded nodes.
 			controller.ObserveDelay(1, response.reportedDelay)
 			controller.ObserveDelay(2, response.reportedDelay)
-			controller.Finish()
+			controller.Finish(false)
 		}
 		delete(responses, now)
 		start := func(request modelRequest) {
@@ -185,7 +185,7 @@ func TestShortTimeoutExpiresBehindLongOnes(t *testing.T) {
 	for _, now := range []time.Duration{49 * millisecond, 50 * millisecond} {
 		controller.Tick(now, 0, func(request string) { rejected = append(rejected, request+"@"+now.String()) })
 	}
-	if controller.Finish(); !slices.Equal(rejected, []string{"short@50ms"}) || controller.StartNext() != "long" {
+	if controller.Finish(false); !slices.Equal(rejected, []string{"short@50ms"}) || controller.StartNext() != "long" {
 		t.Errorf("rejected=%v, expected short@50ms", rejected)
 	}
 }

@@ -18,7 +18,7 @@ const (
 	maxBacklogTime    = 500 * time.Millisecond
 	backlogRoundCount = 4
 	// idleWindow lets a burst start at once. A window beyond it must have been half used.
-	idleWindow = 512
+	idleWindow = 256
 	// reportInterval is about the time in which a DelayMeter shows a change.
 	reportInterval  = 3 * delayInterval
 	maxGrowthFactor = 2
@@ -56,9 +56,9 @@ type window struct {
 	activeCount   int
 
 	// These fields cover the time since adjustedAt.
-	adjustedAt      time.Duration
-	peakActiveCount int
-	hasFinished     bool
+	adjustedAt               time.Duration
+	peakActiveCount          int
+	servedCount, failedCount int
 	// standingDelay is the least delay of the finished intervals. With a long round trip,
 	// requests start in bursts, whose delay says nothing about the time between them.
 	standingDelay time.Duration
@@ -76,8 +76,6 @@ func (w *window) countStart() {
 	w.peakActiveCount = max(w.peakActiveCount, w.activeCount)
 }
 
-func (w *window) countFinish() { w.activeCount, w.hasFinished = w.activeCount-1, true }
-
 // adjustIfDue changes the size at most once per roundTime, because only then do reports reflect it.
 func (w *window) adjustIfDue(now, roundTime time.Duration, overload *overloadDetector) {
 	if now-w.intervalStart < reportInterval {
@@ -86,7 +84,7 @@ func (w *window) adjustIfDue(now, roundTime time.Duration, overload *overloadDet
 	if delay := w.reports.getDelay(); w.intervalStart == w.adjustedAt || delay < w.standingDelay {
 		w.standingDelay = delay
 	}
-	if w.intervalStart, w.reports = now, (delayReports{}); now-w.adjustedAt >= roundTime {
+	if w.intervalStart, w.reports = now, (delayReports{}); now-w.adjustedAt >= min(roundTime, maxBacklogTime) {
 		latencyAllowance := normalLatencyAllowance
 		if overload.isOverloaded(now) && overload.keepsThroughput() {
 			latencyAllowance = overloadLatencyAllowance
@@ -94,7 +92,7 @@ func (w *window) adjustIfDue(now, roundTime time.Duration, overload *overloadDet
 		getSize := func(latency time.Duration) int { return int(overload.getRate() * latency.Seconds()) }
 		w.adjustSize(getSize(roundTime+latencyAllowance), getSize(maxBacklogTime+backlogRoundCount*roundTime), overload.isOverloaded(now))
 		w.isSaturated = w.standingDelay >= TargetDelay/2 || w.activeCount >= w.maxSize
-		w.adjustedAt, w.peakActiveCount, w.hasFinished = now, w.activeCount, false
+		w.adjustedAt, w.peakActiveCount, w.servedCount, w.failedCount = now, w.activeCount, 0, 0
 	}
 }
 
@@ -106,13 +104,16 @@ func (w *window) adjustSize(minSize, backlogSize int, isOverloaded bool) {
 	switch {
 	case factor < 1:
 		size = float64(min(w.size, max(w.peakActiveCount, idleWindow))) * max(factor, 1.0/maxGrowthFactor)
-	case !w.hasFinished:
+	case w.failedCount > max(w.servedCount, minWindow):
+		// A cluster that is too busy to respond reports no delay.
+		size = max(size/maxGrowthFactor, min(size, idleWindow))
+	case w.servedCount == 0:
 		// Requests to healthy groups may wait behind stuck ones, but all may be stuck.
 		size += minWindow
 	case isOverloaded:
 		size *= min(factor, overloadGrowthFactor)
 	default:
-		size *= min(factor, maxGrowthFactor)
+		size = min(size*min(factor, maxGrowthFactor), size+float64(max(w.servedCount, minWindow)))
 	}
 	size = min(size, float64(max(backlogSize, w.size+minWindow)))
 	w.size = min(max(int(size), minSize, minWindow), max(idleWindow, maxGrowthFactor*w.peakActiveCount), w.maxSize)
