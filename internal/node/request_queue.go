@@ -10,11 +10,16 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/node/admission"
 )
 
+// slowNodeGraceTime is how long a slow node may take to give up its leases.
+const slowNodeGraceTime = 1500 * time.Millisecond
+
 // requestQueue connects a shard's requests to its admission.Controller.
 type requestQueue struct {
 	controller *admission.Controller[*Submission]
 	// laterSteps has an item for each interactive transaction whose first step is queued.
 	laterSteps map[string][]*Submission
+	// Slow nodes have responded without a gap of slowNodeGraceTime from slowSince to slowRespondedAt.
+	slowSince, slowRespondedAt time.Duration
 	// These copies are for other goroutines.
 	window, length, delay atomic.Int64
 }
@@ -60,14 +65,23 @@ func (n *Node) getQueueDelay() (delay time.Duration) {
 }
 
 // observeQueueDelay takes the report in a frame that had responses for this loop. A slow node
-// is giving up its work, so its delay says nothing about the cluster's capacity.
+// is giving up its work, so its delay limits the cluster only if no other node takes that work.
 func (s *shard) observeQueueDelay(from kv.NodeID, delay time.Duration) {
 	if from == s.node.id {
 		delay = s.node.getQueueDelay()
 	}
-	if delay > 0 && !s.context.Liveness.IsSlow(from) {
+	if delay > 0 && (!s.context.Liveness.IsSlow(from) || s.requests.observeSlowResponse(s.context.Now)) {
 		s.requests.controller.ObserveDelay(from, delay)
 	}
+}
+
+// observeSlowResponse reports whether slow nodes have kept responding for slowNodeGraceTime.
+func (q *requestQueue) observeSlowResponse(now time.Duration) (isLasting bool) {
+	if now-q.slowRespondedAt >= slowNodeGraceTime {
+		q.slowSince = now
+	}
+	q.slowRespondedAt = now
+	return now-q.slowSince >= slowNodeGraceTime
 }
 
 // admitRequest starts, queues or rejects a request that has arrived.
@@ -158,7 +172,7 @@ func newExpiredError() *parakvv1.Error {
 func (s *shard) tickAdmission() {
 	controller := s.requests.controller
 	controller.ObserveDelay(s.node.id, s.runner.queueDelay)
-	controller.Tick(s.context.Now, s.context.Liveness.GetRoundTime(), func(submission *Submission) {
+	controller.Tick(s.context.Now, s.context.Liveness.GetUnqueuedRoundTime(), func(submission *Submission) {
 		s.context.Metrics.Count(metrics.RequestShed)
 		s.dequeueRequest(submission, newExpiredError())
 	})

@@ -43,7 +43,8 @@ type zoneLink struct {
 type ownLag struct {
 	slownessDetector
 	typicalLag, typicalRoundTrip movingMedian
-	roundTime                    atomic.Int64
+	leastRoundTrip               movingMinimum
+	roundTime, unqueuedRoundTime atomic.Int64
 	links                        []zoneLink
 	nextNeighborReportAt         time.Duration
 }

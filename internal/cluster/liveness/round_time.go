@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -22,9 +23,29 @@ func (m *movingMedian) addSample(sample time.Duration) {
 	m.median = computeMedian(slices.Clone(m.samples), 0)
 }
 
+// minimumEpoch is half of the time that a movingMinimum covers.
+const minimumEpoch = 5 * time.Second
+
+// movingMinimum is the least positive sample of the last two epochs.
+type movingMinimum struct{ epochStart, current, previous time.Duration }
+
+func (m *movingMinimum) addSample(now, sample time.Duration) (minimum time.Duration) {
+	if now-m.epochStart >= minimumEpoch {
+		m.epochStart, m.previous, m.current = now, m.current, 0
+	}
+	m.current = min(cmp.Or(m.current, sample), sample)
+	return min(m.current, cmp.Or(m.previous, m.current))
+}
+
 // GetRoundTime estimates how long a replicated command takes from this node through a
 // leaseholder in the most distant zone. It needs no traffic. Any goroutine may call it.
 func (t *Tracker) GetRoundTime() time.Duration { return time.Duration(t.lag.roundTime.Load()) }
+
+// GetUnqueuedRoundTime is GetRoundTime without the queueing in sockets, which would
+// raise the least window of admission and so sustain itself.
+func (t *Tracker) GetUnqueuedRoundTime() time.Duration {
+	return time.Duration(t.lag.unqueuedRoundTime.Load())
+}
 
 // ObserveCompletedLag takes a lag sample none of whose probes is pending, and updates GetRoundTime.
 // A slow node gives up its leases, so neither its lag nor its link counts.
@@ -47,5 +68,7 @@ func (t *Tracker) ObserveCompletedLag(now, localLag time.Duration) {
 	}
 	// The command travels to the leaseholder and on to a follower, and at each may wait for
 	// the sync in progress and then for its own.
-	t.lag.roundTime.Store(int64(2*t.lag.typicalRoundTrip.median + 4*computeMedian(lags, 0)))
+	totalLag := 4 * computeMedian(lags, 0)
+	t.lag.roundTime.Store(int64(2*t.lag.typicalRoundTrip.median + totalLag))
+	t.lag.unqueuedRoundTime.Store(int64(2*t.lag.leastRoundTrip.addSample(now, t.lag.typicalRoundTrip.median) + totalLag))
 }

@@ -46,3 +46,14 @@ func TestBusyLeaderIsNotSlowBesideIdleFollowers(t *testing.T) {
 		requireEqual(t, "is_slow with busy_lag="+busyLag.String(), leader.IsSlow(leader.id), isSlow)
 	}
 }
+
+func TestMovingMinimumForgetsAfterTwoEpochs(t *testing.T) {
+	var minimum movingMinimum
+	for index, step := range []struct{ now, sample, expected time.Duration }{
+		{0, 0, 0}, {1, 9, 9}, {2, 2, 2}, {minimumEpoch, 7, 2}, {2 * minimumEpoch, 8, 7},
+	} {
+		if actual := minimum.addSample(step.now, step.sample); actual != step.expected {
+			t.Errorf("step %d: minimum=%v, expected %v", index, actual, step.expected)
+		}
+	}
+}

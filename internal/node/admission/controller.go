@@ -56,7 +56,7 @@ func (c *Controller[Request]) ForceStart() {
 // otherwise a window whose requests all time out would sustain itself.
 func (c *Controller[Request]) Finish(isTimedOut bool) {
 	if c.window.activeCount--; isTimedOut {
-		c.window.failedCount++
+		c.window.timedOutCount++
 		return
 	}
 	c.window.servedCount++

@@ -253,3 +253,24 @@ func TestOverloadedLoopKeepsItsShareAtADelayThatOthersCause(t *testing.T) {
 		t.Errorf("result=%+v", result)
 	}
 }
+
+func TestWindowClosesWhenItsRequestsTimeOut(t *testing.T) {
+	const maxWindow, roundTime = 16384, 2 * time.Second
+	controller := NewController[string](maxWindow)
+	now := time.Duration(0)
+	runRounds := func(isTimedOut bool) int {
+		for range 100 {
+			now += maxBacklogTime
+			for controller.TryStart(now) {
+			}
+			for range controller.GetState().ActiveCount {
+				controller.Finish(isTimedOut)
+			}
+			controller.Tick(now, roundTime, func(string) {})
+		}
+		return controller.GetState().Window
+	}
+	if served, timedOut := runRounds(false), runRounds(true); served != maxWindow || timedOut != idleWindow {
+		t.Errorf("window=%d with responses and %d with timeouts, expected %d and %d", served, timedOut, maxWindow, idleWindow)
+	}
+}

@@ -56,9 +56,9 @@ type window struct {
 	activeCount   int
 
 	// These fields cover the time since adjustedAt.
-	adjustedAt               time.Duration
-	peakActiveCount          int
-	servedCount, failedCount int
+	adjustedAt                 time.Duration
+	peakActiveCount            int
+	servedCount, timedOutCount int
 	// standingDelay is the least delay of the finished intervals. With a long round trip,
 	// requests start in bursts, whose delay says nothing about the time between them.
 	standingDelay time.Duration
@@ -76,7 +76,7 @@ func (w *window) countStart() {
 	w.peakActiveCount = max(w.peakActiveCount, w.activeCount)
 }
 
-// adjustIfDue changes the size at most once per roundTime, because only then do reports reflect it.
+// adjustIfDue changes the size once per roundTime or maxBacklogTime, because only then do reports reflect it.
 func (w *window) adjustIfDue(now, roundTime time.Duration, overload *overloadDetector) {
 	if now-w.intervalStart < reportInterval {
 		return
@@ -92,7 +92,7 @@ func (w *window) adjustIfDue(now, roundTime time.Duration, overload *overloadDet
 		getSize := func(latency time.Duration) int { return int(overload.getRate() * latency.Seconds()) }
 		w.adjustSize(getSize(roundTime+latencyAllowance), getSize(maxBacklogTime+backlogRoundCount*roundTime), overload.isOverloaded(now))
 		w.isSaturated = w.standingDelay >= TargetDelay/2 || w.activeCount >= w.maxSize
-		w.adjustedAt, w.peakActiveCount, w.servedCount, w.failedCount = now, w.activeCount, 0, 0
+		w.adjustedAt, w.peakActiveCount, w.servedCount, w.timedOutCount = now, w.activeCount, 0, 0
 	}
 }
 
@@ -104,7 +104,7 @@ func (w *window) adjustSize(minSize, backlogSize int, isOverloaded bool) {
 	switch {
 	case factor < 1:
 		size = float64(min(w.size, max(w.peakActiveCount, idleWindow))) * max(factor, 1.0/maxGrowthFactor)
-	case w.failedCount > max(w.servedCount, minWindow):
+	case w.timedOutCount > max(w.servedCount, minWindow):
 		// A cluster that is too busy to respond reports no delay.
 		size = max(size/maxGrowthFactor, min(size, idleWindow))
 	case w.servedCount == 0:
