@@ -77,7 +77,6 @@ func ConvertStoreBacklog(backlog float64) time.Duration {
 // ConvertRoundQueueing returns the delay for the standing queueing of a leaseholder's rounds. A loop
 // bounds its batches, so a backlog in its sockets, its followers or its apply shows only there.
 func ConvertRoundQueueing(queueing time.Duration) time.Duration {
-	// A round passes about this many queues, each of which may have TargetDelay.
-	const queueCount = 4
-	return queueing / queueCount
+	// At the peak, batching intervals and the network make rounds queue for tens of milliseconds.
+	return max(queueing-normalLatencyAllowance, 0) / 2
 }
