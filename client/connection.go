@@ -28,6 +28,7 @@ type connection struct {
 	nonceHint      nonceHint
 	roundTripMeter roundTripMeter
 	callLimit      callLimit
+	backlogLimit   backlogLimit
 
 	receivedByteCount  atomic.Int64
 	receivedFrameCount atomic.Int64
@@ -173,6 +174,7 @@ func (c *connection) receiveFrames() error {
 		c.nonceHint.observeFrame(&frame)
 		c.node.setSlow(frame.NodeIsSlow)
 		c.callLimit.observeResponses(frame.Responses, c.activeCallCount.Load())
+		c.backlogLimit.observeResponses(time.Since(monotonicOrigin), frame.Responses)
 		c.loadPercent.Store(frame.CoordinatorLoadPercent)
 
 		c.mutex.Lock()

@@ -91,8 +91,13 @@ func (s *attemptState) pickConnection(ctx context.Context, pool *pool) (*connect
 	if err != nil {
 		return nil, err
 	}
-	if s.node = connection.node; !s.persistent && connection.callLimit.isReached(connection.activeCallCount.Load()) {
+	s.node = connection.node
+	switch activeCallCount := connection.activeCallCount.Load(); {
+	case s.persistent:
+	case connection.callLimit.isReached(activeCallCount):
 		return nil, errQueueFull
+	case connection.backlogLimit.isReached(activeCallCount, time.Until(s.deadline)):
+		return nil, errBacklog
 	}
 	return connection, nil
 }
