@@ -36,6 +36,14 @@ normal, because batches leave every 32 ms. Some coordinators saw two such leaseh
 their share. A closed loop committed 171,000/s, against 226,000/s without the signal and 232,000/s with the threshold. One machine
 was also unhealthy in the first of those runs, so part of that loss may be the machine's.
 
+## The backlog before admission
+
+The overload scenario with TLS still had 1 to 4,820 ambiguous commits in about 4 of 10 runs. Even immediate rejections left the node
+500 to 650 ms after their requests were sent: until the first rejection the client had no limit, so requests waited in sockets. It now sends no
+call behind half of that call's timeout in backlog, by Little's law. A floor of 10,000 responses/s passed 5 of 5 runs on shared cores, but 1 of 3 on
+two starved ones. A floor that falls with the timeout passed 13 of 13, three of them on two cores. The old client passed 7 of 8 runs beside
+the first and second variant, so these counts alone are weak evidence.
+
 ## Still open
 
 - **The catch-up case fails at 12,000/s.** A profile shows the leaseholder's loop at one full core with no hot spot; copies into
