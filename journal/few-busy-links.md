@@ -116,3 +116,14 @@ cores in the loops, sending took 3.5, polling and reading 3.7, apply 2.6, evalua
 
 Two mistakes of method cost time. A script that warmed the machines' memory ended at different times, so their runs did not overlap.
 And an early change of the groups' numbering broke dozens of scripted tests that name a group's nodes, so small clusters kept theirs.
+
+## Result
+
+[The benchmarks](../docs/benchmarks.md#separate-machines) have the figures of 594ba7e. What remains:
+
+- The p50 on 60 machines is 6 ms above the skeleton's, and the p99 only 2 to 11, because the hosts' noise dominates both tails.
+- The peak is bound by packets. Connections in both directions would save about a third of them.
+- On nine machines, a coordinator that falls into overload fails transfers while the others have short queues. Fairer windows might close that gap.
+- On one machine, the long runs follow the shared disk. A run of 170 s with 1-minute retentions on a machine with other load, but with warm
+  memory and no sign of throttling, wrote 450 to 750 MiB/s and had a p99 of 21 ms and no failure. The skeleton writes no tables, so it cannot
+  show whether the machine alone is at fault.
