@@ -102,3 +102,10 @@ In the three full runs of edced1d, the merges dropped 3.9 million versions, and 
 ## Not covered
 
 Power loss, damaged or rolled-back disks, clock offsets, more than 15 nodes, the peak load, default buffer sizes, full disks, TLS, and backup and restore.
+
+## Seeds 100,001 to 112,000
+
+Five of these failed at eeabfdf. Seed 104292 was the checker's fault. A transaction read a key as absent, another deleted that absent key, and
+the first committed 460 ms later, with a history of 270 ms. The store's horizon had passed the deletion, so the validation found what the read had found,
+which is right. The checker allowed a missing timestamp only at the horizon of the read. At a commit it now also uses the commit's horizon;
+values, and each read at its own timestamp, are checked as before.

@@ -96,7 +96,17 @@ func TestCheckPermitsOnlyAnExpiredDeletionToLoseItsTimestamp(t *testing.T) {
 			makeCommit(5, 6, 0).addRead(Read{Timestamp: 30, HistoryHorizon: horizon, Rows: []Row{{Key: "a"}}}),
 		}
 	}
+	commitAfterRead := func(readTimestamp, horizon Timestamp, concurrent Operation) []*Transaction {
+		reader := makeCommit(1, 6, 30, makePut("b", "1")).addRead(Read{Invoked: 1, Completed: 2, Timestamp: readTimestamp, Rows: []Row{{Key: "a"}}})
+		reader.HistoryHorizon = horizon
+		return []*Transaction{makeCommit(1, 4, 20, concurrent), reader}
+	}
+	deletion := Operation{Type: OperationDelete, Key: "a"}
 	runCases(t, []testCase{
+		{"deletion after the read, at the commit's horizon", commitAfterRead(10, 20, deletion), nil},
+		{"deletion after the read, above the commit's horizon", commitAfterRead(10, 19, deletion), []Kind{KindCommit}},
+		{"put after the read, at the commit's horizon", commitAfterRead(10, 20, makePut("a", "1")), []Kind{KindCommit}},
+		{"deletion before the read, at only the commit's horizon", commitAfterRead(25, 20, deletion), []Kind{KindSnapshot}},
 		{"deletion at the horizon", readDeletedKey(20), nil},
 		{"deletion above the horizon", readDeletedKey(19), []Kind{KindSnapshot}},
 	})

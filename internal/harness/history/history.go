@@ -26,6 +26,9 @@ type Transaction struct {
 	Result Result
 	// CommitTimestamp accompanies ResultCommitted. It is optional without Operations.
 	CommitTimestamp Timestamp
+	// HistoryHorizon is that of a Read at Completed. A key that was read as absent and is
+	// still absent at the commit may have had a deletion in between, at or below it.
+	HistoryHorizon Timestamp
 	// FailedCondition accompanies ResultConditionFailed.
 	FailedCondition *FailedCondition
 	// LostContact reports that a fault or a cancellation may have separated the

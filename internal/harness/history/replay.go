@@ -83,6 +83,9 @@ func (c *checker) collectClaims() []claim {
 func (c *checker) checkClaim(pending *view, claimed claim) {
 	pending.discardWrites()
 	t := claimed.transaction
+	if pending.commitHorizon = 0; claimed.kind == KindCommit {
+		pending.commitHorizon = t.HistoryHorizon
+	}
 	var problem string
 	switch claimed.kind {
 	case KindCondition:
@@ -116,6 +119,8 @@ func (s *store) putVersion(key int, written version) {
 type view struct {
 	store  *store
 	writes map[int]content
+	// commitHorizon is set while the reads are checked at their transaction's commit.
+	commitHorizon Timestamp
 }
 
 func (v *view) discardWrites() {
@@ -164,7 +169,7 @@ func (v *view) describeWrongRead(read indexedRead) string {
 	keys := v.store.keys
 	for index, row := range read.Rows {
 		expected := v.getVersion(read.rowKeys[index])
-		if !expected.exists && row.CommitTimestamp == 0 && expected.timestamp <= read.HistoryHorizon {
+		if !expected.exists && row.CommitTimestamp == 0 && expected.timestamp <= max(read.HistoryHorizon, v.commitHorizon) {
 			expected.timestamp = 0
 		}
 		if (version{row.getContent(), row.CommitTimestamp}) != expected {

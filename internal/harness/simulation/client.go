@@ -203,7 +203,7 @@ func (c *client) repeatRequest(host *Host, request *parakvv1.Request) {
 
 // recordCommit records the response to a commit, which is absent if contact was lost.
 func (c *client) recordCommit(a *attempt, call *Call, commit *parakvv1.CommitResponse, failure *parakvv1.Error) {
-	a.Completed = c.cluster.now
+	a.Completed, a.HistoryHorizon = c.cluster.now, c.computeHistoryHorizon()
 	switch {
 	case commit != nil:
 		c.counts["committed"]++
