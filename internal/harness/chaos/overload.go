@@ -90,6 +90,7 @@ func (r *run) runOpenLoops(ctx context.Context, peakPerSecond float64, timeout t
 		if err != nil || isSufficient(report) || loopCount == maxOpenLoopCount {
 			return report, peakPerSecond, err
 		}
+		r.checkOverload(report, peakPerSecond, timeout)
 		peakPerSecond = max(peakPerSecond, report.CommittedPerSecond)
 	}
 }
