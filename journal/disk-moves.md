@@ -20,9 +20,26 @@ position are in their own last batches, so three outdated logs confirm each othe
 | Change a file's size in each sync | Rejected by reasoning: a metadata update can wait for the file system's journal on the commit path |
 | Append the durable end to a marker file, 10 ms after a sync, on another goroutine | Built first (d305901). 6 of 1,500 seeds failed: a quiet node's only sync after the live pass came within 10 ms of its kill |
 | The same, but at once after a pause, and then at most every 10 ms | Chosen. After SIGKILL, all 3 attempts were rejected with the segment's name, also with a single commit between the passes |
+| The same, and also at once for the first batch of each segment | Added after three more seeds failed. See below |
 | Checksum every file at a clean stop | Rejected by reasoning: a stop would read the whole store. The store only appends, so an inventory of sizes suffices, and block checksums cover the rest |
 | Quarantine an incomplete copy, like other damage | Rejected: the original is intact, and three quarantined copies are a lost cluster. The node exits |
 | Exit for any mismatch, also in the original | Rejected: a node with a damaged disk has to recover without an operator. The marker and the inventory hold their own file IDs, which tell a copy from the original |
+
+## A kill soon after a segment switch
+
+Seeds 102716, 107699 and 110394 reported data loss after a move. The report was right: the copy lacked the last 4 to 8 KiB of the
+log, and the node had accepted it. Only a peer's record of the log position revealed the loss.
+
+The interval assumed that the first write that a copy lacks follows the live pass within milliseconds, long before the kill. That
+holds only for the segment that was active during the pass. In these seeds that segment had since grown or been truncated, so it
+hid nothing. The log then switched to a spare that the live pass had copied, and the kill came before the next entry. In seed
+102716 the switch came 1.6 ms before the kill, and the last entry 9.7 ms before it.
+
+| Option | Result |
+|---|---|
+| Let the simulation accept the report | Rejected: the live pass was far outside the known window, and the peers' copies can be outdated too |
+| Append an entry at once after a segment's first batch | Chosen. The three seeds now reject the copy. It adds at most one task and 28 bytes per segment |
+| Append that entry before the sync reports its result | Rejected by reasoning: it would close the remaining wake-up window, but an append can block the event loop on the file system's journal |
 
 ## Cost
 
@@ -39,6 +56,6 @@ timer's resolution of 1 ms.
 
 ## Not covered
 
-- A copy of a killed node whose live pass read the active segment within the last 10 ms before the kill, or whose only later
-  sync ended within a thread's wake-up time of the kill.
+- A copy of a killed node whose live pass read the active segment within the last 20 ms (two intervals) before the kill, or whose
+  only later sync, or first sync in a segment, ended within a thread's wake-up time of the kill.
 - A copy of a running or killed node whose `END` file is outdated too, as when the last pass never ran. It is a consistent older copy.

@@ -27,7 +27,8 @@ const (
 	// maxEndMarkerEntryCount is the length at which a new file replaces the marker.
 	maxEndMarkerEntryCount = 1 << 15
 	// endMarkerInterval is the shortest time between entries. A sync after a longer pause gets
-	// its entry at once, because it may be the only one that a copy lacks.
+	// its entry at once, because it may be the only one that a copy lacks. So does the first
+	// batch of a segment, because a copy can have that segment as a spare of any age.
 	endMarkerInterval = 10 * time.Millisecond
 )
 
@@ -109,17 +110,42 @@ func createEndMarker(segments *segmentSet, runAfter func(time.Duration, func()))
 	return m, nil
 }
 
-func (m *endMarker) scheduleEntry(delay time.Duration) {
-	if !m.isScheduled.Load() && !m.isScheduled.Swap(true) {
-		m.runAfter(delay, m.runScheduledEntry)
+// recordSync schedules the entry of a finished sync.
+func (m *endMarker) recordSync(isFirstInSegment bool) {
+	if !m.scheduleEntry(0) && isFirstInSegment {
+		m.runAfter(0, m.runSegmentStartEntry)
 	}
+}
+
+// scheduleEntry returns false if an entry is already scheduled.
+func (m *endMarker) scheduleEntry(delay time.Duration) bool {
+	if m.isScheduled.Load() || m.isScheduled.Swap(true) {
+		return false
+	}
+	m.runAfter(delay, m.runScheduledEntry)
+	return true
+}
+
+// runSegmentStartEntry appends an entry ahead of the scheduled one, which stays scheduled.
+func (m *endMarker) runSegmentStartEntry() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isOutdated() {
+		_ = m.appendEntry() // As in runScheduledEntry.
+	}
+}
+
+// isOutdated reports whether an open marker lacks the durable end. It requires m.mutex.
+func (m *endMarker) isOutdated() bool {
+	_, end := m.segments.getDurableEnd()
+	return !m.isClosed && end != m.lastEnd
 }
 
 func (m *endMarker) runScheduledEntry() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isScheduled.Store(false)
-	if _, end := m.segments.getDurableEnd(); !m.isClosed && end != m.lastEnd {
+	if m.isOutdated() {
 		m.scheduleEntry(endMarkerInterval)
 		// No record depends on the marker, and the next entry starts a new file.
 		_ = m.appendEntry()

@@ -84,6 +84,34 @@ func TestOnlyTheFirstSyncAfterAPauseGetsItsEntryAtOnce(t *testing.T) {
 	}
 }
 
+func TestCopyWithAnOutdatedSpareIsRejectedAfterAKillWithinTheInterval(t *testing.T) {
+	fs := vfs.NewMem()
+	log := openFixture(t, fs)
+	// The process is killed before any task with a delay runs.
+	log.runAfter = func(delay time.Duration, task func()) {
+		if delay == 0 {
+			log.tasks = append(log.tasks, task)
+		}
+	}
+	requireError(t, log.StartRun(), ErrNoSharedMemory)
+	log.writeBatches(1)
+	log.runTasks()
+	spare := log.segments.list[log.segments.activeIndex+1]
+	name := spare.number.formatName()
+	outdated := readFile(t, fs, name)
+	for spare.end == 0 {
+		log.writeBatches(1)
+	}
+	log.runTasks()
+	requireNoError(t, log.Close())
+	modifyFile(t, fs, name, func([]byte) []byte { return outdated })
+	_, err := tryOpenFixtureWithFileID(t, fs, 2)
+	requireError(t, err, ErrIncompleteCopy)
+	if !strings.Contains(err.Error(), name) {
+		t.Fatalf("err=%v, expected it to name %s", err, name)
+	}
+}
+
 func FuzzDecodeEndMarker(f *testing.F) {
 	f.Add([]byte("torn"), uint64(4096))
 	f.Fuzz(func(t *testing.T, tail []byte, end uint64) {

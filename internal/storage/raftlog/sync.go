@@ -96,7 +96,7 @@ func (l *Log) FinishSync(writeErr error) (Position, error) {
 		l.freeBuffer = write.batch[:0]
 	}
 	if l.endMarker != nil {
-		l.endMarker.scheduleEntry(0)
+		l.endMarker.recordSync(write.offset == 0)
 	}
 	l.segments.ensureSpare()
 	return write.end, nil
