@@ -58,3 +58,23 @@ directory has its address. `TestAllNodesRestartAtNewAddresses` moves all three n
 
 A founder flushes its store for the reservation, the commit, the bootstrap and the removal of the reservation. The
 commit could share the bootstrap's flush, but at these times that is not worth coupling the two packages.
+
+## A directory that lists only departed system replicas
+
+Simulation seed 107966 at d8c5f0a left three nodes unready for a minute. Its log truncation was unrelated. The nodes had no
+replicas, so their logs never caused a checkpoint, and the store has no write-ahead log. A process crash returned one from
+directory version 63 to version 18, whose system replicas were on nodes 1 to 3. Those had left the cluster. The node sent
+heartbeats only to them, and no other node had a reason to send it one. A node that is down or partitioned while the system
+group moves ends in the same state without losing a write.
+
+| Option | Result |
+|---|---|
+| Heartbeats to three other nodes per second once the whole system group is silent for 3 s | Chosen. By itself it fixes the seed, 3 s after the restart, and covers a node that was absent |
+| A checkpoint when the system group's replicas change | Chosen too. It covers a crash after all nodes of the durable directory have left. Only garbage collection flushed an idle store, with a period of up to 15 minutes. A witness is exempt, because it must keep its log |
+| Heartbeats to all nodes at once | Not built: an outage of the system group would cause a connection for every pair of nodes |
+
+Two cases remain, both from reading the code. A node that was absent while every node of its directory left finds nobody.
+Stale nodes do not search while a former system replica with an equally stale directory replies to them.
+
+The first regression test kept a node empty by draining it, and the decommission of another node in its zone then did not
+finish within 30 s. `evacuateGroups` picks successors among all members, including draining ones, which is the likely cause.

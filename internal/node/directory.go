@@ -24,6 +24,9 @@ const (
 	directoryRequestInterval = 200 * time.Millisecond
 	routeRequestInterval     = 10 * time.Millisecond
 	directoryUpdateTimeout   = 3 * time.Second
+	// maxDirectoryFlushDelay is how long a busy node may wait for its next checkpoint to make
+	// a change of the system group's replicas durable.
+	maxDirectoryFlushDelay = 10 * time.Second
 	// finishIntervalPerRange spaces the changes that end handovers. A change costs
 	// each node about 45 ns per range, so these take at most 2% of a core.
 	finishIntervalPerRange = 2500 * time.Nanosecond
@@ -110,7 +113,19 @@ func (c *control) adoptDirectory(changes [][]byte) {
 	c.publishDirectory(next)
 	if next.FindNode(c.node.id).Retired {
 		c.node.reportDataLoss(newRetiredError(next.FindNode(c.node.id), c.node.registry.HasReplicas()))
+	} else if !haveSameSystemReplicas(published, next) && !c.node.config.Store.HasLostRows() {
+		// A restart needs these to reach the cluster, and the log of a node without replicas
+		// grows too slowly to cause a checkpoint. A witness keeps its log, which may be
+		// the only copy of its latest rows.
+		c.requestCheckpoint(maxDirectoryFlushDelay, func() {})
 	}
+}
+
+// haveSameSystemReplicas ignores their order, which is only the preference for the lease.
+func haveSameSystemReplicas(previous, next *directory.Directory) bool {
+	return !slices.ContainsFunc(next.Groups[kv.SystemGroupID].Replicas, func(id kv.ReplicaID) bool {
+		return !slices.Contains(previous.Groups[kv.SystemGroupID].Replicas, id)
+	})
 }
 
 func (c *control) publishDirectory(next *directory.Directory) {

@@ -39,6 +39,8 @@ type schedule struct {
 	directory        *directory.Directory
 	nextHeartbeatAt  time.Duration
 	nextReportAt     time.Duration
+	nextDiscoveryAt  time.Duration
+	discoveryIndex   int
 	epochCount       uint32
 	requestedCeiling hlc.Timestamp
 	// syncPendingSince is when the oldest ceiling that is not durable was requested.
@@ -72,6 +74,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.followWallClocks(now, slewPerHeartbeat)
 		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
 		changed = t.sendHeartbeats(now)
+		t.sendDiscoveryHeartbeats(now)
 		t.expireQuarantineNotices(now)
 		t.expirePreparations(now)
 		t.separateSilentContacts(now)
