@@ -44,6 +44,10 @@ call behind half of that call's timeout in backlog, by Little's law. A floor of 
 two starved ones. A floor that falls with the timeout passed 13 of 13, three of them on two cores. The old client passed 7 of 8 runs beside
 the first and second variant, so these counts alone are weak evidence.
 
+On 32 idle cores, `chaos --scenario overload --duration 4s` alternated without and with the limit. It committed 81, 66, 72% and 93, 84, 89% of
+the peak. With 1 s timeouts, those were 119, 92, 86% and 83, 90, 79%, with 8, 0, 65 and 0, 0, 2 ambiguous commits. Runs of 10 s with the limit had 2,619, 39
+and 811, so it is no cure. Their cause was not traced.
+
 ## Still open
 
 - **The catch-up case fails at 12,000/s.** A profile shows the leaseholder's loop at one full core with no hot spot; copies into
