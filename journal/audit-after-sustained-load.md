@@ -109,3 +109,6 @@ Five of these failed at eeabfdf. Seed 104292 was the checker's fault. A transact
 the first committed 460 ms later, with a history of 270 ms. The store's horizon had passed the deletion, so the validation found what the read had found,
 which is right. The checker allowed a missing timestamp only at the horizon of the read. At a commit it now also uses the commit's horizon;
 values, and each read at its own timestamp, are checked as before.
+
+The other four were faults of the product, in [disk-moves.md](disk-moves.md) and [cluster-bootstrap.md](cluster-bootstrap.md). With those fixes,
+seeds 100,001 to 110,200 pass at 79eb53c.
