@@ -36,9 +36,6 @@ func (n *Node) GetAdmissionState() (state AdmissionState) {
 	return state
 }
 
-// IsQueueing reports whether requests wait for a window. Any goroutine may call it.
-func (n *Node) IsQueueing() bool { return n.GetAdmissionState().QueueLength > 0 }
-
 // updateQueueDelay follows each batch of events of loops. The runner's frames report the result.
 func (r *runner) updateQueueDelay(loops []*loop, finishedAt time.Duration) {
 	n := r.loop.node

@@ -23,7 +23,7 @@ func TestQueuedTransactionTakesNoLockAndKeepsTheOrderOfItsSteps(t *testing.T) {
 	read := transfer.submitGet(alice)
 	transfer.submitCommit(makeAdd(bob, 10)).requirePending()
 	s.awaitLockCount(alice, 0)
-	requireEqual(s, "is_queueing", s.coordinator.GetNode().IsQueueing(), true)
+	requireEqual(s, "is_queueing", s.coordinator.GetNode().GetAdmissionState().QueueLength > 0, true)
 
 	replies.releaseMessages()
 	read.requireRows("alice=90")

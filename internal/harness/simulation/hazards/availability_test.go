@@ -90,7 +90,7 @@ func TestOverloadThatDelaysHeartbeatsGivesOnlyTrueAnswers(t *testing.T) {
 		}
 		s.runFor(20 * time.Millisecond)
 	}
-	requireEqual(s, "is_queueing", s.coordinator.GetNode().IsQueueing(), true)
+	requireEqual(s, "is_queueing", s.coordinator.GetNode().GetAdmissionState().QueueLength > 0, true)
 	s.requireEvent("promise_withdrawn")
 	delayed.releaseMessages()
 	releasedAt := s.cluster.Now()
