@@ -94,7 +94,7 @@ func (c *control) admitEnvelope(envelope *wire.Envelope) bool {
 	case *wire.HeartbeatReply:
 		c.adoptAbandonments(envelope.From, body.AbandonedNodes)
 	}
-	return !c.node.isSilenced.Load()
+	return !c.node.isProcessingDisabled.Load()
 }
 
 func (c *control) adoptAbandonments(from kv.NodeID, abandoned []kv.NodeID) {

@@ -55,9 +55,9 @@ func newControl(n *Node, stored identity) *control {
 			c.persistLiveness(state, func() { n.liveness.ConfirmDurable(state, c.context.Now) })
 		},
 		OnChange: func() { c.hasLivenessChanged = true },
-		OnRollback: func(witness kv.NodeID, seen wire.Run) {
+		OnRollback: func(peer kv.NodeID, seen wire.Run) {
 			n.reportDataLoss(fmt.Errorf("%w: node %d saw incarnation %d reach log position %d, but incarnation %d started at position %d",
-				ErrDataLoss, witness, seen.Incarnation, seen.LogPosition, n.run.Incarnation, n.run.LogPosition))
+				ErrDataLoss, peer, seen.Incarnation, seen.LogPosition, n.run.Incarnation, n.run.LogPosition))
 		},
 	})
 	c.loop = newLoop(n, n.config.ShardCount, c)
@@ -127,7 +127,7 @@ func (c *control) tick() {
 		c.startCollectionIfDue()
 		c.updateStoragePressure()
 		c.startOrphanSweepIfDue()
-		c.replaceWitnessIfApproved()
+		c.replaceLogOnlyNodeIfApproved()
 		c.startRepairIfDue()
 		c.finishLoadReports()
 		c.startPlanIfDue()

@@ -115,7 +115,7 @@ func (c *control) adoptDirectory(changes [][]byte) {
 		c.node.reportDataLoss(newRetiredError(next.FindNode(c.node.id), c.node.registry.HasReplicas()))
 	} else if !haveSameSystemReplicas(published, next) && !c.node.config.Store.HasLostRows() {
 		// A restart needs these to reach the cluster, and the log of a node without replicas
-		// grows too slowly to cause a checkpoint. A witness keeps its log, which may be
+		// grows too slowly to cause a checkpoint. A log-only node keeps its log, which may be
 		// the only copy of its latest rows.
 		c.requestCheckpoint(maxDirectoryFlushDelay, func() {})
 	}

@@ -84,7 +84,7 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 	r.pacing.ObserveFrame(frame.sentAt)
 	frame.sentAt = r.now
 	// An append, a snapshot or an eviction would change the data of an abandoned node.
-	if !n.isSilenced.Load() && (r.loop == n.control.loop || !n.liveness.IsFenced(frame.to)) {
+	if !n.isProcessingDisabled.Load() && (r.loop == n.control.loop || !n.liveness.IsFenced(frame.to)) {
 		n.environment.SendFrame(r.loop.context.LoopIndex, frame.to, encoded)
 		n.config.Metrics.Count(metrics.FrameSent)
 		frame.phases.countFrame(n.config.Metrics)

@@ -30,7 +30,7 @@ func getCollectionPeriod(settings *directory.Settings) time.Duration {
 // clock cannot move. Every shard has seen them before anything is deleted.
 func (c *control) startCollectionIfDue() {
 	c.context.Metrics.Add(metrics.VersionCollected, c.node.config.Store.TakeCollectedCount())
-	// A round truncates the log, which may be the only copy of a witness's latest rows.
+	// A round truncates the log, which may be the only copy of a log-only node's latest rows.
 	if c.collector.isRunning || !c.node.IsReady() || c.node.config.Store.HasLostRows() {
 		return
 	}

@@ -23,8 +23,8 @@ const (
 	idleSleep    = time.Hour
 )
 
-// machine is the state machines that a loop drives.
-type machine interface {
+// eventHandler is the set of state machines that a loop drives.
+type eventHandler interface {
 	// observe takes the log's durable position, and whether the directory changed.
 	observe(durable raftlog.Position, hasNewDirectory bool)
 	handle(envelope *wire.Envelope)
@@ -38,10 +38,10 @@ type machine interface {
 
 // loop handles events in batches, on a runner.
 type loop struct {
-	node    *Node
-	machine machine
-	context *eventloop.Context
-	router  *router.Router
+	node         *Node
+	eventHandler eventHandler
+	context      *eventloop.Context
+	router       *router.Router
 	// runner is ownRunner or, while the shards are merged, that of the first shard.
 	runner, ownRunner *runner
 
@@ -50,9 +50,9 @@ type loop struct {
 	isWoken bool
 
 	spare inbox
-	// own holds messages for this loop, and siblings those for the node's other loops.
-	own, spareOwn, siblings codec.Codec
-	decoder                 wire.Decoder
+	// localMessages holds messages for this loop, and otherLoopMessages those for the node's other loops.
+	localMessages, spareLocalMessages, otherLoopMessages codec.Codec
+	decoder                                              wire.Decoder
 	// incoming and outgoing keep the current envelopes from escaping to the heap.
 	incoming, outgoing wire.Envelope
 
@@ -62,8 +62,8 @@ type loop struct {
 	appendedPosition, confirmedPosition atomic.Uint64
 }
 
-func newLoop(n *Node, index int, m machine) *loop {
-	l := &loop{node: n, machine: m, isWoken: true}
+func newLoop(n *Node, index int, handler eventHandler) *loop {
+	l := &loop{node: n, eventHandler: handler, isWoken: true}
 	l.context = &eventloop.Context{
 		NodeID: n.id, Incarnation: n.run.Incarnation, LoopIndex: index,
 		ReadMonotonic: n.environment.ReadMonotonic, Clock: n.clock, Liveness: n.liveness, Directory: n.GetDirectory(),
@@ -115,7 +115,7 @@ func (l *loop) handleEvents(now time.Duration) {
 	l.inbox, l.isWoken = l.spare, false
 	l.mutex.Unlock()
 	defer func() { l.spare = batch.resetQueues() }()
-	if l.node.isSilenced.Load() {
+	if l.node.isProcessingDisabled.Load() {
 		return
 	}
 
@@ -124,7 +124,7 @@ func (l *loop) handleEvents(now time.Duration) {
 	l.context.Directory = l.node.GetDirectory()
 	l.confirmedPosition.Store(durable)
 	l.context.Pacing.ObservePeerInterval(batch.peerInterval)
-	l.machine.observe(raftlog.Position(durable), l.context.Directory != previous)
+	l.eventHandler.observe(raftlog.Position(durable), l.context.Directory != previous)
 	for _, source := range batch.sources {
 		l.hasHandledResponse = false
 		if l.handleEnvelopes(source.node, batch.envelopes[source.start:source.end]); l.hasHandledResponse && l != l.node.control.loop {
@@ -137,31 +137,31 @@ func (l *loop) handleEvents(now time.Duration) {
 	for _, task := range batch.tasks {
 		task()
 	}
-	l.machine.tick()
+	l.eventHandler.tick()
 	l.router.SendDueCalls() // Requests to this loop share the entries of the other messages.
-	for l.handleOwn(); ; l.handleOwn() {
-		l.machine.flush()
-		if l.router.SendDueCalls(); len(l.own.Buffer()) == 0 {
+	for l.handleLocalMessages(); ; l.handleLocalMessages() {
+		l.eventHandler.flush()
+		if l.router.SendDueCalls(); len(l.localMessages.Buffer()) == 0 {
 			break
 		}
 	}
-	l.sendToSiblings()
+	l.sendToOtherLoops()
 }
 
 // finishBatch does the work that nothing waits for, and returns when the loop is due again.
 func (l *loop) finishBatch() time.Duration {
-	dueAt := min(l.machine.finishBatch(), l.router.GetNextSendTime())
-	if l.sendToSiblings(); len(l.own.Buffer()) > 0 {
+	dueAt := min(l.eventHandler.finishBatch(), l.router.GetNextSendTime())
+	if l.sendToOtherLoops(); len(l.localMessages.Buffer()) > 0 {
 		return l.context.Now
 	}
 	return dueAt
 }
 
-func (l *loop) handleOwn() {
-	for len(l.own.Buffer()) > 0 {
-		l.own, l.spareOwn = l.spareOwn, l.own
-		l.handleEnvelopes(l.node.id, l.spareOwn.Buffer())
-		l.spareOwn.Reset(resetBuffer(l.spareOwn.Buffer()))
+func (l *loop) handleLocalMessages() {
+	for len(l.localMessages.Buffer()) > 0 {
+		l.localMessages, l.spareLocalMessages = l.spareLocalMessages, l.localMessages
+		l.handleEnvelopes(l.node.id, l.spareLocalMessages.Buffer())
+		l.spareLocalMessages.Reset(resetBuffer(l.spareLocalMessages.Buffer()))
 	}
 }
 
@@ -188,7 +188,7 @@ func (l *loop) handleEnvelopes(from kv.NodeID, encoded []byte) {
 func (l *loop) dispatch(envelope *wire.Envelope) {
 	switch {
 	case !envelope.Body.GetKind().IsResponse():
-		l.machine.handle(envelope)
+		l.eventHandler.handle(envelope)
 	case l.node.isRelayed(envelope):
 		l.send(envelope.Origin, *envelope)
 	default:
@@ -205,9 +205,9 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	l.outgoing.From = l.node.id
 	if to == l.node.id {
 		if l.node.findLoop(&l.outgoing, envelope.Body.GetKind()) == l {
-			l.outgoing.Code(&l.own)
+			l.outgoing.Code(&l.localMessages)
 		} else {
-			l.outgoing.Code(&l.siblings)
+			l.outgoing.Code(&l.otherLoopMessages)
 		}
 		return
 	}
@@ -217,11 +217,11 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 	l.runner.addEnvelope(to, &l.outgoing)
 }
 
-func (l *loop) sendToSiblings() {
-	if encoded := l.siblings.Buffer(); len(encoded) > 0 {
+func (l *loop) sendToOtherLoops() {
+	if encoded := l.otherLoopMessages.Buffer(); len(encoded) > 0 {
 		if err := l.node.distributeEnvelopes(l.node.id, nil, encoded); err != nil {
 			panic(fmt.Errorf("envelope for another loop: %w", err))
 		}
-		l.siblings.Reset(resetBuffer(encoded))
+		l.otherLoopMessages.Reset(resetBuffer(encoded))
 	}
 }

@@ -44,7 +44,7 @@ type Node struct {
 	logDelay, lastSyncDuration atomic.Int64
 	durablePosition            atomic.Uint64
 	freeDiskBytes              atomic.Uint64
-	isSilenced                 atomic.Bool
+	isProcessingDisabled       atomic.Bool
 	sendFilter                 atomic.Pointer[SendFilter]
 	requestBudgets             *requestBudgets
 	memoryBudget               *budget.Budget
@@ -123,9 +123,9 @@ func (n *Node) FinishLogSync(writeErr error) error {
 
 func (n *Node) getCoordinatorShard(nonce uint64) *shard { return n.shards[nonce%uint64(len(n.shards))] }
 
-// reportDataLoss silences the node before it can vote or answer again.
+// reportDataLoss disables processing before the node can vote or respond again.
 func (n *Node) reportDataLoss(cause error) {
-	if !n.isSilenced.Swap(true) {
+	if !n.isProcessingDisabled.Swap(true) {
 		if errors.Is(cause, ErrDataLoss) {
 			n.config.Metrics.Count(metrics.RollbackDetected)
 		}

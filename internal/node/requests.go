@@ -12,7 +12,7 @@ import (
 
 // IsReady reports whether the node serves requests: it has set its clock from a
 // peer, which also found no rollback of its disk.
-func (n *Node) IsReady() bool { return n.liveness.IsReady() && !n.isSilenced.Load() }
+func (n *Node) IsReady() bool { return n.liveness.IsReady() && !n.isProcessingDisabled.Load() }
 
 // IsIsolated reports whether the node reaches neither of the other zones.
 func (n *Node) IsIsolated() bool { return n.liveness.IsIsolated() }

@@ -77,7 +77,7 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 	for _, l := range loops {
 		l.handleEvents(r.now)
 	}
-	if n.isSilenced.Load() {
+	if n.isProcessingDisabled.Load() {
 		return idleSleep
 	}
 	r.sendPending(r.now)
@@ -90,7 +90,7 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 		dueAt = min(dueAt, frame.dueAt)
 	}
 	finishedAt := n.environment.ReadMonotonic()
-	r.pacing.HasSiblings = len(loops) < len(n.shards)
+	r.pacing.HasOtherLoops = len(loops) < len(n.shards)
 	r.pacing.ObserveRun(r.now, finishedAt)
 	r.updateQueueDelay(loops, finishedAt)
 	if r.loop != n.control.loop {

@@ -125,7 +125,7 @@ func TestDirectStreamJoinsAFrameThatIsSplitAtAnyByte(t *testing.T) {
 	}
 }
 
-func TestDirectStreamAnswersAFrameOfTheMaximumSize(t *testing.T) {
+func TestDirectStreamRespondsToAFrameOfTheMaximumSize(t *testing.T) {
 	stream := openDirectStream(t, sharedCluster.Endpoints[0])
 	value := strings.Repeat("v", parakvv1.MaxMessageBytes-1000)
 	frame := stream.encodeFrame(makeBatchRequest(0, makePut([]byte("a"), value)))

@@ -131,12 +131,12 @@ func (d *driver) startLoops(credentials *certs.Credentials, lookupAddress func(*
 	}))
 	d.RunInBackground(func() { d.logSyncer.runWorker(d.ctx) })
 	for loop, p := range d.pollers {
-		step := func() time.Duration {
+		runIteration := func() time.Duration {
 			defer d.unflushed.flushStreams()
 			return d.node.RunLoop(loop)
 		}
 		context.AfterFunc(d.ctx, p.Stop)
-		d.RunInBackground(func() { p.Run(step) })
+		d.RunInBackground(func() { p.Run(runIteration) })
 	}
 }
 

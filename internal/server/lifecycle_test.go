@@ -213,7 +213,7 @@ func (n testNode) requireNumberedOutcomes(frame *parakvv1.ResponseFrame) {
 	}
 }
 
-func TestShutdownAnswersOrLeavesAmbiguousEveryRequest(t *testing.T) {
+func TestShutdownCompletesOrLeavesAmbiguousEveryRequest(t *testing.T) {
 	cluster := servertest.StartCluster(t, servertest.Options{})
 	other := connectNode(t, cluster.Endpoints[1])
 	stream := connectNode(t, cluster.Endpoints[0]).openMultiplex(t.Context())

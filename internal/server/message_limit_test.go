@@ -46,7 +46,7 @@ func TestMessagePastMaxElementCountIsRejectedOnEveryPath(t *testing.T) {
 	}
 }
 
-func TestDirectStreamAnswersTheRequestsBeforeAnInvalidFrameAndNoneAfterIt(t *testing.T) {
+func TestDirectStreamRespondsToTheRequestsBeforeAnInvalidFrameAndNoneAfterIt(t *testing.T) {
 	stream, key := openDirectStream(t, sharedCluster.Endpoints[0]), newKeyFactory()
 	stream.writeBytes(bytes.Join([][]byte{
 		stream.encodeFrame(makeGetRequest(key("a"))), append(binary.BigEndian.AppendUint32(nil, 1), 0xff), stream.encodeFrame(makeCommitRequest(key("1"))),

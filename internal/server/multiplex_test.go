@@ -53,7 +53,7 @@ func makeStepRequest(transactionID []byte, begin *parakvv1.BeginTransaction, ste
 	return &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}
 }
 
-func TestMultiplexAnswersAPing(t *testing.T) {
+func TestMultiplexRespondsToAPing(t *testing.T) {
 	stream := connectSharedNode(t).openMultiplex(t.Context())
 	sendRequests(t, stream)
 	frame, err := stream.Recv()
@@ -63,7 +63,7 @@ func TestMultiplexAnswersAPing(t *testing.T) {
 	}
 }
 
-func TestMultiplexAnswersEveryRequestAfterAHalfClose(t *testing.T) {
+func TestMultiplexRespondsToEveryRequestAfterAHalfClose(t *testing.T) {
 	node, key := connectSharedNode(t), newKeyFactory()
 	const addCount = 1000
 	node.commitPuts(makePut(key("a"), "0"))

@@ -116,7 +116,7 @@ func makeChainedSteps(key []byte, stepCount int) []*parakvv1.TransactionStep {
 	return steps
 }
 
-func TestTransactRunsPipelinedStepsInOrderAndAnswersEach(t *testing.T) {
+func TestTransactRunsPipelinedStepsInOrderAndRespondsToEach(t *testing.T) {
 	node, key := connectSharedNode(t), newKeyFactory()
 	writes, largeWrite := makeChainedSteps(key("a"), 2000), makeWriteStep(makePut(key("b"), strings.Repeat("v", 64<<10)))
 	steps := slices.Concat(writes[:1000], []*parakvv1.TransactionStep{makeGetStep(key("a")), largeWrite}, writes[1000:])

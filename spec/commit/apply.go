@@ -20,12 +20,12 @@ func (s *system) applyCommand(id groupID, command request) {
 		}
 	default:
 	}
-	if g := &s.groups[id]; s.leavesReceipt(command.kind) && g.threshold == beforeDeadline {
-		g.hasReceipt = true
+	if g := &s.groups[id]; s.leavesResolutionMarker(command.kind) && g.threshold == beforeDeadline {
+		g.hasResolutionMarker = true
 	}
 }
 
-func (m *model) leavesReceipt(kind requestKind) bool {
+func (m *model) leavesResolutionMarker(kind requestKind) bool {
 	switch kind {
 	case kindPrepare:
 		return m.protocol == oneEntryCommit

@@ -55,8 +55,8 @@ func (s *system) handleFenced() {
 	s.startResolution(coordinator, 0, s.getGroups(s.network.prepares), false)
 }
 
-// handleLanded mirrors handlePrepareResult and checkLanded.
-func (s *system) handleLanded(id writeID, lockTimestamp timestamp) {
+// handleReplicated mirrors handlePrepareResult and commitIfReplicated.
+func (s *system) handleReplicated(id writeID, lockTimestamp timestamp) {
 	p := s.getProcess(coordinator)
 	p.awaitedWrites.remove(id)
 	p.timestamp = max(p.timestamp, lockTimestamp)

@@ -23,7 +23,7 @@ var properties = [...]search.Property{
 
 // history records what has happened, for the properties. The protocol never reads it.
 type history struct {
-	landedWrites     set[writeID]
+	replicatedWrites set[writeID]
 	maxLockTimestamp timestamp
 	// status is the outcome that a response or a resolution has revealed.
 	status    status
@@ -37,8 +37,8 @@ func (h *history) require(holds bool, otherwise violation) {
 }
 
 func (h *history) observeLock(id writeID, lockTimestamp timestamp) {
-	h.require(!h.landedWrites.contains(id), repeatedWrite)
-	h.landedWrites.add(id)
+	h.require(!h.replicatedWrites.contains(id), repeatedWrite)
+	h.replicatedWrites.add(id)
 	h.maxLockTimestamp = max(h.maxLockTimestamp, lockTimestamp)
 }
 
@@ -49,7 +49,7 @@ func (s *system) observeOutcome(commitTimestamp timestamp, onContradiction viola
 	h.require(h.status == statusUnknown || h.status == observed, onContradiction)
 	h.status = observed
 	if observed == statusCommitted {
-		h.require(h.landedWrites == s.getAllWrites(), missingWrite)
+		h.require(h.replicatedWrites == s.getAllWrites(), missingWrite)
 		h.require(commitTimestamp == h.maxLockTimestamp, wrongTimestamp)
 	}
 }

@@ -8,7 +8,7 @@ func (s *system) evaluateRequest(id groupID, e entry) {
 		s.evaluatePrepare(id, e)
 		return
 	case kindQuery:
-		if s.findLanded(id) != 0 || !s.hasRule(fenceAbsentWrite) {
+		if s.findReplicated(id) != 0 || !s.hasRule(fenceAbsentWrite) {
 			s.sendResponse(id, e)
 			return
 		}
@@ -61,15 +61,15 @@ func (s *system) findAcceptedLockTimestamp(id writeID) timestamp {
 func (s *system) isClosed(id groupID) bool {
 	g := &s.groups[id]
 	for _, e := range g.proposed {
-		if s.leavesReceipt(e.kind) && s.hasRule(closeOnProposal) {
+		if s.leavesResolutionMarker(e.kind) && s.hasRule(closeOnProposal) {
 			return true
 		}
 	}
-	return (g.hasReceipt && s.hasRule(closeOnReceipt)) || (g.threshold != beforeDeadline && s.hasRule(closeAtDeadline))
+	return (g.hasResolutionMarker && s.hasRule(closeOnMarker)) || (g.threshold != beforeDeadline && s.hasRule(closeAtDeadline))
 }
 
-// findLanded returns the highest lock timestamp of the group's listed writes, or zero if one is absent.
-func (s *system) findLanded(id groupID) (maxLockTimestamp timestamp) {
+// findReplicated returns the highest lock timestamp of the group's listed writes, or zero if one is absent.
+func (s *system) findReplicated(id groupID) (maxLockTimestamp timestamp) {
 	for write := range (s.staging.inFlight & s.getGroupWrites(id)).iterateValues() {
 		lockTimestamp := s.lockTimestamps[write]
 		if !s.hasRule(queryAppliedState) {
@@ -102,11 +102,11 @@ func (s *system) sendResponse(from groupID, e entry) {
 	}
 	switch e.kind {
 	case kindPrepare, kindReplay:
-		s.handleLanded(e.write, e.timestamp)
+		s.handleReplicated(e.write, e.timestamp)
 	case kindRejection:
 		s.handleFenced()
 	case kindQuery:
-		s.handleQueried(e.caller, from, s.findLanded(from))
+		s.handleQueried(e.caller, from, s.findReplicated(from))
 	case kindInspect:
 		s.handleInspected(e.caller, s.readOutcome())
 	case kindDecide, kindCreateRecord:

@@ -82,8 +82,8 @@ func (s system) acknowledgeDirectly(id groupID, index uint8, steps *stepList) {
 func (s system) listThresholdSteps(id groupID, steps *stepList) {
 	switch g := &s.groups[id]; {
 	case g.threshold == beforeDeadline:
-		g.threshold, g.hasReceipt = pastDeadline, false
-		steps.AddFault(s.state, "group %d passes the deadline and drops its receipt", id)
+		g.threshold, g.hasResolutionMarker = pastDeadline, false
+		steps.AddFault(s.state, "group %d passes the deadline and drops its resolution marker", id)
 	case g.threshold == pastDeadline && id == recordGroup:
 		g.threshold, s.storedOutcome = pastRetention, 0
 		if !s.hasRule(retainRecordPastExpiry) {

@@ -65,7 +65,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		acknowledgeAppliedPrepare:        {"acknowledgeAppliedPrepare", parallel, properties[missingWrite]},
 		acknowledgeAppliedRejection:      {"acknowledgeAppliedRefusal", parallel, properties[wrongResolution]},
 		closeOnProposal:                  {"closeOnProposal", parallel, properties[wrongResponse]},
-		closeOnReceipt:                   {"closeOnReceipt", oneEntry, properties[repeatedWrite]},
+		closeOnMarker:                    {"closeOnMarker", oneEntry, properties[repeatedWrite]},
 		closeAtDeadline:                  {"closeAtDeadline", oneEntry, properties[repeatedWrite]},
 		rejectClosedRecord:               {"refuseClosedRecord", twoRound, properties[wrongResolution]},
 		fenceAbsentWrite:                 {"fenceAbsentWrite", parallel, properties[wrongResponse]},
@@ -80,7 +80,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		keepCommittedRecord:              {"keepCommittedRecord", parallel, properties[wrongResolution]},
 		commitOnlyExistingRecord:         {"commitOnlyExistingRecord", parallel, properties[wrongResponse]},
 		storeOutcome:                     {"storeOutcome", parallel, properties[wrongResponse]},
-		followRecordResponse:             {"followRecordAnswer", parallel, properties[wrongResponse]},
+		followRecordResponse:             {"followRecordResponse", parallel, properties[wrongResponse]},
 		cleanUpAfterResolution:           {"cleanUpAfterResolution", parallel, properties[wrongResolution]},
 	}
 	for omitted := noRule + 1; omitted < ruleCount; omitted++ {

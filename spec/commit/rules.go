@@ -18,7 +18,7 @@ const (
 	acknowledgeAppliedPrepare
 	acknowledgeAppliedRejection
 	closeOnProposal
-	closeOnReceipt
+	closeOnMarker
 	closeAtDeadline
 	rejectClosedRecord
 	fenceAbsentWrite

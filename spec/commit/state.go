@@ -89,8 +89,8 @@ type outcome struct {
 }
 
 type group struct {
-	threshold  period
-	hasReceipt bool
+	threshold           period
+	hasResolutionMarker bool
 	// committedCount is how many of the proposed entries can no longer be lost.
 	committedCount uint8
 	// proposed has the entries that are not applied, in log order, and then zero values.

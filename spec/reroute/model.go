@@ -3,7 +3,7 @@ package reroute
 import "github.com/lemonfield-pay/parakv/spec/search"
 
 const (
-	commitIsWhole       search.Property = "a transaction commits only after every key has landed"
+	commitIsWhole       search.Property = "a transaction commits only after every key is replicated"
 	abortIsFinal        search.Property = "an aborted transaction applies no write"
 	appliedAtMostOnce   search.Property = "a write is applied at most once"
 	recordOutlivesLocks search.Property = "a COMMITTED record is deleted only after every write is applied"
@@ -12,7 +12,7 @@ const (
 // model implements search.Model.
 type model struct {
 	handoverCount generation
-	// isOneEntry commits the Prepare as it lands, unless it was split.
+	// isOneEntry commits the Prepare as it is replicated, unless it was split.
 	isOneEntry  bool
 	omittedRule rule
 }
@@ -81,7 +81,7 @@ func (s system) handOver(keys keySet, steps *stepList) {
 	source, target := &s.groups[from], &s.groups[1-from]
 	source.loss, target.lossBeforeGain = s.generation, target.loss
 	if source.hasFence && s.hasRule(copyFences) {
-		target.hasFence, target.hasReceipt = true, true
+		target.hasFence, target.hasResolutionMarker = true, true
 	}
 	steps.Add(s.state, "keys=%02b move from group %d", keys, from)
 }

@@ -21,17 +21,17 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		name     string
 		violated search.Property
 	}{
-		sendLocatorLast:         {"sendLocatorLast", commitIsWhole},
-		matchReplayByLocator:    {"matchReplayByLocator", commitIsWhole},
-		checkReceiptBeforeMoved: {"checkReceiptBeforeMoved", appliedAtMostOnce},
-		rejectAfterReturn:       {"refuseAfterReturn", appliedAtMostOnce},
-		checkResolveGeneration:  {"checkResolveGeneration", recordOutlivesLocks},
-		copyFences:              {"copyFences", appliedAtMostOnce},
+		sendLocatorLast:        {"sendLocatorLast", commitIsWhole},
+		matchReplayByLocator:   {"matchReplayByLocator", commitIsWhole},
+		checkMarkerBeforeMoved: {"checkMarkerBeforeMoved", appliedAtMostOnce},
+		rejectAfterReturn:      {"refuseAfterReturn", appliedAtMostOnce},
+		checkResolveGeneration: {"checkResolveGeneration", recordOutlivesLocks},
+		copyFences:             {"copyFences", appliedAtMostOnce},
 	}
 	for omitted := noRule + 1; omitted < ruleCount; omitted++ {
 		t.Run(tests[omitted].name, func(t *testing.T) {
 			t.Parallel()
-			modeltest.RequireViolation(t, &model{handoverCount: 3, isOneEntry: omitted == checkReceiptBeforeMoved, omittedRule: omitted}, tests[omitted].violated)
+			modeltest.RequireViolation(t, &model{handoverCount: 3, isOneEntry: omitted == checkMarkerBeforeMoved, omittedRule: omitted}, tests[omitted].violated)
 		})
 	}
 }

@@ -3,7 +3,7 @@ package reroute
 type response uint8
 
 const (
-	responseLanded response = iota
+	responseReplicated response = iota
 	responseClosed
 	responseMoved
 )
@@ -23,20 +23,20 @@ func (s *system) evaluatePrepare(id int, keys keySet, routed generation) respons
 	isMoved := keys&^owned != 0 || (routed < g.lossBeforeGain && s.hasRule(rejectAfterReturn))
 	switch {
 	case s.locked&owned&replayed != 0:
-		return responseLanded
-	case g.hasReceipt && (!isMoved || s.hasRule(checkReceiptBeforeMoved)):
+		return responseReplicated
+	case g.hasResolutionMarker && (!isMoved || s.hasRule(checkMarkerBeforeMoved)):
 		return responseClosed
 	case isMoved:
 		return responseMoved
 	}
 	if s.everLocked |= keys; s.isOneEntry && keys == bothKeys {
-		s.groups[id].hasReceipt = true
+		s.groups[id].hasResolutionMarker = true
 		s.applyWrites(keys)
 		s.decide(committed)
 	} else {
 		s.locked |= keys
 	}
-	return responseLanded
+	return responseReplicated
 }
 
 func (s system) deliverPrepare(keys keySet, routed generation, steps *stepList) {
@@ -48,8 +48,8 @@ func (s system) deliverPrepare(keys keySet, routed generation, steps *stepList) 
 		return
 	}
 	switch c.calls[keys] = (call{}); result {
-	case responseLanded:
-		if c.landed |= keys; c.unsent != 0 {
+	case responseReplicated:
+		if c.replicated |= keys; c.unsent != 0 {
 			s.reroutePrepare(c.unsent, routed)
 		}
 	case responseMoved:
@@ -80,12 +80,12 @@ func (s system) stopCoordinator(steps *stepList) {
 		return
 	}
 	proposed := aborted
-	if s.coordinator.landed == bothKeys {
+	if s.coordinator.replicated == bothKeys {
 		proposed = committed
 	}
 	s.coordinator = coordinator{hasStopped: true}
 	if s.decide(proposed); s.isOneEntry {
-		s.groups[s.layouts[s.generation].findGroup(locatorKey)].hasReceipt = true
+		s.groups[s.layouts[s.generation].findGroup(locatorKey)].hasResolutionMarker = true
 	}
 	steps.Add(s.state, "the coordinator proposes outcome=%d", proposed)
 }

@@ -3,7 +3,7 @@ package reroute
 // decide is the compare-and-set on the record.
 func (s *system) decide(proposed outcome) {
 	if s.outcome == staging {
-		s.outcome, s.sawLanded, s.sawFenced = proposed, false, false
+		s.outcome, s.sawReplicated, s.sawFenced = proposed, false, false
 	}
 }
 
@@ -13,19 +13,19 @@ func (s *system) applyWrites(keys keySet) {
 
 // queryLocator mirrors leaseholder.handleQuery, at the group that has the locator now.
 func (s system) queryLocator(steps *stepList) {
-	isLanded := s.locked&locatorKey != 0
-	if !isLanded {
+	isReplicated := s.locked&locatorKey != 0
+	if !isReplicated {
 		g := &s.groups[s.layouts[s.generation].findGroup(locatorKey)]
-		g.hasReceipt, g.hasFence = true, true
+		g.hasResolutionMarker, g.hasFence = true, true
 	}
 	if s.outcome == staging {
-		s.sawLanded, s.sawFenced = s.sawLanded || isLanded, s.sawFenced || !isLanded
+		s.sawReplicated, s.sawFenced = s.sawReplicated || isReplicated, s.sawFenced || !isReplicated
 	}
-	steps.Add(s.state, "a recovery finds landed=%t", isLanded)
+	steps.Add(s.state, "a recovery finds replicated=%t", isReplicated)
 }
 
 func (s system) decideByRecovery(steps *stepList) {
-	if next := s; s.sawLanded {
+	if next := s; s.sawReplicated {
 		next.decide(committed)
 		steps.Add(next.state, "a recovery commits")
 	}
@@ -59,7 +59,7 @@ func (s system) listResolutionSteps(steps *stepList) {
 // resolveLocks mirrors leaseholder.handleResolve.
 func (s system) resolveLocks(id int, isRecovery bool, steps *stepList) {
 	g, resolved := &s.groups[id], s.locked&s.layouts[s.generation][id]
-	g.hasReceipt, g.hasFence = true, g.hasFence || isRecovery
+	g.hasResolutionMarker, g.hasFence = true, g.hasFence || isRecovery
 	if s.locked &^= resolved; s.outcome == committed {
 		s.applyWrites(resolved)
 	}

@@ -11,7 +11,7 @@ const (
 
 	// Leaseholder.
 	matchReplayByLocator
-	checkReceiptBeforeMoved
+	checkMarkerBeforeMoved
 	rejectAfterReturn
 	checkResolveGeneration
 

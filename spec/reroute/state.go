@@ -32,8 +32,8 @@ func (l layout) findGroup(key keySet) int {
 }
 
 type group struct {
-	loss, lossBeforeGain generation
-	hasReceipt, hasFence bool
+	loss, lossBeforeGain          generation
+	hasResolutionMarker, hasFence bool
 }
 
 type outcome uint8
@@ -53,9 +53,9 @@ type call struct {
 type coordinator struct {
 	// calls is indexed by the keys of the part.
 	calls [bothKeys + 1]call
-	// landed was acknowledged, and unsent waits for the other part.
-	landed, unsent keySet
-	hasStopped     bool
+	// replicated was acknowledged, and unsent waits for the other part.
+	replicated, unsent keySet
+	hasStopped         bool
 }
 
 // resolution is one attempt to resolve all locks, routed at generation.
@@ -76,9 +76,9 @@ type state struct {
 	// sent has, by the keys of a part, one bit per generation at which it was routed.
 	sent        [bothKeys + 1]uint8
 	coordinator coordinator
-	// sawLanded and sawFenced are the responses that recoveries have received.
-	sawLanded, sawFenced bool
-	outcome              outcome
-	resolution           resolution
-	isCleanedUp          bool
+	// sawReplicated and sawFenced are the responses that recoveries have received.
+	sawReplicated, sawFenced bool
+	outcome                  outcome
+	resolution               resolution
+	isCleanedUp              bool
 }

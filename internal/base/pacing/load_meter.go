@@ -27,8 +27,8 @@ const (
 type LoadMeter struct {
 	// FixedInterval replaces the derived interval unless it is zero.
 	FixedInterval time.Duration
-	// HasSiblings is set while other threads of the node send to the same peers.
-	HasSiblings bool
+	// HasOtherLoops is set while other threads of the node send to the same peers.
+	HasOtherLoops bool
 
 	interval, fanOutInterval time.Duration
 	hasHighFanOut            bool
@@ -75,11 +75,11 @@ func (m *LoadMeter) ObserveRun(startedAt, finishedAt time.Duration) {
 
 func (m *LoadMeter) updateFanOutInterval(elapsed time.Duration) {
 	limit := min(time.Duration(m.peerCount*m.peerCount)*intervalPerSquaredPeer, maxInterval/2)
-	if m.HasSiblings && limit >= 2*minSharedInterval {
+	if m.HasOtherLoops && limit >= 2*minSharedInterval {
 		limit *= 2
 	}
 	framesPerSecond := float64(m.frameCount) / elapsed.Seconds()
-	if m.HasSiblings {
+	if m.HasOtherLoops {
 		framesPerSecond *= 2
 	}
 	if framesPerSecond > maxFramesPerSecond {

@@ -26,7 +26,7 @@ type LateQueryMetrics struct {
 	AbortedCount              int `json:"late_aborted_count"`
 }
 
-// runLateQuery hides from a coordinator that its writes landed, and pauses it
+// runLateQuery hides from a coordinator that its writes are replicated, and pauses it
 // until no lock or record is left. Then the coordinator asks for the outcomes,
 // and clients keep asking until those expire.
 func (r *run) runLateQuery(ctx context.Context) error {

@@ -20,7 +20,7 @@ const (
 	strandingTime = parakvv1.DefaultRequestTimeout * 2 / 5
 	// minStrandingRate shortens strandingTime for few transfers.
 	minStrandingRate = 500
-	// settleTime lets the writes of the last transfers land.
+	// settleTime lets the writes of the last transfers replicate.
 	settleTime = 300 * time.Millisecond
 )
 

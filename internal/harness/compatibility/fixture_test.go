@@ -47,7 +47,7 @@ type expectedState struct {
 	Rows []expectedRow `json:"rows"`
 	// Transactions are committed. The last was STAGING when the cluster stopped.
 	Transactions []expectedTransaction `json:"transactions"`
-	// IncompleteIDs were STAGING with a write that never landed, so they must abort.
+	// IncompleteIDs were STAGING with a write that was never replicated, so they must abort.
 	IncompleteIDs []client.TransactionID `json:"incomplete_transaction_ids,omitempty"`
 }
 

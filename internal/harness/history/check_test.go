@@ -16,7 +16,7 @@ func TestCheckRejectsMalformedHistories(t *testing.T) {
 	})
 }
 
-func TestCheckComparesAnswers(t *testing.T) {
+func TestCheckComparesResponses(t *testing.T) {
 	put := makePut("a", "1")
 	runCases(t, []testCase{
 		{"answers agree", []*Transaction{makeCommit(1, 2, 10, put).addResponse(3, OutcomeCommitted, 10).addResponse(200, OutcomeExpired, 0)}, nil},

@@ -9,15 +9,15 @@ import (
 )
 
 const (
-	// holdTime is how long after its last event a Poller waits in the kernel
+	// parkDelay is how long after its last event a Poller waits in the kernel
 	// without telling the Go scheduler. After that it parks like any goroutine.
-	holdTime = 30 * time.Millisecond
+	parkDelay = 30 * time.Millisecond
 	// yieldInterval keeps the runtime from preempting a busy Poller, which costs more.
 	yieldInterval = 8 * time.Millisecond
-	// A step above backlogStepTime shows that events queue for far longer than a wake-up
-	// takes, so Options.DedicatedSpinTime is not worth its CPU for backlogHoldTime.
-	backlogStepTime = time.Millisecond
-	backlogHoldTime = 10 * time.Millisecond
+	// An iteration above backlogIterationTime shows that events queue for far longer than a wake-up
+	// takes, so Options.DedicatedSpinTime is not worth its CPU for backlogSpinDelay.
+	backlogIterationTime = time.Millisecond
+	backlogSpinDelay     = 10 * time.Millisecond
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -66,7 +66,7 @@ var clockOrigin = time.Now()
 // ReadClock returns the monotonic time that SetAlarm uses.
 func ReadClock() time.Duration { return time.Since(clockOrigin) }
 
-// Wake makes Run call its step function soon.
+// Wake makes Run call runIteration soon.
 func (p *Poller) Wake() {
 	if !p.isWoken.Load() && !p.isWoken.Swap(true) {
 		p.interrupt()
@@ -116,12 +116,12 @@ func addProcessors(count int) {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + count)
 }
 
-// Run calls step at the start, after each Wake, and when the duration that step
+// Run calls runIteration at the start, after each Wake, and when the duration that runIteration
 // returned has passed. It returns after Stop.
-func (p *Poller) Run(step func() time.Duration) {
+func (p *Poller) Run(runIteration func() time.Duration) {
 	addProcessors(1)
 	defer addProcessors(-1)
-	var stepAt, activeAt, receivedAt, backloggedAt, yieldedAt time.Duration
+	var iterationAt, activeAt, receivedAt, backloggedAt, yieldedAt time.Duration
 	wasParked := false
 	for !p.isStopped.Load() {
 		p.runDueAlarm()
@@ -129,13 +129,13 @@ func (p *Poller) Run(step func() time.Duration) {
 		if p.hasReceived {
 			receivedAt, p.hasReceived = now, false
 		}
-		if p.isWoken.Load() || now >= stepAt {
+		if p.isWoken.Load() || now >= iterationAt {
 			p.isWoken.Store(false)
-			sleepTime := step()
+			sleepTime := runIteration()
 			startedAt := now
 			now = ReadClock()
-			activeAt, stepAt = now, now+sleepTime
-			if now-startedAt > backlogStepTime {
+			activeAt, iterationAt = now, now+sleepTime
+			if now-startedAt > backlogIterationTime {
 				backloggedAt = now
 			}
 		}
@@ -148,17 +148,17 @@ func (p *Poller) Run(step func() time.Duration) {
 			renewTimeSlice()
 		}
 		spinTime := p.options.SpinTime
-		if p.options.MoveToCore != nil && p.options.MoveToCore() && now-receivedAt < holdTime && now-backloggedAt > backlogHoldTime {
+		if p.options.MoveToCore != nil && p.options.MoveToCore() && now-receivedAt < parkDelay && now-backloggedAt > backlogSpinDelay {
 			spinTime = p.options.DedicatedSpinTime
 		}
 		if now-activeAt < spinTime {
 			p.system.wait(now, now, false, p.readSocket)
 			continue
 		}
-		parkAt := max(activeAt, receivedAt) + holdTime
+		parkAt := max(activeAt, receivedAt) + parkDelay
 		mayPark := now >= parkAt
 		p.isSleeping.Store(true)
-		deadline := min(stepAt, time.Duration(p.alarmAt.Load()))
+		deadline := min(iterationAt, time.Duration(p.alarmAt.Load()))
 		if p.isWoken.Load() || p.isStopped.Load() {
 			deadline = now
 		} else if !mayPark {

@@ -41,10 +41,10 @@ func createPoller(t *testing.T, options Options) *Poller {
 }
 
 // startPoller runs p until the test ends, and requires that Stop ends Run.
-func startPoller(t *testing.T, p *Poller, step func() time.Duration) {
+func startPoller(t *testing.T, p *Poller, runIteration func() time.Duration) {
 	stopped := make(chan struct{})
 	go func() {
-		p.Run(step)
+		p.Run(runIteration)
 		close(stopped)
 	}()
 	t.Cleanup(func() {
@@ -53,7 +53,7 @@ func startPoller(t *testing.T, p *Poller, step func() time.Duration) {
 	})
 }
 
-func skipStep() time.Duration { return time.Hour }
+func skipIteration() time.Duration { return time.Hour }
 
 func TestNoWakeIsLost(t *testing.T) {
 	for name, options := range testOptions {
@@ -73,7 +73,7 @@ func TestNoWakeIsLost(t *testing.T) {
 				wakers.Go(func() {
 					for round := range 1000 {
 						if round%100 == 0 {
-							time.Sleep(2 * holdTime) // An idle Poller parks, which is another way to wait.
+							time.Sleep(2 * parkDelay) // An idle Poller parks, which is another way to wait.
 						}
 						handled := make(chan struct{})
 						pending[index].Store(&handled)
@@ -87,20 +87,20 @@ func TestNoWakeIsLost(t *testing.T) {
 	}
 }
 
-func TestStepRunsAgainAfterItsDurationAndNotBefore(t *testing.T) {
-	p, stepTimes := createPoller(t, Options{}), make(chan time.Duration, 10)
-	durations := []time.Duration{time.Millisecond, 0, 3 * holdTime, 100 * time.Microsecond, time.Hour}
-	stepCount := 0
+func TestIterationRunsAgainAfterItsDurationAndNotBefore(t *testing.T) {
+	p, iterationTimes := createPoller(t, Options{}), make(chan time.Duration, 10)
+	durations := []time.Duration{time.Millisecond, 0, 3 * parkDelay, 100 * time.Microsecond, time.Hour}
+	iterationCount := 0
 	startPoller(t, p, func() time.Duration {
-		stepTimes <- ReadClock()
-		stepCount++
-		return durations[stepCount-1]
+		iterationTimes <- ReadClock()
+		iterationCount++
+		return durations[iterationCount-1]
 	})
-	previous := waitForValue(t, stepTimes)
+	previous := waitForValue(t, iterationTimes)
 	for _, duration := range durations[:len(durations)-1] {
-		current := waitForValue(t, stepTimes)
+		current := waitForValue(t, iterationTimes)
 		if current-previous < duration {
-			t.Fatalf("step ran after elapsed=%v, expected at least %v", current-previous, duration)
+			t.Fatalf("the iteration ran after elapsed=%v, expected at least %v", current-previous, duration)
 		}
 		previous = current
 	}
@@ -109,8 +109,8 @@ func TestStepRunsAgainAfterItsDurationAndNotBefore(t *testing.T) {
 func TestEarliestAlarmRunsAndIsNeverEarly(t *testing.T) {
 	p, alarmTimes := createPoller(t, Options{}), make(chan time.Duration, 10)
 	p.SetAlarmHandler(func() { alarmTimes <- ReadClock() })
-	startPoller(t, p, skipStep)
-	for _, delay := range []time.Duration{time.Millisecond, 0, -time.Second, 3 * holdTime, time.Millisecond} {
+	startPoller(t, p, skipIteration)
+	for _, delay := range []time.Duration{time.Millisecond, 0, -time.Second, 3 * parkDelay, time.Millisecond} {
 		due := ReadClock() + delay
 		p.SetAlarm(due + time.Hour)
 		p.SetAlarm(due)

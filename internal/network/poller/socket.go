@@ -14,7 +14,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/tlsconn"
 )
 
-// maxReadsPerEvent keeps one busy socket from delaying the loop's step.
+// maxReadsPerEvent keeps one busy socket from delaying the loop's iteration.
 const maxReadsPerEvent = 4
 
 // Stream consumes the bytes of a Socket, on the Poller's goroutine.

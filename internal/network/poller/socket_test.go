@@ -30,7 +30,7 @@ func newRecordingStream() (*testStream, chan string) {
 
 func startIdlePoller(t *testing.T) *Poller {
 	p := createPoller(t, Options{})
-	startPoller(t, p, skipStep)
+	startPoller(t, p, skipIteration)
 	return p
 }
 
@@ -168,7 +168,7 @@ func TestCloseEndsABlockedWrite(t *testing.T) {
 		}
 		failed <- err
 	}()
-	time.AfterFunc(holdTime, socket.Close)
+	time.AfterFunc(parkDelay, socket.Close)
 	if err := waitForValue(t, failed); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("error=%v, expected that of a closed socket", err)
 	}

@@ -15,7 +15,7 @@ func init() {
 }
 
 // PrepareBatch carries the Prepares of one coordinator's step to one group. One BatchResult
-// acknowledges those that land at once. A Prepare that waits or fails gets its own response.
+// acknowledges those that are replicated at once. A Prepare that waits or fails gets its own response.
 type PrepareBatch struct {
 	Items []PrepareItem
 }
@@ -54,7 +54,7 @@ func (m *Acknowledgement) GetResult() PrepareResult {
 	if m.LockTimestamp == 0 {
 		return PrepareResult{Status: PrepareFenced, Key: m.FencedKey}
 	}
-	return PrepareResult{Status: PrepareLanded, LockTimestamp: m.LockTimestamp}
+	return PrepareResult{Status: PrepareReplicated, LockTimestamp: m.LockTimestamp}
 }
 
 // Code copies a decoded FencedKey, so an Acknowledgement may outlive its message.

@@ -23,16 +23,16 @@ type PrepareStatus uint8
 const (
 	// PrepareClosed means that the transaction is fenced, resolved or past its deadline.
 	PrepareClosed PrepareStatus = iota
-	// PrepareLanded means that the locks are replicated.
-	PrepareLanded
+	// PrepareReplicated means that the locks are replicated.
+	PrepareReplicated
 	// PrepareConflict means that a key changed after the transaction read it.
 	PrepareConflict
 	// PrepareConditionFailed means that a key does not meet its write's conditions.
 	PrepareConditionFailed
 	// PrepareDiskFull means that a voter has no room for puts and adds.
 	PrepareDiskFull
-	// PrepareFenced means that the Prepare has never landed, and that a replicated
-	// fence keeps it from landing. So the transaction cannot commit.
+	// PrepareFenced means that the Prepare was never replicated, and that a replicated
+	// fence keeps it from being replicated. So the transaction cannot commit.
 	PrepareFenced
 	// PrepareOverloaded means that the locks of other transactions fill the group's budget.
 	PrepareOverloaded

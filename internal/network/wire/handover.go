@@ -14,11 +14,11 @@ func init() {
 }
 
 // Moved answers a request that was routed by a directory which lacks a handover.
-// No delivery of a Prepare that gets this answer lands later.
+// No delivery of a Prepare that gets this response is replicated later.
 type Moved struct {
 	// Generation is the group's. The caller's directory must reach it.
 	Generation kv.HandoverID
-	// IsGroupRemoved is set if the group's receipts are gone, so that a Prepare
+	// IsGroupRemoved is set if the group's resolution markers are gone, so that a Prepare
 	// may have been applied and resolved.
 	IsGroupRemoved bool
 }

@@ -75,7 +75,7 @@ func (m *Inspect) Code(c *codec.Codec) {
 	c.Bool(&m.IsReadOnly)
 }
 
-// Query asks whether Prepares landed, and fences the transaction if not.
+// Query asks whether Prepares are replicated, and fences the transaction if not.
 type Query struct {
 	ID     kv.TransactionID
 	Writes []command.InFlightWrite
@@ -90,7 +90,7 @@ func (m *Query) Code(c *codec.Codec) {
 
 // QueryResult answers a Query.
 type QueryResult struct {
-	// LockTimestamp is the highest lock timestamp if all the Prepares landed, and zero otherwise.
+	// LockTimestamp is the highest lock timestamp if all the Prepares are replicated, and zero otherwise.
 	LockTimestamp hlc.Timestamp
 }
 

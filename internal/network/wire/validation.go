@@ -52,8 +52,8 @@ func ValidateResponse(request, response Message) error {
 			return fmt.Errorf("a truncated scan has row_count=%d", len(response.Rows))
 		}
 	case *PrepareResult:
-		if response.Status == PrepareLanded && response.LockTimestamp == 0 {
-			return fmt.Errorf("status=%d is landed, but the lock timestamp is missing", response.Status)
+		if response.Status == PrepareReplicated && response.LockTimestamp == 0 {
+			return fmt.Errorf("status=%d is replicated, but the lock timestamp is missing", response.Status)
 		}
 	case *Outcome:
 		if (response.Status == StatusCommitted || response.Status == StatusStaging) && response.Timestamp == 0 {

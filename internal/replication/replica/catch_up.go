@@ -120,7 +120,7 @@ func (r *Replica) limitCatchUpBytes(byteCount int) int {
 }
 
 func (r *Replica) isPausedInLibrary(f *follower) (isPaused bool) {
-	r.getRaft().WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+	r.replayAndGetRaft().WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isPaused = isPaused || (id == uint64(f.id) && progress.State != tracker.StateReplicate && progress.IsPaused())
 	})
 	return isPaused

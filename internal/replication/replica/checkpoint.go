@@ -18,30 +18,30 @@ const (
 	maxRetainedBufferBytes = 8 * maxAppendBytes
 )
 
-// image is a group's replicated state at one index, without its rows.
-type image struct {
+// appliedState is a group's replicated state at one index, without its rows.
+type appliedState struct {
 	appliedIndex, appliedTerm uint64
 	membership                membership
 	state                     *groupstate.State
-	// capture replaces state in an image that a worker encodes.
+	// capture replaces state in an appliedState that a worker encodes.
 	capture *groupstate.Capture
 }
 
-func (i *image) Code(c *codec.Codec) {
+func (a *appliedState) Code(c *codec.Codec) {
 	c.Version("replica checkpoint", checkpointFormatVersion)
-	codec.Uint(c, &i.appliedIndex)
-	codec.Uint(c, &i.appliedTerm)
-	i.membership.Code(c)
-	if i.capture != nil {
-		i.capture.Code(c)
+	codec.Uint(c, &a.appliedIndex)
+	codec.Uint(c, &a.appliedTerm)
+	a.membership.Code(c)
+	if a.capture != nil {
+		a.capture.Code(c)
 	} else {
-		i.state.Code(c)
+		a.state.Code(c)
 	}
 }
 
 // checkpoint is what the store holds of a replica beside its versions.
 type checkpoint struct {
-	image
+	appliedState
 	id                   kv.ReplicaID
 	term, vote, logEpoch uint64
 	termBoundaries       []wire.EntryID
@@ -51,7 +51,7 @@ type checkpoint struct {
 }
 
 func (k *checkpoint) Code(c *codec.Codec) {
-	k.image.Code(c)
+	k.appliedState.Code(c)
 	codec.Uint(c, &k.id)
 	codec.Uint(c, &k.term)
 	codec.Uint(c, &k.vote)
@@ -76,13 +76,13 @@ func hasOptionalSuffix(c *codec.Codec, isSet bool) bool {
 
 // snapshotState is the part of a snapshot that precedes the rows.
 type snapshotState struct {
-	image
+	appliedState
 	termBoundaries []wire.EntryID
 	bases          groupstate.Bases
 }
 
 func (s *snapshotState) Code(c *codec.Codec) {
-	s.image.Code(c)
+	s.appliedState.Code(c)
 	codec.Slice(c, &s.termBoundaries, (*wire.EntryID).Code)
 	s.bases.Code(c)
 }
@@ -142,11 +142,11 @@ func (r *Replica) appendMarkedRecord(entries []wire.RaftEntry, hasFilledRowGaps 
 	record.entries = nil
 }
 
-func (r *Replica) getImage() image {
-	return image{appliedIndex: r.appliedIndex, appliedTerm: r.appliedTerm, membership: r.membership, state: r.state}
+func (r *Replica) getAppliedState() appliedState {
+	return appliedState{appliedIndex: r.appliedIndex, appliedTerm: r.appliedTerm, membership: r.membership, state: r.state}
 }
 
-func (r *Replica) restoreImage(restored image) {
+func (r *Replica) restoreAppliedState(restored appliedState) {
 	r.appliedIndex, r.appliedTerm, r.state = restored.appliedIndex, restored.appliedTerm, restored.state
 	r.log.reset(r.appliedIndex, r.appliedTerm)
 	r.backlog.reset(r.appliedIndex)
@@ -155,7 +155,7 @@ func (r *Replica) restoreImage(restored image) {
 }
 
 func (r *Replica) getCheckpoint() checkpoint {
-	current := checkpoint{image: r.getImage(), id: r.id, term: r.term, vote: r.vote, logEpoch: r.logEpoch, termBoundaries: r.termBoundaries}
+	current := checkpoint{appliedState: r.getAppliedState(), id: r.id, term: r.term, vote: r.vote, logEpoch: r.logEpoch, termBoundaries: r.termBoundaries}
 	if r.rowGaps != nil {
 		current.rowGaps, current.bases = new(*r.rowGaps), r.state.ListBases()
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 func newEmptyCheckpoint() *checkpoint {
-	return &checkpoint{image: image{state: groupstate.New(nil)}}
+	return &checkpoint{appliedState: appliedState{state: groupstate.New(nil)}}
 }
 
 func makeCheckpoint() *checkpoint {
@@ -27,7 +27,7 @@ func makeCheckpoint() *checkpoint {
 		panic(err)
 	}
 	members := membership{Voters: []kv.ReplicaID{1, 2, 3}, Learners: []kv.ReplicaID{4}, DirectoryVersion: 2}
-	return &checkpoint{image: image{appliedIndex: 10, appliedTerm: 3, membership: members, state: state}, id: 1, term: 4, vote: 2, logEpoch: 5}
+	return &checkpoint{appliedState: appliedState{appliedIndex: 10, appliedTerm: 3, membership: members, state: state}, id: 1, term: 4, vote: 2, logEpoch: 5}
 }
 
 func makeCheckpointWithRowGaps() *checkpoint {
@@ -58,7 +58,7 @@ func describeValue(value codec.Value) any {
 	}
 	fields, state := *original, original.state
 	fields.state = nil
-	return []any{fields, state.GetThreshold(), state.ListDirectoryChanges(0), state.ListTransactions(), state.HasReceipt(kv.TransactionID{Deadline: 10})}
+	return []any{fields, state.GetThreshold(), state.ListDirectoryChanges(0), state.ListTransactions(), state.HasResolutionMarker(kv.TransactionID{Deadline: 10})}
 }
 
 func TestCheckpointAndLogRecordRoundTripAndRejectAnotherVersion(t *testing.T) {
@@ -83,9 +83,9 @@ func TestCheckpointAndLogRecordRoundTripAndRejectAnotherVersion(t *testing.T) {
 
 func FuzzDecodeSnapshotState(f *testing.F) {
 	seed := makeCheckpointWithRowGaps()
-	f.Add(codec.Append(nil, &snapshotState{image: seed.image, termBoundaries: []wire.EntryID{{Term: 3, Index: 5}}, bases: seed.bases}))
+	f.Add(codec.Append(nil, &snapshotState{appliedState: seed.appliedState, termBoundaries: []wire.EntryID{{Term: 3, Index: 5}}, bases: seed.bases}))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		codectest.CheckDecoder(t, input, func() *snapshotState { return &snapshotState{image: newEmptyCheckpoint().image} })
+		codectest.CheckDecoder(t, input, func() *snapshotState { return &snapshotState{appliedState: newEmptyCheckpoint().appliedState} })
 	})
 }
 

@@ -14,7 +14,7 @@
 //
 //   - S1. A period begins when the library has no pending output, the log ends with an
 //     entry of the current term, and it has no unapplied membership change.
-//   - S2. Any other input goes through getRaft, which replays the period first. So the
+//   - S2. Any other input goes through replayAndGetRaft, which replays the period first. So the
 //     term, vote, role and membership are constant within a period, and the library
 //     never votes, probes, truncates or restores with an incomplete log.
 //   - S3. A follower takes only an append that continues the end of its log, and
@@ -35,7 +35,7 @@
 //   - G2. A majority has each committed entry, in its log or as rows. So a replica applies
 //     the committed part of its log before a snapshot replaces it, and the gaps of two
 //     voters never overlap.
-//   - G3. Like a witness, it may win an election but has no leaseholder. Unlike one, it
+//   - G3. Like a log-only replica, it may win an election but has no leaseholder. Unlike one, it
 //     provides its state and rows, so any two voters can restore each other.
 //   - G4. Only one whole stream closes the gaps, from a replica that lacks none of their
 //     entries. The replica first applies as far as that source, and flushes.

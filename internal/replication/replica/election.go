@@ -137,7 +137,7 @@ func (r *Replica) tickElection() bool {
 	r.preVoteInterval = min(max(2*r.preVoteInterval, minPreVoteInterval), maxPreVoteInterval)
 	r.campaignAt = now + r.addJitter(r.preVoteInterval)
 	r.context.Metrics.Count(metrics.ElectionStarted)
-	_ = r.getRaft().Campaign() // It never fails for a local message.
+	_ = r.replayAndGetRaft().Campaign() // It never fails for a local message.
 	r.observeRole()
 	r.ScheduleFlush()
 	return true
@@ -149,9 +149,9 @@ func (r *Replica) isReachablePeer(id kv.ReplicaID) bool {
 
 // getRankDelay orders the replicas by preference, without the failed leader.
 func (r *Replica) getRankDelay() time.Duration {
-	step, delay := rankDelay, time.Duration(0)
+	delayPerRank, delay := rankDelay, time.Duration(0)
 	if r.support.leader == 0 {
-		step = startupRankDelay
+		delayPerRank = startupRankDelay
 	}
 	if r.lacksRows() {
 		delay = directory.ReplicaCount * rankDelay // As a leader it could only transfer the leadership.
@@ -161,7 +161,7 @@ func (r *Replica) getRankDelay() time.Duration {
 			break
 		}
 		if id != r.support.leader && !r.context.Liveness.IsSuspected(id.Node()) {
-			delay += step
+			delay += delayPerRank
 		}
 	}
 	return delay

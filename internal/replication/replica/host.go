@@ -273,7 +273,7 @@ func (h *Host) ReportUnreachable(node kv.NodeID) {
 		}
 		for _, f := range r.leadership.followers {
 			if f.id.Node() == node {
-				r.getRaft().ReportUnreachable(uint64(f.id))
+				r.replayAndGetRaft().ReportUnreachable(uint64(f.id))
 			}
 		}
 	}

@@ -33,7 +33,7 @@ func (h *Host) createInitialMemberReplica(group *directory.Group) bool {
 		return true
 	}
 	r := h.newReplica(group.ID, id)
-	r.restoreImage(makeInitialImage(group.InitialMembers, groupstate.New(h.workspace)))
+	r.restoreAppliedState(makeInitialAppliedState(group.InitialMembers, groupstate.New(h.workspace)))
 	r.term, r.commitIndex, h.initializing[group.ID] = r.appliedTerm, r.appliedIndex, true
 	r.markNewReplica()
 	r.writeCheckpoint()
@@ -45,17 +45,17 @@ func (h *Host) createInitialMemberReplica(group *directory.Group) bool {
 	return true
 }
 
-// makeInitialImage starts a log after index 1, so a replica that joins later needs a snapshot.
-func makeInitialImage(voters []kv.ReplicaID, state *groupstate.State) image {
-	return image{appliedIndex: 1, appliedTerm: 1, membership: membership{Voters: voters}, state: state}
+// makeInitialAppliedState starts a log after index 1, so a replica that joins later needs a snapshot.
+func makeInitialAppliedState(voters []kv.ReplicaID, state *groupstate.State) appliedState {
+	return appliedState{appliedIndex: 1, appliedTerm: 1, membership: membership{Voters: voters}, state: state}
 }
 
 // WriteInitialCheckpoints creates the replicas of a founding node.
 func WriteInitialCheckpoints(session *mvcc.Session, node kv.NodeID, d *directory.Directory) {
 	for _, group := range d.Groups {
 		if id := group.FindReplica(node); id != 0 && group.IsInitial() {
-			initial := makeInitialImage(group.Replicas, groupstate.NewInitial(nil, d.GetGroupSpans(group.ID)))
-			session.PutMetadata(makeCheckpointKey(group.ID), codec.Append(nil, &checkpoint{image: initial, id: id, term: 1}))
+			initial := makeInitialAppliedState(group.Replicas, groupstate.NewInitial(nil, d.GetGroupSpans(group.ID)))
+			session.PutMetadata(makeCheckpointKey(group.ID), codec.Append(nil, &checkpoint{appliedState: initial, id: id, term: 1}))
 		}
 	}
 }

@@ -164,7 +164,7 @@ func (r *Replica) isHealthy(f *follower) bool {
 
 // isReadyToLead also requires the follower to know the membership, without which it does not campaign.
 func (r *Replica) isReadyToLead(f *follower) bool {
-	return r.isHealthy(f) && f.commitIndex >= r.leadership.membershipIndex && !r.isKnownWitness(f.id)
+	return r.isHealthy(f) && f.commitIndex >= r.leadership.membershipIndex && !r.isKnownLogOnly(f.id)
 }
 
 func (r *Replica) isUnderReplicated() bool {
@@ -221,7 +221,7 @@ func (r *Replica) hasUnacknowledgedEpoch(f *follower) bool {
 }
 
 func (r *Replica) sendRaftHeartbeat() {
-	r.getRaft().Tick()
+	r.replayAndGetRaft().Tick()
 	r.ScheduleFlush()
 }
 

@@ -67,7 +67,7 @@ func (r *Replica) transferLeaseIfSlow() (isPending bool) {
 	}
 	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
 		f := r.findFollower(id)
-		if f == nil || !slices.Contains(r.membership.Voters, id) || r.isKnownWitness(id) || liveness.IsSlow(id.Node()) || liveness.IsSuspected(id.Node()) {
+		if f == nil || !slices.Contains(r.membership.Voters, id) || r.isKnownLogOnly(id) || liveness.IsSlow(id.Node()) || liveness.IsSuspected(id.Node()) {
 			continue
 		}
 		if isPending = true; f.isCurrent && f.commitIndex >= l.membershipIndex && l.proposedVoters == nil {
@@ -106,7 +106,7 @@ func (r *Replica) startTransfer(target kv.ReplicaID) {
 		r.leaseholder.Flush()
 	}
 	r.leadership.transferDeadline = r.context.Now + transferTimeout
-	r.getRaft().TransferLeader(uint64(target))
+	r.replayAndGetRaft().TransferLeader(uint64(target))
 	r.context.Metrics.Count(metrics.LeaseTransferred)
 	r.ScheduleFlush()
 	r.activate()

@@ -33,13 +33,13 @@ func NewLoader(store *mvcc.Store, stored *directory.Directory, getHost func(kv.G
 	err := store.ScanMetadata([]byte(checkpointPrefix), func(key, value []byte) error {
 		group := kv.GroupID(binary.BigEndian.Uint32(key[len(checkpointPrefix):]))
 		r := getHost(group).newReplica(group, 0)
-		stored := checkpoint{image: image{state: r.state}}
+		stored := checkpoint{appliedState: appliedState{state: r.state}}
 		if err := codec.Decode(value, &stored); err != nil {
 			return fmt.Errorf("checkpoint of group %d: %w", group, err)
 		}
 		r.id, r.term, r.vote, r.logEpoch, r.commitIndex = stored.id, stored.term, stored.vote, stored.logEpoch, stored.appliedIndex
 		r.termBoundaries = stored.termBoundaries
-		r.restoreImage(stored.image)
+		r.restoreAppliedState(stored.appliedState)
 		r.setRowGaps(stored.rowGaps, stored.bases)
 		l.replicas, l.byGroup[group] = append(l.replicas, r), r
 		return nil

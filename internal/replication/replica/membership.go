@@ -164,7 +164,7 @@ func (r *Replica) proposeMembershipChange(voters []kv.ReplicaID, changes ...*raf
 	if len(changes) > 1 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
-	if err := r.getRaft().ProposeConfChange(change); err != nil {
+	if err := r.replayAndGetRaft().ProposeConfChange(change); err != nil {
 		panic(fmt.Errorf("group %d dropped a membership change of its leaseholder: %w", r.group, err))
 	}
 	r.leadership.lastIndex++
@@ -179,7 +179,7 @@ func (r *Replica) applyMembershipChange(data []byte) {
 	} else if len(change.Context) != binary.Size(uint64(0)) {
 		r.stopForMalformedEntry(fmt.Errorf("the membership change has context_bytes=%d", len(change.Context)))
 	}
-	applied := r.getRaft().ApplyConfChange(change)
+	applied := r.replayAndGetRaft().ApplyConfChange(change)
 	r.setMembership(membership{
 		Voters: convertIDs[kv.ReplicaID](applied.Voters), Learners: convertIDs[kv.ReplicaID](applied.Learners),
 		Outgoing: convertIDs[kv.ReplicaID](applied.VotersOutgoing), DirectoryVersion: binary.BigEndian.Uint64(change.Context),

@@ -29,7 +29,7 @@ type Replica struct {
 	context *eventloop.Context
 	group   kv.GroupID
 	id      kv.ReplicaID
-	// rawNode lacks the events of a steady period, so use getRaft.
+	// rawNode lacks the events of a steady period, so use replayAndGetRaft.
 	rawNode *raft.RawNode
 	log     memoryLog
 	state   *groupstate.State
@@ -134,7 +134,7 @@ func (r *Replica) tick() bool {
 	}
 	// A leader asks too: if all its peers have left the group, nobody deposes it.
 	needsTick := r.tickRemoval()
-	needsTick = r.tickWitness() || needsTick
+	needsTick = r.tickLogOnly() || needsTick
 	needsTick = r.tickRowGaps() || needsTick
 	needsTick = r.tickResynchronization() || needsTick
 	if r.leadership != nil {
@@ -226,7 +226,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 
 func (r *Replica) step(message *raftpb.Message) {
 	// The only errors are for messages from a replica that has left the group.
-	_ = r.getRaft().Step(message)
+	_ = r.replayAndGetRaft().Step(message)
 	if message.GetTerm() > r.term || r.role == raft.StatePreCandidate || r.role == raft.StateCandidate || message.GetType() == raftpb.MsgTimeoutNow {
 		r.observeRole()
 	}
@@ -236,7 +236,7 @@ func (r *Replica) step(message *raftpb.Message) {
 // observeRole follows a change of term or role at once, so that no request is
 // evaluated for a term that has ended.
 func (r *Replica) observeRole() {
-	status := r.getRaft().BasicStatus()
+	status := r.replayAndGetRaft().BasicStatus()
 	term := status.GetTerm()
 	if term == r.term && status.RaftState == r.role {
 		return
@@ -259,7 +259,7 @@ func (r *Replica) observeRole() {
 // Propose implements leaseholder.Replica.
 func (r *Replica) Propose(data []byte, acknowledgements []wire.Acknowledgement) {
 	if !r.trySteadyProposal(data) {
-		if err := r.getRaft().Propose(data); err != nil {
+		if err := r.replayAndGetRaft().Propose(data); err != nil {
 			panic(fmt.Errorf("group %d dropped a proposal of its leaseholder: %w", r.group, err))
 		}
 	}

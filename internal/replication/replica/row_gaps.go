@@ -57,10 +57,10 @@ func (g *rowGaps) overlaps(other wire.RowGap) bool {
 func (r *Replica) hasRowGaps() bool { return r.rowGaps != nil || r.receiver.isFlushingRows }
 
 // lacksRows reports whether the replica must not serve.
-func (r *Replica) lacksRows() bool { return r.hasRowGaps() || r.isWitness() }
+func (r *Replica) lacksRows() bool { return r.hasRowGaps() || r.isLogOnly() }
 
 // makeRowGaps returns the gaps that remain after the installation of next, or nil.
-func (r *Replica) makeRowGaps(next *image) *rowGaps {
+func (r *Replica) makeRowGaps(next *appliedState) *rowGaps {
 	gaps, own := r.rowGaps, r.state.GetOwnership()
 	if len(next.state.GetOwnership().ListStoredSpans()) == 0 {
 		return gaps
@@ -72,9 +72,9 @@ func (r *Replica) makeRowGaps(next *image) *rowGaps {
 	return gaps
 }
 
-// setRowGaps follows restoreImage. A witness keeps no rows, so it requests none.
+// setRowGaps follows restoreAppliedState. A log-only replica keeps no rows, so it requests none.
 func (r *Replica) setRowGaps(gaps *rowGaps, bases groupstate.Bases) {
-	if r.rowGaps = nil; gaps != nil && !r.isWitness() {
+	if r.rowGaps = nil; gaps != nil && !r.isLogOnly() {
 		r.rowGaps = gaps
 		r.state.MarkRowsMissing(bases)
 	}
@@ -107,7 +107,7 @@ func (r *Replica) tickRowGaps() bool {
 		return false
 	}
 	if r.leadership != nil {
-		r.transferWitnessLeadership()
+		r.transferLogOnlyLeadership()
 	}
 	switch sourceIndex := r.receiver.importedIndex; {
 	case sourceIndex < r.rowGaps.getLastIndex():

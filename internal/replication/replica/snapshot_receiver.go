@@ -50,7 +50,7 @@ func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
 }
 
 func (r *Replica) mayAcceptState(chunk *wire.SnapshotChunk) bool {
-	takesNoNewReplica := r.isWitness() && !r.isInitialized()
+	takesNoNewReplica := r.isLogOnly() && !r.isInitialized()
 	return !takesNoNewReplica && !r.receiver.isInstalling && !r.lacksSpaceForRows() && chunk.Term >= r.term && r.host.isDirectoryCurrent(chunk.GainID)
 }
 
@@ -71,7 +71,7 @@ func (r *Replica) handleStateChunk(chunk *wire.SnapshotChunk) {
 		s.stateFetch.requestNextChunk()
 		return
 	}
-	encoded, offered := s.encodedState, &snapshotState{image: image{state: groupstate.New(r.host.workspace)}}
+	encoded, offered := s.encodedState, &snapshotState{appliedState: appliedState{state: groupstate.New(r.host.workspace)}}
 	if s.encodedState = nil; !r.mayAcceptState(chunk) {
 		s.stateFetch.endStream(false)
 		return
@@ -120,9 +120,9 @@ func (r *Replica) installSnapshot() {
 	r.cancelRowFetch()
 	// A running round must not collect a deletion before the version below it is imported.
 	r.host.session.InterruptCollection()
-	gaps := r.makeRowGaps(&s.offered.image)
+	gaps := r.makeRowGaps(&s.offered.appliedState)
 	r.termBoundaries = s.offered.termBoundaries
-	r.restoreImage(s.offered.image)
+	r.restoreAppliedState(s.offered.appliedState)
 	r.setRowGaps(gaps, s.offered.bases)
 	r.countUnconfirmed()
 	r.logEpoch = uint64(r.context.Clock.Now())

@@ -55,7 +55,7 @@ func (r *Replica) isSendingSnapshot() bool {
 }
 
 func (r *Replica) queueSnapshot(to kv.ReplicaID) {
-	if r.leadership == nil || r.isWitness() {
+	if r.leadership == nil || r.isLogOnly() {
 		return
 	}
 	if f := r.findFollower(to); f != nil && f.snapshot == nil {
@@ -139,7 +139,7 @@ func (s *snapshotSender) endStream(status raft.SnapshotStatus) {
 	}
 	r := s.replica
 	r.host.cancelSnapshot(s.follower)
-	r.getRaft().ReportSnapshot(uint64(s.follower.id), status)
+	r.replayAndGetRaft().ReportSnapshot(uint64(s.follower.id), status)
 	r.ScheduleFlush()
 	r.activate()
 }
@@ -189,7 +189,7 @@ func (r *Replica) canProvideRows(request *wire.RowRequest) bool {
 	lacksGap := func(gap wire.RowGap) bool {
 		return gap.Last.Index > r.appliedIndex || gap.Last.Term > r.appliedTerm || (r.rowGaps != nil && r.rowGaps.overlaps(gap))
 	}
-	return r.isInitialized() && !r.isWitness() && !slices.ContainsFunc(request.Gaps, lacksGap) && request.Generation == r.state.GetOwnership().GetGeneration()
+	return r.isInitialized() && !r.isLogOnly() && !slices.ContainsFunc(request.Gaps, lacksGap) && request.Generation == r.state.GetOwnership().GetGeneration()
 }
 
 // startRowSender returns nil to refuse the request. Stored rows never change, so
@@ -239,10 +239,10 @@ func (s *snapshotSender) readInBackground(read func(), done func(time.Duration))
 	})
 }
 
-// encodeState captures the state on the loop, and leaves its megabytes of receipts to a worker.
+// encodeState captures the state on the loop, and leaves its megabytes of resolution markers to a worker.
 func (s *snapshotSender) encodeState(targetBytes int) {
 	r := s.replica
-	captured := snapshotState{image: r.getImage(), termBoundaries: r.termBoundaries, bases: r.state.ListBases()}
+	captured := snapshotState{appliedState: r.getAppliedState(), termBoundaries: r.termBoundaries, bases: r.state.ListBases()}
 	captured.state, captured.capture = nil, r.state.CaptureState()
 	s.chunk.GainID = r.state.GetOwnership().GainID
 	s.readInBackground(func() { s.encodedState = codec.Append(nil, &captured) }, func(duration time.Duration) {

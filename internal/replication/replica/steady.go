@@ -42,8 +42,8 @@ type steadyPeer struct {
 
 func (r *Replica) isSteady() bool { return r.steady.leader != 0 }
 
-// getRaft returns the library's node, with every event of the steady period.
-func (r *Replica) getRaft() *raft.RawNode {
+// replayAndGetRaft returns the library's node, with every event of the steady period.
+func (r *Replica) replayAndGetRaft() *raft.RawNode {
 	if r.isSteady() {
 		if r.leadership != nil {
 			r.context.Metrics.Count(metrics.SteadyLeaderInterrupted)

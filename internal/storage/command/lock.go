@@ -37,7 +37,7 @@ func (m *Transaction) Code(c *codec.Codec) {
 	c.Bytes(&m.RecordKey)
 }
 
-// InFlightWrite names one Prepare. Key is its locator: the Prepare has landed
+// InFlightWrite names one Prepare. Key is its locator: the Prepare is replicated
 // whole once the group that has Key holds that part.
 type InFlightWrite struct {
 	Key      []byte

@@ -70,13 +70,13 @@ func (m *Decide) Code(c *codec.Codec) {
 	c.Bool(&m.IsRecovery)
 }
 
-// Resolve applies a decision to the transaction's locks and leaves a receipt.
+// Resolve applies a decision to the transaction's locks and leaves a resolution marker.
 type Resolve struct {
 	ID kv.TransactionID
 	Decision
 	// Generation is as in Prepare.
 	Generation kv.HandoverID
-	// IsRecovery makes the receipt a fence, which moves with the group's keys,
+	// IsRecovery makes the resolution marker a fence, which moves with the group's keys,
 	// because the coordinator may still send Prepares.
 	IsRecovery bool
 }
@@ -100,7 +100,7 @@ func (*Cleanup) GetKind() Kind { return KindCleanup }
 func (m *Cleanup) Code(c *codec.Codec) { m.ID.Code(c) }
 
 // Fence is the command that stops any further Prepare of a transaction from
-// landing in the group.
+// being replicated in the group.
 type Fence struct {
 	ID kv.TransactionID
 }

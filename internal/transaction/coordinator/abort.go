@@ -15,7 +15,7 @@ func (t *transaction) abort(failure *parakvv1.Error) { t.abortThen(func() { t.fa
 
 // abortThen calls onAborted once the abort is certain. If the transaction may be
 // committed, that takes an ABORTED record: neither a timeout nor an unfenced rejection
-// is proof, because another delivery of the rejected write may still land.
+// is proof, because another delivery of the rejected write may still be replicated.
 func (t *transaction) abortThen(onAborted func()) {
 	if t.state == stateStaged {
 		t.calls.Cancel(t.router)

@@ -33,7 +33,7 @@ type transactionBuffers struct {
 	keys         [bufferedKeyCount]keyEntry
 }
 
-// prepareBuffers back the Prepares of a commit until they have landed.
+// prepareBuffers back the Prepares of a commit until they are replicated.
 type prepareBuffers struct {
 	record   command.Record
 	inFlight [bufferedKeyCount]command.InFlightWrite

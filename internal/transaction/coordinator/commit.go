@@ -20,8 +20,8 @@ const (
 
 type commitState struct {
 	lastSequence command.Sequence
-	// unlandedCount is the number of Prepares that are sent and not acknowledged.
-	unlandedCount int
+	// unreplicatedCount is the number of Prepares that are sent and not acknowledged.
+	unreplicatedCount int
 	// maxLockTimestamp is the highest acknowledged lock timestamp. It ends as the commit timestamp.
 	maxLockTimestamp hlc.Timestamp
 	// lockedGroups has every group that may hold a lock, with duplicates.
@@ -59,7 +59,7 @@ func (t *transaction) pipelineWrites() bool {
 }
 
 // commit sends the remaining writes, the validation of the reads and the STAGING
-// record at the same time. The transaction is committed once they have all landed.
+// record at the same time. The transaction is committed once they are all replicated.
 func (t *transaction) commit() {
 	t.enterState(stateCommitting)
 	t.stageStartedAt = t.context.Now
@@ -104,7 +104,7 @@ func (t *transaction) stageCommit() {
 		t.enterState(stateStaged)
 	}
 	t.sendPrepares(prepares)
-	t.checkLanded()
+	t.commitIfReplicated()
 }
 
 // checkAvailability reports whether the keys' groups and the record's group all
@@ -139,7 +139,7 @@ func (t *transaction) sendPrepares(prepares []prepareCall) {
 		call := &prepares[index].call
 		call.Request, call.Deadline, call.Handle, call.OnWaiting = &prepares[index].request, noDeadline, handle, onWaiting
 		t.lockedGroups = append(t.lockedGroups, call.Group)
-		t.unlandedCount++
+		t.unreplicatedCount++
 		t.calls.Start(t.router, call)
 	}
 }
@@ -152,11 +152,11 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	result, hasResponse := response.(*wire.PrepareResult)
 	switch {
 	case !hasResponse:
-		t.abort(t.newUnansweredPrepareError())
-	case result.Status == wire.PrepareLanded:
-		t.unlandedCount--
+		t.abort(t.newPrepareTimeoutError())
+	case result.Status == wire.PrepareReplicated:
+		t.unreplicatedCount--
 		t.maxLockTimestamp = max(t.maxLockTimestamp, result.LockTimestamp)
-		t.checkLanded()
+		t.commitIfReplicated()
 	case result.Status == wire.PrepareConflict:
 		t.abort(newChangedKeyError(result.Key))
 	case result.Status == wire.PrepareDiskFull:

@@ -28,11 +28,11 @@ type decideCall struct {
 	request wire.Decide
 }
 
-// checkLanded responds to the client at the implicit commit, and only then marks the
+// commitIfReplicated responds to the client at the implicit commit, and only then marks the
 // record COMMITTED and resolves the locks.
-func (t *transaction) checkLanded() {
+func (t *transaction) commitIfReplicated() {
 	switch {
-	case t.unlandedCount > 0:
+	case t.unreplicatedCount > 0:
 	case t.state == stateCommitting && t.record != nil:
 		t.requestOutcome(command.MakeCommit(t.maxLockTimestamp), func() {
 			t.fail(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted by recovery", t.meta.ID))

@@ -4,7 +4,7 @@
 //
 //  1. transaction.go folds the operations of each step into one write per key.
 //  2. prepare.go builds one Prepare per group and the STAGING record, and commit.go sends them.
-//  3. decide.go responds once all have landed, marks the record COMMITTED and resolves the locks.
+//  3. decide.go responds once all are replicated, marks the record COMMITTED and resolves the locks.
 //  4. abort.go ends a transaction that cannot commit, and buffers.go recycles either kind.
 //
 // The invariants are:

@@ -20,7 +20,7 @@ func newUnavailableError(routes *router.Router, group kv.GroupID) *parakvv1.Erro
 	return parakvv1.NewError(reasonUnavailable, "group %d did not answer in time: it has no reachable majority, or a key stayed locked", group)
 }
 
-func (t *transaction) newUnansweredPrepareError() *parakvv1.Error {
+func (t *transaction) newPrepareTimeoutError() *parakvv1.Error {
 	for _, group := range t.lockedGroups {
 		if t.router.GetAwaitedNode(group) != 0 {
 			return newUnavailableError(t.router, group)

@@ -14,10 +14,10 @@ func newReadOverloadError() *parakvv1.Error {
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "too many large reads are in progress; retry, or run fewer at a time")
 }
 
-// holdBytes counts rows until the read ends. It fails the read and returns false
+// reserveReadBytes counts rows until the read ends. It fails the read and returns false
 // if they exceed the budget. One read counts for at most MaxReadBytes, so that a
 // scan, which fetches ahead, never exceeds the budget alone.
-func (r *reader) holdBytes(byteCount int) bool {
+func (r *reader) reserveReadBytes(byteCount int) bool {
 	if r.transaction != nil {
 		return true
 	}
@@ -36,7 +36,7 @@ func (r *reader) holdRows(rows []wire.Row) bool {
 	for index := range rows {
 		byteCount += rows[index].CountBytes()
 	}
-	return r.holdBytes(byteCount)
+	return r.reserveReadBytes(byteCount)
 }
 
 // releaseBytes must precede the response to a read outside a transaction.

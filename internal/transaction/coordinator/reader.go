@@ -118,7 +118,7 @@ func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 			byteCount += share.byteCount
 			if failure := parakvv1.CheckLimit("read_bytes", byteCount, parakvv1.MaxReadBytes); failure != nil {
 				r.fail(failure)
-			} else if !r.holdBytes(share.byteCount) {
+			} else if !r.reserveReadBytes(share.byteCount) {
 				return
 			} else if pendingCount--; pendingCount == 0 {
 				request.Fresh, request.Reserve, request.Timestamp = false, false, result.validFrom

@@ -65,7 +65,7 @@ func (t *transaction) handleMovedPrepare(moved *router.Moved) {
 
 // reroutePrepare sends a Prepare to the groups that now have its keys. The record
 // may already list it by its locator alone, and cannot change. So the part with
-// the locator is sent last: once that has landed, all parts have, at lower lock timestamps.
+// the locator is sent last: once that is replicated, all parts are, at lower lock timestamps.
 func (t *transaction) reroutePrepare(prepare *wire.Prepare, handle router.Handler) {
 	parts := splitPrepare(t.context.Directory, prepare)
 	if len(parts) == 1 {
@@ -79,11 +79,11 @@ func (t *transaction) reroutePrepare(prepare *wire.Prepare, handle router.Handle
 		t.isOneEntry, last.OneEntry, last.Staging = false, false, t.completeRecord(t.allocateRecord())
 	}
 	t.unsentParts = append(t.unsentParts, last)
-	t.unlandedCount += pendingCount
+	t.unreplicatedCount += pendingCount
 	for _, part := range parts[1:] {
 		t.sendPart(part, func(response wire.Message) {
 			t.handlePrepareResult(response)
-			if result, hasResponse := response.(*wire.PrepareResult); !hasResponse || result.Status != wire.PrepareLanded {
+			if result, hasResponse := response.(*wire.PrepareResult); !hasResponse || result.Status != wire.PrepareReplicated {
 				return
 			}
 			if pendingCount--; pendingCount == 0 {

@@ -7,23 +7,23 @@ import (
 )
 
 // Capture is a State at one instant, which any goroutine may encode. It shares the
-// receipts, which are megabytes in a busy group, instead of copying them.
+// resolution markers, which are megabytes in a busy group, instead of copying them.
 type Capture struct {
-	source    *State
-	threshold hlc.Timestamp
-	receipts  kv.TransactionSet
-	remainder codec.Codec
+	source            *State
+	threshold         hlc.Timestamp
+	resolutionMarkers kv.TransactionSet
+	remainder         codec.Codec
 }
 
 // CaptureState returns a Capture, which must be released on the state's event loop.
 func (s *State) CaptureState() *Capture {
-	capture := &Capture{source: s, threshold: s.threshold, receipts: s.receipts.AcquireView()}
+	capture := &Capture{source: s, threshold: s.threshold, resolutionMarkers: s.resolutionMarkers.AcquireView()}
 	s.codeRemainder(&capture.remainder)
 	return capture
 }
 
-// ReleaseCapture lets the state reuse the memory of the receipts.
-func (p *Capture) ReleaseCapture() { p.source.receipts.ReleaseView() }
+// ReleaseCapture lets the state reuse the memory of the resolution markers.
+func (p *Capture) ReleaseCapture() { p.source.resolutionMarkers.ReleaseView() }
 
 // CountCopiedBytes returns the bytes that CaptureState encoded.
 func (p *Capture) CountCopiedBytes() int { return len(p.remainder.Buffer()) }
@@ -31,6 +31,6 @@ func (p *Capture) CountCopiedBytes() int { return len(p.remainder.Buffer()) }
 // Code appends the encoding of the captured State. It cannot decode.
 func (p *Capture) Code(c *codec.Codec) {
 	codec.Fixed(c, &p.threshold)
-	p.receipts.Code(c)
+	p.resolutionMarkers.Code(c)
 	c.Reset(append(c.Buffer(), p.remainder.Buffer()...))
 }

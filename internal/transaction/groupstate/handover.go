@@ -130,7 +130,7 @@ func (s *State) applyUnfreeze(unfreeze *command.Unfreeze) error {
 }
 
 // extractHandoverState moves the transaction state of spans to a new State, so that no later
-// command of this group changes it. Of the receipts it copies only the fences.
+// command of this group changes it. Of the resolution markers it copies only the fences.
 func (s *State) extractHandoverState(spans kv.SpanSet) *State {
 	handoverState := New(s.Workspace)
 	handoverState.threshold, handoverState.fences = s.threshold, s.fences
@@ -228,7 +228,7 @@ func (s *State) mergeHandoverState(encoded []byte, provideBases func(handoverSta
 func (s *State) addFence(id kv.TransactionID) {
 	if !s.fences.Contains(id) {
 		s.fences.Add(id)
-		s.receipts.Add(id)
+		s.resolutionMarkers.Add(id)
 	}
 }
 

@@ -52,10 +52,10 @@ type State struct {
 	// threshold is at or above every timestamp in the applied entries.
 	threshold    hlc.Timestamp
 	transactions hashtable.Table[transactionState]
-	// receipts holds the transactions that were resolved or fenced here, until
+	// resolutionMarkers holds the transactions that were resolved or fenced here, until
 	// the threshold passes their deadline. None of them can lock again.
-	receipts kv.TransactionSet
-	// fences are the receipts that recovery made. The coordinator may not know of
+	resolutionMarkers kv.TransactionSet
+	// fences are the resolution markers that recovery made. The coordinator may not know of
 	// them and send a Prepare to a later owner of the keys, so a handover copies them.
 	fences   kv.TransactionSet
 	counters counterSet
@@ -96,7 +96,7 @@ func (s *State) Apply(entry []byte) error {
 		}
 	}
 	s.threshold = max(s.threshold, threshold)
-	s.receipts.Expire(s.threshold)
+	s.resolutionMarkers.Expire(s.threshold)
 	s.fences.Expire(s.threshold)
 	return nil
 }
@@ -192,7 +192,7 @@ func (s *State) applyLock(lock *command.Lock, encoded []byte) {
 }
 
 // applyDecide is the compare-and-set on the record. An aborted transaction
-// keeps no record: a receipt or a passed deadline, without an outcome, means aborted.
+// keeps no record: a resolution marker or a passed deadline, without an outcome, means aborted.
 func (s *State) applyDecide(decide *command.Decide, encoded []byte) {
 	if decide.Record != nil {
 		s.setRecordCommand(s.getOrCreateTransactionState(decide.ID), encoded)
@@ -217,7 +217,7 @@ func (s *State) applyDecide(decide *command.Decide, encoded []byte) {
 // resolve turns the transaction's intents into versions, or discards them if
 // commitTimestamp is zero. Of several writes of a key, the highest sequence counts.
 func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
-	s.receipts.Add(id)
+	s.resolutionMarkers.Add(id)
 	e := s.findTransactionState(id)
 	if e == nil {
 		return
@@ -275,9 +275,11 @@ func (s *State) commitWrites(lock *command.Lock, commitTimestamp hlc.Timestamp, 
 // GetThreshold returns a timestamp at or above all that the state contains.
 func (s *State) GetThreshold() hlc.Timestamp { return s.threshold }
 
-// HasReceipt reports whether a transaction whose deadline has not passed was
+// HasResolutionMarker reports whether a transaction whose deadline has not passed was
 // resolved or fenced here.
-func (s *State) HasReceipt(id kv.TransactionID) bool { return s.receipts.Contains(id) }
+func (s *State) HasResolutionMarker(id kv.TransactionID) bool {
+	return s.resolutionMarkers.Contains(id)
+}
 
 // ListDirectoryChanges returns the system group's changes after a directory version.
 func (s *State) ListDirectoryChanges(version uint64) [][]byte {
@@ -287,7 +289,7 @@ func (s *State) ListDirectoryChanges(version uint64) [][]byte {
 // Code implements codec.Value. Decoding needs a State from New.
 func (s *State) Code(c *codec.Codec) {
 	codec.Fixed(c, &s.threshold)
-	s.receipts.Code(c)
+	s.resolutionMarkers.Code(c)
 	s.codeRemainder(c)
 }
 

@@ -97,14 +97,14 @@ func TestHighestSequenceWinsInEitherLogOrder(t *testing.T) {
 	}
 }
 
-func TestReceiptLastsUntilTheThresholdPassesTheDeadline(t *testing.T) {
+func TestResolutionMarkerLastsUntilTheThresholdPassesTheDeadline(t *testing.T) {
 	for _, decoded := range []command.Command{&command.Fence{ID: testID}, &command.Resolve{ID: testID, Decision: command.MakeAbort()}, &command.Decide{ID: testID, Decision: command.MakeAbort()}} {
 		state := openState(t)
 		state.applyEntry(&entry{Threshold: testID.Deadline, Commands: []command.Command{decoded}})
-		isKeptAtDeadline := state.HasReceipt(testID)
+		isKeptAtDeadline := state.HasResolutionMarker(testID)
 		state.applyEntry(&entry{Threshold: testID.Deadline.Add(2 * time.Second)})
-		if !isKeptAtDeadline || state.HasReceipt(testID) {
-			t.Errorf("%T: receipt=%t at the deadline and %t after it", decoded, isKeptAtDeadline, state.HasReceipt(testID))
+		if !isKeptAtDeadline || state.HasResolutionMarker(testID) {
+			t.Errorf("%T: marker=%t at the deadline and %t after it", decoded, isKeptAtDeadline, state.HasResolutionMarker(testID))
 		}
 	}
 }

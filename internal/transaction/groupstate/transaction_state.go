@@ -17,7 +17,7 @@ import (
 // misses of a decoded copy.
 type transactionState struct {
 	id kv.TransactionID
-	// firstLock is the first landed Lock, or nil once the locks are resolved.
+	// firstLock is the first replicated Lock, or nil once the locks are resolved.
 	firstLock []byte
 	// minLockTimestamp and lockCount summarize the locks, so that a sweep decodes none.
 	minLockTimestamp hlc.Timestamp
@@ -47,7 +47,7 @@ type RecordStatus struct {
 // Transaction is the decoded transaction state of a transaction.
 type Transaction struct {
 	Meta command.Transaction
-	// Locks are the landed Prepares, in log order.
+	// Locks are the replicated Prepares, in log order.
 	Locks []*command.Lock
 	// Record is set in the record's group.
 	Record *command.Record

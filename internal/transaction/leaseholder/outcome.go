@@ -13,7 +13,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
-// addClosingCommand adds a command that leaves a receipt for the transaction to
+// addClosingCommand adds a command that leaves a resolution marker for the transaction to
 // the next entry, and rejects its waiting Prepares. None of these commands
 // enters a lock queue.
 func (l *Leaseholder) addClosingCommand(id kv.TransactionID, added command.Command) *participant {
@@ -108,7 +108,7 @@ func (l *Leaseholder) handleQuery(query *wire.Query, caller eventloop.Caller) {
 	if !l.admitRequest(query, caller) {
 		return
 	}
-	if result := l.findLanded(query); result.LockTimestamp != 0 {
+	if result := l.findReplicated(query); result.LockTimestamp != 0 {
 		l.Context.Respond(caller, result)
 		return
 	}
@@ -117,7 +117,7 @@ func (l *Leaseholder) handleQuery(query *wire.Query, caller eventloop.Caller) {
 	l.respondAfterApply(response{caller: caller, request: query})
 }
 
-func (l *Leaseholder) findLanded(query *wire.Query) *wire.QueryResult {
+func (l *Leaseholder) findReplicated(query *wire.Query) *wire.QueryResult {
 	transaction := l.state.FindTransaction(query.ID)
 	if transaction == nil {
 		return &wire.QueryResult{}
@@ -157,7 +157,7 @@ func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Call
 func (l *Leaseholder) buildResponseFromState(request wire.Message) wire.Message {
 	switch request := request.(type) {
 	case *wire.Query:
-		return l.findLanded(request)
+		return l.findReplicated(request)
 	case *wire.Inspect:
 		outcome := l.readOutcome(request.ID, request.RecordKey)
 		if transaction := l.state.FindTransaction(request.ID); transaction != nil {
@@ -201,13 +201,13 @@ func (l *Leaseholder) readOutcome(id kv.TransactionID, recordKey []byte) *wire.O
 }
 
 // inspectWithoutFence answers for a transaction that has no record. The outcome
-// is final only if no record can appear: a replicated receipt or threshold
+// is final only if no record can appear: a replicated resolution marker or threshold
 // excludes one, and so does a lease past the deadline if nothing of the
 // transaction is proposed, because every successor starts above that lease.
 func (l *Leaseholder) inspectWithoutFence(inspect *wire.Inspect) *wire.Outcome {
 	id, now := inspect.ID, l.Context.Clock.Now()
 	isPastDeadline := now > id.Deadline && l.replica.HasLease(now) && l.findParticipant(id) == nil
-	if isPastDeadline || l.state.HasReceipt(id) || l.state.GetThreshold() > id.Deadline {
+	if isPastDeadline || l.state.HasResolutionMarker(id) || l.state.GetThreshold() > id.Deadline {
 		return l.readOutcome(id, inspect.RecordKey)
 	}
 	return &wire.Outcome{Status: wire.StatusUnknown}

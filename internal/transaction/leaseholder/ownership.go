@@ -55,7 +55,7 @@ func (l *Leaseholder) checkRoute(body wire.Message) routeResult {
 	ownership, result := l.state.GetOwnership(), routeServed
 	switch body := body.(type) {
 	case *wire.Prepare:
-		// Receipts stay behind, so a delayed delivery must not land on a key that left and returned.
+		// Resolution markers stay behind, so a delayed delivery must not be replicated on a key that left and returned.
 		if body.Generation < ownership.LossBeforeGainID {
 			return routeMoved
 		}

@@ -24,7 +24,7 @@ type participant struct {
 	maxSequence  command.Sequence
 	// lockBytes is the size of prepares.
 	lockBytes int
-	// closed is set once a command that leaves a receipt is proposed, and
+	// closed is set once a command that leaves a resolution marker is proposed, and
 	// resolving once one that releases the locks is.
 	closed, resolving bool
 	// hasAdoptedState is set if a handover may have brought a final record and

@@ -32,7 +32,7 @@ func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Call
 		if prepare.Sequence <= p.maxSequence {
 			if index := slices.IndexFunc(p.prepares, func(a acceptedPrepare) bool { return p.isPartOf(&a, prepare.Sequence, prepare.GetLocator()) }); index >= 0 {
 				l.Context.Metrics.Count(metrics.WriteReplayed)
-				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareLanded, LockTimestamp: p.prepares[index].lockTimestamp}})
+				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareReplicated, LockTimestamp: p.prepares[index].lockTimestamp}})
 				return
 			}
 		}
@@ -48,9 +48,9 @@ func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Call
 }
 
 // isClosed reports whether the transaction may no longer lock in this group. A
-// receipt is dropped only after the deadline, so one of the two always applies.
+// resolution marker is dropped only after the deadline, so one of the two always applies.
 func (l *Leaseholder) isClosed(p *participant, now hlc.Timestamp) bool {
-	return p.closed || now > p.Transaction.ID.Deadline || l.state.HasReceipt(p.Transaction.ID)
+	return p.closed || now > p.Transaction.ID.Deadline || l.state.HasResolutionMarker(p.Transaction.ID)
 }
 
 // evaluatePrepare takes all locks of the Prepare at lock timestamp now, or none.

@@ -108,7 +108,7 @@ func (j *job) handleRecord(response wire.Message) {
 	j.finish(&wire.Outcome{Status: outcome.Status, Timestamp: outcome.Timestamp, IsResolved: outcome.IsResolved, Generation: outcome.Generation})
 }
 
-// queryWrites asks each group once about the listed writes. All landed means
+// queryWrites asks each group once about the listed writes. All replicated means
 // committed, at the highest lock timestamp; one fenced means that it never will be.
 func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 	queries := map[kv.GroupID]*wire.Query{}

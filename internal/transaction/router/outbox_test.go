@@ -44,9 +44,9 @@ func TestBatchResultEndsOnlyItsCallsAndTheOthersAreResent(t *testing.T) {
 	handle := func(response wire.Message) {
 		lockTimestamps = append(lockTimestamps, response.(*wire.PrepareResult).LockTimestamp)
 	}
-	landed, omitted := startPrepare(r, 1, 1, handle), startPrepare(r, 1, 1, handle)
+	replicated, omitted := startPrepare(r, 1, 1, handle), startPrepare(r, 1, 1, handle)
 	r.SendDueCalls()
-	result := loop.TakeSent(t, 1)[0].MakeResponse(&wire.BatchResult{Acknowledgements: []wire.Acknowledgement{{CallID: landed.id, LockTimestamp: 7}}})
+	result := loop.TakeSent(t, 1)[0].MakeResponse(&wire.BatchResult{Acknowledgements: []wire.Acknowledgement{{CallID: replicated.id, LockTimestamp: 7}}})
 	r.HandleResponse(result)
 	// This call takes the slot of the first, and the leader's copy of the result must not end it.
 	successor := startPrepare(r, 1, 1, handle)

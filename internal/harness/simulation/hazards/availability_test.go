@@ -80,7 +80,7 @@ func TestGroupWithoutAMajorityRejectsWhileOthersServe(t *testing.T) {
 	s.submitGet(bob, carol).requireRows("bob=99 carol=1")
 }
 
-func TestOverloadThatDelaysHeartbeatsGivesOnlyTrueAnswers(t *testing.T) {
+func TestOverloadThatDelaysHeartbeatsGivesOnlyCorrectResponses(t *testing.T) {
 	s := startScriptWith(t, simulation.Config{MaxActiveRequests: 16})
 	delayed := s.holdMessages(messages{class: heartbeats})
 	var transfers []*transaction

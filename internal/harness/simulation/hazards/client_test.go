@@ -212,13 +212,13 @@ func (s *script) commitBatch(batch ...*parakvv1.Operation) hlc.Timestamp {
 	return s.submitBatch(s.rival, batch...).requireCommit()
 }
 
-// stageTransfer returns a transfer of 10 whose writes have all landed, and the
+// stageTransfer returns a transfer of 10 whose writes are all replicated, and the
 // hold that keeps its coordinator from hearing of bob's.
 func (s *script) stageTransfer(timeout time.Duration) (*transaction, *capture) {
 	s.Helper()
 	replies := s.holdMessages(messages{class: prepareReplies, key: bob, to: s.coordinator})
 	transfer := s.createTransaction(s.coordinator, alice, timeout).submitBatch(makeTransfer(10)...)
-	replies.awaitPrepareStatus(wire.PrepareLanded)
+	replies.awaitPrepareStatus(wire.PrepareReplicated)
 	s.awaitLockCount(bob, 1)
 	s.awaitRecordCount(alice, 1)
 	return transfer, replies

@@ -25,7 +25,7 @@ func TestOnlyOneSideOfAReadWriteCycleCommits(t *testing.T) {
 				test.read(older, bob).awaitSuccess()
 				test.read(younger, alice).awaitSuccess()
 				if isConcurrent {
-					// Both writes land before either validation arrives.
+					// Both writes are replicated before either validation arrives.
 					validations := []*capture{
 						s.holdMessages(messages{class: prepares, key: bob, from: s.coordinator}),
 						s.holdMessages(messages{class: prepares, key: alice, from: s.rival}),

@@ -84,7 +84,7 @@ func TestPrepareInFlightIsSplitAndCommits(t *testing.T) {
 	s.requireSplitTransferCount(1)
 }
 
-func TestSplitPrepareWithOneLandedPartAborts(t *testing.T) {
+func TestSplitPrepareWithOneReplicatedPartAborts(t *testing.T) {
 	s := startScript(t).openSavings()
 	lateWrite := s.holdMessages(messages{class: prepares, key: bob})
 	transfer := s.submitBatch(s.coordinator, makeSplitTransfer()...)
@@ -117,7 +117,7 @@ func TestOneEntryCommitThatIsResentAfterAHandoverAppliesOnce(t *testing.T) {
 	deposit := s.submitBatch(s.coordinator, makeAdd(bob, 10))
 	resent.awaitMessage()
 	resent.deliverMessages()
-	lockTimestamp := replies.awaitPrepareStatus(wire.PrepareLanded)
+	lockTimestamp := replies.awaitPrepareStatus(wire.PrepareReplicated)
 	s.handOver(bob, carol)
 	replies.dropMessages()
 	resent.releaseMessages()

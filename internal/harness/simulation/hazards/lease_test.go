@@ -26,7 +26,7 @@ func TestResumedLeaderServesNoReadAndNoFailedCondition(t *testing.T) {
 	readRejections.awaitMessage()
 	writeRejections.awaitMessage()
 	s.runFor(quietPeriod)
-	requireEqual(s, "stale_answer_count", staleReads.countMessages()+staleConditions.countMessages(), 0)
+	requireEqual(s, "stale_response_count", staleReads.countMessages()+staleConditions.countMessages(), 0)
 	requireBelow(s, "resumed_term", s.inspectReplica(bob, leader).Term, s.awaitLeaseholder(bob).Term)
 }
 

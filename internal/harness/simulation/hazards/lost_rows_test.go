@@ -7,7 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
-// loseRows restarts the hosts as witnesses. countReplaced returns how many have given up their ID.
+// loseRows restarts the hosts as log-only replicas. countReplaced returns how many have given up their ID.
 func (s *script) loseRows(hosts ...*simulation.Host) (countReplaced func() int) {
 	for _, host := range hosts {
 		host.LoseRows()
@@ -29,7 +29,7 @@ func (s *script) awaitReplacements(countReplaced func() int, expected int) {
 	s.waitUntilConverged()
 }
 
-func TestTwoWitnessesAreReplacedInTurn(t *testing.T) {
+func TestTwoLogOnlyReplicasAreReplacedInTurn(t *testing.T) {
 	for _, key := range []string{alice, bob} {
 		t.Run(key, func(t *testing.T) {
 			s := startScript(t)
@@ -44,13 +44,13 @@ func TestTwoWitnessesAreReplacedInTurn(t *testing.T) {
 	}
 }
 
-func TestWitnessVotesWhileAnotherVoterIsDown(t *testing.T) {
+func TestLogOnlyReplicaVotesWhileAnotherVoterIsDown(t *testing.T) {
 	s := startScript(t)
-	witness, _, _ := s.getInitialMembers(bob)
-	countReplaced := s.loseRows(witness)
+	logOnlyReplica, _, _ := s.getInitialMembers(bob)
+	countReplaced := s.loseRows(logOnlyReplica)
 	leaseholder := s.awaitLeaseholder(bob).Host
 	for _, host := range s.cluster.Hosts {
-		if host.Zone != witness.Zone && host.Zone != leaseholder.Zone {
+		if host.Zone != logOnlyReplica.Zone && host.Zone != leaseholder.Zone {
 			crashHosts(host)
 		}
 	}
@@ -62,7 +62,7 @@ func TestWitnessVotesWhileAnotherVoterIsDown(t *testing.T) {
 	s.requireBalances(90, 110)
 }
 
-func TestWitnessWithTheLongestLogPassesItsEntriesOn(t *testing.T) {
+func TestLogOnlyReplicaWithTheLongestLogPassesItsEntriesOn(t *testing.T) {
 	s := startScript(t)
 	leader, follower, lagging := s.getInitialMembers(bob)
 	crashHosts(lagging)
@@ -77,7 +77,7 @@ func TestWitnessWithTheLongestLogPassesItsEntriesOn(t *testing.T) {
 	s.awaitReplacements(countReplaced, 2)
 }
 
-func TestWitnessKeepsItsLogThroughCollectionPeriods(t *testing.T) {
+func TestLogOnlyReplicaKeepsItsLogThroughCollectionPeriods(t *testing.T) {
 	s := startScriptWithShortRetention(t)
 	leader, follower, lagging := s.getInitialMembers(bob)
 	s.awaitEvent("garbage_collection_finished")
@@ -94,7 +94,7 @@ func TestWitnessKeepsItsLogThroughCollectionPeriods(t *testing.T) {
 }
 
 // Only a snapshot tells the stale voter that its last entry is committed, and the other voter's gap ends with that entry.
-func TestWitnessPassesTheLeadershipToAVoterWithRowGaps(t *testing.T) {
+func TestLogOnlyReplicaPassesTheLeadershipToAVoterWithRowGaps(t *testing.T) {
 	s := startScriptWith(t, smallLogs)
 	leader, incomplete, stale := s.getInitialMembers(bob)
 	crashHosts(incomplete)
@@ -109,7 +109,7 @@ func TestWitnessPassesTheLeadershipToAVoterWithRowGaps(t *testing.T) {
 	for range 4 {
 		s.commitLargeValue("bobby")
 	}
-	// The witness then has the longest log, and wins the election.
+	// The log-only replica then has the longest log, and wins the election.
 	crashHosts(incomplete)
 	entries.dropMessages()
 	rows.dropMessages()

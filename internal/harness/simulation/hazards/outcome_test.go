@@ -69,13 +69,13 @@ func TestResentWriteKeepsItsLockTimestampAtANewLeaseholder(t *testing.T) {
 	s := startScript(t)
 	recordReplies := s.recordMessages(messages{class: prepareReplies, key: alice})
 	transfer, lostReplies := s.stageTransfer(stepTimeout)
-	lockTimestamp := lostReplies.awaitPrepareStatus(wire.PrepareLanded)
+	lockTimestamp := lostReplies.awaitPrepareStatus(wire.PrepareReplicated)
 	successor := s.moveLease(bob)
 	lostReplies.dropMessages()
 	secondReplies := s.recordMessages(messages{class: prepareReplies, key: bob, from: successor})
 
-	requireEqual(s, "second_stamp", secondReplies.awaitPrepareStatus(wire.PrepareLanded), lockTimestamp)
-	requireEqual(s, "commit_timestamp", transfer.requireCommit(), max(lockTimestamp, recordReplies.awaitPrepareStatus(wire.PrepareLanded)))
+	requireEqual(s, "second_stamp", secondReplies.awaitPrepareStatus(wire.PrepareReplicated), lockTimestamp)
+	requireEqual(s, "commit_timestamp", transfer.requireCommit(), max(lockTimestamp, recordReplies.awaitPrepareStatus(wire.PrepareReplicated)))
 	s.requireEvent("write_replayed")
 	s.requireBalances(90, 110)
 }
@@ -104,10 +104,10 @@ func TestFirstDeliveryAfterTheSecondWasResolvedHasNoEffect(t *testing.T) {
 		delay        time.Duration
 		aliceBalance int
 	}{
-		"two groups":                  {makeTransfer(10), 0, 90},
-		"two groups past the receipt": {makeTransfer(10), 2 * timeout, 90},
-		"one entry":                   {operations{makeAdd(bob, 10)}, 0, 100},
-		"one entry past the receipt":  {operations{makeAdd(bob, 10)}, 2 * timeout, 100},
+		"two groups":                            {makeTransfer(10), 0, 90},
+		"two groups past the resolution marker": {makeTransfer(10), 2 * timeout, 90},
+		"one entry":                             {operations{makeAdd(bob, 10)}, 0, 100},
+		"one entry past the resolution marker":  {operations{makeAdd(bob, 10)}, 2 * timeout, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
@@ -118,7 +118,7 @@ func TestFirstDeliveryAfterTheSecondWasResolvedHasNoEffect(t *testing.T) {
 			credit.requireCommit()
 			s.waitUntilConverged()
 			s.runFor(test.delay)
-			s.commitBatch(makeAdd(bob, 1)) // An entry advances the threshold that expires receipts.
+			s.commitBatch(makeAdd(bob, 1)) // An entry advances the threshold that expires resolution markers.
 			s.waitUntilConverged()
 
 			replies := s.recordMessages(messages{class: prepareReplies, to: s.coordinator})
@@ -159,7 +159,7 @@ func TestRollbackAfterStagingLeavesTheOutcomeToRecovery(t *testing.T) {
 		requireEqual(s, "staging_count", s.awaitLeaseholder(alice).StagingCount, 1)
 		return transfer, held
 	}
-	t.Run("all writes landed", func(t *testing.T) {
+	t.Run("all writes are replicated", func(t *testing.T) {
 		s := startScript(t)
 		transfer, held := stageAndRollBack(s, prepareReplies)
 		transfer.queryOutcome().requireOutcome(outcomeCommitted)
@@ -207,7 +207,7 @@ func TestConflictWithOtherWritesInFlightIsADefiniteAbort(t *testing.T) {
 	s.submitGet(alice, bob, carol).requireRows("alice=100 bob=101 carol=absent")
 }
 
-func TestWriteThatChangesNothingStillCountsAsLanded(t *testing.T) {
+func TestWriteThatChangesNothingStillCountsAsReplicated(t *testing.T) {
 	for name, write := range map[string]*parakvv1.Operation{"delete of an absent key": makeDelete(bob + "/absent"), "add of zero": makeAdd(bob, 0)} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
@@ -221,7 +221,7 @@ func TestWriteThatChangesNothingStillCountsAsLanded(t *testing.T) {
 	}
 }
 
-func TestSecondWriteOfAKeyMustLandToo(t *testing.T) {
+func TestSecondWriteOfAKeyMustBeReplicatedToo(t *testing.T) {
 	s := startScript(t)
 	s.holdMessages(messages{class: prepareReplies, to: s.coordinator})
 	rewrite := s.beginTransaction(s.coordinator, alice).submitWrites(makePut(bob, "first"))

@@ -17,7 +17,7 @@ func TestReadSeesAnAcknowledgedIntentStampedAboveItsSnapshot(t *testing.T) {
 	resolution := s.holdMessages(messages{class: resolutions, key: bob})
 	replies := s.recordMessages(messages{class: prepareReplies, key: bob})
 	s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
-	requireBelow(s, "snapshot_timestamp", snapshotTimestamp, replies.awaitPrepareStatus(wire.PrepareLanded))
+	requireBelow(s, "snapshot_timestamp", snapshotTimestamp, replies.awaitPrepareStatus(wire.PrepareReplicated))
 
 	read := reader.submitGet(bob)
 	read.requirePending()

@@ -105,7 +105,7 @@ func TestReadsStallUnderASecondBehind3000StagedTransactions(t *testing.T) {
 	coordinator, _, _ := s.getInitialMembers(alice)
 	s.holdMessages(messages{class: prepareReplies, to: coordinator})
 	s.holdMessages(messages{class: prepares, key: carol})
-	// Even transactions land whole. Odd ones lack their write to carol's group.
+	// Even transactions are replicated whole. Odd ones lack their write to carol's group.
 	targets := []string{bob, carol}
 	listKeys := func(index int) (source, target string) {
 		return fmt.Sprintf("%s/%d", alice, index), fmt.Sprintf("%s/%d", targets[index%2], index)

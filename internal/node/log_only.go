@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// replaceWitnessIfApproved gives up the data of a node that has lost its rows, once
+// replaceLogOnlyNodeIfApproved gives up the data of a node that has lost its rows, once
 // none of its groups needs its vote.
-func (c *control) replaceWitnessIfApproved() {
+func (c *control) replaceLogOnlyNodeIfApproved() {
 	n := c.node
 	if !n.config.Store.HasLostRows() || !n.IsReady() {
 		return

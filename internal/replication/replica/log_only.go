@@ -9,7 +9,7 @@ import (
 )
 
 // A node whose store has lost its rows still has its log and checkpoints. Its replicas
-// are witnesses: they vote, append and apply, but hold no lease and send no snapshot.
+// are log-only replicas: they vote, append and apply, but hold no lease and send no snapshot.
 // The node replaces itself once the leaders of all its groups approve at the same time.
 // A leader approves one voter at a time, and only while the other two are current.
 
@@ -22,29 +22,29 @@ const (
 	approvalInterval = 1500 * time.Millisecond
 )
 
-// replacement is a replica's part in the replacement of witnesses.
+// replacement is a replica's part in the replacement of log-only replicas.
 type replacement struct {
-	// As a witness:
+	// As a log-only replica:
 	nextRequestAt, approvedUntil time.Duration
-	// As a leader. A replica remains a witness for as long as it has its ID.
-	witnesses  []kv.ReplicaID
-	approved   kv.ReplicaID
-	approvedAt time.Duration
+	// As a leader. A replica remains a log-only replica for as long as it has its ID.
+	logOnlyReplicas []kv.ReplicaID
+	approved        kv.ReplicaID
+	approvedAt      time.Duration
 }
 
-func (r *Replica) isWitness() bool { return r.host.config.Store.HasLostRows() }
+func (r *Replica) isLogOnly() bool { return r.host.config.Store.HasLostRows() }
 
-func (r *Replica) isKnownWitness(id kv.ReplicaID) bool {
-	return slices.Contains(r.replacement.witnesses, id)
+func (r *Replica) isKnownLogOnly(id kv.ReplicaID) bool {
+	return slices.Contains(r.replacement.logOnlyReplicas, id)
 }
 
-// tickWitness reports whether the replica is a witness, which always needs another tick.
-func (r *Replica) tickWitness() bool {
-	if !r.isWitness() || r.isDestroyed {
+// tickLogOnly reports whether the replica is a log-only replica, which always needs another tick.
+func (r *Replica) tickLogOnly() bool {
+	if !r.isLogOnly() || r.isDestroyed {
 		return false
 	}
 	if r.leadership != nil {
-		r.transferWitnessLeadership()
+		r.transferLogOnlyLeadership()
 	} else if now := r.context.Now; now >= r.replacement.nextRequestAt && r.getLiveLeader() != 0 {
 		r.replacement.nextRequestAt = now + replacementRequestInterval
 		r.send(r.support.leader, &wire.ReplacementRequest{Replica: r.id, SentAt: now, Incarnation: r.context.Incarnation})
@@ -52,12 +52,12 @@ func (r *Replica) tickWitness() bool {
 	return true
 }
 
-// transferWitnessLeadership passes the leadership to a voter with rows. A witness
+// transferLogOnlyLeadership passes the leadership to a voter with rows. A log-only replica
 // must be able to win an election, because it may have the longest log.
-func (r *Replica) transferWitnessLeadership() {
+func (r *Replica) transferLogOnlyLeadership() {
 	l := r.leadership
 	index := slices.IndexFunc(l.followers, func(f *follower) bool { return r.membership.hasVote(f.id) && r.isReadyToLead(f) })
-	if index < 0 && r.isWitness() {
+	if index < 0 && r.isLogOnly() {
 		index = r.findSnapshotProvider()
 	}
 	if index >= 0 && l.transferDeadline == 0 {
@@ -66,7 +66,7 @@ func (r *Replica) transferWitnessLeadership() {
 }
 
 // findSnapshotProvider returns the index of a follower with row gaps that can lead, or -1. It
-// returns one only if a voter needs a snapshot, which a witness cannot send. That voter may
+// returns one only if a voter needs a snapshot, which a log-only replica cannot send. That voter may
 // have the missing rows as entries, and learn only from the snapshot that they are committed.
 func (r *Replica) findSnapshotProvider() int {
 	l := r.leadership
@@ -83,28 +83,28 @@ func (r *Replica) handleReplacementRequest(request *wire.ReplacementRequest) {
 	if r.leadership == nil {
 		return
 	}
-	if r.membership.contains(request.Replica) && !r.isKnownWitness(request.Replica) {
-		r.replacement.witnesses = append(r.replacement.witnesses, request.Replica)
+	if r.membership.contains(request.Replica) && !r.isKnownLogOnly(request.Replica) {
+		r.replacement.logOnlyReplicas = append(r.replacement.logOnlyReplicas, request.Replica)
 	}
-	if r.isServing() && r.canReplaceWitness(request.Replica) {
+	if r.isServing() && r.canReplaceLogOnlyReplica(request.Replica) {
 		r.replacement.approved, r.replacement.approvedAt = request.Replica, r.context.Now
 		r.send(request.Replica, &wire.ReplacementApproval{ReplacementRequest: *request})
 	}
 }
 
-func (r *Replica) canReplaceWitness(witness kv.ReplicaID) bool {
+func (r *Replica) canReplaceLogOnlyReplica(logOnlyReplica kv.ReplicaID) bool {
 	// An earlier leader may have approved another replica.
 	otherApprovedAt := r.leadership.since
-	if r.replacement.approved != witness {
+	if r.replacement.approved != logOnlyReplica {
 		otherApprovedAt = max(otherApprovedAt, r.replacement.approvedAt)
 	}
 	if r.context.Now < otherApprovedAt+approvalInterval || r.membership.isJoint() || r.leadership.proposedVoters != nil {
 		return false
 	}
 	return !slices.ContainsFunc(r.membership.Voters, func(id kv.ReplicaID) bool {
-		// All groups prefer the lower node ID, so two witnesses do not wait for each other.
-		hasPriority := r.isKnownWitness(id) && id.Node() < witness.Node()
-		return id != r.id && id != witness && (hasPriority || !r.isHealthy(r.findFollower(id)))
+		// All groups prefer the lower node ID, so two log-only replicas do not wait for each other.
+		hasPriority := r.isKnownLogOnly(id) && id.Node() < logOnlyReplica.Node()
+		return id != r.id && id != logOnlyReplica && (hasPriority || !r.isHealthy(r.findFollower(id)))
 	})
 }
 
@@ -115,7 +115,7 @@ func (r *Replica) handleReplacementApproval(approval *wire.ReplacementApproval) 
 }
 
 // LimitReplacementDeadline returns deadline, or the earlier monotonic time from which
-// a group may need its witness on this loop.
+// a group may need its log-only replica on this loop.
 func (h *Host) LimitReplacementDeadline(deadline time.Duration) time.Duration {
 	for _, r := range h.replicas {
 		if r.isInitialized() {
