@@ -32,7 +32,7 @@ const (
 type Config struct {
 	// Endpoints are HOST:PORT addresses of nodes of one cluster.
 	Endpoints []string
-	// Zone is the zone whose nodes get the requests while one of them answers.
+	// Zone is the zone whose nodes get the requests while one of them responds.
 	Zone string
 	// DisableDiscovery restricts the client to Endpoints.
 	DisableDiscovery bool

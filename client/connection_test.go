@@ -53,11 +53,11 @@ func TestCancelledRequestIsDefiniteOnlyBeforeItIsSent(t *testing.T) {
 	cancel()
 	c := newManualConnection()
 	dropped, sent := startGet(t, c, 1), startGet(t, c, 2)
-	requireEqual(t, "queued request is unanswered", isResponseMissing(dropValue(c.waitForCall(ctx, dropped))), false)
+	requireEqual(t, "queued request has no response", isResponseMissing(dropValue(c.waitForCall(ctx, dropped))), false)
 	requests := takeRequests(t, c)
 	requireEqual(t, "request count", len(requests), 1)
 	requireEqual(t, "request ID", requests[0].RequestId, sent.id)
-	requireEqual(t, "sent request is unanswered", isResponseMissing(dropValue(c.waitForCall(ctx, sent))), true)
+	requireEqual(t, "sent request has no response", isResponseMissing(dropValue(c.waitForCall(ctx, sent))), true)
 }
 
 func TestConnectionFailureIsDefiniteOnlyForQueuedRequests(t *testing.T) {
@@ -69,7 +69,7 @@ func TestConnectionFailureIsDefiniteOnlyForQueuedRequests(t *testing.T) {
 	for call, expected := range map[*call]bool{sent: true, queued: false} {
 		_, err := c.waitForCall(t.Context(), call)
 		requireErrorIs(t, err, ErrUnavailable)
-		requireEqual(t, "unanswered", isResponseMissing(err), expected)
+		requireEqual(t, "response is missing", isResponseMissing(err), expected)
 	}
 	requireErrorIs(t, dropValue(c.startCall(&parakvv1.Request{})), ErrUnavailable)
 }

@@ -20,7 +20,7 @@ type DB struct {
 	errTooManyCalls error
 }
 
-// Connect returns once one of config.Endpoints has answered. It keeps trying
+// Connect returns once one of config.Endpoints has responded. It keeps trying
 // until ctx ends, unless most of them reject the client; ctx does not affect the
 // returned DB.
 func Connect(ctx context.Context, config Config) (*DB, error) {

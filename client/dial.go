@@ -39,7 +39,7 @@ func dialNode(ctx context.Context, node *node, config *Config) (*connection, err
 		return nil, fmt.Errorf("address=%s: %w", node.address, err)
 	}
 	timeout := handshakeRoundTripCount * config.SilenceTimeout
-	timer := time.AfterFunc(timeout, func() { c.cancel(fmt.Errorf("no answer within %v", timeout)) })
+	timer := time.AfterFunc(timeout, func() { c.cancel(fmt.Errorf("no response within %v", timeout)) })
 	defer timer.Stop()
 	if err := c.performHandshake(config); err != nil {
 		c.cancel(err)

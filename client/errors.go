@@ -14,7 +14,7 @@ var (
 	ErrConflict = errors.New("conflict")
 	// ErrConditionFailed matches a *ConditionFailedError.
 	ErrConditionFailed = errors.New("condition failed")
-	// ErrUnavailable means that no node or range answered before the context
+	// ErrUnavailable means that no node or range responded before the context
 	// ended, or that a transaction timed out. A retry may succeed.
 	ErrUnavailable = errors.New("unavailable")
 	// ErrOverloaded means that the cluster or the client rejected the request. Retry later.

@@ -27,10 +27,10 @@ const (
 	fakeClusterMicroseconds = 1_000_000_000
 )
 
-// fakeHandler returns the response to a request, or nil to leave it unanswered.
+// fakeHandler returns the response to a request, or nil to send none.
 type fakeHandler func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response
 
-// fakeCluster is a set of gRPC servers that answer as a test scripts them.
+// fakeCluster is a set of gRPC servers that respond as a test scripts them.
 type fakeCluster struct {
 	id                  uint64
 	nodes               []*fakeNode
@@ -272,7 +272,7 @@ func silenceNode(node *fakeNode, _ *parakvv1.Request) *parakvv1.Response {
 	return nil
 }
 
-// runAndIgnore calls action and leaves the request unanswered.
+// runAndIgnore calls action and sends no response.
 func runAndIgnore(action func()) fakeHandler {
 	return func(*fakeNode, *parakvv1.Request) *parakvv1.Response {
 		action()

@@ -38,7 +38,7 @@ type node struct {
 }
 
 // demote moves requests to the node's neighbors for a while. It is for a node
-// that answers pings but may be cut off from its peers. Its quick rejections would
+// that responds to pings but may be cut off from its peers. Its quick rejections would
 // otherwise make it the least busy node.
 func (n *node) demote() {
 	if connection := n.connection.Load(); connection != nil {

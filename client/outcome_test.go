@@ -23,7 +23,7 @@ var commitAPIs = map[string]func(context.Context, *DB) (CommitResult, error){
 
 func isCommit(request *parakvv1.Request) bool { return isBatch(request) || isCommitStep(request) }
 
-// scriptCommit answers the first commit with onCommit and the outcome queries
+// scriptCommit responds to the first commit with onCommit and the outcome queries
 // with onQueries in turn. Everything else succeeds.
 func (c *fakeCluster) scriptCommit(onCommit fakeHandler, onQueries ...fakeHandler) {
 	c.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {

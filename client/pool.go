@@ -187,7 +187,7 @@ func (p *pool) describeNoConnection(cause error) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.lastFailure == nil {
-		return wrapUnavailable(fmt.Errorf("no node answered: %w", cause))
+		return wrapUnavailable(fmt.Errorf("no node responded: %w", cause))
 	}
-	return wrapUnavailable(fmt.Errorf("no node answered: %w; last failure: %s", cause, p.lastFailure.Error()))
+	return wrapUnavailable(fmt.Errorf("no node responded: %w; last failure: %s", cause, p.lastFailure.Error()))
 }

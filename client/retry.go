@@ -180,7 +180,7 @@ func (db *DB) planRetry(state *attemptState, err error) (delay time.Duration, re
 	return 0, false
 }
 
-// firstReadAttemptTimeout makes a read leave a node that answers pings but is cut
+// firstReadAttemptTimeout makes a read leave a node that responds to pings but is cut
 // off from its peers. Later attempts have no limit of their own, because each one
 // waits anew for the locks that are present when it arrives.
 const firstReadAttemptTimeout = 2 * time.Second

@@ -24,7 +24,7 @@ func TestSilenceDetector(t *testing.T) {
 			func(tick int64) trafficSample { return trafficSample{hasActiveCalls: tick >= 18} },
 			firstTicks{resultSendPing: 18, resultSuspected: 20, resultSilent: 30},
 		},
-		"slow request and answered pings": {
+		"slow request and responses to pings": {
 			func(tick int64) trafficSample {
 				return trafficSample{hasActiveCalls: true, receivedFrameCount: tick / 5}
 			},

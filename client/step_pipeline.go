@@ -11,7 +11,7 @@ import (
 )
 
 // stepPipeline sends the steps of one interactive transaction to its coordinator,
-// which runs and answers them in order.
+// which runs them and responds in order.
 type stepPipeline struct {
 	db *DB
 	// ctx is the context of the whole transaction.

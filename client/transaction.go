@@ -147,7 +147,7 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 		defer cancel()
 		commit := newSentCommit(t.steps.id, t.steps.connection)
 		if err := t.sendCommit(ctx); err != nil {
-			// No commit was sent, so an unanswered earlier step is a definite failure.
+			// No commit was sent, so an earlier step without a response is a definite failure.
 			return err
 		}
 		response, err := t.steps.waitForLast(ctx)

@@ -36,7 +36,7 @@ func newBenchCommand() *cobra.Command {
 	config.LimitProcessors = true
 	command := &cobra.Command{
 		Use:   "bench (--endpoints ADDRESSES | --local)",
-		Short: "Run the ledger workload, measure it and check every answer",
+		Short: "Run the ledger workload, measure it and check every result",
 		Example: "  parakv bench --local --rate 5000 --duration 30s\n" +
 			"  parakv bench --endpoints 127.0.0.1:7001 --rate 0 --api interactive --skew 0 --json",
 		Args: cobra.NoArgs,

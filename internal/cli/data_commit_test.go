@@ -12,8 +12,8 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// commitDroppingNode answers pings, and passes each commit to onCommit instead
-// of answering it.
+// commitDroppingNode responds to pings, and passes each commit to onCommit instead
+// of responding to it.
 type commitDroppingNode struct {
 	parakvv1.UnimplementedKeyValueServer
 	onCommit func(transactionID []byte)

@@ -14,7 +14,7 @@ func newOutcomeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "outcome TRANSACTION_ID",
 		Short: "Get the final outcome of an ambiguous commit",
-		Long:  "Prints committed (exit code 0), aborted (6) or expired (4). A transaction that\nhas not committed yet is aborted, so the answer never changes.",
+		Long:  "Prints committed (exit code 0), aborted (6) or expired (4). A transaction that\nhas not committed yet is aborted, so the outcome never changes.",
 		Args:  cobra.ExactArgs(1),
 	}
 	flags := addDataFlags(command)

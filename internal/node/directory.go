@@ -232,4 +232,4 @@ func (n *Node) EditDirectory(edit func(*directory.Directory) (*directory.Directo
 
 // ErrSystemGroupUnavailable reports that a directory change got no response. The
 // caller may repeat it.
-var ErrSystemGroupUnavailable = errors.New("the system group did not answer")
+var ErrSystemGroupUnavailable = errors.New("the system group did not respond")

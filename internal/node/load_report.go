@@ -17,7 +17,7 @@ const loadReportTimeout = 500 * time.Millisecond
 type loadReport struct {
 	id       uint64
 	deadline time.Duration
-	// reports has a nil value for each node that has not answered.
+	// reports has a nil value for each node that has not responded.
 	reports      map[kv.NodeID]*wire.NodeReport
 	missingCount int
 	done         func(*placement.LoadReport)

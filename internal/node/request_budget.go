@@ -13,7 +13,7 @@ const (
 	minRequestBytes = 1 << 10
 	// A Get of more than smallReadKeyCount keys is a bulk read. It costs as much as many transfers.
 	smallReadKeyCount = limits.SmallTransactionBytes / itemBytes
-	// maxBulkReadKeyCount is the keys of unanswered bulk reads from which new ones are rejected.
+	// maxBulkReadKeyCount is the keys of pending bulk reads from which new ones are rejected.
 	maxBulkReadKeyCount = 32_768
 )
 

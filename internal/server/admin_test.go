@@ -85,7 +85,7 @@ func TestIsolatedNodeFailsDefinitelyAndRecoversWhenHealed(t *testing.T) {
 	waitUntil(t, func() error {
 		response, err := isolated.Get(newTimeoutContext(t, time.Second), &parakvv1.GetRequest{Keys: [][]byte{[]byte("a")}})
 		if err == nil {
-			t.Fatalf("the isolated node answered %v", response)
+			t.Fatalf("the isolated node returned %v", response)
 		}
 		if getFailure(err).GetReason() != parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE {
 			return err
@@ -96,7 +96,7 @@ func TestIsolatedNodeFailsDefinitelyAndRecoversWhenHealed(t *testing.T) {
 		stream := isolated.openMultiplex(t.Context())
 		_ = stream.Send(&parakvv1.RequestFrame{}) // Recv returns the status of the stream.
 		if _, err := stream.Recv(); err == nil {
-			return errors.New("the isolated node answered a ping, which keeps its clients")
+			return errors.New("the isolated node responded to a ping, which keeps its clients")
 		}
 		return nil
 	})

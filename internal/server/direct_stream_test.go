@@ -22,7 +22,7 @@ type directClient struct {
 	socket net.Conn
 }
 
-// openDirectStream returns once the node has answered a ping.
+// openDirectStream returns once the node has responded to a ping.
 func openDirectStream(t *testing.T, address string) directClient {
 	t.Helper()
 	socket, err := net.Dial("tcp", address)

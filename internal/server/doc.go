@@ -5,6 +5,6 @@
 //
 // port_splitter.go authenticates each connection and selects its protocol. A
 // request passes from key_value.go, transact.go, multiplex.go or direct_stream.go
-// to node.Submit, and driver.go runs the loops that answer it. store.go is the
+// to node.Submit, and driver.go runs the loops that respond to it. store.go is the
 // life cycle of one store: admission, service, and replacement after data loss.
 package server

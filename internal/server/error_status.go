@@ -8,7 +8,7 @@ import (
 )
 
 // errNodeStopped has an indefinite code, because a submitted commit may succeed.
-var errNodeStopped = status.Error(codes.Unavailable, "the node stopped before it answered")
+var errNodeStopped = status.Error(codes.Unavailable, "the node stopped before it responded")
 
 // convertError returns the gRPC status that carries failure.
 func convertError(failure *parakvv1.Error) error {

@@ -50,7 +50,7 @@ func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestSt
 			requests.fail(err)
 			return
 		} else if limited.rejection != nil {
-			// The code is not a definite one, because earlier commits may be unanswered.
+			// The code is not a definite one, because earlier commits may lack a response.
 			requests.fail(status.Error(codes.ResourceExhausted, limited.rejection.Message))
 			return
 		}

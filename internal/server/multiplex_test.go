@@ -151,7 +151,7 @@ func TestClosingMultiplexRollsBackOnlyItsOpenTransactions(t *testing.T) {
 
 func TestFramePastMaxFrameRequestCountEndsItsStreamUnexecuted(t *testing.T) {
 	node, key := connectSharedNode(t), newKeyFactory()
-	// The empty requests after the put are each answered with an error.
+	// The empty requests after the put each get an error.
 	sendFrame := func(stream parakvv1.KeyValue_MultiplexClient, requestCount int, value string) {
 		requests := []*parakvv1.Request{makeBatchRequest(0, makePut(key("a"), value))}
 		for len(requests) < requestCount {

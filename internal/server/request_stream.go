@@ -23,7 +23,7 @@ const (
 	maxActiveRequestBytes = 64 << 20
 	pauseUnsentBytes      = 16 << 20
 	// Requests in progress can still add responses. Above shedUnsentBytes a read
-	// is answered with OVERLOADED, and above maxUnsentBytes the stream fails.
+	// is rejected with OVERLOADED, and above maxUnsentBytes the stream fails.
 	shedUnsentBytes = 128 << 20
 	maxUnsentBytes  = 256 << 20
 	// The loop that reads a stream also coordinates its requests while these are not
@@ -34,7 +34,7 @@ const (
 
 var (
 	errShuttingDown = status.Error(codes.Unavailable, "the node is shutting down")
-	// errIsolated ends a stream. A node that still answered pings would keep its
+	// errIsolated ends a stream. A node that still responded to pings would keep its
 	// clients, although it can serve none of their requests.
 	errIsolated = status.Error(codes.Unavailable, "the node reaches no node in another zone")
 )

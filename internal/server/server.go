@@ -147,7 +147,7 @@ func (s *Server) Run(ctx context.Context) error {
 		transport.Magic:              {requiredRole: certs.RoleNode, serve: s.servePeer},
 		parakvv1.DirectStreamPreface: {requiredRole: certs.RoleReader, isClient: true, serve: s.serveDirectStream},
 	}, s.credentials, s.config.Logger)
-	// The node outlives ctx, so that it answers the requests in progress.
+	// The node outlives ctx, so that it responds to the requests in progress.
 	storeCtx, stopStore := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopStore()
 	var services sync.WaitGroup

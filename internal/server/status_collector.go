@@ -77,7 +77,7 @@ func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 // Collect implements prometheus.Collector. A node that is not running, or whose
-// loops do not answer, is not ready and has none of gauges.
+// loops do not respond, is not ready and has none of gauges.
 func (c statusCollector) Collect(samples chan<- prometheus.Metric) {
 	nodeID, isReady := 0, false
 	if d := c.server.driver.Load(); d != nil {

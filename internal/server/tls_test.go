@@ -142,7 +142,7 @@ func (c tlsCluster) listConnectionKinds() map[string]connectionKind {
 		"Membership": {certs.RoleNode, false, func(t *testing.T, config *tls.Config, _ []byte) error {
 			return getError(parakvv1.NewMembershipClient(c.dialGRPC(t, config)).Probe(t.Context(), &parakvv1.ProbeRequest{}))
 		}},
-		// The transport answers any hello with its own, which is longer than an alert.
+		// The transport responds to any hello with its own, which is longer than an alert.
 		"peer": {certs.RoleNode, false, func(t *testing.T, config *tls.Config, _ []byte) error {
 			socket := dialProtocol(t, c.Endpoints[0], config, transport.Magic)
 			return errors.Join(getError(socket.Write(make([]byte, 64))), getError(io.ReadFull(socket, make([]byte, len(certs.PlaintextRejection)+1))))
@@ -355,7 +355,7 @@ func waitUntilStreamEnds(t *testing.T, stream parakvv1.KeyValue_MultiplexClient)
 	waitUntil(t, func() error {
 		// Half of conditionTimeout is before the deadline of a socket from dialProtocol.
 		if time.Since(start) > conditionTimeout/2 {
-			t.Fatal("the stream still answers pings")
+			t.Fatal("the stream still responds to pings")
 		}
 		if stream.Send(&parakvv1.RequestFrame{}) == nil && getError(stream.Recv()) == nil {
 			return errors.New("the stream is open")

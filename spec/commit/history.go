@@ -14,8 +14,8 @@ const (
 )
 
 var properties = [...]search.Property{
-	wrongResponse:   "every definite answer agrees with all earlier answers and resolutions",
-	wrongResolution: "every lock is resolved as all earlier answers and resolutions say",
+	wrongResponse:   "every definite response agrees with all earlier responses and resolutions",
+	wrongResolution: "every lock is resolved as all earlier responses and resolutions say",
 	missingWrite:    "a transaction commits only after all its writes are replicated",
 	wrongTimestamp:  "the commit timestamp is the highest stamp of the replicated writes",
 	repeatedWrite:   "a write is applied at most once",

@@ -1,6 +1,6 @@
 package commit
 
-// evaluateRequest mirrors Leaseholder.Handle. It answers at once or proposes an entry.
+// evaluateRequest mirrors Leaseholder.Handle. It responds at once or proposes an entry.
 func (s *system) evaluateRequest(id groupID, e entry) {
 	hasEarlyResponse := false
 	switch e.kind {
@@ -95,7 +95,7 @@ func (s *system) readOutcome() outcome {
 	}
 }
 
-// sendResponse answers from the current state and runs the caller's handler.
+// sendResponse responds from the current state and runs the caller's handler.
 func (s *system) sendResponse(from groupID, e entry) {
 	if e.caller == noCaller {
 		return

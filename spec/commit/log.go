@@ -63,7 +63,7 @@ func (s *system) commitEntries(id groupID, count uint8) {
 	}
 }
 
-// acknowledgeDirectly mirrors Replica.observeSynced: a follower answers a Prepare
+// acknowledgeDirectly mirrors Replica.observeSynced: a follower responds to a Prepare
 // whose entry is committed, before the leaseholder has applied it.
 func (s system) acknowledgeDirectly(id groupID, index uint8, steps *stepList) {
 	e := s.groups[id].proposed[index]

@@ -40,7 +40,7 @@ func (s *system) replaceProcess(id processID, next process) {
 }
 
 // listProcessSteps delivers the outstanding calls of a process, which the router
-// repeats until they are answered, and lets the process fail.
+// repeats until they get a response, and lets the process fail.
 func (s system) listProcessSteps(id processID, steps *stepList) {
 	p := *s.getProcess(id)
 	switch p.phase {

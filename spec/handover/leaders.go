@@ -84,11 +84,11 @@ func (s system) handleOffer(nodes nodeSet, steps *stepList) {
 			s.decision, s.hasTargetServed = accepted, true
 		}
 	}
-	steps.AddFault(s.state, "the target has decision=%d after an offer of nodes=%03b, and its answer is lost", s.decision, nodes)
+	steps.AddFault(s.state, "the target has decision=%d after an offer of nodes=%03b, and its response is lost", s.decision, nodes)
 	// A leader that never asked has no call that the response could match.
 	if s.isFrozen() && (s.leader.hasOwnFreeze || (nodes == 0 && s.hasRule(cancelInheritedFreeze))) {
 		s.leader.decision = s.decision
-		steps.Add(s.state, "the target answers an offer of nodes=%03b with decision=%d", nodes, s.decision)
+		steps.Add(s.state, "the target responds to an offer of nodes=%03b with decision=%d", nodes, s.decision)
 	}
 }
 

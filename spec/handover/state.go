@@ -72,7 +72,7 @@ type state struct {
 	decision    decision
 	targetNodes nodeSet
 	nodes       [nodeCount]node
-	// deadNodes never answer again.
+	// deadNodes never respond again.
 	deadNodes nodeSet
 	// A message that was sent may arrive any number of times. offeredNodes is
 	// zero until the handover state is offered.

@@ -42,7 +42,7 @@ func (s *system) evaluatePrepare(id int, keys keySet, routed generation) respons
 func (s system) deliverPrepare(keys keySet, routed generation, steps *stepList) {
 	id := s.layouts[routed].findGroup(keys)
 	result := s.evaluatePrepare(id, keys, routed)
-	steps.AddFault(s.state, "group %d gives answer=%d to keys=%02b of generation %d, which is lost", id, result, keys, routed)
+	steps.AddFault(s.state, "group %d gives response=%d to keys=%02b of generation %d, which is lost", id, result, keys, routed)
 	c := &s.coordinator
 	if c.calls[keys] != (call{isOutstanding: true, generation: routed}) {
 		return
@@ -56,7 +56,7 @@ func (s system) deliverPrepare(keys keySet, routed generation, steps *stepList) 
 		s.reroutePrepare(keys, s.generation)
 	case responseClosed:
 	}
-	steps.Add(s.state, "group %d gives answer=%d to keys=%02b of generation %d", id, result, keys, routed)
+	steps.Add(s.state, "group %d gives response=%d to keys=%02b of generation %d", id, result, keys, routed)
 }
 
 // reroutePrepare mirrors coordinator.reroutePrepare.

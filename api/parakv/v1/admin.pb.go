@@ -1029,7 +1029,7 @@ type SetFaultsRequest struct {
 	// Added to every sync of the Raft log.
 	SyncDelayMicroseconds uint64 `protobuf:"varint,4,opt,name=sync_delay_microseconds,json=syncDelayMicroseconds,proto3" json:"sync_delay_microseconds,omitempty"`
 	// The node neither decides nor gives up the transactions that it coordinates,
-	// so their records stay STAGING for as long as it answers heartbeats.
+	// so their records stay STAGING for as long as it responds to heartbeats.
 	StrandTransactions bool `protobuf:"varint,5,opt,name=strand_transactions,json=strandTransactions,proto3" json:"strand_transactions,omitempty"`
 	// In this fraction of the transactions that the node coordinates, one write
 	// is never delivered.

@@ -198,7 +198,7 @@ const (
 	// Retry with a new transaction ID and the same priority.
 	ErrorReason_ERROR_REASON_CONFLICT         ErrorReason = 1
 	ErrorReason_ERROR_REASON_CONDITION_FAILED ErrorReason = 2
-	// A range did not answer in time, a transaction timed out, or the transaction
+	// A range did not respond in time, a transaction timed out, or the transaction
 	// ID belongs to another node or incarnation. Retryable.
 	ErrorReason_ERROR_REASON_UNAVAILABLE ErrorReason = 3
 	// Refused before any lock was taken. Retry after a backoff.
@@ -2219,7 +2219,7 @@ func (*Response_GetOutcome) isResponse_Body() {}
 
 func (*Response_Step) isResponse_Body() {}
 
-// A RequestFrame without requests is a ping. The node answers it with a frame.
+// A RequestFrame without requests is a ping. The node responds to it with a frame.
 type RequestFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -2269,7 +2269,7 @@ type ResponseFrame struct {
 	Responses   []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	ClusterTime uint64                 `protobuf:"varint,2,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// Set once a direct stream has received an invalid frame. The node ignores that
-	// frame and all later ones, answers the earlier requests and closes the stream.
+	// frame and all later ones, responds to the earlier requests and closes the stream.
 	ProtocolError string `protobuf:"bytes,3,opt,name=protocol_error,json=protocolError,proto3" json:"protocol_error,omitempty"`
 	// The node lags far behind its peers, or is catching up after a restart.
 	// It serves requests, but any other node is faster.

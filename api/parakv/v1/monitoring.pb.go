@@ -84,7 +84,7 @@ const (
 	// There is no record, and the transaction may still create one.
 	TransactionState_TRANSACTION_STATE_PENDING TransactionState = 1
 	// The transaction is committed if all in_flight_keys have been replicated.
-	// Its client may already have received that answer.
+	// Its client may already have received that response.
 	TransactionState_TRANSACTION_STATE_STAGING TransactionState = 2
 	// The remaining states are those of Outcome.
 	TransactionState_TRANSACTION_STATE_COMMITTED TransactionState = 3
@@ -488,7 +488,7 @@ type AwaitedNode struct {
 	NodeId  uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	// It does not answer this node's heartbeats.
+	// It does not respond to this node's heartbeats.
 	IsSuspected   bool `protobuf:"varint,4,opt,name=is_suspected,json=isSuspected,proto3" json:"is_suspected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -31,7 +31,7 @@ const (
 //
 // Placement shows and steers where ranges, replicas and leases are. Any node
 // serves it for the whole cluster. Every call may be repeated. A refusal is
-// FAILED_PRECONDITION, and UNAVAILABLE means that the system group did not answer.
+// FAILED_PRECONDITION, and UNAVAILABLE means that the system group did not respond.
 type PlacementClient interface {
 	GetLayout(ctx context.Context, in *GetLayoutRequest, opts ...grpc.CallOption) (*Layout, error)
 	// SetNodeState starts or reverses a drain or a decommission. GetLayout shows its progress.
@@ -96,7 +96,7 @@ func (c *placementClient) UpdateSettings(ctx context.Context, in *PlacementSetti
 //
 // Placement shows and steers where ranges, replicas and leases are. Any node
 // serves it for the whole cluster. Every call may be repeated. A refusal is
-// FAILED_PRECONDITION, and UNAVAILABLE means that the system group did not answer.
+// FAILED_PRECONDITION, and UNAVAILABLE means that the system group did not respond.
 type PlacementServer interface {
 	GetLayout(context.Context, *GetLayoutRequest) (*Layout, error)
 	// SetNodeState starts or reverses a drain or a decommission. GetLayout shows its progress.

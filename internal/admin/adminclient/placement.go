@@ -17,12 +17,12 @@ import (
 const (
 	// placementCallTimeout covers a rejection's retries and a directory update.
 	placementCallTimeout = 10 * time.Second
-	// contactTimeout is how long calls go round the nodes while none can answer.
+	// contactTimeout is how long calls go round the nodes while none can respond.
 	contactTimeout     = 15 * time.Second
 	layoutPollInterval = 200 * time.Millisecond
 )
 
-// Placement calls the Placement service on any node that answers. It learns the
+// Placement calls the Placement service on any node that responds. It learns the
 // cluster's other nodes, so it outlives those that it started with. It belongs to
 // one goroutine.
 type Placement struct {
@@ -56,7 +56,7 @@ func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv
 		case !slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, failure.Code()):
 			return errors.New(failure.Message())
 		case time.Now().After(deadline):
-			return fmt.Errorf("no answer within timeout=%v; the node at %s reports: %s", contactTimeout, p.addresses[0], failure.Message())
+			return fmt.Errorf("no response within timeout=%v; the node at %s reports: %s", contactTimeout, p.addresses[0], failure.Message())
 		}
 		if p.addresses = append(p.addresses[1:], p.addresses[0]); attemptCount%len(p.addresses) == 0 {
 			time.Sleep(layoutPollInterval)

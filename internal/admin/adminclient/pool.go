@@ -16,7 +16,7 @@ import (
 )
 
 // callTimeout bounds a status call, because a paused node accepts connections
-// and never answers.
+// and never responds.
 const callTimeout = 2 * time.Second
 
 // connectParameters replaces gRPC's backoff of 1 s to 2 minutes, so that a

@@ -47,7 +47,7 @@ func (p *Pool) CheckHealth(ctx context.Context, addresses []string) error {
 	})...)
 }
 
-// DescribeCluster returns the first successful answer to GetCluster.
+// DescribeCluster returns the first successful response to GetCluster.
 func (p *Pool) DescribeCluster(ctx context.Context, addresses []string) (*parakvv1.GetClusterResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

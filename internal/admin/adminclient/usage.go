@@ -12,7 +12,7 @@ type Usage struct {
 	CPUTime         time.Duration
 	PeakMemoryBytes uint64
 	EventCounts     map[string]uint64
-	// previous holds the last status of each node that has answered.
+	// previous holds the last status of each node that has responded.
 	previous map[int]*parakvv1.GetNodeStatusResponse
 }
 

@@ -165,7 +165,7 @@ func TestPartsOfASpanAreAdjacentAndNotEmpty(t *testing.T) {
 func TestWindowSettlesWhereTheQueueDelayIsAtItsTarget(t *testing.T) {
 	const baseLatency, serviceTime = 40 * time.Millisecond, time.Millisecond
 	limiter := newThrottle(0, DefaultQueueDelay)
-	// The server answers one request per serviceTime, and otherCount of its queue are another client's.
+	// The server responds to one request per serviceTime, and otherCount of its queue are another client's.
 	for _, otherCount := range []int{0, 15, 100, 0} {
 		for range 5000 {
 			for limiter.inFlightCount < int(limiter.window) {

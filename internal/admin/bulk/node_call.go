@@ -48,7 +48,7 @@ func (c *Cluster) listAddresses() []string {
 	return slices.Clone(c.addresses)
 }
 
-// demoteAddress moves a node that did not answer behind the others.
+// demoteAddress moves a node that did not respond behind the others.
 func (c *Cluster) demoteAddress(address string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

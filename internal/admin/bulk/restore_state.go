@@ -19,7 +19,7 @@ func (c *Cluster) GetRestoreState(ctx context.Context) (state *parakvv1.GetResto
 }
 
 // SetRestore closes the cluster for a restore or opens it, and waits until the
-// nodes that answer have learned of that. The cluster time advances above minClusterTime.
+// nodes that respond have learned of that. The cluster time advances above minClusterTime.
 func (c *Cluster) SetRestore(ctx context.Context, restoreID uint64, isClosed bool, minClusterTime client.Timestamp) error {
 	if err := c.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) error {
 		_, err := node.SetRestore(ctx, &parakvv1.SetRestoreRequest{RestoreId: restoreID, Closed: isClosed, ClusterId: c.ID, MinClusterTime: uint64(minClusterTime)})

@@ -13,7 +13,7 @@ import (
 )
 
 // callTimeout bounds a call beyond its window, because a paused node accepts
-// connections and never answers.
+// connections and never responds.
 const callTimeout = 2 * time.Second
 
 var allowLargeResponse = grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes)
@@ -27,7 +27,7 @@ type nodeSample struct {
 
 // Collect observes every node of the cluster for window. If no endpoint is in a
 // cluster, it reports the endpoints themselves. It fails only if no endpoint
-// answers, or if window is out of range.
+// responds, or if window is out of range.
 func Collect(ctx context.Context, pool *adminclient.Pool, endpoints []string, window time.Duration) (*Report, error) {
 	if window < 0 || window > MaxWindow {
 		return nil, fmt.Errorf("window=%v must be between 0 and %v", window, MaxWindow)

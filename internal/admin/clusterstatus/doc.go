@@ -1,4 +1,4 @@
 // Package clusterstatus asks every node of a cluster for its state and merges the
-// answers into the reports of `parakv status`, `parakv inspect` and the status
+// responses into the reports of `parakv status`, `parakv inspect` and the status
 // page. It changes nothing in the cluster, and any goroutine may call it.
 package clusterstatus

@@ -54,13 +54,13 @@ type Report struct {
 	Nodes []Node `json:"nodes"`
 }
 
-// NodeState says what answered at a node's address.
+// NodeState says what responded at a node's address.
 type NodeState string
 
 // The states of a node.
 const (
 	NodeStateUp NodeState = "up"
-	// NodeStateWaiting is a node that answers but is in no cluster yet.
+	// NodeStateWaiting is a node that responds but is in no cluster yet.
 	NodeStateWaiting     NodeState = "waiting"
 	NodeStateUnreachable NodeState = "unreachable"
 	// NodeStateReplaced is a node whose address is served by another.

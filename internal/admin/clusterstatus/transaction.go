@@ -34,7 +34,7 @@ type Transaction struct {
 	InFlightKeys      []Key        `json:"in_flight_keys"`
 	Holders           []LockHolder `json:"holders"`
 	Waits             []LockWait   `json:"waits"`
-	// UnreachableNodeIDs did not answer, so Holders and Waits may be incomplete.
+	// UnreachableNodeIDs did not respond, so Holders and Waits may be incomplete.
 	UnreachableNodeIDs []uint32 `json:"unreachable_node_ids"`
 }
 
@@ -48,7 +48,7 @@ type LockWait struct {
 }
 
 // InspectTransaction reads the record of a transaction and its locks on every
-// node. The nodes answer at slightly different times.
+// node. The nodes respond at slightly different times.
 func InspectTransaction(ctx context.Context, pool *adminclient.Pool, endpoints []string, transactionID []byte) (*Transaction, error) {
 	id, err := parakvv1.DecodeTransactionID(transactionID)
 	if err != nil {
@@ -82,7 +82,7 @@ func InspectTransaction(ctx context.Context, pool *adminclient.Pool, endpoints [
 	return t, nil
 }
 
-// addLocks returns the addresses of the members that answered.
+// addLocks returns the addresses of the members that responded.
 func (t *Transaction) addLocks(ctx context.Context, pool *adminclient.Pool, members []*parakvv1.NodeAddress, transactionID []byte) (addresses []string) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

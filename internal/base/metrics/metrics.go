@@ -20,7 +20,7 @@ const (
 	StageConsensus
 	// StageCommit runs from the commit request to the coordinator's response.
 	StageCommit
-	// StageRecord runs from that answer until the COMMITTED record is replicated.
+	// StageRecord runs from that response until the COMMITTED record is replicated.
 	StageRecord
 	// StageResolution runs from the COMMITTED record until every lock is resolved.
 	StageResolution

@@ -27,7 +27,7 @@ const (
 type exchange struct {
 	promiseExpiry  time.Duration
 	grantedCeiling hlc.Timestamp
-	// awaitingResponseSince is when the oldest unanswered heartbeat was sent, or zero.
+	// awaitingResponseSince is when the oldest pending heartbeat was sent, or zero.
 	awaitingResponseSince time.Duration
 	// repliedAt is when the last reply arrived, and heartbeatAt the last heartbeat.
 	repliedAt, heartbeatAt time.Duration
@@ -174,7 +174,7 @@ func (t *Tracker) withdrawPromise(p *peer) {
 	t.config.Metrics.Count(metrics.PromiseWithdrawn)
 }
 
-// HandleHeartbeat answers a heartbeat, with a promise if it asks for one.
+// HandleHeartbeat responds to a heartbeat, with a promise if it asks for one.
 func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	now := t.config.ReadMonotonic()
 	if t.isStalled(now) {
@@ -252,7 +252,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	}
 }
 
-// ReportConnectionLost suspects node until it answers a heartbeat.
+// ReportConnectionLost suspects node until it responds to a heartbeat.
 func (t *Tracker) ReportConnectionLost(node kv.NodeID, now time.Duration) {
 	t.Watch(node, now)
 	if !t.getOrCreatePeer(node).suspected.Swap(true) {

@@ -25,7 +25,7 @@ const (
 	ceilingLead = 450 * time.Millisecond
 	// ceilingStep is the extra lead of the durable ceiling, which saves syncs.
 	ceilingStep = 300 * time.Millisecond
-	// suspicionTimeout is how long a heartbeat may stay unanswered.
+	// suspicionTimeout is how long a heartbeat may lack a response.
 	suspicionTimeout = 250 * time.Millisecond
 	// busyWatchInterval is the period of heartbeats to a watched node that keeps
 	// sending data. They only have to detect that it does not receive.
@@ -167,7 +167,7 @@ func (t *Tracker) Watch(node kv.NodeID, now time.Duration) bool {
 	return p.suspected.Load()
 }
 
-// IsSuspected reports whether heartbeats to node go unanswered. A node that
+// IsSuspected reports whether heartbeats to node get no response. A node that
 // nobody watches is not suspected.
 func (t *Tracker) IsSuspected(node kv.NodeID) bool { return t.getOrCreatePeer(node).suspected.Load() }
 

@@ -11,7 +11,7 @@ import (
 // LoadReport is a directory with the reports that the nodes sent at about the same time.
 type LoadReport struct {
 	Directory *directory.Directory
-	// nodes and groups lack those that did not answer or have no leaseholder.
+	// nodes and groups lack those that did not respond or have no leaseholder.
 	nodes  map[kv.NodeID]*wire.NodeReport
 	groups map[kv.GroupID]*wire.GroupReport
 }
@@ -34,7 +34,7 @@ func (s *LoadReport) Rebase(d *directory.Directory) *LoadReport {
 	return &LoadReport{Directory: d, nodes: s.nodes, groups: s.groups}
 }
 
-// isAvailable reports whether the node answered and is not about to be stopped.
+// isAvailable reports whether the node responded and is not about to be stopped.
 func (s *LoadReport) isAvailable(id kv.NodeID) bool {
 	node, report := s.Directory.FindNode(id), s.nodes[id]
 	return report != nil && !node.Retired && (node.State != directory.NodeDraining || report.Incarnation > node.DrainedIncarnation)

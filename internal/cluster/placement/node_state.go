@@ -26,7 +26,7 @@ func SetNodeState(s *LoadReport, id kv.NodeID, state directory.NodeState) (*dire
 	case state == directory.NodeActive && node.State == directory.NodeDecommissioning && hasLaterMemberAtAddress(s.Directory, node):
 		return nil, fmt.Errorf("node %d cannot be activated, because another store has joined at its address=%s", id, node.Address)
 	case state == directory.NodeDraining && report == nil:
-		return nil, fmt.Errorf("node %d does not answer", id)
+		return nil, fmt.Errorf("node %d does not respond", id)
 	case state == directory.NodeDraining:
 		incarnation, err = report.Incarnation, s.checkMajoritiesWithout(id)
 	case state == directory.NodeDecommissioning && node.State != state:

@@ -165,7 +165,7 @@ func TestUnsafeNodeStatesAreRejected(t *testing.T) {
 	requireRejection(5, directory.NodeDraining, "does not exist")
 	requireRejection(2, directory.NodeDecommissioning, `last active node of zone "b"`)
 	m.downNodes = []kv.NodeID{3}
-	requireRejection(3, directory.NodeDraining, "does not answer")
+	requireRejection(3, directory.NodeDraining, "does not respond")
 	requireRejection(2, directory.NodeDraining, "no majority without node 2")
 	requireRejection(4, directory.NodeDecommissioning, "no majority without node 4")
 	m.downNodes = nil

@@ -66,7 +66,7 @@ func (r *run) abandonAwaitedNode(ctx context.Context, nodeID uint32, keys keySpa
 	return plan.Execute(ctx, pool)
 }
 
-// planAbandonment returns nil if no node answers.
+// planAbandonment returns nil if no node responds.
 func (r *run) planAbandonment(ctx context.Context, pool *adminclient.Pool, nodeID uint32) *abandonment.Plan {
 	report, err := clusterstatus.Collect(ctx, pool, localcluster.ListAddresses(r.nodes), 0)
 	if err != nil {

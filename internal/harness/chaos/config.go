@@ -73,7 +73,7 @@ const (
 
 const (
 	year = 365 * 24 * time.Hour
-	// maxStrandedCount keeps the unanswered half below a node's admission limit.
+	// maxStrandedCount keeps the pending half below a node's admission limit.
 	maxStrandedCount = 6000
 	// lateQueryRetention is short enough to wait for.
 	lateQueryRetention = 3 * time.Second

@@ -110,7 +110,7 @@ func (l *load) measureRequest(ctx context.Context, intendedStart time.Duration, 
 func (l *load) requireService(period interval) stallSummary {
 	summary := l.summarizeStalls(period.start, period.end)
 	if summary.failedCount > 0 {
-		l.addViolations(summary.failedCount, fmt.Sprintf("failed_count=%d requests to ranges with a live majority got no answer within timeout=%s, from %v to %v; the first ran from %v to %v: %v",
+		l.addViolations(summary.failedCount, fmt.Sprintf("failed_count=%d requests to ranges with a live majority got no response within timeout=%s, from %v to %v; the first ran from %v to %v: %v",
 			summary.failedCount, requestTimeout, period.start, period.end, summary.firstFailed.start, summary.firstFailed.end, summary.firstFailed.failure))
 	}
 	return summary

@@ -17,7 +17,7 @@ const (
 	waitTimeout = 2 * time.Minute
 )
 
-// nodeTotals sums the statuses of the nodes that answer.
+// nodeTotals sums the statuses of the nodes that respond.
 type nodeTotals struct {
 	statuses []localcluster.NodeStatus
 

@@ -78,7 +78,7 @@ func TestStallRunsFromTheIntendedStartAndFailureIsAViolation(t *testing.T) {
 	l.origin = l.origin.Add(-time.Second)
 	_ = l.measureRequest(t.Context(), 0, classRead, func(context.Context) error { return client.ErrConditionFailed })
 	boundary := l.readClock()
-	_ = l.measureRequest(t.Context(), boundary+1, classTransfer, func(context.Context) error { return errors.New("no answer") })
+	_ = l.measureRequest(t.Context(), boundary+1, classTransfer, func(context.Context) error { return errors.New("no response") })
 	if summary := l.requireService(interval{0, boundary}); summary.maxRead < time.Second || summary.servedCount != 1 || l.violationCount != 0 {
 		t.Errorf("summary=%+v and violations=%q, expected one served read of at least 1s", summary, l.violations)
 	}

@@ -231,7 +231,7 @@ func measureIdleCost(b *testing.B, cluster *localcluster.Cluster) (mean idleCost
 	var highest, memoryBytes, leaseholderSum, leaseholderCount float64
 	for index, status := range after {
 		if status.Report == nil || before[index].Report == nil {
-			b.Fatalf("node=%d did not answer", status.Number)
+			b.Fatalf("node=%d did not respond", status.Number)
 		}
 		cost := float64(status.Report.CpuMicroseconds-before[index].Report.CpuMicroseconds) / 1000 / steadyPeriod.Seconds()
 		mean.perNode, highest = mean.perNode+cost/float64(len(after)), max(highest, cost)

@@ -20,7 +20,7 @@ type Kind string
 const (
 	// KindMalformed is a history that breaks the rules of its own types.
 	KindMalformed Kind = "malformed"
-	// KindOutcome is a contradiction between answers, or a premature expiry.
+	// KindOutcome is a contradiction between responses, or a premature expiry.
 	KindOutcome Kind = "outcome"
 	// KindAmbiguity is an ambiguous result without lost contact.
 	KindAmbiguity Kind = "ambiguity"

@@ -19,12 +19,12 @@ func TestCheckRejectsMalformedHistories(t *testing.T) {
 func TestCheckComparesResponses(t *testing.T) {
 	put := makePut("a", "1")
 	runCases(t, []testCase{
-		{"answers agree", []*Transaction{makeCommit(1, 2, 10, put).addResponse(3, OutcomeCommitted, 10).addResponse(200, OutcomeExpired, 0)}, nil},
+		{"responses agree", []*Transaction{makeCommit(1, 2, 10, put).addResponse(3, OutcomeCommitted, 10).addResponse(200, OutcomeExpired, 0)}, nil},
 		{"commit later reported aborted", []*Transaction{makeCommit(1, 2, 10, put).addResponse(3, OutcomeAborted, 0)}, []Kind{KindOutcome}},
 		{"abort later reported committed", []*Transaction{makeUncommitted(1, 2, ResultAborted, put).addResponse(3, OutcomeCommitted, 10)}, []Kind{KindOutcome}},
 		{"two commit timestamps", []*Transaction{makeCommit(1, 2, 10, put).addResponse(3, OutcomeCommitted, 11)}, []Kind{KindOutcome}},
 		{"premature expiry", []*Transaction{makeCommit(1, 2, 10, put).addResponse(3, OutcomeExpired, 0)}, []Kind{KindOutcome}},
-		{"answers to an ambiguous commit differ", []*Transaction{
+		{"responses to an ambiguous commit differ", []*Transaction{
 			makeUncommitted(1, 2, ResultAmbiguous, put).addResponse(3, OutcomeAborted, 0).addResponse(4, OutcomeCommitted, 10),
 		}, []Kind{KindOutcome}},
 		{"ambiguous without lost contact", []*Transaction{{Operations: []Operation{put}}}, []Kind{KindAmbiguity}},

@@ -10,7 +10,7 @@ type History struct {
 	// Transactions are in any order. A violation refers to them by index.
 	Transactions []*Transaction
 	// OutcomeRetention is the time from a transaction's invocation during which
-	// GetOutcome must not answer that it expired.
+	// GetOutcome must not report that it expired.
 	OutcomeRetention time.Duration
 }
 

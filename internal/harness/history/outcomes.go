@@ -36,7 +36,7 @@ func (c *checker) resolveOutcomes(outcomeRetention time.Duration) {
 	c.report.CommittedCount = len(c.writers)
 }
 
-// mergeResponses combines the result with the GetOutcome answers and reports
+// mergeResponses combines the result with the GetOutcome responses and reports
 // whether any of them was definite.
 func (c *checker) mergeResponses(t *transaction, outcomeRetention time.Duration) (decided bool) {
 	decided = t.Result != ResultAmbiguous
@@ -58,7 +58,7 @@ func (c *checker) mergeResponses(t *transaction, outcomeRetention time.Duration)
 			decided = true
 			t.committed, t.timestamp, t.acknowledged = committed, response.CommitTimestamp, response.Completed
 		case committed != t.committed || (committed && response.CommitTimestamp != t.timestamp):
-			c.addViolation(KindOutcome, t, "GetOutcome answered %s with commit_timestamp=%d, but another answer was committed=%t with commit_timestamp=%d",
+			c.addViolation(KindOutcome, t, "GetOutcome returned %s with commit_timestamp=%d, but another response was committed=%t with commit_timestamp=%d",
 				response.Outcome, response.CommitTimestamp, t.committed, t.timestamp)
 		default:
 			t.acknowledged = min(t.acknowledged, response.Completed)

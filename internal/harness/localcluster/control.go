@@ -34,7 +34,7 @@ func (c *Cluster) Kill(ctx context.Context, nodes []Node) error {
 }
 
 // Restart kills the nodes that are running, launches all of them, and returns
-// once they answer Admin calls. Their injected faults are then applied again.
+// once they respond to Admin calls. Their injected faults are then applied again.
 func (c *Cluster) Restart(ctx context.Context, nodes []Node) error {
 	return c.updateState(func(state *clusterState) error {
 		if members := listMembers(nodes); len(members) > 0 {

@@ -14,7 +14,7 @@ const (
 	StateStopped        ProcessState = "stopped"
 	StateDecommissioned ProcessState = "decommissioned"
 	StatePaused         ProcessState = "paused"
-	// StateUnresponsive is a process that was not paused and does not answer.
+	// StateUnresponsive is a process that was not paused and does not respond.
 	StateUnresponsive ProcessState = "unresponsive"
 	StateRunning      ProcessState = "running"
 )

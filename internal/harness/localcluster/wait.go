@@ -39,7 +39,7 @@ func waitUntil(ctx context.Context, timeout time.Duration, check func(context.Co
 }
 
 // countLeasedRanges returns the number of ranges that the nodes serve. The
-// error is a pendingError while a node has a process that does not answer.
+// error is a pendingError while a node has a process that does not respond.
 func (c *Cluster) countLeasedRanges(ctx context.Context, nodes []Node) (int, error) {
 	if err := checkProcesses(nodes); err != nil {
 		return 0, err
@@ -54,7 +54,7 @@ func (c *Cluster) countLeasedRanges(ctx context.Context, nodes []Node) (int, err
 	return rangeCount, nil
 }
 
-// waitUntilResponsive waits until the nodes answer Admin calls, which needs no majority.
+// waitUntilResponsive waits until the nodes respond to Admin calls, which needs no majority.
 func (c *Cluster) waitUntilResponsive(ctx context.Context, nodes []Node) error {
 	return waitUntil(ctx, readyTimeout, func(ctx context.Context) error {
 		_, err := c.countLeasedRanges(ctx, nodes)
@@ -126,7 +126,7 @@ func (c *Cluster) initializeCluster(ctx context.Context, state *clusterState) er
 			return err
 		}
 		if len(result) == 0 {
-			return pendingError{errors.New("node=1 has not answered")}
+			return pendingError{errors.New("node=1 has not responded")}
 		}
 		return <-result
 	})

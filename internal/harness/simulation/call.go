@@ -10,14 +10,14 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// responseGracePeriod is how long after a request's timeout a running node may answer.
+// responseGracePeriod is how long after a request's timeout a running node may respond.
 const responseGracePeriod = 2 * time.Second
 
 // Call is one client request to one node.
 type Call struct {
 	// Response is nil until it arrives, and permanently if Disconnected is set.
 	Response *parakvv1.Response
-	// Disconnected reports that the node was down or stopped before it answered.
+	// Disconnected reports that the node was down or stopped before it responded.
 	Disconnected bool
 	// Submitted and Completed are the times at which the call began and ended.
 	Submitted, Completed time.Duration
@@ -33,7 +33,7 @@ type Call struct {
 func (call *Call) IsDone() bool { return call.Response != nil || call.Disconnected }
 
 // Submit sends a request from a client in the host's zone. The requests to one
-// host arrive in order. The cluster fails if a running node answers a request
+// host arrive in order. The cluster fails if a running node responds to a request
 // twice or long after its timeout.
 func (h *Host) Submit(request *parakvv1.Request) *Call {
 	c, p := h.cluster, h.process
@@ -71,7 +71,7 @@ func (p *process) requireResponse(call *Call, requestID uint64) {
 		case p.delayedUntil >= submitted:
 			p.requireResponse(call, requestID)
 		default:
-			c.recordFailure("%v did not answer request_id=%d with timeout=%v within %v", p.host, requestID, call.timeout, c.now-submitted)
+			c.recordFailure("%v did not respond to request_id=%d with timeout=%v within %v", p.host, requestID, call.timeout, c.now-submitted)
 		}
 	})
 }
@@ -82,7 +82,7 @@ func (p *process) sendResponse(call *Call, requestID uint64, response *parakvv1.
 		return
 	}
 	if call.responded || response.RequestId != requestID {
-		c.recordFailure("%v answered request_id=%d twice, or with another ID: %v", p.host, requestID, response)
+		c.recordFailure("%v responded to request_id=%d twice, or with another ID: %v", p.host, requestID, response)
 		return
 	}
 	call.responded = true

@@ -259,7 +259,7 @@ func (c *client) queryRecentOutcome() {
 	}
 }
 
-// queryOutcome calls GetOutcome once and reports whether it was answered.
+// queryOutcome calls GetOutcome once and reports whether it got a response.
 func (c *client) queryOutcome(a *attempt) bool {
 	request := &parakvv1.Request{Body: &parakvv1.Request_GetOutcome{GetOutcome: &parakvv1.GetOutcomeRequest{TransactionId: a.id}}}
 	response := c.sendRequest(normalTimeout, request).GetGetOutcome()
@@ -268,7 +268,7 @@ func (c *client) queryOutcome(a *attempt) bool {
 	}
 	outcome, isKnown := outcomes[response.Outcome]
 	if !isKnown {
-		c.cluster.recordFailure("GetOutcome answered outcome=%v", response.Outcome)
+		c.cluster.recordFailure("GetOutcome returned outcome=%v", response.Outcome)
 	}
 	c.counts[response.Outcome.String()]++
 	a.Responses = append(a.Responses, history.Response{Completed: c.cluster.now, Outcome: outcome, CommitTimestamp: history.Timestamp(response.CommitTimestamp)})

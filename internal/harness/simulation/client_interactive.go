@@ -95,7 +95,7 @@ func (t *interactiveTransaction) awaitStep(call *Call) (*parakvv1.TransactionSte
 			failure = earlier.Response.GetError()
 		}
 		if response != nil && !earlier.IsDone() {
-			t.cluster.recordFailure("%v answered request_id=%d before an earlier step", t.host, response.RequestId)
+			t.cluster.recordFailure("%v responded to request_id=%d before an earlier step", t.host, response.RequestId)
 		}
 	}
 	if failure != nil && response.GetStep() != nil {

@@ -64,7 +64,7 @@ func (c *checker) checkStoredRow(id keyID, row client.Row) {
 		return
 	}
 	if result := c.getOutcome(id.getTransfer()); result != outcomeCommitted {
-		c.violations.addViolation("%s exists with commit_timestamp=%d, but the answer was %q", id, row.CommitTimestamp, result)
+		c.violations.addViolation("%s exists with commit_timestamp=%d, but the response was %q", id, row.CommitTimestamp, result)
 		return
 	}
 	c.summaries[id.getTransfer()/chunkTransferCount].digest.Add(-hashRow(id, row.CommitTimestamp))

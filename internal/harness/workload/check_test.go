@@ -21,7 +21,7 @@ const (
 	creationTimestamp  = 1
 )
 
-// modelRun is a run against a serial in-memory store, with the true answers.
+// modelRun is a run against a serial in-memory store, with the true responses.
 type modelRun struct {
 	ledger    *ledger
 	rows      map[keyID]client.Row
@@ -104,7 +104,7 @@ func (m *modelRun) applyTransfer(t transfer) response {
 	return response{m.clock, outcomeCommitted}
 }
 
-// findTransfer returns the last transfer with an audit row and the given answers.
+// findTransfer returns the last transfer with an audit row and the given responses.
 func (m *modelRun) findTransfer(first, second outcome) (transfer, *transferResponses) {
 	for number := transferNumber(modelTransferCount - 1); ; number-- {
 		t, responses := m.ledger.deriveTransfer(number), &m.chunks[number/chunkTransferCount].transfers[number%chunkTransferCount]
@@ -220,7 +220,7 @@ func TestCheckerAcceptsSerialExecution(t *testing.T) {
 func TestCheckerDetectsFaultsOfOneMode(t *testing.T) {
 	for expected, corrupt := range map[string]func(*modelRun){
 		"the run never wrote it": func(m *modelRun) { m.rows[makeRowID(modelTransferCount, rowIdempotency)] = client.Row{Exists: true} },
-		`the answer was "not submitted"`: func(m *modelRun) {
+		`the response was "not submitted"`: func(m *modelRun) {
 			_, responses := m.findCommitted()
 			responses[0] = response{}
 		},
@@ -312,11 +312,11 @@ func TestCheckerDetectsWrongResults(t *testing.T) {
 		{"failed transfer that committed", 0, func(m *modelRun) {
 			t, _ := m.findTransfer(outcomeFailed, outcomeNotSubmitted)
 			m.applyTransfer(t)
-		}, `but the answer was "failed"`},
+		}, `but the response was "failed"`},
 		{"row of a rejected transfer", 0, func(m *modelRun) {
 			t, _ := m.findTransfer(outcomeInsufficientFunds, outcomeNotSubmitted)
 			m.rows[makeRowID(t.number, rowFirstAudit)] = client.Row{Exists: true}
-		}, `but the answer was "insufficient funds"`},
+		}, `but the response was "insufficient funds"`},
 		{"duplicate that also committed", 0, func(m *modelRun) {
 			t, responses := m.findTransfer(outcomeCommitted, outcomeDuplicate)
 			responses[1] = m.applyTransfer(t)

@@ -11,7 +11,7 @@ import (
 
 const (
 	// outageTimeout is how long the stages before and after the load wait for a
-	// cluster that does not answer.
+	// cluster that does not respond.
 	outageTimeout = 2 * time.Minute
 	retryBackoff  = 20 * time.Millisecond
 )

@@ -84,7 +84,7 @@ func (r *run) resubmitTransfer(ctx context.Context, number transferNumber) (resp
 		defer cancel()
 		final, err := s.makeResponse(s.commitUnary(ctx, r.clients.unary, true))
 		if _, isAmbiguous := errors.AsType[*client.AmbiguousCommitError](err); isAmbiguous {
-			err = fmt.Errorf("%w: no node answered the repeated transfer", client.ErrUnavailable)
+			err = fmt.Errorf("%w: no node responded to the repeated transfer", client.ErrUnavailable)
 		}
 		return final, err
 	})

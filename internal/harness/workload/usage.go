@@ -25,7 +25,7 @@ func newUsageMeter(admin *adminclient.Pool, addresses []string) *usageMeter {
 	return &usageMeter{admin: admin, addresses: addresses}
 }
 
-// sampleNodes adds what each node used since its previous answer.
+// sampleNodes adds what each node used since its previous response.
 func (m *usageMeter) sampleNodes(ctx context.Context) {
 	for index, status := range m.admin.GetStatuses(ctx, m.addresses) {
 		if status.Err == nil {

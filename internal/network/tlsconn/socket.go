@@ -15,7 +15,7 @@ const (
 	recordHeaderBytes  = 5
 	recordLengthOffset = 3
 	// maxOutputBytes is reached only if the peer keeps requesting key updates,
-	// whose answers wait for the next write.
+	// whose responses wait for the next write.
 	maxOutputBytes = 2 * maxWriteBytes
 )
 

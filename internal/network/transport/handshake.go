@@ -21,7 +21,7 @@ const (
 	rejectedProcessID = 0
 )
 
-// hello follows Magic from the dialer, and the acceptor answers with its own.
+// hello follows Magic from the dialer, and the acceptor responds with its own.
 // Each side checks the other's, so both can name the reason for a rejection.
 type hello struct {
 	Version     uint32

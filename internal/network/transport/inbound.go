@@ -8,7 +8,7 @@ import (
 )
 
 // framesPerAcknowledgement is well below the initial congestion window of 10
-// packets. On a one-way connection, Linux otherwise answers each read with a packet.
+// packets. On a one-way connection, Linux otherwise responds to each read with a packet.
 const framesPerAcknowledgement = 4
 
 // ServeConnection receives frames from an accepted connection whose Magic was

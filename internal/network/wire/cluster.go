@@ -21,14 +21,14 @@ func init() {
 	register[DirectoryResult]()
 }
 
-// Locate asks a replica for the group's leaseholder. Redirect answers it.
+// Locate asks a replica for the group's leaseholder. Redirect responds to it.
 type Locate struct{}
 
 func (*Locate) GetKind() Kind { return KindLocate }
 
 func (*Locate) Code(*codec.Codec) {}
 
-// Redirect answers a Locate, or a request that the replica cannot serve.
+// Redirect responds to a Locate, or a request that the replica cannot serve.
 type Redirect struct {
 	// Leader is zero if the replica knows no live leader. It is the sender only
 	// if the sender holds the lease.
@@ -102,7 +102,7 @@ const (
 	PressureDiskFull
 )
 
-// HeartbeatReply answers a Heartbeat.
+// HeartbeatReply responds to a Heartbeat.
 type HeartbeatReply struct {
 	// RunID and SentAt repeat the Heartbeat's.
 	RunID  uint64
@@ -145,7 +145,7 @@ func (*DirectoryRequest) GetKind() Kind { return KindDirectoryRequest }
 
 func (m *DirectoryRequest) Code(c *codec.Codec) { codec.Uint(c, &m.Version) }
 
-// DirectoryOffer answers a DirectoryRequest.
+// DirectoryOffer responds to a DirectoryRequest.
 type DirectoryOffer struct {
 	Changes [][]byte
 }
@@ -154,7 +154,7 @@ func (*DirectoryOffer) GetKind() Kind { return KindDirectoryOffer }
 
 func (m *DirectoryOffer) Code(c *codec.Codec) { c.BytesSlice(&m.Changes) }
 
-// DirectoryResult answers an UpdateDirectory with the committed changes from its Version on.
+// DirectoryResult responds to an UpdateDirectory with the committed changes from its Version on.
 type DirectoryResult struct {
 	Changes [][]byte
 }

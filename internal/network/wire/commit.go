@@ -50,7 +50,7 @@ const (
 	StatusExpired
 )
 
-// PrepareResult answers a Prepare.
+// PrepareResult responds to a Prepare.
 type PrepareResult struct {
 	Status        PrepareStatus
 	LockTimestamp hlc.Timestamp

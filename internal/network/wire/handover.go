@@ -13,7 +13,7 @@ func init() {
 	register[HandoverReport]()
 }
 
-// Moved answers a request that was routed by a directory which lacks a handover.
+// Moved responds to a request that was routed by a directory which lacks a handover.
 // No delivery of a Prepare that gets this response is replicated later.
 type Moved struct {
 	// Generation is the group's. The caller's directory must reach it.
@@ -53,7 +53,7 @@ func (m *FreezeConfirmation) Code(c *codec.Codec) { codec.Uint(c, &m.ID) }
 
 // HandoverOffer asks the target's leaseholder to decide a handover. It accepts
 // only if Nodes has all its replicas, so an offer without Nodes cancels.
-// HandoverResult answers it.
+// HandoverResult responds to it.
 type HandoverOffer struct {
 	ID kv.HandoverID
 	// Nodes have confirmed the Freeze.
@@ -83,7 +83,7 @@ func (*HandoverResult) GetKind() Kind { return KindHandoverResult }
 func (m *HandoverResult) Code(c *codec.Codec) { c.Bool(&m.IsAccepted) }
 
 // HandoverReport asks the system group's leaseholder to remove an ended handover
-// from the directory. Done answers it at once; the source repeats it until then.
+// from the directory. Done responds to it at once; the source repeats it until then.
 type HandoverReport struct {
 	ID         kv.HandoverID
 	Source     kv.GroupID

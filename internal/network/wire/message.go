@@ -88,7 +88,7 @@ func (k Kind) IsRequest() bool { return k < KindRaft }
 // IsForReplica reports whether the message goes to the replica of Envelope.Group.
 func (k Kind) IsForReplica() bool { return k < KindRedirect }
 
-// IsResponse reports whether the message answers the call Envelope.CallID.
+// IsResponse reports whether the message responds to the call Envelope.CallID.
 func (k Kind) IsResponse() bool { return k >= KindRedirect && k < KindPush }
 
 // IsDeferrable reports whether only the deletion of a record waits for the message.

@@ -42,7 +42,7 @@ func (m *Read) Code(c *codec.Codec) {
 	c.Bool(&m.Reserve)
 }
 
-// ReadResult answers a Read.
+// ReadResult responds to a Read.
 type ReadResult struct {
 	// Versions stops early if the values exceed the read size limit.
 	Versions []kv.Version
@@ -103,7 +103,7 @@ func (m *Row) Code(c *codec.Codec) {
 // CountBytes returns the size of the row for scan limits, framing included.
 func (m *Row) CountBytes() int { return len(m.Key) + len(m.Version.Value) + 32 }
 
-// ScanResult answers a Scan.
+// ScanResult responds to a Scan.
 type ScanResult struct {
 	Rows []Row
 	// Truncated means that a limit ended the scan at its last row.
@@ -137,7 +137,7 @@ func (m *Validate) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.To)
 }
 
-// ValidateResult answers a Validate.
+// ValidateResult responds to a Validate.
 type ValidateResult struct {
 	// ChangedKey is empty if the reads are valid.
 	ChangedKey []byte
@@ -163,7 +163,7 @@ func (m *ReadClock) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Generation)
 }
 
-// ClockResult answers a ReadClock with a timestamp above those locks' commits.
+// ClockResult responds to a ReadClock with a timestamp above those locks' commits.
 type ClockResult struct {
 	Timestamp hlc.Timestamp
 }
@@ -172,7 +172,7 @@ func (*ClockResult) GetKind() Kind { return KindClockResult }
 
 func (m *ClockResult) Code(c *codec.Codec) { codec.Fixed(c, &m.Timestamp) }
 
-// HistoryExpired answers a Read, Scan or Validate whose Timestamp is below the
+// HistoryExpired responds to a Read, Scan or Validate whose Timestamp is below the
 // Horizon of the leaseholder's garbage collection.
 type HistoryExpired struct {
 	Timestamp, Horizon hlc.Timestamp

@@ -18,7 +18,7 @@ func init() {
 
 // Push asks a coordinator about a transaction that holds locks. The call ID of its envelope
 // is the nonce of the transaction, which selects the event loop. The coordinator
-// answers Stale if it does not know the transaction.
+// returns Stale if it does not know the transaction.
 type Push struct {
 	ID kv.TransactionID
 	// WoundKey is set if a transaction of higher priority waits for that key.
@@ -88,7 +88,7 @@ func (m *Query) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Writes, (*command.InFlightWrite).Code)
 }
 
-// QueryResult answers a Query.
+// QueryResult responds to a Query.
 type QueryResult struct {
 	// LockTimestamp is the highest lock timestamp if all the Prepares are replicated, and zero otherwise.
 	LockTimestamp hlc.Timestamp

@@ -34,7 +34,7 @@ func (m *MembershipQuery) Code(c *codec.Codec) {
 	codec.Uint(c, &m.AppliedIndex)
 }
 
-// Eviction answers a MembershipQuery from a replica that the group has removed.
+// Eviction responds to a MembershipQuery from a replica that the group has removed.
 type Eviction struct {
 	Replica kv.ReplicaID
 }
@@ -75,7 +75,7 @@ func (m *LeaderQuery) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Term)
 }
 
-// Resignation answers a LeaderQuery if the replica no longer leads.
+// Resignation responds to a LeaderQuery if the replica no longer leads.
 type Resignation struct {
 	LeaderQuery
 }

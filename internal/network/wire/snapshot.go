@@ -24,9 +24,9 @@ const (
 	ChunkLastState
 	ChunkRows
 	ChunkLastRows
-	// ChunkPending answers a repeated request whose chunk is still being read.
+	// ChunkPending responds to a repeated request whose chunk is still being read.
 	ChunkPending
-	// ChunkSent answers a repeated request whose chunk precedes this message on the connection.
+	// ChunkSent responds to a repeated request whose chunk precedes this message on the connection.
 	ChunkSent
 	// ChunkRefused means that the sender cannot provide the stream, or no longer has it.
 	ChunkRefused

@@ -9,11 +9,11 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// A leader in another zone answers a coordinator after two cross-zone round
+// A leader in another zone responds to a coordinator after two cross-zone round
 // trips: its own with the coordinator, and one with a follower. The follower in
-// the coordinator's zone can answer after one. An entry is committed as soon as
+// the coordinator's zone can respond after one. An entry is committed as soon as
 // the leader and that follower have both synced it in the term that created it.
-// The leader still answers as well, with its next frame, so a lost or slow direct acknowledgement costs only time.
+// The leader still responds as well, with its next frame, so a lost or slow direct acknowledgement costs only time.
 
 // maxPendingAcknowledgementCount bounds what a follower holds while its disk is behind.
 const maxPendingAcknowledgementCount = 16 << 10

@@ -265,7 +265,7 @@ func (h *Host) Activate() {
 	}
 }
 
-// ReportUnreachable stops streaming entries to node until it answers a probe.
+// ReportUnreachable stops streaming entries to node until it responds to a probe.
 func (h *Host) ReportUnreachable(node kv.NodeID) {
 	for _, r := range h.replicas {
 		if r.leadership == nil {
@@ -324,7 +324,7 @@ func (h *Host) IsServing(group kv.GroupID) bool {
 	return r != nil && r.isServing()
 }
 
-// makeAbsentResponse answers a request to a group that has no replica here.
+// makeAbsentResponse responds to a request to a group that has no replica here.
 func (h *Host) makeAbsentResponse(group kv.GroupID) wire.Message {
 	if listed := &h.context.Directory.Groups[group]; listed.IsRemoved() {
 		return &wire.Moved{Generation: listed.Generation, IsGroupRemoved: true}

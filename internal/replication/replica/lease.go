@@ -33,7 +33,7 @@ type leadership struct {
 	nextProbeAt time.Duration
 	// commitAtProbe is the commit index at the previous probe interval.
 	commitAtProbe uint64
-	// isProbing lets appends without entries through, in answer to a follower.
+	// isProbing lets appends without entries through, in response to a follower.
 	isProbing          bool
 	hasLivenessChanged bool
 	handover           *handoverRun

@@ -31,7 +31,7 @@ func (r *Replica) recordProbe(envelope *wire.Envelope) {
 	}
 }
 
-// announceLease answers the recent probes again, so that their calls need not
+// announceLease responds to the recent probes again, so that their calls need not
 // wait for the router's next one.
 func (r *Replica) announceLease() {
 	if r.expireProbes(); r.isServing() {

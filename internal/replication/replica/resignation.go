@@ -29,7 +29,7 @@ func (r *Replica) queryLeader() {
 	}
 }
 
-// handleLeaderQuery answers also if the replica is gone. The sender has seen it
+// handleLeaderQuery responds also if the replica is gone. The sender has seen it
 // lead in that term, so it never will again.
 func (h *Host) handleLeaderQuery(from kv.NodeID, group kv.GroupID, query *wire.LeaderQuery) {
 	if r := h.byGroup[group]; r == nil || r.id != query.Leader || r.term != query.Term || r.leadership == nil {

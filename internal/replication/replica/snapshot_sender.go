@@ -23,7 +23,7 @@ const (
 	senderTimeout = 5 * time.Second
 )
 
-// snapshotSender answers the requests of one stream. A leader offers its state to a
+// snapshotSender responds to the requests of one stream. A leader offers its state to a
 // follower whose entries were dropped. Any replica that has the rows provides them.
 type snapshotSender struct {
 	replica *Replica

@@ -30,7 +30,7 @@ func (m *Member) waitForInitialMembers(ctx context.Context, pool *adminclient.Po
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	missing := "no node answered"
+	missing := "no node responded"
 	for {
 		responses := m.discoverNodes(ctx, pool, []string{m.config.Address})
 		if ctx.Err() != nil {
@@ -91,7 +91,7 @@ func describeMissingNodes(responses map[string]*parakvv1.ProbeResponse, initialM
 		}
 	}
 	if len(unreachable) > 0 {
-		return fmt.Sprintf("the join addresses %q do not answer", slices.Sorted(maps.Keys(unreachable)))
+		return fmt.Sprintf("the join addresses %q do not respond", slices.Sorted(maps.Keys(unreachable)))
 	}
 	zones := map[string]bool{}
 	for _, node := range initialMembers {

@@ -78,7 +78,7 @@ type Member struct {
 	// restart of the initiator aborts the attempt.
 	pendingClusterID uint64
 	node             Node
-	// failure ends all answers: after a failed save, the record is unknown.
+	// failure ends all responses: after a failed save, the record is unknown.
 	failure error
 }
 

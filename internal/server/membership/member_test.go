@@ -260,7 +260,7 @@ func TestInitializeNamesWhatIsMissingOrInvalid(t *testing.T) {
 		nodeCount int
 	}{
 		{"1 nodes are waiting, expected node_count=4", map[string]*parakvv1.ProbeResponse{"a:1": initialMember("a")}, 4},
-		{`the join addresses ["b:1"] do not answer`, map[string]*parakvv1.ProbeResponse{"a:1": initialMember("a", "b:1"), "b:1": nil}, 0},
+		{`the join addresses ["b:1"] do not respond`, map[string]*parakvv1.ProbeResponse{"a:1": initialMember("a", "b:1"), "b:1": nil}, 0},
 		{`2 nodes are waiting in the zones ["a" "b"], expected 3 zones`, map[string]*parakvv1.ProbeResponse{"a:1": initialMember("a"), "b:1": initialMember("b")}, 0},
 	} {
 		initialMembers, err := listInitialMembers(test.responses)

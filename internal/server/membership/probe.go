@@ -82,7 +82,7 @@ func (m *Member) logRejection(address string, err error) {
 }
 
 // discoverNodes probes addresses and every address that a response lists. The
-// result has a nil response for an address that did not answer.
+// result has a nil response for an address that did not respond.
 func (m *Member) discoverNodes(ctx context.Context, pool *adminclient.Pool, addresses []string) map[string]*parakvv1.ProbeResponse {
 	responses := map[string]*parakvv1.ProbeResponse{}
 	for {

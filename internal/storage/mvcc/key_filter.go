@@ -27,7 +27,7 @@ func (h filterHash) makeMask() uint64 {
 }
 
 // keyFilter is one Bloom filter of all prefixes in Pebble. All bits of a key are in one
-// word, so it answers for an absent key in one memory access, however many tables there
+// word, so it detects an absent key in one memory access, however many tables there
 // are. Its false positives are 0.4% at 4 keys per word, 4% at 8 and 25% at 16.
 //
 // A nil filter may contain every key.

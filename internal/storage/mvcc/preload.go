@@ -79,7 +79,7 @@ func (s *Session) NeedsPreloads() bool {
 	return s.store.readWait.isSlow.Load() || s.store.options.ForcesPreloads
 }
 
-// PlanGet adds a Get to preload, unless memory answers it.
+// PlanGet adds a Get to preload, unless memory has its result.
 func (s *Session) PlanGet(preload *Preload, key []byte, at hlc.Timestamp) {
 	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, at)
 	s.isPlanning, s.needsTables = true, s.store.options.ForcesPreloads

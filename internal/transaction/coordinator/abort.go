@@ -46,7 +46,7 @@ func (t *transaction) abortWithProof(key []byte) {
 	t.confirmCondition(bytes.Clone(key), nil)
 }
 
-// fail ends the transaction and answers its steps.
+// fail ends the transaction and responds to its steps.
 func (t *transaction) fail(failure *parakvv1.Error) {
 	if failure.Reason == reasonAmbiguous {
 		t.enterState(stateAmbiguous)

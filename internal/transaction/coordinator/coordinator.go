@@ -220,7 +220,7 @@ func (c *Coordinator) removeTransaction(t *transaction) {
 	c.finished = append(c.finished, t)
 }
 
-// HandlePush answers a leaseholder at which a transaction holds locks.
+// HandlePush responds to a leaseholder at which a transaction holds locks.
 func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 	t := c.transactions[push.ID]
 	if t == nil || t.isReleased {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// recordTimeout is how long the coordinator tries to mark a transaction
-	// COMMITTED after it has answered. Recovery takes over from there.
+	// COMMITTED after it has responded. Recovery takes over from there.
 	recordTimeout = 2 * time.Second
 	// responseGracePeriod is how long past a commit's deadline the coordinator still waits
 	// for the record, to give a definite response.
@@ -89,7 +89,7 @@ func (t *transaction) requestOutcome(decision command.Decision, onAborted func()
 			t.releaseLocks(outcome)
 			onAborted()
 		default:
-			failure := parakvv1.NewError(reasonAmbiguous, "the outcome of transaction %v is unknown: group %d, which holds its record, did not answer in time", t.meta.ID, t.recordGroup)
+			failure := parakvv1.NewError(reasonAmbiguous, "the outcome of transaction %v is unknown: group %d, which holds its record, did not respond in time", t.meta.ID, t.recordGroup)
 			failure.TransactionId, t.isReleased = t.encodedID, true
 			t.fail(failure)
 		}

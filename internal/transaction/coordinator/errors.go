@@ -17,7 +17,7 @@ func newUnavailableError(routes *router.Router, group kv.GroupID) *parakvv1.Erro
 	if awaited := routes.GetAwaitedNode(group); awaited != 0 {
 		return parakvv1.NewError(reasonUnavailable, "group %d has no majority, because a restarted replica waits for the unreachable node %d; see `parakv status`", group, awaited)
 	}
-	return parakvv1.NewError(reasonUnavailable, "group %d did not answer in time: it has no reachable majority, or a key stayed locked", group)
+	return parakvv1.NewError(reasonUnavailable, "group %d did not respond in time: it has no reachable majority, or a key stayed locked", group)
 }
 
 func (t *transaction) newPrepareTimeoutError() *parakvv1.Error {

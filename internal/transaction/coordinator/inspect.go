@@ -34,7 +34,7 @@ func (c *Coordinator) InspectTransaction(transactionID []byte, deadline time.Dur
 	c.router.Call(group, &wire.Inspect{ID: meta.ID, RecordKey: meta.RecordKey, IsReadOnly: true}, deadline, func(message wire.Message) {
 		outcome, hasResponse := message.(*wire.Outcome)
 		if !hasResponse {
-			done(Inspection{Failure: parakvv1.NewError(reasonUnavailable, "group %d, which holds the record of transaction %v, did not answer", group, meta.ID)})
+			done(Inspection{Failure: parakvv1.NewError(reasonUnavailable, "group %d, which holds the record of transaction %v, did not respond", group, meta.ID)})
 			return
 		}
 		response := &parakvv1.InspectTransactionResponse{State: transactionStates[outcome.Status]}

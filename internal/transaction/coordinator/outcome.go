@@ -24,7 +24,7 @@ func (c *Coordinator) serveGetOutcome(request *parakvv1.GetOutcomeRequest, deadl
 		outcome, hasResponse := response.(*wire.Outcome)
 		switch {
 		case !hasResponse:
-			respond.fail(parakvv1.NewError(reasonUnavailable, "transaction %v is undecided: a group that it wrote to did not answer", meta.ID))
+			respond.fail(parakvv1.NewError(reasonUnavailable, "transaction %v is undecided: a group that it wrote to did not respond", meta.ID))
 		case outcome.Status == wire.StatusUnknown:
 			c.runAfter(outcomeRetryInterval, func() { c.serveGetOutcome(request, deadline, respond) })
 		default:

@@ -72,7 +72,7 @@ type transaction struct {
 	steps         []*step
 	isStepRunning bool
 	order         stepOrder
-	// isClientDone is set once a commit or rollback was answered, and isReleased
+	// isClientDone is set once a commit or rollback has its response, and isReleased
 	// once the coordinator has nothing more to do about the locks.
 	isClientDone, isReleased bool
 	calls                    router.CallSet
@@ -147,7 +147,7 @@ func (t *transaction) runSteps() {
 	}
 }
 
-// takeStep removes the oldest step, which the caller must answer.
+// takeStep removes the oldest step, to which the caller must respond.
 func (t *transaction) takeStep() *step {
 	s := t.steps[0]
 	t.steps[0], t.steps = nil, t.steps[1:]

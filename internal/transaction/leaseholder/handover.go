@@ -83,7 +83,7 @@ func (l *Leaseholder) adoptTransactions(transactions []*groupstate.Transaction) 
 	}
 }
 
-// handleHandoverOffer runs in the target. Only the applied state answers an offer.
+// handleHandoverOffer runs in the target. Only the applied state decides an offer.
 func (l *Leaseholder) handleHandoverOffer(offer *wire.HandoverOffer, caller eventloop.Caller) {
 	switch ownership := l.state.GetOwnership(); {
 	case offer.IsDryRun:

@@ -71,7 +71,7 @@ type Leaseholder struct {
 
 	participants     hashtable.Table[*participant]
 	participantOrder []orderedParticipant
-	// waiting may include requests that were answered since the last sweep.
+	// waiting may include requests that were completed since the last sweep.
 	waiting      []*request
 	waitingReads map[eventloop.Caller]*request
 	nextSweepAt  time.Duration

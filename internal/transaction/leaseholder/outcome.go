@@ -102,7 +102,7 @@ func (l *Leaseholder) handleCleanup(cleanup *wire.Cleanup, caller eventloop.Call
 	}
 }
 
-// handleQuery answers from applied state only: a write that is merely proposed
+// handleQuery responds from applied state only: a write that is merely proposed
 // may still be lost, and one that is absent may still arrive until it is fenced.
 func (l *Leaseholder) handleQuery(query *wire.Query, caller eventloop.Caller) {
 	if !l.admitRequest(query, caller) {
@@ -200,7 +200,7 @@ func (l *Leaseholder) readOutcome(id kv.TransactionID, recordKey []byte) *wire.O
 	return &wire.Outcome{Status: wire.StatusAborted}
 }
 
-// inspectWithoutFence answers for a transaction that has no record. The outcome
+// inspectWithoutFence reports on a transaction that has no record. The outcome
 // is final only if no record can appear: a replicated resolution marker or threshold
 // excludes one, and so does a lease past the deadline if nothing of the
 // transaction is proposed, because every successor starts above that lease.

@@ -28,7 +28,7 @@ type heldRequest struct {
 }
 
 // admitRequest reports whether the group serves the request now. Otherwise it
-// answers Moved, or holds the request until the handover ends.
+// returns Moved, or holds the request until the handover ends.
 func (l *Leaseholder) admitRequest(body wire.Message, caller eventloop.Caller) bool {
 	ownership := l.state.GetOwnership()
 	if ownership.LossID == 0 && l.frozenSpans.CountSpans() == 0 && !l.isHandoverProposed {

@@ -182,7 +182,7 @@ func (r *request) isPastBoundClaimDelay(now time.Duration) bool {
 }
 
 // checkWrites checks the conditions of writes that no lock blocks, and returns
-// the balances that it read. Otherwise it answers or blocks the request.
+// the balances that it read. Otherwise it completes or blocks the request.
 func (l *Leaseholder) checkWrites(r *request, lock *command.Lock, committed []locktable.Balance) ([]locktable.Balance, bool) {
 	for index := range lock.Prepare.Writes {
 		write := &lock.Prepare.Writes[index]

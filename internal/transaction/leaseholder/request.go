@@ -44,7 +44,7 @@ func (l *Leaseholder) startRequest(body wire.Message, transaction *command.Trans
 	}
 }
 
-// evaluate answers or blocks the request. now is above every timestamp in the
+// evaluate completes or blocks the request. now is above every timestamp in the
 // request, and every lock that is taken later is timestamped above now.
 func (l *Leaseholder) evaluate(r *request) {
 	if r.hasResponse {

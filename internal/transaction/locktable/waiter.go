@@ -39,7 +39,7 @@ func (t *Table) Block(waiter *Waiter, blocker *Owner, claimKey []byte) {
 	t.moveClaim(waiter, claim)
 }
 
-// Unblock ends the wait of a request that was answered or abandoned.
+// Unblock ends the wait of a request that was completed or abandoned.
 func (t *Table) Unblock(waiter *Waiter) {
 	waiter.blocker = nil
 	t.moveClaim(waiter, nil)

@@ -46,7 +46,7 @@ func NewManager(resolver *Resolver) *Manager {
 }
 
 // Recover starts or joins a recovery. The caller receives a wire.Outcome that is
-// final, or StatusUnknown if a group that is needed did not answer.
+// final, or StatusUnknown if a group that is needed did not respond.
 func (m *Manager) Recover(request *wire.Recover, caller eventloop.Caller) {
 	j := m.jobs[request.ID]
 	isNew := j == nil
@@ -172,7 +172,7 @@ func (j *job) decide(decision command.Decision) {
 	})
 }
 
-// finish answers the callers and resolves the locks. outcome is nil if unknown.
+// finish responds to the callers and resolves the locks. outcome is nil if unknown.
 func (j *job) finish(outcome *wire.Outcome) {
 	j.outcome = outcome
 	if outcome == nil {

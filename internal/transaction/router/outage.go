@@ -91,7 +91,7 @@ func (r *Router) sendLocate(to kv.NodeID, group kv.GroupID) {
 	r.context.Send(to, wire.Envelope{Group: group, CallID: r.getProbeID(), Body: &wire.Locate{}})
 }
 
-// checkRoute asks the other replicas of a group with an unanswered call whether
+// checkRoute asks the other replicas of a group with a pending call whether
 // one of them holds the lease. Otherwise each silent node in a chain of calls
 // would cost a suspicion timeout, long after its groups have failed over.
 func (r *Router) checkRoute(group kv.GroupID) {

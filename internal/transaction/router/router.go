@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// ResendInterval is how long a call is unanswered before it is sent again.
+	// ResendInterval is how long a call lacks a response before it is sent again.
 	ResendInterval = time.Second
 	// maxBackoffCount is how often that interval doubles for a call that does not wait
 	// for a lock. A fixed interval would multiply the load on a leaseholder that is
@@ -44,7 +44,7 @@ type Call struct {
 	// Deadline is on the monotonic clock.
 	Deadline time.Duration
 	Handle   Handler
-	// IsDeferred is set if a healthy leaseholder may take tens of milliseconds to answer.
+	// IsDeferred is set if a healthy leaseholder may take tens of milliseconds to respond.
 	IsDeferred bool
 	// MayWait is as in wire.Envelope.
 	MayWait bool
@@ -285,7 +285,7 @@ func (r *Router) followRedirect(call *Call, leader kv.NodeID) {
 	}
 }
 
-// Tick ends calls that are past their deadline and re-sends unanswered ones.
+// Tick ends calls that are past their deadline and re-sends pending ones.
 func (r *Router) Tick() {
 	now := r.context.Now
 	for slot := range r.slots {

@@ -103,7 +103,7 @@ func (m *frameMutator) mutateFrame(frame *simulation.Frame) simulation.FrameActi
 var deliberateStops = regexp.MustCompile("cannot apply the committed entry|was implicitly committed at .*, but its record has")
 
 // runWithMutatedFrames returns only a panic, because a peer that lies can also
-// cause wrong or missing answers. A restart brings about elections and snapshots.
+// cause wrong or missing responses. A restart brings about elections and snapshots.
 func runWithMutatedFrames(t *testing.T, seed uint64, kind wire.Kind) (mutationCount int, err error) {
 	cluster, random := startFuzzCluster(t, seed), rand.New(rand.NewPCG(seed, 0))
 	defer cluster.Close()

@@ -36,7 +36,7 @@ func TestStagedTransactionCommitsAfterItsRangesChange(t *testing.T) {
 			transfer := s.submitBatch(s.coordinator, makeSplitTransfer()...)
 			s.awaitLockCount(bob, 2)
 			s.awaitRecordCount(alice, 1)
-			s.waitUntil("both Prepares are answered", func() bool { return replies.countMessages() >= 4 })
+			s.waitUntil("both Prepares have responses", func() bool { return replies.countMessages() >= 4 })
 			changeLayout(s)
 			s.requireEventCount("recovery_started", 0)
 

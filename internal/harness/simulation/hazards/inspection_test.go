@@ -19,7 +19,7 @@ func (t *transaction) requireState(expected parakvv1.TransactionState) *parakvv1
 	s.Helper()
 	var inspection coordinator.Inspection
 	s.observer.GetNode().InspectTransaction(t.id, stepTimeout, func(result coordinator.Inspection) { inspection = result })
-	s.waitUntil("the inspection is answered", func() bool { return inspection != coordinator.Inspection{} })
+	s.waitUntil("the inspection has a result", func() bool { return inspection != coordinator.Inspection{} })
 	if inspection.Response.GetState() != expected {
 		s.Fatalf("inspection=%v, expected state=%v", inspection, expected)
 	}

@@ -24,7 +24,7 @@ func (s *script) submitGets(host *simulation.Host, callCount, burstSize int, key
 	return calls
 }
 
-// countShedGets requires the large value as the first row of every other answer.
+// countShedGets requires the large value as the first row of every other response.
 func (s *script) countShedGets(calls []*simulation.Call) (shedCount int) {
 	s.Helper()
 	for _, call := range calls {

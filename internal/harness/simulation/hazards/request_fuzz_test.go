@@ -174,7 +174,7 @@ func submitRandomRequests(cluster *simulation.Cluster, random *rand.Rand, reques
 	return committedCount, err
 }
 
-// FuzzInconsistentRequests requires one timely answer to each request, no panic,
+// FuzzInconsistentRequests requires one timely response to each request, no panic,
 // and equal replicas without a lock afterwards.
 func FuzzInconsistentRequests(f *testing.F) {
 	for seed := range uint64(4) {
