@@ -1,8 +1,10 @@
 package raftlog
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"os"
@@ -17,6 +19,8 @@ import (
 )
 
 // The benchmarks of this file measure the disk without the log's code (journal/disk-traffic.md).
+
+const diskRunDuration = 2 * time.Second
 
 // diskFile overwrites a pre-written file round-robin, with direct I/O.
 type diskFile struct {
@@ -95,6 +99,10 @@ type diskLoad struct {
 	tableBytesPerSecond, tablePieceBytes int
 	// followsSync delays each of those until a sync of the node's log has ended.
 	followsSync bool
+	// createsTables appends to new files through the page cache. Otherwise one file is overwritten.
+	createsTables bool
+	// Each node removes a file of removedFileBytes at a random time, and as many more as make 32 MiB.
+	removedFileBytes int
 }
 
 var diskLoads = []diskLoad{
@@ -109,6 +117,9 @@ var diskLoads = []diskLoad{
 	{name: "tables_128KiB", recordBytes: 1400, tableBytesPerSecond: 28 << 20, tablePieceBytes: 128 << 10},
 	{name: "tables_1MiB", recordBytes: 1400, tableBytesPerSecond: 28 << 20, tablePieceBytes: 1 << 20},
 	{name: "tables_after_sync", recordBytes: 1400, tableBytesPerSecond: 28 << 20, tablePieceBytes: 128 << 10, followsSync: true},
+	{name: "new_tables", recordBytes: 1400, tableBytesPerSecond: 28 << 20, tablePieceBytes: 128 << 10, createsTables: true},
+	{name: "remove_32MiB", recordBytes: 1400, removedFileBytes: 32 << 20},
+	{name: "remove_4MiB", recordBytes: 1400, removedFileBytes: 4 << 20},
 	{name: "half_tables", recordBytes: 1400, tableBytesPerSecond: 14 << 20, tablePieceBytes: 128 << 10},
 }
 
@@ -117,6 +128,7 @@ type diskNode struct {
 	diskLoad
 	log, clean, table *diskFile
 	syncEnded         chan struct{}
+	removedPaths      []string
 
 	// startMutex guards the arrival of the next record and the start of the last write.
 	startMutex             sync.Mutex
@@ -160,6 +172,9 @@ func (n *diskNode) writeLog(b *testing.B, end time.Time) {
 
 func (n *diskNode) writeTables(b *testing.B, end time.Time) {
 	interval := time.Second * time.Duration(n.tablePieceBytes) / time.Duration(n.tableBytesPerSecond)
+	created, err := os.Create(n.table.Name() + ".new")
+	requireNoError(b, err)
+	defer created.Close()
 	for next := time.Now().Add(mathrand.N(interval)); next.Before(end); next = next.Add(interval) {
 		if sleepUntil(next); n.followsSync {
 			select {
@@ -167,11 +182,35 @@ func (n *diskNode) writeTables(b *testing.B, end time.Time) {
 			case <-time.After(interval):
 			}
 		}
-		n.table.writeNext(b, n.tablePieceBytes)
+		if !n.createsTables {
+			n.table.writeNext(b, n.tablePieceBytes)
+			continue
+		}
+		_, err := created.Write(n.table.data[:n.tablePieceBytes])
+		requireNoError(b, errors.Join(err, unix.SyncFileRange(int(created.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)))
 	}
 }
 
-// BenchmarkDiskLatency reports the time from the arrival of a record until it is durable, in a run of 2 s.
+func (n *diskNode) createRemovedFiles(b *testing.B) {
+	for range 32 << 20 / n.removedFileBytes {
+		file, err := os.CreateTemp(filepath.Dir(n.log.Name()), "")
+		requireNoError(b, err)
+		_, err = file.Write(bytes.Repeat(n.log.data[:1<<20], n.removedFileBytes>>20))
+		requireNoError(b, errors.Join(err, file.Sync(), file.Close()))
+		n.removedPaths = append(n.removedPaths, file.Name())
+	}
+}
+
+func (n *diskNode) removeFiles(b *testing.B, end time.Time) {
+	for index, path := range n.removedPaths {
+		interval := diskRunDuration / time.Duration(len(n.removedPaths))
+		sleepUntil(end.Add(mathrand.N(interval) - interval*time.Duration(len(n.removedPaths)-index)))
+		requireNoError(b, os.Remove(path))
+	}
+	n.removedPaths = nil
+}
+
+// BenchmarkDiskLatency reports the time from the arrival of a record until it is durable.
 func BenchmarkDiskLatency(b *testing.B) {
 	for _, load := range diskLoads {
 		b.Run(load.name, func(b *testing.B) {
@@ -186,12 +225,16 @@ func BenchmarkDiskLatency(b *testing.B) {
 					nodes[index].table = createDiskFile(b, 0)
 					nodes[index].clean = nodes[index].table
 				}
+				if load.removedFileBytes > 0 {
+					nodes[index].createRemovedFiles(b)
+				}
 			}
 			for b.Loop() {
 				var writers sync.WaitGroup
-				end := time.Now().Add(2 * time.Second)
+				end := time.Now().Add(diskRunDuration)
 				for _, n := range nodes {
 					n.nextArrival = time.Now()
+					writers.Go(func() { n.removeFiles(b, end) })
 					for range cmp.Or(load.maxInFlightCount, 1) {
 						writers.Go(func() { n.writeLog(b, end) })
 					}
