@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 const (
@@ -21,7 +23,7 @@ var ErrSpansCleared = errors.New("spans were cleared meanwhile")
 
 // backgroundWriter commits the rows of an import.
 type backgroundWriter struct {
-	batch
+	writebuffer.Batch
 	store *Store
 	// clearCount is Store.clearCount when the work began.
 	clearCount uint64
@@ -32,14 +34,14 @@ func (s *Store) newBackgroundWriter() backgroundWriter {
 }
 
 func (w *backgroundWriter) commitIfFull() error {
-	if len(w.operations) < backgroundBatchRows && len(w.smallRows) < backgroundBatchBytes {
+	if w.CountOperations() < backgroundBatchRows && w.GetSmallRowBytes() < backgroundBatchBytes {
 		return nil
 	}
 	return w.commitOperations()
 }
 
 func (w *backgroundWriter) commitOperations() error {
-	return w.store.commitInBackground(&w.batch, func() error {
+	return w.store.commitInBackground(&w.Batch, func() error {
 		if w.store.clearCount.Load() != w.clearCount {
 			return ErrSpansCleared
 		}
@@ -49,18 +51,18 @@ func (w *backgroundWriter) commitOperations() error {
 
 // commitInBackground empties rows. It waits while the write buffer is full, which
 // leaves the room up to the stall limit to the loops. precondition is as in commitBatch.
-func (s *Store) commitInBackground(rows *batch, precondition func() error) error {
-	if len(rows.operations) == 0 {
+func (s *Store) commitInBackground(rows *writebuffer.Batch, precondition func() error) error {
+	if rows.CountOperations() == 0 {
 		return nil
 	}
-	defer rows.resetOperations()
-	if buffer := s.buffers.Load().active; buffer.isFull() {
+	defer rows.ResetOperations()
+	if buffer := s.buffers.Load().Active; buffer.IsFull() {
 		s.waitUntilSealed(buffer)
 	}
-	if s.latch.ctx.Err() != nil {
-		return cmp.Or(s.latch.getError(), errCanceled)
+	if s.latch.GetContext().Err() != nil {
+		return cmp.Or(s.latch.GetError(), errCanceled)
 	}
-	return s.commitBatch(rows.operations, precondition)
+	return s.commitBatch(rows, precondition)
 }
 
 // pacer limits a background task to a share of one core and of the disk. It works

@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // chunkHeader starts a chunk that is not empty. Items follow it.
@@ -69,13 +70,13 @@ func (i *chunkItem) validateEncoding() error {
 		}
 		return nil
 	}
-	row, err := decodeRowKey(i.key)
+	row, err := rowcodec.DecodeRowKey(i.key)
 	switch {
 	case err != nil:
-	case row.space == keyspaceOutcome:
-		_, err = decodeOutcome(i.value)
+	case row.Space == rowcodec.KeyspaceOutcome:
+		_, err = rowcodec.DecodeOutcome(i.value)
 	default:
-		_, err = decodeVersion(row.timestamp, i.value)
+		_, err = rowcodec.DecodeVersion(row.Timestamp, i.value)
 	}
 	return err
 }

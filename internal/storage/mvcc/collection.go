@@ -7,6 +7,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // CompleteSpans is spans that have all their versions below Complete, and whose
@@ -41,7 +42,7 @@ type Collection struct {
 // StartCollection raises the horizons and does not block. The caller then gets
 // the CompleteSpans, flushes the store, and calls PublishSpans.
 func (s *Store) StartCollection(history, outcome hlc.Timestamp) *Collection {
-	s.raiseHorizons(Horizons{History: history, Outcome: roundDownToPeriod(outcome, s.options.OutcomePeriod)})
+	s.raiseHorizons(Horizons{History: history, Outcome: rowcodec.RoundDownToPeriod(outcome, s.options.OutcomePeriod)})
 	return &Collection{store: s, plan: collectionPlan{horizons: s.GetHorizons(), clearCount: s.clearCount.Load()}}
 }
 
@@ -55,7 +56,7 @@ func (c *Collection) PublishSpans(owners []CompleteSpans) error {
 	}
 	c.store.collectionPlan.Store(&c.plan)
 	c.store.requestMerges()
-	return c.store.latch.getError()
+	return c.store.latch.GetError()
 }
 
 // TakeCollectedCount returns the versions that merges have dropped since its last call.
@@ -97,23 +98,23 @@ func (p *collectionPlan) findLimit(key []byte) hlc.Timestamp {
 }
 
 // findExpiredBounds returns keys that have tables but no readable row, or empty bounds.
-func (s *Store) findExpiredBounds(layout *tableLayout) bounds {
-	if layout.hasTables(lowerTier, allMarkers) {
-		return allMarkers
+func (s *Store) findExpiredBounds(layout *tableLayout) rowcodec.Bounds {
+	if layout.hasTables(lowerTier, rowcodec.AllMarkers) {
+		return rowcodec.AllMarkers
 	}
-	if replaced := (bounds{allKeyLogRows.lower, makeKeyLogKey(s.keyLog.durableStart.Load())}); layout.hasTables(lowerTier, replaced) {
+	if replaced := (rowcodec.Bounds{Lower: rowcodec.AllKeyLogRows.Lower, Upper: makeKeyLogKey(s.keyLog.durableStart.Load())}); layout.hasTables(lowerTier, replaced) {
 		return replaced
 	}
 	// Outcomes belong to no span, so a revoked plan is valid for them.
 	if plan := s.collectionPlan.Load(); plan != nil {
-		if expired := (bounds{allOutcomes.lower, appendOutcomePrefix(nil, s.getOutcomePeriod(plan.horizons.Outcome), nil)}); layout.hasTables(lowerTier, expired) {
+		if expired := (rowcodec.Bounds{Lower: rowcodec.AllOutcomes.Lower, Upper: rowcodec.AppendOutcomePrefix(nil, s.getOutcomePeriod(plan.horizons.Outcome), nil)}); layout.hasTables(lowerTier, expired) {
 			return expired
 		}
 	}
-	return bounds{}
+	return rowcodec.Bounds{}
 }
 
-func (s *Store) removeExpiredRows(expired bounds) error {
+func (s *Store) removeExpiredRows(expired rowcodec.Bounds) error {
 	s.ingestion.lock()
 	defer s.ingestion.unlock()
 	tables, err := s.appendHorizonsTable(nil)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 func makeTimestamp(seconds int) hlc.Timestamp {
@@ -67,7 +68,7 @@ func (s *collectedStore) collectAll(seconds int) (droppedCount uint64) {
 	return s.runCollection(makeTimestamp(seconds), wholeStore)
 }
 
-func (s *collectedStore) countRows(keys bounds) (rowCount int) {
+func (s *collectedStore) countRows(keys rowcodec.Bounds) (rowCount int) {
 	s.Commit()
 	view := s.store.openView()
 	defer view.closeView()
@@ -152,7 +153,7 @@ func TestCollectionKeepsReadsAndLeavesNoGarbage(t *testing.T) {
 			s.collectAll(endSeconds + 3)
 			requireSameReads(s)
 			requireEqual(t, fmt.Sprintf("seed=%d versions, outcomes", seed),
-				[]int{s.countRows(allVersions), s.countRows(allOutcomes)}, []int{liveKeyCount, 0})
+				[]int{s.countRows(rowcodec.AllVersions), s.countRows(rowcodec.AllOutcomes)}, []int{liveKeyCount, 0})
 		}
 	}
 }
@@ -197,9 +198,9 @@ func TestClearSpansEndsCollectionsAndImports(t *testing.T) {
 	s.ClearSpans([]kv.Span{{Start: []byte("other")}})
 	requireNoError(t, collection.PublishSpans([]CompleteSpans{wholeStore}))
 	requireErrorIs(t, rows.Run(), ErrSpansCleared)
-	requireEqual(t, "version_count", s.countRows(allVersions), 1)
+	requireEqual(t, "version_count", s.countRows(rowcodec.AllVersions), 1)
 	s.collectAll(12)
-	requireEqual(t, "version_count after the next round", s.countRows(allVersions), 0)
+	requireEqual(t, "version_count after the next round", s.countRows(rowcodec.AllVersions), 0)
 }
 
 // The versions of the key are in both tiers and in several tables, in either order of arrival.
@@ -228,15 +229,15 @@ func TestCrashDuringCollectionRestoresNoDeletedKey(t *testing.T) {
 			crashed := &collectedStore{t: t, fs: s.fs.CrashClone(vfs.CrashCloneCfg{})}
 			crashed.openStore()
 			requireEqual(t, "exists", crashed.Get([]byte("key"), hlc.MaxTimestamp).Exists, false)
-			if crashed.countRows(allVersions) <= versionCount {
+			if crashed.countRows(rowcodec.AllVersions) <= versionCount {
 				requireEqual(t, "history_horizon", crashed.GetHorizons().History, makeTimestamp(10))
 			}
 			crashed.collectAll(12)
-			requireEqual(t, "version_count", crashed.countRows(allVersions), 0)
+			requireEqual(t, "version_count", crashed.countRows(rowcodec.AllVersions), 0)
 			requireEqual(t, "covers_deletion", crashed.GetHorizons().Deletion >= makeTimestamp(2), true)
 			crashed.closeStore()
 		}
-		requireEqual(t, "version_count", s.countRows(allVersions), 0)
+		requireEqual(t, "version_count", s.countRows(rowcodec.AllVersions), 0)
 	}
 }
 
@@ -264,7 +265,7 @@ func TestIdleStoreFreesTheDiskSpaceOfGarbage(t *testing.T) {
 			for s.Commit(); measureTableFiles(t, s.store) > 4*valueBytes; {
 				time.Sleep(time.Millisecond)
 			}
-			requireEqual(t, "version_count", s.countRows(allVersions), 1)
+			requireEqual(t, "version_count", s.countRows(rowcodec.AllVersions), 1)
 		})
 	}
 }

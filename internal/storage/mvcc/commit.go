@@ -3,6 +3,8 @@ package mvcc
 import (
 	"errors"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 // stallFactor times Options.MemtableBytes in the active buffer blocks commits.
@@ -14,13 +16,13 @@ const (
 	maxIdleSortPolls = 2
 )
 
-// commitBatch applies operations to the active buffer as one unit, and starts
+// commitBatch applies rows to the active buffer as one unit, and starts
 // the background work that is due. If precondition is not nil, it runs atomically
 // with the commit, and its error prevents it.
-func (s *Store) commitBatch(operations []batchOperation, precondition func() error) error {
-	for s.latch.getError() == nil {
-		buffer := s.buffers.Load().active
-		if buffer.usedBytes.Load() >= stallFactor*s.options.MemtableBytes {
+func (s *Store) commitBatch(rows *writebuffer.Batch, precondition func() error) error {
+	for s.latch.GetError() == nil {
+		buffer := s.buffers.Load().Active
+		if buffer.GetUsedBytes() >= stallFactor*s.options.MemtableBytes {
 			start := time.Now()
 			s.waitUntilSealed(buffer)
 			s.counters.writeStallCount.Add(1)
@@ -28,31 +30,30 @@ func (s *Store) commitBatch(operations []batchOperation, precondition func() err
 			s.options.Logger.Warn("a write waited for flushes or merges", "duration", time.Since(start))
 			continue
 		}
-		chunks := buffer.rows.chunks.Load()
-		unsortedCount, err := buffer.applyBatch(operations, precondition)
-		if errors.Is(err, errBufferSealed) {
+		result, err := buffer.ApplyBatch(rows, precondition)
+		if errors.Is(err, writebuffer.ErrSealed) {
 			continue
 		} else if err != nil {
 			return err
 		}
-		if buffer.rows.chunks.Load() != chunks && (s.buffers.Load().needsSpareChunk() || buffer.getMissingSlotCount() > 0) {
+		if result.HasNewChunk && s.buffers.Load().NeedsGrowth() {
 			s.growthTask.requestRun()
 		}
-		if unsortedCount >= rowsPerRun {
+		if result.NeedsSort {
 			s.sortTask.requestRun()
 		}
-		if buffer.isFull() {
+		if buffer.IsFull() {
 			s.flushTask.requestRun()
 		}
 		return nil
 	}
-	return s.latch.getError()
+	return s.latch.GetError()
 }
 
-func (s *Store) waitUntilSealed(buffer *writeBuffer) {
+func (s *Store) waitUntilSealed(buffer *writebuffer.Buffer) {
 	select {
-	case <-buffer.sealed:
-	case <-s.latch.ctx.Done():
+	case <-buffer.WatchSeal():
+	case <-s.latch.GetContext().Done():
 	}
 }
 
@@ -71,29 +72,12 @@ func (s *Store) sortWhileBusy() {
 
 func (s *Store) sortActiveBuffer() (hasSorted bool) {
 	buffers := s.pinBuffers()
-	defer buffers.unpinBuffers()
-	if buffer := buffers.active; len(buffer.getView().unsorted) >= rowsPerRun {
-		buffer.sortRows(false)
-		return true
-	}
-	return false
+	defer buffers.UnpinBuffers()
+	return buffers.Active.SortIfDue()
 }
 
-func (s *bufferSet) needsSpareChunk() bool {
-	usedBytes := s.active.usedBytes.Load()
-	if s.sealed != nil {
-		usedBytes += s.sealed.usedBytes.Load()
-	}
-	return s.active.pool.needsSpareChunk(usedBytes)
-}
-
-// growActiveBuffer allocates ahead of the commits. One that allocates takes page
-// faults and assists the garbage collector, while it holds the buffer's mutex.
 func (s *Store) growActiveBuffer() {
 	buffers := s.pinBuffers()
-	defer buffers.unpinBuffers()
-	buffer := buffers.active
-	for buffer.growIndex(); buffers.needsSpareChunk(); buffer.growIndex() {
-		buffer.pool.allocateSpareChunk()
-	}
+	defer buffers.UnpinBuffers()
+	buffers.GrowActiveBuffer()
 }

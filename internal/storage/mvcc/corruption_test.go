@@ -17,6 +17,8 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/parity"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 // storeFiles is a closed store with parity files, one metadata key and rowCount rows.
@@ -68,7 +70,7 @@ func (f storeFiles) listPaths(isSelected func(path string) bool) (paths []string
 }
 
 func (f storeFiles) findLargestTable() string {
-	paths := f.listPaths(isTableName)
+	paths := f.listPaths(tablefs.IsTableName)
 	return paths[len(paths)-1]
 }
 
@@ -124,7 +126,7 @@ func TestBitErrorIsHarmlessOrRepaired(t *testing.T) {
 	const footerBytes, bitStride = 53, 97
 	original, repairCount := createStoreFiles(t, 3), 0
 	largestTable := original.findLargestTable()
-	for _, path := range original.listPaths(func(path string) bool { return isTableName(path) || strings.Contains(path, "OPTIONS") }) {
+	for _, path := range original.listPaths(func(path string) bool { return tablefs.IsTableName(path) || strings.Contains(path, "OPTIONS") }) {
 		byteCount := len(original.readFile(path))
 		for bit := range 8 * byteCount {
 			if isInFooter := path == largestTable && bit/8 >= byteCount-footerBytes; !isInFooter && bit%bitStride != 0 {
@@ -161,7 +163,7 @@ func TestDamagedManifestRemovesNoTable(t *testing.T) {
 			} else {
 				requireErrorIs(t, err, ErrCorrupt)
 			}
-			requireEqual(t, "tables", files.listPaths(isTableName), original.listPaths(isTableName))
+			requireEqual(t, "tables", files.listPaths(tablefs.IsTableName), original.listPaths(tablefs.IsTableName))
 		}
 	}
 }
@@ -169,14 +171,14 @@ func TestDamagedManifestRemovesNoTable(t *testing.T) {
 func TestObsoleteTableIsRemovedOnRequest(t *testing.T) {
 	files := createStoreFiles(t, 3)
 	files.options.KeepsObsoleteTables = true
-	expected := files.listPaths(isTableName)
+	expected := files.listPaths(tablefs.IsTableName)
 	requireNoError(t, vfs.Copy(files.fs, expected[0], files.fs.PathJoin(files.options.Directory, "000900.sst")))
 	store, err := Open(files.options)
 	requireNoError(t, err)
 	store.db.TestOnlyWaitForCleaning()
 	store.RemoveObsoleteTables()
 	requireNoError(t, store.Close())
-	requireEqual(t, "tables", files.listPaths(isTableName), expected)
+	requireEqual(t, "tables", files.listPaths(tablefs.IsTableName), expected)
 }
 
 func TestMissingOrTruncatedFileIsCorruption(t *testing.T) {
@@ -205,16 +207,16 @@ func TestScrubRepairsTablesAndParityAndReportsWorseDamage(t *testing.T) {
 		store.StartScrub()
 		time.Sleep(scrubPause / 2) // Virtual time, as below.
 		table := files.findLargestTable()
-		for _, path := range []string{table + paritySuffix, table} {
+		for _, path := range []string{table + parity.FileSuffix, table} {
 			expected := files.readFile(path)
-			files.flipBits(path, sectorBytes, minStripeCount*sectorBytes, 0xff)
+			files.flipBits(path, parity.SectorBytes, parity.MinStripeCount*parity.SectorBytes, 0xff)
 			time.Sleep(2 * scrubPause)
 			requireEqual(t, "is_restored", bytes.Equal(files.readFile(path), expected), true)
 		}
 		requireEqual(t, "repair_count", repairCount.Load(), 1)
 		requireEqual(t, "failure_count", len(failures), 0)
 
-		files.flipBits(table, 0, 2*minStripeCount*sectorBytes, 0xff)
+		files.flipBits(table, 0, 2*parity.MinStripeCount*parity.SectorBytes, 0xff)
 		time.Sleep(2 * scrubPause)
 		requireEqual(t, "failure_count", len(failures), 1)
 		requireStorageError(t, store.Close(), ErrCorrupt)
@@ -225,12 +227,12 @@ func TestDamagedTableGetsNoParity(t *testing.T) {
 	const footerBytes = 53
 	original := createStoreFiles(t, 3)
 	table := original.findLargestTable()
-	requireNoError(t, original.fs.Remove(table+paritySuffix))
+	requireNoError(t, original.fs.Remove(table+parity.FileSuffix))
 	for offset := range len(original.readFile(table)) - footerBytes {
 		files := original.cloneFiles()
 		files.flipBits(table, offset, 1, 1)
-		requireErrorIs(t, writeParity(files.fs, table), ErrCorrupt)
-		_, err := repairTable(files.options.applyDefaults(), table, nil)
+		requireErrorIs(t, parity.WriteFile(files.fs, table), ErrCorrupt)
+		_, err := repairAndReport(files.options.applyDefaults(), table, nil)
 		requireErrorIs(t, err, ErrCorrupt)
 	}
 }
@@ -263,27 +265,4 @@ func TestStoreWithLostRowsKeepsItsMetadataUsable(t *testing.T) {
 		collectionErr := store.StartCollection(hlc.MakeTimestamp(1<<40, 0), hlc.MakeTimestamp(1<<40, 0)).PublishSpans([]CompleteSpans{wholeStore})
 		requireNoError(t, errors.Join(middleErr, listErr, collectionErr, store.Close()))
 	}
-}
-
-func FuzzParity(f *testing.F) {
-	f.Add([]byte("table"), 3)
-	f.Add(encodeParity(&tableParity{tableBytes: 1, checksums: make([]byte, 4), stripes: make([]byte, sectorBytes)}), 515)
-	f.Fuzz(func(t *testing.T, content []byte, offset int) {
-		if parity, err := decodeParity(content); err == nil {
-			_, _ = parity.computePatches(bytes.NewReader(content))
-		}
-		if offset < 0 || offset >= len(content) {
-			return
-		}
-		parity, err := computeParity(bytes.NewReader(content), int64(len(content)))
-		requireNoError(t, err)
-		parity, err = decodeParity(encodeParity(parity))
-		requireNoError(t, err)
-		damaged := bytes.Clone(content)
-		damaged[offset]++
-		patches, err := parity.computePatches(bytes.NewReader(damaged))
-		requireNoError(t, err)
-		copy(damaged[patches[0].index*sectorBytes:], patches[0].content)
-		requireEqual(t, "content", damaged, content)
-	})
 }

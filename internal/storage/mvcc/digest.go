@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // ComputeDigest hashes the versions and outcomes of spans that reads within
@@ -15,7 +16,7 @@ func (s *Store) ComputeDigest(spans []kv.Span, horizons Horizons) ([]byte, error
 	digest := sha256.New()
 	hashRows := func(iterator *mergedIterator) error {
 		for valid := iterator.First(); valid; {
-			row, err := decodeRowKey(iterator.Key())
+			row, err := rowcodec.DecodeRowKey(iterator.Key())
 			if err != nil {
 				return err
 			}
@@ -23,10 +24,10 @@ func (s *Store) ComputeDigest(spans []kv.Span, horizons Horizons) ([]byte, error
 			if err != nil {
 				return err
 			}
-			isOldestVisible := row.space == keyspaceVersion && row.timestamp <= horizons.History
-			isExpired := row.space == keyspaceOutcome && row.timestamp < horizons.Outcome
+			isOldestVisible := row.Space == rowcodec.KeyspaceVersion && row.Timestamp <= horizons.History
+			isExpired := row.Space == rowcodec.KeyspaceOutcome && row.Timestamp < horizons.Outcome
 			if !isExpired && findNextOwnOutcome(spans, row) == nil && (!isOldestVisible || len(value) > 0) {
-				digest.Write(appendRow(nil, iterator.Key(), value))
+				digest.Write(rowcodec.AppendRow(nil, iterator.Key(), value))
 			}
 			if isOldestVisible {
 				valid = iterator.NextPrefix()
@@ -36,7 +37,7 @@ func (s *Store) ComputeDigest(spans []kv.Span, horizons Horizons) ([]byte, error
 		}
 		return nil
 	}
-	for _, keys := range append(makeVersionBounds(spans), allOutcomes) {
+	for _, keys := range append(rowcodec.MakeVersionBounds(spans), rowcodec.AllOutcomes) {
 		if err := view.iterateBounds(keys, hashRows); err != nil {
 			return nil, err
 		}

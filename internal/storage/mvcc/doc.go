@@ -1,11 +1,13 @@
 // Package mvcc owns a node's Pebble store: the versions of keys, the outcomes
 // of transactions, and opaque metadata.
 //
+// Package rowcodec encodes the keys and values, and package tablefs accesses the files.
+//
 // Pebble's memtable is not used. A commit (commit.go) appends to a write buffer
-// (write_buffer.go), which a flush (flush.go) turns into tables that Pebble
+// (package writebuffer), which a flush (flush.go) turns into tables that Pebble
 // ingests. A point read (lookup.go) consults the buffers, the key filter, the
 // version cache and only then Pebble. A scan merges the buffers with Pebble
-// (merged_iterator.go).
+// (view.go).
 //
 // Pebble's compactions are not used either. Versions pass through two tiers (tier.go).
 // Merges (merge_step.go) rewrite one table's keys at a time, at rates that follow the
@@ -27,7 +29,7 @@
 // permanent: the store stops writing to disk, Session methods panic with a
 // *StorageError, and the methods of Store and Exporter return it.
 //
-// Each table has a parity file (parity.go), from which the scrub (scrub.go) and
+// Each table has a parity file (package parity), from which the scrub (scrub.go) and
 // RepairTables correct damaged sectors. After worse damage, MarkRowsLost keeps
 // the metadata usable.
 package mvcc

@@ -5,13 +5,10 @@ import (
 	"math/big"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
-const (
-	// sampledRowsPerRun is the number of rows from which a run's mean row size is taken.
-	sampledRowsPerRun = 8
-	maxBisectionCount = 64
-)
+const maxBisectionCount = 64
 
 // EstimateSpanBytes returns the approximate size of the versions of span.
 // It may read table indexes from the disk, but no rows.
@@ -21,39 +18,23 @@ func (s *Store) EstimateSpanBytes(span kv.Span) (uint64, error) {
 	}
 	var byteCount uint64
 	pinned, buffers := s.openBufferViews()
-	defer pinned.closeBufferViews()
-	for _, keys := range makeVersionBounds([]kv.Span{span}) {
+	defer pinned.CloseViews()
+	for _, keys := range rowcodec.MakeVersionBounds([]kv.Span{span}) {
 		// Pebble counts whole blocks, so the blocks at the upper bound are left to the next span.
 		tableBytes, err := s.estimateVersionBytes(keys)
 		if err != nil {
-			return 0, s.latch.recordError(err)
+			return 0, s.latch.RecordError(err)
 		}
-		boundaryBytes, err := s.estimateVersionBytes(bounds{keys.upper, keys.upper})
+		boundaryBytes, err := s.estimateVersionBytes(rowcodec.Bounds{Lower: keys.Upper, Upper: keys.Upper})
 		if err != nil {
-			return 0, s.latch.recordError(err)
+			return 0, s.latch.RecordError(err)
 		}
 		byteCount += tableBytes - min(boundaryBytes, tableBytes)
 		for _, buffer := range buffers {
-			for _, run := range buffer.listRuns(keys) {
-				byteCount += buffer.rows.estimateRunBytes(run)
-			}
+			byteCount += buffer.EstimateBytes(keys)
 		}
 	}
 	return byteCount, nil
-}
-
-func (a *arena) estimateRunBytes(run sortedRun) uint64 {
-	if len(run) == 0 {
-		return 0
-	}
-	sampledBytes := 0
-	for sample := range sampledRowsPerRun {
-		sampled := a.getRow(run[(2*sample+1)*len(run)/(2*sampledRowsPerRun)].address)
-		if sampledBytes += len(sampled.getKey()); !sampled.isTombstone() {
-			sampledBytes += len(sampled.getValue())
-		}
-	}
-	return uint64(sampledBytes * len(run) / sampledRowsPerRun)
 }
 
 // FindMiddleKey returns a stored key of span, other than its first, that about
@@ -97,12 +78,12 @@ func (s *Store) findOuterKeys(span kv.Span) (first, last []byte, err error) {
 	}
 	view := s.openView()
 	defer view.closeView()
-	err = view.iterateBounds(makeBounds(keyspaceVersion, span), func(iterator *mergedIterator) error {
+	err = view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, span), func(iterator *mergedIterator) error {
 		if iterator.First() {
-			first = copyBytes(trimPrefix(getPrefix(iterator.Key())))
+			first = copyBytes(rowcodec.TrimPrefix(rowcodec.GetPrefix(iterator.Key())))
 		}
 		if iterator.Last() {
-			last = copyBytes(trimPrefix(getPrefix(iterator.Key())))
+			last = copyBytes(rowcodec.TrimPrefix(rowcodec.GetPrefix(iterator.Key())))
 		}
 		return nil
 	})
@@ -127,9 +108,9 @@ func bisectKeys(low, high []byte) []byte {
 func (s *Store) ListOccupiedSpans(spans []kv.Span) (occupied []kv.Span, err error) {
 	view := s.openView()
 	defer view.closeView()
-	err = view.iterateBounds(allVersions, func(iterator *mergedIterator) error {
+	err = view.iterateBounds(rowcodec.AllVersions, func(iterator *mergedIterator) error {
 		for _, span := range spans {
-			if keys := makeBounds(keyspaceVersion, span); iterator.SeekGE(keys.lower) && compareKeys(iterator.Key(), keys.upper) < 0 {
+			if keys := rowcodec.MakeBounds(rowcodec.KeyspaceVersion, span); iterator.SeekGE(keys.Lower) && rowcodec.CompareKeys(iterator.Key(), keys.Upper) < 0 {
 				occupied = append(occupied, span)
 			}
 		}

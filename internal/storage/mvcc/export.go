@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // maxSkipsPerChunk bounds the time of a ReadChunk that finds few rows.
@@ -34,7 +35,7 @@ type Exporter struct {
 	header chunkHeader
 	// remaining is the keys not yet exported, and unlisted those that the key lists
 	// have yet to cover.
-	remaining []bounds
+	remaining []rowcodec.Bounds
 	unlisted  []kv.Span
 	oldLocks  []lockedKey
 	isStarted bool
@@ -48,8 +49,8 @@ func (s *Store) NewExporter(source ExportSource, since hlc.Timestamp) *Exporter 
 	e := &Exporter{view: s.openView(), spans: source.Spans, since: since}
 	// The horizons are read after the view, so they cover all that it lacks.
 	e.header.horizons = s.GetHorizons()
-	outcomes := bounds{appendOutcomePrefix(nil, s.getOutcomePeriod(max(since, e.header.horizons.Outcome)), nil), allOutcomes.upper}
-	e.remaining = append([]bounds{outcomes}, makeVersionBounds(source.Spans)...)
+	outcomes := rowcodec.Bounds{Lower: rowcodec.AppendOutcomePrefix(nil, s.getOutcomePeriod(max(since, e.header.horizons.Outcome)), nil), Upper: rowcodec.AllOutcomes.Upper}
+	e.remaining = append([]rowcodec.Bounds{outcomes}, rowcodec.MakeVersionBounds(source.Spans)...)
 	if deletion := e.header.horizons.Deletion; deletion != 0 && deletion >= since {
 		spans := kv.MakeSpanSet(source.Spans).RemoveSpans(source.IncompleteSpans)
 		e.unlisted, e.header.listedBelow = slices.Clone(spans.ListSpans()), min(deletion, source.Threshold)
@@ -76,7 +77,7 @@ func (e *Exporter) ReadChunk(targetBytes int) (chunk []byte, done bool, err erro
 		if len(e.remaining) > 0 {
 			err = e.view.iterateBounds(e.remaining[0], func(iterator *mergedIterator) error { return e.exportRows(iterator, &writer) })
 		} else {
-			err = e.view.iterateBounds(makeBounds(keyspaceVersion, e.unlisted[0]), func(iterator *mergedIterator) error { return e.listKeys(iterator, &writer) })
+			err = e.view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, e.unlisted[0]), func(iterator *mergedIterator) error { return e.listKeys(iterator, &writer) })
 		}
 	}
 	if done = len(e.remaining)+len(e.unlisted) == 0; done {
@@ -89,10 +90,10 @@ func (e *Exporter) ReadChunk(targetBytes int) (chunk []byte, done bool, err erro
 func (e *Exporter) exportRows(iterator *mergedIterator, writer *chunkWriter) error {
 	for valid := iterator.First(); valid; {
 		if writer.isFull() {
-			e.remaining[0].lower = copyBytes(iterator.Key())
+			e.remaining[0].Lower = copyBytes(iterator.Key())
 			return nil
 		}
-		row, err := decodeRowKey(iterator.Key())
+		row, err := rowcodec.DecodeRowKey(iterator.Key())
 		if err != nil {
 			return err
 		}
@@ -101,7 +102,7 @@ func (e *Exporter) exportRows(iterator *mergedIterator, writer *chunkWriter) err
 			valid = iterator.SeekGE(next)
 			continue
 		}
-		if row.timestamp < e.since {
+		if row.Timestamp < e.since {
 			// The other rows of this prefix are older still.
 			writer.skipCount++
 			valid = iterator.NextPrefix()
@@ -121,18 +122,18 @@ func (e *Exporter) exportRows(iterator *mergedIterator, writer *chunkWriter) err
 
 // findNextOwnOutcome returns where to continue after an outcome outside spans,
 // and nil for any other row.
-func findNextOwnOutcome(spans []kv.Span, row rowKey) []byte {
-	if row.space != keyspaceOutcome {
+func findNextOwnOutcome(spans []kv.Span, row rowcodec.RowKey) []byte {
+	if row.Space != rowcodec.KeyspaceOutcome {
 		return nil
 	}
-	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(spans[index].Start, row.key) > 0 })
+	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(spans[index].Start, row.Key) > 0 })
 	switch {
-	case index > 0 && spans[index-1].Contains(row.key):
+	case index > 0 && spans[index-1].Contains(row.Key):
 		return nil
 	case index < len(spans):
-		return appendOutcomePrefix(nil, row.period, spans[index].Start)
+		return rowcodec.AppendOutcomePrefix(nil, row.Period, spans[index].Start)
 	default:
-		return appendOutcomePrefix(nil, row.period+1, nil)
+		return rowcodec.AppendOutcomePrefix(nil, row.Period+1, nil)
 	}
 }
 
@@ -146,14 +147,14 @@ func (e *Exporter) listKeys(iterator *mergedIterator, writer *chunkWriter) error
 		writer.appendItem(chunkItem{list: list})
 	}()
 	for valid := iterator.First(); valid; {
-		row, err := decodeRowKey(iterator.Key())
+		row, err := rowcodec.DecodeRowKey(iterator.Key())
 		if err != nil {
 			return err
 		}
-		key := copyBytes(row.key)
-		if row.timestamp > e.header.horizons.History {
-			valid = iterator.SeekGE(appendVersionKey(nil, key, e.header.horizons.History))
-			if writer.skipCount++; valid && bytes.Equal(trimPrefix(getPrefix(iterator.Key())), key) {
+		key := copyBytes(row.Key)
+		if row.Timestamp > e.header.horizons.History {
+			valid = iterator.SeekGE(rowcodec.AppendVersionKey(nil, key, e.header.horizons.History))
+			if writer.skipCount++; valid && bytes.Equal(rowcodec.TrimPrefix(rowcodec.GetPrefix(iterator.Key())), key) {
 				continue
 			}
 		} else {

@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 var wholeStore = CompleteSpans{Spans: []kv.Span{{}}, Complete: hlc.MaxTimestamp}
@@ -52,7 +53,7 @@ func TestReadChunkReturnsEarlyAfterManyOmittedKeys(t *testing.T) {
 	}
 	session.Put([]byte("recent"), makeVersion(2, "value"))
 	session.Commit()
-	lastRow := chunkItem{key: appendVersionKey(nil, []byte("recent"), 2), value: []byte("\x01value")}
+	lastRow := chunkItem{key: rowcodec.AppendVersionKey(nil, []byte("recent"), 2), value: []byte("\x01value")}
 	requireEqual(t, "chunks", exportAllChunks(t, store, 2, 1<<20), [][]byte{nil, encodeChunk(lastRow)})
 }
 
@@ -66,13 +67,13 @@ func encodeChunk(rows ...chunkItem) []byte {
 }
 
 var (
-	validVersionRow = chunkItem{key: appendVersionKey(nil, []byte("key"), 1), value: []byte("\x01value")}
-	validOutcomeRow = chunkItem{key: appendOutcomeKey(nil, 0, nil, kv.TransactionID{Deadline: 1}), value: appendOutcomeValue(nil, 2)}
+	validVersionRow = chunkItem{key: rowcodec.AppendVersionKey(nil, []byte("key"), 1), value: []byte("\x01value")}
+	validOutcomeRow = chunkItem{key: rowcodec.AppendOutcomeKey(nil, 0, nil, kv.TransactionID{Deadline: 1}), value: rowcodec.AppendOutcomeValue(nil, 2)}
 	malformedChunks = map[string][]byte{
 		"unknown version": {formatVersion + 1},
 		"truncated":       encodeChunk(validVersionRow)[:10],
-		"metadata row":    encodeChunk(validVersionRow, chunkItem{key: appendPrefix(nil, keyspaceMetadata, []byte("key"))}),
-		"missing suffix":  encodeChunk(validVersionRow, chunkItem{key: appendPrefix(nil, keyspaceVersion, []byte("a long enough key"))}),
+		"metadata row":    encodeChunk(validVersionRow, chunkItem{key: rowcodec.AppendPrefix(nil, rowcodec.KeyspaceMetadata, []byte("key"))}),
+		"missing suffix":  encodeChunk(validVersionRow, chunkItem{key: rowcodec.AppendPrefix(nil, rowcodec.KeyspaceVersion, []byte("a long enough key"))}),
 		"unknown marker":  encodeChunk(validOutcomeRow, chunkItem{key: validVersionRow.key, value: []byte{2}}),
 		"unsorted list":   encodeChunk(chunkItem{list: &keyList{keys: [][]byte{{2}, {1}}}}),
 		"short outcome":   encodeChunk(validVersionRow, chunkItem{key: validOutcomeRow.key, value: []byte{2}}),
@@ -124,7 +125,7 @@ func FuzzImport(f *testing.F) {
 func readStoredRows(t *testing.T, store *Store) map[string]string {
 	view, values := store.openView(), map[string]string{}
 	defer view.closeView()
-	for _, keys := range []bounds{allOutcomes, allVersions} {
+	for _, keys := range []rowcodec.Bounds{rowcodec.AllOutcomes, rowcodec.AllVersions} {
 		requireNoError(t, view.iterateBounds(keys, func(iterator *mergedIterator) error {
 			for valid := iterator.First(); valid; valid = iterator.Next() {
 				value, err := iterator.ValueAndErr()

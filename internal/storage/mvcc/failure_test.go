@@ -16,6 +16,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 func catchPanic(run func()) (err error) {
@@ -40,7 +41,7 @@ func TestBackPressureBoundsMemoryAndEndsWhenTheFlushFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		releaseFlush := make(chan struct{})
 		store := openSmallStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind != errorfs.OpCreate || !isTableName(operation.Path) {
+			if operation.Kind != errorfs.OpCreate || !tablefs.IsTableName(operation.Path) {
 				return nil
 			}
 			<-releaseFlush
@@ -58,7 +59,7 @@ func TestBackPressureBoundsMemoryAndEndsWhenTheFlushFails(t *testing.T) {
 		}()
 		time.Sleep(time.Second) // Virtual time: it passes only once the writer is blocked.
 		buffers := store.buffers.Load()
-		queuedBytes := buffers.active.usedBytes.Load() + buffers.sealed.usedBytes.Load()
+		queuedBytes := buffers.Active.GetUsedBytes() + buffers.Sealed.GetUsedBytes()
 		if limit := 2*stallFactor*store.options.MemtableBytes + 100<<10; queuedBytes > limit {
 			t.Errorf("queued_bytes=%d exceeds %d", queuedBytes, limit)
 		}

@@ -1,36 +1,41 @@
 package mvcc
 
-import "time"
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
+)
 
 const mergePollInterval = 10 * time.Millisecond
 
 // Flush blocks until everything committed before the call is durable.
 func (s *Store) Flush() error {
-	return s.flushBufferIf(func(buffer *writeBuffer) bool { return buffer.usedBytes.Load() > 0 })
+	return s.flushBufferIf(func(buffer *writebuffer.Buffer) bool { return buffer.GetUsedBytes() > 0 })
 }
 
 func (s *Store) flushFullBuffer() {
-	_ = s.flushBufferIf(func(buffer *writeBuffer) bool { return buffer.isFull() && !s.background.isStopped() })
+	_ = s.flushBufferIf(func(buffer *writebuffer.Buffer) bool { return buffer.IsFull() && !s.background.isStopped() })
 }
 
 // flushBufferIf seals the active buffer between two batches and adds all of it
 // to Pebble in one ingestion, which is atomic and durable. A crash therefore
 // keeps a prefix of the batches.
-func (s *Store) flushBufferIf(isDue func(*writeBuffer) bool) error {
+func (s *Store) flushBufferIf(isDue func(*writebuffer.Buffer) bool) error {
 	if s.writeBufferIf(isDue) {
 		s.requestFilterMaintenance()
 		s.requestMerges()
 	}
-	return s.latch.getError()
+	return s.latch.GetError()
 }
 
-func (s *Store) writeBufferIf(isDue func(*writeBuffer) bool) (isWritten bool) {
+func (s *Store) writeBufferIf(isDue func(*writebuffer.Buffer) bool) (isWritten bool) {
 	s.pace.flushCount.Add(1)
 	defer s.pace.flushCount.Add(-1)
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
-	buffer := s.buffers.Load().active
-	if s.latch.getError() != nil || !isDue(buffer) {
+	buffer := s.buffers.Load().Active
+	if s.latch.GetError() != nil || !isDue(buffer) {
 		return false
 	}
 	s.sealActiveBuffer()
@@ -38,7 +43,7 @@ func (s *Store) writeBufferIf(isDue func(*writeBuffer) bool) (isWritten bool) {
 	if err == nil {
 		err = s.ingestFlush(buffer, tables)
 	}
-	if s.latch.recordError(err) != nil {
+	if s.latch.RecordError(err) != nil {
 		return false
 	}
 	s.releaseSealedBuffer()
@@ -46,26 +51,26 @@ func (s *Store) writeBufferIf(isDue func(*writeBuffer) bool) (isWritten bool) {
 }
 
 func (s *Store) sealActiveBuffer() {
-	buffer := s.buffers.Load().active
-	next := &bufferSet{active: newWriteBuffer(buffer.pool, buffer.estimateNextIndexSlots(), s.options.MemtableBytes), sealed: buffer}
-	buffer.sealBuffer(func() { s.buffers.Store(next) })
-	s.pace.startFlush(buffer.usedBytes.Load(), time.Since(buffer.createdAt))
+	buffer := s.buffers.Load().Active
+	next := &writebuffer.Set{Active: buffer.NewSuccessor(s.options.MemtableBytes), Sealed: buffer}
+	buffer.SealBuffer(func() { s.buffers.Store(next) })
+	s.pace.startFlush(buffer.GetUsedBytes(), buffer.GetAge())
 }
 
 // ingestFlush first waits until merges have bounded the tables that one read consults.
-func (s *Store) ingestFlush(buffer *writeBuffer, tables []stagedTable) error {
-	for s.latch.getError() == nil && !s.background.isStopped() && s.getMergeBacklog() >= 1 {
+func (s *Store) ingestFlush(buffer *writebuffer.Buffer, tables []stagedTable) error {
+	for s.latch.GetError() == nil && !s.background.isStopped() && s.getMergeBacklog() >= 1 {
 		time.Sleep(mergePollInterval)
 	}
-	s.ingestion.lockForFlush(buffer.getView())
+	s.ingestion.lockForFlush(buffer.GetView())
 	defer s.ingestion.unlock()
 	s.counters.flushedBytes.Add(sumFileBytes(tables))
-	return s.ingestTables(tables, bounds{})
+	return s.ingestTables(tables, rowcodec.Bounds{})
 }
 
 // releaseSealedBuffer follows the publication of its tables, so a reader that no
 // longer sees the buffer sees those.
 func (s *Store) releaseSealedBuffer() {
-	s.buffers.Swap(&bufferSet{active: s.buffers.Load().active}).sealed.unpinBuffer()
+	s.buffers.Swap(&writebuffer.Set{Active: s.buffers.Load().Active}).Sealed.UnpinBuffer()
 	s.releaseTask.requestRun()
 }

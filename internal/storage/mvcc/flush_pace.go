@@ -70,7 +70,7 @@ func (s *Store) waitForFlushWrite(byteCount int) {
 	if s.pace.flushCount.Load() > 1 {
 		bytesPerSecond *= queuedFlushFactor
 	}
-	isBehind := s.IsFlushPacingSuspended() || s.buffers.Load().active.usedBytes.Load() > s.options.MemtableBytes*2/3
+	isBehind := s.IsFlushPacingSuspended() || s.buffers.Load().Active.GetUsedBytes() > s.options.MemtableBytes*2/3
 	if wait := s.pace.pacer.reserveBytes(byteCount, bytesPerSecond); !isBehind && !s.isSpaceUrgent.Load() && !s.background.isStopped() {
 		time.Sleep(wait)
 	}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 func TestOpenRemovesTheTablesOfAnInterruptedFlush(t *testing.T) {
@@ -24,7 +26,7 @@ func TestOpenRemovesTheTablesOfAnInterruptedFlush(t *testing.T) {
 	session.Close()
 	waitUntilFilterLoaded(store)
 	store.sealActiveBuffer()
-	_, err := store.writeTables(store.buffers.Load().sealed)
+	_, err := store.writeTables(store.buffers.Load().Sealed)
 	requireNoError(t, err)
 	requireNoError(t, store.Close())
 
@@ -32,13 +34,13 @@ func TestOpenRemovesTheTablesOfAnInterruptedFlush(t *testing.T) {
 	requireEqual(t, "version", session.Get([]byte("key"), hlc.MaxTimestamp), kv.Version{})
 	names, err := fs.List(store.options.Directory)
 	requireNoError(t, err)
-	requireEqual(t, "has_staged_table", strings.Contains(strings.Join(names, " "), stagedTablePrefix), false)
+	requireEqual(t, "has_staged_table", strings.Contains(strings.Join(names, " "), tablefs.StagedTablePrefix), false)
 }
 
 func TestLargeAndSmallValuesShareABuffer(t *testing.T) {
 	store, session := openTestSession(t, vfs.NewMem())
 	var expected []scannedRow
-	for index, valueBytes := range []int{1, 1 << 20, 2, largeRowBytes - 30, largeRowBytes, 3, maxChunkBytes, maxChunkBytes, 4} {
+	for index, valueBytes := range []int{1, 1 << 20, 2, writebuffer.LargeRowBytes - 30, writebuffer.LargeRowBytes, 3, writebuffer.MaxChunkBytes, writebuffer.MaxChunkBytes, 4} {
 		row := scannedRow{fmt.Sprint(index), makeVersion(1, strings.Repeat(fmt.Sprint(index), valueBytes))}
 		session.Put([]byte(row.key), row.version)
 		expected = append(expected, row)
@@ -59,11 +61,11 @@ func TestFlushesArePacedUnlessTheDiskIsFull(t *testing.T) {
 			store, path, start := newStore(Options{}), filepath.Join(t.TempDir(), "000001.sst"), time.Now()
 			store.SetSpaceUrgent(isUrgent)
 			store.background.isRunning.Store(true)
-			store.pace.bytesPerSecond = tablePieceBytes
+			store.pace.bytesPerSecond = tablefs.PieceBytes
 			file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 			requireNoError(t, err)
-			file = newPacedFile(file, store.waitForFlushWrite)
-			for _, byteCount := range []int{100, (pieceCount+1)*tablePieceBytes - 100} {
+			file = tablefs.NewPacedFile(file, store.waitForFlushWrite)
+			for _, byteCount := range []int{100, (pieceCount+1)*tablefs.PieceBytes - 100} {
 				_, err = file.Write(make([]byte, byteCount))
 				requireNoError(t, err)
 			}
@@ -71,7 +73,7 @@ func TestFlushesArePacedUnlessTheDiskIsFull(t *testing.T) {
 			requireEqual(t, "duration", time.Since(start), expected)
 			info, err := os.Stat(path)
 			requireNoError(t, err)
-			requireEqual(t, "file_bytes", info.Size(), (pieceCount+1)*tablePieceBytes)
+			requireEqual(t, "file_bytes", info.Size(), (pieceCount+1)*tablefs.PieceBytes)
 		})
 	}
 }

@@ -3,37 +3,34 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
-var newestFlushedKey = appendPrefix(nil, keyspaceFormat, []byte("newest"))
+var newestFlushedKey = rowcodec.AppendPrefix(nil, rowcodec.KeyspaceFormat, []byte("newest"))
 
 // flushWriter turns a sealed buffer into tables.
 type flushWriter struct {
 	*Store
-	view bufferView
-	run  sortedRun
+	rows writebuffer.SortedRows
 	// newest is the highest timestamp of a version, in Pebble or written so far.
 	newest hlc.Timestamp
 	tables []stagedTable
 	// addedMetadata is the rows that the flush itself writes, in key order.
-	addedMetadata sortedRun
+	addedMetadata writebuffer.SortedRows
 	log           keyLogWriter
 	rowBuffer     []byte
 }
 
 // writeTables writes a sealed buffer to synced tables. It also brings the key filter
 // and the version cache up to date.
-func (s *Store) writeTables(buffer *writeBuffer) (tables []stagedTable, err error) {
-	buffer.sortRows(true)
-	w := &flushWriter{Store: s, view: buffer.getView(), newest: hlc.Timestamp(s.newestFlushed.Load())}
+func (s *Store) writeTables(buffer *writebuffer.Buffer) (tables []stagedTable, err error) {
+	w := &flushWriter{Store: s, rows: buffer.SortAllRows(), newest: hlc.Timestamp(s.newestFlushed.Load())}
 	w.log = keyLogWriter{log: &s.keyLog, putRow: w.addMetadata}
-	if len(w.view.runs) > 0 {
-		w.run = w.view.runs[0]
-	}
-	if len(w.view.cleared) > 0 {
+	w.addedMetadata = w.rows.SelectNoRows()
+	if w.rows.HasClearedSpans() {
 		s.versionCache.removeAllRows()
 	}
 	if !s.hasLostRows {
@@ -44,46 +41,44 @@ func (s *Store) writeTables(buffer *writeBuffer) (tables []stagedTable, err erro
 	s.newestFlushed.Store(uint64(w.newest))
 	w.log.finishRow()
 	w.addMetadata(newestFlushedKey, binary.BigEndian.AppendUint64(nil, uint64(w.newest)))
-	metadata := w.view.rows.sliceRun(w.run, allMetadata)
-	err = w.writeTable(lowerTier, w.view.rows.mergeTwoRuns(metadata, w.addedMetadata, make([]sortEntry, len(metadata)+len(w.addedMetadata))), nil)
+	err = w.writeTable(lowerTier, w.rows.SelectRows(rowcodec.AllMetadata).MergeRows(w.addedMetadata), nil)
 	return w.tables, err
 }
 
 func (w *flushWriter) addMetadata(key, value []byte) {
-	w.rowBuffer = appendRow(w.rowBuffer[:0], key, value)
-	w.addedMetadata = append(w.addedMetadata, w.view.rows.appendEntry(w.rowBuffer))
+	w.rowBuffer = rowcodec.AppendRow(w.rowBuffer[:0], key, value)
+	w.addedMetadata.AppendRow(w.rowBuffer)
 }
 
 func (w *flushWriter) writeRowTables() error {
-	versions, keys := w.view.rows.sliceRun(w.run, allVersions), allVersions
-	for tableCount := 1 + min(int(w.view.rows.estimateRunBytes(versions))/w.tableBytes, 2*stallFactor*int(w.options.MemtableBytes)/w.tableBytes); tableCount > 0; tableCount-- {
-		if keys.upper = allVersions.upper; tableCount > 1 && len(versions) > 0 {
-			keys.upper = getPrefix(w.view.rows.getKey(versions[len(versions)/tableCount]))
+	versions, keys := w.rows.SelectRows(rowcodec.AllVersions), rowcodec.AllVersions
+	for tableCount := 1 + min(int(versions.EstimateBytes())/w.tableBytes, 2*stallFactor*int(w.options.MemtableBytes)/w.tableBytes); tableCount > 0; tableCount-- {
+		if keys.Upper = rowcodec.AllVersions.Upper; tableCount > 1 && versions.CountRows() > 0 {
+			keys.Upper = rowcodec.GetPrefix(versions.GetKey(versions.CountRows() / tableCount))
 		}
-		entries := w.view.rows.sliceRun(versions, keys)
-		if err := w.writeTable(upperTier, entries, w.view.cleared.listParts(keys)); err != nil {
+		if err := w.writeTable(upperTier, versions.SelectRows(keys), w.rows.ListClearedSpans(keys)); err != nil {
 			return err
 		}
-		versions, keys.lower = versions[len(entries):], keys.upper
+		versions, keys.Lower = versions.SelectRows(rowcodec.Bounds{Lower: keys.Upper, Upper: rowcodec.AllVersions.Upper}), keys.Upper
 	}
-	if err := w.writeTable(lowerTier, nil, w.view.cleared.listParts(allVersions)); err != nil {
+	if err := w.writeTable(lowerTier, w.rows.SelectNoRows(), w.rows.ListClearedSpans(rowcodec.AllVersions)); err != nil {
 		return err
 	}
-	return w.writeTable(lowerTier, w.view.rows.sliceRun(w.run, allOutcomes), nil)
+	return w.writeTable(lowerTier, w.rows.SelectRows(rowcodec.AllOutcomes), nil)
 }
 
 func (s *Store) loadNewestFlushed() error {
 	stored, found, err := s.getValue(newestFlushedKey)
 	if found && err == nil {
 		var newest uint64
-		newest, err = decodeUint64("the newest flushed timestamp", stored)
+		newest, err = rowcodec.DecodeUint64("the newest flushed timestamp", stored)
 		s.newestFlushed.Store(newest)
 	}
 	return err
 }
 
-func (w *flushWriter) writeTable(target tier, entries sortedRun, cleared []bounds) error {
-	if len(entries) == 0 && len(cleared) == 0 {
+func (w *flushWriter) writeTable(target tier, rows writebuffer.SortedRows, cleared []rowcodec.Bounds) error {
+	if rows.CountRows() == 0 && len(cleared) == 0 {
 		return nil
 	}
 	writer, err := w.createTable(target, w.waitForFlushWrite)
@@ -91,14 +86,14 @@ func (w *flushWriter) writeTable(target tier, entries sortedRun, cleared []bound
 		return err
 	}
 	if err = w.writeRangeDeletions(writer, cleared); err == nil {
-		err = w.writeRows(writer, entries)
+		err = w.writeRows(writer, rows)
 	}
 	table, err := writer.finishTable(err)
 	w.tables = append(w.tables, table)
 	return err
 }
 
-func (w *flushWriter) writeRangeDeletions(writer *tableWriter, cleared []bounds) error {
+func (w *flushWriter) writeRangeDeletions(writer *tableWriter, cleared []rowcodec.Bounds) error {
 	for _, keys := range cleared {
 		if writer.tier == lowerTier {
 			// A merge for garbage covers both tiers, so one table reports that of both.
@@ -115,78 +110,72 @@ func (w *flushWriter) writeRangeDeletions(writer *tableWriter, cleared []bounds)
 	return nil
 }
 
-func (w *flushWriter) writeRows(writer *tableWriter, entries sortedRun) error {
+func (w *flushWriter) writeRows(writer *tableWriter, rows writebuffer.SortedRows) error {
 	var previousKey []byte
-	firstRows := make([]sortEntry, 0, prefetchCount)
-	for group := range slices.Chunk(entries, prefetchCount) {
-		w.view.rows.prefetchRows(group)
+	firstRows := make([]rowcodec.Row, 0, writebuffer.PrefetchCount)
+	return rows.VisitRows(func(group []rowcodec.Row) error {
 		firstRows = firstRows[:0]
-		for _, entry := range group {
-			r := w.view.rows.getRow(entry.address)
-			key := r.getKey()
-			if w.view.cleared.hidesRow(key, entry.address) {
-				continue
-			}
+		for _, r := range group {
+			key := r.GetKey()
 			if err := writeRow(writer, r); err != nil {
 				return err
 			}
-			if !keyspace(key[0]).hasPointReads() {
+			if !rowcodec.Keyspace(key[0]).HasPointReads() {
 				continue
 			}
-			if !bytes.Equal(getPrefix(key), getPrefix(previousKey)) {
-				firstRows = append(firstRows, entry)
-			} else if keyspace(key[0]) == keyspaceVersion {
+			if !bytes.Equal(rowcodec.GetPrefix(key), rowcodec.GetPrefix(previousKey)) {
+				firstRows = append(firstRows, r)
+			} else if rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion {
 				// The newer version overwrites this one, which may overwrite a flushed one.
-				writer.garbage.addRows(1, getVersionTimestamp(key), getVersionTimestamp(previousKey))
+				writer.garbage.addRows(1, rowcodec.GetVersionTimestamp(key), rowcodec.GetVersionTimestamp(previousKey))
 			}
 			previousKey = key
 		}
 		w.indexFirstRows(firstRows, &writer.garbage)
-	}
-	return nil
+		return nil
+	})
 }
 
-// indexFirstRows takes the newest rows of up to prefetchCount prefixes.
-func (w *flushWriter) indexFirstRows(entries []sortEntry, garbage *garbageSummary) {
-	if len(entries) == 0 {
+// indexFirstRows takes the newest rows of up to PrefetchCount prefixes.
+func (w *flushWriter) indexFirstRows(rows []rowcodec.Row, garbage *garbageSummary) {
+	if len(rows) == 0 {
 		return
 	}
-	hashes := make([]filterHash, 0, prefetchCount)
-	for _, entry := range entries {
-		hashes = append(hashes, hashFilterKey(getPrefix(w.view.rows.getKey(entry))))
+	hashes := make([]filterHash, 0, writebuffer.PrefetchCount)
+	for _, r := range rows {
+		hashes = append(hashes, hashFilterKey(rowcodec.GetPrefix(r.GetKey())))
 	}
 	newMask := w.keyFilter.Load().addHashes(hashes)
 	w.filterBuilder.next.addHashes(hashes)
 	w.log.addHashes(hashes)
-	updates := make([]cacheUpdate, 0, prefetchCount)
-	for index, entry := range entries {
-		r := w.view.rows.getRow(entry.address)
-		key, isNewKey := r.getKey(), newMask>>index&1 != 0
-		if keyspace(key[0]) != keyspaceVersion {
+	updates := make([]cacheUpdate, 0, writebuffer.PrefetchCount)
+	for index, r := range rows {
+		key, isNewKey := r.GetKey(), newMask>>index&1 != 0
+		if rowcodec.Keyspace(key[0]) != rowcodec.KeyspaceVersion {
 			continue
 		}
-		timestamp := getVersionTimestamp(key)
+		timestamp := rowcodec.GetVersionTimestamp(key)
 		w.newest = max(w.newest, timestamp)
-		if !isNewKey && !r.isInsertion() {
+		if !isNewKey && !r.IsInsertion() {
 			garbage.addRows(1, timestamp, timestamp)
 		}
-		if len(r.getValue()) == 0 {
+		if len(r.GetValue()) == 0 {
 			garbage.addRows(1, timestamp, timestamp)
 		}
 		// An inserted key is seldom read. If it is new to Pebble, it can be in the cache
 		// only with a deletion that was collected.
-		if isNewKey && r.isInsertion() && w.GetHorizons().Deletion == 0 {
+		if isNewKey && r.IsInsertion() && w.GetHorizons().Deletion == 0 {
 			continue
 		}
-		isNewest := !r.isInsertion() && (isNewKey || w.isAboveFlushedRows(r))
-		updates = append(updates, cacheUpdate{hashPrefix(key), r, isNewest})
+		isNewest := !r.IsInsertion() && (isNewKey || w.isAboveFlushedRows(r))
+		updates = append(updates, cacheUpdate{rowcodec.HashPrefix(key), r, isNewest})
 	}
 	w.versionCache.updateRows(updates)
 }
 
-func writeRow(writer *tableWriter, r row) error {
-	if r.isTombstone() {
-		return writer.deleteRow(r.getKey())
+func writeRow(writer *tableWriter, r rowcodec.Row) error {
+	if r.IsTombstone() {
+		return writer.deleteRow(r.GetKey())
 	}
-	return writer.putRow(r.getKey(), r.getValue())
+	return writer.putRow(r.GetKey(), r.GetValue())
 }

@@ -6,6 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 const (
@@ -137,26 +139,26 @@ func (s *Store) mergeGarbage(layout *tableLayout, garbage garbageEstimate) (read
 	keys, err := s.selectGarbageBounds(layout, garbage.densestIndex)
 	for source := garbage.firstTier; source < tierCount; source++ {
 		// Ending early would leave the rest of a table, which would then be the densest.
-		for rest := keys; err == nil && !rest.isEmpty() && s.getLayout().hasTables(source, rest); {
-			step, start := s.newMergeStep(source, lowerTier), rest.lower
-			if rest.lower, err = step.mergeBounds(rest); bytes.Equal(rest.lower, start) {
+		for rest := keys; err == nil && !rest.IsEmpty() && s.getLayout().hasTables(source, rest); {
+			step, start := s.newMergeStep(source, lowerTier), rest.Lower
+			if rest.Lower, err = step.mergeBounds(rest); bytes.Equal(rest.Lower, start) {
 				return readBytes, err
 			}
 			readBytes += step.readBytes
 		}
 	}
-	s.merger.garbageCursor = keys.upper
+	s.merger.garbageCursor = keys.Upper
 	return readBytes, err
 }
 
 // selectGarbageBounds returns about one table's keys from the interval at index on. They
 // end between two tables of the lower tier, unless that is far.
-func (s *Store) selectGarbageBounds(layout *tableLayout, index int) (keys bounds, err error) {
-	keys.lower, err = s.extendToGap(layout, partitions[lowerPartition], index, s.merger.garbageCursor)
+func (s *Store) selectGarbageBounds(layout *tableLayout, index int) (keys rowcodec.Bounds, err error) {
+	keys.Lower, err = s.extendToGap(layout, partitions[lowerPartition], index, s.merger.garbageCursor)
 	end, maxEnd := index+1, layout.partitions[lowerPartition].end
 	estimateBytesBefore := func(end int) (byteCount uint64) {
 		if err == nil {
-			byteCount, err = s.estimateVersionBytes(bounds{layout.intervals[index].lower.roundDown(), layout.intervals[end].lower.roundUp()})
+			byteCount, err = s.estimateVersionBytes(rowcodec.Bounds{Lower: layout.intervals[index].lower.roundDown(), Upper: layout.intervals[end].lower.roundUp()})
 		}
 		return byteCount
 	}
@@ -166,15 +168,15 @@ func (s *Store) selectGarbageBounds(layout *tableLayout, index int) (keys bounds
 	if gap := layout.findGapAfter(lowerTier, end-1, maxEnd); estimateBytesBefore(gap) <= 3*uint64(s.tableBytes) {
 		end = gap
 	}
-	keys.upper = layout.intervals[end].lower.roundUp()
+	keys.Upper = layout.intervals[end].lower.roundUp()
 	return keys, err
 }
 
 // inheritGarbage adds to the summary of a merge of the upper tier within keys what its
 // inputs overwrite in the lower tier, which the merge does not read.
-func (s *Store) inheritGarbage(summary *garbageSummary, keys bounds, droppedCount uint64) error {
+func (s *Store) inheritGarbage(summary *garbageSummary, keys rowcodec.Bounds, droppedCount uint64) error {
 	stored := upperTier.makeStoredBounds(keys)
-	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(stored.lower, stored.upper), pebble.WithApproximateSpanBytes())
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(stored.Lower, stored.Upper), pebble.WithApproximateSpanBytes())
 	if err != nil || !s.getLayout().hasTables(lowerTier, keys) {
 		return err
 	}
@@ -184,7 +186,7 @@ func (s *Store) inheritGarbage(summary *garbageSummary, keys bounds, droppedCoun
 	var inherited garbageSummary
 	for _, tables := range levels {
 		for _, table := range tables {
-			if input := s.merger.summaries[table.BackingSSTNum.String()+tableSuffix]; input.garbage.rowCount > 0 {
+			if input := s.merger.summaries[table.BackingSSTNum.String()+tablefs.TableSuffix]; input.garbage.rowCount > 0 {
 				// ApproximateSpanBytes is the size of the whole file, or of the data blocks within keys.
 				share := min(float64(table.ApproximateSpanBytes)/float64(input.fileBytes), 1)
 				inherited.addRows(1+uint64(share*float64(input.garbage.rowCount)), input.garbage.oldest, input.garbage.newest)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // maxVisitedGarbageRows is the garbage of one key after which a merge seeks to the next key.
@@ -34,7 +35,7 @@ type garbageFilter struct {
 func (f *garbageFilter) startPrefix() { f.current, f.hasLimit, f.garbageCount = 0, false, 0 }
 
 func (f *garbageFilter) isGarbage(key, value []byte) (isGarbage bool, err error) {
-	f.newer, f.current = f.current, getVersionTimestamp(key)
+	f.newer, f.current = f.current, rowcodec.GetVersionTimestamp(key)
 	if isGarbage = f.newer != 0 && f.isWithinLimit(key, f.newer); !isGarbage && len(value) == 0 && f.isWithinLimit(key, f.current) {
 		// The deletion hides the older versions of the other tier until they are gone.
 		var hidesVersion bool
@@ -54,9 +55,9 @@ func (f *garbageFilter) isWithinLimit(key []byte, timestamp hlc.Timestamp) bool 
 	if f.plan == nil || timestamp > f.plan.horizons.History {
 		return false
 	}
-	if prefix := getPrefix(key); !f.hasLimit {
+	if prefix := rowcodec.GetPrefix(key); !f.hasLimit {
 		if f.limit, f.hasLimit = 0, true; !bytes.Equal(prefix, f.retainedPrefix) {
-			f.limit = f.plan.findLimit(trimPrefix(prefix))
+			f.limit = f.plan.findLimit(rowcodec.TrimPrefix(prefix))
 		}
 	}
 	return timestamp <= f.limit

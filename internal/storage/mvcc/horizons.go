@@ -8,13 +8,15 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 // Batches write horizonsKey and merges mergedHorizonsKey. With one key, the flush of an
 // older batch could overwrite the value of a merge.
 var (
-	horizonsKey       = appendPrefix(nil, keyspaceFormat, []byte("horizons"))
-	mergedHorizonsKey = appendPrefix(nil, keyspaceFormat, []byte("merged horizons"))
+	horizonsKey       = rowcodec.AppendPrefix(nil, rowcodec.KeyspaceFormat, []byte("horizons"))
+	mergedHorizonsKey = rowcodec.AppendPrefix(nil, rowcodec.KeyspaceFormat, []byte("merged horizons"))
 )
 
 // Horizons say what a store may lack because of garbage collection, its own or
@@ -90,7 +92,7 @@ func (s *Store) commitHorizons(minimum Horizons) error {
 		return nil
 	}
 	s.horizons.committed = current
-	var update batch
-	update.putRow(horizonsKey, codec.Append(nil, &current))
-	return s.commitBatch(update.operations, nil)
+	var update writebuffer.Batch
+	update.PutRow(horizonsKey, codec.Append(nil, &current))
+	return s.commitBatch(&update, nil)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 // constantLinkCountFS reports one link for every file, as some network and FUSE file systems do.
@@ -48,7 +49,7 @@ func checkRemovedTables(t *testing.T, fs vfs.FS) {
 		session.Commit()
 		requireNoError(t, store.Flush())
 		store.writeMissingParity()
-		paths, err := filepath.Glob(filepath.Join(options.Directory, "*"+tableSuffix+"*"))
+		paths, err := filepath.Glob(filepath.Join(options.Directory, "*"+tablefs.TableSuffix+"*"))
 		requireNoError(t, err)
 		for _, path := range paths {
 			file, err := os.Open(path)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // Import adds one chunk of an Exporter to a store. It only adds facts, so a
@@ -37,9 +38,9 @@ func (i *Import) Run() error {
 	for index := 0; index < len(items) && err == nil; index++ {
 		if item := &items[index]; item.list != nil {
 			err = i.deleteUnlistedKeys(item.list, header.listedBelow)
-		} else if keyspace(item.key[0]) == keyspaceOutcome || getVersionTimestamp(item.key) >= i.since ||
-			i.IncompleteSpans.Contains(trimPrefix(getPrefix(item.key))) {
-			i.writer.putRow(item.key, item.value)
+		} else if rowcodec.Keyspace(item.key[0]) == rowcodec.KeyspaceOutcome || rowcodec.GetVersionTimestamp(item.key) >= i.since ||
+			i.IncompleteSpans.Contains(rowcodec.TrimPrefix(rowcodec.GetPrefix(item.key))) {
+			i.writer.PutRow(item.key, item.value)
 			err = i.writer.commitIfFull()
 		}
 	}
@@ -60,12 +61,12 @@ func (i *Import) deleteUnlistedKeys(list *keyList, listedBelow hlc.Timestamp) er
 		lockTimestamps[string(lock.key)] = lock.lockTimestamp
 	}
 	var commitErr error
-	err := view.iterateBounds(makeBounds(keyspaceVersion, list.span), func(iterator *mergedIterator) error {
+	err := view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, list.span), func(iterator *mergedIterator) error {
 		return scanVersions(iterator, max(listedBelow, 1)-1, false, func(key []byte, version kv.Version) bool {
 			// A version at or above a lock's stamp is one that the exporter has yet to resolve.
 			lockTimestamp, isLocked := lockTimestamps[string(key)]
 			if _, isListed := slices.BinarySearchFunc(list.keys, key, bytes.Compare); !isListed && (!isLocked || version.Timestamp < lockTimestamp) {
-				i.writer.putRow(appendVersionKey(nil, key, version.Timestamp+1), nil)
+				i.writer.PutRow(rowcodec.AppendVersionKey(nil, key, version.Timestamp+1), nil)
 				commitErr = i.writer.commitIfFull()
 			}
 			return commitErr == nil

@@ -1,6 +1,11 @@
 package mvcc
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
+)
 
 // ingestionLock serializes the changes of Pebble's tables. A merge holds it from its
 // first read to its excise, which would otherwise remove the rows of a flush in between.
@@ -14,7 +19,7 @@ type ingestionLock struct {
 
 	// watched is the logical keys that a merge has read without the lock, or empty.
 	// isWatchViolated is set once a flush has changed them. The lock guards both.
-	watched         bounds
+	watched         rowcodec.Bounds
 	isWatchViolated bool
 }
 
@@ -27,7 +32,7 @@ func (l *ingestionLock) lock() { l.token <- struct{}{} }
 func (l *ingestionLock) unlock() { <-l.token }
 
 // lockForFlush takes the sorted content of the flush. Flushes do not overlap.
-func (l *ingestionLock) lockForFlush(flushed bufferView) {
+func (l *ingestionLock) lockForFlush(flushed writebuffer.View) {
 	l.isFlushWaiting.Store(true)
 	select {
 	case l.flushArrived <- struct{}{}:
@@ -35,17 +40,17 @@ func (l *ingestionLock) lockForFlush(flushed bufferView) {
 	}
 	l.lock()
 	l.isFlushWaiting.Store(false)
-	if l.watched.lower != nil && (len(flushed.listRuns(l.watched)) > 0 || len(flushed.cleared.listParts(l.watched)) > 0) {
+	if l.watched.Lower != nil && flushed.OverlapsBounds(l.watched) {
 		l.isWatchViolated = true
 	}
 }
 
 // runUnlocked releases the lock during run, and reports whether keys stayed the same.
-func (l *ingestionLock) runUnlocked(keys bounds, run func()) (isUnchanged bool) {
+func (l *ingestionLock) runUnlocked(keys rowcodec.Bounds, run func()) (isUnchanged bool) {
 	l.watched, l.isWatchViolated = keys, false
 	l.unlock()
 	run()
 	l.lock()
-	l.watched = bounds{}
+	l.watched = rowcodec.Bounds{}
 	return !l.isWatchViolated
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hugepage"
 	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // filterHash is stored in the key log, so its function is part of the format. Among a
@@ -45,7 +46,7 @@ func newKeyFilter(wordCount int) *keyFilter {
 }
 
 func (f *keyFilter) getWord(hash filterHash) *atomic.Uint64 {
-	return &f.words[scaleHash(uint64(hash), len(f.words))]
+	return &f.words[rowcodec.ScaleHash(uint64(hash), len(f.words))]
 }
 
 func (f *keyFilter) mayContain(hash filterHash) bool {

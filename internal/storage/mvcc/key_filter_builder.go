@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 const (
@@ -52,7 +55,7 @@ func (s *Store) maintainKeyFilter() {
 	}
 	defer s.filterBuilder.mutex.Unlock()
 	if err := s.buildKeyFilterIfDue(); !errors.Is(err, errCanceled) {
-		_ = s.latch.recordError(err)
+		_ = s.latch.RecordError(err)
 	}
 }
 
@@ -105,8 +108,8 @@ func (s *Store) buildKeyFilter(keyCount float64, addKeys func(*keyFilter, *pacer
 
 func (s *Store) readKeyLog(filter *keyFilter, pace *pacer) (err error) {
 	addHashes := func(hashes []filterHash) { filter.addHashes(hashes) }
-	for keys := makeKeyLogBounds(s.filterBuilder.logStart); !keys.isEmpty() && err == nil; {
-		keys.lower, err = s.visitPrefixes(s.openView(), keys, func(_, value []byte) error {
+	for keys := makeKeyLogBounds(s.filterBuilder.logStart); !keys.IsEmpty() && err == nil; {
+		keys.Lower, err = s.visitPrefixes(s.openView(), keys, func(_, value []byte) error {
 			pace.sleepIfDue()
 			return decodeKeyLogRow(value, addHashes)
 		})
@@ -120,18 +123,18 @@ func (s *Store) rewriteKeyLog(filter *keyFilter, pace *pacer) (err error) {
 	s.flushMutex.Lock()
 	start := s.keyLog.nextSequence.Load()
 	s.flushMutex.Unlock()
-	var rows batch
-	log, hashes := keyLogWriter{log: &s.keyLog, putRow: func(key, value []byte) { rows.putRow(key, value) }}, make([]filterHash, 0, prefetchCount)
+	var rows writebuffer.Batch
+	log, hashes := keyLogWriter{log: &s.keyLog, putRow: func(key, value []byte) { rows.PutRow(key, value) }}, make([]filterHash, 0, writebuffer.PrefetchCount)
 	addHashes := func() {
 		filter.addHashes(hashes)
 		log.addHashes(hashes)
 		hashes = hashes[:0]
 		pace.sleepIfDue()
 	}
-	for _, keys := range []bounds{allOutcomes, allVersions} {
-		for !keys.isEmpty() {
-			keys.lower, err = s.visitPrefixes(s.openTableView(), keys, func(key, _ []byte) error {
-				if hashes = append(hashes, hashFilterKey(getPrefix(key))); len(hashes) == cap(hashes) {
+	for _, keys := range []rowcodec.Bounds{rowcodec.AllOutcomes, rowcodec.AllVersions} {
+		for !keys.IsEmpty() {
+			keys.Lower, err = s.visitPrefixes(s.openTableView(), keys, func(key, _ []byte) error {
+				if hashes = append(hashes, hashFilterKey(rowcodec.GetPrefix(key))); len(hashes) == cap(hashes) {
 					addHashes()
 				}
 				return nil
@@ -143,23 +146,23 @@ func (s *Store) rewriteKeyLog(filter *keyFilter, pace *pacer) (err error) {
 	}
 	addHashes()
 	log.finishRow()
-	rows.putRow(keyLogStartKey, binary.BigEndian.AppendUint64(nil, start))
+	rows.PutRow(keyLogStartKey, binary.BigEndian.AppendUint64(nil, start))
 	s.filterBuilder.logStart = start
 	return s.commitInBackground(&rows, nil)
 }
 
 // visitPrefixes visits the first row of each prefix, up to bytesPerView, and closes view.
 // It returns where to resume.
-func (s *Store) visitPrefixes(view *storeView, keys bounds, visit func(key, value []byte) error) (end []byte, err error) {
+func (s *Store) visitPrefixes(view *storeView, keys rowcodec.Bounds, visit func(key, value []byte) error) (end []byte, err error) {
 	defer view.closeView()
-	if s.latch.ctx.Err() != nil {
+	if s.latch.GetContext().Err() != nil {
 		return nil, errCanceled
 	}
-	end = keys.upper
+	end = keys.Upper
 	err = view.iterateBounds(keys, func(iterator *mergedIterator) error {
 		for isValid, byteCount := iterator.First(), 0; isValid; isValid = iterator.NextPrefix() {
 			if byteCount >= bytesPerView {
-				end = copyBytes(getPrefix(iterator.Key()))
+				end = copyBytes(rowcodec.GetPrefix(iterator.Key()))
 				return nil
 			}
 			value, err := iterator.ValueAndErr()

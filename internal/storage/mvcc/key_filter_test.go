@@ -13,6 +13,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 func waitUntilFilterLoaded(store *Store) {
@@ -39,7 +40,7 @@ func checkNumberedKeys(t *testing.T, store *Store, keyCount int) float64 {
 		requireEqual(t, "version", session.Get(fmt.Appendf(nil, "%d-present", index), hlc.MaxTimestamp), makeVersion(1, "value"))
 		absent := fmt.Appendf(nil, "%d-absent", index)
 		requireEqual(t, "version", session.Get(absent, hlc.MaxTimestamp), kv.Version{})
-		if store.keyFilter.Load().mayContain(hashFilterKey(appendPrefix(nil, keyspaceVersion, absent))) {
+		if store.keyFilter.Load().mayContain(hashFilterKey(rowcodec.AppendPrefix(nil, rowcodec.KeyspaceVersion, absent))) {
 			passedCount++
 		}
 	}
@@ -118,7 +119,7 @@ func TestKeyLogStaysSmallAndCompleteThroughCrashes(t *testing.T) {
 			s.openStore()
 		}
 	}
-	logBytes, err := s.store.estimateTierBytes(lowerTier, allKeyLogRows)
+	logBytes, err := s.store.estimateTierBytes(lowerTier, rowcodec.AllKeyLogRows)
 	requireNoError(t, err)
 	if len(logStarts) < 3 || logBytes > roundCount*keysPerRound*filterHashBytes {
 		t.Fatalf("log_count=%d and log_bytes=%d, expected that the log was replaced twice", len(logStarts), logBytes)

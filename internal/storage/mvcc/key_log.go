@@ -4,13 +4,16 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
-// maxKeyLogRowBytes is below largeRowBytes, so the rows of a flush use the buffer's memory.
+// maxKeyLogRowBytes is below LargeRowBytes, so the rows of a flush use the buffer's memory.
 const maxKeyLogRowBytes = 12 << 10 * filterHashBytes
 
 // keyLogStartKey has the sequence number from which the key log covers all prefixes.
-var keyLogStartKey = appendPrefix(nil, keyspaceFormat, []byte("key log"))
+var keyLogStartKey = rowcodec.AppendPrefix(nil, rowcodec.KeyspaceFormat, []byte("key log"))
 
 // keyLog is the hashes of the prefixes of each flush, in numbered rows that are ingested
 // with it. It is about 5% of a store of small rows, and the key filter is built from it.
@@ -21,15 +24,17 @@ type keyLog struct {
 }
 
 func makeKeyLogKey(sequence uint64) []byte {
-	return appendPrefix(nil, keyspaceKeyLog, binary.BigEndian.AppendUint64(nil, sequence))
+	return rowcodec.AppendPrefix(nil, rowcodec.KeyspaceKeyLog, binary.BigEndian.AppendUint64(nil, sequence))
 }
 
-func makeKeyLogBounds(start uint64) bounds { return bounds{makeKeyLogKey(start), allKeyLogRows.upper} }
+func makeKeyLogBounds(start uint64) rowcodec.Bounds {
+	return rowcodec.Bounds{Lower: makeKeyLogKey(start), Upper: rowcodec.AllKeyLogRows.Upper}
+}
 
 // keyLogWriter joins hashes into rows.
 type keyLogWriter struct {
 	log *keyLog
-	// putRow must copy value.
+	// PutRow must copy value.
 	putRow func(key, value []byte)
 	value  []byte
 }
@@ -50,12 +55,12 @@ func (w *keyLogWriter) finishRow() {
 	}
 }
 
-// decodeKeyLogRow passes the hashes of a row to visit, up to prefetchCount at a time.
+// decodeKeyLogRow passes the hashes of a row to visit, up to PrefetchCount at a time.
 func decodeKeyLogRow(value []byte, visit func([]filterHash)) error {
 	if len(value)%filterHashBytes != 0 {
 		return fmt.Errorf("%w: a row of the key log has value_bytes=%d, expected a multiple of %d", ErrCorrupt, len(value), filterHashBytes)
 	}
-	hashes := make([]filterHash, 0, prefetchCount)
+	hashes := make([]filterHash, 0, writebuffer.PrefetchCount)
 	for ; len(value) > 0; value = value[filterHashBytes:] {
 		if hashes = append(hashes, filterHash(binary.LittleEndian.Uint32(value))|filterHash(value[4])<<32); len(hashes) == cap(hashes) {
 			visit(hashes)
@@ -79,7 +84,7 @@ func (s *Store) openKeyLog() error {
 		if !iterator.Last() {
 			return nil
 		}
-		sequence, err := decodeUint64("the last key of the key log", trimPrefix(iterator.Key()))
+		sequence, err := rowcodec.DecodeUint64("the last key of the key log", rowcodec.TrimPrefix(iterator.Key()))
 		s.keyLog.nextSequence.Store(sequence + 1)
 		return err
 	})
@@ -91,7 +96,7 @@ func (s *Store) readDurableKeyLogStart() error {
 	stored, found, err := view.getValue(keyLogStartKey)
 	if found && err == nil {
 		var start uint64
-		start, err = decodeUint64("the start of the key log", stored)
+		start, err = rowcodec.DecodeUint64("the start of the key log", stored)
 		s.keyLog.durableStart.Store(start)
 	}
 	return err

@@ -6,6 +6,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 // Get returns the newest version of key at or below at, which may be a
@@ -20,13 +22,13 @@ func (s *Session) Get(key []byte, at hlc.Timestamp) kv.Version {
 // PeekVersion is Get without an allocation. The version's Value must not be
 // modified, and is valid until the session's next call.
 func (s *Session) PeekVersion(key []byte, at hlc.Timestamp) kv.Version {
-	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, at)
+	s.keyBuffer = rowcodec.AppendVersionKey(s.keyBuffer[:0], key, at)
 	found := s.findRow(s.keyBuffer)
 	if found == nil {
 		return kv.Version{}
 	}
-	version, err := decodeVersionRow(found.getKey(), found.getValue())
-	s.store.latch.panicOnError(err)
+	version, err := rowcodec.DecodeVersionRow(found.GetKey(), found.GetValue())
+	s.store.latch.PanicOnError(err)
 	if !version.Exists && version.Timestamp <= s.GetHorizons().History {
 		return kv.Version{}
 	}
@@ -42,48 +44,41 @@ func (s *Session) PeekVersion(key []byte, at hlc.Timestamp) kv.Version {
 // PrefetchKey starts the cache misses of a following Get of key, and does not wait
 // for them. Unlike a read, it does not commit the batch.
 func (s *Session) PrefetchKey(key []byte) {
-	s.keyBuffer = appendPrefix(s.keyBuffer[:0], keyspaceVersion, key)
-	hash := hashPrefix(s.keyBuffer).hash
-	s.store.buffers.Load().prefetchSlots(hash)
+	s.keyBuffer = rowcodec.AppendPrefix(s.keyBuffer[:0], rowcodec.KeyspaceVersion, key)
+	hash := rowcodec.HashPrefix(s.keyBuffer).Hash
+	s.store.buffers.Load().PrefetchSlots(hash)
 	s.store.keyFilter.Load().prefetchWord(hashFilterKey(s.keyBuffer))
 	s.store.versionCache.prefetchBucket(hash)
 }
 
-func (s *bufferSet) prefetchSlots(hash uint64) {
-	s.active.index.prefetchSlots(hash)
-	if s.sealed != nil {
-		s.sealed.index.prefetchSlots(hash)
-	}
-}
-
 // GetOutcome returns the commit timestamp that PutOutcome stored.
 func (s *Session) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timestamp, bool) {
-	s.keyBuffer = appendOutcomeKey(s.keyBuffer[:0], s.store.getOutcomePeriod(id.Deadline), recordKey, id)
+	s.keyBuffer = rowcodec.AppendOutcomeKey(s.keyBuffer[:0], s.store.getOutcomePeriod(id.Deadline), recordKey, id)
 	found := s.findRow(s.keyBuffer)
-	if found == nil || !bytes.Equal(found.getKey(), s.keyBuffer) {
+	if found == nil || !bytes.Equal(found.GetKey(), s.keyBuffer) {
 		return 0, false
 	}
-	commitTimestamp, err := decodeOutcome(found.getValue())
-	s.store.latch.panicOnError(err)
+	commitTimestamp, err := rowcodec.DecodeOutcome(found.GetValue())
+	s.store.latch.PanicOnError(err)
 	return commitTimestamp, true
 }
 
-// findRow returns the first row at or above key that has its prefix, or nil. The
+// FindRow returns the first row at or above key that has its prefix, or nil. The
 // row is valid until the next call. Versions arrive in any timestamp order, so a
 // row in a buffer ends the search only if it is newer than all that are flushed.
-func (s *Session) findRow(key []byte) row {
+func (s *Session) findRow(key []byte) rowcodec.Row {
 	s.commitWrites()
-	s.store.latch.panicOnError(nil)
-	prefix, buffers := hashPrefix(key), s.pinBuffers()
+	s.store.latch.PanicOnError(nil)
+	prefix, buffers := rowcodec.HashPrefix(key), s.pinBuffers()
 	// The cache misses of the indexes and of the filter overlap. The filter is loaded after
 	// the buffers, so it has the keys of all flushes that have left them.
-	buffers.prefetchSlots(prefix.hash)
-	mayBeFlushed := s.store.keyFilter.Load().mayContain(hashFilterKey(prefix.prefix))
-	found, isCleared := buffers.active.findRow(prefix, key)
-	if !isCleared && buffers.sealed != nil {
-		var sealed row
-		sealed, isCleared = buffers.sealed.findRow(prefix, key)
-		found = chooseFirstRow(found, sealed)
+	buffers.PrefetchSlots(prefix.Hash)
+	mayBeFlushed := s.store.keyFilter.Load().mayContain(hashFilterKey(prefix.Prefix))
+	found, isCleared := buffers.Active.FindRow(prefix, key)
+	if !isCleared && buffers.Sealed != nil {
+		var sealed rowcodec.Row
+		sealed, isCleared = buffers.Sealed.FindRow(prefix, key)
+		found = rowcodec.ChooseFirstRow(found, sealed)
 	}
 	if !mayBeFlushed {
 		s.filterNegativeCount++
@@ -92,41 +87,41 @@ func (s *Session) findRow(key []byte) row {
 	if isCleared || s.store.isAboveFlushedRows(found) {
 		return found
 	}
-	return chooseFirstRow(found, s.findFlushedRow(buffers, prefix, key))
+	return rowcodec.ChooseFirstRow(found, s.findFlushedRow(buffers, prefix, key))
 }
 
-func (s *Store) isAboveFlushedRows(found row) bool {
-	return found != nil && keyspace(found.getKey()[0]) == keyspaceVersion && uint64(getVersionTimestamp(found.getKey())) > s.newestFlushed.Load()
+func (s *Store) isAboveFlushedRows(found rowcodec.Row) bool {
+	return found != nil && rowcodec.Keyspace(found.GetKey()[0]) == rowcodec.KeyspaceVersion && uint64(rowcodec.GetVersionTimestamp(found.GetKey())) > s.newestFlushed.Load()
 }
 
-// findFlushedRow is findRow for Pebble. It may return a row of buffers.sealed.
-func (s *Session) findFlushedRow(buffers *bufferSet, prefix hashedPrefix, key []byte) row {
-	if keyspace(key[0]) != keyspaceVersion {
+// findFlushedRow is FindRow for Pebble. It may return a row of buffers.sealed.
+func (s *Session) findFlushedRow(buffers *writebuffer.Set, prefix rowcodec.HashedPrefix, key []byte) rowcodec.Row {
+	if rowcodec.Keyspace(key[0]) != rowcodec.KeyspaceVersion {
 		return s.seekTables(key)
 	}
 	newest := s.store.versionCache.copyRow(&s.cachedRow, prefix)
 	if newest == nil {
-		if newest = s.seekTables(prefix.prefix); newest == nil {
+		if newest = s.seekTables(prefix.Prefix); newest == nil {
 			if !s.isPlanning && s.recording == nil {
 				s.store.counters.filterFalsePositiveCount.Add(1)
 			}
 			return nil
 		}
-		if buffers.sealed != nil {
-			newest = chooseFirstRow(buffers.sealed.index.findFirstRow(prefix), newest)
+		if buffers.Sealed != nil {
+			newest = rowcodec.ChooseFirstRow(buffers.Sealed.FindNewestRow(prefix), newest)
 		}
 		if s.store.versionCache.insertRow(prefix, newest, func() bool { return s.store.buffers.Load() == buffers }) {
 			s.store.background.startGoroutine(s.store.versionCache.growTable)
 		}
 	}
-	if bytes.Compare(newest.getKey(), key) >= 0 {
+	if bytes.Compare(newest.GetKey(), key) >= 0 {
 		return newest
 	}
 	return s.seekTables(key)
 }
 
 // seekTables returns Pebble's first row at or above key that has its prefix, or nil.
-func (s *Session) seekTables(key []byte) row {
+func (s *Session) seekTables(key []byte) rowcodec.Row {
 	if s.store.hasLostRows {
 		return nil
 	}
@@ -137,8 +132,8 @@ func (s *Session) seekTables(key []byte) row {
 	found, isPreloaded := s.findPreloadedRow(key)
 	if !isPreloaded {
 		s.closeStaleIterators()
-		if found = s.seekTier(lowerTier, key); keyspace(key[0]) == keyspaceVersion {
-			found = chooseFirstRow(s.seekTier(upperTier, key), found)
+		if found = s.seekTier(lowerTier, key); rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion {
+			found = rowcodec.ChooseFirstRow(s.seekTier(upperTier, key), found)
 		}
 		s.store.readWait.observeLookup(s.iterators[:])
 	}
@@ -148,7 +143,7 @@ func (s *Session) seekTables(key []byte) row {
 	return found
 }
 
-func (s *Session) seekTier(source tier, key []byte) row {
+func (s *Session) seekTier(source tier, key []byte) rowcodec.Row {
 	if s.iteratorTables == nil {
 		s.iteratorTables = s.store.pinTables()
 	}
@@ -157,15 +152,15 @@ func (s *Session) seekTier(source tier, key []byte) row {
 		var err error
 		iterator, err = s.iteratorTables.newPointIterator(source)
 		s.iterators[source] = iterator
-		s.store.latch.panicOnError(err)
+		s.store.latch.PanicOnError(err)
 	}
 	if !iterator.SeekPrefixGE(key) {
-		s.store.latch.panicOnError(iterator.Error())
+		s.store.latch.PanicOnError(iterator.Error())
 		return nil
 	}
 	value, err := iterator.ValueAndErr()
-	s.store.latch.panicOnError(err)
-	s.tableRows[source] = appendRow(s.tableRows[source][:0], iterator.Key(), value)
+	s.store.latch.PanicOnError(err)
+	s.tableRows[source] = rowcodec.AppendRow(s.tableRows[source][:0], iterator.Key(), value)
 	return s.tableRows[source]
 }
 
@@ -179,7 +174,7 @@ func (s *Session) closeStaleIterators() {
 func (s *Session) closeIterators() {
 	for _, iterator := range s.iterators {
 		if iterator != nil {
-			_ = s.store.latch.recordError(iterator.Close())
+			_ = s.store.latch.RecordError(iterator.Close())
 		}
 	}
 	if s.iteratorTables != nil {
@@ -187,3 +182,13 @@ func (s *Session) closeIterators() {
 	}
 	s.iterators, s.iteratorTables = [tierCount]*tierIterator{}, nil
 }
+
+// copyVersion is DecodeVersionRow with a Value that the caller owns.
+func copyVersion(encodedKey, encodedValue []byte) (kv.Version, error) {
+	version, err := rowcodec.DecodeVersionRow(encodedKey, encodedValue)
+	version.Value = copyBytes(version.Value)
+	return version, err
+}
+
+// copyBytes returns nil for empty data, as the codec package does.
+func copyBytes(data []byte) []byte { return append([]byte(nil), data...) }

@@ -19,7 +19,7 @@ func TestLargeBuffersReadCorrectlyAndReturnAllTheirMemory(t *testing.T) {
 	const keyCount, rowCount, roundCount = 50_000, 70_000, 3
 	store, err := Open(Options{Directory: "store", FS: vfs.NewMem(), CacheBytes: 64 << 20, MemtableBytes: 32 << 20})
 	requireNoError(t, err)
-	session, pool := store.NewSession(), store.buffers.Load().active.pool
+	session, pool := store.NewSession(), store.pool
 	makeKey := func(timestamp hlc.Timestamp) []byte {
 		return binary.LittleEndian.AppendUint32(nil, uint32(timestamp%keyCount))
 	}
@@ -34,7 +34,7 @@ func TestLargeBuffersReadCorrectlyAndReturnAllTheirMemory(t *testing.T) {
 			session.Commit()
 		}
 		view.closeView()
-		pool.releaseBlocks(time.Now())
+		pool.ReleaseBlocks(time.Now())
 		runtime.GC()
 		for at := hlc.Timestamp(1); at <= newest; at += 997 {
 			requireEqual(t, "version", session.Get(makeKey(at), at), makeExpected(at))
@@ -43,9 +43,9 @@ func TestLargeBuffersReadCorrectlyAndReturnAllTheirMemory(t *testing.T) {
 	}
 	session.Close()
 	requireNoError(t, store.Close())
-	store.buffers.Load().unpinBuffers()
-	pool.releaseBlocks(time.Now().Add(time.Hour))
-	requireEqual(t, "mapping_count", len(pool.mappings), 0)
+	store.buffers.Load().UnpinBuffers()
+	pool.ReleaseBlocks(time.Now().Add(time.Hour))
+	requireEqual(t, "mapping_count", pool.CountMappings(), 0)
 }
 
 func TestPeekOfABufferedVersionDoesNotAllocate(t *testing.T) {
@@ -79,11 +79,11 @@ func TestIdleStoreReleasesItsSpareMemory(t *testing.T) {
 		store, err := Open(Options{Directory: "store", FS: vfs.NewMem(), MemtableBytes: 1 << 20})
 		requireNoError(t, err)
 		requireNoError(t, store.Flush())
-		pool := store.buffers.Load().active.pool
+		pool := store.pool
 		time.Sleep(2 * spareCheckInterval) // Virtual time, as below.
-		requireEqual(t, "has_free_blocks", pool.releaseBlocks(time.Time{}), true)
+		requireEqual(t, "has_free_blocks", pool.ReleaseBlocks(time.Time{}), true)
 		time.Sleep(2 * spareRetention)
-		requireEqual(t, "has_free_blocks", pool.releaseBlocks(time.Time{}), false)
+		requireEqual(t, "has_free_blocks", pool.ReleaseBlocks(time.Time{}), false)
 		requireNoError(t, store.Close())
 	})
 }

@@ -1,6 +1,10 @@
 package mvcc
 
-import "math"
+import (
+	"math"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+)
 
 // journal/rolling-merges.md derives and measures this policy.
 const (
@@ -21,7 +25,7 @@ const (
 
 // partition is the tables that are merged with each other.
 type partition struct {
-	keys bounds
+	keys rowcodec.Bounds
 	tier tier
 }
 
@@ -34,10 +38,10 @@ const (
 )
 
 var partitions = [partitionCount]partition{
-	metadataPartition: {allMetadata, lowerTier},
-	outcomePartition:  {allOutcomes, lowerTier},
-	upperPartition:    {allVersions, upperTier},
-	lowerPartition:    {allVersions, lowerTier},
+	metadataPartition: {rowcodec.AllMetadata, lowerTier},
+	outcomePartition:  {rowcodec.AllOutcomes, lowerTier},
+	upperPartition:    {rowcodec.AllVersions, upperTier},
+	lowerPartition:    {rowcodec.AllVersions, lowerTier},
 }
 
 // getRunsPerTier grows with the store. With N runs per tier, the lower tier is rewritten once in
@@ -122,7 +126,7 @@ func (s *Store) getPartitionBacklog(l *tableLayout, index int) float64 {
 
 // selectMergeBounds returns the next keys from the partition's cursor on that are nearly as
 // deep as any. A merge of them ends after one table.
-func (s *Store) selectMergeBounds(l *tableLayout, index int) (bounds, error) {
+func (s *Store) selectMergeBounds(l *tableLayout, index int) (rowcodec.Bounds, error) {
 	p, measured, cursor := partitions[index], l.partitions[index], s.merger.cursors[index]
 	minDepth, cursorIndex := (3*measured.depth+3)/4, measured.start
 	if cursor != nil {
@@ -135,7 +139,7 @@ func (s *Store) selectMergeBounds(l *tableLayout, index int) (bounds, error) {
 		}
 	}
 	lower, err := s.extendToGap(l, p, selected, cursor)
-	return bounds{lower, l.intervals[l.findGapAfter(p.tier, selected, measured.end)].lower.roundUp()}, err
+	return rowcodec.Bounds{Lower: lower, Upper: l.intervals[l.findGapAfter(p.tier, selected, measured.end)].lower.roundUp()}, err
 }
 
 // extendToGap returns where a merge of the interval at index starts. It goes back to the
@@ -143,17 +147,17 @@ func (s *Store) selectMergeBounds(l *tableLayout, index int) (bounds, error) {
 // leave the first few rows of each table, and with them its whole file.
 func (s *Store) extendToGap(l *tableLayout, p partition, index int, cursor []byte) ([]byte, error) {
 	start := l.intervals[index].lower.roundDown()
-	gap := l.intervals[l.findGapBefore(p.tier, index, l.findInterval(keyBoundary{key: p.keys.lower}))].lower.roundDown()
-	extension := bounds{gap, start}
-	if compareKeys(cursor, start) <= 0 {
-		extension.lower = chooseHigherKey(gap, cursor)
+	gap := l.intervals[l.findGapBefore(p.tier, index, l.findInterval(keyBoundary{key: p.keys.Lower}))].lower.roundDown()
+	extension := rowcodec.Bounds{Lower: gap, Upper: start}
+	if rowcodec.CompareKeys(cursor, start) <= 0 {
+		extension.Lower = rowcodec.ChooseHigherKey(gap, cursor)
 	}
-	if extension.isEmpty() {
+	if extension.IsEmpty() {
 		return start, nil
 	}
 	byteCount, err := s.estimateTierBytes(p.tier, extension)
 	if byteCount > uint64(s.tableBytes)/2+uint64(l.intervals[index].tiers[p.tier].depth)*2*dataBlockBytes {
 		return start, err
 	}
-	return extension.lower, err
+	return extension.Lower, err
 }

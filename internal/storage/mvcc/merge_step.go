@@ -6,6 +6,9 @@ import (
 	"errors"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 // mergeStep replaces all tables of one tier within a key range with one sorted run, in
@@ -33,17 +36,17 @@ func (s *Store) newMergeStep(source, target tier) *mergeStep {
 	return &mergeStep{Store: s, source: source, target: target}
 }
 
-// mergeBounds merges from the start of keys until it has written one table or a flush
+// MergeBounds merges from the start of keys until it has written one table or a flush
 // is waiting. It returns the prefix at which it ended.
-func (m *mergeStep) mergeBounds(keys bounds) (end []byte, err error) {
+func (m *mergeStep) mergeBounds(keys rowcodec.Bounds) (end []byte, err error) {
 	m.ingestion.lock()
 	defer m.ingestion.unlock()
 	m.pinInputs()
 	defer m.unpinInputs()
-	if end, err = m.writeRows(keys, true); err == nil && splitKey(end) < len(end) {
-		end, err = m.mergeLongHistory(bounds{keys.lower, end})
+	if end, err = m.writeRows(keys, true); err == nil && rowcodec.SplitKey(end) < len(end) {
+		end, err = m.mergeLongHistory(rowcodec.Bounds{Lower: keys.Lower, Upper: end})
 	}
-	if merged := (bounds{keys.lower, end}); err == nil && !merged.isEmpty() {
+	if merged := (rowcodec.Bounds{Lower: keys.Lower, Upper: end}); err == nil && !merged.IsEmpty() {
 		if err = m.installOutputs(merged); !errors.Is(err, errCanceled) {
 			return end, err
 		}
@@ -51,7 +54,7 @@ func (m *mergeStep) mergeBounds(keys bounds) (end []byte, err error) {
 	if errors.Is(err, errCanceled) {
 		err = nil
 	}
-	return keys.lower, errors.Join(err, m.discardOutputs())
+	return keys.Lower, errors.Join(err, m.discardOutputs())
 }
 
 func (m *mergeStep) pinInputs() {
@@ -61,43 +64,43 @@ func (m *mergeStep) pinInputs() {
 }
 
 func (m *mergeStep) unpinInputs() {
-	_ = m.latch.recordError(m.filter.closeIterator())
+	_ = m.latch.RecordError(m.filter.closeIterator())
 	m.inputs.unpinTables()
 }
 
 // mergeLongHistory merges head and the rest of the prefix in which head ends. An excise
 // cannot end within a prefix, and a flush cannot wait for millions of versions. New
 // versions sort first, so the rest is written without the lock, and then head again.
-func (m *mergeStep) mergeLongHistory(head bounds) (end []byte, err error) {
-	tail := bounds{head.upper, makePrefixSuccessor(getPrefix(head.upper))}
+func (m *mergeStep) mergeLongHistory(head rowcodec.Bounds) (end []byte, err error) {
+	tail := rowcodec.Bounds{Lower: head.Upper, Upper: rowcodec.MakePrefixSuccessor(rowcodec.GetPrefix(head.Upper))}
 	if err := m.discardOutputs(); err != nil {
 		return nil, err
 	}
 	if !m.ingestion.runUnlocked(tail, func() { _, err = m.writeRows(tail, false) }) {
-		return head.lower, err
+		return head.Lower, err
 	}
 	m.unpinInputs()
 	m.pinInputs()
 	// Dropping a deletion from head would expose the older versions in tail.
-	m.filter.retainedPrefix = getPrefix(tail.lower)
+	m.filter.retainedPrefix = rowcodec.GetPrefix(tail.Lower)
 	if err == nil {
 		_, err = m.writeRows(head, false)
 	}
-	return tail.upper, err
+	return tail.Upper, err
 }
 
 // writeRows adds the rows of keys to outputs, and returns the first key that it omitted.
 // With mayStop that can be a prefix within keys, or a row of a prefix that fills a table.
-func (m *mergeStep) writeRows(keys bounds, mayStop bool) (end []byte, err error) {
+func (m *mergeStep) writeRows(keys rowcodec.Bounds, mayStop bool) (end []byte, err error) {
 	inputs, err := m.openInputs(keys)
 	if err != nil {
 		return nil, err
 	}
-	rows := newMergedIterator(nil, nil, keys)
+	rows := new(writebuffer.MakeIterator(nil, keys))
 	for _, input := range inputs {
-		rows.addTables(input)
+		rows.AddTables(input)
 	}
-	m.tableStart = keys.lower
+	m.tableStart = keys.Lower
 	end, err = m.copyRows(rows, mayStop)
 	if m.filter.hasDroppedDeletion {
 		m.deletionPlan = cmp.Or(m.deletionPlan, m.filter.plan)
@@ -107,19 +110,19 @@ func (m *mergeStep) writeRows(keys bounds, mayStop bool) (end []byte, err error)
 		err = cmp.Or(input.Close(), err)
 	}
 	if end == nil {
-		end = keys.upper
+		end = keys.Upper
 	}
 	return end, m.finishOutput(end, err)
 }
 
 // openInputs leaves tombstones to Pebble's iterator.
-func (m *mergeStep) openInputs(keys bounds) (inputs []tableCursor, err error) {
+func (m *mergeStep) openInputs(keys rowcodec.Bounds) (inputs []writebuffer.TableCursor, err error) {
 	readers, isPlain, err := m.listRunReaders(m.inputs.layout, m.source, keys)
 	if err != nil {
 		return nil, err
 	} else if !isPlain {
 		iterator, err := m.inputs.newIterator(m.source, keys)
-		return []tableCursor{iterator}, err
+		return []writebuffer.TableCursor{iterator}, err
 	}
 	for _, reader := range readers {
 		inputs = append(inputs, reader)
@@ -128,16 +131,16 @@ func (m *mergeStep) openInputs(keys bounds) (inputs []tableCursor, err error) {
 }
 
 // copyRows returns nil if it reached the end of rows.
-func (m *mergeStep) copyRows(rows *mergedIterator, mayStop bool) (end []byte, err error) {
+func (m *mergeStep) copyRows(rows *writebuffer.Iterator, mayStop bool) (end []byte, err error) {
 	var prefix []byte
 	prefixBytes := 0
 	for isValid := rows.First(); isValid; {
 		key := rows.Key()
-		if !bytes.Equal(getPrefix(key), prefix) {
+		if !bytes.Equal(rowcodec.GetPrefix(key), prefix) {
 			if mayStop && prefix != nil && (m.table != nil && m.table.rowBytes >= m.tableBytes || m.ingestion.isFlushWaiting.Load()) {
-				return copyBytes(getPrefix(key)), nil
+				return copyBytes(rowcodec.GetPrefix(key)), nil
 			}
-			prefix, prefixBytes = append(prefix[:0], getPrefix(key)...), 0
+			prefix, prefixBytes = append(prefix[:0], rowcodec.GetPrefix(key)...), 0
 			m.filter.startPrefix()
 		}
 		value, err := rows.ValueAndErr()
@@ -145,7 +148,7 @@ func (m *mergeStep) copyRows(rows *mergedIterator, mayStop bool) (end []byte, er
 			err = m.countReadBytes(len(key) + len(value))
 		}
 		isGarbage := false
-		if err == nil && keyspace(key[0]) == keyspaceVersion {
+		if err == nil && rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion {
 			isGarbage, err = m.filter.isGarbage(key, value)
 		}
 		switch {
@@ -171,11 +174,11 @@ func (m *mergeStep) copyRows(rows *mergedIterator, mayStop bool) (end []byte, er
 }
 
 func (m *mergeStep) countReadBytes(byteCount int) error {
-	if m.readBytes += byteCount; m.readBytes-m.pacedBytes < tablePieceBytes {
+	if m.readBytes += byteCount; m.readBytes-m.pacedBytes < tablefs.PieceBytes {
 		return nil
 	}
 	m.waitForMergeRead(m.readBytes - m.pacedBytes)
-	if m.pacedBytes = m.readBytes; m.latch.ctx.Err() != nil {
+	if m.pacedBytes = m.readBytes; m.latch.GetContext().Err() != nil {
 		return errCanceled
 	}
 	return nil
@@ -192,7 +195,7 @@ func (m *mergeStep) writeRow(key, value []byte) (err error) {
 			return err
 		}
 	}
-	if keyspace(key[0]) == keyspaceVersion {
+	if rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion {
 		m.filter.summarizeRetainedRow(&m.table.garbage, value)
 	}
 	return m.table.putRow(key, value)
@@ -204,7 +207,7 @@ func (m *mergeStep) finishOutput(end []byte, cause error) error {
 		return cause
 	}
 	if cause == nil && m.source == upperTier {
-		cause = m.inheritGarbage(&m.table.garbage, bounds{m.tableStart, end}, m.droppedCount)
+		cause = m.inheritGarbage(&m.table.garbage, rowcodec.Bounds{Lower: m.tableStart, Upper: end}, m.droppedCount)
 	}
 	output, err := m.table.finishTable(cause)
 	m.outputs, m.table, m.tableStart = append(m.outputs, output), nil, end
@@ -219,7 +222,7 @@ func (m *mergeStep) discardOutputs() (err error) {
 	return err
 }
 
-func (m *mergeStep) installOutputs(merged bounds) (err error) {
+func (m *mergeStep) installOutputs(merged rowcodec.Bounds) (err error) {
 	if m.deletionPlan != nil {
 		// An import that saw the deletion may rely on it to hide the versions that it adds.
 		m.merger.deletionMutex.Lock()

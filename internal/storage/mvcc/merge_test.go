@@ -17,15 +17,17 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 func mergeAllKeys(t *testing.T, store *Store, source, target tier) {
 	t.Helper()
 	store.merger.mutex.Lock()
 	defer store.merger.mutex.Unlock()
-	for keys := allVersions; !keys.isEmpty(); {
+	for keys := rowcodec.AllVersions; !keys.IsEmpty(); {
 		var err error
-		keys.lower, err = store.newMergeStep(source, target).mergeBounds(keys)
+		keys.Lower, err = store.newMergeStep(source, target).mergeBounds(keys)
 		requireNoError(t, err)
 	}
 }
@@ -36,7 +38,7 @@ func measureTableFiles(t *testing.T, store *Store) (byteCount int64) {
 	names, err := fs.List(store.options.Directory)
 	requireNoError(t, err)
 	for _, name := range names {
-		if info, err := fs.Stat(fs.PathJoin(store.options.Directory, name)); !errors.Is(err, os.ErrNotExist) && isTableName(name) {
+		if info, err := fs.Stat(fs.PathJoin(store.options.Directory, name)); !errors.Is(err, os.ErrNotExist) && tablefs.IsTableName(name) {
 			requireNoError(t, err)
 			byteCount += info.Size()
 		}
@@ -112,7 +114,7 @@ func TestOutcomesInTimeOrderAddNoSublevels(t *testing.T) {
 		s.flushStore()
 		requireEqual(t, "has_few_sublevels", s.store.db.Metrics().Levels[0].Sublevels <= minMergeHeight, true)
 	}
-	requireEqual(t, "outcome_count", s.countRows(allOutcomes), 8*minRunsPerTier)
+	requireEqual(t, "outcome_count", s.countRows(rowcodec.AllOutcomes), 8*minRunsPerTier)
 }
 
 // The flush runs while the merge writes the old versions of a key without the ingestion lock.
@@ -124,7 +126,7 @@ func mergeLongHistoryDuringFlush(t *testing.T, write func(*Session)) (store *Sto
 	const firstTimestamp = 10
 	var beforeCreate atomic.Pointer[func()]
 	store, session = openManualStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if run := beforeCreate.Load(); run != nil && operation.Kind == errorfs.OpCreate && isTableName(operation.Path) {
+		if run := beforeCreate.Load(); run != nil && operation.Kind == errorfs.OpCreate && tablefs.IsTableName(operation.Path) {
 			(*run)()
 		}
 		return nil
@@ -144,7 +146,7 @@ func mergeLongHistoryDuringFlush(t *testing.T, write func(*Session)) (store *Sto
 			requireNoError(t, store.Flush())
 		}
 	}))
-	end, err := store.newMergeStep(upperTier, lowerTier).mergeBounds(allVersions)
+	end, err := store.newMergeStep(upperTier, lowerTier).mergeBounds(rowcodec.AllVersions)
 	requireNoError(t, err)
 	requireEqual(t, "has_flushed", beforeCreate.Load() == nil, true)
 	return store, session, end
@@ -164,10 +166,10 @@ func TestFlushDoesNotWaitForTheMergeOfALongHistory(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			store, session, end := mergeLongHistoryDuringFlush(t, test.write)
-			requireEqual(t, "is_merged", compareKeys(end, allVersions.lower) > 0, test.isMerged)
-			requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(allVersions), test.versionCount)
+			requireEqual(t, "is_merged", rowcodec.CompareKeys(end, rowcodec.AllVersions.Lower) > 0, test.isMerged)
+			requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(rowcodec.AllVersions), test.versionCount)
 			mergeAllKeys(t, store, upperTier, lowerTier)
-			requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(allVersions), test.versionCount)
+			requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(rowcodec.AllVersions), test.versionCount)
 		})
 	}
 }
@@ -199,7 +201,7 @@ func TestViewKeepsTheRowsThatAMergeReplaces(t *testing.T) {
 func TestFailedMergeFailsTheStore(t *testing.T) {
 	var isFull atomic.Bool
 	store := openSmallStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && operation.Kind == errorfs.OpCreate && isTableName(operation.Path) {
+		if isFull.Load() && operation.Kind == errorfs.OpCreate && tablefs.IsTableName(operation.Path) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -210,7 +212,7 @@ func TestFailedMergeFailsTheStore(t *testing.T) {
 	}
 	isFull.Store(true)
 	store.merger.mutex.Unlock()
-	<-store.latch.ctx.Done()
+	<-store.latch.GetContext().Done()
 	requireStorageError(t, store.Close(), syscall.ENOSPC)
 }
 
@@ -218,22 +220,22 @@ func TestFailedMergeFailsTheStore(t *testing.T) {
 func TestStoreOfFormatVersion2IsMergedAndCollected(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	options := makeSmallOptions(fs).applyDefaults()
-	db, err := pebble.Open(options.Directory, makePebbleOptions(options, newFailureLatch(options.Logger)))
+	db, err := pebble.Open(options.Directory, makePebbleOptions(options, options.FS, tablefs.NewLatch(options.Logger)))
 	requireNoError(t, err)
 	putVersion := func(key string, seconds int) error {
-		return db.Set(appendVersionKey(nil, []byte(key), makeTimestamp(seconds)), appendVersionValue(nil, makeVersion(0, "value")), pebble.NoSync)
+		return db.Set(rowcodec.AppendVersionKey(nil, []byte(key), makeTimestamp(seconds)), rowcodec.AppendVersionValue(nil, makeVersion(0, "value")), pebble.NoSync)
 	}
 	requireNoError(t, errors.Join(
-		db.Set(formatVersionKey, []byte{minFormatVersion}, pebble.NoSync), db.Set(appendPrefix(nil, keyspaceMarker, []byte("12345678a")), nil, pebble.NoSync),
+		db.Set(formatVersionKey, []byte{minFormatVersion}, pebble.NoSync), db.Set(rowcodec.AppendPrefix(nil, rowcodec.KeyspaceMarker, []byte("12345678a")), nil, pebble.NoSync),
 		putVersion("a", 1), putVersion("a", 2), putVersion("collected", 1), db.Flush(),
-		db.Delete(appendVersionKey(nil, []byte("collected"), makeTimestamp(1)), pebble.NoSync), putVersion("z", 1), db.Flush(), db.Close()))
+		db.Delete(rowcodec.AppendVersionKey(nil, []byte("collected"), makeTimestamp(1)), pebble.NoSync), putVersion("z", 1), db.Flush(), db.Close()))
 
 	s := &collectedStore{t: t, fs: fs}
 	s.openStore()
 	defer s.closeStore()
-	requireEqual(t, "versions, markers", []int{s.countRows(allVersions), s.countRows(allMarkers)}, []int{3, 0})
+	requireEqual(t, "versions, markers", []int{s.countRows(rowcodec.AllVersions), s.countRows(rowcodec.AllMarkers)}, []int{3, 0})
 	requireEqual(t, "dropped_count", s.collectAll(5), 1)
-	requireEqual(t, "version_count", s.countRows(allVersions), 2)
+	requireEqual(t, "version_count", s.countRows(rowcodec.AllVersions), 2)
 	stored, _, err := s.store.getValue(formatVersionKey)
 	requireNoError(t, err)
 	requireEqual(t, "format_version", stored, []byte{formatVersion})
@@ -267,7 +269,7 @@ func TestInterruptedMergeDropsNoDeletion(t *testing.T) {
 	requireNoError(t, errors.Join(store.Flush(), store.StartCollection(10, 0).PublishSpans([]CompleteSpans{wholeStore})))
 	isInterrupting.Store(true)
 	mergeAllKeys(t, store, upperTier, lowerTier)
-	requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(allVersions), 2)
+	requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(rowcodec.AllVersions), 2)
 }
 
 func TestMergeOfADamagedTableNamesItAndLosesNoRow(t *testing.T) {
@@ -281,8 +283,8 @@ func TestMergeOfADamagedTableNamesItAndLosesNoRow(t *testing.T) {
 		requireNoError(t, store.openDatabase())
 		store.SetSpaceUrgent(true)
 		var cause error
-		for keys := allVersions; cause == nil && !keys.isEmpty(); {
-			keys.lower, cause = store.newMergeStep(upperTier, lowerTier).mergeBounds(keys)
+		for keys := rowcodec.AllVersions; cause == nil && !keys.IsEmpty(); {
+			keys.Lower, cause = store.newMergeStep(upperTier, lowerTier).mergeBounds(keys)
 		}
 		requireErrorIs(t, cause, ErrCorrupt)
 		_ = store.Close()

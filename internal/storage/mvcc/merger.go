@@ -43,10 +43,10 @@ func (s *Store) requestMerges() {
 }
 
 func (s *Store) mergeWhileDue() {
-	for hasMerged := !s.hasLostRows; hasMerged && s.latch.ctx.Err() == nil; {
+	for hasMerged := !s.hasLostRows; hasMerged && s.latch.GetContext().Err() == nil; {
 		var err error
 		hasMerged, err = s.mergeOnce()
-		_ = s.latch.recordError(err)
+		_ = s.latch.RecordError(err)
 	}
 }
 
@@ -56,7 +56,7 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	layout, plan := s.getLayout(), s.getCollectionPlan()
-	if expired := s.findExpiredBounds(layout); expired.lower != nil {
+	if expired := s.findExpiredBounds(layout); expired.Lower != nil {
 		return true, s.removeExpiredRows(expired)
 	}
 	garbage, err := s.estimateGarbage(layout, plan)
@@ -127,7 +127,7 @@ func (s *Store) waitForMergeRead(byteCount int) {
 		select {
 		case <-time.After(wait):
 		case <-s.ingestion.flushArrived:
-		case <-s.latch.ctx.Done():
+		case <-s.latch.GetContext().Done():
 		}
 	}
 }

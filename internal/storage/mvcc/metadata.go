@@ -4,14 +4,15 @@ import (
 	"cmp"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // GetMetadata returns the committed value of a metadata key.
 func (s *Store) GetMetadata(key []byte) (value []byte, found bool, err error) {
-	return s.getValue(appendPrefix(nil, keyspaceMetadata, key))
+	return s.getValue(rowcodec.AppendPrefix(nil, rowcodec.KeyspaceMetadata, key))
 }
 
-// getValue reads a key that has no suffix.
+// GetValue reads a key that has no suffix.
 func (s *Store) getValue(encodedKey []byte) (value []byte, found bool, err error) {
 	view := s.openView()
 	defer view.closeView()
@@ -19,7 +20,7 @@ func (s *Store) getValue(encodedKey []byte) (value []byte, found bool, err error
 }
 
 func (v *storeView) getValue(encodedKey []byte) (value []byte, found bool, err error) {
-	err = v.iterateBounds(bounds{lower: encodedKey, upper: makePrefixSuccessor(encodedKey)}, func(iterator *mergedIterator) error {
+	err = v.iterateBounds(rowcodec.Bounds{Lower: encodedKey, Upper: rowcodec.MakePrefixSuccessor(encodedKey)}, func(iterator *mergedIterator) error {
 		if found = iterator.First(); !found {
 			return nil
 		}
@@ -36,13 +37,13 @@ func (s *Store) ScanMetadata(prefix []byte, visit func(key, value []byte) error)
 	var visitErr error
 	view := s.openView()
 	defer view.closeView()
-	err := view.iterateBounds(makeBounds(keyspaceMetadata, makePrefixSpan(prefix)), func(iterator *mergedIterator) error {
+	err := view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceMetadata, makePrefixSpan(prefix)), func(iterator *mergedIterator) error {
 		for valid := iterator.First(); valid && visitErr == nil; valid = iterator.Next() {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
 				return err
 			}
-			visitErr = visit(copyBytes(trimPrefix(iterator.Key())), copyBytes(value))
+			visitErr = visit(copyBytes(rowcodec.TrimPrefix(iterator.Key())), copyBytes(value))
 		}
 		return nil
 	})

@@ -13,6 +13,8 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 // modelKey identifies a version by key and timestamp, or an outcome by record
@@ -57,7 +59,7 @@ func (m *storeModel) listKeys(span kv.Span) (keys []string) {
 var (
 	// The alphabet holds the terminator and the suffix lengths of the key encoding.
 	keyGenerator = rapid.Custom(func(t *rapid.T) []byte {
-		key := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 0xff, 1, versionSuffixBytes, outcomeSuffixBytes}), 0, 3).Draw(t, "key")
+		key := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 0xff, 1, rowcodec.VersionSuffixBytes, rowcodec.OutcomeSuffixBytes}), 0, 3).Draw(t, "key")
 		if rapid.IntRange(0, 19).Draw(t, "length_class") == 19 {
 			return append(make([]byte, parakvv1.MaxKeyBytes-len(key)), key...)
 		}
@@ -271,15 +273,15 @@ func (m *modelMachine) checkMetadata(t *rapid.T) {
 
 // sortBuffer adds sorted runs, as the background sort does.
 func (m *modelMachine) sortBuffer(t *rapid.T) {
-	for range rapid.IntRange(1, runsPerMerge).Draw(t, "run_count") {
+	for range rapid.IntRange(1, writebuffer.RunsPerMerge).Draw(t, "run_count") {
 		m.putVersions(t)
 		m.session.Commit()
-		m.store.buffers.Load().active.sortRows(false)
+		m.store.buffers.Load().Active.SortRows(false)
 	}
 }
 
 func (m *modelMachine) growIndex(*rapid.T) {
-	m.store.buffers.Load().active.index.appendTable(newHashTable(0))
+	m.store.buffers.Load().Active.AddIndexTableForTesting()
 }
 
 // stepFlush lets the other operations run between the steps of a flush.
@@ -287,7 +289,7 @@ func (m *modelMachine) stepFlush(t *rapid.T) {
 	if len(m.flushSteps) == 0 {
 		m.putVersions(t)
 		m.session.Commit()
-		buffer := m.store.buffers.Load().active
+		buffer := m.store.buffers.Load().Active
 		var tables []stagedTable
 		m.flushSteps = []func(){m.store.sealActiveBuffer, func() {
 			var err error
@@ -304,7 +306,7 @@ func (m *modelMachine) stepFlush(t *rapid.T) {
 func (m *modelMachine) mergeSpan(t *rapid.T) {
 	if span := spanGenerator.Draw(t, "span"); !span.IsEmpty() {
 		tiers := rapid.SampledFrom([][2]tier{{upperTier, lowerTier}, {lowerTier, lowerTier}, {upperTier, upperTier}}).Draw(t, "tiers")
-		_, err := m.store.newMergeStep(tiers[0], tiers[1]).mergeBounds(makeBounds(keyspaceVersion, span))
+		_, err := m.store.newMergeStep(tiers[0], tiers[1]).mergeBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, span))
 		requireNoError(t, err)
 		m.deleteAndCheckRows(t, func(modelKey) bool { return false })
 	}

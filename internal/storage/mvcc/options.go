@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 const (
@@ -16,22 +18,14 @@ const (
 	defaultMemtableBytes = 32 << 20
 	minMemtableBytes     = 16 << 10
 	dataBlockBytes       = 16 << 10
-	maxOpenTables        = 32 << 10
 	maxTableBytes        = 32 << 20
-	tablePieceBytes      = 128 << 10
 	minOutcomePeriod     = 10 * time.Millisecond
 	// The key filter and the version cache take up to CacheBytes divided by these.
 	keyFilterDivisor    = 2
 	versionCacheDivisor = 4
 	// tablesPerBuffer is the size of a full write buffer relative to a table, up to maxTableBytes.
 	tablesPerBuffer = 4
-	// pebbleFormat is the last format with row blocks. The columnar writer passes each
-	// block to another goroutine, which costs a quarter more CPU in total.
-	pebbleFormat = pebble.FormatFlushableIngestExcises
-	filterPolicy = bloom.FilterPolicy(10)
 )
-
-var filterPolicies = map[string]pebble.FilterPolicy{filterPolicy.Name(): filterPolicy}
 
 // Options configures a Store.
 type Options struct {
@@ -81,16 +75,16 @@ func (o Options) applyDefaults() Options {
 }
 
 // makePebbleOptions returns the tuning that journal/storage-engine.md measures.
-func makePebbleOptions(options Options, latch *failureLatch) *pebble.Options {
+func makePebbleOptions(options Options, fs vfs.FS, latch *tablefs.Latch) *pebble.Options {
 	result := &pebble.Options{
-		FS:            newDescriptorPoolFS(newFailStopFS(options.FS, latch), getMaxTableDescriptors()),
+		FS:            fs,
 		Logger:        latch,
-		EventListener: latch.newEventListener(),
-		Comparer:      comparer,
+		EventListener: latch.NewEventListener(),
+		Comparer:      rowcodec.Comparer,
 		// Store.checkTableSizes does that.
 		DisableConsistencyCheck: true,
-		FormatMajorVersion:      pebbleFormat,
-		MaxOpenFiles:            maxOpenTables,
+		FormatMajorVersion:      tablefs.PebbleFormat,
+		MaxOpenFiles:            tablefs.MaxOpenTables,
 		DisableWAL:              true,
 		CacheSize:               options.CacheBytes + 2*minMemtableBytes,
 		// Rows arrive only by ingestion, so Pebble's memtable stays empty.
@@ -103,7 +97,7 @@ func makePebbleOptions(options Options, latch *failureLatch) *pebble.Options {
 	result.Levels[0].BlockSize = dataBlockBytes
 	result.Levels[0].IndexBlockSize = 256 << 10
 	result.Experimental.ReadSamplingMultiplier = -1
-	result.Levels[0].FilterPolicy = filterPolicy
+	result.Levels[0].FilterPolicy = tablefs.FilterPolicy
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return result
 }

@@ -6,6 +6,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 const (
@@ -69,7 +70,7 @@ type Preload struct {
 	keys  [][]byte
 	reads []func(*Session)
 	// rows holds the results of Session.seekTables for tables, which it does not pin.
-	rows     map[string]row
+	rows     map[string]rowcodec.Row
 	tables   *tableSet
 	rowBytes int
 }
@@ -81,7 +82,7 @@ func (s *Session) NeedsPreloads() bool {
 
 // PlanGet adds a Get to preload, unless memory has its result.
 func (s *Session) PlanGet(preload *Preload, key []byte, at hlc.Timestamp) {
-	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, at)
+	s.keyBuffer = rowcodec.AppendVersionKey(s.keyBuffer[:0], key, at)
 	s.isPlanning, s.needsTables = true, s.store.options.ForcesPreloads
 	s.findRow(s.keyBuffer)
 	if s.isPlanning = false; s.needsTables {
@@ -103,7 +104,7 @@ func (p *Preload) Run() {
 	defer func() { <-p.store.preloadSlots }()
 	session := p.store.NewSession()
 	defer session.Close()
-	p.rows, p.tables = make(map[string]row, len(p.keys)), p.store.tables.Load()
+	p.rows, p.tables = make(map[string]rowcodec.Row, len(p.keys)), p.store.tables.Load()
 	session.recording = p
 	for index := 0; index < len(p.keys) && p.rowBytes <= parakvv1.MaxReadBytes; index++ {
 		session.findRow(p.keys[index])
@@ -114,7 +115,7 @@ func (p *Preload) Run() {
 	}
 }
 
-func (p *Preload) recordRow(key []byte, found row) {
+func (p *Preload) recordRow(key []byte, found rowcodec.Row) {
 	p.rows[string(key)], p.rowBytes = copyBytes(found), p.rowBytes+len(found)
 }
 
@@ -122,7 +123,7 @@ func (p *Preload) recordRow(key []byte, found row) {
 func (s *Session) UsePreload(preload *Preload) { s.preload = preload }
 
 // findPreloadedRow is valid for as long as an iterator of the same age would be.
-func (s *Session) findPreloadedRow(key []byte) (found row, isKnown bool) {
+func (s *Session) findPreloadedRow(key []byte) (found rowcodec.Row, isKnown bool) {
 	if s.preload != nil && s.preload.tables == s.store.tables.Load() {
 		found, isKnown = s.preload.rows[string(key)]
 	}

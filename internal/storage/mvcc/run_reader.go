@@ -7,6 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 // runReader reads tables that do not overlap and have no tombstones, without Pebble's
@@ -14,7 +18,7 @@ import (
 // reads, and in a build without cgo leave all of its input on Go's heap.
 type runReader struct {
 	// cursor is nil, so a runReader moves only forward.
-	cursor
+	writebuffer.Cursor
 	store *Store
 	// tables are those that are not finished, in key order.
 	tables []runTable
@@ -32,19 +36,19 @@ type runReader struct {
 type runTable struct {
 	path string
 	tier tier
-	keys bounds
+	keys rowcodec.Bounds
 }
 
 // listRunReaders returns the tables of source within keys, the newest run first. isPlain
 // is false if any has tombstones. It requires the merger's mutex.
-func (s *Store) listRunReaders(layout *tableLayout, source tier, keys bounds) (readers []*runReader, isPlain bool, err error) {
+func (s *Store) listRunReaders(layout *tableLayout, source tier, keys rowcodec.Bounds) (readers []*runReader, isPlain bool, err error) {
 	if err := s.loadSummaries(layout); err != nil {
 		return nil, false, err
 	}
 	// Overlapping tables have different heights, and the later one is higher.
 	for _, table := range layout.tables {
-		part := keys.intersect(bounds{layout.intervals[table.start].lower.key, layout.intervals[table.end].lower.roundUp()})
-		if table.tier != source || part.isEmpty() {
+		part := keys.Intersect(rowcodec.Bounds{Lower: layout.intervals[table.start].lower.key, Upper: layout.intervals[table.end].lower.roundUp()})
+		if table.tier != source || part.IsEmpty() {
 			continue
 		} else if !s.merger.summaries[table.fileName].isPlain {
 			return nil, false, nil
@@ -56,7 +60,7 @@ func (s *Store) listRunReaders(layout *tableLayout, source tier, keys bounds) (r
 		reader.tables = append(reader.tables, runTable{s.options.FS.PathJoin(s.options.Directory, table.fileName), source, part})
 	}
 	for _, reader := range readers {
-		slices.SortFunc(reader.tables, func(left, right runTable) int { return compareKeys(left.keys.lower, right.keys.lower) })
+		slices.SortFunc(reader.tables, func(left, right runTable) int { return rowcodec.CompareKeys(left.keys.Lower, right.keys.Lower) })
 		reader.blocks.Init(0)
 	}
 	slices.Reverse(readers)
@@ -66,8 +70,8 @@ func (s *Store) listRunReaders(layout *tableLayout, source tier, keys bounds) (r
 // SeekGE takes a key above the present one.
 func (r *runReader) SeekGE(key []byte) bool {
 	for len(r.tables) > 0 && r.err == nil {
-		if table := r.tables[0]; compareKeys(key, table.keys.upper) < 0 && r.openTable() {
-			if row := r.rows.SeekGE(table.tier.appendStoredKey(nil, chooseHigherKey(key, table.keys.lower)), 0); row != nil {
+		if table := r.tables[0]; rowcodec.CompareKeys(key, table.keys.Upper) < 0 && r.openTable() {
+			if row := r.rows.SeekGE(table.tier.appendStoredKey(nil, rowcodec.ChooseHigherKey(key, table.keys.Lower)), 0); row != nil {
 				return r.loadRow(row.K.UserKey, row.InPlaceValue())
 			}
 		}
@@ -81,10 +85,12 @@ func (r *runReader) Next() bool {
 		return r.loadRow(row.K.UserKey, row.InPlaceValue())
 	}
 	r.finishTable()
-	return len(r.tables) > 0 && r.SeekGE(r.tables[0].keys.lower)
+	return len(r.tables) > 0 && r.SeekGE(r.tables[0].keys.Lower)
 }
 
-func (r *runReader) NextPrefix() bool { return r.SeekGE(makePrefixSuccessor(getPrefix(r.key))) }
+func (r *runReader) NextPrefix() bool {
+	return r.SeekGE(rowcodec.MakePrefixSuccessor(rowcodec.GetPrefix(r.key)))
+}
 
 func (r *runReader) Key() []byte { return r.key }
 
@@ -104,11 +110,11 @@ func (r *runReader) openTable() (isOpen bool) {
 	table := r.tables[0]
 	file, err := r.store.pebbleOptions.FS.Open(table.path)
 	if err == nil {
-		r.reader, err = newTableReader(file)
+		r.reader, err = tablefs.NewTableReader(file)
 	}
 	if stored := table.tier.makeStoredBounds(table.keys); err == nil {
 		r.rows, err = r.reader.NewPointIter(context.Background(), sstable.IterOptions{
-			Lower: stored.lower, Upper: stored.upper, FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
+			Lower: stored.Lower, Upper: stored.Upper, FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
 			Env: sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &r.blocks}},
 		})
 	}
@@ -128,7 +134,7 @@ func (r *runReader) finishTable() {
 
 func (r *runReader) recordError(err error) {
 	if err != nil {
-		r.err = cmp.Or(r.err, newTableError(r.tables[0].path, err))
+		r.err = cmp.Or(r.err, tablefs.NewTableError(r.tables[0].path, err))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // maxStepsBeforeSeek bounds the versions of one key that a scan steps over, so
@@ -27,12 +28,12 @@ func (s *Session) FindNewerKey(span kv.Span, after hlc.Timestamp) (key []byte, f
 	}
 	s.iterateVersions(span, func(iterator *mergedIterator) error {
 		for valid := iterator.First(); valid; valid = iterator.NextPrefix() {
-			row, err := decodeRowKey(iterator.Key())
+			row, err := rowcodec.DecodeRowKey(iterator.Key())
 			if err != nil {
 				return err
 			}
-			if row.timestamp > after {
-				key, found = copyBytes(row.key), true
+			if row.Timestamp > after {
+				key, found = copyBytes(row.Key), true
 				break
 			}
 		}
@@ -50,7 +51,7 @@ func (s *Session) iterateVersions(span kv.Span, read func(*mergedIterator) error
 	if !span.IsEmpty() {
 		view := s.store.openView()
 		defer view.closeView()
-		s.store.latch.panicOnError(view.iterateBounds(makeBounds(keyspaceVersion, span), func(iterator *mergedIterator) error {
+		s.store.latch.PanicOnError(view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, span), func(iterator *mergedIterator) error {
 			defer s.store.readWait.observeScan(iterator.tiers)
 			return read(iterator)
 		}))
@@ -85,16 +86,16 @@ func scanVersions(iterator *mergedIterator, at hlc.Timestamp, reverse bool, visi
 func (s *versionScan) scanForward() error {
 	stepCount := 0
 	for valid := s.iterator.First(); valid; {
-		row, err := decodeRowKey(s.iterator.Key())
+		row, err := rowcodec.DecodeRowKey(s.iterator.Key())
 		switch {
 		case err != nil:
 			return err
-		case row.timestamp <= s.at:
+		case row.Timestamp <= s.at:
 			version, err := readVersion(s.iterator)
 			if err != nil {
 				return err
 			}
-			if version.Exists && !s.visit(copyBytes(row.key), version) {
+			if version.Exists && !s.visit(copyBytes(row.Key), version) {
 				return nil
 			}
 			valid, stepCount = s.iterator.NextPrefix(), 0
@@ -102,24 +103,24 @@ func (s *versionScan) scanForward() error {
 			valid = s.iterator.Next()
 			stepCount++
 		default:
-			valid, stepCount = s.seekVisibleVersion(row.key), 0
+			valid, stepCount = s.seekVisibleVersion(row.Key), 0
 		}
 	}
 	return nil
 }
 
 func (s *versionScan) seekVisibleVersion(key []byte) bool {
-	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, s.at)
+	s.keyBuffer = rowcodec.AppendVersionKey(s.keyBuffer[:0], key, s.at)
 	return s.iterator.SeekGE(s.keyBuffer)
 }
 
 func (s *versionScan) scanReverse() error {
 	for s.iterator.Last(); s.iterator.Valid(); {
-		row, err := decodeRowKey(s.iterator.Key())
+		row, err := rowcodec.DecodeRowKey(s.iterator.Key())
 		if err != nil {
 			return err
 		}
-		key := copyBytes(row.key)
+		key := copyBytes(row.Key)
 		version, err := s.readKeyInReverse(key)
 		if err != nil {
 			return err
@@ -136,12 +137,12 @@ func (s *versionScan) scanReverse() error {
 func (s *versionScan) readKeyInReverse(key []byte) (kv.Version, error) {
 	var visible kv.Version
 	for stepCount := 0; s.iterator.Valid(); stepCount++ {
-		row, err := decodeRowKey(s.iterator.Key())
-		if err != nil || !bytes.Equal(row.key, key) {
+		row, err := rowcodec.DecodeRowKey(s.iterator.Key())
+		if err != nil || !bytes.Equal(row.Key, key) {
 			return visible, err
 		}
 		isLastStep := stepCount == maxStepsBeforeSeek
-		if row.timestamp <= s.at {
+		if row.Timestamp <= s.at {
 			if isLastStep && !s.seekVisibleVersion(key) {
 				break
 			}
@@ -150,7 +151,7 @@ func (s *versionScan) readKeyInReverse(key []byte) (kv.Version, error) {
 			}
 		}
 		if isLastStep {
-			s.keyBuffer = appendPrefix(s.keyBuffer[:0], keyspaceVersion, key)
+			s.keyBuffer = rowcodec.AppendPrefix(s.keyBuffer[:0], rowcodec.KeyspaceVersion, key)
 			s.iterator.SeekLT(s.keyBuffer)
 			break
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 func TestScanCostDoesNotGrowWithHistory(t *testing.T) {
@@ -64,8 +65,8 @@ func TestBloomFiltersServeReadsOfAbsentKeys(t *testing.T) {
 	requireNoError(t, store.Flush())
 	waitUntilFilterLoaded(store)
 	store.keyFilter.Store(nil)
-	keys := makeBounds(keyspaceVersion, kv.Span{})
-	requireNoError(t, store.db.Compact(t.Context(), keys.lower, keys.upper, false))
+	keys := rowcodec.MakeBounds(rowcodec.KeyspaceVersion, kv.Span{})
+	requireNoError(t, store.db.Compact(t.Context(), keys.Lower, keys.Upper, false))
 	for index := range keyCount {
 		requireEqual(t, "version", session.Get(fmt.Appendf(nil, "%d-absent", index), hlc.MaxTimestamp), kv.Version{})
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/parity"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 const (
@@ -21,9 +23,9 @@ func (s *Store) StartScrub() {
 	}
 	s.isScrubbing.Store(true)
 	s.background.startGoroutine(func() {
-		for s.parityTask.requestRun(); s.latch.ctx.Err() == nil; _ = timers.SleepFor(s.latch.ctx, scrubPause) {
+		for s.parityTask.requestRun(); s.latch.GetContext().Err() == nil; _ = timers.SleepFor(s.latch.GetContext(), scrubPause) {
 			s.visitLiveTables(func(path string) error {
-				_, err := repairTable(s.options, path, s.waitForScrubRead)
+				_, err := repairAndReport(s.options, path, s.waitForScrubRead)
 				return err
 			})
 			s.parityTask.requestRun()
@@ -32,12 +34,12 @@ func (s *Store) StartScrub() {
 }
 
 func (s *Store) waitForScrubRead(byteCount int) error {
-	return timers.SleepFor(s.latch.ctx, time.Duration(byteCount)*time.Second/scrubBytesPerSecond)
+	return timers.SleepFor(s.latch.GetContext(), time.Duration(byteCount)*time.Second/scrubBytesPerSecond)
 }
 
 func (s *Store) writeMissingParity() {
 	fs := s.options.FS
-	hasParity, err := removeObsoleteParity(fs, s.options.Directory)
+	hasParity, err := parity.RemoveObsoleteFiles(fs, s.options.Directory)
 	if err != nil {
 		s.options.Logger.Warn("could not remove obsolete parity files", "error", err)
 	}
@@ -46,9 +48,9 @@ func (s *Store) writeMissingParity() {
 			return nil
 		}
 		if deadline := s.parityDeadline.Load(); deadline != nil && time.Now().After(*deadline) {
-			return s.latch.ctx.Err()
+			return s.latch.GetContext().Err()
 		}
-		return writeParity(fs, path)
+		return parity.WriteFile(fs, path)
 	})
 }
 
@@ -56,7 +58,7 @@ func (s *Store) writeMissingParity() {
 // covers all tables. Only corruption fails the store: it can run without parity.
 func (s *Store) visitLiveTables(visit func(path string) error) {
 	for path := range s.listLiveTables() {
-		if s.latch.getError() != nil {
+		if s.latch.GetError() != nil {
 			return
 		}
 		err := visit(path)
@@ -64,11 +66,11 @@ func (s *Store) visitLiveTables(visit func(path string) error) {
 			continue
 		}
 		switch _, isLive := s.listLiveTables()[path]; {
-		case s.latch.ctx.Err() != nil && isLive:
+		case s.latch.GetContext().Err() != nil && isLive:
 			return
 		case !isLive:
 		case errors.Is(err, ErrCorrupt):
-			_ = s.latch.recordError(err)
+			_ = s.latch.RecordError(err)
 		default:
 			s.options.Logger.Warn("could not scrub a table or write its parity", "error", err)
 		}
@@ -94,15 +96,43 @@ func (s *Store) checkTableSizes() error {
 		var err error
 		if table.isVirtual {
 			// Pebble does not tell the size of its file, but a truncated one lacks the footer.
-			err = readTable(s.options.FS, path, checkTableFormat)
+			err = tablefs.ReadTable(s.options.FS, path, tablefs.CheckTableFormat)
 		} else if info, statErr := s.options.FS.Stat(path); statErr != nil {
-			err = newTableError(path, statErr)
+			err = tablefs.NewTableError(path, statErr)
 		} else if info.Size() != int64(table.byteCount) {
-			err = newTableError(path, newTableSizeError(info.Size(), int64(table.byteCount)))
+			err = tablefs.NewTableError(path, tablefs.NewTableSizeError(info.Size(), int64(table.byteCount)))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// RepairTables corrects the table that made a closed store fail with cause, or all
+// tables if cause names none. The error matches ErrCorrupt if damage remains.
+func RepairTables(options Options, cause error) (isRepaired bool, err error) {
+	options = options.applyDefaults()
+	if damaged, isKnown := errors.AsType[*tablefs.TableError](cause); isKnown {
+		return repairAndReport(options, damaged.Path, nil)
+	}
+	names, err := options.FS.List(options.Directory)
+	for _, name := range names {
+		if tablefs.IsTableName(name) && !tablefs.IsStagedName(name) {
+			path := options.FS.PathJoin(options.Directory, name)
+			// A table without parity may be the incomplete output of a compaction by format version 2.
+			if _, statErr := options.FS.Stat(path + parity.FileSuffix); statErr == nil {
+				isTableRepaired, tableErr := repairAndReport(options, path, nil)
+				isRepaired, err = isRepaired || isTableRepaired, errors.Join(err, tableErr)
+			}
+		}
+	}
+	return isRepaired, err
+}
+
+func repairAndReport(options Options, path string, waitForRead func(byteCount int) error) (isRepaired bool, err error) {
+	if isRepaired, err = parity.RepairTable(options.FS, options.Logger, path, waitForRead); isRepaired {
+		options.OnTableRepaired()
+	}
+	return isRepaired, err
 }

@@ -4,6 +4,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 // Session reads and writes for one event loop. Writes collect in one atomic
@@ -16,16 +18,16 @@ import (
 // A failure panics with a *StorageError.
 type Session struct {
 	store *Store
-	batch batch
+	batch writebuffer.Batch
 	// pinned is the buffers of the point reads since the last Commit, or nil.
-	pinned *bufferSet
+	pinned *writebuffer.Set
 	// iterators serve point reads while iteratorTables is current. They are opened on use.
 	iterators      [tierCount]*tierIterator
 	iteratorTables *tableSet
 	keyBuffer      []byte
 	valueBuffer    []byte
-	// tableRows and cachedRow back the result of findRow.
-	tableRows [tierCount]row
+	// tableRows and cachedRow back the result of FindRow.
+	tableRows [tierCount]rowcodec.Row
 	cachedRow cachedRow
 	// peekedValue is the latest value of PeekVersion in a build with invariants.
 	peekedValue []byte
@@ -46,39 +48,39 @@ func (s *Session) Put(key []byte, version kv.Version) { s.putVersion(key, versio
 
 // Insert is Put for a key that does not exist just below the version's timestamp.
 // Garbage collection then expects no garbage from it.
-func (s *Session) Insert(key []byte, version kv.Version) { s.putVersion(key, version).setInsertion() }
+func (s *Session) Insert(key []byte, version kv.Version) { s.putVersion(key, version).SetInsertion() }
 
-func (s *Session) putVersion(key []byte, version kv.Version) row {
-	s.keyBuffer = appendVersionKey(s.keyBuffer[:0], key, version.Timestamp)
-	s.valueBuffer = appendVersionValue(s.valueBuffer[:0], version)
-	return s.batch.putRow(s.keyBuffer, s.valueBuffer)
+func (s *Session) putVersion(key []byte, version kv.Version) rowcodec.Row {
+	s.keyBuffer = rowcodec.AppendVersionKey(s.keyBuffer[:0], key, version.Timestamp)
+	s.valueBuffer = rowcodec.AppendVersionValue(s.valueBuffer[:0], version)
+	return s.batch.PutRow(s.keyBuffer, s.valueBuffer)
 }
 
 // PutOutcome writes the outcome of a transaction. It belongs to the span that
 // contains recordKey, which may be empty.
 func (s *Session) PutOutcome(recordKey []byte, id kv.TransactionID, commitTimestamp hlc.Timestamp) {
-	s.keyBuffer = appendOutcomeKey(s.keyBuffer[:0], s.store.getOutcomePeriod(id.Deadline), recordKey, id)
-	s.valueBuffer = appendOutcomeValue(s.valueBuffer[:0], commitTimestamp)
-	s.batch.putRow(s.keyBuffer, s.valueBuffer)
+	s.keyBuffer = rowcodec.AppendOutcomeKey(s.keyBuffer[:0], s.store.getOutcomePeriod(id.Deadline), recordKey, id)
+	s.valueBuffer = rowcodec.AppendOutcomeValue(s.valueBuffer[:0], commitTimestamp)
+	s.batch.PutRow(s.keyBuffer, s.valueBuffer)
 }
 
 // PutMetadata writes a metadata key.
 func (s *Session) PutMetadata(key, value []byte) {
-	s.keyBuffer = appendPrefix(s.keyBuffer[:0], keyspaceMetadata, key)
-	s.batch.putRow(s.keyBuffer, value)
+	s.keyBuffer = rowcodec.AppendPrefix(s.keyBuffer[:0], rowcodec.KeyspaceMetadata, key)
+	s.batch.PutRow(s.keyBuffer, value)
 }
 
 // DeleteMetadata removes a metadata key.
 func (s *Session) DeleteMetadata(key []byte) {
-	s.keyBuffer = appendPrefix(s.keyBuffer[:0], keyspaceMetadata, key)
-	s.batch.deleteRow(s.keyBuffer)
+	s.keyBuffer = rowcodec.AppendPrefix(s.keyBuffer[:0], rowcodec.KeyspaceMetadata, key)
+	s.batch.DeleteRow(s.keyBuffer)
 }
 
 // ClearSpans removes the versions of spans. Their outcomes remain until they expire.
 func (s *Session) ClearSpans(spans []kv.Span) {
-	if keys := makeVersionBounds(spans); len(keys) > 0 {
+	if keys := rowcodec.MakeVersionBounds(spans); len(keys) > 0 {
 		s.store.clearCount.Add(1)
-		s.batch.clearSpans(keys)
+		s.batch.ClearSpans(keys)
 	}
 }
 
@@ -95,15 +97,15 @@ func (s *Session) Commit() {
 		s.store.counters.filterNegativeCount.Add(s.filterNegativeCount)
 		s.filterNegativeCount = 0
 	}
-	s.store.latch.panicOnError(nil)
+	s.store.latch.PanicOnError(nil)
 }
 
 func (s *Session) commitWrites() {
 	invariants.PoisonBytes(s.peekedValue)
-	if len(s.batch.operations) > 0 {
-		err := s.store.commitBatch(s.batch.operations, nil)
-		s.batch.resetOperations()
-		s.store.latch.panicOnError(err)
+	if s.batch.CountOperations() > 0 {
+		err := s.store.commitBatch(&s.batch, nil)
+		s.batch.ResetOperations()
+		s.store.latch.PanicOnError(err)
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 
 // releaseSpares runs until the memory pool keeps nothing for reuse, so an idle store shrinks.
 func (s *Store) releaseSpares() {
-	for hasSpares := true; hasSpares && !s.background.isStopped() && timers.SleepFor(s.latch.ctx, spareCheckInterval) == nil; {
-		hasSpares = s.buffers.Load().active.pool.releaseBlocks(time.Now().Add(-spareRetention))
+	for hasSpares := true; hasSpares && !s.background.isStopped() && timers.SleepFor(s.latch.GetContext(), spareCheckInterval) == nil; {
+		hasSpares = s.pool.ReleaseBlocks(time.Now().Add(-spareRetention))
 	}
 }

@@ -59,7 +59,7 @@ func (s *Store) GetStatistics() Statistics {
 // which commits wait for them. It only loads atomics.
 func (s *Store) GetBacklog() float64 {
 	bufferBytes := float64(s.options.MemtableBytes)
-	return max(scaleToUnitInterval(float64(s.buffers.Load().active.usedBytes.Load()), bufferBytes, stallFactor*bufferBytes), s.getMergeBacklog())
+	return max(scaleToUnitInterval(float64(s.buffers.Load().Active.GetUsedBytes()), bufferBytes, stallFactor*bufferBytes), s.getMergeBacklog())
 }
 
 // HasBacklog reports that writes that can be postponed should be.

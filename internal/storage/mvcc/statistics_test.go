@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 func TestStatisticsCountFlushesAndFilterResults(t *testing.T) {
@@ -31,13 +32,13 @@ func TestStatisticsCountFlushesAndFilterResults(t *testing.T) {
 func TestBacklogReachesOneWhenCommitsWait(t *testing.T) {
 	releaseFlush := make(chan struct{})
 	store, session := openTestSession(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpCreate && isTableName(operation.Path) {
+		if operation.Kind == errorfs.OpCreate && tablefs.IsTableName(operation.Path) {
 			<-releaseFlush
 		}
 		return nil
 	})))
 	batchNumber := 1
-	for ; store.GetBacklog() < 1 || store.buffers.Load().sealed == nil; batchNumber++ {
+	for ; store.GetBacklog() < 1 || store.buffers.Load().Sealed == nil; batchNumber++ {
 		commitNumberedBatch(session, batchNumber)
 	}
 	time.AfterFunc(50*time.Millisecond, func() { close(releaseFlush) })

@@ -9,9 +9,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/parity"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
-// formatVersion numbers the encodings in key.go and value.go. A store of version 2 is
+// formatVersion numbers the encodings of package rowcodec. A store of version 2 is
 // valid as one of version 3 with an empty upper tier.
 const (
 	formatVersion    = 3
@@ -22,16 +28,17 @@ const (
 // a large store may lack.
 const closeParityTimeout = time.Second
 
-var formatVersionKey = appendPrefix(nil, keyspaceFormat, nil)
+var formatVersionKey = rowcodec.AppendPrefix(nil, rowcodec.KeyspaceFormat, nil)
 
 // Store is the write buffers and the Pebble database of one node.
 type Store struct {
 	options       Options
 	pebbleOptions *pebble.Options
 	db            *pebble.DB
-	latch         *failureLatch
-	guard         *guardedFS
-	buffers       atomic.Pointer[bufferSet]
+	latch         *tablefs.Latch
+	fs            *tablefs.FS
+	pool          *writebuffer.Pool
+	buffers       atomic.Pointer[writebuffer.Set]
 	// keyFilter is nil until it is built.
 	keyFilter     atomic.Pointer[keyFilter]
 	filterBuilder filterBuilder
@@ -84,17 +91,17 @@ func newStore(options Options) *Store {
 	s := &Store{
 		options:      options,
 		preloadSlots: make(chan struct{}, maxRunningPreloads),
+		pool:         writebuffer.NewPool(options.MemtableBytes),
 		pace:         newFlushPace(),
 		ingestion:    newIngestionLock(),
-		latch:        newFailureLatch(options.Logger),
+		latch:        tablefs.NewLatch(options.Logger),
 		tableBytes:   int(min(options.MemtableBytes/tablesPerBuffer, maxTableBytes)),
 		merger:       merger{summaries: map[string]tableSummary{}},
 		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
 	}
-	s.pebbleOptions = makePebbleOptions(s.options, s.latch)
-	s.guard = &guardedFS{FS: s.pebbleOptions.FS, defersRemovals: options.KeepsObsoleteTables}
-	s.pebbleOptions.FS = s.guard
-	s.buffers.Store(&bufferSet{active: newWriteBuffer(newMemoryPool(options.MemtableBytes), 0, options.MemtableBytes)})
+	s.fs = tablefs.New(options.FS, s.latch, options.KeepsObsoleteTables)
+	s.pebbleOptions = makePebbleOptions(s.options, s.fs, s.latch)
+	s.buffers.Store(&writebuffer.Set{Active: writebuffer.New(s.pool, options.MemtableBytes)})
 	s.sortTask = backgroundTask{run: s.sortWhileBusy, group: &s.background}
 	s.growthTask = backgroundTask{run: s.growActiveBuffer, group: &s.background}
 	s.releaseTask = backgroundTask{run: s.releaseSpares, group: &s.background}
@@ -107,7 +114,7 @@ func newStore(options Options) *Store {
 
 func (s *Store) openPebble() error {
 	// A new table must not inherit the parity of a removed one with the same number.
-	tables, err := removeObsoleteParity(s.options.FS, s.options.Directory)
+	tables, err := parity.RemoveObsoleteFiles(s.options.FS, s.options.Directory)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -117,21 +124,21 @@ func (s *Store) openPebble() error {
 	s.pebbleOptions.ErrorIfNotExists = len(tables) > 0
 	s.pebbleOptions.EnsureDefaults()
 	s.db, err = pebble.Open(s.options.Directory, s.pebbleOptions)
-	return markCorruption(err, os.ErrNotExist, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine)
+	return tablefs.MarkCorruption(err, os.ErrNotExist, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine)
 }
 
 func (s *Store) openDatabase() error {
 	if err := s.openPebble(); err != nil {
-		return s.latch.recordError(err)
+		return s.latch.RecordError(err)
 	}
 	err := s.publishTables(nil)
 	if err == nil {
 		err = s.checkTableSizes()
 	}
 	if err == nil {
-		err = removeStagedTables(s.pebbleOptions.FS, s.options.Directory)
+		err = tablefs.RemoveStagedTables(s.pebbleOptions.FS, s.options.Directory)
 	}
-	err = s.latch.recordError(err)
+	err = s.latch.RecordError(err)
 	if err == nil {
 		err = s.checkFormatVersion()
 	}
@@ -162,16 +169,23 @@ func (s *Store) checkFormatVersion() error {
 	case found && stored[0] == formatVersion:
 		return nil
 	}
-	var first batch
-	first.putRow(formatVersionKey, []byte{formatVersion})
-	return s.commitBatch(first.operations, nil)
+	var first writebuffer.Batch
+	first.PutRow(formatVersionKey, []byte{formatVersion})
+	return s.commitBatch(&first, nil)
 }
 
 // Close releases the store without starting a flush. It returns the store's
 // failure, if there was one.
 func (s *Store) Close() error {
-	s.latch.cancel(nil)
+	s.latch.CancelContext()
 	s.parityDeadline.Store(new(time.Now().Add(closeParityTimeout)))
 	s.background.stopGoroutines()
-	return s.latch.recordError(s.closeDatabase())
+	return s.latch.RecordError(s.closeDatabase())
 }
+
+func (s *Store) getOutcomePeriod(deadline hlc.Timestamp) rowcodec.OutcomePeriod {
+	return rowcodec.OutcomePeriod(deadline.Microseconds() / uint64(s.options.OutcomePeriod.Microseconds()))
+}
+
+// RemoveObsoleteTables ends the effect of Options.KeepsObsoleteTables.
+func (s *Store) RemoveObsoleteTables() { s.fs.RemoveDeferredTables() }

@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 // tableLayout describes how the tables of a tableSet overlap. It is immutable.
@@ -37,7 +40,7 @@ type keyBoundary struct {
 }
 
 func compareBoundaries(left, right keyBoundary) int {
-	if order := compareKeys(left.key, right.key); order != 0 || left.isAfter == right.isAfter {
+	if order := rowcodec.CompareKeys(left.key, right.key); order != 0 || left.isAfter == right.isAfter {
 		return order
 	} else if left.isAfter {
 		return 1
@@ -46,13 +49,13 @@ func compareBoundaries(left, right keyBoundary) int {
 }
 
 // roundDown and roundUp return the nearest prefix, at which an excise can start or end.
-func (b keyBoundary) roundDown() []byte { return getPrefix(b.key) }
+func (b keyBoundary) roundDown() []byte { return rowcodec.GetPrefix(b.key) }
 
 func (b keyBoundary) roundUp() []byte {
-	if !b.isAfter && splitKey(b.key) == len(b.key) {
+	if !b.isAfter && rowcodec.SplitKey(b.key) == len(b.key) {
 		return b.key
 	}
-	return makePrefixSuccessor(getPrefix(b.key))
+	return rowcodec.MakePrefixSuccessor(rowcodec.GetPrefix(b.key))
 }
 
 type keyInterval struct {
@@ -89,7 +92,7 @@ func newTableLayout(levels [][]pebble.SSTableInfo) *tableLayout {
 		slices.SortFunc(tables, func(left, right pebble.SSTableInfo) int { return cmp.Compare(left.LargestSeqNum, right.LargestSeqNum) })
 		for _, table := range tables {
 			l.tables = append(l.tables, layoutTable{
-				tier: getTier(table.Smallest.UserKey), fileName: table.BackingSSTNum.String() + tableSuffix, byteCount: table.Size, isVirtual: table.Virtual,
+				tier: getTier(table.Smallest.UserKey), fileName: table.BackingSSTNum.String() + tablefs.TableSuffix, byteCount: table.Size, isVirtual: table.Virtual,
 			})
 			tableBounds = append(tableBounds, [2]keyBoundary{
 				{key: appendLogicalKey(nil, table.Smallest.UserKey)},
@@ -110,9 +113,9 @@ func newTableLayout(levels [][]pebble.SSTableInfo) *tableLayout {
 }
 
 func (l *tableLayout) makeIntervals(tableBounds [][2]keyBoundary) {
-	boundaries := append(make([]keyBoundary, 0, 2*(len(tableBounds)+len(partitions))+1), keyBoundary{key: allMarkers.upper})
+	boundaries := append(make([]keyBoundary, 0, 2*(len(tableBounds)+len(partitions))+1), keyBoundary{key: rowcodec.AllMarkers.Upper})
 	for _, p := range partitions {
-		boundaries = append(boundaries, keyBoundary{key: p.keys.lower}, keyBoundary{key: p.keys.upper})
+		boundaries = append(boundaries, keyBoundary{key: p.keys.Lower}, keyBoundary{key: p.keys.Upper})
 	}
 	for _, pair := range tableBounds {
 		boundaries = append(boundaries, pair[:]...)
@@ -145,7 +148,7 @@ func (l *tableLayout) stackTable(table *layoutTable) {
 }
 
 func (l *tableLayout) measurePartition(p partition) partitionLayout {
-	result := partitionLayout{start: l.findInterval(keyBoundary{key: p.keys.lower}), end: l.findInterval(keyBoundary{key: p.keys.upper})}
+	result := partitionLayout{start: l.findInterval(keyBoundary{key: p.keys.Lower}), end: l.findInterval(keyBoundary{key: p.keys.Upper})}
 	for index := result.start; index < result.end; index++ {
 		stack := l.intervals[index].tiers[p.tier]
 		result.depth, result.height = max(result.depth, stack.depth), max(result.height, stack.height)
@@ -156,8 +159,8 @@ func (l *tableLayout) measurePartition(p partition) partitionLayout {
 }
 
 // hasTables reports whether a table of source overlaps keys.
-func (l *tableLayout) hasTables(source tier, keys bounds) bool {
-	start, end := l.findInterval(keyBoundary{key: keys.lower, isAfter: true}), l.findInterval(keyBoundary{key: keys.upper})
+func (l *tableLayout) hasTables(source tier, keys rowcodec.Bounds) bool {
+	start, end := l.findInterval(keyBoundary{key: keys.Lower, isAfter: true}), l.findInterval(keyBoundary{key: keys.Upper})
 	return slices.ContainsFunc(l.intervals[max(start-1, 0):end], func(interval keyInterval) bool { return interval.tiers[source].depth > 0 })
 }
 

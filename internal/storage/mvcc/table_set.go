@@ -3,9 +3,11 @@ package mvcc
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lemonfield-pay/parakv/internal/base/pincount"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // storedBytesPerFilterByte is the size of tables relative to their filters, for rows of 125 bytes.
@@ -20,13 +22,13 @@ type tableSet struct {
 	origin *pebble.Iterator
 	layout *tableLayout
 	// pinCount counts the users, and the store until the next ingestion.
-	pinCount pinCounter
+	pinCount pincount.Counter
 }
 
 // pinTables returns the present tables, which stay readable until unpinTables.
 func (s *Store) pinTables() *tableSet {
 	for {
-		if tables := s.tables.Load(); tables.pinCount.addPin() {
+		if tables := s.tables.Load(); tables.pinCount.AddPin() {
 			return tables
 		} else if s.tables.Load() == tables {
 			panic("the store is closed")
@@ -35,7 +37,7 @@ func (s *Store) pinTables() *tableSet {
 }
 
 func (t *tableSet) unpinTables() {
-	if t.pinCount.Add(-1) == 0 {
+	if t.pinCount.RemovePin() {
 		t.store.closeInBackground(t.origin)
 	}
 }
@@ -43,7 +45,7 @@ func (t *tableSet) unpinTables() {
 // closeInBackground is for an iterator that may be the last user of obsolete tables,
 // and then waits for Pebble's mutex.
 func (s *Store) closeInBackground(iterator *pebble.Iterator) {
-	closeIterator := func() { _ = s.latch.recordError(iterator.Close()) }
+	closeIterator := func() { _ = s.latch.RecordError(iterator.Close()) }
 	if !s.background.startGoroutine(closeIterator) {
 		closeIterator()
 	}
@@ -52,12 +54,12 @@ func (s *Store) closeInBackground(iterator *pebble.Iterator) {
 func (s *Store) getLayout() *tableLayout { return s.tables.Load().layout }
 
 // newIterator returns an iterator that stays valid after unpinTables.
-func (t *tableSet) newIterator(source tier, keys bounds) (*tierIterator, error) {
+func (t *tableSet) newIterator(source tier, keys rowcodec.Bounds) (*tierIterator, error) {
 	stored := source.makeStoredBounds(keys)
 	// Most point reads are of absent keys, so the last level's filters are used until they
 	// outgrow the cache. Loading one then costs far more than the data block that it saves.
 	usesAllFilters := source == upperTier || t.layout.byteCount/storedBytesPerFilterByte <= uint64(t.store.options.CacheBytes/2)
-	iterator, err := t.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: stored.lower, UpperBound: stored.upper, UseL6Filters: usesAllFilters}})
+	iterator, err := t.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: stored.Lower, UpperBound: stored.Upper, UseL6Filters: usesAllFilters}})
 	if err != nil {
 		return nil, err
 	}
@@ -67,27 +69,27 @@ func (t *tableSet) newIterator(source tier, keys bounds) (*tierIterator, error) 
 // newPointIterator covers all of a tier's keys that have point reads.
 func (t *tableSet) newPointIterator(source tier) (*tierIterator, error) {
 	if source == upperTier {
-		return t.newIterator(source, allVersions)
+		return t.newIterator(source, rowcodec.AllVersions)
 	}
-	return t.newIterator(source, bounds{allOutcomes.lower, allVersions.upper})
+	return t.newIterator(source, rowcodec.Bounds{Lower: rowcodec.AllOutcomes.Lower, Upper: rowcodec.AllVersions.Upper})
 }
 
 // ingestTables atomically removes all rows within removed, which is stored keys or
 // empty, and adds tables. The caller holds the ingestion lock.
-func (s *Store) ingestTables(tables []stagedTable, removed bounds) (err error) {
+func (s *Store) ingestTables(tables []stagedTable, removed rowcodec.Bounds) (err error) {
 	var paths []string
 	for _, table := range tables {
 		paths = append(paths, table.path)
 	}
-	if removed.lower == nil {
+	if removed.Lower == nil {
 		err = s.db.Ingest(context.Background(), paths)
 	} else {
-		_, err = s.db.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: removed.lower, End: removed.upper})
+		_, err = s.db.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: removed.Lower, End: removed.Upper})
 	}
-	if err = s.latch.recordError(err); err != nil {
+	if err = s.latch.RecordError(err); err != nil {
 		return err
 	}
-	return s.latch.recordError(s.publishTables(tables))
+	return s.latch.RecordError(s.publishTables(tables))
 }
 
 // publishTables moves the readers to Pebble's present tables.
@@ -103,7 +105,7 @@ func (s *Store) publishTables(added []stagedTable) (err error) {
 	if tables.origin, err = s.db.NewIter(nil); err != nil {
 		return err
 	}
-	tables.pinCount.Store(1)
+	tables.pinCount.AddFirstPin()
 	if !s.hasLostRows {
 		err = tables.loadIndexes(added)
 	}
@@ -120,7 +122,7 @@ func (s *Store) publishTables(added []stagedTable) (err error) {
 // to a millisecond, which a read on an event loop would spend otherwise.
 func (t *tableSet) loadIndexes(added []stagedTable) error {
 	for _, table := range added {
-		if table.lastKey == nil || !keyspace(table.lastKey[0]).hasPointReads() {
+		if table.lastKey == nil || !rowcodec.Keyspace(table.lastKey[0]).HasPointReads() {
 			continue
 		}
 		iterator, err := t.newPointIterator(table.tier)
@@ -136,13 +138,13 @@ func (t *tableSet) loadIndexes(added []stagedTable) error {
 }
 
 // estimateTierBytes may read table indexes from the disk. It counts whole blocks.
-func (s *Store) estimateTierBytes(source tier, keys bounds) (uint64, error) {
+func (s *Store) estimateTierBytes(source tier, keys rowcodec.Bounds) (uint64, error) {
 	stored := source.makeStoredBounds(keys)
-	return s.db.EstimateDiskUsage(stored.lower, stored.upper)
+	return s.db.EstimateDiskUsage(stored.Lower, stored.Upper)
 }
 
 // estimateVersionBytes is estimateTierBytes for both tiers.
-func (s *Store) estimateVersionBytes(keys bounds) (uint64, error) {
+func (s *Store) estimateVersionBytes(keys rowcodec.Bounds) (uint64, error) {
 	upperBytes, upperErr := s.estimateTierBytes(upperTier, keys)
 	lowerBytes, lowerErr := s.estimateTierBytes(lowerTier, keys)
 	return upperBytes + lowerBytes, cmp.Or(upperErr, lowerErr)
@@ -154,17 +156,4 @@ func (s *Store) closeDatabase() error {
 		tables.unpinTables()
 	}
 	return s.db.Close()
-}
-
-// pinCounter counts the users of an object, which is released when it reaches zero.
-type pinCounter struct{ atomic.Int32 }
-
-// addPin fails if the object was released.
-func (c *pinCounter) addPin() bool {
-	for count := c.Load(); count > 0; count = c.Load() {
-		if c.CompareAndSwap(count, count+1) {
-			return true
-		}
-	}
-	return false
 }

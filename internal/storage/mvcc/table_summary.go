@@ -10,6 +10,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 const garbagePropertyName = "parakv.garbage"
@@ -58,8 +59,8 @@ type tableSummary struct {
 }
 
 func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) {
-	err = readTable(fs, path, func(table vfs.File, tableBytes int64) error {
-		return useTableReader(table, tableBytes, func(reader *sstable.Reader) error {
+	err = tablefs.ReadTable(fs, path, func(table vfs.File, tableBytes int64) error {
+		return tablefs.UseTableReader(table, tableBytes, func(reader *sstable.Reader) error {
 			properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
 			summary.rowCount, summary.fileBytes = properties.NumEntries, uint64(tableBytes)
 			// Pebble puts the number of the collector before its property.

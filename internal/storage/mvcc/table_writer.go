@@ -3,17 +3,14 @@ package mvcc
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
-
-// stagedTablePrefix starts the name of a table until Pebble has ingested it.
-const stagedTablePrefix = "staged-"
-
-func isStagedName(name string) bool { return strings.HasPrefix(name, stagedTablePrefix) }
 
 // stagedTable is a synced table that Pebble has yet to ingest.
 type stagedTable struct {
@@ -38,7 +35,7 @@ type tableWriter struct {
 func (s *Store) createTable(target tier, waitForWrite func(byteCount int)) (*tableWriter, error) {
 	fs := s.pebbleOptions.FS
 	w := &tableWriter{stagedTable: stagedTable{tier: target}}
-	w.path = fs.PathJoin(s.options.Directory, fmt.Sprint(stagedTablePrefix, s.stagedTableCount.Add(1), tableSuffix))
+	w.path = fs.PathJoin(s.options.Directory, fmt.Sprint(tablefs.StagedTablePrefix, s.stagedTableCount.Add(1), tablefs.TableSuffix))
 	file, err := fs.Create(w.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, fmt.Errorf("create table path=%q: %w", w.path, err)
@@ -46,7 +43,7 @@ func (s *Store) createTable(target tier, waitForWrite func(byteCount int)) (*tab
 	options := s.pebbleOptions.MakeWriterOptions(0, s.db.TableFormat())
 	options.DisableValueBlocks = true
 	options.BlockPropertyCollectors = []func() sstable.BlockPropertyCollector{func() sstable.BlockPropertyCollector { return garbageProperty{&w.garbage} }}
-	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(newPacedFile(file, waitForWrite)), options)
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(tablefs.NewPacedFile(file, waitForWrite)), options)
 	return w, nil
 }
 
@@ -64,9 +61,9 @@ func (w *tableWriter) putRow(key, value []byte) error {
 func (w *tableWriter) deleteRow(key []byte) error { return w.writer.Delete(w.convertKey(key)) }
 
 // deleteRange does not cover the rows of its own table.
-func (w *tableWriter) deleteRange(keys bounds) error {
+func (w *tableWriter) deleteRange(keys rowcodec.Bounds) error {
 	stored := w.tier.makeStoredBounds(keys)
-	return w.writer.DeleteRange(stored.lower, stored.upper)
+	return w.writer.DeleteRange(stored.Lower, stored.Upper)
 }
 
 // finishTable closes the file also after cause, which is nil or the error of a write.
@@ -89,15 +86,4 @@ func sumFileBytes(tables []stagedTable) (byteCount uint64) {
 		byteCount += table.fileBytes
 	}
 	return byteCount
-}
-
-// removeStagedTables removes what an interrupted flush or merge has left.
-func removeStagedTables(fs vfs.FS, directory string) error {
-	names, err := fs.List(directory)
-	for _, name := range names {
-		if isStagedName(name) {
-			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
-		}
-	}
-	return err
 }

@@ -1,6 +1,10 @@
 package mvcc
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+)
 
 // tier is one of the two stacks of sorted runs in which versions are stored. Pebble
 // can replace only all tables of a key range, so each tier has its own keyspace. All
@@ -17,11 +21,11 @@ const (
 	tierCount
 )
 
-const upperTierOffset = byte(keyspaceUpperVersion - keyspaceVersion)
+const upperTierOffset = byte(rowcodec.KeyspaceUpperVersion - rowcodec.KeyspaceVersion)
 
 func (t tier) getOther() tier { return lowerTier - t }
 
-// appendStoredKey takes a logical key, which for the upper tier is within allVersions or its end.
+// appendStoredKey takes a logical key, which for the upper tier is within AllVersions or its end.
 func (t tier) appendStoredKey(buffer, key []byte) []byte {
 	start := len(buffer)
 	if buffer = append(buffer, key...); t == upperTier {
@@ -30,12 +34,12 @@ func (t tier) appendStoredKey(buffer, key []byte) []byte {
 	return buffer
 }
 
-func (t tier) makeStoredBounds(keys bounds) bounds {
-	return bounds{lower: t.appendStoredKey(nil, keys.lower), upper: t.appendStoredKey(nil, keys.upper)}
+func (t tier) makeStoredBounds(keys rowcodec.Bounds) rowcodec.Bounds {
+	return rowcodec.Bounds{Lower: t.appendStoredKey(nil, keys.Lower), Upper: t.appendStoredKey(nil, keys.Upper)}
 }
 
 func getTier(storedKey []byte) tier {
-	if keyspace(storedKey[0]) >= keyspaceUpperVersion {
+	if rowcodec.Keyspace(storedKey[0]) >= rowcodec.KeyspaceUpperVersion {
 		return upperTier
 	}
 	return lowerTier

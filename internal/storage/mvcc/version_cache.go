@@ -9,6 +9,8 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hugepage"
 	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 const (
@@ -71,18 +73,18 @@ func makeCacheTag(hash uint64) uint16 { return uint16(hash>>32) | 1 }
 // prefetchBucket prepares lockBucket.
 func (c *versionCache) prefetchBucket(hash uint64) {
 	buckets := c.table.Load().buckets
-	prefetch.LoadLine(&buckets[scaleHash(hash, len(buckets))])
+	prefetch.LoadLine(&buckets[rowcodec.ScaleHash(hash, len(buckets))])
 }
 
 // lockBucket returns the locked bucket of prefix and its rows. slot is the index
 // of prefix in them, or -1.
-func (c *versionCache) lockBucket(prefix hashedPrefix) (bucket *cacheBucket, rows *[slotsPerBucket]cachedRow, slot int) {
+func (c *versionCache) lockBucket(prefix rowcodec.HashedPrefix) (bucket *cacheBucket, rows *[slotsPerBucket]cachedRow, slot int) {
 	table := c.table.Load()
-	index := scaleHash(prefix.hash, len(table.buckets))
+	index := rowcodec.ScaleHash(prefix.Hash, len(table.buckets))
 	bucket, rows = &table.buckets[index], &table.rows[index]
 	bucket.mutex.Lock()
 	for slot := range bucket.tags {
-		if bucket.tags[slot] == makeCacheTag(prefix.hash) && prefix.matchesRow(rows[slot][:]) {
+		if bucket.tags[slot] == makeCacheTag(prefix.Hash) && prefix.MatchesRow(rows[slot][:]) {
 			return bucket, rows, slot
 		}
 	}
@@ -90,7 +92,7 @@ func (c *versionCache) lockBucket(prefix hashedPrefix) (bucket *cacheBucket, row
 }
 
 // copyRow returns the row of prefix in output, or nil.
-func (c *versionCache) copyRow(output *cachedRow, prefix hashedPrefix) row {
+func (c *versionCache) copyRow(output *cachedRow, prefix rowcodec.HashedPrefix) rowcodec.Row {
 	bucket, rows, slot := c.lockBucket(prefix)
 	defer bucket.mutex.Unlock()
 	if slot < 0 {
@@ -102,10 +104,10 @@ func (c *versionCache) copyRow(output *cachedRow, prefix hashedPrefix) row {
 
 // insertRow caches the newest row of prefix in Pebble and the sealed buffer.
 // isCurrent reports that no buffer was sealed since that was read. It is called
-// under the lock, so the next flush finds the row. needsGrowth is set once, when
+// under the lock, so the next flush finds the row. NeedsGrowth is set once, when
 // the caller should run growTable in the background.
-func (c *versionCache) insertRow(prefix hashedPrefix, newest row, isCurrent func() bool) (needsGrowth bool) {
-	if newest = newest.trimRow(); len(newest) > cachedRowBytes {
+func (c *versionCache) insertRow(prefix rowcodec.HashedPrefix, newest rowcodec.Row, isCurrent func() bool) (needsGrowth bool) {
+	if newest = newest.TrimRow(); len(newest) > cachedRowBytes {
 		return false
 	}
 	bucket, rows, slot := c.lockBucket(prefix)
@@ -116,7 +118,7 @@ func (c *versionCache) insertRow(prefix hashedPrefix, newest row, isCurrent func
 	if slot = slices.Index(bucket.tags[:], 0); slot < 0 {
 		slot = rand.IntN(slotsPerBucket)
 	}
-	bucket.tags[slot] = makeCacheTag(prefix.hash)
+	bucket.tags[slot] = makeCacheTag(prefix.Hash)
 	copy(rows[slot][:], newest)
 	return c.countInsertion()
 }
@@ -127,22 +129,22 @@ func (c *versionCache) countInsertion() (needsGrowth bool) {
 
 // cacheUpdate is the arguments of updateRow.
 type cacheUpdate struct {
-	prefix   hashedPrefix
-	flushed  row
+	prefix   rowcodec.HashedPrefix
+	flushed  rowcodec.Row
 	isNewest bool
 }
 
 // updateRows overlaps the cache misses of the buckets, and then those of the rows.
 func (c *versionCache) updateRows(updates []cacheUpdate) {
 	for index := range updates {
-		c.prefetchBucket(updates[index].prefix.hash)
+		c.prefetchBucket(updates[index].prefix.Hash)
 	}
-	table, targets := c.table.Load(), make([]*cachedRow, 0, prefetchCount)
+	table, targets := c.table.Load(), make([]*cachedRow, 0, writebuffer.PrefetchCount)
 	for _, update := range updates {
-		index := scaleHash(update.prefix.hash, len(table.buckets))
+		index := rowcodec.ScaleHash(update.prefix.Hash, len(table.buckets))
 		bucket := &table.buckets[index]
 		bucket.mutex.Lock()
-		if slot := slices.IndexFunc(bucket.tags[:], func(tag uint16) bool { return tag == 0 || tag == makeCacheTag(update.prefix.hash) }); slot >= 0 {
+		if slot := slices.IndexFunc(bucket.tags[:], func(tag uint16) bool { return tag == 0 || tag == makeCacheTag(update.prefix.Hash) }); slot >= 0 {
 			targets = append(targets, &table.rows[index][slot])
 		}
 		bucket.mutex.Unlock()
@@ -160,19 +162,19 @@ func (c *versionCache) updateRows(updates []cacheUpdate) {
 
 // updateRow replaces the cached row of prefix, unless flushed is older. If
 // isNewest, Pebble has no newer version, and the row may also take a free slot.
-func (c *versionCache) updateRow(prefix hashedPrefix, flushed row, isNewest bool) (needsGrowth bool) {
+func (c *versionCache) updateRow(prefix rowcodec.HashedPrefix, flushed rowcodec.Row, isNewest bool) (needsGrowth bool) {
 	bucket, rows, slot := c.lockBucket(prefix)
 	defer bucket.mutex.Unlock()
 	switch {
-	case slot < 0 && isNewest && len(flushed.trimRow()) <= cachedRowBytes:
+	case slot < 0 && isNewest && len(flushed.TrimRow()) <= cachedRowBytes:
 		if slot = slices.Index(bucket.tags[:], 0); slot >= 0 {
-			bucket.tags[slot] = makeCacheTag(prefix.hash)
-			copy(rows[slot][:], flushed.trimRow())
+			bucket.tags[slot] = makeCacheTag(prefix.Hash)
+			copy(rows[slot][:], flushed.TrimRow())
 			return c.countInsertion()
 		}
-	case slot < 0 || bytes.Compare(row(rows[slot][:]).getKey(), flushed.getKey()) < 0:
-	case len(flushed.trimRow()) <= cachedRowBytes:
-		copy(rows[slot][:], flushed.trimRow())
+	case slot < 0 || bytes.Compare(rowcodec.Row(rows[slot][:]).GetKey(), flushed.GetKey()) < 0:
+	case len(flushed.TrimRow()) <= cachedRowBytes:
+		copy(rows[slot][:], flushed.TrimRow())
 	default:
 		bucket.tags[slot] = 0
 	}

@@ -1,41 +1,34 @@
 package mvcc
 
-// bufferSet is the buffers whose rows Pebble may lack. It is immutable.
-type bufferSet struct {
-	active *writeBuffer
-	// sealed is the buffer that is being flushed, or nil.
-	sealed *writeBuffer
-}
+import (
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
+)
 
 // storeView is the committed rows at one moment. Its tables hold all that
 // precede its buffers, and perhaps also those of the sealed buffer.
 type storeView struct {
-	latch       *failureLatch
+	latch       *tablefs.Latch
 	hasLostRows bool
 	// buffers are newest first.
-	buffers []bufferView
+	buffers []writebuffer.View
 	// pinned is nil unless buffers are those of the store.
-	pinned *bufferSet
+	pinned *writebuffer.Set
 	tables *tableSet
 }
 
-// openBufferViews returns the buffers newest first. They are valid until the
-// caller calls closeBufferViews on pinned.
-func (s *Store) openBufferViews() (pinned *bufferSet, views []bufferView) {
-	pinned = s.pinBuffers()
-	views = append(make([]bufferView, 0, 2), pinned.active.openView())
-	if pinned.sealed != nil {
-		views = append(views, pinned.sealed.openView())
-	}
-	return pinned, views
+// mergedIterator reads a storeView.
+type mergedIterator struct {
+	writebuffer.Iterator
+	tiers []*tierIterator
 }
 
-func (s *bufferSet) closeBufferViews() {
-	s.active.closeView()
-	if s.sealed != nil {
-		s.sealed.closeView()
-	}
-	s.unpinBuffers()
+// openBufferViews returns the buffers newest first. They are valid until the
+// caller calls CloseViews on pinned.
+func (s *Store) openBufferViews() (pinned *writebuffer.Set, views []writebuffer.View) {
+	pinned = s.pinBuffers()
+	return pinned, pinned.OpenViews()
 }
 
 // openView returns a view, which must be closed.
@@ -58,55 +51,44 @@ func (s *Store) openTableView() *storeView {
 
 func (v *storeView) closeView() {
 	if v.pinned != nil {
-		v.pinned.closeBufferViews()
+		v.pinned.CloseViews()
 	}
 	v.tables.unpinTables()
 }
 
 // copyBuffers replaces the buffers with a copy of their rows within spans, which
 // are sorted. The view then no longer keeps the buffers in memory.
-func (v *storeView) copyBuffers(spans []bounds) {
-	copied := bufferView{rows: newArena(nil), runs: make([]sortedRun, 1)}
-	for _, keys := range spans {
-		iterator := newMergedIterator(v.buffers, nil, keys)
-		for valid := iterator.First(); valid; valid = iterator.Next() {
-			copied.runs[0] = append(copied.runs[0], copied.rows.appendEntry(iterator.getBufferedRow().trimRow()))
-		}
-	}
-	for _, buffer := range v.buffers {
-		var cleared []bounds
-		for _, span := range buffer.cleared {
-			cleared = append(cleared, span.bounds)
-		}
-		// Address 0 hides only Pebble's rows.
-		copied.cleared = copied.cleared.addSpans(cleared, 0)
-	}
-	v.pinned.closeBufferViews()
-	v.buffers, v.pinned = []bufferView{copied}, nil
+func (v *storeView) copyBuffers(spans []rowcodec.Bounds) {
+	copied := writebuffer.CopyViews(v.buffers, spans)
+	v.pinned.CloseViews()
+	v.buffers, v.pinned = []writebuffer.View{copied}, nil
 }
 
 // iterateBounds passes a new iterator to read and closes it, also on a panic. keys are
 // either all versions or none. An error of read or of the iterator fails the store.
-func (v *storeView) iterateBounds(keys bounds, read func(*mergedIterator) error) (err error) {
+func (v *storeView) iterateBounds(keys rowcodec.Bounds, read func(*mergedIterator) error) (err error) {
 	tiers := make([]*tierIterator, 0, tierCount)
 	defer func() {
 		for _, iterator := range tiers {
-			err = v.latch.recordError(iterator.Close())
+			err = v.latch.RecordError(iterator.Close())
 		}
 	}()
-	space := keyspace(keys.lower[0])
+	space := rowcodec.Keyspace(keys.Lower[0])
 	for source := range tierCount {
-		if source == upperTier && space != keyspaceVersion || v.hasLostRows && space > keyspaceMetadata {
+		if source == upperTier && space != rowcodec.KeyspaceVersion || v.hasLostRows && space > rowcodec.KeyspaceMetadata {
 			continue
 		}
 		iterator, err := v.tables.newIterator(source, keys)
 		if err != nil {
-			return v.latch.recordError(err)
+			return v.latch.RecordError(err)
 		}
 		tiers = append(tiers, iterator)
 	}
-	iterator := newMergedIterator(v.buffers, tiers, keys)
+	iterator := &mergedIterator{writebuffer.MakeIterator(v.buffers, keys), tiers}
+	for _, tier := range tiers {
+		iterator.AddTables(tier)
+	}
 	readErr := read(iterator)
-	_ = v.latch.recordError(iterator.Error())
-	return v.latch.recordError(readErr)
+	_ = v.latch.RecordError(iterator.Error())
+	return v.latch.RecordError(readErr)
 }

@@ -1,9 +1,8 @@
-package mvcc
+package tablefs
 
 import (
 	"errors"
 	"os"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -19,15 +18,15 @@ import (
 // each ingestion check the latch last, so they report them.
 type failStopFS struct {
 	vfs.FS
-	latch *failureLatch
+	latch *Latch
 }
 
-func newFailStopFS(fs vfs.FS, latch *failureLatch) failStopFS {
+func newFailStopFS(fs vfs.FS, latch *Latch) failStopFS {
 	rejectWrites := func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			return nil
 		}
-		return latch.getError()
+		return latch.GetError()
 	}
 	return failStopFS{FS: errorfs.Wrap(fs, errorfs.InjectorFunc(rejectWrites)), latch: latch}
 }
@@ -35,11 +34,11 @@ func newFailStopFS(fs vfs.FS, latch *failureLatch) failStopFS {
 // Create implements vfs.FS.
 func (fs failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if isTableName(name) {
+	if IsTableName(name) {
 		return file, err
 	}
 	if err != nil {
-		_ = fs.latch.recordError(err)
+		_ = fs.latch.RecordError(err)
 		file = vfs.NewMemFile(nil)
 	}
 	return latchedFile{File: file, latch: fs.latch}, nil
@@ -56,7 +55,7 @@ func (fs failStopFS) OpenDir(name string) (vfs.File, error) {
 
 // Rename implements vfs.FS.
 func (fs failStopFS) Rename(oldName, newName string) error {
-	_ = fs.latch.recordError(fs.FS.Rename(oldName, newName))
+	_ = fs.latch.RecordError(fs.FS.Rename(oldName, newName))
 	return nil
 }
 
@@ -66,36 +65,32 @@ func (fs failStopFS) Remove(name string) error {
 	if errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	_ = fs.latch.recordError(err)
+	_ = fs.latch.RecordError(err)
 	return nil
 }
-
-const tableSuffix = ".sst"
-
-func isTableName(name string) bool { return strings.HasSuffix(name, tableSuffix) }
 
 // latchedFile reports errors to the latch instead of the caller.
 type latchedFile struct {
 	vfs.File
-	latch *failureLatch
+	latch *Latch
 }
 
 func (f latchedFile) Write(data []byte) (int, error) {
-	if f.latch.getError() == nil {
+	if f.latch.GetError() == nil {
 		_, err := f.File.Write(data)
-		_ = f.latch.recordError(err)
+		_ = f.latch.RecordError(err)
 	}
 	return len(data), nil
 }
 
 func (f latchedFile) Close() error {
-	_ = f.latch.recordError(f.File.Close())
+	_ = f.latch.RecordError(f.File.Close())
 	return nil
 }
 
 func (f latchedFile) Sync() error {
-	if f.latch.getError() == nil {
-		_ = f.latch.recordError(f.File.Sync())
+	if f.latch.GetError() == nil {
+		_ = f.latch.RecordError(f.File.Sync())
 	}
 	return nil
 }

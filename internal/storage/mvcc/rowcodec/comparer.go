@@ -1,4 +1,4 @@
-package mvcc
+package rowcodec
 
 import (
 	"bytes"
@@ -6,16 +6,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// comparer orders the keys of key.go by prefix and then by suffix, both
+// Comparer orders the keys of key.go by prefix and then by suffix, both
 // bytewise. Pebble builds its bloom filters from the prefixes.
-var comparer = &pebble.Comparer{
+var Comparer = &pebble.Comparer{
 	Name:                 "parakv.mvcc",
-	Split:                splitKey,
-	Compare:              compareKeys,
+	Split:                SplitKey,
+	Compare:              CompareKeys,
 	Equal:                bytes.Equal,
 	ComparePointSuffixes: bytes.Compare,
 	CompareRangeSuffixes: bytes.Compare,
-	AbbreviatedKey:       abbreviateKey,
+	AbbreviatedKey:       AbbreviateKey,
 	Separator:            appendSeparator,
 	// Only the last index entry of a table would be shortened.
 	Successor: func(buffer, key []byte) []byte {
@@ -27,32 +27,32 @@ var comparer = &pebble.Comparer{
 	ImmediateSuccessor: pebble.DefaultComparer.ImmediateSuccessor,
 }
 
-// splitKey returns the length of the prefix. Pebble passes the empty key when
+// SplitKey returns the length of the prefix. Pebble passes the empty key when
 // it compares unset bounds.
-func splitKey(key []byte) int {
+func SplitKey(key []byte) int {
 	if len(key) == 0 {
 		return 0
 	}
 	return max(0, len(key)-int(key[len(key)-1]))
 }
 
-func getPrefix(key []byte) []byte { return key[:splitKey(key)] }
+func GetPrefix(key []byte) []byte { return key[:SplitKey(key)] }
 
-// makePrefixSuccessor returns the lowest key above all that have prefix.
-func makePrefixSuccessor(prefix []byte) []byte { return comparer.ImmediateSuccessor(nil, prefix) }
+// MakePrefixSuccessor returns the lowest key above all that have prefix.
+func MakePrefixSuccessor(prefix []byte) []byte { return Comparer.ImmediateSuccessor(nil, prefix) }
 
-// abbreviateKey returns an integer that never decreases with the key.
-func abbreviateKey(key []byte) uint64 { return pebble.DefaultComparer.AbbreviatedKey(getPrefix(key)) }
+// AbbreviateKey returns an integer that never decreases with the key.
+func AbbreviateKey(key []byte) uint64 { return pebble.DefaultComparer.AbbreviatedKey(GetPrefix(key)) }
 
-func chooseHigherKey(left, right []byte) []byte {
-	if compareKeys(left, right) < 0 {
+func ChooseHigherKey(left, right []byte) []byte {
+	if CompareKeys(left, right) < 0 {
 		return right
 	}
 	return left
 }
 
-func compareKeys(left, right []byte) int {
-	leftSplit, rightSplit := splitKey(left), splitKey(right)
+func CompareKeys(left, right []byte) int {
+	leftSplit, rightSplit := SplitKey(left), SplitKey(right)
 	if leftSplit == rightSplit {
 		return bytes.Compare(left, right)
 	}
@@ -63,7 +63,7 @@ func compareKeys(left, right []byte) int {
 // appendSeparator appends a key in [left, right): a bare prefix if a shorter
 // one lies between them, and otherwise left.
 func appendSeparator(buffer, left, right []byte) []byte {
-	leftKey, rightKey := left[:splitKey(left)-1], right[:splitKey(right)-1]
+	leftKey, rightKey := left[:SplitKey(left)-1], right[:SplitKey(right)-1]
 	if len(leftKey) == 0 || bytes.Equal(leftKey, rightKey) {
 		return append(buffer, left...)
 	}

@@ -1,34 +1,14 @@
-package mvcc
+package tablefs
 
 import (
 	"bufio"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 )
-
-const maxTimerLateness = 2 * time.Millisecond
-
-// bytePacer spaces pieces of work evenly.
-type bytePacer struct{ nextAt time.Time }
-
-// reserveBytes returns how long a piece of byteCount must wait.
-func (p *bytePacer) reserveBytes(byteCount int, bytesPerSecond float64) time.Duration {
-	now, interval := time.Now(), time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second))
-	// The wait is shorter by as much as the timer was late, and never exceeds that of the present rate.
-	if wait := p.nextAt.Sub(now); wait < -maxTimerLateness {
-		p.nextAt = now
-	} else if wait > interval {
-		p.nextAt = now.Add(interval)
-	}
-	wait := p.nextAt.Sub(now)
-	p.nextAt = p.nextAt.Add(interval)
-	return wait
-}
 
 // pacedFile is a new table, which goes to the disk in small pieces. A sync of the Raft
 // log waits for whatever is queued on the same disk, so a table that is written at once
@@ -39,12 +19,12 @@ type pacedFile struct {
 	yielder cpuyield.Yielder
 }
 
-// newPacedFile calls waitForWrite, if that is not nil, before each piece. A file in memory has none.
-func newPacedFile(file vfs.File, waitForWrite func(byteCount int)) vfs.File {
+// NewPacedFile calls waitForWrite, if that is not nil, before each piece. A file in memory has none.
+func NewPacedFile(file vfs.File, waitForWrite func(byteCount int)) vfs.File {
 	if file.Fd() == vfs.InvalidFd {
 		return file
 	}
-	return &pacedFile{File: file, writer: bufio.NewWriterSize(&pieceWriter{file: file, waitForWrite: waitForWrite}, tablePieceBytes)}
+	return &pacedFile{File: file, writer: bufio.NewWriterSize(&pieceWriter{file: file, waitForWrite: waitForWrite}, PieceBytes)}
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
@@ -66,13 +46,13 @@ type pieceWriter struct {
 }
 
 func (w *pieceWriter) Write(data []byte) (int, error) {
-	for piece := range slices.Chunk(data, tablePieceBytes) {
+	for piece := range slices.Chunk(data, PieceBytes) {
 		if w.waitForWrite != nil {
 			w.waitForWrite(len(piece))
 		}
 		_, err := w.file.Write(piece)
 		w.writtenBytes += int64(len(piece))
-		if err == nil && len(piece) == tablePieceBytes && !w.lacksWriteBack {
+		if err == nil && len(piece) == PieceBytes && !w.lacksWriteBack {
 			w.lacksWriteBack, err = w.file.SyncTo(w.writtenBytes)
 		}
 		if err != nil {

@@ -1,4 +1,4 @@
-package mvcc
+package writebuffer
 
 import (
 	"math/bits"
@@ -19,10 +19,10 @@ const (
 	clearedSlotsPerStep = 16 << 10
 )
 
-// memoryPool recycles the chunks, index tables and sort entries of write buffers, as
+// Pool recycles the chunks, index tables and sort entries of write buffers, as
 // blocks whose size is a power of two. Each block that is taken must be put back,
 // because the large ones are outside Go's heap.
-type memoryPool struct {
+type Pool struct {
 	chunkBytes int
 
 	mutex spinMutex
@@ -36,15 +36,15 @@ type freeBlock struct {
 	freedAt time.Time
 }
 
-func newMemoryPool(bufferBytes uint64) *memoryPool {
-	chunkBytes := min(max(int(bufferBytes/minChunksPerBuffer), minChunkBytes), maxChunkBytes)
-	return &memoryPool{chunkBytes: 1 << getSizeClass(chunkBytes), mappings: map[*byte]*hugepage.Mapping{}}
+func NewPool(bufferBytes uint64) *Pool {
+	chunkBytes := min(max(int(bufferBytes/minChunksPerBuffer), minChunkBytes), MaxChunkBytes)
+	return &Pool{chunkBytes: 1 << getSizeClass(chunkBytes), mappings: map[*byte]*hugepage.Mapping{}}
 }
 
 func getSizeClass(byteCount int) int { return bits.Len(uint(max(byteCount, 1) - 1)) }
 
 // takeFreeBlock returns nil if the class has no free block.
-func (p *memoryPool) takeFreeBlock(class int) (block []byte) {
+func (p *Pool) takeFreeBlock(class int) (block []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if last := len(p.free[class]) - 1; last >= 0 {
@@ -55,7 +55,7 @@ func (p *memoryPool) takeFreeBlock(class int) (block []byte) {
 }
 
 // allocateBlock takes page faults, so it runs in the background.
-func (p *memoryPool) allocateBlock(class int) []byte {
+func (p *Pool) allocateBlock(class int) []byte {
 	block, mapping := hugepage.MakeSlice[byte](1 << class)
 	if mapping != nil {
 		p.mutex.Lock()
@@ -66,7 +66,7 @@ func (p *memoryPool) allocateBlock(class int) []byte {
 }
 
 // putBlock takes a block of the pool, or any other memory of Go's heap.
-func (p *memoryPool) putBlock(block []byte) {
+func (p *Pool) putBlock(block []byte) {
 	if class := getSizeClass(len(block)); len(block) == 1<<class {
 		invariants.PoisonBytes(block)
 		freed := freeBlock{bytes: block, freedAt: time.Now()}
@@ -77,7 +77,7 @@ func (p *memoryPool) putBlock(block []byte) {
 }
 
 // takeChunk never allocates. It returns nil if the pool is nil, or has no free chunk of minBytes.
-func (p *memoryPool) takeChunk(minBytes int) []byte {
+func (p *Pool) takeChunk(minBytes int) []byte {
 	if p == nil || minBytes > p.chunkBytes {
 		return nil
 	}
@@ -85,16 +85,16 @@ func (p *memoryPool) takeChunk(minBytes int) []byte {
 }
 
 // needsSpareChunk reports whether a buffer of usedBytes may soon exhaust the free chunks.
-func (p *memoryPool) needsSpareChunk(usedBytes uint64) bool {
+func (p *Pool) needsSpareChunk(usedBytes uint64) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.free[getSizeClass(p.chunkBytes)]) < min(2*maxSpareChunkCount*int(usedBytes)/p.chunkBytes, maxSpareChunkCount)
 }
 
-func (p *memoryPool) allocateSpareChunk() { p.putBlock(p.allocateBlock(getSizeClass(p.chunkBytes))) }
+func (p *Pool) allocateSpareChunk() { p.putBlock(p.allocateBlock(getSizeClass(p.chunkBytes))) }
 
 // takeEntries returns count entries with arbitrary content.
-func (p *memoryPool) takeEntries(count int) []sortEntry {
+func (p *Pool) takeEntries(count int) []sortEntry {
 	class := getSizeClass(max(count, 1) * int(unsafe.Sizeof(sortEntry{})))
 	block := p.takeFreeBlock(class)
 	if block == nil {
@@ -103,10 +103,10 @@ func (p *memoryPool) takeEntries(count int) []sortEntry {
 	return hugepage.CastSlice[sortEntry](block)[:count]
 }
 
-func (p *memoryPool) putEntries(entries []sortEntry) { p.putBlock(hugepage.CastSlice[byte](entries)) }
+func (p *Pool) putEntries(entries []sortEntry) { p.putBlock(hugepage.CastSlice[byte](entries)) }
 
 // takeTable returns an empty table of at least slotCount slots.
-func (p *memoryPool) takeTable(slotCount int) hashTable {
+func (p *Pool) takeTable(slotCount int) hashTable {
 	class := getSizeClass(max(slotCount, minIndexSlots) * slotBytes)
 	block := p.takeFreeBlock(class)
 	if block == nil {
@@ -120,10 +120,10 @@ func (p *memoryPool) takeTable(slotCount int) hashTable {
 	return hugepage.CastSlice[indexSlot](block)
 }
 
-func (p *memoryPool) putTable(table hashTable) { p.putBlock(hugepage.CastSlice[byte](table)) }
+func (p *Pool) putTable(table hashTable) { p.putBlock(hugepage.CastSlice[byte](table)) }
 
 // recycleBuffer takes the memory of a buffer that nothing reads any more.
-func (p *memoryPool) recycleBuffer(b *writeBuffer) {
+func (p *Pool) recycleBuffer(b *Buffer) {
 	for _, chunk := range b.rows.pooledChunks {
 		p.putBlock(chunk)
 	}
@@ -136,8 +136,8 @@ func (p *memoryPool) recycleBuffer(b *writeBuffer) {
 	}
 }
 
-// releaseBlocks drops the blocks that have been free since before limit.
-func (p *memoryPool) releaseBlocks(limit time.Time) (hasFreeBlocks bool) {
+// ReleaseBlocks drops the blocks that have been free since before limit.
+func (p *Pool) ReleaseBlocks(limit time.Time) (hasFreeBlocks bool) {
 	for class := range p.free {
 		p.mutex.Lock()
 		for len(p.free[class]) > 0 && p.free[class][0].freedAt.Before(limit) {
@@ -153,4 +153,11 @@ func (p *memoryPool) releaseBlocks(limit time.Time) (hasFreeBlocks bool) {
 		p.mutex.Unlock()
 	}
 	return hasFreeBlocks
+}
+
+// CountMappings returns the number of blocks outside Go's heap that are not released.
+func (p *Pool) CountMappings() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.mappings)
 }

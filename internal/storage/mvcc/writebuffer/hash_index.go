@@ -1,10 +1,11 @@
-package mvcc
+package writebuffer
 
 import (
 	"bytes"
 	"sync/atomic"
 
 	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 const (
@@ -31,18 +32,18 @@ type indexSlot = atomic.Uint64
 // newHashTable is for a commit. Its page faults are spread over the later insertions.
 func newHashTable(slotCount int) hashTable { return make(hashTable, max(slotCount, minIndexSlots)) }
 
-func (t hashTable) prefetchSlot(hash uint64) { prefetch.LoadLine(&t[scaleHash(hash, len(t))]) }
+func (t hashTable) prefetchSlot(hash uint64) { prefetch.LoadLine(&t[rowcodec.ScaleHash(hash, len(t))]) }
 
 // prefetchRow starts loading the row that findSlot is most likely to compare.
 func (t hashTable) prefetchRow(rows *arena, hash uint64) {
-	if content := t[scaleHash(hash, len(t))].Load(); content != 0 && (content^hash)>>addressBits == 0 {
+	if content := t[rowcodec.ScaleHash(hash, len(t))].Load(); content != 0 && (content^hash)>>addressBits == 0 {
 		prefetch.LoadLine(&rows.getRow(rowAddress(content & addressMask))[0])
 	}
 }
 
 // findSlot returns the slot of prefix and its row, or the free slot for it and nil.
-func (t hashTable) findSlot(rows *arena, prefix hashedPrefix) (*atomic.Uint64, row) {
-	for index := scaleHash(prefix.hash, len(t)); ; index++ {
+func (t hashTable) findSlot(rows *arena, prefix rowcodec.HashedPrefix) (*atomic.Uint64, rowcodec.Row) {
+	for index := rowcodec.ScaleHash(prefix.Hash, len(t)); ; index++ {
 		if index == len(t) {
 			index = 0
 		}
@@ -50,8 +51,8 @@ func (t hashTable) findSlot(rows *arena, prefix hashedPrefix) (*atomic.Uint64, r
 		if content == 0 {
 			return &t[index], nil
 		}
-		if (content^prefix.hash)>>addressBits == 0 {
-			if candidate := rows.getRow(rowAddress(content & addressMask)); prefix.matchesRow(candidate) {
+		if (content^prefix.Hash)>>addressBits == 0 {
+			if candidate := rows.getRow(rowAddress(content & addressMask)); prefix.MatchesRow(candidate) {
 				return &t[index], candidate
 			}
 		}
@@ -96,14 +97,14 @@ func (x *hashIndex) needsTable() bool {
 	return x.isLoadedTo(growthLoadPercent)
 }
 
-// prefetchSlots prepares findFirstRow.
+// PrefetchSlots prepares findFirstRow.
 func (x *hashIndex) prefetchSlots(hash uint64) {
 	for _, table := range *x.tables.Load() {
 		table.prefetchSlot(hash)
 	}
 }
 
-func (x *hashIndex) insertRow(prefix hashedPrefix, key []byte, address rowAddress) {
+func (x *hashIndex) insertRow(prefix rowcodec.HashedPrefix, key []byte, address rowAddress) {
 	if x.isLoadedTo(maxLoadPercent) {
 		x.appendTable(newHashTable(min(x.getNextSlotCount(), max(x.usedSlots, smallTableSlots))))
 	}
@@ -111,17 +112,17 @@ func (x *hashIndex) insertRow(prefix hashedPrefix, key []byte, address rowAddres
 	if first == nil {
 		x.lastUsedSlots++
 		x.usedSlots++
-	} else if bytes.Compare(first.getKey(), key) < 0 {
+	} else if bytes.Compare(first.GetKey(), key) < 0 {
 		return
 	}
-	slot.Store(prefix.hash&^addressMask | uint64(address))
+	slot.Store(prefix.Hash&^addressMask | uint64(address))
 }
 
 // findFirstRow returns the row of prefix with the lowest key, or nil.
-func (x *hashIndex) findFirstRow(prefix hashedPrefix) (first row) {
+func (x *hashIndex) findFirstRow(prefix rowcodec.HashedPrefix) (first rowcodec.Row) {
 	for _, table := range *x.tables.Load() {
 		_, candidate := table.findSlot(x.rows, prefix)
-		first = chooseFirstRow(candidate, first)
+		first = rowcodec.ChooseFirstRow(candidate, first)
 	}
 	return first
 }

@@ -1,4 +1,4 @@
-package mvcc
+package tablefs
 
 import (
 	"container/list"
@@ -16,7 +16,7 @@ const reservedDescriptorCount = 16
 func getMaxTableDescriptors() int {
 	limit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	return max(int(min(limit.Cur/2, maxOpenTables))-reservedDescriptorCount, 1)
+	return max(int(min(limit.Cur/2, MaxOpenTables))-reservedDescriptorCount, 1)
 }
 
 // descriptorPoolFS bounds the descriptors of the tables that Pebble reads. Pebble's own
@@ -59,7 +59,7 @@ type pooledFile struct {
 // Open implements vfs.FS.
 func (p *descriptorPoolFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	// Pebble copies a staged table with Read if it cannot link it.
-	if !isTableName(path) || isStagedName(p.PathBase(path)) {
+	if !IsTableName(path) || IsStagedName(p.PathBase(path)) {
 		return p.FS.Open(path, options...)
 	}
 	file := &pooledFile{pool: p, path: path, options: options}

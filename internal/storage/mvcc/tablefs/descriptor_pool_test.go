@@ -1,4 +1,4 @@
-package mvcc
+package tablefs
 
 import (
 	"errors"
@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // countingFS fails an Open beyond maxCount, as the system does.
@@ -40,13 +42,13 @@ func TestConcurrentReadsOfManyTablesShareFewDescriptors(t *testing.T) {
 	fs := &countingFS{FS: vfs.NewMem(), maxCount: maxCount}
 	pool, files := newDescriptorPoolFS(fs, maxCount), make([]vfs.File, fileCount)
 	for index := range files {
-		path := fmt.Sprint(index, tableSuffix)
+		path := fmt.Sprint(index, TableSuffix)
 		file, err := pool.Create(path, vfs.WriteCategoryUnspecified)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		_, err = file.Write([]byte{byte(index)})
-		requireNoError(t, errors.Join(err, file.Close()))
+		testcheck.RequireNoError(t, errors.Join(err, file.Close()))
 		files[index], err = pool.Open(path)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 	}
 	var readers sync.WaitGroup
 	for reader := range readerCount {
@@ -62,7 +64,9 @@ func TestConcurrentReadsOfManyTablesShareFewDescriptors(t *testing.T) {
 	}
 	readers.Wait()
 	for _, file := range files {
-		requireNoError(t, file.Close())
+		testcheck.RequireNoError(t, file.Close())
 	}
-	requireEqual(t, "open_count", fs.openCount.Load(), 0)
+	if openCount := fs.openCount.Load(); openCount != 0 {
+		t.Fatalf("open_count=%d, expected 0", openCount)
+	}
 }

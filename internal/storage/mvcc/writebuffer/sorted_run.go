@@ -1,10 +1,11 @@
-package mvcc
+package writebuffer
 
 import (
 	"math/bits"
 	"sort"
 
 	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // entriesPerMergeStep exceeds what a scan usually sorts, so that it does not yield.
@@ -26,19 +27,21 @@ type abbreviatedKey struct {
 	abbreviation uint64
 }
 
-func makeAbbreviatedKey(key []byte) abbreviatedKey { return abbreviatedKey{key, abbreviateKey(key)} }
-
-func (a *arena) appendEntry(r row) sortEntry {
-	return sortEntry{abbreviation: abbreviateKey(r.getKey()), address: a.appendRow(r)}
+func makeAbbreviatedKey(key []byte) abbreviatedKey {
+	return abbreviatedKey{key, rowcodec.AbbreviateKey(key)}
 }
 
-func (a *arena) getKey(entry sortEntry) []byte { return a.getRow(entry.address).getKey() }
+func (a *arena) appendEntry(r rowcodec.Row) sortEntry {
+	return sortEntry{abbreviation: rowcodec.AbbreviateKey(r.GetKey()), address: a.appendRow(r)}
+}
+
+func (a *arena) getKey(entry sortEntry) []byte { return a.getRow(entry.address).GetKey() }
 
 func (a *arena) isEntryBelow(entry sortEntry, limit abbreviatedKey) bool {
 	if entry.abbreviation != limit.abbreviation {
 		return entry.abbreviation < limit.abbreviation
 	}
-	return compareKeys(a.getKey(entry), limit.key) < 0
+	return rowcodec.CompareKeys(a.getKey(entry), limit.key) < 0
 }
 
 // countEntriesBelow returns the index of the first entry at or above key.
@@ -48,12 +51,12 @@ func (a *arena) countEntriesBelow(run sortedRun, key []byte) int {
 }
 
 // sliceRun returns the part of run within keys.
-func (a *arena) sliceRun(run sortedRun, keys bounds) sortedRun {
-	run = run[a.countEntriesBelow(run, keys.lower):]
-	if len(run) == 0 || !a.isEntryBelow(run[0], makeAbbreviatedKey(keys.upper)) {
+func (a *arena) sliceRun(run sortedRun, keys rowcodec.Bounds) sortedRun {
+	run = run[a.countEntriesBelow(run, keys.Lower):]
+	if len(run) == 0 || !a.isEntryBelow(run[0], makeAbbreviatedKey(keys.Upper)) {
 		return nil
 	}
-	return run[:a.countEntriesBelow(run, keys.upper)]
+	return run[:a.countEntriesBelow(run, keys.Upper)]
 }
 
 // sortEntries sorts entries, which are in the order of their writes, into a new run.
@@ -119,7 +122,7 @@ func (a *arena) mergeHeads(earlier, later sortedRun, output []sortEntry) (earlie
 		// mispredicted half of the time.
 		difference, takesLater := bits.Sub64(second.abbreviation, first.abbreviation, 0)
 		if difference == 0 {
-			order := compareKeys(a.getKey(second), a.getKey(first))
+			order := rowcodec.CompareKeys(a.getKey(second), a.getKey(first))
 			if order == 0 {
 				earlierIndex++
 				continue
@@ -150,8 +153,25 @@ func (a *arena) selectTiedEntriesBelow(run sortedRun, limit sortEntry) sortedRun
 	for count < min(len(run), maxTiedCount) && run[count].abbreviation == limit.abbreviation {
 		count++
 	}
-	if count > 1 && compareKeys(a.getKey(run[count-1]), a.getKey(limit)) >= 0 {
+	if count > 1 && rowcodec.CompareKeys(a.getKey(run[count-1]), a.getKey(limit)) >= 0 {
 		count = 1
 	}
 	return run[:count]
+}
+
+// sampledRowsPerRun is the number of rows from which a run's mean row size is taken.
+const sampledRowsPerRun = 8
+
+func (a *arena) estimateRunBytes(run sortedRun) uint64 {
+	if len(run) == 0 {
+		return 0
+	}
+	sampledBytes := 0
+	for sample := range sampledRowsPerRun {
+		sampled := a.getRow(run[(2*sample+1)*len(run)/(2*sampledRowsPerRun)].address)
+		if sampledBytes += len(sampled.GetKey()); !sampled.IsTombstone() {
+			sampledBytes += len(sampled.GetValue())
+		}
+	}
+	return uint64(sampledBytes * len(run) / sampledRowsPerRun)
 }

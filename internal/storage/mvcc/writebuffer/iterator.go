@@ -1,9 +1,14 @@
-package mvcc
+package writebuffer
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
 
-// cursor is the part of *pebble.Iterator that a mergedIterator moves.
-type cursor interface {
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+)
+
+// Cursor is the part of *pebble.Iterator that a Iterator moves.
+type Cursor interface {
 	SeekGE(key []byte) bool
 	SeekLT(key []byte) bool
 	Next() bool
@@ -12,9 +17,9 @@ type cursor interface {
 	Key() []byte
 }
 
-// tableCursor is a cursor over rows on the disk.
-type tableCursor interface {
-	cursor
+// TableCursor is a cursor over rows on the disk.
+type TableCursor interface {
+	Cursor
 	ValueAndErr() ([]byte, error)
 	Error() error
 	Close() error
@@ -41,8 +46,8 @@ func (c *runCursor) SeekLT(key []byte) bool {
 func (c *runCursor) Next() bool { return c.moveTo(c.index + 1) }
 
 func (c *runCursor) NextPrefix() bool {
-	prefix := getPrefix(c.Key())
-	return c.Next() && (!bytes.Equal(getPrefix(c.Key()), prefix) || c.SeekGE(makePrefixSuccessor(prefix)))
+	prefix := rowcodec.GetPrefix(c.Key())
+	return c.Next() && (!bytes.Equal(rowcodec.GetPrefix(c.Key()), prefix) || c.SeekGE(rowcodec.MakePrefixSuccessor(prefix)))
 }
 
 func (c *runCursor) Prev() bool { return c.moveTo(c.index - 1) }
@@ -51,10 +56,10 @@ func (c *runCursor) Key() []byte { return c.rows.getKey(c.run[c.index]) }
 
 // mergeSource is a run of a buffer, or tables.
 type mergeSource struct {
-	cursor cursor
+	cursor Cursor
 	// Either run or tables is the same as cursor, and the other is nil.
 	run    *runCursor
-	tables tableCursor
+	tables TableCursor
 	// rank is lower for later writes.
 	rank int
 	// bufferIndex is the number of newer buffers.
@@ -62,14 +67,12 @@ type mergeSource struct {
 	key         abbreviatedKey
 }
 
-// mergedIterator reads write buffers and Pebble as one sequence of rows. Its
+// Iterator reads write buffers and tables as one sequence of rows. Its
 // methods are those of *pebble.Iterator, except that only a seek changes the
 // direction, and that an error is permanent.
-type mergedIterator struct {
-	buffers []bufferView
-	// tiers is empty if only the buffers are read.
-	tiers   []*tierIterator
-	keys    bounds
+type Iterator struct {
+	buffers []View
+	keys    rowcodec.Bounds
 	sources []mergeSource
 	// heap holds the sources that are on a row. The first is on the current one.
 	heap      []*mergeSource
@@ -78,68 +81,64 @@ type mergedIterator struct {
 	err       error
 }
 
-// newMergedIterator takes the buffers and tiers newest first. The tiers are bounded by keys.
-func newMergedIterator(buffers []bufferView, tiers []*tierIterator, keys bounds) *mergedIterator {
-	m := &mergedIterator{buffers: buffers, tiers: tiers, keys: keys}
+// MakeIterator takes the buffers newest first.
+func MakeIterator(buffers []View, keys rowcodec.Bounds) Iterator {
+	m := Iterator{buffers: buffers, keys: keys}
 	for bufferIndex, buffer := range buffers {
 		for _, run := range buffer.listRuns(keys) {
 			c := &runCursor{rows: buffer.rows, run: run}
 			m.sources = append(m.sources, mergeSource{cursor: c, run: c, rank: len(m.sources), bufferIndex: bufferIndex})
 		}
 	}
-	for _, tier := range tiers {
-		m.addTables(tier)
-	}
-	m.heap = make([]*mergeSource, 0, len(m.sources))
 	return m
 }
 
-// addTables adds a source below all others, before the first seek.
-func (m *mergedIterator) addTables(tables tableCursor) {
+// AddTables adds a source below all others and within the bounds, before the first seek.
+func (m *Iterator) AddTables(tables TableCursor) {
 	m.sources = append(m.sources, mergeSource{cursor: tables, tables: tables, rank: len(m.sources), bufferIndex: len(m.buffers)})
 }
 
-func (m *mergedIterator) First() bool { return m.SeekGE(m.keys.lower) }
+func (m *Iterator) First() bool { return m.SeekGE(m.keys.Lower) }
 
-func (m *mergedIterator) Last() bool { return m.SeekLT(m.keys.upper) }
+func (m *Iterator) Last() bool { return m.SeekLT(m.keys.Upper) }
 
-func (m *mergedIterator) SeekGE(key []byte) bool { return m.seekSources(cursor.SeekGE, key, false) }
+func (m *Iterator) SeekGE(key []byte) bool { return m.seekSources(Cursor.SeekGE, key, false) }
 
-func (m *mergedIterator) SeekLT(key []byte) bool { return m.seekSources(cursor.SeekLT, key, true) }
+func (m *Iterator) SeekLT(key []byte) bool { return m.seekSources(Cursor.SeekLT, key, true) }
 
-func (m *mergedIterator) Next() bool { m.leaveKey(); return m.skipHiddenRows() }
+func (m *Iterator) Next() bool { m.leaveKey(); return m.skipHiddenRows() }
 
-func (m *mergedIterator) Prev() bool { return m.Next() }
+func (m *Iterator) Prev() bool { return m.Next() }
 
-func (m *mergedIterator) NextPrefix() bool {
-	m.keyBuffer = append(m.keyBuffer[:0], getPrefix(m.Key())...)
-	for m.Valid() && bytes.Equal(getPrefix(m.Key()), m.keyBuffer) {
+func (m *Iterator) NextPrefix() bool {
+	m.keyBuffer = append(m.keyBuffer[:0], rowcodec.GetPrefix(m.Key())...)
+	for m.Valid() && bytes.Equal(rowcodec.GetPrefix(m.Key()), m.keyBuffer) {
 		m.reorderFirst(m.heap[0].cursor.NextPrefix())
 	}
 	return m.skipHiddenRows()
 }
 
-func (m *mergedIterator) Valid() bool { return len(m.heap) > 0 && m.err == nil }
+func (m *Iterator) Valid() bool { return len(m.heap) > 0 && m.err == nil }
 
-func (m *mergedIterator) Error() error { return m.err }
+func (m *Iterator) Error() error { return m.err }
 
-func (m *mergedIterator) Key() []byte { return m.heap[0].key.key }
+func (m *Iterator) Key() []byte { return m.heap[0].key.key }
 
-func (m *mergedIterator) ValueAndErr() ([]byte, error) {
+func (m *Iterator) ValueAndErr() ([]byte, error) {
 	if m.heap[0].run == nil {
 		return m.heap[0].tables.ValueAndErr()
 	}
-	return m.getBufferedRow().getValue(), nil
+	return m.getBufferedRow().GetValue(), nil
 }
 
 // getBufferedRow returns the current row, which must come from a buffer.
-func (m *mergedIterator) getBufferedRow() row {
+func (m *Iterator) getBufferedRow() rowcodec.Row {
 	c := m.heap[0].run
 	return c.rows.getRow(c.run[c.index].address)
 }
 
-func (m *mergedIterator) seekSources(seek func(cursor, []byte) bool, key []byte, isReverse bool) bool {
-	m.heap, m.isReverse = m.heap[:0], isReverse
+func (m *Iterator) seekSources(seek func(Cursor, []byte) bool, key []byte, isReverse bool) bool {
+	m.heap, m.isReverse = slices.Grow(m.heap[:0], len(m.sources)), isReverse
 	for index := range m.sources {
 		if source := &m.sources[index]; m.loadKey(source, seek(source.cursor, key)) {
 			m.heap = append(m.heap, source)
@@ -152,7 +151,7 @@ func (m *mergedIterator) seekSources(seek func(cursor, []byte) bool, key []byte,
 }
 
 // loadKey records the result of moving a source's cursor, and returns isValid.
-func (m *mergedIterator) loadKey(source *mergeSource, isValid bool) bool {
+func (m *Iterator) loadKey(source *mergeSource, isValid bool) bool {
 	if isValid {
 		source.key = makeAbbreviatedKey(source.cursor.Key())
 	} else if source.run == nil && m.err == nil {
@@ -162,7 +161,7 @@ func (m *mergedIterator) loadKey(source *mergeSource, isValid bool) bool {
 }
 
 // leaveKey steps every source that is on the current key.
-func (m *mergedIterator) leaveKey() {
+func (m *Iterator) leaveKey() {
 	m.keyBuffer = append(m.keyBuffer[:0], m.Key()...)
 	for m.Valid() && bytes.Equal(m.Key(), m.keyBuffer) {
 		if m.isReverse {
@@ -175,15 +174,15 @@ func (m *mergedIterator) leaveKey() {
 
 // skipHiddenRows moves past tombstones and cleared rows. It examines only the
 // latest write of a key, because whatever hides that hides the earlier ones.
-func (m *mergedIterator) skipHiddenRows() bool {
+func (m *Iterator) skipHiddenRows() bool {
 	for m.Valid() {
 		source := m.heap[0]
 		switch span := m.findNewerClearedSpan(source); {
 		case span != nil && m.isReverse:
-			m.reorderFirst(source.cursor.SeekLT(span.lower))
+			m.reorderFirst(source.cursor.SeekLT(span.Lower))
 		case span != nil:
-			m.reorderFirst(source.cursor.SeekGE(span.upper))
-		case source.run != nil && (m.getBufferedRow().isTombstone() ||
+			m.reorderFirst(source.cursor.SeekGE(span.Upper))
+		case source.run != nil && (m.getBufferedRow().IsTombstone() ||
 			m.buffers[source.bufferIndex].cleared.hidesRow(source.key.key, source.run.run[source.run.index].address)):
 			m.leaveKey()
 		default:
@@ -193,7 +192,7 @@ func (m *mergedIterator) skipHiddenRows() bool {
 	return false
 }
 
-func (m *mergedIterator) findNewerClearedSpan(source *mergeSource) *clearedSpan {
+func (m *Iterator) findNewerClearedSpan(source *mergeSource) *clearedSpan {
 	for index := range source.bufferIndex {
 		if span := m.buffers[index].cleared.findSpan(source.key.key); span != nil {
 			return span
@@ -203,7 +202,7 @@ func (m *mergedIterator) findNewerClearedSpan(source *mergeSource) *clearedSpan 
 }
 
 // reorderFirst restores the heap after its first source has moved.
-func (m *mergedIterator) reorderFirst(isValid bool) {
+func (m *Iterator) reorderFirst(isValid bool) {
 	if !m.loadKey(m.heap[0], isValid) {
 		last := len(m.heap) - 1
 		m.heap[0], m.heap = m.heap[last], m.heap[:last]
@@ -211,7 +210,7 @@ func (m *mergedIterator) reorderFirst(isValid bool) {
 	m.siftDown(0)
 }
 
-func (m *mergedIterator) siftDown(index int) {
+func (m *Iterator) siftDown(index int) {
 	for child := 2*index + 1; child < len(m.heap); index, child = child, 2*child+1 {
 		if child+1 < len(m.heap) && m.comesBefore(m.heap[child+1], m.heap[child]) {
 			child++
@@ -223,11 +222,11 @@ func (m *mergedIterator) siftDown(index int) {
 	}
 }
 
-func (m *mergedIterator) comesBefore(left, right *mergeSource) bool {
+func (m *Iterator) comesBefore(left, right *mergeSource) bool {
 	if left.key.abbreviation != right.key.abbreviation {
 		return (left.key.abbreviation < right.key.abbreviation) != m.isReverse
 	}
-	if order := compareKeys(left.key.key, right.key.key); order != 0 {
+	if order := rowcodec.CompareKeys(left.key.key, right.key.key); order != 0 {
 		return (order < 0) != m.isReverse
 	}
 	return left.rank < right.rank

@@ -1,9 +1,10 @@
-package mvcc
+package writebuffer
 
 import (
 	"sync/atomic"
 
 	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 const (
@@ -11,11 +12,11 @@ const (
 	// addressBits leaves room for a hash tag in the same word.
 	addressBits   = 40
 	minChunkBytes = 4 << 10
-	maxChunkBytes = 1 << addressOffsetBits
+	MaxChunkBytes = 1 << addressOffsetBits
 	// maxHeapChunkBytes limits the chunks that a commit allocates if the pool has none.
 	maxHeapChunkBytes = 64 << 10
-	// largeRowBytes is the size from which an arena keeps a row instead of a copy.
-	largeRowBytes = maxChunkBytes / 8
+	// LargeRowBytes is the size from which an arena keeps a row instead of a copy.
+	LargeRowBytes = MaxChunkBytes / 8
 )
 
 // rowAddress is a chunk index and an offset in an arena. Addresses are positive
@@ -31,19 +32,19 @@ type arena struct {
 	free        []byte
 	nextAddress rowAddress
 	// pool may be nil. pooledChunks are those that it can take back.
-	pool         *memoryPool
+	pool         *Pool
 	pooledChunks [][]byte
 }
 
-func newArena(pool *memoryPool) *arena {
+func newArena(pool *Pool) *arena {
 	a := &arena{pool: pool}
 	a.chunks.Store(&[][]byte{nil})
 	return a
 }
 
-// appendRow copies a small row and takes ownership of a large one.
-func (a *arena) appendRow(r row) rowAddress {
-	if len(r) >= largeRowBytes {
+// AppendRow copies a small row and takes ownership of a large one.
+func (a *arena) appendRow(r rowcodec.Row) rowAddress {
+	if len(r) >= LargeRowBytes {
 		address := a.appendChunk(r)
 		a.nextAddress = a.appendChunk(a.free)
 		return address
@@ -68,15 +69,15 @@ func (a *arena) appendChunk(chunk []byte) rowAddress {
 	return rowAddress(len(chunks)-1) << addressOffsetBits
 }
 
-func (a *arena) getRow(address rowAddress) row {
-	return (*a.chunks.Load())[address>>addressOffsetBits][address&(maxChunkBytes-1):]
+func (a *arena) getRow(address rowAddress) rowcodec.Row {
+	return (*a.chunks.Load())[address>>addressOffsetBits][address&(MaxChunkBytes-1):]
 }
 
-// prefetchRows starts loading up to prefetchCount typical rows. A prefetch waits for
+// prefetchRows starts loading up to PrefetchCount typical rows. A prefetch waits for
 // its TLB miss, so only those of a tight loop overlap.
 func (a *arena) prefetchRows(entries []sortEntry) {
 	const lineBytes, typicalRowBytes = 64, 192
-	var rows [prefetchCount]row
+	var rows [PrefetchCount]rowcodec.Row
 	for index, entry := range entries {
 		rows[index] = a.getRow(entry.address)
 	}

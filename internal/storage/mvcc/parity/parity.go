@@ -1,4 +1,4 @@
-package mvcc
+package parity
 
 import (
 	"crypto/subtle"
@@ -11,14 +11,16 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 const (
 	parityFormatVersion = 1
-	sectorBytes         = 512
-	// A table has one parity sector per sectorsPerStripe, and at least minStripeCount.
+	SectorBytes         = 512
+	// A table has one parity sector per sectorsPerStripe, and at least MinStripeCount.
 	sectorsPerStripe = 64
-	minStripeCount   = 64
+	MinStripeCount   = 64
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -39,20 +41,20 @@ type sectorPatch struct {
 }
 
 func computeParitySizes(tableBytes int64) (checksumBytes, stripeBytes int64) {
-	sectorCount := (tableBytes-1)/sectorBytes + 1
-	return sectorCount * crc32.Size, min(sectorCount, max(sectorCount/sectorsPerStripe, minStripeCount)) * sectorBytes
+	sectorCount := (tableBytes-1)/SectorBytes + 1
+	return sectorCount * crc32.Size, min(sectorCount, max(sectorCount/sectorsPerStripe, MinStripeCount)) * SectorBytes
 }
 
 // visitSectors reads tableBytes from table. Only the last sector may be short.
 func visitSectors(table io.ReaderAt, tableBytes int64, visit func(index int, sector []byte)) error {
-	buffer, index := make([]byte, min(tableBytes, tablePieceBytes)), 0
+	buffer, index := make([]byte, min(tableBytes, tablefs.PieceBytes)), 0
 	var yielder cpuyield.Yielder
-	for offset := int64(0); offset < tableBytes; offset += tablePieceBytes {
-		piece := buffer[:min(tableBytes-offset, tablePieceBytes)]
+	for offset := int64(0); offset < tableBytes; offset += tablefs.PieceBytes {
+		piece := buffer[:min(tableBytes-offset, tablefs.PieceBytes)]
 		if byteCount, err := table.ReadAt(piece, offset); byteCount < len(piece) {
 			return err
 		}
-		for sector := range slices.Chunk(piece, sectorBytes) {
+		for sector := range slices.Chunk(piece, SectorBytes) {
 			visit(index, sector)
 			index++
 		}
@@ -71,7 +73,7 @@ func computeParity(table io.ReaderAt, tableBytes int64) (*tableParity, error) {
 }
 
 func getStripe(stripes []byte, sectorIndex int) []byte {
-	return stripes[sectorIndex*sectorBytes%len(stripes):][:sectorBytes]
+	return stripes[sectorIndex*SectorBytes%len(stripes):][:SectorBytes]
 }
 
 func addToStripe(stripes []byte, sectorIndex int, sector []byte) {
@@ -100,7 +102,7 @@ func (p *tableParity) computePatches(table io.ReaderAt) (patches []sectorPatch, 
 	}
 	for _, patch := range patches {
 		if !p.isSectorIntact(patch.index, patch.content) {
-			return nil, fmt.Errorf("%w: the parity cannot correct sector_index=%d with damaged_sector_count=%d", ErrCorrupt, patch.index, len(patches))
+			return nil, fmt.Errorf("%w: the parity cannot correct sector_index=%d with damaged_sector_count=%d", rowcodec.ErrCorrupt, patch.index, len(patches))
 		}
 	}
 	return patches, nil

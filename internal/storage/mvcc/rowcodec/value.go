@@ -1,4 +1,4 @@
-package mvcc
+package rowcodec
 
 import (
 	"encoding/binary"
@@ -18,7 +18,7 @@ const (
 	restoredHeaderBytes = 1 + 8
 )
 
-func appendVersionValue(buffer []byte, version kv.Version) []byte {
+func AppendVersionValue(buffer []byte, version kv.Version) []byte {
 	if !version.Exists {
 		return buffer
 	}
@@ -28,8 +28,8 @@ func appendVersionValue(buffer []byte, version kv.Version) []byte {
 	return append(append(buffer, existsMarker), version.Value...)
 }
 
-// decodeVersion returns a version whose Value aliases encoded.
-func decodeVersion(timestamp hlc.Timestamp, encoded []byte) (kv.Version, error) {
+// DecodeVersion returns a version whose Value aliases encoded.
+func DecodeVersion(timestamp hlc.Timestamp, encoded []byte) (kv.Version, error) {
 	if len(encoded) == 0 {
 		return kv.Version{Timestamp: timestamp}, nil
 	}
@@ -43,37 +43,27 @@ func decodeVersion(timestamp hlc.Timestamp, encoded []byte) (kv.Version, error) 
 	return kv.Version{Timestamp: timestamp, Exists: true, Value: encoded[1:]}, nil
 }
 
-// copyVersion decodes the Pebble key and value of a version. The caller owns its Value.
-func copyVersion(encodedKey, encodedValue []byte) (kv.Version, error) {
-	version, err := decodeVersionRow(encodedKey, encodedValue)
-	version.Value = copyBytes(version.Value)
-	return version, err
-}
-
-// decodeVersionRow is copyVersion with a Value that aliases encodedValue.
-func decodeVersionRow(encodedKey, encodedValue []byte) (kv.Version, error) {
-	key, err := decodeRowKey(encodedKey)
+// DecodeVersionRow decodes the Pebble key and value of a version. Its Value aliases encodedValue.
+func DecodeVersionRow(encodedKey, encodedValue []byte) (kv.Version, error) {
+	key, err := DecodeRowKey(encodedKey)
 	if err != nil {
 		return kv.Version{}, err
 	}
-	return decodeVersion(key.timestamp, slices.Clip(encodedValue))
+	return DecodeVersion(key.Timestamp, slices.Clip(encodedValue))
 }
 
-func appendOutcomeValue(buffer []byte, commitTimestamp hlc.Timestamp) []byte {
+func AppendOutcomeValue(buffer []byte, commitTimestamp hlc.Timestamp) []byte {
 	return binary.BigEndian.AppendUint64(buffer, uint64(commitTimestamp))
 }
 
-func decodeOutcome(encoded []byte) (hlc.Timestamp, error) {
-	commitTimestamp, err := decodeUint64("outcome", encoded)
+func DecodeOutcome(encoded []byte) (hlc.Timestamp, error) {
+	commitTimestamp, err := DecodeUint64("outcome", encoded)
 	return hlc.Timestamp(commitTimestamp), err
 }
 
-func decodeUint64(name string, encoded []byte) (uint64, error) {
+func DecodeUint64(name string, encoded []byte) (uint64, error) {
 	if len(encoded) != 8 {
 		return 0, fmt.Errorf("%w: %s has value_bytes=%d, expected 8", ErrCorrupt, name, len(encoded))
 	}
 	return binary.BigEndian.Uint64(encoded), nil
 }
-
-// copyBytes returns nil for empty data, as the codec package does.
-func copyBytes(data []byte) []byte { return append([]byte(nil), data...) }

@@ -1,0 +1,6 @@
+// Package parity owns the parity file of each table, from which it locates and
+// corrects damaged sectors.
+//
+// Any goroutine may call it. Calls of WriteFile for one directory must not overlap,
+// because they share a temporary file.
+package parity

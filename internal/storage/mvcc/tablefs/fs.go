@@ -1,0 +1,69 @@
+package tablefs
+
+import (
+	"errors"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// FS keeps Pebble from acting on the bytes that no checksum covers, and from
+// removing tables because a damaged manifest omits them.
+type FS struct {
+	vfs.FS
+	mutex          sync.Mutex
+	defersRemovals bool
+	deferredPaths  []string
+}
+
+// New wraps fs with the failure latch, the descriptor pool and the checks of FS. If
+// defersRemovals is set, it removes no table until RemoveDeferredTables.
+func New(fs vfs.FS, latch *Latch, defersRemovals bool) *FS {
+	return &FS{FS: newDescriptorPoolFS(newFailStopFS(fs, latch), getMaxTableDescriptors()), defersRemovals: defersRemovals}
+}
+
+// Open implements vfs.FS.
+func (fs *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(path), "OPTIONS-") {
+		// Each Open writes the file again, and the manifest also names the comparer.
+		return vfs.NewMemFile(nil), nil
+	}
+	file, err := fs.FS.Open(path, options...)
+	if err != nil || !IsTableName(path) {
+		return file, err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		err = CheckTableFormat(file, info.Size())
+	}
+	if err != nil {
+		return nil, errors.Join(&TableError{Path: path, cause: err}, file.Close())
+	}
+	return file, nil
+}
+
+// Remove implements vfs.FS.
+func (fs *FS) Remove(path string) error {
+	fs.mutex.Lock()
+	isDeferred := fs.defersRemovals && IsTableName(path) && !IsStagedName(fs.PathBase(path))
+	if isDeferred {
+		fs.deferredPaths = append(fs.deferredPaths, path)
+	}
+	fs.mutex.Unlock()
+	if isDeferred {
+		return nil
+	}
+	return fs.FS.Remove(path)
+}
+
+// RemoveDeferredTables removes the tables whose removal was deferred, and defers no later one.
+func (fs *FS) RemoveDeferredTables() {
+	fs.mutex.Lock()
+	paths := fs.deferredPaths
+	fs.defersRemovals, fs.deferredPaths = false, nil
+	fs.mutex.Unlock()
+	for _, path := range paths {
+		_ = fs.Remove(path) // failStopFS latches any error but a missing file.
+	}
+}

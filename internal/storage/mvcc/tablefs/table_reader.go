@@ -1,0 +1,122 @@
+package tablefs
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+)
+
+// ReadTable passes an open table to read. The error is a *TableError.
+func ReadTable(fs vfs.FS, path string, read func(table vfs.File, tableBytes int64) error) error {
+	table, err := fs.Open(path)
+	if err == nil {
+		defer table.Close()
+		var info vfs.FileInfo
+		if info, err = table.Stat(); err == nil {
+			err = read(table, info.Size())
+		}
+	}
+	if err != nil {
+		return NewTableError(path, err)
+	}
+	return nil
+}
+
+// ValidateTable checks the footer and the checksum of every block.
+func ValidateTable(table vfs.File, tableBytes int64) error {
+	return UseTableReader(table, tableBytes, func(reader *sstable.Reader) error { return validateBlocks(reader, &borrowedFile{File: table}) })
+}
+
+// validateBlocks replaces Reader.ValidateBlockChecksums, which allocates each block, and
+// omits those with values. Opening the reader and its layout validates all other kinds.
+func validateBlocks(reader *sstable.Reader, table io.ReaderAt) error {
+	layout, err := reader.Layout()
+	if err != nil {
+		return err
+	}
+	handles := append(make([]block.Handle, 0, len(layout.Data)+len(layout.Filter)+1), layout.RangeDel)
+	for _, data := range layout.Data {
+		handles = append(handles, data.Handle)
+	}
+	for _, filter := range layout.Filter {
+		handles = append(handles, filter.Handle)
+	}
+	var buffer []byte
+	for _, handle := range append(handles, layout.ValueBlock...) {
+		if handle.Length == 0 {
+			continue
+		}
+		buffer = slices.Grow(buffer[:0], int(handle.Length)+block.TrailerLen)[:handle.Length+block.TrailerLen]
+		if byteCount, err := table.ReadAt(buffer, int64(handle.Offset)); byteCount < len(buffer) {
+			return err
+		}
+		if err := block.ValidateChecksum(reader.BlockReader().ChecksumType(), buffer, handle); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func UseTableReader(table vfs.File, tableBytes int64, use func(*sstable.Reader) error) error {
+	if err := CheckTableFormat(table, tableBytes); err != nil {
+		return err
+	}
+	reader, err := NewTableReader(&borrowedFile{File: table})
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(reader), reader.Close())
+}
+
+// NewTableReader returns a reader without a cache, which closes table. After an error, table is closed.
+func NewTableReader(table vfs.File) (*sstable.Reader, error) {
+	readable, err := sstable.NewSimpleReadable(table)
+	if err == nil {
+		var reader *sstable.Reader
+		if reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{Comparer: rowcodec.Comparer, Filters: filterPolicies}); err == nil {
+			return reader, nil
+		}
+	}
+	return nil, errors.Join(err, table.Close())
+}
+
+// borrowedFile leaves closing to the file's owner, and yields between reads.
+type borrowedFile struct {
+	vfs.File
+	yielder cpuyield.Yielder
+}
+
+func (f *borrowedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.yielder.YieldIfDue()
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (*borrowedFile) Close() error { return nil }
+
+// CheckTableFormat checks the version and magic number that end the footer. Pebble
+// panics if a bit error selects a format with another block encoding.
+func CheckTableFormat(table vfs.File, tableBytes int64) error {
+	magic, version := PebbleFormat.MaxTableFormat().AsTuple()
+	expected := append(binary.LittleEndian.AppendUint32(nil, version), magic...)
+	actual := make([]byte, len(expected))
+	if offset := tableBytes - int64(len(actual)); offset >= 0 {
+		if byteCount, err := table.ReadAt(actual, offset); byteCount < len(actual) {
+			return err
+		}
+	}
+	if !bytes.Equal(actual, expected) {
+		return fmt.Errorf("%w: the footer has format=%x, expected %x", rowcodec.ErrCorrupt, actual, expected)
+	}
+	return nil
+}
