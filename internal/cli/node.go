@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lemonfield-pay/parakv/internal/server"
+	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -36,7 +37,7 @@ If they have none yet, it waits for 'parakv init'.`,
 			command.Root().SetErr(&logQueue{output: command.ErrOrStderr()})
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
 			config.MaySelectCores = !sharesCores
-			runtime.GOMAXPROCS(server.GetUsableCoreCount())
+			runtime.GOMAXPROCS(runtimeconfig.GetUsableCoreCount())
 			running, err := server.Listen(config)
 			if err != nil {
 				return err

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
 )
 
 // Defaults for the zero fields of a Config.
@@ -22,10 +23,7 @@ const (
 )
 
 const (
-	// coresPerShard leaves cores for gRPC, garbage collection, flushes and compactions.
-	coresPerShard        = 2
-	maxDefaultShardCount = 4
-	maxBatchInterval     = 32 * time.Millisecond
+	maxBatchInterval = 32 * time.Millisecond
 	// sharedSpinTime is about the cost of a sleep and a wake-up.
 	sharedSpinTime = 50 * time.Microsecond
 	// dedicatedSpinTime outlasts a sync and the gaps between batches (journal/loop-io.md).
@@ -70,7 +68,7 @@ type Config struct {
 	// all its cores. The node must be the only one in its process.
 	MaySelectCores bool
 	// MemoryBytes is the memory from which the defaults of CacheBytes, MemtableBytes,
-	// the key filter and the retained log derive. Zero is ReadMemoryLimit.
+	// the key filter and the retained log derive. Zero is runtimeconfig.ReadMemoryLimit.
 	MemoryBytes   uint64
 	CacheBytes    int64
 	MemtableBytes uint64
@@ -85,20 +83,15 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// GetDefaultShardCount returns the number of event loops of a node with coreCount usable cores.
-func GetDefaultShardCount(coreCount int) int {
-	return min(max(coreCount/coresPerShard, 1), maxDefaultShardCount)
-}
-
 func (c Config) applyDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.ListenAddress = cmp.Or(c.ListenAddress, DefaultListenAddress)
 	c.HTTPListenAddress = cmp.Or(c.HTTPListenAddress, DefaultHTTPListenAddress)
-	c.ShardCount = cmp.Or(c.ShardCount, len(c.LoopCores), GetDefaultShardCount(usableCoreCount))
+	c.ShardCount = cmp.Or(c.ShardCount, len(c.LoopCores), runtimeconfig.GetDefaultShardCount(runtimeconfig.GetUsableCoreCount()))
 	if c.MaySelectCores = c.MaySelectCores && len(c.LoopCores) == 0; c.MaySelectCores {
-		c.LoopCores = c.findLoopCores()
+		c.LoopCores = runtimeconfig.FindLoopCores(c.ShardCount, c.Logger)
 	}
-	c.MemoryBytes = cmp.Or(c.MemoryBytes, ReadMemoryLimit())
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, runtimeconfig.ReadMemoryLimit())
 	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, getDefaultMaxConnectionCount())
 	return c
 }

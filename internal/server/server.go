@@ -23,6 +23,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/network/transport"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
+	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
 )
 
 const (
@@ -123,13 +124,18 @@ func (s *Server) GetAddress() string { return s.address }
 // GetHTTPAddress returns the address of the status page, /metrics and /debug/pprof.
 func (s *Server) GetHTTPAddress() string { return s.httpListener.Addr().String() }
 
+// ConfigureGarbageCollector affects the whole process, so the Server must be its only one.
+func (s *Server) ConfigureGarbageCollector(ctx context.Context) {
+	runtimeconfig.ConfigureGarbageCollector(ctx, s.config.MemoryBytes, len(s.config.LoopCores) > 0)
+}
+
 // Run serves until ctx ends, and then returns nil after a clean shutdown. It
 // returns an error as soon as the node cannot continue safely.
 func (s *Server) Run(ctx context.Context) error {
 	s.config.Logger.Info("listening", "address", s.address, "http_address", s.GetHTTPAddress(), "zone", s.config.Zone,
 		"data_directory", s.config.DataDirectory, "shard_count", s.config.ShardCount)
 	var err error
-	if s.pins, err = s.config.dedicateCores(ctx); err != nil {
+	if s.pins, err = runtimeconfig.DedicateCores(ctx, s.config.LoopCores, s.config.MaySelectCores, s.config.Logger); err != nil {
 		s.releaseResources()
 		return err
 	}

@@ -7,13 +7,13 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/lemonfield-pay/parakv/internal/server"
+	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
 )
 
 // listSharedArguments returns the `node start` flags that all nodes have in common.
 func (o Options) listSharedArguments() []string {
 	// The nodes leave half of the memory to their clients and to other programs.
-	memoryBytes := server.ReadMemoryLimit() / 2 / uint64(o.NodeCount)
+	memoryBytes := runtimeconfig.ReadMemoryLimit() / 2 / uint64(o.NodeCount)
 	return slices.Concat([]string{
 		"--zone-delay=" + o.ZoneDelay.String(),
 		"--zone-jitter=" + o.ZoneJitter.String(),

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/lemonfield-pay/parakv/internal/base/affinity"
-	"github.com/lemonfield-pay/parakv/internal/server"
+	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 // The cores are read before any restriction of this process.
 var (
 	listUsableCores = sync.OnceValues(affinity.ListQuietCores)
-	usableCoreCount = server.GetUsableCoreCount()
+	usableCoreCount = runtimeconfig.GetUsableCoreCount()
 )
 
 // corePlan divides the machine among the nodes. It is empty if the machine is too small.
@@ -32,7 +32,7 @@ func (o Options) countNodeProcessors() int { return (usableCoreCount+o.NodeCount
 
 func (o Options) planCores() corePlan {
 	cores, _ := listUsableCores()
-	shardCount := server.GetDefaultShardCount(o.countNodeProcessors())
+	shardCount := runtimeconfig.GetDefaultShardCount(o.countNodeProcessors())
 	loopCount := o.NodeCount * shardCount
 	if o.ShareCores || 100*loopCount > maxDedicatedPercent*min(len(cores), usableCoreCount) ||
 		slices.ContainsFunc(o.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, "--shards") }) {

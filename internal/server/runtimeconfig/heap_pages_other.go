@@ -1,6 +1,6 @@
 //go:build !linux
 
-package server
+package runtimeconfig
 
 // useHugePages does nothing, because only Linux offers the operations.
 func useHugePages([]byte) (populate func()) { return func() {} }

@@ -1,4 +1,4 @@
-package server
+package runtimeconfig
 
 import (
 	"context"
@@ -29,15 +29,15 @@ var heapBallast []byte
 // ConfigureGarbageCollector makes collections rare. With dedicated cores it also keeps
 // page faults and the collector's work off the loops, until ctx ends. It affects the
 // whole process, and leaves the choice to the operator if GOGC or GOMEMLIMIT is set.
-func (s *Server) ConfigureGarbageCollector(ctx context.Context) {
+func ConfigureGarbageCollector(ctx context.Context, memoryBytes uint64, hasDedicatedCores bool) {
 	if heapBallast != nil || os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	if len(s.config.LoopCores) == 0 {
+	if !hasDedicatedCores {
 		heapBallast = make([]byte, minHeadroomBytes)
 		return
 	}
-	headroomBytes := min(max(s.config.MemoryBytes/memoryPerHeadroomByte, minHeadroomBytes), maxHeadroomBytes)
+	headroomBytes := min(max(memoryBytes/memoryPerHeadroomByte, minHeadroomBytes), maxHeadroomBytes)
 	heapBallast = make([]byte, headroomBytes*5/4)
 	// Once collected, this block holds the headroom and the start of the live heap.
 	populate := useHugePages(make([]byte, headroomBytes*3/2))

@@ -1,9 +1,10 @@
-package server
+package runtimeconfig
 
 import (
 	"context"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -13,6 +14,9 @@ import (
 )
 
 const (
+	// coresPerShard leaves cores for gRPC, garbage collection, flushes and compactions.
+	coresPerShard        = 2
+	maxDefaultShardCount = 4
 	// minDedicatingCoreCount is the size of the smallest machine on which loops get cores of their own.
 	minDedicatingCoreCount = 4
 	// minQuotaCoreCount is the Go runtime's lower bound for a GOMAXPROCS that follows a quota.
@@ -25,6 +29,11 @@ var usableCoreCount = countUsableCores()
 // GetUsableCoreCount returns the number of cores that the affinity and the CPU quotas of the
 // process permitted at its start, or the GOMAXPROCS environment variable.
 func GetUsableCoreCount() int { return usableCoreCount }
+
+// GetDefaultShardCount returns the number of event loops of a node with coreCount usable cores.
+func GetDefaultShardCount(coreCount int) int {
+	return min(max(coreCount/coresPerShard, 1), maxDefaultShardCount)
+}
 
 func countUsableCores() int {
 	if os.Getenv("GOMAXPROCS") != "" {
@@ -46,13 +55,13 @@ func limitToCPUQuotas(root fs.FS, coreCount int) int {
 	return coreCount
 }
 
-// findLoopCores returns the cores for a node that named none. Dedicated cores only lower
+// FindLoopCores returns the cores for a node that named none. Dedicated cores only lower
 // its latency, so it returns none if the system rejects them.
-func (c Config) findLoopCores() []int {
+func FindLoopCores(shardCount int, logger *slog.Logger) []int {
 	cores, _ := affinity.ListQuietCores() // Other systems than Linux list none.
-	cores = selectLoopCores(cores, usableCoreCount, c.ShardCount)
+	cores = selectLoopCores(cores, usableCoreCount, shardCount)
 	if err := affinity.CheckCores(cores); err != nil {
-		c.Logger.Info("the event loops cannot have cores of their own; sharing all cores", "error", err)
+		logger.Info("the event loops cannot have cores of their own; sharing all cores", "error", err)
 		return nil
 	}
 	return cores
@@ -68,24 +77,24 @@ func selectLoopCores(cores []int, quotaCoreCount, shardCount int) []int {
 	return cores[rand.N(len(cores)/shardCount)*shardCount:][:shardCount]
 }
 
-// dedicateCores returns the pins of the driver's pollers, by index. The other
-// threads of the process stay off those cores until ctx ends.
-func (c Config) dedicateCores(ctx context.Context) (map[int]*affinity.Pin, error) {
+// DedicateCores returns a pin for each of cores, by index. The other threads of the process stay
+// off those cores until ctx ends or, if mayRelease is set, while no other process uses them.
+func DedicateCores(ctx context.Context, cores []int, mayRelease bool, logger *slog.Logger) (map[int]*affinity.Pin, error) {
 	pins := map[int]*affinity.Pin{}
-	if len(c.LoopCores) == 0 {
+	if len(cores) == 0 {
 		return pins, nil
 	}
 	var onRelease func(time.Duration)
-	if c.MaySelectCores {
+	if mayRelease {
 		onRelease = func(duration time.Duration) {
-			c.Logger.Info("other processes use the cores of the event loops; sharing all cores", "loop_cores", c.LoopCores, "duration", duration)
+			logger.Info("other processes use the cores of the event loops; sharing all cores", "loop_cores", cores, "duration", duration)
 		}
 	}
-	partition, err := affinity.NewPartition(ctx, c.LoopCores, onRelease)
+	partition, err := affinity.NewPartition(ctx, cores, onRelease)
 	if err != nil {
-		return nil, fmt.Errorf("--loop-cores=%v: %w", c.LoopCores, err)
+		return nil, fmt.Errorf("--loop-cores=%v: %w", cores, err)
 	}
-	for index, core := range c.LoopCores {
+	for index, core := range cores {
 		pins[index] = partition.NewPin(core)
 	}
 	return pins, nil

@@ -1,7 +1,8 @@
-package server
+package runtimeconfig
 
 import (
 	"errors"
+	"log/slog"
 	"runtime"
 	"testing"
 	"unsafe"
@@ -30,19 +31,18 @@ func denySetAffinity() error {
 }
 
 func TestDeniedAffinityStopsOnlyANodeThatNamedItsCores(t *testing.T) {
-	selecting := Config{MaySelectCores: true}
-	cores := selecting.applyDefaults().LoopCores
+	logger := slog.New(slog.DiscardHandler)
+	cores := FindLoopCores(1, logger)
 	if len(cores) == 0 {
 		t.Skip("the machine is too small for dedicated cores")
 	}
 	if err := denySetAffinity(); err != nil {
 		t.Skipf("the kernel has no seccomp filters: %v", err)
 	}
-	if pins, err := selecting.applyDefaults().dedicateCores(t.Context()); err != nil || len(pins) > 0 {
+	if pins, err := DedicateCores(t.Context(), FindLoopCores(1, logger), true, logger); err != nil || len(pins) > 0 {
 		t.Errorf("pin_count=%d and error=%v without --loop-cores, expected neither", len(pins), err)
 	}
-	named := Config{MaySelectCores: true, LoopCores: cores}
-	if _, err := named.applyDefaults().dedicateCores(t.Context()); !errors.Is(err, unix.EPERM) {
+	if _, err := DedicateCores(t.Context(), cores, false, logger); !errors.Is(err, unix.EPERM) {
 		t.Errorf("error=%v with --loop-cores, expected EPERM", err)
 	}
 }
