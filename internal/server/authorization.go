@@ -2,19 +2,18 @@ package server
 
 import (
 	"context"
-	"net"
 	"strings"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/peer"
 	reflectionv1 "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	reflectionv1alpha "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/server/listener"
 )
 
 // rolesByMethod lists the gRPC methods that need less than the admin role.
@@ -64,16 +63,30 @@ func isMethodOf(service, method string) bool {
 	return strings.HasPrefix(strings.TrimPrefix(method, "/"), service+"/")
 }
 
-func checkRole(role, required certs.Role, action string) *parakvv1.Error {
-	if role >= required {
-		return nil
+// admitCall authorizes a gRPC call and pins its connection.
+func admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
+	ctx, err := authorizeCall(ctx, call)
+	if err != nil {
+		return ctx, err
 	}
-	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "%.200s needs role=%v, but the certificate has role=%v", action, required, role)
+	switch {
+	case isMethodOf(parakvv1.KeyValue_ServiceDesc.ServiceName, call.FullMethodName) && call.FullMethodName != parakvv1.KeyValue_GetCluster_FullMethodName:
+		err = listener.PinCall(ctx, listener.PriorityClient)
+	case isMethodOf(parakvv1.Membership_ServiceDesc.ServiceName, call.FullMethodName):
+		err = listener.PinCall(ctx, listener.PriorityMembership)
+	default:
+		err = listener.PinCall(ctx, listener.PriorityOperator)
+	}
+	if err != nil {
+		// The status is not a definite failure, because another node may have received the same commit.
+		return ctx, status.Error(codes.Unavailable, err.Error())
+	}
+	return ctx, nil
 }
 
 // authorizeCall runs on the headers of every call, before a message is read.
 func authorizeCall(ctx context.Context, call *tap.Info) (context.Context, error) {
-	failure := checkRole(getCallerRole(ctx), getMethodRole(call.FullMethodName), call.FullMethodName)
+	failure := listener.CheckRole(listener.GetCallerRole(ctx), getMethodRole(call.FullMethodName), call.FullMethodName)
 	switch {
 	case failure == nil:
 		return ctx, nil
@@ -89,40 +102,14 @@ func authorizeCall(ctx context.Context, call *tap.Info) (context.Context, error)
 func authorizeRequest(role certs.Role, request *parakvv1.Request) *parakvv1.Error {
 	switch request.Body.(type) {
 	case nil, *parakvv1.Request_Get, *parakvv1.Request_Scan, *parakvv1.Request_OpenSnapshot:
-		return checkRole(role, certs.RoleReader, "a read")
+		return listener.CheckRole(role, certs.RoleReader, "a read")
 	case *parakvv1.Request_CommitBatch:
-		return checkRole(role, certs.RoleWriter, "a commit")
+		return listener.CheckRole(role, certs.RoleWriter, "a commit")
 	case *parakvv1.Request_Step:
-		return checkRole(role, certs.RoleWriter, "a transaction")
+		return listener.CheckRole(role, certs.RoleWriter, "a transaction")
 	case *parakvv1.Request_GetOutcome:
-		return checkRole(role, certs.RoleWriter, "an outcome query")
+		return listener.CheckRole(role, certs.RoleWriter, "an outcome query")
 	default:
-		return checkRole(role, certs.RoleAdmin, "the request")
+		return listener.CheckRole(role, certs.RoleAdmin, "the request")
 	}
-}
-
-// callerInfo is the credentials.AuthInfo of a gRPC connection.
-type callerInfo struct {
-	role       certs.Role
-	connection *trackedConnection
-}
-
-func (callerInfo) AuthType() string { return "parakv" }
-
-func getCallerRole(ctx context.Context) certs.Role {
-	if caller, found := peer.FromContext(ctx); found {
-		info, _ := caller.AuthInfo.(callerInfo)
-		return info.role
-	}
-	return certs.RoleNone
-}
-
-// acceptedCredentials tells gRPC the role that the portSplitter established.
-type acceptedCredentials struct {
-	credentials.TransportCredentials
-}
-
-func (acceptedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	accepted := connection.(*acceptedConnection)
-	return connection, callerInfo{accepted.role, accepted.socket}, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/listener"
 	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
 )
 
@@ -92,7 +93,7 @@ func (c Config) applyDefaults() Config {
 		c.LoopCores = runtimeconfig.FindLoopCores(c.ShardCount, c.Logger)
 	}
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, runtimeconfig.ReadMemoryLimit())
-	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, getDefaultMaxConnectionCount())
+	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, listener.GetDefaultMaxConnectionCount())
 	return c
 }
 

@@ -3,7 +3,7 @@
 // and HTTP services. One goroutine calls Listen and then Run; the other methods
 // of a Server are safe for concurrent use.
 //
-// port_splitter.go authenticates each connection and selects its protocol. A
+// Package listener authenticates each connection and selects its protocol. A
 // request passes from key_value.go, transact.go, multiplex.go or direct_stream.go
 // to node.Submit, and driver.go runs the loops that respond to it. store.go is the
 // life cycle of one store: admission, service, and replacement after data loss.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/server/listener"
 )
 
 const (
@@ -22,13 +23,13 @@ const (
 
 func (s *Server) newGRPCServer() *grpc.Server {
 	grpcServer := grpc.NewServer(
-		grpc.Creds(acceptedCredentials{insecure.NewCredentials()}),
+		grpc.Creds(listener.AcceptedCredentials{TransportCredentials: insecure.NewCredentials()}),
 		grpc.InTapHandle(admitCall),
 		grpc.ForceServerCodecV2(newMessageCodec()),
 		grpc.MaxRecvMsgSize(parakvv1.MaxMessageBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.ConnectionTimeout(prefaceTimeout),
+		grpc.ConnectionTimeout(listener.PrefaceTimeout),
 		// Static windows turn off gRPC's bandwidth probes, which cost two packets
 		// per round trip.
 		grpc.StaticStreamWindowSize(flowControlBytes),

@@ -10,6 +10,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/listener"
 )
 
 // Multiplex uses two goroutines: one submits requests, and the handler's own
@@ -20,7 +21,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 		return err
 	}
 	requests, senderWakeup := &requestStream{readingLoop: node.AnyLoop}, newWakeup()
-	release, err := requests.open(s.server, d, getCallerRole(stream.Context()), senderWakeup.notify)
+	release, err := requests.open(s.server, d, listener.GetCallerRole(stream.Context()), senderWakeup.notify)
 	if err != nil {
 		return err
 	}

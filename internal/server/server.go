@@ -22,6 +22,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/network/transport"
+	"github.com/lemonfield-pay/parakv/internal/server/listener"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
 	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
 )
@@ -108,9 +109,9 @@ func (s *Server) acquireResources() error {
 }
 
 func (s *Server) releaseResources() {
-	for _, listener := range []*net.TCPListener{s.listener, s.httpListener} {
-		if listener != nil {
-			listener.Close()
+	for _, socket := range []*net.TCPListener{s.listener, s.httpListener} {
+		if socket != nil {
+			socket.Close()
 		}
 	}
 	if s.directoryLock != nil {
@@ -143,21 +144,22 @@ func (s *Server) Run(ctx context.Context) error {
 	grpcServer := s.newGRPCServer()
 	statusPool := &adminclient.Pool{Credentials: s.credentials}
 	defer statusPool.Close()
-	connections := newConnectionTable(s.config.MaxConnectionCount, s.config.Logger)
-	httpListener, httpHandler := s.protectHTTP(trackedListener{s.httpListener, connections}, admitHTTPRequests(s.newHTTPHandler(statusPool)))
+	connections := listener.NewConnectionTable(s.config.MaxConnectionCount, s.config.Logger)
+	httpAccess := listener.HTTPAccess{Credentials: s.credentials, RequiresTLS: s.config.HTTPTLS, IsInsecure: s.config.Insecure}
+	httpListener, httpHandler := httpAccess.ProtectHTTP(connections.Track(s.httpListener), listener.AdmitHTTPRequests(s.newHTTPHandler(statusPool)))
 	httpServer := &http.Server{
-		Handler: httpHandler, ConnContext: attachConnection, ReadHeaderTimeout: prefaceTimeout,
+		Handler: httpHandler, ConnContext: listener.AttachConnection, ReadHeaderTimeout: listener.PrefaceTimeout,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 	}
-	splitter := newPortSplitter(trackedListener{s.listener, connections}, map[string]route{
-		transport.Magic:              {requiredRole: certs.RoleNode, serve: s.servePeer},
-		parakvv1.DirectStreamPreface: {requiredRole: certs.RoleReader, isClient: true, serve: s.serveDirectStream},
+	splitter := listener.NewPortSplitter(s.listener, connections, map[string]listener.Route{
+		transport.Magic:              {RequiredRole: certs.RoleNode, Serve: s.servePeer},
+		parakvv1.DirectStreamPreface: {RequiredRole: certs.RoleReader, IsClient: true, Serve: s.serveDirectStream},
 	}, s.credentials, s.config.Logger)
 	// The node outlives ctx, so that it responds to the requests in progress.
 	storeCtx, stopStore := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopStore()
 	var services sync.WaitGroup
-	services.Go(splitter.acceptConnections)
+	services.Go(splitter.AcceptConnections)
 	// Serve returns only after the Stop and Close below.
 	services.Go(func() { _ = grpcServer.Serve(splitter) })
 	services.Go(func() { _ = httpServer.Serve(httpListener) })

@@ -1,4 +1,4 @@
-package server
+package listener
 
 import (
 	"container/list"
@@ -24,28 +24,29 @@ const (
 	evictionPollInterval = time.Millisecond
 )
 
-// getDefaultMaxConnectionCount returns a quarter of the descriptor limit. The
+// GetDefaultMaxConnectionCount returns a quarter of the descriptor limit. The
 // store's tables use at most half, and the rest is for peers and the log.
-func getDefaultMaxConnectionCount() int {
+func GetDefaultMaxConnectionCount() int {
 	limit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 	return int(min(limit.Cur/4, maxConnectionCount))
 }
 
-// connectionPriority is the number of reserves that a pin must leave unpinned.
+// Priority is the number of reserves that a pin must leave unpinned.
 // One always remains, so that the node can accept and identify a peer.
-type connectionPriority int
+type Priority int
 
+// The priorities of connections, from the highest.
 const (
-	priorityMembership connectionPriority = iota + 1
-	priorityOperator
-	priorityClient
+	PriorityMembership Priority = iota + 1
+	PriorityOperator
+	PriorityClient
 )
 
-// connectionTable bounds the accepted connections of all listening ports. If it
+// ConnectionTable bounds the accepted connections of all listening ports. If it
 // is full, a new connection evicts the one that has been idle longest. A pinned
 // connection is never evicted, so pins are rejected before they fill the table.
-type connectionTable struct {
+type ConnectionTable struct {
 	capacity                  int
 	logger                    *slog.Logger
 	evictionLog, rejectionLog rate.Sometimes
@@ -56,8 +57,9 @@ type connectionTable struct {
 	idle list.List
 }
 
-func newConnectionTable(capacity int, logger *slog.Logger) *connectionTable {
-	return &connectionTable{
+// NewConnectionTable returns a table for capacity connections.
+func NewConnectionTable(capacity int, logger *slog.Logger) *ConnectionTable {
+	return &ConnectionTable{
 		capacity: capacity, logger: logger,
 		evictionLog: rate.Sometimes{Interval: rejectionLogInterval}, rejectionLog: rate.Sometimes{Interval: rejectionLogInterval},
 	}
@@ -66,7 +68,7 @@ func newConnectionTable(capacity int, logger *slog.Logger) *connectionTable {
 // trackedConnection occupies a slot of its table until Close.
 type trackedConnection struct {
 	*net.TCPConn
-	table    *connectionTable
+	table    *ConnectionTable
 	isClient atomic.Bool
 
 	// table.mutex guards the remaining fields.
@@ -77,7 +79,7 @@ type trackedConnection struct {
 }
 
 // addConnection blocks for about minIdleTime at most.
-func (t *connectionTable) addConnection(socket *net.TCPConn) *trackedConnection {
+func (t *ConnectionTable) addConnection(socket *net.TCPConn) *trackedConnection {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for t.openCount >= t.capacity {
@@ -103,14 +105,14 @@ func (c *trackedConnection) markIdleLocked() {
 }
 
 // acquirePin prevents the connection's eviction until releasePin.
-func (c *trackedConnection) acquirePin(priority connectionPriority) error {
+func (c *trackedConnection) acquirePin(priority Priority) error {
 	t := c.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if c.isClosed {
 		return net.ErrClosed
 	}
-	if c.pinCount == 0 || priority == priorityClient {
+	if c.pinCount == 0 || priority == PriorityClient {
 		limit := t.capacity - int(priority)*min(max(t.capacity/8, 1), maxReservedConnectionCount)
 		if pinnedCount := t.openCount - t.idle.Len(); pinnedCount >= limit {
 			err := fmt.Errorf("the node has active_connection_count=%d of max_active_connection_count=%d; close unused clients, or raise the node's file descriptor limit", pinnedCount, limit)
@@ -137,7 +139,7 @@ func (c *trackedConnection) admitClient() error {
 	if c.isClient.Load() {
 		return nil
 	}
-	err := c.acquirePin(priorityClient)
+	err := c.acquirePin(PriorityClient)
 	c.isClient.Store(err == nil)
 	return err
 }
@@ -161,7 +163,12 @@ func (c *trackedConnection) closeLocked() error {
 // trackedListener accepts a *trackedConnection.
 type trackedListener struct {
 	*net.TCPListener
-	table *connectionTable
+	table *ConnectionTable
+}
+
+// Track returns a listener whose connections occupy slots of t.
+func (t *ConnectionTable) Track(socket *net.TCPListener) net.Listener {
+	return trackedListener{socket, t}
 }
 
 // Accept implements net.Listener.

@@ -1,4 +1,4 @@
-package server
+package listener
 
 import (
 	"context"
@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// prefaceTimeout closes a connection that does not identify its protocol.
-	prefaceTimeout = 10 * time.Second
+	// PrefaceTimeout closes a connection that does not identify its protocol.
+	PrefaceTimeout = 10 * time.Second
 	// acceptRetryDelay follows a failed accept, such as one without a free descriptor.
 	acceptRetryDelay = 100 * time.Millisecond
 	// rejectionLogInterval keeps a client that redials from filling the log.
@@ -33,22 +33,22 @@ const (
 	tlsHandshakeRecord = 0x16
 )
 
-// route serves the connections of one protocol.
-type route struct {
-	requiredRole certs.Role
-	// isClient is false for a peer. Its poller adopts a duplicate of the descriptor
-	// after the handshake, so an eviction then only frees the slot in the connectionTable.
-	isClient bool
-	serve    func(net.Conn, certs.Role)
+// Route serves the connections of one protocol.
+type Route struct {
+	RequiredRole certs.Role
+	// IsClient is false for a peer. Its poller adopts a duplicate of the descriptor
+	// after the handshake, so an eviction then only frees the slot in the ConnectionTable.
+	IsClient bool
+	Serve    func(net.Conn, certs.Role)
 }
 
-// portSplitter authenticates each connection and passes one with a known protocol
+// PortSplitter authenticates each connection and passes one with a known protocol
 // to its route. It is the net.Listener of all others. Closing it leaves the socket
 // open, so peers can still connect while gRPC drains.
-type portSplitter struct {
+type PortSplitter struct {
 	socket trackedListener
 	// routes is keyed by preface. Under TLS, ALPN carries the preface instead.
-	routes map[string]route
+	routes map[string]Route
 	// credentials is nil without TLS.
 	credentials *certs.Credentials
 	logger      *slog.Logger
@@ -61,12 +61,13 @@ type portSplitter struct {
 	isLogPaused            atomic.Bool
 }
 
-func newPortSplitter(socket trackedListener, routes map[string]route, credentials *certs.Credentials, logger *slog.Logger) *portSplitter {
-	return &portSplitter{socket: socket, routes: routes, credentials: credentials, logger: logger, accepted: make(chan net.Conn), closed: make(chan struct{})}
+// NewPortSplitter returns the listener of the connections of socket that match none of routes.
+func NewPortSplitter(socket *net.TCPListener, table *ConnectionTable, routes map[string]Route, credentials *certs.Credentials, logger *slog.Logger) *PortSplitter {
+	return &PortSplitter{socket: trackedListener{socket, table}, routes: routes, credentials: credentials, logger: logger, accepted: make(chan net.Conn), closed: make(chan struct{})}
 }
 
-// acceptConnections returns when the socket is closed.
-func (p *portSplitter) acceptConnections() {
+// AcceptConnections returns when the socket is closed.
+func (p *PortSplitter) AcceptConnections() {
 	for {
 		connection, err := p.socket.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -81,9 +82,9 @@ func (p *portSplitter) acceptConnections() {
 	}
 }
 
-func (p *portSplitter) routeConnection(socket *trackedConnection) {
+func (p *PortSplitter) routeConnection(socket *trackedConnection) {
 	preface := make([]byte, len(transport.Magic))
-	deadlineErr := socket.SetDeadline(time.Now().Add(prefaceTimeout))
+	deadlineErr := socket.SetDeadline(time.Now().Add(PrefaceTimeout))
 	if _, err := io.ReadFull(socket, preface); err != nil || deadlineErr != nil {
 		socket.Close()
 		return
@@ -94,13 +95,13 @@ func (p *portSplitter) routeConnection(socket *trackedConnection) {
 		return
 	}
 	if route, found := p.routes[protocol]; found {
-		if failure := checkRole(connection.role, route.requiredRole, "protocol="+protocol); failure != nil {
+		if failure := CheckRole(connection.role, route.RequiredRole, "protocol="+protocol); failure != nil {
 			p.rejectConnection(socket, errors.New(failure.Message))
 			return
 		}
 		defer socket.Close()
-		if !route.isClient || socket.admitClient() == nil {
-			route.serve(connection.Conn, connection.role)
+		if !route.IsClient || socket.admitClient() == nil {
+			route.Serve(connection.Conn, connection.role)
 		}
 		return
 	}
@@ -111,7 +112,7 @@ func (p *portSplitter) routeConnection(socket *trackedConnection) {
 	}
 }
 
-func (p *portSplitter) authenticate(socket *trackedConnection, preface []byte) (connection *acceptedConnection, protocol string, err error) {
+func (p *PortSplitter) authenticate(socket *trackedConnection, preface []byte) (connection *acceptedConnection, protocol string, err error) {
 	if p.credentials == nil {
 		return &acceptedConnection{Conn: socket.TCPConn, socket: socket, role: certs.RoleNode, unread: preface}, string(preface), nil
 	}
@@ -128,10 +129,10 @@ func (p *portSplitter) authenticate(socket *trackedConnection, preface []byte) (
 
 // rejectConnection discards what the client still sends. A close with unread
 // bytes would reset the connection, and the client could miss the alert.
-func (p *portSplitter) rejectConnection(socket *trackedConnection, cause error) {
+func (p *PortSplitter) rejectConnection(socket *trackedConnection, cause error) {
 	defer socket.Close()
 	if errors.Is(cause, net.ErrClosed) {
-		return // The connectionTable has logged the eviction.
+		return // The ConnectionTable has logged the eviction.
 	}
 	if errors.Is(cause, io.EOF) || errors.Is(cause, syscall.ECONNRESET) || errors.Is(cause, syscall.EPIPE) {
 		return // The client left, as a command does that got its response from another node.
@@ -148,7 +149,7 @@ func (p *portSplitter) rejectConnection(socket *trackedConnection, cause error) 
 }
 
 // Accept implements net.Listener.
-func (p *portSplitter) Accept() (net.Conn, error) {
+func (p *PortSplitter) Accept() (net.Conn, error) {
 	select {
 	case connection := <-p.accepted:
 		return connection, nil
@@ -158,13 +159,13 @@ func (p *portSplitter) Accept() (net.Conn, error) {
 }
 
 // Close implements net.Listener.
-func (p *portSplitter) Close() error {
+func (p *PortSplitter) Close() error {
 	p.closeOnce.Do(func() { close(p.closed) })
 	return nil
 }
 
 // Addr implements net.Listener.
-func (p *portSplitter) Addr() net.Addr { return p.socket.Addr() }
+func (p *PortSplitter) Addr() net.Addr { return p.socket.Addr() }
 
 // acceptedConnection is an authenticated connection. Without TLS, every client
 // has the highest role.

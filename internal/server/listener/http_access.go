@@ -1,4 +1,4 @@
-package server
+package listener
 
 import (
 	"crypto/tls"
@@ -14,16 +14,24 @@ import (
 // readerPath is the only HTTP path that needs less than the admin role.
 const readerPath = "/metrics"
 
-// protectHTTP returns the listener and the handler with which to serve handler.
-func (s *Server) protectHTTP(listener net.Listener, handler http.Handler) (net.Listener, http.Handler) {
-	if s.credentials != nil && !s.config.HTTPTLS {
+// HTTPAccess decides which HTTP requests a node serves.
+type HTTPAccess struct {
+	// Credentials is nil without TLS.
+	Credentials *certs.Credentials
+	// RequiresTLS is --http-tls, and IsInsecure is --insecure.
+	RequiresTLS, IsInsecure bool
+}
+
+// ProtectHTTP returns the listener and the handler with which to serve handler.
+func (a HTTPAccess) ProtectHTTP(listener net.Listener, handler http.Handler) (net.Listener, http.Handler) {
+	if a.Credentials != nil && !a.RequiresTLS {
 		handler = guardHandler(handler, checkReaderPath)
 	}
 	switch {
-	case s.config.HTTPTLS:
-		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return s.credentials.NewServerConfig(), nil }}
-		return tls.NewListener(listener, config), guardHandler(handler, s.authorizeHTTPRequest)
-	case s.config.Insecure:
+	case a.RequiresTLS:
+		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return a.Credentials.NewServerConfig(), nil }}
+		return tls.NewListener(listener, config), guardHandler(handler, a.authorizeHTTPRequest)
+	case a.IsInsecure:
 		return listener, handler
 	default:
 		return listener, guardHandler(handler, checkLoopbackHost)
@@ -41,7 +49,7 @@ func guardHandler(handler http.Handler, check func(*http.Request) error) http.Ha
 	})
 }
 
-func (s *Server) authorizeHTTPRequest(request *http.Request) error {
+func (a HTTPAccess) authorizeHTTPRequest(request *http.Request) error {
 	role, err := certs.GetRole(request.TLS.PeerCertificates[0])
 	if err != nil {
 		return err
@@ -50,10 +58,10 @@ func (s *Server) authorizeHTTPRequest(request *http.Request) error {
 	if request.URL.Path == readerPath {
 		required = certs.RoleReader
 	}
-	if failure := checkRole(role, required, "this path"); failure != nil {
+	if failure := CheckRole(role, required, "this path"); failure != nil {
 		return errors.New(failure.Message)
 	}
-	return s.credentials.NewPeerCheck(request.TLS)()
+	return a.Credentials.NewPeerCheck(request.TLS)()
 }
 
 // checkReaderPath limits a request without a certificate to the metrics. The
