@@ -10,6 +10,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 )
 
 const (
@@ -42,7 +43,7 @@ func (s *Server) collectNodeStatus(ctx context.Context) (*parakvv1.GetNodeStatus
 	response := &parakvv1.GetNodeStatusResponse{}
 	if d := s.driver.Load(); d != nil {
 		var err error
-		if response, err = waitForCallback(ctx, d, d.node.CollectStatus); err != nil {
+		if response, err = frontend.WaitForCallback(ctx, d.backend, d.node.CollectStatus); err != nil {
 			return nil, err
 		}
 	}
@@ -85,7 +86,7 @@ func (s *adminService) MeasureConsensus(ctx context.Context, request *parakvv1.M
 	if request.SampleCount < 1 || request.SampleCount > maxSampleCount {
 		return nil, status.Errorf(codes.InvalidArgument, "sample_count=%d must be between 1 and %d", request.SampleCount, maxSampleCount)
 	}
-	samples, err := waitForCallback(ctx, d, func(done func([]time.Duration)) { d.node.MeasureConsensus(int(request.SampleCount), done) })
+	samples, err := frontend.WaitForCallback(ctx, d.backend, func(done func([]time.Duration)) { d.node.MeasureConsensus(int(request.SampleCount), done) })
 	response := &parakvv1.MeasureConsensusResponse{}
 	for _, sample := range samples {
 		response.SampleNanoseconds = append(response.SampleNanoseconds, uint64(sample))
@@ -98,7 +99,7 @@ func (s *adminService) TransferLease(ctx context.Context, request *parakvv1.Tran
 	if err != nil {
 		return nil, err
 	}
-	rejection, err := waitForCallback(ctx, d, func(done func(error)) {
+	rejection, err := frontend.WaitForCallback(ctx, d.backend, func(done func(error)) {
 		d.node.TransferLease(kv.GroupID(request.GroupId), kv.NodeID(request.TargetNodeId), done)
 	})
 	if rejection != nil {
@@ -116,7 +117,7 @@ func (s *adminService) AbandonNode(ctx context.Context, request *parakvv1.Abando
 	if request.Prepare {
 		start = d.node.PrepareAbandonment
 	}
-	rejection, err := waitForCallback(ctx, d, func(done func(error)) { start(kv.NodeID(request.NodeId), done) })
+	rejection, err := frontend.WaitForCallback(ctx, d.backend, func(done func(error)) { start(kv.NodeID(request.NodeId), done) })
 	if rejection != nil {
 		return nil, status.Error(codes.FailedPrecondition, rejection.Error())
 	}

@@ -6,6 +6,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 )
 
 const (
@@ -38,7 +39,7 @@ func (s *bulkService) ListRanges(_ context.Context, request *parakvv1.ListRanges
 
 func (s *bulkService) HoldHistory(ctx context.Context, request *parakvv1.HoldHistoryRequest) (*parakvv1.HoldHistoryResponse, error) {
 	if maximum := uint64(parakvv1.MaxHistoryHold.Microseconds()); request.DurationMicroseconds > maximum {
-		return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
+		return nil, frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
 			"duration_microseconds=%d exceeds %d", request.DurationMicroseconds, maximum))
 	}
 	return &parakvv1.HoldHistoryResponse{}, s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
@@ -57,7 +58,7 @@ func (s *bulkService) GetRestore(context.Context, *parakvv1.GetRestoreRequest) (
 
 func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetRestoreRequest) (*parakvv1.SetRestoreResponse, error) {
 	if request.RestoreId == 0 {
-		return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "restore_id is 0"))
+		return nil, frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "restore_id is 0"))
 	}
 	return &parakvv1.SetRestoreResponse{}, s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
 		if clusterID := d.node.GetDirectory().ClusterID; clusterID != request.ClusterId {
@@ -73,9 +74,9 @@ func (s *bulkService) runChange(ctx context.Context, start func(*driver, func(*p
 	if err != nil {
 		return err
 	}
-	failure, err := waitForCallback(ctx, d, func(done func(*parakvv1.Error)) { start(d, done) })
+	failure, err := frontend.WaitForCallback(ctx, d.backend, func(done func(*parakvv1.Error)) { start(d, done) })
 	if failure != nil {
-		return convertError(failure)
+		return frontend.ConvertError(failure)
 	}
 	return err
 }

@@ -3,8 +3,7 @@
 // and HTTP services. One goroutine calls Listen and then Run; the other methods
 // of a Server are safe for concurrent use.
 //
-// Package listener authenticates each connection and selects its protocol. A
-// request passes from key_value.go, transact.go, multiplex.go or direct_stream.go
-// to node.Submit, and driver.go runs the loops that respond to it. store.go is the
-// life cycle of one store: admission, service, and replacement after data loss.
+// Package listener authenticates each connection and selects its protocol, and package
+// frontend submits its requests. driver.go runs the loops that respond to them. store.go
+// is the life cycle of one store: admission, service, and replacement after data loss.
 package server

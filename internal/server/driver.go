@@ -19,6 +19,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
 	"github.com/lemonfield-pay/parakv/internal/network/transport"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
@@ -33,8 +34,9 @@ var errStopTimeout = errors.New("the event loops did not stop")
 
 // driver runs one node on goroutines and is its node.Environment.
 type driver struct {
-	config Config
-	node   *node.Node
+	config  Config
+	node    *node.Node
+	backend *frontend.Backend
 	// transport is nil while the node opens.
 	transport atomic.Pointer[transport.Transport]
 	clock     *monotonicClock
@@ -46,9 +48,6 @@ type driver struct {
 	// pollers has one per loop of the node.
 	pollers   []*poller.Poller
 	logSyncer *logSyncer
-	// socketUsers is held for reading while a direct stream uses a poller.
-	socketUsers sync.RWMutex
-	unflushed   unflushedStreams
 	// clockOffset is an injected fault, in nanoseconds.
 	clockOffset atomic.Int64
 }
@@ -97,6 +96,7 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 		d.closePollers()
 		return nil, err
 	}
+	d.backend = frontend.NewBackend(d.ctx, d.node, d.pollers[:config.ShardCount])
 	d.openLogSyncer()
 	return d, nil
 }
@@ -132,7 +132,7 @@ func (d *driver) startLoops(credentials *certs.Credentials, lookupAddress func(*
 	d.RunInBackground(func() { d.logSyncer.runWorker(d.ctx) })
 	for loop, p := range d.pollers {
 		runIteration := func() time.Duration {
-			defer d.unflushed.flushStreams()
+			defer d.backend.FlushStreams()
 			return d.node.RunLoop(loop)
 		}
 		context.AfterFunc(d.ctx, p.Stop)
@@ -155,8 +155,6 @@ func (d *driver) openLogSyncer() {
 }
 
 func (d *driver) closePollers() {
-	d.socketUsers.Lock()
-	defer d.socketUsers.Unlock()
 	for _, p := range d.pollers {
 		p.Close()
 	}
@@ -176,6 +174,7 @@ func (d *driver) waitUntilStopped() error {
 	closed := make(chan error, 1)
 	go func() {
 		d.tasks.Wait()
+		d.backend.WaitForDirectStreams()
 		d.closePollers()
 		d.logSyncer.close()
 		closed <- catchStorageError(d.node.Close)

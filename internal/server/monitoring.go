@@ -14,6 +14,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
@@ -49,7 +50,7 @@ func (s *monitoringService) SampleNode(ctx context.Context, request *parakvv1.Sa
 		if err := d.addLeasesAndLocks(ctx, response); err != nil {
 			return nil, err
 		}
-		if _, err := waitForCallback(ctx, d, func(done func(struct{})) { d.node.AddWaitDetails(response, func() { done(struct{}{}) }) }); err != nil {
+		if _, err := frontend.WaitForCallback(ctx, d.backend, func(done func(struct{})) { d.node.AddWaitDetails(response, func() { done(struct{}{}) }) }); err != nil {
 			return nil, err
 		}
 	}
@@ -85,7 +86,7 @@ func convertBuckets(buckets []metrics.Bucket) (converted []*parakvv1.LatencyBuck
 }
 
 func (d *driver) addLeasesAndLocks(ctx context.Context, response *parakvv1.SampleNodeResponse) error {
-	replicas, err := waitForCallback(ctx, d, d.node.InspectReplicas)
+	replicas, err := frontend.WaitForCallback(ctx, d.backend, d.node.InspectReplicas)
 	if err != nil {
 		return err
 	}
@@ -116,7 +117,7 @@ func (d *driver) addLeasesAndLocks(ctx context.Context, response *parakvv1.Sampl
 }
 
 func (d *driver) listLocks(ctx context.Context, query node.LockQuery) (*parakvv1.ListLocksResponse, error) {
-	return waitForCallback(ctx, d, func(done func(*parakvv1.ListLocksResponse)) { d.node.ListLocks(query, done) })
+	return frontend.WaitForCallback(ctx, d.backend, func(done func(*parakvv1.ListLocksResponse)) { d.node.ListLocks(query, done) })
 }
 
 func (s *monitoringService) ListGroups(context.Context, *parakvv1.ListGroupsRequest) (*parakvv1.ListGroupsResponse, error) {
@@ -141,12 +142,12 @@ func (s *monitoringService) InspectTransaction(ctx context.Context, request *par
 	if err != nil {
 		return nil, err
 	}
-	timeout := coordinator.GetTimeout(getTimeoutMicroseconds(ctx), parakvv1.DefaultRequestTimeout)
-	inspection, err := waitForCallback(ctx, d, func(done func(coordinator.Inspection)) {
+	timeout := coordinator.GetTimeout(frontend.GetTimeoutMicroseconds(ctx), parakvv1.DefaultRequestTimeout)
+	inspection, err := frontend.WaitForCallback(ctx, d.backend, func(done func(coordinator.Inspection)) {
 		d.node.InspectTransaction(request.TransactionId, timeout, done)
 	})
 	if inspection.Failure != nil {
-		return nil, convertError(inspection.Failure)
+		return nil, frontend.ConvertError(inspection.Failure)
 	}
 	return inspection.Response, err
 }

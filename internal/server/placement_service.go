@@ -15,6 +15,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 )
 
 const (
@@ -45,7 +46,7 @@ func (s *placementService) GetLayout(ctx context.Context, _ *parakvv1.GetLayoutR
 	if err != nil {
 		return nil, err
 	}
-	loadReport, err := waitForCallback(ctx, d, d.node.CollectLoadReport)
+	loadReport, err := frontend.WaitForCallback(ctx, d.backend, d.node.CollectLoadReport)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +121,7 @@ func (s *placementService) changeDirectory(ctx context.Context, change func(n *n
 	if err != nil {
 		return err
 	}
-	rejection, err := waitForCallback(ctx, d, func(done func(error)) { change(d.node, done) })
+	rejection, err := frontend.WaitForCallback(ctx, d.backend, func(done func(error)) { change(d.node, done) })
 	switch {
 	case errors.Is(rejection, node.ErrSystemGroupUnavailable):
 		return status.Error(codes.Unavailable, rejection.Error())

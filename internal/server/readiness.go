@@ -4,6 +4,8 @@ import (
 	"time"
 
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 )
 
 const (
@@ -32,7 +34,7 @@ func (s *Server) reportReadiness(d *driver) {
 	defer s.health.SetServingStatus(readinessServiceName, healthv1.HealthCheckResponse_NOT_SERVING)
 	reportedObstacle, readyAt := "the node is starting", time.Now()
 	for {
-		readiness, err := waitForCallback(d.ctx, d, d.node.CollectReadiness)
+		readiness, err := frontend.WaitForCallback(d.ctx, d.backend, d.node.CollectReadiness)
 		if err != nil {
 			return
 		}

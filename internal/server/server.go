@@ -22,6 +22,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/network/transport"
+	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 	"github.com/lemonfield-pay/parakv/internal/server/listener"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
 	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
@@ -45,16 +46,13 @@ type Server struct {
 	credentials *certs.Credentials
 	metrics     *metrics.Set
 	health      *health.Server
-	// draining is the context of Run. It ends when a shutdown begins.
-	draining context.Context
+	frontend    *frontend.Frontend
 
 	pins map[int]*affinity.Pin
 
 	// member is set while a store is open, and driver while its node runs.
 	member atomic.Pointer[membership.Member]
 	driver atomic.Pointer[driver]
-
-	directStreamCount, directStreamSerial atomic.Int64
 }
 
 // Listen locks the data directory and binds the addresses. The caller must call
@@ -140,7 +138,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.releaseResources()
 		return err
 	}
-	s.draining = ctx
+	s.frontend = &frontend.Frontend{Draining: ctx, GetBackend: s.getBackend, Logger: s.config.Logger}
 	grpcServer := s.newGRPCServer()
 	statusPool := &adminclient.Pool{Credentials: s.credentials}
 	defer statusPool.Close()
@@ -153,7 +151,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	splitter := listener.NewPortSplitter(s.listener, connections, map[string]listener.Route{
 		transport.Magic:              {RequiredRole: certs.RoleNode, Serve: s.servePeer},
-		parakvv1.DirectStreamPreface: {RequiredRole: certs.RoleReader, IsClient: true, Serve: s.serveDirectStream},
+		parakvv1.DirectStreamPreface: {RequiredRole: certs.RoleReader, IsClient: true, Serve: s.frontend.ServeDirectStream},
 	}, s.credentials, s.config.Logger)
 	// The node outlives ctx, so that it responds to the requests in progress.
 	storeCtx, stopStore := context.WithCancel(context.WithoutCancel(ctx))
@@ -193,7 +191,7 @@ func (s *Server) drainRequests(grpcServer *grpc.Server) {
 	defer timer.Stop()
 	deadline := time.Now().Add(drainTimeout)
 	grpcServer.GracefulStop()
-	for s.directStreamCount.Load() > 0 && time.Now().Before(deadline) {
+	for s.frontend.HasDirectStreams() && time.Now().Before(deadline) {
 		time.Sleep(drainPollInterval)
 	}
 }
@@ -209,8 +207,16 @@ func (s *Server) getDriver() (*driver, error) {
 	if d := s.driver.Load(); d != nil {
 		return d, nil
 	}
-	return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+	return nil, frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 		"the node at address=%s is starting, or waits for `parakv init` or for admission to a cluster", s.address))
+}
+
+func (s *Server) getBackend() (*frontend.Backend, error) {
+	d, err := s.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	return d.backend, nil
 }
 
 func (s *Server) servePeer(connection net.Conn, _ certs.Role) {

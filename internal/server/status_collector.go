@@ -10,6 +10,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/buildinfo"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 )
 
 // scrapeTimeout keeps a stalled event loop from holding back the other metrics.
@@ -100,7 +101,7 @@ func (c statusCollector) readSource(d *driver) (source gaugeSource, err error) {
 	if source.GetNodeStatusResponse, err = c.server.collectNodeStatus(ctx); err != nil {
 		return source, err
 	}
-	if source.readiness, err = waitForCallback(ctx, d, d.node.CollectReadiness); err != nil {
+	if source.readiness, err = frontend.WaitForCallback(ctx, d.backend, d.node.CollectReadiness); err != nil {
 		return source, err
 	}
 	source.rangeCount, source.admission = len(d.node.GetDirectory().Ranges), d.node.GetAdmissionState()

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -12,10 +12,10 @@ import (
 // maxResponseMargin is the most that a request ends ahead of its gRPC deadline.
 const maxResponseMargin = 250 * time.Millisecond
 
-// getTimeoutMicroseconds returns the node's timeout for a call, or zero for the
+// GetTimeoutMicroseconds returns the node's timeout for a call, or zero for the
 // default. It ends a little before the deadline, so that the caller receives the
 // node's definite response instead of an ambiguous DEADLINE_EXCEEDED.
-func getTimeoutMicroseconds(ctx context.Context) uint64 {
+func GetTimeoutMicroseconds(ctx context.Context) uint64 {
 	deadline, found := ctx.Deadline()
 	if !found {
 		return 0
@@ -25,30 +25,30 @@ func getTimeoutMicroseconds(ctx context.Context) uint64 {
 	return uint64(max(min(remaining, parakvv1.MaxTimeout).Microseconds(), 1))
 }
 
-// waitForCallback calls start and returns the argument of its callback. Without
+// WaitForCallback calls start and returns the argument of its callback. Without
 // one, it returns a status with an indefinite code.
-func waitForCallback[Result any](ctx context.Context, d *driver, start func(callback func(Result))) (result Result, err error) {
+func WaitForCallback[Result any](ctx context.Context, b *Backend, start func(callback func(Result))) (result Result, err error) {
 	results := make(chan Result, 1)
 	start(func(result Result) { results <- result })
 	select {
 	case result = <-results:
 	case <-ctx.Done():
 		err = status.FromContextError(ctx.Err()).Err()
-	case <-d.ctx.Done():
+	case <-b.ctx.Done():
 		err = errNodeStopped
 	}
 	return result, err
 }
 
 // executeRequest submits request with the deadline of ctx and waits for its response.
-func (d *driver) executeRequest(ctx context.Context, request *parakvv1.Request) (*parakvv1.Response, error) {
+func (b *Backend) executeRequest(ctx context.Context, request *parakvv1.Request) (*parakvv1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	request.TimeoutMicroseconds = getTimeoutMicroseconds(ctx)
-	encoded, err := waitForCallback(ctx, d, func(respond func([]byte)) {
+	request.TimeoutMicroseconds = GetTimeoutMicroseconds(ctx)
+	encoded, err := WaitForCallback(ctx, b, func(respond func([]byte)) {
 		// The response is valid only during the callback, and encoding is the cheapest copy.
-		d.node.Submit(request, func(response *parakvv1.Response) { respond(appendMessage(nil, response, response.SizeVT())) })
+		b.node.Submit(request, func(response *parakvv1.Response) { respond(appendMessage(nil, response, response.SizeVT())) })
 	})
 	if err != nil {
 		return nil, err
@@ -58,18 +58,18 @@ func (d *driver) executeRequest(ctx context.Context, request *parakvv1.Request) 
 		return nil, err
 	}
 	if failure := response.GetError(); failure != nil {
-		return nil, convertError(failure)
+		return nil, ConvertError(failure)
 	}
 	return response, nil
 }
 
 // rollBackTransaction has no effect on a transaction that has ended or is committing.
-func (d *driver) rollBackTransaction(transactionID []byte) {
+func (b *Backend) rollBackTransaction(transactionID []byte) {
 	step := &parakvv1.TransactionStep{
 		TransactionId: transactionID,
 		Action:        &parakvv1.TransactionStep_Rollback{Rollback: &parakvv1.RollbackTransaction{}},
 	}
-	d.node.Submit(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}, func(*parakvv1.Response) {})
+	b.node.Submit(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}, func(*parakvv1.Response) {})
 }
 
 // isFinalStep reports whether step ends its transaction.

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"encoding/binary"
@@ -72,31 +72,31 @@ func (u *unflushedStreams) flushStreams() {
 	}
 }
 
-func (s *Server) serveDirectStream(connection net.Conn, role certs.Role) {
-	s.directStreamCount.Add(1)
-	defer s.directStreamCount.Add(-1)
-	d := s.driver.Load()
-	if d == nil {
+// ServeDirectStream returns when the stream on connection has ended.
+func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
+	f.directStreamCount.Add(1)
+	defer f.directStreamCount.Add(-1)
+	b, err := f.GetBackend()
+	if err != nil {
 		return
 	}
-	d.socketUsers.RLock()
-	defer d.socketUsers.RUnlock()
-	if d.ctx.Err() != nil {
+	b.socketUsers.RLock()
+	defer b.socketUsers.RUnlock()
+	if b.ctx.Err() != nil {
 		return
 	}
-	loop := int(s.directStreamSerial.Add(1) % int64(d.config.ShardCount))
-	stream := &directStream{requestStream: requestStream{readingLoop: loop}, poller: d.pollers[loop]}
-	var err error
+	loop := int(f.directStreamSerial.Add(1) % int64(len(b.pollers)))
+	stream := &directStream{requestStream: requestStream{readingLoop: loop}, poller: b.pollers[loop]}
 	if stream.socket, err = stream.poller.Adopt(connection); err != nil {
 		return
 	}
-	if release, err := stream.open(s, d, role, stream.scheduleFlush); err == nil {
+	if release, err := stream.open(f, b, role, stream.scheduleFlush); err == nil {
 		defer release()
 		defer stream.rollBackOpenTransactions()
 		stream.socket.Start(stream)
 		cause := stream.socket.WaitUntilEnded()
 		stream.fail(cause)
-		s.config.Logger.Debug("direct stream ended", "cause", cause)
+		f.Logger.Debug("direct stream ended", "cause", cause)
 	}
 	stream.socket.Close()
 }
@@ -108,7 +108,7 @@ func (s *directStream) scheduleFlush() {
 		return
 	}
 	if !s.needsFlush.Swap(true) {
-		s.driver.unflushed.addStream(s)
+		s.backend.unflushed.addStream(s)
 	}
 	if s.closeCause != nil {
 		s.poller.Wake()
@@ -131,7 +131,7 @@ func (s *directStream) Consume(byteCount int) error {
 		s.reportProtocolError(err)
 	}
 	s.updateReading()
-	s.driver.unflushed.flushStreams()
+	s.backend.unflushed.flushStreams()
 	return nil
 }
 

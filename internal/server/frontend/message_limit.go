@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -36,7 +36,7 @@ func receiveWithinLimits(receive func(any) error, message any) error {
 	if err := receive(&limited); err != nil || limited.rejection == nil {
 		return err
 	}
-	return convertError(limited.rejection)
+	return ConvertError(limited.rejection)
 }
 
 // limitingRegistrar makes the unary methods of a service use receiveWithinLimits.

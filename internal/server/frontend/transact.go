@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"cmp"
@@ -15,29 +15,29 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	if err != nil {
 		return ignoreEOF(err)
 	}
-	d, err := s.server.getDriver()
+	b, err := s.frontend.GetBackend()
 	if err != nil {
 		return makeAmbiguous(err, step.TransactionId)
 	}
 	transactionID := step.TransactionId
 	if len(transactionID) == 0 {
 		var failure *parakvv1.Error
-		transactionID, failure = d.node.CreateTransactionID(&parakvv1.CreateTransactionIdRequest{
+		transactionID, failure = b.node.CreateTransactionID(&parakvv1.CreateTransactionIdRequest{
 			RecordKey:           findFirstKey(step),
-			TimeoutMicroseconds: getTimeoutMicroseconds(stream.Context()),
+			TimeoutMicroseconds: GetTimeoutMicroseconds(stream.Context()),
 		})
 		if failure != nil {
-			return convertError(failure)
+			return ConvertError(failure)
 		}
 	}
 	step.Begin = cmp.Or(step.Begin, &parakvv1.BeginTransaction{})
-	defer d.rollBackTransaction(transactionID)
+	defer b.rollBackTransaction(transactionID)
 
 	reader := startStepReader(stream, step)
 	for reportedID, stepCount := transactionID, 1; ; reportedID = nil {
 		step.TransactionId = transactionID
 		isFinal := isFinalStep(step)
-		response, err := d.executeRequest(stream.Context(), &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
+		response, err := b.executeRequest(stream.Context(), &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
 		// Like any pipelined write, a merged one is acknowledged even if it failed.
 		// The last of the steps reports the failure.
 		for range stepCount - 1 {

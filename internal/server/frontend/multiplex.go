@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -16,12 +16,12 @@ import (
 // Multiplex uses two goroutines: one submits requests, and the handler's own
 // sends the responses that the loops queue.
 func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) error {
-	d, err := s.server.getDriver()
+	b, err := s.frontend.GetBackend()
 	if err != nil {
 		return err
 	}
 	requests, senderWakeup := &requestStream{readingLoop: node.AnyLoop}, newWakeup()
-	release, err := requests.open(s.server, d, listener.GetCallerRole(stream.Context()), senderWakeup.notify)
+	release, err := requests.open(s.frontend, b, listener.GetCallerRole(stream.Context()), senderWakeup.notify)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -51,7 +51,7 @@ func startStepReader(stream parakvv1.KeyValue_TransactServer, first *parakvv1.Tr
 // takeStepNumber clears the number of step, or returns an error if that is not the next.
 func (r *stepReader) takeStepNumber(step *parakvv1.TransactionStep) error {
 	if failure := r.counter.CountStep(step.StepNumber); failure != nil {
-		return convertError(failure)
+		return ConvertError(failure)
 	}
 	step.StepNumber = 0
 	return nil

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"slices"
@@ -95,7 +95,7 @@ func (r *requestStream) sendQueued(send func(encodedFrame) error) (cause error) 
 	failure, closeCause, isIdle := r.failure, r.closeCause, r.activeRequestCount == 0
 	r.trailer.ProtocolError, r.trailer.NonceModulus, r.trailer.NonceRemainder = r.protocolError, 0, 0
 	if loop := r.choosePreferredLoop(); loop != node.AnyLoop {
-		r.trailer.NonceModulus, r.trailer.NonceRemainder = uint32(r.driver.config.ShardCount), uint32(loop)
+		r.trailer.NonceModulus, r.trailer.NonceRemainder = uint32(len(r.backend.pollers)), uint32(loop)
 	}
 	r.mutex.Unlock()
 	defer clear(r.taken)
@@ -114,8 +114,8 @@ func (r *requestStream) sendQueued(send func(encodedFrame) error) (cause error) 
 }
 
 func (r *requestStream) sendFrame(send func(encodedFrame) error, responses encodedFrame) error {
-	r.trailer.ClusterTime, r.trailer.NodeIsSlow = uint64(r.driver.node.ReadClusterTime()), r.driver.node.IsSlowForClients()
-	r.trailer.CoordinatorLoadPercent = r.driver.node.GetCoordinatorLoadPercent()
+	r.trailer.ClusterTime, r.trailer.NodeIsSlow = uint64(r.backend.node.ReadClusterTime()), r.backend.node.IsSlowForClients()
+	r.trailer.CoordinatorLoadPercent = r.backend.node.GetCoordinatorLoadPercent()
 	frame := appendMessage(responses, &r.trailer, r.trailer.SizeVT())
 	err := send(frame)
 	invariants.PoisonBytes(frame)

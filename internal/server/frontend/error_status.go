@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"google.golang.org/grpc/codes"
@@ -10,8 +10,8 @@ import (
 // errNodeStopped has an indefinite code, because a submitted commit may succeed.
 var errNodeStopped = status.Error(codes.Unavailable, "the node stopped before it responded")
 
-// convertError returns the gRPC status that carries failure.
-func convertError(failure *parakvv1.Error) error {
+// ConvertError returns the gRPC status that carries failure.
+func ConvertError(failure *parakvv1.Error) error {
 	return buildStatus(getStatusCode(failure.Reason), failure)
 }
 

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -42,9 +42,9 @@ var (
 // requestStream is the part of a multiplexed stream that gRPC and direct streams
 // share. One goroutine at a time submits frames, and one at a time sends them.
 type requestStream struct {
-	driver *driver
-	role   certs.Role
-	id     coordinator.StreamID
+	backend *Backend
+	role    certs.Role
+	id      coordinator.StreamID
 	// wakeSender asks for a call of sendQueued. It is called with mutex held.
 	wakeSender func()
 	// readingLoop reads the stream. It is node.AnyLoop if a goroutine does.
@@ -72,19 +72,19 @@ type requestStream struct {
 	failure error
 }
 
-// open ties the stream to the node and the server. The caller must call release.
-func (r *requestStream) open(s *Server, d *driver, role certs.Role, wakeSender func()) (release func(), err error) {
-	if !d.node.IsReady() {
+// open ties the stream to the node and the Frontend. The caller must call release.
+func (r *requestStream) open(f *Frontend, b *Backend, role certs.Role, wakeSender func()) (release func(), err error) {
+	if !b.node.IsReady() {
 		// The cluster time in a frame would be wrong.
-		return nil, convertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node_id=%d has not set its clock from a peer yet", d.node.GetID()))
+		return nil, ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node_id=%d has not set its clock from a peer yet", b.node.GetID()))
 	}
-	if d.node.IsIsolated() {
+	if b.node.IsIsolated() {
 		return nil, errIsolated
 	}
-	r.driver, r.role, r.wakeSender, r.transactions, r.capacityFreed.L = d, role, wakeSender, openTransactions{}, &r.mutex
+	r.backend, r.role, r.wakeSender, r.transactions, r.capacityFreed.L = b, role, wakeSender, openTransactions{}, &r.mutex
 	r.id = coordinator.StreamID(lastStreamID.Add(1))
-	stopFailing := context.AfterFunc(d.ctx, func() { r.fail(errNodeStopped) })
-	stopClosing := context.AfterFunc(s.draining, func() { r.closeAfterResponses(errShuttingDown) })
+	stopFailing := context.AfterFunc(b.ctx, func() { r.fail(errNodeStopped) })
+	stopClosing := context.AfterFunc(f.Draining, func() { r.closeAfterResponses(errShuttingDown) })
 	return func() {
 		stopFailing()
 		stopClosing()
@@ -127,7 +127,7 @@ func (r *requestStream) rollBackOpenTransactions() {
 	r.transactions = nil
 	r.mutex.Unlock()
 	for id := range abandoned {
-		r.driver.rollBackTransaction([]byte(id))
+		r.backend.rollBackTransaction([]byte(id))
 	}
 }
 
@@ -147,7 +147,7 @@ func (r *requestStream) choosePreferredLoop() int {
 // submitFrame submits the requests and clears frame, or responds to a ping. If mayWait
 // is set, it waits before each request while the stream is at a limit.
 func (r *requestStream) submitFrame(frame *decodedFrame, mayWait bool) {
-	if r.driver.node.IsIsolated() {
+	if r.backend.node.IsIsolated() {
 		r.fail(errIsolated)
 	}
 	if len(frame.requests) == 0 {
@@ -184,7 +184,7 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 		if r.closeCause != nil {
 			request.submission.Rejection = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the node is shutting down")
 		} else if step := request.message.GetStep(); step.GetBegin() != nil && authorizeRequest(r.role, &request.message) == nil {
-			request.submission.Rejection = r.transactions.addTransaction(step.TransactionId, r.driver.node.ReadClusterTime)
+			request.submission.Rejection = r.transactions.addTransaction(step.TransactionId, r.backend.node.ReadClusterTime)
 		}
 	}
 	return acceptedCount, r.choosePreferredLoop()
@@ -199,7 +199,7 @@ func (r *requestStream) submitRequests(requests []*streamRequest, preferredLoop 
 			r.submissions = append(r.submissions, &request.submission)
 		}
 	}
-	r.driver.node.SubmitAll(r.submissions, preferredLoop)
+	r.backend.node.SubmitAll(r.submissions, preferredLoop)
 	clear(r.submissions)
 	r.submissions = r.submissions[:0]
 }

@@ -1,13 +1,11 @@
-package server
+package frontend
 
 import (
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
-	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/reflection"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/server/listener"
@@ -21,7 +19,8 @@ const (
 	maxHeaderBytes = 16 << 10
 )
 
-func (s *Server) newGRPCServer() *grpc.Server {
+// NewGRPCServer returns a server with the KeyValue service, for a listener.PortSplitter.
+func (f *Frontend) NewGRPCServer() *grpc.Server {
 	grpcServer := grpc.NewServer(
 		grpc.Creds(listener.AcceptedCredentials{TransportCredentials: insecure.NewCredentials()}),
 		grpc.InTapHandle(admitCall),
@@ -38,13 +37,6 @@ func (s *Server) newGRPCServer() *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	parakvv1.RegisterKeyValueServer(limitingRegistrar{grpcServer}, &keyValueService{server: s})
-	parakvv1.RegisterAdminServer(grpcServer, &adminService{server: s})
-	parakvv1.RegisterMembershipServer(grpcServer, &membershipService{server: s})
-	parakvv1.RegisterBulkServer(grpcServer, &bulkService{server: s})
-	parakvv1.RegisterMonitoringServer(grpcServer, &monitoringService{server: s})
-	parakvv1.RegisterPlacementServer(grpcServer, &placementService{server: s})
-	healthv1.RegisterHealthServer(grpcServer, s.health)
-	reflection.Register(grpcServer)
+	parakvv1.RegisterKeyValueServer(limitingRegistrar{grpcServer}, &keyValueService{frontend: f})
 	return grpcServer
 }

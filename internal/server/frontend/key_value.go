@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -13,41 +13,41 @@ import (
 // transact.go and multiplex.go.
 type keyValueService struct {
 	parakvv1.UnimplementedKeyValueServer
-	server *Server
+	frontend *Frontend
 }
 
 func (s *keyValueService) executeRequest(ctx context.Context, request *parakvv1.Request) (*parakvv1.Response, error) {
-	d, err := s.server.getDriver()
+	b, err := s.frontend.GetBackend()
 	if err != nil {
 		return nil, makeAmbiguous(err, request.GetTransactionID())
 	}
-	return d.executeRequest(ctx, request)
+	return b.executeRequest(ctx, request)
 }
 
-// makeAmbiguous converts the error of getDriver for a request that may have a transactionID.
+// makeAmbiguous converts the error of GetBackend for a request that may have a transactionID.
 func makeAmbiguous(err error, transactionID []byte) error {
 	failure := parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%s", status.Convert(err).Message())
-	return convertError(coordinator.MakeAmbiguous(failure, transactionID))
+	return ConvertError(coordinator.MakeAmbiguous(failure, transactionID))
 }
 
 func (s *keyValueService) GetCluster(context.Context, *parakvv1.GetClusterRequest) (*parakvv1.GetClusterResponse, error) {
-	d, err := s.server.getDriver()
+	b, err := s.frontend.GetBackend()
 	if err != nil {
 		return nil, err
 	}
-	response := d.node.DescribeCluster()
+	response := b.node.DescribeCluster()
 	response.AcceptsDirectStream = true
 	return response, nil
 }
 
 func (s *keyValueService) CreateTransactionId(_ context.Context, request *parakvv1.CreateTransactionIdRequest) (*parakvv1.CreateTransactionIdResponse, error) {
-	d, err := s.server.getDriver()
+	b, err := s.frontend.GetBackend()
 	if err != nil {
 		return nil, err
 	}
-	id, failure := d.node.CreateTransactionID(request)
+	id, failure := b.node.CreateTransactionID(request)
 	if failure != nil {
-		return nil, convertError(failure)
+		return nil, ConvertError(failure)
 	}
 	return &parakvv1.CreateTransactionIdResponse{TransactionId: id}, nil
 }

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"testing"
@@ -21,7 +21,7 @@ func TestOnlyDefiniteReasonsHaveDefiniteCodes(t *testing.T) {
 		parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS:        codes.Unknown,
 		parakvv1.ErrorReason_ERROR_REASON_UNSPECIFIED:      codes.Unknown,
 	} {
-		converted := status.Convert(convertError(parakvv1.NewError(reason, "message")))
+		converted := status.Convert(ConvertError(parakvv1.NewError(reason, "message")))
 		if converted.Code() != expected || converted.Details()[0].(*parakvv1.Error).Reason != reason {
 			t.Errorf("reason=%v has status=%v, expected code=%v and the Error as a detail", reason, converted, expected)
 		}

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -91,7 +91,7 @@ func authorizeCall(ctx context.Context, call *tap.Info) (context.Context, error)
 	case failure == nil:
 		return ctx, nil
 	case isMethodOf(parakvv1.KeyValue_ServiceDesc.ServiceName, call.FullMethodName):
-		return ctx, convertError(failure)
+		return ctx, ConvertError(failure)
 	default:
 		return ctx, buildStatus(codes.PermissionDenied, failure)
 	}

@@ -1,0 +1,52 @@
+package frontend
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/network/poller"
+	"github.com/lemonfield-pay/parakv/internal/node"
+)
+
+// Frontend outlives the nodes of its process, which replaces a node that has lost its data.
+type Frontend struct {
+	// Draining ends when a shutdown begins.
+	Draining context.Context
+	// GetBackend returns the running node, or the status of a definite failure.
+	GetBackend func() (*Backend, error)
+	Logger     *slog.Logger
+
+	directStreamCount, directStreamSerial atomic.Int64
+}
+
+// HasDirectStreams reports whether a direct stream is open.
+func (f *Frontend) HasDirectStreams() bool { return f.directStreamCount.Load() > 0 }
+
+// Backend is a running node, with the state that its streams share.
+type Backend struct {
+	// ctx ends when the node must stop.
+	ctx  context.Context
+	node *node.Node
+	// pollers has one per shard.
+	pollers []*poller.Poller
+	// socketUsers is held for reading while a direct stream uses a poller.
+	socketUsers sync.RWMutex
+	unflushed   unflushedStreams
+}
+
+// NewBackend takes a node that runs until ctx ends, and the pollers of its shards.
+func NewBackend(ctx context.Context, running *node.Node, shardPollers []*poller.Poller) *Backend {
+	return &Backend{ctx: ctx, node: running, pollers: shardPollers}
+}
+
+// FlushStreams writes the queued responses of direct streams. Each loop calls it after a batch.
+func (b *Backend) FlushStreams() { b.unflushed.flushStreams() }
+
+// WaitForDirectStreams returns once no direct stream uses a poller. The context of the
+// node must have ended, so that no new one starts.
+func (b *Backend) WaitForDirectStreams() {
+	b.socketUsers.Lock()
+	defer b.socketUsers.Unlock()
+}

@@ -1,0 +1,21 @@
+package server
+
+import (
+	"google.golang.org/grpc"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+func (s *Server) newGRPCServer() *grpc.Server {
+	grpcServer := s.frontend.NewGRPCServer()
+	parakvv1.RegisterAdminServer(grpcServer, &adminService{server: s})
+	parakvv1.RegisterMembershipServer(grpcServer, &membershipService{server: s})
+	parakvv1.RegisterBulkServer(grpcServer, &bulkService{server: s})
+	parakvv1.RegisterMonitoringServer(grpcServer, &monitoringService{server: s})
+	parakvv1.RegisterPlacementServer(grpcServer, &placementService{server: s})
+	healthv1.RegisterHealthServer(grpcServer, s.health)
+	reflection.Register(grpcServer)
+	return grpcServer
+}
