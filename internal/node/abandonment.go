@@ -47,7 +47,7 @@ func (n *Node) AbandonNode(id kv.NodeID, done func(error)) {
 	})
 }
 
-func (c *control) checkAbandonedNodeID(id kv.NodeID) error {
+func (c *controlLoop) checkAbandonedNodeID(id kv.NodeID) error {
 	switch {
 	case c.context.Directory.FindNode(id) == nil:
 		return fmt.Errorf("node_id=%d does not exist", id)
@@ -57,11 +57,11 @@ func (c *control) checkAbandonedNodeID(id kv.NodeID) error {
 	return nil
 }
 
-func (c *control) storeAbandonment(id kv.NodeID, done func()) {
+func (c *controlLoop) storeAbandonment(id kv.NodeID, done func()) {
 	c.context.Logger.Warn("an operator has abandoned a node; it is rejected, and commits that only it holds are lost", "abandoned_node_id", id)
 	c.session.PutMetadata(binary.BigEndian.AppendUint32([]byte(abandonmentPrefix), uint32(id)), nil)
 	c.session.Commit()
-	c.runDiskTask(c.node.config.Store.Flush, func() {
+	c.taskLoop.RunDiskTask(c.node.config.Store.Flush, func() {
 		c.node.liveness.ConfirmAbandonment(id)
 		c.hasLivenessChanged = true
 		done()
@@ -79,7 +79,7 @@ func (n *Node) restoreAbandonments() error {
 
 // admitEnvelope reports whether the control loop is to handle envelope. It adopts the sender's
 // abandonments first, so that an abandoned node never acts on the rest of the message.
-func (c *control) admitEnvelope(envelope *wire.Envelope) bool {
+func (c *controlLoop) admitEnvelope(envelope *wire.Envelope) bool {
 	tracker := c.node.liveness
 	if tracker.IsFenced(envelope.From) {
 		_, isHeartbeat := envelope.Body.(*wire.Heartbeat)
@@ -97,7 +97,7 @@ func (c *control) admitEnvelope(envelope *wire.Envelope) bool {
 	return !c.node.isProcessingDisabled.Load()
 }
 
-func (c *control) adoptAbandonments(from kv.NodeID, abandoned []kv.NodeID) {
+func (c *controlLoop) adoptAbandonments(from kv.NodeID, abandoned []kv.NodeID) {
 	if slices.Contains(abandoned, c.node.id) {
 		c.node.reportDataLoss(fmt.Errorf("node_id=%d is rejected by node_id=%d: %w", c.node.id, from, ErrAbandoned))
 		return

@@ -30,7 +30,7 @@ func (n *Node) CollectStatus(done func(*parakvv1.GetNodeStatusResponse)) {
 		d := n.GetDirectory()
 		status := &parakvv1.GetNodeStatusResponse{
 			Initialized: true, ClusterId: d.ClusterID, NodeId: uint32(n.id), Zone: d.FindNode(n.id).Zone, Address: d.FindNode(n.id).Address,
-			FreeDiskBytes: n.freeDiskBytes.Load(), IsDiskFull: n.liveness.GetStoragePressure(n.id) == wire.PressureDiskFull,
+			FreeDiskBytes: n.control.diskMonitor.GetFreeBytes(), IsDiskFull: n.liveness.GetStoragePressure(n.id) == wire.PressureDiskFull,
 			HasLostRows: n.config.Store.HasLostRows(), Store: convertStoreStatistics(n.config.Store.GetStatistics()),
 			StagingRecordCountsByCoordinator: map[uint32]uint64{},
 			EventCounts:                      n.config.Metrics.GetEventCounts(), WallClockMicroseconds: n.environment.ReadWallClock().UnixMicro(),

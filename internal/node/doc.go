@@ -3,7 +3,8 @@
 // server and the simulation run the same code.
 //
 // A node has several shard loops, which each run some replicas and a
-// coordinator, and one control loop. The driver calls RunLoop from one goroutine
-// per loop and runs one log sync at a time. While frames cost more than the shards' work,
-// the first goroutine runs all shards (runner.go). Any goroutine may call the other methods.
+// coordinator, and one control loop, which runs the tasks of package control.
+// The driver calls RunLoop from one goroutine per loop and runs one log sync at a time.
+// While frames cost more than the shards' work, the first goroutine runs all shards
+// (runner.go). Any goroutine may call the other methods.
 package node

@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
+	"github.com/lemonfield-pay/parakv/internal/node/control"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
@@ -68,7 +69,7 @@ func Bootstrap(store *mvcc.Store, id kv.NodeID, d *directory.Directory) error {
 	session := store.NewSession()
 	defer session.Close()
 	replica.WriteInitialCheckpoints(session, id, d)
-	session.PutMetadata(makeDirectoryKey(0), d.EncodeFullChange())
+	control.WriteInitialDirectory(session, d)
 	session.PutMetadata([]byte(identityKey), codec.Append(nil, &identity{id: id}))
 	session.Commit()
 	return store.Flush()
@@ -92,7 +93,7 @@ func readIdentity(store *mvcc.Store) (stored identity, err error) {
 	return stored, err
 }
 
-func (c *control) writeIdentity() {
+func (c *controlLoop) writeIdentity() {
 	c.identity.logPosition = raftlog.Position(c.node.durablePosition.Load())
 	c.session.PutMetadata([]byte(identityKey), codec.Append(nil, &c.identity))
 	c.session.Commit()

@@ -43,7 +43,7 @@ func (n *Node) IsSlow() bool { return n.liveness.IsSlow(n.id) }
 
 // sampleLagIfDue passes the longest wait for this loop, a shard or the log to the
 // liveness tracker, and starts the next probes.
-func (c *control) sampleLagIfDue() {
+func (c *controlLoop) sampleLagIfDue() {
 	sampler, now := &c.lagSampler, c.context.Now
 	if now < sampler.dueAt {
 		return
@@ -86,7 +86,7 @@ func (n *Node) getBusyLag() time.Duration {
 
 // startLogProbe appends nothing: it waits for the unsynced records of any loop. An
 // idle log therefore keeps the result of its last probe.
-func (c *control) startLogProbe() {
+func (c *controlLoop) startLogProbe() {
 	sampler, end := &c.lagSampler, c.node.log.GetEndPosition()
 	if sampler.logProbe.isPending() || end == sampler.probedPosition {
 		return
@@ -103,7 +103,7 @@ func (c *control) startLogProbe() {
 }
 
 // startLagProbe returns the function that ends the probe on any goroutine.
-func (c *control) startLagProbe(probe *lagProbe) (finish func()) {
+func (c *controlLoop) startLagProbe(probe *lagProbe) (finish func()) {
 	probe.startedAt = c.context.Now
 	return func() { probe.finishedAt.Store(int64(c.node.environment.ReadMonotonic())) }
 }

@@ -8,7 +8,7 @@ import (
 
 // replaceLogOnlyNodeIfApproved gives up the data of a node that has lost its rows, once
 // none of its groups needs its vote.
-func (c *control) replaceLogOnlyNodeIfApproved() {
+func (c *controlLoop) replaceLogOnlyNodeIfApproved() {
 	n := c.node
 	if !n.config.Store.HasLostRows() || !n.IsReady() {
 		return

@@ -12,7 +12,7 @@ const lossSignsKey = "node/loss-signs"
 
 // recordLossSigns sets c.lossSigns to those in isFound, and to the stored ones
 // if hasUnconfirmedReplicas. The caller flushes the store.
-func (c *control) recordLossSigns(isFound map[parakvv1.LossSign]bool, hasUnconfirmedReplicas bool) error {
+func (c *controlLoop) recordLossSigns(isFound map[parakvv1.LossSign]bool, hasUnconfirmedReplicas bool) error {
 	stored, _, err := c.node.config.Store.GetMetadata([]byte(lossSignsKey))
 	if err != nil {
 		return err

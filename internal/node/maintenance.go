@@ -7,6 +7,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/node/control"
 )
 
 // HoldHistory keeps timestamp readable for duration. Zero releases the hold.
@@ -69,7 +70,7 @@ func (n *Node) changeMaintenance(change func(*directory.Directory) (*directory.D
 	}
 	hasEffect := func(current, next *directory.Directory) bool { return current.Maintenance.IsEqual(&next.Maintenance) }
 	n.EditDirectory(edit, hasEffect, func(err error) {
-		if errors.Is(err, ErrSystemGroupUnavailable) {
+		if errors.Is(err, control.ErrSystemGroupUnavailable) {
 			failure = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", err)
 		}
 		done(failure)

@@ -35,7 +35,7 @@ type Node struct {
 	// loops has the shards and then the control loop.
 	loops    []*loop
 	shards   []*shard
-	control  *control
+	control  *controlLoop
 	registry *replica.Registry
 	shardMerger
 
@@ -43,7 +43,6 @@ type Node struct {
 	logDelayMeter              admission.LogDelayMeter
 	logDelay, lastSyncDuration atomic.Int64
 	durablePosition            atomic.Uint64
-	freeDiskBytes              atomic.Uint64
 	isProcessingDisabled       atomic.Bool
 	sendFilter                 atomic.Pointer[SendFilter]
 	requestBudgets             *requestBudgets

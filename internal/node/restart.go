@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/node/control"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
@@ -25,11 +26,11 @@ func Open(config Config) (opened *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	cache, err := readDirectory(config.Store)
+	storedDirectory, err := control.ReadDirectory(config.Store)
 	if err != nil {
 		return nil, err
 	}
-	cached := cache.committed
+	cached := storedDirectory.GetCommitted()
 	if cached.FindNode(stored.id).Retired {
 		return nil, newRetiredError(cached.FindNode(stored.id), true)
 	}
@@ -40,8 +41,7 @@ func Open(config Config) (opened *Node, err error) {
 	n.directory.Store(cached)
 	n.requestBudgets, n.memoryBudget = newRequestBudgets(), coordinator.NewMemoryBudget()
 	n.registry = replica.NewRegistry(n.GetDirectory)
-	n.control = newControl(n, stored)
-	n.control.directoryCache = cache
+	n.control = newControlLoop(n, stored, storedDirectory)
 	for index := range config.ShardCount {
 		n.shards = append(n.shards, newShard(n, index))
 		n.loops = append(n.loops, n.shards[index].loop)
@@ -85,7 +85,7 @@ func (n *Node) restore() error {
 	}
 	n.run.LogPosition = uint64(end)
 	n.durablePosition.Store(uint64(end))
-	n.control.checkpointer.durableGeneration, n.control.checkpointer.startPosition = stored.generation, stored.truncationPosition
+	n.control.createLogTasks()
 	if err := n.startLogRun(loader, &latest); err != nil {
 		return err
 	}

@@ -37,14 +37,14 @@ func newShard(n *Node, index int) *shard {
 	s.coordinator = coordinator.New(s.context, s.router, s.resolver, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, n.memoryBudget)
 	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.resolver).Recover}
 	services.OnHandoverEnded = func(report *wire.HandoverReport) {
-		n.control.post(func() { n.control.directoryCache.reports = append(n.control.directoryCache.reports, report) })
+		n.control.post(func() { n.control.directoryCache.AddHandoverReport(report) })
 	}
 	s.host = replica.NewHost(replica.Config{
 		Services: services, Registry: n.registry,
 		IsAssigned: func(group *directory.Group) bool { return n.getShard(group.ID) == s },
 		Store:      n.config.Store, AppendLog: s.appendLog,
 		RetainedLogBytes: n.config.RetainedLogBytes / n.config.ShardCount, SnapshotChunkBytes: n.config.SnapshotChunkBytes,
-		OnDirectory: func(changes [][]byte) { n.control.post(func() { n.control.adoptDirectory(changes) }) },
+		OnDirectory: func(changes [][]byte) { n.control.post(func() { n.control.directoryCache.AdoptChanges(changes) }) },
 		OnDataLoss:  func(cause error) { n.reportDataLoss(fmt.Errorf("%w: %w", ErrDataLoss, cause)) },
 	})
 	s.post(s.host.CreateInitialMemberReplicas)

@@ -24,7 +24,7 @@ func (n *Node) IsSlowForClients() bool {
 	return n.IsSlow() || (n.run.Incarnation > 1 && !n.control.warmUp.isFinished.Load())
 }
 
-func (c *control) checkWarmUpIfDue() {
+func (c *controlLoop) checkWarmUpIfDue() {
 	w, now := &c.warmUp, c.context.Now
 	if w.isFinished.Load() || now < w.nextCheckAt {
 		return

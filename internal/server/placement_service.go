@@ -15,6 +15,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/node/control"
 	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 )
 
@@ -123,7 +124,7 @@ func (s *placementService) changeDirectory(ctx context.Context, change func(n *n
 	}
 	rejection, err := frontend.WaitForCallback(ctx, d.backend, func(done func(error)) { change(d.node, done) })
 	switch {
-	case errors.Is(rejection, node.ErrSystemGroupUnavailable):
+	case errors.Is(rejection, control.ErrSystemGroupUnavailable):
 		return status.Error(codes.Unavailable, rejection.Error())
 	case rejection != nil:
 		return status.Error(codes.FailedPrecondition, rejection.Error())

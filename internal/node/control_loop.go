@@ -9,13 +9,14 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/node/control"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
-// control is the loop for heartbeats, the directory and log truncation. It does
+// controlLoop is the loop for heartbeats, the directory and log truncation. It does
 // no work per transaction, so load does not delay heartbeats.
-type control struct {
+type controlLoop struct {
 	*loop
 	session  *mvcc.Session
 	identity identity
@@ -27,17 +28,10 @@ type control struct {
 	hasLivenessChanged bool
 	// syncWaiters are in order of position.
 	syncWaiters     []syncWaiter
-	checkpointer    checkpointer
-	collector       collector
-	diskMonitor     diskMonitor
-	statistics      statisticsCollector
-	directoryCache  directoryCache
-	orphanSweeper   orphanSweeper
 	lagSampler      lagSampler
 	warmUp          warmUp
 	coordinatorLoad coordinatorLoadMeter
-	membership
-	balancer
+	controlTasks
 }
 
 type syncWaiter struct {
@@ -45,8 +39,8 @@ type syncWaiter struct {
 	done     func()
 }
 
-func newControl(n *Node, stored identity) *control {
-	c := &control{session: n.config.Store.NewSession(), identity: stored, hasJoinedInThisRun: stored.incarnation == 1 && n.GetDirectory().Version > 1}
+func newControlLoop(n *Node, stored identity, storedDirectory control.StoredDirectory) *controlLoop {
+	c := &controlLoop{session: n.config.Store.NewSession(), identity: stored, hasJoinedInThisRun: stored.incarnation == 1 && n.GetDirectory().Version > 1}
 	n.liveness = liveness.NewTracker(liveness.Config{
 		NodeID: n.id, Clock: n.clock, Metrics: n.config.Metrics,
 		ReadMonotonic: n.environment.ReadMonotonic, ReadWallClock: n.environment.ReadWallClock,
@@ -61,17 +55,17 @@ func newControl(n *Node, stored identity) *control {
 		},
 	})
 	c.loop = newLoop(n, n.config.ShardCount, c)
-	c.statistics.sampledAt = n.environment.ReadMonotonic()
+	c.createTasks(storedDirectory)
 	return c
 }
 
 // persistLiveness calls done once the state and all earlier records are durable.
-func (c *control) persistLiveness(state *liveness.State, done func()) {
-	position := c.appendLog(codec.Append(nil, &nodeRecord{generation: c.checkpointer.durableGeneration, liveness: *state, segmentFile: c.node.log.GetSegmentFile()}))
+func (c *controlLoop) persistLiveness(state *liveness.State, done func()) {
+	position := c.appendLog(codec.Append(nil, &nodeRecord{generation: c.durableGeneration, liveness: *state, segmentFile: c.node.log.GetSegmentFile()}))
 	c.syncWaiters = append(c.syncWaiters, syncWaiter{position: position, done: done})
 }
 
-func (c *control) observe(durable raftlog.Position, _ bool) {
+func (c *controlLoop) observe(durable raftlog.Position, _ bool) {
 	for len(c.syncWaiters) > 0 && c.syncWaiters[0].position <= durable {
 		waiter := c.syncWaiters[0]
 		c.syncWaiters = c.syncWaiters[1:]
@@ -80,14 +74,14 @@ func (c *control) observe(durable raftlog.Position, _ bool) {
 	c.sampleLagIfDue() // The lag reports of this batch include the sample.
 }
 
-func (c *control) handle(envelope *wire.Envelope) {
+func (c *controlLoop) handle(envelope *wire.Envelope) {
 	if !c.admitEnvelope(envelope) {
 		return
 	}
 	switch body := envelope.Body.(type) {
 	case *wire.Heartbeat:
 		c.node.liveness.HandleHeartbeat(envelope.From, body)
-		c.observeDirectoryVersion(envelope.From, body.DirectoryVersion)
+		c.directoryCache.ObserveVersion(envelope.From, body.DirectoryVersion)
 		c.node.liveness.SendLagReport(envelope.From)
 	case *wire.HeartbeatReply:
 		wasVerified := c.node.liveness.IsVerified(envelope.From)
@@ -96,46 +90,44 @@ func (c *control) handle(envelope *wire.Envelope) {
 			// A peer drops its responses until its directory lists this node.
 			c.resendCallsTo(envelope.From)
 		}
-		c.observeDirectoryVersion(envelope.From, body.DirectoryVersion)
+		c.directoryCache.ObserveVersion(envelope.From, body.DirectoryVersion)
 		c.node.liveness.ObserveRoundTrip(envelope.From, body, c.context.Now)
 	case *wire.LagReport:
 		c.node.liveness.HandleLagReport(envelope.From, body, c.context.Now)
 	case *wire.LoadReportRequest:
 		c.respondToLoadReportRequest(envelope.From, body)
 	case *wire.NodeReport:
-		c.handleReport(envelope.From, body)
+		c.placer.HandleReport(envelope.From, body)
 	case *wire.DirectoryRequest:
-		c.handleDirectoryRequest(envelope.From, body)
+		c.directoryCache.HandleRequest(envelope.From, body)
 	case *wire.DirectoryOffer:
-		c.adoptDirectory(body.Changes)
+		c.directoryCache.AdoptChanges(body.Changes)
 	}
 }
 
-func (c *control) resendCallsTo(peer kv.NodeID) {
+func (c *controlLoop) resendCallsTo(peer kv.NodeID) {
 	for _, l := range c.node.loops {
 		l.post(func() { l.router.ResendTo(peer) })
 	}
 }
 
-func (c *control) tick() {
+func (c *controlLoop) tick() {
 	if c.context.Now >= c.livenessDueAt {
 		c.livenessDueAt = c.node.liveness.Tick(c.context.Now)
 		c.router.Tick()
 		c.coordinatorLoad.measureIfDue(c.context.Metrics, c.context.Now)
 		c.checkWarmUpIfDue()
-		c.startCheckpointIfDue()
-		c.startCollectionIfDue()
-		c.updateStoragePressure()
-		c.startOrphanSweepIfDue()
+		c.checkpointer.StartIfDue()
+		c.collector.StartIfDue()
+		c.diskMonitor.UpdateStoragePressure()
+		c.orphanSweeper.StartIfDue()
 		c.replaceLogOnlyNodeIfApproved()
-		c.startRepairIfDue()
-		c.finishLoadReports()
-		c.startPlanIfDue()
+		c.placer.Tick()
 	}
 }
 
-func (c *control) flush() {
-	c.finishHandovers()
+func (c *controlLoop) flush() {
+	c.directoryCache.FinishHandovers()
 	if c.hasLivenessChanged {
 		c.hasLivenessChanged = false
 		for _, s := range c.node.shards {
@@ -144,15 +136,4 @@ func (c *control) flush() {
 	}
 }
 
-func (c *control) finishBatch() time.Duration { return min(c.livenessDueAt, c.lagSampler.dueAt) }
-
-// runDiskTask stops the node if task fails.
-func (c *control) runDiskTask(task func() error, done func()) {
-	var err error
-	c.runInBackground(func() { err = task() }, func() {
-		if err != nil {
-			panic(&mvcc.StorageError{Cause: err})
-		}
-		done()
-	})
-}
+func (c *controlLoop) finishBatch() time.Duration { return min(c.livenessDueAt, c.lagSampler.dueAt) }

@@ -1,4 +1,4 @@
-package node
+package control
 
 import (
 	"time"
@@ -17,8 +17,12 @@ const (
 	planIntervalPerRange = 5 * time.Microsecond
 )
 
-// balancer runs placement on the system group's leaseholder.
-type balancer struct {
+// Placer admits nodes and collects load reports. On the system group's leaseholder, it
+// also replaces lost replicas and runs placement.
+type Placer struct {
+	loop  *Loop
+	cache *DirectoryCache
+	repairState
 	// planner is nil on other nodes.
 	planner     *placement.Planner
 	isPlanning  bool
@@ -28,16 +32,26 @@ type balancer struct {
 	latestLoadReport *placement.LoadReport
 }
 
+// NewPlacer returns a Placer that proposes its changes through cache.
+func NewPlacer(loop *Loop, cache *DirectoryCache) *Placer { return &Placer{loop: loop, cache: cache} }
+
+// Tick starts the repairs and rounds that are due, and ends the load reports that have timed out.
+func (p *Placer) Tick() {
+	p.startRepairIfDue()
+	p.finishLoadReports()
+	p.startPlanIfDue()
+}
+
 // startPlanIfDue runs one round: it collects a load report, plans off the loop and proposes the result.
-func (c *control) startPlanIfDue() {
-	if c.planner == nil || c.isPlanning || c.context.Now < c.nextPlanAt {
+func (p *Placer) startPlanIfDue() {
+	if p.planner == nil || p.isPlanning || p.loop.Now < p.nextPlanAt {
 		return
 	}
-	c.isPlanning = true
-	planner := c.planner
+	p.isPlanning = true
+	planner := p.planner
 	var lostNodes []kv.NodeID
-	c.startLoadReport(func(node *directory.Node) bool {
-		health := c.getHealth(node)
+	p.startLoadReport(func(node *directory.Node) bool {
+		health := p.getHealth(node)
 		if health == placement.HealthLost {
 			lostNodes = append(lostNodes, node.ID)
 		}
@@ -45,12 +59,12 @@ func (c *control) startPlanIfDue() {
 	}, func(s *placement.LoadReport) {
 		var next *directory.Directory
 		var err error
-		now := c.context.Now
-		c.latestLoadReport = s
-		c.runInBackground(func() { next, err = planner.Plan(s, lostNodes, now) }, func() {
+		now := p.loop.Now
+		p.latestLoadReport = s
+		p.loop.RunInBackground(func() { next, err = planner.Plan(s, lostNodes, now) }, func() {
 			if err != nil {
 				// Stopping would only pass the defect to the next leaseholder.
-				c.context.Logger.Error("placement skips a round", "error", err)
+				p.loop.Logger.Error("placement skips a round", "error", err)
 			}
 			interval := idlePlanInterval
 			if next != nil || planner.IsBusy() {
@@ -58,15 +72,15 @@ func (c *control) startPlanIfDue() {
 			}
 			finishRound := func(bool) {
 				interval += time.Duration(s.Directory.CountDataGroups())*planIntervalPerGroup + time.Duration(len(s.Directory.Ranges))*planIntervalPerRange
-				c.isPlanning, c.nextPlanAt = false, c.context.Now+interval
+				p.isPlanning, p.nextPlanAt = false, p.loop.Now+interval
 			}
-			if next == nil || c.context.Directory != s.Directory {
+			if next == nil || p.loop.Directory != s.Directory {
 				finishRound(false)
 				return
 			}
-			c.context.Logger.Info("placement changes the directory", "directory_version", next.Version,
+			p.loop.Logger.Info("placement changes the directory", "directory_version", next.Version,
 				"range_count", len(next.Ranges), "group_count", next.CountDataGroups(), "handover_count", len(next.Handovers))
-			c.updateDirectory(next, c.context.Now+directoryUpdateTimeout, finishRound)
+			p.cache.updateDirectory(next, p.loop.Now+directoryUpdateTimeout, finishRound)
 		})
 	})
 }

@@ -1,0 +1,73 @@
+package control
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/replication/replica"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+// A round needs a checkpoint, which wakes an idle node. Garbage outlives its retention by up to a period.
+const (
+	minCollectionPeriod = 100 * time.Millisecond
+	maxCollectionPeriod = 15 * time.Minute
+)
+
+// Collector runs the rounds of garbage collection. Each node collects its own
+// store, without a message or a log entry.
+type Collector struct {
+	loop         *Loop
+	checkpointer *Checkpointer
+	isRunning    bool
+	// periodNumber is the period of cluster time in which the last round began.
+	periodNumber uint64
+}
+
+// NewCollector returns a Collector whose rounds each wait for a checkpoint.
+func NewCollector(loop *Loop, checkpointer *Checkpointer) *Collector {
+	return &Collector{loop: loop, checkpointer: checkpointer}
+}
+
+func getCollectionPeriod(settings *directory.Settings) time.Duration {
+	return min(max(min(settings.HistoryRetention, settings.OutcomeRetention)/2, minCollectionPeriod), maxCollectionPeriod)
+}
+
+// StartIfDue takes the horizons from cluster time, which one wrong wall
+// clock cannot move. Every shard has seen them before anything is deleted.
+func (c *Collector) StartIfDue() {
+	c.loop.Metrics.Add(metrics.VersionCollected, c.loop.Store.TakeCollectedCount())
+	// A round truncates the log, which may be the only copy of a log-only node's latest rows.
+	if c.isRunning || !c.loop.IsReady() || c.loop.Store.HasLostRows() {
+		return
+	}
+	now, settings := c.loop.Clock.Peek(), &c.loop.Directory.Settings
+	previous, period := c.periodNumber, getCollectionPeriod(settings)
+	c.periodNumber = now.Microseconds() / uint64(period.Microseconds())
+	if previous == 0 || previous >= c.periodNumber {
+		return
+	}
+	c.isRunning = true
+	collection := c.loop.Store.StartCollection(c.loop.Directory.GetHistoryHorizon(now), c.loop.Directory.GetOutcomeHorizon(now))
+	var owners []mvcc.CompleteSpans
+	pendingCount := c.loop.HostCount
+	c.loop.PostToHosts(func(host *replica.Host) {
+		listed := host.ListCompleteSpans()
+		c.loop.Post(func() {
+			owners = append(owners, listed...)
+			if pendingCount--; pendingCount == 0 {
+				// After the checkpoint, no replay starts before the states that were listed.
+				c.checkpointer.RequestCheckpoint(period/2, func() { c.finishCollection(collection, owners) })
+			}
+		})
+	})
+}
+
+// finishCollection leaves the garbage to the store's merges.
+func (c *Collector) finishCollection(collection *mvcc.Collection, owners []mvcc.CompleteSpans) {
+	c.loop.RunDiskTask(func() error { return collection.PublishSpans(owners) }, func() {
+		c.isRunning = false
+		c.loop.Metrics.Count(metrics.CollectionFinished)
+	})
+}

@@ -1,0 +1,137 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
+	"github.com/lemonfield-pay/parakv/internal/replication/replica"
+)
+
+const (
+	repairInterval = 500 * time.Millisecond
+	// livenessTimeout is the longest time since the last heartbeat of a live node to the system group.
+	livenessTimeout = 2500 * time.Millisecond
+)
+
+// repairState is the Placer's state for replacing lost nodes.
+type repairState struct {
+	nextRepairAt time.Duration
+	// observedSince has, per node, when this node began to measure its repair delay.
+	observedSince map[kv.NodeID]time.Duration
+}
+
+// RegisterNode adds a node to the directory. quarantinedStoreID is the previous store
+// of its data directory, or zero. Any goroutine may call it.
+func (p *Placer) RegisterNode(storeID, quarantinedStoreID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error)) {
+	deadline := p.loop.ReadMonotonic() + directoryUpdateTimeout
+	var attempt func(bool)
+	attempt = func(hasResponse bool) {
+		if !hasResponse {
+			done(0, nil, ErrSystemGroupUnavailable)
+			return
+		}
+		p.announceQuarantine(quarantinedStoreID, address)
+		id, next, err := placement.AdmitNode(p.loop.Directory, storeID, address, zone)
+		if next == nil {
+			done(id, p.loop.Directory, err)
+			return
+		}
+		if previous := placement.FindQuarantinedNode(next, quarantinedStoreID, address); previous != nil {
+			previous.IsQuarantined = true
+		}
+		p.cache.updateDirectory(next, deadline, attempt)
+	}
+	p.loop.Post(func() { attempt(true) })
+}
+
+// announceQuarantine ends the wait for the node with the one faulty disk, because
+// the system group may be waiting too. An empty data directory proves no fault: the
+// node's volume may only be unmounted.
+func (p *Placer) announceQuarantine(quarantinedStoreID uint64, address string) {
+	if node := placement.FindQuarantinedNode(p.loop.Directory, quarantinedStoreID, address); node != nil {
+		p.loop.Liveness.AnnounceQuarantine(node.ID, p.loop.Now)
+	}
+}
+
+// startRepairIfDue reassigns the replicas of lost nodes, if this node holds the
+// system group's lease. Each group's leader then carries out the change.
+func (p *Placer) startRepairIfDue() {
+	if p.loop.Now < p.nextRepairAt {
+		return
+	}
+	p.nextRepairAt = p.loop.Now + repairInterval
+	p.reinstateIfDisplaced()
+	if p.loop.Directory.Groups[kv.SystemGroupID].FindReplica(p.loop.NodeID) == 0 {
+		p.observedSince, p.planner = nil, nil
+		return
+	}
+	p.loop.PostToHost(kv.SystemGroupID, func(host *replica.Host) {
+		isServing := host.IsServing(kv.SystemGroupID)
+		p.loop.Post(func() {
+			if !isServing {
+				p.observedSince, p.planner = nil, nil
+				return
+			}
+			if p.planner == nil {
+				p.planner = &placement.Planner{}
+			}
+			p.restartDelayOfSilentZones()
+			if next := placement.ReplaceLostReplicas(p.loop.Directory, p.getHealth, p.latestLoadReport); next != nil {
+				p.loop.Logger.Warn("replacing the replicas of lost nodes", "directory_version", next.Version)
+				p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) {})
+			}
+		})
+	})
+}
+
+// reinstateIfDisplaced ends the replacement of this node. The node proposes that
+// itself, which proves that its store ran after the displacement.
+func (p *Placer) reinstateIfDisplaced() {
+	if next := placement.ReinstateNode(p.loop.Directory, p.loop.NodeID); next != nil && p.loop.IsReady() {
+		p.loop.Logger.Warn("another store joined at this node's address; reinstating this node", "directory_version", next.Version)
+		p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) {})
+	}
+}
+
+// restartDelayOfSilentZones gives the nodes of a zone the repair delay to follow
+// the first one that returns. Otherwise that node would get all their replicas.
+func (p *Placer) restartDelayOfSilentZones() {
+	nodes, hasLiveNode := p.loop.Directory.Nodes, map[string]bool{}
+	for index := range nodes {
+		hasLiveNode[nodes[index].Zone] = p.getHealth(&nodes[index]) == placement.HealthLive || hasLiveNode[nodes[index].Zone]
+	}
+	for _, node := range nodes {
+		if !hasLiveNode[node.Zone] {
+			p.observedSince[node.ID] = p.loop.Now
+		}
+	}
+}
+
+func (p *Placer) getHealth(node *directory.Node) placement.Health {
+	now := p.loop.Now
+	if p.observedSince == nil {
+		p.observedSince = map[kv.NodeID]time.Duration{}
+	}
+	if p.observedSince[node.ID] == 0 {
+		p.observedSince[node.ID] = now
+	}
+	repairDelay := max(p.loop.Directory.Settings.RepairDelay, livenessTimeout)
+	if node.State == directory.NodeDecommissioning {
+		repairDelay = livenessTimeout
+	}
+	heartbeatAt := p.loop.Liveness.GetLastHeartbeatTime(node.ID)
+	isDisplaced := node.State == directory.NodeDisplaced
+	switch {
+	case node.Retired || slices.Contains(p.loop.Liveness.ListAbandonedNodes(), node.ID) || (isDisplaced && p.loop.Liveness.Watch(node.ID, now)):
+		return placement.HealthLost
+	case node.ID == p.loop.NodeID || (heartbeatAt != 0 && now-heartbeatAt < livenessTimeout):
+		return placement.HealthLive
+	case isDisplaced || now-max(heartbeatAt, p.observedSince[node.ID]) > repairDelay:
+		return placement.HealthLost
+	default:
+		return placement.HealthUnknown
+	}
+}

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// GetRangeStatistics is control.StatisticsCollector.GetRangeStatistics.
+func (n *Node) GetRangeStatistics() []wire.RangeStatistics {
+	return n.control.statistics.GetRangeStatistics()
+}
+
+// CollectLoadReport is control.Placer.CollectLoadReport.
+func (n *Node) CollectLoadReport(done func(*placement.LoadReport)) {
+	n.control.placer.CollectLoadReport(done)
+}
+
+// RegisterNode is control.Placer.RegisterNode.
+func (n *Node) RegisterNode(storeID, quarantinedStoreID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error)) {
+	n.control.placer.RegisterNode(storeID, quarantinedStoreID, address, zone, done)
+}
+
+// EditDirectory is control.DirectoryCache.EditDirectory.
+func (n *Node) EditDirectory(edit func(*directory.Directory) (*directory.Directory, error), hasEffect func(current, next *directory.Directory) bool, done func(error)) {
+	n.control.directoryCache.EditDirectory(edit, hasEffect, done)
+}
+
+// RegisterAddress changes this node's address in the directory. It calls done on a loop.
+func (n *Node) RegisterAddress(address string, done func(error)) {
+	n.EditDirectory(
+		func(current *directory.Directory) (*directory.Directory, error) {
+			return placement.MoveNode(current, n.id, address), nil
+		},
+		func(current, _ *directory.Directory) bool { return current.FindNode(n.id).Address == address }, done)
+}
+
+func (n *Node) requestRoutes(from kv.NodeID, group kv.GroupID, generation kv.HandoverID) {
+	n.control.directoryCache.RequestRoutes(from, group, generation)
+}
