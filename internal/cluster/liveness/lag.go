@@ -57,7 +57,24 @@ func (t *Tracker) IsSlow(node kv.NodeID) bool { return t.getOrCreatePeer(node).l
 // for no promise. Its shards may be too far behind to transfer their leases, so their
 // followers get one opportunity to elect another leader.
 func (t *Tracker) isExpiringLeases(now time.Duration) bool {
-	return t.lag.isSlow && now-t.lag.changedAt < leaseExpiryTime
+	return t.lag.isSlow && now-t.lag.changedAt < leaseExpiryTime && t.canFollowersElect()
+}
+
+// canFollowersElect reports whether peers in both other zones respond. Otherwise an election needs
+// the vote of this node's shard, which can as well transfer the lease if a follower can take it.
+func (t *Tracker) canFollowersElect() bool {
+	respondingZone := ""
+	for p := range t.iteratePeers() {
+		node := t.directory.FindNode(p.id)
+		if node == nil || t.isInOwnZone(node) || p.replicaCount.Load() == 0 || p.suspected.Load() {
+			continue
+		}
+		if respondingZone != "" && respondingZone != node.Zone {
+			return true
+		}
+		respondingZone = node.Zone
+	}
+	return false
 }
 
 // SendLagReport sends this node's state to a peer.
