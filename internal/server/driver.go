@@ -108,7 +108,6 @@ func (d *driver) startLoops(credentials *certs.Credentials, lookupAddress func(*
 		NodeID:    d.node.GetID(),
 		Zone:      d.config.Zone,
 		Pollers:   d.pollers[:d.node.CountLoops()],
-		LaneCount: d.node.CountLoops(),
 		FindReceivingLoop: func(lane transport.Lane) int {
 			if lane == controlLane {
 				return d.config.ShardCount

@@ -137,11 +137,17 @@ func (s *Socket) writeRaw(data []byte, timeout time.Duration) (int, error) {
 	return 0, net.ErrClosed
 }
 
-// SendAcknowledgement sends a pending TCP acknowledgement at once, and makes the
-// kernel delay the next ones. Only the Stream may call it.
-func (s *Socket) SendAcknowledgement() {
-	setQuickAcknowledgement(s.descriptor, true)
-	setQuickAcknowledgement(s.descriptor, false)
+// DelayAcknowledgements makes the kernel acknowledge every second small packet instead of
+// each, until the connection pauses. Only the Stream may call it.
+func (s *Socket) DelayAcknowledgements() { disableQuickAcknowledgement(s.descriptor) }
+
+// HasUnreadInput reports whether an open Socket has bytes that its Poller has not read yet.
+func (s *Socket) HasUnreadInput() bool {
+	s.writeMutex.RLock()
+	defer s.writeMutex.RUnlock()
+	// Poll ignores the negative descriptor of a closed Socket.
+	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLIN}}, 0)
+	return readyCount > 0
 }
 
 // End stops reading and writing, and makes WaitUntilEnded return the first cause.

@@ -150,10 +150,7 @@ func transferBytes(call uintptr, descriptor int, data []byte, flags uintptr) (in
 	return int(byteCount), nil
 }
 
-func setQuickAcknowledgement(descriptor int, isQuick bool) {
+func disableQuickAcknowledgement(descriptor int) {
 	var value int32
-	if isQuick {
-		value = 1
-	}
 	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&value)), 4, 0)
 }

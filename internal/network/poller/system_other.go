@@ -79,4 +79,4 @@ func WriteDescriptor(descriptor int, data []byte) (int, error) {
 	return max(byteCount, 0), err
 }
 
-func setQuickAcknowledgement(int, bool) {}
+func disableQuickAcknowledgement(int) {}

@@ -64,14 +64,26 @@ func (c *Conn) checkPeer() error {
 // delimits its own messages, so a truncation cannot go unnoticed.
 func (c *Conn) Close() error { return c.socket.Close() }
 
-// Detach splits a *Conn, or returns a *net.TCPConn with a nil Session. The peer
-// must not have sent anything beyond what was read from connection after the
-// handshake; the Session delivers such bytes only with the next ones.
+// DisableReadAhead must precede the first Read. Later reads then take whole records only, so the
+// peer may send further records before Detach. It costs a system call per record.
+func (c *Conn) DisableReadAhead() { c.socket.mode = modeHandshake }
+
+// GetTCPConn returns the connection below a *Conn, or connection itself.
+func GetTCPConn(connection net.Conn) *net.TCPConn {
+	if c, isTLS := connection.(*Conn); isTLS {
+		connection = c.socket.Conn
+	}
+	return connection.(*net.TCPConn)
+}
+
+// Detach splits a *Conn, or returns a *net.TCPConn with a nil Session. Without
+// DisableReadAhead, the peer must not have sent anything beyond what was read from connection
+// after the handshake; the Session delivers such bytes only with the next ones.
 func Detach(connection net.Conn) (*net.TCPConn, *Session) {
 	c, isTLS := connection.(*Conn)
 	if !isTLS {
 		return connection.(*net.TCPConn), nil
 	}
 	c.socket.mode = modeDetached
-	return c.socket.Conn.(*net.TCPConn), &Session{conn: c}
+	return GetTCPConn(c), &Session{conn: c}
 }

@@ -104,6 +104,20 @@ func detachPair(t testing.TB, freeBytes int) (*Session, Stream, *collector) {
 	return sender, receiver.WrapStream(plaintext), plaintext
 }
 
+func TestReadWithoutReadAheadLeavesTheNextRecordInTheSocket(t *testing.T) {
+	client, server := connectPair(t, []byte("first"))
+	_, err := client.Write([]byte("second"))
+	testcheck.RequireNoError(t, err)
+	client.Close()
+	server.DisableReadAhead()
+	_, err = io.ReadFull(server, make([]byte, len("first")))
+	testcheck.RequireNoError(t, err)
+	socket, _ := Detach(server)
+	if remaining, err := io.ReadAll(socket); err != nil || len(remaining) <= len("second") {
+		t.Fatalf("remaining_bytes=%d and err=%v, expected the second record", len(remaining), err)
+	}
+}
+
 func TestHandshakeLeavesLaterDataInTheSocket(t *testing.T) {
 	_, server := connectPair(t, []byte("first"))
 	socket, session := Detach(server)

@@ -3,12 +3,12 @@
 // every case in which a frame may have been lost. It can delay frames to other
 // zones, so that one machine behaves like three zones.
 //
-// A connection carries frames in one direction. A node dials one per peer and
-// lane, and the loop that handles a lane reads it. Send writes to the socket
+// Two nodes share one connection per lane, which either may dial. It carries frames in
+// both directions, and the loop that handles the lane reads it. Send writes to the socket
 // without blocking; the receiving loop holds a delayed frame until it is due.
 // A writer goroutine exists only while a connection has a backlog, so a slow
-// peer delays no other, and an idle transport wakes no goroutine. The acceptor
-// reports what it has read, and the dialer replaces a connection without progress.
+// peer delays no other, and an idle transport wakes no goroutine. Each side
+// reports what it has read, and ends a connection without progress.
 //
 // The handshake prevents misconfiguration only. TLS authenticates a connection
 // before it: the dialer uses Config.Credentials, and the caller of

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"io"
+	"log/slog"
 	"net"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 const (
 	testClusterID        = 7
+	testLoopCount        = 2
 	urgentLane, bulkLane = 0, 1
 	// testTimeout turns a hang into a failure; no passing test depends on it.
 	testTimeout = 60 * time.Second
@@ -82,9 +84,10 @@ func (n *testNetwork) createNode(config Config) *testNode {
 			return nil
 		}
 	}
+	config.Logger = slog.New(slog.NewTextHandler(n.t.Output(), nil))
 	config.OnConnectionLost = func(peer kv.NodeID) { node.losses <- peer }
-	config.LaneCount, config.FindReceivingLoop = 2, func(lane Lane) int { return int(lane) }
-	for range config.LaneCount {
+	config.FindReceivingLoop = func(lane Lane) int { return int(lane) % testLoopCount }
+	for range testLoopCount {
 		p, err := poller.New(poller.Options{})
 		requireNoError(n.t, err)
 		n.t.Cleanup(p.Close)
@@ -122,6 +125,16 @@ func (n *testNetwork) dialNode(node *testNode) (conn net.Conn, served chan struc
 	_, err = io.WriteString(conn, Magic)
 	requireNoError(n.t, err)
 	return conn, served
+}
+
+// performHandshake makes conn a connection from a new process with node ID 1 to node 2.
+func performHandshake(conn net.Conn, lane Lane) error {
+	dialer := New(Config{ClusterID: testClusterID, NodeID: 1})
+	if err := dialer.exchangeHellos(conn, 2, lane); err != nil {
+		return err
+	}
+	_, err := dialer.exchangeProcessIDs(conn)
+	return err
 }
 
 func waitUntil(t testing.TB, condition func() bool) {

@@ -73,6 +73,8 @@ func (d *frameDecoder) GetFreeSpace() []byte {
 	return d.largeFrame[len(d.largeFrame):cap(d.largeFrame)]
 }
 
+func (d *frameDecoder) hasPartialFrame() bool { return len(d.buffer) > 0 || d.largeFrame != nil }
+
 func (d *frameDecoder) growLargeFrame(received []byte) {
 	capacity := min(d.largeFrameBytes, max(maxReadBufferBytes, largeFrameGrowthFactor*len(received)))
 	d.largeFrame = copyWithCapacity(received, capacity)

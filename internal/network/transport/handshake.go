@@ -16,10 +16,14 @@ import (
 const Magic = "PKV1"
 
 const (
-	protocolVersion   = 3
-	handshakeTimeout  = 3 * time.Second
-	rejectedProcessID = 0
+	protocolVersion  = 4
+	handshakeTimeout = 3 * time.Second
+	// Process IDs are odd. The acceptor sends one of these instead of its own to refuse a connection.
+	duplicateProcessCode = 0
+	simultaneousDialCode = 2
 )
+
+var errSimultaneousDial = errors.New("the peer is opening this connection too")
 
 // hello follows Magic from the dialer, and the acceptor responds with its own.
 // Each side checks the other's, so both can name the reason for a rejection.
@@ -82,7 +86,11 @@ func runWithHandshakeTimeout(conn net.Conn, exchange func() error) error {
 func (t *Transport) openProtocol(conn net.Conn, address string) (opened net.Conn, err error) {
 	err = runWithHandshakeTimeout(conn, func() error {
 		if t.config.Credentials != nil {
-			opened, err = t.config.Credentials.Connect(t.lifetime, conn.(*net.TCPConn), address, Magic)
+			secured, err := t.config.Credentials.Connect(t.lifetime, conn.(*net.TCPConn), address, Magic)
+			if err == nil {
+				secured.DisableReadAhead() // Frames follow the acceptor's process ID at once.
+				opened = secured
+			}
 			return err
 		}
 		opened = conn
@@ -92,40 +100,69 @@ func (t *Transport) openProtocol(conn net.Conn, address string) (opened net.Conn
 	return opened, err
 }
 
-// initiateHandshake exchanges hellos and then process IDs. The acceptor sends
-// rejectedProcessID instead of its own if another process has the dialer's node ID.
-func (t *Transport) initiateHandshake(conn net.Conn, peer kv.NodeID, lane Lane) (process *peerProcess, err error) {
-	err = runWithHandshakeTimeout(conn, func() error {
-		local := t.makeHello(peer)
-		local.Lane = lane
-		if err := writeHello(conn, local); err != nil {
-			return err
-		}
-		remote, err := readHello(conn)
-		if err != nil {
-			return err
-		}
-		if err := local.checkPeer(remote); err != nil {
-			return err
-		}
-		if err := writeProcessID(conn, t.processID); err != nil {
-			return err
-		}
-		processID, err := readProcessID(conn)
-		if err != nil {
-			return err
-		}
-		if processID == rejectedProcessID {
-			return fmt.Errorf("peer is connected to another process with node_id=%d", t.config.NodeID)
-		}
-		process, err = t.getOrCreatePeer(peer).admitProcess(processID)
+// exchangeHellos is the dialer's first round trip.
+func (t *Transport) exchangeHellos(conn net.Conn, peer kv.NodeID, lane Lane) error {
+	local := t.makeHello(peer)
+	local.Lane = lane
+	if err := writeHello(conn, local); err != nil {
 		return err
-	})
-	return process, err
+	}
+	remote, err := readHello(conn)
+	if err != nil {
+		return err
+	}
+	return local.checkPeer(remote)
 }
 
-func (t *Transport) acceptHandshake(conn net.Conn) (remote hello, process *peerProcess, err error) {
-	err = runWithHandshakeTimeout(conn, func() error {
+// exchangeProcessIDs is the dialer's second round trip, in which the acceptor takes or refuses the connection.
+func (t *Transport) exchangeProcessIDs(conn net.Conn) (processID uint64, err error) {
+	if err := writeProcessID(conn, t.processID); err != nil {
+		return 0, err
+	}
+	switch processID, err = readProcessID(conn); {
+	case err != nil:
+		return 0, err
+	case processID == duplicateProcessCode:
+		return 0, fmt.Errorf("peer is connected to another process with node_id=%d", t.config.NodeID)
+	case processID == simultaneousDialCode:
+		return 0, errSimultaneousDial
+	}
+	return processID, nil
+}
+
+// initiateHandshake returns errSimultaneousDial if a connection from the peer has taken queue, or is about to.
+func (l *link) initiateHandshake(conn net.Conn, queue *sendQueue) (*connection, error) {
+	t := l.peer.transport
+	if err := runWithHandshakeTimeout(conn, func() error { return t.exchangeHellos(conn, l.peer.id, l.lane) }); err != nil {
+		return nil, err
+	}
+	l.handshakeMutex.Lock()
+	defer l.handshakeMutex.Unlock()
+	if !l.needsDial(queue) {
+		return nil, errSimultaneousDial
+	}
+	var process *peerProcess
+	err := runWithHandshakeTimeout(conn, func() error {
+		processID, err := t.exchangeProcessIDs(conn)
+		if err == nil {
+			process, err = l.peer.admitProcess(processID)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return l.openConnection(conn, process)
+}
+
+// acceptHandshake keeps, of two simultaneous dials, the one from the lower node ID. That node
+// refuses the other while it holds handshakeMutex, and the higher node waits for this refusal before
+// it accepts. So no frame is sent on the second connection, and none is lost or reordered.
+// A dial that has no hello from the peer yet, as one to an old address, blocks nothing.
+func (t *Transport) acceptHandshake(conn net.Conn) (*connection, error) {
+	var remote hello
+	var processID uint64
+	err := runWithHandshakeTimeout(conn, func() (err error) {
 		if remote, err = readHello(conn); err != nil {
 			return err
 		}
@@ -136,14 +173,28 @@ func (t *Transport) acceptHandshake(conn net.Conn) (remote hello, process *peerP
 		if err := local.checkPeer(remote); err != nil {
 			return err
 		}
-		processID, err := readProcessID(conn)
-		if err != nil {
-			return err
-		}
-		if process, err = t.getOrCreatePeer(remote.Source).admitProcess(processID); err != nil {
-			return errors.Join(err, writeProcessID(conn, rejectedProcessID))
-		}
-		return writeProcessID(conn, t.processID)
+		processID, err = readProcessID(conn)
+		return err
 	})
-	return remote, process, err
+	if err != nil {
+		return nil, err
+	}
+	respond := func(id uint64) error {
+		return runWithHandshakeTimeout(conn, func() error { return writeProcessID(conn, id) })
+	}
+	l := t.getOrCreatePeer(remote.Source).getOrCreateLink(remote.Lane)
+	if t.config.NodeID > remote.Source {
+		l.handshakeMutex.Lock()
+	} else if !l.handshakeMutex.TryLock() {
+		return nil, errors.Join(errSimultaneousDial, respond(simultaneousDialCode))
+	}
+	defer l.handshakeMutex.Unlock()
+	process, err := l.peer.admitProcess(processID)
+	if err != nil {
+		return nil, errors.Join(err, respond(duplicateProcessCode))
+	}
+	if err := respond(t.processID); err != nil {
+		return nil, err
+	}
+	return l.openConnection(conn, process)
 }

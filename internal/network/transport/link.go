@@ -10,58 +10,72 @@ import (
 )
 
 const (
-	connectTimeout = time.Second
-	// stallTimeout ends a connection whose peer has accepted no bytes for that
-	// long. TCP's own backoff would outlast a healed partition by minutes.
-	stallTimeout     = 2 * time.Second
+	connectTimeout   = time.Second
 	minRedialBackoff = 5 * time.Millisecond
 	maxRedialBackoff = 100 * time.Millisecond
 )
 
-// link is a succession of outbound connections to one peer, each dialed when a
-// frame needs it. Frames wait through the backoff and the dial.
+// link is a succession of connections to one peer on one lane. It dials when a frame
+// needs a connection, unless the peer dials first. Frames wait through the backoff and the dial.
 type link struct {
 	peer *peer
 	lane Lane
 
-	mutex        sync.Mutex
-	queue        *sendQueue // of the current connection or dial; nil without one
+	// handshakeMutex is held from before the exchange of process IDs until the link has
+	// that connection. See acceptHandshake for its role in simultaneous dials.
+	handshakeMutex sync.Mutex
+
+	mutex sync.Mutex
+	// queue belongs to connection or, while that is nil, to a dial. It is nil without either.
+	queue        *sendQueue
+	connection   *connection
 	nextDialTime time.Time
 	backoff      time.Duration
 }
 
 // sendFrame returns false if it dropped frame.
 func (l *link) sendFrame(frame []byte) bool {
+	t := l.peer.transport
 	l.mutex.Lock()
 	if l.queue == nil {
-		t := l.peer.transport
-		_, zone, _ := t.config.LookupNode(l.peer.id)
-		queue, dialTime := &sendQueue{transport: t, crossesZones: zone != t.config.Zone}, l.nextDialTime
-		if t.startTask(func() { l.runConnection(queue, dialTime) }) {
-			l.queue = queue
+		queue, dialTime := &sendQueue{transport: t}, l.nextDialTime
+		if !t.startTask(func() { l.runDial(queue, dialTime) }) {
+			l.mutex.Unlock()
+			return false
 		}
+		l.queue = queue
 	}
 	queue := l.queue
+	if !queue.isUsed {
+		_, zone, _ := t.config.LookupNode(l.peer.id)
+		queue.isUsed, queue.crossesZones = true, zone != t.config.Zone
+	}
 	l.mutex.Unlock()
-	return queue != nil && queue.sendFrame(frame)
+	return queue.sendFrame(frame)
 }
 
-// runConnection serves queue with one connection and then discards the queue.
-func (l *link) runConnection(queue *sendQueue, dialTime time.Time) {
-	t := l.peer.transport
-	var connected bool
-	var err error
-	if t.sleepUntil(dialTime) {
-		connected, err = l.connectAndWait(queue)
-	}
-
+// needsDial reports whether queue still waits for a connection.
+func (l *link) needsDial(queue *sendQueue) bool {
 	l.mutex.Lock()
-	if connected {
-		l.backoff = 0
+	defer l.mutex.Unlock()
+	return l.queue == queue && l.connection == nil
+}
+
+// runDial serves queue with a new connection, unless one from the peer takes it first.
+// A failed dial discards queue.
+func (l *link) runDial(queue *sendQueue, dialTime time.Time) {
+	t := l.peer.transport
+	err := errSimultaneousDial
+	for ; errors.Is(err, errSimultaneousDial) && t.sleepUntil(dialTime) && l.needsDial(queue); dialTime = time.Now().Add(minRedialBackoff) {
+		err = l.dialAndServe(queue)
+	}
+	l.mutex.Lock()
+	if l.queue != queue || l.connection != nil {
+		l.mutex.Unlock()
+		return
 	}
 	isFirstFailure := l.backoff == 0
-	l.backoff = min(max(2*l.backoff, minRedialBackoff), maxRedialBackoff)
-	l.queue, l.nextDialTime = nil, time.Now().Add(l.backoff)
+	l.resetForRedial()
 	l.mutex.Unlock()
 
 	queue.close()
@@ -71,35 +85,76 @@ func (l *link) runConnection(queue *sendQueue, dialTime time.Time) {
 	l.peer.reportLoss()
 }
 
-// connectAndWait dials, attaches queue to the connection and returns when the connection ends.
-func (l *link) connectAndWait(queue *sendQueue) (connected bool, err error) {
+// resetForRedial requires l.mutex.
+func (l *link) resetForRedial() {
+	l.backoff = min(max(2*l.backoff, minRedialBackoff), maxRedialBackoff)
+	l.queue, l.connection, l.nextDialTime = nil, nil, time.Now().Add(l.backoff)
+}
+
+// dialAndServe returns nil after a connection has ended, and otherwise the error of the dial.
+func (l *link) dialAndServe(queue *sendQueue) error {
 	t := l.peer.transport
 	address, _, found := t.config.LookupNode(l.peer.id)
 	if !found {
-		return false, fmt.Errorf("node_id=%d has no known address", l.peer.id)
+		return fmt.Errorf("node_id=%d has no known address", l.peer.id)
 	}
 	dialer := net.Dialer{Timeout: connectTimeout}
 	conn, err := dialer.DialContext(t.lifetime, "tcp", address)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer t.closeOnShutdown(conn)()
 	if conn, err = t.openProtocol(conn, address); err != nil {
-		return false, err
+		return err
 	}
-	process, err := t.initiateHandshake(conn, l.peer.id, l.lane)
+	c, err := l.initiateHandshake(conn, queue)
+	if err == nil {
+		c.serve()
+	}
+	return err
+}
+
+// ServeConnection exchanges frames on an accepted connection whose Magic was
+// consumed. It closes conn and returns when the connection ends.
+func (t *Transport) ServeConnection(conn net.Conn) {
+	defer t.closeOnShutdown(conn)()
+	if !t.registerTask() {
+		return
+	}
+	defer t.tasks.Done()
+	c, err := t.acceptHandshake(conn)
 	if err != nil {
-		return false, err
+		// The dialer logs its first rejection as a warning; it retries too often to do so here.
+		t.config.Logger.Debug("refused a peer connection", "error", err)
+		return
 	}
-	writer, err := newSocketWriter(conn)
-	if err != nil {
-		return false, err
+	c.serve()
+}
+
+// attachConnection makes c the link's connection. A previous one has been closed by the
+// peer, but a stalled proxy never reports that.
+func (l *link) attachConnection(c *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection != nil {
+		l.connection.socket.End(errReplaced)
 	}
-	defer context.AfterFunc(process.lifetime, func() { writer.conn.Close() })()
-	queue.attachWriter(writer)
-	defer writer.abort()
-	err = queue.readAcknowledgements()
-	return true, errors.Join(queue.getWriteError(), err)
+	if l.connection != nil || l.queue == nil {
+		l.queue = &sendQueue{transport: l.peer.transport}
+	}
+	l.connection, c.queue, l.backoff = c, l.queue, 0
+}
+
+// detachConnection follows the end of c. It reports whether frames were sent on c.
+func (l *link) detachConnection(c *connection) (wasUsed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection == c {
+		if l.resetForRedial(); l.lane == heartbeatLane {
+			c.process.markInactive()
+		}
+	}
+	return c.queue.isUsed
 }
 
 // closeOnShutdown closes conn when Close or the returned function is called.

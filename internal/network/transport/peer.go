@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -13,7 +15,8 @@ const lossReportInterval = 100 * time.Millisecond
 type peer struct {
 	transport *Transport
 	id        kv.NodeID
-	links     []link // by lane
+	// links is indexed by Lane. A peer with more loops uses lanes on which this node sends nothing.
+	links [math.MaxUint8 + 1]atomic.Pointer[link]
 
 	mutex           sync.Mutex
 	process         *peerProcess // nil until the first handshake
@@ -21,12 +24,11 @@ type peer struct {
 	nextReportTime  time.Time
 }
 
-func newPeer(t *Transport, id kv.NodeID) *peer {
-	p := &peer{transport: t, id: id, links: make([]link, t.config.LaneCount)}
-	for lane := range p.links {
-		p.links[lane].peer, p.links[lane].lane = p, Lane(lane)
+func (p *peer) getOrCreateLink(lane Lane) *link {
+	if p.links[lane].Load() == nil {
+		p.links[lane].CompareAndSwap(nil, &link{peer: p, lane: lane})
 	}
-	return p
+	return p.links[lane].Load()
 }
 
 // reportLoss ensures that a call of OnConnectionLost starts after this call.

@@ -3,12 +3,8 @@ package transport
 import (
 	"context"
 	"fmt"
-	"io"
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/lemonfield-pay/parakv/internal/network/poller"
 )
 
 const (
@@ -31,28 +27,14 @@ type peerProcess struct {
 	cancel   context.CancelFunc
 	// activeUntil is a duration since clockOrigin.
 	activeUntil atomic.Int64
-	// inbound maps each Lane to the *poller.Socket of its latest connection.
-	inbound sync.Map
 }
 
 func (p *peerProcess) markActive() {
 	p.activeUntil.Store(int64(time.Since(clockOrigin) + processTimeout))
 }
 
-// replaceInbound ends the lane's previous connection. Its dialer has closed it, but
-// a stalled proxy never reports that.
-func (p *peerProcess) replaceInbound(lane Lane, socket *poller.Socket) {
-	if previous, found := p.inbound.Swap(lane, socket); found {
-		previous.(*poller.Socket).End(io.EOF)
-	}
-}
-
-// removeInbound lets the next process connect at once after a restart.
-func (p *peerProcess) removeInbound(lane Lane, socket *poller.Socket) {
-	if p.inbound.CompareAndDelete(lane, socket) && lane == heartbeatLane {
-		p.activeUntil.Store(0)
-	}
-}
+// markInactive lets the next process connect at once after a restart.
+func (p *peerProcess) markInactive() { p.activeUntil.Store(0) }
 
 // admitProcess makes processID the peer's process, unless another one is active.
 func (p *peer) admitProcess(processID uint64) (*peerProcess, error) {

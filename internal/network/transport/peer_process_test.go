@@ -9,7 +9,7 @@ import (
 // connectProcess connects a new process with node ID 1 to receiver and delivers one heartbeat.
 func (n *testNetwork) connectProcess(receiver *testNode) (conn net.Conn, served chan struct{}, err error) {
 	conn, served = n.dialNode(receiver)
-	if _, err := New(Config{ClusterID: testClusterID, NodeID: 1}).initiateHandshake(conn, 2, heartbeatLane); err != nil {
+	if err := performHandshake(conn, heartbeatLane); err != nil {
 		conn.Close()
 		return nil, nil, err
 	}

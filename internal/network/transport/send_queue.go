@@ -3,6 +3,10 @@ package transport
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/network/poller"
 )
 
 const (
@@ -12,23 +16,26 @@ const (
 	largeFrameBytes = maxQueueBytes / 2
 	// maxRetainedBufferBytes bounds each buffer of an idle connection.
 	maxRetainedBufferBytes = 512 << 10
-	// A caller of flush makes at most maxInlineWriteCount writes of at most
+	// A caller of flushAndUnlock makes at most maxInlineWriteCount writes of at most
 	// maxInlineWriteBytes. A writer goroutine takes over the rest.
 	maxInlineWriteBytes = 256 << 10
 	maxInlineWriteCount = 2
 )
 
-// sendQueue holds the encoded frames of one outbound connection. They move from
+// sendQueue holds the outgoing frames of one connection. They move from
 // ready to writing, and the goroutine that sets flushing writes for all.
 type sendQueue struct {
-	transport    *Transport
-	crossesZones bool
+	transport *Transport
+	// The link sets isUsed and crossesZones under its mutex, before the first frame.
+	isUsed, crossesZones bool
+	// sentCount counts the queued frames, without reports.
+	sentCount atomic.Uint64
 
-	mutex      sync.Mutex
-	writer     *socketWriter // nil during the dial
-	closed     bool
-	writeError error
-	progress   deliveryProgress
+	mutex sync.Mutex
+	// socket and onSent are nil during the dial.
+	socket *poller.Socket
+	onSent func()
+	closed bool
 
 	ready    bytes.Buffer
 	writing  bytes.Buffer // the flushing goroutine reads its bytes without the mutex
@@ -48,25 +55,37 @@ func (q *sendQueue) sendFrame(frame []byte) bool {
 		q.mutex.Unlock()
 		return false
 	}
-	q.ready.Grow(frameHeaderBytes + len(frame) + len(timing))
-	q.ready.Write(appendPayload(q.ready.AvailableBuffer(), frame, timing[:]))
-	q.mutex.Unlock()
-	q.flush()
+	q.sentCount.Add(1)
+	if q.appendToReady(frame, timing[:]); q.onSent != nil {
+		q.onSent()
+	}
+	q.flushAndUnlock()
 	return true
 }
 
-// attachWriter sends the frames that waited for the dial.
-func (q *sendQueue) attachWriter(writer *socketWriter) {
+// sendReport is exempt from maxQueueBytes, so a full queue does not look like a stall.
+func (q *sendQueue) sendReport(report []byte) {
 	q.mutex.Lock()
-	q.writer = writer
-	q.mutex.Unlock()
-	q.flush()
+	q.appendToReady(report, nil)
+	q.flushAndUnlock()
 }
 
-// flush writes the ready frames without blocking, unless another goroutine is flushing.
-func (q *sendQueue) flush() {
+func (q *sendQueue) appendToReady(body, trailer []byte) {
+	q.ready.Grow(frameHeaderBytes + len(body) + len(trailer))
+	q.ready.Write(appendPayload(q.ready.AvailableBuffer(), body, trailer))
+}
+
+// attachSocket sends the frames that waited for the dial. It calls onSent for them, and after each later one.
+func (q *sendQueue) attachSocket(socket *poller.Socket, onSent func()) {
 	q.mutex.Lock()
-	if q.flushing || q.writer == nil {
+	q.socket, q.onSent = socket, onSent
+	onSent()
+	q.flushAndUnlock()
+}
+
+// flushAndUnlock writes the ready frames without blocking, unless another goroutine is flushing.
+func (q *sendQueue) flushAndUnlock() {
+	if q.flushing || q.socket == nil {
 		q.mutex.Unlock()
 		return
 	}
@@ -76,7 +95,7 @@ func (q *sendQueue) flush() {
 		if len(data) == 0 || len(data) > maxInlineWriteBytes {
 			break
 		}
-		data = q.writeAndAdvance(data, q.writer.writeWithoutBlocking)
+		data = q.writeAndAdvance(data, 0)
 	}
 	if len(data) > 0 {
 		q.startWriter(data)
@@ -86,16 +105,15 @@ func (q *sendQueue) flush() {
 func (q *sendQueue) startWriter(data []byte) {
 	q.transport.startTask(func() {
 		for len(data) > 0 {
-			data = q.writeAndAdvance(data, q.writer.writeWithTimeout)
+			data = q.writeAndAdvance(data, stallTimeout)
 		}
 	})
 }
 
-func (q *sendQueue) writeAndAdvance(data []byte, write func([]byte) (int, error)) (next []byte) {
-	writtenBytes, err := write(data)
+func (q *sendQueue) writeAndAdvance(data []byte, timeout time.Duration) (next []byte) {
+	writtenBytes, err := q.socket.Write(data, timeout)
 	if err != nil {
-		// The link notices the closed socket after the error is recorded.
-		defer q.writer.abort()
+		q.socket.End(err)
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -105,14 +123,8 @@ func (q *sendQueue) writeAndAdvance(data []byte, write func([]byte) (int, error)
 // advanceFlush records the result of a write and returns the bytes to write
 // next. The caller is flushing for as long as there are any. It requires q.mutex.
 func (q *sendQueue) advanceFlush(writtenBytes int, err error) (next []byte) {
-	if err != nil {
-		q.closed, q.writeError = true, err
-	}
-	if q.closed {
+	if q.closed = q.closed || err != nil; q.closed {
 		return nil
-	}
-	if q.progress.writtenBytes += uint64(writtenBytes); !q.progress.isChecked {
-		q.updateCheck()
 	}
 	q.writing.Next(writtenBytes)
 	if q.writing.Len() == 0 {
@@ -124,12 +136,6 @@ func (q *sendQueue) advanceFlush(writtenBytes int, err error) (next []byte) {
 	}
 	q.flushing = q.writing.Len() > 0
 	return q.writing.Bytes()
-}
-
-func (q *sendQueue) getWriteError() error {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.writeError
 }
 
 // close drops the queued frames and rejects new ones.

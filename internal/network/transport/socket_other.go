@@ -3,10 +3,10 @@
 package transport
 
 import (
-	"syscall"
+	"net"
 	"time"
 )
 
 // setAcknowledgementTimeout does nothing, because TCP_USER_TIMEOUT is specific
-// to Linux. The write deadline ends a dead connection once its buffer is full.
-func setAcknowledgementTimeout(syscall.RawConn, time.Duration) error { return nil }
+// to Linux. The deliveryMonitor ends a dead connection instead.
+func setAcknowledgementTimeout(*net.TCPConn, time.Duration) error { return nil }

@@ -23,19 +23,18 @@ type Config struct {
 	ClusterID uint64
 	NodeID    kv.NodeID
 	Zone      string
-	// Credentials secures the outbound connections. Nil is plaintext.
+	// Credentials secures the connections that this node dials. Nil is plaintext.
 	Credentials *certs.Credentials
 	// Pollers has the poller of each loop. They read the connections and release
 	// delayed frames, and must start to run after New.
-	Pollers   []*poller.Poller
-	LaneCount int
+	Pollers []*poller.Poller
 	// FindReceivingLoop returns the loop that reads a peer's lane, which may be any value.
 	FindReceivingLoop func(Lane) int
 	// A frame to another zone is held for ZoneDelay plus a uniformly random
 	// part of ZoneJitter. It is never delivered early or ahead of an earlier frame
 	// on its connection.
 	ZoneDelay, ZoneJitter time.Duration
-	// LookupNode is called before every dial, also within Send.
+	// LookupNode is called before every dial, and within Send for the first frame of a connection.
 	LookupNode func(kv.NodeID) (address, zone string, found bool)
 	// Receive must not retain frame. An error closes the connection.
 	Receive func(from kv.NodeID, frame []byte) error
@@ -49,7 +48,7 @@ type Config struct {
 // Transport sends frames to other nodes and receives theirs.
 type Transport struct {
 	config     Config
-	processID  uint64       // random, and never rejectedProcessID
+	processID  uint64       // random and odd
 	delayLines []*delayLine // by loop
 	faults     atomic.Pointer[faults]
 	peers      sync.Map // kv.NodeID to *peer
@@ -93,7 +92,7 @@ func (t *Transport) Send(to kv.NodeID, lane Lane, frame []byte) {
 		destination.reportLoss()
 		return
 	}
-	if slices.Contains(t.faults.Load().blocked, to) || !destination.links[lane].sendFrame(frame) {
+	if slices.Contains(t.faults.Load().blocked, to) || !destination.getOrCreateLink(lane).sendFrame(frame) {
 		destination.reportLoss()
 	}
 }
@@ -115,7 +114,7 @@ func (t *Transport) Close() {
 func (t *Transport) getOrCreatePeer(id kv.NodeID) *peer {
 	existing, found := t.peers.Load(id)
 	if !found {
-		existing, _ = t.peers.LoadOrStore(id, newPeer(t, id))
+		existing, _ = t.peers.LoadOrStore(id, &peer{transport: t, id: id})
 	}
 	return existing.(*peer)
 }

@@ -271,8 +271,7 @@ func TestEndOfStreamBehindAFrameIsNoticed(t *testing.T) {
 		<-closed
 		return nil
 	}}))
-	_, err := network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2, bulkLane)
-	requireNoError(t, err)
+	requireNoError(t, performHandshake(conn, bulkLane))
 	// While Receive blocks, the second frame and the end of the stream merge into one poller event.
 	for range 2 {
 		_, err := conn.Write(appendPayload(nil, []byte("frame"), make([]byte, timingBytes)))
@@ -291,11 +290,10 @@ func TestCloseEndsServeConnectionAndRejectsSends(t *testing.T) {
 	network := &testNetwork{t: t}
 	node := network.createNode(Config{NodeID: 2})
 	conn, served := network.dialNode(node)
-	_, err := network.createNode(Config{NodeID: 1}).initiateHandshake(conn, 2, bulkLane)
-	requireNoError(t, err)
+	requireNoError(t, performHandshake(conn, bulkLane))
 	node.Close()
 	waitForValue(t, served)
-	if node.getOrCreatePeer(1).links[bulkLane].sendFrame([]byte("late")) {
+	if node.getOrCreatePeer(1).getOrCreateLink(bulkLane).sendFrame([]byte("late")) {
 		t.Fatal("a frame was accepted after Close")
 	}
 }

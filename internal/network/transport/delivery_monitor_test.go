@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-const silenceTimeout = maxSilentCheckCount * silenceCheckPeriod
+const silenceTimeout = maxSilentCheckCount * checkPeriod
 
 // proxiedPair is two nodes with a proxy before the destination.
 type proxiedPair struct {
@@ -99,10 +99,68 @@ func TestIdleAndSlowConnectionIsKept(t *testing.T) {
 			_, _ = target.Write(data[index:][:1])
 		}
 	})
-	time.Sleep(acknowledgementDelay + silenceTimeout + silenceCheckPeriod)
+	time.Sleep(silenceTimeout + 2*checkPeriod)
 	isSlow.Store(true)
 	pair.requireDelivery(t, string(make([]byte, slowFrameBytes)))
 	if connectionCount, lossCount := pair.connectionCount.Load(), len(pair.source.losses); connectionCount != 1 || lossCount != 0 {
 		t.Fatalf("connection_count=%d and loss_count=%d, expected 1 and 0", connectionCount, lossCount)
+	}
+}
+
+func TestStallInOneDirectionEndsAConnectionThatIsBusyInTheOther(t *testing.T) {
+	t.Parallel()
+	var hasFault atomic.Bool
+	pair := startProxiedPair(t, func(target net.Conn, isToDestination bool, data []byte) {
+		if !hasFault.Load() || !isToDestination {
+			_, _ = target.Write(data)
+		}
+	})
+	hasFault.Store(true)
+	pair.source.Send(2, bulkLane, []byte("lost"))
+	waitUntil(t, func() bool {
+		pair.destination.Send(1, bulkLane, []byte("reverse"))
+		return len(pair.source.losses) > 0
+	})
+	pair.requireDelivery(t, "redialed")
+}
+
+func TestReportBehindASlowFrameKeepsTheConnection(t *testing.T) {
+	t.Parallel()
+	const slowFrameBytes = 50
+	var isSlow atomic.Bool
+	pair := startProxiedPair(t, func(target net.Conn, isToDestination bool, data []byte) {
+		for index := range data {
+			if !isToDestination && isSlow.Load() {
+				time.Sleep(silenceTimeout / slowFrameBytes)
+			}
+			_, _ = target.Write(data[index:][:1])
+		}
+	})
+	isSlow.Store(true)
+	slowFrame := make([]byte, slowFrameBytes)
+	pair.destination.Send(1, bulkLane, slowFrame)
+	pair.requireDelivery(t, "unreported")
+	pair.source.requireFrame(t, 2, string(slowFrame))
+	if lossCount := len(pair.source.losses) + len(pair.destination.losses); lossCount != 0 {
+		t.Fatalf("loss_count=%d, expected 0", lossCount)
+	}
+}
+
+func TestBlockedLoopKeepsTheConnectionOfItsOwnFrames(t *testing.T) {
+	t.Parallel()
+	network := &testNetwork{t: t}
+	source, destination := network.createNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 2})
+	isResumed := make(chan struct{})
+	blocked := source.config.Pollers[bulkLane]
+	blocked.SetAlarmHandler(func() {
+		time.Sleep(silenceTimeout + 2*checkPeriod)
+		close(isResumed)
+	})
+	blocked.SetAlarm(0)
+	source.Send(2, bulkLane, []byte("frame"))
+	destination.requireFrame(t, 1, "frame")
+	waitForValue(t, isResumed)
+	if lossCount := len(source.losses); lossCount != 0 {
+		t.Fatalf("loss_count=%d, expected 0", lossCount)
 	}
 }
