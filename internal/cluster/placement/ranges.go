@@ -19,9 +19,9 @@ const (
 
 // AddStatistics summarizes the statistics of a node's ranges in the reports of their groups.
 func AddStatistics(report *wire.NodeReport, statistics []wire.RangeStatistics) {
-	byGroup := map[kv.GroupID][]wire.RangeStatistics{}
-	for _, s := range statistics {
-		byGroup[s.Group] = append(byGroup[s.Group], s)
+	byGroup := map[kv.GroupID][]*wire.RangeStatistics{}
+	for index, s := range statistics {
+		byGroup[s.Group] = append(byGroup[s.Group], &statistics[index])
 	}
 	for index := range report.Groups {
 		group := &report.Groups[index]
@@ -29,11 +29,14 @@ func AddStatistics(report *wire.NodeReport, statistics []wire.RangeStatistics) {
 		for _, s := range ranges {
 			group.RangeCount, group.Bytes, group.Load = group.RangeCount+1, group.Bytes+s.Bytes, group.Load+s.KeysPerSecond
 		}
-		slices.SortFunc(ranges, func(left, right wire.RangeStatistics) int { return cmp.Compare(right.Bytes, left.Bytes) })
-		slices.SortFunc(ranges[min(len(ranges), reportedRangeCount):], func(left, right wire.RangeStatistics) int {
+		slices.SortFunc(ranges, func(left, right *wire.RangeStatistics) int { return cmp.Compare(right.Bytes, left.Bytes) })
+		slices.SortFunc(ranges[min(len(ranges), reportedRangeCount):], func(left, right *wire.RangeStatistics) int {
 			return cmp.Compare(right.KeysPerSecond, left.KeysPerSecond)
 		})
-		group.Ranges = ranges[:min(len(ranges), 2*reportedRangeCount)]
+		group.Ranges = nil
+		for _, s := range ranges[:min(len(ranges), 2*reportedRangeCount)] {
+			group.Ranges = append(group.Ranges, *s)
+		}
 	}
 }
 
