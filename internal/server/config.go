@@ -61,7 +61,7 @@ type Config struct {
 	// much or little (journal/few-busy-links.md).
 	BatchInterval time.Duration
 	// SpinTime is how long an event loop polls after an event before it sleeps. Zero
-	// selects sharedSpinTime or dedicatedSpinTime.
+	// selects sharedSpinTime or dedicatedSpinTime for a busy loop, and no polling for others.
 	SpinTime time.Duration
 	// LoopCores has a dedicated core for each event loop.
 	LoopCores []int

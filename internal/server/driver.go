@@ -59,7 +59,7 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 	err := catchStorageError(func() (err error) {
 		for index := range config.ShardCount + 1 {
 			options := poller.Options{
-				SpinTime: cmp.Or(config.SpinTime, sharedSpinTime), DedicatedSpinTime: cmp.Or(config.SpinTime, dedicatedSpinTime),
+				SpinTime: config.SpinTime, BusySpinTime: cmp.Or(config.SpinTime, sharedSpinTime), DedicatedSpinTime: cmp.Or(config.SpinTime, dedicatedSpinTime),
 			}
 			if index == config.ShardCount {
 				options = poller.Options{}

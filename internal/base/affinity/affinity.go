@@ -13,37 +13,44 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
-// sweepInterval is how long a new thread may run on the core that it inherited.
-const sweepInterval = 100 * time.Millisecond
+const (
+	// sweepInterval is how long a new thread may run on the core that it inherited.
+	sweepInterval = 100 * time.Millisecond
+	// A Partition releases its cores after maxIdleSweepCount sweeps without a busy Pin.
+	maxIdleSweepCount = 10
+)
 
-// Partition divides the cores of the process into dedicated and shared ones.
+// Partition divides the cores of the process into dedicated and shared ones, while a Pin
+// is busy. At other times it is released: every thread may use every core.
 type Partition struct {
 	allowed, shared []int
 	// generation counts the changes of isReleased.
 	isReleased atomic.Bool
 	generation atomic.Uint64
+	// demand has an element if a Pin was busy since the last sweep.
+	demand chan struct{}
 
 	mutex sync.Mutex
 	// owners has the pin of each thread that is on a dedicated core.
 	owners map[int]*Pin
 }
 
-// NewPartition moves every thread off the dedicated cores, until ctx ends. Unless
-// onRelease is nil, it releases the cores for a while if other processes use them.
-func NewPartition(ctx context.Context, dedicated []int, onRelease func(time.Duration)) (*Partition, error) {
+// NewPartition returns a released Partition, which follows its pins until ctx ends. Unless
+// onContention is nil, it also releases the cores for a while if other processes use them.
+func NewPartition(ctx context.Context, dedicated []int, onContention func(time.Duration)) (*Partition, error) {
 	allowed, err := ListCores()
 	if err != nil {
 		return nil, err
 	}
-	p := &Partition{allowed: allowed, owners: map[int]*Pin{}}
+	p := &Partition{allowed: slices.Concat(allowed, dedicated), demand: make(chan struct{}, 1), owners: map[int]*Pin{}}
 	if p.shared = slices.DeleteFunc(slices.Clone(allowed), func(core int) bool { return slices.Contains(dedicated, core) }); len(p.shared) == 0 {
 		return nil, fmt.Errorf("cores=%v leave no core for the other threads", dedicated)
 	}
 	if err := CheckCores(dedicated); err != nil {
 		return nil, err
 	}
-	p.moveOtherThreads()
-	go p.sweepThreads(ctx, onRelease)
+	p.setReleased(true)
+	go p.followDemand(ctx, onContention)
 	return p, nil
 }
 
@@ -58,12 +65,12 @@ func CheckCores(cores []int) error {
 }
 
 func (p *Partition) moveOtherThreads() {
-	cores := p.shared
-	if p.isReleased.Load() {
-		cores = p.allowed
-	}
 	for _, thread := range listThreads() {
 		p.mutex.Lock()
+		cores := p.shared
+		if p.isReleased.Load() {
+			cores = p.allowed
+		}
 		if p.owners[thread] == nil {
 			_ = setThreadCores(thread, cores) // It fails only if the thread has exited.
 		}
@@ -71,27 +78,43 @@ func (p *Partition) moveOtherThreads() {
 	}
 }
 
-func (p *Partition) sweepThreads(ctx context.Context, onRelease func(time.Duration)) {
-	releaseTime := minReleaseTime
-	ticker := time.NewTicker(sweepInterval)
-	defer ticker.Stop()
-	// The runtime counts a thread before it exists, so each change is swept twice.
-	for olderCount, previousCount := 0, 0; ctx.Err() == nil; <-ticker.C {
+func (p *Partition) followDemand(ctx context.Context, onContention func(time.Duration)) {
+	for releaseTime := minReleaseTime; ctx.Err() == nil; {
+		select {
+		case <-p.demand:
+		case <-ctx.Done():
+			return
+		}
+		p.setReleased(false)
+		isContended := p.sweepThreads(ctx, onContention != nil)
+		if p.setReleased(true); isContended {
+			onContention(releaseTime)
+			_ = timers.SleepFor(ctx, releaseTime) // The loop checks ctx.
+			releaseTime = min(2*releaseTime, maxReleaseTime)
+		}
+	}
+}
+
+// sweepThreads keeps new threads off the dedicated cores until the pins are idle, ctx ends,
+// or the cores are contended.
+func (p *Partition) sweepThreads(ctx context.Context, detectsContention bool) (isContended bool) {
+	olderCount, previousCount := 0, 0
+	for idleCount := 0; !isContended && idleCount < maxIdleSweepCount && timers.SleepFor(ctx, sweepInterval) == nil; {
+		// The runtime counts a thread before it exists, so each change is swept twice.
 		count, _ := runtime.ThreadCreateProfile(nil)
 		if count != olderCount {
 			p.moveOtherThreads()
 		}
 		olderCount, previousCount = previousCount, count
-		if onRelease != nil && p.detectContention() {
-			p.setReleased(true)
-			onRelease(releaseTime)
-			if timers.SleepFor(ctx, releaseTime) != nil {
-				return
-			}
-			p.setReleased(false)
-			releaseTime = min(2*releaseTime, maxReleaseTime)
+		select {
+		case <-p.demand:
+			idleCount = 0
+		default:
+			idleCount++
 		}
+		isContended = detectsContention && p.detectContention()
 	}
+	return isContended
 }
 
 // Pin keeps one goroutine on one core. It does not use runtime.LockOSThread: the
@@ -102,7 +125,7 @@ type Pin struct {
 	core       int
 	thread     int
 	generation uint64
-	// detector belongs to the goroutine of sweepThreads.
+	// detector belongs to the goroutine of followDemand.
 	detector contentionDetector
 }
 
@@ -111,9 +134,15 @@ func (p *Partition) NewPin(core int) *Pin { return &Pin{partition: p, core: core
 
 // MoveToCore moves the calling goroutine's present thread to the core, and its
 // previous thread off it. It is nearly free if the thread is the same.
-// It returns false while the Partition has released its cores.
-func (p *Pin) MoveToCore() (isDedicated bool) {
+// It returns false while the Partition is released, which isBusy soon ends.
+func (p *Pin) MoveToCore(isBusy bool) (isDedicated bool) {
 	partition := p.partition
+	if isBusy {
+		select {
+		case partition.demand <- struct{}{}:
+		default:
+		}
+	}
 	if partition.isReleased.Load() {
 		return false
 	}
@@ -122,17 +151,17 @@ func (p *Pin) MoveToCore() (isDedicated bool) {
 		return true
 	}
 	partition.mutex.Lock()
+	defer partition.mutex.Unlock()
+	if partition.isReleased.Load() {
+		return false
+	}
 	p.generation = partition.generation.Load()
 	if partition.owners[p.thread] == p {
 		delete(partition.owners, p.thread)
 		_ = setThreadCores(p.thread, partition.shared)
 	}
 	p.thread, partition.owners[thread] = thread, p
-	partition.mutex.Unlock()
 	_ = setThreadCores(thread, []int{p.core}) // NewPartition has checked the core.
-	if partition.isReleased.Load() {
-		partition.setReleased(true) // The release may have preceded this move.
-	}
 	return true
 }
 

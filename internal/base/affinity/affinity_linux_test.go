@@ -30,6 +30,56 @@ func runOnNewThread(task func()) {
 	<-done
 }
 
+// waitForDedication reports isBusy to pin until its core is dedicated, or released.
+func waitForDedication(t *testing.T, pin *Pin, isBusy bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); pin.MoveToCore(isBusy) != isBusy; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("is_dedicated=%t for a pin with is_busy=%t", !isBusy, isBusy)
+		}
+	}
+}
+
+func TestCoresAreDedicatedOnlyWhileAPinIsBusy(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	cores := mustListCores(t)
+	if len(cores) < 2 {
+		t.Skip("the test needs two cores")
+	}
+	partition := startPartition(t, cores, nil)
+	pin := partition.NewPin(cores[0])
+	for index, isBusy := range []bool{false, true, false, true} {
+		waitForDedication(t, pin, isBusy)
+		expected := cores
+		if isBusy {
+			expected = cores[:1]
+		}
+		// The release moves the threads after it has become visible.
+		for deadline := time.Now().Add(time.Minute); !slices.Equal(mustListCores(t), expected); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the thread has cores=%v in phase_index=%d, expected %v", mustListCores(t), index, expected)
+			}
+		}
+	}
+}
+
+// startPartition dedicates cores[0], and restores the affinity of all threads after the test.
+func startPartition(t *testing.T, cores []int, onContention func(time.Duration)) *Partition {
+	t.Helper()
+	partition, err := NewPartition(t.Context(), cores[:1], onContention)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		for !partition.isReleased.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		RestrictProcess(cores)
+	})
+	return partition
+}
+
 func TestPinFollowsItsGoroutineAndFreesThePreviousThread(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -37,23 +87,18 @@ func TestPinFollowsItsGoroutineAndFreesThePreviousThread(t *testing.T) {
 	if len(cores) < 2 {
 		t.Skip("the test needs two cores")
 	}
-	defer RestrictProcess(cores)
-	partition, err := NewPartition(t.Context(), cores[:1], nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	partition := startPartition(t, cores, nil)
 	requireCores := func(expected []int) {
 		if actual := mustListCores(t); !slices.Equal(actual, expected) {
 			t.Errorf("the thread has cores=%v, expected %v", actual, expected)
 		}
 	}
-	requireCores(cores[1:])
 	pin := partition.NewPin(cores[0])
-	pin.MoveToCore()
+	waitForDedication(t, pin, true)
 	partition.moveOtherThreads()
 	requireCores(cores[:1])
 	runOnNewThread(func() {
-		pin.MoveToCore()
+		pin.MoveToCore(true)
 		requireCores(cores[:1])
 	})
 	requireCores(cores[1:])
@@ -64,23 +109,19 @@ func TestPartitionReleasesAContendedCore(t *testing.T) {
 	if _, err := os.Stat("/proc/self/schedstat"); err != nil || min(len(cores), runtime.GOMAXPROCS(0)) < 2 {
 		t.Skip("the test needs two cores and scheduler statistics")
 	}
-	defer RestrictProcess(cores)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	partition, err := NewPartition(ctx, cores[:1], func(time.Duration) { cancel() })
-	if err != nil {
-		t.Fatal(err)
-	}
+	partition := startPartition(t, cores, func(time.Duration) { cancel() })
 	var competitors sync.WaitGroup
 	for range 2 {
 		competitors.Go(func() {
 			runtime.LockOSThread()
 			pin := partition.NewPin(cores[0])
 			for ctx.Err() == nil {
-				pin.MoveToCore()
+				pin.MoveToCore(true)
 			}
-			if actual, _ := ListCores(); pin.MoveToCore() || !slices.Equal(actual, cores) {
+			if actual, _ := ListCores(); pin.MoveToCore(true) || !slices.Equal(actual, cores) {
 				t.Errorf("the thread has cores=%v, expected a release to %v", actual, cores)
 			}
 		})

@@ -26,10 +26,12 @@ const (
 type Options struct {
 	// SpinTime is how long the Poller keeps polling after an event before it sleeps.
 	SpinTime time.Duration
+	// BusySpinTime replaces SpinTime while the loop is busy.
+	BusySpinTime time.Duration
 	// MoveToCore, if set, is called before each check for events, and reports whether
 	// the Poller has a core of its own.
-	MoveToCore func() bool
-	// DedicatedSpinTime replaces SpinTime on such a core, while sockets receive data.
+	MoveToCore func(isBusy bool) (isDedicated bool)
+	// DedicatedSpinTime replaces BusySpinTime on such a core.
 	DedicatedSpinTime time.Duration
 }
 
@@ -122,6 +124,7 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 	addProcessors(1)
 	defer addProcessors(-1)
 	var iterationAt, activeAt, receivedAt, backloggedAt, yieldedAt time.Duration
+	var load busyDetector
 	wasParked := false
 	for !p.isStopped.Load() {
 		p.runDueAlarm()
@@ -129,16 +132,17 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 		if p.hasReceived {
 			receivedAt, p.hasReceived = now, false
 		}
+		startedAt := now
 		if p.isWoken.Load() || now >= iterationAt {
 			p.isWoken.Store(false)
 			sleepTime := runIteration()
-			startedAt := now
 			now = ReadClock()
 			activeAt, iterationAt = now, now+sleepTime
 			if now-startedAt > backlogIterationTime {
 				backloggedAt = now
 			}
 		}
+		load.observeWork(now, now-startedAt)
 		if wasParked {
 			// This thread was the runtime's network poller. Gosched starts another.
 			yieldedAt, wasParked = now, false
@@ -148,8 +152,10 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 			renewTimeSlice()
 		}
 		spinTime := p.options.SpinTime
-		if p.options.MoveToCore != nil && p.options.MoveToCore() && now-receivedAt < parkDelay && now-backloggedAt > backlogSpinDelay {
-			spinTime = p.options.DedicatedSpinTime
+		if isDedicated := p.options.MoveToCore != nil && p.options.MoveToCore(load.isBusy); load.isBusy {
+			if spinTime = p.options.BusySpinTime; isDedicated && now-backloggedAt > backlogSpinDelay {
+				spinTime = p.options.DedicatedSpinTime
+			}
 		}
 		if now-activeAt < spinTime {
 			p.system.wait(now, now, false, p.readSocket)

@@ -78,19 +78,19 @@ func selectLoopCores(cores []int, quotaCoreCount, shardCount int) []int {
 }
 
 // DedicateCores returns a pin for each of cores, by index. The other threads of the process stay
-// off those cores until ctx ends or, if mayRelease is set, while no other process uses them.
+// off those cores while a pin is busy and, if mayRelease is set, no other process uses them.
 func DedicateCores(ctx context.Context, cores []int, mayRelease bool, logger *slog.Logger) (map[int]*affinity.Pin, error) {
 	pins := map[int]*affinity.Pin{}
 	if len(cores) == 0 {
 		return pins, nil
 	}
-	var onRelease func(time.Duration)
+	var onContention func(time.Duration)
 	if mayRelease {
-		onRelease = func(duration time.Duration) {
+		onContention = func(duration time.Duration) {
 			logger.Info("other processes use the cores of the event loops; sharing all cores", "loop_cores", cores, "duration", duration)
 		}
 	}
-	partition, err := affinity.NewPartition(ctx, cores, onRelease)
+	partition, err := affinity.NewPartition(ctx, cores, onContention)
 	if err != nil {
 		return nil, fmt.Errorf("--loop-cores=%v: %w", cores, err)
 	}
