@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"log/slog"
 	"os/signal"
 	"runtime"
@@ -42,7 +43,7 @@ If they have none yet, it waits for 'parakv init'.`,
 			if err != nil {
 				return err
 			}
-			running.ConfigureGarbageCollector(command.Context())
+			go runtimeconfig.SizeHeap(command.Context(), cmp.Or(config.MemoryBytes, runtimeconfig.ReadMemoryLimit()))
 			return running.Run(command.Context())
 		},
 	}
@@ -61,7 +62,7 @@ If they have none yet, it waits for 'parakv init'.`,
 	flags.BoolVar(&sharesCores, "share-cores", false, "do not select dedicated cores for the event loops; for a machine with other work")
 	flags.IntSlice("log-core", nil, "ignored")
 	_ = flags.MarkDeprecated("log-core", "it has no effect, because the event loops write the log") // It fails only for an unknown flag.
-	flags.DurationVar(&config.SpinTime, "spin-time", 0, "how long an event loop polls after an event before it sleeps (default: 50µs, or 1ms on a dedicated core)")
+	flags.DurationVar(&config.SpinTime, "spin-time", 0, "how long an event loop polls after an event before it sleeps (default: only while busy, for 50µs, or 1ms on a dedicated core)")
 	flags.DurationVar(&config.BatchInterval, "batch-interval", 0, "time between the batches of a busy coordinator (default: 250µs to 32ms, by load and fan-out)")
 	flags.Uint64Var(&config.MemoryBytes, "memory-bytes", 0, "memory from which the sizes of the caches derive (default: that of the machine or cgroup)")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 0, "size limit of the block cache; the key filter and the version cache then add up to 3/4 as much (default: from --memory-bytes)")

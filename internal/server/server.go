@@ -123,11 +123,6 @@ func (s *Server) GetAddress() string { return s.address }
 // GetHTTPAddress returns the address of the status page, /metrics and /debug/pprof.
 func (s *Server) GetHTTPAddress() string { return s.httpListener.Addr().String() }
 
-// ConfigureGarbageCollector affects the whole process, so the Server must be its only one.
-func (s *Server) ConfigureGarbageCollector(ctx context.Context) {
-	runtimeconfig.ConfigureGarbageCollector(ctx, s.config.MemoryBytes, len(s.config.LoopCores) > 0)
-}
-
 // Run serves until ctx ends, and then returns nil after a clean shutdown. It
 // returns an error as soon as the node cannot continue safely.
 func (s *Server) Run(ctx context.Context) error {

@@ -3,7 +3,7 @@ package runtimeconfig
 import (
 	"context"
 	"os"
-	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
@@ -11,58 +11,58 @@ import (
 )
 
 const (
-	// The heap's headroom is what the process allocates between garbage collections.
-	minHeadroomBytes = 96 << 20
-	maxHeadroomBytes = 256 << 20
+	// The heap's headroom is what the process allocates between garbage collections. It
+	// lasts for collectionInterval, up to a limit that depends on the memory.
+	collectionInterval    = time.Minute
+	minHeadroomLimitBytes = 96 << 20
+	maxHeadroomLimitBytes = 256 << 20
 	// memoryPerHeadroomByte leaves most memory to the live heap, the store and the page cache.
 	memoryPerHeadroomByte = 8
+	// headroomTimeConstant smooths the allocation rate.
+	headroomTimeConstant = 15 * time.Second
+	heapCheckInterval    = 200 * time.Millisecond
 
-	heapCheckInterval = 100 * time.Millisecond
-	// maxCollectionInterval precedes the collection that the runtime forces after two minutes.
-	maxCollectionInterval = 110 * time.Second
+	// minGCPercent is the runtime's default: a headroom as large as the live heap.
+	minGCPercent = 100
+	// minLiveBytes is the live heap that the runtime assumes for a smaller one.
+	minLiveBytes = 4 << 20
+	// A change of the percentage stops the world, so one below 1/gcPercentToleranceDivisor is skipped.
+	gcPercentToleranceDivisor = 8
 )
 
-// heapBallast raises the heap goal, which is twice the live heap. It is never
-// written and has no pointers, so it is neither resident nor scanned.
-var heapBallast []byte
-
-// ConfigureGarbageCollector makes collections rare. With dedicated cores it also keeps
-// page faults and the collector's work off the loops, until ctx ends. It affects the
-// whole process, and leaves the choice to the operator if GOGC or GOMEMLIMIT is set.
-func ConfigureGarbageCollector(ctx context.Context, memoryBytes uint64, hasDedicatedCores bool) {
-	if heapBallast != nil || os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
-		return
-	}
-	if !hasDedicatedCores {
-		heapBallast = make([]byte, minHeadroomBytes)
-		return
-	}
-	headroomBytes := min(max(memoryBytes/memoryPerHeadroomByte, minHeadroomBytes), maxHeadroomBytes)
-	heapBallast = make([]byte, headroomBytes*5/4)
-	// Once collected, this block holds the headroom and the start of the live heap.
-	populate := useHugePages(make([]byte, headroomBytes*3/2))
-	runtime.GC()
-	go func() {
-		populate()
-		collectEarly(ctx, headroomBytes)
-	}()
+// heapSizer makes garbage collections rare under load, and the heap small without it.
+type heapSizer struct {
+	headroomBytes, limitBytes, allocatedBytes uint64
+	gcPercent                                 uint64
 }
 
-// collectEarly starts each collection well before the heap goal. The runtime would start it
-// as late as possible, and make the loops mark and sweep whenever its workers fall behind.
-func collectEarly(ctx context.Context, headroomBytes uint64) {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	for collectedAt := time.Now(); timers.SleepFor(ctx, heapCheckInterval) == nil; {
-		metrics.Read(samples)
-		heapBytes, triggerBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()+headroomBytes
-		if heapBytes < triggerBytes {
-			if time.Since(collectedAt) < maxCollectionInterval {
-				continue
-			}
-			// The runtime returns the memory to the kernel that a collection finds unused.
-			runtime.KeepAlive(make([]byte, triggerBytes-heapBytes))
+func newHeapSizer(memoryBytes uint64) *heapSizer {
+	return &heapSizer{limitBytes: min(max(memoryBytes/memoryPerHeadroomByte, minHeadroomLimitBytes), maxHeadroomLimitBytes), gcPercent: minGCPercent}
+}
+
+// observeHeap updates gcPercent, once per heapCheckInterval. allocatedBytes is cumulative. The headroom
+// grows faster than the heap, so a sudden load causes no collection before it reaches limitBytes.
+func (s *heapSizer) observeHeap(allocatedBytes, liveBytes uint64) (hasChanged bool) {
+	s.headroomBytes -= s.headroomBytes / uint64(headroomTimeConstant/heapCheckInterval)
+	s.headroomBytes = min(s.headroomBytes+(allocatedBytes-s.allocatedBytes)*uint64(collectionInterval/headroomTimeConstant), s.limitBytes)
+	s.allocatedBytes = allocatedBytes
+	percent := max(100*s.headroomBytes/max(liveBytes, minLiveBytes), minGCPercent)
+	if hasChanged = max(percent, s.gcPercent)-min(percent, s.gcPercent) > s.gcPercent/gcPercentToleranceDivisor; hasChanged {
+		s.gcPercent = percent
+	}
+	return hasChanged
+}
+
+// SizeHeap adapts the garbage collector of the whole process to its allocation rate, until
+// ctx ends. It leaves the choice to the operator if GOGC or GOMEMLIMIT is set.
+func SizeHeap(ctx context.Context, memoryBytes uint64) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	for sizer := newHeapSizer(memoryBytes); timers.SleepFor(ctx, heapCheckInterval) == nil; {
+		if metrics.Read(samples); sizer.observeHeap(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
+			debug.SetGCPercent(int(sizer.gcPercent))
 		}
-		runtime.GC()
-		collectedAt = time.Now()
 	}
 }
