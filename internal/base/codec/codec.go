@@ -129,6 +129,40 @@ func Int[T ~int64](c *Codec, field *T) {
 	*field = T(value>>1) ^ -T(value&1)
 }
 
+// Bound codes a signed integer in few bytes if it is near zero or near either end of its range.
+func (c *Codec) Bound(field *int64) {
+	if !c.decoding {
+		// Flipping the sign bit moves both ends of the range next to zero.
+		offset := *field << 1 >> 1
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(offset<<1^offset>>63)<<1|uint64(offset^*field)>>63)
+		return
+	}
+	value := c.readUvarint()
+	*field = int64(value>>2) ^ -int64(value>>1&1) ^ int64(value<<63)
+}
+
+// Below codes an integer in few bytes if it is slightly below reference. Any other takes up to 10.
+func Below[T ~uint64](c *Codec, field *T, reference T) {
+	if c.decoding {
+		*field = reference - T(c.readUvarint())
+	} else {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(reference-*field))
+	}
+}
+
+// Byte codes all 8 bits of field in one byte.
+func (c *Codec) Byte(field *uint8) {
+	switch {
+	case !c.decoding:
+		c.buffer = append(c.buffer, *field)
+	case len(c.buffer) == 0:
+		*field = 0
+		c.Fail("a byte is missing at remaining_bytes=0")
+	default:
+		*field, c.buffer = c.buffer[0], c.buffer[1:]
+	}
+}
+
 // Fixed codes a 64-bit integer in 8 bytes, which suits timestamps and nonces.
 func Fixed[T ~uint64](c *Codec, field *T) {
 	switch {

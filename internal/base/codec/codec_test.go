@@ -22,6 +22,9 @@ type sample struct {
 	Keys   [][]byte
 	Option *uint64
 	Pairs  [][2]uint64
+	Bounds []int64
+	Tag    uint8
+	Early  uint64
 }
 
 func (s *sample) Code(c *Codec) {
@@ -36,12 +39,15 @@ func (s *sample) Code(c *Codec) {
 	UintSlice(c, &s.Counts)
 	c.BytesSlice(&s.Keys)
 	Words(c, &s.Pairs)
+	Slice(c, &s.Bounds, func(bound *int64, c *Codec) { c.Bound(bound) })
+	c.Byte(&s.Tag)
+	Below(c, &s.Early, s.Fixed)
 	Optional(c, &s.Option, func(value *uint64, c *Codec) { Uint(c, value) })
 }
 
 var samples = []*sample{
 	{Pairs: [][2]uint64{{1, math.MaxUint64}, {1 << 40, 0}}},
-	{},
+	{Bounds: []int64{0, 1, -1, math.MinInt64, math.MaxInt64, 1 << 62, 1<<62 - 1, -1 << 62, -1<<62 - 1}, Tag: 0xff, Fixed: 7, Early: 9},
 	{Small: 127, Large: 128, Signed: math.MaxInt64, Option: new(uint64(0)), Counts: make([]uint32, maxPreallocatedItems+1)},
 	{
 		Small: math.MaxUint8, Large: math.MaxUint64, Signed: math.MinInt64, Fixed: math.MaxUint64 - 1, Flag: true,
@@ -60,6 +66,15 @@ func requireRoundTrip(t *testing.T, original *sample) {
 func TestEveryEncodingRoundTrips(t *testing.T) {
 	for _, original := range samples {
 		requireRoundTrip(t, original)
+	}
+}
+
+func TestBoundNearZeroOrAnEndOfTheRangeTakesOneByte(t *testing.T) {
+	for _, bound := range []int64{-9, 9, math.MinInt64 + 9, math.MaxInt64 - 9} {
+		var c Codec
+		if c.Bound(&bound); len(c.Buffer()) != 1 {
+			t.Errorf("bound=%d has byte_count=%d, expected 1", bound, len(c.Buffer()))
+		}
 	}
 }
 

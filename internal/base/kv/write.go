@@ -20,8 +20,11 @@ const (
 	EffectAdd
 )
 
-// originalTimestampFlag is set in an encoded Effect that Write.OriginalTimestamp follows.
-const originalTimestampFlag Effect = 1 << 6
+// The tag of an encoded Write has its Effect, its Requirement, and whether an OriginalTimestamp follows.
+const (
+	effectBits            = 2
+	originalTimestampFlag = 1 << 7
+)
 
 // Requirement is a set of conditions on the committed state of a key.
 type Requirement uint8
@@ -62,33 +65,27 @@ func (w *Write) IsInsertion() bool {
 
 // Code implements codec.Value.
 func (w *Write) Code(c *codec.Codec) {
-	c.Bytes(&w.Key)
-	taggedEffect := w.Effect
+	tag := uint8(w.Effect) | uint8(w.Requires)<<effectBits
 	if w.OriginalTimestamp != 0 {
-		taggedEffect |= originalTimestampFlag
+		tag |= originalTimestampFlag
 	}
-	if codec.Uint(c, &taggedEffect); c.IsDecoding() {
-		w.Effect, w.OriginalTimestamp = taggedEffect&^originalTimestampFlag, 0
+	if c.Byte(&tag); c.IsDecoding() {
+		*w = Write{Effect: Effect(tag & (1<<effectBits - 1)), Requires: Requirement(tag &^ originalTimestampFlag >> effectBits)}
 	}
-	if taggedEffect&originalTimestampFlag != 0 {
-		codec.Fixed(c, &w.OriginalTimestamp)
-	}
-	codec.Uint(c, &w.Requires)
-	switch w.Effect {
-	case EffectPut:
+	if c.Bytes(&w.Key); w.Effect == EffectPut {
 		c.Bytes(&w.Value)
-	case EffectAdd:
+	} else if w.Effect == EffectAdd {
 		codec.Int(c, &w.Delta)
-	case EffectNone, EffectDelete:
-	default:
-		c.Fail("write has unknown effect=%d", w.Effect)
+	}
+	if tag&originalTimestampFlag != 0 {
+		codec.Fixed(c, &w.OriginalTimestamp)
 	}
 	if w.Requires&RequireValue != 0 {
 		c.Bytes(&w.ExpectedValue)
 	}
 	if w.Requires&RequireInteger != 0 {
-		codec.Int(c, &w.Minimum)
-		codec.Int(c, &w.Maximum)
+		c.Bound(&w.Minimum)
+		c.Bound(&w.Maximum)
 	}
 	if w.Requires&RequireVersion != 0 {
 		codec.Fixed(c, &w.ReadVersion)

@@ -17,11 +17,12 @@ const (
 	KindResolve         Kind = 3
 	KindCleanup         Kind = 4
 	KindUpdateDirectory Kind = 13
-	KindLock            Kind = 38
+	kindLockV1          Kind = 38
 	KindFence           Kind = 39
 	KindFreeze          Kind = 41
 	KindAdopt           Kind = 42
 	KindUnfreeze        Kind = 43
+	KindLock            Kind = 44
 )
 
 func encodeCommand(command Command, c *codec.Codec) {

@@ -7,13 +7,17 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
-const entryFormatVersion = 1
+// Version 1 differs only in its Lock, which has a kind of its own (lock_v1.go).
+const minEntryFormatVersion, entryFormatVersion = 1, 2
 
 // An entry is its format version, a threshold and then commands. The threshold
 // is the leader's clock after it evaluated the commands: a transaction whose
 // deadline is below it cannot write in any later entry.
 func codeEntryHeader(c *codec.Codec, threshold *hlc.Timestamp) {
-	c.Version("log entry", entryFormatVersion)
+	version := uint8(entryFormatVersion)
+	if c.Byte(&version); version < minEntryFormatVersion || version > entryFormatVersion {
+		c.Fail("log entry has version=%d, expected %d to %d", version, minEntryFormatVersion, entryFormatVersion)
+	}
 	codec.Fixed(c, threshold)
 }
 
@@ -85,14 +89,14 @@ func DecodeHeader(entry []byte) (threshold hlc.Timestamp, commands []byte, err e
 
 // DecodeCommand returns the first command in data and its size.
 func (d *Decoder) DecodeCommand(data []byte) (command Command, byteCount int, err error) {
-	if reader := (lockReader{data: data}); reader.readLock(&d.lock, &d.record) {
-		return &d.lock, reader.offset, nil
-	}
 	d.decoder = codec.MakeDecoder(data)
 	var kind Kind
 	switch codec.Uint(&d.decoder, &kind); kind {
 	case KindLock:
 		d.lock.Prepare.Staging, command = &d.record, &d.lock
+	case kindLockV1:
+		d.lock = decodeLockV1(&d.decoder)
+		return &d.lock, len(data) - len(d.decoder.Buffer()), d.decoder.Err()
 	case KindDecide:
 		command = &d.decide
 	case KindResolve:

@@ -52,6 +52,7 @@ func FuzzDecodeCommand(f *testing.F) {
 	for _, decoded := range generateCommands() {
 		f.Add(codec.Append([]byte{byte(decoded.GetKind())}, decoded))
 	}
+	f.Add(lockV1)
 	var reused command.Decoder
 	f.Fuzz(func(t *testing.T, input []byte) {
 		expected, byteCount, err := new(command.Decoder).DecodeCommand(input)

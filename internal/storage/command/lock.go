@@ -33,7 +33,7 @@ func (m *Transaction) Precedes(other *Transaction) bool {
 func (m *Transaction) Code(c *codec.Codec) {
 	m.ID.Code(c)
 	codec.Uint(c, &m.Incarnation)
-	codec.Fixed(c, &m.Priority)
+	codec.Below(c, &m.Priority, m.ID.Deadline)
 	c.Bytes(&m.RecordKey)
 }
 
@@ -113,15 +113,54 @@ func (m *Prepare) IsPartOf(sequence Sequence, locator []byte) bool {
 		slices.ContainsFunc(m.ReadSpans, func(span kv.Span) bool { return span.Contains(locator) }))
 }
 
+// The flags of an encoded Prepare say which of its optional fields follow.
+const (
+	flagReads = 1 << iota
+	flagStaging
+	flagOneEntry
+	flagGeneration
+)
+
+func (m *Prepare) getFlags() (flags uint8) {
+	if len(m.ReadSpans) > 0 || m.ReadTimestamp != 0 {
+		flags |= flagReads
+	}
+	if m.Staging != nil {
+		flags |= flagStaging
+	}
+	if m.OneEntry {
+		flags |= flagOneEntry
+	}
+	if m.Generation != 0 {
+		flags |= flagGeneration
+	}
+	return flags
+}
+
+// Code reuses a decoded Prepare's slices, and its Staging unless that is nil.
 func (m *Prepare) Code(c *codec.Codec) {
+	flags := m.getFlags()
+	if c.Byte(&flags); c.IsDecoding() {
+		m.ReadSpans, m.ReadTimestamp, m.OneEntry, m.Generation = m.ReadSpans[:0], 0, flags&flagOneEntry != 0, 0
+		if flags&flagStaging == 0 {
+			m.Staging = nil
+		} else if m.Staging == nil {
+			m.Staging = new(Record)
+		}
+	}
 	m.Transaction.Code(c)
 	codec.Uint(c, &m.Sequence)
-	codec.Slice(c, &m.Writes, (*kv.Write).Code)
-	codec.Slice(c, &m.ReadSpans, (*kv.Span).Code)
-	codec.Fixed(c, &m.ReadTimestamp)
-	codec.Optional(c, &m.Staging, (*Record).Code)
-	c.Bool(&m.OneEntry)
-	codec.Uint(c, &m.Generation)
+	codec.ReusedSlice(c, &m.Writes, (*kv.Write).Code)
+	if flags&flagReads != 0 {
+		codec.Slice(c, &m.ReadSpans, (*kv.Span).Code)
+		codec.Fixed(c, &m.ReadTimestamp)
+	}
+	if flags&flagStaging != 0 {
+		m.Staging.Code(c)
+	}
+	if flags&flagGeneration != 0 {
+		codec.Uint(c, &m.Generation)
+	}
 }
 
 // Base is the committed value of the key of an add that will be the only one
@@ -147,6 +186,11 @@ func (*Lock) GetKind() Kind { return KindLock }
 
 func (m *Lock) Code(c *codec.Codec) {
 	m.Prepare.Code(c)
-	codec.Fixed(c, &m.LockTimestamp)
-	codec.Slice(c, &m.Bases, (*Base).Code)
+	m.codeEvaluation(c)
+}
+
+// codeEvaluation codes what the leaseholder adds to the Prepare.
+func (m *Lock) codeEvaluation(c *codec.Codec) {
+	codec.Below(c, &m.LockTimestamp, m.Prepare.Transaction.ID.Deadline)
+	codec.ReusedSlice(c, &m.Bases, (*Base).Code)
 }

@@ -13,7 +13,7 @@ import (
 func TestPrepareSizeCoversItsLockCommand(t *testing.T) {
 	key, value := make([]byte, parakvv1.MaxKeyBytes), make([]byte, 20_000)
 	const itemCount = 200
-	add := kv.Write{Key: key, Effect: kv.EffectAdd, Delta: math.MinInt64, Minimum: math.MinInt64, Maximum: math.MaxInt64,
+	add := kv.Write{Key: key, Effect: kv.EffectAdd, Delta: math.MinInt64, Minimum: -1 << 62, Maximum: 1 << 62,
 		Requires: kv.RequireValue | kv.RequireInteger | kv.RequireVersion, ExpectedValue: value}
 	put := add
 	put.Effect, put.Value = kv.EffectPut, value
@@ -25,8 +25,8 @@ func TestPrepareSizeCoversItsLockCommand(t *testing.T) {
 		"writes in flight": {Staging: &Record{InFlight: slices.Repeat([]InFlightWrite{{Key: key, Sequence: math.MaxUint32}}, itemCount)}},
 		"largest read set": {ReadSpans: slices.Repeat([]kv.Span{{Start: key, End: key}}, parakvv1.MaxReadKeyCount)},
 	} {
-		prepare.Transaction, prepare.Sequence, prepare.Generation = Transaction{RecordKey: key, Incarnation: math.MaxUint32}, math.MaxUint32, math.MaxUint64
-		lock := &Lock{Prepare: prepare, Bases: slices.Repeat([]Base{{WriteIndex: math.MaxUint32, Value: math.MinInt64}}, len(prepare.Writes))}
+		prepare.Transaction, prepare.Sequence, prepare.Generation = Transaction{RecordKey: key, Incarnation: math.MaxUint32, Priority: 1}, math.MaxUint32, math.MaxUint64
+		lock := &Lock{Prepare: prepare, LockTimestamp: 1, Bases: slices.Repeat([]Base{{WriteIndex: math.MaxUint32, Value: math.MinInt64}}, len(prepare.Writes))}
 		if encodedBytes := len(Encode(lock)); encodedBytes > prepare.CountBytes() || prepare.CountBytes() > limits.MaxPrepareBytes {
 			t.Errorf("%s: counted_bytes=%d, expected between encoded_bytes=%d and %d", name, prepare.CountBytes(), encodedBytes, limits.MaxPrepareBytes)
 		}

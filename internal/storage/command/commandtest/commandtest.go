@@ -52,6 +52,7 @@ func normalizeValue(value any) {
 		*value = MakeDecision(value.CommitTimestamp)
 	case *kv.Write:
 		value.Effect %= kv.EffectAdd + 1
+		value.Requires %= 2 * kv.RequireVersion
 		if value.Effect != kv.EffectPut {
 			value.Value = nil
 		}
