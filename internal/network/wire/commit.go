@@ -108,7 +108,21 @@ func (*Done) GetKind() Kind { return KindDone }
 func (*Done) Code(*codec.Codec) {}
 
 // Prepare asks for locks. It travels in a PrepareBatch, and PrepareResult is its response.
-type Prepare struct{ command.Prepare }
+type Prepare struct {
+	command.Prepare
+	// encoded is the input of the decoding, which the leaseholder copies to the log.
+	encoded []byte
+}
+
+func (m *Prepare) Code(c *codec.Codec) {
+	input := c.Buffer()
+	if m.Prepare.Code(c); c.IsDecoding() {
+		m.encoded = input[:len(input)-len(c.Buffer())]
+	}
+}
+
+// GetEncoded returns the encoding of a received Prepare, and nil for any other.
+func (m *Prepare) GetEncoded() []byte { return m.encoded }
 
 func (*Prepare) GetKind() Kind { return KindPrepare }
 

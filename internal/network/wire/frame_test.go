@@ -30,8 +30,12 @@ func generateMessages(random *rand.Rand) []Message {
 					})
 				}
 			}
+			if prepare, isPrepare := message.(*Prepare); isPrepare {
+				prepare.encoded = codec.Append(nil, prepare)
+			}
 			if batch, isBatch := message.(*PrepareBatch); isBatch {
 				for index, item := range batch.Items {
+					batch.Items[index].Prepare.encoded = codec.Append(nil, &item.Prepare)
 					if item.Prepare.Staging != nil {
 						batch.Items[index].record = *item.Prepare.Staging
 					}

@@ -180,17 +180,23 @@ type Lock struct {
 	Prepare       Prepare
 	LockTimestamp hlc.Timestamp
 	Bases         []Base
+	// encodedPrepare is nil or the encoding of Prepare.
+	encodedPrepare []byte
+}
+
+// ResetLock makes m the Lock of prepare, without bases. If encodedPrepare is not nil, it saves encoding prepare again.
+func (m *Lock) ResetLock(prepare *Prepare, encodedPrepare []byte, lockTimestamp hlc.Timestamp) {
+	m.Prepare, m.encodedPrepare, m.LockTimestamp, m.Bases = *prepare, encodedPrepare, lockTimestamp, m.Bases[:0]
 }
 
 func (*Lock) GetKind() Kind { return KindLock }
 
 func (m *Lock) Code(c *codec.Codec) {
-	m.Prepare.Code(c)
-	m.codeEvaluation(c)
-}
-
-// codeEvaluation codes what the leaseholder adds to the Prepare.
-func (m *Lock) codeEvaluation(c *codec.Codec) {
+	if m.encodedPrepare == nil {
+		m.Prepare.Code(c)
+	} else {
+		c.Reset(append(c.Buffer(), m.encodedPrepare...))
+	}
 	codec.Below(c, &m.LockTimestamp, m.Prepare.Transaction.ID.Deadline)
 	codec.ReusedSlice(c, &m.Bases, (*Base).Code)
 }

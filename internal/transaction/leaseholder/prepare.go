@@ -96,7 +96,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		return
 	}
 	lock := &l.lock
-	*lock = command.Lock{Prepare: prepare.Prepare, LockTimestamp: now, Bases: lock.Bases[:0]}
+	lock.ResetLock(&prepare.Prepare, prepare.GetEncoded(), now)
 	committed, accepted := l.checkWrites(r, lock, l.balances[:0])
 	if !accepted {
 		return
