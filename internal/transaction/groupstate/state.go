@@ -133,6 +133,8 @@ func (s *State) prefetchTransactionState(id kv.TransactionID) {
 			prefetch.LoadLine(&e.soleCounter.pendingLockTimestamps)
 			prefetch.LoadLine(&e.soleCounter.base)
 			prefetch.LoadLine(&e.soleCounter.firstDelta)
+		} else if e.solePut.isSet() {
+			prefetch.LoadBytes(e.firstLock[e.solePut.keyStart:])
 		} else {
 			prefetch.LoadBytes(e.firstLock)
 		}
@@ -179,7 +181,7 @@ func (s *State) applyLock(lock *command.Lock, encoded []byte) {
 	e := s.getOrCreateTransactionState(prepare.Transaction.ID)
 	e.appendLock(s.buffers.CopyBytes(encoded), lock)
 	if k := s.addPending(lock); len(prepare.Writes) == 1 {
-		e.soleCounter, e.soleDelta = k, prepare.Writes[0].Delta
+		e.soleCounter, e.soleDelta, e.solePut = k, prepare.Writes[0].Delta, findSolePut(encoded, &prepare.Writes[0])
 	}
 	if prepare.Staging != nil {
 		s.setRecordCommand(e, encoded)
@@ -230,6 +232,10 @@ func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 			e.soleCounter.insertDelta(commitTimestamp, e.soleDelta, s.metrics)
 		}
 		s.removePendingAdd(e.soleCounter, e.minLockTimestamp)
+	case e.solePut.isSet():
+		if commitTimestamp != 0 {
+			e.solePut.storeVersion(s.session, e.firstLock, commitTimestamp)
+		}
 	case e.firstLock != nil:
 		lock := decodeStored(&s.storedDecoder, e.firstLock).(*command.Lock)
 		s.commitWrites(lock, commitTimestamp, nil)

@@ -26,6 +26,8 @@ type transactionState struct {
 	// then needs no decoding and no lookup. A counter outlives its pending adds.
 	soleCounter *counter
 	soleDelta   int64
+	// solePut may be set if the only lock is one put.
+	solePut solePut
 	// extra is nil for the usual single Lock without a record.
 	extra *extraTransactionState
 }
@@ -62,7 +64,7 @@ func (e *transactionState) getOrCreateExtra() *extraTransactionState {
 
 // appendLock takes the ownership of encoded, which is the encoding of lock.
 func (e *transactionState) appendLock(encoded []byte, lock *command.Lock) {
-	e.soleCounter = nil
+	e.soleCounter, e.solePut = nil, solePut{}
 	e.lockCount += len(lock.Prepare.Writes) + len(lock.Prepare.ReadSpans)
 	if e.firstLock == nil {
 		e.firstLock, e.minLockTimestamp = encoded, lock.LockTimestamp
@@ -78,7 +80,8 @@ func (e *transactionState) appendEncodedLock(encoded []byte, decoder *command.De
 
 func (w *Workspace) freeLocks(e *transactionState) {
 	w.buffers.FreeBytes(e.firstLock)
-	if e.firstLock, e.soleCounter, e.lockCount = nil, nil, 0; e.extra != nil {
+	e.firstLock, e.soleCounter, e.solePut, e.lockCount = nil, nil, solePut{}, 0
+	if e.extra != nil {
 		for _, encoded := range e.extra.laterLocks {
 			w.buffers.FreeBytes(encoded)
 		}
