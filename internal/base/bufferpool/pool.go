@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	minSizeClass, maxSizeClass = 6, 16
 	// maxFreeBytesPerClass bounds the memory that a Pool keeps after a burst.
 	maxFreeBytesPerClass = 1 << 20
+	// maxPrefetchedBytes of the next free buffer are loaded, which covers a lock.
+	maxPrefetchedBytes = 256
 )
 
 // Pool holds free buffers by size class. The zero Pool is empty.
@@ -35,6 +38,9 @@ func (p *Pool) CopyBytes(data []byte) []byte {
 		free, last := p.free[class], len(p.free[class])-1
 		buffer := free[last]
 		free[last], p.free[class] = nil, free[:last]
+		if last > 0 {
+			prefetch.LoadBytes(free[last-1][:min(len(data), maxPrefetchedBytes)])
+		}
 		return append(buffer, data...)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 )
 
 const (
@@ -79,6 +80,17 @@ func (s *TransactionSet) Contains(id TransactionID) bool {
 		}
 	}
 	return false
+}
+
+// PrefetchID starts the cache misses of a following Contains.
+func (s *TransactionSet) PrefetchID(id TransactionID) {
+	period := getPeriod(id.Deadline)
+	for index := s.countBucketsThrough(period) - 1; index >= 0 && s.buckets[index].period == period; index-- {
+		if bucket := &s.buckets[index]; len(bucket.filter) > 0 {
+			word, _ := bucket.findFilterBits(id)
+			prefetch.LoadLine(word)
+		}
+	}
 }
 
 func (b *transactionBucket) containsID(id TransactionID) bool {

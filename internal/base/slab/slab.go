@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	maxChunkBytes = 512 << 10
 	// maxRetainedBytes bounds the memory that a Slab keeps after a burst.
 	maxRetainedBytes = 16 << 20
+	// Objects are freed and taken in different batches, so a free one has usually left the cache.
+	prefetchDistance, maxPrefetchedObjectBytes = 2, 1 << 10
 )
 
 // Slab allocates objects in chunks that double in size. Every object must be freed, because a
@@ -30,6 +33,9 @@ func (s *Slab[T]) Take() *T {
 	if last := len(s.free) - 1; last >= 0 {
 		object := s.free[last]
 		s.free = s.free[:last]
+		if last >= prefetchDistance && s.getObjectBytes() <= maxPrefetchedObjectBytes {
+			prefetch.LoadObject(s.free[last-prefetchDistance])
+		}
 		return object
 	}
 	if len(s.unused) == 0 {

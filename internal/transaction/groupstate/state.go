@@ -287,6 +287,9 @@ func (s *State) HasResolutionMarker(id kv.TransactionID) bool {
 	return s.resolutionMarkers.Contains(id)
 }
 
+// PrefetchTransaction starts the cache misses of a following HasResolutionMarker.
+func (s *State) PrefetchTransaction(id kv.TransactionID) { s.resolutionMarkers.PrefetchID(id) }
+
 // ListDirectoryChanges returns the system group's changes after a directory version.
 func (s *State) ListDirectoryChanges(version uint64) [][]byte {
 	return s.directoryChanges.ListChangesSince(version)

@@ -17,6 +17,7 @@ func (l *Leaseholder) prefetchPrepares(batch *wire.PrepareBatch) {
 	for index := range batch.Items {
 		prepare := &batch.Items[index].Prepare
 		l.participants.PrefetchSlot(prepare.Transaction.ID.Hash())
+		l.state.PrefetchTransaction(prepare.Transaction.ID)
 		for position := 0; position < len(prepare.Writes) && keyCount < maxPrefetchCount; position++ {
 			write := &prepare.Writes[position]
 			keyCount++

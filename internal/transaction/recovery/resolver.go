@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
@@ -108,6 +109,9 @@ func (s *Resolver) SendDueBatches() {
 }
 
 func (s *Resolver) finishBatch(batch *resolveBatch, response wire.Message) {
+	for _, waiter := range batch.waiters {
+		prefetch.LoadLine(&waiter.resolution.attempt)
+	}
 	for _, waiter := range batch.waiters {
 		if waiter.resolution.attempt == waiter.attempt {
 			s.handleResponse(waiter.resolution, response)

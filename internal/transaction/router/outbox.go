@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -105,6 +106,12 @@ func (r *Router) sendRequest(call *Call, id wire.CallID, request wire.Message) {
 }
 
 func (r *Router) handleBatchResult(batch *wire.BatchResult) {
+	for index := range batch.Acknowledgements {
+		if call := r.findCall(batch.Acknowledgements[index].CallID); call != nil {
+			prefetch.LoadLine(&call.Handle)
+			prefetch.LoadLine(&call.id)
+		}
+	}
 	for index := range batch.Acknowledgements {
 		acknowledgement := &batch.Acknowledgements[index]
 		if call := r.findCall(acknowledgement.CallID); call != nil {
