@@ -65,8 +65,8 @@ func (r *run) runOverload(ctx context.Context) error {
 		r.report.OverloadMetrics = &OverloadMetrics{
 			PeakPerSecond: peakPerSecond, OfferedPerSecond: overload.OfferedPerSecond, CommittedPerSecond: overload.CommittedPerSecond,
 			FractionOfPeak: overload.CommittedPerSecond / peakPerSecond,
-			ShedCount:      countShedRequests(overload), OverloadAmbiguousCount: overload.AmbiguousCount,
-			ShortTimeoutFractionOfPeak: short.CommittedPerSecond / shortPeakPerSecond, ShortTimeoutAmbiguousCount: short.AmbiguousCount,
+			ShedCount:      countShedRequests(overload), OverloadAmbiguousCount: countAmbiguousTransfers(overload),
+			ShortTimeoutFractionOfPeak: short.CommittedPerSecond / shortPeakPerSecond, ShortTimeoutAmbiguousCount: countAmbiguousTransfers(short),
 			PeakLoadNodeMemoryBytes: peak.PeakNodeMemoryBytes, OverloadNodeMemoryBytes: overload.PeakNodeMemoryBytes,
 		}
 		if !isOverloaded(overload) {
@@ -99,6 +99,11 @@ func countShedRequests(report *workload.Report) int {
 	return int(report.EventCounts[metrics.RequestShed.String()])
 }
 
+// countAmbiguousTransfers includes the warm-up, which is the onset of the overload.
+func countAmbiguousTransfers(report *workload.Report) int {
+	return report.AmbiguousCount + report.WarmupAmbiguousCount
+}
+
 func (r *run) checkOverload(report *workload.Report, peakPerSecond float64, timeout time.Duration) {
 	if r.config.Duration >= minSustainedDuration && report.CommittedPerSecond < minFractionOfPeak*peakPerSecond {
 		r.addViolations(1, fmt.Sprintf("committed_per_second=%.0f with timeout=%v, expected at least %.0f%% of peak_per_second=%.0f",
@@ -121,8 +126,8 @@ func (r *run) runBenchmark(ctx context.Context, rate float64, timeout time.Durat
 		return nil, fmt.Errorf("run the benchmark with rate=%.0f: %w", rate, err)
 	}
 	r.addViolations(report.ViolationCount, report.Violations...)
-	if report.AmbiguousCount > 0 {
-		r.addViolations(report.AmbiguousCount, fmt.Sprintf("ambiguous_count=%d at rate=%.0f and timeout=%v without a fault, expected 0", report.AmbiguousCount, rate, timeout))
+	if count := countAmbiguousTransfers(report); count > 0 {
+		r.addViolations(count, fmt.Sprintf("ambiguous_count=%d at rate=%.0f and timeout=%v without a fault, expected 0", count, rate, timeout))
 	}
 	return report, nil
 }

@@ -43,7 +43,11 @@ func TestFailuresCountAsTimeoutsAndRejectionsAreLeftOut(t *testing.T) {
 	}
 	r.recordTransfer(makeSample(outcomeFailed, 0, time.Microsecond))
 	r.recordTransfer(makeSample(outcomeAmbiguous, 0, time.Microsecond))
+	r.recordTransfer(makeSample(outcomeAmbiguous, -time.Second, time.Microsecond))
 	report := makeReport(t, r)
+	if report.WarmupAmbiguousCount != 1 {
+		t.Errorf("warmup_ambiguous_count=%d, expected 1", report.WarmupAmbiguousCount)
+	}
 	if expected := (OutcomeCounts{CommittedCount: 98, RejectedCount: 196, FailedCount: 1, AmbiguousCount: 1}); report.OutcomeCounts != expected {
 		t.Errorf("counts %+v, expected %+v", report.OutcomeCounts, expected)
 	}

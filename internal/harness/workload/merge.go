@@ -53,6 +53,7 @@ func (r *Report) addTotals(other *Report) {
 	r.CommittedPerSecond += other.CommittedPerSecond
 	r.GeneratorCPUMicrosecondsPerTransfer += other.GeneratorCPUMicrosecondsPerTransfer * other.CommittedPerSecond
 	r.GeneratorShedCount += other.GeneratorShedCount
+	r.WarmupAmbiguousCount += other.WarmupAmbiguousCount
 	r.RetryCount += other.RetryCount
 	r.ReadCount += other.ReadCount
 	r.FailedReadCount += other.FailedReadCount

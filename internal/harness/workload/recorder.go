@@ -67,7 +67,7 @@ type recorder struct {
 	commitLatency, transferLatency, readLatency, startLag latencyHistogram
 	seconds                                               []*secondRecord
 	offeredCount, retryCount, shedCount                   int
-	readCount, failedReadCount                            int
+	readCount, failedReadCount, warmupAmbiguousCount      int
 	// responseCounts counts the responses that arrived after the warm-up, whenever
 	// their transfers started.
 	responseCounts [outcomeCount]int
@@ -102,6 +102,9 @@ func (r *recorder) recordTransfer(sample transferSample) {
 		r.responseCounts[sample.outcome]++
 	}
 	if sample.intendedStart < 0 {
+		if sample.outcome == outcomeAmbiguous {
+			r.warmupAmbiguousCount++
+		}
 		return
 	}
 	second := r.getSecond(int(sample.intendedStart / time.Second))

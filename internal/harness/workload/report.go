@@ -35,13 +35,14 @@ type Report struct {
 	ReadP99MS             float64 `json:"read_p99_ms"`
 
 	OutcomeCounts
-	GeneratorShedCount int      `json:"generator_shed_count"`
-	RetryCount         int      `json:"retry_count"`
-	ReadCount          int      `json:"read_count"`
-	FailedReadCount    int      `json:"failed_read_count"`
-	SnapshotCount      int      `json:"snapshot_count"`
-	ViolationCount     int      `json:"violation_count"`
-	Violations         []string `json:"violations,omitempty"`
+	WarmupAmbiguousCount int      `json:"warmup_ambiguous_count"`
+	GeneratorShedCount   int      `json:"generator_shed_count"`
+	RetryCount           int      `json:"retry_count"`
+	ReadCount            int      `json:"read_count"`
+	FailedReadCount      int      `json:"failed_read_count"`
+	SnapshotCount        int      `json:"snapshot_count"`
+	ViolationCount       int      `json:"violation_count"`
+	Violations           []string `json:"violations,omitempty"`
 
 	NodeMeasurements
 	PeakGeneratorMemoryBytes            uint64  `json:"peak_generator_memory_bytes"`
@@ -127,7 +128,7 @@ func (r *Report) addMeasurements(recorder *recorder, usage loadUsage) error {
 	r.CommittedPerSecond = float64(usage.acknowledgedCount) / r.MeasuredSeconds
 	r.GeneratorLagP50MS = recorder.startLag.getMilliseconds(50)
 	r.GeneratorLagP99MS = recorder.startLag.getMilliseconds(99)
-	r.GeneratorShedCount = recorder.shedCount
+	r.GeneratorShedCount, r.WarmupAmbiguousCount = recorder.shedCount, recorder.warmupAmbiguousCount
 	r.RetryCount, r.ReadCount, r.FailedReadCount = recorder.retryCount, recorder.readCount, recorder.failedReadCount
 
 	r.NodeCPUCores = usage.nodes.CPUTime.Seconds() / r.MeasuredSeconds
