@@ -36,6 +36,8 @@ type connection struct {
 	loadPercent atomic.Uint32
 	// suspected is set while a ping is overdue, and after a failure.
 	suspected atomic.Bool
+	// isProbed makes an idle connection ping as early as one with calls.
+	isProbed atomic.Bool
 	// demotedTickCount is positive while the node gets requests only if no other
 	// node of its tier is usable.
 	demotedTickCount atomic.Int64
@@ -48,6 +50,8 @@ type connection struct {
 	// the bytes that a caller could not write.
 	sendMutex   sync.Mutex
 	unsentFrame *byteBuffer
+	// isWriting is set while the sender is in sendFrame, which blocks if the node does not read.
+	isWriting atomic.Bool
 
 	mutex sync.Mutex
 	queue []*call
@@ -55,16 +59,17 @@ type connection struct {
 	sent map[uint64]*call
 	// largeSentBytes is the size of the calls in sent above largeRequestBytes.
 	largeSentBytes int
+	overdueCommits []overdueCommit
 	pingRequested  bool
 	failure        error
 }
 
 // run blocks until the connection has failed and every call is complete.
-func (c *connection) run(config *Config) error {
+func (c *connection) run(pool *pool) error {
 	var group sync.WaitGroup
 	group.Go(c.sendFrames)
 	group.Go(func() { c.cancel(c.receiveFrames()) })
-	c.cancel(c.monitorSilence(config.SilenceTimeout))
+	c.cancel(c.monitorSilence(pool))
 	failure := fmt.Errorf("lost contact with address=%s: %w", c.node.address, context.Cause(c.ctx))
 	c.failCalls(failure)
 	c.channel.Close()
@@ -144,7 +149,8 @@ func (c *connection) waitForCall(ctx context.Context, call *call) (*parakvv1.Res
 		return call.takeResult()
 	case <-ctx.Done():
 	}
-	if !call.sendDeadline.IsZero() && errors.Is(ctx.Err(), context.DeadlineExceeded) && call.waitForUnreadResponse() {
+	deadline, _ := ctx.Deadline()
+	if !call.sendDeadline.IsZero() && errors.Is(ctx.Err(), context.DeadlineExceeded) && c.waitForOverdueCommit(call, deadline) {
 		return call.takeResult()
 	}
 	c.mutex.Lock()
@@ -188,11 +194,15 @@ func (c *connection) receiveFrames() error {
 				c.activeCallCount.Add(-1)
 			}
 		}
+		hasOverdueCommits := len(c.overdueCommits) > 0
 		c.mutex.Unlock()
 		for index, call := range calls {
 			if call != nil {
 				call.complete(frame.Responses[index], nil)
 			}
+		}
+		if hasOverdueCommits {
+			c.releaseOverdueCommits(frame.ClusterTime)
 		}
 		clear(frame.Responses)
 		clear(calls)

@@ -45,24 +45,6 @@ func (c *connection) computeSendDeadline(commitDeadline time.Time) (time.Time, e
 	return sendDeadline, nil
 }
 
-// unreadResponseTurnCount pauses of a millisecond give the receiver as many turns, however
-// long this process takes to run them.
-const unreadResponseTurnCount = 8
-
-// waitForUnreadResponse reports whether a commit completes just after its deadline. If this
-// process was paused or starved, the deadline's timer fires before the receiver has read the
-// response, which the node sent in time.
-func (c *call) waitForUnreadResponse() bool {
-	for range unreadResponseTurnCount {
-		select {
-		case <-c.done:
-			return true
-		case <-time.After(time.Millisecond):
-		}
-	}
-	return false
-}
-
 func pickEarlier(first, second time.Time) time.Time {
 	if second.Before(first) {
 		return second

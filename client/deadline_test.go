@@ -82,18 +82,3 @@ func TestLongBackoffRetriesUntilTheDeadline(t *testing.T) {
 		requireEqual(t, "remaining time", time.Until(state.deadline), 0)
 	})
 }
-
-func TestCommitTakesAResponseThatIsReadJustAfterItsDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		// The call does not return to callPool, whose channels are outside this bubble.
-		sent := &call{state: callSent, sendDeadline: time.Now(), done: make(chan struct{}, 1)}
-		time.AfterFunc(time.Second+time.Millisecond, func() { sent.complete(&parakvv1.Response{}, nil) })
-		<-ctx.Done()
-		requireEqual(t, "has response", sent.waitForUnreadResponse(), true)
-		startedAt := time.Now()
-		requireEqual(t, "has a second response", sent.waitForUnreadResponse(), false)
-		requireEqual(t, "wait time", time.Since(startedAt), unreadResponseTurnCount*time.Millisecond)
-	})
-}

@@ -110,6 +110,12 @@ func (c *fakeCluster) setHandler(handle fakeHandler) {
 	c.handle = handle
 }
 
+func (c *fakeCluster) setSilent(isSilent bool) {
+	for _, node := range c.nodes {
+		node.silent.Store(isSilent)
+	}
+}
+
 // scriptHandlers uses each handler for one request, and then respondWithSuccess.
 // Rollbacks are not scripted.
 func (c *fakeCluster) scriptHandlers(handlers ...fakeHandler) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"net"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -24,6 +25,8 @@ type frameStream interface {
 	// sendFrame takes the bytes of encodeFrame, and does not keep them.
 	sendFrame(frame []byte) error
 	receiveFrame(frame *parakvv1.ResponseFrame) error
+	// hasUnreadBytes may be called by any goroutine. It is false if the stream cannot tell.
+	hasUnreadBytes() bool
 }
 
 type grpcStream struct{ grpc.ClientStream }
@@ -39,10 +42,14 @@ func (s grpcStream) sendFrame(frame []byte) error {
 
 func (s grpcStream) receiveFrame(frame *parakvv1.ResponseFrame) error { return s.RecvMsg(frame) }
 
+func (grpcStream) hasUnreadBytes() bool { return false }
+
 // directStream saves the goroutine hand-offs of gRPC on both ends.
 type directStream struct {
 	reader *bufio.Reader
 	socket io.Writer
+	// tcpSocket is below any TLS.
+	tcpSocket net.Conn
 	// writer is nil under TLS, whose records cannot be written in part.
 	writer nonblockingWriter
 }
@@ -56,6 +63,7 @@ func (c *connection) openDirectStream(config *Config) (frameStream, error) {
 	if err != nil {
 		return nil, err
 	}
+	tcpSocket := socket.(countingSocket).Conn
 	var writer nonblockingWriter
 	if tlsConfig := config.getTLSConfig(); tlsConfig != nil {
 		secured := tls.Client(socket, certs.BindConfig(tlsConfig, c.node.address, parakvv1.DirectStreamPreface))
@@ -64,11 +72,13 @@ func (c *connection) openDirectStream(config *Config) (frameStream, error) {
 		}
 		socket = config.credentials.EnforcePeerCheck(secured, new(secured.ConnectionState()))
 	} else {
-		writer = newNonblockingWriter(socket.(countingSocket).Conn)
+		writer = newNonblockingWriter(tcpSocket)
 		_, err = io.WriteString(socket, parakvv1.DirectStreamPreface)
 	}
-	return directStream{reader: bufio.NewReaderSize(socket, directBufferBytes), socket: socket, writer: writer}, err
+	return directStream{reader: bufio.NewReaderSize(socket, directBufferBytes), socket: socket, tcpSocket: tcpSocket, writer: writer}, err
 }
+
+func (s directStream) hasUnreadBytes() bool { return hasUnreadBytes(s.tcpSocket) }
 
 func (s directStream) sendFrame(frame []byte) error {
 	_, err := s.socket.Write(frame)

@@ -89,7 +89,7 @@ func (p *pool) maintainConnection(ctx context.Context, node *node) {
 			} else {
 				failureCount = 0
 			}
-			err = connection.run(p.config)
+			err = connection.run(p)
 		}
 		p.removeConnection(node, err)
 		if sleepFor(ctx, reconnectBackoff.computeDelay(failureCount)) != nil {

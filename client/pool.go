@@ -39,6 +39,11 @@ type routeTable struct {
 	replaced chan struct{}
 }
 
+// listTiers returns all nodes, from the most preferred tier to the least.
+func (r *routeTable) listTiers() [5][]*node {
+	return [...][]*node{r.preferred, r.preferredOthers, r.fallback, r.fallbackOthers, r.draining}
+}
+
 func newPool(config *Config) *pool {
 	p := &pool{config: config, nodes: map[string]*node{}}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
@@ -105,7 +110,7 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 		if connection := p.pickFast(routes, avoided); connection != nil {
 			return connection, nil
 		}
-		tiers := [...][]*node{routes.preferred, routes.preferredOthers, routes.fallback, routes.fallbackOthers, routes.draining}
+		tiers := routes.listTiers()
 		for _, nodes := range tiers {
 			if connection := p.pickHealthy(nodes, avoided, true); connection != nil {
 				return connection, nil

@@ -68,7 +68,9 @@ func (c *connection) sendQueued() error {
 		frame = c.takeFrame()
 	}
 	for ; frame != nil; frame = c.takeFrame() {
-		if err := c.stream.sendFrame(frame.bytes); err != nil {
+		c.isWriting.Store(true)
+		err := c.stream.sendFrame(frame.bytes)
+		if c.isWriting.Store(false); err != nil {
 			// No caller may write after a partial frame.
 			c.unsentFrame = frame
 			return err

@@ -14,6 +14,8 @@ const (
 	suspectTickCount = 6  // 150 ms
 	// idlePingTickCount keeps the cluster time of an idle connection current.
 	idlePingTickCount = 20 // 500 ms
+	// maxStallTickCount is how much longer a connection is kept while every node is silent.
+	maxStallTickCount = 120 // 3 s
 
 	// progressBytes is more than HTTP/2 control frames add up to, so receiving
 	// that much shows that a large response is arriving.
@@ -29,6 +31,10 @@ type trafficSample struct {
 	receivedByteCount  int64
 	hasActiveCalls     bool
 	largeSentBytes     int
+	// isClientLate is set if this process has not sent its ping, or not read what has arrived.
+	isClientLate bool
+	// isClusterStalled is set if all other connected nodes are suspected too.
+	isClusterStalled bool
 }
 
 type silenceResult int
@@ -37,6 +43,8 @@ const (
 	resultHealthy silenceResult = iota
 	resultSendPing
 	resultSuspected
+	// resultStalled is resultSilent without a node to fail over to.
+	resultStalled
 	resultSilent
 )
 
@@ -44,6 +52,8 @@ const (
 type silenceDetector struct {
 	lastProgress   trafficSample
 	quietTickCount int
+	// stallTickCount counts the ticks with isClusterStalled, which quietTickCount leaves out.
+	stallTickCount int
 	pingSent       bool
 }
 
@@ -53,16 +63,24 @@ func (d *silenceDetector) observeTick(sample trafficSample) silenceResult {
 		*d = silenceDetector{lastProgress: sample}
 		return resultHealthy
 	}
-	d.quietTickCount++
 	switch {
+	case sample.isClientLate:
+	case sample.isClusterStalled && d.stallTickCount < maxStallTickCount:
+		d.stallTickCount++
+	default:
+		d.quietTickCount++
+	}
+	switch silentTickCount := silenceTickCount + sample.largeSentBytes/uploadBytesPerTick; {
 	case !d.pingSent:
 		if d.quietTickCount >= idlePingTickCount || (sample.hasActiveCalls && d.quietTickCount >= pingTickCount) {
 			// Idle time before the ping is no evidence against the node.
 			d.pingSent, d.quietTickCount = true, pingTickCount
 			return resultSendPing
 		}
-	case d.quietTickCount >= silenceTickCount+sample.largeSentBytes/uploadBytesPerTick:
+	case d.quietTickCount >= silentTickCount:
 		return resultSilent
+	case d.quietTickCount+d.stallTickCount >= silentTickCount:
+		return resultStalled
 	case d.quietTickCount >= suspectTickCount:
 		return resultSuspected
 	}
@@ -70,7 +88,8 @@ func (d *silenceDetector) observeTick(sample trafficSample) silenceResult {
 }
 
 // monitorSilence returns when the node is silent or the connection has failed.
-func (c *connection) monitorSilence(silenceTimeout time.Duration) error {
+func (c *connection) monitorSilence(pool *pool) error {
+	silenceTimeout := pool.config.SilenceTimeout
 	ticker := time.NewTicker(silenceTimeout / silenceTickCount)
 	defer ticker.Stop()
 	var detector silenceDetector
@@ -83,22 +102,55 @@ func (c *connection) monitorSilence(silenceTimeout time.Duration) error {
 		if c.demotedTickCount.Load() > 0 {
 			c.demotedTickCount.Add(-1)
 		}
-		c.mutex.Lock()
-		result := detector.observeTick(trafficSample{
-			receivedFrameCount: c.receivedFrameCount.Load(),
-			receivedByteCount:  c.receivedByteCount.Load(),
-			hasActiveCalls:     c.activeCallCount.Load() > 0,
-			largeSentBytes:     c.largeSentBytes,
-		})
-		c.pingRequested = c.pingRequested || result == resultSendPing
-		c.mutex.Unlock()
-		switch result {
+		sample := c.sampleTraffic(detector.pingSent)
+		sample.isClusterStalled = sample.hasActiveCalls && c.suspected.Load() && pool.probeOtherNodes(c.node)
+		switch result := detector.observeTick(sample); result {
 		case resultSilent:
 			return fmt.Errorf("no response to a ping within SilenceTimeout=%v", silenceTimeout)
+		case resultStalled:
+			c.releaseAllOverdueCommits()
 		case resultSendPing:
-			c.wakeSender()
+			c.requestPing()
 		default:
 			c.suspected.Store(result == resultSuspected)
 		}
 	}
+}
+
+func (c *connection) sampleTraffic(awaitsPingResponse bool) trafficSample {
+	// The counters are read last, so that bytes that leave the socket meanwhile are not missed.
+	hasUnreadBytes := awaitsPingResponse && c.stream.hasUnreadBytes()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return trafficSample{
+		receivedFrameCount: c.receivedFrameCount.Load(),
+		receivedByteCount:  c.receivedByteCount.Load(),
+		hasActiveCalls:     c.activeCallCount.Load() > 0 || c.isProbed.Swap(false),
+		largeSentBytes:     c.largeSentBytes,
+		isClientLate:       hasUnreadBytes || (c.pingRequested && !c.isWriting.Load()),
+	}
+}
+
+func (c *connection) requestPing() {
+	c.mutex.Lock()
+	c.pingRequested = true
+	c.mutex.Unlock()
+	c.wakeSender()
+}
+
+// probeOtherNodes makes idle connections ping their nodes, and dials more nodes if none is healthy. It
+// reports whether the cluster is stalled. A failover would then only repeat the work that the nodes resume.
+func (p *pool) probeOtherNodes(suspectedNode *node) (isClusterStalled bool) {
+	var connectedCount, suspectedCount int
+	for _, nodes := range p.routes.Load().listTiers() {
+		for _, node := range nodes {
+			if connection := node.connection.Load(); connection != nil && node != suspectedNode {
+				connection.isProbed.Store(true)
+				if connectedCount++; connection.suspected.Load() {
+					suspectedCount++
+				}
+			}
+		}
+	}
+	return p.pickFast(p.routes.Load(), suspectedNode) == nil && connectedCount > 0 && suspectedCount == connectedCount
 }

@@ -3,6 +3,10 @@ package client
 import (
 	"maps"
 	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 func TestSilenceDetector(t *testing.T) {
@@ -42,6 +46,22 @@ func TestSilenceDetector(t *testing.T) {
 			},
 			firstTicks{resultSendPing: 4, resultSuspected: 6, resultSilent: 16},
 		},
+		"late client": {
+			func(tick int64) trafficSample {
+				return trafficSample{hasActiveCalls: true, isClientLate: tick > 4 && tick <= 104}
+			},
+			firstTicks{resultSendPing: 4, resultSuspected: 106, resultSilent: 116},
+		},
+		"all nodes silent": {
+			func(tick int64) trafficSample { return trafficSample{hasActiveCalls: true, isClusterStalled: tick > 8} },
+			firstTicks{resultSendPing: 4, resultSuspected: 6, resultStalled: 16, resultSilent: 136},
+		},
+		"other nodes resume": {
+			func(tick int64) trafficSample {
+				return trafficSample{hasActiveCalls: true, isClusterStalled: tick > 8 && tick <= 40}
+			},
+			firstTicks{resultSendPing: 4, resultSuspected: 6, resultStalled: 16, resultSilent: 48},
+		},
 		"large request in transit": {
 			func(int64) trafficSample { return trafficSample{hasActiveCalls: true, largeSentBytes: 1 << 20} },
 			firstTicks{resultSendPing: 4, resultSuspected: 6, resultSilent: 48},
@@ -67,4 +87,17 @@ func TestReadLeavesSilentNodeAndReturnsAfterItResumes(t *testing.T) {
 	requireEqual(t, "zone during the silence", readAndGetNode(t, cluster, db).address.Zone, "b")
 	cluster.nodes[0].silent.Store(false)
 	waitUntil(t, "a read in zone a", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[0] })
+}
+
+func TestCommitWaitsOutAStallOfAllNodesOnItsConnection(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "b", "c")
+	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: defaultSilenceTimeout})
+	cluster.scriptCommit(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		cluster.setSilent(true)
+		defer cluster.setSilent(false)
+		time.Sleep(3 * defaultSilenceTimeout)
+		return respondWithSuccess(node, request)
+	})
+	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
+	requireEqual(t, "request count", len(cluster.listRequests(isAnyRequest)), 1)
 }

@@ -29,3 +29,17 @@ func newNonblockingWriter(socket net.Conn) nonblockingWriter {
 		return byteCount
 	}
 }
+
+// hasUnreadBytes reports whether socket has received bytes that no goroutine has read. It does not block.
+func hasUnreadBytes(socket net.Conn) bool {
+	raw, err := socket.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return false
+	}
+	var byteCount int
+	// The receiver's read reports an error.
+	_ = raw.Control(func(descriptor uintptr) {
+		byteCount, _, _ = syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+	})
+	return byteCount > 0
+}

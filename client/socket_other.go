@@ -5,3 +5,5 @@ package client
 import "net"
 
 func newNonblockingWriter(net.Conn) nonblockingWriter { return nil }
+
+func hasUnreadBytes(net.Conn) bool { return false }
