@@ -21,6 +21,8 @@ const (
 	// headroomTimeConstant smooths the allocation rate.
 	headroomTimeConstant = 15 * time.Second
 	heapCheckInterval    = 200 * time.Millisecond
+	// idleBytesPerCheck is about what heartbeats and range statistics allocate. It earns no headroom.
+	idleBytesPerCheck = 128 << 10
 
 	// minGCPercent is the runtime's default: a headroom as large as the live heap.
 	minGCPercent = 100
@@ -32,19 +34,20 @@ const (
 
 // heapSizer makes garbage collections rare under load, and the heap small without it.
 type heapSizer struct {
-	headroomBytes, limitBytes, allocatedBytes uint64
-	gcPercent                                 uint64
+	headroomBytes, limitBytes, allocatedBytes int64
+	gcPercent                                 int64
 }
 
 func newHeapSizer(memoryBytes uint64) *heapSizer {
-	return &heapSizer{limitBytes: min(max(memoryBytes/memoryPerHeadroomByte, minHeadroomLimitBytes), maxHeadroomLimitBytes), gcPercent: minGCPercent}
+	return &heapSizer{limitBytes: int64(min(max(memoryBytes/memoryPerHeadroomByte, minHeadroomLimitBytes), maxHeadroomLimitBytes)), gcPercent: minGCPercent}
 }
 
 // observeHeap updates gcPercent, once per heapCheckInterval. allocatedBytes is cumulative. The headroom
 // grows faster than the heap, so a sudden load causes no collection before it reaches limitBytes.
-func (s *heapSizer) observeHeap(allocatedBytes, liveBytes uint64) (hasChanged bool) {
-	s.headroomBytes -= s.headroomBytes / uint64(headroomTimeConstant/heapCheckInterval)
-	s.headroomBytes = min(s.headroomBytes+(allocatedBytes-s.allocatedBytes)*uint64(collectionInterval/headroomTimeConstant), s.limitBytes)
+func (s *heapSizer) observeHeap(allocatedBytes, liveBytes int64) (hasChanged bool) {
+	const growthFactor = int64(collectionInterval / headroomTimeConstant)
+	s.headroomBytes -= s.headroomBytes / int64(headroomTimeConstant/heapCheckInterval)
+	s.headroomBytes = min(max(s.headroomBytes+growthFactor*(allocatedBytes-s.allocatedBytes-idleBytesPerCheck), 0), s.limitBytes)
 	s.allocatedBytes = allocatedBytes
 	percent := max(100*s.headroomBytes/max(liveBytes, minLiveBytes), minGCPercent)
 	if hasChanged = max(percent, s.gcPercent)-min(percent, s.gcPercent) > s.gcPercent/gcPercentToleranceDivisor; hasChanged {
@@ -61,7 +64,7 @@ func SizeHeap(ctx context.Context, memoryBytes uint64) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	for sizer := newHeapSizer(memoryBytes); timers.SleepFor(ctx, heapCheckInterval) == nil; {
-		if metrics.Read(samples); sizer.observeHeap(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
+		if metrics.Read(samples); sizer.observeHeap(int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())) {
 			debug.SetGCPercent(int(sizer.gcPercent))
 		}
 	}

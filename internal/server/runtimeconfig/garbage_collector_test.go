@@ -8,22 +8,22 @@ import (
 func TestHeadroomFollowsTheAllocationRate(t *testing.T) {
 	const mebibyte = 1 << 20
 	sizer := newHeapSizer(16 << 30)
-	var allocatedBytes uint64
+	var allocatedBytes int64
 	for index, phase := range []struct {
 		duration                       time.Duration
-		bytesPerSecond, liveBytes      uint64
+		bytesPerSecond, liveBytes      int64
 		expectedMebibytes, changeLimit int
 	}{
-		{time.Hour, 200 << 10, 16 * mebibyte, 16, 0},
+		{time.Hour, 600 << 10, 16 * mebibyte, 16, 0},
 		{time.Second, 100 * mebibyte, 16 * mebibyte, 256, 4},
 		{time.Hour, 100 * mebibyte, 64 * mebibyte, 256, 1},
 		{heapCheckInterval, 100 * mebibyte, 1024 * mebibyte, 1024, 1},
-		{time.Hour, 2 * mebibyte, 32 * mebibyte, 120, 10},
-		{time.Minute, 200 << 10, 16 * mebibyte, 16, 20},
+		{time.Hour, 2 * mebibyte, 32 * mebibyte, 82, 10},
+		{time.Minute, 600 << 10, 16 * mebibyte, 16, 20},
 	} {
 		changeCount := 0
 		for range phase.duration / heapCheckInterval {
-			allocatedBytes += phase.bytesPerSecond / uint64(time.Second/heapCheckInterval)
+			allocatedBytes += phase.bytesPerSecond / int64(time.Second/heapCheckInterval)
 			if sizer.observeHeap(allocatedBytes, phase.liveBytes) {
 				changeCount++
 			}
