@@ -60,8 +60,6 @@ If they have none yet, it waits for 'parakv init'.`,
 	flags.IntVar(&config.ShardCount, "shards", 0, "number of event loops (default: one per 2 usable cores, at most 4)")
 	flags.IntSliceVar(&config.LoopCores, "loop-cores", nil, "a dedicated core for each event loop, separated by commas; sets --shards (Linux)")
 	flags.BoolVar(&sharesCores, "share-cores", false, "do not select dedicated cores for the event loops; for a machine with other work")
-	flags.IntSlice("log-core", nil, "ignored")
-	_ = flags.MarkDeprecated("log-core", "it has no effect, because the event loops write the log") // It fails only for an unknown flag.
 	flags.DurationVar(&config.SpinTime, "spin-time", 0, "how long an event loop polls after an event before it sleeps (default: only while busy, for 50µs, or 1ms on a dedicated core)")
 	flags.DurationVar(&config.BatchInterval, "batch-interval", 0, "time between the batches of a busy coordinator (default: 250µs to 32ms, by load and fan-out)")
 	flags.Uint64Var(&config.MemoryBytes, "memory-bytes", 0, "memory from which the sizes of the caches derive (default: that of the machine or cgroup)")
