@@ -95,7 +95,7 @@ func (s *shard) finishBatch() time.Duration {
 	s.flush()
 	s.host.CommitWrites()
 	s.coordinator.RecycleTransactions()
-	return min(s.host.LimitToApplyTime(s.getNextTickTime()), s.resolver.GetNextSendTime())
+	return min(s.host.LimitToFollowerWait(s.host.LimitToApplyTime(s.getNextTickTime())), s.resolver.GetNextSendTime())
 }
 
 func (s *shard) getNextTickTime() time.Duration {

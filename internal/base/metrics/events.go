@@ -67,7 +67,9 @@ var (
 	CheckpointSuperseded  = defineEvent("checkpoint_superseded")
 	LogSynced             = defineEvent("log_synced")
 	DirectAcknowledgement = defineEvent("direct_acknowledgement")
-	EntryProposed         = defineEvent("entry_proposed")
+	// LateFollowerAcknowledgement counts what a leader sends at once, because the follower in the caller's zone lags.
+	LateFollowerAcknowledgement = defineEvent("late_follower_acknowledgement")
+	EntryProposed               = defineEvent("entry_proposed")
 	// CallSent counts the Prepares and reads that a coordinator sends, and CallBytes their
 	// writes and the responses to them.
 	CallSent          = defineEvent("call_sent")

@@ -37,6 +37,10 @@ func (t *Thread) ScheduleEntry(now time.Duration) time.Duration {
 // that a message waits there for a frame that is sent anyway.
 func (t *Thread) GetLinkGap() time.Duration { return max(minLinkGap, 2*t.GetInterval()) }
 
+// GetFollowerWait returns how long a leader waits for the slower follower's direct acknowledgement
+// of a committed entry, before it spends frames on its own.
+func (t *Thread) GetFollowerWait() time.Duration { return max(2*minInterval, t.GetInterval()/2) }
+
 // ScheduleStrayFrame returns when to send a message that no Pacer has delayed, on a link whose
 // last frame left at sentAt. With a long interval, it waits for that link's next batch.
 func (t *Thread) ScheduleStrayFrame(sentAt time.Duration) time.Duration {

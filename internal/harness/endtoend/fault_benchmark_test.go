@@ -25,6 +25,17 @@ const (
 
 	slowStallTime, slowRunTime = 200 * time.Millisecond, 5 * time.Millisecond
 	slowSyncDelay              = 200 * time.Millisecond
+	// smallSyncDelay does not make a node slow. From the third second, it may raise the p99 by maxP99IncreaseMS.
+	smallSyncDelay, maxP99IncreaseMS = 10 * time.Millisecond, 2
+)
+
+// faultBounds is what a case requires besides that no transfer fails.
+type faultBounds int
+
+const (
+	boundNothing faultBounds = iota
+	boundFailover
+	boundP99Increase
 )
 
 // faultTarget is a cluster under load, with the nodes that a fault affects.
@@ -53,8 +64,11 @@ func (t faultTarget) throttleNodes(ctx context.Context) error {
 	return localcluster.Throttle(ctx, t.nodes, slowStallTime, slowRunTime)
 }
 
-func (t faultTarget) delaySyncs(ctx context.Context) error {
-	return t.UpdateFaults(ctx, t.nodes, func(_ localcluster.Node, faults *localcluster.Faults) { faults.SyncDelay = slowSyncDelay })
+func makeSyncDelayPhases(delay time.Duration) []faultPhase {
+	delaySyncs := func(t faultTarget, ctx context.Context) error {
+		return t.UpdateFaults(ctx, t.nodes, func(_ localcluster.Node, faults *localcluster.Faults) { faults.SyncDelay = delay })
+	}
+	return []faultPhase{{"slow", delaySyncs}, healPhase}
 }
 
 func (t faultTarget) pauseForOneSecond(ctx context.Context) error {
@@ -82,6 +96,10 @@ func selectCoordinator(statuses []localcluster.NodeStatus) []localcluster.NodeSt
 	return statuses[slices.IndexFunc(statuses, func(s localcluster.NodeStatus) bool { return s.Report.GetLeasedGroupCount() == fewestCount }):][:1]
 }
 
+func selectFollower(statuses []localcluster.NodeStatus) []localcluster.NodeStatus {
+	return statuses[len(statuses)-1:]
+}
+
 func selectZone(statuses []localcluster.NodeStatus) []localcluster.NodeStatus {
 	zone := statuses[0].Zone
 	return slices.DeleteFunc(statuses, func(s localcluster.NodeStatus) bool { return s.Zone != zone })
@@ -93,16 +111,18 @@ func BenchmarkFaults(b *testing.B) {
 	for _, fault := range []struct {
 		name        string
 		selectNodes nodeSelector
-		isFailover  bool
+		bounds      faultBounds
 		phases      []faultPhase
 	}{
-		{"leader-killed", selectLeader, true, killPhases},
-		{"coordinator-killed", selectCoordinator, true, killPhases},
-		{"zone-killed", selectZone, true, killPhases},
-		{"leader-slow", selectLeader, true, []faultPhase{{"slow", faultTarget.throttleNodes}, healPhase}},
-		{"slow-syncs", selectLeader, false, []faultPhase{{"slow", faultTarget.delaySyncs}, healPhase}},
-		{"all-paused", selectAll, false, []faultPhase{{"pause", faultTarget.pauseForOneSecond}}},
-		{"rolling-restart", selectAll, false, []faultPhase{{"restart", faultTarget.restartInTurn}}},
+		{"leader-killed", selectLeader, boundFailover, killPhases},
+		{"coordinator-killed", selectCoordinator, boundFailover, killPhases},
+		{"zone-killed", selectZone, boundFailover, killPhases},
+		{"leader-slow", selectLeader, boundFailover, []faultPhase{{"slow", faultTarget.throttleNodes}, healPhase}},
+		{"slow-syncs", selectLeader, boundFailover, makeSyncDelayPhases(slowSyncDelay)},
+		{"leader-syncs-10ms", selectLeader, boundP99Increase, makeSyncDelayPhases(smallSyncDelay)},
+		{"follower-syncs-10ms", selectFollower, boundP99Increase, makeSyncDelayPhases(smallSyncDelay)},
+		{"all-paused", selectAll, boundNothing, []faultPhase{{"pause", faultTarget.pauseForOneSecond}}},
+		{"rolling-restart", selectAll, boundNothing, []faultPhase{{"restart", faultTarget.restartInTurn}}},
 	} {
 		b.Run(fault.name, func(b *testing.B) {
 			report, phaseStarts := runFaultPhases(b, fault.selectNodes, fault.phases)
@@ -112,7 +132,8 @@ func BenchmarkFaults(b *testing.B) {
 			b.ReportMetric(float64(report.FailedCount+report.AmbiguousCount), "failed")
 			for index, phase := range fault.phases {
 				slowestMS, recoverySeconds, p99s := 0.0, 0, []float64(nil)
-				for offset, second := range report.Timeline[phaseStarts[index]:min(phaseStarts[index+1], len(report.Timeline))] {
+				seconds := report.Timeline[phaseStarts[index]:min(phaseStarts[index+1], len(report.Timeline))]
+				for offset, second := range seconds {
 					if slowestMS, p99s = max(slowestMS, second.TransferMaxMS), append(p99s, second.TransferP99MS); second.TransferP99MS > 2*steadyP99 {
 						recoverySeconds = offset + 1
 					}
@@ -120,7 +141,12 @@ func BenchmarkFaults(b *testing.B) {
 				b.ReportMetric(slowestMS, phase.name+"-slowest-ms")
 				b.ReportMetric(float64(recoverySeconds), phase.name+"-recovery-s")
 				b.Logf("phase=%s steady_p99_ms=%.1f slowest_ms=%.0f recovery_seconds=%d; p99 of each second: %.0f", phase.name, steadyP99, slowestMS, recoverySeconds, p99s)
-				if fault.isFailover && (slowestMS > maxFailoverTransferMS || recoverySeconds > maxFailoverRecoverySeconds) {
+				settledP99 := computeP99(b, seconds[maxFailoverRecoverySeconds:])
+				b.ReportMetric(settledP99, phase.name+"-settled-p99-ms")
+				if fault.bounds == boundP99Increase && settledP99 > steadyP99+maxP99IncreaseMS {
+					b.Errorf("phase=%s has settled_p99_ms=%.1f, which exceeds the steady p99 by more than %d ms", phase.name, settledP99, maxP99IncreaseMS)
+				}
+				if fault.bounds == boundFailover && (slowestMS > maxFailoverTransferMS || recoverySeconds > maxFailoverRecoverySeconds) {
 					b.Errorf("phase=%s exceeds slowest_ms=%d or recovery_seconds=%d", phase.name, maxFailoverTransferMS, maxFailoverRecoverySeconds)
 				}
 			}
@@ -130,6 +156,9 @@ func BenchmarkFaults(b *testing.B) {
 
 // runFaultPhases also returns the second in which each phase starts, and the end of the last.
 func runFaultPhases(b *testing.B, selectNodes nodeSelector, phases []faultPhase) (_ *workload.Report, phaseStarts []int) {
+	if *phaseSeconds <= maxFailoverRecoverySeconds {
+		b.Fatalf("phase-seconds=%d must exceed recovery_seconds=%d", *phaseSeconds, maxFailoverRecoverySeconds)
+	}
 	options := localcluster.GetDefaultOptions()
 	options.NodeCount, options.EnableFaultInjection = *faultNodeCount, true
 	target := faultTarget{Cluster: startClusterWithOptions(b, options)}

@@ -43,6 +43,7 @@ var minPathCounts = map[string]uint64{
 	"event.handover_cancelled":                1,
 	"event.handover_frozen":                   20,
 	"event.handover_withdrawn":                1,
+	"event.late_follower_acknowledgement":     20,
 	"event.leader_elected":                    50,
 	"event.lease_transfer_started":            10,
 	"event.lock_wait":                         500,

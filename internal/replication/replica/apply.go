@@ -140,7 +140,7 @@ func (r *Replica) applyEntry(entry wire.RaftEntry) {
 			r.rowGaps.addGap(entry.Index, entry.Index, entry.Term)
 		}
 		if r.leaseholder != nil {
-			r.leaseholder.ObserveApplied(r.leadership.takeDirectAckIndex(entry.Index))
+			r.leaseholder.ObserveApplied()
 		}
 		if event := r.state.TakeHandoverEvent(); event != nil {
 			r.observeHandover(event)

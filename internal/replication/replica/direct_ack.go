@@ -3,9 +3,7 @@ package replica
 import (
 	"slices"
 
-	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
-	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -13,7 +11,7 @@ import (
 // trips: its own with the coordinator, and one with a follower. The follower in
 // the coordinator's zone can respond after one. An entry is committed as soon as
 // the leader and that follower have both synced it in the term that created it.
-// The leader still responds as well, with its next frame, so a lost or slow direct acknowledgement costs only time.
+// The leader responds as well (acknowledgement.go), so a lost or slow direct acknowledgement costs only time.
 
 // maxPendingAcknowledgementCount bounds what a follower holds while its disk is behind.
 const maxPendingAcknowledgementCount = 16 << 10
@@ -43,15 +41,6 @@ func (q *acknowledgementQueue) removePrefix(count int) {
 	q.entryIndexes, q.acknowledgements = slices.Delete(q.entryIndexes, 0, count), slices.Delete(q.acknowledgements, 0, count)
 }
 
-// directAckSender is a leader's state in the current term.
-type directAckSender struct {
-	// unsynced has the acknowledgements of the entries that the leader has not synced.
-	unsynced acknowledgementQueue
-	// sentIndexes has the unapplied entries whose acknowledgements healthy followers hold.
-	sentIndexes []uint64
-	message     wire.DirectAck
-}
-
 // directAcks is a follower's state in the current term.
 type directAcks struct {
 	// syncedIndex is the highest index that it has acknowledged to the leader.
@@ -59,46 +48,23 @@ type directAcks struct {
 	pending     acknowledgementQueue
 }
 
-// sendDirectAcks runs when the leader has synced its log through syncedIndex.
+// sendDirectAcks runs when the leader has synced its log through syncedIndex. It gives each
+// follower the acknowledgements of the uncommitted entries for the callers in its zone.
 func (r *Replica) sendDirectAcks(syncedIndex uint64) {
 	l := r.leadership
-	l.unsynced.removePrefix(l.unsynced.countThrough(min(r.commitIndex, syncedIndex)))
-	syncedCount := l.unsynced.countThrough(syncedIndex)
 	// Two replicas must be a majority of every configuration in the log.
-	if syncedCount > 0 && l.proposedVoters == nil && !r.membership.isJoint() {
-		for _, id := range r.membership.Voters {
-			if id != r.id {
-				r.sendDirectAck(id, l.unsynced.entryIndexes[syncedCount-1], l.unsynced.acknowledgements[:syncedCount])
-			}
-		}
-		if len(r.membership.Voters) == directory.ReplicaCount && r.AreFollowersHealthy() {
-			l.sentIndexes = slices.Compact(append(l.sentIndexes, l.unsynced.entryIndexes[:syncedCount]...))
-		}
-	}
-	l.unsynced.removePrefix(syncedCount)
-}
-
-// takeDirectAckIndex reports whether healthy followers hold the acknowledgements of the entry that is being applied.
-func (s *directAckSender) takeDirectAckIndex(index uint64) bool {
-	if len(s.sentIndexes) == 0 || s.sentIndexes[0] != index {
-		return false
-	}
-	s.sentIndexes = slices.Delete(s.sentIndexes, 0, 1)
-	return true
-}
-
-// sendDirectAck gives a follower the acknowledgements for the callers in its zone.
-func (r *Replica) sendDirectAck(to kv.ReplicaID, entryIndex uint64, acknowledgements []wire.Acknowledgement) {
-	message := &r.leadership.message
-	*message = wire.DirectAck{To: to, Term: r.term, Index: entryIndex, Acknowledgements: message.Acknowledgements[:0]}
-	for _, acknowledgement := range acknowledgements {
-		if r.context.Directory.AreInOneZone(acknowledgement.Caller, to.Node()) {
-			message.Acknowledgements = append(message.Acknowledgements, acknowledgement)
+	isPairMajority := l.proposedVoters == nil && !r.membership.isJoint()
+	for index := range l.callerZones {
+		zone := &l.callerZones[index]
+		start, end := zone.countThrough(max(l.syncedIndex, r.commitIndex)), zone.countThrough(syncedIndex)
+		if f := r.findVoterInZone(zone.name); f == nil || !isPairMajority {
+			zone.undelegatedIndex = syncedIndex
+		} else if start < end {
+			l.message = wire.DirectAck{To: f.id, Term: r.term, Index: zone.entryIndexes[end-1], Acknowledgements: zone.acknowledgements[start:end]}
+			r.send(f.id, &l.message)
 		}
 	}
-	if len(message.Acknowledgements) > 0 {
-		r.send(to, message)
-	}
+	l.syncedIndex = max(l.syncedIndex, syncedIndex)
 }
 
 func (r *Replica) handleDirectAck(directAck *wire.DirectAck) {

@@ -66,6 +66,8 @@ type Host struct {
 	// paced replicas have an entry to propose. The earliest may do so at pacedUntil.
 	paced      []*Replica
 	pacedUntil time.Duration
+	// awaitingFollower has the leaders whose acknowledgements may wait for a follower.
+	awaitingFollower []*Replica
 
 	durablePosition raftlog.Position
 	unsynced        []unsyncedResponses
@@ -217,6 +219,7 @@ func (h *Host) ConfirmDurable(position raftlog.Position) {
 
 // Flush proposes, persists and sends all that the handled events made ready.
 func (h *Host) Flush() {
+	h.endFollowerWaits()
 	if len(h.paced) > 0 && h.context.Now >= h.pacedUntil {
 		for _, r := range h.paced {
 			r.isPaced = false

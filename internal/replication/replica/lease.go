@@ -29,7 +29,7 @@ type leadership struct {
 	membershipIndex uint64
 	// lastIndex is the last proposed entry, once there is a leaseholder.
 	lastIndex uint64
-	directAckSender
+	acknowledgementSender
 	nextProbeAt time.Duration
 	// commitAtProbe is the commit index at the previous probe interval.
 	commitAtProbe uint64
@@ -63,6 +63,7 @@ func (r *Replica) beginLeadership() {
 }
 
 func (r *Replica) endLeadership() {
+	r.endAcknowledgements()
 	ended := r.leadership
 	r.leadership = nil
 	for _, f := range ended.followers {
@@ -118,6 +119,7 @@ func (r *Replica) observeFollower(response *wire.Raft) {
 		r.leadership.isProbing = true
 		return
 	}
+	r.ScheduleFlush() // Acknowledgements may wait for this follower.
 	r.matchedIndex = f.matchIndex
 	for _, other := range r.leadership.followers {
 		r.matchedIndex = min(r.matchedIndex, other.matchIndex)

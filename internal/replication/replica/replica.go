@@ -264,7 +264,7 @@ func (r *Replica) Propose(data []byte, acknowledgements []wire.Acknowledgement) 
 		}
 	}
 	r.leadership.lastIndex++
-	r.leadership.unsynced.appendAll(r.leadership.lastIndex, acknowledgements)
+	r.queueAcknowledgements(r.leadership.lastIndex, acknowledgements)
 	r.ScheduleFlush()
 	r.activate() // A probe sends the commit index if no entry follows.
 }
@@ -274,6 +274,7 @@ func (r *Replica) flush() {
 		r.drainReady() // A steady period can begin only after that.
 		r.compactLog()
 		if r.leaseholder != nil {
+			r.acknowledgeCommittedEntries()
 			if r.leadership.handover != nil {
 				r.advanceHandover()
 			}

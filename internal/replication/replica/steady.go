@@ -178,6 +178,7 @@ func (r *Replica) acknowledgeSteadyEntries(leader kv.ReplicaID, end logEnd) {
 	if r.steady.syncedIndex = end.index; leader == r.id {
 		r.sendDirectAcks(end.index)
 		r.advanceSteadyCommit()
+		r.ScheduleFlush()
 		return
 	}
 	r.observeSynced(end.index)

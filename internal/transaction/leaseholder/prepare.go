@@ -114,13 +114,10 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 // committed, so that the follower in the caller's zone may send it first.
 func (l *Leaseholder) respondAtCommit(r *request, acknowledgement wire.Acknowledgement) {
 	acknowledgement.Caller, acknowledgement.CallID = r.caller.GetAddress()
-	switch next := l.next; {
-	case acknowledgement.Caller == 0:
+	if next := l.next; acknowledgement.Caller == 0 {
 		next.responses = append(next.responses, response{caller: r.caller, message: new(acknowledgement.GetResult())})
-	case l.Context.Directory.AreInOneZone(acknowledgement.Caller, l.Context.NodeID):
-		next.ownZoneAcks = append(next.ownZoneAcks, acknowledgement)
-	default:
-		next.directAcks = append(next.directAcks, acknowledgement)
+	} else {
+		next.acknowledgements = append(next.acknowledgements, acknowledgement)
 	}
 	l.next.isDue = true
 	l.flushIfFull()

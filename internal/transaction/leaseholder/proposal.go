@@ -19,9 +19,9 @@ const targetEntryBytes = 512 << 10
 type proposal struct {
 	commands  []proposedCommand
 	responses []response
-	// directAcks are for callers in other zones, which a follower may reach first.
-	ownZoneAcks, directAcks []wire.Acknowledgement
-	decisions               []decisionResponse
+	// acknowledgements are sent by the replica, once the entry is committed.
+	acknowledgements []wire.Acknowledgement
+	decisions        []decisionResponse
 	// recordKeys backs the keys of decisions.
 	recordKeys []byte
 	// dueAt is set by the first FlushPaced after isDue.
@@ -138,7 +138,7 @@ func (l *Leaseholder) proposeDueEntry() {
 	data := l.entry.Finish(l.Context.Clock.Now())
 	proposed.byteCount = len(data)
 	l.unappliedBytes += len(data)
-	l.replica.Propose(data, proposed.directAcks)
+	l.replica.Propose(data, proposed.acknowledgements)
 	// With thousands of groups, only a busy one is worth a buffer.
 	if cap(data) > targetEntryBytes || (cap(data) > maxIdleBufferBytes && len(l.proposed) == 1 && len(l.participantOrder) <= 1) {
 		l.entry = command.EntryBuilder{}
@@ -147,17 +147,14 @@ func (l *Leaseholder) proposeDueEntry() {
 
 const maxIdleBufferBytes = 4 << 10
 
-// ObserveApplied follows the application of the oldest proposed entry. hasDirectAck
-// is set if healthy followers were given its responses.
-func (l *Leaseholder) ObserveApplied(hasDirectAck bool) {
+// ObserveApplied follows the application of the oldest proposed entry.
+func (l *Leaseholder) ObserveApplied() {
 	applied := l.proposed[0]
 	l.proposed = slices.Delete(l.proposed, 0, 1)
 	l.unappliedBytes -= applied.byteCount
 	elapsed := l.Context.ReadMonotonic() - applied.proposedAt
 	l.Context.Metrics.Observe(metrics.StageConsensus, elapsed)
 	l.Context.Pacing.ObserveRound(elapsed)
-	l.Context.SendAcknowledgements(l.group, applied.ownZoneAcks, false)
-	l.Context.SendAcknowledgements(l.group, applied.directAcks, hasDirectAck)
 	l.prefetchApplied(applied.commands)
 	for _, added := range applied.commands {
 		p := added.participant
@@ -187,7 +184,7 @@ func (l *Leaseholder) ObserveApplied(hasDirectAck bool) {
 	}
 	clear(applied.responses)
 	*applied = proposal{
-		commands: applied.commands[:0], responses: applied.responses[:0], ownZoneAcks: applied.ownZoneAcks[:0], directAcks: applied.directAcks[:0],
+		commands: applied.commands[:0], responses: applied.responses[:0], acknowledgements: applied.acknowledgements[:0],
 		decisions: applied.decisions[:0], recordKeys: applied.recordKeys[:0],
 	}
 	l.freeProposals.Free(applied)

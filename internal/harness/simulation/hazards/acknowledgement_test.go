@@ -4,7 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
 func TestFollowerInTheCoordinatorsZoneAcknowledgesAWrite(t *testing.T) {
@@ -17,6 +20,54 @@ func TestFollowerInTheCoordinatorsZoneAcknowledgesAWrite(t *testing.T) {
 
 	crashHosts(leader)
 	s.healFaults()
+	s.requireBalances(100, 110)
+}
+
+func TestAnyOneStalledDiskDoesNotDelayACommit(t *testing.T) {
+	for stalledIndex, name := range []string{"the leader", "the follower in the coordinator's zone", "the other follower"} {
+		t.Run(name, func(t *testing.T) {
+			s := startScriptWith(t, simulation.Config{OmitsSchedulingStalls: true})
+			leader, localFollower, remoteFollower := s.getInitialMembers(bob)
+			requireEqual(s, "follower_zone", localFollower.Zone, s.rival.Zone)
+			// The response makes the link busy, so that a redundant acknowledgement waits for the next frame.
+			s.submitRequest(s.rival, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: makeGetRequest([]string{bob})}}).requireRows("bob=100")
+			s.stallDisk([]*simulation.Host{leader, localFollower, remoteFollower}[stalledIndex])
+			credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+			credit.requireCommit()
+			requireBelow(s, "commit_latency", credit.Completed-credit.Submitted, fastCommitLatency)
+
+			crashHosts(leader)
+			s.healFaults()
+			s.requireBalances(100, 110)
+		})
+	}
+}
+
+func TestLeaderSendsNoUrgentAcknowledgementBesideEqualFollowers(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{OmitsSchedulingStalls: true})
+	const commitCount = 100
+	for range commitCount {
+		s.submitBatch(s.rival, makeAdd(bob, 1)).requireCommit()
+	}
+	s.requireEventCount("direct_acknowledgement", commitCount)
+	requireBelow(s, "late_follower_acknowledgement_count", s.countEvents("late_follower_acknowledgement"), commitCount/10)
+}
+
+func TestDeposedLeaderRedirectsThePreparesOfItsUncommittedEntries(t *testing.T) {
+	s := startScript(t)
+	leader, successor, _ := s.getInitialMembers(bob)
+	s.holdMessages(messages{class: replication, key: bob, from: leader})
+	credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+	s.awaitProposal(bob, leader)
+	// A probe would get a Redirect too.
+	s.holdMessages(messages{class: matchKinds(wire.KindLocate), from: s.rival})
+	redirect := s.recordMessages(messages{class: redirects, from: leader, to: s.rival})
+	s.startLeaseTransfer(bob, successor)
+	redirect.awaitMessage()
+	requireBelow(s, "redirect_delay", s.cluster.Now()-credit.Submitted, router.ResendInterval/2)
+
+	s.healFaults()
+	credit.requireCommit()
 	s.requireBalances(100, 110)
 }
 

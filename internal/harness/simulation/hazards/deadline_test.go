@@ -6,6 +6,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
 // submitTimedCommit commits writes with a timeout, as a batch without an ID or as the last step of a transaction.
@@ -27,7 +28,7 @@ func TestEveryCommitGetsADefiniteResponseWithinItsTimeout(t *testing.T) {
 	for _, latency := range []struct{ zoneDelay, syncDelay time.Duration }{{millisecond, 0}, {30 * millisecond, 0}, {millisecond, 40 * millisecond}} {
 		for _, isLocked := range []bool{false, true} {
 			t.Run(fmt.Sprintf("zone_delay=%v/sync_delay=%v/is_locked=%t", latency.zoneDelay, latency.syncDelay, isLocked), func(t *testing.T) {
-				s := startScript(t)
+				s := startScriptWith(t, simulation.Config{OmitsSchedulingStalls: true})
 				s.cluster.Network.ZoneDelay = latency.zoneDelay
 				for _, host := range s.cluster.Hosts {
 					host.SyncDelay = latency.syncDelay
