@@ -141,6 +141,7 @@ func (s *Store) wouldExhaustDisk() bool {
 // SetSpaceUrgent tells the store whether the disk is nearly full. It then merges without
 // pacing. The caller repeats the call periodically, which resumes merges that have paused.
 func (s *Store) SetSpaceUrgent(isUrgent bool) {
+	s.fs.SetSpaceUrgent(isUrgent)
 	if wasUrgent := s.isSpaceUrgent.Swap(isUrgent); (isUrgent || wasUrgent) && !s.options.MergesSynchronously {
 		s.mergeTask.requestRun()
 	}

@@ -155,5 +155,6 @@ func (s *Store) closeDatabase() error {
 	if tables := s.tables.Load(); tables != nil {
 		tables.unpinTables()
 	}
+	defer s.fs.Close()
 	return s.db.Close()
 }

@@ -110,6 +110,7 @@ func WriteFile(fs vfs.FS, path string) error {
 	if err != nil {
 		return err
 	}
+	file = tablefs.NewPacedFile(file, nil)
 	_, err = file.Write(encodeParity(parity))
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err

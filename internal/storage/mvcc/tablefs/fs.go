@@ -8,20 +8,33 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// descriptorsPerUnlinkedTable limits the share of the descriptors that removed tables hold.
+const descriptorsPerUnlinkedTable = 8
+
 // FS keeps Pebble from acting on the bytes that no checksum covers, and from
 // removing tables because a damaged manifest omits them.
 type FS struct {
 	vfs.FS
+	removals       *gradualRemovalFS
 	mutex          sync.Mutex
 	defersRemovals bool
 	deferredPaths  []string
 }
 
-// New wraps fs with the failure latch, the descriptor pool and the checks of FS. If
+// New wraps fs with gradual removals, the failure latch, the descriptor pool and the checks of FS. If
 // defersRemovals is set, it removes no table until RemoveDeferredTables.
 func New(fs vfs.FS, latch *Latch, defersRemovals bool) *FS {
-	return &FS{FS: newDescriptorPoolFS(newFailStopFS(fs, latch), getMaxTableDescriptors()), defersRemovals: defersRemovals}
+	descriptorCount := getMaxTableDescriptors()
+	removals := &gradualRemovalFS{FS: fs, maxQueueCount: descriptorCount / descriptorsPerUnlinkedTable}
+	pool := newDescriptorPoolFS(newFailStopFS(removals, latch), descriptorCount-removals.maxQueueCount)
+	return &FS{FS: pool, removals: removals, defersRemovals: defersRemovals}
 }
+
+// SetSpaceUrgent selects whether the blocks of removed tables are freed at once.
+func (fs *FS) SetSpaceUrgent(isUrgent bool) { fs.removals.isSpaceUrgent.Store(isUrgent) }
+
+// Close frees the blocks of all removed tables. It follows the closing of Pebble.
+func (fs *FS) Close() { fs.removals.close() }
 
 // Open implements vfs.FS.
 func (fs *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
