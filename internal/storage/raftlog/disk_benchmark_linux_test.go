@@ -52,6 +52,15 @@ func (f *diskFile) writeNext(b *testing.B, sizeBytes int) {
 	}
 }
 
+func (f *diskFile) appendNext(b *testing.B, sizeBytes, maxFileBytes int) {
+	offset := (f.writtenBytes.Add(int64(sizeBytes)) - int64(sizeBytes)) % int64(maxFileBytes)
+	if offset == 0 {
+		requireNoError(b, f.Truncate(0))
+	}
+	_, err := f.WriteAt(f.data[:sizeBytes], offset)
+	requireNoError(b, err)
+}
+
 // sleepUntil is more precise than time.Sleep.
 func sleepUntil(deadline time.Time) {
 	for time.Until(deadline) > 0 {
@@ -61,16 +70,23 @@ func sleepUntil(deadline time.Time) {
 
 // BenchmarkDiskThroughput writes with 9 threads for b.N seconds, and logs the MiB of each second.
 func BenchmarkDiskThroughput(b *testing.B) {
-	for _, writeBytes := range []int{4 << 10, 32 << 10, 512 << 10} {
-		b.Run(fmt.Sprintf("%dKiB", writeBytes>>10), func(b *testing.B) {
+	// With fileBytes, each thread appends to its file, which it empties at that size.
+	for name, load := range map[string]struct{ writeBytes, fileBytes int }{
+		"4KiB": {4 << 10, 0}, "32KiB": {32 << 10, 0}, "512KiB": {512 << 10, 0}, "new_blocks": {512 << 10, 2 << 30},
+	} {
+		b.Run(name, func(b *testing.B) {
 			var writers sync.WaitGroup
 			var writtenBytes atomic.Int64
 			var isStopped atomic.Bool
 			for range 9 {
 				file := createDiskFile(b, unix.O_DSYNC)
 				writers.Go(func() {
-					for ; !isStopped.Load(); writtenBytes.Add(int64(writeBytes)) {
-						file.writeNext(b, writeBytes)
+					for ; !isStopped.Load(); writtenBytes.Add(int64(load.writeBytes)) {
+						if load.fileBytes == 0 {
+							file.writeNext(b, load.writeBytes)
+						} else {
+							file.appendNext(b, load.writeBytes, load.fileBytes)
+						}
 					}
 				})
 			}
