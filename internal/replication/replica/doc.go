@@ -24,6 +24,8 @@
 //     library streams to, and a period is short, so flow control still holds.
 //   - S5. The replay must reach the same commit index, or the node stops.
 //
+// steady_test.go compares every batch of events with a library that gets the same inputs.
+//
 // # Row gaps
 //
 // A follower whose entries were dropped installs the leader's state first, and then counts
