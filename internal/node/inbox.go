@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -26,6 +27,7 @@ type envelopeSource struct {
 	node       kv.NodeID
 	start, end int
 	queueDelay time.Duration
+	clock      hlc.Timestamp
 }
 
 // resetQueues returns an empty inbox that reuses the memory.
@@ -53,7 +55,7 @@ func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, encoded [
 	}
 	source := envelopeSource{node: from, start: len(l.inbox.envelopes), end: len(l.inbox.envelopes) + len(encoded)}
 	if header != nil {
-		source.queueDelay = time.Duration(header.QueueDelay)
+		source.queueDelay, source.clock = time.Duration(header.QueueDelay), header.Clock
 		l.inbox.peerInterval = max(l.inbox.peerInterval, time.Duration(header.BatchInterval))
 	}
 	l.inbox.envelopes = append(l.inbox.envelopes, encoded...)

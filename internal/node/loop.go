@@ -58,6 +58,8 @@ type loop struct {
 
 	// hasHandledResponse is set by each response to a call of this loop.
 	hasHandledResponse bool
+	// hasHandledBatch is set by each batch of Prepares.
+	hasHandledBatch bool
 
 	appendedPosition, confirmedPosition atomic.Uint64
 }
@@ -108,7 +110,7 @@ func (l *loop) appendLog(record []byte) raftlog.Position {
 	return position
 }
 
-// handleEvents turns the queued events into messages and log records.
+// handleEvents handles the queued events and the due timers.
 func (l *loop) handleEvents(now time.Duration) {
 	l.mutex.Lock()
 	batch := l.inbox
@@ -126,9 +128,12 @@ func (l *loop) handleEvents(now time.Duration) {
 	l.context.Pacing.ObservePeerInterval(batch.peerInterval)
 	l.eventHandler.observe(raftlog.Position(durable), l.context.Directory != previous)
 	for _, source := range batch.sources {
-		l.hasHandledResponse = false
+		l.hasHandledResponse, l.hasHandledBatch = false, false
 		if l.handleEnvelopes(source.node, batch.envelopes[source.start:source.end]); l.hasHandledResponse && l != l.node.control.loop {
 			l.node.shards[l.context.LoopIndex].observeQueueDelay(source.node, source.queueDelay)
+		}
+		if l.hasHandledBatch && source.node != l.node.id {
+			l.context.Pacing.ObserveBatch(now, source.node, time.Duration(source.clock.Microseconds())*time.Microsecond)
 		}
 	}
 	for _, request := range batch.requests {
@@ -138,6 +143,10 @@ func (l *loop) handleEvents(now time.Duration) {
 		task()
 	}
 	l.eventHandler.tick()
+}
+
+// flushEvents turns the handled events into messages and log records.
+func (l *loop) flushEvents() {
 	l.router.SendDueCalls() // Requests to this loop share the entries of the other messages.
 	for l.handleLocalMessages(); ; l.handleLocalMessages() {
 		l.eventHandler.flush()
@@ -186,8 +195,9 @@ func (l *loop) handleEnvelopes(from kv.NodeID, encoded []byte) {
 }
 
 func (l *loop) dispatch(envelope *wire.Envelope) {
-	switch {
-	case !envelope.Body.GetKind().IsResponse():
+	switch kind := envelope.Body.GetKind(); {
+	case !kind.IsResponse():
+		l.hasHandledBatch = l.hasHandledBatch || kind == wire.KindPrepareBatch
 		l.eventHandler.handle(envelope)
 	case l.node.isRelayed(envelope):
 		l.send(envelope.Origin, *envelope)

@@ -80,6 +80,9 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 	if n.isProcessingDisabled.Load() {
 		return idleSleep
 	}
+	for _, l := range loops {
+		l.flushEvents() // A later loop's events may have made the entries of all due.
+	}
 	r.sendPending(r.now)
 	dueAt := r.now + idleSleep
 	for _, l := range loops {

@@ -34,22 +34,3 @@ func (p *Pacer) countBatch(now, interval time.Duration) (isBusy bool) {
 	p.idleAt = min(max(p.idleAt, now)+idleGap, now+2*burstCount*idleGap)
 	return isBusy
 }
-
-// entryPacer makes the groups of a thread propose together, so that their entries share
-// frames and a sync. The zero value is idle.
-type entryPacer struct {
-	pacer Pacer
-	dueAt time.Duration
-}
-
-// scheduleEntry waits window for further commands, and keeps gap between two proposals.
-func (p *entryPacer) scheduleEntry(now, interval, window, gap time.Duration) time.Duration {
-	switch {
-	case now <= p.dueAt:
-	case p.pacer.countBatch(now, interval):
-		p.dueAt = max(now+window, p.dueAt+gap)
-	default:
-		p.dueAt = now
-	}
-	return p.dueAt
-}

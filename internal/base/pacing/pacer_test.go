@@ -3,6 +3,8 @@ package pacing
 import (
 	"testing"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 func TestOnlyABusySenderWaitsForTheNextInterval(t *testing.T) {
@@ -85,6 +87,49 @@ func TestGroupsOfABusyLoopProposeTogether(t *testing.T) {
 	}
 	if limit := 100 + 2*burstCount; len(dueTimes) > limit {
 		t.Errorf("proposal_count=%d exceeds %d", len(dueTimes), limit)
+	}
+}
+
+// startBusyThread returns a thread with a high fan-out, and the start of an interval.
+func startBusyThread(interval time.Duration) (*Thread, time.Duration) {
+	thread, now := &Thread{LoadMeter: LoadMeter{interval: interval, hasHighFanOut: true}}, time.Second
+	for range 4 * burstCount {
+		for sender := range kv.NodeID(3) {
+			thread.ObserveBatch(now, sender, now)
+		}
+		now += interval
+	}
+	return thread, now
+}
+
+func TestEntryIsDueWhenTheLastBatchArrives(t *testing.T) {
+	const interval = 4 * time.Millisecond
+	thread, start := startBusyThread(interval)
+	// Two batches of one sender count once, and one from an earlier interval not at all.
+	for index, batch := range []struct {
+		sender     kv.NodeID
+		sharedTime time.Duration
+	}{{0, start}, {0, start}, {2, start - interval}, {1, start + interval/8}} {
+		now := start + time.Duration(index)
+		thread.ObserveBatch(now, batch.sender, batch.sharedTime)
+		if dueAt := thread.ScheduleEntry(now); dueAt != start+interval/2 || thread.HasAllBatches(now) {
+			t.Fatalf("after batch_index=%d the entry is due at %v, expected %v", index, dueAt, start+interval/2)
+		}
+	}
+	now := start + interval/4
+	thread.ObserveBatch(now, 2, start)
+	if dueAt := thread.ScheduleEntry(now); dueAt != now || !thread.HasAllBatches(now) {
+		t.Fatalf("after the last batch the entry is due at %v, expected %v", dueAt, now)
+	}
+}
+
+func TestCommandBetweenBatchesKeepsThePhaseOfEntries(t *testing.T) {
+	const interval = 4 * time.Millisecond
+	for offset := interval / 2; offset < interval; offset += interval / 10 {
+		thread, start := startBusyThread(interval)
+		if dueAt := thread.ScheduleEntry(start - interval + offset); dueAt != start+interval/2 {
+			t.Errorf("a command at offset=%v is due at %v, expected the next batches' timeout at %v", offset, dueAt, start+interval/2)
+		}
 	}
 }
 

@@ -3,11 +3,6 @@ package pacing
 import "time"
 
 const (
-	// A busy thread waits an interval divided by entryWindowDivisor for the other batches of that
-	// interval. With a high fan-out those arrive over a longer time, so it proposes once per
-	// interval, or per maxEntryGap.
-	entryWindowDivisor = 5
-	maxEntryGap        = 16 * minInterval
 	// minSharedInterval is the batch interval from which frames limit the cluster's throughput.
 	minSharedInterval = 16 * minInterval
 
@@ -22,15 +17,6 @@ const (
 type Thread struct {
 	LoadMeter
 	entryPacer entryPacer
-}
-
-// ScheduleEntry returns when to propose an entry whose first awaited command arrives at now.
-func (t *Thread) ScheduleEntry(now time.Duration) time.Duration {
-	interval := t.GetInterval()
-	if t.HasHighFanOut() {
-		return t.entryPacer.scheduleEntry(now, interval, min(interval, maxEntryGap)/2, min(interval, maxEntryGap))
-	}
-	return t.entryPacer.scheduleEntry(now, interval, interval/entryWindowDivisor, 0)
 }
 
 // GetLinkGap returns the longest pause between the frames of a busy link, and the longest

@@ -220,7 +220,7 @@ func (h *Host) ConfirmDurable(position raftlog.Position) {
 // Flush proposes, persists and sends all that the handled events made ready.
 func (h *Host) Flush() {
 	h.endFollowerWaits()
-	if len(h.paced) > 0 && h.context.Now >= h.pacedUntil {
+	if len(h.paced) > 0 && (h.context.Now >= h.pacedUntil || h.context.Pacing.HasAllBatches(h.context.Now)) {
 		for _, r := range h.paced {
 			r.isPaced = false
 			r.ScheduleFlush()

@@ -112,7 +112,7 @@ func (l *Leaseholder) FlushPaced() (retryAt time.Duration) {
 	if l.next.dueAt == 0 {
 		l.next.dueAt = l.Context.Pacing.ScheduleEntry(l.Context.Now)
 	}
-	if l.Context.Now < l.next.dueAt {
+	if l.Context.Now < l.next.dueAt && !l.Context.Pacing.HasAllBatches(l.Context.Now) {
 		return l.next.dueAt
 	}
 	l.proposeDueEntry()
