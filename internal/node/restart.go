@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -73,7 +74,7 @@ func (n *Node) restore() error {
 		if len(record) > 0 && record[0] == replica.LogRecordTag {
 			return loader.Replay(record)
 		}
-		return codec.Decode(record, &latest)
+		return codec.Decode(bytes.Clone(record), &latest)
 	})
 	if err != nil {
 		return convertReplayError(err)

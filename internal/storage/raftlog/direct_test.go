@@ -16,7 +16,7 @@ func openDirectFixture(t *testing.T, path string) (*fixture, *AsyncWriter) {
 		Directory: path, PreferDirectIO: true, SegmentBytes: testSegmentBytes,
 		RunInBackground: func(task func()) { f.tasks = append(f.tasks, task) },
 	}, func(record []byte) error {
-		f.replayed = append(f.replayed, record)
+		f.replayed = append(f.replayed, bytes.Clone(record))
 		return nil
 	})
 	requireNoError(t, err)

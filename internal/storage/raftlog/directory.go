@@ -121,6 +121,12 @@ func (d directory) createFile(name string, write func(vfs.File) error) error {
 // readDurably syncs a file, which a killed process may have left in the page
 // cache only, and returns its size and at most maxBytes of its contents.
 func (d directory) readDurably(name string, maxBytes int64) (data []byte, sizeBytes int64, err error) {
+	return d.readIntoBuffer(name, maxBytes, nil)
+}
+
+// readIntoBuffer is readDurably. The data of an earlier call may be passed as buffer,
+// and is reused if it is large enough. With isDirect, it bypasses the page cache.
+func (d directory) readIntoBuffer(name string, maxBytes int64, buffer []byte) (data []byte, sizeBytes int64, err error) {
 	file, err := d.fs.Open(d.getPath(name))
 	if err != nil {
 		return nil, 0, err
@@ -137,9 +143,15 @@ func (d directory) readDurably(name string, maxBytes int64) (data []byte, sizeBy
 	if err != nil {
 		return nil, 0, err
 	}
-	data = make([]byte, min(info.Size(), maxBytes))
-	_, err = io.ReadFull(file, data)
-	return data, info.Size(), err
+	if err := d.configureSegment(file); err != nil {
+		return nil, 0, err
+	}
+	byteCount := int(min(info.Size(), maxBytes))
+	if cap(buffer) < roundUpToBlock(byteCount) {
+		buffer = allocateBlocks(roundUpToBlock(byteCount))
+	}
+	_, err = io.ReadAtLeast(file, buffer[:roundUpToBlock(byteCount)], byteCount)
+	return buffer[:byteCount], info.Size(), err
 }
 
 func (d directory) removeIfPresent(name string) error {

@@ -45,7 +45,7 @@ func tryOpenFixtureWithFileID(t testReporter, fs vfs.FS, fileID uint64) (*fixtur
 		RunInBackground: queueTask, RunAfter: func(_ time.Duration, task func()) { queueTask(task) }, ReadFileID: func(string) uint64 { return fileID },
 		SharedMemory: memoryDirectory(os.DevNull),
 	}, func(record []byte) error {
-		f.replayed = append(f.replayed, record)
+		f.replayed = append(f.replayed, bytes.Clone(record))
 		return nil
 	})
 	return f, err

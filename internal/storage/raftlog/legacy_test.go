@@ -16,7 +16,7 @@ func createLegacyLog(t *testing.T, record []byte) vfs.FS {
 	requireNoError(t, d.create())
 	batch := appendRecord(nil, record)
 	active := make([]byte, testSegmentBytes)
-	copy(active, decodeSectors(finishBatch(batch, logID, 0), len(batch)))
+	copy(active, decodeSectors(nil, finishBatch(batch, logID, 0), len(batch)))
 	encoded := binary.LittleEndian.AppendUint32([]byte(manifestMagic), 1)
 	for _, field := range []uint64{logID, 0, 2, 3} {
 		encoded = binary.LittleEndian.AppendUint64(encoded, field)

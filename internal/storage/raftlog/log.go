@@ -90,7 +90,7 @@ type Log struct {
 }
 
 // Open passes the retained records to replay in order and returns the log.
-// replay owns each record. The records are durable when Open returns; if it
+// A record is valid only during its call. The records are durable when Open returns; if it
 // returns an error, the caller must discard them.
 func Open(options Options, replay func(record []byte) error) (*Log, error) {
 	if options.SegmentBytes < 0 {
@@ -134,6 +134,7 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 	var recovered *recovery
 	m, err := loadManifest(d)
 	if err == nil {
+		d.isDirect = options.PreferDirectIO && supportsDirectIO(d.getPath(manifestName))
 		recovered, err = recoverSegments(d, m, int64(options.SegmentBytes), replay)
 	}
 	if err == nil {
@@ -144,7 +145,6 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 	} else if err != nil {
 		return nil, err
 	}
-	d.isDirect = options.PreferDirectIO && supportsDirectIO(d.getPath(manifestName))
 	log := &Log{
 		runAfter: options.RunAfter, sharedMemory: options.SharedMemory,
 		durableEnd: recovered.end, lastBatch: recovered.lastBatches[1], end: recovered.end, batchStart: recovered.nextStart,

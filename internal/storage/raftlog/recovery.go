@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -60,6 +59,8 @@ type recovery struct {
 	lastLegacyNumber segmentNumber
 	segmentBytes     int64
 	replay           func(record []byte) error
+	// The buffers are reused, because the page faults of new memory cost more than the replay.
+	segmentBuffer, batchBuffer []byte
 
 	segments    []*segment
 	activeIndex int
@@ -94,6 +95,7 @@ func recoverSegments(d directory, m manifest, segmentBytes int64, replay func(re
 		}
 	}
 	// A later write could otherwise supply the missing blocks of the torn batch.
+	d.isDirect = false // The buffer is not aligned.
 	for _, erased := range slices.Concat(r.tornHeaders, r.damagedTails) {
 		file, err := d.openSegment(erased.number)
 		if err != nil {
@@ -119,10 +121,11 @@ func (r *recovery) readSegment(index int, number segmentNumber) error {
 	if mayContinue {
 		maxBytes = math.MaxInt64
 	}
-	data, sizeBytes, err := r.directory.readDurably(number.formatName(), maxBytes)
+	data, sizeBytes, err := r.directory.readIntoBuffer(number.formatName(), maxBytes, r.segmentBuffer)
 	if err != nil {
 		return err
 	}
+	r.segmentBuffer = data
 	current := &segment{number: number, sizeBytes: sizeBytes, start: r.nextStart, fileID: r.directory.readSegmentFileID(number)}
 	r.segments = append(r.segments, current)
 	for offset := 0; offset < len(data); {
@@ -138,7 +141,8 @@ func (r *recovery) readSegment(index int, number segmentNumber) error {
 		batch, batchBytes := data[offset:], header.limitBatchBytes(len(data))
 		storedBytes := roundUpToBlock(batchBytes)
 		if number > r.lastLegacyNumber {
-			batch, storedBytes = decodeSectors(batch, batchBytes), countStoredBytes(batchBytes)
+			r.batchBuffer = decodeSectors(r.batchBuffer, batch, batchBytes)
+			batch, storedBytes = r.batchBuffer, countStoredBytes(batchBytes)
 		}
 		body, intact := decodeBody(batch, header)
 		if !intact {
@@ -167,7 +171,7 @@ func (r *recovery) replayBatch(body []byte) error {
 		if err != nil {
 			return err
 		}
-		if err := r.replay(bytes.Clone(record)); err != nil {
+		if err := r.replay(record); err != nil {
 			return err
 		}
 		body = remainder

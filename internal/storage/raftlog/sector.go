@@ -47,10 +47,10 @@ func encodeSectors(payload []byte) []byte {
 	return data
 }
 
-// decodeSectors returns at least payloadBytes of the payload of data, unless data
-// ends first. It verifies nothing, because a batch has its own checksums.
-func decodeSectors(data []byte, payloadBytes int) []byte {
-	payload := make([]byte, 0, payloadBytes+sectorPayloadBytes)
+// decodeSectors returns at least payloadBytes of the payload of data, unless data ends
+// first. It overwrites buffer, and verifies nothing, because a batch has its own checksums.
+func decodeSectors(buffer, data []byte, payloadBytes int) []byte {
+	payload := slices.Grow(buffer[:0], payloadBytes+sectorPayloadBytes)
 	for offset := 0; offset < len(data) && len(payload) < payloadBytes; offset += sectorBytes {
 		payload = append(payload, data[offset:min(offset+sectorPayloadBytes, len(data))]...)
 	}
