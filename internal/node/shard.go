@@ -44,8 +44,10 @@ func newShard(n *Node, index int) *shard {
 		IsAssigned: func(group *directory.Group) bool { return n.getShard(group.ID) == s },
 		Store:      n.config.Store, AppendLog: s.appendLog,
 		RetainedLogBytes: n.config.RetainedLogBytes / n.config.ShardCount, SnapshotChunkBytes: n.config.SnapshotChunkBytes,
-		OnDirectory: func(changes [][]byte) { n.control.post(func() { n.control.directoryCache.AdoptChanges(changes) }) },
-		OnDataLoss:  func(cause error) { n.reportDataLoss(fmt.Errorf("%w: %w", ErrDataLoss, cause)) },
+		ReadThreadTime: n.config.ReadThreadTime,
+		GetLoopDelay:   func() time.Duration { return s.runner.delayMeter.GetDelay() },
+		OnDirectory:    func(changes [][]byte) { n.control.post(func() { n.control.directoryCache.AdoptChanges(changes) }) },
+		OnDataLoss:     func(cause error) { n.reportDataLoss(fmt.Errorf("%w: %w", ErrDataLoss, cause)) },
 	})
 	s.post(s.host.CreateInitialMemberReplicas)
 	return s

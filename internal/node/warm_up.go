@@ -11,8 +11,9 @@ const (
 	maxLeaderWait = 2 * time.Second
 )
 
-// warmUp is the time from a restart until the node's replicas have caught up. Its loops
-// then have a backlog, behind which the requests that it coordinates would wait.
+// warmUp is the time from a restart until the node's replicas have applied their logs. Its loops
+// then have a backlog, behind which the requests that it coordinates would wait. Rows are
+// imported off the loops, so a node that lacks only those relieves its peers of clients.
 type warmUp struct {
 	// isFinished is the only field that is used off the control loop.
 	isFinished             atomic.Bool
@@ -34,7 +35,7 @@ func (c *controlLoop) checkWarmUpIfDue() {
 	}
 	mayLackLeaders := now-w.startedAt >= maxLeaderWait
 	c.node.CollectReadiness(func(readiness Readiness) {
-		if readiness.IsConnected && !readiness.IsCatchingUp() && (readiness.LeaderlessCount == 0 || mayLackLeaders) {
+		if readiness.IsConnected && readiness.UnconfirmedCount+readiness.ReplayingCount == 0 && (readiness.LeaderlessCount == 0 || mayLackLeaders) {
 			w.isFinished.Store(true)
 		}
 	})

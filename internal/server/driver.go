@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/affinity"
+	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
@@ -74,15 +75,16 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 			d.pollers = append(d.pollers, p)
 		}
 		d.node, err = node.Open(node.Config{
-			Environment:   d,
-			Store:         store,
-			Log:           raftlog.Options{Directory: dataDirectory(config.DataDirectory).getLogPath(), FS: config.FS, PreferDirectIO: true},
-			ShardCount:    config.ShardCount,
-			Seed:          rand.Uint64(),
-			Logger:        config.Logger,
-			Metrics:       metricSet,
-			ReadDiskUsage: store.ReadDiskUsage,
-			OnDataLoss:    d.cancel,
+			Environment:    d,
+			Store:          store,
+			Log:            raftlog.Options{Directory: dataDirectory(config.DataDirectory).getLogPath(), FS: config.FS, PreferDirectIO: true},
+			ShardCount:     config.ShardCount,
+			Seed:           rand.Uint64(),
+			Logger:         config.Logger,
+			Metrics:        metricSet,
+			ReadDiskUsage:  store.ReadDiskUsage,
+			ReadThreadTime: cpuyield.ReadThreadTime,
+			OnDataLoss:     d.cancel,
 
 			CheckpointLogBytes: config.CheckpointLogBytes,
 			RetainedLogBytes:   config.planMemory().retainedLogBytes,

@@ -42,6 +42,8 @@ type SnapshotChunk struct {
 	Data           []byte
 	// ReadDuration is how long the request waited for Data.
 	ReadDuration time.Duration
+	// LoopDelay is the standing wait for the sender's event loop.
+	LoopDelay time.Duration
 	// AppliedIndex is the entry as of which a stream of rows was read.
 	AppliedIndex uint64
 	// GainID is the latest handover by which the group gained keys.
@@ -62,6 +64,7 @@ func (m *SnapshotChunk) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Type)
 	c.Bytes(&m.Data)
 	codec.Int(c, &m.ReadDuration)
+	codec.Int(c, &m.LoopDelay)
 	codec.Uint(c, &m.AppliedIndex)
 	codec.Uint(c, &m.GainID)
 	codec.Slice(c, &m.TermBoundaries, (*EntryID).Code)

@@ -61,6 +61,15 @@ func (r *Replica) mayDelayApply() bool {
 // ApplyEntries applies a part of the backlog, the leaders' first. The loop calls it after
 // it has sent its messages and requested the sync, so that no acknowledgement waits for it.
 func (h *Host) ApplyEntries() {
+	switch {
+	case h.replayBytes == 0 || h.config.ReadThreadTime == nil:
+		h.applyPass()
+	case !h.isReplayPaused():
+		h.runReplayPass(h.applyPass)
+	}
+}
+
+func (h *Host) applyPass() {
 	backlogBytes := 0
 	for _, r := range h.backlogged {
 		backlogBytes += r.backlog.byteCount
@@ -94,6 +103,9 @@ func (h *Host) takePassBytes(backlogBytes int) int {
 
 // LimitToApplyTime returns deadline, or the earlier time at which ApplyEntries has work.
 func (h *Host) LimitToApplyTime(deadline time.Duration) time.Duration {
+	if h.isReplayPaused() {
+		return min(deadline, h.replayPausedUntil)
+	}
 	for _, r := range h.backlogged {
 		if !r.mayDelayApply() {
 			return h.context.Now

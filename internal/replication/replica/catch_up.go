@@ -31,6 +31,8 @@ type logCatchUp struct {
 	// The latest append was sent at sentAt and ends at sentIndex. The log then ended at logEndIndex.
 	sentIndex, logEndIndex uint64
 	sentAt                 time.Duration
+	// unusedBytes of that append's allowance did not hold the next entry, and pass to the next append.
+	unusedBytes int
 }
 
 func (r *Replica) hasLargeBacklog() bool { return r.backlog.byteCount >= maxCaughtUpBacklogBytes }
@@ -40,7 +42,7 @@ func (r *Replica) getLag() wire.ReplicaLag {
 	switch {
 	case r.hasRowGaps() || !r.isInitialized():
 		return wire.LagRows
-	case r.hasLargeBacklog():
+	case r.hasLargeBacklog() || !r.host.config.Store.HasKeyFilter():
 		return wire.LagApply
 	default:
 		return wire.LagNone
@@ -138,11 +140,16 @@ func countEntriesWithin(entries []wire.RaftEntry, maxBytes int) int {
 
 func (r *Replica) sendCatchUpEntries(f *follower, matchIndex uint64) {
 	c, entries := f.catchUp, r.log.getEntriesAfter(matchIndex)
-	byteCount := r.limitCatchUpBytes(c.window.getByteCount())
+	byteCount := r.limitCatchUpBytes(c.window.getByteCount()) + c.unusedBytes
 	for _, entry := range r.log.getEntriesAfter(max(c.logEndIndex, matchIndex)) {
 		byteCount += len(entry.Data) + entryOverheadBytes
 	}
-	entries = entries[:countEntriesWithin(entries, min(byteCount, maxInflightBytes))]
+	byteCount = min(byteCount, maxInflightBytes)
+	entries = entries[:countEntriesWithin(entries, byteCount)]
+	for index := range entries {
+		byteCount -= len(entries[index].Data) + entryOverheadBytes
+	}
+	c.unusedBytes = r.limitCatchUpBytes(min(max(byteCount, 0), maxCatchUpWindowBytes))
 	c.sentIndex, c.logEndIndex, c.sentAt = matchIndex+uint64(len(entries)), r.log.getLastIndex(), r.context.Now
 	r.sendAppend(f, matchIndex, entries)
 }

@@ -155,6 +155,8 @@ func (r *Replica) getRankDelay() time.Duration {
 	}
 	if r.lacksRows() {
 		delay = directory.ReplicaCount * rankDelay // As a leader it could only transfer the leadership.
+	} else if !r.host.config.Store.HasKeyFilter() {
+		delay = (directory.ReplicaCount - 1) * rankDelay
 	}
 	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
 		if id == r.id {

@@ -12,7 +12,9 @@ import (
 const (
 	// targetQueueDelay is what all streams together may add to the round trip of a link.
 	targetQueueDelay = 3 * time.Millisecond
-	minWindowBytes   = 16 << 10
+	minWindowBytes   = 4 << 10
+	// initialWindowBytes holds the state or the rows of a small group.
+	initialWindowBytes = 16 << 10
 	// minRoundTripPeriod lets the estimate follow a route that has become longer.
 	minRoundTripPeriod = time.Minute
 )
@@ -36,13 +38,13 @@ func (h *Host) measureQueueDelay(peer kv.NodeID, roundTrip time.Duration) time.D
 	return roundTrip - min(lowest.current, lowest.previous)
 }
 
-// flowWindow is the size of a stream's next message. The zero value is the minimum.
+// flowWindow is the size of a stream's next message. The zero value is the initial size.
 type flowWindow struct {
 	byteCount     int
 	previousDelay time.Duration
 }
 
-func (w *flowWindow) getByteCount() int { return cmp.Or(w.byteCount, minWindowBytes) }
+func (w *flowWindow) getByteCount() int { return cmp.Or(w.byteCount, initialWindowBytes) }
 
 // observeDelay at most doubles or halves the window. It shrinks only after two
 // consecutive delays above target, because a single one is usually a pause of a loop.

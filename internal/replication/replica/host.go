@@ -29,6 +29,10 @@ type Config struct {
 	RetainedLogBytes   int
 	SnapshotChunkBytes int
 	Registry           *Registry
+	// GetLoopDelay returns the standing wait for the Host's event loop.
+	GetLoopDelay func() time.Duration
+	// ReadThreadTime returns the CPU time of the calling thread. With nil, a replay never pauses.
+	ReadThreadTime func() time.Duration
 	// IsAssigned reports whether the node runs a group on this Host.
 	IsAssigned func(group *directory.Group) bool
 	// OnDirectory receives directory changes that the system group has committed.
@@ -62,7 +66,8 @@ type Host struct {
 	// backlogged replicas have entries for ApplyEntries.
 	backlogged []*Replica
 	// replayBytes estimates the entries from before a restart that are not yet applied.
-	replayBytes int
+	replayBytes       int
+	replayPausedUntil time.Duration
 	// paced replicas have an entry to propose. The earliest may do so at pacedUntil.
 	paced      []*Replica
 	pacedUntil time.Duration

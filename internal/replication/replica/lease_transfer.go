@@ -33,7 +33,7 @@ func (r *Replica) rebalanceLease() bool {
 	case mayKeepLease && r.isRepairing():
 		return true // A transfer would cancel the snapshot and delay the promotion.
 	case mayKeepLease:
-		candidates = candidates[:1]
+		candidates = []kv.ReplicaID{r.findPreferredLeaseholder()}
 	case !slices.Contains(r.membership.Voters, r.id):
 		candidates = slices.Concat(candidates, r.membership.Voters)
 	case !r.isListed():
@@ -56,6 +56,19 @@ func (r *Replica) rebalanceLease() bool {
 	}
 	return isPending
 }
+
+// findPreferredLeaseholder returns the first candidate that is not suspected, or zero. The
+// leases of a failed node thereby spread over both survivors, also over one that returns later.
+func (r *Replica) findPreferredLeaseholder() kv.ReplicaID {
+	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
+		if id == r.id || !r.context.Liveness.IsSuspected(id.Node()) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (r *Replica) isPreferredLeaseholder() bool { return r.findPreferredLeaseholder() == r.id }
 
 // transferLeaseIfSlow passes the leadership of a slow node to the first candidate
 // that is not slow. It needs no valid lease, because the promises may reach a slow

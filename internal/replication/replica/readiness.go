@@ -7,7 +7,7 @@ import (
 )
 
 // Readiness counts the voters of a node that keep it from replacing a peer that stops.
-// Each is in the first count that applies.
+// Each is in the first of the first three counts that applies.
 type Readiness struct {
 	// UnconfirmedCount voters may have lost entries, and do not count toward a majority.
 	UnconfirmedCount int
@@ -15,6 +15,8 @@ type Readiness struct {
 	LaggingCount int
 	// LeaderlessCount voters know no leaseholder.
 	LeaderlessCount int
+	// ReplayingCount voters, which may be in another count too, have many entries to receive or to apply.
+	ReplayingCount int
 	// AwaitedNodes are the unreachable nodes for which the unconfirmed voters wait, in order.
 	AwaitedNodes []kv.NodeID
 }
@@ -22,6 +24,9 @@ type Readiness struct {
 // AddToReadiness adds the Host's voters to readiness.
 func (h *Host) AddToReadiness(readiness *Readiness) {
 	for _, r := range h.replicas {
+		if r.membership.hasVote(r.id) && (r.resynchronization != nil || r.hasLargeBacklog()) {
+			readiness.ReplayingCount++
+		}
 		switch {
 		case !r.membership.hasVote(r.id):
 		case r.confirmation != nil:

@@ -14,6 +14,12 @@ const (
 	fetchTimeout = 30 * time.Second
 	// stateQueueDelay exceeds targetQueueDelay, because commits may wait for a state.
 	stateQueueDelay = 20 * time.Millisecond
+	// loopWaitFactor covers a message's wait for a busy loop, which is up to two batches of varying length.
+	loopWaitFactor = 3
+	// A source is busy from a loop delay of busySourceDelay. Each loop then fetches at most
+	// maxBusyStreamCount long streams of rows from it.
+	busySourceDelay    = time.Millisecond
+	maxBusyStreamCount = 2
 )
 
 // snapshotFetch requests the chunks of one stream, one at a time. It repeats the latest
@@ -28,10 +34,13 @@ type snapshotFetch struct {
 	requestedAt, probedAt, respondedAt time.Duration
 	// isWaiting is set until the requested chunk arrives, and isThrottled while the next request is not yet due.
 	isWaiting, isThrottled, isEnded bool
+	// sourceDelay is the loop delay in the latest chunk.
+	sourceDelay   time.Duration
+	receivedBytes int
 }
 
 func (r *Replica) startFetch(request wire.SnapshotRequest, rows *wire.RowRequest) *snapshotFetch {
-	request.From, request.TargetBytes = r.id, minWindowBytes
+	request.From, request.TargetBytes = r.id, initialWindowBytes
 	f := &snapshotFetch{replica: r, request: request, rows: rows, probedAt: r.context.Now, respondedAt: r.context.Now}
 	r.host.snapshots.fetches = append(r.host.snapshots.fetches, f)
 	f.requestNextChunk()
@@ -42,7 +51,40 @@ func (f *snapshotFetch) isActive() bool { return f != nil && !f.isEnded }
 
 // mayRequestChunk lets the log go first. An installation applies the rest of the backlog at once.
 func (f *snapshotFetch) mayRequestChunk() bool {
-	return !f.replica.hasLargeBacklog() && (f.rows == nil || f.replica.mayRequestRows())
+	return !f.replica.hasLargeBacklog() && (f.rows == nil || (f.replica.mayRequestRows() && !f.isWaitingForOtherStreams()))
+}
+
+// isWaitingForOtherStreams bounds the CPU time that rows take from a busy source. It also completes the
+// streams in turn, first those of the groups whose leases then move here, which relieves the source.
+func (f *snapshotFetch) isWaitingForOtherStreams() bool {
+	if f.receivedBytes < f.replica.host.config.SnapshotChunkBytes {
+		return false
+	}
+	precedingCount, isSourceBusy, isOlder, isPreferred := 0, false, true, f.replica.isPreferredLeaseholder()
+	for _, other := range f.replica.host.snapshots.fetches {
+		if other == f {
+			isOlder = false
+		} else if other.isActive() && other.rows != nil && other.request.To.Node() == f.request.To.Node() {
+			if isOtherPreferred := other.replica.isPreferredLeaseholder(); (isOtherPreferred == isPreferred && isOlder) || (isOtherPreferred && !isPreferred) {
+				precedingCount, isSourceBusy = precedingCount+1, isSourceBusy || (other.sourceDelay >= busySourceDelay && !other.isThrottled)
+			}
+		}
+	}
+	return isSourceBusy && precedingCount >= maxBusyStreamCount
+}
+
+// getTargetDelay returns what the stream may add to the round trip. A move yields to the load of
+// both loops. A repair does not, because that load lasts until the replica can take leases.
+func (f *snapshotFetch) getTargetDelay() time.Duration {
+	loopWait := loopWaitFactor * (f.sourceDelay + f.replica.host.config.GetLoopDelay())
+	switch {
+	case f.rows == nil:
+		return stateQueueDelay + loopWait
+	case f.replica.isRepair():
+		return targetQueueDelay + loopWait
+	default:
+		return targetQueueDelay
+	}
 }
 
 // requestNextChunk may leave the request to a later tick.
@@ -90,12 +132,9 @@ func (f *snapshotFetch) acceptChunk(chunk *wire.SnapshotChunk) bool {
 			f.sendRequest()
 		}
 	default:
-		target := stateQueueDelay
-		if f.isWaiting = false; f.rows != nil {
-			target = targetQueueDelay
-		}
+		f.isWaiting, f.sourceDelay, f.receivedBytes = false, chunk.LoopDelay, f.receivedBytes+len(chunk.Data)
 		if roundTrip := now - f.requestedAt - chunk.ReadDuration; chunk.Attempt == f.request.Attempt && roundTrip >= 0 {
-			f.window.observeDelay(h.measureQueueDelay(chunk.From.Node(), roundTrip), target, h.config.SnapshotChunkBytes)
+			f.window.observeDelay(h.measureQueueDelay(chunk.From.Node(), roundTrip), f.getTargetDelay(), h.config.SnapshotChunkBytes)
 		}
 		h.context.Metrics.Add(metrics.SnapshotByteReceived, uint64(len(chunk.Data)))
 		return true

@@ -279,6 +279,7 @@ func (s *snapshotSender) readRows(targetBytes int) {
 func (s *snapshotSender) sendChunk(chunkType wire.ChunkType, data []byte, readDuration time.Duration) {
 	if !s.isCancelled {
 		s.chunk.Type, s.chunk.Data, s.chunk.ReadDuration = chunkType, data, readDuration
+		s.chunk.LoopDelay = s.replica.host.config.GetLoopDelay()
 		s.replica.send(s.chunk.To, &s.chunk)
 	}
 }

@@ -12,8 +12,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
-// maxSkipsPerChunk bounds the time of a ReadChunk that finds few rows.
-const maxSkipsPerChunk = 16 << 10
+const (
+	// maxSkipsPerChunk bounds the time of a ReadChunk that finds few rows.
+	maxSkipsPerChunk = 16 << 10
+	// A chunk of up to maxPreallocatedChunkBytes, and its last row, need one allocation.
+	maxPreallocatedChunkBytes = 1 << 20
+)
 
 // ExportSource is the replica whose rows an Exporter reads.
 type ExportSource struct {
@@ -197,6 +201,7 @@ func (w *chunkWriter) isFull() bool {
 
 func (w *chunkWriter) writeHeader() {
 	if len(w.encoder.Buffer()) == 0 {
+		w.encoder.Reset(make([]byte, 0, min(max(w.targetBytes, 0), maxPreallocatedChunkBytes)*9/8))
 		w.header.Code(&w.encoder)
 	}
 }

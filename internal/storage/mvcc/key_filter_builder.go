@@ -37,6 +37,9 @@ type filterBuilder struct {
 	next *keyFilter
 }
 
+// HasKeyFilter is false from Open until the filter is loaded. Each lookup of an absent key reads the tables until then.
+func (s *Store) HasKeyFilter() bool { return s.keyFilter.Load() != nil }
+
 // requestFilterMaintenance follows each flush.
 func (s *Store) requestFilterMaintenance() {
 	if s.options.MergesSynchronously {

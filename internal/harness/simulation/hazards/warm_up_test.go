@@ -20,3 +20,25 @@ func TestRestartedNodeIsSlowForClientsUntilItHasCaughtUp(t *testing.T) {
 	appends.releaseMessages()
 	s.waitUntil("the node has warmed up", func() bool { return !follower.GetNode().IsSlowForClients() })
 }
+
+func TestRestartedNodeTakesClientsWhileItLacksOnlyRows(t *testing.T) {
+	s := startScriptWith(t, smallLogs)
+	_, lagging, _ := s.getInitialMembers(bob)
+	crashHosts(lagging)
+	s.fillGroup()
+	s.openRowGap(lagging)
+	s.waitUntil("the node has warmed up", func() bool { return !lagging.GetNode().IsSlowForClients() })
+	requireEqual(s, "has_row_gaps", s.inspectReplica(bob, lagging).HasRowGaps, true)
+}
+
+func TestReturningSuccessorTakesTheLeaseOfAFailedNode(t *testing.T) {
+	s := startScriptWith(t, smallLogs)
+	preferred, successor, last := s.getInitialMembers(bob)
+	crashHosts(successor)
+	s.fillGroup()
+	rows := s.openRowGap(successor)
+	crashHosts(preferred)
+	requireEqual(s, "leaseholder", s.awaitLeaseholder(bob).Host, last)
+	rows.releaseMessages()
+	s.waitUntil("the lease moves", func() bool { return s.awaitLeaseholder(bob).Host == successor })
+}
