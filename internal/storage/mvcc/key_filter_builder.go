@@ -12,7 +12,8 @@ import (
 
 const (
 	// A filter is built for initialKeysPerWord, and replaced by a larger one at maxKeysPerWord.
-	initialKeysPerWord = 1.5
+	// The nearer they are, the smaller the filter and the more frequent its builds (journal/key-filter.md).
+	initialKeysPerWord = 2.75
 	maxKeysPerWord     = 4
 	// The smallest filter is Options.MemtableBytes divided by this, which holds several flushes.
 	minFilterDivisor = 8
@@ -81,8 +82,9 @@ func (s *Store) buildKeyFilterIfDue() error {
 	case rowCount != nil && hashCount > maxHashesPerRow**rowCount+float64(s.options.MemtableBytes/minFilterDivisor):
 		return s.buildKeyFilter(*rowCount, s.rewriteKeyLog)
 	}
-	if keyCount := float64(current.keyCount.Load()); keyCount > maxKeysPerWord*float64(len(current.words)) && s.getFilterWordCount(hashCount) > len(current.words)*5/4 {
-		return s.buildKeyFilter(hashCount, s.readKeyLog)
+	// The key log has a key once for each flush that wrote it, and the filter counts it once.
+	if keyCount := float64(current.keyCount.Load()); keyCount > maxKeysPerWord*float64(len(current.words)) && s.getFilterWordCount(keyCount) > len(current.words)*5/4 {
+		return s.buildKeyFilter(keyCount, s.readKeyLog)
 	}
 	return nil
 }

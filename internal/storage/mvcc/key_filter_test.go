@@ -74,6 +74,24 @@ func TestKeyFilterGrowsAndIsRebuiltOrSaturates(t *testing.T) {
 	}
 }
 
+func TestKeyFilterHasTwoToThreeBytesPerDistinctKey(t *testing.T) {
+	const roundCount, keysPerRound = 60, 1000
+	options := Options{Directory: "store", FS: vfs.NewMem(), MemtableBytes: 256 << 10, MergesSynchronously: true}
+	store, err := Open(options)
+	requireNoError(t, err)
+	for keyCount := keysPerRound; keyCount <= roundCount*keysPerRound; keyCount += keysPerRound {
+		// Each round also overwrites half of the previous one.
+		putNumberedKeys(t, store, max(keyCount-keysPerRound*3/2, 0), keyCount)
+		if filterBytes := store.GetStatistics().KeyFilterBytes; filterBytes < uint64(keyCount)*19/10 || filterBytes > max(3*uint64(keyCount), options.MemtableBytes/minFilterDivisor) {
+			t.Errorf("filter_bytes=%d for key_count=%d, expected 2 to 3 per key", filterBytes, keyCount)
+		}
+	}
+	if fraction := checkNumberedKeys(t, store, roundCount*keysPerRound); fraction > 0.005 {
+		t.Errorf("false_positive_fraction=%v, expected at most 0.005", fraction)
+	}
+	requireNoError(t, store.Close())
+}
+
 func TestRestartBuildsTheKeyFilterWithoutReadingTheRows(t *testing.T) {
 	const keyCount, valueBytes = 5000, 1000
 	s := openCollectedStore(t)
