@@ -24,8 +24,10 @@ const (
 	// idleBytesPerCheck is about what heartbeats and range statistics allocate. It earns no headroom.
 	idleBytesPerCheck = 128 << 10
 
-	// minGCPercent is the runtime's default: a headroom as large as the live heap.
-	minGCPercent = 100
+	// defaultGCPercent is that of the runtime: a headroom as large as the live heap. It applies up to the
+	// headroom's limit. A larger heap is mostly the block cache of a build without cgo, which would count twice.
+	defaultGCPercent = 100
+	minGCPercent     = 25
 	// minLiveBytes is the live heap that the runtime assumes for a smaller one.
 	minLiveBytes = 4 << 20
 	// A change of the percentage stops the world, so one below 1/gcPercentToleranceDivisor is skipped.
@@ -39,7 +41,7 @@ type heapSizer struct {
 }
 
 func newHeapSizer(memoryBytes uint64) *heapSizer {
-	return &heapSizer{limitBytes: int64(min(max(memoryBytes/memoryPerHeadroomByte, minHeadroomLimitBytes), maxHeadroomLimitBytes)), gcPercent: minGCPercent}
+	return &heapSizer{limitBytes: int64(min(max(memoryBytes/memoryPerHeadroomByte, minHeadroomLimitBytes), maxHeadroomLimitBytes)), gcPercent: defaultGCPercent}
 }
 
 // observeHeap updates gcPercent, once per heapCheckInterval. allocatedBytes is cumulative. The headroom
@@ -49,7 +51,8 @@ func (s *heapSizer) observeHeap(allocatedBytes, liveBytes int64) (hasChanged boo
 	s.headroomBytes -= s.headroomBytes / int64(headroomTimeConstant/heapCheckInterval)
 	s.headroomBytes = min(max(s.headroomBytes+growthFactor*(allocatedBytes-s.allocatedBytes-idleBytesPerCheck), 0), s.limitBytes)
 	s.allocatedBytes = allocatedBytes
-	percent := max(100*s.headroomBytes/max(liveBytes, minLiveBytes), minGCPercent)
+	liveBytes = max(liveBytes, minLiveBytes)
+	percent := max(100*max(s.headroomBytes, min(liveBytes, s.limitBytes))/liveBytes, minGCPercent)
 	if hasChanged = max(percent, s.gcPercent)-min(percent, s.gcPercent) > s.gcPercent/gcPercentToleranceDivisor; hasChanged {
 		s.gcPercent = percent
 	}
