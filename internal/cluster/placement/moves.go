@@ -30,11 +30,9 @@ func (r *round) evacuateGroups() {
 			if counts == nil {
 				counts = countReplicas(r.next)
 			}
-			successor := slices.MinFunc(r.topology.members[zone], func(left, right kv.NodeID) int { return counts[left] - counts[right] })
+			successor := findLeastLoaded(r.topology.members[zone], counts)
 			counts[successor]++
-			if destination.nodes[zone] = successor; destination.leaseholder == node {
-				destination.leaseholder = successor
-			}
+			destination = replaceReceiver(destination, zone, successor)
 			r.destinations[group.ID] = destination
 		}
 	}
@@ -75,6 +73,7 @@ func (r *round) moveReplicas() {
 			}
 			continue
 		}
+		destination = r.bypassDrainingNodes(current, destination)
 		for _, zone := range orderZones(current, destination) {
 			receiver := destination.nodes[zone]
 			if !r.isAvailable(receiver) || receiveCounts[receiver] >= copyLimit || sendCounts[current.leaseholder] >= copyLimit {
@@ -86,6 +85,34 @@ func (r *round) moveReplicas() {
 			break
 		}
 	}
+}
+
+// bypassDrainingNodes gives a replica that must leave its node another receiver than a draining
+// one, which takes no copy until it has restarted. The replica moves on from there afterwards.
+func (r *round) bypassDrainingNodes(current, destination site) site {
+	isDraining := func(node kv.NodeID) bool { return r.next.FindNode(node).State == directory.NodeDraining }
+	for zone, receiver := range destination.nodes {
+		if !isDraining(receiver) || slices.Contains(r.topology.members[zone], current.nodes[zone]) {
+			continue
+		}
+		if others := slices.DeleteFunc(slices.Clone(r.topology.members[zone]), isDraining); len(others) > 0 {
+			destination = replaceReceiver(destination, zone, findLeastLoaded(others, countReplicas(r.next)))
+		}
+	}
+	return destination
+}
+
+func findLeastLoaded(nodes []kv.NodeID, replicaCounts map[kv.NodeID]int) kv.NodeID {
+	return slices.MinFunc(nodes, func(left, right kv.NodeID) int { return replicaCounts[left] - replicaCounts[right] })
+}
+
+// replaceReceiver passes the zone's replica to successor, and its lease if it has that.
+func replaceReceiver(destination site, zone int, successor kv.NodeID) site {
+	if destination.leaseholder == destination.nodes[zone] {
+		destination.leaseholder = successor
+	}
+	destination.nodes[zone] = successor
+	return destination
 }
 
 // orderZones returns the zones whose replica may move next. The leaseholder's

@@ -153,6 +153,29 @@ func TestDecommissionedNodesLeaveAndGroupsMerge(t *testing.T) {
 	}
 }
 
+func TestDecommissionFinishesBesideADrainingNode(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		for _, nodes := range [][2]kv.NodeID{{1, 4}, {1, 7}, {4, 1}, {7, 4}} {
+			t.Run(fmt.Sprint("paused=", isPaused, " nodes=", nodes), func(t *testing.T) {
+				t.Parallel()
+				leaving, draining := nodes[0], nodes[1]
+				m := newModel(t, 9, 512, 0)
+				m.directory.Settings.IsBalancingPaused = isPaused
+				m.requireNoError(m.setNodeState(draining, directory.NodeDraining))
+				m.requireNoError(m.setNodeState(leaving, directory.NodeDecommissioning))
+				m.runUntilConverged()
+				if state := m.directory.FindNode(leaving).State; state != directory.NodeDecommissioned {
+					t.Fatalf("state=%v with replica_count=%d, expected a decommissioned node", state, countReplicas(m.directory)[leaving])
+				}
+				m.incarnations[draining]++
+				if m.runUntilConverged(); !isPaused {
+					m.requireEven("bytes", "a", getStoredBytes, 0.25)
+				}
+			})
+		}
+	}
+}
+
 func TestUnsafeNodeStatesAreRejected(t *testing.T) {
 	m := newModel(t, 4, 1024, 8)
 	m.directory.Settings.IsBalancingPaused = true
