@@ -50,5 +50,5 @@ func (o Options) listNodeEnvironment() []string {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return os.Environ()
 	}
-	return append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(o.countNodeProcessors()))
+	return append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(countNodeProcessors(usableCoreCount, o.NodeCount)))
 }

@@ -28,12 +28,17 @@ type corePlan struct {
 }
 
 // countNodeProcessors returns each node's share of the cores, plus one for uneven load.
-func (o Options) countNodeProcessors() int { return (usableCoreCount+o.NodeCount-1)/o.NodeCount + 1 }
+func countNodeProcessors(coreCount, nodeCount int) int { return (coreCount+nodeCount-1)/nodeCount + 1 }
 
 func (o Options) planCores() corePlan {
 	cores, _ := listUsableCores()
-	shardCount := runtimeconfig.GetDefaultShardCount(o.countNodeProcessors())
-	loopCount := o.NodeCount * shardCount
+	return o.divideCores(cores, usableCoreCount)
+}
+
+// divideCores ignores added nodes, because the running nodes keep the cores of the first plan.
+func (o Options) divideCores(cores []int, usableCoreCount int) corePlan {
+	shardCount := runtimeconfig.GetDefaultShardCount(countNodeProcessors(usableCoreCount, o.countInitialMembers()))
+	loopCount := o.countInitialMembers() * shardCount
 	if o.ShareCores || 100*loopCount > maxDedicatedPercent*min(len(cores), usableCoreCount) ||
 		slices.ContainsFunc(o.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, "--shards") }) {
 		return corePlan{}
