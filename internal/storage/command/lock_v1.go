@@ -36,10 +36,12 @@ func decodeWriteV1(write *kv.Write, c *codec.Codec) {
 	if codec.Uint(c, &write.Requires); write.Effect > kv.EffectAdd || write.Requires >= 2*kv.RequireVersion {
 		c.Fail("write has unknown effect=%d or requirements=%#x", write.Effect, write.Requires)
 	}
-	if write.Effect == kv.EffectPut {
+	switch write.Effect {
+	case kv.EffectPut:
 		c.Bytes(&write.Value)
-	} else if write.Effect == kv.EffectAdd {
+	case kv.EffectAdd:
 		codec.Int(c, &write.Delta)
+	case kv.EffectNone, kv.EffectDelete:
 	}
 	if write.Requires&kv.RequireValue != 0 {
 		c.Bytes(&write.ExpectedValue)

@@ -9,61 +9,59 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 )
 
-func (t *transaction) abort(failure *parakvv1.Error) { t.abortThen(func() { t.fail(failure) }) }
-
-// abortThen calls onAborted once the abort is certain. If the transaction may be
-// committed, that takes an ABORTED record: neither a timeout nor an unfenced rejection
-// is proof, because another delivery of the rejected write may still be replicated.
-func (t *transaction) abortThen(onAborted func()) {
-	if t.state == stateStaged {
-		t.calls.Cancel(t.router)
-		t.requestOutcome(command.MakeAbort(), onAborted)
-		return
-	}
-	t.abortLocally()
-	onAborted()
+// abortCause is what the client is told once an abort is certain.
+type abortCause struct {
+	failure *parakvv1.Error
+	// conditionKey is set if the operations on it seem to fail. failure is then optional, and applies if they do not.
+	conditionKey []byte
 }
 
-// abortLocally requires a transaction that nobody can commit.
-func (t *transaction) abortLocally() {
-	t.calls.Cancel(t.router)
-	t.enterState(stateAborting)
-	t.releaseLocks(&wire.Outcome{Status: wire.StatusAborted})
-}
-
-// abortWithProof ends a transaction with a Prepare that is fenced because key is being
-// created. Nobody can commit it, so its locks need not wait for the record.
-func (t *transaction) abortWithProof(key []byte) {
-	hasRecord := t.state == stateStaged
-	t.abortLocally()
-	if hasRecord {
-		// The resolutions go first: behind the Decide, locks would stay until that is replicated.
-		t.resolver.SendDueBatches()
-		t.router.Notify(t.recordGroup, &wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: command.MakeAbort()}})
-	}
-	t.confirmCondition(bytes.Clone(key), nil)
-}
-
-// fail ends the transaction and responds to its steps.
-func (t *transaction) fail(failure *parakvv1.Error) {
-	if failure.Reason == reasonAmbiguous {
-		t.enterState(stateAmbiguous)
-		t.context.Metrics.Count(metrics.TransactionAmbiguous)
-	} else {
-		t.enterState(stateAborted)
-		t.context.Metrics.Count(metrics.TransactionAborted)
-		t.abortedIDs.Add(t.meta.ID)
-	}
-	failure.Priority = uint64(t.meta.Priority)
-	t.failure, t.idleSince = failure, t.context.Now
-	t.runSteps()
-}
+func (t *transaction) abort(failure *parakvv1.Error) { t.abortForCondition(nil, failure) }
 
 // abortForCondition aborts because the operations on key cannot succeed.
 func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error) {
-	t.abortThen(func() { t.confirmCondition(key, unconfirmed) })
+	t.abortCause = abortCause{failure: unconfirmed, conditionKey: key}
+	t.applyEvent(commitstate.Event{Kind: commitstate.AbortRequested})
+}
+
+// abortWithProof ends a transaction with a Prepare that is fenced because key is being created.
+func (t *transaction) abortWithProof(key []byte) {
+	t.abortCause = abortCause{conditionKey: bytes.Clone(key)}
+	t.applyEvent(commitstate.Event{Kind: commitstate.PrepareFenced})
+}
+
+// notifyAbort sends the resolutions first: behind the Decide, locks would stay until that is replicated.
+func (t *transaction) notifyAbort() {
+	t.resolver.SendDueBatches()
+	t.router.Notify(t.recordGroup, &wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: command.MakeAbort()}})
+}
+
+func (t *transaction) reportAbort() {
+	switch cause := t.abortCause; {
+	case cause.conditionKey != nil:
+		t.confirmCondition(cause.conditionKey, cause.failure)
+	case cause.failure != nil:
+		t.fail(cause.failure)
+	default:
+		t.fail(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted by recovery", t.meta.ID))
+	}
+}
+
+// fail ends a transaction whose abort is certain.
+func (t *transaction) fail(failure *parakvv1.Error) {
+	t.applyEvent(commitstate.Event{Kind: commitstate.AbortReported})
+	t.context.Metrics.Count(metrics.TransactionAborted)
+	t.abortedIDs.Add(t.meta.ID)
+	t.failSteps(failure)
+}
+
+func (t *transaction) failSteps(failure *parakvv1.Error) {
+	failure.Priority = uint64(t.meta.Priority)
+	t.failure, t.idleSince = failure, t.context.Now
+	t.runSteps()
 }
 
 // confirmCondition treats a failed condition as the read that it is: the operations are run

@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"fmt"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -42,7 +45,6 @@ type prepareBuffers struct {
 	writes   [bufferedKeyCount]kv.Write
 }
 
-// allocateTransaction returns a transaction in stateFree.
 func (c *Coordinator) allocateTransaction() *transaction {
 	b := c.freeTransactionBuffers.Take()
 	t := &b.transaction
@@ -69,7 +71,9 @@ func (t *transaction) allocateStep() *step {
 // finished transaction is running.
 func (c *Coordinator) RecycleTransactions() {
 	for _, t := range c.finished {
-		t.enterState(stateFree)
+		if !t.getState().HasEnded() {
+			panic(fmt.Sprintf("transaction %v is recycled in state=%v", t.meta.ID, t.getState()))
+		}
 		t.freePrepares()
 		for _, caller := range t.callers {
 			caller.Release()
@@ -84,7 +88,7 @@ func (c *Coordinator) RecycleTransactions() {
 
 // allocatePrepares returns slices whose items the caller must overwrite.
 func (t *transaction) allocatePrepares(prepareCount, writeCount int) ([]prepareCall, []kv.Write) {
-	if t.state != stateCommitting || max(prepareCount, writeCount) > bufferedKeyCount || t.isLarge() {
+	if t.getState() != commitstate.Committing || max(prepareCount, writeCount) > bufferedKeyCount || t.isLarge() {
 		return make([]prepareCall, prepareCount), make([]kv.Write, writeCount)
 	}
 	t.prepareBuffers = t.freePrepareBuffers.Take()

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/recovery"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
@@ -19,14 +19,10 @@ const (
 )
 
 type commitState struct {
+	machine      commitstate.Machine
 	lastSequence command.Sequence
-	// unreplicatedCount is the number of Prepares that are sent and not acknowledged.
-	unreplicatedCount int
-	// maxLockTimestamp is the highest acknowledged lock timestamp. It ends as the commit timestamp.
-	maxLockTimestamp hlc.Timestamp
 	// lockedGroups has every group that may hold a lock, with duplicates.
 	lockedGroups []kv.GroupID
-	isOneEntry   bool
 	// hasOverwrites is set unless every key is added to or created, and none was read.
 	hasOverwrites bool
 	// record is the two-round protocol's COMMITTED record.
@@ -34,7 +30,9 @@ type commitState struct {
 	// stageStartedAt is the start of the current metrics.Stage.
 	stageStartedAt time.Duration
 	decide         decideCall
-	resolution     recovery.Resolution
+	// resolution holds the record's response from its arrival.
+	resolution recovery.Resolution
+	abortCause abortCause
 }
 
 // prepareCall is a Prepare and the call that carries it.
@@ -53,7 +51,7 @@ func (t *transaction) pipelineWrites() bool {
 	if !t.admitPrepares(prepares) {
 		return false
 	}
-	t.sendPrepares(prepares)
+	t.sendPrepares(prepares, commitstate.PreparesSent)
 	t.written = t.written[:0]
 	return true
 }
@@ -61,13 +59,12 @@ func (t *transaction) pipelineWrites() bool {
 // commit sends the remaining writes, the validation of the reads and the STAGING
 // record at the same time. The transaction is committed once they are all replicated.
 func (t *transaction) commit() {
-	t.enterState(stateCommitting)
 	t.stageStartedAt = t.context.Now
 	if len(t.operations) == 0 {
-		t.respondCommitted(t.getReadTimestamp())
-		t.releaseLocks(&wire.Outcome{Status: wire.StatusAborted})
+		t.applyEvent(commitstate.Event{Kind: commitstate.ReadOnlyCommitRequested, Timestamp: t.getReadTimestamp()})
 		return
 	}
+	t.applyEvent(commitstate.Event{Kind: commitstate.CommitRequested})
 	t.written = t.written[:0]
 	for index := range t.keys {
 		if t.keys[index].isUnsent {
@@ -88,23 +85,18 @@ func (t *transaction) stageCommit() {
 	if !t.checkAvailability(t.written, t.buffers.stageCommit) {
 		return
 	}
-	prepares := t.buildPrepares(t.written, t.readSpans, !t.isTwoRound)
+	prepares, kind := t.buildPrepares(t.written, t.readSpans, !t.isTwoRound), commitstate.RecordStaged
 	switch {
 	case t.isTwoRound:
-		t.record = t.completeRecord(t.allocateRecord())
+		t.record, kind = t.completeRecord(t.allocateRecord()), commitstate.FirstRoundSent
 	case len(prepares) == 1 && len(t.lockedGroups) == 0:
-		prepares[0].request.OneEntry, t.isOneEntry = true, true
+		prepares[0].request.OneEntry, kind = true, commitstate.OneEntrySent
 	default:
 		prepares[0].request.Staging = t.buildStagingRecord(prepares[1:])
 	}
-	if !t.admitPrepares(prepares) {
-		return
+	if t.admitPrepares(prepares) {
+		t.sendPrepares(prepares, kind)
 	}
-	if !t.isTwoRound {
-		t.enterState(stateStaged)
-	}
-	t.sendPrepares(prepares)
-	t.commitIfReplicated()
 }
 
 // checkAvailability reports whether the keys' groups and the record's group all
@@ -133,15 +125,15 @@ func (t *transaction) checkAvailability(keyIndexes []int, retry func()) bool {
 	return len(keyIndexes) == 0 && retry == nil || isAvailable(t.recordGroup)
 }
 
-func (t *transaction) sendPrepares(prepares []prepareCall) {
+func (t *transaction) sendPrepares(prepares []prepareCall, kind commitstate.EventKind) {
 	handle, onWaiting := t.buffers.handlePrepareResult, t.buffers.checkWound
 	for index := range prepares {
 		call := &prepares[index].call
 		call.Request, call.Deadline, call.Handle, call.OnWaiting = &prepares[index].request, noDeadline, handle, onWaiting
 		t.lockedGroups = append(t.lockedGroups, call.Group)
-		t.unreplicatedCount++
 		t.calls.Start(t.router, call)
 	}
+	t.applyEvent(commitstate.Event{Kind: kind, PrepareCount: len(prepares)})
 }
 
 func (t *transaction) handlePrepareResult(response wire.Message) {
@@ -154,9 +146,7 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	case !hasResponse:
 		t.abort(t.newPrepareTimeoutError())
 	case result.Status == wire.PrepareReplicated:
-		t.unreplicatedCount--
-		t.maxLockTimestamp = max(t.maxLockTimestamp, result.LockTimestamp)
-		t.commitIfReplicated()
+		t.applyEvent(commitstate.Event{Kind: commitstate.PrepareReplicated, Timestamp: result.LockTimestamp})
 	case result.Status == wire.PrepareConflict:
 		t.abort(newChangedKeyError(result.Key))
 	case result.Status == wire.PrepareDiskFull:

@@ -195,7 +195,6 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 	c.usedIDs.Add(meta.ID)
 	meta.Priority = cmp.Or(hlc.Timestamp(begin.GetOptions().GetPriority()), now)
 	t := c.allocateTransaction()
-	t.enterState(stateOpen)
 	t.meta, t.encodedID, t.position = meta, encodedID, len(c.transactionOrder)
 	t.recordGroup = c.context.Directory.FindGroup(meta.RecordKey)
 	t.routeState = routeState{indexedVersion: c.context.Directory.Version, initialGenerationSum: c.context.Directory.GetGenerationSum()}
@@ -223,7 +222,7 @@ func (c *Coordinator) removeTransaction(t *transaction) {
 // HandlePush responds to a leaseholder at which a transaction holds locks.
 func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 	t := c.transactions[push.ID]
-	if t == nil || t.isReleased {
+	if t == nil || t.machine.IsReleased() {
 		c.context.Send(envelope.From, wire.Envelope{Group: envelope.Group, Body: &wire.Stale{ID: push.ID}})
 	} else if push.WoundKey != nil && t.woundKey == nil {
 		t.woundKey, t.woundedAt = push.WoundKey, c.context.Now

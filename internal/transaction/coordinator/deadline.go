@@ -64,7 +64,7 @@ func (t *transaction) abortLateCommit() {
 // getNextCheckTime returns a time before which tick has nothing to do, unless requestTick is called.
 func (t *transaction) getNextCheckTime(clusterTime hlc.Timestamp) time.Duration {
 	now := t.context.Now
-	if t.state.hasEnded() {
+	if t.getState().HasEnded() {
 		return now + maxCheckInterval
 	}
 	if t.woundKey != nil {

@@ -1,15 +1,13 @@
 package coordinator
 
 import (
-	"fmt"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
-	"github.com/lemonfield-pay/parakv/internal/transaction/recovery"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -28,80 +26,78 @@ type decideCall struct {
 	request wire.Decide
 }
 
-// commitIfReplicated responds to the client at the implicit commit, and only then marks the
-// record COMMITTED and resolves the locks.
-func (t *transaction) commitIfReplicated() {
-	switch {
-	case t.unreplicatedCount > 0:
-	case t.state == stateCommitting && t.record != nil:
-		t.requestOutcome(command.MakeCommit(t.maxLockTimestamp), func() {
-			t.fail(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted by recovery", t.meta.ID))
-		})
-	case t.state == stateStaged && t.isOneEntry:
-		t.freePrepares()
-		t.context.Metrics.Count(metrics.OneEntryCommit)
-		t.isReleased = true
-		t.respondCommitted(t.maxLockTimestamp)
-	case t.state == stateStaged:
-		t.freePrepares()
-		t.respondCommitted(t.maxLockTimestamp)
-		t.sendDecide(command.MakeCommit(t.maxLockTimestamp), t.context.Now+recordTimeout, t.buffers.handleRecordOutcome)
+// applyEvent steps the state machine and performs its actions, which may apply further events.
+func (t *transaction) applyEvent(event commitstate.Event) {
+	var outbox commitstate.Outbox
+	t.machine.Step(event, &outbox)
+	for _, action := range outbox.ListActions() {
+		switch action {
+		case commitstate.CancelCalls:
+			t.calls.Cancel(t.router)
+		case commitstate.FreePrepares:
+			t.freePrepares()
+		case commitstate.DecideCommit:
+			t.sendDecide(command.MakeCommit(t.machine.GetTimestamp()))
+		case commitstate.DecideAbort:
+			t.sendDecide(command.MakeAbort())
+		case commitstate.NotifyAbort:
+			t.notifyAbort()
+		case commitstate.ResolveLocks:
+			t.resolveLocks()
+		case commitstate.RespondCommitted:
+			t.respondCommitted()
+		case commitstate.RespondAmbiguous:
+			t.respondAmbiguous()
+		case commitstate.ReportAbort:
+			t.reportAbort()
+		case commitstate.Release:
+			t.runSteps()
+		}
 	}
 }
 
-func (t *transaction) sendDecide(decision command.Decision, deadline time.Duration, handle router.Handler) {
-	mayWait := t.state == stateCommitted && !t.hasOverwrites
+func (t *transaction) getState() commitstate.State { return t.machine.GetState() }
+
+func (t *transaction) sendDecide(decision command.Decision) {
+	deadline, mayWait := t.context.Now+recordTimeout, !t.hasOverwrites
+	if t.getState() == commitstate.Deciding {
+		deadline, mayWait = t.steps[0].deadline+responseGracePeriod, false
+	}
 	t.decide.request = wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: decision, Record: t.record}, MayWait: mayWait}
-	t.decide.call = router.Call{Group: t.recordGroup, Request: &t.decide.request, Deadline: deadline, Handle: handle, MayWait: mayWait}
+	t.decide.call = router.Call{Group: t.recordGroup, Request: &t.decide.request, Deadline: deadline, Handle: t.buffers.handleRecordOutcome, MayWait: mayWait}
 	t.router.Start(&t.decide.call)
 }
 
-// handleRecordOutcome follows the Decide of an implicitly committed transaction.
 func (t *transaction) handleRecordOutcome(response wire.Message) {
-	outcome, hasResponse := response.(*wire.Outcome)
-	if !hasResponse || outcome.Status == wire.StatusExpired {
-		t.markReleased()
-		return
+	if outcome, hasResponse := response.(*wire.Outcome); hasResponse {
+		t.resolution.Outcome = *outcome
 	}
-	if outcome.Status != wire.StatusCommitted || outcome.Timestamp != t.maxLockTimestamp {
-		panic(fmt.Sprintf("transaction %v was implicitly committed at commit_timestamp=%d, but its record has status=%d and timestamp=%d",
-			t.meta.ID, t.maxLockTimestamp, outcome.Status, outcome.Timestamp))
+	outcome := &t.resolution.Outcome
+	switch {
+	case outcome.Status != wire.StatusCommitted:
+	case t.getState() == commitstate.Committed:
+		t.finishStage(metrics.StageRecord)
+	case !t.decide.request.IsCommit():
+		t.context.Metrics.Count(metrics.AbortFoundCommitted)
 	}
-	t.finishStage(metrics.StageRecord)
-	t.releaseLocks(outcome)
+	t.applyEvent(commitstate.Event{Kind: commitstate.RecordResponded, Status: outcome.Status, Timestamp: outcome.Timestamp})
 }
 
-// requestOutcome proposes a decision to the record and follows its outcome, which differs
-// if a recovery was first.
-func (t *transaction) requestOutcome(decision command.Decision, onAborted func()) {
-	t.enterState(stateDeciding)
-	t.sendDecide(decision, t.steps[0].deadline+responseGracePeriod, func(response wire.Message) {
-		outcome, hasResponse := response.(*wire.Outcome)
-		switch {
-		case hasResponse && outcome.Status == wire.StatusCommitted:
-			if !decision.IsCommit() {
-				t.context.Metrics.Count(metrics.AbortFoundCommitted)
-			}
-			t.respondCommitted(outcome.Timestamp)
-			t.releaseLocks(outcome)
-		case hasResponse && outcome.Status == wire.StatusAborted:
-			t.enterState(stateAborting)
-			t.releaseLocks(outcome)
-			onAborted()
-		default:
-			failure := parakvv1.NewError(reasonAmbiguous, "the outcome of transaction %v is unknown: group %d, which holds its record, did not respond in time", t.meta.ID, t.recordGroup)
-			failure.TransactionId, t.isReleased = t.encodedID, true
-			t.fail(failure)
-		}
-	})
-}
-
-func (t *transaction) respondCommitted(commitTimestamp hlc.Timestamp) {
-	t.enterState(stateCommitted)
+func (t *transaction) respondCommitted() {
 	t.context.Metrics.Count(metrics.TransactionCommitted)
+	if t.machine.IsReleased() {
+		t.context.Metrics.Count(metrics.OneEntryCommit)
+	}
 	t.finishStage(metrics.StageCommit)
-	t.responses.respondCommitted(t.takeStep(), commitTimestamp)
+	t.responses.respondCommitted(t.takeStep(), t.machine.GetTimestamp())
 	t.runSteps()
+}
+
+func (t *transaction) respondAmbiguous() {
+	t.context.Metrics.Count(metrics.TransactionAmbiguous)
+	failure := parakvv1.NewError(reasonAmbiguous, "the outcome of transaction %v is unknown: group %d, which holds its record, did not respond in time", t.meta.ID, t.recordGroup)
+	failure.TransactionId = t.encodedID
+	t.failSteps(failure)
 }
 
 func (t *transaction) finishStage(stage metrics.Stage) {
@@ -109,12 +105,14 @@ func (t *transaction) finishStage(stage metrics.Stage) {
 	t.stageStartedAt = t.context.Now
 }
 
-// releaseLocks resolves the locks in the background.
-func (t *transaction) releaseLocks(outcome *wire.Outcome) {
-	t.resolution = recovery.Resolution{
-		ID: t.meta.ID, RecordKey: t.meta.RecordKey, Outcome: *outcome, Locks: t, MayWait: outcome.Status == wire.StatusCommitted && !t.hasOverwrites,
+// resolveLocks follows the record's response. Without one, the transaction has nothing to commit.
+func (t *transaction) resolveLocks() {
+	r := &t.resolution
+	if r.Outcome.Status == wire.StatusUnknown {
+		r.Outcome.Status = wire.StatusAborted
 	}
-	t.resolver.Start(&t.resolution)
+	r.ID, r.RecordKey, r.Locks, r.MayWait = t.meta.ID, t.meta.RecordKey, t, r.Outcome.Status == wire.StatusCommitted && !t.hasOverwrites
+	t.resolver.Start(r)
 }
 
 // FinishResolution implements recovery.LockHolder.
@@ -122,10 +120,5 @@ func (t *transaction) FinishResolution() {
 	if t.resolution.Outcome.Status == wire.StatusCommitted {
 		t.finishStage(metrics.StageResolution)
 	}
-	t.markReleased()
-}
-
-func (t *transaction) markReleased() {
-	t.isReleased = true
-	t.runSteps()
+	t.applyEvent(commitstate.Event{Kind: commitstate.ResolutionFinished})
 }

@@ -80,7 +80,7 @@ func (t *transaction) buildStagingRecord(others []prepareCall) *command.Record {
 }
 
 func (t *transaction) completeRecord(record *command.Record) *command.Record {
-	record.LockKeys, record.DirectoryVersion, record.MinTimestamp = t.appendLockKeys(record.LockKeys, record.InFlight), t.context.Directory.Version, t.maxLockTimestamp
+	record.LockKeys, record.DirectoryVersion, record.MinTimestamp = t.appendLockKeys(record.LockKeys, record.InFlight), t.context.Directory.Version, t.machine.GetTimestamp()
 	return record
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -76,10 +77,11 @@ func (t *transaction) reroutePrepare(prepare *wire.Prepare, handle router.Handle
 	last, pendingCount := &parts[0].request, len(parts)-1
 	if last.OneEntry {
 		t.refreshRoutes()
-		t.isOneEntry, last.OneEntry, last.Staging = false, false, t.completeRecord(t.allocateRecord())
+		t.applyEvent(commitstate.Event{Kind: commitstate.OneEntrySplit})
+		last.OneEntry, last.Staging = false, t.completeRecord(t.allocateRecord())
 	}
 	t.unsentParts = append(t.unsentParts, last)
-	t.unreplicatedCount += pendingCount
+	t.applyEvent(commitstate.Event{Kind: commitstate.PreparesSent, PrepareCount: pendingCount})
 	for _, part := range parts[1:] {
 		t.sendPart(part, func(response wire.Message) {
 			t.handlePrepareResult(response)
@@ -87,7 +89,7 @@ func (t *transaction) reroutePrepare(prepare *wire.Prepare, handle router.Handle
 				return
 			}
 			if pendingCount--; pendingCount == 0 {
-				t.context.Clock.Observe(t.maxLockTimestamp)
+				t.context.Clock.Observe(t.machine.GetTimestamp())
 				t.unsentParts = slices.DeleteFunc(t.unsentParts, func(other *wire.Prepare) bool { return other == last })
 				t.reroutePrepare(last, handle)
 			}

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 )
 
 // A proxy can repeat, reorder or drop the steps of a transaction, and move them to another
@@ -75,7 +76,7 @@ func (o *stepOrder) admitRequest(request *parakvv1.Request, stream StreamID) *pa
 
 // enqueueInOrder queues s, which is the step of request, or a rejection in its place.
 func (t *transaction) enqueueInOrder(request *parakvv1.Request, stream StreamID, s *step) {
-	if t.state == stateOpen {
+	if t.getState() == commitstate.Open {
 		if failure := t.order.admitRequest(request, stream); failure != nil {
 			*s = step{rejection: failure, deadline: s.deadline, caller: s.caller}
 		}

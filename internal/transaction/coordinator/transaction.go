@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -65,17 +66,15 @@ type transaction struct {
 	position    int // in transactionOrder
 	recordGroup kv.GroupID
 	isTwoRound  bool
-	state       state
 	failure     *parakvv1.Error
 
 	// steps[0] is running if isStepRunning is set.
 	steps         []*step
 	isStepRunning bool
 	order         stepOrder
-	// isClientDone is set once a commit or rollback has its response, and isReleased
-	// once the coordinator has nothing more to do about the locks.
-	isClientDone, isReleased bool
-	calls                    router.CallSet
+	// isClientDone is set once a commit or rollback has its response.
+	isClientDone bool
+	calls        router.CallSet
 
 	idleTimeout, idleSince time.Duration
 	abortAfter             hlc.Timestamp
@@ -111,7 +110,7 @@ func (t *transaction) enqueue(added *step) {
 	if s.isCommit && t.commitDeadline == 0 && (len(t.operations) > 0 || slices.ContainsFunc(t.steps, (*step).hasOperations)) {
 		t.commitDeadline = max(min(s.deadline, t.convertToMonotonic(t.meta.ID.Deadline)), 1)
 	}
-	if t.state == stateOpen {
+	if t.getState() == commitstate.Open {
 		if failure := parakvv1.CheckLimit("queued_step_count", len(t.steps), maxQueuedStepCount); failure != nil {
 			t.abort(failure)
 		} else if s.isRollback && !slices.ContainsFunc(t.steps, func(queued *step) bool { return queued.isCommit }) {
@@ -125,11 +124,11 @@ func (t *transaction) enqueue(added *step) {
 
 // runSteps starts queued steps until one has to wait.
 func (t *transaction) runSteps() {
-	for len(t.steps) > 0 && !t.isStepRunning && t.state == stateOpen {
+	for len(t.steps) > 0 && !t.isStepRunning && t.getState() == commitstate.Open {
 		t.isStepRunning = true
 		t.startStep(t.steps[0])
 	}
-	for len(t.steps) > 0 && t.state.hasEnded() {
+	for len(t.steps) > 0 && t.getState().HasEnded() {
 		switch s := t.takeStep(); {
 		case s.isRollback:
 			s.succeed(&parakvv1.TransactionStepResponse{})
@@ -139,10 +138,10 @@ func (t *transaction) runSteps() {
 			s.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction %v has ended, and the step was ignored", t.meta.ID), t.encodedID))
 		}
 	}
-	if t.state.hasEnded() && t.isReleased {
+	if t.getState().HasEnded() && t.machine.IsReleased() {
 		t.releaseBytes()
 	}
-	if t.isClientDone && t.isReleased && len(t.steps) == 0 {
+	if t.isClientDone && t.machine.IsReleased() && len(t.steps) == 0 {
 		t.removeTransaction(t)
 	}
 }
@@ -244,10 +243,10 @@ func (t *transaction) getGroup(entry *keyEntry) kv.GroupID {
 // because it waits for a lock, or that the client keeps open. Any other is about
 // to finish, which releases its locks just as soon.
 func (t *transaction) checkWound() {
-	if t.woundKey == nil || !t.state.canAbort() {
+	if t.woundKey == nil || !t.getState().CanAbort() {
 		return
 	}
-	if t.calls.IsWaiting() || (t.state == stateOpen && t.context.Now-t.woundedAt >= woundGracePeriod) {
+	if t.calls.IsWaiting() || (t.getState() == commitstate.Open && t.context.Now-t.woundedAt >= woundGracePeriod) {
 		t.context.Metrics.Count(metrics.TransactionWounded)
 		t.abort(newConflictError(t.woundKey, "an older transaction needs the lock on"))
 	}
@@ -256,13 +255,13 @@ func (t *transaction) checkWound() {
 func (t *transaction) tick(clusterTime hlc.Timestamp) {
 	now := t.context.Now
 	switch {
-	case t.state == stateAborting && (t.isCommitLate(parakvv1.MinCommitTimeout) || slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.deadline })):
+	case t.getState() == commitstate.Aborting && (t.isCommitLate(parakvv1.MinCommitTimeout) || slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.deadline })):
 		// A step that arrived after the confirmation began may have an earlier deadline.
 		t.calls.Cancel(t.router)
 		t.fail(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted, and its failed condition was not confirmed before a step's deadline", t.meta.ID))
-	case !t.state.canAbort():
+	case !t.getState().CanAbort():
 		// A failure is kept for a while, for the next step of the client.
-		if t.state.hasEnded() && t.isReleased && (clusterTime > t.meta.ID.Deadline || now-t.idleSince > 2*t.idleTimeout) {
+		if t.getState().HasEnded() && t.machine.IsReleased() && (clusterTime > t.meta.ID.Deadline || now-t.idleSince > 2*t.idleTimeout) {
 			t.removeTransaction(t)
 		}
 	case clusterTime > t.abortAfter || slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.abortAt }):

@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 )
 
 // readSet is the snapshot of a transaction. All its reads, the keys in
@@ -29,7 +30,7 @@ func (t *transaction) getReadTimestamp() hlc.Timestamp {
 
 func (t *transaction) newReader(deadline time.Duration) *reader {
 	r := &reader{Coordinator: t.Coordinator, calls: &t.calls, transaction: &t.meta, onWaiting: t.checkWound, deadline: deadline, onFailure: t.abort}
-	if !t.state.canAbort() {
+	if !t.getState().CanAbort() {
 		r.onFailure = t.fail
 	}
 	return r
@@ -125,7 +126,7 @@ func (t *transaction) runGet(s *step) {
 				entry.version, entry.isValueEvicted, entry.isUnsent = result.versions[position], false, entry.isUnsent || !entry.wasRead()
 				entry.write.Requires, entry.write.ReadVersion = entry.write.Requires|kv.RequireVersion, entry.version.Timestamp
 			}
-			if t.respondToGet(indexes); t.state == stateOpen {
+			if t.respondToGet(indexes); t.getState() == commitstate.Open {
 				t.limitCachedValues(unread)
 			}
 			t.runSteps()

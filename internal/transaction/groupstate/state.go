@@ -133,10 +133,8 @@ func (s *State) prefetchTransactionState(id kv.TransactionID) {
 			prefetch.LoadLine(&e.soleCounter.pendingLockTimestamps)
 			prefetch.LoadLine(&e.soleCounter.base)
 			prefetch.LoadLine(&e.soleCounter.firstDelta)
-		} else if e.solePut.isSet() {
-			prefetch.LoadBytes(e.firstLock[e.solePut.keyStart:])
 		} else {
-			prefetch.LoadBytes(e.firstLock)
+			prefetch.LoadBytes(e.firstLock[e.solePut.keyStart:])
 		}
 		if e.extra != nil {
 			prefetch.LoadLine(e.extra)
