@@ -44,6 +44,9 @@ type Config struct {
 	Seed    uint64
 	Logger  *slog.Logger
 	Metrics *metrics.Set
+	// FlushResponses, if set, sends the responses that a loop has given so far. Each batch of
+	// events calls it before the work that no client waits for.
+	FlushResponses func()
 	// CheckpointLogBytes is the growth of the shared log that starts a checkpoint.
 	// It bounds the replay at a restart.
 	CheckpointLogBytes int

@@ -84,6 +84,9 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 		l.flushEvents() // A later loop's events may have made the entries of all due.
 	}
 	r.sendPending(r.now)
+	if n.config.FlushResponses != nil {
+		n.config.FlushResponses()
+	}
 	dueAt := r.now + idleSleep
 	for _, l := range loops {
 		dueAt = min(dueAt, l.finishBatch())

@@ -84,6 +84,7 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 			Metrics:        metricSet,
 			ReadDiskUsage:  store.ReadDiskUsage,
 			ReadThreadTime: cpuyield.ReadThreadTime,
+			FlushResponses: func() { d.backend.FlushStreams() },
 			OnDataLoss:     d.cancel,
 
 			CheckpointLogBytes: config.CheckpointLogBytes,

@@ -41,7 +41,7 @@ func NewBackend(ctx context.Context, running *node.Node, shardPollers []*poller.
 	return &Backend{ctx: ctx, node: running, pollers: shardPollers}
 }
 
-// FlushStreams writes the queued responses of direct streams. Each loop calls it after a batch.
+// FlushStreams writes the queued responses of direct streams. Each loop calls it within and after a batch.
 func (b *Backend) FlushStreams() { b.unflushed.flushStreams() }
 
 // WaitForDirectStreams returns once no direct stream uses a poller. The context of the
