@@ -22,7 +22,7 @@ type node struct {
 	connection atomic.Pointer[connection]
 	// isSlow is from the latest frame of any connection. Pings keep it current.
 	isSlow atomic.Bool
-	// onSlow is called when isSlow becomes true. It is set before the first connection.
+	// onSlow is called when isSlow becomes true, and at each tick at which a slow node is suspected. It is set before the first connection.
 	onSlow func()
 
 	// The pool's mutex guards the remaining fields.
@@ -60,7 +60,7 @@ func (n *node) setSlow(isSlow bool) {
 func (p *pool) disconnectIfSlow(node *node) {
 	connection := node.connection.Load()
 	if connection != nil && node.isSlow.Load() && connection.activeCallCount.Load() > 0 && p.pickFast(p.routes.Load(), node) != nil {
-		connection.cancel(fmt.Errorf("the node has been slow for SilenceTimeout=%v", p.config.SilenceTimeout))
+		connection.cancel(fmt.Errorf("the node is slow, and has paused or left calls outstanding for SilenceTimeout=%v", p.config.SilenceTimeout))
 	}
 }
 
@@ -76,7 +76,13 @@ func (p *pool) startNode(node *node) {
 	}
 	ctx, stop := context.WithCancel(p.ctx)
 	node.stop = stop
-	node.onSlow = func() { time.AfterFunc(p.config.SilenceTimeout, func() { p.disconnectIfSlow(node) }) }
+	node.onSlow = func() {
+		delay := p.config.SilenceTimeout
+		if connection := node.connection.Load(); connection != nil && connection.suspected.Load() {
+			delay = 0 // A node that also pauses needs several such pauses for each call.
+		}
+		time.AfterFunc(delay, func() { p.disconnectIfSlow(node) })
+	}
 	p.goroutines.Go(func() { p.maintainConnection(ctx, node) })
 }
 

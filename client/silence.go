@@ -112,7 +112,9 @@ func (c *connection) monitorSilence(pool *pool) error {
 		case resultSendPing:
 			c.requestPing()
 		default:
-			c.suspected.Store(result == resultSuspected)
+			if c.suspected.Store(result == resultSuspected); result == resultSuspected && c.node.isSlow.Load() {
+				c.node.onSlow()
+			}
 		}
 	}
 }

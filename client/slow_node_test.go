@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +20,23 @@ func TestCallThatASlowNodeLeavesOutstandingMovesToAnotherNode(t *testing.T) {
 		return nil
 	})
 	requireEqual(t, "node", readAndGetNode(t, cluster, db), cluster.nodes[1])
+}
+
+func TestCallLeavesASlowNodeThatPausesBeforeItsSilenceTimeout(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "b")
+	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: time.Second})
+	connection := findConnection(db, cluster.nodes[0].address.Address)
+	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		if node == cluster.nodes[0] {
+			node.silent.Store(true)
+			connection.node.isSlow.Store(true) // This starts no timer.
+		}
+		return respondWithSuccess(node, request)
+	})
+	requireEqual(t, "node", readAndGetNode(t, cluster, db), cluster.nodes[1])
+	if cause := context.Cause(connection.ctx); !strings.Contains(cause.Error(), "the node is slow") {
+		t.Errorf("cause=%v, expected the node's slowness and not its silence", cause)
+	}
 }
 
 func TestSlowNodeGetsRequestsOnlyWithoutAnotherActiveNode(t *testing.T) {

@@ -29,6 +29,8 @@ type exchange struct {
 	grantedCeiling hlc.Timestamp
 	// awaitingResponseSince is when the oldest pending heartbeat was sent, or zero.
 	awaitingResponseSince time.Duration
+	// probedUntil is set by probeSilentZone, and cleared by a response.
+	probedUntil time.Duration
 	// repliedAt is when the last reply arrived, and heartbeatAt the last heartbeat.
 	repliedAt, heartbeatAt time.Duration
 	// wallOffset is the peer's wall clock minus this node's monotonic clock.
@@ -39,6 +41,7 @@ type schedule struct {
 	directory        *directory.Directory
 	nextHeartbeatAt  time.Duration
 	nextReportAt     time.Duration
+	nextZoneProbeAt  time.Duration
 	nextDiscoveryAt  time.Duration
 	discoveryIndex   int
 	epochCount       uint32
@@ -73,6 +76,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.nextHeartbeatAt = now + heartbeatInterval - min(max(phase-heartbeatInterval/2, -maxPhaseStep), maxPhaseStep)
 		t.followWallClocks(now, slewPerHeartbeat)
 		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
+		t.probeSilentZone(now)
 		changed = t.sendHeartbeats(now)
 		t.sendDiscoveryHeartbeats(now)
 		t.expireQuarantineNotices(now)
@@ -146,7 +150,7 @@ func (t *Tracker) detectIsolation(now time.Duration) (isIsolated bool) {
 }
 
 func (p *peer) isMonitored(now time.Duration) bool {
-	return p.replicaCount.Load() > 0 || time.Duration(p.watchedUntil.Load()) > now
+	return p.replicaCount.Load() > 0 || max(time.Duration(p.watchedUntil.Load()), p.probedUntil) > now
 }
 
 func (p *peer) hasReplied(now, within time.Duration) bool {
@@ -228,7 +232,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 		return
 	}
 	wasSilent := !p.hasReplied(now, suspicionTimeout)
-	p.repliedAt, p.awaitingResponseSince = now, 0
+	p.repliedAt, p.awaitingResponseSince, p.probedUntil = now, 0, 0
 	p.storagePressure.Store(uint32(reply.StoragePressure))
 	p.wallOffset = time.Duration(reply.WallMicroseconds)*time.Microsecond - now
 	if !t.synchronized.Load() {

@@ -13,6 +13,11 @@ const (
 	slowScore = 600 * time.Millisecond
 	// maxSampleWeight keeps a single pause of any length below slowScore.
 	maxSampleWeight = 250 * time.Millisecond
+	// A sample above minSevereLag and severityFactor times the limit counts severityFactor times, up
+	// to maxSevereWeight. Two long pauses in succession then suffice.
+	minSevereLag    = 100 * time.Millisecond
+	severityFactor  = 2
+	maxSevereWeight = slowScore / 2
 	// The score falls scoreDecayDivisor times slower than it rises, so it grows on a
 	// node that lags for more than a ninth of the time.
 	scoreDecayDivisor = 8
@@ -39,9 +44,12 @@ func (d *slownessDetector) observeSample(now, lag, maxLag time.Duration) (hasCha
 	weight := min(now-d.sampledAt, maxSampleWeight)
 	d.sampledAt = now
 	d.peakLag = max(lag, time.Duration(float64(d.peakLag)*(1-float64(weight)/float64(peakDecayTime))))
-	if lag > maxLag {
+	switch {
+	case lag > max(minSevereLag, severityFactor*maxLag):
+		d.score = min(d.score+min(severityFactor*weight, maxSevereWeight), slowScore)
+	case lag > maxLag:
 		d.score = min(d.score+weight, slowScore)
-	} else {
+	default:
 		d.score = max(d.score-weight/scoreDecayDivisor, 0)
 	}
 	switch {

@@ -57,3 +57,18 @@ func TestMovingMinimumForgetsAfterTwoEpochs(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoLongPausesMakeANodeSlow(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		pause, maxLag       time.Duration
+		expectedSampleCount int
+	}{{time.Minute, lagMargin, 2}, {200 * ms, lagMargin, 2}, {200 * ms, 150 * ms, 3}, {50 * ms, lagMargin, 12}} {
+		var detector slownessDetector
+		sampleCount := 1
+		for !detector.observeSample(detector.sampledAt+test.pause, test.pause, test.maxLag) {
+			sampleCount++
+		}
+		requireEqual(t, "sample_count with pause="+test.pause.String(), sampleCount, test.expectedSampleCount)
+	}
+}

@@ -197,6 +197,7 @@ func (r *Replica) tickLeader() bool {
 		if slices.ContainsFunc(l.followers, r.hasUnacknowledgedEpoch) {
 			r.sendRaftHeartbeat()
 		}
+		r.transferLeaseIfSlow() // A node that runs rarely may not reach the next probe before its next pause.
 	}
 	if r.membership.isJoint() && r.isServing() {
 		r.leaveJointMembership() // Direct acknowledgement is off until then.

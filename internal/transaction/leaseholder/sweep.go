@@ -155,7 +155,8 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 		return
 	}
 	_, hasRecord := l.state.FindRecordStatus(id)
-	isDue := p.isOverdue || hasRecord || now-p.staleSince >= recoveryDelay
+	// The record's leaseholder leaves a slow coordinator's transaction alone, unless requests wait there too.
+	isDue := p.isOverdue || hasRecord || (l.Context.Liveness.IsSlow(id.Coordinator()) && p.HasWaiters()) || now-p.staleSince >= recoveryDelay
 	if isDue && p.recovery == nil && now >= p.nextRecoveryAt {
 		l.requestRecovery(p, p.HasWaiters())
 	}

@@ -172,6 +172,19 @@ func TestReaderRecoversTheTransactionOfASlowCoordinator(t *testing.T) {
 	requireBelow(s.script, "read_latency", read.Completed-read.Submitted, slowNodeReactionTime)
 }
 
+// Nobody waits at the record, so its leaseholder starts no recovery.
+func TestWaiterRecoversASlowCoordinatorsTransactionWithoutADelay(t *testing.T) {
+	s := startSlowScript(t)
+	makeSendFault(50*time.Millisecond)(s, s.coordinator)
+	s.awaitEvent("slowness_detected")
+	s.beginTransaction(s.coordinator, alice).submitWrites(makePut(bob, "0"))
+	s.awaitLockCount(bob, 1)
+	s.runFor(quietPeriod)
+	read := s.submitGet(bob)
+	read.requireRows("bob=100")
+	requireBelow(s.script, "read_latency", read.Completed-read.Submitted, quietPeriod/2)
+}
+
 func TestLagWithoutAnOutlierMovesNoLease(t *testing.T) {
 	const ms = time.Millisecond
 	applyToAllHosts := func(injectFault slowFault) func(*slowScript) {
