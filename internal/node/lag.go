@@ -66,6 +66,7 @@ func (c *controlLoop) sampleLagIfDue() {
 		c.node.liveness.ObserveCompletedLag(now, max(lag, time.Duration(c.node.lastSyncDuration.Load())))
 	}
 	c.startLogProbe()
+	c.sampleSyncDuration()
 	switch hasChanged := c.node.liveness.ObserveLag(now, lag, c.node.getBusyLag()); {
 	case !hasChanged:
 	case c.node.IsSlow():
@@ -74,6 +75,18 @@ func (c *controlLoop) sampleLagIfDue() {
 	default:
 		c.context.Metrics.Count(metrics.SlownessEnded)
 		c.context.Logger.Info("the node no longer lags; accepting leases and clients")
+	}
+}
+
+func (c *controlLoop) sampleSyncDuration() {
+	duration := time.Duration(c.node.lastSyncDuration.Load())
+	switch hasChanged, hasSlowDisk := c.node.liveness.ObserveSync(c.context.Now, duration, c.node.getBusyLag()); {
+	case !hasChanged:
+	case hasSlowDisk:
+		c.context.Metrics.Count(metrics.SlowDiskDetected)
+		c.context.Logger.Warn("the node's log syncs take far longer than its peers'; moving its leases to them", "sync_duration", duration)
+	default:
+		c.context.Logger.Info("the node's log syncs are no longer slow")
 	}
 }
 

@@ -58,6 +58,7 @@ var (
 	PromiseWithdrawn      = defineEvent("promise_withdrawn")
 	SlownessDetected      = defineEvent("slowness_detected")
 	SlownessEnded         = defineEvent("slowness_ended")
+	SlowDiskDetected      = defineEvent("slow_disk_detected")
 	SnapshotSent          = defineEvent("snapshot_sent")
 	SnapshotInstalled     = defineEvent("snapshot_installed")
 	MembershipChanged     = defineEvent("membership_changed")

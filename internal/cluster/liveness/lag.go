@@ -21,12 +21,14 @@ const (
 	leaseExpiryTime = promiseDuration * 3 / 2
 )
 
-// peerLag is the latest LagReport of a peer. Only isSlow is safe for any goroutine.
+// peerLag is the latest LagReport of a peer. Only the atomic fields are safe for any goroutine.
 type peerLag struct {
-	isSlow     atomic.Bool
-	report     *wire.LagReport
-	reportedAt time.Duration
-	isNeighbor bool
+	isSlow, hasSlowDisk atomic.Bool
+	report              *wire.LagReport
+	reportedAt          time.Duration
+	roundTrips          movingMinimum
+	leastRoundTrip      atomic.Int64
+	isNeighbor          bool
 }
 
 // zoneLink is the connection to another zone. Its Duration is the lowest round-trip
@@ -42,6 +44,8 @@ type zoneLink struct {
 // ownLag belongs to the control loop, apart from roundTime.
 type ownLag struct {
 	slownessDetector
+	disk                         slownessDetector
+	typicalSync                  movingMedian
 	typicalLag, typicalRoundTrip movingMedian
 	leastRoundTrip               movingMinimum
 	roundTime, unqueuedRoundTime atomic.Int64
@@ -79,7 +83,10 @@ func (t *Tracker) canFollowersElect() bool {
 
 // SendLagReport sends this node's state to a peer.
 func (t *Tracker) SendLagReport(to kv.NodeID) {
-	report := &wire.LagReport{PeakLag: t.lag.peakLag, TypicalLag: t.lag.typicalLag.median, IsSlow: t.lag.isSlow}
+	report := &wire.LagReport{
+		PeakLag: t.lag.peakLag, TypicalLag: t.lag.typicalLag.median, IsSlow: t.lag.isSlow,
+		TypicalSyncDuration: t.lag.typicalSync.median, HasSlowDisk: t.lag.disk.isSlow,
+	}
 	if t.isInOwnZone(t.directory.FindNode(to)) {
 		for _, link := range t.lag.links {
 			report.RoundTrips = append(report.RoundTrips, link.ZoneRoundTrip)
@@ -92,7 +99,11 @@ func (t *Tracker) SendLagReport(to kv.NodeID) {
 func (t *Tracker) HandleLagReport(from kv.NodeID, report *wire.LagReport, now time.Duration) {
 	lag := &t.getOrCreatePeer(from).lag
 	lag.report, lag.reportedAt, lag.isNeighbor = report, now, t.isInOwnZone(t.directory.FindNode(from))
-	if lag.isSlow.Swap(report.IsSlow) != report.IsSlow {
+	t.setPeerSlowness(lag, report.IsSlow, report.HasSlowDisk)
+}
+
+func (t *Tracker) setPeerSlowness(lag *peerLag, isSlow, hasSlowDisk bool) {
+	if wasSlow, hadSlowDisk := lag.isSlow.Swap(isSlow), lag.hasSlowDisk.Swap(hasSlowDisk); wasSlow != isSlow || hadSlowDisk != hasSlowDisk {
 		t.config.OnChange()
 	}
 }
@@ -107,6 +118,8 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 	if reply.RunID != t.run.ID || node == nil || t.isInOwnZone(node) {
 		return
 	}
+	lag := &t.getOrCreatePeer(from).lag
+	lag.leastRoundTrip.Store(int64(lag.roundTrips.addSample(now, roundTrip)))
 	index := slices.IndexFunc(t.lag.links, func(link zoneLink) bool { return link.Zone == node.Zone })
 	if index < 0 {
 		index = len(t.lag.links)
@@ -119,21 +132,17 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 	link.measuredAt, link.lowestRoundTrip = now, min(link.lowestRoundTrip, roundTrip)
 }
 
+// GetLeastRoundTrip returns the fastest recent heartbeat to a node in another zone, or zero. Any goroutine may call it.
+func (t *Tracker) GetLeastRoundTrip(node kv.NodeID) time.Duration {
+	return time.Duration(t.getOrCreatePeer(node).lag.leastRoundTrip.Load())
+}
+
 // ObserveLag takes a sample of the wait for this node's loops and log, and reports
 // whether IsSlow has changed for this node. busyLag is the part that its own load explains.
 func (t *Tracker) ObserveLag(now, localLag, busyLag time.Duration) (hasChanged bool) {
 	t.expireLagReports(now)
-	var peerPeakLags []time.Duration
-	for _, report := range t.listLagReports(false) {
-		peerPeakLags = append(peerPeakLags, report.PeakLag)
-	}
-	// Without a report from another zone, no sample is excessive.
 	lag := max(localLag, t.measureLinkLag(now))
-	// A third of the nodes may lead while the others only follow, and those are the ones to compare with.
-	peerPeakLag := lag
-	if slices.Sort(peerPeakLags); len(peerPeakLags) > 0 {
-		peerPeakLag = peerPeakLags[len(peerPeakLags)*3/4]
-	}
+	peerPeakLag := t.computeUpperQuartile(func(report *wire.LagReport) time.Duration { return report.PeakLag }, lag)
 	if hasChanged = t.lag.observeSample(now, lag, lagMargin+busyLag+lagFactor*peerPeakLag); hasChanged {
 		t.getOrCreatePeer(t.config.NodeID).lag.isSlow.Store(t.lag.isSlow)
 		t.config.OnChange()
@@ -145,12 +154,26 @@ func (t *Tracker) ObserveLag(now, localLag, busyLag time.Duration) (hasChanged b
 	return hasChanged
 }
 
+// computeUpperQuartile covers the reports from the other zones. A third of the nodes may lead while the
+// others only follow, and those are the ones to compare with. Without a report, it returns
+// own, so that no sample is excessive.
+func (t *Tracker) computeUpperQuartile(getValue func(*wire.LagReport) time.Duration, own time.Duration) time.Duration {
+	var values []time.Duration
+	for _, report := range t.listLagReports(false) {
+		values = append(values, getValue(report))
+	}
+	if len(values) == 0 {
+		return own
+	}
+	slices.Sort(values)
+	return values[len(values)*3/4]
+}
+
 func (t *Tracker) expireLagReports(now time.Duration) {
 	for p := range t.iteratePeers() {
 		if p.lag.report != nil && now-p.lag.reportedAt >= lagReportLifetime {
-			if p.lag.report = nil; p.lag.isSlow.Swap(false) {
-				t.config.OnChange()
-			}
+			p.lag.report = nil
+			t.setPeerSlowness(&p.lag, false, false)
 		}
 	}
 }

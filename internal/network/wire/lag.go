@@ -16,6 +16,10 @@ type LagReport struct {
 	TypicalLag time.Duration
 	// IsSlow is set while the sender is to hold no lease.
 	IsSlow bool
+	// TypicalSyncDuration is the median of its recent log syncs.
+	TypicalSyncDuration time.Duration
+	// HasSlowDisk is set while that is far above its peers'.
+	HasSlowDisk bool
 	// RoundTrips is set only in a report to a node of the sender's zone.
 	RoundTrips []ZoneRoundTrip
 }
@@ -32,6 +36,8 @@ func (m *LagReport) Code(c *codec.Codec) {
 	codec.Int(c, &m.PeakLag)
 	codec.Int(c, &m.TypicalLag)
 	c.Bool(&m.IsSlow)
+	codec.Int(c, &m.TypicalSyncDuration)
+	c.Bool(&m.HasSlowDisk)
 	codec.Slice(c, &m.RoundTrips, func(roundTrip *ZoneRoundTrip, c *codec.Codec) {
 		c.String(&roundTrip.Zone)
 		codec.Int(c, &roundTrip.Duration)

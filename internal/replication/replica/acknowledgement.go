@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -13,14 +15,20 @@ import (
 // It waits neither for its own sync nor for its apply. If the follower in the caller's zone
 // has sent a direct acknowledgement, the leader's is redundant and waits for a frame that is
 // sent anyway. If the other follower was faster, the leader waits briefly for that one, because
-// each of two equal followers is the slower one for half of the entries.
+// each of two equal followers is the slower one for half of the entries. If that wait keeps
+// expiring, the other follower also gets the zone's direct acknowledgements, which saves one of four hops.
+
+// substitutionDelay is how long a follower is late for every entry before the other one acknowledges to its zone.
+const substitutionDelay = 50 * time.Millisecond
 
 // acknowledgementSender is a leader's state in the current term.
 type acknowledgementSender struct {
 	callerZones []callerZone
 	// syncedIndex is the last entry of this term that is durable on the leader.
 	syncedIndex uint64
-	// followerDueAt is the earliest followerDueAt of the zones with committed entries, or zero.
+	// observedCommitIndex is the commit index at the last acknowledgeCommittedEntries.
+	observedCommitIndex uint64
+	// followerDueAt is the earliest end of a wait for a follower, or zero.
 	followerDueAt time.Duration
 	// isAwaitingFollower is set while the replica is in Host.awaitingFollower.
 	isAwaitingFollower bool
@@ -31,11 +39,45 @@ type acknowledgementSender struct {
 type callerZone struct {
 	name string
 	acknowledgementQueue
-	// undelegatedIndex is the last synced entry for which no direct acknowledgement was possible.
+	// delegate has the direct acknowledgements of the entries above undelegatedIndex that the leader has synced.
+	delegate         kv.ReplicaID
 	undelegatedIndex uint64
-	// followerDueAt ends the wait for the zone's follower. It stays in the past until that
-	// follower has all committed entries, so a lagging one is awaited only once.
-	followerDueAt time.Duration
+}
+
+// followerDelay measures how long after their commit a follower acknowledges entries.
+type followerDelay struct {
+	// awaitedIndex is zero, or a committed entry that the follower is to acknowledge by dueAt.
+	awaitedIndex uint64
+	dueAt        time.Duration
+	// lateSince is zero, or the first of the latest successive dueAt that have passed.
+	lateSince time.Duration
+}
+
+// observeProgress takes the indexes after a batch of events, in which isNewCommit has raised commitIndex.
+func (d *followerDelay) observeProgress(matchIndex, commitIndex uint64, isNewCommit bool, now, wait time.Duration) {
+	if d.awaitedIndex != 0 {
+		isLate := now >= d.dueAt
+		if isLate {
+			d.lateSince = cmp.Or(d.lateSince, d.dueAt)
+		}
+		if matchIndex < d.awaitedIndex {
+			return
+		}
+		if d.awaitedIndex = 0; isLate && !isNewCommit {
+			return
+		}
+	} else if !isNewCommit {
+		return
+	}
+	if matchIndex >= commitIndex {
+		d.lateSince = 0
+	} else {
+		d.awaitedIndex, d.dueAt = commitIndex, now+wait
+	}
+}
+
+func (d *followerDelay) isLagging(now time.Duration) bool {
+	return d.lateSince != 0 && now-d.lateSince >= substitutionDelay
 }
 
 func (r *Replica) getZone(id kv.NodeID) string {
@@ -45,14 +87,23 @@ func (r *Replica) getZone(id kv.NodeID) string {
 	return ""
 }
 
-// findVoterInZone returns nil for the leader's own zone.
-func (r *Replica) findVoterInZone(zone string) *follower {
+// selectDelegates returns the follower in a zone, and the one whose direct acknowledgements should
+// arrive first. Either may be zero.
+func (r *Replica) selectDelegates(zone string) (local, fastest kv.ReplicaID) {
+	// Two replicas must be a majority of every configuration in the log.
+	if r.leadership.proposedVoters != nil || r.membership.isJoint() || zone == r.getZone(r.id.Node()) {
+		return 0, 0
+	}
 	for _, id := range r.membership.Voters {
 		if r.getZone(id.Node()) == zone {
-			return r.findFollower(id)
+			local = id
+		}
+		// A slow node may pause between its response to the leader and its direct acknowledgement.
+		if f := r.findFollower(id); f != nil && !f.isLagging(r.context.Now) && !r.context.Liveness.IsSlow(id.Node()) && (fastest == 0 || id == local) {
+			fastest = id
 		}
 	}
-	return nil
+	return local, fastest
 }
 
 func (r *Replica) queueAcknowledgements(entryIndex uint64, acknowledgements []wire.Acknowledgement) {
@@ -75,10 +126,19 @@ func (r *Replica) queueAcknowledgements(entryIndex uint64, acknowledgements []wi
 // acknowledgeCommittedEntries follows each change of the commit index or of a follower's progress.
 func (r *Replica) acknowledgeCommittedEntries() {
 	l := r.leadership
-	l.followerDueAt = 0
+	leastRoundTrip := time.Duration(math.MaxInt64)
+	for _, f := range l.followers {
+		leastRoundTrip = min(leastRoundTrip, r.context.Liveness.GetLeastRoundTrip(f.id.Node()))
+	}
+	for _, f := range l.followers {
+		// A distant follower is not late for the callers in its zone.
+		wait := r.context.Pacing.GetFollowerWait() + max(r.context.Liveness.GetLeastRoundTrip(f.id.Node())-leastRoundTrip, 0)
+		f.observeProgress(f.matchIndex, r.commitIndex, r.commitIndex > l.observedCommitIndex, r.context.Now, wait)
+	}
+	l.observedCommitIndex, l.followerDueAt = r.commitIndex, 0
 	for index := range l.callerZones {
-		if zone := &l.callerZones[index]; r.acknowledgeZone(zone) && (l.followerDueAt == 0 || zone.followerDueAt < l.followerDueAt) {
-			l.followerDueAt = zone.followerDueAt
+		if dueAt := r.acknowledgeZone(&l.callerZones[index]); dueAt != 0 {
+			l.followerDueAt = min(cmp.Or(l.followerDueAt, dueAt), dueAt)
 		}
 	}
 	if l.followerDueAt != 0 && !l.isAwaitingFollower {
@@ -86,32 +146,26 @@ func (r *Replica) acknowledgeCommittedEntries() {
 	}
 }
 
-func (r *Replica) acknowledgeZone(zone *callerZone) (isAwaitingFollower bool) {
-	committedCount, now := zone.countThrough(r.commitIndex), r.context.Now
-	if committedCount == 0 && zone.followerDueAt == 0 {
-		return false
+// acknowledgeZone returns when its wait for the zone's delegate ends, or zero.
+func (r *Replica) acknowledgeZone(zone *callerZone) (dueAt time.Duration) {
+	count := zone.countThrough(r.commitIndex)
+	if count == 0 {
+		return 0
 	}
-	f := r.findVoterInZone(zone.name)
-	if f == nil || f.matchIndex >= r.commitIndex {
-		zone.followerDueAt = 0
-	}
+	f, lastIndex := r.findFollower(zone.delegate), zone.entryIndexes[count-1]
 	switch {
-	case committedCount == 0:
-	case f == nil || zone.entryIndexes[0] <= zone.undelegatedIndex || zone.entryIndexes[committedCount-1] > r.leadership.syncedIndex:
-		r.sendAcknowledgements(zone, committedCount, false)
-	case zone.followerDueAt != 0 && now >= zone.followerDueAt && f.matchIndex < zone.entryIndexes[committedCount-1]:
-		r.context.Metrics.Add(metrics.LateFollowerAcknowledgement, uint64(committedCount))
-		r.sendAcknowledgements(zone, committedCount, false)
+	case f == nil || zone.entryIndexes[0] <= zone.undelegatedIndex || lastIndex > r.leadership.syncedIndex:
+		r.sendAcknowledgements(zone, count, false)
+	case f.matchIndex >= lastIndex:
+		r.sendAcknowledgements(zone, count, true)
+	case r.context.Now >= f.dueAt:
+		r.context.Metrics.Add(metrics.LateFollowerAcknowledgement, uint64(count))
+		r.sendAcknowledgements(zone, count, false)
 	default:
-		redundantCount := min(zone.countThrough(f.matchIndex), committedCount)
-		r.sendAcknowledgements(zone, redundantCount, true)
-		if isAwaitingFollower = redundantCount < committedCount; !isAwaitingFollower {
-			zone.followerDueAt = 0
-		} else if zone.followerDueAt == 0 || redundantCount > 0 {
-			zone.followerDueAt = now + r.context.Pacing.GetFollowerWait()
-		}
+		r.sendAcknowledgements(zone, zone.countThrough(f.matchIndex), true)
+		return f.dueAt
 	}
-	return isAwaitingFollower
+	return 0
 }
 
 func (r *Replica) sendAcknowledgements(zone *callerZone, count int, mayWait bool) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -49,19 +50,22 @@ type directAcks struct {
 }
 
 // sendDirectAcks runs when the leader has synced its log through syncedIndex. It gives each
-// follower the acknowledgements of the uncommitted entries for the callers in its zone.
+// zone's delegates the acknowledgements of the uncommitted entries for the callers in that zone.
 func (r *Replica) sendDirectAcks(syncedIndex uint64) {
 	l := r.leadership
-	// Two replicas must be a majority of every configuration in the log.
-	isPairMajority := l.proposedVoters == nil && !r.membership.isJoint()
 	for index := range l.callerZones {
 		zone := &l.callerZones[index]
+		local, fastest := r.selectDelegates(zone.name)
+		if fastest != zone.delegate {
+			zone.delegate, zone.undelegatedIndex = fastest, l.syncedIndex
+		}
 		start, end := zone.countThrough(max(l.syncedIndex, r.commitIndex)), zone.countThrough(syncedIndex)
-		if f := r.findVoterInZone(zone.name); f == nil || !isPairMajority {
-			zone.undelegatedIndex = syncedIndex
-		} else if start < end {
-			l.message = wire.DirectAck{To: f.id, Term: r.term, Index: zone.entryIndexes[end-1], Acknowledgements: zone.acknowledgements[start:end]}
-			r.send(f.id, &l.message)
+		// A follower that lags by less than the distance between the zones is still the first.
+		for _, id := range slices.Compact([]kv.ReplicaID{local, fastest}) {
+			if id != 0 && start < end {
+				l.message = wire.DirectAck{To: id, Term: r.term, Index: zone.entryIndexes[end-1], Acknowledgements: zone.acknowledgements[start:end]}
+				r.send(id, &l.message)
+			}
 		}
 	}
 	l.syncedIndex = max(l.syncedIndex, syncedIndex)

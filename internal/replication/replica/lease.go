@@ -45,6 +45,7 @@ type follower struct {
 	epoch                   uint64
 	matchIndex, commitIndex uint64
 	matchAtProbe            uint64
+	followerDelay
 	// isCurrent is set if the follower has its rows, and lagged by less than one probe interval.
 	isCurrent bool
 	lag       wire.ReplicaLag

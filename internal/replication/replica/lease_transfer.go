@@ -9,6 +9,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 )
 
 const (
@@ -42,7 +43,7 @@ func (r *Replica) rebalanceLease() bool {
 	isPending := false
 	for _, id := range candidates {
 		f := r.findFollower(id)
-		if f == nil || !r.hasPromise(f) || (mayKeepLease && r.context.Liveness.IsSlow(id.Node())) {
+		if f == nil || !r.hasPromise(f) || (mayKeepLease && r.context.Liveness.GetSlowness(id.Node()) != liveness.SlownessNone) {
 			continue
 		}
 		isPending = true
@@ -71,16 +72,17 @@ func (r *Replica) findPreferredLeaseholder() kv.ReplicaID {
 func (r *Replica) isPreferredLeaseholder() bool { return r.findPreferredLeaseholder() == r.id }
 
 // transferLeaseIfSlow passes the leadership of a slow node to the first candidate
-// that is not slow. It needs no valid lease, because the promises may reach a slow
+// that is less slow. It needs no valid lease, because the promises may reach a slow
 // node only after they have expired. It reports whether it needs another tick.
 func (r *Replica) transferLeaseIfSlow() (isPending bool) {
-	l, liveness := r.leadership, r.context.Liveness
-	if !liveness.IsSlow(r.context.NodeID) || l.transferDeadline != 0 {
+	l, tracker := r.leadership, r.context.Liveness
+	slowness := tracker.GetSlowness(r.context.NodeID)
+	if slowness == liveness.SlownessNone || l.transferDeadline != 0 {
 		return false
 	}
 	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
 		f := r.findFollower(id)
-		if f == nil || !slices.Contains(r.membership.Voters, id) || r.isKnownLogOnly(id) || liveness.IsSlow(id.Node()) || liveness.IsSuspected(id.Node()) {
+		if f == nil || !slices.Contains(r.membership.Voters, id) || r.isKnownLogOnly(id) || tracker.GetSlowness(id.Node()) >= slowness || tracker.IsSuspected(id.Node()) {
 			continue
 		}
 		if isPending = true; f.isCurrent && f.commitIndex >= l.membershipIndex && l.proposedVoters == nil {

@@ -7,6 +7,24 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
+// The successor has exchanged no message with the coordinator.
+func TestSuccessorSuspectsTheCoordinatorsOfASilentZoneAtItsElection(t *testing.T) {
+	s := startScript(t)
+	leader, _, _ := s.getInitialMembers(bob)
+	requireEqual(s, "coordinator_zone", s.coordinator.Zone, leader.Zone)
+	s.beginTransaction(s.coordinator, bob).submitWrites(makePut(bob, "0"))
+	s.awaitLockCount(bob, 1)
+	s.runFor(quietPeriod)
+	for _, host := range s.cluster.Hosts {
+		if host.Zone == leader.Zone {
+			host.Pause()
+		}
+	}
+	read := s.submitGet(bob)
+	read.requireRows("bob=100")
+	requireBelow(s, "read_latency", read.Completed-read.Submitted, 500*time.Millisecond)
+}
+
 func TestWriteThatRecoveryFoundAbsentIsRejectedLater(t *testing.T) {
 	for name, movesLease := range map[string]bool{"same leaseholder": false, "new leaseholder": true} {
 		t.Run(name, func(t *testing.T) {

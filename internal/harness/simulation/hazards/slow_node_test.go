@@ -148,6 +148,32 @@ func TestSlowNodeLosesItsLeaseOnceAndRegainsItWhenHealthy(t *testing.T) {
 	}
 }
 
+func TestNodeWithASlightlySlowDiskGivesUpOnlyItsLease(t *testing.T) {
+	s := startSlowScript(t)
+	leader, _, _ := s.getInitialMembers(bob)
+	makeDiskFault(8*time.Millisecond)(s, leader)
+	s.runLoad(s.coordinator, 3*slowNodeReactionTime)
+	s.requireEventCount("slow_disk_detected", 1)
+	s.requireEventCount("leader_elected", 1)
+	s.requireEventCount("slowness_detected", 0)
+
+	s.healFaults()
+	s.runFor(stepTimeout)
+	s.waitUntil("the lease returns", func() bool { return s.awaitLeaseholder(bob).Host == leader })
+}
+
+func TestDistantFollowerIsNotLateForItsOwnZone(t *testing.T) {
+	s := startSlowScript(t)
+	_, distant, _ := s.getInitialMembers(bob)
+	requireEqual(s.script, "follower_zone", distant.Zone, s.rival.Zone)
+	s.delayFrames(10*time.Millisecond, func(from, to *simulation.Host) bool { return (from.Zone == distant.Zone) != (to.Zone == distant.Zone) })
+	s.runFor(2*stepTimeout + time.Second) // The shorter round trips expire.
+	const transactionCount = 100
+	s.runLoad(s.rival, transactionCount*10*time.Millisecond)
+	requireBelow(s.script, "late_follower_acknowledgement_count", s.countEvents("late_follower_acknowledgement"), transactionCount/5)
+	requireBelow(s.script, "direct_acknowledgement_count", s.countEvents("direct_acknowledgement"), 2*transactionCount+1)
+}
+
 // The delay grows so gradually that the followers never stop promising, although
 // each promise finally expires before it arrives.
 func TestSlowLeaderWithoutAValidLeaseTransfersItsLeadership(t *testing.T) {
@@ -213,6 +239,7 @@ func TestLagWithoutAnOutlierMovesNoLease(t *testing.T) {
 			injectDelays(s)
 			s.runLoad(s.coordinator, 10*time.Second)
 			s.requireEventCount("slowness_detected", 0)
+			s.requireEventCount("slow_disk_detected", 0)
 			s.requireEventCount("leader_elected", 0)
 		})
 	}

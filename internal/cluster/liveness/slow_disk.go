@@ -1,0 +1,49 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// syncMargin is to the typical sync what lagMargin is to a sample. A leader applies an entry, and
+// so releases locks, only after its own sync. A follower's slow disk delays no apply that a request awaits.
+const syncMargin = 4 * time.Millisecond
+
+// Slowness orders nodes by how badly they serve as a leaseholder.
+type Slowness uint8
+
+// The values of Slowness.
+const (
+	SlownessNone Slowness = iota
+	// SlownessDisk is a node that gives up only its leases.
+	SlownessDisk
+	// SlownessNode is one for which IsSlow holds.
+	SlownessNode
+)
+
+// GetSlowness takes any node, also this one. Any goroutine may call it.
+func (t *Tracker) GetSlowness(node kv.NodeID) Slowness {
+	switch lag := &t.getOrCreatePeer(node).lag; {
+	case lag.isSlow.Load():
+		return SlownessNode
+	case lag.hasSlowDisk.Load():
+		return SlownessDisk
+	default:
+		return SlownessNone
+	}
+}
+
+// ObserveSync takes the duration of the latest log sync with each lag sample, and reports whether the
+// disk has become slow or recovered. busyLag is as in ObserveLag, because a loop sees the end of a sync.
+func (t *Tracker) ObserveSync(now, duration, busyLag time.Duration) (hasChanged, hasSlowDisk bool) {
+	t.lag.typicalSync.addSample(duration)
+	own := t.lag.typicalSync.median
+	peers := t.computeUpperQuartile(func(report *wire.LagReport) time.Duration { return report.TypicalSyncDuration }, own)
+	if hasChanged = t.lag.disk.observeSample(now, own, syncMargin+busyLag+lagFactor*peers); hasChanged {
+		t.getOrCreatePeer(t.config.NodeID).lag.hasSlowDisk.Store(t.lag.disk.isSlow)
+		t.config.OnChange()
+	}
+	return hasChanged, t.lag.disk.isSlow
+}
