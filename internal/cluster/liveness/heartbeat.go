@@ -124,7 +124,7 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 		}
 		if p.awaitingResponseSince == 0 {
 			p.awaitingResponseSince = now
-		} else if now-p.awaitingResponseSince >= suspicionTimeout && !p.suspected.Swap(true) {
+		} else if p.hasAwaitedResponse(now, suspicionTimeout) && !p.suspected.Swap(true) {
 			changed = true
 		}
 		t.sendHeartbeat(p, now)
@@ -151,6 +151,12 @@ func (t *Tracker) detectIsolation(now time.Duration) (isIsolated bool) {
 
 func (p *peer) isMonitored(now time.Duration) bool {
 	return p.replicaCount.Load() > 0 || max(time.Duration(p.watchedUntil.Load()), p.probedUntil) > now
+}
+
+// hasAwaitedResponse rounds to the nearest heartbeat. A timeout is a multiple of their interval, so
+// a heartbeat that is slightly early would otherwise add a whole one.
+func (p *peer) hasAwaitedResponse(now, timeout time.Duration) bool {
+	return p.awaitingResponseSince != 0 && now-p.awaitingResponseSince >= timeout-heartbeatInterval/2
 }
 
 func (p *peer) hasReplied(now, within time.Duration) bool {

@@ -40,7 +40,7 @@ func (t *Tracker) findSilentZone(now time.Duration) (zone string) {
 		node := t.directory.FindNode(p.id)
 		switch {
 		case node == nil || p.replicaCount.Load() == 0 || p.suspected.Load():
-		case p.awaitingResponseSince == 0 || now-p.awaitingResponseSince < overdueTimeout:
+		case !p.hasAwaitedResponse(now, overdueTimeout):
 			responsiveZones = append(responsiveZones, node.Zone)
 		case zone != "" && zone != node.Zone:
 			return ""
