@@ -44,6 +44,7 @@ func newBenchCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	addWorkloadFlags(flags, &config)
+	isMixed := flags.Bool("mixed", false, "default to --reads-per-transfer 1 --statements-per-transfer 0.04 --repeats-per-transfer 0.01 --audit")
 	asJSON := flags.Bool("json", false, "print the report as one JSON object")
 	isLocal := flags.Bool("local", false, "run against a temporary local cluster, described by the flags below")
 	localFlags := newClusterFlagSet(&options)
@@ -58,6 +59,9 @@ func newBenchCommand() *cobra.Command {
 				err = fmt.Errorf("%s=%s needs --local", flag.Name, flag.Value)
 			}
 		})
+		if *isMixed {
+			applyMixedDefaults(flags, &config)
+		}
 		if err = errors.Join(err, config.Validate()); err != nil {
 			return err
 		}
@@ -82,6 +86,24 @@ func newBenchCommand() *cobra.Command {
 	return command
 }
 
+// applyMixedDefaults keeps the values of the flags that were passed.
+func applyMixedDefaults(flags *pflag.FlagSet, config *workload.Config) {
+	passed := *config
+	config.EnableMixedRequests()
+	if flags.Changed("reads-per-transfer") {
+		config.ReadsPerTransfer = passed.ReadsPerTransfer
+	}
+	if flags.Changed("statements-per-transfer") {
+		config.StatementsPerTransfer = passed.StatementsPerTransfer
+	}
+	if flags.Changed("repeats-per-transfer") {
+		config.RepeatsPerTransfer = passed.RepeatsPerTransfer
+	}
+	if flags.Changed("audit") {
+		config.Audit = passed.Audit
+	}
+}
+
 func printAndCheckResult(command *cobra.Command, result benchResult, asJSON bool) (err error) {
 	if asJSON {
 		err = json.NewEncoder(command.OutOrStdout()).Encode(result)
@@ -104,8 +126,10 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config) {
 	flags.StringVar((*string)(&config.API), "api", string(config.API), "batch; interactive to read both balances and then write; or grpc for unary batches to all nodes in turn")
 	flags.Float64Var(&config.Skew, "skew", config.Skew, "Zipf exponent for both accounts; 0 is uniform")
 	flags.IntVar(&config.FeeAccountCount, "fee-accounts", 0, "number of balances that receive the fees; with 0, each fee is a new row")
-	flags.StringVar((*string)(&config.KeyLayout), "key-layout", string(config.KeyLayout), "spread, or sequential for time-ordered audit keys")
+	flags.StringVar((*string)(&config.KeyLayout), "key-layout", string(config.KeyLayout), "spread; sequential for time-ordered audit keys; or text for prefixes such as balance/")
 	flags.Float64Var(&config.ReadsPerTransfer, "reads-per-transfer", config.ReadsPerTransfer, "concurrent balance reads per transfer")
+	flags.Float64Var(&config.StatementsPerTransfer, "statements-per-transfer", 0, "concurrent statements per transfer, each a balance and its 20 latest entries")
+	flags.Float64Var(&config.RepeatsPerTransfer, "repeats-per-transfer", 0, "share of committed transfers that are sent again after their response")
 	flags.BoolVar(&config.Audit, "audit", false, "read all balances from snapshots repeatedly during the load")
 	flags.StringVar((*string)(&config.CommitProtocol), "commit-protocol", string(config.CommitProtocol), "parallel or two-round")
 	flags.StringVar(&config.Zone, "zone", "", "put all clients in this zone (default: spread them over the zones)")

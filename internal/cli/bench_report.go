@@ -24,7 +24,21 @@ func printBenchResult(output io.Writer, result benchResult) error {
 		result.CommitP50MS, result.CommitP50MS-result.ConsensusRoundTripMS, result.CommitP99MS, result.CommitP99MS-result.ConsensusRoundTripMS)
 	fmt.Fprintf(table, "Transfer\tp50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, slowest %.0f ms, p99 of the worst 10 s %.2f ms\n",
 		result.TransferP50MS, result.TransferP99MS, result.TransferP999MS, result.TransferMaxMS, result.Worst10sTransferP99MS)
-	fmt.Fprintf(table, "Read\tp50 %.2f ms, p99 %.2f ms, %d reads, %d failed\n", result.ReadP50MS, result.ReadP99MS, result.ReadCount, result.FailedReadCount)
+	fmt.Fprintf(table, "Rejection\tp50 %.2f ms, p99 %.2f ms; p99 of declines %.2f ms, of concurrent duplicates %.2f ms\n",
+		result.RejectionP50MS, result.RejectionP99MS, result.DeclineP99MS, result.DuplicateP99MS)
+	if result.RepeatsPerTransfer > 0 {
+		fmt.Fprintf(table, "Repeat\tp50 %.2f ms, p99 %.2f ms\n", result.RepeatP50MS, result.RepeatP99MS)
+	}
+	fmt.Fprintf(table, "Read\tp50 %.2f ms, p99 %.2f ms, %d reads, %d failed; the hottest key p50 %.2f ms, p99 %.2f ms\n",
+		result.ReadP50MS, result.ReadP99MS, result.ReadCount, result.FailedReadCount, result.HottestReadP50MS, result.HottestReadP99MS)
+	if result.StatementsPerTransfer > 0 {
+		fmt.Fprintf(table, "Statement\tp50 %.2f ms, p99 %.2f ms, %d statements, %d failed\n",
+			result.StatementP50MS, result.StatementP99MS, result.StatementCount, result.FailedStatementCount)
+	}
+	if result.Audit {
+		fmt.Fprintf(table, "Audit\tp50 %.0f ms, p99 %.0f ms; opening its snapshot p50 %.2f ms, p99 %.2f ms\n",
+			result.AuditP50MS, result.AuditP99MS, result.AuditOpenP50MS, result.AuditOpenP99MS)
+	}
 	fmt.Fprintf(table, "Answers\t%d committed, %d rejected, %d failed (%d not sent), %d ambiguous, %d retries\n",
 		result.CommittedCount, result.RejectedCount, result.FailedCount, result.GeneratorShedCount, result.AmbiguousCount, result.RetryCount)
 	fmt.Fprintf(table, "Nodes\t%.0f µs of CPU per transfer (%.1f cores), peak %d MiB per node, %d locks at the end\n",

@@ -60,6 +60,19 @@ func TestBenchReportsContractFields(t *testing.T) {
 	}
 }
 
+func TestMixedBenchMeasuresEveryRequest(t *testing.T) {
+	result := runForJSON[map[string]any](t, "bench", "--local", "--nodes=3", "--ranges=60", "--accounts=20000", "--rate=500",
+		"--duration=2s", "--seed=7", "--key-layout=text", "--mixed", "--repeats-per-transfer=0.1")
+	if result["violation_count"] != 0.0 || result["reads_per_transfer"] != 1.0 || result["repeats_per_transfer"] != 0.1 {
+		t.Errorf("result=%v, expected no violation, the reads of --mixed and the repeats of the flag", result)
+	}
+	for _, name := range []string{"rejection", "decline", "duplicate", "repeat", "read", "hottest_read", "statement", "audit_open", "audit"} {
+		if value, _ := result[name+"_p99_ms"].(float64); value <= 0 {
+			t.Errorf("%s_p99_ms=%v, expected a positive number", name, result[name+"_p99_ms"])
+		}
+	}
+}
+
 func TestConcurrentRunsVerifyTheirOwnLedgers(t *testing.T) {
 	cluster := startTestCluster(t, 3, 0)
 	for _, node := range cluster.ListNodes() {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"sync"
 	"sync/atomic"
 
 	"github.com/lemonfield-pay/parakv/client"
@@ -18,8 +17,6 @@ const (
 	bulkBatchesPerNode = 6
 	// maxFinalReadConcurrency bounds the memory of the pages in transit.
 	maxFinalReadConcurrency = 96
-	// auditConcurrency makes the audit a steady reader and not a second benchmark.
-	auditConcurrency = 2
 )
 
 // getBulkConcurrency leaves capacity for other generators if Config.StartTime implies some.
@@ -73,34 +70,4 @@ func (r *run) checkStoredLedger(ctx context.Context) error {
 func (l *ledger) readRows(ctx context.Context, getMany func(context.Context, ...[]byte) ([]client.Row, error), ids []keyID) ([]client.Row, error) {
 	keys := l.makeKeys(ids)
 	return RetryThroughOutage(ctx, func() ([]client.Row, error) { return getMany(ctx, keys...) })
-}
-
-// auditBalances reads all balances from one snapshot and logs their summary.
-func (r *run) auditBalances(ctx context.Context, db *client.DB) error {
-	chunk := r.responses.beginSnapshot()
-	defer chunk.endRequest()
-	snapshot, err := RetryThroughOutage(ctx, func() (*client.Snapshot, error) { return db.OpenSnapshot(ctx, nil) })
-	if err != nil {
-		return fmt.Errorf("open an audit snapshot: %w", err)
-	}
-	result := auditSnapshot{timestamp: snapshot.GetTimestamp()}
-	var mutex sync.Mutex
-	err = ProcessBatches(ctx, r.balanceIDs, readBatchSize, auditConcurrency, func(ctx context.Context, ids []keyID) error {
-		rows, err := r.ledger.readRows(ctx, snapshot.GetMany, ids)
-		mutex.Lock()
-		defer mutex.Unlock()
-		for index, row := range rows {
-			balance, err := parseBalance(ids[index].getAccount(), row)
-			if err != nil {
-				r.violations.addViolation("the snapshot at timestamp=%d: %v", result.timestamp, err)
-			}
-			result.summary.addAmount(ids[index].getAccount(), balance)
-		}
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("read the audit snapshot at timestamp=%d: %w", result.timestamp, err)
-	}
-	chunk.addSnapshot(result)
-	return nil
 }

@@ -32,6 +32,8 @@ type checker struct {
 	// versions holds the commit timestamp of each balance's last transfer, or 0.
 	versions []client.Timestamp
 	summary  balanceSummary
+	// recentEntries is nil without statements.
+	recentEntries []recentEntries
 
 	summaries                              []*chunkSummary
 	isBalanceChecked                       []bool
@@ -44,6 +46,9 @@ func newChecker(l *ledger, violations *violationLog) *checker {
 		balances:         make([]int64, l.countBalances()),
 		versions:         make([]client.Timestamp, l.countBalances()),
 		isBalanceChecked: make([]bool, l.countBalances()),
+	}
+	if l.hasEntries {
+		c.recentEntries = make([]recentEntries, l.accountCount)
 	}
 	for owner := range account(l.countBalances()) {
 		c.addToBalance(owner, l.getInitialBalance(owner), 0)
@@ -148,6 +153,10 @@ func (c *checker) replayCommit(commit event) {
 	if c.ledger.feeAccountCount > 0 {
 		c.addToBalance(t.feeAccount, t.fee, commit.timestamp)
 	}
+	if c.ledger.hasEntries {
+		c.recentEntries[t.source].addTransfer(t.number)
+		c.recentEntries[t.target].addTransfer(t.number)
+	}
 	if balance := c.balances[t.source]; balance < 0 {
 		c.violations.addViolation("transfer=%d committed and left account=%d with negative balance=%d", t.number, t.source, balance)
 	}
@@ -155,7 +164,7 @@ func (c *checker) replayCommit(commit event) {
 
 // listEvents returns the sorted events of chunk. They do not refer to chunk.
 func (c *checker) listEvents(chunk *responseChunk) []event {
-	events := make([]event, 0, len(chunk.transfers)+len(chunk.reads)+len(chunk.transfers)/duplicateInterval*4)
+	events := make([]event, 0, len(chunk.transfers)+len(chunk.reads)+len(chunk.statements)+len(chunk.transfers)/duplicateInterval*4)
 	for index := range chunk.transfers {
 		number, responses := chunk.firstNumber+transferNumber(index), &chunk.transfers[index]
 		timestamp, committed := responses.findCommit()
@@ -175,7 +184,10 @@ func (c *checker) listEvents(chunk *responseChunk) []event {
 		}
 	}
 	for _, read := range chunk.reads {
-		events = append(events, event{timestamp: read.timestamp, check: func() { c.checkRead(read) }})
+		events = append(events, event{timestamp: read.timestamp, check: func() { c.checkRead("a read under load", read) }})
+	}
+	for _, s := range chunk.statements {
+		events = append(events, event{timestamp: s.snapshotTimestamp, check: func() { c.checkStatement(&s) }})
 	}
 	for _, snapshot := range chunk.snapshots {
 		events = append(events, event{timestamp: snapshot.timestamp, check: func() { c.checkSnapshot(snapshot) }})
@@ -200,12 +212,12 @@ func (c *checker) checkRejection(number transferNumber, rejection response, isDu
 	}
 }
 
-func (c *checker) checkRead(read balanceRead) {
+func (c *checker) checkRead(reader string, read balanceRead) {
 	if read.timestamp < read.acknowledged {
 		c.violations.addViolation("stale read: account=%d had commit_timestamp=%d after the acknowledgement of commit_timestamp=%d",
 			read.owner, read.timestamp, read.acknowledged)
 	}
-	c.checkBalance("a read under load", read.owner, read.balance, read.timestamp)
+	c.checkBalance(reader, read.owner, read.balance, read.timestamp)
 }
 
 // checkBalance compares a row with the current state of the replay.

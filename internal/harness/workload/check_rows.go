@@ -68,7 +68,7 @@ func (c *checker) checkStoredRow(id keyID, row client.Row) {
 		return
 	}
 	c.summaries[id.getTransfer()/chunkTransferCount].digest.Add(-hashRow(id, row.CommitTimestamp))
-	var buffer [auditRowBytes + 8]byte
+	var buffer [maxValueBytes]byte
 	if expected := c.ledger.appendRowValue(buffer[:0], id); !bytes.Equal(row.Value, expected) {
 		c.violations.addViolation("%s has value=%x, expected %x", id, row.Value, bytes.Clone(expected))
 	}

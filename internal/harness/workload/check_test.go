@@ -34,14 +34,17 @@ type modelRun struct {
 	isIncremental bool
 }
 
-func newTestLedger(feeAccountCount int) *ledger {
+func newTestLedger(feeAccountCount int, options ...func(*Config)) *ledger {
 	config := GetDefaultConfig()
+	for _, option := range options {
+		option(&config)
+	}
 	config.Seed, config.AccountCount, config.FeeAccountCount = 1, 1000, feeAccountCount
 	return newLedger(&config)
 }
 
-func newModelRun(feeAccountCount int) *modelRun {
-	m := &modelRun{ledger: newTestLedger(feeAccountCount), rows: map[keyID]client.Row{}, clock: creationTimestamp}
+func newModelRun(feeAccountCount int, options ...func(*Config)) *modelRun {
+	m := &modelRun{ledger: newTestLedger(feeAccountCount, options...), rows: map[keyID]client.Row{}, clock: creationTimestamp}
 	for owner := range account(m.ledger.countBalances()) {
 		m.addToBalance(owner, m.ledger.getInitialBalance(owner))
 	}
@@ -59,6 +62,9 @@ func newModelRun(feeAccountCount int) *modelRun {
 		}
 		timestamp := m.rows[makeBalanceID(t.target)].CommitTimestamp
 		chunk.addRead(balanceRead{owner: t.target, balance: m.getBalance(t.target), timestamp: timestamp, acknowledged: timestamp})
+		if m.ledger.hasEntries && number%100 == 0 {
+			chunk.addStatement(m.makeStatement(t.source))
+		}
 		if number%1000 == 500 {
 			snapshot := auditSnapshot{timestamp: m.clock}
 			for owner := range account(m.ledger.countBalances()) {
@@ -160,7 +166,7 @@ func (s *modelStore) Scan(_ context.Context, span client.Span, options client.Sc
 }
 
 func (m *modelRun) makeStore() *modelStore {
-	store, foreignLedger := &modelStore{}, newTestLedger(0)
+	store, foreignLedger := &modelStore{}, newTestLedger(0, withLayout(m.ledger.keyLayout))
 	for id, row := range m.rows {
 		row.Key = m.ledger.appendKey(nil, id)
 		store.rows = append(store.rows, row)

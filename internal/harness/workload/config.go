@@ -19,13 +19,14 @@ const (
 	APIGRPC        API = "grpc"
 )
 
-// KeyLayout selects the order of audit keys.
+// KeyLayout selects the form of the keys.
 type KeyLayout string
 
-// The layouts of audit keys.
+// The key layouts.
 const (
 	KeyLayoutSpread     KeyLayout = "spread"
 	KeyLayoutSequential KeyLayout = "sequential"
+	KeyLayoutText       KeyLayout = "text"
 )
 
 // CommitProtocol selects the protocol of every transfer.
@@ -38,12 +39,13 @@ const (
 )
 
 const (
-	maxAccountCount     = 100_000_000
-	maxClientCount      = 200_000
-	maxRate             = 10_000_000
-	maxSkew             = 4
-	maxReadsPerTransfer = 1000
-	maxDuration         = 24 * time.Hour
+	maxAccountCount      = 100_000_000
+	maxClientCount       = 200_000
+	maxRate              = 10_000_000
+	maxSkew              = 4
+	maxReadsPerTransfer  = 1000
+	maxDuration          = 24 * time.Hour
+	maxStatementDuration = time.Hour
 )
 
 // Config describes a run. Its JSON form is part of the Report.
@@ -59,16 +61,19 @@ type Config struct {
 	Rate float64 `json:"rate"`
 	// ClientCount is the concurrency of the closed loop. Zero derives it from
 	// the cluster's size.
-	ClientCount      int            `json:"clients"`
-	AccountCount     int            `json:"accounts"`
-	Seed             uint64         `json:"seed"`
-	API              API            `json:"api"`
-	Skew             float64        `json:"skew"`
-	FeeAccountCount  int            `json:"fee_accounts"`
-	KeyLayout        KeyLayout      `json:"key_layout"`
-	ReadsPerTransfer float64        `json:"reads_per_transfer"`
-	Audit            bool           `json:"audit"`
-	CommitProtocol   CommitProtocol `json:"commit_protocol"`
+	ClientCount           int       `json:"clients"`
+	AccountCount          int       `json:"accounts"`
+	Seed                  uint64    `json:"seed"`
+	API                   API       `json:"api"`
+	Skew                  float64   `json:"skew"`
+	FeeAccountCount       int       `json:"fee_accounts"`
+	KeyLayout             KeyLayout `json:"key_layout"`
+	ReadsPerTransfer      float64   `json:"reads_per_transfer"`
+	StatementsPerTransfer float64   `json:"statements_per_transfer"`
+	// RepeatsPerTransfer is the share of committed transfers that are sent again after their response.
+	RepeatsPerTransfer float64        `json:"repeats_per_transfer"`
+	Audit              bool           `json:"audit"`
+	CommitProtocol     CommitProtocol `json:"commit_protocol"`
 	// NodeFigures measures R and polls the status of every node. One of several
 	// concurrent runs is enough for that.
 	NodeFigures bool `json:"node_figures"`
@@ -114,14 +119,22 @@ func GetDefaultConfig() Config {
 	}
 }
 
+// EnableMixedRequests adds the other requests of examples/ledger to the transfers.
+func (c *Config) EnableMixedRequests() {
+	c.ReadsPerTransfer, c.StatementsPerTransfer, c.RepeatsPerTransfer, c.Audit = 1, 0.04, 0.01, true
+}
+
 // Validate checks everything that does not depend on the cluster.
 func (c *Config) Validate() error {
-	var closedLoopErr, startTimeErr error
+	var closedLoopErr, startTimeErr, statementErr error
 	if c.ClientCount != 0 && c.Rate != 0 {
 		closedLoopErr = fmt.Errorf("clients=%d needs rate=0, but rate=%v", c.ClientCount, c.Rate)
 	}
 	if !c.StartTime.IsZero() && time.Until(c.StartTime) < 0 {
 		startTimeErr = fmt.Errorf("start-time=%s is in the past", c.StartTime.Format(time.RFC3339))
+	}
+	if c.StatementsPerTransfer > 0 && c.Duration > maxStatementDuration {
+		statementErr = fmt.Errorf("duration=%v must be at most %v with statements-per-transfer=%v", c.Duration, maxStatementDuration, c.StatementsPerTransfer)
 	}
 	return errors.Join(
 		CheckBounds("rate", c.Rate, 0, maxRate),
@@ -130,13 +143,15 @@ func (c *Config) Validate() error {
 		CheckBounds("fee-accounts", c.FeeAccountCount, 0, maxAccountCount),
 		CheckBounds("skew", c.Skew, 0, maxSkew),
 		CheckBounds("reads-per-transfer", c.ReadsPerTransfer, 0, maxReadsPerTransfer),
+		CheckBounds("statements-per-transfer", c.StatementsPerTransfer, 0, maxReadsPerTransfer),
+		CheckBounds("repeats-per-transfer", c.RepeatsPerTransfer, 0, 1),
 		CheckBounds("warmup", c.Warmup, 0, time.Hour),
 		CheckBounds("duration", c.Duration, time.Millisecond, maxDuration),
 		CheckBounds("timeout", c.Timeout, time.Millisecond, maxTimeout),
 		CheckChoice("api", c.API, APIBatch, APIInteractive, APIGRPC),
-		CheckChoice("key-layout", c.KeyLayout, KeyLayoutSpread, KeyLayoutSequential),
+		CheckChoice("key-layout", c.KeyLayout, KeyLayoutSpread, KeyLayoutSequential, KeyLayoutText),
 		CheckChoice("commit-protocol", c.CommitProtocol, CommitProtocolParallel, CommitProtocolTwoRound),
-		closedLoopErr, startTimeErr,
+		closedLoopErr, startTimeErr, statementErr,
 	)
 }
 

@@ -3,7 +3,6 @@ package workload
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
@@ -29,7 +28,7 @@ type rowSource interface {
 }
 
 // finalReader passes every stored row of the run to the checker exactly once. It scans
-// the key space in spans with one first byte. Where most rows belong to other runs or
+// the key space in keySpanCount spans. Where most rows belong to other runs or
 // applications, it reads the run's remaining keys of that span one by one.
 type finalReader struct {
 	*checker
@@ -46,7 +45,7 @@ type finalReader struct {
 func (f *finalReader) checkStoredRows(ctx context.Context) error {
 	spans := make([]int, keySpanCount)
 	for span := range spans {
-		spans[span], f.unreadStarts[span] = span, []byte{byte(span)}
+		spans[span], f.unreadStarts[span] = span, f.ledger.getKeySpan(span).Start
 	}
 	err := ProcessBatches(ctx, spans, 1, f.concurrency, func(ctx context.Context, batch []int) error { return f.scanSpan(ctx, batch[0]) })
 	if err != nil {
@@ -74,7 +73,7 @@ func (f *finalReader) checkStoredRows(ctx context.Context) error {
 
 // scanSpan takes a new snapshot for each scan, so it works with any history retention.
 func (f *finalReader) scanSpan(ctx context.Context, span int) error {
-	start, end := &f.unreadStarts[span], client.MakePrefixSpan([]byte{byte(span)}).End
+	start, end := &f.unreadStarts[span], f.ledger.getKeySpan(span).End
 	ownCount, foreignCount := 0, 0
 	for limit := minScanRowCount; *start != nil && foreignCount <= maxForeignRowRatio*ownCount; limit = min(4*limit, maxScanRowCount) {
 		initialOwnCount := ownCount
@@ -105,17 +104,14 @@ func (f *finalReader) scanSpan(ctx context.Context, span int) error {
 }
 
 func (f *finalReader) readUnscannedKeys(ctx context.Context, firstSpan, lastSpan int) error {
-	// Keys below the first 4 bytes of an unread start need no comparison of all bytes.
-	var minPrefixes [keySpanCount]uint32
-	for span, start := range f.unreadStarts {
-		minPrefixes[span] = binary.BigEndian.Uint32(append(bytes.Clone(start), 0, 0, 0, 0))
-	}
+	var key []byte
 	ids := f.ledger.listKeysInOrder(f.transferCount, func(id keyID, prefix uint32) bool {
 		span := int(prefix >> 24)
-		if span < firstSpan || span > lastSpan || f.unreadStarts[span] == nil || prefix < minPrefixes[span] || !f.isSubmitted(id) {
+		if span < firstSpan || span > lastSpan || f.unreadStarts[span] == nil || !f.isSubmitted(id) {
 			return false
 		}
-		return prefix > minPrefixes[span] || bytes.Compare(f.ledger.appendKey(nil, id), f.unreadStarts[span]) >= 0
+		key = f.ledger.appendKey(key[:0], id)
+		return bytes.Compare(key, f.unreadStarts[span]) >= 0
 	})
 	return ProcessBatches(ctx, ids, readBatchSize, f.concurrency, func(ctx context.Context, ids []keyID) error {
 		rows, err := f.ledger.readRows(ctx, f.getSource().GetMany, ids)

@@ -6,20 +6,20 @@ const (
 	// keyIDBits leaves 24 bits of a uint64 for the start of the key, and allows
 	// 2^36 transfers.
 	keyIDBits = 40
-	// keySpanCount is the number of values of a key's first byte.
+	// keySpanCount is the number of values of a sort prefix's first byte.
 	keySpanCount = 256
 )
 
 func includeEveryKey(keyID, uint32) bool { return true }
 
 // listKeysInOrder returns the balances and the rows of the first transferCount transfers
-// for which isIncluded is true, sorted by the first 3 bytes of their keys. A batch of adjacent keys
+// for which isIncluded is true, sorted by the first 3 bytes of their sort prefixes. A batch of adjacent keys
 // touches few groups and few storage blocks, which makes bulk reads and writes
 // several times cheaper.
 func (l *ledger) listKeysInOrder(transferCount int, isIncluded func(id keyID, prefix uint32) bool) []keyID {
 	visitSortKeys := func(visit func(bucket int, sortKey keyID)) {
 		visitID := func(id keyID) {
-			if prefix := l.getKeyPrefix(id); isIncluded(id, prefix) {
+			if prefix := l.getSortPrefix(id); isIncluded(id, prefix) {
 				visit(int(prefix>>24), keyID(prefix>>8)<<keyIDBits|id)
 			}
 		}

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -19,9 +18,10 @@ const (
 
 	// A transfer writes two balances, an idempotency key, a fee and audit rows.
 	maxAuditRowCount = 8
-	keyBytes         = 20
 	receiptBytes     = 32
 	auditRowBytes    = 100
+	// maxValueBytes includes what appendBytes writes past the end of a value.
+	maxValueBytes = auditRowBytes + 8
 )
 
 // account numbers the customer balances from 0, the busiest first. The fee
@@ -38,6 +38,9 @@ const (
 	rowIdempotency rowIndex = 0
 	rowFee         rowIndex = 1
 	rowFirstAudit  rowIndex = 2
+	// With statements, an entry for each account replaces two audit rows.
+	rowSourceEntry = rowFirstAudit + maxAuditRowCount
+	rowTargetEntry = rowSourceEntry + 1
 	// rowBalance marks a keyID that holds an account instead of a transfer.
 	rowBalance rowIndex = 1<<rowIndexBits - 1
 )
@@ -65,6 +68,10 @@ func (id keyID) String() string {
 		return fmt.Sprintf("idempotency key of transfer=%d", id.getTransfer())
 	case rowFee:
 		return fmt.Sprintf("fee row of transfer=%d", id.getTransfer())
+	case rowSourceEntry:
+		return fmt.Sprintf("source entry of transfer=%d", id.getTransfer())
+	case rowTargetEntry:
+		return fmt.Sprintf("target entry of transfer=%d", id.getTransfer())
 	default:
 		return fmt.Sprintf("audit row %d of transfer=%d", row-rowFirstAudit, id.getTransfer())
 	}
@@ -78,6 +85,7 @@ type ledger struct {
 	accountCount    int
 	feeAccountCount int
 	keyLayout       KeyLayout
+	hasEntries      bool
 	popularity      zipfDistribution
 }
 
@@ -88,6 +96,7 @@ func newLedger(config *Config) *ledger {
 		accountCount:    config.AccountCount,
 		feeAccountCount: config.FeeAccountCount,
 		keyLayout:       config.KeyLayout,
+		hasEntries:      config.StatementsPerTransfer > 0,
 		popularity:      newZipfDistribution(config.AccountCount, config.Skew),
 	}
 }
@@ -105,29 +114,6 @@ func (l *ledger) getInitialBalance(owner account) int64 {
 	}
 }
 
-// getKeyPrefix returns the first 4 bytes of a key, which select its range.
-func (l *ledger) getKeyPrefix(id keyID) uint32 {
-	if row := id.getRow(); l.keyLayout == KeyLayoutSequential && row >= rowFirstAudit && row != rowBalance {
-		return uint32(l.runID)
-	}
-	return uint32(mixBits(l.runID ^ uint64(id)))
-}
-
-func (l *ledger) appendKey(buffer []byte, id keyID) []byte {
-	buffer = binary.BigEndian.AppendUint32(buffer, l.getKeyPrefix(id))
-	buffer = binary.BigEndian.AppendUint64(buffer, l.runID)
-	return binary.BigEndian.AppendUint64(buffer, uint64(id))
-}
-
-// parseKey returns the ID in key, if key has the form of this run's keys.
-func (l *ledger) parseKey(key []byte) (id keyID, isOwn bool) {
-	if len(key) != keyBytes || binary.BigEndian.Uint64(key[4:]) != l.runID {
-		return 0, false
-	}
-	id = keyID(binary.BigEndian.Uint64(key[12:]))
-	return id, binary.BigEndian.Uint32(key) == l.getKeyPrefix(id)
-}
-
 // containsKey reports whether id is a balance or a row of the first transferCount transfers.
 func (l *ledger) containsKey(id keyID, transferCount int) bool {
 	row := id.getRow()
@@ -135,20 +121,18 @@ func (l *ledger) containsKey(id keyID, transferCount int) bool {
 		return id.getTransfer() < transferNumber(l.countBalances())
 	}
 	terms, _ := l.deriveTerms(id.getTransfer())
-	return id.getTransfer() < transferNumber(transferCount) && row < rowFirstAudit+rowIndex(terms.auditRowCount) && l.hasRow(row)
+	return id.getTransfer() < transferNumber(transferCount) && l.hasRow(terms, row)
 }
 
-func (l *ledger) hasRow(row rowIndex) bool { return row != rowFee || l.feeAccountCount == 0 }
-
-// makeKeys returns the keys of ids, in one allocation for their bytes.
-func (l *ledger) makeKeys(ids []keyID) [][]byte {
-	buffer := make([]byte, len(ids)*keyBytes)
-	keys := make([][]byte, len(ids))
-	for index, id := range ids {
-		start := index * keyBytes
-		keys[index] = l.appendKey(buffer[start:start:start+keyBytes], id)
+func (l *ledger) hasRow(terms transferTerms, row rowIndex) bool {
+	switch row {
+	case rowFee:
+		return l.feeAccountCount == 0
+	case rowSourceEntry, rowTargetEntry:
+		return l.hasEntries
+	default:
+		return row < rowFirstAudit+rowIndex(terms.auditRowCount)
 	}
-	return keys
 }
 
 // appendRowValue appends the value of a key that is not a balance. Receipts and
@@ -159,6 +143,12 @@ func (l *ledger) appendRowValue(buffer []byte, id keyID) []byte {
 	case rowFee:
 		terms, _ := l.deriveTerms(id.getTransfer())
 		return strconv.AppendInt(buffer, terms.fee, 10)
+	case rowSourceEntry:
+		terms, _ := l.deriveTerms(id.getTransfer())
+		return strconv.AppendInt(buffer, -terms.getDebit(), 10)
+	case rowTargetEntry:
+		terms, _ := l.deriveTerms(id.getTransfer())
+		return strconv.AppendInt(buffer, terms.amount, 10)
 	case rowIdempotency:
 		return stream.appendBytes(buffer, receiptBytes)
 	default:
@@ -192,6 +182,9 @@ func (l *ledger) deriveTerms(number transferNumber) (transferTerms, randomStream
 		auditRowCount: stream.sampleInteger(maxAuditRowCount + 1),
 		isDuplicated:  stream.sampleInteger(duplicateInterval) == 0,
 	}
+	if l.hasEntries {
+		terms.auditRowCount = max(0, terms.auditRowCount-2)
+	}
 	return terms, stream
 }
 
@@ -209,8 +202,8 @@ func (l *ledger) deriveTransfer(number transferNumber) transfer {
 
 // appendRowIDs appends the keys that a transfer creates, the idempotency key first.
 func (l *ledger) appendRowIDs(ids []keyID, terms transferTerms) []keyID {
-	for row := range rowFirstAudit + rowIndex(terms.auditRowCount) {
-		if l.hasRow(row) {
+	for row := range rowTargetEntry + 1 {
+		if l.hasRow(terms, row) {
 			ids = append(ids, makeRowID(terms.number, row))
 		}
 	}

@@ -78,13 +78,15 @@ func (c *Config) countNeededProcessors() int {
 	if c.Rate == 0 {
 		return costFactor * closedLoopCount
 	}
-	return min(costFactor*closedLoopCount, spareCount+costFactor*int(math.Ceil(c.Rate/transfersPerProcessor)))
+	const callsPerStatement = 3
+	callRate := c.Rate * math.Round(1+c.ReadsPerTransfer+callsPerStatement*c.StatementsPerTransfer)
+	return min(costFactor*closedLoopCount, spareCount+costFactor*int(math.Ceil(callRate/transfersPerProcessor)))
 }
 
 // runLoad runs the warm-up and the measured interval, and returns when every
 // request has its response.
-func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
-	l := &Load{run: r, recorder: newRecorder(r.config.Timeout)}
+func (r *run) runLoad(ctx context.Context, recorder *recorder) (loadUsage, error) {
+	l := &Load{run: r, recorder: recorder}
 	if r.config.LimitProcessors {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), r.config.countNeededProcessors())))
 	}
@@ -117,16 +119,15 @@ func (r *run) runLoad(ctx context.Context) (*recorder, loadUsage, error) {
 	})
 	err := group.Wait()
 	l.workers.drainJobs()
-	return l.recorder, usage, err
+	return usage, err
 }
 
 func (l *Load) runClosedLoopClient(ctx context.Context) error {
-	readRatio := l.config.ReadsPerTransfer
+	hasQueries := true
 	for now := l.GetElapsedTime(); !l.isOver(now) && ctx.Err() == nil; now = l.GetElapsedTime() {
-		isFailed := l.runRequest(l.prepareTransferWithReads(now, readRatio))
-		if readRatio = l.config.ReadsPerTransfer; isFailed {
+		isFailed := l.runRequest(l.prepareTransferWithQueries(now, hasQueries))
+		if hasQueries = !isFailed; isFailed {
 			// Reads are outside the closed loop, so quick rejections would multiply them.
-			readRatio = 0
 			time.Sleep(retryBackoff)
 		}
 	}

@@ -56,7 +56,7 @@ func TestFailuresCountAsTimeoutsAndRejectionsAreLeftOut(t *testing.T) {
 	checkMilliseconds(t, "commit_p99_ms", report.CommitP99MS, 1)
 
 	decoded, err := hdrhistogram.Decode([]byte(report.Histograms["transfer"]))
-	if err != nil || !decoded.Equals(r.transferLatency.Histogram) {
+	if err != nil || !decoded.Equals(r.latencies[latencyTransfer].Histogram) {
 		t.Errorf("the decoded transfer histogram differs from the recorded one, error %v", err)
 	}
 }
@@ -133,4 +133,20 @@ func BenchmarkArrivalLag(b *testing.B) {
 			b.ReportMetric(float64(lags[len(lags)*99/100].Microseconds()), "p99-µs")
 		})
 	}
+}
+
+func TestRejectionsAreMeasuredTogetherAndByKind(t *testing.T) {
+	r := newRecorder(5 * time.Second)
+	repeat := makeSample(outcomeDuplicate, 0, 9*time.Millisecond)
+	repeat.isRepeat = true
+	r.recordTransfer(repeat)
+	r.recordTransfer(makeSample(outcomeInsufficientFunds, 0, 3*time.Millisecond))
+	r.recordTransfer(makeSample(outcomeDuplicate, 0, 5*time.Millisecond))
+	r.recordTransfer(makeSample(outcomeCommitted, 0, time.Second))
+	report := makeReport(t, r)
+	checkMilliseconds(t, "rejection_p50_ms", report.RejectionP50MS, 5)
+	checkMilliseconds(t, "rejection_p99_ms", report.RejectionP99MS, 9)
+	checkMilliseconds(t, "decline_p99_ms", report.DeclineP99MS, 3)
+	checkMilliseconds(t, "duplicate_p99_ms", report.DuplicateP99MS, 5)
+	checkMilliseconds(t, "repeat_p50_ms", report.RepeatP50MS, 9)
 }

@@ -57,6 +57,8 @@ func (r *Report) addTotals(other *Report) {
 	r.RetryCount += other.RetryCount
 	r.ReadCount += other.ReadCount
 	r.FailedReadCount += other.FailedReadCount
+	r.StatementCount += other.StatementCount
+	r.FailedStatementCount += other.FailedStatementCount
 	r.SnapshotCount += other.SnapshotCount
 	r.CheckedTransferCount += other.CheckedTransferCount
 	r.CheckedKeyCount += other.CheckedKeyCount
@@ -81,8 +83,8 @@ func (r *recorder) addReport(report *Report) error {
 		return errors.New("histograms is absent; pass --json --histograms to each run")
 	}
 	var err error
-	for name, histogram := range r.listHistograms() {
-		err = errors.Join(err, histogram.addEncoded(report.Histograms[name]))
+	for kind, histogram := range r.latencies {
+		err = errors.Join(err, histogram.addEncoded(report.Histograms[latencyNames[kind]]))
 	}
 	for index, second := range report.Timeline {
 		record := r.getSecond(index)

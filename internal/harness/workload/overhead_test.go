@@ -60,7 +60,8 @@ func measureOverhead(b *testing.B, config *Config) {
 	defer r.prepareMemory()()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	recorder, usage, err := r.runLoad(b.Context())
+	recorder := newRecorder(r.config.Timeout)
+	usage, err := r.runLoad(b.Context(), recorder)
 	runtime.ReadMemStats(&after)
 	testcheck.RequireNoError(b, err)
 	failedCount := recorder.countResponses(outcomeFailed, outcomeAmbiguous)
@@ -69,7 +70,7 @@ func measureOverhead(b *testing.B, config *Config) {
 	}
 	b.ReportMetric(float64(failedCount), "failures")
 	for _, percentile := range []float64{50, 99} {
-		b.ReportMetric(recorder.transferLatency.getMilliseconds(percentile)-fixedDelay.Seconds()*1000, fmt.Sprintf("added-p%v-ms", percentile))
+		b.ReportMetric(recorder.latencies[latencyTransfer].getMilliseconds(percentile)-fixedDelay.Seconds()*1000, fmt.Sprintf("added-p%v-ms", percentile))
 	}
 	b.ReportMetric(recorder.startLag.getMilliseconds(99), "lag-p99-ms")
 	b.ReportMetric(float64(usage.generatorCPUTime.Microseconds())/float64(usage.acknowledgedCount), "cpu-µs/transfer")

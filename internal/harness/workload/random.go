@@ -18,6 +18,8 @@ const (
 	streamValues
 	streamReads
 	streamArrivals
+	streamStatements
+	streamRepeats
 )
 
 func newRandomStream(seed uint64, purpose streamPurpose, index uint64) randomStream {

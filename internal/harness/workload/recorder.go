@@ -43,13 +43,50 @@ func (h latencyHistogram) addEncoded(encoded string) error {
 	return nil
 }
 
+// latencyKind selects a histogram of a whole run.
+type latencyKind int
+
+const (
+	latencyCommit latencyKind = iota
+	latencyTransfer
+	// latencyRejection covers the next three kinds.
+	latencyRejection
+	latencyDecline
+	latencyDuplicate
+	latencyRepeat
+	// latencyRead includes latencyHottestRead.
+	latencyRead
+	latencyHottestRead
+	latencyStatement
+	latencyAuditOpen
+	latencyAudit
+	latencyKindCount
+)
+
+// latencyNames are the keys of Report.Histograms.
+var latencyNames = [latencyKindCount]string{
+	"commit", "transfer", "rejection", "decline", "duplicate", "repeat", "read", "hottest_read", "statement", "audit_open", "audit",
+}
+
 // transferSample is the measurement of one submission.
 type transferSample struct {
-	outcome             outcome
-	isDuplicate, isShed bool
-	retryCount          int
+	outcome outcome
+	// isRepeat marks a duplicate that was sent after the response to its transfer.
+	isDuplicate, isRepeat, isShed bool
+	retryCount                    int
 	// The times are offsets from the end of the warm-up.
 	intendedStart, actualStart, commitStart, end time.Duration
+}
+
+func (s *transferSample) getRejectionKind() latencyKind {
+	switch {
+	case s.outcome == outcomeInsufficientFunds:
+		return latencyDecline
+	case s.isRepeat:
+		return latencyRepeat
+	default:
+		return latencyDuplicate
+	}
 }
 
 // secondRecord covers the transfers that were intended to start in one second.
@@ -63,29 +100,24 @@ type secondRecord struct {
 type recorder struct {
 	timeout time.Duration
 
-	mutex                                                 sync.Mutex
-	commitLatency, transferLatency, readLatency, startLag latencyHistogram
-	seconds                                               []*secondRecord
-	offeredCount, retryCount, shedCount                   int
-	readCount, failedReadCount, warmupAmbiguousCount      int
+	mutex                               sync.Mutex
+	latencies                           [latencyKindCount]latencyHistogram
+	failedQueryCounts                   [latencyKindCount]int
+	startLag                            latencyHistogram
+	seconds                             []*secondRecord
+	offeredCount, retryCount, shedCount int
+	warmupAmbiguousCount                int
 	// responseCounts counts the responses that arrived after the warm-up, whenever
 	// their transfers started.
 	responseCounts [outcomeCount]int
 }
 
 func newRecorder(timeout time.Duration) *recorder {
-	return &recorder{
-		timeout:         timeout,
-		commitLatency:   newLatencyHistogram(runSignificantDigits),
-		transferLatency: newLatencyHistogram(runSignificantDigits),
-		readLatency:     newLatencyHistogram(runSignificantDigits),
-		startLag:        newLatencyHistogram(runSignificantDigits),
+	r := &recorder{timeout: timeout, startLag: newLatencyHistogram(runSignificantDigits)}
+	for kind := range r.latencies {
+		r.latencies[kind] = newLatencyHistogram(runSignificantDigits)
 	}
-}
-
-// listHistograms returns the histograms of Report.Histograms by name.
-func (r *recorder) listHistograms() map[string]latencyHistogram {
-	return map[string]latencyHistogram{"commit": r.commitLatency, "transfer": r.transferLatency, "read": r.readLatency}
+	return r
 }
 
 func (r *recorder) getSecond(index int) *secondRecord {
@@ -121,29 +153,30 @@ func (r *recorder) recordTransfer(sample transferSample) {
 	latency := sample.end - sample.intendedStart
 	switch sample.outcome {
 	case outcomeDuplicate, outcomeInsufficientFunds:
+		r.latencies[latencyRejection].recordLatency(latency)
+		r.latencies[sample.getRejectionKind()].recordLatency(latency)
 		return
 	case outcomeCommitted:
-		r.commitLatency.recordLatency(sample.end - sample.commitStart)
+		r.latencies[latencyCommit].recordLatency(sample.end - sample.commitStart)
 	default:
 		latency = max(latency, r.timeout)
 	}
-	r.transferLatency.recordLatency(latency)
+	r.latencies[latencyTransfer].recordLatency(latency)
 	second.transferLatency.recordLatency(latency)
 }
 
-func (r *recorder) recordRead(intendedStart, end time.Duration, succeeded bool) {
+func (r *recorder) recordQuery(kind latencyKind, intendedStart, end time.Duration, succeeded bool) {
 	if intendedStart < 0 {
 		return
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.readCount++
 	latency := end - intendedStart
 	if !succeeded {
-		r.failedReadCount++
+		r.failedQueryCounts[kind]++
 		latency = max(latency, r.timeout)
 	}
-	r.readLatency.recordLatency(latency)
+	r.latencies[kind].recordLatency(latency)
 }
 
 func (r *recorder) countResponses(outcomes ...outcome) (count int) {
@@ -158,7 +191,7 @@ func (r *recorder) countResponses(outcomes ...outcome) (count int) {
 // findWorstP99 returns the highest transfer p99 of any windowSeconds consecutive
 // seconds, or that of the whole run if it is shorter. The load must have ended.
 func (r *recorder) findWorstP99(windowSeconds int) float64 {
-	worst := r.transferLatency.getMilliseconds(99)
+	worst := r.latencies[latencyTransfer].getMilliseconds(99)
 	if len(r.seconds) <= windowSeconds {
 		return worst
 	}

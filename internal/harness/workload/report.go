@@ -33,6 +33,22 @@ type Report struct {
 	Worst10sTransferP99MS float64 `json:"worst_10s_transfer_p99_ms"`
 	ReadP50MS             float64 `json:"read_p50_ms"`
 	ReadP99MS             float64 `json:"read_p99_ms"`
+	RejectionP50MS        float64 `json:"rejection_p50_ms"`
+	RejectionP99MS        float64 `json:"rejection_p99_ms"`
+	DeclineP50MS          float64 `json:"decline_p50_ms"`
+	DeclineP99MS          float64 `json:"decline_p99_ms"`
+	DuplicateP50MS        float64 `json:"duplicate_p50_ms"`
+	DuplicateP99MS        float64 `json:"duplicate_p99_ms"`
+	RepeatP50MS           float64 `json:"repeat_p50_ms"`
+	RepeatP99MS           float64 `json:"repeat_p99_ms"`
+	HottestReadP50MS      float64 `json:"hottest_read_p50_ms"`
+	HottestReadP99MS      float64 `json:"hottest_read_p99_ms"`
+	StatementP50MS        float64 `json:"statement_p50_ms"`
+	StatementP99MS        float64 `json:"statement_p99_ms"`
+	AuditOpenP50MS        float64 `json:"audit_open_p50_ms"`
+	AuditOpenP99MS        float64 `json:"audit_open_p99_ms"`
+	AuditP50MS            float64 `json:"audit_p50_ms"`
+	AuditP99MS            float64 `json:"audit_p99_ms"`
 
 	OutcomeCounts
 	WarmupAmbiguousCount int      `json:"warmup_ambiguous_count"`
@@ -40,6 +56,8 @@ type Report struct {
 	RetryCount           int      `json:"retry_count"`
 	ReadCount            int      `json:"read_count"`
 	FailedReadCount      int      `json:"failed_read_count"`
+	StatementCount       int      `json:"statement_count"`
+	FailedStatementCount int      `json:"failed_statement_count"`
 	SnapshotCount        int      `json:"snapshot_count"`
 	ViolationCount       int      `json:"violation_count"`
 	Violations           []string `json:"violations,omitempty"`
@@ -129,7 +147,9 @@ func (r *Report) addMeasurements(recorder *recorder, usage loadUsage) error {
 	r.GeneratorLagP50MS = recorder.startLag.getMilliseconds(50)
 	r.GeneratorLagP99MS = recorder.startLag.getMilliseconds(99)
 	r.GeneratorShedCount, r.WarmupAmbiguousCount = recorder.shedCount, recorder.warmupAmbiguousCount
-	r.RetryCount, r.ReadCount, r.FailedReadCount = recorder.retryCount, recorder.readCount, recorder.failedReadCount
+	r.RetryCount = recorder.retryCount
+	r.ReadCount, r.FailedReadCount = int(recorder.latencies[latencyRead].TotalCount()), recorder.failedQueryCounts[latencyRead]
+	r.StatementCount, r.FailedStatementCount = int(recorder.latencies[latencyStatement].TotalCount()), recorder.failedQueryCounts[latencyStatement]
 
 	r.NodeCPUCores = usage.nodes.CPUTime.Seconds() / r.MeasuredSeconds
 	r.StoreMeasurements = usage.nodes.summarizeStores()
@@ -144,15 +164,23 @@ func (r *Report) addMeasurements(recorder *recorder, usage loadUsage) error {
 
 // addLatencies sets the percentiles, the timeline and the counts of outcomes.
 func (r *Report) addLatencies(recorder *recorder) (err error) {
-	r.CommitP50MS = recorder.commitLatency.getMilliseconds(50)
-	r.CommitP99MS = recorder.commitLatency.getMilliseconds(99)
-	r.TransferP50MS = recorder.transferLatency.getMilliseconds(50)
-	r.TransferP99MS = recorder.transferLatency.getMilliseconds(99)
-	r.TransferP999MS = recorder.transferLatency.getMilliseconds(99.9)
-	r.TransferMaxMS = recorder.transferLatency.getMilliseconds(100)
+	getPercentiles := func(kind latencyKind) (p50, p99 float64) {
+		return recorder.latencies[kind].getMilliseconds(50), recorder.latencies[kind].getMilliseconds(99)
+	}
+	r.CommitP50MS, r.CommitP99MS = getPercentiles(latencyCommit)
+	r.TransferP50MS, r.TransferP99MS = getPercentiles(latencyTransfer)
+	r.ReadP50MS, r.ReadP99MS = getPercentiles(latencyRead)
+	r.RejectionP50MS, r.RejectionP99MS = getPercentiles(latencyRejection)
+	r.DeclineP50MS, r.DeclineP99MS = getPercentiles(latencyDecline)
+	r.DuplicateP50MS, r.DuplicateP99MS = getPercentiles(latencyDuplicate)
+	r.RepeatP50MS, r.RepeatP99MS = getPercentiles(latencyRepeat)
+	r.HottestReadP50MS, r.HottestReadP99MS = getPercentiles(latencyHottestRead)
+	r.StatementP50MS, r.StatementP99MS = getPercentiles(latencyStatement)
+	r.AuditOpenP50MS, r.AuditOpenP99MS = getPercentiles(latencyAuditOpen)
+	r.AuditP50MS, r.AuditP99MS = getPercentiles(latencyAudit)
+	r.TransferP999MS = recorder.latencies[latencyTransfer].getMilliseconds(99.9)
+	r.TransferMaxMS = recorder.latencies[latencyTransfer].getMilliseconds(100)
 	r.Worst10sTransferP99MS = recorder.findWorstP99(10)
-	r.ReadP50MS = recorder.readLatency.getMilliseconds(50)
-	r.ReadP99MS = recorder.readLatency.getMilliseconds(99)
 	encodeHistogram := func(histogram latencyHistogram) string {
 		encoded, encodingErr := histogram.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
 		err = errors.Join(err, encodingErr)
@@ -172,8 +200,8 @@ func (r *Report) addLatencies(recorder *recorder) (err error) {
 	}
 	if r.IncludeHistograms {
 		r.Histograms = map[string]string{}
-		for name, histogram := range recorder.listHistograms() {
-			r.Histograms[name] = encodeHistogram(histogram)
+		for kind, histogram := range recorder.latencies {
+			r.Histograms[latencyNames[kind]] = encodeHistogram(histogram)
 		}
 	}
 	return err

@@ -15,12 +15,15 @@ const (
 	kindTransfer requestKind = iota
 	kindDuplicate
 	kindRead
+	kindStatement
 )
 
-// request is one transfer, duplicate or balance read.
+// request is one transfer, duplicate, balance read or statement.
 type request struct {
 	kind requestKind
-	// sequence is the number of the transfer or of the read.
+	// isRepeat marks a duplicate that follows the response to its transfer.
+	isRepeat bool
+	// sequence is the number of the transfer, the read or the statement.
 	sequence  uint64
 	responses *transferResponses
 	// chunk counts the request as pending.
@@ -29,12 +32,12 @@ type request struct {
 }
 
 // prepareTransfer returns the next transfer, after starting its duplicate and
-// its share of the reads.
+// its share of the reads and statements.
 func (l *Load) prepareTransfer(intendedStart time.Duration) request {
-	return l.prepareTransferWithReads(intendedStart, l.config.ReadsPerTransfer)
+	return l.prepareTransferWithQueries(intendedStart, true)
 }
 
-func (l *Load) prepareTransferWithReads(intendedStart time.Duration, readRatio float64) request {
+func (l *Load) prepareTransferWithQueries(intendedStart time.Duration, hasQueries bool) request {
 	number, responses, chunk := l.responses.beginTransfer()
 	original := request{kind: kindTransfer, sequence: uint64(number), responses: responses, chunk: chunk, intendedStart: intendedStart}
 	if terms, _ := l.ledger.deriveTerms(number); terms.isDuplicated {
@@ -43,11 +46,19 @@ func (l *Load) prepareTransferWithReads(intendedStart time.Duration, readRatio f
 		chunk.beginRequest()
 		l.startRequest(duplicate)
 	}
-	for sequence := uint64(float64(number) * readRatio); sequence < uint64(float64(number+1)*readRatio); sequence++ {
-		chunk.beginRequest()
-		l.startRequest(request{kind: kindRead, sequence: sequence, chunk: chunk, intendedStart: intendedStart})
+	if hasQueries {
+		l.startQueries(original, kindRead, l.config.ReadsPerTransfer)
+		l.startQueries(original, kindStatement, l.config.StatementsPerTransfer)
 	}
 	return original
+}
+
+// startQueries starts the requests of one kind that arrive with a transfer, ratio on average.
+func (l *Load) startQueries(original request, kind requestKind, ratio float64) {
+	for sequence := uint64(float64(original.sequence) * ratio); sequence < uint64(float64(original.sequence+1)*ratio); sequence++ {
+		original.chunk.beginRequest()
+		l.startRequest(request{kind: kind, sequence: sequence, chunk: original.chunk, intendedStart: original.intendedStart})
+	}
 }
 
 // newWorkers bounds the requests in progress. The others wait here, where they cost less
@@ -100,9 +111,12 @@ func (l *Load) startRequest(r request) {
 // shedRequest counts a request as failed without sending it.
 func (l *Load) shedRequest(r request) {
 	now := l.GetElapsedTime()
-	if r.kind == kindRead {
-		l.recorder.recordRead(r.intendedStart, now, false)
-	} else {
+	switch r.kind {
+	case kindRead:
+		l.recordRead(r, l.beginRead(r).owner, false)
+	case kindStatement:
+		l.recorder.recordQuery(latencyStatement, r.intendedStart, now, false)
+	default:
 		l.recorder.recordTransfer(transferSample{
 			outcome: outcomeFailed, isShed: true, isDuplicate: r.kind == kindDuplicate, intendedStart: r.intendedStart, end: now,
 		})
@@ -114,15 +128,34 @@ func (l *Load) shedRequest(r request) {
 func (l *Load) runRequest(r request) (isFailed bool) {
 	defer r.chunk.endRequest()
 	ctx := l.deadlines.getOrCreateContext(l.origin.Add(r.intendedStart + l.config.Timeout))
-	if r.kind == kindRead {
+	switch r.kind {
+	case kindRead:
 		l.readBalance(ctx, r)
+	case kindStatement:
+		l.runStatement(ctx, r)
+	default:
+		result := l.submitTransfer(ctx, r)
+		if result == outcomeCommitted && r.kind == kindTransfer && l.isRepeated(transferNumber(r.sequence)) {
+			r.kind, r.isRepeat, r.intendedStart = kindDuplicate, true, l.GetElapsedTime()
+			r.chunk.beginRequest()
+			l.runRequest(r)
+		}
+		return result == outcomeFailed
+	}
+	return false
+}
+
+// isRepeated is false for a transfer with a concurrent duplicate, which has the second response.
+func (l *Load) isRepeated(number transferNumber) bool {
+	if stream := newRandomStream(l.ledger.seed, streamRepeats, uint64(number)); stream.sampleFraction() >= l.config.RepeatsPerTransfer {
 		return false
 	}
-	return l.submitTransfer(ctx, r) == outcomeFailed
+	terms, _ := l.ledger.deriveTerms(number)
+	return !terms.isDuplicated
 }
 
 func (l *Load) submitTransfer(ctx context.Context, r request) outcome {
-	sample := transferSample{isDuplicate: r.kind == kindDuplicate, intendedStart: r.intendedStart, actualStart: l.GetElapsedTime()}
+	sample := transferSample{isDuplicate: r.kind == kindDuplicate, isRepeat: r.isRepeat, intendedStart: r.intendedStart, actualStart: l.GetElapsedTime()}
 	s := submissionPool.Get().(*submission)
 	defer submissionPool.Put(s)
 	s.ledger, s.transfer = l.ledger, l.ledger.deriveTransfer(transferNumber(r.sequence))
@@ -164,12 +197,28 @@ func (l *Load) submitTransfer(ctx context.Context, r request) outcome {
 	return sample.outcome
 }
 
+// beginRead chooses the account of a balance read or a statement.
+func (l *Load) beginRead(r request) balanceRead {
+	purpose := streamReads
+	if r.kind == kindStatement {
+		purpose = streamStatements
+	}
+	stream := newRandomStream(l.ledger.seed, purpose, r.sequence)
+	owner := account(l.ledger.popularity.sampleRank(&stream))
+	return balanceRead{owner: owner, acknowledged: client.Timestamp(l.acknowledged[owner].Load())}
+}
+
+func (l *Load) recordRead(r request, owner account, succeeded bool) {
+	now := l.GetElapsedTime()
+	if l.recorder.recordQuery(latencyRead, r.intendedStart, now, succeeded); owner == 0 {
+		l.recorder.recordQuery(latencyHottestRead, r.intendedStart, now, succeeded)
+	}
+}
+
 func (l *Load) readBalance(ctx context.Context, r request) {
-	stream := newRandomStream(l.ledger.seed, streamReads, r.sequence)
-	read := balanceRead{owner: account(l.ledger.popularity.sampleRank(&stream))}
-	read.acknowledged = client.Timestamp(l.acknowledged[read.owner].Load())
-	row, err := l.clients.getRow(ctx, r.sequence, l.ledger.appendKey(make([]byte, 0, keyBytes), makeBalanceID(read.owner)))
-	l.recorder.recordRead(r.intendedStart, l.GetElapsedTime(), err == nil)
+	read := l.beginRead(r)
+	row, err := l.clients.getRow(ctx, r.sequence, l.ledger.makeKey(makeBalanceID(read.owner)))
+	l.recordRead(r, read.owner, err == nil)
 	if err == nil {
 		read.timestamp = row.CommitTimestamp
 		read.balance, err = parseBalance(read.owner, row)

@@ -20,9 +20,10 @@ type responseChunk struct {
 	// pendingCount counts the requests without a final response.
 	pendingCount atomic.Int64
 
-	mutex     sync.Mutex
-	reads     []balanceRead
-	snapshots []auditSnapshot
+	mutex      sync.Mutex
+	reads      []balanceRead
+	statements []statement
+	snapshots  []auditSnapshot
 }
 
 // beginRequest requires that another request of the chunk is pending.
@@ -34,6 +35,12 @@ func (c *responseChunk) addRead(read balanceRead) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.reads = append(c.reads, read)
+}
+
+func (c *responseChunk) addStatement(s statement) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.statements = append(c.statements, s)
 }
 
 func (c *responseChunk) addSnapshot(snapshot auditSnapshot) {

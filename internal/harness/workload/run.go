@@ -240,23 +240,29 @@ func (r *run) replayCompleteChunks() {
 // runLoadWithAudit also waits for the audit snapshot that is open when the load ends.
 func (r *run) runLoadWithAudit(ctx context.Context, report *Report) error {
 	var isLoadOver atomic.Bool
+	var usage loadUsage
+	recorder, origin := newRecorder(r.config.Timeout), time.Now().Add(r.config.Warmup)
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		recorder, usage, err := r.runLoad(groupContext)
-		isLoadOver.Store(true)
-		if err != nil {
-			return err
+	group.Go(func() (err error) {
+		usage, err = r.runLoad(groupContext, recorder)
+		if isLoadOver.Store(true); err == nil {
+			report.UnresolvedLockCount = r.countLocks(groupContext)
 		}
-		report.UnresolvedLockCount = r.countLocks(groupContext)
-		return report.addMeasurements(recorder, usage)
+		return err
 	})
 	if r.config.Audit {
 		group.Go(func() (err error) {
 			for sequence := uint64(0); err == nil && !isLoadOver.Load(); sequence++ {
-				err = r.auditBalances(groupContext, r.clients.getClient(sequence))
+				start := time.Since(origin)
+				err = r.auditBalances(groupContext, r.clients.getClient(sequence), func(kind latencyKind) {
+					recorder.recordQuery(kind, start, time.Since(origin), true)
+				})
 			}
 			return err
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return report.addMeasurements(recorder, usage)
 }
