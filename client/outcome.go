@@ -86,6 +86,12 @@ func newSentCommit(id TransactionID, connection *connection) sentCommit {
 	return sentCommit{id: id, connection: connection, sentAt: time.Now()}
 }
 
+// estimatePriority returns a timestamp below the priority that the node gave the commit. A retry then
+// waits for the lost attempt's locks instead of failing as their duplicate.
+func (c sentCommit) estimatePriority() uint64 {
+	return (c.connection.clock.readMicroseconds() - uint64(time.Since(c.sentAt).Microseconds())) << parakvv1.TimestampNodeBits
+}
+
 // concludeCommit turns the response to a commit, or the lack of one, into success,
 // a definite error or an *AmbiguousCommitError.
 func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, response *parakvv1.CommitResponse, err error, listWrittenKeys func() []string) (CommitResult, error) {

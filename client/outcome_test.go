@@ -67,6 +67,18 @@ func TestOutstandingCommitIsResolvedThroughAnotherNode(t *testing.T) {
 	}
 }
 
+func TestRetryOfALostBatchHasThePriorityOfItsFirstAttempt(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "b")
+	cluster.scriptCommit(stopNode, respondWithOutcome(parakvv1.Outcome_OUTCOME_ABORTED))
+	start := time.Now()
+	testcheck.RequireNoError(t, dropValue(cluster.connect(t, Config{Zone: "a"}).Put(t.Context(), keyA, someValue)))
+	priority := cluster.listRequests(isBatch)[1].GetCommitBatch().Options.GetPriority()
+	// The fake cluster's clock stands still.
+	if offset := time.Duration(int64(priority>>parakvv1.TimestampNodeBits)-fakeClusterMicroseconds) * time.Microsecond; offset.Abs() > time.Since(start) {
+		t.Errorf("priority=%d is offset=%v from cluster time, expected the time of the first attempt", priority, offset)
+	}
+}
+
 func TestCommitToSilentNodeIsResolved(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b")
 	cluster.scriptCommit(silenceNode)

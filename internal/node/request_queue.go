@@ -105,9 +105,18 @@ func (s *shard) admitRequest(submission *Submission) {
 			Reason: parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, IsQueueFull: true,
 			Message: "the node is overloaded: requests arrive faster than the cluster serves them, and its queue is full",
 		})
-	case request.GetStep() != nil:
-		q.laterSteps[string(submission.transactionID)] = nil
+	default:
+		if isRetry(request) {
+			q.controller.MarkLastAsRetry()
+		}
+		if request.GetStep() != nil {
+			q.laterSteps[string(submission.transactionID)] = nil
+		}
 	}
+}
+
+func isRetry(request *parakvv1.Request) bool {
+	return request.GetCommitBatch().GetOptions().GetPriority() != 0 || request.GetStep().GetBegin().GetOptions().GetPriority() != 0
 }
 
 // releasesLocks reports whether request is an outcome query or a step other than the first.

@@ -28,6 +28,7 @@ type Controller[Request any] struct {
 type queuedRequest[Request any] struct {
 	request   Request
 	expiresAt time.Duration
+	isRetry   bool
 }
 
 // NewController returns a Controller whose window never exceeds maxWindow.
@@ -81,8 +82,18 @@ func (c *Controller[Request]) Enqueue(now time.Duration, request Request, deadli
 			return false
 		}
 	}
-	c.queue, c.nextExpiry = append(c.queue, queuedRequest[Request]{request, expiresAt}), min(c.nextExpiry, expiresAt)
+	c.queue, c.nextExpiry = append(c.queue, queuedRequest[Request]{request: request, expiresAt: expiresAt}), min(c.nextExpiry, expiresAt)
 	return true
+}
+
+// MarkLastAsRetry follows an Enqueue that succeeded, and moves its request ahead of all first attempts.
+// After a failover, a retry would otherwise wait for the failover and then for the backlog that it caused.
+func (c *Controller[Request]) MarkLastAsRetry() {
+	last := len(c.queue) - 1
+	retry := c.queue[last]
+	retry.isRetry = true
+	index := slices.IndexFunc(c.queue, func(queued queuedRequest[Request]) bool { return !queued.isRetry })
+	c.queue = slices.Insert(c.queue[:last], index, retry)
 }
 
 // CanStartNext reports whether StartNext has a request to return.

@@ -1,6 +1,7 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -55,4 +56,17 @@ func TestOutcomeQueriesAndLaterStepsPassAFullWindow(t *testing.T) {
 	s.submitOutcomeQuery(s.coordinator, s.beginTransaction(s.coordinator, bob).id).requireOutcome(outcomeAborted)
 	holder.submitCommit().requireCommit()
 	waiter.requireCommit()
+}
+
+func TestRetryStartsBeforeTheQueuedFirstAttempts(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{MaxActiveRequests: 8})
+	var firstAttempts []*transaction
+	for index := range 40 {
+		firstAttempts = append(firstAttempts, s.submitBatch(s.coordinator, makePut(fmt.Sprint(alice, index), "value")))
+	}
+	retry := s.submitRequest(s.coordinator, &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: &parakvv1.CommitBatchRequest{
+		Operations: operations{makeAdd(alice, 1)}, Options: &parakvv1.TransactionOptions{Priority: 1},
+	}}})
+	retry.requireCommit()
+	requireEqual(s, "has a first attempt in the middle of the queue ended", firstAttempts[30].IsDone(), false)
 }
