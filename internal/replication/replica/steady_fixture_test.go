@@ -34,7 +34,7 @@ import (
 
 const (
 	testGroupID   kv.GroupID = 1
-	testNodeCount            = 4
+	testNodeCount int        = 4
 )
 
 // testNodes is what the replicas of all seeds share.
@@ -72,7 +72,7 @@ func startTestNodes(t *testing.T) *testNodes {
 				}
 			},
 		})
-		for peer := range kv.NodeID(testNodeCount) {
+		for peer := range kv.NodeID(len(nodes.trackers)) {
 			nodes.trackers[index].CountReplica(peer+1, 1)
 		}
 		nodes.trackers[index].Start(wire.Run{Incarnation: 1, ID: uint64(id)}, &liveness.State{})
