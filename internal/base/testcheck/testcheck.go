@@ -1,6 +1,7 @@
 package testcheck
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -19,4 +20,15 @@ func CheckErrorText(t testing.TB, err error, expected string) {
 	if err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("error=%v, expected one that contains %q", err, expected)
 	}
+}
+
+// CheckPanicText fails the test unless run panics with a message that contains expected.
+func CheckPanicText(t testing.TB, run func(), expected string) {
+	t.Helper()
+	defer func() {
+		if message := fmt.Sprint(recover()); !strings.Contains(message, expected) {
+			t.Errorf("panic=%s, expected one that contains %q", message, expected)
+		}
+	}()
+	run()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/slab"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -304,7 +305,11 @@ func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode) *lock {
 }
 
 // Reserve takes an exclusive lock that does not block readers.
-func (t *Table) Reserve(owner *Owner, key []byte) { t.getOrCreateLock(owner, key, ModeExclusive) }
+func (t *Table) Reserve(owner *Owner, key []byte) {
+	if l := t.getOrCreateLock(owner, key, ModeExclusive); invariants.Enabled {
+		l.state.checkHolders()
+	}
+}
 
 // Acquire locks the key of a write that nothing blocks. committed is the key's
 // newest version; it is needed only for the first pending add of a key.
@@ -317,6 +322,9 @@ func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence command.Sequence
 		l.writeLockTimestamp = lockTimestamp
 	}
 	l.sequence, l.isInsertion = sequence, write.IsInsertion()
+	if invariants.Enabled {
+		l.state.checkHolders()
+	}
 }
 
 // AcquireSpans takes shared locks on spans, whose bytes it keeps.
@@ -333,11 +341,16 @@ func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span) {
 
 // Release drops all locks of owner and wakes its waiters.
 func (t *Table) Release(owner *Owner, committed bool) {
+	if invariants.Enabled {
+		t.checkOwner(owner)
+	}
 	for _, l := range owner.locks {
 		if l.mode == ModeAdd {
 			l.state.bounds.resolveDelta(l.add.delta, committed)
 		}
-		l.state.removeHolder(l)
+		if l.state.removeHolder(l); invariants.Enabled {
+			l.state.checkHolders()
+		}
 		t.dropIfUnused(l.state)
 		t.freeLocks.Free(l)
 	}

@@ -1,6 +1,10 @@
 package locktable
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
+)
 
 // Waiter is a request that waits for one transaction at a time.
 type Waiter struct {
@@ -36,7 +40,9 @@ func (t *Table) Block(waiter *Waiter, blocker *Owner, claimKey []byte) {
 	if len(claimKey) > 0 {
 		claim = t.findKey(claimKey)
 	}
-	t.moveClaim(waiter, claim)
+	if t.moveClaim(waiter, claim); invariants.Enabled {
+		waiter.checkWait()
+	}
 }
 
 // Unblock ends the wait of a request that was completed or abandoned.

@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
@@ -115,6 +116,9 @@ func (r *Router) IsIdle() bool { return len(r.freeSlots) == len(r.slots) && len(
 
 // Start sends the call. Its handler runs later, never within Start.
 func (r *Router) Start(call *Call) {
+	if invariants.Enabled {
+		r.checkStartable(call)
+	}
 	slot := uint32(len(r.slots))
 	if last := len(r.freeSlots) - 1; last >= 0 {
 		slot, r.freeSlots = r.freeSlots[last], r.freeSlots[:last]
@@ -145,6 +149,9 @@ func (r *Router) Notify(group kv.GroupID, request wire.Message) {
 // Cancel ends a call without running its handler. A finished call is unaffected.
 func (r *Router) Cancel(call *Call) {
 	if call.id != 0 {
+		if invariants.Enabled {
+			r.checkOutstanding(call)
+		}
 		slot := getSlot(call.id)
 		r.slots[slot], call.id = callSlot{}, 0
 		r.freeSlots = append(r.freeSlots, slot)
@@ -168,6 +175,9 @@ func (r *Router) findCall(id wire.CallID) *Call {
 }
 
 func (r *Router) finish(call *Call, response wire.Message) {
+	if invariants.Enabled {
+		r.checkOutstanding(call)
+	}
 	r.Cancel(call)
 	call.Handle(response)
 }
@@ -207,6 +217,9 @@ func (r *Router) IsRouted(group kv.GroupID) bool {
 }
 
 func (r *Router) send(call *Call) {
+	if invariants.Enabled {
+		r.checkOutstanding(call)
+	}
 	target, origin := r.findTarget(call.Group)
 	if target == 0 {
 		r.park(call)
@@ -287,6 +300,9 @@ func (r *Router) followRedirect(call *Call, leader kv.NodeID) {
 
 // Tick ends calls that are past their deadline and re-sends pending ones.
 func (r *Router) Tick() {
+	if invariants.Enabled {
+		r.checkSlots()
+	}
 	now := r.context.Now
 	for slot := range r.slots {
 		call := r.slots[slot].call
