@@ -16,18 +16,18 @@ import (
 const (
 	// sweepInterval is how long a new thread may run on the core that it inherited.
 	sweepInterval = 100 * time.Millisecond
-	// A Partition releases its cores after maxIdleSweepCount sweeps without a busy Pin.
+	// A Partition releases its cores after maxIdleSweepCount sweeps without an active Pin.
 	maxIdleSweepCount = 10
 )
 
 // Partition divides the cores of the process into dedicated and shared ones, while a Pin
-// is busy. At other times it is released: every thread may use every core.
+// is active. At other times it is released: every thread may use every core.
 type Partition struct {
 	allowed, shared []int
 	// generation counts the changes of isReleased.
 	isReleased atomic.Bool
 	generation atomic.Uint64
-	// demand has an element if a Pin was busy since the last sweep.
+	// demand has an element if a Pin was active since the last sweep.
 	demand chan struct{}
 
 	mutex sync.Mutex
@@ -134,10 +134,10 @@ func (p *Partition) NewPin(core int) *Pin { return &Pin{partition: p, core: core
 
 // MoveToCore moves the calling goroutine's present thread to the core, and its
 // previous thread off it. It is nearly free if the thread is the same.
-// It returns false while the Partition is released, which isBusy soon ends.
-func (p *Pin) MoveToCore(isBusy bool) (isDedicated bool) {
+// It returns false while the Partition is released, which isActive soon ends.
+func (p *Pin) MoveToCore(isActive bool) (isDedicated bool) {
 	partition := p.partition
-	if isBusy {
+	if isActive {
 		select {
 		case partition.demand <- struct{}{}:
 		default:

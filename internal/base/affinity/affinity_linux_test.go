@@ -30,17 +30,17 @@ func runOnNewThread(task func()) {
 	<-done
 }
 
-// waitForDedication reports isBusy to pin until its core is dedicated, or released.
-func waitForDedication(t *testing.T, pin *Pin, isBusy bool) {
+// waitForDedication reports isActive to pin until its core is dedicated, or released.
+func waitForDedication(t *testing.T, pin *Pin, isActive bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); pin.MoveToCore(isBusy) != isBusy; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); pin.MoveToCore(isActive) != isActive; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("is_dedicated=%t for a pin with is_busy=%t", !isBusy, isBusy)
+			t.Fatalf("is_dedicated=%t for a pin with is_active=%t", !isActive, isActive)
 		}
 	}
 }
 
-func TestCoresAreDedicatedOnlyWhileAPinIsBusy(t *testing.T) {
+func TestCoresAreDedicatedOnlyWhileAPinIsActive(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	cores := mustListCores(t)
@@ -49,10 +49,10 @@ func TestCoresAreDedicatedOnlyWhileAPinIsBusy(t *testing.T) {
 	}
 	partition := startPartition(t, cores, nil)
 	pin := partition.NewPin(cores[0])
-	for index, isBusy := range []bool{false, true, false, true} {
-		waitForDedication(t, pin, isBusy)
+	for index, isActive := range []bool{false, true, false, true} {
+		waitForDedication(t, pin, isActive)
 		expected := cores
-		if isBusy {
+		if isActive {
 			expected = cores[:1]
 		}
 		// The release moves the threads after it has become visible.

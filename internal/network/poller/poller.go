@@ -14,10 +14,6 @@ const (
 	parkDelay = 30 * time.Millisecond
 	// yieldInterval keeps the runtime from preempting a busy Poller, which costs more.
 	yieldInterval = 8 * time.Millisecond
-	// An iteration above backlogIterationTime shows that events queue for far longer than a wake-up
-	// takes, so Options.DedicatedSpinTime is not worth its CPU for backlogSpinDelay.
-	backlogIterationTime = time.Millisecond
-	backlogSpinDelay     = 10 * time.Millisecond
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -29,10 +25,21 @@ type Options struct {
 	// BusySpinTime replaces SpinTime while the loop is busy.
 	BusySpinTime time.Duration
 	// MoveToCore, if set, is called before each check for events, and reports whether
-	// the Poller has a core of its own.
-	MoveToCore func(isBusy bool) (isDedicated bool)
+	// the Poller has a core of its own. isActive is set while the loop is busy or receives data.
+	MoveToCore func(isActive bool) (isDedicated bool)
 	// DedicatedSpinTime replaces BusySpinTime on such a core.
 	DedicatedSpinTime time.Duration
+}
+
+func (o *Options) getSpinTime(isBusy, isDedicated bool) time.Duration {
+	switch {
+	case !isBusy:
+		return o.SpinTime
+	case isDedicated:
+		return o.DedicatedSpinTime
+	default:
+		return o.BusySpinTime
+	}
 }
 
 // Poller waits for sockets, wake-ups and one alarm.
@@ -123,14 +130,14 @@ func addProcessors(count int) {
 func (p *Poller) Run(runIteration func() time.Duration) {
 	addProcessors(1)
 	defer addProcessors(-1)
-	var iterationAt, activeAt, receivedAt, backloggedAt, yieldedAt time.Duration
+	var iterationAt, activeAt, hasTrafficUntil, yieldedAt time.Duration
 	var load busyDetector
 	wasParked := false
 	for !p.isStopped.Load() {
 		p.runDueAlarm()
 		now := ReadClock()
 		if p.hasReceived {
-			receivedAt, p.hasReceived = now, false
+			hasTrafficUntil, p.hasReceived = now+parkDelay, false
 		}
 		startedAt := now
 		if p.isWoken.Load() || now >= iterationAt {
@@ -138,9 +145,6 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 			sleepTime := runIteration()
 			now = ReadClock()
 			activeAt, iterationAt = now, now+sleepTime
-			if now-startedAt > backlogIterationTime {
-				backloggedAt = now
-			}
 		}
 		load.observeWork(now, now-startedAt)
 		if wasParked {
@@ -151,17 +155,12 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 			yieldedAt = now
 			renewTimeSlice()
 		}
-		spinTime := p.options.SpinTime
-		if isDedicated := p.options.MoveToCore != nil && p.options.MoveToCore(load.isBusy); load.isBusy {
-			if spinTime = p.options.BusySpinTime; isDedicated && now-backloggedAt > backlogSpinDelay {
-				spinTime = p.options.DedicatedSpinTime
-			}
-		}
-		if now-activeAt < spinTime {
+		isDedicated := p.options.MoveToCore != nil && p.options.MoveToCore(load.isBusy || now < hasTrafficUntil)
+		if now-activeAt < p.options.getSpinTime(load.isBusy, isDedicated) {
 			p.system.wait(now, now, false, p.readSocket)
 			continue
 		}
-		parkAt := max(activeAt, receivedAt) + parkDelay
+		parkAt := max(activeAt+parkDelay, hasTrafficUntil)
 		mayPark := now >= parkAt
 		p.isSleeping.Store(true)
 		deadline := min(iterationAt, time.Duration(p.alarmAt.Load()))

@@ -78,7 +78,7 @@ func selectLoopCores(cores []int, quotaCoreCount, shardCount int) []int {
 }
 
 // DedicateCores returns a pin for each of cores, by index. The other threads of the process stay
-// off those cores while a pin is busy and, if mayRelease is set, no other process uses them.
+// off those cores while a pin is active and, if mayRelease is set, no other process uses them.
 func DedicateCores(ctx context.Context, cores []int, mayRelease bool, logger *slog.Logger) (map[int]*affinity.Pin, error) {
 	pins := map[int]*affinity.Pin{}
 	if len(cores) == 0 {
