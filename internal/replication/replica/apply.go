@@ -62,7 +62,7 @@ func (r *Replica) mayDelayApply() bool {
 // it has sent its messages and requested the sync, so that no acknowledgement waits for it.
 func (h *Host) ApplyEntries() {
 	switch {
-	case h.replayBytes == 0 || h.config.ReadThreadTime == nil:
+	case h.config.ReadThreadTime == nil || !h.isReplaying():
 		h.applyPass()
 	case !h.isReplayPaused():
 		h.runReplayPass(h.applyPass)

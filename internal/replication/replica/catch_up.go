@@ -95,7 +95,7 @@ func (r *Replica) tryCatchUpStep(message *wire.Raft) bool {
 		f.catchUp = &logCatchUp{logEndIndex: r.log.getLastIndex()}
 		r.sendCatchUpEntries(f, matchIndex)
 	case matchIndex >= c.sentIndex:
-		c.window.observeDelay(r.host.measureQueueDelay(f.id.Node(), r.context.Now-c.sentAt), targetQueueDelay, maxCatchUpWindowBytes)
+		c.window.observeDelay(r.host.measureQueueDelay(f.id.Node(), r.context.Now-c.sentAt), targetQueueDelay, getMaxCatchUpWindow(message.Lag))
 		r.sendCatchUpEntries(f, matchIndex)
 	case !isAppendResponse:
 		r.sendAppend(f, c.sentIndex, nil) // The follower rejects it if the latest append was lost.
@@ -103,6 +103,28 @@ func (r *Replica) tryCatchUpStep(message *wire.Raft) bool {
 		r.sendCatchUpEntries(f, matchIndex)
 	}
 	return true
+}
+
+// shortenProbe drops entries from an append with which the library looks for the end of a returning
+// follower's log. It has up to maxAppendBytes, and is repeated for each response to a heartbeat.
+// The library takes no entry of a probe for sent, so it sends the others again if it has to.
+func (r *Replica) shortenProbe(message *wire.Raft) {
+	keptCount := countEntriesWithin(message.Entries, initialWindowBytes)
+	if keptCount == len(message.Entries) || r.leadership == nil {
+		return
+	}
+	if f := r.findFollower(message.To); f != nil && !f.isCurrent && r.shouldPace(f, message.Index) && r.isPausedInLibrary(f) {
+		message.Entries = message.Entries[:keptCount]
+	}
+}
+
+// getMaxCatchUpWindow lets a follower's apply set the pace. Entries that it cannot apply
+// yet would only take new memory, whose page faults cost more than the apply.
+func getMaxCatchUpWindow(lag wire.ReplicaLag) int {
+	if lag == wire.LagApply {
+		return minWindowBytes
+	}
+	return maxCatchUpWindowBytes
 }
 
 // shouldPace reports whether the follower lacks many committed entries that the log has, and no commit waits for it.

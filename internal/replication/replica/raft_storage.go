@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,7 +32,16 @@ func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, erro
 	byteCount := uint64(0)
 	for index, entry := range entries {
 		if byteCount += uint64(len(entry.Data) + entryOverheadBytes); index > 0 && byteCount > maxBytes {
-			return wire.ToRaftEntries(entries[:index]), nil
+			entries = entries[:index]
+			break
+		}
+	}
+	// Only the entries of an append need their data. The library reads more at once to pass
+	// them to handleReady or to find a membership change, which at a restart is the whole log.
+	if maxBytes > maxAppendBytes {
+		entries = slices.Clone(entries)
+		for index := range entries {
+			entries[index].Data = nil
 		}
 	}
 	return wire.ToRaftEntries(entries), nil

@@ -7,7 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// A restarted node has up to a checkpoint interval of entries to apply. On a core of its own it
+// A restarted node has its own log and the entries that it missed to apply. On a core of its own it
 // applies them at once. If other threads compete for that core, as when a zone restarts on shared
 // machines, it pauses for a multiple of the time for which they have preempted it.
 const (
@@ -17,9 +17,14 @@ const (
 	maxReplayPause    = 30 * time.Millisecond
 )
 
+// isReplaying reports whether the backlog has entries of the previous run, or of the time between the runs.
+func (h *Host) isReplaying() bool {
+	return h.replayBytes > 0 || slices.ContainsFunc(h.backlogged, func(r *Replica) bool { return r.resynchronization != nil })
+}
+
 // isReplayPaused never holds while a commit or an election may wait for the replay.
 func (h *Host) isReplayPaused() bool {
-	return h.replayBytes > 0 && h.context.Now < h.replayPausedUntil && !slices.ContainsFunc(h.backlogged, (*Replica).isReplayUrgent)
+	return h.context.Now < h.replayPausedUntil && h.isReplaying() && !slices.ContainsFunc(h.backlogged, (*Replica).isReplayUrgent)
 }
 
 func (r *Replica) isReplayUrgent() bool {

@@ -109,6 +109,20 @@ func TestCatchUpFromTheLogHasOneSmallAppendInFlight(t *testing.T) {
 	s.requireEventCount("snapshot_sent", 0)
 }
 
+func TestProbeOfAReturningFollowerIsSmall(t *testing.T) {
+	s := startScript(t)
+	_, _, lagging := s.getInitialMembers(bob)
+	crashHosts(lagging)
+	s.commitBulkRows()
+	probes := s.recordMessages(messages{class: appends, key: bob, to: lagging})
+	lagging.Restart()
+	s.awaitEvent("catch_up_paced")
+	requireEqual(s, "has_probe", probes.countMessages() > 0, true)
+	for _, envelope := range probes.envelopes {
+		requireBelow(s, "entry_count", len(envelope.Body.(*wire.Raft).Entries), 3)
+	}
+}
+
 // The log grows by more than a window in each round trip.
 func TestPacedCatchUpOutrunsTheLoad(t *testing.T) {
 	s := startScript(t)
