@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
+	"github.com/lemonfield-pay/parakv/internal/harness/workload"
 )
 
 const (
@@ -23,6 +24,7 @@ type CoordinatorCrashMetrics struct {
 	MaxReaderStallMS         float64 `json:"max_reader_stall_ms"`
 	Recovery99PercentMS      float64 `json:"recovery_99_percent_ms"`
 	RecoveryCPUMS            float64 `json:"recovery_cpu_ms"`
+	RecoveryClientCPUMS      float64 `json:"recovery_client_cpu_ms"`
 	RecoveredCommittedCount  int     `json:"recovered_committed_count"`
 	RecoveredAbortedCount    int     `json:"recovered_aborted_count"`
 	RecoveriesPerTransaction float64 `json:"recoveries_per_transaction"`
@@ -70,26 +72,34 @@ func (r *run) runCoordinatorCrash(ctx context.Context) error {
 func (r *run) failCoordinator(ctx context.Context, s *stranding, scenarioMetrics *CoordinatorCrashMetrics) error {
 	readers := &load{recorder: r.recorder}
 	r.loads = append(r.loads, readers)
-	var reads sync.WaitGroup
-	failedAt, initialCPUTime := r.readClock(), r.usage.CPUTime
-	defer func() {
-		reads.Wait()
-		scenarioMetrics.MaxReaderStallMS = readers.requireService(interval{failedAt, unboundedEnd}).getMaxStallMS()
-	}()
-	for reader := range r.config.ReaderCount {
+	// The readers' keys are listed first, so that this work does not delay the failure.
+	keysByReader := make([][]string, r.config.ReaderCount)
+	for reader := range keysByReader {
 		var operations []history.Operation
 		for offset := range transfersPerReader {
 			operations = append(operations, s.transfers[(reader*transfersPerReader+offset)%len(s.transfers)]...)
 		}
-		reads.Go(func() {
-			// requireService reports a failure.
-			_ = readers.measureRequest(ctx, failedAt, classRead, func(ctx context.Context) error {
-				return r.readKeys(ctx, r.clients.getClient(reader), listKeys(operations))
-			})
-		})
+		keysByReader[reader] = listKeys(operations)
 	}
 	// Cancellation sends nothing. It keeps the writer from spinning on a closed port.
-	s.cancel()
+	s.abandonRequests()
+	var reads sync.WaitGroup
+	failedAt, initialCPUTime, initialClientCPUTime := r.readClock(), r.usage.CPUTime, workload.ReadOwnCPUTime()
+	defer func() {
+		reads.Wait()
+		scenarioMetrics.MaxReaderStallMS = readers.requireService(interval{failedAt, unboundedEnd}).getMaxStallMS()
+	}()
+	// Another goroutine starts the readers, whose work would otherwise precede the failure.
+	reads.Go(func() {
+		for reader, keys := range keysByReader {
+			reads.Go(func() {
+				// requireService reports a failure.
+				_ = readers.measureRequest(ctx, failedAt, classRead, func(ctx context.Context) error {
+					return r.readKeys(ctx, r.clients.getClient(reader), keys)
+				})
+			})
+		}
+	})
 	if err := r.failNodes(ctx, r.config.Failure, s.coordinator.Node); err != nil {
 		return err
 	}
@@ -100,6 +110,7 @@ func (r *run) failCoordinator(ctx context.Context, s *stranding, scenarioMetrics
 		return err
 	}
 	scenarioMetrics.Recovery99PercentMS = convertToMilliseconds(r.readClock() - failedAt)
+	scenarioMetrics.RecoveryClientCPUMS = convertToMilliseconds(workload.ReadOwnCPUTime() - initialClientCPUTime)
 	scenarioMetrics.RecoveryCPUMS = convertToMilliseconds(r.usage.CPUTime - initialCPUTime)
 	return timers.SleepFor(ctx, failedAt+r.config.Duration-r.readClock())
 }

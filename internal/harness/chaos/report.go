@@ -22,6 +22,7 @@ type Report struct {
 	AmbiguousCount  int     `json:"ambiguous_count"`
 	UnresolvedCount int     `json:"unresolved_count"`
 	FailedCount     int     `json:"failed_count"`
+	UnsentCount     int     `json:"unsent_count"`
 	FaultCount      int     `json:"fault_count"`
 	MaxReadStallMS  float64 `json:"max_read_stall_ms"`
 	MaxWriteStallMS float64 `json:"max_write_stall_ms"`

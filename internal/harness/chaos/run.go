@@ -94,7 +94,7 @@ func (r *run) completeReport() {
 		r.report.TransferP99MS = max(r.report.TransferP99MS, l.computeTransferP99MS([]interval{{0, unboundedEnd}}))
 	}
 	r.report.MaxReadStallMS, r.report.MaxWriteStallMS = convertToMilliseconds(stalls.maxRead), convertToMilliseconds(stalls.maxWrite)
-	r.report.FailedCount = stalls.failedCount
+	r.report.FailedCount, r.report.UnsentCount = stalls.failedCount, stalls.unsentCount
 	r.report.EventCounts = r.usage.EventCounts
 	r.report.RecoveryCount = int(r.usage.EventCounts[metrics.RecoveryStarted.String()])
 	r.report.ViolationCount, r.report.Violations = r.violationCount, r.violations

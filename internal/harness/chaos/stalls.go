@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ type stallLog struct {
 type stallSummary struct {
 	maxRead, maxWrite        time.Duration
 	servedCount, failedCount int
+	// unsentCount is the part of failedCount that never left the generator.
+	unsentCount int
 	// firstFailed is the first stall with a failure.
 	firstFailed stall
 }
@@ -39,6 +42,7 @@ func (s *stallSummary) addSummary(other stallSummary) {
 	s.maxRead, s.maxWrite = max(s.maxRead, other.maxRead), max(s.maxWrite, other.maxWrite)
 	s.servedCount += other.servedCount
 	s.failedCount += other.failedCount
+	s.unsentCount += other.unsentCount
 }
 
 func (s stallSummary) getMaxStallMS() float64 {
@@ -63,6 +67,9 @@ func (l *stallLog) summarizeStalls(start, end time.Duration) (summary stallSumma
 			summary.maxWrite = max(summary.maxWrite, s.end-s.start)
 		} else {
 			summary.maxRead = max(summary.maxRead, s.end-s.start)
+		}
+		if errors.Is(s.failure, errNotSent) {
+			summary.unsentCount++
 		}
 		if s.failure == nil {
 			summary.servedCount++

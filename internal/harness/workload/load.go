@@ -153,7 +153,7 @@ func (l *Load) measureUsage(ctx context.Context) (loadUsage, error) {
 	}
 	usage := loadUsage{nodes: newUsageMeter(l.admin, l.measuredAddresses)}
 	defer usage.nodes.startSampling(ctx)()
-	initialCPUTime := readOwnCPUTime()
+	initialCPUTime := ReadOwnCPUTime()
 	for now := l.GetElapsedTime(); !l.isOver(now); now = l.GetElapsedTime() {
 		l.config.reportProgress("running transfers", int(min(now, l.config.Duration).Milliseconds()), int(l.config.Duration.Milliseconds()))
 		if err := timers.SleepUntil(ctx, l.origin.Add(min(now+pollInterval, time.Duration(l.endOffset.Load())))); err != nil {
@@ -161,6 +161,6 @@ func (l *Load) measureUsage(ctx context.Context) (loadUsage, error) {
 		}
 	}
 	usage.acknowledgedCount, usage.duration = l.recorder.countResponses(outcomeCommitted), l.GetElapsedTime()
-	usage.generatorCPUTime = readOwnCPUTime() - initialCPUTime
+	usage.generatorCPUTime = ReadOwnCPUTime() - initialCPUTime
 	return usage, nil
 }

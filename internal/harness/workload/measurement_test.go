@@ -114,7 +114,7 @@ func BenchmarkArrivalLag(b *testing.B) {
 		b.Run(fmt.Sprintf("rate=%.0f", rate), func(b *testing.B) {
 			const duration = 3 * time.Second
 			lags := make([]time.Duration, 0, int(2*rate*duration.Seconds()))
-			origin, initialCPUTime := time.Now(), readOwnCPUTime()
+			origin, initialCPUTime := time.Now(), ReadOwnCPUTime()
 			var mutex sync.Mutex
 			workers := newWorkerPool(workerPolicy[time.Duration]{maxWorkerCount: math.MaxInt, run: func(intendedStart time.Duration) {
 				lag := time.Since(origin) - intendedStart
@@ -127,7 +127,7 @@ func BenchmarkArrivalLag(b *testing.B) {
 				b.Fatal(err)
 			}
 			workers.drainJobs()
-			b.ReportMetric(float64(readOwnCPUTime()-initialCPUTime)/1000/float64(len(lags)), "cpu-µs/arrival")
+			b.ReportMetric(float64(ReadOwnCPUTime()-initialCPUTime)/1000/float64(len(lags)), "cpu-µs/arrival")
 			slices.Sort(lags)
 			b.ReportMetric(float64(lags[len(lags)/2].Microseconds()), "p50-µs")
 			b.ReportMetric(float64(lags[len(lags)*99/100].Microseconds()), "p99-µs")

@@ -63,8 +63,8 @@ func readOwnUsage() (usage syscall.Rusage) {
 	return usage
 }
 
-// readOwnCPUTime returns the user and system time of this process.
-func readOwnCPUTime() time.Duration {
+// ReadOwnCPUTime returns the user and system time of this process.
+func ReadOwnCPUTime() time.Duration {
 	usage := readOwnUsage()
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
