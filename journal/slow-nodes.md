@@ -79,3 +79,5 @@ became slow. The earlier rule had none in its 3 runs either, so only the unit te
 
 The samples wake the control loop and each shard 20 times per second, also on an idle node, and each node sends 10
 reports per second within its zone. Their CPU time was not measured. A transfer does no additional allocation.
+
+[failover-timeline.md](failover-timeline.md) shortened the reactions later, and [fastest-two-of-three.md](fastest-two-of-three.md) covers slow disks.
