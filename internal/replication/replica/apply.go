@@ -42,7 +42,7 @@ func (b *backlog) reset(appliedIndex uint64) { b.lastIndex, b.byteCount = applie
 // once, because the library takes the backlog for applied, and may start an election.
 func (r *Replica) markApplicable(index uint64) {
 	for b := &r.backlog; b.lastIndex < index; {
-		entry := &r.log.getEntriesAfter(b.lastIndex)[0]
+		entry := &r.log.GetEntriesAfter(b.lastIndex)[0]
 		b.lastIndex, b.byteCount = entry.Index, b.byteCount+len(entry.Data)
 		if entry.Type != raftpb.EntryNormal {
 			r.applyBacklog(b.byteCount)
@@ -119,7 +119,7 @@ func (h *Host) LimitToApplyTime(deadline time.Duration) time.Duration {
 // applyBacklog stops once it has exceeded maxBytes, and returns the bytes that it applied.
 func (r *Replica) applyBacklog(maxBytes int) (byteCount int) {
 	for r.appliedIndex < r.backlog.lastIndex && byteCount <= maxBytes {
-		entries := r.log.getEntriesAfter(r.appliedIndex)
+		entries := r.log.GetEntriesAfter(r.appliedIndex)
 		if byteCount == 0 {
 			prefetch.LoadBytes(entries[0].Data)
 		}
@@ -134,7 +134,7 @@ func (r *Replica) applyBacklog(maxBytes int) (byteCount int) {
 	return byteCount
 }
 
-func (r *Replica) compactLog() { r.log.compact(min(r.matchedIndex, r.appliedIndex)) }
+func (r *Replica) compactLog() { r.log.CompactThrough(min(r.matchedIndex, r.appliedIndex)) }
 
 func (r *Replica) applyEntry(entry wire.RaftEntry) {
 	r.appliedIndex, r.appliedTerm, r.needsCheckpoint = entry.Index, entry.Term, true

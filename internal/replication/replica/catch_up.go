@@ -10,12 +10,14 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/flowcontrol"
+	"github.com/lemonfield-pay/parakv/internal/replication/memorylog"
 )
 
 // The library sends a returning follower up to maxInflightBytes at once, which stalls
 // both loops and the link. So while the group can commit without that follower, the
 // library stays paused and does not see its responses. The leader instead sends one append
-// per round trip, with as many bytes as the log grew meanwhile plus a flowWindow. The lag
+// per round trip, with as many bytes as the log grew meanwhile plus a Window. The lag
 // therefore shrinks at any load and distance.
 
 const (
@@ -27,7 +29,7 @@ const (
 
 // logCatchUp is the paced replication to one follower.
 type logCatchUp struct {
-	window flowWindow
+	window flowcontrol.Window
 	// The latest append was sent at sentAt and ends at sentIndex. The log then ended at logEndIndex.
 	sentIndex, logEndIndex uint64
 	sentAt                 time.Duration
@@ -74,7 +76,7 @@ func (r *Replica) tryCatchUpStep(message *wire.Raft) bool {
 		return false
 	}
 	f := r.findFollower(message.From)
-	if f == nil || (f.catchUp == nil && (f.isCurrent || !isAppendResponse || message.Reject)) || message.Index > r.log.getLastIndex() {
+	if f == nil || (f.catchUp == nil && (f.isCurrent || !isAppendResponse || message.Reject)) || message.Index > r.log.GetLastIndex() {
 		return false
 	}
 	matchIndex := f.matchIndex
@@ -92,10 +94,10 @@ func (r *Replica) tryCatchUpStep(message *wire.Raft) bool {
 		return false
 	case c == nil:
 		r.context.Metrics.Count(metrics.CatchUpPaced)
-		f.catchUp = &logCatchUp{logEndIndex: r.log.getLastIndex()}
+		f.catchUp = &logCatchUp{logEndIndex: r.log.GetLastIndex()}
 		r.sendCatchUpEntries(f, matchIndex)
 	case matchIndex >= c.sentIndex:
-		c.window.observeDelay(r.host.measureQueueDelay(f.id.Node(), r.context.Now-c.sentAt), targetQueueDelay, getMaxCatchUpWindow(message.Lag))
+		c.window.ObserveDelay(r.host.delayMeter.MeasureQueueDelay(f.id.Node(), r.context.Now-c.sentAt, r.context.Now), flowcontrol.TargetQueueDelay, getMaxCatchUpWindow(message.Lag))
 		r.sendCatchUpEntries(f, matchIndex)
 	case !isAppendResponse:
 		r.sendAppend(f, c.sentIndex, nil) // The follower rejects it if the latest append was lost.
@@ -109,7 +111,7 @@ func (r *Replica) tryCatchUpStep(message *wire.Raft) bool {
 // follower's log. It has up to maxAppendBytes, and is repeated for each response to a heartbeat.
 // The library takes no entry of a probe for sent, so it sends the others again if it has to.
 func (r *Replica) shortenProbe(message *wire.Raft) {
-	keptCount := countEntriesWithin(message.Entries, initialWindowBytes)
+	keptCount := countEntriesWithin(message.Entries, flowcontrol.InitialWindowBytes)
 	if keptCount == len(message.Entries) || r.leadership == nil {
 		return
 	}
@@ -122,18 +124,18 @@ func (r *Replica) shortenProbe(message *wire.Raft) {
 // yet would only take new memory, whose page faults cost more than the apply.
 func getMaxCatchUpWindow(lag wire.ReplicaLag) int {
 	if lag == wire.LagApply {
-		return minWindowBytes
+		return flowcontrol.MinWindowBytes
 	}
 	return maxCatchUpWindowBytes
 }
 
 // shouldPace reports whether the follower lacks many committed entries that the log has, and no commit waits for it.
 func (r *Replica) shouldPace(f *follower, matchIndex uint64) bool {
-	if matchIndex < r.log.compactedIndex || matchIndex >= r.commitIndex || r.membership.isJoint() || r.leadership.transferDeadline != 0 {
+	if matchIndex < r.log.GetCompactedIndex() || matchIndex >= r.commitIndex || r.membership.isJoint() || r.leadership.transferDeadline != 0 {
 		return false
 	}
 	maxBytes := r.limitCatchUpBytes(maxCatchUpWindowBytes)
-	return matchIndex+uint64(countEntriesWithin(r.log.getEntriesAfter(matchIndex), maxBytes)) < r.commitIndex &&
+	return matchIndex+uint64(countEntriesWithin(r.log.GetEntriesAfter(matchIndex), maxBytes)) < r.commitIndex &&
 		slices.ContainsFunc(r.leadership.followers, func(other *follower) bool {
 			return other.matchIndex >= r.commitIndex && r.membership.hasVote(other.id) && r.isReachablePeer(other.id) && other != f
 		})
@@ -153,7 +155,7 @@ func (r *Replica) isPausedInLibrary(f *follower) (isPaused bool) {
 // countEntriesWithin returns the length of the longest prefix of at most maxBytes, but at least 1.
 func countEntriesWithin(entries []wire.RaftEntry, maxBytes int) int {
 	for index := range entries {
-		if maxBytes -= len(entries[index].Data) + entryOverheadBytes; maxBytes < 0 {
+		if maxBytes -= len(entries[index].Data) + memorylog.EntryOverheadBytes; maxBytes < 0 {
 			return max(index, 1)
 		}
 	}
@@ -161,18 +163,18 @@ func countEntriesWithin(entries []wire.RaftEntry, maxBytes int) int {
 }
 
 func (r *Replica) sendCatchUpEntries(f *follower, matchIndex uint64) {
-	c, entries := f.catchUp, r.log.getEntriesAfter(matchIndex)
-	byteCount := r.limitCatchUpBytes(c.window.getByteCount()) + c.unusedBytes
-	for _, entry := range r.log.getEntriesAfter(max(c.logEndIndex, matchIndex)) {
-		byteCount += len(entry.Data) + entryOverheadBytes
+	c, entries := f.catchUp, r.log.GetEntriesAfter(matchIndex)
+	byteCount := r.limitCatchUpBytes(c.window.GetByteCount()) + c.unusedBytes
+	for _, entry := range r.log.GetEntriesAfter(max(c.logEndIndex, matchIndex)) {
+		byteCount += len(entry.Data) + memorylog.EntryOverheadBytes
 	}
 	byteCount = min(byteCount, maxInflightBytes)
 	entries = entries[:countEntriesWithin(entries, byteCount)]
 	for index := range entries {
-		byteCount -= len(entries[index].Data) + entryOverheadBytes
+		byteCount -= len(entries[index].Data) + memorylog.EntryOverheadBytes
 	}
 	c.unusedBytes = r.limitCatchUpBytes(min(max(byteCount, 0), maxCatchUpWindowBytes))
-	c.sentIndex, c.logEndIndex, c.sentAt = matchIndex+uint64(len(entries)), r.log.getLastIndex(), r.context.Now
+	c.sentIndex, c.logEndIndex, c.sentAt = matchIndex+uint64(len(entries)), r.log.GetLastIndex(), r.context.Now
 	r.sendAppend(f, matchIndex, entries)
 }
 

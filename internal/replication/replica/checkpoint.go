@@ -148,7 +148,7 @@ func (r *Replica) getAppliedState() appliedState {
 
 func (r *Replica) restoreAppliedState(restored appliedState) {
 	r.appliedIndex, r.appliedTerm, r.state = restored.appliedIndex, restored.appliedTerm, restored.state
-	r.log.reset(r.appliedIndex, r.appliedTerm)
+	r.log.ResetTo(r.appliedIndex, r.appliedTerm)
 	r.backlog.reset(r.appliedIndex)
 	r.setMembership(restored.membership)
 	r.publishDirectory()
@@ -166,5 +166,5 @@ func (r *Replica) getCheckpoint() checkpoint {
 func (r *Replica) writeCheckpoint() {
 	r.supersedeCheckpoint()
 	r.host.session.PutMetadata(makeCheckpointKey(r.group), r.host.encode(new(r.getCheckpoint())))
-	r.needsCheckpoint = r.log.getLastIndex() > r.appliedIndex // Only the shared log has those entries.
+	r.needsCheckpoint = r.log.GetLastIndex() > r.appliedIndex // Only the shared log has those entries.
 }

@@ -68,7 +68,7 @@ func (h *Host) continueCheckpoint() {
 		pending.state, pending.capture = nil, r.state.CaptureState()
 		r.pendingCheckpoint, r.needsCheckpoint = pending, false
 		captured, byteCount = append(captured, pending), byteCount+pending.capture.CountCopiedBytes()
-		if unapplied := r.log.getEntriesAfter(r.appliedIndex); len(unapplied) > 0 {
+		if unapplied := r.log.GetEntriesAfter(r.appliedIndex); len(unapplied) > 0 {
 			r.appendRecord(unapplied)
 		}
 	}

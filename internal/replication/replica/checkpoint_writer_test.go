@@ -26,7 +26,7 @@ func TestWorkerDoesNotOverwriteALaterCheckpoint(t *testing.T) {
 	host.replicas = []*Replica{r}
 	advanceReplica := func() {
 		r.appliedIndex, r.needsCheckpoint = r.appliedIndex+1, true
-		r.log.reset(r.appliedIndex, 1)
+		r.log.ResetTo(r.appliedIndex, 1)
 	}
 	for _, isSuperseded := range []bool{true, false} {
 		advanceReplica()

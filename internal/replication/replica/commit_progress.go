@@ -18,7 +18,7 @@ func (r *Replica) hasCommitProgress() bool {
 }
 
 func (r *Replica) sampleCommitProgress() {
-	if r.commitIndex < r.log.getLastIndex() && r.hasCommitProgress() {
+	if r.commitIndex < r.log.GetLastIndex() && r.hasCommitProgress() {
 		r.commitProgress = commitProgress{term: r.term, commitIndex: r.commitIndex, since: r.context.Now}
 	}
 }

@@ -130,7 +130,7 @@ func (r *Replica) getEntryTerm(index uint64) uint64 {
 }
 
 func (r *Replica) getLogEnd() logEnd {
-	return logEnd{term: r.getEntryTerm(r.log.getLastIndex()), index: r.log.getLastIndex()}
+	return logEnd{term: r.getEntryTerm(r.log.GetLastIndex()), index: r.log.GetLastIndex()}
 }
 
 // listVotersInOtherZones leaves out the replica's own zone, because a configuration has

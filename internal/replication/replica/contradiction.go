@@ -40,8 +40,8 @@ func (r *Replica) detectContradiction(message *wire.Raft) bool {
 		leaderTerm = message.Entries[index-message.Index-1].Term
 	}
 	// The term of a compacted entry is known only to be at most compactedTerm.
-	ownTerm := r.getEntryTerm(max(index, r.log.compactedIndex))
-	if leaderTerm == ownTerm || (index < r.log.compactedIndex && leaderTerm < ownTerm) {
+	ownTerm := r.getEntryTerm(max(index, r.log.GetCompactedIndex()))
+	if leaderTerm == ownTerm || (index < r.log.GetCompactedIndex() && leaderTerm < ownTerm) {
 		return false
 	}
 	r.stopForContradiction(message.From, wire.EntryID{Term: leaderTerm, Index: index})

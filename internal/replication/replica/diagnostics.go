@@ -48,7 +48,7 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 	for _, r := range h.replicas {
 		d := Description{
 			Group: r.group, ID: r.id, Voters: r.membership.Voters, Learners: r.membership.Learners, Outgoing: r.membership.Outgoing,
-			Term: r.term, AppliedIndex: r.appliedIndex, LastIndex: r.log.getLastIndex(), HasLease: r.isServing(),
+			Term: r.term, AppliedIndex: r.appliedIndex, LastIndex: r.log.GetLastIndex(), HasLease: r.isServing(),
 		}
 		d.Spans, d.IsFrozen = r.state.GetOwnership().Spans.ListSpans(), r.state.GetOwnership().Frozen != nil
 		// A leader also reports during a transfer or a lapse of its lease, but an isolated one may have been deposed.

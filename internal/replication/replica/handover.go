@@ -246,7 +246,7 @@ func (l *Loader) replayFreezes() {
 	}
 	var freezes []loggedFreeze
 	for _, r := range l.replicas {
-		for _, entry := range r.log.getEntriesAfter(r.appliedIndex)[:r.commitIndex-r.appliedIndex] {
+		for _, entry := range r.log.GetEntriesAfter(r.appliedIndex)[:r.commitIndex-r.appliedIndex] {
 			if freeze := findFreeze(entry); freeze != nil {
 				freezes = append(freezes, loggedFreeze{Freeze: freeze, replica: r, index: entry.Index})
 			}

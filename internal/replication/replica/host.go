@@ -6,11 +6,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/flowcontrol"
+	"github.com/lemonfield-pay/parakv/internal/replication/memorylog"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
@@ -49,8 +50,7 @@ type Host struct {
 	workspace *groupstate.Workspace
 	encoder   codec.Codec
 	record    logRecord
-	// entryBuffers holds the data of the memory logs.
-	entryBuffers bufferpool.Pool
+	logPool   memorylog.Pool
 	// outgoing is the Raft message that is being sent.
 	outgoing      wire.Raft
 	proposedEntry [1]wire.RaftEntry
@@ -77,7 +77,6 @@ type Host struct {
 	durablePosition raftlog.Position
 	unsynced        []unsyncedResponses
 	unsyncedFreezes []unsyncedFreeze
-	retainedBytes   int
 
 	hasDiscontinuity      bool
 	unsyncedConfirmations []unsyncedConfirmation
@@ -91,9 +90,8 @@ type Host struct {
 	// isPreloaded is set while a request is handled after its preload.
 	isPreloaded bool
 
-	snapshots snapshotScheduler
-	// roundTrips has the lowest round trip to each peer that has taken part in a catch-up.
-	roundTrips map[kv.NodeID]*minRoundTrip
+	snapshots  snapshotScheduler
+	delayMeter flowcontrol.DelayMeter
 	// remainingTransferCount limits the lease transfers that start in one tick.
 	remainingTransferCount int
 	// nextReturnAt is when the next lease may return to its preferred replica.
@@ -117,7 +115,7 @@ func NewHost(config Config) *Host {
 	context, session := config.Services.Context, config.Store.NewSession()
 	return &Host{
 		config: config, context: context, session: session, workspace: groupstate.NewWorkspace(session, context.Metrics),
-		byGroup: map[kv.GroupID]*Replica{}, initializing: map[kv.GroupID]bool{}, roundTrips: map[kv.NodeID]*minRoundTrip{},
+		byGroup: map[kv.GroupID]*Replica{}, initializing: map[kv.GroupID]bool{}, delayMeter: flowcontrol.DelayMeter{},
 	}
 }
 
@@ -289,7 +287,7 @@ func (h *Host) ReportUnreachable(node kv.NodeID) {
 
 // IsIdle reports whether Tick has nothing to do.
 func (h *Host) IsIdle() bool {
-	return len(h.active) == 0 && len(h.snapshots.running) == 0 && len(h.snapshots.fetches) == 0 && h.retainedBytes <= h.config.RetainedLogBytes
+	return len(h.active) == 0 && len(h.snapshots.running) == 0 && len(h.snapshots.fetches) == 0 && h.logPool.CountBytes() <= h.config.RetainedLogBytes
 }
 
 // Tick runs the timers of the active replicas.
@@ -313,15 +311,15 @@ func (h *Host) Tick() {
 // limitRetainedEntries drops applied entries that only a lagging follower needs,
 // once they exceed the budget. That follower then gets a snapshot.
 func (h *Host) limitRetainedEntries() {
-	if h.retainedBytes <= h.config.RetainedLogBytes {
+	if h.logPool.CountBytes() <= h.config.RetainedLogBytes {
 		return
 	}
-	averageBytes := h.retainedBytes / len(h.replicas)
+	averageBytes := h.logPool.CountBytes() / len(h.replicas)
 	for _, r := range h.replicas {
 		// A follower that is receiving a snapshot needs the entries after it.
-		isExempt := r.isSendingSnapshot() && h.retainedBytes < 2*h.config.RetainedLogBytes
-		if r.log.byteCount >= averageBytes && !isExempt {
-			r.log.compact(r.appliedIndex)
+		isExempt := r.isSendingSnapshot() && h.logPool.CountBytes() < 2*h.config.RetainedLogBytes
+		if r.log.CountBytes() >= averageBytes && !isExempt {
+			r.log.CompactThrough(r.appliedIndex)
 		}
 	}
 }

@@ -235,7 +235,7 @@ func (r *Replica) probeFollowers() (isBehind bool) {
 	l, isStalled := r.leadership, false
 	for _, f := range l.followers {
 		f.isCurrent = f.matchIndex > 0 && f.matchIndex >= l.commitAtProbe && f.lag != wire.LagRows
-		if r.hasPromise(f) && (f.matchIndex < r.log.getLastIndex() || f.commitIndex < r.commitIndex || f.lag != wire.LagNone || r.hasUnacknowledgedEpoch(f)) {
+		if r.hasPromise(f) && (f.matchIndex < r.log.GetLastIndex() || f.commitIndex < r.commitIndex || f.lag != wire.LagNone || r.hasUnacknowledgedEpoch(f)) {
 			isBehind = true
 			isStalled = isStalled || f.matchIndex == f.matchAtProbe
 		}

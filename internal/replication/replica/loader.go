@@ -75,12 +75,12 @@ func (l *Loader) Replay(data []byte) error {
 		return fmt.Errorf("%w: the store lacks the rows of a snapshot that group %d installed", ErrMissingEntries, r.group)
 	}
 	if len(record.entries) > 0 {
-		if l.hasGap[r.group] = record.firstIndex > r.log.getLastIndex()+1; l.hasGap[r.group] {
+		if l.hasGap[r.group] = record.firstIndex > r.log.GetLastIndex()+1; l.hasGap[r.group] {
 			return nil
 		}
 		keptIndex := max(record.firstIndex-1, r.appliedIndex)
-		r.log.truncateAfter(keptIndex)
-		r.log.append(record.entries[min(keptIndex+1-record.firstIndex, uint64(len(record.entries))):])
+		r.log.TruncateAfter(keptIndex)
+		r.log.AppendEntries(record.entries[min(keptIndex+1-record.firstIndex, uint64(len(record.entries))):])
 	}
 	r.commitIndex = max(r.commitIndex, record.commitIndex)
 	return nil
@@ -94,10 +94,10 @@ func isDelisted(d *directory.Directory, group kv.GroupID, id kv.ReplicaID) bool 
 // Finish starts the replicas after the last record.
 func (l *Loader) Finish() error {
 	for _, r := range l.replicas {
-		if l.hasGap[r.group] || r.commitIndex > r.log.getLastIndex() {
+		if l.hasGap[r.group] || r.commitIndex > r.log.GetLastIndex() {
 			return fmt.Errorf("%w: group %d, applied_index=%d, commit_index=%d", ErrMissingEntries, r.group, r.appliedIndex, r.commitIndex)
 		}
-		r.host.replayBytes += r.log.byteCount
+		r.host.replayBytes += r.log.CountBytes()
 		r.startRaft()
 		r.ScheduleFlush()
 	}

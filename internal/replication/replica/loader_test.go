@@ -5,17 +5,17 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/codec/codectest"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/replication/memorylog"
 )
 
 // makeLoader returns a Loader with one replica whose checkpoint is at index 10.
 func makeLoader() (*Loader, *Replica) {
-	r := &Replica{group: 1, id: 1, term: 3, logEpoch: 5, appliedIndex: 10, log: memoryLog{hostByteCount: new(int), buffers: &bufferpool.Pool{}}}
-	r.log.reset(10, 3)
+	r := &Replica{group: 1, id: 1, term: 3, logEpoch: 5, appliedIndex: 10, log: memorylog.Make(&memorylog.Pool{})}
+	r.log.ResetTo(10, 3)
 	stored := &directory.Directory{Version: 1, Groups: []directory.Group{{}, {Replicas: []kv.ReplicaID{1, 3}}}}
 	return &Loader{directory: stored, replicas: []*Replica{r}, byGroup: map[kv.GroupID]*Replica{1: r}, hasGap: map[kv.GroupID]bool{}}, r
 }
@@ -46,7 +46,7 @@ func TestReplayRebuildsTheLogAfterTheCheckpoint(t *testing.T) {
 		loader, r := makeLoader()
 		replayRecords(t, loader, test.records...)
 		var terms []uint64
-		for _, entry := range r.log.getEntriesAfter(10) {
+		for _, entry := range r.log.GetEntriesAfter(10) {
 			terms = append(terms, entry.Term)
 		}
 		if !slices.Equal(terms, test.expectedTerms) || r.vote != test.expectedVote || loader.hasGap[1] {
@@ -72,8 +72,8 @@ func TestStoreThatLacksAnInstalledSnapshotIsRejected(t *testing.T) {
 		record := makeRecord(4, 21, 22)
 		record.logEpoch, record.isEpochProvisional = 6, isProvisional
 		loader, r := makeLoader()
-		if err := loader.Replay(codec.Append(nil, record)); !errors.Is(err, expected) || r.log.getLastIndex() != 10 {
-			t.Errorf("provisional=%t: error=%v last_index=%d, expected %v and 10", isProvisional, err, r.log.getLastIndex(), expected)
+		if err := loader.Replay(codec.Append(nil, record)); !errors.Is(err, expected) || r.log.GetLastIndex() != 10 {
+			t.Errorf("provisional=%t: error=%v last_index=%d, expected %v and 10", isProvisional, err, r.log.GetLastIndex(), expected)
 		}
 	}
 }
@@ -98,8 +98,8 @@ func FuzzReplayLogRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_, isAccepted := codectest.CheckDecoder(t, input, func() *logRecord { return &logRecord{} })
 		loader, r := makeLoader()
-		if err := loader.Replay(input); (err == nil || errors.Is(err, ErrMissingEntries)) != isAccepted || r.log.getLastIndex() < r.appliedIndex {
-			t.Fatalf("decodable=%t: error=%v last_index=%d applied_index=%d", isAccepted, err, r.log.getLastIndex(), r.appliedIndex)
+		if err := loader.Replay(input); (err == nil || errors.Is(err, ErrMissingEntries)) != isAccepted || r.log.GetLastIndex() < r.appliedIndex {
+			t.Fatalf("decodable=%t: error=%v last_index=%d applied_index=%d", isAccepted, err, r.log.GetLastIndex(), r.appliedIndex)
 		}
 	})
 }

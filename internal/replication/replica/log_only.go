@@ -70,7 +70,7 @@ func (r *Replica) transferLogOnlyLeadership() {
 // have the missing rows as entries, and learn only from the snapshot that they are committed.
 func (r *Replica) findSnapshotProvider() int {
 	l := r.leadership
-	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return r.membership.hasVote(f.id) && f.matchIndex < r.log.compactedIndex }) {
+	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return r.membership.hasVote(f.id) && f.matchIndex < r.log.GetCompactedIndex() }) {
 		return -1
 	}
 	return slices.IndexFunc(l.followers, func(f *follower) bool {

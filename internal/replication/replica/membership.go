@@ -13,6 +13,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/memorylog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 )
 
@@ -215,7 +216,7 @@ func (h *Host) newReplica(group kv.GroupID, id kv.ReplicaID) *Replica {
 	h.config.Registry.setHosted(group, true)
 	return &Replica{
 		host: h, context: h.context, group: group, id: id,
-		log: memoryLog{hostByteCount: &h.retainedBytes, buffers: &h.entryBuffers}, state: groupstate.New(h.workspace),
+		log: memorylog.Make(&h.logPool), state: groupstate.New(h.workspace),
 	}
 }
 
@@ -260,7 +261,7 @@ func (h *Host) destroy(r *Replica) {
 	r.backlog.reset(r.appliedIndex)
 	r.endConfirmation()
 	r.setMembership(membership{})
-	r.log.reset(0, 0)
+	r.log.ResetTo(0, 0)
 	delete(h.byGroup, r.group)
 	h.replicas = slices.DeleteFunc(h.replicas, func(other *Replica) bool { return other == r })
 	r.supersedeCheckpoint()

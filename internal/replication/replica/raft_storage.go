@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/memorylog"
 )
 
 // raftStorage implements raft.Storage. During the replay of a steady period it shows
@@ -22,16 +23,16 @@ func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, erro
 	if s.steady.isReplaying {
 		return s.host.placeholders.makeEntries(s.term, low, high), nil
 	}
-	if low <= s.log.compactedIndex {
+	if low <= s.log.GetCompactedIndex() {
 		return nil, raft.ErrCompacted
 	}
-	if high > s.log.getLastIndex()+1 {
+	if high > s.log.GetLastIndex()+1 {
 		return nil, raft.ErrUnavailable
 	}
-	entries := s.log.getEntriesAfter(low - 1)[:high-low]
+	entries := s.log.GetEntriesAfter(low - 1)[:high-low]
 	byteCount := uint64(0)
 	for index, entry := range entries {
-		if byteCount += uint64(len(entry.Data) + entryOverheadBytes); index > 0 && byteCount > maxBytes {
+		if byteCount += uint64(len(entry.Data) + memorylog.EntryOverheadBytes); index > 0 && byteCount > maxBytes {
 			entries = entries[:index]
 			break
 		}
@@ -49,14 +50,14 @@ func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, erro
 
 func (s *raftStorage) Term(index uint64) (uint64, error) {
 	switch {
-	case index < s.log.compactedIndex && !s.steady.isReplaying:
+	case index < s.log.GetCompactedIndex() && !s.steady.isReplaying:
 		return 0, raft.ErrCompacted
-	case index <= s.log.compactedIndex:
-		return s.log.compactedTerm, nil
-	case index > s.log.getLastIndex():
+	case index <= s.log.GetCompactedIndex():
+		return s.log.GetCompactedTerm(), nil
+	case index > s.log.GetLastIndex():
 		return 0, raft.ErrUnavailable
 	default:
-		return s.log.getEntriesAfter(index - 1)[0].Term, nil
+		return s.log.GetEntriesAfter(index - 1)[0].Term, nil
 	}
 }
 
@@ -64,14 +65,14 @@ func (s *raftStorage) LastIndex() (uint64, error) {
 	if s.steady.isReplaying {
 		return s.steady.lastIndex, nil
 	}
-	return s.log.getLastIndex(), nil
+	return s.log.GetLastIndex(), nil
 }
 
 func (s *raftStorage) FirstIndex() (uint64, error) {
 	if s.steady.isReplaying {
 		return s.steady.firstIndex, nil
 	}
-	return s.log.compactedIndex + 1, nil
+	return s.log.GetCompactedIndex() + 1, nil
 }
 
 // Snapshot only makes Raft emit MsgSnap. The stream captures its own, later state.

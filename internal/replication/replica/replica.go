@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/memorylog"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
@@ -31,7 +32,7 @@ type Replica struct {
 	id      kv.ReplicaID
 	// rawNode lacks the events of a steady period, so use replayAndGetRaft.
 	rawNode *raft.RawNode
-	log     memoryLog
+	log     memorylog.Log
 	state   *groupstate.State
 
 	// term, vote and commitIndex mirror Raft's hard state.
@@ -197,9 +198,9 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 			return
 		}
 	case raftpb.MsgHeartbeat:
-		if message.Term >= r.term && message.Commit > r.log.getLastIndex() {
+		if message.Term >= r.term && message.Commit > r.log.GetLastIndex() {
 			r.host.config.OnDataLoss(fmt.Errorf("group %d: node %d holds an acknowledgement of index %d, but the log ends at index %d",
-				r.group, message.From.Node(), message.Commit, r.log.getLastIndex()))
+				r.group, message.From.Node(), message.Commit, r.log.GetLastIndex()))
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
@@ -335,7 +336,7 @@ func (r *Replica) persist(message *raftpb.Message, mustSync bool) {
 		r.installSnapshot()
 	}
 	entries := wire.FromRaftEntries(message.Entries)
-	r.log.append(entries)
+	r.log.AppendEntries(entries)
 	if mustSync && r.isInitialized() {
 		r.appendRecord(entries)
 	}

@@ -6,13 +6,14 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/flowcontrol"
 )
 
 const (
 	// fetchTimeout is how long the sender may not respond. Its response follows the
 	// chunk, which may be one row of the maximum size on a slow link.
 	fetchTimeout = 30 * time.Second
-	// stateQueueDelay exceeds targetQueueDelay, because commits may wait for a state.
+	// stateQueueDelay exceeds TargetQueueDelay, because commits may wait for a state.
 	stateQueueDelay = 20 * time.Millisecond
 	// loopWaitFactor covers a message's wait for a busy loop, which is up to two batches of varying length.
 	loopWaitFactor = 3
@@ -30,7 +31,7 @@ type snapshotFetch struct {
 	// request is the latest, and rows is set if the stream has rows.
 	request                            wire.SnapshotRequest
 	rows                               *wire.RowRequest
-	window                             flowWindow
+	window                             flowcontrol.Window
 	requestedAt, probedAt, respondedAt time.Duration
 	// isWaiting is set until the requested chunk arrives, and isThrottled while the next request is not yet due.
 	isWaiting, isThrottled, isEnded bool
@@ -40,7 +41,7 @@ type snapshotFetch struct {
 }
 
 func (r *Replica) startFetch(request wire.SnapshotRequest, rows *wire.RowRequest) *snapshotFetch {
-	request.From, request.TargetBytes = r.id, initialWindowBytes
+	request.From, request.TargetBytes = r.id, flowcontrol.InitialWindowBytes
 	f := &snapshotFetch{replica: r, request: request, rows: rows, probedAt: r.context.Now, respondedAt: r.context.Now}
 	r.host.snapshots.fetches = append(r.host.snapshots.fetches, f)
 	f.requestNextChunk()
@@ -81,9 +82,9 @@ func (f *snapshotFetch) getTargetDelay() time.Duration {
 	case f.rows == nil:
 		return stateQueueDelay + loopWait
 	case f.replica.isRepair():
-		return targetQueueDelay + loopWait
+		return flowcontrol.TargetQueueDelay + loopWait
 	default:
-		return targetQueueDelay
+		return flowcontrol.TargetQueueDelay
 	}
 }
 
@@ -93,7 +94,7 @@ func (f *snapshotFetch) requestNextChunk() {
 		return
 	}
 	f.request.Index, f.request.Attempt, f.request.Rows = f.request.Index+1, 0, nil
-	if f.request.TargetBytes = uint32(f.window.getByteCount()); f.request.Index == 1 {
+	if f.request.TargetBytes = uint32(f.window.GetByteCount()); f.request.Index == 1 {
 		f.request.Rows = f.rows
 	}
 	f.isWaiting, f.requestedAt = true, f.replica.context.Now
@@ -134,7 +135,7 @@ func (f *snapshotFetch) acceptChunk(chunk *wire.SnapshotChunk) bool {
 	default:
 		f.isWaiting, f.sourceDelay, f.receivedBytes = false, chunk.LoopDelay, f.receivedBytes+len(chunk.Data)
 		if roundTrip := now - f.requestedAt - chunk.ReadDuration; chunk.Attempt == f.request.Attempt && roundTrip >= 0 {
-			f.window.observeDelay(h.measureQueueDelay(chunk.From.Node(), roundTrip), f.getTargetDelay(), h.config.SnapshotChunkBytes)
+			f.window.ObserveDelay(h.delayMeter.MeasureQueueDelay(chunk.From.Node(), roundTrip, h.context.Now), f.getTargetDelay(), h.config.SnapshotChunkBytes)
 		}
 		h.context.Metrics.Add(metrics.SnapshotByteReceived, uint64(len(chunk.Data)))
 		return true

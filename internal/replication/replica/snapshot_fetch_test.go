@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/flowcontrol"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
@@ -46,10 +47,10 @@ func TestBusySourceFirstSendsTheRowsOfThePreferredLeaseholder(t *testing.T) {
 func TestOnlyARepairDiscountsTheWaitForABusySource(t *testing.T) {
 	const sourceDelay = 8 * time.Millisecond
 	f := startRowFetches(t, sourceDelay).snapshots.fetches[0]
-	if actual := f.getTargetDelay(); actual < targetQueueDelay+2*sourceDelay {
-		t.Errorf("target_delay=%v for a voter, expected at least two batches of %v more than %v", actual, sourceDelay, targetQueueDelay)
+	if actual := f.getTargetDelay(); actual < flowcontrol.TargetQueueDelay+2*sourceDelay {
+		t.Errorf("target_delay=%v for a voter, expected at least two batches of %v more than %v", actual, sourceDelay, flowcontrol.TargetQueueDelay)
 	}
-	if f.replica.membership.Voters = nil; f.getTargetDelay() != targetQueueDelay {
-		t.Errorf("target_delay=%v for a learner, expected %v", f.getTargetDelay(), targetQueueDelay)
+	if f.replica.membership.Voters = nil; f.getTargetDelay() != flowcontrol.TargetQueueDelay {
+		t.Errorf("target_delay=%v for a learner, expected %v", f.getTargetDelay(), flowcontrol.TargetQueueDelay)
 	}
 }

@@ -107,7 +107,7 @@ func (r *Replica) findLastCommittedIndex(offered *snapshotState) uint64 {
 	for _, entry := range append(slices.Clip(offered.termBoundaries), wire.EntryID{Term: offered.appliedTerm, Index: offered.appliedIndex}) {
 		lastIndexes[entry.Term] = max(lastIndexes[entry.Term], entry.Index)
 	}
-	index := r.log.getLastIndex()
+	index := r.log.GetLastIndex()
 	for index > r.commitIndex && index > lastIndexes[r.getEntryTerm(index)] {
 		index--
 	}

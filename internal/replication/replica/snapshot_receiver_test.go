@@ -32,7 +32,7 @@ func TestCheckpointAfterTheRowsOfASnapshotKeepsTheUnappliedEntries(t *testing.T)
 	_, r := makeLoader()
 	r.host, r.context, r.state, r.membership, r.rowGaps = host, context, initial.state, initial.membership, initial.rowGaps
 	host.replicas = []*Replica{r}
-	r.log.append(makeRecord(3, 11, 12).entries)
+	r.log.AppendEntries(makeRecord(3, 11, 12).entries)
 
 	r.closeRowGaps()
 	host.StartCheckpoint(func() {})

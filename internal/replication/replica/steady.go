@@ -56,14 +56,14 @@ func (r *Replica) replayAndGetRaft() *raft.RawNode {
 }
 
 func (r *Replica) beginSteadyPeriod(leader kv.ReplicaID, syncedIndex uint64) {
-	r.steady = steadyPeriod{leader: leader, firstIndex: r.log.compactedIndex + 1, lastIndex: r.log.getLastIndex(), syncedIndex: syncedIndex, peers: r.steady.peers}
+	r.steady = steadyPeriod{leader: leader, firstIndex: r.log.GetCompactedIndex() + 1, lastIndex: r.log.GetLastIndex(), syncedIndex: syncedIndex, peers: r.steady.peers}
 }
 
 // reserveSteadyCapacity ends a period that cannot take the entries, and reports
 // whether any period can. A period fits one append message of the library.
 func (r *Replica) reserveSteadyCapacity(entryCount, byteCount int) bool {
 	limit := max(r.steadyEntryLimit, minSteadyEntryCount)
-	if r.isSteady() && (int(r.log.getLastIndex()-r.steady.lastIndex)+entryCount > limit || r.steady.byteCount+byteCount > maxAppendBytes/2) {
+	if r.isSteady() && (int(r.log.GetLastIndex()-r.steady.lastIndex)+entryCount > limit || r.steady.byteCount+byteCount > maxAppendBytes/2) {
 		r.context.Metrics.Count(metrics.SteadyPeriodFilled)
 		r.steadyEntryLimit = min(2*limit, maxSteadyEntryCount)
 		r.endSteadyPeriod()
@@ -75,7 +75,7 @@ func (r *Replica) tryBeginLeaderPeriod() bool {
 	if l := r.leadership; l.transferDeadline != 0 || l.proposedVoters != nil || r.membership.isJoint() || r.rawNode.HasReady() {
 		return false
 	}
-	lastIndex, syncedIndex, isStable := r.log.getLastIndex(), uint64(0), true
+	lastIndex, syncedIndex, isStable := r.log.GetLastIndex(), uint64(0), true
 	r.steady.peers = r.steady.peers[:0]
 	r.rawNode.WithProgress(func(rawID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		id := kv.ReplicaID(rawID)
@@ -98,7 +98,7 @@ func (r *Replica) trySteadyProposal(data []byte) bool {
 	if !r.reserveSteadyCapacity(1, len(data)) || (!r.isSteady() && !r.tryBeginLeaderPeriod()) {
 		return false
 	}
-	lastIndex, entries := r.log.getLastIndex(), r.host.proposedEntry[:]
+	lastIndex, entries := r.log.GetLastIndex(), r.host.proposedEntry[:]
 	entries[0] = wire.RaftEntry{Term: r.term, Index: lastIndex + 1, Data: data}
 	r.appendSteadyEntries(entries, len(data))
 	for _, peer := range r.steady.peers {
@@ -118,7 +118,7 @@ func (r *Replica) trySteadyStep(message *wire.Raft) bool {
 	if message.GetType() == raftpb.MsgApp {
 		return r.trySteadyAppend(message)
 	}
-	if message.GetType() != raftpb.MsgAppResp || r.steady.leader != r.id || message.Term != r.term || message.Reject || message.Index > r.log.getLastIndex() {
+	if message.GetType() != raftpb.MsgAppResp || r.steady.leader != r.id || message.Term != r.term || message.Reject || message.Index > r.log.GetLastIndex() {
 		return false
 	}
 	index := slices.IndexFunc(r.steady.peers, func(peer steadyPeer) bool { return peer.id == message.From && !peer.isPaused })
@@ -142,10 +142,10 @@ func (r *Replica) trySteadyAppend(message *wire.Raft) bool {
 		!r.reserveSteadyCapacity(len(message.Entries), byteCount) {
 		return false
 	}
-	if r.drainReady(); message.Index != r.log.getLastIndex() {
+	if r.drainReady(); message.Index != r.log.GetLastIndex() {
 		return false
 	}
-	if !r.isSteady() && r.getEntryTerm(message.Index) == r.term && r.log.membershipIndex <= r.appliedIndex && !r.receiver.isInstalling {
+	if !r.isSteady() && r.getEntryTerm(message.Index) == r.term && r.log.GetMembershipIndex() <= r.appliedIndex && !r.receiver.isInstalling {
 		r.beginSteadyPeriod(message.From, 0)
 	}
 	if r.steady.leader != message.From {
@@ -159,11 +159,11 @@ func (r *Replica) trySteadyAppend(message *wire.Raft) bool {
 
 func (r *Replica) appendSteadyEntries(entries []wire.RaftEntry, byteCount int) {
 	r.steady.byteCount += byteCount
-	r.log.append(entries)
+	r.log.AppendEntries(entries)
 	r.appendRecord(entries)
 	r.unsyncedCount++
 	r.host.unsynced = append(r.host.unsynced, unsyncedResponses{
-		replica: r, position: r.logPosition, leader: r.steady.leader, steadyEnd: logEnd{term: r.term, index: r.log.getLastIndex()},
+		replica: r, position: r.logPosition, leader: r.steady.leader, steadyEnd: logEnd{term: r.term, index: r.log.GetLastIndex()},
 	})
 }
 

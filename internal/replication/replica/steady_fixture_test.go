@@ -205,8 +205,8 @@ func (p *replicaPair) finishBatch() (sent []*wire.Raft) {
 }
 
 func (p *replicaPair) compactReference() {
-	if firstIndex, _ := p.reference.storage.FirstIndex(); p.log.compactedIndex >= firstIndex && p.log.compactedIndex <= p.reference.appliedIndex {
-		panicOnError(p.reference.storage.Compact(p.log.compactedIndex))
+	if firstIndex, _ := p.reference.storage.FirstIndex(); p.log.GetCompactedIndex() >= firstIndex && p.log.GetCompactedIndex() <= p.reference.appliedIndex {
+		panicOnError(p.reference.storage.Compact(p.log.GetCompactedIndex()))
 	}
 }
 
@@ -236,9 +236,9 @@ func (p *replicaPair) compareState() {
 	p.compareApplicableIndex()
 	p.requireSame("stored term and vote", []any{p.stored.term, p.stored.vote}, []any{expected.GetTerm(), expected.GetVote()})
 	p.requireSame("is_stored_commit_valid", p.stored.commitIndex <= expected.GetCommit(), true)
-	p.requireSame("last_index", p.log.getLastIndex(), initialIndex+len(p.reference.entries))
+	p.requireSame("last_index", p.log.GetLastIndex(), initialIndex+len(p.reference.entries))
 	p.compareEntries("stored_entry", p.stored.entries, p.reference.entries)
-	p.compareEntries("entry", p.log.getEntriesAfter(p.log.compactedIndex), p.reference.entries[p.log.compactedIndex-initialIndex:])
+	p.compareEntries("entry", p.log.GetEntriesAfter(p.log.GetCompactedIndex()), p.reference.entries[p.log.GetCompactedIndex()-initialIndex:])
 	if !p.isSteady() {
 		p.compareLibraryState(p.rawNode.Status(), p.reference.Status())
 	}

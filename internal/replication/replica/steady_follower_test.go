@@ -78,7 +78,7 @@ func (r *steadyRun) electLeader(previous *leaderLog) *leaderLog {
 
 // makeAppend returns up to 4 entries, which most often start at or shortly before the end of the follower's log.
 func (r *steadyRun) makeAppend(log *leaderLog, p *replicaPair) *wire.Raft {
-	index := min(p.log.getLastIndex(), log.getLastIndex())
+	index := min(p.log.GetLastIndex(), log.getLastIndex())
 	if r.isChosen(0.4) {
 		index = r.chooseIndex(max(index, initialIndex+4)-4, min(index+1, log.getLastIndex()))
 	}

@@ -39,7 +39,7 @@ func (r *Replica) endSteadyPeriod() {
 	} else {
 		r.replayAppends()
 	}
-	s.lastIndex = r.log.getLastIndex()
+	s.lastIndex = r.log.GetLastIndex()
 	r.replayMessage(r.makeStorageResponse(logEnd{term: r.term, index: s.syncedIndex}))
 	for r.rawNode.HasReady() {
 		for _, message := range r.rawNode.Ready().Messages {
@@ -76,12 +76,12 @@ func (r *Replica) replayProposals() {
 			settledIndex = min(settledIndex, peer.matchIndex)
 		}
 	}
-	settledIndex = max(settledIndex, s.lastIndex, r.log.compactedIndex)
+	settledIndex = max(settledIndex, s.lastIndex, r.log.GetCompactedIndex())
 	entries, empty := r.host.placeholders.pointers[:0], &raftpb.Entry{}
 	for range settledIndex - s.lastIndex {
 		entries = append(entries, empty)
 	}
-	for _, entry := range r.log.getEntriesAfter(settledIndex) {
+	for _, entry := range r.log.GetEntriesAfter(settledIndex) {
 		entries = append(entries, &raftpb.Entry{Data: entry.Data})
 	}
 	// The library clones proposed entries with their data.
@@ -101,7 +101,7 @@ func (r *Replica) replayAppends() {
 	settledIndex := max(s.syncedIndex, s.lastIndex)
 	message := (&wire.Raft{
 		Type: uint8(raftpb.MsgApp), From: s.leader, To: r.id, Term: r.term, LogTerm: r.term, Index: s.lastIndex, Commit: r.commitIndex,
-		Entries: r.log.getEntriesAfter(settledIndex),
+		Entries: r.log.GetEntriesAfter(settledIndex),
 	}).ToRaftMessage()
 	message.Entries = append(r.host.placeholders.makeEntries(r.term, s.lastIndex+1, settledIndex+1), message.Entries...)
 	r.replayMessage(message)

@@ -125,7 +125,7 @@ func (r *steadyRun) runBatch(p *replicaPair) {
 	p.context.Now += time.Duration(r.random.Int64N(int64(followerApplyDelay)))
 	if r.isChosen(r.interruptionRate / 4) {
 		r.recordInput(p, "compact index=%d", p.appliedIndex) // As for Config.RetainedLogBytes.
-		p.log.compact(p.appliedIndex)
+		p.log.CompactThrough(p.appliedIndex)
 		p.compactReference()
 	}
 	if p != r.stalled && r.isChosen(0.6) {
