@@ -36,6 +36,16 @@ func (n *Node) RegisterAddress(address string, done func(error)) {
 		func(current, _ *directory.Directory) bool { return current.FindNode(n.id).Address == address }, done)
 }
 
+// ListDirectoryChanges passes the first committed changes after version to done, on a loop.
+func (n *Node) ListDirectoryChanges(version uint64, done func([][]byte)) {
+	n.control.post(func() { done(n.control.directoryCache.ListChanges(version)) })
+}
+
+// AdoptDirectoryChanges takes a result of ListDirectoryChanges from another node of the cluster.
+func (n *Node) AdoptDirectoryChanges(changes [][]byte) {
+	n.control.post(func() { n.control.directoryCache.AdoptChanges(changes) })
+}
+
 func (n *Node) requestRoutes(from kv.NodeID, group kv.GroupID, generation kv.HandoverID) {
 	n.control.directoryCache.RequestRoutes(from, group, generation)
 }

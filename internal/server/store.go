@@ -191,6 +191,7 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 	tasks.Go(func() { s.reportAcceptance(d) })
 	tasks.Go(func() { s.reportReadiness(d) })
 	tasks.Go(func() { s.maintainPeerCache(d) })
+	tasks.Go(func() { member.RefreshDirectory(d.ctx, d.node) })
 	tasks.Go(func() { d.cancel(member.MaintainIdentity(d.ctx, d.node)) })
 	<-d.ctx.Done()
 	s.driver.Store(nil)

@@ -108,9 +108,11 @@ type ProbeRequest struct {
 	// Asks for join_addresses and seen_addresses.
 	ListAddresses bool `protobuf:"varint,2,opt,name=list_addresses,json=listAddresses,proto3" json:"list_addresses,omitempty"`
 	// Asks for member_at_caller_address.
-	ProbeCaller   bool `protobuf:"varint,3,opt,name=probe_caller,json=probeCaller,proto3" json:"probe_caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProbeCaller bool `protobuf:"varint,3,opt,name=probe_caller,json=probeCaller,proto3" json:"probe_caller,omitempty"`
+	// Unless it is zero, asks for the directory_changes that follow this version.
+	DirectoryVersion uint64 `protobuf:"varint,4,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -164,6 +166,13 @@ func (x *ProbeRequest) GetProbeCaller() bool {
 	return false
 }
 
+func (x *ProbeRequest) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
 type ProbeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -179,9 +188,11 @@ type ProbeResponse struct {
 	// The addresses that this node had for the caller's store before this probe.
 	CallerStoreAddresses []string `protobuf:"bytes,7,rep,name=caller_store_addresses,json=callerStoreAddresses,proto3" json:"caller_store_addresses,omitempty"`
 	// Of two processes that run copies of one store, the one with the lower precedence exits.
-	Precedence    uint32 `protobuf:"varint,8,opt,name=precedence,proto3" json:"precedence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Precedence uint32 `protobuf:"varint,8,opt,name=precedence,proto3" json:"precedence,omitempty"`
+	// The first changes after the request's directory_version, in the node's internal encoding.
+	DirectoryChanges [][]byte `protobuf:"bytes,9,rep,name=directory_changes,json=directoryChanges,proto3" json:"directory_changes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -268,6 +279,13 @@ func (x *ProbeResponse) GetPrecedence() uint32 {
 		return x.Precedence
 	}
 	return 0
+}
+
+func (x *ProbeResponse) GetDirectoryChanges() [][]byte {
+	if x != nil {
+		return x.DirectoryChanges
+	}
+	return nil
 }
 
 type ReserveRequest struct {
@@ -477,11 +495,12 @@ const file_parakv_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x05 \x01(\x06R\tprocessId\"\x83\x01\n" +
+	"process_id\x18\x05 \x01(\x06R\tprocessId\"\xb0\x01\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x06caller\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\x06caller\x12%\n" +
 	"\x0elist_addresses\x18\x02 \x01(\bR\rlistAddresses\x12!\n" +
-	"\fprobe_caller\x18\x03 \x01(\bR\vprobeCaller\"\xfa\x02\n" +
+	"\fprobe_caller\x18\x03 \x01(\bR\vprobeCaller\x12+\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\"\xa7\x03\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x06member\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\x06member\x12 \n" +
 	"\vinitialized\x18\x02 \x01(\bR\vinitialized\x12,\n" +
@@ -492,7 +511,8 @@ const file_parakv_v1_membership_proto_rawDesc = "" +
 	"\x16caller_store_addresses\x18\a \x03(\tR\x14callerStoreAddresses\x12\x1e\n" +
 	"\n" +
 	"precedence\x18\b \x01(\rR\n" +
-	"precedence\"_\n" +
+	"precedence\x12+\n" +
+	"\x11directory_changes\x18\t \x03(\fR\x10directoryChanges\"_\n" +
 	"\x0eReserveRequest\x12/\n" +
 	"\tinitiator\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\tinitiator\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\"\x11\n" +

@@ -115,6 +115,11 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ProbeCaller {
 		i--
 		if m.ProbeCaller {
@@ -177,6 +182,15 @@ func (m *ProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DirectoryChanges) > 0 {
+		for iNdEx := len(m.DirectoryChanges) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DirectoryChanges[iNdEx])
+			copy(dAtA[i:], m.DirectoryChanges[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DirectoryChanges[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if m.Precedence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Precedence))
@@ -469,6 +483,9 @@ func (m *ProbeRequest) SizeVT() (n int) {
 	if m.ProbeCaller {
 		n += 2
 	}
+	if m.DirectoryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -513,6 +530,12 @@ func (m *ProbeResponse) SizeVT() (n int) {
 	}
 	if m.Precedence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Precedence))
+	}
+	if len(m.DirectoryChanges) > 0 {
+		for _, b := range m.DirectoryChanges {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -830,6 +853,25 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ProbeCaller = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryVersion", wireType)
+			}
+			m.DirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1098,6 +1140,38 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryChanges", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DirectoryChanges = append(m.DirectoryChanges, make([]byte, postIndex-iNdEx))
+			copy(m.DirectoryChanges[len(m.DirectoryChanges)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1751,6 +1825,25 @@ func (m *ProbeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ProbeCaller = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryVersion", wireType)
+			}
+			m.DirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2031,6 +2124,37 @@ func (m *ProbeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryChanges", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DirectoryChanges = append(m.DirectoryChanges, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

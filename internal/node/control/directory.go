@@ -106,9 +106,14 @@ func (c *DirectoryCache) requestDirectory(from kv.NodeID, interval time.Duration
 
 // HandleRequest offers the changes that the peer lacks.
 func (c *DirectoryCache) HandleRequest(from kv.NodeID, request *wire.DirectoryRequest) {
-	if changes := c.changes.ListChangesSince(request.Version); len(changes) > 0 {
-		c.loop.Send(from, wire.Envelope{Body: &wire.DirectoryOffer{Changes: directory.LimitChanges(changes)}})
+	if changes := c.ListChanges(request.Version); len(changes) > 0 {
+		c.loop.Send(from, wire.Envelope{Body: &wire.DirectoryOffer{Changes: changes}})
 	}
+}
+
+// ListChanges returns as many of the changes after version as one message carries.
+func (c *DirectoryCache) ListChanges(version uint64) [][]byte {
+	return directory.LimitChanges(c.changes.ListChangesSince(version))
 }
 
 // AdoptChanges caches the committed changes that follow the cached directory.

@@ -53,6 +53,8 @@ type Cluster struct {
 type Node interface {
 	GetID() kv.NodeID
 	GetDirectory() *directory.Directory
+	ListDirectoryChanges(version uint64, done func([][]byte))
+	AdoptDirectoryChanges(changes [][]byte)
 	IsReady() bool
 	IsIsolated() bool
 	RegisterAddress(address string, done func(error))

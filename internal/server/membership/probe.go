@@ -22,6 +22,7 @@ func (m *Member) Probe(ctx context.Context, request *parakvv1.ProbeRequest) (*pa
 		if caller := findStore(node.GetDirectory(), request.Caller.GetStoreId()); caller != nil {
 			response.CallerStoreAddresses = m.listStoreAddresses(caller)
 		}
+		response.DirectoryChanges = listDirectoryChanges(ctx, node, request)
 	}
 	m.observeMember(request.Caller)
 	if request.ProbeCaller {
