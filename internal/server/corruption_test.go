@@ -11,10 +11,11 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
-var storedValue = strings.Repeat("stored value ", 100)
+var storedValue = testcheck.MakeRandomText(0, 1300)
 
 // stopClusterWithTables returns a stopped cluster and, for each node, the table in
 // which durableKey has storedValue.
@@ -30,7 +31,7 @@ func stopClusterWithTables(t *testing.T) (*servertest.Cluster, []string) {
 	node := connectNode(t, cluster.Endpoints[0])
 	node.commitPuts(makePut(durableKey, storedValue))
 	for index := range 3 {
-		node.commitPuts(makePut(fmt.Appendf(nil, "durable/%d", index), strings.Repeat("x", 500<<10)))
+		node.commitPuts(makePut(fmt.Appendf(nil, "durable/%d", index), testcheck.MakeRandomText(1+index, 500<<10)))
 	}
 	for index := range tables {
 		waitUntil(t, func() error {

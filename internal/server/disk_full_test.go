@@ -21,6 +21,7 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
@@ -103,7 +104,7 @@ func TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes(t *testing.T) {
 	db, err := client.Connect(t.Context(), client.Config{Endpoints: cluster.Endpoints})
 	requireNoError(t, err)
 	defer db.Close()
-	value := bytes.Repeat([]byte("v"), 256<<10)
+	value := []byte(testcheck.MakeRandomText(0, 256<<10))
 	makeKey := func(index int) []byte { return fmt.Appendf(nil, "%c%d", byte(index*37%128), index) }
 	putUntil := func(description string, expected error) (err error) {
 		t.Helper()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // One node of nine, at 100,000 transfers/s over 1M accounts.
@@ -199,7 +200,7 @@ func collectPeriodically(b *testing.B, store *Store, retention time.Duration, st
 
 // writeCheckpoints writes metadata and flushes periodically, until stop is closed.
 func writeCheckpoints(b *testing.B, store *Store, variant ledgerVariant, stop <-chan struct{}) {
-	session, image := store.NewSession(), make([]byte, 256<<10/variant.scaleDivisor)
+	session, image := store.NewSession(), []byte(testcheck.MakeRandomText(0, 256<<10/variant.scaleDivisor))
 	defer session.Close()
 	runPeriodically(stop, transfersPerCheckpoint*time.Second/time.Duration(variant.transfersPerSecond*variant.scaleDivisor), func() {
 		for group := range byte(8) {

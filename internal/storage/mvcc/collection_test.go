@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
@@ -159,9 +159,9 @@ func TestCollectionKeepsReadsAndLeavesNoGarbage(t *testing.T) {
 }
 
 func TestCollectionRewritesOnlyTablesWithGarbage(t *testing.T) {
-	s, value := openCollectedStore(t), strings.Repeat("v", 1000)
+	s := openCollectedStore(t)
 	for index := range 10_000 {
-		s.Insert(makeNumberedKey(index), makeVersion(makeTimestamp(1), value))
+		s.Insert(makeNumberedKey(index), makeVersion(makeTimestamp(1), testcheck.MakeRandomText(index, 1000)))
 		s.Commit()
 	}
 	requireEqual(t, "dropped_count", s.collectAll(2), 0)
@@ -258,7 +258,7 @@ func TestIdleStoreFreesTheDiskSpaceOfGarbage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := openCollectedStore(t)
 			for index := range keyCount {
-				s.Insert(fmt.Appendf(nil, "key%03d", index), makeVersion(makeTimestamp(1), strings.Repeat("v", valueBytes)))
+				s.Insert(fmt.Appendf(nil, "key%03d", index), makeVersion(makeTimestamp(1), testcheck.MakeRandomText(index, valueBytes)))
 			}
 			s.flushStore()
 			removeRows(s)

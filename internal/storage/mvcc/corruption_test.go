@@ -17,6 +17,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/parity"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
@@ -39,7 +40,7 @@ func createStoreFiles(t *testing.T, rowCount int) storeFiles {
 	for index := range rowCount {
 		session.Insert(makeNumberedKey(index), kv.Version{Timestamp: 1, Exists: true, Value: makeNumberedKey(index)})
 	}
-	session.Insert([]byte("large"), kv.Version{Timestamp: 1, Exists: true, Value: make([]byte, 100*rowCount)})
+	session.Insert([]byte("large"), kv.Version{Timestamp: 1, Exists: true, Value: []byte(testcheck.MakeRandomText(0, 100*rowCount))})
 	session.Commit()
 	session.Close()
 	requireNoError(t, store.Flush())

@@ -2,12 +2,29 @@ package mvcc
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
+
+func TestTablesAreCompressed(t *testing.T) {
+	const keyCount, valueBytes = 1000, 1000
+	s, version := openCollectedStore(t), makeVersion(1, strings.Repeat("v", valueBytes))
+	for index := range keyCount {
+		s.Insert(makeNumberedKey(index), version)
+	}
+	s.flushStore()
+	byteCount, err := s.store.EstimateSpanBytes(kv.Span{})
+	requireNoError(t, err)
+	if fileBytes := measureTableFiles(t, s.store); fileBytes > keyCount*valueBytes/5 || int64(byteCount) > fileBytes {
+		t.Errorf("file_bytes=%d and estimated_bytes=%d for value_bytes=%d in total", fileBytes, byteCount, keyCount*valueBytes)
+	}
+	requireEqual(t, "version", s.Get(makeNumberedKey(7), 1), version)
+}
 
 func TestSpanEstimatesAgreeBeforeAndAfterAFlush(t *testing.T) {
 	const keyCount, valueBytes = 4000, 1000
@@ -21,7 +38,7 @@ func TestSpanEstimatesAgreeBeforeAndAfterAFlush(t *testing.T) {
 	// The squares make the keys sparse at one end, so the middle of the key space is not the median.
 	formatKey := func(index int) []byte { return fmt.Appendf(nil, "ledger/accounts/%012d", index*index) }
 	for index := range keyCount {
-		session.Put(formatKey(index), kv.Version{Timestamp: 1, Exists: true, Value: make([]byte, valueBytes)})
+		session.Put(formatKey(index), kv.Version{Timestamp: 1, Exists: true, Value: []byte(testcheck.MakeRandomText(index, valueBytes))})
 	}
 	session.Commit()
 	for _, phase := range []string{"buffered", "flushed"} {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
@@ -81,7 +82,7 @@ func makeDamagedStore(t *testing.T, fileNamePart string, offset int) vfs.FS {
 	intactNames, err := fs.List(directory)
 	requireNoError(t, err)
 	session := store.NewSession()
-	session.Put([]byte("key"), makeVersion(1, strings.Repeat("value", 1000)))
+	session.Put([]byte("key"), makeVersion(1, testcheck.MakeRandomText(0, 5000)))
 	session.Commit()
 	session.Close()
 	requireNoError(t, store.Flush())

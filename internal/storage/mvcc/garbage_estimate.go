@@ -144,7 +144,7 @@ func (s *Store) mergeGarbage(layout *tableLayout, garbage garbageEstimate) (read
 			if rest.Lower, err = step.mergeBounds(rest); bytes.Equal(rest.Lower, start) {
 				return readBytes, err
 			}
-			readBytes += step.readBytes
+			readBytes += int(step.readBytes)
 		}
 	}
 	s.merger.garbageCursor = keys.Upper

@@ -6,13 +6,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
@@ -41,10 +41,10 @@ func checkRemovedTables(t *testing.T, fs vfs.FS) {
 	requireNoError(t, err)
 	store.SetSpaceUrgent(true) // It ends the pacing.
 	session, expectedContents := store.NewSession(), map[*os.File][]byte{}
-	makeValue := func(round int) string { return strings.Repeat("v", 1000-10*round) }
+	makeValue := func(round, index int) string { return testcheck.MakeRandomText(round*keyCount+index, 1000-10*round) }
 	for round := 1; round <= roundCount; round++ {
 		for index := range keyCount {
-			session.Put(makeNumberedKey(index), makeVersion(hlc.Timestamp(round), makeValue(round)))
+			session.Put(makeNumberedKey(index), makeVersion(hlc.Timestamp(round), makeValue(round, index)))
 		}
 		session.Commit()
 		requireNoError(t, store.Flush())
@@ -77,7 +77,7 @@ func checkRemovedTables(t *testing.T, fs vfs.FS) {
 	session = store.NewSession()
 	for round := 1; round <= roundCount; round++ {
 		for index := range keyCount {
-			requireEqual(t, "version", session.Get(makeNumberedKey(index), hlc.Timestamp(round)), makeVersion(hlc.Timestamp(round), makeValue(round)))
+			requireEqual(t, "version", session.Get(makeNumberedKey(index), hlc.Timestamp(round)), makeVersion(hlc.Timestamp(round), makeValue(round, index)))
 		}
 	}
 	session.Close()

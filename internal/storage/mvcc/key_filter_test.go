@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -13,6 +12,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
@@ -96,7 +96,7 @@ func TestRestartBuildsTheKeyFilterWithoutReadingTheRows(t *testing.T) {
 	const keyCount, valueBytes = 5000, 1000
 	s := openCollectedStore(t)
 	for index := range keyCount {
-		s.Insert(fmt.Appendf(nil, "%d-present", index), makeVersion(1, strings.Repeat("v", valueBytes)))
+		s.Insert(fmt.Appendf(nil, "%d-present", index), makeVersion(1, testcheck.MakeRandomText(index, valueBytes)))
 	}
 	s.flushStore()
 	var readCount atomic.Int64

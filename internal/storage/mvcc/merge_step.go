@@ -24,8 +24,10 @@ type mergeStep struct {
 	// table is the unfinished output, or nil. Its input starts at tableStart.
 	table      *tableWriter
 	tableStart []byte
-	readBytes  int
-	pacedBytes int
+	// readBytes estimates the input in stored bytes, which are the unit of the merges' rates.
+	readBytes, compressionRatio float64
+	// unpacedBytes is the keys and values that were read since the last pause.
+	unpacedBytes int
 	// droppedCount is the garbage within the bounds of outputs.
 	droppedCount uint64
 	// deletionPlan is the plan under which a deletion was dropped, or nil.
@@ -100,7 +102,7 @@ func (m *mergeStep) writeRows(keys rowcodec.Bounds, mayStop bool) (end []byte, e
 	for _, input := range inputs {
 		rows.AddTables(input)
 	}
-	m.tableStart = keys.Lower
+	m.tableStart, m.compressionRatio = keys.Lower, m.estimateCompressionRatio(m.inputs.layout, m.source, keys)
 	end, err = m.copyRows(rows, mayStop)
 	if m.filter.hasDroppedDeletion {
 		m.deletionPlan = cmp.Or(m.deletionPlan, m.filter.plan)
@@ -174,11 +176,12 @@ func (m *mergeStep) copyRows(rows *writebuffer.Iterator, mayStop bool) (end []by
 }
 
 func (m *mergeStep) countReadBytes(byteCount int) error {
-	if m.readBytes += byteCount; m.readBytes-m.pacedBytes < tablefs.PieceBytes {
+	m.readBytes += float64(byteCount) / m.compressionRatio
+	if m.unpacedBytes += byteCount; m.unpacedBytes < tablefs.PieceBytes {
 		return nil
 	}
-	m.waitForMergeRead(m.readBytes - m.pacedBytes)
-	if m.pacedBytes = m.readBytes; m.latch.GetContext().Err() != nil {
+	m.waitForMergeRead(int(float64(m.unpacedBytes) / m.compressionRatio))
+	if m.unpacedBytes = 0; m.latch.GetContext().Err() != nil {
 		return errCanceled
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
@@ -67,16 +68,17 @@ func TestMergesKeepTheDepthBoundedWithEvenWork(t *testing.T) {
 		"ascending":  func(random *rand.Rand, index uint64) uint64 { return index<<8 + random.Uint64N(1<<12) },
 		"two ranges": func(random *rand.Rand, index uint64) uint64 { return random.Uint64() >> (index % 2 * 20) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		checkMerges := func(t *testing.T, makeValue func(seed int) string) {
 			t.Parallel()
 			store, session := openManualStore(t, vfs.NewMem(), 32<<10)
 			store.SetSpaceUrgent(true)
-			random, value := rand.New(rand.NewPCG(1, 1)), strings.Repeat("v", 300)
+			random := rand.New(rand.NewPCG(1, 1))
 			var credits [partitionCount]float64
 			var previous Statistics
+			totalReadBytes := 0
 			for flush := range uint64(flushCount) {
 				for index := range uint64(rowsPerFlush) {
-					session.Insert(binary.BigEndian.AppendUint64(nil, makeKey(random, flush*rowsPerFlush+index)), makeVersion(hlc.Timestamp(flush+1), value))
+					session.Insert(binary.BigEndian.AppendUint64(nil, makeKey(random, flush*rowsPerFlush+index)), makeVersion(hlc.Timestamp(flush+1), makeValue(int(flush*rowsPerFlush+index))))
 				}
 				session.Commit()
 				requireNoError(t, store.Flush())
@@ -85,6 +87,7 @@ func TestMergesKeepTheDepthBoundedWithEvenWork(t *testing.T) {
 						readBytes, err := store.mergePartition(store.getLayout(), index)
 						requireNoError(t, err)
 						credits[index] -= float64(readBytes)
+						totalReadBytes += readBytes
 					}
 				}
 				current := store.GetStatistics()
@@ -98,9 +101,19 @@ func TestMergesKeepTheDepthBoundedWithEvenWork(t *testing.T) {
 					previous = current
 				}
 			}
+			// The rates are in stored bytes, so a merge must not be charged for its rows before compression.
+			if writtenBytes := store.GetStatistics().CompactedBytes; uint64(totalReadBytes) > writtenBytes*3/2 {
+				t.Fatalf("read_bytes=%d for written_bytes=%d", totalReadBytes, writtenBytes)
+			}
 			if fileBytes, liveBytes := measureTableFiles(t, store), store.getLayout().byteCount; uint64(fileBytes) > liveBytes*5/4 {
 				t.Fatalf("file_bytes=%d for live_bytes=%d", fileBytes, liveBytes)
 			}
+		}
+		t.Run(name, func(t *testing.T) {
+			checkMerges(t, func(seed int) string { return testcheck.MakeRandomText(seed, 300) })
+		})
+		t.Run(name+" compressible", func(t *testing.T) {
+			checkMerges(t, func(seed int) string { return strings.Repeat(testcheck.MakeRandomText(seed, 50), 6) })
 		})
 	}
 }
@@ -300,7 +313,7 @@ func TestMergesOnAFullDiskWaitForAReaderOfTheirInputs(t *testing.T) {
 	s := openCollectedStore(t)
 	for second := 1; second <= 2; second++ {
 		for index := range keyCount {
-			s.Put(makeNumberedKey(index), makeVersion(makeTimestamp(second), strings.Repeat("v", valueBytes)))
+			s.Put(makeNumberedKey(index), makeVersion(makeTimestamp(second), testcheck.MakeRandomText(second*keyCount+index, valueBytes)))
 		}
 		s.flushStore()
 	}

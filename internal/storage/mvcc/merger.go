@@ -114,7 +114,7 @@ func (s *Store) mergePartition(layout *tableLayout, index int) (readBytes int, e
 	}
 	step := s.newMergeStep(partitions[index].tier, layout.getMergeTarget(index))
 	s.merger.cursors[index], err = step.mergeBounds(keys)
-	return step.readBytes, err
+	return int(step.readBytes), err
 }
 
 // waitForMergeRead paces the merges by their input, so that garbage is not read at full speed.

@@ -47,7 +47,7 @@ func (s *Store) listRunReaders(layout *tableLayout, source tier, keys rowcodec.B
 	}
 	// Overlapping tables have different heights, and the later one is higher.
 	for _, table := range layout.tables {
-		part := keys.Intersect(rowcodec.Bounds{Lower: layout.intervals[table.start].lower.key, Upper: layout.intervals[table.end].lower.roundUp()})
+		part := keys.Intersect(layout.getTableBounds(table))
 		if table.tier != source || part.IsEmpty() {
 			continue
 		} else if !s.merger.summaries[table.fileName].isPlain {

@@ -134,6 +134,10 @@ func (l *tableLayout) findInterval(boundary keyBoundary) int {
 	return index
 }
 
+func (l *tableLayout) getTableBounds(table layoutTable) rowcodec.Bounds {
+	return rowcodec.Bounds{Lower: l.intervals[table.start].lower.key, Upper: l.intervals[table.end].lower.roundUp()}
+}
+
 // stackTable takes the tables from the oldest to the newest.
 func (l *tableLayout) stackTable(table *layoutTable) {
 	height, intervals := 0, l.intervals[table.start:table.end]

@@ -8,10 +8,11 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/pincount"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
-// storedBytesPerFilterByte is the size of tables relative to their filters, for rows of 125 bytes.
-const storedBytesPerFilterByte = 100
+// tableFilterBytesPerRow is an upper bound, because the versions of a key share their bits.
+const tableFilterBytesPerRow = float64(tablefs.FilterPolicy) / 8
 
 // tableSet is Pebble's tables between two ingestions. All reads go through one: an
 // iterator that Pebble opens during an excise can lack both the removed tables and
@@ -58,7 +59,8 @@ func (t *tableSet) newIterator(source tier, keys rowcodec.Bounds) (*tierIterator
 	stored := source.makeStoredBounds(keys)
 	// Most point reads are of absent keys, so the last level's filters are used until they
 	// outgrow the cache. Loading one then costs far more than the data block that it saves.
-	usesAllFilters := source == upperTier || t.layout.byteCount/storedBytesPerFilterByte <= uint64(t.store.options.CacheBytes/2)
+	rowCount := t.store.counters.rowCount.Load()
+	usesAllFilters := source == upperTier || rowCount == nil || *rowCount*tableFilterBytesPerRow <= float64(t.store.options.CacheBytes/2)
 	iterator, err := t.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: stored.Lower, UpperBound: stored.Upper, UseL6Filters: usesAllFilters}})
 	if err != nil {
 		return nil, err

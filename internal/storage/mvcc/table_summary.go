@@ -10,10 +10,15 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
-const garbagePropertyName = "parakv.garbage"
+const (
+	garbagePropertyName = "parakv.garbage"
+	// pebbleTrailerBytes is the sequence number and kind that Pebble appends to each key.
+	pebbleTrailerBytes = 8
+)
 
 // garbageSummary estimates the garbage that the rows of a table cause, in it or in the
 // tables that it overlaps. It is a property of the table, and only directs the merges.
@@ -54,8 +59,23 @@ func (g *garbageSummary) estimateDueRowCount(horizon hlc.Timestamp) float64 {
 type tableSummary struct {
 	garbage             garbageSummary
 	rowCount, fileBytes uint64
+	// rowBytes is the size of the keys and values before compression.
+	rowBytes uint64
 	// isPlain is set if the file has one value for each key, in place, and no tombstone.
 	isPlain bool
+}
+
+// estimateCompressionRatio returns the bytes of keys and values per stored byte in the tables of
+// source that overlap keys, and at least 1. It requires the summaries of layout.
+func (s *Store) estimateCompressionRatio(layout *tableLayout, source tier, keys rowcodec.Bounds) float64 {
+	var rowBytes, storedBytes float64
+	for _, table := range layout.tables {
+		if summary := s.merger.summaries[table.fileName]; table.tier == source && !keys.Intersect(layout.getTableBounds(table)).IsEmpty() {
+			rowBytes += float64(table.byteCount) * float64(summary.rowBytes) / float64(summary.fileBytes)
+			storedBytes += float64(table.byteCount)
+		}
+	}
+	return max(rowBytes/max(storedBytes, 1), 1)
 }
 
 func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) {
@@ -63,6 +83,7 @@ func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) 
 		return tablefs.UseTableReader(table, tableBytes, func(reader *sstable.Reader) error {
 			properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
 			summary.rowCount, summary.fileBytes = properties.NumEntries, uint64(tableBytes)
+			summary.rowBytes = properties.RawKeySize + properties.RawValueSize - properties.NumEntries*pebbleTrailerBytes
 			// Pebble puts the number of the collector before its property.
 			encoded := properties.UserProperties[garbagePropertyName]
 			if summary.isPlain = len(encoded) > 0 && properties.NumDeletions == 0; len(encoded) == 0 {

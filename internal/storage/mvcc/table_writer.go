@@ -31,7 +31,8 @@ type tableWriter struct {
 	garbage garbageSummary
 }
 
-// createTable starts a table, which finishTable must end. waitForWrite may be nil.
+// createTable starts a table, which finishTable must end. waitForWrite, which may be nil,
+// precedes each write to the disk, with about the size of its content before compression.
 func (s *Store) createTable(target tier, waitForWrite func(byteCount int)) (*tableWriter, error) {
 	fs := s.pebbleOptions.FS
 	w := &tableWriter{stagedTable: stagedTable{tier: target}}
@@ -43,7 +44,14 @@ func (s *Store) createTable(target tier, waitForWrite func(byteCount int)) (*tab
 	options := s.pebbleOptions.MakeWriterOptions(0, s.db.TableFormat())
 	options.DisableValueBlocks = true
 	options.BlockPropertyCollectors = []func() sstable.BlockPropertyCollector{func() sstable.BlockPropertyCollector { return garbageProperty{&w.garbage} }}
-	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(tablefs.NewPacedFile(file, waitForWrite)), options)
+	pacedBytes := 0
+	file = tablefs.NewPacedFile(file, func(pieceBytes int) {
+		if waitForWrite != nil {
+			waitForWrite(max(pieceBytes, w.rowBytes-pacedBytes))
+			pacedBytes = w.rowBytes
+		}
+	})
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return w, nil
 }
 
