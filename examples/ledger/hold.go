@@ -47,7 +47,7 @@ func (l *Ledger) CaptureHold(ctx context.Context, requestID, holdID, payee strin
 			if err != nil {
 				return err
 			}
-			operations := []client.Operation{client.PutIfAbsent(r.key, r.digest)}
+			operations := []client.Operation{client.PutIfAbsent(r.key, r.digest), r.journalWrite}
 			// A duplicate finds its hold gone. The condition alone then reports it.
 			if !rows[0].Exists {
 				capture, err := makeCapture(requestID, rows[1], payee, amount)

@@ -114,18 +114,22 @@ func makePosting(requestID, account string, amount int64) []client.Operation {
 	return []client.Operation{change, client.Put([]byte(entryPrefix+account+"/"+requestID), strconv.AppendInt(nil, amount, 10))}
 }
 
-// request is the idempotency row of one call.
-type request struct{ key, digest []byte }
+// request is the idempotency row and the journal record of one call.
+type request struct {
+	key, digest  []byte
+	journalWrite client.Operation
+}
 
-func newRequest(requestID string, parameters ...any) request {
+func newRequest(requestID, kind string, parameters ...any) request {
 	// fmt prints a map in key order, so equal parameters have equal digests.
-	return request{key: []byte(requestPrefix + requestID), digest: fmt.Appendf(nil, "%x", sha256.Sum256(fmt.Appendln(nil, parameters...)))}
+	digest := sha256.Sum256(fmt.Appendln([]byte(kind+" "), parameters...))
+	return request{key: []byte(requestPrefix + requestID), digest: fmt.Appendf(nil, "%x", digest), journalWrite: makeJournalWrite(requestID, kind)}
 }
 
 // commitBatchOnce puts the idempotency row first. The first false condition is the
 // one reported, so a duplicate is never mistaken for insufficient funds.
 func (l *Ledger) commitBatchOnce(ctx context.Context, r request, operations []client.Operation) (Receipt, error) {
-	operations = slices.Insert(operations, 0, client.PutIfAbsent(r.key, r.digest))
+	operations = slices.Insert(operations, 0, client.PutIfAbsent(r.key, r.digest), r.journalWrite)
 	return l.commitOnce(ctx, r, func(ctx context.Context) (client.CommitResult, error) { return l.DB.CommitBatch(ctx, operations...) })
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -98,6 +99,21 @@ func (f *fixture) checkStatement(account string) (balance int64) {
 	return balance
 }
 
+func TestJournalListsEachCommittedRequestOnce(t *testing.T) {
+	f := startFixture(t)
+	held := f.requireCommit(f.PlaceHold(f.ctx, "h1", "alice", 10))
+	captured := f.requireCommit(f.CaptureHold(f.ctx, "c1", "h1", "shop", 10))
+	paid := f.requireCommit(f.Transfer(f.ctx, "t1", "alice", "bob", 10))
+	f.requireCommit(f.CaptureHold(f.ctx, "c1", "h1", "shop", 10))
+	f.expectError(ErrInsufficientFunds)(f.Transfer(f.ctx, "t2", "alice", "bob", 1000))
+	records, err := f.ListRecentRequests(f.ctx, 3)
+	f.requireNoError(err)
+	expected := []JournalRecord{{"t1", "pay", paid.CommitTimestamp}, {"c1", "capture", captured.CommitTimestamp}, {"h1", "hold", held.CommitTimestamp}}
+	if !slices.Equal(records, expected) {
+		t.Errorf("records=%+v, expected %+v", records, expected)
+	}
+}
+
 func TestTransferMovesMoneyOncePerRequestID(t *testing.T) {
 	f := startFixture(t)
 	original := f.requireCommit(f.Transfer(f.ctx, "t1", "alice", "bob", 100))
@@ -144,7 +160,7 @@ func TestTransferIsRetriedThroughTheLossOfAMajority(t *testing.T) {
 
 func TestAmbiguousCommitIsRepeatedWithoutMovingMoneyTwice(t *testing.T) {
 	f := startFixture(t)
-	r := newRequest("t1")
+	r := newRequest("t1", "pay")
 	operations := append([]client.Operation{client.PutIfAbsent(r.key, r.digest)}, append(makePosting("t1", "alice", -30), makePosting("t1", "bob", 30)...)...)
 	var lost client.CommitResult
 	receipt := f.requireCommit(f.commitOnce(f.ctx, r, func(ctx context.Context) (client.CommitResult, error) {

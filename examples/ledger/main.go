@@ -1,6 +1,6 @@
 // Command ledger is a double-entry ledger on the Go client. It runs a payroll, a
-// transfer and a card payment, and prints a statement and an audit. A second run
-// moves no money, because it repeats the same request IDs.
+// transfer and a card payment, and prints a statement, the latest requests and an audit.
+// A second run moves no money, because it repeats the same request IDs.
 package main
 
 import (
@@ -69,6 +69,14 @@ func printReports(ctx context.Context, ledger *Ledger, output io.Writer) error {
 	fmt.Fprintln(output, "\nStatement of alice")
 	for _, entry := range statement.Entries {
 		fmt.Fprintf(output, "%s  %-10s %+6d %6d\n", entry.CommitTimestamp.ToTime().UTC().Format(time.DateTime), entry.RequestID, entry.Amount, entry.Balance)
+	}
+	records, err := ledger.ListRecentRequests(ctx, 3)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(output, "\nLatest requests")
+	for _, record := range records {
+		fmt.Fprintf(output, "%s  %-10s %s\n", record.CommitTimestamp.ToTime().UTC().Format(time.DateTime), record.RequestID, record.Kind)
 	}
 	audit, err := ledger.RunAudit(ctx)
 	if err != nil {

@@ -126,7 +126,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config) {
 	flags.StringVar((*string)(&config.API), "api", string(config.API), "batch; interactive to read both balances and then write; or grpc for unary batches to all nodes in turn")
 	flags.Float64Var(&config.Skew, "skew", config.Skew, "Zipf exponent for both accounts; 0 is uniform")
 	flags.IntVar(&config.FeeAccountCount, "fee-accounts", 0, "number of balances that receive the fees; with 0, each fee is a new row")
-	flags.StringVar((*string)(&config.KeyLayout), "key-layout", string(config.KeyLayout), "spread; sequential for time-ordered audit keys; or text for prefixes such as balance/")
+	flags.StringVar((*string)(&config.KeyLayout), "key-layout", string(config.KeyLayout), "spread; sequential or sequential-unsharded for time-ordered audit keys; or text for prefixes such as balance/")
 	flags.Float64Var(&config.ReadsPerTransfer, "reads-per-transfer", config.ReadsPerTransfer, "concurrent balance reads per transfer")
 	flags.Float64Var(&config.StatementsPerTransfer, "statements-per-transfer", 0, "concurrent statements per transfer, each a balance and its 20 latest entries")
 	flags.Float64Var(&config.RepeatsPerTransfer, "repeats-per-transfer", 0, "share of committed transfers that are sent again after their response")

@@ -26,7 +26,9 @@ type KeyLayout string
 const (
 	KeyLayoutSpread     KeyLayout = "spread"
 	KeyLayoutSequential KeyLayout = "sequential"
-	KeyLayoutText       KeyLayout = "text"
+	// KeyLayoutUnsharded is KeyLayoutSequential without client.ShardedPrefix.
+	KeyLayoutUnsharded KeyLayout = "sequential-unsharded"
+	KeyLayoutText      KeyLayout = "text"
 )
 
 // CommitProtocol selects the protocol of every transfer.
@@ -149,7 +151,7 @@ func (c *Config) Validate() error {
 		CheckBounds("duration", c.Duration, time.Millisecond, maxDuration),
 		CheckBounds("timeout", c.Timeout, time.Millisecond, maxTimeout),
 		CheckChoice("api", c.API, APIBatch, APIInteractive, APIGRPC),
-		CheckChoice("key-layout", c.KeyLayout, KeyLayoutSpread, KeyLayoutSequential, KeyLayoutText),
+		CheckChoice("key-layout", c.KeyLayout, KeyLayoutSpread, KeyLayoutSequential, KeyLayoutUnsharded, KeyLayoutText),
 		CheckChoice("commit-protocol", c.CommitProtocol, CommitProtocolParallel, CommitProtocolTwoRound),
 		closedLoopErr, startTimeErr, statementErr,
 	)

@@ -11,7 +11,7 @@ import (
 // A binary key is a 4-byte hash, the run ID and the keyID. A text key is the name of its
 // table and the same parts in hex, with 4 bytes of the run ID and 5 of the keyID. An entry has
 // its account before the keyID, and the hash of that account, so that the entries of one
-// account are adjacent and in transfer order.
+// account are adjacent and in transfer order. A sequential audit key has a constant instead of the hash.
 const (
 	// keyBytes is the size of a binary key that is not an entry.
 	keyBytes    = 20
@@ -67,7 +67,7 @@ func (l *ledger) hashKey(id keyID) uint32 {
 	switch keyTable := id.getRow().getTable(); {
 	case keyTable == tableEntry:
 		return l.hashEntryOwner(l.getEntryOwner(id))
-	case keyTable == tableAudit && l.keyLayout == KeyLayoutSequential:
+	case keyTable == tableAudit && (l.keyLayout == KeyLayoutSequential || l.keyLayout == KeyLayoutUnsharded):
 		return uint32(l.runID)
 	default:
 		return uint32(mixBits(l.runID ^ uint64(id)))
@@ -120,9 +120,13 @@ func (l *ledger) appendEntryPrefix(buffer []byte, owner account) []byte {
 }
 
 func (l *ledger) appendKey(buffer []byte, id keyID) []byte {
-	if keyTable := id.getRow().getTable(); keyTable == tableEntry {
+	switch keyTable := id.getRow().getTable(); {
+	case keyTable == tableEntry:
 		buffer = l.appendEntryPrefix(buffer, l.getEntryOwner(id))
-	} else {
+	case keyTable == tableAudit && l.keyLayout == KeyLayoutSequential:
+		var suffix [16]byte
+		return l.auditPrefix.AppendKey(buffer, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(suffix[:0], l.runID), uint64(id)))
+	default:
 		buffer = l.appendKeyStart(buffer, keyTable, l.hashKey(id))
 	}
 	if l.keyLayout == KeyLayoutText {

@@ -1,9 +1,12 @@
 package workload
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+
+	"github.com/lemonfield-pay/parakv/client"
 )
 
 const (
@@ -86,11 +89,13 @@ type ledger struct {
 	feeAccountCount int
 	keyLayout       KeyLayout
 	hasEntries      bool
-	popularity      zipfDistribution
+	// auditPrefix shards the audit keys of KeyLayoutSequential.
+	auditPrefix *client.ShardedPrefix
+	popularity  zipfDistribution
 }
 
 func newLedger(config *Config) *ledger {
-	return &ledger{
+	l := &ledger{
 		runID:           rand.Uint64(),
 		seed:            config.Seed,
 		accountCount:    config.AccountCount,
@@ -99,6 +104,9 @@ func newLedger(config *Config) *ledger {
 		hasEntries:      config.StatementsPerTransfer > 0,
 		popularity:      newZipfDistribution(config.AccountCount, config.Skew),
 	}
+	// The shard count is valid.
+	l.auditPrefix, _ = client.NewShardedPrefix(binary.BigEndian.AppendUint32(nil, uint32(l.runID)), client.MaxShardCount)
+	return l
 }
 
 func (l *ledger) countBalances() int { return l.accountCount + l.feeAccountCount }

@@ -92,13 +92,24 @@ func TestKeysAreSortedAndCoverEveryRange(t *testing.T) {
 
 func TestSequentialLayoutOrdersAuditKeysByTransfer(t *testing.T) {
 	l := newTestLedger(0)
-	l.keyLayout = KeyLayoutSequential
+	l.keyLayout = KeyLayoutUnsharded
 	var ids []keyID
 	for number := range transferNumber(1000) {
 		ids = append(ids, makeRowID(number, rowFirstAudit), makeRowID(number, rowFirstAudit+1))
 	}
 	if !slices.IsSortedFunc(l.makeKeys(ids), bytes.Compare) {
 		t.Error("audit keys are not in transfer order")
+	}
+	l.keyLayout = KeyLayoutSequential
+	keys := l.makeKeys(ids)
+	if slices.IsSortedFunc(keys, bytes.Compare) {
+		t.Error("sharded audit keys ascend")
+	}
+	for index, key := range keys {
+		keys[index], _ = l.auditPrefix.GetSuffix(key)
+	}
+	if len(keys[0]) == 0 || !slices.IsSortedFunc(keys, bytes.Compare) {
+		t.Error("the suffixes of sharded audit keys are not in transfer order")
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-var keyLayouts = []KeyLayout{KeyLayoutSpread, KeyLayoutSequential, KeyLayoutText}
+var keyLayouts = []KeyLayout{KeyLayoutSpread, KeyLayoutSequential, KeyLayoutUnsharded, KeyLayoutText}
 
 func withLayout(layout KeyLayout) func(*Config) { return func(c *Config) { c.KeyLayout = layout } }
 
