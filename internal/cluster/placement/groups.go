@@ -142,11 +142,12 @@ func (r *round) continueMerges() {
 	}
 }
 
+func (r *round) mayAddTemporaryGroup() bool { return len(r.merges) < 2*len(r.Planner.members) }
+
 // transferRanges hands ranges to target, through a temporary group unless both
-// groups are on the same nodes.
-func (r *round) transferRanges(source, target kv.GroupID, rangeIndexes []int) {
+// groups are on the same nodes. That group begins at start, which has the nodes of source.
+func (r *round) transferRanges(source, target kv.GroupID, start site, rangeIndexes []int) {
 	if !r.next.Groups[source].IsColocated(&r.next.Groups[target]) {
-		start := r.getSite(source)
 		if leaseholder := r.getSite(target).leaseholder; slices.Contains(start.nodes[:], leaseholder) {
 			start.leaseholder = leaseholder
 		}

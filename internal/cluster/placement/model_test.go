@@ -115,6 +115,9 @@ func (m *model) measureRanges() (statistics []wire.RangeStatistics) {
 		statistics = append(statistics, wire.RangeStatistics{
 			Range: r.ID, Group: r.Group, Bytes: uint64(bytes), KeysPerSecond: uint64(load * (0.97 + 0.06*m.random.Float64())), SizeSplitKey: sizeKey, LoadSplitKey: loadKey,
 		})
+		if loadKey != nil && load > minLoadDeviation {
+			statistics[index].LoadQuantiles = listModelQuantiles(m.keyLoads[first:end], first, load)
+		}
 		first = end
 	}
 	return statistics
@@ -192,23 +195,30 @@ func (m *model) runUntilConverged() {
 		if m.random.Float64() < m.faultProbability/4 {
 			m.planner, unchangedCount = &Planner{}, 0
 		}
-		m.now += roundInterval
-		loadReport := m.takeLoadReport()
-		m.applyChanges()
-		before := codec.Append(nil, loadReport.Directory)
-		next, err := m.planner.Plan(loadReport, nil, m.now)
-		m.requireNoError(err)
-		if !slices.Equal(before, codec.Append(nil, loadReport.Directory)) {
-			m.Fatal("the published directory was modified")
-		}
-		if next != nil || loadReport.Directory != m.directory {
+		if m.runRound(roundInterval) {
 			unchangedCount = 0
 		}
-		if next != nil && loadReport.Directory == m.directory && m.random.Float64() >= m.faultProbability {
-			m.directory = next
-			m.changeCount++
-		}
 	}
+}
+
+// runRound reports whether the directory changed or the planner tried to change it.
+func (m *model) runRound(interval time.Duration) (isActive bool) {
+	m.Helper()
+	m.now += interval
+	loadReport := m.takeLoadReport()
+	m.applyChanges()
+	before := codec.Append(nil, loadReport.Directory)
+	next, err := m.planner.Plan(loadReport, nil, m.now)
+	m.requireNoError(err)
+	if !slices.Equal(before, codec.Append(nil, loadReport.Directory)) {
+		m.Fatal("the published directory was modified")
+	}
+	isActive = next != nil || loadReport.Directory != m.directory
+	if next != nil && loadReport.Directory == m.directory && m.random.Float64() >= m.faultProbability {
+		m.directory = next
+		m.changeCount++
+	}
+	return isActive
 }
 
 func (m *model) getLayout() *parakvv1.Layout {

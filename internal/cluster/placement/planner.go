@@ -25,7 +25,11 @@ type Planner struct {
 	merges map[kv.GroupID]*merge
 	// overloadedSince is when the load became uneven, or zero.
 	overloadedSince time.Duration
-	leaseMode       leaseMode
+	// hotRangeSince is when a scatter became due, or zero.
+	hotRangeSince time.Duration
+	// scatter is nil unless one is under way.
+	scatter   *scatter
+	leaseMode leaseMode
 	// highLoadAt is when the load was last too high for gathering the leases.
 	highLoadAt time.Duration
 }
@@ -56,6 +60,9 @@ func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) 
 	if members := r.listMembers(); !slices.Equal(members, p.members) {
 		p.members, p.membersSince, p.destinations = members, now, map[kv.GroupID]site{}
 	}
+	if d.Settings.IsBalancingPaused || now-p.membersSince < stableMembersDelay {
+		p.scatter, p.hotRangeSince = nil, 0
+	}
 	r.dropRemovedGroups()
 	r.finishNodeStates()
 	r.relistVoters()
@@ -68,7 +75,11 @@ func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) 
 		r.moveReplicas()
 		if !d.Settings.IsBalancingPaused && r.err == nil {
 			clusterWeights := r.computeWeights()
-			r.balanceRanges(clusterWeights)
+			if r.scatterRanges() {
+				r.overloadedSince = 0
+			} else {
+				r.balanceRanges(clusterWeights)
+			}
 			r.splitRanges(clusterWeights) // It shifts the range indexes, so it is last.
 		}
 	}
@@ -81,8 +92,10 @@ func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) 
 	return r.next, nil
 }
 
-// IsBusy reports whether moves are under way, so that the next round should come soon.
-func (p *Planner) IsBusy() bool { return len(p.destinations)+len(p.merges) > 0 }
+// IsBusy reports whether moves are due or under way, so that the next round should come soon.
+func (p *Planner) IsBusy() bool {
+	return len(p.destinations)+len(p.merges) > 0 || p.scatter != nil || p.hotRangeSince != 0
+}
 
 // dropRemovedGroups also covers groups of a directory that was never committed.
 func (r *round) dropRemovedGroups() {

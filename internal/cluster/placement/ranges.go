@@ -104,7 +104,7 @@ func (r *round) balanceDimension(s *clusterWeights, d dimension, eligible []kv.G
 		return cmp.Or(cmp.Compare(s.getExcess(right, d), s.getExcess(left, d)), cmp.Compare(s.groupWeights[right.id][d], s.groupWeights[left.id][d]))
 	})
 	for _, source := range sources[:min(len(sources), maxAttemptCount)] {
-		if len(targets) == 0 || len(r.merges) >= 2*len(r.Planner.members) {
+		if len(targets) == 0 || !r.mayAddTemporaryGroup() {
 			break
 		}
 		target := s.chooseTarget(source, targets, d)
@@ -112,7 +112,7 @@ func (r *round) balanceDimension(s *clusterWeights, d dimension, eligible []kv.G
 			continue
 		}
 		if rangeIndexes := r.selectRanges(s, source, target, d); len(rangeIndexes) > 0 {
-			r.transferRanges(source.id, target.id, rangeIndexes)
+			r.transferRanges(source.id, target.id, source.site, rangeIndexes)
 			filled, targets = append(filled, target.id), slices.DeleteFunc(targets, func(c candidate) bool { return c == target })
 			if r.overloadedSince != 0 && d == dimensionLoad {
 				r.overloadedSince = r.now

@@ -2,18 +2,22 @@ package placement
 
 import parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 
-// splitRanges splits oversized ranges. It splits a hot range only while the
+func (r *round) hasFewRanges() bool {
+	return len(r.Directory.Ranges) < rangesPerNode*len(r.Planner.members)
+}
+
+// splitRanges splits oversized ranges and those of a scatter. It halves a hot range only while the
 // cluster has too few ranges or the range's leaseholder is overloaded.
 func (r *round) splitRanges(s *clusterWeights) {
 	d := r.Directory
-	hasFewRanges, isLoadUneven := len(d.Ranges) < rangesPerNode*len(r.Planner.members), r.isUneven(s, dimensionLoad)
-	var keys [][]byte
+	isScattering, isLoadUneven := r.scatter != nil || r.hotRangeSince != 0, r.isUneven(s, dimensionLoad)
+	keys := r.scatter.listSplitKeys()
 	for _, group := range r.next.Groups[1:] {
 		report := r.groups[group.ID]
 		if report == nil || group.IsRemoved() {
 			continue
 		}
-		splitsForLoad := hasFewRanges || (isLoadUneven && s.isOverloaded(r.getFinalSite(group.ID).leaseholder))
+		splitsForLoad := !isScattering && (r.hasFewRanges() || isLoadUneven && s.isOverloaded(r.getFinalSite(group.ID).leaseholder))
 		for _, statistics := range report.Ranges {
 			var key []byte
 			if statistics.Bytes > d.Settings.MaxRangeBytes {

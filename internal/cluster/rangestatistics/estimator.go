@@ -55,7 +55,9 @@ type estimate struct {
 // measured ranges of groups.
 func (e *Estimator) Update(store Store, d *directory.Directory, groups []kv.GroupID, samples []Sample, period time.Duration) ([]wire.RangeStatistics, error) {
 	estimates := e.selectRanges(d, groups)
+	nodeKeyCount := 0
 	for _, sample := range samples {
+		nodeKeyCount += len(sample.Keys) * sample.Weight
 		for _, key := range sample.Keys {
 			if r := e.ranges[d.Ranges[d.FindRangeIndex(key)].ID]; r != nil {
 				r.sampledKeys, r.keyCount = append(r.sampledKeys, key), r.keyCount+sample.Weight
@@ -63,7 +65,7 @@ func (e *Estimator) Update(store Store, d *directory.Directory, groups []kv.Grou
 		}
 	}
 	for _, r := range estimates {
-		r.updateLoad(period)
+		r.updateLoad(period, nodeKeyCount)
 	}
 	if err := measureSizes(store, estimates, d.Settings.MaxRangeBytes); err != nil {
 		return nil, err
@@ -95,13 +97,16 @@ func (e *Estimator) selectRanges(d *directory.Directory, groups []kv.GroupID) []
 	return estimates
 }
 
-func (r *estimate) updateLoad(period time.Duration) {
+func (r *estimate) updateLoad(period time.Duration, nodeKeyCount int) {
 	retained := 0.0
 	if r.hasLoad {
 		retained = math.Exp(-period.Seconds() / loadTimeConstant.Seconds())
 	}
 	r.keysPerSecond = retained*r.keysPerSecond + (1-retained)*float64(r.keyCount)/period.Seconds()
 	r.KeysPerSecond, r.LoadSplitKey = uint64(math.Round(r.keysPerSecond)), findLoadSplitKey(r.sampledKeys)
+	if r.LoadQuantiles = nil; r.LoadSplitKey != nil && r.keyCount*quantileShareDivisor >= nodeKeyCount {
+		r.LoadQuantiles = findLoadQuantiles(r.sampledKeys, maxQuantileCount*r.keyCount/nodeKeyCount)
+	}
 	r.staleness, r.wasUsed = r.staleness+r.keyCount+1, r.wasUsed || r.keyCount > 0
 	r.sampledKeys, r.keyCount, r.hasLoad = nil, 0, true
 }

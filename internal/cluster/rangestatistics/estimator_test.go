@@ -54,7 +54,7 @@ func TestLoadAndSplitKeysFollowTheAccessPattern(t *testing.T) {
 		if s.KeysPerSecond < expected*85/100 || s.KeysPerSecond > expected*115/100 {
 			t.Errorf("range %q: keys_per_second=%d, expected about %d", d.Ranges[index].Start, s.KeysPerSecond, expected)
 		}
-		if (s.SizeSplitKey != nil) != (index == 0) || (s.LoadSplitKey != nil) != (index == 3) {
+		if (s.SizeSplitKey != nil) != (index == 0) || (s.LoadSplitKey != nil) != (index == 3) || (s.LoadQuantiles != nil) != (index == 3) {
 			t.Errorf("range %q: size_split_key=%q load_split_key=%q", d.Ranges[index].Start, s.SizeSplitKey, s.LoadSplitKey)
 		}
 	}

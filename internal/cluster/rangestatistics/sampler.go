@@ -6,7 +6,7 @@ import (
 )
 
 // maxSampleCount bounds the keys that one event loop keeps between two collections.
-const maxSampleCount = 2048
+const maxSampleCount = 8192
 
 // Sampler keeps a uniform sample of the keys that requests use, in arrival order.
 // The zero value is ready.

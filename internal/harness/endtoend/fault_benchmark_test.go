@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	faultNodeCount = flag.Int("nodes", localcluster.GetDefaultOptions().NodeCount, "nodes in BenchmarkFaults")
+	faultNodeCount = flag.Int("nodes", localcluster.GetDefaultOptions().NodeCount, "nodes in BenchmarkFaults and BenchmarkKeyLayouts")
 	phaseSeconds   = flag.Int("phase-seconds", 10, "length of each phase of BenchmarkFaults")
 )
 

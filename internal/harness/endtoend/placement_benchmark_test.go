@@ -23,6 +23,8 @@ const (
 	// stillPeriod exceeds every delay of placement.
 	stillPeriod  = 12 * time.Second
 	windowLength = 10
+	// spreadPeriod is the time that placement has to spread a new load.
+	spreadPeriod = 30 * time.Second
 )
 
 func makeBenchmarkConfig(cluster *localcluster.Cluster) workload.Config {
@@ -151,38 +153,61 @@ func BenchmarkSpreadFromOneRange(b *testing.B) {
 	reportDeviation(b, layout.Nodes, "load", (*parakvv1.NodeLayout).GetKeysPerSecond, 50)
 }
 
-// BenchmarkKeyLayouts alternates closed-loop runs of both layouts on new clusters.
-// Under the even layout, placement must change nothing.
+// BenchmarkKeyLayouts alternates closed-loop runs of the layouts on new clusters, and compares
+// their rates at the end of spreadPeriod. Under the even layout, placement must split no range.
 func BenchmarkKeyLayouts(b *testing.B) {
+	layouts := []workload.KeyLayout{workload.KeyLayoutSpread, workload.KeyLayoutText, workload.KeyLayoutSequential, workload.KeyLayoutUnsharded}
+	minRatios := map[workload.KeyLayout]float64{workload.KeyLayoutText: 0.9, workload.KeyLayoutSequential: 0.8}
 	rates := map[workload.KeyLayout][]float64{}
-	for _, layout := range slices.Repeat([]workload.KeyLayout{workload.KeyLayoutSpread, workload.KeyLayoutSequential}, 3) {
-		b.Run(string(layout), func(b *testing.B) {
-			cluster := startClusterWithOptions(b, localcluster.GetDefaultOptions())
-			config := makeBenchmarkConfig(cluster)
-			config.Rate, config.KeyLayout, config.Duration = 0, layout, steadyPeriod
-			// A closed loop saturates the nodes, so they may shed requests.
-			report, err := workload.Run(b.Context(), config)
-			checkNoError(b, err)
-			if report.ViolationCount > 0 {
-				b.Errorf("violations=%q", report.Violations)
-			}
-			rate := report.CommittedPerSecond
-			after, err := cluster.NewPlacement().GetLayout(b.Context())
-			checkNoError(b, err)
-			rates[layout] = append(rates[layout], rate)
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(rate, "transfers/s")
-			b.ReportMetric(float64(after.DirectoryVersion-1), "directory-changes")
-			if layout == workload.KeyLayoutSpread && after.DirectoryVersion > 1 {
-				b.Errorf("the layout changed: %v", after)
-			}
-		})
+	for _, layout := range slices.Repeat(layouts, 3) {
+		b.Run(string(layout), func(b *testing.B) { rates[layout] = append(rates[layout], measureKeyLayout(b, layout)) })
 	}
-	if len(rates) == 2 {
-		if spread, sequential := computeMedian(rates[workload.KeyLayoutSpread]), computeMedian(rates[workload.KeyLayoutSequential]); sequential < 0.8*spread {
-			b.Errorf("sequential=%.0f transfers/s is below 80%% of spread=%.0f", sequential, spread)
+	for _, layout := range layouts[1:] {
+		if len(rates[layout]) == 0 || len(rates[workload.KeyLayoutSpread]) == 0 {
+			continue
+		}
+		if spread, rate := computeMedian(rates[workload.KeyLayoutSpread]), computeMedian(rates[layout]); rate < minRatios[layout]*spread {
+			b.Errorf("%s=%.0f transfers/s is below %.0f%% of spread=%.0f", layout, rate, 100*minRatios[layout], spread)
 		}
 	}
+}
+
+// measureKeyLayout returns the transfers per second of the last windowLength seconds of spreadPeriod.
+func measureKeyLayout(b *testing.B, layout workload.KeyLayout) (rate float64) {
+	options := localcluster.GetDefaultOptions()
+	options.NodeCount = *faultNodeCount
+	cluster := startClusterWithOptions(b, options)
+	config := makeBenchmarkConfig(cluster)
+	config.Rate, config.KeyLayout, config.Warmup, config.Duration = 0, layout, 0, spreadPeriod
+	var after *parakvv1.Layout
+	config.DuringLoad = func(ctx context.Context, _ *workload.Load) (err error) {
+		time.Sleep(spreadPeriod)
+		after, err = cluster.NewPlacement().GetLayout(ctx)
+		return err
+	}
+	// A closed loop saturates the nodes, so they may shed requests.
+	report, err := workload.Run(b.Context(), config)
+	checkNoError(b, err)
+	if report.ViolationCount > 0 {
+		b.Errorf("violations=%q", report.Violations)
+	}
+	var counts []int
+	for index, second := range report.Timeline[:int(spreadPeriod.Seconds())] {
+		if counts = append(counts, second.CommittedCount); index >= int(spreadPeriod.Seconds())-windowLength {
+			rate += float64(second.CommittedCount) / windowLength
+		}
+	}
+	b.Logf("commits of each second: %d", counts)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(rate, "transfers/s")
+	b.ReportMetric(float64(report.FailedCount+report.AmbiguousCount), "failed")
+	b.ReportMetric(float64(after.DirectoryVersion-1), "directory-changes")
+	// A large cluster spreads its leases under load.
+	mayChange := directory.IsLargeCluster(options.NodeCount / directory.ReplicaCount)
+	if layout == workload.KeyLayoutSpread && (int(after.RangeCount) != options.RangeCount || after.DirectoryVersion > 1 && !mayChange) {
+		b.Errorf("the layout changed: %v", after)
+	}
+	return rate
 }
 
 func computeMedian(values []float64) float64 {

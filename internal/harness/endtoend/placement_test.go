@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
 	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 	"github.com/lemonfield-pay/parakv/internal/harness/workload"
 )
@@ -134,5 +136,32 @@ func TestPlacementCommandsSplitRangesAndChangeSettings(t *testing.T) {
 	}
 	if layout := runForJSON[map[string]any](t, "placement", "show", endpoints); layout["range_count"] == nil {
 		t.Errorf("layout=%v has no range_count", layout)
+	}
+}
+
+// Each prefix starts in one range, so without a split at most five nodes have any load.
+func TestTextKeysSpreadOverAllNodesUnderLoad(t *testing.T) {
+	cluster := startTestCluster(t, 9, 0)
+	config := newSmallConfig(cluster)
+	config.EnableMixedRequests()
+	config.KeyLayout, config.Rate, config.ClientCount, config.Skew, config.Audit = workload.KeyLayoutText, 1200, 0, 0, false
+	report := runVerifiedWorkload(t, config, func(ctx context.Context, _ *workload.Load) error {
+		for {
+			layout, err := cluster.NewPlacement().GetLayout(ctx)
+			if err != nil {
+				return err
+			}
+			if layout.GroupCount == layout.DesiredGroupCount && !slices.ContainsFunc(layout.Nodes, func(node *parakvv1.NodeLayout) bool {
+				return float64(node.KeysPerSecond) < config.Rate/3
+			}) {
+				return nil
+			}
+			if err := timers.SleepFor(ctx, time.Second); err != nil {
+				return fmt.Errorf("layout=%v: %w", layout, err)
+			}
+		}
+	})
+	if requireNoFailures(t, report); report.FailedStatementCount > 0 {
+		t.Errorf("failed_statement_count=%d, expected 0", report.FailedStatementCount)
 	}
 }

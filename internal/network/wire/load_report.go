@@ -86,6 +86,9 @@ type RangeStatistics struct {
 	// LoadSplitKey halves KeysPerSecond. It is nil if there are too few samples,
 	// or if one key or an ascending sequence of keys makes a split useless.
 	LoadSplitKey []byte
+	// LoadQuantiles are sorted, and each starts an equal share of KeysPerSecond. A hot key is
+	// repeated. Only a range with a LoadSplitKey and a large share of its node's load has them.
+	LoadQuantiles [][]byte
 }
 
 func (m *RangeStatistics) Code(c *codec.Codec) {
@@ -95,4 +98,5 @@ func (m *RangeStatistics) Code(c *codec.Codec) {
 	codec.Uint(c, &m.KeysPerSecond)
 	c.Bytes(&m.SizeSplitKey)
 	c.Bytes(&m.LoadSplitKey)
+	c.BytesSlice(&m.LoadQuantiles)
 }
