@@ -61,7 +61,7 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 	}
 	connection.sendFromCaller()
 	response, err := connection.waitForCall(ctx, call)
-	if state.observePriority(response); state.priority == 0 && err != nil && isResponseMissing(err) {
+	if state.observeFailure(response); state.priority == 0 && err != nil && isResponseMissing(err) {
 		state.priority = commit.estimatePriority()
 	}
 	return db.concludeCommit(ctx, commit, response.GetCommitBatch(), err, func() []string {

@@ -76,6 +76,8 @@ type attemptState struct {
 	// persistent lifts the limits on retries after ErrOverloaded.
 	persistent bool
 	priority   uint64
+	// conflictKeys have aborted earlier attempts.
+	conflictKeys map[string]struct{}
 	// node got the latest attempt. The next attempt prefers another node.
 	node *node
 	// unavailableNode got the latest attempt that failed with ErrUnavailable.
@@ -106,7 +108,18 @@ func (s *attemptState) limitDeadline(timeout time.Duration) time.Time {
 	return pickEarlier(s.deadline, time.Now().Add(timeout))
 }
 
-func (s *attemptState) observePriority(response *parakvv1.Response) {
+func (s *attemptState) hasLostKey(key []byte) bool {
+	_, hasLost := s.conflictKeys[string(key)]
+	return hasLost
+}
+
+func (s *attemptState) observeFailure(response *parakvv1.Response) {
+	if failure := response.GetError(); failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_CONFLICT && len(failure.Key) > 0 {
+		if s.conflictKeys == nil {
+			s.conflictKeys = map[string]struct{}{}
+		}
+		s.conflictKeys[string(failure.Key)] = struct{}{}
+	}
 	if s.priority == 0 {
 		s.priority = response.GetError().GetPriority()
 	}

@@ -77,7 +77,7 @@ func (p *stepPipeline) waitForLast(ctx context.Context) (*parakvv1.TransactionSt
 	if err == nil {
 		return response.GetStep(), nil
 	}
-	p.state.observePriority(response)
+	p.state.observeFailure(response)
 	// Whether the last step was sent is known only from its own error.
 	if earlierErr := p.takeFinishedResults(); earlierErr != nil && response != nil && !isResponseMissing(err) && !isResponseMissing(earlierErr) {
 		return nil, earlierErr
@@ -105,7 +105,7 @@ func (p *stepPipeline) takeFinishedResults() error {
 		}
 		p.calls = p.calls[1:]
 		if response, err := call.takeResult(); err != nil {
-			p.state.observePriority(response)
+			p.state.observeFailure(response)
 			return p.convertRollbackError(err)
 		}
 	}

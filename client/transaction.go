@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -44,7 +45,8 @@ func (db *DB) BeginTransaction(ctx context.Context) (*Transaction, error) {
 // RunTransaction calls body in a transaction and commits it, or rolls it back if
 // body returns an error or panics. After a conflict or a node failure it calls
 // body again in a new transaction, until ctx ends, but never after an ambiguous
-// commit. body must return the errors of txn, which it may wrap, and must not
+// commit. A retry reads the keys of its earlier conflicts with GetForUpdate, so it
+// cannot lose on them forever. body must return the errors of txn, which it may wrap, and must not
 // call Commit or Rollback.
 func (db *DB) RunTransaction(ctx context.Context, body func(txn *Transaction) error) (CommitResult, error) {
 	ctx, cancel := ensureDeadline(ctx, db.config.TransactionTimeout)
@@ -210,7 +212,7 @@ func (t *Transaction) getRows(ctx context.Context, keys [][]byte, forUpdate bool
 			return err
 		}
 		response, err := t.steps.roundTrip(ctx, keys[0], &parakvv1.TransactionStep{
-			Action: &parakvv1.TransactionStep_Get{Get: &parakvv1.GetRequest{Keys: keys, ForUpdate: forUpdate}},
+			Action: &parakvv1.TransactionStep_Get{Get: &parakvv1.GetRequest{Keys: keys, ForUpdate: forUpdate || slices.ContainsFunc(keys, t.steps.state.hasLostKey)}},
 		})
 		if err == nil {
 			rows, err = convertGetResponse(response.GetGet(), len(keys))

@@ -23,7 +23,7 @@ func newSendFilter(self kv.NodeID, faults *parakvv1.SetFaultsRequest) node.SendF
 		switch message := message.(type) {
 		case *wire.Decide:
 			return faults.StrandTransactions && message.ID.Coordinator() == self
-		case *wire.Stale:
+		case *wire.Stale, *wire.Progress:
 			return faults.StrandTransactions
 		case *wire.Prepare:
 			// The random nonce selects the transaction, so that every re-send is lost too.

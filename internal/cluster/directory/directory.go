@@ -93,6 +93,8 @@ type Directory struct {
 	// rangeIndexes holds the indexes in Ranges of each group's ranges.
 	rangeIndexes  [][]int32
 	generationSum uint64
+	// groupWithRangesCount is the number of rangeIndexes that are not empty.
+	groupWithRangesCount int
 }
 
 // FindNode returns the node with the ID, or nil.

@@ -20,7 +20,7 @@ type route struct {
 
 func (d *Directory) buildIndexes() {
 	d.routes, d.firstRoutes = make([]route, len(d.Ranges)), make([]uint32, 1<<radixBits+1)
-	d.rangeIndexes, d.generationSum = make([][]int32, len(d.Groups)), 0
+	d.rangeIndexes, d.generationSum, d.groupWithRangesCount = make([][]int32, len(d.Groups)), 0, 0
 	rangeCounts, storage := make([]int, len(d.Groups)), make([]int32, len(d.Ranges))
 	for index := range d.Ranges {
 		rangeCounts[d.Ranges[index].Group]++
@@ -28,6 +28,7 @@ func (d *Directory) buildIndexes() {
 	for group, rangeCount := range rangeCounts {
 		d.rangeIndexes[group], storage = storage[:0:rangeCount], storage[rangeCount:]
 		d.generationSum += uint64(d.Groups[group].Generation)
+		d.groupWithRangesCount += min(rangeCount, 1)
 	}
 	for index, r := range d.Ranges {
 		d.routes[index] = route{prefix: readPrefix(r.Start), group: r.Group}
@@ -38,6 +39,9 @@ func (d *Directory) buildIndexes() {
 		d.firstRoutes[index+1] += d.firstRoutes[index]
 	}
 }
+
+// CountGroupsWithRanges returns the number of groups that have any key.
+func (d *Directory) CountGroupsWithRanges() int { return d.groupWithRangesCount }
 
 func readPrefix(key []byte) uint64 {
 	var padded [8]byte

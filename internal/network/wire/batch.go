@@ -44,26 +44,30 @@ func (m *PrepareBatch) Code(c *codec.Codec) {
 type Acknowledgement struct {
 	Caller kv.NodeID
 	CallID CallID
-	// LockTimestamp is zero if the entry fences the Prepare because of FencedKey.
+	// LockTimestamp is zero if the entry fences the Prepare. Rejection is then an encoded PrepareResult.
 	LockTimestamp hlc.Timestamp
-	FencedKey     []byte
+	Rejection     []byte
 }
 
-// GetResult returns the response to the Prepare.
+// GetResult returns the response to the Prepare. A malformed rejection proves nothing, like PrepareClosed.
 func (m *Acknowledgement) GetResult() PrepareResult {
-	if m.LockTimestamp == 0 {
-		return PrepareResult{Status: PrepareFenced, Key: m.FencedKey}
+	if m.LockTimestamp != 0 {
+		return PrepareResult{Status: PrepareReplicated, LockTimestamp: m.LockTimestamp}
 	}
-	return PrepareResult{Status: PrepareReplicated, LockTimestamp: m.LockTimestamp}
+	var result PrepareResult
+	if codec.Decode(m.Rejection, &result) != nil || result.Status == PrepareReplicated {
+		return PrepareResult{Status: PrepareClosed}
+	}
+	return result
 }
 
-// Code copies a decoded FencedKey, so an Acknowledgement may outlive its message.
+// Code copies a decoded Rejection, so an Acknowledgement may outlive its message.
 func (m *Acknowledgement) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Caller)
 	codec.Fixed(c, &m.CallID)
 	codec.Fixed(c, &m.LockTimestamp)
-	if c.Bytes(&m.FencedKey); c.IsDecoding() {
-		m.FencedKey = bytes.Clone(m.FencedKey)
+	if c.Bytes(&m.Rejection); c.IsDecoding() {
+		m.Rejection = bytes.Clone(m.Rejection)
 	}
 }
 

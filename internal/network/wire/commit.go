@@ -31,11 +31,10 @@ const (
 	PrepareConditionFailed
 	// PrepareDiskFull means that a voter has no room for puts and adds.
 	PrepareDiskFull
-	// PrepareFenced means that the Prepare was never replicated, and that a replicated
-	// fence keeps it from being replicated. So the transaction cannot commit.
-	PrepareFenced
 	// PrepareOverloaded means that the locks of other transactions fill the group's budget.
 	PrepareOverloaded
+	// PrepareQueueFull means that too many transactions wait for a key.
+	PrepareQueueFull
 )
 
 // Status is the state of a transaction according to its record's group. The zero
@@ -52,10 +51,16 @@ const (
 
 // PrepareResult responds to a Prepare.
 type PrepareResult struct {
-	Status        PrepareStatus
+	Status PrepareStatus
+	// IsFenced means that the Prepare was never replicated, and that a replicated
+	// fence keeps it from being replicated. So the transaction cannot commit.
+	IsFenced bool
+	// LockTimestamp is set with PrepareReplicated, and with Version.
 	LockTimestamp hlc.Timestamp
-	// Key is the cause of a conflict or failed condition.
+	// Key is the cause of a conflict, a failed condition or a full queue.
 	Key []byte
+	// Version may be set with PrepareConditionFailed. It is a fresh read of Key at LockTimestamp.
+	Version *kv.Version
 	// FullNode is set with PrepareDiskFull.
 	FullNode kv.NodeID
 }
@@ -67,6 +72,8 @@ func (m *PrepareResult) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.LockTimestamp)
 	c.Bytes(&m.Key)
 	codec.Uint(c, &m.FullNode)
+	c.Bool(&m.IsFenced)
+	codec.Optional(c, &m.Version, (*kv.Version).Code)
 }
 
 // Outcome is the state of a transaction in its record's group.

@@ -49,6 +49,7 @@ const (
 	KindReplacementApproval
 	KindLogQuery
 	KindLogReport
+	KindProgress
 )
 
 // Responses, which go to the event loop named by the call ID.
@@ -98,7 +99,7 @@ func (k Kind) IsDeferrable() bool { return k == KindDone || k == KindCleanup }
 // only during its handler. That holds for the messages of a commit, so they allocate nothing.
 func (k Kind) IsBorrowed() bool {
 	switch k {
-	case KindPrepare, KindPrepareBatch, KindBatchResult, KindDecide, KindOutcome, KindResolve, KindDone, KindCleanup, KindDirectAck, KindRaft:
+	case KindPrepare, KindPrepareBatch, KindBatchResult, KindDecide, KindOutcome, KindResolve, KindDone, KindCleanup, KindDirectAck, KindRaft, KindProgress:
 		return true
 	default:
 		return false

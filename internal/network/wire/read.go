@@ -50,8 +50,9 @@ type ReadResult struct {
 	ValidFrom hlc.Timestamp
 	// ValidThrough is a timestamp up to which no other version can appear.
 	ValidThrough hlc.Timestamp
-	// IsShed means that the leaseholder is overloaded and read nothing.
-	IsShed bool
+	// IsShed means that the leaseholder is overloaded and read nothing. QueueKey is then set if too many transactions wait for it.
+	IsShed   bool
+	QueueKey []byte
 }
 
 func (*ReadResult) GetKind() Kind { return KindReadResult }
@@ -61,6 +62,7 @@ func (m *ReadResult) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.ValidFrom)
 	codec.Fixed(c, &m.ValidThrough)
 	c.Bool(&m.IsShed)
+	c.Bytes(&m.QueueKey)
 }
 
 // Scan reads a span within one range. It returns at least one row if any exists.
@@ -147,12 +149,14 @@ func (*ValidateResult) GetKind() Kind { return KindValidateResult }
 
 func (m *ValidateResult) Code(c *codec.Codec) { c.Bytes(&m.ChangedKey) }
 
-// ReadClock waits for the write locks that are present in the spans.
+// ReadClock waits for the outcomes of the write locks that are present in the spans.
 type ReadClock struct {
 	Reader *command.Transaction
 	Spans  []kv.Span
 	// Generation is as in Prepare. Spans may include keys of other groups.
 	Generation kv.HandoverID
+	// IsToAllGroups skips that wait: a commit timestamp is the lock timestamp of one of them.
+	IsToAllGroups bool
 }
 
 func (*ReadClock) GetKind() Kind { return KindReadClock }
@@ -161,6 +165,7 @@ func (m *ReadClock) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Reader, (*command.Transaction).Code)
 	codec.Slice(c, &m.Spans, (*kv.Span).Code)
 	codec.Uint(c, &m.Generation)
+	c.Bool(&m.IsToAllGroups)
 }
 
 // ClockResult responds to a ReadClock with a timestamp above those locks' commits.

@@ -10,6 +10,7 @@ import (
 func init() {
 	register[Push]()
 	register[Stale]()
+	register[Progress]()
 	register[Recover]()
 	register[Inspect]()
 	register[Query]()
@@ -23,6 +24,11 @@ type Push struct {
 	ID kv.TransactionID
 	// WoundKey is set if a transaction of higher priority waits for that key.
 	WoundKey []byte
+	// IsAwaited asks for Progress once the transaction has committed, and never for Stale.
+	// NeedsResolution also asks that its resolution does not wait for other messages.
+	IsAwaited, NeedsResolution bool
+	// ReadTimestamp, if set, asks a transaction that is not yet staged to commit above it, and for Progress at once.
+	ReadTimestamp hlc.Timestamp
 }
 
 func (*Push) GetKind() Kind { return KindPush }
@@ -30,6 +36,25 @@ func (*Push) GetKind() Kind { return KindPush }
 func (m *Push) Code(c *codec.Codec) {
 	m.ID.Code(c)
 	c.Bytes(&m.WoundKey)
+	c.Bool(&m.IsAwaited)
+	c.Bool(&m.NeedsResolution)
+	codec.Uint(c, &m.ReadTimestamp)
+}
+
+// Progress tells a leaseholder that a transaction has committed at Timestamp, or else that it can
+// commit only above Timestamp, which is the ReadTimestamp of a Push.
+type Progress struct {
+	ID          kv.TransactionID
+	IsCommitted bool
+	Timestamp   hlc.Timestamp
+}
+
+func (*Progress) GetKind() Kind { return KindProgress }
+
+func (m *Progress) Code(c *codec.Codec) {
+	m.ID.Code(c)
+	c.Bool(&m.IsCommitted)
+	codec.Fixed(c, &m.Timestamp)
 }
 
 // Stale tells a leaseholder that no coordinator will finish the transaction.

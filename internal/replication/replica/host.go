@@ -186,6 +186,11 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		r.handleReplacementApproval(body)
 	case *wire.FreezeConfirmation:
 		r.handleFreezeConfirmation(envelope.From, body)
+	case *wire.Progress:
+		if r.leaseholder != nil {
+			r.leaseholder.HandleProgress(body)
+			r.ScheduleFlush()
+		}
 	case *wire.Stale:
 		if r.leaseholder != nil {
 			r.leaseholder.HandleStale(body)

@@ -81,6 +81,8 @@ type Prepare struct {
 	Staging *Record
 	// OneEntry commits the transaction at its lock timestamp in the same entry.
 	OneEntry bool
+	// IsUnstaged is set if the Prepare was sent without a STAGING record or a one-entry commit, so its transaction may stay open.
+	IsUnstaged bool
 	// Generation is the group's in the directory that routed the request.
 	Generation kv.HandoverID
 }
@@ -119,6 +121,7 @@ const (
 	flagStaging
 	flagOneEntry
 	flagGeneration
+	flagUnstaged
 )
 
 func (m *Prepare) getFlags() (flags uint8) {
@@ -134,6 +137,9 @@ func (m *Prepare) getFlags() (flags uint8) {
 	if m.Generation != 0 {
 		flags |= flagGeneration
 	}
+	if m.IsUnstaged {
+		flags |= flagUnstaged
+	}
 	return flags
 }
 
@@ -142,7 +148,7 @@ func (m *Prepare) Code(c *codec.Codec) {
 	flags := m.getFlags()
 	if c.Byte(&flags); c.IsDecoding() {
 		m.ReadSpans, m.ReadTimestamp, m.OneEntry, m.Generation = m.ReadSpans[:0], 0, flags&flagOneEntry != 0, 0
-		if flags&flagStaging == 0 {
+		if m.IsUnstaged = flags&flagUnstaged != 0; flags&flagStaging == 0 {
 			m.Staging = nil
 		} else if m.Staging == nil {
 			m.Staging = new(Record)

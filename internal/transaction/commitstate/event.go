@@ -25,6 +25,8 @@ const (
 	FirstRoundSent
 	// PrepareReplicated acknowledges a Prepare with the lock timestamp Event.Timestamp.
 	PrepareReplicated
+	// TimestampRaised keeps the commit timestamp at or above Event.Timestamp. It needs State.CanRaiseTimestamp.
+	TimestampRaised
 	// PrepareFenced proves that a Prepare can never be replicated.
 	PrepareFenced
 	// AbortRequested is a rejection, conflict, timeout or rollback.

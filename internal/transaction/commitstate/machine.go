@@ -33,6 +33,8 @@ func (m *Machine) Step(event Event, outbox *Outbox) {
 		m.countPrepares(-1, state, outbox)
 	case kind == PreparesSent && state.CanAbort():
 		m.unreplicatedCount += event.PrepareCount
+	case kind == TimestampRaised && state.CanRaiseTimestamp():
+		m.timestamp = max(m.timestamp, event.Timestamp)
 	case kind == CommitRequested && state == Open:
 		m.state = Committing
 	case kind == ReadOnlyCommitRequested && state == Open && m.unreplicatedCount == 0:

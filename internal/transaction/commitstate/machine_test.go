@@ -150,6 +150,7 @@ func TestContradictingEventPanics(t *testing.T) {
 		"abort after the commit":           {committed, Event{Kind: AbortRequested}},
 		"aborted record after the commit":  {committed, Event{Kind: RecordResponded, Status: wire.StatusAborted}},
 		"another commit timestamp":         {committed, Event{Kind: RecordResponded, Status: wire.StatusCommitted, Timestamp: lockTimestamp + 1}},
+		"raised timestamp after staging":   {Machine{state: Staged}, Event{Kind: TimestampRaised}},
 		"acknowledgement without Prepare":  {Machine{}, Event{Kind: PrepareReplicated}},
 		"definite error of a staged write": {Machine{state: Staged}, Event{Kind: AbortReported}},
 	} {

@@ -31,5 +31,8 @@ func (s State) String() string { return stateNames[s] }
 // CanAbort reports whether the state accepts AbortRequested.
 func (s State) CanAbort() bool { return s <= Staged }
 
+// CanRaiseTimestamp reports whether nothing that determines the commit timestamp was sent.
+func (s State) CanRaiseTimestamp() bool { return s < Staged }
+
 // HasEnded reports whether the client's response is determined.
 func (s State) HasEnded() bool { return s >= Committed }

@@ -17,6 +17,8 @@ type abortCause struct {
 	failure *parakvv1.Error
 	// conditionKey is set if the operations on it seem to fail. failure is then optional, and applies if they do not.
 	conditionKey []byte
+	// keyRead has a version if the rejection read that key.
+	keyRead keyReadResult
 }
 
 func (t *transaction) abort(failure *parakvv1.Error) { t.abortForCondition(nil, failure) }
@@ -27,10 +29,23 @@ func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error)
 	t.applyEvent(commitstate.Event{Kind: commitstate.AbortRequested})
 }
 
-// abortWithProof ends a transaction with a Prepare that is fenced because key is being created.
-func (t *transaction) abortWithProof(key []byte) {
-	t.abortCause = abortCause{conditionKey: bytes.Clone(key)}
-	t.applyEvent(commitstate.Event{Kind: commitstate.PrepareFenced})
+// abortForRejection follows a rejection that names a key. With a fence, it need not ask the record.
+func (t *transaction) abortForRejection(result *wire.PrepareResult) {
+	switch {
+	case result.Status == wire.PrepareConflict:
+		t.abortCause = abortCause{failure: newChangedKeyError(result.Key)}
+	case result.Status == wire.PrepareQueueFull:
+		t.abortCause = abortCause{failure: newQueueFullError(result.Key)}
+	case result.Version != nil:
+		t.abortCause = abortCause{conditionKey: result.Key, keyRead: keyReadResult{versions: []kv.Version{*result.Version}, validThrough: result.LockTimestamp}}
+	default:
+		t.abortCause = abortCause{conditionKey: result.Key}
+	}
+	if result.IsFenced {
+		t.applyEvent(commitstate.Event{Kind: commitstate.PrepareFenced})
+	} else {
+		t.applyEvent(commitstate.Event{Kind: commitstate.AbortRequested})
+	}
 }
 
 // notifyAbort sends the resolutions first: behind the Decide, locks would stay until that is replicated.
@@ -81,12 +96,7 @@ func (t *transaction) confirmCondition(key []byte, unconfirmed *parakvv1.Error) 
 	for position, index := range keyIndexes {
 		keys[position] = t.keys[index].write.Key
 	}
-	deadline := t.context.Now + parakvv1.DefaultIdleTimeout
-	for _, s := range t.steps {
-		deadline = min(deadline, s.deadline)
-	}
-	r := t.newReader(deadline)
-	r.readKeys(wire.Read{Keys: keys, Fresh: true}, func(result keyReadResult) {
+	report := func(result keyReadResult) {
 		states := make([]kv.Version, len(t.keys))
 		for position, index := range keyIndexes {
 			states[index] = result.versions[position]
@@ -101,7 +111,16 @@ func (t *transaction) confirmCondition(key []byte, unconfirmed *parakvv1.Error) 
 			failure = unconfirmed
 		}
 		t.fail(failure)
-	})
+	}
+	if known := t.abortCause.keyRead; known.versions != nil && len(keys) == 1 && bytes.Equal(keys[0], key) {
+		report(known)
+		return
+	}
+	deadline := t.context.Now + parakvv1.DefaultIdleTimeout
+	for _, s := range t.steps {
+		deadline = min(deadline, s.deadline)
+	}
+	t.newReader(deadline).readKeys(wire.Read{Keys: keys, Fresh: true}, report)
 }
 
 // listConditionKeys returns the indexes of the keys that were read, or whose

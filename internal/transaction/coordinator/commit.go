@@ -23,8 +23,8 @@ type commitState struct {
 	lastSequence command.Sequence
 	// lockedGroups has every group that may hold a lock, with duplicates.
 	lockedGroups []kv.GroupID
-	// hasOverwrites is set unless every key is added to or created, and none was read.
-	hasOverwrites bool
+	// isResolutionUrgent is set if a request waits for it, or is likely to: unless every key is added to or created, and none was read.
+	isResolutionUrgent bool
 	// record is the two-round protocol's COMMITTED record.
 	record *command.Record
 	// stageStartedAt is the start of the current metrics.Stage.
@@ -33,6 +33,8 @@ type commitState struct {
 	// resolution holds the record's response from its arrival.
 	resolution recovery.Resolution
 	abortCause abortCause
+	// awaitingGroups have asked for the commit timestamp.
+	awaitingGroups []awaitingGroup
 }
 
 // prepareCall is a Prepare and the call that carries it.
@@ -71,7 +73,7 @@ func (t *transaction) commit() {
 			t.written = append(t.written, index)
 		}
 		write := &t.keys[index].write
-		t.hasOverwrites = t.hasOverwrites || t.keys[index].wasRead() || (!write.IsCommutative() && !write.IsInsertion())
+		t.isResolutionUrgent = t.isResolutionUrgent || t.keys[index].wasRead() || (!write.IsCommutative() && !write.IsInsertion())
 	}
 	t.stageCommit()
 }
@@ -130,6 +132,7 @@ func (t *transaction) sendPrepares(prepares []prepareCall, kind commitstate.Even
 	for index := range prepares {
 		call := &prepares[index].call
 		call.Request, call.Deadline, call.Handle, call.OnWaiting = &prepares[index].request, noDeadline, handle, onWaiting
+		prepares[index].request.IsUnstaged = kind == commitstate.PreparesSent || kind == commitstate.FirstRoundSent
 		t.lockedGroups = append(t.lockedGroups, call.Group)
 		t.calls.Start(t.router, call)
 	}
@@ -147,18 +150,14 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 		t.abort(t.newPrepareTimeoutError())
 	case result.Status == wire.PrepareReplicated:
 		t.applyEvent(commitstate.Event{Kind: commitstate.PrepareReplicated, Timestamp: result.LockTimestamp})
-	case result.Status == wire.PrepareConflict:
-		t.abort(newChangedKeyError(result.Key))
+	case result.Status == wire.PrepareConflict || result.Status == wire.PrepareConditionFailed || result.Status == wire.PrepareQueueFull:
+		t.abortForRejection(result)
 	case result.Status == wire.PrepareDiskFull:
 		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_DISK_FULL,
 			"the disk of node %d is nearly full, so its ranges accept only reads and deletes; free space on it, add nodes, or stop it", result.FullNode))
 	case result.Status == wire.PrepareOverloaded:
 		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
 			"transaction %v writes to a group whose lock budget is used by other unfinished transactions; retry, or run fewer large transactions at a time", t.meta.ID))
-	case result.Status == wire.PrepareFenced:
-		t.abortWithProof(result.Key)
-	case result.Status == wire.PrepareConditionFailed:
-		t.abortForCondition(result.Key, nil)
 	default:
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted by recovery or reached its deadline", t.meta.ID))
 	}

@@ -50,6 +50,7 @@ type Coordinator struct {
 	// finished has the transactions that RecycleTransactions will reuse.
 	finished               []*transaction
 	responses              commitResponses
+	progress               wire.Progress
 	freeTransactionBuffers slab.Slab[transactionBuffers]
 	freePrepareBuffers     slab.Slab[prepareBuffers]
 }
@@ -217,18 +218,6 @@ func (c *Coordinator) removeTransaction(t *transaction) {
 	delete(c.transactions, t.meta.ID)
 	t.calls.Cancel(c.router)
 	c.finished = append(c.finished, t)
-}
-
-// HandlePush responds to a leaseholder at which a transaction holds locks.
-func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
-	t := c.transactions[push.ID]
-	if t == nil || t.machine.IsReleased() {
-		c.context.Send(envelope.From, wire.Envelope{Group: envelope.Group, Body: &wire.Stale{ID: push.ID}})
-	} else if push.WoundKey != nil && t.woundKey == nil {
-		t.woundKey, t.woundedAt = push.WoundKey, c.context.Now
-		t.requestTick()
-		t.checkWound()
-	}
 }
 
 func (c *Coordinator) runAfter(delay time.Duration, run func()) {

@@ -59,7 +59,7 @@ func (t *transaction) applyEvent(event commitstate.Event) {
 func (t *transaction) getState() commitstate.State { return t.machine.GetState() }
 
 func (t *transaction) sendDecide(decision command.Decision) {
-	deadline, mayWait := t.context.Now+recordTimeout, !t.hasOverwrites
+	deadline, mayWait := t.context.Now+recordTimeout, !t.isResolutionUrgent
 	if t.getState() == commitstate.Deciding {
 		deadline, mayWait = t.steps[0].deadline+responseGracePeriod, false
 	}
@@ -89,6 +89,7 @@ func (t *transaction) respondCommitted() {
 		t.context.Metrics.Count(metrics.OneEntryCommit)
 	}
 	t.finishStage(metrics.StageCommit)
+	t.reportCommit()
 	t.responses.respondCommitted(t.takeStep(), t.machine.GetTimestamp())
 	t.runSteps()
 }
@@ -111,7 +112,7 @@ func (t *transaction) resolveLocks() {
 	if r.Outcome.Status == wire.StatusUnknown {
 		r.Outcome.Status = wire.StatusAborted
 	}
-	r.ID, r.RecordKey, r.Locks, r.MayWait = t.meta.ID, t.meta.RecordKey, t, r.Outcome.Status == wire.StatusCommitted && !t.hasOverwrites
+	r.ID, r.RecordKey, r.Locks, r.MayWait = t.meta.ID, t.meta.RecordKey, t, r.Outcome.Status == wire.StatusCommitted && !t.isResolutionUrgent
 	t.resolver.Start(r)
 }
 

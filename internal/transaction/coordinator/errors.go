@@ -38,3 +38,10 @@ func newConflictError(key []byte, cause string) *parakvv1.Error {
 func newChangedKeyError(key []byte) *parakvv1.Error {
 	return newConflictError(key, "another transaction changed")
 }
+
+func newQueueFullError(key []byte) *parakvv1.Error {
+	failure := parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
+		"too many transactions wait for the lock on key %.200q to serve this one before its deadline; use Add, or spread the writes over more keys", key)
+	failure.Key = key
+	return failure
+}

@@ -104,7 +104,10 @@ func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 		part.Keys = share.keys
 		pendingCount++
 		startCall(r, share.group, &part, func(response *wire.ReadResult) {
-			if response.IsShed {
+			if response.QueueKey != nil {
+				r.fail(newQueueFullError(response.QueueKey))
+				return
+			} else if response.IsShed {
 				r.fail(newReadOverloadError())
 				return
 			}
@@ -187,8 +190,12 @@ func (r *reader) readClocks(spans []kv.Span, done func(hlc.Timestamp)) {
 	if pendingCount == 0 {
 		done(timestamp)
 	}
+	isToAllGroups := len(shares) == r.context.Directory.CountGroupsWithRanges()
 	for _, share := range shares {
 		request := &wire.ReadClock{Reader: r.transaction, Spans: share.spans, Generation: r.context.Directory.Groups[share.group].Generation}
+		if isToAllGroups {
+			request.Spans, request.IsToAllGroups = []kv.Span{{}}, true
+		}
 		startCall(r, share.group, request, func(response *wire.ClockResult) {
 			timestamp = max(timestamp, response.Timestamp)
 			if pendingCount--; pendingCount == 0 {

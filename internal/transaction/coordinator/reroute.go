@@ -109,7 +109,7 @@ func splitPrepare(d *directory.Directory, prepare *wire.Prepare) []*prepareCall 
 	getOrCreatePart := func(group kv.GroupID) *wire.Prepare {
 		if byGroup[group] == nil {
 			part := &prepareCall{call: router.Call{Group: group}, request: wire.Prepare{Prepare: command.Prepare{
-				Transaction: prepare.Transaction, Sequence: prepare.Sequence, ReadTimestamp: prepare.ReadTimestamp, Generation: d.Groups[group].Generation,
+				Transaction: prepare.Transaction, Sequence: prepare.Sequence, IsUnstaged: prepare.IsUnstaged, ReadTimestamp: prepare.ReadTimestamp, Generation: d.Groups[group].Generation,
 			}}}
 			parts, byGroup[group] = append(parts, part), &part.request
 		}

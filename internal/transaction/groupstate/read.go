@@ -6,6 +6,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
@@ -24,6 +25,21 @@ func (s *State) PeekVersion(key []byte, at hlc.Timestamp) kv.Version {
 		return version
 	}
 	return s.session.PeekVersion(key, at)
+}
+
+// FindWrite returns a copy of the transaction's applied write of key, or the zero Write.
+func (s *State) FindWrite(id kv.TransactionID, key []byte) (found kv.Write) {
+	var sequence command.Sequence
+	if e := s.findTransactionState(id); e != nil {
+		for lock := range e.iterateLocks(&s.storedDecoder) {
+			index := slices.IndexFunc(lock.Prepare.Writes, func(write kv.Write) bool { return bytes.Equal(write.Key, key) })
+			if index >= 0 && lock.Prepare.Sequence >= sequence {
+				found, sequence = lock.Prepare.Writes[index], lock.Prepare.Sequence
+			}
+		}
+	}
+	found.Key, found.Value, found.ExpectedValue = key, bytes.Clone(found.Value), bytes.Clone(found.ExpectedValue)
+	return found
 }
 
 // listUnstoredKeys returns the sorted keys in span that have a delta for which accept holds.

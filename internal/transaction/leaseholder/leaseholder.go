@@ -55,7 +55,8 @@ type Services struct {
 	lock command.Lock
 	// balances is scratch space for what the evaluation of that command has read.
 	balances [16]locktable.Balance
-	// outcome is the response that is being sent.
+	// outcome and push are the messages that are being sent.
+	push             wire.Push
 	outcome          wire.Outcome
 	prefetchedOwners []*locktable.Owner
 }
@@ -72,9 +73,10 @@ type Leaseholder struct {
 	participants     hashtable.Table[*participant]
 	participantOrder []orderedParticipant
 	// waiting may include requests that were completed since the last sweep.
-	waiting      []*request
-	waitingReads map[eventloop.Caller]*request
-	nextSweepAt  time.Duration
+	waiting       []*request
+	waitingReads  map[eventloop.Caller]*request
+	waitingWrites waitingWrites
+	nextSweepAt   time.Duration
 
 	// entry and next collect the next entry, and proposed has the entries that are
 	// not yet applied, in log order.

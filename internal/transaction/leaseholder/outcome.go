@@ -35,7 +35,9 @@ func (l *Leaseholder) resolve(added *command.Resolve) {
 		// An abort is final and changes no value, and later locks follow it in the log.
 		l.locks.Release(&p.Owner, false)
 	}
-	p.markResolving(added.IsCommit())
+	if p.markResolving(added.IsCommit()); added.IsCommit() {
+		l.learnCommit(p, added.CommitTimestamp)
+	}
 	l.next.isDue = l.next.isDue || p.HasWaiters()
 }
 
@@ -68,6 +70,10 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 		p.resolving, p.ProposedOutcome = true, l.predictAdoptedOutcome(&decide.Decide)
 	} else {
 		p.markResolving(decide.IsCommit())
+	}
+	// Only the coordinator's Decide of an implicit commit cannot lose to another.
+	if decide.IsCommit() && decide.Record == nil && !decide.IsRecovery {
+		l.learnCommit(p, decide.CommitTimestamp)
 	}
 	next := l.next
 	next.recordKeys = append(next.recordKeys, decide.RecordKey...)

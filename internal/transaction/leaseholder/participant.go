@@ -33,6 +33,7 @@ type participant struct {
 	// useCount counts the proposed commands and current requests of the transaction.
 	useCount int
 	waiting  []*request
+	progress
 	staleness
 
 	// keyBytes backs the record key and the encoded keys while they are short, and

@@ -47,7 +47,7 @@ func (l *Leaseholder) prefetchApplied(commands []proposedCommand) {
 			l.prefetchedOwners = append(l.prefetchedOwners, &p.Owner)
 		} else {
 			prefetch.LoadLine(&p.useCount)
-			prefetch.LoadLine(&p.ProposedOutcome)
+			prefetch.LoadLine(&p.commitTimestamp)
 		}
 	}
 	l.locks.PrefetchRelease(l.prefetchedOwners)

@@ -1,7 +1,6 @@
 package leaseholder
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -79,25 +78,21 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		if l.locks.IsSuperseded(r.Owner, write.Key, prepare.Sequence) {
 			continue
 		}
-		if blocker := l.locks.FindLockBlocker(r.Owner, write.Key, locktable.GetMode(write), now); blocker != nil {
-			if !prepare.OneEntry && l.isDuplicate(r, write, blocker) {
-				l.rejectWithFence(r, write.Key)
-				return
-			}
-			l.block(r, blocker, write.Key, !write.IsCommutative() || r.isPastBoundClaimDelay(l.Context.Now))
+		if blocker := l.findLockBlocker(r, write.Key, locktable.GetMode(write), now); blocker != nil {
+			l.blockWrite(r, prepare, write, blocker)
 			return
 		}
 	}
-	if l.blockOnOlderWriter(r, prepare.ReadSpans) || l.blockOnSpans(r, prepare.ReadSpans, hlc.MaxTimestamp) {
+	if l.blockOnOlderWriter(r, prepare.ReadSpans) || l.blockOnSpans(r, prepare.ReadSpans, hlc.MaxTimestamp, true) {
 		return
 	}
 	if key, isChanged := l.findChangedReadKey(prepare); isChanged {
-		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: key})
+		l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConflict, Key: key})
 		return
 	}
 	lock := &l.lock
 	lock.ResetLock(&prepare.Prepare, prepare.GetEncoded(), now)
-	committed, accepted := l.checkWrites(r, lock, l.balances[:0])
+	committed, accepted := l.checkWrites(r, prepare, lock, l.balances[:0])
 	if !accepted {
 		return
 	}
@@ -124,63 +119,30 @@ func (l *Leaseholder) respondAtCommit(r *request, acknowledgement wire.Acknowled
 	l.finishRequest(r, nil)
 }
 
-// isDuplicate reports whether a write needs a key to be absent that an older
-// transaction is creating, as when one transfer is submitted twice.
-func (l *Leaseholder) isDuplicate(r *request, write *kv.Write, blocker *locktable.Owner) bool {
-	return write.Requires&kv.RequireAbsent != 0 && blocker.ProposedOutcome != locktable.OutcomeAborting && !l.isHandoverProposed &&
-		blocker.Transaction.Precedes(&r.Owner.Transaction) && l.locks.IsInserting(blocker, write.Key)
-}
-
-// rejectWithFence proves to the coordinator of a duplicate that it cannot commit.
-// It then releases its other locks, which the older transaction waits for, without
-// the round of consensus at its record.
-func (l *Leaseholder) rejectWithFence(r *request, key []byte) {
-	l.Context.Metrics.Count(metrics.DuplicateFenced)
-	id := r.Owner.Transaction.ID
-	l.addClosingCommand(id, &command.Fence{ID: id})
-	l.respondAtCommit(r, wire.Acknowledgement{FencedKey: bytes.Clone(key)})
-}
-
-// blockOnOlderWriter queues a Prepare that locks spans behind an older transaction
-// that waits to write in them. Otherwise the retries of the transactions that the
-// writer wounds would take new span locks faster than it can remove them.
-func (l *Leaseholder) blockOnOlderWriter(r *request, spans []kv.Span) bool {
-	if len(spans) == 0 {
-		return false
+// blockWrite queues the Prepare behind the lock on one of its keys, or rejects it.
+func (l *Leaseholder) blockWrite(r *request, prepare *wire.Prepare, write *kv.Write, blocker *locktable.Owner) {
+	switch mode := locktable.GetMode(write); {
+	case !prepare.OneEntry && l.isDuplicate(r, write, blocker):
+		l.rejectWithFence(r, wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
+	case mode == locktable.ModeAdd:
+		l.block(r, blocker, write.Key, r.getAddClaim(l.Context.Now))
+	case mode == locktable.ModeExclusive && l.isQueueFull(r, write.Key):
+		l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareQueueFull, Key: write.Key})
+	default:
+		l.block(r, blocker, write.Key, mode)
 	}
-	keys := kv.MakeSpanSet(spans)
-	for _, other := range l.waiting {
-		waiting, isPrepare := other.body.(*wire.Prepare)
-		if !isPrepare || other.hasResponse || !other.Owner.Transaction.Precedes(&r.Owner.Transaction) || l.isBlockedByStalledLock(other) {
-			continue
-		}
-		for index := range waiting.Writes {
-			write := &waiting.Writes[index]
-			if write.Effect != kv.EffectNone && keys.Contains(write.Key) {
-				l.block(r, other.Owner, write.Key, false)
-				return true
-			}
-		}
-	}
-	return false
 }
 
-func (l *Leaseholder) isBlockedByStalledLock(r *request) bool {
-	blocker := r.GetBlocker()
-	if blocker == nil {
-		return false
+func (r *request) getAddClaim(now time.Duration) locktable.Mode {
+	if now-r.arrivedAt > boundClaimDelay {
+		return locktable.ModeAdd
 	}
-	p := l.findParticipant(blocker.Transaction.ID)
-	return p != nil && p.CountLocks() > 0 && l.Context.Now-p.since > locktable.StalledLockAge
-}
-
-func (r *request) isPastBoundClaimDelay(now time.Duration) bool {
-	return now-r.arrivedAt > boundClaimDelay
+	return noClaim
 }
 
 // checkWrites checks the conditions of writes that no lock blocks, and returns
 // the balances that it read. Otherwise it completes or blocks the request.
-func (l *Leaseholder) checkWrites(r *request, lock *command.Lock, committed []locktable.Balance) ([]locktable.Balance, bool) {
+func (l *Leaseholder) checkWrites(r *request, prepare *wire.Prepare, lock *command.Lock, committed []locktable.Balance) ([]locktable.Balance, bool) {
 	for index := range lock.Prepare.Writes {
 		write := &lock.Prepare.Writes[index]
 		committed = append(committed, locktable.Balance{})
@@ -194,26 +156,26 @@ func (l *Leaseholder) checkWrites(r *request, lock *command.Lock, committed []lo
 				if value, isKnown, unpredictable := l.locks.PredictValue(write.Key); isKnown {
 					lock.Bases = append(lock.Bases, command.Base{WriteIndex: uint32(index), Value: value})
 				} else if unpredictable != nil {
-					l.block(r, unpredictable, write.Key, false)
+					l.block(r, unpredictable, write.Key, noClaim)
 					return nil, false
 				}
 				continue
 			case locktable.AddRejected:
-				l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
+				l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
 				return nil, false
 			case locktable.AddUndecided:
-				l.block(r, blocker, write.Key, r.isPastBoundClaimDelay(l.Context.Now))
+				l.block(r, blocker, write.Key, r.getAddClaim(l.Context.Now))
 				return nil, false
 			case locktable.AddAlone:
 			}
 		}
-		version := l.state.PeekVersion(write.Key, hlc.MaxTimestamp)
+		version := l.applyCommits(write.Key, hlc.MaxTimestamp, l.state.PeekVersion(write.Key, hlc.MaxTimestamp))
 		if write.Requires&kv.RequireVersion != 0 && version.Timestamp != write.ReadVersion {
-			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareConflict, Key: write.Key})
+			l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConflict, Key: write.Key})
 			return nil, false
 		}
 		if !write.Accepts(version) {
-			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
+			l.rejectPrepare(r, prepare, makeFailedCondition(write.Key, version, lock.LockTimestamp))
 			return nil, false
 		}
 		if write.Effect == kv.EffectAdd {
@@ -232,4 +194,5 @@ func (l *Leaseholder) acquireLocks(p *participant, prepare *command.Prepare, loc
 	}
 	l.locks.AcquireSpans(&p.Owner, p.acceptPrepare(prepare, lockTimestamp).readSpans)
 	l.addLockBytes(p, prepare.CountBytes())
+	p.isStaged = p.isStaged || !prepare.IsUnstaged
 }

@@ -36,8 +36,8 @@ type proposal struct {
 }
 
 type proposedCommand struct {
-	participant   *participant
-	releasesLocks bool
+	participant           *participant
+	isLock, releasesLocks bool
 }
 
 // response is sent when its entry is applied. If message is nil, it is computed
@@ -59,7 +59,11 @@ type decisionResponse struct {
 func (l *Leaseholder) addCommand(p *participant, added command.Command, releasesLocks bool) {
 	p.useCount++
 	l.entry.AddCommand(added)
-	l.next.commands = append(l.next.commands, proposedCommand{participant: p, releasesLocks: releasesLocks})
+	_, isLock := added.(*command.Lock)
+	if isLock {
+		p.unappliedLockCount++
+	}
+	l.next.commands = append(l.next.commands, proposedCommand{participant: p, isLock: isLock, releasesLocks: releasesLocks})
 }
 
 // respondAfterApply sends a response once every command so far is applied.
@@ -158,10 +162,15 @@ func (l *Leaseholder) ObserveApplied() {
 	l.prefetchApplied(applied.commands)
 	for _, added := range applied.commands {
 		p := added.participant
+		if added.isLock {
+			p.unappliedLockCount--
+		}
 		if added.releasesLocks {
 			l.locks.Release(&p.Owner, l.isCommitted(p))
 			p.prepares, p.resolving = nil, false
 			l.addLockBytes(p, -p.lockBytes)
+		} else if p.commitTimestamp != 0 && p.HasWaiters() {
+			l.markCommitted(p)
 		}
 		l.releaseParticipant(p)
 	}

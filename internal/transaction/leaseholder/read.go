@@ -10,7 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
-// evaluateRead serves a point read. A fresh read waits for the write locks that
+// evaluateRead serves a point read. A fresh read waits for the outcomes of the write locks that
 // were present when it arrived, whatever their lock timestamp, and then returns the newest
 // versions. If a later lock could commit below those, it pins their timestamp and
 // waits once more, so a stream of adds cannot starve it.
@@ -49,43 +49,63 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 
 func (l *Leaseholder) reserveKeys(r *request, keys [][]byte, now hlc.Timestamp) bool {
 	for _, key := range keys {
-		if blocker := l.locks.FindLockBlocker(r.Owner, key, locktable.ModeExclusive, now); blocker != nil {
-			l.block(r, blocker, key, true)
+		blocker := l.locks.FindReservationBlocker(r.Owner, key)
+		for l.askCoordinators(r, blocker, true) {
+			blocker = l.locks.FindReservationBlocker(r.Owner, key)
+		}
+		if blocker != nil && l.isQueueFull(r, key) {
+			l.finishRequest(r, &wire.ReadResult{IsShed: true, QueueKey: key})
+			return false
+		} else if blocker != nil {
+			l.block(r, blocker, key, locktable.ModeExclusive)
 			return false
 		}
 	}
 	for _, key := range keys {
-		l.locks.Reserve(r.Owner, key)
+		l.locks.Reserve(r.Owner, key, now)
 	}
 	return true
 }
 
+// blockOnKeys asks about the locks of all keys at once, and waits for one.
 func (l *Leaseholder) blockOnKeys(r *request, keys [][]byte, bound hlc.Timestamp) (lowestLockTimestamp hlc.Timestamp, blocked bool) {
-	lowestLockTimestamp = hlc.MaxTimestamp
-	for _, key := range keys {
-		blocker, lockTimestamp := l.locks.FindReadBlocker(r.Owner, key, bound)
-		if blocker != nil {
-			l.block(r, blocker, key, false)
+	for {
+		var blocker *locktable.Owner
+		var blockedKey []byte
+		lowestLockTimestamp = hlc.MaxTimestamp
+		for _, key := range keys {
+			owner, lockTimestamp := l.locks.FindReadBlocker(r.Owner, key, bound)
+			if lowestLockTimestamp = min(lowestLockTimestamp, lockTimestamp); owner != nil {
+				blocker, blockedKey = owner, key
+			}
+		}
+		if blocker == nil {
+			return lowestLockTimestamp, false
+		} else if !l.askCoordinators(r, blocker, false) {
+			l.block(r, blocker, blockedKey, noClaim)
 			return 0, true
 		}
-		lowestLockTimestamp = min(lowestLockTimestamp, lockTimestamp)
 	}
-	return lowestLockTimestamp, false
 }
 
-func (l *Leaseholder) blockOnSpans(r *request, spans []kv.Span, bound hlc.Timestamp) bool {
-	blocker, key := l.locks.FindSpanBlocker(r.Owner, spans, bound)
-	if blocker != nil {
-		l.block(r, blocker, key, false)
+// blockOnSpans waits for the resolution of a commit if the request needs its rows, and otherwise for its timestamp.
+func (l *Leaseholder) blockOnSpans(r *request, spans []kv.Span, bound hlc.Timestamp, needsRows bool) bool {
+	for {
+		blocker, key := l.locks.FindSpanBlocker(r.Owner, spans, bound, needsRows)
+		if blocker == nil {
+			return false
+		} else if !l.askCoordinators(r, blocker, needsRows) {
+			l.block(r, blocker, key, noClaim)
+			return true
+		}
 	}
-	return blocker != nil
 }
 
 func (l *Leaseholder) readVersions(keys [][]byte, at hlc.Timestamp) []kv.Version {
 	versions := make([]kv.Version, 0, len(keys))
 	byteCount := 0
 	for _, key := range keys {
-		version := l.state.Get(key, at)
+		version := l.applyCommits(key, at, l.state.Get(key, at))
 		versions = append(versions, version)
 		if byteCount += len(key) + len(version.Value); byteCount > parakvv1.MaxReadBytes {
 			break
@@ -115,7 +135,7 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 	if result.Truncated {
 		covered, _ = covered.SplitAfter(result.Rows[len(result.Rows)-1].Key, scan.Reverse)
 	}
-	if !l.blockOnSpans(r, []kv.Span{covered}, scan.Timestamp) {
+	if !l.blockOnSpans(r, []kv.Span{covered}, scan.Timestamp, true) {
 		l.respondIfRetained(r, scan.Timestamp, result)
 	}
 }

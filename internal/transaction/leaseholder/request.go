@@ -24,6 +24,10 @@ type request struct {
 	// isPinned is set once a fresh read has chosen bound as its timestamp.
 	bound    hlc.Timestamp
 	isPinned bool
+	// evaluatedAt is the clock at the latest evaluation, which the lease covered.
+	evaluatedAt hlc.Timestamp
+	// serial orders the requests that have waited.
+	serial uint64
 	// blockedKey is the key that the request last waited for.
 	blockedKey             []byte
 	hasWaited, hasResponse bool
@@ -56,7 +60,7 @@ func (l *Leaseholder) evaluate(r *request) {
 		l.finishRequest(r, &wire.Redirect{})
 		return
 	}
-	if r.bound == 0 {
+	if r.evaluatedAt = now; r.bound == 0 {
 		r.bound = now
 	}
 	if prepare, isPrepare := r.body.(*wire.Prepare); isPrepare {
@@ -73,11 +77,11 @@ func (l *Leaseholder) evaluate(r *request) {
 	case *wire.Scan:
 		l.evaluateScan(r, body)
 	case *wire.Validate:
-		if !l.blockOnSpans(r, body.Spans, body.To) {
+		if !l.blockOnSpans(r, body.Spans, body.To, true) {
 			l.respondIfRetained(r, body.From, &wire.ValidateResult{ChangedKey: l.state.FindChangedKey(body.Spans, body.From)})
 		}
 	case *wire.ReadClock:
-		if !l.blockOnSpans(r, body.Spans, r.bound) {
+		if body.IsToAllGroups || !l.blockOnSpans(r, body.Spans, r.bound, false) {
 			l.finishRequest(r, &wire.ClockResult{Timestamp: now})
 		}
 	}
@@ -106,6 +110,7 @@ func (l *Leaseholder) finishRequest(r *request, message wire.Message) {
 	}
 	if r.hasWaited {
 		l.locks.Unblock(&r.Waiter)
+		l.waitingWrites.removeRequest(r)
 		delete(l.waitingReads, r.caller)
 		l.Context.Metrics.Observe(metrics.StageLockWait, l.Context.Now-r.arrivedAt)
 	}
@@ -115,12 +120,16 @@ func (l *Leaseholder) finishRequest(r *request, message wire.Message) {
 	}
 }
 
-// block makes the request wait for blocker's lock on key.
-func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, claims bool) {
+// noClaim lets later requests for the key pass a waiting one.
+const noClaim locktable.Mode = 0
+
+// block makes the request wait for blocker's lock on key, which it claims in a mode.
+func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, claim locktable.Mode) {
 	if !r.hasWaited {
 		r.hasWaited, r.body = true, wire.Retain(r.body)
 		r.Retry = func() { l.evaluate(r) }
 		l.waiting = append(l.waiting, r)
+		l.waitingWrites.addRequest(r)
 		if r.body.GetKind() != wire.KindPrepare {
 			if l.waitingReads == nil {
 				l.waitingReads = map[eventloop.Caller]*request{}
@@ -134,10 +143,10 @@ func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, cl
 		}
 	}
 	r.blockedKey = append(r.blockedKey[:0], key...)
-	if !claims {
+	if claim == noClaim {
 		key = nil
 	}
-	l.locks.Block(&r.Waiter, blocker, key)
+	l.locks.Block(&r.Waiter, blocker, key, claim)
 	if blocker.ProposedOutcome != locktable.OutcomeUndecided {
 		l.markEntryDue()
 	}

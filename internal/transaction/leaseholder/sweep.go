@@ -60,7 +60,7 @@ func (l *Leaseholder) woundBlocker(r *request) {
 func (l *Leaseholder) sendPush(p *participant, woundKey []byte) {
 	p.pushedAt = l.Context.Now
 	l.Context.Metrics.Count(metrics.PushSent)
-	l.Context.Send(p.Transaction.ID.Coordinator(), wire.Envelope{Group: l.group, CallID: wire.CallID(p.Transaction.ID.Nonce), Body: &wire.Push{ID: p.Transaction.ID, WoundKey: woundKey}})
+	l.sendToCoordinator(wire.Push{ID: p.Transaction.ID, WoundKey: woundKey})
 }
 
 // HandleStale starts the recovery of a transaction that its coordinator does not know.
@@ -94,11 +94,15 @@ func (l *Leaseholder) Tick() {
 		switch {
 		case r.hasResponse:
 		case r.body.GetKind() == wire.KindPrepare:
-			l.locks.Wake(&r.Waiter) // Its deadline, bound or queue position may have changed.
+			if !r.IsQueued() || l.Context.Clock.Peek() > r.Owner.Transaction.ID.Deadline {
+				l.locks.Wake(&r.Waiter) // Its deadline or bound may have changed, or its blocker has stalled.
+			}
 		case now-r.deliveredAt > readTimeout:
 			l.finishRequest(r, nil)
-		default:
+		case r.Owner != nil && !r.IsQueued():
 			l.woundBlocker(r)
+		case r.Owner == nil && r.GetBlocker() != nil:
+			l.askCoordinator(r, l.findParticipant(r.GetBlocker().Transaction.ID), false) // A message may be lost.
 		}
 		return r.hasResponse
 	})

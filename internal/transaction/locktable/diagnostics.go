@@ -1,10 +1,6 @@
 package locktable
 
-import (
-	"iter"
-
-	"github.com/lemonfield-pay/parakv/internal/base/kv"
-)
+import "iter"
 
 // IterateKeys yields each key that the owner has locked, in order of acquisition.
 func (o *Owner) IterateKeys() iter.Seq2[[]byte, Mode] {
@@ -17,14 +13,18 @@ func (o *Owner) IterateKeys() iter.Seq2[[]byte, Mode] {
 	}
 }
 
-// ListSpans returns the spans that the owner has locked. The caller must not change them.
-func (o *Owner) ListSpans() []kv.Span { return o.spans.ListSpans() }
-
 // CountWaiters returns the number of requests that wait for the owner.
 func (o *Owner) CountWaiters() (waiterCount int) {
 	for _, waiter := range o.waiters {
 		if waiter.blocker == o {
 			waiterCount++
+		}
+	}
+	for _, l := range o.locks {
+		for _, waiter := range l.state.listClaims() {
+			if waiter.isQueued && l.next == nil {
+				waiterCount++
+			}
 		}
 	}
 	return waiterCount

@@ -16,16 +16,12 @@ func (t *Table) ReleaseSpans(owner *Owner, spans kv.SpanSet) {
 		if !spans.Contains(l.state.key) {
 			return false
 		}
-		l.state.removeHolder(l)
-		t.dropIfUnused(l.state)
-		t.freeLocks.Free(l)
+		t.dropLock(l)
 		return true
 	})
-	if owner.spans.CountSpans() > 0 {
-		if owner.spans = owner.spans.RemoveSpans(spans); owner.spans.CountSpans() == 0 {
-			t.spanOwners = deleteItem(t.spanOwners, owner)
-		}
-	}
+	kept := kv.MakeSpanSet(owner.ListSpans()).RemoveSpans(spans)
+	t.releaseSpanLocks(owner)
+	t.AcquireSpans(owner, kept.ListSpans())
 	if owner.CountLocks() == 0 {
 		t.Release(owner, false)
 	}

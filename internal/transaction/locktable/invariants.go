@@ -17,14 +17,14 @@ func (s *keyState) checkHolders() {
 		switch {
 		case l.previous != previous || l.state != s:
 			panic(fmt.Sprintf("key=%q has a broken list of holders", s.key))
-		case previous != nil && !l.mode.isCompatible(previous.mode):
+		case previous != nil && (l.mode != previous.mode || (l.mode == ModeExclusive && !previous.isCommitted)):
 			panic(fmt.Sprintf("key=%q has locks with mode=%d and mode=%d", s.key, previous.mode, l.mode))
-		case l.writeLockTimestamp < lockTimestamp:
+		case l.writeLockTimestamp != 0 && l.writeLockTimestamp < lockTimestamp:
 			panic(fmt.Sprintf("key=%q has lock_timestamp=%d after %d", s.key, l.writeLockTimestamp, lockTimestamp))
 		case l.mode == ModeAdd && (s.bounds.floor < l.add.floor || s.bounds.ceiling > l.add.ceiling):
 			panic(fmt.Sprintf("key=%q has bounds=%+v, which do not enforce add=%+v", s.key, s.bounds, l.add))
 		}
-		lockTimestamp = l.writeLockTimestamp
+		lockTimestamp = max(lockTimestamp, l.writeLockTimestamp)
 		pending.includeDelta(l.add.delta)
 	}
 	if previous != s.last {
@@ -37,9 +37,6 @@ func (s *keyState) checkHolders() {
 
 // checkOwner checks T4 before the owner's locks are released.
 func (t *Table) checkOwner(owner *Owner) {
-	if isListed := owner.position != 0 && t.owners[owner.position-1] == owner; !isListed && (owner.position != 0 || owner.CountLocks() > 0) {
-		panic(fmt.Sprintf("transaction %v has lock_count=%d, but is not at position=%d of the table", owner.Transaction.ID, owner.CountLocks(), owner.position))
-	}
 	for _, l := range owner.locks {
 		if l.owner != owner || t.findKey(l.state.key) != l.state {
 			panic(fmt.Sprintf("transaction %v has a lock on key=%q that the table lacks", owner.Transaction.ID, l.state.key))
@@ -49,7 +46,7 @@ func (t *Table) checkOwner(owner *Owner) {
 
 // checkWait checks T5 after Block.
 func (w *Waiter) checkWait() {
-	if w.blocker == nil || w.blocker == w.Owner {
+	if (w.blocker == nil) != w.isQueued || (w.blocker != nil && w.blocker == w.Owner) {
 		panic("a request waits for no other transaction")
 	} else if w.claim != nil && w.Owner == nil {
 		panic(fmt.Sprintf("a read outside a transaction claims key=%q", w.claim.key))

@@ -12,11 +12,11 @@ import (
 func TestBrokenInvariantPanics(t *testing.T) {
 	add := &kv.Write{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1, Maximum: 100}
 	for expected, breakInvariant := range map[string]func(table *Table, holder, other *Owner){
-		"mode=2 and mode=3":        func(table *Table, _, other *Owner) { table.Reserve(other, add.Key) },
+		"mode=2 and mode=3":        func(table *Table, _, other *Owner) { table.Reserve(other, add.Key, 11) },
 		"lock_timestamp=9 after":   func(table *Table, _, other *Owner) { table.Acquire(other, add, 1, 9, Balance{}) },
-		"is not at position":       func(table *Table, holder, _ *Owner) { table.Release(new(*holder), true) },
-		"for no other transaction": func(table *Table, holder, _ *Owner) { table.Block(&Waiter{Owner: holder}, holder, nil) },
-		"claims key":               func(table *Table, holder, _ *Owner) { table.Block(&Waiter{}, holder, add.Key) },
+		"that the table lacks":     func(table *Table, holder, _ *Owner) { table.Release(new(*holder), true) },
+		"for no other transaction": func(table *Table, holder, _ *Owner) { table.Block(&Waiter{Owner: holder}, holder, nil, 0) },
+		"claims key":               func(table *Table, holder, _ *Owner) { table.Block(&Waiter{}, holder, add.Key, ModeAdd) },
 		"its adds have": func(table *Table, _, other *Owner) {
 			table.findKey(add.Key).bounds.high++
 			table.Acquire(other, add, 1, 11, Balance{})

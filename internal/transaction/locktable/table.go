@@ -41,8 +41,6 @@ func GetMode(write *kv.Write) Mode {
 	}
 }
 
-func (m Mode) isCompatible(other Mode) bool { return m == other && m != ModeExclusive }
-
 // ProposedOutcome is the outcome of a transaction whose resolution is proposed but not applied.
 type ProposedOutcome uint8
 
@@ -62,15 +60,15 @@ type Owner struct {
 	// firstLocks backs locks while it is short.
 	locks      []*lock
 	firstLocks [4]*lock
-	spans      kv.SpanSet
+	spanLocks  []*spanLock
 	// waiters may include requests that have stopped waiting for this owner.
 	waiters []*Waiter
-	// position is the index in Table.owners plus one, or zero without locks.
-	position int
+	// minCommitTimestamp is zero, or what the coordinator has promised to a read.
+	minCommitTimestamp hlc.Timestamp
 }
 
 // CountLocks returns the number of locked keys and spans.
-func (o *Owner) CountLocks() int { return len(o.locks) + o.spans.CountSpans() }
+func (o *Owner) CountLocks() int { return len(o.locks) + len(o.spanLocks) }
 
 // lock is an owner's only lock on a key.
 type lock struct {
@@ -79,6 +77,8 @@ type lock struct {
 	previous, next *lock
 	mode           Mode
 	isInsertion    bool
+	// isCommitted is set by MarkCommitted, and isAwaited once the lock has blocked a read.
+	isCommitted, isAwaited bool
 	// writeLockTimestamp is the lock timestamp of the first write with an effect, or zero. The
 	// commit timestamp is at least that, so only readers at or above it wait.
 	writeLockTimestamp hlc.Timestamp
@@ -93,8 +93,7 @@ type keyState struct {
 	hash     uint64
 	// first and last are the ends of the list of holders, in order of acquisition.
 	first, last *lock
-	// claims are the waiting writers that later requests of lower priority queue behind.
-	claims []*Waiter
+	contention  *contention
 	// bounds is valid while the holders are in ModeAdd.
 	bounds bounds
 }
@@ -102,10 +101,13 @@ type keyState struct {
 // Table holds the locks of one group.
 type Table struct {
 	*Pool
-	keys       hashtable.Table[*keyState]
-	owners     []*Owner
-	spanOwners []*Owner
-	woken      []*Waiter
+	keys  hashtable.Table[*keyState]
+	order keyOrder
+	spans spanTree
+	// commitCount is the number of Commits on all keys.
+	commitCount int
+	woken       []*Waiter
+	awaited     []*Owner
 }
 
 // Pool recycles the memory of the tables of one event loop. The zero value is ready.
@@ -117,7 +119,7 @@ type Pool struct {
 // New returns an empty Table.
 func New(pool *Pool) *Table { return &Table{Pool: pool} }
 
-// hashSeed does not affect behavior, because the keys are never iterated.
+// hashSeed does not affect behavior, because only sorted keys are iterated.
 var hashSeed = maphash.MakeSeed()
 
 func (t *Table) findKey(key []byte) *keyState {
@@ -157,6 +159,9 @@ func (s *keyState) appendHolder(l *lock) {
 }
 
 func (s *keyState) removeHolder(l *lock) {
+	if c := s.contention; c != nil && c.lastCommitted == l {
+		c.lastCommitted = l.previous
+	}
 	if l.previous == nil {
 		s.first = l.next
 	} else {
@@ -189,13 +194,15 @@ func (t *Table) IsSuperseded(owner *Owner, key []byte, sequence command.Sequence
 	return own != nil && own.sequence > sequence
 }
 
-// FindLockBlocker returns a transaction that keeps owner from locking key, or nil.
+// FindLockBlocker returns a transaction that keeps owner from locking key, or nil. An exclusive
+// lock may follow a committed one whose release is proposed, because its command follows in the log.
 func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Timestamp) *Owner {
+	if mode == ModeExclusive {
+		return t.findExclusiveBlocker(owner, key, false)
+	}
 	if mode != ModeShared {
-		for _, other := range t.spanOwners {
-			if other != owner && other.spans.Contains(key) {
-				return other
-			}
+		if other := t.spans.root.findOtherOwner(owner, key); other != nil {
+			return other
 		}
 	}
 	state := t.findKey(key)
@@ -206,16 +213,33 @@ func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Tim
 	if other == nil {
 		return nil
 	}
-	own := state.findLock(owner)
-	if !mode.isCompatible(other.mode) {
+	if mode != other.mode {
 		return other.owner
 	}
-	if oldest := state.first.writeLockTimestamp; own != nil || (oldest != 0 && now.Sub(oldest) > StalledLockAge) {
+	if oldest := state.first.writeLockTimestamp; state.contention == nil || (oldest != 0 && now.Sub(oldest) > StalledLockAge) {
 		return nil
 	}
-	for _, claim := range state.claims {
-		if claim.Owner.Transaction.Precedes(&owner.Transaction) {
-			return claim.Owner
+	if claims := state.contention.claims; len(claims) > 0 && claims[0].Owner.Transaction.Precedes(&owner.Transaction) && state.findLock(owner) == nil {
+		return claims[0].Owner
+	}
+	return nil
+}
+
+// FindReservationBlocker is FindLockBlocker for Reserve, which may follow any committed exclusive lock.
+func (t *Table) FindReservationBlocker(owner *Owner, key []byte) *Owner {
+	return t.findExclusiveBlocker(owner, key, true)
+}
+
+func (t *Table) findExclusiveBlocker(owner *Owner, key []byte, isReservation bool) *Owner {
+	if other := t.spans.root.findOtherOwner(owner, key); other != nil {
+		return other
+	}
+	if state := t.findKey(key); state != nil {
+		for l := state.last; l != nil; l = l.previous {
+			isEnding := l.mode == ModeExclusive && l.isCommitted && (isReservation || l.owner.ProposedOutcome == OutcomeCommitting)
+			if l.owner != owner && !isEnding {
+				return l.owner
+			}
 		}
 	}
 	return nil
@@ -227,66 +251,14 @@ func (t *Table) IsInserting(owner *Owner, key []byte) bool {
 	return l != nil && l.isInsertion
 }
 
-// FindReadBlocker returns another transaction with a write lock on key timestamped
-// at or below bound, or nil. It also returns the lowest lock timestamp of any write lock
-// of another transaction, or hlc.MaxTimestamp.
-func (t *Table) FindReadBlocker(reader *Owner, key []byte, bound hlc.Timestamp) (*Owner, hlc.Timestamp) {
-	var blocker *Owner
-	lowest := hlc.MaxTimestamp
-	if state := t.findKey(key); state != nil {
-		for l := state.first; l != nil; l = l.next {
-			if l.owner == reader || l.writeLockTimestamp == 0 {
-				continue
-			}
-			lowest = min(lowest, l.writeLockTimestamp)
-			if l.writeLockTimestamp > bound {
-				break
-			}
-			// A fresh read of a hot key waits for its newest add, and visits none between.
-			if last := state.last; last.owner != reader && last.writeLockTimestamp != 0 && last.writeLockTimestamp <= bound {
-				return last.owner, lowest
-			}
-			blocker = l.owner
-		}
-	}
-	return blocker, lowest
-}
-
-// FindSpanBlocker is FindReadBlocker for spans. It also returns the locked key.
-func (t *Table) FindSpanBlocker(reader *Owner, spans []kv.Span, bound hlc.Timestamp) (*Owner, []byte) {
-	if len(spans) == 0 {
-		return nil, nil
-	}
-	keys := kv.MakeSpanSet(spans)
-	var newest *lock
-	for _, owner := range t.owners {
-		for _, l := range owner.locks {
-			isCandidate := owner != reader && l.writeLockTimestamp != 0 && l.writeLockTimestamp <= bound && (newest == nil || l.writeLockTimestamp > newest.writeLockTimestamp)
-			if isCandidate && keys.Contains(l.state.key) {
-				newest = l
-			}
-		}
-	}
-	if newest == nil {
-		return nil, nil
-	}
-	return newest.owner, newest.state.key
-}
-
-func (t *Table) register(owner *Owner) {
-	if owner.position == 0 {
-		t.owners = append(t.owners, owner)
-		owner.position = len(t.owners)
-	}
-}
-
-func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode) *lock {
+func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode, now hlc.Timestamp) *lock {
 	state := t.findKey(key)
 	if state == nil {
 		state = t.freeKeys.Take()
 		*state = keyState{hash: maphash.Bytes(hashSeed, key)}
 		state.key = append(state.shortKey[:0], key...)
 		t.keys.Insert(state.hash, state)
+		t.order.addKey(state)
 	}
 	l := state.findLock(owner)
 	if l == nil {
@@ -297,7 +269,9 @@ func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode) *lock {
 		}
 		state.appendHolder(l)
 		owner.locks = append(owner.locks, l)
-		t.register(owner)
+		if state.contention != nil {
+			state.contention.recordGrant(now)
+		}
 	} else if l.mode != mode {
 		l.mode = ModeExclusive
 	}
@@ -305,8 +279,8 @@ func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode) *lock {
 }
 
 // Reserve takes an exclusive lock that does not block readers.
-func (t *Table) Reserve(owner *Owner, key []byte) {
-	if l := t.getOrCreateLock(owner, key, ModeExclusive); invariants.Enabled {
+func (t *Table) Reserve(owner *Owner, key []byte, now hlc.Timestamp) {
+	if l := t.getOrCreateLock(owner, key, ModeExclusive, now); invariants.Enabled {
 		l.state.checkHolders()
 	}
 }
@@ -314,7 +288,7 @@ func (t *Table) Reserve(owner *Owner, key []byte) {
 // Acquire locks the key of a write that nothing blocks. committed is the key's
 // newest version; it is needed only for the first pending add of a key.
 func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence command.Sequence, lockTimestamp hlc.Timestamp, committed Balance) {
-	l := t.getOrCreateLock(owner, write.Key, GetMode(write))
+	l := t.getOrCreateLock(owner, write.Key, GetMode(write), lockTimestamp)
 	if l.mode == ModeAdd {
 		l.state.acceptAdd(l, write, committed)
 	}
@@ -327,18 +301,6 @@ func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence command.Sequence
 	}
 }
 
-// AcquireSpans takes shared locks on spans, whose bytes it keeps.
-func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span) {
-	if len(spans) == 0 {
-		return
-	}
-	hadSpans := owner.spans.CountSpans() > 0
-	if owner.spans = owner.spans.AddSpans(spans); !hadSpans && owner.spans.CountSpans() > 0 {
-		t.spanOwners = append(t.spanOwners, owner)
-	}
-	t.register(owner)
-}
-
 // Release drops all locks of owner and wakes its waiters.
 func (t *Table) Release(owner *Owner, committed bool) {
 	if invariants.Enabled {
@@ -348,29 +310,33 @@ func (t *Table) Release(owner *Owner, committed bool) {
 		if l.mode == ModeAdd {
 			l.state.bounds.resolveDelta(l.add.delta, committed)
 		}
-		if l.state.removeHolder(l); invariants.Enabled {
-			l.state.checkHolders()
+		state := l.state
+		if t.dropLock(l); invariants.Enabled {
+			state.checkHolders()
 		}
-		t.dropIfUnused(l.state)
-		t.freeLocks.Free(l)
 	}
-	if owner.spans.CountSpans() > 0 {
-		t.spanOwners = deleteItem(t.spanOwners, owner)
+	t.releaseSpanLocks(owner)
+	owner.locks, owner.ProposedOutcome = nil, OutcomeUndecided
+	t.WakeWaiters(owner)
+}
+
+func (t *Table) dropLock(l *lock) {
+	if l.isCommitted && l.writeLockTimestamp != 0 {
+		c := l.state.contention
+		index := slices.IndexFunc(c.commits, func(commit Commit) bool { return commit.lock == l })
+		c.commits = slices.Delete(c.commits, index, index+1)
+		t.commitCount--
 	}
-	if owner.position != 0 {
-		last := len(t.owners) - 1
-		t.owners[owner.position-1], t.owners[last].position = t.owners[last], owner.position
-		t.owners[last], owner.position = nil, 0
-		t.owners = t.owners[:last]
-	}
-	owner.locks, owner.spans, owner.ProposedOutcome = nil, kv.SpanSet{}, OutcomeUndecided
-	t.wakeWaitersOf(owner)
+	l.state.removeHolder(l)
+	t.dropIfUnused(l.state)
+	t.freeLocks.Free(l)
 }
 
 func (t *Table) dropIfUnused(state *keyState) {
-	if state.first == nil && len(state.claims) == 0 {
+	if state.first == nil && len(state.listClaims()) == 0 {
+		t.order.removeKey(state)
 		t.keys.Delete(state.hash, func(s **keyState) bool { return *s == state })
-		state.key = nil
+		state.key, state.contention = nil, nil
 		t.freeKeys.Free(state)
 	}
 }

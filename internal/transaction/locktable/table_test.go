@@ -65,7 +65,7 @@ func TestReadWaitsOnlyForWritesOfOthersStampedAtOrBelowIt(t *testing.T) {
 				}
 				blocker, _ := table.FindReadBlocker(reader, testKey, bound)
 				requireBlocker(t, "point read", blocker, expected)
-				blocker, _ = table.FindSpanBlocker(reader, testSpans, bound)
+				blocker, _ = table.FindSpanBlocker(reader, testSpans, bound, true)
 				requireBlocker(t, "span read", blocker, expected)
 			}
 		}
@@ -84,7 +84,7 @@ func TestSpanLockBlocksWritesWithinItUntilReleased(t *testing.T) {
 
 func TestReservationBlocksWritersButNotReaders(t *testing.T) {
 	table, owners := New(&Pool{}), makeOwners(2)
-	table.Reserve(owners[0], testKey)
+	table.Reserve(owners[0], testKey, 1)
 	requireBlocker(t, "write", table.FindLockBlocker(owners[1], testKey, ModeAdd, testLockTimestamp), owners[0])
 	blocker, _ := table.FindReadBlocker(nil, testKey, hlc.MaxTimestamp)
 	requireBlocker(t, "read", blocker, nil)
@@ -103,7 +103,7 @@ func TestWaitingWriterBlocksYoungerAddsUntilTheLockIsStalled(t *testing.T) {
 	holder, older, writer, younger := owners[0], owners[1], owners[2], owners[3]
 	table.Acquire(holder, writeByMode[ModeAdd], 1, testLockTimestamp, Balance{})
 	waiter := &Waiter{Owner: writer}
-	table.Block(waiter, holder, testKey)
+	table.Block(waiter, holder, testKey, ModeExclusive)
 	requireBlocker(t, "older add", table.FindLockBlocker(older, testKey, ModeAdd, testLockTimestamp), nil)
 	requireBlocker(t, "younger add", table.FindLockBlocker(younger, testKey, ModeAdd, testLockTimestamp), writer)
 	requireBlocker(t, "stalled lock", table.FindLockBlocker(younger, testKey, ModeAdd, testLockTimestamp.Add(StalledLockAge+time.Millisecond)), nil)
@@ -121,14 +121,45 @@ func TestReleaseRetriesReadsFirstAndThenByPriority(t *testing.T) {
 			retried = append(retried, owner)
 			table.Unblock(waiter)
 		}
-		table.Block(waiter, owners[0], nil)
+		table.Block(waiter, owners[0], nil, 0)
 	}
 	table.Release(owners[0], true)
 	table.RetryWoken()
 	if expected := []*Owner{nil, owners[1], owners[2]}; !slices.Equal(retried, expected) {
 		t.Errorf("retried=%v, expected %v", retried, expected)
 	}
-	if table.keys.Count() > 0 || len(table.owners) > 0 {
-		t.Errorf("key_count=%d owner_count=%d, expected an empty table", table.keys.Count(), len(table.owners))
+	if table.keys.Count() > 0 {
+		t.Errorf("key_count=%d, expected an empty table", table.keys.Count())
+	}
+}
+
+func TestReleaseRetriesOnlyTheOldestTwoExclusiveClaims(t *testing.T) {
+	table, owners := New(&Pool{}), makeOwners(100)
+	table.Reserve(owners[0], testKey, 1)
+	retryCount := 0
+	for _, owner := range slices.Backward(owners[1:]) {
+		waiter := &Waiter{Owner: owner}
+		waiter.Retry = func() {
+			retryCount++
+			if blocker := table.FindReservationBlocker(owner, testKey); blocker != nil {
+				table.Block(waiter, blocker, testKey, ModeExclusive)
+			} else {
+				table.Reserve(owner, testKey, 1)
+				table.Unblock(waiter)
+			}
+		}
+		waiter.Retry()
+	}
+	for index, owner := range owners {
+		requireBlocker(t, "holder", table.FindReservationBlocker(nil, testKey), owner)
+		if waiterCount := owner.CountWaiters(); waiterCount != len(owners)-1-index {
+			t.Fatalf("holder=%d has waiter_count=%d, expected %d", index, waiterCount, len(owners)-1-index)
+		}
+		retryCount = 0
+		table.Release(owner, true)
+		// Each claim was the oldest when it arrived, so the first release retries all.
+		if table.RetryWoken(); index > 0 && retryCount > 2 {
+			t.Fatalf("release=%d has retry_count=%d, expected at most 2", index, retryCount)
+		}
 	}
 }

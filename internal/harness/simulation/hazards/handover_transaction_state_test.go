@@ -222,7 +222,7 @@ func TestSnapshotWithAStaleDirectoryWaitsForAMovedLock(t *testing.T) {
 	s := startScript(t).openSavings()
 	offers := s.holdMessages(messages{class: directoryOffers, to: s.observer})
 	s.handOver(bobSavings, carol)
-	unresolved := s.holdMessages(messages{class: resolutions})
+	unresolved := s.holdMessages(messages{class: outcomes})
 	s.holdMessages(messages{class: pushes})
 	s.commitBatch(makeAdd(alice, -5), makeAdd(bobSavings, 5))
 	request := &parakvv1.OpenSnapshotRequest{Spans: []*parakvv1.Span{{Start: []byte(bob), End: []byte(carol)}}}

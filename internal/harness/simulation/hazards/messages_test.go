@@ -22,6 +22,13 @@ func matchKinds(kinds ...wire.Kind) messageClass {
 	return func(body wire.Message) bool { return slices.Contains(kinds, body.GetKind()) }
 }
 
+func matchPushes(isAwaited bool) messageClass {
+	return func(body wire.Message) bool {
+		push, isPush := body.(*wire.Push)
+		return isPush && push.IsAwaited == isAwaited
+	}
+}
+
 func matchRaftType(messageType raftpb.MessageType) messageClass {
 	return func(body wire.Message) bool {
 		message, isRaft := body.(*wire.Raft)
@@ -57,8 +64,13 @@ var (
 	decisions      = matchKinds(wire.KindDecide)
 	resolutions    = matchKinds(wire.KindResolve)
 	// confirmations report that a resolution is replicated.
-	confirmations    = matchKinds(wire.KindDone)
-	pushes           = matchKinds(wire.KindPush)
+	confirmations = matchKinds(wire.KindDone)
+	// pushes ask whether a coordinator knows a transaction, and outcomeRequests about its outcome.
+	pushes          = matchPushes(false)
+	outcomeRequests = matchPushes(true)
+	progressReports = matchKinds(wire.KindProgress)
+	// outcomes are all messages from which a leaseholder learns of a commit, apart from a Decide.
+	outcomes         = matchKinds(wire.KindResolve, wire.KindProgress)
 	pushReplies      = matchKinds(wire.KindStale)
 	recoveryRequests = matchKinds(wire.KindRecover)
 	queries          = matchKinds(wire.KindQuery)

@@ -129,12 +129,34 @@ func TestFirstDeliveryAfterTheSecondWasResolvedHasNoEffect(t *testing.T) {
 	}
 }
 
+func TestRejectedRetryIsReportedOnceItsFenceIsReplicated(t *testing.T) {
+	s := startScript(t)
+	firstDelivery := s.holdMessages(messages{class: prepares, key: bob})
+	s.holdMessages(messages{class: decisions, from: s.coordinator})
+	fence := s.holdMessages(messages{class: appends, key: bob})
+	overdraft := s.submitBatch(s.coordinator, makeTransfer(-150)...)
+	firstDelivery.awaitMessage()
+	firstDelivery.stopCapturing()
+	s.awaitEvent("rejection_fenced")
+	overdraft.requirePending()
+	fence.releaseMessages()
+	overdraft.requireError(reasonConditionFailed)
+
+	s.commitBatch(makeAdd(bob, 50))
+	replies := s.recordMessages(messages{class: prepareReplies, key: bob, to: s.coordinator})
+	firstDelivery.deliverMessages()
+	replies.awaitPrepareStatus(wire.PrepareClosed)
+	overdraft.queryOutcome().requireOutcome(outcomeAborted)
+	s.requireBalances(100, 150)
+}
+
 func TestRejectedRetryIsNotReportedWhileTheFirstDeliveryCanLand(t *testing.T) {
 	s := startScript(t)
 	firstDelivery := s.holdMessages(messages{class: prepares, key: bob})
 	abortRequest := s.holdMessages(messages{class: decisions, from: s.coordinator})
 	replies := s.recordMessages(messages{class: prepareReplies, key: bob, to: s.coordinator})
-	overdraft := s.submitBatch(s.coordinator, makeTransfer(-150)...)
+	// A pipelined write is rejected without a fence.
+	overdraft := s.beginTransaction(s.coordinator, alice).submitWrites(makeTransfer(-150)...).submitCommit()
 	firstDelivery.awaitMessage()
 	firstDelivery.stopCapturing()
 	replies.awaitPrepareStatus(wire.PrepareConditionFailed)
@@ -277,7 +299,7 @@ func TestConcurrentDuplicateIsFencedAndFreesItsLocksWithoutItsRecord(t *testing.
 	original.requirePending()
 	s.holdMessages(messages{class: decisions, from: s.rival})
 	duplicate := s.submitBatch(s.rival, transfer...)
-	s.awaitEvent("duplicate_fenced")
+	s.awaitEvent("rejection_fenced")
 	duplicate.requirePending()
 	delayed.releaseMessages()
 

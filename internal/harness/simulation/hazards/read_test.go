@@ -14,7 +14,7 @@ func TestReadSeesAnAcknowledgedIntentStampedAboveItsSnapshot(t *testing.T) {
 	s := startScript(t)
 	reader := s.beginTransaction(s.observer, carol)
 	snapshotTimestamp := reader.submitGet(carol).requireRows("carol=absent")
-	resolution := s.holdMessages(messages{class: resolutions, key: bob})
+	resolution := s.holdMessages(messages{class: outcomes, key: bob})
 	replies := s.recordMessages(messages{class: prepareReplies, key: bob})
 	s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
 	requireBelow(s, "snapshot_timestamp", snapshotTimestamp, replies.awaitPrepareStatus(wire.PrepareReplicated))
@@ -33,7 +33,7 @@ func TestScanSeesACommitThatResolvesAboveTheLeaseholdersClock(t *testing.T) {
 	// Only the nodes of alice's group and the coordinator learn of the fast clock.
 	s.blockLinks(s.cluster.Hosts[:3], append(slices.Clone(s.cluster.Hosts[3:6]), s.observer))
 	s.injectFrame(s.rival, fastHost, fastHost.GetNode().ReadClusterTime().Add(200*time.Millisecond))
-	resolution := s.holdMessages(messages{class: resolutions, key: bob})
+	resolution := s.holdMessages(messages{class: outcomes, key: bob})
 	commitTimestamp := s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
 	scan := s.submitScan(&parakvv1.ScanRequest{Span: &parakvv1.Span{Start: []byte(bob), End: []byte(carol)}})
 	s.awaitEvent("lock_wait")

@@ -47,8 +47,9 @@ func TestSpanLockProceedsOnceTheOlderWriterIsRejected(t *testing.T) {
 			s.runFor(delay)
 			commitHolder()
 			writer.requireError(reasonConditionFailed)
-			requireEqual(s, "span lock is committed", younger.IsDone(), true)
 			younger.requireCommit()
+			// The span lock needs one round of consensus after the rejection. A sweep would wake it up to 20 ms later.
+			requireBelow(s, "span lock's delay", younger.Completed-writer.Completed, 4*time.Millisecond)
 		})
 	}
 }

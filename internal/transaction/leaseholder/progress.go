@@ -1,0 +1,130 @@
+package leaseholder
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
+)
+
+// A lock is resolved two or more rounds of consensus after its transaction has committed, and an open
+// transaction may hold it for seconds. A read waits for neither: it asks the coordinator.
+
+// maxMarkedLockCount bounds the cost of reading a write out of its transaction's locks.
+// A read waits for the resolution of a larger transaction.
+const maxMarkedLockCount = 64
+
+// progress is what the leaseholder has asked and learned about a transaction's outcome.
+type progress struct {
+	// commitTimestamp is set once the commit is certain, whichever entries are lost.
+	commitTimestamp hlc.Timestamp
+	// raiseRequestedAt is zero unless a Push with a ReadTimestamp awaits its response.
+	raiseRequestedAt   time.Duration
+	unappliedLockCount int32
+	// isStaged is set once a Prepare has shown that the transaction is no longer open.
+	isStaged, isOutcomeRequested, isResolutionRequested bool
+}
+
+// HandleProgress lets the reads pass that waited for the transaction.
+func (l *Leaseholder) HandleProgress(message *wire.Progress) {
+	switch p := l.findParticipant(message.ID); {
+	case p == nil:
+	case message.IsCommitted:
+		l.learnCommit(p, message.Timestamp)
+		l.markCommitted(p)
+	default:
+		p.raiseRequestedAt = 0
+		l.locks.RaiseCommitTimestamp(&p.Owner, message.Timestamp)
+	}
+	l.locks.RetryWoken()
+}
+
+// learnCommit advances the clock, so that the next lock on the transaction's keys is timestamped above the commit.
+func (l *Leaseholder) learnCommit(p *participant, commitTimestamp hlc.Timestamp) {
+	l.Context.Clock.Observe(commitTimestamp)
+	if p.commitTimestamp = commitTimestamp; p.HasWaiters() && !l.markCommitted(p) {
+		l.locks.WakeWaiters(&p.Owner) // A writer may have waited for the proposal of the release.
+	}
+}
+
+// markCommitted reports whether it has let requests pass any further lock of p.
+func (l *Leaseholder) markCommitted(p *participant) bool {
+	return p.commitTimestamp != 0 && p.unappliedLockCount == 0 && p.CountLocks() <= maxMarkedLockCount && l.locks.MarkCommitted(&p.Owner, p.commitTimestamp)
+}
+
+// findLockBlocker is locktable.Table.FindLockBlocker with every commit that is known.
+func (l *Leaseholder) findLockBlocker(r *request, key []byte, mode locktable.Mode, now hlc.Timestamp) *locktable.Owner {
+	for {
+		blocker := l.locks.FindLockBlocker(r.Owner, key, mode, now)
+		if blocker == nil || mode != locktable.ModeExclusive || !l.markCommitted(l.findParticipant(blocker.Transaction.ID)) {
+			return blocker
+		}
+	}
+}
+
+// askCoordinators asks about blocker, which may be nil, and about the other locks that the read has
+// met. It reports whether any was already known to be committed, so the read may no longer be blocked.
+func (l *Leaseholder) askCoordinators(r *request, blocker *locktable.Owner, needsResolution bool) (hasProgress bool) {
+	if blocker == nil {
+		return false
+	}
+	for _, owner := range append(l.locks.TakeAwaited(), blocker) {
+		if p := l.findParticipant(owner.Transaction.ID); l.markCommitted(p) {
+			hasProgress = true
+		} else {
+			l.askCoordinator(r, p, needsResolution)
+		}
+	}
+	return hasProgress
+}
+
+// askCoordinator sends one message for all reads that wait for p. A read within a transaction
+// does not pass an open writer, with which it would then conflict.
+func (l *Leaseholder) askCoordinator(r *request, p *participant, needsResolution bool) {
+	if p.resolving {
+		return
+	}
+	push := wire.Push{ID: p.Transaction.ID, IsAwaited: true, NeedsResolution: needsResolution || p.CountLocks() > maxMarkedLockCount}
+	if r.Owner == nil && !p.isStaged && p.commitTimestamp == 0 && (p.raiseRequestedAt == 0 || l.Context.Now-p.raiseRequestedAt >= retryInterval) {
+		// Every read with a bound up to this timestamp has begun before the coordinator responds.
+		push.ReadTimestamp, p.raiseRequestedAt = r.evaluatedAt, l.Context.Now
+	} else if (p.isOutcomeRequested || p.commitTimestamp != 0) && (p.isResolutionRequested || !push.NeedsResolution) {
+		return
+	}
+	p.isOutcomeRequested = p.isOutcomeRequested || push.ReadTimestamp == 0
+	p.isResolutionRequested = p.isResolutionRequested || push.NeedsResolution
+	l.Context.Metrics.Count(metrics.OutcomeRequested)
+	l.sendToCoordinator(push)
+}
+
+func (l *Leaseholder) sendToCoordinator(push wire.Push) {
+	l.push = push
+	l.Context.Send(push.ID.Coordinator(), wire.Envelope{Group: l.group, CallID: wire.CallID(push.ID.Nonce), Body: &l.push})
+}
+
+// applyCommits returns the version of key at a timestamp, given its resolved version then.
+func (l *Leaseholder) applyCommits(key []byte, at hlc.Timestamp, version kv.Version) kv.Version {
+	commits := l.locks.ListCommits(key, at)
+	if len(commits) == 0 {
+		return version
+	}
+	// The commits of a key are either all adds, or all follow its resolved versions.
+	timestamp := max(version.Timestamp, commits[len(commits)-1].Timestamp)
+	if commits[0].Writer == nil {
+		sum, _ := version.ReadInteger()
+		for index := range commits {
+			sum += commits[index].Delta
+		}
+		return kv.Version{Timestamp: timestamp, Exists: true, Value: kv.FormatInteger(sum)}
+	}
+	for _, commit := range commits {
+		if write := l.state.FindWrite(commit.Writer.Transaction.ID, key); write.Effect != kv.EffectNone {
+			version = write.Apply(version)
+			version.Timestamp = commit.Timestamp
+		}
+	}
+	return version
+}

@@ -1,0 +1,63 @@
+package leaseholder
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
+)
+
+// maxRejectedValueBytes is the largest value that a rejection carries.
+const maxRejectedValueBytes = 1 << 10
+
+// rejectPrepare replicates a fence in place of a staged Prepare. That proves to its coordinator, in the round
+// of consensus that a commit would have taken, that it cannot commit. An open transaction needs no proof.
+func (l *Leaseholder) rejectPrepare(r *request, prepare *wire.Prepare, result wire.PrepareResult) {
+	otherCount := len(r.participant.waiting)
+	if r.hasWaited {
+		otherCount--
+	}
+	// The fence would end the other requests first, with a result that names no cause.
+	if prepare.IsUnstaged || l.isHandoverProposed || otherCount > 0 {
+		l.finishRequest(r, &result)
+	} else {
+		l.rejectWithFence(r, result)
+	}
+}
+
+func (l *Leaseholder) rejectWithFence(r *request, result wire.PrepareResult) {
+	l.Context.Metrics.Count(metrics.RejectionFenced)
+	id := r.Owner.Transaction.ID
+	l.addClosingCommand(id, &command.Fence{ID: id})
+	result.IsFenced = true
+	l.respondAtCommit(r, wire.Acknowledgement{Rejection: codec.Append(nil, &result)})
+}
+
+// makeFailedCondition includes the version that the key has at now, so that the coordinator need not read it.
+func makeFailedCondition(key []byte, version kv.Version, now hlc.Timestamp) wire.PrepareResult {
+	result := wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: key}
+	if len(version.Value) <= maxRejectedValueBytes {
+		result.Version, result.LockTimestamp = &version, now
+	}
+	return result
+}
+
+// isDuplicate reports whether a write needs a key to be absent that an older transaction is creating, as when
+// one transfer is submitted twice. The duplicate must release its other locks, which the older one may wait for.
+func (l *Leaseholder) isDuplicate(r *request, write *kv.Write, blocker *locktable.Owner) bool {
+	return write.Requires&kv.RequireAbsent != 0 && blocker.ProposedOutcome != locktable.OutcomeAborting && !l.isHandoverProposed &&
+		blocker.Transaction.Precedes(&r.Owner.Transaction) && l.locks.IsInserting(blocker, write.Key)
+}
+
+// isQueueFull reports whether a new request for an exclusive lock would wait for over half of its time. In a longer
+// queue, the lock would pass from one expiring transaction to the next, and none would commit.
+func (l *Leaseholder) isQueueFull(r *request, key []byte) bool {
+	isFull := !r.hasWaited && 2*l.locks.EstimateWait(r.Owner, key) > r.Owner.Transaction.ID.Deadline.Sub(r.evaluatedAt)
+	if isFull {
+		l.Context.Metrics.Count(metrics.RequestShed)
+	}
+	return isFull
+}

@@ -1,0 +1,107 @@
+package locktable
+
+import (
+	"bytes"
+
+	"github.com/tidwall/btree"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// minOrderUpdateCount keeps the order of a nearly empty table through some updates.
+const minOrderUpdateCount = 64
+
+// keyOrder sorts the locked keys while spans are being read. Other workloads do not pay for it.
+type keyOrder struct {
+	tree *btree.BTreeG[*keyState]
+	// updateCount counts the changes since the last read of a span.
+	updateCount int
+	pivot       keyState
+}
+
+func (o *keyOrder) addKey(state *keyState) {
+	if o.tree == nil {
+		return
+	}
+	// Building the tree again costs less than the updates that it has had in vain.
+	if o.updateCount++; o.updateCount > 4*o.tree.Len()+minOrderUpdateCount {
+		o.tree = nil
+	} else {
+		o.tree.Set(state)
+	}
+}
+
+func (o *keyOrder) removeKey(state *keyState) {
+	if o.tree != nil {
+		o.tree.Delete(state)
+	}
+}
+
+// visitKeys visits the keys within spans, each in ascending order.
+func (t *Table) visitKeys(spans []kv.Span, visit func(*keyState)) {
+	o := &t.order
+	if o.tree == nil {
+		o.tree = btree.NewBTreeGOptions(func(left, right *keyState) bool { return bytes.Compare(left.key, right.key) < 0 }, btree.Options{NoLocks: true})
+		for state := range t.keys.IterateValues() {
+			o.tree.Set(*state)
+		}
+	}
+	o.updateCount = 0
+	for _, span := range spans {
+		o.pivot.key = span.Start
+		o.tree.Ascend(&o.pivot, func(state *keyState) bool {
+			isWithin := span.Contains(state.key)
+			if isWithin {
+				visit(state)
+			}
+			return isWithin
+		})
+	}
+	o.pivot.key = nil
+}
+
+// FindSpanBlocker is FindReadBlocker for spans, and also returns the locked key. If needsRows is
+// set, a commit at or below bound blocks until it is resolved.
+func (t *Table) FindSpanBlocker(reader *Owner, spans []kv.Span, bound hlc.Timestamp, needsRows bool) (blocker *Owner, key []byte) {
+	if len(spans) == 0 || t.keys.Count() == 0 {
+		return nil, nil
+	}
+	// The newest lock is likely the last to be released.
+	var newest hlc.Timestamp
+	t.visitKeys(spans, func(state *keyState) {
+		l, _ := t.findUndecidedBlocker(state, reader, bound)
+		if l == nil && needsRows {
+			l = state.findLastCommit(bound)
+		}
+		if l != nil && l.writeLockTimestamp > newest {
+			blocker, key, newest = l.owner, state.key, l.writeLockTimestamp
+		}
+	})
+	return blocker, key
+}
+
+// AcquireSpans takes shared locks on spans, whose bytes it keeps.
+func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span) {
+	for _, span := range spans {
+		if !span.IsEmpty() {
+			owner.spanLocks = append(owner.spanLocks, t.spans.insertLock(owner, span))
+		}
+	}
+}
+
+func (t *Table) releaseSpanLocks(owner *Owner) {
+	for _, l := range owner.spanLocks {
+		t.spans.deleteLock(l)
+	}
+	owner.spanLocks = nil
+}
+
+// ListSpans returns the spans that the owner has locked, merged and in order.
+func (o *Owner) ListSpans() []kv.Span {
+	spans := make([]kv.Span, len(o.spanLocks))
+	for index, l := range o.spanLocks {
+		spans[index] = l.Span
+	}
+	return kv.MergeSpans(spans)
+}
