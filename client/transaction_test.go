@@ -112,6 +112,26 @@ func TestRunTransactionRetriesConflictAndLostCoordinator(t *testing.T) {
 	requireEqual(t, "outcome query count", len(cluster.listRequests(isOutcomeQuery)), 0)
 }
 
+func TestRetryLocksTheKeyOfItsConflict(t *testing.T) {
+	cluster, otherKey := startFakeCluster(t, "a"), []byte("other")
+	cluster.scriptHandlers(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		response := responseConflict(node, request)
+		response.GetError().Key = keyA
+		return response
+	})
+	_, err := cluster.connect(t, Config{}).RunTransaction(t.Context(), func(txn *Transaction) error {
+		_, _ = txn.Get(t.Context(), keyA) // A failure is permanent, so the next call returns it.
+		_, err := txn.Get(t.Context(), otherKey)
+		return err
+	})
+	testcheck.RequireNoError(t, err)
+	var forUpdateFlags []bool
+	for _, request := range cluster.listRequests(func(request *parakvv1.Request) bool { return request.GetStep().GetGet() != nil }) {
+		forUpdateFlags = append(forUpdateFlags, request.GetStep().GetGet().ForUpdate)
+	}
+	requireEqual(t, "for_update", fmt.Sprint(forUpdateFlags), "[false true false]")
+}
+
 func TestRunTransactionRollsBackAfterErrorOrPanic(t *testing.T) {
 	cluster := startFakeCluster(t, "a")
 	db := cluster.connect(t, Config{})

@@ -45,11 +45,14 @@ func (m *Redirect) Code(c *codec.Codec) {
 }
 
 // Waiting tells a caller that its request waits for a lock. The response follows.
-type Waiting struct{}
+type Waiting struct {
+	// IsNext says that the holder has sent its write, and that the request gets the lock after it.
+	IsNext bool
+}
 
 func (*Waiting) GetKind() Kind { return KindWaiting }
 
-func (*Waiting) Code(*codec.Codec) {}
+func (m *Waiting) Code(c *codec.Codec) { c.Bool(&m.IsNext) }
 
 // Run identifies one start of a node and how far its log reached.
 type Run struct {

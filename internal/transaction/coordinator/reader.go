@@ -77,6 +77,7 @@ type keyShare struct {
 	positions    []int
 	validThrough hlc.Timestamp
 	byteCount    int
+	isPending    bool
 }
 
 // readKeys reads request.Keys from one snapshot. A fresh read takes the newest
@@ -98,12 +99,13 @@ func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 		shares[index].keys, shares[index].positions = append(shares[index].keys, key), append(shares[index].positions, position)
 	}
 	pendingCount, byteCount := 0, 0
-	var startRound func()
+	var startRound, refreshShares func()
 	readShare := func(share *keyShare) {
 		part := request
 		part.Keys = share.keys
-		pendingCount++
-		startCall(r, share.group, &part, func(response *wire.ReadResult) {
+		pendingCount, share.isPending = pendingCount+1, true
+		call := startCall(r, share.group, &part, func(response *wire.ReadResult) {
+			share.isPending = false
 			if response.QueueKey != nil {
 				r.fail(newQueueFullError(response.QueueKey))
 				return
@@ -128,6 +130,16 @@ func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 				startRound()
 			}
 		})
+		call.OnNext = refreshShares
+	}
+	// A read that waits for a reservation returns the version of the holder's commit. The other groups
+	// are read again during that commit, so that no second round keeps the next transaction waiting.
+	refreshShares = func() {
+		for index := range shares {
+			if !shares[index].isPending {
+				readShare(&shares[index])
+			}
+		}
 	}
 	startRound = func() {
 		result.validThrough = hlc.MaxTimestamp

@@ -102,6 +102,11 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		p.markResolving(true)
 	}
 	l.addCommand(p, lock, prepare.OneEntry)
+	for index := 0; index < len(prepare.Writes) && (r.hasWaited || p.HasWaiters()); index++ {
+		if next := l.locks.FindNextWaiter(prepare.Writes[index].Key, r.Owner); next != nil && next.AnnounceTurn != nil {
+			next.AnnounceTurn()
+		}
+	}
 	l.respondAtCommit(r, wire.Acknowledgement{LockTimestamp: now})
 }
 

@@ -10,6 +10,15 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
+// requireFencedStatus requires a rejection that waits for the entry with its fence.
+func (g *testGroup) requireFencedStatus(call wire.CallID, expected wire.PrepareStatus) {
+	g.t.Helper()
+	g.requirePending(call)
+	g.applyEntries()
+	g.requireStatus(call, expected)
+	requireEqual(g.t, "is_fenced", requireResponse[*wire.PrepareResult](g, call).IsFenced, true)
+}
+
 func TestRepeatedPrepareGetsTheFirstResponseOnceThatIsReplicated(t *testing.T) {
 	g := startGroup(t)
 	prepare := g.makePrepare(makeAdd("alice", 10))
@@ -53,7 +62,7 @@ func TestFailedConditionTakesNoLockOfThePrepare(t *testing.T) {
 		expected wire.PrepareStatus
 	}{{makeInsertion("bob", "2"), wire.PrepareConditionFailed}, {makeAdd("bob", -2), wire.PrepareConditionFailed}, {staleWrite, wire.PrepareConflict}} {
 		call := g.sendRequest(g.makePrepare(makePut("alice", "1"), test.write))
-		g.requireStatus(call, test.expected)
+		g.requireFencedStatus(call, test.expected)
 		requireEqual(t, "key", string(requireResponse[*wire.PrepareResult](g, call).Key), "bob")
 		g.requireValue("alice", "")
 	}
@@ -83,7 +92,7 @@ func TestDebitWaitsOnlyIfAPendingAddDecidesItsCondition(t *testing.T) {
 			decision = command.MakeAbort()
 		}
 		g.replicatePrepare(g.makePrepare(makeAdd("alice", -30)))
-		g.requireStatus(g.sendRequest(g.makePrepare(makeAdd("alice", -101))), wire.PrepareConditionFailed)
+		g.requireFencedStatus(g.sendRequest(g.makePrepare(makeAdd("alice", -101))), wire.PrepareConditionFailed)
 		undecided := g.sendRequest(g.makePrepare(makeAdd("alice", -50)))
 		g.applyEntries()
 		g.requirePending(undecided)
@@ -122,9 +131,7 @@ func TestSecondInsertionOfAKeyIsFencedInsteadOfWaiting(t *testing.T) {
 	first, duplicate := g.makePrepare(makeInsertion("id", "1")), g.makePrepare(makeInsertion("id", "2"))
 	g.replicatePrepare(first)
 	call := g.sendRequest(duplicate)
-	g.requirePending(call)
-	g.applyEntries()
-	g.requireStatus(call, wire.PrepareFenced)
+	g.requireFencedStatus(call, wire.PrepareConditionFailed)
 	g.sendResolve(first, command.MakeAbort())
 	g.applyEntries()
 	g.requireStatus(g.sendRequest(duplicate), wire.PrepareClosed)
@@ -136,7 +143,7 @@ func TestReadSpanIsValidatedAndThenBlocksWritesWithinIt(t *testing.T) {
 	stale, current := g.makePrepare(makePut("sum", "0")), g.makePrepare(makePut("sum", "1"))
 	stale.ReadSpans, stale.ReadTimestamp = []kv.Span{makeSpan("a", "d")}, committedAt-1
 	current.ReadSpans, current.ReadTimestamp = stale.ReadSpans, committedAt
-	g.requireStatus(g.sendRequest(stale), wire.PrepareConflict)
+	g.requireFencedStatus(g.sendRequest(stale), wire.PrepareConflict)
 	lockTimestamp := g.replicatePrepare(current)
 	g.commitWrites(makePut("dave", "1"))
 	phantom := g.sendRequest(g.makePrepare(makePut("carol", "1")))
@@ -189,7 +196,7 @@ func TestNewTermKeepsTheAppliedLocksAndRedirectsAllCallers(t *testing.T) {
 	applied, lost := g.makePrepare(makePut("alice", "1")), g.makePrepare(makePut("bob", "1"))
 	lockTimestamp := g.replicatePrepare(applied)
 	g.sendRequest(lost)
-	waiting, unapplied := g.sendRequest(makeFreshRead("alice")), g.sendResolve(applied, command.MakeCommit(lockTimestamp))
+	waiting, unapplied := g.sendRequest(makeFreshRead("bob")), g.sendResolve(applied, command.MakeCommit(lockTimestamp))
 	g.leaseholder.Flush()
 	g.startTerm()
 	requireResponse[*wire.Redirect](g, waiting)

@@ -17,10 +17,9 @@ func TestSnapshotReadWaitsOnlyForLocksAtOrBelowIt(t *testing.T) {
 	lockTimestamp := g.replicatePrepare(prepare)
 	g.requireReadValue(g.sendRequest(makeSnapshotRead("alice", lockTimestamp-1)), "old")
 	belowCommit, atCommit := g.sendRequest(makeSnapshotRead("alice", lockTimestamp)), g.sendRequest(makeSnapshotRead("alice", lockTimestamp+1))
-	g.sendResolve(prepare, command.MakeCommit(lockTimestamp+1))
 	g.requirePending(belowCommit)
 	g.requirePending(atCommit)
-	g.applyEntries()
+	g.sendResolve(prepare, command.MakeCommit(lockTimestamp+1))
 	g.requireReadValue(belowCommit, "old")
 	g.requireReadValue(atCommit, "new")
 }

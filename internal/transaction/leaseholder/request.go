@@ -128,6 +128,9 @@ func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, cl
 	if !r.hasWaited {
 		r.hasWaited, r.body = true, wire.Retain(r.body)
 		r.Retry = func() { l.evaluate(r) }
+		if claim == locktable.ModeExclusive && r.body.GetKind() == wire.KindRead {
+			r.AnnounceTurn = func() { l.Context.Respond(r.caller, &wire.Waiting{IsNext: true}) }
+		}
 		l.waiting = append(l.waiting, r)
 		l.waitingWrites.addRequest(r)
 		if r.body.GetKind() != wire.KindPrepare {

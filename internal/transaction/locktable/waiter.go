@@ -14,6 +14,8 @@ type Waiter struct {
 	Owner *Owner
 	// Retry evaluates the request again.
 	Retry func()
+	// AnnounceTurn may be set. It is for the caller of FindNextWaiter.
+	AnnounceTurn func()
 
 	blocker *Owner
 	claim   *keyState
@@ -65,6 +67,15 @@ func (t *Table) EstimateWait(owner *Owner, key []byte) time.Duration {
 		return 0
 	}
 	return time.Duration(len(state.contention.claims)) * state.contention.grantInterval
+}
+
+// FindNextWaiter returns the oldest request of a transaction besides owner that waits for an exclusive lock on key, or nil.
+func (t *Table) FindNextWaiter(key []byte, owner *Owner) *Waiter {
+	claims := t.findKey(key).listClaims()
+	if index := slices.IndexFunc(claims, func(w *Waiter) bool { return w.isExclusive && w.Owner != owner }); index >= 0 {
+		return claims[index]
+	}
+	return nil
 }
 
 // IsQueued reports whether the request waits behind an older claim.

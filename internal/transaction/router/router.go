@@ -49,8 +49,8 @@ type Call struct {
 	IsDeferred bool
 	// MayWait is as in wire.Envelope.
 	MayWait bool
-	// OnWaiting, if set, is called when the request starts to wait for a lock.
-	OnWaiting func()
+	// OnWaiting, if set, is called when the request starts to wait for a lock, and OnNext for wire.Waiting.IsNext.
+	OnWaiting, OnNext func()
 
 	id wire.CallID // zero unless the call is outstanding
 	// target is the node that has the request, or zero while the group is probed.
@@ -270,7 +270,9 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 		r.handleMoved(call, envelope.From, *envelope.Body.(*wire.Moved))
 	case envelope.Body.GetKind() == wire.KindWaiting:
 		call.waiting, call.backoffCount = true, 0
-		if call.OnWaiting != nil {
+		if call.OnNext != nil && envelope.Body.(*wire.Waiting).IsNext {
+			call.OnNext()
+		} else if call.OnWaiting != nil {
 			call.OnWaiting()
 		}
 	default:

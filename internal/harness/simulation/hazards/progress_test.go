@@ -10,8 +10,10 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
-func (t *transaction) submitGetForUpdate(key string) call {
-	return t.submitStep(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{[]byte(key)}, ForUpdate: true}}})
+func (t *transaction) submitGetForUpdate(keys ...string) call {
+	request := makeGetRequest(keys)
+	request.ForUpdate = true
+	return t.submitStep(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Get{Get: request}})
 }
 
 func TestReadSeesACommitBeforeItsLocksAreResolved(t *testing.T) {
@@ -136,6 +138,18 @@ func TestReservationFollowsACommitButItsWriteWaitsForTheResolution(t *testing.T)
 	requireBelow(s, "first_timestamp", firstTimestamp, second.requireCommit())
 	s.submitGetAt(firstTimestamp, bob).requireRows("bob=101")
 	s.requireBalances(100, 102)
+}
+
+func TestReservationOfTwoGroupsNeedsNoSecondRoundAfterItsWait(t *testing.T) {
+	s := startScript(t)
+	first, second := s.beginTransaction(s.coordinator, bob), s.beginTransaction(s.rival, bob)
+	first.submitGetForUpdate(bob).requireRows("bob=100")
+	read := second.submitGetForUpdate(bob, alice)
+	read.requirePending()
+	first.submitCommit(makePut(bob, "101")).requireCommit()
+	read.requireRows("bob=101 alice=100")
+	s.requireEventCount("read_second_round", 0)
+	second.submitRollback().awaitSuccess()
 }
 
 func TestLockQueueRejectsWhatItCannotServeInTimeAndCommitsTheRest(t *testing.T) {
