@@ -26,7 +26,7 @@ At bde6184 and 36,000 transfers/s:
 | 420 to 700 | The backlog drains at up to 118,000/s. The first transfers end after 450 ms |
 | Until 800 | The last lost commits end |
 
-A lost commit learns that it aborted only after the election. Its retry then joined the end of the queue, and could fail once more as a
+A lost commit learns that it aborted only after the election. Its retry then joined the end of the queue, and by the code could fail once more as a
 duplicate of its own first attempt's lock. It paid for the failover and for the whole backlog, and the backlog's share grows as the spare capacity shrinks.
 The client now gives such a retry the priority of its first attempt, and a request with a priority goes ahead of first attempts.
 
@@ -57,6 +57,6 @@ With 9 nodes on 6 cores at 8,000/s, the slowest transfer took 2,556 ms, although
 | Clients left their calls on the node for 400 ms more | They leave at once if it has also paused |
 | The node's transactions queued on nearly empty accounts. Each got the lock in turn, and its waiter then waited 200 ms for the record's leaseholder to start a recovery. That one leaves a slow coordinator's transactions alone | A waiter asks at once |
 
-Together they gave 905 ms in the same setting. In virtual time, the first two end the stall after 470 ms instead of 870. The others were not measured apart.
+Together they gave 905 ms in the same setting. In virtual time, the first two end the stall after about 460 ms instead of 820. The others were not measured apart.
 
 Rejected by reasoning: ending promises early when a connection is refused or reset. A proxy can reset it while the leaseholder still serves reads.
