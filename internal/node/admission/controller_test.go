@@ -15,13 +15,15 @@ const (
 	capacity               = 20_000
 )
 
-// model is a Controller in front of one server that works in batches and reports its delay.
+// model is a Controller per loop in front of one server that works in batches and reports its delay.
 type model struct {
 	timeout, roundTrip time.Duration
 	hidesRoundTrip     bool
 	// foreignDelay is reported from the second second on, whatever the window.
 	foreignDelay time.Duration
-	getRate      func(now time.Duration) int
+	// getRate is the first loop's, and otherRates has an item for each further loop.
+	getRate    func(now time.Duration) int
+	otherRates []func(now time.Duration) int
 	// isStalled stops the server. isStuck holds one request in four, as a dead leaseholder does.
 	isStalled, isStuck func(now time.Duration) bool
 }
@@ -31,9 +33,19 @@ type modelResult struct {
 	commitCounts, rejectionCounts []int
 	maxLatencies                  []time.Duration
 	maxHealthyLatency             time.Duration
+	// lastCommitCounts has an item per loop, for the last second.
+	lastCommitCounts []int
+}
+
+type modelLoop struct {
+	*Controller[modelRequest]
+	getRate      func(now time.Duration) int
+	arrivalCount int
+	dueCount     float64
 }
 
 type modelRequest struct {
+	loopIndex     int
 	arrivedAt     time.Duration
 	isAffected    bool
 	reportedDelay time.Duration
@@ -46,14 +58,15 @@ func isBetween(start, end time.Duration) func(time.Duration) bool {
 func (m model) run(secondCount int) modelResult {
 	const step = 100 * time.Microsecond
 	result := modelResult{commitCounts: make([]int, secondCount), rejectionCounts: make([]int, secondCount), maxLatencies: make([]time.Duration, secondCount)}
-	controller := NewController[modelRequest](16_384)
+	var loops []*modelLoop
+	for _, getRate := range slices.Insert(slices.Clone(m.otherRates), 0, m.getRate) {
+		loops, result.lastCommitCounts = append(loops, &modelLoop{Controller: NewController[modelRequest](16_384), getRate: getRate}), append(result.lastCommitCounts, 0)
+	}
 	reject := func(request modelRequest) { result.rejectionCounts[request.arrivedAt/time.Second]++ }
 	var meter DelayMeter
 	var inbox, stuck []modelRequest
 	responses := map[time.Duration][]modelRequest{}
 	var busyUntil time.Duration
-	var arrivalCount int
-	var dueCount float64
 	for now := step; now < time.Duration(secondCount+5)*time.Second; now += step {
 		for _, response := range responses[now] {
 			second, latency := response.arrivedAt/time.Second, now-response.arrivedAt
@@ -61,7 +74,11 @@ func (m model) run(secondCount int) modelResult {
 			if result.maxLatencies[second] = max(result.maxLatencies[second], latency); !response.isAffected {
 				result.maxHealthyLatency = max(result.maxHealthyLatency, latency)
 			}
+			if int(second) == secondCount-1 {
+				result.lastCommitCounts[response.loopIndex]++
+			}
 			// The server stands for two equally loaded nodes.
+			controller := loops[response.loopIndex]
 			controller.ObserveDelay(1, response.reportedDelay)
 			controller.ObserveDelay(2, response.reportedDelay)
 			controller.Finish(false)
@@ -74,25 +91,28 @@ func (m model) run(secondCount int) modelResult {
 				inbox = append(inbox, request)
 			}
 		}
-		if now < time.Duration(secondCount)*time.Second {
-			dueCount += float64(m.getRate(now)) * step.Seconds()
-		}
-		for ; float64(arrivalCount) < dueCount; arrivalCount++ {
-			if request := (modelRequest{arrivedAt: now, isAffected: arrivalCount%4 == 0}); controller.TryStart(now) {
-				start(request)
-			} else if !controller.Enqueue(now, request, now+m.timeout) {
-				reject(request)
+		for loopIndex, loop := range loops {
+			if now < time.Duration(secondCount)*time.Second {
+				loop.dueCount += float64(loop.getRate(now)) * step.Seconds()
 			}
-		}
-		if now%(10*millisecond) == 0 {
-			roundTime := m.roundTrip
-			if m.hidesRoundTrip {
-				roundTime = 0
+			for ; float64(loop.arrivalCount) < loop.dueCount; loop.arrivalCount++ {
+				if request := (modelRequest{loopIndex: loopIndex, arrivedAt: now, isAffected: loop.arrivalCount%4 == 0}); loop.TryStart(now) {
+					start(request)
+				} else if !loop.Enqueue(now, request, now+m.timeout) {
+					reject(request)
+				}
 			}
-			controller.Tick(now, roundTime, reject)
-		}
-		for controller.CanStartNext() {
-			start(controller.StartNext())
+			// The loops tick at different instants.
+			if (now+time.Duration(loopIndex)*millisecond)%(10*millisecond) == 0 {
+				roundTime := m.roundTrip
+				if m.hidesRoundTrip {
+					roundTime = 0
+				}
+				loop.Tick(now, roundTime, reject)
+			}
+			for loop.CanStartNext() {
+				start(loop.StartNext())
+			}
 		}
 		if len(stuck) > 0 && !m.isStuck(now) {
 			inbox, stuck = append(inbox, stuck...), nil
@@ -272,5 +292,44 @@ func TestWindowClosesWhenItsRequestsTimeOut(t *testing.T) {
 	}
 	if served, timedOut := runRounds(false), runRounds(true); served != maxWindow || timedOut != idleWindow {
 		t.Errorf("window=%d with responses and %d with timeouts, expected %d and %d", served, timedOut, maxWindow, idleWindow)
+	}
+}
+
+func makeRateStep(before, after int, stepAt time.Duration) func(time.Duration) int {
+	return func(now time.Duration) int {
+		if now < stepAt {
+			return before
+		}
+		return after
+	}
+}
+
+func TestOverloadedLoopsConvergeToEqualShares(t *testing.T) {
+	for _, roundTrip := range []time.Duration{3 * millisecond, 30 * millisecond, 80 * millisecond} {
+		for _, foreignDelay := range []time.Duration{0, 2 * TargetDelay} {
+			// The first loop has the whole capacity when the others start.
+			result := model{
+				timeout: time.Second, roundTrip: roundTrip, hidesRoundTrip: true, foreignDelay: foreignDelay, getRate: makeConstantRate(2 * capacity),
+				otherRates: slices.Repeat([]func(time.Duration) int{makeRateStep(0, capacity/2, 4*time.Second)}, 5),
+			}.run(14)
+			if counts := result.lastCommitCounts; slices.Min(counts) < capacity/len(counts)*8/10 {
+				t.Errorf("round_trip=%v foreign_delay=%v: commit_counts=%v, expected 80%% of an equal share each", roundTrip, foreignDelay, counts)
+			}
+		}
+	}
+}
+
+func TestLoopLeavesOverloadOnceTheClusterHasCapacity(t *testing.T) {
+	const loopCount, steadyRate = 6, capacity / 6 * 93 / 100
+	for _, roundTrip := range []time.Duration{3 * millisecond, 30 * millisecond, 80 * millisecond} {
+		for _, foreignDelay := range []time.Duration{0, 2 * TargetDelay} {
+			result := model{
+				timeout: time.Second, roundTrip: roundTrip, hidesRoundTrip: true, foreignDelay: foreignDelay, getRate: makeRateStep(capacity, steadyRate, 4*time.Second),
+				otherRates: append(slices.Repeat([]func(time.Duration) int{makeConstantRate(steadyRate)}, loopCount-2), makeRateStep(capacity, steadyRate, 4*time.Second)),
+			}.run(10)
+			if slices.Max(result.rejectionCounts[5:]) > 0 {
+				t.Errorf("round_trip=%v foreign_delay=%v: result=%+v", roundTrip, foreignDelay, result)
+			}
+		}
 	}
 }

@@ -16,6 +16,8 @@ const (
 	diskEpoch = 5 * time.Second
 	// The duration of a write of up to freeWriteBytes is the disk's latency, which other users of it may raise.
 	freeWriteBytes = 1 << 20
+	// At the peak, batching intervals and the network make rounds queue for tens of milliseconds.
+	normalRoundQueueing = 100 * time.Millisecond
 	// fullBacklogDelay is the delay that stands for a store whose commits are about to block.
 	fullBacklogDelay = 2 * outlierFactor * TargetDelay
 )
@@ -77,6 +79,5 @@ func ConvertStoreBacklog(backlog float64) time.Duration {
 // ConvertRoundQueueing returns the delay for the standing queueing of a leaseholder's rounds. A loop
 // bounds its batches, so a backlog in its sockets, its followers or its apply shows only there.
 func ConvertRoundQueueing(queueing time.Duration) time.Duration {
-	// At the peak, batching intervals and the network make rounds queue for tens of milliseconds.
-	return max(queueing-normalLatencyAllowance, 0) / 2
+	return max(queueing-normalRoundQueueing, 0) / 2
 }

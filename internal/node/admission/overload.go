@@ -10,9 +10,8 @@ const (
 	excessIntervalCount  = 3
 	criticalWaitFraction = 0.5
 	// Responses below stallFraction of their average rate show a fault, whose backlog can drain later.
-	stallFraction    = 0.7
-	keptRateFraction = 0.8
-	averagingTime    = 3 * time.Second
+	stallFraction = 0.7
+	averagingTime = 3 * time.Second
 	// overloadMemory is how long overload lasts after a rejection by a queue that was not empty.
 	overloadMemory = 500 * time.Millisecond
 	// overloadQueueTime is the queue that keeps the window full under overload.
@@ -28,11 +27,11 @@ type overloadDetector struct {
 	// longestTimeout is the most time left of a request that could not start at once.
 	longestTimeout time.Duration
 
-	// The rates are in responses per second. onsetRate is that of the two intervals before the overload.
-	lastRate, averageRate, onsetRate float64
-	previousLongestTimeout           time.Duration
-	excessCount                      int
-	overloadedUntil                  time.Duration
+	// The rates are in responses per second.
+	lastRate, averageRate  float64
+	previousLongestTimeout time.Duration
+	excessCount            int
+	overloadedUntil        time.Duration
 }
 
 func (d *overloadDetector) isOverloaded(now time.Duration) bool { return now < d.overloadedUntil }
@@ -44,10 +43,6 @@ func (d *overloadDetector) extendOverload(now time.Duration) {
 func (d *overloadDetector) getLongestTimeout() time.Duration {
 	return max(d.longestTimeout, d.previousLongestTimeout)
 }
-
-// keepsThroughput is false if the smaller window of an overload has cost throughput, as when
-// other coordinators take this loop's share.
-func (d *overloadDetector) keepsThroughput() bool { return d.getRate() >= keptRateFraction*d.onsetRate }
 
 // getRate returns the recent responses per second, which a short stall does not lower.
 func (d *overloadDetector) getRate() float64 { return max(d.lastRate, d.averageRate) }
@@ -62,7 +57,6 @@ func (d *overloadDetector) finishIntervalIfDue(now time.Duration, queueLength in
 	if elapsed < detectionInterval {
 		return
 	}
-	previousRate := d.lastRate
 	d.lastRate = float64(d.finishCount) / elapsed.Seconds()
 	isAtCapacity := d.isSaturated && d.finishCount > 0 && d.lastRate >= stallFraction*d.averageRate && queueLength > d.getMaxQueueLength()
 	if d.excessCount++; !isAtCapacity || float64(d.arrivalCount) < excessFactor*float64(d.finishCount) {
@@ -70,9 +64,6 @@ func (d *overloadDetector) finishIntervalIfDue(now time.Duration, queueLength in
 	}
 	isCritical := float64(queueLength) >= criticalWaitFraction*getMaxWait(d.getLongestTimeout()).Seconds()*d.getRate()
 	if isCritical && (d.excessCount >= excessIntervalCount || (isAtCapacity && d.hasExpired)) {
-		if !d.isOverloaded(now) {
-			d.onsetRate = (previousRate + d.lastRate) / 2
-		}
 		d.extendOverload(now)
 	}
 	d.averageRate += (d.lastRate - d.averageRate) * min(float64(elapsed)/float64(averagingTime), 1)

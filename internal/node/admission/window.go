@@ -8,11 +8,7 @@ import (
 )
 
 const (
-	// A host or a shared disk can cause a delay that no smaller window cures. So the window
-	// always sustains the recent throughput at a latency of one round plus an allowance.
-	normalLatencyAllowance   = 100 * time.Millisecond
-	overloadLatencyAllowance = 20 * time.Millisecond
-	minWindow                = 64
+	minWindow = 64
 	// A window that holds more than the recent throughput of maxBacklogTime plus backlogRoundCount rounds
 	// grows only by minWindow. All of it reaches a new leaseholder at once, and cannot be recalled.
 	maxBacklogTime    = 500 * time.Millisecond
@@ -85,15 +81,24 @@ func (w *window) adjustIfDue(now, roundTime time.Duration, overload *overloadDet
 		w.standingDelay = delay
 	}
 	if w.intervalStart, w.reports = now, (delayReports{}); now-w.adjustedAt >= min(roundTime, maxBacklogTime) {
-		latencyAllowance := normalLatencyAllowance
-		if overload.isOverloaded(now) && overload.keepsThroughput() {
-			latencyAllowance = overloadLatencyAllowance
-		}
-		getSize := func(latency time.Duration) int { return int(overload.getRate() * latency.Seconds()) }
-		w.adjustSize(getSize(roundTime+latencyAllowance), getSize(maxBacklogTime+backlogRoundCount*roundTime), overload.isOverloaded(now))
+		rate := overload.getRate()
+		w.adjustSize(computeLeastSize(rate, roundTime), int(rate*(maxBacklogTime+backlogRoundCount*roundTime).Seconds()), overload.isOverloaded(now))
 		w.isSaturated = w.standingDelay >= TargetDelay/2 || w.activeCount >= w.maxSize
 		w.adjustedAt, w.peakActiveCount, w.servedCount, w.timedOutCount = now, w.activeCount, 0, 0
 	}
+}
+
+// computeLeastSize returns the window that sustains rate requests/s despite a delay that no smaller window
+// cures, as from a host or a shared disk. Beyond one round, it permits a latency of 200 ms at 1,000 requests/s,
+// 100 ms at 4,000 and 40 ms at 16,000. Because that falls with the rate, shares converge: at a common latency,
+// a loop below the others' rate gains and one above it loses. So the rule must not depend on the loop's overload.
+func computeLeastSize(rate float64, roundTime time.Duration) int {
+	countRequests := func(latency time.Duration) int { return int(rate * latency.Seconds()) }
+	return countRequests(roundTime) + min(
+		minWindow+countRequests(140*time.Millisecond),
+		256+countRequests(40*time.Millisecond),
+		512+countRequests(10*time.Millisecond),
+	)
 }
 
 // adjustSize moves the delay toward TargetDelay. At saturation the delay is
