@@ -23,7 +23,9 @@ type outgoingFrame struct {
 	dueAt time.Duration
 	// busyUntil is the link gap after the last message that could not wait.
 	busyUntil time.Duration
-	sentAt    time.Duration
+	// sentAt is the time of the last frame, and batchSentAt that of the last with Prepares.
+	sentAt, batchSentAt time.Duration
+
 	isPending bool
 }
 
@@ -39,6 +41,10 @@ func (r *runner) addEnvelope(to kv.NodeID, envelope *wire.Envelope) {
 			frame.busyUntil = r.now + linkGap
 		}
 	case kind.IsDeferrable():
+	case kind == wire.KindPrepareBatch:
+		frame.dueAt, frame.busyUntil, frame.batchSentAt = 0, r.now+linkGap, r.now
+	case kind == wire.KindBatchResult:
+		frame.dueAt, frame.busyUntil = min(frame.dueAt, r.pacing.ScheduleResult(r.now, frame.batchSentAt)), r.now+linkGap
 	case isPacedBySender(kind) || r.loop == r.loop.node.control.loop:
 		frame.dueAt, frame.busyUntil = 0, r.now+linkGap
 	default:
@@ -56,7 +62,7 @@ func (r *runner) addEnvelope(to kv.NodeID, envelope *wire.Envelope) {
 
 // isPacedBySender reports whether messages of the kind leave a few times per batch interval.
 func isPacedBySender(kind wire.Kind) bool {
-	return kind == wire.KindPrepareBatch || kind == wire.KindBatchResult || (kind.IsForReplica() && !kind.IsRequest())
+	return kind.IsForReplica() && !kind.IsRequest() && kind != wire.KindStale
 }
 
 func (r *runner) getOrCreateFrame(to kv.NodeID) *outgoingFrame {

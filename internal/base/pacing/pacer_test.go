@@ -133,6 +133,21 @@ func TestCommandBetweenBatchesKeepsThePhaseOfEntries(t *testing.T) {
 	}
 }
 
+func TestResultWaitsOnlyForAnExpectedBatchOfALongInterval(t *testing.T) {
+	const millisecond, batchSentAt = time.Millisecond, time.Second
+	for _, link := range []struct{ interval, batchAge, expectedDueAt time.Duration }{
+		{4 * millisecond, millisecond, 0},
+		{8 * millisecond, millisecond, batchSentAt + 9*millisecond},
+		{32 * millisecond, 33 * millisecond, batchSentAt + 36*millisecond},
+		{32 * millisecond, 36 * millisecond, 0},
+	} {
+		thread := Thread{LoadMeter: LoadMeter{interval: link.interval}}
+		if dueAt := thread.ScheduleResult(batchSentAt+link.batchAge, batchSentAt); dueAt != link.expectedDueAt {
+			t.Errorf("link=%+v: due_at=%v", link, dueAt)
+		}
+	}
+}
+
 func TestLoopsMergeForAHighFanOutAndSplitForTheirLoad(t *testing.T) {
 	var policy MergePolicy
 	var now time.Duration

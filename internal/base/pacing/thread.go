@@ -5,6 +5,8 @@ import "time"
 const (
 	// minSharedInterval is the batch interval from which frames limit the cluster's throughput.
 	minSharedInterval = 16 * minInterval
+	// minPiggybackInterval is reached only if a round of consensus queues for as long, or with 28 busy peers.
+	minPiggybackInterval = 2 * minSharedInterval
 
 	mergeInterval = 250 * time.Millisecond
 	// Event loops merge below mergeBusyPercent of one thread, and split above splitBusyPercent.
@@ -31,9 +33,24 @@ func (t *Thread) GetFollowerWait() time.Duration { return max(2*minInterval, t.G
 // last frame left at sentAt. With a long interval, it waits for that link's next batch.
 func (t *Thread) ScheduleStrayFrame(sentAt time.Duration) time.Duration {
 	if interval := t.GetInterval(); interval >= minSharedInterval {
-		return sentAt + interval + interval/8
+		return getNextBatchDeadline(sentAt, interval)
 	}
 	return 0
+}
+
+// ScheduleResult returns when to send the result of a peer's batch, on a link whose last batch left at
+// batchSentAt. With a very long interval it waits for the next one, so that a link between two
+// coordinators carries one packet per interval in each direction, and no separate TCP acknowledgement.
+func (t *Thread) ScheduleResult(now, batchSentAt time.Duration) time.Duration {
+	interval := t.GetInterval()
+	if deadline := getNextBatchDeadline(batchSentAt, interval); interval >= minPiggybackInterval && batchSentAt != 0 && now < deadline {
+		return deadline
+	}
+	return 0
+}
+
+func getNextBatchDeadline(sentAt, interval time.Duration) time.Duration {
+	return sentAt + interval + interval/8
 }
 
 // MergePolicy decides whether a node's event loops share one thread. Each thread sends its
