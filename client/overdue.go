@@ -9,7 +9,7 @@ import (
 
 // maxResponseOverrun is how long past a commit's deadline its node may take to respond. It exceeds the
 // time after which a coordinator reports AMBIGUOUS, so only a node with a stuck event loop reaches it.
-const maxResponseOverrun = time.Second
+const maxResponseOverrun = parakvv1.MaxCommitOverrun + 500*time.Millisecond
 
 // overdueCommit is a sent commit that has no response at the deadline of its context.
 type overdueCommit struct {

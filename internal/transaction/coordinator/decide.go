@@ -16,7 +16,7 @@ const (
 	// COMMITTED after it has responded. Recovery takes over from there.
 	recordTimeout = 2 * time.Second
 	// responseGracePeriod is how long past a commit's deadline the coordinator still waits
-	// for the record, to give a definite response.
+	// for the record, to give a definite response. extendDecide repeats it.
 	responseGracePeriod = 500 * time.Millisecond
 )
 
@@ -68,7 +68,23 @@ func (t *transaction) sendDecide(decision command.Decision) {
 	t.router.Start(&t.decide.call)
 }
 
+// extendDecide repeats a Decide that has timed out while the client waits and the leaseholder is
+// in contact. It is then only queued, and a commit may be ambiguous only after lost contact.
+func (t *transaction) extendDecide() (isExtended bool) {
+	if t.getState() != commitstate.Deciding || !t.router.IsResponsive(t.recordGroup, responseGracePeriod) {
+		return false
+	}
+	t.decide.call.Deadline = min(t.context.Now+responseGracePeriod, t.steps[0].deadline+parakvv1.MaxCommitOverrun)
+	if isExtended = t.decide.call.Deadline > t.context.Now; isExtended {
+		t.router.Start(&t.decide.call)
+	}
+	return isExtended
+}
+
 func (t *transaction) handleRecordOutcome(response wire.Message) {
+	if response == nil && t.extendDecide() {
+		return
+	}
 	if outcome, hasResponse := response.(*wire.Outcome); hasResponse {
 		t.resolution.Outcome = *outcome
 	}

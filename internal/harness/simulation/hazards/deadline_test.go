@@ -65,3 +65,35 @@ func TestCommitThatWasDelayedPastItsClusterDeadlineIsRejected(t *testing.T) {
 	transfer.submitStep(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Commit{Commit: commit}}).requireError(reasonUnavailable)
 	s.requireBalances(100, 100)
 }
+
+func TestAbortThatQueuesPastItsDeadlineIsAmbiguousOnlyWithoutContact(t *testing.T) {
+	const timeout = time.Second
+	for name, test := range map[string]struct {
+		hasContact           bool
+		holdTime, maxLatency time.Duration
+		expectedReason       parakvv1.ErrorReason
+	}{
+		"busy leaseholder":  {true, timeout + 1200*time.Millisecond, timeout + parakvv1.MaxCommitOverrun, reasonUnavailable},
+		"overrun limit":     {true, 5 * timeout, timeout + parakvv1.MaxCommitOverrun + 100*time.Millisecond, reasonAmbiguous},
+		"quiet leaseholder": {false, 5 * timeout, timeout + 600*time.Millisecond, reasonAmbiguous},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			s.holdMessages(messages{class: prepares, key: bob})
+			aborts := s.holdMessages(messages{class: decisions})
+			if !test.hasContact {
+				s.holdMessages(messages{class: pushes})
+			}
+			commit := s.submitTimedCommit(true, timeout, makeTransfer(10))
+			for s.cluster.Now()-commit.Submitted < test.holdTime {
+				if test.hasContact {
+					s.submitRequest(s.coordinator, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: makeGetRequest([]string{alice + "/other"})}}).awaitSuccess()
+				}
+				s.runFor(20 * time.Millisecond)
+			}
+			aborts.releaseMessages()
+			commit.requireError(test.expectedReason)
+			requireBelow(s, "latency", commit.Completed-commit.Submitted, test.maxLatency)
+		})
+	}
+}
