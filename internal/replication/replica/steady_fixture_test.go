@@ -108,6 +108,8 @@ type replicaPair struct {
 	sent      []*wire.Raft
 	// stored is what a replay of the replica's log records yields.
 	stored logRecord
+	// termPosition is the first record of the current term.
+	termPosition raftlog.Position
 	// syncPositions are the ends of the unsynced batches of events.
 	syncPositions []raftlog.Position
 	// previousCommitIndex is the library's after the previous batch of events.
@@ -143,6 +145,9 @@ func (p *replicaPair) appendLog(encoded []byte) raftlog.Position {
 	var record logRecord
 	panicOnError(codec.Decode(bytes.Clone(encoded), &record))
 	record.entries = replaceEntries(p.stored.entries, record.entries)
+	if record.term != p.stored.term {
+		p.termPosition = p.logPosition + 1
+	}
 	p.stored = record
 	return p.logPosition + 1
 }
@@ -244,13 +249,14 @@ func (p *replicaPair) compareState() {
 	}
 }
 
-// compareApplicableIndex allows two differences in timing. The library ignores a sync that ends in
-// a later term than it began, and a follower's period knows no durable entry before its first sync.
+// compareApplicableIndex allows a delay until the first sync of a period or a term. A follower's period
+// knows no durable entry before that, and the library ignores the syncs of an earlier term.
 func (p *replicaPair) compareApplicableIndex() {
 	index := p.backlog.lastIndex
 	p.requireSame("is_applicable_entry_committed", index <= p.reference.BasicStatus().GetCommit(), true)
 	p.requireSame("is_applicable_entry_durable", p.reference.entryPositions[index] <= p.host.durablePosition, true)
-	if isAwaitingFirstSync := p.isSteady() && p.steady.syncedIndex == 0; p.unsyncedCount == 0 || (index < p.reference.appliedIndex && !isAwaitingFirstSync) {
+	isAwaitingFirstSync := (p.isSteady() && p.steady.syncedIndex == 0) || p.termPosition > p.host.durablePosition
+	if p.unsyncedCount == 0 || (index < p.reference.appliedIndex && !isAwaitingFirstSync) {
 		p.requireSame("applicable_index", index, p.reference.appliedIndex)
 	}
 }
