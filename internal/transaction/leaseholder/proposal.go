@@ -143,7 +143,7 @@ func (l *Leaseholder) proposeDueEntry() {
 	proposed.byteCount = len(data)
 	l.unappliedBytes += len(data)
 	l.replica.Propose(data, proposed.acknowledgements)
-	// With thousands of groups, only a busy one is worth a buffer.
+	// A loop may lead thousands of groups, so one with no other entry or transaction keeps at most maxIdleBufferBytes.
 	if cap(data) > targetEntryBytes || (cap(data) > maxIdleBufferBytes && len(l.proposed) == 1 && len(l.participantOrder) <= 1) {
 		l.entry = command.EntryBuilder{}
 	}
