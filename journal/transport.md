@@ -78,3 +78,18 @@ and the reader's wake-up, which take 20 to 70 µs at p50 without any delay.
 - Loss reports are postponed, not omitted, by their rate limit. Otherwise the last loss of a burst would go unreported.
 - The first version blocked both directions in `SetFaults`. It now blocks sending only, so tests can build one-way
   partitions.
+
+## The largest frame under the race detector
+
+`TestFrameSizeLimitIsExact` once timed out with `-race`. It was no data race. The detector makes a copy of 200 MiB take seconds, and the test's
+two nodes share one process. The dial (1 s), the handshake or a write (2 s) then timed out, and the connection dropped its frame and reported the loss,
+as it should. The test does not re-send.
+
+| Four processes on one core | Failures |
+|---|---|
+| With `-race` | 3 of 4, each after a logged timeout |
+| The same, with a warm connection and re-sending after each loss | 7 of 8, so that change was dropped |
+| With `-race`, and those timeouts and the delivery monitor's raised to a minute | 0 of 8 |
+| Without `-race` | 0 of 8, in 3.5 s |
+
+The test is unchanged. `.ci/run` runs it without the detector, like the other tests of such sizes.
