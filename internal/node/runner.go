@@ -63,6 +63,14 @@ func (n *Node) RunLoop(index int) time.Duration {
 	}
 }
 
+// GetPollPeriod returns how long the driver may delay the events of a busy loop, to save their wake-ups.
+func (n *Node) GetPollPeriod(index int) time.Duration {
+	r := n.loops[index].ownRunner
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.pacing.GetPollPeriod()
+}
+
 func (n *Node) wakeRunner(loopIndex int) {
 	if loopIndex < len(n.shards) && n.areShardsMerged.Load() {
 		loopIndex = 0

@@ -62,6 +62,9 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 			options := poller.Options{
 				SpinTime: config.SpinTime, BusySpinTime: cmp.Or(config.SpinTime, sharedSpinTime), DedicatedSpinTime: cmp.Or(config.SpinTime, dedicatedSpinTime),
 			}
+			if config.SpinTime == 0 {
+				options.GetPollPeriod = func() time.Duration { return d.node.GetPollPeriod(index) }
+			}
 			if index == config.ShardCount {
 				options = poller.Options{}
 			}

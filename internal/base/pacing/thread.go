@@ -21,6 +21,14 @@ type Thread struct {
 	entryPacer entryPacer
 }
 
+// GetPollPeriod returns how long an event may wait for a busy thread on a shared core, or zero.
+func (t *Thread) GetPollPeriod() time.Duration {
+	if t.HasHighFanOut() {
+		return minInterval
+	}
+	return 0
+}
+
 // GetLinkGap returns the longest pause between the frames of a busy link, and the longest
 // that a message waits there for a frame that is sent anyway.
 func (t *Thread) GetLinkGap() time.Duration { return max(minLinkGap, 2*t.GetInterval()) }

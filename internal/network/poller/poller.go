@@ -29,6 +29,10 @@ type Options struct {
 	MoveToCore func(isActive bool) (isDedicated bool)
 	// DedicatedSpinTime replaces BusySpinTime on such a core.
 	DedicatedSpinTime time.Duration
+	// GetPollPeriod, if set, is called on a shared core while the loop is busy. For a positive result, the
+	// Poller checks for events that often, and no event wakes it. Linux tends to queue a thread that
+	// a socket wakes behind the sender, and then leaves it there for milliseconds (journal/two-way-links.md).
+	GetPollPeriod func() time.Duration
 }
 
 func (o *Options) getSpinTime(isBusy, isDedicated bool) time.Duration {
@@ -40,6 +44,13 @@ func (o *Options) getSpinTime(isBusy, isDedicated bool) time.Duration {
 	default:
 		return o.BusySpinTime
 	}
+}
+
+func (o *Options) getPollPeriod(isBusy, isDedicated bool) time.Duration {
+	if !isBusy || isDedicated || o.GetPollPeriod == nil {
+		return 0
+	}
+	return o.GetPollPeriod()
 }
 
 // Poller waits for sockets, wake-ups and one alarm.
@@ -156,6 +167,13 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 			renewTimeSlice()
 		}
 		isDedicated := p.options.MoveToCore != nil && p.options.MoveToCore(load.isBusy || now < hasTrafficUntil)
+		if period := p.options.getPollPeriod(load.isBusy, isDedicated); period > 0 {
+			if !p.isWoken.Load() {
+				sleepThread(min(period, iterationAt-now))
+			}
+			p.system.wait(now, now, false, p.readSocket)
+			continue
+		}
 		if now-activeAt < p.options.getSpinTime(load.isBusy, isDedicated) {
 			p.system.wait(now, now, false, p.readSocket)
 			continue

@@ -133,3 +133,38 @@ func TestRunDueAlarmRunsOnlyADueAlarmAndOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyPollerOnASharedCoreHandlesWakesOncePerPeriod(t *testing.T) {
+	const period, workTime, iterationCount = 2 * time.Millisecond, 3 * time.Millisecond, 20
+	var isPolling atomic.Bool
+	p := createPoller(t, Options{GetPollPeriod: func() time.Duration {
+		isPolling.Store(true)
+		return period
+	}})
+	gaps := make(chan time.Duration, 1)
+	var finishedAt time.Duration
+	startPoller(t, p, func() time.Duration {
+		gap := ReadClock() - finishedAt
+		time.Sleep(workTime)
+		finishedAt = ReadClock()
+		time.AfterFunc(period/10, p.Wake)
+		select {
+		case gaps <- gap:
+		default:
+		}
+		return time.Hour
+	})
+	for !isPolling.Load() {
+		waitForValue(t, gaps)
+	}
+	delayedCount := 0
+	for range iterationCount {
+		if waitForValue(t, gaps) >= period*9/10 {
+			delayedCount++
+		}
+	}
+	// A signal ends a sleep early, and a preempted Poller may find the wake-up before it sleeps.
+	if delayedCount < iterationCount/2 {
+		t.Fatalf("delayed_count=%d of iteration_count=%d wake-ups waited for period=%v", delayedCount, iterationCount, period)
+	}
+}

@@ -111,6 +111,15 @@ func (s *systemPoller) wait(now, deadline time.Duration, mayPark bool, onReadabl
 	}
 }
 
+// sleepThread returns within about duration, and at once if that is below the kernel's timer slack.
+func sleepThread(duration time.Duration) {
+	const timerSlack = 50 * time.Microsecond
+	if duration > timerSlack {
+		timeout := unix.NsecToTimespec(int64(duration - timerSlack))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+	}
+}
+
 // park blocks the goroutine until epoll has an event.
 func (s *systemPoller) park() {
 	isArmed := false

@@ -62,6 +62,8 @@ func (s *systemPoller) wait(now, deadline time.Duration, _ bool, onReadable func
 	}
 }
 
+func sleepThread(duration time.Duration) { time.Sleep(duration) }
+
 func (s *systemPoller) close() {
 	unix.Close(s.pipe[0])
 	unix.Close(s.pipe[1])
