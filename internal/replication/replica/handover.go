@@ -30,8 +30,10 @@ import (
 const (
 	// dryRunTimeout covers the creation and first election of a new target.
 	dryRunTimeout = 5 * time.Second
-	// confirmationTimeout bounds the freeze if a replica fails after the dry run.
+	// confirmationTimeout bounds the freeze if a replica fails after the dry run. A replica whose node
+	// is not suspected gets confirmationGrace more, because a saturated node most needs its ranges moved.
 	confirmationTimeout   = 150 * time.Millisecond
+	confirmationGrace     = 600 * time.Millisecond
 	handoverCallTimeout   = time.Second
 	handoverRetryInterval = 50 * time.Millisecond
 )
@@ -131,7 +133,7 @@ func (r *Replica) advanceFrozenHandover(run *handoverRun, frozen *groupstate.Fro
 	case run.freezeIndex == 0 || run.hasOffered || len(frozen.HandoverState) > limits.MaxHandoverStateBytes:
 	case !slices.ContainsFunc(r.membership.Voters, func(id kv.ReplicaID) bool { return !slices.Contains(run.confirmed, id.Node()) }):
 		offer.Nodes, offer.HandoverState = slices.Clone(run.confirmed), frozen.HandoverState
-	case r.context.Now < run.deadline:
+	case r.context.Now < run.deadline || r.context.Now < run.deadline+confirmationGrace && !r.hasSuspectedVoter():
 		r.notifyFollowersOfFreeze(run)
 		return
 	}
@@ -139,6 +141,10 @@ func (r *Replica) advanceFrozenHandover(run *handoverRun, frozen *groupstate.Fro
 		run.hasOffered = true
 		r.callForHandover(frozen.Target, offer, func(result *wire.HandoverResult) { run.decision = result })
 	}
+}
+
+func (r *Replica) hasSuspectedVoter() bool {
+	return slices.ContainsFunc(r.membership.Voters, func(id kv.ReplicaID) bool { return id != r.id && r.context.Liveness.IsSuspected(id.Node()) })
 }
 
 // notifyFollowersOfFreeze sends the commit index, which otherwise waits for the next entry.

@@ -75,7 +75,8 @@ func (f *snapshotFetch) isWaitingForOtherStreams() bool {
 }
 
 // getTargetDelay returns what the stream may add to the round trip. A move yields to the load of
-// both loops. A repair does not, because that load lasts until the replica can take leases.
+// both loops, unless that alone exceeds the target: it would then never leave a saturated node.
+// A repair does not yield, because that load lasts until the replica can take leases.
 func (f *snapshotFetch) getTargetDelay() time.Duration {
 	loopWait := loopWaitFactor * (f.sourceDelay + f.replica.host.config.GetLoopDelay())
 	switch {
@@ -84,7 +85,7 @@ func (f *snapshotFetch) getTargetDelay() time.Duration {
 	case f.replica.isRepair():
 		return flowcontrol.TargetQueueDelay + loopWait
 	default:
-		return flowcontrol.TargetQueueDelay
+		return max(flowcontrol.TargetQueueDelay, loopWait)
 	}
 }
 

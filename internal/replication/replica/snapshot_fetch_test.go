@@ -44,13 +44,16 @@ func TestBusySourceFirstSendsTheRowsOfThePreferredLeaseholder(t *testing.T) {
 	}
 }
 
-func TestOnlyARepairDiscountsTheWaitForABusySource(t *testing.T) {
+func TestMoveYieldsToABusySourceButNotToASaturatedOne(t *testing.T) {
 	const sourceDelay = 8 * time.Millisecond
 	f := startRowFetches(t, sourceDelay).snapshots.fetches[0]
 	if actual := f.getTargetDelay(); actual < flowcontrol.TargetQueueDelay+2*sourceDelay {
 		t.Errorf("target_delay=%v for a voter, expected at least two batches of %v more than %v", actual, sourceDelay, flowcontrol.TargetQueueDelay)
 	}
-	if f.replica.membership.Voters = nil; f.getTargetDelay() != flowcontrol.TargetQueueDelay {
-		t.Errorf("target_delay=%v for a learner, expected %v", f.getTargetDelay(), flowcontrol.TargetQueueDelay)
+	if f.replica.membership.Voters = nil; f.getTargetDelay() < 2*sourceDelay {
+		t.Errorf("target_delay=%v for a learner, expected at least two batches of %v", f.getTargetDelay(), sourceDelay)
+	}
+	if f.sourceDelay = busySourceDelay; f.getTargetDelay() != flowcontrol.TargetQueueDelay {
+		t.Errorf("target_delay=%v for a learner with a busy source, expected %v", f.getTargetDelay(), flowcontrol.TargetQueueDelay)
 	}
 }
