@@ -139,6 +139,8 @@ no longer see the excess. The cap is four times higher instead, and a limit per 
 
 ### Still open
 
+[ambiguity-at-the-deadline.md](ambiguity-at-the-deadline.md) and [fair-admission.md](fair-admission.md) later took up the last three.
+
 - The floor keeps the window from lowering throughput, so a store's backlog only stops its growth.
 - On 3 nodes of 2 cores at 12,000/s, with one node running 50 of every 350 ms, one run of three failed 35 transfers. Its p99.9 was 3.5 s,
   against 1.7 and 2.0 s. The cause was not traced.

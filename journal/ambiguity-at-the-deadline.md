@@ -1,0 +1,62 @@
+# Ambiguity at the deadline
+
+**Problem.** At three times the peak with 1 s timeouts and no fault, 39 to 2,619 commits per run were ambiguous. Earlier rounds had
+tuned reserves and limits, which made that rarer. The cause had never been traced.
+
+**Why the checks missed part of it.** The benchmark counted no outcome of its warm-up, which is the onset of the overload. One run
+with `ambiguous_count=0` had 89 ambiguous commits there. The scenario now counts them.
+
+## Trace
+
+A temporary patch made the node attach its times to each response, and the client print them when the response to an ambiguous commit
+arrived. Three nodes and the generator shared 8 cores. Times are milliseconds from the context's deadline, for typical commits.
+
+| Kind | Queued | Framed | Node read | Started | Responded | Client gave up | Client read |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Late node, 89 in one run | -998 | -998 | -956 | -605 | 85 | 11 | 98 |
+| Late client, 5 in two runs | -999 | -998 | -981 | -842 | -209 | 28 | 64 |
+
+Every sampled commit had timed out and was aborted. None had waited in the client's queue, and none over 110 ms in a socket. So withdrawing
+unwritten requests, or credits from the node, would have removed none of them.
+
+- **Late node.** The abort is a replicated command, and waited over 400 ms in the same queues as the Prepares.
+- **Late client.** The response was in the socket for 270 ms. The receiver is one goroutine among 49,000, and a collection of their stacks took
+  up to 500 ms. Timers still fired, so the eight turns of 1 ms that a caller gave the receiver passed in 30 ms.
+
+## Decision
+
+No reserve is sufficient, because neither delay has a bound. Either a call returns at its deadline, or it is ambiguous only after lost contact.
+The second is the promise, so a sent commit may now return late. Each wait ends on evidence from the other side:
+
+| Wait | Ends when |
+|---|---|
+| The client for its node (b77e0ee) | A frame's cluster time is 2 s past the deadline, which proves that all earlier responses were consumed; or the node is silent |
+| The silence detector (b77e0ee) | 16 ticks have passed in which the ping was written and the socket had no unread byte |
+| The coordinator for the record (abfd801) | The leaseholder has sent only heartbeats for 0.5 s, or 1.5 s have passed |
+
+| Rejected option | Reason |
+|---|---|
+| A fixed wait in the client's time | A starved process uses it up without running its receiver |
+| Outcome queries after the deadline | Every commit to a group without a majority would return late by the whole allowance |
+| A longer wait in the coordinator, without a condition | The client would lose the time in which it asks other nodes, when only this node's link is broken |
+| `IsQuiet` as that condition | It covers one heartbeat interval, which a saturated leaseholder exceeds |
+
+On 32 idle cores, `chaos --scenario overload --duration 5s` had 29, 57 and 0 ambiguous commits before the client's change, and 0, 0 and 0 with it.
+That build also had a smaller least window and no backlog limit. 163 overloads of 5 s on virtual machines of 8 cores had none.
+
+## The backlog limit stays
+
+With ambiguity gone, `client/backlog_limit.go` seemed redundant, and on those machines its removal cost nothing measurable. On 2 to 4 starved cores
+with TLS, the second after the warm-up committed 0 to 83% of the peak without it (one run had 166% of a stalled peak), and 32 to 86% with it. Two of those 15 runs without
+it also had about 50 `AMBIGUOUS` responses from coordinators, which led to abfd801.
+
+## A pause of all nodes
+
+The client used to close every silent connection, and then resolved and repeated each outstanding commit. It now keeps them for up to 3 s while all
+other connected nodes are silent too. Three nodes on 8 shared cores at 15,000/s, paused for 1 s: the slowest transfer took 1,696, 1,712 and 2,327 ms
+before, and 1,417, 1,237 and 2,425 ms after. The last pair ran while the machine was busier.
+
+## Still open
+
+- A unary gRPC call ends at its caller's deadline, so a late response is still ambiguous there.
+- gRPC's `Multiplex` does not expose unread bytes, so a starved client can take that stream for silent.
