@@ -41,9 +41,10 @@ func (r *round) updateLeaseMode() {
 	switch load := r.estimateTotalWeight()[dimensionLoad] / float64(r.countTriples()); {
 	case load >= spreadLoad:
 		r.leaseMode, r.highLoadAt = leaseModeSpread, r.now
-	case load >= gatherLoad:
+	case load >= gatherLoad || r.IsBusy():
+		// During a growth, the old triples have far more than the mean.
 		r.highLoadAt = r.now
-	case r.now-r.highLoadAt >= gatherDelay:
+	case r.now-max(r.highLoadAt, r.membersSince) >= gatherDelay:
 		r.leaseMode = leaseModeGathered
 	}
 }

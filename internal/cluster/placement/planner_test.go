@@ -50,6 +50,35 @@ func TestGrowthCopiesLittleMoreThanTheNewNodesHold(t *testing.T) {
 	}
 }
 
+// planRounds calls check with each planned directory, until the planner has been idle for a while.
+func (m *model) planRounds(check func(next *directory.Directory)) {
+	for idleCount := 0; idleCount < unchangedRoundCount; idleCount++ {
+		m.now += gatherDelay / 2 // A copy takes that long.
+		m.applyChanges()
+		next, err := m.planner.Plan(m.takeLoadReport(), nil, m.now)
+		if m.requireNoError(err); next != nil {
+			m.directory, idleCount = next, 0
+			check(next)
+		}
+	}
+}
+
+func TestGrowthGathersNoLeasesWhileTheOldNodesHaveTheLoad(t *testing.T) {
+	m := newModel(t, 9, 2048, 0)
+	m.setTripleLoad(1.8 * spreadLoad)
+	m.runUntilConverged()
+	m.addNodes(strings.Repeat("abc", 7))
+	m.planRounds(func(*directory.Directory) {
+		for _, node := range m.getLayout().Nodes {
+			if getLoad(node) > spreadLoad {
+				t.Fatalf("node %d has keys_per_second=%.0f, expected at most %d", node.NodeId, getLoad(node), spreadLoad)
+			}
+		}
+	})
+	m.runUntilConverged()
+	m.requireGathered()
+}
+
 func TestNodesThatJoinOneByOneEndOnFewTriples(t *testing.T) {
 	t.Parallel()
 	m := newModel(t, 9, 1024, 0)
