@@ -38,25 +38,6 @@ func (r *round) evacuateGroups() {
 	}
 }
 
-func (r *round) getCopyLimit() int {
-	return min(1+r.Directory.CountDataGroups()/len(r.Planner.members)/groupsPerCopy, maxCopiesAtOnce)
-}
-
-// mayStartHandover applies the limit of copies to the handovers that precede them. Each one
-// checkpoints its group on all its nodes, so concurrent ones prolong each other's freeze.
-func (r *round) mayStartHandover(source site) bool {
-	return !slices.ContainsFunc(source.nodes[:], func(node kv.NodeID) bool { return countHandovers(r.next, node) >= r.getCopyLimit() })
-}
-
-func countHandovers(d *directory.Directory, node kv.NodeID) (handoverCount int) {
-	for _, handover := range d.Handovers {
-		if hasNode(d.Groups[handover.Source].Replicas, node) {
-			handoverCount++
-		}
-	}
-	return handoverCount
-}
-
 // moveReplicas takes each moving group one step further. The directory replaces
 // one replica at a time, so that a majority of the listed replicas are voters.
 func (r *round) moveReplicas() {
@@ -72,7 +53,7 @@ func (r *round) moveReplicas() {
 			}
 		}
 	}
-	copyLimit := r.getCopyLimit()
+	copyLimit := min(1+r.Directory.CountDataGroups()/len(r.Planner.members)/groupsPerCopy, maxCopiesAtOnce)
 	sendLimit := copyLimit
 	if r.scatter != nil {
 		sendLimit *= scatterSendFactor

@@ -108,7 +108,7 @@ func (r *round) balanceDimension(s *clusterWeights, d dimension, eligible []kv.G
 			break
 		}
 		target := s.chooseTarget(source, targets, d)
-		if s.getLevel(source, d)-s.getLevel(target, d) <= s.getTolerance(d, s.means[d]) || (source.nodes != target.nodes && !r.mayStartHandover(source.site)) {
+		if s.getLevel(source, d)-s.getLevel(target, d) <= s.getTolerance(d, s.means[d]) {
 			continue
 		}
 		if rangeIndexes := r.selectRanges(s, source, target, d); len(rangeIndexes) > 0 {
