@@ -1,7 +1,7 @@
 # The peer transport
 
 This entry measures the first transport, which had a reader goroutine per connection. Event loops now read their own
-sockets; see [event-loop.md](event-loop.md).
+sockets; see [event-loop.md](event-loop.md). Connections now carry both directions; see [two-way-links.md](two-way-links.md).
 
 ## Problem
 

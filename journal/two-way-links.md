@@ -7,7 +7,7 @@ At bde6184, 60 machines peaked at 232,000 transfers/s with 13,000 packets/s per 
 
 ## Method
 
-`experiments/network.patch` (last in commit PATCH_COMMIT) adds histograms of each hop, counts each frame under the message that made it due, and
+`experiments/network.patch` (last in commit 1c826b0) adds histograms of each hop, counts each frame under the message that made it due, and
 switches between variants every 4 s within one run. The first second of each turn is dropped. Turns share the host's noise, which separate runs
 did not, but they also share its backlog, so a bad turn spoils the next. A cell with several values has one per turn. Times are in ms.
 
