@@ -132,6 +132,8 @@ rejected, because the state has the bases of pending adds, which come from rows.
 
 ## Not solved
 
+[restart-under-load.md](restart-under-load.md) later solved the first.
+
 - In the last scenario commits resume, but one node then leads every group and its loop is saturated. The queue from the failover
   does not drain, and requests are shed. The loop's delay also holds the rows at 2 MB/s, so the other node cannot take leases for
   20 s. Subtracting twice the leader's batch duration from the delay raised that to about 50 MB/s and ended the stream after 8 s,

@@ -73,8 +73,12 @@ group moves ends in the same state without losing a write.
 | A checkpoint when the system group's replicas change | Chosen too. It covers a crash after all nodes of the durable directory have left. Only garbage collection flushed an idle store, with a period of up to 15 minutes. A witness is exempt, because it must keep its log |
 | Heartbeats to all nodes at once | Not built: an outage of the system group would cause a connection for every pair of nodes |
 
-Two cases remain, both from reading the code. A node that was absent while every node of its directory left finds nobody.
-Stale nodes do not search while a former system replica with an equally stale directory replies to them.
+Two cases remained, both from reading the code. A node that was absent while every node of its directory left found nobody.
+Stale nodes did not search while a former system replica with an equally stale directory replied to them. A node therefore now asks its
+`--join` addresses for directory changes, every 3 s while it does not serve and otherwise every minute. `Join` could not be reused, because
+it proposes a change. The first case has a test; the second has none.
 
 The first regression test kept a node empty by draining it, and the decommission of another node in its zone then did not
-finish within 30 s. `evacuateGroups` picks successors among all members, including draining ones, which is the likely cause.
+finish within 30 s. A draining node is a member and gets a share, but takes no copy. `evacuateGroups` was only one of three places
+that select it, beside the assignment and the target of a merge; the planner's model stalled in 8 of 8 cases. The step that starts a copy now
+substitutes another receiver, so that all three are covered. The replica may move once more after the drain.

@@ -50,7 +50,8 @@ and 811, so it is no cure. Their cause was not traced.
 
 ## Still open
 
-[ambiguity-at-the-deadline.md](ambiguity-at-the-deadline.md) and [fair-admission.md](fair-admission.md) later took up the last two.
+[ambiguity-at-the-deadline.md](ambiguity-at-the-deadline.md) and [fair-admission.md](fair-admission.md) later took up the last two,
+and [restart-under-load.md](restart-under-load.md) the first two.
 
 - **The catch-up case fails at 12,000/s.** A profile shows the leaseholder's loop at one full core with no hot spot; copies into
   new memory take a sixth, and the row stream 0.07 cores on another thread.
