@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
 	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 )
@@ -63,10 +62,7 @@ func benchmarkBulk(b *testing.B, valueBytes int) {
 	cluster, err := localcluster.StartTemporary(newTestContext(b), "", options)
 	checkNoError(b, err)
 	defer cluster.Close()
-	db, err := client.Connect(newTestContext(b), client.Config{Endpoints: localcluster.ListAddresses(cluster.ListNodes())})
-	checkNoError(b, err)
-	defer db.Close()
-	source := &operationFixture{cluster: cluster, db: db}
+	source := &operationFixture{cluster: cluster, probe: startTransferProbe(b, cluster.ListNodes()[0].Address)}
 	if imported := source.measureBulkCommand(b, "import", expected, "import", inputPath, "--encoding=base64", "--json"); imported != expected {
 		b.Fatalf("imported %+v, expected %+v", imported, expected)
 	}
@@ -77,6 +73,7 @@ func benchmarkBulk(b *testing.B, valueBytes int) {
 		b.Fatalf("the backup has %+v, expected %+v", saved, expected)
 	}
 	source.measureBulkCommand(b, "export", expected, "export", "--encoding=base64")
+	checkNoError(b, source.probe.stop())
 	checkNoError(b, cluster.Close())
 
 	// The restore compares the cluster with the backup, and admits no transfers.
@@ -110,17 +107,18 @@ func (f *operationFixture) measureBulkCommand(b *testing.B, name string, size bu
 	if command.Stderr = &stderr; isJSON {
 		command.Stdout = &stdout
 	}
-	stopTransfers := func() time.Duration { return 0 }
-	if f.db != nil {
-		stopTransfers = f.startTransfers(b)
+	takeMaxLatency := func(*testing.B) time.Duration { return 0 }
+	if f.probe != nil {
+		takeMaxLatency = f.probe.takeMaxLatency
 	}
+	takeMaxLatency(b)
 	before, writtenBefore, startedAt := f.readUsage(b), countWrittenBytes(), time.Now()
 	peakBytes, err := runWithPeakMemory(command)
 	elapsed := time.Since(startedAt)
 	if err != nil {
 		b.Fatalf("%s: %v: %s", name, err, &stderr)
 	}
-	maxTransferLatency, after := stopTransfers(), f.readUsage(b)
+	maxTransferLatency, after := takeMaxLatency(b), f.readUsage(b)
 	rate := float64(size.ByteCount) / 1e6 / elapsed.Seconds()
 	b.ReportMetric(rate, name+"-MB/s")
 	b.Logf("%-7s %4.0f MB/s, disk writes %.1fx, CPU per row %.1f µs on nodes and %.1f µs in the command, %d MiB, slowest transfer %v, elections %d",

@@ -3,6 +3,7 @@ package endtoend
 import (
 	"context"
 	"encoding/json"
+	"log"
 	"os"
 	"os/exec"
 	"strings"
@@ -21,6 +22,12 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	if endpoint := os.Getenv(probeEndpointVariable); endpoint != "" {
+		if err := runTransferProbe(endpoint); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	if os.Getenv(runAsParakvVariable) != "" {
 		os.Exit(cli.RunMain())
 	}

@@ -1,9 +1,7 @@
 package endtoend
 
 import (
-	"context"
 	"errors"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -17,7 +15,8 @@ import (
 // 20,000 ranges, one call at a time, and checks the responses. It also reports:
 //
 //   - node-cpu-ms/op: the CPU time of all nodes, idle work and transfers included.
-//   - max-transfer-ms: the slowest transfer of another client meanwhile.
+//   - max-transfer-ms: the slowest transfer of another process meanwhile.
+//   - stall-ms: the part of it above the same figure of the idle cluster.
 //   - elections: the elections that any node started, which should be none.
 //   - peak-node-MiB: the highest resident memory of any node since its start.
 func BenchmarkOperations(b *testing.B) {
@@ -27,9 +26,11 @@ func BenchmarkOperations(b *testing.B) {
 
 type operationFixture struct {
 	cluster *localcluster.Cluster
-	// db loads tables, verifies writes and runs the transfers.
-	db       *client.DB
-	isLoaded map[*table]bool
+	// db loads tables and verifies writes.
+	db          *client.DB
+	isLoaded    map[*table]bool
+	probe       *transferProbe
+	idleLatency time.Duration
 }
 
 func benchmarkLayout(b *testing.B, groupCount int) {
@@ -57,6 +58,8 @@ func benchmarkLayout(b *testing.B, groupCount int) {
 	fixture := &operationFixture{cluster: cluster, db: connect(client.Config{IdleTimeout: hangTimeout}), isLoaded: map[*table]bool{}}
 	result, err := fixture.db.Put(newTestContext(b), []byte{0xff}, nil)
 	checkNoError(b, err)
+	fixture.probe = startTransferProbe(b, node.Address)
+	fixture.idleLatency = fixture.probe.measureIdleLatency(b)
 	for _, operation := range listOperationCases(result.TransactionID) {
 		for _, target := range targets {
 			b.Run(operation.name+"/"+target.name, func(b *testing.B) { fixture.measureCase(b, operation, target.userInterface) })
@@ -88,7 +91,8 @@ func (f *operationFixture) measureCase(b *testing.B, operation operationCase, ta
 	} else {
 		checkNoError(b, err)
 	}
-	before, stopTransfers := f.readUsage(b), f.startTransfers(b)
+	before := f.readUsage(b)
+	f.probe.takeMaxLatency(b)
 	var last attempt
 	for b.Loop() {
 		b.StopTimer()
@@ -99,9 +103,10 @@ func (f *operationFixture) measureCase(b *testing.B, operation operationCase, ta
 	if last.verify != nil {
 		checkNoError(b, last.verify(ctx, clientInterface{f.db}))
 	}
-	maxTransferLatency, after := stopTransfers(), f.readUsage(b)
+	maxTransferLatency, after := f.probe.takeMaxLatency(b), f.readUsage(b)
 	b.ReportMetric(float64(after.cpuMicroseconds-before.cpuMicroseconds)/1000/float64(b.N), "node-cpu-ms/op")
 	b.ReportMetric(maxTransferLatency.Seconds()*1000, "max-transfer-ms")
+	b.ReportMetric(max(0, maxTransferLatency-f.idleLatency).Seconds()*1000, "stall-ms")
 	b.ReportMetric(float64(after.electionCount-before.electionCount), "elections")
 	b.ReportMetric(float64(after.peakMemoryBytes>>20), "peak-node-MiB")
 }
@@ -114,35 +119,6 @@ func (f *operationFixture) holdLocks(b *testing.B, writes []write) {
 	b.Cleanup(txn.Rollback)
 	checkNoError(b, txn.Apply(ctx, convertSlice(writes, write.toOperation)...))
 	waitUntil(b, "the locks were taken", func() bool { return f.readUsage(b).lockCount >= uint64(len(writes)) })
-}
-
-// startTransfers runs one transfer after another. The returned function stops
-// them and returns the highest latency.
-func (f *operationFixture) startTransfers(b *testing.B) func() time.Duration {
-	ctx := newTestContext(b)
-	running, stop := context.WithCancel(ctx)
-	done := make(chan struct{})
-	var maxLatency time.Duration
-	go func() {
-		defer close(done)
-		pickAccount := func() []byte { return accountTable.makeKey(rand.IntN(accountTable.rowCount)) }
-		for running.Err() == nil {
-			start := time.Now()
-			_, err := f.db.CommitBatch(ctx, client.Add(pickAccount(), -1).CreateIfAbsent().AllowNegative(), client.Add(pickAccount(), 1).CreateIfAbsent())
-			if err != nil {
-				b.Errorf("transfer: %v", err)
-				return
-			}
-			maxLatency = max(maxLatency, time.Since(start))
-		}
-	}()
-	stopTransfers := func() time.Duration {
-		stop()
-		<-done
-		return maxLatency
-	}
-	b.Cleanup(func() { stopTransfers() })
-	return stopTransfers
 }
 
 type clusterUsage struct{ cpuMicroseconds, electionCount, lockCount, peakMemoryBytes uint64 }
