@@ -254,3 +254,14 @@ func TestTwoPowerLossesAfterAHandoverAreNotMistakenForARollback(t *testing.T) {
 	s.healFaults()
 	s.requireBalances(100, 100)
 }
+
+func TestHandoverWaitsForTheConfirmationsOfBusyNodes(t *testing.T) {
+	s := startScript(t)
+	confirmations := s.holdMessages(messages{class: freezeConfirmations})
+	s.requestHandover(bob, s.findGroup(carol))
+	confirmations.awaitMessage()
+	s.runFor(400 * time.Millisecond)
+	confirmations.releaseMessages()
+	requireEqual(s, "group of bob", s.awaitHandover(bob), s.findGroup(carol))
+	s.requireEventCount("handover_cancelled", 0)
+}
