@@ -21,6 +21,8 @@ const (
 	// scatterSendFactor multiplies the copies that a node may send during a scatter,
 	// whose data is on few nodes and has many receivers.
 	scatterSendFactor = 4
+	// maxTriplesPerSource is how many triples a group sends ranges to before it shares that work.
+	maxTriplesPerSource = 2
 )
 
 // scatter splits hot ranges at many load quantiles at once and spreads the parts of each over
@@ -163,7 +165,7 @@ func (r *round) continueScatter() bool {
 	}
 	for _, id := range r.listRetainedGroups() {
 		if len(misplaced[id]) > 0 && r.isSettled(id) {
-			r.forwardRanges(id, misplaced[id])
+			r.forwardRanges(id, misplaced)
 		}
 	}
 	return len(misplaced) > 0
@@ -214,8 +216,8 @@ func (r *round) isSettled(id kv.GroupID) bool {
 
 // forwardRanges starts one handover of source. Ranges for other nodes go first, while they are
 // small. All that are bound for one triple travel together, and their receiver forwards them.
-func (r *round) forwardRanges(source kv.GroupID, ranges []misplacedRange) {
-	start := r.getSite(source)
+func (r *round) forwardRanges(source kv.GroupID, misplaced map[kv.GroupID][]misplacedRange) {
+	start, ranges := r.getSite(source), misplaced[source]
 	getNodes := func(m misplacedRange) triple { return r.getFinalSite(m.target).nodes }
 	listIndexes := func(isIncluded func(misplacedRange) bool) (indexes []int) {
 		for _, m := range ranges {
@@ -225,6 +227,23 @@ func (r *round) forwardRanges(source kv.GroupID, ranges []misplacedRange) {
 		}
 		slices.Sort(indexes)
 		return indexes
+	}
+	var triples []triple
+	for _, m := range ranges {
+		if nodes := getNodes(m); nodes != start.nodes && !slices.Contains(triples, nodes) {
+			triples = append(triples, nodes)
+		}
+	}
+	// A group is in one handover at a time, so it shares a long list with one on the same nodes.
+	if len(triples) > maxTriplesPerSource {
+		for _, peer := range r.listRetainedGroups() {
+			if len(misplaced[peer]) == 0 && r.getSite(peer).nodes == start.nodes && r.isSettled(peer) {
+				r.transferRanges(source, peer, start, listIndexes(func(m misplacedRange) bool {
+					return m.target == peer || slices.Contains(triples[len(triples)/2:], getNodes(m))
+				}))
+				return
+			}
+		}
 	}
 	for _, first := range ranges {
 		if getNodes(first) != start.nodes && !r.next.Groups[source].IsColocated(&r.next.Groups[first.target]) && r.mayAddTemporaryGroup() {

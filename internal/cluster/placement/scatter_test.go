@@ -49,7 +49,7 @@ func TestHotPrefixesAreScatteredWithinSeconds(t *testing.T) {
 	for _, test := range []struct {
 		nodeCount, rangeCount, keyCount int
 		duration                        time.Duration
-	}{{3, 32, 256, 10 * time.Second}, {9, 1, 256, 15 * time.Second}, {9, 128, 64, 15 * time.Second}, {60, 16, 512, 30 * time.Second}} {
+	}{{3, 32, 256, 10 * time.Second}, {9, 1, 256, 15 * time.Second}, {9, 128, 64, 15 * time.Second}, {60, 16, 512, 20 * time.Second}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			m := newPrefixModel(t, test.nodeCount, test.rangeCount)
