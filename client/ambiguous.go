@@ -5,10 +5,10 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidwall/btree"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -41,7 +41,7 @@ type ambiguousSet struct {
 	count    atomic.Int64
 	mutex    sync.Mutex
 	byID     map[string]*ambiguousCommit
-	byKey    map[string]map[*ambiguousCommit]struct{}
+	byKey    btree.Map[string, map[*ambiguousCommit]struct{}]
 	byAge    list.List
 	keyBytes int
 }
@@ -51,15 +51,17 @@ func (s *ambiguousSet) add(id TransactionID, writtenKeys []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.byID == nil {
-		s.byID, s.byKey = map[string]*ambiguousCommit{}, map[string]map[*ambiguousCommit]struct{}{}
+		s.byID = map[string]*ambiguousCommit{}
 	}
 	s.byID[commit.id] = commit
 	commit.element = s.byAge.PushBack(commit)
 	for _, key := range writtenKeys {
-		if s.byKey[key] == nil {
-			s.byKey[key] = map[*ambiguousCommit]struct{}{}
+		writers, isListed := s.byKey.Get(key)
+		if !isListed {
+			writers = map[*ambiguousCommit]struct{}{}
+			s.byKey.Set(key, writers)
 		}
-		s.byKey[key][commit] = struct{}{}
+		writers[commit] = struct{}{}
 		s.keyBytes += len(key) + keyOverheadBytes
 	}
 	s.count.Add(1)
@@ -80,8 +82,9 @@ func (s *ambiguousSet) removeLocked(commit *ambiguousCommit) {
 	delete(s.byID, commit.id)
 	s.byAge.Remove(commit.element)
 	for _, key := range commit.writtenKeys {
-		if delete(s.byKey[key], commit); len(s.byKey[key]) == 0 {
-			delete(s.byKey, key)
+		writers, _ := s.byKey.Get(key)
+		if delete(writers, commit); len(writers) == 0 {
+			s.byKey.Delete(key)
 		}
 		s.keyBytes -= len(key) + keyOverheadBytes
 	}
@@ -98,14 +101,17 @@ func (s *ambiguousSet) findWriters(keys [][]byte, spans []Span) map[*ambiguousCo
 	defer s.mutex.Unlock()
 	writers := map[*ambiguousCommit]struct{}{}
 	for _, key := range keys {
-		maps.Copy(writers, s.byKey[string(key)])
+		keyWriters, _ := s.byKey.Get(string(key))
+		maps.Copy(writers, keyWriters)
 	}
-	if len(spans) > 0 {
-		for key, keyWriters := range s.byKey {
-			if slices.ContainsFunc(spans, func(span Span) bool { return span.containsKey([]byte(key)) }) {
+	for _, span := range spans {
+		s.byKey.Ascend(string(span.Start), func(key string, keyWriters map[*ambiguousCommit]struct{}) bool {
+			isWithin := span.containsKey([]byte(key))
+			if isWithin {
 				maps.Copy(writers, keyWriters)
 			}
-		}
+			return isWithin
+		})
 	}
 	return writers
 }

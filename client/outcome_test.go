@@ -244,5 +244,5 @@ func TestAmbiguousSetForgetsTheOldestPastItsLimits(t *testing.T) {
 	set.add(makeID(0), []string{string(make([]byte, maxAmbiguousKeyBytes-keyOverheadBytes))})
 	requireEqual(t, "count past the byte limit", set.count.Load(), 1)
 	set.remove(makeID(0))
-	requireEqual(t, "remaining size", set.keyBytes+len(set.byKey)+len(set.byID)+set.byAge.Len(), 0)
+	requireEqual(t, "remaining size", set.keyBytes+set.byKey.Len()+len(set.byID)+set.byAge.Len(), 0)
 }

@@ -20,6 +20,9 @@ type ScanOptions struct {
 	// PageToken resumes after an earlier Page of the same span and direction, at
 	// that page's timestamp. It works in any client of the cluster.
 	PageToken []byte
+
+	// isLimitFinal is set by the iterators, whose callers get no token.
+	isLimitFinal bool
 }
 
 // Page is a part of a scan of at most 4 MiB.
@@ -36,10 +39,11 @@ func buildScanRequest(span Span, options ScanOptions) (*parakvv1.ScanRequest, er
 		return nil, fmt.Errorf("%w: Limit=%d is negative", ErrInvalidArgument, options.Limit)
 	}
 	return &parakvv1.ScanRequest{
-		Span:      span.toMessage(),
-		Reverse:   options.Reverse,
-		Limit:     uint32(min(options.Limit, math.MaxInt32)),
-		PageToken: options.PageToken,
+		Span:         span.toMessage(),
+		Reverse:      options.Reverse,
+		Limit:        uint32(min(options.Limit, math.MaxInt32)),
+		PageToken:    options.PageToken,
+		IsLimitFinal: options.isLimitFinal,
 	}, span.validate()
 }
 
@@ -70,7 +74,7 @@ func fetchAhead(pageIndex int, fetch func() (Page, error)) func() (Page, error) 
 }
 
 func iteratePages(ctx context.Context, span Span, initial ScanOptions, fetchPage pageFetcher, schedule pageSchedule) iter.Seq2[Row, error] {
-	span, initial.PageToken = span.clone(), bytes.Clone(initial.PageToken)
+	span, initial.PageToken, initial.isLimitFinal = span.clone(), bytes.Clone(initial.PageToken), true
 	return func(yield func(Row, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

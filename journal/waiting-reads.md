@@ -46,6 +46,14 @@ returned, so it was read again. The leaseholder now tells the next waiter when t
 B-tree update for each lock would cost every transfer. A search for a free span took 0.4, 0.7 and 1.8 µs beside 1,000, 10,000 and 100,000 locks, including the first sort
 (`go test ./internal/transaction/locktable -run '^$' -bench SpanSearch -benchtime 100000x`).
 
+**Scans in pieces.** A scan over a million deleted rows, or the validation of a million live ones, held a loop for 150 ms or more. A resume key in the
+response would cost a round trip per piece, so the leaseholder pauses the request itself. A commit's validation must be atomic with its locks, so it takes
+its span locks in memory before the first pause.
+
+**Scans without clocks.** Each scan took a new timestamp, so each scan of a transaction validated all earlier ones. A scan now reads at the timestamp
+that it has, and the groups report newer commits. That makes only the returned keys fresh, so a page token outside a transaction still needs every group's
+clock. `is_limit_final` tells the node that no token is needed. Within a transaction, the next page can raise the timestamp, so it needs no such field.
+
 ## Changed tests
 
 Five scripted cases held back a Resolve to keep a read waiting, and now hold back the coordinator's answer too. The case of a refused retry whose first delivery

@@ -43,18 +43,28 @@ func (s *shard) queueBulkRead(envelope *wire.Envelope) bool {
 	return true
 }
 
+func (s *shard) hasBulkWork() bool { return len(s.bulkReads) > 0 || s.services.HasPausedRequests() }
+
 // serveBulkReads runs after the loop has sent its messages. On a saturated loop, it may take
 // as long as the rest of the batch did.
 func (s *shard) serveBulkReads() {
 	s.hasServedBulkRead = false
-	if len(s.bulkReads) == 0 {
+	if !s.hasBulkWork() {
 		return
 	}
 	startedAt, servedCount := s.context.ReadMonotonic(), 0
 	deadline := startedAt + max(bulkReadTime, startedAt-s.context.Now)
-	for now := startedAt; servedCount < min(len(s.bulkReads), maxBulkReadsPerTurn) && now < deadline; now = s.context.ReadMonotonic() {
-		s.host.Handle(&s.bulkReads[servedCount])
-		servedCount++
+	for turnCount, now := 0, startedAt; turnCount < maxBulkReadsPerTurn && now < deadline; turnCount, now = turnCount+1, s.context.ReadMonotonic() {
+		// New and paused requests alternate, so neither kind starves the other.
+		s.isPausedRequestNext = !s.isPausedRequestNext
+		if hasQueued := servedCount < len(s.bulkReads); s.services.HasPausedRequests() && (s.isPausedRequestNext || !hasQueued) {
+			s.services.ResumeRequest()
+		} else if hasQueued {
+			s.host.Handle(&s.bulkReads[servedCount])
+			servedCount++
+		} else {
+			break
+		}
 	}
 	clear(s.bulkReads[:servedCount])
 	s.bulkReads = s.bulkReads[servedCount:]

@@ -53,6 +53,8 @@ type Config struct {
 	// RetainedLogBytes bounds the entries kept in memory for lagging followers.
 	RetainedLogBytes   int
 	SnapshotChunkBytes int
+	// PieceKeyCount is as in leaseholder.Services.
+	PieceKeyCount int
 	// BatchInterval replaces the batch interval that each loop derives, unless it is zero.
 	BatchInterval time.Duration
 	// AlternatesShardMerge merges and splits the shards whatever their load. It is for

@@ -18,13 +18,14 @@ import (
 type shard struct {
 	*loop
 	host        *replica.Host
+	services    *leaseholder.Services
 	coordinator *coordinator.Coordinator
 	resolver    *recovery.Resolver
 	requests    requestQueue
 	bulkReads   []wire.Envelope
 	// hasServedBulkRead is set once a bulk read of this batch of events has skipped the queue.
-	hasServedBulkRead bool
-	nextTickAt        time.Duration
+	hasServedBulkRead, isPausedRequestNext bool
+	nextTickAt                             time.Duration
 }
 
 func newShard(n *Node, index int) *shard {
@@ -35,10 +36,11 @@ func newShard(n *Node, index int) *shard {
 	s.resolver = recovery.NewResolver(s.context, s.router)
 	// A transaction stays with its coordinator after the response, until it is resolved.
 	s.coordinator = coordinator.New(s.context, s.router, s.resolver, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, n.memoryBudget)
-	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.resolver).Recover}
+	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.resolver).Recover, PieceKeyCount: n.config.PieceKeyCount}
 	services.OnHandoverEnded = func(report *wire.HandoverReport) {
 		n.control.post(func() { n.control.directoryCache.AddHandoverReport(report) })
 	}
+	s.services = services
 	s.host = replica.NewHost(replica.Config{
 		Services: services, Registry: n.registry,
 		IsAssigned: func(group *directory.Group) bool { return n.getShard(group.ID) == s },
@@ -102,7 +104,7 @@ func (s *shard) finishBatch() time.Duration {
 
 func (s *shard) getNextTickTime() time.Duration {
 	switch flushAt, isPaced := s.host.GetNextFlushTime(); {
-	case len(s.bulkReads) > 0 || s.requests.controller.CanStartNext():
+	case s.hasBulkWork() || s.requests.controller.CanStartNext():
 		return s.context.Now
 	case isPaced:
 		return min(flushAt, s.nextTickAt)

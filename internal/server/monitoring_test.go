@@ -197,24 +197,27 @@ func TestInspectionLeavesAnOpenTransactionFreeToCommit(t *testing.T) {
 	o := startObserver(t, servertest.Options{})
 	id, stream := o.holdLock("alice")
 	o.holdLock("bob")
-	reader, readResult := connectNode(t, o.cluster.Endpoints[1]), make(chan error, 1)
+	writer, writeResult := connectNode(t, o.cluster.Endpoints[1]), make(chan error, 1)
 	o.waitForTransaction(id, "pending", func(transaction *clusterstatus.Transaction) bool { return len(transaction.Holders) > 0 })
+	waiter, err := writer.CreateTransactionId(t.Context(), &parakvv1.CreateTransactionIdRequest{RecordKey: []byte("alice"), TimeoutMicroseconds: uint64(conditionTimeout.Microseconds())})
+	requireNoError(t, err)
 	go func() {
 		ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 		defer cancel()
-		_, err := reader.Get(ctx, &parakvv1.GetRequest{Keys: [][]byte{[]byte("alice")}})
-		readResult <- err
+		deletion := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_DELETE, Key: []byte("alice")}
+		_, err := writer.CommitBatch(ctx, &parakvv1.CommitBatchRequest{TransactionId: waiter.TransactionId, Operations: []*parakvv1.Operation{deletion}})
+		writeResult <- err
 	}()
 	transaction := o.waitForTransaction(id, "pending", func(transaction *clusterstatus.Transaction) bool { return len(transaction.Waits) > 0 })
 	if len(transaction.Holders) != 1 || string(transaction.Holders[0].Locks[0].Key) != "alice" ||
-		transaction.Waits[0].TransactionID != "" || transaction.Waits[0].BlockerTransactionID != hex.EncodeToString(id) {
-		t.Errorf("transaction=%+v, expected one lock on alice that blocks a read", transaction)
+		transaction.Waits[0].TransactionID != hex.EncodeToString(waiter.TransactionId) || transaction.Waits[0].BlockerTransactionID != hex.EncodeToString(id) {
+		t.Errorf("transaction=%+v, expected one lock on alice that blocks a write", transaction)
 	}
 
 	requireNoError(t, stream.Send(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}}}))
 	response, err := stream.Recv()
 	requireNoError(t, err)
-	requireNoError(t, <-readResult)
+	requireNoError(t, <-writeResult)
 	transaction = o.waitForTransaction(id, "committed", func(transaction *clusterstatus.Transaction) bool { return len(transaction.Holders) == 0 })
 	if transaction.CommitTimestamp != response.GetCommit().CommitTimestamp {
 		t.Errorf("commit_timestamp=%d, expected %d", transaction.CommitTimestamp, response.GetCommit().CommitTimestamp)

@@ -1164,7 +1164,10 @@ type ScanRequest struct {
 	// Zero reads the newest values. Must be zero in a transaction.
 	ReadTimestamp uint64 `protobuf:"varint,4,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// The next_page_token of the previous page; span and reverse must not change.
-	PageToken     []byte `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken []byte `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// A page that reaches limit gets no next_page_token. The scan then involves only the
+	// ranges that it reads, however wide its span is, and saves a round trip.
+	IsLimitFinal  bool `protobuf:"varint,6,opt,name=is_limit_final,json=isLimitFinal,proto3" json:"is_limit_final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1232,6 +1235,13 @@ func (x *ScanRequest) GetPageToken() []byte {
 		return x.PageToken
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetIsLimitFinal() bool {
+	if x != nil {
+		return x.IsLimitFinal
+	}
+	return false
 }
 
 type ScanResponse struct {
@@ -2692,14 +2702,15 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"for_update\x18\x03 \x01(\bR\tforUpdate\"X\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.parakv.v1.RowR\x04rows\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\"\xa8\x01\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\"\xce\x01\n" +
 	"\vScanRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.parakv.v1.SpanR\x04span\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12%\n" +
 	"\x0eread_timestamp\x18\x04 \x01(\x04R\rreadTimestamp\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\fR\tpageToken\"\x81\x01\n" +
+	"page_token\x18\x05 \x01(\fR\tpageToken\x12$\n" +
+	"\x0eis_limit_final\x18\x06 \x01(\bR\fisLimitFinal\"\x81\x01\n" +
 	"\fScanResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.parakv.v1.RowR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\x12&\n" +

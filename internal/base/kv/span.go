@@ -23,6 +23,11 @@ func (s Span) Contains(key []byte) bool {
 	return bytes.Compare(key, s.Start) >= 0 && (len(s.End) == 0 || bytes.Compare(key, s.End) < 0)
 }
 
+// Covers reports whether other starts and ends within the span.
+func (s Span) Covers(other Span) bool {
+	return bytes.Compare(s.Start, other.Start) <= 0 && (len(s.End) == 0 || (len(other.End) > 0 && bytes.Compare(other.End, s.End) <= 0))
+}
+
 // IsEmpty reports whether the span contains no key.
 func (s Span) IsEmpty() bool { return len(s.End) > 0 && bytes.Compare(s.Start, s.End) >= 0 }
 

@@ -40,6 +40,7 @@ var (
 	AddResolvedEarly  = defineEvent("add_resolved_out_of_order")
 	PushSent          = defineEvent("push_sent")
 	OutcomeRequested  = defineEvent("outcome_requested")
+	RequestPaused     = defineEvent("request_paused")
 	TimestampRaised   = defineEvent("timestamp_raised")
 	RecoveryRequested = defineEvent("recovery_requested")
 	RecoveryStarted   = defineEvent("recovery_started")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"sort"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -108,6 +109,28 @@ func (d *Directory) SplitSpan(span kv.Span) iter.Seq2[kv.GroupID, kv.Span] {
 		first, end := d.FindRangeIndexes(span)
 		for index := first; index < end; index++ {
 			if !yield(d.Ranges[index].Group, d.GetRangeSpan(index).Intersect(span)) {
+				return
+			}
+		}
+	}
+}
+
+// IterateSpanGroups yields each group with keys in span, perhaps more than once. It visits the
+// span's ranges or the groups, whichever are fewer.
+func (d *Directory) IterateSpanGroups(span kv.Span) iter.Seq[kv.GroupID] {
+	return func(yield func(kv.GroupID) bool) {
+		first, end := d.FindRangeIndexes(span)
+		if end-first <= len(d.Groups) {
+			for _, r := range d.routes[first:end] {
+				if !yield(r.group) {
+					break
+				}
+			}
+			return
+		}
+		for group, indexes := range d.rangeIndexes {
+			position, _ := slices.BinarySearch(indexes, int32(first))
+			if position < len(indexes) && int(indexes[position]) < end && !yield(kv.GroupID(group)) {
 				return
 			}
 		}

@@ -159,7 +159,7 @@ func (t *interactiveTransaction) scanPages() bool {
 		if result == nil {
 			return false
 		}
-		scan = t.recordPage(t.attempt, options, scan, limit, result.GetScan())
+		scan = t.recordPage(t.attempt, options, scan, request, result.GetScan())
 		if request.PageToken = result.GetScan().NextPageToken; len(request.PageToken) == 0 {
 			break
 		}

@@ -71,15 +71,15 @@ func (c *client) executeGet(a *attempt, keys []string, options readOptions) bool
 // scanPages follows page tokens, each through a random node, and reports whether
 // it reached the end of the span.
 func (c *client) scanPages(a *attempt, scan history.Scan, limit uint32, options readOptions) bool {
-	request := &parakvv1.ScanRequest{Span: encodeSpan(scan), Reverse: scan.Reverse, Limit: limit, ReadTimestamp: options.timestamp}
+	request := &parakvv1.ScanRequest{Span: encodeSpan(scan), Reverse: scan.Reverse, Limit: limit, ReadTimestamp: options.timestamp, IsLimitFinal: c.random.sampleChance(0.3)}
 	for range maxPageCount {
 		page := c.sendRequest(c.sampleTimeout(), &parakvv1.Request{Body: &parakvv1.Request_Scan{Scan: request}}).GetScan()
 		if page == nil {
 			return false
 		}
-		scan = c.recordPage(a, options, scan, limit, page)
+		scan = c.recordPage(a, options, scan, request, page)
 		if len(page.NextPageToken) == 0 {
-			return true
+			return !isEndedByLimit(request, page)
 		}
 		request.PageToken, options.timestamp = page.NextPageToken, page.ReadTimestamp
 	}
@@ -97,11 +97,16 @@ func (c *client) recordGet(a *attempt, options readOptions, keys []string, respo
 	}
 }
 
+func isEndedByLimit(request *parakvv1.ScanRequest, page *parakvv1.ScanResponse) bool {
+	return request.IsLimitFinal && request.Limit > 0 && len(page.Rows) == int(request.Limit)
+}
+
 // recordPage returns the part of the scan that follows the page.
-func (c *client) recordPage(a *attempt, options readOptions, scan history.Scan, limit uint32, page *parakvv1.ScanResponse) history.Scan {
+func (c *client) recordPage(a *attempt, options readOptions, scan history.Scan, request *parakvv1.ScanRequest, page *parakvv1.ScanResponse) history.Scan {
+	limit := request.Limit
 	read := c.recordRead(a, options, page.ReadTimestamp, page.Rows)
 	read.Scan = new(scan)
-	read.Scan.Truncated = len(page.NextPageToken) > 0
+	read.Scan.Truncated = len(page.NextPageToken) > 0 || isEndedByLimit(request, page)
 	switch rowCount := len(read.Rows); {
 	case limit > 0 && rowCount > int(limit):
 		c.cluster.recordFailure("a scan with limit=%d returned row_count=%d", limit, rowCount)

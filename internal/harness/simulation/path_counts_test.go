@@ -37,6 +37,7 @@ var minPathCounts = map[string]uint64{
 	"event.condition_unconfirmed":             10,
 	"event.direct_acknowledgement":            500,
 	"event.rejection_fenced":                  20,
+	"event.request_paused":                    20,
 	"event.outcome_requested":                 20,
 	"event.timestamp_raised":                  20,
 	"event.election_started":                  100,

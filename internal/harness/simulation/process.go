@@ -126,6 +126,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		CheckpointLogBytes:   c.config.CheckpointLogBytes,
 		RetainedLogBytes:     c.config.RetainedLogBytes,
 		SnapshotChunkBytes:   c.config.SnapshotChunkBytes,
+		PieceKeyCount:        c.config.PieceKeyCount,
 		AlternatesShardMerge: c.config.AlternatesShardMerge,
 		MaxActiveRequests:    c.config.MaxActiveRequests,
 		SpanSizes:            spanSizes{p.store},

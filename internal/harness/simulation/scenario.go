@@ -54,6 +54,7 @@ func generateScenario(seed uint64) *scenario {
 			CheckpointLogBytes: sampleElement(r, 0, 64<<10, 256<<10, 1<<20),
 			RetainedLogBytes:   sampleElement(r, 0, 1<<10, 16<<10, 256<<10),
 			SnapshotChunkBytes: sampleElement(r, 0, 256, 4<<10),
+			PieceKeyCount:      sampleElement(r, 0, 1, 3),
 			MaxActiveRequests:  sampleElement(r, 0, 0, 0, 0, 3),
 			SegmentBytes:       sampleElement(r, 16<<10, 64<<10, 128<<10),
 			MaxClockRateError:  sampleElement(r, 0, 0.0001, 0.01),

@@ -73,6 +73,8 @@ type Scan struct {
 	Reverse     bool
 	MaxRowCount uint32
 	MaxBytes    uint32
+	// IsFresh asks for ScanResult.NewerTimestamp, after the outcomes of all write locks that are present.
+	IsFresh bool
 }
 
 func (*Scan) GetKind() Kind { return KindScan }
@@ -84,6 +86,7 @@ func (m *Scan) Code(c *codec.Codec) {
 	c.Bool(&m.Reverse)
 	codec.Uint(c, &m.MaxRowCount)
 	codec.Uint(c, &m.MaxBytes)
+	c.Bool(&m.IsFresh)
 }
 
 // IsLimitReached reports whether a result of rowCount rows and byteCount bytes ends the scan.
@@ -112,6 +115,8 @@ type ScanResult struct {
 	Truncated bool
 	// IsShed is as in ReadResult.
 	IsShed bool
+	// NewerTimestamp is zero unless the keys up to the last row may have a commit above the scan's timestamp. It is above that commit.
+	NewerTimestamp hlc.Timestamp
 }
 
 func (*ScanResult) GetKind() Kind { return KindScanResult }
@@ -119,6 +124,7 @@ func (*ScanResult) GetKind() Kind { return KindScanResult }
 func (m *ScanResult) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Rows, (*Row).Code)
 	c.Bool(&m.Truncated)
+	codec.Uint(c, &m.NewerTimestamp)
 	c.Bool(&m.IsShed)
 }
 

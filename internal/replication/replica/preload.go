@@ -74,7 +74,7 @@ func (h *Host) planValidation(preload *mvcc.Preload, spans []kv.Span, after hlc.
 	if len(spans) > 0 {
 		h.session.PlanRead(preload, func(session *mvcc.Session) {
 			for _, span := range spans {
-				session.FindNewerKey(span, after)
+				session.FindNewerKey(mvcc.MakeUnlimitedPiece(), span, after)
 			}
 		})
 	}

@@ -113,7 +113,7 @@ func TestReadOfDamagedTableReportsCorruption(t *testing.T) {
 		"get":          func(_ *Store, s *Session) { s.Get([]byte("key"), hlc.MaxTimestamp) },
 		"scan":         func(_ *Store, s *Session) { s.Scan(kv.Span{}, hlc.MaxTimestamp, false, visitAll) },
 		"reverse scan": func(_ *Store, s *Session) { s.Scan(kv.Span{}, hlc.MaxTimestamp, true, visitAll) },
-		"find newer":   func(_ *Store, s *Session) { s.FindNewerKey(kv.Span{}, 0) },
+		"find newer":   func(_ *Store, s *Session) { s.FindNewerKey(MakeUnlimitedPiece(), kv.Span{}, 0) },
 		"export": func(store *Store, _ *Session) {
 			exporter := store.NewExporter(ExportSource{Spans: wholeStore.Spans}, 0)
 			defer exporter.Close()

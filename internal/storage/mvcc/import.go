@@ -62,7 +62,7 @@ func (i *Import) deleteUnlistedKeys(list *keyList, listedBelow hlc.Timestamp) er
 	}
 	var commitErr error
 	err := view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, list.span), func(iterator *mergedIterator) error {
-		return scanVersions(iterator, max(listedBelow, 1)-1, false, func(key []byte, version kv.Version) bool {
+		return scanVersions(iterator, MakeUnlimitedPiece(), max(listedBelow, 1)-1, false, func(key []byte, version kv.Version) bool {
 			// A version at or above a lock's stamp is one that the exporter has yet to resolve.
 			lockTimestamp, isLocked := lockTimestamps[string(key)]
 			if _, isListed := slices.BinarySearchFunc(list.keys, key, bytes.Compare); !isListed && (!isLocked || version.Timestamp < lockTimestamp) {

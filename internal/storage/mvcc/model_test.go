@@ -141,20 +141,31 @@ func (m *modelMachine) checkScan(t *rapid.T) {
 	span, at := spanGenerator.Draw(t, "span"), timestampGenerator.Draw(t, "at")
 	reverse, limit := rapid.Bool().Draw(t, "reverse"), rapid.SampledFrom([]int{1000, 1, 3}).Draw(t, "limit")
 	var actual, expected []scannedRow
-	m.session.Scan(span, at, reverse, func(key []byte, version kv.Version) bool {
-		actual = append(actual, scannedRow{string(key), version})
-		return len(actual) < limit
-	})
+	pieceKeyCount, hasNewerVersion := rapid.SampledFrom([]int{1000, 1, 2}).Draw(t, "piece_key_count"), false
+	for remaining := span; ; {
+		piece := &Piece{RemainingKeyCount: pieceKeyCount}
+		m.session.ScanPiece(piece, remaining, at, reverse, func(key []byte, version kv.Version) bool {
+			actual = append(actual, scannedRow{string(key), version})
+			return len(actual) < limit
+		})
+		if hasNewerVersion = hasNewerVersion || piece.HasNewerVersion; piece.LastKey == nil || (reverse && len(piece.LastKey) == 0) {
+			break
+		}
+		_, remaining = remaining.SplitAfter(piece.LastKey, reverse)
+	}
+	expectsNewerVersion := false
 	keys := m.model.listKeys(span)
 	if reverse {
 		slices.Reverse(keys)
 	}
 	for _, key := range keys {
+		expectsNewerVersion = expectsNewerVersion || (len(expected) < limit && m.model.getVersion([]byte(key), hlc.MaxTimestamp).Timestamp > at)
 		if version := m.model.getVersion([]byte(key), at); version.Exists && len(expected) < limit {
 			expected = append(expected, scannedRow{key, version})
 		}
 	}
 	requireEqual(t, "rows", actual, expected)
+	requireEqual(t, "has_newer_version", hasNewerVersion, expectsNewerVersion)
 }
 
 func (m *modelMachine) checkFindNewerKey(t *rapid.T) {
@@ -162,7 +173,7 @@ func (m *modelMachine) checkFindNewerKey(t *rapid.T) {
 	newerKeys := slices.DeleteFunc(m.model.listKeys(span), func(key string) bool {
 		return m.model.getVersion([]byte(key), hlc.MaxTimestamp).Timestamp <= after
 	})
-	key, found := m.session.FindNewerKey(span, after)
+	key, found := m.session.FindNewerKey(MakeUnlimitedPiece(), span, after)
 	if found != (len(newerKeys) > 0) || (found && !slices.Contains(newerKeys, string(key))) {
 		t.Fatalf("key=%q found=%t, expected one of %q", key, found, newerKeys)
 	}

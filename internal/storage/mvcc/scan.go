@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -12,20 +13,51 @@ import (
 // that its cost does not grow with a key's history.
 const maxStepsBeforeSeek = 4
 
+// seekKeyCount is the number of keys that cost as much to visit as opening a span.
+const seekKeyCount = 32
+
+// Piece bounds the work of scans and validations, which may meet any number of deleted keys.
+type Piece struct {
+	// RemainingKeyCount falls with each visited key.
+	RemainingKeyCount int
+	// LastKey is set if that count ended the call after this key. The caller must continue behind it.
+	LastKey []byte
+	// HasNewerVersion is set if a key that a scan visited has a version or a deletion above its timestamp.
+	HasNewerVersion bool
+}
+
+// MakeUnlimitedPiece returns a Piece that never ends a call.
+func MakeUnlimitedPiece() *Piece { return &Piece{RemainingKeyCount: math.MaxInt} }
+
+// countKey reports whether the call may visit another key after key.
+func (p *Piece) countKey(key []byte) bool {
+	if p.RemainingKeyCount--; p.RemainingKeyCount <= 0 {
+		p.LastKey = copyBytes(key)
+	}
+	return p.LastKey == nil
+}
+
 // Scan visits the keys of span that exist as of at, until visit returns false.
 // visit may use the session; the scan does not see its writes.
 func (s *Session) Scan(span kv.Span, at hlc.Timestamp, reverse bool, visit func(key []byte, version kv.Version) (more bool)) {
-	s.iterateVersions(span, func(iterator *mergedIterator) error { return scanVersions(iterator, at, reverse, visit) })
+	s.ScanPiece(MakeUnlimitedPiece(), span, at, reverse, visit)
 }
 
-// FindNewerKey returns a key of span that has a version or a deletion above after.
-func (s *Session) FindNewerKey(span kv.Span, after hlc.Timestamp) (key []byte, found bool) {
+// ScanPiece is Scan within the bound of piece.
+func (s *Session) ScanPiece(piece *Piece, span kv.Span, at hlc.Timestamp, reverse bool, visit func(key []byte, version kv.Version) (more bool)) {
+	s.iterateVersions(span, func(iterator *mergedIterator) error { return scanVersions(iterator, piece, at, reverse, visit) })
+}
+
+// FindNewerKey returns a key of span that has a version or a deletion above after, within the bound of piece.
+func (s *Session) FindNewerKey(piece *Piece, span kv.Span, after hlc.Timestamp) (key []byte, found bool) {
 	if isPointSpan(span) {
-		if s.PeekVersion(span.Start, hlc.MaxTimestamp).Timestamp <= after {
-			return nil, false
+		if s.PeekVersion(span.Start, hlc.MaxTimestamp).Timestamp > after {
+			return copyBytes(span.Start), true
 		}
-		return copyBytes(span.Start), true
+		piece.countKey(span.Start)
+		return nil, false
 	}
+	piece.RemainingKeyCount -= seekKeyCount
 	s.iterateVersions(span, func(iterator *mergedIterator) error {
 		for valid := iterator.First(); valid; valid = iterator.NextPrefix() {
 			row, err := rowcodec.DecodeRowKey(iterator.Key())
@@ -34,6 +66,8 @@ func (s *Session) FindNewerKey(span kv.Span, after hlc.Timestamp) (key []byte, f
 			}
 			if row.Timestamp > after {
 				key, found = copyBytes(row.Key), true
+			}
+			if found || !piece.countKey(row.Key) {
 				break
 			}
 		}
@@ -71,12 +105,15 @@ func readVersion(iterator *mergedIterator) (kv.Version, error) {
 type versionScan struct {
 	iterator  *mergedIterator
 	at        hlc.Timestamp
+	piece     *Piece
 	visit     func(key []byte, version kv.Version) (more bool)
 	keyBuffer []byte
+	// newerKey is the key whose versions above at a forward scan is passing.
+	newerKey []byte
 }
 
-func scanVersions(iterator *mergedIterator, at hlc.Timestamp, reverse bool, visit func([]byte, kv.Version) bool) error {
-	scan := versionScan{iterator: iterator, at: at, visit: visit}
+func scanVersions(iterator *mergedIterator, piece *Piece, at hlc.Timestamp, reverse bool, visit func([]byte, kv.Version) bool) error {
+	scan := versionScan{iterator: iterator, at: at, piece: piece, visit: visit}
 	if reverse {
 		return scan.scanReverse()
 	}
@@ -87,24 +124,28 @@ func (s *versionScan) scanForward() error {
 	stepCount := 0
 	for valid := s.iterator.First(); valid; {
 		row, err := rowcodec.DecodeRowKey(s.iterator.Key())
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case row.Timestamp <= s.at:
-			version, err := readVersion(s.iterator)
-			if err != nil {
-				return err
-			}
-			if version.Exists && !s.visit(copyBytes(row.Key), version) {
-				return nil
-			}
-			valid, stepCount = s.iterator.NextPrefix(), 0
-		case stepCount < maxStepsBeforeSeek:
-			valid = s.iterator.Next()
-			stepCount++
-		default:
-			valid, stepCount = s.seekVisibleVersion(row.Key), 0
 		}
+		if stepCount > 0 && !bytes.Equal(row.Key, s.newerKey) {
+			if stepCount = 0; !s.piece.countKey(s.newerKey) {
+				return nil // That key has no version at or below the timestamp.
+			}
+		}
+		if row.Timestamp > s.at {
+			s.piece.HasNewerVersion, s.newerKey = true, append(s.newerKey[:0], row.Key...)
+			if stepCount++; stepCount <= maxStepsBeforeSeek {
+				valid = s.iterator.Next()
+			} else {
+				valid = s.seekVisibleVersion(row.Key)
+			}
+			continue
+		}
+		version, err := readVersion(s.iterator)
+		if err != nil || (version.Exists && !s.visit(copyBytes(row.Key), version)) || !s.piece.countKey(row.Key) {
+			return err
+		}
+		valid, stepCount = s.iterator.NextPrefix(), 0
 	}
 	return nil
 }
@@ -112,6 +153,17 @@ func (s *versionScan) scanForward() error {
 func (s *versionScan) seekVisibleVersion(key []byte) bool {
 	s.keyBuffer = rowcodec.AppendVersionKey(s.keyBuffer[:0], key, s.at)
 	return s.iterator.SeekGE(s.keyBuffer)
+}
+
+// checkNewestVersion moves to the newest version of key, and reports whether the iterator is valid.
+func (s *versionScan) checkNewestVersion(key []byte) bool {
+	s.keyBuffer = rowcodec.AppendVersionKey(s.keyBuffer[:0], key, hlc.MaxTimestamp)
+	if !s.iterator.SeekGE(s.keyBuffer) {
+		return false
+	}
+	row, err := rowcodec.DecodeRowKey(s.iterator.Key())
+	s.piece.HasNewerVersion = s.piece.HasNewerVersion || err != nil || row.Timestamp > s.at
+	return true
 }
 
 func (s *versionScan) scanReverse() error {
@@ -125,7 +177,7 @@ func (s *versionScan) scanReverse() error {
 		if err != nil {
 			return err
 		}
-		if version.Exists && !s.visit(key, version) {
+		if (version.Exists && !s.visit(key, version)) || !s.piece.countKey(key) {
 			break
 		}
 	}
@@ -142,8 +194,10 @@ func (s *versionScan) readKeyInReverse(key []byte) (kv.Version, error) {
 			return visible, err
 		}
 		isLastStep := stepCount == maxStepsBeforeSeek
-		if row.Timestamp <= s.at {
-			if isLastStep && !s.seekVisibleVersion(key) {
+		if row.Timestamp > s.at {
+			s.piece.HasNewerVersion = true
+		} else {
+			if isLastStep && (!s.checkNewestVersion(key) || !s.seekVisibleVersion(key)) {
 				break
 			}
 			if visible, err = readVersion(s.iterator); err != nil {

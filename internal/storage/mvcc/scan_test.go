@@ -35,7 +35,7 @@ func TestScanCostDoesNotGrowWithHistory(t *testing.T) {
 						pointCount += tier.Stats().InternalStats.PointCount
 					}
 				}()
-				return scanVersions(iterator, at, reverse, func(key []byte, version kv.Version) bool {
+				return scanVersions(iterator, MakeUnlimitedPiece(), at, reverse, func(key []byte, version kv.Version) bool {
 					actual = append(actual, scannedRow{string(key), version})
 					return true
 				})

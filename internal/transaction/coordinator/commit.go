@@ -67,7 +67,9 @@ func (t *transaction) commit() {
 		return
 	}
 	t.applyEvent(commitstate.Event{Kind: commitstate.CommitRequested})
-	t.written = t.written[:0]
+	if t.written = t.written[:0]; len(t.readSpans) > 0 {
+		t.mergeReadSpans()
+	}
 	for index := range t.keys {
 		if t.keys[index].isUnsent {
 			t.written = append(t.written, index)

@@ -23,6 +23,11 @@ type page struct {
 	byteCount   int
 	// lastKey is the end of the page, or nil if the page reaches the end of span.
 	lastKey []byte
+	// isLimitFinal is set if a page that reaches maxRowCount needs no token.
+	isLimitFinal bool
+	// checksFreshness asks the groups for commits above timestamp. newerTimestamp is zero, or above those.
+	checksFreshness bool
+	newerTimestamp  hlc.Timestamp
 }
 
 // pageToken resumes a scan after lastKey.
@@ -56,7 +61,7 @@ func newPage(request *parakvv1.ScanRequest) (*page, *parakvv1.Error) {
 	}
 	p := &page{
 		span: span, reverse: request.GetReverse(), timestamp: hlc.Timestamp(request.GetReadTimestamp()),
-		maxRowCount: cmp.Or(int(min(request.GetLimit(), math.MaxInt32)), math.MaxInt32),
+		maxRowCount: cmp.Or(int(min(request.GetLimit(), math.MaxInt32)), math.MaxInt32), isLimitFinal: request.GetIsLimitFinal(),
 	}
 	if len(request.GetPageToken()) == 0 {
 		return p, nil
@@ -93,6 +98,17 @@ func (p *page) add(row wire.Row) bool {
 	return false
 }
 
+func (p *page) hasLimit() bool { return p.maxRowCount < math.MaxInt32 }
+
+func (p *page) needsToken() bool {
+	return p.lastKey != nil && (!p.isLimitFinal || len(p.rows) < p.maxRowCount)
+}
+
+// resetRows empties the page for a read at timestamp.
+func (p *page) resetRows(timestamp hlc.Timestamp, checksFreshness bool) {
+	p.rows, p.byteCount, p.lastKey, p.timestamp, p.checksFreshness, p.newerTimestamp = nil, 0, nil, timestamp, checksFreshness, 0
+}
+
 func (p *page) getCoveredSpan() kv.Span {
 	if p.lastKey == nil {
 		return p.span
@@ -119,7 +135,7 @@ func (p *page) toResponse() *parakvv1.ScanResponse {
 	for index, row := range p.rows {
 		setRow(response.Rows[index], row.Key, row.Version)
 	}
-	if p.lastKey != nil {
+	if p.needsToken() {
 		response.NextPageToken = codec.Append(nil, &pageToken{timestamp: p.timestamp, reverse: p.reverse, lastKey: p.lastKey})
 	}
 	return response

@@ -178,16 +178,23 @@ func (r *reader) partitionSpans(spans []kv.Span, cut bool) []spanShare {
 	var shares []spanShare
 	r.groupIndexes.reset()
 	for spanIndex, span := range spans {
-		for group, part := range r.context.Directory.SplitSpan(span) {
+		addPart := func(group kv.GroupID, part kv.Span) {
 			index, isNew := r.groupIndexes.getOrCreateIndex(int(group))
 			if isNew {
 				shares = append(shares, spanShare{group: group})
 			}
-			if share := &shares[index]; cut {
-				share.spans = append(share.spans, part)
-			} else if share.lastSpan <= spanIndex {
-				share.spans, share.lastSpan = append(share.spans, span), spanIndex+1
+			if share := &shares[index]; cut || share.lastSpan <= spanIndex {
+				share.spans, share.lastSpan = append(share.spans, part), spanIndex+1
 			}
+		}
+		if cut {
+			for group, part := range r.context.Directory.SplitSpan(span) {
+				addPart(group, part)
+			}
+			continue
+		}
+		for group := range r.context.Directory.IterateSpanGroups(span) {
+			addPart(group, span)
 		}
 	}
 	return shares

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
@@ -29,6 +30,31 @@ func (p *page) estimateWindowSize(rangeCount, rowCount, byteCount int) int {
 	expected := min(rangeCount*(p.maxRowCount-len(p.rows))/rowCount, rangeCount*(pageBytes-p.byteCount)/byteCount)
 	// A window that falls short costs another round trip.
 	return min(size, expected+expected/8+2)
+}
+
+// isWithinOneRange reports whether a scan of the whole span asks one group.
+func (r *reader) isWithinOneRange(p *page) bool {
+	first, end := r.context.Directory.FindRangeIndexes(p.span)
+	return end-first == 1
+}
+
+// fillFreshPage reads at timestamp without asking for clocks, so it involves only the groups that the page reaches.
+// If those have newer commits, it calls raiseTimestamp and reads the same keys again. isFresh is false if
+// they no longer fill the page. Keys beyond the page may have newer commits in either case.
+func (r *reader) fillFreshPage(p *page, timestamp hlc.Timestamp, raiseTimestamp func(hlc.Timestamp, func()), done func(isFresh bool)) {
+	p.resetRows(timestamp, true)
+	r.fillPage(p, p.span, 1, func() {
+		if p.newerTimestamp == 0 {
+			done(true)
+			return
+		}
+		checkedSpan, isWholeSpan, newerTimestamp := p.getCoveredSpan(), p.lastKey == nil, p.newerTimestamp
+		r.releaseBytes()
+		raiseTimestamp(newerTimestamp, func() {
+			p.resetRows(newerTimestamp, false)
+			r.fillPage(p, checkedSpan, 1, func() { done(isWholeSpan || p.lastKey != nil) })
+		})
+	})
 }
 
 // fillPage reads remaining at the page's timestamp, windowSize ranges at a time.
@@ -68,6 +94,7 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 				done()
 				return
 			}
+			p.newerTimestamp = max(p.newerTimestamp, result.NewerTimestamp)
 			for _, row := range result.Rows {
 				if !p.add(row) {
 					endWindow()
@@ -97,7 +124,7 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 			index = end - 1 - position
 		}
 		request := &wire.Scan{
-			Reader: r.transaction, Span: directory.GetRangeSpan(index).Intersect(remaining), Timestamp: p.timestamp, Reverse: p.reverse,
+			Reader: r.transaction, Span: directory.GetRangeSpan(index).Intersect(remaining), Timestamp: p.timestamp, Reverse: p.reverse, IsFresh: p.checksFreshness,
 			MaxRowCount: uint32(p.maxRowCount - len(p.rows)), MaxBytes: uint32(min(freeBytes, freeBytes*shareFactor/count)),
 		}
 		calls[position] = startCall(r, directory.Ranges[index].Group, request, func(result *wire.ScanResult) {

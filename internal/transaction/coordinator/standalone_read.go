@@ -81,20 +81,32 @@ func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, deadline time.Dur
 		return
 	}
 	r := c.newStandaloneReader(deadline, respond)
-	fill := func() {
-		r.fillPage(p, p.span, 1, func() {
-			r.releaseBytes()
-			respond(&parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: p.toResponse()}})
+	respondWithPage := func() {
+		r.releaseBytes()
+		respond(&parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: p.toResponse()}})
+	}
+	readSnapshot := func() {
+		r.releaseBytes()
+		r.readClocks([]kv.Span{p.span}, func(timestamp hlc.Timestamp) {
+			p.resetRows(timestamp, false)
+			r.fillPage(p, p.span, 1, respondWithPage)
 		})
 	}
-	if p.timestamp != 0 {
-		r.awaitTimestamp(p.timestamp, fill)
-		return
+	switch {
+	case p.timestamp != 0:
+		r.awaitTimestamp(p.timestamp, func() { r.fillPage(p, p.span, 1, respondWithPage) })
+	case (p.hasLimit() && p.isLimitFinal) || (!p.hasLimit() && r.isWithinOneRange(p)):
+		r.fillFreshPage(p, c.context.Clock.Now(), func(_ hlc.Timestamp, done func()) { done() }, func(isFresh bool) {
+			// A token pins the timestamp, which must then be fresh for the whole span.
+			if isFresh && !p.needsToken() {
+				respondWithPage()
+			} else {
+				readSnapshot()
+			}
+		})
+	default:
+		readSnapshot()
 	}
-	r.readClocks([]kv.Span{p.span}, func(timestamp hlc.Timestamp) {
-		p.timestamp = timestamp
-		fill()
-	})
 }
 
 func (c *Coordinator) serveOpenSnapshot(request *parakvv1.OpenSnapshotRequest, deadline time.Duration, respond Respond) {

@@ -16,10 +16,16 @@ import (
 // transaction.keys included, hold at every timestamp from validFrom through
 // validThrough. Both are zero before the first read.
 type readSet struct {
-	readSpans               []kv.Span
-	validFrom, validThrough hlc.Timestamp
-	readCount               int
+	readSpans                  []kv.Span
+	validFrom, validThrough    hlc.Timestamp
+	readCount, mergedSpanCount int
+	// freshSpans are those of the latest scans that asked all their groups for their clocks.
+	// Their later pages read the snapshot as it is.
+	freshSpans []kv.Span
 }
+
+// maxFreshSpanCount scans can alternate their pages without asking for clocks again.
+const maxFreshSpanCount = 256
 
 func (t *transaction) getReadTimestamp() hlc.Timestamp {
 	if t.validThrough == 0 {
@@ -47,6 +53,7 @@ func (t *transaction) extendSnapshot(r *reader, validFrom, validThrough hlc.Time
 		done()
 		return
 	}
+	t.mergeReadSpans()
 	spans := slices.Clone(t.readSpans)
 	for index := range t.keys {
 		if entry := &t.keys[index]; entry.wasRead() {
@@ -157,25 +164,58 @@ func (t *transaction) runScan(s *step) {
 		return
 	}
 	r := t.newReader(s.deadline)
-	fill := func() {
-		p.timestamp, t.validFrom = t.validThrough, t.validThrough
-		r.fillPage(p, p.span, 1, func() {
-			if t.mergeOwnWrites(p) {
-				t.readSpans = kv.MergeSpans(append(t.readSpans, p.getCoveredSpan()))
-				t.takeStep().succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Scan{Scan: p.toResponse()}})
-				t.runSteps()
-			}
+	respondWithPage := func() {
+		if t.mergeOwnWrites(p) {
+			t.addReadSpan(p.getCoveredSpan())
+			t.takeStep().succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Scan{Scan: p.toResponse()}})
+			t.runSteps()
+		}
+	}
+	raiseTimestamp := func(timestamp hlc.Timestamp, done func()) {
+		timestamp = max(timestamp, t.validFrom)
+		t.extendSnapshot(r, timestamp, timestamp, done)
+	}
+	readSnapshot := func() {
+		t.validFrom = t.validThrough
+		p.resetRows(t.validThrough, false)
+		r.fillPage(p, p.span, 1, respondWithPage)
+	}
+	refreshSnapshot := func() {
+		r.readClocks([]kv.Span{p.span}, func(timestamp hlc.Timestamp) {
+			t.freshSpans = append(t.freshSpans[max(0, len(t.freshSpans)+1-maxFreshSpanCount):], p.span)
+			raiseTimestamp(timestamp, readSnapshot)
 		})
 	}
-	// The first page made the whole span fresh, so a later page reads the snapshot as it is.
-	if p.timestamp != 0 && p.timestamp <= t.validThrough {
-		fill()
-		return
+	switch {
+	case p.timestamp != 0 && p.timestamp <= t.validThrough && slices.ContainsFunc(t.freshSpans, func(span kv.Span) bool { return span.Covers(p.span) }):
+		readSnapshot()
+	case p.timestamp == 0 && (p.hasLimit() || r.isWithinOneRange(p)):
+		// Unless the page has newer commits, the earlier reads need no validation. The next page is not yet fresh.
+		t.freshSpans = slices.DeleteFunc(t.freshSpans, func(span kv.Span) bool { return !span.Intersect(p.span).IsEmpty() })
+		t.validThrough = t.getReadTimestamp()
+		t.validFrom = t.validThrough
+		r.fillFreshPage(p, t.validThrough, raiseTimestamp, func(isFresh bool) {
+			if isFresh {
+				respondWithPage()
+			} else {
+				refreshSnapshot()
+			}
+		})
+	default:
+		refreshSnapshot()
 	}
-	r.readClocks([]kv.Span{p.span}, func(timestamp hlc.Timestamp) {
-		timestamp = max(timestamp, t.validFrom)
-		t.extendSnapshot(r, timestamp, timestamp, fill)
-	})
+}
+
+// addReadSpan merges the spans whenever their number has doubled.
+func (t *transaction) addReadSpan(span kv.Span) {
+	if t.readSpans = append(t.readSpans, span); len(t.readSpans) > 2*t.mergedSpanCount {
+		t.mergeReadSpans()
+	}
+}
+
+func (t *transaction) mergeReadSpans() {
+	t.readSpans = kv.MergeSpans(t.readSpans)
+	t.mergedSpanCount = len(t.readSpans)
 }
 
 // mergeOwnWrites applies the transaction's writes to a page, which may end it

@@ -28,6 +28,8 @@ type counter struct {
 	// base caches the stored value below the first delta.
 	base    int64
 	hasBase bool
+	// isUnstored is set while the counter is in counterSet.unstored.
+	isUnstored bool
 	// shortKey, firstLockTimestamp and firstDelta back the slices of a key with one add.
 	shortKey           [32]byte
 	firstLockTimestamp [1]hlc.Timestamp
@@ -110,7 +112,7 @@ func (s *State) removePendingAdd(k *counter, lockTimestamp hlc.Timestamp) {
 		s.session.Put(k.key, kv.Version{Timestamp: d.timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)})
 	}
 	k.deltas = slices.Delete(k.deltas, 0, storedCount)
-	if len(k.pendingLockTimestamps) == 0 {
+	if s.counters.updateUnstored(k); len(k.pendingLockTimestamps) == 0 {
 		s.counters.removeCounter(k)
 		s.freeCounters.Free(k)
 	}

@@ -5,8 +5,11 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 // hashSeed does not affect behavior, because listCounters sorts.
@@ -15,6 +18,8 @@ var hashSeed = maphash.MakeSeed()
 // counterSet holds counters by key. The zero value is empty.
 type counterSet struct {
 	table hashtable.Table[*counter]
+	// unstored sorts the counters that have deltas, which only overlapping adds leave behind.
+	unstored btree.Map[string, *counter]
 }
 
 func (s *counterSet) findCounter(key []byte) *counter {
@@ -28,9 +33,37 @@ func (s *counterSet) findCounter(key []byte) *counter {
 func (s *counterSet) addCounter(k *counter) {
 	k.hash = maphash.Bytes(hashSeed, k.key)
 	s.table.Insert(k.hash, k)
+	k.isUnstored = false
+	s.updateUnstored(k)
+}
+
+// updateUnstored must follow a change of the counter's deltas before the next read.
+func (s *counterSet) updateUnstored(k *counter) {
+	if isUnstored := len(k.deltas) > 0; isUnstored != k.isUnstored {
+		if k.isUnstored = isUnstored; isUnstored {
+			s.unstored.Set(string(k.key), k)
+		} else {
+			s.unstored.Delete(kv.ViewString(k.key))
+		}
+	}
+}
+
+// listUnstoredCounters returns the counters in span that have deltas, in key order.
+func (s *counterSet) listUnstoredCounters(span kv.Span) (counters []*counter) {
+	s.unstored.Ascend(kv.ViewString(span.Start), func(_ string, k *counter) bool {
+		isWithin := span.Contains(k.key)
+		if isWithin {
+			counters = append(counters, k)
+		}
+		return isWithin
+	})
+	return counters
 }
 
 func (s *counterSet) removeCounter(k *counter) {
+	if k.isUnstored {
+		s.unstored.Delete(kv.ViewString(k.key))
+	}
 	s.table.Delete(k.hash, func(other **counter) bool { return *other == k })
 }
 

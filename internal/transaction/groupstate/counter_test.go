@@ -13,6 +13,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
 var counterKeys = []string{"a", "b", "c"}
@@ -94,7 +95,8 @@ func requireSnapshot(t *testing.T, state *State, model commits, at hlc.Timestamp
 		if expected.Exists {
 			expectedRows = append(expectedRows, formatRow(key, expected))
 		}
-		isChanged := state.FindChangedKey([]kv.Span{kv.MakePointSpan([]byte(key))}, at) != nil
+		changedKey, _ := state.FindChangedKey(mvcc.MakeUnlimitedPiece(), []kv.Span{kv.MakePointSpan([]byte(key))}, at)
+		isChanged := changedKey != nil
 		if newest := model.getVersion(key, hlc.MaxTimestamp).Timestamp; isChanged != (newest > at) {
 			t.Fatalf("key=%s with newest version %d: changed=%t after timestamp=%d", key, newest, isChanged, at)
 		}
@@ -102,10 +104,15 @@ func requireSnapshot(t *testing.T, state *State, model commits, at hlc.Timestamp
 	for _, reverse := range []bool{false, true} {
 		var rows []string
 		limit := 1 + int(at)%len(counterKeys)
-		state.Scan(kv.Span{}, at, reverse, func(key []byte, version kv.Version) bool {
-			rows = append(rows, formatRow(string(key), version))
-			return len(rows) < limit
-		})
+		for remaining, isDone := (kv.Span{}), false; !isDone; {
+			piece := &mvcc.Piece{RemainingKeyCount: 1 + int(at)%3}
+			state.Scan(piece, remaining, at, reverse, func(key []byte, version kv.Version) bool {
+				rows = append(rows, formatRow(string(key), version))
+				return len(rows) < limit
+			})
+			_, remaining = remaining.SplitAfter(piece.LastKey, reverse)
+			isDone = piece.LastKey == nil || len(rows) == limit
+		}
 		if expected := expectedRows[:min(limit, len(expectedRows))]; !slices.Equal(rows, expected) {
 			t.Fatalf("timestamp=%d reverse=%t: rows=%q, expected %q", at, reverse, rows, expected)
 		}

@@ -42,59 +42,55 @@ func (s *State) FindWrite(id kv.TransactionID, key []byte) (found kv.Write) {
 	return found
 }
 
-// listUnstoredKeys returns the sorted keys in span that have a delta for which accept holds.
-func (s *State) listUnstoredKeys(span kv.Span, accept func(deltas []delta) bool) [][]byte {
+// Scan visits the existing keys of span at a timestamp, until visit returns false or piece ends.
+func (s *State) Scan(piece *mvcc.Piece, span kv.Span, at hlc.Timestamp, reverse bool, visit func(key []byte, version kv.Version) bool) {
+	var unstored []kv.Version
 	var keys [][]byte
-	for _, k := range s.counters.listCounters(func(k *counter) bool { return len(k.deltas) > 0 && accept(k.deltas) && span.Contains(k.key) }) {
-		keys = append(keys, bytes.Clone(k.key))
+	for _, k := range s.counters.listUnstoredCounters(span) {
+		if piece.HasNewerVersion = piece.HasNewerVersion || k.deltas[len(k.deltas)-1].timestamp > at; k.deltas[0].timestamp <= at {
+			keys, unstored = append(keys, bytes.Clone(k.key)), append(unstored, s.Get(k.key, at))
+		}
 	}
-	return keys
-}
-
-// Scan visits the existing keys of span at a timestamp until visit returns false.
-func (s *State) Scan(span kv.Span, at hlc.Timestamp, reverse bool, visit func(key []byte, version kv.Version) bool) {
-	keys := s.listUnstoredKeys(span, func(deltas []delta) bool { return deltas[0].timestamp <= at })
 	direction := 1
 	if reverse {
 		direction = -1
 		slices.Reverse(keys)
-	}
-	versions := make([]kv.Version, len(keys))
-	for index, key := range keys {
-		versions[index] = s.Get(key, at)
+		slices.Reverse(unstored)
 	}
 	next, more := 0, true
-	s.session.Scan(span, at, reverse, func(key []byte, version kv.Version) bool {
+	s.session.ScanPiece(piece, span, at, reverse, func(key []byte, version kv.Version) bool {
 		for ; more && next < len(keys) && direction*bytes.Compare(keys[next], key) < 0; next++ {
-			more = visit(keys[next], versions[next])
+			more = visit(keys[next], unstored[next])
 		}
 		if next < len(keys) && bytes.Equal(keys[next], key) {
-			version = versions[next]
+			version = unstored[next]
 			next++
 		}
 		more = more && visit(key, version)
 		return more
 	})
-	for ; more && next < len(keys); next++ {
-		more = visit(keys[next], versions[next])
+	for ; more && next < len(keys) && (piece.LastKey == nil || direction*bytes.Compare(keys[next], piece.LastKey) <= 0); next++ {
+		more = visit(keys[next], unstored[next])
 	}
 }
 
-// FindChangedKey returns a key in spans that has a version above a timestamp, or nil.
-func (s *State) FindChangedKey(spans []kv.Span, after hlc.Timestamp) []byte {
-	if len(spans) == 0 {
-		return nil
-	}
-	unstored := s.listUnstoredKeys(kv.Span{}, func(deltas []delta) bool { return deltas[len(deltas)-1].timestamp > after })
-	if index := slices.IndexFunc(unstored, kv.MakeSpanSet(spans).Contains); index >= 0 {
-		return unstored[index]
-	}
-	for _, span := range spans {
-		if key, found := s.session.FindNewerKey(span, after); found {
-			return key
+// FindChangedKey returns a key in spans that has a version above a timestamp. If piece ends
+// first, it returns the spans that remain instead, in the same array.
+func (s *State) FindChangedKey(piece *mvcc.Piece, spans []kv.Span, after hlc.Timestamp) (key []byte, remaining []kv.Span) {
+	for ; len(spans) > 0 && piece.RemainingKeyCount > 0; spans = spans[1:] {
+		for _, k := range s.counters.listUnstoredCounters(spans[0]) {
+			if k.deltas[len(k.deltas)-1].timestamp > after {
+				return bytes.Clone(k.key), nil
+			}
+		}
+		if key, found := s.session.FindNewerKey(piece, spans[0], after); found {
+			return key, nil
+		} else if piece.LastKey != nil {
+			_, spans[0] = spans[0].SplitAfter(piece.LastKey, false)
+			break
 		}
 	}
-	return nil
+	return nil, spans
 }
 
 // GetOutcome returns the commit timestamp of a transaction whose record was here.

@@ -55,7 +55,9 @@ func (l *Leaseholder) ObserveHandover(event *groupstate.HandoverEvent) {
 	}
 	l.adoptTransactions(event.Added)
 	for _, r := range l.waiting {
-		l.locks.Wake(&r.Waiter)
+		if l.locks.Wake(&r.Waiter); r.body.GetKind() == wire.KindPrepare {
+			r.pieces = nil // The locks that protected its validated keys may be gone.
+		}
 	}
 	l.retryHeldRequests(l.replica.HasLease(l.Context.Clock.Peek()))
 }

@@ -19,16 +19,3 @@ func (l *Leaseholder) respondIfRetained(r *request, at hlc.Timestamp, result wir
 	}
 	l.finishRequest(r, result)
 }
-
-// findChangedReadKey returns a key that invalidates the Prepare's read spans.
-// Below the horizon, a collected deletion could hide a change.
-func (l *Leaseholder) findChangedReadKey(prepare *wire.Prepare) (key []byte, isChanged bool) {
-	if key := l.state.FindChangedKey(prepare.ReadSpans, prepare.ReadTimestamp); key != nil {
-		return key, true
-	}
-	if len(prepare.ReadSpans) > 0 && prepare.ReadTimestamp < l.state.GetHorizons().History {
-		l.Context.Metrics.Count(metrics.ReadExpired)
-		return prepare.ReadSpans[0].Start, true
-	}
-	return nil, false
-}

@@ -42,9 +42,13 @@ type Services struct {
 	Recover func(request *wire.Recover, caller eventloop.Caller)
 	// OnHandoverEnded receives the reports that the system group gets.
 	OnHandoverEnded func(report *wire.HandoverReport)
-	Sampler         rangestatistics.Sampler
+	// PieceKeyCount replaces DefaultPieceKeyCount unless it is zero.
+	PieceKeyCount int
+	Sampler       rangestatistics.Sampler
 
 	readBudget readBudget
+	// paused has the requests that wait for a turn for their next piece.
+	paused []pausedRequest
 	// pushBudgets is indexed by node ID.
 	pushBudgets      []pushBudget
 	lockPool         locktable.Pool

@@ -83,11 +83,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 			return
 		}
 	}
-	if l.blockOnOlderWriter(r, prepare.ReadSpans) || l.blockOnSpans(r, prepare.ReadSpans, hlc.MaxTimestamp, true) {
-		return
-	}
-	if key, isChanged := l.findChangedReadKey(prepare); isChanged {
-		l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConflict, Key: key})
+	if len(prepare.ReadSpans) > 0 && !l.validateReadSpans(r, prepare) {
 		return
 	}
 	lock := &l.lock

@@ -114,28 +114,3 @@ func (l *Leaseholder) readVersions(keys [][]byte, at hlc.Timestamp) []kv.Version
 	l.readBudget.addBytes(l.Context.Now, byteCount)
 	return versions
 }
-
-// evaluateScan reads first and then checks for locks, so that it waits only for
-// those within the part of the span that it returns.
-func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
-	if l.mustShedRead() {
-		l.finishRequest(r, &wire.ScanResult{IsShed: true})
-		return
-	}
-	result := &wire.ScanResult{}
-	byteCount := 0
-	l.state.Scan(scan.Span, scan.Timestamp, scan.Reverse, func(key []byte, version kv.Version) bool {
-		result.Rows = append(result.Rows, wire.Row{Key: key, Version: version})
-		byteCount += result.Rows[len(result.Rows)-1].CountBytes()
-		result.Truncated = scan.IsLimitReached(len(result.Rows), byteCount)
-		return !result.Truncated
-	})
-	l.readBudget.addBytes(l.Context.Now, byteCount)
-	covered := scan.Span
-	if result.Truncated {
-		covered, _ = covered.SplitAfter(result.Rows[len(result.Rows)-1].Key, scan.Reverse)
-	}
-	if !l.blockOnSpans(r, []kv.Span{covered}, scan.Timestamp, true) {
-		l.respondIfRetained(r, scan.Timestamp, result)
-	}
-}

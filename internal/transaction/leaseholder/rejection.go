@@ -17,7 +17,7 @@ const maxRejectedValueBytes = 1 << 10
 // of consensus that a commit would have taken, that it cannot commit. An open transaction needs no proof.
 func (l *Leaseholder) rejectPrepare(r *request, prepare *wire.Prepare, result wire.PrepareResult) {
 	otherCount := len(r.participant.waiting)
-	if r.hasWaited {
+	if r.isRetained {
 		otherCount--
 	}
 	// The fence would end the other requests first, with a result that names no cause.

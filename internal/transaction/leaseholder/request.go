@@ -29,8 +29,11 @@ type request struct {
 	// serial orders the requests that have waited.
 	serial uint64
 	// blockedKey is the key that the request last waited for.
-	blockedKey             []byte
-	hasWaited, hasResponse bool
+	blockedKey []byte
+	// isRetained is set once the request has outlived its delivery, and hasWaited once that was for a lock.
+	isRetained, hasWaited, hasResponse bool
+	// pieces is nil unless the request has visited too many keys for one turn of the loop.
+	pieces *pieceProgress
 }
 
 func (l *Leaseholder) startRequest(body wire.Message, transaction *command.Transaction, caller eventloop.Caller) {
@@ -42,7 +45,7 @@ func (l *Leaseholder) startRequest(body wire.Message, transaction *command.Trans
 		r.participant.useCount++
 		r.Owner = &r.participant.Owner
 	}
-	if l.evaluate(r); !r.hasWaited {
+	if l.evaluate(r); !r.isRetained {
 		*r = request{}
 		l.freeRequests.Free(r)
 	}
@@ -77,9 +80,7 @@ func (l *Leaseholder) evaluate(r *request) {
 	case *wire.Scan:
 		l.evaluateScan(r, body)
 	case *wire.Validate:
-		if !l.blockOnSpans(r, body.Spans, body.To, true) {
-			l.respondIfRetained(r, body.From, &wire.ValidateResult{ChangedKey: l.state.FindChangedKey(body.Spans, body.From)})
-		}
+		l.evaluateValidate(r, body)
 	case *wire.ReadClock:
 		if body.IsToAllGroups || !l.blockOnSpans(r, body.Spans, r.bound, false) {
 			l.finishRequest(r, &wire.ClockResult{Timestamp: now})
@@ -108,10 +109,12 @@ func (l *Leaseholder) finishRequest(r *request, message wire.Message) {
 	if message != nil {
 		l.Context.Respond(r.caller, message)
 	}
-	if r.hasWaited {
+	if r.isRetained {
 		l.locks.Unblock(&r.Waiter)
 		l.waitingWrites.removeRequest(r)
 		delete(l.waitingReads, r.caller)
+	}
+	if r.hasWaited {
 		l.Context.Metrics.Observe(metrics.StageLockWait, l.Context.Now-r.arrivedAt)
 	}
 	if p := r.participant; p != nil {
@@ -120,28 +123,36 @@ func (l *Leaseholder) finishRequest(r *request, message wire.Message) {
 	}
 }
 
+// retainRequest lets the request be evaluated again after its delivery.
+func (l *Leaseholder) retainRequest(r *request) {
+	if r.isRetained {
+		return
+	}
+	r.isRetained, r.body, r.Retry = true, wire.Retain(r.body), func() { l.evaluate(r) }
+	l.waiting = append(l.waiting, r)
+	l.waitingWrites.addRequest(r)
+	if r.body.GetKind() != wire.KindPrepare {
+		if l.waitingReads == nil {
+			l.waitingReads = map[eventloop.Caller]*request{}
+		}
+		l.waitingReads[r.caller] = r
+	}
+	if r.participant != nil {
+		r.participant.waiting = append(r.participant.waiting, r)
+	}
+}
+
 // noClaim lets later requests for the key pass a waiting one.
 const noClaim locktable.Mode = 0
 
 // block makes the request wait for blocker's lock on key, which it claims in a mode.
 func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, claim locktable.Mode) {
-	if !r.hasWaited {
-		r.hasWaited, r.body = true, wire.Retain(r.body)
-		r.Retry = func() { l.evaluate(r) }
+	if l.retainRequest(r); !r.hasWaited {
+		r.hasWaited = true
 		if claim == locktable.ModeExclusive && r.body.GetKind() == wire.KindRead {
 			r.AnnounceTurn = func() { l.Context.Respond(r.caller, &wire.Waiting{IsNext: true}) }
 		}
-		l.waiting = append(l.waiting, r)
-		l.waitingWrites.addRequest(r)
-		if r.body.GetKind() != wire.KindPrepare {
-			if l.waitingReads == nil {
-				l.waitingReads = map[eventloop.Caller]*request{}
-			}
-			l.waitingReads[r.caller] = r
-		}
-		l.Context.Metrics.Count(metrics.LockWait)
-		if r.participant != nil {
-			r.participant.waiting = append(r.participant.waiting, r)
+		if l.Context.Metrics.Count(metrics.LockWait); r.participant != nil {
 			l.Context.Respond(r.caller, &wire.Waiting{})
 		}
 	}

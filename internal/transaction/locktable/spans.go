@@ -81,6 +81,17 @@ func (t *Table) FindSpanBlocker(reader *Owner, spans []kv.Span, bound hlc.Timest
 	return blocker, key
 }
 
+// HasCommitAbove reports whether a key in span has a Commit above timestamp.
+func (t *Table) HasCommitAbove(span kv.Span, timestamp hlc.Timestamp) (hasCommit bool) {
+	if t.commitCount > 0 {
+		t.visitKeys([]kv.Span{span}, func(state *keyState) {
+			c := state.contention
+			hasCommit = hasCommit || (c != nil && c.countCommits(timestamp) < len(c.commits))
+		})
+	}
+	return hasCommit
+}
+
 // AcquireSpans takes shared locks on spans, whose bytes it keeps.
 func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span) {
 	for _, span := range spans {

@@ -1,0 +1,149 @@
+package leaseholder
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+// DefaultPieceKeyCount keys, deleted ones included, take a scan or a validation about 300 µs. It then
+// pauses for the loop's other work.
+const DefaultPieceKeyCount = 1024
+
+// pieceProgress is the state of a request between its pieces.
+type pieceProgress struct {
+	remainingSpans []kv.Span
+	result         wire.ScanResult
+	byteCount      int
+}
+
+type pausedRequest struct {
+	leaseholder *Leaseholder
+	request     *request
+}
+
+func (l *Leaseholder) makePiece() *mvcc.Piece {
+	return &mvcc.Piece{RemainingKeyCount: cmp.Or(l.PieceKeyCount, DefaultPieceKeyCount)}
+}
+
+func (l *Leaseholder) pauseRequest(r *request, progress *pieceProgress) {
+	l.retainRequest(r)
+	l.locks.Unblock(&r.Waiter)
+	l.Context.Metrics.Count(metrics.RequestPaused)
+	r.pieces, l.paused = progress, append(l.paused, pausedRequest{leaseholder: l, request: r})
+}
+
+// HasPausedRequests reports whether ResumeRequest has work.
+func (s *Services) HasPausedRequests() bool { return len(s.paused) > 0 }
+
+// ResumeRequest evaluates the next piece of the request that has paused the longest.
+func (s *Services) ResumeRequest() {
+	next := s.paused[0]
+	s.paused[0], s.paused = pausedRequest{}, s.paused[1:]
+	if l := next.leaseholder; !next.request.hasResponse {
+		l.evaluate(next.request)
+		l.locks.RetryWoken()
+		l.replica.ScheduleFlush()
+	}
+}
+
+// evaluateScan reads a piece first and then checks for locks, so that it waits only for
+// those within the part of the span that it returns.
+func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
+	if l.mustShedRead() {
+		l.finishRequest(r, &wire.ScanResult{IsShed: true})
+		return
+	}
+	progress := pieceProgress{remainingSpans: []kv.Span{scan.Span}}
+	if r.pieces != nil {
+		progress = *r.pieces
+	}
+	piece, result, covered, initialBytes := l.makePiece(), &progress.result, progress.remainingSpans[0], progress.byteCount
+	l.state.Scan(piece, covered, scan.Timestamp, scan.Reverse, func(key []byte, version kv.Version) bool {
+		result.Rows = append(result.Rows, wire.Row{Key: key, Version: version})
+		progress.byteCount += result.Rows[len(result.Rows)-1].CountBytes()
+		result.Truncated = scan.IsLimitReached(len(result.Rows), progress.byteCount)
+		return !result.Truncated
+	})
+	l.readBudget.addBytes(l.Context.Now, progress.byteCount-initialBytes)
+	var remaining kv.Span
+	if result.Truncated {
+		covered, _ = covered.SplitAfter(result.Rows[len(result.Rows)-1].Key, scan.Reverse)
+	} else if piece.LastKey != nil {
+		covered, remaining = covered.SplitAfter(piece.LastKey, scan.Reverse)
+	}
+	if l.blockOnSpans(r, []kv.Span{covered}, scan.Timestamp, true) || (scan.IsFresh && l.blockOnSpans(r, []kv.Span{covered}, r.bound, false)) {
+		return
+	}
+	if scan.IsFresh && (piece.HasNewerVersion || l.locks.HasCommitAbove(covered, scan.Timestamp)) {
+		result.NewerTimestamp = r.evaluatedAt
+	}
+	if result.Truncated || piece.LastKey == nil {
+		l.readBudget.addBytes(l.Context.Now, initialBytes)
+		l.respondIfRetained(r, scan.Timestamp, result)
+	} else {
+		progress.remainingSpans = []kv.Span{remaining}
+		l.pauseRequest(r, &progress)
+	}
+}
+
+// findChangedKey continues the validation of spans, and pauses the request unless isFinished.
+func (l *Leaseholder) findChangedKey(r *request, spans []kv.Span, after hlc.Timestamp) (key []byte, isFinished bool) {
+	if r.pieces != nil {
+		spans = r.pieces.remainingSpans
+	} else {
+		spans = slices.Clone(spans)
+	}
+	key, remaining := l.state.FindChangedKey(l.makePiece(), spans, after)
+	if len(remaining) == 0 {
+		if r.pieces != nil {
+			r.pieces.remainingSpans = nil
+		}
+		return key, true
+	}
+	if r.pieces == nil {
+		remaining = kv.CloneSpans(remaining)
+	}
+	l.pauseRequest(r, &pieceProgress{remainingSpans: remaining})
+	return nil, false
+}
+
+// evaluateValidate checks for locks once, because later ones are timestamped above the validation.
+func (l *Leaseholder) evaluateValidate(r *request, validate *wire.Validate) {
+	if r.pieces == nil && l.blockOnSpans(r, validate.Spans, validate.To, true) {
+		return
+	}
+	if key, isFinished := l.findChangedKey(r, validate.Spans, validate.From); isFinished {
+		l.respondIfRetained(r, validate.From, &wire.ValidateResult{ChangedKey: key})
+	}
+}
+
+// validateReadSpans reports whether the Prepare may lock its read spans. Otherwise it rejects, blocks
+// or pauses the request. From its first pause, in-memory locks keep the validated keys unchanged.
+func (l *Leaseholder) validateReadSpans(r *request, prepare *wire.Prepare) bool {
+	isFirstPiece := r.pieces == nil
+	if isFirstPiece && (l.blockOnOlderWriter(r, prepare.ReadSpans) || l.blockOnSpans(r, prepare.ReadSpans, hlc.MaxTimestamp, true)) {
+		return false
+	}
+	key, isFinished := l.findChangedKey(r, prepare.ReadSpans, prepare.ReadTimestamp)
+	switch {
+	case !isFinished:
+		if isFirstPiece {
+			l.locks.AcquireSpans(r.Owner, kv.CloneSpans(prepare.ReadSpans))
+		}
+		return false
+	case key == nil && prepare.ReadTimestamp < l.state.GetHorizons().History:
+		// A collected deletion could hide a change.
+		l.Context.Metrics.Count(metrics.ReadExpired)
+		key = prepare.ReadSpans[0].Start
+	case key == nil:
+		return true
+	}
+	l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConflict, Key: key})
+	return false
+}
