@@ -1,5 +1,7 @@
 # The loops' I/O, cores and heap
 
+[cost-follows-load.md](cost-follows-load.md) and [unproven-mechanisms.md](unproven-mechanisms.md) later replaced the spinning rules, the resident heap and `goyield`.
+
 ## Problem
 
 A transfer touches nearly every loop, so a p99 of R + 3 ms allows about 10 ms of stalls per second on all 18 loops together.

@@ -1,0 +1,61 @@
+# Mechanisms without a measured gain
+
+## Problem
+
+The rebuild of the commit path added several tricks in groups, on a noisy machine. None had a gain of its own on record, and four
+`go:linkname` directives tied the node to the runtime's internals. Each was measured alone, and deleted unless it gained.
+
+## Method
+
+A throwaway binary selected one variant by an environment variable. Twelve AMD EPYC virtual machines of 8 cores each ran local clusters:
+
+| Setting | `bench --local` | Models |
+|---|---|---|
+| Rate | 3 nodes with one loop on a dedicated core, 12,000/s for 16 to 22 s | 9 nodes at 50,000/s |
+| Peak | The same nodes in a closed loop. Short: 5 s after 1 s. Long: 7 s after 11 s | Their peak |
+| Shared | 15 nodes without dedicated cores, 8,000/s for 14 s, flushes of 16 MiB | 60 nodes on 32 cores |
+
+The first attempt gave each variant one machine and three alternating pairs. It resolved little: one binary's peak varied from 29,000 to
+44,000/s on one machine. Later each machine ran all variants in random order, and a run counts relative to the mean of its round.
+The tables give the change against the unchanged binary ± its standard error, from 14 to 27 runs per variant. Two values are two such
+series. No transfer failed, and every ledger check passed. The runs include flushes, but few merges.
+
+## Results
+
+| Variant | Rate: p99 | Rate: p99.9 | Peak: CPU per transfer | Decision |
+|---|---|---|---|---|
+| No prefetching in apply | | | +7 ± 1% (short) | Kept |
+| No prefetching at all, three pairs | | | +22, +28, +25% | Kept |
+| The generated protobuf decoder | +19 ± 11% | +40 ± 15% | +2 ± 1% (short), +1 ± 3% (long) | The hand-written one is kept |
+| Store: small pages | −3 ± 9% | −15 ± 12% | +3 ± 2% (short), +6 ± 2% (long) | Huge pages are kept |
+| Store: huge pages without the fallback | 0 ± 6% | +5 ± 11% | +9 ± 2% (short), −7 ± 3% (long) | The fallback is deleted (e558d55) |
+| Page faults without `entersyscall` | +2 ± 6% | +2 ± 10% | | Deleted (e558d55) |
+| Both of these | +4 ± 8% | +5 ± 12% | | |
+| No `cpuyield` | +20 ± 18%, +9 ± 9% | +8 ± 21%, +11 ± 13% | | Deleted (6070e58) |
+| `runtime.Gosched` instead of `goyield` | −3 ± 9%, +24 ± 18% | −2 ± 14%, +25 ± 19% | | Deleted (34ef5a3) |
+| Early collections, added to a plain heap | +1 ± 6% | −4 ± 11% | | Deleted (d202974) |
+| The resident heap with huge pages and early collections, against a plain one | +9 ± 8% | +8 ± 12% | | Deleted (d202974) |
+| The resident heap without huge pages, three pairs | +8, −7, +12% | +7, −33, +58% | −8, +8, −10% | Deleted (d202974) |
+| Spinning also after an iteration above 1 ms | | | −2 ± 2% (short) | The exception is deleted |
+
+`--log-core` had no code behind it, and is deleted too.
+
+**Huge pages.** The fallback to small pages after one fault of 2 ms fired in every run, so on these machines it cancelled about half of the
+gain. The short peak first suggested deleting huge pages altogether, but it measures mostly their first faults. The store's own benchmark
+(`LedgerNode/^default$`, 300,000 transfers, four alternating runs on a busy machine) agrees with the long peak:
+
+| Variant | CPU per transfer, µs | Of that on the loop |
+|---|---|---|
+| Small pages | 61, 56, 68, 61 | 18, 16, 22, 20 |
+| With the fallback | 64, 60, 57, 69 | 24, 18, 16, 23 |
+| Huge pages | 52, 54, 61, 52 | 13, 14, 16, 14 |
+
+In the shared setting, huge pages without the fallback and `entersyscall` raised the p50 by 8 ± 3% and the p99 by 8 ± 5%. A slow fault blocks
+a core, which matters only if a loop needs that core. So a node now uses huge pages exactly if it has loop cores, and times nothing.
+
+**Yielding.** The large means for `cpuyield` and `goyield` are within two standard errors. The median p99 was 7.4 and 8.0 ms without `cpuyield`,
+7.1 and 7.8 without `goyield`, and 7.2 and 7.7 with both. In the shared setting, where `cpuyield` should matter most, its removal changed
+the p99 by 0 ± 5% and the p50 by +4 ± 4%.
+
+**The decoder** takes 0.37 to 0.41 µs and no allocation per transfer, against 3.1 to 3.9 µs and 2,400 bytes (`BenchmarkDecodeTransfer`, three
+runs). That would about double a node's allocation, and so its collections, which probably explains the tail.
