@@ -20,7 +20,7 @@ lock, marks it committed, and reads apply it on top of the stored version.
 
 | Option | Reason |
 |---|---|
-| Make the resolutions of awaited transactions urgent | Saves only their batching, not two rounds. Kept for scans, which do not merge locks |
+| Make the resolutions of awaited transactions urgent | Saves only their batching, not two rounds. Kept for validations and large transactions |
 | Let the acknowledgement ask for the outcome on hot keys | No faster: the question races with the acknowledgement anyway |
 | Read below the undecided locks | Not fresh. On a hot key, an acknowledged add is usually above an undecided one |
 

@@ -106,7 +106,7 @@ func requireSnapshot(t *testing.T, state *State, model commits, at hlc.Timestamp
 		limit := 1 + int(at)%len(counterKeys)
 		for remaining, isDone := (kv.Span{}), false; !isDone; {
 			piece := &mvcc.Piece{RemainingKeyCount: 1 + int(at)%3}
-			state.Scan(piece, remaining, at, reverse, func(key []byte, version kv.Version) bool {
+			state.Scan(piece, remaining, at, reverse, nil, func(key []byte, version kv.Version) bool {
 				rows = append(rows, formatRow(string(key), version))
 				return len(rows) < limit
 			})

@@ -42,36 +42,41 @@ func (s *State) FindWrite(id kv.TransactionID, key []byte) (found kv.Write) {
 	return found
 }
 
+// Row is a version that the store lacks.
+type Row struct {
+	Key     []byte
+	Version kv.Version
+}
+
 // Scan visits the existing keys of span at a timestamp, until visit returns false or piece ends.
-func (s *State) Scan(piece *mvcc.Piece, span kv.Span, at hlc.Timestamp, reverse bool, visit func(key []byte, version kv.Version) bool) {
-	var unstored []kv.Version
-	var keys [][]byte
+// overrides replace the versions of their keys, which are in span.
+func (s *State) Scan(piece *mvcc.Piece, span kv.Span, at hlc.Timestamp, reverse bool, overrides []Row, visit func(key []byte, version kv.Version) bool) {
 	for _, k := range s.counters.listUnstoredCounters(span) {
 		if piece.HasNewerVersion = piece.HasNewerVersion || k.deltas[len(k.deltas)-1].timestamp > at; k.deltas[0].timestamp <= at {
-			keys, unstored = append(keys, bytes.Clone(k.key)), append(unstored, s.Get(k.key, at))
+			overrides = append(overrides, Row{Key: bytes.Clone(k.key), Version: s.Get(k.key, at)})
 		}
 	}
-	direction := 1
+	direction, more := 1, true
 	if reverse {
 		direction = -1
-		slices.Reverse(keys)
-		slices.Reverse(unstored)
 	}
-	next, more := 0, true
+	slices.SortStableFunc(overrides, func(left, right Row) int { return direction * bytes.Compare(left.Key, right.Key) })
+	overrides = slices.CompactFunc(overrides, func(left, right Row) bool { return bytes.Equal(left.Key, right.Key) })
+	// visitOverrides goes through lastKey, or to the end if that is nil. It reports whether lastKey had an override.
+	visitOverrides := func(lastKey []byte) (isOverridden bool) {
+		for ; more && len(overrides) > 0 && (lastKey == nil || direction*bytes.Compare(overrides[0].Key, lastKey) <= 0); overrides = overrides[1:] {
+			row := overrides[0]
+			more, isOverridden = !row.Version.Exists || visit(row.Key, row.Version), bytes.Equal(row.Key, lastKey)
+		}
+		return isOverridden
+	}
 	s.session.ScanPiece(piece, span, at, reverse, func(key []byte, version kv.Version) bool {
-		for ; more && next < len(keys) && direction*bytes.Compare(keys[next], key) < 0; next++ {
-			more = visit(keys[next], unstored[next])
+		if !visitOverrides(key) && more {
+			more = visit(key, version)
 		}
-		if next < len(keys) && bytes.Equal(keys[next], key) {
-			version = unstored[next]
-			next++
-		}
-		more = more && visit(key, version)
 		return more
 	})
-	for ; more && next < len(keys) && (piece.LastKey == nil || direction*bytes.Compare(keys[next], piece.LastKey) <= 0); next++ {
-		more = visit(keys[next], unstored[next])
-	}
+	visitOverrides(piece.LastKey)
 }
 
 // FindChangedKey returns a key in spans that has a version above a timestamp. If piece ends

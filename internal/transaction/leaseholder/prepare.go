@@ -124,6 +124,7 @@ func (l *Leaseholder) respondAtCommit(r *request, acknowledgement wire.Acknowled
 func (l *Leaseholder) blockWrite(r *request, prepare *wire.Prepare, write *kv.Write, blocker *locktable.Owner) {
 	switch mode := locktable.GetMode(write); {
 	case !prepare.OneEntry && l.isDuplicate(r, write, blocker):
+		l.askCoordinator(r, l.findParticipant(blocker.Transaction.ID), false) // The confirming read will need the outcome.
 		l.rejectWithFence(r, wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
 	case mode == locktable.ModeAdd:
 		l.block(r, blocker, write.Key, r.getAddClaim(l.Context.Now))

@@ -1,6 +1,7 @@
 package leaseholder
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 )
 
 // DefaultPieceKeyCount keys, deleted ones included, take a scan or a validation about 300 µs. It then
@@ -64,7 +66,14 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 		progress = *r.pieces
 	}
 	piece, result, covered, initialBytes := l.makePiece(), &progress.result, progress.remainingSpans[0], progress.byteCount
-	l.state.Scan(piece, covered, scan.Timestamp, scan.Reverse, func(key []byte, version kv.Version) bool {
+	var commits []groupstate.Row
+	commitCount := l.locks.CountCommits()
+	l.locks.VisitCommittedKeys(covered, func(key []byte, first, last hlc.Timestamp) {
+		if piece.HasNewerVersion = piece.HasNewerVersion || last > scan.Timestamp; first <= scan.Timestamp {
+			commits = append(commits, groupstate.Row{Key: bytes.Clone(key), Version: l.applyCommits(key, scan.Timestamp, l.state.Get(key, scan.Timestamp))})
+		}
+	})
+	l.state.Scan(piece, covered, scan.Timestamp, scan.Reverse, commits, func(key []byte, version kv.Version) bool {
 		result.Rows = append(result.Rows, wire.Row{Key: key, Version: version})
 		progress.byteCount += result.Rows[len(result.Rows)-1].CountBytes()
 		result.Truncated = scan.IsLimitReached(len(result.Rows), progress.byteCount)
@@ -77,10 +86,17 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 	} else if piece.LastKey != nil {
 		covered, remaining = covered.SplitAfter(piece.LastKey, scan.Reverse)
 	}
-	if l.blockOnSpans(r, []kv.Span{covered}, scan.Timestamp, true) || (scan.IsFresh && l.blockOnSpans(r, []kv.Span{covered}, r.bound, false)) {
+	bound := scan.Timestamp
+	if scan.IsFresh {
+		bound = r.bound
+	}
+	if l.blockOnSpans(r, []kv.Span{covered}, bound, false) {
+		return
+	} else if l.locks.CountCommits() != commitCount {
+		l.evaluateScan(r, scan) // The piece lacks a commit that the search for locks has marked.
 		return
 	}
-	if scan.IsFresh && (piece.HasNewerVersion || l.locks.HasCommitAbove(covered, scan.Timestamp)) {
+	if scan.IsFresh && piece.HasNewerVersion {
 		result.NewerTimestamp = r.evaluatedAt
 	}
 	if result.Truncated || piece.LastKey == nil {

@@ -81,15 +81,18 @@ func (t *Table) FindSpanBlocker(reader *Owner, spans []kv.Span, bound hlc.Timest
 	return blocker, key
 }
 
-// HasCommitAbove reports whether a key in span has a Commit above timestamp.
-func (t *Table) HasCommitAbove(span kv.Span, timestamp hlc.Timestamp) (hasCommit bool) {
+// CountCommits returns the number of Commits on all keys.
+func (t *Table) CountCommits() int { return t.commitCount }
+
+// VisitCommittedKeys visits the keys in span that have a Commit, with the timestamps of their first and last.
+func (t *Table) VisitCommittedKeys(span kv.Span, visit func(key []byte, first, last hlc.Timestamp)) {
 	if t.commitCount > 0 {
 		t.visitKeys([]kv.Span{span}, func(state *keyState) {
-			c := state.contention
-			hasCommit = hasCommit || (c != nil && c.countCommits(timestamp) < len(c.commits))
+			if c := state.contention; c != nil && len(c.commits) > 0 {
+				visit(state.key, c.commits[0].Timestamp, c.commits[len(c.commits)-1].Timestamp)
+			}
 		})
 	}
-	return hasCommit
 }
 
 // AcquireSpans takes shared locks on spans, whose bytes it keeps.

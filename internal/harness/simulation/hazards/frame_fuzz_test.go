@@ -120,8 +120,8 @@ func runWithMutatedFrames(t *testing.T, seed uint64, kind wire.Kind) (mutationCo
 
 // A seed that mutates no message of a rare kind does not count as a run.
 func TestInconsistentMessagesCauseNoPanic(t *testing.T) {
-	const expectedRunCount, maxSeedCount = 3, 6
-	for _, kind := range []wire.Kind{wire.KindPrepareBatch, wire.KindBatchResult, wire.KindPrepareResult, wire.KindReadResult, wire.KindScanResult, wire.KindRaft, wire.KindHeartbeat} {
+	const expectedRunCount, maxSeedCount = 3, 20
+	for _, kind := range []wire.Kind{wire.KindPrepareBatch, wire.KindBatchResult, wire.KindPrepareResult, wire.KindReadResult, wire.KindScanResult, wire.KindProgress, wire.KindRaft, wire.KindHeartbeat} {
 		runCount := 0
 		for seed := uint64(0); seed < maxSeedCount && runCount < expectedRunCount; seed++ {
 			mutationCount, err := runWithMutatedFrames(t, seed, kind)

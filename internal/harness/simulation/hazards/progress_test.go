@@ -25,6 +25,7 @@ func TestReadSeesACommitBeforeItsLocksAreResolved(t *testing.T) {
 	second := s.submitBatch(s.rival, makeTransfer(5)...).requireCommit()
 
 	s.submitGet(alice, bob, carol, carol+"/deleted").requireRows("alice=85 bob=115 carol=new carol/deleted=absent")
+	requireEqual(s, "rows", formatRows(s.submitScan(&parakvv1.ScanRequest{Reverse: true}).awaitPage().Rows), "carol=new bob=115 alice=85")
 	s.submitGetAt(second-1, alice, bob).requireRows("alice=90 bob=110")
 	s.submitGetAt(first-1, alice, bob, carol).requireRows("alice=100 bob=100 carol=old")
 	s.awaitLockCount(bob, 2)
