@@ -41,7 +41,7 @@ quietest run of each committed 128,900/s at 176 µs and 128,800/s at 177 µs.
 
 ## Wrong guesses
 
-- **That encoding and decoding were the cost.** The decoder's 250 ns per Lock were its first access to the entry, which the next reader then paid. The hand-written
+- **That encoding and decoding were the cost.** The decoder's 250 ns per Lock were probably its first access to the entry, which any reader pays. The hand-written
   decoder gained nothing and is gone. The second and third steps gain nothing measurable either.
 - **That fewer groups would raise the peak,** because a transfer then needs 5.4 Prepares instead of 6.6. With `--groups 9`, half of the loops lead nothing, and the quietest run committed 101,800/s.
 
