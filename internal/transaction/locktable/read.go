@@ -99,10 +99,10 @@ func (t *Table) findUndecidedBlocker(state *keyState, reader *Owner, bound hlc.T
 	if lowest = hlc.MaxTimestamp; state == nil {
 		return nil, lowest
 	}
-	// The lock timestamps of the undecided writes ascend.
+	// The lock timestamps of the undecided writes ascend, but a raised commit timestamp may exceed the later ones.
 	for l := state.skipCommitted(); l != nil && lowest > bound; l = l.next {
 		if l.isUndecidedWrite(reader) {
-			if lowest = min(lowest, l.getMinCommitTimestamp()); l.writeLockTimestamp > bound {
+			if lowest = min(lowest, l.getMinCommitTimestamp()); l.writeLockTimestamp >= lowest {
 				break
 			}
 		}

@@ -163,3 +163,13 @@ func TestReleaseRetriesOnlyTheOldestTwoExclusiveClaims(t *testing.T) {
 		}
 	}
 }
+
+func TestLowestCommitTimestampIncludesTheAddsBehindARaisedOne(t *testing.T) {
+	table, owners := New(&Pool{}), makeOwners(2)
+	table.Acquire(owners[0], writeByMode[ModeAdd], 1, 20, Balance{})
+	table.Acquire(owners[1], writeByMode[ModeAdd], 1, 30, Balance{})
+	table.RaiseCommitTimestamp(owners[0], 40)
+	if blocker, lowest := table.FindReadBlocker(nil, testKey, 10); blocker != nil || lowest != 30 {
+		t.Fatalf("blocker=%v lowest_timestamp=%d, expected none and 30", blocker, lowest)
+	}
+}
