@@ -73,6 +73,8 @@ type Config struct {
 	MemoryBytes   uint64
 	CacheBytes    int64
 	MemtableBytes uint64
+	// DisablesCompression is as in mvcc.Options.
+	DisablesCompression bool
 	// MaxConnectionCount lets a test reach the limit on accepted connections, which
 	// zero derives from the descriptor limit.
 	MaxConnectionCount int

@@ -77,6 +77,7 @@ func (s *Server) getStoreOptions() mvcc.Options {
 		CacheBytes:          memory.cacheBytes,
 		KeyFilterBytes:      memory.keyFilterBytes,
 		MemtableBytes:       memory.memtableBytes,
+		DisablesCompression: s.config.DisablesCompression,
 		Logger:              s.config.Logger,
 		KeepsObsoleteTables: true,
 		OnTableRepaired:     func() { s.metrics.Count(metrics.TableRepaired) },

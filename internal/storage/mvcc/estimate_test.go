@@ -11,19 +11,30 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
-func TestTablesAreCompressed(t *testing.T) {
+// Each round opens the tables of the previous one with the other setting.
+func TestTablesAreCompressedUnlessDisabled(t *testing.T) {
 	const keyCount, valueBytes = 1000, 1000
-	s, version := openCollectedStore(t), makeVersion(1, strings.Repeat("v", valueBytes))
-	for index := range keyCount {
-		s.Insert(makeNumberedKey(index), version)
+	fs, version := vfs.NewMem(), makeVersion(1, strings.Repeat("v", valueBytes))
+	for round, isDisabled := range []bool{false, true, false} {
+		store, err := Open(Options{Directory: "store", FS: fs, DisablesCompression: isDisabled})
+		requireNoError(t, err)
+		session, start, end := store.NewSession(), round*keyCount, (round+1)*keyCount
+		for index := start; index < end; index++ {
+			session.Insert(makeNumberedKey(index), version)
+		}
+		session.Commit()
+		requireNoError(t, store.Flush())
+		byteCount, err := store.EstimateSpanBytes(kv.Span{Start: makeNumberedKey(start)})
+		requireNoError(t, err)
+		if isDisabled && byteCount < keyCount*valueBytes*9/10 || !isDisabled && byteCount > keyCount*valueBytes/5 {
+			t.Errorf("stored_bytes=%d for value_bytes=%d in total, with is_disabled=%t", byteCount, keyCount*valueBytes, isDisabled)
+		}
+		for index := range end {
+			requireEqual(t, "version", session.Get(makeNumberedKey(index), 1), version)
+		}
+		session.Close()
+		requireNoError(t, store.Close())
 	}
-	s.flushStore()
-	byteCount, err := s.store.EstimateSpanBytes(kv.Span{})
-	requireNoError(t, err)
-	if fileBytes := measureTableFiles(t, s.store); fileBytes > keyCount*valueBytes/5 || int64(byteCount) > fileBytes {
-		t.Errorf("file_bytes=%d and estimated_bytes=%d for value_bytes=%d in total", fileBytes, byteCount, keyCount*valueBytes)
-	}
-	requireEqual(t, "version", s.Get(makeNumberedKey(7), 1), version)
 }
 
 func TestSpanEstimatesAgreeBeforeAndAfterAFlush(t *testing.T) {

@@ -44,6 +44,9 @@ type Options struct {
 	// OutcomePeriod is the interval of deadlines whose outcomes are deleted together;
 	// 0 is one minute. It is part of the format, and the same on all nodes.
 	OutcomePeriod time.Duration
+	// DisablesCompression saves 2 to 3% of a node's CPU. It is off because the disk then gets an eighth
+	// more writes. Set it if the cores are saturated and the disk is not (journal/disk-traffic.md).
+	DisablesCompression bool
 	// ForcesPreloads plans every read for a preload, whatever the caches hold. It is
 	// for the simulation, which must not depend on them, and gains a server nothing.
 	ForcesPreloads bool
@@ -99,8 +102,12 @@ func makePebbleOptions(options Options, fs vfs.FS, latch *tablefs.Latch) *pebble
 	result.Levels[0].IndexBlockSize = 256 << 10
 	result.Experimental.ReadSamplingMultiplier = -1
 	result.Levels[0].FilterPolicy = tablefs.FilterPolicy
+	compression := sstable.SnappyCompression
+	if options.DisablesCompression {
+		compression = sstable.NoCompression
+	}
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
-		return pebble.UniformDBCompressionSettings(sstable.SnappyCompression)
+		return pebble.UniformDBCompressionSettings(compression)
 	})
 	return result
 }
