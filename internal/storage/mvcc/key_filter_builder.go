@@ -83,7 +83,7 @@ func (s *Store) buildKeyFilterIfDue() error {
 		return s.buildKeyFilter(*rowCount, s.rewriteKeyLog)
 	}
 	// The key log has a key once for each flush that wrote it, and the filter counts it once.
-	if keyCount := float64(current.keyCount.Load()); keyCount > maxKeysPerWord*float64(len(current.words)) && s.getFilterWordCount(keyCount) > len(current.words)*5/4 {
+	if keyCount := float64(current.keyCount.Load()); keyCount > maxKeysPerWord*float64(len(current.words)) && s.getFilterWordCount(keyCount) > len(current.words) {
 		return s.buildKeyFilter(keyCount, s.readKeyLog)
 	}
 	return nil
