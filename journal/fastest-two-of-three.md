@@ -47,3 +47,23 @@ beside a dead node from 5.8 to 4.8 ms. The fourth also ends the wait of locks fo
 
 A deposed leader redirected every caller but those of its uncommitted Prepares. Their routers noticed only through another call to the
 group, or after 1 s. `TestDeposedLeaderRedirectsThePreparesOfItsUncommittedEntries` took 1,018 ms before the fix.
+
+## Separate machines
+
+21 nodes and 3 generators on virtual machines of 4 cores, about 2 ms apart. Each row is one run, and each pair ran back to back. Cells are
+the p50 and p99 in ms, from 2 s into the fault. In the first pair they are the range of single seconds, and the new version has only the first step.
+
+| Version | Transfers/s | Steady | A follower syncs 10 ms later | The leader does | The leader syncs 200 ms later: p99 of the first second; slowest |
+|---|--:|--:|--:|--:|--:|
+| bde6184 | 21,000 | 13 to 14; 26 to 36 | 14; 29 to 32 | 23; 38 to 42 | 501; 1,080 |
+| The first step | 21,000 | 13; 28 to 30 | 14; 28 to 32 | 14 to 16; 28 to 31 | 124; 859 |
+| Without these changes | 30,000 | 14.5; 32.5 | 16.0; 35.5 | 28.5; 46.5 | 1,001; 1,727 |
+| All three steps | 30,000 | 14.0; 36.0 | 13.0; 27.0 | 17.0; 37.0 | 263; 877 |
+
+The steady p99 moves by more than 2 ms from second to second on these hosts, so they cannot resolve the target. The slowest transfers
+of the last column wait for locks, which the leader releases only after its sync.
+
+**A fixed wait added frames after all.** On this network a quarter of the acknowledgements missed a wait of 0.5 ms, and a leader with an interval
+of 1 ms sent 13 to 41% more frames. The simulation had no jitter, so its test had passed. Each follower now has an allowance that follows the 98th
+percentile of its delay, up to 4 ms. With 2 ms of jitter in the simulation, 144 of 500 acknowledgements were late before and fewer than 25 after.
+The frames were not measured again on machines.

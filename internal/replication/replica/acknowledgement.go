@@ -8,6 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -18,8 +19,15 @@ import (
 // each of two equal followers is the slower one for half of the entries. If that wait keeps
 // expiring, the other follower also gets the zone's direct acknowledgements, which saves one of four hops.
 
-// substitutionDelay is how long a follower is late for every entry before the other one acknowledges to its zone.
-const substitutionDelay = 50 * time.Millisecond
+const (
+	// substitutionDelay is how long a follower is late for every entry before the other one acknowledges to its zone.
+	substitutionDelay = 50 * time.Millisecond
+	// The allowance for a follower's jitter rises by jitterStep with each late response, and falls by as much with
+	// timelyCountPerLate timely ones. So about 2% of the entries cost the leader additional frames.
+	jitterStep         = 250 * time.Microsecond
+	timelyCountPerLate = 50
+	maxJitterAllowance = 4 * time.Millisecond
+)
 
 // acknowledgementSender is a leader's state in the current term.
 type acknowledgementSender struct {
@@ -50,7 +58,8 @@ type followerDelay struct {
 	awaitedIndex uint64
 	dueAt        time.Duration
 	// lateSince is zero, or the first of the latest successive dueAt that have passed.
-	lateSince time.Duration
+	lateSince       time.Duration
+	jitterAllowance time.Duration
 }
 
 // observeProgress takes the indexes after a batch of events, in which isNewCommit has raised commitIndex.
@@ -63,16 +72,27 @@ func (d *followerDelay) observeProgress(matchIndex, commitIndex uint64, isNewCom
 		if matchIndex < d.awaitedIndex {
 			return
 		}
-		if d.awaitedIndex = 0; isLate && !isNewCommit {
+		d.awaitedIndex = 0
+		if d.adjustJitterAllowance(isLate); isLate && !isNewCommit {
 			return
 		}
 	} else if !isNewCommit {
 		return
+	} else if matchIndex >= commitIndex {
+		d.adjustJitterAllowance(false)
 	}
 	if matchIndex >= commitIndex {
 		d.lateSince = 0
 	} else {
-		d.awaitedIndex, d.dueAt = commitIndex, now+wait
+		d.awaitedIndex, d.dueAt = commitIndex, now+wait+d.jitterAllowance
+	}
+}
+
+func (d *followerDelay) adjustJitterAllowance(isLate bool) {
+	if isLate {
+		d.jitterAllowance = min(d.jitterAllowance+jitterStep, maxJitterAllowance)
+	} else {
+		d.jitterAllowance = max(d.jitterAllowance-jitterStep/timelyCountPerLate, 0)
 	}
 }
 
@@ -99,7 +119,7 @@ func (r *Replica) selectDelegates(zone string) (local, fastest kv.ReplicaID) {
 			local = id
 		}
 		// A slow node may pause between its response to the leader and its direct acknowledgement.
-		if f := r.findFollower(id); f != nil && !f.isLagging(r.context.Now) && !r.context.Liveness.IsSlow(id.Node()) && (fastest == 0 || id == local) {
+		if f := r.findFollower(id); f != nil && !f.isLagging(r.context.Now) && r.context.Liveness.GetSlowness(id.Node()) == liveness.SlownessNone && (fastest == 0 || id == local) {
 			fastest = id
 		}
 	}

@@ -1,8 +1,10 @@
 package hazards
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
@@ -43,14 +45,19 @@ func TestAnyOneStalledDiskDoesNotDelayACommit(t *testing.T) {
 	}
 }
 
-func TestLeaderSendsNoUrgentAcknowledgementBesideEqualFollowers(t *testing.T) {
-	s := startScriptWith(t, simulation.Config{OmitsSchedulingStalls: true})
-	const commitCount = 100
-	for range commitCount {
-		s.submitBatch(s.rival, makeAdd(bob, 1)).requireCommit()
+func TestLeaderSendsFewUrgentAcknowledgementsBesideEqualFollowers(t *testing.T) {
+	for _, jitter := range []time.Duration{0, 2 * time.Millisecond} {
+		t.Run(fmt.Sprint("jitter=", jitter), func(t *testing.T) {
+			s := startScriptWith(t, simulation.Config{OmitsSchedulingStalls: true})
+			s.cluster.Network.Jitter = jitter
+			const commitCount = 500
+			for range commitCount {
+				s.submitBatch(s.rival, makeAdd(bob, 1)).requireCommit()
+			}
+			requireBelow(s, "direct_acknowledgement_count", s.countEvents("direct_acknowledgement"), commitCount+1)
+			requireBelow(s, "late_follower_acknowledgement_count", s.countEvents("late_follower_acknowledgement"), commitCount/20)
+		})
 	}
-	s.requireEventCount("direct_acknowledgement", commitCount)
-	requireBelow(s, "late_follower_acknowledgement_count", s.countEvents("late_follower_acknowledgement"), commitCount/10)
 }
 
 func TestDeposedLeaderRedirectsThePreparesOfItsUncommittedEntries(t *testing.T) {
