@@ -11,6 +11,9 @@ const (
 	// fullCallsPerSecond is about 4,600 transfers, which take half of an event loop. A count,
 	// unlike a busy time, does not rise with the frames that further coordinators cause.
 	fullCallsPerSecond = 36_000
+	// fullBacklogCount requests take about 100 ms to drain. A node sends few calls during a failover,
+	// so without this limit its whole backlog would collect on the few coordinators.
+	fullBacklogCount = 1000
 	// bytesPerCall is the size of a request or a response that costs as much as a call.
 	bytesPerCall            = 4 << 10
 	coordinatorLoadInterval = 100 * time.Millisecond
@@ -25,7 +28,17 @@ type coordinatorLoadMeter struct {
 }
 
 // GetCoordinatorLoadPercent returns the value from which clients derive how many coordinators to use.
-func (n *Node) GetCoordinatorLoadPercent() uint32 { return n.control.coordinatorLoad.percent.Load() }
+func (n *Node) GetCoordinatorLoadPercent() uint32 {
+	return max(n.control.coordinatorLoad.percent.Load(), uint32(100*n.countBacklog()/fullBacklogCount))
+}
+
+// countBacklog returns the requests without a response, or zero while they all fit in the windows.
+func (n *Node) countBacklog() int {
+	if state := n.GetAdmissionState(); state.QueueLength > 0 {
+		return state.Window + state.QueueLength
+	}
+	return 0
+}
 
 func (m *coordinatorLoadMeter) measureIfDue(counts *metrics.Set, now time.Duration) {
 	elapsed := now - m.measuredAt

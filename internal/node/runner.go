@@ -121,6 +121,8 @@ func (n *Node) updateShardMerge() {
 		return
 	}
 	isMerged := n.mergePolicy.DecideMerge(now, time.Duration(n.shardBusyTime.Swap(0)), first.pacing.HasHighFanOut(), wasMerged)
+	// The busy time would show a failover's backlog only after one thread has drained most of it.
+	isMerged = isMerged && n.countBacklog() < fullBacklogCount
 	if n.config.AlternatesShardMerge {
 		isMerged = !wasMerged
 	}

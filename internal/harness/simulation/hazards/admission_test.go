@@ -70,3 +70,12 @@ func TestRetryStartsBeforeTheQueuedFirstAttempts(t *testing.T) {
 	retry.requireCommit()
 	requireEqual(s, "has a first attempt in the middle of the queue ended", firstAttempts[30].IsDone(), false)
 }
+
+func TestBacklogMakesClientsUseMoreCoordinators(t *testing.T) {
+	s, _ := startScriptWithFullWindow(t)
+	for range 2000 {
+		s.submitRequest(s.coordinator, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: makeGetRequest([]string{alice})}})
+	}
+	s.runFor(50 * time.Millisecond)
+	requireBelow(s, "full_load_percent", 100, s.coordinator.GetNode().GetCoordinatorLoadPercent())
+}
