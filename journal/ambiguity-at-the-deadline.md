@@ -16,7 +16,7 @@ arrived. Three nodes and the generator shared 8 cores. Times are milliseconds fr
 | Late node, 89 in one run | -998 | -998 | -956 | -605 | 85 | 11 | 98 |
 | Late client, 5 in two runs | -999 | -998 | -981 | -842 | -209 | 28 | 64 |
 
-Every sampled commit had timed out and was aborted. None had waited in the client's queue, and none over 110 ms in a socket. So withdrawing
+Every sampled commit had timed out and was aborted. None had waited in the client's queue, and none over 120 ms in a socket. So withdrawing
 unwritten requests, or credits from the node, would have removed none of them.
 
 - **Late node.** The abort is a replicated command, and waited over 400 ms in the same queues as the Prepares.
@@ -58,5 +58,7 @@ before, and 1,417, 1,237 and 2,425 ms after. The last pair ran while the machine
 
 ## Still open
 
+- **At 4f25d4b, runs of 8 s on 32 idle cores had 987, 416 and 201 ambiguous commits.** Coordinators gave 933, 301 and 71 `AMBIGUOUS` responses, and 14,000 to 25,000
+  commits timed out, so some aborts outlasted both waits. [fair-admission.md](fair-admission.md#timeouts) has the likely cause and its correction, which was not measured on 32 cores.
 - A unary gRPC call ends at its caller's deadline, so a late response is still ambiguous there.
 - gRPC's `Multiplex` does not expose unread bytes, so a starved client can take that stream for silent.

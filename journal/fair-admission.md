@@ -36,6 +36,23 @@ Nine machines of 4 cores had one generator each, with 2 s timeouts. Each figure 
 
 An earlier pair of closed loops had about 74,000 (from seven generators) and 61,599. So a small window may cost these machines throughput, which favors the kept rule.
 
+## Timeouts
+
+The kept rule was chosen by the model, and was wrong for short timeouts: under overload it keeps about three times as many requests in progress as the old one.
+On 32 idle cores, `chaos --scenario overload --duration 8s` at 4f25d4b committed 66, 54 and 55% of the peak, and 60, 57 and 57% with 1 s timeouts.
+The second row at b77e0ee had 69, 81 and 88%, and 92, 102 and 93%, in runs of 5 s. Over 60 other commits lie between the two, and the loss with 5 s timeouts is not traced.
+
+A loop whose started requests time out now returns to the old allowance of 20 ms for a while. Nine nodes on 8 shared cores, 80,000/s for 6 s with 1 s timeouts:
+
+| Least window | Commits that timed out | Commits/s |
+|---|---|---|
+| The kept rule alone | 2,676; 3,529; 4,143 | 28,659 to 29,767 |
+| + 20 ms for 1 s after 0.5% time out | 1,587; 436; 1,204 | 27,745 to 27,866 |
+| **+ 20 ms for 5 s after 0.2% time out** | 830; 224; 1,399 | 29,084 to 30,599 |
+| The old rule | 1,269; 251; 233 | 29,664 to 32,370 |
+
+A loop with timeouts can lose its share to loops without them during those 5 s.
+
 ## Where overload loses throughput
 
 Three nodes and the generator on virtual machines of 8 cores, as a fraction of the machine's mean closed loop of 768 clients. Each cell is the mean of 13 to 15

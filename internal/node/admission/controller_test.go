@@ -333,3 +333,27 @@ func TestLoopLeavesOverloadOnceTheClusterHasCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeoutsAtAStandingDelayLowerTheLeastWindowForAWhile(t *testing.T) {
+	const requestsPerInterval = 300
+	controller := NewController[int](16_384)
+	now := time.Duration(0)
+	runIntervals := func(timedOutCount int) int {
+		for range 2 * timeoutMemory / reportInterval {
+			now += reportInterval
+			for range requestsPerInterval + timedOutCount {
+				controller.ForceStart()
+			}
+			for index := range requestsPerInterval + timedOutCount {
+				controller.Finish(index < timedOutCount)
+			}
+			controller.ObserveDelay(1, 2*TargetDelay)
+			controller.ObserveDelay(2, 2*TargetDelay)
+			controller.Tick(now, 0, nil)
+		}
+		return controller.GetState().Window
+	}
+	if before, during, after := runIntervals(0), runIntervals(6), runIntervals(0); during > before/2 || after < before {
+		t.Errorf("window=%d before, %d during and %d after timeouts, expected at most half during them", before, during, after)
+	}
+}

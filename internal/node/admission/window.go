@@ -13,6 +13,11 @@ const (
 	// grows only by minWindow. All of it reaches a new leaseholder at once, and cannot be recalled.
 	maxBacklogTime    = 500 * time.Millisecond
 	backlogRoundCount = 4
+	// For timeoutMemory after more than one in timeoutDivisor started requests has timed out, the least
+	// window permits only timeoutAllowance. An abort waits in the same queues, and must still find time.
+	timeoutDivisor   = 500
+	timeoutMemory    = 5 * time.Second
+	timeoutAllowance = 20 * time.Millisecond
 	// idleWindow lets a burst start at once. A window beyond it must have been half used.
 	idleWindow = 256
 	// reportInterval is about the time in which a DelayMeter shows a change.
@@ -50,6 +55,8 @@ func (r *delayReports) getDelay() time.Duration {
 type window struct {
 	size, maxSize int
 	activeCount   int
+	// hasTimeoutsUntil is the end of the timeoutMemory.
+	hasTimeoutsUntil time.Duration
 
 	// These fields cover the time since adjustedAt.
 	adjustedAt                 time.Duration
@@ -82,7 +89,14 @@ func (w *window) adjustIfDue(now, roundTime time.Duration, overload *overloadDet
 	}
 	if w.intervalStart, w.reports = now, (delayReports{}); now-w.adjustedAt >= min(roundTime, maxBacklogTime) {
 		rate := overload.getRate()
-		w.adjustSize(computeLeastSize(rate, roundTime), int(rate*(maxBacklogTime+backlogRoundCount*roundTime).Seconds()), overload.isOverloaded(now))
+		if w.timedOutCount > 1+w.servedCount/timeoutDivisor {
+			w.hasTimeoutsUntil = now + timeoutMemory
+		}
+		leastSize := computeLeastSize(rate, roundTime)
+		if now < w.hasTimeoutsUntil {
+			leastSize = minWindow + int(rate*(roundTime+timeoutAllowance).Seconds())
+		}
+		w.adjustSize(leastSize, int(rate*(maxBacklogTime+backlogRoundCount*roundTime).Seconds()), overload.isOverloaded(now))
 		w.isSaturated = w.standingDelay >= TargetDelay/2 || w.activeCount >= w.maxSize
 		w.adjustedAt, w.peakActiveCount, w.servedCount, w.timedOutCount = now, w.activeCount, 0, 0
 	}
