@@ -42,6 +42,20 @@ to expire, so it is aborted while it holds the lock.
 With a second, uncontended key in each read, the cycle had one more round trip than expected: that key's read was older than the version that the wait
 returned, so it was read again. The leaseholder now tells the next waiter when the holder's write arrives, and the second read overlaps that commit.
 
+**Contention past saturation.** With 2 of 1,000 hot keys per transaction, 8,900/s committed of 9,000 offered, but only 1,900 to 3,400 of 12,000, and 1,100 to 1,900 of 18,000 (three machines of 8 cores).
+The locks are only a quarter used there. The CPU saturates first, locks are then held longer, and the retries keep it saturated. Admission did not help, since it counts each step
+of a doomed attempt as throughput. One run of each option at 16,000/s, on 12 cores with other load:
+
+| Option | Committed/s |
+|---|--:|
+| None | 1,764; 5,036 |
+| A write of a key that was read fails at once if others already wait for it | 1,696 |
+| That, and queues of at most 50 ms | 1,807 |
+| **A limit on open transactions while conflicts outnumber commits** | 10,960 |
+| The same from half as many conflicts | 10,289 |
+
+The limit is apart from the admission window, because that would also hold back batches, which do not conflict.
+
 **Indexes.** Span locks are in a treap with the highest end of each subtree. The locked keys are sorted only while spans are being read, since a
 B-tree update for each lock would cost every transfer. A search for a free span took 0.4, 0.7 and 1.8 µs beside 1,000, 10,000 and 100,000 locks, including the first sort
 (`go test ./internal/transaction/locktable -run '^$' -bench SpanSearch -benchtime 100000x`).
@@ -53,6 +67,12 @@ its span locks in memory before the first pause.
 **Scans without clocks.** Each scan took a new timestamp, so each scan of a transaction validated all earlier ones. A scan now reads at the timestamp
 that it has, and the groups report newer commits. That makes only the returned keys fresh, so a page token outside a transaction still needs every group's
 clock. `is_limit_final` tells the node that no token is needed. Within a transaction, the next page can raise the timestamp, so it needs no such field.
+
+## A wrong answer that the seeds found
+
+A fresh read reports the timestamp through which it is valid: just below the lowest at which an undecided write may commit. The search stopped at the first lock above the read, because lock
+timestamps ascend. If another read had raised that lock's commit timestamp, a later add could commit below it, and a multi-key read missed that add. The default 32 seeds and 150 more passed; 6 of
+4,080 failed, and pass with b1843f4.
 
 ## Changed tests
 

@@ -74,6 +74,11 @@ func (t *transaction) fail(failure *parakvv1.Error) {
 }
 
 func (t *transaction) failSteps(failure *parakvv1.Error) {
+	if t.isInteractive {
+		if t.conflictLimit.openCount--; failure.Reason == reasonConflict {
+			t.conflictLimit.conflictCount++
+		}
+	}
 	failure.Priority = uint64(t.meta.Priority)
 	t.failure, t.idleSince = failure, t.context.Now
 	t.runSteps()

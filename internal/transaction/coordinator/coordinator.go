@@ -44,6 +44,7 @@ type Coordinator struct {
 	timers              []timer
 	// heldReadBytes is the sum of reader.heldBytes.
 	heldReadBytes int
+	conflictLimit conflictLimit
 	// groupIndexes and rangeIndexes are scratch space for partitioning keys.
 	groupIndexes, rangeIndexes indexer
 
@@ -161,7 +162,7 @@ func (c *Coordinator) findTransaction(encodedID []byte, begin *parakvv1.BeginTra
 		s.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction_id %v was already used", meta.ID), encodedID))
 		return nil
 	case begin != nil:
-		t, failure = c.begin(meta, encodedID, begin)
+		t, failure = c.begin(meta, encodedID, begin, !s.isBatch)
 	case s.isRollback:
 		s.succeed(&parakvv1.TransactionStepResponse{})
 		return nil
@@ -177,7 +178,7 @@ func (c *Coordinator) findTransaction(encodedID []byte, begin *parakvv1.BeginTra
 	return t
 }
 
-func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *parakvv1.BeginTransaction) (*transaction, *parakvv1.Error) {
+func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *parakvv1.BeginTransaction, isInteractive bool) (*transaction, *parakvv1.Error) {
 	now := c.context.Clock.Now()
 	protocol := begin.GetOptions().GetCommitProtocol()
 	switch {
@@ -192,6 +193,12 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 		c.context.Metrics.Count(metrics.RequestShed)
 		return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d has too many unfinished transactions: an event loop is at max_transaction_count=%d",
 			c.context.NodeID, c.maxTransactionCount)
+	case isInteractive && c.conflictLimit.isReached(c.context.Now) && begin.GetOptions().GetPriority() == 0:
+		c.context.Metrics.Count(metrics.RequestShed)
+		return nil, &parakvv1.Error{
+			Reason:  parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
+			Message: "most open transactions of the node conflict with each other, so it starts no further one; use Add, or spread the writes over more keys",
+		}
 	}
 	c.usedIDs.Add(meta.ID)
 	meta.Priority = cmp.Or(hlc.Timestamp(begin.GetOptions().GetPriority()), now)
@@ -202,6 +209,9 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 	t.isTwoRound = protocol == parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND
 	t.idleTimeout = GetTimeout(begin.GetIdleTimeoutMicroseconds(), parakvv1.DefaultIdleTimeout)
 	t.abortAfter = meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now)))
+	if t.isInteractive = isInteractive; isInteractive {
+		c.conflictLimit.openCount++
+	}
 	c.transactions[meta.ID] = t
 	c.transactionOrder = append(c.transactionOrder, orderedTransaction{transaction: t})
 	return t, nil

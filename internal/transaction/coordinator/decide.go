@@ -106,6 +106,10 @@ func (t *transaction) respondCommitted() {
 	}
 	t.finishStage(metrics.StageCommit)
 	t.reportCommit()
+	if t.isInteractive {
+		t.conflictLimit.openCount--
+		t.conflictLimit.commitCount++
+	}
 	t.responses.respondCommitted(t.takeStep(), t.machine.GetTimestamp())
 	t.runSteps()
 }

@@ -61,12 +61,12 @@ func (e *keyEntry) wasRead() bool { return e.write.Requires&kv.RequireVersion !=
 
 type transaction struct {
 	*Coordinator
-	meta        command.Transaction
-	encodedID   []byte
-	position    int // in transactionOrder
-	recordGroup kv.GroupID
-	isTwoRound  bool
-	failure     *parakvv1.Error
+	meta                      command.Transaction
+	encodedID                 []byte
+	position                  int // in transactionOrder
+	recordGroup               kv.GroupID
+	isTwoRound, isInteractive bool
+	failure                   *parakvv1.Error
 
 	// steps[0] is running if isStepRunning is set.
 	steps         []*step
