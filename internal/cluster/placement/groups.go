@@ -142,7 +142,9 @@ func (r *round) continueMerges() {
 	}
 }
 
-func (r *round) mayAddTemporaryGroup() bool { return len(r.merges) < 2*len(r.Planner.members) }
+func (r *round) mayAddTemporaryGroup() bool {
+	return len(r.merges) < r.scaleCopyLimit(2*len(r.Planner.members))
+}
 
 // transferRanges hands ranges to target, through a temporary group unless both
 // groups are on the same nodes. That group begins at start, which has the nodes of source.

@@ -42,6 +42,8 @@ type model struct {
 	faultProbability float64
 	copiedBytes      float64
 	changeCount      int
+	// maxReceiveCount is set if a scatter was under way when directory was planned.
+	maxReceiveCount int
 }
 
 func newModel(t *testing.T, nodeCount, rangeCount, groupCount int) *model {
@@ -167,8 +169,8 @@ func (m *model) applyChanges() {
 			zones[d.FindNode(id.Node()).Zone] = true
 			if voters := m.voters[group.ID]; voters != nil && !slices.Contains(voters, id) {
 				newCount, m.copiedBytes = newCount+1, m.copiedBytes+groupBytes[group.ID]
-				if receiveCounts[id.Node()]++; receiveCounts[id.Node()] > 1 && d.Settings.FixedGroupCount == 0 {
-					m.Fatalf("node %d receives %d copies at once, expected 1", id.Node(), receiveCounts[id.Node()])
+				if receiveCounts[id.Node()]++; receiveCounts[id.Node()] > max(1, m.maxReceiveCount) && d.Settings.FixedGroupCount == 0 {
+					m.Fatalf("node %d receives %d copies at once, expected at most %d", id.Node(), receiveCounts[id.Node()], max(1, m.maxReceiveCount))
 				}
 			}
 		}
@@ -208,6 +210,9 @@ func (m *model) runRound(interval time.Duration) (isActive bool) {
 	loadReport := m.takeLoadReport()
 	m.applyChanges()
 	before := codec.Append(nil, loadReport.Directory)
+	if m.maxReceiveCount = 0; m.planner.scatter != nil {
+		m.maxReceiveCount = scatterCopyFactor
+	}
 	next, err := m.planner.Plan(loadReport, nil, m.now)
 	m.requireNoError(err)
 	if !slices.Equal(before, codec.Append(nil, loadReport.Directory)) {

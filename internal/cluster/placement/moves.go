@@ -54,10 +54,7 @@ func (r *round) moveReplicas() {
 		}
 	}
 	copyLimit := min(1+r.Directory.CountDataGroups()/len(r.Planner.members)/groupsPerCopy, maxCopiesAtOnce)
-	sendLimit := copyLimit
-	if r.scatter != nil {
-		sendLimit *= scatterSendFactor
-	}
+	copyLimit = r.scaleCopyLimit(copyLimit)
 	for index := range r.Directory.Groups {
 		group := &r.next.Groups[index]
 		_, isMoving := r.destinations[group.ID]
@@ -80,7 +77,7 @@ func (r *round) moveReplicas() {
 		destination = r.bypassDrainingNodes(current, destination)
 		for _, zone := range orderZones(current, destination) {
 			receiver := destination.nodes[zone]
-			if !r.isAvailable(receiver) || receiveCounts[receiver] >= copyLimit || sendCounts[current.leaseholder] >= sendLimit {
+			if !r.isAvailable(receiver) || receiveCounts[receiver] >= copyLimit || sendCounts[current.leaseholder] >= copyLimit {
 				continue
 			}
 			sendCounts[current.leaseholder]++

@@ -14,15 +14,15 @@ import (
 
 const (
 	// scatterDelay is how long a range must be too hot before a scatter starts. It spans
-	// several updates of the statistics. The data to copy grows meanwhile.
-	scatterDelay = time.Second
+	// an update of the statistics. The data to copy grows meanwhile.
+	scatterDelay = 600 * time.Millisecond
 	// scatterTimeout leaves the rest of a scatter to balanceRanges.
 	scatterTimeout = time.Minute
-	// scatterSendFactor multiplies the copies that a node may send during a scatter,
-	// whose data is on few nodes and has many receivers.
-	scatterSendFactor = 4
-	// maxTriplesPerSource is how many triples a group sends ranges to before it shares that work.
-	maxTriplesPerSource = 2
+	// scatterCopyFactor multiplies the copies that a node may send and receive during a scatter,
+	// and the temporary groups. The limit of the copy rate still applies.
+	scatterCopyFactor = 4
+	// maxBundlesPerSource is how many bundles a group sends without sharing that work.
+	maxBundlesPerSource = 2
 )
 
 // scatter splits hot ranges at many load quantiles at once and spreads the parts of each over
@@ -91,7 +91,8 @@ func (r *round) planScatter() *scatter {
 	groupCount := directory.DefaultGroupsPerNode * len(r.Planner.members)
 	isDue := false
 	for _, id := range r.listRetainedGroups() {
-		if !r.isIdle(id) {
+		// A saturated group often has a follower that lags, so this is weaker than isIdle.
+		if current := r.getSite(id); r.groups[id] == nil || r.next.FindHandover(id) != nil || !r.areAvailable(current.nodes) {
 			continue
 		}
 		for _, statistics := range r.groups[id].Ranges {
@@ -179,7 +180,7 @@ func (r *round) assignParts() bool {
 	nodeGroups, nodeLoads := map[kv.NodeID][]kv.GroupID{}, map[kv.NodeID]float64{}
 	for _, id := range r.listRetainedGroups() {
 		final := r.getFinalSite(id)
-		if slices.ContainsFunc(final.nodes[:], func(node kv.NodeID) bool { return !r.isAvailable(node) }) {
+		if !r.areAvailable(final.nodes) {
 			continue
 		}
 		if nodeGroups[final.leaseholder] == nil {
@@ -204,6 +205,18 @@ func (r *round) assignParts() bool {
 	return true
 }
 
+func (r *round) areAvailable(nodes triple) bool {
+	return !slices.ContainsFunc(nodes[:], func(node kv.NodeID) bool { return node == 0 || !r.isAvailable(node) })
+}
+
+// scaleCopyLimit raises limit during a scatter.
+func (r *round) scaleCopyLimit(limit int) int {
+	if r.scatter != nil {
+		return limit * scatterCopyFactor
+	}
+	return limit
+}
+
 type misplacedRange struct {
 	index  int
 	target kv.GroupID
@@ -214,48 +227,58 @@ func (r *round) isSettled(id kv.GroupID) bool {
 	return r.isIdle(id) && r.getFinalSite(id).nodes == r.getSite(id).nodes
 }
 
+// getBundle identifies the ranges that travel together to the nodes of target. A small cluster has a
+// bundle for each leaseholder there, because several short streams leave a saturated node faster than one.
+func (r *round) getBundle(target kv.GroupID) site {
+	bundle := r.getFinalSite(target)
+	if r.isLarge() {
+		bundle.leaseholder = 0
+	}
+	return bundle
+}
+
 // forwardRanges starts one handover of source. Ranges for other nodes go first, while they are
-// small. All that are bound for one triple travel together, and their receiver forwards them.
+// small. The receiver of a bundle forwards those that are not its own.
 func (r *round) forwardRanges(source kv.GroupID, misplaced map[kv.GroupID][]misplacedRange) {
 	start, ranges := r.getSite(source), misplaced[source]
-	getNodes := func(m misplacedRange) triple { return r.getFinalSite(m.target).nodes }
-	listIndexes := func(isIncluded func(misplacedRange) bool) (indexes []int) {
+	transferSelected := func(target kv.GroupID, isSelected func(kv.GroupID) bool) {
+		var indexes []int
 		for _, m := range ranges {
-			if isIncluded(m) {
+			if isSelected(m.target) {
 				indexes = append(indexes, m.index)
 			}
 		}
 		slices.Sort(indexes)
-		return indexes
+		r.transferRanges(source, target, start, indexes)
 	}
-	var triples []triple
+	var bundles []site
 	for _, m := range ranges {
-		if nodes := getNodes(m); nodes != start.nodes && !slices.Contains(triples, nodes) {
-			triples = append(triples, nodes)
+		if bundle := r.getBundle(m.target); bundle.nodes != start.nodes && !slices.Contains(bundles, bundle) {
+			bundles = append(bundles, bundle)
 		}
 	}
 	// A group is in one handover at a time, so it shares a long list with one on the same nodes.
-	if len(triples) > maxTriplesPerSource {
+	if len(bundles) > maxBundlesPerSource {
 		for _, peer := range r.listRetainedGroups() {
 			if len(misplaced[peer]) == 0 && r.getSite(peer).nodes == start.nodes && r.isSettled(peer) {
-				r.transferRanges(source, peer, start, listIndexes(func(m misplacedRange) bool {
-					return m.target == peer || slices.Contains(triples[len(triples)/2:], getNodes(m))
-				}))
+				transferSelected(peer, func(id kv.GroupID) bool {
+					return id == peer || slices.Contains(bundles[len(bundles)/2:], r.getBundle(id))
+				})
 				return
 			}
 		}
 	}
 	for _, first := range ranges {
-		if getNodes(first) != start.nodes && !r.next.Groups[source].IsColocated(&r.next.Groups[first.target]) && r.mayAddTemporaryGroup() {
-			// The leaseholder serves the ranges and sends their copies, so the nodes take turns.
+		if bundle := r.getBundle(first.target); bundle.nodes != start.nodes && r.getSite(first.target).nodes != start.nodes && r.mayAddTemporaryGroup() {
+			// The leaseholder serves the ranges until they have moved, so the nodes take turns.
 			start.leaseholder = start.nodes[len(r.next.Groups)%len(start.nodes)]
-			r.transferRanges(source, first.target, start, listIndexes(func(m misplacedRange) bool { return getNodes(m) == getNodes(first) }))
+			transferSelected(first.target, func(id kv.GroupID) bool { return r.getBundle(id) == bundle })
 			return
 		}
 	}
 	for _, first := range ranges {
-		if getNodes(first) == start.nodes && r.isSettled(first.target) {
-			r.transferRanges(source, first.target, start, listIndexes(func(m misplacedRange) bool { return m.target == first.target }))
+		if r.getFinalSite(first.target).nodes == start.nodes && r.isSettled(first.target) {
+			transferSelected(first.target, func(id kv.GroupID) bool { return id == first.target })
 			return
 		}
 	}

@@ -136,9 +136,10 @@ func (l *Load) runRequest(r request) (isFailed bool) {
 	default:
 		result := l.submitTransfer(ctx, r)
 		if result == outcomeCommitted && r.kind == kindTransfer && l.isRepeated(transferNumber(r.sequence)) {
-			r.kind, r.isRepeat, r.intendedStart = kindDuplicate, true, l.GetElapsedTime()
-			r.chunk.beginRequest()
-			l.runRequest(r)
+			if r.kind, r.isRepeat, r.intendedStart = kindDuplicate, true, l.GetElapsedTime(); !l.isOver(r.intendedStart) {
+				r.chunk.beginRequest()
+				l.runRequest(r)
+			}
 		}
 		return result == outcomeFailed
 	}
