@@ -25,6 +25,17 @@ Two nodes can commit that load, but one cannot. The returning node did too littl
 These were not measured apart. With all three and an absence of 25 s, rows arrived at 44 to 67 MB/s, the first lease moved after 3 s and the
 third after 5 s, and no transfer failed. Three concurrent runs of the whole scenario on an idle 32-core machine had no failure, and a p99.9 of 477, 515 and 501 ms.
 
+On slower cores that was not enough. With the survivor's loop 70% busy before the restart, its rounds took 250 to 650 ms after the kill. A loop bounds its
+batches, so that wait is in its sockets and not in its standing delay. At a load average of 25 to 52, and with the killed and the returning node on the same cores:
+
+| While the source's loop delay is at least 4 ms | Rows, MB/s | Failed |
+|---|--:|--:|
+| As above | Mostly below 5 | 32,809; 152,944, many of them before the restart |
+| A repair ignores round trips below 1 s | About 8: two chunks per round trip | 23,139; 3,074 |
+| Its chunks may also have 8 MiB | 25 to 65 | 28,237; 0 |
+
+Only with the last did leases move before the load ended. The failure counts follow the machine's load more than the variant, and the last two rows were not run on idle cores.
+
 The survivor was also declared slow at times, and let its leases expire. With a zone down, an election needs the vote of its own shard, which can
 as well transfer the lease. It now lets them expire only if both other zones respond.
 

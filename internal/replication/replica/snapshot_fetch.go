@@ -21,6 +21,11 @@ const (
 	// maxBusyStreamCount long streams of rows from it.
 	busySourceDelay    = time.Millisecond
 	maxBusyStreamCount = 2
+	// A loop bounds its batches, so from saturatedSourceDelay a request may also wait in its sockets, for up to maxSocketWait.
+	saturatedSourceDelay = 4 * time.Millisecond
+	maxSocketWait        = time.Second
+	// saturatedChunkFactor multiplies the limit of a chunk meanwhile, because one is in flight per round trip.
+	saturatedChunkFactor = 8
 )
 
 // snapshotFetch requests the chunks of one stream, one at a time. It repeats the latest
@@ -80,6 +85,8 @@ func (f *snapshotFetch) isWaitingForOtherStreams() bool {
 func (f *snapshotFetch) getTargetDelay() time.Duration {
 	loopWait := loopWaitFactor * (f.sourceDelay + f.replica.host.config.GetLoopDelay())
 	switch {
+	case f.relievesSaturatedSource():
+		return maxSocketWait
 	case f.rows == nil:
 		return stateQueueDelay + loopWait
 	case f.replica.isRepair():
@@ -89,13 +96,24 @@ func (f *snapshotFetch) getTargetDelay() time.Duration {
 	}
 }
 
+func (f *snapshotFetch) relievesSaturatedSource() bool {
+	return f.sourceDelay >= saturatedSourceDelay && f.replica.isRepair()
+}
+
+func (f *snapshotFetch) getMaxChunkBytes() int {
+	if f.rows != nil && f.relievesSaturatedSource() {
+		return saturatedChunkFactor * f.replica.host.config.SnapshotChunkBytes
+	}
+	return f.replica.host.config.SnapshotChunkBytes
+}
+
 // requestNextChunk may leave the request to a later tick.
 func (f *snapshotFetch) requestNextChunk() {
 	if f.isThrottled = !f.mayRequestChunk(); f.isThrottled {
 		return
 	}
 	f.request.Index, f.request.Attempt, f.request.Rows = f.request.Index+1, 0, nil
-	if f.request.TargetBytes = uint32(f.window.GetByteCount()); f.request.Index == 1 {
+	if f.request.TargetBytes = uint32(min(f.window.GetByteCount(), f.getMaxChunkBytes())); f.request.Index == 1 {
 		f.request.Rows = f.rows
 	}
 	f.isWaiting, f.requestedAt = true, f.replica.context.Now
@@ -136,7 +154,7 @@ func (f *snapshotFetch) acceptChunk(chunk *wire.SnapshotChunk) bool {
 	default:
 		f.isWaiting, f.sourceDelay, f.receivedBytes = false, chunk.LoopDelay, f.receivedBytes+len(chunk.Data)
 		if roundTrip := now - f.requestedAt - chunk.ReadDuration; chunk.Attempt == f.request.Attempt && roundTrip >= 0 {
-			f.window.ObserveDelay(h.delayMeter.MeasureQueueDelay(chunk.From.Node(), roundTrip, h.context.Now), f.getTargetDelay(), h.config.SnapshotChunkBytes)
+			f.window.ObserveDelay(h.delayMeter.MeasureQueueDelay(chunk.From.Node(), roundTrip, h.context.Now), f.getTargetDelay(), f.getMaxChunkBytes())
 		}
 		h.context.Metrics.Add(metrics.SnapshotByteReceived, uint64(len(chunk.Data)))
 		return true

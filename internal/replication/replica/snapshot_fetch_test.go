@@ -44,6 +44,17 @@ func TestBusySourceFirstSendsTheRowsOfThePreferredLeaseholder(t *testing.T) {
 	}
 }
 
+func TestRepairFromASaturatedSourceSurvivesTheBacklogInItsSockets(t *testing.T) {
+	const socketWait = 250 * time.Millisecond
+	f := startRowFetches(t, 8*time.Millisecond).snapshots.fetches[0]
+	for range 16 {
+		f.window.ObserveDelay(socketWait, f.getTargetDelay(), f.getMaxChunkBytes())
+	}
+	if actual, expected := f.window.GetByteCount(), 8<<20; actual != expected {
+		t.Errorf("chunk_bytes=%d with socket_wait=%v, expected %d", actual, socketWait, expected)
+	}
+}
+
 func TestMoveYieldsToABusySourceButNotToASaturatedOne(t *testing.T) {
 	const sourceDelay = 8 * time.Millisecond
 	f := startRowFetches(t, sourceDelay).snapshots.fetches[0]

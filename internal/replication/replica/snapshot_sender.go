@@ -166,7 +166,7 @@ func (r *Replica) handleSnapshotRequest(request *wire.SnapshotRequest) {
 		s.endStream(raft.SnapshotFailure)
 	case isNext && !isLast && !s.isReading:
 		s.chunk.Index, s.chunk.Attempt = request.Index, request.Attempt
-		s.readChunk(min(int(request.TargetBytes), r.host.config.SnapshotChunkBytes))
+		s.readChunk(min(int(request.TargetBytes), saturatedChunkFactor*r.host.config.SnapshotChunkBytes))
 	case request.Index != s.chunk.Index:
 	case s.isReading:
 		s.sendStatus(wire.ChunkPending)

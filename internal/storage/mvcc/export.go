@@ -16,7 +16,7 @@ const (
 	// maxSkipsPerChunk bounds the time of a ReadChunk that finds few rows.
 	maxSkipsPerChunk = 16 << 10
 	// A chunk of up to maxPreallocatedChunkBytes, and its last row, need one allocation.
-	maxPreallocatedChunkBytes = 1 << 20
+	maxPreallocatedChunkBytes = 8 << 20
 )
 
 // ExportSource is the replica whose rows an Exporter reads.
