@@ -1,6 +1,6 @@
 # The loops' I/O, cores and heap
 
-[cost-follows-load.md](cost-follows-load.md) and [unproven-mechanisms.md](unproven-mechanisms.md) later replaced the spinning rules, the resident heap and `goyield`.
+[cost-follows-load.md](cost-follows-load.md) and [unproven-mechanisms.md](unproven-mechanisms.md) later replaced the spinning rules and the resident heap.
 
 ## Problem
 

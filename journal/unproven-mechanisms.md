@@ -28,11 +28,11 @@ series. No transfer failed, and every ledger check passed. The runs include flus
 | No prefetching at all, three pairs | | | +22, +28, +25% | Kept |
 | The generated protobuf decoder | +19 ± 11% | +40 ± 15% | +2 ± 1% (short), +1 ± 3% (long) | The hand-written one is kept |
 | Store: small pages | −3 ± 9% | −15 ± 12% | +3 ± 2% (short), +6 ± 2% (long) | Huge pages are kept |
-| Store: huge pages without the fallback | 0 ± 6% | +5 ± 11% | +9 ± 2% (short), −7 ± 3% (long) | The fallback is deleted (e558d55) |
-| Page faults without `entersyscall` | +2 ± 6% | +2 ± 10% | | Deleted (e558d55) |
+| Store: huge pages without the fallback | 0 ± 6% | +5 ± 11% | +9 ± 2% (short), −7 ± 3% (long) | Deleted in e558d55, and restored |
+| Page faults without `entersyscall` | +2 ± 6% | +2 ± 10% | | Deleted in e558d55, and restored |
 | Both of these | +4 ± 8% | +5 ± 12% | | |
-| No `cpuyield` | +20 ± 18%, +9 ± 9% | +8 ± 21%, +11 ± 13% | | Deleted (6070e58) |
-| `runtime.Gosched` instead of `goyield` | −3 ± 9%, +24 ± 18% | −2 ± 14%, +25 ± 19% | | Deleted (34ef5a3) |
+| No `cpuyield` | +20 ± 18%, +9 ± 9% | +8 ± 21%, +11 ± 13% | | Deleted in 6070e58, and restored |
+| `runtime.Gosched` instead of `goyield` | −3 ± 9%, +24 ± 18% | −2 ± 14%, +25 ± 19% | | Deleted in 34ef5a3, and restored |
 | Early collections, added to a plain heap | +1 ± 6% | −4 ± 11% | | Deleted (d202974) |
 | The resident heap with huge pages and early collections, against a plain one | +9 ± 8% | +8 ± 12% | | Deleted (d202974) |
 | The resident heap without huge pages, three pairs | +8, −7, +12% | +7, −33, +58% | −8, +8, −10% | Deleted (d202974) |
@@ -51,7 +51,7 @@ gain. The short peak first suggested deleting huge pages altogether, but it meas
 | Huge pages | 52, 54, 61, 52 | 13, 14, 16, 14 |
 
 In the shared setting, huge pages without the fallback and `entersyscall` raised the p50 by 8 ± 3% and the p99 by 8 ± 5%. A slow fault blocks
-a core, which matters only if a loop needs that core. So a node now uses huge pages exactly if it has loop cores, and times nothing.
+a core, which matters only if a loop needs that core. So e558d55 used huge pages exactly on nodes with loop cores.
 
 **Yielding.** The large means for `cpuyield` and `goyield` are within two standard errors. The median p99 was 7.4 and 8.0 ms without `cpuyield`,
 7.1 and 7.8 without `goyield`, and 7.2 and 7.7 with both. In the shared setting, where `cpuyield` should matter most, its removal changed
@@ -59,3 +59,20 @@ the p99 by 0 ± 5% and the p50 by +4 ± 4%.
 
 **The decoder** takes 0.37 to 0.41 µs and no allocation per transfer, against 3.1 to 3.9 µs and 2,400 bytes (`BenchmarkDecodeTransfer`, three
 runs). That would about double a node's allocation, and so its collections, which probably explains the tail.
+
+## Three deletions that were reverted
+
+The last check used 32 cores, of which the host stole 2 to 5. It alternated 34ef5a3 with a468142, which still had the fallback, `entersyscall`,
+`cpuyield` and `goyield`, and was patched to have the resident heap too. The load of 50,000/s started without a warm-up on 9 nodes.
+
+| Binary | 9 nodes, 12 s: p50, ms | p99, ms | 60 nodes, 6 s: p50, ms | p99, ms |
+|---|---|---|---|---|
+| With all mechanisms | 4.8, 7.7, 6.4 | 18, 32, 19 | 459, 20, 30 | 5,001 (4,765 failed), 55, 165 |
+| Without them | 10.5, 10.0, 8.5 | 31, 91, 24 | 24, 15, 22 | 149, 49, 54 |
+
+On 9 nodes every run without them was worse, although those runs also lost more time to the host. The runs do not show which mechanism matters.
+`goyield` is the first suspect: `Gosched` wakes a thread every 8 ms, which is slow if its core is stolen. So the three commits are reverted until
+each is measured alone on a contended host, which the quiet machines of 8 cores did not model. The plain heap stays: on 32 quiet cores, alone, it
+gave a p99 of 8.4, 10.3 and 10.3 ms against 14.5, 8.7 and 7.9, and a p50 of 4.7 ms against 4.6 to 5.1. It is not cleared for a contended host.
+
+On that host, 200/s took 2.21, 2.14 and 2.06 cores with 34ef5a3, at 1.23, 1.04 and 0.99 ms above R.

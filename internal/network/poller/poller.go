@@ -158,10 +158,13 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 			activeAt, iterationAt = now, now+sleepTime
 		}
 		load.observeWork(now, now-startedAt)
-		// After a park this thread was the runtime's network poller. Gosched starts another.
-		if wasParked || now-yieldedAt > yieldInterval {
+		if wasParked {
+			// This thread was the runtime's network poller. Gosched starts another.
 			yieldedAt, wasParked = now, false
 			runtime.Gosched()
+		} else if now-yieldedAt > yieldInterval {
+			yieldedAt = now
+			renewTimeSlice()
 		}
 		isDedicated := p.options.MoveToCore != nil && p.options.MoveToCore(load.isBusy || now < hasTrafficUntil)
 		if period := p.options.getPollPeriod(load.isBusy, isDedicated); period > 0 {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/affinity"
-	"github.com/lemonfield-pay/parakv/internal/base/hugepage"
 )
 
 const (
@@ -80,7 +79,6 @@ func selectLoopCores(cores []int, quotaCoreCount, shardCount int) []int {
 
 // DedicateCores returns a pin for each of cores, by index. The other threads of the process stay
 // off those cores while a pin is active and, if mayRelease is set, no other process uses them.
-// The page faults of those threads then delay no loop, so it also enables huge pages.
 func DedicateCores(ctx context.Context, cores []int, mayRelease bool, logger *slog.Logger) (map[int]*affinity.Pin, error) {
 	pins := map[int]*affinity.Pin{}
 	if len(cores) == 0 {
@@ -96,7 +94,6 @@ func DedicateCores(ctx context.Context, cores []int, mayRelease bool, logger *sl
 	if err != nil {
 		return nil, fmt.Errorf("--loop-cores=%v: %w", cores, err)
 	}
-	hugepage.Enable()
 	for index, core := range cores {
 		pins[index] = partition.NewPin(core)
 	}

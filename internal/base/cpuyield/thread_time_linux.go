@@ -1,4 +1,4 @@
-package affinity
+package cpuyield
 
 import (
 	"time"

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package cpuyield
+
+import "runtime"
+
+func yieldCore() { runtime.Gosched() }
