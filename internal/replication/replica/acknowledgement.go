@@ -64,7 +64,8 @@ type followerDelay struct {
 
 // observeProgress takes the indexes after a batch of events, in which isNewCommit has raised commitIndex.
 func (d *followerDelay) observeProgress(matchIndex, commitIndex uint64, isNewCommit bool, now, wait time.Duration) {
-	if d.awaitedIndex != 0 {
+	switch {
+	case d.awaitedIndex != 0:
 		isLate := now >= d.dueAt
 		if isLate {
 			d.lateSince = cmp.Or(d.lateSince, d.dueAt)
@@ -76,9 +77,9 @@ func (d *followerDelay) observeProgress(matchIndex, commitIndex uint64, isNewCom
 		if d.adjustJitterAllowance(isLate); isLate && !isNewCommit {
 			return
 		}
-	} else if !isNewCommit {
+	case !isNewCommit:
 		return
-	} else if matchIndex >= commitIndex {
+	case matchIndex >= commitIndex:
 		d.adjustJitterAllowance(false)
 	}
 	if matchIndex >= commitIndex {
