@@ -206,9 +206,9 @@ func TestWaiterRecoversASlowCoordinatorsTransactionWithoutADelay(t *testing.T) {
 	s.beginTransaction(s.coordinator, alice).submitWrites(makePut(bob, "0"))
 	s.awaitLockCount(bob, 1)
 	s.runFor(quietPeriod)
-	read := s.submitGet(bob)
-	read.requireRows("bob=100")
-	requireBelow(s.script, "read_latency", read.Completed-read.Submitted, quietPeriod/2)
+	credit := s.submitBatch(s.rival, makeAdd(bob, 10))
+	credit.requireCommit()
+	requireBelow(s.script, "commit_latency", credit.Completed-credit.Submitted, quietPeriod/2)
 }
 
 func TestLagWithoutAnOutlierMovesNoLease(t *testing.T) {
