@@ -24,7 +24,8 @@ times in that window, so the rows of the store are uncertain by a tenth.
 | Log records | 4,220 | 4,260 | The rest. Sector checksums are 0.8% of it, and a record's and its entry's headers about 30 bytes |
 | **Disk** | **10,150** | **9,300** | Counter |
 
-No block of the log is written twice. A sync is one data write and one flush, of which concurrent syncs share half, and every fifth
+No block of the log is written twice, and no segment is pre-written in a steady state: six nodes at 16,700/s created 15 or 16 segments in
+their first 30 s, and at most two more in the next 5 minutes. A sync is one data write and one flush, of which concurrent syncs share half, and every fifth
 sync also writes its inode. The device gets 16,000 to 18,000 writes and 6,000 flushes per second.
 
 The tables of a flush, in bytes per row:
@@ -94,6 +95,11 @@ A trace of 4 s with `perf record` on the block, workqueue and `io_submit` tracep
 
 On 32 cores the tail is the shared device's queue. On a busy small machine it is the worker's wait for the core of the disk's interrupt.
 
+The scheduler lets a waking thread preempt one with a longer time slice. A wrapper therefore gave 3 nodes and their generator 3.8 ms instead of 2.8, with
+`sched_setattr`. At 13,000 transfers/s on 8 cores, 18 alternating runs each, the median of the syncs' p99 fell from 2.4 to 1.6 ms. That of the transfers' p99 went
+from 25.6 (12.6 to 135) to 23.9 (11.2 to 226), which is no gain, so it was not built. The loops then also wait longer for the node's other threads; a long slice
+for those alone was not tried.
+
 ## Gradual removal (f5cef92)
 
 With `discard` and no journal, the last close of a file sends its discards at once, and the device serves nothing else meanwhile. A merge's cursor
@@ -129,12 +135,15 @@ Snappy takes 130 ns per row. MinLZ saves 2% more, but needs Pebble's columnar bl
 | Flushed bytes per transfer | 2,700 to 2,860 | 2,200 to 2,350 |
 | Median µs of CPU per transfer | 294 | 301 |
 | Median and range of the p99, ms | 46, 25 to 247 | 81, 30 to 5,001 |
+| At 13,000/s, 18 alternating runs each: median and range of the p99, ms | 25.6, 13 to 148 | 25.6, 13 to 135 |
+| There, the median µs | 348 | 346 |
 | 9 nodes on 32 cores at 50,000/s, one run: p50, p99 and µs | 5.0, 37.7, 418 | 4.7, 11.5, 430 |
 | Closed loop from second 35 to 65, one run: transfers/s | 76,000 | 95,700 |
 
 So it saves 12% of the disk's writes and 19% of its space for 2 to 3% of the CPU, which **raised the p99 where the cores were saturated**. The run with 5,001 failed
 31,551 transfers while the host stole 0.7 cores; no run without compression lost over 0.52. The closed loops had different shares of slow phases, so their
 difference overstates the gain. It is on because real values compress better than these, and space and the page cache limit a node of 100 GB.
+`--disable-compression` is for a node that is short of cores.
 
 The merges' rates derive from the tables' sizes, but their pacer counted uncompressed rows. Left so, merges of compressible data would have run several times too slowly.
 

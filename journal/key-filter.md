@@ -47,6 +47,24 @@ of the single array was not measured by itself. A node still takes leases while 
 The default limits follow the memory: a quarter for the filter, 1/32 for the block cache. Their gain was not measured separately;
 [large-data.md](large-data.md) has 6,900/s without a filter and 18,400/s with one.
 
+## Why a node's memory kept rising
+
+On 9 machines, a node grew from 1.2 to 2.6 GiB in 15 minutes, of which the filter was 0.5. Heap profiles of a build without cgo showed the rest: Pebble's
+block cache is then on Go's heap, fills its 512 MiB over several GB of data, and the collector's goal of twice the live heap counted it twice. The filter
+was sized for 1.5 hashes of the key log per word, although the log has a key once for each flush that wrote it.
+
+| Change | Before | After |
+|---|---|---|
+| A filter is built for 2.75 distinct keys per word (b8c8c64): its sizes in MiB, up to 3.7 GB of data | 16, 49, 150 | 16, 24, 35, 52, 77 |
+| The headroom of a large heap is 256 MiB or a quarter (eb293d7): the heap's goal at 3.7 GB, in MiB | 1,307, 1,270, 1,427 | 803, 919, 822 |
+| Both: peak memory of a node, MiB | 1,941, 1,938, 2,235 | 1,460, 1,530, 1,496 |
+
+Each value is `parakv bench --local --nodes 3 --rate 16700 --duration 345s --node-flag=--memory-bytes=17179869184` with `CGO_ENABLED=0`, on a machine of 8 cores
+of its own, all at the same time. The heap's goal was level from 2.7 GB on. The filter still grows by 2 to 3 bytes per key.
+
+The builds now read each key about three times instead of 1.6, or 1.5 µs more per transfer by the figure above. False positives stay below 0.5%, but
+are near that more of the time. The heap rose at the build at 2.7 GB, probably because a build reads the key log through the block cache.
+
 ## Descriptors
 
 Pebble's `MaxOpenFiles` bounds its cache of readers. It omits the tables that open iterators hold, and a second descriptor for each
