@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,9 @@ import (
 // largeRequestBytes is the size above which a request takes noticeable time to
 // transfer, and its buffer is too large to pool.
 const largeRequestBytes = 64 << 10
+
+// frameHeadroomBytes precede an encoded request. They fit a frame's header, a tag and a length.
+const frameHeadroomBytes = parakvv1.DirectFrameHeaderBytes + 1 + binary.MaxVarintLen32
 
 type callState uint8
 
@@ -42,9 +46,9 @@ var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}
 // appendRequest encodes request after any earlier one. Protobuf decodes
 // concatenated messages as their merge.
 func (c *call) appendRequest(request *parakvv1.Request, requestBytes int) {
-	offset := c.requestBytes
+	offset := frameHeadroomBytes + c.requestBytes
 	c.requestBytes += requestBytes
-	c.encoded.bytes = slices.Grow(c.encoded.bytes, requestBytes)[:c.requestBytes]
+	c.encoded.bytes = slices.Grow(c.encoded.bytes, offset+requestBytes-len(c.encoded.bytes))[:offset+requestBytes]
 	if _, err := request.MarshalToSizedBufferVT(c.encoded.bytes[offset:]); err != nil {
 		panic("encode request: " + err.Error())
 	}

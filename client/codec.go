@@ -46,12 +46,24 @@ func measureFramedBytes(requestBytes int) int {
 // encodeFrame returns the RequestFrame of calls after a direct stream's header, and
 // releases their buffers. Without calls it is a ping.
 func encodeFrame(calls []*call, frameBytes int) *byteBuffer {
+	if len(calls) == 1 && calls[0].countLargeBytes() > 0 {
+		return calls[0].convertToFrame(frameBytes)
+	}
 	frame := takeByteBuffer()
 	frame.bytes = binary.BigEndian.AppendUint32(slices.Grow(frame.bytes, parakvv1.DirectFrameHeaderBytes+frameBytes), uint32(frameBytes))
 	for _, call := range calls {
-		frame.bytes = protowire.AppendBytes(protowire.AppendTag(frame.bytes, requestsFieldNumber, protowire.BytesType), call.encoded.bytes)
+		frame.bytes = protowire.AppendBytes(protowire.AppendTag(frame.bytes, requestsFieldNumber, protowire.BytesType), call.encoded.bytes[frameHeadroomBytes:])
 		call.encoded.release()
 		call.encoded = nil
 	}
+	return frame
+}
+
+// convertToFrame writes the headers into the headroom of the call's buffer, which saves a copy of the request.
+func (c *call) convertToFrame(frameBytes int) *byteBuffer {
+	frame := c.encoded
+	c.encoded, frame.bytes = nil, frame.bytes[len(frame.bytes)-frameBytes-parakvv1.DirectFrameHeaderBytes:]
+	header := binary.BigEndian.AppendUint32(frame.bytes[:0], uint32(frameBytes))
+	protowire.AppendVarint(protowire.AppendTag(header, requestsFieldNumber, protowire.BytesType), uint64(c.requestBytes))
 	return frame
 }

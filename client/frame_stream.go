@@ -91,7 +91,9 @@ func (s directStream) trySendFrame(frame *byteBuffer) *byteBuffer {
 		return nil
 	}
 	if byteCount := s.writer(frame.bytes); byteCount < len(frame.bytes) {
-		frame.bytes = slices.Delete(frame.bytes, 0, byteCount)
+		if frame.bytes = frame.bytes[byteCount:]; cap(frame.bytes) <= largeRequestBytes {
+			frame.bytes = slices.Clone(frame.bytes) // The pool must not keep the end of a large array.
+		}
 		return frame
 	}
 	frame.release()

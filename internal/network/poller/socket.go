@@ -110,6 +110,17 @@ func (s *Socket) readAvailable() {
 	}
 }
 
+// RunBetweenReads lets another goroutine use the state of the Stream. It skips task if the Socket has ended.
+func (s *Socket) RunBetweenReads(task func()) {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	select {
+	case <-s.ended:
+	default:
+		task()
+	}
+}
+
 // Write writes a prefix of data. If the socket's buffer is full, it waits for at
 // most timeout, and with a zero timeout it returns 0 bytes at once. The next call
 // must start with the bytes that remain, because TLS may have sent a part of them.

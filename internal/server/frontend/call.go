@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // maxResponseMargin is the most that a request ends ahead of its gRPC deadline.
@@ -46,15 +48,15 @@ func (b *Backend) executeRequest(ctx context.Context, request *parakvv1.Request)
 		return nil, status.FromContextError(err).Err()
 	}
 	request.TimeoutMicroseconds = GetTimeoutMicroseconds(ctx)
-	encoded, err := WaitForCallback(ctx, b, func(respond func([]byte)) {
-		// The response is valid only during the callback, and encoding is the cheapest copy.
-		b.node.Submit(request, func(response *parakvv1.Response) { respond(appendMessage(nil, response, response.SizeVT())) })
+	response, err := WaitForCallback(ctx, b, func(respond func(*parakvv1.Response)) {
+		b.node.Submit(request, func(response *parakvv1.Response) {
+			if !coordinator.HasRows(response) {
+				response = proto.CloneOf(response) // It is valid only during the callback.
+			}
+			respond(response)
+		})
 	})
 	if err != nil {
-		return nil, err
-	}
-	response := &parakvv1.Response{}
-	if err := response.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, err
 	}
 	if failure := response.GetError(); failure != nil {

@@ -30,9 +30,12 @@ type directStream struct {
 	socket *poller.Socket
 	poller *poller.Poller
 
-	// input starts at a frame header.
-	input    []byte
-	requests decodedFrame
+	// input starts at a frame header. It follows largeFrame, unless that is nil.
+	input      []byte
+	largeFrame *largeFrame
+	requests   decodedFrame
+	// isDecoding is set while a goroutine decodes largeFrame.
+	isDecoding atomic.Bool
 	// requestStream.mutex guards isPaused.
 	isPaused bool
 
@@ -115,8 +118,11 @@ func (s *directStream) scheduleFlush() {
 	}
 }
 
-// GetFreeSpace implements poller.Stream. A large frame's buffer grows only as its bytes arrive.
+// GetFreeSpace implements poller.Stream.
 func (s *directStream) GetFreeSpace() []byte {
+	if s.largeFrame.isIncomplete() {
+		return s.largeFrame.getFreeSpace()
+	}
 	s.input = slices.Grow(s.input, max(directBufferBytes/2, len(s.input)/2))
 	return s.input[len(s.input):cap(s.input)]
 }
@@ -126,31 +132,57 @@ func (s *directStream) Consume(byteCount int) error {
 	if s.protocolError != "" {
 		return nil
 	}
-	if err := s.decodeFrames(byteCount, func(frame *decodedFrame) { s.submitFrame(frame, false) }); err != nil {
-		s.input, s.requests = nil, decodedFrame{}
-		s.reportProtocolError(err)
-	}
-	s.updateReading()
-	s.backend.unflushed.flushStreams()
+	s.finishRead(s.decodeFrames(byteCount, func(frame *decodedFrame) { s.submitFrame(frame, false) }))
 	return nil
 }
 
-// decodeFrames passes each complete frame to submit, which must reset it.
+// finishRead takes the result of decoding.
+func (s *directStream) finishRead(err error) {
+	if err != nil {
+		s.input, s.requests = nil, decodedFrame{}
+		s.reportProtocolError(err)
+	} else if s.largeFrame != nil && !s.largeFrame.isIncomplete() && !s.isDecoding.Swap(true) {
+		go s.submitLargeFrame(s.largeFrame)
+	}
+	s.updateReading()
+	s.backend.unflushed.flushStreams()
+}
+
+// submitLargeFrame decodes frame beside the loop, and then continues with the input that follows it.
+func (s *directStream) submitLargeFrame(frame *largeFrame) {
+	requests, err := frame.decodeRequests()
+	s.socket.RunBetweenReads(func() {
+		s.largeFrame = nil
+		if s.isDecoding.Store(false); err != nil {
+			s.finishRead(err)
+			return
+		}
+		s.submitFrame(requests, false)
+		_ = s.Consume(0) // It reports its errors to the client.
+	})
+}
+
+// decodeFrames passes each complete frame to submit, which must reset it. It stops at a large frame.
 func (s *directStream) decodeFrames(byteCount int, submit func(*decodedFrame)) error {
+	if s.largeFrame.isIncomplete() {
+		s.largeFrame.addBytes(byteCount)
+		return nil
+	}
 	s.input = s.input[:len(s.input)+byteCount]
 	remaining := s.input
-	for len(remaining) >= parakvv1.DirectFrameHeaderBytes {
+	for len(remaining) >= parakvv1.DirectFrameHeaderBytes && s.largeFrame == nil {
 		frameBytes, body := int(binary.BigEndian.Uint32(remaining)), remaining[parakvv1.DirectFrameHeaderBytes:]
 		if failure := parakvv1.CheckLimit("message_bytes", frameBytes, parakvv1.MaxMessageBytes); failure != nil {
 			return errors.New(failure.Message)
 		}
+		if frameBytes > largeFrameBytes {
+			s.largeFrame, remaining = startLargeFrame(frameBytes, body)
+			break
+		}
 		if frameBytes > len(body) {
 			break
 		}
-		if failure := parakvv1.ValidateRequestFrame(body[:frameBytes]); failure != nil {
-			return errors.New(failure.Message)
-		}
-		if err := s.requests.UnmarshalVT(body[:frameBytes]); err != nil {
+		if err := s.requests.decodeValidated(body[:frameBytes]); err != nil {
 			return err
 		}
 		submit(&s.requests)
@@ -169,12 +201,12 @@ func shrinkBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-// updateReading pauses the socket while the stream is at a limit, so TCP's flow
-// control stops the client.
+// updateReading pauses the socket while the stream is at a limit or decodes a large
+// frame, so TCP's flow control stops the client.
 func (s *directStream) updateReading() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.failure == nil && s.isPaused != s.isAtLimit() {
+	if s.failure == nil && s.isPaused != (s.isAtLimit() || s.isDecoding.Load()) {
 		s.isPaused = !s.isPaused
 		s.socket.SetReading(!s.isPaused)
 	}
@@ -185,25 +217,39 @@ func (s *directStream) appendFrame(frame encodedFrame) error {
 	return nil
 }
 
-// flush writes the queued responses without blocking. If the socket does not
-// take them all, a goroutine finishes the flush.
+// flush writes the queued responses without blocking. If one is not yet encoded,
+// or the socket does not take them all, a goroutine finishes the flush.
 func (s *directStream) flush() {
 	for s.needsFlush.Load() && !s.isFlushing.Swap(true) {
 		s.needsFlush.Store(false)
-		cause := s.sendQueued(s.appendFrame)
-		remaining := s.writeOutput(s.output, 0)
-		if len(remaining) == 0 {
-			s.finishFlush(cause)
-			continue
+		if s.takeQueued() {
+			go s.finishFlushInBackground(func() error { return s.sendTaken(s.writeFrame) })
+			return
 		}
-		go func() {
-			for len(remaining) > 0 {
-				remaining = s.writeOutput(remaining, clientStallTimeout)
-			}
-			s.finishFlush(cause)
-			s.flush()
-		}()
-		return
+		cause := s.sendTaken(s.appendFrame)
+		if remaining := s.writeOutput(s.output, 0); len(remaining) > 0 {
+			go s.finishFlushInBackground(func() error { s.writeAll(remaining); return cause })
+			return
+		}
+		s.finishFlush(cause)
+	}
+}
+
+func (s *directStream) finishFlushInBackground(write func() (cause error)) {
+	s.finishFlush(write())
+	s.flush()
+}
+
+// writeFrame blocks, and does not copy frame.
+func (s *directStream) writeFrame(frame encodedFrame) error {
+	s.writeAll(binary.BigEndian.AppendUint32(nil, uint32(len(frame))))
+	s.writeAll(frame)
+	return nil
+}
+
+func (s *directStream) writeAll(data []byte) {
+	for len(data) > 0 {
+		data = s.writeOutput(data, clientStallTimeout)
 	}
 }
 

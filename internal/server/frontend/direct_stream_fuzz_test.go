@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -29,7 +30,7 @@ func decodeWholeStream(input []byte) (frames []*parakvv1.RequestFrame, isValid b
 // The frames are compared at the end, so a request that aliases the read buffer fails.
 func FuzzDecodeDirectFrames(f *testing.F) {
 	var stream []byte
-	for _, key := range [][]byte{[]byte("first"), []byte("other"), make([]byte, 3*directBufferBytes), []byte("last")} {
+	for _, key := range [][]byte{[]byte("first"), []byte("other"), make([]byte, 3*directBufferBytes), bytes.Repeat([]byte("large"), largeFrameBytes/4), []byte("last")} {
 		encoded, err := proto.Marshal(&parakvv1.RequestFrame{Requests: []*parakvv1.Request{
 			{RequestId: 1, Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{key}}}},
 		}})
@@ -48,17 +49,26 @@ func FuzzDecodeDirectFrames(f *testing.F) {
 		var s directStream
 		var actual []*parakvv1.RequestFrame
 		var err error
+		collectFrame := func(frame *decodedFrame) {
+			copied := &parakvv1.RequestFrame{}
+			for _, request := range frame.requests {
+				copied.Requests = append(copied.Requests, &request.message)
+				t.Cleanup(request.Release)
+			}
+			actual = append(actual, copied)
+			frame.clearRequests()
+		}
 		for remaining := input; len(remaining) > 0 && err == nil; {
 			byteCount := copy(s.GetFreeSpace(), remaining[:min(len(remaining), int(readBytes)+1)])
-			remaining, err = remaining[byteCount:], s.decodeFrames(byteCount, func(frame *decodedFrame) {
-				copied := &parakvv1.RequestFrame{}
-				for _, request := range frame.requests {
-					copied.Requests = append(copied.Requests, &request.message)
-					t.Cleanup(request.Release)
+			remaining, err = remaining[byteCount:], s.decodeFrames(byteCount, collectFrame)
+			for err == nil && s.largeFrame != nil && !s.largeFrame.isIncomplete() {
+				var frame *decodedFrame
+				if frame, err = s.largeFrame.decodeRequests(); err == nil {
+					collectFrame(frame)
+					s.largeFrame = nil
+					err = s.decodeFrames(0, collectFrame)
 				}
-				actual = append(actual, copied)
-				frame.clearRequests()
-			})
+			}
 		}
 		expected, isValid := decodeWholeStream(input)
 		isEqual := slices.EqualFunc(actual, expected, func(left, right *parakvv1.RequestFrame) bool {

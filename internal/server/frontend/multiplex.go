@@ -31,7 +31,8 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	go receiveFrames(stream, requests)
 	for err == nil {
 		<-senderWakeup
-		err = requests.sendQueued(func(frame encodedFrame) error { return stream.SendMsg(frame) })
+		requests.takeQueued()
+		err = requests.sendTaken(func(frame encodedFrame) error { return stream.SendMsg(frame) })
 	}
 	requests.fail(err)
 	return ignoreEOF(err)

@@ -45,21 +45,24 @@ type requestStream struct {
 	backend *Backend
 	role    certs.Role
 	id      coordinator.StreamID
-	// wakeSender asks for a call of sendQueued. It is called with mutex held.
+	// wakeSender asks for a call of takeQueued. It is called with mutex held.
 	wakeSender func()
 	// readingLoop reads the stream. It is node.AnyLoop if a goroutine does.
 	readingLoop int
 	// submissions belongs to the receiver.
 	submissions []*node.Submission
-	// taken and trailer belong to the sender. trailer has the fields that follow the responses.
-	taken   []encodedFrame
-	trailer parakvv1.ResponseFrame
+	// These three belong to the sender. trailer has the fields that follow the responses,
+	// and endCause is set if the stream ends after taken.
+	taken    []queuedFrame
+	trailer  parakvv1.ResponseFrame
+	endCause error
 
 	mutex sync.Mutex
 	// capacityFreed wakes the receiver.
 	capacityFreed                          sync.Cond
 	activeRequestCount, activeRequestBytes int
-	queue, spareFrames                     []encodedFrame
+	queue                                  []queuedFrame
+	spareFrames                            []encodedFrame
 	// unsentBytes counts queue and the responses that the sender has taken from it.
 	unsentBytes  int
 	transactions openTransactions

@@ -13,7 +13,7 @@ func TestStreamShedsOnlyReadsPastItsUnsentBytes(t *testing.T) {
 	for index, response := range []*parakvv1.Response{read, read, commit} {
 		stream.queueResponse(response, 0, nil)
 		var frame parakvv1.ResponseFrame
-		if err := frame.UnmarshalVT(stream.queue[0]); err != nil {
+		if err := frame.UnmarshalVT(stream.queue[0].encoded); err != nil {
 			t.Fatal(err)
 		}
 		if queued := frame.Responses[index]; (queued.GetError().GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED) != (index == 1) {

@@ -10,10 +10,27 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // encodedFrame is an encoded ResponseFrame.
 type encodedFrame []byte
+
+// queuedFrame has encoded responses, or else one large response that the sender encodes.
+type queuedFrame struct {
+	encoded       encodedFrame
+	large         *parakvv1.Response
+	responseBytes int
+}
+
+// isLargeRead reports whether response stays valid after its callback, and takes too long to encode on a loop.
+func isLargeRead(response *parakvv1.Response, responseBytes int) bool {
+	return responseBytes > largeFrameBytes && coordinator.HasRows(response)
+}
+
+func appendResponse(frame encodedFrame, response *parakvv1.Response, responseBytes int) encodedFrame {
+	return appendMessage(protowire.AppendVarint(append(frame, frameItemTag), uint64(responseBytes)), response, responseBytes)
+}
 
 // SizeVT implements encodableMessage.
 func (f encodedFrame) SizeVT() int { return len(f) }
@@ -32,7 +49,7 @@ func appendMessage(buffer []byte, message encodableMessage, messageBytes int) []
 	return buffer
 }
 
-// queueResponse encodes response, on an event loop. endedID names the transaction
+// queueResponse runs on an event loop. endedID names the transaction
 // that the response ends, if any.
 func (r *requestStream) queueResponse(response *parakvv1.Response, requestBytes int, endedID []byte) {
 	responseBytes := response.SizeVT()
@@ -56,11 +73,15 @@ func (r *requestStream) queueResponse(response *parakvv1.Response, requestBytes 
 		return
 	}
 	framedBytes := 1 + protowire.SizeBytes(responseBytes)
-	if len(r.queue) == 0 || len(r.queue[len(r.queue)-1])+framedBytes > maxFrameBytes {
-		r.startFrame()
+	if isLargeRead(response, responseBytes) {
+		r.queue = append(r.queue, queuedFrame{large: response, responseBytes: responseBytes})
+	} else {
+		if last := len(r.queue) - 1; last < 0 || r.queue[last].large != nil || len(r.queue[last].encoded)+framedBytes > maxFrameBytes {
+			r.startFrame()
+		}
+		frame := &r.queue[len(r.queue)-1]
+		frame.encoded = appendResponse(frame.encoded, response, responseBytes)
 	}
-	frame := &r.queue[len(r.queue)-1]
-	*frame = appendMessage(protowire.AppendVarint(append(*frame, frameItemTag), uint64(responseBytes)), response, responseBytes)
 	r.unsentBytes += framedBytes
 	r.wakeSender()
 }
@@ -71,7 +92,7 @@ func (r *requestStream) startFrame() {
 	if last := len(r.spareFrames) - 1; last >= 0 {
 		frame, r.spareFrames = r.spareFrames[last], r.spareFrames[:last]
 	}
-	r.queue = append(r.queue, frame)
+	r.queue = append(r.queue, queuedFrame{encoded: frame})
 }
 
 // queuePing makes the sender send a frame even without a response. It requires mutex.
@@ -86,31 +107,38 @@ func makeErrorResponse(requestID uint64, failure *parakvv1.Error) *parakvv1.Resp
 	return &parakvv1.Response{RequestId: requestID, Body: &parakvv1.Response_Error{Error: failure}}
 }
 
-// sendQueued passes the queued frames to send, which must copy them. A frame holds
-// whatever was queued since the previous call, so batching adds no delay. It
-// returns a non-nil cause once the stream has ended.
-func (r *requestStream) sendQueued(send func(encodedFrame) error) (cause error) {
+// takeQueued must precede each sendTaken. A frame holds whatever was queued since
+// the previous call, so batching adds no delay.
+func (r *requestStream) takeQueued() (hasLargeResponse bool) {
 	r.mutex.Lock()
-	r.taken, r.queue = r.queue, r.taken[:0]
-	failure, closeCause, isIdle := r.failure, r.closeCause, r.activeRequestCount == 0
+	defer r.mutex.Unlock()
+	r.taken, r.queue, r.endCause = r.queue, r.taken[:0], r.failure
+	if r.failure == nil && r.activeRequestCount == 0 {
+		r.endCause = r.closeCause
+	}
 	r.trailer.ProtocolError, r.trailer.NonceModulus, r.trailer.NonceRemainder = r.protocolError, 0, 0
 	if loop := r.choosePreferredLoop(); loop != node.AnyLoop {
 		r.trailer.NonceModulus, r.trailer.NonceRemainder = uint32(len(r.backend.pollers)), uint32(loop)
 	}
-	r.mutex.Unlock()
-	defer clear(r.taken)
-	if failure != nil {
-		return failure
+	if r.failure != nil {
+		r.taken = nil
 	}
+	return slices.ContainsFunc(r.taken, func(frame queuedFrame) bool { return frame.large != nil })
+}
+
+// sendTaken passes the taken frames to send, which must not keep them. It returns a
+// non-nil cause once the stream has ended.
+func (r *requestStream) sendTaken(send func(encodedFrame) error) (cause error) {
+	defer clear(r.taken)
 	for _, frame := range r.taken {
-		if err := r.sendFrame(send, frame); err != nil {
+		if frame.large != nil {
+			frame.encoded = appendResponse(nil, frame.large, frame.responseBytes)
+		}
+		if err := r.sendFrame(send, frame.encoded); err != nil {
 			return err
 		}
 	}
-	if isIdle {
-		return closeCause
-	}
-	return nil
+	return r.endCause
 }
 
 func (r *requestStream) sendFrame(send func(encodedFrame) error, responses encodedFrame) error {

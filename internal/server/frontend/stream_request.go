@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -67,14 +68,16 @@ func (r *streamRequest) Release() {
 	batchRequestPool.Put(r)
 }
 
-// decodeRequest returns a request that does not alias encoded.
-func decodeRequest(encoded []byte) (*streamRequest, error) {
+// decodeRequest returns a request that aliases encoded only if mayAlias is set.
+func decodeRequest(encoded []byte, mayAlias bool) (*streamRequest, error) {
 	r := batchRequestPool.Get().(*streamRequest)
 	if !r.decodeBatch(encoded) {
 		r.Release()
 		// The message aliases the copy, which saves an allocation per key and value.
-		r = &streamRequest{}
-		if err := r.message.UnmarshalVTUnsafe(slices.Clone(encoded)); err != nil {
+		if r = (&streamRequest{}); !mayAlias {
+			encoded = slices.Clone(encoded)
+		}
+		if err := r.message.UnmarshalVTUnsafe(encoded); err != nil {
 			return nil, err
 		}
 	}
@@ -148,7 +151,19 @@ func takeField(encoded *[]byte) (tag byte, integer uint64, content []byte) {
 }
 
 // decodedFrame is a RequestFrame in the form that a stream submits.
-type decodedFrame struct{ requests []*streamRequest }
+type decodedFrame struct {
+	requests []*streamRequest
+	// A request of at least minAliasingBytes aliases the input, unless that is zero.
+	minAliasingBytes int
+}
+
+// decodeValidated is UnmarshalVT for a frame whose limits were not checked.
+func (f *decodedFrame) decodeValidated(encoded []byte) error {
+	if failure := parakvv1.ValidateRequestFrame(encoded); failure != nil {
+		return errors.New(failure.Message)
+	}
+	return f.UnmarshalVT(encoded)
+}
 
 // UnmarshalVT appends the requests of encoded.
 func (f *decodedFrame) UnmarshalVT(encoded []byte) error {
@@ -160,7 +175,7 @@ func (f *decodedFrame) UnmarshalVT(encoded []byte) error {
 		if protowire.EncodeTag(number, wireType) == uint64(frameItemTag) {
 			_, _, tagBytes := protowire.ConsumeTag(encoded)
 			content, _ := protowire.ConsumeBytes(encoded[tagBytes:])
-			request, err := decodeRequest(content)
+			request, err := decodeRequest(content, f.minAliasingBytes > 0 && len(content) >= f.minAliasingBytes)
 			if err != nil {
 				return err
 			}

@@ -33,10 +33,10 @@ func FuzzDecodePooledRequest(f *testing.F) {
 	f.Add(encodeBatchRequest(maxPooledOperationCount+1, &parakvv1.Operation{}, nil))
 	f.Add(encodeBatchRequest(1, transferOperation, &parakvv1.TransactionOptions{Priority: 1}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		request, _ := decodeRequest(previous)
+		request, _ := decodeRequest(previous, false)
 		request.Release()
 		input, expected := slices.Clone(encoded), &parakvv1.Request{}
-		request, err := decodeRequest(input)
+		request, err := decodeRequest(input, false)
 		clear(input)
 		if expectedErr := expected.UnmarshalVT(encoded); (err == nil) != (expectedErr == nil) {
 			t.Fatalf("error=%v, expected %v", err, expectedErr)
@@ -56,7 +56,7 @@ func TestReusedRequestDecodesAndRespondsWithoutAllocation(t *testing.T) {
 			t.Fatal("decodeBatch rejected a transfer")
 		}
 		request.Respond(response)
-		request.stream.queue[0] = request.stream.queue[0][:0]
+		request.stream.queue[0].encoded = request.stream.queue[0].encoded[:0]
 	})
 	if allocationCount != 0 {
 		t.Fatalf("allocation_count=%v, expected 0", allocationCount)
@@ -67,7 +67,7 @@ func BenchmarkDecodeTransfer(b *testing.B) {
 	encoded := encodeBatchRequest(8, transferOperation, nil)
 	b.Run("pooled", func(b *testing.B) {
 		for b.Loop() {
-			request, _ := decodeRequest(encoded)
+			request, _ := decodeRequest(encoded, false)
 			request.Release()
 		}
 	})

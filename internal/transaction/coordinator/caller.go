@@ -5,7 +5,7 @@ import parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 // Caller is the client's side of one request. Its methods run on an event loop and must not block.
 type Caller interface {
 	// Respond is called exactly once. It may set the response's request ID. The response,
-	// and the bytes that it refers to, are valid only during the call.
+	// and the bytes that it refers to, are valid only during the call, unless HasRows.
 	Respond(response *parakvv1.Response)
 	// Release reports, after Respond, that nothing refers to the request's memory any more.
 	// It is called at most once, and only on the common paths: a request without the call
@@ -24,4 +24,9 @@ func (Respond) Release() {}
 
 func (r Respond) fail(failure *parakvv1.Error) {
 	r(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: failure}})
+}
+
+// HasRows reports whether response is that of a Get or a Scan. Such a response is never reused, so a Caller may keep it.
+func HasRows(response *parakvv1.Response) bool {
+	return response.GetGet() != nil || response.GetScan() != nil || response.GetStep().GetGet() != nil || response.GetStep().GetScan() != nil
 }
