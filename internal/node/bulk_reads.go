@@ -21,8 +21,10 @@ func isBulkRead(message wire.Message) bool {
 		return true
 	case *wire.Validate:
 		return len(message.Spans) > smallReadKeyCount
+	case *wire.ReadClock:
+		return len(message.Spans) > smallReadKeyCount
 	case *wire.Read:
-		return len(message.Keys) > smallReadKeyCount
+		return message.IsBulk || len(message.Keys) > smallReadKeyCount
 	default:
 		return false
 	}

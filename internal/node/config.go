@@ -55,6 +55,8 @@ type Config struct {
 	SnapshotChunkBytes int
 	// PieceKeyCount is as in leaseholder.Services.
 	PieceKeyCount int
+	// PieceBytes replaces eventloop.DefaultPieceBytes unless it is zero.
+	PieceBytes int
 	// BatchInterval replaces the batch interval that each loop derives, unless it is zero.
 	BatchInterval time.Duration
 	// AlternatesShardMerge merges and splits the shards whatever their load. It is for

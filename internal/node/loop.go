@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -70,7 +71,7 @@ func newLoop(n *Node, index int, handler eventHandler) *loop {
 		NodeID: n.id, Incarnation: n.run.Incarnation, LoopIndex: index,
 		ReadMonotonic: n.environment.ReadMonotonic, Clock: n.clock, Liveness: n.liveness, Directory: n.GetDirectory(),
 		Random: rand.New(rand.NewPCG(n.run.ID, uint64(index))), Metrics: n.config.Metrics, Logger: n.config.Logger,
-		Send: l.send, RequestRoutes: n.requestRoutes, RunInBackground: l.runInBackground,
+		PieceBytes: cmp.Or(n.config.PieceBytes, eventloop.DefaultPieceBytes), Send: l.send, RequestRoutes: n.requestRoutes, RunInBackground: l.runInBackground,
 	}
 	l.ownRunner = newRunner(l)
 	l.setRunner(l.ownRunner)

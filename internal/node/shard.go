@@ -86,6 +86,7 @@ func (s *shard) tick() {
 		s.tickAdmission()
 	}
 	s.startQueuedRequests()
+	s.coordinator.SendDuePieces()
 }
 
 func (s *shard) flush() {
@@ -99,7 +100,7 @@ func (s *shard) finishBatch() time.Duration {
 	s.flush()
 	s.host.CommitWrites()
 	s.coordinator.RecycleTransactions()
-	return min(s.host.LimitToFollowerWait(s.host.LimitToApplyTime(s.getNextTickTime())), s.resolver.GetNextSendTime())
+	return min(s.host.LimitToFollowerWait(s.host.LimitToApplyTime(s.getNextTickTime())), s.resolver.GetNextSendTime(), s.coordinator.GetNextPieceTime())
 }
 
 func (s *shard) getNextTickTime() time.Duration {

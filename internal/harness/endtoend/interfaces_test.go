@@ -161,7 +161,7 @@ func (g grpcInterface) getRows(ctx context.Context, keys [][]byte, visit rowVisi
 
 func visitPages(query scanQuery, visit rowVisitor, fetchPage func(*parakvv1.ScanRequest) (*parakvv1.ScanResponse, error)) error {
 	return query.forEachSpan(func(span client.Span) error {
-		request := &parakvv1.ScanRequest{Span: convertSpan(span), Reverse: query.isReverse, Limit: uint32(query.limit)}
+		request := &parakvv1.ScanRequest{Span: convertSpan(span), Reverse: query.isReverse, Limit: uint32(query.limit), IsLimitFinal: query.limit > 0}
 		for {
 			page, err := fetchPage(request)
 			for _, row := range page.GetRows() {

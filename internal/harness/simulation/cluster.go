@@ -32,7 +32,7 @@ type Config struct {
 	// ShardCount is the event loops per node; zero is 1.
 	ShardCount int
 	// These fields are as in node.Config.
-	CheckpointLogBytes, RetainedLogBytes, SnapshotChunkBytes, MaxActiveRequests, PieceKeyCount int
+	CheckpointLogBytes, RetainedLogBytes, SnapshotChunkBytes, MaxActiveRequests, PieceKeyCount, PieceBytes int
 	// ForcesPreloads is as in mvcc.Options.
 	ForcesPreloads bool
 	// AlternatesShardMerge is as in node.Config.

@@ -127,6 +127,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		RetainedLogBytes:     c.config.RetainedLogBytes,
 		SnapshotChunkBytes:   c.config.SnapshotChunkBytes,
 		PieceKeyCount:        c.config.PieceKeyCount,
+		PieceBytes:           c.config.PieceBytes,
 		AlternatesShardMerge: c.config.AlternatesShardMerge,
 		MaxActiveRequests:    c.config.MaxActiveRequests,
 		SpanSizes:            spanSizes{p.store},

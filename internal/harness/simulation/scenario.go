@@ -55,6 +55,7 @@ func generateScenario(seed uint64) *scenario {
 			RetainedLogBytes:   sampleElement(r, 0, 1<<10, 16<<10, 256<<10),
 			SnapshotChunkBytes: sampleElement(r, 0, 256, 4<<10),
 			PieceKeyCount:      sampleElement(r, 0, 1, 3),
+			PieceBytes:         sampleElement(r, 0, 0, 400, 1000),
 			MaxActiveRequests:  sampleElement(r, 0, 0, 0, 0, 3),
 			SegmentBytes:       sampleElement(r, 16<<10, 64<<10, 128<<10),
 			MaxClockRateError:  sampleElement(r, 0, 0.0001, 0.01),

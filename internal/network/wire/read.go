@@ -30,6 +30,8 @@ type Read struct {
 	Fresh bool
 	// Reserve takes in-memory locks on the keys for Reader.
 	Reserve bool
+	// IsBulk is set if the values are probably large.
+	IsBulk bool
 }
 
 func (*Read) GetKind() Kind { return KindRead }
@@ -40,11 +42,12 @@ func (m *Read) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.Timestamp)
 	c.Bool(&m.Fresh)
 	c.Bool(&m.Reserve)
+	c.Bool(&m.IsBulk)
 }
 
 // ReadResult responds to a Read.
 type ReadResult struct {
-	// Versions stops early if the values exceed the read size limit.
+	// Versions stops early once it fills a piece. It has at least one version unless IsShed is set.
 	Versions []kv.Version
 	// ValidFrom is a timestamp above which no deletion of the keys was collected.
 	ValidFrom hlc.Timestamp

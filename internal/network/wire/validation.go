@@ -46,6 +46,8 @@ func ValidateResponse(request, response Message) error {
 	case *ReadResult:
 		if read, isRead := request.(*Read); isRead && len(response.Versions) > len(read.Keys) {
 			return fmt.Errorf("version_count=%d exceeds key_count=%d", len(response.Versions), len(read.Keys))
+		} else if isRead && len(response.Versions) == 0 && !response.IsShed {
+			return fmt.Errorf("version_count=0 for key_count=%d", len(read.Keys))
 		}
 	case *ScanResult:
 		if response.Truncated && len(response.Rows) == 0 {

@@ -45,7 +45,7 @@ func (r *Replica) markApplicable(index uint64) {
 		entry := &r.log.GetEntriesAfter(b.lastIndex)[0]
 		b.lastIndex, b.byteCount = entry.Index, b.byteCount+len(entry.Data)
 		if entry.Type != raftpb.EntryNormal {
-			r.applyBacklog(b.byteCount)
+			r.applyBacklog()
 		} else if b.since == 0 {
 			b.since, r.host.backlogged = max(r.context.Now, 1), append(r.host.backlogged, r)
 		}
@@ -78,7 +78,7 @@ func (h *Host) applyPass() {
 	for _, isLeader := range [...]bool{true, false} {
 		for _, r := range h.backlogged {
 			if remainingBytes > 0 && (r.leadership != nil) == isLeader && !r.mayDelayApply() && !r.isDestroyed {
-				remainingBytes -= r.applyBacklog(remainingBytes)
+				remainingBytes -= r.applyEntries(remainingBytes, true)
 				if r.compactLog(); isLeader {
 					r.ScheduleFlush() // Released locks let waiting requests proceed.
 				}
@@ -116,10 +116,18 @@ func (h *Host) LimitToApplyTime(deadline time.Duration) time.Duration {
 	return deadline
 }
 
-// applyBacklog stops once it has exceeded maxBytes, and returns the bytes that it applied.
-func (r *Replica) applyBacklog(maxBytes int) (byteCount int) {
+// applyBacklog applies the whole backlog at once.
+func (r *Replica) applyBacklog() { r.applyEntries(r.backlog.byteCount, false) }
+
+// applyEntries stops once it has exceeded maxBytes, and returns the bytes that it applied.
+// A piece of a large commit counts as maxBytes.
+func (r *Replica) applyEntries(maxBytes int, mayStorePiece bool) (byteCount int) {
+	hasStoredPiece := false
 	for r.appliedIndex < r.backlog.lastIndex && byteCount <= maxBytes {
 		entries := r.log.GetEntriesAfter(r.appliedIndex)
+		if hasStoredPiece = mayStorePiece && entries[0].Type == raftpb.EntryNormal && r.state.StorePiece(entries[0].Data); hasStoredPiece {
+			break
+		}
 		if byteCount == 0 {
 			prefetch.LoadBytes(entries[0].Data)
 		}
@@ -131,6 +139,9 @@ func (r *Replica) applyBacklog(maxBytes int) (byteCount int) {
 	}
 	r.backlog.byteCount -= byteCount
 	r.publishDirectory()
+	if hasStoredPiece {
+		return maxBytes
+	}
 	return byteCount
 }
 

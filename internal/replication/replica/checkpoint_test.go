@@ -19,7 +19,7 @@ func newEmptyCheckpoint() *checkpoint {
 }
 
 func makeCheckpoint() *checkpoint {
-	state := groupstate.New(groupstate.NewWorkspace(nil, nil))
+	state := groupstate.New(groupstate.NewWorkspace(nil, nil, 1<<10))
 	var entry command.EntryBuilder
 	entry.AddCommand(&command.Lock{LockTimestamp: 8, Prepare: command.Prepare{Writes: []kv.Write{{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1}}, Staging: &command.Record{}}})
 	entry.AddCommand(&command.Fence{ID: kv.TransactionID{Deadline: 10}})

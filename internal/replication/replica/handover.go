@@ -262,7 +262,7 @@ func (l *Loader) replayFreezes() {
 	for _, freeze := range freezes {
 		r := freeze.replica
 		r.markApplicable(freeze.index)
-		r.applyBacklog(r.backlog.byteCount)
+		r.applyBacklog()
 		r.rawNode = r.newRawNode() // A RawNode learns the applied index only when it starts.
 	}
 }

@@ -114,7 +114,7 @@ type unsyncedResponses struct {
 func NewHost(config Config) *Host {
 	context, session := config.Services.Context, config.Store.NewSession()
 	return &Host{
-		config: config, context: context, session: session, workspace: groupstate.NewWorkspace(session, context.Metrics),
+		config: config, context: context, session: session, workspace: groupstate.NewWorkspace(session, context.Metrics, context.PieceBytes),
 		byGroup: map[kv.GroupID]*Replica{}, initializing: map[kv.GroupID]bool{}, delayMeter: flowcontrol.DelayMeter{},
 	}
 }

@@ -85,7 +85,7 @@ func (r *Replica) handleStateChunk(chunk *wire.SnapshotChunk) {
 	r.flush()
 	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: from, To: to, Term: term, Commit: new(r.findLastCommittedIndex(offered))})
 	r.flush()
-	r.applyBacklog(r.backlog.byteCount)
+	r.applyBacklog()
 	s.offered = offered
 	r.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: from, To: to, Term: term, Snapshot: offered.membership.toSnapshot(offered.appliedIndex, offered.appliedTerm)})
 	r.supportLeader(chunk.From, chunk.Term)

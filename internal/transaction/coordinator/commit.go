@@ -43,18 +43,17 @@ type prepareCall struct {
 	request wire.Prepare
 }
 
-// pipelineWrites sends the new writes without waiting for them. It aborts and
+// pipelineWrites sends the writes at keyIndexes without waiting for them. It aborts and
 // returns false if one is for a group without a majority, or if they exceed a limit.
-func (t *transaction) pipelineWrites() bool {
-	if !t.checkAvailability(t.written, nil) {
+func (t *transaction) pipelineWrites(keyIndexes []int) bool {
+	if !t.checkAvailability(keyIndexes, nil) {
 		return false
 	}
-	prepares := t.buildPrepares(t.written, nil, false)
+	prepares := t.buildPrepares(keyIndexes, nil, false)
 	if !t.admitPrepares(prepares) {
 		return false
 	}
 	t.sendPrepares(prepares, commitstate.PreparesSent)
-	t.written = t.written[:0]
 	return true
 }
 
@@ -67,17 +66,24 @@ func (t *transaction) commit() {
 		return
 	}
 	t.applyEvent(commitstate.Event{Kind: commitstate.CommitRequested})
-	if t.written = t.written[:0]; len(t.readSpans) > 0 {
+	if t.listUnsentKeys(); len(t.readSpans) > 0 {
 		t.mergeReadSpans()
 	}
 	for index := range t.keys {
-		if t.keys[index].isUnsent {
-			t.written = append(t.written, index)
-		}
 		write := &t.keys[index].write
 		t.isResolutionUrgent = t.isResolutionUrgent || t.keys[index].wasRead() || (!write.IsCommutative() && !write.IsInsertion())
 	}
 	t.stageCommit()
+}
+
+// listUnsentKeys sets t.written to the keys that a commit must still lock, those that were only read included.
+func (t *transaction) listUnsentKeys() {
+	t.written = t.written[:0]
+	for index := range t.keys {
+		if t.keys[index].isUnsent {
+			t.written = append(t.written, index)
+		}
+	}
 }
 
 func (t *transaction) stageCommit() {

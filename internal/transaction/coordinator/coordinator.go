@@ -48,6 +48,8 @@ type Coordinator struct {
 	// groupIndexes and rangeIndexes are scratch space for partitioning keys.
 	groupIndexes, rangeIndexes indexer
 
+	piecePacer
+
 	// finished has the transactions that RecycleTransactions will reuse.
 	finished               []*transaction
 	responses              commitResponses

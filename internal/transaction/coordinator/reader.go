@@ -7,7 +7,6 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
@@ -63,107 +62,6 @@ func startCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message
 	return call
 }
 
-// keyReadResult is a snapshot that holds at every timestamp from validFrom
-// through validThrough.
-type keyReadResult struct {
-	versions                []kv.Version
-	validFrom, validThrough hlc.Timestamp
-}
-
-// keyShare is the part of a multi-key read that one group serves.
-type keyShare struct {
-	group        kv.GroupID
-	keys         [][]byte
-	positions    []int
-	validThrough hlc.Timestamp
-	byteCount    int
-	isPending    bool
-}
-
-// readKeys reads request.Keys from one snapshot. A fresh read takes the newest
-// versions; if one is above the timestamp through which another group's response
-// is valid, that group is read again at it. So there are at most two rounds.
-func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
-	request.Reader = r.transaction
-	original := request
-	r.restart = func() { r.readKeys(original, done) }
-	result := keyReadResult{versions: make([]kv.Version, len(request.Keys)), validFrom: request.Timestamp}
-	var shares []keyShare
-	r.groupIndexes.reset()
-	for position, key := range request.Keys {
-		group := r.context.Directory.FindGroup(key)
-		index, isNew := r.groupIndexes.getOrCreateIndex(int(group))
-		if isNew {
-			shares = append(shares, keyShare{group: group})
-		}
-		shares[index].keys, shares[index].positions = append(shares[index].keys, key), append(shares[index].positions, position)
-	}
-	pendingCount, byteCount := 0, 0
-	var startRound, refreshShares func()
-	readShare := func(share *keyShare) {
-		part := request
-		part.Keys = share.keys
-		pendingCount, share.isPending = pendingCount+1, true
-		call := startCall(r, share.group, &part, func(response *wire.ReadResult) {
-			share.isPending = false
-			if response.QueueKey != nil {
-				r.fail(newQueueFullError(response.QueueKey))
-				return
-			} else if response.IsShed {
-				r.fail(newReadOverloadError())
-				return
-			}
-			byteCount -= share.byteCount
-			share.byteCount, share.validThrough = 0, response.ValidThrough
-			result.validFrom = max(result.validFrom, response.ValidFrom)
-			for index, version := range response.Versions {
-				result.versions[share.positions[index]], result.validFrom = version, max(result.validFrom, version.Timestamp)
-				share.byteCount += len(share.keys[index]) + len(version.Value)
-			}
-			byteCount += share.byteCount
-			if failure := parakvv1.CheckLimit("read_bytes", byteCount, parakvv1.MaxReadBytes); failure != nil {
-				r.fail(failure)
-			} else if !r.reserveReadBytes(share.byteCount) {
-				return
-			} else if pendingCount--; pendingCount == 0 {
-				request.Fresh, request.Reserve, request.Timestamp = false, false, result.validFrom
-				startRound()
-			}
-		})
-		call.OnNext = refreshShares
-	}
-	// A read that waits for a reservation returns the version of the holder's commit. The other groups
-	// are read again during that commit, so that no second round keeps the next transaction waiting.
-	refreshShares = func() {
-		for index := range shares {
-			if !shares[index].isPending {
-				readShare(&shares[index])
-			}
-		}
-	}
-	startRound = func() {
-		result.validThrough = hlc.MaxTimestamp
-		for index := range shares {
-			share := &shares[index]
-			if share.validThrough != 0 && share.validThrough >= result.validFrom {
-				result.validThrough = min(result.validThrough, share.validThrough)
-				continue
-			}
-			if share.validThrough != 0 {
-				r.context.Metrics.Count(metrics.ReadSecondRound)
-			}
-			readShare(share)
-		}
-		if len(shares) == 0 {
-			result.validThrough = max(request.Timestamp, r.context.Clock.Now())
-		}
-		if pendingCount == 0 {
-			done(result)
-		}
-	}
-	startRound()
-}
-
 // spanShare is the spans that concern one group.
 type spanShare struct {
 	group kv.GroupID
@@ -210,6 +108,10 @@ func (r *reader) readClocks(spans []kv.Span, done func(hlc.Timestamp)) {
 		done(timestamp)
 	}
 	isToAllGroups := len(shares) == r.context.Directory.CountGroupsWithRanges()
+	if !isToAllGroups {
+		shares = chunkShares(shares)
+		pendingCount = len(shares)
+	}
 	for _, share := range shares {
 		request := &wire.ReadClock{Reader: r.transaction, Spans: share.spans, Generation: r.context.Directory.Groups[share.group].Generation}
 		if isToAllGroups {
@@ -224,18 +126,23 @@ func (r *reader) readClocks(spans []kv.Span, done func(hlc.Timestamp)) {
 	}
 }
 
-// maxValidateSpanCount bounds the size of a Validate, whatever the number of ranges.
-const maxValidateSpanCount = 2048
+// maxRequestSpanCount bounds a Validate or ReadClock, whatever the number of ranges.
+const maxRequestSpanCount = 512
+
+func chunkShares(shares []spanShare) []spanShare {
+	chunks := make([]spanShare, 0, len(shares))
+	for _, share := range shares {
+		for spans := range slices.Chunk(share.spans, maxRequestSpanCount) {
+			chunks = append(chunks, spanShare{group: share.group, spans: spans})
+		}
+	}
+	return chunks
+}
 
 // validate fails with a conflict unless the spans are the same at both timestamps.
 func (r *reader) validate(spans []kv.Span, from, to hlc.Timestamp, done func()) {
 	r.restart = func() { r.validate(spans, from, to, done) }
-	var shares []spanShare
-	for _, share := range r.partitionSpans(spans, true) {
-		for chunk := range slices.Chunk(share.spans, maxValidateSpanCount) {
-			shares = append(shares, spanShare{group: share.group, spans: chunk})
-		}
-	}
+	shares := chunkShares(r.partitionSpans(spans, true))
 	pendingCount := len(shares)
 	if pendingCount == 0 {
 		done()

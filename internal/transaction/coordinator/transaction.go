@@ -161,17 +161,21 @@ func (t *transaction) startStep(s *step) {
 		return
 	}
 	t.refreshRoutes()
-	if !t.applyOperations(s.operations) {
-		return
+	if t.applyOperations(s.operations) && !t.startPieces(s) {
+		t.finishStep(s)
 	}
+}
+
+// finishStep sends the remaining writes, and starts the action of s.
+func (t *transaction) finishStep(s *step) {
 	if s.isCommit {
 		t.commit()
 		return
 	}
-	if !t.pipelineWrites() {
+	if !t.pipelineWrites(t.written) {
 		return
 	}
-	switch {
+	switch t.written = t.written[:0]; {
 	case s.get != nil:
 		t.runGet(s)
 	case s.scan != nil:
@@ -246,7 +250,8 @@ func (t *transaction) checkWound() {
 	if t.woundKey == nil || !t.getState().CanAbort() {
 		return
 	}
-	if t.calls.IsWaiting() || (t.getState() == commitstate.Open && t.context.Now-t.woundedAt >= woundGracePeriod) {
+	isKeptOpen := t.getState() == commitstate.Open && (len(t.steps) == 0 || !t.steps[0].isCommit)
+	if t.calls.IsWaiting() || (isKeptOpen && t.context.Now-t.woundedAt >= woundGracePeriod) {
 		t.context.Metrics.Count(metrics.TransactionWounded)
 		t.abort(newConflictError(t.woundKey, "an older transaction needs the lock on"))
 	}

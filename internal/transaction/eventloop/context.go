@@ -37,6 +37,9 @@ type Context struct {
 	// RunInBackground runs work off the loop and then done on the loop.
 	RunInBackground func(work, done func())
 
+	// PieceBytes ends a piece of a large transaction's writes or of a read's result. See CountPieceBytes.
+	PieceBytes int
+
 	// Pacing is shared with the other loops on the same goroutine.
 	Pacing *pacing.Thread
 
@@ -44,6 +47,13 @@ type Context struct {
 	// nodeHealth is indexed by node ID.
 	nodeHealth []nodeHealth
 }
+
+// DefaultPieceBytes take a loop 1 to 2 ms.
+const DefaultPieceBytes = 512 << 10
+
+// CountPieceBytes returns what a write or a row counts toward Context.PieceBytes. The
+// constant is the number of bytes whose copies take as long as the work for one key.
+func CountPieceBytes(key, value []byte) int { return 192 + len(key) + len(value) }
 
 // Caller is the return address of a request.
 type Caller struct {

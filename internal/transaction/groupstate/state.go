@@ -28,8 +28,9 @@ type decodedCommand struct {
 
 // Workspace is what the states of one event loop share.
 type Workspace struct {
-	session *mvcc.Session
-	metrics *metrics.Set
+	session    *mvcc.Session
+	metrics    *metrics.Set
+	pieceBytes int
 	// window holds the commands that are being applied, and storedDecoder an earlier one.
 	window        [windowCommandCount]decodedCommand
 	storedDecoder command.Decoder
@@ -40,9 +41,9 @@ type Workspace struct {
 	integerBuffer [20]byte
 }
 
-// NewWorkspace returns a Workspace that writes to session.
-func NewWorkspace(session *mvcc.Session, metricSet *metrics.Set) *Workspace {
-	return &Workspace{session: session, metrics: metricSet}
+// NewWorkspace returns a Workspace that writes to session. pieceBytes is as in eventloop.Context.
+func NewWorkspace(session *mvcc.Session, metricSet *metrics.Set, pieceBytes int) *Workspace {
+	return &Workspace{session: session, metrics: metricSet, pieceBytes: pieceBytes}
 }
 
 // State is the applied state of one replica.
@@ -59,6 +60,7 @@ type State struct {
 	// them and send a Prepare to a later owner of the keys, so a handover copies them.
 	fences   kv.TransactionSet
 	counters counterSet
+	largeCommits
 	// missingRows is set while the store may lack rows of applied entries.
 	missingRows *missingRows
 
@@ -95,7 +97,7 @@ func (s *State) Apply(entry []byte) error {
 			}
 		}
 	}
-	s.threshold = max(s.threshold, threshold)
+	s.threshold, s.commits, s.isEntryInspected = max(s.threshold, threshold), nil, false
 	s.resolutionMarkers.Expire(s.threshold)
 	s.fences.Expire(s.threshold)
 	return nil
@@ -177,7 +179,9 @@ func (s *State) applyCommand(decoded command.Command, encoded []byte) error {
 func (s *State) applyLock(lock *command.Lock, encoded []byte) {
 	prepare := &lock.Prepare
 	e := s.getOrCreateTransactionState(prepare.Transaction.ID)
-	e.appendLock(s.buffers.CopyBytes(encoded), lock)
+	if e.appendLock(s.buffers.CopyBytes(encoded), lock); e.hasSeveralLocks() {
+		s.observeLaterLock(e, lock)
+	}
 	if k := s.addPending(lock); len(prepare.Writes) == 1 {
 		e.soleCounter, e.soleDelta, e.solePut = k, prepare.Writes[0].Delta, findSolePut(encoded, &prepare.Writes[0])
 	}
@@ -247,10 +251,12 @@ func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 }
 
 func (s *State) resolveSeveralLocks(e *transactionState, commitTimestamp hlc.Timestamp) {
-	latest := map[string]command.Sequence{}
+	latest, isStored := map[string]command.Sequence{}, s.findStoredKeys(e.id)
 	for lock := range e.iterateLocks(&s.storedDecoder) {
-		for _, write := range lock.Prepare.Writes {
-			latest[kv.ViewString(write.Key)] = max(latest[string(write.Key)], lock.Prepare.Sequence)
+		for index := range lock.Prepare.Writes {
+			if key := lock.Prepare.Writes[index].Key; commitTimestamp != 0 && !isStored[string(key)] {
+				latest[kv.ViewString(key)] = max(latest[string(key)], lock.Prepare.Sequence)
+			}
 		}
 	}
 	for lock := range e.iterateLocks(&s.storedDecoder) {
@@ -261,18 +267,25 @@ func (s *State) resolveSeveralLocks(e *transactionState, commitTimestamp hlc.Tim
 	}
 }
 
-// commitWrites skips the keys that have a higher sequence in latest.
+// commitWrites skips the keys that lack the sequence of lock in latest, unless that is nil.
 func (s *State) commitWrites(lock *command.Lock, commitTimestamp hlc.Timestamp, latest map[string]command.Sequence) {
 	for index := range lock.Prepare.Writes {
 		switch write := &lock.Prepare.Writes[index]; {
-		case commitTimestamp == 0 || (latest != nil && latest[string(write.Key)] > lock.Prepare.Sequence):
+		case commitTimestamp == 0 || (latest != nil && latest[string(write.Key)] != lock.Prepare.Sequence):
 		case write.Effect == kv.EffectAdd:
 			s.counters.findCounter(write.Key).insertDelta(commitTimestamp, write.Delta, s.metrics)
-		case write.IsInsertion():
-			s.session.Insert(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: true, Value: write.Value, OriginalTimestamp: write.OriginalTimestamp})
 		case write.Overwrites():
-			s.session.Put(write.Key, kv.Version{Timestamp: commitTimestamp, Exists: write.Effect == kv.EffectPut, Value: write.Value, OriginalTimestamp: write.OriginalTimestamp})
+			s.storeWrite(write, commitTimestamp)
 		}
+	}
+}
+
+func (s *State) storeWrite(write *kv.Write, commitTimestamp hlc.Timestamp) {
+	version := kv.Version{Timestamp: commitTimestamp, Exists: write.Effect == kv.EffectPut, Value: write.Value, OriginalTimestamp: write.OriginalTimestamp}
+	if write.IsInsertion() {
+		s.session.Insert(write.Key, version)
+	} else {
+		s.session.Put(write.Key, version)
 	}
 }
 

@@ -36,7 +36,7 @@ func openState(t testing.TB) *State {
 			t.Error(err)
 		}
 	})
-	return New(NewWorkspace(session, metrics.New()))
+	return New(NewWorkspace(session, metrics.New(), 1<<10))
 }
 
 // entry is the decoded form of a log entry.
@@ -110,7 +110,7 @@ func TestResolutionMarkerLastsUntilTheThresholdPassesTheDeadline(t *testing.T) {
 }
 
 func TestOnlyTheFirstUpdateToTheNextDirectoryVersionApplies(t *testing.T) {
-	state := New(NewWorkspace(nil, nil))
+	state := New(NewWorkspace(nil, nil, 1<<10))
 	makeUpdate := func(version, clusterID uint64) *command.UpdateDirectory {
 		return &command.UpdateDirectory{Version: version, Change: (&directory.Directory{Version: version, ClusterID: clusterID}).EncodeFullChange()}
 	}

@@ -34,6 +34,8 @@ type transactionState struct {
 
 type extraTransactionState struct {
 	laterLocks [][]byte
+	// laterPieceBytes is the size of laterLocks, until it exceeds a piece.
+	laterPieceBytes int
 	// recordCommand is the Lock or Decide that created the record, if there is one.
 	recordCommand []byte
 	status        RecordStatus

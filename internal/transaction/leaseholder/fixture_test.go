@@ -60,7 +60,7 @@ func startGroup(t *testing.T) *testGroup {
 	g := &testGroup{t: t, loop: eventlooptest.New(t), hasLease: true, responses: map[wire.CallID][]wire.Message{}}
 	g.loop.Send = g.recordMessage
 	g.loop.Clock.Observe(hlc.MakeTimestamp(2_000_000_000_000_000, 1))
-	g.state = groupstate.NewInitial(groupstate.NewWorkspace(session, g.loop.Metrics), []kv.Span{{}})
+	g.state = groupstate.NewInitial(groupstate.NewWorkspace(session, g.loop.Metrics, g.loop.PieceBytes), []kv.Span{{}})
 	g.startTerm()
 	return g
 }

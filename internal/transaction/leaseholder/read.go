@@ -3,10 +3,10 @@ package leaseholder
 import (
 	"time"
 
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
@@ -103,11 +103,12 @@ func (l *Leaseholder) blockOnSpans(r *request, spans []kv.Span, bound hlc.Timest
 
 func (l *Leaseholder) readVersions(keys [][]byte, at hlc.Timestamp) []kv.Version {
 	versions := make([]kv.Version, 0, len(keys))
-	byteCount := 0
+	byteCount, pieceBytes := 0, 0
 	for _, key := range keys {
 		version := l.applyCommits(key, at, l.state.Get(key, at))
 		versions = append(versions, version)
-		if byteCount += len(key) + len(version.Value); byteCount > parakvv1.MaxReadBytes {
+		byteCount += len(key) + len(version.Value)
+		if pieceBytes += eventloop.CountPieceBytes(key, version.Value); pieceBytes >= l.Context.PieceBytes {
 			break
 		}
 	}

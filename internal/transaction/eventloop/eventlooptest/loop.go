@@ -38,8 +38,9 @@ func New(t testing.TB) *Loop {
 	l := &Loop{Context: &eventloop.Context{}}
 	readMonotonic := func() time.Duration { return l.Now }
 	l.Context = &eventloop.Context{
-		Pacing: &pacing.Thread{},
-		NodeID: 1, Now: time.Second, Directory: d, Clock: hlc.NewClock(1, readMonotonic),
+		PieceBytes: eventloop.DefaultPieceBytes,
+		Pacing:     &pacing.Thread{},
+		NodeID:     1, Now: time.Second, Directory: d, Clock: hlc.NewClock(1, readMonotonic),
 		ReadMonotonic: readMonotonic,
 		Liveness:      liveness.NewTracker(liveness.Config{NodeID: 1, ReadMonotonic: readMonotonic}),
 		Random:        rand.New(rand.NewPCG(1, 1)), Metrics: metrics.New(), Logger: slog.New(slog.DiscardHandler),

@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+)
+
+// A large step sends its writes in pieces, as an interactive transaction would, so that other
+// requests get their turn on each loop, link and log between them. The pieces are spaced by
+// time and not by acknowledgements, so the commit still waits for one round after the last.
+
+const (
+	// pieceInterval is the time that Context.PieceBytes take of a loop's rate, about 350 MB/s.
+	pieceInterval = 1500 * time.Microsecond
+	// A transaction below 1/unpacedSizeDivisor of a piece never waits.
+	unpacedSizeDivisor = 32
+)
+
+// piecePacer spaces the pieces of all transactions of a loop.
+type piecePacer struct {
+	// pieceQueue has the transactions that wait for their turn. They may have ended since.
+	pieceQueue  []kv.TransactionID
+	nextPieceAt time.Duration
+}
+
+// startPieces reports whether the running step is large enough for pieces, which then finish it.
+func (t *transaction) startPieces(s *step) bool {
+	if t.retainedBytes <= t.context.PieceBytes/unpacedSizeDivisor || len(t.operations) == 0 {
+		return false
+	}
+	if s.isCommit {
+		t.listUnsentKeys()
+	} else {
+		slices.Sort(t.written)
+		t.written = slices.Compact(t.written)
+	}
+	if len(t.written) > 0 {
+		t.queueNextPiece()
+	}
+	return len(t.written) > 0
+}
+
+// GetNextPieceTime returns when SendDuePieces has work.
+func (c *Coordinator) GetNextPieceTime() time.Duration {
+	if len(c.pieceQueue) == 0 {
+		return math.MaxInt64
+	}
+	return c.nextPieceAt
+}
+
+// SendDuePieces must follow the requests of each batch of events. The transactions take turns.
+func (c *Coordinator) SendDuePieces() {
+	for c.context.Now >= c.GetNextPieceTime() {
+		t := c.transactions[c.pieceQueue[0]]
+		if c.pieceQueue = c.pieceQueue[1:]; t != nil && t.getState() == commitstate.Open {
+			t.sendPiece()
+		}
+	}
+}
+
+func (t *transaction) queueNextPiece() { t.pieceQueue = append(t.pieceQueue, t.meta.ID) }
+
+func (t *transaction) sendPiece() {
+	s := t.steps[0]
+	if t.refreshRoutes(); s.isCommit && !t.checkAvailability(t.written, t.queueNextPiece) {
+		return
+	}
+	writeCount, byteCount := 0, 0
+	for ; writeCount < len(t.written) && byteCount < t.context.PieceBytes; writeCount++ {
+		write := &t.keys[t.written[writeCount]].write
+		byteCount += eventloop.CountPieceBytes(write.Key, write.Value) + len(write.ExpectedValue)
+	}
+	// The unused rate of half an interval lets several small pieces share a batch of events.
+	t.nextPieceAt = max(t.nextPieceAt, t.context.Now-pieceInterval/2) + pieceInterval*time.Duration(byteCount)/time.Duration(t.context.PieceBytes)
+	if writeCount == len(t.written) {
+		t.finishStep(s)
+		t.runSteps()
+	} else if t.pipelineWrites(t.written[:writeCount]) {
+		t.context.Metrics.Count(metrics.WritePieceSent)
+		t.written = t.written[writeCount:]
+		t.queueNextPiece()
+	}
+}
