@@ -83,3 +83,24 @@ func CloneSpans(spans []Span) []Span {
 	}
 	return cloned
 }
+
+// LimitKeys returns the first part of s, in scan order, that has at most maxKeyCount > 0 of a set's keys. iterate visits the set
+// in that order from start, inclusive, until visit returns false. An empty start is the beginning of the order.
+func (s Span) LimitKeys(reverse bool, maxKeyCount int, iterate func(start []byte, visit func(key []byte) bool)) Span {
+	start, limited := s.Start, s
+	if reverse {
+		start = s.End
+	}
+	var lastKey []byte
+	iterate(start, func(key []byte) bool {
+		if !s.Contains(key) {
+			return bytes.Equal(key, start) // The end of a span is exclusive.
+		}
+		if maxKeyCount--; maxKeyCount < 0 {
+			limited, _ = s.SplitAfter(bytes.Clone(lastKey), reverse)
+		}
+		lastKey = key
+		return maxKeyCount >= 0
+	})
+	return limited
+}

@@ -72,3 +72,29 @@ func TestPointSpanHasOneKeyAndDoesNotWriteToItsBuffer(t *testing.T) {
 		t.Errorf("buffer=%q, expected it unchanged", buffer)
 	}
 }
+
+func TestLimitedSpanHasTheFirstKeysInScanOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 5000 {
+		span, reverse, maxKeyCount := sampleSpan(random), random.IntN(2) == 0, 1+random.IntN(4)
+		ordered, direction := slices.Clone(sampleKeys), 1
+		if reverse {
+			slices.Reverse(ordered)
+			direction = -1
+		}
+		listKeys := func(s Span) [][]byte {
+			return slices.DeleteFunc(slices.Clone(ordered), func(key []byte) bool { return !s.Contains(key) })
+		}
+		limited := span.LimitKeys(reverse, maxKeyCount, func(start []byte, visit func([]byte) bool) {
+			for _, key := range ordered {
+				if (len(start) == 0 || direction*bytes.Compare(key, start) >= 0) && !visit(key) {
+					return
+				}
+			}
+		})
+		expected := listKeys(span)
+		if expected = expected[:min(len(expected), maxKeyCount)]; !slices.EqualFunc(listKeys(limited), expected, bytes.Equal) {
+			t.Fatalf("span=%q reverse=%t max_key_count=%d has keys=%q, expected %q", span, reverse, maxKeyCount, listKeys(limited), expected)
+		}
+	}
+}

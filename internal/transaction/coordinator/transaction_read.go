@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -22,6 +24,9 @@ type readSet struct {
 	// freshSpans are those of the latest scans that asked all their groups for their clocks.
 	// Their later pages read the snapshot as it is.
 	freshSpans []kv.Span
+	// sortedWrites is nil, or has the index in keys of each key that the first sortedOperationCount operations change. Only scans extend it.
+	sortedWrites         *btree.Map[string, int]
+	sortedOperationCount int
 }
 
 // maxFreshSpanCount scans can alternate their pages without asking for clocks again.
@@ -218,6 +223,29 @@ func (t *transaction) mergeReadSpans() {
 	t.mergedSpanCount = len(t.readSpans)
 }
 
+// listOwnWrites returns the keys in span that the transaction has changed, in order.
+func (t *transaction) listOwnWrites(span kv.Span) (own []*keyEntry) {
+	for ; t.sortedOperationCount < len(t.operations); t.sortedOperationCount++ {
+		key := t.operations[t.sortedOperationCount].Key
+		if index := t.getOrCreateKeyIndex(key); t.keys[index].write.Effect != kv.EffectNone {
+			if t.sortedWrites == nil {
+				t.sortedWrites = &btree.Map[string, int]{}
+			}
+			t.sortedWrites.Set(kv.ViewString(key), index)
+		}
+	}
+	if t.sortedWrites != nil {
+		t.sortedWrites.Ascend(kv.ViewString(span.Start), func(_ string, index int) bool {
+			isWithin := span.Contains(t.keys[index].write.Key)
+			if isWithin {
+				own = append(own, &t.keys[index])
+			}
+			return isWithin
+		})
+	}
+	return own
+}
+
 // mergeOwnWrites applies the transaction's writes to a page, which may end it
 // earlier. It returns false if it aborted the transaction.
 func (t *transaction) mergeOwnWrites(p *page) bool {
@@ -225,13 +253,13 @@ func (t *transaction) mergeOwnWrites(p *page) bool {
 	if p.reverse {
 		direction = -1
 	}
-	var own []*keyEntry
-	for index := range t.keys {
-		if entry := &t.keys[index]; entry.write.Effect != kv.EffectNone && covered.Contains(entry.write.Key) {
-			own = append(own, entry)
-		}
+	own := t.listOwnWrites(covered)
+	if len(own) == 0 {
+		return true
 	}
-	slices.SortFunc(own, func(left, right *keyEntry) int { return direction * bytes.Compare(left.write.Key, right.write.Key) })
+	if p.reverse {
+		slices.Reverse(own)
+	}
 	committed := p.rows
 	p.rows, p.byteCount = nil, 0
 	for hasCapacity := true; hasCapacity && len(own)+len(committed) > 0; {

@@ -48,6 +48,25 @@ type Row struct {
 	Version kv.Version
 }
 
+// LimitCounterSearch returns the first part of span in which Scan merges at most maxKeyCount sums that are not stored yet.
+func (s *State) LimitCounterSearch(span kv.Span, reverse bool, maxKeyCount int) kv.Span {
+	unstored := &s.counters.unstored
+	if unstored.Len() <= maxKeyCount {
+		return span
+	}
+	return span.LimitKeys(reverse, maxKeyCount, func(start []byte, visit func([]byte) bool) {
+		visitCounter := func(_ string, k *counter) bool { return visit(k.key) }
+		switch {
+		case !reverse:
+			unstored.Ascend(kv.ViewString(start), visitCounter)
+		case len(start) == 0:
+			unstored.Reverse(visitCounter)
+		default:
+			unstored.Descend(kv.ViewString(start), visitCounter)
+		}
+	})
+}
+
 // Scan visits the existing keys of span at a timestamp, until visit returns false or piece ends.
 // overrides replace the versions of their keys, which are in span.
 func (s *State) Scan(piece *mvcc.Piece, span kv.Span, at hlc.Timestamp, reverse bool, overrides []Row, visit func(key []byte, version kv.Version) bool) {

@@ -17,6 +17,9 @@ import (
 // pauses for the loop's other work.
 const DefaultPieceKeyCount = 1024
 
+// minMergedKeyCount keeps a scan with a low limit from pausing at each lock.
+const minMergedKeyCount = 16
+
 // pieceProgress is the state of a request between its pieces.
 type pieceProgress struct {
 	remainingSpans []kv.Span
@@ -66,6 +69,9 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 		progress = *r.pieces
 	}
 	piece, result, covered, initialBytes := l.makePiece(), &progress.result, progress.remainingSpans[0], progress.byteCount
+	// The keys that are merged from memory cost no more than the rows that the scan still needs.
+	mergedKeyCount := min(piece.RemainingKeyCount, max(minMergedKeyCount, int(scan.MaxRowCount)-len(result.Rows)))
+	covered = l.state.LimitCounterSearch(l.locks.LimitCommitSearch(covered, scan.Reverse, mergedKeyCount), scan.Reverse, mergedKeyCount)
 	var commits []groupstate.Row
 	commitCount := l.locks.CountCommits()
 	l.locks.VisitCommittedKeys(covered, func(key []byte, first, last hlc.Timestamp) {
@@ -80,11 +86,10 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 		return !result.Truncated
 	})
 	l.readBudget.addBytes(l.Context.Now, progress.byteCount-initialBytes)
-	var remaining kv.Span
 	if result.Truncated {
 		covered, _ = covered.SplitAfter(result.Rows[len(result.Rows)-1].Key, scan.Reverse)
 	} else if piece.LastKey != nil {
-		covered, remaining = covered.SplitAfter(piece.LastKey, scan.Reverse)
+		covered, _ = covered.SplitAfter(piece.LastKey, scan.Reverse)
 	}
 	bound := scan.Timestamp
 	if scan.IsFresh {
@@ -99,7 +104,13 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 	if scan.IsFresh && piece.HasNewerVersion {
 		result.NewerTimestamp = r.evaluatedAt
 	}
-	if result.Truncated || piece.LastKey == nil {
+	remaining, isFinished := progress.remainingSpans[0], bytes.Equal(covered.End, scan.Span.End)
+	if scan.Reverse {
+		remaining.End, isFinished = covered.Start, bytes.Equal(covered.Start, scan.Span.Start)
+	} else {
+		remaining.Start = covered.End
+	}
+	if result.Truncated || isFinished {
 		l.readBudget.addBytes(l.Context.Now, initialBytes)
 		l.respondIfRetained(r, scan.Timestamp, result)
 	} else {

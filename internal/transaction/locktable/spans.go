@@ -38,8 +38,7 @@ func (o *keyOrder) removeKey(state *keyState) {
 	}
 }
 
-// visitKeys visits the keys within spans, each in ascending order.
-func (t *Table) visitKeys(spans []kv.Span, visit func(*keyState)) {
+func (t *Table) getKeyOrder() *keyOrder {
 	o := &t.order
 	if o.tree == nil {
 		o.tree = btree.NewBTreeGOptions(func(left, right *keyState) bool { return bytes.Compare(left.key, right.key) < 0 }, btree.Options{NoLocks: true})
@@ -48,6 +47,12 @@ func (t *Table) visitKeys(spans []kv.Span, visit func(*keyState)) {
 		}
 	}
 	o.updateCount = 0
+	return o
+}
+
+// visitKeys visits the keys within spans, each in ascending order.
+func (t *Table) visitKeys(spans []kv.Span, visit func(*keyState)) {
+	o := t.getKeyOrder()
 	for _, span := range spans {
 		o.pivot.key = span.Start
 		o.tree.Ascend(&o.pivot, func(state *keyState) bool {
@@ -83,6 +88,26 @@ func (t *Table) FindSpanBlocker(reader *Owner, spans []kv.Span, bound hlc.Timest
 
 // CountCommits returns the number of Commits on all keys.
 func (t *Table) CountCommits() int { return t.commitCount }
+
+// LimitCommitSearch returns the first part of span in which VisitCommittedKeys visits at most maxKeyCount locks.
+func (t *Table) LimitCommitSearch(span kv.Span, reverse bool, maxKeyCount int) kv.Span {
+	if t.commitCount == 0 || t.keys.Count() <= maxKeyCount {
+		return span
+	}
+	o := t.getKeyOrder()
+	defer func() { o.pivot.key = nil }()
+	return span.LimitKeys(reverse, maxKeyCount, func(start []byte, visit func([]byte) bool) {
+		visitState := func(state *keyState) bool { return visit(state.key) }
+		switch o.pivot.key = start; {
+		case !reverse:
+			o.tree.Ascend(&o.pivot, visitState)
+		case len(start) == 0:
+			o.tree.Reverse(visitState)
+		default:
+			o.tree.Descend(&o.pivot, visitState)
+		}
+	})
+}
 
 // VisitCommittedKeys visits the keys in span that have a Commit, with the timestamps of their first and last.
 func (t *Table) VisitCommittedKeys(span kv.Span, visit func(key []byte, first, last hlc.Timestamp)) {

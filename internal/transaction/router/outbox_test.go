@@ -62,3 +62,19 @@ func TestBatchResultEndsOnlyItsCallsAndTheOthersAreResent(t *testing.T) {
 		t.Fatalf("items=%+v, expected only call_id=%d", items, omitted.id)
 	}
 }
+
+func TestTickForgetsTheSlotsOfABurst(t *testing.T) {
+	r := New(eventlooptest.New(t).Context)
+	var calls []*Call
+	for range 2 * minTrimmedSlotCount {
+		calls = append(calls, startPrepare(r, 1, 1, nil))
+	}
+	const keptSlot = 10
+	for _, call := range slices.Delete(slices.Clone(calls), keptSlot, keptSlot+1) {
+		r.Cancel(call)
+	}
+	r.Tick()
+	if slot := getSlot(startPrepare(r, 1, 1, nil).id); len(r.slots) != keptSlot+1 || slot != 0 || r.findCall(calls[keptSlot].id) == nil {
+		t.Fatalf("slot_count=%d and next_slot=%d, expected %d and 0, and the remaining call", len(r.slots), slot, keptSlot+1)
+	}
+}

@@ -26,6 +26,8 @@ const (
 	recheckInterval = 100 * time.Millisecond
 	// maxRedirectCount is how many redirects a call follows before it waits for a probe.
 	maxRedirectCount = 2
+	// Up to minTrimmedSlotCount free slots cost a tick a few microseconds.
+	minTrimmedSlotCount = 4096
 
 	loopBits = 8
 	slotBits = 24
@@ -312,6 +314,7 @@ func (r *Router) Tick() {
 		r.checkSlots()
 	}
 	now := r.context.Now
+	r.trimSlots()
 	for slot := range r.slots {
 		call := r.slots[slot].call
 		switch {
@@ -332,6 +335,22 @@ func (r *Router) Tick() {
 	}
 	r.RerouteCalls()
 	r.probeOutages()
+}
+
+// trimSlots keeps a burst of calls from slowing every later tick. The lowest slots are reused first, so the highest become free.
+func (r *Router) trimSlots() {
+	if len(r.freeSlots) <= minTrimmedSlotCount || 4*len(r.freeSlots) < 3*len(r.slots) {
+		return
+	}
+	for len(r.slots) > 0 && r.slots[len(r.slots)-1].call == nil {
+		r.slots = r.slots[:len(r.slots)-1]
+	}
+	r.freeSlots = r.freeSlots[:0]
+	for slot := len(r.slots) - 1; slot >= 0; slot-- {
+		if r.slots[slot].call == nil {
+			r.freeSlots = append(r.freeSlots, uint32(slot))
+		}
+	}
 }
 
 func (r *Router) resend(call *Call) {

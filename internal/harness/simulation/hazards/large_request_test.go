@@ -1,0 +1,108 @@
+package hazards
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// A piece of smallPieceBytes has 11 puts of pieceValue.
+const smallPieceBytes = 4000
+
+var (
+	pieceValue     = strings.Repeat("v", 200)
+	prepareBatches = matchKinds(wire.KindPrepareBatch)
+)
+
+func listKeys(writes operations) (keys []string) {
+	for _, write := range writes {
+		keys = append(keys, string(write.Key))
+	}
+	return keys
+}
+
+func (s *script) countRows(prefix string) int {
+	return len(s.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(prefix)}).awaitPage().Rows)
+}
+
+func TestLargeBatchLeavesInPiecesWithoutWaitingForAnyOfThem(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	batches := s.holdMessages(messages{class: prepareBatches, key: carol})
+	large := s.submitBatch(s.coordinator, makePuts(carol, 200, pieceValue)...)
+	s.runFor(40 * time.Millisecond)
+	writeCount := 0
+	for _, envelope := range batches.envelopes {
+		for _, item := range envelope.Body.(*wire.PrepareBatch).Items {
+			requireBelow(s, "piece_write_count", len(item.Prepare.Writes), 12)
+			writeCount += len(item.Prepare.Writes)
+		}
+	}
+	requireEqual(s, "write_count", writeCount, 200)
+	batches.releaseMessages()
+	large.requireCommit()
+	requireEqual(s, "row_count", s.countRows(carol), 200)
+}
+
+func TestLargeBatchWithAFailedConditionWritesNothing(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	for _, index := range []int{0, 100, 199} {
+		writes := makePuts(carol, 200, pieceValue)
+		writes[index] = makePutIfAbsent(bob, "new")
+		failure := s.submitBatch(s.coordinator, writes...).requireError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED)
+		requireEqual(s, "operation_index", int(failure.Condition.OperationIndex), index)
+		requireEqual(s, "row_count", s.countRows(carol), 0)
+	}
+}
+
+func TestLargeBatchThatWaitsForNoLockOutlastsAWound(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	older := s.beginTransaction(s.rival, alice)
+	large := s.submitBatch(s.coordinator, append(operations{makePut(bob, "large")}, makePuts(carol, 1000, pieceValue)...)...)
+	s.awaitLockCount(bob, 1)
+	older.submitCommit(makePut(bob, "older"))
+	requireBelow(s, "large_timestamp", large.requireCommit(), older.requireCommit())
+}
+
+func TestRowsThatAreStoredAheadOfTheirCommitHaveTheLatestWrite(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	first, second, counter := carol+"/first", carol+"/second", carol+"/counter"
+	writer := s.beginTransaction(s.coordinator, alice)
+	s.commitBatch(makePut(counter, "1"), makePut(second, "5"))
+	writer.submitWrites(makePut(first, "old"), makeAdd(second, 1), makeAdd(counter, 1))
+	writer.submitWrites(makePuts(carol, 200, pieceValue)...)
+	writer.submitCommit(makePut(first, "new"), makeDelete(second), makeAdd(counter, 1)).requireCommit()
+	// These scans run between the pieces.
+	for range 10 {
+		requireEqual(s, "row_count", s.countRows(carol), 202)
+	}
+	s.waitUntilConverged()
+	requireBelow(s, "min_piece_count", 3*10, s.countEvents("commit_piece_stored"))
+	s.submitGet(first, counter).requireRows(first + "=new " + counter + "=3")
+}
+
+func TestLargeReadArrivesInPiecesOfOneSnapshot(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	writes := makePuts(carol, 600, pieceValue)
+	s.commitBatch(writes...)
+	s.waitUntilConverged()
+	results := s.recordMessages(messages{class: matchKinds(wire.KindReadResult)})
+	remainders := s.holdMessages(messages{class: func(body wire.Message) bool {
+		read, isRead := body.(*wire.Read)
+		return isRead && read.IsBulk
+	}})
+	keys := listKeys(writes)
+	read := s.submitGet(keys...)
+	remainders.awaitMessage()
+	s.commitBatch(makePut(keys[0], "new"), makePut(keys[599], "new"))
+	requireEqual(s, "sent_remainder_count", remainders.countMessages(), 16)
+	remainders.releaseMessages()
+	rows := read.awaitSuccess().GetGet().Rows
+	requireEqual(s, "values", string(rows[0].Value)+" "+string(rows[300].Value)+" "+string(rows[599].Value), "new "+pieceValue+" new")
+	for _, envelope := range results.envelopes {
+		requireBelow(s, "version_count", len(envelope.Body.(*wire.ReadResult).Versions), 12)
+	}
+}
