@@ -327,6 +327,16 @@ func (c tlsCluster) testLargeValues(t *testing.T) {
 			t.Errorf("the value of key=%q differs", keys[index])
 		}
 	}
+	// The node aborts a transaction whose small steps overtake the large ones that it decodes beside its loop.
+	result, err := db.RunTransaction(t.Context(), func(txn *client.Transaction) (err error) {
+		for index, key := range keys {
+			err = errors.Join(err, txn.Put(t.Context(), key, values[index]), txn.Put(t.Context(), key, key))
+		}
+		return err
+	})
+	if err != nil || result.AttemptCount != 1 {
+		t.Errorf("error=%v after attempt_count=%d, expected none after 1", err, result.AttemptCount)
+	}
 }
 
 func (c tlsCluster) testExpiry(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/slab"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/recovery"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
@@ -217,6 +218,14 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 	c.transactions[meta.ID] = t
 	c.transactionOrder = append(c.transactionOrder, orderedTransaction{transaction: t})
 	return t, nil
+}
+
+// findOpenTransaction is for work that outlives its turn, during which a transaction may end and be recycled.
+func (c *Coordinator) findOpenTransaction(id kv.TransactionID) *transaction {
+	if t := c.transactions[id]; t != nil && t.getState() == commitstate.Open {
+		return t
+	}
+	return nil
 }
 
 func (c *Coordinator) removeTransaction(t *transaction) {

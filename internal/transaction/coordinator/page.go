@@ -130,6 +130,19 @@ func setRow(row *parakvv1.Row, key []byte, version kv.Version) {
 	row.Key, row.Value, row.Exists, row.CommitTimestamp = key, version.Value, version.Exists, uint64(version.GetCommitTimestamp())
 }
 
+// maxInlineRowCount rows take a loop about 200 µs to convert.
+const maxInlineRowCount = 2048
+
+// convertPage passes the response to done, after it has converted a long page beside the loop.
+func (c *Coordinator) convertPage(p *page, done func(*parakvv1.ScanResponse)) {
+	if len(p.rows) <= maxInlineRowCount {
+		done(p.toResponse())
+		return
+	}
+	var response *parakvv1.ScanResponse
+	c.context.RunInBackground(func() { response = p.toResponse() }, func() { done(response) })
+}
+
 func (p *page) toResponse() *parakvv1.ScanResponse {
 	response := &parakvv1.ScanResponse{Rows: makeRows(len(p.rows)), ReadTimestamp: uint64(p.timestamp)}
 	for index, row := range p.rows {

@@ -82,8 +82,10 @@ func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, deadline time.Dur
 	}
 	r := c.newStandaloneReader(deadline, respond)
 	respondWithPage := func() {
-		r.releaseBytes()
-		respond(&parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: p.toResponse()}})
+		c.convertPage(p, func(response *parakvv1.ScanResponse) {
+			r.releaseBytes()
+			respond(&parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: response}})
+		})
 	}
 	readSnapshot := func() {
 		r.releaseBytes()

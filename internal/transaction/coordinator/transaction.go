@@ -114,12 +114,20 @@ func (t *transaction) enqueue(added *step) {
 		if failure := parakvv1.CheckLimit("queued_step_count", len(t.steps), maxQueuedStepCount); failure != nil {
 			t.abort(failure)
 		} else if s.isRollback && !slices.ContainsFunc(t.steps, func(queued *step) bool { return queued.isCommit }) {
-			t.abort(parakvv1.NewError(reasonInvalid, "transaction %v was rolled back", t.meta.ID))
+			t.abort(t.getRollbackError())
 		} else {
 			t.admitStep(s)
 		}
 	}
 	t.runSteps()
+}
+
+// getRollbackError prefers the rejection of a queued step, which may stand for a commit that the rollback follows.
+func (t *transaction) getRollbackError() *parakvv1.Error {
+	if index := slices.IndexFunc(t.steps, func(queued *step) bool { return queued.rejection != nil }); index >= 0 {
+		return t.steps[index].rejection
+	}
+	return parakvv1.NewError(reasonInvalid, "transaction %v was rolled back", t.meta.ID)
 }
 
 // runSteps starts queued steps until one has to wait.

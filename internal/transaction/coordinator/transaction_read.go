@@ -170,11 +170,17 @@ func (t *transaction) runScan(s *step) {
 	}
 	r := t.newReader(s.deadline)
 	respondWithPage := func() {
-		if t.mergeOwnWrites(p) {
-			t.addReadSpan(p.getCoveredSpan())
-			t.takeStep().succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Scan{Scan: p.toResponse()}})
-			t.runSteps()
+		if !t.mergeOwnWrites(p) {
+			return
 		}
+		t.addReadSpan(p.getCoveredSpan())
+		c, id := t.Coordinator, t.meta.ID
+		c.convertPage(p, func(response *parakvv1.ScanResponse) {
+			if t := c.findOpenTransaction(id); t != nil {
+				t.takeStep().succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Scan{Scan: response}})
+				t.runSteps()
+			}
+		})
 	}
 	raiseTimestamp := func(timestamp hlc.Timestamp, done func()) {
 		timestamp = max(timestamp, t.validFrom)

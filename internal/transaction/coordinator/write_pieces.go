@@ -7,7 +7,6 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
-	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
@@ -57,8 +56,8 @@ func (c *Coordinator) GetNextPieceTime() time.Duration {
 // SendDuePieces must follow the requests of each batch of events. The transactions take turns.
 func (c *Coordinator) SendDuePieces() {
 	for c.context.Now >= c.GetNextPieceTime() {
-		t := c.transactions[c.pieceQueue[0]]
-		if c.pieceQueue = c.pieceQueue[1:]; t != nil && t.getState() == commitstate.Open {
+		t := c.findOpenTransaction(c.pieceQueue[0])
+		if c.pieceQueue = c.pieceQueue[1:]; t != nil {
 			t.sendPiece()
 		}
 	}

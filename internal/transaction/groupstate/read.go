@@ -98,6 +98,9 @@ func (s *State) Scan(piece *mvcc.Piece, span kv.Span, at hlc.Timestamp, reverse 
 	visitOverrides(piece.LastKey)
 }
 
+// seekKeyCount keys take as long as the seek to a span.
+const seekKeyCount = 16
+
 // FindChangedKey returns a key in spans that has a version above a timestamp. If piece ends
 // first, it returns the spans that remain instead, in the same array.
 func (s *State) FindChangedKey(piece *mvcc.Piece, spans []kv.Span, after hlc.Timestamp) (key []byte, remaining []kv.Span) {
@@ -113,6 +116,7 @@ func (s *State) FindChangedKey(piece *mvcc.Piece, spans []kv.Span, after hlc.Tim
 			_, spans[0] = spans[0].SplitAfter(piece.LastKey, false)
 			break
 		}
+		piece.RemainingKeyCount -= seekKeyCount
 	}
 	return nil, spans
 }

@@ -106,3 +106,14 @@ func TestLargeReadArrivesInPiecesOfOneSnapshot(t *testing.T) {
 		requireBelow(s, "version_count", len(envelope.Body.(*wire.ReadResult).Versions), 12)
 	}
 }
+
+func TestRollbackBehindAMisnumberedCommitLeavesItsErrorRetryable(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	writer := s.beginTransaction(s.coordinator, alice)
+	writer.submitStep(&parakvv1.TransactionStep{Operations: makePuts(carol, 200, pieceValue)})
+	commit := s.submitRequest(s.coordinator, &parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{
+		TransactionId: writer.id, StepNumber: 100, Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}},
+	}}})
+	writer.submitRollback()
+	commit.requireError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
+}
