@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -53,11 +54,39 @@ func (r *runner) addEnvelope(to kv.NodeID, envelope *wire.Envelope) {
 	if !frame.isPending {
 		frame.isPending, r.pendingFrames = true, append(r.pendingFrames, frame)
 	}
+	if byteCount := estimateDataBytes(envelope.Body); byteCount >= bufferpool.MinLargeBytes {
+		// The margin is for the fields around the data.
+		byteCount += byteCount / 64
+		frame.Reset(slices.Grow(bufferpool.GrowLarge(frame.Buffer(), byteCount), byteCount))
+	}
 	envelope.Code(&frame.Codec)
 	frame.phases.addMessage(kind)
 	if len(frame.Buffer()) >= targetFrameBytes {
 		r.sendFrame(frame)
 	}
+}
+
+// estimateDataBytes returns about the size of a message that may carry a piece of a large request, and zero for any other.
+func estimateDataBytes(message wire.Message) (byteCount int) {
+	switch message := message.(type) {
+	case *wire.Raft:
+		for index := range message.Entries {
+			byteCount += len(message.Entries[index].Data)
+		}
+	case *wire.PrepareBatch:
+		if last := len(message.Items) - 1; last >= 0 {
+			byteCount = message.Items[last].Prepare.CountBytes() // A large Prepare ends its batch.
+		}
+	case *wire.ReadResult:
+		for index := range message.Versions {
+			byteCount += len(message.Versions[index].Value)
+		}
+	case *wire.ScanResult:
+		for index := range message.Rows {
+			byteCount += message.Rows[index].CountBytes()
+		}
+	}
+	return byteCount
 }
 
 // isPacedBySender reports whether messages of the kind leave a few times per batch interval.
@@ -96,6 +125,7 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 		frame.phases.countFrame(n.config.Metrics)
 	}
 	if cap(encoded) > targetFrameBytes {
+		bufferpool.FreeLarge(encoded)
 		encoded = nil
 	}
 	frame.Reset(encoded[:0])

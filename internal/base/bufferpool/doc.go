@@ -1,3 +1,3 @@
 // Package bufferpool recycles the byte slices that hold log entries and locks, so
-// that a commit allocates none. A Pool belongs to one goroutine.
+// that a commit allocates none. A Pool belongs to one goroutine. Large buffers are shared by the process.
 package bufferpool

@@ -28,3 +28,18 @@ func TestFreedBufferIsReused(t *testing.T) {
 		t.Errorf("allocation_count=%v, expected 0", allocationCount)
 	}
 }
+
+func TestLargeBufferKeepsItsContentWhenItGrows(t *testing.T) {
+	// A sync.Pool may drop any buffer, so several rounds are needed to see a reuse.
+	hasGrown := false
+	for range 100 {
+		FreeLarge(make([]byte, 2*MinLargeBytes))
+		grown := GrowLarge([]byte("header"), MinLargeBytes)
+		if hasGrown = hasGrown || cap(grown) > MinLargeBytes; string(grown) != "header" {
+			t.Fatalf("content=%.10q, expected the original", grown)
+		}
+	}
+	if !hasGrown {
+		t.Error("no freed buffer was reused")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
@@ -134,13 +135,15 @@ func (d *delayLine) copyFrame(frame []byte) []byte {
 		d.freeBuffers = slices.Delete(d.freeBuffers, last, last+1)
 		d.freeBytes -= cap(buffer)
 	}
-	return append(buffer, frame...)
+	return append(bufferpool.GrowLarge(buffer, len(frame)), frame...)
 }
 
 func (d *delayLine) recycleBuffer(buffer []byte) {
 	if size := cap(buffer); size > 0 && size <= maxRetainedBufferBytes && d.freeBytes+size <= maxFreeBufferBytes {
 		invariants.PoisonBytes(buffer)
 		d.freeBuffers, d.freeBytes = append(d.freeBuffers, buffer[:0]), d.freeBytes+size
+	} else {
+		bufferpool.FreeLarge(buffer)
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 )
@@ -70,12 +72,15 @@ func (d *frameDecoder) GetFreeSpace() []byte {
 	if len(d.largeFrame) == cap(d.largeFrame) {
 		d.growLargeFrame(d.largeFrame)
 	}
-	return d.largeFrame[len(d.largeFrame):cap(d.largeFrame)]
+	return d.largeFrame[len(d.largeFrame):min(cap(d.largeFrame), d.largeFrameBytes)]
 }
 
 func (d *frameDecoder) hasPartialFrame() bool { return len(d.buffer) > 0 || d.largeFrame != nil }
 
 func (d *frameDecoder) growLargeFrame(received []byte) {
+	if d.largeFrame = bufferpool.GrowLarge(slices.Clip(received), d.largeFrameBytes-len(received)); cap(d.largeFrame) >= d.largeFrameBytes {
+		return
+	}
 	capacity := min(d.largeFrameBytes, max(maxReadBufferBytes, largeFrameGrowthFactor*len(received)))
 	d.largeFrame = copyWithCapacity(received, capacity)
 }
@@ -89,7 +94,8 @@ func (d *frameDecoder) Consume(byteCount int) error {
 		}
 		frame := d.largeFrame
 		d.largeFrame = nil
-		return d.verifyAndDeliver(frame, d.largeFrameChecksum)
+		defer bufferpool.FreeLarge(frame)
+		return d.verifyAndDeliver(slices.Clip(frame), d.largeFrameChecksum)
 	}
 	data := d.buffer[:len(d.buffer)+byteCount]
 	remainder, err := d.deliverBufferedFrames(data)

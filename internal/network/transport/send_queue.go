@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
 )
 
@@ -71,7 +72,11 @@ func (q *sendQueue) sendReport(report []byte) {
 }
 
 func (q *sendQueue) appendToReady(body, trailer []byte) {
-	q.ready.Grow(frameHeaderBytes + len(body) + len(trailer))
+	byteCount := frameHeaderBytes + len(body) + len(trailer)
+	if byteCount >= bufferpool.MinLargeBytes && byteCount > q.ready.Available() {
+		q.ready = *bytes.NewBuffer(bufferpool.GrowLarge(q.ready.Bytes(), byteCount))
+	}
+	q.ready.Grow(byteCount)
 	q.ready.Write(appendPayload(q.ready.AvailableBuffer(), body, trailer))
 }
 
@@ -152,6 +157,7 @@ func shrinkIfEmpty(buffer *bytes.Buffer) {
 	}
 	buffer.Reset()
 	if buffer.Cap() > maxRetainedBufferBytes {
+		bufferpool.FreeLarge(buffer.Bytes())
 		*buffer = bytes.Buffer{}
 	}
 }
