@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 // auditConcurrency makes the audit a steady reader and not a second benchmark.
@@ -65,7 +66,7 @@ func (r *run) scanBalances(ctx context.Context, snapshot *client.Snapshot, visit
 	_, err := RetryThroughOutage(ctx, func() (struct{}, error) {
 		span := balanceSpan
 		if lastKey != nil {
-			span.Start = append(lastKey[:len(lastKey):len(lastKey)], 0)
+			span.Start = kv.NextKey(lastKey)
 		}
 		for row, err := range snapshot.Scan(ctx, span, client.ScanOptions{}) {
 			if err != nil {
