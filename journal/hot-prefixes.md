@@ -33,6 +33,30 @@ quantiles of half of the old one rested on 2 to 4 keys each.
 | In the same runs, 8 of 21 and 14 of 41 handovers were cancelled | A saturated replica took up to 460 ms to confirm a freeze, and the limit was 150 ms |
 | A limit of four times the freeze's own commit time did not help | The leader committed in 3 to 20 ms with the faster follower, which says nothing about the slower one. The wait now ends at 150 ms only if a node is suspected, and otherwise at 750 ms |
 | With 60 nodes on 6 cores at 2,000 transfers/s, a scatter took 32 s | A group is in one handover at a time, and started 19 temporary groups in turn. It now passes half of its triples to an idle group on the same nodes: 17 s |
+| On 32 cores, `text` needed 27 s, `sequential` had not finished after 30 s, and on 60 nodes no handover was accepted | One stream per triple, with one chunk in flight to a saturated source, was hardly faster than the data grew. A small cluster now sends one bundle per target leaseholder, and a node receives four copies at once. The trigger also required a group without a lagging follower in every round; that it failed for this reason is an inference |
+
+## Measurements
+
+Closed loop, thousands of transfers per second in the last 10 s of a run that starts with a new cluster. A list has one figure per run.
+
+| Setup | `spread` | `text` | `sequential` | Unsharded |
+|---|---|---|---|---|
+| 9 nodes on 32 cores, 30 s, one stream per triple (46c05ad) | 65, but 110 in its first 16 s | 48 | 72 | |
+| 60 nodes on 32 cores, the same commit | 58 (20 s) | | 27 | |
+| 9 machines of 4 cores, one generator | 56 (30 s) | 40 (35 s), 47 (50 s) | 38 (35 s) | 38 (20 s) |
+| 9 nodes on 8 cores, 30 s, alternating | 24, 22, 25 | 11, 12, 13 | | |
+| The same on another machine | 27, 29 | | 20, 21 | 22, 23 |
+
+**The goals of 90% for `text` and 80% for `sequential` within 30 s are missed in these runs.** The load ends even, within about 15% per node. Three costs remain:
+
+- The split comes about 6 s after the load begins. The planner polls every 2 s and gets the statistics that its previous poll started.
+  Everything written until then is copied three times, and the three copies of a bundle follow one another. A run copied 0.3 to 0.9 GB.
+- Where all nodes share few cores, CPU time is the limit whatever the placement, so a scatter only adds work, and the unsharded layout is faster.
+  At 5,000 transfers/s on 8 cores, the p99 rose from 12 ms to between 42 and 432 ms for 11 s, without a failure.
+- Text keys cost more after the scatter too. The write buffer sorts by the first 8 bytes of a key, which `balance/` and `request/` fill,
+  so each comparison follows two pointers. That is about 10% of the nodes' CPU time.
+
+Not tried: statistics that are fresh at each poll, copying to all three replicas at once, and sort keys that skip a common prefix.
 
 ## Time-ordered keys
 
