@@ -61,9 +61,15 @@ func TestLargeBatchWithAFailedConditionWritesNothing(t *testing.T) {
 func TestLargeBatchThatWaitsForNoLockOutlastsAWound(t *testing.T) {
 	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
 	older := s.beginTransaction(s.rival, alice)
+	older.submitGet(alice).awaitSuccess()
+	wounds := s.recordMessages(messages{class: func(body wire.Message) bool {
+		push, isPush := body.(*wire.Push)
+		return isPush && push.WoundKey != nil
+	}})
 	large := s.submitBatch(s.coordinator, append(operations{makePut(bob, "large")}, makePuts(carol, 1000, pieceValue)...)...)
 	s.awaitLockCount(bob, 1)
 	older.submitCommit(makePut(bob, "older"))
+	wounds.awaitMessage()
 	requireBelow(s, "large_timestamp", large.requireCommit(), older.requireCommit())
 }
 
