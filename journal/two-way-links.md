@@ -7,7 +7,7 @@ At bde6184, 60 machines peaked at 232,000 transfers/s with 13,000 packets/s per 
 
 ## Method
 
-`experiments/network.patch` (last in commit 1c826b0) adds histograms of each hop, counts each frame under the message that made it due, and
+`experiments/network.patch` (last in commit 92f74ce) adds histograms of each hop, counts each frame under the message that made it due, and
 switches between variants every 4 s within one run. The first second of each turn is dropped. Turns share the host's noise, which separate runs
 did not, but they also share its backlog, so a bad turn spoils the next. A cell with several values has one per turn. Times are in ms.
 
@@ -54,6 +54,9 @@ With 350 clients on all 24 and the derived 8 ms, waiting results gave 111, 100 a
 has a cycle of two intervals or more, and needs more clients. A frame costs about 100 µs in the two tunnels. A `Stale` message had its own frame
 by mistake, 2,700/s, and now waits too.
 
+The price is latency without saturation: 9 local nodes at 3,000 transfers/s with a fixed interval of 16 ms sent 19,500 instead of 29,000 segments/s, and their p50 rose
+from 18 to 28, in one run each of bde6184 and 92f74ce.
+
 **Not built:** the 24 machines chose 8 ms and would gain 15 to 20% from 16 or 32. A limit of twice the rounds' queueing for a thread that is 80% busy might
 find that, but one slow node sets the interval of all its peers, and I had no run to check that side.
 
@@ -90,6 +93,27 @@ Nine nodes on 4 cores at 3,000 transfers/s, with a forced high fan-out and 4 ms,
 | A second run: before | 19.2, 21.6, 19.2, 20.8 | 3.4 |
 | **The timer** | 16.0, 14.8, 12.6, 12.2 | 1.4 |
 
+**The timer's gain is not confirmed with 60 nodes.** Their only comparison ran on a host that stole 5 to 6 of the 32 cores. Every variant collapsed and failed transfers: the turns committed 33,000,
+33,000 and 32,000/s with the timer, and 44,000, 24,000 and 45,000/s without it. `--spin-time 50us` turns it off. In that collapse, half of all batches had an interval of 0.5 ms or less,
+and heartbeats and pushes took 36,000 frames/s. The interval may be falling because a stalled thread sends few frames; that is not investigated.
+
+## Frames that remain
+
+With 60 nodes at 50,000 transfers/s and `--groups 20`, on a noisy host, by the message that made a frame due:
+
+| Message | Frames/s |
+|---|--:|
+| Prepares | 44,000 |
+| Results | 35,000 |
+| Appends and their responses; direct acknowledgements to followers | 18,000; 8,000 |
+| Leaders' copies of results, outcomes, decisions and resolutions that found no other frame | 17,000 |
+| Heartbeats and their replies | 6,500 |
+| Results of reads | 5,000 |
+| Clients' requests and responses | 21,000 |
+
+These were 161,000 with the rarer kinds, of 233,000 segments, so **pure acknowledgements are still 31% at this load**: a follower's results travel one way. If leaders
+responded themselves whenever a round trip is shorter than the interval, every link would alternate, which by count saves a third of the packets and adds one hop. No run could resolve its effect on latency, so it is not built.
+
 ## The client's hop
 
 On 9 local nodes at 50,000 transfers/s, with the trace's own cost:
@@ -103,3 +127,5 @@ On 9 local nodes at 50,000 transfers/s, with the trace's own cost:
 | The caller wakes | 0 | 0.55 |
 
 Responses waited for the loop's pass of apply, and now leave before it. That saves about 0.05 ms here, which the transfers' latency cannot resolve.
+On a host that stole 3 to 4 cores, four more processors for the generator gave a p99 of 38, 30 and 31 against 33, 20 and 42. Sending only from the client's sender goroutine gave 24, 22, 34
+and 23, with less steal in its turns. Neither is a result.
