@@ -42,6 +42,9 @@ to expire, so it is aborted while it holds the lock.
 With a second, uncontended key in each read, the cycle had one more round trip than expected: that key's read was older than the version that the wait
 returned, so it was read again. The leaseholder now tells the next waiter when the holder's write arrives, and the second read overlaps that commit.
 
+**Reads of a hot key in a backlog.** Each read first waited for the newest undecided add, and searched the key's locks again at each wake-up, so its cost grew with the backlog.
+Reads outside transactions now queue by their bounds, and only the first waits for a transaction, the oldest. A test counts the retries. No gain in throughput was measured: other load hid it.
+
 **Contention past saturation.** With 2 of 1,000 hot keys per transaction, 8,900/s committed of 9,000 offered, but only 1,900 to 3,400 of 12,000, and 1,100 to 1,900 of 18,000 (three machines of 8 cores).
 The locks are only a quarter used there. The CPU saturates first, locks are then held longer, and the retries keep it saturated. Admission did not help, since it counts each step
 of a doomed attempt as throughput. One run of each option at 16,000/s, on 12 cores with other load:

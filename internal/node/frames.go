@@ -91,7 +91,7 @@ func estimateDataBytes(message wire.Message) (byteCount int) {
 
 // isPacedBySender reports whether messages of the kind leave a few times per batch interval.
 func isPacedBySender(kind wire.Kind) bool {
-	return kind.IsForReplica() && !kind.IsRequest() && kind != wire.KindStale
+	return kind.IsForReplica() && !kind.IsRequest() && kind != wire.KindStale && kind != wire.KindProgress
 }
 
 func (r *runner) getOrCreateFrame(to kv.NodeID) *outgoingFrame {

@@ -79,12 +79,18 @@ func (l *Leaseholder) blockOnKeys(r *request, keys [][]byte, bound hlc.Timestamp
 				blocker, blockedKey = owner, key
 			}
 		}
-		if blocker == nil {
+		switch {
+		case blocker == nil:
 			return lowestLockTimestamp, false
-		} else if !l.askCoordinators(r, blocker, false) {
+		case l.askCoordinators(r, blocker, false):
+			continue
+		case r.Owner == nil:
+			l.beginWait(r, blocker, blockedKey)
+			l.locks.BlockRead(&r.Waiter, blocker, blockedKey, bound)
+		default:
 			l.block(r, blocker, blockedKey, noClaim)
-			return 0, true
 		}
+		return 0, true
 	}
 }
 

@@ -147,22 +147,25 @@ const noClaim locktable.Mode = 0
 
 // block makes the request wait for blocker's lock on key, which it claims in a mode.
 func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, claim locktable.Mode) {
+	l.beginWait(r, blocker, key)
+	if claim == noClaim {
+		key = nil
+	} else if r.AnnounceTurn == nil && r.body.GetKind() == wire.KindRead {
+		r.AnnounceTurn = func() { l.Context.Respond(r.caller, &wire.Waiting{IsNext: true}) }
+	}
+	l.locks.Block(&r.Waiter, blocker, key, claim)
+	l.woundBlocker(r)
+}
+
+func (l *Leaseholder) beginWait(r *request, blocker *locktable.Owner, key []byte) {
 	if l.retainRequest(r); !r.hasWaited {
 		r.hasWaited = true
-		if claim == locktable.ModeExclusive && r.body.GetKind() == wire.KindRead {
-			r.AnnounceTurn = func() { l.Context.Respond(r.caller, &wire.Waiting{IsNext: true}) }
-		}
 		if l.Context.Metrics.Count(metrics.LockWait); r.participant != nil {
 			l.Context.Respond(r.caller, &wire.Waiting{})
 		}
 	}
 	r.blockedKey = append(r.blockedKey[:0], key...)
-	if claim == noClaim {
-		key = nil
-	}
-	l.locks.Block(&r.Waiter, blocker, key, claim)
 	if blocker.ProposedOutcome != locktable.OutcomeUndecided {
 		l.markEntryDue()
 	}
-	l.woundBlocker(r)
 }

@@ -21,6 +21,13 @@ func (o *Owner) CountWaiters() (waiterCount int) {
 		}
 	}
 	for _, l := range o.locks {
+		if c := l.state.contention; c != nil && len(c.reads) > 0 && c.reads[0].blocker == o {
+			for _, read := range c.reads {
+				if read.isQueued {
+					waiterCount++
+				}
+			}
+		}
 		for _, waiter := range l.state.listClaims() {
 			if waiter.isQueued && l.next == nil {
 				waiterCount++

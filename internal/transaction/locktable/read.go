@@ -3,6 +3,7 @@ package locktable
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
@@ -78,9 +79,12 @@ func (s *keyState) findLastCommit(through hlc.Timestamp) *lock {
 // not a Commit, or nil. Without one, it also returns the lowest timestamp at which such a write may
 // commit, or hlc.MaxTimestamp.
 func (t *Table) FindReadBlocker(reader *Owner, key []byte, bound hlc.Timestamp) (*Owner, hlc.Timestamp) {
-	l, lowest := t.findUndecidedBlocker(t.findKey(key), reader, bound)
+	state := t.findKey(key)
+	l, lowest := t.findOldestBlocker(state, reader, bound)
 	if l == nil {
 		return nil, lowest
+	} else if reader != nil {
+		l = state.findNewestBlocker(reader, bound) // It does not wait in the queue of BlockRead.
 	}
 	return l.owner, 0
 }
@@ -93,36 +97,64 @@ func (l *lock) getMinCommitTimestamp() hlc.Timestamp {
 	return max(l.writeLockTimestamp, l.owner.minCommitTimestamp)
 }
 
-// findUndecidedBlocker returns the newest blocker, which is likely the last to be decided. On a hot
-// key, it visits few locks besides those that no read has waited for yet.
-func (t *Table) findUndecidedBlocker(state *keyState, reader *Owner, bound hlc.Timestamp) (blocker *lock, lowest hlc.Timestamp) {
+// findOldestBlocker takes constant time on average, however many adds are pending.
+func (t *Table) findOldestBlocker(state *keyState, reader *Owner, bound hlc.Timestamp) (blocker *lock, lowest hlc.Timestamp) {
 	if lowest = hlc.MaxTimestamp; state == nil {
 		return nil, lowest
 	}
 	// The lock timestamps of the undecided writes ascend, but a raised commit timestamp may exceed the later ones.
-	for l := state.skipCommitted(); l != nil && lowest > bound; l = l.next {
-		if l.isUndecidedWrite(reader) {
-			if lowest = min(lowest, l.getMinCommitTimestamp()); l.writeLockTimestamp >= lowest {
-				break
-			}
+	for l := state.skipCommitted(); l != nil && blocker == nil; l = l.next {
+		if !l.isUndecidedWrite(reader) {
+			continue
+		}
+		if lowest = min(lowest, l.getMinCommitTimestamp()); lowest <= bound {
+			blocker = l
+		} else if l.writeLockTimestamp >= lowest {
+			return nil, lowest
 		}
 	}
-	if lowest > bound {
-		return nil, lowest
-	}
-	for l := state.last; l != nil; l = l.previous {
-		if l.isUndecidedWrite(reader) && l.getMinCommitTimestamp() <= bound {
-			blocker = cmp.Or(blocker, l)
-			if !l.isAwaited {
-				l.isAwaited, t.awaited = true, append(t.awaited, l.owner)
-				continue
-			}
-		}
-		if blocker != nil && l.isAwaited {
-			break
+	for l := state.last; blocker != nil && l != nil && !l.isAwaited; l = l.previous {
+		if l.isAwaited = true; l.isUndecidedWrite(reader) {
+			t.awaited = append(t.awaited, l.owner)
 		}
 	}
-	return blocker, 0
+	return blocker, lowest
+}
+
+// findNewestBlocker requires a blocker. The newest is likely the last to be decided.
+func (s *keyState) findNewestBlocker(reader *Owner, bound hlc.Timestamp) *lock {
+	l := s.last
+	for !l.isUndecidedWrite(reader) || l.getMinCommitTimestamp() > bound {
+		l = l.previous
+	}
+	return l
+}
+
+// BlockRead is Block for a read outside a transaction, which blocker keeps from reading key up to bound. Only
+// the key's read with the lowest bound waits for a transaction. So an outcome wakes one read, however many wait.
+func (t *Table) BlockRead(waiter *Waiter, blocker *Owner, key []byte, bound hlc.Timestamp) {
+	state := t.findKey(key)
+	c := state.getOrCreateContention()
+	if waiter.readQueue != state || waiter.bound != bound {
+		t.leaveReadQueue(waiter)
+		index := sort.Search(len(c.reads), func(index int) bool { return c.reads[index].bound > bound })
+		waiter.readQueue, waiter.bound, c.reads = state, bound, slices.Insert(c.reads, index, waiter)
+	}
+	if waiter.isQueued = c.reads[0] != waiter; !waiter.isQueued {
+		waiter.waitFor(blocker)
+	}
+}
+
+func (t *Table) leaveReadQueue(waiter *Waiter) {
+	state := waiter.readQueue
+	if state == nil {
+		return
+	}
+	c := state.contention
+	if waiter.readQueue, c.reads = nil, deleteItem(c.reads, waiter); len(c.reads) > 0 && c.reads[0].isQueued {
+		t.Wake(c.reads[0])
+	}
+	t.dropIfUnused(state)
 }
 
 // skipCommitted returns the first lock that may not be committed.
@@ -141,7 +173,7 @@ func (s *keyState) skipCommitted() *lock {
 	return l
 }
 
-// TakeAwaited returns the owners of the locks that have blocked their first read since the previous call.
+// TakeAwaited returns the owners of the locks that a blocked read has met for the first time since the previous call.
 // The slice is valid until the next search for a blocker.
 func (t *Table) TakeAwaited() []*Owner {
 	awaited := t.awaited

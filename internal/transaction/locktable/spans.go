@@ -75,8 +75,10 @@ func (t *Table) FindSpanBlocker(reader *Owner, spans []kv.Span, bound hlc.Timest
 	// The newest lock is likely the last to be released.
 	var newest hlc.Timestamp
 	t.visitKeys(spans, func(state *keyState) {
-		l, _ := t.findUndecidedBlocker(state, reader, bound)
-		if l == nil && needsRows {
+		l, _ := t.findOldestBlocker(state, reader, bound)
+		if l != nil {
+			l = state.findNewestBlocker(reader, bound)
+		} else if needsRows {
 			l = state.findLastCommit(bound)
 		}
 		if l != nil && l.writeLockTimestamp > newest {

@@ -324,7 +324,7 @@ func (t *Table) dropLock(l *lock) {
 	if l.isCommitted && l.writeLockTimestamp != 0 {
 		c := l.state.contention
 		index := slices.IndexFunc(c.commits, func(commit Commit) bool { return commit.lock == l })
-		c.commits = slices.Delete(c.commits, index, index+1)
+		c.commits = deleteEarlyItem(c.commits, index)
 		t.commitCount--
 	}
 	l.state.removeHolder(l)
@@ -333,7 +333,7 @@ func (t *Table) dropLock(l *lock) {
 }
 
 func (t *Table) dropIfUnused(state *keyState) {
-	if state.first == nil && len(state.listClaims()) == 0 {
+	if c := state.contention; state.first == nil && (c == nil || len(c.claims)+len(c.reads) == 0) {
 		t.order.removeKey(state)
 		t.keys.Delete(state.hash, func(s **keyState) bool { return *s == state })
 		state.key, state.contention = nil, nil
@@ -342,6 +342,12 @@ func (t *Table) dropIfUnused(state *keyState) {
 }
 
 func deleteItem[T comparable](items []T, item T) []T {
-	index := slices.Index(items, item)
-	return slices.Delete(items, index, index+1)
+	return deleteEarlyItem(items, slices.Index(items, item))
+}
+
+// deleteEarlyItem moves the items before index, which are few in a queue.
+func deleteEarlyItem[T any](items []T, index int) []T {
+	copy(items[1:], items[:index])
+	clear(items[:1])
+	return items[1:]
 }

@@ -173,3 +173,37 @@ func TestLowestCommitTimestampIncludesTheAddsBehindARaisedOne(t *testing.T) {
 		t.Fatalf("blocker=%v lowest_timestamp=%d, expected none and 30", blocker, lowest)
 	}
 }
+
+func TestReadsOfAHotKeyAreRetriedOncePerOutcomeAndOnceEach(t *testing.T) {
+	const addCount = 200
+	table, owners := New(&Pool{}), makeOwners(addCount)
+	retryCount, finishedCount := 0, 0
+	for index, owner := range owners {
+		bound, waiter := hlc.Timestamp(index+1), &Waiter{}
+		table.Acquire(owner, writeByMode[ModeAdd], 1, bound, Balance{})
+		waiter.Retry = func() {
+			retryCount++
+			if blocker, _ := table.FindReadBlocker(nil, testKey, bound); blocker != nil {
+				table.BlockRead(waiter, blocker, testKey, bound)
+			} else {
+				finishedCount++
+				table.Unblock(waiter)
+			}
+		}
+		waiter.Retry()
+	}
+	retryCount = 0
+	for index, owner := range owners {
+		if waiterCount := owner.CountWaiters(); finishedCount != index || waiterCount != addCount-index {
+			t.Fatalf("after outcome_count=%d: finished_count=%d waiter_count=%d", index, finishedCount, waiterCount)
+		}
+		table.MarkCommitted(owner, hlc.Timestamp(index+1))
+		table.RetryWoken()
+	}
+	for _, owner := range owners {
+		table.Release(owner, true)
+	}
+	if retryCount > 2*addCount || table.keys.Count() > 0 {
+		t.Fatalf("retry_count=%d key_count=%d, expected at most %d and an empty table", retryCount, table.keys.Count(), 2*addCount)
+	}
+}

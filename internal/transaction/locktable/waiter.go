@@ -19,7 +19,10 @@ type Waiter struct {
 
 	blocker *Owner
 	claim   *keyState
-	// isQueued is set instead of blocker while an older exclusive claim precedes this one, so that
+	// readQueue and bound are those of BlockRead.
+	readQueue *keyState
+	bound     hlc.Timestamp
+	// isQueued is set instead of blocker while an older exclusive claim or a lower read precedes this one, so that
 	// a release retries one request of the queue. Only the oldest can need to wound the holder.
 	isExclusive, isQueued bool
 }
@@ -28,6 +31,8 @@ type Waiter struct {
 type contention struct {
 	// claims are the waiting writers, oldest first. Younger requests queue behind them.
 	claims []*Waiter
+	// reads ascend by their bounds.
+	reads []*Waiter
 	// commits ascend by timestamp. lastCommitted is nil, or ends a prefix of committed holders.
 	commits       []Commit
 	lastCommitted *lock
@@ -83,7 +88,9 @@ func (w *Waiter) IsQueued() bool { return w.isQueued }
 
 // GetBlocker returns the transaction that the request waits for, or nil.
 func (w *Waiter) GetBlocker() *Owner {
-	if w.isQueued && w.claim.last != nil {
+	if w.isQueued && w.readQueue != nil {
+		return w.readQueue.contention.reads[0].blocker
+	} else if w.isQueued && w.claim.last != nil {
 		return w.claim.last.owner
 	}
 	return w.blocker
@@ -109,16 +116,22 @@ func (t *Table) Block(waiter *Waiter, blocker *Owner, claimKey []byte, mode Mode
 	}
 	if waiter.isQueued {
 		waiter.blocker = nil
-	} else if waiter.blocker != blocker {
-		if len(blocker.waiters) == cap(blocker.waiters) {
-			blocker.waiters = slices.DeleteFunc(blocker.waiters, func(w *Waiter) bool { return w.blocker != blocker })
-		}
-		waiter.blocker = blocker
-		blocker.waiters = append(blocker.waiters, waiter)
+	} else {
+		waiter.waitFor(blocker)
 	}
 	if invariants.Enabled {
 		waiter.checkWait()
 	}
+}
+
+func (w *Waiter) waitFor(blocker *Owner) {
+	if w.blocker == blocker {
+		return
+	}
+	if len(blocker.waiters) == cap(blocker.waiters) {
+		blocker.waiters = slices.DeleteFunc(blocker.waiters, func(other *Waiter) bool { return other.blocker != blocker })
+	}
+	w.blocker, blocker.waiters = blocker, append(blocker.waiters, w)
 }
 
 func (s *keyState) findFirstExclusiveClaim() *Waiter {
@@ -132,6 +145,7 @@ func (s *keyState) findFirstExclusiveClaim() *Waiter {
 func (t *Table) Unblock(waiter *Waiter) {
 	waiter.blocker, waiter.isQueued = nil, false
 	t.moveClaim(waiter, nil)
+	t.leaveReadQueue(waiter)
 }
 
 func compareWaiters(left, right *Waiter) int {
