@@ -8,6 +8,7 @@ import (
 )
 
 // Version 1 differs only in its Lock, which has a kind of its own (lock_v1.go).
+// A new version also needs a new format version of the store, which makes earlier builds reject the data.
 const minEntryFormatVersion, entryFormatVersion = 1, 2
 
 // An entry is its format version, a threshold and then commands. The threshold

@@ -17,10 +17,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
-// formatVersion numbers the encodings of package rowcodec. A store of version 2 is
-// valid as one of version 3 with an empty upper tier.
+// formatVersion numbers the encodings of package rowcodec, and of the commands that the
+// checkpoints and the log contain. A node opens its store first, so an earlier build
+// rejects a data directory before it reads either. Version 3 added the upper tier, and
+// version 4 the log entries of version 2. A store of an earlier version is valid as it is.
 const (
-	formatVersion    = 3
+	formatVersion    = 4
 	minFormatVersion = 2
 )
 
