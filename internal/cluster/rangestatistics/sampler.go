@@ -1,17 +1,20 @@
 package rangestatistics
 
-import (
-	"bytes"
-	"math/rand/v2"
-)
+import "math/rand/v2"
 
-// maxSampleCount bounds the keys that one event loop keeps between two collections.
-const maxSampleCount = 8192
+const (
+	// maxSampleCount bounds the keys that one event loop keeps between two collections.
+	maxSampleCount = 8192
+	// keyBufferBytes is small, because one kept key keeps its whole buffer alive.
+	keyBufferBytes = 1 << 10
+)
 
 // Sampler keeps a uniform sample of the keys that requests use, in arrival order.
 // The zero value is ready.
 type Sampler struct {
 	keys [][]byte
+	// keyBuffer holds the latest keys. It is never overwritten, because samples refer to it.
+	keyBuffer []byte
 	// One key in 1<<shift is kept on average. skipCount keys precede the next.
 	shift, skipCount int
 }
@@ -30,7 +33,7 @@ func (s *Sampler) ObserveKey(key []byte, random *rand.Rand) {
 }
 
 func (s *Sampler) keepKey(key []byte, random *rand.Rand) {
-	if s.keys = append(s.keys, bytes.Clone(key)); len(s.keys) == maxSampleCount {
+	if s.keys = append(s.keys, s.copyKey(key)); len(s.keys) == maxSampleCount {
 		for index := range maxSampleCount / 2 {
 			s.keys[index] = s.keys[2*index+random.IntN(2)]
 		}
@@ -38,6 +41,15 @@ func (s *Sampler) keepKey(key []byte, random *rand.Rand) {
 	}
 	// A fixed interval could keep the same position of every transaction.
 	s.skipCount = random.IntN(2<<s.shift - 1)
+}
+
+func (s *Sampler) copyKey(key []byte) []byte {
+	if cap(s.keyBuffer)-len(s.keyBuffer) < len(key) {
+		s.keyBuffer = make([]byte, 0, max(keyBufferBytes, len(key)))
+	}
+	start := len(s.keyBuffer)
+	s.keyBuffer = append(s.keyBuffer, key...)
+	return s.keyBuffer[start:len(s.keyBuffer):len(s.keyBuffer)]
 }
 
 // TakeSample returns the keys since the previous call.
