@@ -37,7 +37,7 @@ func (s *system) stageTransaction() {
 	}
 }
 
-// abortTransaction mirrors abortThen.
+// abortTransaction mirrors the event commitstate.AbortRequested.
 func (s *system) abortTransaction() {
 	mayBeCommitted := s.getProcess(coordinator).phase == phaseCommitting && s.protocol != twoRoundCommit
 	if mayBeCommitted && s.hasRule(abortThroughRecord) {
@@ -48,14 +48,14 @@ func (s *system) abortTransaction() {
 	s.startResolution(coordinator, 0, s.getGroups(s.network.prepares), false)
 }
 
-// handleFenced mirrors abortWithProof.
+// handleFenced mirrors the event commitstate.PrepareFenced.
 func (s *system) handleFenced() {
 	s.network.decides.add(0)
 	s.respondToClient(getFinalOutcome(0))
 	s.startResolution(coordinator, 0, s.getGroups(s.network.prepares), false)
 }
 
-// handleReplicated mirrors handlePrepareResult and commitIfReplicated.
+// handleReplicated mirrors handlePrepareResult and the event commitstate.PrepareReplicated.
 func (s *system) handleReplicated(id writeID, lockTimestamp timestamp) {
 	p := s.getProcess(coordinator)
 	p.awaitedWrites.remove(id)

@@ -31,7 +31,7 @@ type Host struct {
 	clockRate float64
 	disk      Disk
 	memory    sharedMemory
-	// originalDisk is set from MoveDisk until the node has accepted a copy.
+	// originalDisk is set from moveDisk until the node has accepted a copy.
 	originalDisk *Disk
 	// diskGate is closed while the disk is stalled.
 	diskGate gate

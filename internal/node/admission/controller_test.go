@@ -267,7 +267,7 @@ func TestOverloadStartsNoRequestWithLittleTimeLeft(t *testing.T) {
 }
 
 func TestOverloadedLoopKeepsItsShareAtADelayThatOthersCause(t *testing.T) {
-	// The round trip exceeds overloadLatencyAllowance, and the controller is told of none.
+	// The round trip exceeds the allowance of the least window, and the controller is told of none.
 	result := model{timeout: time.Second, roundTrip: 80 * millisecond, hidesRoundTrip: true, foreignDelay: 2 * TargetDelay, getRate: makeConstantRate(2 * capacity)}.run(20)
 	if result.commitCounts[19] < capacity*4/10 {
 		t.Errorf("result=%+v", result)
