@@ -78,6 +78,8 @@ empty through integer rounding, which cost the reverse scan more windows.
 
 ## Not fixed
 
+[large-requests.md](large-requests.md) and [waiting-reads.md](waiting-reads.md) describe the later work on these gaps.
+
 | Gap | Measured | Possible fix |
 |---|---|---|
 | A commit validates a scanned range in one piece | Stall of 146 to 166 ms per million rows in one range | Keep the highest timestamp per block and per sorted run. That adds work to every flush |
