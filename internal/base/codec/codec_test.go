@@ -47,6 +47,7 @@ func (s *sample) Code(c *Codec) {
 
 var samples = []*sample{
 	{Pairs: [][2]uint64{{1, math.MaxUint64}, {1 << 40, 0}}},
+	{},
 	{Bounds: []int64{0, 1, -1, math.MinInt64, math.MaxInt64, 1 << 62, 1<<62 - 1, -1 << 62, -1<<62 - 1}, Tag: 0xff, Fixed: 7, Early: 9},
 	{Small: 127, Large: 128, Signed: math.MaxInt64, Option: new(uint64(0)), Counts: make([]uint32, maxPreallocatedItems+1)},
 	{

@@ -41,7 +41,7 @@ type Config struct {
 	SegmentBytes int
 	// MaxClockRateError bounds the relative error of each monotonic clock.
 	MaxClockRateError float64
-	// OmitsSchedulingStalls leaves out the rare delays of up to 10 ms, for a test that bounds a latency.
+	// OmitsSchedulingStalls leaves out the rare delays of up to MaxSchedulingStall, for a test that bounds a latency.
 	OmitsSchedulingStalls bool
 	// Trace receives the faults, messages and log records, if it is not nil.
 	Trace io.Writer
@@ -147,10 +147,13 @@ func (c *Cluster) Close() {
 	}
 }
 
+// MaxSchedulingStall is the longest time that a runnable goroutine waits for a core.
+const MaxSchedulingStall = 10 * time.Millisecond
+
 // sampleSchedulingDelay returns the time that a runnable goroutine waits for a core.
 func (c *Cluster) sampleSchedulingDelay() time.Duration {
 	if c.random.sampleChance(0.002) && !c.config.OmitsSchedulingStalls {
-		return c.random.sampleDuration(200*time.Microsecond, 10*time.Millisecond)
+		return c.random.sampleDuration(200*time.Microsecond, MaxSchedulingStall)
 	}
 	return time.Duration(c.random.sampleInteger(1, 200)) * time.Microsecond
 }

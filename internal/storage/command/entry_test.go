@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/command/commandtest"
 )
@@ -70,4 +71,30 @@ func FuzzDecodeCommand(f *testing.F) {
 			t.Fatalf("a reused decoder returned error=%v command=%+v, expected %+v", err, actual, expected)
 		}
 	})
+}
+
+func TestReusedDecoderKeepsNothingOfAnEarlierLock(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var reused command.Decoder
+	for range 200 {
+		var full command.Lock
+		commandtest.FillValue(random, reflect.ValueOf(&full).Elem())
+		sparse := command.Lock{Prepare: command.Prepare{Writes: make([]kv.Write, random.IntN(3))}}
+		if random.IntN(2) == 0 {
+			sparse.Prepare.Staging = &command.Record{}
+		}
+		for _, encoded := range [][]byte{command.Encode(&full), command.Encode(&sparse)} {
+			actual, _, err := reused.DecodeCommand(encoded)
+			if err != nil || !slices.Equal(command.Encode(actual), encoded) {
+				t.Fatalf("error=%v command=%+v, expected the encoding %x", err, actual, encoded)
+			}
+		}
+		// The encoding omits the fields that a write does not use.
+		decoded, _, _ := reused.DecodeCommand(command.Encode(&sparse))
+		for _, write := range decoded.(*command.Lock).Prepare.Writes {
+			if write.Key = nil; !reflect.ValueOf(write).IsZero() {
+				t.Fatalf("write=%+v, expected the zero Write", write)
+			}
+		}
+	}
 }

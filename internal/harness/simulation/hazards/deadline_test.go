@@ -24,11 +24,21 @@ func (s *script) submitTimedCommit(isBatch bool, timeout time.Duration, writes o
 }
 
 func TestEveryCommitGetsADefiniteResponseWithinItsTimeout(t *testing.T) {
+	checkTimedCommits(t, simulation.Config{OmitsSchedulingStalls: true}, 0)
+}
+
+// A stall of the coordinator's own loop may exceed the whole timeout.
+func TestSchedulingStallDelaysADefiniteResponseByAtMostItsLength(t *testing.T) {
+	checkTimedCommits(t, simulation.Config{}, simulation.MaxSchedulingStall)
+}
+
+// checkTimedCommits requires a definite response to each commit within maxOverrun of its timeout.
+func checkTimedCommits(t *testing.T, config simulation.Config, maxOverrun time.Duration) {
 	const millisecond = time.Millisecond
 	for _, latency := range []struct{ zoneDelay, syncDelay time.Duration }{{millisecond, 0}, {30 * millisecond, 0}, {millisecond, 40 * millisecond}} {
 		for _, isLocked := range []bool{false, true} {
 			t.Run(fmt.Sprintf("zone_delay=%v/sync_delay=%v/is_locked=%t", latency.zoneDelay, latency.syncDelay, isLocked), func(t *testing.T) {
-				s := startScriptWith(t, simulation.Config{OmitsSchedulingStalls: true})
+				s := startScriptWith(t, config)
 				s.cluster.Network.ZoneDelay = latency.zoneDelay
 				for _, host := range s.cluster.Hosts {
 					host.SyncDelay = latency.syncDelay
@@ -47,7 +57,7 @@ func TestEveryCommitGetsADefiniteResponseWithinItsTimeout(t *testing.T) {
 						} else if failure := commit.awaitResponse().GetError(); failure != nil || isLocked {
 							commit.requireError(reasonUnavailable)
 						}
-						requireBelow(s, "latency", commit.Completed-commit.Submitted, timeout)
+						requireBelow(s, "latency", commit.Completed-commit.Submitted, timeout+maxOverrun)
 						holder.submitRollback().awaitSuccess()
 						s.awaitLockCount(bob, 0)
 					}

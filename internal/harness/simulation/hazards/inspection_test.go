@@ -5,6 +5,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
@@ -64,4 +65,19 @@ func TestInspectionPastTheDeadlineDoesNotReportAProposedCommitAsAborted(t *testi
 	appends.releaseMessages()
 	s.submitGet(carol).requireRows("carol=1")
 	put.requireState(stateCommitted)
+}
+
+func TestLockListShowsAWaitingReadWithoutATransaction(t *testing.T) {
+	s := startScript(t)
+	transfer, replies := s.stageTransfer(stepTimeout)
+	read := s.submitGet(bob)
+	s.awaitEvent("lock_wait")
+	var list *parakvv1.ListLocksResponse
+	s.awaitLeaseholder(bob).Host.GetNode().ListLocks(node.LockQuery{Limit: 10}, func(response *parakvv1.ListLocksResponse) { list = response })
+	s.waitUntil("the locks are listed", func() bool { return list != nil })
+	requireEqual(s, "wait_count", len(list.Waits), 1)
+	requireEqual(s, "waiter_id", string(list.Waits[0].TransactionId), "")
+	requireEqual(s, "blocker_id", string(list.Waits[0].BlockerTransactionId), string(transfer.id))
+	replies.releaseMessages()
+	read.requireRows("bob=110")
 }

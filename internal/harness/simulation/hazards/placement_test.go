@@ -16,7 +16,7 @@ import (
 
 // A round trip takes about 2.5 ms of virtual time. Waiting for the next probe would add two.
 func TestLeaseTransferDelaysCommitsByAFewRoundTrips(t *testing.T) {
-	s := startScriptWith(t, simulation.Config{OmitsSchedulingStalls: true})
+	s := startScript(t)
 	_, _, successor := s.getInitialMembers(bob)
 	var commits []*transaction
 	s.startLeaseTransfer(bob, successor)

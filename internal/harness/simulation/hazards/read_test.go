@@ -27,21 +27,26 @@ func TestReadSeesAnAcknowledgedIntentStampedAboveItsSnapshot(t *testing.T) {
 }
 
 func TestScanSeesACommitThatResolvesAboveTheLeaseholdersClock(t *testing.T) {
-	s := startScript(t)
-	fastHost, _, _ := s.getInitialMembers(alice)
-	slowHost, _, _ := s.getInitialMembers(bob)
-	// Only the nodes of alice's group and the coordinator learn of the fast clock.
-	s.blockLinks(s.cluster.Hosts[:3], append(slices.Clone(s.cluster.Hosts[3:6]), s.observer))
-	s.injectFrame(s.rival, fastHost, fastHost.GetNode().ReadClusterTime().Add(200*time.Millisecond))
-	resolution := s.holdMessages(messages{class: outcomes, key: bob})
-	commitTimestamp := s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
-	scan := s.submitScan(&parakvv1.ScanRequest{Span: &parakvv1.Span{Start: []byte(bob), End: []byte(carol)}})
-	s.awaitEvent("lock_wait")
-	requireBelow(s, "leaseholder_clock", slowHost.GetNode().ReadClusterTime(), commitTimestamp)
-	requireBelow(s, "observer_clock", s.observer.GetNode().ReadClusterTime(), commitTimestamp)
+	// A page that may need a token asks for the clocks first.
+	for name, limit := range map[string]uint32{"without clocks": 0, "with clocks": 10} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			fastHost, _, _ := s.getInitialMembers(alice)
+			slowHost, _, _ := s.getInitialMembers(bob)
+			// Only the nodes of alice's group and the coordinator learn of the fast clock.
+			s.blockLinks(s.cluster.Hosts[:3], append(slices.Clone(s.cluster.Hosts[3:6]), s.observer))
+			s.injectFrame(s.rival, fastHost, fastHost.GetNode().ReadClusterTime().Add(200*time.Millisecond))
+			resolution := s.holdMessages(messages{class: outcomes, key: bob})
+			commitTimestamp := s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
+			scan := s.submitScan(&parakvv1.ScanRequest{Span: &parakvv1.Span{Start: []byte(bob), End: []byte(carol)}, Limit: limit})
+			s.awaitEvent("lock_wait")
+			requireBelow(s, "leaseholder_clock", slowHost.GetNode().ReadClusterTime(), commitTimestamp)
+			requireBelow(s, "observer_clock", s.observer.GetNode().ReadClusterTime(), commitTimestamp)
 
-	resolution.releaseMessages()
-	requireEqual(s, "rows", formatRows(scan.awaitPage().Rows), "bob=110")
+			resolution.releaseMessages()
+			requireEqual(s, "rows", formatRows(scan.awaitPage().Rows), "bob=110")
+		})
+	}
 }
 
 func TestMultiKeyReadSeesNoPartOfATransaction(t *testing.T) {
