@@ -43,6 +43,8 @@ Closed loop, thousands of transfers per second in the last 10 s of a run that st
 |---|---|---|---|---|
 | 9 nodes on 32 cores, 30 s, one stream per triple (46c05ad) | 65, but 110 in its first 16 s | 48 | 72 | |
 | 60 nodes on 32 cores, the same commit | 58 (20 s) | | 27 | |
+| 9 nodes on 32 cores, 30 s, smaller bundles (2f20fb1) | 104 | 70, and 91 in the last second | 38 on a starved host | |
+| 60 nodes on 32 cores, the same commit | 49 on a starved host | | 43, with the scatter unfinished | |
 | 9 machines of 4 cores, one generator | 56 (30 s) | 40 (35 s), 47 (50 s) | 38 (35 s) | 38 (20 s) |
 | 9 nodes on 8 cores, 30 s, alternating | 24, 22, 25 | 11, 12, 13 | | |
 | The same on another machine | 27, 29 | | 20, 21 | 22, 23 |
