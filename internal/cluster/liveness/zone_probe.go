@@ -32,7 +32,7 @@ func (t *Tracker) probeSilentZone(now time.Duration) {
 }
 
 // findSilentZone returns the only zone in which every peer that shares a group is overdue, or "". Overdue
-// peers in a second zone suggest a pause of this node. A suspected peer is no news, and
+// peers in a second zone suggest a pause of this node. A suspected peer needs no probe, and
 // a lost connection reports itself.
 func (t *Tracker) findSilentZone(now time.Duration) (zone string) {
 	var responsiveZones []string

@@ -33,9 +33,9 @@ type connection struct {
 	receiver receiver
 	monitor  deliveryMonitor
 
-	// unansweredCount counts the frames received since queue.sentCount became lastSentCount.
-	unansweredCount int
-	lastSentCount   uint64
+	// receivedSinceSendCount counts the frames received since queue.sentCount became lastSentCount.
+	receivedSinceSendCount int
+	lastSentCount          uint64
 }
 
 // openConnection makes conn, whose handshake is complete, the link's connection. The caller must call serve.
@@ -94,9 +94,9 @@ func (c *connection) handlePayload(payload []byte) error {
 		c.process.markActive()
 	}
 	if sentCount := c.queue.sentCount.Load(); sentCount != c.lastSentCount {
-		c.lastSentCount, c.unansweredCount = sentCount, 0
+		c.lastSentCount, c.receivedSinceSendCount = sentCount, 0
 	}
-	if c.unansweredCount++; c.unansweredCount%oneWayFrameCount == 0 {
+	if c.receivedSinceSendCount++; c.receivedSinceSendCount%oneWayFrameCount == 0 {
 		c.socket.DelayAcknowledgements()
 	}
 	return c.receiver.handlePayload(payload)

@@ -31,9 +31,9 @@ const (
 	// dryRunTimeout covers the creation and first election of a new target.
 	dryRunTimeout = 5 * time.Second
 	// confirmationTimeout bounds the freeze if a replica fails after the dry run. A replica whose node
-	// is not suspected gets confirmationGrace more, because a saturated node most needs its ranges moved.
+	// is not suspected gets confirmationExtension more, because a saturated node most needs its ranges moved.
 	confirmationTimeout   = 150 * time.Millisecond
-	confirmationGrace     = 600 * time.Millisecond
+	confirmationExtension = 600 * time.Millisecond
 	handoverCallTimeout   = time.Second
 	handoverRetryInterval = 50 * time.Millisecond
 )
@@ -133,7 +133,7 @@ func (r *Replica) advanceFrozenHandover(run *handoverRun, frozen *groupstate.Fro
 	case run.freezeIndex == 0 || run.hasOffered || len(frozen.HandoverState) > limits.MaxHandoverStateBytes:
 	case !slices.ContainsFunc(r.membership.Voters, func(id kv.ReplicaID) bool { return !slices.Contains(run.confirmed, id.Node()) }):
 		offer.Nodes, offer.HandoverState = slices.Clone(run.confirmed), frozen.HandoverState
-	case r.context.Now < run.deadline || r.context.Now < run.deadline+confirmationGrace && !r.hasSuspectedVoter():
+	case r.context.Now < run.deadline || r.context.Now < run.deadline+confirmationExtension && !r.hasSuspectedVoter():
 		r.notifyFollowersOfFreeze(run)
 		return
 	}

@@ -21,7 +21,7 @@ const (
 	// headroomTimeConstant smooths the allocation rate.
 	headroomTimeConstant = 15 * time.Second
 	heapCheckInterval    = 200 * time.Millisecond
-	// idleBytesPerCheck is about what heartbeats and range statistics allocate. It earns no headroom.
+	// idleBytesPerCheck is about what heartbeats and range statistics allocate. It adds no headroom.
 	idleBytesPerCheck = 128 << 10
 
 	// defaultGCPercent is that of the runtime: a headroom as large as the live heap. It applies up to the

@@ -24,7 +24,7 @@ func (o *keyOrder) addKey(state *keyState) {
 	if o.tree == nil {
 		return
 	}
-	// Building the tree again costs less than the updates that it has had in vain.
+	// Building the tree again costs less than its updates since the last read.
 	if o.updateCount++; o.updateCount > 4*o.tree.Len()+minOrderUpdateCount {
 		o.tree = nil
 	} else {

@@ -7,7 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
-// Cursor is the part of *pebble.Iterator that a Iterator moves.
+// Cursor is the part of *pebble.Iterator that an Iterator moves.
 type Cursor interface {
 	SeekGE(key []byte) bool
 	SeekLT(key []byte) bool
