@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,5 +70,25 @@ func TestSpanEstimatesAgreeBeforeAndAfterAFlush(t *testing.T) {
 			t.Errorf("%s: a span of one key has middle=%q error=%v", phase, middle, err)
 		}
 		requireNoError(t, store.Flush())
+	}
+}
+
+// Only the race detector fails this test without Store.annotationMutex.
+func TestEstimatesOfNewTablesMayRunConcurrently(t *testing.T) {
+	store, session := openTestSession(t, vfs.NewMem())
+	for index := range 100 {
+		session.Insert(makeNumberedKey(index), makeVersion(1, "value"))
+		session.Commit()
+		requireNoError(t, store.Flush())
+		var estimates sync.WaitGroup
+		estimates.Go(func() { store.countPinnedTableBytes() })
+		for range 3 {
+			estimates.Go(func() {
+				if byteCount, err := store.EstimateSpanBytes(kv.Span{}); byteCount == 0 || err != nil {
+					t.Errorf("byte_count=%d and error=%v, expected a size above 0", byteCount, err)
+				}
+			})
+		}
+		estimates.Wait()
 	}
 }

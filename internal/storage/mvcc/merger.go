@@ -135,7 +135,7 @@ func (s *Store) waitForMergeRead(byteCount int) {
 // wouldExhaustDisk reports that the disk is nearly full and that a reader pins the inputs
 // of earlier merges, so that more merges would only take space. A backlog has priority.
 func (s *Store) wouldExhaustDisk() bool {
-	return s.isSpaceUrgent.Load() && s.getMergeBacklog() == 0 && s.db.Metrics().Table.ZombieSize > s.options.MemtableBytes
+	return s.isSpaceUrgent.Load() && s.getMergeBacklog() == 0 && s.countPinnedTableBytes() > s.options.MemtableBytes
 }
 
 // SetSpaceUrgent tells the store whether the disk is nearly full. It then merges without

@@ -70,6 +70,10 @@ type Store struct {
 	// parityDeadline is nil until Close.
 	parityDeadline atomic.Pointer[time.Time]
 
+	// annotationMutex serializes db.Metrics and db.EstimateDiskUsage. Both cache sums in the nodes
+	// of Pebble's table tree, and Pebble 2.1.7 grows that cache while another call writes to it.
+	annotationMutex sync.Mutex
+
 	// flushMutex serializes flushes.
 	flushMutex sync.Mutex
 	pace       *flushPace

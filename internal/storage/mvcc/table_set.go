@@ -142,7 +142,16 @@ func (t *tableSet) loadIndexes(added []stagedTable) error {
 // estimateTierBytes may read table indexes from the disk. It counts whole blocks.
 func (s *Store) estimateTierBytes(source tier, keys rowcodec.Bounds) (uint64, error) {
 	stored := source.makeStoredBounds(keys)
+	s.annotationMutex.Lock()
+	defer s.annotationMutex.Unlock()
 	return s.db.EstimateDiskUsage(stored.Lower, stored.Upper)
+}
+
+// countPinnedTableBytes returns the size of the removed tables that readers still pin.
+func (s *Store) countPinnedTableBytes() uint64 {
+	s.annotationMutex.Lock()
+	defer s.annotationMutex.Unlock()
+	return s.db.Metrics().Table.ZombieSize
 }
 
 // estimateVersionBytes is estimateTierBytes for both tiers.
