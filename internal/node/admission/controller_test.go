@@ -26,6 +26,8 @@ type model struct {
 	otherRates []func(now time.Duration) int
 	// isStalled stops the server. isStuck holds one request in four, as a dead leaseholder does.
 	isStalled, isStuck func(now time.Duration) bool
+	// isSlow multiplies the server's costs by 2.5.
+	isSlow func(now time.Duration) bool
 }
 
 type modelResult struct {
@@ -119,6 +121,9 @@ func (m model) run(secondCount int) modelResult {
 		}
 		if len(inbox) > 0 && now >= busyUntil && (m.isStalled == nil || !m.isStalled(now)) {
 			duration := batchCost + time.Duration(len(inbox))*requestCost
+			if m.isSlow != nil && m.isSlow(now) {
+				duration = duration * 5 / 2
+			}
 			busyUntil = now + duration
 			meter.ObserveBatch(busyUntil, duration)
 			for index, request := range inbox {
@@ -176,6 +181,16 @@ func TestBacklogOfAStallDrainsWithoutARejection(t *testing.T) {
 				t.Errorf("load_percent=%d stall_time=%v: result=%+v", loadPercent, stallTime, result)
 			}
 		}
+	}
+}
+
+// A node's first seconds of load are slow, because it then takes its page faults.
+func TestSlowdownAtTheStartOfALoadCausesNoRejection(t *testing.T) {
+	result := model{
+		timeout: 5 * time.Second, roundTrip: 3 * millisecond, getRate: makeConstantRate(capacity * 8 / 10), isSlow: isBetween(time.Second, 3200*millisecond),
+	}.run(14)
+	if slices.Max(result.rejectionCounts) > 0 {
+		t.Errorf("result=%+v", result)
 	}
 }
 

@@ -12,10 +12,12 @@ const (
 	// Responses below stallFraction of their average rate show a fault, whose backlog can drain later.
 	stallFraction = 0.7
 	averagingTime = 3 * time.Second
+	// The average is at least minAverageFraction of the latest rate, so that it holds from the start of a load.
+	minAverageFraction = 0.9
 	// overloadMemory is how long overload lasts after a rejection by a queue that was not empty.
 	overloadMemory = 500 * time.Millisecond
 	// overloadQueueTime is the queue that keeps the window full under overload.
-	overloadQueueTime = 50 * time.Millisecond
+	overloadQueueTime = 40 * time.Millisecond
 )
 
 // overloadDetector finds a queue that will not drain although the cluster works at its capacity.
@@ -67,6 +69,7 @@ func (d *overloadDetector) finishIntervalIfDue(now time.Duration, queueLength in
 		d.extendOverload(now)
 	}
 	d.averageRate += (d.lastRate - d.averageRate) * min(float64(elapsed)/float64(averagingTime), 1)
+	d.averageRate = max(d.averageRate, minAverageFraction*d.lastRate)
 	d.previousLongestTimeout, d.longestTimeout = d.longestTimeout, 0
 	d.intervalStart, d.arrivalCount, d.finishCount, d.isSaturated, d.hasExpired = now, 0, 0, false, false
 }
