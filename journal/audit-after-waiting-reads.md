@@ -81,7 +81,7 @@ Every changed or removed line of a test was read. Where a scripted case now hold
 | Finding | State |
 |---|---|
 | After a storm, at 13% idle cores, 115 calls with a 10 s timeout failed. A lock queue refused 49 of them. Some were retries of calls that began without a majority, which that run's driver did not record | The [limit of saturated cores](../docs/guarantees.md#limits). The errors are definite |
-| With syncs of 40 ms, `TestEveryCommitGetsADefiniteResponseWithinItsTimeout` gets a definite response up to 25 ms after its timeout for 5 of 30 values of `-seed`. At bde6184, 2 of 30 did. The default seed passes | Open and not traced. Larger log segments do not help |
+| With syncs of 40 ms, `TestEveryCommitGetsADefiniteResponseWithinItsTimeout` gets a definite response up to 25 ms after its timeout for 5 of 30 values of `-seed`. At bde6184, 2 of 30 did. The default seed passes | [Fixed](ambiguity-at-the-deadline.md#the-reserve-for-an-abort-on-slow-disks). Larger log segments did not help |
 
 ## Not covered
 

@@ -48,6 +48,7 @@ type ownLag struct {
 	typicalSync                  movingMedian
 	typicalLag, typicalRoundTrip movingMedian
 	leastRoundTrip               movingMinimum
+	greatestRoundLag             movingMaximum
 	roundTime, unqueuedRoundTime atomic.Int64
 	links                        []zoneLink
 	nextNeighborReportAt         time.Duration

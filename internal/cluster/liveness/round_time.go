@@ -26,7 +26,7 @@ func (m *movingMedian) addSample(sample time.Duration) {
 // minimumEpoch is half of the time that a movingMinimum covers.
 const minimumEpoch = 5 * time.Second
 
-// movingMinimum is the least positive sample of the last two epochs.
+// movingMinimum is the least nonzero sample of the last two epochs.
 type movingMinimum struct{ epochStart, current, previous time.Duration }
 
 func (m *movingMinimum) addSample(now, sample time.Duration) (minimum time.Duration) {
@@ -35,6 +35,13 @@ func (m *movingMinimum) addSample(now, sample time.Duration) (minimum time.Durat
 	}
 	m.current = min(cmp.Or(m.current, sample), sample)
 	return min(m.current, cmp.Or(m.previous, m.current))
+}
+
+// movingMaximum is the greatest sample of the last two epochs.
+type movingMaximum struct{ negated movingMinimum }
+
+func (m *movingMaximum) addSample(now, sample time.Duration) (maximum time.Duration) {
+	return -m.negated.addSample(now, -sample)
 }
 
 // GetRoundTime estimates how long a replicated command takes from this node through a
@@ -69,6 +76,9 @@ func (t *Tracker) ObserveCompletedLag(now, localLag time.Duration) {
 	// The command travels to the leaseholder and on to a follower, and at each may wait for
 	// the sync in progress and then for its own.
 	totalLag := 4 * computeMedian(lags, 0)
-	t.lag.roundTime.Store(int64(2*t.lag.typicalRoundTrip.median + totalLag))
+	// A median covers only two or three syncs of a slow or idle disk, and may be a third of what the
+	// next ones take. The limit lets the estimate fall as soon as a stall has ended.
+	peakLag := min(t.lag.greatestRoundLag.addSample(now, max(totalLag, 2*localLag)), 3*totalLag)
+	t.lag.roundTime.Store(int64(2*t.lag.typicalRoundTrip.median + peakLag))
 	t.lag.unqueuedRoundTime.Store(int64(2*t.lag.leastRoundTrip.addSample(now, t.lag.typicalRoundTrip.median) + totalLag))
 }
