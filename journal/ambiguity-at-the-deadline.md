@@ -56,6 +56,35 @@ The client used to close every silent connection, and then resolved and repeated
 other connected nodes are silent too. Three nodes on 8 shared cores at 15,000/s, paused for 1 s: the slowest transfer took 1,696, 1,712 and 2,327 ms
 before, and 1,417, 1,237 and 2,425 ms after. The last pair ran while the machine was busier.
 
+## A node that replaces itself
+
+Simulation seed 405888 had two ambiguous commits without a fault in the preceding 2 s. A node that had lost its rows kept serving as a
+coordinator, and exited as soon as its groups approved, with both commits in flight. Such an exit usually comes within the 2 s after a fault in
+which the simulation excuses ambiguity. Here a drain delayed the approval. A decommission and a shutdown, the other planned exits, already drained.
+
+| Option | Result |
+|---|---|
+| Excuse every commit that overlaps the exit | Rejected: the exit is planned, so the node can respond first |
+| A log-only node coordinates nothing | Rejected by reasoning: it may wait for hours, as the only node of its zone |
+| Reject new requests while the approval holds, and exit once none is pending, or after 10 s | Chosen |
+
+The simulated client also counted a request to a process that had already exited as ambiguous with contact. That is now lost contact. A request that
+the node had received is still not excused, so the seed fails without the drain.
+
+## The reserve for an abort on slow disks
+
+With syncs of 13 to 80 ms, a definite response came up to 25 ms after its timeout for 5 of 30 seeds. An abort waits for the sync in progress and
+for its own, up to 160 ms. The reserve was four times the median of nine lag samples, but an idle log repeats its last sync in each sample. That
+median of two or three syncs gave reserves from 69 to 154 ms within one run.
+
+| Reserve | Late seeds |
+|---|---|
+| Four medians | 5 of 30 |
+| Its maximum over 5 to 10 s, at most twice the current value | 3 of 100 |
+| The maximum of that and of two local lags, at most three times the current value | 0 of 100. Chosen |
+
+Without the limit, one stall of 0.5 s would reject every commit with a timeout of 1 s for the next 10 s. The reserve is still an estimate.
+
 ## Still open
 
 - **At 4f25d4b, runs of 8 s on 32 idle cores had 987, 416 and 201 ambiguous commits.** Coordinators gave 933, 301 and 71 `AMBIGUOUS` responses, and 14,000 to 25,000

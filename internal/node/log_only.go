@@ -4,10 +4,15 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// replaceLogOnlyNodeIfApproved gives up the data of a node that has lost its rows, once
-// none of its groups needs its vote.
+// maxExitDelay limits the wait for pending requests, whose timeouts can be minutes.
+const maxExitDelay = parakvv1.DefaultRequestTimeout
+
+// replaceLogOnlyNodeIfApproved gives up the data of a node that has lost its rows, once none
+// of its groups needs its vote. It first drains the requests, because its exit would make commits ambiguous.
 func (c *controlLoop) replaceLogOnlyNodeIfApproved() {
 	n := c.node
 	if !n.config.Store.HasLostRows() || !n.IsReady() {
@@ -15,8 +20,16 @@ func (c *controlLoop) replaceLogOnlyNodeIfApproved() {
 	}
 	deadline := time.Duration(math.MaxInt64)
 	visitShards(n.shards, func(s *shard) { deadline = s.host.LimitReplacementDeadline(deadline) }, func() {
-		if n.environment.ReadMonotonic() < deadline {
+		switch now, exitDeadline := n.environment.ReadMonotonic(), time.Duration(n.exitDeadline.Load()); {
+		case now >= deadline:
+			n.exitDeadline.Store(0)
+		case exitDeadline == 0:
+			n.exitDeadline.Store(int64(now + maxExitDelay))
+		case n.requestBudgets.requests.GetUsedBytes() == 0 || now >= exitDeadline:
 			n.reportDataLoss(fmt.Errorf("%w: the store is corrupt, and every group has a majority without this node", ErrDataLoss))
 		}
 	})
 }
+
+// isExiting reports whether the node rejects all requests, in order to replace itself.
+func (n *Node) isExiting() bool { return n.exitDeadline.Load() != 0 }

@@ -44,10 +44,12 @@ type Node struct {
 	logDelay, lastSyncDuration atomic.Int64
 	durablePosition            atomic.Uint64
 	isProcessingDisabled       atomic.Bool
-	sendFilter                 atomic.Pointer[SendFilter]
-	requestBudgets             *requestBudgets
-	memoryBudget               *budget.Budget
-	requestSerial              atomic.Uint64
+	// exitDeadline is the monotonic time at which a log-only node stops waiting for its requests, or zero.
+	exitDeadline   atomic.Int64
+	sendFilter     atomic.Pointer[SendFilter]
+	requestBudgets *requestBudgets
+	memoryBudget   *budget.Budget
+	requestSerial  atomic.Uint64
 }
 
 func (n *Node) getShard(group kv.GroupID) *shard {

@@ -85,6 +85,12 @@ func (n *Node) checkSubmission(s *Submission) *parakvv1.Error {
 	if !n.IsReady() {
 		return n.newNotReadyError()
 	}
+	if n.isExiting() {
+		// The exit also waits for this rejection, which may be queued on a loop.
+		s.budgets = n.requestBudgets
+		s.budgets.addLoad(s.load, 1)
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node %d is replacing its corrupt store; use another node", n.id)
+	}
 	if failure := cmp.Or(n.checkRestoreState(s.Request), n.rejectIfDraining(s.Request)); failure != nil {
 		return failure
 	}

@@ -25,12 +25,20 @@ type Call struct {
 	host      *Host
 	timeout   time.Duration
 	responded bool
+	// isDelivered is set if the request reached a node that had not begun to exit.
+	isDelivered bool
 	// onCompletion may be nil.
 	onCompletion func()
 }
 
 // IsDone reports whether the call has ended.
 func (call *Call) IsDone() bool { return call.Response != nil || call.Disconnected }
+
+// followsExit reports whether the node of a transaction that began at invoked was gone when the request
+// arrived. An exit does not excuse a request that the node had already received.
+func (call *Call) followsExit(invoked time.Duration) bool {
+	return !call.isDelivered || (invoked <= call.host.exitedAt && call.host.exitedAt <= call.Submitted)
+}
 
 // Submit sends a request from a client in the host's zone. The requests to one
 // host arrive in order. The cluster fails if a running node responds to a request
@@ -49,6 +57,7 @@ func (h *Host) Submit(request *parakvv1.Request) *Call {
 	p.calls = append(p.calls, call)
 	requestID := request.RequestId
 	p.schedule(localDelay, func() {
+		call.isDelivered = !p.isExiting
 		p.requireResponse(call, requestID)
 		p.node.Submit(request, func(response *parakvv1.Response) { p.sendResponse(call, requestID, response) })
 	})

@@ -214,7 +214,8 @@ func (c *client) recordCommit(a *attempt, call *Call, commit *parakvv1.CommitRes
 	case failure == nil || failure.Reason == parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS:
 		c.counts["ambiguous"]++
 		a.Result = history.ResultAmbiguous
-		a.LostContact = call.timeout < normalTimeout || c.injector.hasDisruptionSince(a.Invoked) || call.host.decommissionedAt >= a.Invoked
+		a.LostContact = call.timeout < normalTimeout || c.injector.hasDisruptionSince(a.Invoked) || call.host.decommissionedAt >= a.Invoked ||
+			call.followsExit(a.Invoked)
 		if a.id == nil {
 			a.id = failure.GetTransactionId()
 		}

@@ -49,6 +49,8 @@ type Host struct {
 	quarantinedStoreID uint64
 	// decommissionedAt is when a decommissioned node last exited, which ends its clients' contact.
 	decommissionedAt time.Duration
+	// exitedAt is when a node last asked to be stopped, for any cause.
+	exitedAt time.Duration
 }
 
 // damage says whether the node may, or must, report data loss.

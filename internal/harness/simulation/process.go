@@ -41,6 +41,8 @@ type process struct {
 	loops           []eventLoop
 	calls           []*Call
 
+	// isExiting is set once the node has asked to be stopped.
+	isExiting bool
 	stopped   bool
 	pauseGate gate
 	// delayedUntil is the time until which a pause or a stall excuses a late response.
@@ -132,6 +134,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		MaxActiveRequests:    c.config.MaxActiveRequests,
 		SpanSizes:            spanSizes{p.store},
 		OnDataLoss: func(cause error) {
+			p.isExiting, p.host.exitedAt = true, c.now
 			p.schedule(c.sampleSchedulingDelay(), func() { p.host.handleDataLoss(cause) })
 		},
 	})

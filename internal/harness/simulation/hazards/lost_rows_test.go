@@ -44,6 +44,23 @@ func TestTwoLogOnlyReplicasAreReplacedInTurn(t *testing.T) {
 	}
 }
 
+func TestLogOnlyNodeRespondsToItsCommitsBeforeItReplacesItself(t *testing.T) {
+	s := startScript(t)
+	logOnlyHost, _, _ := s.getInitialMembers(carol)
+	countReplaced := s.loseRows(logOnlyHost)
+	s.waitUntil("the node accepts requests", func() bool { return logOnlyHost.GetNode() != nil && logOnlyHost.GetNode().IsReady() })
+	heldPrepares := s.holdMessages(messages{class: prepares, key: bob})
+	transfer := s.createTransaction(logOnlyHost, alice, time.Minute).submitBatch(makeTransfer(10)...)
+	heldPrepares.awaitMessage()
+	s.runFor(3 * time.Second)
+	requireEqual(s, "replaced_count", countReplaced(), 0)
+	s.submitBatch(logOnlyHost, makePut(audit, "1")).requireError(reasonUnavailable)
+	heldPrepares.releaseMessages()
+	transfer.requireCommit()
+	s.awaitReplacements(countReplaced, 1)
+	s.requireBalances(90, 110)
+}
+
 func TestLogOnlyReplicaVotesWhileAnotherVoterIsDown(t *testing.T) {
 	s := startScript(t)
 	logOnlyReplica, _, _ := s.getInitialMembers(bob)
