@@ -82,7 +82,7 @@ func newBenchCommand() *cobra.Command {
 		}
 		return printAndCheckResult(command, result, *asJSON)
 	}
-	command.AddCommand(newBenchMergeCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchStrandedCommand())
 	return command
 }
 

@@ -12,6 +12,10 @@ import (
 // printChaosReport prints the scalar JSON fields in their order, then the faults
 // and violations.
 func printChaosReport(output io.Writer, report chaos.Report) error {
+	return printReportFields(output, report, report.Faults, report.Violations)
+}
+
+func printReportFields(output io.Writer, report any, faults, violations []string) error {
 	encoded, err := json.Marshal(report)
 	if err != nil {
 		return err
@@ -31,10 +35,10 @@ func printChaosReport(output io.Writer, report chaos.Report) error {
 	if err != nil {
 		return err
 	}
-	for _, fault := range report.Faults {
+	for _, fault := range faults {
 		fmt.Fprintf(table, "fault\t%s\n", fault)
 	}
-	for _, violation := range report.Violations {
+	for _, violation := range violations {
 		fmt.Fprintf(table, "violation\t%s\n", violation)
 	}
 	return table.Flush()

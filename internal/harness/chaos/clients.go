@@ -32,7 +32,11 @@ func (r *run) connectClients(ctx context.Context, nodes []localcluster.Node) (cl
 // connectToCoordinator returns a client that waits for the responses of one node,
 // however long that is silent.
 func (r *run) connectToCoordinator(ctx context.Context, node localcluster.Node) (*client.DB, error) {
-	return r.connectClient(ctx, client.Config{Endpoints: []string{node.Address}, SilenceTimeout: time.Minute, DisableDiscovery: true})
+	return r.connectClient(ctx, makeCoordinatorConfig(node.Address))
+}
+
+func makeCoordinatorConfig(address string) client.Config {
+	return client.Config{Endpoints: []string{address}, SilenceTimeout: time.Minute, DisableDiscovery: true}
 }
 
 func (r *run) connectClient(ctx context.Context, config client.Config) (*client.DB, error) {

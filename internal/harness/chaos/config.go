@@ -130,8 +130,7 @@ func (c *Config) Validate() error {
 		workload.CheckBounds("duration", c.Duration, time.Second, time.Hour),
 		workload.CheckBounds("rate", c.Rate, 10, 100_000),
 		workload.CheckChoice("failure", c.Failure, FailureKill, FailurePause, FailurePartition),
-		workload.CheckBounds("stranded", c.StrandedCount, 50, maxStrandedCount),
-		workload.CheckBounds("readers", c.ReaderCount, 0, 10_000),
+		checkStrandingCounts(c.StrandedCount, c.ReaderCount),
 		workload.CheckChoice("lost-group", c.LostGroup, GroupData, GroupSystem),
 		workload.CheckChoice("slow-resource", c.SlowResource, ResourceProcess, ResourceDisk, ResourceLink),
 		workload.CheckBounds("stall-time", c.StallTime, 30*time.Millisecond, time.Second),
@@ -144,6 +143,10 @@ func (c *Config) Validate() error {
 		failures = append(failures, workload.CheckBounds("clock-offsets", offset, time.Millisecond, 10*year))
 	}
 	return errors.Join(failures...)
+}
+
+func checkStrandingCounts(strandedCount, readerCount int) error {
+	return errors.Join(workload.CheckBounds("stranded", strandedCount, 50, maxStrandedCount), workload.CheckBounds("readers", readerCount, 0, 10_000))
 }
 
 // AdjustOptions returns the options of a cluster on which the scenario can run.

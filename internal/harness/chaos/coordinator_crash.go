@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
@@ -64,16 +65,15 @@ func (r *run) runCoordinatorCrash(ctx context.Context) error {
 		if scenarioMetrics.RecoveredCommittedCount == 0 || scenarioMetrics.RecoveredAbortedCount == 0 {
 			return fmt.Errorf("recovered_committed_count=%d and recovered_aborted_count=%d, expected both above 0", scenarioMetrics.RecoveredCommittedCount, scenarioMetrics.RecoveredAbortedCount)
 		}
-		return errors.Join(r.healCluster(ctx), r.requireStrandedCount(r.config.StrandedCount))
+		return errors.Join(r.healCluster(ctx), requireStrandedCount(r.report.StrandedCount, r.config.StrandedCount))
 	}, main)
 }
 
-// failCoordinator returns when the failure has lasted for the configured duration.
-func (r *run) failCoordinator(ctx context.Context, s *stranding, scenarioMetrics *CoordinatorCrashMetrics) error {
-	readers := &load{recorder: r.recorder}
-	r.loads = append(r.loads, readers)
+// startReaders abandons the stranded requests and starts the readers. The coordinator must fail next.
+// The returned function waits for the readers, and returns the longest time from failedAt to a response.
+func (s *stranding) startReaders(ctx context.Context, readers *load, readerCount int) (failedAt time.Duration, waitForReaders func() float64) {
 	// The readers' keys are listed first, so that this work does not delay the failure.
-	keysByReader := make([][]string, r.config.ReaderCount)
+	keysByReader := make([][]string, readerCount)
 	for reader := range keysByReader {
 		var operations []history.Operation
 		for offset := range transfersPerReader {
@@ -84,22 +84,31 @@ func (r *run) failCoordinator(ctx context.Context, s *stranding, scenarioMetrics
 	// Cancellation sends nothing. It keeps the writer from spinning on a closed port.
 	s.abandonRequests()
 	var reads sync.WaitGroup
-	failedAt, initialCPUTime, initialClientCPUTime := r.readClock(), r.usage.CPUTime, workload.ReadOwnCPUTime()
-	defer func() {
-		reads.Wait()
-		scenarioMetrics.MaxReaderStallMS = readers.requireService(interval{failedAt, unboundedEnd}).getMaxStallMS()
-	}()
+	failedAt = readers.readClock()
 	// Another goroutine starts the readers, whose work would otherwise precede the failure.
 	reads.Go(func() {
 		for reader, keys := range keysByReader {
 			reads.Go(func() {
 				// requireService reports a failure.
 				_ = readers.measureRequest(ctx, failedAt, classRead, func(ctx context.Context) error {
-					return r.readKeys(ctx, r.clients.getClient(reader), keys)
+					return readers.readKeys(ctx, readers.clients.getClient(reader), keys)
 				})
 			})
 		}
 	})
+	return failedAt, func() float64 {
+		reads.Wait()
+		return readers.requireService(interval{failedAt, unboundedEnd}).getMaxStallMS()
+	}
+}
+
+// failCoordinator returns when the failure has lasted for the configured duration.
+func (r *run) failCoordinator(ctx context.Context, s *stranding, scenarioMetrics *CoordinatorCrashMetrics) error {
+	readers := &load{recorder: r.recorder, clients: r.clients}
+	r.loads = append(r.loads, readers)
+	failedAt, waitForReaders := s.startReaders(ctx, readers, r.config.ReaderCount)
+	initialCPUTime, initialClientCPUTime := r.usage.CPUTime, workload.ReadOwnCPUTime()
+	defer func() { scenarioMetrics.MaxReaderStallMS = waitForReaders() }()
 	if err := r.failNodes(ctx, r.config.Failure, s.coordinator.Node); err != nil {
 		return err
 	}

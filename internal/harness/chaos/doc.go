@@ -6,4 +6,7 @@
 // function, which config.go lists. It runs on Run's goroutine and returns an
 // error if its fault did not take effect. A broken guarantee is not an error
 // but a violation in the Report.
+//
+// MeasureStrandedReads is the fault of one scenario without its load, for a
+// cluster that runs elsewhere.
 package chaos

@@ -43,14 +43,19 @@ func (p partition) countReplicasOn(nodes ...localcluster.Node) (count int) {
 	return count
 }
 
+// listPartitionPrefixes returns one prefix in each range of a cluster whose ranges divide the keys evenly.
+func listPartitionPrefixes(rangeCount int) [][]byte {
+	prefixes := make([][]byte, min(rangeCount, maxPartitionCount))
+	for index := range prefixes {
+		prefixes[index] = binary.BigEndian.AppendUint32(nil, uint32(uint64(index)<<32/uint64(len(prefixes))))
+	}
+	return prefixes
+}
+
 // locatePartitions makes one partition per range. It must run again after a
 // node has lost its data, because that moves replicas.
 func (r *run) locatePartitions(ctx context.Context) error {
-	partitionCount := min(r.report.RangeCount, maxPartitionCount)
-	prefixes := make([][]byte, partitionCount)
-	for index := range prefixes {
-		prefixes[index] = binary.BigEndian.AppendUint32(nil, uint32(uint64(index)<<32/uint64(partitionCount)))
-	}
+	prefixes := listPartitionPrefixes(r.report.RangeCount)
 	connection, err := r.cluster.GetConnection(r.nodes[0])
 	if err != nil {
 		return err
@@ -64,7 +69,7 @@ func (r *run) locatePartitions(ctx context.Context) error {
 		return err
 	}
 	r.systemGroup = partition{replicas: totals.findMembers(response.SystemGroupNodeIds)}
-	r.partitions = make([]partition, partitionCount)
+	r.partitions = make([]partition, len(prefixes))
 	for index, location := range response.Locations {
 		r.partitions[index] = partition{prefix: string(prefixes[index]), groupID: location.GroupId, replicas: totals.findMembers(location.ReplicaNodeIds)}
 	}

@@ -68,7 +68,7 @@ func (r *run) pauseUninformedCoordinator(ctx context.Context, s *stranding) erro
 	if err == nil {
 		_, err = r.strandTransfers(ctx, s, lateTransferCount)
 	}
-	if err = cmp.Or(err, r.requireStrandedCount(lateTransferCount)); err != nil {
+	if err = cmp.Or(err, requireStrandedCount(r.report.StrandedCount, lateTransferCount)); err != nil {
 		return err
 	}
 	return r.failNodes(ctx, FailurePause, s.coordinator.Node)
@@ -85,7 +85,7 @@ func (r *run) queryUntilExpired(ctx context.Context, attempts []*attempt, scenar
 		}
 	}
 	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); {
-		counts, err := r.queryOutcomes(ctx, attempts)
+		counts, err := r.queryOutcomes(ctx, r.clients, attempts)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
 )
 
@@ -56,6 +57,10 @@ func (l ledger) generateTransfer(random *rand.Rand, attemptNumber, transferNumbe
 
 func (r *run) openAccounts(ctx context.Context, l ledger) error {
 	r.reportStage("opening accounts")
+	return l.openAccounts(ctx, r.recorder, r.clients.getClient(0))
+}
+
+func (l ledger) openAccounts(ctx context.Context, r *recorder, db *client.DB) error {
 	operations := make([]history.Operation, l.accountCount)
 	for number := range operations {
 		balance := initialBalance
@@ -66,7 +71,7 @@ func (r *run) openAccounts(ctx context.Context, l ledger) error {
 	}
 	slices.SortFunc(operations, func(left, right history.Operation) int { return cmp.Compare(left.Key, right.Key) })
 	for batch := range slices.Chunk(operations, openingBatchSize) {
-		if _, err := r.commitBatch(ctx, r.clients.getClient(0), batch); err != nil {
+		if _, err := r.commitBatch(ctx, db, batch); err != nil {
 			return fmt.Errorf("open accounts: %w", err)
 		}
 	}

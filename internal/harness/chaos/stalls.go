@@ -101,3 +101,17 @@ func (l *stallLog) computeTransferP99MS(periods []interval) float64 {
 	slices.Sort(latencies)
 	return convertToMilliseconds(latencies[len(latencies)*99/100])
 }
+
+// computeMedianStallMS returns 0 without a request.
+func (l *stallLog) computeMedianStallMS() float64 {
+	l.stallMutex.Lock()
+	defer l.stallMutex.Unlock()
+	if len(l.stalls) == 0 {
+		return 0
+	}
+	durations := make([]time.Duration, len(l.stalls))
+	for index, s := range l.stalls {
+		durations[index] = s.end - s.start
+	}
+	return computeMedianMS(durations)
+}

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +37,16 @@ type stranding struct {
 	cancel   context.CancelFunc
 }
 
+// newStranding also returns the ledger of the transfers, whose accounts the caller opens.
+func newStranding(random *rand.Rand, keys keySpace, transferCount int) (*stranding, ledger) {
+	s := &stranding{attempts: make([]*attempt, transferCount), cancel: func() {}}
+	l := ledger{keySpace: keys, accountCount: strandedAccountCount, isAlwaysFunded: true}
+	for number := range transferCount {
+		s.transfers = append(s.transfers, l.generateTransfer(random, number, number))
+	}
+	return s, l
+}
+
 // prepareStranding opens accounts that no load uses, so that only the readers
 // of a scenario wait for the stranded locks. It also returns the main load, whose
 // clients avoid the coordinator for the same reason.
@@ -44,11 +55,8 @@ func (r *run) prepareStranding(ctx context.Context, transferCount int) (*strandi
 	if err != nil {
 		return nil, nil, err
 	}
-	s := &stranding{coordinator: coordinator, attempts: make([]*attempt, transferCount), cancel: func() {}}
-	l := ledger{keySpace: keySpace{namespace: "stranded", partitions: r.partitions}, accountCount: strandedAccountCount, isAlwaysFunded: true}
-	for number := range transferCount {
-		s.transfers = append(s.transfers, l.generateTransfer(r.random, number, number))
-	}
+	s, l := newStranding(r.random, keySpace{namespace: "stranded", partitions: r.partitions}, transferCount)
+	s.coordinator = coordinator
 	clients := r.clients
 	var main *load
 	err = runSteps(
@@ -89,17 +97,22 @@ func (r *run) injectStranding(ctx context.Context, lostFraction float64, coordin
 	})
 }
 
-// strandTransfers sends the transfers, and returns once at least minCount
-// of their records are STAGING at the same time, or else shortly before the first would time out.
-func (r *run) strandTransfers(ctx context.Context, s *stranding, minCount int) (nodeTotals, error) {
-	requestContext, cancel := context.WithCancel(ctx)
-	s.cancel = cancel
+// sendTransfers returns after at most strandingTime, when the last transfer has started.
+func (s *stranding) sendTransfers(ctx context.Context, r *recorder) {
+	ctx, s.cancel = context.WithCancel(ctx)
 	r.beginContactLoss()
 	start, interval := time.Now(), min(strandingTime/time.Duration(len(s.transfers)), time.Second/minStrandingRate)
 	for index, operations := range s.transfers {
 		time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
-		s.requests.Go(func() { s.attempts[index], _ = r.commitBatch(requestContext, s.db, operations) })
+		s.requests.Go(func() { s.attempts[index], _ = r.commitBatch(ctx, s.db, operations) })
 	}
+}
+
+// strandTransfers sends the transfers, and returns once at least minCount
+// of their records are STAGING at the same time, or else shortly before the first would time out.
+func (r *run) strandTransfers(ctx context.Context, s *stranding, minCount int) (nodeTotals, error) {
+	start := time.Now()
+	s.sendTransfers(ctx, r.recorder)
 	// After its deadline, the client's outcome query recovers a transaction.
 	settledAt, deadline := time.Now().Add(settleTime), start.Add(parakvv1.DefaultRequestTimeout*4/5)
 	totals, err := r.waitForNodes(ctx, "stranded transactions", func(t nodeTotals) bool {
@@ -109,11 +122,11 @@ func (r *run) strandTransfers(ctx context.Context, s *stranding, minCount int) (
 	return totals, err
 }
 
-func (r *run) requireStrandedCount(minCount int) error {
-	if r.report.StrandedCount >= minCount {
+func requireStrandedCount(strandedCount, minCount int) error {
+	if strandedCount >= minCount {
 		return nil
 	}
-	return fmt.Errorf("stranded_count=%d, expected at least %d; on a saturated cluster, a coordinator admits fewer unfinished transactions", r.report.StrandedCount, minCount)
+	return fmt.Errorf("stranded_count=%d, expected at least %d; on a saturated cluster, a coordinator admits fewer unfinished transactions", strandedCount, minCount)
 }
 
 // abandonRequests ends the requests that have no response as ambiguous.

@@ -54,7 +54,7 @@ func (r *run) queryFinalOutcomes(ctx context.Context) error {
 		}
 	}
 	r.random.Shuffle(len(committed), func(left, right int) { committed[left], committed[right] = committed[right], committed[left] })
-	_, err := r.queryOutcomes(ctx, slices.Concat(ambiguous, committed[:min(len(committed), outcomeSampleCount)]))
+	_, err := r.queryOutcomes(ctx, r.clients, slices.Concat(ambiguous, committed[:min(len(committed), outcomeSampleCount)]))
 	r.report.AmbiguousCount = len(ambiguous)
 	for _, a := range ambiguous {
 		if len(a.Responses) == 0 {
@@ -66,12 +66,12 @@ func (r *run) queryFinalOutcomes(ctx context.Context) error {
 }
 
 // queryOutcomes records the outcome of each attempt and counts the responses.
-func (r *run) queryOutcomes(ctx context.Context, attempts []*attempt) (map[history.Outcome]int, error) {
+func (r *recorder) queryOutcomes(ctx context.Context, clients clientSet, attempts []*attempt) (map[history.Outcome]int, error) {
 	var mutex sync.Mutex
 	var sequence atomic.Int64
 	counts := map[history.Outcome]int{}
 	return counts, workload.ProcessBatches(ctx, attempts, 1, outcomeConcurrency, func(ctx context.Context, batch []*attempt) error {
-		outcome, err := r.queryOutcome(ctx, r.clients.getClient(int(sequence.Add(1))), batch[0])
+		outcome, err := r.queryOutcome(ctx, clients.getClient(int(sequence.Add(1))), batch[0])
 		mutex.Lock()
 		defer mutex.Unlock()
 		counts[outcome]++

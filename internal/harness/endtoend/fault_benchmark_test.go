@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
+	"github.com/lemonfield-pay/parakv/internal/harness/chaos"
 	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 	"github.com/lemonfield-pay/parakv/internal/harness/workload"
 )
@@ -22,6 +23,7 @@ var (
 const (
 	// A failover must keep these bounds.
 	maxFailoverTransferMS, maxFailoverRecoverySeconds = 1000, 2
+	maxStrandedReadMS                                 = 600
 
 	slowStallTime, slowRunTime = 200 * time.Millisecond, 5 * time.Millisecond
 	slowSyncDelay              = 200 * time.Millisecond
@@ -42,12 +44,33 @@ const (
 type faultTarget struct {
 	*localcluster.Cluster
 	nodes []localcluster.Node
+	b     *testing.B
+	// phaseStart is the start of the current phase.
+	phaseStart time.Time
 }
 
 // faultPhase starts at a whole second, and lasts for -phase-seconds or until start returns.
 type faultPhase struct {
 	name  string
 	start func(faultTarget, context.Context) error
+}
+
+// strandPhase has to prepare its fault, so its function is called early and waits for phaseStart.
+var strandPhase = faultPhase{"crash", faultTarget.crashWithStrandedTransfers}
+
+func (t faultTarget) crashWithStrandedTransfers(ctx context.Context) error {
+	config := chaos.GetDefaultStrandedReadsConfig()
+	config.Endpoints, config.Coordinator, config.CrashTime = localcluster.ListAddresses(t.ListNodes()), t.nodes[0].Address, t.phaseStart
+	config.CrashCoordinator = func(ctx context.Context) error { return t.Kill(ctx, t.nodes) }
+	report, err := chaos.MeasureStrandedReads(ctx, config)
+	if report == nil {
+		return err
+	}
+	t.b.ReportMetric(report.MaxReaderStallMS, "longest-read-ms")
+	if t.b.Logf("stranded reads: %+v", *report); err != nil || report.MaxReaderStallMS > maxStrandedReadMS {
+		t.b.Errorf("max_reader_stall_ms=%.0f, expected at most %d and no error: %v", report.MaxReaderStallMS, maxStrandedReadMS, err)
+	}
+	return nil
 }
 
 var (
@@ -96,6 +119,13 @@ func selectCoordinator(statuses []localcluster.NodeStatus) []localcluster.NodeSt
 	return statuses[slices.IndexFunc(statuses, func(s localcluster.NodeStatus) bool { return s.Report.GetLeasedGroupCount() == fewestCount }):][:1]
 }
 
+// selectIdlestLeader takes a node that no client of a large cluster uses as its coordinator.
+func selectIdlestLeader(statuses []localcluster.NodeStatus) []localcluster.NodeStatus {
+	mostCount := statuses[0].Report.GetLeasedGroupCount()
+	statuses = slices.DeleteFunc(statuses, func(s localcluster.NodeStatus) bool { return s.Report.GetLeasedGroupCount() < mostCount })
+	return statuses[len(statuses)-1:]
+}
+
 func selectFollower(statuses []localcluster.NodeStatus) []localcluster.NodeStatus {
 	return statuses[len(statuses)-1:]
 }
@@ -116,6 +146,7 @@ func BenchmarkFaults(b *testing.B) {
 	}{
 		{"leader-killed", selectLeader, boundFailover, killPhases},
 		{"coordinator-killed", selectCoordinator, boundFailover, killPhases},
+		{"stranded", selectIdlestLeader, boundFailover, []faultPhase{strandPhase}},
 		{"zone-killed", selectZone, boundFailover, killPhases},
 		{"leader-slow", selectLeader, boundFailover, []faultPhase{{"slow", faultTarget.throttleNodes}, healPhase}},
 		{"slow-syncs", selectLeader, boundFailover, makeSyncDelayPhases(slowSyncDelay)},
@@ -161,14 +192,18 @@ func runFaultPhases(b *testing.B, selectNodes nodeSelector, phases []faultPhase)
 	}
 	options := localcluster.GetDefaultOptions()
 	options.NodeCount, options.EnableFaultInjection = *faultNodeCount, true
-	target := faultTarget{Cluster: startClusterWithOptions(b, options)}
+	target := faultTarget{Cluster: startClusterWithOptions(b, options), b: b}
 	config := makeBenchmarkConfig(target.Cluster)
 	config.Duration = time.Millisecond
 	config.DuringLoad = func(ctx context.Context, load *workload.Load) error {
 		waitUntilSecond := func(second int) error {
 			return timers.SleepFor(ctx, time.Duration(second)*time.Second-load.GetElapsedTime())
 		}
-		if err := waitUntilSecond(*phaseSeconds - 1); err != nil {
+		leadSeconds := 0
+		if phases[0].name == strandPhase.name {
+			leadSeconds = int(chaos.StrandedReadsLeadTime / time.Second)
+		}
+		if err := waitUntilSecond(*phaseSeconds - leadSeconds - 1); err != nil {
 			return err
 		}
 		statuses, err := target.GetStatus(ctx)
@@ -184,9 +219,10 @@ func runFaultPhases(b *testing.B, selectNodes nodeSelector, phases []faultPhase)
 		for index, start := 0, 0; ; index++ {
 			start = max(start+*phaseSeconds, int(math.Ceil(load.GetElapsedTime().Seconds())))
 			phaseStarts = append(phaseStarts, start)
-			if err := waitUntilSecond(start); err != nil || index == len(phases) {
+			if err := waitUntilSecond(start - leadSeconds); err != nil || index == len(phases) {
 				return err
 			}
+			leadSeconds, target.phaseStart = 0, time.Now().Add(time.Duration(start)*time.Second-load.GetElapsedTime())
 			if err := phases[index].start(target, ctx); err != nil {
 				return err
 			}
