@@ -14,6 +14,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 )
 
 func waitUntilFilterLoaded(store *Store) {
@@ -109,7 +110,7 @@ func TestRestartBuildsTheKeyFilterWithoutReadingTheRows(t *testing.T) {
 	store.mergeTask.run = func() {}
 	requireNoError(t, store.openDatabase())
 	waitUntilFilterLoaded(store)
-	if count := readCount.Load(); count > keyCount*valueBytes/dataBlockBytes/3 {
+	if count := readCount.Load(); count > keyCount*valueBytes/sstwriter.DataBlockBytes/3 {
 		t.Fatalf("read_count=%d, expected far fewer than the blocks of the store", count)
 	}
 	requireEqual(t, "key_count", store.keyFilter.Load().keyCount.Load() > keyCount*9/10, true)

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 )
 
 // journal/rolling-merges.md derives and measures this policy.
@@ -156,7 +157,7 @@ func (s *Store) extendToGap(l *tableLayout, p partition, index int, cursor []byt
 		return start, nil
 	}
 	byteCount, err := s.estimateTierBytes(p.tier, extension)
-	if byteCount > uint64(s.tableBytes)/2+uint64(l.intervals[index].tiers[p.tier].depth)*2*dataBlockBytes {
+	if byteCount > uint64(s.tableBytes)/2+uint64(l.intervals[index].tiers[p.tier].depth)*2*sstwriter.DataBlockBytes {
 		return start, err
 	}
 	return extension.Lower, err

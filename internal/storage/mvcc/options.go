@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
@@ -18,7 +17,6 @@ const (
 	defaultCacheBytes    = 256 << 20
 	defaultMemtableBytes = 32 << 20
 	minMemtableBytes     = 16 << 10
-	dataBlockBytes       = 16 << 10
 	maxTableBytes        = 32 << 20
 	minOutcomePeriod     = 10 * time.Millisecond
 	// The key filter and the version cache take up to CacheBytes divided by these.
@@ -98,16 +96,7 @@ func makePebbleOptions(options Options, fs vfs.FS, latch *tablefs.Latch) *pebble
 		DisableTableStats:           true,
 		L0StopWritesThreshold:       math.MaxInt32,
 	}
-	result.Levels[0].BlockSize = dataBlockBytes
-	result.Levels[0].IndexBlockSize = 256 << 10
 	result.Experimental.ReadSamplingMultiplier = -1
 	result.Levels[0].FilterPolicy = tablefs.FilterPolicy
-	compression := sstable.SnappyCompression
-	if options.DisablesCompression {
-		compression = sstable.NoCompression
-	}
-	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
-		return pebble.UniformDBCompressionSettings(compression)
-	})
 	return result
 }

@@ -7,6 +7,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 )
 
 const (
@@ -59,7 +60,7 @@ func (m *readWaitMonitor) observeScan(tiers []*tierIterator) {
 		stats := iterator.Stats().InternalStats
 		wait, missedBytes = wait+stats.BlockReadDuration, missedBytes+stats.BlockBytes-stats.BlockBytesInCache
 	}
-	m.addSample(wait / time.Duration(1+missedBytes/dataBlockBytes))
+	m.addSample(wait / time.Duration(1+missedBytes/sstwriter.DataBlockBytes))
 }
 
 // Preload performs the reads of one request off the event loop, so that they do

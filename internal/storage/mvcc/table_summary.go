@@ -84,7 +84,6 @@ func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) 
 			properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
 			summary.rowCount, summary.fileBytes = properties.NumEntries, uint64(tableBytes)
 			summary.rowBytes = properties.RawKeySize + properties.RawValueSize - properties.NumEntries*pebbleTrailerBytes
-			// Pebble puts the number of the collector before its property.
 			encoded := properties.UserProperties[garbagePropertyName]
 			if summary.isPlain = len(encoded) > 0 && properties.NumDeletions == 0; len(encoded) == 0 {
 				// A table of format version 2 may have any garbage.
@@ -98,19 +97,5 @@ func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) 
 	return summary, err
 }
 
-// garbageProperty stores a summary in a table. Pebble offers that only to a collector of block properties.
-type garbageProperty struct{ summary *garbageSummary }
-
-// FinishTable implements sstable.BlockPropertyCollector, as do the methods below.
-func (p garbageProperty) FinishTable(buffer []byte) ([]byte, error) {
-	return codec.Append(buffer, p.summary), nil
-}
-
-func (garbageProperty) Name() string                                           { return garbagePropertyName }
-func (garbageProperty) AddPointKey(sstable.InternalKey, []byte) error          { return nil }
-func (garbageProperty) AddRangeKeys(sstable.Span) error                        { return nil }
-func (garbageProperty) AddCollectedWithSuffixReplacement(_, _, _ []byte) error { return nil }
-func (garbageProperty) SupportsSuffixReplacement() bool                        { return false }
-func (garbageProperty) FinishDataBlock(buffer []byte) ([]byte, error)          { return buffer, nil }
-func (garbageProperty) AddPrevDataBlockToIndexBlock()                          {}
-func (garbageProperty) FinishIndexBlock(buffer []byte) ([]byte, error)         { return buffer, nil }
+// encodeGarbageProperty starts with the number of a collector, as Pebble expects of a table's property.
+func encodeGarbageProperty(summary *garbageSummary) []byte { return codec.Append([]byte{0}, summary) }

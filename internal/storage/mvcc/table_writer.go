@@ -4,11 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
@@ -24,7 +23,9 @@ type stagedTable struct {
 // tableWriter writes one table from logical keys in ascending order.
 type tableWriter struct {
 	stagedTable
-	writer *sstable.Writer
+	file      vfs.File
+	writer    *sstwriter.Writer
+	keyBuffer []byte
 	// rowBytes is the size of the keys and values so far.
 	rowBytes int
 	// garbage is stored by finishTable.
@@ -41,50 +42,52 @@ func (s *Store) createTable(target tier, waitForWrite func(byteCount int)) (*tab
 	if err != nil {
 		return nil, fmt.Errorf("create table path=%q: %w", w.path, err)
 	}
-	options := s.pebbleOptions.MakeWriterOptions(0, s.db.TableFormat())
-	options.DisableValueBlocks = true
-	options.BlockPropertyCollectors = []func() sstable.BlockPropertyCollector{func() sstable.BlockPropertyCollector { return garbageProperty{&w.garbage} }}
 	pacedBytes := 0
-	file = tablefs.NewPacedFile(file, func(pieceBytes int) {
+	w.file = tablefs.NewPacedFile(file, func(pieceBytes int) {
 		if waitForWrite != nil {
 			waitForWrite(max(pieceBytes, w.rowBytes-pacedBytes))
 			pacedBytes = w.rowBytes
 		}
 	})
-	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	w.writer = sstwriter.New(w.file, !s.options.DisablesCompression)
 	return w, nil
 }
 
-// convertKey leaves the stored key in lastKey.
+// convertKey returns the stored key, which is valid until the next call.
 func (w *tableWriter) convertKey(key []byte) []byte {
-	w.lastKey = w.tier.appendStoredKey(w.lastKey[:0], key)
-	return w.lastKey
+	if w.tier == lowerTier {
+		return key
+	}
+	w.keyBuffer = w.tier.appendStoredKey(w.keyBuffer[:0], key)
+	return w.keyBuffer
 }
 
 func (w *tableWriter) putRow(key, value []byte) error {
 	w.rowBytes += len(key) + len(value)
-	return w.writer.Set(w.convertKey(key), value)
+	return w.writer.PutRow(w.convertKey(key), value)
 }
 
-func (w *tableWriter) deleteRow(key []byte) error { return w.writer.Delete(w.convertKey(key)) }
+func (w *tableWriter) deleteRow(key []byte) error { return w.writer.DeleteRow(w.convertKey(key)) }
 
 // deleteRange does not cover the rows of its own table.
 func (w *tableWriter) deleteRange(keys rowcodec.Bounds) error {
-	stored := w.tier.makeStoredBounds(keys)
-	return w.writer.DeleteRange(stored.Lower, stored.Upper)
+	return w.writer.DeleteRange(w.tier.makeStoredBounds(keys))
 }
 
 // finishTable closes the file also after cause, which is nil or the error of a write.
 func (w *tableWriter) finishTable(cause error) (stagedTable, error) {
-	if err := errors.Join(cause, w.writer.Close()); err != nil {
+	err := cause
+	if err == nil {
+		w.fileBytes, err = w.writer.FinishTable(map[string][]byte{garbagePropertyName: encodeGarbageProperty(&w.garbage)})
+	}
+	if err == nil {
+		err = w.file.Sync()
+	}
+	if err = errors.Join(err, w.file.Close()); err != nil {
 		return w.stagedTable, fmt.Errorf("write table path=%q: %w", w.path, err)
 	}
-	metadata, err := w.writer.Metadata()
-	if err != nil {
-		return w.stagedTable, err
-	}
-	if w.fileBytes = metadata.Size; w.lastKey != nil {
-		w.lastKey = appendLogicalKey(nil, w.lastKey)
+	if lastKey := w.writer.GetLastKey(); lastKey != nil {
+		w.lastKey = appendLogicalKey(nil, lastKey)
 	}
 	return w.stagedTable, nil
 }

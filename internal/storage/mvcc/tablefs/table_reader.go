@@ -104,11 +104,16 @@ func (f *borrowedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (*borrowedFile) Close() error { return nil }
 
-// CheckTableFormat checks the version and magic number that end the footer. Pebble
+// EncodeTableFormat returns the version and magic number that end a table's footer.
+func EncodeTableFormat() []byte {
+	magic, version := PebbleFormat.MaxTableFormat().AsTuple()
+	return append(binary.LittleEndian.AppendUint32(nil, version), magic...)
+}
+
+// CheckTableFormat checks the end of the footer. Pebble
 // panics if a bit error selects a format with another block encoding.
 func CheckTableFormat(table vfs.File, tableBytes int64) error {
-	magic, version := PebbleFormat.MaxTableFormat().AsTuple()
-	expected := append(binary.LittleEndian.AppendUint32(nil, version), magic...)
+	expected := EncodeTableFormat()
 	actual := make([]byte, len(expected))
 	if offset := tableBytes - int64(len(actual)); offset >= 0 {
 		if byteCount, err := table.ReadAt(actual, offset); byteCount < len(actual) {
