@@ -54,8 +54,14 @@ rounds each, on ext4 and a machine with a load average of 37:
 A sync after a pause wakes a thread. Starting the timer before the write would hide that, but delays the entry by up to the
 timer's resolution of 1 ms.
 
+## The last milliseconds before a kill
+
+On the same machine, the shared word of the last batch already showed that such a copy is outdated. But an ordinary older copy looks the same, and must
+recover without an operator. A second shared word now has the marker's last entry. A copy with that entry and without the last batch is rejected. The word is
+masked with the marker's file ID, because the marker of a new run starts at the position at which that of the previous run ended.
+
 ## Not covered
 
-- A copy of a killed node whose live pass read the active segment within the last 20 ms (two intervals) before the kill, or whose
+- On another machine, a copy of a killed node whose live pass read the active segment within the last 20 ms (two intervals) before the kill, or whose
   only later sync, or first sync in a segment, ended within a thread's wake-up time of the kill.
 - A copy of a running or killed node whose `END` file is outdated too, as when the last pass never ran. It is a consistent older copy.

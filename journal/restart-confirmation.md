@@ -93,8 +93,20 @@ a stalled shard was never suspected, so a replica waited for it; and an abandonm
 One scripted test began to fail, because it read in the millisecond in which a lease began, before the router's next probe.
 The test of per-group contact passed without its rule once groups had disjoint triples, and now uses four nodes.
 
+## Snapshots across a reboot
+
+Proof of continuity had opened two cases that the earlier rule caught by waiting: a snapshot of a cleanly stopped volume that is restored across a reboot,
+and an original whose copy has run on another machine. I had called both undetectable. A model without a protocol, whose nodes store every event, shows that
+a rollback is undetectable exactly if the *whole machine* returns and the reachable peer has heard of no erased event. The two cases were wider than that.
+
+| Option | Result |
+|---|---|
+| Each restart writes its incarnation to a file outside the data volume | Chosen. It closes a restored data volume on the same machine, for two syncs per restart. It is written after the store has that incarnation, so an intact disk is never below it |
+| Something new for the original of a file copy | Not needed, which a scripted case now shows. The copy counts only after both other voters have durably recorded its run |
+| The machine's ID in the record of a clean stop | Rejected by reasoning: an intact volume that is attached to another machine, as when a container is rescheduled, would wait |
+| Peers relay the runs that they know | Rejected by reasoning: it helps only if the lagging node hears from the third but not from the restarted one, and still lacks the commit |
+
 ## Not covered
 
 - A disk that drops its last synced writes leaves what a power loss leaves, if its machine reboots.
-- A snapshot of a cleanly stopped volume that is restored across a reboot, and an original whose copy has run on another machine,
-  have a valid proof. Before, such a node waited if it had outlived a peer. It leaves the same two disks as a staggered shutdown.
+- A snapshot of a whole cleanly stopped machine, and a block-level clone or its original on another machine, leave the same as a staggered shutdown.

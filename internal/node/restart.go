@@ -99,7 +99,13 @@ func (n *Node) restore() error {
 	n.liveness.Start(n.run, &latest.liveness)
 	n.liveness.SetDirectory(n.GetDirectory())
 	n.control.writeIdentity()
-	return n.config.Store.Flush()
+	if err := n.config.Store.Flush(); err != nil {
+		return err
+	}
+	if err := n.log.RecordRunNumber(uint64(n.run.Incarnation)); err != nil {
+		n.config.Logger.Warn("after a reboot, an earlier snapshot of the data volume will pass as current", "error", err)
+	}
+	return nil
 }
 
 func convertReplayError(err error) error {
@@ -113,7 +119,8 @@ func convertReplayError(err error) error {
 // decision durable before the new run replaces the evidence.
 func (n *Node) startLogRun(loader *replica.Loader, latest *nodeRecord) error {
 	continuity := n.log.GetContinuity()
-	isDamaged, isCopy, isChanged := n.log.IsDamaged(), n.log.IsCopyOf(latest.segmentFile), continuity == raftlog.ContinuityBroken
+	isDamaged, isCopy := n.log.IsDamaged(), n.log.IsCopyOf(latest.segmentFile)
+	isChanged := continuity == raftlog.ContinuityBroken || n.log.IsRunNumberUsed(uint64(n.run.Incarnation))
 	isSuspect := isDamaged || isCopy || isChanged
 	if err := n.control.recordLossSigns(map[parakvv1.LossSign]bool{
 		parakvv1.LossSign_LOSS_SIGN_LOG_DAMAGED: isDamaged, parakvv1.LossSign_LOSS_SIGN_LOG_COPIED: isCopy, parakvv1.LossSign_LOSS_SIGN_LOG_CHANGED: isChanged && !isCopy,

@@ -183,6 +183,8 @@ func (s system) listDiskFaults(steps *stepList) {
 		n.contacts = 0
 	}
 	steps.AddFault(s.state, "the log is damaged, truncated or restored from a copy of its files")
+	n.isConfirmed = !s.hasRule(checkRunNumber)
+	steps.AddFault(s.state, "the machine reboots with a snapshot of its data volume from an earlier clean stop")
 	s.isEmptied, *n = true, node{}
 	steps.AddFault(s.state, "the disk is emptied")
 }

@@ -22,6 +22,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		queryLastContact:         {"queryLastContact", commitIsKept},
 		acceptProofOfContinuity:  {"acceptProofOfContinuity", intactCounts},
 		checkLastBatch:           {"checkLastBatch", commitIsKept},
+		checkRunNumber:           {"checkRunNumber", commitIsKept},
 		keepUnconfirmedMark:      {"keepUnconfirmedMark", commitIsKept},
 		vouchOnlyIfCurrent:       {"vouchOnlyIfCurrent", commitIsKept},
 		queryAllVoters:           {"queryAllVoters", commitIsKept},

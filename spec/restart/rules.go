@@ -9,6 +9,7 @@ const (
 	// Node.
 	acceptProofOfContinuity
 	checkLastBatch
+	checkRunNumber
 	keepUnconfirmedMark
 	dropSilentContact
 	dropContactsOfSuspectLog

@@ -27,6 +27,21 @@ func (m sharedMemory) clone() sharedMemory {
 	return cloned
 }
 
+// hostStorage implements raftlog.HostStorage.
+type hostStorage struct{ *process }
+
+func (s hostStorage) ReadWord(logID uint64) (value uint64, found bool) {
+	value, found = s.host.storedWords[logID]
+	return value, found
+}
+
+func (s hostStorage) WriteWord(logID, value uint64) error {
+	if !s.stopped {
+		s.host.storedWords = map[uint64]uint64{logID: value}
+	}
+	return nil
+}
+
 // Stop ends the node cleanly, as SIGTERM does. It does nothing if the node is down. An
 // Interceptor must not call it.
 func (h *Host) Stop() {

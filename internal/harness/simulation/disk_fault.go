@@ -21,6 +21,8 @@ const (
 	// DiskFileRestore replaces the files with copies, and DiskVolumeRestore the whole file system.
 	DiskFileRestore   DiskFault = "file_restore"
 	DiskVolumeRestore DiskFault = "volume_restore"
+	// DiskDataVolumeRestore is a DiskVolumeRestore that leaves the host's second disk as it is.
+	DiskDataVolumeRestore DiskFault = "data_volume_restore"
 	// DiskFileOverwrite writes the contents of copies into the existing files.
 	DiskFileOverwrite DiskFault = "file_overwrite"
 )
@@ -40,6 +42,10 @@ func (h *Host) InjectDiskFault(kind DiskFault, older Disk, laterBatchCount int) 
 		h.RestoreDisk(older)
 	case DiskVolumeRestore:
 		h.RestoreDisk(older)
+	case DiskDataVolumeRestore:
+		storedWords := h.storedWords
+		h.RestoreDisk(older)
+		h.storedWords = storedWords
 	}
 	// If no peer has durable proof of the loss, the replicas catch up under their IDs.
 	h.damage = damagePossible
@@ -56,10 +62,13 @@ func (r *run) executeDiskFaultRound() error {
 	sampleDelay := func() time.Duration { return i.random.sampleDuration(time.Millisecond, 1500*time.Millisecond) }
 
 	lagAt, copyAt := sampleDelay(), sampleDelay()
-	// A rollback leaves evidence in shared memory, or in the record of a clean stop unless the
-	// whole volume returns to it. Without evidence, it must not equal a power loss of all nodes.
+	// A rollback leaves evidence in shared memory, in the record of a clean stop, or on the second disk if
+	// the whole volume returns to that stop. Without evidence, it must not equal a power loss of all nodes.
 	keepsMemory := i.random.sampleChance(0.4)
-	isCopiedAfterStop := i.random.sampleChance(0.3) && (keepsMemory || kind != DiskVolumeRestore)
+	isCopiedAfterStop := i.random.sampleChance(0.3)
+	if isCopiedAfterStop && !keepsMemory && kind == DiskVolumeRestore {
+		kind = DiskDataVolumeRestore
+	}
 	if !keepsMemory && (kind == DiskVolumeRestore || (kind == DiskFileOverwrite && !isCopiedAfterStop)) {
 		copyAt += lagAt + separationPeriod
 	}
@@ -80,6 +89,9 @@ func (r *run) executeDiskFaultRound() error {
 		ends = append(ends, i.startFault(string(kind), fault{func(*injector) func() {
 			if keepsMemory {
 				sampleElement(i.random, faulty.Stop, func() { faulty.Crash(CrashProcess) })()
+			}
+			if kind == DiskFileRestore && keepsMemory && faultAt-copyAt < minSecondPassDelay {
+				faulty.originalDisk = new(faulty.disk) // The node may reject such a recent copy as incomplete.
 			}
 			faulty.InjectDiskFault(kind, older, sampleElement(i.random, 0, 0, i.random.sampleInteger(1, 30)))
 			return faulty.Restart

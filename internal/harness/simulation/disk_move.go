@@ -9,15 +9,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// minSecondPassDelay exceeds the interval of the log's end marker. A killed node cannot reveal a shorter one.
+// minSecondPassDelay exceeds the interval of the log's end marker. On another machine, a killed node cannot reveal a shorter one.
 const minSecondPassDelay = 30 * time.Millisecond
 
 // executeDiskMoveRound copies every node under load, stops them all, and starts them on
-// other machines, after a second pass that has skipped the segments.
+// the same or on other machines, after a second pass that has skipped the segments.
 func (r *run) executeDiskMoveRound() error {
 	c, i := r.cluster, r.injector
 	hosts := slices.DeleteFunc(slices.Clone(c.Hosts), func(host *Host) bool { return host.process == nil })
 	firstPassDelay, secondPassDelay := i.random.sampleDuration(50*time.Millisecond, 500*time.Millisecond), i.random.sampleDuration(minSecondPassDelay, 500*time.Millisecond)
+	isSameMachine := i.random.sampleChance(0.4)
+	if isSameMachine {
+		secondPassDelay = i.random.sampleDuration(100*time.Microsecond, secondPassDelay)
+	}
 	loadEnd := c.now + firstPassDelay + secondPassDelay
 	r.workload.startClient(func(generator *client) { generator.generateLoad(loadEnd) })
 	if err := c.RunFor(firstPassDelay); err != nil {
@@ -35,6 +39,9 @@ func (r *run) executeDiskMoveRound() error {
 			if i.random.sampleChance(0.5) {
 				host.Stop()
 			}
+			if host.Crash(CrashProcess); !isSameMachine {
+				host.Reboot()
+			}
 			host.moveDisk(firstPasses[index])
 		}
 		return nil
@@ -42,10 +49,8 @@ func (r *run) executeDiskMoveRound() error {
 	return r.finishRound(dataLossNone)
 }
 
-// moveDisk kills the node, and gives it a copy that keeps each segment of firstPass whose size has not changed.
+// moveDisk gives a stopped node a copy that keeps each segment of firstPass whose size has not changed.
 func (h *Host) moveDisk(firstPass Disk) {
-	h.Crash(CrashProcess)
-	h.Reboot()
 	h.originalDisk = new(h.disk)
 	h.copyOriginalDisk()
 	names, err := firstPass.log.List(logDirectory)

@@ -31,6 +31,8 @@ type Host struct {
 	clockRate float64
 	disk      Disk
 	memory    sharedMemory
+	// storedWords is on a second disk, which outlives a reboot.
+	storedWords map[uint64]uint64
 	// originalDisk is set from moveDisk until the node has accepted a copy.
 	originalDisk *Disk
 	// diskGate is closed while the disk is stalled.
@@ -202,12 +204,12 @@ func (h *Host) Destroy() {
 // CopyDisk returns what a power loss would leave on the disk now.
 func (h *Host) CopyDisk() Disk { return h.disk.cloneSynced() }
 
-// RestoreDisk crashes the node and rolls its disk back to an earlier CopyDisk.
+// RestoreDisk crashes the node and rolls its disk back to an earlier CopyDisk. The second disk keeps no evidence.
 func (h *Host) RestoreDisk(copied Disk) {
 	h.Crash(CrashPowerLoss)
 	h.cluster.tracer.writeLine("%v restore disk", h)
 	h.hasDisplacedNode = h.hasDisplacedNode || h.GetID() != copied.nodeID
-	h.disk, h.damage = copied.cloneSynced(), damageCertain
+	h.disk, h.damage, h.storedWords = copied.cloneSynced(), damageCertain, nil
 }
 
 // CorruptLog crashes the node and overwrites the start of every file of its log.

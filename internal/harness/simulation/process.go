@@ -116,6 +116,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		ReadFileID:     func(string) uint64 { return p.disk.fileID },
 		ReadChangeTime: func(string) int64 { return p.disk.changeTime },
 		SharedMemory:   p.memory,
+		HostStorage:    hostStorage{p},
 	}
 	p.node, err = node.Open(node.Config{
 		Environment:          p,

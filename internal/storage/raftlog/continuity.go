@@ -17,6 +17,8 @@ import (
 //   - A clean stop writes a file that also has the ID and change time of each segment and of
 //     the end marker. Restoring any of them changes those, except by a snapshot of the volume.
 //     The shared word therefore takes precedence.
+//
+// After a reboot, only the run number in the host's storage exposes such a snapshot.
 const cleanStopName = "STOPPED"
 
 // Continuity is what Open has concluded about the batches of the previous run.
@@ -37,6 +39,9 @@ type batchID uint64
 func makeBatchID(end Position, bodyChecksum uint32) batchID {
 	return batchID(end)<<32 | batchID(bodyChecksum)
 }
+
+// countBytesAfter returns the distance from end to the batch's end, which must be within 2 GiB.
+func (id batchID) countBytesAfter(end Position) int32 { return int32(uint32(id>>32) - uint32(end)) }
 
 // GetContinuity returns the conclusion of Open. It does not cover IsDamaged and IsCopyOf.
 func (l *Log) GetContinuity() Continuity { return l.continuity }

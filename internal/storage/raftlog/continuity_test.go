@@ -11,10 +11,10 @@ import (
 type machine struct {
 	*testing.T
 	path   string
-	memory memoryDirectory
+	memory wordDirectory
 }
 
-func (m *machine) reboot() { m.memory = memoryDirectory(m.TempDir()) }
+func (m *machine) reboot() { m.memory = wordDirectory(m.TempDir()) }
 
 func (m *machine) startLog() *Log {
 	log, err := Open(Options{
@@ -116,8 +116,50 @@ func TestContinuityAfterEachKindOfStop(t *testing.T) {
 	}
 }
 
+func TestHostStorageKeepsTheLatestRunNumberAcrossAReboot(t *testing.T) {
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	m := &machine{T: t, path: t.TempDir()}
+	m.reboot()
+	log := m.startLog()
+	requireNoError(t, log.RecordRunNumber(3))
+	requireNoError(t, log.Close())
+	m.reboot()
+	log = m.startLog()
+	defer log.Close()
+	for runNumber, expected := range map[uint64]bool{2: true, 3: true, 4: false} {
+		if actual := log.IsRunNumberUsed(runNumber); actual != expected {
+			t.Errorf("run_number=%d: is_used=%t, expected %t", runNumber, actual, expected)
+		}
+	}
+}
+
+// startLog never appends to the end marker, as if the kill came before the next entry.
+func TestCopyThatLacksTheUnmarkedBatchesOfAKilledRunIsRejected(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasLaterEntry bool
+		expected      error
+	}{"current marker": {false, ErrIncompleteCopy}, "older marker": {true, nil}} {
+		t.Run(name, func(t *testing.T) {
+			m := &machine{T: t, path: t.TempDir()}
+			m.reboot()
+			log, copyPath := m.startLog(), t.TempDir()
+			requireNoError(t, os.CopyFS(copyPath, os.DirFS(m.path)))
+			log.Append([]byte("last"))
+			_, err := log.Sync()
+			if requireNoError(t, err); test.hasLaterEntry {
+				requireNoError(t, log.endMarker.appendEntry())
+			}
+			requireNoError(t, log.Close())
+			copied, err := Open(Options{Directory: copyPath, SegmentBytes: testSegmentBytes, SharedMemory: m.memory}, func([]byte) error { return nil })
+			if requireError(t, err, test.expected); err == nil {
+				requireNoError(t, copied.Close())
+			}
+		})
+	}
+}
+
 func TestReplacedSharedWordIgnoresItsPreviousWriter(t *testing.T) {
-	memory := memoryDirectory(t.TempDir())
+	memory := wordDirectory(t.TempDir())
 	for value := range uint64(2) {
 		word, release, err := memory.CreateWord(1, value)
 		requireNoError(t, err)

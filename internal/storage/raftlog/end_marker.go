@@ -75,11 +75,36 @@ func (e endMarkerEntry) checkEnd(d directory, end Position, isCopy bool) error {
 	case end >= e.end:
 		return nil
 	case isCopy:
-		return fmt.Errorf("%w: file=%q is outdated: the log ends at position=%d, but the original reached position=%d",
-			ErrIncompleteCopy, d.getPath(e.number.formatName()), end, e.end)
+		return e.newOutdatedError(d, end, e.end)
 	default:
 		return d.markDamaged()
 	}
+}
+
+// getMarkerWordID returns the ID of the shared word that has the position of the marker's last entry.
+func getMarkerWordID(logID uint64) uint64 { return ^logID }
+
+// maskPosition is its own inverse. With the file ID of another run's marker, it yields no plausible position.
+func maskPosition(position, markerFileID uint64) uint64 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return position ^ markerFileID*goldenRatio
+}
+
+// checkSharedEnd rejects a copy that has the original's last marker entry, but not the batches that a
+// kill left without one. A copy with an earlier entry is an older state, whose replicas can catch up.
+func (e endMarkerEntry) checkSharedEnd(d directory, end Position, memory SharedMemory, logID uint64) error {
+	lastBatch, hasBatch := memory.ReadWord(logID)
+	lastMarked, hasMarked := memory.ReadWord(getMarkerWordID(logID))
+	hasLastEntry := hasMarked && e.end >= Position(maskPosition(lastMarked, e.markerFileID))
+	if missingBytes := batchID(lastBatch).countBytesAfter(end); hasBatch && hasLastEntry && missingBytes > 0 {
+		return e.newOutdatedError(d, end, end+Position(missingBytes))
+	}
+	return nil
+}
+
+func (e endMarkerEntry) newOutdatedError(d directory, end, originalEnd Position) error {
+	return fmt.Errorf("%w: file=%q is outdated: the log ends at position=%d, but the original reached position=%d",
+		ErrIncompleteCopy, d.getPath(e.number.formatName()), end, originalEnd)
 }
 
 // endMarker appends to the marker file, never on the goroutine of a sync.
@@ -87,6 +112,8 @@ type endMarker struct {
 	segments    *segmentSet
 	runAfter    func(delay time.Duration, task func())
 	isScheduled atomic.Bool
+	// sharedEnd may be nil.
+	sharedEnd *atomic.Uint64
 
 	// mutex guards the fields below, and is held during I/O.
 	mutex      sync.Mutex
@@ -98,8 +125,8 @@ type endMarker struct {
 }
 
 // createEndMarker durably replaces the marker of an earlier run, which may exceed the log's end.
-func createEndMarker(segments *segmentSet, runAfter func(time.Duration, func())) (*endMarker, error) {
-	m := &endMarker{segments: segments, runAfter: runAfter}
+func createEndMarker(segments *segmentSet, runAfter func(time.Duration, func()), sharedEnd *atomic.Uint64) (*endMarker, error) {
+	m := &endMarker{segments: segments, runAfter: runAfter, sharedEnd: sharedEnd}
 	err := m.appendEntry()
 	if err == nil {
 		err = errors.Join(m.file.Sync(), segments.directory.sync())
@@ -164,6 +191,9 @@ func (m *endMarker) appendEntry() (err error) {
 	number, end := m.segments.getDurableEnd()
 	m.lastEnd = end
 	_, err = m.file.Write(endMarkerEntry{m.fileID, number, end}.encode())
+	if m.sharedEnd != nil {
+		m.sharedEnd.Store(maskPosition(uint64(end), m.fileID))
+	}
 	if m.entryCount++; err != nil || m.entryCount == maxEndMarkerEntryCount {
 		return errors.Join(err, m.closeFile())
 	}

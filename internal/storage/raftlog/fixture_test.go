@@ -43,7 +43,7 @@ func tryOpenFixtureWithFileID(t testReporter, fs vfs.FS, fileID uint64) (*fixtur
 	f.Log, err = Open(Options{
 		Directory: testDirectory, FS: fs, SegmentBytes: testSegmentBytes,
 		RunInBackground: queueTask, RunAfter: func(_ time.Duration, task func()) { queueTask(task) }, ReadFileID: func(string) uint64 { return fileID },
-		SharedMemory: memoryDirectory(os.DevNull),
+		SharedMemory: wordDirectory(os.DevNull),
 	}, func(record []byte) error {
 		f.replayed = append(f.replayed, bytes.Clone(record))
 		return nil

@@ -60,6 +60,8 @@ type Options struct {
 	ReadChangeTime func(path string) int64
 	// SharedMemory keeps the log's last batch for the next process; nil selects /dev/shm.
 	SharedMemory SharedMemory
+	// HostStorage keeps the number of the log's latest run; nil selects $CACHE_DIRECTORY, or else /var/tmp.
+	HostStorage HostStorage
 }
 
 // Log is an append-only sequence of records.
@@ -67,11 +69,12 @@ type Log struct {
 	segments     *segmentSet
 	runAfter     func(time.Duration, func())
 	sharedMemory SharedMemory
+	hostStorage  HostStorage
 	continuity   Continuity
 	// These fields are nil until StartRun.
-	endMarker         *endMarker
-	sharedWord        *atomic.Uint64
-	releaseSharedWord func() error
+	endMarker          *endMarker
+	sharedWord         *atomic.Uint64
+	releaseSharedWords []func() error
 
 	// The sync in progress owns these fields.
 	write      Write
@@ -117,6 +120,9 @@ func Open(options Options, replay func(record []byte) error) (*Log, error) {
 	if options.SharedMemory == nil {
 		options.SharedMemory = systemSharedMemory
 	}
+	if options.HostStorage == nil {
+		options.HostStorage = getSystemHostStorage()
+	}
 	log, err := recoverLog(options, replay)
 	if err != nil {
 		return nil, fmt.Errorf("open log in directory=%q: %w", options.Directory, err)
@@ -140,13 +146,16 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 	if err == nil {
 		err = marked.checkEnd(d, recovered.end, isCopy)
 	}
+	if err == nil && isCopy {
+		err = marked.checkSharedEnd(d, recovered.end, options.SharedMemory, m.logID)
+	}
 	if isCopy && errors.Is(err, ErrCorrupt) {
 		return nil, fmt.Errorf("%w: %s", ErrIncompleteCopy, err.Error())
 	} else if err != nil {
 		return nil, err
 	}
 	log := &Log{
-		runAfter: options.RunAfter, sharedMemory: options.SharedMemory,
+		runAfter: options.RunAfter, sharedMemory: options.SharedMemory, hostStorage: options.HostStorage,
 		durableEnd: recovered.end, lastBatch: recovered.lastBatches[1], end: recovered.end, batchStart: recovered.nextStart,
 	}
 	log.segments = &segmentSet{

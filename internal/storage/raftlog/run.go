@@ -1,9 +1,11 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,19 +17,43 @@ var ErrNoSharedMemory = errors.New("shared memory is unavailable")
 // StartRun makes the log record its end from now on, in place of the records of the
 // previous run. The caller must first have made durable what it concluded from those.
 func (l *Log) StartRun() error {
-	var sharedErr error
-	l.sharedWord, l.releaseSharedWord, sharedErr = l.sharedMemory.CreateWord(l.segments.logID, uint64(l.lastBatch))
+	sharedEnd, endErr := l.createSharedWord(getMarkerWordID(l.segments.logID), 0)
+	var batchErr error
+	l.sharedWord, batchErr = l.createSharedWord(l.segments.logID, uint64(l.lastBatch))
 	// createEndMarker makes the removal durable.
 	err := l.segments.directory.removeIfPresent(cleanStopName)
 	if err == nil {
-		l.endMarker, err = createEndMarker(l.segments, l.runAfter)
+		l.endMarker, err = createEndMarker(l.segments, l.runAfter, sharedEnd)
 	}
 	if err != nil {
 		return fmt.Errorf("start a run of the log: %w", err)
-	} else if sharedErr != nil {
+	} else if sharedErr := cmp.Or(batchErr, endErr); sharedErr != nil {
 		return fmt.Errorf("%w: %w", ErrNoSharedMemory, sharedErr)
 	}
 	return nil
+}
+
+func (l *Log) createSharedWord(id, value uint64) (*atomic.Uint64, error) {
+	word, release, err := l.sharedMemory.CreateWord(id, value)
+	if err == nil {
+		l.releaseSharedWords = append(l.releaseSharedWords, release)
+	}
+	return word, err
+}
+
+// RecordRunNumber stores the number of this run outside the log's volume. The volume must durably
+// have runNumber, so that only a rollback can make a later run use it again.
+func (l *Log) RecordRunNumber(runNumber uint64) error {
+	if runNumber <= 1 {
+		return nil // No earlier state of the log exists.
+	}
+	return l.hostStorage.WriteWord(l.segments.logID, runNumber)
+}
+
+// IsRunNumberUsed reports whether this host has recorded runNumber or a later one.
+func (l *Log) IsRunNumberUsed(runNumber uint64) bool {
+	recorded, found := l.hostStorage.ReadWord(l.segments.logID)
+	return found && recorded >= runNumber
 }
 
 // recordDurableBatch runs in each sync, and does no I/O.
@@ -38,12 +64,13 @@ func (l *Log) recordDurableBatch(id batchID) {
 }
 
 func (l *Log) closeRun() (err error) {
-	if l.sharedWord != nil {
-		l.sharedWord, err = nil, l.releaseSharedWord()
-	}
 	if l.endMarker != nil {
-		err = errors.Join(err, l.endMarker.close(false))
+		err = l.endMarker.close(false) // It precedes the release of its word.
 	}
+	for _, release := range l.releaseSharedWords {
+		err = errors.Join(err, release())
+	}
+	l.sharedWord, l.releaseSharedWords = nil, nil
 	return err
 }
 

@@ -31,6 +31,7 @@ func TestRollbackToAnEarlierStopHasNoProofOfContinuity(t *testing.T) {
 		"kill and volume snapshot":                 {killHosts, simulation.DiskVolumeRestore},
 		"kill and overwritten files":               {killHosts, simulation.DiskFileOverwrite},
 		"clean stop and volume snapshot":           {func(hosts ...*simulation.Host) { hosts[0].Stop() }, simulation.DiskVolumeRestore},
+		"clean stop, reboot and volume snapshot":   {stopAndRebootHosts, simulation.DiskDataVolumeRestore},
 		"clean stop, reboot and copied files":      {stopAndRebootHosts, simulation.DiskFileRestore},
 		"clean stop, reboot and overwritten files": {stopAndRebootHosts, simulation.DiskFileOverwrite},
 	} {
@@ -59,6 +60,31 @@ func TestRollbackToAnEarlierStopHasNoProofOfContinuity(t *testing.T) {
 			s.requireBalances(100, 110)
 		})
 	}
+}
+
+// A copy counts only after both other voters have recorded its run, so either one rejects the original.
+func TestOriginalCountsForNothingAfterItsCopyRanOnAnotherMachine(t *testing.T) {
+	s := startScript(t)
+	intact, moved, lagging := s.getInitialMembers(bob)
+	s.partitionHost(moved, slices.Concat(s.cluster.Hosts[:3], s.cluster.Hosts[6:])...)
+	stopAndRebootHosts(moved)
+	originalDisk := moved.CopyDisk()
+	moved.InjectDiskFault(simulation.DiskFileRestore, originalDisk, 0)
+	s.restartHosts(moved)
+	s.runFor(2 * time.Second)
+	crashHosts(lagging)
+	s.commitBatch(makeAdd(bob, 10))
+	killHosts(intact)
+	stopAndRebootHosts(moved)
+	moved.InjectDiskFault(simulation.DiskVolumeRestore, originalDisk, 0)
+	moved.Restart()
+	lagging.Restart()
+	s.runFor(3 * time.Second)
+	s.submitGet(bob).requireError(reasonUnavailable)
+	s.requireEvent("rollback_detected")
+	s.healFaults()
+	s.transferLease(bob, lagging)
+	s.requireBalances(100, 110)
 }
 
 // Only the lagging replica knows that it was not in contact with the faulty one when it stopped.
