@@ -34,10 +34,12 @@ type arena struct {
 	// pool may be nil. pooledChunks are those that it can take back.
 	pool         *Pool
 	pooledChunks [][]byte
+	// abbreviator is that of all sort entries of the arena.
+	abbreviator
 }
 
-func newArena(pool *Pool) *arena {
-	a := &arena{pool: pool}
+func newArena(pool *Pool, keys abbreviator) *arena {
+	a := &arena{pool: pool, abbreviator: keys}
 	a.chunks.Store(&[][]byte{nil})
 	return a
 }

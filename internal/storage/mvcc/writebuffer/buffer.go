@@ -65,11 +65,11 @@ type Buffer struct {
 
 // New returns a pinned buffer that is full at about fullBytes.
 func New(pool *Pool, fullBytes uint64) *Buffer {
-	return newSizedBuffer(pool, 0, fullBytes)
+	return newSizedBuffer(newArena(pool, abbreviator{}), 0, fullBytes)
 }
 
-func newSizedBuffer(pool *Pool, indexSlots int, fullBytes uint64) *Buffer {
-	rows, indexSlots := newArena(pool), max(indexSlots, int(fullBytes/bufferBytesPerSlot/indexGrowthFactor))
+func newSizedBuffer(rows *arena, indexSlots int, fullBytes uint64) *Buffer {
+	pool, indexSlots := rows.pool, max(indexSlots, int(fullBytes/bufferBytesPerSlot/indexGrowthFactor))
 	b := &Buffer{pool: pool, createdAt: time.Now(), rows: rows, index: newHashIndex(rows, pool.takeTable(indexSlots), fullBytes), sealed: make(chan struct{})}
 	// Random sizes keep the replicas of a group, which get the same rows, from flushing at once.
 	b.flushBytes = fullBytes - rand.Uint64N(fullBytes/4+1)
@@ -80,9 +80,11 @@ func newSizedBuffer(pool *Pool, indexSlots int, fullBytes uint64) *Buffer {
 	return b
 }
 
-// NewSuccessor returns the buffer that follows b, with an index for as many keys.
+// NewSuccessor returns the buffer that follows b, with an index for as many keys and an abbreviator for similar ones.
 func (b *Buffer) NewSuccessor(fullBytes uint64) *Buffer {
-	return newSizedBuffer(b.pool, b.estimateNextIndexSlots(), fullBytes)
+	view := b.openView()
+	defer b.closeView()
+	return newSizedBuffer(newArena(b.pool, view.buildAbbreviator()), b.estimateNextIndexSlots(), fullBytes)
 }
 
 // GetUsedBytes is positive once the buffer has anything to flush.

@@ -153,7 +153,8 @@ func (m *Iterator) seekSources(seek func(Cursor, []byte) bool, key []byte, isRev
 // loadKey records the result of moving a source's cursor, and returns isValid.
 func (m *Iterator) loadKey(source *mergeSource, isValid bool) bool {
 	if isValid {
-		source.key = makeAbbreviatedKey(source.cursor.Key())
+		key := source.cursor.Key() // The buffers have different abbreviators.
+		source.key = abbreviatedKey{key, rowcodec.AbbreviateKey(key)}
 	} else if source.run == nil && m.err == nil {
 		m.err = source.tables.Error()
 	}

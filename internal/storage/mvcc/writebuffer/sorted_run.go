@@ -27,12 +27,8 @@ type abbreviatedKey struct {
 	abbreviation uint64
 }
 
-func makeAbbreviatedKey(key []byte) abbreviatedKey {
-	return abbreviatedKey{key, rowcodec.AbbreviateKey(key)}
-}
-
 func (a *arena) appendEntry(r rowcodec.Row) sortEntry {
-	return sortEntry{abbreviation: rowcodec.AbbreviateKey(r.GetKey()), address: a.appendRow(r)}
+	return sortEntry{abbreviation: a.abbreviateKey(r.GetKey()).abbreviation, address: a.appendRow(r)}
 }
 
 func (a *arena) getKey(entry sortEntry) []byte { return a.getRow(entry.address).GetKey() }
@@ -46,14 +42,14 @@ func (a *arena) isEntryBelow(entry sortEntry, limit abbreviatedKey) bool {
 
 // countEntriesBelow returns the index of the first entry at or above key.
 func (a *arena) countEntriesBelow(run sortedRun, key []byte) int {
-	limit := makeAbbreviatedKey(key)
+	limit := a.abbreviateKey(key)
 	return sort.Search(len(run), func(index int) bool { return !a.isEntryBelow(run[index], limit) })
 }
 
 // sliceRun returns the part of run within keys.
 func (a *arena) sliceRun(run sortedRun, keys rowcodec.Bounds) sortedRun {
 	run = run[a.countEntriesBelow(run, keys.Lower):]
-	if len(run) == 0 || !a.isEntryBelow(run[0], makeAbbreviatedKey(keys.Upper)) {
+	if len(run) == 0 || !a.isEntryBelow(run[0], a.abbreviateKey(keys.Upper)) {
 		return nil
 	}
 	return run[:a.countEntriesBelow(run, keys.Upper)]

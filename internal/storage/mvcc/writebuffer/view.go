@@ -33,7 +33,7 @@ func (b *Buffer) GetView() View {
 // FindRow returns the latest write of the first key of prefix at or above key, or nil.
 // It ignores cleared spans.
 func (v View) findRow(prefix rowcodec.HashedPrefix, key []byte) (found rowcodec.Row) {
-	abbreviation := rowcodec.AbbreviateKey(key)
+	abbreviation := v.rows.abbreviateKey(key).abbreviation
 	visitEntry := func(entry sortEntry) {
 		if entry.abbreviation == abbreviation {
 			if r := v.rows.getRow(entry.address); prefix.MatchesRow(r) && bytes.Compare(r.GetKey(), key) >= 0 {
@@ -54,7 +54,7 @@ func (v View) findRow(prefix rowcodec.HashedPrefix, key []byte) (found rowcodec.
 
 // listRuns returns the rows within keys as non-empty runs, latest writes first.
 func (v View) listRuns(keys rowcodec.Bounds) []sortedRun {
-	lower, upper := makeAbbreviatedKey(keys.Lower), makeAbbreviatedKey(keys.Upper)
+	lower, upper := v.rows.abbreviateKey(keys.Lower), v.rows.abbreviateKey(keys.Upper)
 	var selected []sortEntry
 	for _, entry := range v.unsorted {
 		if entry.abbreviation-lower.abbreviation <= upper.abbreviation-lower.abbreviation &&
@@ -84,7 +84,7 @@ func (v View) EstimateBytes(keys rowcodec.Bounds) (byteCount uint64) {
 
 // CopyViews returns the visible rows of views within spans, which are sorted, on Go's heap.
 func CopyViews(views []View, spans []rowcodec.Bounds) View {
-	copied := View{rows: newArena(nil), runs: make([]sortedRun, 1)}
+	copied := View{rows: newArena(nil, abbreviator{}), runs: make([]sortedRun, 1)}
 	for _, keys := range spans {
 		iterator := MakeIterator(views, keys)
 		for valid := iterator.First(); valid; valid = iterator.Next() {
