@@ -232,6 +232,11 @@ func (g *testGroup) sendResolve(prepare *wire.Prepare, decision command.Decision
 	return g.sendRequest(&wire.Resolve{Commands: []command.Resolve{{ID: prepare.Transaction.ID, Decision: decision}}})
 }
 
+// reportCommit is the coordinator's response to a request for the outcome.
+func (g *testGroup) reportCommit(prepare *wire.Prepare, commitTimestamp hlc.Timestamp) {
+	g.leaseholder.HandleProgress(&wire.Progress{ID: prepare.Transaction.ID, IsCommitted: true, Timestamp: commitTimestamp})
+}
+
 func makePut(key, value string) kv.Write {
 	return kv.Write{Key: []byte(key), Value: []byte(value), Effect: kv.EffectPut}
 }

@@ -12,8 +12,8 @@ import (
 
 // evaluateRead serves a point read. A fresh read waits for the outcomes of the write locks that
 // were present when it arrived, whatever their lock timestamp, and then returns the newest
-// versions. If a later lock could commit below those, it pins their timestamp and
-// waits once more, so a stream of adds cannot starve it.
+// versions. If a later lock could commit below those, it pins the lowest timestamp that is
+// fresh and waits at most once more, so a stream of adds cannot starve it.
 func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestamp) {
 	if l.mustShedRead() {
 		l.finishRequest(r, &wire.ReadResult{IsShed: true})
@@ -30,6 +30,10 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 	if blocked {
 		return
 	}
+	decidedThrough := min(now, lowestLockTimestamp.Add(-time.Microsecond))
+	if r.isPinned {
+		at = max(at, decidedThrough)
+	}
 	if !read.Fresh || r.isPinned {
 		l.respondIfRetained(r, at, &wire.ReadResult{Versions: l.readVersions(read.Keys, at), ValidThrough: at})
 		return
@@ -40,11 +44,22 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 		newest = max(newest, version.Timestamp)
 	}
 	if lowestLockTimestamp <= newest {
-		r.bound, r.isPinned = newest, true
+		r.bound, r.isPinned = l.findFreshTimestamp(read.Keys, r.bound), true
 		l.evaluateRead(r, read, now)
 		return
 	}
-	l.respondIfRetained(r, r.bound, &wire.ReadResult{Versions: versions, ValidThrough: max(newest, min(now, lowestLockTimestamp.Add(-time.Microsecond)))})
+	l.respondIfRetained(r, r.bound, &wire.ReadResult{Versions: versions, ValidThrough: max(newest, decidedThrough)})
+}
+
+// findFreshTimestamp returns a timestamp at which keys have every commit that was acknowledged before a read
+// arrived at bound. It requires the outcomes of all locks up to bound. A lock above bound was taken after that
+// arrival, so the read may omit its commit.
+func (l *Leaseholder) findFreshTimestamp(keys [][]byte, bound hlc.Timestamp) hlc.Timestamp {
+	timestamp := bound
+	for _, key := range keys {
+		timestamp = max(timestamp, l.state.PeekVersion(key, hlc.MaxTimestamp).Timestamp, l.locks.FindLastCommitTimestamp(key, bound))
+	}
+	return timestamp
 }
 
 func (l *Leaseholder) reserveKeys(r *request, keys [][]byte, now hlc.Timestamp) bool {

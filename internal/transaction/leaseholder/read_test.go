@@ -116,3 +116,32 @@ func TestReservingReadBlocksWritersButNotReaders(t *testing.T) {
 	g.requireValue("alice", "")
 	g.replicatePrepare(reserver)
 }
+
+func TestFreshReadDoesNotWaitForAnAddBelowACommitThatBeganAfterIt(t *testing.T) {
+	g := startGroup(t)
+	earlier, undecided, later := g.makePrepare(makeAdd("alice", 1)), g.makePrepare(makeAdd("alice", 10)), g.makePrepare(makeAdd("alice", 100))
+	g.replicatePrepare(earlier)
+	read := g.sendRequest(makeFreshRead("alice"))
+	commitTimestamp := g.loop.Clock.Now()
+	g.advanceTime(time.Millisecond)
+	undecidedTimestamp := g.replicatePrepare(undecided)
+	g.reportCommit(later, g.replicatePrepare(later))
+	g.reportCommit(earlier, commitTimestamp)
+	g.requireReadValue(read, "1")
+	validThrough := requireResponse[*wire.ReadResult](g, read).ValidThrough
+	requireAscending(t, commitTimestamp-1, validThrough)
+	requireAscending(t, validThrough, undecidedTimestamp)
+}
+
+func TestFreshReadIncludesAnEarlierAddThatCommitsAboveLaterOnes(t *testing.T) {
+	g := startGroup(t)
+	earlier, undecided, later := g.makePrepare(makeAdd("alice", 1)), g.makePrepare(makeAdd("alice", 10)), g.makePrepare(makeAdd("alice", 100))
+	g.replicatePrepare(earlier)
+	read := g.sendRequest(makeFreshRead("alice"))
+	undecidedTimestamp, laterTimestamp := g.replicatePrepare(undecided), g.replicatePrepare(later)
+	g.reportCommit(later, laterTimestamp.Add(2*time.Millisecond))
+	g.reportCommit(earlier, laterTimestamp.Add(time.Millisecond))
+	g.requirePending(read)
+	g.reportCommit(undecided, undecidedTimestamp)
+	g.requireReadValue(read, "111")
+}

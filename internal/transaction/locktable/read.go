@@ -66,6 +66,16 @@ func (t *Table) ListCommits(key []byte, through hlc.Timestamp) []Commit {
 	return nil
 }
 
+// FindLastCommitTimestamp returns the highest timestamp of the Commits of key whose lock timestamp is at most bound, or zero.
+func (t *Table) FindLastCommitTimestamp(key []byte, bound hlc.Timestamp) hlc.Timestamp {
+	for _, commit := range slices.Backward(t.ListCommits(key, hlc.MaxTimestamp)) {
+		if commit.lock.writeLockTimestamp <= bound {
+			return commit.Timestamp
+		}
+	}
+	return 0
+}
+
 func (s *keyState) findLastCommit(through hlc.Timestamp) *lock {
 	if c := s.contention; c != nil {
 		if count := c.countCommits(through); count > 0 {
