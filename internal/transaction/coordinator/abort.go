@@ -26,10 +26,54 @@ func (t *transaction) abort(failure *parakvv1.Error) { t.abortForCondition(nil, 
 // abortForCondition aborts because the operations on key cannot succeed.
 func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error) {
 	t.abortCause = abortCause{failure: unconfirmed, conditionKey: key}
-	t.applyEvent(commitstate.Event{Kind: commitstate.AbortRequested})
+	t.requestAbort(false)
 }
 
-// abortForRejection follows a rejection that names a key. With a fence, it need not ask the record.
+// requestAbort need not ask the record if this or a deferred rejection is fenced.
+func (t *transaction) requestAbort(isFenced bool) {
+	if isFenced || t.deferredRejection != nil {
+		t.applyEvent(commitstate.Event{Kind: commitstate.PrepareFenced})
+	} else {
+		t.applyEvent(commitstate.Event{Kind: commitstate.AbortRequested})
+	}
+}
+
+// handleRejection aborts, unless a key exists and the first operation may fail for the same reason. A repeated
+// transfer finds all its rows, but only the rejection of its first operation needs no confirming read.
+func (t *transaction) handleRejection(result *wire.PrepareResult) {
+	switch {
+	case !t.isFirstResultAwaited(result):
+		t.abortForRejection(result)
+	case t.deferredRejection == nil:
+		t.deferredRejection = &wire.PrepareResult{Status: result.Status, Key: bytes.Clone(result.Key), IsFenced: true}
+	}
+}
+
+// resumeRejection aborts once the deferred rejection has nothing to wait for.
+func (t *transaction) resumeRejection() {
+	if result := t.deferredRejection; result != nil && t.getState() == commitstate.Staged && !t.isFirstResultAwaited(result) {
+		t.abortForRejection(result)
+	}
+}
+
+// isFirstResultAwaited is false while any Prepare waits for a lock, which may take far longer than a read.
+func (t *transaction) isFirstResultAwaited(result *wire.PrepareResult) bool {
+	if result.Status != wire.PrepareConditionFailed || !result.IsFenced || t.getState() != commitstate.Staged || t.calls.IsWaiting() {
+		return false
+	}
+	first := &t.keys[0]
+	if first.write.Requires&t.keys[t.getOrCreateKeyIndex(result.Key)].write.Requires&kv.RequireAbsent == 0 {
+		return false
+	}
+	for call := range t.calls.IterateOutstanding() {
+		if call.Group == t.getGroup(first) {
+			return true
+		}
+	}
+	return false
+}
+
+// abortForRejection follows a rejection that names a key.
 func (t *transaction) abortForRejection(result *wire.PrepareResult) {
 	switch {
 	case result.Status == wire.PrepareConflict:
@@ -41,11 +85,7 @@ func (t *transaction) abortForRejection(result *wire.PrepareResult) {
 	default:
 		t.abortCause = abortCause{conditionKey: result.Key}
 	}
-	if result.IsFenced {
-		t.applyEvent(commitstate.Event{Kind: commitstate.PrepareFenced})
-	} else {
-		t.applyEvent(commitstate.Event{Kind: commitstate.AbortRequested})
-	}
+	t.requestAbort(result.IsFenced)
 }
 
 // notifyAbort sends the resolutions first: behind the Decide, locks would stay until that is replicated.

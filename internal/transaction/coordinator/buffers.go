@@ -24,7 +24,7 @@ type transactionBuffers struct {
 	transaction transaction
 	// The handlers are bound to transaction once, because a method value allocates.
 	handlePrepareResult, handleRecordOutcome router.Handler
-	checkWound, stageCommit                  func()
+	handleWaiting, stageCommit               func()
 
 	firstStep    step
 	steps        [1]*step
@@ -48,8 +48,8 @@ type prepareBuffers struct {
 func (c *Coordinator) allocateTransaction() *transaction {
 	b := c.freeTransactionBuffers.Take()
 	t := &b.transaction
-	if b.checkWound == nil {
-		b.handlePrepareResult, b.handleRecordOutcome, b.checkWound = t.handlePrepareResult, t.handleRecordOutcome, t.checkWound
+	if b.handleWaiting == nil {
+		b.handlePrepareResult, b.handleRecordOutcome, b.handleWaiting = t.handlePrepareResult, t.handleRecordOutcome, t.handleWaiting
 		b.stageCommit = t.stageCommit
 	}
 	*t = transaction{

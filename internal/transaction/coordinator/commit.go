@@ -33,6 +33,8 @@ type commitState struct {
 	// resolution holds the record's response from its arrival.
 	resolution recovery.Resolution
 	abortCause abortCause
+	// deferredRejection is set while a fenced rejection waits for the result of the first operation.
+	deferredRejection *wire.PrepareResult
 	// awaitingGroups have asked for the commit timestamp.
 	awaitingGroups []awaitingGroup
 }
@@ -136,7 +138,7 @@ func (t *transaction) checkAvailability(keyIndexes []int, retry func()) bool {
 }
 
 func (t *transaction) sendPrepares(prepares []prepareCall, kind commitstate.EventKind) {
-	handle, onWaiting := t.buffers.handlePrepareResult, t.buffers.checkWound
+	handle, onWaiting := t.buffers.handlePrepareResult, t.buffers.handleWaiting
 	for index := range prepares {
 		call := &prepares[index].call
 		call.Request, call.Deadline, call.Handle, call.OnWaiting = &prepares[index].request, noDeadline, handle, onWaiting
@@ -158,8 +160,9 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 		t.abort(t.newPrepareTimeoutError())
 	case result.Status == wire.PrepareReplicated:
 		t.applyEvent(commitstate.Event{Kind: commitstate.PrepareReplicated, Timestamp: result.LockTimestamp})
+		t.resumeRejection()
 	case result.Status == wire.PrepareConflict || result.Status == wire.PrepareConditionFailed || result.Status == wire.PrepareQueueFull:
-		t.abortForRejection(result)
+		t.handleRejection(result)
 	case result.Status == wire.PrepareDiskFull:
 		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_DISK_FULL,
 			"the disk of node %d is nearly full, so its ranges accept only reads and deletes; free space on it, add nodes, or stop it", result.FullNode))
@@ -169,4 +172,10 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	default:
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v was aborted by recovery or reached its deadline", t.meta.ID))
 	}
+}
+
+// handleWaiting follows the notice that a Prepare waits for a lock.
+func (t *transaction) handleWaiting() {
+	t.resumeRejection()
+	t.checkWound()
 }

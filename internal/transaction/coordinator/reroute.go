@@ -98,7 +98,7 @@ func (t *transaction) reroutePrepare(prepare *wire.Prepare, handle router.Handle
 }
 
 func (t *transaction) sendPart(part *prepareCall, handle router.Handler) {
-	part.call.Request, part.call.Deadline, part.call.Handle, part.call.OnWaiting = &part.request, noDeadline, handle, t.checkWound
+	part.call.Request, part.call.Deadline, part.call.Handle, part.call.OnWaiting = &part.request, noDeadline, handle, t.handleWaiting
 	t.calls.Start(t.router, &part.call)
 }
 

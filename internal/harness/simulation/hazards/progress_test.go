@@ -8,6 +8,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 func (t *transaction) submitGetForUpdate(keys ...string) call {
@@ -121,6 +122,55 @@ func TestDuplicateTakesOneRoundAndADeclineTwo(t *testing.T) {
 	}
 	requireBelow(s, "duplicate_time", duplicateTime, commitTime*5/4)
 	requireBelow(s, "decline_time", declineTime, commitTime*2)
+}
+
+func TestRepeatNeedsNoReadIfALaterRowIsRejectedFirst(t *testing.T) {
+	s := startScript(t)
+	transfer := operations{makePutIfAbsent(batch, "receipt"), makePutIfAbsent(carol, "fee")}
+	s.commitBatch(transfer...)
+	s.waitUntilConverged()
+	readRequests, firstResult := s.recordMessages(messages{class: reads}), s.holdMessages(messages{class: prepareReplies, key: batch, to: s.coordinator})
+	repeat := s.submitBatch(s.coordinator, transfer...)
+	repeat.requirePending()
+	firstResult.releaseMessages()
+	requireEqual(s, "current_value", string(repeat.requireError(reasonConditionFailed).Condition.CurrentValue), "receipt")
+	requireEqual(s, "read_count", readRequests.countMessages(), 0)
+}
+
+func TestExistingRowIsReportedOnceTheFirstOperationHasSucceeded(t *testing.T) {
+	s := startScript(t)
+	s.commitBatch(makePut(carol, "fee"))
+	s.waitUntilConverged()
+	firstResult := s.holdMessages(messages{class: prepareReplies, key: batch, to: s.coordinator})
+	transfer := s.submitBatch(s.coordinator, makePutIfAbsent(batch, "receipt"), makePutIfAbsent(carol, "other"))
+	transfer.requirePending()
+	firstResult.releaseMessages()
+	requireEqual(s, "operation_index", transfer.requireError(reasonConditionFailed).Condition.OperationIndex, 1)
+	s.submitGet(batch, carol).requireRows(batch + "=absent carol=fee")
+}
+
+func TestFencedRejectionGivesADefiniteErrorIfTheFirstOperationGetsNoResult(t *testing.T) {
+	s := startScript(t)
+	s.commitBatch(makePut(carol, "fee"))
+	s.waitUntilConverged()
+	s.holdMessages(messages{class: prepareReplies, key: batch, to: s.coordinator})
+	s.holdMessages(messages{class: decisions, from: s.coordinator})
+	s.createTransaction(s.coordinator, batch, time.Second).submitBatch(makePutIfAbsent(batch, "receipt"), makePutIfAbsent(carol, "other")).requireError(reasonUnavailable)
+}
+
+func TestRejectionReleasesItsLocksIfTheFirstOperationWaits(t *testing.T) {
+	s := startScript(t)
+	s.commitBatch(makePut(carol, "fee"))
+	holder := s.beginTransaction(s.rival, batch).submitWrites(makeDelete(batch))
+	s.waitUntil("the holder has its lock", func() bool { return s.awaitLeaseholder(batch).LockCount == 1 })
+	notices := s.holdMessages(messages{class: matchKinds(wire.KindWaiting), to: s.coordinator})
+	transfer := s.submitBatch(s.coordinator, makePutIfAbsent(batch, "receipt"), makePutIfAbsent(carol, "other"), makeAdd(bob, 1))
+	transfer.requirePending()
+	s.awaitLockCount(bob, 1)
+	notices.releaseMessages()
+	s.awaitLockCount(bob, 0)
+	holder.submitCommit().requireCommit()
+	requireEqual(s, "operation_index", transfer.requireError(reasonConditionFailed).Condition.OperationIndex, 1)
 }
 
 func TestReservationFollowsACommitButItsWriteWaitsForTheResolution(t *testing.T) {
