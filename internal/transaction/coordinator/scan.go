@@ -10,6 +10,8 @@ import (
 const (
 	// pageBytes ends a page. With one more row, that stays below gRPC's default 4 MiB.
 	pageBytes = 2 << 20
+	// maxResultRowCount rows of one range take a loop about 0.3 ms to encode or decode. Further ones take another round trip.
+	maxResultRowCount = 4096
 	// A scan reads a window of ranges in parallel. Each range may return
 	// shareFactor times its share of a page, and one that has more shrinks the
 	// window by that factor.
@@ -125,7 +127,7 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 		}
 		request := &wire.Scan{
 			Reader: r.transaction, Span: directory.GetRangeSpan(index).Intersect(remaining), Timestamp: p.timestamp, Reverse: p.reverse, IsFresh: p.checksFreshness,
-			MaxRowCount: uint32(p.maxRowCount - len(p.rows)), MaxBytes: uint32(min(freeBytes, freeBytes*shareFactor/count)),
+			MaxRowCount: uint32(min(p.maxRowCount-len(p.rows), maxResultRowCount)), MaxBytes: uint32(min(freeBytes, freeBytes*shareFactor/count)),
 		}
 		calls[position] = startCall(r, directory.Ranges[index].Group, request, func(result *wire.ScanResult) {
 			if results[position] = result; r.holdRows(result.Rows) {

@@ -28,6 +28,14 @@ func (l *Leaseholder) prefetchPrepares(batch *wire.PrepareBatch) {
 	}
 }
 
+func (l *Leaseholder) prefetchReads(keys [][]byte) {
+	if len(keys) > 1 {
+		for _, key := range keys[:min(len(keys), maxPrefetchCount)] {
+			l.state.PrefetchKey(key)
+		}
+	}
+}
+
 func (l *Leaseholder) prefetchResolutions(commands []command.Resolve) {
 	for index := range commands {
 		l.participants.PrefetchSlot(commands[index].ID.Hash())

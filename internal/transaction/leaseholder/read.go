@@ -1,6 +1,7 @@
 package leaseholder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -22,19 +23,17 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 	if read.Reserve && r.participant != nil && !l.isClosed(r.participant, now) && !l.reserveKeys(r, read.Keys, now) {
 		return
 	}
-	at := read.Timestamp
-	if read.Fresh {
-		at = r.bound
+	if !read.Fresh {
+		l.readAtTimestamp(r, read)
+		return
 	}
-	lowestLockTimestamp, blocked := l.blockOnKeys(r, read.Keys, at)
+	lowestLockTimestamp, blocked := l.blockOnKeys(r, read.Keys, r.bound)
 	if blocked {
 		return
 	}
 	decidedThrough := min(now, lowestLockTimestamp.Add(-time.Microsecond))
 	if r.isPinned {
-		at = max(at, decidedThrough)
-	}
-	if !read.Fresh || r.isPinned {
+		at := max(r.bound, decidedThrough)
 		l.respondIfRetained(r, at, &wire.ReadResult{Versions: l.readVersions(read.Keys, at), ValidThrough: at})
 		return
 	}
@@ -49,6 +48,33 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 		return
 	}
 	l.respondIfRetained(r, r.bound, &wire.ReadResult{Versions: versions, ValidThrough: max(newest, decidedThrough)})
+}
+
+// lookupKeyCount keys of a scan take as long as one point read.
+const lookupKeyCount = 8
+
+// readAtTimestamp reads one piece of the keys, and pauses the request if any remain. The first piece asks about the
+// locks of all keys. Each later one checks its own again, because a lock that returns from a handover is undecided.
+func (l *Leaseholder) readAtTimestamp(r *request, read *wire.Read) {
+	var progress pieceProgress
+	if r.pieces != nil {
+		progress = *r.pieces
+	}
+	remaining := read.Keys[len(progress.versions):]
+	keys := remaining[:min(len(remaining), max(1, l.makePiece().RemainingKeyCount/lookupKeyCount))]
+	checked := keys
+	if r.pieces == nil {
+		checked = remaining
+	}
+	if _, blocked := l.blockOnKeys(r, checked, read.Timestamp); blocked {
+		return
+	}
+	progress.versions, progress.byteCount = l.appendVersions(slices.Grow(progress.versions, len(remaining)), progress.byteCount, keys, read.Timestamp)
+	if len(progress.versions) < len(read.Keys) && progress.byteCount < l.Context.PieceBytes {
+		l.pauseRequest(r, new(progress))
+	} else {
+		l.respondIfRetained(r, read.Timestamp, &wire.ReadResult{Versions: progress.versions, ValidThrough: read.Timestamp})
+	}
 }
 
 // findFreshTimestamp returns a timestamp at which keys have every commit that was acknowledged before a read
@@ -123,8 +149,14 @@ func (l *Leaseholder) blockOnSpans(r *request, spans []kv.Span, bound hlc.Timest
 }
 
 func (l *Leaseholder) readVersions(keys [][]byte, at hlc.Timestamp) []kv.Version {
-	versions := make([]kv.Version, 0, len(keys))
-	byteCount, pieceBytes := 0, 0
+	versions, _ := l.appendVersions(make([]kv.Version, 0, len(keys)), 0, keys, at)
+	return versions
+}
+
+// appendVersions adds to the versions of a result and to their pieceBytes, until those reach Context.PieceBytes.
+func (l *Leaseholder) appendVersions(versions []kv.Version, pieceBytes int, keys [][]byte, at hlc.Timestamp) ([]kv.Version, int) {
+	byteCount := 0
+	l.prefetchReads(keys)
 	for _, key := range keys {
 		version := l.applyCommits(key, at, l.state.Get(key, at))
 		versions = append(versions, version)
@@ -134,5 +166,5 @@ func (l *Leaseholder) readVersions(keys [][]byte, at hlc.Timestamp) []kv.Version
 		}
 	}
 	l.readBudget.addBytes(l.Context.Now, byteCount)
-	return versions
+	return versions, pieceBytes
 }

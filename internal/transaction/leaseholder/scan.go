@@ -13,9 +13,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 )
 
-// DefaultPieceKeyCount keys, deleted ones included, take a scan or a validation about 300 µs. It then
+// DefaultPieceKeyCount keys, deleted ones included, take a scan or a validation about 100 µs. It then
 // pauses for the loop's other work.
-const DefaultPieceKeyCount = 1024
+const DefaultPieceKeyCount = 256
 
 // minMergedKeyCount keeps a scan with a low limit from pausing at each lock.
 const minMergedKeyCount = 16
@@ -24,6 +24,7 @@ const minMergedKeyCount = 16
 type pieceProgress struct {
 	remainingSpans []kv.Span
 	result         wire.ScanResult
+	versions       []kv.Version
 	byteCount      int
 }
 

@@ -3,6 +3,7 @@ package hazards
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,4 +101,22 @@ func TestWriteBehindAPausedValidationWaitsForItsTransaction(t *testing.T) {
 	s.awaitEvent("lock_wait")
 	requireBelow(s, "paused_count", s.countEvents("request_paused"), pausedCount+5000)
 	requireBelow(s, "reader_timestamp", reader.requireCommit(), writer.requireCommit())
+}
+
+func TestSnapshotReadInPiecesHasOneSnapshotWhileCommitsPassIt(t *testing.T) {
+	const keyCount = 200
+	s := startScriptWith(t, simulation.Config{PieceKeyCount: 1})
+	puts, keys := makePuts(carol, keyCount, "0"), []string{}
+	for _, put := range puts {
+		keys = append(keys, string(put.Key))
+	}
+	s.commitBatch(puts...)
+	s.waitUntilConverged()
+	s.holdMessages(messages{class: resolutions})
+	timestamp := s.submitBatch(s.coordinator, makeAdd(alice, -7), makeAdd(keys[keyCount-1], 7)).requireCommit()
+	read := s.submitGetAt(timestamp, keys...)
+	s.awaitEvent("request_paused")
+	s.submitBatch(s.rival, makeAdd(keys[0], 1), makeAdd(keys[keyCount-1], 1)).requireCommit()
+	read.requireRows(strings.Join(keys, "=0 ") + "=7")
+	s.requireEventCount("request_paused", keyCount-1)
 }
