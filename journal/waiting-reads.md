@@ -71,6 +71,28 @@ its span locks in memory before the first pause.
 that it has, and the groups report newer commits. That makes only the returned keys fresh, so a page token outside a transaction still needs every group's
 clock. `is_limit_final` tells the node that no token is needed. Within a transaction, the next page can raise the timestamp, so it needs no such field.
 
+## The timestamp of a fresh read of a hot key
+
+After the outcomes of the locks up to its bound, a read pinned the newest commit. On a hot key that commit had begun after the read, so the
+read waited as long again for the adds below it. It now pins the highest of its bound, the resolved versions of its keys, and the commits whose *lock* timestamp is within the bound.
+
+- **Fresh.** A transaction that was acknowledged before the read began had its lock before the read arrived, so its lock timestamp is within the bound. After the first wait it is
+  either resolved or a marked commit, and the pinned timestamp covers both. The rule keeps no state, so a handover or a resolution between two evaluations cannot outdate it.
+- **Whole.** The second wait is unchanged: every write that may commit at or below the result's timestamp is decided.
+
+The second wait remains, but covers only the spread of one transaction's lock timestamps, about one zone delay.
+
+| Rejected on paper | Reason |
+|---|---|
+| The coordinator responds "not acknowledged yet" for a staged transaction, and the read passes it | Wrong: recovery may have committed it and told a client, without the coordinator's knowledge |
+| Pass the locks whose entry is not yet proposed | The previous batch commits above them on a hot key, so the second wait would include them |
+
+## A repeat took two or three rounds on real processes
+
+The scripted transfer had one conditional row. A real one has up to ten, and the rejection of a fee or audit row usually arrived first. That says nothing about the
+first operation, so a read confirmed it. A fenced rejection of an existing row now waits for the result of the first operation, if that also needs an absent key. It stops
+waiting as soon as any Prepare waits for a lock. The fence remains the proof of the abort, so a timeout meanwhile is still a definite error.
+
 ## A wrong answer that the seeds found
 
 A fresh read reports the timestamp through which it is valid: just below the lowest at which an undecided write may commit. The search stopped at the first lock above the read, because lock
