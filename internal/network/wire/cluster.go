@@ -159,12 +159,17 @@ func (m *DirectoryOffer) Code(c *codec.Codec) { c.BytesSlice(&m.Changes) }
 
 // DirectoryResult responds to an UpdateDirectory with the committed changes from its Version on.
 type DirectoryResult struct {
-	Changes [][]byte
+	// IsAccepted is set if the first of them is that of the request. Changes then omits it.
+	IsAccepted bool
+	Changes    [][]byte
 }
 
 func (*DirectoryResult) GetKind() Kind { return KindDirectoryResult }
 
-func (m *DirectoryResult) Code(c *codec.Codec) { c.BytesSlice(&m.Changes) }
+func (m *DirectoryResult) Code(c *codec.Codec) {
+	c.Bool(&m.IsAccepted)
+	c.BytesSlice(&m.Changes)
+}
 
 // UpdateDirectory asks the system group for the command. DirectoryResult is its response.
 type UpdateDirectory struct{ command.UpdateDirectory }

@@ -25,9 +25,9 @@ const (
 	directoryRequestInterval = 200 * time.Millisecond
 	routeRequestInterval     = 10 * time.Millisecond
 	directoryUpdateTimeout   = 3 * time.Second
-	// updateTimeoutPerByte extends that timeout, because each replica copies a change several
-	// times. A full change of 72 MB takes 3 to 4 s on a busy machine (journal/large-directory-changes.md).
-	updateTimeoutPerByte = 50 * time.Nanosecond
+	// transferTimePerByte extends that timeout, because each replica copies a change several
+	// times. A full change of 72 MB takes 2 to 3 s on a busy machine (journal/large-directory-changes.md).
+	transferTimePerByte = 50 * time.Nanosecond
 	// finishIntervalPerRange spaces the changes that end handovers. A change costs
 	// each node about 45 ns per range, so these take at most 2% of a core.
 	finishIntervalPerRange = 2500 * time.Nanosecond
@@ -185,13 +185,18 @@ func (c *DirectoryCache) updateDirectory(next *directory.Directory, deadline tim
 		c.loop.Post(func() { done(false) })
 		return
 	}
-	deadline += time.Duration(len(request.Change)) * updateTimeoutPerByte
-	c.config.Router.Call(kv.SystemGroupID, request, deadline, func(response wire.Message) {
-		result, hasResponse := response.(*wire.DirectoryResult)
-		if hasResponse {
-			c.AdoptChanges(result.Changes)
-		}
-		done(hasResponse)
+	transferTime := time.Duration(len(request.Change)) * transferTimePerByte
+	c.config.Router.Start(&router.Call{
+		Group: kv.SystemGroupID, Request: request, Deadline: deadline + transferTime, TransferTime: transferTime,
+		Handle: func(response wire.Message) {
+			result, hasResponse := response.(*wire.DirectoryResult)
+			if hasResponse && result.IsAccepted {
+				c.AdoptChanges(append([][]byte{request.Change}, result.Changes...))
+			} else if hasResponse {
+				c.AdoptChanges(result.Changes)
+			}
+			done(hasResponse)
+		},
 	})
 }
 

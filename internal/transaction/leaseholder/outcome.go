@@ -1,6 +1,7 @@
 package leaseholder
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -173,8 +174,16 @@ func (l *Leaseholder) buildResponseFromState(request wire.Message) wire.Message 
 		}
 		return outcome
 	default:
-		return &wire.DirectoryResult{Changes: directory.LimitChanges(l.state.ListDirectoryChanges(request.(*wire.UpdateDirectory).Version - 1))}
+		return l.makeDirectoryResult(request.(*wire.UpdateDirectory))
 	}
+}
+
+func (l *Leaseholder) makeDirectoryResult(update *wire.UpdateDirectory) *wire.DirectoryResult {
+	changes := directory.LimitChanges(l.state.ListDirectoryChanges(update.Version - 1))
+	if len(changes) > 0 && bytes.Equal(changes[0], update.Change) {
+		return &wire.DirectoryResult{IsAccepted: true, Changes: changes[1:]}
+	}
+	return &wire.DirectoryResult{Changes: changes}
 }
 
 // markResolved is for a transaction without applied locks. A handover state may still have some.

@@ -49,6 +49,9 @@ type Call struct {
 	Handle   Handler
 	// IsDeferred is set if a healthy leaseholder may take tens of milliseconds to respond.
 	IsDeferred bool
+	// TransferTime is how long copying a large request may delay its target, which then seems to have failed.
+	// Until then only a redirect or a lost connection repeats the request.
+	TransferTime time.Duration
 	// MayWait is as in wire.Envelope.
 	MayWait bool
 	// OnWaiting, if set, is called when the request starts to wait for a lock, and OnNext for wire.Waiting.IsNext.
@@ -245,7 +248,7 @@ func (r *Router) send(call *Call) {
 	if call.IsDeferred {
 		delay = pacing.DeferredWatchDelay
 	}
-	r.slots[getSlot(call.id)] = callSlot{call: call, id: call.id, checkAt: min(call.Deadline, call.sentAt+delay)}
+	r.slots[getSlot(call.id)] = callSlot{call: call, id: call.id, checkAt: min(call.Deadline, call.sentAt+delay+call.TransferTime)}
 	if call.MayWait || call.IsDeferred {
 		r.sendRequest(call, call.id, call.Request)
 	} else {
