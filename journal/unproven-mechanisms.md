@@ -76,3 +76,30 @@ each is measured alone on a contended host, which the quiet machines of 8 cores 
 gave a p99 of 8.4, 10.3 and 10.3 ms against 14.5, 8.7 and 7.9, and a p50 of 4.7 ms against 4.6 to 5.1. It is not cleared for a contended host.
 
 On that host, 200/s took 2.21, 2.14 and 2.06 cores with 34ef5a3, at 1.23, 1.04 and 0.99 ms above R.
+
+## The four restored mechanisms, each alone
+
+Ten such machines ran 692 benchmarks of 12 to 16 s, in rounds of all six variants in random order. *Dedicated* is 3 nodes with one loop core each at 12,000/s, and *shared*
+is 15 nodes at 6,000/s. In half of the rounds, a real-time process on each core took 12% of it in bursts of 2 ms on average, to model steal. Unlike steal, the guest's
+scheduler can see it. The host's own steal had a median of 0.5%. No transfer failed. Each cell is the mean logarithm of the ratio to the unchanged binary in the
+same round, in percent ± its standard error, from 27 to 30 rounds, first quiet and then contended.
+
+| Without | Setting | p50 | p99 | CPU per transfer |
+|---|---|---|---|---|
+| The huge-page fallback | Dedicated | −3 ± 3, +4 ± 7 | +21 ± 15, +21 ± 14 | **+2.6 ± 0.4, +2.3 ± 0.8** |
+| | Shared | +3 ± 3, +2 ± 4 | +1 ± 3, +1 ± 4 | +0.2 ± 0.5, +0.8 ± 0.7 |
+| `entersyscall` | Dedicated | +2 ± 3, −5 ± 5 | 0 ± 6, +12 ± 14 | +0.4 ± 0.5, +0.2 ± 0.8 |
+| | Shared | +1 ± 2, 0 ± 4 | 0 ± 3, 0 ± 4 | 0.0 ± 0.4, +0.4 ± 0.7 |
+| `cpuyield` | Dedicated | +1 ± 4, −2 ± 5 | 0 ± 6, −10 ± 9 | −0.6 ± 0.4, −0.3 ± 0.6 |
+| | Shared | +3 ± 3, +2 ± 4 | +3 ± 3, +3 ± 5 | +0.1 ± 0.4, +0.6 ± 0.9 |
+| `goyield` | Dedicated | +7 ± 4, +2 ± 6 | +12 ± 7, +8 ± 16 | 0.0 ± 0.5, +0.2 ± 0.7 |
+| | Shared | **+12 ± 2, +8 ± 4** | +5 ± 3, +7 ± 4 | −2.8 ± 0.4, +0.4 ± 0.8 |
+| All four | Dedicated | +6 ± 4, +4 ± 4 | +26 ± 6, +3 ± 10 | +2.2 ± 0.4, +1.3 ± 0.7 |
+| | Shared | +18 ± 3, +10 ± 2 | +10 ± 4, +14 ± 6 | −3.2 ± 0.5, −0.3 ± 0.5 |
+
+- **`goyield` stays**, with its two `go:linkname` directives. The earlier series had not tried it on shared cores.
+- **The fallback stays.** Over both conditions it gains 21 ± 10% at the p99, which is only two standard errors, and 2.5% of the CPU. These runs are short, so they favor it: the long peak above
+  cost 7 ± 3% more CPU with it.
+- **`entersyscall` and `cpuyield` are deleted.** Over all 112 rounds, their removal changed the p99 by +3 ± 4% and −1 ± 3%. The runs have flushes but few merges, and each was removed with the other present.
+
+Together, the two that stay explain the whole effect of removing all four. The contention itself changed no conclusion.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/affinity"
-	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
@@ -86,7 +85,7 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 			Logger:         config.Logger,
 			Metrics:        metricSet,
 			ReadDiskUsage:  store.ReadDiskUsage,
-			ReadThreadTime: cpuyield.ReadThreadTime,
+			ReadThreadTime: affinity.ReadThreadTime,
 			FlushResponses: func() { d.backend.FlushStreams() },
 			OnDataLoss:     d.cancel,
 

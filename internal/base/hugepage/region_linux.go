@@ -7,8 +7,6 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
-
-	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 )
 
 // maxFaultDuration is about ten times as long as clearing a huge page.
@@ -27,41 +25,19 @@ func mapRegion(byteCount int) (region, aligned []byte) {
 	}
 	aligned = region[-uintptr(unsafe.Pointer(&region[0]))%PageBytes:][:byteCount:byteCount]
 	usesHugePages := !hasSlowFaults.Load() && syscall.Madvise(aligned, syscall.MADV_HUGEPAGE) == nil
-	var yielder cpuyield.Yielder
+	// MADV_POPULATE_WRITE would hold the address space's lock, which any goroutine needs to grow the heap.
 	offset := 0
 	for ; usesHugePages && offset < byteCount && !hasSlowFaults.Load(); offset += smallPageBytes {
 		start := time.Now()
-		if touchPage(&aligned[offset]); offset%PageBytes == 0 && time.Since(start) > maxFaultDuration {
+		if aligned[offset] = 0; offset%PageBytes == 0 && time.Since(start) > maxFaultDuration {
 			hasSlowFaults.Store(true)
 		}
-		yielder.YieldIfDue()
 	}
 	if nextPage := (offset + PageBytes - 1) / PageBytes * PageBytes; nextPage < byteCount {
 		_ = syscall.Madvise(aligned[nextPage:], syscall.MADV_NOHUGEPAGE) // It fails only if the kernel has no huge pages.
 	}
 	for ; offset < byteCount; offset += smallPageBytes {
-		touchPage(&aligned[offset])
-		yielder.YieldIfDue()
+		aligned[offset] = 0
 	}
 	return region, aligned
 }
-
-// touchPage takes a page fault, which in a virtual machine can last over 10 ms for a
-// huge page. The scheduler treats it as a system call, so it delays no stop-the-world.
-// A real one, such as MADV_POPULATE_WRITE, would hold the address space's lock, which
-// any goroutine needs to grow the heap.
-//
-//go:nosplit
-func touchPage(address *byte) {
-	enterSystemCall()
-	*address = 0
-	exitSystemCall()
-}
-
-// The runtime keeps both functions linkable: see go.dev/issue/67401.
-//
-//go:linkname enterSystemCall runtime.entersyscall
-func enterSystemCall()
-
-//go:linkname exitSystemCall runtime.exitsyscall
-func exitSystemCall()

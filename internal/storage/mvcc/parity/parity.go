@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
-	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
@@ -48,7 +47,6 @@ func computeParitySizes(tableBytes int64) (checksumBytes, stripeBytes int64) {
 // visitSectors reads tableBytes from table. Only the last sector may be short.
 func visitSectors(table io.ReaderAt, tableBytes int64, visit func(index int, sector []byte)) error {
 	buffer, index := make([]byte, min(tableBytes, tablefs.PieceBytes)), 0
-	var yielder cpuyield.Yielder
 	for offset := int64(0); offset < tableBytes; offset += tablefs.PieceBytes {
 		piece := buffer[:min(tableBytes-offset, tablefs.PieceBytes)]
 		if byteCount, err := table.ReadAt(piece, offset); byteCount < len(piece) {
@@ -58,7 +56,6 @@ func visitSectors(table io.ReaderAt, tableBytes int64, visit func(index int, sec
 			visit(index, sector)
 			index++
 		}
-		yielder.YieldIfDue()
 	}
 	return nil
 }

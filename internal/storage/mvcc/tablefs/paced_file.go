@@ -6,17 +6,14 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 )
 
 // pacedFile is a new table, which goes to the disk in small pieces. A sync of the Raft
 // log waits for whatever is queued on the same disk, so a table that is written at once
-// delays commits by tens of milliseconds. Its writes also yield the core.
+// delays commits by tens of milliseconds.
 type pacedFile struct {
 	vfs.File
-	writer  *bufio.Writer
-	yielder cpuyield.Yielder
+	writer *bufio.Writer
 }
 
 // NewPacedFile calls waitForWrite, if that is not nil, before each piece. A file in memory has none.
@@ -27,10 +24,7 @@ func NewPacedFile(file vfs.File, waitForWrite func(byteCount int)) vfs.File {
 	return &pacedFile{File: file, writer: bufio.NewWriterSize(&pieceWriter{file: file, waitForWrite: waitForWrite}, PieceBytes)}
 }
 
-func (f *pacedFile) Write(data []byte) (int, error) {
-	f.yielder.YieldIfDue()
-	return f.writer.Write(data)
-}
+func (f *pacedFile) Write(data []byte) (int, error) { return f.writer.Write(data) }
 
 func (f *pacedFile) Sync() error { return errors.Join(f.writer.Flush(), f.File.Sync()) }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
@@ -91,16 +90,8 @@ func NewTableReader(table vfs.File) (*sstable.Reader, error) {
 	return nil, errors.Join(err, table.Close())
 }
 
-// borrowedFile leaves closing to the file's owner, and yields between reads.
-type borrowedFile struct {
-	vfs.File
-	yielder cpuyield.Yielder
-}
-
-func (f *borrowedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	f.yielder.YieldIfDue()
-	return f.File.ReadAt(buffer, offset)
-}
+// borrowedFile leaves closing to the file's owner.
+type borrowedFile struct{ vfs.File }
 
 func (*borrowedFile) Close() error { return nil }
 

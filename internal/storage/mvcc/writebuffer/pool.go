@@ -6,7 +6,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 	"github.com/lemonfield-pay/parakv/internal/base/hugepage"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 )
@@ -112,10 +111,8 @@ func (p *Pool) takeTable(slotCount int) hashTable {
 	if block == nil {
 		return hugepage.CastSlice[indexSlot](p.allocateBlock(class))
 	}
-	var yielder cpuyield.Yielder
 	for part := range slices.Chunk(block, clearedSlotsPerStep*slotBytes) {
 		clear(part)
-		yielder.YieldIfDue()
 	}
 	return hugepage.CastSlice[indexSlot](block)
 }

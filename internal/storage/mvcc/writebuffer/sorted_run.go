@@ -4,11 +4,10 @@ import (
 	"math/bits"
 	"sort"
 
-	"github.com/lemonfield-pay/parakv/internal/base/cpuyield"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
-// entriesPerMergeStep exceeds what a scan usually sorts, so that it does not yield.
+// entriesPerMergeStep bounds a copy of tied entries, which the runtime cannot preempt.
 const entriesPerMergeStep = 2 * rowsPerRun
 
 // sortEntry refers to a row of an arena. Entries with different abbreviations
@@ -96,12 +95,8 @@ func (a *arena) mergeRuns(runs []sortedRun, output, scratch []sortEntry) sortedR
 
 // mergeTwoRuns keeps the later of two entries with equal keys.
 func (a *arena) mergeTwoRuns(earlier, later sortedRun, output []sortEntry) sortedRun {
-	var yielder cpuyield.Yielder
 	count := 0
 	for len(earlier) > 0 && len(later) > 0 {
-		if count >= entriesPerMergeStep {
-			yielder.YieldIfDue()
-		}
 		earlierCount, laterCount, outputCount := a.mergeHeads(earlier[:min(len(earlier), entriesPerMergeStep)], later[:min(len(later), entriesPerMergeStep)], output[count:])
 		earlier, later, count = earlier[earlierCount:], later[laterCount:], count+outputCount
 	}

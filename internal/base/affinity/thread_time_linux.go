@@ -1,4 +1,4 @@
-package cpuyield
+package affinity
 
 import (
 	"time"

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package cpuyield
+package affinity
 
 import "time"
 

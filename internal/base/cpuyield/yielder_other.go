@@ -1,7 +1,0 @@
-//go:build !linux
-
-package cpuyield
-
-import "runtime"
-
-func yieldCore() { runtime.Gosched() }
