@@ -40,6 +40,8 @@ type testNode struct {
 	wallClockOffset                     time.Duration
 	isDiskStalled, hasDetectedRollback  bool
 	isInboundBlocked, isOutboundBlocked bool
+	// A paused node gets its messages when it resumes.
+	isPaused bool
 }
 
 // storedState is a State as the node's log record has it.
@@ -114,6 +116,9 @@ func (c *testCluster) runStep() {
 	messages := c.messages
 	c.messages = nil
 	for _, n := range c.nodes {
+		if n.isPaused {
+			continue
+		}
 		if state := n.unsyncedState; state != nil && !n.isDiskStalled {
 			n.unsyncedState, n.disk.state = nil, codec.Append(nil, (*storedState)(state))
 			n.disk.logPosition++
@@ -123,6 +128,10 @@ func (c *testCluster) runStep() {
 	}
 	for _, m := range messages {
 		if m.from.isOutboundBlocked || m.to.isInboundBlocked {
+			continue
+		}
+		if m.to.isPaused {
+			c.messages = append(c.messages, m)
 			continue
 		}
 		m.to.ObserveFrame(m.from.id, m.header, false)

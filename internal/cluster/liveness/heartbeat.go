@@ -70,6 +70,7 @@ func (t *Tracker) SetDirectory(d *directory.Directory) { t.directory = d }
 func (t *Tracker) Tick(now time.Duration) time.Duration {
 	changed := false
 	if now >= t.nextHeartbeatAt {
+		t.observeHeartbeatDelay(now, now-t.nextHeartbeatAt)
 		// All nodes send at the same cluster time, so an idle node wakes up once for
 		// its peers' heartbeats instead of once for each.
 		phase := (time.Duration(t.config.Clock.Peek().Microseconds())*time.Microsecond + heartbeatInterval/2) % heartbeatInterval
@@ -173,7 +174,7 @@ func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
 	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version, QuarantinedNodes: t.announcedQuarantines, AbandonedNodes: t.abandonedNodes}
 	// A node that hears no replies asks for no promise. Otherwise a one-way
 	// partition would keep its followers from electing a leader that can serve.
-	if p.replicaCount.Load() > 0 && p.hasReplied(now, suspicionTimeout) && !t.isExpiringLeases(now) {
+	if p.replicaCount.Load() > 0 && p.hasReplied(now, suspicionTimeout) && !t.isExpiringLeases(now) && !t.isDelayingRenewal(p, now) {
 		heartbeat.Ceiling = t.config.Clock.Peek().Add(ceilingLead)
 	}
 	t.config.Send(p.id, heartbeat)

@@ -19,6 +19,9 @@ const (
 	neighborReportInterval = 200 * time.Millisecond
 	// leaseExpiryTime covers the remaining promises and an election.
 	leaseExpiryTime = promiseDuration * 3 / 2
+	// renewalDelay is how long a node must run after a pause before it asks for a promise.
+	// It is shorter than heartbeatInterval, so the next heartbeat asks.
+	renewalDelay = heartbeatInterval / 2
 )
 
 // peerLag is the latest LagReport of a peer. Only the atomic fields are safe for any goroutine.
@@ -52,6 +55,7 @@ type ownLag struct {
 	roundTime, unqueuedRoundTime atomic.Int64
 	links                        []zoneLink
 	nextNeighborReportAt         time.Duration
+	renewalDelayedUntil          time.Duration
 }
 
 // IsSlow reports whether node, which may be this one, lags far more than its peers.
@@ -63,6 +67,21 @@ func (t *Tracker) IsSlow(node kv.NodeID) bool { return t.getOrCreatePeer(node).l
 // followers get one opportunity to elect another leader.
 func (t *Tracker) isExpiringLeases(now time.Duration) bool {
 	return t.lag.isSlow && now-t.lag.changedAt < leaseExpiryTime && t.canFollowersElect()
+}
+
+// observeHeartbeatDelay takes how late the heartbeats are. A pause that the peers share delays no renewal.
+func (t *Tracker) observeHeartbeatDelay(now, delay time.Duration) {
+	if delay > minSevereLag && t.lag.isSevere && t.canFollowersElect() {
+		t.lag.renewalDelayedUntil = now + renewalDelay
+	}
+}
+
+// isDelayingRenewal reports whether the node has just resumed from a pause, and the peer's promise lasts until
+// the next heartbeat has its reply. A node that pauses again before that heartbeat then loses its leases
+// as early as one that has crashed. A renewal would keep them for another promiseDuration.
+func (t *Tracker) isDelayingRenewal(p *peer, now time.Duration) bool {
+	replyAt := now + heartbeatInterval + time.Duration(p.lag.leastRoundTrip.Load())
+	return now < t.lag.renewalDelayedUntil && replyAt+renewalDelay < t.GetSupport(p.id).Expiry
 }
 
 // canFollowersElect reports whether peers in both other zones respond. Otherwise an election needs

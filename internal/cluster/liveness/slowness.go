@@ -32,7 +32,9 @@ const (
 type slownessDetector struct {
 	peakLag time.Duration
 	// score is the recent time with excessive samples.
-	score        time.Duration
+	score time.Duration
+	// isSevere describes the latest sample.
+	isSevere     bool
 	isSlow       bool
 	sampledAt    time.Duration
 	changedAt    time.Duration
@@ -44,8 +46,8 @@ func (d *slownessDetector) observeSample(now, lag, maxLag time.Duration) (hasCha
 	weight := min(now-d.sampledAt, maxSampleWeight)
 	d.sampledAt = now
 	d.peakLag = max(lag, time.Duration(float64(d.peakLag)*(1-float64(weight)/float64(peakDecayTime))))
-	switch {
-	case lag > max(minSevereLag, severityFactor*maxLag):
+	switch d.isSevere = lag > max(minSevereLag, severityFactor*maxLag); {
+	case d.isSevere:
 		d.score = min(d.score+min(severityFactor*weight, maxSevereWeight), slowScore)
 	case lag > maxLag:
 		d.score = min(d.score+weight, slowScore)

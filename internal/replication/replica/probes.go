@@ -8,8 +8,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
-// probeRetention is at least the time between two probes of a router.
-const probeRetention = 100 * time.Millisecond
+// probeRetention exceeds the time between two probes of a router. That is up to 100 ms and a tick, or
+// twice as much if the previous leaseholder has sent a frame in between.
+const probeRetention = 250 * time.Millisecond
 
 // probe is a router's search for the leaseholder, which this replica was not.
 type probe struct {

@@ -129,17 +129,16 @@ func (r *Router) probeOutages() {
 func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
 	o := r.outages[group]
 	if o == nil && from == leader {
-		// Tick re-sends the calls that went to another node.
-		*r.getOrCreateRoute(group) = route{leader: leader}
+		r.setRoute(group, leader, 0)
 	}
 	if o == nil || leader == 0 {
 		return
 	}
 	switch {
 	case from == leader:
-		*r.getOrCreateRoute(group) = route{leader: leader}
+		r.setRoute(group, leader, 0)
 	case r.context.Liveness.Watch(leader, r.context.Now):
-		*r.getOrCreateRoute(group) = route{leader: leader, relay: from}
+		r.setRoute(group, leader, from)
 	default:
 		if r.context.Directory.Groups[group].FindReplica(leader) == 0 {
 			r.sendLocate(leader, group)

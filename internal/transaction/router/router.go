@@ -102,6 +102,8 @@ type Router struct {
 	// a deterministic order.
 	outages     map[kv.GroupID]*outage
 	outageOrder []*outage
+	// hasNewRoute is set if a leaseholder has changed since the last Tick, which then skips no call.
+	hasNewRoute bool
 	// moved may include calls that have finished since.
 	moved []movedCall
 	// rerouteCount counts the reroutes of the batch that began at reroutedAt.
@@ -197,6 +199,13 @@ func (r *Router) getOrCreateRoute(group kv.GroupID) *route {
 		r.routes = append(r.routes, initial)
 	}
 	return &r.routes[group]
+}
+
+// setRoute makes the next Tick re-send the calls that went to another node.
+func (r *Router) setRoute(group kv.GroupID, leader, relay kv.NodeID) {
+	current := r.getOrCreateRoute(group)
+	r.hasNewRoute = r.hasNewRoute || current.leader != leader
+	*current = route{leader: leader, relay: relay}
 }
 
 // findTarget returns the node to send to, or zero. origin is set for a relay.
@@ -306,7 +315,7 @@ func (r *Router) followRedirect(call *Call, leader kv.NodeID) {
 	case leader == 0 || leader == route.leader:
 		r.park(call)
 	default:
-		route.leader, route.relay = leader, 0
+		r.setRoute(call.Group, leader, 0)
 		r.send(call)
 	}
 }
@@ -316,13 +325,14 @@ func (r *Router) Tick() {
 	if invariants.Enabled {
 		r.checkSlots()
 	}
-	now := r.context.Now
+	now, maySkip := r.context.Now, !r.hasNewRoute
+	r.hasNewRoute = false
 	r.trimSlots()
 	for slot := range r.slots {
 		call := r.slots[slot].call
 		switch {
 		case call == nil || now < r.slots[slot].checkAt:
-		case now < r.slots[slot].recheckAt && r.context.IsNodeHealthy(r.slots[slot].target) && !r.context.Liveness.IsQuiet(r.slots[slot].target):
+		case maySkip && now < r.slots[slot].recheckAt && r.context.IsNodeHealthy(r.slots[slot].target) && !r.context.Liveness.IsQuiet(r.slots[slot].target):
 		case call.target == 0 && r.context.Directory.Groups[call.Group].IsRemoved():
 			r.handleMoved(call, 0, wire.Moved{IsGroupRemoved: true})
 		case now >= call.Deadline || (call.target == 0 && r.IsUnavailable(call.Group)):
