@@ -28,6 +28,7 @@ var (
 	ReadSecondRound      = defineEvent("read_second_round")
 	RequestResent        = defineEvent("request_resent")
 	RequestShed          = defineEvent("request_shed")
+	BacklogPaced         = defineEvent("failover_backlog_paced")
 )
 
 // Events at a leaseholder.

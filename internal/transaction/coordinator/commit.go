@@ -97,6 +97,10 @@ func (t *transaction) stageCommit() {
 	if !t.checkAvailability(t.written, t.buffers.stageCommit) {
 		return
 	}
+	if t.router.HasBacklog() && len(t.lockedGroups) == 0 {
+		t.waitForRoute(t.recordGroup, t.buffers.stageCommit)
+		return
+	}
 	prepares, kind := t.buildPrepares(t.written, t.readSpans, !t.isTwoRound), commitstate.RecordStaged
 	switch {
 	case t.isTwoRound:
@@ -125,7 +129,7 @@ func (t *transaction) checkAvailability(keyIndexes []int, retry func()) bool {
 			return false
 		}
 		if retry != nil {
-			t.calls.Start(t.router, &router.Call{Group: group, Deadline: noDeadline, Handle: func(wire.Message) { retry() }})
+			t.waitForRoute(group, retry)
 		}
 		return retry == nil
 	}
@@ -135,6 +139,15 @@ func (t *transaction) checkAvailability(keyIndexes []int, retry func()) bool {
 		}
 	}
 	return len(keyIndexes) == 0 && retry == nil || isAvailable(t.recordGroup)
+}
+
+// waitForRoute also waits behind older transactions, unless this one may hold locks.
+func (t *transaction) waitForRoute(group kv.GroupID, retry func()) {
+	call := &router.Call{Group: group, Deadline: noDeadline, Handle: func(wire.Message) { retry() }}
+	if len(t.lockedGroups) == 0 {
+		call.Priority = t.meta.Priority
+	}
+	t.calls.Start(t.router, call)
 }
 
 func (t *transaction) sendPrepares(prepares []prepareCall, kind commitstate.EventKind) {

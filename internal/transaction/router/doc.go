@@ -4,7 +4,8 @@
 // A Router belongs to one event loop.
 //
 // A call waits in the outbox (outbox.go) for the end of the batch interval, and is re-sent until it has
-// a response. outage.go finds a lost leaseholder, and moved.go follows a handover.
+// a response. outage.go finds a lost leaseholder, backlog.go paces the commits that waited for
+// it, and moved.go follows a handover.
 //
 //   - R1. A handler runs at most once, and never after Cancel.
 //   - R2. A call ID is a slot and a serial number, so a late response does not reach the slot's next call.

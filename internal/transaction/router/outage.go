@@ -152,4 +152,5 @@ func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
 			r.send(call)
 		}
 	}
+	r.releaseBacklog()
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -41,9 +42,11 @@ type Handler func(response wire.Message)
 // Call is one request. Its owner sets the exported fields and passes it to Start.
 type Call struct {
 	Group kv.GroupID
-	// Request may be nil if IsRouted is false. The call then only waits for a
-	// leaseholder, and its response is wire.Done.
+	// Request may be nil if IsRouted is false, or with a Priority if HasBacklog is true. The
+	// call then only waits for a leaseholder, and its response is wire.Done.
 	Request wire.Message
+	// Priority, if not zero, makes a call without a Request also wait for its turn in the backlog.
+	Priority hlc.Timestamp
 	// Deadline is on the monotonic clock.
 	Deadline time.Duration
 	Handle   Handler
@@ -110,6 +113,7 @@ type Router struct {
 	rerouteCount int
 	reroutedAt   time.Duration
 
+	backlog backlog
 	outbox
 }
 
@@ -119,7 +123,9 @@ func New(context *eventloop.Context) *Router {
 }
 
 // IsIdle reports whether Tick has nothing to do.
-func (r *Router) IsIdle() bool { return len(r.freeSlots) == len(r.slots) && len(r.outageOrder) == 0 }
+func (r *Router) IsIdle() bool {
+	return len(r.freeSlots) == len(r.slots) && len(r.outageOrder) == 0 && len(r.backlog.calls) == 0
+}
 
 // Start sends the call. Its handler runs later, never within Start.
 func (r *Router) Start(call *Call) {
@@ -246,9 +252,14 @@ func (r *Router) send(call *Call) {
 		return
 	}
 	if call.Request == nil {
-		r.finish(call, &wire.Done{})
+		if call.Priority == 0 {
+			r.finish(call, &wire.Done{})
+		} else {
+			r.addToBacklog(call)
+		}
 		return
 	}
+	r.backlog.inFlightCount++
 	if target != call.target || call.waiting {
 		call.backoffCount = 0
 	}
@@ -348,6 +359,8 @@ func (r *Router) Tick() {
 	}
 	r.RerouteCalls()
 	r.probeOutages()
+	r.backlog.inFlightCount = r.countInFlightCalls()
+	r.releaseBacklog()
 }
 
 // trimSlots keeps a burst of calls from slowing every later tick. The lowest slots are reused first, so the highest become free.
