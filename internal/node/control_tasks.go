@@ -55,6 +55,7 @@ func (c *controlLoop) createLogTasks() {
 	c.durableGeneration = c.identity.generation
 	c.checkpointer = control.NewCheckpointer(c.taskLoop, control.CheckpointConfig{
 		Log: c.node.log, LogBytes: c.node.config.CheckpointLogBytes, StartPosition: c.identity.truncationPosition,
+		IsReplaying: c.node.isWarmingUp,
 		WriteRecord: func(position raftlog.Position) {
 			c.identity.generation++
 			c.identity.truncationPosition = position

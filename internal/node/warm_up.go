@@ -21,8 +21,10 @@ type warmUp struct {
 }
 
 // IsSlowForClients reports whether clients should prefer other nodes.
-func (n *Node) IsSlowForClients() bool {
-	return n.IsSlow() || (n.run.Incarnation > 1 && !n.control.warmUp.isFinished.Load())
+func (n *Node) IsSlowForClients() bool { return n.IsSlow() || n.isWarmingUp() }
+
+func (n *Node) isWarmingUp() bool {
+	return n.run.Incarnation > 1 && !n.control.warmUp.isFinished.Load()
 }
 
 func (c *controlLoop) checkWarmUpIfDue() {

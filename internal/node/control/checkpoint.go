@@ -8,6 +8,10 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
+// replayLogFactor multiplies the growth that starts a checkpoint while a restarted node applies its log.
+// A checkpoint appends all unapplied entries again, which would stall each loop for about 10 ms per MB.
+const replayLogFactor = 2
+
 // CheckpointConfig connects a Checkpointer to the node's log and records.
 type CheckpointConfig struct {
 	Log *raftlog.Log
@@ -15,6 +19,8 @@ type CheckpointConfig struct {
 	LogBytes int
 	// StartPosition is where the log ended when the latest stored checkpoint started.
 	StartPosition raftlog.Position
+	// IsReplaying reports whether the replicas may still have a large backlog from before a restart.
+	IsReplaying func() bool
 	// WriteRecord writes to the store that a checkpoint covers the log up to position.
 	WriteRecord func(position raftlog.Position)
 	// OnFlushed reports that the store has flushed that record.
@@ -69,7 +75,8 @@ func (c *Checkpointer) StartIfDue() {
 		c.dueBytes = raftlog.Position(float64(c.config.LogBytes) * (0.75 + 0.5*c.loop.Random.Float64()))
 	}
 	end := c.config.Log.GetEndPosition()
-	isLogFull := end-c.startPosition >= c.dueBytes
+	growthBytes := end - c.startPosition
+	isLogFull := growthBytes >= c.dueBytes && (growthBytes >= replayLogFactor*c.dueBytes || !c.config.IsReplaying())
 	isRequested := len(c.requests) > 0 && c.loop.Now >= c.requestsDueAt
 	if c.isRunning || !isLogFull && !isRequested {
 		return
