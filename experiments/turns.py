@@ -43,6 +43,12 @@ os.sched_setscheduler(0,os.SCHED_FIFO,os.sched_param(1)); end=time.time()+float(
 while time.time()<end:
     time.sleep(random.uniform(0,.06)); until=time.time()+.02
     while time.time()<until: pass'''
+per_second=[]
+def sample_each_second():
+    for second in range(turn*len(variants)+1):
+        wait_until(start+2+second); disk=list(map(int,open('/sys/block/vda/stat').read().split()))
+        per_second.append((disk[6]/2048,disk[4],disk[7],int(open('/proc/stat').readline().split()[8])/100))
+threading.Thread(target=sample_each_second).start()
 samples=[]; placement=(0,0); children=[]
 for index,variant in enumerate(variants):
     wait_until(start+2+turn*index); samples.append(read_sample(variant))
@@ -53,6 +59,7 @@ for index,variant in enumerate(variants):
     for core in cores[:options.get('H',0)]: children.append(subprocess.Popen(['taskset','-c',str(core),sys.executable,'-c',STALL,str(turn)]))
     if 'F' in options: children.append(subprocess.Popen(f'perf record -q -o /tmp/turns.perf -C {cores[0]}-{cores[-1]} -F 300 -g -- sleep {turn-1}',shell=True))
 wait_until(start+2+turn*len(variants)-.3); samples.append(read_sample(variants[-1]))
+warnings=collections.Counter(message[:30] for path in glob.glob(directory+'/parakv-temporary-*/node-*/*.log') for message in re.findall(r'msg="([^"]*)"',open(path).read()))
 output,errors=bench.communicate()
 for child in children: child.wait()
 if not output: sys.exit(errors[-500:])
@@ -74,4 +81,9 @@ for (_,variant),indexes in sorted(groups.items()):
         means=sorted(1e3*rates[f'm sum {stage} {node}']/rates[f'm count {stage} {node}'] for node in range(count) if rates.get(f'm count {stage} {node}',0)>20) or [0]
         print(f' {stage[:5]}[{len(means)}] {means[0]:.1f} {median(means):.1f} {means[-1]:.1f}',end='\n' if os.environ['STAGES'].endswith(stage) else '')
 print('all',*(f'{key}={report[key]:.0f}' for key in('transfer_p50_ms','transfer_p99_ms','failed_count','violation_count')),'syncs',round(report['event_counts']['log_synced']/report['measured_seconds']))
-if os.environ.get('SECONDS_P99'): print(*(round(second['transfer_p99_ms']) for second in report['timeline']))
+if os.environ.get('SECONDS_P99'):
+    # Each cell covers 2 s: the highest p99, the disk's MiB/s, its ms per write, and the stolen cores.
+    for index in range(0,len(per_second)-2,2):
+        size,writes,duration,steal=(after-before for before,after in zip(per_second[index],per_second[index+2]))
+        print(f"{max(second['transfer_p99_ms'] for second in report['timeline'][index:index+2]):.0f}/{size/2:.0f}/{duration/max(writes,1):.1f}"+(f'/{steal/2:.0f}' if steal>1.5 else ''),end=' ')
+    print({key:report['event_counts'].get(key,0) for key in('leader_elected','promise_withdrawn')},[item for item in warnings.most_common() if item[1]%count][:3])
