@@ -76,7 +76,9 @@ func (c *Checkpointer) StartIfDue() {
 	}
 	end := c.config.Log.GetEndPosition()
 	growthBytes := end - c.startPosition
-	isLogFull := growthBytes >= c.dueBytes && (growthBytes >= replayLogFactor*c.dueBytes || !c.config.IsReplaying())
+	// A checkpoint shortly after the store's own flush would add a small sorted run, so it replaces that flush.
+	isDue := growthBytes >= c.dueBytes || growthBytes >= c.dueBytes/2 && c.loop.Store.IsFlushImminent()
+	isLogFull := isDue && (growthBytes >= replayLogFactor*c.dueBytes || !c.config.IsReplaying())
 	isRequested := len(c.requests) > 0 && c.loop.Now >= c.requestsDueAt
 	if c.isRunning || !isLogFull && !isRequested {
 		return

@@ -14,6 +14,12 @@ func (s *Store) Flush() error {
 	return s.flushBufferIf(func(buffer *writebuffer.Buffer) bool { return buffer.GetUsedBytes() > 0 })
 }
 
+// IsFlushImminent reports that the store is about to flush by itself, so a Flush now adds no sorted run.
+// It is false with Options.MergesSynchronously, because the size at which a buffer is full is random.
+func (s *Store) IsFlushImminent() bool {
+	return !s.options.MergesSynchronously && s.buffers.Load().Active.IsNearlyFull()
+}
+
 func (s *Store) flushFullBuffer() {
 	_ = s.flushBufferIf(func(buffer *writebuffer.Buffer) bool { return buffer.IsFull() && !s.background.isStopped() })
 }

@@ -81,7 +81,10 @@ func (w *Writer) encodeProperties() map[string][]byte {
 		"rocksdb.raw.value.size":              p.RawValueSize,
 		"rocksdb.top-level.index.size":        p.TopLevelIndexSize,
 	} {
-		encoded[name] = binary.AppendUvarint(nil, value)
+		// Each estimate of a size decodes the properties, and an absent one is zero.
+		if value > 0 {
+			encoded[name] = binary.AppendUvarint(nil, value)
+		}
 	}
 	return encoded
 }

@@ -99,6 +99,9 @@ func (b *Buffer) WatchSeal() <-chan struct{} { return b.sealed }
 // IsFull reports whether the buffer is due for a flush.
 func (b *Buffer) IsFull() bool { return b.usedBytes.Load() >= b.flushBytes }
 
+// IsNearlyFull precedes IsFull by a sixteenth of the buffer.
+func (b *Buffer) IsNearlyFull() bool { return b.usedBytes.Load() >= b.flushBytes-b.flushBytes/16 }
+
 func getUnsortedCapacity(rowCount int) int { return min(max(rowCount/2, 1), maxUnsortedCapacity) }
 
 var ErrSealed = errors.New("the write buffer is sealed")
