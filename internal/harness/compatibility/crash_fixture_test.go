@@ -73,7 +73,7 @@ func visitLoggedCommands(t *testing.T, dataDirectory string, visit func(logged c
 			if entry.entryType != 0 || len(entry.data) == 0 {
 				continue
 			}
-			_, commands, err := command.DecodeHeader(entry.data)
+			_, commands, err := new(command.EntryDecoder).DecodeEntry(entry.data)
 			testcheck.RequireNoError(t, err)
 			for len(commands) > 0 {
 				logged, byteCount, err := new(command.Decoder).DecodeCommand(commands)

@@ -2,5 +2,5 @@
 // group's replicated state. They are stored in logs and checkpoints, so unlike the
 // messages of package wire, their encoding must stay readable by later releases.
 //
-// The package has no shared state. An EntryBuilder or Decoder belongs to one goroutine.
+// An EntryBuilder, EntryDecoder or Decoder belongs to one goroutine.
 package command

@@ -5,58 +5,79 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 )
 
 // Version 1 differs only in its Lock, which has a kind of its own (lock_v1.go).
 // A new version also needs a new format version of the store, which makes earlier builds reject the data.
 const minEntryFormatVersion, entryFormatVersion = 1, 2
 
+// compressedFlag is added to the version of an entry whose commands are compressed.
+const compressedFlag = 0x80
+
 // An entry is its format version, a threshold and then commands. The threshold
 // is the leader's clock after it evaluated the commands: a transaction whose
 // deadline is below it cannot write in any later entry.
-func codeEntryHeader(c *codec.Codec, threshold *hlc.Timestamp) {
+type entryHeader struct {
+	isCompressed bool
+	threshold    hlc.Timestamp
+}
+
+const entryHeaderBytes = 1 + 8
+
+func (h *entryHeader) code(c *codec.Codec) {
 	version := uint8(entryFormatVersion)
-	if c.Byte(&version); version < minEntryFormatVersion || version > entryFormatVersion {
+	if h.isCompressed {
+		version |= compressedFlag
+	}
+	c.Byte(&version)
+	if h.isCompressed, version = version&compressedFlag != 0, version&^compressedFlag; version < minEntryFormatVersion || version > entryFormatVersion {
 		c.Fail("log entry has version=%d, expected %d to %d", version, minEntryFormatVersion, entryFormatVersion)
 	}
-	codec.Fixed(c, threshold)
+	codec.Fixed(c, &h.threshold)
 }
 
 // EntryBuilder encodes the data of one Raft entry. The zero value is empty.
 type EntryBuilder struct {
 	encoder      codec.Codec
-	threshold    hlc.Timestamp
 	commandCount int
 }
 
 // AddCommand encodes command at once, so the caller may reuse it.
 func (b *EntryBuilder) AddCommand(command Command) {
 	if b.commandCount == 0 {
-		b.writeHeader()
+		b.writeHeader(entryHeader{})
 	}
 	b.commandCount++
 	encodeCommand(command, &b.encoder)
 }
 
-func (b *EntryBuilder) writeHeader() {
+func (b *EntryBuilder) writeHeader(header entryHeader) {
 	b.encoder.Reset(b.encoder.Buffer()[:0])
-	codeEntryHeader(&b.encoder, &b.threshold)
+	header.code(&b.encoder)
 }
 
 // IsEmpty reports whether no command was added since the last Finish.
 func (b *EntryBuilder) IsEmpty() bool { return b.commandCount == 0 }
 
-// CountBytes returns the size of the entry after an AddCommand.
+// CountBytes returns the size of the entry after an AddCommand, without compression.
 func (b *EntryBuilder) CountBytes() int { return len(b.encoder.Buffer()) }
 
 // Finish returns the entry, which is valid until the next call, and starts another.
 func (b *EntryBuilder) Finish(threshold hlc.Timestamp) []byte {
-	data := b.encoder.Buffer()
-	b.threshold = threshold
-	b.writeHeader()
 	if b.commandCount == 0 {
+		b.writeHeader(entryHeader{threshold: threshold})
 		return b.encoder.Buffer()
 	}
+	data, compressedBytes := b.encoder.Buffer(), 0
+	// A restart calls FindFreeze for every entry, which thus needs no decompression.
+	if commands := data[entryHeaderBytes:]; Kind(commands[0]) != KindFreeze {
+		compressedBytes = compressCommands(commands)
+	}
+	if compressedBytes > 0 {
+		data = data[:entryHeaderBytes+compressedBytes]
+	}
+	b.writeHeader(entryHeader{isCompressed: compressedBytes > 0, threshold: threshold})
 	b.commandCount = 0
 	return data
 }
@@ -81,11 +102,20 @@ type Decoder struct {
 	update  UpdateDirectory
 }
 
-// DecodeHeader returns the threshold of an entry and its encoded commands.
-func DecodeHeader(entry []byte) (threshold hlc.Timestamp, commands []byte, err error) {
+// EntryDecoder reuses its buffer for compressed entries. The zero value is ready.
+type EntryDecoder struct{ buffer []byte }
+
+// DecodeEntry returns the threshold of an entry and its encoded commands, which are valid
+// while entry is, and until the next call.
+func (d *EntryDecoder) DecodeEntry(entry []byte) (threshold hlc.Timestamp, commands []byte, err error) {
+	var header entryHeader
 	c := codec.MakeDecoder(entry)
-	codeEntryHeader(&c, &threshold)
-	return threshold, c.Buffer(), c.Err()
+	if header.code(&c); !header.isCompressed || c.Err() != nil {
+		return header.threshold, c.Buffer(), c.Err()
+	}
+	invariants.PoisonBytes(d.buffer)
+	d.buffer, err = decompressCommands(d.buffer, c.Buffer())
+	return header.threshold, d.buffer, err
 }
 
 // DecodeCommand returns the first command in data and its size.

@@ -31,7 +31,7 @@ func TestEntryRoundTripsAndRejectsAnotherVersion(t *testing.T) {
 		builder.AddCommand(decoded)
 	}
 	encoded := builder.Finish(99)
-	threshold, remaining, err := command.DecodeHeader(encoded)
+	threshold, remaining, err := new(command.EntryDecoder).DecodeEntry(encoded)
 	if err != nil || threshold != 99 {
 		t.Fatalf("error=%v threshold=%d, expected 99", err, threshold)
 	}
@@ -44,7 +44,7 @@ func TestEntryRoundTripsAndRejectsAnotherVersion(t *testing.T) {
 		remaining = remaining[byteCount:]
 	}
 	encoded[0]++
-	if _, _, err := command.DecodeHeader(encoded); !errors.Is(err, codec.ErrMalformed) || len(remaining) > 0 {
+	if _, _, err := new(command.EntryDecoder).DecodeEntry(encoded); !errors.Is(err, codec.ErrMalformed) || len(remaining) > 0 {
 		t.Fatalf("error=%v for version=%d with remaining_bytes=%d, expected ErrMalformed and 0", err, encoded[0], len(remaining))
 	}
 }

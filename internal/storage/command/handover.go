@@ -51,8 +51,11 @@ func (m *Unfreeze) Code(c *codec.Codec) {
 
 // FindFreeze returns the command of an entry that is a Freeze, or nil.
 func FindFreeze(entry []byte) *Freeze {
-	_, commands, err := DecodeHeader(entry)
-	if err != nil || len(commands) == 0 || Kind(commands[0]) != KindFreeze {
+	var header entryHeader
+	c := codec.MakeDecoder(entry)
+	header.code(&c)
+	commands := c.Buffer()
+	if header.isCompressed || len(commands) == 0 || Kind(commands[0]) != KindFreeze {
 		return nil
 	}
 	freeze := &Freeze{}

@@ -80,7 +80,7 @@ func (s *State) findLargeCommits(entry []byte) {
 		e := s.findTransactionState(id)
 		return e == nil || !e.hasSeveralLocks()
 	})
-	_, commands, err := command.DecodeHeader(entry)
+	_, commands, err := s.entryDecoder.DecodeEntry(entry)
 	for err == nil && len(commands) > 0 && len(s.largeIDs) > 0 {
 		var window []decodedCommand
 		window, commands, err = s.decodeWindow(commands)

@@ -28,9 +28,10 @@ type decodedCommand struct {
 
 // Workspace is what the states of one event loop share.
 type Workspace struct {
-	session    *mvcc.Session
-	metrics    *metrics.Set
-	pieceBytes int
+	session      *mvcc.Session
+	metrics      *metrics.Set
+	pieceBytes   int
+	entryDecoder command.EntryDecoder
 	// window holds the commands that are being applied, and storedDecoder an earlier one.
 	window        [windowCommandCount]decodedCommand
 	storedDecoder command.Decoder
@@ -77,7 +78,7 @@ func New(workspace *Workspace) *State {
 
 // Apply applies the data of one entry, and copies what it keeps. The state is unusable after an error.
 func (s *State) Apply(entry []byte) error {
-	threshold, commands, err := command.DecodeHeader(entry)
+	threshold, commands, err := s.entryDecoder.DecodeEntry(entry)
 	if err != nil {
 		return err
 	}
