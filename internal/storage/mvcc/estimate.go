@@ -20,16 +20,11 @@ func (s *Store) EstimateSpanBytes(span kv.Span) (uint64, error) {
 	pinned, buffers := s.openBufferViews()
 	defer pinned.CloseViews()
 	for _, keys := range rowcodec.MakeVersionBounds([]kv.Span{span}) {
-		// Pebble counts whole blocks, so the blocks at the upper bound are left to the next span.
-		tableBytes, err := s.estimateVersionBytes(keys)
+		tableBytes, err := s.sampleVersionBytes(keys)
 		if err != nil {
 			return 0, s.latch.RecordError(err)
 		}
-		boundaryBytes, err := s.estimateVersionBytes(rowcodec.Bounds{Lower: keys.Upper, Upper: keys.Upper})
-		if err != nil {
-			return 0, s.latch.RecordError(err)
-		}
-		byteCount += tableBytes - min(boundaryBytes, tableBytes)
+		byteCount += tableBytes
 		for _, buffer := range buffers {
 			byteCount += buffer.EstimateBytes(keys)
 		}

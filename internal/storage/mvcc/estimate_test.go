@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // Each round opens the tables of the previous one with the other setting.
@@ -73,6 +76,41 @@ func TestSpanEstimatesAgreeBeforeAndAfterAFlush(t *testing.T) {
 	}
 }
 
+// The tables have more blocks than a sample, and merges leave parts of them in both tiers.
+func TestSpanEstimatesAddUpAndReadEachIndexOnce(t *testing.T) {
+	const spanCount, keysPerSpan, roundCount, valueBytes = 10, 600, 6, 1000
+	var readCount atomic.Int64
+	store, err := Open(Options{Directory: "store", MemtableBytes: 32 << 20, MergesSynchronously: true, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	}))})
+	requireNoError(t, err)
+	session := store.NewSession()
+	for round := 1; round <= roundCount; round++ {
+		for index := range spanCount * keysPerSpan {
+			session.Insert(makeNumberedKey(index*roundCount+round-1), makeVersion(1, testcheck.MakeRandomText(index*roundCount+round, valueBytes)))
+		}
+		session.Commit()
+		requireNoError(t, store.Flush())
+		totalBytes, err := store.EstimateSpanBytes(kv.Span{})
+		requireNoError(t, err)
+		readCount.Store(0)
+		for index := range spanCount {
+			byteCount, err := store.EstimateSpanBytes(kv.Span{Start: makeNumberedKey(index * keysPerSpan * roundCount), End: makeNumberedKey((index + 1) * keysPerSpan * roundCount)})
+			if expected := uint64(round * keysPerSpan * valueBytes); err != nil || byteCount < expected*9/10 || byteCount > expected*115/100 {
+				t.Errorf("round=%d: bytes=%d and error=%v for span_index=%d, expected about %d", round, byteCount, err, index, expected)
+			}
+			totalBytes -= byteCount
+		}
+		requireEqual(t, "uncounted_bytes", totalBytes, 0)
+		requireEqual(t, "read_count", readCount.Load(), 0)
+	}
+	session.Close()
+	requireNoError(t, store.Close())
+}
+
 // Only the race detector fails this test without Store.annotationMutex.
 func TestEstimatesOfNewTablesMayRunConcurrently(t *testing.T) {
 	store, session := openTestSession(t, vfs.NewMem())
@@ -84,6 +122,9 @@ func TestEstimatesOfNewTablesMayRunConcurrently(t *testing.T) {
 		estimates.Go(func() { store.countPinnedTableBytes() })
 		for range 3 {
 			estimates.Go(func() {
+				if byteCount, err := store.estimateVersionBytes(rowcodec.AllVersions); byteCount == 0 || err != nil {
+					t.Errorf("table_bytes=%d and error=%v, expected a size above 0", byteCount, err)
+				}
 				if byteCount, err := store.EstimateSpanBytes(kv.Span{}); byteCount == 0 || err != nil {
 					t.Errorf("byte_count=%d and error=%v, expected a size above 0", byteCount, err)
 				}

@@ -52,6 +52,7 @@ type Store struct {
 	tableBytes       int
 	stagedTableCount atomic.Uint64
 	merger           merger
+	offsetSamples    offsetSamples
 	isSpaceUrgent    atomic.Bool
 
 	counters     storeCounters

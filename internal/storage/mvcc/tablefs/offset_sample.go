@@ -1,0 +1,77 @@
+package tablefs
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+)
+
+// maxSampledBlockCount keeps a sample of short keys below 1/3,000 of a full table.
+const maxSampledBlockCount = 256
+
+// OffsetSample is evenly spaced entries of a table's index. It is immutable.
+type OffsetSample struct {
+	// keys is the entries' keys, one after the other.
+	keys    []byte
+	entries []sampledEntry
+}
+
+// sampledEntry says that the rows up to a key end at endOffset in the table.
+type sampledEntry struct {
+	keyStart, keyEnd uint32
+	endOffset        uint64
+}
+
+// ReadOffsetSample reads the whole index of a table.
+func ReadOffsetSample(reader *sstable.Reader) (*OffsetSample, error) {
+	layout, err := reader.Layout()
+	if err != nil {
+		return nil, err
+	}
+	sample, remainingCount, stride := &OffsetSample{}, len(layout.Data), len(layout.Data)/maxSampledBlockCount+1
+	for _, handle := range layout.Index {
+		data, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, handle, blockkind.SSTableIndex, func(*block.Metadata, []byte) error { return nil })
+		if err != nil {
+			return nil, err
+		}
+		var index rowblk.IndexIter
+		if err := index.InitHandle(rowcodec.Comparer, data, block.NoTransforms); err != nil {
+			return nil, errors.Join(err, index.Close())
+		}
+		for isValid := index.First(); isValid; isValid = index.Next() {
+			if remainingCount--; remainingCount%stride == 0 {
+				last, keyStart := layout.Data[len(layout.Data)-1-remainingCount], len(sample.keys)
+				sample.keys = append(sample.keys, index.Separator()...)
+				sample.entries = append(sample.entries, sampledEntry{uint32(keyStart), uint32(len(sample.keys)), last.Offset + last.Length + block.TrailerLen})
+			}
+		}
+		if err := index.Close(); err != nil {
+			return nil, err
+		}
+	}
+	sample.keys = bytes.Clone(sample.keys)
+	return sample, nil
+}
+
+// EstimateBytes counts the blocks that end within keys, so the estimates of adjacent bounds add up.
+func (s *OffsetSample) EstimateBytes(keys rowcodec.Bounds) uint64 {
+	return s.findOffset(keys.Upper) - s.findOffset(keys.Lower)
+}
+
+func (s *OffsetSample) findOffset(key []byte) uint64 {
+	count := sort.Search(len(s.entries), func(index int) bool {
+		return rowcodec.CompareKeys(s.keys[s.entries[index].keyStart:s.entries[index].keyEnd], key) >= 0
+	})
+	if count == 0 {
+		return 0
+	}
+	return s.entries[count-1].endOffset
+}
