@@ -38,7 +38,8 @@ func TestBacklogReachesOneWhenCommitsWait(t *testing.T) {
 		return nil
 	})))
 	batchNumber := 1
-	for ; store.GetBacklog() < 1 || store.buffers.Load().Sealed == nil; batchNumber++ {
+	// The backlog is read second, because sealing the buffer resets it.
+	for ; store.buffers.Load().Sealed == nil || store.GetBacklog() < 1; batchNumber++ {
 		commitNumberedBatch(session, batchNumber)
 	}
 	time.AfterFunc(50*time.Millisecond, func() { close(releaseFlush) })
