@@ -68,9 +68,9 @@ func (s *Store) commitInBackground(rows *writebuffer.Batch, precondition func() 
 // pacer limits a background task to a share of one core and of the disk. It works
 // in short intervals, so that a goroutine that needs its core does not wait.
 type pacer struct {
-	// sleepFactor is the time asleep per time at work.
-	sleepFactor time.Duration
-	resumedAt   time.Time
+	// getSleepFactor returns the time asleep per time at work.
+	getSleepFactor func() time.Duration
+	resumedAt      time.Time
 }
 
 func (p *pacer) sleepIfDue() {
@@ -78,7 +78,7 @@ func (p *pacer) sleepIfDue() {
 		p.resumedAt = time.Now()
 	} else if worked := time.Since(p.resumedAt); worked >= pacingInterval {
 		// A long interval was a wait, for example for a flush.
-		time.Sleep(min(worked, 10*pacingInterval) * p.sleepFactor)
+		time.Sleep(min(worked, 10*pacingInterval) * p.getSleepFactor())
 		p.resumedAt = time.Now()
 	}
 }

@@ -21,19 +21,28 @@ func hashFilterKey(prefix []byte) filterHash {
 	return filterHash(xxhash.Sum64(prefix) >> (64 - 8*filterHashBytes))
 }
 
-// makeMask derives 6 bits of a word from the whole hash.
-func (h filterHash) makeMask() uint64 {
-	mixed := uint64(h) * 0x9e3779b97f4a7c15
-	return 1<<(mixed>>58) | 1<<(mixed>>52&63) | 1<<(mixed>>46&63) | 1<<(mixed>>40&63) | 1<<(mixed>>34&63) | 1<<(mixed>>28&63)
+// filterBlock is half of a cache line. Each key has two bits in each word of one block.
+type filterBlock [wordsPerBlock]atomic.Uint64
+
+const wordsPerBlock = 4
+
+// makeMask derives two bits of the word at index from the whole hash.
+func (h filterHash) makeMask(index int) uint64 {
+	mixed := uint64(h) * 0x9e3779b97f4a7c15 << (12 * index)
+	return 1<<(mixed>>58) | 1<<(mixed>>52&63)
+}
+
+func (b *filterBlock) containsHash(h filterHash) bool {
+	return h.makeMask(0)&^b[0].Load()|h.makeMask(1)&^b[1].Load()|h.makeMask(2)&^b[2].Load()|h.makeMask(3)&^b[3].Load() == 0
 }
 
 // keyFilter is one Bloom filter of all prefixes in Pebble. All bits of a key are in one
-// word, so it detects an absent key in one memory access, however many tables there
-// are. Its false positives are 0.4% at 4 keys per word, 4% at 8 and 25% at 16.
+// block, so it detects an absent key in one memory access, however many tables there
+// are. Its false positives are 0.14% at 4 keys per word, 3.4% at 8 and 32% at 16.
 //
 // A nil filter may contain every key.
 type keyFilter struct {
-	words   []atomic.Uint64
+	blocks  []filterBlock
 	mapping *hugepage.Mapping
 	// keyCount omits the keys that were false positives.
 	keyCount atomic.Int64
@@ -41,27 +50,33 @@ type keyFilter struct {
 
 func newKeyFilter(wordCount int) *keyFilter {
 	f := &keyFilter{}
-	f.words, f.mapping = hugepage.MakeSlice[atomic.Uint64](wordCount)
+	f.blocks, f.mapping = hugepage.MakeSlice[filterBlock]((wordCount + wordsPerBlock - 1) / wordsPerBlock)
 	return f
 }
 
-func (f *keyFilter) getWord(hash filterHash) *atomic.Uint64 {
-	return &f.words[rowcodec.ScaleHash(uint64(hash), len(f.words))]
+func (f *keyFilter) countWords() int { return wordsPerBlock * len(f.blocks) }
+
+func (f *keyFilter) getKeysPerWord() float64 {
+	return float64(f.keyCount.Load()) / float64(f.countWords())
+}
+
+func (f *keyFilter) getBlock(hash filterHash) *filterBlock {
+	return &f.blocks[rowcodec.ScaleHash(uint64(hash), len(f.blocks))]
 }
 
 func (f *keyFilter) mayContain(hash filterHash) bool {
 	if f == nil {
 		return true
 	}
-	mask, word := hash.makeMask(), f.getWord(hash).Load()
+	isContained := f.getBlock(hash).containsHash(hash)
 	runtime.KeepAlive(f.mapping) // The filter may be replaced meanwhile.
-	return word&mask == mask
+	return isContained
 }
 
-// prefetchWord prepares mayContain.
-func (f *keyFilter) prefetchWord(hash filterHash) {
+// prefetchBlock prepares mayContain.
+func (f *keyFilter) prefetchBlock(hash filterHash) {
 	if f != nil {
-		prefetch.LoadLine(f.getWord(hash))
+		prefetch.LoadLine(f.getBlock(hash))
 	}
 }
 
@@ -71,12 +86,14 @@ func (f *keyFilter) addHashes(hashes []filterHash) (newMask uint64) {
 		return 0
 	}
 	for _, hash := range hashes {
-		prefetch.LoadLine(f.getWord(hash))
+		prefetch.LoadLine(f.getBlock(hash))
 	}
 	var newCount int64
 	for index, hash := range hashes {
-		if word, mask := f.getWord(hash), hash.makeMask(); word.Load()&mask != mask {
-			word.Or(mask)
+		if block := f.getBlock(hash); !block.containsHash(hash) {
+			for wordIndex := range block {
+				block[wordIndex].Or(hash.makeMask(wordIndex))
+			}
 			newMask, newCount = newMask|1<<index, newCount+1
 		}
 	}
@@ -88,5 +105,5 @@ func (f *keyFilter) getAllocatedBytes() uint64 {
 	if f == nil {
 		return 0
 	}
-	return 8 * uint64(len(f.words))
+	return 8 * uint64(f.countWords())
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
@@ -24,8 +25,10 @@ const (
 	maxHashesPerRow = 2
 	// bytesPerView bounds how long a build pins buffers and tables.
 	bytesPerView = 4 << 20
-	// replacementSleepFactor limits a build to a quarter of a core while a filter is readable.
-	replacementSleepFactor = 3
+	// While a filter is readable, a build takes a sixteenth of a core, which a saturated node does not
+	// notice. It takes a quarter once that filter has urgentKeysPerWord, as in a bulk load.
+	replacementSleepFactor, urgentSleepFactor = 15, 3
+	urgentKeysPerWord                         = 5
 )
 
 // filterBuilder is the state of maintainKeyFilter.
@@ -83,7 +86,7 @@ func (s *Store) buildKeyFilterIfDue() error {
 		return s.buildKeyFilter(*rowCount, s.rewriteKeyLog)
 	}
 	// The key log has a key once for each flush that wrote it, and the filter counts it once.
-	if keyCount := float64(current.keyCount.Load()); keyCount > maxKeysPerWord*float64(len(current.words)) && s.getFilterWordCount(keyCount) > len(current.words) {
+	if keyCount := float64(current.keyCount.Load()); current.getKeysPerWord() > maxKeysPerWord && s.getFilterWordCount(keyCount) > current.countWords() {
 		return s.buildKeyFilter(keyCount, s.readKeyLog)
 	}
 	return nil
@@ -93,12 +96,19 @@ func (s *Store) getFilterWordCount(keyCount float64) int {
 	return int(max(min(max(keyCount/initialKeysPerWord, float64(s.options.MemtableBytes/minFilterDivisor/8)), float64(s.options.KeyFilterBytes/8)), 1))
 }
 
+func (s *Store) getFilterSleepFactor() time.Duration {
+	switch current := s.keyFilter.Load(); {
+	case current == nil || s.options.MergesSynchronously:
+		return 0
+	case current.getKeysPerWord() >= urgentKeysPerWord:
+		return urgentSleepFactor
+	}
+	return replacementSleepFactor
+}
+
 // buildKeyFilter takes a function that adds the prefixes that Pebble has. Flushes add the later ones.
 func (s *Store) buildKeyFilter(keyCount float64, addKeys func(*keyFilter, *pacer) error) error {
-	next, pace := newKeyFilter(s.getFilterWordCount(keyCount)), &pacer{}
-	if s.keyFilter.Load() != nil && !s.options.MergesSynchronously {
-		pace.sleepFactor = replacementSleepFactor
-	}
+	next, pace := newKeyFilter(s.getFilterWordCount(keyCount)), &pacer{getSleepFactor: s.getFilterSleepFactor}
 	s.flushMutex.Lock()
 	s.filterBuilder.next = next
 	s.flushMutex.Unlock()
@@ -114,12 +124,27 @@ func (s *Store) buildKeyFilter(keyCount float64, addKeys func(*keyFilter, *pacer
 func (s *Store) readKeyLog(filter *keyFilter, pace *pacer) (err error) {
 	addHashes := func(hashes []filterHash) { filter.addHashes(hashes) }
 	for keys := makeKeyLogBounds(s.filterBuilder.logStart); !keys.IsEmpty() && err == nil; {
-		keys.Lower, err = s.visitPrefixes(s.openView(), keys, func(_, value []byte) error {
+		keys.Lower, err = s.visitPrefixes(s.openView(), s.iterateKeyLog, keys, func(_, value []byte) error {
 			pace.sleepIfDue()
 			return decodeKeyLogRow(value, addHashes)
 		})
 	}
 	return err
+}
+
+// iterateKeyLog is storeView.iterateBounds without the block cache, which each build would fill.
+// No row of the key log has a tombstone.
+func (s *Store) iterateKeyLog(view *storeView, keys rowcodec.Bounds, read func(*mergedIterator) error) error {
+	iterator := &mergedIterator{Iterator: writebuffer.MakeIterator(view.buffers, keys)}
+	readers := s.makeRunReaders(view.tables.layout, lowerTier, keys)
+	for _, reader := range readers {
+		iterator.AddTables(reader)
+	}
+	err := read(iterator)
+	for _, reader := range readers {
+		err = cmp.Or(reader.Close(), err)
+	}
+	return s.latch.RecordError(err)
 }
 
 // rewriteKeyLog scans the store. The old log stays valid until the batch with the new start is durable.
@@ -138,7 +163,7 @@ func (s *Store) rewriteKeyLog(filter *keyFilter, pace *pacer) (err error) {
 	}
 	for _, keys := range []rowcodec.Bounds{rowcodec.AllOutcomes, rowcodec.AllVersions} {
 		for !keys.IsEmpty() {
-			keys.Lower, err = s.visitPrefixes(s.openTableView(), keys, func(key, _ []byte) error {
+			keys.Lower, err = s.visitPrefixes(s.openTableView(), (*storeView).iterateBounds, keys, func(key, _ []byte) error {
 				if hashes = append(hashes, hashFilterKey(rowcodec.GetPrefix(key))); len(hashes) == cap(hashes) {
 					addHashes()
 				}
@@ -158,13 +183,13 @@ func (s *Store) rewriteKeyLog(filter *keyFilter, pace *pacer) (err error) {
 
 // visitPrefixes visits the first row of each prefix, up to bytesPerView, and closes view.
 // It returns where to resume.
-func (s *Store) visitPrefixes(view *storeView, keys rowcodec.Bounds, visit func(key, value []byte) error) (end []byte, err error) {
+func (s *Store) visitPrefixes(view *storeView, iterate func(*storeView, rowcodec.Bounds, func(*mergedIterator) error) error, keys rowcodec.Bounds, visit func(key, value []byte) error) (end []byte, err error) {
 	defer view.closeView()
 	if s.latch.GetContext().Err() != nil {
 		return nil, errCanceled
 	}
 	end = keys.Upper
-	err = view.iterateBounds(keys, func(iterator *mergedIterator) error {
+	err = iterate(view, keys, func(iterator *mergedIterator) error {
 		for isValid, byteCount := iterator.First(), 0; isValid; isValid = iterator.NextPrefix() {
 			if byteCount >= bytesPerView {
 				end = copyBytes(rowcodec.GetPrefix(iterator.Key()))

@@ -93,6 +93,26 @@ func TestKeyFilterHasTwoToThreeBytesPerDistinctKey(t *testing.T) {
 	requireNoError(t, store.Close())
 }
 
+func TestKeyFilterHasItsStatedFalsePositives(t *testing.T) {
+	const wordCount, absentCount = 1 << 16, 1_000_000
+	filter, random, keyCount := newKeyFilter(wordCount), rand.New(rand.NewPCG(1, 1)), 0
+	makeHash := func() filterHash { return filterHash(random.Uint64() >> (64 - 8*filterHashBytes)) }
+	for _, stated := range []struct{ keysPerWord, maxPercent float64 }{{initialKeysPerWord, 0.03}, {maxKeysPerWord, 0.15}, {8, 3.5}, {16, 33}} {
+		for ; float64(keyCount) < stated.keysPerWord*wordCount; keyCount++ {
+			filter.addHashes([]filterHash{makeHash()})
+		}
+		passedCount := 0
+		for range absentCount {
+			if filter.mayContain(makeHash()) {
+				passedCount++
+			}
+		}
+		if percent := 100 * float64(passedCount) / absentCount; percent > stated.maxPercent {
+			t.Errorf("false_positive_percent=%v, expected %+v", percent, stated)
+		}
+	}
+}
+
 func TestRestartBuildsTheKeyFilterWithoutReadingTheRows(t *testing.T) {
 	const keyCount, valueBytes = 5000, 1000
 	s := openCollectedStore(t)
@@ -114,6 +134,9 @@ func TestRestartBuildsTheKeyFilterWithoutReadingTheRows(t *testing.T) {
 		t.Fatalf("read_count=%d, expected far fewer than the blocks of the store", count)
 	}
 	requireEqual(t, "key_count", store.keyFilter.Load().keyCount.Load() > keyCount*9/10, true)
+	cachedBytes := store.db.Metrics().BlockCache.Size
+	requireNoError(t, store.buildKeyFilter(keyCount, store.readKeyLog))
+	requireEqual(t, "cached_bytes", store.db.Metrics().BlockCache.Size, cachedBytes)
 	requireNoError(t, store.Close())
 }
 

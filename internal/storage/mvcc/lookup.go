@@ -47,7 +47,7 @@ func (s *Session) PrefetchKey(key []byte) {
 	s.keyBuffer = rowcodec.AppendPrefix(s.keyBuffer[:0], rowcodec.KeyspaceVersion, key)
 	hash := rowcodec.HashPrefix(s.keyBuffer).Hash
 	s.store.buffers.Load().PrefetchSlots(hash)
-	s.store.keyFilter.Load().prefetchWord(hashFilterKey(s.keyBuffer))
+	s.store.keyFilter.Load().prefetchBlock(hashFilterKey(s.keyBuffer))
 	s.store.versionCache.prefetchBucket(hash)
 }
 

@@ -119,14 +119,14 @@ func (m *mergeStep) writeRows(keys rowcodec.Bounds, mayStop bool) (end []byte, e
 
 // openInputs leaves tombstones to Pebble's iterator.
 func (m *mergeStep) openInputs(keys rowcodec.Bounds) (inputs []writebuffer.TableCursor, err error) {
-	readers, isPlain, err := m.listRunReaders(m.inputs.layout, m.source, keys)
+	isPlain, err := m.hasOnlyPlainTables(m.inputs.layout, m.source, keys)
 	if err != nil {
 		return nil, err
 	} else if !isPlain {
 		iterator, err := m.inputs.newIterator(m.source, keys)
 		return []writebuffer.TableCursor{iterator}, err
 	}
-	for _, reader := range readers {
+	for _, reader := range m.makeRunReaders(m.inputs.layout, m.source, keys) {
 		inputs = append(inputs, reader)
 	}
 	return inputs, nil

@@ -39,19 +39,23 @@ type runTable struct {
 	keys rowcodec.Bounds
 }
 
-// listRunReaders returns the tables of source within keys, the newest run first. isPlain
-// is false if any has tombstones. It requires the merger's mutex.
-func (s *Store) listRunReaders(layout *tableLayout, source tier, keys rowcodec.Bounds) (readers []*runReader, isPlain bool, err error) {
+// hasOnlyPlainTables is false if a table of source within keys has tombstones. It requires the merger's mutex.
+func (s *Store) hasOnlyPlainTables(layout *tableLayout, source tier, keys rowcodec.Bounds) (bool, error) {
 	if err := s.loadSummaries(layout); err != nil {
-		return nil, false, err
+		return false, err
 	}
+	return !slices.ContainsFunc(layout.tables, func(table layoutTable) bool {
+		return table.tier == source && !s.merger.summaries[table.fileName].isPlain && !keys.Intersect(layout.getTableBounds(table)).IsEmpty()
+	}), nil
+}
+
+// makeRunReaders returns the tables of source within keys, the newest run first.
+func (s *Store) makeRunReaders(layout *tableLayout, source tier, keys rowcodec.Bounds) (readers []*runReader) {
 	// Overlapping tables have different heights, and the later one is higher.
 	for _, table := range layout.tables {
 		part := keys.Intersect(layout.getTableBounds(table))
 		if table.tier != source || part.IsEmpty() {
 			continue
-		} else if !s.merger.summaries[table.fileName].isPlain {
-			return nil, false, nil
 		}
 		for len(readers) < table.height {
 			readers = append(readers, &runReader{store: s})
@@ -64,7 +68,7 @@ func (s *Store) listRunReaders(layout *tableLayout, source tier, keys rowcodec.B
 		reader.blocks.Init(0)
 	}
 	slices.Reverse(readers)
-	return readers, true, nil
+	return readers
 }
 
 // SeekGE takes a key above the present one.
