@@ -14,11 +14,12 @@ const (
 	// One block in blocksPerTrial is compressed by both encoders. The general one serves the following
 	// blocks if its output is smaller by minGeneralGainPercent.
 	blocksPerTrial        = 64
-	minGeneralGainPercent = 5
+	minGeneralGainPercent = 8
 
 	// The key encoder compares windowBytes of each row, which end windowEndOffset after its key.
-	windowBytes     = 48
-	windowEndOffset = 16
+	windowBytes       = 48
+	windowEndOffset   = 16
+	signatureHashBits = 7
 
 	// These are limits of Snappy's elements.
 	minShortCopyBytes, maxShortCopyBytes = 4, 11
@@ -30,8 +31,8 @@ const (
 )
 
 // compressor writes Snappy's block format with one of two encoders. The general one searches
-// the whole block. The key encoder only compares the end of each key with that of the previous
-// one, which is several times faster, and as good if the values do not compress.
+// the whole block. The key encoder only compares the end of each key with that of the latest key of
+// the same signature, or else of the previous key. That is several times faster, and as good if the values do not compress.
 type compressor struct {
 	blockCount         int
 	usesGeneralEncoder bool
@@ -63,8 +64,15 @@ func encodeKeyMatches(buffer []byte, b *dataBlock) []byte {
 	maxBytes := binary.MaxVarintLen64 + 2*len(b.data) + shortLiteralBytes
 	output, data := slices.Grow(buffer[:0], maxBytes)[:maxBytes], b.data
 	outputBytes, encodedBytes := binary.PutUvarint(output, uint64(len(data))), 0
-	for row := 1; row < len(b.keyEnds); row++ {
-		start, offset := b.keyEnds[row]+windowEndOffset-windowBytes, b.keyEnds[row]-b.keyEnds[row-1]
+	var latestBySignature [1 << signatureHashBits]keyLocation
+	var previous keyLocation
+	for _, key := range b.keys {
+		latest := &latestBySignature[key.signature*0x9e3779b1>>(32-signatureHashBits)]
+		if latest.signature == key.signature {
+			previous = *latest
+		}
+		start, offset := int(key.end)+windowEndOffset-windowBytes, int(key.end-previous.end)
+		*latest, previous = key, key
 		if start < offset || start+windowBytes > len(data) || offset > maxCopyOffset {
 			continue
 		}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // A data block is its rows, the offset of each restart row, and the number of those.
@@ -24,24 +26,39 @@ const (
 	wordBytes             = 8
 )
 
+// keyLocation describes the key of a row to the compressor.
+type keyLocation struct {
+	// end is the offset of the row's trailer.
+	end uint32
+	// signature is the bytes in the middle of the prefix, or zero. Keys of one kind often share
+	// them, even if each starts with a hash and ends with a number.
+	signature uint32
+}
+
+func getSignature(prefix []byte) uint32 {
+	if len(prefix) < 4 {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(prefix[len(prefix)/2-2:])
+}
+
 type dataBlock struct {
 	data     []byte
 	restarts []uint32
-	// keyEnds has the offset of each row's trailer.
-	keyEnds []int
+	keys     []keyLocation
 	// hasOnePrefix is set while all rows since the last restart row are sets of its prefix.
 	hasOnePrefix bool
 }
 
 func (b *dataBlock) resetRows() {
-	*b = dataBlock{data: b.data[:0], restarts: b.restarts[:0], keyEnds: b.keyEnds[:0]}
+	*b = dataBlock{data: b.data[:0], restarts: b.restarts[:0], keys: b.keys[:0]}
 }
 
 func (b *dataBlock) countBytes() int { return len(b.data) + restartBytes*(len(b.restarts)+1) }
 
 // appendRow takes the number of bytes that key shares with the previous row's prefix, and whether both are sets of one prefix.
 func (b *dataBlock) appendRow(kind pebble.InternalKeyKind, key, value []byte, sharedBytes int, hasSamePrefix bool) {
-	if b.hasOnePrefix = b.hasOnePrefix && hasSamePrefix; len(b.keyEnds)%rowsPerRestart == 0 {
+	if b.hasOnePrefix = b.hasOnePrefix && hasSamePrefix; len(b.keys)%rowsPerRestart == 0 {
 		restart := uint32(len(b.data))
 		if b.hasOnePrefix {
 			restart |= samePrefixRestartFlag
@@ -51,7 +68,7 @@ func (b *dataBlock) appendRow(kind pebble.InternalKeyKind, key, value []byte, sh
 	data := binary.AppendUvarint(b.data, uint64(sharedBytes))
 	data = binary.AppendUvarint(data, uint64(len(key)-sharedBytes+trailerBytes))
 	data = append(binary.AppendUvarint(data, uint64(countValueBytes(kind, value))), key[sharedBytes:]...)
-	b.keyEnds = append(b.keyEnds, len(data))
+	b.keys = append(b.keys, keyLocation{end: uint32(len(data)), signature: getSignature(rowcodec.GetPrefix(key))})
 	if data = binary.LittleEndian.AppendUint64(data, uint64(kind)); kind == pebble.InternalKeyKindSet {
 		data = append(append(data, byte(block.InPlaceValuePrefix(hasSamePrefix))), value...)
 	}

@@ -54,13 +54,19 @@ func makeRandomRows(random *rand.Rand, rowCount int, keyPrefix []byte) (rows []t
 	return sortRows(rows)
 }
 
-// makeLedgerRows returns the rows of one flush of `parakv bench`.
+// makeLedgerRows returns the rows of one flush with nine runs of `parakv bench` at once.
 func makeLedgerRows(rowCount int, makeValue func(random *rand.Rand, byteCount int) []byte) (rows []testRow) {
 	random := rand.New(rand.NewPCG(1, 2))
+	accounts := rand.NewZipf(random, 1.01, 1, 100_000)
 	for index := range uint64(rowCount) {
-		key := binary.BigEndian.AppendUint64(append(binary.BigEndian.AppendUint32(nil, random.Uint32()), "run id 1"...), 1<<25+2*index)
+		run, id, value := random.Uint64N(9), 1<<25+2*index, makeValue(random, [...]int{0, 0, 32, 1, 100, 100, 100, 100}[index%8])
+		if index%8 < 2 {
+			id, value = accounts.Uint64()<<4|15, fmt.Append(nil, 1_000_000_000-random.Int64N(1e6))
+		}
+		key := binary.BigEndian.AppendUint32(nil, uint32(rand.NewPCG(run, id).Uint64()))
+		key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, rand.NewPCG(run, 0).Uint64()), id)
 		timestamp := hlc.MakeTimestamp(1<<50+7*index, 0) + hlc.Timestamp(random.IntN(9))
-		rows = append(rows, testRow{rowcodec.AppendVersionKey(nil, key, timestamp), append([]byte{1}, makeValue(random, [...]int{10, 10, 32, 1, 100, 100, 100, 100}[index%8])...)})
+		rows = append(rows, testRow{rowcodec.AppendVersionKey(nil, key, timestamp), append([]byte{1}, value...)})
 	}
 	return sortRows(rows)
 }
@@ -237,6 +243,15 @@ func TestCompressionIsNearlyAsGoodAsThatOfPebble(t *testing.T) {
 		}
 		reader, _ := openTable(t, table.Bytes())
 		checkRows(t, reader, rows)
+	}
+}
+
+func TestKeyEncoderServesRandomValuesOfInterleavedRuns(t *testing.T) {
+	w := New(io.Discard, true)
+	for index, row := range makeLedgerRows(50_000, makeRandomValue) {
+		if testcheck.RequireNoError(t, w.PutRow(row.key, row.value)); w.compressor.usesGeneralEncoder {
+			t.Fatalf("the general encoder is selected at row_index=%d, expected the key encoder", index)
+		}
 	}
 }
 
