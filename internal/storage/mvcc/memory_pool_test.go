@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // The buffer is large enough for chunks, tables and entries outside Go's heap.
@@ -86,4 +88,41 @@ func TestIdleStoreReleasesItsSpareMemory(t *testing.T) {
 		requireEqual(t, "has_free_blocks", pool.ReleaseBlocks(time.Time{}), false)
 		requireNoError(t, store.Close())
 	})
+}
+
+// The limit is that of docs/storage.md. All parts are small enough for Go's heap, except that a build with cgo has the block cache outside it.
+func TestMemoryStaysWithinItsLimitsWhileTheDataGrows(t *testing.T) {
+	const roundCount, keysPerRound, valueBytes, bytesPerTable = 8, 60_000, 100, 32 << 10
+	options := Options{Directory: t.TempDir(), MemtableBytes: 4 << 20, CacheBytes: 2 << 20, KeyFilterBytes: 512 << 10, MergesSynchronously: true}
+	measureHeap := func() int64 {
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second collection empties each sync.Pool.
+		runtime.ReadMemStats(&memory)
+		return int64(memory.HeapAlloc)
+	}
+	initialBytes, random := measureHeap(), rand.New(rand.NewPCG(1, 1))
+	store, err := Open(options)
+	requireNoError(t, err)
+	session := store.NewSession()
+	fixedBytes := 5*int64(options.MemtableBytes)/2 + options.CacheBytes + options.CacheBytes/versionCacheDivisor + 2*options.KeyFilterBytes
+	for round := 1; round <= roundCount; round++ {
+		for index := range keysPerRound {
+			key := binary.BigEndian.AppendUint64(nil, random.Uint64())
+			requireEqual(t, "exists", index%10 == 0 && session.Get(key, 1).Exists, false)
+			session.Insert(key, makeVersion(1, testcheck.MakeRandomText(round*keysPerRound+index, valueBytes)))
+			if session.Commit(); store.buffers.Load().Active.IsNearlyFull() {
+				requireNoError(t, store.Flush())
+			}
+		}
+		_, err := store.EstimateSpanBytes(kv.Span{})
+		requireNoError(t, err)
+		tableCount := int64(len(store.getLayout().tables))
+		if heapBytes, limitBytes := measureHeap()-initialBytes, fixedBytes+tableCount*bytesPerTable; heapBytes > limitBytes {
+			t.Errorf("heap_bytes=%d with table_count=%d after round=%d, expected at most limit_bytes=%d", heapBytes, tableCount, round, limitBytes)
+		}
+	}
+	requireEqual(t, "filter_bytes", int64(store.GetStatistics().KeyFilterBytes), options.KeyFilterBytes)
+	session.Close()
+	requireNoError(t, store.Close())
 }
