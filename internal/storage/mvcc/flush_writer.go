@@ -146,7 +146,7 @@ func (w *flushWriter) indexFirstRows(rows []rowcodec.Row, garbage *garbageSummar
 		hashes = append(hashes, hashFilterKey(rowcodec.GetPrefix(r.GetKey())))
 	}
 	newMask := w.keyFilter.Load().addHashes(hashes)
-	w.filterBuilder.next.addHashes(hashes)
+	w.filterBuilder.passFlushedHashes(hashes)
 	w.log.addHashes(hashes)
 	updates := make([]cacheUpdate, 0, writebuffer.PrefetchCount)
 	for index, r := range rows {

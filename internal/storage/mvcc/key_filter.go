@@ -22,7 +22,7 @@ func hashFilterKey(prefix []byte) filterHash {
 }
 
 // filterBlock is half of a cache line. Each key has two bits in each word of one block.
-type filterBlock [wordsPerBlock]atomic.Uint64
+type filterBlock [wordsPerBlock]uint64
 
 const wordsPerBlock = 4
 
@@ -33,7 +33,8 @@ func (h filterHash) makeMask(index int) uint64 {
 }
 
 func (b *filterBlock) containsHash(h filterHash) bool {
-	return h.makeMask(0)&^b[0].Load()|h.makeMask(1)&^b[1].Load()|h.makeMask(2)&^b[2].Load()|h.makeMask(3)&^b[3].Load() == 0
+	return h.makeMask(0)&^atomic.LoadUint64(&b[0])|h.makeMask(1)&^atomic.LoadUint64(&b[1])|
+		h.makeMask(2)&^atomic.LoadUint64(&b[2])|h.makeMask(3)&^atomic.LoadUint64(&b[3]) == 0
 }
 
 // keyFilter is one Bloom filter of all prefixes in Pebble. All bits of a key are in one
@@ -46,6 +47,8 @@ type keyFilter struct {
 	mapping *hugepage.Mapping
 	// keyCount omits the keys that were false positives.
 	keyCount atomic.Int64
+	// isShared is unset while one goroutine builds the filter, which then needs no locked instructions.
+	isShared bool
 }
 
 func newKeyFilter(wordCount int) *keyFilter {
@@ -92,7 +95,11 @@ func (f *keyFilter) addHashes(hashes []filterHash) (newMask uint64) {
 	for index, hash := range hashes {
 		if block := f.getBlock(hash); !block.containsHash(hash) {
 			for wordIndex := range block {
-				block[wordIndex].Or(hash.makeMask(wordIndex))
+				if f.isShared {
+					atomic.OrUint64(&block[wordIndex], hash.makeMask(wordIndex))
+				} else {
+					block[wordIndex] |= hash.makeMask(wordIndex)
+				}
 			}
 			newMask, newCount = newMask|1<<index, newCount+1
 		}

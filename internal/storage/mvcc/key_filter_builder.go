@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,8 +38,30 @@ type filterBuilder struct {
 	mutex sync.Mutex
 	// logStart is the sequence number from which the key log covers all prefixes, or zero.
 	logStart uint64
-	// next is the filter that is being built, or nil. Store.flushMutex guards it.
-	next *keyFilter
+	// isBuilding is guarded by Store.flushMutex.
+	isBuilding bool
+	// flushedHashes are those that flushes have passed to the running build, and it has yet to add.
+	flushedMutex  sync.Mutex
+	flushedHashes []filterHash
+}
+
+// passFlushedHashes requires Store.flushMutex.
+func (b *filterBuilder) passFlushedHashes(hashes []filterHash) {
+	if b.isBuilding {
+		b.flushedMutex.Lock()
+		defer b.flushedMutex.Unlock()
+		b.flushedHashes = append(b.flushedHashes, hashes...)
+	}
+}
+
+func (b *filterBuilder) addFlushedHashes(filter *keyFilter) {
+	b.flushedMutex.Lock()
+	hashes := b.flushedHashes
+	b.flushedHashes = nil
+	b.flushedMutex.Unlock()
+	for group := range slices.Chunk(hashes, writebuffer.PrefetchCount) {
+		filter.addHashes(group)
+	}
 }
 
 // HasKeyFilter is false from Open until the filter is loaded. Each lookup of an absent key reads the tables until then.
@@ -110,12 +133,13 @@ func (s *Store) getFilterSleepFactor() time.Duration {
 func (s *Store) buildKeyFilter(keyCount float64, addKeys func(*keyFilter, *pacer) error) error {
 	next, pace := newKeyFilter(s.getFilterWordCount(keyCount)), &pacer{getSleepFactor: s.getFilterSleepFactor}
 	s.flushMutex.Lock()
-	s.filterBuilder.next = next
+	s.filterBuilder.isBuilding = true
 	s.flushMutex.Unlock()
 	err := addKeys(next, pace)
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
-	if s.filterBuilder.next = nil; err == nil {
+	s.filterBuilder.addFlushedHashes(next)
+	if s.filterBuilder.isBuilding, next.isShared = false, true; err == nil {
 		s.keyFilter.Store(next)
 	}
 	return err
@@ -125,6 +149,7 @@ func (s *Store) readKeyLog(filter *keyFilter, pace *pacer) (err error) {
 	addHashes := func(hashes []filterHash) { filter.addHashes(hashes) }
 	for keys := makeKeyLogBounds(s.filterBuilder.logStart); !keys.IsEmpty() && err == nil; {
 		keys.Lower, err = s.visitPrefixes(s.openView(), s.iterateKeyLog, keys, func(_, value []byte) error {
+			s.filterBuilder.addFlushedHashes(filter)
 			pace.sleepIfDue()
 			return decodeKeyLogRow(value, addHashes)
 		})
@@ -169,6 +194,7 @@ func (s *Store) rewriteKeyLog(filter *keyFilter, pace *pacer) (err error) {
 				}
 				return nil
 			})
+			s.filterBuilder.addFlushedHashes(filter)
 			if err = cmp.Or(err, s.commitInBackground(&rows, nil)); err != nil {
 				return err
 			}

@@ -113,6 +113,19 @@ func TestKeyFilterHasItsStatedFalsePositives(t *testing.T) {
 	}
 }
 
+func TestNewKeyFilterHasTheKeysOfFlushesDuringItsBuild(t *testing.T) {
+	const keyCount = 1000
+	store, _ := openTestSession(t, vfs.NewMem())
+	waitUntilFilterLoaded(store)
+	store.filterBuilder.mutex.Lock()
+	defer store.filterBuilder.mutex.Unlock()
+	requireNoError(t, store.buildKeyFilter(keyCount, func(*keyFilter, *pacer) error {
+		putNumberedKeys(t, store, 0, keyCount)
+		return nil
+	}))
+	checkNumberedKeys(t, store, keyCount)
+}
+
 func TestRestartBuildsTheKeyFilterWithoutReadingTheRows(t *testing.T) {
 	const keyCount, valueBytes = 5000, 1000
 	s := openCollectedStore(t)
