@@ -160,6 +160,8 @@ func (s *Store) readKeyLog(filter *keyFilter, pace *pacer) (err error) {
 // iterateKeyLog is storeView.iterateBounds without the block cache, which each build would fill.
 // No row of the key log has a tombstone.
 func (s *Store) iterateKeyLog(view *storeView, keys rowcodec.Bounds, read func(*mergedIterator) error) error {
+	// A paced build is slow, and the buffers cannot reuse their memory while a view has them.
+	view.copyBuffers([]rowcodec.Bounds{keys})
 	iterator := &mergedIterator{Iterator: writebuffer.MakeIterator(view.buffers, keys)}
 	readers := s.makeRunReaders(view.tables.layout, lowerTier, keys)
 	for _, reader := range readers {
