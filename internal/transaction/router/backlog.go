@@ -14,7 +14,7 @@ import (
 // They hold no lock yet, so they wait here instead, and start in the order of their priorities.
 
 const (
-	// maxUnpacedCount commits start at once, so a lease transfer delays no other group.
+	// Up to maxUnpacedCount waiting commits start at once, so a lease transfer delays no other group.
 	maxUnpacedCount = 128
 	// minInFlightLimit is the calls of about 300 transfers. The limit doubles with each limitDoublingTime,
 	// so a backlog also ends if long round trips or unanswered calls need a higher one.
@@ -30,7 +30,9 @@ type backlog struct {
 	startedAt time.Duration
 	// inFlightCount is the calls that a leaseholder was working on at the last Tick, and those sent since.
 	inFlightCount int
-	isReleasing   bool
+	// waitingCount also has the calls with a Priority whose groups are not routed yet.
+	waitingCount int
+	isReleasing  bool
 }
 
 type backlogCall struct {
@@ -84,7 +86,7 @@ func (r *Router) releaseBacklog() {
 	}
 	limit := minInFlightLimit << min((r.context.Now-b.startedAt)/limitDoublingTime, maxDoublingCount)
 	b.isReleasing = true
-	for len(b.calls) > 0 && (b.inFlightCount < limit || len(b.calls) <= maxUnpacedCount) {
+	for len(b.calls) > 0 && (b.inFlightCount < limit || b.waitingCount <= maxUnpacedCount) {
 		if call := r.findCall(heap.Pop(&b.calls).(backlogCall).id); call != nil {
 			r.finish(call, &wire.Done{})
 		}

@@ -98,3 +98,15 @@ func TestShortBacklogStartsAtOnceBesideManyCalls(t *testing.T) {
 	f.handleProbeResponse(failedGroup, 2, 2)
 	f.requireStartedCount(t, commitsPerLimit+maxUnpacedCount)
 }
+
+func TestCommitsThatWaitForOtherGroupsCountTowardTheBacklog(t *testing.T) {
+	f := endFailover(t, commitsPerLimit)
+	for _, group := range []kv.GroupID{failedGroup, healthyGroup} {
+		f.outages[group] = &outage{group: group, startedAt: f.loop.Now}
+		for index := range hlc.Timestamp(maxUnpacedCount) {
+			f.queueCommit(group, commitsPerLimit+1+index)
+		}
+	}
+	f.handleProbeResponse(failedGroup, 2, 2)
+	f.requireStartedCount(t, commitsPerLimit)
+}

@@ -142,6 +142,9 @@ func (r *Router) Start(call *Call) {
 	call.id = wire.CallID(r.serial)<<(slotBits+loopBits) | wire.CallID(slot)<<loopBits | wire.CallID(r.context.LoopIndex)
 	r.slots[slot] = callSlot{call: call, id: call.id}
 	call.redirectCount, call.backoffCount, call.isQueued = 0, 0, false
+	if call.Priority != 0 {
+		r.backlog.waitingCount++
+	}
 	r.send(call)
 }
 
@@ -168,6 +171,9 @@ func (r *Router) Cancel(call *Call) {
 		slot := getSlot(call.id)
 		r.slots[slot], call.id = callSlot{}, 0
 		r.freeSlots = append(r.freeSlots, slot)
+		if call.Priority != 0 {
+			r.backlog.waitingCount--
+		}
 	}
 }
 
