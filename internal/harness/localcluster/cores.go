@@ -46,21 +46,28 @@ func (o Options) divideCores(cores []int, usableCoreCount int) corePlan {
 	return corePlan{shardCount: shardCount, loopCores: cores[:loopCount], sharedCores: cores[loopCount:]}
 }
 
-// listArguments returns the `node start` flags of a node. One that joined later has no cores of its own.
+// hasDedicatedCores is false for a node that joined later.
+func (p corePlan) hasDedicatedCores(node Node) bool {
+	return (node.Number-1)*p.shardCount < len(p.loopCores)
+}
+
+// listArguments returns the `node start` flags of a node.
 func (p corePlan) listArguments(node Node) (arguments []string) {
-	index := node.Number - 1
-	if index*p.shardCount >= len(p.loopCores) {
+	if !p.hasDedicatedCores(node) {
 		return nil
 	}
+	index := node.Number - 1
 	for _, core := range p.loopCores[index*p.shardCount:][:p.shardCount] {
 		arguments = append(arguments, "--loop-cores="+strconv.Itoa(core))
 	}
 	return arguments
 }
 
-// startProcess keeps the process that start launches off the dedicated cores.
-func (p corePlan) startProcess(start func() error) error {
-	if len(p.sharedCores) == 0 {
+// startProcess keeps the process that start launches off the dedicated cores, unless it has none
+// itself. The shared cores alone could not run the loops that take over half of a growing
+// cluster's load. The other nodes release their cores once those are contended.
+func (p corePlan) startProcess(node Node, start func() error) error {
+	if !p.hasDedicatedCores(node) {
 		return start()
 	}
 	return affinity.RunOnCores(p.sharedCores, start)

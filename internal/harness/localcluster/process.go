@@ -46,7 +46,7 @@ func (c *Cluster) launchProcess(node Node, options Options) error {
 	if c.supervisor != nil {
 		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: c.supervisor.command.Process.Pid}
 	}
-	if err := options.planCores().startProcess(command.Start); err != nil {
+	if err := options.planCores().startProcess(node, command.Start); err != nil {
 		return fmt.Errorf("launch node=%d: %w", node.Number, err)
 	}
 	if c.supervisor != nil {
