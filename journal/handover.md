@@ -48,6 +48,7 @@ The first 200 seeds with random layout changes found no wrong answer. Later ones
 | A new group never elected a leader | Repair replaced two founders before they had created their replicas | Repair removes such a group. Letting an unlisted founder start was rejected: two that were destroyed could form a second majority |
 | A group had no leader for ever, in 2 of 3,000 seeds | An outgoing voter won an election, committed its own removal and stepped down, but its node kept its followers' promises alive | Followers ask that node while a removal is possible |
 | A range stayed frozen for 1.2 s after the target's leader died | The cancellation was relayed to the dead leader. The relay then won the election, so the router took the call for delivered | A relayed call is re-sent once its relay leads |
+| **A node lost acknowledged entries on an intact disk**, in seed 710041 | Its disk stalled while its initial replica waited for a flush. Placement replaced that replica and then listed the node again. After the stall the old replica displaced the new one, and its removal deleted their common checkpoint. It needs a stall across two moves of one new group, which no earlier seed had | No replica is created while an initial one waits, and a second replica of a group stops the node |
 | **A replica lacked committed rows** | Only the store was rolled back, to before a group existed. That group's log records were ignored, and its rows had passed to another group | A restart refuses a store that lacks a replica of its log |
 
 Reasoning before the first run found one more: a lock that arrives after its record is final breaks the lock table's

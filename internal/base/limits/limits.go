@@ -49,8 +49,6 @@ const (
 	MaxEntryBytes = max(MaxPrepareBytes, MaxDirectoryBytes, MaxHandoverStateBytes) + batchingBytes
 	// MaxFrameBytes limits a frame between nodes.
 	MaxFrameBytes = MaxEntryBytes + batchingBytes
-	// MaxFrameItemCount limits the messages and list items of a frame.
-	MaxFrameItemCount = MaxFrameBytes / ItemOverheadBytes
 	// MaxLogRecordBytes limits a record of the shared log, which has at most a
 	// replica's unapplied entries: those that are uncommitted and those that it has
 	// not synced. One entry can exceed each budget, and a handover can add another.

@@ -200,10 +200,11 @@ func (r *Replica) applyMembershipChange(data []byte) {
 	}
 }
 
-// createIfListed creates the empty replica that the directory assigns to this node.
+// createIfListed creates the empty replica that the directory assigns to this node. An
+// initial replica that still waits for its flush must start and be removed first.
 func (h *Host) createIfListed(group kv.GroupID) *Replica {
 	id := h.context.Directory.Groups[group].FindReplica(h.context.NodeID)
-	if id == 0 || h.createInitialMemberReplica(&h.context.Directory.Groups[group]) {
+	if id == 0 || h.initializing[group] || h.createInitialMemberReplica(&h.context.Directory.Groups[group]) {
 		return nil
 	}
 	r := h.newReplica(group, id)

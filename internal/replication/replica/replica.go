@@ -104,6 +104,10 @@ func (r *Replica) newRawNode() *raft.RawNode {
 }
 
 func (r *Replica) startRaft() {
+	if other := r.host.byGroup[r.group]; other != nil {
+		// They would share one checkpoint and the group's rows.
+		panic(fmt.Errorf("group %d starts replica %d beside replica %d", r.group, r.id, other.id))
+	}
 	r.rawNode = r.newRawNode()
 	r.startConfirmation()
 	r.host.byGroup[r.group] = r

@@ -178,6 +178,37 @@ func TestGroupSplitAndMergeKeepTheData(t *testing.T) {
 	read.requireRows("alice=90 bob=110")
 }
 
+func TestNodeGetsASecondReplicaOnlyAfterItsDelayedInitialOneIsRemoved(t *testing.T) {
+	s := startScript(t)
+	delayed, interim := s.cluster.FindHost(4), s.cluster.FindHost(7)
+	delayed.BackgroundDelay = 3 * time.Second // Its initial replica starts only after a flush.
+	var added kv.GroupID
+	s.editDirectory(func(next *directory.Directory) (err error) {
+		added, err = next.AddGroup([]kv.NodeID{6, 5, delayed.GetID()}, 0)
+		return err
+	})
+	s.awaitDirectory(delayed)
+	s.runFor(quietPeriod)
+	delayed.BackgroundDelay = 0
+	for _, host := range []*simulation.Host{interim, delayed} {
+		s.editDirectory(func(next *directory.Directory) error {
+			listedID := kv.MakeReplicaID(host.GetID(), next.Version)
+			next.Groups[added].Replicas = append(slices.Clone(next.Groups[added].Replicas[:2]), listedID)
+			return nil
+		})
+		s.runFor(time.Second)
+	}
+	s.requireEventCount("replica_founded", 2)
+	groups, err := s.cluster.InspectReplicas()
+	s.requireSuccess(err)
+	requireEqual(s, "has_second_replica", slices.ContainsFunc(groups[added], func(r simulation.Replica) bool { return r.Host == delayed }), false)
+	s.waitUntil("the initial replica starts", func() bool { return s.countEvents("replica_founded") == 3 })
+	s.requestHandover(bob, added)
+	requireEqual(s, "group of bob", s.awaitHandover(bob), added)
+	s.commitBatch(makeTransfer(10)...)
+	s.requireBalances(90, 110)
+}
+
 // The node has cleared the rows of the range and later imported them without their
 // history. A replay of the source's entries would write on top of that.
 func TestRestartDoesNotReplayTheWritesOfARangeThatLeftAndReturned(t *testing.T) {
