@@ -16,6 +16,8 @@ import (
 // and all that it appends to the log shares a sync.
 type runner struct {
 	loop *loop
+	// isShortOfCPU is a copy from pacing.
+	isShortOfCPU atomic.Bool
 	// mutex guards the fields below. A shard runs either under its own runner's mutex, or
 	// under the first runner's while Node.areShardsMerged is set.
 	mutex  sync.Mutex
@@ -71,6 +73,9 @@ func (n *Node) GetPollPeriod(index int) time.Duration {
 	return r.pacing.GetPollPeriod()
 }
 
+// IsShortOfCPU reports whether a loop has recently waited for its core, so that it should not spin there.
+func (n *Node) IsShortOfCPU(index int) bool { return n.loops[index].ownRunner.isShortOfCPU.Load() }
+
 func (n *Node) wakeRunner(loopIndex int) {
 	if loopIndex < len(n.shards) && n.areShardsMerged.Load() {
 		loopIndex = 0
@@ -82,6 +87,9 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 	n := r.loop.node
 	// The monotonic clock may start at zero, which timers use to mean unset.
 	r.now = max(n.environment.ReadMonotonic(), 1)
+	if n.config.ReadThreadTime != nil && r.pacing.IsCPUSampleDue() {
+		defer r.sampleCPUTime(n.config.ReadThreadTime())
+	}
 	for _, l := range loops {
 		l.handleEvents(r.now)
 	}
@@ -112,6 +120,12 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 	}
 	n.config.Metrics.Observe(metrics.StageEventBatch, finishedAt-r.now)
 	return max(0, dueAt-finishedAt)
+}
+
+func (r *runner) sampleCPUTime(initialThreadTime time.Duration) {
+	n := r.loop.node
+	r.pacing.ObserveCPUTime(n.environment.ReadMonotonic()-r.now, n.config.ReadThreadTime()-initialThreadTime)
+	r.isShortOfCPU.Store(r.pacing.IsShortOfCPU())
 }
 
 // updateShardMerge moves the other shards to or from the first runner, between its batches.

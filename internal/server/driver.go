@@ -69,6 +69,7 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 			}
 			if pins[index] != nil {
 				options.MoveToCore = pins[index].MoveToCore
+				options.IsCoreContended = func() bool { return d.node.IsShortOfCPU(index) }
 			}
 			p, err := poller.New(options)
 			if err != nil {

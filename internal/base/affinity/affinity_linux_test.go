@@ -132,7 +132,7 @@ func TestPartitionReleasesAContendedCore(t *testing.T) {
 func TestShortOrUnattributedWaitsAreNoContention(t *testing.T) {
 	var intermittent, migrating contentionDetector
 	for sweep := range 100 {
-		if intermittent.observeQueueTime(1, time.Duration(sweep/2)*sweepInterval) || migrating.observeQueueTime(sweep+1, time.Duration(sweep)*time.Second) {
+		if intermittent.observeQueueTime(1, time.Duration(sweep/2)*sweepInterval, maxQueueTime) || migrating.observeQueueTime(sweep+1, time.Duration(sweep)*time.Second, maxQueueTime) {
 			t.Fatalf("sweep=%d reported contention", sweep)
 		}
 	}

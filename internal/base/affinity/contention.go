@@ -10,6 +10,9 @@ const (
 	// maxContendedSweepCount, than it did not.
 	maxQueueTime           = sweepInterval / 5
 	maxContendedSweepCount = 3
+	// smallMachineQueueTime replaces maxQueueTime if at least half of the cores are dedicated. Other processes then need
+	// those cores too, and a thread that stays on one waits less than a free one (journal/cpu-shortage.md).
+	smallMachineQueueTime = sweepInterval * 45 / 100
 	// A Partition that has released its cores tries them again after a time that doubles.
 	minReleaseTime = 10 * time.Second
 	maxReleaseTime = 10 * time.Minute
@@ -23,8 +26,8 @@ type contentionDetector struct {
 }
 
 // observeQueueTime takes the total time for which thread has waited for a core, once per sweep.
-func (d *contentionDetector) observeQueueTime(thread int, queueTime time.Duration) (isContended bool) {
-	if thread == d.thread && queueTime-d.queueTime > maxQueueTime {
+func (d *contentionDetector) observeQueueTime(thread int, queueTime, limit time.Duration) (isContended bool) {
+	if thread == d.thread && queueTime-d.queueTime > limit {
 		d.contendedSweepCount++
 	} else if thread == d.thread {
 		d.contendedSweepCount = max(d.contendedSweepCount-1, 0)
@@ -40,8 +43,12 @@ func (p *Partition) detectContention() (isContended bool) {
 	p.mutex.Lock()
 	owners := maps.Clone(p.owners)
 	p.mutex.Unlock()
+	limit := maxQueueTime
+	if len(p.shared) <= len(owners) {
+		limit = smallMachineQueueTime
+	}
 	for thread, pin := range owners {
-		isContended = pin.detector.observeQueueTime(thread, readQueueTime(thread)) || isContended
+		isContended = pin.detector.observeQueueTime(thread, readQueueTime(thread), limit) || isContended
 	}
 	return isContended
 }

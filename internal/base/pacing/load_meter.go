@@ -19,6 +19,11 @@ const (
 	maxFramesPerSecond     = 6000
 	minFramesPerSecond     = 2500
 	intervalPerSquaredPeer = 10500 * time.Nanosecond
+	// On a node that needs several threads, is short of CPU and has minShortageQueueing, a frame counts
+	// shortageFrameFactor times, and the limit is shortageQueueingFactor times the queueing (journal/cpu-shortage.md).
+	minShortageQueueing    = 2 * time.Millisecond
+	shortageFrameFactor    = 3
+	shortageQueueingFactor = 4
 )
 
 // LoadMeter derives the batch interval from the load and the fan-out of an event loop and
@@ -34,6 +39,7 @@ type LoadMeter struct {
 	hasHighFanOut            bool
 	measurement
 	roundMeter
+	cpuMeter
 }
 
 type measurement struct {
@@ -67,6 +73,7 @@ func (m *LoadMeter) ObserveRun(startedAt, finishedAt time.Duration) {
 		loadInterval = min(minInterval<<(100*m.busyTime/elapsed/busyPercentPerDoubling), maxLoadInterval)
 	}
 	m.finishMeasurement(finishedAt)
+	m.updateShortage()
 	m.updateFanOutInterval(elapsed)
 	m.interval = max(loadInterval, m.fanOutInterval, roundInterval(m.peerInterval))
 	m.hasHighFanOut = max(m.fanOutInterval, m.peerInterval) > maxLoadInterval
@@ -81,6 +88,10 @@ func (m *LoadMeter) updateFanOutInterval(elapsed time.Duration) {
 	framesPerSecond := float64(m.frameCount) / elapsed.Seconds()
 	if m.HasOtherLoops {
 		framesPerSecond *= 2
+		if m.isShortOfCPU && m.queueing >= minShortageQueueing {
+			framesPerSecond *= shortageFrameFactor
+			limit = max(limit, min(shortageQueueingFactor*m.queueing, maxInterval/2))
+		}
 	}
 	if framesPerSecond > maxFramesPerSecond {
 		m.fanOutInterval = max(2*m.fanOutInterval, minInterval)

@@ -187,6 +187,40 @@ func TestIntervalFollowsTheQueueingOfRoundsButNotTheirDistance(t *testing.T) {
 	}
 }
 
+func TestLastingShortageOfCPULengthensTheIntervalOfQueuedRounds(t *testing.T) {
+	const millisecond, peerCount, fastestRound = time.Millisecond, 8, 3 * time.Millisecond
+	meter := LoadMeter{HasOtherLoops: true}
+	now, sentAt := time.Second, make([]time.Duration, peerCount)
+	for _, phase := range []struct {
+		queueing, cpuTime, duration, expectedInterval time.Duration
+		isShortOfCPU                                  bool
+	}{
+		{5 * millisecond, millisecond, 3 * time.Second, 4 * millisecond, false},
+		{5 * millisecond, 0, measurementInterval, 4 * millisecond, false},
+		{5 * millisecond, -time.Hour, time.Second, 4 * millisecond, false},
+		{5 * millisecond, millisecond * 3 / 4, 3 * time.Second, 16 * millisecond, true},
+		{millisecond * 3 / 2, millisecond * 3 / 4, 3 * time.Second, millisecond, true},
+		{5 * millisecond, millisecond, 3 * time.Second, 4 * millisecond, false},
+	} {
+		for end := now + phase.duration; now < end; now += millisecond {
+			for peer := range sentAt {
+				meter.ObserveFrame(sentAt[peer])
+				sentAt[peer] = now
+			}
+			if meter.ObserveRound(fastestRound + phase.queueing); now%time.Second == 0 {
+				meter.ObserveRound(fastestRound)
+			}
+			if meter.IsCPUSampleDue() {
+				meter.ObserveCPUTime(millisecond, phase.cpuTime)
+			}
+			meter.ObserveRun(now, now)
+		}
+		if meter.GetInterval() != phase.expectedInterval || meter.IsShortOfCPU() != phase.isShortOfCPU {
+			t.Errorf("phase=%+v: interval=%v and is_short_of_cpu=%t", phase, meter.GetInterval(), meter.IsShortOfCPU())
+		}
+	}
+}
+
 func TestOnlyLastingExcessOfRoundsIsStandingQueueing(t *testing.T) {
 	const fastest, slow = 40 * time.Millisecond, 340 * time.Millisecond
 	var meter LoadMeter

@@ -27,8 +27,9 @@ type Options struct {
 	// MoveToCore, if set, is called before each check for events, and reports whether
 	// the Poller has a core of its own. isActive is set while the loop is busy or receives data.
 	MoveToCore func(isActive bool) (isDedicated bool)
-	// DedicatedSpinTime replaces BusySpinTime on such a core.
+	// DedicatedSpinTime replaces BusySpinTime on such a core, unless IsCoreContended is set and returns true.
 	DedicatedSpinTime time.Duration
+	IsCoreContended   func() bool
 	// GetPollPeriod, if set, is called on a shared core while the loop is busy. For a positive result, the
 	// Poller checks for events that often, and no event wakes it. Linux tends to queue a thread that
 	// a socket wakes behind the sender, and then leaves it there for milliseconds (journal/two-way-links.md).
@@ -39,7 +40,7 @@ func (o *Options) getSpinTime(isBusy, isDedicated bool) time.Duration {
 	switch {
 	case !isBusy:
 		return o.SpinTime
-	case isDedicated:
+	case isDedicated && (o.IsCoreContended == nil || !o.IsCoreContended()):
 		return o.DedicatedSpinTime
 	default:
 		return o.BusySpinTime
