@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/queue"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
@@ -25,6 +26,8 @@ type counter struct {
 	pendingLockTimestamps []hlc.Timestamp
 	// deltas are committed but not stored. They ascend by timestamp.
 	deltas []delta
+	// deltaSum is the sum of their amounts.
+	deltaSum int64
 	// base caches the stored value below the first delta.
 	base    int64
 	hasBase bool
@@ -46,7 +49,9 @@ func (k *counter) code(c *codec.Codec) {
 	codec.UintSlice(c, &k.pendingLockTimestamps)
 	codec.Slice(c, &k.deltas, func(d *delta, c *codec.Codec) {
 		codec.Fixed(c, &d.timestamp)
-		codec.Int(c, &d.amount)
+		if codec.Int(c, &d.amount); c.IsDecoding() {
+			k.deltaSum += d.amount
+		}
 	})
 }
 
@@ -84,7 +89,7 @@ func (k *counter) insertDelta(timestamp hlc.Timestamp, amount int64, metricSet *
 	if index < len(k.deltas) {
 		metricSet.Count(metrics.AddResolvedEarly)
 	}
-	k.deltas = slices.Insert(k.deltas, index, delta{timestamp: timestamp, amount: amount})
+	k.deltas, k.deltaSum = slices.Insert(k.deltas, index, delta{timestamp: timestamp, amount: amount}), k.deltaSum+amount
 }
 
 func (s *State) removePending(lock *command.Lock) {
@@ -98,12 +103,13 @@ func (s *State) removePending(lock *command.Lock) {
 // removePendingAdd ends a resolved add and stores the sums that are now final.
 func (s *State) removePendingAdd(k *counter, lockTimestamp hlc.Timestamp) {
 	position, _ := slices.BinarySearch(k.pendingLockTimestamps, lockTimestamp)
-	k.pendingLockTimestamps = slices.Delete(k.pendingLockTimestamps, position, position+1)
+	k.pendingLockTimestamps = queue.Delete(k.pendingLockTimestamps, position, position+1)
 	storedCount := 0
 	for _, d := range k.deltas {
 		if len(k.pendingLockTimestamps) > 0 && d.timestamp >= k.pendingLockTimestamps[0] {
 			break
 		}
+		k.deltaSum -= d.amount
 		if storedCount++; !k.hasBase && s.missingRows != nil {
 			s.omitSum(k)
 			continue
@@ -111,7 +117,7 @@ func (s *State) removePendingAdd(k *counter, lockTimestamp hlc.Timestamp) {
 		k.base = s.getBase(k.key, k) + d.amount
 		s.session.Put(k.key, kv.Version{Timestamp: d.timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)})
 	}
-	k.deltas = slices.Delete(k.deltas, 0, storedCount)
+	k.deltas = queue.Delete(k.deltas, 0, storedCount)
 	if s.counters.updateUnstored(k); len(k.pendingLockTimestamps) == 0 {
 		s.counters.removeCounter(k)
 		s.freeCounters.Free(k)
@@ -134,12 +140,10 @@ func (s *State) readUnstored(key []byte, at hlc.Timestamp, buffer []byte) (kv.Ve
 	if k == nil || len(k.deltas) == 0 || k.deltas[0].timestamp > at {
 		return kv.Version{}, false
 	}
-	sum, newest := s.getBase(key, k), hlc.Timestamp(0)
-	for _, d := range k.deltas {
-		if d.timestamp > at {
-			break
-		}
-		sum, newest = sum+d.amount, d.timestamp
+	// Most reads are recent, so they visit few deltas from the end.
+	sum, index := s.getBase(key, k)+k.deltaSum, len(k.deltas)-1
+	for ; k.deltas[index].timestamp > at; index-- {
+		sum -= k.deltas[index].amount
 	}
-	return kv.Version{Timestamp: newest, Exists: true, Value: kv.AppendInteger(buffer, sum)}, true
+	return kv.Version{Timestamp: k.deltas[index].timestamp, Exists: true, Value: kv.AppendInteger(buffer, sum)}, true
 }

@@ -94,7 +94,9 @@ func (t *Table) FindReadBlocker(reader *Owner, key []byte, bound hlc.Timestamp) 
 	if l == nil {
 		return nil, lowest
 	} else if reader != nil {
-		l = state.findNewestBlocker(reader, bound) // It does not wait in the queue of BlockRead.
+		// It does not wait in the queue of BlockRead. Behind many later locks it has already waited, so few blockers remain.
+		const maxVisitCount = 32
+		l = cmp.Or(state.findNewestBlocker(reader, bound, maxVisitCount), l)
 	}
 	return l.owner, 0
 }
@@ -131,13 +133,14 @@ func (t *Table) findOldestBlocker(state *keyState, reader *Owner, bound hlc.Time
 	return blocker, lowest
 }
 
-// findNewestBlocker requires a blocker. The newest is likely the last to be decided.
-func (s *keyState) findNewestBlocker(reader *Owner, bound hlc.Timestamp) *lock {
-	l := s.last
-	for !l.isUndecidedWrite(reader) || l.getMinCommitTimestamp() > bound {
-		l = l.previous
+// findNewestBlocker searches the key's last maxVisitCount locks. The newest is likely the last to be decided.
+func (s *keyState) findNewestBlocker(reader *Owner, bound hlc.Timestamp, maxVisitCount int) *lock {
+	for l := s.last; l != nil && maxVisitCount > 0; l, maxVisitCount = l.previous, maxVisitCount-1 {
+		if l.isUndecidedWrite(reader) && l.getMinCommitTimestamp() <= bound {
+			return l
+		}
 	}
-	return l
+	return nil
 }
 
 // BlockRead is Block for a read outside a transaction, which blocker keeps from reading key up to bound. Only

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/tidwall/btree"
 
@@ -77,7 +78,7 @@ func (t *Table) FindSpanBlocker(reader *Owner, spans []kv.Span, bound hlc.Timest
 	t.visitKeys(spans, func(state *keyState) {
 		l, _ := t.findOldestBlocker(state, reader, bound)
 		if l != nil {
-			l = state.findNewestBlocker(reader, bound)
+			l = state.findNewestBlocker(reader, bound, math.MaxInt)
 		} else if needsRows {
 			l = state.findLastCommit(bound)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/queue"
 	"github.com/lemonfield-pay/parakv/internal/base/slab"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -324,7 +325,7 @@ func (t *Table) dropLock(l *lock) {
 	if l.isCommitted && l.writeLockTimestamp != 0 {
 		c := l.state.contention
 		index := slices.IndexFunc(c.commits, func(commit Commit) bool { return commit.lock == l })
-		c.commits = deleteEarlyItem(c.commits, index)
+		c.commits = queue.Delete(c.commits, index, index+1)
 		t.commitCount--
 	}
 	l.state.removeHolder(l)
@@ -342,12 +343,6 @@ func (t *Table) dropIfUnused(state *keyState) {
 }
 
 func deleteItem[T comparable](items []T, item T) []T {
-	return deleteEarlyItem(items, slices.Index(items, item))
-}
-
-// deleteEarlyItem moves the items before index, which are few in a queue.
-func deleteEarlyItem[T any](items []T, index int) []T {
-	copy(items[1:], items[:index])
-	clear(items[:1])
-	return items[1:]
+	index := slices.Index(items, item)
+	return queue.Delete(items, index, index+1)
 }
