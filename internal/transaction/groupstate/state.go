@@ -36,6 +36,8 @@ type Workspace struct {
 	window        [windowCommandCount]decodedCommand
 	storedDecoder command.Decoder
 	freeCounters  hashtable.FreeList[counter]
+	arena         lockArena
+	freeStates    hashtable.FreeList[transactionState]
 	freeExtras    hashtable.FreeList[extraTransactionState]
 	// buffers holds the encoded locks and records.
 	buffers       bufferpool.Pool
@@ -53,7 +55,7 @@ type State struct {
 
 	// threshold is at or above every timestamp in the applied entries.
 	threshold    hlc.Timestamp
-	transactions hashtable.Table[transactionState]
+	transactions hashtable.Table[*transactionState]
 	// resolutionMarkers holds the transactions that were resolved or fenced here, until
 	// the threshold passes their deadline. None of them can lock again.
 	resolutionMarkers kv.TransactionSet
@@ -86,6 +88,13 @@ func (s *State) Apply(entry []byte) error {
 		var window []decodedCommand
 		if window, commands, err = s.decodeWindow(commands); err != nil {
 			return err
+		}
+		for index := range window {
+			if id := window[index].resolvedID; id != nil {
+				if found := s.transactions.Find(id.Hash(), func(**transactionState) bool { return true }); found != nil {
+					prefetch.LoadObject(*found)
+				}
+			}
 		}
 		for index := range window {
 			if id := window[index].resolvedID; id != nil {
@@ -179,8 +188,8 @@ func (s *State) applyCommand(decoded command.Command, encoded []byte) error {
 
 func (s *State) applyLock(lock *command.Lock, encoded []byte) {
 	prepare := &lock.Prepare
-	e := s.getOrCreateTransactionState(prepare.Transaction.ID)
-	if e.appendLock(s.buffers.CopyBytes(encoded), lock); e.hasSeveralLocks() {
+	e, stored := s.storeLock(prepare, encoded)
+	if e.appendLock(stored, lock); e.hasSeveralLocks() {
 		s.observeLaterLock(e, lock)
 	}
 	if k := s.addPending(lock); len(prepare.Writes) == 1 {
