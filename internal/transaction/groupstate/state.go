@@ -16,14 +16,16 @@ import (
 )
 
 // windowCommandCount commands are decoded before the first is applied, so that their cache misses overlap.
-const windowCommandCount = 8
+const windowCommandCount = 16
 
 type decodedCommand struct {
 	command command.Command
 	encoded []byte
 	// resolvedID is set if the command ends a transaction's locks or its record.
 	resolvedID *kv.TransactionID
-	decoder    command.Decoder
+	// counterHash is that of the key of a Lock's last add, or zero.
+	counterHash uint64
+	decoder     command.Decoder
 }
 
 // Workspace is what the states of one event loop share.
@@ -94,6 +96,8 @@ func (s *State) Apply(entry []byte) error {
 				if found := s.transactions.Find(id.Hash(), func(**transactionState) bool { return true }); found != nil {
 					prefetch.LoadObject(*found)
 				}
+			} else if hash := window[index].counterHash; hash != 0 {
+				s.counters.prefetchCounter(hash)
 			}
 		}
 		for index := range window {
@@ -121,10 +125,11 @@ func (s *State) decodeWindow(commands []byte) (window []decodedCommand, remainin
 		if next.command, byteCount, err = next.decoder.DecodeCommand(commands); err != nil {
 			return nil, nil, err
 		}
-		next.encoded, next.resolvedID, commands = commands[:byteCount], nil, commands[byteCount:]
+		next.encoded, next.resolvedID, next.counterHash, commands = commands[:byteCount], nil, 0, commands[byteCount:]
 		switch decoded := next.command.(type) {
 		case *command.Lock:
 			s.transactions.PrefetchSlot(decoded.Prepare.Transaction.ID.Hash())
+			next.counterHash = s.counters.prefetchSlots(decoded.Prepare.Writes)
 		case *command.Decide:
 			next.resolvedID = &decoded.ID
 		case *command.Resolve:
@@ -142,9 +147,7 @@ func (s *State) decodeWindow(commands []byte) (window []decodedCommand, remainin
 func (s *State) prefetchTransactionState(id kv.TransactionID) {
 	if e := s.findTransactionState(id); e != nil {
 		if e.soleCounter != nil {
-			prefetch.LoadLine(&e.soleCounter.pendingLockTimestamps)
-			prefetch.LoadLine(&e.soleCounter.base)
-			prefetch.LoadLine(&e.soleCounter.firstDelta)
+			prefetch.LoadObject(e.soleCounter)
 		} else {
 			prefetch.LoadBytes(e.firstLock[e.solePut.keyStart:])
 		}
