@@ -10,7 +10,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
 )
 
 // hashSeed does not affect behavior, because listCounters sorts.
@@ -28,23 +27,6 @@ func (s *counterSet) findCounter(key []byte) *counter {
 		return *found
 	}
 	return nil
-}
-
-// prefetchSlots returns the hash of the last add's key, or zero.
-func (s *counterSet) prefetchSlots(writes []kv.Write) (hash uint64) {
-	for index := range writes {
-		if write := &writes[index]; write.Effect == kv.EffectAdd {
-			hash = maphash.Bytes(hashSeed, write.Key)
-			s.table.PrefetchSlot(hash)
-		}
-	}
-	return hash
-}
-
-func (s *counterSet) prefetchCounter(hash uint64) {
-	if found := s.table.Find(hash, func(**counter) bool { return true }); found != nil {
-		prefetch.LoadObject(*found)
-	}
 }
 
 // addCounter requires that the set has no counter of the key.

@@ -137,7 +137,7 @@ func (s *State) extractHandoverState(spans kv.SpanSet) *State {
 	handoverState.ownership.Spans, s.ownership.Spans = spans, s.ownership.Spans.RemoveSpans(spans)
 	var emptied []kv.TransactionID
 	for _, e := range s.listTransactionStates() {
-		kept := transactionState{id: e.id, chunk: e.chunk}
+		kept := transactionState{id: e.id}
 		for _, encoded := range e.listEncodedLocks() {
 			inside, outside := partitionLock(decodeStored(&s.storedDecoder, encoded).(*command.Lock), encoded, spans)
 			if inside != nil {

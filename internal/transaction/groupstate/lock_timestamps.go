@@ -14,7 +14,7 @@ func (s *State) ListLockTimestamps() map[string]hlc.Timestamp {
 	if frozen := s.ownership.Frozen; frozen != nil {
 		lockTimestamps = s.decodeHandoverState(frozen).ListLockTimestamps()
 	}
-	for e := range s.iterateTransactionStates() {
+	for e := range s.transactions.IterateValues() {
 		for lock := range e.iterateLocks(&s.storedDecoder) {
 			for _, write := range lock.Prepare.Writes {
 				if lockTimestamp, isListed := lockTimestamps[string(write.Key)]; !isListed || lock.LockTimestamp < lockTimestamp {

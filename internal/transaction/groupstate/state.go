@@ -16,16 +16,14 @@ import (
 )
 
 // windowCommandCount commands are decoded before the first is applied, so that their cache misses overlap.
-const windowCommandCount = 16
+const windowCommandCount = 8
 
 type decodedCommand struct {
 	command command.Command
 	encoded []byte
 	// resolvedID is set if the command ends a transaction's locks or its record.
 	resolvedID *kv.TransactionID
-	// counterHash is that of the key of a Lock's last add, or zero.
-	counterHash uint64
-	decoder     command.Decoder
+	decoder    command.Decoder
 }
 
 // Workspace is what the states of one event loop share.
@@ -38,8 +36,6 @@ type Workspace struct {
 	window        [windowCommandCount]decodedCommand
 	storedDecoder command.Decoder
 	freeCounters  hashtable.FreeList[counter]
-	arena         lockArena
-	freeStates    hashtable.FreeList[transactionState]
 	freeExtras    hashtable.FreeList[extraTransactionState]
 	// buffers holds the encoded locks and records.
 	buffers       bufferpool.Pool
@@ -57,7 +53,7 @@ type State struct {
 
 	// threshold is at or above every timestamp in the applied entries.
 	threshold    hlc.Timestamp
-	transactions hashtable.Table[*transactionState]
+	transactions hashtable.Table[transactionState]
 	// resolutionMarkers holds the transactions that were resolved or fenced here, until
 	// the threshold passes their deadline. None of them can lock again.
 	resolutionMarkers kv.TransactionSet
@@ -93,15 +89,6 @@ func (s *State) Apply(entry []byte) error {
 		}
 		for index := range window {
 			if id := window[index].resolvedID; id != nil {
-				if found := s.transactions.Find(id.Hash(), func(**transactionState) bool { return true }); found != nil {
-					prefetch.LoadObject(*found)
-				}
-			} else if hash := window[index].counterHash; hash != 0 {
-				s.counters.prefetchCounter(hash)
-			}
-		}
-		for index := range window {
-			if id := window[index].resolvedID; id != nil {
 				s.prefetchTransactionState(*id)
 			}
 		}
@@ -125,11 +112,10 @@ func (s *State) decodeWindow(commands []byte) (window []decodedCommand, remainin
 		if next.command, byteCount, err = next.decoder.DecodeCommand(commands); err != nil {
 			return nil, nil, err
 		}
-		next.encoded, next.resolvedID, next.counterHash, commands = commands[:byteCount], nil, 0, commands[byteCount:]
+		next.encoded, next.resolvedID, commands = commands[:byteCount], nil, commands[byteCount:]
 		switch decoded := next.command.(type) {
 		case *command.Lock:
 			s.transactions.PrefetchSlot(decoded.Prepare.Transaction.ID.Hash())
-			next.counterHash = s.counters.prefetchSlots(decoded.Prepare.Writes)
 		case *command.Decide:
 			next.resolvedID = &decoded.ID
 		case *command.Resolve:
@@ -147,7 +133,9 @@ func (s *State) decodeWindow(commands []byte) (window []decodedCommand, remainin
 func (s *State) prefetchTransactionState(id kv.TransactionID) {
 	if e := s.findTransactionState(id); e != nil {
 		if e.soleCounter != nil {
-			prefetch.LoadObject(e.soleCounter)
+			prefetch.LoadLine(&e.soleCounter.pendingLockTimestamps)
+			prefetch.LoadLine(&e.soleCounter.base)
+			prefetch.LoadLine(&e.soleCounter.firstDelta)
 		} else {
 			prefetch.LoadBytes(e.firstLock[e.solePut.keyStart:])
 		}
@@ -191,8 +179,8 @@ func (s *State) applyCommand(decoded command.Command, encoded []byte) error {
 
 func (s *State) applyLock(lock *command.Lock, encoded []byte) {
 	prepare := &lock.Prepare
-	e, stored := s.storeLock(prepare, encoded)
-	if e.appendLock(stored, lock); e.hasSeveralLocks() {
+	e := s.getOrCreateTransactionState(prepare.Transaction.ID)
+	if e.appendLock(s.buffers.CopyBytes(encoded), lock); e.hasSeveralLocks() {
 		s.observeLaterLock(e, lock)
 	}
 	if k := s.addPending(lock); len(prepare.Writes) == 1 {

@@ -30,8 +30,6 @@ type transactionState struct {
 	solePut solePut
 	// extra is nil for the usual single Lock without a record.
 	extra *extraTransactionState
-	// chunk is set if the state is in the lockArena.
-	chunk *lockChunk
 }
 
 type extraTransactionState struct {
@@ -190,37 +188,14 @@ func (e *transactionState) code(c *codec.Codec) {
 }
 
 func (s *State) findTransactionState(id kv.TransactionID) *transactionState {
-	if found := s.transactions.Find(id.Hash(), func(e **transactionState) bool { return (*e).id == id }); found != nil {
-		return *found
-	}
-	return nil
+	return s.transactions.Find(id.Hash(), func(e *transactionState) bool { return e.id == id })
 }
 
 func (s *State) getOrCreateTransactionState(id kv.TransactionID) *transactionState {
 	if e := s.findTransactionState(id); e != nil {
 		return e
 	}
-	e := new(transactionState)
-	e.id = id
-	s.transactions.Insert(id.Hash(), e)
-	return e
-}
-
-// storeLock returns the state of the lock's transaction, and a copy of encoded.
-func (s *State) storeLock(prepare *command.Prepare, encoded []byte) (e *transactionState, stored []byte) {
-	id := prepare.Transaction.ID
-	if e = s.findTransactionState(id); e != nil {
-		return e, s.buffers.CopyBytes(encoded)
-	}
-	var chunk *lockChunk
-	if prepare.Staging != nil || prepare.IsUnstaged || len(encoded) > maxArenaLockBytes {
-		e, stored = s.freeStates.Take(), s.buffers.CopyBytes(encoded)
-	} else {
-		e, chunk, stored = s.arena.allocateState(encoded)
-	}
-	*e = transactionState{id: id, chunk: chunk}
-	s.transactions.Insert(id.Hash(), e)
-	return e, stored
+	return s.transactions.Insert(id.Hash(), transactionState{id: id})
 }
 
 func (s *State) deleteTransactionState(deleted *transactionState) {
@@ -229,26 +204,12 @@ func (s *State) deleteTransactionState(deleted *transactionState) {
 		*deleted.extra = extraTransactionState{}
 		s.freeExtras.Free(deleted.extra)
 	}
-	s.transactions.Delete(deleted.id.Hash(), func(e **transactionState) bool { return *e == deleted })
-	if deleted.chunk != nil {
-		s.arena.releaseChunk(deleted.chunk)
-	} else {
-		s.freeStates.Free(deleted)
-	}
-}
-
-func (s *State) iterateTransactionStates() iter.Seq[*transactionState] {
-	return func(yield func(*transactionState) bool) {
-		for e := range s.transactions.IterateValues() {
-			if !yield(*e) {
-				return
-			}
-		}
-	}
+	id := deleted.id
+	s.transactions.Delete(id.Hash(), func(e *transactionState) bool { return e.id == id })
 }
 
 func (s *State) listTransactionStates() []*transactionState {
-	return slices.SortedFunc(s.iterateTransactionStates(), func(left, right *transactionState) int { return left.id.Compare(right.id) })
+	return slices.SortedFunc(s.transactions.IterateValues(), func(left, right *transactionState) int { return left.id.Compare(right.id) })
 }
 
 // HasTransaction reports whether the transaction has a lock or a record here.
@@ -281,7 +242,7 @@ func (s *State) ListTransactions() []*Transaction {
 
 // CountLocksAndRecords returns the numbers of locks and records, and the coordinator of each STAGING record.
 func (s *State) CountLocksAndRecords() (lockCount, recordCount int, stagingCoordinators []kv.NodeID) {
-	for e := range s.iterateTransactionStates() {
+	for e := range s.transactions.IterateValues() {
 		lockCount += e.lockCount
 		if e.hasRecord() {
 			recordCount++
@@ -300,7 +261,7 @@ func (s *State) GetCompleteTimestamp() hlc.Timestamp {
 	if frozen := s.ownership.Frozen; frozen != nil {
 		complete = min(complete, frozen.completeTimestamp)
 	}
-	for e := range s.iterateTransactionStates() {
+	for e := range s.transactions.IterateValues() {
 		if e.firstLock != nil {
 			complete = min(complete, e.minLockTimestamp)
 		}
