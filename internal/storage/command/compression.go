@@ -13,7 +13,9 @@ import (
 // The leader compresses an entry once, which shortens two messages and three logs (journal/entry-compression.md).
 // Compressed commands are the size of an S2 block as a varint, that block, and any padding.
 const (
-	minCompressedCommandBytes = 512
+	// minCompressedCommandBytes is reached near the peak and by large writes, where the disk is the limit.
+	// Compressing all entries cost 4% of a node's CPU at 50,000 transfers/s.
+	minCompressedCommandBytes = 8 << 10
 	// maxCompressedCommandBytes bounds how long one entry's compression delays its event loop.
 	maxCompressedCommandBytes = 128 << 10
 	// minSavedDivisor is the inverse of the smallest saving that justifies three decompressions.

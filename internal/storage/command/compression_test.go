@@ -20,16 +20,16 @@ func buildEntry(builder *EntryBuilder, change string) (entry, commands []byte) {
 func TestEntriesAreCompressedWithinLimits(t *testing.T) {
 	var builder EntryBuilder
 	var decoder EntryDecoder
-	randomText := testcheck.MakeRandomText(1, 3000)
+	randomText := testcheck.MakeRandomText(1, 9000)
 	for _, test := range []struct {
 		name, change           string
 		minPercent, maxPercent int
 	}{
-		{"partly repeated", randomText + randomText[:1000], 75, 77},
+		{"partly repeated", randomText + randomText[:3000], 75, 77},
 		{"padded", strings.Repeat("a", 100_000), 50, 50},
 		{"random", randomText, 100, 100},
 		{"short", strings.Repeat("a", minCompressedCommandBytes-10), 100, 100},
-		{"padded to an odd size", strings.Repeat("a", 1001), 50, 50},
+		{"padded to an odd size", strings.Repeat("a", 10_001), 50, 50},
 		{"long", strings.Repeat("a", maxCompressedCommandBytes), 100, 100},
 	} {
 		entry, expected := buildEntry(&builder, test.change)
@@ -44,14 +44,14 @@ func TestEntriesAreCompressedWithinLimits(t *testing.T) {
 
 func TestFreezeWithCompressibleKeysIsFound(t *testing.T) {
 	var builder EntryBuilder
-	builder.AddCommand(&Freeze{ID: 3, Spans: kv.MakeSpanSet([]kv.Span{kv.MakePointSpan(make([]byte, 1000))})})
+	builder.AddCommand(&Freeze{ID: 3, Spans: kv.MakeSpanSet([]kv.Span{kv.MakePointSpan(make([]byte, minCompressedCommandBytes))})})
 	if freeze := FindFreeze(builder.Finish(7)); freeze == nil || freeze.ID != 3 {
 		t.Errorf("freeze=%+v, expected handover_id=3", freeze)
 	}
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	entry, _ := buildEntry(new(EntryBuilder), strings.Repeat("ab", 500))
+	entry, _ := buildEntry(new(EntryBuilder), strings.Repeat("ab", minCompressedCommandBytes))
 	for _, byteCount := range []int{0, entryHeaderBytes, entryHeaderBytes + 4, len(entry) - 1, len(entry)} {
 		f.Add(entry[:byteCount])
 	}

@@ -2,6 +2,7 @@ package groupstate
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,6 +84,17 @@ func TestFirstDecisionOnARecordIsFinal(t *testing.T) {
 				t.Errorf("decisions=%v cleaned_up=%t: outcome=%d version=%+v", commitTimestamps, isCleanedUp, outcome, version)
 			}
 		}
+	}
+}
+
+func TestLockOfACompressedEntryOutlivesTheDecodersBuffer(t *testing.T) {
+	state, value := openState(t), strings.Repeat("a", 20_000)
+	applyCommands(state, makePutLock(1, value, nil))
+	other := makePutLock(1, strings.Repeat("b", len(value)), nil)
+	other.Prepare.Transaction.ID.Nonce++
+	applyCommands(state, other, &command.Resolve{ID: testID, Decision: command.MakeCommit(20)})
+	if actual := state.Get(testKey, 20).Value; string(actual) != value {
+		t.Errorf("value=%.20q with value_bytes=%d, expected that of the first lock", actual, len(actual))
 	}
 }
 
