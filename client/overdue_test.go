@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"net"
 	"testing"
 	"time"
 
@@ -65,16 +64,7 @@ func TestOverdueCommitIsAmbiguousAfterLostContactOrTheOverrunLimit(t *testing.T)
 }
 
 func TestClientIsLateUntilItSendsItsPingAndReadsTheResponse(t *testing.T) {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	testcheck.RequireNoError(t, err)
-	defer listener.Close()
-	c := newManualConnection()
-	c.ctx, c.node.address = t.Context(), listener.Addr().String()
-	c.stream, err = c.openDirectStream(&Config{})
-	testcheck.RequireNoError(t, err)
-	peer, err := listener.Accept()
-	testcheck.RequireNoError(t, err)
-	defer peer.Close()
+	c, peer := connectToManualPeer(t)
 	isClientLate := func() bool { return c.sampleTraffic(true).isClientLate }
 
 	c.requestPing()

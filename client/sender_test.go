@@ -13,16 +13,7 @@ import (
 
 func TestCallerLeavesTheRestOfAFrameToTheSender(t *testing.T) {
 	const requestCount, keyBytes = 32, 1 << 20
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	testcheck.RequireNoError(t, err)
-	defer listener.Close()
-	c := newManualConnection()
-	c.ctx, c.node.address = t.Context(), listener.Addr().String()
-	c.stream, err = c.openDirectStream(&Config{})
-	testcheck.RequireNoError(t, err)
-	peer, err := listener.Accept()
-	testcheck.RequireNoError(t, err)
-	defer peer.Close()
+	c, peer := connectToManualPeer(t)
 
 	// The peer reads nothing yet, so a blocking write would never return.
 	for index := range byte(requestCount) {
@@ -56,4 +47,19 @@ func TestNonceFollowsTheHintOfTheLatestFrame(t *testing.T) {
 	}
 	requireEqual(t, "counts with a hint", countRemainders(&parakvv1.ResponseFrame{NonceModulus: 3, NonceRemainder: 2}), [3]int{0, 0, 100})
 	requireEqual(t, "the hint has ended", countRemainders(&parakvv1.ResponseFrame{})[2] < 100, true)
+}
+
+// connectToManualPeer returns a connection with a direct stream, and the other end of its socket.
+func connectToManualPeer(t *testing.T) (*connection, net.Conn) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	testcheck.RequireNoError(t, err)
+	defer listener.Close()
+	c := newManualConnection()
+	c.ctx, c.node.address = t.Context(), listener.Addr().String()
+	c.stream, err = c.openDirectStream(&Config{})
+	testcheck.RequireNoError(t, err)
+	peer, err := listener.Accept()
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { peer.Close() })
+	return c, peer
 }
