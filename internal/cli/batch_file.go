@@ -114,7 +114,7 @@ func decodeBatchLine(text []byte) (line batchLine, err error) {
 		return line, describeSyntaxError(err)
 	}
 	if decoder.InputOffset() != int64(len(text)) {
-		return line, fmt.Errorf("expected one JSON object per line: more text follows at byte %d", decoder.InputOffset()+1)
+		return line, fmt.Errorf("expected one JSON object per line, ended by LF or CRLF: more text follows at byte %d", decoder.InputOffset()+1)
 	}
 	return line, nil
 }

@@ -56,7 +56,7 @@ func TestParseBatchNamesTheInvalidLine(t *testing.T) {
 	for line, expected := range map[string]string{
 		`put k secret`: "line 3: expected one JSON object per line",
 		`{"type":"put","key":"k","value":"secret"`:        "line 3: expected one JSON object per line",
-		`{"type":"delete","key":"k"},`:                    "line 3: expected one JSON object per line: more text follows at byte 28",
+		`{"type":"delete","key":"k"},`:                    "line 3: expected one JSON object per line, ended by LF or CRLF: more text follows at byte 28",
 		`{"type":"set","key":"k"}`:                        `line 3: type="set", expected put,`,
 		`{"type":"put","key":"k"}`:                        `line 3: type="put" needs the field "value"`,
 		`{"type":"add","key":"k"}`:                        `line 3: type="add" needs the field "delta"`,

@@ -15,6 +15,7 @@ import (
 
 const (
 	utf8ByteOrderMark = "\ufeff"
+	gzipPrefix        = "\x1f\x8b"
 	codeUnitBytes     = 2
 	// The UTF-8 form of a surrogate, which is invalid, is 0xed and then a byte from 0xa0 to 0xbf.
 	surrogatePrefix = "\xed\xa0"
@@ -85,6 +86,8 @@ func validateTextLine(line []byte) error {
 	switch {
 	case bytes.HasPrefix(line, []byte(utf8ByteOrderMark)):
 		return errors.New("a byte order mark is valid only at the start of the file; remove it")
+	case bytes.HasPrefix(line, []byte(gzipPrefix)):
+		return errors.New("the text is compressed with gzip; decompress it")
 	case bytes.IndexByte(line, 0) >= 0:
 		return errInputNotUTF8
 	case utf8.Valid(line):

@@ -33,6 +33,7 @@ func TestEveryTextFileRejectsInvalidUnicode(t *testing.T) {
 			prefix + "\xe9" + line.suffix:            "the text is not UTF-8",
 			"\ufeff" + prefix + "\xe9" + line.suffix: "the text is not UTF-8",
 			prefix + "\xed\xb0\x80" + line.suffix:    "the text has an unpaired surrogate",
+			"\n\x1f\x8b\x08":                         "the text is compressed with gzip",
 			"\n\ufeff" + line.prefix + line.suffix:   "a byte order mark is valid only at the start",
 		}
 		for _, order := range allByteOrders {

@@ -78,7 +78,9 @@ func parseIdentity(files identityFiles, nodeHost string) (*identity, error) {
 		return nil, err
 	}
 	pair, err := tls.X509KeyPair([]byte(files.certificate), []byte(files.key))
-	if err != nil {
+	if err != nil && chain[0].IsCA {
+		return nil, fmt.Errorf("%s starts with the CA subject=%q; the certificate of %s must be first", CertificateFile, chain[0].Subject, KeyFile)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", KeyFile, err)
 	}
 	options := x509.VerifyOptions{Roots: newPool(authorities), Intermediates: newPool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}

@@ -50,6 +50,8 @@ func readPEMFile(directory, name string) ([]byte, error) {
 		return nil, fmt.Errorf("%s exceeds max_file_bytes=%d", name, maxFileBytes)
 	case (name == KeyFile || name == CAKeyFile) && info.Mode()&otherUsersMode != 0:
 		return nil, fmt.Errorf("%s has mode=%04o, which opens it to every user; change it to %04o", name, info.Mode().Perm(), keyMode)
+	case bytes.Contains(content, []byte("BEGIN ENCRYPTED PRIVATE KEY")) || bytes.Contains(content, []byte("Proc-Type: 4,ENCRYPTED")):
+		return nil, fmt.Errorf("%s has an encrypted key; remove its passphrase", name)
 	}
 	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), nil
 }
