@@ -107,17 +107,13 @@ func (r *Replica) tryCatchUpStep(message *wire.Raft) bool {
 	return true
 }
 
-// shortenProbe drops entries from an append with which the library looks for the end of a returning
-// follower's log. It has up to maxAppendBytes, and is repeated for each response to a heartbeat.
-// The library takes no entry of a probe for sent, so it sends the others again if it has to.
-func (r *Replica) shortenProbe(message *wire.Raft) {
-	keptCount := countEntriesWithin(message.Entries, flowcontrol.InitialWindowBytes)
-	if keptCount == len(message.Entries) || r.leadership == nil {
-		return
-	}
-	if f := r.findFollower(message.To); f != nil && !f.isCurrent && r.shouldPace(f, message.Index) && r.isPausedInLibrary(f) {
-		message.Entries = message.Entries[:keptCount]
-	}
+// isReadForPacedFollower reports whether the library reads the entries after previousIndex for a returning
+// follower. It probes that follower's log with up to maxAppendBytes, for each response to a heartbeat.
+// The copies would take new memory, whose page faults stall the leader's loop.
+func (r *Replica) isReadForPacedFollower(previousIndex uint64) bool {
+	return r.leadership != nil && slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
+		return !f.isCurrent && r.shouldPace(f, previousIndex)
+	})
 }
 
 // getMaxCatchUpWindow lets a follower's apply set the pace. Entries that it cannot apply

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/flowcontrol"
 	"github.com/lemonfield-pay/parakv/internal/replication/memorylog"
 )
 
@@ -28,6 +29,9 @@ func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, erro
 	}
 	if high > s.log.GetLastIndex()+1 {
 		return nil, raft.ErrUnavailable
+	}
+	if maxBytes <= maxAppendBytes && (*Replica)(s).isReadForPacedFollower(low-1) {
+		maxBytes = min(maxBytes, flowcontrol.InitialWindowBytes)
 	}
 	entries := s.log.GetEntriesAfter(low - 1)[:high-low]
 	byteCount := uint64(0)

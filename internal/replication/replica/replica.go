@@ -388,7 +388,6 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	// probe carries it too, and no response to a client depends on a follower's apply.
 	if message.GetType() != raftpb.MsgApp || len(message.Entries) > 0 || (r.leadership != nil && r.leadership.isProbing) {
 		r.host.outgoing.SetRaftMessage(message)
-		r.shortenProbe(&r.host.outgoing)
 		r.sendOutgoing()
 	}
 }
