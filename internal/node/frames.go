@@ -113,7 +113,7 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 	frame.Reset(encoded[:0])
 	header := wire.FrameHeader{
 		Clock: n.clock.Peek(), RunID: n.run.ID, Incarnation: uint64(n.run.Incarnation), LogPosition: n.durablePosition.Load(),
-		BatchInterval: uint64(r.pacing.GetFanOutInterval()), QueueDelay: uint64(r.queueDelay),
+		BatchInterval: uint64(r.pacing.GetFanOutInterval()), QueueDelay: uint64(r.queueDelay), RoundQueueing: uint64(r.pacing.GetReportedQueueing()),
 	}
 	header.Code(&frame.Codec)
 	r.pacing.ObserveFrame(frame.sentAt)

@@ -26,8 +26,9 @@ type inbox struct {
 type envelopeSource struct {
 	node       kv.NodeID
 	start, end int
-	queueDelay time.Duration
-	clock      hlc.Timestamp
+	// The other fields are from the header of the frame.
+	queueDelay, roundQueueing time.Duration
+	clock                     hlc.Timestamp
 }
 
 // resetQueues returns an empty inbox that reuses the memory.
@@ -55,7 +56,7 @@ func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, encoded [
 	}
 	source := envelopeSource{node: from, start: len(l.inbox.envelopes), end: len(l.inbox.envelopes) + len(encoded)}
 	if header != nil {
-		source.queueDelay, source.clock = time.Duration(header.QueueDelay), header.Clock
+		source.queueDelay, source.roundQueueing, source.clock = time.Duration(header.QueueDelay), time.Duration(header.RoundQueueing), header.Clock
 		l.inbox.peerInterval = max(l.inbox.peerInterval, time.Duration(header.BatchInterval))
 	}
 	l.inbox.envelopes = append(l.inbox.envelopes, encoded...)

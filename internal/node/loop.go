@@ -129,6 +129,7 @@ func (l *loop) handleEvents(now time.Duration) {
 	l.context.Pacing.ObservePeerInterval(batch.peerInterval)
 	l.eventHandler.observe(raftlog.Position(durable), l.context.Directory != previous)
 	for _, source := range batch.sources {
+		l.context.Pacing.ObservePeerQueueing(now, source.node, source.roundQueueing)
 		l.hasHandledResponse, l.hasHandledBatch = false, false
 		if l.handleEnvelopes(source.node, batch.envelopes[source.start:source.end]); l.hasHandledResponse && l != l.node.control.loop {
 			l.node.shards[l.context.LoopIndex].observeQueueDelay(source.node, source.queueDelay)

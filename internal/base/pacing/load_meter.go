@@ -40,6 +40,7 @@ type LoadMeter struct {
 	measurement
 	roundMeter
 	cpuMeter
+	saturationMeter
 }
 
 type measurement struct {
@@ -74,6 +75,7 @@ func (m *LoadMeter) ObserveRun(startedAt, finishedAt time.Duration) {
 	}
 	m.finishMeasurement(finishedAt)
 	m.updateShortage()
+	m.updateSaturationInterval(finishedAt)
 	m.updateFanOutInterval(elapsed)
 	m.interval = max(loadInterval, m.fanOutInterval, roundInterval(m.peerInterval))
 	m.hasHighFanOut = max(m.fanOutInterval, m.peerInterval) > maxLoadInterval
@@ -98,7 +100,7 @@ func (m *LoadMeter) updateFanOutInterval(elapsed time.Duration) {
 	} else if framesPerSecond < minFramesPerSecond {
 		m.fanOutInterval /= 2
 	}
-	m.fanOutInterval = roundInterval(min(m.fanOutInterval, max(limit, m.queueing)))
+	m.fanOutInterval = roundInterval(max(min(m.fanOutInterval, max(limit, m.queueing)), m.saturationInterval))
 }
 
 // roundInterval returns the highest valid interval at or below limit, or zero.

@@ -22,7 +22,7 @@ const (
 // is spent in queues, which on a network that is limited by packets shrink with the frames.
 type roundMeter struct {
 	queueing time.Duration
-	// samples are the latest measurements with a round, the last of which ended at sampledAt.
+	// samples are the latest measurements with a round, the last of which ended at sampledAt. Both are zero after idleRoundGap.
 	samples   [3]time.Duration
 	sampledAt time.Duration
 
@@ -44,7 +44,7 @@ func (m *roundMeter) finishMeasurement(now time.Duration) {
 		queueing = m.totalTime/time.Duration(m.count) - min(m.fastest, cmp.Or(m.previousFastest, math.MaxInt64))
 		m.samples, m.sampledAt = [...]time.Duration{m.samples[1], m.samples[2], queueing}, now
 	} else if now-m.sampledAt >= idleRoundGap {
-		clear(m.samples[:])
+		m.samples, m.sampledAt = [3]time.Duration{}, 0
 	}
 	m.queueing += (min(queueing, maxQueueing) - m.queueing) / queueingSmoothing
 	if m.totalTime, m.count = 0, 0; now-m.epochStartedAt >= roundEpoch {
@@ -55,3 +55,14 @@ func (m *roundMeter) finishMeasurement(now time.Duration) {
 // GetStandingQueueing returns the queueing that has lasted for three measurements, which a single
 // stall does not. It covers the network, the followers' loops and logs, and the backlog of apply.
 func (m *roundMeter) GetStandingQueueing() time.Duration { return slices.Min(m.samples[:]) }
+
+// GetReportedQueueing returns the median queueing of three measurements, for the peers'
+// saturationMeter. It is zero only for a thread without recent rounds.
+func (m *roundMeter) GetReportedQueueing() time.Duration {
+	if m.sampledAt == 0 {
+		return 0
+	}
+	sorted := m.samples
+	slices.Sort(sorted[:])
+	return max(sorted[1], 1)
+}

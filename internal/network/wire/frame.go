@@ -66,7 +66,7 @@ func (e *Envelope) DecodeAddress(data []byte) (kind Kind, body []byte, byteCount
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.
-const FrameHeaderBytes = 48
+const FrameHeaderBytes = 56
 
 // FrameHeader precedes the envelopes of a frame and describes the sender.
 type FrameHeader struct {
@@ -82,6 +82,8 @@ type FrameHeader struct {
 	BatchInterval uint64
 	// QueueDelay is the standing delay of the sending loop, its log or its store, in nanoseconds.
 	QueueDelay uint64
+	// RoundQueueing is the standing queueing in the rounds of the sending loop, in nanoseconds, or zero if it has no rounds.
+	RoundQueueing uint64
 }
 
 // Code implements codec.Value.
@@ -92,4 +94,5 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.LogPosition)
 	codec.Fixed(c, &h.BatchInterval)
 	codec.Fixed(c, &h.QueueDelay)
+	codec.Fixed(c, &h.RoundQueueing)
 }
