@@ -10,6 +10,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
@@ -116,17 +117,21 @@ func (l *transferLoad) submitTransfer(transfer *timedTransfer) {
 	}
 }
 
+func (l *transferLoad) startTransfer() {
+	source, amount := l.popularity.Uint64(), 1+l.random.Int64N(10_000)
+	target := (source + 1 + l.popularity.Uint64()%(failoverAccountCount-1)) % failoverAccountCount
+	transfer := &timedTransfer{startedAt: l.now}
+	for range 2 + l.random.IntN(9) {
+		transfer.operations = append(transfer.operations, &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_PUT_IF_ABSENT, Key: makeSpreadKey(l.random.Uint64())})
+	}
+	transfer.operations = append(transfer.operations, makeAddOperation(source, -amount), makeAddOperation(target, amount))
+	l.transfers = append(l.transfers, transfer)
+	l.submitTransfer(transfer)
+}
+
 func (l *transferLoad) runLoad(duration time.Duration) {
 	for range duration / transferGap {
-		source, amount := l.popularity.Uint64(), 1+l.random.Int64N(10_000)
-		target := (source + 1 + l.popularity.Uint64()%(failoverAccountCount-1)) % failoverAccountCount
-		transfer := &timedTransfer{startedAt: l.now}
-		for range 2 + l.random.IntN(9) {
-			transfer.operations = append(transfer.operations, &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_PUT_IF_ABSENT, Key: makeSpreadKey(l.random.Uint64())})
-		}
-		transfer.operations = append(transfer.operations, makeAddOperation(source, -amount), makeAddOperation(target, amount))
-		l.transfers = append(l.transfers, transfer)
-		l.submitTransfer(transfer)
+		l.startTransfer()
 		testcheck.RequireNoError(l.t, l.RunFor(transferGap))
 	}
 }
@@ -215,5 +220,23 @@ func TestTransferLatencyAfterAFault(t *testing.T) {
 				t.Errorf("settled_p90=%v exceeds steady_p90=%v by more than %v", settled, steady, fault.maxP90Increase)
 			}
 		})
+	}
+}
+
+func TestBacklogOfAKilledZoneIsPacedAndEndsSoon(t *testing.T) {
+	const burstCount, maxLatency = 1500, 500 * time.Millisecond
+	l := startTransferLoad(t)
+	l.crashZone(CrashProcess)
+	l.coordinators = []*Host{l.pickCoordinator()}
+	faultAt := l.now
+	l.runLoad(timelineInterval / 5)
+	for range burstCount {
+		l.startTransfer()
+	}
+	l.runLoad(5*timelineInterval - timelineInterval/5)
+	l.finishLoad(faultAt)
+	pacedCount, slowest := l.metrics.GetCount(metrics.BacklogPaced), l.getLatency(faultAt, l.now, 100)
+	if pacedCount == 0 || slowest > maxLatency {
+		t.Errorf("paced_count=%d and slowest_transfer=%v, expected above 0 and at most %v", pacedCount, slowest, maxLatency)
 	}
 }
