@@ -85,7 +85,8 @@ func (t *transaction) reroutePrepare(prepare *wire.Prepare, handle router.Handle
 	for _, part := range parts[1:] {
 		t.sendPart(part, func(response wire.Message) {
 			t.handlePrepareResult(response)
-			if result, hasResponse := response.(*wire.PrepareResult); !hasResponse || result.Status != wire.PrepareReplicated {
+			// A replicated part may have ended the wait of a deferred rejection.
+			if result, hasResponse := response.(*wire.PrepareResult); !hasResponse || result.Status != wire.PrepareReplicated || !t.getState().CanAbort() {
 				return
 			}
 			if pendingCount--; pendingCount == 0 {
