@@ -17,6 +17,10 @@ import (
 const (
 	// pieceInterval is the time that Context.PieceBytes take of a loop's rate, about 350 MB/s.
 	pieceInterval = 1500 * time.Microsecond
+	// longPieceInterval, about 130 MB/s, replaces it for a transaction above longTransactionPieceCount pieces. At the
+	// higher rate, its pieces queue in the logs of their replicas, ahead of other commits.
+	longPieceInterval         = 4 * time.Millisecond
+	longTransactionPieceCount = 2
 	// A transaction below 1/unpacedSizeDivisor of a piece never waits.
 	unpacedSizeDivisor = 32
 )
@@ -75,8 +79,12 @@ func (t *transaction) sendPiece() {
 		write := &t.keys[t.written[writeCount]].write
 		byteCount += eventloop.CountPieceBytes(write.Key, write.Value) + len(write.ExpectedValue)
 	}
+	interval := pieceInterval
+	if t.retainedBytes > longTransactionPieceCount*t.context.PieceBytes {
+		interval = longPieceInterval
+	}
 	// The unused rate of half an interval lets several small pieces share a batch of events.
-	t.nextPieceAt = max(t.nextPieceAt, t.context.Now-pieceInterval/2) + pieceInterval*time.Duration(byteCount)/time.Duration(t.context.PieceBytes)
+	t.nextPieceAt = max(t.nextPieceAt, t.context.Now-pieceInterval/2) + interval*time.Duration(byteCount)/time.Duration(t.context.PieceBytes)
 	if writeCount == len(t.written) {
 		t.finishStep(s)
 		t.runSteps()

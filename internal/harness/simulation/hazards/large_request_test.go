@@ -33,6 +33,9 @@ func TestLargeBatchLeavesInPiecesWithoutWaitingForAnyOfThem(t *testing.T) {
 	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
 	batches := s.holdMessages(messages{class: prepareBatches, key: carol})
 	large := s.submitBatch(s.coordinator, makePuts(carol, 200, pieceValue)...)
+	// The 19 pieces are 4 ms apart.
+	s.runFor(40 * time.Millisecond)
+	requireBelow(s, "piece_count", batches.countMessages(), 13)
 	s.runFor(40 * time.Millisecond)
 	writeCount := 0
 	for _, envelope := range batches.envelopes {
