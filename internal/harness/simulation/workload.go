@@ -162,12 +162,17 @@ func (c *client) generateTransfer() []history.Operation {
 	}
 	c.newestTransfer = idempotency.Key
 	amount, fee := int64(c.random.IntN(12)), int64(c.random.IntN(2))
-	return []history.Operation{
+	transfer := []history.Operation{
 		idempotency,
 		{Type: history.OperationAdd, Key: c.sampleKey(kindAccount), Delta: -amount - fee},
 		{Type: history.OperationAdd, Key: c.sampleKey(kindAccount), Delta: amount},
 		{Type: history.OperationAdd, Key: c.sampleKey(kindAccount), Delta: fee, CreateIfAbsent: true},
 	}[:c.random.sampleInteger(3, 4)]
+	// Half of the idempotency keys have a second row, so that either rejection of a duplicate may arrive first.
+	if key := idempotency.Key; key[len(key)-1]%2 == 0 {
+		transfer = append(transfer, history.Operation{Type: history.OperationPutIfAbsent, Key: formatPartition(0) + key[1:] + "/fee", Value: c.createUniqueValue()})
+	}
+	return transfer
 }
 
 func (c *client) sampleOperationCount() int {

@@ -84,6 +84,21 @@ func TestPrepareInFlightIsSplitAndCommits(t *testing.T) {
 	s.requireSplitTransferCount(1)
 }
 
+func TestSplitPrepareEndsWithTheRejectionThatWaitedForIt(t *testing.T) {
+	s := startScript(t).openSavings()
+	s.commitBatch(makePut(batch, "fee"))
+	s.waitUntilConverged()
+	lateWrite := s.holdMessages(messages{class: prepares, key: bob})
+	transfer := s.submitBatch(s.coordinator, makePutIfAbsent(bob+"/receipt", "receipt"), makeAdd(bobSavings, 1), makePutIfAbsent(batch, "other"))
+	s.awaitEvent("rejection_fenced")
+	s.handOver(bobSavings, carol)
+	lateWrite.releaseMessages()
+	requireEqual(s, "operation_index", transfer.requireError(reasonConditionFailed).Condition.OperationIndex, 2)
+	s.requireEventCount("prepare_split", 1)
+	s.waitUntilConverged()
+	s.submitGet(bob+"/receipt", bobSavings).requireRows("bob/receipt=absent bob/savings=0")
+}
+
 func TestSplitPrepareWithOneReplicatedPartAborts(t *testing.T) {
 	s := startScript(t).openSavings()
 	lateWrite := s.holdMessages(messages{class: prepares, key: bob})
