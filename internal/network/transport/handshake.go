@@ -16,7 +16,7 @@ import (
 const Magic = "PKV1"
 
 const (
-	protocolVersion  = 4
+	protocolVersion  = 5
 	handshakeTimeout = 3 * time.Second
 	// Process IDs are odd. The acceptor sends one of these instead of its own to refuse a connection.
 	duplicateProcessCode = 0
