@@ -39,6 +39,13 @@ func (n *Node) DescribeCluster() *parakvv1.GetClusterResponse {
 	return response
 }
 
+// DescribeInFrame sets the fields of frame that describe this node.
+func (n *Node) DescribeInFrame(frame *parakvv1.ResponseFrame) {
+	frame.ClusterId, frame.NodeId, frame.Incarnation = n.GetDirectory().ClusterID, uint32(n.id), n.run.Incarnation
+	frame.ClusterTime, frame.CoordinatorLoadPercent = uint64(n.clock.Peek()), n.GetCoordinatorLoadPercent()
+	frame.NodeIsSlow, frame.NodeIsDraining = n.IsSlowForClients(), n.IsDraining()
+}
+
 func (n *Node) newNotReadyError() *parakvv1.Error {
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node %d is starting or has not reached a node in another zone", n.id)
 }
@@ -59,6 +66,6 @@ func (n *Node) makeTransactionID(recordKey []byte, timeout time.Duration) []byte
 	source.Seed(n.run.ID, n.requestSerial.Add(1))
 	return parakvv1.TransactionID{
 		ClusterID: n.GetDirectory().ClusterID, NodeID: uint32(n.id), Incarnation: n.run.Incarnation,
-		DeadlineMicroseconds: n.clock.Peek().Add(timeout).Microseconds(), Nonce: source.Uint64(), RecordKey: recordKey,
+		DeadlineMicroseconds: n.clock.Peek().Add(parakvv1.GetMinClusterDuration(timeout)).Microseconds(), Nonce: source.Uint64(), RecordKey: recordKey,
 	}.Encode()
 }

@@ -2291,8 +2291,15 @@ type ResponseFrame struct {
 	// The requests that the node coordinates for all its clients, relative to the load
 	// from which another coordinator lowers the latency. That is about half its capacity.
 	CoordinatorLoadPercent uint32 `protobuf:"varint,7,opt,name=coordinator_load_percent,json=coordinatorLoadPercent,proto3" json:"coordinator_load_percent,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The node that serves this stream, for which its transaction IDs must be built.
+	// Behind a load balancer, GetCluster may describe another node.
+	NodeId      uint32 `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Incarnation uint32 `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	ClusterId   uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The node rejects new requests as UNAVAILABLE, and finishes its open transactions.
+	NodeIsDraining bool `protobuf:"varint,11,opt,name=node_is_draining,json=nodeIsDraining,proto3" json:"node_is_draining,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResponseFrame) Reset() {
@@ -2372,6 +2379,34 @@ func (x *ResponseFrame) GetCoordinatorLoadPercent() uint32 {
 		return x.CoordinatorLoadPercent
 	}
 	return 0
+}
+
+func (x *ResponseFrame) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ResponseFrame) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ResponseFrame) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ResponseFrame) GetNodeIsDraining() bool {
+	if x != nil {
+		return x.NodeIsDraining
+	}
+	return false
 }
 
 type FailedCondition struct {
@@ -2776,7 +2811,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x04step\x18\b \x01(\v2\".parakv.v1.TransactionStepResponseH\x00R\x04stepB\x06\n" +
 	"\x04body\">\n" +
 	"\fRequestFrame\x12.\n" +
-	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\"\xb6\x02\n" +
+	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\"\xba\x03\n" +
 	"\rResponseFrame\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.parakv.v1.ResponseR\tresponses\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x04R\vclusterTime\x12%\n" +
@@ -2785,7 +2820,13 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"nodeIsSlow\x12#\n" +
 	"\rnonce_modulus\x18\x05 \x01(\rR\fnonceModulus\x12'\n" +
 	"\x0fnonce_remainder\x18\x06 \x01(\rR\x0enonceRemainder\x128\n" +
-	"\x18coordinator_load_percent\x18\a \x01(\rR\x16coordinatorLoadPercent\"\xce\x02\n" +
+	"\x18coordinator_load_percent\x18\a \x01(\rR\x16coordinatorLoadPercent\x12\x17\n" +
+	"\anode_id\x18\b \x01(\rR\x06nodeId\x12 \n" +
+	"\vincarnation\x18\t \x01(\rR\vincarnation\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\n" +
+	" \x01(\x06R\tclusterId\x12(\n" +
+	"\x10node_is_draining\x18\v \x01(\bR\x0enodeIsDraining\"\xce\x02\n" +
 	"\x0fFailedCondition\x12'\n" +
 	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12?\n" +
 	"\x0eoperation_type\x18\x02 \x01(\x0e2\x18.parakv.v1.OperationTypeR\roperationType\x125\n" +

@@ -53,6 +53,16 @@ const (
 	MaxHistoryHold = 24 * time.Hour
 )
 
+// minClusterClockPercent is the slowest that cluster time advances, relative to a monotonic clock.
+// It runs 1% slow while it leads wall time.
+const minClusterClockPercent = 98
+
+// GetMinClusterDuration returns the least cluster time that passes in duration. A deadline that far
+// ahead in cluster time has passed once duration has passed for the caller.
+func GetMinClusterDuration(duration time.Duration) time.Duration {
+	return duration / 100 * minClusterClockPercent
+}
+
 // ValidateKey checks the size of a key. The empty key is invalid.
 func ValidateKey(key []byte) *Error {
 	if len(key) == 0 {

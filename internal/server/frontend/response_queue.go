@@ -142,8 +142,7 @@ func (r *requestStream) sendTaken(send func(encodedFrame) error) (cause error) {
 }
 
 func (r *requestStream) sendFrame(send func(encodedFrame) error, responses encodedFrame) error {
-	r.trailer.ClusterTime, r.trailer.NodeIsSlow = uint64(r.backend.node.ReadClusterTime()), r.backend.node.IsSlowForClients()
-	r.trailer.CoordinatorLoadPercent = r.backend.node.GetCoordinatorLoadPercent()
+	r.backend.node.DescribeInFrame(&r.trailer)
 	frame := appendMessage(responses, &r.trailer, r.trailer.SizeVT())
 	err := send(frame)
 	invariants.PoisonBytes(frame)
