@@ -32,6 +32,8 @@ type Read struct {
 	Reserve bool
 	// IsBulk is set if the values are probably large.
 	IsBulk bool
+	// MaxValueBytes is nil, or has for each key the length to which its value is truncated.
+	MaxValueBytes []uint32
 }
 
 func (*Read) GetKind() Kind { return KindRead }
@@ -43,6 +45,17 @@ func (m *Read) Code(c *codec.Codec) {
 	c.Bool(&m.Fresh)
 	c.Bool(&m.Reserve)
 	c.Bool(&m.IsBulk)
+	codec.UintSlice(c, &m.MaxValueBytes)
+}
+
+// MakeResult applies MaxValueBytes to versions, which are those of the first keys.
+func (m *Read) MakeResult(versions []kv.Version, validThrough hlc.Timestamp) *ReadResult {
+	for index := range min(len(versions), len(m.MaxValueBytes)) {
+		if version, limit := &versions[index], int(m.MaxValueBytes[index]); len(version.Value) > limit {
+			version.Value = append([]byte(nil), version.Value[:limit]...)
+		}
+	}
+	return &ReadResult{Versions: versions, ValidThrough: validThrough}
 }
 
 // ReadResult responds to a Read.

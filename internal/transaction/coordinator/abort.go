@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -122,86 +121,4 @@ func (t *transaction) failSteps(failure *parakvv1.Error) {
 	failure.Priority = uint64(t.meta.Priority)
 	t.failure, t.idleSince = failure, t.context.Now
 	t.runSteps()
-}
-
-// confirmCondition treats a failed condition as the read that it is: the operations are run
-// again, in order, on one fresh snapshot, and the first that fails is reported. If none
-// does, the transaction fails with unconfirmed, or else with a conflict.
-func (t *transaction) confirmCondition(key []byte, unconfirmed *parakvv1.Error) {
-	if unconfirmed == nil {
-		unconfirmed = newChangedKeyError(key)
-	}
-	operationCount := len(t.operations)
-	for operationCount > 0 && !bytes.Equal(t.operations[operationCount-1].Key, key) {
-		operationCount--
-	}
-	operations := t.operations[:operationCount]
-	keyIndexes := t.listConditionKeys(operations)
-	keys := make([][]byte, len(keyIndexes))
-	for position, index := range keyIndexes {
-		keys[position] = t.keys[index].write.Key
-	}
-	report := func(result keyReadResult) {
-		states := make([]kv.Version, len(t.keys))
-		for position, index := range keyIndexes {
-			states[index] = result.versions[position]
-			if entry := &t.keys[index]; entry.wasRead() && entry.version.Timestamp != states[index].Timestamp {
-				t.fail(newChangedKeyError(entry.write.Key))
-				return
-			}
-		}
-		failure := t.findFailedCondition(operations, states, result.validThrough)
-		if failure == nil {
-			t.context.Metrics.Count(metrics.ConditionUnconfirmed)
-			failure = unconfirmed
-		}
-		t.fail(failure)
-	}
-	if known := t.abortCause.keyRead; known.versions != nil && len(keys) == 1 && bytes.Equal(keys[0], key) {
-		report(known)
-		return
-	}
-	deadline := t.context.Now + parakvv1.DefaultIdleTimeout
-	for _, s := range t.steps {
-		deadline = min(deadline, s.deadline)
-	}
-	t.newReader(deadline).readKeys(wire.Read{Keys: keys, Fresh: true}, report)
-}
-
-// listConditionKeys returns the indexes of the keys that were read, or whose
-// committed state the operations depend on.
-func (t *transaction) listConditionKeys(operations []*parakvv1.Operation) []int {
-	isUsed := make([]bool, len(t.keys))
-	for _, operation := range operations {
-		isUsed[t.getOrCreateKeyIndex(operation.Key)] = true
-	}
-	var indexes []int
-	for index := range t.keys {
-		if entry := &t.keys[index]; entry.wasRead() || (isUsed[index] && entry.write.Requires != 0) {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
-func (t *transaction) findFailedCondition(operations []*parakvv1.Operation, states []kv.Version, readTimestamp hlc.Timestamp) *parakvv1.Error {
-	for index, operation := range operations {
-		state := &states[t.getOrCreateKeyIndex(operation.Key)]
-		var cause parakvv1.ConditionFailure
-		if *state, cause = kv.ApplyOperation(operation, *state); cause == kv.NoFailure {
-			continue
-		}
-		t.context.Metrics.Count(metrics.ConditionFailed)
-		failure := parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED, "operation %d (%v) on key %.200q failed: %v",
-			index, operation.Type, operation.Key, cause)
-		failure.Key = operation.Key
-		failure.Condition = &parakvv1.FailedCondition{
-			OperationIndex: uint32(index), OperationType: operation.Type, Failure: cause, Exists: state.Exists,
-			CurrentValue:          state.Value[:min(len(state.Value), parakvv1.MaxConditionValueBytes)],
-			CurrentValueTruncated: len(state.Value) > parakvv1.MaxConditionValueBytes,
-			ReadTimestamp:         uint64(readTimestamp),
-		}
-		return failure
-	}
-	return nil
 }

@@ -129,6 +129,12 @@ func (k *keyRead) sendRemainders() {
 func (k *keyRead) sendShare(share *keyShare) {
 	part := k.request
 	part.Keys, part.IsBulk = share.keys, share.isRemainder
+	if k.request.MaxValueBytes != nil {
+		part.MaxValueBytes = make([]uint32, len(share.positions))
+		for index, position := range share.positions {
+			part.MaxValueBytes[index] = k.request.MaxValueBytes[position]
+		}
+	}
 	call := startCall(k.reader, share.group, &part, func(response *wire.ReadResult) { k.handleResult(share, response) })
 	if part.Reserve {
 		call.OnNext = k.refreshShares
@@ -151,10 +157,7 @@ func (k *keyRead) handleResult(share *keyShare, response *wire.ReadResult) {
 		share.byteCount += len(share.keys[index]) + len(version.Value)
 	}
 	k.byteCount += share.byteCount
-	if failure := parakvv1.CheckLimit("read_bytes", k.byteCount, parakvv1.MaxReadBytes); failure != nil {
-		k.fail(failure)
-		return
-	} else if !k.reserveReadBytes(share.byteCount) {
+	if k.request.MaxValueBytes == nil && !k.admitResult(share) {
 		return
 	}
 	if share.isRemainder {
@@ -170,4 +173,13 @@ func (k *keyRead) handleResult(share *keyShare, response *wire.ReadResult) {
 		k.request.Fresh, k.request.Reserve, k.request.Timestamp = false, false, k.result.validFrom
 		k.startRound()
 	}
+}
+
+// admitResult fails the read and returns false if the result of share exceeds a limit.
+func (k *keyRead) admitResult(share *keyShare) bool {
+	if failure := parakvv1.CheckLimit("read_bytes", k.byteCount, parakvv1.MaxReadBytes); failure != nil {
+		k.fail(failure)
+		return false
+	}
+	return k.reserveReadBytes(share.byteCount)
 }

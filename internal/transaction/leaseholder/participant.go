@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
@@ -27,6 +28,8 @@ type participant struct {
 	// closed is set once a command that leaves a resolution marker is proposed, and
 	// resolving once one that releases the locks is.
 	closed, resolving bool
+	// fenceCause is set if a rejection has closed the participant.
+	fenceCause *wire.PrepareResult
 	// hasAdoptedState is set if a handover may have brought a final record and
 	// unresolved locks together, by moving either. A Decide alone then does not determine their outcome.
 	hasAdoptedState bool

@@ -59,7 +59,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		if now > p.Transaction.ID.Deadline {
 			l.Context.Metrics.Count(metrics.WriteExpired)
 		}
-		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareClosed})
+		l.finishRequest(r, p.makeClosedResult())
 		return
 	}
 	if l.applyStoragePressure(r, prepare) {
@@ -125,7 +125,7 @@ func (l *Leaseholder) blockWrite(r *request, prepare *wire.Prepare, write *kv.Wr
 	switch mode := locktable.GetMode(write); {
 	case !prepare.OneEntry && l.isDuplicate(r, write, blocker):
 		l.askCoordinator(r, l.findParticipant(blocker.Transaction.ID), false) // The confirming read will need the outcome.
-		l.rejectWithFence(r, wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
+		l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
 	case mode == locktable.ModeAdd:
 		l.block(r, blocker, write.Key, r.getAddClaim(l.Context.Now))
 	case mode == locktable.ModeExclusive && l.isQueueFull(r, write.Key):

@@ -34,7 +34,7 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 	decidedThrough := min(now, lowestLockTimestamp.Add(-time.Microsecond))
 	if r.isPinned {
 		at := max(r.bound, decidedThrough)
-		l.respondIfRetained(r, at, &wire.ReadResult{Versions: l.readVersions(read.Keys, at), ValidThrough: at})
+		l.respondIfRetained(r, at, read.MakeResult(l.readVersions(read.Keys, at), at))
 		return
 	}
 	versions := l.readVersions(read.Keys, hlc.MaxTimestamp)
@@ -47,7 +47,7 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 		l.evaluateRead(r, read, now)
 		return
 	}
-	l.respondIfRetained(r, r.bound, &wire.ReadResult{Versions: versions, ValidThrough: max(newest, decidedThrough)})
+	l.respondIfRetained(r, r.bound, read.MakeResult(versions, max(newest, decidedThrough)))
 }
 
 // lookupKeyCount keys of a scan take as long as one point read.
@@ -73,7 +73,7 @@ func (l *Leaseholder) readAtTimestamp(r *request, read *wire.Read) {
 	if len(progress.versions) < len(read.Keys) && progress.byteCount < l.Context.PieceBytes {
 		l.pauseRequest(r, new(progress))
 	} else {
-		l.respondIfRetained(r, read.Timestamp, &wire.ReadResult{Versions: progress.versions, ValidThrough: read.Timestamp})
+		l.respondIfRetained(r, read.Timestamp, read.MakeResult(progress.versions, read.Timestamp))
 	}
 }
 

@@ -1,6 +1,8 @@
 package leaseholder
 
 import (
+	"bytes"
+
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -20,7 +22,7 @@ func (l *Leaseholder) rejectPrepare(r *request, prepare *wire.Prepare, result wi
 	if r.isRetained {
 		otherCount--
 	}
-	// The fence would end the other requests first, with a result that names no cause.
+	// The fence would end the other requests first, with a result that is no proof.
 	if prepare.IsUnstaged || l.isHandoverProposed || otherCount > 0 {
 		l.finishRequest(r, &result)
 	} else {
@@ -32,8 +34,17 @@ func (l *Leaseholder) rejectWithFence(r *request, result wire.PrepareResult) {
 	l.Context.Metrics.Count(metrics.RejectionFenced)
 	id := r.Owner.Transaction.ID
 	l.addClosingCommand(id, &command.Fence{ID: id})
+	r.participant.fenceCause = &wire.PrepareResult{Status: result.Status, Key: bytes.Clone(result.Key)}
 	result.IsFenced = true
 	l.respondAtCommit(r, wire.Acknowledgement{Rejection: codec.Append(nil, &result)})
+}
+
+// makeClosedResult repeats the cause of a fence, because this result can precede the fenced rejection.
+func (p *participant) makeClosedResult() *wire.PrepareResult {
+	if p.fenceCause != nil {
+		return p.fenceCause
+	}
+	return &wire.PrepareResult{Status: wire.PrepareClosed}
 }
 
 // makeFailedCondition includes the version that the key has at now, so that the coordinator need not read it.
