@@ -20,6 +20,8 @@ const (
 	followerApplyDelay = 4 * time.Millisecond
 	// applyBytesPerPass takes about 250 µs.
 	applyBytesPerPass = 12 << 10
+	// applyBytesPerSum bytes of an entry take as long as storing one sum of a counter.
+	applyBytesPerSum = 24
 	// A pass also applies at least 1/backlogDivisor of the backlog, which therefore stays
 	// below backlogDivisor times what one batch of events can commit.
 	backlogDivisor = 4
@@ -122,8 +124,8 @@ func (r *Replica) applyBacklog() { r.applyEntries(r.backlog.byteCount, false) }
 // applyEntries stops once it has exceeded maxBytes, and returns the bytes that it applied.
 // A piece of a large commit counts as maxBytes.
 func (r *Replica) applyEntries(maxBytes int, mayStorePiece bool) (byteCount int) {
-	hasStoredPiece := false
-	for r.appliedIndex < r.backlog.lastIndex && byteCount <= maxBytes {
+	hasStoredPiece, sumBytes := false, 0
+	for r.appliedIndex < r.backlog.lastIndex && byteCount+sumBytes <= maxBytes {
 		entries := r.log.GetEntriesAfter(r.appliedIndex)
 		if hasStoredPiece = mayStorePiece && entries[0].Type == raftpb.EntryNormal && r.state.StorePiece(entries[0].Data); hasStoredPiece {
 			break
@@ -136,13 +138,16 @@ func (r *Replica) applyEntries(maxBytes int, mayStorePiece bool) (byteCount int)
 		}
 		byteCount += len(entries[0].Data)
 		r.applyEntry(entries[0])
+		if r.state.HasSumBacklog() && mayStorePiece {
+			sumBytes += r.state.CountStoredSums() * applyBytesPerSum
+		}
 	}
 	r.backlog.byteCount -= byteCount
 	r.publishDirectory()
 	if hasStoredPiece {
 		return maxBytes
 	}
-	return byteCount
+	return byteCount + sumBytes
 }
 
 func (r *Replica) compactLog() { r.log.CompactThrough(min(r.matchedIndex, r.appliedIndex)) }

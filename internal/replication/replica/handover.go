@@ -99,7 +99,7 @@ func (r *Replica) advanceRequestedHandover(run *handoverRun, requested *director
 		_, foreign = r.state.GetOwnership().Spans.Partition(requested.Spans)
 	}
 	switch {
-	case r.context.Now >= run.deadline || len(foreign) > 0:
+	case r.context.Now >= run.deadline || len(foreign) > 0 || (run.isTargetReady && r.state.CountSpanDeltas(requested.Spans) > r.state.GetForcedSumLimit()):
 		r.context.Metrics.Count(metrics.HandoverWithdrawn)
 		r.leaseholder.ProposeHandover(&command.Unfreeze{ID: run.id})
 	case !r.AreFollowersHealthy() || r.leadership.proposedVoters != nil || len(r.membership.Learners) > 0 || r.membership.isJoint():

@@ -7,17 +7,18 @@ import (
 )
 
 // Capture is a State at one instant, which any goroutine may encode. It shares the
-// resolution markers, which are megabytes in a busy group, instead of copying them.
+// resolution markers and the chunks of deltas, which can be megabytes, instead of copying them.
 type Capture struct {
 	source            *State
 	threshold         hlc.Timestamp
 	resolutionMarkers kv.TransactionSet
 	remainder         codec.Codec
+	counters          []counter
 }
 
 // CaptureState returns a Capture, which must be released on the state's event loop.
 func (s *State) CaptureState() *Capture {
-	capture := &Capture{source: s, threshold: s.threshold, resolutionMarkers: s.resolutionMarkers.AcquireView()}
+	capture := &Capture{source: s, threshold: s.threshold, resolutionMarkers: s.resolutionMarkers.AcquireView(), counters: s.counters.cloneCounters()}
 	s.codeRemainder(&capture.remainder)
 	return capture
 }
@@ -25,12 +26,18 @@ func (s *State) CaptureState() *Capture {
 // ReleaseCapture lets the state reuse the memory of the resolution markers.
 func (p *Capture) ReleaseCapture() { p.source.resolutionMarkers.ReleaseView() }
 
-// CountCopiedBytes returns the bytes that CaptureState encoded.
-func (p *Capture) CountCopiedBytes() int { return len(p.remainder.Buffer()) }
+// counterBytes is about the size of a counter with one add.
+const counterBytes = 200
+
+// CountCopiedBytes estimates the bytes that CaptureState encoded or copied.
+func (p *Capture) CountCopiedBytes() int {
+	return len(p.remainder.Buffer()) + len(p.counters)*counterBytes
+}
 
 // Code appends the encoding of the captured State. It cannot decode.
 func (p *Capture) Code(c *codec.Codec) {
 	codec.Fixed(c, &p.threshold)
 	p.resolutionMarkers.Code(c)
 	c.Reset(append(c.Buffer(), p.remainder.Buffer()...))
+	codec.Slice(c, &p.counters, (*counter).code)
 }

@@ -20,6 +20,9 @@ type counterSet struct {
 	table hashtable.Table[*counter]
 	// unstored sorts the counters that have deltas, which only overlapping adds leave behind.
 	unstored btree.Map[string, *counter]
+	// backlogged sorts those that have a final delta.
+	backlogged btree.Map[string, *counter]
+	deltaCount int
 }
 
 func (s *counterSet) findCounter(key []byte) *counter {
@@ -33,18 +36,27 @@ func (s *counterSet) findCounter(key []byte) *counter {
 func (s *counterSet) addCounter(k *counter) {
 	k.hash = maphash.Bytes(hashSeed, k.key)
 	s.table.Insert(k.hash, k)
-	k.isUnstored = false
+	k.indexedDeltaCount, k.isBacklogged = 0, false
 	s.updateUnstored(k)
 }
 
 // updateUnstored must follow a change of the counter's deltas before the next read.
 func (s *counterSet) updateUnstored(k *counter) {
-	if isUnstored := len(k.deltas) > 0; isUnstored != k.isUnstored {
-		if k.isUnstored = isUnstored; isUnstored {
-			s.unstored.Set(string(k.key), k)
-		} else {
-			s.unstored.Delete(kv.ViewString(k.key))
-		}
+	s.updateIndexes(k, k.deltas.count, k.hasFinalDelta())
+}
+
+func (s *counterSet) updateIndexes(k *counter, deltaCount int, isBacklogged bool) {
+	updateIndex(&s.unstored, k, k.indexedDeltaCount > 0, deltaCount > 0)
+	updateIndex(&s.backlogged, k, k.isBacklogged, isBacklogged)
+	s.deltaCount += deltaCount - k.indexedDeltaCount
+	k.indexedDeltaCount, k.isBacklogged = deltaCount, isBacklogged
+}
+
+func updateIndex(index *btree.Map[string, *counter], k *counter, wasMember, isMember bool) {
+	if isMember && !wasMember {
+		index.Set(string(k.key), k)
+	} else if wasMember && !isMember {
+		index.Delete(kv.ViewString(k.key))
 	}
 }
 
@@ -61,9 +73,7 @@ func (s *counterSet) listUnstoredCounters(span kv.Span) (counters []*counter) {
 }
 
 func (s *counterSet) removeCounter(k *counter) {
-	if k.isUnstored {
-		s.unstored.Delete(kv.ViewString(k.key))
-	}
+	s.updateIndexes(k, 0, false)
 	s.table.Delete(k.hash, func(other **counter) bool { return *other == k })
 }
 
@@ -77,6 +87,17 @@ func (s *counterSet) listCounters(accept func(*counter) bool) []*counter {
 	}
 	slices.SortFunc(counters, func(left, right *counter) int { return bytes.Compare(left.key, right.key) })
 	return counters
+}
+
+// cloneCounters returns the encoded fields of all counters, in key order.
+func (s *counterSet) cloneCounters() []counter {
+	clones := make([]counter, s.table.Count())
+	for index, k := range s.listCounters(nil) {
+		clone := &clones[index]
+		clone.key, clone.deltas = append(clone.shortKey[:0], k.key...), k.deltas.cloneList()
+		clone.pendingLockTimestamps = append(clone.firstLockTimestamp[:0], k.pendingLockTimestamps...)
+	}
+	return clones
 }
 
 func (s *counterSet) code(c *codec.Codec) {

@@ -129,6 +129,9 @@ func TestAddsResolvedInAnyOrderAreExactAtEveryTimestamp(t *testing.T) {
 				requireSnapshot(t, state, step.commits, at)
 			}
 		}
+		for state.HasSumBacklog() {
+			applyCommands(state)
+		}
 		if state.counters.table.Count() > 0 || state.transactions.Count() > 0 {
 			t.Fatalf("seed=%d: counter_count=%d transaction_count=%d after every resolution", seed, state.counters.table.Count(), state.transactions.Count())
 		}

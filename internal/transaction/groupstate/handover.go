@@ -91,6 +91,7 @@ func (s *State) applyFreeze(freeze *command.Freeze) {
 	o := &s.ownership
 	s.handoverEvent = &HandoverEvent{IsFreeze: freeze.ID > o.LastID && o.Frozen == nil}
 	if s.handoverEvent.IsFreeze {
+		s.storeFrozenSums(freeze.Spans)
 		handoverState := s.extractHandoverState(freeze.Spans)
 		if s.missingRows != nil {
 			s.missingRows.frozenBases = handoverState.listKnownBases()

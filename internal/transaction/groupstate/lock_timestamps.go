@@ -8,7 +8,7 @@ import (
 )
 
 // ListLockTimestamps returns the lowest lock timestamp of each key that a lock writes, the frozen
-// keys included. Any other key has all its versions up to the threshold.
+// keys included. A sum in the backlog counts as a lock. Any other key has all its versions up to the threshold.
 func (s *State) ListLockTimestamps() map[string]hlc.Timestamp {
 	lockTimestamps := map[string]hlc.Timestamp{}
 	if frozen := s.ownership.Frozen; frozen != nil {
@@ -21,6 +21,11 @@ func (s *State) ListLockTimestamps() map[string]hlc.Timestamp {
 					lockTimestamps[string(write.Key)] = lock.LockTimestamp
 				}
 			}
+		}
+	}
+	for _, k := range s.counters.backlogged.Values() {
+		if lockTimestamp, isListed := lockTimestamps[string(k.key)]; !isListed || k.getCompleteTimestamp() < lockTimestamp {
+			lockTimestamps[string(k.key)] = k.getCompleteTimestamp()
 		}
 	}
 	return lockTimestamps

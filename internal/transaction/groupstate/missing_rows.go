@@ -80,9 +80,8 @@ func (s *State) omitSum(k *counter) {
 // loadBases reads the unknown bases from the store. No stored sum is above a pending lock,
 // except those of later entries during a replay.
 func (s *State) loadBases() {
-	for _, k := range s.counters.listCounters(func(k *counter) bool { return !k.hasBase && len(k.pendingLockTimestamps) > 0 }) {
-		k.base, _ = s.session.PeekVersion(k.key, k.pendingLockTimestamps[0]-1).ReadInteger()
-		k.hasBase = true
+	for _, k := range s.counters.listCounters(func(k *counter) bool { return !k.hasBase }) {
+		s.getBase(k.key, k)
 	}
 }
 

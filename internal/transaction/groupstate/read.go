@@ -71,7 +71,7 @@ func (s *State) LimitCounterSearch(span kv.Span, reverse bool, maxKeyCount int) 
 // overrides replace the versions of their keys, which are in span.
 func (s *State) Scan(piece *mvcc.Piece, span kv.Span, at hlc.Timestamp, reverse bool, overrides []Row, visit func(key []byte, version kv.Version) bool) {
 	for _, k := range s.counters.listUnstoredCounters(span) {
-		if piece.HasNewerVersion = piece.HasNewerVersion || k.deltas[len(k.deltas)-1].timestamp > at; k.deltas[0].timestamp <= at {
+		if piece.HasNewerVersion = piece.HasNewerVersion || k.deltas.getLastTimestamp() > at; k.deltas.getFirstTimestamp() <= at {
 			overrides = append(overrides, Row{Key: bytes.Clone(k.key), Version: s.Get(k.key, at)})
 		}
 	}
@@ -106,7 +106,7 @@ const seekKeyCount = 16
 func (s *State) FindChangedKey(piece *mvcc.Piece, spans []kv.Span, after hlc.Timestamp) (key []byte, remaining []kv.Span) {
 	for ; len(spans) > 0 && piece.RemainingKeyCount > 0; spans = spans[1:] {
 		for _, k := range s.counters.listUnstoredCounters(spans[0]) {
-			if k.deltas[len(k.deltas)-1].timestamp > after {
+			if k.deltas.getLastTimestamp() > after {
 				return bytes.Clone(k.key), nil
 			}
 		}

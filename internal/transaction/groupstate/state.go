@@ -61,6 +61,8 @@ type State struct {
 	// them and send a Prepare to a later owner of the keys, so a handover copies them.
 	fences   kv.TransactionSet
 	counters counterSet
+	// sumBudget is the number of sums that the current entry may store, and storedSumCount how many it has.
+	sumBudget, storedSumCount int
 	largeCommits
 	// missingRows is set while the store may lack rows of applied entries.
 	missingRows *missingRows
@@ -82,6 +84,7 @@ func (s *State) Apply(entry []byte) error {
 	if err != nil {
 		return err
 	}
+	s.resetSumBudget(len(commands) > 0)
 	for len(commands) > 0 {
 		var window []decodedCommand
 		if window, commands, err = s.decodeWindow(commands); err != nil {
@@ -98,6 +101,7 @@ func (s *State) Apply(entry []byte) error {
 			}
 		}
 	}
+	s.spendSumBudget()
 	s.threshold, s.commits, s.isEntryInspected = max(s.threshold, threshold), nil, false
 	s.resolutionMarkers.Expire(s.threshold)
 	s.fences.Expire(s.threshold)
@@ -183,6 +187,7 @@ func (s *State) applyLock(lock *command.Lock, encoded []byte) {
 	if e.appendLock(s.buffers.CopyBytes(encoded), lock); e.hasSeveralLocks() {
 		s.observeLaterLock(e, lock)
 	}
+	s.storeOverwrittenSums(lock)
 	if k := s.addPending(lock); len(prepare.Writes) == 1 {
 		e.soleCounter, e.soleDelta, e.solePut = k, prepare.Writes[0].Delta, findSolePut(encoded, &prepare.Writes[0])
 	}
@@ -266,6 +271,12 @@ func (s *State) resolveSeveralLocks(e *transactionState, commitTimestamp hlc.Tim
 	for lock := range e.iterateLocks(&s.storedDecoder) {
 		s.removePending(lock)
 	}
+	if commitTimestamp != 0 && s.HasSumBacklog() {
+		// The transaction may have added to a key before it overwrote it.
+		for lock := range e.iterateLocks(&s.storedDecoder) {
+			s.storeOverwrittenSums(lock)
+		}
+	}
 }
 
 // commitWrites skips the keys that lack the sequence of lock in latest, unless that is nil.
@@ -312,6 +323,7 @@ func (s *State) Code(c *codec.Codec) {
 	codec.Fixed(c, &s.threshold)
 	s.resolutionMarkers.Code(c)
 	s.codeRemainder(c)
+	s.counters.code(c)
 }
 
 func (s *State) codeRemainder(c *codec.Codec) {
@@ -328,5 +340,4 @@ func (s *State) codeRemainder(c *codec.Codec) {
 		decoded.code(c)
 		*s.getOrCreateTransactionState(decoded.id) = decoded
 	})
-	s.counters.code(c)
 }

@@ -266,5 +266,8 @@ func (s *State) GetCompleteTimestamp() hlc.Timestamp {
 			complete = min(complete, e.minLockTimestamp)
 		}
 	}
+	for _, k := range s.counters.backlogged.Values() {
+		complete = min(complete, k.getCompleteTimestamp())
+	}
 	return complete
 }

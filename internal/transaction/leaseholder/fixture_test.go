@@ -33,6 +33,7 @@ type testGroup struct {
 	t           *testing.T
 	loop        *eventlooptest.Loop
 	state       *groupstate.State
+	session     *mvcc.Session
 	leaseholder *leaseholder.Leaseholder
 
 	hasLease bool
@@ -57,7 +58,7 @@ func startGroup(t *testing.T) *testGroup {
 		session.Close()
 		testcheck.RequireNoError(t, store.Close())
 	})
-	g := &testGroup{t: t, loop: eventlooptest.New(t), hasLease: true, responses: map[wire.CallID][]wire.Message{}}
+	g := &testGroup{t: t, session: session, loop: eventlooptest.New(t), hasLease: true, responses: map[wire.CallID][]wire.Message{}}
 	g.loop.Send = g.recordMessage
 	g.loop.Clock.Observe(hlc.MakeTimestamp(2_000_000_000_000_000, 1))
 	g.state = groupstate.NewInitial(groupstate.NewWorkspace(session, g.loop.Metrics, g.loop.PieceBytes), []kv.Span{{}})

@@ -44,7 +44,9 @@ type Services struct {
 	OnHandoverEnded func(report *wire.HandoverReport)
 	// PieceKeyCount replaces DefaultPieceKeyCount unless it is zero.
 	PieceKeyCount int
-	Sampler       rangestatistics.Sampler
+	// DeltaBudgetCount replaces limits.GroupDeltaBudgetCount unless it is zero.
+	DeltaBudgetCount int
+	Sampler          rangestatistics.Sampler
 
 	readBudget readBudget
 	// paused has the requests that wait for a turn for their next piece.

@@ -86,6 +86,9 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	if len(prepare.ReadSpans) > 0 && !l.validateReadSpans(r, prepare) {
 		return
 	}
+	if !l.admitDeltas(r, prepare) {
+		return
+	}
 	lock := &l.lock
 	lock.ResetLock(&prepare.Prepare, prepare.GetEncoded(), now)
 	committed, accepted := l.checkWrites(r, prepare, lock, l.balances[:0])

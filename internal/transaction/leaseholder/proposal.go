@@ -29,6 +29,9 @@ type proposal struct {
 	byteCount         int
 	// directoryVersion is that of the entry's last UpdateDirectory, or zero.
 	directoryVersion uint64
+	// forcedSumCount is the number of deltas that admitDeltas has counted, and isSumPiece is set by proposeSumPiece.
+	forcedSumCount int
+	isSumPiece     bool
 	// isDue is unset while the entry has only commands that nobody waits for.
 	// Those share a later entry, or are proposed by the next sweep.
 	isDue     bool
@@ -110,7 +113,7 @@ func (l *Leaseholder) MeasureConsensus(done func(time.Duration)) {
 // FlushPaced proposes a due entry, unless that waits for the other batches of an interval. It
 // then returns the time at which to call it again, and otherwise zero.
 func (l *Leaseholder) FlushPaced() (retryAt time.Duration) {
-	if !l.next.isDue {
+	if l.proposeSumPiece(); !l.next.isDue {
 		return 0
 	}
 	if l.next.dueAt == 0 {

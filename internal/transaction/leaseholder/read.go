@@ -102,6 +102,9 @@ func (l *Leaseholder) reserveKeys(r *request, keys [][]byte, now hlc.Timestamp) 
 			return false
 		}
 	}
+	if !l.admitReservation(r, keys) {
+		return false
+	}
 	for _, key := range keys {
 		l.locks.Reserve(r.Owner, key, now)
 	}

@@ -32,6 +32,8 @@ type request struct {
 	blockedKey []byte
 	// isRetained is set once the request has outlived its delivery, and hasWaited once that was for a lock.
 	isRetained, hasWaited, hasResponse bool
+	// isWaitingForSums is set from waitForSums until the next evaluation.
+	isWaitingForSums bool
 	// pieces is nil unless the request has visited too many keys for one turn of the loop.
 	pieces *pieceProgress
 }
@@ -57,6 +59,7 @@ func (l *Leaseholder) evaluate(r *request) {
 	if r.hasResponse {
 		return
 	}
+	r.isWaitingForSums = false
 	l.Context.Clock.Observe(getReadTimestamp(r.body))
 	now := l.Context.Clock.Now()
 	if !l.replica.HasLease(now) {
@@ -157,13 +160,17 @@ func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, cl
 	l.woundBlocker(r)
 }
 
-func (l *Leaseholder) beginWait(r *request, blocker *locktable.Owner, key []byte) {
+func (l *Leaseholder) announceWait(r *request) {
 	if l.retainRequest(r); !r.hasWaited {
 		r.hasWaited = true
 		if l.Context.Metrics.Count(metrics.LockWait); r.participant != nil {
 			l.Context.Respond(r.caller, &wire.Waiting{})
 		}
 	}
+}
+
+func (l *Leaseholder) beginWait(r *request, blocker *locktable.Owner, key []byte) {
+	l.announceWait(r)
 	r.blockedKey = append(r.blockedKey[:0], key...)
 	if blocker.ProposedOutcome != locktable.OutcomeUndecided {
 		l.markEntryDue()

@@ -74,7 +74,7 @@ func (l *Leaseholder) HandleStale(stale *wire.Stale) {
 
 // IsIdle reports whether Tick has nothing to do.
 func (l *Leaseholder) IsIdle() bool {
-	return len(l.participantOrder) == 0 && len(l.waiting) == 0 && len(l.held) == 0
+	return len(l.participantOrder) == 0 && len(l.waiting) == 0 && len(l.held) == 0 && !l.state.HasSumBacklog()
 }
 
 // Tick expires waiting requests and checks the coordinators of old transactions.
@@ -93,6 +93,8 @@ func (l *Leaseholder) Tick() {
 	l.waiting = slices.DeleteFunc(l.waiting, func(r *request) bool {
 		switch {
 		case r.hasResponse:
+		case r.isWaitingForSums && (!l.state.HasSumBacklog() || l.isClosed(r.participant, l.Context.Clock.Peek())):
+			l.evaluate(r)
 		case r.body.GetKind() == wire.KindPrepare:
 			if !r.IsQueued() || l.Context.Clock.Peek() > r.Owner.Transaction.ID.Deadline {
 				l.locks.Wake(&r.Waiter) // Its deadline or bound may have changed, or its blocker has stalled.

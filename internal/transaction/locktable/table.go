@@ -246,6 +246,9 @@ func (t *Table) findExclusiveBlocker(owner *Owner, key []byte, isReservation boo
 	return nil
 }
 
+// HasLock reports whether owner has locked key, other than by a span.
+func (t *Table) HasLock(owner *Owner, key []byte) bool { return t.findKey(key).findLock(owner) != nil }
+
 // IsInserting reports whether the owner's write of key creates it.
 func (t *Table) IsInserting(owner *Owner, key []byte) bool {
 	l := t.findKey(key).findLock(owner)

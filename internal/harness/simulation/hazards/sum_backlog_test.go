@@ -1,0 +1,61 @@
+package hazards
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+)
+
+// startScriptWithHeldDeltas commits adds of 1 to bobSavings behind that of an open
+// transaction. A piece has 2 sums, so their backlog will last for about 150 entries.
+func startScriptWithHeldDeltas(t *testing.T) (s *script, open *transaction, timestamps []hlc.Timestamp) {
+	s = startScriptWith(t, simulation.Config{PieceBytes: 400}).openSavings()
+	open = s.beginTransaction(s.coordinator, bob).submitWrites(makeAdd(bobSavings, 1000))
+	s.awaitLockCount(bob, 1)
+	for range 300 {
+		timestamps = append(timestamps, s.commitBatch(makeAdd(bobSavings, 1)))
+	}
+	return s, open, timestamps
+}
+
+func TestHandoverOfManyHeldDeltasIsWithdrawnBeforeItsFreeze(t *testing.T) {
+	s, open, _ := startScriptWithHeldDeltas(t)
+	s.requestHandover(bobSavings, s.findGroup(carol))
+	requireEqual(s, "group", s.awaitHandover(bobSavings), s.findGroup(bob))
+	s.requireEventCount("handover_frozen", 0)
+	open.submitCommit().requireCommit()
+	s.submitGet(bobSavings).requireRows(bobSavings + "=1300")
+}
+
+func TestSumBacklogKeepsEveryVersion(t *testing.T) {
+	for name, interrupt := range map[string]func(*script){
+		"idle":       func(*script) {},
+		"put":        func(s *script) { s.commitBatch(makePut(bobSavings, "7")) },
+		"add":        func(s *script) { s.commitBatch(makeAdd(bobSavings, 7)) },
+		"lease move": func(s *script) { s.moveLease(bob) },
+		"handover": func(s *script) {
+			s.waitUntil("a handover is accepted", func() bool {
+				s.requestHandover(bobSavings, s.findGroup(carol))
+				return s.awaitHandover(bobSavings) == s.findGroup(carol)
+			})
+		},
+		"power loss": func(s *script) {
+			leader, first, second := s.getInitialMembers(bob)
+			crashHosts(leader, first, second)
+			s.restartHosts(leader, first, second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, open, timestamps := startScriptWithHeldDeltas(t)
+			open.submitRollback().awaitSuccess()
+			s.runFor(30 * time.Millisecond)
+			interrupt(s)
+			for index, timestamp := range timestamps {
+				s.submitGetAt(timestamp, bobSavings).requireRows(fmt.Sprintf("%s=%d", bobSavings, index+1))
+			}
+		})
+	}
+}

@@ -1,0 +1,88 @@
+package leaseholder
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
+)
+
+// The functions in this file bound the committed deltas that a group holds behind
+// pending adds, and the work of storing their sums. See groupstate.State.HasSumBacklog.
+
+// proposeSumPiece keeps one entry without commands in flight, which stores a piece of the sum backlog.
+func (l *Leaseholder) proposeSumPiece() {
+	if !l.state.HasSumBacklog() || slices.ContainsFunc(l.proposed, func(p *proposal) bool { return p.isSumPiece }) {
+		return
+	}
+	if pressure, _ := l.replica.FindStoragePressure(); pressure == wire.PressureBacklog || !l.replica.HasLease(l.Context.Clock.Peek()) {
+		return
+	}
+	l.Flush()
+	l.next.isSumPiece, l.next.isDue = true, true
+	l.proposeDueEntry()
+}
+
+// admitDeltas reports whether a Prepare that no lock blocks is within the limits on deltas. Otherwise it rejects or delays it.
+func (l *Leaseholder) admitDeltas(r *request, prepare *wire.Prepare) bool {
+	limit := l.state.GetForcedSumLimit()
+	if l.state.CountDeltas() <= limit {
+		return true
+	}
+	forcedCount, ownCount := 0, 0
+	for index := range prepare.Writes {
+		switch write := &prepare.Writes[index]; {
+		case write.Effect == kv.EffectAdd && l.isDeltaBudgetSpent(r, write.Key):
+			l.Context.Metrics.Count(metrics.RequestShed)
+			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareOverloaded})
+			return false
+		case write.Overwrites():
+			deltaCount := l.state.CountKeyDeltas(write.Key)
+			if forcedCount += deltaCount; deltaCount > 0 && l.locks.HasLock(r.Owner, write.Key) {
+				ownCount += deltaCount
+			}
+			if ownCount > limit {
+				// The transaction's own add holds these deltas, so waiting cannot reduce them.
+				l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConflict, Key: write.Key})
+				return false
+			}
+		}
+	}
+	if l.next.forcedSumCount+forcedCount > limit {
+		l.waitForSums(r)
+		return false
+	}
+	l.next.forcedSumCount += forcedCount
+	l.next.isDue = l.next.isDue || forcedCount > 0 // That resets the count, also if the Prepare is rejected.
+	return true
+}
+
+func (l *Leaseholder) isDeltaBudgetSpent(r *request, key []byte) bool {
+	return l.state.CountDeltas() >= cmp.Or(l.DeltaBudgetCount, limits.GroupDeltaBudgetCount) && l.state.HasAddPendingBefore(key, r.evaluatedAt.Add(-locktable.StalledLockAge))
+}
+
+// admitReservation delays a reservation whose write admitDeltas would delay, so that it blocks no add meanwhile.
+func (l *Leaseholder) admitReservation(r *request, keys [][]byte) bool {
+	deltaCount, limit := 0, l.state.GetForcedSumLimit()
+	for index := 0; index < len(keys) && l.state.CountDeltas() > limit; index++ {
+		if !l.locks.HasLock(r.Owner, keys[index]) {
+			deltaCount += l.state.CountKeyDeltas(keys[index])
+		}
+	}
+	if deltaCount > limit {
+		l.waitForSums(r)
+	}
+	return deltaCount <= limit
+}
+
+// waitForSums leaves the request, without a claim, to the first Tick that finds no sum backlog.
+// Storing sums waits for no transaction, so this wait cannot be part of a deadlock.
+func (l *Leaseholder) waitForSums(r *request) {
+	l.announceWait(r)
+	l.locks.Unblock(&r.Waiter)
+	r.isWaitingForSums = true
+}
