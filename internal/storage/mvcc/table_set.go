@@ -65,7 +65,7 @@ func (t *tableSet) newIterator(source tier, keys rowcodec.Bounds) (*tierIterator
 	if err != nil {
 		return nil, err
 	}
-	return &tierIterator{Iterator: iterator, tier: source}, nil
+	return &tierIterator{Iterator: iterator, tier: source, hasSuffixedBound: rowcodec.SplitKey(keys.Upper) < len(keys.Upper)}, nil
 }
 
 // newPointIterator covers all of a tier's keys that have point reads.

@@ -56,7 +56,9 @@ func appendLogicalKey(buffer, storedKey []byte) []byte {
 // tierIterator is an iterator over one tier that takes and returns logical keys.
 type tierIterator struct {
 	*pebble.Iterator
-	tier                  tier
+	tier tier
+	// hasSuffixedBound is set if the upper bound is within a prefix.
+	hasSuffixedBound      bool
 	seekBuffer, keyBuffer []byte
 }
 
@@ -71,6 +73,14 @@ func (i *tierIterator) SeekLT(key []byte) bool { return i.Iterator.SeekLT(i.conv
 
 func (i *tierIterator) SeekPrefixGE(key []byte) bool {
 	return i.Iterator.SeekPrefixGE(i.convertSeekKey(key))
+}
+
+// NextPrefix seeks if the upper bound has a suffix, because Pebble's NextPrefix fails then.
+func (i *tierIterator) NextPrefix() bool {
+	if i.hasSuffixedBound {
+		return i.Iterator.SeekGE(rowcodec.MakePrefixSuccessor(rowcodec.GetPrefix(i.Iterator.Key())))
+	}
+	return i.Iterator.NextPrefix()
 }
 
 // Key returns bytes that are valid until the iterator moves.
