@@ -31,11 +31,29 @@ func (d dataDirectory) acquireLock() (io.Closer, error) {
 	if err := os.MkdirAll(string(d), 0o700); err != nil {
 		return nil, fmt.Errorf("--data-directory=%q: %w", d, err)
 	}
-	lock, err := vfs.Default.Lock(d.getPath("LOCK"))
+	return d.lockFile("PROCESS_LOCK")
+}
+
+func (d dataDirectory) lockFile(name string) (io.Closer, error) {
+	lock, err := vfs.Default.Lock(d.getPath(name))
 	if err != nil {
 		return nil, fmt.Errorf("--data-directory=%q cannot be locked; another node may be using it: %w", d, err)
 	}
 	return lock, nil
+}
+
+// excludeEarlierReleases must precede any change to the data. The releases up to store format 4 change a data
+// directory before they check its version, but first lock the file LOCK. They cannot if that is a directory.
+func (d dataDirectory) excludeEarlierReleases() error {
+	const name = "LOCK"
+	if info, err := os.Stat(d.getPath(name)); err == nil && info.IsDir() {
+		return nil
+	}
+	lock, err := d.lockFile(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(d.getPath(name)), os.Mkdir(d.getPath(name), 0o700), filesync.SyncDirectory(string(d)), lock.Close())
 }
 
 func (d dataDirectory) hasLogWithoutStore() bool {

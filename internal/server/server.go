@@ -26,6 +26,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/server/listener"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
 	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
 const (
@@ -86,6 +87,9 @@ func (s *Server) acquireResources() error {
 	if s.directoryLock, err = s.dataDirectory.acquireLock(); err != nil {
 		return err
 	}
+	if err := mvcc.CheckFormatMarker(s.getStoreOptions()); err != nil {
+		return fmt.Errorf("--data-directory=%q: %w", s.dataDirectory, err)
+	}
 	if err := s.dataDirectory.checkMembership(); err != nil {
 		return err
 	}
@@ -102,8 +106,10 @@ func (s *Server) acquireResources() error {
 		return err
 	}
 	host, _, _ := net.SplitHostPort(s.address)
-	s.credentials, err = certs.LoadNode(s.config.TLSDirectory, host)
-	return err
+	if s.credentials, err = certs.LoadNode(s.config.TLSDirectory, host); err != nil {
+		return err
+	}
+	return s.dataDirectory.excludeEarlierReleases()
 }
 
 func (s *Server) releaseResources() {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
-	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 const (
@@ -186,7 +185,7 @@ func (s *Store) inheritGarbage(summary *garbageSummary, keys rowcodec.Bounds, dr
 	var inherited garbageSummary
 	for _, tables := range levels {
 		for _, table := range tables {
-			if input := s.merger.summaries[table.BackingSSTNum.String()+tablefs.TableSuffix]; input.garbage.rowCount > 0 {
+			if input := s.merger.summaries[formatFileName(table)]; input.garbage.rowCount > 0 {
 				// ApproximateSpanBytes is the size of the whole file, or of the data blocks within keys.
 				share := min(float64(table.ApproximateSpanBytes)/float64(input.fileBytes), 1)
 				inherited.addRows(1+uint64(share*float64(input.garbage.rowCount)), input.garbage.oldest, input.garbage.newest)

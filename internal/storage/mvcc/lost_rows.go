@@ -3,8 +3,6 @@ package mvcc
 import (
 	"errors"
 	"os"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // lostRowsFileName marks a store whose tables are damaged beyond repair.
@@ -21,18 +19,11 @@ func MarkRowsLost(options Options) error {
 	} else if isMarked {
 		return os.ErrExist
 	}
-	file, err := options.FS.Create(options.FS.PathJoin(options.Directory, lostRowsFileName), vfs.WriteCategoryUnspecified)
-	if err != nil {
+	// Without the format marker, Open would take the mark for that of an earlier release.
+	if err := writeFormatMarker(options); err != nil {
 		return err
 	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	directory, err := options.FS.OpenDir(options.Directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return createEmptyFile(options, lostRowsFileName)
 }
 
 func readLostRowsMark(options Options) (isMarked bool, err error) {

@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
@@ -225,7 +229,28 @@ func (m *mergeStep) discardOutputs() (err error) {
 	return err
 }
 
+// checkExcisedTables fails unless the step has read every table from which Pebble would excise merged.
+func (m *mergeStep) checkExcisedTables(merged rowcodec.Bounds) error {
+	layout, isInput := m.inputs.layout, map[string]bool{}
+	for _, table := range layout.tables {
+		if layout.overlapsTable(table, m.source, merged) {
+			isInput[table.fileName] = true
+		}
+	}
+	stored := m.source.makeStoredBounds(merged)
+	levels, err := m.db.SSTables(pebble.WithKeyRangeFilter(stored.Lower, stored.Upper))
+	for _, table := range slices.Concat(levels...) {
+		if !isInput[formatFileName(table)] {
+			return fmt.Errorf("a merge with lower=%x and upper=%x would excise table=%s, which it has not read", stored.Lower, stored.Upper, formatFileName(table))
+		}
+	}
+	return err
+}
+
 func (m *mergeStep) installOutputs(merged rowcodec.Bounds) (err error) {
+	if err := m.checkExcisedTables(merged); err != nil {
+		return err
+	}
 	if m.deletionPlan != nil {
 		// An import that saw the deletion may rely on it to hide the versions that it adds.
 		m.merger.deletionMutex.Lock()

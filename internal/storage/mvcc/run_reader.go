@@ -45,7 +45,7 @@ func (s *Store) hasOnlyPlainTables(layout *tableLayout, source tier, keys rowcod
 		return false, err
 	}
 	return !slices.ContainsFunc(layout.tables, func(table layoutTable) bool {
-		return table.tier == source && !s.merger.summaries[table.fileName].isPlain && !keys.Intersect(layout.getTableBounds(table)).IsEmpty()
+		return !s.merger.summaries[table.fileName].isPlain && layout.overlapsTable(table, source, keys)
 	}), nil
 }
 

@@ -17,20 +17,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
-// formatVersion numbers the encodings of package rowcodec, and of the commands that the
-// checkpoints and the log contain. A node opens its store first, so an earlier build
-// rejects a data directory before it reads either. Version 3 added the upper tier, and
-// version 4 the log entries of version 2. A store of an earlier version is valid as it is.
-const (
-	formatVersion    = 4
-	minFormatVersion = 2
-)
-
 // closeParityTimeout bounds how long Close writes parity files, which all tables of
 // a large store may lack.
 const closeParityTimeout = time.Second
-
-var formatVersionKey = rowcodec.AppendPrefix(nil, rowcodec.KeyspaceFormat, nil)
 
 // Store is the write buffers and the Pebble database of one node.
 type Store struct {
@@ -135,10 +124,21 @@ func (s *Store) openPebble() error {
 }
 
 func (s *Store) openDatabase() error {
+	hasFormatMarker, err := readFormatMarker(s.options)
+	if err != nil {
+		return err
+	}
 	if err := s.openPebble(); err != nil {
 		return s.latch.RecordError(err)
 	}
-	err := s.publishTables(nil)
+	if !hasFormatMarker {
+		if err = s.removeUnfoundedLostRowsMark(); err == nil {
+			err = writeFormatMarker(s.options)
+		}
+	}
+	if err == nil {
+		err = s.publishTables(nil)
+	}
 	if err == nil {
 		err = s.checkTableSizes()
 	}
@@ -162,23 +162,6 @@ func (s *Store) openDatabase() error {
 	s.requestFilterMaintenance()
 	s.requestMerges()
 	return nil
-}
-
-// checkFormatVersion writes the version to a new or older store. That needs no flush:
-// it is the first batch, so it is durable whenever any other is.
-func (s *Store) checkFormatVersion() error {
-	stored, found, err := s.getValue(formatVersionKey)
-	switch {
-	case err != nil:
-		return err
-	case found && (len(stored) != 1 || stored[0] < minFormatVersion || stored[0] > formatVersion):
-		return fmt.Errorf("store has format_version=%d, expected %d to %d", stored, minFormatVersion, formatVersion)
-	case found && stored[0] == formatVersion:
-		return nil
-	}
-	var first writebuffer.Batch
-	first.PutRow(formatVersionKey, []byte{formatVersion})
-	return s.commitBatch(&first, nil)
 }
 
 // Close releases the store without starting a flush. It returns the store's

@@ -91,13 +91,13 @@ func newTableLayout(levels [][]pebble.SSTableInfo) *tableLayout {
 	for _, tables := range slices.Backward(levels) {
 		slices.SortFunc(tables, func(left, right pebble.SSTableInfo) int { return cmp.Compare(left.LargestSeqNum, right.LargestSeqNum) })
 		for _, table := range tables {
-			l.tables = append(l.tables, layoutTable{
-				tier: getTier(table.Smallest.UserKey), fileName: table.BackingSSTNum.String() + tablefs.TableSuffix, byteCount: table.Size, isVirtual: table.Virtual,
-			})
-			tableBounds = append(tableBounds, [2]keyBoundary{
-				{key: appendLogicalKey(nil, table.Smallest.UserKey)},
-				{key: appendLogicalKey(nil, table.Largest.UserKey), isAfter: !table.Largest.IsExclusiveSentinel()},
-			})
+			firstTier, parts := getTier(table.Smallest.UserKey), splitAtTierBoundary(table)
+			for _, source := range []tier{firstTier, upperTier}[:len(parts)] {
+				l.tables = append(l.tables, layoutTable{
+					tier: source, fileName: formatFileName(table), byteCount: table.Size / uint64(len(parts)), isVirtual: table.Virtual || len(parts) > 1,
+				})
+			}
+			tableBounds = append(tableBounds, parts...)
 		}
 	}
 	l.makeIntervals(tableBounds)
@@ -110,6 +110,25 @@ func newTableLayout(levels [][]pebble.SSTableInfo) *tableLayout {
 		l.partitions[index] = l.measurePartition(p)
 	}
 	return l
+}
+
+func formatFileName(table pebble.SSTableInfo) string {
+	return table.BackingSSTNum.String() + tablefs.TableSuffix
+}
+
+// splitAtTierBoundary returns the logical bounds of a table in each of its tiers, the lower tier first. A table
+// has both if a release that runs Pebble's compactions was started on a store of format version 3 or 4.
+func splitAtTierBoundary(table pebble.SSTableInfo) [][2]keyBoundary {
+	lower := keyBoundary{key: appendLogicalKey(nil, table.Smallest.UserKey)}
+	upper := keyBoundary{key: appendLogicalKey(nil, table.Largest.UserKey), isAfter: !table.Largest.IsExclusiveSentinel()}
+	if getTier(table.Smallest.UserKey) == getTier(table.Largest.UserKey) {
+		return [][2]keyBoundary{{lower, upper}}
+	}
+	parts := [][2]keyBoundary{{lower, {key: rowcodec.AllMarkers.Upper}}}
+	if start := (keyBoundary{key: rowcodec.AllVersions.Lower}); compareBoundaries(start, upper) < 0 {
+		parts = append(parts, [2]keyBoundary{start, upper})
+	}
+	return parts
 }
 
 func (l *tableLayout) makeIntervals(tableBounds [][2]keyBoundary) {
@@ -136,6 +155,10 @@ func (l *tableLayout) findInterval(boundary keyBoundary) int {
 
 func (l *tableLayout) getTableBounds(table layoutTable) rowcodec.Bounds {
 	return rowcodec.Bounds{Lower: l.intervals[table.start].lower.key, Upper: l.intervals[table.end].lower.roundUp()}
+}
+
+func (l *tableLayout) overlapsTable(table layoutTable, source tier, keys rowcodec.Bounds) bool {
+	return table.tier == source && !keys.Intersect(l.getTableBounds(table)).IsEmpty()
 }
 
 // stackTable takes the tables from the oldest to the newest.

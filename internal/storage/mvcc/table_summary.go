@@ -70,7 +70,7 @@ type tableSummary struct {
 func (s *Store) estimateCompressionRatio(layout *tableLayout, source tier, keys rowcodec.Bounds) float64 {
 	var rowBytes, storedBytes float64
 	for _, table := range layout.tables {
-		if summary := s.merger.summaries[table.fileName]; table.tier == source && !keys.Intersect(layout.getTableBounds(table)).IsEmpty() {
+		if summary := s.merger.summaries[table.fileName]; layout.overlapsTable(table, source, keys) {
 			rowBytes += float64(table.byteCount) * float64(summary.rowBytes) / float64(summary.fileBytes)
 			storedBytes += float64(table.byteCount)
 		}

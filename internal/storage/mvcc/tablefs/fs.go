@@ -2,6 +2,7 @@ package tablefs
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 
@@ -10,6 +11,10 @@ import (
 
 // descriptorsPerUnlinkedTable limits the share of the descriptors that removed tables hold.
 const descriptorsPerUnlinkedTable = 8
+
+// FormatMarkerPrefix precedes the store's format version in the name of a file. Pebble takes that name for
+// a malformed marker of its own, so a release that does not hide it fails before it reads or writes the store.
+const FormatMarkerPrefix = "marker.needs-parakv-with-store-format-"
 
 // FS keeps Pebble from acting on the bytes that no checksum covers, and from
 // removing tables because a damaged manifest omits them.
@@ -54,6 +59,12 @@ func (fs *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 		return nil, errors.Join(&TableError{Path: path, cause: err}, file.Close())
 	}
 	return file, nil
+}
+
+// List implements vfs.FS.
+func (fs *FS) List(directory string) ([]string, error) {
+	names, err := fs.FS.List(directory)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, FormatMarkerPrefix) }), err
 }
 
 // Remove implements vfs.FS.
