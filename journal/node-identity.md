@@ -122,10 +122,5 @@ a step that the automatic rollback had overtaken could arrive before the caller 
 
 ## Open
 
-- A third node that was down during an abandonment may later prove a survivor's rollback, whose loss the operator has accepted.
-  The survivor then quarantines its store, which costs the majority if the abandoned replicas are not rebuilt yet. The zone form
-  abandons all such nodes of the lost zone, and the command warns of others. Discarding all recorded runs at an abandonment would
-  end this, but would also discard the proof against any other node that is down at the time.
-
-- A clone and its original on different sides of a partition cannot detect each other. To the peers on each side, that
-  is a move or a restart while a zone is down.
+Two cases stayed open with this design, and were closed later: [a third node that returns after an abandonment](return-after-abandonment-costs-majority.md),
+and [a clone and its original on different sides of a partition](restarted-original-of-a-file-copy-is-accepted.md).

@@ -106,8 +106,4 @@ func printAbandonment(table io.Writer, plan *abandonment.Plan, isDryRun bool) {
 	if plan.DependentGroupCount > 0 {
 		fmt.Fprintf(table, "Warning: %s.\n", describeDependentGroups(plan))
 	}
-	if plan.HasLossSigns && len(plan.OtherDownNodeIDs) > 0 {
-		fmt.Fprintf(table, "Warning: node %s is down too, and may prove the loss. Start it only after the repair, because that disk would then be quarantined.\n",
-			clusterstatus.FormatNodeIDs(plan.OtherDownNodeIDs))
-	}
 }

@@ -50,8 +50,8 @@ func newControlLoop(n *Node, stored identity, storedDirectory control.StoredDire
 		},
 		OnChange: func() { c.hasLivenessChanged = true },
 		OnRollback: func(peer kv.NodeID, seen wire.Run) {
-			n.reportDataLoss(fmt.Errorf("%w: node %d saw incarnation %d reach log position %d, but incarnation %d started at position %d",
-				ErrDataLoss, peer, seen.Incarnation, seen.LogPosition, n.run.Incarnation, n.run.LogPosition))
+			n.reportDataLoss(fmt.Errorf("%w: node %d saw run_id=%016x of incarnation %d reach log position %d, which incarnation %d, started at position %d, does not continue",
+				ErrDataLoss, peer, seen.ID, seen.Incarnation, seen.LogPosition, n.run.Incarnation, n.run.LogPosition))
 		},
 	})
 	c.loop = newLoop(n, n.config.ShardCount, c)

@@ -57,7 +57,7 @@ func (r *nodeRecord) Code(c *codec.Codec) {
 		codec.Uint(c, &r.segmentFile.Number)
 		codec.Fixed(c, &r.segmentFile.FileID)
 	}
-	r.liveness.CodeSeparations(c)
+	r.liveness.CodeLaterFields(c)
 }
 
 // Bootstrap durably gives an empty store its node ID, its first directory and,

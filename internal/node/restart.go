@@ -69,6 +69,14 @@ func (n *Node) restore() error {
 	if err != nil {
 		return err
 	}
+	ancestors, err := readRunHistory(n.config.Store)
+	if err != nil {
+		return err
+	}
+	var previous wire.Run
+	if len(ancestors) > 0 {
+		previous = ancestors[len(ancestors)-1]
+	}
 	var latest nodeRecord
 	n.log, err = raftlog.Open(n.config.Log, func(record []byte) error {
 		if len(record) > 0 && record[0] == replica.LogRecordTag {
@@ -84,7 +92,7 @@ func (n *Node) restore() error {
 		return fmt.Errorf("%w: the log ends at position %d and follows checkpoint %d, but the store has checkpoint %d at position %d",
 			ErrDataLoss, end, latest.generation, stored.generation, stored.logPosition)
 	}
-	n.run.LogPosition = uint64(end)
+	n.run.LogPosition, n.run.DiscontinuityID = uint64(end), previous.DiscontinuityID
 	n.durablePosition.Store(uint64(end))
 	n.control.createLogTasks()
 	if err := n.startLogRun(loader, &latest); err != nil {
@@ -96,9 +104,9 @@ func (n *Node) restore() error {
 	if err := loader.Finish(); err != nil {
 		return convertReplayError(err)
 	}
-	n.liveness.Start(n.run, &latest.liveness)
+	n.liveness.Start(n.run, &latest.liveness, ancestors...)
 	n.liveness.SetDirectory(n.GetDirectory())
-	n.control.writeIdentity()
+	n.control.writeRun()
 	if err := n.config.Store.Flush(); err != nil {
 		return err
 	}
@@ -131,6 +139,8 @@ func (n *Node) startLogRun(loader *replica.Loader, latest *nodeRecord) error {
 		if !isSuspect {
 			n.config.Logger.Info("the log has no proof of continuity, as after a power loss; each replica waits for its last contact or for all other voters")
 		}
+		// The wall clock also orders it after the discontinuities that a rollback has erased.
+		n.run.DiscontinuityID = uint64(max(int64(n.run.DiscontinuityID)+1, n.environment.ReadWallClock().UnixMilli()))
 		loader.MarkDiscontinuity(n.control.session)
 		if err := n.config.Store.Flush(); err != nil {
 			return err

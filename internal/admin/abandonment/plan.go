@@ -50,7 +50,6 @@ func SelectNode(report *clusterstatus.Report, name string) (uint32, error) {
 }
 
 // SelectZone returns the nodes of zone that are down, of which a group must wait for one.
-// It includes the others, because any of them may have proof that a survivor was rolled back.
 func SelectZone(report *clusterstatus.Report, zone string) (nodeIDs []uint32, err error) {
 	for _, awaited := range report.AwaitedNodes {
 		if !awaited.IsUp && awaited.Zone == zone {

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,12 +50,12 @@ type storedState State
 
 func (s *storedState) Code(c *codec.Codec) {
 	(*State)(s).Code(c)
-	(*State)(s).CodeSeparations(c)
+	(*State)(s).CodeLaterFields(c)
 }
 
 type testDisk struct {
 	state       []byte
-	incarnation uint32
+	runs        []wire.Run
 	logPosition uint64
 }
 
@@ -106,8 +107,9 @@ func (c *testCluster) restartNode(n *testNode) {
 	var state State
 	testcheck.RequireNoError(c.t, codec.Decode(n.disk.state, (*storedState)(&state)))
 	n.unsyncedState = nil
-	n.disk.incarnation++
-	n.Start(wire.Run{Incarnation: n.disk.incarnation, ID: uint64(c.now) + uint64(n.id), LogPosition: n.disk.logPosition}, &state)
+	run := wire.Run{Incarnation: uint32(len(n.disk.runs) + 1), ID: uint64(c.now) + uint64(n.id), LogPosition: n.disk.logPosition, DiscontinuityID: uint64(c.now)}
+	n.Start(run, &state, n.disk.runs...)
+	n.disk.runs = append(slices.Clip(n.disk.runs), run)
 	n.SetDirectory(c.directory)
 }
 

@@ -82,6 +82,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.sendDiscoveryHeartbeats(now)
 		t.expireQuarantineNotices(now)
 		t.expirePreparations(now)
+		t.acceptDiscontinuityIfEssential()
 		t.separateSilentContacts(now)
 		t.isolated.Store(t.detectIsolation(now))
 	}
@@ -172,6 +173,7 @@ func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
 		return
 	}
 	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version, QuarantinedNodes: t.announcedQuarantines, AbandonedNodes: t.abandonedNodes}
+	heartbeat.ContinuedRun = t.getContinuedRun(p)
 	// A node that hears no replies asks for no promise. Otherwise a one-way
 	// partition would keep its followers from electing a leader that can serve.
 	if p.replicaCount.Load() > 0 && p.hasReplied(now, suspicionTimeout) && !t.isExpiringLeases(now) && !t.isDelayingRenewal(p, now) {
@@ -195,13 +197,14 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		return
 	}
 	p := t.getOrCreatePeer(from)
+	isAdmitted := t.admitRun(p, heartbeat.Run, heartbeat.ContinuedRun)
 	reply := &wire.HeartbeatReply{
-		RunID: heartbeat.Run.ID, SentAt: heartbeat.SentAt, KnownRun: p.getRun(),
+		RunID: heartbeat.Run.ID, SentAt: heartbeat.SentAt, KnownRun: p.getRun(), ContinuedRun: t.getContinuedRun(p),
 		StoragePressure:  t.GetStoragePressure(t.config.NodeID),
 		WallMicroseconds: t.config.ReadWallClock().UnixMicro(),
 		Run:              t.run, DirectoryVersion: t.directory.Version, AbandonedNodes: t.abandonedNodes,
 	}
-	if t.admitRun(p, heartbeat.Run) {
+	if isAdmitted {
 		p.heartbeatAt = now
 		for _, node := range heartbeat.QuarantinedNodes {
 			t.markQuarantined(node, now)
@@ -230,14 +233,14 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	if reply.RunID != t.run.ID {
 		return
 	}
-	if !continuesRun(t.run, reply.KnownRun) {
-		t.config.OnRollback(from, reply.KnownRun)
-		return
-	}
 	now := t.config.ReadMonotonic()
 	p := t.getOrCreatePeer(from)
-	if !t.admitRun(p, reply.Run) {
-		// The replier may send no heartbeat to this node, and would then never learn of its rollback.
+	if reply.KnownRun.ID != t.run.ID {
+		t.handleUnacceptedRun(p, reply.KnownRun, now)
+		return
+	}
+	if !t.admitRun(p, reply.Run, reply.ContinuedRun) {
+		// The replier may send no heartbeat to this node, and would then never learn which run it has to continue.
 		t.config.Send(from, &wire.HeartbeatReply{RunID: reply.Run.ID, KnownRun: p.getRun(), Run: t.run, AbandonedNodes: t.abandonedNodes})
 		return
 	}

@@ -9,8 +9,8 @@ import (
 
 // acceptedRun is the latest run of a peer that has all that was seen of its earlier runs.
 type acceptedRun struct {
-	incarnation        atomic.Uint32
-	runID, logPosition atomic.Uint64
+	incarnation                         atomic.Uint32
+	runID, logPosition, discontinuityID atomic.Uint64
 	// durableRunID is the value that runID would have after a restart of this node.
 	durableRunID atomic.Uint64
 }
@@ -18,33 +18,31 @@ type acceptedRun struct {
 // acceptRun stores runID before incarnation, so that IsSuperseded never holds for run.
 func (p *peer) acceptRun(run wire.Run) {
 	p.logPosition.Store(run.LogPosition)
+	p.discontinuityID.Store(run.DiscontinuityID)
 	p.runID.Store(run.ID)
 	p.incarnation.Store(run.Incarnation)
 }
 
 func (p *peer) getRun() wire.Run {
-	return wire.Run{Incarnation: p.incarnation.Load(), ID: p.runID.Load(), LogPosition: p.logPosition.Load()}
+	return wire.Run{Incarnation: p.incarnation.Load(), ID: p.runID.Load(), LogPosition: p.logPosition.Load(), DiscontinuityID: p.discontinuityID.Load()}
 }
 
-// continuesRun reports whether the run that began as start is the run seen, or a
-// later one that still has everything that was seen.
-func continuesRun(start, seen wire.Run) bool {
-	return start.ID == seen.ID || (start.Incarnation > seen.Incarnation && start.LogPosition >= seen.LogPosition)
-}
-
-// admitRun reports whether start is the accepted run of p, or replaces it.
-func (t *Tracker) admitRun(p *peer, start wire.Run) bool {
-	if !continuesRun(start, p.getRun()) {
+// admitRun reports whether start is the accepted run of p, or replaces it. Only the node itself
+// knows its ancestors, so it names the one that it continues (ancestry.go).
+func (t *Tracker) admitRun(p *peer, start, continued wire.Run) bool {
+	seen := p.getRun()
+	if start.ID == seen.ID {
+		return true
+	}
+	if seen.ID != 0 && (continued.ID != seen.ID || continued.LogPosition < seen.LogPosition) {
 		return false
 	}
-	if start.ID != p.runID.Load() {
-		p.acceptRun(start)
-		if p.promisedEpoch.Load() != 0 {
-			t.withdrawPromise(p)
-		}
-		t.config.Persist(t.GetState())
-		t.config.OnChange()
+	p.acceptRun(start)
+	if p.promisedEpoch.Load() != 0 {
+		t.withdrawPromise(p)
 	}
+	t.config.Persist(t.GetState())
+	t.config.OnChange()
 	return true
 }
 

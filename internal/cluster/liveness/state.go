@@ -17,6 +17,8 @@ type State struct {
 	// Contacts may vouch for the node after a restart, except for the groups of Separations.
 	Contacts    []kv.NodeID
 	Separations []Separation
+	// AcceptedDiscontinuityID is the latest wire.Run.DiscontinuityID whose loss an operator has accepted.
+	AcceptedDiscontinuityID uint64
 }
 
 // PeerRun is the latest known run of a peer.
@@ -25,12 +27,12 @@ type PeerRun struct {
 	Run  wire.Run
 }
 
-// Code implements codec.Value, for all fields but Separations.
+// Code implements codec.Value, for all fields but those of CodeLaterFields.
 func (s *State) Code(c *codec.Codec) {
 	codec.Fixed(c, &s.Ceiling)
 	codec.Slice(c, &s.Peers, func(p *PeerRun, c *codec.Codec) {
 		codec.Uint(c, &p.Node)
-		p.Run.Code(c)
+		p.Run.CodeFirstFormat(c)
 	})
 	// A log record of the first format ends here.
 	if !c.IsDecoding() || len(c.Buffer()) > 0 {
@@ -38,13 +40,19 @@ func (s *State) Code(c *codec.Codec) {
 	}
 }
 
-// CodeSeparations is for the end of a log record, because earlier formats lack the field.
-func (s *State) CodeSeparations(c *codec.Codec) {
+// CodeLaterFields is for the end of a log record, because earlier formats lack the fields.
+func (s *State) CodeLaterFields(c *codec.Codec) {
 	if !c.IsDecoding() || len(c.Buffer()) > 0 {
 		codec.Slice(c, &s.Separations, func(separation *Separation, c *codec.Codec) {
 			codec.Uint(c, &separation.Contact)
 			codec.Uint(c, &separation.Third)
 		})
+	}
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		codec.Uint(c, &s.AcceptedDiscontinuityID)
+		for index := range s.Peers {
+			codec.Uint(c, &s.Peers[index].Run.DiscontinuityID)
+		}
 	}
 }
 
@@ -62,7 +70,7 @@ func (t *Tracker) raiseCeiling(needed hlc.Timestamp, now time.Duration) {
 
 // GetState returns the state to persist.
 func (t *Tracker) GetState() *State {
-	state := &State{Ceiling: t.requestedCeiling}
+	state := &State{Ceiling: t.requestedCeiling, AcceptedDiscontinuityID: t.acceptedDiscontinuityID}
 	for p := range t.iteratePeers() {
 		if run := p.getRun(); run.ID != 0 {
 			state.Peers = append(state.Peers, PeerRun{Node: p.id, Run: run})

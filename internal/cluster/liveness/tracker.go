@@ -82,6 +82,7 @@ type peer struct {
 
 	exchange // control loop only
 	acceptedRun
+	continuation
 	contactState
 	abandonment
 	quarantineNotice
@@ -107,6 +108,7 @@ type Tracker struct {
 	restartingReplicaCount atomic.Int32
 
 	schedule // control loop only
+	ancestry
 }
 
 // NewTracker returns a Tracker on which only CountReplica may be called before Start.
@@ -114,9 +116,10 @@ func NewTracker(config Config) *Tracker {
 	return &Tracker{config: config, startedAt: config.ReadMonotonic()}
 }
 
-// Start begins a run from the last persisted state.
-func (t *Tracker) Start(run wire.Run, persisted *State) {
-	t.run = run
+// Start begins a run from the last persisted state. ancestors are the earlier runs of the store, in order.
+func (t *Tracker) Start(run wire.Run, persisted *State, ancestors ...wire.Run) {
+	t.run, t.ancestry = run, ancestry{ancestors, persisted.AcceptedDiscontinuityID}
+	t.epochCount = uint32(run.ID >> 33) // A run on a rolled-back disk repeats an incarnation, but must not repeat an epoch.
 	t.config.Clock.Observe(persisted.Ceiling)
 	t.requestedCeiling = persisted.Ceiling
 	t.durableCeiling.Store(uint64(persisted.Ceiling))

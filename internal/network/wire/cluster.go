@@ -59,9 +59,18 @@ type Run struct {
 	Incarnation uint32
 	ID          uint64
 	LogPosition uint64
+	// DiscontinuityID identifies the latest start without proof of continuity. It is above those
+	// of the run's ancestors, and zero if there was no such start.
+	DiscontinuityID uint64
 }
 
 func (m *Run) Code(c *codec.Codec) {
+	m.CodeFirstFormat(c)
+	codec.Uint(c, &m.DiscontinuityID)
+}
+
+// CodeFirstFormat omits DiscontinuityID.
+func (m *Run) CodeFirstFormat(c *codec.Codec) {
 	codec.Uint(c, &m.Incarnation)
 	codec.Fixed(c, &m.ID)
 	codec.Uint(c, &m.LogPosition)
@@ -71,6 +80,8 @@ func (m *Run) Code(c *codec.Codec) {
 type Heartbeat struct {
 	// Run has the log position at which the sender started.
 	Run Run
+	// ContinuedRun is an earlier run that Run may replace, if it was seen up to at most that log position.
+	ContinuedRun Run
 	// SentAt is on the sender's monotonic clock.
 	SentAt time.Duration
 	// Ceiling is nonzero if the sender asks for a promise.
@@ -86,6 +97,7 @@ func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
 
 func (m *Heartbeat) Code(c *codec.Codec) {
 	m.Run.Code(c)
+	m.ContinuedRun.Code(c)
 	codec.Int(c, &m.SentAt)
 	codec.Fixed(c, &m.Ceiling)
 	codec.Uint(c, &m.DirectoryVersion)
@@ -110,7 +122,7 @@ type HeartbeatReply struct {
 	// RunID and SentAt repeat the Heartbeat's.
 	RunID  uint64
 	SentAt time.Duration
-	// KnownRun is the latest run of the Heartbeat's sender that the replier has seen.
+	// KnownRun is the latest run of the Heartbeat's sender that the replier has accepted.
 	KnownRun Run
 	// Epoch is nonzero if the reply is a promise, for timestamps up to Ceiling.
 	Epoch            uint64
@@ -118,8 +130,8 @@ type HeartbeatReply struct {
 	WallMicroseconds int64
 	StoragePressure  StoragePressure
 	DirectoryVersion uint64
-	// Run has the log position at which the replier started.
-	Run Run
+	// Run and ContinuedRun are the replier's, as in Heartbeat.
+	Run, ContinuedRun Run
 	// AbandonedNodes is as in Heartbeat. It is the only field of a reply to one of them.
 	AbandonedNodes []kv.NodeID
 }
@@ -135,6 +147,7 @@ func (m *HeartbeatReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.WallMicroseconds)
 	codec.Uint(c, &m.StoragePressure)
 	m.Run.Code(c)
+	m.ContinuedRun.Code(c)
 	codec.Uint(c, &m.DirectoryVersion)
 	codec.UintSlice(c, &m.AbandonedNodes)
 }

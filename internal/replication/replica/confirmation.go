@@ -209,8 +209,7 @@ func (r *Replica) updateConfirmation() bool {
 	r.skipUnknownTerms(voters)
 	switch {
 	case r.term < r.lastUncertainTerm:
-		// Any message of a later term makes Raft a follower in it, and this one does nothing else.
-		r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(r.lastUncertainTerm)})
+		r.advanceTerm(r.lastUncertainTerm)
 	case !r.receiver.isInstalling && len(r.listBlockingNodes(r.getLogEnd())) == 0:
 		r.flush() // scheduleUnmarking needs the log position of the current term.
 		r.endConfirmation()
@@ -231,6 +230,21 @@ func (r *Replica) skipUnknownTerms(reporters []kv.ReplicaID) {
 	if lacksReport && r.isInitialized() && !slices.ContainsFunc(reporters, func(id kv.ReplicaID) bool { return c.reports[id].hasLeader }) {
 		r.lastUncertainTerm = max(r.lastUncertainTerm, r.term) + minSkippedTermCount + r.context.Random.Uint64N(maxSkippedTermCount-minSkippedTermCount)
 	}
+}
+
+// deposeLeaderAfterRollback ends the term of a leader whose node has seen a part of the log that
+// this node has lost. Raft never sends an entry again in a term in which it was acknowledged.
+func (r *Replica) deposeLeaderAfterRollback(message *wire.Raft) {
+	isFromLeader := message.Term >= r.term && (message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat)
+	if node := message.From.Node(); isFromLeader && r.context.Liveness.HasProvenRollback(node) && !slices.Contains(r.deposedNodes, node) {
+		r.deposedNodes = append(r.deposedNodes, node)
+		r.advanceTerm(message.Term + 1)
+	}
+}
+
+func (r *Replica) advanceTerm(term uint64) {
+	// Any message of a later term makes Raft a follower in it, and this one does nothing else.
+	r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)})
 }
 
 // tickConfirmation reports whether the replica is still unconfirmed. It also queries

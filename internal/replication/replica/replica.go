@@ -50,6 +50,8 @@ type Replica struct {
 	// syncedSteadyEnd is the last durable entry that a steady period appended.
 	syncedSteadyEnd logEnd
 
+	// deposedNodes are those whose leaders deposeLeaderAfterRollback has deposed.
+	deposedNodes []kv.NodeID
 	// logEpoch changes when a snapshot replaces the log, so that a replay
 	// ignores the entries from before it.
 	logEpoch      uint64
@@ -187,6 +189,7 @@ func (r *Replica) accepts(from kv.NodeID, to kv.ReplicaID) bool {
 }
 
 func (r *Replica) handleRaft(message *wire.Raft) {
+	r.deposeLeaderAfterRollback(message)
 	messageType := message.GetType()
 	switch messageType {
 	case raftpb.MsgPreVote, raftpb.MsgVote:

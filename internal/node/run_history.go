@@ -1,0 +1,29 @@
+package node
+
+import (
+	"encoding/binary"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+// runPrefix precedes the incarnation of each run in the store's metadata. No run is
+// deleted, because a peer that has been down may know any of them as the latest.
+const runPrefix = "node/run/"
+
+// readRunHistory returns the recorded runs in order.
+func readRunHistory(store *mvcc.Store) (runs []wire.Run, err error) {
+	err = store.ScanMetadata([]byte(runPrefix), func(_, value []byte) error {
+		runs = append(runs, wire.Run{})
+		return codec.Decode(value, &runs[len(runs)-1])
+	})
+	return runs, err
+}
+
+// writeRun commits this run together with its incarnation. No peer may learn of the run before a flush.
+func (c *controlLoop) writeRun() {
+	run := &c.node.run
+	c.session.PutMetadata(binary.BigEndian.AppendUint32([]byte(runPrefix), run.Incarnation), codec.Append(nil, run))
+	c.writeIdentity()
+}
