@@ -42,7 +42,7 @@ func newShard(n *Node, index int) *shard {
 	}
 	s.services = services
 	s.host = replica.NewHost(replica.Config{
-		Services: services, Registry: n.registry,
+		Services: services, Registry: n.registry, OnReadConfirmed: s.deliverToHost,
 		IsAssigned: func(group *directory.Group) bool { return n.getShard(group.ID) == s },
 		Store:      n.config.Store, AppendLog: s.appendLog,
 		RetainedLogBytes: n.config.RetainedLogBytes / n.config.ShardCount, SnapshotChunkBytes: n.config.SnapshotChunkBytes,
@@ -72,7 +72,15 @@ func (s *shard) observeLiveness() {
 func (s *shard) handle(envelope *wire.Envelope) {
 	if push, isPush := envelope.Body.(*wire.Push); isPush {
 		s.coordinator.HandlePush(envelope, push)
-	} else if !s.queueBulkRead(envelope) {
+	} else if wire.IsFreshRead(envelope.Body) {
+		s.host.HandleFreshRead(envelope)
+	} else {
+		s.deliverToHost(envelope)
+	}
+}
+
+func (s *shard) deliverToHost(envelope *wire.Envelope) {
+	if !s.queueBulkRead(envelope) {
 		s.host.Handle(envelope)
 	}
 }

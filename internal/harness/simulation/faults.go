@@ -27,6 +27,7 @@ var faultsByName = map[string]fault{
 	"crash":             {(*injector).startCrash, true},
 	"crash_at_output":   {(*injector).startArmedCrash, true},
 	"pause":             {(*injector).startPause, true},
+	"pause_with_clock":  {(*injector).startPauseWithClock, true},
 	"loop_stall":        {(*injector).startLoopStall, true},
 	"partition":         {(*injector).startPartition, true},
 	"one_way_partition": {(*injector).startOneWayPartition, true},
@@ -183,6 +184,10 @@ func (i *injector) startArmedCrash() func() {
 }
 
 func (i *injector) startPause() func() { return i.applyToTargetHosts((*Host).Pause, (*Host).Resume) }
+
+func (i *injector) startPauseWithClock() func() {
+	return i.applyToTargetHosts((*Host).PauseWithClock, (*Host).Resume)
+}
 
 func (i *injector) startLoopStall() func() {
 	if p := i.sampleHost().process; p != nil {

@@ -167,11 +167,22 @@ func (h *Host) Pause() {
 	}
 }
 
+// PauseWithClock freezes the node together with its monotonic clock, as the pause of a virtual machine can.
+func (h *Host) PauseWithClock() {
+	if h.Pause(); h.process != nil {
+		h.process.frozenMonotonic = h.process.ReadMonotonic()
+	}
+}
+
 // Resume ends a pause.
 func (h *Host) Resume() {
 	if p := h.process; p != nil && p.pauseGate.closed {
 		h.cluster.tracer.writeLine("%v resume", h)
 		p.delayedUntil = h.cluster.now + maxLoopStall
+		if frozen := p.frozenMonotonic; frozen != 0 {
+			p.frozenMonotonic = 0
+			p.monotonicOrigin -= p.ReadMonotonic() - frozen
+		}
 		p.pauseGate.open()
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"runtime/debug"
@@ -38,6 +39,8 @@ type process struct {
 	memory  sharedMemory
 	// monotonicOrigin differs in each process, as it does after a reboot.
 	monotonicOrigin time.Duration
+	// frozenMonotonic is the value of the clock during Host.PauseWithClock, and otherwise zero.
+	frozenMonotonic time.Duration
 	loops           []eventLoop
 	calls           []*Call
 
@@ -202,7 +205,7 @@ func (p *process) allowOutput() bool {
 
 // ReadMonotonic implements node.Environment.
 func (p *process) ReadMonotonic() time.Duration {
-	return p.monotonicOrigin + time.Duration(float64(p.cluster.now)*p.host.clockRate)
+	return cmp.Or(p.frozenMonotonic, p.monotonicOrigin+time.Duration(float64(p.cluster.now)*p.host.clockRate))
 }
 
 // ReadWallClock implements node.Environment.

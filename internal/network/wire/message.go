@@ -50,6 +50,8 @@ const (
 	KindLogQuery
 	KindLogReport
 	KindProgress
+	KindLeaseQuery
+	KindLeaseConfirmation
 )
 
 // Responses, which go to the event loop named by the call ID.

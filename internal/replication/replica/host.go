@@ -36,6 +36,8 @@ type Config struct {
 	ReadThreadTime func() time.Duration
 	// IsAssigned reports whether the node runs a group on this Host.
 	IsAssigned func(group *directory.Group) bool
+	// OnReadConfirmed receives the requests of HandleFreshRead that may now be passed to Handle.
+	OnReadConfirmed func(envelope *wire.Envelope)
 	// OnDirectory receives directory changes that the system group has committed.
 	OnDirectory func(changes [][]byte)
 	// OnDataLoss reports a leader's proof that this node lost acknowledged entries.
@@ -127,7 +129,7 @@ func (h *Host) Close() {
 	h.session.Close()
 }
 
-// Handle takes a message for which wire.Kind.IsForReplica holds.
+// Handle takes a message for which wire.Kind.IsForReplica holds. A fresh read must first pass HandleFreshRead.
 func (h *Host) Handle(envelope *wire.Envelope) {
 	r := h.byGroup[envelope.Group]
 	if envelope.Body.GetKind().IsRequest() {
@@ -180,6 +182,10 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		r.handleLogReport(envelope.From, body)
 	case *wire.Resignation:
 		r.handleResignation(envelope.From, body)
+	case *wire.LeaseQuery:
+		r.handleLeaseQuery(envelope.From, body)
+	case *wire.LeaseConfirmation:
+		r.handleLeaseConfirmation(envelope.From, body)
 	case *wire.ReplacementRequest:
 		r.handleReplacementRequest(body)
 	case *wire.ReplacementApproval:

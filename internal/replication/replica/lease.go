@@ -30,6 +30,7 @@ type leadership struct {
 	// lastIndex is the last proposed entry, once there is a leaseholder.
 	lastIndex uint64
 	acknowledgementSender
+	queries     leaseQueries
 	nextProbeAt time.Duration
 	// commitAtProbe is the commit index at the previous probe interval.
 	commitAtProbe uint64
@@ -45,6 +46,8 @@ type follower struct {
 	epoch                   uint64
 	matchIndex, commitIndex uint64
 	matchAtProbe            uint64
+	// confirmedSequence is that of the latest wire.LeaseQuery that it has confirmed.
+	confirmedSequence uint64
 	followerDelay
 	// isCurrent is set if the follower has its rows, and lagged by less than one probe interval.
 	isCurrent bool
@@ -75,6 +78,7 @@ func (r *Replica) endLeadership() {
 		r.leaseholder = nil
 	}
 	r.election = election{support: support{leader: r.id, term: r.term}, campaignAt: r.context.Now + r.addJitter(minPreVoteInterval)}
+	ended.queries.releaseReads(func(*unconfirmedRead) bool { return true }, r.redirectRequest)
 }
 
 func (r *Replica) updateFollowers() {
@@ -141,10 +145,15 @@ func (r *Replica) hasQuorumSupport(timestamp hlc.Timestamp) bool {
 		return false
 	}
 	now := r.context.ReadMonotonic()
+	return r.hasQuorum(func(f *follower) bool { return r.isSupportedBy(f, now, timestamp) })
+}
+
+// hasQuorum reports whether the leader and the followers for which isCounted holds are a majority of each configuration in the log.
+func (r *Replica) hasQuorum(isCounted func(*follower) bool) bool {
 	hasMajority := func(voters []kv.ReplicaID) bool {
 		count := 0
 		for _, id := range voters {
-			if id == r.id || r.isSupportedBy(r.findFollower(id), now, timestamp) {
+			if id == r.id || isCounted(r.findFollower(id)) {
 				count++
 			}
 		}
@@ -188,6 +197,7 @@ func (r *Replica) tickLeader() bool {
 		return true
 	}
 	isBusy := (r.leaseholder != nil && r.advanceHandover()) || l.transferDeadline != 0
+	isBusy = r.tickFreshReads() || isBusy
 	if r.leaseholder != nil && !r.leaseholder.IsIdle() {
 		r.leaseholder.Tick()
 		r.ScheduleFlush()

@@ -164,6 +164,11 @@ func (r *Replica) handleRequest(envelope *wire.Envelope) {
 		r.activate()
 		return
 	}
+	r.redirectRequest(envelope)
+}
+
+// redirectRequest responds to a request that this replica cannot serve, or relays it.
+func (r *Replica) redirectRequest(envelope *wire.Envelope) {
 	r.recordProbe(envelope)
 	leader := r.getLiveLeader()
 	if leader != 0 && envelope.Origin == envelope.From {
@@ -283,6 +288,7 @@ func (r *Replica) flush() {
 		r.compactLog()
 		if r.leaseholder != nil {
 			r.acknowledgeCommittedEntries()
+			r.sendLeaseQueryIfAwaited()
 			if r.leadership.handover != nil {
 				r.advanceHandover()
 			}

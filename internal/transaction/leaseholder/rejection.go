@@ -24,6 +24,8 @@ func (l *Leaseholder) rejectPrepare(r *request, prepare *wire.Prepare, result wi
 	}
 	// The fence would end the other requests first, with a result that is no proof.
 	if prepare.IsUnstaged || l.isHandoverProposed || otherCount > 0 {
+		// No entry shows that this leaseholder has no successor, so the coordinator must confirm a failed condition with a fresh read.
+		result.Version, result.LockTimestamp = nil, 0
 		l.finishRequest(r, &result)
 	} else {
 		l.rejectWithFence(r, result)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -78,7 +79,9 @@ func TestShedScanEndsItsPageEarly(t *testing.T) {
 		call := s.observer.Submit(&parakvv1.Request{Body: &parakvv1.Request_Scan{Scan: scan}})
 		if scan.PageToken == nil {
 			// These reads run between the scan's first and second range.
-			s.submitGets(s.observer, 130, 130, carol)
+			for range 130 {
+				s.submitGetAt(hlc.Timestamp(scan.ReadTimestamp), carol)
+			}
 		}
 		response, err := cluster.AwaitResponse(call)
 		s.requireSuccess(err)

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// A node that was frozen together with its monotonic clock takes an expired lease for valid. So a fresh
+// read first waits until a majority has confirmed the leader's term, in response to a query that was sent
+// after the read arrived. No successor can have acknowledged a commit before that arrival.
+
+// maxFreshReadWait bounds the queue of a leader that has its promises, but gets no confirmation.
+const maxFreshReadWait = 5 * time.Second
+
+// leaseQueries is the state of a leader's wire.LeaseQuery messages in one term.
+type leaseQueries struct {
+	// sequence is that of the latest query, which was sent at sentAt.
+	sequence uint64
+	sentAt   time.Duration
+	// reads is in the order of arrival.
+	reads []unconfirmedRead
+}
+
+type unconfirmedRead struct {
+	envelope wire.Envelope
+	// sequence is that of the first query after arrivedAt.
+	sequence  uint64
+	arrivedAt time.Duration
+}
+
+// HandleFreshRead takes a request for which wire.IsFreshRead holds. It passes the request to
+// Config.OnReadConfirmed later, as if the network had delayed it, or redirects it.
+func (h *Host) HandleFreshRead(envelope *wire.Envelope) {
+	switch r := h.byGroup[envelope.Group]; {
+	case r == nil:
+		h.Handle(envelope)
+	case r.isServing():
+		q := &r.leadership.queries
+		q.reads = append(q.reads, unconfirmedRead{envelope: *envelope, sequence: q.sequence + 1, arrivedAt: h.context.Now})
+		r.ScheduleFlush()
+		r.activate()
+	default:
+		r.redirectRequest(envelope)
+	}
+}
+
+// sendLeaseQueryIfAwaited sends one query for all reads of a batch of events.
+func (r *Replica) sendLeaseQueryIfAwaited() {
+	if q := &r.leadership.queries; len(q.reads) > 0 && q.reads[len(q.reads)-1].sequence > q.sequence {
+		r.sendLeaseQuery()
+	}
+}
+
+func (r *Replica) sendLeaseQuery() {
+	q := &r.leadership.queries
+	q.sequence, q.sentAt = q.sequence+1, r.context.Now
+	for _, f := range r.leadership.followers {
+		r.send(f.id, &wire.LeaseQuery{Voter: f.id, Term: r.term, Sequence: q.sequence})
+	}
+}
+
+func (r *Replica) handleLeaseQuery(from kv.NodeID, query *wire.LeaseQuery) {
+	if r.accepts(from, query.Voter) && query.Term == r.term {
+		r.context.Send(from, wire.Envelope{Group: r.group, Body: &wire.LeaseConfirmation{LeaseQuery: *query}})
+	}
+}
+
+func (r *Replica) handleLeaseConfirmation(from kv.NodeID, confirmation *wire.LeaseConfirmation) {
+	if r.leadership == nil || confirmation.Term != r.term || confirmation.Voter.Node() != from || confirmation.Sequence > r.leadership.queries.sequence {
+		return
+	}
+	if f := r.findFollower(confirmation.Voter); f != nil {
+		f.confirmedSequence = max(f.confirmedSequence, confirmation.Sequence)
+	}
+	if r.hasQuorum(func(f *follower) bool { return f.confirmedSequence >= confirmation.Sequence }) {
+		r.leadership.queries.releaseReads(func(read *unconfirmedRead) bool { return read.sequence <= confirmation.Sequence }, r.host.config.OnReadConfirmed)
+	}
+}
+
+// releaseReads removes the oldest reads for as long as isDue holds, and passes them to handle.
+func (q *leaseQueries) releaseReads(isDue func(*unconfirmedRead) bool, handle func(*wire.Envelope)) {
+	count := 0
+	for ; count < len(q.reads) && isDue(&q.reads[count]); count++ {
+		handle(&q.reads[count].envelope)
+	}
+	q.reads = slices.Delete(q.reads, 0, count)
+}
+
+// tickFreshReads replaces a query that may be lost, and reports whether any read still waits.
+func (r *Replica) tickFreshReads() bool {
+	q, now := &r.leadership.queries, r.context.Now
+	q.releaseReads(func(read *unconfirmedRead) bool { return now-read.arrivedAt >= maxFreshReadWait || !r.isServing() }, r.redirectRequest)
+	if len(q.reads) > 0 && now-q.sentAt >= probeInterval {
+		r.sendLeaseQuery()
+	}
+	return len(q.reads) > 0
+}
