@@ -16,8 +16,13 @@ const MaxFrameBytes = limits.MaxFrameBytes
 
 // A frame and its timing are the payload after this header, with little-endian integers:
 //
-//	payload length (4) | CRC32C of the payload, seeded with the inverted length (4)
-const frameHeaderBytes = 8
+//	payload length (4) | CRC32C of the payload, seeded with the inverted length (4) | CRC32C of these two fields (4)
+//
+// The last field keeps the decoder from waiting for the bytes of a corrupt length.
+const (
+	headerChecksumOffset = 8
+	frameHeaderBytes     = 12
+)
 
 const (
 	minReadBufferBytes = 2 << 10
@@ -40,10 +45,15 @@ func appendPayload(stream []byte, parts ...[]byte) []byte {
 	for _, part := range parts {
 		stream = append(stream, part...)
 	}
-	header, payload := stream[start:], stream[start+frameHeaderBytes:]
-	binary.LittleEndian.PutUint32(header, uint32(len(payload)))
-	binary.LittleEndian.PutUint32(header[4:], computeChecksum(payload))
+	payload := stream[start+frameHeaderBytes:]
+	encodeHeader(stream[start:], uint32(len(payload)), computeChecksum(payload))
 	return stream
+}
+
+func encodeHeader(header []byte, length, payloadChecksum uint32) {
+	binary.LittleEndian.PutUint32(header, length)
+	binary.LittleEndian.PutUint32(header[4:], payloadChecksum)
+	binary.LittleEndian.PutUint32(header[headerChecksumOffset:], computeChecksum(header[:headerChecksumOffset]))
 }
 
 // frameDecoder splits a byte stream into frames. The caller alternately reads
@@ -109,6 +119,9 @@ func (d *frameDecoder) Consume(byteCount int) error {
 
 func (d *frameDecoder) deliverBufferedFrames(data []byte) (remainder []byte, err error) {
 	for len(data) >= frameHeaderBytes {
+		if actual, expected := computeChecksum(data[:headerChecksumOffset]), binary.LittleEndian.Uint32(data[headerChecksumOffset:]); actual != expected {
+			return nil, fmt.Errorf("frame header has checksum=%#08x, expected %#08x", actual, expected)
+		}
 		length, checksum := binary.LittleEndian.Uint32(data), binary.LittleEndian.Uint32(data[4:])
 		if length > MaxFrameBytes+timingBytes {
 			return nil, fmt.Errorf("frame_bytes=%d exceeds max_frame_bytes=%d", length-timingBytes, MaxFrameBytes)

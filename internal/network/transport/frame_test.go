@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -14,6 +13,13 @@ func encodeFrames(frames ...[]byte) (stream []byte) {
 		stream = appendPayload(stream, frame)
 	}
 	return stream
+}
+
+// makeHeader returns a valid header whose payload checksum is zero.
+func makeHeader(length uint32) []byte {
+	header := make([]byte, frameHeaderBytes)
+	encodeHeader(header, length, 0)
+	return header
 }
 
 // decodeStream feeds stream to a decoder in reads of at most readBytes.
@@ -57,9 +63,9 @@ func TestDecoderDeliversNoFrameWithAFlippedBit(t *testing.T) {
 }
 
 func TestDecoderRejectsZerosAndOversizedLengths(t *testing.T) {
-	for _, length := range []uint64{0, MaxFrameBytes + timingBytes + 1} {
-		if _, _, err := decodeStream(binary.LittleEndian.AppendUint64(nil, length), frameHeaderBytes); err == nil {
-			t.Errorf("header with length=%d and a zero checksum was accepted", length)
+	for _, header := range [][]byte{make([]byte, frameHeaderBytes), makeHeader(0), makeHeader(MaxFrameBytes + timingBytes + 1)} {
+		if _, _, err := decodeStream(header, frameHeaderBytes); err == nil {
+			t.Errorf("header=%x was accepted", header)
 		}
 	}
 }
@@ -68,8 +74,8 @@ func TestDecoderRejectsZerosAndOversizedLengths(t *testing.T) {
 // and that memory follows the bytes received rather than a declared length.
 func FuzzDecoder(f *testing.F) {
 	f.Add(encodeFrames([]byte("first"), nil, make([]byte, 3000)), uint16(7))
-	f.Add(binary.LittleEndian.AppendUint64(nil, MaxFrameBytes), uint16(100))
-	f.Add(append(binary.LittleEndian.AppendUint64(nil, MaxFrameBytes), make([]byte, 70_000)...), uint16(5000))
+	f.Add(makeHeader(MaxFrameBytes), uint16(100))
+	f.Add(append(makeHeader(MaxFrameBytes), make([]byte, 70_000)...), uint16(5000))
 	f.Fuzz(func(t *testing.T, stream []byte, readBytes uint16) {
 		frames, decoder, _ := decodeStream(stream, int(readBytes)+1)
 		if !bytes.HasPrefix(stream, encodeFrames(frames...)) {
@@ -79,4 +85,15 @@ func FuzzDecoder(f *testing.F) {
 			t.Fatalf("allocated_bytes=%d exceeds %d for stream_bytes=%d", cap(decoder.largeFrame), limit, len(stream))
 		}
 	})
+}
+
+// The stream ends with the frame, so a decoder that waited for the declared length would report nothing.
+func TestDecoderRejectsAFlippedLengthBitWithoutFurtherInput(t *testing.T) {
+	for bit := range 32 {
+		stream := encodeFrames(make([]byte, 100))
+		stream[bit/8] ^= 1 << (bit % 8)
+		if _, _, err := decodeStream(stream, len(stream)); err == nil {
+			t.Errorf("a length with flipped bit=%d was accepted", bit)
+		}
+	}
 }
