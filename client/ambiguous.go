@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// Past either limit the oldest transaction is forgotten. Once its deadline
-	// has passed, a read is final without it.
+	// Past either limit the oldest transaction is forgotten. Its deadline
+	// has passed, so a read is final without it.
 	maxAmbiguousCount    = 16 << 10
 	maxAmbiguousKeyBytes = 64 << 20
 	// keyOverheadBytes approximates the memory of the index entries of one key.
@@ -117,8 +117,7 @@ func (s *ambiguousSet) findWriters(keys [][]byte, spans []Span) map[*ambiguousCo
 }
 
 // settleAmbiguous forces the outcome of every ambiguous transaction that a read
-// of keys and spans could see. Otherwise the read could miss a write that is
-// still in transit and commits later.
+// of keys and spans could see. The read is then final whatever the nodes' clocks show.
 func (db *DB) settleAmbiguous(ctx context.Context, keys [][]byte, spans []Span) error {
 	writers := db.ambiguous.findWriters(keys, spans)
 	if len(writers) == 0 {

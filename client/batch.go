@@ -46,12 +46,16 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 	if err != nil {
 		return CommitResult{}, err
 	}
+	if err := db.beginCommit(); err != nil {
+		return CommitResult{}, err
+	}
+	defer db.endCommit()
 	deadline := state.limitDeadline(parakvv1.DefaultRequestTimeout)
 	sendDeadline, err := connection.computeSendDeadline(deadline)
 	if err != nil {
 		return CommitResult{}, err
 	}
-	commit := newSentCommit(connection.createTransactionID(chooseRecordKey(operations), deadline), connection)
+	commit := newSentCommit(connection.createTransactionID(chooseRecordKey(operations), deadline), connection, deadline)
 	// The buffer is released before the wait, so the next call finds it in this core's cache.
 	buffer := convertOperations(operations)
 	call, err := connection.queueCallUntil(buffer.buildBatchRequest(commit.id, db.config.buildOptions(state.priority), countMicrosecondsUntil(deadline)), sendDeadline)

@@ -29,10 +29,11 @@ const (
 // other goroutine ever reads the caller's keys and values.
 type call struct {
 	id uint64
-	// The connection's mutex guards these four once queued. encoded is nil once sent.
+	// The connection's mutex guards these five once queued. encoded is nil once sent.
 	encoded      *byteBuffer
 	requestBytes int
 	state        callState
+	sentAt       time.Time
 	// sendDeadline is set for a commit, which fails instead of being sent later.
 	sendDeadline time.Time
 	// done receives once, after response or err is set.

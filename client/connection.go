@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ type connection struct {
 	receivedFrameCount atomic.Int64
 	// loadPercent is the latest frame's coordinator_load_percent.
 	loadPercent atomic.Uint32
+	// isDraining is the latest frame's node_is_draining.
+	isDraining atomic.Bool
 	// suspected is set while a ping is overdue, and after a failure.
 	suspected atomic.Bool
 	// isProbed makes an idle connection ping as early as one with calls.
@@ -170,25 +173,30 @@ func (c *connection) waitForCall(ctx context.Context, call *call) (*parakvv1.Res
 func (c *connection) receiveFrames() error {
 	var frame parakvv1.ResponseFrame
 	var calls []*call
+	var protocolErr error
 	for {
 		frame = parakvv1.ResponseFrame{Responses: frame.Responses[:0]}
 		if err := c.stream.receiveFrame(&frame); err != nil {
-			return err
+			return cmp.Or(protocolErr, err)
+		}
+		if frame.ProtocolError != "" {
+			protocolErr = fmt.Errorf("the node rejected a frame: %s", frame.ProtocolError)
 		}
 		c.receivedFrameCount.Add(1)
-		c.clock.observe(frame.ClusterTime)
+		c.observeNodeState(&frame)
 		c.nonceHint.observeFrame(&frame)
-		c.node.setSlow(frame.NodeIsSlow)
 		c.callLimit.observeResponses(frame.Responses, c.activeCallCount.Load())
 		c.backlogLimit.observeResponses(time.Since(monotonicOrigin), frame.Responses)
 		c.loadPercent.Store(frame.CoordinatorLoadPercent)
 
 		c.mutex.Lock()
+		now := time.Now()
 		c.roundTripMeter.observeFrame()
 		for _, response := range frame.Responses {
 			call := c.sent[response.RequestId]
 			calls = append(calls, call)
 			if call != nil {
+				c.roundTripMeter.observeLatency(now.Sub(call.sentAt))
 				delete(c.sent, call.id)
 				c.largeSentBytes -= call.countLargeBytes()
 				c.activeCallCount.Add(-1)
@@ -208,6 +216,12 @@ func (c *connection) receiveFrames() error {
 		clear(calls)
 		calls = calls[:0]
 	}
+}
+
+func (c *connection) observeNodeState(frame *parakvv1.ResponseFrame) {
+	c.clock.observe(frame.ClusterTime)
+	c.node.setSlow(frame.NodeIsSlow)
+	c.isDraining.Store(frame.NodeIsDraining)
 }
 
 func (c *connection) failCalls(failure error) {

@@ -5,6 +5,13 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
+)
+
+const (
+	// closeTimeout is how long Close waits for the commits in progress.
+	closeTimeout      = 2 * time.Second
+	closePollInterval = time.Millisecond
 )
 
 // DB is a client of one cluster. One DB is enough for a whole process.
@@ -18,6 +25,9 @@ type DB struct {
 	// errTooManyCalls is built once, because it is returned when the process has no CPU to spare.
 	activeCallCount atomic.Int64
 	errTooManyCalls error
+	// activeCommitCount counts the calls between beginCommit and endCommit.
+	activeCommitCount atomic.Int64
+	isClosed          atomic.Bool
 }
 
 // Connect returns once one of config.Endpoints has responded. It keeps trying
@@ -39,9 +49,26 @@ func Connect(ctx context.Context, config Config) (*DB, error) {
 	return db, nil
 }
 
-// Close closes every connection, which rolls back open transactions. Calls in
-// progress fail with ErrClosed, or are ambiguous if they sent a commit.
+// Close waits up to 2 s for the commits that were sent, and closes every connection, which
+// rolls back open transactions. Other calls in progress fail with ErrClosed. A commit that
+// still has no outcome is ambiguous, and returns at its transaction's deadline.
 func (db *DB) Close() error {
+	db.isClosed.Store(true)
+	ctx, cancel := context.WithTimeout(db.pool.ctx, closeTimeout)
+	defer cancel()
+	for db.activeCommitCount.Load() > 0 && sleepFor(ctx, closePollInterval) == nil {
+	}
 	db.pool.close()
 	return nil
 }
+
+// beginCommit makes Close wait for the call of endCommit, unless it fails.
+func (db *DB) beginCommit() error {
+	if db.activeCommitCount.Add(1); db.isClosed.Load() {
+		db.endCommit()
+		return ErrClosed
+	}
+	return nil
+}
+
+func (db *DB) endCommit() { db.activeCommitCount.Add(-1) }

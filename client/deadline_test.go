@@ -19,6 +19,10 @@ func TestCommitWithoutTimeForItsResponseIsNotSent(t *testing.T) {
 			cluster := startFakeCluster(t, "a")
 			db := cluster.connect(t, Config{})
 			findConnection(db, cluster.nodes[0].address.Address).roundTripMeter.estimate.Store(int64(test.roundTrip))
+			cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+				time.Sleep(test.roundTrip)
+				return respondWithSuccess(node, request)
+			})
 			commitOpenTransaction := func(ctx context.Context, db *DB) (CommitResult, error) {
 				txn := beginTransaction(t, db)
 				testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, someValue))
@@ -81,4 +85,14 @@ func TestLongBackoffRetriesUntilTheDeadline(t *testing.T) {
 		requireEqual(t, "retry count", retryCount, 5)
 		requireEqual(t, "remaining time", time.Until(state.deadline), 0)
 	})
+}
+
+func TestAnyResponseLowersTheRoundTripEstimateOfEarlierStalls(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	db := cluster.connect(t, Config{})
+	findConnection(db, cluster.nodes[0].address.Address).roundTripMeter.estimate.Store(int64(testTimeout))
+	testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
+	txn := beginTransaction(t, db)
+	testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, someValue))
+	testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
 }

@@ -49,8 +49,8 @@ func dialNode(ctx context.Context, node *node, config *Config) (*connection, err
 	return c, nil
 }
 
-// performHandshake asks for the node's identity again once the stream is open, so
-// the stream cannot belong to a later incarnation than the identity.
+// performHandshake takes the node's identity and clock from the stream, because GetCluster may
+// reach another node behind a load balancer, or another incarnation.
 func (c *connection) performHandshake(config *Config) error {
 	offer, err := c.fetchCluster(c.ctx)
 	if err != nil {
@@ -69,7 +69,7 @@ func (c *connection) performHandshake(config *Config) error {
 	if err := exchangePing(c.stream, &reply); err != nil {
 		return cmp.Or(c.fetchRejection(), err)
 	}
-	c.node.setSlow(reply.NodeIsSlow)
+	c.observeNodeState(&reply)
 	c.roundTripMeter.addSample(time.Since(pingSentAt))
 	fetchStartedAt := time.Now()
 	if c.identity, err = c.fetchCluster(c.ctx); err != nil {
@@ -79,7 +79,13 @@ func (c *connection) performHandshake(config *Config) error {
 	if c.identity.ClusterId == 0 {
 		return errors.New("the node is not part of an initialized cluster")
 	}
-	c.clock.observe(c.identity.ClusterTime)
+	if reply.NodeId == 0 {
+		return nil // The frames of a node before peer protocol 5 have no identity.
+	}
+	if reply.ClusterId != c.identity.ClusterId {
+		return fmt.Errorf("the address leads to both cluster_id=%016x and cluster_id=%016x", reply.ClusterId, c.identity.ClusterId)
+	}
+	c.identity.NodeId, c.identity.Incarnation = reply.NodeId, reply.Incarnation
 	return nil
 }
 

@@ -100,20 +100,19 @@ func (p *pool) publishRoutes() {
 			connectedEndpoints[connection.identity.NodeId] = node
 		}
 	}
-	isAlias, isDraining := map[string]bool{}, map[string]bool{}
+	isAlias, isDraining := map[string]bool{}, map[*node]bool{}
 	for _, member := range p.cluster.GetNodes() {
 		isAlias[member.Address] = connectedEndpoints[member.NodeId] != nil
+		// Without discovery, no refresh would report a change.
 		if node := cmp.Or(connectedEndpoints[member.NodeId], p.nodes[member.Address]); node != nil && !p.config.DisableDiscovery {
-			node.rank = member.CoordinatorRank
+			node.rank, isDraining[node] = member.CoordinatorRank, member.Draining
 		}
-		// Without discovery, no refresh would report the end of the drain.
-		isDraining[member.Address] = member.Draining && !p.config.DisableDiscovery
 	}
 	routes := &routeTable{rejection: p.findRejection(), replaced: make(chan struct{})}
 	for _, node := range p.nodes {
 		switch {
 		case isAlias[node.address] && !node.isEndpoint:
-		case isDraining[node.address]:
+		case isDraining[node]:
 			routes.draining = append(routes.draining, node)
 		case p.config.Zone != "" && node.zone == p.config.Zone:
 			routes.preferred = append(routes.preferred, node)

@@ -51,8 +51,10 @@ type fakeNode struct {
 	cluster *fakeCluster
 	address *parakvv1.NodeAddress
 	// A silent node reads requests and sends nothing. A stopped one ends streams.
-	silent, stopped          atomic.Bool
-	isSlow                   atomic.Bool
+	silent, stopped    atomic.Bool
+	isSlow, isDraining atomic.Bool
+	// describedNode, if set, responds to GetCluster instead, as behind a load balancer.
+	describedNode            atomic.Pointer[fakeNode]
 	incarnation, loadPercent atomic.Uint32
 	frameCount               atomic.Int64
 	streams                  sync.Map // *context.CancelFunc to nothing
@@ -155,6 +157,7 @@ func (c *fakeCluster) respondToRequest(received receivedRequest) *parakvv1.Respo
 }
 
 func (n *fakeNode) GetCluster(context.Context, *parakvv1.GetClusterRequest) (*parakvv1.GetClusterResponse, error) {
+	n = cmp.Or(n.describedNode.Load(), n)
 	response := &parakvv1.GetClusterResponse{
 		ClusterId: n.cluster.id, NodeId: n.address.NodeId, Incarnation: n.incarnation.Load(), ClusterTime: n.cluster.readClusterTime(),
 	}
@@ -187,6 +190,7 @@ func (n *fakeNode) serveFrame(ctx context.Context, stream parakvv1.KeyValue_Mult
 	}
 	n.frameCount.Add(1)
 	reply := &parakvv1.ResponseFrame{ClusterTime: n.cluster.readClusterTime(), NodeIsSlow: n.isSlow.Load(), CoordinatorLoadPercent: n.loadPercent.Load()}
+	reply.ClusterId, reply.NodeId, reply.Incarnation, reply.NodeIsDraining = n.cluster.id, n.address.NodeId, n.incarnation.Load(), n.isDraining.Load()
 	for _, request := range frame.Requests {
 		if response := n.cluster.respondToRequest(receivedRequest{request, n}); response != nil {
 			response.RequestId = request.RequestId

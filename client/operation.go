@@ -90,10 +90,11 @@ func appendWrittenKeys(keys []string, operations []Operation) []string {
 	return keys
 }
 
-// listCheckedKeys returns the keys that operations only read.
+// listCheckedKeys returns the keys of the conditions in operations. It leaves out those of adds,
+// which must continue beside a transaction whose outcome cannot be learned.
 func listCheckedKeys(operations []Operation) (keys [][]byte) {
 	for index := range operations {
-		if !operations[index].isWrite() {
+		if !operations[index].isWrite() || operations[index].operationType == parakvv1.OperationType_OPERATION_TYPE_PUT_IF_ABSENT {
 			keys = append(keys, operations[index].key)
 		}
 	}

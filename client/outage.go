@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -12,12 +14,13 @@ import (
 // they fill the client's limits, and ErrOverloaded would name the wrong cause.
 type outageTracker struct {
 	retryingCallCount atomic.Int64
-	latestFailure     atomic.Pointer[error]
+	// latestFailure is only text, because its error chain belongs to another call.
+	latestFailure atomic.Pointer[string]
 }
 
 // recordFailure takes the ErrUnavailable of an attempt, after state has counted it.
 func (o *outageTracker) recordFailure(state *attemptState, failure error) {
-	o.latestFailure.Store(&failure)
+	o.latestFailure.Store(new(strings.TrimPrefix(cmp.Or(state.stepFailure, failure).Error(), ErrUnavailable.Error()+": ")))
 	if state.unavailableCount == 1 {
 		o.retryingCallCount.Add(1)
 	}
@@ -46,5 +49,5 @@ func (db *DB) explainRejection(rejection error) error {
 	if 2*retryingCallCount < max(db.activeCallCount.Load(), 1) {
 		return rejection
 	}
-	return fmt.Errorf("not sent, because retrying_call_count=%d calls already wait: %w", retryingCallCount, *db.outage.latestFailure.Load())
+	return fmt.Errorf("%w: not sent, because retrying_call_count=%d calls already wait: %s", ErrUnavailable, retryingCallCount, *db.outage.latestFailure.Load())
 }

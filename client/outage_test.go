@@ -44,3 +44,26 @@ func TestTimeoutOfTheLastAttemptNamesAnEarlierFailure(t *testing.T) {
 		t.Fatalf("error=%v, expected a timeout that names the first failure", err)
 	}
 }
+
+func TestRejectionDuringAnOutageHasNoErrorOfAnotherCall(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	db := cluster.connect(t, Config{MaxConcurrentCalls: 1})
+	cluster.setHandler(responseUnavailable)
+	errPayment, isRetrying := errors.New("payment of another customer"), make(chan struct{})
+	go func() {
+		attemptCount := 0
+		_, _ = db.RunTransaction(t.Context(), func(txn *Transaction) error {
+			if attemptCount++; attemptCount == 2 {
+				close(isRetrying)
+				<-t.Context().Done()
+			}
+			return errors.Join(errPayment, context.Canceled, dropValue(txn.Get(t.Context(), keyA)))
+		})
+	}()
+	<-isRetrying
+	_, err := db.Put(t.Context(), keyA, nil)
+	requireErrorIs(t, err, ErrUnavailable)
+	if text := err.Error(); errors.Is(err, errPayment) || errors.Is(err, context.Canceled) || strings.Contains(text, "customer") || !strings.Contains(text, "scripted") {
+		t.Fatalf("error=%v, expected only the node's failure", err)
+	}
+}

@@ -80,10 +80,12 @@ type sentCommit struct {
 	id         TransactionID
 	connection *connection
 	sentAt     time.Time
+	// deadline is that of id. No write of the transaction is accepted after it.
+	deadline time.Time
 }
 
-func newSentCommit(id TransactionID, connection *connection) sentCommit {
-	return sentCommit{id: id, connection: connection, sentAt: time.Now()}
+func newSentCommit(id TransactionID, connection *connection, deadline time.Time) sentCommit {
+	return sentCommit{id: id, connection: connection, sentAt: time.Now(), deadline: deadline}
 }
 
 // estimatePriority returns a timestamp below the priority that the node gave the commit. A retry then
@@ -108,21 +110,39 @@ func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, response *p
 	if err != nil {
 		return CommitResult{}, err
 	}
-	latency := time.Since(commit.sentAt)
-	commit.connection.roundTripMeter.observeLatency(latency)
-	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: latency}, nil
+	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: time.Since(commit.sentAt)}, nil
 }
 
-// resolveMissingResponse asks other nodes for the outcome of a commit until ctx ends.
-func (db *DB) resolveMissingResponse(ctx context.Context, commit sentCommit, cause error, writtenKeys []string) (Timestamp, error) {
+// waitForOutcome asks for the outcome of a commit, preferably on other nodes. It fails only after
+// commit.deadline, even if ctx ends earlier. Until then, a write that is still in transit could
+// commit after a read of another client has reported its absence.
+func (db *DB) waitForOutcome(ctx context.Context, commit sentCommit) (OutcomeResult, error) {
 	result, err := db.fetchOutcome(ctx, commit.id, commit.connection.node)
+	if err == nil || time.Now().After(commit.deadline) {
+		return result, err
+	}
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), commit.deadline)
+	defer cancel()
+	if result, err = db.fetchOutcome(ctx, commit.id, commit.connection.node); err != nil {
+		<-ctx.Done()
+	}
+	return result, err
+}
+
+// resolveMissingResponse replaces the missing response to a commit with its outcome.
+func (db *DB) resolveMissingResponse(ctx context.Context, commit sentCommit, cause error, writtenKeys []string) (Timestamp, error) {
+	result, err := db.waitForOutcome(ctx, commit)
 	switch {
 	case err != nil:
 		cause = fmt.Errorf("commit: %w; outcome query: %w", cause, err)
 	case result.Outcome == OutcomeCommitted:
 		return result.CommitTimestamp, nil
 	case result.Outcome == OutcomeAborted:
-		return 0, fmt.Errorf("%w: transaction_id=%v aborted after its commit failed with: %s", ErrUnavailable, commit.id, cause.Error())
+		failure := ErrUnavailable
+		if ctx.Err() != nil {
+			failure = wrapUnavailable(ctx.Err())
+		}
+		return 0, fmt.Errorf("%w: transaction_id=%v aborted after its commit failed with: %s", failure, commit.id, cause.Error())
 	default:
 		cause = fmt.Errorf("commit: %w; outcome=%v", cause, result.Outcome)
 	}

@@ -99,23 +99,27 @@ func TestOutcomeQueryOutlastsOverloadAndOutage(t *testing.T) {
 
 func TestUnresolvedCommitIsAmbiguousAndNeverRepeated(t *testing.T) {
 	scripts := map[string]func(cluster *fakeCluster, db *DB, cancel func()){
-		"cancelled during the commit": func(c *fakeCluster, _ *DB, cancel func()) { c.scriptCommit(runAndIgnore(cancel)) },
+		"cancelled during the commit": func(c *fakeCluster, _ *DB, cancel func()) {
+			c.scriptCommit(runAndIgnore(cancel), runAndIgnore(cancel))
+		},
 		"cancelled during the query": func(c *fakeCluster, _ *DB, cancel func()) {
-			c.scriptCommit(stopNode, responseUnavailable, runAndIgnore(cancel))
+			c.scriptCommit(stopNode, responseUnavailable, runAndIgnore(cancel), runAndIgnore(cancel))
 		},
 		"client closed": func(c *fakeCluster, db *DB, _ func()) { c.scriptCommit(runAndIgnore(func() { db.Close() })) },
 		"outcome expired": func(c *fakeCluster, _ *DB, _ func()) {
 			c.scriptCommit(stopNode, respondWithOutcome(parakvv1.Outcome_OUTCOME_EXPIRED))
 		},
 		"query refused": func(c *fakeCluster, _ *DB, _ func()) {
-			c.scriptCommit(stopNode, respondWithError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT))
+			refuse := respondWithError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT)
+			c.scriptCommit(stopNode, refuse, refuse)
 		},
 	}
 	for apiName, commit := range commitAPIs {
 		for scriptName, script := range scripts {
 			t.Run(apiName+"/"+scriptName, func(t *testing.T) {
+				t.Parallel()
 				cluster := startFakeCluster(t, "a", "b")
-				db := cluster.connect(t, Config{})
+				db := cluster.connect(t, Config{RequestTimeout: unresolvedCommitTimeout, TransactionTimeout: unresolvedCommitTimeout})
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
 				script(cluster, db, cancel)
@@ -158,12 +162,13 @@ func TestCommitThatWasNeverSentIsDefinite(t *testing.T) {
 
 // createAmbiguousCommit leaves an ambiguous write of keyB in db.
 func createAmbiguousCommit(t *testing.T, cluster *fakeCluster, db *DB) TransactionID {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	cluster.scriptCommit(runAndIgnore(cancel))
+	cluster.scriptCommit(responseAmbiguous, respondWithOutcome(parakvv1.Outcome_OUTCOME_EXPIRED))
 	key := bytes.Clone(keyB)
-	_, err := db.CommitBatch(ctx, CheckAbsent(keyC), Put(key, someValue))
+	_, err := db.CommitBatch(t.Context(), CheckAbsent(keyC), Put(key, someValue))
 	clear(key)
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	cluster.received = nil
 	return requireErrorAs[*AmbiguousCommitError](t, err).ID
 }
 
@@ -182,6 +187,9 @@ func TestReadSettlesAmbiguousWriteOfItsKeysFirst(t *testing.T) {
 		},
 		"condition": func(ctx context.Context, db *DB, key []byte) error {
 			return dropValue(db.CommitBatch(ctx, CheckAbsent(key)))
+		},
+		"conditional write": func(ctx context.Context, db *DB, key []byte) error {
+			return dropValue(db.CommitBatch(ctx, PutIfAbsent(key, someValue)))
 		},
 		"transaction get": func(ctx context.Context, db *DB, key []byte) error {
 			return runInTransaction(ctx, db, func(txn *Transaction) error { return dropValue(txn.GetForUpdate(ctx, key)) })

@@ -76,3 +76,18 @@ func TestClientIsLateUntilItSendsItsPingAndReadsTheResponse(t *testing.T) {
 	testcheck.RequireNoError(t, c.stream.receiveFrame(&parakvv1.ResponseFrame{}))
 	requireEqual(t, "late after the read", isClientLate(), false)
 }
+
+func TestLargeRequestDoesNotExtendTheWaitOfAnOverdueCommit(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a")
+	db := cluster.connect(t, Config{SilenceTimeout: defaultSilenceTimeout})
+	connection := findConnection(db, cluster.nodes[0].address.Address)
+	connection.mutex.Lock()
+	connection.largeSentBytes = 16 << 20
+	connection.mutex.Unlock()
+	cluster.scriptCommit(silenceNode)
+	ctx, cancel := context.WithTimeout(t.Context(), shortCommitTimeout)
+	defer cancel()
+	requireErrorIs(t, requireErrorAs[*AmbiguousCommitError](t, dropValue(db.Put(ctx, keyA, someValue))), context.DeadlineExceeded)
+	requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
+}

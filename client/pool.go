@@ -141,6 +141,12 @@ func (p *pool) pickFast(routes *routeTable, avoided *node) *connection {
 	return nil
 }
 
+// pickFallback is pickFast among all nodes outside Config.Zone, whatever their rank.
+func (p *pool) pickFallback(avoided *node) *connection {
+	routes := p.routes.Load()
+	return p.pickHealthy(slices.Concat(routes.fallback, routes.fallbackOthers), avoided, false)
+}
+
 // pickHealthy returns the less busy of two random healthy connections, or nil.
 // Nodes are dialed when they are first sampled, or all at once if none is healthy.
 func (p *pool) pickHealthy(nodes []*node, avoided *node, allowsSlow bool) *connection {
@@ -154,7 +160,7 @@ func (p *pool) pickHealthy(nodes []*node, avoided *node, allowsSlow bool) *conne
 		for offset := range nodes {
 			node := nodes[(first+offset)%len(nodes)]
 			candidate := node.connection.Load()
-			if candidate == nil || node == avoided || candidate.suspected.Load() || (!allowsSlow && node.isSlow.Load()) {
+			if candidate == nil || node == avoided || candidate.suspected.Load() || candidate.isDraining.Load() || (!allowsSlow && node.isSlow.Load()) {
 				continue
 			}
 			load := candidate.activeCallCount.Load()
@@ -177,11 +183,11 @@ func (p *pool) pickHealthy(nodes []*node, avoided *node, allowsSlow bool) *conne
 	return best
 }
 
-// pickLastResort prefers a connection that is avoided to one that is suspected.
+// pickLastResort prefers a connection that is avoided to one that is suspected or draining.
 func pickLastResort(tiers [][]*node) (best *connection) {
 	for _, node := range slices.Concat(tiers...) {
 		candidate := node.connection.Load()
-		if candidate != nil && candidate.ctx.Err() == nil && (best == nil || !candidate.suspected.Load()) {
+		if candidate != nil && candidate.ctx.Err() == nil && (best == nil || !candidate.suspected.Load() && !candidate.isDraining.Load()) {
 			best = candidate
 		}
 	}

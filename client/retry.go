@@ -18,6 +18,9 @@ const (
 	immediateConflictRetryCount = 3
 	// The backoffs of maxOverloadRetryCount retries add up to about 1.4 s, in which a backlog drains.
 	maxOverloadRetryCount = 12
+	// Among the attempts that follow ErrUnavailable, one in fallbackAttemptInterval ignores the
+	// preference for nodes. Two preferred nodes that refuse would otherwise get them all.
+	fallbackAttemptInterval = 3
 	// minRetryTimeout is the remaining time in which no attempt could succeed.
 	minRetryTimeout = 5 * time.Millisecond
 
@@ -84,6 +87,8 @@ type attemptState struct {
 	unavailableNode *node
 	// earlierFailure is the latest that the deadline cannot have caused.
 	earlierFailure error
+	// stepFailure is the latest attempt's error before the body of RunTransaction wrapped it.
+	stepFailure error
 
 	attemptCount, conflictCount, unavailableCount, overloadCount int
 }
@@ -92,6 +97,9 @@ func (s *attemptState) pickConnection(ctx context.Context, pool *pool) (*connect
 	connection, err := pool.pickConnection(ctx, s.node)
 	if err != nil {
 		return nil, err
+	}
+	if (s.unavailableCount+1)%fallbackAttemptInterval == 0 {
+		connection = cmp.Or(pool.pickFallback(s.node), connection)
 	}
 	s.node = connection.node
 	switch activeCallCount := connection.activeCallCount.Load(); {

@@ -109,7 +109,7 @@ func (c *connection) takeFrame() *byteBuffer {
 			c.activeCallCount.Add(-1)
 			continue
 		}
-		call.state = callSent
+		call.state, call.sentAt = callSent, now
 		c.sent[call.id] = call
 		c.largeSentBytes += call.countLargeBytes()
 		calls = append(calls, call)

@@ -43,7 +43,7 @@ const (
 	resultHealthy silenceResult = iota
 	resultSendPing
 	resultSuspected
-	// resultStalled is resultSilent without a node to fail over to.
+	// resultStalled is resultSilent without a node to fail over to, or while a large request may be in transit.
 	resultStalled
 	resultSilent
 )
@@ -79,7 +79,7 @@ func (d *silenceDetector) observeTick(sample trafficSample) silenceResult {
 		}
 	case d.quietTickCount >= silentTickCount:
 		return resultSilent
-	case d.quietTickCount+d.stallTickCount >= silentTickCount:
+	case d.quietTickCount+d.stallTickCount >= silenceTickCount:
 		return resultStalled
 	case d.quietTickCount >= suspectTickCount:
 		return resultSuspected

@@ -64,7 +64,7 @@ func TestSilenceDetector(t *testing.T) {
 		},
 		"large request in transit": {
 			func(int64) trafficSample { return trafficSample{hasActiveCalls: true, largeSentBytes: 1 << 20} },
-			firstTicks{resultSendPing: 4, resultSuspected: 6, resultSilent: 48},
+			firstTicks{resultSendPing: 4, resultSuspected: 6, resultStalled: 16, resultSilent: 48},
 		},
 	} {
 		var detector silenceDetector

@@ -34,6 +34,9 @@ func (db *DB) OpenSnapshot(ctx context.Context, spans []Span) (*Snapshot, error)
 		}
 	}
 	spans = mergeSpans(spans)
+	if failure := parakvv1.CheckLimit("span_count", len(spans), parakvv1.MaxReadKeyCount); failure != nil {
+		return nil, convertError(failure)
+	}
 	request := &parakvv1.OpenSnapshotRequest{}
 	for _, span := range spans {
 		request.Spans = append(request.Spans, span.toMessage())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
@@ -34,4 +35,15 @@ func TestMakePrefixSpan(t *testing.T) {
 		span := MakePrefixSpan([]byte(prefix))
 		requireEqual(t, "span", [2]string{string(span.Start), string(span.End)}, [2]string{prefix, expectedEnd})
 	}
+}
+
+func TestSnapshotWithTooManySpansIsRejectedWithoutARequest(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	spans := make([]Span, parakvv1.MaxReadKeyCount+1)
+	for index := range spans {
+		spans[index] = MakePrefixSpan(fmt.Appendf(nil, "account/%06d/", index))
+	}
+	_, err := cluster.connect(t, Config{}).OpenSnapshot(t.Context(), spans)
+	requireEqual(t, "span count", requireErrorAs[*LimitExceededError](t, err).Actual, uint64(len(spans)))
+	requireEqual(t, "request count", len(cluster.listRequests(isAnyRequest)), 0)
 }

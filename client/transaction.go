@@ -29,7 +29,7 @@ type Transaction struct {
 // Rollback. It is rolled back if ctx ends first. The first operation contacts a
 // node. Nothing is retried; see RunTransaction.
 func (db *DB) BeginTransaction(ctx context.Context) (*Transaction, error) {
-	if db.pool.ctx.Err() != nil {
+	if db.isClosed.Load() {
 		return nil, ErrClosed
 	}
 	if ctx.Err() != nil {
@@ -58,6 +58,7 @@ func (db *DB) RunTransaction(ctx context.Context, body func(txn *Transaction) er
 		txn := db.newTransaction(ctx, state)
 		defer txn.Rollback()
 		err := body(txn)
+		state.stepFailure = txn.failure
 		switch {
 		case err == nil:
 			result, err = txn.Commit(ctx)
@@ -147,7 +148,11 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 		}
 		ctx, cancel := ensureDeadline(ctx, t.db.config.RequestTimeout)
 		defer cancel()
-		commit := newSentCommit(t.steps.id, t.steps.connection)
+		if err := t.db.beginCommit(); err != nil {
+			return err
+		}
+		defer t.db.endCommit()
+		commit := newSentCommit(t.steps.id, t.steps.connection, t.steps.deadline)
 		if err := t.sendCommit(ctx); err != nil {
 			// No commit was sent, so an earlier step without a response is a definite failure.
 			return err

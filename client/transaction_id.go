@@ -8,10 +8,6 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// minClusterClockPercent is the slowest that cluster time may advance, relative
-// to this process's monotonic clock.
-const minClusterClockPercent = 98
-
 var monotonicOrigin = time.Now()
 
 // clusterClock is a lower bound of one node's cluster time. A deadline derived
@@ -22,7 +18,7 @@ type clusterClock struct {
 }
 
 func readSlowedMicroseconds() int64 {
-	return time.Since(monotonicOrigin).Microseconds() * minClusterClockPercent / 100
+	return parakvv1.GetMinClusterDuration(time.Since(monotonicOrigin)).Microseconds()
 }
 
 // observe keeps the highest bound, because a frame may have been delayed.
@@ -57,7 +53,7 @@ func (h *nonceHint) generateNonce() uint64 {
 // convertToClusterTime returns microseconds. A response that the node sends by then arrives by
 // deadline, because the clock lags by the delay of the node's frames.
 func (c *connection) convertToClusterTime(deadline time.Time) uint64 {
-	return c.clock.readMicroseconds() + countMicrosecondsUntil(deadline)
+	return c.clock.readMicroseconds() + uint64(max(parakvv1.GetMinClusterDuration(time.Until(deadline)).Microseconds(), 1))
 }
 
 // createTransactionID returns an ID that only this connection's node can commit,

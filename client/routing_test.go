@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+)
+
+func TestTransactionIDNamesTheNodeOfTheStreamBehindALoadBalancer(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "b")
+	backend := cluster.nodes[0]
+	backend.incarnation.Store(7)
+	backend.describedNode.Store(cluster.nodes[1])
+	db := cluster.connect(t, Config{Endpoints: []string{backend.address.Address}, DisableDiscovery: true})
+	for name, commit := range commitAPIs {
+		result, err := commit(t.Context(), db)
+		testcheck.RequireNoError(t, err)
+		id := decodeID(t, result.TransactionID)
+		requireEqual(t, name+" node_id", id.NodeID, backend.address.NodeId)
+		requireEqual(t, name+" incarnation", id.Incarnation, 7)
+	}
+}
+
+func TestDrainingNodeIsAvoidedUnderAnotherName(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "b")
+	cluster.nodes[0].address.Draining = true
+	alias := strings.Replace(cluster.nodes[0].address.Address, ":", ":0", 1)
+	db := cluster.connect(t, Config{Zone: "a", Endpoints: []string{alias, cluster.nodes[1].address.Address}})
+	requireEqual(t, "zone", readAndGetNode(t, cluster, db).address.Zone, "b")
+}
+
+func TestDrainingNodeIsAvoidedWithoutDiscoveryUntilItIsActive(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "b")
+	cluster.nodes[0].isDraining.Store(true)
+	db := cluster.connect(t, Config{Zone: "a", DisableDiscovery: true})
+	requireEqual(t, "zone during the drain", readAndGetNode(t, cluster, db).address.Zone, "b")
+	cluster.nodes[0].isDraining.Store(false)
+	findConnection(db, cluster.nodes[0].address.Address).requestPing()
+	waitUntil(t, "a read in zone a", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[0] })
+}
+
+func TestRetriesLeaveAZoneWhoseNodesAllRefuse(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "a", "a", "b")
+	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		if node.address.Zone == "a" {
+			return responseUnavailable(node, request)
+		}
+		return respondWithSuccess(node, request)
+	})
+	db := cluster.connect(t, Config{Zone: "a"})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	result, err := db.Put(ctx, keyA, someValue)
+	testcheck.RequireNoError(t, err)
+	requireEqual(t, "attempt count", result.AttemptCount, 3)
+}
