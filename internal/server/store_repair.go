@@ -30,7 +30,6 @@ func (s *Server) runStoreWithRepairs(ctx context.Context) error {
 		case err != nil && !errors.Is(err, mvcc.ErrCorrupt):
 			return fmt.Errorf("repair the store after %q: %w", cause.Error(), err)
 		case err == nil && time.Since(transientAt) >= minTransientCorruptionInterval:
-			// The scrub may also have repaired the table just after the failed read.
 			transientAt = time.Now()
 		default:
 			if err := mvcc.MarkRowsLost(s.getStoreOptions()); errors.Is(err, os.ErrExist) {

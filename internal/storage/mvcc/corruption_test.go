@@ -123,9 +123,11 @@ func (f storeFiles) readAllRows() error {
 }
 
 func TestBitErrorIsHarmlessOrRepaired(t *testing.T) {
-	// No checksum covers the footer, so each of its bits is tried.
+	// Pebble's checksums do not cover the footer, so each of its bits is tried.
 	const footerBytes, bitStride = 53, 97
-	original, repairCount := createStoreFiles(t, 3), 0
+	var repairCount atomic.Int64
+	original := createStoreFiles(t, 3)
+	original.options.OnTableRepaired = func() { repairCount.Add(1) }
 	largestTable := original.findLargestTable()
 	for _, path := range original.listPaths(func(path string) bool { return tablefs.IsTableName(path) || strings.Contains(path, "OPTIONS") }) {
 		byteCount := len(original.readFile(path))
@@ -135,17 +137,12 @@ func TestBitErrorIsHarmlessOrRepaired(t *testing.T) {
 			}
 			files := original.cloneFiles()
 			files.flipBits(path, bit/8, 1, 1<<(bit%8))
-			if cause := files.readAllRows(); cause != nil {
-				requireErrorIs(t, cause, ErrCorrupt)
-				if isRepaired, err := RepairTables(files.options, cause); !isRepaired || err != nil {
-					t.Fatalf("path=%s bit=%d cause=%v: is_repaired=%t error=%v", path, bit, cause, isRepaired, err)
-				}
-				requireNoError(t, files.readAllRows())
-				repairCount++
+			if err := files.readAllRows(); err != nil {
+				t.Fatalf("path=%s bit=%d: error=%v", path, bit, err)
 			}
 		}
 	}
-	if repairCount == 0 {
+	if repairCount.Load() == 0 {
 		t.Fatal("no bit error was detected")
 	}
 }
@@ -233,7 +230,7 @@ func TestDamagedTableGetsNoParity(t *testing.T) {
 		files := original.cloneFiles()
 		files.flipBits(table, offset, 1, 1)
 		requireErrorIs(t, parity.WriteFile(files.fs, table), ErrCorrupt)
-		_, err := repairAndReport(files.options.applyDefaults(), table, nil)
+		_, err := newRepairer(files.options.applyDefaults()).RepairTable(table)
 		requireErrorIs(t, err, ErrCorrupt)
 	}
 }

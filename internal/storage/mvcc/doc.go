@@ -25,11 +25,11 @@
 // Session belongs to one event loop. An Exporter may move between goroutines
 // but is used by one at a time.
 //
-// The first I/O error or corruption, in the foreground or the background, is
+// The first I/O error or unrepaired corruption, in the foreground or the background, is
 // permanent: the store stops writing to disk, Session methods panic with a
 // *StorageError, and the methods of Store and Exporter return it.
 //
-// Each table has a parity file (package parity), from which the scrub (scrub.go) and
+// Each table has a parity file (package parity), from which reads, the scrub (scrub.go) and
 // RepairTables correct damaged sectors. After worse damage, MarkRowsLost keeps
 // the metadata usable.
 package mvcc

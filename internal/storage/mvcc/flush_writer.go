@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
@@ -33,10 +34,13 @@ func (s *Store) writeTables(buffer *writebuffer.Buffer) (tables []stagedTable, e
 	if w.rows.HasClearedSpans() {
 		s.versionCache.removeAllRows()
 	}
-	if !s.hasLostRows {
-		if err := w.writeRowTables(); err != nil {
-			return nil, err
-		}
+	if s.hasLostRows {
+		// An ingestion may read the tables that it overlaps, and those of the other keyspaces may be damaged.
+		err = w.writeTable(lowerTier, w.rows.SelectRows(rowcodec.MakeBounds(rowcodec.KeyspaceMetadata, kv.Span{})), nil)
+		return w.tables, err
+	}
+	if err := w.writeRowTables(); err != nil {
+		return nil, err
 	}
 	s.newestFlushed.Store(uint64(w.newest))
 	w.log.finishRow()

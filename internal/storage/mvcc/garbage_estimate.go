@@ -50,7 +50,7 @@ func (s *Store) loadSummaries(layout *tableLayout) (err error) {
 	for _, table := range layout.tables {
 		summary, isKnown := s.merger.summaries[table.fileName]
 		if !isKnown {
-			if summary, err = readTableSummary(s.options.FS, s.options.FS.PathJoin(s.options.Directory, table.fileName)); err != nil {
+			if summary, err = readTableSummary(s.pebbleOptions.FS, s.options.FS.PathJoin(s.options.Directory, table.fileName)); err != nil {
 				return err
 			}
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/parity"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
@@ -291,6 +292,8 @@ func TestMergeOfADamagedTableNamesItAndLosesNoRow(t *testing.T) {
 	for _, offset := range []int{20, len(files.readFile(path)) / 2, len(files.readFile(path)) - 100} {
 		damaged := files.cloneFiles()
 		damaged.flipBits(path, offset, 1, 1)
+		// With its parity, the merge's read would repair the table.
+		requireNoError(t, damaged.fs.Rename(path+parity.FileSuffix, "parity"))
 		store := newStore(damaged.options)
 		store.mergeTask.run = func() {}
 		requireNoError(t, store.openDatabase())
@@ -301,6 +304,7 @@ func TestMergeOfADamagedTableNamesItAndLosesNoRow(t *testing.T) {
 		}
 		requireErrorIs(t, cause, ErrCorrupt)
 		_ = store.Close()
+		requireNoError(t, damaged.fs.Rename("parity", path+parity.FileSuffix))
 		isRepaired, err := RepairTables(damaged.options, cause)
 		requireNoError(t, err)
 		requireEqual(t, "is_repaired", isRepaired, true)

@@ -59,11 +59,9 @@ func (o *offsetSamples) retainFiles(layout *tableLayout) {
 }
 
 func readOffsetSample(fs vfs.FS, path string) (sample *tablefs.OffsetSample, err error) {
-	err = tablefs.ReadTable(fs, path, func(table vfs.File, tableBytes int64) error {
-		return tablefs.UseTableReader(table, tableBytes, func(reader *sstable.Reader) (err error) {
-			sample, err = tablefs.ReadOffsetSample(reader)
-			return err
-		})
+	err = tablefs.UseTableReader(fs, path, func(reader *sstable.Reader, _ int64) (err error) {
+		sample, err = tablefs.ReadOffsetSample(reader)
+		return err
 	})
 	return sample, err
 }

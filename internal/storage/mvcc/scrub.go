@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/parity"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
@@ -24,10 +26,7 @@ func (s *Store) StartScrub() {
 	s.isScrubbing.Store(true)
 	s.background.startGoroutine(func() {
 		for s.parityTask.requestRun(); s.latch.GetContext().Err() == nil; _ = timers.SleepFor(s.latch.GetContext(), scrubPause) {
-			s.visitLiveTables(func(path string) error {
-				_, err := repairAndReport(s.options, path, s.waitForScrubRead)
-				return err
-			})
+			s.visitLiveTables(func(path string) error { return s.repairer.ScrubTable(path, s.waitForScrubRead) })
 			s.parityTask.requestRun()
 		}
 	})
@@ -95,8 +94,8 @@ func (s *Store) checkTableSizes() error {
 	for path, table := range s.listLiveTables() {
 		var err error
 		if table.isVirtual {
-			// Pebble does not tell the size of its file, but a truncated one lacks the footer.
-			err = tablefs.ReadTable(s.options.FS, path, tablefs.CheckTableFormat)
+			// Pebble does not tell the size of its file, but a truncated one lacks the footer, which Open checks.
+			err = tablefs.ReadTable(s.pebbleOptions.FS, path, func(vfs.File, int64) error { return nil })
 		} else if info, statErr := s.options.FS.Stat(path); statErr != nil {
 			err = tablefs.NewTableError(path, statErr)
 		} else if info.Size() != int64(table.byteCount) {
@@ -113,8 +112,9 @@ func (s *Store) checkTableSizes() error {
 // tables if cause names none. The error matches ErrCorrupt if damage remains.
 func RepairTables(options Options, cause error) (isRepaired bool, err error) {
 	options = options.applyDefaults()
+	repairer := newRepairer(options)
 	if damaged, isKnown := errors.AsType[*tablefs.TableError](cause); isKnown {
-		return repairAndReport(options, damaged.Path, nil)
+		return repairer.RepairTable(damaged.Path)
 	}
 	names, err := options.FS.List(options.Directory)
 	for _, name := range names {
@@ -122,7 +122,7 @@ func RepairTables(options Options, cause error) (isRepaired bool, err error) {
 			path := options.FS.PathJoin(options.Directory, name)
 			// A table without parity may be the incomplete output of a compaction by format version 2.
 			if _, statErr := options.FS.Stat(path + parity.FileSuffix); statErr == nil {
-				isTableRepaired, tableErr := repairAndReport(options, path, nil)
+				isTableRepaired, tableErr := repairer.RepairTable(path)
 				isRepaired, err = isRepaired || isTableRepaired, errors.Join(err, tableErr)
 			}
 		}
@@ -130,9 +130,6 @@ func RepairTables(options Options, cause error) (isRepaired bool, err error) {
 	return isRepaired, err
 }
 
-func repairAndReport(options Options, path string, waitForRead func(byteCount int) error) (isRepaired bool, err error) {
-	if isRepaired, err = parity.RepairTable(options.FS, options.Logger, path, waitForRead); isRepaired {
-		options.OnTableRepaired()
-	}
-	return isRepaired, err
+func newRepairer(options Options) *parity.Repairer {
+	return parity.NewRepairer(options.FS, options.Logger, options.OnTableRepaired)
 }

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -28,6 +29,7 @@ type Store struct {
 	db            *pebble.DB
 	latch         *tablefs.Latch
 	fs            *tablefs.FS
+	repairer      *parity.Repairer
 	pool          *writebuffer.Pool
 	buffers       atomic.Pointer[writebuffer.Set]
 	// keyFilter is nil until it is built.
@@ -88,6 +90,7 @@ func newStore(options Options) *Store {
 		options:      options,
 		preloadSlots: make(chan struct{}, maxRunningPreloads),
 		pool:         writebuffer.NewPool(options.MemtableBytes),
+		repairer:     newRepairer(options),
 		pace:         newFlushPace(),
 		ingestion:    newIngestionLock(),
 		latch:        tablefs.NewLatch(options.Logger),
@@ -96,8 +99,9 @@ func newStore(options Options) *Store {
 		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
 	}
 	s.fs = tablefs.New(options.FS, s.latch, options.KeepsObsoleteTables)
-	s.pebbleOptions = makePebbleOptions(s.options, s.fs, s.latch)
+	s.pebbleOptions = makePebbleOptions(s.options, s.repairer.WrapFS(s.fs), s.latch)
 	s.buffers.Store(&writebuffer.Set{Active: writebuffer.New(s.pool, options.MemtableBytes)})
+	s.horizons.current.Store(&Horizons{})
 	s.sortTask = backgroundTask{run: s.sortWhileBusy, group: &s.background}
 	s.growthTask = backgroundTask{run: s.growActiveBuffer, group: &s.background}
 	s.releaseTask = backgroundTask{run: s.releaseSpares, group: &s.background}
@@ -146,14 +150,8 @@ func (s *Store) openDatabase() error {
 		err = tablefs.RemoveStagedTables(s.pebbleOptions.FS, s.options.Directory)
 	}
 	err = s.latch.RecordError(err)
-	if err == nil {
-		err = s.checkFormatVersion()
-	}
-	if err == nil {
-		err = errors.Join(s.loadHorizons(), s.loadNewestFlushed())
-	}
 	if err == nil && !s.hasLostRows {
-		err = s.openKeyLog()
+		err = s.loadFormatRows()
 	}
 	if err != nil {
 		return errors.Join(err, s.closeDatabase())
@@ -162,6 +160,14 @@ func (s *Store) openDatabase() error {
 	s.requestFilterMaintenance()
 	s.requestMerges()
 	return nil
+}
+
+// loadFormatRows reads the keyspaces below the metadata, which only a store with rows needs.
+func (s *Store) loadFormatRows() error {
+	if err := s.checkFormatVersion(); err != nil {
+		return err
+	}
+	return cmp.Or(s.loadHorizons(), s.loadNewestFlushed(), s.openKeyLog())
 }
 
 // Close releases the store without starting a flush. It returns the store's

@@ -79,20 +79,18 @@ func (s *Store) estimateCompressionRatio(layout *tableLayout, source tier, keys 
 }
 
 func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) {
-	err = tablefs.ReadTable(fs, path, func(table vfs.File, tableBytes int64) error {
-		return tablefs.UseTableReader(table, tableBytes, func(reader *sstable.Reader) error {
-			properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
-			summary.rowCount, summary.fileBytes = properties.NumEntries, uint64(tableBytes)
-			summary.rowBytes = properties.RawKeySize + properties.RawValueSize - properties.NumEntries*pebbleTrailerBytes
-			encoded := properties.UserProperties[garbagePropertyName]
-			if summary.isPlain = len(encoded) > 0 && properties.NumDeletions == 0; len(encoded) == 0 {
-				// A table of format version 2 may have any garbage.
-				summary.garbage.addRows(cmp.Or(2*properties.NumDeletions, 1), 1, 1)
-			} else if err := codec.Decode([]byte(encoded[1:]), &summary.garbage); err != nil {
-				return fmt.Errorf("%w: property=%s: %w", ErrCorrupt, garbagePropertyName, err)
-			}
-			return err
-		})
+	err = tablefs.UseTableReader(fs, path, func(reader *sstable.Reader, tableBytes int64) error {
+		properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
+		summary.rowCount, summary.fileBytes = properties.NumEntries, uint64(tableBytes)
+		summary.rowBytes = properties.RawKeySize + properties.RawValueSize - properties.NumEntries*pebbleTrailerBytes
+		encoded := properties.UserProperties[garbagePropertyName]
+		if summary.isPlain = len(encoded) > 0 && properties.NumDeletions == 0; len(encoded) == 0 {
+			// A table of format version 2 may have any garbage.
+			summary.garbage.addRows(cmp.Or(2*properties.NumDeletions, 1), 1, 1)
+		} else if err := codec.Decode([]byte(encoded[1:]), &summary.garbage); err != nil {
+			return fmt.Errorf("%w: property=%s: %w", ErrCorrupt, garbagePropertyName, err)
+		}
+		return err
 	})
 	return summary, err
 }

@@ -39,7 +39,7 @@ func (s *Store) removeUnfoundedLostRowsMark() error {
 }
 
 func (s *Store) hasCompleteRows() (bool, error) {
-	fs := s.options.FS
+	fs := s.pebbleOptions.FS
 	levels, err := s.db.SSTables()
 	if err != nil {
 		return false, nil //nolint:nilerr // Pebble cannot list the tables if one is missing.
@@ -58,7 +58,7 @@ func (s *Store) hasCompleteRows() (bool, error) {
 		}
 	}
 	for _, table := range tables {
-		if _, err := repairAndReport(s.options, fs.PathJoin(s.options.Directory, formatFileName(table)), nil); err != nil {
+		if _, err := s.repairer.RepairTable(fs.PathJoin(s.options.Directory, formatFileName(table))); err != nil {
 			return false, err
 		}
 	}
@@ -67,15 +67,13 @@ func (s *Store) hasCompleteRows() (bool, error) {
 
 // hasCheckpointRow counts tombstones too.
 func hasCheckpointRow(fs vfs.FS, path string) (isFound bool, err error) {
-	err = tablefs.ReadTable(fs, path, func(table vfs.File, tableBytes int64) error {
-		return tablefs.UseTableReader(table, tableBytes, func(reader *sstable.Reader) error {
-			rows, err := reader.NewIter(sstable.NoTransforms, checkpointKeysV4.Lower, checkpointKeysV4.Upper, sstable.AssertNoBlobHandles)
-			if err != nil {
-				return err
-			}
-			isFound = rows.SeekGE(checkpointKeysV4.Lower, 0) != nil
-			return rows.Close()
-		})
+	err = tablefs.UseTableReader(fs, path, func(reader *sstable.Reader, _ int64) error {
+		rows, err := reader.NewIter(sstable.NoTransforms, checkpointKeysV4.Lower, checkpointKeysV4.Upper, sstable.AssertNoBlobHandles)
+		if err != nil {
+			return err
+		}
+		isFound = rows.SeekGE(checkpointKeysV4.Lower, 0) != nil
+		return rows.Close()
 	})
 	return isFound, err
 }

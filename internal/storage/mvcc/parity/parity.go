@@ -49,7 +49,7 @@ func visitSectors(table io.ReaderAt, tableBytes int64, visit func(index int, sec
 	buffer, index := make([]byte, min(tableBytes, tablefs.PieceBytes)), 0
 	for offset := int64(0); offset < tableBytes; offset += tablefs.PieceBytes {
 		piece := buffer[:min(tableBytes-offset, tablefs.PieceBytes)]
-		if byteCount, err := table.ReadAt(piece, offset); byteCount < len(piece) {
+		if err := tablefs.ReadFullAt(table, piece, offset); err != nil {
 			return err
 		}
 		for sector := range slices.Chunk(piece, SectorBytes) {
@@ -111,6 +111,13 @@ func (p *tableParity) Code(c *codec.Codec) {
 	codec.Int(c, &p.tableBytes)
 	c.Bytes(&p.checksums)
 	c.Bytes(&p.stripes)
+}
+
+// computeChecksumsOffset returns the size of what Code writes before the checksums.
+func computeChecksumsOffset(tableBytes int64) int64 {
+	checksumBytes, _ := computeParitySizes(tableBytes)
+	header := append(make([]byte, 0, 1+2*binary.MaxVarintLen64), parityFormatVersion)
+	return int64(len(binary.AppendUvarint(binary.AppendVarint(header, tableBytes), uint64(checksumBytes))))
 }
 
 func encodeParity(p *tableParity) []byte {

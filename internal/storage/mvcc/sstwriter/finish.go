@@ -22,7 +22,7 @@ const (
 	twoLevelIndexType = 2
 )
 
-// FinishTable writes the remaining blocks and the footer, and returns the size of the table.
+// FinishTable writes the remaining blocks, the checksum list and the footer, and returns the size of the table.
 // Pebble takes the first byte of each of userProperties for the number of a collector.
 func (w *Writer) FinishTable(userProperties map[string][]byte) (tableBytes uint64, err error) {
 	w.writeDataBlock(nil)
@@ -39,8 +39,8 @@ func (w *Writer) FinishTable(userProperties map[string][]byte) (tableBytes uint6
 	namedHandles["rocksdb.properties"] = appendHandle(nil, w.writeMap(properties))
 
 	footer := make([]byte, footerHandleBytes)
-	appendHandle(appendHandle(append(footer[:0], byte(checksumType)), w.writeMap(namedHandles)), index)
-	w.writeBytes(append(footer, tablefs.EncodeTableFormat()...))
+	appendHandle(appendHandle(append(footer[:0], byte(tablefs.ChecksumType)), w.writeMap(namedHandles)), index)
+	w.writeBytes(w.checksums.EncodeTableTail(append(footer, tablefs.EncodeTableFormat()...)))
 	return w.writtenBytes, w.err
 }
 

@@ -25,7 +25,6 @@ const (
 	maxRowOverheadBytes = 512
 	// indexBlockBytes is the size from which the index has two levels.
 	indexBlockBytes = 256 << 10
-	checksumType    = block.ChecksumTypeCRC32c
 )
 
 // Writer writes one table. Its first error is permanent.
@@ -34,6 +33,7 @@ type Writer struct {
 	writtenBytes uint64
 	err          error
 	checksummer  block.Checksummer
+	checksums    tablefs.ChecksumList
 	// compressor is nil if compression is disabled.
 	compressor *compressor
 	rows       dataBlock
@@ -59,7 +59,7 @@ type indexPartition struct {
 // New returns a Writer that makes two writes per block, so output should be buffered.
 func New(output io.Writer, isCompressed bool) *Writer {
 	w := &Writer{
-		output: output, checksummer: block.Checksummer{Type: checksumType},
+		output: output, checksummer: block.Checksummer{Type: tablefs.ChecksumType},
 		filter: tablefs.FilterPolicy.NewWriter(pebble.TableFilter),
 		index:  rowblk.Writer{RestartInterval: 1}, rangeDeletions: rowblk.Writer{RestartInterval: 1},
 	}
@@ -154,9 +154,11 @@ func (w *Writer) finishIndexPartition() {
 
 func (w *Writer) writeBlock(data []byte, compression block.CompressionIndicator) block.Handle {
 	handle := block.Handle{Offset: w.writtenBytes, Length: uint64(len(data))}
-	trailer := block.MakeTrailer(byte(compression), w.checksummer.Checksum(data, byte(compression)))
+	checksum := w.checksummer.Checksum(data, byte(compression))
+	trailer := block.MakeTrailer(byte(compression), checksum)
 	w.writeBytes(data)
 	w.writeBytes(trailer[:])
+	w.checksums.AppendBlock(w.writtenBytes, checksum)
 	return handle
 }
 

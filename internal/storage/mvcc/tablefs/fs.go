@@ -20,6 +20,7 @@ const FormatMarkerPrefix = "marker.needs-parakv-with-store-format-"
 // removing tables because a damaged manifest omits them.
 type FS struct {
 	vfs.FS
+	latch          *Latch
 	removals       *gradualRemovalFS
 	mutex          sync.Mutex
 	defersRemovals bool
@@ -32,7 +33,7 @@ func New(fs vfs.FS, latch *Latch, defersRemovals bool) *FS {
 	descriptorCount := getMaxTableDescriptors()
 	removals := &gradualRemovalFS{FS: fs, maxQueueCount: descriptorCount / descriptorsPerUnlinkedTable}
 	pool := newDescriptorPoolFS(newFailStopFS(removals, latch), descriptorCount-removals.maxQueueCount)
-	return &FS{FS: pool, removals: removals, defersRemovals: defersRemovals}
+	return &FS{FS: pool, latch: latch, removals: removals, defersRemovals: defersRemovals}
 }
 
 // SetSpaceUrgent selects whether the blocks of removed tables are freed at once.
@@ -47,18 +48,37 @@ func (fs *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 		// Each Open writes the file again, and the manifest also names the comparer.
 		return vfs.NewMemFile(nil), nil
 	}
-	file, err := fs.FS.Open(path, options...)
-	if err != nil || !IsTableName(path) {
-		return file, err
+	if !IsTableName(path) {
+		return fs.FS.Open(path, options...)
 	}
-	info, err := file.Stat()
-	if err == nil {
-		err = CheckTableFormat(file, info.Size())
-	}
+	table, err := fs.OpenTable(path, options...)
 	if err != nil {
-		return nil, errors.Join(&TableError{Path: path, cause: err}, file.Close())
+		return nil, err
 	}
-	return file, nil
+	return table, nil
+}
+
+// OpenTable is Open for the path of a table.
+func (fs *FS) OpenTable(path string, options ...vfs.OpenOption) (*CheckedTable, error) {
+	file, err := fs.FS.Open(path, options...)
+	if err != nil {
+		return nil, err
+	}
+	table, err := NewCheckedTable(file, path)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return table, nil
+}
+
+// Link implements vfs.FS. Pebble calls it only to give a staged table its final name. It
+// copies the table after an error, unless the latch has that error.
+func (fs *FS) Link(stagedPath, finalPath string) error {
+	err := bindDigestToPath(fs.FS, stagedPath, finalPath)
+	if err == nil {
+		err = vfs.LinkOrCopy(fs.FS, stagedPath, finalPath)
+	}
+	return fs.latch.RecordError(err)
 }
 
 // List implements vfs.FS.

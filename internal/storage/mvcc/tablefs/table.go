@@ -49,7 +49,11 @@ type TableError struct {
 	cause error
 }
 
+// NewTableError returns cause itself if that already names a table.
 func NewTableError(path string, cause error) error {
+	if _, hasPath := errors.AsType[*TableError](cause); hasPath {
+		return cause
+	}
 	return &TableError{Path: path, cause: MarkCorruption(cause, os.ErrNotExist)}
 }
 

@@ -32,9 +32,9 @@ func ReadTable(fs vfs.FS, path string, read func(table vfs.File, tableBytes int6
 	return nil
 }
 
-// ValidateTable checks the footer and the checksum of every block.
-func ValidateTable(table vfs.File, tableBytes int64) error {
-	return UseTableReader(table, tableBytes, func(reader *sstable.Reader) error { return validateBlocks(reader, &borrowedFile{File: table}) })
+// ValidateBlocks checks every block.
+func (t *CheckedTable) ValidateBlocks() error {
+	return useTableReader(t, func(reader *sstable.Reader) error { return validateBlocks(reader, t) })
 }
 
 // validateBlocks replaces Reader.ValidateBlockChecksums, which allocates each block, and
@@ -67,10 +67,14 @@ func validateBlocks(reader *sstable.Reader, table io.ReaderAt) error {
 	return nil
 }
 
-func UseTableReader(table vfs.File, tableBytes int64, use func(*sstable.Reader) error) error {
-	if err := CheckTableFormat(table, tableBytes); err != nil {
-		return err
-	}
+// UseTableReader passes the reader of a table to use. The error is a *TableError.
+func UseTableReader(fs vfs.FS, path string, use func(reader *sstable.Reader, tableBytes int64) error) error {
+	return ReadTable(fs, path, func(table vfs.File, tableBytes int64) error {
+		return useTableReader(table, func(reader *sstable.Reader) error { return use(reader, tableBytes) })
+	})
+}
+
+func useTableReader(table vfs.File, use func(*sstable.Reader) error) error {
 	reader, err := NewTableReader(&borrowedFile{File: table})
 	if err != nil {
 		return err
@@ -101,17 +105,11 @@ func EncodeTableFormat() []byte {
 	return append(binary.LittleEndian.AppendUint32(nil, version), magic...)
 }
 
-// CheckTableFormat checks the end of the footer. Pebble
+// checkTableFormat checks the end of the footer. Pebble
 // panics if a bit error selects a format with another block encoding.
-func CheckTableFormat(table vfs.File, tableBytes int64) error {
+func checkTableFormat(footer []byte) error {
 	expected := EncodeTableFormat()
-	actual := make([]byte, len(expected))
-	if offset := tableBytes - int64(len(actual)); offset >= 0 {
-		if byteCount, err := table.ReadAt(actual, offset); byteCount < len(actual) {
-			return err
-		}
-	}
-	if !bytes.Equal(actual, expected) {
+	if actual := footer[len(footer)-len(expected):]; !bytes.Equal(actual, expected) {
 		return fmt.Errorf("%w: the footer has format=%x, expected %x", rowcodec.ErrCorrupt, actual, expected)
 	}
 	return nil
