@@ -48,11 +48,16 @@ func (m *Redirect) Code(c *codec.Codec) {
 type Waiting struct {
 	// IsNext says that the holder has sent its write, and that the request gets the lock after it.
 	IsNext bool
+	// HasEnded says that a Prepare has got its locks, and awaits only their replication.
+	HasEnded bool
 }
 
 func (*Waiting) GetKind() Kind { return KindWaiting }
 
-func (m *Waiting) Code(c *codec.Codec) { c.Bool(&m.IsNext) }
+func (m *Waiting) Code(c *codec.Codec) {
+	c.Bool(&m.IsNext)
+	c.Bool(&m.HasEnded)
+}
 
 // Run identifies one start of a node and how far its log reached.
 type Run struct {

@@ -1,6 +1,8 @@
 package groupstate
 
 import (
+	"slices"
+
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -26,8 +28,12 @@ func (s *State) CaptureState() *Capture {
 // ReleaseCapture lets the state reuse the memory of the resolution markers.
 func (p *Capture) ReleaseCapture() { p.source.resolutionMarkers.ReleaseView() }
 
-// counterBytes is about the size of a counter with one add.
-const counterBytes = 200
+const (
+	// counterBytes is about the size of a counter with one add.
+	counterBytes = 200
+	// trailerBytes is spare capacity for the fields that follow the state in a checkpoint.
+	trailerBytes = 4 << 10
+)
 
 // CountCopiedBytes estimates the bytes that CaptureState encoded or copied.
 func (p *Capture) CountCopiedBytes() int {
@@ -38,6 +44,11 @@ func (p *Capture) CountCopiedBytes() int {
 func (p *Capture) Code(c *codec.Codec) {
 	codec.Fixed(c, &p.threshold)
 	p.resolutionMarkers.Code(c)
-	c.Reset(append(c.Buffer(), p.remainder.Buffer()...))
+	// Growing by append would allocate five times the size of millions of deltas.
+	byteCount := p.CountCopiedBytes() + trailerBytes
+	for index := range p.counters {
+		byteCount += p.counters[index].deltas.countEncodedBytes()
+	}
+	c.Reset(append(slices.Grow(c.Buffer(), byteCount), p.remainder.Buffer()...))
 	codec.Slice(c, &p.counters, (*counter).code)
 }

@@ -23,7 +23,7 @@ type deltaChunk struct {
 	sum    int64
 }
 
-// deltaList holds deltas in ascending order of timestamp. No operation except code
+// deltaList holds deltas in ascending order of timestamp. Only its encoding
 // visits more than the chunk headers and the deltas of one chunk.
 type deltaList struct {
 	chunks []deltaChunk
@@ -138,9 +138,23 @@ func (l *deltaList) code(c *codec.Codec) {
 		}
 		return
 	}
+	l.visitDeltas(func(d delta) { d.code(c) })
+}
+
+func (l *deltaList) countEncodedBytes() (byteCount int) {
+	var encoder codec.Codec
+	l.visitDeltas(func(d delta) {
+		encoder.Reset(encoder.Buffer()[:0])
+		d.code(&encoder)
+		byteCount += len(encoder.Buffer())
+	})
+	return byteCount
+}
+
+func (l *deltaList) visitDeltas(visit func(delta)) {
 	for _, chunk := range append(slices.Clip(l.chunks), deltaChunk{deltas: l.tail}) {
 		for _, d := range chunk.deltas {
-			d.code(c)
+			visit(d)
 		}
 	}
 }

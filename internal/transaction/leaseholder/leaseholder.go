@@ -79,10 +79,9 @@ type Leaseholder struct {
 	participants     hashtable.Table[*participant]
 	participantOrder []orderedParticipant
 	// waiting may include requests that were completed since the last sweep.
-	waiting       []*request
-	waitingReads  map[eventloop.Caller]*request
-	waitingWrites waitingWrites
-	nextSweepAt   time.Duration
+	waiting      []*request
+	waitingReads map[eventloop.Caller]*request
+	nextSweepAt  time.Duration
 
 	// entry and next collect the next entry, and proposed has the entries that are
 	// not yet applied, in log order.

@@ -37,7 +37,7 @@ func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Call
 		}
 		for _, r := range p.waiting {
 			if other, isPrepare := r.body.(*wire.Prepare); isPrepare && other.Generation == prepare.Generation && other.IsPartOf(prepare.Sequence, prepare.GetLocator()) {
-				r.caller = caller
+				r.caller, r.deliveredAt = caller, l.Context.Now
 				l.Context.Respond(caller, &wire.Waiting{})
 				return
 			}
@@ -73,6 +73,10 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 	if !l.admitPrepare(r, prepare) {
 		return
 	}
+	// A pause drops the claims, so a validation in pieces waits for the keys only before the first and after the last.
+	if r.pieces != nil && !l.validateReadSpans(r, prepare) {
+		return
+	}
 	for index := range prepare.Writes {
 		write := &prepare.Writes[index]
 		if l.locks.IsSuperseded(r.Owner, write.Key, prepare.Sequence) {
@@ -83,7 +87,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 			return
 		}
 	}
-	if len(prepare.ReadSpans) > 0 && !l.validateReadSpans(r, prepare) {
+	if len(prepare.ReadSpans) > 0 && r.pieces == nil && !l.validateReadSpans(r, prepare) {
 		return
 	}
 	if !l.admitDeltas(r, prepare) {
@@ -105,6 +109,9 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		if next := l.locks.FindNextWaiter(prepare.Writes[index].Key, r.Owner); next != nil && next.AnnounceTurn != nil {
 			next.AnnounceTurn()
 		}
+	}
+	if r.hasWaited {
+		l.Context.Respond(r.caller, &wire.Waiting{HasEnded: true}) // A wound then no longer aborts the transaction.
 	}
 	l.respondAtCommit(r, wire.Acknowledgement{LockTimestamp: now})
 }
@@ -129,20 +136,25 @@ func (l *Leaseholder) blockWrite(r *request, prepare *wire.Prepare, write *kv.Wr
 	case !prepare.OneEntry && l.isDuplicate(r, write, blocker):
 		l.askCoordinator(r, l.findParticipant(blocker.Transaction.ID), false) // The confirming read will need the outcome.
 		l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
-	case mode == locktable.ModeAdd:
-		l.block(r, blocker, write.Key, r.getAddClaim(l.Context.Now))
-	case mode == locktable.ModeExclusive && l.isQueueFull(r, write.Key):
+	case l.rejectCertainConflict(r, prepare, write.Key):
+	case mode == locktable.ModeExclusive && l.isQueueFull(r, write.Key), mode == locktable.ModeAdd && l.isBoundQueueFull(r, write):
 		l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareQueueFull, Key: write.Key})
 	default:
 		l.block(r, blocker, write.Key, mode)
 	}
 }
 
-func (r *request) getAddClaim(now time.Duration) locktable.Mode {
-	if now-r.arrivedAt > boundClaimDelay {
-		return locktable.ModeAdd
+// blockUndecidedAdd is blockWrite for an add whose bound depends on the pending adds.
+func (l *Leaseholder) blockUndecidedAdd(r *request, prepare *wire.Prepare, write *kv.Write, blocker *locktable.Owner) {
+	switch {
+	case l.rejectCertainConflict(r, prepare, write.Key):
+	case l.isBoundQueueFull(r, write):
+		l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareQueueFull, Key: write.Key})
+	case l.Context.Now-r.arrivedAt > boundClaimDelay:
+		l.block(r, blocker, write.Key, locktable.ModeBound)
+	default:
+		l.block(r, blocker, write.Key, locktable.ModeAdd)
 	}
-	return noClaim
 }
 
 // checkWrites checks the conditions of writes that no lock blocks, and returns
@@ -169,7 +181,7 @@ func (l *Leaseholder) checkWrites(r *request, prepare *wire.Prepare, lock *comma
 				l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
 				return nil, false
 			case locktable.AddUndecided:
-				l.block(r, blocker, write.Key, r.getAddClaim(l.Context.Now))
+				l.blockUndecidedAdd(r, prepare, write, blocker)
 				return nil, false
 			case locktable.AddAlone:
 			}
@@ -197,7 +209,7 @@ func (l *Leaseholder) acquireLocks(p *participant, prepare *command.Prepare, loc
 			l.locks.Acquire(&p.Owner, write, prepare.Sequence, lockTimestamp, getCommitted(index))
 		}
 	}
-	l.locks.AcquireSpans(&p.Owner, p.acceptPrepare(prepare, lockTimestamp).readSpans)
+	l.locks.AcquireSpans(&p.Owner, p.acceptPrepare(prepare, lockTimestamp).readSpans, lockTimestamp)
 	l.addLockBytes(p, prepare.CountBytes())
 	p.isStaged = p.isStaged || !prepare.IsUnstaged
 }

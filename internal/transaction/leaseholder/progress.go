@@ -55,11 +55,14 @@ func (l *Leaseholder) markCommitted(p *participant) bool {
 	return p.commitTimestamp != 0 && p.unappliedLockCount == 0 && p.CountLocks() <= maxMarkedLockCount && l.locks.MarkCommitted(&p.Owner, p.commitTimestamp)
 }
 
-// findLockBlocker is locktable.Table.FindLockBlocker with every commit that is known.
+// findLockBlocker is locktable.Table.FindLockBlocker with every commit that is known, followed by FindClaimBlocker.
 func (l *Leaseholder) findLockBlocker(r *request, key []byte, mode locktable.Mode, now hlc.Timestamp) *locktable.Owner {
 	for {
-		blocker := l.locks.FindLockBlocker(r.Owner, key, mode, now)
-		if blocker == nil || mode != locktable.ModeExclusive || !l.markCommitted(l.findParticipant(blocker.Transaction.ID)) {
+		blocker := l.locks.FindLockBlocker(r.Owner, key, mode)
+		if blocker == nil {
+			return l.locks.FindClaimBlocker(&r.Waiter, key, mode, now)
+		}
+		if mode != locktable.ModeExclusive || !l.markCommitted(l.findParticipant(blocker.Transaction.ID)) {
 			return blocker
 		}
 	}

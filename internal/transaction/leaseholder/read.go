@@ -94,6 +94,9 @@ func (l *Leaseholder) reserveKeys(r *request, keys [][]byte, now hlc.Timestamp) 
 		for l.askCoordinators(r, blocker, true) {
 			blocker = l.locks.FindReservationBlocker(r.Owner, key)
 		}
+		if blocker == nil {
+			blocker = l.locks.FindClaimBlocker(&r.Waiter, key, locktable.ModeExclusive, now)
+		}
 		if blocker != nil && l.isQueueFull(r, key) {
 			l.finishRequest(r, &wire.ReadResult{IsShed: true, QueueKey: key})
 			return false
@@ -132,7 +135,9 @@ func (l *Leaseholder) blockOnKeys(r *request, keys [][]byte, bound hlc.Timestamp
 			l.beginWait(r, blocker, blockedKey)
 			l.locks.BlockRead(&r.Waiter, blocker, blockedKey, bound)
 		default:
-			l.block(r, blocker, blockedKey, noClaim)
+			if l.block(r, blocker, blockedKey, noClaim); r.mustWoundAll() {
+				l.locks.VisitKeyBlockers(r.Owner, keys, bound, l.startWounds(r))
+			}
 		}
 		return 0, true
 	}
@@ -140,13 +145,21 @@ func (l *Leaseholder) blockOnKeys(r *request, keys [][]byte, bound hlc.Timestamp
 
 // blockOnSpans waits for the resolution of a commit if the request needs its rows, and otherwise for its timestamp.
 func (l *Leaseholder) blockOnSpans(r *request, spans []kv.Span, bound hlc.Timestamp, needsRows bool) bool {
+	blocker, key := l.findSpanBlocker(r, spans, bound, needsRows)
+	if blocker == nil {
+		return false
+	}
+	if l.block(r, blocker, key, noClaim); r.mustWoundAll() {
+		l.locks.VisitReadBlockers(r.Owner, spans, bound, l.startWounds(r))
+	}
+	return true
+}
+
+// findSpanBlocker is locktable.Table.FindSpanBlocker with every commit that is known. It asks for the other outcomes.
+func (l *Leaseholder) findSpanBlocker(r *request, spans []kv.Span, bound hlc.Timestamp, needsRows bool) (*locktable.Owner, []byte) {
 	for {
-		blocker, key := l.locks.FindSpanBlocker(r.Owner, spans, bound, needsRows)
-		if blocker == nil {
-			return false
-		} else if !l.askCoordinators(r, blocker, needsRows) {
-			l.block(r, blocker, key, noClaim)
-			return true
+		if blocker, key := l.locks.FindSpanBlocker(r.Owner, spans, bound, needsRows); !l.askCoordinators(r, blocker, needsRows) {
+			return blocker, key
 		}
 	}
 }

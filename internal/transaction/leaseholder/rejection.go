@@ -2,6 +2,7 @@ package leaseholder
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -14,6 +15,9 @@ import (
 
 // maxRejectedValueBytes is the largest value that a rejection carries.
 const maxRejectedValueBytes = 1 << 10
+
+// maxBoundQueueLength adds that depend on each other take about 0.3 s.
+const maxBoundQueueLength = 32
 
 // rejectPrepare replicates a fence in place of a staged Prepare. That proves to its coordinator, in the round
 // of consensus that a commit would have taken, that it cannot commit. An open transaction needs no proof.
@@ -58,6 +62,36 @@ func makeFailedCondition(key []byte, version kv.Version, now hlc.Timestamp) wire
 	return result
 }
 
+// rejectCertainConflict rejects a Prepare that blockedKey blocks if no wait could let it succeed.
+func (l *Leaseholder) rejectCertainConflict(r *request, prepare *wire.Prepare, blockedKey []byte) (isRejected bool) {
+	key := l.findCertainConflict(r, prepare, blockedKey)
+	if key != nil {
+		l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConflict, Key: bytes.Clone(key)})
+	}
+	return key != nil
+}
+
+// findCertainConflict returns a key that has changed since the transaction read it, or nil. Before the first
+// wait it looks up all read keys and one piece of the spans. Afterwards it looks up only blockedKey.
+func (l *Leaseholder) findCertainConflict(r *request, prepare *wire.Prepare, blockedKey []byte) (changedKey []byte) {
+	isChanged := func(key []byte, after hlc.Timestamp) bool {
+		return l.applyCommits(key, hlc.MaxTimestamp, l.state.PeekVersion(key, hlc.MaxTimestamp)).Timestamp > after
+	}
+	for index := range prepare.Writes {
+		write := &prepare.Writes[index]
+		if write.Requires&kv.RequireVersion != 0 && (!r.hasWaited || bytes.Equal(write.Key, blockedKey)) && isChanged(write.Key, write.ReadVersion) {
+			return write.Key
+		}
+	}
+	if slices.ContainsFunc(prepare.ReadSpans, func(span kv.Span) bool { return span.Contains(blockedKey) }) && isChanged(blockedKey, prepare.ReadTimestamp) {
+		return blockedKey
+	}
+	if len(prepare.ReadSpans) > 0 && !r.hasWaited {
+		changedKey, _ = l.state.FindChangedKey(l.makePiece(), slices.Clone(prepare.ReadSpans), prepare.ReadTimestamp)
+	}
+	return changedKey
+}
+
 // isDuplicate reports whether a write needs a key to be absent that an older transaction is creating, as when
 // one transfer is submitted twice. The duplicate must release its other locks, which the older one may wait for.
 func (l *Leaseholder) isDuplicate(r *request, write *kv.Write, blocker *locktable.Owner) bool {
@@ -73,4 +107,19 @@ func (l *Leaseholder) isQueueFull(r *request, key []byte) bool {
 		l.Context.Metrics.Count(metrics.RequestShed)
 	}
 	return isFull
+}
+
+// isBoundQueueFull reports whether a new add depends on the pending ones, on a key whose queue of adds is long and slow. The
+// limit is far below that of isQueueFull, because a queued transfer is staged, and so blocks the readers of its other keys.
+func (l *Leaseholder) isBoundQueueFull(r *request, write *kv.Write) bool {
+	boundCount := l.locks.CountClaims(write.Key, locktable.ModeBound)
+	if r.hasWaited || boundCount == 0 || boundCount+l.locks.CountClaims(write.Key, locktable.ModeAdd) < maxBoundQueueLength ||
+		l.locks.FindLockBlocker(r.Owner, write.Key, locktable.ModeAdd) != nil {
+		return false
+	}
+	result, _ := l.locks.CheckAdd(r.Owner, write)
+	if result == locktable.AddUndecided {
+		l.Context.Metrics.Count(metrics.RequestShed)
+	}
+	return result == locktable.AddUndecided
 }

@@ -26,8 +26,10 @@ type request struct {
 	isPinned bool
 	// evaluatedAt is the clock at the latest evaluation, which the lease covered.
 	evaluatedAt hlc.Timestamp
-	// serial orders the requests that have waited.
-	serial uint64
+	// woundedAllAt is the evaluatedAt of the latest startWounds, or zero.
+	woundedAllAt hlc.Timestamp
+	// claimsAll is set once a span or a second key has blocked the request.
+	claimsAll bool
 	// blockedKey is the key that the request last waited for.
 	blockedKey []byte
 	// isRetained is set once the request has outlived its delivery, and hasWaited once that was for a lock.
@@ -67,7 +69,7 @@ func (l *Leaseholder) evaluate(r *request) {
 		return
 	}
 	if r.evaluatedAt = now; r.bound == 0 {
-		r.bound = now
+		r.bound, r.FirstEvaluatedAt = now, now
 	}
 	if prepare, isPrepare := r.body.(*wire.Prepare); isPrepare {
 		l.evaluatePrepare(r, prepare, now)
@@ -114,7 +116,6 @@ func (l *Leaseholder) finishRequest(r *request, message wire.Message) {
 	}
 	if r.isRetained {
 		l.locks.Unblock(&r.Waiter)
-		l.waitingWrites.removeRequest(r)
 		delete(l.waitingReads, r.caller)
 	}
 	if r.hasWaited {
@@ -133,7 +134,6 @@ func (l *Leaseholder) retainRequest(r *request) {
 	}
 	r.isRetained, r.body, r.Retry = true, wire.Retain(r.body), func() { l.evaluate(r) }
 	l.waiting = append(l.waiting, r)
-	l.waitingWrites.addRequest(r)
 	if r.body.GetKind() != wire.KindPrepare {
 		if l.waitingReads == nil {
 			l.waitingReads = map[eventloop.Caller]*request{}
@@ -143,21 +143,6 @@ func (l *Leaseholder) retainRequest(r *request) {
 	if r.participant != nil {
 		r.participant.waiting = append(r.participant.waiting, r)
 	}
-}
-
-// noClaim lets later requests for the key pass a waiting one.
-const noClaim locktable.Mode = 0
-
-// block makes the request wait for blocker's lock on key, which it claims in a mode.
-func (l *Leaseholder) block(r *request, blocker *locktable.Owner, key []byte, claim locktable.Mode) {
-	l.beginWait(r, blocker, key)
-	if claim == noClaim {
-		key = nil
-	} else if r.AnnounceTurn == nil && r.body.GetKind() == wire.KindRead {
-		r.AnnounceTurn = func() { l.Context.Respond(r.caller, &wire.Waiting{IsNext: true}) }
-	}
-	l.locks.Block(&r.Waiter, blocker, key, claim)
-	l.woundBlocker(r)
 }
 
 func (l *Leaseholder) announceWait(r *request) {

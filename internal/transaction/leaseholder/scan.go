@@ -155,14 +155,19 @@ func (l *Leaseholder) evaluateValidate(r *request, validate *wire.Validate) {
 // or pauses the request. From its first pause, in-memory locks keep the validated keys unchanged.
 func (l *Leaseholder) validateReadSpans(r *request, prepare *wire.Prepare) bool {
 	isFirstPiece := r.pieces == nil
-	if isFirstPiece && (l.blockOnOlderWriter(r, prepare.ReadSpans) || l.blockOnSpans(r, prepare.ReadSpans, hlc.MaxTimestamp, true)) {
-		return false
+	if isFirstPiece {
+		if blocker, key := l.findSpanLockBlocker(r, prepare.ReadSpans); blocker != nil {
+			if !l.rejectCertainConflict(r, prepare, key) {
+				l.blockSpanLock(r, blocker, key)
+			}
+			return false
+		}
 	}
 	key, isFinished := l.findChangedKey(r, prepare.ReadSpans, prepare.ReadTimestamp)
 	switch {
 	case !isFinished:
 		if isFirstPiece {
-			l.locks.AcquireSpans(r.Owner, kv.CloneSpans(prepare.ReadSpans))
+			l.locks.AcquireSpans(r.Owner, kv.CloneSpans(prepare.ReadSpans), r.evaluatedAt)
 		}
 		return false
 	case key == nil && prepare.ReadTimestamp < l.state.GetHorizons().History:

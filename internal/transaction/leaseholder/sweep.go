@@ -27,6 +27,8 @@ const (
 	// if requests wait, so that readers add no messages after a coordinator fails.
 	recoveryDelay   = 200 * time.Millisecond
 	recoveryTimeout = 2 * time.Second
+	// abandonedRequestAge exceeds the interval at which a coordinator that is only cut off relays a request.
+	abandonedRequestAge = 200 * time.Millisecond
 	// readTimeout is how long a read waits without another delivery from its caller.
 	readTimeout = 2 * router.ResendInterval
 )
@@ -34,33 +36,19 @@ const (
 // staleness tracks whether a transaction's coordinator will finish it. Times are
 // monotonic, and zero is never.
 type staleness struct {
-	pushedAt, woundedAt time.Duration
-	staleSince          time.Duration
-	nextRecoveryAt      time.Duration
-	recovery            *router.Call
+	pushedAt, nextWoundAt time.Duration
+	staleSince            time.Duration
+	nextRecoveryAt        time.Duration
+	recovery              *router.Call
 	// isOverdue is set if no recovery can be expected to start at the record now:
 	// the coordinator does not know the transaction, or it predates this term.
 	isOverdue bool
 }
 
-// woundBlocker applies wound-wait: a transaction that waits for one of lower
-// priority tells that one's coordinator, which aborts it unless it is finishing.
-func (l *Leaseholder) woundBlocker(r *request) {
-	blocker := r.GetBlocker()
-	if r.Owner == nil || blocker == nil || !r.Owner.Transaction.Precedes(&blocker.Transaction) {
-		return
-	}
-	p := l.findParticipant(blocker.Transaction.ID)
-	if !p.resolving && (p.woundedAt == 0 || l.Context.Now-p.woundedAt >= retryInterval) {
-		p.woundedAt = l.Context.Now
-		l.sendPush(p, r.blockedKey)
-	}
-}
-
 func (l *Leaseholder) sendPush(p *participant, woundKey []byte) {
 	p.pushedAt = l.Context.Now
 	l.Context.Metrics.Count(metrics.PushSent)
-	l.sendToCoordinator(wire.Push{ID: p.Transaction.ID, WoundKey: woundKey})
+	l.sendToCoordinator(wire.Push{ID: p.Transaction.ID, WoundKey: bytes.Clone(woundKey)})
 }
 
 // HandleStale starts the recovery of a transaction that its coordinator does not know.
@@ -93,23 +81,33 @@ func (l *Leaseholder) Tick() {
 	l.waiting = slices.DeleteFunc(l.waiting, func(r *request) bool {
 		switch {
 		case r.hasResponse:
+		case r.Owner != nil && l.isAbandoned(r):
+			l.finishRequest(r, &wire.Redirect{})
 		case r.isWaitingForSums && (!l.state.HasSumBacklog() || l.isClosed(r.participant, l.Context.Clock.Peek())):
 			l.evaluate(r)
 		case r.body.GetKind() == wire.KindPrepare:
-			if !r.IsQueued() || l.Context.Clock.Peek() > r.Owner.Transaction.ID.Deadline {
-				l.locks.Wake(&r.Waiter) // Its deadline or bound may have changed, or its blocker has stalled.
-			}
+			l.sweepWaiter(r)
 		case now-r.deliveredAt > readTimeout:
 			l.finishRequest(r, nil)
-		case r.Owner != nil && !r.IsQueued():
-			l.woundBlocker(r)
-		case r.Owner == nil && r.GetBlocker() != nil:
+		case r.Owner != nil:
+			l.sweepWaiter(r)
+		case r.GetBlocker() != nil:
 			l.askCoordinator(r, l.findParticipant(r.GetBlocker().Transaction.ID), false) // A message may be lost.
 		}
 		return r.hasResponse
 	})
 	l.locks.RetryWoken()
 	l.checkCoordinators()
+}
+
+// isAbandoned reports whether the coordinator of a waiting request seems to have failed. Each such request
+// would take its locks in turn, and keep them until its recovery. A live coordinator sends it again.
+func (l *Leaseholder) isAbandoned(r *request) bool {
+	coordinator := r.Owner.Transaction.ID.Coordinator()
+	if l.Context.Now-r.deliveredAt < abandonedRequestAge {
+		return false
+	}
+	return (!l.Context.IsNodeHealthy(coordinator) && l.Context.Liveness.IsSuspected(coordinator)) || l.hasRestarted(coordinator, r.Owner.Transaction.Incarnation)
 }
 
 func (l *Leaseholder) checkCoordinators() {

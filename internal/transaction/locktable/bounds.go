@@ -111,11 +111,7 @@ func (t *Table) CheckAdd(owner *Owner, write *kv.Write) (AddResult, *Owner) {
 			return AddAccepted, nil
 		}
 	}
-	oldest := state.first
-	if oldest.owner == owner {
-		oldest = oldest.next
-	}
-	return AddUndecided, oldest.owner
+	return AddUndecided, state.findFirstOtherLock(owner).owner
 }
 
 // PredictValue returns the value that a key with pending adds has once their

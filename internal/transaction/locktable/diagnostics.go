@@ -28,7 +28,7 @@ func (o *Owner) CountWaiters() (waiterCount int) {
 				}
 			}
 		}
-		for _, waiter := range l.state.listClaims() {
+		for _, waiter := range l.state.listClaims(ModeExclusive) {
 			if waiter.isQueued && l.next == nil {
 				waiterCount++
 			}

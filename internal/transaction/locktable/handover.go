@@ -19,9 +19,11 @@ func (t *Table) ReleaseSpans(owner *Owner, spans kv.SpanSet) {
 		t.dropLock(l)
 		return true
 	})
-	kept := kv.MakeSpanSet(owner.ListSpans()).RemoveSpans(spans)
-	t.releaseSpanLocks(owner)
-	t.AcquireSpans(owner, kept.ListSpans())
+	if len(owner.spanLocks) > 0 {
+		kept, lockedAt := kv.MakeSpanSet(owner.ListSpans()).RemoveSpans(spans), owner.spanLocks[0].lockedAt
+		t.releaseSpanLocks(owner)
+		t.AcquireSpans(owner, kept.ListSpans(), lockedAt)
+	}
 	if owner.CountLocks() == 0 {
 		t.Release(owner, false)
 	}

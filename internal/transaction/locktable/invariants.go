@@ -48,7 +48,7 @@ func (t *Table) checkOwner(owner *Owner) {
 func (w *Waiter) checkWait() {
 	if (w.blocker == nil) != w.isQueued || (w.blocker != nil && w.blocker == w.Owner) {
 		panic("a request waits for no other transaction")
-	} else if w.claim != nil && w.Owner == nil {
-		panic(fmt.Sprintf("a read outside a transaction claims key=%q", w.claim.key))
+	} else if w.claim.state != nil && w.Owner == nil {
+		panic(fmt.Sprintf("a read outside a transaction claims key=%q", w.claim.state.key))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 // Commit is a write that is certain to commit, and whose lock is not yet released.
@@ -20,7 +21,7 @@ type Commit struct {
 
 // RaiseCommitTimestamp records that the owner cannot commit at or below timestamp, and wakes its waiters.
 func (t *Table) RaiseCommitTimestamp(owner *Owner, timestamp hlc.Timestamp) {
-	owner.minCommitTimestamp = max(owner.minCommitTimestamp, timestamp+1)
+	owner.minCommitTimestamp, owner.isRaiseAwaited = max(owner.minCommitTimestamp, timestamp+1), false
 	t.WakeWaiters(owner)
 }
 
@@ -125,12 +126,30 @@ func (t *Table) findOldestBlocker(state *keyState, reader *Owner, bound hlc.Time
 			return nil, lowest
 		}
 	}
-	for l := state.last; blocker != nil && l != nil && !l.isAwaited; l = l.previous {
-		if l.isAwaited = true; l.isUndecidedWrite(reader) {
-			t.awaited = append(t.awaited, l.owner)
-		}
+	if blocker != nil {
+		t.collectAwaited(blocker, reader, bound)
 	}
 	return blocker, lowest
+}
+
+// collectAwaited lists the owners of the key's locks that no blocked read has met. A raised commit timestamp
+// covers only the earlier reads, so a later read outside a transaction lists all its blockers again.
+func (t *Table) collectAwaited(blocker *lock, reader *Owner, bound hlc.Timestamp) {
+	addOwner := func(owner *Owner) {
+		t.awaited, owner.isRaiseAwaited = append(t.awaited, owner), owner.isRaiseAwaited || reader == nil
+	}
+	for l := blocker.state.last; l != nil && !l.isAwaited; l = l.previous {
+		if l.isAwaited = true; l.isUndecidedWrite(reader) {
+			addOwner(l.owner)
+		}
+	}
+	if reader == nil && !blocker.owner.isRaiseAwaited {
+		blocker.state.visitBlockers(nil, bound, func(holder *Owner, _ []byte) {
+			if !holder.isRaiseAwaited {
+				addOwner(holder)
+			}
+		})
+	}
 }
 
 // findNewestBlocker searches the key's last maxVisitCount locks. The newest is likely the last to be decided.
@@ -141,6 +160,28 @@ func (s *keyState) findNewestBlocker(reader *Owner, bound hlc.Timestamp, maxVisi
 		}
 	}
 	return nil
+}
+
+// VisitReadBlockers visits each transaction that FindSpanBlocker could return for an undecided write.
+func (t *Table) VisitReadBlockers(reader *Owner, spans []kv.Span, bound hlc.Timestamp, visit func(holder *Owner, key []byte)) {
+	t.visitKeys(spans, func(state *keyState) { state.visitBlockers(reader, bound, visit) })
+}
+
+// VisitKeyBlockers is VisitReadBlockers for keys.
+func (t *Table) VisitKeyBlockers(reader *Owner, keys [][]byte, bound hlc.Timestamp, visit func(holder *Owner, key []byte)) {
+	for _, key := range keys {
+		if state := t.findKey(key); state != nil {
+			state.visitBlockers(reader, bound, visit)
+		}
+	}
+}
+
+func (s *keyState) visitBlockers(reader *Owner, bound hlc.Timestamp, visit func(holder *Owner, key []byte)) {
+	for l := s.skipCommitted(); l != nil && l.writeLockTimestamp <= bound; l = l.next {
+		if l.isUndecidedWrite(reader) && l.getMinCommitTimestamp() <= bound {
+			visit(l.owner, s.key)
+		}
+	}
 }
 
 // BlockRead is Block for a read outside a transaction, which blocker keeps from reading key up to bound. Only
@@ -186,7 +227,7 @@ func (s *keyState) skipCommitted() *lock {
 	return l
 }
 
-// TakeAwaited returns the owners of the locks that a blocked read has met for the first time since the previous call.
+// TakeAwaited returns the owners of the locks that a blocked read must ask about since the previous call.
 // The slice is valid until the next search for a blocker.
 func (t *Table) TakeAwaited() []*Owner {
 	awaited := t.awaited

@@ -3,6 +3,7 @@ package locktable
 import (
 	"bytes"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -10,6 +11,7 @@ import (
 type spanLock struct {
 	kv.Span
 	owner       *Owner
+	lockedAt    hlc.Timestamp
 	serial      uint64
 	left, right *spanLock
 	// maxEnd is the highest End in the subtree, which is empty if any is unbounded.
@@ -74,28 +76,53 @@ func joinTrees(before, after *spanLock) *spanLock {
 	}
 }
 
-func (t *spanTree) insertLock(owner *Owner, span kv.Span) *spanLock {
-	t.lastSerial++
-	added := &spanLock{Span: span, owner: owner, serial: t.lastSerial, maxEnd: span.End}
-	before, after := splitTree(t.root, added)
-	t.root = joinTrees(joinTrees(before, added), after)
-	return added
+// appendLocks inserts a lock for each span that is not empty, and appends it to locks.
+func (t *spanTree) appendLocks(locks []*spanLock, owner *Owner, spans []kv.Span, now hlc.Timestamp) []*spanLock {
+	for _, span := range spans {
+		if !span.IsEmpty() {
+			t.lastSerial++
+			added := &spanLock{Span: span, owner: owner, lockedAt: now, serial: t.lastSerial, maxEnd: span.End}
+			before, after := splitTree(t.root, added)
+			t.root, locks = joinTrees(joinTrees(before, added), after), append(locks, added)
+		}
+	}
+	return locks
 }
 
 func (t *spanTree) deleteLock(deleted *spanLock) { t.root = joinTrees(splitTree(t.root, deleted)) }
 
-// findOtherOwner returns a transaction besides owner with a lock on key in the subtree, or nil.
-func (l *spanLock) findOtherOwner(owner *Owner, key []byte) *Owner {
+// findOtherLock returns a lock on key of a transaction besides owner, or nil.
+func (t *spanTree) findOtherLock(owner *Owner, key []byte) *spanLock {
+	return t.root.findLock(key, func(l *spanLock) bool { return l.owner != owner })
+}
+
+// findOwnLock returns a lock of owner on key, or nil.
+func (t *spanTree) findOwnLock(owner *Owner, key []byte) *spanLock {
+	if len(owner.spanLocks) == 0 {
+		return nil
+	}
+	return t.root.findLock(key, func(l *spanLock) bool { return l.owner == owner })
+}
+
+// findLock returns the first lock on key in the subtree for which accept holds, or nil.
+func (l *spanLock) findLock(key []byte, accept func(*spanLock) bool) *spanLock {
 	for ; l != nil && (len(l.maxEnd) == 0 || bytes.Compare(key, l.maxEnd) < 0); l = l.right {
-		if other := l.left.findOtherOwner(owner, key); other != nil {
-			return other
+		if found := l.left.findLock(key, accept); found != nil {
+			return found
 		}
 		if bytes.Compare(l.Start, key) > 0 {
 			break
 		}
-		if l.owner != owner && l.Contains(key) {
-			return l.owner
+		if l.Contains(key) && accept(l) {
+			return l
 		}
 	}
 	return nil
+}
+
+func (l *spanLock) getOwner() *Owner {
+	if l == nil {
+		return nil
+	}
+	return l.owner
 }

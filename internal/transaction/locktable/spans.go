@@ -124,12 +124,8 @@ func (t *Table) VisitCommittedKeys(span kv.Span, visit func(key []byte, first, l
 }
 
 // AcquireSpans takes shared locks on spans, whose bytes it keeps.
-func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span) {
-	for _, span := range spans {
-		if !span.IsEmpty() {
-			owner.spanLocks = append(owner.spanLocks, t.spans.insertLock(owner, span))
-		}
-	}
+func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span, now hlc.Timestamp) {
+	owner.spanLocks = t.spans.appendLocks(owner.spanLocks, owner, spans, now)
 }
 
 func (t *Table) releaseSpanLocks(owner *Owner) {

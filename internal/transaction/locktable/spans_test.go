@@ -27,7 +27,7 @@ func TestSpanIndexesAgreeWithASearchOfAllLocks(t *testing.T) {
 		if write := (&kv.Write{Key: makeKey(), Effect: kv.EffectPut}); random.IntN(3) == 0 {
 			spanTable.Release(spanOwners[index], false)
 			keyTable.Release(keyOwners[index], false)
-		} else if spanTable.AcquireSpans(spanOwners[index], []kv.Span{makeSpan()}); keyTable.FindLockBlocker(keyOwners[index], write.Key, ModeExclusive, 1) == nil {
+		} else if spanTable.AcquireSpans(spanOwners[index], []kv.Span{makeSpan()}, 1); keyTable.FindLockBlocker(keyOwners[index], write.Key, ModeExclusive) == nil {
 			keyTable.Acquire(keyOwners[index], write, 1, hlc.Timestamp(step+1), Balance{})
 		}
 		if step%1000 > 400 {
@@ -38,7 +38,7 @@ func TestSpanIndexesAgreeWithASearchOfAllLocks(t *testing.T) {
 		locksSpan := func(o *Owner) bool {
 			return o != keyOwners[index] && slices.ContainsFunc(o.locks, func(l *lock) bool { return span.Contains(l.state.key) })
 		}
-		spanOwner := spanTable.FindLockBlocker(spanOwners[index], key, ModeExclusive, 1)
+		spanOwner := spanTable.FindLockBlocker(spanOwners[index], key, ModeExclusive)
 		keyOwner, _ := keyTable.FindSpanBlocker(keyOwners[index], []kv.Span{span}, hlc.MaxTimestamp, true)
 		if keyTable.TakeAwaited(); (spanOwner != nil) != slices.ContainsFunc(spanOwners, locksKey) || (spanOwner != nil && !locksKey(spanOwner)) {
 			t.Fatalf("step=%d: key=%q has the wrong blocker %v", step, key, spanOwner)
@@ -60,11 +60,11 @@ func BenchmarkSpanSearch(b *testing.B) {
 			table := New(&Pool{})
 			for index, owner := range makeOwners(lockCount) {
 				table.Acquire(owner, &kv.Write{Key: fmt.Appendf(nil, "%06d/key", index), Effect: kv.EffectPut}, 1, 1, Balance{})
-				table.AcquireSpans(owner, []kv.Span{kv.MakePointSpan(fmt.Appendf(nil, "%06d/span", index))})
+				table.AcquireSpans(owner, []kv.Span{kv.MakePointSpan(fmt.Appendf(nil, "%06d/span", index))}, 1)
 			}
 			free := []kv.Span{{Start: []byte("000500/x"), End: []byte("000500/y")}}
 			for b.Loop() {
-				if blocker, _ := table.FindSpanBlocker(nil, free, hlc.MaxTimestamp, true); blocker != nil || table.FindLockBlocker(nil, free[0].Start, ModeExclusive, 1) != nil {
+				if blocker, _ := table.FindSpanBlocker(nil, free, hlc.MaxTimestamp, true); blocker != nil || table.FindLockBlocker(nil, free[0].Start, ModeExclusive) != nil {
 					b.Fatal("a free span is blocked")
 				}
 			}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"slices"
-	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -24,11 +23,9 @@ const (
 	ModeShared Mode = iota + 1
 	ModeAdd
 	ModeExclusive
+	// ModeBound is not a lock, but the claim of an add whose bound depends on pending adds. It conflicts with all modes.
+	ModeBound
 )
-
-// StalledLockAge is the age of a lock from which its waiters no longer hold back
-// compatible requests. Otherwise one undecidable add would stop a hot account.
-const StalledLockAge = 500 * time.Millisecond
 
 // GetMode returns the lock mode that a write needs.
 func GetMode(write *kv.Write) Mode {
@@ -66,6 +63,8 @@ type Owner struct {
 	waiters []*Waiter
 	// minCommitTimestamp is zero, or what the coordinator has promised to a read.
 	minCommitTimestamp hlc.Timestamp
+	// isRaiseAwaited is set from TakeAwaited for a read outside a transaction until RaiseCommitTimestamp.
+	isRaiseAwaited bool
 }
 
 // CountLocks returns the number of locked keys and spans.
@@ -83,8 +82,10 @@ type lock struct {
 	// writeLockTimestamp is the lock timestamp of the first write with an effect, or zero. The
 	// commit timestamp is at least that, so only readers at or above it wait.
 	writeLockTimestamp hlc.Timestamp
-	sequence           command.Sequence
-	add                pendingAdd
+	// lockedAt is the time of acquisition.
+	lockedAt hlc.Timestamp
+	sequence command.Sequence
+	add      pendingAdd
 }
 
 type keyState struct {
@@ -105,6 +106,9 @@ type Table struct {
 	keys  hashtable.Table[*keyState]
 	order keyOrder
 	spans spanTree
+	// spanClaims are those of ClaimSpans, and claimantCount is the number of waiters with the claim of a Block.
+	spanClaims    spanTree
+	claimantCount int
 	// commitCount is the number of Commits on all keys.
 	commitCount int
 	woken       []*Waiter
@@ -186,6 +190,14 @@ func (s *keyState) findLastOtherLock(owner *Owner) *lock {
 	return nil
 }
 
+// findFirstOtherLock returns the oldest lock of another owner, or nil.
+func (s *keyState) findFirstOtherLock(owner *Owner) *lock {
+	if s.first != nil && s.first.owner == owner {
+		return s.first.next
+	}
+	return s.first
+}
+
 // IsSuperseded reports whether a later Prepare of the owner has locked key.
 func (t *Table) IsSuperseded(owner *Owner, key []byte, sequence command.Sequence) bool {
 	if len(owner.locks) == 0 {
@@ -195,33 +207,23 @@ func (t *Table) IsSuperseded(owner *Owner, key []byte, sequence command.Sequence
 	return own != nil && own.sequence > sequence
 }
 
-// FindLockBlocker returns a transaction that keeps owner from locking key, or nil. An exclusive
+// FindLockBlocker returns a transaction whose lock keeps owner from locking key, or nil. An exclusive
 // lock may follow a committed one whose release is proposed, because its command follows in the log.
-func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode, now hlc.Timestamp) *Owner {
+func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode) *Owner {
 	if mode == ModeExclusive {
 		return t.findExclusiveBlocker(owner, key, false)
 	}
 	if mode != ModeShared {
-		if other := t.spans.root.findOtherOwner(owner, key); other != nil {
-			return other
+		if other := t.spans.findOtherLock(owner, key); other != nil {
+			return other.owner
 		}
 	}
 	state := t.findKey(key)
 	if state == nil {
 		return nil
 	}
-	other := state.findLastOtherLock(owner)
-	if other == nil {
-		return nil
-	}
-	if mode != other.mode {
+	if other := state.findLastOtherLock(owner); other != nil && !areCompatible(other.mode, mode) {
 		return other.owner
-	}
-	if oldest := state.first.writeLockTimestamp; state.contention == nil || (oldest != 0 && now.Sub(oldest) > StalledLockAge) {
-		return nil
-	}
-	if claims := state.contention.claims; len(claims) > 0 && claims[0].Owner.Transaction.Precedes(&owner.Transaction) && state.findLock(owner) == nil {
-		return claims[0].Owner
 	}
 	return nil
 }
@@ -232,8 +234,8 @@ func (t *Table) FindReservationBlocker(owner *Owner, key []byte) *Owner {
 }
 
 func (t *Table) findExclusiveBlocker(owner *Owner, key []byte, isReservation bool) *Owner {
-	if other := t.spans.root.findOtherOwner(owner, key); other != nil {
-		return other
+	if other := t.spans.findOtherLock(owner, key); other != nil {
+		return other.owner
 	}
 	if state := t.findKey(key); state != nil {
 		for l := state.last; l != nil; l = l.previous {
@@ -255,7 +257,7 @@ func (t *Table) IsInserting(owner *Owner, key []byte) bool {
 	return l != nil && l.isInsertion
 }
 
-func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode, now hlc.Timestamp) *lock {
+func (t *Table) getOrCreateKey(key []byte) *keyState {
 	state := t.findKey(key)
 	if state == nil {
 		state = t.freeKeys.Take()
@@ -264,17 +266,22 @@ func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode, now hlc.Tim
 		t.keys.Insert(state.hash, state)
 		t.order.addKey(state)
 	}
+	return state
+}
+
+func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode, now hlc.Timestamp) *lock {
+	state := t.getOrCreateKey(key)
 	l := state.findLock(owner)
 	if l == nil {
 		l = t.freeLocks.Take()
-		*l = lock{owner: owner, state: state, mode: mode}
+		*l = lock{owner: owner, state: state, mode: mode, lockedAt: now}
 		if owner.locks == nil {
 			owner.locks = owner.firstLocks[:0]
 		}
 		state.appendHolder(l)
 		owner.locks = append(owner.locks, l)
 		if state.contention != nil {
-			state.contention.recordGrant(now)
+			state.contention.recordGrant(mode, now)
 		}
 	} else if l.mode != mode {
 		l.mode = ModeExclusive
@@ -337,7 +344,7 @@ func (t *Table) dropLock(l *lock) {
 }
 
 func (t *Table) dropIfUnused(state *keyState) {
-	if c := state.contention; state.first == nil && (c == nil || len(c.claims)+len(c.reads) == 0) {
+	if c := state.contention; state.first == nil && (c == nil || (c.claims.isEmpty() && c.extraClaims.isEmpty() && len(c.reads) == 0)) {
 		t.order.removeKey(state)
 		t.keys.Delete(state.hash, func(s **keyState) bool { return *s == state })
 		state.key, state.contention = nil, nil

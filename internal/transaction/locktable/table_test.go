@@ -44,11 +44,11 @@ func TestOnlyTwoSharedLocksOrTwoAddsAreCompatible(t *testing.T) {
 		table, owners := New(&Pool{}), makeOwners(2)
 		table.Acquire(owners[0], write, 1, testLockTimestamp, Balance{})
 		for requested := range writeByMode {
-			isBlocked := table.FindLockBlocker(owners[1], testKey, requested, testLockTimestamp) != nil
+			isBlocked := table.FindLockBlocker(owners[1], testKey, requested) != nil
 			if expected := held != requested || held == ModeExclusive; isBlocked != expected {
 				t.Errorf("held=%d requested=%d: blocked=%t, expected %t", held, requested, isBlocked, expected)
 			}
-			requireBlocker(t, "own lock", table.FindLockBlocker(owners[0], testKey, requested, testLockTimestamp), nil)
+			requireBlocker(t, "own lock", table.FindLockBlocker(owners[0], testKey, requested), nil)
 		}
 	}
 }
@@ -74,18 +74,18 @@ func TestReadWaitsOnlyForWritesOfOthersStampedAtOrBelowIt(t *testing.T) {
 
 func TestSpanLockBlocksWritesWithinItUntilReleased(t *testing.T) {
 	table, owners := New(&Pool{}), makeOwners(2)
-	table.AcquireSpans(owners[0], testSpans)
-	requireBlocker(t, "add", table.FindLockBlocker(owners[1], testKey, ModeAdd, testLockTimestamp), owners[0])
-	requireBlocker(t, "shared", table.FindLockBlocker(owners[1], testKey, ModeShared, testLockTimestamp), nil)
-	requireBlocker(t, "end key", table.FindLockBlocker(owners[1], testSpans[0].End, ModeExclusive, testLockTimestamp), nil)
+	table.AcquireSpans(owners[0], testSpans, testLockTimestamp)
+	requireBlocker(t, "add", table.FindLockBlocker(owners[1], testKey, ModeAdd), owners[0])
+	requireBlocker(t, "shared", table.FindLockBlocker(owners[1], testKey, ModeShared), nil)
+	requireBlocker(t, "end key", table.FindLockBlocker(owners[1], testSpans[0].End, ModeExclusive), nil)
 	table.Release(owners[0], true)
-	requireBlocker(t, "released", table.FindLockBlocker(owners[1], testKey, ModeAdd, testLockTimestamp), nil)
+	requireBlocker(t, "released", table.FindLockBlocker(owners[1], testKey, ModeAdd), nil)
 }
 
 func TestReservationBlocksWritersButNotReaders(t *testing.T) {
 	table, owners := New(&Pool{}), makeOwners(2)
 	table.Reserve(owners[0], testKey, 1)
-	requireBlocker(t, "write", table.FindLockBlocker(owners[1], testKey, ModeAdd, testLockTimestamp), owners[0])
+	requireBlocker(t, "write", table.FindLockBlocker(owners[1], testKey, ModeAdd), owners[0])
 	blocker, _ := table.FindReadBlocker(nil, testKey, hlc.MaxTimestamp)
 	requireBlocker(t, "read", blocker, nil)
 }
@@ -104,11 +104,11 @@ func TestWaitingWriterBlocksYoungerAddsUntilTheLockIsStalled(t *testing.T) {
 	table.Acquire(holder, writeByMode[ModeAdd], 1, testLockTimestamp, Balance{})
 	waiter := &Waiter{Owner: writer}
 	table.Block(waiter, holder, testKey, ModeExclusive)
-	requireBlocker(t, "older add", table.FindLockBlocker(older, testKey, ModeAdd, testLockTimestamp), nil)
-	requireBlocker(t, "younger add", table.FindLockBlocker(younger, testKey, ModeAdd, testLockTimestamp), writer)
-	requireBlocker(t, "stalled lock", table.FindLockBlocker(younger, testKey, ModeAdd, testLockTimestamp.Add(StalledLockAge+time.Millisecond)), nil)
+	requireBlocker(t, "older add", table.FindClaimBlocker(&Waiter{Owner: older, FirstEvaluatedAt: testLockTimestamp}, testKey, ModeAdd, testLockTimestamp), nil)
+	requireBlocker(t, "younger add", table.FindClaimBlocker(&Waiter{Owner: younger, FirstEvaluatedAt: testLockTimestamp}, testKey, ModeAdd, testLockTimestamp), writer)
+	requireBlocker(t, "stalled lock", table.FindClaimBlocker(&Waiter{Owner: younger, FirstEvaluatedAt: testLockTimestamp}, testKey, ModeAdd, testLockTimestamp.Add(StalledLockAge+time.Millisecond)), nil)
 	table.Unblock(waiter)
-	requireBlocker(t, "abandoned wait", table.FindLockBlocker(younger, testKey, ModeAdd, testLockTimestamp), nil)
+	requireBlocker(t, "abandoned wait", table.FindClaimBlocker(&Waiter{Owner: younger, FirstEvaluatedAt: testLockTimestamp}, testKey, ModeAdd, testLockTimestamp), nil)
 }
 
 func TestReleaseRetriesReadsFirstAndThenByPriority(t *testing.T) {

@@ -16,27 +16,32 @@ type Waiter struct {
 	Retry func()
 	// AnnounceTurn may be set. It is for the caller of FindNextWaiter.
 	AnnounceTurn func()
+	// FirstEvaluatedAt is the clock at the arrival of the request.
+	FirstEvaluatedAt hlc.Timestamp
 
 	blocker *Owner
-	claim   *keyState
+	// blockerLockedAt is zero unless the request claims a lock that conflicts with one of its blocker.
+	blockerLockedAt hlc.Timestamp
+	claim           keyClaim
+	extraClaims
 	// readQueue and bound are those of BlockRead.
 	readQueue *keyState
 	bound     hlc.Timestamp
 	// isQueued is set instead of blocker while an older exclusive claim or a lower read precedes this one, so that
 	// a release retries one request of the queue. Only the oldest can need to wound the holder.
-	isExclusive, isQueued bool
+	isQueued bool
 }
 
 // contention is the state of a key that requests have waited for.
 type contention struct {
-	// claims are the waiting writers, oldest first. Younger requests queue behind them.
-	claims []*Waiter
+	// claims are those of the requests that this key blocks, and extraClaims those of ClaimKey.
+	claims, extraClaims claimQueues
 	// reads ascend by their bounds.
 	reads []*Waiter
 	// commits ascend by timestamp. lastCommitted is nil, or ends a prefix of committed holders.
 	commits       []Commit
 	lastCommitted *lock
-	// grantInterval is the mean time between the locks that were granted while claims waited.
+	// grantInterval is the mean time between the exclusive locks that were granted while exclusive claims waited.
 	grantInterval time.Duration
 	grantedAt     hlc.Timestamp
 }
@@ -48,36 +53,42 @@ func (s *keyState) getOrCreateContention() *contention {
 	return s.contention
 }
 
-func (s *keyState) listClaims() []*Waiter {
+func (s *keyState) listClaims(mode Mode) []*Waiter {
 	if s == nil || s.contention == nil {
 		return nil
 	}
-	return s.contention.claims
+	return s.contention.claims[mode]
 }
 
-func (c *contention) recordGrant(now hlc.Timestamp) {
+func (c *contention) recordGrant(mode Mode, now hlc.Timestamp) {
 	const smoothingDivisor = 8
+	if mode != ModeExclusive && len(c.claims[ModeExclusive]) > 0 {
+		return
+	}
 	if c.grantedAt != 0 {
 		c.grantInterval += (now.Sub(c.grantedAt) - c.grantInterval) / smoothingDivisor
 	}
-	if c.grantedAt = now; len(c.claims) == 0 {
+	if c.grantedAt = now; len(c.claims[ModeExclusive]) == 0 {
 		c.grantedAt = 0
 	}
 }
 
-// EstimateWait returns how long the present claims on key take at its recent rate, or zero if owner holds it.
+// EstimateWait returns how long the exclusive claims on key take at its recent rate, or zero if owner holds it.
 func (t *Table) EstimateWait(owner *Owner, key []byte) time.Duration {
 	state := t.findKey(key)
-	if len(state.listClaims()) == 0 || state.findLock(owner) != nil {
+	if len(state.listClaims(ModeExclusive)) == 0 || state.findLock(owner) != nil {
 		return 0
 	}
-	return time.Duration(len(state.contention.claims)) * state.contention.grantInterval
+	return time.Duration(len(state.listClaims(ModeExclusive))) * state.contention.grantInterval
 }
+
+// CountClaims returns the number of requests that key blocks in mode.
+func (t *Table) CountClaims(key []byte, mode Mode) int { return len(t.findKey(key).listClaims(mode)) }
 
 // FindNextWaiter returns the oldest request of a transaction besides owner that waits for an exclusive lock on key, or nil.
 func (t *Table) FindNextWaiter(key []byte, owner *Owner) *Waiter {
-	claims := t.findKey(key).listClaims()
-	if index := slices.IndexFunc(claims, func(w *Waiter) bool { return w.isExclusive && w.Owner != owner }); index >= 0 {
+	claims := t.findKey(key).listClaims(ModeExclusive)
+	if index := slices.IndexFunc(claims, func(w *Waiter) bool { return w.Owner != owner }); index >= 0 {
 		return claims[index]
 	}
 	return nil
@@ -86,12 +97,15 @@ func (t *Table) FindNextWaiter(key []byte, owner *Owner) *Waiter {
 // IsQueued reports whether the request waits behind an older claim.
 func (w *Waiter) IsQueued() bool { return w.isQueued }
 
+// GetClaimMode returns the mode in which the request claims the key that blocks it, or zero.
+func (w *Waiter) GetClaimMode() Mode { return w.claim.mode }
+
 // GetBlocker returns the transaction that the request waits for, or nil.
 func (w *Waiter) GetBlocker() *Owner {
 	if w.isQueued && w.readQueue != nil {
 		return w.readQueue.contention.reads[0].blocker
-	} else if w.isQueued && w.claim.last != nil {
-		return w.claim.last.owner
+	} else if w.isQueued && w.claim.state.last != nil {
+		return w.claim.state.last.owner
 	}
 	return w.blocker
 }
@@ -104,16 +118,12 @@ func (o *Owner) HasWaiters() bool {
 // Block makes waiter wait for blocker. If claimKey is set, later requests of lower priority for
 // that key queue behind the waiter, so that a stream of compatible locks cannot starve it. mode is that of the claim.
 func (t *Table) Block(waiter *Waiter, blocker *Owner, claimKey []byte, mode Mode) {
-	var claim *keyState
-	if len(claimKey) > 0 {
-		claim = t.findKey(claimKey)
+	var claim keyClaim
+	if waiter.blockerLockedAt = 0; len(claimKey) > 0 {
+		claim, waiter.blockerLockedAt = keyClaim{state: t.getOrCreateKey(claimKey), mode: mode}, t.findLockTime(blocker, claimKey, mode)
 	}
 	t.moveClaim(waiter, claim)
-	if waiter.isExclusive = claim != nil && mode == ModeExclusive; waiter.isExclusive {
-		waiter.isQueued = claim.findFirstExclusiveClaim().Owner != waiter.Owner && claim.findLock(waiter.Owner) == nil
-	} else {
-		waiter.isQueued = false
-	}
+	waiter.isQueued = claim.mode == ModeExclusive && claim.state.listClaims(mode)[0].Owner != waiter.Owner && claim.state.findLock(waiter.Owner) == nil
 	if waiter.isQueued {
 		waiter.blocker = nil
 	} else {
@@ -121,6 +131,14 @@ func (t *Table) Block(waiter *Waiter, blocker *Owner, claimKey []byte, mode Mode
 	}
 	if invariants.Enabled {
 		waiter.checkWait()
+	}
+}
+
+// BlockSpanLock is Block for a request that claims only by ClaimSpans and ClaimKey. blocker holds or claims key.
+func (t *Table) BlockSpanLock(waiter *Waiter, blocker *Owner, key []byte) {
+	t.Block(waiter, blocker, nil, 0)
+	if l := t.findKey(key).findLock(blocker); l != nil && l.writeLockTimestamp != 0 {
+		waiter.blockerLockedAt = l.lockedAt
 	}
 }
 
@@ -134,17 +152,11 @@ func (w *Waiter) waitFor(blocker *Owner) {
 	w.blocker, blocker.waiters = blocker, append(blocker.waiters, w)
 }
 
-func (s *keyState) findFirstExclusiveClaim() *Waiter {
-	if index := slices.IndexFunc(s.listClaims(), func(w *Waiter) bool { return w.isExclusive }); index >= 0 {
-		return s.contention.claims[index]
-	}
-	return nil
-}
-
 // Unblock ends the wait of a request that was completed or abandoned.
 func (t *Table) Unblock(waiter *Waiter) {
-	waiter.blocker, waiter.isQueued = nil, false
-	t.moveClaim(waiter, nil)
+	waiter.blocker, waiter.blockerLockedAt, waiter.isQueued = nil, 0, false
+	t.moveClaim(waiter, keyClaim{})
+	t.DropExtraClaims(waiter)
 	t.leaveReadQueue(waiter)
 }
 
@@ -159,22 +171,22 @@ func compareWaiters(left, right *Waiter) int {
 	}
 }
 
-func (t *Table) moveClaim(waiter *Waiter, state *keyState) {
+func (t *Table) moveClaim(waiter *Waiter, claim keyClaim) {
 	previous := waiter.claim
-	if previous == state {
+	if previous == claim {
 		return
 	}
-	if waiter.claim = state; state != nil {
-		c := state.getOrCreateContention()
-		index, _ := slices.BinarySearchFunc(c.claims, waiter, compareWaiters)
-		c.claims = slices.Insert(c.claims, index, waiter)
+	if waiter.claim = claim; claim.state != nil {
+		claim.state.getOrCreateContention().claims.addClaim(waiter, claim.mode)
+		t.claimantCount++
 	}
-	if previous != nil {
-		previous.contention.claims = deleteItem(previous.contention.claims, waiter)
-		if next := previous.findFirstExclusiveClaim(); next != nil && next.isQueued {
-			t.Wake(next)
+	if previous.state != nil {
+		previous.state.contention.claims.removeClaim(waiter, previous.mode)
+		t.claimantCount--
+		if queued := previous.state.listClaims(ModeExclusive); len(queued) > 0 && queued[0].isQueued {
+			t.Wake(queued[0])
 		}
-		t.dropIfUnused(previous)
+		t.dropIfUnused(previous.state)
 		t.WakeWaiters(waiter.Owner)
 	}
 }

@@ -305,6 +305,8 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 		}
 	case envelope.Body.GetKind() == wire.KindMoved:
 		r.handleMoved(call, envelope.From, *envelope.Body.(*wire.Moved))
+	case envelope.Body.GetKind() == wire.KindWaiting && envelope.Body.(*wire.Waiting).HasEnded:
+		call.waiting = false
 	case envelope.Body.GetKind() == wire.KindWaiting:
 		call.waiting, call.backoffCount = true, 0
 		if call.OnNext != nil && envelope.Body.(*wire.Waiting).IsNext {
