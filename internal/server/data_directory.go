@@ -62,8 +62,8 @@ func (d dataDirectory) hasLogWithoutStore() bool {
 }
 
 func (d dataDirectory) hasLog() bool {
-	_, err := os.Stat(d.getLogPath())
-	return err == nil
+	entries, err := os.ReadDir(d.getLogPath())
+	return len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
 }
 
 // moveToQuarantine moves the store and the log into a new subdirectory and
@@ -98,15 +98,23 @@ func (d dataDirectory) readPeerCache() (membership.Cluster, error) {
 	return cluster, nil
 }
 
-// writePeerCache does not sync, because every start writes the cache again.
 func (d dataDirectory) writePeerCache(cluster membership.Cluster) error {
-	content, err := json.Marshal(cluster)
+	return replaceJSONFile(vfs.Default, d.getPeerCachePath(), func(string) membership.Cluster { return cluster })
+}
+
+// replaceJSONFile is atomic and durable. makeContent gets the path of the new file before its renaming.
+func replaceJSONFile[T any](fileSystem vfs.FS, path string, makeContent func(temporaryPath string) T) error {
+	temporaryPath := path + ".new"
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	temporaryPath := d.getPeerCachePath() + ".new"
-	if err := os.WriteFile(temporaryPath, content, 0o600); err != nil {
+	if err := errors.Join(json.NewEncoder(file).Encode(makeContent(temporaryPath)), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(temporaryPath, d.getPeerCachePath())
+	directory, err := fileSystem.OpenDir(fileSystem.PathDir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(fileSystem.Rename(temporaryPath, path), directory.Sync(), directory.Close())
 }

@@ -8,19 +8,24 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/lemonfield-pay/parakv/internal/base/filesync"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
 const inventoryFileName = "INVENTORY"
 
-// inventory lists the files of the store and the log from a clean stop until the next start.
-// Their sizes expose an incomplete copy, because the store only appends to its files. The
-// log overwrites its segments, and checks those itself.
+// inventory tells a copy of a data directory from its original. A defect of a copy on which no
+// node has run is left to the operator, who has the original. Any other defect is damage,
+// from which the node recovers by itself.
 type inventory struct {
 	// FileID is that of the inventory's own file, so it differs in a copy.
-	FileID uint64          `json:"file_id"`
-	Files  []inventoryFile `json:"files"`
+	FileID uint64 `json:"file_id"`
+	// IsUnverifiedCopy is set from the first start on a copy until a node has opened its store and log.
+	IsUnverifiedCopy bool `json:"is_unverified_copy"`
+	// Files are those of the store and the log, from a clean stop until the next start. Their sizes expose an
+	// incomplete copy, because the store only appends to its files. The log checks its segments itself.
+	Files []inventoryFile `json:"files"`
 }
 
 type inventoryFile struct {
@@ -48,38 +53,27 @@ func (d dataDirectory) listDataFiles() (files []inventoryFile, err error) {
 	return files, nil
 }
 
-// writeInventory requires the store and the log to be closed.
-func (d dataDirectory) writeInventory() error {
-	files, err := d.listDataFiles()
-	if err != nil {
-		return err
-	}
-	path := d.getPath(inventoryFileName)
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	err = json.NewEncoder(file).Encode(inventory{FileID: raftlog.ReadFileID(file.Name()), Files: files})
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(file.Name(), path), filesync.SyncDirectory(string(d)))
+// writeInventory sets content.FileID.
+func (d dataDirectory) writeInventory(content inventory) error {
+	return replaceJSONFile(vfs.Default, d.getPath(inventoryFileName), func(temporaryPath string) inventory {
+		content.FileID = raftlog.ReadFileID(temporaryPath)
+		return content
+	})
 }
 
-// checkInventory rejects a copy that lacks part of its original. Damage to the original
-// is left to the store and the log, from which the node recovers without an operator.
-func (d dataDirectory) checkInventory() error {
+// checkInventory rejects a copy that lacks part of a cleanly stopped original.
+func (d dataDirectory) checkInventory() (isUnverifiedCopy bool, err error) {
 	path := d.getPath(inventoryFileName)
 	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
 	}
 	var stored inventory
-	// An unreadable inventory is no evidence against the files that it lists.
-	if isReadable := json.Unmarshal(content, &stored) == nil; !isReadable || stored.FileID == raftlog.ReadFileID(path) {
-		return nil
+	// A copy can lack the inventory too, and so does a killed node of an earlier release.
+	if isReadable := json.Unmarshal(content, &stored) == nil; !isReadable {
+		return raftlog.IsCopy(d.getLogPath())
+	} else if stored.FileID == raftlog.ReadFileID(path) {
+		return stored.IsUnverifiedCopy, nil
 	}
 	for _, expected := range stored.Files {
 		info, err := os.Stat(d.getPath(expected.Name))
@@ -87,22 +81,31 @@ func (d dataDirectory) checkInventory() error {
 			err = fmt.Errorf("file=%q has size_bytes=%d, expected %d", d.getPath(expected.Name), info.Size(), expected.SizeBytes)
 		}
 		if err != nil {
-			return d.newIncompleteCopyError(err)
+			return true, d.newIncompleteCopyError(err)
 		}
 	}
-	return nil
+	return true, nil
 }
 
-// removeInventory must precede any change to the listed files.
-func (d dataDirectory) removeInventory() error {
-	if err := os.Remove(d.getPath(inventoryFileName)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+// recordDataFiles requires the store and the log to be closed.
+func (s *Server) recordDataFiles() error {
+	files, err := s.dataDirectory.listDataFiles()
+	if err != nil {
 		return err
 	}
-	return filesync.SyncDirectory(string(d))
+	return s.dataDirectory.writeInventory(inventory{IsUnverifiedCopy: s.isUnverifiedCopy, Files: files})
+}
+
+// acceptCopy follows the opening of the store and the log.
+func (s *Server) acceptCopy() error {
+	if !s.isUnverifiedCopy {
+		return nil
+	}
+	s.isUnverifiedCopy = false
+	return s.dataDirectory.writeInventory(inventory{})
 }
 
 func (d dataDirectory) newIncompleteCopyError(cause error) error {
-	return fmt.Errorf("--data-directory=%q is an incomplete copy; stop the original and copy it again with `rsync -a --delete --checksum`: %w", d, cause)
+	return fmt.Errorf("--data-directory=%q is an incomplete copy; stop the original and copy it again with `rsync -a --delete --checksum`, "+
+		"or start with an empty directory if the original is lost or damaged: %w", d, cause)
 }

@@ -50,6 +50,8 @@ type Server struct {
 	frontend    *frontend.Frontend
 
 	pins map[int]*affinity.Pin
+	// isUnverifiedCopy is as in inventory.
+	isUnverifiedCopy bool
 
 	// member is set while a store is open, and driver while its node runs.
 	member atomic.Pointer[membership.Member]
@@ -93,7 +95,7 @@ func (s *Server) acquireResources() error {
 	if err := s.dataDirectory.checkMembership(); err != nil {
 		return err
 	}
-	if err := s.dataDirectory.checkInventory(); err != nil {
+	if s.isUnverifiedCopy, err = s.dataDirectory.checkInventory(); err != nil {
 		return err
 	}
 	if s.listener, err = net.ListenTCP("tcp", address); err != nil {

@@ -28,18 +28,20 @@ const (
 // runStores runs the store in the data directory, and a new one each time that
 // the store's data is lost. It returns nil once ctx has ended.
 func (s *Server) runStores(ctx context.Context) error {
-	if err := s.dataDirectory.removeInventory(); err != nil {
+	// The list of files must go before any of them changes.
+	if err := s.dataDirectory.writeInventory(inventory{IsUnverifiedCopy: s.isUnverifiedCopy}); err != nil {
 		return err
 	}
 	for replacementCount := 0; ; replacementCount++ {
 		err := s.runStoreWithRepairs(ctx)
 		if errors.Is(err, context.Canceled) {
-			if err := s.dataDirectory.writeInventory(); err != nil {
+			if err := s.recordDataFiles(); err != nil {
 				s.config.Logger.Warn("could not write the inventory, which detects an incomplete copy of the data directory", "error", err)
 			}
 			return nil
 		}
-		if errors.Is(err, raftlog.ErrIncompleteCopy) {
+		isDataLost := errors.Is(err, node.ErrDataLoss) || errors.Is(err, mvcc.ErrCorrupt)
+		if errors.Is(err, raftlog.ErrIncompleteCopy) || isDataLost && s.isUnverifiedCopy {
 			return s.dataDirectory.newIncompleteCopyError(err)
 		}
 		if errors.Is(err, node.ErrDecommissioned) {
@@ -48,7 +50,7 @@ func (s *Server) runStores(ctx context.Context) error {
 		if errors.Is(err, node.ErrAbandoned) {
 			return s.dataDirectory.markAbandoned(err)
 		}
-		if !errors.Is(err, node.ErrDataLoss) && !errors.Is(err, mvcc.ErrCorrupt) {
+		if !isDataLost {
 			return err
 		}
 		if replacementCount == maxReplacementCount {
@@ -88,9 +90,7 @@ func (s *Server) getStoreOptions() mvcc.Options {
 // clean shutdown.
 func (s *Server) runStore(ctx context.Context) (err error) {
 	if s.dataDirectory.hasLogWithoutStore() {
-		if err := s.quarantineData(errors.New("the data directory has a log but no store")); err != nil {
-			return err
-		}
+		return fmt.Errorf("%w: the data directory has a log but no store", node.ErrDataLoss)
 	}
 	store, err := mvcc.Open(s.getStoreOptions())
 	if err != nil {
@@ -153,10 +153,12 @@ func (s *Server) openMember(store *mvcc.Store) (*membership.Member, error) {
 }
 
 func (s *Server) bootstrapStore(ctx context.Context, store *mvcc.Store, member *membership.Member) error {
-	if bootstrapped, err := node.IsBootstrapped(store); bootstrapped || err != nil {
+	switch bootstrapped, err := node.IsBootstrapped(store); {
+	case bootstrapped && s.isUnverifiedCopy && !s.dataDirectory.hasLog():
+		return fmt.Errorf("%w: the data directory has a store but no log", node.ErrDataLoss)
+	case bootstrapped || err != nil:
 		return err
-	}
-	if s.dataDirectory.hasLog() {
+	case s.dataDirectory.hasLog():
 		return fmt.Errorf("%w: the data directory has a log, but its store has no node identity", node.ErrDataLoss)
 	}
 	s.config.Logger.Info("waiting for `parakv init`, or for an initialized node to join", "join", s.config.JoinAddresses)
@@ -172,7 +174,10 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 	if err != nil {
 		return err
 	}
-	if err := member.AttachNode(d.ctx, d.node); err != nil {
+	if err = s.acceptCopy(); err == nil {
+		err = member.AttachNode(d.ctx, d.node)
+	}
+	if err != nil {
 		d.cancel(err)
 		return d.waitUntilStopped()
 	}

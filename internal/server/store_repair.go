@@ -16,12 +16,12 @@ const minTransientCorruptionInterval = time.Hour
 
 // runStoreWithRepairs runs the store again after corruption: with its tables repaired
 // or, failing that, without its rows, so that its replicas keep voting. It returns
-// mvcc.ErrCorrupt only if the metadata is unreadable too.
+// mvcc.ErrCorrupt only if the metadata is unreadable too, or for an unverified copy.
 func (s *Server) runStoreWithRepairs(ctx context.Context) error {
 	var transientAt time.Time
 	for ctx.Err() == nil {
 		cause := s.runStore(ctx)
-		if !errors.Is(cause, mvcc.ErrCorrupt) {
+		if !errors.Is(cause, mvcc.ErrCorrupt) || s.isUnverifiedCopy {
 			return cause
 		}
 		isRepaired, err := mvcc.RepairTables(s.getStoreOptions(), cause)

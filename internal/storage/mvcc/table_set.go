@@ -3,6 +3,9 @@ package mvcc
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -94,12 +97,24 @@ func (s *Store) ingestTables(tables []stagedTable, removed rowcodec.Bounds) (err
 	return s.latch.RecordError(s.publishTables(tables))
 }
 
+// listPebbleTables returns a *tablefs.TableError if a table is missing. Pebble has its number only in the text of its error.
+func (s *Store) listPebbleTables() ([][]pebble.SSTableInfo, error) {
+	levels, err := s.db.SSTables()
+	if errors.Is(err, os.ErrNotExist) {
+		var missing pebble.SSTableInfo
+		if _, scanErr := fmt.Sscanf(err.Error(), "file %d", &missing.BackingSSTNum); scanErr == nil {
+			err = tablefs.NewTableError(s.options.FS.PathJoin(s.options.Directory, formatFileName(missing)), os.ErrNotExist)
+		}
+	}
+	return levels, err
+}
+
 // publishTables moves the readers to Pebble's present tables.
 func (s *Store) publishTables(added []stagedTable) (err error) {
 	var levels [][]pebble.SSTableInfo
 	// Pebble cannot list the tables if one is missing.
 	if !s.hasLostRows {
-		if levels, err = s.db.SSTables(); err != nil {
+		if levels, err = s.listPebbleTables(); err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ func (s *Store) removeUnfoundedLostRowsMark() error {
 		return nil
 	}
 	isComplete, err := s.hasCompleteRows()
-	if errors.Is(tablefs.MarkCorruption(err), ErrCorrupt) {
+	if errors.Is(err, ErrCorrupt) {
 		return nil
 	} else if err != nil || !isComplete {
 		return err
@@ -40,9 +40,9 @@ func (s *Store) removeUnfoundedLostRowsMark() error {
 
 func (s *Store) hasCompleteRows() (bool, error) {
 	fs := s.pebbleOptions.FS
-	levels, err := s.db.SSTables()
+	levels, err := s.listPebbleTables()
 	if err != nil {
-		return false, nil //nolint:nilerr // Pebble cannot list the tables if one is missing.
+		return false, err
 	}
 	hasParity, err := parity.RemoveObsoleteFiles(fs, s.options.Directory)
 	if err != nil {
