@@ -11,7 +11,7 @@ type EventKind uint8
 const (
 	// CommitRequested starts the commit of a transaction with operations.
 	CommitRequested EventKind = iota + 1
-	// ReadOnlyCommitRequested commits a transaction without operations at Event.Timestamp.
+	// ReadOnlyCommitRequested asks the record to commit a transaction without operations at Event.Timestamp.
 	ReadOnlyCommitRequested
 	// PreparesSent adds Event.PrepareCount pipelined Prepares, or further parts of a split one.
 	PreparesSent

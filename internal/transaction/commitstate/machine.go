@@ -38,8 +38,8 @@ func (m *Machine) Step(event Event, outbox *Outbox) {
 	case kind == CommitRequested && state == Open:
 		m.state = Committing
 	case kind == ReadOnlyCommitRequested && state == Open && m.unreplicatedCount == 0:
-		m.state, m.timestamp = Committed, event.Timestamp
-		outbox.addActions(RespondCommitted, ResolveLocks)
+		m.state, m.timestamp = Deciding, event.Timestamp
+		outbox.addActions(DecideCommit)
 	case kind == RecordStaged && state == Committing && event.PrepareCount > 0:
 		m.countPrepares(event.PrepareCount, Staged, outbox)
 	case kind == OneEntrySent && state == Committing && m.unreplicatedCount == 0:

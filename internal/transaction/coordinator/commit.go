@@ -25,7 +25,7 @@ type commitState struct {
 	lockedGroups []kv.GroupID
 	// isResolutionUrgent is set if a request waits for it, or is likely to: unless every key is added to or created, and none was read.
 	isResolutionUrgent bool
-	// record is the two-round protocol's COMMITTED record.
+	// record is the COMMITTED record of the two-round protocol or of a read-only commit.
 	record *command.Record
 	// stageStartedAt is the start of the current metrics.Stage.
 	stageStartedAt time.Duration
@@ -64,7 +64,7 @@ func (t *transaction) pipelineWrites(keyIndexes []int) bool {
 func (t *transaction) commit() {
 	t.stageStartedAt = t.context.Now
 	if len(t.operations) == 0 {
-		t.applyEvent(commitstate.Event{Kind: commitstate.ReadOnlyCommitRequested, Timestamp: t.getReadTimestamp()})
+		t.commitReadOnly()
 		return
 	}
 	t.applyEvent(commitstate.Event{Kind: commitstate.CommitRequested})
@@ -76,6 +76,18 @@ func (t *transaction) commit() {
 		t.isResolutionUrgent = t.isResolutionUrgent || t.keys[index].wasRead() || (!write.IsCommutative() && !write.IsInsertion())
 	}
 	t.stageCommit()
+}
+
+// commitReadOnly needs no validation, because it commits at the timestamp of the reads. It writes a
+// COMMITTED record without locks, because an outcome query takes a missing outcome for an abort.
+func (t *transaction) commitReadOnly() {
+	if t.refreshRoutes(); t.router.IsUnavailable(t.recordGroup) {
+		t.abort(newUnavailableError(t.router, t.recordGroup))
+		return
+	}
+	timestamp := t.getReadTimestamp()
+	t.record, t.isResolutionUrgent = &command.Record{DirectoryVersion: t.context.Directory.Version, MinTimestamp: timestamp}, true
+	t.applyEvent(commitstate.Event{Kind: commitstate.ReadOnlyCommitRequested, Timestamp: timestamp})
 }
 
 // listUnsentKeys sets t.written to the keys that a commit must still lock, those that were only read included.

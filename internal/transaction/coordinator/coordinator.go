@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -41,7 +42,7 @@ type Coordinator struct {
 	// them that cannot commit. Both are complete for deadlines from idHorizon.
 	usedIDs, abortedIDs kv.TransactionSet
 	idHorizon           hlc.Timestamp
-	rejectedSteps       map[kv.TransactionID][]rejectedStep
+	rejectedSteps       map[string][]rejectedStep
 	timers              []timer
 	// heldReadBytes is the sum of reader.heldBytes.
 	heldReadBytes int
@@ -74,7 +75,7 @@ type timer struct {
 func New(context *eventloop.Context, callRouter *router.Router, resolver *recovery.Resolver, maxTransactionCount int, memoryBudget *budget.Budget) *Coordinator {
 	return &Coordinator{
 		context: context, router: callRouter, resolver: resolver, maxTransactionCount: maxTransactionCount, memoryBudget: memoryBudget,
-		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[kv.TransactionID][]rejectedStep{},
+		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[string][]rejectedStep{},
 	}
 }
 
@@ -159,7 +160,7 @@ func (c *Coordinator) findTransaction(encodedID []byte, begin *parakvv1.BeginTra
 	}
 	t := c.transactions[meta.ID]
 	switch {
-	case t != nil && !s.isBatch:
+	case t != nil && !s.isBatch && bytes.Equal(t.encodedID, encodedID):
 		// A second begin goes into the queue too, ahead of the steps that follow it.
 	case begin != nil && (t != nil || c.getIDStatus(&meta).wasUsed()):
 		s.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction_id %v was already used", meta.ID), encodedID))

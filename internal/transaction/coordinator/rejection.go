@@ -73,7 +73,7 @@ func (c *Coordinator) rejectStep(meta *command.Transaction, encodedID []byte, s 
 	case idAborted:
 		s.fail(failure)
 	case idUnknown, idUsed:
-		id := meta.ID
+		id := string(encodedID)
 		if c.rejectedSteps[id] = append(c.rejectedSteps[id], rejectedStep{s.caller.Respond, failure}); len(c.rejectedSteps[id]) > 1 {
 			return
 		}

@@ -150,8 +150,10 @@ func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Call
 		return
 	}
 	if _, hasRecord := l.state.FindRecordStatus(inspect.ID); hasRecord {
-		l.Context.Respond(caller, l.buildResponseFromState(inspect))
-		return
+		if outcome := l.inspectState(inspect); outcome.Record != nil {
+			l.Context.Respond(caller, outcome)
+			return
+		}
 	}
 	if inspect.IsReadOnly {
 		l.Context.Respond(caller, l.inspectWithoutFence(inspect))
@@ -166,16 +168,23 @@ func (l *Leaseholder) buildResponseFromState(request wire.Message) wire.Message 
 	case *wire.Query:
 		return l.findReplicated(request)
 	case *wire.Inspect:
-		outcome := l.readOutcome(request.ID, request.RecordKey)
-		if transaction := l.state.FindTransaction(request.ID); transaction != nil {
-			if outcome.Record = transaction.Record; len(transaction.Locks) == 0 {
-				l.markResolved(outcome)
-			}
-		}
-		return outcome
+		return l.inspectState(request)
 	default:
 		return l.makeDirectoryResult(request.(*wire.UpdateDirectory))
 	}
+}
+
+// inspectState ignores the record and the locks of a transaction whose ID has another record key.
+func (l *Leaseholder) inspectState(inspect *wire.Inspect) *wire.Outcome {
+	transaction := l.state.FindTransaction(inspect.ID)
+	if transaction == nil || !bytes.Equal(transaction.Meta.RecordKey, inspect.RecordKey) {
+		return l.readStoredOutcome(inspect.ID, inspect.RecordKey)
+	}
+	outcome := l.readOutcome(inspect.ID, inspect.RecordKey)
+	if outcome.Record = transaction.Record; len(transaction.Locks) == 0 {
+		l.markResolved(outcome)
+	}
+	return outcome
 }
 
 func (l *Leaseholder) makeDirectoryResult(update *wire.UpdateDirectory) *wire.DirectoryResult {
@@ -204,6 +213,10 @@ func (l *Leaseholder) readOutcome(id kv.TransactionID, recordKey []byte) *wire.O
 		}
 		return outcome
 	}
+	return l.readStoredOutcome(id, recordKey)
+}
+
+func (l *Leaseholder) readStoredOutcome(id kv.TransactionID, recordKey []byte) *wire.Outcome {
 	// The horizon rises concurrently, so it is checked after the read.
 	commitTimestamp, committed := l.state.GetOutcome(recordKey, id)
 	if l.state.GetThreshold().Sub(id.Deadline) > l.Context.Directory.Settings.OutcomeRetention || id.Deadline < l.state.GetHorizons().Outcome {
@@ -223,7 +236,7 @@ func (l *Leaseholder) inspectWithoutFence(inspect *wire.Inspect) *wire.Outcome {
 	id, now := inspect.ID, l.Context.Clock.Now()
 	isPastDeadline := now > id.Deadline && l.replica.HasLease(now) && l.findParticipant(id) == nil
 	if isPastDeadline || l.state.HasResolutionMarker(id) || l.state.GetThreshold() > id.Deadline {
-		return l.readOutcome(id, inspect.RecordKey)
+		return l.readStoredOutcome(id, inspect.RecordKey)
 	}
 	return &wire.Outcome{Status: wire.StatusUnknown}
 }

@@ -23,10 +23,16 @@ type Manager struct {
 	context  *eventloop.Context
 	router   *router.Router
 	resolver *Resolver
-	jobs     map[kv.TransactionID]*job
+	jobs     map[jobKey]*job
 	// A job may be in both queues; it starts from whichever reaches it first.
 	urgentQueue, backgroundQueue []*job
 	runningCount                 int
+}
+
+// jobKey has the record key, because a client can build two IDs that differ in nothing else.
+type jobKey struct {
+	id        kv.TransactionID
+	recordKey string
 }
 
 type job struct {
@@ -42,17 +48,18 @@ type job struct {
 
 // NewManager returns a Manager without recoveries.
 func NewManager(resolver *Resolver) *Manager {
-	return &Manager{context: resolver.context, router: resolver.router, resolver: resolver, jobs: map[kv.TransactionID]*job{}}
+	return &Manager{context: resolver.context, router: resolver.router, resolver: resolver, jobs: map[jobKey]*job{}}
 }
 
 // Recover starts or joins a recovery. The caller receives a wire.Outcome that is
 // final, or StatusUnknown if a group that is needed did not respond.
 func (m *Manager) Recover(request *wire.Recover, caller eventloop.Caller) {
-	j := m.jobs[request.ID]
+	key := jobKey{request.ID, string(request.RecordKey)}
+	j := m.jobs[key]
 	isNew := j == nil
 	if isNew {
-		j = &job{Manager: m, id: request.ID, recordKey: request.RecordKey}
-		m.jobs[request.ID] = j
+		j = &job{Manager: m, id: request.ID, recordKey: []byte(key.recordKey)}
+		m.jobs[key] = j
 	}
 	if j.outcome != nil {
 		m.context.Respond(caller, j.outcome)
@@ -184,7 +191,7 @@ func (j *job) finish(outcome *wire.Outcome) {
 	j.runningCount--
 	j.startJobs()
 	if j.outcome == nil || j.record == nil {
-		delete(j.jobs, j.id)
+		j.FinishResolution()
 		return
 	}
 	groupCount := j.resolver.Start(&Resolution{ID: j.id, RecordKey: j.recordKey, Outcome: *outcome, Locks: j, IsRecovery: true})
@@ -192,7 +199,7 @@ func (j *job) finish(outcome *wire.Outcome) {
 }
 
 // FinishResolution implements LockHolder.
-func (j *job) FinishResolution() { delete(j.jobs, j.id) }
+func (j *job) FinishResolution() { delete(j.jobs, jobKey{j.id, string(j.recordKey)}) }
 
 // ListLockGroups implements LockHolder.
 func (j *job) ListLockGroups() []kv.GroupID {
