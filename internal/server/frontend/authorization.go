@@ -97,9 +97,12 @@ func authorizeCall(ctx context.Context, call *tap.Info) (context.Context, error)
 	}
 }
 
-// authorizeRequest checks one request of a multiplexed stream. The role of a
-// stream is fixed, so a transaction loses either all its steps or none.
+// authorizeRequest checks one request of a multiplexed stream. A denied step
+// leaves a gap in the step numbers, so its transaction cannot commit without it.
 func authorizeRequest(role certs.Role, request *parakvv1.Request) *parakvv1.Error {
+	if request.RestoreId != 0 {
+		return listener.CheckRole(role, certs.RoleAdmin, "a request with restore_id")
+	}
 	switch request.Body.(type) {
 	case nil, *parakvv1.Request_Get, *parakvv1.Request_Scan, *parakvv1.Request_OpenSnapshot:
 		return listener.CheckRole(role, certs.RoleReader, "a read")
