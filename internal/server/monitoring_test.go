@@ -91,6 +91,7 @@ func (o observer) holdLock(key string) (id []byte, stream parakvv1.KeyValue_Tran
 	stream, err := connectNode(o.t, o.cluster.Endpoints[0]).Transact(ctx)
 	requireNoError(o.t, err)
 	requireNoError(o.t, stream.Send(&parakvv1.TransactionStep{
+		StepNumber: 1,
 		Begin:      &parakvv1.BeginTransaction{IdleTimeoutMicroseconds: uint64(parakvv1.MaxTimeout.Microseconds())},
 		Operations: []*parakvv1.Operation{makePut([]byte(key), secretValue)},
 	}))
@@ -214,7 +215,7 @@ func TestInspectionLeavesAnOpenTransactionFreeToCommit(t *testing.T) {
 		t.Errorf("transaction=%+v, expected one lock on alice that blocks a write", transaction)
 	}
 
-	requireNoError(t, stream.Send(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}}}))
+	requireNoError(t, stream.Send(&parakvv1.TransactionStep{StepNumber: 2, Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}}}))
 	response, err := stream.Recv()
 	requireNoError(t, err)
 	requireNoError(t, <-writeResult)

@@ -48,8 +48,11 @@ func receiveResponses(t *testing.T, stream parakvv1.KeyValue_MultiplexClient, re
 	return responses
 }
 
+// makeStepRequest returns the first step, or the second if begin is nil.
 func makeStepRequest(transactionID []byte, begin *parakvv1.BeginTransaction, step *parakvv1.TransactionStep) *parakvv1.Request {
-	step.TransactionId, step.Begin = transactionID, begin
+	if step.TransactionId, step.Begin, step.StepNumber = transactionID, begin, 1; begin == nil {
+		step.StepNumber = 2
+	}
 	return &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}
 }
 

@@ -59,9 +59,8 @@ func exchangeStep(t *testing.T, stream parakvv1.KeyValue_MultiplexClient, reques
 // A schedule lists deliveries such as "a2", which is step 2 on stream a. The streams a and
 // b reach the coordinator, and c reaches another node.
 var stepSchedules = []struct {
-	deliveries string
-	// needsNumbers is set if the fault is undetectable without step_number.
-	needsNumbers, isCommitted bool
+	deliveries  string
+	isCommitted bool
 }{
 	{deliveries: "a1 a2 a3 a4", isCommitted: true},
 	{deliveries: "a1 a2 a3 a4 a1 a2 a3 a4", isCommitted: true},
@@ -79,9 +78,9 @@ var stepSchedules = []struct {
 	{deliveries: "a1 a2 a3 a2 a4"},
 	{deliveries: "a2 a1 a3 a4"},
 	{deliveries: "a2 a3 a4"},
-	{deliveries: "a1 a3 a4", needsNumbers: true},
-	{deliveries: "a1 a3 a2 a4", needsNumbers: true},
-	{deliveries: "a1 a2 a4 a3", needsNumbers: true},
+	{deliveries: "a1 a3 a4"},
+	{deliveries: "a1 a3 a2 a4"},
+	{deliveries: "a1 a2 a4 a3"},
 }
 
 func TestMisplacedMultiplexedStepAbortsItsTransaction(t *testing.T) {
@@ -95,9 +94,7 @@ func TestMisplacedMultiplexedStepAbortsItsTransaction(t *testing.T) {
 	} {
 		for _, schedule := range stepSchedules {
 			for _, isNumbered := range []bool{true, false} {
-				if schedule.needsNumbers && !isNumbered {
-					continue
-				}
+				isCommitted := schedule.isCommitted && isNumbered
 				t.Run(fmt.Sprintf("%s/%s/numbered=%v", protocol, schedule.deliveries, isNumbered), func(t *testing.T) {
 					transfer, endpoints := newSteppedTransfer(connectSharedNode(t), isNumbered), sharedCluster.Endpoints
 					streams := map[byte]parakvv1.KeyValue_MultiplexClient{
@@ -113,10 +110,10 @@ func TestMisplacedMultiplexedStepAbortsItsTransaction(t *testing.T) {
 							commitCount++
 						}
 					}
-					if (commitCount == 1) != schedule.isCommitted {
-						t.Errorf("commit_count=%d, expected is_committed=%v", commitCount, schedule.isCommitted)
+					if (commitCount == 1) != isCommitted {
+						t.Errorf("commit_count=%d, expected is_committed=%v", commitCount, isCommitted)
 					}
-					transfer.requireBalances(schedule.isCommitted)
+					transfer.requireBalances(isCommitted)
 				})
 			}
 		}
@@ -124,22 +121,19 @@ func TestMisplacedMultiplexedStepAbortsItsTransaction(t *testing.T) {
 }
 
 func TestEqualStepsThatAreNoCopiesBothApply(t *testing.T) {
-	for name, test := range map[string]struct {
-		requestIDs [4]uint64
-		isNumbered bool
-	}{
-		"unique request IDs":    {requestIDs: [4]uint64{9, 5, 7, 1}},
+	for name, requestIDs := range map[string][4]uint64{
+		"unique request IDs":    {9, 5, 7, 1},
 		"no request IDs":        {},
-		"one request ID":        {requestIDs: [4]uint64{7, 7, 7, 7}},
-		"alternate request IDs": {requestIDs: [4]uint64{1, 2, 1, 2}},
-		"step numbers":          {requestIDs: [4]uint64{1, 2, 2, 2}, isNumbered: true},
+		"one request ID":        {7, 7, 7, 7},
+		"alternate request IDs": {1, 2, 1, 2},
+		"a repeated request ID": {1, 2, 2, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := connectSharedNode(t)
-			transfer, stream := newSteppedTransfer(node, test.isNumbered), node.openMultiplex(t.Context())
+			transfer, stream := newSteppedTransfer(node, true), node.openMultiplex(t.Context())
 			transfer.steps[2].Operations = transfer.steps[1].Operations
 			for index, step := range transfer.steps {
-				if failure := exchangeStep(t, stream, test.requestIDs[index], step); failure != nil {
+				if failure := exchangeStep(t, stream, requestIDs[index], step); failure != nil {
 					t.Fatalf("step_index=%d has error=%v", index, failure)
 				}
 			}
@@ -163,7 +157,7 @@ func TestMisplacedTransactStepAbortsItsTransaction(t *testing.T) {
 				step.TransactionId = nil
 				steps = append(steps, step)
 			}
-			if _, err := runSteps(node.openTransact(t.Context()), steps...); isCommitted {
+			if _, err := runSteps(node.openRawTransact(t.Context()), steps...); isCommitted {
 				requireNoError(t, err)
 			} else {
 				requireFailure(t, err, codes.Aborted, parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
@@ -175,11 +169,41 @@ func TestMisplacedTransactStepAbortsItsTransaction(t *testing.T) {
 
 func TestMultiplexedStepCannotJoinATransactStream(t *testing.T) {
 	node := connectSharedNode(t)
-	transfer, stream := newSteppedTransfer(node, false), node.openTransact(t.Context())
+	transfer, stream := newSteppedTransfer(node, true), node.openRawTransact(t.Context())
 	requireNoError(t, getError(runSteps(stream, transfer.steps[:2]...)))
-	if exchangeStep(t, node.openMultiplex(t.Context()), 2, transfer.steps[1]) == nil {
-		t.Error("the copy of the debit succeeded")
+	if exchangeStep(t, node.openMultiplex(t.Context()), 2, transfer.steps[2]) == nil {
+		t.Error("the next step succeeded on another stream")
 	}
 	requireFailure(t, getError(runSteps(stream, transfer.steps[2:]...)), codes.Aborted, parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
 	transfer.requireBalances(false)
+}
+
+func TestUnnumberedTransactStepsCannotWriteOrCommit(t *testing.T) {
+	for name, stepIndexes := range map[string][]int{
+		"repeated debit": {0, 1, 1, 2, 3}, "dropped credit": {0, 1, 3}, "dropped writes": {0, 3}, "only the commit": {3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := connectSharedNode(t)
+			transfer := newSteppedTransfer(node, false)
+			var steps []*parakvv1.TransactionStep
+			for _, index := range stepIndexes {
+				steps = append(steps, transfer.steps[index])
+			}
+			_, err := runSteps(node.openRawTransact(t.Context()), steps...)
+			requireFailure(t, err, codes.InvalidArgument, parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT)
+			transfer.requireBalances(false)
+		})
+	}
+}
+
+func TestReadsAndASoleStepNeedNoNumbers(t *testing.T) {
+	node, key := connectSharedNode(t), newKeyFactory()
+	soleStep := makeCommitStep(makePut(key("a"), "v"))
+	soleStep.Begin = makeLongBegin()
+	requireNoError(t, getError(runSteps(node.openRawTransact(t.Context()), soleStep)))
+	responses, err := runSteps(node.openRawTransact(t.Context()), makeGetStep(key("b")), makeGetStep(key("a")))
+	requireNoError(t, err)
+	if value := responses[1].GetGet().Rows[0].Value; string(value) != "v" {
+		t.Fatalf("value=%q, expected v", value)
+	}
 }

@@ -122,7 +122,7 @@ func (c tlsCluster) listConnectionKinds() map[string]connectionKind {
 			}
 			// After a failed send, the receive returns the status of the stream.
 			_ = stream.Send(&parakvv1.TransactionStep{
-				Operations: []*parakvv1.Operation{makePut(key, "written")}, Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}},
+				StepNumber: 1, Operations: []*parakvv1.Operation{makePut(key, "written")}, Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}},
 			})
 			return getError(stream.Recv())
 		}},

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/harness/steptest"
 )
 
 // makeLongBegin keeps the idle timeout from ending a transaction within a test.
@@ -33,6 +34,12 @@ func makeCommitStep(operations ...*parakvv1.Operation) *parakvv1.TransactionStep
 }
 
 func (n testNode) openTransact(ctx context.Context) parakvv1.KeyValue_TransactClient {
+	n.t.Helper()
+	return steptest.NumberSteps(n.openRawTransact(ctx))
+}
+
+// openRawTransact returns a stream that does not set step_number.
+func (n testNode) openRawTransact(ctx context.Context) parakvv1.KeyValue_TransactClient {
 	n.t.Helper()
 	stream, err := n.Transact(ctx)
 	requireNoError(n.t, err)

@@ -1644,7 +1644,7 @@ type TransactionStep struct {
 	Action isTransactionStep_Action `protobuf_oneof:"action"`
 	// 1 in the first step, and one more in each later step; a rollback needs none.
 	// Any other number aborts the transaction. If the first step has 0, so must all,
-	// and the node cannot detect a step that a proxy reorders or drops.
+	// and the transaction can only read, unless its one step has both begin and commit.
 	StepNumber    uint32 `protobuf:"varint,8,opt,name=step_number,json=stepNumber,proto3" json:"step_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

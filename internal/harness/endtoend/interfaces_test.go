@@ -18,6 +18,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/harness/steptest"
 )
 
 // write is a Put of value, or an Add of 1 that may create the key if value is nil.
@@ -195,6 +196,7 @@ func (g grpcInterface) commitAfter(ctx context.Context, writes []write, read fun
 	defer cancel()
 	stream, err := g.stub.Transact(ctx)
 	if err == nil {
+		stream = steptest.NumberSteps(stream)
 		err = read(stream)
 	}
 	if err != nil {

@@ -132,7 +132,7 @@ func TestConvergenceRejectsRemainingLock(t *testing.T) {
 		t.Fatal(failure)
 	}
 	operations := encodeOperations([]history.Operation{{Type: history.OperationPut, Key: "a"}})
-	step := &parakvv1.TransactionStep{TransactionId: id, Begin: &parakvv1.BeginTransaction{}, Operations: operations}
+	step := &parakvv1.TransactionStep{TransactionId: id, StepNumber: 1, Begin: &parakvv1.BeginTransaction{}, Operations: operations}
 	c.Hosts[0].Submit(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
 	testcheck.RequireNoError(t, c.RunFor(100*time.Millisecond))
 	if err := c.WaitUntilConverged(time.Second); !errors.Is(err, ErrTimeout) {

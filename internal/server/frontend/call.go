@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
@@ -42,19 +43,20 @@ func WaitForCallback[Result any](ctx context.Context, b *Backend, start func(cal
 	return result, err
 }
 
-// executeRequest submits request with the deadline of ctx and waits for its response.
-func (b *Backend) executeRequest(ctx context.Context, request *parakvv1.Request) (*parakvv1.Response, error) {
+// executeRequest submits request with the deadline of ctx and waits for its response. rejection is as in node.Submission.
+func (b *Backend) executeRequest(ctx context.Context, request *parakvv1.Request, rejection *parakvv1.Error) (*parakvv1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
 	request.TimeoutMicroseconds = GetTimeoutMicroseconds(ctx)
 	response, err := WaitForCallback(ctx, b, func(respond func(*parakvv1.Response)) {
-		b.node.Submit(request, func(response *parakvv1.Response) {
+		caller := coordinator.Respond(func(response *parakvv1.Response) {
 			if !coordinator.HasRows(response) {
 				response = proto.CloneOf(response) // It is valid only during the callback.
 			}
 			respond(response)
 		})
+		b.node.SubmitAll([]*node.Submission{{Request: request, RequestBytes: request.SizeVT(), Rejection: rejection, Caller: caller}}, node.AnyLoop)
 	})
 	if err != nil {
 		return nil, err

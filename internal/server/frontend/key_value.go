@@ -21,7 +21,7 @@ func (s *keyValueService) executeRequest(ctx context.Context, request *parakvv1.
 	if err != nil {
 		return nil, makeAmbiguous(err, request.GetTransactionID())
 	}
-	return b.executeRequest(ctx, request)
+	return b.executeRequest(ctx, request, nil)
 }
 
 // makeAmbiguous converts the error of GetBackend for a request that may have a transactionID.

@@ -16,7 +16,7 @@ const (
 
 // stepReader receives the steps of a Transact stream ahead of their execution,
 // so that consecutive small writes share one request to the event loop. It checks
-// and clears their numbers, in which a merge would leave gaps.
+// their numbers before a merge leaves gaps in them.
 type stepReader struct {
 	ctx      context.Context
 	received chan receivedStep
@@ -37,24 +37,12 @@ type receivedStep struct {
 	isMergeable bool
 }
 
-// startStepReader receives the steps after first until the stream ends, from the first
-// call of takeSteps.
-func startStepReader(stream parakvv1.KeyValue_TransactServer, first *parakvv1.TransactionStep) *stepReader {
-	r := &stepReader{ctx: stream.Context(), received: make(chan receivedStep, maxReadAheadStepCount), resume: make(chan struct{}, 1), isPaused: true}
-	// The coordinator rejects a wrong number in first, because only it knows whether
-	// another delivery of the transaction ID may commit.
-	_ = r.takeStepNumber(first)
+// startStepReader receives the steps after the first, which counter has counted, until the stream
+// ends. It starts with the first call of takeSteps.
+func startStepReader(stream parakvv1.KeyValue_TransactServer, counter coordinator.StepCounter) *stepReader {
+	r := &stepReader{ctx: stream.Context(), counter: counter, received: make(chan receivedStep, maxReadAheadStepCount), resume: make(chan struct{}, 1), isPaused: true}
 	go r.receiveSteps(stream)
 	return r
-}
-
-// takeStepNumber clears the number of step, or returns an error if that is not the next.
-func (r *stepReader) takeStepNumber(step *parakvv1.TransactionStep) error {
-	if failure := r.counter.CountStep(step.StepNumber); failure != nil {
-		return ConvertError(failure)
-	}
-	step.StepNumber = 0
-	return nil
 }
 
 func (r *stepReader) receiveSteps(stream parakvv1.KeyValue_TransactServer) {
@@ -68,7 +56,9 @@ func (r *stepReader) receiveSteps(stream parakvv1.KeyValue_TransactServer) {
 		}
 		step, err := receiveStep(stream)
 		if err == nil && step.GetRollback() == nil {
-			err = r.takeStepNumber(step)
+			if failure := r.counter.CountStep(step); failure != nil {
+				err = ConvertError(failure)
+			}
 		}
 		last = receivedStep{step, err, err == nil && step.Action == nil && step.Begin == nil && step.SizeVT() <= maxReadAheadStepBytes}
 		select {

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // Transact submits a step only after the previous one succeeded. Otherwise the
@@ -30,14 +31,18 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 			return ConvertError(failure)
 		}
 	}
+	// The node reports a rejection of the first step, because only it knows whether
+	// another delivery of the transaction ID may commit.
+	var counter coordinator.StepCounter
+	rejection := counter.CountStep(step)
 	step.Begin = cmp.Or(step.Begin, &parakvv1.BeginTransaction{})
 	defer b.rollBackTransaction(transactionID)
 
-	reader := startStepReader(stream, step)
+	reader := startStepReader(stream, counter)
 	for reportedID, stepCount := transactionID, 1; ; reportedID = nil {
 		step.TransactionId = transactionID
-		isFinal := isFinalStep(step)
-		response, err := b.executeRequest(stream.Context(), &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
+		isFinal, submittedNumber := isFinalStep(step), step.StepNumber
+		response, err := b.executeRequest(stream.Context(), &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}, rejection)
 		// Like any pipelined write, a merged one is acknowledged even if it failed.
 		// The last of the steps reports the failure.
 		for range stepCount - 1 {
@@ -54,6 +59,9 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 		}
 		if step, stepCount, err = reader.takeSteps(); err != nil {
 			return ignoreEOF(err)
+		}
+		if submittedNumber != 0 {
+			step.StepNumber = submittedNumber + 1
 		}
 	}
 }

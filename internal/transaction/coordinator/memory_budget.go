@@ -52,7 +52,7 @@ func (t *transaction) releaseBytes() {
 		t.memoryBudget.Add(-t.retainedBytes)
 		t.retainedBytes = 0
 		t.operations, t.keys, t.keyIndexes, t.readSpans, t.record, t.unsentParts = nil, nil, nil, nil, nil, nil
-		t.lockedGroups, t.written, t.callers, t.order.stepsByRequestID, t.sortedWrites = nil, nil, nil, nil, nil
+		t.lockedGroups, t.written, t.callers, t.sortedWrites = nil, nil, nil, nil
 		b := t.buffers
 		b.firstStep, t.decide.request = step{}, wire.Decide{}
 		clear(b.keys[:])

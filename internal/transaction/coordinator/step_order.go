@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 )
@@ -22,14 +20,18 @@ type StepCounter struct {
 	hasStep    bool
 }
 
-// CountStep returns an error unless number is that of the next step.
-func (c *StepCounter) CountStep(number uint32) *parakvv1.Error {
-	expected := c.lastNumber + 1
+// CountStep returns an error unless step is the next one. Steps without numbers may only read,
+// because a lost or repeated one is undetectable. A step with both begin and commit has no others.
+func (c *StepCounter) CountStep(step *parakvv1.TransactionStep) *parakvv1.Error {
+	number, expected, isCommit := step.StepNumber, c.lastNumber+1, step.GetCommit() != nil
 	if c.lastNumber == 0 && (c.hasStep || number == 0) {
 		expected = 0
 	}
 	if number != expected {
 		return parakvv1.NewError(reasonUnavailable, "a step has step_number=%d, expected %d: a step was repeated, reordered or lost", number, expected)
+	}
+	if isOnlyStep := step.Begin != nil && isCommit; number == 0 && !isOnlyStep && (isCommit || len(step.Operations) > 0) {
+		return parakvv1.NewError(reasonInvalid, "a step with operations or a commit has step_number=0: number all steps of the transaction from 1")
 	}
 	c.lastNumber, c.hasStep = number, true
 	return nil
@@ -39,19 +41,13 @@ func (c *StepCounter) CountStep(number uint32) *parakvv1.Error {
 type stepOrder struct {
 	stream  StreamID
 	counter StepCounter
-	// stepsByRequestID finds the copy of a step that has no number. It becomes nil once the
-	// client has used one request_id for two different steps, because equal steps are then valid.
-	stepsByRequestID map[uint64]*parakvv1.TransactionStep
 }
 
-// admitRequest returns an error unless request is the next step.
-func (o *stepOrder) admitRequest(request *parakvv1.Request, stream StreamID) *parakvv1.Error {
-	step := request.GetStep()
+// admitStep returns an error unless step is the next one.
+func (o *stepOrder) admitStep(step *parakvv1.TransactionStep, stream StreamID) *parakvv1.Error {
 	switch {
 	case !o.counter.hasStep:
-		if o.stream = stream; step.StepNumber == 0 {
-			o.stepsByRequestID = map[uint64]*parakvv1.TransactionStep{}
-		}
+		o.stream = stream
 	case step.GetRollback() != nil:
 		return nil
 	case step.Begin != nil:
@@ -59,25 +55,13 @@ func (o *stepOrder) admitRequest(request *parakvv1.Request, stream StreamID) *pa
 	case stream != o.stream:
 		return parakvv1.NewError(reasonUnavailable, "a step arrived on another stream than the first step of its transaction")
 	}
-	if failure := o.counter.CountStep(step.StepNumber); failure != nil {
-		return failure
-	}
-	switch earlier := o.stepsByRequestID[request.RequestId]; {
-	case o.stepsByRequestID == nil:
-	case earlier == nil && len(o.stepsByRequestID) < maxQueuedStepCount:
-		o.stepsByRequestID[request.RequestId] = step
-	case !proto.Equal(earlier, step):
-		o.stepsByRequestID = nil
-	case len(step.Operations) > 0:
-		return parakvv1.NewError(reasonUnavailable, "two equal steps have request_id=%d: set step_number if the second is not a copy", request.RequestId)
-	}
-	return nil
+	return o.counter.CountStep(step)
 }
 
 // enqueueInOrder queues s, which is the step of request, or a rejection in its place.
 func (t *transaction) enqueueInOrder(request *parakvv1.Request, stream StreamID, s *step) {
 	if t.getState() == commitstate.Open {
-		if failure := t.order.admitRequest(request, stream); failure != nil {
+		if failure := t.order.admitStep(request.GetStep(), stream); failure != nil {
 			*s = step{rejection: failure, deadline: s.deadline, caller: s.caller}
 		}
 	}

@@ -182,7 +182,8 @@ type transaction struct {
 	host *simulation.Host
 	id   []byte
 	// begin is nil once the first step is sent.
-	begin *parakvv1.BeginTransaction
+	begin     *parakvv1.BeginTransaction
+	stepCount uint32
 }
 
 // createTransaction sends nothing. Its priority is the time of its first request.
@@ -230,7 +231,8 @@ func (t *transaction) submitBatch(batch ...*parakvv1.Operation) *transaction {
 }
 
 func (t *transaction) submitStep(step *parakvv1.TransactionStep) call {
-	step.TransactionId, step.Begin, t.begin = t.id, t.begin, nil
+	t.stepCount++
+	step.TransactionId, step.StepNumber, step.Begin, t.begin = t.id, t.stepCount, t.begin, nil
 	return t.script.submitRequest(t.host, &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
 }
 

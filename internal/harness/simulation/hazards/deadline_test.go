@@ -16,7 +16,7 @@ func (s *script) submitTimedCommit(isBatch bool, timeout time.Duration, writes o
 		t := s.beginTransaction(s.coordinator, string(writes[0].Key)).submitWrites(writes[0])
 		t.awaitSuccess()
 		request.Body = &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{
-			TransactionId: t.id, Operations: writes[1:], Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}},
+			TransactionId: t.id, StepNumber: 2, Operations: writes[1:], Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}},
 		}}
 	}
 	request.TimeoutMicroseconds = uint64(timeout.Microseconds())
