@@ -132,7 +132,7 @@ func continuesTransaction(request *parakvv1.Request) bool {
 
 func (s *shard) startRequest(submission *Submission) {
 	submission.isStarted = true
-	s.coordinator.Submit(submission.Request, submission.transactionID, submission.Stream, submission.deadline, submission)
+	s.coordinator.Submit(submission.Request, submission.RequestBytes, submission.transactionID, submission.Stream, submission.deadline, submission)
 }
 
 func (s *shard) rejectRequest(submission *Submission, failure *parakvv1.Error) {

@@ -21,7 +21,7 @@ const (
 	MaxReadBytes = 16 << 20
 	// MaxLockBytes limits the locks and the record that a transaction replicates.
 	// The limits above imply it, unless a transaction scans very many ranges or
-	// changes a key with a large condition in very many steps.
+	// is near all of them and also writes the keys of large conditions.
 	MaxLockBytes = 192 << 20
 	// MaxMessageBytes is the largest gRPC message that a node or client accepts.
 	MaxMessageBytes = 32 << 20

@@ -75,11 +75,14 @@ func (s *Span) Code(c *codec.Codec) {
 	c.Bytes(&s.End)
 }
 
+// Clone returns a copy that shares no bytes with s.
+func (s Span) Clone() Span { return Span{Start: bytes.Clone(s.Start), End: bytes.Clone(s.End)} }
+
 // CloneSpans returns a copy of spans that shares no bytes with them.
 func CloneSpans(spans []Span) []Span {
 	cloned := slices.Clone(spans)
 	for index, span := range spans {
-		cloned[index] = Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
+		cloned[index] = span.Clone()
 	}
 	return cloned
 }

@@ -26,9 +26,8 @@ type transactionBuffers struct {
 	handlePrepareResult, handleRecordOutcome router.Handler
 	handleWaiting, stageCommit               func()
 
-	firstStep    step
+	batchStep    step
 	steps        [1]*step
-	callers      [4]Caller
 	lockedGroups [bufferedKeyCount]kv.GroupID
 	written      [bufferedKeyCount]int
 	operations   [bufferedKeyCount]*parakvv1.Operation
@@ -53,18 +52,19 @@ func (c *Coordinator) allocateTransaction() *transaction {
 		b.stageCommit = t.stageCommit
 	}
 	*t = transaction{
-		Coordinator: c, buffers: b, steps: b.steps[:0], callers: b.callers[:0], calls: router.MakeCallSet(b.calls[:0]),
+		Coordinator: c, buffers: b, steps: b.steps[:0], calls: router.MakeCallSet(b.calls[:0]),
 		written: b.written[:0], operations: b.operations[:0], keys: b.keys[:0],
 	}
 	t.lockedGroups = b.lockedGroups[:0]
 	return t
 }
 
-func (t *transaction) allocateStep() *step {
-	if len(t.steps) == 0 && len(t.callers) == 0 {
-		return &t.buffers.firstStep
+func (t *transaction) copyStep(s *step) *step {
+	if !s.isBatch {
+		return new(*s)
 	}
-	return new(step)
+	t.buffers.batchStep, t.batchCaller = *s, s.caller
+	return &t.buffers.batchStep
 }
 
 // RecycleTransactions must follow each batch of events. By then no method of a
@@ -75,8 +75,8 @@ func (c *Coordinator) RecycleTransactions() {
 			panic(fmt.Sprintf("transaction %v is recycled in state=%v", t.meta.ID, t.getState()))
 		}
 		t.freePrepares()
-		for _, caller := range t.callers {
-			caller.Release()
+		if t.batchCaller != nil {
+			t.batchCaller.Release()
 		}
 		c.freeTransactionBuffers.Free(t.buffers)
 		if invariants.Enabled {

@@ -84,9 +84,9 @@ func GetTimeout(microseconds uint64, defaultTimeout time.Duration) time.Duration
 	return cmp.Or(time.Duration(min(microseconds, uint64(parakvv1.MaxTimeout.Microseconds())))*time.Microsecond, defaultTimeout)
 }
 
-// Submit starts a request. transactionID is that of a batch or step. deadline is
+// Submit starts a request whose encoding has requestBytes. transactionID is that of a batch or step. deadline is
 // on the monotonic clock.
-func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, stream StreamID, deadline time.Duration, caller Caller) {
+func (c *Coordinator) Submit(request *parakvv1.Request, requestBytes int, transactionID []byte, stream StreamID, deadline time.Duration, caller Caller) {
 	switch body := request.Body.(type) {
 	case *parakvv1.Request_CommitBatch:
 		s := &step{operations: body.CommitBatch.GetOperations(), isBatch: true, isCommit: true, deadline: deadline, caller: caller}
@@ -101,7 +101,7 @@ func (c *Coordinator) Submit(request *parakvv1.Request, transactionID []byte, st
 		s := &step{
 			operations: body.Step.GetOperations(), get: body.Step.GetGet(), scan: body.Step.GetScan(),
 			isCommit: body.Step.GetCommit() != nil, isRollback: body.Step.GetRollback() != nil,
-			deadline: c.getStepDeadline(body.Step.GetCommit(), deadline), caller: caller,
+			deadline: c.getStepDeadline(body.Step.GetCommit(), deadline), caller: caller, requestBytes: requestBytes,
 		}
 		if t := c.findTransaction(transactionID, body.Step.GetBegin(), s); t != nil {
 			t.enqueueInOrder(request, stream, s)
@@ -215,6 +215,7 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 	t.abortAfter = meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now)))
 	if t.isInteractive = isInteractive; isInteractive {
 		c.conflictLimit.openCount++
+		t.encodedID, t.meta.RecordKey = bytes.Clone(encodedID), bytes.Clone(meta.RecordKey)
 	}
 	c.transactions[meta.ID] = t
 	c.transactionOrder = append(c.transactionOrder, orderedTransaction{transaction: t})

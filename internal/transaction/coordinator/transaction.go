@@ -35,6 +35,10 @@ type step struct {
 	// deadline and abortAt are on the monotonic clock.
 	deadline, abortAt time.Duration
 	caller            Caller
+	// requestBytes is the size of the encoded request, which the step's keys and values may alias. It is zero for a batch.
+	requestBytes int
+	// queuedBytes is the part of retainedBytes that the step's response releases.
+	queuedBytes int
 }
 
 func (s *step) succeed(response *parakvv1.TransactionStepResponse) {
@@ -55,6 +59,15 @@ type keyEntry struct {
 	isUnsent bool
 	// isValueEvicted is set if version lacks its value.
 	isValueEvicted bool
+	// isReserved is set once a read for update has locked the key.
+	isReserved bool
+	// These describe the write in the latest Prepare.
+	isExpectedValueSent, isEffectSent bool
+}
+
+// canAwaitCommit reports whether the key has the lock that write needs, and a further Prepare would repeat an expected value.
+func (e *keyEntry) canAwaitCommit() bool {
+	return e.isExpectedValueSent && (e.isEffectSent || e.write.Effect == kv.EffectNone)
 }
 
 func (e *keyEntry) wasRead() bool { return e.write.Requires&kv.RequireVersion != 0 }
@@ -90,8 +103,8 @@ type transaction struct {
 	// written has the indexes in keys that operations changed since the last Prepare.
 	written []int
 
-	// callers have steps whose bytes the transaction refers to.
-	callers        []Caller
+	// batchCaller has the request of a batch, whose bytes the transaction refers to.
+	batchCaller    Caller
 	buffers        *transactionBuffers
 	prepareBuffers *prepareBuffers
 
@@ -102,8 +115,7 @@ type transaction struct {
 }
 
 func (t *transaction) enqueue(added *step) {
-	s := t.allocateStep()
-	*s, t.callers = *added, append(t.callers, added.caller)
+	s := t.copyStep(added)
 	s.abortAt = s.deadline - getAbortMargin(s.deadline-t.context.Now)
 	t.steps = append(t.steps, s)
 	t.requestTick()
@@ -160,6 +172,9 @@ func (t *transaction) takeStep() *step {
 	t.steps[0], t.steps = nil, t.steps[1:]
 	t.isStepRunning, t.idleSince = false, t.context.Now
 	t.isClientDone = t.isClientDone || s.isCommit || s.isRollback
+	if t.addRetainedBytes(-s.queuedBytes); s.get != nil || s.scan != nil {
+		t.calls.DropFinished() // Their handlers refer to the request and its rows.
+	}
 	return s
 }
 
@@ -216,8 +231,9 @@ func (t *transaction) applyOperations(operations []*parakvv1.Operation) bool {
 			return false
 		}
 		if !isLocalCheck {
-			entry.isUnsent = true
-			t.written = append(t.written, index)
+			if entry.isUnsent = true; !entry.canAwaitCommit() {
+				t.written = append(t.written, index)
+			}
 		}
 	}
 	return true

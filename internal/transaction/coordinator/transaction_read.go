@@ -2,14 +2,14 @@ package coordinator
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
-
-	"github.com/tidwall/btree"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 )
@@ -24,9 +24,7 @@ type readSet struct {
 	// freshSpans are those of the latest scans that asked all their groups for their clocks.
 	// Their later pages read the snapshot as it is.
 	freshSpans []kv.Span
-	// sortedWrites is nil, or has the index in keys of each key that the first sortedOperationCount operations change. Only scans extend it.
-	sortedWrites         *btree.Map[string, int]
-	sortedOperationCount int
+	ownWriteIndex
 }
 
 // maxFreshSpanCount scans can alternate their pages without asking for clocks again.
@@ -103,8 +101,9 @@ func (t *transaction) runGet(s *step) {
 	indexes := make([]int, len(s.get.Keys))
 	var unread []int
 	for position, key := range s.get.Keys {
-		indexes[position] = t.getOrCreateKeyIndex(key)
-		if entry := &t.keys[indexes[position]]; (!entry.wasRead() || entry.isValueEvicted) && !entry.write.Overwrites() {
+		indexes[position] = t.getOrCreateReadKeyIndex(key)
+		entry := &t.keys[indexes[position]]
+		if isCached := entry.wasRead() && !entry.isValueEvicted && (entry.isReserved || !s.get.ForUpdate); !isCached && !entry.write.Overwrites() {
 			unread = append(unread, indexes[position])
 		}
 	}
@@ -137,6 +136,7 @@ func (t *transaction) runGet(s *step) {
 				entry := &t.keys[index]
 				entry.version, entry.isValueEvicted, entry.isUnsent = result.versions[position], false, entry.isUnsent || !entry.wasRead()
 				entry.write.Requires, entry.write.ReadVersion = entry.write.Requires|kv.RequireVersion, entry.version.Timestamp
+				entry.isReserved = entry.isReserved || request.Reserve
 			}
 			if t.respondToGet(indexes); t.getState() == commitstate.Open {
 				t.limitCachedValues(unread)
@@ -144,6 +144,17 @@ func (t *transaction) runGet(s *step) {
 			t.runSteps()
 		})
 	})
+}
+
+// getOrCreateReadKeyIndex copies a new key, which would keep its request in memory.
+func (t *transaction) getOrCreateReadKeyIndex(key []byte) int {
+	newIndex := len(t.keys)
+	index := t.getOrCreateKeyIndex(key)
+	if index == newIndex {
+		t.keys[index].write.Key = bytes.Clone(key)
+		t.addRetainedBytes(len(key) + limits.ItemOverheadBytes)
+	}
+	return index
 }
 
 func (t *transaction) respondToGet(indexes []int) {
@@ -168,9 +179,11 @@ func (t *transaction) runScan(s *step) {
 	if !t.admitRead(failure, s.scan.ReadTimestamp, 1) {
 		return
 	}
-	r := t.newReader(s.deadline)
+	r, requestedSpan, requestedRowCount := t.newReader(s.deadline), p.span.Clone(), p.maxRowCount
+	p.span = t.skipOverwrittenRows(requestedSpan, p.reverse)
+	p.maxRowCount += min(t.countLeadingDeletions(p.span, p.reverse), math.MaxInt32-p.maxRowCount)
 	respondWithPage := func() {
-		if !t.mergeOwnWrites(p) {
+		if p.span, p.maxRowCount = requestedSpan, requestedRowCount; !t.mergeOwnWrites(p) {
 			return
 		}
 		t.addReadSpan(p.getCoveredSpan())
@@ -219,7 +232,8 @@ func (t *transaction) runScan(s *step) {
 
 // addReadSpan merges the spans whenever their number has doubled.
 func (t *transaction) addReadSpan(span kv.Span) {
-	if t.readSpans = append(t.readSpans, span); len(t.readSpans) > 2*t.mergedSpanCount {
+	t.addRetainedBytes(len(span.Start) + len(span.End) + limits.ItemOverheadBytes)
+	if t.readSpans = append(t.readSpans, span.Clone()); len(t.readSpans) > 2*t.mergedSpanCount {
 		t.mergeReadSpans()
 	}
 }
@@ -227,61 +241,4 @@ func (t *transaction) addReadSpan(span kv.Span) {
 func (t *transaction) mergeReadSpans() {
 	t.readSpans = kv.MergeSpans(t.readSpans)
 	t.mergedSpanCount = len(t.readSpans)
-}
-
-// listOwnWrites returns the keys in span that the transaction has changed, in order.
-func (t *transaction) listOwnWrites(span kv.Span) (own []*keyEntry) {
-	for ; t.sortedOperationCount < len(t.operations); t.sortedOperationCount++ {
-		key := t.operations[t.sortedOperationCount].Key
-		if index := t.getOrCreateKeyIndex(key); t.keys[index].write.Effect != kv.EffectNone {
-			if t.sortedWrites == nil {
-				t.sortedWrites = &btree.Map[string, int]{}
-			}
-			t.sortedWrites.Set(kv.ViewString(key), index)
-		}
-	}
-	if t.sortedWrites != nil {
-		t.sortedWrites.Ascend(kv.ViewString(span.Start), func(_ string, index int) bool {
-			isWithin := span.Contains(t.keys[index].write.Key)
-			if isWithin {
-				own = append(own, &t.keys[index])
-			}
-			return isWithin
-		})
-	}
-	return own
-}
-
-// mergeOwnWrites applies the transaction's writes to a page, which may end it
-// earlier. It returns false if it aborted the transaction.
-func (t *transaction) mergeOwnWrites(p *page) bool {
-	covered, direction := p.getCoveredSpan(), 1
-	if p.reverse {
-		direction = -1
-	}
-	own := t.listOwnWrites(covered)
-	if len(own) == 0 {
-		return true
-	}
-	if p.reverse {
-		slices.Reverse(own)
-	}
-	committed := p.rows
-	p.rows, p.byteCount = nil, 0
-	for hasCapacity := true; hasCapacity && len(own)+len(committed) > 0; {
-		if len(own) == 0 || (len(committed) > 0 && direction*bytes.Compare(committed[0].Key, own[0].write.Key) < 0) {
-			hasCapacity, committed = p.add(committed[0]), committed[1:]
-			continue
-		}
-		row := wire.Row{Key: own[0].write.Key}
-		if len(committed) > 0 && bytes.Equal(committed[0].Key, row.Key) {
-			row, committed = committed[0], committed[1:]
-		}
-		var isAccepted bool
-		if row.Version, isAccepted = t.applyOwnWrite(own[0], row.Version); !isAccepted {
-			return false
-		}
-		hasCapacity, own = !row.Version.Exists || p.add(row), own[1:]
-	}
-	return true
 }

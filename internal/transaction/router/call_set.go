@@ -17,11 +17,19 @@ func MakeCallSet(buffer []*Call) CallSet { return CallSet{calls: buffer[:0]} }
 // Start starts a call and adds it to the set.
 func (s *CallSet) Start(router *Router, call *Call) {
 	if len(s.calls) == cap(s.calls) {
-		s.calls = slices.DeleteFunc(s.calls, func(c *Call) bool { return c.id == 0 })
-		s.calls = slices.Grow(s.calls, max(len(s.calls), 8))
+		s.DropFinished()
+		previous := s.calls
+		if s.calls = slices.Grow(previous, max(len(previous), 8)); cap(s.calls) > cap(previous) {
+			clear(previous) // The owner of the initial buffer keeps it.
+		}
 	}
 	s.calls = append(s.calls, call)
 	router.Start(call)
+}
+
+// DropFinished lets the garbage collector free the calls that have finished.
+func (s *CallSet) DropFinished() {
+	s.calls = slices.DeleteFunc(s.calls, func(c *Call) bool { return c.id == 0 })
 }
 
 // Cancel ends all calls without running their handlers.

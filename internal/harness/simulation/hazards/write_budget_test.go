@@ -108,23 +108,3 @@ func TestRepeatedReadFetchesAnEvictedValueFromTheSameSnapshot(t *testing.T) {
 	writer.submitCommit().requireCommit()
 	s.requireBalances(100, 105)
 }
-
-// Each step sends the key's write again, with its condition.
-func TestRepeatedLargeConditionExceedsTheLockLimit(t *testing.T) {
-	s := startScript(t)
-	s.cluster.Network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
-		if len(frame.Data) > len(largestValue) {
-			return simulation.FrameDrop
-		}
-		return simulation.FrameDeliver
-	}
-	check := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE, Key: []byte(carol), Value: []byte(largestValue)}
-	writer := s.beginTransaction(s.coordinator, bob).submitWrites(makeAdd(bob, 10), check)
-	for range parakvv1.MaxLockBytes/len(largestValue) - 2 {
-		writer.submitWrites(makePut(carol, "small")).awaitSuccess()
-	}
-	failure := writer.submitCommit(makePut(carol, "small")).requireError(parakvv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED)
-	requireEqual(s, "limit_name", failure.Limit.Name, "max_lock_bytes")
-	writer.queryOutcome().requireOutcome(outcomeAborted)
-	s.requireBalances(100, 100)
-}
