@@ -43,6 +43,8 @@ type requestGenerator struct {
 	// ids and pageTokens are the recent ones.
 	ids        []parakvv1.TransactionID
 	pageTokens [][]byte
+	// stepCounts is indexed by transaction ID.
+	stepCounts map[string]uint32
 }
 
 func (g *requestGenerator) sampleTransactionID() []byte {
@@ -124,6 +126,19 @@ func (g *requestGenerator) fillMessage(message protoreflect.Message) {
 	if operation, isOperation := message.Interface().(*parakvv1.Operation); isOperation && g.IntN(20) > 0 {
 		g.repairOperation(operation)
 	}
+	if step, isStep := message.Interface().(*parakvv1.TransactionStep); isStep && g.IntN(10) > 0 {
+		g.numberStep(step)
+	}
+}
+
+// numberStep makes step the next one of its transaction.
+func (g *requestGenerator) numberStep(step *parakvv1.TransactionStep) {
+	g.stepCounts[string(step.TransactionId)]++
+	if step.StepNumber = g.stepCounts[string(step.TransactionId)]; step.StepNumber == 1 {
+		step.Begin = cmp.Or(step.Begin, &parakvv1.BeginTransaction{})
+	} else {
+		step.Begin = nil
+	}
 }
 
 // repairOperation clears the fields that do not fit the type.
@@ -144,7 +159,7 @@ func (g *requestGenerator) repairOperation(operation *parakvv1.Operation) {
 
 // submitRandomRequests returns the number of commits.
 func submitRandomRequests(cluster *simulation.Cluster, random *rand.Rand, requestCount int) (committedCount int, err error) {
-	g := &requestGenerator{Rand: random}
+	g := &requestGenerator{Rand: random, stepCounts: map[string]uint32{}}
 	var calls []*simulation.Call
 	for index := 0; index < requestCount && err == nil; index++ {
 		if g.host = cluster.Hosts[0]; g.IntN(10) == 0 {
