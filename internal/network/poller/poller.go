@@ -172,11 +172,11 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 			if !p.isWoken.Load() {
 				sleepThread(min(period, iterationAt-now))
 			}
-			p.system.wait(now, now, false, p.readSocket)
+			p.system.wait(now, now, false, p.handleSocketEvents)
 			continue
 		}
 		if now-activeAt < p.options.getSpinTime(load.isBusy, isDedicated) {
-			p.system.wait(now, now, false, p.readSocket)
+			p.system.wait(now, now, false, p.handleSocketEvents)
 			continue
 		}
 		parkAt := max(activeAt+parkDelay, hasTrafficUntil)
@@ -188,17 +188,17 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 		} else if !mayPark {
 			deadline = min(deadline, parkAt)
 		}
-		p.system.wait(now, deadline, mayPark, p.readSocket)
+		p.system.wait(now, deadline, mayPark, p.handleSocketEvents)
 		p.isSleeping.Store(false)
 		wasParked = mayPark
 	}
 }
 
-func (p *Poller) readSocket(descriptor int) {
+func (p *Poller) handleSocketEvents(descriptor int, events eventMask) {
 	p.isSleeping.Store(false)
 	p.hasReceived = true
 	if sockets := *p.sockets.Load(); descriptor < len(sockets) && sockets[descriptor] != nil {
-		sockets[descriptor].readAvailable()
+		sockets[descriptor].handleEvents(events)
 	}
 }
 

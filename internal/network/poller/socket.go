@@ -25,6 +25,14 @@ type Stream interface {
 	Consume(byteCount int) error
 }
 
+// eventMask is a set of readiness events. An error or a hang-up counts as both.
+type eventMask int16
+
+const (
+	eventReadable eventMask = unix.POLLIN
+	eventWritable eventMask = unix.POLLOUT
+)
+
 // Socket is a connection that a Poller reads.
 type Socket struct {
 	poller *Poller
@@ -40,6 +48,13 @@ type Socket struct {
 	writeMutex sync.RWMutex
 	descriptor int
 	endOnce    sync.Once
+
+	// interestMutex guards interest and isEnding.
+	interestMutex sync.Mutex
+	interest      eventMask
+	isEnding      bool
+	// writable receives one signal for each time that interest gains eventWritable.
+	writable chan struct{}
 }
 
 // Adopt takes a TCP or TLS connection away from the Go runtime, which would otherwise wake a thread
@@ -52,15 +67,18 @@ func (p *Poller) Adopt(connection net.Conn) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{poller: p, session: session, ended: make(chan struct{})}
+	s := &Socket{poller: p, session: session, ended: make(chan struct{}), writable: make(chan struct{}, 1)}
 	controlErr := rawConn.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
-	return s, errors.Join(controlErr, os.NewSyscallError("fcntl", err))
+	if err := errors.Join(controlErr, os.NewSyscallError("fcntl", err)); err != nil {
+		return nil, err
+	}
+	p.setSocket(s.descriptor, s)
+	return s, nil
 }
 
 // Start passes the incoming bytes to stream.
 func (s *Socket) Start(stream Stream) {
-	s.stream = s.session.WrapStream(stream)
-	s.poller.setSocket(s.descriptor, s)
+	s.RunBetweenReads(func() { s.stream = s.session.WrapStream(stream) })
 	s.SetReading(true)
 }
 
@@ -73,17 +91,45 @@ func (p *Poller) setSocket(descriptor int, socket *Socket) {
 	p.sockets.Store(&sockets)
 }
 
-// SetReading pauses or resumes reading. Calls must not be concurrent, and must
-// alternate. It must not be called after Close.
-func (s *Socket) SetReading(isReading bool) {
-	if err := s.poller.system.setInterest(s.descriptor, isReading); err != nil {
+// SetReading pauses or resumes reading.
+func (s *Socket) SetReading(isReading bool) { s.setInterest(eventReadable, isReading) }
+
+// setInterest has no effect once the Socket has ended.
+func (s *Socket) setInterest(event eventMask, isEnabled bool) {
+	var err error
+	s.interestMutex.Lock()
+	next := s.interest &^ event
+	if isEnabled {
+		next |= event
+	}
+	if next != s.interest && !s.isEnding {
+		err, s.interest = s.poller.system.setInterest(s.descriptor, s.interest, next), next
+	}
+	s.interestMutex.Unlock()
+	if err != nil {
 		s.End(err)
+	}
+}
+
+func (s *Socket) handleEvents(events eventMask) {
+	if events&^eventReadable != 0 {
+		s.setInterest(eventWritable, false)
+		select {
+		case s.writable <- struct{}{}:
+		default:
+		}
+	}
+	if events&^eventWritable != 0 {
+		s.readAvailable()
 	}
 }
 
 func (s *Socket) readAvailable() {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
+	if s.stream == nil {
+		return
+	}
 	for range maxReadsPerEvent {
 		select {
 		case <-s.ended:
@@ -123,7 +169,8 @@ func (s *Socket) RunBetweenReads(task func()) {
 
 // Write writes a prefix of data. If the socket's buffer is full, it waits for at
 // most timeout, and with a zero timeout it returns 0 bytes at once. The next call
-// must start with the bytes that remain, because TLS may have sent a part of them.
+// must start with the bytes that remain, because TLS may have sent a part of them. The
+// Poller ends the wait, so its own goroutine must pass a zero timeout.
 func (s *Socket) Write(data []byte, timeout time.Duration) (int, error) {
 	return s.session.Write(data, func(data []byte) (int, error) { return s.writeRaw(data, timeout) })
 }
@@ -142,10 +189,19 @@ func (s *Socket) writeRaw(data []byte, timeout time.Duration) (int, error) {
 		} else if remaining <= 0 {
 			return 0, os.ErrDeadlineExceeded
 		}
-		// An error shows in the next write.
-		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLOUT}}, int(remaining.Milliseconds())+1)
+		s.waitUntilWritable(remaining)
 	}
 	return 0, net.ErrClosed
+}
+
+// waitUntilWritable occupies no thread, because any number of sockets may wait. It can return early.
+func (s *Socket) waitUntilWritable(timeout time.Duration) {
+	s.setInterest(eventWritable, true)
+	select {
+	case <-s.writable:
+	case <-s.ended: // The next write fails.
+	case <-time.After(timeout):
+	}
 }
 
 // DelayAcknowledgements makes the kernel acknowledge every second small packet instead of
@@ -165,8 +221,11 @@ func (s *Socket) HasUnreadInput() bool {
 func (s *Socket) End(cause error) {
 	s.endOnce.Do(func() {
 		s.cause = cause
+		s.interestMutex.Lock()
+		defer s.interestMutex.Unlock()
+		s.isEnding = true
 		// Both fail only for a socket that is paused or already disconnected.
-		_ = s.poller.system.setInterest(s.descriptor, false)
+		_ = s.poller.system.setInterest(s.descriptor, s.interest, 0)
 		_ = unix.Shutdown(s.descriptor, unix.SHUT_RDWR)
 		close(s.ended)
 	})

@@ -57,12 +57,15 @@ func controlEpoll(epoll, operation, descriptor int, events uint32) error {
 	return unix.EpollCtl(epoll, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
 }
 
-func (s *systemPoller) setInterest(descriptor int, isReading bool) error {
-	operation := unix.EPOLL_CTL_DEL
-	if isReading {
+// setInterest relies on epoll's events having the values of those of poll.
+func (s *systemPoller) setInterest(descriptor int, previous, next eventMask) error {
+	operation := unix.EPOLL_CTL_MOD
+	if next == 0 {
+		operation = unix.EPOLL_CTL_DEL
+	} else if previous == 0 {
 		operation = unix.EPOLL_CTL_ADD
 	}
-	return os.NewSyscallError("epoll_ctl", controlEpoll(s.epoll, operation, descriptor, unix.EPOLLIN))
+	return os.NewSyscallError("epoll_ctl", controlEpoll(s.epoll, operation, descriptor, uint32(next)))
 }
 
 func (s *systemPoller) watchEvent(descriptor int, handler func()) error {
@@ -85,8 +88,8 @@ func (s *systemPoller) collectEvents(epoll, timeoutMilliseconds int) int {
 	return int(count)
 }
 
-// wait calls onReadable for the sockets with data. It may return before deadline.
-func (s *systemPoller) wait(now, deadline time.Duration, mayPark bool, onReadable func(descriptor int)) {
+// wait calls onEvents for the sockets that are ready. It may return before deadline.
+func (s *systemPoller) wait(now, deadline time.Duration, mayPark bool, onEvents func(descriptor int, events eventMask)) {
 	timeout := 0
 	if deadline > now {
 		if deadline < s.timerAt || s.timerAt <= now {
@@ -106,7 +109,7 @@ func (s *systemPoller) wait(now, deadline time.Duration, mayPark bool, onReadabl
 		} else if descriptor == watchedEventKey {
 			s.onWatchedEvent()
 		} else if descriptor != s.event {
-			onReadable(descriptor)
+			onEvents(descriptor, eventMask(event.Events))
 		}
 	}
 }

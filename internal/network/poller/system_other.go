@@ -27,15 +27,15 @@ func newSystemPoller() (*systemPoller, error) {
 	}
 	unix.CloseOnExec(s.pipe[0])
 	unix.CloseOnExec(s.pipe[1])
-	return s, errors.Join(unix.SetNonblock(s.pipe[0], true), unix.SetNonblock(s.pipe[1], true), s.setInterest(s.pipe[0], true))
+	return s, errors.Join(unix.SetNonblock(s.pipe[0], true), unix.SetNonblock(s.pipe[1], true), s.setInterest(s.pipe[0], 0, eventReadable))
 }
 
-func (s *systemPoller) setInterest(descriptor int, isReading bool) error {
+func (s *systemPoller) setInterest(descriptor int, _, next eventMask) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.interests = slices.DeleteFunc(s.interests, func(interest unix.PollFd) bool { return int(interest.Fd) == descriptor })
-	if isReading {
-		s.interests = append(s.interests, unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN})
+	if next != 0 {
+		s.interests = append(s.interests, unix.PollFd{Fd: int32(descriptor), Events: int16(next)})
 	}
 	s.interrupt()
 	return nil
@@ -46,7 +46,7 @@ func (*systemPoller) watchEvent(int, func()) error { return errors.ErrUnsupporte
 // interrupt may find the pipe full, which interrupts just as well.
 func (s *systemPoller) interrupt() { _, _ = unix.Write(s.pipe[1], []byte{0}) }
 
-func (s *systemPoller) wait(now, deadline time.Duration, _ bool, onReadable func(descriptor int)) {
+func (s *systemPoller) wait(now, deadline time.Duration, _ bool, onEvents func(descriptor int, events eventMask)) {
 	s.mutex.Lock()
 	interests := slices.Clone(s.interests)
 	s.mutex.Unlock()
@@ -57,7 +57,7 @@ func (s *systemPoller) wait(now, deadline time.Duration, _ bool, onReadable func
 	}
 	for _, interest := range interests[1:] {
 		if interest.Revents != 0 {
-			onReadable(int(interest.Fd))
+			onEvents(int(interest.Fd), eventMask(interest.Revents))
 		}
 	}
 }

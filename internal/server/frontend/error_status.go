@@ -1,8 +1,13 @@
 package frontend
 
 import (
+	"encoding/base64"
+	"net/url"
+	"strings"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -15,12 +20,41 @@ func ConvertError(failure *parakvv1.Error) error {
 	return buildStatus(getStatusCode(failure.Reason), failure)
 }
 
+const (
+	// maxStatusBytes keeps a status and the other trailers within 8 KiB, the default limit of several gRPC libraries.
+	maxStatusBytes = 8<<10 - 512
+	// A message of elidedMessageBytes fits beside the longest key or transaction ID.
+	elidedMessageBytes = 256
+)
+
+// buildStatus shortens the message, and then the current value of a condition, if the status would exceed maxStatusBytes.
 func buildStatus(code codes.Code, failure *parakvv1.Error) error {
+	built := attachDetails(code, failure)
+	if countStatusBytes(built) <= maxStatusBytes {
+		return built.Err()
+	}
+	failure = proto.CloneOf(failure)
+	if message := failure.Message; len(message) > elidedMessageBytes {
+		failure.Message = strings.ToValidUTF8(message[:elidedMessageBytes/2]+"..."+message[len(message)-elidedMessageBytes/2:], "")
+	}
+	if excessBytes := countStatusBytes(attachDetails(code, failure)) - maxStatusBytes; excessBytes > 0 && len(failure.Condition.GetCurrentValue()) > 0 {
+		value := failure.Condition.CurrentValue
+		failure.Condition.CurrentValue, failure.Condition.CurrentValueTruncated = value[:max(len(value)-base64.RawStdEncoding.DecodedLen(excessBytes)-1, 0)], true
+	}
+	return attachDetails(code, failure).Err()
+}
+
+func attachDetails(code codes.Code, failure *parakvv1.Error) *status.Status {
 	plain := status.New(code, failure.Message)
 	if detailed, err := plain.WithDetails(failure); err == nil {
-		return detailed.Err()
+		return detailed
 	}
-	return plain.Err()
+	return plain
+}
+
+// countStatusBytes returns at least the size of the two trailers that carry built.
+func countStatusBytes(built *status.Status) int {
+	return len(url.PathEscape(built.Message())) + base64.RawStdEncoding.EncodedLen(proto.Size(built.Proto()))
 }
 
 // getStatusCode gives a definite failure a code that gRPC libraries never
