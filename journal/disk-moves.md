@@ -62,6 +62,5 @@ masked with the marker's file ID, because the marker of a new run starts at the 
 
 ## Not covered
 
-- On another machine, a copy of a killed node whose live pass read the active segment within the last 20 ms (two intervals) before the kill, or whose
-  only later sync, or first sync in a segment, ended within a thread's wake-up time of the kill.
+- On another machine, the last 20 ms before a kill. [An entry per sync](copies-of-two-killed-nodes-lose-a-commit.md) has since replaced the interval and the second word.
 - A copy of a running or killed node whose `END` file is outdated too, as when the last pass never ran. It is a consistent older copy.

@@ -108,5 +108,4 @@ a rollback is undetectable exactly if the *whole machine* returns and the reacha
 
 ## Not covered
 
-- A disk that drops its last synced writes leaves what a power loss leaves, if its machine reboots.
-- A snapshot of a whole cleanly stopped machine, and a block-level clone or its original on another machine, leave the same as a staggered shutdown.
+[run-number-guard-fails-open.md](run-number-guard-fails-open.md) replaces the run number, corrects the conclusions above, and has the two cases that remain.

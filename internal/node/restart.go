@@ -78,6 +78,7 @@ func (n *Node) restore() error {
 		previous = ancestors[len(ancestors)-1]
 	}
 	var latest nodeRecord
+	n.config.Log.PreviousRunID = previous.ID
 	n.log, err = raftlog.Open(n.config.Log, func(record []byte) error {
 		if len(record) > 0 && record[0] == replica.LogRecordTag {
 			return loader.Replay(record)
@@ -106,14 +107,15 @@ func (n *Node) restore() error {
 	}
 	n.liveness.Start(n.run, &latest.liveness, ancestors...)
 	n.liveness.SetDirectory(n.GetDirectory())
-	n.control.writeRun()
-	if err := n.config.Store.Flush(); err != nil {
-		return err
+	err = n.log.RecordRun(previous.ID, n.run.ID, func() error {
+		n.control.writeRun()
+		return n.config.Store.Flush()
+	})
+	if errors.Is(err, raftlog.ErrNoRunRecord) {
+		n.config.Logger.Warn("after a reboot, each replica will wait for all other voters; set CACHE_DIRECTORY to a writable directory outside the data volume", "error", err)
+		return nil
 	}
-	if err := n.log.RecordRunNumber(uint64(n.run.Incarnation)); err != nil {
-		n.config.Logger.Warn("after a reboot, an earlier snapshot of the data volume will pass as current", "error", err)
-	}
-	return nil
+	return err
 }
 
 func convertReplayError(err error) error {
@@ -127,8 +129,9 @@ func convertReplayError(err error) error {
 // decision durable before the new run replaces the evidence.
 func (n *Node) startLogRun(loader *replica.Loader, latest *nodeRecord) error {
 	continuity := n.log.GetContinuity()
-	isDamaged, isCopy := n.log.IsDamaged(), n.log.IsCopyOf(latest.segmentFile)
-	isChanged := continuity == raftlog.ContinuityBroken || n.log.IsRunNumberUsed(uint64(n.run.Incarnation))
+	isUnrecorded := continuity == raftlog.ContinuityUnrecorded && n.run.Incarnation > 1
+	isDamaged, isCopy := n.log.IsDamaged(), n.log.IsCopyOf(latest.segmentFile) || isUnrecorded
+	isChanged := continuity == raftlog.ContinuityBroken
 	isSuspect := isDamaged || isCopy || isChanged
 	if err := n.control.recordLossSigns(map[parakvv1.LossSign]bool{
 		parakvv1.LossSign_LOSS_SIGN_LOG_DAMAGED: isDamaged, parakvv1.LossSign_LOSS_SIGN_LOG_COPIED: isCopy, parakvv1.LossSign_LOSS_SIGN_LOG_CHANGED: isChanged && !isCopy,
@@ -147,14 +150,15 @@ func (n *Node) startLogRun(loader *replica.Loader, latest *nodeRecord) error {
 		}
 	}
 	if isSuspect {
-		n.config.Logger.Warn("the log may lack acknowledged records; each replica waits for all other voters", "is_damaged", isDamaged, "is_copy", isCopy, "is_changed", isChanged)
+		n.config.Logger.Warn("the log may lack acknowledged records; each replica waits for all other voters", "is_damaged", isDamaged, "is_copy", isCopy, "is_changed", isChanged,
+			"lacks_run_record", isUnrecorded)
 		if err := n.dropContacts(latest); err != nil {
 			return err
 		}
 	}
 	err := n.log.StartRun()
 	if errors.Is(err, raftlog.ErrNoSharedMemory) {
-		n.config.Logger.Warn("a restart after a crash of this process will count as one after a power loss", "error", err)
+		n.config.Logger.Warn("after a crash of this process, only the run record can prove the log's continuity", "error", err)
 		return nil
 	}
 	return err

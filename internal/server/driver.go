@@ -53,7 +53,7 @@ type driver struct {
 }
 
 // openDriver opens the node in store. The caller must call waitUntilStopped.
-func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, store *mvcc.Store, metricSet *metrics.Set) (*driver, error) {
+func openDriver(ctx context.Context, config Config, address string, pins map[int]*affinity.Pin, store *mvcc.Store, metricSet *metrics.Set) (*driver, error) {
 	d := &driver{config: config, clock: newMonotonicClock(readBootTime)}
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
 	err := catchStorageError(func() (err error) {
@@ -80,7 +80,7 @@ func openDriver(ctx context.Context, config Config, pins map[int]*affinity.Pin, 
 		d.node, err = node.Open(node.Config{
 			Environment:    d,
 			Store:          store,
-			Log:            raftlog.Options{Directory: dataDirectory(config.DataDirectory).getLogPath(), FS: config.FS, PreferDirectIO: true},
+			Log:            raftlog.Options{Directory: dataDirectory(config.DataDirectory).getLogPath(), FS: config.FS, PreferDirectIO: true, HostAddress: address},
 			ShardCount:     config.ShardCount,
 			Seed:           rand.Uint64(),
 			Logger:         config.Logger,

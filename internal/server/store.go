@@ -170,7 +170,7 @@ func (s *Server) bootstrapStore(ctx context.Context, store *mvcc.Store, member *
 }
 
 func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *membership.Member) error {
-	d, err := openDriver(ctx, s.config, s.pins, store, s.metrics)
+	d, err := openDriver(ctx, s.config, s.address, s.pins, store, s.metrics)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,10 @@
 package simulation
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
+)
 
 // sharedMemory implements raftlog.SharedMemory. Each process has its own copy, so a
 // stopped one cannot change that of its host.
@@ -27,20 +31,54 @@ func (m sharedMemory) clone() sharedMemory {
 	return cloned
 }
 
-// hostStorage implements raftlog.HostStorage.
-type hostStorage struct{ *process }
-
-func (s hostStorage) ReadWord(logID uint64) (value uint64, found bool) {
-	value, found = s.host.storedWords[logID]
-	return value, found
+// runRecord is the record of the log that last ran on a host.
+type runRecord struct {
+	raftlog.RunRecord
+	logID     uint64
+	syncedEnd raftlog.Position
 }
 
-func (s hostStorage) WriteWord(logID, value uint64) error {
+// cloneSynced returns the record as a power loss leaves it.
+func (r runRecord) cloneSynced() runRecord {
+	r.End, r.IsFromThisBoot = r.syncedEnd, false
+	return r
+}
+
+// hostStorage implements raftlog.HostStorage and raftlog.RunRecordWriter. A stopped process changes nothing.
+type hostStorage struct{ *process }
+
+func (s hostStorage) ReadRecord(logID uint64) (record raftlog.RunRecord, found bool) {
+	if s.host.runRecord.logID != logID {
+		return raftlog.RunRecord{}, false
+	}
+	return s.host.runRecord.RunRecord, true
+}
+
+func (s hostStorage) CreateRecord(logID uint64, runIDs [2]uint64, end raftlog.Position) (raftlog.RunRecordWriter, error) {
 	if !s.stopped {
-		s.host.storedWords = map[uint64]uint64{logID: value}
+		s.host.runRecord = runRecord{raftlog.RunRecord{RunIDs: runIDs, End: end, IsFromThisBoot: true}, logID, end}
+	}
+	return s, nil
+}
+
+func (s hostStorage) SetEnd(end raftlog.Position) {
+	if !s.stopped {
+		s.host.runRecord.End = end
+	}
+}
+
+func (s hostStorage) Close() error {
+	if !s.stopped {
+		s.host.runRecord.syncedEnd = s.host.runRecord.End
 	}
 	return nil
 }
+
+// RemoveRunRecord erases the second disk of a stopped node's host, as a move to another machine does.
+func (h *Host) RemoveRunRecord() { h.runRecord = runRecord{} }
+
+// RemoveSharedMemory erases the shared memory of a stopped node without a reboot, as a new container does.
+func (h *Host) RemoveSharedMemory() { h.memory = nil }
 
 // Stop ends the node cleanly, as SIGTERM does. It does nothing if the node is down. An
 // Interceptor must not call it.
@@ -56,5 +94,5 @@ func (h *Host) Stop() {
 func (h *Host) Reboot() {
 	h.Crash(CrashPowerLoss)
 	h.cluster.tracer.writeLine("%v reboot", h)
-	h.memory = nil
+	h.memory, h.runRecord = nil, h.runRecord.cloneSynced()
 }

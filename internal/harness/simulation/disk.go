@@ -43,6 +43,8 @@ type Disk struct {
 	// times, but only a change from outside the node alters it.
 	fileID     uint64
 	changeTime int64
+	// runRecord is the host's second disk, in a result of CopyDisk.
+	runRecord runRecord
 }
 
 func newDisk() Disk { return Disk{store: vfs.NewCrashableMem(), log: vfs.NewCrashableMem(), fileID: 1} }

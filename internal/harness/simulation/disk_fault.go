@@ -43,9 +43,9 @@ func (h *Host) InjectDiskFault(kind DiskFault, older Disk, laterBatchCount int) 
 	case DiskVolumeRestore:
 		h.RestoreDisk(older)
 	case DiskDataVolumeRestore:
-		storedWords := h.storedWords
+		record := h.runRecord
 		h.RestoreDisk(older)
-		h.storedWords = storedWords
+		h.runRecord = record
 	}
 	// If no peer has durable proof of the loss, the replicas catch up under their IDs.
 	h.damage = damagePossible
@@ -89,9 +89,6 @@ func (r *run) executeDiskFaultRound() error {
 		ends = append(ends, i.startFault(string(kind), fault{func(*injector) func() {
 			if keepsMemory {
 				sampleElement(i.random, faulty.Stop, func() { faulty.Crash(CrashProcess) })()
-			}
-			if kind == DiskFileRestore && keepsMemory && faultAt-copyAt < minSecondPassDelay {
-				faulty.originalDisk = new(faulty.disk) // The node may reject such a recent copy as incomplete.
 			}
 			faulty.InjectDiskFault(kind, older, sampleElement(i.random, 0, 0, i.random.sampleInteger(1, 30)))
 			return faulty.Restart

@@ -9,17 +9,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// minSecondPassDelay exceeds the interval of the log's end marker. On another machine, a killed node cannot reveal a shorter one.
-const minSecondPassDelay = 30 * time.Millisecond
-
 // executeDiskMoveRound copies every node under load, stops them all, and starts them on
 // the same or on other machines, after a second pass that has skipped the segments.
 func (r *run) executeDiskMoveRound() error {
 	c, i := r.cluster, r.injector
 	hosts := slices.DeleteFunc(slices.Clone(c.Hosts), func(host *Host) bool { return host.process == nil })
-	firstPassDelay, secondPassDelay := i.random.sampleDuration(50*time.Millisecond, 500*time.Millisecond), i.random.sampleDuration(minSecondPassDelay, 500*time.Millisecond)
+	firstPassDelay, secondPassDelay := i.random.sampleDuration(50*time.Millisecond, 500*time.Millisecond), i.random.sampleDuration(30*time.Millisecond, 500*time.Millisecond)
 	isSameMachine := i.random.sampleChance(0.4)
-	if isSameMachine {
+	if isSameMachine || i.random.sampleChance(0.5) {
 		secondPassDelay = i.random.sampleDuration(100*time.Microsecond, secondPassDelay)
 	}
 	loadEnd := c.now + firstPassDelay + secondPassDelay
@@ -41,6 +38,7 @@ func (r *run) executeDiskMoveRound() error {
 			}
 			if host.Crash(CrashProcess); !isSameMachine {
 				host.Reboot()
+				host.RemoveRunRecord()
 			}
 			host.moveDisk(firstPasses[index])
 		}

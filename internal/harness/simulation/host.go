@@ -31,8 +31,8 @@ type Host struct {
 	clockRate float64
 	disk      Disk
 	memory    sharedMemory
-	// storedWords is on a second disk, which outlives a reboot.
-	storedWords map[uint64]uint64
+	// runRecord is on a second disk, which outlives a reboot.
+	runRecord runRecord
 	// originalDisk is set from moveDisk until the node has accepted a copy.
 	originalDisk *Disk
 	// diskGate is closed while the disk is stalled.
@@ -101,6 +101,8 @@ func (h *Host) Crash(mode CrashMode) {
 	if h.memory = nil; mode == CrashProcess {
 		h.memory = p.memory.clone()
 		h.cluster.Network.resetConnections(h)
+	} else {
+		h.runRecord = h.runRecord.cloneSynced()
 	}
 	h.cluster.Schedule(0, h.releaseProcesses)
 }
@@ -212,15 +214,19 @@ func (h *Host) Destroy() {
 	h.destroyed = true
 }
 
-// CopyDisk returns what a power loss would leave on the disk now.
-func (h *Host) CopyDisk() Disk { return h.disk.cloneSynced() }
+// CopyDisk returns what a power loss would leave on both disks now.
+func (h *Host) CopyDisk() Disk {
+	copied := h.disk.cloneSynced()
+	copied.runRecord = h.runRecord.cloneSynced()
+	return copied
+}
 
-// RestoreDisk crashes the node and rolls its disk back to an earlier CopyDisk. The second disk keeps no evidence.
+// RestoreDisk crashes the node and rolls both its disks back to an earlier CopyDisk.
 func (h *Host) RestoreDisk(copied Disk) {
 	h.Crash(CrashPowerLoss)
 	h.cluster.tracer.writeLine("%v restore disk", h)
 	h.hasDisplacedNode = h.hasDisplacedNode || h.GetID() != copied.nodeID
-	h.disk, h.damage, h.storedWords = copied.cloneSynced(), damageCertain, nil
+	h.disk, h.damage, h.runRecord = copied.cloneSynced(), damageCertain, copied.runRecord
 }
 
 // CorruptLog crashes the node and overwrites the start of every file of its log.

@@ -115,7 +115,6 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 	}
 	logOptions := raftlog.Options{
 		Directory: logDirectory, FS: logFS{p.disk.log, p}, SegmentBytes: c.config.SegmentBytes, RunInBackground: p.RunInBackground,
-		RunAfter:       p.scheduleAfterDisk,
 		ReadFileID:     func(string) uint64 { return p.disk.fileID },
 		ReadChangeTime: func(string) int64 { return p.disk.changeTime },
 		SharedMemory:   p.memory,

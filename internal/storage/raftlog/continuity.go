@@ -10,27 +10,27 @@ import (
 )
 
 // A log is continuous if it ends with the last batch that the previous run made durable.
-// Two records of that batch cannot return to an earlier state together with the log:
+// Only evidence outside the log's volume can prove that, because a snapshot has everything on it:
 //
-//   - A word of shared memory outlives the process, but not a reboot. Each sync updates it
-//     before it reports its result.
-//   - A clean stop writes a file that also has the ID and change time of each segment and of
-//     the end marker. Restoring any of them changes those, except by a snapshot of the volume.
-//     The shared word therefore takes precedence.
-//
-// After a reboot, only the run number in the host's storage exposes such a snapshot.
+//   - A word of shared memory has that batch. It outlives the process, but not a reboot.
+//   - The RunRecord in the host's storage names the run. Its end is exact until a reboot, and
+//     a lower bound afterwards. Each sync updates both before it reports its result.
+//   - After a reboot, the recorded run must have stopped cleanly. That writes a file with the last batch,
+//     and the ID and change time of each segment and of the end marker. Restoring a file changes those.
 const cleanStopName = "STOPPED"
 
 // Continuity is what Open has concluded about the batches of the previous run.
 type Continuity uint8
 
 const (
-	// ContinuityUnknown means that no record of the last batch exists, as after a power loss.
+	// ContinuityUnknown means that the host has a record of the run but not of its last batch, as after a power loss.
 	ContinuityUnknown Continuity = iota
 	// ContinuityProven means that the log has every batch whose sync had finished.
 	ContinuityProven
 	// ContinuityBroken means that the log was changed from outside, or another copy has run.
 	ContinuityBroken
+	// ContinuityUnrecorded means that the host has no record of the log, which may thus be a clone of any age.
+	ContinuityUnrecorded
 )
 
 // batchID identifies a batch by its end and its checksum. That of an empty log is zero.
@@ -40,19 +40,25 @@ func makeBatchID(end Position, bodyChecksum uint32) batchID {
 	return batchID(end)<<32 | batchID(bodyChecksum)
 }
 
-// countBytesAfter returns the distance from end to the batch's end, which must be within 2 GiB.
-func (id batchID) countBytesAfter(end Position) int32 { return int32(uint32(id>>32) - uint32(end)) }
-
 // GetContinuity returns the conclusion of Open. It does not cover IsDamaged and IsCopyOf.
 func (l *Log) GetContinuity() Continuity { return l.continuity }
 
 // checkContinuity takes the log's last two batches, because a run can stop between the
 // write of a batch and the end of its sync.
-func (l *Log) checkContinuity(lastBatches [2]batchID) (Continuity, error) {
+func (l *Log) checkContinuity(lastBatches [2]batchID, previousRunID uint64) (Continuity, error) {
+	shared, hasSharedWord := l.sharedMemory.ReadWord(l.segments.logID)
+	record, hasRecord := l.hostStorage.ReadRecord(l.segments.logID)
 	var isContinuous bool
-	if shared, found := l.sharedMemory.ReadWord(l.segments.logID); found {
+	switch {
+	case l.durableEnd < record.End:
+	case hasSharedWord:
 		isContinuous = slices.Contains(lastBatches[:], batchID(shared))
-	} else {
+	case !hasRecord:
+		return ContinuityUnrecorded, nil
+	case !slices.Contains(record.RunIDs[:], previousRunID):
+	case record.IsFromThisBoot:
+		isContinuous = true
+	default:
 		recorded, _, err := l.segments.directory.readDurably(cleanStopName, math.MaxInt64)
 		if errors.Is(err, os.ErrNotExist) {
 			return ContinuityUnknown, nil

@@ -1,29 +1,69 @@
 package raftlog
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 )
 
-// machine has a log on the real disk, and a directory that stands for /dev/shm.
+// machine has a log on the real disk, and directories that stand for /dev/shm and CACHE_DIRECTORY.
 type machine struct {
 	*testing.T
-	path   string
-	memory wordDirectory
+	path    string
+	memory  wordDirectory
+	storage hostDirectory
+	// runID stands for the store's record of the latest run.
+	runID, runCount uint64
 }
 
-func (m *machine) reboot() { m.memory = wordDirectory(m.TempDir()) }
+func newMachine(t *testing.T) *machine {
+	m := &machine{T: t, path: t.TempDir()}
+	m.storage = hostDirectory{path: t.TempDir(), logPath: m.path, systemPath: m.path}
+	m.reboot()
+	return m
+}
 
-func (m *machine) startLog() *Log {
+func (m *machine) removeSharedMemory() { m.memory = wordDirectory(m.TempDir()) }
+
+func (m *machine) reboot() {
+	m.removeSharedMemory()
+	m.storage.bootID++
+}
+
+func (m *machine) tryStartLog() (*Log, error) {
 	log, err := Open(Options{
-		Directory: m.path, SegmentBytes: testSegmentBytes, SharedMemory: m.memory,
-		RunInBackground: func(task func()) { task() }, RunAfter: func(time.Duration, func()) {},
+		Directory: m.path, SegmentBytes: testSegmentBytes, SharedMemory: m.memory, HostStorage: m.storage, PreviousRunID: m.runID,
+		RunInBackground: func(task func()) { task() },
 	}, func([]byte) error { return nil })
 	requireNoError(m, err)
 	requireNoError(m, log.StartRun())
+	m.runCount++
+	return log, log.RecordRun(m.runID, m.runCount, func() error { m.runID = m.runCount; return nil })
+}
+
+func (m *machine) startLog() *Log {
+	log, err := m.tryStartLog()
+	requireNoError(m, err)
 	return log
+}
+
+func (m *machine) getRunRecordPath() string {
+	paths, err := filepath.Glob(filepath.Join(m.storage.path, "*"))
+	requireNoError(m, err)
+	return paths[0]
+}
+
+// interruptRecordRun cuts the power within RecordRun, before or after the store has the new run.
+func (m *machine) interruptRecordRun(isPersisted bool) {
+	log := m.startLog()
+	m.runCount++
+	requireError(m, log.RecordRun(m.runID, m.runCount, func() error { return os.ErrClosed }), os.ErrClosed)
+	if requireNoError(m, log.Close()); isPersisted {
+		m.runID = m.runCount
+	}
+	m.reboot()
 }
 
 // runLog syncs record and ends the run.
@@ -62,10 +102,62 @@ func TestContinuityAfterEachKindOfStop(t *testing.T) {
 		run      func(*machine)
 		expected Continuity
 	}{
-		"kill":                  {func(m *machine) { m.runLog("last", false) }, ContinuityProven},
-		"clean stop":            {func(m *machine) { m.runLog("last", true) }, ContinuityProven},
-		"clean stop and reboot": {func(m *machine) { m.runLog("last", true); m.reboot() }, ContinuityProven},
-		"power loss":            {func(m *machine) { m.runLog("last", false); m.reboot() }, ContinuityUnknown},
+		"kill":                       {func(m *machine) { m.runLog("last", false) }, ContinuityProven},
+		"clean stop":                 {func(m *machine) { m.runLog("last", true) }, ContinuityProven},
+		"clean stop and reboot":      {func(m *machine) { m.runLog("last", true); m.reboot() }, ContinuityProven},
+		"power loss":                 {func(m *machine) { m.runLog("last", false); m.reboot() }, ContinuityUnknown},
+		"kill without shared memory": {func(m *machine) { m.runLog("last", false); m.removeSharedMemory() }, ContinuityProven},
+		"kill without shared memory or a boot ID": {func(m *machine) {
+			m.storage.bootID = 0
+			m.runLog("last", false)
+			m.removeSharedMemory()
+		}, ContinuityUnknown},
+		"kill without the run record":              {func(m *machine) { m.runLog("last", false); m.storage.path = m.TempDir() }, ContinuityProven},
+		"clean stop and another machine":           {func(m *machine) { m.reboot(); m.storage.path = m.TempDir() }, ContinuityUnrecorded},
+		"clean stop and the record of another run": {func(m *machine) { m.reboot(); m.runID = 7 }, ContinuityBroken},
+		"power loss before the store has the run":  {func(m *machine) { m.interruptRecordRun(false) }, ContinuityUnknown},
+		"power loss after the store has the run":   {func(m *machine) { m.interruptRecordRun(true) }, ContinuityUnknown},
+		"reboot at another address":                {func(m *machine) { m.reboot(); m.storage.addressHash++ }, ContinuityUnrecorded},
+		"new container at another address":         {func(m *machine) { m.removeSharedMemory(); m.storage.addressHash++ }, ContinuityProven},
+		"copied run record": {func(m *machine) {
+			original := os.DirFS(m.storage.path)
+			m.storage.path = m.TempDir()
+			requireNoError(m, os.CopyFS(m.storage.path, original))
+			m.reboot()
+		}, ContinuityUnrecorded},
+		"damaged run record": {func(m *machine) {
+			content, err := os.ReadFile(m.getRunRecordPath())
+			requireNoError(m, err)
+			content[8]++ // The boot ID becomes that of the next boot.
+			requireNoError(m, os.WriteFile(m.getRunRecordPath(), content, 0o600))
+			m.reboot()
+		}, ContinuityUnrecorded},
+		"run record on the data volume": {func(m *machine) {
+			m.storage.systemPath = os.DevNull
+			log, err := m.tryStartLog()
+			requireError(m, err, ErrNoRunRecord)
+			requireNoError(m, errors.Join(log.RecordCleanStop(), log.Close()))
+			m.storage.systemPath = m.path
+			m.reboot()
+		}, ContinuityUnrecorded},
+		"failed update of the run record": {func(m *machine) {
+			log := m.startLog()
+			requireNoError(m, log.runRecord.Close())
+			log.Append([]byte("last"))
+			_, err := log.Sync()
+			requireNoError(m, err)
+			requireError(m, log.Close(), os.ErrClosed)
+			m.removeSharedMemory()
+		}, ContinuityUnrecorded},
+		"earlier state of the killed run, without shared memory": {func(m *machine) {
+			log := m.startLog()
+			restoreFiles := m.saveFiles()
+			log.Append([]byte("lost"))
+			_, err := log.Sync()
+			requireNoError(m, errors.Join(err, log.Close()))
+			restoreFiles()
+			m.removeSharedMemory()
+		}, ContinuityBroken},
 		"kill before the end of a sync": {func(m *machine) {
 			log := m.startLog()
 			log.Append([]byte("unreported"))
@@ -103,8 +195,7 @@ func TestContinuityAfterEachKindOfStop(t *testing.T) {
 		}, ContinuityBroken},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := &machine{T: t, path: t.TempDir()}
-			m.reboot()
+			m := newMachine(t)
 			m.runLog("first run", true)
 			test.run(m)
 			log := m.startLog()
@@ -116,45 +207,21 @@ func TestContinuityAfterEachKindOfStop(t *testing.T) {
 	}
 }
 
-func TestHostStorageKeepsTheLatestRunNumberAcrossAReboot(t *testing.T) {
-	t.Setenv("CACHE_DIRECTORY", t.TempDir())
-	m := &machine{T: t, path: t.TempDir()}
-	m.reboot()
-	log := m.startLog()
-	requireNoError(t, log.RecordRunNumber(3))
-	requireNoError(t, log.Close())
-	m.reboot()
-	log = m.startLog()
-	defer log.Close()
-	for runNumber, expected := range map[uint64]bool{2: true, 3: true, 4: false} {
-		if actual := log.IsRunNumberUsed(runNumber); actual != expected {
-			t.Errorf("run_number=%d: is_used=%t, expected %t", runNumber, actual, expected)
-		}
-	}
+// readOnlyStorage keeps the record of an earlier run.
+type readOnlyStorage struct{ HostStorage }
+
+func (readOnlyStorage) CreateRecord(uint64, [2]uint64, Position) (RunRecordWriter, error) {
+	return nil, os.ErrPermission
 }
 
-// startLog never appends to the end marker, as if the kill came before the next entry.
-func TestCopyThatLacksTheUnmarkedBatchesOfAKilledRunIsRejected(t *testing.T) {
-	for name, test := range map[string]struct {
-		hasLaterEntry bool
-		expected      error
-	}{"current marker": {false, ErrIncompleteCopy}, "older marker": {true, nil}} {
-		t.Run(name, func(t *testing.T) {
-			m := &machine{T: t, path: t.TempDir()}
-			m.reboot()
-			log, copyPath := m.startLog(), t.TempDir()
-			requireNoError(t, os.CopyFS(copyPath, os.DirFS(m.path)))
-			log.Append([]byte("last"))
-			_, err := log.Sync()
-			if requireNoError(t, err); test.hasLaterEntry {
-				requireNoError(t, log.endMarker.appendEntry())
-			}
-			requireNoError(t, log.Close())
-			copied, err := Open(Options{Directory: copyPath, SegmentBytes: testSegmentBytes, SharedMemory: m.memory}, func([]byte) error { return nil })
-			if requireError(t, err, test.expected); err == nil {
-				requireNoError(t, copied.Close())
-			}
-		})
+func TestRunFailsIfTheRecordOfThePreviousRunRemains(t *testing.T) {
+	m := newMachine(t)
+	log := m.startLog()
+	defer log.Close()
+	log.hostStorage = readOnlyStorage{m.storage}
+	err := log.RecordRun(m.runID, m.runID+1, func() error { return nil })
+	if requireError(t, err, os.ErrPermission); errors.Is(err, ErrNoRunRecord) {
+		t.Fatalf("err=%v, expected an error that stops the node", err)
 	}
 }
 

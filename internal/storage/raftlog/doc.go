@@ -30,5 +30,5 @@
 //
 // Append, GetEndPosition and Truncate may be called from any goroutine. The
 // other methods may be called by one goroutine at a time. The package starts
-// goroutines only through Options.RunInBackground and Options.RunAfter.
+// goroutines only through Options.RunInBackground.
 package raftlog

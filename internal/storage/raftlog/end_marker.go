@@ -8,8 +8,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -20,16 +18,13 @@ import (
 //
 //	file ID of the marker (8) | segment number (8) | position (8) | CRC32C (4)
 //
+// Each sync appends an entry before it reports its result, so the marker of a killed node is exact.
 // Appends are not synced, because every earlier entry is a correct lower bound too.
 const (
 	endMarkerName       = "END"
 	endMarkerEntryBytes = 28
 	// maxEndMarkerEntryCount is the length at which a new file replaces the marker.
 	maxEndMarkerEntryCount = 1 << 15
-	// endMarkerInterval is the shortest time between entries. A sync after a longer pause gets
-	// its entry at once, because it may be the only one that a copy lacks. So does the first
-	// batch of a segment, because a copy can have that segment as a spare of any age.
-	endMarkerInterval = 10 * time.Millisecond
 )
 
 // ErrIncompleteCopy marks a copy of a log whose files are from different times.
@@ -42,7 +37,7 @@ type endMarkerEntry struct {
 }
 
 func (e endMarkerEntry) encode() []byte {
-	data := binary.LittleEndian.AppendUint64(nil, e.markerFileID)
+	data := binary.LittleEndian.AppendUint64(make([]byte, 0, endMarkerEntryBytes), e.markerFileID)
 	data = binary.LittleEndian.AppendUint64(data, uint64(e.number))
 	return appendChecksum(binary.LittleEndian.AppendUint64(data, uint64(e.end)))
 }
@@ -75,148 +70,126 @@ func (e endMarkerEntry) checkEnd(d directory, end Position, isCopy bool) error {
 	case end >= e.end:
 		return nil
 	case isCopy:
-		return e.newOutdatedError(d, end, e.end)
+		return fmt.Errorf("%w: file=%q is outdated: the log ends at position=%d, but the original reached position=%d",
+			ErrIncompleteCopy, d.getPath(e.number.formatName()), end, e.end)
 	default:
 		return d.markDamaged()
 	}
 }
 
-// getMarkerWordID returns the ID of the shared word that has the position of the marker's last entry.
-func getMarkerWordID(logID uint64) uint64 { return ^logID }
-
-// maskPosition is its own inverse. With the file ID of another run's marker, it yields no plausible position.
-func maskPosition(position, markerFileID uint64) uint64 {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	return position ^ markerFileID*goldenRatio
-}
-
-// checkSharedEnd rejects a copy that has the original's last marker entry, but not the batches that a
-// kill left without one. A copy with an earlier entry is an older state, whose replicas can catch up.
-func (e endMarkerEntry) checkSharedEnd(d directory, end Position, memory SharedMemory, logID uint64) error {
-	lastBatch, hasBatch := memory.ReadWord(logID)
-	lastMarked, hasMarked := memory.ReadWord(getMarkerWordID(logID))
-	hasLastEntry := hasMarked && e.end >= Position(maskPosition(lastMarked, e.markerFileID))
-	if missingBytes := batchID(lastBatch).countBytesAfter(end); hasBatch && hasLastEntry && missingBytes > 0 {
-		return e.newOutdatedError(d, end, end+Position(missingBytes))
-	}
-	return nil
-}
-
-func (e endMarkerEntry) newOutdatedError(d directory, end, originalEnd Position) error {
-	return fmt.Errorf("%w: file=%q is outdated: the log ends at position=%d, but the original reached position=%d",
-		ErrIncompleteCopy, d.getPath(e.number.formatName()), end, originalEnd)
-}
-
-// endMarker appends to the marker file, never on the goroutine of a sync.
-type endMarker struct {
-	segments    *segmentSet
-	runAfter    func(delay time.Duration, task func())
-	isScheduled atomic.Bool
-	// sharedEnd may be nil.
-	sharedEnd *atomic.Uint64
-
-	// mutex guards the fields below, and is held during I/O.
-	mutex      sync.Mutex
-	file       vfs.File
+type endMarkerFile struct {
+	vfs.File
 	fileID     uint64
 	entryCount int
-	lastEnd    Position
-	isClosed   bool
+}
+
+// appendEntry overwrites the remainder of a failed call.
+func (f *endMarkerFile) appendEntry(number segmentNumber, end Position) error {
+	_, err := f.WriteAt(endMarkerEntry{f.fileID, number, end}.encode(), int64(f.entryCount)*endMarkerEntryBytes)
+	if err == nil {
+		f.entryCount++
+	}
+	return err
+}
+
+// endMarker appends to the marker file, and replaces a long one in the background.
+type endMarker struct {
+	segments *segmentSet
+
+	// replacementMutex is held during replaceFile and close, and guards isClosed.
+	replacementMutex sync.Mutex
+	isClosed         bool
+
+	// mutex guards the fields below. It is held during appends, but no other I/O.
+	mutex sync.Mutex
+	// files has the marker and, until that is renamed, its replacement.
+	files                  []*endMarkerFile
+	isReplacementScheduled bool
 }
 
 // createEndMarker durably replaces the marker of an earlier run, which may exceed the log's end.
-func createEndMarker(segments *segmentSet, runAfter func(time.Duration, func()), sharedEnd *atomic.Uint64) (*endMarker, error) {
-	m := &endMarker{segments: segments, runAfter: runAfter, sharedEnd: sharedEnd}
-	err := m.appendEntry()
+func createEndMarker(segments *segmentSet) (*endMarker, error) {
+	m := &endMarker{segments: segments}
+	err := m.replaceFile()
 	if err == nil {
-		err = errors.Join(m.file.Sync(), segments.directory.sync())
+		err = errors.Join(m.files[0].Sync(), segments.directory.sync())
 	}
 	if err != nil {
-		return nil, errors.Join(err, m.closeFile())
+		return nil, errors.Join(err, m.close(false))
 	}
 	return m, nil
 }
 
-// recordSync schedules the entry of a finished sync.
-func (m *endMarker) recordSync(isFirstInSegment bool) {
-	if !m.scheduleEntry(0) && isFirstInSegment {
-		m.runAfter(0, m.runSegmentStartEntry)
-	}
-}
-
-// scheduleEntry returns false if an entry is already scheduled.
-func (m *endMarker) scheduleEntry(delay time.Duration) bool {
-	if m.isScheduled.Load() || m.isScheduled.Swap(true) {
-		return false
-	}
-	m.runAfter(delay, m.runScheduledEntry)
-	return true
-}
-
-// runSegmentStartEntry appends an entry ahead of the scheduled one, which stays scheduled.
-func (m *endMarker) runSegmentStartEntry() {
+// recordSync appends the entry of a finished sync. No record depends on the marker, so an
+// error, as on a full disk, does not fail the sync. The next call tries again.
+func (m *endMarker) recordSync() {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.isOutdated() {
-		_ = m.appendEntry() // As in runScheduledEntry.
+	needsReplacement := false
+	for _, file := range m.files {
+		_ = file.appendEntry(m.segments.getDurableEnd())
+		needsReplacement = file.entryCount >= maxEndMarkerEntryCount && !m.isReplacementScheduled
+	}
+	m.isReplacementScheduled = m.isReplacementScheduled || needsReplacement
+	m.mutex.Unlock()
+	if needsReplacement {
+		m.segments.runInBackground(func() {
+			_ = m.replaceFile()
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.isReplacementScheduled = false
+		})
 	}
 }
 
-// isOutdated reports whether an open marker lacks the durable end. It requires m.mutex.
-func (m *endMarker) isOutdated() bool {
-	_, end := m.segments.getDurableEnd()
-	return !m.isClosed && end != m.lastEnd
-}
-
-func (m *endMarker) runScheduledEntry() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.isScheduled.Store(false)
-	if m.isOutdated() {
-		m.scheduleEntry(endMarkerInterval)
-		// No record depends on the marker, and the next entry starts a new file.
-		_ = m.appendEntry()
-	}
-}
-
-func (m *endMarker) appendEntry() (err error) {
-	if m.file == nil {
-		d := m.segments.directory
-		file, err := d.fs.Create(d.getPath(endMarkerName), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		m.file, m.fileID, m.entryCount = file, d.readFileID(d.getPath(endMarkerName)), 0
-	}
-	number, end := m.segments.getDurableEnd()
-	m.lastEnd = end
-	_, err = m.file.Write(endMarkerEntry{m.fileID, number, end}.encode())
-	if m.sharedEnd != nil {
-		m.sharedEnd.Store(maskPosition(uint64(end), m.fileID))
-	}
-	if m.entryCount++; err != nil || m.entryCount == maxEndMarkerEntryCount {
-		return errors.Join(err, m.closeFile())
-	}
-	return nil
-}
-
-func (m *endMarker) closeFile() error {
-	file := m.file
-	if m.file = nil; file == nil {
+// replaceFile lets syncs append to both files during the rename, so the marker is exact at any time.
+func (m *endMarker) replaceFile() error {
+	m.replacementMutex.Lock()
+	defer m.replacementMutex.Unlock()
+	if m.isClosed {
 		return nil
 	}
-	return file.Close()
+	d := m.segments.directory
+	path := d.getPath(endMarkerName + temporarySuffix)
+	created, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file := &endMarkerFile{File: created, fileID: d.readFileID(path)}
+	m.mutex.Lock()
+	kept, discarded := []*endMarkerFile{file}, m.files
+	m.files = slices.Concat(discarded, kept)
+	err = file.appendEntry(m.segments.getDurableEnd())
+	m.mutex.Unlock()
+	if err == nil {
+		err = d.fs.Rename(path, d.getPath(endMarkerName))
+	}
+	if err != nil {
+		kept, discarded = discarded, kept
+	}
+	m.swapFiles(kept)
+	for _, file := range discarded {
+		err = errors.Join(err, file.Close())
+	}
+	return err
 }
 
-// close appends the final entry if isFinal is set. A later call does nothing.
-func (m *endMarker) close(isFinal bool) (err error) {
+func (m *endMarker) swapFiles(files []*endMarkerFile) (previous []*endMarkerFile) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if isFinal && !m.isClosed {
-		if err = m.appendEntry(); m.file != nil {
-			err = m.file.Sync()
-		}
-	}
+	previous, m.files = m.files, files
+	return previous
+}
+
+// close makes the marker durable if isFinal is set. A later call does nothing.
+func (m *endMarker) close(isFinal bool) (err error) {
+	m.replacementMutex.Lock()
+	defer m.replacementMutex.Unlock()
 	m.isClosed = true
-	return errors.Join(err, m.closeFile())
+	for _, file := range m.swapFiles(nil) {
+		if isFinal {
+			err = errors.Join(err, file.appendEntry(m.segments.getDurableEnd()), file.Sync())
+		}
+		err = errors.Join(err, file.Close())
+	}
+	return err
 }

@@ -2,10 +2,8 @@ package raftlog
 
 import (
 	"math"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -25,8 +23,7 @@ func writeLogWithOutdatedSegment(t *testing.T, fs vfs.FS, outdatedIndex, batchCo
 	name, _ = locateBatch(outdatedIndex)
 	outdated := readFile(t, fs, name)
 	log.writeBatches(batchCount - outdatedIndex)
-	log.runTasks()
-	requireNoError(t, log.Close())
+	requireNoError(t, log.Close()) // As in a kill, no task runs after the last sync.
 	modifyFile(t, fs, name, func([]byte) []byte { return outdated })
 	return name
 }
@@ -58,41 +55,18 @@ func TestEndMarkerIsBoundedAndHasTheLastSync(t *testing.T) {
 	log := openFixture(t, fs)
 	requireError(t, log.StartRun(), ErrNoSharedMemory)
 	for range maxEndMarkerEntryCount {
-		requireNoError(t, log.endMarker.appendEntry())
+		log.endMarker.recordSync()
 	}
 	end := log.writeRecords([]byte("last"))
-	requireNoError(t, log.RecordCleanStop())
 	data := readFile(t, fs, endMarkerName)
 	if last, _ := decodeEndMarker(data); last.end != end || len(data) != 2*endMarkerEntryBytes {
 		t.Fatalf("position=%d size_bytes=%d, expected %d and %d", last.end, len(data), end, 2*endMarkerEntryBytes)
 	}
 }
 
-func TestOnlyTheFirstSyncAfterAPauseGetsItsEntryAtOnce(t *testing.T) {
-	log := openFixture(t, vfs.NewMem())
-	var delays []time.Duration
-	log.runAfter = func(delay time.Duration, task func()) {
-		delays, log.tasks = append(delays, delay), append(log.tasks, task)
-	}
-	requireError(t, log.StartRun(), ErrNoSharedMemory)
-	log.writeBatches(3)
-	log.runTasks()
-	log.runTasks()
-	log.writeBatches(1)
-	if expected := []time.Duration{0, endMarkerInterval, endMarkerInterval, endMarkerInterval, 0}; !slices.Equal(delays, expected) {
-		t.Fatalf("delays=%v, expected %v", delays, expected)
-	}
-}
-
-func TestCopyWithAnOutdatedSpareIsRejectedAfterAKillWithinTheInterval(t *testing.T) {
+func TestCopyWithAnOutdatedSpareIsRejectedAfterAKill(t *testing.T) {
 	fs := vfs.NewMem()
 	log := openFixture(t, fs)
-	// The process is killed before any task with a delay runs.
-	log.runAfter = func(delay time.Duration, task func()) {
-		if delay == 0 {
-			log.tasks = append(log.tasks, task)
-		}
-	}
 	requireError(t, log.StartRun(), ErrNoSharedMemory)
 	log.writeBatches(1)
 	log.runTasks()
@@ -102,7 +76,6 @@ func TestCopyWithAnOutdatedSpareIsRejectedAfterAKillWithinTheInterval(t *testing
 	for spare.end == 0 {
 		log.writeBatches(1)
 	}
-	log.runTasks()
 	requireNoError(t, log.Close())
 	modifyFile(t, fs, name, func([]byte) []byte { return outdated })
 	_, err := tryOpenFixtureWithFileID(t, fs, 2)

@@ -7,7 +7,6 @@ import (
 	"math"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -42,7 +41,7 @@ func tryOpenFixtureWithFileID(t testReporter, fs vfs.FS, fileID uint64) (*fixtur
 	var err error
 	f.Log, err = Open(Options{
 		Directory: testDirectory, FS: fs, SegmentBytes: testSegmentBytes,
-		RunInBackground: queueTask, RunAfter: func(_ time.Duration, task func()) { queueTask(task) }, ReadFileID: func(string) uint64 { return fileID },
+		RunInBackground: queueTask, ReadFileID: func(string) uint64 { return fileID },
 		SharedMemory: wordDirectory(os.DevNull),
 	}, func(record []byte) error {
 		f.replayed = append(f.replayed, bytes.Clone(record))

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,9 +48,6 @@ type Options struct {
 	// RunInBackground runs a task that pre-writes a segment, now or at any
 	// later time; nil starts a goroutine.
 	RunInBackground func(func())
-	// RunAfter runs a task that appends to the end marker, never within the call; nil
-	// selects time.AfterFunc.
-	RunAfter func(delay time.Duration, task func())
 	// ReadFileID returns a value that differs between a file and its copies; nil
 	// selects the function of that name.
 	ReadFileID func(path string) uint64
@@ -60,21 +56,26 @@ type Options struct {
 	ReadChangeTime func(path string) int64
 	// SharedMemory keeps the log's last batch for the next process; nil selects /dev/shm.
 	SharedMemory SharedMemory
-	// HostStorage keeps the number of the log's latest run; nil selects $CACHE_DIRECTORY, or else /var/tmp.
+	// HostStorage keeps the record of the log's latest run; nil selects $CACHE_DIRECTORY, or else /var/tmp.
 	HostStorage HostStorage
+	// HostAddress tells a machine from its clones, if HostStorage is nil.
+	HostAddress string
+	// PreviousRunID is the latest argument of RecordRun that the log's volume has, or zero.
+	PreviousRunID uint64
 }
 
 // Log is an append-only sequence of records.
 type Log struct {
 	segments     *segmentSet
-	runAfter     func(time.Duration, func())
 	sharedMemory SharedMemory
 	hostStorage  HostStorage
 	continuity   Continuity
 	// These fields are nil until StartRun.
-	endMarker          *endMarker
-	sharedWord         *atomic.Uint64
-	releaseSharedWords []func() error
+	endMarker         *endMarker
+	sharedWord        *atomic.Uint64
+	releaseSharedWord func() error
+	// runRecord is nil until RecordRun.
+	runRecord RunRecordWriter
 
 	// The sync in progress owns these fields.
 	write      Write
@@ -108,9 +109,6 @@ func Open(options Options, replay func(record []byte) error) (*Log, error) {
 	if options.RunInBackground == nil {
 		options.RunInBackground = func(task func()) { go task() }
 	}
-	if options.RunAfter == nil {
-		options.RunAfter = func(delay time.Duration, task func()) { time.AfterFunc(delay, task) }
-	}
 	if options.ReadFileID == nil {
 		options.ReadFileID = ReadFileID
 	}
@@ -121,7 +119,7 @@ func Open(options Options, replay func(record []byte) error) (*Log, error) {
 		options.SharedMemory = systemSharedMemory
 	}
 	if options.HostStorage == nil {
-		options.HostStorage = getSystemHostStorage()
+		options.HostStorage = getSystemHostStorage(options.Directory, options.HostAddress)
 	}
 	log, err := recoverLog(options, replay)
 	if err != nil {
@@ -146,16 +144,13 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 	if err == nil {
 		err = marked.checkEnd(d, recovered.end, isCopy)
 	}
-	if err == nil && isCopy {
-		err = marked.checkSharedEnd(d, recovered.end, options.SharedMemory, m.logID)
-	}
 	if isCopy && errors.Is(err, ErrCorrupt) {
 		return nil, fmt.Errorf("%w: %s", ErrIncompleteCopy, err.Error())
 	} else if err != nil {
 		return nil, err
 	}
 	log := &Log{
-		runAfter: options.RunAfter, sharedMemory: options.SharedMemory, hostStorage: options.HostStorage,
+		sharedMemory: options.SharedMemory, hostStorage: options.HostStorage,
 		durableEnd: recovered.end, lastBatch: recovered.lastBatches[1], end: recovered.end, batchStart: recovered.nextStart,
 	}
 	log.segments = &segmentSet{
@@ -168,7 +163,7 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 		list:             recovered.segments,
 		activeIndex:      recovered.activeIndex,
 	}
-	if log.continuity, err = log.checkContinuity(recovered.lastBatches); err != nil {
+	if log.continuity, err = log.checkContinuity(recovered.lastBatches, options.PreviousRunID); err != nil {
 		return nil, err
 	}
 	if len(m.segments) == 0 {

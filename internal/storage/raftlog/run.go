@@ -1,59 +1,76 @@
 package raftlog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrNoSharedMemory means that a run has started, but will have no proof of continuity if it is killed.
+// ErrNoSharedMemory means that a run has started, but only its RunRecord can prove its continuity if it is killed.
 var ErrNoSharedMemory = errors.New("shared memory is unavailable")
+
+// ErrNoRunRecord means that a run has started, but the host has no RunRecord of the log.
+var ErrNoRunRecord = errors.New("the host cannot keep a record of the run")
 
 // StartRun makes the log record its end from now on, in place of the records of the
 // previous run. The caller must first have made durable what it concluded from those.
 func (l *Log) StartRun() error {
-	sharedEnd, endErr := l.createSharedWord(getMarkerWordID(l.segments.logID), 0)
-	var batchErr error
-	l.sharedWord, batchErr = l.createSharedWord(l.segments.logID, uint64(l.lastBatch))
+	var sharedErr error
+	l.sharedWord, l.releaseSharedWord, sharedErr = l.sharedMemory.CreateWord(l.segments.logID, uint64(l.lastBatch))
 	// createEndMarker makes the removal durable.
 	err := l.segments.directory.removeIfPresent(cleanStopName)
 	if err == nil {
-		l.endMarker, err = createEndMarker(l.segments, l.runAfter, sharedEnd)
+		l.endMarker, err = createEndMarker(l.segments)
 	}
 	if err != nil {
 		return fmt.Errorf("start a run of the log: %w", err)
-	} else if sharedErr := cmp.Or(batchErr, endErr); sharedErr != nil {
+	} else if sharedErr != nil {
 		return fmt.Errorf("%w: %w", ErrNoSharedMemory, sharedErr)
 	}
 	return nil
 }
 
-func (l *Log) createSharedWord(id, value uint64) (*atomic.Uint64, error) {
-	word, release, err := l.sharedMemory.CreateWord(id, value)
-	if err == nil {
-		l.releaseSharedWords = append(l.releaseSharedWords, release)
+// RecordRun replaces the RunRecord, after StartRun and before the next sync. persist must make runID
+// the PreviousRunID of the next Open. The record has both IDs meanwhile, so a crash leaves a matching one.
+func (l *Log) RecordRun(previousRunID, runID uint64, persist func() error) error {
+	recordErr := l.createRunRecord([2]uint64{previousRunID, runID})
+	if err := persist(); err != nil {
+		return err
 	}
-	return word, err
+	if recordErr == nil {
+		if recordErr = l.createRunRecord([2]uint64{runID, runID}); recordErr == nil {
+			return nil
+		}
+	}
+	if _, found := l.hostStorage.ReadRecord(l.segments.logID); found {
+		return fmt.Errorf("replace the record of the previous run, with which an outdated snapshot would pass as current: %w", recordErr)
+	}
+	return fmt.Errorf("%w: %w", ErrNoRunRecord, recordErr)
 }
 
-// RecordRunNumber stores the number of this run outside the log's volume. The volume must durably
-// have runNumber, so that only a rollback can make a later run use it again.
-func (l *Log) RecordRunNumber(runNumber uint64) error {
-	if runNumber <= 1 {
-		return nil // No earlier state of the log exists.
+func (l *Log) createRunRecord(runIDs [2]uint64) (err error) {
+	if err := l.closeRunRecord(); err != nil {
+		return err
 	}
-	return l.hostStorage.WriteWord(l.segments.logID, runNumber)
+	l.runRecord, err = l.hostStorage.CreateRecord(l.segments.logID, runIDs, l.durableEnd)
+	return err
 }
 
-// IsRunNumberUsed reports whether this host has recorded runNumber or a later one.
-func (l *Log) IsRunNumberUsed(runNumber uint64) bool {
-	recorded, found := l.hostStorage.ReadWord(l.segments.logID)
-	return found && recorded >= runNumber
+func (l *Log) updateRunRecord() {
+	if l.runRecord != nil {
+		l.runRecord.SetEnd(l.durableEnd)
+	}
+}
+
+func (l *Log) closeRunRecord() error {
+	record := l.runRecord
+	if l.runRecord = nil; record == nil {
+		return nil
+	}
+	return record.Close()
 }
 
 // recordDurableBatch runs in each sync, and does no I/O.
@@ -65,13 +82,13 @@ func (l *Log) recordDurableBatch(id batchID) {
 
 func (l *Log) closeRun() (err error) {
 	if l.endMarker != nil {
-		err = l.endMarker.close(false) // It precedes the release of its word.
+		err = l.endMarker.close(false)
 	}
-	for _, release := range l.releaseSharedWords {
-		err = errors.Join(err, release())
+	if l.releaseSharedWord != nil {
+		err = errors.Join(err, l.releaseSharedWord())
 	}
-	l.sharedWord, l.releaseSharedWords = nil, nil
-	return err
+	l.sharedWord, l.releaseSharedWord = nil, nil
+	return errors.Join(err, l.closeRunRecord())
 }
 
 // RecordCleanStop ends the writes of a run. It does nothing before StartRun or after a
@@ -82,7 +99,7 @@ func (l *Log) RecordCleanStop() error {
 	}
 	l.segments.close()
 	d := l.segments.directory
-	err := errors.Join(l.endMarker.close(true), d.advanceModificationTimes())
+	err := errors.Join(l.endMarker.close(true), d.advanceModificationTimes(), l.closeRunRecord())
 	return errors.Join(err, d.replaceFile(cleanStopName, l.encodeCleanStop(l.lastBatch)))
 }
 

@@ -78,7 +78,7 @@ func (w *Write) Execute() error {
 }
 
 // FinishSync takes the result of the started write and returns the position of the
-// last durable record. It does not wait for the disk.
+// last durable record. It writes only to the page cache.
 func (l *Log) FinishSync(writeErr error) (Position, error) {
 	write := l.write
 	l.write = Write{}
@@ -96,8 +96,9 @@ func (l *Log) FinishSync(writeErr error) (Position, error) {
 		l.freeBuffer = write.batch[:0]
 	}
 	if l.endMarker != nil {
-		l.endMarker.recordSync(write.offset == 0)
+		l.endMarker.recordSync()
 	}
+	l.updateRunRecord()
 	l.segments.ensureSpare()
 	return write.end, nil
 }
