@@ -63,6 +63,17 @@ func readAppliedIndexes(t *testing.T, dataDirectory string) map[uint64]uint64 {
 
 // visitLoggedCommands passes each command of a node's log to visit.
 func visitLoggedCommands(t *testing.T, dataDirectory string, visit func(logged command.Command, isApplied bool)) {
+	visitLoggedEntries(t, dataDirectory, func(_, commands []byte, isApplied bool) {
+		for len(commands) > 0 {
+			logged, byteCount, err := new(command.Decoder).DecodeCommand(commands)
+			testcheck.RequireNoError(t, err)
+			visit(logged, isApplied)
+			commands = commands[byteCount:]
+		}
+	})
+}
+
+func visitLoggedEntries(t *testing.T, dataDirectory string, visit func(entry, commands []byte, isApplied bool)) {
 	appliedIndexes := readAppliedIndexes(t, dataDirectory)
 	log, err := raftlog.Open(raftlog.Options{Directory: filepath.Join(dataDirectory, "log")}, func(data []byte) error {
 		var record logRecordV1
@@ -75,12 +86,7 @@ func visitLoggedCommands(t *testing.T, dataDirectory string, visit func(logged c
 			}
 			_, commands, err := new(command.EntryDecoder).DecodeEntry(entry.data)
 			testcheck.RequireNoError(t, err)
-			for len(commands) > 0 {
-				logged, byteCount, err := new(command.Decoder).DecodeCommand(commands)
-				testcheck.RequireNoError(t, err)
-				visit(logged, record.firstIndex+uint64(offset) <= appliedIndexes[record.group])
-				commands = commands[byteCount:]
-			}
+			visit(entry.data, commands, record.firstIndex+uint64(offset) <= appliedIndexes[record.group])
 		}
 		return nil
 	})

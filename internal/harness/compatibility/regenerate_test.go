@@ -79,11 +79,13 @@ func (w *fixtureWriter) writeLedger(table string) {
 
 // forceCheckpoint fills the logs, so that the earlier rows are in tables.
 func (w *fixtureWriter) forceCheckpoint() {
-	w.putRows(map[string][]byte{"filler": make([]byte, 40<<10)})
+	before := listStatuses(w.t, w.cluster.Client.Endpoints)
+	// Compression at most halves the entry.
+	w.putRows(map[string][]byte{"filler": make([]byte, 80<<10)})
 	w.putRows(map[string][]byte{"filler": nil})
 	waitUntil(w.t, "every node truncated its log", func() bool {
-		return !slices.ContainsFunc(listStatuses(w.t, w.cluster.Client.Endpoints), func(status *parakvv1.GetNodeStatusResponse) bool {
-			return status.EventCounts[metrics.LogTruncated.String()] == 0
+		return slices.EqualFunc(before, listStatuses(w.t, w.cluster.Client.Endpoints), func(earlier, later *parakvv1.GetNodeStatusResponse) bool {
+			return later.EventCounts[metrics.LogTruncated.String()] > earlier.EventCounts[metrics.LogTruncated.String()]
 		})
 	})
 }
@@ -111,6 +113,11 @@ func writeFixture(t *testing.T, fixture string) {
 	for _, status := range listStatuses(t, w.cluster.Client.Endpoints) {
 		w.NodeIDs = append(w.NodeIDs, status.NodeId)
 	}
+	w.writeLedger("merged")
+	// The fourth flush starts a merge into the lower tier.
+	for range 4 {
+		w.forceCheckpoint()
+	}
 	w.writeLedger("flushed")
 	w.forceCheckpoint()
 	connection, err := w.cluster.Pool.GetConnection(nodes.Endpoints[0])
@@ -118,6 +125,7 @@ func writeFixture(t *testing.T, fixture string) {
 	_, err = parakvv1.NewPlacementClient(connection).SplitRanges(t.Context(), &parakvv1.SplitRangesRequest{Keys: [][]byte{[]byte("logged")}})
 	testcheck.RequireNoError(t, err)
 	w.writeLedger("logged")
+	w.putRows(map[string][]byte{"compressed": []byte(strings.Repeat("entry", 1800))})
 	testcheck.RequireNoError(t, os.RemoveAll(fixture))
 	_, err = backup.Create(t.Context(), w.cluster, filepath.Join(fixture, backupName), backup.CreateOptions{})
 	testcheck.RequireNoError(t, err)
