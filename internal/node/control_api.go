@@ -27,6 +27,9 @@ func (n *Node) EditDirectory(edit func(*directory.Directory) (*directory.Directo
 	n.control.directoryCache.EditDirectory(edit, hasEffect, done)
 }
 
+// RefreshDirectory is control.DirectoryCache.RefreshDirectory.
+func (n *Node) RefreshDirectory(done func(error)) { n.control.directoryCache.RefreshDirectory(done) }
+
 // RegisterAddress changes this node's address in the directory. It calls done on a loop.
 func (n *Node) RegisterAddress(address string, done func(error)) {
 	n.EditDirectory(

@@ -64,7 +64,7 @@ func (c *controlLoop) createLogTasks() {
 		OnFlushed:        func() { c.durableGeneration = c.identity.generation },
 		PersistNodeState: func(done func()) { c.persistLiveness(c.node.liveness.GetState(), done) },
 	})
-	c.collector = control.NewCollector(c.taskLoop, c.checkpointer)
+	c.collector = control.NewCollector(c.taskLoop, c.checkpointer, c.directoryCache)
 }
 
 func (s *shard) postToHost(task func(*replica.Host)) { s.post(func() { task(s.host) }) }

@@ -10,6 +10,10 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/node/control"
 )
 
+// maxRestoreClockLead is how far a restore may move cluster time past the wall clock. It cannot
+// move back, and a clock at the end of its range would issue timestamps out of order.
+const maxRestoreClockLead = 10 * 365 * 24 * time.Hour
+
 // HoldHistory keeps timestamp readable for duration. Zero releases the hold.
 func (n *Node) HoldHistory(id uint64, timestamp hlc.Timestamp, duration time.Duration, done func(*parakvv1.Error)) {
 	hold := directory.HistoryHold{ID: id, Timestamp: timestamp, ExpiresAt: n.clock.Peek().Add(duration)}
@@ -26,11 +30,28 @@ func (n *Node) SetRestore(restoreID uint64, isClosed bool, minClusterTime hlc.Ti
 		if failure != nil || (!isClosed && current.Maintenance.RestoreID == 0) {
 			return next, failure
 		}
-		if n.clock.Observe(minClusterTime); n.clock.Peek() < minClusterTime {
-			return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "min_cluster_time=%d exceeds the range of the clock", minClusterTime)
+		limit := hlc.MakeTimestamp(uint64(n.environment.ReadWallClock().Add(maxRestoreClockLead).UnixMicro()), 0)
+		if minClusterTime > max(limit, n.clock.Peek()) {
+			return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
+				"min_cluster_time=%d exceeds %d, which is 10 years ahead of the wall clock of node %d", minClusterTime, limit, n.id)
 		}
+		n.clock.Observe(minClusterTime)
 		return next, nil
 	}, done)
+}
+
+func (n *Node) getClosedVersion() uint64 {
+	if d := n.GetDirectory(); d.Maintenance.RestoreID != 0 {
+		return d.Version
+	}
+	return 0
+}
+
+// hasMissedClosing reports whether a peer with closedVersion knows of a restore that this node does not.
+// The node drops that peer's data until it has the directory, so it never has restored rows while it admits other clients.
+func (n *Node) hasMissedClosing(closedVersion uint64) bool {
+	d := n.GetDirectory()
+	return closedVersion > d.Version && d.Maintenance.RestoreID == 0
 }
 
 // checkRestoreState admits only the restore's requests to a closed cluster, and

@@ -26,6 +26,9 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 		hasData = n.findLoop(&first, kind) != n.control.loop
 	}
 	n.liveness.ObserveFrame(from, header, hasData)
+	if hasData && n.hasMissedClosing(header.ClosedVersion) {
+		return nil
+	}
 	return n.distributeEnvelopes(from, &header, encoded)
 }
 

@@ -47,10 +47,15 @@ func (s *bulkService) HoldHistory(ctx context.Context, request *parakvv1.HoldHis
 	})
 }
 
-func (s *bulkService) GetRestore(context.Context, *parakvv1.GetRestoreRequest) (*parakvv1.GetRestoreResponse, error) {
+func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequest) (*parakvv1.GetRestoreResponse, error) {
 	d, err := s.server.getDriver()
 	if err != nil {
 		return nil, err
+	}
+	if failure, err := frontend.WaitForCallback(ctx, d.backend, d.node.RefreshDirectory); err != nil {
+		return nil, err
+	} else if failure != nil {
+		return nil, frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", failure))
 	}
 	state := &d.node.GetDirectory().Maintenance
 	return &parakvv1.GetRestoreResponse{RestoreId: state.RestoreID, EndedRestoreId: state.EndedRestoreID}, nil

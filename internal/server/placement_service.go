@@ -43,6 +43,9 @@ func (s *placementService) getDriver() (*driver, error) {
 }
 
 func (s *placementService) GetLayout(ctx context.Context, _ *parakvv1.GetLayoutRequest) (*parakvv1.Layout, error) {
+	if err := s.changeDirectory(ctx, (*node.Node).RefreshDirectory); err != nil {
+		return nil, err
+	}
 	d, err := s.getDriver()
 	if err != nil {
 		return nil, err

@@ -9,7 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
-// GetRestoreState returns one node's state, which may be outdated.
+// GetRestoreState returns the state that the system group has committed.
 func (c *Cluster) GetRestoreState(ctx context.Context) (state *parakvv1.GetRestoreResponse, err error) {
 	err = c.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) (err error) {
 		state, err = node.GetRestore(ctx, &parakvv1.GetRestoreRequest{})

@@ -66,7 +66,7 @@ func (e *Envelope) DecodeAddress(data []byte) (kind Kind, body []byte, byteCount
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.
-const FrameHeaderBytes = 56
+const FrameHeaderBytes = 64
 
 // FrameHeader precedes the envelopes of a frame and describes the sender.
 type FrameHeader struct {
@@ -84,6 +84,8 @@ type FrameHeader struct {
 	QueueDelay uint64
 	// RoundQueueing is the standing queueing in the rounds of the sending loop, in nanoseconds, or zero if it has no rounds.
 	RoundQueueing uint64
+	// ClosedVersion is the sender's directory version while that closes the cluster for a restore, and otherwise zero.
+	ClosedVersion uint64
 }
 
 // Code implements codec.Value.
@@ -95,4 +97,5 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.BatchInterval)
 	codec.Fixed(c, &h.QueueDelay)
 	codec.Fixed(c, &h.RoundQueueing)
+	codec.Fixed(c, &h.ClosedVersion)
 }

@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
-	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
@@ -48,6 +45,10 @@ type DirectoryCache struct {
 	config DirectoryConfig
 	StoredDirectory
 	requestedAt time.Duration
+	// pendingFlushCount counts the flushes for which the publication of committed waits.
+	// publicationWaiters run after it.
+	pendingFlushCount  int
+	publicationWaiters []func()
 	// reports are the ended handovers that wait for a directory update.
 	reports             []*wire.HandoverReport
 	isFinishingHandover bool
@@ -95,7 +96,7 @@ func ReadDirectory(store *mvcc.Store) (stored StoredDirectory, err error) {
 
 // ObserveVersion asks a peer that has a later version for its changes.
 func (c *DirectoryCache) ObserveVersion(from kv.NodeID, version uint64) {
-	if version > c.loop.Directory.Version {
+	if version > c.committed.Version {
 		c.requestDirectory(from, directoryRequestInterval)
 	}
 }
@@ -123,7 +124,7 @@ func (c *DirectoryCache) ListChanges(version uint64) [][]byte {
 // They are written before any shard sees them, so the store never holds a
 // shard's later changes without them.
 func (c *DirectoryCache) AdoptChanges(changes [][]byte) {
-	published := c.loop.Directory
+	previous := c.committed
 	changes = slices.Clone(changes)
 	for index := range changes {
 		changes[index] = bytes.Clone(changes[index]) // The directory would keep a whole frame in memory.
@@ -133,7 +134,7 @@ func (c *DirectoryCache) AdoptChanges(changes [][]byte) {
 		c.loop.Logger.Error("directory refused", "error", err)
 		return
 	}
-	if next == c.committed || next.ClusterID != published.ClusterID || len(next.Nodes) < len(published.Nodes) || len(next.Groups) < len(published.Groups) {
+	if next == previous || next.ClusterID != previous.ClusterID || len(next.Nodes) < len(previous.Nodes) || len(next.Groups) < len(previous.Groups) {
 		return
 	}
 	for _, change := range changes {
@@ -143,11 +144,48 @@ func (c *DirectoryCache) AdoptChanges(changes [][]byte) {
 	}
 	c.loop.Session.Commit()
 	c.committed, c.requestedAt = next, 0
+	if needsFlush(previous, next) {
+		c.pendingFlushCount++
+		c.loop.RunDiskTask(c.loop.Store.Flush, func() {
+			c.pendingFlushCount--
+			c.publishCommitted()
+		})
+	}
+	c.publishCommitted()
+}
+
+// needsFlush reports whether next must be durable before it takes effect, because a restart may have
+// no peer that remembers it. Only groups, ranges and handovers may be outdated: each group's
+// own log is the authority on them.
+func needsFlush(previous, next *directory.Directory) bool {
+	return previous.Settings != next.Settings || !slices.Equal(previous.Nodes, next.Nodes) || !previous.Maintenance.IsEqual(&next.Maintenance)
+}
+
+// publishCommitted does nothing while a flush is pending.
+func (c *DirectoryCache) publishCommitted() {
+	if c.pendingFlushCount > 0 {
+		return
+	}
+	published, next := c.loop.Directory, c.committed
 	for _, h := range published.Handovers {
 		next = next.AmendRoutes(h.Source, published.Groups[h.Source].Generation)
 	}
 	c.publishDirectory(next)
 	c.config.OnAdopt(published, next)
+	waiters := c.publicationWaiters
+	c.publicationWaiters = nil
+	for _, waiter := range waiters {
+		waiter()
+	}
+}
+
+// runAfterPublication calls task once the published directory has all adopted changes.
+func (c *DirectoryCache) runAfterPublication(task func()) {
+	if c.pendingFlushCount == 0 {
+		task()
+	} else {
+		c.publicationWaiters = append(c.publicationWaiters, task)
+	}
 }
 
 func (c *DirectoryCache) publishDirectory(next *directory.Directory) {
@@ -166,97 +204,3 @@ func (c *DirectoryCache) RequestRoutes(from kv.NodeID, group kv.GroupID, generat
 		}
 	})
 }
-
-// updateDirectory proposes a successor of the cached directory. Once done is
-// called with true, the cache has that or a competing version.
-func (c *DirectoryCache) updateDirectory(next *directory.Directory, deadline time.Duration, done func(hasResponse bool)) {
-	committed := c.committed
-	if next.Version != committed.Version+1 {
-		c.loop.Post(func() { done(true) })
-		return
-	}
-	request := &wire.UpdateDirectory{UpdateDirectory: command.UpdateDirectory{Version: next.Version, Change: next.EncodeChange(committed)}}
-	if c.changes.CountBytes()+len(request.Change) > limits.MaxDirectoryBytes {
-		// A full change replaces the earlier ones, which are in the system group's checkpoint.
-		request.Change = next.EncodeFullChange()
-	}
-	if err := validateDirectoryChange(committed, request.Change); err != nil {
-		c.loop.Logger.Error("directory change refused", "error", err)
-		c.loop.Post(func() { done(false) })
-		return
-	}
-	transferTime := time.Duration(len(request.Change)) * transferTimePerByte
-	c.config.Router.Start(&router.Call{
-		Group: kv.SystemGroupID, Request: request, Deadline: deadline + transferTime, TransferTime: transferTime,
-		Handle: func(response wire.Message) {
-			result, hasResponse := response.(*wire.DirectoryResult)
-			if hasResponse && result.IsAccepted {
-				c.AdoptChanges(append([][]byte{request.Change}, result.Changes...))
-			} else if hasResponse {
-				c.AdoptChanges(result.Changes)
-			}
-			done(hasResponse)
-		},
-	})
-}
-
-// validateDirectoryChange rejects an oversized or inconsistent change, after which
-// no node could apply a later one.
-func validateDirectoryChange(committed *directory.Directory, change []byte) error {
-	if len(change) > limits.MaxDirectoryBytes {
-		return fmt.Errorf("change_bytes=%d exceeds max_directory_bytes=%d", len(change), limits.MaxDirectoryBytes)
-	}
-	_, err := committed.ApplyChanges([][]byte{change})
-	return err
-}
-
-// AddHandoverReport queues an ended handover for FinishHandovers.
-func (c *DirectoryCache) AddHandoverReport(report *wire.HandoverReport) {
-	c.reports = append(c.reports, report)
-}
-
-// FinishHandovers removes the reported handovers from the directory, in one
-// change. A source repeats its report until that has succeeded.
-func (c *DirectoryCache) FinishHandovers() {
-	if c.isFinishingHandover || len(c.reports) == 0 || c.loop.Now < c.nextFinishAt {
-		return
-	}
-	next := c.loop.Directory.MakeSuccessor()
-	for _, report := range c.reports {
-		next.FinishHandover(report.Source, report.ID, report.IsAccepted)
-	}
-	if c.reports = nil; len(next.Handovers) < len(c.loop.Directory.Handovers) {
-		c.isFinishingHandover, c.nextFinishAt = true, c.loop.Now+time.Duration(len(next.Ranges))*finishIntervalPerRange
-		c.updateDirectory(next, c.loop.Now+directoryUpdateTimeout, func(bool) { c.isFinishingHandover = false })
-	}
-}
-
-// EditDirectory proposes the successor that edit returns until hasEffect holds for
-// the system group's directory. It proposes even if the cached directory has the
-// effect, since that may be stale. Any goroutine may call it, and it calls the functions on the loop.
-func (c *DirectoryCache) EditDirectory(edit func(*directory.Directory) (*directory.Directory, error), hasEffect func(current, next *directory.Directory) bool, done func(error)) {
-	deadline := c.loop.ReadMonotonic() + directoryUpdateTimeout
-	var attempt func()
-	attempt = func() {
-		next, err := edit(c.loop.Directory)
-		if err != nil {
-			done(err)
-			return
-		}
-		c.updateDirectory(next, deadline, func(hasResponse bool) {
-			switch {
-			case !hasResponse:
-				done(ErrSystemGroupUnavailable)
-			case hasEffect(c.loop.Directory, next):
-				done(nil)
-			default:
-				attempt()
-			}
-		})
-	}
-	c.loop.Post(attempt)
-}
-
-// ErrSystemGroupUnavailable reports that a directory change got no response. The
-// caller may repeat it.
-var ErrSystemGroupUnavailable = errors.New("the system group did not respond")

@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
@@ -16,18 +17,19 @@ const (
 )
 
 // Collector runs the rounds of garbage collection. Each node collects its own
-// store, without a message or a log entry.
+// store. A round first refreshes the directory, which may have a new history hold.
 type Collector struct {
 	loop         *Loop
 	checkpointer *Checkpointer
+	cache        *DirectoryCache
 	isRunning    bool
 	// periodNumber is the period of cluster time in which the last round began.
 	periodNumber uint64
 }
 
 // NewCollector returns a Collector whose rounds each wait for a checkpoint.
-func NewCollector(loop *Loop, checkpointer *Checkpointer) *Collector {
-	return &Collector{loop: loop, checkpointer: checkpointer}
+func NewCollector(loop *Loop, checkpointer *Checkpointer, cache *DirectoryCache) *Collector {
+	return &Collector{loop: loop, checkpointer: checkpointer, cache: cache}
 }
 
 func getCollectionPeriod(settings *directory.Settings) time.Duration {
@@ -49,6 +51,17 @@ func (c *Collector) StartIfDue() {
 		return
 	}
 	c.isRunning = true
+	c.cache.RefreshDirectory(func(err error) {
+		if c.isRunning = err == nil; c.isRunning {
+			c.startCollection(now, period)
+		} else {
+			c.periodNumber = previous
+		}
+	})
+}
+
+// startCollection requires a directory with all changes that were committed before now.
+func (c *Collector) startCollection(now hlc.Timestamp, period time.Duration) {
 	collection := c.loop.Store.StartCollection(c.loop.Directory.GetHistoryHorizon(now), c.loop.Directory.GetOutcomeHorizon(now))
 	var owners []mvcc.CompleteSpans
 	pendingCount := c.loop.HostCount

@@ -89,9 +89,10 @@ func (l *Leaseholder) flushIfFull() {
 
 // handleDirectoryUpdate proposes a version once. A further update to that version, such
 // as a re-sent one, could have no effect, and may be as large as the directory.
+// An update without a change only reads.
 func (l *Leaseholder) handleDirectoryUpdate(update *wire.UpdateDirectory, caller eventloop.Caller) {
 	hasVersion := func(p *proposal) bool { return p.directoryVersion == update.Version }
-	if len(l.state.ListDirectoryChanges(update.Version-1)) == 0 && !slices.ContainsFunc(l.proposed, hasVersion) {
+	if len(update.Change) > 0 && len(l.state.ListDirectoryChanges(update.Version-1)) == 0 && !slices.ContainsFunc(l.proposed, hasVersion) {
 		if !l.admitCommand(update, caller, len(update.Change)) {
 			return
 		}

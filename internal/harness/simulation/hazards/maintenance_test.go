@@ -1,0 +1,116 @@
+package hazards
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/node/control"
+)
+
+// awaitCallback runs the cluster until start has called its argument.
+func awaitCallback[Result any](s *script, start func(done func(Result))) (result Result) {
+	s.Helper()
+	isDone := false
+	start(func(value Result) { result, isDone = value, true })
+	s.waitUntil("the call has a result", func() bool { return isDone })
+	return result
+}
+
+func (s *script) awaitDirectories(hasChange func(*directory.Directory) bool) {
+	s.Helper()
+	for _, host := range s.cluster.Hosts {
+		s.waitUntil("the node has the change", func() bool { return hasChange(host.GetNode().GetDirectory()) })
+	}
+}
+
+func TestPublishedDirectoryChangeSurvivesAPowerLossWithoutTheSystemGroup(t *testing.T) {
+	for name, test := range map[string]struct {
+		change    func(*directory.Directory)
+		hasChange func(*directory.Directory) bool
+	}{
+		"restore": {
+			func(d *directory.Directory) { d.Maintenance.RestoreID = restoreID },
+			func(d *directory.Directory) bool { return d.Maintenance.RestoreID == restoreID },
+		},
+		"end of a restore": {
+			func(d *directory.Directory) { d.Maintenance.EndedRestoreID, d.Maintenance.HistoryStart = restoreID, 1 },
+			func(d *directory.Directory) bool { return d.Maintenance.HistoryStart == 1 },
+		},
+		"history hold": {
+			func(d *directory.Directory) { d.Maintenance.HistoryHolds = []directory.HistoryHold{{ID: 1}} },
+			func(d *directory.Directory) bool { return len(d.Maintenance.HistoryHolds) == 1 },
+		},
+		"address": {
+			func(d *directory.Directory) { d.Nodes[8].Address = "moved" },
+			func(d *directory.Directory) bool { return d.Nodes[8].Address == "moved" },
+		},
+		"setting": {
+			func(d *directory.Directory) { d.Settings.CopyBytesPerSecond = 7 << 20 },
+			func(d *directory.Directory) bool { return d.Settings.CopyBytesPerSecond == 7<<20 },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			edit := simulation.MakeEdit(func(next *directory.Directory) error { test.change(next); return nil })
+			s.requireSuccess(awaitCallback(s, func(done func(error)) { s.coordinator.GetNode().EditDirectory(edit, simulation.IgnoreCompetingChange, done) }))
+			s.awaitDirectories(test.hasChange)
+			crashHosts(s.cluster.Hosts...)
+			leader, first, second := s.getInitialMembers(bob)
+			s.restartHosts(leader, first, second)
+			requireEqual(s, "has_change", test.hasChange(leader.GetNode().GetDirectory()), true)
+		})
+	}
+}
+
+func TestReplicaThatMissedTheClosingTakesNoRestoredRow(t *testing.T) {
+	s := startScript(t)
+	leader, stale, other := s.getInitialMembers(bob)
+	s.holdMessages(messages{to: stale, class: matchKinds(wire.KindDirectoryOffer)})
+	s.setRestore(true, 0)
+	s.waitUntil("the leader is closed", func() bool { return leader.GetNode().GetDirectory().Maintenance.RestoreID != 0 })
+	crashHosts(other)
+	row := s.submitRestoredRow(restoreID, makePut(bob+"/restored", "1"), 1)
+	s.runFor(quietPeriod)
+	row.requirePending()
+}
+
+func TestRestoreCannotMoveClusterTimeToItsLimit(t *testing.T) {
+	s := startScript(t)
+	n := s.coordinator.GetNode()
+	before := n.ReadClusterTime()
+	failure := awaitCallback(s, func(done func(*parakvv1.Error)) { n.SetRestore(restoreID, true, (hlc.MaxTimestamp - 1<<56).Add(-time.Second), done) })
+	requireEqual(s, "reason", failure.GetReason(), parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT)
+	requireBelow(s, "cluster_time", n.ReadClusterTime(), before.Add(time.Minute))
+}
+
+func TestNodeThatMissedAHistoryHoldKeepsTheHistory(t *testing.T) {
+	s := startScriptWithShortRetention(t)
+	_, absent, _ := s.getInitialMembers(bob)
+	timestamp := s.commitBatch(makePut(bob, "held"))
+	s.waitUntilConverged()
+	s.partitionHost(absent, s.cluster.Hosts...)
+	failure := awaitCallback(s, func(done func(*parakvv1.Error)) { s.coordinator.GetNode().HoldHistory(1, timestamp, time.Hour, done) })
+	requireEqual(s, "failure", failure, nil)
+	s.commitBatch(makePut(bob, "later"))
+	s.runFor(3 * shortRetention)
+	s.healFaults()
+	s.transferLease(bob, absent)
+	s.submitGetAt(timestamp, bob).requireRows("bob=held")
+}
+
+func TestIsolatedNodeRejectsNoChangeFromItsCachedDirectory(t *testing.T) {
+	s := startScript(t)
+	s.partitionHost(s.coordinator, s.cluster.Hosts...)
+	err := awaitCallback(s, func(done func(error)) {
+		s.coordinator.GetNode().SetNodeState(s.coordinator.GetID(), directory.NodeDecommissioning, done)
+	})
+	if !errors.Is(err, control.ErrSystemGroupUnavailable) {
+		t.Fatalf("error=%v, expected %v", err, control.ErrSystemGroupUnavailable)
+	}
+}

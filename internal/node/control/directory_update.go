@@ -1,0 +1,145 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+// updateDirectory proposes a successor of the cached directory. Once done is
+// called with true, the cache has that or a competing version.
+func (c *DirectoryCache) updateDirectory(next *directory.Directory, deadline time.Duration, done func(hasResponse bool)) {
+	committed := c.committed
+	if next.Version != committed.Version+1 {
+		c.loop.Post(func() { c.runAfterPublication(func() { done(true) }) })
+		return
+	}
+	request := &wire.UpdateDirectory{UpdateDirectory: command.UpdateDirectory{Version: next.Version, Change: next.EncodeChange(committed)}}
+	if c.changes.CountBytes()+len(request.Change) > limits.MaxDirectoryBytes {
+		// A full change replaces the earlier ones, which are in the system group's checkpoint.
+		request.Change = next.EncodeFullChange()
+	}
+	if err := validateDirectoryChange(committed, request.Change); err != nil {
+		c.loop.Logger.Error("directory change refused", "error", err)
+		c.loop.Post(func() { done(false) })
+		return
+	}
+	c.callSystemGroup(request, deadline, func(result *wire.DirectoryResult) { done(result != nil) })
+}
+
+// callSystemGroup publishes the changes in the result of request, and passes it to done. It is nil without a response.
+func (c *DirectoryCache) callSystemGroup(request *wire.UpdateDirectory, deadline time.Duration, done func(*wire.DirectoryResult)) {
+	transferTime := time.Duration(len(request.Change)) * transferTimePerByte
+	c.config.Router.Start(&router.Call{
+		Group: kv.SystemGroupID, Request: request, Deadline: deadline + transferTime, TransferTime: transferTime,
+		Handle: func(response wire.Message) {
+			result, hasResponse := response.(*wire.DirectoryResult)
+			if hasResponse && result.IsAccepted {
+				c.AdoptChanges(append([][]byte{request.Change}, result.Changes...))
+			} else if hasResponse {
+				c.AdoptChanges(result.Changes)
+			}
+			c.runAfterPublication(func() { done(result) })
+		},
+	})
+}
+
+// RefreshDirectory calls done with nil once the published directory has every change that
+// was committed before the call. Any goroutine may call it, and it calls done on the loop.
+func (c *DirectoryCache) RefreshDirectory(done func(error)) {
+	deadline := c.loop.ReadMonotonic() + directoryUpdateTimeout
+	c.loop.Post(func() { c.refreshUntil(deadline, done) })
+}
+
+func (c *DirectoryCache) refreshUntil(deadline time.Duration, done func(error)) {
+	request := &wire.UpdateDirectory{UpdateDirectory: command.UpdateDirectory{Version: c.committed.Version + 1}}
+	c.callSystemGroup(request, deadline, func(result *wire.DirectoryResult) {
+		switch {
+		case result != nil && len(result.Changes) == 0:
+			done(nil)
+		case result == nil || c.loop.Now >= deadline:
+			done(ErrSystemGroupUnavailable)
+		default:
+			c.refreshUntil(deadline, done) // A result may carry only the first changes.
+		}
+	})
+}
+
+// validateDirectoryChange rejects an oversized or inconsistent change, after which
+// no node could apply a later one.
+func validateDirectoryChange(committed *directory.Directory, change []byte) error {
+	if len(change) > limits.MaxDirectoryBytes {
+		return fmt.Errorf("change_bytes=%d exceeds max_directory_bytes=%d", len(change), limits.MaxDirectoryBytes)
+	}
+	_, err := committed.ApplyChanges([][]byte{change})
+	return err
+}
+
+// AddHandoverReport queues an ended handover for FinishHandovers.
+func (c *DirectoryCache) AddHandoverReport(report *wire.HandoverReport) {
+	c.reports = append(c.reports, report)
+}
+
+// FinishHandovers removes the reported handovers from the directory, in one
+// change. A source repeats its report until that has succeeded.
+func (c *DirectoryCache) FinishHandovers() {
+	if c.isFinishingHandover || len(c.reports) == 0 || c.loop.Now < c.nextFinishAt {
+		return
+	}
+	next := c.loop.Directory.MakeSuccessor()
+	for _, report := range c.reports {
+		next.FinishHandover(report.Source, report.ID, report.IsAccepted)
+	}
+	if c.reports = nil; len(next.Handovers) < len(c.loop.Directory.Handovers) {
+		c.isFinishingHandover, c.nextFinishAt = true, c.loop.Now+time.Duration(len(next.Ranges))*finishIntervalPerRange
+		c.updateDirectory(next, c.loop.Now+directoryUpdateTimeout, func(bool) { c.isFinishingHandover = false })
+	}
+}
+
+// EditDirectory proposes the successor that edit returns until hasEffect holds for
+// the system group's directory. It proposes even if the cached directory has the
+// effect, since that may be stale, and reports an error of edit only for a refreshed directory.
+// Any goroutine may call it, and it calls the functions on the loop.
+func (c *DirectoryCache) EditDirectory(edit func(*directory.Directory) (*directory.Directory, error), hasEffect func(current, next *directory.Directory) bool, done func(error)) {
+	deadline := c.loop.ReadMonotonic() + directoryUpdateTimeout
+	isRefreshed := false
+	var attempt func()
+	attempt = func() {
+		next, err := edit(c.loop.Directory)
+		if err != nil && isRefreshed {
+			done(err)
+			return
+		} else if err != nil {
+			c.refreshUntil(deadline, func(err error) {
+				if isRefreshed = err == nil; isRefreshed {
+					attempt()
+				} else {
+					done(err)
+				}
+			})
+			return
+		}
+		c.updateDirectory(next, deadline, func(hasResponse bool) {
+			switch {
+			case !hasResponse:
+				done(ErrSystemGroupUnavailable)
+			case hasEffect(c.loop.Directory, next):
+				done(nil)
+			default:
+				attempt()
+			}
+		})
+	}
+	c.loop.Post(attempt)
+}
+
+// ErrSystemGroupUnavailable reports that a directory change got no response. The
+// caller may repeat it.
+var ErrSystemGroupUnavailable = errors.New("the system group did not respond")
