@@ -35,8 +35,9 @@ func TestDrainingNodeIsAvoidedUnderAnotherName(t *testing.T) {
 
 func TestDrainingNodeIsAvoidedWithoutDiscoveryUntilItIsActive(t *testing.T) {
 	cluster := startFakeCluster(t, "a", "b")
-	cluster.nodes[0].isDraining.Store(true)
 	db := cluster.connect(t, Config{Zone: "a", DisableDiscovery: true})
+	cluster.nodes[0].isDraining.Store(true)
+	readAndGetNode(t, cluster, db)
 	requireEqual(t, "zone during the drain", readAndGetNode(t, cluster, db).address.Zone, "b")
 	cluster.nodes[0].isDraining.Store(false)
 	findConnection(db, cluster.nodes[0].address.Address).requestPing()

@@ -1,9 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -87,16 +87,27 @@ func newNodeStateCommand(name, stage, result string, timeout time.Duration, chan
 	return command
 }
 
-// findNode takes a node ID or an address. The newest node at an address counts.
+// findNode takes a node ID or an address. An address names its one member, or without
+// any, the last node that left from there.
 func findNode(ctx context.Context, placement *adminclient.Placement, name string) (*parakvv1.NodeLayout, error) {
 	layout, err := placement.GetLayout(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range slices.Backward(layout.Nodes) {
-		if name == node.Address || name == strconv.Itoa(int(node.NodeId)) {
-			return node, nil
+	var member, departed *parakvv1.NodeLayout
+	for _, node := range layout.Nodes {
+		switch {
+		case name != node.Address && name != strconv.Itoa(int(node.NodeId)):
+		case node.State == parakvv1.NodeState_NODE_STATE_DECOMMISSIONED:
+			departed = node
+		case member != nil:
+			return nil, fmt.Errorf("NODE=%.80q is the address of both node %d and node %d; give the ID, see 'parakv placement show'", name, member.NodeId, node.NodeId)
+		default:
+			member = node
 		}
+	}
+	if node := cmp.Or(member, departed); node != nil {
+		return node, nil
 	}
 	return nil, fmt.Errorf("NODE=%.80q is neither the ID nor the address of a node; see 'parakv placement show'", name)
 }

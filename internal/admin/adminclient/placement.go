@@ -40,6 +40,7 @@ func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv
 	if len(p.addresses) == 0 {
 		return errors.New("endpoints is empty, expected HOST:PORT addresses")
 	}
+	rejections := TLSRejections{}
 	for deadline, attemptCount := time.Now().Add(contactTimeout), 1; ; attemptCount++ {
 		connection, err := p.pool.GetConnection(p.addresses[0])
 		if err != nil {
@@ -53,7 +54,8 @@ func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv
 			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case !slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, failure.Code()):
+		case !slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, failure.Code()) &&
+			!rejections.RecordIfMinority(p.addresses[0], err, len(p.addresses)):
 			return errors.New(failure.Message())
 		case time.Now().After(deadline):
 			return fmt.Errorf("no response within timeout=%v; the node at %s reports: %s", contactTimeout, p.addresses[0], failure.Message())

@@ -45,6 +45,19 @@ func IsDenied(err error) bool {
 	return code == codes.Unauthenticated || code == codes.PermissionDenied
 }
 
+// TLSRejections has the addresses at which the attempts of one call failed TLS authentication.
+type TLSRejections map[string]struct{}
+
+// RecordIfMinority reports whether err is such a failure, and at most half of addressCount nodes
+// have had one. It may then be the fault of those nodes, so the call should try another.
+func (r TLSRejections) RecordIfMinority(address string, err error, addressCount int) bool {
+	if status.Code(err) != codes.Unauthenticated {
+		return false
+	}
+	r[address] = struct{}{}
+	return 2*len(r) <= addressCount
+}
+
 // Close closes every connection.
 func (p *Pool) Close() {
 	p.mutex.Lock()

@@ -14,6 +14,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	// nodeTimeout ends a call to a node that is paused or cut off.
 	nodeTimeout   = 4 * time.Second
 	retryInterval = 50 * time.Millisecond
+	// discoveryInterval is below the time that a new node needs to replace another.
+	discoveryInterval = 2 * time.Second
 )
 
 // Config configures a Cluster.
@@ -48,9 +51,11 @@ type Config struct {
 type Cluster struct {
 	Config
 	// ID is the cluster's ID.
-	ID       uint64
-	DB       *client.DB
-	throttle *throttle
+	ID            uint64
+	DB            *client.DB
+	throttle      *throttle
+	stopDiscovery context.CancelFunc
+	discovery     sync.WaitGroup
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -76,6 +81,12 @@ func Connect(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	ctx, c.stopDiscovery = context.WithCancel(context.WithoutCancel(ctx))
+	c.discovery.Go(func() {
+		for timers.SleepFor(ctx, discoveryInterval) == nil {
+			c.discoverAddedNodes(ctx)
+		}
+	})
 	return c, nil
 }
 
@@ -103,13 +114,40 @@ func (c *Cluster) discoverNodes(ctx context.Context) error {
 	if len(c.addresses) == 0 {
 		return errors.Join(failures...)
 	}
+	c.addAddresses(nodes)
+	return nil
+}
+
+// discoverAddedNodes lets a job outlive the nodes that it started with.
+func (c *Cluster) discoverAddedNodes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	address := c.listAddresses()[0]
+	var description *parakvv1.GetClusterResponse
+	err := c.Pool.CallNode(address, func(connection *grpc.ClientConn) (err error) {
+		description, err = parakvv1.NewKeyValueClient(connection).GetCluster(ctx, &parakvv1.GetClusterRequest{})
+		return err
+	})
+	if err == nil && description.ClusterId == c.ID {
+		c.addAddresses(description.Nodes)
+	} else {
+		c.demoteAddress(address)
+	}
+}
+
+func (c *Cluster) addAddresses(nodes []*parakvv1.NodeAddress) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, node := range nodes {
 		if !slices.Contains(c.addresses, node.Address) {
 			c.addresses = append(c.addresses, node.Address)
 		}
 	}
-	return nil
 }
 
 // Close closes the client, but not Config.Pool.
-func (c *Cluster) Close() error { return c.DB.Close() }
+func (c *Cluster) Close() error {
+	c.stopDiscovery()
+	c.discovery.Wait()
+	return c.DB.Close()
+}

@@ -52,7 +52,10 @@ func (c *Cluster) HoldHistory(ctx context.Context, id uint64, timestamp client.T
 			if timers.SleepFor(ctx, delay) != nil {
 				return
 			}
-			err = h.setDuration(ctx, gracePeriod+interval)
+			wasHeld := err == nil
+			if err = h.setDuration(ctx, gracePeriod+interval); err != nil && wasHeld && ctx.Err() == nil && c.OnWarning != nil {
+				c.OnWarning(fmt.Errorf("the hold of the snapshot was not renewed, and expires within grace_period=%v unless a retry succeeds: %w", gracePeriod, err))
+			}
 		}
 	})
 	return h, nil

@@ -11,6 +11,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
@@ -19,10 +20,13 @@ import (
 func (c *Cluster) callAnyNode(ctx context.Context, call func(context.Context, parakvv1.BulkClient) error) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Client.RequestTimeout)
 	defer cancel()
+	rejections := adminclient.TLSRejections{}
 	for {
-		address := c.listAddresses()[0]
+		addresses := c.listAddresses()
+		address := addresses[0]
 		err := c.callNode(ctx, address, call)
-		if code := status.Code(err); code != codes.Aborted && code != codes.Unavailable && code != codes.DeadlineExceeded {
+		if code := status.Code(err); code != codes.Aborted && code != codes.Unavailable && code != codes.DeadlineExceeded &&
+			!rejections.RecordIfMinority(address, err, len(addresses)) {
 			return convertStatus(err)
 		}
 		c.demoteAddress(address)

@@ -130,9 +130,6 @@ func (w *Writer) writeBatch(ctx context.Context, b batch) error {
 }
 
 func (w *Writer) commitOperations(ctx context.Context, operations []client.Operation) error {
-	if len(operations) == 0 {
-		return nil
-	}
 	return w.Cluster.sendRequest(ctx, func() error {
 		_, err := w.Cluster.DB.CommitBatch(ctx, operations...)
 		return err
@@ -157,37 +154,47 @@ func (w *Writer) compareAndWriteParts(ctx context.Context, rows []*Row, partRowC
 	return nil
 }
 
-// compareAndWrite fails with client.ErrConditionFailed if a key changes meanwhile.
+// compareAndWrite reads and writes in one transaction, which also notices a write of an equal
+// value in between. It fails with client.ErrConditionFailed if a key is created meanwhile.
 func (w *Writer) compareAndWrite(ctx context.Context, rows []*Row) error {
 	keys := make([][]byte, len(rows))
 	for index, row := range rows {
 		keys[index] = row.Key
 	}
-	var stored []client.Row
-	if err := w.Cluster.sendRequest(ctx, func() (err error) {
-		stored, err = w.Cluster.DB.GetMany(ctx, keys...)
-		return err
-	}); err != nil {
-		return err
-	}
 	var operations []client.Operation
-	var unchangedCount int64
+	err := w.Cluster.sendRequest(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, w.Cluster.Client.RequestTimeout)
+		defer cancel()
+		_, err := w.Cluster.DB.RunTransaction(ctx, func(txn *client.Transaction) error {
+			stored, err := txn.GetMany(ctx, keys...)
+			if err != nil {
+				return err
+			}
+			if operations, err = w.listWrites(rows, stored); err != nil {
+				return err
+			}
+			return txn.Apply(ctx, operations...)
+		})
+		return err
+	})
+	if err == nil {
+		w.unchangedCount.Add(int64(len(rows) - len(operations)))
+	}
+	return err
+}
+
+// listWrites returns one operation for each row that stored does not have yet.
+func (w *Writer) listWrites(rows []*Row, stored []client.Row) (operations []client.Operation, err error) {
 	for index, row := range rows {
 		switch current := stored[index]; {
 		case !current.Exists:
 			operations = append(operations, row.makeInsertion())
 		case current.CommitTimestamp <= w.ReplaceThrough:
 			// An equal value is written too, so that a second row of the key is noticed.
-			operations = append(operations, client.CheckValue(row.Key, current.Value), client.Put(row.Key, row.Value))
-		case bytes.Equal(current.Value, row.Value):
-			unchangedCount++
-		default:
-			return &ValueConflictError{Row: *row}
+			operations = append(operations, client.Put(row.Key, row.Value))
+		case !bytes.Equal(current.Value, row.Value):
+			return nil, &ValueConflictError{Row: *row}
 		}
 	}
-	err := w.commitOperations(ctx, operations)
-	if err == nil {
-		w.unchangedCount.Add(unchangedCount)
-	}
-	return err
+	return operations, nil
 }

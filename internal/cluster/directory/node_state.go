@@ -34,12 +34,15 @@ func (n *Node) IsMember() bool { return !n.Retired && n.State <= NodeDraining }
 func (n *Node) HasAddress() bool { return !n.Retired && n.State != NodeDisplaced }
 
 // ListLeaseCandidates returns the group's replicas on active nodes, in order of
-// preference. The caller must not modify them.
+// preference, or without any, those on decommissioning nodes. The caller must not modify them.
 func (d *Directory) ListLeaseCandidates(group kv.GroupID) []kv.ReplicaID {
 	replicas := d.Groups[group].Replicas
 	isInactive := func(id kv.ReplicaID) bool { return d.FindNode(id.Node()).State != NodeActive }
-	if slices.ContainsFunc(replicas, isInactive) {
-		return slices.DeleteFunc(slices.Clone(replicas), isInactive)
+	if !slices.ContainsFunc(replicas, isInactive) {
+		return replicas
 	}
-	return replicas
+	if active := slices.DeleteFunc(slices.Clone(replicas), isInactive); len(active) > 0 {
+		return active
+	}
+	return slices.DeleteFunc(slices.Clone(replicas), func(id kv.ReplicaID) bool { return d.FindNode(id.Node()).State != NodeDecommissioning })
 }

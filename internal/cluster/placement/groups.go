@@ -131,7 +131,8 @@ func (r *round) continueMerges() {
 		switch {
 		case r.next.FindHandover(id) != nil:
 		case r.next.CountRanges(id) > 0:
-			if r.next.Groups[id].IsColocated(&r.next.Groups[m.target]) && r.isIdle(id) && r.isIdle(m.target) {
+			// A handover blocks the moves of both groups, and a slow replica can make it fail again and again.
+			if r.next.Groups[id].IsColocated(&r.next.Groups[m.target]) && !r.hasLeavingReplica(id) && r.isIdle(id) && r.isIdle(m.target) {
 				r.recordEdit(r.next.RequestHandover(id, m.target, slices.Collect(r.next.IterateRangeIndexes(id))))
 			}
 		case m.emptySince == 0:

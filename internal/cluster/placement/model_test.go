@@ -38,6 +38,8 @@ type model struct {
 	voters             map[kv.GroupID][]kv.ReplicaID
 	downNodes          []kv.NodeID
 	incarnations       map[kv.NodeID]uint32
+	// slowNode delays each handover of its groups until it is withdrawn. laggingNode is never a healthy voter.
+	slowNode, laggingNode kv.NodeID
 	// faultProbability is that of a cancelled handover, a lost update and a new planner.
 	faultProbability float64
 	copiedBytes      float64
@@ -134,7 +136,7 @@ func (m *model) takeLoadReport() *LoadReport {
 	}
 	for _, group := range d.Groups {
 		voters := m.voters[group.ID]
-		healthy := slices.DeleteFunc(slices.Clone(voters), func(id kv.ReplicaID) bool { return reports[id.Node()] == nil })
+		healthy := slices.DeleteFunc(slices.Clone(voters), func(id kv.ReplicaID) bool { return reports[id.Node()] == nil || id.Node() == m.laggingNode })
 		if len(healthy) >= 2 {
 			report := reports[healthy[0].Node()]
 			report.Groups = append(report.Groups, wire.GroupReport{Group: group.ID, Voters: voters, HealthyVoters: healthy})
@@ -182,7 +184,7 @@ func (m *model) applyChanges() {
 	if len(d.Handovers) > 0 {
 		m.directory = d.MakeSuccessor()
 		for _, h := range d.Handovers {
-			m.directory.FinishHandover(h.Source, h.ID, m.random.Float64() >= m.faultProbability)
+			m.directory.FinishHandover(h.Source, h.ID, m.random.Float64() >= m.faultProbability && !hasNode(d.Groups[h.Source].Replicas, m.slowNode))
 		}
 	}
 }

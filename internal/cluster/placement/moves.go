@@ -65,7 +65,8 @@ func (r *round) moveReplicas() {
 		if current == destination {
 			delete(r.destinations, group.ID)
 		}
-		if current == destination || !r.isIdle(group.ID) {
+		laggingNode := r.findLaggingLeaver(group)
+		if current == destination || (!r.isIdle(group.ID) && laggingNode == 0) {
 			continue
 		}
 		if current.nodes == destination.nodes {
@@ -77,6 +78,9 @@ func (r *round) moveReplicas() {
 		destination = r.bypassDrainingNodes(current, destination)
 		for _, zone := range orderZones(current, destination) {
 			receiver := destination.nodes[zone]
+			if laggingNode != 0 && laggingNode != current.nodes[zone] {
+				continue
+			}
 			if !r.isAvailable(receiver) || receiveCounts[receiver] >= copyLimit || sendCounts[current.leaseholder] >= copyLimit {
 				continue
 			}
@@ -86,6 +90,26 @@ func (r *round) moveReplicas() {
 			break
 		}
 	}
+}
+
+// hasLeavingReplica reports whether the group has a replica on a node that is no member any more.
+func (r *round) hasLeavingReplica(id kv.GroupID) bool {
+	return slices.ContainsFunc(r.next.Groups[id].Replicas, func(replica kv.ReplicaID) bool { return !r.next.FindNode(replica.Node()).IsMember() })
+}
+
+// findLaggingLeaver returns the node that alone keeps group from being idle, if that node is
+// to leave the cluster, and otherwise zero. It may never catch up, and its move needs only the other voters.
+func (r *round) findLaggingLeaver(group *directory.Group) kv.NodeID {
+	if !r.hasListedVoters(group) || r.next.FindHandover(group.ID) != nil {
+		return 0
+	}
+	unhealthy := slices.DeleteFunc(slices.Clone(group.Replicas), func(id kv.ReplicaID) bool {
+		return slices.Contains(r.groups[group.ID].HealthyVoters, id) && r.isAvailable(id.Node())
+	})
+	if len(unhealthy) != 1 || r.next.FindNode(unhealthy[0].Node()).IsMember() {
+		return 0
+	}
+	return unhealthy[0].Node()
 }
 
 // bypassDrainingNodes gives a replica that must leave its node another receiver than a draining

@@ -63,7 +63,9 @@ func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) 
 	if d.Settings.IsBalancingPaused || now-p.membersSince < stableMembersDelay {
 		p.scatter, p.hotRangeSince = nil, 0
 	}
-	r.dropRemovedGroups()
+	if r.dropRemovedGroups(); d.Settings.IsBalancingPaused {
+		r.dropBalancingMoves()
+	}
 	r.finishNodeStates()
 	r.relistVoters()
 	if now-p.membersSince >= stableMembersDelay && !slices.ContainsFunc(r.topology.members[:], func(zone []kv.NodeID) bool { return len(zone) == 0 }) {
@@ -104,6 +106,12 @@ func (r *round) dropRemovedGroups() {
 	}
 	maps.DeleteFunc(r.merges, func(id kv.GroupID, m *merge) bool { return isAbsent(id) || isAbsent(m.target) })
 	maps.DeleteFunc(r.destinations, func(id kv.GroupID, _ site) bool { return isAbsent(id) })
+}
+
+// dropBalancingMoves keeps only the removal of empty groups. evacuateGroups derives its destinations again.
+func (r *round) dropBalancingMoves() {
+	clear(r.destinations)
+	maps.DeleteFunc(r.merges, func(id kv.GroupID, _ *merge) bool { return r.Directory.CountRanges(id) > 0 })
 }
 
 // listRetainedGroups returns the data groups that are not being merged.

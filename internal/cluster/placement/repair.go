@@ -36,7 +36,8 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 		return nil
 	}
 	replicaCounts, zones := countReplicas(current), newTopology(current, (*directory.Node).IsMember).members
-	maxReplicaCount := maxRepairFactor * (current.CountDataGroups() + 1) / max(1, min(len(zones[0]), len(zones[1]), len(zones[2])))
+	minZoneSize := max(1, min(len(zones[0]), len(zones[1]), len(zones[2])))
+	maxReplicaCount := maxRepairFactor * max(current.CountDataGroups()+1, minZoneSize) / minZoneSize
 	var next *directory.Directory
 	for _, group := range current.Groups {
 		position, liveCount := -1, 0
@@ -47,6 +48,9 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 			case HealthLost:
 				position = index
 			case HealthUnknown:
+				if position < 0 && latest.isReplacingLostVoter(current, group.ID, replica, health) {
+					position = index
+				}
 			}
 		}
 		if position < 0 || (liveCount <= len(group.Replicas)/2 && !latest.hasLiveVoters(group.ID, health)) {
@@ -113,4 +117,16 @@ func (s *LoadReport) hasLiveVoters(group kv.GroupID, health []Health) bool {
 		}
 	}
 	return liveCount > directory.ReplicaCount/2
+}
+
+// isReplacingLostVoter reports whether listed is no voter yet, and its zone's voter is lost.
+// The repair delay protects no data on listed then.
+func (s *LoadReport) isReplacingLostVoter(d *directory.Directory, group kv.GroupID, listed kv.ReplicaID, health []Health) bool {
+	if s == nil || s.groups[group] == nil || slices.Contains(s.groups[group].Voters, listed) {
+		return false
+	}
+	return slices.ContainsFunc(s.groups[group].Voters, func(voter kv.ReplicaID) bool {
+		node := d.FindNode(voter.Node())
+		return node != nil && node.Zone == d.FindNode(listed.Node()).Zone && health[node.ID] == HealthLost
+	})
 }

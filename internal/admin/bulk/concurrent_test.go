@@ -1,0 +1,46 @@
+package bulk
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+)
+
+func TestOverwriteRejectsTwoValuesOfAKeyWhenOneIsItsCurrentValue(t *testing.T) {
+	cluster := connectToCluster(t, servertest.Options{}, Config{})
+	for index := range 100 {
+		key := fmt.Appendf(nil, "key/%d", index)
+		result, err := cluster.DB.Put(t.Context(), key, []byte("100"))
+		testcheck.RequireNoError(t, err)
+		writer, failures := &Writer{Cluster: cluster, ReplaceThrough: result.CommitTimestamp}, make(chan error)
+		for _, value := range []string{"100", "999"} {
+			go func() { failures <- writer.WriteRows(t.Context(), []Row{{Key: key, Value: []byte(value)}}) }()
+		}
+		err = errors.Join(<-failures, <-failures)
+		if _, isConflict := errors.AsType[*ValueConflictError](err); !isConflict {
+			t.Fatalf("key=%s: error=%v, expected a value conflict", key, err)
+		}
+	}
+}
+
+func TestJobLearnsOfANodeThatJoinsWhileItRuns(t *testing.T) {
+	nodes, pool := servertest.StartCluster(t, servertest.Options{}), &adminclient.Pool{}
+	defer pool.Close()
+	cluster, err := Connect(t.Context(), Config{Pool: pool, Client: client.Config{Endpoints: slices.Clone(nodes.Endpoints)}})
+	testcheck.RequireNoError(t, err)
+	defer cluster.Close()
+	added, err := nodes.AddNode()
+	testcheck.RequireNoError(t, err)
+	for deadline := time.Now().Add(time.Minute); !slices.Contains(cluster.listAddresses(), nodes.Endpoints[added]); time.Sleep(retryInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("addresses=%v lack %s", cluster.listAddresses(), nodes.Endpoints[added])
+		}
+	}
+}
