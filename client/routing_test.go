@@ -59,3 +59,17 @@ func TestRetriesLeaveAZoneWhoseNodesAllRefuse(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	requireEqual(t, "attempt count", result.AttemptCount, 3)
 }
+
+func TestShardedScanFitsInALowCallLimit(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		time.Sleep(time.Millisecond)
+		return respondWithSuccess(node, request)
+	})
+	prefix, err := NewShardedPrefix([]byte("audit/"), MaxShardCount)
+	testcheck.RequireNoError(t, err)
+	for _, limit := range []int{1, 16} {
+		db := cluster.connect(t, Config{MaxConcurrentCalls: limit})
+		testcheck.RequireNoError(t, dropValue(db.ScanShardedPage(t.Context(), prefix, Span{}, ScanOptions{})))
+	}
+}

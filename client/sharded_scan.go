@@ -56,7 +56,9 @@ func (db *DB) openShardedSnapshot(ctx context.Context, prefix *ShardedPrefix, op
 
 // ScanSharded is like DB.ScanSharded. The snapshot must contain prefix.GetSpan().
 func (s *Snapshot) ScanSharded(ctx context.Context, prefix *ShardedPrefix, suffixes Span, options ScanOptions) iter.Seq2[Row, error] {
-	merge := shardMerge{prefix: prefix, fetchPage: s.ScanPage, concurrency: MaxShardCount, timestamp: s.timestamp}
+	// Each shard's page counts as a call.
+	concurrency := max(s.db.config.MaxConcurrentCalls/MaxShardCount, 1)
+	merge := shardMerge{prefix: prefix, fetchPage: s.ScanPage, concurrency: concurrency, timestamp: s.timestamp}
 	return merge.iterateRows(ctx, suffixes, options)
 }
 

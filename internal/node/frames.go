@@ -111,10 +111,11 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 		return
 	}
 	frame.Reset(encoded[:0])
+	d := n.GetDirectory()
 	header := wire.FrameHeader{
 		Clock: n.clock.Peek(), RunID: n.run.ID, Incarnation: uint64(n.run.Incarnation), LogPosition: n.durablePosition.Load(),
 		BatchInterval: uint64(r.pacing.GetFanOutInterval()), QueueDelay: uint64(r.queueDelay), RoundQueueing: uint64(r.pacing.GetReportedQueueing()),
-		ClosedVersion: n.getClosedVersion(),
+		DirectoryVersion: d.Version, RestoreID: d.Maintenance.RestoreID,
 	}
 	header.Code(&frame.Codec)
 	r.pacing.ObserveFrame(frame.sentAt)

@@ -7,6 +7,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node/control"
 )
 
@@ -40,18 +41,29 @@ func (n *Node) SetRestore(restoreID uint64, isClosed bool, minClusterTime hlc.Ti
 	}, done)
 }
 
-func (n *Node) getClosedVersion() uint64 {
-	if d := n.GetDirectory(); d.Maintenance.RestoreID != 0 {
-		return d.Version
-	}
-	return 0
+// hasMissedRestoreChange reports whether the sender of header knows of the start or end of a restore, and this node does not.
+// The node drops that peer's data until it has the directory. Otherwise it could serve other clients from restored
+// rows, or a restore on top of those clients' writes.
+func (n *Node) hasMissedRestoreChange(header *wire.FrameHeader) bool {
+	d := n.GetDirectory()
+	return header.DirectoryVersion > d.Version && header.RestoreID != d.Maintenance.RestoreID
 }
 
-// hasMissedClosing reports whether a peer with closedVersion knows of a restore that this node does not.
-// The node drops that peer's data until it has the directory, so it never has restored rows while it admits other clients.
-func (n *Node) hasMissedClosing(closedVersion uint64) bool {
-	d := n.GetDirectory()
-	return closedVersion > d.Version && d.Maintenance.RestoreID == 0
+// abortAtRestoreChange ends the transactions that were admitted under an earlier restore state.
+func (s *shard) abortAtRestoreChange() {
+	if restoreID := s.context.Directory.Maintenance.RestoreID; restoreID != s.restoreID {
+		s.coordinator.AbortTransactions(newRestoreError(restoreID, s.restoreID))
+		s.restoreID = restoreID
+	}
+}
+
+// recheckRead replaces the result of a read that a change of the restore state has overtaken.
+func (n *Node) recheckRead(request *parakvv1.Request, response *parakvv1.Response) *parakvv1.Response {
+	restoreID := n.GetDirectory().Maintenance.RestoreID
+	if restoreID == request.RestoreId || (response.GetGet() == nil && response.GetScan() == nil && response.GetOpenSnapshot() == nil) {
+		return response
+	}
+	return &parakvv1.Response{Body: &parakvv1.Response_Error{Error: newRestoreError(restoreID, request.RestoreId)}}
 }
 
 // checkRestoreState admits only the restore's requests to a closed cluster, and

@@ -26,7 +26,7 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 		hasData = n.findLoop(&first, kind) != n.control.loop
 	}
 	n.liveness.ObserveFrame(from, header, hasData)
-	if hasData && n.hasMissedClosing(header.ClosedVersion) {
+	if hasData && n.hasMissedRestoreChange(&header) {
 		return nil
 	}
 	return n.distributeEnvelopes(from, &header, encoded)

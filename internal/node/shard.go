@@ -26,10 +26,12 @@ type shard struct {
 	// hasServedBulkRead is set once a bulk read of this batch of events has skipped the queue.
 	hasServedBulkRead, isPausedRequestNext bool
 	nextTickAt                             time.Duration
+	// restoreID is that of the latest directory that observe has seen.
+	restoreID uint64
 }
 
 func newShard(n *Node, index int) *shard {
-	s := &shard{}
+	s := &shard{restoreID: n.GetDirectory().Maintenance.RestoreID}
 	s.loop = newLoop(n, index, s)
 	s.requests.controller = admission.NewController[*Submission](max(n.config.MaxActiveRequests/n.config.ShardCount, 1))
 	s.requests.laterSteps = map[string][]*Submission{}
@@ -58,6 +60,7 @@ func newShard(n *Node, index int) *shard {
 func (s *shard) observe(durable raftlog.Position, hasNewDirectory bool) {
 	s.host.ConfirmDurable(durable)
 	if hasNewDirectory {
+		s.abortAtRestoreChange()
 		s.router.RerouteCalls()
 		s.host.CreateInitialMemberReplicas()
 		s.host.Activate()

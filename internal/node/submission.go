@@ -107,6 +107,7 @@ func (n *Node) checkSubmission(s *Submission) *parakvv1.Error {
 // Respond implements coordinator.Caller. Only the node calls it.
 func (s *Submission) Respond(response *parakvv1.Response) {
 	if s.hasResponse = true; s.isStarted {
+		response = s.shard.node.recheckRead(s.Request, response)
 		reason := response.GetError().GetReason()
 		s.shard.requests.controller.Finish(reason == parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || reason == parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS)
 	}

@@ -16,6 +16,12 @@ type CallID uint64
 // GetLoop returns the index of the event loop that made the call.
 func (id CallID) GetLoop() int { return int(id & 0xff) }
 
+// RestoreCallFlag is set in the ID of a call that started while its caller knew the cluster to be closed for a restore.
+const RestoreCallFlag CallID = 1 << 63
+
+// IsForRestore reports whether id has RestoreCallFlag.
+func (id CallID) IsForRestore() bool { return id&RestoreCallFlag != 0 }
+
 // Envelope addresses a Message.
 type Envelope struct {
 	// From is the node that sent the frame. It is not encoded.
@@ -66,7 +72,7 @@ func (e *Envelope) DecodeAddress(data []byte) (kind Kind, body []byte, byteCount
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.
-const FrameHeaderBytes = 64
+const FrameHeaderBytes = 72
 
 // FrameHeader precedes the envelopes of a frame and describes the sender.
 type FrameHeader struct {
@@ -84,8 +90,8 @@ type FrameHeader struct {
 	QueueDelay uint64
 	// RoundQueueing is the standing queueing in the rounds of the sending loop, in nanoseconds, or zero if it has no rounds.
 	RoundQueueing uint64
-	// ClosedVersion is the sender's directory version while that closes the cluster for a restore, and otherwise zero.
-	ClosedVersion uint64
+	// DirectoryVersion is that of the sender's directory, and RestoreID the restore for which that closes the cluster, or zero.
+	DirectoryVersion, RestoreID uint64
 }
 
 // Code implements codec.Value.
@@ -97,5 +103,6 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.BatchInterval)
 	codec.Fixed(c, &h.QueueDelay)
 	codec.Fixed(c, &h.RoundQueueing)
-	codec.Fixed(c, &h.ClosedVersion)
+	codec.Fixed(c, &h.DirectoryVersion)
+	codec.Fixed(c, &h.RestoreID)
 }

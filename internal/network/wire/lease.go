@@ -42,6 +42,8 @@ func IsFreshRead(request Message) bool {
 		return request.IsFresh
 	case *Inspect:
 		return request.IsReadOnly
+	case *UpdateDirectory:
+		return len(request.Change) == 0
 	case *ReadClock:
 		return true
 	default:

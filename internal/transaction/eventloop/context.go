@@ -128,3 +128,6 @@ func (c *Context) ScheduleBatch(pacer *pacing.Pacer, interval time.Duration) tim
 	clusterTime := time.Duration(c.Clock.Peek().Microseconds())*time.Microsecond - (c.ReadMonotonic() - c.Now)
 	return pacer.ScheduleBatch(c.Now, clusterTime, interval)
 }
+
+// IsForRestore is wire.CallID.IsForRestore of the call.
+func (c Caller) IsForRestore() bool { return c.callID.IsForRestore() }

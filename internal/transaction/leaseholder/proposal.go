@@ -92,7 +92,12 @@ func (l *Leaseholder) flushIfFull() {
 // An update without a change only reads.
 func (l *Leaseholder) handleDirectoryUpdate(update *wire.UpdateDirectory, caller eventloop.Caller) {
 	hasVersion := func(p *proposal) bool { return p.directoryVersion == update.Version }
-	if len(update.Change) > 0 && len(l.state.ListDirectoryChanges(update.Version-1)) == 0 && !slices.ContainsFunc(l.proposed, hasVersion) {
+	isProposed := slices.ContainsFunc(l.proposed, hasVersion)
+	if len(update.Change) == 0 && !isProposed {
+		l.Context.Respond(caller, l.makeDirectoryResult(update))
+		return
+	}
+	if len(l.state.ListDirectoryChanges(update.Version-1)) == 0 && !isProposed {
 		if !l.admitCommand(update, caller, len(update.Change)) {
 			return
 		}

@@ -68,6 +68,9 @@ func (l *Leaseholder) evaluate(r *request) {
 		l.finishRequest(r, &wire.Redirect{})
 		return
 	}
+	if l.rejectAcrossRestore(r) {
+		return
+	}
 	if r.evaluatedAt = now; r.bound == 0 {
 		r.bound, r.FirstEvaluatedAt = now, now
 	}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -138,8 +139,11 @@ func (r *Router) Start(call *Call) {
 	} else {
 		r.slots = append(r.slots, callSlot{})
 	}
-	r.serial = max(r.serial+1, 1)
+	r.serial = max((r.serial+1)&math.MaxInt32, 1) // The top bit is wire.RestoreCallFlag.
 	call.id = wire.CallID(r.serial)<<(slotBits+loopBits) | wire.CallID(slot)<<loopBits | wire.CallID(r.context.LoopIndex)
+	if r.context.Directory.Maintenance.RestoreID != 0 {
+		call.id |= wire.RestoreCallFlag
+	}
 	r.slots[slot] = callSlot{call: call, id: call.id}
 	call.redirectCount, call.backoffCount, call.isQueued = 0, 0, false
 	if call.Priority != 0 {

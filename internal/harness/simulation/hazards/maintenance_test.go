@@ -71,7 +71,7 @@ func TestPublishedDirectoryChangeSurvivesAPowerLossWithoutTheSystemGroup(t *test
 func TestReplicaThatMissedTheClosingTakesNoRestoredRow(t *testing.T) {
 	s := startScript(t)
 	leader, stale, other := s.getInitialMembers(bob)
-	s.holdMessages(messages{to: stale, class: matchKinds(wire.KindDirectoryOffer)})
+	s.isolateDirectory(stale)
 	s.setRestore(true, 0)
 	s.waitUntil("the leader is closed", func() bool { return leader.GetNode().GetDirectory().Maintenance.RestoreID != 0 })
 	crashHosts(other)
@@ -113,4 +113,53 @@ func TestIsolatedNodeRejectsNoChangeFromItsCachedDirectory(t *testing.T) {
 	if !errors.Is(err, control.ErrSystemGroupUnavailable) {
 		t.Fatalf("error=%v, expected %v", err, control.ErrSystemGroupUnavailable)
 	}
+}
+
+// isolateDirectory keeps host from learning of directory changes until the capture is released.
+func (s *script) isolateDirectory(host *simulation.Host) *capture {
+	return s.holdMessages(messages{to: host, class: matchKinds(wire.KindDirectoryOffer)})
+}
+
+// setRestoreWithout returns once all nodes but stale have the change.
+func (s *script) setRestoreWithout(stale *simulation.Host, isClosed bool) {
+	s.Helper()
+	failure := awaitCallback(s, func(done func(*parakvv1.Error)) { s.rival.GetNode().SetRestore(restoreID, isClosed, 0, done) })
+	requireEqual(s, "failure", failure, nil)
+	for _, host := range s.cluster.Hosts {
+		s.waitUntil("the node has the restore state", func() bool {
+			return host == stale || (host.GetNode().GetDirectory().Maintenance.RestoreID != 0) == isClosed
+		})
+	}
+}
+
+func TestCoordinatorThatMissedTheClosingServesNoClient(t *testing.T) {
+	const unavailable = parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE
+	s := startScript(t)
+	offers := s.isolateDirectory(s.observer)
+	s.setRestoreWithout(s.observer, true)
+	get, put := s.submitGet(bob), s.submitBatch(s.observer, makePut(carol, "1"))
+	s.runFor(quietPeriod)
+	offers.releaseMessages()
+	get.requireError(unavailable)
+	put.requireError(unavailable)
+}
+
+func TestCoordinatorThatMissedTheOpeningWritesNoRestoredRow(t *testing.T) {
+	s := startScript(t)
+	s.setRestoreWithout(nil, true)
+	offers := s.isolateDirectory(s.coordinator)
+	s.setRestoreWithout(s.coordinator, false)
+	row := s.submitRestoredRow(restoreID, makePut(carol, "1"), 1)
+	s.runFor(quietPeriod)
+	offers.releaseMessages()
+	row.requireError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
+}
+
+func TestTransactionDoesNotOutliveARestore(t *testing.T) {
+	s := startScript(t)
+	open := s.beginTransaction(s.coordinator, carol).submitWrites(makePut(carol, "1"))
+	s.awaitLockCount(carol, 1)
+	s.setRestoreWithout(nil, true)
+	s.setRestoreWithout(nil, false)
+	open.submitCommit().requireError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
 }

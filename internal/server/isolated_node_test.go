@@ -1,0 +1,28 @@
+package server_test
+
+import (
+	"strings"
+	"testing"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+)
+
+func TestIsolatedNodeReportsNoRestoreStateAndNoLayout(t *testing.T) {
+	cluster := servertest.StartCluster(t, servertest.Options{})
+	var pool adminclient.Pool
+	defer pool.Close()
+	connection, err := pool.GetConnection(cluster.Endpoints[0])
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, cluster.StopNode(1))
+	testcheck.RequireNoError(t, cluster.StopNode(2))
+	_, restoreErr := parakvv1.NewBulkClient(connection).GetRestore(t.Context(), &parakvv1.GetRestoreRequest{})
+	_, layoutErr := parakvv1.NewPlacementClient(connection).GetLayout(t.Context(), &parakvv1.GetLayoutRequest{})
+	for _, err := range []error{restoreErr, layoutErr} {
+		if err == nil || !strings.Contains(err.Error(), "the system group did not respond") {
+			t.Errorf("error=%v, expected an unavailable system group", err)
+		}
+	}
+}

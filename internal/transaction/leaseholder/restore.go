@@ -1,0 +1,17 @@
+package leaseholder
+
+import "github.com/lemonfield-pay/parakv/internal/network/wire"
+
+// rejectAcrossRestore ends r if its coordinator and this node disagree on whether the cluster is closed
+// for a restore. Either may have missed the change, so the client gets a retryable error.
+func (l *Leaseholder) rejectAcrossRestore(r *request) (isRejected bool) {
+	if r.caller.IsForRestore() == (l.Context.Directory.Maintenance.RestoreID != 0) {
+		return false
+	}
+	if _, isPrepare := r.body.(*wire.Prepare); isPrepare {
+		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareClosed})
+	} else {
+		l.finishRequest(r, &wire.Done{})
+	}
+	return true
+}
