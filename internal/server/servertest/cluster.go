@@ -55,9 +55,10 @@ type Cluster struct {
 type clusterNode struct {
 	config server.Config
 	// stop is nil while the node is stopped.
-	stop        context.CancelFunc
-	exited      chan error
-	httpAddress string
+	stop            context.CancelFunc
+	exited          chan error
+	httpAddress     string
+	portReservation *os.File
 }
 
 // StartCluster returns once every range serves. The cluster stops when the test ends.
@@ -126,9 +127,13 @@ func (c *Cluster) startInitialMembers() (err error) {
 // does not wait for the node to join.
 func (c *Cluster) AddNode() (int, error) {
 	index := len(c.nodes)
+	address, portReservation, err := reservePort()
+	if err != nil {
+		return index, fmt.Errorf("reserve a port for node %d: %w", index, err)
+	}
 	config := server.Config{
 		DataDirectory:        filepath.Join(c.directory, strconv.Itoa(index)),
-		ListenAddress:        "127.0.0.1:0",
+		ListenAddress:        address,
 		Zone:                 zones[index%len(zones)],
 		TLSDirectory:         c.options.TLSDirectory,
 		EnableFaultInjection: true,
@@ -140,7 +145,7 @@ func (c *Cluster) AddNode() (int, error) {
 	if c.options.Configure != nil {
 		c.options.Configure(index, &config)
 	}
-	c.nodes, c.Endpoints = append(c.nodes, &clusterNode{config: config}), append(c.Endpoints, "")
+	c.nodes, c.Endpoints = append(c.nodes, &clusterNode{config: config, portReservation: portReservation}), append(c.Endpoints, "")
 	return index, c.startNode(index)
 }
 
@@ -235,7 +240,7 @@ func (c *Cluster) Close() error {
 	}
 	var failures []error
 	for index := range c.nodes {
-		failures = append(failures, c.StopNode(index))
+		failures = append(failures, c.StopNode(index), c.nodes[index].portReservation.Close())
 	}
 	return errors.Join(append(failures, os.RemoveAll(c.directory))...)
 }

@@ -234,6 +234,10 @@ func TestRestartDoesNotReplayTheWritesOfARangeThatLeftAndReturned(t *testing.T) 
 				group.Replicas[slices.Index(group.Replicas, group.FindReplica(host.GetID()))] = kv.MakeReplicaID(s.observer.GetID(), next.Version)
 				return nil
 			})
+			// A Freeze that the crashed voter still had to confirm would be cancelled.
+			s.waitUntil("the source has its new voter", func() bool {
+				return slices.ContainsFunc(s.awaitLeaseholder(carol).Voters, func(id kv.ReplicaID) bool { return id.Node() == s.observer.GetID() })
+			})
 			s.handOver(carol, bob)
 		},
 	} {
