@@ -58,7 +58,9 @@ func TestPublishedDirectoryChangeSurvivesAPowerLossWithoutTheSystemGroup(t *test
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
 			edit := simulation.MakeEdit(func(next *directory.Directory) error { test.change(next); return nil })
-			s.requireSuccess(awaitCallback(s, func(done func(error)) { s.coordinator.GetNode().EditDirectory(edit, simulation.IgnoreCompetingChange, done) }))
+			s.requireSuccess(awaitCallback(s, func(done func(error)) {
+				s.coordinator.GetNode().EditDirectory(edit, simulation.IgnoreCompetingChange, done)
+			}))
 			s.awaitDirectories(test.hasChange)
 			crashHosts(s.cluster.Hosts...)
 			leader, first, second := s.getInitialMembers(bob)
@@ -84,7 +86,9 @@ func TestRestoreCannotMoveClusterTimeToItsLimit(t *testing.T) {
 	s := startScript(t)
 	n := s.coordinator.GetNode()
 	before := n.ReadClusterTime()
-	failure := awaitCallback(s, func(done func(*parakvv1.Error)) { n.SetRestore(restoreID, true, (hlc.MaxTimestamp - 1<<56).Add(-time.Second), done) })
+	failure := awaitCallback(s, func(done func(*parakvv1.Error)) {
+		n.SetRestore(restoreID, true, (hlc.MaxTimestamp - 1<<56).Add(-time.Second), done)
+	})
 	requireEqual(s, "reason", failure.GetReason(), parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT)
 	requireBelow(s, "cluster_time", n.ReadClusterTime(), before.Add(time.Minute))
 }
