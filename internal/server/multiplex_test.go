@@ -7,11 +7,13 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
 func (n testNode) openMultiplex(ctx context.Context) parakvv1.KeyValue_MultiplexClient {
@@ -102,19 +104,18 @@ func TestMultiplexShedsReadsThatTheClientDoesNotReceive(t *testing.T) {
 	for range 200 {
 		requests = append(requests, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{key("a")}}}})
 	}
-	// The lock holds all reads back until the stream has submitted them.
-	writer := node.openTransact(t.Context())
-	lockingStep := makeWriteStep(makePut(key("a"), strings.Repeat("w", parakvv1.MaxValueBytes)))
-	lockingStep.Begin = makeLongBegin()
-	waitForLocks(t, sharedCluster, false)
-	requireNoError(t, getError(runSteps(writer, lockingStep)))
-	waitForLocks(t, sharedCluster, true)
+	getShedCount := func(status *parakvv1.GetNodeStatusResponse) uint64 { return status.EventCounts["request_shed"] }
+	previousCount := getShedCount(node.waitForStatus((*parakvv1.GetNodeStatusResponse).GetInitialized))
+	// A timestamp in the future holds all reads back until the stream has submitted them.
 	stream := node.openMultiplex(t.Context())
-	sendRequests(t, stream, requests...)
 	sendRequests(t, stream)
-	requireNoError(t, getError(stream.Recv()))
-	requireNoError(t, getError(runSteps(writer, makeCommitStep())))
-	node.requireValue(key("a"), strings.Repeat("w", parakvv1.MaxValueBytes))
+	frame, err := stream.Recv()
+	requireNoError(t, err)
+	for _, request := range requests {
+		request.GetGet().ReadTimestamp = uint64(hlc.Timestamp(frame.ClusterTime).Add(2 * time.Second))
+	}
+	sendRequests(t, stream, requests...)
+	node.waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return getShedCount(status) > previousCount })
 
 	shedCount := 0
 	for _, response := range receiveResponses(t, stream, len(requests)) {

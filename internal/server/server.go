@@ -141,7 +141,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.releaseResources()
 		return err
 	}
-	s.frontend = &frontend.Frontend{Draining: ctx, GetBackend: s.getBackend, Logger: s.config.Logger}
+	s.frontend = &frontend.Frontend{Draining: ctx, GetBackend: s.getBackend, Logger: s.config.Logger, Metrics: s.metrics}
 	grpcServer := s.newGRPCServer()
 	statusPool := &adminclient.Pool{Credentials: s.credentials}
 	defer statusPool.Close()

@@ -64,6 +64,11 @@ func (b *Backend) executeRequest(ctx context.Context, request *parakvv1.Request,
 	if failure := response.GetError(); failure != nil {
 		return nil, ConvertError(failure)
 	}
+	if coordinator.HasRows(response) {
+		if failure := getConnection(ctx).account.budget.admitRows(response.SizeVT()); failure != nil {
+			return nil, ConvertError(failure)
+		}
+	}
 	return response, nil
 }
 

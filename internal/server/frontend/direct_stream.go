@@ -34,6 +34,8 @@ type directStream struct {
 	input      []byte
 	largeFrame *largeFrame
 	requests   decodedFrame
+	// inputBytes is the part of account that input and largeFrame hold.
+	inputBytes int
 	// isDecoding is set while a goroutine decodes largeFrame.
 	isDecoding atomic.Bool
 	// requestStream.mutex guards isPaused.
@@ -93,6 +95,8 @@ func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
 	if stream.socket, err = stream.poller.Adopt(connection); err != nil {
 		return
 	}
+	stream.account = f.openBufferAccount(connection.RemoteAddr(), stream.socket.End)
+	defer stream.account.close()
 	if release, err := stream.open(f, b, role, stream.scheduleFlush); err == nil {
 		defer release()
 		defer stream.rollBackOpenTransactions()
@@ -144,6 +148,9 @@ func (s *directStream) finishRead(err error) {
 	} else if s.largeFrame != nil && !s.largeFrame.isIncomplete() && !s.isDecoding.Swap(true) {
 		go s.submitLargeFrame(s.largeFrame)
 	}
+	inputBytes := len(s.input) + s.largeFrame.countReceivedBytes()
+	s.account.addBytes(inputBytes - s.inputBytes)
+	s.inputBytes = inputBytes
 	s.updateReading()
 	s.backend.unflushed.flushStreams()
 }

@@ -3,9 +3,11 @@ package frontend
 import (
 	"context"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
 	"github.com/lemonfield-pay/parakv/internal/node"
 )
@@ -17,8 +19,18 @@ type Frontend struct {
 	// GetBackend returns the running node, or the status of a definite failure.
 	GetBackend func() (*Backend, error)
 	Logger     *slog.Logger
+	Metrics    *metrics.Set
 
-	directStreamCount, directStreamSerial atomic.Int64
+	directStreamCount, directStreamSerial, callCount atomic.Int64
+
+	buffers bufferBudget
+}
+
+func (f *Frontend) openBufferAccount(remoteAddress net.Addr, closeConnection func(cause error)) *bufferAccount {
+	return f.buffers.openAccount(func(cause error) {
+		closeConnection(cause)
+		f.Logger.Warn("closed a client connection", "remote_address", remoteAddress, "error", cause)
+	})
 }
 
 // HasDirectStreams reports whether a direct stream is open.

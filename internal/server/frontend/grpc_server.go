@@ -1,11 +1,15 @@
 package frontend
 
 import (
+	"context"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/server/listener"
@@ -15,6 +19,8 @@ const (
 	// flowControlBytes bounds what gRPC buffers for a stream that is not being read.
 	flowControlBytes        = 4 << 20
 	maxStreamsPerConnection = 4096
+	// maxCallCount bounds the goroutines and metadata of the calls on all connections.
+	maxCallCount = 1 << 15
 	// maxHeaderBytes limits the metadata of a call.
 	maxHeaderBytes = 16 << 10
 )
@@ -22,8 +28,11 @@ const (
 // NewGRPCServer returns a server with the KeyValue service, for a listener.PortSplitter.
 func (f *Frontend) NewGRPCServer() *grpc.Server {
 	grpcServer := grpc.NewServer(
-		grpc.Creds(listener.AcceptedCredentials{TransportCredentials: insecure.NewCredentials()}),
-		grpc.InTapHandle(admitCall),
+		grpc.Creds(accountingCredentials{listener.AcceptedCredentials{TransportCredentials: insecure.NewCredentials()}, f}),
+		grpc.InTapHandle(f.startCall),
+		grpc.StatsHandler(inputObserver{}),
+		grpc.UnaryInterceptor(accountUnaryResponse),
+		grpc.StreamInterceptor(accountStreamResponses),
 		grpc.ForceServerCodecV2(newMessageCodec()),
 		grpc.MaxRecvMsgSize(parakvv1.MaxMessageBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
@@ -39,4 +48,25 @@ func (f *Frontend) NewGRPCServer() *grpc.Server {
 	)
 	parakvv1.RegisterKeyValueServer(limitingRegistrar{grpcServer}, &keyValueService{frontend: f})
 	return grpcServer
+}
+
+// startCall counts a call until its context ends. A connection without calls may exceed
+// maxCallCount, so that other nodes and operators still reach the node.
+func (f *Frontend) startCall(ctx context.Context, call *tap.Info) (context.Context, error) {
+	connection := getConnection(ctx)
+	if f.callCount.Load() >= maxCallCount && connection.hasCalls() {
+		// The status is not a definite failure, because another node may have received the same commit.
+		return ctx, status.Errorf(codes.Unavailable, "the node has max_call_count=%d gRPC calls in progress", maxCallCount)
+	}
+	ctx, err := admitCall(ctx, call)
+	if err != nil {
+		return ctx, err
+	}
+	f.callCount.Add(1)
+	connection.updateInput(0, 1)
+	context.AfterFunc(ctx, func() {
+		f.callCount.Add(-1)
+		connection.updateInput(0, -1)
+	})
+	return ctx, nil
 }

@@ -11,18 +11,25 @@ const largeFrameBytes = 256 << 10
 
 // largeFrame collects a frame in chunks, so that the loop never copies or allocates much at once.
 type largeFrame struct {
-	chunks       [][]byte
-	missingBytes int
+	chunks                   [][]byte
+	frameBytes, missingBytes int
 }
 
 // startLargeFrame copies the part of input that belongs to the frame, and returns the rest.
 func startLargeFrame(frameBytes int, input []byte) (frame *largeFrame, remaining []byte) {
 	received := input[:min(frameBytes, len(input))]
-	return &largeFrame{chunks: [][]byte{slices.Clip(bytes.Clone(received))}, missingBytes: frameBytes - len(received)}, input[len(received):]
+	return &largeFrame{chunks: [][]byte{slices.Clip(bytes.Clone(received))}, frameBytes: frameBytes, missingBytes: frameBytes - len(received)}, input[len(received):]
 }
 
 // isIncomplete is false for a nil frame.
 func (f *largeFrame) isIncomplete() bool { return f != nil && f.missingBytes > 0 }
+
+func (f *largeFrame) countReceivedBytes() int {
+	if f == nil {
+		return 0
+	}
+	return f.frameBytes - f.missingBytes
+}
 
 func (f *largeFrame) getFreeSpace() []byte {
 	if last := f.chunks[len(f.chunks)-1]; len(last) < cap(last) {

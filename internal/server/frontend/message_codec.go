@@ -37,19 +37,24 @@ func newMessageCodec() messageCodec {
 }
 
 func (c messageCodec) Marshal(value any) (mem.BufferSlice, error) {
+	accounted, isAccounted := value.(accountedMessage)
+	if isAccounted {
+		value = accounted.message
+	}
 	message, isGenerated := value.(encodableMessage)
 	if !isGenerated {
-		return c.CodecV2.Marshal(value)
+		encoded, err := c.CodecV2.Marshal(value)
+		if err != nil {
+			return nil, err
+		}
+		defer encoded.Free()
+		message = encodedFrame(encoded.Materialize())
 	}
 	size := message.SizeVT()
-	if mem.IsBelowBufferPoolingThreshold(size) {
-		buffer := make([]byte, size)
-		_, err := message.MarshalToSizedBufferVT(buffer)
-		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
-	}
-	buffer := mem.DefaultBufferPool().Get(size)
-	_, err := message.MarshalToSizedBufferVT(*buffer)
-	return mem.BufferSlice{mem.NewBuffer(buffer, mem.DefaultBufferPool())}, err
+	pool := accountBuffer(accounted.account, size)
+	buffer := make([]byte, size)
+	_, err := message.MarshalToSizedBufferVT(buffer)
+	return mem.BufferSlice{mem.NewBuffer(&buffer, pool)}, err
 }
 
 func (c messageCodec) Unmarshal(data mem.BufferSlice, value any) error {

@@ -20,7 +20,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	if err != nil {
 		return err
 	}
-	requests, senderWakeup := &requestStream{readingLoop: node.AnyLoop}, newWakeup()
+	requests, senderWakeup := &requestStream{readingLoop: node.AnyLoop, account: getConnection(stream.Context()).account}, newWakeup()
 	release, err := requests.open(s.frontend, b, listener.GetCallerRole(stream.Context()), senderWakeup.notify)
 	if err != nil {
 		return err

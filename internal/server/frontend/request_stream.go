@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
@@ -43,7 +44,10 @@ var (
 // share. One goroutine at a time submits frames, and one at a time sends them.
 type requestStream struct {
 	backend *Backend
+	metrics *metrics.Set
 	role    certs.Role
+	// account counts unsentBytes until the stream fails.
+	account *bufferAccount
 	id      coordinator.StreamID
 	// wakeSender asks for a call of takeQueued. It is called with mutex held.
 	wakeSender func()
@@ -85,7 +89,7 @@ func (r *requestStream) open(f *Frontend, b *Backend, role certs.Role, wakeSende
 		return nil, errIsolated
 	}
 	r.backend, r.role, r.wakeSender, r.transactions, r.capacityFreed.L = b, role, wakeSender, openTransactions{}, &r.mutex
-	r.id = coordinator.StreamID(lastStreamID.Add(1))
+	r.id, r.metrics = coordinator.StreamID(lastStreamID.Add(1)), f.Metrics
 	stopFailing := context.AfterFunc(b.ctx, func() { r.fail(errNodeStopped) })
 	stopClosing := context.AfterFunc(f.Draining, func() { r.closeAfterResponses(errShuttingDown) })
 	return func() {
@@ -103,6 +107,7 @@ func (r *requestStream) fail(err error) {
 func (r *requestStream) failLocked(err error) {
 	if r.failure == nil {
 		r.failure, r.queue = err, nil
+		r.account.addBytes(-r.unsentBytes)
 	}
 	r.capacityFreed.Signal()
 	r.wakeSender()

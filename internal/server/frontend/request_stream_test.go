@@ -4,10 +4,11 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 )
 
 func TestStreamShedsOnlyReadsPastItsUnsentBytes(t *testing.T) {
-	stream := requestStream{wakeSender: func() {}, unsentBytes: shedUnsentBytes}
+	stream := requestStream{wakeSender: func() {}, unsentBytes: shedUnsentBytes, metrics: metrics.New(), account: new(bufferBudget).openAccount(nil)}
 	read := &parakvv1.Response{Body: &parakvv1.Response_Get{Get: &parakvv1.GetResponse{}}}
 	commit := &parakvv1.Response{Body: &parakvv1.Response_CommitBatch{CommitBatch: &parakvv1.CommitResponse{}}}
 	for index, response := range []*parakvv1.Response{read, read, commit} {

@@ -9,6 +9,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
@@ -63,9 +64,9 @@ func (r *requestStream) queueResponse(response *parakvv1.Response, requestBytes 
 	if r.failure != nil {
 		return
 	}
-	if r.unsentBytes > shedUnsentBytes && (response.GetGet() != nil || response.GetScan() != nil) {
-		response = makeErrorResponse(response.RequestId, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
-			"the stream's unsent_bytes=%d exceeds %d", r.unsentBytes, shedUnsentBytes))
+	if failure := r.admitResponse(response, responseBytes); failure != nil {
+		r.metrics.Count(metrics.RequestShed)
+		response = makeErrorResponse(response.RequestId, failure)
 		responseBytes = response.SizeVT()
 	}
 	if r.unsentBytes > maxUnsentBytes {
@@ -82,8 +83,27 @@ func (r *requestStream) queueResponse(response *parakvv1.Response, requestBytes 
 		frame := &r.queue[len(r.queue)-1]
 		frame.encoded = appendResponse(frame.encoded, response, responseBytes)
 	}
-	r.unsentBytes += framedBytes
+	r.addUnsentBytes(framedBytes)
 	r.wakeSender()
+}
+
+// admitResponse requires mutex. It rejects only reads outside transactions, because the error of a step implies an abort.
+func (r *requestStream) admitResponse(response *parakvv1.Response, responseBytes int) *parakvv1.Error {
+	switch {
+	case response.GetGet() == nil && response.GetScan() == nil:
+		return nil
+	case r.unsentBytes > shedUnsentBytes:
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream's unsent_bytes=%d exceeds %d", r.unsentBytes, shedUnsentBytes)
+	default:
+		return r.account.budget.admitRows(responseBytes)
+	}
+}
+
+// addUnsentBytes requires mutex.
+func (r *requestStream) addUnsentBytes(byteCount int) {
+	if r.unsentBytes += byteCount; r.failure == nil {
+		r.account.addBytes(byteCount)
+	}
 }
 
 // startFrame requires mutex.
@@ -149,7 +169,7 @@ func (r *requestStream) sendFrame(send func(encodedFrame) error, responses encod
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.unsentBytes -= len(responses)
+	r.addUnsentBytes(-len(responses))
 	// One frame is filled while another is sent.
 	if len(r.spareFrames) < 2 {
 		r.spareFrames = append(r.spareFrames, shrinkBuffer(frame))

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"sync"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
@@ -28,11 +29,28 @@ type stepReader struct {
 	pending *receivedStep
 	// isPaused is set while the receiver waits for resume.
 	isPaused bool
+
+	account *bufferAccount
+	mutex   sync.Mutex
+	// heldBytes is the size of the steps that are received and not taken.
+	heldBytes int
+}
+
+// addHeldBytes releases all bytes instead once the stream has ended.
+func (r *stepReader) addHeldBytes(byteCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
+		byteCount = -r.heldBytes
+	}
+	r.heldBytes += byteCount
+	r.account.addBytes(byteCount)
 }
 
 type receivedStep struct {
-	step *parakvv1.TransactionStep
-	err  error
+	step      *parakvv1.TransactionStep
+	stepBytes int
+	err       error
 	// isMergeable is set for a small step that has only operations.
 	isMergeable bool
 }
@@ -41,6 +59,8 @@ type receivedStep struct {
 // ends. It starts with the first call of takeSteps.
 func startStepReader(stream parakvv1.KeyValue_TransactServer, counter coordinator.StepCounter) *stepReader {
 	r := &stepReader{ctx: stream.Context(), counter: counter, received: make(chan receivedStep, maxReadAheadStepCount), resume: make(chan struct{}, 1), isPaused: true}
+	r.account = getConnection(r.ctx).account
+	context.AfterFunc(r.ctx, func() { r.addHeldBytes(0) })
 	go r.receiveSteps(stream)
 	return r
 }
@@ -60,7 +80,9 @@ func (r *stepReader) receiveSteps(stream parakvv1.KeyValue_TransactServer) {
 				err = ConvertError(failure)
 			}
 		}
-		last = receivedStep{step, err, err == nil && step.Action == nil && step.Begin == nil && step.SizeVT() <= maxReadAheadStepBytes}
+		stepBytes := step.SizeVT()
+		r.addHeldBytes(stepBytes)
+		last = receivedStep{step, stepBytes, err, err == nil && step.Action == nil && step.Begin == nil && stepBytes <= maxReadAheadStepBytes}
 		select {
 		case r.received <- last:
 		case <-r.ctx.Done():
@@ -73,6 +95,7 @@ func (r *stepReader) receiveSteps(stream parakvv1.KeyValue_TransactServer) {
 // mergeable steps that have arrived behind it.
 func (r *stepReader) takeSteps() (merged *parakvv1.TransactionStep, stepCount int, err error) {
 	first := r.takeNext()
+	r.addHeldBytes(-first.stepBytes)
 	r.isPaused = !first.isMergeable
 	for stepCount = 1; first.isMergeable && stepCount < maxReadAheadStepCount && len(r.received) > 0; stepCount++ {
 		next := <-r.received
@@ -80,6 +103,7 @@ func (r *stepReader) takeSteps() (merged *parakvv1.TransactionStep, stepCount in
 			r.pending = &next
 			break
 		}
+		r.addHeldBytes(-next.stepBytes)
 		first.step.Operations = append(first.step.Operations, next.step.Operations...)
 	}
 	return first.step, stepCount, first.err

@@ -50,7 +50,7 @@ func FuzzDecodePooledRequest(f *testing.F) {
 func TestReusedRequestDecodesAndRespondsWithoutAllocation(t *testing.T) {
 	encoded := encodeBatchRequest(12, transferOperation, nil)
 	response := &parakvv1.Response{Body: &parakvv1.Response_CommitBatch{CommitBatch: &parakvv1.CommitResponse{CommitTimestamp: 1}}}
-	request := &streamRequest{stream: &requestStream{wakeSender: func() {}}}
+	request := &streamRequest{stream: &requestStream{wakeSender: func() {}, account: new(bufferBudget).openAccount(nil)}}
 	allocationCount := testing.AllocsPerRun(100, func() {
 		if !request.decodeBatch(encoded) {
 			t.Fatal("decodeBatch rejected a transfer")

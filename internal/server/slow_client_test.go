@@ -1,0 +1,103 @@
+package server_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// These are the limits of docs/security.md.
+const (
+	shedBufferedBytes = 192 << 20
+	maxBufferedBytes  = 384 << 20
+)
+
+func TestIncompleteMessagesAreBoundedAcrossConnections(t *testing.T) {
+	incomplete := append(binary.BigEndian.AppendUint32([]byte{0}, parakvv1.MaxMessageBytes), make([]byte, parakvv1.MaxMessageBytes-1)...)
+	// Each function returns another that sends the message, and returns once the node has closed the connection.
+	for name, connect := range map[string]func(t *testing.T) func(){
+		"direct": func(t *testing.T) func() {
+			socket := openDirectStream(t, sharedCluster.Endpoints[0]).socket
+			requireNoError(t, socket.SetDeadline(time.Time{}))
+			return func() {
+				_, _ = socket.Write(incomplete[1:])
+				_, _ = io.Copy(io.Discard, socket)
+			}
+		},
+		"gRPC": func(t *testing.T) func() {
+			transport := &http.Transport{Protocols: new(http.Protocols)}
+			transport.Protocols.SetUnencryptedHTTP2(true)
+			lastByte, lastByteWriter := io.Pipe()
+			t.Cleanup(func() { lastByteWriter.Close() })
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+sharedCluster.Endpoints[0]+parakvv1.KeyValue_Get_FullMethodName,
+				io.MultiReader(bytes.NewReader(incomplete), lastByte))
+			requireNoError(t, err)
+			request.Header.Set("Content-Type", "application/grpc")
+			request.Body = struct {
+				io.Reader
+				io.Closer
+			}{request.Body, lastByte}
+			return func() {
+				if response, err := transport.RoundTrip(request); err == nil {
+					response.Body.Close()
+					<-t.Context().Done()
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const excessCount, connectionCount = 2, maxBufferedBytes/parakvv1.MaxMessageBytes + 2
+			closed := make(chan struct{}, connectionCount)
+			for range connectionCount {
+				sendUntilClosed := connect(t)
+				go func() {
+					sendUntilClosed()
+					closed <- struct{}{}
+				}()
+			}
+			for closedCount := range excessCount {
+				select {
+				case <-closed:
+				case <-time.After(conditionTimeout):
+					t.Fatalf("closed_count=%d of %d connections, expected %d", closedCount, connectionCount, excessCount)
+				}
+			}
+			connectSharedNode(t).commitPuts(makePut(newKeyFactory()("a"), "v"))
+		})
+	}
+}
+
+func TestUnreadResponsesAreBoundedAcrossCalls(t *testing.T) {
+	node, key := connectSharedNode(t), newKeyFactory()
+	node.commitPuts(makePut(key("a"), strings.Repeat("v", parakvv1.MaxValueBytes)), makePut(key("b"), "small"))
+	stalled, err := grpc.NewClient(sharedCluster.Endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	requireNoError(t, err)
+	defer stalled.Close()
+	request := &parakvv1.GetRequest{Keys: [][]byte{key("a")}}
+	for unreadBytes := 0; ; unreadBytes += parakvv1.MaxValueBytes {
+		if unreadBytes > shedBufferedBytes {
+			t.Fatalf("the node holds unread_bytes=%d, expected at most %d", unreadBytes, shedBufferedBytes)
+		}
+		call, err := stalled.NewStream(t.Context(), &grpc.StreamDesc{}, parakvv1.KeyValue_Get_FullMethodName)
+		requireNoError(t, err)
+		requireNoError(t, call.SendMsg(request))
+		// Only a successful call has headers.
+		if header, _ := call.Header(); header == nil {
+			requireFailure(t, call.RecvMsg(&parakvv1.GetResponse{}), codes.Aborted, parakvv1.ErrorReason_ERROR_REASON_OVERLOADED)
+			break
+		}
+	}
+	node.requireValue(key("b"), "small")
+	// The node closes the stalled connection, which makes room for other clients.
+	waitUntil(t, func() error { return getError(node.Get(t.Context(), request)) })
+}
