@@ -65,6 +65,8 @@ type connection struct {
 	overdueCommits []overdueCommit
 	pingRequested  bool
 	failure        error
+	// heartbeatDeadline is zero unless sendHeartbeats runs.
+	heartbeatDeadline time.Time
 }
 
 // run blocks until the connection has failed and every call is complete.

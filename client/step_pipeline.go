@@ -139,7 +139,9 @@ func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakv
 	step.Begin = &parakvv1.BeginTransaction{
 		Options:                 p.db.config.buildOptions(p.state.priority),
 		IdleTimeoutMicroseconds: uint64(p.db.config.IdleTimeout.Microseconds()),
+		SendsHeartbeats:         true,
 	}
+	connection.extendHeartbeats(p.deadline)
 	return nil
 }
 

@@ -18,7 +18,7 @@ A node also has at most 32,768 gRPC calls, plus one for each connection.
 
 **Tests.** `TestIncompleteMessagesAreBoundedAcrossConnections` and `TestUnreadResponsesAreBoundedAcrossCalls` failed before the fix.
 `TestMultiplexShedsReadsThatTheClientDoesNotReceive` failed once on busy cores before this change: it relied on reads waiting for an
-open writer, which they pass. It holds them back with a future timestamp, and reads only after the first rejection.
+open writer, which they pass. Its client reads only after the first rejection.
 
 **Cost.** A closed connection makes its unanswered commits ambiguous. That also hits a client that uploads over 384 MiB to one node at once.
 

@@ -26,7 +26,7 @@ func (n *Node) IsDraining() bool {
 
 // rejectIfDraining lets the requests pass that end a transaction.
 func (n *Node) rejectIfDraining(request *parakvv1.Request) *parakvv1.Error {
-	if !n.IsDraining() || releasesLocks(request) {
+	if !n.IsDraining() || ReleasesLocks(request) {
 		return nil
 	}
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node %d is draining; use another node", n.id)

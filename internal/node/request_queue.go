@@ -93,7 +93,7 @@ func (s *shard) admitRequest(submission *Submission) {
 	switch {
 	case submission.Rejection != nil:
 		s.rejectRequest(submission, submission.Rejection)
-	case releasesLocks(request):
+	case ReleasesLocks(request):
 		q.controller.ForceStart()
 		s.startRequest(submission)
 	case q.controller.TryStart(s.context.Now):
@@ -119,8 +119,8 @@ func isRetry(request *parakvv1.Request) bool {
 	return request.GetCommitBatch().GetOptions().GetPriority() != 0 || request.GetStep().GetBegin().GetOptions().GetPriority() != 0
 }
 
-// releasesLocks reports whether request is an outcome query or a step other than the first.
-func releasesLocks(request *parakvv1.Request) bool {
+// ReleasesLocks reports whether request is an outcome query or a step other than the first.
+func ReleasesLocks(request *parakvv1.Request) bool {
 	return request.GetGetOutcome() != nil || continuesTransaction(request)
 }
 

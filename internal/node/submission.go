@@ -26,11 +26,11 @@ type Submission struct {
 	// shard is nil for a request that no loop has to see.
 	shard *shard
 	// budgets is set while load counts against them.
-	budgets                *requestBudgets
-	load                   requestLoad
-	isStarted, hasResponse bool
-	transactionID          []byte
-	submittedAt, deadline  time.Duration
+	budgets                           *requestBudgets
+	load                              requestLoad
+	isStarted, isWaiting, hasResponse bool
+	transactionID                     []byte
+	submittedAt, deadline             time.Duration
 }
 
 // AnyLoop is the preferredLoop that spreads requests over the loops.
@@ -108,6 +108,9 @@ func (n *Node) checkSubmission(s *Submission) *parakvv1.Error {
 func (s *Submission) Respond(response *parakvv1.Response) {
 	if s.hasResponse = true; s.isStarted {
 		response = s.shard.node.recheckRead(s.Request, response)
+		if s.isWaiting {
+			s.shard.requests.controller.EndWait()
+		}
 		reason := response.GetError().GetReason()
 		s.shard.requests.controller.Finish(reason == parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || reason == parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS)
 	}
@@ -116,6 +119,12 @@ func (s *Submission) Respond(response *parakvv1.Response) {
 	}
 	response.RequestId = s.Request.RequestId
 	s.Caller.Respond(response)
+}
+
+// AdmitWait implements coordinator.WaitLimiter. Only the node calls it.
+func (s *Submission) AdmitWait() bool {
+	s.isWaiting = s.isWaiting || s.shard.requests.controller.BeginWait()
+	return s.isWaiting
 }
 
 // Release implements coordinator.Caller. Only the node calls it.

@@ -60,3 +60,22 @@ func TestDirectStreamRespondsToTheRequestsBeforeAnInvalidFrameAndNoneAfterIt(t *
 	}
 	connectSharedNode(t).requireValue(key("1"), "")
 }
+
+func TestIDCannotCommitAfterItsMessageExceededTheElementLimit(t *testing.T) {
+	node, key := connectSharedNode(t), newKeyFactory()
+	operations := slices.Repeat([]*parakvv1.Operation{{}}, parakvv1.MaxElementCount+1)
+	for _, sendOversized := range []func(id []byte) error{
+		func(id []byte) error {
+			return getError(node.CommitBatch(t.Context(), &parakvv1.CommitBatchRequest{TransactionId: id, Operations: operations}))
+		},
+		func(id []byte) error {
+			return getError(runSteps(node.openTransact(t.Context()), &parakvv1.TransactionStep{TransactionId: id, Operations: operations}))
+		},
+	} {
+		id := node.createTransactionID(key("a"))
+		requireFailure(t, sendOversized(id), codes.OutOfRange, parakvv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED)
+		if _, err := node.CommitBatch(t.Context(), &parakvv1.CommitBatchRequest{TransactionId: id, Operations: []*parakvv1.Operation{makePut(key("a"), "v")}}); err == nil {
+			t.Error("the ID committed after a definite error")
+		}
+	}
+}

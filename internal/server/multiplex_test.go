@@ -104,18 +104,28 @@ func TestMultiplexShedsReadsThatTheClientDoesNotReceive(t *testing.T) {
 	for range 200 {
 		requests = append(requests, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{key("a")}}}})
 	}
-	getShedCount := func(status *parakvv1.GetNodeStatusResponse) uint64 { return status.EventCounts["request_shed"] }
-	previousCount := getShedCount(node.waitForStatus((*parakvv1.GetNodeStatusResponse).GetInitialized))
-	// A timestamp in the future holds all reads back until the stream has submitted them.
+	countShedRequests := func() (count uint64) {
+		for _, endpoint := range sharedCluster.Endpoints {
+			count += connectNode(t, endpoint).waitForStatus((*parakvv1.GetNodeStatusResponse).GetInitialized).EventCounts["request_shed"]
+		}
+		return count
+	}
+	previousCount := countShedRequests()
+	// Timestamps in the future space the reads, which the leaseholder would otherwise reject first.
 	stream := node.openMultiplex(t.Context())
 	sendRequests(t, stream)
 	frame, err := stream.Recv()
 	requireNoError(t, err)
-	for _, request := range requests {
-		request.GetGet().ReadTimestamp = uint64(hlc.Timestamp(frame.ClusterTime).Add(2 * time.Second))
+	for index, request := range requests {
+		request.GetGet().ReadTimestamp = uint64(hlc.Timestamp(frame.ClusterTime).Add(time.Duration(index) * 5 * time.Millisecond))
 	}
 	sendRequests(t, stream, requests...)
-	node.waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return getShedCount(status) > previousCount })
+	waitUntil(t, func() error {
+		if countShedRequests() == previousCount {
+			return errors.New("no read was rejected")
+		}
+		return nil
+	})
 
 	shedCount := 0
 	for _, response := range receiveResponses(t, stream, len(requests)) {

@@ -1496,8 +1496,11 @@ type BeginTransaction struct {
 	Options *TransactionOptions    `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
 	// The longest pause between steps. Zero is 5 seconds.
 	IdleTimeoutMicroseconds uint64 `protobuf:"varint,2,opt,name=idle_timeout_microseconds,json=idleTimeoutMicroseconds,proto3" json:"idle_timeout_microseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Promises a frame, such as a ping, at least every 250 ms while the transaction is open. The
+	// node then rolls it back once the stream has been silent for 800 ms. Transact ignores this.
+	SendsHeartbeats bool `protobuf:"varint,3,opt,name=sends_heartbeats,json=sendsHeartbeats,proto3" json:"sends_heartbeats,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BeginTransaction) Reset() {
@@ -1542,6 +1545,13 @@ func (x *BeginTransaction) GetIdleTimeoutMicroseconds() uint64 {
 		return x.IdleTimeoutMicroseconds
 	}
 	return 0
+}
+
+func (x *BeginTransaction) GetSendsHeartbeats() bool {
+	if x != nil {
+		return x.SendsHeartbeats
+	}
+	return false
 }
 
 type CommitTransaction struct {
@@ -2758,10 +2768,11 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"m\n" +
 	"\x12GetOutcomeResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.parakv.v1.OutcomeR\aoutcome\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\x87\x01\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\xb2\x01\n" +
 	"\x10BeginTransaction\x127\n" +
 	"\aoptions\x18\x01 \x01(\v2\x1d.parakv.v1.TransactionOptionsR\aoptions\x12:\n" +
-	"\x19idle_timeout_microseconds\x18\x02 \x01(\x04R\x17idleTimeoutMicroseconds\"H\n" +
+	"\x19idle_timeout_microseconds\x18\x02 \x01(\x04R\x17idleTimeoutMicroseconds\x12)\n" +
+	"\x10sends_heartbeats\x18\x03 \x01(\bR\x0fsendsHeartbeats\"H\n" +
 	"\x11CommitTransaction\x123\n" +
 	"\x15deadline_microseconds\x18\x01 \x01(\x04R\x14deadlineMicroseconds\"\x15\n" +
 	"\x13RollbackTransaction\"\x9b\x03\n" +

@@ -23,6 +23,8 @@ type Controller[Request any] struct {
 	queue    []queuedRequest[Request]
 	// nextExpiry is at most the least expiresAt in queue.
 	nextExpiry time.Duration
+	// waitingCount counts the started requests that have left the window.
+	waitingCount int
 }
 
 type queuedRequest[Request any] struct {
@@ -62,6 +64,26 @@ func (c *Controller[Request]) Finish(isTimedOut bool) {
 	}
 	c.window.servedCount++
 	c.overload.finishCount++
+}
+
+// maxWaitingFactor is the number of lock waiters relative to the largest window.
+const maxWaitingFactor = 2
+
+// BeginWait frees the slot of a started request that waits for a lock, so that it delays no request for
+// other keys. If too many wait, it returns false, and the caller must fail the request.
+func (c *Controller[Request]) BeginWait() bool {
+	if c.waitingCount >= maxWaitingFactor*c.window.maxSize {
+		return false
+	}
+	c.waitingCount++
+	c.window.activeCount--
+	return true
+}
+
+// EndWait must precede the Finish of a request whose BeginWait succeeded.
+func (c *Controller[Request]) EndWait() {
+	c.waitingCount--
+	c.window.activeCount++
 }
 
 // getMaxWait leaves half of a timeout for the commit, its abort or a retry.

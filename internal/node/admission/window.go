@@ -51,7 +51,7 @@ func (r *delayReports) getDelay() time.Duration {
 	return max(r.otherDelay, r.highestDelay/outlierFactor)
 }
 
-// window limits the requests that are started and have no response.
+// window limits the requests that are started, have no response and have not waited for a lock.
 type window struct {
 	size, maxSize int
 	activeCount   int

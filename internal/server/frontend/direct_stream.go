@@ -97,6 +97,7 @@ func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
 	}
 	stream.account = f.openBufferAccount(connection.RemoteAddr(), stream.socket.End)
 	defer stream.account.close()
+	stream.hasPendingInput = stream.socket.HasUnreadInput
 	if release, err := stream.open(f, b, role, stream.scheduleFlush); err == nil {
 		defer release()
 		defer stream.rollBackOpenTransactions()
@@ -133,7 +134,7 @@ func (s *directStream) GetFreeSpace() []byte {
 
 // Consume implements poller.Stream.
 func (s *directStream) Consume(byteCount int) error {
-	if s.protocolError != "" {
+	if s.hasReceived.Store(true); s.protocolError != "" {
 		return nil
 	}
 	s.finishRead(s.decodeFrames(byteCount, func(frame *decodedFrame) { s.submitFrame(frame, false) }))

@@ -89,6 +89,18 @@ func (c *grpcConnection) hasCalls() bool {
 	return c.callCount > 0
 }
 
+// makeUploadDetector returns a function that reports whether bytes are undecoded, and some have arrived since its previous call.
+func (c *grpcConnection) makeUploadDetector() func() bool {
+	var previousBytes int64
+	return func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		isUploading := c.inputBytes > 0 && c.receivedBytes > previousBytes
+		previousBytes = c.receivedBytes
+		return isUploading
+	}
+}
+
 // inputObserver is the stats.Handler that reports each decoded message to its grpcConnection.
 type inputObserver struct{}
 

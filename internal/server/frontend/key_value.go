@@ -17,11 +17,16 @@ type keyValueService struct {
 }
 
 func (s *keyValueService) executeRequest(ctx context.Context, request *parakvv1.Request) (*parakvv1.Response, error) {
+	return s.submitRequest(ctx, request, nil)
+}
+
+// submitRequest takes a rejection as in node.Submission.
+func (s *keyValueService) submitRequest(ctx context.Context, request *parakvv1.Request, rejection *parakvv1.Error) (*parakvv1.Response, error) {
 	b, err := s.frontend.GetBackend()
 	if err != nil {
 		return nil, makeAmbiguous(err, request.GetTransactionID())
 	}
-	return b.executeRequest(ctx, request, nil)
+	return b.executeRequest(ctx, request, rejection)
 }
 
 // makeAmbiguous converts the error of GetBackend for a request that may have a transactionID.

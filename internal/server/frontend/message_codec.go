@@ -76,7 +76,7 @@ func (c messageCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	case failure == nil:
 		return message.UnmarshalVT(buffer.ReadOnlyData())
 	case isLimited && failure.Limit != nil:
-		limited.rejection = failure
+		limited.rejection, limited.transactionID = failure, findTransactionID(message, buffer.ReadOnlyData())
 		return nil
 	default:
 		return errors.New(failure.Message)

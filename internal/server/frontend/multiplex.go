@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -27,8 +28,11 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	}
 	defer release()
 	defer context.AfterFunc(stream.Context(), func() { requests.fail(status.FromContextError(stream.Context().Err()).Err()) })()
+	var isSubmitting atomic.Bool
+	isUploading := getConnection(stream.Context()).makeUploadDetector()
+	requests.hasPendingInput = func() bool { return isUploading() || isSubmitting.Load() }
 	// Returning cancels the stream, which ends the receiver.
-	go receiveFrames(stream, requests)
+	go receiveFrames(stream, requests, &isSubmitting)
 	for err == nil {
 		<-senderWakeup
 		requests.takeQueued()
@@ -40,7 +44,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 
 // receiveFrames blocks while the stream is at a limit, so gRPC's flow control
 // stops the client.
-func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestStream) {
+func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestStream, isSubmitting *atomic.Bool) {
 	defer requests.rollBackOpenTransactions()
 	var frame decodedFrame
 	limited := limitedMessage{message: &frame}
@@ -56,7 +60,10 @@ func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestSt
 			requests.fail(status.Error(codes.ResourceExhausted, limited.rejection.Message))
 			return
 		}
+		requests.hasReceived.Store(true)
+		isSubmitting.Store(true)
 		requests.submitFrame(&frame, true)
+		isSubmitting.Store(false)
 	}
 }
 

@@ -14,12 +14,17 @@ const maxOpenTransactionCount = 1 << 15
 // transactions that it began.
 var lastStreamID atomic.Uint64
 
-// openTransactions maps the ID of each transaction that a stream began and has
-// not ended to its deadline, in microseconds of cluster time.
-type openTransactions map[string]uint64
+// openTransactions has each transaction that a stream began and has not ended, by its ID.
+type openTransactions map[string]openTransaction
+
+type openTransaction struct {
+	// deadline is in microseconds of cluster time.
+	deadline        uint64
+	sendsHeartbeats bool
+}
 
 // addTransaction returns an error if id is malformed or the stream is at its limit.
-func (o openTransactions) addTransaction(id []byte, readClusterTime func() hlc.Timestamp) *parakvv1.Error {
+func (o openTransactions) addTransaction(id []byte, sendsHeartbeats bool, readClusterTime func() hlc.Timestamp) *parakvv1.Error {
 	decoded, err := parakvv1.DecodeTransactionID(id)
 	if err != nil {
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%v", err)
@@ -27,11 +32,11 @@ func (o openTransactions) addTransaction(id []byte, readClusterTime func() hlc.T
 	if len(o) >= maxOpenTransactionCount {
 		// The node ends an abandoned transaction without a response on the stream.
 		now := readClusterTime().Microseconds()
-		maps.DeleteFunc(o, func(_ string, deadline uint64) bool { return deadline < now })
+		maps.DeleteFunc(o, func(_ string, open openTransaction) bool { return open.deadline < now })
 	}
 	if len(o) >= maxOpenTransactionCount {
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream has max_open_transaction_count=%d open transactions", len(o))
 	}
-	o[string(id)] = decoded.DeadlineMicroseconds
+	o[string(id)] = openTransaction{decoded.DeadlineMicroseconds, sendsHeartbeats}
 	return nil
 }

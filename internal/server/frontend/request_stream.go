@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,7 +20,8 @@ const (
 	// maxFrameBytes keeps a frame of several responses far below gRPC's default
 	// limit of 4 MiB.
 	maxFrameBytes = 1 << 20
-	// The stream is not read while any of these three is exceeded.
+	// The stream is not read while any of these three is exceeded. Its requests may wait for the commit of an open
+	// transaction behind them, so it then rejects new ones instead, and is read up to twice the first two limits.
 	maxActiveRequestCount = 1 << 16
 	maxActiveRequestBytes = 64 << 20
 	pauseUnsentBytes      = 16 << 20
@@ -53,6 +55,9 @@ type requestStream struct {
 	wakeSender func()
 	// readingLoop reads the stream. It is node.AnyLoop if a goroutine does.
 	readingLoop int
+	// hasReceived is set when input arrives, and cleared by watchHeartbeats. hasPendingInput reports input that has not set it yet.
+	hasReceived     atomic.Bool
+	hasPendingInput func() bool
 	// submissions belongs to the receiver.
 	submissions []*node.Submission
 	// These three belong to the sender. trailer has the fields that follow the responses,
@@ -68,8 +73,9 @@ type requestStream struct {
 	queue                                  []queuedFrame
 	spareFrames                            []encodedFrame
 	// unsentBytes counts queue and the responses that the sender has taken from it.
-	unsentBytes  int
-	transactions openTransactions
+	unsentBytes          int
+	transactions         openTransactions
+	isWatchingHeartbeats bool
 	// closeCause ends the stream once every request has its response. It is
 	// io.EOF after the client's last frame.
 	closeCause error
@@ -141,7 +147,16 @@ func (r *requestStream) rollBackOpenTransactions() {
 
 // isAtLimit requires mutex. The stream is not read while it holds.
 func (r *requestStream) isAtLimit() bool {
-	return r.failure == nil && (r.activeRequestCount >= maxActiveRequestCount || r.activeRequestBytes > maxActiveRequestBytes || r.unsentBytes > pauseUnsentBytes)
+	factor := 1
+	if len(r.transactions) > 0 {
+		factor = 2
+	}
+	return r.failure == nil && (r.exceedsActiveLimits(factor) || r.unsentBytes > pauseUnsentBytes)
+}
+
+// exceedsActiveLimits requires mutex. It multiplies the limits by factor.
+func (r *requestStream) exceedsActiveLimits(factor int) bool {
+	return r.activeRequestCount >= factor*maxActiveRequestCount || r.activeRequestBytes > factor*maxActiveRequestBytes
 }
 
 // choosePreferredLoop requires mutex.
@@ -187,15 +202,29 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 		}
 		acceptedCount++
 		request.stream, request.submission.Stream = r, r.id
+		request.submission.Rejection = r.admitRequest(&request.message)
 		r.activeRequestCount++
 		r.activeRequestBytes += request.submission.RequestBytes
-		if r.closeCause != nil {
-			request.submission.Rejection = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the node is shutting down")
-		} else if step := request.message.GetStep(); step.GetBegin() != nil && authorizeRequest(r.role, &request.message) == nil {
-			request.submission.Rejection = r.transactions.addTransaction(step.TransactionId, r.backend.node.ReadClusterTime)
-		}
 	}
 	return acceptedCount, r.choosePreferredLoop()
+}
+
+// admitRequest requires mutex. It returns the rejection of request, or nil.
+func (r *requestStream) admitRequest(request *parakvv1.Request) *parakvv1.Error {
+	switch step := request.GetStep(); {
+	case r.closeCause != nil:
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the node is shutting down")
+	case len(r.transactions) > 0 && r.exceedsActiveLimits(1) && !node.ReleasesLocks(request):
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream has too many unanswered requests: request_count=%d request_bytes=%d", r.activeRequestCount, r.activeRequestBytes)
+	case step.GetBegin() != nil && authorizeRequest(r.role, request) == nil:
+		if step.Begin.SendsHeartbeats && !r.isWatchingHeartbeats {
+			r.isWatchingHeartbeats = true
+			go r.watchHeartbeats()
+		}
+		return r.transactions.addTransaction(step.TransactionId, step.Begin.SendsHeartbeats, r.backend.node.ReadClusterTime)
+	default:
+		return nil
+	}
 }
 
 func (r *requestStream) submitRequests(requests []*streamRequest, preferredLoop int) {

@@ -57,15 +57,15 @@ type receivedStep struct {
 
 // startStepReader receives the steps after the first, which counter has counted, until the stream
 // ends. It starts with the first call of takeSteps.
-func startStepReader(stream parakvv1.KeyValue_TransactServer, counter coordinator.StepCounter) *stepReader {
+func (s *keyValueService) startStepReader(stream parakvv1.KeyValue_TransactServer, counter coordinator.StepCounter) *stepReader {
 	r := &stepReader{ctx: stream.Context(), counter: counter, received: make(chan receivedStep, maxReadAheadStepCount), resume: make(chan struct{}, 1), isPaused: true}
 	r.account = getConnection(r.ctx).account
 	context.AfterFunc(r.ctx, func() { r.addHeldBytes(0) })
-	go r.receiveSteps(stream)
+	go r.receiveSteps(s, stream)
 	return r
 }
 
-func (r *stepReader) receiveSteps(stream parakvv1.KeyValue_TransactServer) {
+func (r *stepReader) receiveSteps(service *keyValueService, stream parakvv1.KeyValue_TransactServer) {
 	for last := (receivedStep{}); last.err == nil; {
 		if !last.isMergeable {
 			select {
@@ -74,7 +74,7 @@ func (r *stepReader) receiveSteps(stream parakvv1.KeyValue_TransactServer) {
 				return
 			}
 		}
-		step, err := receiveStep(stream)
+		step, err := service.receiveStep(stream)
 		if err == nil && step.GetRollback() == nil {
 			if failure := r.counter.CountStep(step); failure != nil {
 				err = ConvertError(failure)

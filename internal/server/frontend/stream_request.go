@@ -173,8 +173,7 @@ func (f *decodedFrame) UnmarshalVT(encoded []byte) error {
 			return protowire.ParseError(fieldBytes)
 		}
 		if protowire.EncodeTag(number, wireType) == uint64(frameItemTag) {
-			_, _, tagBytes := protowire.ConsumeTag(encoded)
-			content, _ := protowire.ConsumeBytes(encoded[tagBytes:])
+			content := getFieldContent(encoded)
 			request, err := decodeRequest(content, f.minAliasingBytes > 0 && len(content) >= f.minAliasingBytes)
 			if err != nil {
 				return err
@@ -186,6 +185,13 @@ func (f *decodedFrame) UnmarshalVT(encoded []byte) error {
 		encoded = encoded[fieldBytes:]
 	}
 	return nil
+}
+
+// getFieldContent requires that encoded starts with a valid length-delimited field.
+func getFieldContent(encoded []byte) []byte {
+	_, _, tagBytes := protowire.ConsumeTag(encoded)
+	content, _ := protowire.ConsumeBytes(encoded[tagBytes:])
+	return content
 }
 
 func (f *decodedFrame) clearRequests() {

@@ -12,7 +12,7 @@ import (
 // Transact submits a step only after the previous one succeeded. Otherwise the
 // definite error of one step could end a stream whose later commit succeeds.
 func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) error {
-	step, err := receiveStep(stream)
+	step, err := s.receiveStep(stream)
 	if err != nil {
 		return ignoreEOF(err)
 	}
@@ -38,7 +38,7 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	step.Begin = cmp.Or(step.Begin, &parakvv1.BeginTransaction{})
 	defer b.rollBackTransaction(transactionID)
 
-	reader := startStepReader(stream, counter)
+	reader := s.startStepReader(stream, counter)
 	for reportedID, stepCount := transactionID, 1; ; reportedID = nil {
 		step.TransactionId = transactionID
 		isFinal, submittedNumber := isFinalStep(step), step.StepNumber
@@ -66,9 +66,9 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	}
 }
 
-func receiveStep(stream parakvv1.KeyValue_TransactServer) (*parakvv1.TransactionStep, error) {
+func (s *keyValueService) receiveStep(stream parakvv1.KeyValue_TransactServer) (*parakvv1.TransactionStep, error) {
 	step := &parakvv1.TransactionStep{}
-	return step, receiveWithinLimits(stream.RecvMsg, step)
+	return step, s.receiveWithinLimits(stream.Context(), stream.RecvMsg, step)
 }
 
 // findFirstKey returns the first key that step names, or nil.

@@ -1,6 +1,9 @@
 package coordinator
 
-import parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+import (
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+)
 
 // Caller is the client's side of one request. Its methods run on an event loop and must not block.
 type Caller interface {
@@ -11,6 +14,21 @@ type Caller interface {
 	// It is called at most once, and only on the common paths: a request without the call
 	// is left to the garbage collector.
 	Release()
+}
+
+// WaitLimiter is a Caller that limits the requests that wait for locks.
+type WaitLimiter interface {
+	// AdmitWait is called at least once, before Respond, if the request waits. The request fails if it returns false.
+	AdmitWait() bool
+}
+
+// admitWait returns the error of a request that may not wait for a lock, or nil.
+func (c *Coordinator) admitWait(caller Caller) *parakvv1.Error {
+	if limiter, isLimited := caller.(WaitLimiter); !isLimited || limiter.AdmitWait() {
+		return nil
+	}
+	c.context.Metrics.Count(metrics.RequestShed)
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "a key is locked, and too many requests of node %d wait for locks", c.context.NodeID)
 }
 
 // Respond is a Caller that does not reuse its request.

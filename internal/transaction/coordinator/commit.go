@@ -199,8 +199,21 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	}
 }
 
-// handleWaiting follows the notice that a Prepare waits for a lock.
+// handleWaiting follows the notice that a Prepare or a read waits for a lock.
 func (t *transaction) handleWaiting() {
 	t.resumeRejection()
 	t.checkWound()
+	t.hasWaited = true
+	t.admitWaitingSteps()
+}
+
+// admitWaitingSteps passes the queued steps that it has not seen to admitWait.
+func (t *transaction) admitWaitingSteps() {
+	for index := len(t.steps) - 1; index >= 0 && !t.steps[index].isWaiting; index-- {
+		t.steps[index].isWaiting = true
+		if failure := t.admitWait(t.steps[index].caller); failure != nil && t.getState().CanAbort() {
+			t.abort(failure)
+			return
+		}
+	}
 }

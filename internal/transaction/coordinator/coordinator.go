@@ -107,11 +107,11 @@ func (c *Coordinator) Submit(request *parakvv1.Request, requestBytes int, transa
 			t.enqueueInOrder(request, stream, s)
 		}
 	case *parakvv1.Request_Get:
-		c.serveGet(body.Get, deadline, caller.Respond)
+		c.serveGet(body.Get, deadline, caller)
 	case *parakvv1.Request_Scan:
-		c.serveScan(body.Scan, deadline, caller.Respond)
+		c.serveScan(body.Scan, deadline, caller)
 	case *parakvv1.Request_OpenSnapshot:
-		c.serveOpenSnapshot(body.OpenSnapshot, deadline, caller.Respond)
+		c.serveOpenSnapshot(body.OpenSnapshot, deadline, caller)
 	case *parakvv1.Request_GetOutcome:
 		c.serveGetOutcome(body.GetOutcome, deadline, caller.Respond)
 	default:

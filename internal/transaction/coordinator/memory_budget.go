@@ -67,7 +67,7 @@ func (t *transaction) releaseBytes() {
 	if t.isLarge() {
 		t.addRetainedBytes(-t.retainedBytes)
 		t.operations, t.keys, t.keyIndexes, t.readSpans, t.record, t.unsentParts = nil, nil, nil, nil, nil, nil
-		t.lockedGroups, t.written, t.freshSpans, t.ownWriteIndex = nil, nil, nil, ownWriteIndex{}
+		t.lockedGroups, t.written, t.freshSpans, t.issuedTokens, t.ownWriteIndex = nil, nil, nil, nil, ownWriteIndex{}
 		b := t.buffers
 		b.batchStep, t.decide.request = step{}, wire.Decide{}
 		clear(b.keys[:])

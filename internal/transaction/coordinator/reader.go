@@ -17,7 +17,7 @@ import (
 type reader struct {
 	*Coordinator
 	calls *router.CallSet
-	// transaction and onWaiting are nil outside a transaction.
+	// transaction is nil outside a transaction.
 	transaction *command.Transaction
 	onWaiting   func()
 	deadline    time.Duration

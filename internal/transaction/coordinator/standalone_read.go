@@ -10,11 +10,16 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
-func (c *Coordinator) newStandaloneReader(deadline time.Duration, respond Respond) *reader {
+func (c *Coordinator) newStandaloneReader(deadline time.Duration, caller Caller) *reader {
 	r := &reader{Coordinator: c, calls: &router.CallSet{}, deadline: deadline}
 	r.onFailure = func(failure *parakvv1.Error) {
 		r.releaseBytes()
-		respond.fail(failure)
+		Respond(caller.Respond).fail(failure)
+	}
+	r.onWaiting = func() {
+		if failure := c.admitWait(caller); failure != nil {
+			r.fail(failure)
+		}
 	}
 	return r
 }
@@ -48,7 +53,8 @@ func validateKeys(keys [][]byte) *parakvv1.Error {
 	return parakvv1.CheckLimit("read_key_count", len(keys), parakvv1.MaxReadKeyCount)
 }
 
-func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Duration, respond Respond) {
+func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Duration, caller Caller) {
+	respond := Respond(caller.Respond)
 	keys, timestamp := request.GetKeys(), hlc.Timestamp(request.GetReadTimestamp())
 	failure := validateKeys(keys)
 	if request.GetForUpdate() {
@@ -58,7 +64,7 @@ func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Durat
 		respond.fail(failure)
 		return
 	}
-	r := c.newStandaloneReader(deadline, respond)
+	r := c.newStandaloneReader(deadline, caller)
 	r.awaitTimestamp(timestamp, func() {
 		r.readKeys(wire.Read{Keys: keys, Timestamp: timestamp, Fresh: timestamp == 0}, func(result keyReadResult) {
 			response := &parakvv1.GetResponse{Rows: makeRows(len(keys)), ReadTimestamp: uint64(result.validThrough)}
@@ -74,13 +80,14 @@ func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Durat
 	})
 }
 
-func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, deadline time.Duration, respond Respond) {
+func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, deadline time.Duration, caller Caller) {
+	respond := Respond(caller.Respond)
 	p, failure := newPage(request)
 	if failure != nil {
 		respond.fail(failure)
 		return
 	}
-	r := c.newStandaloneReader(deadline, respond)
+	r := c.newStandaloneReader(deadline, caller)
 	respondWithPage := func() {
 		c.convertPage(p, func(response *parakvv1.ScanResponse) {
 			r.releaseBytes()
@@ -111,7 +118,8 @@ func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, deadline time.Dur
 	}
 }
 
-func (c *Coordinator) serveOpenSnapshot(request *parakvv1.OpenSnapshotRequest, deadline time.Duration, respond Respond) {
+func (c *Coordinator) serveOpenSnapshot(request *parakvv1.OpenSnapshotRequest, deadline time.Duration, caller Caller) {
+	respond := Respond(caller.Respond)
 	failure := parakvv1.CheckLimit("span_count", len(request.GetSpans()), parakvv1.MaxReadKeyCount)
 	spans := make([]kv.Span, max(1, len(request.GetSpans())))
 	for index := 0; index < len(request.GetSpans()) && failure == nil; index++ {
@@ -121,7 +129,7 @@ func (c *Coordinator) serveOpenSnapshot(request *parakvv1.OpenSnapshotRequest, d
 		respond.fail(failure)
 		return
 	}
-	c.newStandaloneReader(deadline, respond).readClocks(kv.MergeSpans(spans), func(timestamp hlc.Timestamp) {
+	c.newStandaloneReader(deadline, caller).readClocks(kv.MergeSpans(spans), func(timestamp hlc.Timestamp) {
 		respond(&parakvv1.Response{Body: &parakvv1.Response_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotResponse{ReadTimestamp: uint64(timestamp)}}})
 	})
 }

@@ -39,6 +39,8 @@ type step struct {
 	requestBytes int
 	// queuedBytes is the part of retainedBytes that the step's response releases.
 	queuedBytes int
+	// isWaiting is set once admitWait has seen the step.
+	isWaiting bool
 }
 
 func (s *step) succeed(response *parakvv1.TransactionStepResponse) {
@@ -87,7 +89,9 @@ type transaction struct {
 	order         stepOrder
 	// isClientDone is set once a commit or rollback has its response.
 	isClientDone bool
-	calls        router.CallSet
+	// hasWaited is set once a call has waited for a lock.
+	hasWaited bool
+	calls     router.CallSet
 
 	idleTimeout, idleSince time.Duration
 	abortAfter             hlc.Timestamp
@@ -131,7 +135,9 @@ func (t *transaction) enqueue(added *step) {
 			t.admitStep(s)
 		}
 	}
-	t.runSteps()
+	if t.runSteps(); t.hasWaited && len(t.steps) > 0 && t.calls.IsWaiting() {
+		t.admitWaitingSteps()
+	}
 }
 
 // getRollbackError prefers the rejection of a queued step, which may stand for a commit that the rollback follows.

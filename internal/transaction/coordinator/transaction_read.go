@@ -24,6 +24,8 @@ type readSet struct {
 	// freshSpans are those of the latest scans that asked all their groups for their clocks.
 	// Their later pages read the snapshot as it is.
 	freshSpans []kv.Span
+	// issuedTokens has the page tokens that the transaction has returned.
+	issuedTokens map[string]struct{}
 	ownWriteIndex
 }
 
@@ -38,7 +40,7 @@ func (t *transaction) getReadTimestamp() hlc.Timestamp {
 }
 
 func (t *transaction) newReader(deadline time.Duration) *reader {
-	r := &reader{Coordinator: t.Coordinator, calls: &t.calls, transaction: &t.meta, onWaiting: t.checkWound, deadline: deadline, onFailure: t.abort}
+	r := &reader{Coordinator: t.Coordinator, calls: &t.calls, transaction: &t.meta, onWaiting: t.buffers.handleWaiting, deadline: deadline, onFailure: t.abort}
 	if !t.getState().CanAbort() {
 		r.onFailure = t.fail
 	}
@@ -176,6 +178,9 @@ func (t *transaction) respondToGet(indexes []int) {
 
 func (t *transaction) runScan(s *step) {
 	p, failure := newPage(s.scan)
+	if _, isIssued := t.issuedTokens[string(s.scan.PageToken)]; failure == nil && len(s.scan.PageToken) > 0 && !isIssued {
+		failure = parakvv1.NewError(reasonInvalid, "page_token is not from this transaction, so its earlier pages belong to another snapshot")
+	}
 	if !t.admitRead(failure, s.scan.ReadTimestamp, 1) {
 		return
 	}
@@ -190,6 +195,7 @@ func (t *transaction) runScan(s *step) {
 		c, id := t.Coordinator, t.meta.ID
 		c.convertPage(p, func(response *parakvv1.ScanResponse) {
 			if t := c.findOpenTransaction(id); t != nil {
+				t.recordToken(response.NextPageToken)
 				t.takeStep().succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Scan{Scan: response}})
 				t.runSteps()
 			}
@@ -228,6 +234,17 @@ func (t *transaction) runScan(s *step) {
 	default:
 		refreshSnapshot()
 	}
+}
+
+func (t *transaction) recordToken(token []byte) {
+	if len(token) == 0 {
+		return
+	}
+	if t.issuedTokens == nil {
+		t.issuedTokens = map[string]struct{}{}
+	}
+	t.issuedTokens[string(token)] = struct{}{}
+	t.addRetainedBytes(len(token))
 }
 
 // addReadSpan merges the spans whenever their number has doubled.

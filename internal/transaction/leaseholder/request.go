@@ -20,6 +20,8 @@ type request struct {
 	participant *participant // nil for a read outside a transaction
 	// arrivedAt is the time of the first delivery, and deliveredAt that of the latest.
 	arrivedAt, deliveredAt time.Duration
+	// isLongRead is set once announceLongRead has sent its message.
+	isLongRead bool
 	// bound is the lock timestamp up to which a fresh read or ReadClock waits for locks.
 	// isPinned is set once a fresh read has chosen bound as its timestamp.
 	bound    hlc.Timestamp

@@ -1,6 +1,7 @@
 package leaseholder
 
 import (
+	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
@@ -15,4 +16,13 @@ func (l *Leaseholder) handleRead(body wire.Message, reader *command.Transaction,
 		return
 	}
 	l.startRequest(body, reader, caller)
+}
+
+// announceLongRead lets the coordinator free the admission slot of a waiting read outside a
+// transaction. Most such waits end within a round of consensus, and need no message.
+func (l *Leaseholder) announceLongRead(r *request) {
+	if r.participant == nil && r.hasWaited && !r.hasResponse && !r.isLongRead && l.Context.Now-r.arrivedAt >= pacing.WatchDelay {
+		r.isLongRead = true
+		l.Context.Respond(r.caller, &wire.Waiting{})
+	}
 }

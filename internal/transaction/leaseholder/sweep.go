@@ -94,6 +94,7 @@ func (l *Leaseholder) Tick() {
 		case r.GetBlocker() != nil:
 			l.askCoordinator(r, l.findParticipant(r.GetBlocker().Transaction.ID), false) // A message may be lost.
 		}
+		l.announceLongRead(r)
 		return r.hasResponse
 	})
 	l.locks.RetryWoken()

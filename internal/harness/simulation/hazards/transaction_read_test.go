@@ -117,3 +117,12 @@ func TestLimitedScansMatchAModelOfTheOwnWrites(t *testing.T) {
 		writer.submitCommit().requireCommit()
 	}
 }
+
+func TestTransactionRefusesThePageTokenOfAnotherSnapshot(t *testing.T) {
+	s := startScript(t)
+	token := s.submitScan(&parakvv1.ScanRequest{Limit: 1}).awaitPage().NextPageToken
+	s.commitBatch(makeTransfer(30)...)
+	scanner := s.beginTransaction(s.coordinator, alice)
+	scanner.submitScan(&parakvv1.ScanRequest{Limit: 1}).awaitPage()
+	scanner.submitScan(&parakvv1.ScanRequest{PageToken: token}).requireError(reasonInvalid)
+}

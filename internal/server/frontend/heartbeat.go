@@ -1,0 +1,58 @@
+package frontend
+
+import (
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
+)
+
+// Silence is counted in checks, so that a pause of this process counts as one.
+const (
+	heartbeatCheckInterval = 50 * time.Millisecond
+	maxSilentCheckCount    = 16
+)
+
+// watchHeartbeats runs while the stream has open transactions. A paused or partitioned
+// client does not close its connection, and would keep its locks until the idle timeout.
+func (r *requestStream) watchHeartbeats() {
+	for silentCheckCount, isWatching := 0, true; isWatching; {
+		time.Sleep(heartbeatCheckInterval)
+		hasPendingInput := r.hasPendingInput()
+		var silentIDs []string
+		r.mutex.Lock()
+		if silentCheckCount++; r.hasReceived.Swap(false) || hasPendingInput {
+			silentCheckCount = 0
+		} else if silentCheckCount == maxSilentCheckCount {
+			silentIDs = r.transactions.takeHeartbeatIDs()
+		}
+		isWatching = len(r.transactions) > 0
+		r.isWatchingHeartbeats = isWatching
+		r.mutex.Unlock()
+		for _, id := range silentIDs {
+			r.backend.abortSilentTransaction([]byte(id))
+		}
+	}
+}
+
+// takeHeartbeatIDs removes and returns the transactions with sendsHeartbeats.
+func (o openTransactions) takeHeartbeatIDs() (ids []string) {
+	for id, open := range o {
+		if open.sendsHeartbeats {
+			ids = append(ids, id)
+			delete(o, id)
+		}
+	}
+	return ids
+}
+
+// abortSilentTransaction is rollBackTransaction with a retryable error for the steps in progress.
+func (b *Backend) abortSilentTransaction(transactionID []byte) {
+	b.node.SubmitAll([]*node.Submission{{
+		Request:   &parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{TransactionId: transactionID}}},
+		Rejection: parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the transaction's client sent no heartbeat for %v", maxSilentCheckCount*heartbeatCheckInterval),
+		Caller:    coordinator.Respond(func(*parakvv1.Response) {}),
+	}}, node.AnyLoop)
+	b.rollBackTransaction(transactionID)
+}
