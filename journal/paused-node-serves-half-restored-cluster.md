@@ -13,6 +13,7 @@ Found by a model that wrote none of the code, testing the operator's tools.
 | A call's ID has the caller's state, and a leaseholder refuses a read or Prepare with another | `TestCoordinatorThatMissedTheClosingServesNoClient` |
 | A node drops the data frames of a peer that has a later directory with another state. A stale node therefore gets no rows, and confirms no read | `TestReplicaThatMissedTheClosingTakesNoRestoredRow` |
 | A change of the state aborts a coordinator's transactions, and fails the reads that it overtakes | `TestTransactionDoesNotOutliveARestore` |
+| A request is checked again when it leaves the admission queue | `TestQueuedCommitDoesNotStartAfterARestoreHasClosedTheCluster` |
 
 The frame header alone was the first design. It is not enough: a coordinator that catches up re-sends its old requests under the new header. A field in the Prepare would have changed the log's format.
 

@@ -132,6 +132,11 @@ func continuesTransaction(request *parakvv1.Request) bool {
 
 func (s *shard) startRequest(submission *Submission) {
 	submission.isStarted = true
+	// The restore state may have changed while the request was queued.
+	if restoreID, request := s.context.Directory.Maintenance.RestoreID, submission.Request; restoreID != request.RestoreId && !ReleasesLocks(request) {
+		s.rejectRequest(submission, newRestoreError(restoreID, request.RestoreId))
+		return
+	}
 	s.coordinator.Submit(submission.Request, submission.RequestBytes, submission.transactionID, submission.Stream, submission.deadline, submission)
 }
 
