@@ -139,5 +139,4 @@ rejected, because the state has the bases of pending adds, which come from rows.
   20 s. Subtracting twice the leader's batch duration from the delay raised that to about 50 MB/s and ended the stream after 8 s,
   but 59,889 transfers failed, in a run during which the load average rose to 82. It was not kept, and deserves a repeat on idle cores.
 - An interrupted stream starts again from the first key. A cursor would have to say which source had listed which keys.
-- A follower tells its committed entries from at most 2,048 term changes. Beyond that it may drop entries that a gap of the other
-  follower also covers, which leaves their rows on the leader alone until one of the two has finished.
+- A follower told its committed entries from at most 2,048 term changes. [That limit is gone](many-term-changes-leave-rows-on-the-leader.md).

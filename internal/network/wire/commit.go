@@ -35,6 +35,8 @@ const (
 	PrepareOverloaded
 	// PrepareQueueFull means that too many transactions wait for a key.
 	PrepareQueueFull
+	// PrepareLogFull means that a voter lags, and a log-only replica can retain no more entries for it.
+	PrepareLogFull
 )
 
 // Status is the state of a transaction according to its record's group. The zero
@@ -61,7 +63,7 @@ type PrepareResult struct {
 	Key []byte
 	// Version may be set with PrepareConditionFailed. It is a fresh read of Key at LockTimestamp.
 	Version *kv.Version
-	// FullNode is set with PrepareDiskFull.
+	// FullNode is set with PrepareDiskFull. With PrepareLogFull, it is the node of the lagging voter.
 	FullNode kv.NodeID
 }
 

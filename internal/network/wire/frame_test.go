@@ -101,7 +101,7 @@ func TestRaftMessageKeepsItsFieldsThroughTheLibraryType(t *testing.T) {
 		original.Entries = []RaftEntry{{Data: []byte("data")}}
 		converted := &Raft{}
 		converted.SetRaftMessage(original.ToRaftMessage())
-		converted.Epoch, converted.MatchedIndex, converted.Lag = original.Epoch, original.MatchedIndex, original.Lag
+		converted.Epoch, converted.MatchedIndex, converted.Lag, converted.IsLogOnly = original.Epoch, original.MatchedIndex, original.Lag, original.IsLogOnly
 		if !reflect.DeepEqual(converted, &original) {
 			t.Fatalf("converted=%+v, expected %+v", converted, &original)
 		}

@@ -25,10 +25,12 @@ type Raft struct {
 	// Epoch is nonzero if the sender supports the receiver as the leader of Term
 	// for as long as its promise of that epoch lasts.
 	Epoch uint64
-	// MatchedIndex, from a leader, is the highest index that all replicas have.
+	// MatchedIndex, from a leader, is the highest index that all replicas have. For a log-only follower, only voters count.
 	MatchedIndex uint64
 	// Lag, from a follower, is what it lacks although its log has reached Index.
 	Lag ReplicaLag
+	// IsLogOnly, from a follower, means that it stores no rows.
+	IsLogOnly bool
 }
 
 // ReplicaLag says why a replica with a current log cannot serve yet.
@@ -54,6 +56,7 @@ func (m *Raft) Code(c *codec.Codec) {
 	}
 	c.Bool(&m.Reject)
 	codec.Uint(c, &m.Lag)
+	c.Bool(&m.IsLogOnly)
 	c.Bytes(&m.Context)
 	CodeRaftEntries(c, &m.Entries, m.Index+1)
 }

@@ -20,6 +20,8 @@ type ReplacementRequest struct {
 	SentAt time.Duration
 	// Incarnation identifies the run to whose clock SentAt belongs.
 	Incarnation uint32
+	// IsLogFull means that the entries which the sender retains for lagging voters have reached their limit.
+	IsLogFull bool
 }
 
 func (*ReplacementRequest) GetKind() Kind { return KindReplacementRequest }
@@ -28,6 +30,7 @@ func (m *ReplacementRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Replica)
 	codec.Int(c, &m.SentAt)
 	codec.Uint(c, &m.Incarnation)
+	c.Bool(&m.IsLogFull)
 }
 
 // ReplacementApproval is the response to a ReplacementRequest if the group can.

@@ -46,8 +46,9 @@ type checkpoint struct {
 	term, vote, logEpoch uint64
 	termBoundaries       []wire.EntryID
 	// bases accompanies rowGaps.
-	rowGaps *rowGaps
-	bases   groupstate.Bases
+	rowGaps  *rowGaps
+	bases    groupstate.Bases
+	retained retainedEntries
 }
 
 func (k *checkpoint) Code(c *codec.Codec) {
@@ -56,13 +57,17 @@ func (k *checkpoint) Code(c *codec.Codec) {
 	codec.Uint(c, &k.term)
 	codec.Uint(c, &k.vote)
 	codec.Uint(c, &k.logEpoch)
+	hasRetainedEntries := len(k.retained.entries) > 0
 	// A checkpoint of the first format ends here.
-	if hasOptionalSuffix(c, len(k.termBoundaries) > 0 || k.rowGaps != nil) {
+	if hasOptionalSuffix(c, len(k.termBoundaries) > 0 || k.rowGaps != nil || hasRetainedEntries) {
 		codec.Slice(c, &k.termBoundaries, (*wire.EntryID).Code)
 	}
-	if hasOptionalSuffix(c, k.rowGaps != nil) {
+	if hasOptionalSuffix(c, k.rowGaps != nil || hasRetainedEntries) {
 		codec.Optional(c, &k.rowGaps, (*rowGaps).Code)
 		k.bases.Code(c)
+	}
+	if hasOptionalSuffix(c, hasRetainedEntries) {
+		k.retained.codeThrough(c, k.appliedIndex)
 	}
 }
 
@@ -158,6 +163,9 @@ func (r *Replica) getCheckpoint() checkpoint {
 	current := checkpoint{appliedState: r.getAppliedState(), id: r.id, term: r.term, vote: r.vote, logEpoch: r.logEpoch, termBoundaries: r.termBoundaries}
 	if r.rowGaps != nil {
 		current.rowGaps, current.bases = new(*r.rowGaps), r.state.ListBases()
+	}
+	if r.isLogOnly() {
+		current.retained = r.copyRetainedEntries()
 	}
 	return current
 }

@@ -42,6 +42,12 @@ func makeCheckpointWithRowGaps() *checkpoint {
 	return gapped
 }
 
+func makeCheckpointWithRetainedEntries() *checkpoint {
+	logOnly := makeCheckpoint()
+	logOnly.retained = retainedEntries{wire.EntryID{Term: 2, Index: 7}, makeRecord(3, 8, 10).entries}
+	return logOnly
+}
+
 func makeRecord(term, firstIndex, lastIndex uint64) *logRecord {
 	record := &logRecord{group: 1, id: 1, term: term, vote: term, commitIndex: 10, logEpoch: 5, firstIndex: firstIndex}
 	for index := firstIndex; index <= lastIndex; index++ {
@@ -63,7 +69,7 @@ func describeValue(value codec.Value) any {
 
 func TestCheckpointAndLogRecordRoundTripAndRejectAnotherVersion(t *testing.T) {
 	for original, decoded := range map[codec.Value]codec.Value{
-		makeCheckpoint(): newEmptyCheckpoint(), makeCheckpointWithRowGaps(): newEmptyCheckpoint(),
+		makeCheckpoint(): newEmptyCheckpoint(), makeCheckpointWithRowGaps(): newEmptyCheckpoint(), makeCheckpointWithRetainedEntries(): newEmptyCheckpoint(),
 		makeRecord(4, 11, 13): &logRecord{}, &logRecord{hasFilledRowGaps: true}: &logRecord{},
 	} {
 		encoded := codec.Append(nil, original)
@@ -92,5 +98,6 @@ func FuzzDecodeSnapshotState(f *testing.F) {
 func FuzzDecodeCheckpoint(f *testing.F) {
 	f.Add(codec.Append(nil, makeCheckpoint()))
 	f.Add(codec.Append(nil, makeCheckpointWithRowGaps()))
+	f.Add(codec.Append(nil, makeCheckpointWithRetainedEntries()))
 	f.Fuzz(func(t *testing.T, input []byte) { codectest.CheckDecoder(t, input, newEmptyCheckpoint) })
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -13,8 +12,9 @@ import (
 // restart, a snapshot could otherwise replace its data.
 const contradictionPrefix = "contradicted/"
 
-// Replica.termBoundaries keeps at least 32 term changes, and up to 2,048 for a lagging replica.
-const minBoundaryEntryCount, maxBoundaryEntryCount = 64, 4096
+// Replica.termBoundaries keeps at least 32 term changes, and all that a lagging replica has missed.
+// An offer has the last 2,048, because it is repeated. The state has all.
+const minBoundaryEntryCount, maxOfferedBoundaryEntryCount = 64, 4096
 
 func (r *Replica) makeContradictionKey() string {
 	return fmt.Sprintf("%s%d/%d", contradictionPrefix, r.group, r.id)
@@ -51,8 +51,7 @@ func (r *Replica) detectContradiction(message *wire.Raft) bool {
 // recordTermBoundary runs for an applied entry without data, with which each term starts.
 func (r *Replica) recordTermBoundary() {
 	if previousTerm := r.getEntryTerm(r.appliedIndex - 1); previousTerm != r.appliedTerm {
-		kept := r.termBoundaries[max(0, len(r.termBoundaries)+2-maxBoundaryEntryCount):]
-		r.termBoundaries = append(slices.Clip(kept), wire.EntryID{Term: previousTerm, Index: r.appliedIndex - 1}, wire.EntryID{Term: r.appliedTerm, Index: r.appliedIndex})
+		r.termBoundaries = append(r.termBoundaries, wire.EntryID{Term: previousTerm, Index: r.appliedIndex - 1}, wire.EntryID{Term: r.appliedTerm, Index: r.appliedIndex})
 	}
 }
 
@@ -61,6 +60,10 @@ func (r *Replica) trimTermBoundaries() {
 	for len(r.termBoundaries) > minBoundaryEntryCount && r.termBoundaries[1].Index <= r.matchedIndex {
 		r.termBoundaries = r.termBoundaries[2:]
 	}
+}
+
+func (r *Replica) listOfferedTermBoundaries() []wire.EntryID {
+	return r.termBoundaries[max(0, len(r.termBoundaries)-maxOfferedBoundaryEntryCount):]
 }
 
 // detectSnapshotContradiction is detectContradiction for a leader that has dropped the

@@ -322,7 +322,7 @@ func (h *Host) Tick() {
 // limitRetainedEntries drops applied entries that only a lagging follower needs,
 // once they exceed the budget. That follower then gets a snapshot.
 func (h *Host) limitRetainedEntries() {
-	if h.logPool.CountBytes() <= h.config.RetainedLogBytes {
+	if h.logPool.CountBytes() <= h.config.RetainedLogBytes || h.config.Store.HasLostRows() {
 		return
 	}
 	averageBytes := h.logPool.CountBytes() / len(h.replicas)

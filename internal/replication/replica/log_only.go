@@ -30,12 +30,20 @@ type replacement struct {
 	logOnlyReplicas []kv.ReplicaID
 	approved        kv.ReplicaID
 	approvedAt      time.Duration
+	// fullReplica is a log-only replica whose latest request had IsLogFull, or zero.
+	fullReplica kv.ReplicaID
 }
 
 func (r *Replica) isLogOnly() bool { return r.host.config.Store.HasLostRows() }
 
 func (r *Replica) isKnownLogOnly(id kv.ReplicaID) bool {
 	return slices.Contains(r.replacement.logOnlyReplicas, id)
+}
+
+func (r *Replica) markLogOnly(id kv.ReplicaID) {
+	if r.membership.contains(id) && !r.isKnownLogOnly(id) {
+		r.replacement.logOnlyReplicas = append(r.replacement.logOnlyReplicas, id)
+	}
 }
 
 // tickLogOnly reports whether the replica is a log-only replica, which always needs another tick.
@@ -47,7 +55,7 @@ func (r *Replica) tickLogOnly() bool {
 		r.transferLogOnlyLeadership()
 	} else if now := r.context.Now; now >= r.replacement.nextRequestAt && r.getLiveLeader() != 0 {
 		r.replacement.nextRequestAt = now + replacementRequestInterval
-		r.send(r.support.leader, &wire.ReplacementRequest{Replica: r.id, SentAt: now, Incarnation: r.context.Incarnation})
+		r.send(r.support.leader, &wire.ReplacementRequest{Replica: r.id, SentAt: now, Incarnation: r.context.Incarnation, IsLogFull: r.host.isRetainedLogFull()})
 	}
 	return true
 }
@@ -83,8 +91,10 @@ func (r *Replica) handleReplacementRequest(request *wire.ReplacementRequest) {
 	if r.leadership == nil {
 		return
 	}
-	if r.membership.contains(request.Replica) && !r.isKnownLogOnly(request.Replica) {
-		r.replacement.logOnlyReplicas = append(r.replacement.logOnlyReplicas, request.Replica)
+	if r.markLogOnly(request.Replica); request.IsLogFull {
+		r.replacement.fullReplica = request.Replica
+	} else if r.replacement.fullReplica == request.Replica {
+		r.replacement.fullReplica = 0
 	}
 	if r.isServing() && r.canReplaceLogOnlyReplica(request.Replica) {
 		r.replacement.approved, r.replacement.approvedAt = request.Replica, r.context.Now

@@ -149,7 +149,7 @@ func (r *Replica) findReplacement(listed []kv.ReplicaID) (joining, leaving kv.Re
 // leaveJointMembership drops the outgoing voter, unless that is this leader: its
 // followers would keep supporting it. It may also be the second copy of some rows.
 func (r *Replica) leaveJointMembership() {
-	if r.leadership.proposedVoters == nil && slices.Contains(r.membership.Voters, r.id) && r.hasSecondCompleteVoter() {
+	if r.leadership.proposedVoters == nil && slices.Contains(r.membership.Voters, r.id) && (r.hasSecondCompleteVoter() || !r.canGainSecondCompleteVoter()) {
 		r.proposeMembershipChange(r.membership.Voters)
 	}
 }

@@ -230,6 +230,9 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 		r.supportLeader(message.From, message.Term)
 		r.matchedIndex = message.MatchedIndex
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if message.IsLogOnly {
+			r.markLogOnly(message.From)
+		}
 		if r.leadership != nil {
 			r.observeFollower(message)
 		}
@@ -409,14 +412,14 @@ func (r *Replica) sendOutgoing() {
 	}
 	switch message.GetType() {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		message.Commit, message.Lag = r.commitIndex, r.getLag()
+		message.Commit, message.Lag, message.IsLogOnly = r.commitIndex, r.getLag(), r.isLogOnly()
 		if r.support.leader == to && r.support.term == message.Term {
 			message.Epoch = r.support.epoch
 		}
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		r.observeOwnVote(!message.Reject)
 	default:
-		message.MatchedIndex = r.matchedIndex
+		message.MatchedIndex = r.getMatchedIndexFor(to)
 	}
 	r.send(to, message)
 	*message = wire.Raft{}

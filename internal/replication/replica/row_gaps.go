@@ -138,6 +138,14 @@ func (r *Replica) closeRowGaps() {
 // configuration has all rows of the entries that the previous voters committed.
 func (r *Replica) hasSecondCompleteVoter() bool {
 	return slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
-		return slices.Contains(r.membership.Voters, f.id) && f.completeIndex >= r.leadership.membershipIndex
+		return slices.Contains(r.membership.Voters, f.id) && f.completeIndex >= r.leadership.membershipIndex && !r.isKnownLogOnly(f.id)
+	})
+}
+
+// canGainSecondCompleteVoter is false if every follower among the new voters is log-only, or placement has
+// given it up. Only a membership change can then add a copy, and none starts within a joint configuration.
+func (r *Replica) canGainSecondCompleteVoter() bool {
+	return slices.ContainsFunc(r.membership.Voters, func(id kv.ReplicaID) bool {
+		return id != r.id && !r.isKnownLogOnly(id) && (r.isReachablePeer(id) || !isDelisted(r.context.Directory, r.group, id))
 	})
 }

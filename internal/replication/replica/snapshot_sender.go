@@ -93,7 +93,7 @@ func (h *Host) startSnapshots() {
 
 func (s *snapshotSender) sendOffer() {
 	offer := s.chunk
-	offer.GainID, offer.TermBoundaries = s.replica.state.GetOwnership().GainID, s.replica.termBoundaries
+	offer.GainID, offer.TermBoundaries = s.replica.state.GetOwnership().GainID, s.replica.listOfferedTermBoundaries()
 	s.offeredAt = s.replica.context.Now
 	s.replica.send(offer.To, &offer)
 }

@@ -191,6 +191,9 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	case result.Status == wire.PrepareDiskFull:
 		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_DISK_FULL,
 			"the disk of node %d is nearly full, so its ranges accept only reads and deletes; free space on it, add nodes, or stop it", result.FullNode))
+	case result.Status == wire.PrepareLogFull:
+		t.abort(parakvv1.NewError(reasonUnavailable,
+			"a group cannot store writes in two zones, because one of its nodes has a corrupt store and node %d is down or behind; start or decommission that node", result.FullNode))
 	case result.Status == wire.PrepareOverloaded:
 		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
 			"transaction %v writes to a group whose lock budget is used by other unfinished transactions; retry, or run fewer large transactions at a time", t.meta.ID))

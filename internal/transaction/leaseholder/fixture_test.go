@@ -82,6 +82,8 @@ func (g *testGroup) Propose(data []byte, acknowledgements []wire.Acknowledgement
 	g.proposed = append(g.proposed, proposedEntry{bytes.Clone(data), slices.Clone(acknowledgements)})
 }
 
+func (*testGroup) FindVoterThatBlocksWrites() kv.NodeID { return 0 }
+
 func (g *testGroup) FindStoragePressure() (wire.StoragePressure, kv.NodeID) { return g.pressure, 3 }
 func (g *testGroup) ScheduleFlush()                                         {}
 func (g *testGroup) IsConfinedTo([]kv.NodeID) bool                          { return true }

@@ -26,6 +26,8 @@ type Replica interface {
 	Propose(data []byte, acknowledgements []wire.Acknowledgement)
 	// FindStoragePressure returns the highest pressure among the voters, and its node.
 	FindStoragePressure() (wire.StoragePressure, kv.NodeID)
+	// FindVoterThatBlocksWrites returns the node without which a write would have no second copy, or zero.
+	FindVoterThatBlocksWrites() kv.NodeID
 	// ScheduleFlush makes the replica call FlushPaced at the end of the batch of events.
 	ScheduleFlush()
 	// IsConfinedTo reports whether every replica, now and in the log, is on one of nodes.

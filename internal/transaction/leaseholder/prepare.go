@@ -62,6 +62,10 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		l.finishRequest(r, p.makeClosedResult())
 		return
 	}
+	if node := l.replica.FindVoterThatBlocksWrites(); node != 0 && len(prepare.Writes) > 0 {
+		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareLogFull, FullNode: node})
+		return
+	}
 	if l.applyStoragePressure(r, prepare) {
 		return
 	}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// An entry is a log-only replica's only copy of a write that it has acknowledged. It therefore retains
+// each entry until all voters have it, in memory and in its checkpoint. It never refuses an append, which a
+// repair needs too. Instead the leaseholder refuses writes once the retained entries reach their limit.
+
+// retainedEntries are the applied entries in the checkpoint of a log-only replica.
+type retainedEntries struct {
+	// previous precedes entries.
+	previous wire.EntryID
+	entries  []wire.RaftEntry
+}
+
+func (e *retainedEntries) codeThrough(c *codec.Codec, appliedIndex uint64) {
+	e.previous.Code(c)
+	wire.CodeRaftEntries(c, &e.entries, e.previous.Index+1)
+	if lastIndex := e.previous.Index + uint64(len(e.entries)); lastIndex != appliedIndex || lastIndex <= e.previous.Index {
+		c.Fail("entry_count=%d retained entries follow index=%d, expected them to end at applied_index=%d", len(e.entries), e.previous.Index, appliedIndex)
+	}
+}
+
+func (r *Replica) copyRetainedEntries() retainedEntries {
+	previous := wire.EntryID{Term: r.log.GetCompactedTerm(), Index: r.log.GetCompactedIndex()}
+	entries := slices.Clone(r.log.GetEntriesAfter(previous.Index)[:r.appliedIndex-previous.Index])
+	for index := range entries {
+		entries[index].Data = bytes.Clone(entries[index].Data)
+	}
+	return retainedEntries{previous, entries}
+}
+
+// restoreRetainedEntries follows restoreAppliedState.
+func (r *Replica) restoreRetainedEntries(retained retainedEntries) {
+	if len(retained.entries) > 0 {
+		r.log.ResetTo(retained.previous.Index, retained.previous.Term)
+		r.log.AppendEntries(retained.entries)
+	}
+}
+
+// isRetainedLogFull uses half of the budget, so that the leader usually has the same entries and needs no snapshot.
+func (h *Host) isRetainedLogFull() bool { return h.logPool.CountBytes() > h.config.RetainedLogBytes/2 }
+
+// getMatchedIndexFor omits learners for a log-only follower, because their lag stops no writes.
+func (r *Replica) getMatchedIndexFor(receiver kv.ReplicaID) uint64 {
+	if r.leadership == nil || !r.isKnownLogOnly(receiver) {
+		return r.matchedIndex
+	}
+	index := r.commitIndex
+	for _, f := range r.leadership.followers {
+		if r.membership.hasVote(f.id) {
+			index = min(index, f.matchIndex)
+		}
+	}
+	return index
+}
+
+// FindVoterThatBlocksWrites implements leaseholder.Replica.
+func (r *Replica) FindVoterThatBlocksWrites() kv.NodeID {
+	full := r.replacement.fullReplica
+	if full == 0 || !r.membership.hasVote(full) {
+		return 0
+	}
+	for _, f := range r.leadership.followers {
+		if f.id != full && r.membership.hasVote(f.id) && !f.isCurrent && f.matchIndex < r.leadership.commitAtProbe {
+			return f.id.Node()
+		}
+	}
+	return 0
+}
