@@ -81,6 +81,31 @@ func IsBootstrapped(store *mvcc.Store) (bool, error) {
 	return found, err
 }
 
+// Registration is the ID and the directory of a node that is not open.
+type Registration struct {
+	id        kv.NodeID
+	directory *directory.Directory
+}
+
+// GetID returns the node's ID.
+func (r Registration) GetID() kv.NodeID { return r.id }
+
+// GetDirectory returns the directory with which the node would start.
+func (r Registration) GetDirectory() *directory.Directory { return r.directory }
+
+// ReadRegistration writes nothing, unlike Open.
+func ReadRegistration(store *mvcc.Store) (Registration, error) {
+	stored, err := readIdentity(store)
+	if err != nil {
+		return Registration{}, err
+	}
+	storedDirectory, err := control.ReadDirectory(store)
+	if err != nil {
+		return Registration{}, err
+	}
+	return Registration{stored.id, storedDirectory.GetCommitted()}, nil
+}
+
 func readIdentity(store *mvcc.Store) (stored identity, err error) {
 	encoded, found, err := store.GetMetadata([]byte(identityKey))
 	if err != nil {

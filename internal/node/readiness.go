@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 )
@@ -30,17 +31,17 @@ func (n *Node) CollectReadiness(done func(Readiness)) {
 }
 
 // countMissingReplacements counts the shard's groups that may still need a voter on this
-// node, because it has an empty disk and has displaced the node that had its address.
+// node, because it has an empty disk and has displaced the nodes that had its address.
 func (s *shard) countMissingReplacements() (groupCount int) {
 	d := s.context.Directory
-	index := slices.IndexFunc(d.Nodes[:s.node.id-1], func(earlier directory.Node) bool {
-		return earlier.State == directory.NodeDisplaced && !earlier.Retired && earlier.Address == d.FindNode(s.node.id).Address
-	})
-	if index < 0 {
+	isPredecessor := func(node directory.Node) bool {
+		return node.ID < s.node.id && node.State == directory.NodeDisplaced && !node.Retired && node.Address == d.FindNode(s.node.id).Address
+	}
+	if !slices.ContainsFunc(d.Nodes, isPredecessor) {
 		return 0
 	}
 	for _, group := range d.Groups {
-		isListed := group.FindReplica(d.Nodes[index].ID) != 0 || group.FindReplica(s.node.id) != 0
+		isListed := slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return id.Node() == s.node.id || isPredecessor(*d.FindNode(id.Node())) })
 		if isListed && s.node.getShard(group.ID) == s && !s.host.IsVoter(group.ID) {
 			groupCount++
 		}

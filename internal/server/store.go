@@ -170,12 +170,19 @@ func (s *Server) bootstrapStore(ctx context.Context, store *mvcc.Store, member *
 }
 
 func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *membership.Member) error {
+	registration, err := node.ReadRegistration(store)
+	if err == nil {
+		err = member.VerifyIdentity(ctx, registration)
+	}
+	if err != nil {
+		return err
+	}
 	d, err := openDriver(ctx, s.config, s.address, s.pins, store, s.metrics)
 	if err != nil {
 		return err
 	}
 	if err = s.acceptCopy(); err == nil {
-		err = member.AttachNode(d.ctx, d.node)
+		err = member.AttachNode(d.node)
 	}
 	if err != nil {
 		d.cancel(err)

@@ -32,9 +32,11 @@ type Member struct {
 	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// A random number that is chosen when the store is opened. It differs between
 	// two processes that run copies of one store.
-	ProcessId     uint64 `protobuf:"fixed64,5,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProcessId uint64 `protobuf:"fixed64,5,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The version of the protocol between nodes. Releases with a version below 5 send zero.
+	PeerProtocolVersion uint32 `protobuf:"varint,6,opt,name=peer_protocol_version,json=peerProtocolVersion,proto3" json:"peer_protocol_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -98,6 +100,13 @@ func (x *Member) GetClusterId() uint64 {
 func (x *Member) GetProcessId() uint64 {
 	if x != nil {
 		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Member) GetPeerProtocolVersion() uint32 {
+	if x != nil {
+		return x.PeerProtocolVersion
 	}
 	return 0
 }
@@ -487,7 +496,7 @@ var File_parakv_v1_membership_proto protoreflect.FileDescriptor
 
 const file_parakv_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1aparakv/v1/membership.proto\x12\tparakv.v1\"\x8f\x01\n" +
+	"\x1aparakv/v1/membership.proto\x12\tparakv.v1\"\xc3\x01\n" +
 	"\x06Member\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -495,7 +504,8 @@ const file_parakv_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x05 \x01(\x06R\tprocessId\"\xb0\x01\n" +
+	"process_id\x18\x05 \x01(\x06R\tprocessId\x122\n" +
+	"\x15peer_protocol_version\x18\x06 \x01(\rR\x13peerProtocolVersion\"\xb0\x01\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x06caller\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\x06caller\x12%\n" +
 	"\x0elist_addresses\x18\x02 \x01(\bR\rlistAddresses\x12!\n" +

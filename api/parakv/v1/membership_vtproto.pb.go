@@ -50,6 +50,11 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PeerProtocolVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerProtocolVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ProcessId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProcessId))
@@ -463,6 +468,9 @@ func (m *Member) SizeVT() (n int) {
 	if m.ProcessId != 0 {
 		n += 9
 	}
+	if m.PeerProtocolVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerProtocolVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -726,6 +734,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerProtocolVersion", wireType)
+			}
+			m.PeerProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1698,6 +1725,25 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerProtocolVersion", wireType)
+			}
+			m.PeerProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,8 +15,10 @@ import (
 // Under TLS it is the ALPN protocol.
 const Magic = "PKV1"
 
+// ProtocolVersion must be equal on both ends of a peer connection.
+const ProtocolVersion = 5
+
 const (
-	protocolVersion  = 5
 	handshakeTimeout = 3 * time.Second
 	// Process IDs are odd. The acceptor sends one of these instead of its own to refuse a connection.
 	duplicateProcessCode = 0
@@ -36,7 +38,7 @@ type hello struct {
 }
 
 func (t *Transport) makeHello(destination kv.NodeID) hello {
-	return hello{Version: protocolVersion, ClusterID: t.config.ClusterID, Source: t.config.NodeID, Destination: destination}
+	return hello{Version: ProtocolVersion, ClusterID: t.config.ClusterID, Source: t.config.NodeID, Destination: destination}
 }
 
 // checkPeer returns an error unless remote is the counterpart of h.

@@ -99,6 +99,13 @@ func (m *Member) requestAdmission(ctx context.Context, pool *adminclient.Pool, a
 	if err != nil {
 		return Admission{}, err
 	}
+	// A node of an earlier release would admit any peer protocol.
+	responses, failures := m.sendProbes(ctx, pool, []string{address}, &parakvv1.ProbeRequest{Caller: m.describeSelf()})
+	if failures[0] != nil {
+		return Admission{}, fmt.Errorf("probe address=%s: %w", address, failures[0])
+	} else if err := checkPeerProtocol(responses[0].Member); err != nil {
+		return Admission{}, err
+	}
 	response, err := parakvv1.NewMembershipClient(connection).Join(ctx,
 		&parakvv1.JoinRequest{Member: m.describeSelf(), QuarantinedStoreId: m.getQuarantinedStoreID()}, grpc.MaxCallRecvMsgSize(limits.MaxFrameBytes))
 	if err != nil {

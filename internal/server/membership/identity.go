@@ -53,13 +53,17 @@ func (m *Member) getPrecedence(node Node) uint32 {
 // isServing implies that peers accept this process and reach it at its address.
 func isServing(node Node) bool { return node.IsReady() && !node.IsIsolated() }
 
-func getRegisteredAddress(node Node) string {
+func getRegisteredAddress(node Registration) string {
 	return node.GetDirectory().FindNode(node.GetID()).Address
 }
 
-// verifyIdentity blocks until node may contact its peers. They take its first
-// heartbeat as a restart, which makes any other copy of the store a rolled-back one.
-func (m *Member) verifyIdentity(ctx context.Context, node Node) error {
+// VerifyIdentity blocks until node may be opened. It rejects a node that was registered in another zone,
+// or whose address or store belongs to another process. A start makes any other copy of the store a
+// rolled-back one: the host records the new run, and peers take its first heartbeat as a restart.
+func (m *Member) VerifyIdentity(ctx context.Context, node Registration) error {
+	if registered := node.GetDirectory().FindNode(node.GetID()); registered.Zone != m.config.Zone {
+		return fmt.Errorf("zone=%q differs from zone=%q, in which node_id=%d joined the cluster", m.config.Zone, registered.Zone, registered.ID)
+	}
 	m.startsAtRegisteredAddress.Store(getRegisteredAddress(node) == m.config.Address)
 	var loggedFailure string
 	for {
@@ -86,7 +90,7 @@ func (m *Member) verifyIdentity(ctx context.Context, node Node) error {
 
 // checkOwnAddress requires that the advertised address reaches this process. It
 // falls back on other nodes, because a NAT may not route a host to itself.
-func (m *Member) checkOwnAddress(ctx context.Context, pool *adminclient.Pool, node Node) error {
+func (m *Member) checkOwnAddress(ctx context.Context, pool *adminclient.Pool, node Registration) error {
 	self := m.describeSelf()
 	reached := m.probeAll(ctx, pool, []string{self.Address}, false)[0].GetMember()
 	if reached == nil {
@@ -122,7 +126,7 @@ func checkReachedMember(expected, reached *parakvv1.Member) error {
 
 // checkDuplicates requires that no other process runs this store at any address
 // that this node or its contacts have for it.
-func (m *Member) checkDuplicates(ctx context.Context, pool *adminclient.Pool, node Node) (err error) {
+func (m *Member) checkDuplicates(ctx context.Context, pool *adminclient.Pool, node Registration) (err error) {
 	addresses := []string{getRegisteredAddress(node), m.config.Address}
 	timeout := probeTimeout
 	if getRegisteredAddress(node) == m.config.Address {
@@ -161,7 +165,7 @@ func acceptsConnections(ctx context.Context, address string) bool {
 
 // listContactAddresses returns the join addresses and those of the system
 // group's nodes, without the addresses of node itself.
-func (m *Member) listContactAddresses(node Node) []string {
+func (m *Member) listContactAddresses(node Registration) []string {
 	d, addresses := node.GetDirectory(), slices.Clone(m.config.JoinAddresses)
 	for _, id := range d.Groups[kv.SystemGroupID].Replicas {
 		addresses = append(addresses, m.listStoreAddresses(d.FindNode(id.Node()))...)

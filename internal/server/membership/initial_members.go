@@ -60,6 +60,9 @@ func listInitialMembers(responses map[string]*parakvv1.ProbeResponse) ([]directo
 		if member.ClusterId != 0 {
 			return nil, newInitializedError(member)
 		}
+		if err := checkPeerProtocol(member); err != nil {
+			return nil, err
+		}
 		node := directory.Node{StoreID: member.StoreId, Address: member.Address, Zone: member.Zone}
 		index := slices.IndexFunc(initialMembers, func(other directory.Node) bool { return other.StoreID == node.StoreID || other.Address == node.Address })
 		if index < 0 {

@@ -20,6 +20,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/transport"
 )
 
 var errClosed = errors.New("the store is closed")
@@ -49,10 +50,15 @@ type Cluster struct {
 	StoreID uint64 `json:"store_id,omitempty"`
 }
 
-// Node is the running node of a store that was admitted.
-type Node interface {
+// Registration is what a store that was admitted knows of its node.
+type Registration interface {
 	GetID() kv.NodeID
 	GetDirectory() *directory.Directory
+}
+
+// Node is the running node of such a store.
+type Node interface {
+	Registration
 	ListDirectoryChanges(version uint64, done func([][]byte))
 	AdoptDirectoryChanges(changes [][]byte)
 	IsReady() bool
@@ -71,7 +77,7 @@ type Member struct {
 	probedAddresses addressCache
 	// rejectedAddresses is the set that logRejection has logged.
 	rejectedAddresses sync.Map
-	// startsAtRegisteredAddress is false until AttachNode has read the directory.
+	// startsAtRegisteredAddress is false until VerifyIdentity has read the directory.
 	startsAtRegisteredAddress atomic.Bool
 
 	mutex  sync.Mutex
@@ -107,16 +113,8 @@ func (m *Member) Close() {
 	m.failure = errClosed
 }
 
-// AttachNode blocks until node may start, and then admits other stores through it.
-// It rejects a node that was registered in another zone, or whose address or
-// store belongs to another process.
-func (m *Member) AttachNode(ctx context.Context, node Node) error {
-	if registered := node.GetDirectory().FindNode(node.GetID()); registered.Zone != m.config.Zone {
-		return fmt.Errorf("zone=%q differs from zone=%q, in which node_id=%d joined the cluster", m.config.Zone, registered.Zone, registered.ID)
-	}
-	if err := m.verifyIdentity(ctx, node); err != nil {
-		return err
-	}
+// AttachNode follows VerifyIdentity, and admits other stores through node.
+func (m *Member) AttachNode(node Node) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.node = node
@@ -160,7 +158,10 @@ func (m *Member) describeSelf() *parakvv1.Member {
 }
 
 func (m *Member) describeRecord(r record) *parakvv1.Member {
-	return &parakvv1.Member{StoreId: r.storeID, Address: m.config.Address, Zone: m.config.Zone, ClusterId: r.clusterID, ProcessId: m.processID}
+	return &parakvv1.Member{
+		StoreId: r.storeID, Address: m.config.Address, Zone: m.config.Zone, ClusterId: r.clusterID, ProcessId: m.processID,
+		PeerProtocolVersion: transport.ProtocolVersion,
+	}
 }
 
 // sampleID returns a random number other than zero.

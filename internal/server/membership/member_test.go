@@ -19,6 +19,8 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/transport"
 )
 
 var errCrash = errors.New("injected crash")
@@ -32,10 +34,16 @@ type testProcess struct {
 	member atomic.Pointer[Member]
 	// interceptSave returns whether the save is durable, and its error.
 	interceptSave atomic.Pointer[func(record) (bool, error)]
+	// isEarlierRelease makes it respond to probes as an initialized node without a peer protocol version.
+	isEarlierRelease atomic.Bool
 }
 
 func (p *testProcess) Probe(ctx context.Context, request *parakvv1.ProbeRequest) (*parakvv1.ProbeResponse, error) {
-	return p.member.Load().Probe(ctx, request)
+	response, err := p.member.Load().Probe(ctx, request)
+	if p.isEarlierRelease.Load() {
+		response.Initialized, response.Member.PeerProtocolVersion = true, 0
+	}
+	return response, err
 }
 
 func (p *testProcess) Reserve(ctx context.Context, request *parakvv1.ReserveRequest) (*parakvv1.ReserveResponse, error) {
@@ -252,7 +260,7 @@ func TestInitializeNamesWhatIsMissingOrInvalid(t *testing.T) {
 	}
 
 	initialMember := func(zone string, joinAddresses ...string) *parakvv1.ProbeResponse {
-		return &parakvv1.ProbeResponse{Member: &parakvv1.Member{StoreId: sampleID(), Address: zone + ":1", Zone: zone}, JoinAddresses: joinAddresses}
+		return &parakvv1.ProbeResponse{Member: &parakvv1.Member{StoreId: sampleID(), Address: zone + ":1", Zone: zone, PeerProtocolVersion: transport.ProtocolVersion}, JoinAddresses: joinAddresses}
 	}
 	for _, test := range []struct {
 		expected  string
@@ -281,3 +289,43 @@ func TestAddressesAreOrderedNumericallyByPort(t *testing.T) {
 }
 
 func getError[Response any](_ Response, err error) error { return err }
+
+func TestInitializeCanBeRepeatedAfterTheInitiatorHasMoved(t *testing.T) {
+	processes := startProcesses(t, 3)
+	for _, p := range processes {
+		member := p.member.Load()
+		held := &reservation{initiatorStoreID: processes[1].member.Load().storeID, initiatorAddress: processes[2].config.Address}
+		held.directory.ClusterID = 1
+		member.record.reservation = held
+	}
+	if response, err := processes[1].initializeCluster(); err != nil || requireOneCluster(t, processes) != response.ClusterId {
+		t.Fatalf("response=%v, error=%v", response, err)
+	}
+}
+
+func TestNodeWithAnotherPeerProtocolIsRejected(t *testing.T) {
+	processes := startProcesses(t, 3)
+	processes[1].isEarlierRelease.Store(true)
+	layout := directory.Layout{ClusterID: 1}
+	for _, p := range processes {
+		layout.Nodes = append(layout.Nodes, directory.Node{StoreID: p.member.Load().storeID, Address: p.config.Address, Zone: p.config.Zone})
+	}
+	d, err := directory.Build(layout)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	member, earlier := processes[0].member.Load(), processes[1].member.Load().describeSelf()
+	earlier.ClusterId, earlier.PeerProtocolVersion = d.ClusterID, 0
+	for name, err := range map[string]error{
+		"init with it":    getError(processes[0].initializeCluster()),
+		"init by it":      getError(member.Reserve(ctx, &parakvv1.ReserveRequest{Initiator: earlier, Directory: codec.Append(nil, d)})),
+		"join by it":      checkRegistration(d, earlier),
+		"join through it": getError(member.WaitForAdmission(ctx)),
+	} {
+		if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "peer_protocol_version=0") {
+			t.Errorf("%s: error=%v, expected INVALID_ARGUMENT with the version", name, err)
+		}
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
+	"github.com/lemonfield-pay/parakv/internal/network/transport"
 )
 
 const announcementInterval = 500 * time.Millisecond
@@ -133,6 +134,15 @@ func checkRegistration(d *directory.Directory, member *parakvv1.Member) error {
 	if !slices.Contains(zones, member.Zone) {
 		slices.Sort(zones)
 		return status.Errorf(codes.InvalidArgument, "zone=%q is not one of the cluster's zones %q", member.Zone, slices.Compact(zones))
+	}
+	return checkPeerProtocol(member)
+}
+
+// checkPeerProtocol rejects a store with whose node this one could exchange no frame.
+func checkPeerProtocol(other *parakvv1.Member) error {
+	if other.GetPeerProtocolVersion() != transport.ProtocolVersion {
+		return status.Errorf(codes.InvalidArgument, "the node at address=%s reports peer_protocol_version=%d, expected %d; run the same release on all nodes",
+			other.GetAddress(), other.GetPeerProtocolVersion(), transport.ProtocolVersion)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -9,6 +10,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
 // Reserve implements the Membership service.
@@ -23,6 +25,9 @@ func (m *Member) Reserve(ctx context.Context, request *parakvv1.ReserveRequest) 
 	if current, _ := m.getRecord(); current.clusterID == 0 && current.reservation != nil {
 		pool := adminclient.Pool{Credentials: m.config.Credentials}
 		defer pool.Close()
+		if moved := findStore(&requested.directory, current.reservation.initiatorStoreID); moved != nil {
+			m.probedAddresses.addAddress(moved.StoreID, moved.Address)
+		}
 		m.resolveReservation(ctx, &pool, current.reservation)
 	}
 
@@ -34,6 +39,9 @@ func (m *Member) Reserve(ctx context.Context, request *parakvv1.ReserveRequest) 
 	if held := m.record.reservation; held != nil {
 		return nil, status.Errorf(codes.Aborted, "the node at address=%s is reserved by another init, which the node at address=%s has not finished",
 			m.config.Address, held.initiatorAddress)
+	}
+	if err := checkPeerProtocol(request.Initiator); err != nil {
+		return nil, err
 	}
 	return &parakvv1.ReserveResponse{}, convertFailure(m.saveRecord(record{storeID: m.storeID, reservation: requested}))
 }
@@ -54,13 +62,16 @@ func (m *Member) commitReservation(clusterID uint64) error {
 // be learned. The caller read held before the probe starts, so the response cannot
 // date from before the attempt.
 func (m *Member) resolveReservation(ctx context.Context, pool *adminclient.Pool, held *reservation) {
-	initiator := m.probeAll(ctx, pool, []string{held.initiatorAddress}, false)[0]
-	if initiator.GetMember().GetStoreId() != held.initiatorStoreID {
+	responses := m.probeAll(ctx, pool, listDistinct(m.listStoreAddresses(&directory.Node{StoreID: held.initiatorStoreID, Address: held.initiatorAddress})), false)
+	index := slices.IndexFunc(responses, func(response *parakvv1.ProbeResponse) bool {
+		return response.GetMember().GetStoreId() == held.initiatorStoreID
+	})
+	if index < 0 {
 		// Any initial member that has learned of a commit reports the cluster's ID.
 		m.probeAll(ctx, pool, DescribeCluster(&held.directory).Addresses, false)
 		return
 	}
-	if clusterID := held.directory.ClusterID; initiator.PendingClusterId == clusterID || initiator.Member.ClusterId == clusterID {
+	if initiator, clusterID := responses[index], held.directory.ClusterID; initiator.PendingClusterId == clusterID || initiator.Member.ClusterId == clusterID {
 		return
 	}
 	m.mutex.Lock()

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node"
 )
 
@@ -87,4 +89,23 @@ func TestNodeIsNotReadyWhileItFetchesTheRowsOfASnapshot(t *testing.T) {
 	s.requireObstacle(restarted, "have not caught up")
 	rows.releaseMessages()
 	s.waitUntil("the node is ready", func() bool { return s.describeObstacle(restarted) == "" })
+}
+
+// The groups still list the second node at the address when the third one starts.
+func TestTwiceWipedNodeIsNotReadyBeforeItHasReplicas(t *testing.T) {
+	s := startRestartSequence(t, 3, *seed).script
+	defer s.cluster.Close()
+	s.latestHeaders, s.cluster.Network.Interceptor = map[kv.NodeID]wire.FrameHeader{}, s.interceptFrame
+	wiped := s.cluster.Hosts[1]
+	s.holdMessages(messages{class: snapshotOffers})
+	wiped.Wipe()
+	s.restartHosts(wiped)
+	s.waitUntil("the second node is listed", func() bool {
+		return s.cluster.GetLatestDirectory().Groups[s.findGroup(bob)].FindReplica(wiped.GetID()) != 0
+	})
+	s.runFor(time.Second)
+	s.holdMessages(messages{class: matchKinds(wire.KindNodeReport)})
+	wiped.Wipe()
+	s.restartHosts(wiped)
+	s.requireObstacle(wiped, "have not caught up")
 }
