@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"iter"
 
 	"golang.org/x/sync/errgroup"
@@ -102,23 +103,30 @@ type shardedToken struct {
 	lastSuffix []byte
 }
 
+// shardedTokenVersion 1 has no checksum at its end, and is still decoded.
+const shardedTokenVersion = 2
+
 // getShardedTokenHeader has the format version and the direction.
-func getShardedTokenHeader(isReverse bool) []byte {
+func getShardedTokenHeader(version int, isReverse bool) []byte {
 	if isReverse {
-		return []byte("s1r")
+		return fmt.Appendf(nil, "s%dr", version)
 	}
-	return []byte("s1f")
+	return fmt.Appendf(nil, "s%df", version)
 }
 
 func (t shardedToken) encode(isReverse bool) []byte {
-	return append(binary.BigEndian.AppendUint64(getShardedTokenHeader(isReverse), uint64(t.timestamp)), t.lastSuffix...)
+	encoded := append(binary.BigEndian.AppendUint64(getShardedTokenHeader(shardedTokenVersion, isReverse), uint64(t.timestamp)), t.lastSuffix...)
+	return binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
 }
 
 func decodeShardedToken(encoded []byte, isReverse bool) (shardedToken, error) {
 	const timestampBytes = 8
-	body, isFound := bytes.CutPrefix(encoded, getShardedTokenHeader(isReverse))
+	body, isFound := bytes.CutPrefix(encoded, getShardedTokenHeader(1, isReverse))
+	if end := len(encoded) - crc32.Size; !isFound && end >= 0 && crc32.ChecksumIEEE(encoded[:end]) == binary.BigEndian.Uint32(encoded[end:]) {
+		body, isFound = bytes.CutPrefix(encoded[:end], getShardedTokenHeader(shardedTokenVersion, isReverse))
+	}
 	if !isFound || len(body) < timestampBytes || binary.BigEndian.Uint64(body) == 0 {
-		return shardedToken{}, fmt.Errorf("%w: PageToken is not from a sharded scan with Reverse=%t", ErrInvalidArgument, isReverse)
+		return shardedToken{}, fmt.Errorf("%w: PageToken is damaged, or not from a sharded scan with Reverse=%t", ErrInvalidArgument, isReverse)
 	}
 	return shardedToken{Timestamp(binary.BigEndian.Uint64(body)), body[timestampBytes:]}, nil
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"iter"
 	"slices"
 	"strings"
@@ -121,6 +122,13 @@ func TestShardedPageTokenPinsItsTimestampAndDirection(t *testing.T) {
 	for _, options := range []ScanOptions{{PageToken: page.NextPageToken, Reverse: true}, {PageToken: []byte("other")}, {Limit: -1}} {
 		requireErrorIs(t, dropValue(db.ScanShardedPage(ctx, prefix, Span{}, options)), ErrInvalidArgument)
 	}
+	for index := 1; index < len(page.NextPageToken); index++ {
+		flipped := bytes.Clone(page.NextPageToken)
+		flipped[index] ^= 1
+		for _, damaged := range [][]byte{flipped, page.NextPageToken[:index]} {
+			requireErrorIs(t, dropValue(db.ScanShardedPage(ctx, prefix, Span{}, ScanOptions{PageToken: damaged})), ErrInvalidArgument)
+		}
+	}
 	txn := beginTransaction(t, db)
 	for _, err := range txn.ScanSharded(ctx, prefix, Span{}, resumed) {
 		requireErrorIs(t, err, ErrInvalidArgument)
@@ -139,11 +147,24 @@ func TestShardedScanInATransactionSeesItsWritesAndConflicts(t *testing.T) {
 	requireErrorIs(t, dropValue(txn.Commit(ctx)), ErrConflict)
 }
 
+func TestShardedTokensOfEveryVersionDecode(t *testing.T) {
+	for _, encoded := range []string{"s1f\x00\x00\x00\x00\x00\x00\x00\x07suffix", "s2f\x00\x00\x00\x00\x00\x00\x00\x07suffix\x29\x68\x8d\x28"} {
+		token, err := decodeShardedToken([]byte(encoded), false)
+		testcheck.RequireNoError(t, err)
+		requireEqual(t, "token", fmt.Sprintf("%d %s", token.timestamp, token.lastSuffix), "7 suffix")
+	}
+}
+
 func FuzzDecodeShardedToken(f *testing.F) {
 	f.Add(shardedToken{7, []byte("suffix")}.encode(true), true)
 	f.Add([]byte("s1f"), false)
 	f.Fuzz(func(t *testing.T, encoded []byte, isReverse bool) {
-		if token, err := decodeShardedToken(encoded, isReverse); err == nil && !bytes.Equal(token.encode(isReverse), encoded) {
+		token, err := decodeShardedToken(encoded, isReverse)
+		expected := token.encode(isReverse)
+		if header := getShardedTokenHeader(1, isReverse); bytes.HasPrefix(encoded, header) {
+			expected = slices.Concat(header, expected[len(header):len(expected)-crc32.Size])
+		}
+		if err == nil && !bytes.Equal(expected, encoded) {
 			t.Errorf("token=%+v does not encode to %x", token, encoded)
 		}
 	})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -132,6 +133,21 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 	} {
 		if _, stderr := shell.runCommand(exitFailure, "", strings.Fields(commandLine)...); !strings.Contains(stderr, expected) {
 			t.Errorf("%q: stderr=%q, expected it to contain %q", commandLine, stderr, expected)
+		}
+	}
+}
+
+func TestFailedOutputChangesTheExitCodeOfAReadButNotOfAnOutcome(t *testing.T) {
+	s := startDataShell(t)
+	stdout, _ := s.runCommand(exitSuccess, "", "put", "a", "1", "--json")
+	id := regexp.MustCompile(`"transaction_id":"(\w+)"`).FindStringSubmatch(stdout)[1]
+	_, closedOutput := io.Pipe()
+	closedOutput.Close()
+	for commandLine, expected := range map[string]exitCode{"outcome " + id: exitSuccess, "put b 1": exitSuccess, "get a absent": exitFailure} {
+		var stderr strings.Builder
+		code := runCommand(t.Context(), append(strings.Fields(commandLine), "--endpoints", s.endpoints, "--timeout=2m"), nil, closedOutput, &stderr)
+		if code != expected || !strings.Contains(stderr.String(), io.ErrClosedPipe.Error()) {
+			t.Errorf("%s: exit code=%d stderr=%q, expected %d and the write error", commandLine, code, &stderr, expected)
 		}
 	}
 }

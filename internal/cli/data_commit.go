@@ -36,25 +36,32 @@ type operationList struct {
 	lines      []int
 }
 
-// commitOperations commits list and prints the outcome. The exit code tells the
-// outcome even if printing fails.
+// commitOperations commits the operations as one batch, and reports the outcome.
 func commitOperations(command *cobra.Command, flags *dataFlags, list operationList) error {
-	var commitErr error
+	return reportOutcome(command, flags, func(ctx context.Context, db *client.DB) (outcomeRecord, error) {
+		result, err := db.CommitBatch(ctx, list.operations...)
+		return describeCommit(result, err, list, flags.encoding)
+	})
+}
+
+// reportOutcome prints the record of getOutcome unless it is empty. The exit code
+// is that of the outcome even if printing fails.
+func reportOutcome(command *cobra.Command, flags *dataFlags, getOutcome func(context.Context, *client.DB) (outcomeRecord, error)) error {
+	var outcomeErr error
 	var attempted bool
 	err := flags.runWithClient(command, func(ctx context.Context, db *client.DB, printer *dataPrinter) error {
 		var record outcomeRecord
-		result, err := db.CommitBatch(ctx, list.operations...)
 		attempted = true
-		if record, commitErr = describeCommit(result, err, list, flags.encoding); record.Outcome == "" {
+		if record, outcomeErr = getOutcome(ctx, db); record.Outcome == "" {
 			return nil
 		}
 		return printOutcome(printer, record)
 	})
 	if attempted && err != nil {
 		command.PrintErrln("parakv: print the outcome:", err)
-		return commitErr
+		return outcomeErr
 	}
-	return cmp.Or(commitErr, err)
+	return cmp.Or(outcomeErr, err)
 }
 
 // describeCommit returns an empty record for an error that has no details.

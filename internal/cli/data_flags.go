@@ -56,5 +56,6 @@ func (f *dataFlags) runWithClient(command *cobra.Command, run func(context.Conte
 	}
 	defer db.Close()
 	printer := newDataPrinter(command.OutOrStdout(), f)
-	return cmp.Or(run(command.Context(), db, printer), printer.output.Flush())
+	err = run(command.Context(), db, printer)
+	return cmp.Or(printer.output.Flush(), err)
 }

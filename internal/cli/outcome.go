@@ -23,19 +23,19 @@ func newOutcomeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return flags.runWithClient(command, func(ctx context.Context, db *client.DB, printer *dataPrinter) error {
+		return reportOutcome(command, flags, func(ctx context.Context, db *client.DB) (outcomeRecord, error) {
 			result, err := db.GetOutcome(ctx, id)
 			if err != nil {
-				return err
+				return outcomeRecord{}, err
 			}
-			err = printOutcome(printer, outcomeRecord{Outcome: result.Outcome.String(), CommitTimestamp: result.CommitTimestamp})
+			record := outcomeRecord{Outcome: result.Outcome.String(), CommitTimestamp: result.CommitTimestamp}
 			switch result.Outcome {
 			case client.OutcomeCommitted:
-				return err
+				return record, nil
 			case client.OutcomeAborted:
-				return exitError{errors.New("the transaction did not commit and never will"), exitAborted}
+				return record, exitError{errors.New("the transaction did not commit and never will"), exitAborted}
 			default:
-				return exitError{errors.New("the transaction is older than the outcome retention period and may have committed"), exitAmbiguous}
+				return record, exitError{errors.New("the transaction is older than the outcome retention period and may have committed"), exitAmbiguous}
 			}
 		})
 	}
