@@ -42,7 +42,7 @@ groups:
         expr: parakv_disk_full{job="parakv"} == 1
         labels: {severity: page}
         annotations:
-          summary: "The groups of {{ $labels.instance }} refuse puts and adds, because its disk is nearly full."
+          summary: "The disk of {{ $labels.instance }} is nearly full, so puts and adds need both other replicas."
 
       - alert: ParakvDiskFilling
         expr: predict_linear(parakv_free_disk_bytes{job="parakv"}[6h], 2 * 86400) < 0

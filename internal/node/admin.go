@@ -8,7 +8,6 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 )
 
@@ -30,7 +29,7 @@ func (n *Node) CollectStatus(done func(*parakvv1.GetNodeStatusResponse)) {
 		d := n.GetDirectory()
 		status := &parakvv1.GetNodeStatusResponse{
 			Initialized: true, ClusterId: d.ClusterID, NodeId: uint32(n.id), Zone: d.FindNode(n.id).Zone, Address: d.FindNode(n.id).Address,
-			FreeDiskBytes: n.control.diskMonitor.GetFreeBytes(), IsDiskFull: n.liveness.GetStoragePressure(n.id) == wire.PressureDiskFull,
+			FreeDiskBytes: n.control.diskMonitor.GetFreeBytes(), IsDiskFull: n.liveness.GetStoragePressure(n.id).IsDiskFull(),
 			HasLostRows: n.config.Store.HasLostRows(), Store: convertStoreStatistics(n.config.Store.GetStatistics()),
 			StagingRecordCountsByCoordinator: map[uint32]uint64{},
 			EventCounts:                      n.config.Metrics.GetEventCounts(), WallClockMicroseconds: n.environment.ReadWallClock().UnixMicro(),

@@ -119,7 +119,7 @@ func (c *controlLoop) tick() {
 		c.checkWarmUpIfDue()
 		c.checkpointer.StartIfDue()
 		c.collector.StartIfDue()
-		c.diskMonitor.UpdateStoragePressure()
+		c.diskMonitor.UpdateStoragePressure(c.checkpointer)
 		c.orphanSweeper.StartIfDue()
 		c.replaceLogOnlyNodeIfApproved()
 		c.placer.Tick()

@@ -94,12 +94,10 @@ func TestNodeStartsAfterAFullDiskAtAnyWriteOfItsStart(t *testing.T) {
 func TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes(t *testing.T) {
 	t.Parallel()
 	const quotaBytes = 16 << 20
-	var totalBytes atomic.Uint64
-	totalBytes.Store(quotaBytes)
+	var totalBytes [3]atomic.Uint64
 	cluster := servertest.StartCluster(t, servertest.Options{HistoryRetention: 400 * time.Millisecond, Configure: func(index int, config *server.Config) {
-		if index == 2 {
-			config.FS = quotaFS{vfs.Default, &totalBytes}
-		}
+		totalBytes[index].Store(quotaBytes)
+		config.FS = quotaFS{vfs.Default, &totalBytes[index]}
 	}})
 	db, err := client.Connect(t.Context(), client.Config{Endpoints: cluster.Endpoints})
 	requireNoError(t, err)
@@ -125,13 +123,17 @@ func TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes(t *testing.T) {
 		}
 		requireNoError(t, err)
 	}
+	// Unflushed bytes may have caused an early refusal, which the next checkpoint would end.
+	for index := range totalBytes {
+		totalBytes[index].Store(uint64(quotaBytes * storedCount / keyCount))
+	}
 	if err := putUntil("a put is refused", client.ErrDiskFull); !strings.Contains(err.Error(), "is nearly full") {
 		t.Fatalf("error=%v, expected one that names the cause", err)
 	}
 	monitor := observer{t, cluster, &adminclient.Pool{}}
 	defer monitor.pool.Close()
 	monitor.waitForReport("the full disk is a problem", 0, func(r *clusterstatus.Report) bool {
-		return r.Nodes[2].IsDiskFull && slices.Contains(r.Problems, "1 of 3 nodes refusing writes on a full disk")
+		return r.Nodes[2].IsDiskFull && slices.Contains(r.Problems, "3 of 3 nodes with a full disk")
 	})
 	for index := range storedCount {
 		row, err := db.Get(t.Context(), makeKey(index))
@@ -144,8 +146,9 @@ func TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes(t *testing.T) {
 	}
 	requireNoError(t, putUntil("a put succeeds after the deletes", nil))
 
-	totalBytes.Store(4)
-	_ = putUntil("a put is refused on a disk that something else has filled", client.ErrDiskFull)
-	requireNoError(t, cluster.StopNode(2))
-	requireNoError(t, putUntil("a put succeeds without the full node", nil))
+	totalBytes[1].Store(4)
+	totalBytes[2].Store(4)
+	_ = putUntil("a put is refused on two disks that something else has filled", client.ErrDiskFull)
+	totalBytes[1].Store(quotaBytes)
+	requireNoError(t, putUntil("a put succeeds beside one full disk", nil))
 }

@@ -49,7 +49,7 @@ var gauges = []gauge{
 	defineGauge("parakv_under_replicated_groups", "Groups that the node leads in which a follower is unreachable or behind.", gaugeSource.GetUnderReplicatedGroupCount),
 	defineGauge("parakv_system_group_lease", "1 if this node holds the lease of the system group, otherwise 0.", func(s gaugeSource) int { return convertBool(s.LeadsSystemGroup) }),
 	defineGauge("parakv_free_disk_bytes", "Free space on the disk of the data directory.", gaugeSource.GetFreeDiskBytes),
-	defineGauge("parakv_disk_full", "1 if this node's groups refuse puts and adds for lack of space, otherwise 0.", func(s gaugeSource) int { return convertBool(s.IsDiskFull) }),
+	defineGauge("parakv_disk_full", "1 if this node's disk is nearly full, otherwise 0.", func(s gaugeSource) int { return convertBool(s.IsDiskFull) }),
 	defineGauge("parakv_locks", "Replicated locks in the leased groups.", gaugeSource.GetLockCount),
 	defineGauge("parakv_staging_records", "STAGING transaction records in the leased groups.", gaugeSource.GetStagingRecordCount),
 	defineGauge("parakv_admission_window", "Requests that this node lets run at a time.", func(s gaugeSource) int { return s.admission.Window }),

@@ -259,7 +259,7 @@ type GetNodeStatusResponse struct {
 	// Unix time, including an injected offset.
 	WallClockMicroseconds int64  `protobuf:"varint,18,opt,name=wall_clock_microseconds,json=wallClockMicroseconds,proto3" json:"wall_clock_microseconds,omitempty"`
 	FreeDiskBytes         uint64 `protobuf:"varint,19,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
-	// Set while the node's groups refuse puts and adds.
+	// Set while puts and adds need both other replicas of the node's groups.
 	IsDiskFull bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// Set while the store is corrupt beyond repair, and the node only votes.
 	HasLostRows bool         `protobuf:"varint,21,opt,name=has_lost_rows,json=hasLostRows,proto3" json:"has_lost_rows,omitempty"`

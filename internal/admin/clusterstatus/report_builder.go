@@ -209,7 +209,7 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 		b.Problems = append(b.Problems, "leaders lack entries that are committed on node "+FormatNodeIDs(contradictedNodeIDs))
 	}
 	addProblem(b.corruptNodeCount, b.NodeCount, "nodes with a corrupt store, waiting for replacement")
-	addProblem(b.fullNodeCount, b.NodeCount, "nodes refusing writes on a full disk")
+	addProblem(b.fullNodeCount, b.NodeCount, "nodes with a full disk")
 	addProblem(int(b.UnderReplicatedRangeCount), int(b.RangeCount), "ranges under-replicated")
 	addProblem(b.NodeCount-len(b.upNodeIDs), b.NodeCount, "nodes down")
 	addProblem(b.catchingUpNodeCount, b.NodeCount, "nodes catching up")

@@ -63,6 +63,7 @@ var (
 	LeaseTransferred      = defineEvent("lease_transfer_started")
 	TransferAbandoned     = defineEvent("lease_transfer_abandoned")
 	PromiseWithdrawn      = defineEvent("promise_withdrawn")
+	FollowerSuspended     = defineEvent("follower_suspended")
 	SlownessDetected      = defineEvent("slowness_detected")
 	SlownessEnded         = defineEvent("slowness_ended")
 	SlowDiskDetected      = defineEvent("slow_disk_detected")

@@ -5,6 +5,6 @@
 //
 // It also decides from the nodes' lag reports whether this node is slow.
 //
-// IsSlow and the methods in tracker.go and storage_pressure.go, and those that say so, are
+// IsSlow and the methods in tracker.go, and those that say so, are
 // safe for any goroutine. All others belong to the node's control loop.
 package liveness

@@ -246,7 +246,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	}
 	wasSilent := !p.hasReplied(now, suspicionTimeout)
 	p.repliedAt, p.awaitingResponseSince, p.probedUntil = now, 0, 0
-	p.storagePressure.Store(uint32(reply.StoragePressure))
+	t.setPeerStoragePressure(p, reply.StoragePressure)
 	p.wallOffset = time.Duration(reply.WallMicroseconds)*time.Microsecond - now
 	if !t.synchronized.Load() {
 		t.followWallClocks(now, 0)

@@ -19,6 +19,8 @@ const (
 	SlownessNone Slowness = iota
 	// SlownessDisk is a node that gives up only its leases.
 	SlownessDisk
+	// SlownessFullDisk also gives them up to a node with a slow disk, because a leader must append.
+	SlownessFullDisk
 	// SlownessNode is one for which IsSlow holds.
 	SlownessNode
 )
@@ -28,6 +30,8 @@ func (t *Tracker) GetSlowness(node kv.NodeID) Slowness {
 	switch lag := &t.getOrCreatePeer(node).lag; {
 	case lag.isSlow.Load():
 		return SlownessNode
+	case t.GetStoragePressure(node).IsDiskFull():
+		return SlownessFullDisk
 	case lag.hasSlowDisk.Load():
 		return SlownessDisk
 	default:

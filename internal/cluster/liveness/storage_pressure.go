@@ -7,17 +7,16 @@ import (
 
 // SetStoragePressure sets what this node's heartbeat replies report.
 func (t *Tracker) SetStoragePressure(pressure wire.StoragePressure) {
-	t.storagePressure.Store(uint32(pressure))
+	t.setPeerStoragePressure(t.getOrCreatePeer(t.config.NodeID), pressure)
 }
 
-// GetStoragePressure returns the latest report of node, which may be this one. A
-// suspected node has none, because its groups continue without it.
+func (t *Tracker) setPeerStoragePressure(p *peer, pressure wire.StoragePressure) {
+	if p.storagePressure.Swap(uint32(pressure)) != uint32(pressure) {
+		t.config.OnChange()
+	}
+}
+
+// GetStoragePressure returns the latest report of node, which may be this one. Any goroutine may call it.
 func (t *Tracker) GetStoragePressure(node kv.NodeID) wire.StoragePressure {
-	if node == t.config.NodeID {
-		return wire.StoragePressure(t.storagePressure.Load())
-	}
-	if p := t.getOrCreatePeer(node); !p.suspected.Load() {
-		return wire.StoragePressure(p.storagePressure.Load())
-	}
-	return wire.PressureNone
+	return wire.StoragePressure(t.getOrCreatePeer(node).storagePressure.Load())
 }

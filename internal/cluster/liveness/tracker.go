@@ -92,14 +92,13 @@ type peer struct {
 type Tracker struct {
 	config Config
 	// run has the log position at which this run started.
-	run             wire.Run
-	startedAt       time.Duration
-	peers           [hlc.MaxNodeID + 1]atomic.Pointer[peer]
-	highestPeerID   atomic.Uint32
-	durableCeiling  atomic.Uint64
-	synchronized    atomic.Bool
-	isolated        atomic.Bool
-	storagePressure atomic.Uint32
+	run            wire.Run
+	startedAt      time.Duration
+	peers          [hlc.MaxNodeID + 1]atomic.Pointer[peer]
+	highestPeerID  atomic.Uint32
+	durableCeiling atomic.Uint64
+	synchronized   atomic.Bool
+	isolated       atomic.Bool
 
 	lag ownLag
 

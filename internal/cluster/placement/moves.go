@@ -97,8 +97,8 @@ func (r *round) hasLeavingReplica(id kv.GroupID) bool {
 	return slices.ContainsFunc(r.next.Groups[id].Replicas, func(replica kv.ReplicaID) bool { return !r.next.FindNode(replica.Node()).IsMember() })
 }
 
-// findLaggingLeaver returns the node that alone keeps group from being idle, if that node is
-// to leave the cluster, and otherwise zero. It may never catch up, and its move needs only the other voters.
+// findLaggingLeaver returns the node that alone keeps group from being idle, if that node responds or is
+// to leave the cluster, and otherwise zero. It may never catch up, as on a full disk, and its move needs only the other voters.
 func (r *round) findLaggingLeaver(group *directory.Group) kv.NodeID {
 	if !r.hasListedVoters(group) || r.next.FindHandover(group.ID) != nil {
 		return 0
@@ -106,7 +106,7 @@ func (r *round) findLaggingLeaver(group *directory.Group) kv.NodeID {
 	unhealthy := slices.DeleteFunc(slices.Clone(group.Replicas), func(id kv.ReplicaID) bool {
 		return slices.Contains(r.groups[group.ID].HealthyVoters, id) && r.isAvailable(id.Node())
 	})
-	if len(unhealthy) != 1 || r.next.FindNode(unhealthy[0].Node()).IsMember() {
+	if len(unhealthy) != 1 || (r.next.FindNode(unhealthy[0].Node()).IsMember() && !r.isAvailable(unhealthy[0].Node())) {
 		return 0
 	}
 	return unhealthy[0].Node()

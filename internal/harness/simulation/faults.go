@@ -36,6 +36,7 @@ var faultsByName = map[string]fault{
 	"network_noise":     {(*injector).startNoise, true},
 	"slow_disk":         {(*injector).startSlowDisk, true},
 	"disk_stall":        {(*injector).startDiskStall, true},
+	"full_disk":         {(*injector).startFullDisk, true},
 	"disk_error":        {(*injector).startDiskError, true},
 	"clock_step":        {(*injector).startClockStep, false},
 	"lease_transfer":    {(*injector).startLeaseTransfer, false},

@@ -25,6 +25,8 @@ type Host struct {
 	SyncDelay time.Duration
 	// BackgroundDelay is added to each background task, such as an import or a flush.
 	BackgroundDelay time.Duration
+	// FreeDiskBytes is what the node measures. Zero is an empty disk.
+	FreeDiskBytes uint64
 
 	cluster   *Cluster
 	address   string

@@ -135,6 +135,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		PieceBytes:           c.config.PieceBytes,
 		AlternatesShardMerge: c.config.AlternatesShardMerge,
 		MaxActiveRequests:    c.config.MaxActiveRequests,
+		ReadDiskUsage:        p.host.readDiskUsage,
 		SpanSizes:            spanSizes{p.store},
 		OnDataLoss: func(cause error) {
 			p.isExiting, p.host.exitedAt = true, c.now

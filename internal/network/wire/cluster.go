@@ -120,7 +120,15 @@ const (
 	PressureBacklog
 	// PressureDiskFull means that only the reserve of the disk is free.
 	PressureDiskFull
+	// PressureDiskExhausted is both. It also holds while under half of the reserve would remain after a flush.
+	PressureDiskExhausted = PressureBacklog | PressureDiskFull
 )
+
+// IsDiskFull reports whether the node does not count toward the majority for a put or an add.
+func (p StoragePressure) IsDiskFull() bool { return p&PressureDiskFull != 0 }
+
+// ShouldSuspendAppends reports whether the node should get only the entries that cannot commit without it.
+func (p StoragePressure) ShouldSuspendAppends() bool { return p&PressureBacklog != 0 }
 
 // HeartbeatReply responds to a Heartbeat.
 type HeartbeatReply struct {

@@ -35,8 +35,8 @@ type Checkpointer struct {
 	loop      *Loop
 	config    CheckpointConfig
 	isRunning bool
-	// startPosition is where the log ended when the latest checkpoint started.
-	startPosition raftlog.Position
+	// startPosition is where the log ended when the latest checkpoint started, and flushedPosition is that of the latest flushed one.
+	startPosition, flushedPosition raftlog.Position
 	// dueBytes is the growth of the log at which the next checkpoint starts, or zero.
 	dueBytes raftlog.Position
 	// requests wait for the next checkpoint, and waiters for the running one.
@@ -49,7 +49,12 @@ type Checkpointer struct {
 
 // NewCheckpointer returns a Checkpointer for a restored log.
 func NewCheckpointer(loop *Loop, config CheckpointConfig) *Checkpointer {
-	return &Checkpointer{loop: loop, config: config, startPosition: config.StartPosition}
+	return &Checkpointer{loop: loop, config: config, startPosition: config.StartPosition, flushedPosition: config.StartPosition}
+}
+
+// CountUnflushedLogBytes returns the size of the records that no flushed checkpoint covers.
+func (c *Checkpointer) CountUnflushedLogBytes() uint64 {
+	return uint64(c.config.Log.GetEndPosition() - c.flushedPosition)
 }
 
 // RequestCheckpoint calls done once a checkpoint that starts after the call is durable. A node
@@ -100,6 +105,7 @@ func (c *Checkpointer) finishCheckpoint() {
 	position := c.startPosition
 	c.config.WriteRecord(position)
 	c.loop.RunDiskTask(c.loop.Store.Flush, func() {
+		c.flushedPosition = position
 		c.config.OnFlushed()
 		for _, done := range c.waiters {
 			done()

@@ -23,6 +23,8 @@ func (r *Replica) sampleCommitProgress() {
 	}
 }
 
-func (r *Replica) isCommitStalled() bool {
-	return r.isServing() && !r.hasCommitProgress() && r.context.Now-r.commitProgress.since >= commitStallTimeout
+func (r *Replica) isCommitStalled() bool { return r.isServing() && r.hasStalledEntries() }
+
+func (r *Replica) hasStalledEntries() bool {
+	return !r.hasCommitProgress() && r.context.Now-r.commitProgress.since >= commitStallTimeout
 }

@@ -51,7 +51,9 @@ type follower struct {
 	followerDelay
 	// isCurrent is set if the follower has its rows, and lagged by less than one probe interval.
 	isCurrent bool
-	lag       wire.ReplicaLag
+	// lacksEntries is set if a probe has found it to lag by more, and isSuspended while it gets no entries.
+	lacksEntries, isSuspended bool
+	lag                       wire.ReplicaLag
 	// completeIndex is the highest index that it has acknowledged without row gaps.
 	completeIndex uint64
 	snapshot      *snapshotSender
@@ -63,6 +65,7 @@ func (r *Replica) beginLeadership() {
 	r.election = election{}
 	r.matchedIndex = 0
 	r.updateFollowers()
+	r.updateSuspensions()
 	r.context.Metrics.Count(metrics.LeaderElected)
 }
 
@@ -148,12 +151,17 @@ func (r *Replica) hasQuorumSupport(timestamp hlc.Timestamp) bool {
 	return r.hasQuorum(func(f *follower) bool { return r.isSupportedBy(f, now, timestamp) })
 }
 
-// hasQuorum reports whether the leader and the followers for which isCounted holds are a majority of each configuration in the log.
+// hasQuorum counts the leader, and the followers for which isCounted holds.
 func (r *Replica) hasQuorum(isCounted func(*follower) bool) bool {
+	return r.hasMajorities(func(id kv.ReplicaID) bool { return id == r.id || isCounted(r.findFollower(id)) })
+}
+
+// hasMajorities reports whether isCounted holds for a majority of each configuration in the leader's log.
+func (r *Replica) hasMajorities(isCounted func(kv.ReplicaID) bool) bool {
 	hasMajority := func(voters []kv.ReplicaID) bool {
 		count := 0
 		for _, id := range voters {
-			if id == r.id || isCounted(r.findFollower(id)) {
+			if isCounted(id) {
 				count++
 			}
 		}
@@ -198,6 +206,7 @@ func (r *Replica) tickLeader() bool {
 	}
 	isBusy := (r.leaseholder != nil && r.advanceHandover()) || l.transferDeadline != 0
 	isBusy = r.tickFreshReads() || isBusy
+	isBusy = (r.updateSuspensions() && r.commitIndex < r.log.GetLastIndex()) || isBusy
 	if r.leaseholder != nil && !r.leaseholder.IsIdle() {
 		r.leaseholder.Tick()
 		r.ScheduleFlush()
@@ -244,8 +253,10 @@ func (r *Replica) sendRaftHeartbeat() {
 func (r *Replica) probeFollowers() (isBehind bool) {
 	l, isStalled := r.leadership, false
 	for _, f := range l.followers {
-		f.isCurrent = f.matchIndex > 0 && f.matchIndex >= l.commitAtProbe && f.lag != wire.LagRows
-		if r.hasPromise(f) && (f.matchIndex < r.log.GetLastIndex() || f.commitIndex < r.commitIndex || f.lag != wire.LagNone || r.hasUnacknowledgedEpoch(f)) {
+		f.lacksEntries = f.matchIndex < l.commitAtProbe
+		f.isCurrent = f.matchIndex > 0 && !f.lacksEntries && f.lag != wire.LagRows && !f.isSuspended
+		needsData := f.matchIndex < r.log.GetLastIndex() || f.commitIndex < r.commitIndex || f.lag != wire.LagNone
+		if r.hasPromise(f) && ((needsData && !f.isSuspended) || r.hasUnacknowledgedEpoch(f)) {
 			isBehind = true
 			isStalled = isStalled || f.matchIndex == f.matchAtProbe
 		}

@@ -219,7 +219,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 	default:
 		return
 	}
-	if !r.tryCatchUpStep(message) && !r.trySteadyStep(message) {
+	if !r.isWithheld(message) && !r.tryCatchUpStep(message) && !r.trySteadyStep(message) {
 		r.step(message.ToRaftMessage())
 	}
 	if message.Term != r.term {
@@ -407,7 +407,8 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 // sendOutgoing sends Host.outgoing, with the facts for leases and log truncation.
 func (r *Replica) sendOutgoing() {
 	message, to := &r.host.outgoing, r.host.outgoing.To
-	if !r.context.Liveness.IsVerified(to.Node()) {
+	if !r.context.Liveness.IsVerified(to.Node()) || r.isWithheld(message) {
+		*message = wire.Raft{}
 		return
 	}
 	switch message.GetType() {

@@ -169,6 +169,8 @@ func (h *Host) tickFetches() {
 		switch {
 		case now-f.respondedAt >= fetchTimeout || h.context.Liveness.IsSuspected(f.request.To.Node()):
 			f.endStream(false)
+		case f.isThrottled && now-f.requestedAt >= fetchTimeout && f.replica.lacksSpaceForRows() && f.replica.getStoragePressure(f.replica.id).IsDiskFull():
+			f.endStream(false) // The stream keeps the source from removing tables.
 		case f.isThrottled && f.mayRequestChunk():
 			f.requestNextChunk()
 		case now-f.probedAt >= streamProbeInterval:

@@ -51,7 +51,7 @@ func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
 
 func (r *Replica) mayAcceptState(chunk *wire.SnapshotChunk) bool {
 	takesNoNewReplica := r.isLogOnly() && !r.isInitialized()
-	return !takesNoNewReplica && !r.receiver.isInstalling && !r.lacksSpaceForRows() && chunk.Term >= r.term && r.host.isDirectoryCurrent(chunk.GainID)
+	return !takesNoNewReplica && !r.receiver.isInstalling && !r.lacksSpaceForState() && chunk.Term >= r.term && r.host.isDirectoryCurrent(chunk.GainID)
 }
 
 func (r *Replica) handleSnapshotOffer(offer *wire.SnapshotChunk) {

@@ -1,21 +1,101 @@
 package replica
 
 import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
+// A leader suspends a follower whose store can take no more, for as long as the group commits without
+// it. That follower gets no entry and no snapshot, but still the heartbeats on which the lease rests.
+// Writes are refused or postponed only for a replica that the majority needs.
+
+func (r *Replica) getStoragePressure(id kv.ReplicaID) wire.StoragePressure {
+	return r.context.Liveness.GetStoragePressure(id.Node())
+}
+
 // FindStoragePressure implements leaseholder.Replica.
 func (r *Replica) FindStoragePressure() (highest wire.StoragePressure, node kv.NodeID) {
-	for _, voter := range r.membership.Voters {
-		if pressure := r.context.Liveness.GetStoragePressure(voter.Node()); pressure > highest {
-			highest, node = pressure, voter.Node()
+	hasPressure := func(f *follower) bool { return r.getStoragePressure(f.id) != wire.PressureNone }
+	if r.getStoragePressure(r.id) == wire.PressureNone && !slices.ContainsFunc(r.leadership.followers, hasPressure) {
+		return wire.PressureNone, 0
+	}
+	r.updateSuspensions()
+	isLive := func(id kv.ReplicaID) bool { return id == r.id || r.isReachablePeer(id) }
+	hasSpace := r.hasMajorities(func(id kv.ReplicaID) bool { return isLive(id) && !r.getStoragePressure(id).IsDiskFull() })
+	for _, id := range r.listAllVoters() {
+		pressure, takesEntries := r.getStoragePressure(id), id == r.id || !r.findFollower(id).isSuspended
+		isNeeded := (pressure.IsDiskFull() && !hasSpace) || (pressure.ShouldSuspendAppends() && takesEntries)
+		if isLive(id) && isNeeded && pressure > highest {
+			highest, node = pressure, id.Node()
 		}
 	}
 	return highest, node
 }
 
-// lacksSpaceForRows reports that a new replica must not receive its snapshot yet.
+// updateSuspensions reports whether any follower is suspended.
+func (r *Replica) updateSuspensions() (hasSuspended bool) {
+	for _, f := range r.leadership.followers {
+		if isSuspended := r.shouldSuspend(f); isSuspended != f.isSuspended {
+			r.replayAndGetRaft().ReportUnreachable(uint64(f.id)) // The library then waits for a response to a heartbeat.
+			if f.isSuspended = isSuspended; isSuspended {
+				f.isCurrent = false
+				r.context.Metrics.Count(metrics.FollowerSuspended)
+			} else {
+				r.resumeAppends(f)
+			}
+		}
+		hasSuspended = hasSuspended || f.isSuspended
+	}
+	return hasSuspended
+}
+
+func (r *Replica) shouldSuspend(f *follower) bool {
+	pressure := r.getStoragePressure(f.id)
+	if !pressure.ShouldSuspendAppends() || r.group == kv.SystemGroupID {
+		return false
+	}
+	return !r.membership.hasVote(f.id) || !r.hasStalledEntries() && r.hasQuorum(func(other *follower) bool {
+		// Of two followers with equal pressure, the one that already lags stays suspended.
+		otherPressure := r.getStoragePressure(other.id)
+		isPreferred := !otherPressure.ShouldSuspendAppends() || otherPressure < pressure || (f.isSuspended && otherPressure == pressure)
+		return other != f && isPreferred && !other.isSuspended && !other.lacksEntries && r.isReachablePeer(other.id) && !r.isKnownLogOnly(other.id)
+	})
+}
+
+// resumeAppends sends a follower without disk space the state in place of many entries. It fetches their rows once it has space.
+func (r *Replica) resumeAppends(f *follower) {
+	if r.getStoragePressure(f.id) == wire.PressureDiskExhausted && f.matchIndex >= r.log.GetCompactedIndex() &&
+		f.matchIndex+uint64(countEntriesWithin(r.log.GetEntriesAfter(f.matchIndex), maxCatchUpWindowBytes)) < r.appliedIndex {
+		r.log.CompactThrough(r.appliedIndex)
+	}
+	r.sendRaftHeartbeat()
+	r.activate()
+}
+
+// isWithheld reports whether message is an append to a suspended follower, or a response that would cause one.
+func (r *Replica) isWithheld(message *wire.Raft) bool {
+	var f *follower
+	switch {
+	case r.leadership == nil:
+	case message.GetType() == raftpb.MsgApp:
+		f = r.findFollower(message.To)
+	case message.GetType() == raftpb.MsgHeartbeatResp:
+		f = r.findFollower(message.From)
+	}
+	return f != nil && f.isSuspended && message.Term == r.term
+}
+
+// lacksSpaceForState reports that a new replica must not receive its snapshot yet.
+func (r *Replica) lacksSpaceForState() bool {
+	return !r.membership.hasVote(r.id) && r.getStoragePressure(r.id).IsDiskFull()
+}
+
+// lacksSpaceForRows reports that the replica must keep its row gaps for now.
 func (r *Replica) lacksSpaceForRows() bool {
-	return !r.membership.hasVote(r.id) && r.context.Liveness.GetStoragePressure(r.context.NodeID) == wire.PressureDiskFull
+	return r.lacksSpaceForState() || r.getStoragePressure(r.id).ShouldSuspendAppends()
 }

@@ -16,3 +16,12 @@ func (s *Store) GetWorkingSpaceBytes() uint64 {
 func (s *Store) ReadDiskUsage() (vfs.DiskUsage, error) {
 	return s.options.FS.GetDiskUsage(s.options.Directory)
 }
+
+// CountBufferedBytes returns the size of the rows that no flush has finished writing.
+func (s *Store) CountBufferedBytes() uint64 {
+	buffers := s.buffers.Load()
+	if buffers.Sealed == nil {
+		return buffers.Active.GetUsedBytes()
+	}
+	return buffers.Active.GetUsedBytes() + buffers.Sealed.GetUsedBytes()
+}

@@ -24,7 +24,7 @@ type Replica interface {
 	// Propose appends an entry in the current term, and copies its arguments. The
 	// acknowledgements hold as soon as the entry is committed, so any replica may send them.
 	Propose(data []byte, acknowledgements []wire.Acknowledgement)
-	// FindStoragePressure returns the highest pressure among the voters, and its node.
+	// FindStoragePressure returns the highest pressure among the voters that a commit needs, and its node.
 	FindStoragePressure() (wire.StoragePressure, kv.NodeID)
 	// FindVoterThatBlocksWrites returns the node without which a write would have no second copy, or zero.
 	FindVoterThatBlocksWrites() kv.NodeID

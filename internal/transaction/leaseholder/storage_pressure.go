@@ -15,11 +15,11 @@ const (
 	rowOverheadBytes = 64
 )
 
-// applyStoragePressure reports whether it ended a Prepare that a voter's store
+// applyStoragePressure reports whether it ended a Prepare that the stores of a majority
 // cannot take. Deletions always pass, because they are what frees space.
 func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bool {
 	switch pressure, node := l.replica.FindStoragePressure(); pressure {
-	case wire.PressureDiskFull:
+	case wire.PressureDiskFull, wire.PressureDiskExhausted:
 		if slices.ContainsFunc(prepare.Writes, func(write kv.Write) bool { return write.Effect == kv.EffectPut || write.Effect == kv.EffectAdd }) {
 			l.Context.Metrics.Count(metrics.WriteRejectedDiskFull)
 			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareDiskFull, FullNode: node})
