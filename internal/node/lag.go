@@ -13,6 +13,9 @@ import (
 // phase with a periodic stall.
 const meanLagSampleInterval = 50 * time.Millisecond
 
+// maxTableReadTime is the part of one read of a table that is no lag.
+const maxTableReadTime = 100 * time.Millisecond
+
 // lagProbe measures how long one loop or the log takes to get to new work.
 type lagProbe struct {
 	startedAt time.Duration
@@ -36,12 +39,27 @@ type lagSampler struct {
 	logProbe    lagProbe
 	// probedPosition is the end of the log when logProbe started.
 	probedPosition raftlog.Position
+	// leaderStalls has each shard's latest result of MeasureLeaderStall.
+	leaderStalls [MaxShardCount]atomic.Int64
+	isStalled    atomic.Bool
+}
+
+// IsStalled reports whether the node is slow, and a read of a table or its replication has stalled since it became so.
+func (n *Node) IsStalled() bool { return n.control.lagSampler.isStalled.Load() }
+
+// measureStalls returns the waits that occupy no loop, and so delay no probe.
+func (c *controlLoop) measureStalls() (readStall, leaderStall time.Duration) {
+	readStall = max(c.node.config.Store.MeasureReadStall(c.context.Now)-maxTableReadTime, 0)
+	for index := range c.node.shards {
+		leaderStall = max(leaderStall, time.Duration(c.lagSampler.leaderStalls[index].Load()))
+	}
+	return readStall, leaderStall
 }
 
 // IsSlow reports whether the node lags far more than its peers, so that clients should use those.
 func (n *Node) IsSlow() bool { return n.liveness.IsSlow(n.id) }
 
-// sampleLagIfDue passes the longest wait for this loop, a shard or the log to the
+// sampleLagIfDue passes the longest wait for this loop, a shard, the log, a table or the followers to the
 // liveness tracker, and starts the next probes.
 func (c *controlLoop) sampleLagIfDue() {
 	sampler, now := &c.lagSampler, c.context.Now
@@ -56,7 +74,7 @@ func (c *controlLoop) sampleLagIfDue() {
 	for index, s := range c.node.shards {
 		probe := &sampler.shardProbes[index]
 		if lag = max(lag, probe.measureLag(now)); !probe.isPending() {
-			s.post(c.startLagProbe(probe))
+			s.post(c.startLagProbe(probe), func() { sampler.leaderStalls[index].Store(int64(s.host.MeasureLeaderStall())) })
 		} else {
 			isPending = true
 		}
@@ -67,11 +85,15 @@ func (c *controlLoop) sampleLagIfDue() {
 	}
 	c.startLogProbe()
 	c.sampleSyncDuration()
-	switch hasChanged := c.node.liveness.ObserveLag(now, lag, c.node.getBusyLag()); {
+	readStall, leaderStall := c.measureStalls()
+	hasChanged := c.node.liveness.ObserveLag(now, max(lag, readStall, leaderStall), c.node.getBusyLag())
+	sampler.isStalled.Store(c.node.IsSlow() && (readStall+leaderStall > 0 || sampler.isStalled.Load()))
+	switch {
 	case !hasChanged:
 	case c.node.IsSlow():
 		c.context.Metrics.Count(metrics.SlownessDetected)
-		c.context.Logger.Warn("the node lags behind its peers; moving its leases and clients to them", "local_lag", lag)
+		c.context.Logger.Warn("the node lags behind its peers; moving its leases and clients to them",
+			"local_lag", lag, "table_read_stall", readStall, "replication_stall", leaderStall)
 	default:
 		c.context.Metrics.Count(metrics.SlownessEnded)
 		c.context.Logger.Info("the node no longer lags; accepting leases and clients")

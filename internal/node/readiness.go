@@ -54,6 +54,7 @@ func (n *Node) AddWaitDetails(response *parakvv1.SampleNodeResponse, done func()
 	n.CollectReadiness(func(readiness Readiness) {
 		n.control.post(func() {
 			response.IsCatchingUp = readiness.IsCatchingUp()
+			response.IsStalled, response.IsIsolated = n.IsStalled(), n.liveness.IsIsolated()
 			if readiness.UnconfirmedCount > 0 {
 				response.LossSigns = n.control.lossSigns
 			}

@@ -264,6 +264,10 @@ type SampleNodeResponse struct {
 	AbandonedNodeIds []uint32   `protobuf:"varint,17,rep,packed,name=abandoned_node_ids,json=abandonedNodeIds,proto3" json:"abandoned_node_ids,omitempty"`
 	// A voter on the node is unconfirmed, or lacks entries or rows of its group.
 	IsCatchingUp bool `protobuf:"varint,18,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	// The node gives up its leases, because its reads of tables or its replication make no progress.
+	IsStalled bool `protobuf:"varint,24,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	// The node reaches no peer in another zone.
+	IsIsolated bool `protobuf:"varint,25,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	// These fields describe the window.
 	WindowEventCounts  map[string]uint64 `protobuf:"bytes,6,rep,name=window_event_counts,json=windowEventCounts,proto3" json:"window_event_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	CommitLatencies    []*LatencyBucket  `protobuf:"bytes,7,rep,name=commit_latencies,json=commitLatencies,proto3" json:"commit_latencies,omitempty"`
@@ -397,6 +401,20 @@ func (x *SampleNodeResponse) GetAbandonedNodeIds() []uint32 {
 func (x *SampleNodeResponse) GetIsCatchingUp() bool {
 	if x != nil {
 		return x.IsCatchingUp
+	}
+	return false
+}
+
+func (x *SampleNodeResponse) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
+func (x *SampleNodeResponse) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
 	}
 	return false
 }
@@ -1234,7 +1252,7 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\x1aparakv/v1/monitoring.proto\x12\tparakv.v1\x1a\x15parakv/v1/admin.proto\x1a\x19parakv/v1/placement.proto\"D\n" +
 	"\x11SampleNodeRequest\x12/\n" +
-	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\xc6\b\n" +
+	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\x86\t\n" +
 	"\x12SampleNodeResponse\x128\n" +
 	"\x06status\x18\x01 \x01(\v2 .parakv.v1.GetNodeStatusResponseR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12(\n" +
@@ -1251,7 +1269,11 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"loss_signs\x18\x10 \x03(\x0e2\x13.parakv.v1.LossSignR\tlossSigns\x12,\n" +
 	"\x12abandoned_node_ids\x18\x11 \x03(\rR\x10abandonedNodeIds\x12$\n" +
-	"\x0eis_catching_up\x18\x12 \x01(\bR\fisCatchingUp\x12d\n" +
+	"\x0eis_catching_up\x18\x12 \x01(\bR\fisCatchingUp\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x18 \x01(\bR\tisStalled\x12\x1f\n" +
+	"\vis_isolated\x18\x19 \x01(\bR\n" +
+	"isIsolated\x12d\n" +
 	"\x13window_event_counts\x18\x06 \x03(\v24.parakv.v1.SampleNodeResponse.WindowEventCountsEntryR\x11windowEventCounts\x12C\n" +
 	"\x10commit_latencies\x18\a \x03(\v2\x18.parakv.v1.LatencyBucketR\x0fcommitLatencies\x12I\n" +
 	"\x13consensus_latencies\x18\b \x03(\v2\x18.parakv.v1.LatencyBucketR\x12consensusLatencies\x12,\n" +

@@ -87,6 +87,9 @@ type Node struct {
 	RepairedTableCount  uint64 `json:"repaired_table_count"`
 	// IsCatchingUp is set while a voter on the node is unconfirmed, or lacks entries or rows.
 	IsCatchingUp bool `json:"is_catching_up"`
+	// IsStalled is set while its reads of tables or its replication make no progress, and IsIsolated while it reaches no other zone.
+	IsStalled  bool `json:"is_stalled"`
+	IsIsolated bool `json:"is_isolated"`
 	// LossSigns says why the node's unconfirmed replicas may have lost entries.
 	LossSigns   []string `json:"loss_signs,omitempty"`
 	IsAbandoned bool     `json:"is_abandoned"`
@@ -108,6 +111,10 @@ func (n Node) DescribeState() string {
 	switch {
 	case n.IsAbandoned:
 		return "abandoned"
+	case n.IsIsolated:
+		return "isolated"
+	case n.IsStalled:
+		return "stalled"
 	case n.IsCatchingUp && n.Transition == "":
 		return "catching-up"
 	default:

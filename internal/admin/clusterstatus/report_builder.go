@@ -18,6 +18,7 @@ type reportBuilder struct {
 	// awaitedNodes is indexed by node ID.
 	awaitedNodes                                                           map[uint32]*parakvv1.AwaitedNode
 	upNodeIDs, abandonedNodeIDs, leasedGroupIDs, underReplicatedGroupIDs   map[uint32]bool
+	stalledNodeIDs, isolatedNodeIDs                                        []uint32
 	isRestoring                                                            bool
 	leavingNodeCount, fullNodeCount, corruptNodeCount, catchingUpNodeCount int
 }
@@ -43,7 +44,13 @@ func buildReport(cluster *parakvv1.GetClusterResponse, samples []nodeSample, win
 		b.addWaits(response)
 	}
 	for index := range b.Nodes {
-		b.Nodes[index].IsAbandoned = b.abandonedNodeIDs[b.Nodes[index].NodeID]
+		node := &b.Nodes[index]
+		node.IsAbandoned = b.abandonedNodeIDs[node.NodeID]
+		// A node is not at fault if the other zones are down.
+		node.IsIsolated = node.IsIsolated && slices.ContainsFunc(b.Nodes, func(other Node) bool { return other.State == NodeStateUp && other.Zone != node.Zone })
+		if node.IsIsolated {
+			b.isolatedNodeIDs = MergeNodeIDs(b.isolatedNodeIDs, node.NodeID)
+		}
 	}
 	slices.SortStableFunc(b.Nodes, func(left, right Node) int { return cmp.Compare(left.Zone, right.Zone) })
 	sortByAge(b.OldestLocks)
@@ -83,6 +90,10 @@ func (b *reportBuilder) addNode(sample nodeSample, clusterID uint64) NodeState {
 		if node.IsCatchingUp = sample.response.IsCatchingUp; node.IsCatchingUp {
 			b.catchingUpNodeCount++
 		}
+		if node.IsStalled = sample.response.IsStalled; node.IsStalled {
+			b.stalledNodeIDs = MergeNodeIDs(b.stalledNodeIDs, node.NodeID)
+		}
+		node.IsIsolated = sample.response.IsIsolated
 		for _, sign := range sample.response.LossSigns {
 			node.LossSigns = append(node.LossSigns, formatEnum(sign, "LOSS_SIGN_"))
 		}
@@ -207,6 +218,12 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	}
 	if len(contradictedNodeIDs) > 0 {
 		b.Problems = append(b.Problems, "leaders lack entries that are committed on node "+FormatNodeIDs(contradictedNodeIDs))
+	}
+	if len(b.isolatedNodeIDs) > 0 {
+		b.Problems = append(b.Problems, "no other zone is reachable from node "+FormatNodeIDs(b.isolatedNodeIDs))
+	}
+	if len(b.stalledNodeIDs) > 0 {
+		b.Problems = append(b.Problems, "disk reads or replication are stalled on node "+FormatNodeIDs(b.stalledNodeIDs))
 	}
 	addProblem(b.corruptNodeCount, b.NodeCount, "nodes with a corrupt store, waiting for replacement")
 	addProblem(b.fullNodeCount, b.NodeCount, "nodes with a full disk")

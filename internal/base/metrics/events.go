@@ -64,6 +64,7 @@ var (
 	TransferAbandoned     = defineEvent("lease_transfer_abandoned")
 	PromiseWithdrawn      = defineEvent("promise_withdrawn")
 	FollowerSuspended     = defineEvent("follower_suspended")
+	LeaderResigned        = defineEvent("leader_resigned")
 	SlownessDetected      = defineEvent("slowness_detected")
 	SlownessEnded         = defineEvent("slowness_ended")
 	SlowDiskDetected      = defineEvent("slow_disk_detected")

@@ -65,7 +65,7 @@ func (r *round) moveReplicas() {
 		if current == destination {
 			delete(r.destinations, group.ID)
 		}
-		laggingNode := r.findLaggingLeaver(group)
+		laggingNode := r.findLaggingNode(group)
 		if current == destination || (!r.isIdle(group.ID) && laggingNode == 0) {
 			continue
 		}
@@ -97,9 +97,9 @@ func (r *round) hasLeavingReplica(id kv.GroupID) bool {
 	return slices.ContainsFunc(r.next.Groups[id].Replicas, func(replica kv.ReplicaID) bool { return !r.next.FindNode(replica.Node()).IsMember() })
 }
 
-// findLaggingLeaver returns the node that alone keeps group from being idle, if that node responds or is
+// findLaggingNode returns the node that alone keeps group from being idle, if that node responds or is
 // to leave the cluster, and otherwise zero. It may never catch up, as on a full disk, and its move needs only the other voters.
-func (r *round) findLaggingLeaver(group *directory.Group) kv.NodeID {
+func (r *round) findLaggingNode(group *directory.Group) kv.NodeID {
 	if !r.hasListedVoters(group) || r.next.FindHandover(group.ID) != nil {
 		return 0
 	}

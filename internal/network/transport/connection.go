@@ -70,6 +70,7 @@ func (c *connection) serve() {
 	c.queue.close()
 	c.receiver.close()
 	c.socket.Close()
+	l.recordFailure()
 	if t.lifetime.Err() == nil {
 		t.config.Logger.Warn("a peer connection ended", "peer", l.peer.id, "lane", l.lane, "error", cause)
 	}
@@ -81,6 +82,7 @@ func (c *connection) serve() {
 // Consume implements poller.Stream.
 func (c *connection) Consume(byteCount int) error {
 	err := c.frameDecoder.Consume(byteCount)
+	c.link.recordInput()
 	c.monitor.observeRead(c.hasPartialFrame())
 	return err
 }
@@ -90,7 +92,10 @@ func (c *connection) handlePayload(payload []byte) error {
 		c.monitor.handleReport(payload)
 		return nil
 	}
-	if c.monitor.countFrame(); c.link.lane == heartbeatLane {
+	if c.monitor.countFrame(); len(payload) == 0 {
+		return nil // It is padding.
+	}
+	if c.link.lane == heartbeatLane {
 		c.process.markActive()
 	}
 	if sentCount := c.queue.sentCount.Load(); sentCount != c.lastSentCount {

@@ -22,9 +22,21 @@ type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
-// startProxiedPair passes the bytes of the first connection through forward. The proxy
-// never closes a connection, so only the nodes can detect a fault.
+// startProxiedPair opens a connection on bulkLane, and passes only its bytes through forward.
 func startProxiedPair(t *testing.T, forward func(target net.Conn, isToDestination bool, data []byte)) *proxiedPair {
+	p := startProxy(t, func(connectionNumber int32, target net.Conn, isToDestination bool, data []byte) {
+		if connectionNumber == 1 {
+			forward(target, isToDestination, data)
+		} else {
+			_, _ = target.Write(data)
+		}
+	})
+	p.requireDelivery(t, "first")
+	return p
+}
+
+// startProxy passes all bytes through forward. The proxy never closes a connection, so only the nodes can detect a fault.
+func startProxy(t *testing.T, forward func(connectionNumber int32, target net.Conn, isToDestination bool, data []byte)) *proxiedPair {
 	network := &testNetwork{t: t}
 	p := &proxiedPair{source: network.createNode(Config{NodeID: 1}), destination: network.createNode(Config{NodeID: 2})}
 	network.listen(2, "", func(conn net.Conn) {
@@ -40,13 +52,10 @@ func startProxiedPair(t *testing.T, forward func(target net.Conn, isToDestinatio
 		}
 		defer acceptor.Close()
 		_, _ = io.WriteString(acceptor, Magic)
-		isFirst := p.connectionCount.Add(1) == 1
+		connectionNumber := p.connectionCount.Add(1)
 		copyBytes := func(target, source net.Conn) {
 			_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
-				if !isFirst {
-					return target.Write(data)
-				}
-				forward(target, target == acceptor, data)
+				forward(connectionNumber, target, target == acceptor, data)
 				return len(data), nil
 			}), source)
 		}
@@ -54,7 +63,6 @@ func startProxiedPair(t *testing.T, forward func(target net.Conn, isToDestinatio
 		go copyBytes(dialer, acceptor)
 		<-t.Context().Done()
 	})
-	p.requireDelivery(t, "first")
 	return p
 }
 

@@ -8,7 +8,8 @@
 // without blocking; the receiving loop holds a delayed frame until it is due.
 // A writer goroutine exists only while a connection has a backlog, so a slow
 // peer delays no other, and an idle transport wakes no goroutine. Each side
-// reports what it has read, and ends a connection without progress.
+// reports what it has read, and ends a connection without progress. Lane 0 delivers only while
+// full-size packets pass and no other lane keeps failing.
 //
 // The handshake prevents misconfiguration only. TLS authenticates a connection
 // before it: the dialer uses Config.Credentials, and the caller of

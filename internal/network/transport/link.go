@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,17 +32,27 @@ type link struct {
 	connection   *connection
 	nextDialTime time.Time
 	backoff      time.Duration
+	connectedAt  time.Time
+
+	// hasFailed is set while the link is in peer.laneFailures.
+	hasFailed atomic.Bool
 }
 
 // sendFrame returns false if it dropped frame.
 func (l *link) sendFrame(frame []byte) bool {
+	queue := l.getOrCreateQueue()
+	return queue != nil && queue.sendFrame(frame)
+}
+
+// getOrCreateQueue dials if necessary. It returns nil after Close.
+func (l *link) getOrCreateQueue() *sendQueue {
 	t := l.peer.transport
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if l.queue == nil {
 		queue, dialTime := &sendQueue{transport: t}, l.nextDialTime
 		if !t.startTask(func() { l.runDial(queue, dialTime) }) {
-			l.mutex.Unlock()
-			return false
+			return nil
 		}
 		l.queue = queue
 	}
@@ -50,8 +61,7 @@ func (l *link) sendFrame(frame []byte) bool {
 		_, zone, _ := t.config.LookupNode(l.peer.id)
 		queue.isUsed, queue.crossesZones = true, zone != t.config.Zone
 	}
-	l.mutex.Unlock()
-	return queue.sendFrame(frame)
+	return queue
 }
 
 // needsDial reports whether queue still waits for a connection.
@@ -79,6 +89,7 @@ func (l *link) runDial(queue *sendQueue, dialTime time.Time) {
 	l.mutex.Unlock()
 
 	queue.close()
+	l.recordFailure()
 	if isFirstFailure && t.lifetime.Err() == nil {
 		t.config.Logger.Warn("no connection to peer", "peer", l.peer.id, "lane", l.lane, "error", err)
 	}
@@ -142,7 +153,7 @@ func (l *link) attachConnection(c *connection) {
 	if l.connection != nil || l.queue == nil {
 		l.queue = &sendQueue{transport: l.peer.transport}
 	}
-	l.connection, c.queue, l.backoff = c, l.queue, 0
+	l.connection, c.queue, l.backoff, l.connectedAt = c, l.queue, 0, time.Now()
 }
 
 // detachConnection follows the end of c. It reports whether frames were sent on c.

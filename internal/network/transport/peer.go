@@ -22,6 +22,7 @@ type peer struct {
 	process         *peerProcess // nil until the first handshake
 	reportScheduled bool
 	nextReportTime  time.Time
+	laneFailures    []laneFailure
 }
 
 func (p *peer) getOrCreateLink(lane Lane) *link {
@@ -29,6 +30,18 @@ func (p *peer) getOrCreateLink(lane Lane) *link {
 		p.links[lane].CompareAndSwap(nil, &link{peer: p, lane: lane})
 	}
 	return p.links[lane].Load()
+}
+
+// sendFrame returns false if it dropped frame.
+func (p *peer) sendFrame(lane Lane, frame []byte) bool {
+	l := p.getOrCreateLink(lane)
+	if lane == heartbeatLane {
+		if p.probeFailedLanes() {
+			return false
+		}
+		l.sendPadding()
+	}
+	return l.sendFrame(frame)
 }
 
 // reportLoss ensures that a call of OnConnectionLost starts after this call.

@@ -43,6 +43,7 @@ type sendQueue struct {
 	flushing bool
 	// exemptBytes is the size of the frame that does not count against maxQueueBytes.
 	exemptBytes int
+	paddedAt    time.Time
 }
 
 // sendFrame returns false if it dropped frame.
@@ -56,12 +57,16 @@ func (q *sendQueue) sendFrame(frame []byte) bool {
 		q.mutex.Unlock()
 		return false
 	}
-	q.sentCount.Add(1)
-	if q.appendToReady(frame, timing[:]); q.onSent != nil {
+	q.appendToReady(frame, timing[:])
+	q.finishSendAndUnlock(1)
+	return true
+}
+
+func (q *sendQueue) finishSendAndUnlock(frameCount uint64) {
+	if q.sentCount.Add(frameCount); q.onSent != nil {
 		q.onSent()
 	}
 	q.flushAndUnlock()
-	return true
 }
 
 // sendReport is exempt from maxQueueBytes, so a full queue does not look like a stall.

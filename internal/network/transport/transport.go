@@ -92,7 +92,7 @@ func (t *Transport) Send(to kv.NodeID, lane Lane, frame []byte) {
 		destination.reportLoss()
 		return
 	}
-	if slices.Contains(t.faults.Load().blocked, to) || !destination.getOrCreateLink(lane).sendFrame(frame) {
+	if slices.Contains(t.faults.Load().blocked, to) || !destination.sendFrame(lane, frame) {
 		destination.reportLoss()
 	}
 }

@@ -92,6 +92,7 @@ type Host struct {
 	// isPreloaded is set while a request is handled after its preload.
 	isPreloaded bool
 
+	probe      replicationProbe
 	snapshots  snapshotScheduler
 	delayMeter flowcontrol.DelayMeter
 	// remainingTransferCount limits the lease transfers that start in one tick.

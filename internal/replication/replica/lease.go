@@ -21,6 +21,8 @@ const probeInterval = 100 * time.Millisecond
 type leadership struct {
 	followers []*follower
 	since     time.Duration
+	// minoritySince is set while the leader has supporters, but not the promises of a quorum.
+	minoritySince time.Duration
 	// transferDeadline is set once a transfer starts, which ends the lease for the term.
 	transferDeadline time.Duration
 	// proposedVoters is set while a membership change is in the log but not applied.
@@ -226,6 +228,10 @@ func (r *Replica) tickLeader() bool {
 		return true
 	}
 	l.nextProbeAt = now + probeInterval
+	if r.isBlockingElection() || r.isSlowAndStalled() {
+		r.resignLeadership()
+		return true
+	}
 	isBusy = r.probeFollowers() || isBusy
 	isBusy = r.transferLeaseIfSlow() || isBusy
 	if r.isServing() {

@@ -131,5 +131,10 @@ func (r *Replica) startTransfer(target kv.ReplicaID) {
 // still start an election that ignores the promises of this one.
 func (r *Replica) abandonTransfer() {
 	r.context.Metrics.Count(metrics.TransferAbandoned)
+	r.stepDown()
+}
+
+// stepDown makes the leader a follower in the next term.
+func (r *Replica) stepDown() {
 	r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(r.id)), Term: new(r.term + 1)})
 }

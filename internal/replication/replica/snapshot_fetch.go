@@ -13,6 +13,9 @@ const (
 	// fetchTimeout is how long the sender may not respond. Its response follows the
 	// chunk, which may be one row of the maximum size on a slow link.
 	fetchTimeout = 30 * time.Second
+	// minRowReadTimeout is how long the sender may read one chunk of rows before another source is asked.
+	// It doubles each time, so that a stream from equally slow sources finishes.
+	minRowReadTimeout = 5 * time.Second
 	// stateQueueDelay exceeds TargetQueueDelay, because commits may wait for a state.
 	stateQueueDelay = 20 * time.Millisecond
 	// loopWaitFactor covers a message's wait for a busy loop, which is up to two batches of varying length.
@@ -145,7 +148,9 @@ func (f *snapshotFetch) acceptChunk(chunk *wire.SnapshotChunk) bool {
 	switch f.respondedAt = now; {
 	case chunk.Type == wire.ChunkRefused:
 		f.isEnded = true
-	case !f.isWaiting || chunk.Index != f.request.Index || chunk.Type == wire.ChunkPending:
+	case !f.isWaiting || chunk.Index != f.request.Index:
+	case chunk.Type == wire.ChunkPending:
+		f.endIfSourceIsStalled()
 	case chunk.Type == wire.ChunkSent:
 		if chunk.Attempt == f.request.Attempt {
 			f.request.Attempt, f.requestedAt = f.request.Attempt+1, now
@@ -160,6 +165,15 @@ func (f *snapshotFetch) acceptChunk(chunk *wire.SnapshotChunk) bool {
 		return true
 	}
 	return false
+}
+
+func (f *snapshotFetch) endIfSourceIsStalled() {
+	r := f.replica
+	if timeout := minRowReadTimeout << r.receiver.stalledFetchCount; f.rows != nil && r.context.Now-f.requestedAt >= timeout && len(r.listRowSources()) > 1 {
+		r.context.Logger.Warn("the source of a snapshot reads no rows; asking another", "group", r.group, "source", f.request.To.Node(), "timeout", timeout)
+		r.receiver.stalledFetchCount++
+		f.endStream(false)
+	}
 }
 
 func (h *Host) tickFetches() {

@@ -28,9 +28,11 @@ type snapshotReceiver struct {
 
 	rowFetch      *snapshotFetch
 	rowGeneration kv.HandoverID
-	// rowFetchCount selects the next source, which is asked at nextRowFetchAt.
-	rowFetchCount  int
+	// A source that is not among askedSources is asked at nextRowFetchAt.
+	askedSources   []kv.ReplicaID
 	nextRowFetchAt time.Duration
+	// stalledFetchCount is how often minRowReadTimeout has doubled.
+	stalledFetchCount int
 	// importedIndex is the source's applied index, once a whole stream of rows is imported.
 	importedIndex uint64
 	// isImporting is set while a chunk of rows is written in the background, and

@@ -74,8 +74,12 @@ func (r *Replica) startRowFetchIfDue() {
 	if ownership.GainID == r.rowGaps.gainID {
 		rows.Since = r.rowGaps.complete // It says nothing about keys that were gained later.
 	}
-	s.rowFetch = r.startFetch(wire.SnapshotRequest{To: sources[s.rowFetchCount%len(sources)], StreamID: uint64(r.context.Clock.Now())}, rows)
-	s.rowFetchCount, s.rowGeneration = s.rowFetchCount+1, rows.Generation
+	index := slices.IndexFunc(sources, func(id kv.ReplicaID) bool { return !slices.Contains(s.askedSources, id) })
+	if index < 0 {
+		index, s.askedSources = 0, nil
+	}
+	s.rowFetch = r.startFetch(wire.SnapshotRequest{To: sources[index], StreamID: uint64(r.context.Clock.Now())}, rows)
+	s.askedSources, s.rowGeneration = append(s.askedSources, sources[index]), rows.Generation
 }
 
 // cancelRowFetch also discards a finished stream, and makes a running import write nothing more.
@@ -84,7 +88,7 @@ func (r *Replica) cancelRowFetch() {
 	if s.rowFetch.endStream(false); s.isImporting {
 		r.host.session.InterruptCollection()
 	}
-	s.rowFetch, s.rowFetchCount, s.importedIndex = nil, 0, 0
+	s.rowFetch, s.askedSources, s.stalledFetchCount, s.importedIndex = nil, nil, 0, 0
 }
 
 // importRows requests the next chunk once the store has taken this one, so a stream

@@ -63,6 +63,9 @@ func (m *readWaitMonitor) observeScan(tiers []*tierIterator) {
 	m.addSample(wait / time.Duration(1+missedBytes/sstwriter.DataBlockBytes))
 }
 
+// MeasureReadStall is as in tablefs.FS.
+func (s *Store) MeasureReadStall(now time.Duration) time.Duration { return s.fs.MeasureReadStall(now) }
+
 // Preload performs the reads of one request off the event loop, so that they do
 // not wait for the disk when the loop repeats them. It affects no result.
 type Preload struct {

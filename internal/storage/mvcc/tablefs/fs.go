@@ -22,6 +22,7 @@ type FS struct {
 	vfs.FS
 	latch          *Latch
 	removals       *gradualRemovalFS
+	reads          *readStallFS
 	mutex          sync.Mutex
 	defersRemovals bool
 	deferredPaths  []string
@@ -32,8 +33,9 @@ type FS struct {
 func New(fs vfs.FS, latch *Latch, defersRemovals bool) *FS {
 	descriptorCount := getMaxTableDescriptors()
 	removals := &gradualRemovalFS{FS: fs, maxQueueCount: descriptorCount / descriptorsPerUnlinkedTable}
-	pool := newDescriptorPoolFS(newFailStopFS(removals, latch), descriptorCount-removals.maxQueueCount)
-	return &FS{FS: pool, latch: latch, removals: removals, defersRemovals: defersRemovals}
+	reads := &readStallFS{FS: newFailStopFS(removals, latch)}
+	pool := newDescriptorPoolFS(reads, descriptorCount-removals.maxQueueCount)
+	return &FS{FS: pool, latch: latch, removals: removals, reads: reads, defersRemovals: defersRemovals}
 }
 
 // SetSpaceUrgent selects whether the blocks of removed tables are freed at once.

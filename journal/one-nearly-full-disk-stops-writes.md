@@ -1,0 +1,20 @@
+# One nearly full disk stopped all puts and adds
+
+**Found by** models that wrote none of the code, reading the journal and trying other systems' bug reports.
+
+**How it showed.** With one of three nodes below its reserve, all 16 ranges returned `DISK_FULL`. Killing that node restored them.
+
+**Cause.** A leaseholder took the highest storage pressure of any live voter.
+
+**Fix.** A group refuses puts and adds only without a live majority on other disks. A full node gives up its leases. Below half of its reserve,
+leaders suspend it: it gets heartbeats, but no entries or snapshots. It resumes when the other follower is unreachable, log-only or
+behind, or when nothing has committed for 1 s. Placement moves a replica that is its group's only unhealthy one, or such a node could never be decommissioned.
+
+**Tests.** `TestOneFullDiskRefusesNoWrite` and `TestNodeWithAnExhaustedDiskIsDecommissioned` fail without the fix. The finder's script passes.
+Two tests asserted the veto. `TestFullDisksOfAMajorityAbortTheWholeTransferButNoDelete` and `TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes`
+make the same checks with a full majority.
+
+**Rejected.** Suspending at the reserve itself: of three equal disks, the first to fill would miss the deletes that free the other two.
+
+**Cost.** Commits beside a suspended follower are on exactly two disks, and its groups accept no handover. It receives no deletes, so it needs more space,
+a move or a rebuild. If another node fails meanwhile, puts are refused.
