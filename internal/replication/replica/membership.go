@@ -245,6 +245,7 @@ func (r *Replica) tickRemoval() bool {
 // handleMembershipQuery confirms a removal once every listed voter knows of it.
 // One that does not would need the removed replica's vote to replace this leader.
 func (r *Replica) handleMembershipQuery(query *wire.MembershipQuery) {
+	r.unlistedPeer = query.Replica
 	lacksMembershipCommit := func(f *follower) bool {
 		return f.commitIndex < r.leadership.membershipIndex && r.membership.hasVote(f.id) && slices.Contains(r.context.Directory.Groups[r.group].Replicas, f.id)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
@@ -41,4 +42,13 @@ func (r *Replica) announceLease() {
 		}
 	}
 	r.probes = nil
+}
+
+// getUnlistedPeerNode returns where an empty replica sends a router, or zero. The directory
+// may list no replica that follows the leader.
+func (r *Replica) getUnlistedPeerNode() kv.NodeID {
+	if r.isInitialized() || r.unlistedPeer == 0 || r.context.Liveness.Watch(r.unlistedPeer.Node(), r.context.Now) {
+		return 0
+	}
+	return r.unlistedPeer.Node()
 }

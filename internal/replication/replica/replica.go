@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -84,6 +85,8 @@ type Replica struct {
 	directAcks  directAcks
 	probes      []probe
 	replacement replacement
+	// unlistedPeer sent the latest wire.MembershipQuery.
+	unlistedPeer kv.ReplicaID
 
 	isScheduled, isPaced, isActive, isDestroyed bool
 }
@@ -175,7 +178,7 @@ func (r *Replica) redirectRequest(envelope *wire.Envelope) {
 		r.context.Send(leader, *envelope)
 		return
 	}
-	r.context.RespondToAll(envelope, &wire.Redirect{Leader: leader, AwaitedNode: r.getAwaitedNode()})
+	r.context.RespondToAll(envelope, &wire.Redirect{Leader: cmp.Or(leader, r.getUnlistedPeerNode()), AwaitedNode: r.getAwaitedNode()})
 }
 
 // accepts reports whether a replication message may be processed. A node takes
