@@ -333,3 +333,16 @@ func TestRestoreNeitherOverwritesNorAcceptsARowOfAnotherClient(t *testing.T) {
 		target.checkRows(expectedRows)
 	}
 }
+
+func TestResumedRestoreWritesNothingBesideARowOfAnotherClient(t *testing.T) {
+	source, target := startCluster(t, servertest.Options{}), startCluster(t, servertest.Options{})
+	source.putRows(makeRandomRows(3000))
+	saved, foreign := source.createBackup(t.TempDir()), map[string]string{"\xff\xff\xff": "other"}
+	target.putRows(foreign)
+	testcheck.RequireNoError(t, target.SetRestore(t.Context(), uint64(saved.BackupID), true, 0))
+	target.Parallelism = 1
+	testcheck.CheckErrorText(t, saved.Restore(t.Context(), target.Cluster), "it has the additional key=")
+	_, err := AbandonRestore(t.Context(), target.Cluster)
+	testcheck.RequireNoError(t, err)
+	target.checkRows(foreign)
+}

@@ -84,11 +84,14 @@ func (s *Source) restoreIntoClosedCluster(ctx context.Context, config bulk.Confi
 }
 
 func (s *Source) writeAndCompareRows(ctx context.Context, cluster *bulk.Cluster, isResumed bool) error {
-	if !isResumed {
-		if hasRows, err := checkForRows(ctx, cluster); err != nil {
+	switch hasRows, err := checkForRows(ctx, cluster); {
+	case err != nil:
+		return err
+	case hasRows && !isResumed:
+		return errors.New("another client wrote to the cluster as the restore began, and nothing was restored")
+	case hasRows:
+		if err := s.checkForForeignRows(ctx, cluster); err != nil {
 			return err
-		} else if hasRows {
-			return errors.New("another client wrote to the cluster as the restore began, and nothing was restored")
 		}
 	}
 	writer := &bulk.Writer{Cluster: cluster}
@@ -112,6 +115,15 @@ func checkForRows(ctx context.Context, cluster *bulk.Cluster) (bool, error) {
 		return err == nil, err
 	}
 	return false, nil
+}
+
+// checkForForeignRows fails with errMismatch if the cluster has a row that the backup lacks.
+func (s *Source) checkForForeignRows(ctx context.Context, cluster *bulk.Cluster) error {
+	tracker := bulk.NewTracker("checking the restored rows", s.ByteCount, cluster.OnProgress)
+	return s.visitBlocks(ctx, cluster.Parallelism, tracker, func(ctx context.Context, b *block) error {
+		_, err := findMissingRows(ctx, cluster, b)
+		return err
+	})
 }
 
 // compareCluster fails with errMismatch unless the cluster has exactly the backup's rows.

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -67,4 +68,21 @@ func (r *chunkReader) readChunk() (chunk, error) {
 		}
 	}
 	return next, io.EOF
+}
+
+// waitForChunk is readChunk, unless ctx ends while the input is silent. r must not be used after that.
+func (r *chunkReader) waitForChunk(ctx context.Context) (chunk, error) {
+	var next chunk
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		next, err = r.readChunk()
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return next, err
+	case <-ctx.Done():
+		return chunk{}, ctx.Err()
+	}
 }

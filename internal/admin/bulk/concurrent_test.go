@@ -1,8 +1,10 @@
 package bulk
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -42,5 +44,21 @@ func TestJobLearnsOfANodeThatJoinsWhileItRuns(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatalf("addresses=%v lack %s", cluster.listAddresses(), nodes.Endpoints[added])
 		}
+	}
+}
+
+func TestInterruptedImportDoesNotWaitForItsInput(t *testing.T) {
+	cluster := connectToCluster(t, servertest.Options{}, Config{})
+	input, producer := io.Pipe()
+	timeout := time.AfterFunc(30*time.Second, func() { producer.Close() })
+	defer producer.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	go func() {
+		_, _ = producer.Write([]byte("\n"))
+		interrupt()
+	}()
+	_, err := cluster.Import(ctx, ImportOptions{Input: input, NewParser: func() LineParser { return nil }})
+	if isInputOpen := timeout.Stop(); !isInputOpen || !errors.Is(err, context.Canceled) {
+		t.Fatalf("error=%v is_input_open=%t, expected a cancellation before the end of the input", err, isInputOpen)
 	}
 }

@@ -78,7 +78,7 @@ func (c *Cluster) Import(ctx context.Context, options ImportOptions) (ImportResu
 	var readErr error
 	for readErr == nil && reading.Err() == nil {
 		var next chunk
-		if next, readErr = chunks.readChunk(); len(next.text) == 0 {
+		if next, readErr = chunks.waitForChunk(reading); len(next.text) == 0 {
 			break
 		}
 		previous, own := firstInvalid, make(chan error, 1)
