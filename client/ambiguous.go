@@ -164,7 +164,7 @@ func (db *DB) settleAndUnlock(ctx context.Context, commit *ambiguousCommit) erro
 	if commit.removed.Load() {
 		return nil
 	}
-	if _, err := db.fetchOutcome(ctx, TransactionID(commit.id), nil); err != nil {
+	if _, err := db.fetchOutcome(ctx, TransactionID(commit.id)); err != nil {
 		return commit.wrapSettleError(err)
 	}
 	return nil

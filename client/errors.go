@@ -105,8 +105,8 @@ func (e *LimitExceededError) Unwrap() error { return ErrLimitExceeded }
 
 // AmbiguousCommitError reports that a commit was sent and its outcome could not
 // be learned. It is returned only after the transaction's deadline, so any later read
-// reveals the final outcome. After a deadline, a commit still waits up to
-// 2 s for the response of a node that stays in contact. Pass ID to DB.GetOutcome.
+// reveals the final outcome. It needs lost contact, with all nodes or with
+// a majority of one of the transaction's groups. Pass ID to DB.GetOutcome.
 // It matches the context's error, and none of this package's Err values.
 type AmbiguousCommitError struct {
 	ID TransactionID

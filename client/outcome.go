@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -50,18 +49,28 @@ func (db *DB) GetOutcome(ctx context.Context, id TransactionID) (OutcomeResult, 
 	}
 	ctx, cancel := ensureDeadline(ctx, db.config.RequestTimeout)
 	defer cancel()
-	return db.fetchOutcome(ctx, id, nil)
+	return db.fetchOutcome(ctx, id)
 }
 
-func (db *DB) fetchOutcome(ctx context.Context, id TransactionID, avoided *node) (OutcomeResult, error) {
-	response, err := db.sendIdempotent(ctx, attemptState{node: avoided, persistent: true}, &parakvv1.Request{
-		Body: &parakvv1.Request_GetOutcome{GetOutcome: &parakvv1.GetOutcomeRequest{TransactionId: id}},
-	})
+func (db *DB) fetchOutcome(ctx context.Context, id TransactionID) (OutcomeResult, error) {
+	response, err := db.sendIdempotent(ctx, attemptState{persistent: true}, buildOutcomeRequest(id))
 	if err != nil {
 		return OutcomeResult{}, err
 	}
+	result, err := convertOutcome(response.GetGetOutcome())
+	if err == nil {
+		db.ambiguous.remove(id)
+	}
+	return result, err
+}
+
+func buildOutcomeRequest(id TransactionID) *parakvv1.Request {
+	return &parakvv1.Request{Body: &parakvv1.Request_GetOutcome{GetOutcome: &parakvv1.GetOutcomeRequest{TransactionId: id}}}
+}
+
+func convertOutcome(reply *parakvv1.GetOutcomeResponse) (OutcomeResult, error) {
 	var result OutcomeResult
-	switch reply := response.GetGetOutcome(); reply.GetOutcome() {
+	switch reply.GetOutcome() {
 	case parakvv1.Outcome_OUTCOME_COMMITTED:
 		result = OutcomeResult{Outcome: OutcomeCommitted, CommitTimestamp: Timestamp(reply.CommitTimestamp)}
 	case parakvv1.Outcome_OUTCOME_ABORTED:
@@ -71,7 +80,6 @@ func (db *DB) fetchOutcome(ctx context.Context, id TransactionID, avoided *node)
 	default:
 		return OutcomeResult{}, errMalformedResponse
 	}
-	db.ambiguous.remove(id)
 	return result, nil
 }
 
@@ -113,22 +121,6 @@ func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, response *p
 	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: time.Since(commit.sentAt)}, nil
 }
 
-// waitForOutcome asks for the outcome of a commit, preferably on other nodes. It fails only after
-// commit.deadline, even if ctx ends earlier. Until then, a write that is still in transit could
-// commit after a read of another client has reported its absence.
-func (db *DB) waitForOutcome(ctx context.Context, commit sentCommit) (OutcomeResult, error) {
-	result, err := db.fetchOutcome(ctx, commit.id, commit.connection.node)
-	if err == nil || time.Now().After(commit.deadline) {
-		return result, err
-	}
-	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), commit.deadline)
-	defer cancel()
-	if result, err = db.fetchOutcome(ctx, commit.id, commit.connection.node); err != nil {
-		<-ctx.Done()
-	}
-	return result, err
-}
-
 // resolveMissingResponse replaces the missing response to a commit with its outcome.
 func (db *DB) resolveMissingResponse(ctx context.Context, commit sentCommit, cause error, writtenKeys []string) (Timestamp, error) {
 	result, err := db.waitForOutcome(ctx, commit)
@@ -147,9 +139,5 @@ func (db *DB) resolveMissingResponse(ctx context.Context, commit sentCommit, cau
 		cause = fmt.Errorf("commit: %w; outcome=%v", cause, result.Outcome)
 	}
 	db.ambiguous.add(commit.id, writtenKeys)
-	ambiguous := &AmbiguousCommitError{ID: commit.id, cause: cause, contextErr: ctx.Err()}
-	if ambiguous.contextErr == nil && errors.Is(err, context.DeadlineExceeded) {
-		ambiguous.contextErr = context.DeadlineExceeded
-	}
-	return 0, ambiguous
+	return 0, &AmbiguousCommitError{ID: commit.id, cause: cause, contextErr: ctx.Err()}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -20,6 +21,9 @@ var commitAPIs = map[string]func(context.Context, *DB) (CommitResult, error){
 		return db.RunTransaction(ctx, func(txn *Transaction) error { return txn.Put(ctx, keyA, someValue) })
 	},
 }
+
+// lastingOutage responds to more outcome queries than one commit sends.
+var lastingOutage = slices.Repeat([]fakeHandler{responseUnavailable}, 10_000)
 
 func isCommit(request *parakvv1.Request) bool { return isBatch(request) || isCommitStep(request) }
 
@@ -100,10 +104,10 @@ func TestOutcomeQueryOutlastsOverloadAndOutage(t *testing.T) {
 func TestUnresolvedCommitIsAmbiguousAndNeverRepeated(t *testing.T) {
 	scripts := map[string]func(cluster *fakeCluster, db *DB, cancel func()){
 		"cancelled during the commit": func(c *fakeCluster, _ *DB, cancel func()) {
-			c.scriptCommit(runAndIgnore(cancel), runAndIgnore(cancel))
+			c.scriptCommit(runAndIgnore(cancel), lastingOutage...)
 		},
 		"cancelled during the query": func(c *fakeCluster, _ *DB, cancel func()) {
-			c.scriptCommit(stopNode, responseUnavailable, runAndIgnore(cancel), runAndIgnore(cancel))
+			c.scriptCommit(stopNode, append([]fakeHandler{responseUnavailable, runAndIgnore(cancel)}, lastingOutage...)...)
 		},
 		"client closed": func(c *fakeCluster, db *DB, _ func()) { c.scriptCommit(runAndIgnore(func() { db.Close() })) },
 		"outcome expired": func(c *fakeCluster, _ *DB, _ func()) {

@@ -7,9 +7,9 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// maxResponseOverrun is how long past a commit's deadline its node may take to respond. It exceeds the
-// time after which a coordinator reports AMBIGUOUS, so only a node with a stuck event loop reaches it.
-const maxResponseOverrun = parakvv1.MaxCommitOverrun + 500*time.Millisecond
+// maxResponseOverrun is how long past a commit's deadline its node may take to respond. The client then
+// asks other nodes for the outcome, because an event loop of this one may be stuck.
+const maxResponseOverrun = 2 * time.Second
 
 // overdueCommit is a sent commit that has no response at the deadline of its context.
 type overdueCommit struct {

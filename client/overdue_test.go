@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -36,29 +38,58 @@ func TestCommitTakesTheResponseThatItsNodeSendsAfterTheDeadline(t *testing.T) {
 	}
 }
 
-func TestOverdueCommitIsAmbiguousAfterLostContactOrTheOverrunLimit(t *testing.T) {
-	for name, endWait := range map[string]func(*fakeCluster){
-		"stopped node":   func(c *fakeCluster) { c.nodes[0].stop() },
-		"silent node":    func(c *fakeCluster) { c.nodes[0].silent.Store(true) },
-		"silent cluster": func(c *fakeCluster) { c.setSilent(true) },
-		"overrun limit":  func(c *fakeCluster) { c.clusterMicroseconds.Add(uint64(testTimeout.Microseconds())) },
+func TestOverdueCommitIsAmbiguousOnlyWithoutContact(t *testing.T) {
+	passResponseLimit := func(c *fakeCluster) { c.clusterMicroseconds.Add(uint64(testTimeout.Microseconds())) }
+	ignore := runAndIgnore(func() {})
+	for name, test := range map[string]struct {
+		injectFault func(*fakeCluster)
+		onQueries   []fakeHandler
+		isAmbiguous bool
+	}{
+		"stopped node":      {func(c *fakeCluster) { c.nodes[0].stop() }, nil, false},
+		"silent node":       {func(c *fakeCluster) { c.nodes[0].silent.Store(true) }, nil, false},
+		"stuck event loop":  {passResponseLimit, nil, false},
+		"busy cluster":      {passResponseLimit, []fakeHandler{responseOverloaded, ignore, responseOverloaded, ignore, responseOverloaded}, false},
+		"failover":          {passResponseLimit, []fakeHandler{responseUnavailable, ignore}, false},
+		"unavailable group": {passResponseLimit, lastingOutage, true},
+		"silent cluster":    {func(c *fakeCluster) { c.setSilent(true) }, nil, true},
+		"stopped cluster":   {func(c *fakeCluster) { c.nodes[1].stop(); c.nodes[0].stop() }, nil, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startFakeCluster(t, "a", "b")
-			db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: defaultSilenceTimeout})
+			db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
 			connection := findConnection(db, cluster.nodes[0].address.Address)
-			cluster.scriptCommit(runAndIgnore(func() {}))
-			ctx, cancel := context.WithTimeout(t.Context(), shortCommitTimeout)
+			cluster.scriptCommit(ignore, test.onQueries...)
+			ctx, cancel := context.WithTimeout(t.Context(), unresolvedCommitTimeout)
 			defer cancel()
 			results := make(chan error, 1)
 			go func() { results <- dropValue(db.Put(ctx, keyA, someValue)) }()
 			waitUntil(t, "an overdue commit", func() bool { return countOverdueCommits(connection) == 1 })
-			endWait(cluster)
-			requireErrorIs(t, requireErrorAs[*AmbiguousCommitError](t, <-results), context.DeadlineExceeded)
-			if name == "silent cluster" || name == "overrun limit" {
-				testcheck.RequireNoError(t, connection.ctx.Err())
+			test.injectFault(cluster)
+			if err := <-results; !test.isAmbiguous {
+				testcheck.RequireNoError(t, err)
+			} else {
+				requireErrorIs(t, requireErrorAs[*AmbiguousCommitError](t, err), context.DeadlineExceeded)
+				requireEqual(t, "waited for MaxCommitOverrun", strings.Contains(err.Error(), "max_commit_overrun"), false)
 			}
+		})
+	}
+}
+
+func TestContactMonitorEndsOnlyTheWaitOfAnOverdueCommit(t *testing.T) {
+	const timeout = 10 * time.Second
+	for isSuspected, expected := range map[bool]time.Duration{true: timeout, false: timeout + parakvv1.MaxCommitOverrun} {
+		synctest.Test(t, func(t *testing.T) {
+			var p pool
+			var n node
+			n.connection.Store(&connection{})
+			n.connection.Load().suspected.Store(isSuspected)
+			p.routes.Store(&routeTable{fallback: []*node{&n}})
+			startedAt := time.Now()
+			err := p.monitorContact(t.Context(), func() bool { return time.Since(startedAt) >= timeout })
+			requireEqual(t, "failed", err != nil, true)
+			requireEqual(t, "wait", time.Since(startedAt).Round(time.Second), expected)
 		})
 	}
 }

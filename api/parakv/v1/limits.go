@@ -44,9 +44,9 @@ const (
 	// MinCommitTimeout is the time that a commit needs beyond the cluster's round trips. A node
 	// rejects a commit with less, because an abort could not respond before the deadline.
 	MinCommitTimeout = 20 * time.Millisecond
-	// MaxCommitOverrun is how long past a commit's deadline a node may wait for a busy
-	// leaseholder, to give a definite response instead of AMBIGUOUS.
-	MaxCommitOverrun = 1500 * time.Millisecond
+	// MaxCommitOverrun is how long past a commit's deadline a node or the Go client waits for a
+	// leaseholder that is in contact, to give a definite response instead of AMBIGUOUS.
+	MaxCommitOverrun = time.Minute
 	// MaxTimeout limits every request and transaction.
 	MaxTimeout = 5 * time.Minute
 	// MaxHistoryHold limits the time from a Bulk.HoldHistory call to the expiry of its hold.

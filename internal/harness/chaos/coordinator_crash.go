@@ -69,7 +69,7 @@ func (r *run) runCoordinatorCrash(ctx context.Context) error {
 	}, main)
 }
 
-// startReaders abandons the stranded requests and starts the readers. The coordinator must fail next.
+// startReaders starts the readers of the stranded keys. The coordinator must fail next.
 // The returned function waits for the readers, and returns the longest time from failedAt to a response.
 func (s *stranding) startReaders(ctx context.Context, readers *load, readerCount int) (failedAt time.Duration, waitForReaders func() float64) {
 	// The readers' keys are listed first, so that this work does not delay the failure.
@@ -81,8 +81,6 @@ func (s *stranding) startReaders(ctx context.Context, readers *load, readerCount
 		}
 		keysByReader[reader] = listKeys(operations)
 	}
-	// Cancellation sends nothing. It keeps the writer from spinning on a closed port.
-	s.abandonRequests()
 	var reads sync.WaitGroup
 	failedAt = readers.readClock()
 	// Another goroutine starts the readers, whose work would otherwise precede the failure.
@@ -121,5 +119,6 @@ func (r *run) failCoordinator(ctx context.Context, s *stranding, scenarioMetrics
 	scenarioMetrics.Recovery99PercentMS = convertToMilliseconds(r.readClock() - failedAt)
 	scenarioMetrics.RecoveryClientCPUMS = convertToMilliseconds(workload.ReadOwnCPUTime() - initialClientCPUTime)
 	scenarioMetrics.RecoveryCPUMS = convertToMilliseconds(r.usage.CPUTime - initialCPUTime)
+	s.db.Close() // The stranded requests must not learn their outcomes after the healing.
 	return timers.SleepFor(ctx, failedAt+r.config.Duration-r.readClock())
 }

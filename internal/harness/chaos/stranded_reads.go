@@ -179,6 +179,7 @@ func (r *strandedReads) strandTransfers(ctx context.Context, coordinatorID uint3
 }
 
 func (r *strandedReads) checkResults(ctx context.Context, report *StrandedReadsReport) error {
+	r.stranding.abandonRequests()
 	ambiguous := slices.DeleteFunc(slices.Clone(r.attempts), func(a *attempt) bool { return a.Result != history.ResultAmbiguous })
 	err := runSteps(
 		func() error { return timers.SleepFor(ctx, checkDelay) },

@@ -34,12 +34,11 @@ type stranding struct {
 	// attempts is complete once requests has been waited for.
 	attempts []*attempt
 	requests sync.WaitGroup
-	cancel   context.CancelFunc
 }
 
 // newStranding also returns the ledger of the transfers, whose accounts the caller opens.
 func newStranding(random *rand.Rand, keys keySpace, transferCount int) (*stranding, ledger) {
-	s := &stranding{attempts: make([]*attempt, transferCount), cancel: func() {}}
+	s := &stranding{attempts: make([]*attempt, transferCount)}
 	l := ledger{keySpace: keys, accountCount: strandedAccountCount, isAlwaysFunded: true}
 	for number := range transferCount {
 		s.transfers = append(s.transfers, l.generateTransfer(random, number, number))
@@ -99,7 +98,6 @@ func (r *run) injectStranding(ctx context.Context, lostFraction float64, coordin
 
 // sendTransfers returns after at most strandingTime, when the last transfer has started.
 func (s *stranding) sendTransfers(ctx context.Context, r *recorder) {
-	ctx, s.cancel = context.WithCancel(ctx)
 	r.beginContactLoss()
 	start, interval := time.Now(), min(strandingTime/time.Duration(len(s.transfers)), time.Second/minStrandingRate)
 	for index, operations := range s.transfers {
@@ -129,9 +127,10 @@ func requireStrandedCount(strandedCount, minCount int) error {
 	return fmt.Errorf("stranded_count=%d, expected at least %d; on a saturated cluster, a coordinator admits fewer unfinished transactions", strandedCount, minCount)
 }
 
-// abandonRequests ends the requests that have no response as ambiguous.
+// abandonRequests ends the requests that have no response as ambiguous, at their deadlines.
+// A cancellation would make the client ask for their outcomes, and so recover them.
 func (s *stranding) abandonRequests() {
-	s.cancel()
+	s.db.Close()
 	s.requests.Wait()
 }
 

@@ -25,6 +25,8 @@ type Call struct {
 	host      *Host
 	timeout   time.Duration
 	responded bool
+	// maxLatency is the time within which a running node must respond.
+	maxLatency time.Duration
 	// isDelivered is set if the request reached a node that had not begun to exit.
 	isDelivered bool
 	// onCompletion may be nil.
@@ -46,6 +48,9 @@ func (call *Call) followsExit(invoked time.Duration) bool {
 func (h *Host) Submit(request *parakvv1.Request) *Call {
 	c, p := h.cluster, h.process
 	call := &Call{Submitted: c.now, host: h, timeout: cmp.Or(time.Duration(request.TimeoutMicroseconds)*time.Microsecond, parakvv1.DefaultRequestTimeout)}
+	if call.maxLatency = call.timeout + responseGracePeriod; request.GetCommitBatch() != nil || request.GetStep() != nil {
+		call.maxLatency += parakvv1.MaxCommitOverrun
+	}
 	// The node keeps the request, and the caller may reuse it.
 	request = proto.CloneOf(request)
 	request.RequestId = c.eventCount
@@ -67,14 +72,14 @@ func (h *Host) Submit(request *parakvv1.Request) *Call {
 // AwaitResponse runs the cluster until the call has ended. The response is nil
 // if the call was disconnected.
 func (c *Cluster) AwaitResponse(call *Call) (*parakvv1.Response, error) {
-	err := c.RunUntil(call.timeout+responseGracePeriod, call.IsDone)
+	err := c.RunUntil(call.maxLatency, call.IsDone)
 	return call.Response, err
 }
 
 func (p *process) requireResponse(call *Call, requestID uint64) {
 	c := p.cluster
 	submitted := c.now
-	p.schedule(call.timeout+responseGracePeriod, func() {
+	p.schedule(call.maxLatency, func() {
 		switch {
 		case call.responded:
 		case p.delayedUntil >= submitted:

@@ -88,6 +88,8 @@ type Outcome struct {
 	// IsResolved is set if the group, at Generation, has no lock of the transaction left.
 	IsResolved bool
 	Generation kv.HandoverID
+	// IsUndecidable accompanies StatusUnknown if a recovery needs a group that is unavailable, and not merely busy.
+	IsUndecidable bool
 }
 
 // GetDecision returns what a final Outcome means for a lock that remains. A committed
@@ -107,6 +109,7 @@ func (m *Outcome) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Record, (*command.Record).Code)
 	c.Bool(&m.IsResolved)
 	codec.Uint(c, &m.Generation)
+	c.Bool(&m.IsUndecidable)
 }
 
 // Done confirms that a command is replicated.

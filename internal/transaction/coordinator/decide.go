@@ -11,14 +11,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
-const (
-	// recordTimeout is how long the coordinator tries to mark a transaction
-	// COMMITTED after it has responded. Recovery takes over from there.
-	recordTimeout = 2 * time.Second
-	// responseGracePeriod is how long past a commit's deadline the coordinator still waits
-	// for the record, to give a definite response. extendDecide repeats it.
-	responseGracePeriod = 500 * time.Millisecond
-)
+// recordTimeout is how long the coordinator tries to mark a transaction
+// COMMITTED after it has responded. Recovery takes over from there.
+const recordTimeout = 2 * time.Second
 
 // decideCall is a Decide and the call that carries it.
 type decideCall struct {
@@ -61,30 +56,15 @@ func (t *transaction) getState() commitstate.State { return t.machine.GetState()
 func (t *transaction) sendDecide(decision command.Decision) {
 	deadline, mayWait := t.context.Now+recordTimeout, !t.isResolutionUrgent
 	if t.getState() == commitstate.Deciding {
-		deadline, mayWait = t.steps[0].deadline+responseGracePeriod, false
+		// A commit may be ambiguous only after lost contact, and the router ends the call if the group is unavailable.
+		deadline, mayWait = t.steps[0].deadline+parakvv1.MaxCommitOverrun, false
 	}
 	t.decide.request = wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: decision, Record: t.record}, MayWait: mayWait}
 	t.decide.call = router.Call{Group: t.recordGroup, Request: &t.decide.request, Deadline: deadline, Handle: t.buffers.handleRecordOutcome, MayWait: mayWait}
 	t.router.Start(&t.decide.call)
 }
 
-// extendDecide repeats a Decide that has timed out while the client waits and the leaseholder is
-// in contact. It is then only queued, and a commit may be ambiguous only after lost contact.
-func (t *transaction) extendDecide() (isExtended bool) {
-	if t.getState() != commitstate.Deciding || !t.router.IsResponsive(t.recordGroup, responseGracePeriod) {
-		return false
-	}
-	t.decide.call.Deadline = min(t.context.Now+responseGracePeriod, t.steps[0].deadline+parakvv1.MaxCommitOverrun)
-	if isExtended = t.decide.call.Deadline > t.context.Now; isExtended {
-		t.router.Start(&t.decide.call)
-	}
-	return isExtended
-}
-
 func (t *transaction) handleRecordOutcome(response wire.Message) {
-	if response == nil && t.extendDecide() {
-		return
-	}
 	if outcome, hasResponse := response.(*wire.Outcome); hasResponse {
 		t.resolution.Outcome = *outcome
 	}

@@ -77,7 +77,7 @@ func (c *Coordinator) rejectStep(meta *command.Transaction, encodedID []byte, s 
 		if c.rejectedSteps[id] = append(c.rejectedSteps[id], rejectedStep{s.caller.Respond, failure}); len(c.rejectedSteps[id]) > 1 {
 			return
 		}
-		c.serveGetOutcome(&parakvv1.GetOutcomeRequest{TransactionId: encodedID}, s.deadline, func(response *parakvv1.Response) {
+		c.serveGetOutcome(&parakvv1.GetOutcomeRequest{TransactionId: encodedID}, s.deadline+parakvv1.MaxCommitOverrun, func(response *parakvv1.Response) {
 			steps := c.rejectedSteps[id]
 			delete(c.rejectedSteps, id)
 			for _, rejected := range steps {

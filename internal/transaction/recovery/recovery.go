@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -42,6 +43,8 @@ type job struct {
 	record    *command.Record
 	callers   []eventloop.Caller
 	isStarted bool
+	// hasUnavailableGroup is set if the group of a listed write has had no leaseholder for longer than a failover.
+	hasUnavailableGroup bool
 	// outcome is set once it is final. The job then only resolves locks.
 	outcome *wire.Outcome
 }
@@ -152,6 +155,7 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 			isUndecidable = true
 		}
 		if pendingCount--; pendingCount == 0 && isUndecidable {
+			j.hasUnavailableGroup = slices.ContainsFunc(groups, j.router.IsUnavailable)
 			j.finish(nil)
 		} else if pendingCount == 0 {
 			j.decide(command.MakeCommit(commitTimestamp))
@@ -183,7 +187,7 @@ func (j *job) decide(decision command.Decision) {
 func (j *job) finish(outcome *wire.Outcome) {
 	j.outcome = outcome
 	if outcome == nil {
-		outcome = &wire.Outcome{}
+		outcome = &wire.Outcome{IsUndecidable: j.hasUnavailableGroup}
 	}
 	for _, caller := range j.callers {
 		j.context.Respond(caller, outcome)

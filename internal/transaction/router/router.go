@@ -246,12 +246,6 @@ func (r *Router) IsRouted(group kv.GroupID) bool {
 	return target != 0
 }
 
-// IsResponsive reports whether the group is routed to a node that has sent more than heartbeats within period.
-func (r *Router) IsResponsive(group kv.GroupID, period time.Duration) bool {
-	target, _ := r.findTarget(group)
-	return target != 0 && r.context.Liveness.HasSentDataSince(target, r.context.Now-period)
-}
-
 func (r *Router) send(call *Call) {
 	if invariants.Enabled {
 		r.checkOutstanding(call)

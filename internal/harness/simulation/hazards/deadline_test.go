@@ -83,27 +83,39 @@ func TestAbortThatQueuesPastItsDeadlineIsAmbiguousOnlyWithoutContact(t *testing.
 		holdTime, maxLatency time.Duration
 		expectedReason       parakvv1.ErrorReason
 	}{
-		"busy leaseholder":  {true, timeout + 1200*time.Millisecond, timeout + parakvv1.MaxCommitOverrun, reasonUnavailable},
-		"overrun limit":     {true, 5 * timeout, timeout + parakvv1.MaxCommitOverrun + 100*time.Millisecond, reasonAmbiguous},
-		"quiet leaseholder": {false, 5 * timeout, timeout + 600*time.Millisecond, reasonAmbiguous},
+		"busy leaseholder":     {true, timeout + 1200*time.Millisecond, timeout + 1500*time.Millisecond, reasonUnavailable},
+		"long backlog":         {true, 20 * timeout, 21 * timeout, reasonUnavailable},
+		"overrun limit":        {true, 2*timeout + parakvv1.MaxCommitOverrun, timeout + parakvv1.MaxCommitOverrun + 100*time.Millisecond, reasonAmbiguous},
+		"isolated coordinator": {false, 5 * timeout, timeout + 2*time.Second, reasonAmbiguous},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
 			s.holdMessages(messages{class: prepares, key: bob})
 			aborts := s.holdMessages(messages{class: decisions})
-			if !test.hasContact {
-				s.holdMessages(messages{class: pushes})
+			commit, heal := s.submitTimedCommit(true, timeout, makeTransfer(10)), func() {}
+			if s.runFor(quietPeriod); !test.hasContact {
+				heal = s.cluster.Network.Isolate(s.coordinator)
 			}
-			commit := s.submitTimedCommit(true, timeout, makeTransfer(10))
-			for s.cluster.Now()-commit.Submitted < test.holdTime {
-				if test.hasContact {
-					s.submitRequest(s.coordinator, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: makeGetRequest([]string{alice + "/other"})}}).awaitSuccess()
-				}
-				s.runFor(20 * time.Millisecond)
-			}
+			s.runFor(commit.Submitted + test.holdTime - s.cluster.Now())
+			heal()
 			aborts.releaseMessages()
 			commit.requireError(test.expectedReason)
 			requireBelow(s, "latency", commit.Completed-commit.Submitted, test.maxLatency)
 		})
 	}
+}
+
+// The Go client takes an unanswered query for contact, so the query must not wait for its timeout.
+func TestOutcomeQueryReportsAnUnavailableParticipantBeforeItsTimeout(t *testing.T) {
+	s := startScript(t)
+	transfer, replies := s.stageTransfer(stepTimeout)
+	leader, follower, _ := s.getInitialMembers(bob)
+	crashHosts(s.coordinator, leader, follower)
+	replies.dropMessages()
+	query := transfer.queryOutcome()
+	query.requireError(reasonUnavailable)
+	requireBelow(s, "latency", query.Completed-query.Submitted, 2*time.Second)
+	s.restartHosts(leader)
+	s.runFor(time.Second)
+	transfer.queryOutcome().requireOutcome(parakvv1.Outcome_OUTCOME_COMMITTED)
 }
