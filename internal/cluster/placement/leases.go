@@ -41,10 +41,10 @@ func (r *round) updateLeaseMode() {
 	switch load := r.estimateTotalWeight()[dimensionLoad] / float64(r.countTriples()); {
 	case load >= spreadLoad:
 		r.leaseMode, r.highLoadAt = leaseModeSpread, r.now
-	case load >= gatherLoad || r.IsBusy():
-		// During a growth, the old triples have far more than the mean.
+	case load >= gatherLoad || r.IsBusy() || r.highLoadAt < r.membersSince:
+		// During a growth, the old triples have far more than the mean. Its first round has no move yet.
 		r.highLoadAt = r.now
-	case r.now-max(r.highLoadAt, r.membersSince) >= gatherDelay:
+	case r.now-r.highLoadAt >= gatherDelay:
 		r.leaseMode = leaseModeGathered
 	}
 }

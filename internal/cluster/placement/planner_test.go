@@ -53,7 +53,7 @@ func TestGrowthCopiesLittleMoreThanTheNewNodesHold(t *testing.T) {
 // planRounds calls check with each planned directory, until the planner has been idle for a while.
 func (m *model) planRounds(check func(next *directory.Directory)) {
 	for idleCount := 0; idleCount < unchangedRoundCount; idleCount++ {
-		m.now += gatherDelay / 3 // A copy takes that long.
+		m.now += gatherDelay / 2 // A copy takes that long.
 		m.applyChanges()
 		next, err := m.planner.Plan(m.takeLoadReport(), nil, m.now)
 		if m.requireNoError(err); next != nil {

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxStartReserve is the most time that a request must have left when it leaves the queue.
-	maxStartReserve = 1500 * time.Millisecond
+	// A request must leave the queue with startReservePercent of its timeout, within these bounds.
+	startReservePercent              = 30
+	minStartReserve, maxStartReserve = 300 * time.Millisecond, 1500 * time.Millisecond
 	// overloadStartReserve is the least under overload, unless all timeouts are shorter. There are then
 	// more requests than slots, and those with little time left would be ambiguous after a short stall.
 	overloadStartReserve = 500 * time.Millisecond
@@ -86,9 +87,9 @@ func (c *Controller[Request]) EndWait() {
 	c.window.activeCount++
 }
 
-// getMaxWait leaves half of a timeout for the commit, its abort or a retry.
+// getMaxWait leaves a part of a timeout, at most half, for the commit, its abort or a retry.
 func getMaxWait(timeout time.Duration) time.Duration {
-	return timeout - min(timeout/2, maxStartReserve)
+	return timeout - min(timeout/2, max(timeout*startReservePercent/100, minStartReserve), maxStartReserve)
 }
 
 // Enqueue returns false if the request must be rejected because of overload.

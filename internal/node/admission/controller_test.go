@@ -154,7 +154,9 @@ func TestOverloadKeepsThroughputAndEndsWithTheLoad(t *testing.T) {
 					}
 					return capacity / 2
 				}}.run(12)
-				if slices.Min(result.commitCounts[7:10]) < capacity*85/100 || slices.Max(result.maxLatencies[7:10]) > 200*millisecond ||
+				// With one server and a long round trip, requests travel in convoys, between which it idles.
+				minPercent := map[time.Duration]int{3 * millisecond: 90, 30 * millisecond: 85}[roundTrip]
+				if slices.Min(result.commitCounts[7:10]) < capacity*minPercent/100 || slices.Max(result.maxLatencies[7:10]) > 200*millisecond ||
 					result.rejectionCounts[11] > 0 || result.maxLatencies[11] > roundTrip+5*millisecond {
 					t.Errorf("timeout=%v round_trip=%v factor=%d: result=%+v", timeout, roundTrip, factor, result)
 				}
@@ -178,6 +180,20 @@ func TestBacklogOfAStallDrainsWithoutARejection(t *testing.T) {
 				isStalled: isBetween(2*time.Second, 2*time.Second+stallTime),
 			}.run(12)
 			if slices.Max(result.rejectionCounts) > 0 || slices.Max(result.maxLatencies) > stallTime*5/4+100*millisecond {
+				t.Errorf("load_percent=%d stall_time=%v: result=%+v", loadPercent, stallTime, result)
+			}
+		}
+	}
+}
+
+func TestStallWithinAShortTimeoutCausesNoRejection(t *testing.T) {
+	for _, loadPercent := range []int{5, 50, 75} {
+		for _, stallTime := range []time.Duration{60 * millisecond, 200 * millisecond, 600 * millisecond} {
+			result := model{
+				timeout: time.Second, roundTrip: 3 * millisecond, getRate: makeConstantRate(capacity * loadPercent / 100),
+				isStalled: isBetween(2*time.Second, 2*time.Second+stallTime),
+			}.run(8)
+			if slices.Max(result.rejectionCounts) > 0 {
 				t.Errorf("load_percent=%d stall_time=%v: result=%+v", loadPercent, stallTime, result)
 			}
 		}

@@ -138,7 +138,7 @@ func TestReadsAreExactDuringSortsFlushesAndCompactions(t *testing.T) {
 
 // The merges run in the background, and drop versions and deletions while the keys are read.
 func TestReadsAreExactDuringCollections(t *testing.T) {
-	const keyCount, stepCount, retainedSteps = 500, 10_000, 1500
+	const keyCount, stepCount, retainedSteps = 2000, 60_000, 3000
 	store, session := openTestSession(t, vfs.NewMem())
 	store.SetSpaceUrgent(true) // It ends the pacing.
 	var committed atomic.Uint64

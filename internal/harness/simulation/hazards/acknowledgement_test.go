@@ -54,6 +54,9 @@ func TestLeaderSendsFewUrgentAcknowledgementsBesideEqualFollowers(t *testing.T) 
 			for range commitCount {
 				s.submitBatch(s.rival, makeAdd(bob, 1)).requireCommit()
 			}
+			if jitter == 0 {
+				s.requireEventCount("direct_acknowledgement", commitCount)
+			}
 			requireBelow(s, "direct_acknowledgement_count", s.countEvents("direct_acknowledgement"), commitCount+1)
 			requireBelow(s, "late_follower_acknowledgement_count", s.countEvents("late_follower_acknowledgement"), commitCount/20)
 		})
