@@ -121,6 +121,16 @@ func (s *attemptState) hasLostKey(key []byte) bool {
 	return hasLost
 }
 
+// hasLostSpan tolerates one conflict, because a lock on a span delays all its writers.
+func (s *attemptState) hasLostSpan(span Span) bool {
+	for key := range s.conflictKeys {
+		if s.conflictCount > 1 && span.containsKey([]byte(key)) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *attemptState) observeFailure(response *parakvv1.Response) {
 	if failure := response.GetError(); failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_CONFLICT && len(failure.Key) > 0 {
 		if s.conflictKeys == nil {

@@ -45,7 +45,8 @@ func (db *DB) BeginTransaction(ctx context.Context) (*Transaction, error) {
 // RunTransaction calls body in a transaction and commits it, or rolls it back if
 // body returns an error or panics. After a conflict or a node failure it calls
 // body again in a new transaction, until ctx ends, but never after an ambiguous
-// commit. A retry reads the keys of its earlier conflicts with GetForUpdate, so it
+// commit. A retry reads the keys of its earlier conflicts with GetForUpdate,
+// and locks the scanned spans that contain one, so it
 // cannot lose on them forever. body must return the errors of txn, which it may wrap, and must not
 // call Commit or Rollback.
 func (db *DB) RunTransaction(ctx context.Context, body func(txn *Transaction) error) (CommitResult, error) {
@@ -236,6 +237,7 @@ func (t *Transaction) scanPage(ctx context.Context, span Span, options ScanOptio
 		if err := t.db.settleAmbiguous(ctx, nil, []Span{span}); err != nil {
 			return err
 		}
+		request.ForUpdate = t.steps.state.hasLostSpan(span)
 		response, err := t.steps.roundTrip(ctx, span.Start, &parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Scan{Scan: request}})
 		if err == nil {
 			page, err = convertScanResponse(response.GetScan())

@@ -82,7 +82,8 @@ type Row struct {
 	Key, Value []byte
 	Exists     bool
 	// CommitTimestamp is that of the transaction that last wrote the key. It is
-	// zero for a key that was never written and for a transaction's own write.
+	// zero for a key that was never written or whose deletion is older than the
+	// history retention, and for a transaction's own write.
 	CommitTimestamp Timestamp
 }
 

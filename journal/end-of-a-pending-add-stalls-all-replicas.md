@@ -13,16 +13,20 @@ The deltas were also a single slice without a limit: a checkpoint encoded it on 
 - The complete timestamp and the export of rows treat a backlog as a lock, and a replica with a backlog provides no rows.
 - Overwrites and Freezes store their keys' backlog first. The leaseholder delays them while that exceeds 131,040 sums.
 - Deltas are immutable chunks with sums, which a checkpoint or snapshot shares and a worker encodes. The encoding is unchanged.
-- A group holds at most 16,777,216 deltas behind old adds.
+- A node holds at most one delta per 256 bytes of its memory, and 16,777,216. From 7/8 of that, an open transaction with an old add is aborted.
 
 **Tests.** `TestEndOfAnOldAddStoresFewSumsPerEntry` (140,000 sums in one entry without the fix), the other tests of its file,
 `TestSumBacklogKeepsEveryVersion` and `TestHandoverOfManyHeldDeltasIsWithdrawnBeforeItsFreeze`. The finder's script exits 0: its slowest put takes 59 ms.
+So does its variant with 8 million adds and 1.1 GB per node, with a peak of 0.5 GB.
+
+**Failed attempts.** With a fixed limit of 16,777,216, the script's variant with 8 million adds and 1.1 GB still lost nodes in three of three runs.
+Memory rose in steps of over 200 MB, presumably the copies of a checkpoint. Sizing the checkpoint's buffer in advance was not enough.
+Nor was a budget per group that follows the memory: it did not take effect in that run, presumably because handovers had spread the keys over several groups.
 
 **Rejected without a trial.** Storing the sums in pieces ahead of the entry, like a large commit, would still stop the key's own group for seconds.
-Aborting the open transaction does nothing for an undecidable one.
 
 **Costs.**
 - A put, deletion or `GetForUpdate` of a key with a large backlog waits for it, and can time out.
 - A transaction that overwrites its own add after more than 131,040 later ones gets a conflict.
-- At the group's limit, adds to the affected keys fail with `OVERLOADED`. Before, memory grew without a limit.
+- At the node's limit, adds to the affected keys fail with `OVERLOADED`. Before, memory grew without a limit.
 - A log of an earlier release can have an overwrite directly after such a resolution. Its replay still stores those sums at once.

@@ -53,8 +53,8 @@ type Config struct {
 	// RetainedLogBytes bounds the entries kept in memory for lagging followers.
 	RetainedLogBytes   int
 	SnapshotChunkBytes int
-	// PieceKeyCount is as in leaseholder.Services.
-	PieceKeyCount int
+	// PieceKeyCount and DeltaBudgetCount are as in leaseholder.Services.
+	PieceKeyCount, DeltaBudgetCount int
 	// PieceBytes replaces eventloop.DefaultPieceBytes unless it is zero.
 	PieceBytes int
 	// BatchInterval replaces the batch interval that each loop derives, unless it is zero.

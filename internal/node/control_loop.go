@@ -94,6 +94,8 @@ func (c *controlLoop) handle(envelope *wire.Envelope) {
 		c.node.liveness.ObserveRoundTrip(envelope.From, body, c.context.Now)
 	case *wire.LagReport:
 		c.node.liveness.HandleLagReport(envelope.From, body, c.context.Now)
+	case *wire.OutageReport:
+		c.node.handleOutageReport(body)
 	case *wire.LoadReportRequest:
 		c.respondToLoadReportRequest(envelope.From, body)
 	case *wire.NodeReport:

@@ -17,12 +17,14 @@ import (
 // shard is a loop that runs some of the node's replicas and client requests.
 type shard struct {
 	*loop
-	host        *replica.Host
-	services    *leaseholder.Services
-	coordinator *coordinator.Coordinator
-	resolver    *recovery.Resolver
-	requests    requestQueue
-	bulkReads   []wire.Envelope
+	host           *replica.Host
+	services       *leaseholder.Services
+	coordinator    *coordinator.Coordinator
+	resolver       *recovery.Resolver
+	requests       requestQueue
+	bulkReads      []wire.Envelope
+	outageReporter outageReporter
+	deltaUsage     deltaUsage
 	// hasServedBulkRead is set once a bulk read of this batch of events has skipped the queue.
 	hasServedBulkRead, isPausedRequestNext bool
 	nextTickAt                             time.Duration
@@ -39,6 +41,7 @@ func newShard(n *Node, index int) *shard {
 	// A transaction stays with its coordinator after the response, until it is resolved.
 	s.coordinator = coordinator.New(s.context, s.router, s.resolver, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, n.memoryBudget)
 	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.resolver).Recover, PieceKeyCount: n.config.PieceKeyCount}
+	services.DeltaBudgetCount = n.config.DeltaBudgetCount
 	services.OnHandoverEnded = func(report *wire.HandoverReport) {
 		n.control.post(func() { n.control.directoryCache.AddHandoverReport(report) })
 	}
@@ -69,15 +72,22 @@ func (s *shard) observe(durable raftlog.Position, hasNewDirectory bool) {
 
 func (s *shard) observeLiveness() {
 	s.host.Activate()
+	s.outageReporter.extendWatch(s.context.Now)
 	s.nextTickAt = 0
 }
 
 func (s *shard) handle(envelope *wire.Envelope) {
-	if push, isPush := envelope.Body.(*wire.Push); isPush {
+	kind := envelope.Body.GetKind()
+	switch push, isPush := envelope.Body.(*wire.Push); {
+	case isPush && envelope.Origin == envelope.From && push.ID.Coordinator() != s.node.id:
+		s.send(push.ID.Coordinator(), *envelope)
+	case isPush:
 		s.coordinator.HandlePush(envelope, push)
-	} else if wire.IsFreshRead(envelope.Body) {
+	case (kind == wire.KindProgress || kind == wire.KindStale) && s.node.isRelayed(envelope):
+		s.send(envelope.Origin, *envelope)
+	case wire.IsFreshRead(envelope.Body):
 		s.host.HandleFreshRead(envelope)
-	} else {
+	default:
 		s.deliverToHost(envelope)
 	}
 }
@@ -95,6 +105,8 @@ func (s *shard) tick() {
 		s.coordinator.Tick()
 		s.host.Tick()
 		s.tickAdmission()
+		s.reportOutages()
+		s.countDeltas()
 	}
 	s.startQueuedRequests()
 	s.coordinator.SendDuePieces()
@@ -121,7 +133,7 @@ func (s *shard) getNextTickTime() time.Duration {
 	case isPaced:
 		return min(flushAt, s.nextTickAt)
 	case s.router.IsIdle() && s.coordinator.IsIdle() && s.host.IsIdle() && s.requests.controller.GetState().QueueLength == 0:
-		return s.context.Now + idleSleep
+		return max(s.nextTickAt, min(s.outageReporter.getWakeTime(s.context.Now), s.deltaUsage.getWakeTime(s.context.Now)))
 	default:
 		return s.nextTickAt
 	}

@@ -91,6 +91,7 @@ func openDriver(ctx context.Context, config Config, address string, pins map[int
 			OnDataLoss:     d.cancel,
 
 			CheckpointLogBytes: config.CheckpointLogBytes,
+			DeltaBudgetCount:   config.planMemory().deltaBudgetCount,
 			RetainedLogBytes:   config.planMemory().retainedLogBytes,
 			BatchInterval:      config.BatchInterval,
 		})

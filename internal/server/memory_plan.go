@@ -1,14 +1,22 @@
 package server
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
+)
 
 const minCacheBytes = 16 << 20
+
+// memoryBytesPerDelta is about three times what a held delta takes with its copies in a checkpoint.
+const memoryBytesPerDelta = 256
 
 // memoryPlan is the limits of a node's large caches. What they leave is for the heap and the page cache.
 type memoryPlan struct {
 	cacheBytes, keyFilterBytes int64
 	memtableBytes              uint64
 	retainedLogBytes           int
+	deltaBudgetCount           int
 }
 
 // planMemory gives the key filter the largest share, because a transfer checks six
@@ -20,5 +28,6 @@ func (c Config) planMemory() memoryPlan {
 		keyFilterBytes:   cmp.Or(c.CacheBytes/2, int64(getShare(4, 32<<30))),
 		memtableBytes:    cmp.Or(c.MemtableBytes, getShare(16, 128<<20)),
 		retainedLogBytes: int(getShare(8, 128<<20)),
+		deltaBudgetCount: int(getShare(1, limits.NodeDeltaBudgetCount*memoryBytesPerDelta) / memoryBytesPerDelta),
 	}
 }

@@ -391,7 +391,8 @@ type Row struct {
 	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value  []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Exists bool                   `protobuf:"varint,3,opt,name=exists,proto3" json:"exists,omitempty"`
-	// Zero for a key that was never written, and for a transaction's own write.
+	// Zero for a key that was never written or whose deletion is older than the
+	// history retention, and for a transaction's own write.
 	// A restored row has the timestamp of its original commit.
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1167,7 +1168,10 @@ type ScanRequest struct {
 	PageToken []byte `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// A page that reaches limit gets no next_page_token. The scan then involves only the
 	// ranges that it reads, however wide its span is, and saves a round trip.
-	IsLimitFinal  bool `protobuf:"varint,6,opt,name=is_limit_final,json=isLimitFinal,proto3" json:"is_limit_final,omitempty"`
+	IsLimitFinal bool `protobuf:"varint,6,opt,name=is_limit_final,json=isLimitFinal,proto3" json:"is_limit_final,omitempty"`
+	// Only in a transaction: makes other writers of the keys that the page covers wait.
+	// Set it when retrying a conflict on a key of the span.
+	ForUpdate     bool `protobuf:"varint,7,opt,name=for_update,json=forUpdate,proto3" json:"for_update,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1244,13 @@ func (x *ScanRequest) GetPageToken() []byte {
 func (x *ScanRequest) GetIsLimitFinal() bool {
 	if x != nil {
 		return x.IsLimitFinal
+	}
+	return false
+}
+
+func (x *ScanRequest) GetForUpdate() bool {
+	if x != nil {
+		return x.ForUpdate
 	}
 	return false
 }
@@ -2747,7 +2758,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"for_update\x18\x03 \x01(\bR\tforUpdate\"X\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.parakv.v1.RowR\x04rows\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\"\xce\x01\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\"\xed\x01\n" +
 	"\vScanRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.parakv.v1.SpanR\x04span\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
@@ -2755,7 +2766,9 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x0eread_timestamp\x18\x04 \x01(\x04R\rreadTimestamp\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x05 \x01(\fR\tpageToken\x12$\n" +
-	"\x0eis_limit_final\x18\x06 \x01(\bR\fisLimitFinal\"\x81\x01\n" +
+	"\x0eis_limit_final\x18\x06 \x01(\bR\fisLimitFinal\x12\x1d\n" +
+	"\n" +
+	"for_update\x18\a \x01(\bR\tforUpdate\"\x81\x01\n" +
 	"\fScanResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.parakv.v1.RowR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\x12&\n" +

@@ -34,9 +34,9 @@ const (
 	// GroupLockBudgetBytes is for the unresolved Prepares of one group, which are
 	// most of its checkpoint and of the state in its snapshot.
 	GroupLockBudgetBytes = 256 << 20
-	// GroupDeltaBudgetCount is for the committed adds that one group holds in memory
-	// behind pending ones. They take as many bytes as GroupLockBudgetBytes.
-	GroupDeltaBudgetCount = 16 << 20
+	// NodeDeltaBudgetCount is for the committed adds that one node holds in memory
+	// behind pending ones. They take as many bytes as GroupLockBudgetBytes. A node with little memory lowers it.
+	NodeDeltaBudgetCount = 16 << 20
 	// UnappliedBudgetBytes is for the proposed and unapplied entries of one group.
 	UnappliedBudgetBytes = 32 << 20
 	// InflightBudgetBytes is for the entries that one follower has not acknowledged.

@@ -152,7 +152,7 @@ func (t *interactiveTransaction) writeKeys() bool {
 
 func (t *interactiveTransaction) scanPages() bool {
 	scan, limit := t.sampleScan(), t.samplePageLimit()
-	request := &parakvv1.ScanRequest{Span: encodeSpan(scan), Reverse: scan.Reverse, Limit: limit}
+	request := &parakvv1.ScanRequest{Span: encodeSpan(scan), Reverse: scan.Reverse, Limit: limit, ForUpdate: t.random.sampleChance(0.2)}
 	options := readOptions{invoked: t.cluster.now}
 	for range t.random.sampleInteger(1, 3) {
 		result := t.executeRead(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Scan{Scan: request}})

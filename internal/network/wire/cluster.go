@@ -14,6 +14,7 @@ func init() {
 	register[Locate]()
 	register[Redirect]()
 	register[Waiting]()
+	register[OutageReport]()
 	register[Heartbeat]()
 	register[HeartbeatReply]()
 	register[DirectoryRequest]()
@@ -43,6 +44,15 @@ func (m *Redirect) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Leader)
 	codec.Uint(c, &m.AwaitedNode)
 }
+
+// OutageReport tells a node that the sender's replicas of Groups know of no leaseholder.
+type OutageReport struct {
+	Groups []kv.GroupID
+}
+
+func (*OutageReport) GetKind() Kind { return KindOutageReport }
+
+func (m *OutageReport) Code(c *codec.Codec) { codec.UintSlice(c, &m.Groups) }
 
 // Waiting tells a caller that its request waits for a lock. The response follows.
 type Waiting struct {

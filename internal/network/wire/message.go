@@ -83,6 +83,7 @@ const (
 	KindLoadReportRequest
 	KindNodeReport
 	KindLagReport
+	KindOutageReport
 )
 
 // IsRequest reports whether the message is a request to a leaseholder.

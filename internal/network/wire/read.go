@@ -81,7 +81,7 @@ func (m *ReadResult) Code(c *codec.Codec) {
 	c.Bytes(&m.QueueKey)
 }
 
-// Scan reads a span within one range. It returns at least one row if any exists.
+// Scan reads a span within one range. It returns at least one row if any exists, or a ResumeKey.
 type Scan struct {
 	Reader      *command.Transaction
 	Span        kv.Span
@@ -91,6 +91,8 @@ type Scan struct {
 	MaxBytes    uint32
 	// IsFresh asks for ScanResult.NewerTimestamp, after the outcomes of all write locks that are present.
 	IsFresh bool
+	// SkipMicroseconds is the time after which the scan stops passing keys that have no visible row.
+	SkipMicroseconds uint32
 }
 
 func (*Scan) GetKind() Kind { return KindScan }
@@ -103,6 +105,7 @@ func (m *Scan) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MaxRowCount)
 	codec.Uint(c, &m.MaxBytes)
 	c.Bool(&m.IsFresh)
+	codec.Uint(c, &m.SkipMicroseconds)
 }
 
 // IsLimitReached reports whether a result of rowCount rows and byteCount bytes ends the scan.
@@ -129,6 +132,8 @@ type ScanResult struct {
 	Rows []Row
 	// Truncated means that a limit ended the scan at its last row.
 	Truncated bool
+	// ResumeKey, if set, is the last key that the scan visited within SkipMicroseconds.
+	ResumeKey []byte
 	// IsShed is as in ReadResult.
 	IsShed bool
 	// NewerTimestamp is zero unless the keys up to the last row may have a commit above the scan's timestamp. It is above that commit.
@@ -140,6 +145,7 @@ func (*ScanResult) GetKind() Kind { return KindScanResult }
 func (m *ScanResult) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Rows, (*Row).Code)
 	c.Bool(&m.Truncated)
+	c.Bytes(&m.ResumeKey)
 	codec.Uint(c, &m.NewerTimestamp)
 	c.Bool(&m.IsShed)
 }
@@ -179,6 +185,8 @@ type ReadClock struct {
 	Generation kv.HandoverID
 	// IsToAllGroups skips that wait: a commit timestamp is the lock timestamp of one of them.
 	IsToAllGroups bool
+	// Reserve first takes shared in-memory locks on Spans, which must be within the group, for Reader.
+	Reserve bool
 }
 
 func (*ReadClock) GetKind() Kind { return KindReadClock }
@@ -188,6 +196,7 @@ func (m *ReadClock) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Spans, (*kv.Span).Code)
 	codec.Uint(c, &m.Generation)
 	c.Bool(&m.IsToAllGroups)
+	c.Bool(&m.Reserve)
 }
 
 // ClockResult responds to a ReadClock with a timestamp above those locks' commits.

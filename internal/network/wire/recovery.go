@@ -22,7 +22,8 @@ func init() {
 // returns Stale if it does not know the transaction.
 type Push struct {
 	ID kv.TransactionID
-	// WoundKey is set if a transaction of higher priority waits for that key.
+	// WoundKey is set if a transaction of higher priority waits for that key. With
+	// IsAwaited, it is a read outside a transaction, which aborts only a stalled commit.
 	WoundKey []byte
 	// IsAwaited asks for Progress once the transaction has committed, and never for Stale.
 	// NeedsResolution also asks that its resolution does not wait for other messages.
@@ -42,7 +43,7 @@ func (m *Push) Code(c *codec.Codec) {
 }
 
 // Progress tells a leaseholder that a transaction has committed at Timestamp, or else that it can
-// commit only above Timestamp, which is the ReadTimestamp of a Push.
+// commit only above Timestamp, which is the ReadTimestamp of a Push. Without either, it only responds to a relayed Push.
 type Progress struct {
 	ID          kv.TransactionID
 	IsCommitted bool

@@ -129,7 +129,7 @@ func (t *transaction) stageCommit() {
 
 // checkAvailability reports whether the keys' groups and the record's group all
 // have a leaseholder. It aborts if one has had none for long. For a commit it
-// also waits out a failover and then calls retry, because locks that were taken
+// also checks the scanned spans, waits out a failover and then calls retry, because locks that were taken
 // meanwhile would block keys in healthy groups.
 func (t *transaction) checkAvailability(keyIndexes []int, retry func()) bool {
 	isAvailable := func(group kv.GroupID) bool {
@@ -148,6 +148,13 @@ func (t *transaction) checkAvailability(keyIndexes []int, retry func()) bool {
 	for _, index := range keyIndexes {
 		if !isAvailable(t.getGroup(&t.keys[index])) {
 			return false
+		}
+	}
+	for index := 0; index < len(t.readSpans) && retry != nil; index++ {
+		for group := range t.context.Directory.IterateSpanGroups(t.readSpans[index]) {
+			if !isAvailable(group) {
+				return false
+			}
 		}
 	}
 	return len(keyIndexes) == 0 && retry == nil || isAvailable(t.recordGroup)

@@ -89,7 +89,9 @@ func (c *conditionCheck) validateEarlierReads(result keyReadResult) {
 	for position, key := range c.request.Keys {
 		index := c.getOrCreateKeyIndex(key)
 		states[index] = result.versions[position]
-		if entry := &c.keys[index]; entry.wasRead() && entry.version.Timestamp != states[index].Timestamp {
+		entry := &c.keys[index]
+		isExpiredDeletion := !entry.version.Exists && states[index].Timestamp == 0
+		if entry.wasRead() && entry.version.Timestamp != states[index].Timestamp && !isExpiredDeletion {
 			c.fail(newChangedKeyError(key))
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
@@ -23,6 +24,8 @@ type page struct {
 	byteCount   int
 	// lastKey is the end of the page, or nil if the page reaches the end of span.
 	lastKey []byte
+	// skipDeadline is zero before the first read, and then the monotonic time from which the page may end at a key without a row.
+	skipDeadline time.Duration
 	// isLimitFinal is set if a page that reaches maxRowCount needs no token.
 	isLimitFinal bool
 	// checksFreshness asks the groups for commits above timestamp. newerTimestamp is zero, or above those.
@@ -107,6 +110,7 @@ func (p *page) needsToken() bool {
 // resetRows empties the page for a read at timestamp.
 func (p *page) resetRows(timestamp hlc.Timestamp, checksFreshness bool) {
 	p.rows, p.byteCount, p.lastKey, p.timestamp, p.checksFreshness, p.newerTimestamp = nil, 0, nil, timestamp, checksFreshness, 0
+	p.skipDeadline = 0
 }
 
 func (p *page) getCoveredSpan() kv.Span {

@@ -47,6 +47,9 @@ func (t *transaction) buildPrepares(keyIndexes []int, spans []kv.Span, hasRecord
 		if entry := &t.keys[keyIndex]; entry.isUnsent {
 			index, _ := t.groupIndexes.getOrCreateIndex(int(t.getGroup(entry)))
 			prepares[index].request.Writes, entry.isUnsent = append(prepares[index].request.Writes, entry.write), false
+			if entry.wasRead() && !entry.version.Exists && entry.write.ReadVersion != 0 {
+				prepares[index].request.ReadTimestamp = t.validThrough // The deletion may expire before it is validated.
+			}
 			entry.isExpectedValueSent, entry.isEffectSent = len(entry.write.ExpectedValue) > 0, entry.write.Effect != kv.EffectNone
 		}
 	}

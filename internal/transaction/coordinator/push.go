@@ -7,27 +7,48 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
 // awaitingGroup is a leaseholder at which a read waits for the transaction's outcome.
 type awaitingGroup struct {
-	node  kv.NodeID
-	group kv.GroupID
+	// node is a relay to the leaseholder on origin, if that is set.
+	node, origin kv.NodeID
+	group        kv.GroupID
+}
+
+func (c *Coordinator) sendToGroup(to awaitingGroup, message wire.Message) {
+	c.context.Send(to.node, wire.Envelope{Origin: to.origin, Group: to.group, Body: message})
 }
 
 // HandlePush responds to a leaseholder at which a transaction holds locks.
 func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
+	sender := awaitingGroup{node: envelope.From, origin: envelope.Origin, group: envelope.Group}
 	switch t := c.transactions[push.ID]; {
 	case push.IsAwaited:
-		if t != nil {
-			t.reportProgress(awaitingGroup{node: envelope.From, group: envelope.Group}, push)
+		if t != nil && push.WoundKey != nil {
+			t.abortStalledCommit(push.WoundKey)
+		} else if t != nil {
+			t.reportProgress(sender, push)
 		}
 	case t == nil || t.machine.IsReleased():
-		c.context.Send(envelope.From, wire.Envelope{Group: envelope.Group, Body: &wire.Stale{ID: push.ID}})
+		c.sendToGroup(sender, &wire.Stale{ID: push.ID})
 	case push.WoundKey != nil && t.woundKey == nil:
 		t.woundKey, t.woundedAt = push.WoundKey, c.context.Now
 		t.requestTick()
 		t.checkWound()
+	}
+	if sender.origin != 0 {
+		c.sendToGroup(sender, &wire.Progress{ID: push.ID}) // No heartbeat shows the leaseholder that this node is live.
+	}
+}
+
+// abortStalledCommit ends a staged transaction that has long waited for a lock. A read cannot pass
+// it, and would otherwise wait through it for an open or undecidable transaction on another key.
+func (t *transaction) abortStalledCommit(key []byte) {
+	if t.getState() == commitstate.Staged && t.calls.IsWaiting() && t.context.Now-t.stageStartedAt >= locktable.StalledLockAge {
+		t.context.Metrics.Count(metrics.TransactionWounded)
+		t.abort(newConflictError(key, "the commit waited for a lock while it blocked a read of"))
 	}
 }
 
@@ -59,5 +80,5 @@ func (t *transaction) reportCommit() {
 
 func (t *transaction) sendProgress(to awaitingGroup, progress wire.Progress) {
 	t.progress, t.progress.ID = progress, t.meta.ID
-	t.context.Send(to.node, wire.Envelope{Group: to.group, Body: &t.progress})
+	t.sendToGroup(to, &t.progress)
 }

@@ -47,15 +47,20 @@ func (r *reader) newExpiredError(expired *wire.HistoryExpired) *parakvv1.Error {
 
 // startCall passes a response of type R to handle, and fails the read if there is none.
 func startCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message, handle func(R)) *router.Call {
+	return startFallibleCall(r, group, request, handle, r.fail)
+}
+
+// startFallibleCall is startCall for a caller that handles the failure.
+func startFallibleCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message, handle func(R), fail func(*parakvv1.Error)) *router.Call {
 	call := &router.Call{Group: group, Request: request, Deadline: r.deadline, OnWaiting: r.onWaiting, Handle: func(response wire.Message) {
 		if result, hasResponse := response.(R); hasResponse {
 			handle(result)
 		} else if expired, isExpired := response.(*wire.HistoryExpired); isExpired {
-			r.fail(r.newExpiredError(expired))
+			fail(r.newExpiredError(expired))
 		} else if _, isMoved := response.(*router.Moved); isMoved {
 			r.restartRead()
 		} else {
-			r.fail(newUnavailableError(r.router, group))
+			fail(newUnavailableError(r.router, group))
 		}
 	}}
 	r.calls.Start(r.router, call)

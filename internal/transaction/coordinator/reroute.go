@@ -48,7 +48,7 @@ func (t *transaction) ListLockGroups() []kv.GroupID {
 	for index := range t.keys {
 		groups = append(groups, d.FindGroup(t.keys[index].write.Key))
 	}
-	for _, span := range t.readSpans {
+	for _, span := range slices.Concat(t.readSpans, t.reservedSpans.ListSpans()) {
 		for group := range d.SplitSpan(span) {
 			groups = append(groups, group)
 		}

@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -18,6 +21,11 @@ const (
 	shareFactor     = 4
 	maxWindowGrowth = 16
 	maxWindowSize   = 512
+
+	// A page ends early once it has passed keys without a visible row for maxSkipDuration, or
+	// for 1/skipTimeoutDivisor of its remaining time. A fresh page may be read three times.
+	maxSkipDuration    = 500 * time.Millisecond
+	skipTimeoutDivisor = 4
 
 	pageTokenVersion = 2
 )
@@ -69,6 +77,10 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 	}
 	count := min(windowSize, end-first)
 	results, calls, consumedCount := make([]*wire.ScanResult, count), make([]*router.Call, count), 0
+	failures := make([]*parakvv1.Error, count)
+	if p.skipDeadline == 0 {
+		p.skipDeadline = r.context.Now + min(maxSkipDuration, (r.deadline-r.context.Now)/skipTimeoutDivisor)
+	}
 	initialRowCount, initialBytes := len(p.rows), p.byteCount
 	endWindow := func() {
 		for _, call := range calls {
@@ -82,7 +94,7 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 		return remaining.Intersect(kv.Span{Start: directory.Ranges[first+consumedCount].Start})
 	}
 	r.restart = func() { r.fillPage(p, getUnconsumed(), windowSize, done) }
-	// consume takes results in key order, so a lock beyond the page delays nothing.
+	// consume takes results in key order, so a lock or a failure beyond the page has no effect.
 	consume := func() {
 		for ; consumedCount < count && results[consumedCount] != nil; consumedCount++ {
 			result := results[consumedCount]
@@ -104,6 +116,12 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 					return
 				}
 			}
+			if len(result.ResumeKey) > 0 {
+				p.lastKey = result.ResumeKey
+				endWindow()
+				done()
+				return
+			}
 			if result.Truncated {
 				endWindow()
 				_, rest := remaining.SplitAfter(result.Rows[len(result.Rows)-1].Key, p.reverse)
@@ -112,6 +130,8 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 			}
 		}
 		switch {
+		case consumedCount < count && failures[consumedCount] != nil:
+			r.fail(failures[consumedCount])
 		case consumedCount < count:
 		case count == end-first:
 			done()
@@ -128,11 +148,15 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 		request := &wire.Scan{
 			Reader: r.transaction, Span: directory.GetRangeSpan(index).Intersect(remaining), Timestamp: p.timestamp, Reverse: p.reverse, IsFresh: p.checksFreshness,
 			MaxRowCount: uint32(min(p.maxRowCount-len(p.rows), maxResultRowCount)), MaxBytes: uint32(min(freeBytes, freeBytes*shareFactor/count)),
+			SkipMicroseconds: uint32(max(p.skipDeadline-r.context.Now, 0).Microseconds()),
 		}
-		calls[position] = startCall(r, directory.Ranges[index].Group, request, func(result *wire.ScanResult) {
+		calls[position] = startFallibleCall(r, directory.Ranges[index].Group, request, func(result *wire.ScanResult) {
 			if results[position] = result; r.holdRows(result.Rows) {
 				consume()
 			}
+		}, func(failure *parakvv1.Error) {
+			failures[position] = failure
+			consume()
 		})
 	}
 }

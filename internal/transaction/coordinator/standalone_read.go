@@ -53,12 +53,16 @@ func validateKeys(keys [][]byte) *parakvv1.Error {
 	return parakvv1.CheckLimit("read_key_count", len(keys), parakvv1.MaxReadKeyCount)
 }
 
+func newForUpdateError() *parakvv1.Error {
+	return parakvv1.NewError(reasonInvalid, "for_update is set outside a transaction")
+}
+
 func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Duration, caller Caller) {
 	respond := Respond(caller.Respond)
 	keys, timestamp := request.GetKeys(), hlc.Timestamp(request.GetReadTimestamp())
 	failure := validateKeys(keys)
 	if request.GetForUpdate() {
-		failure = parakvv1.NewError(reasonInvalid, "for_update is set outside a transaction")
+		failure = newForUpdateError()
 	}
 	if failure != nil {
 		respond.fail(failure)
@@ -83,6 +87,9 @@ func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Durat
 func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, deadline time.Duration, caller Caller) {
 	respond := Respond(caller.Respond)
 	p, failure := newPage(request)
+	if request.GetForUpdate() {
+		failure = newForUpdateError()
+	}
 	if failure != nil {
 		respond.fail(failure)
 		return

@@ -26,6 +26,8 @@ type readSet struct {
 	freshSpans []kv.Span
 	// issuedTokens has the page tokens that the transaction has returned.
 	issuedTokens map[string]struct{}
+	// reservedSpans are those of reserveSpan.
+	reservedSpans kv.SpanSet
 	ownWriteIndex
 }
 
@@ -187,7 +189,14 @@ func (t *transaction) runScan(s *step) {
 	r, requestedSpan, requestedRowCount := t.newReader(s.deadline), p.span.Clone(), p.maxRowCount
 	p.span = t.skipOverwrittenRows(requestedSpan, p.reverse)
 	p.maxRowCount += min(t.countLeadingDeletions(p.span, p.reverse), math.MaxInt32-p.maxRowCount)
+	var readPage func()
 	respondWithPage := func() {
+		// A read tells which keys the page covers. Once those are locked, it is repeated at a fresh timestamp.
+		if covered := p.getCoveredSpan(); s.scan.ForUpdate && !covered.IsEmpty() && !t.reservedSpans.Covers(covered) {
+			p.resetRows(0, false)
+			t.reserveSpan(r, covered.Clone(), readPage)
+			return
+		}
 		if p.span, p.maxRowCount = requestedSpan, requestedRowCount; !t.mergeOwnWrites(p) {
 			return
 		}
@@ -216,24 +225,27 @@ func (t *transaction) runScan(s *step) {
 			raiseTimestamp(timestamp, readSnapshot)
 		})
 	}
-	switch {
-	case p.timestamp != 0 && p.timestamp <= t.validThrough && slices.ContainsFunc(t.freshSpans, func(span kv.Span) bool { return span.Covers(p.span) }):
-		readSnapshot()
-	case p.timestamp == 0 && (p.hasLimit() || r.isWithinOneRange(p)):
-		// Unless the page has newer commits, the earlier reads need no validation. The next page is not yet fresh.
-		t.freshSpans = slices.DeleteFunc(t.freshSpans, func(span kv.Span) bool { return !span.Intersect(p.span).IsEmpty() })
-		t.validThrough = t.getReadTimestamp()
-		t.validFrom = t.validThrough
-		r.fillFreshPage(p, t.validThrough, raiseTimestamp, func(isFresh bool) {
-			if isFresh {
-				respondWithPage()
-			} else {
-				refreshSnapshot()
-			}
-		})
-	default:
-		refreshSnapshot()
+	readPage = func() {
+		switch {
+		case p.timestamp != 0 && p.timestamp <= t.validThrough && slices.ContainsFunc(t.freshSpans, func(span kv.Span) bool { return span.Covers(p.span) }):
+			readSnapshot()
+		case p.timestamp == 0 && (p.hasLimit() || r.isWithinOneRange(p)):
+			// Unless the page has newer commits, the earlier reads need no validation. The next page is not yet fresh.
+			t.freshSpans = slices.DeleteFunc(t.freshSpans, func(span kv.Span) bool { return !span.Intersect(p.span).IsEmpty() })
+			t.validThrough = t.getReadTimestamp()
+			t.validFrom = t.validThrough
+			r.fillFreshPage(p, t.validThrough, raiseTimestamp, func(isFresh bool) {
+				if isFresh {
+					respondWithPage()
+				} else {
+					refreshSnapshot()
+				}
+			})
+		default:
+			refreshSnapshot()
+		}
 	}
+	readPage()
 }
 
 func (t *transaction) recordToken(token []byte) {

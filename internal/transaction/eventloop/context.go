@@ -76,6 +76,14 @@ func (c Caller) GetAddress() (kv.NodeID, wire.CallID) {
 	return c.from, c.callID
 }
 
+// GetRelay returns the node that passed on a relayed request, or zero.
+func (c Caller) GetRelay() kv.NodeID {
+	if c.origin == 0 || c.origin == c.from {
+		return 0
+	}
+	return c.from
+}
+
 // DropMessage reports an invalid message, which then counts as lost.
 func (c *Context) DropMessage(envelope *wire.Envelope, cause error) {
 	c.Logger.Error("dropped an invalid message", "peer", envelope.From, "group", envelope.Group, "kind", envelope.Body.GetKind(), "error", cause)

@@ -3,7 +3,6 @@ package groupstate
 import (
 	"math"
 
-	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
@@ -56,12 +55,6 @@ func (s *State) CountKeyDeltas(key []byte) int {
 		return k.deltas.count
 	}
 	return 0
-}
-
-// HasAddPendingBefore reports whether key has an unresolved add with a lock timestamp below timestamp.
-func (s *State) HasAddPendingBefore(key []byte, timestamp hlc.Timestamp) bool {
-	k := s.counters.findCounter(key)
-	return k != nil && k.getFirstLockTimestamp() < timestamp
 }
 
 func (s *State) resetSumBudget(hasCommands bool) {

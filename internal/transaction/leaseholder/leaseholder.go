@@ -46,9 +46,11 @@ type Services struct {
 	OnHandoverEnded func(report *wire.HandoverReport)
 	// PieceKeyCount replaces DefaultPieceKeyCount unless it is zero.
 	PieceKeyCount int
-	// DeltaBudgetCount replaces limits.GroupDeltaBudgetCount unless it is zero.
+	// DeltaBudgetCount replaces limits.NodeDeltaBudgetCount unless it is zero.
 	DeltaBudgetCount int
-	Sampler          rangestatistics.Sampler
+	// NodeDeltaCount is a recent count of the deltas in all replicas of the node, which share that budget.
+	NodeDeltaCount int
+	Sampler        rangestatistics.Sampler
 
 	readBudget readBudget
 	// paused has the requests that wait for a turn for their next piece.
@@ -179,10 +181,13 @@ func (l *Leaseholder) RedirectCallers() {
 		for _, r := range p.responses {
 			l.Context.Respond(r.caller, redirect)
 		}
+		for _, d := range p.decisions {
+			l.Context.Respond(d.caller, redirect)
+		}
 		for _, done := range p.onApplied {
 			done(0)
 		}
-		p.responses, p.onApplied = nil, nil
+		p.responses, p.decisions, p.onApplied = nil, nil, nil
 	}
 	for _, p := range l.proposed {
 		redirectAll(p)

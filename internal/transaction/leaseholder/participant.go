@@ -38,6 +38,7 @@ type participant struct {
 	waiting  []*request
 	progress
 	staleness
+	relayContact
 
 	// keyBytes backs the record key and the encoded keys while they are short, and
 	// freeKeyBytes is its unused capacity.

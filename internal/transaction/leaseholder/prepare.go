@@ -37,7 +37,7 @@ func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Call
 		}
 		for _, r := range p.waiting {
 			if other, isPrepare := r.body.(*wire.Prepare); isPrepare && other.Generation == prepare.Generation && other.IsPartOf(prepare.Sequence, prepare.GetLocator()) {
-				r.caller, r.deliveredAt = caller, l.Context.Now
+				l.recordDelivery(r, caller)
 				l.Context.Respond(caller, &wire.Waiting{})
 				return
 			}
@@ -191,7 +191,7 @@ func (l *Leaseholder) checkWrites(r *request, prepare *wire.Prepare, lock *comma
 			}
 		}
 		version := l.applyCommits(write.Key, hlc.MaxTimestamp, l.state.PeekVersion(write.Key, hlc.MaxTimestamp))
-		if write.Requires&kv.RequireVersion != 0 && version.Timestamp != write.ReadVersion {
+		if write.Requires&kv.RequireVersion != 0 && !l.isReadVersion(prepare, write, version) {
 			l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConflict, Key: write.Key})
 			return nil, false
 		}
@@ -205,6 +205,12 @@ func (l *Leaseholder) checkWrites(r *request, prepare *wire.Prepare, lock *comma
 		}
 	}
 	return committed, true
+}
+
+// isReadVersion reports whether version, which was just looked up, is the one that the transaction read. A deletion
+// loses its timestamp at the history horizon. One that followed the read is above the Prepare's ReadTimestamp.
+func (l *Leaseholder) isReadVersion(prepare *wire.Prepare, write *kv.Write, version kv.Version) bool {
+	return version.Timestamp == write.ReadVersion || (version.Timestamp == 0 && prepare.ReadTimestamp > l.state.GetHorizons().History)
 }
 
 func (l *Leaseholder) acquireLocks(p *participant, prepare *command.Prepare, lockTimestamp hlc.Timestamp, getCommitted func(index int) locktable.Balance) {

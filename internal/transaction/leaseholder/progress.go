@@ -1,6 +1,7 @@
 package leaseholder
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -22,7 +23,9 @@ type progress struct {
 	// commitTimestamp is set once the commit is certain, whichever entries are lost.
 	commitTimestamp hlc.Timestamp
 	// raiseRequestedAt is zero unless a Push with a ReadTimestamp awaits its response.
-	raiseRequestedAt   time.Duration
+	raiseRequestedAt time.Duration
+	// nextReadWoundAt spaces the wounds of reads outside transactions.
+	nextReadWoundAt    time.Duration
 	unappliedLockCount int32
 	// isStaged is set once a Prepare has shown that the transaction is no longer open.
 	isStaged, isOutcomeRequested, isResolutionRequested bool
@@ -30,12 +33,15 @@ type progress struct {
 
 // HandleProgress lets the reads pass that waited for the transaction.
 func (l *Leaseholder) HandleProgress(message *wire.Progress) {
-	switch p := l.findParticipant(message.ID); {
-	case p == nil:
+	p := l.findParticipant(message.ID)
+	if p == nil {
+		return
+	}
+	switch p.contactAt = l.Context.Now; {
 	case message.IsCommitted:
 		l.learnCommit(p, message.Timestamp)
 		l.markCommitted(p)
-	default:
+	case message.Timestamp != 0:
 		p.raiseRequestedAt = 0
 		l.locks.RaiseCommitTimestamp(&p.Owner, message.Timestamp)
 	}
@@ -90,6 +96,10 @@ func (l *Leaseholder) askCoordinator(r *request, p *participant, needsResolution
 	if p.resolving {
 		return
 	}
+	if now := l.Context.Now; r.Owner == nil && now-r.arrivedAt >= retryInterval && now-p.since >= locktable.StalledLockAge && now >= p.nextReadWoundAt && len(r.blockedKey) > 0 {
+		p.nextReadWoundAt = now + retryInterval
+		l.sendToCoordinator(p, wire.Push{ID: p.Transaction.ID, IsAwaited: true, WoundKey: bytes.Clone(r.blockedKey)})
+	}
 	push := wire.Push{ID: p.Transaction.ID, IsAwaited: true, NeedsResolution: needsResolution || p.CountLocks() > maxMarkedLockCount}
 	if r.Owner == nil && !p.isStaged && p.commitTimestamp == 0 && (p.raiseRequestedAt == 0 || l.Context.Now-p.raiseRequestedAt >= retryInterval) {
 		// Every read with a bound up to this timestamp has begun before the coordinator responds.
@@ -100,12 +110,7 @@ func (l *Leaseholder) askCoordinator(r *request, p *participant, needsResolution
 	p.isOutcomeRequested = p.isOutcomeRequested || push.ReadTimestamp == 0
 	p.isResolutionRequested = p.isResolutionRequested || push.NeedsResolution
 	l.Context.Metrics.Count(metrics.OutcomeRequested)
-	l.sendToCoordinator(push)
-}
-
-func (l *Leaseholder) sendToCoordinator(push wire.Push) {
-	l.push = push
-	l.Context.Send(push.ID.Coordinator(), wire.Envelope{Group: l.group, CallID: wire.CallID(push.ID.Nonce), Body: &l.push})
+	l.sendToCoordinator(p, push)
 }
 
 // applyCommits returns the version of key at a timestamp, given its resolved version then.

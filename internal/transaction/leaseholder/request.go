@@ -32,6 +32,8 @@ type request struct {
 	woundedAllAt hlc.Timestamp
 	// claimsAll is set once a span or a second key has blocked the request.
 	claimsAll bool
+	// followsReservation is set while a reservation of spans waits for another.
+	followsReservation bool
 	// blockedKey is the key that the request last waited for.
 	blockedKey []byte
 	// isRetained is set once the request has outlived its delivery, and hasWaited once that was for a lock.
@@ -45,12 +47,13 @@ type request struct {
 func (l *Leaseholder) startRequest(body wire.Message, transaction *command.Transaction, caller eventloop.Caller) {
 	l.sampleKeys(body)
 	r := l.freeRequests.Take()
-	r.body, r.caller, r.arrivedAt, r.deliveredAt = body, caller, l.Context.Now, l.Context.Now
+	r.body, r.arrivedAt = body, l.Context.Now
 	if transaction != nil {
 		r.participant = l.getOrCreateParticipant(transaction)
 		r.participant.useCount++
 		r.Owner = &r.participant.Owner
 	}
+	l.recordDelivery(r, caller)
 	if l.evaluate(r); !r.isRetained {
 		*r = request{}
 		l.freeRequests.Free(r)
@@ -92,6 +95,9 @@ func (l *Leaseholder) evaluate(r *request) {
 	case *wire.Validate:
 		l.evaluateValidate(r, body)
 	case *wire.ReadClock:
+		if body.Reserve && !l.reserveSpans(r, body.Spans) {
+			return
+		}
 		if body.IsToAllGroups || !l.blockOnSpans(r, body.Spans, r.bound, false) {
 			l.finishRequest(r, &wire.ClockResult{Timestamp: now})
 		}

@@ -11,7 +11,7 @@ import (
 // its bound: with a new bound at each delivery, overlapping locks would starve the read.
 func (l *Leaseholder) handleRead(body wire.Message, reader *command.Transaction, caller eventloop.Caller) {
 	if r := l.waitingReads[caller]; r != nil {
-		r.deliveredAt = l.Context.Now
+		l.recordDelivery(r, caller)
 		l.Context.Respond(caller, &wire.Waiting{})
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -74,7 +75,7 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 	mergedKeyCount := min(piece.RemainingKeyCount, max(minMergedKeyCount, int(scan.MaxRowCount)-len(result.Rows)))
 	covered = l.state.LimitCounterSearch(l.locks.LimitCommitSearch(covered, scan.Reverse, mergedKeyCount), scan.Reverse, mergedKeyCount)
 	var commits []groupstate.Row
-	commitCount := l.locks.CountCommits()
+	commitCount, initialRowCount := l.locks.CountCommits(), len(result.Rows)
 	l.locks.VisitCommittedKeys(covered, func(key []byte, first, last hlc.Timestamp) {
 		if piece.HasNewerVersion = piece.HasNewerVersion || last > scan.Timestamp; first <= scan.Timestamp {
 			commits = append(commits, groupstate.Row{Key: bytes.Clone(key), Version: l.applyCommits(key, scan.Timestamp, l.state.Get(key, scan.Timestamp))})
@@ -111,7 +112,11 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 	} else {
 		remaining.Start = covered.End
 	}
-	if result.Truncated || isFinished {
+	isSparse := 2*(len(result.Rows)-initialRowCount) < l.makePiece().RemainingKeyCount
+	if isSparse && !result.Truncated && !isFinished && l.Context.Now-r.arrivedAt >= time.Duration(scan.SkipMicroseconds)*time.Microsecond {
+		result.ResumeKey = piece.LastKey
+	}
+	if result.Truncated || isFinished || result.ResumeKey != nil {
 		l.readBudget.addBytes(l.Context.Now, initialBytes)
 		l.respondIfRetained(r, scan.Timestamp, result)
 	} else {

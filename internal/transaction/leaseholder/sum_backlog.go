@@ -14,6 +14,9 @@ import (
 // The functions in this file bound the committed deltas that a group holds behind
 // pending adds, and the work of storing their sums. See groupstate.State.HasSumBacklog.
 
+// unbudgetedKeyDeltaCount deltas are always allowed on a key, so a hot key's use of the budget affects no ordinary account.
+const unbudgetedKeyDeltaCount = 64
+
 // proposeSumPiece keeps one entry without commands in flight, which stores a piece of the sum backlog.
 func (l *Leaseholder) proposeSumPiece() {
 	if !l.state.HasSumBacklog() || slices.ContainsFunc(l.proposed, func(p *proposal) bool { return p.isSumPiece }) {
@@ -30,13 +33,13 @@ func (l *Leaseholder) proposeSumPiece() {
 // admitDeltas reports whether a Prepare that no lock blocks is within the limits on deltas. Otherwise it rejects or delays it.
 func (l *Leaseholder) admitDeltas(r *request, prepare *wire.Prepare) bool {
 	limit := l.state.GetForcedSumLimit()
-	if l.state.CountDeltas() <= limit {
+	if max(l.state.CountDeltas(), l.NodeDeltaCount) <= limit {
 		return true
 	}
 	forcedCount, ownCount := 0, 0
 	for index := range prepare.Writes {
 		switch write := &prepare.Writes[index]; {
-		case write.Effect == kv.EffectAdd && l.isDeltaBudgetSpent(r, write.Key):
+		case write.Effect == kv.EffectAdd && !l.checkDeltaBudget(r, write.Key):
 			l.Context.Metrics.Count(metrics.RequestShed)
 			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareOverloaded})
 			return false
@@ -61,8 +64,18 @@ func (l *Leaseholder) admitDeltas(r *request, prepare *wire.Prepare) bool {
 	return true
 }
 
-func (l *Leaseholder) isDeltaBudgetSpent(r *request, key []byte) bool {
-	return l.state.CountDeltas() >= cmp.Or(l.DeltaBudgetCount, limits.GroupDeltaBudgetCount) && l.state.HasAddPendingBefore(key, r.evaluatedAt.Add(-locktable.StalledLockAge))
+// checkDeltaBudget reports whether key may take another add. From 7/8 of the budget it wounds
+// the key's stalled add, so that only an undecidable transaction can cause a refusal.
+func (l *Leaseholder) checkDeltaBudget(r *request, key []byte) bool {
+	deltaCount, budgetCount := max(l.state.CountDeltas(), l.NodeDeltaCount), cmp.Or(l.DeltaBudgetCount, limits.NodeDeltaBudgetCount)
+	if deltaCount < budgetCount/8*7 || l.state.CountKeyDeltas(key) < unbudgetedKeyDeltaCount {
+		return true
+	}
+	holder := l.locks.FindStalledHolder(r.Owner, key, locktable.ModeBound, r.evaluatedAt)
+	if holder != nil {
+		l.sendWound(l.findParticipant(holder.Transaction.ID), key)
+	}
+	return holder == nil || deltaCount < budgetCount
 }
 
 // admitReservation delays a reservation whose write admitDeltas would delay, so that it blocks no add meanwhile.

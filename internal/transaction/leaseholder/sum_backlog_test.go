@@ -76,10 +76,24 @@ func TestSpentDeltaBudgetRefusesOnlyAddsBehindAnOldAdd(t *testing.T) {
 	pending, _ := g.commitAddsBehindPendingAdd(heldDeltaCount)
 	g.advanceTime(time.Second)
 	g.requireStatus(g.sendRequest(g.makePrepare(makeAdd("fees", 1))), wire.PrepareOverloaded)
+	wound := g.pushes[len(g.pushes)-1]
+	requireEqual(t, "is_wounded", wound.ID == pending.Transaction.ID && string(wound.WoundKey) == "fees", true)
 	g.replicatePrepare(g.makePrepare(makeAdd("other", 1)))
 	g.commitWrites(makeAdd("other", 1))
 	g.sendResolve(pending, command.MakeAbort())
 	g.applyEntries()
 	g.commitWrites(makeAdd("fees", 1))
 	g.requireValue("fees", strconv.Itoa(heldDeltaCount+1))
+}
+
+func TestDeltasOfOtherGroupsCountTowardTheBudget(t *testing.T) {
+	for addCount, expected := range map[int]wire.PrepareStatus{10: wire.PrepareReplicated, 100: wire.PrepareOverloaded} {
+		g := startGroup(t)
+		g.commitAddsBehindPendingAdd(addCount)
+		g.advanceTime(time.Second)
+		g.leaseholder.DeltaBudgetCount, g.leaseholder.NodeDeltaCount = heldDeltaCount, heldDeltaCount
+		call := g.sendRequest(g.makePrepare(makeAdd("fees", 1)))
+		g.applyEntries()
+		g.requireStatus(call, expected)
+	}
 }

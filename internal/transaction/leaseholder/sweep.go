@@ -48,7 +48,7 @@ type staleness struct {
 func (l *Leaseholder) sendPush(p *participant, woundKey []byte) {
 	p.pushedAt = l.Context.Now
 	l.Context.Metrics.Count(metrics.PushSent)
-	l.sendToCoordinator(wire.Push{ID: p.Transaction.ID, WoundKey: bytes.Clone(woundKey)})
+	l.sendToCoordinator(p, wire.Push{ID: p.Transaction.ID, WoundKey: bytes.Clone(woundKey)})
 }
 
 // HandleStale starts the recovery of a transaction that its coordinator does not know.
@@ -149,7 +149,7 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 		return
 	}
 	// A coordinator that is only slow keeps the transactions that nobody waits for.
-	isAbandoned := !l.Context.IsNodeHealthy(id.Coordinator()) && (l.Context.Liveness.IsSuspected(id.Coordinator()) || p.HasWaiters())
+	isAbandoned := !l.Context.IsNodeHealthy(id.Coordinator()) && (l.Context.Liveness.IsSuspected(id.Coordinator()) || p.HasWaiters()) && !l.checkRelayContact(p)
 	if p.staleSince == 0 && (isAbandoned || l.hasRestarted(id.Coordinator(), p.Transaction.Incarnation)) {
 		p.staleSince = now
 	}

@@ -88,10 +88,14 @@ func (r *request) visitKeyLocks(visit func(key []byte, mode locktable.Mode)) {
 
 // listLockedSpans returns the span locks that the request needs.
 func (r *request) listLockedSpans() []kv.Span {
-	if prepare, isPrepare := r.body.(*wire.Prepare); isPrepare {
-		return prepare.ReadSpans
+	switch body := r.body.(type) {
+	case *wire.Prepare:
+		return body.ReadSpans
+	case *wire.ReadClock:
+		return body.Spans
+	default:
+		return nil
 	}
-	return nil
 }
 
 // findSpanLockBlocker returns a transaction that keeps the request from locking spans, and the key of its lock or claim.
@@ -131,7 +135,10 @@ func (l *Leaseholder) woundHolder(r *request, holder *locktable.Owner, key []byt
 	if r.Owner == nil || holder == nil || !r.Owner.Transaction.Precedes(&holder.Transaction) {
 		return
 	}
-	p := l.findParticipant(holder.Transaction.ID)
+	l.sendWound(l.findParticipant(holder.Transaction.ID), key)
+}
+
+func (l *Leaseholder) sendWound(p *participant, key []byte) {
 	if !p.resolving && l.Context.Now >= p.nextWoundAt {
 		p.nextWoundAt = l.Context.Now + retryInterval
 		l.sendPush(p, key)

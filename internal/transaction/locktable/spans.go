@@ -3,6 +3,7 @@ package locktable
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -129,6 +130,10 @@ func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span, now hlc.Timestamp) {
 }
 
 func (t *Table) releaseSpanLocks(owner *Owner) {
+	if len(owner.spanLocks) == 0 {
+		return
+	}
+	t.spanReservations = slices.DeleteFunc(t.spanReservations, func(r spanReservation) bool { return r.owner == owner })
 	for _, l := range owner.spanLocks {
 		t.spans.deleteLock(l)
 	}

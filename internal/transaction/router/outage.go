@@ -28,6 +28,9 @@ type outage struct {
 	startedAt   time.Duration
 	neededAt    time.Duration
 	nextProbeAt time.Duration
+	// isUnneeded is set from a confirmed report until the first call for the group, which sets refusesAt.
+	isUnneeded bool
+	refusesAt  time.Duration
 	// parked may include calls that have finished since.
 	parked []wire.CallID
 	// awaitedNode, if not zero, is the node for which the replica on waitingNode waits.
@@ -44,7 +47,14 @@ func (r *Router) IsUnavailable(group kv.GroupID) bool {
 	if o == nil {
 		return false
 	}
-	o.neededAt = r.context.Now
+	if o.neededAt = r.context.Now; o.isUnneeded {
+		// The group may have recovered since the last probe.
+		o.isUnneeded, o.refusesAt = false, r.context.Now+reportCheckTimeout
+		r.probe(o)
+	}
+	if r.context.Now < o.refusesAt {
+		return false
+	}
 	age := r.context.Now - o.startedAt
 	return age >= unavailableAfter || (o.awaitedNode != 0 && age >= awaitingUnavailableAfter)
 }
@@ -63,16 +73,21 @@ func (r *Router) recordAwaitedNode(group kv.GroupID, from, awaited kv.NodeID) {
 	}
 }
 
-func (r *Router) park(call *Call) {
-	o := r.outages[call.Group]
+func (r *Router) getOrCreateOutage(group kv.GroupID) *outage {
+	o := r.outages[group]
 	if o == nil {
-		o = &outage{group: call.Group, startedAt: r.context.Now}
-		r.outages[call.Group] = o
+		o = &outage{group: group, startedAt: r.context.Now}
+		r.outages[group] = o
 		r.outageOrder = append(r.outageOrder, o)
 		r.probe(o)
 	}
-	r.clearTarget(call)
 	o.neededAt = r.context.Now
+	return o
+}
+
+func (r *Router) park(call *Call) {
+	o := r.getOrCreateOutage(call.Group)
+	r.clearTarget(call)
 	o.parked = append(o.parked, call.id)
 }
 
@@ -130,6 +145,8 @@ func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
 	o := r.outages[group]
 	if o == nil && from == leader {
 		r.setRoute(group, leader, 0)
+	} else if route := r.getOrCreateRoute(group); from == route.relay && leader == route.leader {
+		route.reportedAt = 0
 	}
 	if o == nil || leader == 0 {
 		return

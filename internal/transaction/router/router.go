@@ -92,6 +92,8 @@ type route struct {
 	leader, relay kv.NodeID
 	// nextCheckAt limits the checks for another leaseholder.
 	nextCheckAt time.Duration
+	// reportedAt is zero, or the time of a ReportOutage that no leaseholder has refuted.
+	reportedAt time.Duration
 }
 
 // Router holds the outstanding calls of one event loop.
@@ -106,6 +108,8 @@ type Router struct {
 	// a deterministic order.
 	outages     map[kv.GroupID]*outage
 	outageOrder []*outage
+	// reportedGroups has the groups whose route may have a reportedAt.
+	reportedGroups []kv.GroupID
 	// hasNewRoute is set if a leaseholder has changed since the last Tick, which then skips no call.
 	hasNewRoute bool
 	// moved may include calls that have finished since.
@@ -125,7 +129,7 @@ func New(context *eventloop.Context) *Router {
 
 // IsIdle reports whether Tick has nothing to do.
 func (r *Router) IsIdle() bool {
-	return len(r.freeSlots) == len(r.slots) && len(r.outageOrder) == 0 && len(r.backlog.calls) == 0
+	return len(r.freeSlots) == len(r.slots) && len(r.outageOrder) == 0 && len(r.reportedGroups) == 0 && len(r.backlog.calls) == 0
 }
 
 // Start sends the call. Its handler runs later, never within Start.
@@ -364,6 +368,7 @@ func (r *Router) Tick() {
 		}
 	}
 	r.RerouteCalls()
+	r.confirmReportedOutages()
 	r.probeOutages()
 	r.backlog.inFlightCount = r.countInFlightCalls()
 	r.releaseBacklog()

@@ -73,7 +73,7 @@ func TestGroupWithoutAMajorityRejectsWhileOthersServe(t *testing.T) {
 	s.runFor(time.Second)
 
 	s.submitGet(alice).requireError(reasonUnavailable)
-	s.submitBatch(s.rival, makeAdd(alice, 1)).requireError(reasonAmbiguous) // It was sent before the rival knew of the outage.
+	s.submitBatch(s.rival, makeAdd(alice, 1)).requireError(reasonUnavailable)
 	s.submitBatch(s.rival, makeTransfer(10)...).requireError(reasonUnavailable)
 	requireEqual(s, "lock_count", s.awaitLeaseholder(bob).LockCount, 0)
 	s.commitBatch(makeAdd(bob, -1), makePut(carol, "1"))

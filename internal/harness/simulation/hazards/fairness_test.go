@@ -53,6 +53,12 @@ func listContendingStreams() []*requestStream {
 		{name: "add and put", interval: interval, listSteps: func(string, bool) []loadStep {
 			return []loadStep{makeWriteStep(makeAdd(euroFees, 1)), makeGetStep(true, poundFees), makeCommitStep(sweep...)}
 		}},
+		{name: "scan", interval: interval, listSteps: func(uniqueKey string, isRetry bool) []loadStep {
+			return []loadStep{makeScanStep(&parakvv1.ScanRequest{Span: &parakvv1.Span{Start: []byte(bob)}, ForUpdate: isRetry}), makeCommitStep(makePut(uniqueKey, ""))}
+		}},
+		{name: "scan and insert", interval: interval, listSteps: func(uniqueKey string, isRetry bool) []loadStep {
+			return []loadStep{makeScanStep(&parakvv1.ScanRequest{Span: makePrefixSpan(bob), Limit: 100, ForUpdate: isRetry}), makeCommitStep(makePut(bob+"/"+uniqueKey, ""))}
+		}},
 		{name: "read-only scan", interval: 20 * time.Millisecond, listSteps: func(string, bool) []loadStep {
 			return []loadStep{makeScanStep(&parakvv1.ScanRequest{Span: &parakvv1.Span{Start: []byte(bob)}}), makeCommitStep()}
 		}},
@@ -141,6 +147,31 @@ func TestSpanLocksDoNotStarveGetForUpdate(t *testing.T) {
 	makeGetStep(true, euroFees)(update).requireFairLatency()
 	update.submitCommit(makePut(euroFees, "1")).requireFairLatency()
 	s.requireStreamsCommit(scans)
+}
+
+func TestScanForUpdateLocksOnlyTheKeysOfItsPage(t *testing.T) {
+	s := startScript(t)
+	scanner := s.beginTransaction(s.coordinator, carol)
+	requireEqual(s, "rows", formatRows(scanner.submitScan(&parakvv1.ScanRequest{Limit: 2, ForUpdate: true}).awaitPage().Rows), "alice=100 bob=100")
+	s.submitBatch(s.rival, makePut(euroFees, "1")).requireFairLatency()
+	insertion := s.submitBatch(s.rival, makePut(audit, "row"))
+	insertion.requirePending()
+	scanner.submitCommit().requireCommit()
+	insertion.requireCommit()
+	requireBelow(s, "insertion_delay", insertion.Completed-scanner.Completed, 30*time.Millisecond)
+	s.submitScan(&parakvv1.ScanRequest{ForUpdate: true}).requireError(reasonInvalid)
+}
+
+func TestQueueOfScansForUpdateCommitsWithoutStoppingTheAddsInItsSpan(t *testing.T) {
+	s := startScript(t)
+	adds := s.startFeeStreams(euroFees)
+	scans := s.startStream(&requestStream{name: "scan", interval: 10 * time.Millisecond, listSteps: func(uniqueKey string, isRetry bool) []loadStep {
+		return []loadStep{makeScanStep(&parakvv1.ScanRequest{Span: makePrefixSpan(bob), ForUpdate: isRetry}), makeCommitStep(makePut(bob+"/"+uniqueKey, ""))}
+	}})
+	s.runFor(loadDuration)
+	s.stopStreams(stepTimeout, scans)
+	requireEqual(s, "failure_kind_count", len(scans.failures), 0)
+	s.requireStreamsCommit(adds...)
 }
 
 const openWriterCount = 200

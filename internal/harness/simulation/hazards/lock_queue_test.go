@@ -43,3 +43,58 @@ func TestWaitingRequestsOfAFailedCoordinatorTakeNoLock(t *testing.T) {
 		}
 	}
 }
+
+func TestReadDoesNotWaitForAnOpenWriterThroughAStagedTransfer(t *testing.T) {
+	for name, submit := range map[string]func(*script) call{
+		"get":  func(s *script) call { return s.submitGet(alice) },
+		"scan": func(s *script) call { return s.submitScan(&parakvv1.ScanRequest{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			open := s.beginTransaction(s.coordinator, bob).submitWrites(makePut(bob, "5"))
+			s.awaitLockCount(bob, 1)
+			var transfers []*transaction
+			for range 50 {
+				transfers = append(transfers, s.submitBatch(s.rival, makeTransfer(1)...))
+			}
+			s.awaitLockCount(alice, len(transfers))
+			read := submit(s)
+			read.awaitSuccess()
+			requireBelow(s, "latency", read.Completed-read.Submitted, time.Second)
+			for _, transfer := range transfers {
+				transfer.requireError(reasonConflict)
+			}
+			open.submitCommit().requireCommit()
+			s.requireBalances(100, 5)
+		})
+	}
+}
+
+func TestConditionsContinueWhileAWriterWaitsForAnOpenCondition(t *testing.T) {
+	s := startScript(t)
+	open := s.beginTransaction(s.coordinator, bob).submitWrites(makeCheckExists(bob))
+	s.awaitLockCount(bob, 1)
+	writer := s.submitBatch(s.observer, makeDelete(bob))
+	s.runFor(stalledLockAge)
+	s.submitBatch(s.rival, makeCheckExists(bob), makeAdd(alice, 1)).requireFairLatency()
+	open.submitCommit().requireCommit()
+	writer.requireCommit()
+}
+
+func TestWriterOfSeveralKeysHoldsBackNoAddsWhileItIsStalled(t *testing.T) {
+	s := startScript(t)
+	s.commitBatch(makePut(dollarFees, "0"))
+	open := s.beginTransaction(s.coordinator, bob).submitWrites(makeAdd(dollarFees, 1))
+	earlier := s.startFeeStreams(euroFees)
+	sweep := s.submitBatch(s.observer, makePut(euroFees, "0"), makePut(dollarFees, "0"))
+	s.runFor(stalledLockAge)
+	later := s.startStream(makeBatchStream("later", 2*time.Millisecond, makeAdd(euroFees, 1), makeAdd(dollarFees, 1)))
+	waitCount := s.countEvents("lock_wait")
+	sweep.requirePending()
+	s.requireEventCount("lock_wait", waitCount)
+	open.submitCommit().requireCommit()
+	sweep.requireCommit()
+	requireBelow(s, "sweep_delay", sweep.Completed-open.Completed, 100*time.Millisecond)
+	s.stopStreams(stalledLockAge, earlier...)
+	s.requireStreamsCommit(later)
+}

@@ -1,0 +1,35 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+)
+
+func TestSecondRetryLocksTheScannedSpanOfItsConflict(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	respondWithConflict := func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		response := responseConflict(node, request)
+		response.GetError().Key = []byte("fees/eur")
+		return response
+	}
+	cluster.scriptHandlers(respondWithConflict, respondWithConflict)
+	_, err := cluster.connect(t, Config{}).RunTransaction(t.Context(), func(txn *Transaction) error {
+		for _, prefix := range []string{"fees/", "rates/"} {
+			for _, err := range txn.Scan(t.Context(), MakePrefixSpan([]byte(prefix)), ScanOptions{Limit: 1}) {
+				if err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	testcheck.RequireNoError(t, err)
+	var forUpdate []bool
+	for _, scan := range cluster.listRequests(func(request *parakvv1.Request) bool { return request.GetStep().GetScan() != nil }) {
+		forUpdate = append(forUpdate, scan.GetStep().GetScan().ForUpdate)
+	}
+	requireEqual(t, "for_update", fmt.Sprint(forUpdate), "[false false true false]")
+}

@@ -1,0 +1,25 @@
+package coordinator
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// reserveSpan takes shared in-memory locks on span. As with the reservation of a key, the commit still validates it.
+func (t *transaction) reserveSpan(r *reader, span kv.Span, done func()) {
+	r.restart = func() { t.reserveSpan(r, span, done) }
+	t.addRetainedBytes(len(span.Start) + len(span.End) + limits.ItemOverheadBytes)
+	t.reservedSpans = t.reservedSpans.AddSpans([]kv.Span{span})
+	shares := chunkShares(r.partitionSpans([]kv.Span{span}, true))
+	pendingCount := len(shares)
+	for _, share := range shares {
+		t.lockedGroups = append(t.lockedGroups, share.group)
+		request := &wire.ReadClock{Reader: r.transaction, Spans: share.spans, Generation: t.context.Directory.Groups[share.group].Generation, Reserve: true}
+		startCall(r, share.group, request, func(*wire.ClockResult) {
+			if pendingCount--; pendingCount == 0 {
+				done()
+			}
+		})
+	}
+}

@@ -1,0 +1,25 @@
+# A commit after a majority loss locked healthy keys
+
+**Found by** a model that wrote none of the code, testing real processes.
+
+**Symptom.** Both followers of a group were killed. A transfer that began 10 s later, with its record in that group, was ambiguous, and its
+keys in healthy groups stayed unreadable.
+
+**Cause.** An event loop knew of an outage only after one of its own calls had failed, and forgot it after 5 s. The check also omitted the groups of scanned spans.
+
+**Fix.** A replica that has had no leaseholder for 400 ms reports that to all nodes, and repeats it. Each loop then asks the group's replicas, and begins
+an outage unless a leaseholder answers within 200 ms. So the reports of a follower that is merely cut off delay nothing. A commit checks its scanned spans too.
+
+**Tests.** `TestFirstCommitAfterAMajorityLossLocksNoHealthyKey` and `TestCommitThatScannedAGroupWithoutAMajorityLocksNoHealthyKey` fail without the fix.
+`TestOutageReportsOfACutOffFollowerDelayNoCommit` covers false reports. The finder's script exits 0.
+
+`TestGroupWithoutAMajorityRejectsWhileOthersServe` expected the ambiguous result, and was changed to expect the definite one.
+
+**Failed attempt.** At first a reported outage refused calls at once, also in the probe interval after the group's recovery, which three existing tests detected.
+A loop's first call therefore probes again and waits up to 200 ms, without a lock.
+
+**Rejected without a trial.** Confirming a route that has not been used lately would add a round trip to most commits at low load.
+
+**Limit.** If all three replicas fall silent without a refused connection, nobody reports it, and a loop's first commit still finds out by taking locks.
+
+**Cost.** A new peer message. During an outage, every loop probes the group, whether or not it has calls for it.
