@@ -97,7 +97,7 @@ func (r *Replica) observeGeneration() {
 		r.receiver.rowGeneration = r.state.GetOwnership().GetGeneration()
 		r.cancelRowFetch()
 		// A running round may collect gained keys as far as their previous group allows.
-		r.host.session.InterruptCollection()
+		r.host.session.InterruptCollection(r.state.GetOwnership().ListStoredSpans())
 	}
 }
 

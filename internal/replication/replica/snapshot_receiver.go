@@ -121,7 +121,7 @@ func (r *Replica) installSnapshot() {
 	s := &r.receiver
 	r.cancelRowFetch()
 	// A running round must not collect a deletion before the version below it is imported.
-	r.host.session.InterruptCollection()
+	r.host.session.InterruptCollection(slices.Concat(r.state.GetOwnership().ListStoredSpans(), s.offered.state.GetOwnership().ListStoredSpans()))
 	gaps := r.makeRowGaps(&s.offered.appliedState)
 	r.termBoundaries = s.offered.termBoundaries
 	r.restoreAppliedState(s.offered.appliedState)

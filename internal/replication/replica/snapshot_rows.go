@@ -86,7 +86,7 @@ func (r *Replica) startRowFetchIfDue() {
 func (r *Replica) cancelRowFetch() {
 	s := &r.receiver
 	if s.rowFetch.endStream(false); s.isImporting {
-		r.host.session.InterruptCollection()
+		r.host.session.InterruptCollection(r.state.GetOwnership().ListStoredSpans())
 	}
 	s.rowFetch, s.askedSources, s.stalledFetchCount, s.importedIndex = nil, nil, 0, 0
 }

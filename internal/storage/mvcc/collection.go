@@ -28,8 +28,8 @@ type collectionPlan struct {
 	horizons Horizons
 	// limits are sorted and disjoint.
 	limits []spanLimit
-	// clearCount is Store.clearCount before the limits were listed.
-	clearCount uint64
+	// lastRevocation is the latest that limits reflect.
+	lastRevocation *revocation
 }
 
 // Collection is one round of garbage collection. It lets the merges drop the versions
@@ -43,11 +43,11 @@ type Collection struct {
 // the CompleteSpans, flushes the store, and calls PublishSpans.
 func (s *Store) StartCollection(history, outcome hlc.Timestamp) *Collection {
 	s.raiseHorizons(Horizons{History: history, Outcome: rowcodec.RoundDownToPeriod(outcome, s.options.OutcomePeriod)})
-	return &Collection{store: s, plan: collectionPlan{horizons: s.GetHorizons(), clearCount: s.clearCount.Load()}}
+	return &Collection{store: s, plan: collectionPlan{horizons: s.GetHorizons(), lastRevocation: s.revocations.getLastRevocation()}}
 }
 
 // PublishSpans says which keys may be collected, until the next round or a call of
-// ClearSpans or InterruptCollection. Where spans overlap, the lowest timestamp counts.
+// ClearSpans or InterruptCollection for them. Where spans overlap, the lowest timestamp counts.
 // Any other key keeps its garbage. It may block, and an error is the store's failure.
 func (c *Collection) PublishSpans(owners []CompleteSpans) error {
 	c.plan.setLimits(owners)
@@ -63,12 +63,15 @@ func (c *Collection) PublishSpans(owners []CompleteSpans) error {
 // It counts at most maxVisitedGarbageRows per key and merge.
 func (s *Store) TakeCollectedCount() uint64 { return s.counters.collectedCount.Swap(0) }
 
-// getCollectionPlan returns nil if no plan is valid.
+// getCollectionPlan returns nil before the first round.
 func (s *Store) getCollectionPlan() *collectionPlan {
-	if plan := s.collectionPlan.Load(); plan != nil && plan.clearCount == s.clearCount.Load() {
-		return plan
+	published := s.collectionPlan.Load()
+	if published == nil {
+		return nil
 	}
-	return nil
+	plan := published.applyRevocations()
+	s.collectionPlan.CompareAndSwap(published, plan)
+	return plan
 }
 
 func (p *collectionPlan) setLimits(owners []CompleteSpans) {
@@ -78,15 +81,21 @@ func (p *collectionPlan) setLimits(owners []CompleteSpans) {
 			limits = append(limits, spanLimit{span, min(max(owner.Complete, 1)-1, p.horizons.History)})
 		}
 	}
+	p.limits = mergeLimits(limits)
+}
+
+// mergeLimits sorts limits in place. Spans that overlap become one, with their lowest limit.
+func mergeLimits(limits []spanLimit) (merged []spanLimit) {
 	slices.SortFunc(limits, func(left, right spanLimit) int { return bytes.Compare(left.Start, right.Start) })
 	for _, next := range limits {
-		if len(p.limits) == 0 || !p.limits[len(p.limits)-1].Contains(next.Start) {
-			p.limits = append(p.limits, next)
+		if len(merged) == 0 || !merged[len(merged)-1].Contains(next.Start) {
+			merged = append(merged, next)
 			continue
 		}
-		last := &p.limits[len(p.limits)-1]
+		last := &merged[len(merged)-1]
 		*last = spanLimit{kv.MergeSpans([]kv.Span{last.Span, next.Span})[0], min(last.limit, next.limit)}
 	}
+	return merged
 }
 
 func (p *collectionPlan) findLimit(key []byte) hlc.Timestamp {
@@ -105,7 +114,6 @@ func (s *Store) findExpiredBounds(layout *tableLayout) rowcodec.Bounds {
 	if replaced := (rowcodec.Bounds{Lower: rowcodec.AllKeyLogRows.Lower, Upper: makeKeyLogKey(s.keyLog.durableStart.Load())}); layout.hasTables(lowerTier, replaced) {
 		return replaced
 	}
-	// Outcomes belong to no span, so a revoked plan is valid for them.
 	if plan := s.collectionPlan.Load(); plan != nil {
 		if expired := (rowcodec.Bounds{Lower: rowcodec.AllOutcomes.Lower, Upper: rowcodec.AppendOutcomePrefix(nil, s.getOutcomePeriod(plan.horizons.Outcome), nil)}); layout.hasTables(lowerTier, expired) {
 			return expired

@@ -160,7 +160,7 @@ func (s *collectingStore) setCompleteStep(step int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.completeStep = step; step == 0 {
-		s.InterruptCollection()
+		s.InterruptCollection(wholeStore.Spans)
 	}
 }
 

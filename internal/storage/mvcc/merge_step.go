@@ -34,8 +34,8 @@ type mergeStep struct {
 	unpacedBytes int
 	// droppedCount is the garbage within the bounds of outputs.
 	droppedCount uint64
-	// deletionPlan is the plan under which a deletion was dropped, or nil.
-	deletionPlan *collectionPlan
+	// deletionPlans are the plans under which a deletion was dropped.
+	deletionPlans []*collectionPlan
 }
 
 func (s *Store) newMergeStep(source, target tier) *mergeStep {
@@ -109,7 +109,7 @@ func (m *mergeStep) writeRows(keys rowcodec.Bounds, mayStop bool) (end []byte, e
 	m.tableStart, m.compressionRatio = keys.Lower, m.estimateCompressionRatio(m.inputs.layout, m.source, keys)
 	end, err = m.copyRows(rows, mayStop)
 	if m.filter.hasDroppedDeletion {
-		m.deletionPlan = cmp.Or(m.deletionPlan, m.filter.plan)
+		m.deletionPlans = append(m.deletionPlans, m.filter.plan)
 		m.raiseHorizons(Horizons{Deletion: m.filter.plan.horizons.History})
 	}
 	for _, input := range inputs {
@@ -251,11 +251,11 @@ func (m *mergeStep) installOutputs(merged rowcodec.Bounds) (err error) {
 	if err := m.checkExcisedTables(merged); err != nil {
 		return err
 	}
-	if m.deletionPlan != nil {
+	if len(m.deletionPlans) > 0 {
 		// An import that saw the deletion may rely on it to hide the versions that it adds.
 		m.merger.deletionMutex.Lock()
 		defer m.merger.deletionMutex.Unlock()
-		if m.deletionPlan.clearCount != m.clearCount.Load() {
+		if slices.ContainsFunc(m.deletionPlans, func(plan *collectionPlan) bool { return plan.isRevokedWithin(merged) }) {
 			return errCanceled
 		}
 	}

@@ -273,7 +273,7 @@ func TestInterruptedMergeDropsNoDeletion(t *testing.T) {
 	var session *Session
 	store, session := openManualStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && isInterrupting.Swap(false) {
-			session.InterruptCollection()
+			session.InterruptCollection(wholeStore.Spans)
 		}
 		return nil
 	})), 4<<10)

@@ -21,6 +21,8 @@ const (
 	readWaitWindow = 64
 	// maxRunningPreloads bounds the threads that wait for the disk.
 	maxRunningPreloads = 32
+	// maxPendingPreloads bounds those and the ones that wait for a thread, each of which holds a request.
+	maxPendingPreloads = 4096
 )
 
 // readWaitMonitor decides whether reads of Pebble's tables are worth a preload.
@@ -79,9 +81,10 @@ type Preload struct {
 	rowBytes int
 }
 
-// NeedsPreloads reports whether reads of flushed rows are likely to wait for the disk.
+// NeedsPreloads reports whether reads of flushed rows are likely to wait for the disk. It is false
+// at maxPendingPreloads, so the loop then waits itself, and takes requests only as fast as the disk reads.
 func (s *Session) NeedsPreloads() bool {
-	return s.store.readWait.isSlow.Load() || s.store.options.ForcesPreloads
+	return s.store.readWait.isSlow.Load() && s.store.pendingPreloadCount.Load() < maxPendingPreloads || s.store.options.ForcesPreloads
 }
 
 // PlanGet adds a Get to preload, unless memory has its result.
@@ -104,6 +107,8 @@ func (p *Preload) IsEmpty() bool { return p.store == nil }
 
 // Run blocks until the reads are done. It panics as a Session does.
 func (p *Preload) Run() {
+	p.store.pendingPreloadCount.Add(1)
+	defer p.store.pendingPreloadCount.Add(-1)
 	p.store.preloadSlots <- struct{}{}
 	defer func() { <-p.store.preloadSlots }()
 	session := p.store.NewSession()

@@ -79,13 +79,16 @@ func (s *Session) DeleteMetadata(key []byte) {
 // ClearSpans removes the versions of spans. Their outcomes remain until they expire.
 func (s *Session) ClearSpans(spans []kv.Span) {
 	if keys := rowcodec.MakeVersionBounds(spans); len(keys) > 0 {
-		s.store.clearCount.Add(1)
+		s.InterruptCollection(spans)
 		s.batch.ClearSpans(keys)
 	}
 }
 
-// InterruptCollection keeps merges from dropping versions until the next Collection.
-func (s *Session) InterruptCollection() { s.store.clearCount.Add(1) }
+// InterruptCollection keeps merges from dropping versions of spans until the next Collection. It also ends all imports.
+func (s *Session) InterruptCollection(spans []kv.Span) {
+	s.store.revocations.appendSpans(spans)
+	s.store.clearCount.Add(1)
+}
 
 // Commit makes the batch visible, not durable, and releases obsolete tables. It
 // is nearly free when idle.

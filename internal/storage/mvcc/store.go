@@ -46,12 +46,14 @@ type Store struct {
 	offsetSamples    offsetSamples
 	isSpaceUrgent    atomic.Bool
 
-	counters     storeCounters
-	readWait     readWaitMonitor
-	preloadSlots chan struct{}
+	counters            storeCounters
+	readWait            readWaitMonitor
+	preloadSlots        chan struct{}
+	pendingPreloadCount atomic.Int64
 
 	horizons       horizonState
 	collectionPlan atomic.Pointer[collectionPlan]
+	revocations    revocationList
 	// newestFlushed is at or above the timestamp of every version in Pebble.
 	newestFlushed atomic.Uint64
 	// clearCount counts the calls of ClearSpans and InterruptCollection.
@@ -91,6 +93,7 @@ func newStore(options Options) *Store {
 		preloadSlots: make(chan struct{}, maxRunningPreloads),
 		pool:         writebuffer.NewPool(options.MemtableBytes),
 		repairer:     newRepairer(options),
+		revocations:  revocationList{last: &revocation{}},
 		pace:         newFlushPace(),
 		ingestion:    newIngestionLock(),
 		latch:        tablefs.NewLatch(options.Logger),
