@@ -16,4 +16,4 @@ It also asks at the address at which the initiator's store last took part in a p
 
 ## Test
 
-`TestInitializeCanBeRepeatedAfterTheInitiatorHasMoved` failed with that error before the fix, which has no cost.
+`TestInitializeCanBeRepeatedAfterTheInitiatorHasMoved` failed with that error before the fix, which has no cost. The finder's script exits with 0.

@@ -16,7 +16,7 @@ Each member describes itself with its version. A join checks it on both sides, b
 
 ## Test
 
-`TestNodeWithAnotherPeerProtocolIsRejected` covers the four directions.
+`TestNodeWithAnotherPeerProtocolIsRejected` covers the four directions. The finder's script exits with 0.
 
 ## Cost
 

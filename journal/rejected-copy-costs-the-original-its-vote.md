@@ -18,7 +18,7 @@ The check needs only the node's ID and directory, which it reads from the store.
 
 ## Test
 
-`TestOriginalCountsAtOnceAfterItsCopyWasRejected` waited for the stopped node before the fix.
+`TestOriginalCountsAtOnceAfterItsCopyWasRejected` waited for the stopped node before the fix. The finder's script exits with 0.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -106,6 +107,13 @@ func (d *driver) addLeasesAndLocks(ctx context.Context, response *parakvv1.Sampl
 				waiting.AwaitedNodeIds = append(waiting.AwaitedNodeIds, uint32(id))
 			}
 			response.WaitingReplicas = append(response.WaitingReplicas, waiting)
+		}
+		if replica.IsLeaderless {
+			leaderless := &parakvv1.LeaderlessReplica{GroupId: uint32(replica.Group), AppliedIndex: replica.AppliedIndex}
+			for _, id := range slices.Concat(replica.Voters, replica.Outgoing) {
+				leaderless.VoterNodeIds = append(leaderless.VoterNodeIds, uint32(id.Node()))
+			}
+			response.LeaderlessReplicas = append(response.LeaderlessReplicas, leaderless)
 		}
 		if replica.IsUnderReplicated {
 			response.UnderReplicatedGroupIds = append(response.UnderReplicatedGroupIds, uint32(replica.Group))

@@ -250,9 +250,10 @@ type SampleNodeResponse struct {
 	UnderReplicatedGroupIds []uint32      `protobuf:"varint,4,rep,packed,name=under_replicated_group_ids,json=underReplicatedGroupIds,proto3" json:"under_replicated_group_ids,omitempty"`
 	OldestHolders           []*LockHolder `protobuf:"bytes,5,rep,name=oldest_holders,json=oldestHolders,proto3" json:"oldest_holders,omitempty"`
 	// A restore is unfinished, so the cluster refuses clients.
-	IsRestoring     bool              `protobuf:"varint,10,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
-	PlacementState  NodeState         `protobuf:"varint,11,opt,name=placement_state,json=placementState,proto3,enum=parakv.v1.NodeState" json:"placement_state,omitempty"`
-	WaitingReplicas []*WaitingReplica `protobuf:"bytes,12,rep,name=waiting_replicas,json=waitingReplicas,proto3" json:"waiting_replicas,omitempty"`
+	IsRestoring        bool                 `protobuf:"varint,10,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	PlacementState     NodeState            `protobuf:"varint,11,opt,name=placement_state,json=placementState,proto3,enum=parakv.v1.NodeState" json:"placement_state,omitempty"`
+	WaitingReplicas    []*WaitingReplica    `protobuf:"bytes,12,rep,name=waiting_replicas,json=waitingReplicas,proto3" json:"waiting_replicas,omitempty"`
+	LeaderlessReplicas []*LeaderlessReplica `protobuf:"bytes,26,rep,name=leaderless_replicas,json=leaderlessReplicas,proto3" json:"leaderless_replicas,omitempty"`
 	// Groups that this node leads, and that have committed none of their entries for a second.
 	StalledGroupIds []uint32 `protobuf:"varint,13,rep,packed,name=stalled_group_ids,json=stalledGroupIds,proto3" json:"stalled_group_ids,omitempty"`
 	// Groups whose replica here has stopped, because the leader lacks a committed entry.
@@ -359,6 +360,13 @@ func (x *SampleNodeResponse) GetPlacementState() NodeState {
 func (x *SampleNodeResponse) GetWaitingReplicas() []*WaitingReplica {
 	if x != nil {
 		return x.WaitingReplicas
+	}
+	return nil
+}
+
+func (x *SampleNodeResponse) GetLeaderlessReplicas() []*LeaderlessReplica {
+	if x != nil {
+		return x.LeaderlessReplicas
 	}
 	return nil
 }
@@ -501,6 +509,69 @@ func (x *WaitingReplica) GetAwaitedNodeIds() []uint32 {
 	return nil
 }
 
+// LeaderlessReplica is a replica that knows no leaseholder. Its voters differ from the
+// directory's replicas during a move or a repair.
+type LeaderlessReplica struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	GroupId      uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The list includes the outgoing voters of a joint configuration.
+	VoterNodeIds  []uint32 `protobuf:"varint,3,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderlessReplica) Reset() {
+	*x = LeaderlessReplica{}
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderlessReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderlessReplica) ProtoMessage() {}
+
+func (x *LeaderlessReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderlessReplica.ProtoReflect.Descriptor instead.
+func (*LeaderlessReplica) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeaderlessReplica) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *LeaderlessReplica) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *LeaderlessReplica) GetVoterNodeIds() []uint32 {
+	if x != nil {
+		return x.VoterNodeIds
+	}
+	return nil
+}
+
 type AwaitedNode struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	NodeId  uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -514,7 +585,7 @@ type AwaitedNode struct {
 
 func (x *AwaitedNode) Reset() {
 	*x = AwaitedNode{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +597,7 @@ func (x *AwaitedNode) String() string {
 func (*AwaitedNode) ProtoMessage() {}
 
 func (x *AwaitedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[3]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +610,7 @@ func (x *AwaitedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedNode.ProtoReflect.Descriptor instead.
 func (*AwaitedNode) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{3}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AwaitedNode) GetNodeId() uint32 {
@@ -583,7 +654,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +666,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[4]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +679,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{4}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LatencyBucket) GetLowerSeconds() float64 {
@@ -646,7 +717,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +729,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[5]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +742,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{5}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -703,7 +774,7 @@ type ListGroupsRequest struct {
 
 func (x *ListGroupsRequest) Reset() {
 	*x = ListGroupsRequest{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +786,7 @@ func (x *ListGroupsRequest) String() string {
 func (*ListGroupsRequest) ProtoMessage() {}
 
 func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[6]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +799,7 @@ func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{6}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{7}
 }
 
 type GroupDescription struct {
@@ -742,7 +813,7 @@ type GroupDescription struct {
 
 func (x *GroupDescription) Reset() {
 	*x = GroupDescription{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +825,7 @@ func (x *GroupDescription) String() string {
 func (*GroupDescription) ProtoMessage() {}
 
 func (x *GroupDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[7]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +838,7 @@ func (x *GroupDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription.ProtoReflect.Descriptor instead.
 func (*GroupDescription) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{7}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupDescription) GetGroupId() uint32 {
@@ -800,7 +871,7 @@ type ListGroupsResponse struct {
 
 func (x *ListGroupsResponse) Reset() {
 	*x = ListGroupsResponse{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +883,7 @@ func (x *ListGroupsResponse) String() string {
 func (*ListGroupsResponse) ProtoMessage() {}
 
 func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[8]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +896,7 @@ func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ListGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{8}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListGroupsResponse) GetGroups() []*GroupDescription {
@@ -844,7 +915,7 @@ type InspectTransactionRequest struct {
 
 func (x *InspectTransactionRequest) Reset() {
 	*x = InspectTransactionRequest{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +927,7 @@ func (x *InspectTransactionRequest) String() string {
 func (*InspectTransactionRequest) ProtoMessage() {}
 
 func (x *InspectTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[9]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +940,7 @@ func (x *InspectTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectTransactionRequest.ProtoReflect.Descriptor instead.
 func (*InspectTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{9}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InspectTransactionRequest) GetTransactionId() []byte {
@@ -892,7 +963,7 @@ type InspectTransactionResponse struct {
 
 func (x *InspectTransactionResponse) Reset() {
 	*x = InspectTransactionResponse{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +975,7 @@ func (x *InspectTransactionResponse) String() string {
 func (*InspectTransactionResponse) ProtoMessage() {}
 
 func (x *InspectTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[10]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +988,7 @@ func (x *InspectTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectTransactionResponse.ProtoReflect.Descriptor instead.
 func (*InspectTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{10}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InspectTransactionResponse) GetState() TransactionState {
@@ -951,7 +1022,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1034,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[11]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1047,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{11}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListLocksRequest) GetTransactionId() []byte {
@@ -996,7 +1067,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1079,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[12]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1092,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{12}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -1054,7 +1125,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1137,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[13]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1150,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{13}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockHolder) GetTransactionId() []byte {
@@ -1137,7 +1208,7 @@ type LockWait struct {
 
 func (x *LockWait) Reset() {
 	*x = LockWait{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[14]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1220,7 @@ func (x *LockWait) String() string {
 func (*LockWait) ProtoMessage() {}
 
 func (x *LockWait) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[14]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1233,7 @@ func (x *LockWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
 func (*LockWait) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{14}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LockWait) GetKey() []byte {
@@ -1204,7 +1275,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[15]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1287,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_monitoring_proto_msgTypes[15]
+	mi := &file_parakv_v1_monitoring_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1300,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{15}
+	return file_parakv_v1_monitoring_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListLocksResponse) GetHolders() []*LockHolder {
@@ -1252,7 +1323,7 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\x1aparakv/v1/monitoring.proto\x12\tparakv.v1\x1a\x15parakv/v1/admin.proto\x1a\x19parakv/v1/placement.proto\"D\n" +
 	"\x11SampleNodeRequest\x12/\n" +
-	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\x86\t\n" +
+	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\xd5\t\n" +
 	"\x12SampleNodeResponse\x128\n" +
 	"\x06status\x18\x01 \x01(\v2 .parakv.v1.GetNodeStatusResponseR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12(\n" +
@@ -1262,7 +1333,8 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\fis_restoring\x18\n" +
 	" \x01(\bR\visRestoring\x12=\n" +
 	"\x0fplacement_state\x18\v \x01(\x0e2\x14.parakv.v1.NodeStateR\x0eplacementState\x12D\n" +
-	"\x10waiting_replicas\x18\f \x03(\v2\x19.parakv.v1.WaitingReplicaR\x0fwaitingReplicas\x12*\n" +
+	"\x10waiting_replicas\x18\f \x03(\v2\x19.parakv.v1.WaitingReplicaR\x0fwaitingReplicas\x12M\n" +
+	"\x13leaderless_replicas\x18\x1a \x03(\v2\x1c.parakv.v1.LeaderlessReplicaR\x12leaderlessReplicas\x12*\n" +
 	"\x11stalled_group_ids\x18\r \x03(\rR\x0fstalledGroupIds\x124\n" +
 	"\x16contradicted_group_ids\x18\x0e \x03(\rR\x14contradictedGroupIds\x12;\n" +
 	"\rawaited_nodes\x18\x0f \x03(\v2\x16.parakv.v1.AwaitedNodeR\fawaitedNodes\x122\n" +
@@ -1283,7 +1355,11 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"U\n" +
 	"\x0eWaitingReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12(\n" +
-	"\x10awaited_node_ids\x18\x02 \x03(\rR\x0eawaitedNodeIds\"w\n" +
+	"\x10awaited_node_ids\x18\x02 \x03(\rR\x0eawaitedNodeIds\"y\n" +
+	"\x11LeaderlessReplica\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12$\n" +
+	"\x0evoter_node_ids\x18\x03 \x03(\rR\fvoterNodeIds\"w\n" +
 	"\vAwaitedNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1373,7 +1449,7 @@ func file_parakv_v1_monitoring_proto_rawDescGZIP() []byte {
 }
 
 var file_parakv_v1_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_parakv_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_parakv_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_parakv_v1_monitoring_proto_goTypes = []any{
 	(LossSign)(0),                      // 0: parakv.v1.LossSign
 	(TransactionState)(0),              // 1: parakv.v1.TransactionState
@@ -1381,53 +1457,55 @@ var file_parakv_v1_monitoring_proto_goTypes = []any{
 	(*SampleNodeRequest)(nil),          // 3: parakv.v1.SampleNodeRequest
 	(*SampleNodeResponse)(nil),         // 4: parakv.v1.SampleNodeResponse
 	(*WaitingReplica)(nil),             // 5: parakv.v1.WaitingReplica
-	(*AwaitedNode)(nil),                // 6: parakv.v1.AwaitedNode
-	(*LatencyBucket)(nil),              // 7: parakv.v1.LatencyBucket
-	(*HotKey)(nil),                     // 8: parakv.v1.HotKey
-	(*ListGroupsRequest)(nil),          // 9: parakv.v1.ListGroupsRequest
-	(*GroupDescription)(nil),           // 10: parakv.v1.GroupDescription
-	(*ListGroupsResponse)(nil),         // 11: parakv.v1.ListGroupsResponse
-	(*InspectTransactionRequest)(nil),  // 12: parakv.v1.InspectTransactionRequest
-	(*InspectTransactionResponse)(nil), // 13: parakv.v1.InspectTransactionResponse
-	(*ListLocksRequest)(nil),           // 14: parakv.v1.ListLocksRequest
-	(*Lock)(nil),                       // 15: parakv.v1.Lock
-	(*LockHolder)(nil),                 // 16: parakv.v1.LockHolder
-	(*LockWait)(nil),                   // 17: parakv.v1.LockWait
-	(*ListLocksResponse)(nil),          // 18: parakv.v1.ListLocksResponse
-	nil,                                // 19: parakv.v1.SampleNodeResponse.WindowEventCountsEntry
-	(*GetNodeStatusResponse)(nil),      // 20: parakv.v1.GetNodeStatusResponse
-	(NodeState)(0),                     // 21: parakv.v1.NodeState
+	(*LeaderlessReplica)(nil),          // 6: parakv.v1.LeaderlessReplica
+	(*AwaitedNode)(nil),                // 7: parakv.v1.AwaitedNode
+	(*LatencyBucket)(nil),              // 8: parakv.v1.LatencyBucket
+	(*HotKey)(nil),                     // 9: parakv.v1.HotKey
+	(*ListGroupsRequest)(nil),          // 10: parakv.v1.ListGroupsRequest
+	(*GroupDescription)(nil),           // 11: parakv.v1.GroupDescription
+	(*ListGroupsResponse)(nil),         // 12: parakv.v1.ListGroupsResponse
+	(*InspectTransactionRequest)(nil),  // 13: parakv.v1.InspectTransactionRequest
+	(*InspectTransactionResponse)(nil), // 14: parakv.v1.InspectTransactionResponse
+	(*ListLocksRequest)(nil),           // 15: parakv.v1.ListLocksRequest
+	(*Lock)(nil),                       // 16: parakv.v1.Lock
+	(*LockHolder)(nil),                 // 17: parakv.v1.LockHolder
+	(*LockWait)(nil),                   // 18: parakv.v1.LockWait
+	(*ListLocksResponse)(nil),          // 19: parakv.v1.ListLocksResponse
+	nil,                                // 20: parakv.v1.SampleNodeResponse.WindowEventCountsEntry
+	(*GetNodeStatusResponse)(nil),      // 21: parakv.v1.GetNodeStatusResponse
+	(NodeState)(0),                     // 22: parakv.v1.NodeState
 }
 var file_parakv_v1_monitoring_proto_depIdxs = []int32{
-	20, // 0: parakv.v1.SampleNodeResponse.status:type_name -> parakv.v1.GetNodeStatusResponse
-	16, // 1: parakv.v1.SampleNodeResponse.oldest_holders:type_name -> parakv.v1.LockHolder
-	21, // 2: parakv.v1.SampleNodeResponse.placement_state:type_name -> parakv.v1.NodeState
+	21, // 0: parakv.v1.SampleNodeResponse.status:type_name -> parakv.v1.GetNodeStatusResponse
+	17, // 1: parakv.v1.SampleNodeResponse.oldest_holders:type_name -> parakv.v1.LockHolder
+	22, // 2: parakv.v1.SampleNodeResponse.placement_state:type_name -> parakv.v1.NodeState
 	5,  // 3: parakv.v1.SampleNodeResponse.waiting_replicas:type_name -> parakv.v1.WaitingReplica
-	6,  // 4: parakv.v1.SampleNodeResponse.awaited_nodes:type_name -> parakv.v1.AwaitedNode
-	0,  // 5: parakv.v1.SampleNodeResponse.loss_signs:type_name -> parakv.v1.LossSign
-	19, // 6: parakv.v1.SampleNodeResponse.window_event_counts:type_name -> parakv.v1.SampleNodeResponse.WindowEventCountsEntry
-	7,  // 7: parakv.v1.SampleNodeResponse.commit_latencies:type_name -> parakv.v1.LatencyBucket
-	7,  // 8: parakv.v1.SampleNodeResponse.consensus_latencies:type_name -> parakv.v1.LatencyBucket
-	8,  // 9: parakv.v1.SampleNodeResponse.hot_keys:type_name -> parakv.v1.HotKey
-	10, // 10: parakv.v1.ListGroupsResponse.groups:type_name -> parakv.v1.GroupDescription
-	1,  // 11: parakv.v1.InspectTransactionResponse.state:type_name -> parakv.v1.TransactionState
-	2,  // 12: parakv.v1.Lock.mode:type_name -> parakv.v1.LockMode
-	15, // 13: parakv.v1.LockHolder.locks:type_name -> parakv.v1.Lock
-	16, // 14: parakv.v1.ListLocksResponse.holders:type_name -> parakv.v1.LockHolder
-	17, // 15: parakv.v1.ListLocksResponse.waits:type_name -> parakv.v1.LockWait
-	3,  // 16: parakv.v1.Monitoring.SampleNode:input_type -> parakv.v1.SampleNodeRequest
-	9,  // 17: parakv.v1.Monitoring.ListGroups:input_type -> parakv.v1.ListGroupsRequest
-	12, // 18: parakv.v1.Monitoring.InspectTransaction:input_type -> parakv.v1.InspectTransactionRequest
-	14, // 19: parakv.v1.Monitoring.ListLocks:input_type -> parakv.v1.ListLocksRequest
-	4,  // 20: parakv.v1.Monitoring.SampleNode:output_type -> parakv.v1.SampleNodeResponse
-	11, // 21: parakv.v1.Monitoring.ListGroups:output_type -> parakv.v1.ListGroupsResponse
-	13, // 22: parakv.v1.Monitoring.InspectTransaction:output_type -> parakv.v1.InspectTransactionResponse
-	18, // 23: parakv.v1.Monitoring.ListLocks:output_type -> parakv.v1.ListLocksResponse
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 4: parakv.v1.SampleNodeResponse.leaderless_replicas:type_name -> parakv.v1.LeaderlessReplica
+	7,  // 5: parakv.v1.SampleNodeResponse.awaited_nodes:type_name -> parakv.v1.AwaitedNode
+	0,  // 6: parakv.v1.SampleNodeResponse.loss_signs:type_name -> parakv.v1.LossSign
+	20, // 7: parakv.v1.SampleNodeResponse.window_event_counts:type_name -> parakv.v1.SampleNodeResponse.WindowEventCountsEntry
+	8,  // 8: parakv.v1.SampleNodeResponse.commit_latencies:type_name -> parakv.v1.LatencyBucket
+	8,  // 9: parakv.v1.SampleNodeResponse.consensus_latencies:type_name -> parakv.v1.LatencyBucket
+	9,  // 10: parakv.v1.SampleNodeResponse.hot_keys:type_name -> parakv.v1.HotKey
+	11, // 11: parakv.v1.ListGroupsResponse.groups:type_name -> parakv.v1.GroupDescription
+	1,  // 12: parakv.v1.InspectTransactionResponse.state:type_name -> parakv.v1.TransactionState
+	2,  // 13: parakv.v1.Lock.mode:type_name -> parakv.v1.LockMode
+	16, // 14: parakv.v1.LockHolder.locks:type_name -> parakv.v1.Lock
+	17, // 15: parakv.v1.ListLocksResponse.holders:type_name -> parakv.v1.LockHolder
+	18, // 16: parakv.v1.ListLocksResponse.waits:type_name -> parakv.v1.LockWait
+	3,  // 17: parakv.v1.Monitoring.SampleNode:input_type -> parakv.v1.SampleNodeRequest
+	10, // 18: parakv.v1.Monitoring.ListGroups:input_type -> parakv.v1.ListGroupsRequest
+	13, // 19: parakv.v1.Monitoring.InspectTransaction:input_type -> parakv.v1.InspectTransactionRequest
+	15, // 20: parakv.v1.Monitoring.ListLocks:input_type -> parakv.v1.ListLocksRequest
+	4,  // 21: parakv.v1.Monitoring.SampleNode:output_type -> parakv.v1.SampleNodeResponse
+	12, // 22: parakv.v1.Monitoring.ListGroups:output_type -> parakv.v1.ListGroupsResponse
+	14, // 23: parakv.v1.Monitoring.InspectTransaction:output_type -> parakv.v1.InspectTransactionResponse
+	19, // 24: parakv.v1.Monitoring.ListLocks:output_type -> parakv.v1.ListLocksResponse
+	21, // [21:25] is the sub-list for method output_type
+	17, // [17:21] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_monitoring_proto_init() }
@@ -1443,7 +1521,7 @@ func file_parakv_v1_monitoring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_monitoring_proto_rawDesc), len(file_parakv_v1_monitoring_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -13,6 +13,8 @@ import (
 // reportBuilder holds what a Report is derived from.
 type reportBuilder struct {
 	Report
+	// latestReplicas has the leaderless replica of each group that has applied the most.
+	latestReplicas map[uint32]*parakvv1.LeaderlessReplica
 	// awaitedNodeIDs, unconfirmedNodeIDs and contradictedNodeIDs are indexed by group ID.
 	awaitedNodeIDs, unconfirmedNodeIDs, contradictedNodeIDs map[uint32][]uint32
 	// awaitedNodes is indexed by node ID.
@@ -28,7 +30,7 @@ func buildReport(cluster *parakvv1.GetClusterResponse, samples []nodeSample, win
 	b := &reportBuilder{
 		Report:         Report{Initialized: cluster != nil, GroupCount: cluster.GetGroupCount(), Problems: []string{}, DegradedGroups: []Group{}, OldestLocks: []LockHolder{}},
 		awaitedNodeIDs: map[uint32][]uint32{}, unconfirmedNodeIDs: map[uint32][]uint32{}, contradictedNodeIDs: map[uint32][]uint32{},
-		awaitedNodes: map[uint32]*parakvv1.AwaitedNode{}, abandonedNodeIDs: map[uint32]bool{},
+		awaitedNodes: map[uint32]*parakvv1.AwaitedNode{}, abandonedNodeIDs: map[uint32]bool{}, latestReplicas: map[uint32]*parakvv1.LeaderlessReplica{},
 		upNodeIDs: map[uint32]bool{}, leasedGroupIDs: map[uint32]bool{}, underReplicatedGroupIDs: map[uint32]bool{},
 	}
 	if b.Initialized {
@@ -131,6 +133,11 @@ func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
 	for _, groupID := range response.ContradictedGroupIds {
 		b.contradictedNodeIDs[groupID] = MergeNodeIDs(b.contradictedNodeIDs[groupID], status.NodeId)
 	}
+	for _, replica := range response.LeaderlessReplicas {
+		if replica.AppliedIndex > b.latestReplicas[replica.GroupId].GetAppliedIndex() {
+			b.latestReplicas[replica.GroupId] = replica
+		}
+	}
 	for _, groupID := range response.UnderReplicatedGroupIds {
 		b.underReplicatedGroupIDs[groupID] = true
 	}
@@ -181,6 +188,10 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	var contradictedNodeIDs []uint32
 	for _, description := range descriptions {
 		group := Group{GroupID: description.GroupId, RangeCount: description.RangeCount, ReplicaNodeIDs: slices.Sorted(slices.Values(description.ReplicaNodeIds))}
+		if !b.leasedGroupIDs[group.GroupID] {
+			// The directory lists the destination of a move, but the group needs a majority of its present voters.
+			group.ReplicaNodeIDs = MergeNodeIDs(group.ReplicaNodeIDs, b.latestReplicas[group.GroupID].GetVoterNodeIds()...)
+		}
 		group.DownNodeIDs = slices.DeleteFunc(slices.Clone(group.ReplicaNodeIDs), func(nodeID uint32) bool { return b.upNodeIDs[nodeID] })
 		group.AwaitedNodeIDs, group.ContradictedNodeIDs = b.awaitedNodeIDs[group.GroupID], b.contradictedNodeIDs[group.GroupID]
 		group.UnconfirmedNodeIDs = b.unconfirmedNodeIDs[group.GroupID]

@@ -41,6 +41,8 @@ type Description struct {
 	IsContradicted bool
 	// HasRowGaps is set while it votes and appends, but still receives the rows of a snapshot.
 	HasRowGaps bool
+	// IsLeaderless is set if it has no lease and supports no live leader.
+	IsLeaderless bool
 }
 
 // DescribeReplicas appends a Description of each replica.
@@ -55,7 +57,7 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 		isConnectedLeader := r.leadership != nil && slices.ContainsFunc(r.membership.Voters, r.isReachablePeer)
 		d.IsUnderReplicated = (d.HasLease || isConnectedLeader) && r.isUnderReplicated()
 		d.AwaitedNodes, d.IsCommitStalled, d.IsContradicted = r.listAwaitedNodes(), r.isCommitStalled(), r.isContradicted
-		d.HasRowGaps = r.hasRowGaps()
+		d.HasRowGaps, d.IsLeaderless = r.hasRowGaps(), !d.HasLease && r.getLiveLeader() == 0
 		d.LockCount, d.RecordCount, d.StagingCoordinators = r.state.CountLocksAndRecords()
 		d.StagingCount = len(d.StagingCoordinators)
 		descriptions = append(descriptions, d)
