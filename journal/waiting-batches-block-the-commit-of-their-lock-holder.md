@@ -9,6 +9,7 @@
 **Fix.** While a stream has open transactions, it is read up to twice those limits. Above the limits themselves, only later steps and
 outcome queries run, and other requests get `OVERLOADED`.
 
-**Test.** `TestStreamReadsTheCommitThatItsOtherRequestsWaitFor` failed before the fix. The finder's script exits 0.
+**Test.** `TestStreamReadsTheCommitThatItsOtherRequestsWaitFor` hangs without the fix. Its first version held the key with a read for
+update, whose lock is not replicated, and twice got a conflict on busy cores. It holds a write lock instead. The finder's script exits 0.
 
 **Cost.** Such a stream rejects requests that it would have delayed.

@@ -21,10 +21,11 @@ func runOnBothStreams(t *testing.T, test func(t *testing.T, stream parakvv1.KeyV
 func TestStreamReadsTheCommitThatItsOtherRequestsWaitFor(t *testing.T) {
 	runOnBothStreams(t, func(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) {
 		node, key := connectSharedNode(t), newKeyFactory()
-		id, lockingStep := node.createTransactionID(key("a")), makeGetStep(key("a"))
-		lockingStep.GetGet().ForUpdate = true
-		sendRequests(t, stream, makeStepRequest(id, makeLongBegin(), lockingStep))
+		waitForLocks(t, sharedCluster, false)
+		id := node.createTransactionID(key("a"))
+		sendRequests(t, stream, makeStepRequest(id, makeLongBegin(), makeWriteStep(makePut(key("a"), "locked"))))
 		receiveResponses(t, stream, 1)
+		waitForLocks(t, sharedCluster, true)
 		// An unknown field fills the stream's limit, and no other budget.
 		const batchCount = 70
 		padding := protowire.AppendString(protowire.AppendTag(nil, 100, protowire.BytesType), strings.Repeat("p", 1<<20))
@@ -48,16 +49,23 @@ func TestMissingHeartbeatsRollBackOnlyTheTransactionsThatAnnouncedThem(t *testin
 		node, key := connectSharedNode(t), newKeyFactory()
 		silentID, plainID, begin := node.createTransactionID(key("a")), node.createTransactionID(key("b")), makeLongBegin()
 		begin.SendsHeartbeats = true
-		lockingStep := makeGetStep(key("a"))
-		lockingStep.GetGet().ForUpdate = true
-		sendRequests(t, stream, makeStepRequest(silentID, begin, lockingStep), makeStepRequest(plainID, makeLongBegin(), makeWriteStep(makePut(key("b"), "plain"))))
-		receiveResponses(t, stream, 2)
-		node.commitPuts(makePut(key("a"), "other"))
-
-		sendRequests(t, stream, makeStepRequest(silentID, nil, makeCommitStep()), makeStepRequest(plainID, nil, makeCommitStep()))
-		if responses := receiveResponses(t, stream, 2); responses[0].GetError().GetReason() != parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || responses[1].GetError() != nil {
-			t.Fatalf("responses=%v, expected UNAVAILABLE and a commit", responses)
+		waitForLocks(t, sharedCluster, false)
+		sendRequests(t, stream, makeStepRequest(plainID, makeLongBegin(), makeWriteStep(makePut(key("b"), "plain"))))
+		receiveResponses(t, stream, 1)
+		waitForLocks(t, sharedCluster, true)
+		// The step locks one key and waits for the other, so only its abort gives it a response.
+		waitingStep := makeGetStep(key("b"))
+		waitingStep.Operations = []*parakvv1.Operation{makePut(key("a"), "silent")}
+		sendRequests(t, stream, makeStepRequest(silentID, begin, waitingStep))
+		if failure := receiveResponses(t, stream, 1)[0].GetError(); failure.GetReason() != parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || !strings.Contains(failure.Message, "no heartbeat") {
+			t.Fatalf("failure=%v, expected UNAVAILABLE for the missing heartbeats", failure)
 		}
+
+		sendRequests(t, stream, makeStepRequest(plainID, nil, makeCommitStep()))
+		receiveResponses(t, stream, 1)
+		waitForLocks(t, sharedCluster, false)
+		node.requireValue(key("a"), "")
+		node.requireValue(key("b"), "plain")
 	})
 }
 
