@@ -20,3 +20,5 @@ bounds each latency by 400 ms of simulated time. Six of its nine cases fail at d
 Delaying those wounds by 20 ms raised the test's worst latency from 91 to 235 ms. The leaseholder instead tells the coordinator that the wait has ended: 66 ms.
 
 **Costs.** That notice is one more message per Prepare that has waited, and a new field in the peer protocol. Adds pause while a writer of several hot keys drains and holds them.
+On four shared cores, `parakv bench --local --accounts 100000 --fee-accounts 1 --rate 4000` failed no transfer before or after. It used 488 and 514 µs
+of CPU per transfer, in one run each, and the second build also had other fixes.

@@ -15,5 +15,6 @@ with a key of those conflicts. The reservation is only in memory, and the commit
 **Failed attempt.** With shared reservations, transactions that also insert into the span aborted each other. At 125 per second in the simulation they took
 up to 7.4 s, and adds up to 3.8 s. Reservations therefore exclude each other, and waiting writers go first between two: 3.4 s without a failure, and 60 ms for adds.
 
-**Costs.** Writers of the span wait for the scanning transaction. Such transactions commit one at a time, so a sustained excess still times out.
+**Costs.** Writers of the span wait for the scanning transaction. Such transactions commit one at a time, so a sustained excess is refused with
+`OVERLOADED`, like that of a key. Without that limit it timed out, which `TestExcessScansForUpdateAreRefusedInsteadOfTimingOut` shows.
 Without the adds, the same overload took up to 2.2 s, against 1.2 s with 23 of 250 refused before.

@@ -202,11 +202,16 @@ func (m *ReadClock) Code(c *codec.Codec) {
 // ClockResult responds to a ReadClock with a timestamp above those locks' commits.
 type ClockResult struct {
 	Timestamp hlc.Timestamp
+	// QueueKey is set instead if too many transactions wait to reserve spans.
+	QueueKey []byte
 }
 
 func (*ClockResult) GetKind() Kind { return KindClockResult }
 
-func (m *ClockResult) Code(c *codec.Codec) { codec.Fixed(c, &m.Timestamp) }
+func (m *ClockResult) Code(c *codec.Codec) {
+	codec.Fixed(c, &m.Timestamp)
+	c.Bytes(&m.QueueKey)
+}
 
 // HistoryExpired responds to a Read, Scan or Validate whose Timestamp is below the
 // Horizon of the leaseholder's garbage collection.

@@ -16,8 +16,10 @@ func (t *transaction) reserveSpan(r *reader, span kv.Span, done func()) {
 	for _, share := range shares {
 		t.lockedGroups = append(t.lockedGroups, share.group)
 		request := &wire.ReadClock{Reader: r.transaction, Spans: share.spans, Generation: t.context.Directory.Groups[share.group].Generation, Reserve: true}
-		startCall(r, share.group, request, func(*wire.ClockResult) {
-			if pendingCount--; pendingCount == 0 {
+		startCall(r, share.group, request, func(result *wire.ClockResult) {
+			if len(result.QueueKey) > 0 {
+				r.fail(newQueueFullError(result.QueueKey))
+			} else if pendingCount--; pendingCount == 0 {
 				done()
 			}
 		})

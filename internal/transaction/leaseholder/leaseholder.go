@@ -93,6 +93,7 @@ type Leaseholder struct {
 	next     *proposal
 	proposed []*proposal
 
+	reservationPace reservationPace
 	handoverState
 	writeUsage
 }

@@ -3,6 +3,7 @@ package leaseholder
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -102,7 +103,11 @@ func (l *Leaseholder) isDuplicate(r *request, write *kv.Write, blocker *locktabl
 // isQueueFull reports whether a new request for an exclusive lock would wait for over half of its time. In a longer
 // queue, the lock would pass from one expiring transaction to the next, and none would commit.
 func (l *Leaseholder) isQueueFull(r *request, key []byte) bool {
-	isFull := !r.hasWaited && 2*l.locks.EstimateWait(r.Owner, key) > r.Owner.Transaction.ID.Deadline.Sub(r.evaluatedAt)
+	return !r.hasWaited && l.isWaitTooLong(r, l.locks.EstimateWait(r.Owner, key))
+}
+
+func (l *Leaseholder) isWaitTooLong(r *request, wait time.Duration) bool {
+	isFull := 2*wait > r.Owner.Transaction.ID.Deadline.Sub(r.evaluatedAt)
 	if isFull {
 		l.Context.Metrics.Count(metrics.RequestShed)
 	}

@@ -32,8 +32,8 @@ type request struct {
 	woundedAllAt hlc.Timestamp
 	// claimsAll is set once a span or a second key has blocked the request.
 	claimsAll bool
-	// followsReservation is set while a reservation of spans waits for another.
-	followsReservation bool
+	// followsReservation is set once a reservation of spans has waited for another, and mustYield until it has then paused.
+	followsReservation, mustYield bool
 	// blockedKey is the key that the request last waited for.
 	blockedKey []byte
 	// isRetained is set once the request has outlived its delivery, and hasWaited once that was for a lock.

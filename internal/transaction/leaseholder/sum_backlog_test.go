@@ -1,12 +1,14 @@
 package leaseholder_test
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -53,14 +55,19 @@ func TestEndOfAnOldAddStoresFewSumsPerEntry(t *testing.T) {
 	g.requireReadValue(g.sendRequest(makeSnapshotRead("fees", last)), strconv.Itoa(heldDeltaCount))
 }
 
+func (g *testGroup) overwritePendingAdd(pending *wire.Prepare) (*wire.Prepare, wire.CallID) {
+	put := g.makePrepare(makePut("fees", "7"))
+	put.Transaction, put.Sequence = pending.Transaction, 2
+	call := g.sendRequest(put)
+	g.applyEntries()
+	return put, call
+}
+
 func TestPutAfterAnOwnAddConflictsOnlyAboveTheLimitOnDeltas(t *testing.T) {
 	for addCount, expected := range map[int]wire.PrepareStatus{5000: wire.PrepareReplicated, heldDeltaCount: wire.PrepareConflict} {
 		g := startGroup(t)
 		pending, last := g.commitAddsBehindPendingAdd(addCount)
-		put := g.makePrepare(makePut("fees", "7"))
-		put.Transaction, put.Sequence = pending.Transaction, 2
-		call := g.sendRequest(put)
-		g.applyEntries()
+		put, call := g.overwritePendingAdd(pending)
 		if lockTimestamp := g.requireStatus(call, expected); expected == wire.PrepareReplicated {
 			g.sendResolve(put, command.MakeCommit(lockTimestamp))
 			g.applyEntries()
@@ -68,6 +75,17 @@ func TestPutAfterAnOwnAddConflictsOnlyAboveTheLimitOnDeltas(t *testing.T) {
 			g.requireReadValue(g.sendRequest(makeSnapshotRead("fees", last)), strconv.Itoa(addCount))
 		}
 	}
+}
+
+func TestPutAfterAnOwnAddBehindManyDeltasIsAccepted(t *testing.T) {
+	g := startGroup(t)
+	pending, _ := g.commitAddsBehindPendingAdd(heldDeltaCount)
+	_, call := g.overwritePendingAdd(pending)
+	var violation error
+	if status := requireResponse[*wire.PrepareResult](g, call).Status; status != wire.PrepareReplicated {
+		violation = fmt.Errorf("prepare_status=%d, expected %d", status, wire.PrepareReplicated)
+	}
+	testcheck.ExpectFailure(t, "A transaction cannot overwrite its own add after 131,040 later adds", violation)
 }
 
 func TestSpentDeltaBudgetRefusesOnlyAddsBehindAnOldAdd(t *testing.T) {

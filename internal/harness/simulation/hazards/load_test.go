@@ -15,6 +15,8 @@ type loadStep func(*transaction) call
 type requestStream struct {
 	name     string
 	interval time.Duration
+	// timeout is that of each attempt, or zero for the default.
+	timeout time.Duration
 	// listSteps gets a key that no other transaction uses.
 	listSteps func(uniqueKey string, isRetry bool) []loadStep
 
@@ -66,7 +68,7 @@ func (s *script) startStream(stream *requestStream) *requestStream {
 }
 
 func (s *script) startAttempt(stream *requestStream, uniqueKey string, startedAt time.Duration, priority uint64) {
-	attempt, steps := s.beginTransaction(s.rival, uniqueKey), stream.listSteps(uniqueKey, priority != 0)
+	attempt, steps := s.createTransaction(s.rival, uniqueKey, cmp.Or(stream.timeout, parakvv1.DefaultTransactionTimeout)), stream.listSteps(uniqueKey, priority != 0)
 	attempt.begin.Options = &parakvv1.TransactionOptions{Priority: priority}
 	pending := steps[0](attempt)
 	var pollResponse func()

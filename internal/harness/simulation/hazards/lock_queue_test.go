@@ -98,3 +98,14 @@ func TestWriterOfSeveralKeysHoldsBackNoAddsWhileItIsStalled(t *testing.T) {
 	s.stopStreams(stalledLockAge, earlier...)
 	s.requireStreamsCommit(later)
 }
+
+func TestExcessScansForUpdateAreRefusedInsteadOfTimingOut(t *testing.T) {
+	s := startScript(t)
+	scans := s.startStream(&requestStream{name: "scan", interval: 5 * time.Millisecond, timeout: time.Second, listSteps: func(uniqueKey string, _ bool) []loadStep {
+		return []loadStep{makeScanStep(&parakvv1.ScanRequest{Span: makePrefixSpan(bob), ForUpdate: true}), makeCommitStep(makePut(bob+"/"+uniqueKey, ""))}
+	}})
+	s.runFor(3 * scans.timeout)
+	s.stopStreams(scans.timeout, scans)
+	requireEqual(s, "timeout_count", scans.failures[reasonUnavailable], 0)
+	requireBelow(s, "refused_count", scans.failures[parakvv1.ErrorReason_ERROR_REASON_OVERLOADED], scans.startedCount*4/5)
+}

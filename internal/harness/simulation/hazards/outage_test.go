@@ -1,10 +1,12 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -30,6 +32,23 @@ func TestFirstCommitAfterAMajorityLossLocksNoHealthyKey(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFirstCommitAfterAllReplicasFallSilentLocksNoHealthyKey(t *testing.T) {
+	s := startScript(t)
+	s.runFor(3 * time.Second)
+	leader, first, second := s.getInitialMembers(bob)
+	for _, host := range []*simulation.Host{leader, first, second} {
+		host.Pause()
+	}
+	s.runFor(3 * time.Second)
+	s.submitBatch(s.coordinator, makeAdd(bob, -10), makeAdd(alice, 10))
+	s.runFor(quietPeriod)
+	var violation error
+	if lockCount := s.awaitLeaseholder(alice).LockCount; lockCount > 0 {
+		violation = fmt.Errorf("a healthy group has lock_count=%d, expected 0", lockCount)
+	}
+	testcheck.ExpectFailure(t, "A commit to a group whose three replicas are all silent locks healthy keys", violation)
 }
 
 func TestCommitThatScannedAGroupWithoutAMajorityLocksNoHealthyKey(t *testing.T) {
