@@ -13,6 +13,9 @@ Its leader [suspends](one-nearly-full-disk-stops-writes.md) it, and a learner to
 **Tests.** `TestSuspendedVoterRejoinsTheMajorityWithoutItsRows` and `TestLearnerWithAnExhaustedDiskGetsNoEntries` fail without the fix.
 The finder's script passes with 109 MiB free.
 
+**Failed attempt.** At first only the leader that had suspended the voter replaced its entries with the state. A variant of the script that kills a
+leaseholder still filled the disk, because the successor sent all that it had retained. The first rejected append has the same effect.
+
 **Rejected.** Pausing at the reserve itself: a replica with a row gap collects no garbage, so a short absence would keep a full node full after any deletes.
 
 **Cost.** The node's groups stay under-replicated until it has space, or its replicas have moved.

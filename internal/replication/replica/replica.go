@@ -218,7 +218,9 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 				r.group, message.From.Node(), message.Commit, r.log.GetLastIndex()))
 			return
 		}
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgAppResp:
+		r.observeRejectedAppend(message)
+	case raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 	default:
 		return
 	}

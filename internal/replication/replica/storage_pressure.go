@@ -67,14 +67,28 @@ func (r *Replica) shouldSuspend(f *follower) bool {
 	})
 }
 
-// resumeAppends sends a follower without disk space the state in place of many entries. It fetches their rows once it has space.
 func (r *Replica) resumeAppends(f *follower) {
-	if r.getStoragePressure(f.id) == wire.PressureDiskExhausted && f.matchIndex >= r.log.GetCompactedIndex() &&
-		f.matchIndex+uint64(countEntriesWithin(r.log.GetEntriesAfter(f.matchIndex), maxCatchUpWindowBytes)) < r.appliedIndex {
-		r.log.CompactThrough(r.appliedIndex)
-	}
+	r.compactLogIfExhausted(f.id, f.matchIndex)
 	r.sendRaftHeartbeat()
 	r.activate()
+}
+
+// observeRejectedAppend precedes the library's step. Only a rejection tells a new leader how far a follower lags.
+func (r *Replica) observeRejectedAppend(response *wire.Raft) {
+	if r.leadership != nil && response.Reject && response.Term == r.term {
+		r.compactLogIfExhausted(response.From, response.RejectHint)
+	}
+}
+
+// compactLogIfExhausted makes a follower without disk space, whose log ends at lastIndex, get
+// the state in place of many entries. It fetches their rows once it has space.
+func (r *Replica) compactLogIfExhausted(id kv.ReplicaID, lastIndex uint64) {
+	if r.getStoragePressure(id) != wire.PressureDiskExhausted || r.isLogOnly() || lastIndex < r.log.GetCompactedIndex() || lastIndex >= r.appliedIndex {
+		return
+	}
+	if lastIndex+uint64(countEntriesWithin(r.log.GetEntriesAfter(lastIndex), maxCatchUpWindowBytes)) < r.appliedIndex {
+		r.log.CompactThrough(r.appliedIndex)
+	}
 }
 
 // isWithheld reports whether message is an append to a suspended follower, or a response that would cause one.

@@ -96,19 +96,26 @@ func TestFullDisksOfAMajorityAbortTheWholeTransferButNoDelete(t *testing.T) {
 }
 
 func TestSuspendedVoterRejoinsTheMajorityWithoutItsRows(t *testing.T) {
-	s := startScript(t)
-	_, exhausted, other := s.getInitialMembers(bob)
-	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, exhausted)
-	s.commitBatch(makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10))...)
-	s.commitBatch(makePut("bob/old", "value"))
-	rows := s.recordMessages(messages{class: snapshotRows, to: exhausted})
-	crashHosts(other)
-	s.runFor(time.Second)
+	for name, isLeaderLost := range map[string]bool{"under the same leader": false, "under a new leader": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			leader, exhausted, other := s.getInitialMembers(bob)
+			if isLeaderLost {
+				other = leader
+			}
+			s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, exhausted)
+			s.commitBatch(makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10))...)
+			s.commitBatch(makePut("bob/old", "value"))
+			rows := s.recordMessages(messages{class: snapshotRows, to: exhausted})
+			crashHosts(other)
+			s.runFor(time.Second)
 
-	s.requireOnlyDeletesCommit()
-	s.runFor(time.Second)
-	requireEqual(s, "has_row_gaps", s.inspectReplica(bob, exhausted).HasRowGaps, true)
-	requireEqual(s, "row_chunk_count", rows.countMessages(), 0)
+			s.requireOnlyDeletesCommit()
+			s.runFor(time.Second)
+			requireEqual(s, "has_row_gaps", s.inspectReplica(bob, exhausted).HasRowGaps, true)
+			requireEqual(s, "row_chunk_count", rows.countMessages(), 0)
+		})
+	}
 }
 
 func TestSuspendedVoterResumesIfTheOtherFollowerAcknowledgesNothing(t *testing.T) {
