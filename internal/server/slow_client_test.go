@@ -101,3 +101,19 @@ func TestUnreadResponsesAreBoundedAcrossCalls(t *testing.T) {
 	// The node closes the stalled connection, which makes room for other clients.
 	waitUntil(t, func() error { return getError(node.Get(t.Context(), request)) })
 }
+
+func TestInputOfEndedCallsLeavesTheBufferBudget(t *testing.T) {
+	node, key := connectSharedNode(t), newKeyFactory()
+	value := strings.Repeat("v", parakvv1.MaxValueBytes)
+	node.commitPuts(makePut(key("a"), value))
+	for range 8 {
+		node.openMultiplex(t.Context())
+	}
+	for range 2 * shedBufferedBytes / len(value) / 3 {
+		// The node never decodes the steps behind the invalid one.
+		unread := makeWriteStep(makePut(key("b"), value))
+		_, err := runSteps(node.openTransact(t.Context()), makeGetStep(key("b")), makeGetStep(key("c")), makeGetStep(nil), unread, unread, unread)
+		requireFailure(t, err, codes.InvalidArgument, parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT)
+	}
+	requireNoError(t, getError(node.Get(t.Context(), &parakvv1.GetRequest{Keys: [][]byte{key("a")}})))
+}

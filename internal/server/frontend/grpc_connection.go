@@ -1,34 +1,40 @@
 package frontend
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/stats"
-
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
-
-// maxCallInputBytes is what gRPC can buffer for one call: an incomplete message, and a window behind it.
-const maxCallInputBytes = parakvv1.MaxMessageBytes + flowControlBytes
 
 // grpcConnection counts the bytes that gRPC has received and not yet decoded. gRPC does not report or limit
 // them: it extends a stream's window to a whole message, and the connection's window at each receipt.
 type grpcConnection struct {
 	net.Conn
 	account *bufferAccount
-	// frames belongs to the reader.
-	frames dataFrameCounter
+	// These belong to gRPC's reader. unread has left the socket, and openedStreamID is that of the latest HEADERS frame.
+	input          frameScanner
+	unread         []byte
+	openedStreamID uint32
+	// output belongs to gRPC's writer.
+	output    frameScanner
+	callCount atomic.Int64
 
 	mutex sync.Mutex
-	// receivedBytes counts the payload of all DATA frames.
-	receivedBytes int64
-	// inputBytes includes what gRPC has discarded with a cancelled call, until too few calls remain to hold that much.
-	inputBytes, callCount int
+	// streams has each call's stream until it ends on the wire. gRPC buffers its input until then, also after the call.
+	streams map[uint32]*streamInput
 }
+
+// streamInput counts the messages of one stream, with their prefixes.
+type streamInput struct{ receivedBytes, undecodedBytes int }
+
+// streamIDKey is the context key of a call's stream ID.
+type streamIDKey struct{}
 
 // accountingCredentials wraps each connection in a grpcConnection.
 type accountingCredentials struct {
@@ -42,7 +48,7 @@ func (a accountingCredentials) ServerHandshake(socket net.Conn) (net.Conn, crede
 		return nil, nil, err
 	}
 	account := a.frontend.openBufferAccount(socket.RemoteAddr(), func(error) { socket.Close() })
-	return &grpcConnection{Conn: socket, account: account, frames: dataFrameCounter{remainingBytes: http2PrefaceBytes}}, info, nil
+	return &grpcConnection{Conn: socket, account: account, input: frameScanner{remainingBytes: http2PrefaceBytes}, streams: map[uint32]*streamInput{}}, info, nil
 }
 
 // connectionAddress leads from the peer.Peer of a call to its connection.
@@ -64,39 +70,82 @@ func (c *grpcConnection) Close() error {
 	return c.Conn.Close()
 }
 
-func (c *grpcConnection) Read(buffer []byte) (int, error) {
-	byteCount, err := c.Conn.Read(buffer)
-	c.updateInput(c.frames.countPayloadBytes(buffer[:byteCount]), 0)
-	return byteCount, err
-}
-
-// updateInput takes negative numbers for decoded bytes and ended calls.
-func (c *grpcConnection) updateInput(addedBytes, addedCallCount int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	previousBytes := c.inputBytes
-	c.receivedBytes += int64(max(addedBytes, 0))
-	if c.inputBytes, c.callCount = max(c.inputBytes+addedBytes, 0), c.callCount+addedCallCount; addedBytes > 0 || addedCallCount < 0 {
-		// The calls of the latest read may not have started yet.
-		c.inputBytes = min(c.inputBytes, c.callCount*maxCallInputBytes+addedBytes)
+// Read returns nothing beyond the end of a frame. gRPC starts a call before it reads further,
+// so trackCall finds the call's stream in openedStreamID, ahead of its DATA frames.
+func (c *grpcConnection) Read(buffer []byte) (byteCount int, err error) {
+	input := c.unread
+	if len(input) == 0 {
+		// The socket repeats an error that comes with bytes.
+		if byteCount, err = c.Conn.Read(buffer); byteCount == 0 {
+			return 0, err
+		}
+		input = buffer[:byteCount]
 	}
-	c.account.addBytes(c.inputBytes - previousBytes)
+	part := c.input.scanPart(input[:min(len(input), len(buffer))])
+	switch part.frameType {
+	case http2HeadersType:
+		c.openedStreamID = part.streamID
+	case http2ResetType:
+		c.endStream(part.streamID)
+	default:
+		c.addInput(part.streamID, part.dataBytes)
+	}
+	if len(c.unread) == 0 {
+		c.unread = bytes.Clone(input[part.byteCount:])
+	} else {
+		c.unread = input[copy(buffer, input[:part.byteCount]):]
+	}
+	return part.byteCount, nil
 }
 
-func (c *grpcConnection) hasCalls() bool {
+func (c *grpcConnection) Write(output []byte) (int, error) {
+	for remaining := output; len(remaining) > 0; {
+		part := c.output.scanPart(remaining)
+		if part.frameType == http2ResetType || (part.frameType == http2HeadersType && part.flags&http2EndStreamFlag != 0) {
+			c.endStream(part.streamID)
+		}
+		remaining = remaining[part.byteCount:]
+	}
+	return c.Conn.Write(output)
+}
+
+// trackCall must run on gRPC's reader, as a tap handler does. It returns the context of the call.
+func (c *grpcConnection) trackCall(ctx context.Context) context.Context {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.callCount > 0
+	c.streams[c.openedStreamID] = &streamInput{}
+	return context.WithValue(ctx, streamIDKey{}, c.openedStreamID)
 }
 
-// makeUploadDetector returns a function that reports whether bytes are undecoded, and some have arrived since its previous call.
-func (c *grpcConnection) makeUploadDetector() func() bool {
-	var previousBytes int64
-	return func() bool {
+// addInput takes a negative byteCount for decoded bytes. It ignores a stream that has ended.
+func (c *grpcConnection) addInput(streamID uint32, byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if stream := c.streams[streamID]; stream != nil {
+		stream.receivedBytes += max(byteCount, 0)
+		stream.undecodedBytes += byteCount
+		c.account.addBytes(byteCount)
+	}
+}
+
+func (c *grpcConnection) endStream(streamID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if stream := c.streams[streamID]; stream != nil {
+		c.account.addBytes(-stream.undecodedBytes)
+		delete(c.streams, streamID)
+	}
+}
+
+// makeUploadDetector returns a function that reports whether the call of ctx has received bytes since its previous result.
+func makeUploadDetector(ctx context.Context) func() bool {
+	c, streamID, previousBytes := getConnection(ctx), ctx.Value(streamIDKey{}).(uint32), 0
+	return func() (isUploading bool) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		isUploading := c.inputBytes > 0 && c.receivedBytes > previousBytes
-		previousBytes = c.receivedBytes
+		if stream := c.streams[streamID]; stream != nil {
+			isUploading, previousBytes = stream.receivedBytes > previousBytes, stream.receivedBytes
+		}
 		return isUploading
 	}
 }
@@ -110,37 +159,6 @@ func (inputObserver) HandleConn(context.Context, stats.ConnStats)               
 
 func (inputObserver) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	if payload, isPayload := event.(*stats.InPayload); isPayload {
-		getConnection(ctx).updateInput(-payload.WireLength, 0)
+		getConnection(ctx).addInput(ctx.Value(streamIDKey{}).(uint32), -payload.WireLength)
 	}
-}
-
-// The framing of HTTP/2. A header starts with a length of 3 bytes and a type.
-const (
-	http2PrefaceBytes = 24
-	http2HeaderBytes  = 9
-	http2DataType     = 0
-)
-
-// dataFrameCounter follows the frames of an HTTP/2 client.
-type dataFrameCounter struct {
-	header      [http2HeaderBytes]byte
-	headerBytes int
-	// remainingBytes precede the next header.
-	remainingBytes int
-	isData         bool
-}
-
-// countPayloadBytes returns how many of the next bytes, input, are the payload of DATA frames.
-func (d *dataFrameCounter) countPayloadBytes(input []byte) (payloadBytes int) {
-	for len(input) > 0 {
-		skippedBytes := min(d.remainingBytes, len(input))
-		if d.remainingBytes -= skippedBytes; d.isData {
-			payloadBytes += skippedBytes
-		}
-		copiedBytes := copy(d.header[d.headerBytes:], input[skippedBytes:])
-		if d.headerBytes, input = d.headerBytes+copiedBytes, input[skippedBytes+copiedBytes:]; d.headerBytes == http2HeaderBytes {
-			d.headerBytes, d.remainingBytes, d.isData = 0, int(d.header[0])<<16|int(d.header[1])<<8|int(d.header[2]), d.header[3] == http2DataType
-		}
-	}
-	return payloadBytes
 }

@@ -54,7 +54,7 @@ func (f *Frontend) NewGRPCServer() *grpc.Server {
 // maxCallCount, so that other nodes and operators still reach the node.
 func (f *Frontend) startCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	connection := getConnection(ctx)
-	if f.callCount.Load() >= maxCallCount && connection.hasCalls() {
+	if f.callCount.Load() >= maxCallCount && connection.callCount.Load() > 0 {
 		// The status is not a definite failure, because another node may have received the same commit.
 		return ctx, status.Errorf(codes.Unavailable, "the node has max_call_count=%d gRPC calls in progress", maxCallCount)
 	}
@@ -63,10 +63,10 @@ func (f *Frontend) startCall(ctx context.Context, call *tap.Info) (context.Conte
 		return ctx, err
 	}
 	f.callCount.Add(1)
-	connection.updateInput(0, 1)
+	connection.callCount.Add(1)
 	context.AfterFunc(ctx, func() {
 		f.callCount.Add(-1)
-		connection.updateInput(0, -1)
+		connection.callCount.Add(-1)
 	})
-	return ctx, nil
+	return connection.trackCall(ctx), nil
 }

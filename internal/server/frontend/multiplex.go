@@ -29,7 +29,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	defer release()
 	defer context.AfterFunc(stream.Context(), func() { requests.fail(status.FromContextError(stream.Context().Err()).Err()) })()
 	var isSubmitting atomic.Bool
-	isUploading := getConnection(stream.Context()).makeUploadDetector()
+	isUploading := makeUploadDetector(stream.Context())
 	requests.hasPendingInput = func() bool { return isUploading() || isSubmitting.Load() }
 	// Returning cancels the stream, which ends the receiver.
 	go receiveFrames(stream, requests, &isSubmitting)
