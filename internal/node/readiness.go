@@ -34,8 +34,9 @@ func (n *Node) CollectReadiness(done func(Readiness)) {
 // node, because it has an empty disk and has displaced the nodes that had its address.
 func (s *shard) countMissingReplacements() (groupCount int) {
 	d := s.context.Directory
+	own := d.FindNode(s.node.id)
 	isPredecessor := func(node directory.Node) bool {
-		return node.ID < s.node.id && node.State == directory.NodeDisplaced && !node.Retired && node.Address == d.FindNode(s.node.id).Address
+		return node.ID < s.node.id && node.State == directory.NodeDisplaced && !node.Retired && node.Address == own.Address && node.Zone == own.Zone
 	}
 	if !slices.ContainsFunc(d.Nodes, isPredecessor) {
 		return 0
@@ -53,7 +54,7 @@ func (s *shard) countMissingReplacements() (groupCount int) {
 func (n *Node) AddWaitDetails(response *parakvv1.SampleNodeResponse, done func()) {
 	n.CollectReadiness(func(readiness Readiness) {
 		n.control.post(func() {
-			response.IsCatchingUp = readiness.IsCatchingUp()
+			response.IsCatchingUp, response.DirectoryVersion = readiness.IsCatchingUp(), n.GetDirectory().Version
 			response.IsStalled, response.IsIsolated = n.IsStalled(), n.liveness.IsIsolated()
 			if readiness.UnconfirmedCount > 0 {
 				response.LossSigns = n.control.lossSigns

@@ -254,6 +254,7 @@ type SampleNodeResponse struct {
 	PlacementState     NodeState            `protobuf:"varint,11,opt,name=placement_state,json=placementState,proto3,enum=parakv.v1.NodeState" json:"placement_state,omitempty"`
 	WaitingReplicas    []*WaitingReplica    `protobuf:"bytes,12,rep,name=waiting_replicas,json=waitingReplicas,proto3" json:"waiting_replicas,omitempty"`
 	LeaderlessReplicas []*LeaderlessReplica `protobuf:"bytes,26,rep,name=leaderless_replicas,json=leaderlessReplicas,proto3" json:"leaderless_replicas,omitempty"`
+	DirectoryVersion   uint64               `protobuf:"varint,27,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// Groups that this node leads, and that have committed none of their entries for a second.
 	StalledGroupIds []uint32 `protobuf:"varint,13,rep,packed,name=stalled_group_ids,json=stalledGroupIds,proto3" json:"stalled_group_ids,omitempty"`
 	// Groups whose replica here has stopped, because the leader lacks a committed entry.
@@ -369,6 +370,13 @@ func (x *SampleNodeResponse) GetLeaderlessReplicas() []*LeaderlessReplica {
 		return x.LeaderlessReplicas
 	}
 	return nil
+}
+
+func (x *SampleNodeResponse) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 func (x *SampleNodeResponse) GetStalledGroupIds() []uint32 {
@@ -1323,7 +1331,8 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\x1aparakv/v1/monitoring.proto\x12\tparakv.v1\x1a\x15parakv/v1/admin.proto\x1a\x19parakv/v1/placement.proto\"D\n" +
 	"\x11SampleNodeRequest\x12/\n" +
-	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\xd5\t\n" +
+	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\x82\n" +
+	"\n" +
 	"\x12SampleNodeResponse\x128\n" +
 	"\x06status\x18\x01 \x01(\v2 .parakv.v1.GetNodeStatusResponseR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12(\n" +
@@ -1334,7 +1343,8 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	" \x01(\bR\visRestoring\x12=\n" +
 	"\x0fplacement_state\x18\v \x01(\x0e2\x14.parakv.v1.NodeStateR\x0eplacementState\x12D\n" +
 	"\x10waiting_replicas\x18\f \x03(\v2\x19.parakv.v1.WaitingReplicaR\x0fwaitingReplicas\x12M\n" +
-	"\x13leaderless_replicas\x18\x1a \x03(\v2\x1c.parakv.v1.LeaderlessReplicaR\x12leaderlessReplicas\x12*\n" +
+	"\x13leaderless_replicas\x18\x1a \x03(\v2\x1c.parakv.v1.LeaderlessReplicaR\x12leaderlessReplicas\x12+\n" +
+	"\x11directory_version\x18\x1b \x01(\x04R\x10directoryVersion\x12*\n" +
 	"\x11stalled_group_ids\x18\r \x03(\rR\x0fstalledGroupIds\x124\n" +
 	"\x16contradicted_group_ids\x18\x0e \x03(\rR\x14contradictedGroupIds\x12;\n" +
 	"\rawaited_nodes\x18\x0f \x03(\v2\x16.parakv.v1.AwaitedNodeR\fawaitedNodes\x122\n" +

@@ -89,6 +89,13 @@ func (m *SampleNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.LeaderlessReplicas) > 0 {
 		for iNdEx := len(m.LeaderlessReplicas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LeaderlessReplicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1310,6 +1317,9 @@ func (m *SampleNodeResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DirectoryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2682,6 +2692,25 @@ func (m *SampleNodeResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryVersion", wireType)
+			}
+			m.DirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5640,6 +5669,25 @@ func (m *SampleNodeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryVersion", wireType)
+			}
+			m.DirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,12 +1,15 @@
 package clusterstatus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
@@ -39,7 +42,8 @@ func Collect(ctx context.Context, pool *adminclient.Pool, endpoints []string, wi
 			members = append(members, &parakvv1.NodeAddress{Address: endpoint})
 		}
 	}
-	report := buildReport(cluster, sampleNodes(ctx, pool, members, window), window)
+	cluster, samples := sampleLatestMembers(ctx, pool, cluster, members, window)
+	report := buildReport(cluster, samples, window)
 	if !report.Initialized {
 		if report.ReachableNodeCount == 0 {
 			return nil, describeErr
@@ -47,12 +51,54 @@ func Collect(ctx context.Context, pool *adminclient.Pool, endpoints []string, wi
 		report.Problems = append(report.Problems, "no endpoint is in a cluster; create one with 'parakv init'")
 		return &report.Report, nil
 	}
-	groups, err := listGroups(ctx, pool, report.listUpAddresses())
+	var addresses []string
+	for _, sample := range listUpSamplesByVersion(cluster, samples) {
+		addresses = append(addresses, sample.member.Address)
+	}
+	groups, err := listGroups(ctx, pool, addresses)
 	if err != nil {
 		return nil, err
 	}
 	report.addGroups(groups)
 	return &report.Report, nil
+}
+
+// sampleLatestMembers samples members. It starts again if one of them has a later directory with
+// other nodes, because the endpoint that described cluster may have been absent for long.
+func sampleLatestMembers(ctx context.Context, pool *adminclient.Pool, cluster *parakvv1.GetClusterResponse, members []*parakvv1.NodeAddress, window time.Duration,
+) (*parakvv1.GetClusterResponse, []nodeSample) {
+	for version := uint64(0); ; {
+		samples := sampleNodes(ctx, pool, members, window)
+		up := listUpSamplesByVersion(cluster, samples)
+		if index := slices.IndexFunc(up, func(sample nodeSample) bool { return sample.member.NodeId == cluster.NodeId }); index >= 0 {
+			version = max(version, up[index].response.DirectoryVersion)
+		}
+		if len(up) == 0 || up[0].response.DirectoryVersion <= version {
+			return cluster, samples
+		}
+		latest, err := pool.DescribeCluster(ctx, []string{up[0].member.Address})
+		if err != nil {
+			return cluster, samples
+		}
+		if slices.EqualFunc(latest.Nodes, members, func(left, right *parakvv1.NodeAddress) bool { return proto.Equal(left, right) }) {
+			return latest, samples
+		}
+		cluster, members, version = latest, latest.Nodes, up[0].response.DirectoryVersion
+	}
+}
+
+// listUpSamplesByVersion returns the samples of the nodes that are up, from the latest directory to the earliest.
+func listUpSamplesByVersion(cluster *parakvv1.GetClusterResponse, samples []nodeSample) []nodeSample {
+	up := slices.DeleteFunc(slices.Clone(samples), func(sample nodeSample) bool { return cluster == nil || !sample.isFromMember(cluster.ClusterId) })
+	slices.SortStableFunc(up, func(left, right nodeSample) int {
+		return cmp.Compare(right.response.DirectoryVersion, left.response.DirectoryVersion)
+	})
+	return up
+}
+
+func (s nodeSample) isFromMember(clusterID uint64) bool {
+	status := s.response.GetStatus()
+	return status.GetInitialized() && status.ClusterId == clusterID && status.NodeId == s.member.NodeId
 }
 
 func listAddresses(members []*parakvv1.NodeAddress) []string {

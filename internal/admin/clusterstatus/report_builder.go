@@ -74,7 +74,7 @@ func (b *reportBuilder) addNode(sample nodeSample, clusterID uint64) NodeState {
 	case !status.GetInitialized():
 		node.State = NodeStateWaiting
 		b.ReachableNodeCount++
-	case b.Initialized && (status.ClusterId != clusterID || status.NodeId != member.NodeId):
+	case b.Initialized && !sample.isFromMember(clusterID):
 		node.State = NodeStateReplaced
 	default:
 		node.State = NodeStateUp
@@ -173,15 +173,6 @@ func MergeNodeIDs(nodeIDs []uint32, added ...uint32) []uint32 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodeIDs, added))))
 }
 
-func (b *reportBuilder) listUpAddresses() (addresses []string) {
-	for _, node := range b.Nodes {
-		if node.State == NodeStateUp {
-			addresses = append(addresses, node.Address)
-		}
-	}
-	return addresses
-}
-
 // addGroups finds the degraded groups and states the problems of the cluster.
 func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	var unavailable, underReplicated []Group
@@ -244,5 +235,8 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	addProblem(b.leavingNodeCount, b.NodeCount, "nodes draining or decommissioning")
 	if index := slices.IndexFunc(degraded, func(group Group) bool { return group.GroupID == 0 }); index >= 0 {
 		b.Problems = append(b.Problems, "system group "+string(degraded[index].State))
+	}
+	if len(b.Problems) == 0 {
+		addProblem(len(degraded), int(b.GroupCount), "groups, which have no ranges, unavailable or under-replicated")
 	}
 }

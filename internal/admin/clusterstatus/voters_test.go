@@ -26,3 +26,11 @@ func TestVoterUnderRepairCountsAsADownReplicaUntilItIsRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestDegradedGroupWithoutRangesIsAProblem(t *testing.T) {
+	report := buildReport(&parakvv1.GetClusterResponse{}, nil, 0)
+	report.addGroups([]*parakvv1.GroupDescription{{GroupId: 1}})
+	if len(report.Problems) != 1 {
+		t.Fatalf("problems=%q, expected one", report.Problems)
+	}
+}

@@ -31,7 +31,11 @@ type abandonment struct {
 // while the others abandon it.
 func (t *Tracker) PrepareAbandonment(node kv.NodeID, now time.Duration) error {
 	p := t.getOrCreatePeer(node)
-	if contactAt := max(p.heartbeatAt, p.repliedAt); contactAt != 0 && now-contactAt < suspicionTimeout {
+	timeout := suspicionTimeout
+	if p.replicaCount.Load() == 0 {
+		timeout += reportInterval
+	}
+	if contactAt := max(p.heartbeatAt, p.repliedAt); contactAt != 0 && now-contactAt < timeout {
 		return fmt.Errorf("node_id=%d is running and sends heartbeats to node_id=%d", node, t.config.NodeID)
 	}
 	p.preparedUntil = now + limits.AbandonmentPreparationDuration

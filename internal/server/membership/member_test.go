@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/transport"
@@ -40,6 +41,9 @@ type testProcess struct {
 
 func (p *testProcess) Probe(ctx context.Context, request *parakvv1.ProbeRequest) (*parakvv1.ProbeResponse, error) {
 	response, err := p.member.Load().Probe(ctx, request)
+	if request.DirectoryVersion != 0 {
+		response.DirectoryChanges = [][]byte{make([]byte, 5<<20)}
+	}
 	if p.isEarlierRelease.Load() {
 		response.Initialized, response.Member.PeerProtocolVersion = true, 0
 	}
@@ -327,5 +331,14 @@ func TestNodeWithAnotherPeerProtocolIsRejected(t *testing.T) {
 		if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "peer_protocol_version=0") {
 			t.Errorf("%s: error=%v, expected INVALID_ARGUMENT with the version", name, err)
 		}
+	}
+}
+
+func TestProbeReceivesDirectoryChangesAboveTheDefaultMessageLimit(t *testing.T) {
+	p := startProcesses(t, 1)[0]
+	var pool adminclient.Pool
+	defer pool.Close()
+	if _, failures := p.member.Load().sendProbes(t.Context(), &pool, p.config.JoinAddresses, &parakvv1.ProbeRequest{DirectoryVersion: 1}); failures[0] != nil {
+		t.Fatal(failures[0])
 	}
 }

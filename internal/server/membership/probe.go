@@ -10,6 +10,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
@@ -65,7 +66,7 @@ func (m *Member) sendProbes(ctx context.Context, pool *adminclient.Pool, address
 	defer cancel()
 	responses := make([]*parakvv1.ProbeResponse, len(addresses))
 	failures := pool.CallEach(addresses, func(index int, connection *grpc.ClientConn) (err error) {
-		responses[index], err = parakvv1.NewMembershipClient(connection).Probe(ctx, request)
+		responses[index], err = parakvv1.NewMembershipClient(connection).Probe(ctx, request, grpc.MaxCallRecvMsgSize(limits.MaxFrameBytes))
 		m.observeMember(responses[index].GetMember())
 		m.logRejection(addresses[index], err)
 		return err

@@ -195,3 +195,13 @@ func TestNodeThatMissedAnAbandonmentLearnsOfIt(t *testing.T) {
 		return len(abandoned) == 1 && abandoned[0] == g.absent.GetID()
 	})
 }
+
+// The rival has no replica, so it sends the system group's nodes one heartbeat per second.
+func TestPreparationRejectsARunningNodeThatSharesNoGroup(t *testing.T) {
+	s := startScript(t)
+	for range 50 {
+		if s.runFor(100 * time.Millisecond); s.prepareAbandonment(s.cluster.Hosts[1], s.rival) == nil {
+			t.Fatal("the preparation accepted a node that sends heartbeats")
+		}
+	}
+}

@@ -109,3 +109,13 @@ func TestTwiceWipedNodeIsNotReadyBeforeItHasReplicas(t *testing.T) {
 	s.restartHosts(wiped)
 	s.requireObstacle(wiped, "have not caught up")
 }
+
+func TestNodeIsReadyWithoutTheReplicasOfAPredecessorInAnotherZone(t *testing.T) {
+	s := startRestartSequence(t, 3, *seed).script
+	defer s.cluster.Close()
+	moved := s.cluster.Hosts[1]
+	moved.Wipe()
+	moved.Zone = s.cluster.Hosts[2].Zone
+	s.restartHosts(moved)
+	s.waitUntil("the node is ready", func() bool { return s.describeObstacle(moved) == "" })
+}
