@@ -10,7 +10,7 @@ The deltas were also a single slice without a limit: a checkpoint encoded it on 
 
 **Fix.**
 - An entry stores a budget of sums that depends only on the log. The leaseholder keeps one empty entry in flight until the backlog is stored.
-- The complete timestamp and the export of rows treat a backlog as a lock, and a replica with a backlog provides no rows.
+- The complete timestamp and the export of rows treat a backlog as a lock.
 - Overwrites and Freezes store their keys' backlog first. The leaseholder delays them while that exceeds 131,040 sums.
 - Deltas are immutable chunks with sums, which a checkpoint or snapshot shares and a worker encodes. The encoding is unchanged.
 - A node holds at most one delta per 256 bytes of its memory, and 16,777,216. From 7/8 of that, an open transaction with an old add is aborted.
@@ -29,4 +29,4 @@ Nor was a budget per group that follows the memory: it did not take effect in th
 - A put, deletion or `GetForUpdate` of a key with a large backlog waits for it, and can time out.
 - A transaction that overwrites its own add after more than 131,040 later ones gets a conflict.
 - At the node's limit, adds to the affected keys fail with `OVERLOADED`. Before, memory grew without a limit.
-- A log of an earlier release can have an overwrite directly after such a resolution. Its replay still stores those sums at once.
+- An entry of an earlier release still stores all its sums, in several batches. [The reason](sum-backlog-deadlocks-two-lagging-replicas.md) also needed a new entry version.

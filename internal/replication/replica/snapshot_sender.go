@@ -189,7 +189,7 @@ func (r *Replica) canProvideRows(request *wire.RowRequest) bool {
 	lacksGap := func(gap wire.RowGap) bool {
 		return gap.Last.Index > r.appliedIndex || gap.Last.Term > r.appliedTerm || (r.rowGaps != nil && r.rowGaps.overlaps(gap))
 	}
-	return r.isInitialized() && !r.isLogOnly() && !r.state.HasSumBacklog() && !slices.ContainsFunc(request.Gaps, lacksGap) && request.Generation == r.state.GetOwnership().GetGeneration()
+	return r.isInitialized() && !r.isLogOnly() && !slices.ContainsFunc(request.Gaps, lacksGap) && request.Generation == r.state.GetOwnership().GetGeneration()
 }
 
 // startRowSender returns nil to refuse the request. Stored rows never change, so

@@ -8,9 +8,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 )
 
-// Version 1 differs only in its Lock, which has a kind of its own (lock_v1.go).
+// Version 1 differs only in its Lock, which has a kind of its own (lock_v1.go), and version 2 only in HasSumBudget.
 // A new version also needs a new format version of the store, which makes earlier builds reject the data.
-const minEntryFormatVersion, entryFormatVersion = 1, 2
+const minEntryFormatVersion, entryFormatVersion = 1, 3
 
 // compressedFlag is added to the version of an entry whose commands are compressed.
 const compressedFlag = 0x80
@@ -19,6 +19,8 @@ const compressedFlag = 0x80
 // is the leader's clock after it evaluated the commands: a transaction whose
 // deadline is below it cannot write in any later entry.
 type entryHeader struct {
+	// version is set by decoding.
+	version      uint8
 	isCompressed bool
 	threshold    hlc.Timestamp
 }
@@ -34,7 +36,17 @@ func (h *entryHeader) code(c *codec.Codec) {
 	if h.isCompressed, version = version&compressedFlag != 0, version&^compressedFlag; version < minEntryFormatVersion || version > entryFormatVersion {
 		c.Fail("log entry has version=%d, expected %d to %d", version, minEntryFormatVersion, entryFormatVersion)
 	}
+	h.version = version
 	codec.Fixed(c, &h.threshold)
+}
+
+// HasSumBudget reports whether a valid entry may leave final sums of adds to later entries.
+// The releases that wrote versions 1 and 2 stored them all, and every replica must store the same rows.
+func HasSumBudget(entry []byte) bool {
+	const firstVersion = 3
+	header, decoder := entryHeader{}, codec.MakeDecoder(entry)
+	header.code(&decoder)
+	return header.version >= firstVersion
 }
 
 // EntryBuilder encodes the data of one Raft entry. The zero value is empty.

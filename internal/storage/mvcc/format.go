@@ -16,7 +16,7 @@ import (
 
 // formatVersion numbers all encodings in a data directory, also those of the checkpoints and
 // the log. Version 3 added the upper tier, version 4 the log entries of version 2, and version 5
-// the format marker and the tables' checksum lists. A store of an earlier version is valid as it is.
+// those of version 3, the format marker and the tables' checksum lists. A store of an earlier version is valid as it is.
 const (
 	formatVersion    = 5
 	minFormatVersion = 2

@@ -84,7 +84,7 @@ func (s *State) Apply(entry []byte) error {
 	if err != nil {
 		return err
 	}
-	s.resetSumBudget(len(commands) > 0)
+	s.resetSumBudget(entry, len(commands) > 0)
 	for len(commands) > 0 {
 		var window []decodedCommand
 		if window, commands, err = s.decodeWindow(commands); err != nil {

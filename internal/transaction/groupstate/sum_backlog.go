@@ -57,9 +57,14 @@ func (s *State) CountKeyDeltas(key []byte) int {
 	return 0
 }
 
-func (s *State) resetSumBudget(hasCommands bool) {
-	if s.sumBudget, s.storedSumCount = s.getPieceSumCount(), 0; hasCommands {
-		s.sumBudget /= commandEntryDivisor
+func (s *State) resetSumBudget(entry []byte, hasCommands bool) {
+	switch s.storedSumCount = 0; {
+	case !command.HasSumBudget(entry):
+		s.sumBudget = math.MaxInt / 2 // The resolved adds raise it further.
+	case hasCommands:
+		s.sumBudget = s.getPieceSumCount() / commandEntryDivisor
+	default:
+		s.sumBudget = s.getPieceSumCount()
 	}
 }
 
@@ -105,7 +110,9 @@ func (s *State) storeFinalSums(k *counter, maxCount int) {
 			s.session.Put(k.key, kv.Version{Timestamp: d.timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)})
 		}
 		k.deltas.removeFirstDeltas(len(deltas))
-		s.storedSumCount += len(deltas)
+		if s.storedSumCount += len(deltas); s.storedSumCount > s.GetForcedSumLimit() {
+			s.session.Commit() // The store limits its memory only between batches.
+		}
 	}
 	if s.counters.updateUnstored(k); len(k.pendingLockTimestamps) == 0 && k.deltas.count == 0 {
 		s.counters.removeCounter(k)

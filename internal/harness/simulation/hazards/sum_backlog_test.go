@@ -59,3 +59,48 @@ func TestSumBacklogKeepsEveryVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoVotersWithRowGapsRestoreEachOtherDuringASumBacklog(t *testing.T) {
+	// The adds take less than the idle timeout, and their backlog outlasts both restarts.
+	const keyCount, addCount = 100, 30
+	config := smallLogs
+	config.PieceBytes, config.SnapshotChunkBytes, config.Settings.RepairDelay = 400, 64<<10, convergenceTimeout
+	s := startScriptWith(t, config)
+	adds := make(operations, keyCount)
+	for index := range adds {
+		adds[index] = makeAdd(fmt.Sprintf("%s/%d", bobSavings, index), 1)
+	}
+	s.commitBatch(makePuts(bobSavings, keyCount, "0")...)
+	open := s.beginTransaction(s.coordinator, bob).submitWrites(adds...)
+	s.awaitLockCount(bob, keyCount)
+	for range addCount {
+		batches := make([]*transaction, keyCount)
+		for index, add := range adds {
+			batches[index] = s.submitBatch(s.rival, add)
+		}
+		for _, batch := range batches {
+			batch.requireCommit()
+		}
+	}
+	leader, first, second := s.getInitialMembers(bob)
+	crashHosts(first)
+	s.fillGroup()
+	s.awaitLockCount(bob, keyCount)
+	open.submitRollback().awaitSuccess()
+	rows := s.holdMessages(messages{class: snapshotRows, key: bob})
+	restartWithRowGap := func(host *simulation.Host) {
+		s.restartHosts(host)
+		s.waitUntil(host.String()+" has row gaps", func() bool { return s.inspectReplica(bob, host).HasRowGaps })
+	}
+	restartWithRowGap(first)
+	crashHosts(second)
+	s.commitLargeValue("bobby")
+	s.commitLargeValue("bobby")
+	restartWithRowGap(second)
+	crashHosts(leader)
+	rows.dropMessages()
+	s.awaitLeaseholder(bob)
+	for _, add := range adds {
+		s.submitGet(string(add.Key)).requireRows(fmt.Sprintf("%s=%d", add.Key, addCount))
+	}
+}
