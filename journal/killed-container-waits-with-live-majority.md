@@ -22,7 +22,7 @@ keeps that write, so a log of the recorded run that reaches the recorded end is 
 
 ## Tests
 
-`TestKilledNodeCountsAtOnceWithEitherRecordOfItsRun` had no leaseholder before the fix. The finder's script reads the commit after 1 s, and exits with 0.
+`TestKilledNodeCountsAtOnceWithoutSharedMemory` had no leaseholder before the fix. The finder's script reads the commit after 1 s, and exits with 0.
 
 ## Cost
 

@@ -16,6 +16,7 @@ The file could only refute continuity. Without it, `log/STOPPED` was proof, alth
 
 Only evidence outside the volume proves anything. The run record has the ID of the latest run, which must equal the store's, so there is no number to
 lower. A node with neither that record nor its shared word counts as a copy, and waits for both other voters.
+[The shared word alone turned out to be too little.](outdated-run-record-vouches-for-snapshot.md)
 
 | Case | Result |
 |---|---|

@@ -93,7 +93,10 @@ func (n *Node) restore() error {
 		return fmt.Errorf("%w: the log ends at position %d and follows checkpoint %d, but the store has checkpoint %d at position %d",
 			ErrDataLoss, end, latest.generation, stored.generation, stored.logPosition)
 	}
-	n.run.LogPosition, n.run.DiscontinuityID = uint64(end), previous.DiscontinuityID
+	n.run.LogPosition = uint64(end)
+	if n.run.DiscontinuityID, err = readDiscontinuityID(n.config.Store); err != nil {
+		return err
+	}
 	n.durablePosition.Store(uint64(end))
 	n.control.createLogTasks()
 	if err := n.startLogRun(loader, &latest); err != nil {
@@ -142,8 +145,7 @@ func (n *Node) startLogRun(loader *replica.Loader, latest *nodeRecord) error {
 		if !isSuspect {
 			n.config.Logger.Info("the log has no proof of continuity, as after a power loss; each replica waits for its last contact or for all other voters")
 		}
-		// The wall clock also orders it after the discontinuities that a rollback has erased.
-		n.run.DiscontinuityID = uint64(max(int64(n.run.DiscontinuityID)+1, n.environment.ReadWallClock().UnixMilli()))
+		n.control.advanceDiscontinuityID()
 		loader.MarkDiscontinuity(n.control.session)
 		if err := n.config.Store.Flush(); err != nil {
 			return err

@@ -27,3 +27,20 @@ func (c *controlLoop) writeRun() {
 	c.session.PutMetadata(binary.BigEndian.AppendUint32([]byte(runPrefix), run.Incarnation), codec.Append(nil, run))
 	c.writeIdentity()
 }
+
+// discontinuityIDKey holds the latest wire.Run.DiscontinuityID. It is durable before the run, because
+// a start that is interrupted in between has already replaced the evidence of the discontinuity.
+const discontinuityIDKey = "node/discontinuity-id"
+
+func readDiscontinuityID(store *mvcc.Store) (uint64, error) {
+	value, _, err := store.GetMetadata([]byte(discontinuityIDKey))
+	id, _ := binary.Uvarint(value) // It is zero without the key.
+	return id, err
+}
+
+// advanceDiscontinuityID uses the wall clock, to also exceed the IDs that a rollback has erased. The caller commits the session.
+func (c *controlLoop) advanceDiscontinuityID() {
+	run := &c.node.run
+	run.DiscontinuityID = uint64(max(int64(run.DiscontinuityID)+1, c.node.environment.ReadWallClock().UnixMilli()))
+	c.session.PutMetadata([]byte(discontinuityIDKey), binary.AppendUvarint(nil, run.DiscontinuityID))
+}

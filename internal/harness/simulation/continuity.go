@@ -58,6 +58,10 @@ func (s hostStorage) CreateRecord(logID uint64, runIDs [2]uint64, end raftlog.Po
 	if !s.stopped {
 		s.host.runRecord = runRecord{raftlog.RunRecord{RunIDs: runIDs, End: end, IsFromThisBoot: true}, logID, end}
 	}
+	if s.host.IsNextStartKilled {
+		s.host.IsNextStartKilled = false
+		s.host.Crash(CrashProcess)
+	}
 	return s, nil
 }
 

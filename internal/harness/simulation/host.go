@@ -25,6 +25,8 @@ type Host struct {
 	SyncDelay time.Duration
 	// BackgroundDelay is added to each background task, such as an import or a flush.
 	BackgroundDelay time.Duration
+	// IsNextStartKilled kills the next process once it has replaced its run record, before its store has the run.
+	IsNextStartKilled bool
 	// FreeDiskBytes is what the node measures. Zero is an empty disk.
 	FreeDiskBytes uint64
 

@@ -198,6 +198,8 @@ type DirectoryResult struct {
 	// IsAccepted is set if the first of them is that of the request. Changes then omits it.
 	IsAccepted bool
 	Changes    [][]byte
+	// Version is the system group's latest.
+	Version uint64
 }
 
 func (*DirectoryResult) GetKind() Kind { return KindDirectoryResult }
@@ -205,6 +207,7 @@ func (*DirectoryResult) GetKind() Kind { return KindDirectoryResult }
 func (m *DirectoryResult) Code(c *codec.Codec) {
 	c.Bool(&m.IsAccepted)
 	c.BytesSlice(&m.Changes)
+	codec.Uint(c, &m.Version)
 }
 
 // UpdateDirectory asks the system group for the command. DirectoryResult is its response.

@@ -31,7 +31,21 @@ func (c *DirectoryCache) updateDirectory(next *directory.Directory, deadline tim
 		c.loop.Post(func() { done(false) })
 		return
 	}
-	c.callSystemGroup(request, deadline, func(result *wire.DirectoryResult) { done(result != nil) })
+	c.callSystemGroup(request, deadline, func(result *wire.DirectoryResult) {
+		if result == nil || result.Version >= committed.Version {
+			done(result != nil)
+			return
+		}
+		// An abandonment has lost the cached changes. Other groups may have acted on them, so the system group takes them again.
+		restoration := &wire.UpdateDirectory{UpdateDirectory: command.UpdateDirectory{Version: result.Version + 1, Change: committed.EncodeFullChange()}}
+		c.callSystemGroup(restoration, deadline, func(result *wire.DirectoryResult) {
+			if result == nil {
+				done(false)
+			} else {
+				c.updateDirectory(next, deadline, done)
+			}
+		})
+	})
 }
 
 // callSystemGroup publishes the changes in the result of request, and passes it to done. It is nil without a response.

@@ -12,12 +12,16 @@ import (
 // A log is continuous if it ends with the last batch that the previous run made durable.
 // Only evidence outside the log's volume can prove that, because a snapshot has everything on it:
 //
-//   - A word of shared memory has that batch. It outlives the process, but not a reboot.
+//   - A word of shared memory has that batch. It outlives the process, but not a reboot. It suffices only
+//     after a run without a RunRecord. A record that is out of reach would later vouch for a snapshot.
 //   - The RunRecord in the host's storage names the run. Its end is exact until a reboot, and
 //     a lower bound afterwards. Each sync updates both before it reports its result.
 //   - After a reboot, the recorded run must have stopped cleanly. That writes a file with the last batch,
 //     and the ID and change time of each segment and of the end marker. Restoring a file changes those.
 const cleanStopName = "STOPPED"
+
+// unrecordedRunMask inverts the shared word of a run that has no RunRecord.
+const unrecordedRunMask = math.MaxUint64
 
 // Continuity is what Open has concluded about the batches of the previous run.
 type Continuity uint8
@@ -48,15 +52,18 @@ func (l *Log) GetContinuity() Continuity { return l.continuity }
 func (l *Log) checkContinuity(lastBatches [2]batchID, previousRunID uint64) (Continuity, error) {
 	shared, hasSharedWord := l.sharedMemory.ReadWord(l.segments.logID)
 	record, hasRecord := l.hostStorage.ReadRecord(l.segments.logID)
-	var isContinuous bool
+	isContinuous := false
 	switch {
 	case l.durableEnd < record.End:
-	case hasSharedWord:
-		isContinuous = slices.Contains(lastBatches[:], batchID(shared))
+	case hasSharedWord && slices.Contains(lastBatches[:], batchID(shared^unrecordedRunMask)):
+		isContinuous, l.sharedWordMask = true, unrecordedRunMask
+	case hasSharedWord && !slices.Contains(lastBatches[:], batchID(shared)):
+	case hasSharedWord && previousRunID == 0: // An earlier release wrote no record.
+		isContinuous = true
 	case !hasRecord:
 		return ContinuityUnrecorded, nil
 	case !slices.Contains(record.RunIDs[:], previousRunID):
-	case record.IsFromThisBoot:
+	case hasSharedWord || record.IsFromThisBoot:
 		isContinuous = true
 	default:
 		recorded, _, err := l.segments.directory.readDurably(cleanStopName, math.MaxInt64)

@@ -112,7 +112,16 @@ func TestContinuityAfterEachKindOfStop(t *testing.T) {
 			m.runLog("last", false)
 			m.removeSharedMemory()
 		}, ContinuityUnknown},
-		"kill without the run record":              {func(m *machine) { m.runLog("last", false); m.storage.path = m.TempDir() }, ContinuityProven},
+		"kill without the run record": {func(m *machine) { m.runLog("last", false); m.storage.path = m.TempDir() }, ContinuityUnrecorded},
+		"kill of a run that could keep no record": {func(m *machine) {
+			m.storage.systemPath = os.DevNull
+			log, err := m.tryStartLog()
+			requireError(m, err, ErrNoRunRecord)
+			log.Append([]byte("last"))
+			_, err = log.Sync()
+			requireNoError(m, errors.Join(err, log.Close()))
+			m.storage.systemPath = m.path
+		}, ContinuityProven},
 		"clean stop and another machine":           {func(m *machine) { m.reboot(); m.storage.path = m.TempDir() }, ContinuityUnrecorded},
 		"clean stop and the record of another run": {func(m *machine) { m.reboot(); m.runID = 7 }, ContinuityBroken},
 		"power loss before the store has the run":  {func(m *machine) { m.interruptRecordRun(false) }, ContinuityUnknown},

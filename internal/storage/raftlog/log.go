@@ -70,6 +70,8 @@ type Log struct {
 	sharedMemory SharedMemory
 	hostStorage  HostStorage
 	continuity   Continuity
+	// sharedWordMask is zero or unrecordedRunMask.
+	sharedWordMask uint64
 	// These fields are nil until StartRun.
 	endMarker         *endMarker
 	sharedWord        *atomic.Uint64

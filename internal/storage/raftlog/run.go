@@ -19,7 +19,7 @@ var ErrNoRunRecord = errors.New("the host cannot keep a record of the run")
 // previous run. The caller must first have made durable what it concluded from those.
 func (l *Log) StartRun() error {
 	var sharedErr error
-	l.sharedWord, l.releaseSharedWord, sharedErr = l.sharedMemory.CreateWord(l.segments.logID, uint64(l.lastBatch))
+	l.sharedWord, l.releaseSharedWord, sharedErr = l.sharedMemory.CreateWord(l.segments.logID, uint64(l.lastBatch)^l.sharedWordMask)
 	// createEndMarker makes the removal durable.
 	err := l.segments.directory.removeIfPresent(cleanStopName)
 	if err == nil {
@@ -37,6 +37,9 @@ func (l *Log) StartRun() error {
 // the PreviousRunID of the next Open. The record has both IDs meanwhile, so a crash leaves a matching one.
 func (l *Log) RecordRun(previousRunID, runID uint64, persist func() error) error {
 	recordErr := l.createRunRecord([2]uint64{previousRunID, runID})
+	if recordErr == nil {
+		l.setSharedWordMask(0)
+	}
 	if err := persist(); err != nil {
 		return err
 	}
@@ -48,7 +51,13 @@ func (l *Log) RecordRun(previousRunID, runID uint64, persist func() error) error
 	if _, found := l.hostStorage.ReadRecord(l.segments.logID); found {
 		return fmt.Errorf("replace the record of the previous run, with which an outdated snapshot would pass as current: %w", recordErr)
 	}
+	l.setSharedWordMask(unrecordedRunMask)
 	return fmt.Errorf("%w: %w", ErrNoRunRecord, recordErr)
+}
+
+func (l *Log) setSharedWordMask(mask uint64) {
+	l.sharedWordMask = mask
+	l.recordDurableBatch(l.lastBatch)
 }
 
 func (l *Log) createRunRecord(runIDs [2]uint64) (err error) {
@@ -76,7 +85,7 @@ func (l *Log) closeRunRecord() error {
 // recordDurableBatch runs in each sync, and does no I/O.
 func (l *Log) recordDurableBatch(id batchID) {
 	if l.lastBatch = id; l.sharedWord != nil {
-		l.sharedWord.Store(uint64(id))
+		l.sharedWord.Store(uint64(id) ^ l.sharedWordMask)
 	}
 }
 

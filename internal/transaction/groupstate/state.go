@@ -313,6 +313,9 @@ func (s *State) HasResolutionMarker(id kv.TransactionID) bool {
 // PrefetchTransaction starts the cache misses of a following HasResolutionMarker.
 func (s *State) PrefetchTransaction(id kv.TransactionID) { s.resolutionMarkers.PrefetchID(id) }
 
+// GetDirectoryVersion returns the system group's latest directory version.
+func (s *State) GetDirectoryVersion() uint64 { return s.directoryChanges.GetVersion() }
+
 // ListDirectoryChanges returns the system group's changes after a directory version.
 func (s *State) ListDirectoryChanges(version uint64) [][]byte {
 	return s.directoryChanges.ListChangesSince(version)

@@ -190,9 +190,9 @@ func (l *Leaseholder) inspectState(inspect *wire.Inspect) *wire.Outcome {
 func (l *Leaseholder) makeDirectoryResult(update *wire.UpdateDirectory) *wire.DirectoryResult {
 	changes := directory.LimitChanges(l.state.ListDirectoryChanges(update.Version - 1))
 	if len(changes) > 0 && bytes.Equal(changes[0], update.Change) {
-		return &wire.DirectoryResult{IsAccepted: true, Changes: changes[1:]}
+		return &wire.DirectoryResult{IsAccepted: true, Changes: changes[1:], Version: l.state.GetDirectoryVersion()}
 	}
-	return &wire.DirectoryResult{Changes: changes}
+	return &wire.DirectoryResult{Changes: changes, Version: l.state.GetDirectoryVersion()}
 }
 
 // markResolved is for a transaction without applied locks. A handover state may still have some.

@@ -78,6 +78,9 @@ func TestNodeThatReturnsAfterAnAbandonmentKeepsTheRolledBackSurvivor(t *testing.
 				endAbsence := startAbsence(q.script, returning)
 				crashHosts(abandoned)
 				survivor.InjectDiskFault(kind, olderDisk, 0)
+				if survivor.IsNextStartKilled = absenceName == "crashed"; survivor.IsNextStartKilled {
+					survivor.Restart()
+				}
 				q.restartHosts(survivor, lagging)
 				q.abandonNode(lagging, abandoned)
 				q.awaitLeaseholder(resumedKey)

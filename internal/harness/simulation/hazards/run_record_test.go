@@ -66,23 +66,27 @@ func TestSnapshotOfARunningNodeWaitsAfterACleanStopAndAReboot(t *testing.T) {
 	s.requireBalances(100, 110)
 }
 
-func TestKilledNodeCountsAtOnceWithEitherRecordOfItsRun(t *testing.T) {
-	for name, removeRecord := range map[string]func(*simulation.Host){
-		"without shared memory": (*simulation.Host).RemoveSharedMemory, "without the run record": (*simulation.Host).RemoveRunRecord,
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := startScript(t)
-			absent, current, lagging := s.getInitialMembers(bob)
-			lagging.Stop()
-			s.runFor(separationPeriod)
-			s.commitBatch(makeAdd(bob, 10))
-			killHosts(absent, current)
-			removeRecord(current)
-			s.restartHosts(current, lagging)
-			s.awaitLeaseholder(bob)
-			s.requireBalances(100, 110)
-		})
-	}
+func TestKilledNodeCountsAtOnceWithoutSharedMemory(t *testing.T) {
+	s := startScript(t)
+	absent, current, lagging := s.getInitialMembers(bob)
+	lagging.Stop()
+	s.runFor(separationPeriod)
+	s.commitBatch(makeAdd(bob, 10))
+	killHosts(absent, current)
+	current.RemoveSharedMemory()
+	s.restartHosts(current, lagging)
+	s.awaitLeaseholder(bob)
+	s.requireBalances(100, 110)
+}
+
+// The record may only be out of reach. It would vouch for a snapshot from before any commit of this run.
+func TestSharedMemoryIsNoProofWithoutTheRecordThatTheRunWrote(t *testing.T) {
+	s := startScript(t)
+	_, restarted, absent := s.getInitialMembers(bob)
+	killHosts(absent, restarted)
+	restarted.RemoveRunRecord()
+	s.restartHosts(restarted)
+	s.requireWaitingFor(restarted, absent)
 }
 
 // The two reachable nodes hold what a staggered shutdown or a power loss leaves, after which they must serve.
