@@ -14,7 +14,14 @@ behind, or when nothing has committed for 1 s. Placement moves a replica that is
 Two tests asserted the veto. `TestFullDisksOfAMajorityAbortTheWholeTransferButNoDelete` and `TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes`
 make the same checks with a full majority.
 
+**Failed attempt.** The server test first filled three disks to exactly half of the reserve, and failed in 1 of 23 runs, probably because a suspended node
+missed the deletes. A group that refuses puts therefore suspends no follower that is nearly current. One that is far behind still misses them, so the
+test fills the disks to 78%.
+
 **Rejected.** Suspending at the reserve itself: of three equal disks, the first to fill would miss the deletes that free the other two.
 
-**Cost.** Commits beside a suspended follower are on exactly two disks, and its groups accept no handover. It receives no deletes, so it needs more space,
+**Cost.** Commits beside a suspended follower are on exactly two disks, and its groups accept no handover. Once far behind, it receives no deletes, so it needs more space,
 a move or a rebuild. If another node fails meanwhile, puts are refused.
+
+**Open.** `TestDeletesReachAnExhaustedFollowerThatIsFarBehind` is expected to fail. Such a node could take a snapshot once the rows that it lacks fit its
+free space, but no source can tell their size without reading them.

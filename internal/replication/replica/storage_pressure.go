@@ -25,16 +25,21 @@ func (r *Replica) FindStoragePressure() (highest wire.StoragePressure, node kv.N
 		return wire.PressureNone, 0
 	}
 	r.updateSuspensions()
-	isLive := func(id kv.ReplicaID) bool { return id == r.id || r.isReachablePeer(id) }
-	hasSpace := r.hasMajorities(func(id kv.ReplicaID) bool { return isLive(id) && !r.getStoragePressure(id).IsDiskFull() })
+	hasSpace := r.hasSpaceForPuts()
 	for _, id := range r.listAllVoters() {
 		pressure, takesEntries := r.getStoragePressure(id), id == r.id || !r.findFollower(id).isSuspended
 		isNeeded := (pressure.IsDiskFull() && !hasSpace) || (pressure.ShouldSuspendAppends() && takesEntries)
-		if isLive(id) && isNeeded && pressure > highest {
+		if r.isLiveReplica(id) && isNeeded && pressure > highest {
 			highest, node = pressure, id.Node()
 		}
 	}
 	return highest, node
+}
+
+func (r *Replica) isLiveReplica(id kv.ReplicaID) bool { return id == r.id || r.isReachablePeer(id) }
+
+func (r *Replica) hasSpaceForPuts() bool {
+	return r.hasMajorities(func(id kv.ReplicaID) bool { return r.isLiveReplica(id) && !r.getStoragePressure(id).IsDiskFull() })
 }
 
 // updateSuspensions reports whether any follower is suspended.
@@ -57,6 +62,11 @@ func (r *Replica) updateSuspensions() (hasSuspended bool) {
 func (r *Replica) shouldSuspend(f *follower) bool {
 	pressure := r.getStoragePressure(f.id)
 	if !pressure.ShouldSuspendAppends() || r.group == kv.SystemGroupID {
+		return false
+	}
+	// A group that refuses puts has little to send but deletes, which free the follower's disk too.
+	isFollowing := (f.matchIndex > 0 && !f.isSuspended) || !r.isFarBehind(max(f.matchIndex, f.commitIndex))
+	if pressure.IsDiskFull() && isFollowing && !r.hasSpaceForPuts() {
 		return false
 	}
 	return !r.membership.hasVote(f.id) || !r.hasStalledEntries() && r.hasQuorum(func(other *follower) bool {
@@ -83,12 +93,15 @@ func (r *Replica) observeRejectedAppend(response *wire.Raft) {
 // compactLogIfExhausted makes a follower without disk space, whose log ends at lastIndex, get
 // the state in place of many entries. It fetches their rows once it has space.
 func (r *Replica) compactLogIfExhausted(id kv.ReplicaID, lastIndex uint64) {
-	if r.getStoragePressure(id) != wire.PressureDiskExhausted || r.isLogOnly() || lastIndex < r.log.GetCompactedIndex() || lastIndex >= r.appliedIndex {
-		return
-	}
-	if lastIndex+uint64(countEntriesWithin(r.log.GetEntriesAfter(lastIndex), maxCatchUpWindowBytes)) < r.appliedIndex {
+	if r.getStoragePressure(id) == wire.PressureDiskExhausted && !r.isLogOnly() && lastIndex >= r.log.GetCompactedIndex() && r.isFarBehind(lastIndex) {
 		r.log.CompactThrough(r.appliedIndex)
 	}
+}
+
+// isFarBehind reports whether a log that ends at lastIndex lacks over maxCatchUpWindowBytes of the applied entries, or a compacted one.
+func (r *Replica) isFarBehind(lastIndex uint64) bool {
+	return lastIndex < r.log.GetCompactedIndex() ||
+		(lastIndex < r.appliedIndex && lastIndex+uint64(countEntriesWithin(r.log.GetEntriesAfter(lastIndex), maxCatchUpWindowBytes)) < r.appliedIndex)
 }
 
 // isWithheld reports whether message is an append to a suspended follower, or a response that would cause one.

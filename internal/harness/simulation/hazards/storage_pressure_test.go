@@ -172,3 +172,35 @@ func TestNodeWithAnExhaustedDiskIsDecommissioned(t *testing.T) {
 	s.runFor(2 * stepTimeout)
 	s.awaitReplacement(bob, id)
 }
+
+func TestExhaustedFollowerGetsTheDeletesOfAGroupThatRefusesPuts(t *testing.T) {
+	s := startScript(t)
+	leader, exhausted, other := s.getInitialMembers(bob)
+	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, exhausted)
+	s.commitBatch(makePut("bob/old", "value"))
+	s.setFreeDiskBytes(simulation.FullDiskFreeBytes, leader, other)
+	s.requireOnlyDeletesCommit()
+	s.waitUntil("the exhausted follower has applied the delete", func() bool {
+		return s.inspectReplica(bob, exhausted).AppliedIndex == s.awaitLeaseholder(bob).AppliedIndex
+	})
+	requireEqual(s, "has_row_gaps", s.inspectReplica(bob, exhausted).HasRowGaps, false)
+}
+
+func TestDeletesReachAnExhaustedFollowerThatIsFarBehind(t *testing.T) {
+	s := startScript(t)
+	_, exhausted, _ := s.getInitialMembers(bob)
+	s.commitBatch(makePut("bob/old", "value"))
+	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, exhausted)
+	puts, deletes := makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10)), operations{makeDelete("bob/old")}
+	for _, put := range puts {
+		deletes = append(deletes, makeDelete(string(put.Key)))
+	}
+	s.commitBatch(puts...)
+	s.commitBatch(deletes...)
+	s.runFor(stepTimeout)
+	var violation error
+	if actual, expected := s.inspectReplica(bob, exhausted).AppliedIndex, s.awaitLeaseholder(bob).AppliedIndex; actual < expected {
+		violation = fmt.Errorf("applied_index=%d, expected %d", actual, expected)
+	}
+	testcheck.ExpectFailure(t, "Deletes free no space on an exhausted node that is far behind", violation)
+}
