@@ -12,10 +12,13 @@ counted as damage to the original.
 opened the store and the log of a copy, any loss of data there ends the process, and neither marks nor quarantines anything. That state is durable, so
 a service manager's restart is rejected too.
 
+The first fix still accepted a copy with neither a store nor a log, as an early interruption of `rsync` leaves it. A model that tested the fix found
+that. The inventory also says whether its node has yet to join, and only such a copy may lack an identity. A copy without any of these files is an empty disk.
+
 The inventory and `peers.json` share one durable replacement. `peers.json` had been renamed without a sync, and was seen empty after power losses.
 
 **Limit.** A short `MANIFEST` is reported as a store that its log does not continue, not by its name. If the log does continue it, the copy is valid.
 
 **Cost.** The first start on a copy of a damaged original needs an operator, to whom the error says what to do.
 
-**Tests.** `TestIncompleteCopyWithoutAListOfFilesIsRejectedUntilItIsRepeated` and `TestReplacedJSONFileSurvivesAPowerLoss`. The finder's script exits 0.
+**Tests.** `TestIncompleteCopyWithoutAListOfFilesIsRejectedUntilItIsRepeated` and `TestReplacedJSONFileSurvivesAPowerLoss`. Both finders' scripts exit 0.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
 func TestIncompleteCopyWithoutAListOfFilesIsRejectedUntilItIsRepeated(t *testing.T) {
@@ -31,6 +32,7 @@ func TestIncompleteCopyWithoutAListOfFilesIsRejectedUntilItIsRepeated(t *testing
 		{killedInventory, "store/MANIFEST-*", "MANIFEST-"},
 		{killedInventory, "store", "no store"},
 		{killedInventory, "store/*", "no node identity"},
+		{killedInventory, "[a-z]*", "no node identity"},
 		{killedInventory, "log", "no log"},
 		{killedInventory, "log/*", "no log"},
 		{killedInventory, "log/*.segment", ".segment is missing"},
@@ -57,4 +59,14 @@ func TestIncompleteCopyWithoutAListOfFilesIsRejectedUntilItIsRepeated(t *testing
 	requireNoError(t, os.Remove(stopNodeAndFindTable(t, cluster, 0)))
 	requireNoError(t, cluster.RestartNode(0))
 	connectNode(t, cluster.Endpoints[0]).waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return status.NodeId > 3 })
+}
+
+func TestCopyOfAnUninitializedNodeIsAccepted(t *testing.T) {
+	cluster := servertest.StartCluster(t, servertest.Options{Uninitialized: true})
+	requireNoError(t, cluster.StopNode(0))
+	original := cluster.GetConfig(0).DataDirectory
+	synchronizeDirectory(t, original, original+"-copy", skipNoFile)
+	cluster.GetConfig(0).DataDirectory = original + "-copy"
+	requireNoError(t, cluster.RestartNode(0))
+	requireNoError(t, getError(connectNode(t, cluster.Endpoints[0]).Initialize(t.Context(), &parakvv1.InitializeRequest{NodeCount: 3, RangeCount: 1})))
 }

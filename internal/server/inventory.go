@@ -23,6 +23,8 @@ type inventory struct {
 	FileID uint64 `json:"file_id"`
 	// IsUnverifiedCopy is set from the first start on a copy until a node has opened its store and log.
 	IsUnverifiedCopy bool `json:"is_unverified_copy"`
+	// IsUninitialized is set until the node first opens a log, so its copy needs neither a log nor an identity.
+	IsUninitialized bool `json:"is_uninitialized"`
 	// Files are those of the store and the log, from a clean stop until the next start. Their sizes expose an
 	// incomplete copy, because the store only appends to its files. The log checks its segments itself.
 	Files []inventoryFile `json:"files"`
@@ -53,11 +55,12 @@ func (d dataDirectory) listDataFiles() (files []inventoryFile, err error) {
 	return files, nil
 }
 
-// writeInventory sets content.FileID.
-func (d dataDirectory) writeInventory(content inventory) error {
-	return replaceJSONFile(vfs.Default, d.getPath(inventoryFileName), func(temporaryPath string) inventory {
-		content.FileID = raftlog.ReadFileID(temporaryPath)
-		return content
+func (s *Server) writeInventory(files []inventoryFile) error {
+	return replaceJSONFile(vfs.Default, s.dataDirectory.getPath(inventoryFileName), func(temporaryPath string) inventory {
+		return inventory{
+			FileID: raftlog.ReadFileID(temporaryPath), Files: files,
+			IsUnverifiedCopy: s.isUnverifiedCopy, IsUninitialized: !s.isUnverifiedCopy && !s.dataDirectory.hasLog(),
+		}
 	})
 }
 
@@ -84,7 +87,7 @@ func (d dataDirectory) checkInventory() (isUnverifiedCopy bool, err error) {
 			return true, d.newIncompleteCopyError(err)
 		}
 	}
-	return true, nil
+	return !stored.IsUninitialized, nil
 }
 
 // recordDataFiles requires the store and the log to be closed.
@@ -93,16 +96,13 @@ func (s *Server) recordDataFiles() error {
 	if err != nil {
 		return err
 	}
-	return s.dataDirectory.writeInventory(inventory{IsUnverifiedCopy: s.isUnverifiedCopy, Files: files})
+	return s.writeInventory(files)
 }
 
-// acceptCopy follows the opening of the store and the log.
-func (s *Server) acceptCopy() error {
-	if !s.isUnverifiedCopy {
-		return nil
-	}
+// recordOpenedNode follows the opening of the store and the log.
+func (s *Server) recordOpenedNode() error {
 	s.isUnverifiedCopy = false
-	return s.dataDirectory.writeInventory(inventory{})
+	return s.writeInventory(nil)
 }
 
 func (d dataDirectory) newIncompleteCopyError(cause error) error {

@@ -29,7 +29,7 @@ const (
 // the store's data is lost. It returns nil once ctx has ended.
 func (s *Server) runStores(ctx context.Context) error {
 	// The list of files must go before any of them changes.
-	if err := s.dataDirectory.writeInventory(inventory{IsUnverifiedCopy: s.isUnverifiedCopy}); err != nil {
+	if err := s.writeInventory(nil); err != nil {
 		return err
 	}
 	for replacementCount := 0; ; replacementCount++ {
@@ -160,6 +160,8 @@ func (s *Server) bootstrapStore(ctx context.Context, store *mvcc.Store, member *
 		return err
 	case s.dataDirectory.hasLog():
 		return fmt.Errorf("%w: the data directory has a log, but its store has no node identity", node.ErrDataLoss)
+	case s.isUnverifiedCopy:
+		return fmt.Errorf("%w: the data directory has no log, and its store has no node identity", node.ErrDataLoss)
 	}
 	s.config.Logger.Info("waiting for `parakv init`, or for an initialized node to join", "join", s.config.JoinAddresses)
 	admission, err := member.WaitForAdmission(ctx)
@@ -181,7 +183,7 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 	if err != nil {
 		return err
 	}
-	if err = s.acceptCopy(); err == nil {
+	if err = s.recordOpenedNode(); err == nil {
 		err = member.AttachNode(d.node)
 	}
 	if err != nil {

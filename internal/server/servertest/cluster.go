@@ -240,7 +240,8 @@ func (c *Cluster) Close() error {
 	}
 	var failures []error
 	for index := range c.nodes {
-		failures = append(failures, c.StopNode(index), c.nodes[index].portReservation.Close())
+		failures = append(failures, c.StopNode(index))
+		c.nodes[index].portReservation.Close() // An earlier call may have closed it.
 	}
 	return errors.Join(append(failures, os.RemoveAll(c.directory))...)
 }
