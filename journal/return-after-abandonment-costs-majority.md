@@ -13,10 +13,10 @@ Every proof of a rollback caused a quarantine, also when the operator had made t
 
 ## Fix
 
-A start without proof of continuity gets a discontinuity ID, which later runs inherit and peers persist. A node accepts its current ID once it
-shares a group with an abandoned node and a peer has accepted its run. It may then replace any run with a lower ID at a peer.
+A start without proof of continuity gets a discontinuity ID, which later runs inherit and peers persist. A node accepts its current ID when the
+operator's command abandons a node with which it shares a group. [At first it inferred that consent, which lost commits.](outdated-original-accepted-after-an-abandonment.md) It may then replace any run with a lower ID at a peer.
 The IDs grow from ancestor to descendant, so such a peer has met no run since the discontinuity, at which every replica became unconfirmed.
-A later copy has a higher ID, so its original is still rejected.
+Every later run has at least the accepted ID, so the consent covers no later rollback.
 
 | Option | Why not |
 |---|---|

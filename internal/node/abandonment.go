@@ -43,7 +43,8 @@ func (n *Node) AbandonNode(id kv.NodeID, done func(error)) {
 		}
 		n.liveness.AddAbandonment(id)
 		n.liveness.WatchAll(c.context.Now)
-		c.storeAbandonment(id, func() { done(nil) })
+		n.liveness.AcceptDiscontinuity(id)
+		c.persistLiveness(n.liveness.GetState(), func() { c.storeAbandonment(id, func() { done(nil) }) })
 	})
 }
 

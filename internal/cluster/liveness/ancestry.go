@@ -55,29 +55,23 @@ func (t *Tracker) handleUnacceptedRun(p *peer, seen wire.Run, now time.Duration)
 		return
 	}
 	if !t.isDescendantOf(seen) {
-		if t.acceptDiscontinuityIfEssential(); seen.DiscontinuityID >= t.acceptedDiscontinuityID {
+		if seen.DiscontinuityID >= t.acceptedDiscontinuityID {
 			t.config.OnRollback(p.id, seen)
 			return
 		}
 		p.hasProvenRollback.Store(true)
+		t.dropContacts()
 	}
 	p.continuedRun = seen
 	t.sendHeartbeat(p, now)
 }
 
-// acceptDiscontinuityIfEssential records that a group has no majority without this node, because an operator
-// has abandoned another of its nodes. That does not apply to a run that no peer has accepted.
-func (t *Tracker) acceptDiscontinuityIfEssential() {
-	sharesGroup := func(node kv.NodeID) bool { return t.getOrCreatePeer(node).replicaCount.Load() > 0 }
-	if t.acceptedDiscontinuityID == t.run.DiscontinuityID || !slices.ContainsFunc(t.abandonedNodes, sharesGroup) {
-		return
-	}
-	for p := range t.iteratePeers() {
-		if p.verified.Load() {
-			t.acceptedDiscontinuityID = t.run.DiscontinuityID
-			t.config.Persist(t.GetState())
-			return
-		}
+// AcceptDiscontinuity records that an operator makes the groups of abandoned rely on this run's store. Only the
+// operator's own call may cause it: any outdated store shares groups with a node that was abandoned later.
+// The caller persists the state.
+func (t *Tracker) AcceptDiscontinuity(abandoned kv.NodeID) {
+	if t.getOrCreatePeer(abandoned).replicaCount.Load() > 0 {
+		t.acceptedDiscontinuityID = t.run.DiscontinuityID
 	}
 }
 

@@ -45,6 +45,15 @@ func (t *Tracker) addContact(p *peer) {
 	}
 }
 
+// dropContacts follows the proof of a rollback, after which no peer may vouch for this node's log.
+func (t *Tracker) dropContacts() {
+	t.hasDroppedContacts.Store(true)
+	for p := range t.iteratePeers() {
+		p.contactState = contactState{}
+	}
+	t.config.Persist(t.GetState())
+}
+
 // separateSilentContacts records the peers without which this node may be committing entries.
 func (t *Tracker) separateSilentContacts(now time.Duration) {
 	hasChanged := false
@@ -78,7 +87,7 @@ func (t *Tracker) addThirdNodes(silent *peer, since time.Duration) (hasAdded boo
 // WasLastContact reports whether node missed nothing of a group with the given voters, until
 // this node's previous run stopped. It is safe for any goroutine after Start.
 func (t *Tracker) WasLastContact(node kv.NodeID, voters []kv.ReplicaID) bool {
-	return slices.Contains(t.initialState.Contacts, node) && !slices.ContainsFunc(voters, func(voter kv.ReplicaID) bool {
+	return !t.hasDroppedContacts.Load() && slices.Contains(t.initialState.Contacts, node) && !slices.ContainsFunc(voters, func(voter kv.ReplicaID) bool {
 		return slices.Contains(t.initialState.Separations, Separation{Contact: node, Third: voter.Node()})
 	})
 }

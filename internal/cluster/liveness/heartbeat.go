@@ -82,7 +82,6 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.sendDiscoveryHeartbeats(now)
 		t.expireQuarantineNotices(now)
 		t.expirePreparations(now)
-		t.acceptDiscontinuityIfEssential()
 		t.separateSilentContacts(now)
 		t.isolated.Store(t.detectIsolation(now))
 	}

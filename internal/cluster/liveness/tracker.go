@@ -105,6 +105,7 @@ type Tracker struct {
 	// initialState is the argument of Start, which nobody modifies.
 	initialState           *State
 	restartingReplicaCount atomic.Int32
+	hasDroppedContacts     atomic.Bool
 
 	schedule // control loop only
 	ancestry

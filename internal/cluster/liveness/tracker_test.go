@@ -134,3 +134,20 @@ func TestQuarantineNoticeReachesPeersAndExpires(t *testing.T) {
 	requireAtLeast(t, "notice_duration", duration, quarantineNoticeDuration)
 	requireEqual(t, "is_abandoned", n.IsAbandoned(lost.id, c.now), false)
 }
+
+func TestAcceptedRollbackLeavesNoContact(t *testing.T) {
+	c, n, returning, abandoned := startTestCluster(t)
+	earlierDisk := n.disk
+	c.runFor(time.Second)
+	abandoned.setIsolated(true)
+	n.disk = earlierDisk
+	c.restartNode(n)
+	n.CountRestartingReplica(1)
+	n.AcceptDiscontinuity(abandoned.id)
+	c.runFor(time.Second)
+	requireEqual(t, "is_verified", n.IsVerified(returning.id), true)
+	for range 2 {
+		requireEqual(t, "was_last_contact", n.WasLastContact(returning.id, c.directory.Groups[0].Replicas), false)
+		c.restartNode(n)
+	}
+}

@@ -33,7 +33,7 @@ func (s *script) loseDirectoryChanges() (survivor, returning *simulation.Host) {
 	killHosts(abandoned, returning)
 	survivor.InjectDiskFault(simulation.DiskFileRestore, olderDisk, 0)
 	s.restartHosts(survivor, lagging)
-	s.abandonNode(lagging, abandoned)
+	s.abandonNode(survivor, abandoned)
 	s.runFor(2 * time.Second)
 	return survivor, returning
 }

@@ -82,7 +82,7 @@ func TestNodeThatReturnsAfterAnAbandonmentKeepsTheRolledBackSurvivor(t *testing.
 					survivor.Restart()
 				}
 				q.restartHosts(survivor, lagging)
-				q.abandonNode(lagging, abandoned)
+				q.abandonNode(survivor, abandoned)
 				q.awaitLeaseholder(resumedKey)
 				q.submitAdd(lagging, resumedKey).awaitSuccess()
 				killHosts(survivor)
@@ -97,6 +97,27 @@ func TestNodeThatReturnsAfterAnAbandonmentKeepsTheRolledBackSurvivor(t *testing.
 			})
 		}
 	}
+}
+
+// The original's replicas still list the abandoned node, and a node that has never met the copy accepts its run.
+func TestOriginalIsRejectedAfterAnAbandonmentThatAcceptedItsCopy(t *testing.T) {
+	q := startRestartSequence(t, 4, *seed)
+	defer q.cluster.Close()
+	abandoned, moved, absent := q.cluster.Hosts[0], q.cluster.Hosts[1], q.cluster.Hosts[3]
+	movedID, informed := moved.GetID(), q.cluster.Hosts[2]
+	killHosts(abandoned, absent)
+	q.runFor(separationPeriod)
+	crashHosts(moved)
+	originalDisk := moved.CopyDisk()
+	moved.InjectDiskFault(simulation.DiskFileRestore, originalDisk, 0)
+	q.restartHosts(moved)
+	q.abandonNode(moved, abandoned)
+	q.runFor(2 * time.Second)
+	informed.Pause()
+	moved.InjectDiskFault(simulation.DiskVolumeRestore, originalDisk, 0)
+	q.restartHosts(moved, absent)
+	informed.Resume()
+	q.waitUntil("the original quarantines its store", func() bool { return moved.GetID() != movedID })
 }
 
 func (q *restartSequence) findKeyLedBy(host *simulation.Host) string {
