@@ -46,7 +46,10 @@ func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 // abortStalledCommit ends a staged transaction that has long waited for a lock. A read cannot pass
 // it, and would otherwise wait through it for an open or undecidable transaction on another key.
 func (t *transaction) abortStalledCommit(key []byte) {
-	if t.getState() == commitstate.Staged && t.calls.IsWaiting() && t.context.Now-t.stageStartedAt >= locktable.StalledLockAge {
+	// A lock that is not stalled ends within normalWaitRoundCount rounds of consensus.
+	const normalWaitRoundCount = 8
+	maxWait := max(locktable.StalledLockAge, normalWaitRoundCount*t.context.Liveness.GetRoundTime())
+	if t.getState() == commitstate.Staged && t.calls.IsWaiting() && t.context.Now-t.stageStartedAt >= maxWait {
 		t.context.Metrics.Count(metrics.TransactionWounded)
 		t.abort(newConflictError(key, "the commit waited for a lock while it blocked a read of"))
 	}

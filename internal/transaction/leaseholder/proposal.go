@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
 // targetEntryBytes is the size at which an entry is proposed without waiting for
@@ -175,7 +176,11 @@ func (l *Leaseholder) ObserveApplied() {
 			p.unappliedLockCount--
 		}
 		if added.releasesLocks {
-			l.locks.Release(&p.Owner, l.isCommitted(p))
+			isCommitted := l.isCommitted(p)
+			if isCommitted && l.Context.Now-p.since > locktable.MinRecordedLifetime {
+				l.locks.RecordLifetimes(&p.Owner, l.Context.Clock.Peek())
+			}
+			l.locks.Release(&p.Owner, isCommitted)
 			p.prepares, p.resolving = nil, false
 			l.addLockBytes(p, -p.lockBytes)
 		} else if p.commitTimestamp != 0 && p.HasWaiters() {

@@ -2,7 +2,6 @@ package locktable
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -12,13 +11,9 @@ import (
 // with wounds, that lets the oldest transaction always make progress. A younger request passes a claim in three cases:
 //
 //   - Its transaction already holds the key.
-//   - The claimant is stalled: it waits for a lock that is older than StalledLockAge.
+//   - The claimant waits for a stalled lock (stall.go).
 //   - It was already waiting when a transaction older than the claimant took a compatible lock. Otherwise
 //     alternating adds and conditions would be served one at a time.
-
-// StalledLockAge is the age of a lock from which its waiters no longer hold back
-// other requests. Otherwise one undecidable add would stop a hot account.
-const StalledLockAge = 500 * time.Millisecond
 
 // claimQueues has the claimants of one key by mode, oldest first.
 type claimQueues [ModeBound + 1][]*Waiter
@@ -46,11 +41,6 @@ type keyClaim struct {
 }
 
 func areCompatible(left, right Mode) bool { return left == right && left <= ModeAdd }
-
-// IsStalled reports whether the request waits for a lock that is older than StalledLockAge.
-func (w *Waiter) IsStalled(now hlc.Timestamp) bool {
-	return w.blockerLockedAt != 0 && now.Sub(w.blockerLockedAt) > StalledLockAge
-}
 
 // HasExtraClaims reports whether ClaimKey or ClaimSpans is in effect.
 func (w *Waiter) HasExtraClaims() bool { return len(w.extraKeys)+len(w.extraSpans) > 0 }
@@ -159,30 +149,6 @@ func (t *Table) FindSpanClaimBlocker(request *Waiter, spans []kv.Span, now hlc.T
 		}
 	})
 	return claimant, key
-}
-
-// FindStalledHolder returns the oldest other holder of key if its lock conflicts with mode and is older than StalledLockAge, or nil.
-func (t *Table) FindStalledHolder(owner *Owner, key []byte, mode Mode, now hlc.Timestamp) *Owner {
-	state := t.findKey(key)
-	if state == nil {
-		return nil
-	}
-	l := state.findFirstOtherLock(owner)
-	if l == nil || l.mode == ModeExclusive || areCompatible(l.mode, mode) || now.Sub(l.lockedAt) <= StalledLockAge {
-		return nil // An exclusive lock is either the only blocker, or a committed one that blocks nothing.
-	}
-	return l.owner
-}
-
-// findLockTime returns when blocker took a lock on key that conflicts with mode, or zero if it only has a claim.
-func (t *Table) findLockTime(blocker *Owner, key []byte, mode Mode) hlc.Timestamp {
-	if l := t.findKey(key).findLock(blocker); l != nil && !areCompatible(l.mode, mode) {
-		return l.lockedAt
-	}
-	if l := t.spans.findOwnLock(blocker, key); l != nil && mode != ModeShared {
-		return l.lockedAt
-	}
-	return 0
 }
 
 // VisitConflictingHolders visits the locks on key that conflict with mode. It does nothing

@@ -107,9 +107,10 @@ type Table struct {
 	order keyOrder
 	spans spanTree
 	// spanClaims are those of ClaimSpans, and claimantCount is the number of waiters with the claim of a Block.
-	spanClaims       spanTree
-	claimantCount    int
-	spanReservations []spanReservation
+	spanClaims         spanTree
+	claimantCount      int
+	spanReservations   []spanReservation
+	spanStallThreshold stallThreshold
 	// commitCount is the number of Commits on all keys.
 	commitCount int
 	woken       []*Waiter

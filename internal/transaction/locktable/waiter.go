@@ -20,9 +20,9 @@ type Waiter struct {
 	FirstEvaluatedAt hlc.Timestamp
 
 	blocker *Owner
-	// blockerLockedAt is zero unless the request claims a lock that conflicts with one of its blocker.
-	blockerLockedAt hlc.Timestamp
-	claim           keyClaim
+	// stallsAt is zero unless the request claims a lock that conflicts with one of its blocker.
+	stallsAt hlc.Timestamp
+	claim    keyClaim
 	extraClaims
 	// readQueue and bound are those of BlockRead.
 	readQueue *keyState
@@ -42,8 +42,9 @@ type contention struct {
 	commits       []Commit
 	lastCommitted *lock
 	// grantInterval is the mean time between the exclusive locks that were granted while exclusive claims waited.
-	grantInterval time.Duration
-	grantedAt     hlc.Timestamp
+	grantInterval  time.Duration
+	grantedAt      hlc.Timestamp
+	stallThreshold stallThreshold
 }
 
 func (s *keyState) getOrCreateContention() *contention {
@@ -119,8 +120,8 @@ func (o *Owner) HasWaiters() bool {
 // that key queue behind the waiter, so that a stream of compatible locks cannot starve it. mode is that of the claim.
 func (t *Table) Block(waiter *Waiter, blocker *Owner, claimKey []byte, mode Mode) {
 	var claim keyClaim
-	if waiter.blockerLockedAt = 0; len(claimKey) > 0 {
-		claim, waiter.blockerLockedAt = keyClaim{state: t.getOrCreateKey(claimKey), mode: mode}, t.findLockTime(blocker, claimKey, mode)
+	if waiter.stallsAt = 0; len(claimKey) > 0 {
+		claim, waiter.stallsAt = keyClaim{state: t.getOrCreateKey(claimKey), mode: mode}, t.findStallTime(blocker, claimKey, mode)
 	}
 	t.moveClaim(waiter, claim)
 	waiter.isQueued = claim.mode == ModeExclusive && claim.state.listClaims(mode)[0].Owner != waiter.Owner && claim.state.findLock(waiter.Owner) == nil
@@ -138,7 +139,7 @@ func (t *Table) Block(waiter *Waiter, blocker *Owner, claimKey []byte, mode Mode
 func (t *Table) BlockSpanLock(waiter *Waiter, blocker *Owner, key []byte) {
 	t.Block(waiter, blocker, nil, 0)
 	if l := t.findKey(key).findLock(blocker); l != nil && l.writeLockTimestamp != 0 {
-		waiter.blockerLockedAt = l.lockedAt
+		waiter.stallsAt = l.getStallTime()
 	}
 }
 
@@ -154,7 +155,7 @@ func (w *Waiter) waitFor(blocker *Owner) {
 
 // Unblock ends the wait of a request that was completed or abandoned.
 func (t *Table) Unblock(waiter *Waiter) {
-	waiter.blocker, waiter.blockerLockedAt, waiter.isQueued = nil, 0, false
+	waiter.blocker, waiter.stallsAt, waiter.isQueued = nil, 0, false
 	t.moveClaim(waiter, keyClaim{})
 	t.DropExtraClaims(waiter)
 	t.leaveReadQueue(waiter)
