@@ -76,6 +76,8 @@ func addScenarioFlags(flags *pflag.FlagSet, config *chaos.Config) {
 	flags.Lookup("seed").DefValue = "random"
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "how long the faults last")
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "requests per second of the recorded load")
+	flags.IntVar(&config.ListSpanCount, "list-spans", 0, "spans that the interactive transactions share (default 64 per 500 requests per second)")
+	flags.BoolVar(&config.IsMachineBusy, "busy-machine", false, "omit the checks of read stalls and availability that need idle cores")
 	flags.StringVar((*string)(&config.Failure), "failure", string(config.Failure), "how nodes fail: kill, pause or partition")
 	flags.IntVar(&config.StrandedCount, "stranded", config.StrandedCount, "fewest STAGING transactions when their coordinator fails")
 	flags.IntVar(&config.ReaderCount, "readers", config.ReaderCount, "concurrent readers of the stranded keys")

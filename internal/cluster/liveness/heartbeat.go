@@ -115,9 +115,6 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 	for p := range t.iteratePeers() {
 		isMonitored, hasSentData := p.isMonitored(now), p.hasSentData.Swap(false)
 		p.isQuiet.Store(isMonitored && !hasSentData)
-		if hasSentData {
-			p.sentDataAt.Store(int64(now))
-		}
 		if !isMonitored {
 			p.awaitingResponseSince = 0
 			p.suspected.Store(false)

@@ -70,9 +70,7 @@ type peer struct {
 	// hasSentData is set by a frame from a shard of the peer. isQuiet is set while
 	// the peer is monitored and a heartbeat interval passed without one.
 	hasSentData, isQuiet atomic.Bool
-	// sentDataAt is the time of the latest tick that found hasSentData set.
-	sentDataAt atomic.Int64
-	verified   atomic.Bool
+	verified             atomic.Bool
 	// promisedEpoch is the epoch of this node's promise to the peer, or zero.
 	promisedEpoch   atomic.Uint64
 	support         atomic.Pointer[Support]
@@ -175,11 +173,6 @@ func (t *Tracker) Watch(node kv.NodeID, now time.Duration) bool {
 // IsSuspected reports whether heartbeats to node get no response. A node that
 // nobody watches is not suspected.
 func (t *Tracker) IsSuspected(node kv.NodeID) bool { return t.getOrCreatePeer(node).suspected.Load() }
-
-// HasSentDataSince reports whether node is this one, or has sent more than heartbeats since the given time.
-func (t *Tracker) HasSentDataSince(node kv.NodeID, since time.Duration) bool {
-	return node == t.config.NodeID || time.Duration(t.getOrCreatePeer(node).sentDataAt.Load()) >= since
-}
 
 // IsQuiet reports whether a watched node has sent nothing but heartbeats lately.
 func (t *Tracker) IsQuiet(node kv.NodeID) bool { return t.getOrCreatePeer(node).isQuiet.Load() }

@@ -88,6 +88,12 @@ type Config struct {
 	Duration time.Duration
 	// Rate is the requests per second of the recorded load.
 	Rate float64
+	// ListSpanCount, if not zero, confines the interactive transactions to that many spans at any
+	// Rate, and makes them retry after an overload as early as after a conflict.
+	ListSpanCount int
+	// IsMachineBusy omits the checks that need idle cores: the read stalls
+	// of coordinator-crash, and availability beyond what the scenario itself requires.
+	IsMachineBusy bool
 
 	// Failure applies to coordinator-crash, zone-outage and majority-loss.
 	Failure Failure
@@ -129,6 +135,7 @@ func (c *Config) Validate() error {
 		workload.CheckChoice("scenario", c.Scenario, ListScenarios()...),
 		workload.CheckBounds("duration", c.Duration, time.Second, time.Hour),
 		workload.CheckBounds("rate", c.Rate, 10, 100_000),
+		workload.CheckBounds("list-spans", c.ListSpanCount, 0, 100_000),
 		workload.CheckChoice("failure", c.Failure, FailureKill, FailurePause, FailurePartition),
 		checkStrandingCounts(c.StrandedCount, c.ReaderCount),
 		workload.CheckChoice("lost-group", c.LostGroup, GroupData, GroupSystem),

@@ -17,6 +17,8 @@ const (
 	lostWriteFraction = 0.5
 	// transfersPerReader lets 500 readers cover 3,000 transfers.
 	transfersPerReader = 6
+	// maxReadStall is the longest that the recovery of a coordinator's transactions may delay a read.
+	maxReadStall = time.Second
 )
 
 // CoordinatorCrashMetrics count from the failure until the cluster is healed.
@@ -42,6 +44,9 @@ func (r *run) runCoordinatorCrash(ctx context.Context) error {
 		return err
 	}
 	defer s.abandonRequests()
+	if !r.config.IsMachineBusy {
+		defer r.checkReadStalls()
+	}
 	return runUnderLoad(ctx, func() error {
 		if err := r.injectStranding(ctx, lostWriteFraction, s.coordinator.Node); err != nil {
 			return err
@@ -67,6 +72,15 @@ func (r *run) runCoordinatorCrash(ctx context.Context) error {
 		}
 		return errors.Join(r.healCluster(ctx), requireStrandedCount(r.report.StrandedCount, r.config.StrandedCount))
 	}, main)
+}
+
+// checkReadStalls covers the readers of the stranded keys and the reads of the load.
+func (r *run) checkReadStalls() {
+	for _, l := range r.loads {
+		if longest := l.summarizeStalls(0, unboundedEnd).maxRead; longest > maxReadStall {
+			r.addViolation("max_read_stall=%v, expected at most %v", longest, maxReadStall)
+		}
+	}
 }
 
 // startReaders starts the readers of the stranded keys. The coordinator must fail next.

@@ -19,7 +19,7 @@ func (r *run) logFault(format string, arguments ...any) {
 // failNodes takes the nodes out of service until healCluster.
 func (r *run) failNodes(ctx context.Context, failure Failure, nodes ...localcluster.Node) error {
 	r.logFault("%s nodes=%v", failure, listNumbers(nodes))
-	r.beginContactLoss()
+	r.markNodesFaulty(nodes...)
 	switch failure {
 	case FailurePause:
 		return r.cluster.Pause(ctx, nodes)
@@ -55,7 +55,8 @@ func (r *run) healCluster(ctx context.Context) error {
 		return err
 	}
 	_, err = r.waitForNodes(ctx, "full replication", r.isFullyReplicated)
-	r.endContactLoss()
+	r.markNodesHealthy()
+	r.endExcusedPeriods()
 	return err
 }
 

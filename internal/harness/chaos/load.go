@@ -32,13 +32,18 @@ type load struct {
 	clients clientSet
 	rate    float64
 	seed    uint64
+	// listSpanCount is Config.ListSpanCount.
+	listSpanCount int
 	// lastSequence numbers the requests.
 	lastSequence atomic.Int64
+	// hasServiceViolation keeps overlapping checks from counting a failure twice.
+	hasServiceViolation bool
 }
 
 // newLoad opens the accounts of a load. It does not start the load.
 func (r *run) newLoad(ctx context.Context, keys keySpace, clients clientSet, rate float64) (*load, error) {
 	l := &load{recorder: r.recorder, ledger: ledger{keySpace: keys, accountCount: loadAccountCount}, clients: clients, rate: rate, seed: r.random.Uint64()}
+	l.listSpanCount = r.config.ListSpanCount
 	r.loads = append(r.loads, l)
 	return l, r.openAccounts(ctx, l.ledger)
 }
@@ -106,10 +111,11 @@ func (l *load) measureRequest(ctx context.Context, intendedStart time.Duration, 
 	return err
 }
 
-// requireService adds a violation if a request of the period was not served.
-func (l *load) requireService(period interval) stallSummary {
-	summary := l.summarizeStalls(period.start, period.end)
-	if summary.failedCount > 0 {
+// requireService adds a violation if a request of the period was not served, unless it ran in an excused period.
+func (l *load) requireService(period interval, excused ...interval) stallSummary {
+	summary := l.summarizeStalls(period.start, period.end, excused...)
+	if summary.failedCount > 0 && !l.hasServiceViolation {
+		l.hasServiceViolation = true
 		l.addViolations(summary.failedCount, fmt.Sprintf("failed_count=%d requests to ranges with a live majority got no response within timeout=%s, from %v to %v; the first ran from %v to %v: %v",
 			summary.failedCount, requestTimeout, period.start, period.end, summary.firstFailed.start, summary.firstFailed.end, summary.firstFailed.failure))
 	}

@@ -56,7 +56,8 @@ func (r *run) runMajorityLoss(ctx context.Context) error {
 		}
 		return r.healCluster(ctx)
 	}, main, healthy)
-	summary := healthy.requireService(outage)
+	healthy.requireService(interval{0, unboundedEnd})
+	summary := healthy.summarizeStalls(outage.start, outage.end)
 	scenarioMetrics.HealthyServedCount, scenarioMetrics.HealthyFailedCount, scenarioMetrics.HealthyMaxStallMS = summary.servedCount, summary.failedCount, summary.getMaxStallMS()
 	return err
 }

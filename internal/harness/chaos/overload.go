@@ -42,8 +42,7 @@ type OverloadMetrics struct {
 // runOverload runs the benchmark, which checks its own ledger, beside the recorded load.
 func (r *run) runOverload(ctx context.Context) error {
 	return r.runUnderMainLoad(ctx, func(*load) error {
-		// Saturated cores delay heartbeats and pings, which is lost contact.
-		r.beginContactLoss()
+		r.beginExcusedPeriod()
 		r.reportStage("measuring peak throughput")
 		timeout := workload.GetDefaultConfig().Timeout
 		peak, err := r.runBenchmark(ctx, 0, timeout)

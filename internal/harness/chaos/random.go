@@ -31,7 +31,7 @@ func makeFailureFault(failure Failure) randomFault {
 func makeDelayFault(name string, selectField func(*localcluster.Faults) *time.Duration) randomFault {
 	return randomFault{inject: func(r *run, ctx context.Context, nodes []localcluster.Node) error {
 		delay := r.sampleDuration(maxDelay)
-		r.beginContactLoss()
+		r.markNodesFaulty(nodes...)
 		return r.injectFaults(ctx, fmt.Sprintf("%s=%s", name, delay), nodes, func(faults *localcluster.Faults) { *selectField(faults) = delay })
 	}}
 }
@@ -43,7 +43,7 @@ var randomFaults = []randomFault{
 	makeFailureFault(FailurePartition),
 	{silencesNodes: true, inject: func(r *run, ctx context.Context, nodes []localcluster.Node) error {
 		r.logFault("one-way partition nodes=%v", listNumbers(nodes))
-		r.beginContactLoss()
+		r.markNodesFaulty(nodes...)
 		return r.cluster.Partition(ctx, nodes, true)
 	}},
 	makeDelayFault("send_delay", func(faults *localcluster.Faults) *time.Duration { return &faults.SendDelay }),
@@ -53,6 +53,7 @@ var randomFaults = []randomFault{
 		return r.injectFaults(ctx, fmt.Sprintf("clock_offset=%s", offset), nodes, func(faults *localcluster.Faults) { faults.ClockOffset = offset })
 	}},
 	{inject: func(r *run, ctx context.Context, nodes []localcluster.Node) error {
+		r.beginExcusedPeriod() // The nodes drop writes of the load.
 		return r.injectStranding(ctx, lostWriteFraction, nodes...)
 	}},
 }

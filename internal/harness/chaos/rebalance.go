@@ -194,7 +194,7 @@ func isEmptyOrLeaving(node *parakvv1.NodeLayout) bool {
 
 // crashAndRestart returns once the node has caught up.
 func (r *run) crashAndRestart(ctx context.Context, node localcluster.Node) error {
-	defer r.endContactLoss()
+	defer r.markNodesHealthy()
 	return runSteps(
 		func() error { return r.failNodes(ctx, FailureKill, node) },
 		func() error { return timers.SleepFor(ctx, r.sampleDuration(maxDowntime)) },

@@ -33,11 +33,11 @@ const unboundedEnd = time.Duration(math.MaxInt64)
 // use, but one attempt belongs to one goroutine at a time.
 type recorder struct {
 	origin time.Time
+	// majorityLosses belongs to the goroutine that injects faults.
+	majorityLosses []majorityLoss
 
-	mutex    sync.Mutex
-	attempts []*attempt
-	// contactLosses are the periods in which a result may be ambiguous.
-	contactLosses  []interval
+	mutex          sync.Mutex
+	attempts       []*attempt
 	violationCount int
 	violations     []string
 }
@@ -56,20 +56,6 @@ func (r *recorder) addViolations(count int, descriptions ...string) {
 	defer r.mutex.Unlock()
 	r.violationCount += count
 	r.violations = append(r.violations, descriptions[:min(len(descriptions), maxReportedViolationCount-len(r.violations))]...)
-}
-
-func (r *recorder) beginContactLoss() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.contactLosses = append(r.contactLosses, interval{r.readClock(), unboundedEnd})
-}
-
-func (r *recorder) endContactLoss() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for index := range r.contactLosses {
-		r.contactLosses[index].end = min(r.contactLosses[index].end, r.readClock())
-	}
 }
 
 func (r *recorder) beginAttempt() *attempt {

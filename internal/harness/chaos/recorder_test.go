@@ -48,21 +48,6 @@ func TestFinalReadExposesWrongState(t *testing.T) {
 	}
 }
 
-func TestAmbiguityIsAViolationOnlyWithoutContactLoss(t *testing.T) {
-	r := newRecorder()
-	endAmbiguously := func() { r.endAttempt(r.beginAttempt(), client.CommitResult{}, &client.AmbiguousCommitError{}) }
-	r.beginContactLoss()
-	endAmbiguously()
-	r.endContactLoss()
-	if r.checkHistory(time.Hour); r.violationCount != 0 {
-		t.Fatalf("violations=%q during a contact loss", r.violations)
-	}
-	r.origin = r.origin.Add(-time.Second)
-	endAmbiguously()
-	r.checkHistory(time.Hour)
-	requireViolation(t, r, string(history.KindAmbiguity))
-}
-
 func TestPermanentErrorIsAViolation(t *testing.T) {
 	r := newRecorder()
 	for _, err := range []error{client.ErrUnavailable, client.ErrConflict, context.Canceled, client.ErrHistoryExpired} {

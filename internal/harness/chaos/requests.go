@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,15 +70,17 @@ func (r *request) readBalances(ctx context.Context) error {
 	return r.readKeys(ctx, r.db, []string{r.ledger.sampleAccountKey(r.random), r.ledger.sampleAccountKey(r.random), r.sampleListKey()})
 }
 
-func (l *load) countListSetGroups() int { return int(math.Ceil(l.rate / listSetRate)) }
+func (l *load) countListSets() int {
+	return cmp.Or(l.listSpanCount, listSetCount*int(math.Ceil(l.rate/listSetRate)))
+}
 
 // getFirstActiveList returns the number of the oldest list that still gets appends.
 func (r *request) getFirstActiveList() int {
-	return r.sequence / (requestsPerList * r.countListSetGroups())
+	return r.sequence * listSetCount / (requestsPerList * r.countListSets())
 }
 
 func (r *request) sampleListSetPrefix() string {
-	setCount := listSetCount * r.countListSetGroups()
+	setCount := r.countListSets()
 	return r.ledger.formatKey("lists/%d/", r.getFirstActiveList()/listsPerSet*setCount+r.random.IntN(setCount))
 }
 
@@ -111,7 +114,7 @@ func (r *request) appendToLists(ctx context.Context) error {
 			return applyOperations(ctx, a, txn, operations...)
 		})
 		delay := retryDelay << min(attemptNumber, maxRetryShift)
-		if errors.Is(err, client.ErrOverloaded) {
+		if errors.Is(err, client.ErrOverloaded) && r.listSpanCount == 0 {
 			delay *= overloadDelayFactor
 		}
 		if !workload.IsTransient(err) || timers.SleepFor(ctx, delay) != nil {

@@ -35,6 +35,9 @@ type run struct {
 	loads         []*load
 	// killedNodes are down because of a fault. Any other node that is down has crashed.
 	killedNodes []localcluster.Node
+	// faultyNodes also has the nodes that are paused, partitioned or delayed.
+	faultyNodes    []localcluster.Node
+	excusedPeriods []interval
 }
 
 // Run runs a scenario on a new cluster with the options of Config.AdjustOptions,

@@ -55,12 +55,12 @@ func (l *stallLog) addStall(s stall) {
 	l.stalls = append(l.stalls, s)
 }
 
-// summarizeStalls covers the requests that were running at any time from start to end.
-func (l *stallLog) summarizeStalls(start, end time.Duration) (summary stallSummary) {
+// summarizeStalls covers the requests that were running at any time from start to end, and in no excluded period.
+func (l *stallLog) summarizeStalls(start, end time.Duration, excluded ...interval) (summary stallSummary) {
 	l.stallMutex.Lock()
 	defer l.stallMutex.Unlock()
 	for _, s := range l.stalls {
-		if !s.overlaps(interval{start, end}) {
+		if !s.overlaps(interval{start, end}) || slices.ContainsFunc(excluded, s.overlaps) {
 			continue
 		}
 		if s.class != classRead {

@@ -90,7 +90,7 @@ func (r *run) selectStrandedCoordinator(ctx context.Context) (node member, isRan
 // injectStranding keeps the transactions of the coordinators STAGING, and makes a
 // fraction of them lose a write.
 func (r *run) injectStranding(ctx context.Context, lostFraction float64, coordinators ...localcluster.Node) error {
-	r.beginContactLoss()
+	r.markNodesFaulty(coordinators...)
 	return r.injectFaults(ctx, "strand transactions", coordinators, func(faults *localcluster.Faults) {
 		faults.StrandTransactions, faults.LostWriteFraction = true, lostFraction
 	})
@@ -98,11 +98,13 @@ func (r *run) injectStranding(ctx context.Context, lostFraction float64, coordin
 
 // sendTransfers returns after at most strandingTime, when the last transfer has started.
 func (s *stranding) sendTransfers(ctx context.Context, r *recorder) {
-	r.beginContactLoss()
 	start, interval := time.Now(), min(strandingTime/time.Duration(len(s.transfers)), time.Second/minStrandingRate)
 	for index, operations := range s.transfers {
 		time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
-		s.requests.Go(func() { s.attempts[index], _ = r.commitBatch(ctx, s.db, operations) })
+		s.requests.Go(func() {
+			s.attempts[index], _ = r.commitBatch(ctx, s.db, operations)
+			s.attempts[index].LostContact = true // The only node of s.db fails.
+		})
 	}
 }
 

@@ -32,6 +32,9 @@ func (r *run) verifyRun(ctx context.Context) error {
 	if err != nil {
 		r.addViolation("the healed cluster did not converge: %v", err)
 	}
+	if !r.config.IsMachineBusy {
+		r.checkAvailability()
+	}
 	r.reportStage("checking the history")
 	checkStart := time.Now()
 	err = runSteps(func() error { return r.queryFinalOutcomes(ctx) }, func() error { return r.readFinalState(ctx, r.clients) })
@@ -101,7 +104,7 @@ func (r *recorder) readFinalState(ctx context.Context, clients clientSet) error 
 func (r *recorder) checkHistory(outcomeRetention time.Duration) int {
 	recorded := history.History{OutcomeRetention: outcomeRetention}
 	for _, a := range r.attempts {
-		a.LostContact = slices.ContainsFunc(r.contactLosses, interval{a.Invoked, a.Completed}.overlaps)
+		a.LostContact = a.LostContact || (a.Result == history.ResultAmbiguous && r.hasLostMajority(a))
 		recorded.Transactions = append(recorded.Transactions, &a.Transaction)
 	}
 	report := history.Check(recorded)

@@ -14,7 +14,7 @@ type ZoneOutageMetrics struct {
 }
 
 // runZoneOutage fails every node of a zone that holds leases. The other zones must take over all
-// leases and serve every request.
+// leases and serve every request, also while the zone returns.
 func (r *run) runZoneOutage(ctx context.Context) error {
 	r.report.Failure = r.config.Failure
 	main, err := r.newMainLoad(ctx, r.clients)
@@ -38,7 +38,8 @@ func (r *run) runZoneOutage(ctx context.Context) error {
 		}
 		return r.healCluster(ctx)
 	}, main)
-	summary := main.requireService(outage)
+	main.requireService(interval{0, unboundedEnd})
+	summary := main.summarizeStalls(outage.start, outage.end)
 	r.report.ZoneOutageMetrics = &ZoneOutageMetrics{ResumeMS: summary.getMaxStallMS(), OutageServedCount: summary.servedCount}
 	return err
 }

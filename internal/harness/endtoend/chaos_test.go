@@ -9,7 +9,7 @@ import (
 )
 
 // briefChaosArguments suit a machine with 2 cores.
-var briefChaosArguments = []string{"chaos", "--nodes=6", "--ranges=120", "--rate=100", "--duration=2s"}
+var briefChaosArguments = []string{"chaos", "--nodes=6", "--ranges=120", "--rate=100", "--duration=2s", "--busy-machine"}
 
 // A scenario fails by itself on a violation, or if its fault did not take effect.
 // The expected fields are counts, because timings depend on the machine.
@@ -20,6 +20,7 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 		positiveFields string
 	}{
 		{chaos.ScenarioRandom, "--duration=8s", ""},
+		{chaos.ScenarioRandom, "--duration=4s --list-spans=1", ""},
 		{chaos.ScenarioCoordinatorCrash, "--stranded=200 --readers=50", "stranded_count recovery_count ambiguous_count recovered_committed_count recovered_aborted_count"},
 		{chaos.ScenarioCoordinatorCrash, "--stranded=200 --readers=50 --failure=pause --groups=120", "stranded_count recovery_count"},
 		// With this delay, the load always has STAGING records of its own.

@@ -31,7 +31,7 @@ type Transaction struct {
 	HistoryHorizon Timestamp
 	// FailedCondition accompanies ResultConditionFailed.
 	FailedCondition *FailedCondition
-	// LostContact reports that a fault or a cancellation may have separated the
+	// LostContact reports that a fault may have separated the
 	// client from its coordinator, or the coordinator from a majority of a group.
 	LostContact bool
 	// Responses are the results of GetOutcome calls at any time.

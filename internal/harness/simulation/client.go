@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// normalTimeout is long enough that only a fault makes a commit ambiguous.
+	// normalTimeout is long enough that only a fault makes a commit time out.
 	normalTimeout = 1500 * time.Millisecond
 	// maxUndisturbedLatency is below the time at which a commit with normalTimeout aborts.
 	maxUndisturbedLatency = time.Second
@@ -214,8 +215,7 @@ func (c *client) recordCommit(a *attempt, call *Call, commit *parakvv1.CommitRes
 	case failure == nil || failure.Reason == parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS:
 		c.counts["ambiguous"]++
 		a.Result = history.ResultAmbiguous
-		a.LostContact = call.timeout < normalTimeout || c.injector.hasDisruptionSince(a.Invoked) || call.host.decommissionedAt >= a.Invoked ||
-			call.followsExit(a.Invoked)
+		c.judgeAmbiguity(a, call)
 		if a.id == nil {
 			a.id = failure.GetTransactionId()
 		}
@@ -225,6 +225,37 @@ func (c *client) recordCommit(a *attempt, call *Call, commit *parakvv1.CommitRes
 		}
 	default:
 		c.recordFailure(a, failure)
+	}
+}
+
+// judgeAmbiguity sets a.LostContact. A client that stops waiting ends the contact itself, so
+// the node's late response is judged instead: with contact, it must be definite and true.
+func (c *client) judgeAmbiguity(a *attempt, call *Call) {
+	hasLostContact := func() bool {
+		return (c.injector.hasDisruptionSince(a.Invoked) && c.injector.contacts.hasLostContact(call.host, a.Invoked)) ||
+			call.host.decommissionedAt >= a.Invoked || call.followsExit(a.Invoked)
+	}
+	if call.IsDone() && call.Completed < call.Submitted+call.timeout+silenceTimeout {
+		a.LostContact = hasLostContact()
+		return
+	}
+	a.LostContact = true
+	call.onCompletion = func() {
+		failure, response := call.Response.GetError(), history.Response{Completed: call.Completed, Outcome: history.OutcomeAborted}
+		if call.Response == nil || failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS {
+			a.LostContact = hasLostContact()
+			return
+		}
+		if commit := cmp.Or(call.Response.GetCommitBatch(), call.Response.GetStep().GetCommit()); commit != nil {
+			response.Outcome, response.CommitTimestamp = history.OutcomeCommitted, history.Timestamp(commit.CommitTimestamp)
+		}
+		a.Responses = append(a.Responses, response)
+		if latency := call.Completed - call.Submitted; latency > call.timeout+responseGracePeriod && !hasLostContact() {
+			c.cluster.recordFailure("%v responded to a commit with timeout=%v after latency=%v, although it had contact", call.host, call.timeout, latency)
+		}
+	}
+	if call.IsDone() {
+		call.onCompletion()
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 type fault struct {
 	// start returns the function that ends the fault.
 	start func(*injector) (end func())
-	// breaksContact is set if the fault excuses an ambiguous result.
+	// breaksContact is set if the fault can excuse an ambiguous result.
 	breaksContact bool
 }
 
@@ -58,6 +58,7 @@ type injector struct {
 	// disruptionCount counts the active faults that break contact.
 	disruptionCount int
 	disruptedUntil  time.Duration
+	contacts        contactLog
 	faultCounts     map[string]uint64
 }
 
@@ -82,8 +83,16 @@ func (i *injector) startFault(name string, f fault) (end func()) {
 	if f.breaksContact {
 		i.disruptionCount++
 	}
+	isLocated := !f.breaksContact || slices.Contains(i.scenario.faultNames, name)
+	if !isLocated {
+		i.contacts.unlocatedFaultCount++
+	}
 	undo := f.start(i)
+	i.contacts.recordFaults(i.cluster)
 	end = sync.OnceFunc(func() {
+		if i.contacts.recordFaults(i.cluster); !isLocated {
+			i.contacts.unlocatedFaultCount--
+		}
 		if undo != nil {
 			undo()
 		}
@@ -103,6 +112,7 @@ func (i *injector) healFaults() {
 		end()
 	}
 	i.pendingEnds = nil
+	i.contacts.recordFaults(i.cluster)
 	restartHosts(i.cluster.Hosts)
 }
 
