@@ -30,7 +30,7 @@ type backlogFixture struct {
 func endFailover(t *testing.T, commitCount int) *backlogFixture {
 	f := &backlogFixture{loop: eventlooptest.New(t)}
 	f.Router = New(f.loop.Context)
-	f.outages[failedGroup] = &outage{group: failedGroup, startedAt: f.loop.Now}
+	f.outages[failedGroup] = &outage{group: failedGroup, startedAt: f.loop.Now, respondedAt: map[kv.NodeID]time.Duration{}}
 	for priority := hlc.Timestamp(commitCount); priority > 0; priority-- {
 		f.queueCommit(failedGroup, priority)
 	}
@@ -91,7 +91,7 @@ func TestBacklogEndsWithoutAnyResponse(t *testing.T) {
 
 func TestShortBacklogStartsAtOnceBesideManyCalls(t *testing.T) {
 	f := endFailover(t, commitsPerLimit)
-	f.outages[failedGroup] = &outage{group: failedGroup, startedAt: f.loop.Now}
+	f.outages[failedGroup] = &outage{group: failedGroup, startedAt: f.loop.Now, respondedAt: map[kv.NodeID]time.Duration{}}
 	for index := range hlc.Timestamp(maxUnpacedCount) {
 		f.queueCommit(failedGroup, commitsPerLimit+1+index)
 	}
@@ -102,7 +102,7 @@ func TestShortBacklogStartsAtOnceBesideManyCalls(t *testing.T) {
 func TestCommitsThatWaitForOtherGroupsCountTowardTheBacklog(t *testing.T) {
 	f := endFailover(t, commitsPerLimit)
 	for _, group := range []kv.GroupID{failedGroup, healthyGroup} {
-		f.outages[group] = &outage{group: group, startedAt: f.loop.Now}
+		f.outages[group] = &outage{group: group, startedAt: f.loop.Now, respondedAt: map[kv.NodeID]time.Duration{}}
 		for index := range hlc.Timestamp(maxUnpacedCount) {
 			f.queueCommit(group, commitsPerLimit+1+index)
 		}

@@ -30,7 +30,10 @@ type outage struct {
 	nextProbeAt time.Duration
 	// isUnneeded is set from a confirmed report until the first call for the group, which sets refusesAt.
 	isUnneeded bool
-	refusesAt  time.Duration
+	// refusesAt is the earliest time at which the group counts as unavailable.
+	refusesAt time.Duration
+	// respondedAt has the time of each node's latest response to a probe.
+	respondedAt map[kv.NodeID]time.Duration
 	// parked may include calls that have finished since.
 	parked []wire.CallID
 	// awaitedNode, if not zero, is the node for which the replica on waitingNode waits.
@@ -76,7 +79,7 @@ func (r *Router) recordAwaitedNode(group kv.GroupID, from, awaited kv.NodeID) {
 func (r *Router) getOrCreateOutage(group kv.GroupID) *outage {
 	o := r.outages[group]
 	if o == nil {
-		o = &outage{group: group, startedAt: r.context.Now}
+		o = &outage{group: group, startedAt: r.context.Now, respondedAt: map[kv.NodeID]time.Duration{}}
 		r.outages[group] = o
 		r.outageOrder = append(r.outageOrder, o)
 		r.probe(o)
@@ -148,7 +151,10 @@ func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
 	} else if route := r.getOrCreateRoute(group); from == route.relay && leader == route.leader {
 		route.reportedAt = 0
 	}
-	if o == nil || leader == 0 {
+	if o == nil {
+		return
+	}
+	if o.respondedAt[from] = r.context.Now; leader == 0 {
 		return
 	}
 	switch {
@@ -159,6 +165,10 @@ func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
 	default:
 		if r.context.Directory.Groups[group].FindReplica(leader) == 0 {
 			r.sendLocate(leader, group)
+		}
+		if r.context.Now-o.respondedAt[leader] > 2*maxProbeInterval && !r.context.Liveness.IsQuiet(leader) {
+			// The leader has a follower, and its response is queued behind the data that it sends.
+			o.refusesAt = r.context.Now + unavailableAfter
 		}
 		return
 	}
