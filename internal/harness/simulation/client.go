@@ -233,7 +233,7 @@ func (c *client) recordCommit(a *attempt, call *Call, commit *parakvv1.CommitRes
 func (c *client) judgeAmbiguity(a *attempt, call *Call) {
 	hasLostContact := func() bool {
 		return (c.injector.hasDisruptionSince(a.Invoked) && c.injector.contacts.hasLostContact(call.host, a.Invoked)) ||
-			call.host.decommissionedAt >= a.Invoked || call.followsExit(a.Invoked)
+			call.host.decommissionedAt >= a.Invoked || call.followsExit(a.Invoked) || c.hasOutcomeExpired(call.Response.GetError().GetTransactionId())
 	}
 	if call.IsDone() && call.Completed < call.Submitted+call.timeout+silenceTimeout {
 		a.LostContact = hasLostContact()
@@ -257,6 +257,15 @@ func (c *client) judgeAmbiguity(a *attempt, call *Call) {
 	if call.IsDone() {
 		call.onCompletion()
 	}
+}
+
+// hasOutcomeExpired is true only with a retention of seconds, which a failover or a step of cluster time can outlast.
+func (c *client) hasOutcomeExpired(encodedID []byte) bool {
+	for _, host := range c.cluster.Hosts {
+		host.sampleClusterTime()
+	}
+	id, err := parakvv1.DecodeTransactionID(encodedID)
+	return err == nil && c.cluster.highestClusterTime.Add(-c.cluster.Directory.Settings.OutcomeRetention).Microseconds() > id.DeadlineMicroseconds
 }
 
 // recordFailure records a definite failure.
