@@ -26,3 +26,5 @@ that misses the cache. For an older table, that miss also opens and reads the pa
 
 **Tests.** `TestMisdirectedWriteIsRepairedOrFailsEveryReader` (gets, scans, merges and snapshots, in both formats),
 `TestParityOfAnotherTableChangesNoTable` and `FuzzOverwrittenTableIsCorruptOrUnchanged`. The finder's script exits 0.
+Two runs on real processes wrote up to 16 KiB of another table into 380 and 394 tables of both formats, on all three nodes and under load.
+No store restarted, no acknowledged transfer was missing, and all balances matched.

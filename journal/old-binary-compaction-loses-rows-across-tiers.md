@@ -26,3 +26,7 @@ key. A merge of the upper tier then did not read that table, but excised its key
 `TestEarlierReleaseFailsBeforeItChangesTheStore`, `TestStoreOfALaterReleaseIsRejectedUnchanged` and
 `TestEarlierReleaseCannotLockAnUpgradedDataDirectory`. The finder's script exits 0. So does a copy in which dec039d and
 9d3c639 do all steps up to the return, which the new binary makes (three clusters each).
+
+**All four releases.** A cluster of each was backed up and then killed under load, after 48,000 to 63,000 acknowledged transfers. The new binary had all of
+them and the right balances, with each node stopped in turn, and restored the backup. Starts of all four then changed no file.
+With the directory `LOCK` removed by hand they failed too, and deleted from the store only the parity files of tables that no longer existed.
