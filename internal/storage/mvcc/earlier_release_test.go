@@ -112,6 +112,7 @@ func TestLostRowsMarkOfAnEarlierReleaseStaysOnlyIfRowsAreLost(t *testing.T) {
 			store := openSmallStore(files.t, files.fs)
 			session := store.NewSession()
 			session.PutMetadata([]byte(key), nil)
+			session.DeleteMetadata([]byte(lostRowsMetadataKey)) // An earlier release does not write it.
 			session.Commit()
 			session.Close()
 			requireNoError(files.t, errors.Join(store.Flush(), store.Close()))

@@ -3,10 +3,17 @@ package mvcc
 import (
 	"errors"
 	"os"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 // lostRowsFileName marks a store whose tables are damaged beyond repair.
 const lostRowsFileName = "ROWS_LOST"
+
+// lostRowsMetadataKey exists from the first flush that omitted rows, because a copy can lack that file.
+const lostRowsMetadataKey = "store/rows-lost"
 
 // MarkRowsLost permanently reduces a closed store to its metadata: it then finds no
 // flushed version or outcome, flushes none, and leaves their tables as they are.
@@ -31,6 +38,22 @@ func readLostRowsMark(options Options) (isMarked bool, err error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// recordLostRows commits the first batch, which is durable whenever any other is.
+func (s *Store) recordLostRows() error {
+	var first writebuffer.Batch
+	first.PutRow(rowcodec.AppendPrefix(nil, rowcodec.KeyspaceMetadata, []byte(lostRowsMetadataKey)), nil)
+	return s.commitBatch(&first, nil)
+}
+
+// checkNoRowsOmitted reports a missing mark as it would a missing table.
+func (s *Store) checkNoRowsOmitted() error {
+	_, isFound, err := s.GetMetadata([]byte(lostRowsMetadataKey))
+	if isFound {
+		err = tablefs.NewTableError(s.options.FS.PathJoin(s.options.Directory, lostRowsFileName), os.ErrNotExist)
+	}
+	return s.latch.RecordError(err)
 }
 
 // HasLostRows reports whether MarkRowsLost preceded Open.

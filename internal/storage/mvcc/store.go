@@ -153,8 +153,10 @@ func (s *Store) openDatabase() error {
 		err = tablefs.RemoveStagedTables(s.pebbleOptions.FS, s.options.Directory)
 	}
 	err = s.latch.RecordError(err)
-	if err == nil && !s.hasLostRows {
-		err = s.loadFormatRows()
+	if err == nil && s.hasLostRows {
+		err = s.recordLostRows()
+	} else if err == nil {
+		err = cmp.Or(s.checkNoRowsOmitted(), s.loadFormatRows())
 	}
 	if err != nil {
 		return errors.Join(err, s.closeDatabase())
