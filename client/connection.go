@@ -47,7 +47,9 @@ type connection struct {
 	lastRequestID    atomic.Uint64
 	// activeCallCount counts the calls in queue and in sent.
 	activeCallCount atomic.Int64
-	senderWakeup    chan struct{}
+	// openTransactionCount counts the interactive transactions that have begun and not ended.
+	openTransactionCount atomic.Int64
+	senderWakeup         chan struct{}
 
 	// sendMutex is held while a frame is taken and sent. It guards unsentFrame, which has
 	// the bytes that a caller could not write.

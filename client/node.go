@@ -64,6 +64,12 @@ func (p *pool) disconnectIfSlow(node *node) {
 	}
 }
 
+// shouldLeaveDrainingNode reports whether to dial an endpoint again, because a load balancer may then choose another node.
+// The calls in progress fail over. Their retries would never leave the connection idle.
+func (p *pool) shouldLeaveDrainingNode(c *connection) bool {
+	return c.isDraining.Load() && c.node.isEndpoint && c.openTransactionCount.Load() == 0 && p.pickFast(p.routes.Load(), c.node) == nil
+}
+
 // startNode makes the pool keep a connection to node from now on.
 func (p *pool) startNode(node *node) {
 	if node.started.Load() || node.started.Swap(true) {

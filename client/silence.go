@@ -93,11 +93,14 @@ func (c *connection) monitorSilence(pool *pool) error {
 	ticker := time.NewTicker(silenceTimeout / silenceTickCount)
 	defer ticker.Stop()
 	var detector silenceDetector
-	for {
+	for tickCount := 1; ; tickCount++ {
 		select {
 		case <-c.ctx.Done():
 			return c.ctx.Err()
 		case <-ticker.C:
+		}
+		if tickCount >= silenceTickCount && pool.shouldLeaveDrainingNode(c) {
+			return fmt.Errorf("node %d is draining", c.identity.NodeId)
 		}
 		if c.demotedTickCount.Load() > 0 {
 			c.demotedTickCount.Add(-1)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -23,6 +24,7 @@ type stepPipeline struct {
 	connection       *connection
 	id               TransactionID
 	stopAutoRollback func() bool
+	markEnded        func()
 	lastStepNumber   uint32
 	// calls are the steps whose results were not taken yet, oldest first.
 	calls []*call
@@ -135,6 +137,8 @@ func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakv
 		return err
 	}
 	p.connection, p.id = connection, connection.createTransactionID(recordKey, p.deadline)
+	connection.openTransactionCount.Add(1)
+	p.markEnded = sync.OnceFunc(func() { connection.openTransactionCount.Add(-1) })
 	p.stopAutoRollback = context.AfterFunc(p.ctx, p.sendRollback)
 	step.Begin = &parakvv1.BeginTransaction{
 		Options:                 p.db.config.buildOptions(p.state.priority),
@@ -149,6 +153,7 @@ func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakv
 func (p *stepPipeline) release() {
 	if p.connection != nil {
 		p.stopAutoRollback()
+		p.markEnded()
 	}
 }
 
@@ -161,6 +166,7 @@ func (p *stepPipeline) rollBack() {
 
 // sendRollback may run on any goroutine. It cannot undo a commit that was sent.
 func (p *stepPipeline) sendRollback() {
+	defer p.markEnded()
 	// An error means that the stream is closed, which rolls back as well.
 	_, _ = p.connection.startCall(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{
 		TransactionId: p.id,

@@ -18,4 +18,4 @@ The finder's script passes.
 
 **Cost.** A third of the retries in an outage cross zones.
 
-**Not covered.** A client whose only endpoint is a load balancer, with `DisableDiscovery`, has one connection. It stays on a draining node until that node or the balancer closes it.
+A client whose only endpoint is a load balancer was [another case](client-behind-load-balancer-stays-on-drained-node.md).
