@@ -12,4 +12,4 @@ group's log is the authority on them. A flush for each of those frequent changes
 
 **Test.** All five cases of `TestPublishedDirectoryChangeSurvivesAPowerLossWithoutTheSystemGroup` failed before. The finder's script passes.
 
-**Cost.** Each such change, including the renewal of a history hold, flushes every node's store, and later changes wait behind it.
+**Cost.** Each such change, including the renewal of a history hold, flushes every node's store, and later changes wait behind it. The first version [could fall behind](slow-disk-never-publishes-directory.md).

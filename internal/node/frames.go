@@ -115,7 +115,7 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 	header := wire.FrameHeader{
 		Clock: n.clock.Peek(), RunID: n.run.ID, Incarnation: uint64(n.run.Incarnation), LogPosition: n.durablePosition.Load(),
 		BatchInterval: uint64(r.pacing.GetFanOutInterval()), QueueDelay: uint64(r.queueDelay), RoundQueueing: uint64(r.pacing.GetReportedQueueing()),
-		DirectoryVersion: d.Version, RestoreID: d.Maintenance.RestoreID,
+		DirectoryVersion: d.Version, RestoreState: d.Maintenance.GetRestoreState(),
 	}
 	header.Code(&frame.Codec)
 	r.pacing.ObserveFrame(frame.sentAt)

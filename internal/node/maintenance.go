@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -46,24 +47,36 @@ func (n *Node) SetRestore(restoreID uint64, isClosed bool, minClusterTime hlc.Ti
 // rows, or a restore on top of those clients' writes.
 func (n *Node) hasMissedRestoreChange(header *wire.FrameHeader) bool {
 	d := n.GetDirectory()
-	return header.DirectoryVersion > d.Version && header.RestoreID != d.Maintenance.RestoreID
+	return header.DirectoryVersion > d.Version && header.RestoreState != d.Maintenance.GetRestoreState()
 }
 
 // abortAtRestoreChange ends the transactions that were admitted under an earlier restore state.
 func (s *shard) abortAtRestoreChange() {
-	if restoreID := s.context.Directory.Maintenance.RestoreID; restoreID != s.restoreID {
-		s.coordinator.AbortTransactions(newRestoreError(restoreID, s.restoreID))
-		s.restoreID = restoreID
+	if state := s.context.Directory.Maintenance.GetRestoreState(); state != s.restoreState {
+		s.coordinator.AbortTransactions(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "a restore closed or opened the cluster during the transaction"))
+		s.restoreState = state
 	}
 }
 
 // recheckRead replaces the result of a read that a change of the restore state has overtaken.
 func (n *Node) recheckRead(request *parakvv1.Request, response *parakvv1.Response) *parakvv1.Response {
-	restoreID := n.GetDirectory().Maintenance.RestoreID
-	if restoreID == request.RestoreId || (response.GetGet() == nil && response.GetScan() == nil && response.GetOpenSnapshot() == nil) {
+	if response.GetGet() == nil && response.GetScan() == nil && response.GetOpenSnapshot() == nil {
 		return response
 	}
-	return &parakvv1.Response{Body: &parakvv1.Response_Error{Error: newRestoreError(restoreID, request.RestoreId)}}
+	chosenTimestamp := hlc.Timestamp(cmp.Or(request.GetGet().GetReadTimestamp(), request.GetScan().GetReadTimestamp()))
+	if len(request.GetScan().GetPageToken()) > 0 {
+		chosenTimestamp = hlc.Timestamp(response.GetScan().GetReadTimestamp())
+	}
+	var failure *parakvv1.Error
+	switch d := n.GetDirectory(); {
+	case d.Maintenance.RestoreID != request.RestoreId:
+		failure = newRestoreError(d.Maintenance.RestoreID, request.RestoreId)
+	case chosenTimestamp != 0 && chosenTimestamp < d.Maintenance.HistoryStart:
+		failure = d.NewHistoryExpiredError(chosenTimestamp, n.clock.Peek())
+	default:
+		return response
+	}
+	return &parakvv1.Response{Body: &parakvv1.Response_Error{Error: failure}}
 }
 
 // checkRestoreState admits only the restore's requests to a closed cluster, and

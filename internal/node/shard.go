@@ -28,12 +28,12 @@ type shard struct {
 	// hasServedBulkRead is set once a bulk read of this batch of events has skipped the queue.
 	hasServedBulkRead, isPausedRequestNext bool
 	nextTickAt                             time.Duration
-	// restoreID is that of the latest directory that observe has seen.
-	restoreID uint64
+	// restoreState is that of the latest directory that observe has seen.
+	restoreState uint64
 }
 
 func newShard(n *Node, index int) *shard {
-	s := &shard{restoreID: n.GetDirectory().Maintenance.RestoreID}
+	s := &shard{restoreState: n.GetDirectory().Maintenance.GetRestoreState()}
 	s.loop = newLoop(n, index, s)
 	s.requests.controller = admission.NewController[*Submission](max(n.config.MaxActiveRequests/n.config.ShardCount, 1))
 	s.requests.laterSteps = map[string][]*Submission{}

@@ -46,6 +46,9 @@ func (m *Maintenance) code(c *codec.Codec, version uint8) {
 	}
 }
 
+// GetRestoreState returns a value that changes with each start and each end of a restore.
+func (m *Maintenance) GetRestoreState() uint64 { return m.RestoreID ^ uint64(m.HistoryStart) }
+
 // IsEqual reports whether both have the same holds and restore.
 func (m *Maintenance) IsEqual(other *Maintenance) bool {
 	return m.RestoreID == other.RestoreID && m.EndedRestoreID == other.EndedRestoreID && m.HistoryStart == other.HistoryStart &&

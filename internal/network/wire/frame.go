@@ -90,8 +90,8 @@ type FrameHeader struct {
 	QueueDelay uint64
 	// RoundQueueing is the standing queueing in the rounds of the sending loop, in nanoseconds, or zero if it has no rounds.
 	RoundQueueing uint64
-	// DirectoryVersion is that of the sender's directory, and RestoreID the restore for which that closes the cluster, or zero.
-	DirectoryVersion, RestoreID uint64
+	// DirectoryVersion is that of the sender's directory, and RestoreState the result of its GetRestoreState.
+	DirectoryVersion, RestoreState uint64
 }
 
 // Code implements codec.Value.
@@ -104,5 +104,5 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.QueueDelay)
 	codec.Fixed(c, &h.RoundQueueing)
 	codec.Fixed(c, &h.DirectoryVersion)
-	codec.Fixed(c, &h.RestoreID)
+	codec.Fixed(c, &h.RestoreState)
 }

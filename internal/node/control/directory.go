@@ -45,14 +45,19 @@ type DirectoryCache struct {
 	config DirectoryConfig
 	StoredDirectory
 	requestedAt time.Duration
-	// pendingFlushCount counts the flushes for which the publication of committed waits.
-	// publicationWaiters run after it.
-	pendingFlushCount  int
-	publicationWaiters []func()
+	// isFlushing is set while the publication of committed waits for a flush.
+	isFlushing bool
+	// publicationWaiters are in order of version.
+	publicationWaiters []publicationWaiter
 	// reports are the ended handovers that wait for a directory update.
 	reports             []*wire.HandoverReport
 	isFinishingHandover bool
 	nextFinishAt        time.Duration
+}
+
+type publicationWaiter struct {
+	version uint64
+	run     func()
 }
 
 // StoredDirectory is the directory in a node's store.
@@ -144,13 +149,6 @@ func (c *DirectoryCache) AdoptChanges(changes [][]byte) {
 	}
 	c.loop.Session.Commit()
 	c.committed, c.requestedAt = next, 0
-	if needsFlush(previous, next) {
-		c.pendingFlushCount++
-		c.loop.RunDiskTask(c.loop.Store.Flush, func() {
-			c.pendingFlushCount--
-			c.publishCommitted()
-		})
-	}
 	c.publishCommitted()
 }
 
@@ -161,30 +159,43 @@ func needsFlush(previous, next *directory.Directory) bool {
 	return previous.Settings != next.Settings || !slices.Equal(previous.Nodes, next.Nodes) || !previous.Maintenance.IsEqual(&next.Maintenance)
 }
 
-// publishCommitted does nothing while a flush is pending.
+// publishCommitted runs one flush at a time, which covers all changes before its start.
 func (c *DirectoryCache) publishCommitted() {
-	if c.pendingFlushCount > 0 {
-		return
+	switch next := c.committed; {
+	case c.isFlushing:
+	case needsFlush(c.loop.Directory, next):
+		c.isFlushing = true
+		c.loop.RunDiskTask(c.loop.Store.Flush, func() {
+			c.publishAdopted(next)
+			if c.isFlushing = false; c.committed != next {
+				c.publishCommitted()
+			}
+		})
+	default:
+		c.publishAdopted(next)
 	}
-	published, next := c.loop.Directory, c.committed
+}
+
+func (c *DirectoryCache) publishAdopted(next *directory.Directory) {
+	published := c.loop.Directory
 	for _, h := range published.Handovers {
 		next = next.AmendRoutes(h.Source, published.Groups[h.Source].Generation)
 	}
 	c.publishDirectory(next)
 	c.config.OnAdopt(published, next)
-	waiters := c.publicationWaiters
-	c.publicationWaiters = nil
-	for _, waiter := range waiters {
-		waiter()
+	for len(c.publicationWaiters) > 0 && c.publicationWaiters[0].version <= next.Version {
+		waiter := c.publicationWaiters[0]
+		c.publicationWaiters = c.publicationWaiters[1:]
+		waiter.run()
 	}
 }
 
-// runAfterPublication calls task once the published directory has all adopted changes.
+// runAfterPublication calls task once the published directory has all changes that are adopted now.
 func (c *DirectoryCache) runAfterPublication(task func()) {
-	if c.pendingFlushCount == 0 {
+	if c.loop.Directory.Version == c.committed.Version {
 		task()
 	} else {
-		c.publicationWaiters = append(c.publicationWaiters, task)
+		c.publicationWaiters = append(c.publicationWaiters, publicationWaiter{c.committed.Version, task})
 	}
 }
 

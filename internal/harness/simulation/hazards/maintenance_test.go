@@ -167,3 +167,31 @@ func TestTransactionDoesNotOutliveARestore(t *testing.T) {
 	s.setRestoreWithout(nil, false)
 	open.submitCommit().requireError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
 }
+
+func TestCoordinatorThatMissedAWholeRestoreServesNoReadBelowIt(t *testing.T) {
+	s := startScript(t)
+	offers := s.isolateDirectory(s.observer)
+	s.setRestoreWithout(s.observer, true)
+	timestamp := s.coordinator.GetNode().ReadClusterTime()
+	s.submitRestoredRow(restoreID, makePut(carol, "1"), timestamp).requireCommit()
+	s.setRestoreWithout(s.observer, false)
+	get := s.submitGetAt(timestamp, carol)
+	s.runFor(quietPeriod)
+	offers.releaseMessages()
+	get.requireError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED)
+}
+
+func TestNodeWithSlowFlushesKeepsUpWithFrequentHistoryHolds(t *testing.T) {
+	s := startScript(t)
+	_, slow, _ := s.getInitialMembers(alice)
+	slow.BackgroundDelay = 2 * quietPeriod
+	var versions []uint64
+	for range 40 {
+		n := s.coordinator.GetNode()
+		requireEqual(s, "failure", awaitCallback(s, func(done func(*parakvv1.Error)) { n.HoldHistory(1, n.ReadClusterTime(), time.Minute, done) }), nil)
+		versions = append(versions, n.GetDirectory().Version)
+		s.runFor(quietPeriod / 2)
+	}
+	requireBelow(s, "version of 2 s ago", versions[20], slow.GetNode().GetDirectory().Version)
+	slow.BackgroundDelay = 0
+}
