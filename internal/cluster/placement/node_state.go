@@ -50,7 +50,8 @@ func (s *LoadReport) checkDecommission(node *directory.Node) error {
 }
 
 // checkMajoritiesWithout requires a majority on other nodes in each group that
-// has, or is about to have, a voter on node.
+// has, or is about to have, a voter on node. If node is already silent, a group with a leaseholder
+// has that majority even with a voter that is behind, which on an exhausted disk never catches up.
 func (s *LoadReport) checkMajoritiesWithout(node kv.NodeID) error {
 	for index := range s.Directory.Groups {
 		group := &s.Directory.Groups[index]
@@ -64,8 +65,9 @@ func (s *LoadReport) checkMajoritiesWithout(node kv.NodeID) error {
 		if !hasNode(group.Replicas, node) && !hasNode(report.Voters, node) {
 			continue
 		}
+		isSilent := s.nodes[node] == nil && !hasNode(report.HealthyVoters, node)
 		for _, id := range slices.Concat(report.Voters, group.Replicas) {
-			isBehind := slices.Contains(report.Voters, id) && !slices.Contains(report.HealthyVoters, id)
+			isBehind := !isSilent && slices.Contains(report.Voters, id) && !slices.Contains(report.HealthyVoters, id)
 			if peer := s.Directory.FindNode(id.Node()); peer == nil || (peer.Zone != s.Directory.FindNode(node).Zone && (isBehind || !s.isAvailable(peer.ID))) {
 				return fmt.Errorf("group %d would have no majority without node %d, because its replica on node %d is unreachable, behind or draining", group.ID, node, id.Node())
 			}

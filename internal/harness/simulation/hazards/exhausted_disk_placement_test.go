@@ -1,0 +1,24 @@
+package hazards
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+)
+
+func TestDeadNodeIsDecommissionedBesideAnExhaustedDisk(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{Settings: directory.Settings{RepairDelay: time.Hour}})
+	dead, exhausted, _ := s.getInitialMembers(bob)
+	id := dead.GetID()
+	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, exhausted)
+	s.commitBatch(makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10))...)
+	crashHosts(dead)
+	s.runFor(time.Second)
+	s.observer.GetNode().SetNodeState(id, directory.NodeDecommissioning, func(err error) { s.requireSuccess(err) })
+	s.runFor(2 * stepTimeout)
+	requireEqual(s, "state", s.observer.GetNode().GetDirectory().FindNode(id).State, directory.NodeDecommissioned)
+	s.commitBatch(makeTransfer(10)...)
+}
