@@ -40,6 +40,8 @@ type model struct {
 	incarnations       map[kv.NodeID]uint32
 	// slowNode delays each handover of its groups until it is withdrawn. laggingNode is never a healthy voter.
 	slowNode, laggingNode kv.NodeID
+	// storagePressures has the nodes that report one.
+	storagePressures map[kv.NodeID]wire.StoragePressure
 	// faultProbability is that of a cancelled handover, a lost update and a new planner.
 	faultProbability float64
 	copiedBytes      float64
@@ -131,7 +133,7 @@ func (m *model) takeLoadReport() *LoadReport {
 	d, reports := m.directory, map[kv.NodeID]*wire.NodeReport{}
 	for _, node := range d.Nodes {
 		if !node.Retired && !slices.Contains(m.downNodes, node.ID) {
-			reports[node.ID] = &wire.NodeReport{Incarnation: m.incarnations[node.ID]}
+			reports[node.ID] = &wire.NodeReport{Incarnation: m.incarnations[node.ID], StoragePressure: m.storagePressures[node.ID]}
 		}
 	}
 	for _, group := range d.Groups {

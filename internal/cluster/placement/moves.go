@@ -75,13 +75,13 @@ func (r *round) moveReplicas() {
 			}
 			continue
 		}
-		destination = r.bypassDrainingNodes(current, destination)
-		for _, zone := range orderZones(current, destination) {
+		destination = r.bypassBlockedReceivers(current, destination)
+		for _, zone := range orderZones(current, destination, laggingNode) {
 			receiver := destination.nodes[zone]
 			if laggingNode != 0 && laggingNode != current.nodes[zone] {
 				continue
 			}
-			if !r.isAvailable(receiver) || receiveCounts[receiver] >= copyLimit || sendCounts[current.leaseholder] >= copyLimit {
+			if !r.isAvailable(receiver) || r.isDiskFull(receiver) || receiveCounts[receiver] >= copyLimit || sendCounts[current.leaseholder] >= copyLimit {
 				continue
 			}
 			sendCounts[current.leaseholder]++
@@ -112,15 +112,17 @@ func (r *round) findLaggingNode(group *directory.Group) kv.NodeID {
 	return unhealthy[0].Node()
 }
 
-// bypassDrainingNodes gives a replica that must leave its node another receiver than a draining
-// one, which takes no copy until it has restarted. The replica moves on from there afterwards.
-func (r *round) bypassDrainingNodes(current, destination site) site {
-	isDraining := func(node kv.NodeID) bool { return r.next.FindNode(node).State == directory.NodeDraining }
+// bypassBlockedReceivers gives a replica that must leave its node another receiver than a draining or full
+// one, which takes no copy until it has restarted or has space. The replica moves on from there afterwards.
+func (r *round) bypassBlockedReceivers(current, destination site) site {
+	isBlocked := func(node kv.NodeID) bool {
+		return r.next.FindNode(node).State == directory.NodeDraining || r.isDiskFull(node)
+	}
 	for zone, receiver := range destination.nodes {
-		if !isDraining(receiver) || slices.Contains(r.topology.members[zone], current.nodes[zone]) {
+		if !isBlocked(receiver) || slices.Contains(r.topology.members[zone], current.nodes[zone]) {
 			continue
 		}
-		if others := slices.DeleteFunc(slices.Clone(r.topology.members[zone]), isDraining); len(others) > 0 {
+		if others := slices.DeleteFunc(slices.Clone(r.topology.members[zone]), isBlocked); len(others) > 0 {
 			destination = replaceReceiver(destination, zone, findLeastLoaded(others, countReplicas(r.next)))
 		}
 	}
@@ -141,10 +143,10 @@ func replaceReceiver(destination site, zone int, successor kv.NodeID) site {
 }
 
 // orderZones returns the zones whose replica may move next. The leaseholder's
-// replica is last, so that the lease moves only once.
-func orderZones(current, destination site) (zones []int) {
+// replica is last, so that the lease moves only once, unless it is on laggingNode.
+func orderZones(current, destination site, laggingNode kv.NodeID) (zones []int) {
 	for zone, node := range current.nodes {
-		if node != destination.nodes[zone] && node != current.leaseholder {
+		if node != destination.nodes[zone] && (node != current.leaseholder || node == laggingNode) {
 			zones = append(zones, zone)
 		}
 	}
@@ -159,7 +161,7 @@ func replaceNode(current, destination site, zone int) site {
 	next := current
 	next.nodes[zone] = destination.nodes[zone]
 	if current.nodes[zone] == current.leaseholder {
-		if next.leaseholder = destination.leaseholder; next.leaseholder == next.nodes[zone] {
+		if next.leaseholder = destination.leaseholder; next.leaseholder == next.nodes[zone] || !slices.Contains(next.nodes[:], next.leaseholder) {
 			next.leaseholder = next.nodes[(zone+1)%len(next.nodes)]
 		}
 	}

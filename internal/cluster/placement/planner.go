@@ -23,6 +23,8 @@ type Planner struct {
 	destinations map[kv.GroupID]site
 	// merges has the groups that are to pass all their ranges on and be removed.
 	merges map[kv.GroupID]*merge
+	// fullDisks has the nodes whose latest report shows a full disk.
+	fullDisks map[kv.NodeID]fullDisk
 	// overloadedSince is when the load became uneven, or zero.
 	overloadedSince time.Duration
 	// hotRangeSince is when a scatter became due, or zero.
@@ -55,8 +57,10 @@ func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) 
 	r := &round{Planner: p, LoadReport: s, now: now, next: d.MakeSuccessor()}
 	r.topology = newTopology(d, func(node *directory.Node) bool { return node.IsMember() && !slices.Contains(lostNodes, node.ID) })
 	if p.merges == nil {
-		p.merges = map[kv.GroupID]*merge{}
+		p.merges, p.fullDisks = map[kv.GroupID]*merge{}, map[kv.NodeID]fullDisk{}
 	}
+	r.updateFullDisks()
+	r.excludeExhaustedNodes()
 	if members := r.listMembers(); !slices.Equal(members, p.members) {
 		p.members, p.membersSince, p.destinations = members, now, map[kv.GroupID]site{}
 	}

@@ -64,7 +64,7 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 			}
 			continue
 		}
-		target := chooseRepairTarget(current, current.FindNode(group.Replicas[position].Node()).Zone, health, replicaCounts)
+		target := chooseRepairTarget(current, current.FindNode(group.Replicas[position].Node()).Zone, health, replicaCounts, latest)
 		if target == 0 || replicaCounts[target] >= maxReplicaCount {
 			continue
 		}
@@ -80,13 +80,18 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 }
 
 // chooseRepairTarget returns the live node of zone with the fewest replicas, an
-// active one if possible, or zero.
-func chooseRepairTarget(d *directory.Directory, zone string, health []Health, replicaCounts map[kv.NodeID]int) kv.NodeID {
+// active one with disk space if possible, or zero.
+func chooseRepairTarget(d *directory.Directory, zone string, health []Health, replicaCounts map[kv.NodeID]int, latest *LoadReport) kv.NodeID {
+	isPreferred := func(node, other *directory.Node) bool {
+		if latest.isDiskFull(node.ID) != latest.isDiskFull(other.ID) {
+			return latest.isDiskFull(other.ID)
+		}
+		return cmp.Or(cmp.Compare(node.State, other.State), replicaCounts[node.ID]-replicaCounts[other.ID]) < 0
+	}
 	var target *directory.Node
 	for index := range d.Nodes {
 		node := &d.Nodes[index]
-		if node.Zone == zone && health[node.ID] == HealthLive &&
-			(target == nil || cmp.Or(cmp.Compare(node.State, target.State), replicaCounts[node.ID]-replicaCounts[target.ID]) < 0) {
+		if node.Zone == zone && health[node.ID] == HealthLive && (target == nil || isPreferred(node, target)) {
 			target = node
 		}
 	}

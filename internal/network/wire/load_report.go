@@ -27,7 +27,8 @@ type NodeReport struct {
 	// ReplicaCount includes replicas that the directory no longer lists.
 	ReplicaCount uint32
 	// IsCoordinating is set while the node has an unfinished request or transaction.
-	IsCoordinating bool
+	IsCoordinating  bool
+	StoragePressure StoragePressure
 	// Groups has the groups whose lease the node holds.
 	Groups []GroupReport
 }
@@ -40,6 +41,7 @@ func (m *NodeReport) Code(c *codec.Codec) {
 	c.Bool(&m.IsDraining)
 	codec.Uint(c, &m.ReplicaCount)
 	c.Bool(&m.IsCoordinating)
+	codec.Uint(c, &m.StoragePressure)
 	codec.Slice(c, &m.Groups, (*GroupReport).Code)
 }
 

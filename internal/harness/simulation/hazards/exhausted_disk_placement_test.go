@@ -14,11 +14,24 @@ func TestDeadNodeIsDecommissionedBesideAnExhaustedDisk(t *testing.T) {
 	dead, exhausted, _ := s.getInitialMembers(bob)
 	id := dead.GetID()
 	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, exhausted)
-	s.commitBatch(makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10))...)
+	for range 3 {
+		s.commitBatch(makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10))...)
+	}
 	crashHosts(dead)
 	s.runFor(time.Second)
+	requireEqual(s, "has_row_gaps", s.inspectReplica(bob, exhausted).HasRowGaps, true)
 	s.observer.GetNode().SetNodeState(id, directory.NodeDecommissioning, func(err error) { s.requireSuccess(err) })
 	s.runFor(2 * stepTimeout)
 	requireEqual(s, "state", s.observer.GetNode().GetDirectory().FindNode(id).State, directory.NodeDecommissioned)
 	s.commitBatch(makeTransfer(10)...)
+}
+
+func TestReplicasLeaveAnExhaustedDisk(t *testing.T) {
+	s := startScript(t)
+	exhausted, _, _ := s.getInitialMembers(bob)
+	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, exhausted)
+	s.commitBatch(makeTransfer(10)...)
+	s.runFor(4 * stepTimeout)
+	s.awaitReplacement(bob, exhausted.GetID())
+	s.requireBalances(90, 110)
 }
