@@ -1,0 +1,44 @@
+# The cost of the fixes after dec039d
+
+Three alternating runs each of dec039d and 0a90763, on a 32-core AMD EPYC virtual machine without other work:
+
+```sh
+parakv bench --local --rate 50000 --duration 20s [--fee-accounts 1]
+```
+
+The host was busy. The machine's cores waited for it for 349, 159 and 46 s in the runs of dec039d, and for 153, 150 and 171 s in those of 0a90763. Only the second pair is
+therefore comparable, and no p99 shows a difference.
+
+| Figure | dec039d | 0a90763 |
+|---|---|---|
+| Failed transfers | 69,714, 0, 0 | 0, 0, 0 |
+| Transfer p50, ms | 1,010, 7.2, 6.7 | 7.8, 7.2, 8.7 |
+| Transfer p99, ms | 5,001, 28, 22 | 27, 27, 86 |
+| Read p50, ms | 1,048, 4.2, 3.7 | 6.8, 6.3, 7.3 |
+| With one fee account: failed transfers | 0, 0, 0 | 0, 0, 0 |
+| Transfer p50, ms | 8.7, 8.7, 4.6 | 8.2, 9.9, 9.3 |
+| Transfer p99, ms | 30, 60, 9.9 | 34, 77, 64 |
+| Read p50, ms | 4.9, 5.0, 3.2 | 6.9, 8.5, 7.5 |
+
+A fresh read takes 2 to 3 ms longer, which is the round trip in which a follower confirms the lease. No commit was ambiguous. The peak was not measured.
+The journal file of each bug has its cost in availability.
+
+## Earlier runs on one machine
+
+The runs of dec039d in docs/benchmarks.md replace these.
+
+| Flags of `parakv bench --local` | Commit | Transfers/s | p50, ms | p99, ms | Worst 10 s, ms | Failed; ambiguous | Stolen cores |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `--rate 50000 --duration 300s` | eeabfdf | | 5.3 | 22 | 184 | 0; 0 | 0.55 |
+| `--rate 50000 --duration 300s --history-retention 1m --outcome-retention 1m` | 594ba7e | 49,956 | 5.3 | 53 | 155 | 0; 0 | 0.02 |
+| The same, before the last changes to admission | 2a5bece | 49,848 | 8.6 | 1,212 | 5,013 | **22,987**; 0 | 0.85 |
+| | 2a5bece | 48,917 | 7.4 | 5,001 | 5,013 | **293,011; 12,542** | 0.40 |
+| `--rate 0 --warmup 120s --duration 60s` | 594ba7e | **66,272** | 27 | 87 | 107 | 0; 0 | 0.82 |
+| `--nodes 60 --rate 50000 --duration 60s --warmup 3s` | 594ba7e | 49,871 | 18.7 | 302 | 358 | 0; 0 | 0.04 |
+| | 2a5bece | 49,919 | 19.3 | 210 | 426 | 0; 0 | 0.00 |
+| The skeleton with 60 nodes | | 50,000 | 7.7, 7.9 | 11.2, 10.9 | | | 0.02, 0.01 |
+
+- **The worst 10 s miss the target of twice the first minute's p99,** which was 15.7 and 13.6 ms. The failing runs were on another, noisier machine, so it
+  is not established that the later commit cures them. A node's memory reached 1.2 GiB without failures and 1.9 GiB with them.
+- **The sustained peak misses the target of 110,000/s.** It follows the disk: 53,000 to 106,000/s in each 10 s.
+- **60 nodes miss the target of twice the skeleton's p99.** They use 22 to 24 cores. At 594ba7e, five periods of 10 s had a p99 of 29 to 69 ms, and one with a slow disk 356.
