@@ -16,6 +16,9 @@ type Readiness struct {
 	replica.Readiness
 	// IsConnected is set if the node accepts requests and reaches another zone.
 	IsConnected bool
+	// IsDiskFull is set if the node does not count toward the majority for a put or an add. Its leaders
+	// may then send it no entries, which its replicas cannot detect.
+	IsDiskFull bool
 }
 
 // CollectReadiness calls done on a loop.
@@ -26,6 +29,7 @@ func (n *Node) CollectReadiness(done func(Readiness)) {
 		readiness.LaggingCount += s.countMissingReplacements()
 	}, func() {
 		readiness.IsConnected = n.IsReady() && !n.IsIsolated()
+		readiness.IsDiskFull = n.liveness.GetStoragePressure(n.id).IsDiskFull()
 		done(readiness)
 	})
 }
@@ -92,6 +96,8 @@ func (r Readiness) DescribeObstacle() string {
 		return fmt.Sprintf("restarted replicas wait for the unreachable node_ids=%v; `parakv status` shows what to do", r.AwaitedNodes)
 	case r.UnconfirmedCount > 0:
 		return "restarted replicas are comparing their logs with those of other voters"
+	case r.IsDiskFull:
+		return "the disk is nearly full, so puts and adds need both other replicas"
 	case r.LaggingCount > 0:
 		return "replicas have not caught up with their groups"
 	case r.LeaderlessCount > 0:

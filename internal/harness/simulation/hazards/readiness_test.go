@@ -119,3 +119,22 @@ func TestNodeIsReadyWithoutTheReplicasOfAPredecessorInAnotherZone(t *testing.T) 
 	s.restartHosts(moved)
 	s.waitUntil("the node is ready", func() bool { return s.describeObstacle(moved) == "" })
 }
+
+// If a peer of such a node stopped, their groups would refuse puts and adds.
+func TestNodeIsNotReadyWhileItsDiskIsFull(t *testing.T) {
+	for _, freeBytes := range []uint64{simulation.FullDiskFreeBytes, simulation.ExhaustedDiskFreeBytes} {
+		t.Run(fmt.Sprint("free_bytes=", freeBytes), func(t *testing.T) {
+			s := startScript(t)
+			leader, full, _ := s.getInitialMembers(bob)
+			s.setFreeDiskBytes(freeBytes, full)
+			s.commitBatch(makeAdd(bob, 1))
+			s.requireObstacle(full, "disk is nearly full")
+			requireEqual(s, "obstacle of the peer", s.describeObstacle(leader), "")
+
+			s.setFreeDiskBytes(0, full)
+			s.waitUntil("the node is ready", func() bool { return s.describeObstacle(full) == "" })
+			crashHosts(leader)
+			s.commitBatch(makeAdd(bob, 1))
+		})
+	}
+}
