@@ -73,6 +73,7 @@ func (c *conditionCheck) newConfirmingReader(waitsForOpenWriters bool) *reader {
 		deadline = min(deadline, s.deadline)
 	}
 	r := c.newReader(deadline)
+	r.confirming = c.transaction
 	if !waitsForOpenWriters {
 		r.transaction = nil
 	}

@@ -157,7 +157,7 @@ func (k *keyRead) handleResult(share *keyShare, response *wire.ReadResult) {
 		share.byteCount += len(share.keys[index]) + len(version.Value)
 	}
 	k.byteCount += share.byteCount
-	if k.request.MaxValueBytes == nil && !k.admitResult(share) {
+	if !k.admitResult(share) {
 		return
 	}
 	if share.isRemainder {
@@ -177,6 +177,14 @@ func (k *keyRead) handleResult(share *keyShare, response *wire.ReadResult) {
 
 // admitResult fails the read and returns false if the result of share exceeds a limit.
 func (k *keyRead) admitResult(share *keyShare) bool {
+	if k.confirming != nil {
+		failure := k.confirming.reserveBytes(share.byteCount)
+		if failure != nil {
+			k.context.Metrics.Count(metrics.RequestShed)
+			k.fail(failure)
+		}
+		return failure == nil
+	}
 	if failure := parakvv1.CheckLimit("read_bytes", k.byteCount, parakvv1.MaxReadBytes); failure != nil {
 		k.fail(failure)
 		return false

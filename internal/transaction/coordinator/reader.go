@@ -28,6 +28,8 @@ type reader struct {
 	restart func()
 	// heldBytes counts the rows that a read outside a transaction has received.
 	heldBytes int
+	// confirming is the transaction whose failed condition the read confirms, or nil. The rows count against its budget.
+	confirming *transaction
 }
 
 func (r *reader) fail(failure *parakvv1.Error) {

@@ -102,3 +102,29 @@ func (s *script) runPaddedStep(step *parakvv1.TransactionStep) weak.Pointer[byte
 	s.waitUntil("the step succeeds", func() bool { return isSuccess })
 	return weak.Make(&buffer[0])
 }
+
+// Each batch is 30 times smaller than the values that its confirming read holds while it waits for bob's group.
+func TestConfirmingReadsCountAgainstTheBudgetOfTheirCoordinator(t *testing.T) {
+	const keyCount, absentKey = 1000, bob + "/absent"
+	s := startScript(t)
+	puts := makePuts(alice, keyCount, largestValue[:parakvv1.MaxConditionValueBytes])
+	s.commitBatch(puts...)
+	var conditions operations
+	for _, put := range puts {
+		conditions = append(conditions, makeCheckExists(string(put.Key)))
+	}
+	conditions = append(conditions, makeCheckExists(absentKey))
+	held := s.holdMessages(messages{class: reads, key: absentKey})
+	var batches []*transaction
+	for range limits.CoordinatorBudgetBytes/(keyCount*parakvv1.MaxConditionValueBytes) + 2 {
+		batches = append(batches, s.submitBatch(s.coordinator, conditions...))
+		s.runFor(quietPeriod / 5)
+	}
+	held.releaseMessages()
+	batches[0].requireFailedOperation(keyCount)
+	batches[len(batches)-1].requireOverload("max_unfinished_transaction_bytes")
+	for _, batch := range batches {
+		batch.awaitResponse()
+	}
+	s.submitBatch(s.coordinator, conditions...).requireFailedOperation(keyCount)
+}
