@@ -99,12 +99,14 @@ func (r *Replica) advanceRequestedHandover(run *handoverRun, requested *director
 		_, foreign = r.state.GetOwnership().Spans.Partition(requested.Spans)
 	}
 	switch {
-	case r.context.Now >= run.deadline || len(foreign) > 0 || (run.isTargetReady && r.state.CountSpanDeltas(requested.Spans) > r.state.GetForcedSumLimit()):
+	case r.context.Now >= run.deadline || len(foreign) > 0:
 		r.context.Metrics.Count(metrics.HandoverWithdrawn)
 		r.leaseholder.ProposeHandover(&command.Unfreeze{ID: run.id})
 	case !r.AreFollowersHealthy() || r.leadership.proposedVoters != nil || len(r.membership.Learners) > 0 || r.membership.isJoint():
 		// Only the voters confirm a Freeze. Another member could apply earlier entries to rows that its node has cleared.
 		run.isTargetReady = false
+	case run.isTargetReady && r.state.CountSpanDeltas(requested.Spans) > r.state.GetForcedSumLimit():
+		run.isTargetReady = false // The deltas are counted again after the next dry run.
 	case run.isTargetReady:
 		r.context.Metrics.Count(metrics.HandoverFrozen)
 		run.frozenAt, run.nextCallAt = r.context.Now, 0

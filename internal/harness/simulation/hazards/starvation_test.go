@@ -41,3 +41,19 @@ func TestOverlappingLongAddsStarveNoRequest(t *testing.T) {
 		})
 	}
 }
+
+// The reads of carol abort each attempt that waits for an older add. A retry keeps its priority, so those adds run out.
+func TestReadsThatAbortAWaitingCommitDoNotStarveIt(t *testing.T) {
+	const holdTime, readInterval = 2500 * time.Millisecond, 50 * time.Millisecond
+	s := startScript(t)
+	defer s.startOverlappingAdds(holdTime)()
+	s.runFor(2 * holdTime)
+	put := s.startStream(makeBatchStream("put", time.Hour, makePut(alice, "0"), makePut(carol, "0")))
+	for range 4 * holdTime / readInterval {
+		s.submitGet(carol)
+		s.runFor(readInterval)
+	}
+	s.stopStreams(holdTime+quietPeriod, put)
+	requireEqual(s, "failure_count", len(put.failures), 0)
+	s.requireEvent("transaction_wounded")
+}

@@ -24,9 +24,24 @@ func startScriptWithHeldDeltas(t *testing.T) (s *script, open *transaction, time
 func TestHandoverOfManyHeldDeltasIsWithdrawnBeforeItsFreeze(t *testing.T) {
 	s, open, _ := startScriptWithHeldDeltas(t)
 	s.requestHandover(bobSavings, s.findGroup(carol))
+	for range 4 {
+		open.submitWrites().awaitSuccess() // It restarts the idle timeout.
+		s.runFor(time.Second)
+	}
+	// Placement repeats a withdrawn request at once, and each attempt may allocate a group ID.
+	s.requireEventCount("handover_withdrawn", 0)
 	requireEqual(s, "group", s.awaitHandover(bobSavings), s.findGroup(bob))
 	s.requireEventCount("handover_frozen", 0)
 	open.submitCommit().requireCommit()
+	s.submitGet(bobSavings).requireRows(bobSavings + "=1300")
+}
+
+func TestHandoverProceedsOnceTheSumsOfItsDeltasAreStored(t *testing.T) {
+	s, open, _ := startScriptWithHeldDeltas(t)
+	s.requestHandover(bobSavings, s.findGroup(carol))
+	s.runFor(time.Second)
+	open.submitCommit().requireCommit()
+	requireEqual(s, "group", s.awaitHandover(bobSavings), s.findGroup(carol))
 	s.submitGet(bobSavings).requireRows(bobSavings + "=1300")
 }
 
