@@ -73,6 +73,9 @@ func TestOverdueCommitIsAmbiguousOnlyWithoutContact(t *testing.T) {
 				requireErrorIs(t, requireErrorAs[*AmbiguousCommitError](t, err), context.DeadlineExceeded)
 				requireEqual(t, "waited for MaxCommitOverrun", strings.Contains(err.Error(), "max_commit_overrun"), false)
 			}
+			if name == "silent cluster" || name == "stuck event loop" {
+				testcheck.RequireNoError(t, connection.ctx.Err())
+			}
 		})
 	}
 }

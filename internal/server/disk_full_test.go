@@ -115,8 +115,7 @@ func TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes(t *testing.T) {
 		return err
 	}
 
-	// The rows leave less than the reserve, but over half of it. An exhausted node might miss the deletes.
-	const keyCount = quotaBytes / (256 << 10) * 25 / 32
+	const keyCount = quotaBytes / (256 << 10) * 7 / 8
 	storedCount := 0
 	for ; storedCount < keyCount; storedCount++ {
 		if _, err = db.Put(t.Context(), makeKey(storedCount), value); errors.Is(err, client.ErrDiskFull) {

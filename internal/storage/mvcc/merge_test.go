@@ -286,24 +286,33 @@ func TestInterruptedMergeDropsNoDeletion(t *testing.T) {
 	requireEqual(t, "version_count", (&collectedStore{Session: session, t: t}).countRows(rowcodec.AllVersions), 2)
 }
 
+// mergeUpperTier opens the store, and returns the first error of a merge of all keys.
+func mergeUpperTier(t *testing.T, files storeFiles) (err error) {
+	store := newStore(files.options)
+	store.mergeTask.run = func() {}
+	requireNoError(t, store.openDatabase())
+	store.SetSpaceUrgent(true)
+	for keys := rowcodec.AllVersions; err == nil && !keys.IsEmpty(); {
+		keys.Lower, err = store.newMergeStep(upperTier, lowerTier).mergeBounds(keys)
+	}
+	_ = store.Close()
+	return err
+}
+
 func TestMergeOfADamagedTableNamesItAndLosesNoRow(t *testing.T) {
 	files := createStoreFiles(t, 2000)
 	path := files.findLargestTable()
 	for _, offset := range []int{20, len(files.readFile(path)) / 2, len(files.readFile(path)) - 100} {
 		damaged := files.cloneFiles()
 		damaged.flipBits(path, offset, 1, 1)
-		// With its parity, the merge's read would repair the table.
+		// With the parity file, the merge's read repairs the table.
+		repairable := damaged.cloneFiles()
+		requireNoError(t, mergeUpperTier(t, repairable))
+		requireNoError(t, repairable.readAllRows())
+
 		requireNoError(t, damaged.fs.Rename(path+parity.FileSuffix, "parity"))
-		store := newStore(damaged.options)
-		store.mergeTask.run = func() {}
-		requireNoError(t, store.openDatabase())
-		store.SetSpaceUrgent(true)
-		var cause error
-		for keys := rowcodec.AllVersions; cause == nil && !keys.IsEmpty(); {
-			keys.Lower, cause = store.newMergeStep(upperTier, lowerTier).mergeBounds(keys)
-		}
+		cause := mergeUpperTier(t, damaged)
 		requireErrorIs(t, cause, ErrCorrupt)
-		_ = store.Close()
 		requireNoError(t, damaged.fs.Rename("parity", path+parity.FileSuffix))
 		isRepaired, err := RepairTables(damaged.options, cause)
 		requireNoError(t, err)
