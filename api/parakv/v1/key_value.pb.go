@@ -201,7 +201,7 @@ const (
 	// A range did not respond in time, a transaction timed out, or the transaction
 	// ID belongs to another node or incarnation. Retryable.
 	ErrorReason_ERROR_REASON_UNAVAILABLE ErrorReason = 3
-	// Refused before any lock was taken. Retry after a backoff.
+	// Refused or aborted, because a queue or a memory budget is full. Retry after a backoff.
 	ErrorReason_ERROR_REASON_OVERLOADED       ErrorReason = 4
 	ErrorReason_ERROR_REASON_INVALID_ARGUMENT ErrorReason = 5
 	ErrorReason_ERROR_REASON_LIMIT_EXCEEDED   ErrorReason = 6

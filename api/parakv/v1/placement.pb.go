@@ -85,7 +85,7 @@ type PlacementSettings struct {
 	MaxRangeBytes *uint64 `protobuf:"varint,1,opt,name=max_range_bytes,json=maxRangeBytes,proto3,oneof" json:"max_range_bytes,omitempty"`
 	// Zero makes the group count follow the node count.
 	FixedGroupCount *uint32 `protobuf:"varint,2,opt,name=fixed_group_count,json=fixedGroupCount,proto3,oneof" json:"fixed_group_count,omitempty"`
-	// What each event loop of a node sends at most to move replicas. Repair is not limited.
+	// What each event loop of a node receives at most to move replicas. Repair is not limited.
 	CopyBytesPerSecond *uint64 `protobuf:"varint,3,opt,name=copy_bytes_per_second,json=copyBytesPerSecond,proto3,oneof" json:"copy_bytes_per_second,omitempty"`
 	// Stops automatic splits and moves, except for repair and decommissioning.
 	Paused        *bool `protobuf:"varint,4,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
