@@ -44,7 +44,11 @@ func (n *Node) AbandonNode(id kv.NodeID, done func(error)) {
 		n.liveness.AddAbandonment(id)
 		n.liveness.WatchAll(c.context.Now)
 		n.liveness.AcceptDiscontinuity(id)
-		c.persistLiveness(n.liveness.GetState(), func() { c.storeAbandonment(id, func() { done(nil) }) })
+		state := n.liveness.GetState()
+		c.persistLiveness(state, func() {
+			n.liveness.ConfirmDurable(state, c.context.Now)
+			c.storeAbandonment(id, func() { done(nil) })
+		})
 	})
 }
 

@@ -14,6 +14,10 @@ func (b *reportBuilder) addActions(contradictedNodeIDs []uint32) {
 			b.addAction("Node %d is running, but the replicas that wait for it cannot reach it at %s. Check the network between the zones.", awaited.NodeID, awaited.Address)
 			continue
 		}
+		if b.abandonedNodeIDs[awaited.NodeID] {
+			b.addAction("Replicas wait for the abandoned node %d until the command is repeated. Before you start another node, run `parakv node abandon %[1]d --dry-run`.", awaited.NodeID)
+			continue
+		}
 		if len(downNodes[awaited.Zone]) == 0 {
 			zones = append(zones, awaited.Zone)
 		}

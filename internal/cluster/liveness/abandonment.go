@@ -17,6 +17,8 @@ import (
 //  2. A node that knows of one exchanges only that list with the abandoned node.
 //  3. A replica stops waiting for the abandoned node only once its own node has the
 //     abandonment on disk, so no restart lets the two meet.
+//  4. A voter also needs the operator's own call since its node's discontinuity. Without that,
+//     a peer's proof of a rollback would quarantine a store that its group relies on.
 
 // abandonment is what this node knows of a peer's abandonment.
 type abandonment struct {
@@ -24,6 +26,8 @@ type abandonment struct {
 	isFenced             atomic.Bool
 	isAbandonmentDurable atomic.Bool
 	preparedUntil        time.Duration // control loop only
+	// isAcceptanceRequested is set once RequestAcceptance has returned true for the peer.
+	isAcceptanceRequested atomic.Bool
 }
 
 // PrepareAbandonment fences node for limits.AbandonmentPreparationDuration, unless it is in
@@ -80,4 +84,14 @@ func (t *Tracker) IsFenced(node kv.NodeID) bool { return t.getOrCreatePeer(node)
 func (t *Tracker) IsAbandoned(node kv.NodeID, now time.Duration) bool {
 	p := t.getOrCreatePeer(node)
 	return p.isAbandonmentDurable.Load() || now < time.Duration(p.quarantinedUntil.Load())
+}
+
+// RequestAcceptance reports whether a voter must wait for the abandoned node until an operator's
+// call accepts this run's discontinuity. It is safe for any goroutine after Start.
+func (t *Tracker) RequestAcceptance(node kv.NodeID) bool {
+	if t.durableAcceptedID.Load() == t.run.DiscontinuityID || !t.IsFenced(node) {
+		return false
+	}
+	t.getOrCreatePeer(node).isAcceptanceRequested.Store(true)
+	return true
 }

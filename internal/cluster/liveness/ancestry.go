@@ -21,6 +21,8 @@ type ancestry struct {
 	ancestors []wire.Run
 	// acceptedDiscontinuityID is as in State.
 	acceptedDiscontinuityID uint64
+	// durableAcceptedID is its synced value, which any goroutine may read.
+	durableAcceptedID atomic.Uint64
 }
 
 // continuation is what this node has told a peer about the run that the peer knew.
@@ -70,7 +72,8 @@ func (t *Tracker) handleUnacceptedRun(p *peer, seen wire.Run, now time.Duration)
 // operator's own call may cause it: any outdated store shares groups with a node that was abandoned later.
 // The caller persists the state.
 func (t *Tracker) AcceptDiscontinuity(abandoned kv.NodeID) {
-	if t.getOrCreatePeer(abandoned).replicaCount.Load() > 0 {
+	// An outdated replica may know abandoned only from the configuration that another voter has reported.
+	if p := t.getOrCreatePeer(abandoned); p.replicaCount.Load() > 0 || p.isAcceptanceRequested.Load() {
 		t.acceptedDiscontinuityID = t.run.DiscontinuityID
 	}
 }

@@ -89,6 +89,7 @@ func (t *Tracker) GetState() *State {
 func (t *Tracker) ConfirmDurable(state *State, now time.Duration) {
 	t.durableCeiling.Store(uint64(max(state.Ceiling, t.GetDurableCeiling())))
 	t.markRunsDurable(state)
+	t.durableAcceptedID.Store(max(state.AcceptedDiscontinuityID, t.durableAcceptedID.Load()))
 	t.syncPendingSince = 0
 	if state.Ceiling < t.requestedCeiling {
 		t.syncPendingSince = now

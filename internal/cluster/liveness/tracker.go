@@ -116,7 +116,8 @@ func NewTracker(config Config) *Tracker {
 
 // Start begins a run from the last persisted state. ancestors are the earlier runs of the store, in order.
 func (t *Tracker) Start(run wire.Run, persisted *State, ancestors ...wire.Run) {
-	t.run, t.ancestry = run, ancestry{ancestors, persisted.AcceptedDiscontinuityID}
+	t.run, t.ancestors, t.acceptedDiscontinuityID = run, ancestors, persisted.AcceptedDiscontinuityID
+	t.durableAcceptedID.Store(persisted.AcceptedDiscontinuityID)
 	t.epochCount = uint32(run.ID >> 33) // A run on a rolled-back disk repeats an incarnation, but must not repeat an epoch.
 	t.config.Clock.Observe(persisted.Ceiling)
 	t.requestedCeiling = persisted.Ceiling

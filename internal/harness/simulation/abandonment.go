@@ -24,12 +24,11 @@ type deadNodeWait struct {
 func (r *run) abandonDeadNodes() (waits []deadNodeWait, err error) {
 	c := r.cluster
 	var deadNodes []kv.NodeID
-	var waitingHost *Host
 	err = c.pollReplicas(operatorDelay, func(groups [][]Replica) string {
 		deadNodes, waits = nil, c.listDeadNodeWaits(groups)
 		for _, wait := range waits {
 			if !slices.Contains(deadNodes, wait.deadNode) {
-				deadNodes, waitingHost = append(deadNodes, wait.deadNode), wait.host
+				deadNodes = append(deadNodes, wait.deadNode)
 			}
 		}
 		if len(deadNodes) == 0 {
@@ -42,7 +41,11 @@ func (r *run) abandonDeadNodes() (waits []deadNodeWait, err error) {
 	}
 	for _, id := range deadNodes {
 		r.injector.faultCounts["node_abandoned"]++
-		waitingHost.GetNode().AbandonNode(id, func(err error) { c.tracer.writeLine("%v abandoned node=%d error=%v", waitingHost, id, err) })
+		for _, host := range c.Hosts {
+			if slices.ContainsFunc(waits, func(wait deadNodeWait) bool { return wait.host == host && wait.deadNode == id }) {
+				host.GetNode().AbandonNode(id, func(err error) { c.tracer.writeLine("%v abandoned node=%d error=%v", host, id, err) })
+			}
+		}
 	}
 	return waits, nil
 }

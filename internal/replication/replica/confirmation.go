@@ -144,15 +144,20 @@ func (r *Replica) listVotersInOtherZones() []kv.ReplicaID {
 }
 
 func (r *Replica) listRequiredVoters() []kv.ReplicaID {
-	d, liveness, voters := r.context.Directory, r.context.Liveness, r.listVotersInOtherZones()
+	voters := r.listVotersInOtherZones()
 	hasVoucher := r.isInitialized() && slices.ContainsFunc(voters, func(id kv.ReplicaID) bool {
 		return r.confirmation.reports[id].mayVouch && !r.isSilent(id) && r.wasLastContact(id.Node())
 	})
-	return slices.DeleteFunc(voters, func(id kv.ReplicaID) bool {
-		node := d.FindNode(id.Node())
-		isLost := liveness.IsAbandoned(id.Node(), r.context.Now) || (node != nil && node.IsQuarantined)
-		return r.isSilent(id) && (hasVoucher || isLost)
-	})
+	return slices.DeleteFunc(voters, func(id kv.ReplicaID) bool { return r.isSilent(id) && (hasVoucher || r.isNodeLost(id.Node())) })
+}
+
+// isNodeLost reports whether the replica may treat the log on node id as lost. It requires r.confirmation.
+func (r *Replica) isNodeLost(id kv.NodeID) bool {
+	if r.isInitialized() && slices.Contains(r.listLatestVoters(), r.id) && r.context.Liveness.RequestAcceptance(id) {
+		return false
+	}
+	node := r.context.Directory.FindNode(id)
+	return r.context.Liveness.IsAbandoned(id, r.context.Now) || (node != nil && node.IsQuarantined)
 }
 
 // isSilent also holds for a voter whose shard is stalled, although its node responds to heartbeats.

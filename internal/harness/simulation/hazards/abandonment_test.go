@@ -73,6 +73,13 @@ func (s *script) abandonNode(host, abandoned *simulation.Host) {
 	s.requireSuccess(s.awaitCallback(func(done func(error)) { host.GetNode().AbandonNode(abandoned.GetID(), done) }))
 }
 
+// abandonAbsentNode calls only the group's nodes, so the others depend on heartbeats.
+func (g *waitingGroup) abandonAbsentNode() {
+	g.Helper()
+	g.abandonNode(g.lagging, g.absent)
+	g.abandonNode(g.faulty, g.absent)
+}
+
 // requireRejection requires that the absent node exits, that no message could change its replicas,
 // and that the survivors keep their IDs and serve.
 func (g *waitingGroup) requireRejection(key string) {
@@ -93,17 +100,17 @@ func TestAbandonedNodeIsRejectedWheneverItReturns(t *testing.T) {
 	moments := map[string]func(g *waitingGroup, key string){
 		"before the election": func(g *waitingGroup, _ string) {
 			g.holdMessages(messages{class: replication})
-			g.abandonNode(g.lagging, g.absent)
+			g.abandonAbsentNode()
 			g.runFor(quietPeriod)
 		},
 		"during the repair": func(g *waitingGroup, key string) {
 			offers := g.holdMessages(messages{class: snapshotOffers, key: key})
-			g.abandonNode(g.lagging, g.absent)
+			g.abandonAbsentNode()
 			offers.awaitMessage()
 		},
 		"after a restart of all other nodes": func(g *waitingGroup, key string) {
 			offers := g.holdMessages(messages{class: snapshotOffers, key: key})
-			g.abandonNode(g.lagging, g.absent)
+			g.abandonAbsentNode()
 			offers.awaitMessage()
 			g.runFor(2 * limits.AbandonmentPreparationDuration)
 			for _, host := range g.cluster.Hosts {
@@ -114,11 +121,11 @@ func TestAbandonedNodeIsRejectedWheneverItReturns(t *testing.T) {
 			}
 		},
 		"after the repair": func(g *waitingGroup, key string) {
-			g.abandonNode(g.lagging, g.absent)
+			g.abandonAbsentNode()
 			g.awaitReplacement(key, g.absent.GetID())
 		},
 		"after its decommission": func(g *waitingGroup, key string) {
-			g.abandonNode(g.lagging, g.absent)
+			g.abandonAbsentNode()
 			g.awaitReplacement(key, g.absent.GetID())
 			g.waitUntil("the decommission starts", func() bool {
 				return g.awaitCallback(func(done func(error)) {
@@ -155,7 +162,7 @@ func TestNodeThatReturnsBetweenThePhasesOfItsAbandonmentIsRejected(t *testing.T)
 			g.endAbsence()
 			g.endAbsence = func() {}
 			g.runFor(time.Second)
-			g.abandonNode(g.lagging, g.absent)
+			g.abandonAbsentNode()
 			g.requireRejection(alice)
 		})
 	}
@@ -176,6 +183,7 @@ func TestUnfinishedAbandonmentExpiresAndLosesNoCommit(t *testing.T) {
 func TestReplicaWaitsUntilTheAbandonmentIsDurable(t *testing.T) {
 	g := startWaitingGroup(t, bob, absences["crashed"])
 	g.faulty.BackgroundDelay = 2 * time.Second
+	g.faulty.GetNode().AbandonNode(g.absent.GetID(), g.requireSuccess)
 	g.abandonNode(g.lagging, g.absent)
 	g.runFor(time.Second)
 	requireEqual(g.script, "awaited_node_count", len(g.inspectReplica(bob, g.faulty).AwaitedNodes), 1)
@@ -187,7 +195,7 @@ func TestReplicaWaitsUntilTheAbandonmentIsDurable(t *testing.T) {
 func TestNodeThatMissedAnAbandonmentLearnsOfIt(t *testing.T) {
 	g := startWaitingGroup(t, bob, absences["crashed"])
 	crashHosts(g.observer)
-	g.abandonNode(g.lagging, g.absent)
+	g.abandonAbsentNode()
 	g.runFor(2 * limits.AbandonmentPreparationDuration)
 	g.restartHosts(g.observer)
 	g.recordMessages(messages{class: heartbeats, from: g.observer}).awaitMatch("a heartbeat lists the abandoned node", func(body wire.Message) bool {

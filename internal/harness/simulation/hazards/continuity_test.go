@@ -187,6 +187,7 @@ func TestAbandonmentOutlastsASlowSnapshot(t *testing.T) {
 
 	chunks := s.holdMessages(messages{class: snapshotChunks, key: bob, to: copied})
 	leader.GetNode().AbandonNode(lost.GetID(), s.requireSuccess)
+	copied.GetNode().AbandonNode(lost.GetID(), s.requireSuccess)
 	for deadline := s.cluster.Now() + 90*time.Second; s.cluster.Now() < deadline; s.runFor(400 * time.Millisecond) {
 		chunks.deliverMessages()
 	}

@@ -150,7 +150,11 @@ func TestTwoZonesServeAfterAllNodesCrash(t *testing.T) {
 func TestReplicasStopWaitingForANodeWhoseDataIsLost(t *testing.T) {
 	for name, declareLoss := range map[string]func(*script, *simulation.Host){
 		"operator": func(s *script, lost *simulation.Host) {
-			s.observer.GetNode().AbandonNode(lost.GetID(), s.requireSuccess)
+			for _, host := range s.cluster.Hosts {
+				if host != lost {
+					host.GetNode().AbandonNode(lost.GetID(), s.requireSuccess)
+				}
+			}
 		},
 		"quarantine": func(_ *script, lost *simulation.Host) {
 			lost.CorruptLog()
