@@ -13,3 +13,4 @@
 **Cost.** A node that starts on a full disk logs `not ready` instead of `serving`, although it accepts requests. It also raises `ParakvNodeDown`.
 
 **Not fixed.** A follower that is suspended only for a flush backlog, or is catching up after a suspension, still reports readiness. If a peer stops then, writes wait for its catch-up.
+`TestFollowerThatIsSuspendedForABacklogIsNotReady` shows it as an expected failure.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node"
@@ -137,4 +138,18 @@ func TestNodeIsNotReadyWhileItsDiskIsFull(t *testing.T) {
 			s.commitBatch(makeAdd(bob, 1))
 		})
 	}
+}
+
+func TestFollowerThatIsSuspendedForABacklogIsNotReady(t *testing.T) {
+	s := startScript(t)
+	_, follower, _ := s.getInitialMembers(bob)
+	s.reportBacklog(follower)
+	s.commitBatch(makeAdd(bob, 1))
+	s.runFor(2 * time.Second)
+	requireBelow(s, "last_index", s.inspectReplica(bob, follower).LastIndex, s.awaitLeaseholder(bob).LastIndex)
+	var violation error
+	if s.describeObstacle(follower) == "" {
+		violation = fmt.Errorf("%v is ready without a committed entry", follower)
+	}
+	testcheck.ExpectFailure(t, "A follower that lags because of a flush backlog reports readiness", violation)
 }
