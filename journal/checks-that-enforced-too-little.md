@@ -32,6 +32,8 @@ expired an outcome before its abort was answered. The rule excuses an expired ou
 
 - `overload` failed by ambiguous commits, which [had a cause in the product](saturated-cores-make-commits-ambiguous.md). So had [a test of shed reads](busy-leaseholder-reported-as-unavailable.md).
 - Under the race detector, `large-transaction` and `late-query` passed on two cores. `rebalance` passed on four. On two, 55 of its requests timed out, and none was ambiguous or wrong. One run each.
+- `TestTextKeysSpreadOverAllNodesUnderLoad` failed 3 of 12 runs on two cores, which its fixed rate nearly saturated, also at dec039d. The errors that were read were `OVERLOADED`.
+  On two cores it uses a closed loop of 256 clients with the same assertions, which committed more per second and passed 12 of 12 runs.
 - `TestEveryCommitGetsADefiniteResponseWithinItsTimeout` passed 60 of 60 seeds.
 
 ## Still weak

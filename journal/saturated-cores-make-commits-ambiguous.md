@@ -24,6 +24,13 @@ One minute past the deadline ends every wait, so that an unknown fault cannot bl
 
 In the second case, no transfer failed from the second after the loops ended, with either binary.
 
+Both cases had no ambiguous commit again after [a related fix](busy-leaseholder-reported-as-unavailable.md). Nor had the second with busy loops on the
+client's core too, or `chaos --scenario overload --duration 8s` on four cores, with and without four busy loops each. With the loops, that scenario failed its
+throughput check: its peak of 407/s was below the rate of its recorded load, and almost no transfer with a 1 s timeout committed.
+
+**Where contact ends.** With 100 busy loops per core, two runs had 721 and 17,654 ambiguous commits, against 42,452 before. In the second, whose causes were logged,
+17,649 followed 2 s without a responsive connection to any node, and 5 followed reports of an unavailable group. Failures stopped within 4 s of the end of the loops.
+
 **Tests.** `TestAbortThatQueuesPastItsDeadlineIsAmbiguousOnlyWithoutContact`, `TestOutcomeQueryReportsAnUnavailableParticipantBeforeItsTimeout`
 and the client's `TestOverdueCommitIsAmbiguousOnlyWithoutContact`. The earlier forms of the first and the last asserted the timers.
 

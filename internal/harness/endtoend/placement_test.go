@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -141,10 +142,15 @@ func TestPlacementCommandsSplitRangesAndChangeSettings(t *testing.T) {
 
 // Each prefix starts in one range, so without a split at most five nodes have any load.
 func TestTextKeysSpreadOverAllNodesUnderLoad(t *testing.T) {
+	const rate = 1200
 	cluster := startTestCluster(t, 9, 0)
 	config := newSmallConfig(cluster)
 	config.EnableMixedRequests()
-	config.KeyLayout, config.Rate, config.ClientCount, config.Skew, config.Audit = workload.KeyLayoutText, 1200, 0, 0, false
+	config.KeyLayout, config.Rate, config.ClientCount, config.Skew, config.Audit = workload.KeyLayoutText, rate, 0, 0, false
+	if runtime.GOMAXPROCS(0) <= 2 {
+		// The rate can exceed the capacity of two cores, and the nodes then rightly refuse the excess.
+		config.Rate, config.ClientCount = 0, 256
+	}
 	report := runVerifiedWorkload(t, config, func(ctx context.Context, _ *workload.Load) error {
 		for {
 			layout, err := cluster.NewPlacement().GetLayout(ctx)
@@ -152,7 +158,7 @@ func TestTextKeysSpreadOverAllNodesUnderLoad(t *testing.T) {
 				return err
 			}
 			if layout.GroupCount == layout.DesiredGroupCount && !slices.ContainsFunc(layout.Nodes, func(node *parakvv1.NodeLayout) bool {
-				return float64(node.KeysPerSecond) < config.Rate/3
+				return float64(node.KeysPerSecond) < rate/3
 			}) {
 				return nil
 			}
