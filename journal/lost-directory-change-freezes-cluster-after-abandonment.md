@@ -16,20 +16,14 @@ All nodes adopted the cached version, and proposed its successor to a system gro
 The system group's response has its version. A proposer whose cache is ahead first commits that cache as a full change, which the existing command already
 allows to skip versions. Discarding the caches instead would undo moves and handovers on which other groups may have acted.
 
-If every node with the lost change was down, the survivors reused its version, and the two branches mixed later. The first change after an abandonment
-therefore skips 2^24 versions, and marks the abandoned node so that it happens once.
-
 ## Tests
 
-`TestSystemGroupRegainsALostDirectoryChangeFromACache` got that error before the fix, and `TestLostDirectoryChangeDoesNotReplaceALaterOne` lost an
-acknowledged setting. The finder's script exits with 0.
-
-## Cost
-
-One full directory change per abandonment, and about three more bytes in each later replica ID.
+`TestSystemGroupRegainsALostDirectoryChangeFromACache` got that error before the fix. The finder's script exits with 0.
 
 ## Not covered
 
-If the lost change added a node or a group, and all nodes that know it are down until the survivors have changed the directory, such a node ignores the shorter
-directory. Its loops index both lists, so they cannot shrink. A later join also reuses the lost node ID. `TestNodeWithALostJoinInItsDirectoryFollowsTheSystemGroup`
-is the expected failure.
+If every node with the lost change is down until the survivors have changed the directory, they reuse its version, and the two branches mix later.
+[Skipping versions lost data](version-skip-quarantines-three-intact-nodes.md) and was reverted. `TestLostDirectoryChangeDoesNotReplaceALaterOne` is the expected failure.
+
+If the lost change added a node, the nodes that know it keep another list of members, and a later join reuses its ID.
+`TestNodeWithALostJoinInItsDirectoryFollowsTheSystemGroup` is the expected failure.

@@ -37,7 +37,7 @@ type Node struct {
 	Retired bool
 	State   NodeState
 	// IsQuarantined is set once a new store has joined from the node's own data
-	// directory, or an operator has abandoned it, so its data is known to be lost.
+	// directory, so its data is known to be lost.
 	IsQuarantined bool
 	// DrainedIncarnation is the run of the node to which NodeDraining applies.
 	DrainedIncarnation uint32

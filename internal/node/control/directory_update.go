@@ -26,9 +26,6 @@ func (c *DirectoryCache) updateDirectory(next *directory.Directory, deadline tim
 		// A full change replaces the earlier ones, which are in the system group's checkpoint.
 		request.Change = next.EncodeFullChange()
 	}
-	if marked := markAbandonedNodes(committed, c.loop.Liveness.ListAbandonedNodes()); marked != nil {
-		request.Change = marked.EncodeFullChange() // To the caller, it is a competing version.
-	}
 	if err := validateDirectoryChange(committed, request.Change); err != nil {
 		c.loop.Logger.Error("directory change refused", "error", err)
 		c.loop.Post(func() { done(false) })
@@ -49,25 +46,6 @@ func (c *DirectoryCache) updateDirectory(next *directory.Directory, deadline tim
 			}
 		})
 	})
-}
-
-// skippedVersionCount exceeds the number of changes that an abandonment can plausibly lose.
-const skippedVersionCount = 1 << 24
-
-// markAbandonedNodes returns the first directory after an abandonment, or nil if current has marked all
-// abandoned nodes. It skips the versions that only those nodes, and the caches of absent ones, may know.
-func markAbandonedNodes(current *directory.Directory, abandoned []kv.NodeID) (next *directory.Directory) {
-	for _, id := range abandoned {
-		if node := current.FindNode(id); node == nil || node.IsQuarantined || node.Retired {
-			continue
-		}
-		if next == nil {
-			next = current.MakeSuccessor()
-			next.Version += skippedVersionCount
-		}
-		next.FindNode(id).IsQuarantined = true
-	}
-	return next
 }
 
 // callSystemGroup publishes the changes in the result of request, and passes it to done. It is nil without a response.

@@ -60,10 +60,13 @@ func TestLostDirectoryChangeDoesNotReplaceALaterOne(t *testing.T) {
 	s.setRepairDelay(survivor, 3*time.Hour)
 	s.restartHosts(returning)
 	s.runFor(stepTimeout)
+	var violation error
 	for _, host := range []*simulation.Host{survivor, returning} {
-		requireEqual(s, "repair_delay", host.GetNode().GetDirectory().Settings.RepairDelay, 3*time.Hour)
+		if delay := host.GetNode().GetDirectory().Settings.RepairDelay; delay != 3*time.Hour {
+			violation = fmt.Errorf("repair_delay=%v on %v, expected the acknowledged 3h", delay, host)
+		}
 	}
-	s.healFaults()
+	testcheck.ExpectFailure(t, "A directory change that an abandonment lost can replace a later one", violation)
 }
 
 func TestNodeWithALostJoinInItsDirectoryFollowsTheSystemGroup(t *testing.T) {
@@ -78,8 +81,50 @@ func TestNodeWithALostJoinInItsDirectoryFollowsTheSystemGroup(t *testing.T) {
 	s.restartHosts(returning)
 	s.runFor(stepTimeout)
 	var violation error
-	if delay := returning.GetNode().GetDirectory().Settings.RepairDelay; delay != 3*time.Hour {
-		violation = fmt.Errorf("repair_delay=%v, expected the acknowledged 3h", delay)
+	cached, expectedCount := returning.GetNode().GetDirectory(), len(survivor.GetNode().GetDirectory().Nodes)
+	if delay := cached.Settings.RepairDelay; delay != 3*time.Hour || len(cached.Nodes) != expectedCount {
+		violation = fmt.Errorf("repair_delay=%v node_count=%d, expected the acknowledged 3h and %d", delay, len(cached.Nodes), expectedCount)
 	}
-	testcheck.ExpectFailure(t, "A node that knows a join or a group that an abandonment lost keeps its outdated directory", violation)
+	testcheck.ExpectFailure(t, "Nodes can disagree on a join that an abandonment lost", violation)
+}
+
+// loseHandover loses the handover of key between two groups on nodes 4 to 6, which
+// return with intact disks after the survivors have changed the directory.
+func (q *restartSequence) loseHandover() (key string, target kv.GroupID) {
+	intact := q.cluster.Hosts[3:6]
+	key, targetKey := q.findKeyLedBy(intact[0]), q.findKeyLedBy(intact[1])
+	target = q.findGroup(targetKey)
+	survivor, _ := q.loseDirectoryChanges(func(*simulation.Host) {
+		q.handOver(key, targetKey)
+		q.setRepairDelay(intact[0], 3*time.Hour) // A changed setting flushes each cache.
+		q.awaitDirectory(intact...)
+		for _, host := range intact {
+			host.Stop()
+		}
+	})
+	q.setRepairDelayTwice(survivor)
+	q.restartHosts(intact...)
+	q.runFor(stepTimeout)
+	q.observer = survivor
+	return key, target
+}
+
+func TestOutdatedDirectoryDoesNotUndoALostHandoverInACache(t *testing.T) {
+	q := startRestartSequence(t, 6, *seed)
+	defer q.cluster.Close()
+	key, target := q.loseHandover()
+	for _, host := range q.cluster.Hosts[3:6] {
+		requireEqual(q.script, "group", host.GetNode().GetDirectory().FindGroup([]byte(key)), target)
+	}
+}
+
+func TestRangeOfALostHandoverStaysReadable(t *testing.T) {
+	q := startRestartSequence(t, 6, *seed)
+	defer q.cluster.Close()
+	key, _ := q.loseHandover()
+	var violation error
+	if failure := q.submitGet(key).awaitResponse().GetError(); failure != nil {
+		violation = fmt.Errorf("the read of key=%q failed: %v", key, failure)
+	}
+	testcheck.ExpectFailure(t, "A range whose handover an abandonment lost can become unreadable", violation)
 }
