@@ -88,3 +88,16 @@ func TestOnlyEndpointIsDialedAgainOnceItsDrainingNodeHasNoTransaction(t *testing
 		t.Fatal("the client kept its connection to the draining node")
 	}
 }
+
+func TestTransactionThatBeginsDuringADrainDoesNotKeepTheConnection(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	cluster.nodes[0].isDraining.Store(true)
+	db := cluster.connect(t, Config{DisableDiscovery: true, SilenceTimeout: 2 * time.Second})
+	txn := beginTransaction(t, db)
+	_ = txn.Put(t.Context(), keyA, someValue) // It fails if the connection has just been closed.
+	select {
+	case <-txn.steps.connection.ctx.Done():
+	case <-time.After(15 * time.Second):
+		t.Fatal("the client kept its connection to the draining node")
+	}
+}

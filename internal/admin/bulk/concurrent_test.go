@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
@@ -60,5 +62,18 @@ func TestInterruptedImportDoesNotWaitForItsInput(t *testing.T) {
 	_, err := cluster.Import(ctx, ImportOptions{Input: input, NewParser: func() LineParser { return nil }})
 	if isInputOpen := timeout.Stop(); !isInputOpen || !errors.Is(err, context.Canceled) {
 		t.Fatalf("error=%v is_input_open=%t, expected a cancellation before the end of the input", err, isInputOpen)
+	}
+}
+
+// A node counts the download of a large response as idle time.
+func TestTransactionOfAJobMayBeIdleForItsRequestTimeout(t *testing.T) {
+	t.Parallel()
+	txn, err := connectToCluster(t, servertest.Options{}, Config{}).DB.BeginTransaction(t.Context())
+	testcheck.RequireNoError(t, err)
+	_, err = txn.Get(t.Context(), []byte("key"))
+	testcheck.RequireNoError(t, err)
+	time.Sleep(parakvv1.DefaultIdleTimeout + time.Second)
+	if _, err = txn.Get(t.Context(), []byte("key")); err != nil && strings.Contains(err.Error(), "idle_timeout") {
+		t.Fatal(err)
 	}
 }

@@ -166,7 +166,8 @@ func (l *Leaseholder) RetryWoken() {
 }
 
 // RedirectCallers tells every caller without a response to look for the
-// leaseholder again. Its request may still take effect.
+// leaseholder again. Its request may still take effect, and the caller then gets that result too:
+// on slow disks, the lease can lapse during every entry.
 func (l *Leaseholder) RedirectCallers() {
 	redirect := &wire.Redirect{}
 	for _, r := range l.waiting {
@@ -179,16 +180,16 @@ func (l *Leaseholder) RedirectCallers() {
 	l.redirectDelayedRequests()
 	l.locks.RetryWoken()
 	redirectAll := func(p *proposal) {
-		for _, r := range p.responses {
+		for _, r := range p.responses[p.redirectedResponseCount:] {
 			l.Context.Respond(r.caller, redirect)
 		}
-		for _, d := range p.decisions {
+		for _, d := range p.decisions[p.redirectedDecisionCount:] {
 			l.Context.Respond(d.caller, redirect)
 		}
 		for _, done := range p.onApplied {
 			done(0)
 		}
-		p.responses, p.decisions, p.onApplied = nil, nil, nil
+		p.redirectedResponseCount, p.redirectedDecisionCount, p.onApplied = len(p.responses), len(p.decisions), nil
 	}
 	for _, p := range l.proposed {
 		redirectAll(p)

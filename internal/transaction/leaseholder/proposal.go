@@ -23,6 +23,8 @@ type proposal struct {
 	// acknowledgements are sent by the replica, once the entry is committed.
 	acknowledgements []wire.Acknowledgement
 	decisions        []decisionResponse
+	// These count the first responses and decisions, whose callers were redirected.
+	redirectedResponseCount, redirectedDecisionCount int
 	// recordKeys backs the keys of decisions.
 	recordKeys []byte
 	// dueAt is set by the first FlushPaced after isDue.
