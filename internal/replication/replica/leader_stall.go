@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -16,6 +17,13 @@ import (
 // them, a leader that receives no request would have no stalled work to show for it.
 const replicationProbeInterval = 250 * time.Millisecond
 
+// Commits and lease queries wait behind large entries on a connection. The time that
+// those take at minTransferBytesPerSecond is no stall.
+const (
+	minLargeEntryBytes        = 64 << 10
+	minTransferBytesPerSecond = 1 << 20
+)
+
 // replicationProbe is a wire.LeaseQuery of one leader of the Host after another.
 type replicationProbe struct {
 	// replica is nil unless its leadership has had no confirmation of sequence since startedAt.
@@ -25,10 +33,12 @@ type replicationProbe struct {
 	startedAt, sentAt time.Duration
 	// replicaIndex is where the search for the next leader continues.
 	replicaIndex int
+	// transferTime is the highest estimateTransferTime of the current stall, or else the latest one.
+	transferTime time.Duration
 }
 
-// MeasureLeaderStall returns for how long beyond commitStallTimeout any leader has had no
-// response from a majority, although all its voters respond to heartbeats.
+// MeasureLeaderStall returns for how long beyond commitStallTimeout and the transfer time of large entries
+// any leader has had no response from a majority, although all its voters respond to heartbeats.
 func (h *Host) MeasureLeaderStall() (longest time.Duration) {
 	if h.advanceReplicationProbe(); h.probe.replica != nil {
 		longest = h.probe.replica.measureStall(h.probe.startedAt)
@@ -38,7 +48,29 @@ func (h *Host) MeasureLeaderStall() (longest time.Duration) {
 			longest = max(longest, r.measureStall(r.commitProgress.since))
 		}
 	}
-	return longest
+	transferTime := h.estimateTransferTime()
+	if longest > 0 {
+		// A large entry commits before the messages behind it have their responses.
+		transferTime = max(transferTime, h.probe.transferTime)
+	}
+	h.probe.transferTime = transferTime
+	return max(longest-transferTime, 0)
+}
+
+// estimateTransferTime covers the leaders' large uncommitted entries, up to limits.InflightBudgetBytes.
+func (h *Host) estimateTransferTime() time.Duration {
+	byteCount := 0
+	for _, r := range h.active {
+		if r.leadership == nil {
+			continue
+		}
+		for _, entry := range r.log.GetEntriesAfter(r.commitIndex) {
+			if len(entry.Data) >= minLargeEntryBytes {
+				byteCount += len(entry.Data)
+			}
+		}
+	}
+	return time.Duration(min(byteCount, limits.InflightBudgetBytes)) * time.Second / minTransferBytesPerSecond
 }
 
 func (h *Host) advanceReplicationProbe() {
@@ -94,7 +126,7 @@ func (r *Replica) isBlockingElection() bool {
 
 // isSlowAndStalled reports that the leader should give up its lease, but cannot replicate the entries that a transfer needs.
 func (r *Replica) isSlowAndStalled() bool {
-	return r.context.Liveness.IsSlow(r.context.NodeID) && r.hasStalledEntries() && r.measureStall(r.commitProgress.since) > 0
+	return r.context.Liveness.IsSlow(r.context.NodeID) && r.hasStalledEntries() && r.measureStall(r.commitProgress.since) > r.host.probe.transferTime
 }
 
 // resignLeadership releases the followers, and gives them time to win although this replica may have the longest log.
