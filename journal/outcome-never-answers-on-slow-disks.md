@@ -9,6 +9,6 @@ needed a new entry, which met the next lapse.
 
 **Fix.** A lapse redirects each caller once, and keeps its response. A re-sent call has the same ID, so it accepts that. The response depends only on the applied entry, not on the lease.
 
-**Test.** `TestCallerThatALapsedLeaseRedirectedStillGetsItsResult` failed before. The finder's script passes.
+**Test.** `TestCallerThatALapsedLeaseRedirectedStillGetsItsResult` failed before. The finder's script passes; its case with locks also needed [a fix of elections](no-election-finishes-on-a-slow-disk.md).
 
 **Cost.** One more message for each such caller. The lease still lapses.

@@ -193,7 +193,7 @@ func (f logFile) Sync() error {
 	p := f.process
 	if p.syncTask.running {
 		p.syncingPath = f.path
-		p.scheduleAfterDisk(p.cluster.random.sampleDuration(p.host.SyncDelay/3, 2*p.host.SyncDelay), p.syncTask.resume)
+		p.scheduleAfterDisk(p.host.FixedSyncDelay+p.cluster.random.sampleDuration(p.host.SyncDelay/3, 2*p.host.SyncDelay), p.syncTask.resume)
 		p.syncTask.suspend()
 	}
 	if p.logFailed {

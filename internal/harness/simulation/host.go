@@ -23,6 +23,8 @@ type Host struct {
 	WallClockOffset time.Duration
 	// SyncDelay is the mean duration of a log sync.
 	SyncDelay time.Duration
+	// FixedSyncDelay is added to each sync without variation.
+	FixedSyncDelay time.Duration
 	// BackgroundDelay is added to each background task, such as an import or a flush.
 	BackgroundDelay time.Duration
 	// IsNextStartKilled kills the next process once it has replaced its run record, before its store has the run.

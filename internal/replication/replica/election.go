@@ -23,6 +23,8 @@ const (
 	maxPreVoteInterval = 400 * time.Millisecond
 	// voteTimeout is how long a candidate or a voter waits for the result.
 	voteTimeout = 250 * time.Millisecond
+	// maxVoteExtension covers the syncs of a vote on the slowest disk that is not silent.
+	maxVoteExtension = 2 * time.Second
 	// transferContext marks the votes of a lease transfer in etcd raft.
 	transferContext = "CampaignTransfer"
 )
@@ -39,6 +41,10 @@ type election struct {
 	// campaignAt is zero until the replica notices that it has no live leader.
 	campaignAt      time.Duration
 	preVoteInterval time.Duration
+	// voteExtension is the additional wait for the election of a term above extendedTerm. It
+	// doubles with each election that has not finished, because a sync may outlast voteTimeout.
+	voteExtension time.Duration
+	extendedTerm  uint64
 	// deferredPreVote arrived shortly before this replica's promise ended.
 	deferredPreVote                  *wire.Raft
 	nextRemovalAt, nextLeaderQueryAt time.Duration
@@ -63,6 +69,7 @@ func (r *Replica) supportLeader(leader kv.ReplicaID, term uint64) {
 		return
 	}
 	r.campaignAt, r.preVoteInterval, r.deferredPreVote = 0, 0, nil
+	r.voteExtension, r.extendedTerm = 0, term
 }
 
 // admitVoteRequest enforces the promises. Raft's own vote suppression counts
@@ -133,6 +140,13 @@ func (r *Replica) tickElection() bool {
 	}
 	if !slices.ContainsFunc(r.membership.Voters, r.isReachablePeer) {
 		return false // A change in liveness reactivates the replica.
+	}
+	if extension := r.voteExtension; r.term > r.extendedTerm {
+		r.voteExtension, r.extendedTerm = min(max(2*extension, 2*voteTimeout), maxVoteExtension), r.term
+		if extension > 0 {
+			r.campaignAt = now + r.addJitter(extension)
+			return true
+		}
 	}
 	r.preVoteInterval = min(max(2*r.preVoteInterval, minPreVoteInterval), maxPreVoteInterval)
 	r.campaignAt = now + r.addJitter(r.preVoteInterval)

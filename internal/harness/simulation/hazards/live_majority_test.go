@@ -3,8 +3,10 @@ package hazards
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
 // checkRead returns an error unless a read of key succeeds.
@@ -34,4 +36,21 @@ func TestHealthyKeyOfAnUndecidableTransactionIsReadable(t *testing.T) {
 	crashHosts(s.getInitialMembers(bob))
 	s.runFor(2 * stepTimeout)
 	testcheck.ExpectFailure(t, "An undecidable transaction locks healthy keys", s.checkRead(alice))
+}
+
+func TestElectionFinishesBesideSyncsThatOutlastTheVoteTimeout(t *testing.T) {
+	const syncTime = 400 * time.Millisecond
+	for index, name := range []string{"first follower", "second follower"} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			leader, first, second := s.getInitialMembers(bob)
+			slow := []*simulation.Host{first, second}[index]
+			slow.FixedSyncDelay = syncTime
+			s.runFor(2 * time.Second)
+			crashHosts(leader)
+			s.runFor(2 * stepTimeout)
+			s.requireSuccess(s.checkRead(bob))
+			slow.FixedSyncDelay = 0
+		})
+	}
 }
