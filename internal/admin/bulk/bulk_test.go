@@ -48,12 +48,17 @@ func (c *stallCounter) Write(line []byte) (int, error) {
 }
 
 func TestWriterWaitsForAStoreWithASlowFlushAndBlocksNoEventLoop(t *testing.T) {
+	t.Run("minority", func(t *testing.T) { testWriterBesideStalledFlushes(t, 1) })
+	t.Run("majority", func(t *testing.T) { testWriterBesideStalledFlushes(t, 2) })
+}
+
+func testWriterBesideStalledFlushes(t *testing.T, stalledNodeCount int) {
 	const memtableBytes = 8 << 20
 	var flushGate sync.RWMutex
 	var stalls stallCounter
 	resumeFlushes := sync.OnceFunc(flushGate.Unlock)
 	cluster := connectToCluster(t, servertest.Options{Configure: func(index int, config *server.Config) {
-		if index > 0 {
+		if index >= stalledNodeCount {
 			return
 		}
 		config.MemtableBytes, config.Logger = memtableBytes, slog.New(slog.NewTextHandler(&stalls, nil))
@@ -76,7 +81,9 @@ func TestWriterWaitsForAStoreWithASlowFlushAndBlocksNoEventLoop(t *testing.T) {
 	written := make(chan error, 1)
 	go func() { written <- (&Writer{Cluster: cluster}).WriteRows(t.Context(), rows) }()
 	for delayedCount := uint64(0); delayedCount == 0; time.Sleep(20 * time.Millisecond) {
-		if len(written) > 0 {
+		if len(written) > 0 && stalledNodeCount == 1 {
+			break // One node delays writes only while it has leases.
+		} else if len(written) > 0 {
 			t.Fatalf("no write was delayed before the job ended with error=%v", <-written)
 		}
 		for _, status := range cluster.Pool.GetStatuses(t.Context(), cluster.Client.Endpoints) {
