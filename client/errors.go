@@ -27,7 +27,7 @@ var (
 	// retention period.
 	ErrHistoryExpired = errors.New("history expired")
 	// ErrDiskFull means that a node with a replica of a written key is nearly out of
-	// disk space. Reads and deletes still work. It is not retried.
+	// disk space. Reads still work, and deletes while a quarter of the disk reserve is free. It is not retried.
 	ErrDiskFull = errors.New("disk full")
 	// ErrPermissionDenied means that the role of the client's certificate does not
 	// permit the call, or that the client and the nodes do not accept each other's

@@ -21,6 +21,8 @@ const (
 	SlownessDisk
 	// SlownessFullDisk also gives them up to a node with a slow disk, because a leader must append.
 	SlownessFullDisk
+	// SlownessCriticalDisk also gives them up to a node with a full disk, which still accepts deletes.
+	SlownessCriticalDisk
 	// SlownessNode is one for which IsSlow holds.
 	SlownessNode
 )
@@ -30,6 +32,8 @@ func (t *Tracker) GetSlowness(node kv.NodeID) Slowness {
 	switch lag := &t.getOrCreatePeer(node).lag; {
 	case lag.isSlow.Load():
 		return SlownessNode
+	case t.GetStoragePressure(node) == wire.PressureDiskCritical:
+		return SlownessCriticalDisk
 	case t.GetStoragePressure(node).IsDiskFull():
 		return SlownessFullDisk
 	case lag.hasSlowDisk.Load():

@@ -14,7 +14,7 @@ const evacuationDelay = 5 * time.Second
 
 // fullDisk is what the reports of a node have shown since its disk became full.
 type fullDisk struct {
-	// exhaustedSince is zero unless the latest report has wire.PressureDiskExhausted.
+	// exhaustedSince is zero unless the latest report has at least wire.PressureDiskExhausted.
 	exhaustedSince time.Duration
 	// needsEvacuation stays set for as long as the disk is full.
 	needsEvacuation bool
@@ -35,7 +35,7 @@ func (r *round) updateFullDisks() {
 		case !report.StoragePressure.IsDiskFull():
 			delete(r.fullDisks, node)
 			continue
-		case report.StoragePressure != wire.PressureDiskExhausted:
+		case report.StoragePressure < wire.PressureDiskExhausted:
 			disk.exhaustedSince = 0
 		case disk.exhaustedSince == 0:
 			disk.exhaustedSince = r.now

@@ -132,6 +132,8 @@ const (
 	PressureDiskFull
 	// PressureDiskExhausted is both. It also holds while under half of the reserve would remain after a flush.
 	PressureDiskExhausted = PressureBacklog | PressureDiskFull
+	// PressureDiskCritical is an exhausted disk on which under a quarter of the reserve would remain after a flush.
+	PressureDiskCritical = PressureDiskExhausted | PressureDiskFull<<1
 )
 
 // IsDiskFull reports whether the node does not count toward the majority for a put or an add.

@@ -96,6 +96,9 @@ func (s diskSpace) computePressure(wasFull bool) (pressure wire.StoragePressure)
 	if s.freeBytes <= s.reservedBytes/2+maxCopyCount*s.unflushedBytes {
 		pressure |= wire.PressureBacklog
 	}
+	if pressure.IsDiskFull() && s.freeBytes < s.reservedBytes/4+s.unflushedBytes {
+		return wire.PressureDiskCritical
+	}
 	return pressure
 }
 

@@ -31,7 +31,9 @@ func TestDiskPressureCountsUnflushedBytes(t *testing.T) {
 		{freeBytes: 200, expected: wire.PressureDiskFull},
 		{freeBytes: 100, expected: wire.PressureDiskExhausted},
 		{freeBytes: 500, unflushedBytes: 200, expected: wire.PressureBacklog},
-		{freeBytes: 500, unflushedBytes: 480, expected: wire.PressureDiskExhausted},
+		{freeBytes: 500, unflushedBytes: 480, expected: wire.PressureDiskCritical},
+		{freeBytes: 100, unflushedBytes: 40, expected: wire.PressureDiskExhausted},
+		{freeBytes: 100, unflushedBytes: 41, expected: wire.PressureDiskCritical},
 	} {
 		space := diskSpace{freeBytes: test.freeBytes, reservedBytes: 240, unflushedBytes: test.unflushedBytes}
 		if pressure := space.computePressure(test.wasFull); pressure != test.expected {

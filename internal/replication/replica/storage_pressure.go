@@ -28,6 +28,9 @@ func (r *Replica) FindStoragePressure() (highest wire.StoragePressure, node kv.N
 	hasSpace := r.hasSpaceForPuts()
 	for _, id := range r.listAllVoters() {
 		pressure, takesEntries := r.getStoragePressure(id), id == r.id || !r.findFollower(id).isSuspended
+		if !takesEntries {
+			pressure = min(pressure, wire.PressureDiskExhausted) // Deletes do not reach its disk.
+		}
 		isNeeded := (pressure.IsDiskFull() && !hasSpace) || (pressure.ShouldSuspendAppends() && takesEntries)
 		if r.isLiveReplica(id) && isNeeded && pressure > highest {
 			highest, node = pressure, id.Node()
@@ -66,7 +69,7 @@ func (r *Replica) shouldSuspend(f *follower) bool {
 	}
 	// A group that refuses puts has little to send but deletes, which free the follower's disk too.
 	isFollowing := (f.matchIndex > 0 && !f.isSuspended) || !r.isFarBehind(max(f.matchIndex, f.commitIndex))
-	if pressure.IsDiskFull() && isFollowing && !r.hasSpaceForPuts() {
+	if pressure.IsDiskFull() && pressure != wire.PressureDiskCritical && isFollowing && !r.hasSpaceForPuts() {
 		return false
 	}
 	return !r.membership.hasVote(f.id) || !r.hasStalledEntries() && r.hasQuorum(func(other *follower) bool {
@@ -91,9 +94,10 @@ func (r *Replica) observeRejectedAppend(response *wire.Raft) {
 }
 
 // compactLogIfExhausted makes a follower without disk space, whose log ends at lastIndex, get
-// the state in place of many entries. It fetches their rows once it has space.
+// the state in place of many entries. It fetches their rows once it has space. A leader that lacks
+// rows sends the entries, because the follower may be the only live replica that can hold the lease.
 func (r *Replica) compactLogIfExhausted(id kv.ReplicaID, lastIndex uint64) {
-	if r.getStoragePressure(id) == wire.PressureDiskExhausted && !r.isLogOnly() && lastIndex >= r.log.GetCompactedIndex() && r.isFarBehind(lastIndex) {
+	if r.getStoragePressure(id) >= wire.PressureDiskExhausted && !r.lacksRows() && lastIndex >= r.log.GetCompactedIndex() && r.isFarBehind(lastIndex) {
 		r.log.CompactThrough(r.appliedIndex)
 	}
 }

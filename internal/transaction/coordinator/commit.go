@@ -197,7 +197,7 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 		t.handleRejection(result)
 	case result.Status == wire.PrepareDiskFull:
 		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_DISK_FULL,
-			"the disk of node %d is nearly full, and a range that has no majority without it accepts only reads and deletes; free space or add nodes", result.FullNode))
+			"the disk of node %d is nearly full, and a range that has no majority without it accepts only reads, and deletes while a quarter of the reserve is free; free space or add nodes", result.FullNode))
 	case result.Status == wire.PrepareLogFull:
 		t.abort(parakvv1.NewError(reasonUnavailable,
 			"a group cannot store writes in two zones, because one of its nodes has a corrupt store and node %d is down or behind; start or decommission that node", result.FullNode))

@@ -16,11 +16,15 @@ const (
 )
 
 // applyStoragePressure reports whether it ended a Prepare that the stores of a majority
-// cannot take. Deletions always pass, because they are what frees space.
+// cannot take. Deletions free space only after the history retention and use some until then,
+// so they pass except at wire.PressureDiskCritical.
 func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bool {
 	switch pressure, node := l.replica.FindStoragePressure(); pressure {
-	case wire.PressureDiskFull, wire.PressureDiskExhausted:
-		if slices.ContainsFunc(prepare.Writes, func(write kv.Write) bool { return write.Effect == kv.EffectPut || write.Effect == kv.EffectAdd }) {
+	case wire.PressureDiskFull, wire.PressureDiskExhausted, wire.PressureDiskCritical:
+		isRefused := func(write kv.Write) bool {
+			return write.Effect == kv.EffectPut || write.Effect == kv.EffectAdd || (write.Effect == kv.EffectDelete && pressure == wire.PressureDiskCritical)
+		}
+		if slices.ContainsFunc(prepare.Writes, isRefused) {
 			l.Context.Metrics.Count(metrics.WriteRejectedDiskFull)
 			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareDiskFull, FullNode: node})
 			return true
