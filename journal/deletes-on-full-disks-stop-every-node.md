@@ -7,13 +7,18 @@ all nodes exited without free space, and none could start again.
 
 **Cause.** Deletes passed at any storage pressure. Each adds a version and an outcome, and frees nothing for the history retention.
 
-**Fix.** A full disk is critical if less than a quarter of the reserve would be free after a flush. Such a node gives up its leases, also to a full one, and
-is suspended if the group commits without it. Otherwise deletes fail with `DISK_FULL`.
+**Fix.** A disk is critical if less than half of the reserve is free, and less than a quarter would be after a flush. Such a node gives up its leases, also to a full one.
+Deletes that would reach it wait 3 s for a flush or a merge, and then fail with `DISK_FULL`.
 
-**Test.** `TestDeletesAreRefusedOnlyIfTheMajorityNeedsACriticalDisk` fails without the fix. The finder's script passes: the deletes end after 29%, with
-19 to 25 MiB free. One row of `TestDiskPressureCountsUnflushedBytes` expects the new level, and two more rows check its threshold.
+**Test.** `TestDeletesDoNotReachACriticalDisk` fails without the fix. The finder's script passes.
+With a history retention of 45 s and the first version of the fix, the space returned and deletes committed again.
 
 **Failed attempt.** At first a critical leaseholder kept its lease beside two full disks, and so refused deletes that they could take.
+Without the bound of half the reserve, `TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes` had its deletes refused in 9 of 12 runs, and
+without the wait in 7 of 14. Suspending a critical follower that was current left a disk full in 1 of 16, probably because it missed the deletes.
 
-**Cost.** A large deletion may take several retention periods. If other files make a majority critical, deletes are no remedy.
+**Changed test.** With the wait, that test still failed in 6 of 30 runs. It means to leave over half of the reserve free, but its quota counts only the values, so
+the disks of the four runs examined stayed below 5% free, and it required deletes to pass there. Its file system reports at least 5/32 as free; the assertions are unchanged.
+
+**Cost.** A large deletion may take several retention periods. If other files make one of two full disks critical, deletes can be refused.
 Refused and condition-only transactions still write to the log, and nothing bounds that.

@@ -14,4 +14,5 @@ the only live replica with all rows a gap too. Neither had the space to fetch ro
 
 **Cost.** Those entries use the follower's reserve, and can overrun it.
 
-**Not changed.** Exhausted voters that both have gaps already fetch no rows until one has space, so their group depends on its third replica.
+**Same state, with the third node live.** Two exhausted voters with gaps blocked each other's move, so added nodes changed nothing.
+Placement moves them one after the other. `TestReplicasLeaveTwoExhaustedDisksWithRowGaps` fails without that.

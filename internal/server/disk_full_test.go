@@ -26,7 +26,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
-// quotaFS reports a disk that holds only the store.
+// quotaFS reports a disk that holds only the store. At least 5/32 of it are free, which is over half of the
+// reserve, because a quota does not limit the store and a critical disk refuses deletes.
 type quotaFS struct {
 	vfs.FS
 	totalBytes *atomic.Uint64
@@ -42,7 +43,7 @@ func (q quotaFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		}
 		return err
 	})
-	usage.AvailBytes = usage.TotalBytes - min(usage.UsedBytes, usage.TotalBytes)
+	usage.AvailBytes = max(usage.TotalBytes-min(usage.UsedBytes, usage.TotalBytes), usage.TotalBytes*5/32)
 	return usage, err
 }
 

@@ -106,6 +106,13 @@ func (r *round) findLaggingNode(group *directory.Group) kv.NodeID {
 	unhealthy := slices.DeleteFunc(slices.Clone(group.Replicas), func(id kv.ReplicaID) bool {
 		return slices.Contains(r.groups[group.ID].HealthyVoters, id) && r.isAvailable(id.Node())
 	})
+	if len(unhealthy) > 1 && !slices.ContainsFunc(unhealthy, func(id kv.ReplicaID) bool {
+		return !r.isAvailable(id.Node()) || !r.fullDisks[id.Node()].needsEvacuation
+	}) {
+		// Replicas on exhausted disks would wait for each other, so the first with a receiver moves.
+		unhealthy = slices.DeleteFunc(unhealthy, func(id kv.ReplicaID) bool { return slices.Contains(r.Planner.members, id.Node()) })
+		unhealthy = unhealthy[:min(len(unhealthy), 1)]
+	}
 	if len(unhealthy) != 1 || (r.next.FindNode(unhealthy[0].Node()).IsMember() && !r.isAvailable(unhealthy[0].Node())) {
 		return 0
 	}

@@ -96,7 +96,8 @@ func (s diskSpace) computePressure(wasFull bool) (pressure wire.StoragePressure)
 	if s.freeBytes <= s.reservedBytes/2+maxCopyCount*s.unflushedBytes {
 		pressure |= wire.PressureBacklog
 	}
-	if pressure.IsDiskFull() && s.freeBytes < s.reservedBytes/4+s.unflushedBytes {
+	// The unflushed puts that have just filled the disk must not make it refuse deletes.
+	if s.freeBytes < min(s.reservedBytes/2, s.reservedBytes/4+s.unflushedBytes) {
 		return wire.PressureDiskCritical
 	}
 	return pressure

@@ -31,7 +31,7 @@ func TestDiskPressureCountsUnflushedBytes(t *testing.T) {
 		{freeBytes: 200, expected: wire.PressureDiskFull},
 		{freeBytes: 100, expected: wire.PressureDiskExhausted},
 		{freeBytes: 500, unflushedBytes: 200, expected: wire.PressureBacklog},
-		{freeBytes: 500, unflushedBytes: 480, expected: wire.PressureDiskCritical},
+		{freeBytes: 500, unflushedBytes: 480, expected: wire.PressureDiskExhausted},
 		{freeBytes: 100, unflushedBytes: 40, expected: wire.PressureDiskExhausted},
 		{freeBytes: 100, unflushedBytes: 41, expected: wire.PressureDiskCritical},
 	} {

@@ -69,7 +69,7 @@ func (r *Replica) shouldSuspend(f *follower) bool {
 	}
 	// A group that refuses puts has little to send but deletes, which free the follower's disk too.
 	isFollowing := (f.matchIndex > 0 && !f.isSuspended) || !r.isFarBehind(max(f.matchIndex, f.commitIndex))
-	if pressure.IsDiskFull() && pressure != wire.PressureDiskCritical && isFollowing && !r.hasSpaceForPuts() {
+	if pressure.IsDiskFull() && isFollowing && !r.hasSpaceForPuts() {
 		return false
 	}
 	return !r.membership.hasVote(f.id) || !r.hasStalledEntries() && r.hasQuorum(func(other *follower) bool {

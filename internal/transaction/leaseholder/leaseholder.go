@@ -96,6 +96,8 @@ type Leaseholder struct {
 	reservationPace reservationPace
 	handoverState
 	writeUsage
+	// criticalDiskDeadline is when deletions stop waiting for a critical disk, or zero.
+	criticalDiskDeadline time.Duration
 }
 
 // New returns a Leaseholder whose lock table mirrors the applied state.

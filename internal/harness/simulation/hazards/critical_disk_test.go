@@ -13,15 +13,25 @@ import (
 // criticalDiskFreeBytes is below a quarter of the reserve.
 const criticalDiskFreeBytes = simulation.ExhaustedDiskFreeBytes / 2
 
-func TestDeletesAreRefusedOnlyIfTheMajorityNeedsACriticalDisk(t *testing.T) {
+func TestDeletesDoNotReachACriticalDisk(t *testing.T) {
 	s := startScript(t)
 	leader, first, second := s.getInitialMembers(bob)
-	s.setFreeDiskBytes(simulation.FullDiskFreeBytes, leader, first, second)
 	s.setFreeDiskBytes(criticalDiskFreeBytes, first)
+	for range 3 {
+		s.commitBatch(makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10))...)
+	}
+	s.setFreeDiskBytes(simulation.FullDiskFreeBytes, second)
+	s.setFreeDiskBytes(simulation.FullDiskFreeBytes, leader)
 	lastIndex := s.inspectReplica(bob, first).LastIndex
 	s.requireOnlyDeletesCommit()
 	s.runFor(quietPeriod)
 	requireEqual(s, "last_index", s.inspectReplica(bob, first).LastIndex, lastIndex)
+
+	s.setFreeDiskBytes(criticalDiskFreeBytes, second)
+	postponed := s.submitBatch(s.coordinator, makeDelete("bob/old"))
+	postponed.requirePending()
+	s.setFreeDiskBytes(simulation.FullDiskFreeBytes, second)
+	postponed.requireCommit()
 
 	s.setFreeDiskBytes(criticalDiskFreeBytes, second)
 	s.submitBatch(s.coordinator, makeDelete(bob)).requireError(reasonDiskFull)
@@ -31,9 +41,10 @@ func TestDeletesAreRefusedOnlyIfTheMajorityNeedsACriticalDisk(t *testing.T) {
 	s.requireOnlyDeletesCommit()
 }
 
-func TestLeaderWithRowGapsSendsEntriesToAnExhaustedVoter(t *testing.T) {
-	s := startScriptWith(t, simulation.Config{Settings: directory.Settings{RepairDelay: time.Hour}})
-	leader, lagging, complete := s.getInitialMembers(bob)
+// startScriptWithTwoExhaustedVoters leaves lagging with a row gap, and complete stopped and far behind.
+func startScriptWithTwoExhaustedVoters(t *testing.T) (s *script, leader, lagging, complete *simulation.Host) {
+	s = startScriptWith(t, simulation.Config{Settings: directory.Settings{RepairDelay: time.Hour}})
+	leader, lagging, complete = s.getInitialMembers(bob)
 	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, lagging)
 	for range 3 {
 		s.commitBatch(makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10))...)
@@ -49,9 +60,28 @@ func TestLeaderWithRowGapsSendsEntriesToAnExhaustedVoter(t *testing.T) {
 		s.commitBatch(deletes...)
 	}
 	requireEqual(s, "has_row_gaps", s.inspectReplica(bob, lagging).HasRowGaps, true)
+	return s, leader, lagging, complete
+}
+
+func TestLeaderWithRowGapsSendsEntriesToAnExhaustedVoter(t *testing.T) {
+	s, leader, _, complete := startScriptWithTwoExhaustedVoters(t)
 	crashHosts(leader)
 	s.restartHosts(complete)
 	s.runFor(2 * time.Second)
 	requireEqual(s, "has_row_gaps", s.inspectReplica(bob, complete).HasRowGaps, false)
 	s.requireBalances(100, 100)
+}
+
+func TestReplicasLeaveTwoExhaustedDisksWithRowGaps(t *testing.T) {
+	s, _, first, second := startScriptWithTwoExhaustedVoters(t)
+	crashHosts(first)
+	s.restartHosts(second)
+	s.runFor(time.Second)
+	s.restartHosts(first)
+	requireEqual(s, "has_row_gaps", s.inspectReplica(bob, second).HasRowGaps, true)
+	s.runFor(6 * stepTimeout)
+	s.awaitReplacement(bob, first.GetID())
+	s.awaitReplacement(bob, second.GetID())
+	s.commitBatch(makeTransfer(10)...)
+	s.requireBalances(90, 110)
 }
