@@ -93,7 +93,6 @@ type Leaseholder struct {
 	next     *proposal
 	proposed []*proposal
 
-	reservationPace reservationPace
 	handoverState
 	writeUsage
 	// criticalDiskDeadline is when deletions stop waiting for a critical disk, or zero.

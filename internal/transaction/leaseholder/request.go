@@ -32,8 +32,9 @@ type request struct {
 	woundedAllAt hlc.Timestamp
 	// claimsAll is set once a span or a second key has blocked the request.
 	claimsAll bool
-	// followsReservation is set once a reservation of spans has waited for another, and mustYield until it has then paused.
-	followsReservation, mustYield bool
+	// reservationPace is set once a reservation of spans has waited for another, and mustYield until it has then paused.
+	reservationPace *reservationPace
+	mustYield       bool
 	// blockedKey is the key that the request last waited for.
 	blockedKey []byte
 	// isRetained is set once the request has outlived its delivery, and hasWaited once that was for a lock.

@@ -1,6 +1,7 @@
 package leaseholder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -10,7 +11,7 @@ import (
 // lowestKey stands for the start of the key space in a wound, whose key cannot be empty.
 var lowestKey = []byte{0}
 
-// reservationPace measures how fast the group serves its queue of span reservations.
+// reservationPace measures how fast a queue of overlapping span reservations is served. Its requests share it.
 type reservationPace struct {
 	grantedAt, grantInterval time.Duration
 }
@@ -21,13 +22,16 @@ func (p *reservationPace) recordGrant(arrivedAt, now time.Duration) {
 	p.grantedAt = now
 }
 
-func (l *Leaseholder) estimateReservationWait() (wait time.Duration) {
+// estimateReservationWait covers the waiting reservations that overlap spans. pace is that of the last one, or new without any.
+func (l *Leaseholder) estimateReservationWait(spans []kv.Span) (wait time.Duration, pace *reservationPace) {
+	requested, pace := kv.MakeSpanSet(slices.Clone(spans)), &reservationPace{}
 	for _, r := range l.waiting {
-		if r.followsReservation && !r.hasResponse {
-			wait += l.reservationPace.grantInterval
+		if r.reservationPace != nil && !r.hasResponse && slices.ContainsFunc(r.body.(*wire.ReadClock).Spans, requested.Overlaps) {
+			pace = r.reservationPace
+			wait += pace.grantInterval
 		}
 	}
-	return wait
+	return wait, pace
 }
 
 // reserveSpans reports whether the request may continue. Otherwise it refuses, blocks or pauses it.
@@ -40,11 +44,15 @@ func (l *Leaseholder) reserveSpans(r *request, spans []kv.Span) bool {
 		if len(key) == 0 {
 			key = lowestKey
 		}
-		if !r.followsReservation && l.isWaitTooLong(r, l.estimateReservationWait()) {
-			l.finishRequest(r, &wire.ClockResult{QueueKey: key})
-			return false
+		if r.reservationPace == nil {
+			wait, pace := l.estimateReservationWait(spans)
+			if l.isWaitTooLong(r, wait) {
+				l.finishRequest(r, &wire.ClockResult{QueueKey: key})
+				return false
+			}
+			r.reservationPace = pace
 		}
-		r.followsReservation, r.mustYield = true, true
+		r.mustYield = true
 		l.block(r, reserver, key, noClaim)
 		return false
 	}
@@ -58,8 +66,8 @@ func (l *Leaseholder) reserveSpans(r *request, spans []kv.Span) bool {
 		l.blockSpanLock(r, blocker, key)
 		return false
 	}
-	if r.followsReservation {
-		l.reservationPace.recordGrant(r.arrivedAt, l.Context.Now)
+	if r.reservationPace != nil {
+		r.reservationPace.recordGrant(r.arrivedAt, l.Context.Now)
 	}
 	l.locks.ReserveSpans(r.Owner, kv.CloneSpans(spans), r.evaluatedAt)
 	return true
