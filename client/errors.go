@@ -26,8 +26,9 @@ var (
 	// ErrHistoryExpired means that the read timestamp is older than the history
 	// retention period.
 	ErrHistoryExpired = errors.New("history expired")
-	// ErrDiskFull means that a node with a replica of a written key is nearly out of
-	// disk space. Reads still work, and deletes while a quarter of the disk reserve is free. It is not retried.
+	// ErrDiskFull means that the majority of a written key needs a replica with a nearly full disk.
+	// Reads work, and so do deletes unless they would reach a critical disk
+	// (docs/storage.md#full-disks). It is not retried.
 	ErrDiskFull = errors.New("disk full")
 	// ErrPermissionDenied means that the role of the client's certificate does not
 	// permit the call, or that the client and the nodes do not accept each other's

@@ -18,7 +18,8 @@ Without the bound of half the reserve, `TestNearlyFullDiskRejectsPutsAndRecovers
 without the wait in 7 of 14. Suspending a critical follower that was current left a disk full in 1 of 16, probably because it missed the deletes.
 
 **Changed test.** With the wait, that test still failed in 6 of 30 runs. It means to leave over half of the reserve free, but its quota counts only the values, so
-the disks of the four runs examined stayed below 5% free, and it required deletes to pass there. Its file system reports at least 5/32 as free; the assertions are unchanged.
+the disks of the four runs examined stayed below 5% free, and it required deletes to pass there. Its file system reported at least 5/32 as free; the assertions are unchanged.
+[A review](review-of-tests-changed-after-dec039d.md) lowered that to 1/8, and found that puts alone can make those disks critical.
 
 **Cost.** A large deletion may take several retention periods. If other files make one of two full disks critical, deletes can be refused.
 Refused and condition-only transactions still write to the log, and nothing bounds that.

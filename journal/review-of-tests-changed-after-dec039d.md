@@ -62,3 +62,35 @@ It is a regression, which the expected failure `TestDeletesReachAnExhaustedFollo
 They concern an interrupted CLI write, the round trips of a decline, the repair of tables in `security.md`, the budget of unanswered requests, the delay by one slow disk,
 the causes of `OVERLOADED`, the direction of the copy rate, the times that scale with `SilenceTimeout`, and the lease model, which does not cover lease queries.
 All links and all test names in the manual resolve. Older journal entries keep the names of tests that were since renamed or removed.
+
+# Second review: 722bee4 to ff92ee5
+
+Another model that wrote none of the changes read them. It ran only the full-disk test, on four busy cores, without invariants or the race detector.
+
+## The floor in `quotaFS` is weaker, and hides a regression
+
+| Variant of `TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes` | Runs that pass |
+|---|---|
+| At least 5/32 free, as changed | 13 of 13 |
+| At least 1/8 free | 98 of 98 |
+| No floor | 1 of 19 |
+| No floor, and a quota that does not shrink after the puts, as in dec039d | 10 of 18 |
+
+The old test was only partly wrong. Its shrinking quota made disks critical, and those refuse deletes by design. But the last variant failed in exactly the
+8 runs in which the nodes accepted at least 53 of the 56 puts. So accepted puts alone can make three disks critical, after which deletes are refused.
+That was seen on the test's 16 MiB quota. Real disks, and those of at least 256 MiB, were not tried. This review added no expected failure for it.
+
+"Over half of the reserve" was not the test's precondition: the first review had removed it with the lower fill, and 5/32 brought it back. The floor is
+1/8 instead, the lowest that is never critical. A disk at that floor is always exhausted.
+
+## Other verdicts
+
+| Test | As strict | Was the old one wrong |
+|---|---|---|
+| `abandonDeadNodes` and six abandonment tests | Their assertions are | Yes. They called one node, and the command calls all running ones. A waiting voter that misses the command needs another, which is a recorded cost |
+| `TestLostDirectoryChangeDoesNotReplaceALaterOne` | No. It is an expected failure, and has lost its final `healFaults` | No. Its fix was reverted, and the bug is a known issue |
+| `TestNodeWithALostJoinInItsDirectoryFollowsTheSystemGroup` | It demands more, but as an expected failure either violation satisfies it, so it does not guard the setting | It omitted the member count |
+| `TestHandoverOfManyHeldDeltasIsWithdrawnBeforeItsFreeze` | Stricter | Yes. It relied on the immediate withdrawal |
+| `TestWriterWaitsForAStoreWithASlowFlushAndBlocksNoEventLoop` | For stalls, yes. It requires a delay only beside two stalled nodes, so the case of one node no longer proves that it had a backlog | Yes. One slow follower must delay no write |
+| `TestTextKeysSpreadOverAllNodesUnderLoad` | Above two cores, yes. On two, a closed loop slows down during a stall that a fixed rate would expose | Plausibly: refusals on saturated cores are correct. Its measurements were not repeated |
+| `Host.FixedSyncDelay`, and the new cases of `TestDiskPressureCountsUnflushedBytes` | Yes. They only add, and change no seed | No |

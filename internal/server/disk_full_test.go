@@ -26,8 +26,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
-// quotaFS reports a disk that holds only the store. At least 5/32 of it are free, which is over half of the
-// reserve, because a quota does not limit the store and a critical disk refuses deletes.
+// quotaFS reports a disk that holds only the store. The quota does not limit the store, so it reports at least
+// an eighth as free. That is half of the reserve, at which a disk is exhausted but not critical.
 type quotaFS struct {
 	vfs.FS
 	totalBytes *atomic.Uint64
@@ -43,7 +43,7 @@ func (q quotaFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		}
 		return err
 	})
-	usage.AvailBytes = max(usage.TotalBytes-min(usage.UsedBytes, usage.TotalBytes), usage.TotalBytes*5/32)
+	usage.AvailBytes = max(usage.TotalBytes-min(usage.UsedBytes, usage.TotalBytes), usage.TotalBytes/8)
 	return usage, err
 }
 

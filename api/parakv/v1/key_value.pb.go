@@ -210,7 +210,8 @@ const (
 	ErrorReason_ERROR_REASON_AMBIGUOUS ErrorReason = 8
 	// The role of the client's certificate does not permit the request.
 	ErrorReason_ERROR_REASON_PERMISSION_DENIED ErrorReason = 9
-	// A replica of a written range has no room for puts and adds. Reads and deletes work.
+	// The majority of a written range needs a replica with a nearly full disk. Reads work,
+	// and so do deletes unless they would reach a critical disk (docs/storage.md#full-disks).
 	ErrorReason_ERROR_REASON_DISK_FULL ErrorReason = 10
 )
 
