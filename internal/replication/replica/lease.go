@@ -40,6 +40,8 @@ type leadership struct {
 	isProbing          bool
 	hasLivenessChanged bool
 	handover           *handoverRun
+	// inheritedMatchedIndex is the matchedIndex of the previous term. A stopped voter reports none in this one.
+	inheritedMatchedIndex uint64
 }
 
 type follower struct {
@@ -65,7 +67,7 @@ type follower struct {
 func (r *Replica) beginLeadership() {
 	r.leadership = &leadership{membershipIndex: r.commitIndex, since: r.context.Now, nextProbeAt: r.context.Now + probeInterval}
 	r.election = election{}
-	r.matchedIndex = 0
+	r.leadership.inheritedMatchedIndex, r.matchedIndex = r.matchedIndex, 0
 	r.updateFollowers()
 	r.updateSuspensions()
 	r.context.Metrics.Count(metrics.LeaderElected)

@@ -93,6 +93,7 @@ func (r *Replica) handleReplacementRequest(request *wire.ReplacementRequest) {
 	}
 	if r.markLogOnly(request.Replica); request.IsLogFull {
 		r.replacement.fullReplica = request.Replica
+		r.sendRaftHeartbeat() // An idle group sends nothing else that tells it which entries to drop.
 	} else if r.replacement.fullReplica == request.Replica {
 		r.replacement.fullReplica = 0
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
@@ -56,7 +57,7 @@ func (r *Replica) getMatchedIndexFor(receiver kv.ReplicaID) uint64 {
 	index := r.commitIndex
 	for _, f := range r.leadership.followers {
 		if r.membership.hasVote(f.id) {
-			index = min(index, f.matchIndex)
+			index = min(index, cmp.Or(f.matchIndex, r.leadership.inheritedMatchedIndex))
 		}
 	}
 	return index

@@ -2,6 +2,7 @@ package hazards
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,4 +54,42 @@ func TestElectionFinishesBesideSyncsThatOutlastTheVoteTimeout(t *testing.T) {
 			slow.FixedSyncDelay = 0
 		})
 	}
+}
+
+func TestLogOnlyReplicaAndItsLeaderKeepAcceptingWrites(t *testing.T) {
+	s := startScriptWith(t, smallRetainedLog)
+	s.fillLogOnlyReplica()
+	var violation error
+	if failure := s.submitBatch(s.coordinator, makeTransfer(10)...).awaitResponse().GetError(); failure != nil {
+		violation = fmt.Errorf("two voters run, but a transfer failed with error=%v", failure)
+	}
+	testcheck.ExpectFailure(t, "A damaged table beside a stopped node stops writes", violation)
+}
+
+func TestFormerLeaderWithoutRowsRetainsNoEntryThatAllVotersHad(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{RetainedLogBytes: smallRetainedLog.RetainedLogBytes})
+	leader, _, absent := s.getInitialMembers(bob)
+	s.commitBatch(makePuts(bob, fillRowCount, strings.Repeat("v", 2000))...)
+	for range 3 {
+		s.runFor(quietPeriod)
+		s.commitBatch(makeAdd(bob, 1))
+	}
+	killHosts(absent)
+	s.loseRows(leader)
+	s.runFor(time.Second)
+	s.commitBatch(makeAdd(bob, 1))
+}
+
+func TestDeleteCommitsOnCriticalDisks(t *testing.T) {
+	s := startScript(t)
+	leader, first, second := s.getInitialMembers(bob)
+	for _, host := range []*simulation.Host{leader, first, second} {
+		s.setFreeDiskBytes(criticalDiskFreeBytes, host)
+		defer s.setFreeDiskBytes(0, host)
+	}
+	var violation error
+	if failure := s.submitBatch(s.coordinator, makeDelete(bob)).awaitResponse().GetError(); failure.GetReason() == reasonDiskFull {
+		violation = fmt.Errorf("a delete failed with error=%v", failure)
+	}
+	testcheck.ExpectFailure(t, "Deletes are refused below a quarter of the disk reserve", violation)
 }
