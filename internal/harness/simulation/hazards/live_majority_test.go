@@ -93,3 +93,19 @@ func TestDeleteCommitsOnCriticalDisks(t *testing.T) {
 	}
 	testcheck.ExpectFailure(t, "Deletes are refused below a quarter of the disk reserve", violation)
 }
+
+func TestRefusedTransferWritesNothingToCriticalDisks(t *testing.T) {
+	s := startScript(t)
+	for _, host := range s.cluster.Hosts {
+		s.setFreeDiskBytes(criticalDiskFreeBytes, host)
+		defer s.setFreeDiskBytes(0, host)
+	}
+	lastIndex := s.awaitLeaseholder(alice).LastIndex
+	s.submitBatch(s.coordinator, makeTransfer(10)...).requireError(reasonDiskFull)
+	s.runFor(quietPeriod)
+	var violation error
+	if entryCount := s.awaitLeaseholder(alice).LastIndex - lastIndex; entryCount > 0 {
+		violation = fmt.Errorf("a refused transfer appended entry_count=%d", entryCount)
+	}
+	testcheck.ExpectFailure(t, "Refused writes can use up the last disk space", violation)
+}
