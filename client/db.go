@@ -49,6 +49,13 @@ func Connect(ctx context.Context, config Config) (*DB, error) {
 	return db, nil
 }
 
+// GetClusterID returns the ID of the only cluster that db uses.
+func (db *DB) GetClusterID() uint64 {
+	db.pool.mutex.Lock()
+	defer db.pool.mutex.Unlock()
+	return db.pool.cluster.ClusterId
+}
+
 // Close waits up to 2 s for the commits that were sent, and closes every connection, which
 // rolls back open transactions. Other calls in progress fail with ErrClosed. A commit that
 // still has no outcome is ambiguous, and returns at its transaction's deadline.

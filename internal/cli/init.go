@@ -85,7 +85,7 @@ func runInit(command *cobra.Command, f *initFlags) error {
 	if err != nil {
 		return err
 	}
-	result := initResult{formatClusterID(response.ClusterId), response.NodeCount, response.RangeCount, response.GroupCount}
+	result := initResult{parakvv1.FormatClusterID(response.ClusterId), response.NodeCount, response.RangeCount, response.GroupCount}
 
 	ctx, cancel = context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
@@ -154,5 +154,3 @@ func sendInitialize(ctx context.Context, pool *adminclient.Pool, endpoints []str
 		}
 	}
 }
-
-func formatClusterID(id uint64) string { return fmt.Sprintf("%016x", id) }

@@ -39,6 +39,7 @@ func connectToFixedLayouts(t *testing.T, nodes ...fixedLayoutNode) *adminclient.
 	}
 	pool := &adminclient.Pool{}
 	t.Cleanup(pool.Close)
+	testcheck.RequireNoError(t, pool.BindCluster(1))
 	return pool.NewPlacement(addresses)
 }
 

@@ -47,7 +47,12 @@ func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv
 			return err
 		}
 		callCtx, cancel := context.WithTimeout(ctx, placementCallTimeout)
-		err = send(callCtx, parakvv1.NewPlacementClient(connection))
+		if p.pool.clusterID.Load() == 0 {
+			_, err = p.pool.fetchCluster(callCtx, connection)
+		}
+		if err == nil {
+			err = send(callCtx, parakvv1.NewPlacementClient(connection))
+		}
 		cancel()
 		switch failure := status.Convert(err); {
 		case err == nil:

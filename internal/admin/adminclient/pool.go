@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -34,6 +35,9 @@ var keepaliveParameters = keepalive.ClientParameters{Time: 10 * time.Second, Tim
 type Pool struct {
 	// Credentials must be set before the first call. Nil is plaintext.
 	Credentials *certs.Credentials
+
+	// clusterID is zero until BindCluster.
+	clusterID atomic.Uint64
 
 	mutex       sync.Mutex
 	connections map[string]*grpc.ClientConn
@@ -76,7 +80,7 @@ func (p *Pool) GetConnection(address string) (*grpc.ClientConn, error) {
 		return connection, nil
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		append(certs.NewDialOptions(p.getTLSConfig, p.Credentials),
+		append(certs.NewDialOptions(p.getTLSConfig, p.Credentials), grpc.WithChainUnaryInterceptor(p.attachClusterID),
 			grpc.WithConnectParams(connectParameters), grpc.WithKeepaliveParams(keepaliveParameters), grpc.WithNoProxy())...)
 	if err != nil {
 		return nil, fmt.Errorf("address=%q: %w", address, err)

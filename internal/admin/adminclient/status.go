@@ -47,13 +47,13 @@ func (p *Pool) CheckHealth(ctx context.Context, addresses []string) error {
 	})...)
 }
 
-// DescribeCluster returns the first successful response to GetCluster.
+// DescribeCluster returns the first successful response to GetCluster, and binds the pool to that cluster.
 func (p *Pool) DescribeCluster(ctx context.Context, addresses []string) (*parakvv1.GetClusterResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	responses := make(chan *parakvv1.GetClusterResponse, len(addresses))
 	failures := p.CallEach(addresses, func(_ int, connection *grpc.ClientConn) error {
-		response, err := parakvv1.NewKeyValueClient(connection).GetCluster(ctx, &parakvv1.GetClusterRequest{})
+		response, err := p.fetchCluster(ctx, connection)
 		if err == nil {
 			responses <- response
 			cancel()

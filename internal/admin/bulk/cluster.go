@@ -34,7 +34,8 @@ const (
 type Config struct {
 	// Client.RequestTimeout limits each request, retries included.
 	Client client.Config
-	Pool   *adminclient.Pool
+	// Connect binds Pool to the cluster, so all connections of a job use the same one.
+	Pool *adminclient.Pool
 	// Parallelism zero is DefaultParallelism.
 	Parallelism int
 	// MaxBytesPerSecond limits the keys and values that are read or written. Zero is no limit.
@@ -116,8 +117,11 @@ func (c *Cluster) discoverNodes(ctx context.Context) error {
 	if len(c.addresses) == 0 {
 		return errors.Join(failures...)
 	}
+	if clientID := c.DB.GetClusterID(); clientID != c.ID {
+		return fmt.Errorf("the endpoints lead to both cluster_id=%016x and cluster_id=%016x", c.ID, clientID)
+	}
 	c.addAddresses(nodes)
-	return nil
+	return c.Pool.BindCluster(c.ID)
 }
 
 // discoverAddedNodes lets a job outlive the nodes that it started with.

@@ -59,6 +59,9 @@ func (f *Frontend) startCall(ctx context.Context, call *tap.Info) (context.Conte
 		return ctx, status.Errorf(codes.Unavailable, "the node has max_call_count=%d gRPC calls in progress", maxCallCount)
 	}
 	ctx, err := admitCall(ctx, call)
+	if err == nil {
+		err = f.checkClusterID(call.Header.Get(parakvv1.ClusterIDMetadataKey))
+	}
 	if err != nil {
 		return ctx, err
 	}
@@ -69,4 +72,16 @@ func (f *Frontend) startCall(ctx context.Context, call *tap.Info) (context.Conte
 		connection.callCount.Add(-1)
 	})
 	return connection.trackCall(ctx), nil
+}
+
+// checkClusterID takes the values of parakvv1.ClusterIDMetadataKey. Before the node runs, the handlers reject calls themselves.
+func (f *Frontend) checkClusterID(expectedIDs []string) error {
+	for _, expectedID := range expectedIDs {
+		if b, err := f.GetBackend(); err == nil {
+			if clusterID := parakvv1.FormatClusterID(b.node.GetDirectory().ClusterID); clusterID != expectedID {
+				return status.Errorf(codes.Unavailable, "the node is in cluster_id=%s, expected cluster_id=%.16s", clusterID, expectedID)
+			}
+		}
+	}
+	return nil
 }
