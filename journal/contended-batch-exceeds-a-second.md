@@ -1,10 +1,18 @@
 # A contended batch took over a second without a fault
 
-Found by seed 2400151, the only failure of the seeds 2400001 to 2402000 at e04a67e. **It is open.**
+**Found by** seed 2400151, the only failure of the seeds 2400001 to 2402000 at e04a67e.
 
 **Symptom.** A batch got its failed condition after 1.03 s of virtual time. The simulation allows 1 s without a fault.
 
-**Known so far.** The scenario has one key of each kind, several hundred requests per second, 5 ms between zones and frequent handovers. Other requests are answered meanwhile. Which wait
-held this batch was not traced, and no fix was tried. `-seed 2400151 -trace-file FILE` shows it as request 51332.
+**Cause.** The batch took no lock: the time went to its confirming read. That waited for the adds of staged transactions, which stood in the
+queue of another key for 0.5 s. A handover then moved one of the read's keys, and the coordinator started the whole read again. The new read
+also waited for every lock that had been taken meanwhile, so for the queue a second time. Each further handover could repeat that.
 
-**Test.** `TestContendedBatchBesideHandoversFinishesWithinASecond` is expected to fail.
+**Fix.** Only the request whose keys have moved is sent again. It keeps its bound, the source's clock at its arrival, because locks keep their
+timestamps in a handover. A read also keeps its bound through a freeze that is cancelled.
+
+**Test.** `TestWaitingReadIgnoresLaterLocksAfterAHandover` failed before the fix, and replaces the test of the seed, which passes too.
+
+**Cost.** One more field in two peer messages, so the peer protocol has version 6.
+
+**Not covered.** The clock query of a snapshot or scan still starts again, because it names a group's generation and not its keys. So does any read after a lease move.

@@ -16,7 +16,7 @@ import (
 const Magic = "PKV1"
 
 // ProtocolVersion must be equal on both ends of a peer connection.
-const ProtocolVersion = 5
+const ProtocolVersion = 6
 
 const (
 	handshakeTimeout = 3 * time.Second

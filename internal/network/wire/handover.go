@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -21,6 +22,9 @@ type Moved struct {
 	// IsGroupRemoved is set if the group's resolution markers are gone, so that a Prepare
 	// may have been applied and resolved.
 	IsGroupRemoved bool
+	// ReadBound is zero, or the clock at the arrival of a fresh Read at a group that still served its keys.
+	// Locks keep their timestamps in a handover, so every lock above it was taken after that arrival.
+	ReadBound hlc.Timestamp
 }
 
 func (*Moved) GetKind() Kind { return KindMoved }
@@ -28,6 +32,7 @@ func (*Moved) GetKind() Kind { return KindMoved }
 func (m *Moved) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Generation)
 	c.Bool(&m.IsGroupRemoved)
+	codec.Uint(c, &m.ReadBound)
 }
 
 // RecordRequest is a request that any caller may send again, unchanged, to the

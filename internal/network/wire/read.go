@@ -28,6 +28,8 @@ type Read struct {
 	// Fresh waits for every write lock that is present and reads the newest
 	// versions. Timestamp is then only a lower bound.
 	Fresh bool
+	// Bound is zero, or the Moved.ReadBound of the keys. A fresh read then waits only for the locks up to it.
+	Bound hlc.Timestamp
 	// Reserve takes in-memory locks on the keys for Reader.
 	Reserve bool
 	// IsBulk is set if the values are probably large.
@@ -43,6 +45,7 @@ func (m *Read) Code(c *codec.Codec) {
 	c.BytesSlice(&m.Keys)
 	codec.Fixed(c, &m.Timestamp)
 	c.Bool(&m.Fresh)
+	codec.Uint(c, &m.Bound)
 	c.Bool(&m.Reserve)
 	c.Bool(&m.IsBulk)
 	codec.UintSlice(c, &m.MaxValueBytes)

@@ -1,11 +1,15 @@
 package coordinator
 
 import (
+	"cmp"
+	"slices"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
 const (
@@ -29,6 +33,8 @@ type keyShare struct {
 	positions    []int
 	validThrough hlc.Timestamp
 	byteCount    int
+	// bound is the wire.Read.Bound of the pending request.
+	bound hlc.Timestamp
 	// isRemainder is set for keys that a result had no room for.
 	isPending, isRemainder bool
 }
@@ -62,22 +68,41 @@ type keyRead struct {
 // is valid, that share is read again at it. So there are at most two rounds.
 func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 	request.Reader = r.transaction
-	r.restart = func() { r.readKeys(request, done) }
 	k := &keyRead{reader: r, request: request, done: done, result: keyReadResult{versions: make([]kv.Version, len(request.Keys)), validFrom: request.Timestamp}}
-	r.groupIndexes.reset()
-	for position, key := range request.Keys {
-		group := r.context.Directory.FindGroup(key)
-		index, isNew := r.groupIndexes.getOrCreateIndex(int(group))
-		if isNew {
-			k.shares = append(k.shares, &keyShare{group: group})
-		}
-		share := k.shares[index]
-		share.keys, share.positions = append(share.keys, key), append(share.positions, position)
-	}
+	k.shares = k.partitionKeys(request.Keys, func(index int) int { return index })
 	for _, share := range k.shares {
 		k.shares = append(k.shares, share.splitKeys(maxShareKeyCount, false)...)
 	}
 	k.startRound()
+}
+
+// partitionKeys returns one share per group. getPosition maps an index of keys to one of the request's keys.
+func (k *keyRead) partitionKeys(keys [][]byte, getPosition func(index int) int) (shares []*keyShare) {
+	k.groupIndexes.reset()
+	for keyIndex, key := range keys {
+		group := k.context.Directory.FindGroup(key)
+		index, isNew := k.groupIndexes.getOrCreateIndex(int(group))
+		if isNew {
+			shares = append(shares, &keyShare{group: group})
+		}
+		share := shares[index]
+		share.keys, share.positions = append(share.keys, key), append(share.positions, getPosition(keyIndex))
+	}
+	return shares
+}
+
+// rerouteShare replaces a pending share after a handover. The other shares continue, and this one keeps
+// its bound. A new read would also wait for all locks that were taken while this one waited.
+func (k *keyRead) rerouteShare(moved *keyShare, bound hlc.Timestamp) {
+	k.shares = slices.DeleteFunc(k.shares, func(share *keyShare) bool { return share == moved })
+	if k.pendingCount, k.byteCount = k.pendingCount-1, k.byteCount-moved.byteCount; moved.isRemainder {
+		k.sentRemainderCount--
+	}
+	for _, share := range k.partitionKeys(moved.keys, func(index int) int { return moved.positions[index] }) {
+		share.bound, share.isRemainder = cmp.Or(bound, moved.bound), moved.isRemainder
+		k.shares = append(k.shares, share)
+		k.readShare(share)
+	}
 }
 
 func (k *keyRead) startRound() {
@@ -128,14 +153,23 @@ func (k *keyRead) sendRemainders() {
 
 func (k *keyRead) sendShare(share *keyShare) {
 	part := k.request
-	part.Keys, part.IsBulk = share.keys, share.isRemainder
+	part.Keys, part.IsBulk, part.Bound = share.keys, share.isRemainder, share.bound
 	if k.request.MaxValueBytes != nil {
 		part.MaxValueBytes = make([]uint32, len(share.positions))
 		for index, position := range share.positions {
 			part.MaxValueBytes[index] = k.request.MaxValueBytes[position]
 		}
 	}
-	call := startCall(k.reader, share.group, &part, func(response *wire.ReadResult) { k.handleResult(share, response) })
+	call := k.sendRequest(share.group, &part, func(response wire.Message) {
+		switch response := response.(type) {
+		case *wire.ReadResult:
+			k.handleResult(share, response)
+		case *router.Moved:
+			k.rerouteShare(share, response.ReadBound)
+		default:
+			k.fail(k.newReadError(share.group, response))
+		}
+	})
 	if part.Reserve {
 		call.OnNext = k.refreshShares
 	}
@@ -150,7 +184,7 @@ func (k *keyRead) handleResult(share *keyShare, response *wire.ReadResult) {
 		return
 	}
 	k.byteCount -= share.byteCount
-	share.isPending, share.byteCount, share.validThrough = false, 0, response.ValidThrough
+	share.isPending, share.bound, share.byteCount, share.validThrough = false, 0, 0, response.ValidThrough
 	k.result.validFrom = max(k.result.validFrom, response.ValidFrom)
 	for index, version := range response.Versions {
 		k.result.versions[share.positions[index]], k.result.validFrom = version, max(k.result.validFrom, version.Timestamp)

@@ -24,7 +24,7 @@ type reader struct {
 	// isHistorical is set if the client chose the timestamp.
 	isHistorical bool
 	onFailure    func(*parakvv1.Error)
-	// restart repeats the current read after a handover has moved some of its keys.
+	// restart repeats the current read of spans after a handover has moved some of its keys.
 	restart func()
 	// heldBytes counts the rows that a read outside a transaction has received.
 	heldBytes int
@@ -54,19 +54,29 @@ func startCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message
 
 // startFallibleCall is startCall for a caller that handles the failure.
 func startFallibleCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message, handle func(R), fail func(*parakvv1.Error)) *router.Call {
-	call := &router.Call{Group: group, Request: request, Deadline: r.deadline, OnWaiting: r.onWaiting, Handle: func(response wire.Message) {
+	return r.sendRequest(group, request, func(response wire.Message) {
 		if result, hasResponse := response.(R); hasResponse {
 			handle(result)
-		} else if expired, isExpired := response.(*wire.HistoryExpired); isExpired {
-			fail(r.newExpiredError(expired))
 		} else if _, isMoved := response.(*router.Moved); isMoved {
 			r.restartRead()
 		} else {
-			fail(newUnavailableError(r.router, group))
+			fail(r.newReadError(group, response))
 		}
-	}}
+	})
+}
+
+func (r *reader) sendRequest(group kv.GroupID, request wire.Message, handle router.Handler) *router.Call {
+	call := &router.Call{Group: group, Request: request, Deadline: r.deadline, OnWaiting: r.onWaiting, Handle: handle}
 	r.calls.Start(r.router, call)
 	return call
+}
+
+// newReadError takes a response of group that is neither a result nor router.Moved.
+func (r *reader) newReadError(group kv.GroupID, response wire.Message) *parakvv1.Error {
+	if expired, isExpired := response.(*wire.HistoryExpired); isExpired {
+		return r.newExpiredError(expired)
+	}
+	return newUnavailableError(r.router, group)
 }
 
 // spanShare is the spans that concern one group.

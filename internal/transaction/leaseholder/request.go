@@ -1,6 +1,7 @@
 package leaseholder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -78,7 +79,7 @@ func (l *Leaseholder) evaluate(r *request) {
 		return
 	}
 	if r.evaluatedAt = now; r.bound == 0 {
-		r.bound, r.FirstEvaluatedAt = now, now
+		r.bound, r.FirstEvaluatedAt = min(cmp.Or(getReadBound(r.body), now), now), now
 	}
 	if prepare, isPrepare := r.body.(*wire.Prepare); isPrepare {
 		l.evaluatePrepare(r, prepare, now)
@@ -120,6 +121,13 @@ func getReadTimestamp(body wire.Message) hlc.Timestamp {
 	}
 }
 
+func getReadBound(body wire.Message) hlc.Timestamp {
+	if read, isRead := body.(*wire.Read); isRead {
+		return read.Bound
+	}
+	return 0
+}
+
 // finishRequest ends the request. It sends nothing if message is nil.
 func (l *Leaseholder) finishRequest(r *request, message wire.Message) {
 	r.hasResponse = true
@@ -145,6 +153,11 @@ func (l *Leaseholder) retainRequest(r *request) {
 		return
 	}
 	r.isRetained, r.body, r.Retry = true, wire.Retain(r.body), func() { l.evaluate(r) }
+	if read, isRead := r.body.(*wire.Read); isRead && read.Fresh {
+		// A handover ends the request, and keeps only its body. The sender may share the original.
+		read = new(*read)
+		read.Bound, r.body = r.bound, read
+	}
 	l.waiting = append(l.waiting, r)
 	if r.body.GetKind() != wire.KindPrepare {
 		if l.waitingReads == nil {
