@@ -28,9 +28,10 @@ type testCluster struct {
 }
 
 type sentMessage struct {
-	from, to *testNode
-	header   wire.FrameHeader
-	body     wire.Message
+	from, to  *testNode
+	header    wire.FrameHeader
+	body      wire.Message
+	arrivesAt time.Duration
 }
 
 type testNode struct {
@@ -43,6 +44,8 @@ type testNode struct {
 	isInboundBlocked, isOutboundBlocked bool
 	// A paused node gets its messages when it resumes.
 	isPaused bool
+	// outboundDelay is added to the transit time of the node's messages.
+	outboundDelay time.Duration
 }
 
 // storedState is a State as the node's log record has it.
@@ -95,7 +98,7 @@ func (c *testCluster) restartNode(n *testNode) {
 		ReadWallClock: func() time.Time { return time.Unix(2_000_000_000, 0).Add(c.now + n.wallClockOffset) },
 		Send: func(to kv.NodeID, body wire.Message) {
 			header := wire.FrameHeader{Clock: clock.Peek(), RunID: n.GetRunID(), LogPosition: n.disk.logPosition}
-			c.messages = append(c.messages, sentMessage{from: n, to: c.nodes[to-1], header: header, body: body})
+			c.messages = append(c.messages, sentMessage{from: n, to: c.nodes[to-1], header: header, body: body, arrivesAt: c.now + n.outboundDelay})
 		},
 		Persist:    func(state *State) { n.unsyncedState = state },
 		OnChange:   func() {},
@@ -132,7 +135,7 @@ func (c *testCluster) runStep() {
 		if m.from.isOutboundBlocked || m.to.isInboundBlocked {
 			continue
 		}
-		if m.to.isPaused {
+		if m.to.isPaused || c.now < m.arrivesAt {
 			c.messages = append(c.messages, m)
 			continue
 		}

@@ -36,6 +36,15 @@ func (t *Tracker) restoreContacts(persisted *State) {
 	}
 }
 
+// observeContact takes the send time of a heartbeat to which p has replied. The reply proves only that
+// p knows this node's log as of sentAt, because it may have waited in the network or in a socket.
+func (t *Tracker) observeContact(p *peer, sentAt, now time.Duration) {
+	p.silentSince = max(p.silentSince, sentAt+heartbeatInterval)
+	if now-sentAt < contactTimeout {
+		t.addContact(p)
+	}
+}
+
 // addContact does nothing while a replica may lack committed entries. Otherwise a second
 // restart would let p vouch for a disk that nobody has checked, or this node for that of p.
 func (t *Tracker) addContact(p *peer) {
@@ -62,8 +71,10 @@ func (t *Tracker) separateSilentContacts(now time.Duration) {
 		case !p.isContact:
 		case p.replicaCount.Load() == 0:
 			p.contactState, hasChanged = contactState{}, true
-		case p.awaitingResponseSince != 0 && now-p.awaitingResponseSince >= contactTimeout:
-			hasChanged = t.addThirdNodes(p, p.awaitingResponseSince+contactTimeout) || hasChanged
+		case p.silentSince == 0: // The contact is from the previous run.
+			p.silentSince = now
+		case now-p.silentSince >= contactTimeout:
+			hasChanged = t.addThirdNodes(p, p.silentSince+contactTimeout) || hasChanged
 		}
 	}
 	if hasChanged {
@@ -71,6 +82,7 @@ func (t *Tracker) separateSilentContacts(now time.Duration) {
 	}
 }
 
+// addThirdNodes uses the arrival of their replies, which is the latest time at which they may have been running.
 func (t *Tracker) addThirdNodes(silent *peer, since time.Duration) (hasAdded bool) {
 	ownZone, silentNode := t.directory.FindNode(t.config.NodeID).Zone, t.directory.FindNode(silent.id)
 	for p := range t.iteratePeers() {

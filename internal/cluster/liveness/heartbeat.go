@@ -27,8 +27,10 @@ const (
 type exchange struct {
 	promiseExpiry  time.Duration
 	grantedCeiling hlc.Timestamp
-	// awaitingResponseSince is when the oldest pending heartbeat was sent, or zero.
+	// awaitingResponseSince is when the first heartbeat after repliedAt was sent, or zero.
 	awaitingResponseSince time.Duration
+	// silentSince is when the heartbeat after the latest answered one was due.
+	silentSince time.Duration
 	// probedUntil is set by probeSilentZone, and cleared by a response.
 	probedUntil time.Duration
 	// repliedAt is when the last reply arrived, and heartbeatAt the last heartbeat.
@@ -247,7 +249,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	if !t.synchronized.Load() {
 		t.followWallClocks(now, 0)
 	}
-	t.addContact(p)
+	t.observeContact(p, reply.SentAt, now)
 	changed := p.suspected.Swap(false)
 	changed = !p.verified.Swap(true) || changed
 	if previous := t.GetSupport(from); reply.Epoch != 0 && reply.SentAt+leaseDuration > previous.Expiry {

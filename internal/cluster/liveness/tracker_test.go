@@ -112,6 +112,16 @@ func TestContactEndsOnlyForGroupsWhoseThirdVoterStillResponds(t *testing.T) {
 	}
 }
 
+func TestPeerIsAContactOnlyWithARoundTripBelowTheContactTimeout(t *testing.T) {
+	for _, delay := range []time.Duration{contactTimeout - heartbeatInterval, 2 * contactTimeout} {
+		c, n, distant, _ := startTestCluster(t)
+		distant.outboundDelay = delay
+		c.runFor(3 * time.Second)
+		c.restartNode(n)
+		requireEqual(t, "was_last_contact", n.WasLastContact(distant.id, c.directory.Groups[0].Replicas), delay < contactTimeout)
+	}
+}
+
 func TestRestartingReplicaPreventsNewContacts(t *testing.T) {
 	for unconfirmedCount := range int32(2) {
 		c, n, peer, _ := startTestCluster(t)
