@@ -17,5 +17,4 @@ joined the other ID's recovery would have discarded committed locks.
 **Tests.** The four tests with `AnotherRecordKey` in their names, in `hazards/transaction_id_test.go`, failed before the fix. The
 finder's script exits 0.
 
-**Not covered.** A stored outcome has no incarnation. An ID that repeats the node, deadline, nonce and record key of another, with a
-different incarnation, has the outcome of the first.
+The incarnation had [the same gap](ids-that-differ-in-their-incarnation-share-an-outcome.md).

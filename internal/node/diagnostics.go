@@ -30,8 +30,7 @@ type LockQuery struct {
 }
 
 func (q LockQuery) matches(owner *locktable.Owner) bool {
-	return q.Transaction == nil ||
-		(owner != nil && owner.Transaction.ID.Nonce == q.Transaction.Nonce && owner.Transaction.ID.Deadline.Microseconds() == q.Transaction.DeadlineMicroseconds)
+	return q.Transaction == nil || (owner != nil && owner.Transaction.ID == coordinator.ConvertFromClientID(*q.Transaction).ID)
 }
 
 // InspectTransaction calls done, possibly on a loop, with the state of a transaction.
@@ -96,9 +95,5 @@ func (n *Node) encodeOwnerID(owner *locktable.Owner) []byte {
 	if owner == nil {
 		return nil
 	}
-	transaction := &owner.Transaction
-	return parakvv1.TransactionID{
-		ClusterID: n.GetDirectory().ClusterID, NodeID: uint32(transaction.ID.Coordinator()), Incarnation: transaction.Incarnation,
-		DeadlineMicroseconds: transaction.ID.Deadline.Microseconds(), Nonce: transaction.ID.Nonce, RecordKey: transaction.RecordKey,
-	}.Encode()
+	return coordinator.ConvertToClientID(n.GetDirectory().ClusterID, &owner.Transaction).Encode()
 }

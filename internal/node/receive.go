@@ -6,6 +6,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // ReceiveFrame passes the messages of a frame to their loops. frame is valid only during the call.
@@ -71,7 +72,7 @@ func (n *Node) findLoop(envelope *wire.Envelope, kind wire.Kind) *loop {
 		}
 		return nil
 	case kind == wire.KindPush:
-		return n.getCoordinatorShard(uint64(envelope.CallID)).loop
+		return n.getCoordinatorShard(coordinator.ToggleNonceMask(uint64(envelope.CallID), n.run.Incarnation)).loop
 	default:
 		return n.control.loop
 	}

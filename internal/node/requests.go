@@ -24,7 +24,7 @@ func (n *Node) ReadClusterTime() hlc.Timestamp { return n.clock.Peek() }
 func (n *Node) DescribeCluster() *parakvv1.GetClusterResponse {
 	d := n.GetDirectory()
 	response := &parakvv1.GetClusterResponse{
-		ClusterId: d.ClusterID, NodeId: uint32(n.id), Incarnation: n.run.Incarnation, ClusterTime: uint64(n.clock.Peek()),
+		ClusterId: d.ClusterID, NodeId: uint32(n.id), Incarnation: coordinator.GetClientIncarnation(n.run.Incarnation), ClusterTime: uint64(n.clock.Peek()),
 		RangeCount: uint32(len(d.Ranges)), GroupCount: uint32(d.CountDataGroups()),
 	}
 	ranks := d.RankCoordinators()
@@ -41,7 +41,7 @@ func (n *Node) DescribeCluster() *parakvv1.GetClusterResponse {
 
 // DescribeInFrame sets the fields of frame that describe this node.
 func (n *Node) DescribeInFrame(frame *parakvv1.ResponseFrame) {
-	frame.ClusterId, frame.NodeId, frame.Incarnation = n.GetDirectory().ClusterID, uint32(n.id), n.run.Incarnation
+	frame.ClusterId, frame.NodeId, frame.Incarnation = n.GetDirectory().ClusterID, uint32(n.id), coordinator.GetClientIncarnation(n.run.Incarnation)
 	frame.ClusterTime, frame.CoordinatorLoadPercent = uint64(n.clock.Peek()), n.GetCoordinatorLoadPercent()
 	frame.NodeIsSlow, frame.NodeIsDraining = n.IsSlowForClients(), n.IsDraining()
 }
@@ -65,7 +65,7 @@ func (n *Node) makeTransactionID(recordKey []byte, timeout time.Duration) []byte
 	var source rand.PCG
 	source.Seed(n.run.ID, n.requestSerial.Add(1))
 	return parakvv1.TransactionID{
-		ClusterID: n.GetDirectory().ClusterID, NodeID: uint32(n.id), Incarnation: n.run.Incarnation,
+		ClusterID: n.GetDirectory().ClusterID, NodeID: uint32(n.id), Incarnation: coordinator.GetClientIncarnation(n.run.Incarnation),
 		DeadlineMicroseconds: n.clock.Peek().Add(parakvv1.GetMinClusterDuration(timeout)).Microseconds(), Nonce: source.Uint64(), RecordKey: recordKey,
 	}.Encode()
 }

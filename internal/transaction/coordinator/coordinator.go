@@ -142,12 +142,12 @@ func (c *Coordinator) parseTransactionID(encoded []byte) (command.Transaction, *
 		return command.Transaction{}, parakvv1.NewError(reasonInvalid,
 			"transaction_id has cluster_id=%016x, but this is cluster %016x", id.ClusterID, c.context.Directory.ClusterID)
 	}
-	deadline := hlc.MakeTimestamp(id.DeadlineMicroseconds, id.NodeID)
-	if deadline > c.context.Clock.Peek().Add(parakvv1.MaxTimeout+maxClockLag) {
+	meta := ConvertFromClientID(id)
+	if meta.ID.Deadline > c.context.Clock.Peek().Add(parakvv1.MaxTimeout+maxClockLag) {
 		return command.Transaction{}, parakvv1.NewError(reasonUnavailable,
 			"the deadline of transaction_id is more than max_timeout=%v ahead of the clock of node %d", parakvv1.MaxTimeout, c.context.NodeID)
 	}
-	return command.Transaction{ID: kv.TransactionID{Deadline: deadline, Nonce: id.Nonce}, Incarnation: id.Incarnation, RecordKey: id.RecordKey}, nil
+	return meta, nil
 }
 
 // findTransaction returns the transaction of s, which it starts if begin is set. If there
@@ -187,8 +187,9 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 	protocol := begin.GetOptions().GetCommitProtocol()
 	switch {
 	case !c.isOwnID(&meta):
+		id, _ := parakvv1.DecodeTransactionID(encodedID)
 		return nil, parakvv1.NewError(reasonUnavailable, "transaction_id is for node %d incarnation %d, but this is node %d incarnation %d",
-			meta.ID.Coordinator(), meta.Incarnation, c.context.NodeID, c.context.Incarnation)
+			id.NodeID, id.Incarnation, c.context.NodeID, GetClientIncarnation(c.context.Incarnation))
 	case now >= meta.ID.Deadline:
 		return nil, parakvv1.NewError(reasonUnavailable, "the deadline of transaction %v passed %v ago", meta.ID, now.Sub(meta.ID.Deadline))
 	case protocol < 0 || protocol > parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND:

@@ -5,23 +5,8 @@ import (
 	"testing"
 	"time"
 
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
-
-func TestIDWithAnotherIncarnationHasItsOwnOutcome(t *testing.T) {
-	s := startScript(t)
-	transfer := s.submitBatch(s.coordinator, makeTransfer(10)...)
-	transfer.requireCommit()
-	fields, err := parakvv1.DecodeTransactionID(transfer.id)
-	s.requireSuccess(err)
-	fields.Incarnation++
-	var violation error
-	if outcome := s.submitOutcomeQuery(s.observer, fields.Encode()).awaitSuccess().GetGetOutcome().Outcome; outcome != outcomeAborted {
-		violation = fmt.Errorf("an unused ID has outcome=%v, expected %v", outcome, outcomeAborted)
-	}
-	testcheck.ExpectFailure(t, "IDs that differ only in their incarnation share an outcome", violation)
-}
 
 func TestLocksOfASilentClientWithoutHeartbeatsAreReleasedWithinASecond(t *testing.T) {
 	s := startScript(t)

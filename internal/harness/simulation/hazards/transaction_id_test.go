@@ -2,6 +2,7 @@ package hazards
 
 import (
 	"testing"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -75,4 +76,34 @@ func TestStepWithAnotherRecordKeyDoesNotJoinATransaction(t *testing.T) {
 	colliding.submitCommit().requireError(reasonUnavailable)
 	transfer.submitCommit(makeAdd(bob, 10)).requireCommit()
 	s.requireBalances(90, 110)
+}
+
+func TestIDWithAnotherIncarnationHasItsOwnOutcome(t *testing.T) {
+	s := startScript(t)
+	transfer := s.submitBatch(s.coordinator, makeTransfer(10)...)
+	transfer.requireCommit()
+	for bit := range 32 {
+		fields, err := parakvv1.DecodeTransactionID(transfer.id)
+		s.requireSuccess(err)
+		fields.Incarnation ^= 1 << bit
+		s.submitOutcomeQuery(s.observer, fields.Encode()).requireOutcome(outcomeAborted)
+	}
+	transfer.queryOutcome().requireOutcome(outcomeCommitted)
+}
+
+func TestIDThatRepeatsANonceAfterARestartIsAnotherTransaction(t *testing.T) {
+	s := startScript(t)
+	first := s.createTransaction(s.coordinator, alice, time.Minute).submitBatch(makeTransfer(10)...)
+	firstTimestamp := first.requireCommit()
+	crashHosts(s.coordinator)
+	s.restartHosts(s.coordinator)
+	fields, err := parakvv1.DecodeTransactionID(first.id)
+	s.requireSuccess(err)
+	fields.Incarnation = s.coordinator.GetNode().DescribeCluster().Incarnation
+	second := s.createTransaction(s.coordinator, alice, time.Minute)
+	second.id = fields.Encode()
+	secondTimestamp := second.submitBatch(makeTransfer(5)...).requireCommit()
+	s.submitGet(alice, bob).requireRows("alice=85 bob=115")
+	requireEqual(s, "first_timestamp", first.queryOutcome().requireOutcome(outcomeCommitted), firstTimestamp)
+	requireEqual(s, "second_timestamp", second.queryOutcome().requireOutcome(outcomeCommitted), secondTimestamp)
 }
