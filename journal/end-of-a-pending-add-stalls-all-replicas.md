@@ -27,6 +27,6 @@ Nor was a budget per group that follows the memory: it did not take effect in th
 
 **Costs.**
 - A put, deletion or `GetForUpdate` of a key with a large backlog waits for it, and can time out.
-- A transaction that overwrites its own add after more than 131,040 later ones gets a conflict.
+- A transaction that overwrote its own add after more than 131,040 later ones got a conflict, [until a later fix](overwrite-of-an-own-old-add-conflicts.md).
 - At the node's limit, adds to the affected keys fail with `OVERLOADED`. Before, memory grew without a limit.
 - An entry of an earlier release still stores all its sums, in several batches. [The reason](sum-backlog-deadlocks-two-lagging-replicas.md) also needed a new entry version.

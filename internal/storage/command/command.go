@@ -23,6 +23,7 @@ const (
 	KindAdopt           Kind = 42
 	KindUnfreeze        Kind = 43
 	KindLock            Kind = 44
+	KindRaiseAdds       Kind = 45
 )
 
 func encodeCommand(command Command, c *codec.Codec) {

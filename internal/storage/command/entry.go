@@ -150,6 +150,8 @@ func (d *Decoder) DecodeCommand(data []byte) (command Command, byteCount int, er
 		command = &d.fence
 	case KindUpdateDirectory:
 		command = &d.update
+	case KindRaiseAdds:
+		command = &RaiseAdds{}
 	case KindFreeze:
 		command = &Freeze{}
 	case KindAdopt:

@@ -16,7 +16,7 @@ import (
 func generateCommands() []command.Command {
 	commands := []command.Command{
 		&command.Lock{}, &command.Decide{}, &command.Resolve{}, &command.Cleanup{}, &command.Fence{}, &command.UpdateDirectory{},
-		&command.Freeze{}, &command.Adopt{}, &command.Unfreeze{},
+		&command.Freeze{}, &command.Adopt{}, &command.Unfreeze{}, &command.RaiseAdds{},
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, generated := range commands {

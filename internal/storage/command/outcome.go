@@ -108,3 +108,16 @@ type Fence struct {
 func (*Fence) GetKind() Kind { return KindFence }
 
 func (m *Fence) Code(c *codec.Codec) { m.ID.Code(c) }
+
+// RaiseAdds states that no add which is pending on Key can commit below Timestamp.
+type RaiseAdds struct {
+	Key       []byte
+	Timestamp hlc.Timestamp
+}
+
+func (*RaiseAdds) GetKind() Kind { return KindRaiseAdds }
+
+func (m *RaiseAdds) Code(c *codec.Codec) {
+	c.Bytes(&m.Key)
+	codec.Fixed(c, &m.Timestamp)
+}

@@ -90,6 +90,17 @@ func (s *State) addPending(lock *command.Lock) (k *counter) {
 	return k
 }
 
+// raisePendingAdds makes the deltas below the timestamp final. All raised adds are of one transaction, and later
+// locks are above them. So the search of removePendingAdd for an original lock timestamp finds one of them.
+func (s *State) raisePendingAdds(raise *command.RaiseAdds) {
+	if k := s.counters.findCounter(raise.Key); k != nil {
+		for index, lockTimestamp := range k.pendingLockTimestamps {
+			k.pendingLockTimestamps[index] = max(lockTimestamp, raise.Timestamp)
+		}
+		s.storeFinalSums(k, s.sumBudget)
+	}
+}
+
 func (k *counter) insertDelta(timestamp hlc.Timestamp, amount int64, metricSet *metrics.Set) {
 	if k.deltas.count > 0 && timestamp < k.deltas.getLastTimestamp() {
 		metricSet.Count(metrics.AddResolvedEarly)

@@ -163,6 +163,8 @@ func (s *State) applyCommand(decoded command.Command, encoded []byte) error {
 		}
 	case *command.Fence:
 		s.addFence(decoded.ID)
+	case *command.RaiseAdds:
+		s.raisePendingAdds(decoded)
 	case *command.Cleanup:
 		if e := s.findTransactionState(decoded.ID); e != nil && e.hasRecord() && e.extra.status.IsCommitted {
 			s.deleteTransactionState(e)

@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
@@ -36,7 +37,7 @@ func (l *Leaseholder) admitDeltas(r *request, prepare *wire.Prepare) bool {
 	if max(l.state.CountDeltas(), l.NodeDeltaCount) <= limit {
 		return true
 	}
-	forcedCount, ownCount := 0, 0
+	forcedCount := 0
 	for index := range prepare.Writes {
 		switch write := &prepare.Writes[index]; {
 		case write.Effect == kv.EffectAdd && !l.checkDeltaBudget(r, write.Key):
@@ -44,24 +45,29 @@ func (l *Leaseholder) admitDeltas(r *request, prepare *wire.Prepare) bool {
 			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareOverloaded})
 			return false
 		case write.Overwrites():
-			deltaCount := l.state.CountKeyDeltas(write.Key)
-			if forcedCount += deltaCount; deltaCount > 0 && l.locks.HasLock(r.Owner, write.Key) {
-				ownCount += deltaCount
-			}
-			if ownCount > limit {
-				// The transaction's own add holds these deltas, so waiting cannot reduce them.
-				l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConflict, Key: write.Key})
-				return false
-			}
+			forcedCount += l.state.CountKeyDeltas(write.Key)
 		}
 	}
 	if l.next.forcedSumCount+forcedCount > limit {
+		l.raiseOwnAdds(r, prepare)
 		l.waitForSums(r)
 		return false
 	}
 	l.next.forcedSumCount += forcedCount
 	l.next.isDue = l.next.isDue || forcedCount > 0 // That resets the count, also if the Prepare is rejected.
 	return true
+}
+
+// raiseOwnAdds releases the deltas that the transaction's earlier adds hold on the keys that prepare overwrites.
+// No other add is pending on those keys, and the transaction cannot commit without prepare, whose lock timestamp will be later.
+func (l *Leaseholder) raiseOwnAdds(r *request, prepare *wire.Prepare) {
+	for index := range prepare.Writes {
+		if write := &prepare.Writes[index]; write.Overwrites() && l.state.CountKeyDeltas(write.Key) > 0 && l.locks.HasLock(r.Owner, write.Key) {
+			l.addCommand(r.participant, &command.RaiseAdds{Key: write.Key, Timestamp: r.evaluatedAt}, false)
+		}
+	}
+	l.markEntryDue()
+	l.flushIfFull()
 }
 
 // checkDeltaBudget reports whether key may take another add. From 7/8 of the budget it wounds

@@ -1,14 +1,12 @@
 package leaseholder_test
 
 import (
-	"fmt"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -55,37 +53,25 @@ func TestEndOfAnOldAddStoresFewSumsPerEntry(t *testing.T) {
 	g.requireReadValue(g.sendRequest(makeSnapshotRead("fees", last)), strconv.Itoa(heldDeltaCount))
 }
 
-func (g *testGroup) overwritePendingAdd(pending *wire.Prepare) (*wire.Prepare, wire.CallID) {
-	put := g.makePrepare(makePut("fees", "7"))
-	put.Transaction, put.Sequence = pending.Transaction, 2
-	call := g.sendRequest(put)
-	g.applyEntries()
-	return put, call
-}
-
-func TestPutAfterAnOwnAddConflictsOnlyAboveTheLimitOnDeltas(t *testing.T) {
-	for addCount, expected := range map[int]wire.PrepareStatus{5000: wire.PrepareReplicated, heldDeltaCount: wire.PrepareConflict} {
+func TestPutAfterAnOwnAddBehindManyDeltasIsAccepted(t *testing.T) {
+	for addCount, expectedStoredSum := range map[int]int64{5000: 0, heldDeltaCount: heldDeltaCount} {
 		g := startGroup(t)
 		pending, last := g.commitAddsBehindPendingAdd(addCount)
-		put, call := g.overwritePendingAdd(pending)
-		if lockTimestamp := g.requireStatus(call, expected); expected == wire.PrepareReplicated {
-			g.sendResolve(put, command.MakeCommit(lockTimestamp))
-			g.applyEntries()
-			g.requireValue("fees", "7")
-			g.requireReadValue(g.sendRequest(makeSnapshotRead("fees", last)), strconv.Itoa(addCount))
+		put := g.makePrepare(makePut("fees", "7"))
+		put.Transaction, put.Sequence = pending.Transaction, 2
+		call := g.sendRequest(put)
+		for g.applyEntries(); g.state.HasSumBacklog(); g.applyEntries() {
+			g.leaseholder.FlushPaced()
 		}
+		g.advanceTime(pacing.SweepInterval)
+		g.applyEntries()
+		lockTimestamp := g.requireStatus(call, wire.PrepareReplicated)
+		requireEqual(t, "stored_sum", g.getStoredSum(), expectedStoredSum)
+		g.sendResolve(put, command.MakeCommit(lockTimestamp))
+		g.applyEntries()
+		g.requireValue("fees", "7")
+		g.requireReadValue(g.sendRequest(makeSnapshotRead("fees", last)), strconv.Itoa(addCount))
 	}
-}
-
-func TestPutAfterAnOwnAddBehindManyDeltasIsAccepted(t *testing.T) {
-	g := startGroup(t)
-	pending, _ := g.commitAddsBehindPendingAdd(heldDeltaCount)
-	_, call := g.overwritePendingAdd(pending)
-	var violation error
-	if status := requireResponse[*wire.PrepareResult](g, call).Status; status != wire.PrepareReplicated {
-		violation = fmt.Errorf("prepare_status=%d, expected %d", status, wire.PrepareReplicated)
-	}
-	testcheck.ExpectFailure(t, "A transaction cannot overwrite its own add after 131,040 later adds", violation)
 }
 
 func TestSpentDeltaBudgetRefusesOnlyAddsBehindAnOldAdd(t *testing.T) {

@@ -75,6 +75,41 @@ func TestSumBacklogKeepsEveryVersion(t *testing.T) {
 	}
 }
 
+func TestOverwriteOfAnOwnOldAddKeepsEveryVersion(t *testing.T) {
+	for name, test := range map[string]struct {
+		interrupt     func(*script)
+		isRolledBack  bool
+		expectedValue int
+	}{
+		"idle":       {func(*script) {}, false, 7},
+		"lease move": {func(s *script) { s.moveLease(bob) }, false, 7},
+		"handover":   {func(s *script) { s.handOver(bobSavings, carol) }, false, 7},
+		"power loss": {func(s *script) {
+			leader, first, second := s.getInitialMembers(bob)
+			crashHosts(leader, first, second)
+			s.restartHosts(leader, first, second)
+		}, false, 7},
+		"rollback": {func(*script) {}, true, 301},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, open, timestamps := startScriptWithHeldDeltas(t)
+			open.submitWrites(makePut(bobSavings, "7"))
+			s.runFor(30 * time.Millisecond)
+			timestamps = append(timestamps, s.commitBatch(makeAdd(bobSavings, 1)))
+			if test.interrupt(s); test.isRolledBack {
+				open.submitRollback().awaitSuccess()
+			} else {
+				open.submitCommit().requireCommit()
+			}
+			s.commitBatch(makeAdd(bobSavings, 1))
+			s.submitGet(bobSavings).requireRows(fmt.Sprintf("%s=%d", bobSavings, test.expectedValue+1))
+			for index, timestamp := range timestamps {
+				s.submitGetAt(timestamp, bobSavings).requireRows(fmt.Sprintf("%s=%d", bobSavings, index+1))
+			}
+		})
+	}
+}
+
 func TestTwoVotersWithRowGapsRestoreEachOtherDuringASumBacklog(t *testing.T) {
 	// The adds take less than the idle timeout, and their backlog outlasts both restarts.
 	const keyCount, addCount = 100, 30
