@@ -48,7 +48,7 @@ type prepareCall struct {
 // pipelineWrites sends the writes at keyIndexes without waiting for them. It aborts and
 // returns false if one is for a group without a majority, or if they exceed a limit.
 func (t *transaction) pipelineWrites(keyIndexes []int) bool {
-	if !t.checkAvailability(keyIndexes, nil) {
+	if !t.checkWriteAvailability(keyIndexes) {
 		return false
 	}
 	prepares := t.buildPrepares(keyIndexes, nil, false)
@@ -106,7 +106,7 @@ func (t *transaction) stageCommit() {
 		return
 	}
 	t.refreshRoutes()
-	if !t.checkAvailability(t.written, t.buffers.stageCommit) {
+	if !t.checkCommitAvailability(t.buffers.stageCommit) {
 		return
 	}
 	if t.router.HasBacklog() && len(t.lockedGroups) == 0 {
@@ -125,48 +125,6 @@ func (t *transaction) stageCommit() {
 	if t.admitPrepares(prepares) {
 		t.sendPrepares(prepares, kind)
 	}
-}
-
-// checkAvailability reports whether the keys' groups and the record's group all
-// have a leaseholder. It aborts if one has had none for long. For a commit it
-// also checks the scanned spans, waits out a failover and then calls retry, because locks that were taken
-// meanwhile would block keys in healthy groups.
-func (t *transaction) checkAvailability(keyIndexes []int, retry func()) bool {
-	isAvailable := func(group kv.GroupID) bool {
-		if t.router.IsRouted(group) {
-			return true
-		}
-		if t.router.IsUnavailable(group) {
-			t.abort(newUnavailableError(t.router, group))
-			return false
-		}
-		if retry != nil {
-			t.waitForRoute(group, retry)
-		}
-		return retry == nil
-	}
-	for _, index := range keyIndexes {
-		if !isAvailable(t.getGroup(&t.keys[index])) {
-			return false
-		}
-	}
-	for index := 0; index < len(t.readSpans) && retry != nil; index++ {
-		for group := range t.context.Directory.IterateSpanGroups(t.readSpans[index]) {
-			if !isAvailable(group) {
-				return false
-			}
-		}
-	}
-	return len(keyIndexes) == 0 && retry == nil || isAvailable(t.recordGroup)
-}
-
-// waitForRoute also waits behind older transactions, unless this one may hold locks.
-func (t *transaction) waitForRoute(group kv.GroupID, retry func()) {
-	call := &router.Call{Group: group, Deadline: noDeadline, Handle: func(wire.Message) { retry() }}
-	if len(t.lockedGroups) == 0 {
-		call.Priority = t.meta.Priority
-	}
-	t.calls.Start(t.router, call)
 }
 
 func (t *transaction) sendPrepares(prepares []prepareCall, kind commitstate.EventKind) {

@@ -21,6 +21,8 @@ type routeState struct {
 	initialGenerationSum uint64
 	// unsentParts are the locator parts of split Prepares that wait for their other parts.
 	unsentParts []*wire.Prepare
+	// areRoutesConfirmed is set once confirmRoutes has started.
+	areRoutesConfirmed bool
 }
 
 // refreshRoutes brings the cached routes up to date with the loop's directory.

@@ -71,7 +71,7 @@ func (t *transaction) queueNextPiece() { t.pieceQueue = append(t.pieceQueue, t.m
 
 func (t *transaction) sendPiece() {
 	s := t.steps[0]
-	if t.refreshRoutes(); s.isCommit && !t.checkAvailability(t.written, t.queueNextPiece) {
+	if t.refreshRoutes(); s.isCommit && !t.checkCommitAvailability(t.queueNextPiece) {
 		return
 	}
 	writeCount, byteCount := 0, 0

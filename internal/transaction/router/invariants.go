@@ -9,7 +9,7 @@ func (r *Router) checkStartable(call *Call) {
 	switch {
 	case call.id != 0:
 		panic(fmt.Sprintf("call_id=%#x to group=%d starts again while it is outstanding", call.id, call.Group))
-	case call.Request == nil && r.IsRouted(call.Group) && (call.Priority == 0 || !r.HasBacklog()):
+	case call.Request == nil && !call.NeedsConfirmation && r.IsRouted(call.Group) && (call.Priority == 0 || !r.HasBacklog()):
 		panic(fmt.Sprintf("a call without a request starts while group=%d is routed", call.Group))
 	}
 }

@@ -46,6 +46,8 @@ type Call struct {
 	// Request may be nil if IsRouted is false, or with a Priority if HasBacklog is true. The
 	// call then only waits for a leaseholder, and its response is wire.Done.
 	Request wire.Message
+	// NeedsConfirmation replaces Request in a call that waits for a response of the leaseholder.
+	NeedsConfirmation bool
 	// Priority, if not zero, makes a call without a Request also wait for its turn in the backlog.
 	Priority hlc.Timestamp
 	// Deadline is on the monotonic clock.
@@ -104,6 +106,10 @@ type Router struct {
 	// serial starts at a random value, so a response to an earlier run matches no call.
 	serial uint32
 	routes []route
+	// confirmedUntil is indexed by node ID, and follows from the latest response of each.
+	confirmedUntil []time.Duration
+	// confirmations has the calls that wait for each outstanding wire.Locate.
+	confirmations map[kv.GroupID][]wire.CallID
 	// outages has the groups that are being probed, and outageOrder the same in
 	// a deterministic order.
 	outages     map[kv.GroupID]*outage
@@ -124,7 +130,7 @@ type Router struct {
 
 // New returns a Router without calls.
 func New(context *eventloop.Context) *Router {
-	return &Router{context: context, serial: context.Random.Uint32(), outages: map[kv.GroupID]*outage{}}
+	return &Router{context: context, serial: context.Random.Uint32(), outages: map[kv.GroupID]*outage{}, confirmations: map[kv.GroupID][]wire.CallID{}}
 }
 
 // IsIdle reports whether Tick has nothing to do.
@@ -259,6 +265,10 @@ func (r *Router) send(call *Call) {
 		r.park(call)
 		return
 	}
+	if call.NeedsConfirmation {
+		r.awaitConfirmation(call)
+		return
+	}
 	if call.Request == nil {
 		if call.Priority == 0 {
 			r.finish(call, &wire.Done{})
@@ -286,6 +296,7 @@ func (r *Router) send(call *Call) {
 
 // HandleResponse passes a response to its call.
 func (r *Router) HandleResponse(envelope *wire.Envelope) {
+	r.recordResponse(envelope.From)
 	if result, isBatch := envelope.Body.(*wire.BatchResult); isBatch {
 		r.handleBatchResult(result)
 		return
@@ -301,6 +312,8 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 	call := r.findCall(envelope.CallID)
 	switch {
 	case call == nil:
+	case isRedirect && r.confirmsRoute(call, envelope.From, redirect.Leader):
+		r.finish(call, redirect)
 	case isRedirect:
 		if envelope.From == call.target {
 			r.followRedirect(call, redirect.Leader)

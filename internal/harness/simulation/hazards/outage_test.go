@@ -1,12 +1,10 @@
 package hazards
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -35,20 +33,47 @@ func TestFirstCommitAfterAMajorityLossLocksNoHealthyKey(t *testing.T) {
 }
 
 func TestFirstCommitAfterAllReplicasFallSilentLocksNoHealthyKey(t *testing.T) {
+	for faultName, silenceHost := range map[string]func(*script, *simulation.Host){
+		"pause":     func(_ *script, host *simulation.Host) { host.Pause() },
+		"partition": func(s *script, host *simulation.Host) { s.partitionHost(host, s.coordinator) },
+	} {
+		for commitName, submitTransfer := range map[string]func(*script) *transaction{
+			"silent record": func(s *script) *transaction {
+				return s.submitBatch(s.coordinator, makeAdd(bob, -10), makeAdd(alice, 10))
+			},
+			"healthy record": func(s *script) *transaction { return s.submitBatch(s.coordinator, makeTransfer(10)...) },
+			"pipelined write": func(s *script) *transaction {
+				return s.beginTransaction(s.coordinator, alice).submitWrites(makeAdd(bob, 10)).submitCommit(makeAdd(alice, -10))
+			},
+		} {
+			t.Run(faultName+" "+commitName, func(t *testing.T) {
+				s := startScript(t)
+				s.runFor(3 * time.Second)
+				s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
+				s.runFor(quietPeriod)
+				leader, first, second := s.getInitialMembers(bob)
+				for _, host := range []*simulation.Host{leader, first, second} {
+					silenceHost(s, host)
+				}
+				s.runFor(1500 * time.Millisecond)
+				transfer := submitTransfer(s)
+				s.runFor(quietPeriod)
+				requireEqual(s, "lock_count", s.awaitLeaseholder(alice).LockCount, 0)
+				transfer.requireError(reasonUnavailable)
+			})
+		}
+	}
+}
+
+func TestCommitConfirmsOnlyRoutesWithoutARecentResponse(t *testing.T) {
 	s := startScript(t)
 	s.runFor(3 * time.Second)
-	leader, first, second := s.getInitialMembers(bob)
-	for _, host := range []*simulation.Host{leader, first, second} {
-		host.Pause()
+	confirmations := s.recordMessages(messages{class: matchKinds(wire.KindLocate), from: s.coordinator})
+	for range 5 {
+		s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
+		requireEqual(s, "confirmation_count", confirmations.countMessages(), 2)
+		s.runFor(time.Second)
 	}
-	s.runFor(3 * time.Second)
-	s.submitBatch(s.coordinator, makeAdd(bob, -10), makeAdd(alice, 10))
-	s.runFor(quietPeriod)
-	var violation error
-	if lockCount := s.awaitLeaseholder(alice).LockCount; lockCount > 0 {
-		violation = fmt.Errorf("a healthy group has lock_count=%d, expected 0", lockCount)
-	}
-	testcheck.ExpectFailure(t, "A commit to a group whose three replicas are all silent locks healthy keys", violation)
 }
 
 func TestCommitThatScannedAGroupWithoutAMajorityLocksNoHealthyKey(t *testing.T) {
