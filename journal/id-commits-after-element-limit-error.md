@@ -12,4 +12,4 @@
 
 **Cost.** One more pass over such a message.
 
-**Not covered.** `PERMISSION_DENIED` still leaves an ID usable, because a role that may not write must not abort transactions.
+`PERMISSION_DENIED` had [the same gap](id-commits-after-permission-denied.md).

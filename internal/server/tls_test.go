@@ -242,6 +242,10 @@ func (c tlsCluster) testMethodRoles(t *testing.T) {
 		for method, expected := range expectedRoles {
 			stream, err := connection.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
 			requireNoError(t, err)
+			if method == parakvv1.KeyValue_CommitBatch_FullMethodName {
+				// Its refusal follows the request, and gRPC itself fails a unary call without one.
+				requireNoError(t, stream.SendMsg(makeBatch()))
+			}
 			requireNoError(t, stream.CloseSend())
 			err = stream.RecvMsg(&parakvv1.ResponseFrame{})
 			expectedCode := codes.PermissionDenied

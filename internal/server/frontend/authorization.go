@@ -84,12 +84,19 @@ func admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	return ctx, nil
 }
 
+// denialKey is the context key of the error with which receiveWithinLimits must fail a commit. Whether
+// that error is definite depends on the transaction ID in the first message.
+type denialKey struct{}
+
 // authorizeCall runs on the headers of every call, before a message is read.
 func authorizeCall(ctx context.Context, call *tap.Info) (context.Context, error) {
-	failure := listener.CheckRole(listener.GetCallerRole(ctx), getMethodRole(call.FullMethodName), call.FullMethodName)
+	role := listener.GetCallerRole(ctx)
+	failure := listener.CheckRole(role, getMethodRole(call.FullMethodName), call.FullMethodName)
 	switch {
 	case failure == nil:
 		return ctx, nil
+	case role == certs.RoleReader && (call.FullMethodName == parakvv1.KeyValue_CommitBatch_FullMethodName || call.FullMethodName == parakvv1.KeyValue_Transact_FullMethodName):
+		return context.WithValue(ctx, denialKey{}, failure), nil
 	case isMethodOf(parakvv1.KeyValue_ServiceDesc.ServiceName, call.FullMethodName):
 		return ctx, ConvertError(failure)
 	default:

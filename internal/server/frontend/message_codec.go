@@ -72,6 +72,10 @@ func (c messageCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
+	if isLimited && limited.rejection != nil {
+		limited.transactionID = findTransactionID(message, buffer.ReadOnlyData())
+		return nil
+	}
 	switch failure := validateEncoding(message, buffer.ReadOnlyData()); {
 	case failure == nil:
 		return message.UnmarshalVT(buffer.ReadOnlyData())

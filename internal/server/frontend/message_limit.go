@@ -27,7 +27,8 @@ func validateEncoding(message decodableMessage, encoded []byte) *parakvv1.Error 
 // limitedMessage receives the rejection of a message past a limit. gRPC would report
 // an error of the codec as INTERNAL, which leaves a commit ambiguous.
 type limitedMessage struct {
-	message   any
+	message any
+	// rejection may be set in advance. The message is then not decoded.
 	rejection *parakvv1.Error
 	// transactionID is that of a rejected batch or step.
 	transactionID []byte
@@ -54,10 +55,11 @@ func findTransactionID(message decodableMessage, encoded []byte) (transactionID 
 	return slices.Clone(transactionID)
 }
 
-// receiveWithinLimits returns a definite failure for a message past a limit, once its transaction ID cannot commit.
+// receiveWithinLimits returns a definite failure for a denied call or a message past a limit, once its transaction ID cannot commit.
 func (s *keyValueService) receiveWithinLimits(ctx context.Context, receive func(any) error, message any) error {
-	limited := limitedMessage{message: message}
-	if err := receive(&limited); err != nil || limited.rejection == nil {
+	denial, _ := ctx.Value(denialKey{}).(*parakvv1.Error)
+	limited := limitedMessage{message: message, rejection: denial}
+	if err := receive(&limited); limited.rejection == nil {
 		return err
 	}
 	if len(limited.transactionID) == 0 {

@@ -211,12 +211,14 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 
 // admitRequest requires mutex. It returns the rejection of request, or nil.
 func (r *requestStream) admitRequest(request *parakvv1.Request) *parakvv1.Error {
-	switch step := request.GetStep(); {
+	switch step, denial := request.GetStep(), authorizeRequest(r.role, request); {
+	case denial != nil:
+		return denial
 	case r.closeCause != nil:
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the node is shutting down")
 	case len(r.transactions) > 0 && r.exceedsActiveLimits(1) && !node.ReleasesLocks(request):
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream has too many unanswered requests: request_count=%d request_bytes=%d", r.activeRequestCount, r.activeRequestBytes)
-	case step.GetBegin() != nil && authorizeRequest(r.role, request) == nil:
+	case step.GetBegin() != nil:
 		if step.Begin.SendsHeartbeats && !r.isWatchingHeartbeats {
 			r.isWatchingHeartbeats = true
 			go r.watchHeartbeats()
@@ -229,12 +231,7 @@ func (r *requestStream) admitRequest(request *parakvv1.Request) *parakvv1.Error 
 
 func (r *requestStream) submitRequests(requests []*streamRequest, preferredLoop int) {
 	for _, request := range requests {
-		if denial := authorizeRequest(r.role, &request.message); denial != nil {
-			// A role that may not write may not abort a transaction either.
-			r.queueResponse(makeErrorResponse(request.message.RequestId, denial), request.submission.RequestBytes, nil)
-		} else {
-			r.submissions = append(r.submissions, &request.submission)
-		}
+		r.submissions = append(r.submissions, &request.submission)
 	}
 	r.backend.node.SubmitAll(r.submissions, preferredLoop)
 	clear(r.submissions)

@@ -65,29 +65,42 @@ type rejectedStep struct {
 
 // rejectStep fails a step that has no running transaction.
 func (c *Coordinator) rejectStep(meta *command.Transaction, encodedID []byte, s *step, failure *parakvv1.Error) {
-	switch c.getIDStatus(meta) {
-	case idUnused:
+	if c.closeID(meta) {
+		s.fail(failure)
+		return
+	}
+	id := string(encodedID)
+	if c.rejectedSteps[id] = append(c.rejectedSteps[id], rejectedStep{s.caller.Respond, failure}); len(c.rejectedSteps[id]) > 1 {
+		return
+	}
+	c.serveGetOutcome(&parakvv1.GetOutcomeRequest{TransactionId: encodedID}, s.deadline+parakvv1.MaxCommitOverrun, func(response *parakvv1.Response) {
+		steps := c.rejectedSteps[id]
+		delete(c.rejectedSteps, id)
+		for _, rejected := range steps {
+			if response.GetGetOutcome().GetOutcome() != parakvv1.Outcome_OUTCOME_ABORTED {
+				rejected.failure = MakeAmbiguous(rejected.failure, encodedID)
+			}
+			rejected.respond.fail(rejected.failure)
+		}
+	})
+}
+
+// closeID reports whether proof 1 or 2 holds, and rejects an unused ID from now on.
+func (c *Coordinator) closeID(meta *command.Transaction) (isAborted bool) {
+	status := c.getIDStatus(meta)
+	if status == idUnused {
 		c.usedIDs.Add(meta.ID)
 		c.abortedIDs.Add(meta.ID)
-		s.fail(failure)
-	case idAborted:
-		s.fail(failure)
-	case idUnknown, idUsed:
-		id := string(encodedID)
-		if c.rejectedSteps[id] = append(c.rejectedSteps[id], rejectedStep{s.caller.Respond, failure}); len(c.rejectedSteps[id]) > 1 {
-			return
-		}
-		c.serveGetOutcome(&parakvv1.GetOutcomeRequest{TransactionId: encodedID}, s.deadline+parakvv1.MaxCommitOverrun, func(response *parakvv1.Response) {
-			steps := c.rejectedSteps[id]
-			delete(c.rejectedSteps, id)
-			for _, rejected := range steps {
-				if response.GetGetOutcome().GetOutcome() != parakvv1.Outcome_OUTCOME_ABORTED {
-					rejected.failure = MakeAmbiguous(rejected.failure, encodedID)
-				}
-				rejected.respond.fail(rejected.failure)
-			}
-		})
 	}
+	return status == idUnused || status == idAborted
+}
+
+// denyRequest returns the error for a caller whose role may neither write nor abort a running transaction.
+func (c *Coordinator) denyRequest(encodedID []byte, denial *parakvv1.Error) *parakvv1.Error {
+	if meta, failure := c.parseTransactionID(encodedID); failure == nil && c.closeID(&meta) {
+		return denial
+	}
+	return MakeAmbiguous(denial, encodedID)
 }
 
 // MakeAmbiguous returns the error for a request that was rejected with failure, by a
