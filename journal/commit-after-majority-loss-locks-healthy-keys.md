@@ -18,8 +18,16 @@ an outage unless a leaseholder answers within 200 ms. So the reports of a follow
 **Failed attempt.** At first a reported outage refused calls at once, also in the probe interval after the group's recovery, which three existing tests detected.
 A loop's first call therefore probes again and waits up to 200 ms, without a lock.
 
-**Rejected without a trial.** Confirming a route that has not been used lately would add a round trip to most commits at low load.
-
-**Limit.** If all three replicas fall silent without a refused connection, nobody reports it, and a loop's first commit still finds out by taking locks.
-
 **Cost.** A new peer message. During an outage, every loop probes the group, whether or not it has calls for it.
+
+## Three silent replicas
+
+If all three replicas were paused, or cut off from the coordinator, nobody reported it. The check also omitted the groups of pipelined writes that were still in flight.
+
+**Fix.** A commit first confirms each leaseholder that has not responded to its loop for 1.5 s, unless the two nodes exchange heartbeats anyway. All waiting commits share one request per group.
+
+**Rejected without a trial.** Heartbeats between all nodes would load an idle cluster. Reports by the system group would miss its own nodes, and a partition of the coordinator.
+
+**Tests.** The six cases of `TestFirstCommitAfterAllReplicasFallSilentLocksNoHealthyKey` failed before the fix. `TestCommitConfirmsOnlyRoutesWithoutARecentResponse` bounds its cost.
+
+**Cost.** In a cluster of more than three nodes at low load, a commit can take one more round trip. The first refusal comes after about 2 s, and the later ones at once.

@@ -16,4 +16,19 @@ The Go client always announces them, and pings after 100 ms without a request. A
 **Cost.** A Go program that stalls for over 0.6 s can lose its open transactions, with a retryable error. Its connection pings until the
 deadline of its last transaction. The API has one more field.
 
-**Not covered.** Nothing tells a silent client without heartbeats from an idle one, so `Transact` and older Go clients depend on their idle timeout.
+## Clients without heartbeats
+
+`Transact`, and `Multiplex` without that field, still depended on the idle timeout.
+
+**Fix.** The node inserts HTTP/2 pings between gRPC's frames while a connection has open transactions, and rolls those back after 800 ms without input.
+gRPC's own keepalive has a minimum of 1 s and closes the connection. Its server ignores the acknowledgement of an unknown ping (`handlePing`).
+
+**Rejected without a trial.** Aborting only for a waiter would not release the locks without a reader, which the promise includes.
+
+**Tests.** `TestGRPCClientKeepsItsLocksOnlyWhileItAnswersPings` failed before the fix. `TestPingSplitsNoFrameAndNoHeaderBlock` and
+`TestSilenceTimeoutGrowsOnlyWithLargeUnacknowledgedOutput` cover the framing and the times.
+
+**Cost.** Ten pings per second and connection. A program whose gRPC library does no I/O for over 0.65 s, such as Node.js with a blocked event loop, can lose its open transactions, with a retryable error.
+
+**Still open.** The direct stream has no frame that a client must answer, and an HTTP/2 proxy answers pings itself. Nothing there distinguishes a silent client from an
+idle one, unless it announces heartbeats. `TestSilentDirectStreamWithoutHeartbeatsLosesItsLocks` is expected to fail.

@@ -21,9 +21,13 @@ type grpcConnection struct {
 	input          frameScanner
 	unread         []byte
 	openedStreamID uint32
-	// output belongs to gRPC's writer.
-	output    frameScanner
-	callCount atomic.Int64
+	callCount      atomic.Int64
+	pingState
+
+	// outputMutex also orders the writes to Conn.
+	outputMutex sync.Mutex
+	output      frameScanner
+	isPingDue   bool
 
 	mutex sync.Mutex
 	// streams has each call's stream until it ends on the wire. gRPC buffers its input until then, also after the call.
@@ -82,7 +86,7 @@ func (c *grpcConnection) Read(buffer []byte) (byteCount int, err error) {
 		input = buffer[:byteCount]
 	}
 	part := c.input.scanPart(input[:min(len(input), len(buffer))])
-	switch part.frameType {
+	switch c.observeInput(part); part.frameType {
 	case http2HeadersType:
 		c.openedStreamID = part.streamID
 	case http2ResetType:
@@ -99,6 +103,9 @@ func (c *grpcConnection) Read(buffer []byte) (byteCount int, err error) {
 }
 
 func (c *grpcConnection) Write(output []byte) (int, error) {
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	c.outputOffset.Add(int64(len(output)))
 	for remaining := output; len(remaining) > 0; {
 		part := c.output.scanPart(remaining)
 		if part.frameType == http2ResetType || (part.frameType == http2HeadersType && part.flags&http2EndStreamFlag != 0) {
@@ -106,7 +113,11 @@ func (c *grpcConnection) Write(output []byte) (int, error) {
 		}
 		remaining = remaining[part.byteCount:]
 	}
-	return c.Conn.Write(output)
+	byteCount, err := c.Conn.Write(output)
+	if err != nil {
+		return byteCount, err
+	}
+	return byteCount, c.writeDuePing()
 }
 
 // trackCall must run on gRPC's reader, as a tap handler does. It returns the context of the call.

@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -17,6 +19,9 @@ const (
 // watchHeartbeats runs while the stream has open transactions. A paused or partitioned
 // client does not close its connection, and would keep its locks until the idle timeout.
 func (r *requestStream) watchHeartbeats() {
+	if r.connection != nil {
+		defer r.connection.watchSilence(r.abortOpenTransactions)()
+	}
 	for silentCheckCount, isWatching := 0, true; isWatching; {
 		time.Sleep(heartbeatCheckInterval)
 		hasPendingInput := r.hasPendingInput()
@@ -36,6 +41,16 @@ func (r *requestStream) watchHeartbeats() {
 	}
 }
 
+func (r *requestStream) abortOpenTransactions() {
+	r.mutex.Lock()
+	ids := slices.Collect(maps.Keys(r.transactions))
+	clear(r.transactions)
+	r.mutex.Unlock()
+	for _, id := range ids {
+		r.backend.abortSilentTransaction([]byte(id))
+	}
+}
+
 // takeHeartbeatIDs removes and returns the transactions with sendsHeartbeats.
 func (o openTransactions) takeHeartbeatIDs() (ids []string) {
 	for id, open := range o {
@@ -51,7 +66,7 @@ func (o openTransactions) takeHeartbeatIDs() (ids []string) {
 func (b *Backend) abortSilentTransaction(transactionID []byte) {
 	b.node.SubmitAll([]*node.Submission{{
 		Request:   &parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{TransactionId: transactionID}}},
-		Rejection: parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the transaction's client sent no heartbeat for %v", maxSilentCheckCount*heartbeatCheckInterval),
+		Rejection: parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the transaction's client sent no heartbeat or answer to a ping for %v", maxSilentCheckCount*heartbeatCheckInterval),
 		Caller:    coordinator.Respond(func(*parakvv1.Response) {}),
 	}}, node.AnyLoop)
 	b.rollBackTransaction(transactionID)

@@ -28,6 +28,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	}
 	defer release()
 	defer context.AfterFunc(stream.Context(), func() { requests.fail(status.FromContextError(stream.Context().Err()).Err()) })()
+	requests.connection = getConnection(stream.Context())
 	var isSubmitting atomic.Bool
 	isUploading := makeUploadDetector(stream.Context())
 	requests.hasPendingInput = func() bool { return isUploading() || isSubmitting.Load() }

@@ -58,6 +58,8 @@ type requestStream struct {
 	// hasReceived is set when input arrives, and cleared by watchHeartbeats. hasPendingInput reports input that has not set it yet.
 	hasReceived     atomic.Bool
 	hasPendingInput func() bool
+	// connection is nil for a direct stream.
+	connection *grpcConnection
 	// submissions belongs to the receiver.
 	submissions []*node.Submission
 	// These three belong to the sender. trailer has the fields that follow the responses,
@@ -219,7 +221,7 @@ func (r *requestStream) admitRequest(request *parakvv1.Request) *parakvv1.Error 
 	case len(r.transactions) > 0 && r.exceedsActiveLimits(1) && !node.ReleasesLocks(request):
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream has too many unanswered requests: request_count=%d request_bytes=%d", r.activeRequestCount, r.activeRequestBytes)
 	case step.GetBegin() != nil:
-		if step.Begin.SendsHeartbeats && !r.isWatchingHeartbeats {
+		if (step.Begin.SendsHeartbeats || r.connection != nil) && !r.isWatchingHeartbeats {
 			r.isWatchingHeartbeats = true
 			go r.watchHeartbeats()
 		}

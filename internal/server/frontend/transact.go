@@ -37,6 +37,7 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	rejection := counter.CountStep(step)
 	step.Begin = cmp.Or(step.Begin, &parakvv1.BeginTransaction{})
 	defer b.rollBackTransaction(transactionID)
+	defer getConnection(stream.Context()).watchSilence(func() { b.abortSilentTransaction(transactionID) })()
 
 	reader := s.startStepReader(stream, counter)
 	for reportedID, stepCount := transactionID, 1; ; reportedID = nil {
