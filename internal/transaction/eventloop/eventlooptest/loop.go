@@ -49,6 +49,9 @@ func New(t testing.TB) *Loop {
 			l.sent = append(l.sent, Sent{envelope, to})
 		},
 	}
+	for _, node := range d.Nodes {
+		l.Liveness.CountReplica(node.ID, 1)
+	}
 	return l
 }
 
