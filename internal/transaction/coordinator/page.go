@@ -7,7 +7,6 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -33,20 +32,6 @@ type page struct {
 	newerTimestamp  hlc.Timestamp
 }
 
-// pageToken resumes a scan after lastKey.
-type pageToken struct {
-	timestamp hlc.Timestamp
-	reverse   bool
-	lastKey   []byte
-}
-
-func (p *pageToken) Code(c *codec.Codec) {
-	c.Version("page_token", pageTokenVersion)
-	codec.Fixed(c, &p.timestamp)
-	c.Bool(&p.reverse)
-	c.Bytes(&p.lastKey)
-}
-
 func parseSpan(span *parakvv1.Span) (kv.Span, *parakvv1.Error) {
 	parsed := kv.Span{Start: span.GetStart(), End: span.GetEnd()}
 	if len(parsed.End) > 0 && string(parsed.Start) > string(parsed.End) {
@@ -69,8 +54,8 @@ func newPage(request *parakvv1.ScanRequest) (*page, *parakvv1.Error) {
 	if len(request.GetPageToken()) == 0 {
 		return p, nil
 	}
-	var token pageToken
-	if err := codec.Decode(request.PageToken, &token); err != nil {
+	token, err := decodePageToken(request.PageToken)
+	if err != nil {
 		return nil, parakvv1.NewError(reasonInvalid, "page_token: %v", err)
 	}
 	if token.timestamp == 0 || parakvv1.ValidateKey(token.lastKey) != nil || !span.Contains(token.lastKey) {
@@ -153,7 +138,7 @@ func (p *page) toResponse() *parakvv1.ScanResponse {
 		setRow(response.Rows[index], row.Key, row.Version)
 	}
 	if p.needsToken() {
-		response.NextPageToken = codec.Append(nil, &pageToken{timestamp: p.timestamp, reverse: p.reverse, lastKey: p.lastKey})
+		response.NextPageToken = encodePageToken(pageToken{timestamp: p.timestamp, reverse: p.reverse, lastKey: p.lastKey})
 	}
 	return response
 }

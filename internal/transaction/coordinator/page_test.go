@@ -2,16 +2,17 @@ package coordinator
 
 import (
 	"bytes"
+	"math"
+	"slices"
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 func encodeToken(timestamp hlc.Timestamp, lastKey string, reverse bool) []byte {
-	return codec.Append(nil, &pageToken{timestamp: timestamp, reverse: reverse, lastKey: []byte(lastKey)})
+	return (&page{timestamp: timestamp, reverse: reverse, lastKey: []byte(lastKey)}).toResponse().NextPageToken
 }
 
 func makeScanRequest(token []byte, reverse bool) *parakvv1.ScanRequest {
@@ -42,6 +43,29 @@ func TestForeignPageTokenIsRejected(t *testing.T) {
 	} {
 		if _, failure := newPage(request); failure.GetReason() != reasonInvalid {
 			t.Errorf("%s: error=%v, expected an invalid argument", name, failure)
+		}
+	}
+}
+
+func TestDamagedPageTokenIsRejected(t *testing.T) {
+	token := encodeToken(7, "merchant", false)
+	for offset := range token {
+		damagedTokens := [][]byte{token[:max(offset, 1)]}
+		for mask := 1; mask <= math.MaxUint8; mask++ {
+			damagedTokens = append(damagedTokens, slices.Concat(token[:offset], []byte{token[offset] ^ byte(mask)}, token[offset+1:]))
+		}
+		for _, damaged := range damagedTokens {
+			if _, failure := newPage(makeScanRequest(damaged, false)); failure.GetReason() != reasonInvalid {
+				t.Fatalf("token=%x has error=%v, expected an invalid argument", damaged, failure)
+			}
+		}
+	}
+}
+
+func TestPageTokensOfEveryVersionDecode(t *testing.T) {
+	for _, token := range []string{"\x02\x07\x00\x00\x00\x00\x00\x00\x00\x00\x01\x6d", "\x03\x07\x00\x00\x00\x00\x00\x00\x00\x00\x01\x6d\x0f\x68\x2d\xb8"} {
+		if p, failure := newPage(makeScanRequest([]byte(token), false)); failure != nil || p.timestamp != 7 || string(p.span.Start) != "m\x00" {
+			t.Errorf("token=%x has page=%+v error=%v, expected timestamp=7 after key m", token, p, failure)
 		}
 	}
 }

@@ -26,8 +26,6 @@ const (
 	// for 1/skipTimeoutDivisor of its remaining time. A fresh page may be read three times.
 	maxSkipDuration    = 500 * time.Millisecond
 	skipTimeoutDivisor = 4
-
-	pageTokenVersion = 2
 )
 
 // estimateWindowSize returns the number of ranges that fill the rest of the page,
