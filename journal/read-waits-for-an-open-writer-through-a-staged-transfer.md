@@ -12,3 +12,5 @@ other account waited for the transfer: 5 s in the simulation, until the idle tim
 **Test.** `TestReadDoesNotWaitForAnOpenWriterThroughAStagedTransfer` fails without the fix.
 
 **Cost.** Such a commit gets a retryable conflict instead of waiting longer. The read still waits for up to about 500 ms.
+
+That worked [only for a few transfers](read-aborts-stalled-transfers-one-at-a-time.md).

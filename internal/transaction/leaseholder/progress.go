@@ -96,10 +96,6 @@ func (l *Leaseholder) askCoordinator(r *request, p *participant, needsResolution
 	if p.resolving {
 		return
 	}
-	if now := l.Context.Now; r.Owner == nil && now-r.arrivedAt >= retryInterval && now-p.since >= locktable.StalledLockAge && now >= p.nextReadWoundAt && len(r.blockedKey) > 0 {
-		p.nextReadWoundAt = now + retryInterval
-		l.sendToCoordinator(p, wire.Push{ID: p.Transaction.ID, IsAwaited: true, WoundKey: bytes.Clone(r.blockedKey)})
-	}
 	push := wire.Push{ID: p.Transaction.ID, IsAwaited: true, NeedsResolution: needsResolution || p.CountLocks() > maxMarkedLockCount}
 	if r.Owner == nil && !p.isStaged && p.commitTimestamp == 0 && (p.raiseRequestedAt == 0 || l.Context.Now-p.raiseRequestedAt >= retryInterval) {
 		// Every read with a bound up to this timestamp has begun before the coordinator responds.
@@ -111,6 +107,32 @@ func (l *Leaseholder) askCoordinator(r *request, p *participant, needsResolution
 	p.isResolutionRequested = p.isResolutionRequested || push.NeedsResolution
 	l.Context.Metrics.Count(metrics.OutcomeRequested)
 	l.sendToCoordinator(p, push)
+}
+
+// woundStalledBlockers reports all old locks on the keys of a blocked read outside a transaction to their coordinators, which abort
+// the commits that wait for another lock. The first read in a key's queue does so for the others too, so it ignores its bound.
+func (l *Leaseholder) woundStalledBlockers(r *request) {
+	now := l.Context.Now
+	if r.IsQueued() || now-max(r.arrivedAt, r.woundedStalledAt) < retryInterval {
+		return
+	}
+	r.woundedStalledAt = now
+	wound := func(holder *locktable.Owner, key []byte) {
+		if p := l.findParticipant(holder.Transaction.ID); !p.resolving && now-p.since >= locktable.StalledLockAge && now >= p.nextReadWoundAt {
+			p.nextReadWoundAt = now + retryInterval
+			l.sendToCoordinator(p, wire.Push{ID: p.Transaction.ID, IsAwaited: true, WoundKey: bytes.Clone(key)})
+		}
+	}
+	switch body := r.body.(type) {
+	case *wire.Read:
+		l.locks.VisitKeyBlockers(nil, body.Keys, hlc.MaxTimestamp, wound)
+	case *wire.Scan:
+		l.locks.VisitReadBlockers(nil, []kv.Span{body.Span}, r.bound, wound)
+	case *wire.Validate:
+		l.locks.VisitReadBlockers(nil, body.Spans, r.bound, wound)
+	case *wire.ReadClock:
+		l.locks.VisitReadBlockers(nil, body.Spans, r.bound, wound)
+	}
 }
 
 // applyCommits returns the version of key at a timestamp, given its resolved version then.

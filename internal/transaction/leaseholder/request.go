@@ -31,6 +31,8 @@ type request struct {
 	evaluatedAt hlc.Timestamp
 	// woundedAllAt is the evaluatedAt of the latest startWounds, or zero.
 	woundedAllAt hlc.Timestamp
+	// woundedStalledAt is the time of the latest wounds of woundStalledBlockers, or zero.
+	woundedStalledAt time.Duration
 	// claimsAll is set once a span or a second key has blocked the request.
 	claimsAll bool
 	// reservationPace is set once a reservation of spans has waited for another, and mustYield until it has then paused.

@@ -93,6 +93,7 @@ func (l *Leaseholder) Tick() {
 			l.sweepWaiter(r)
 		case r.GetBlocker() != nil:
 			l.askCoordinator(r, l.findParticipant(r.GetBlocker().Transaction.ID), false) // A message may be lost.
+			l.woundStalledBlockers(r)
 		}
 		l.announceLongRead(r)
 		return r.hasResponse

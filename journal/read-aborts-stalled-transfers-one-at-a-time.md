@@ -1,0 +1,14 @@
+# A read aborted stalled transfers one at a time
+
+**Found by** a model that wrote none of the code, testing transactions on real processes.
+
+**Symptom.** An open transaction held the fee account beside 500 transfers/s. Reads of the transfers' other keys waited until it ended, or failed after 10 s.
+
+**Cause.** A read [aborts the staged transfers that block it](read-waits-for-an-open-writer-through-a-staged-transfer.md), but it reported only its current blocker.
+Each abort takes a round of consensus, so blockers arrived faster than they left.
+
+**Fix.** Every 100 ms, a blocked read reports all locks on its keys or spans that are over 500 ms old. The first read in a key's queue does that for the whole queue.
+
+**Test.** `TestReadPassesAStreamOfStalledCommits` failed before the fix, for gets and scans.
+
+**Cost.** A stalled transfer that began after the read can be aborted too.
