@@ -96,4 +96,4 @@ With 3 nodes on 8 cores, 4,000 snapshots of all keys and 1,000 batches per secon
   cores. A piece counts keys and not groups, each of which costs an entry, and all their resolutions leave at once.
 - A commit after a scan of 20,000 ranges sends, locks and releases a span for each, in one Prepare per group.
 - The first round of a large `Get` asks all its groups at once, so their results of up to 1.5 MiB each reach the coordinator together.
-- A Prepare visits the waiting requests of its own transaction, and a sweep all waiting requests of its group.
+- A Prepare visits the waiting requests of its own transaction, [now at most about 1,000](waiting-prepares-take-quadratic-time.md), and a sweep all waiting requests of its group.

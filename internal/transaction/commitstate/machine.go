@@ -22,6 +22,9 @@ func (m *Machine) GetState() State { return m.state }
 // GetTimestamp returns the highest acknowledged lock timestamp, which ends as the commit timestamp.
 func (m *Machine) GetTimestamp() hlc.Timestamp { return m.timestamp }
 
+// CountUnreplicated returns the number of Prepares that are sent and not acknowledged.
+func (m *Machine) CountUnreplicated() int { return m.unreplicatedCount }
+
 // IsReleased reports whether Release was among the actions so far.
 func (m *Machine) IsReleased() bool { return m.isReleased }
 

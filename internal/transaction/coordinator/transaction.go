@@ -20,6 +20,8 @@ const (
 	woundGracePeriod = 20 * time.Millisecond
 	// maxLinearKeyCount is the number of keys up to which no hash index is built.
 	maxLinearKeyCount = 16
+	// With maxPipelinedCount Prepares in flight, a step sends no more. Each visits those that wait at its leaseholder.
+	maxPipelinedCount = 1024
 	// maxQueuedStepCount allows one step for each operation and read.
 	maxQueuedStepCount = parakvv1.MaxWriteCount + parakvv1.MaxReadKeyCount
 )
@@ -190,7 +192,13 @@ func (t *transaction) startStep(s *step) {
 		return
 	}
 	t.refreshRoutes()
-	if t.applyOperations(s.operations) && !t.startPieces(s) {
+	if !t.applyOperations(s.operations) {
+		return
+	}
+	if t.machine.CountUnreplicated() >= maxPipelinedCount {
+		t.written = t.written[:0] // The commit sends all unsent keys.
+	}
+	if !t.startPieces(s) {
 		t.finishStep(s)
 	}
 }
