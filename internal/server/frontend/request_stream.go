@@ -53,6 +53,8 @@ type requestStream struct {
 	id      coordinator.StreamID
 	// wakeSender asks for a call of takeQueued. It is called with mutex held.
 	wakeSender func()
+	// pinged has a signal from a ping until the next frame is sent.
+	pinged wakeup
 	// readingLoop reads the stream. It is node.AnyLoop if a goroutine does.
 	readingLoop int
 	// hasReceived is set when input arrives, and cleared by watchHeartbeats. hasPendingInput reports input that has not set it yet.
@@ -97,7 +99,7 @@ func (r *requestStream) open(f *Frontend, b *Backend, role certs.Role, wakeSende
 		return nil, errIsolated
 	}
 	r.backend, r.role, r.wakeSender, r.transactions, r.capacityFreed.L = b, role, wakeSender, openTransactions{}, &r.mutex
-	r.id, r.metrics = coordinator.StreamID(lastStreamID.Add(1)), f.Metrics
+	r.id, r.metrics, r.pinged = coordinator.StreamID(lastStreamID.Add(1)), f.Metrics, newWakeup()
 	stopFailing := context.AfterFunc(b.ctx, func() { r.fail(errNodeStopped) })
 	stopClosing := context.AfterFunc(f.Draining, func() { r.closeAfterResponses(errShuttingDown) })
 	return func() {

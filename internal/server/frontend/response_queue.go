@@ -120,6 +120,7 @@ func (r *requestStream) queuePing() {
 	if len(r.queue) == 0 {
 		r.startFrame()
 	}
+	r.pinged.notify()
 	r.wakeSender()
 }
 
@@ -152,7 +153,9 @@ func (r *requestStream) sendTaken(send func(encodedFrame) error) (cause error) {
 	defer clear(r.taken)
 	for _, frame := range r.taken {
 		if frame.large != nil {
-			frame.encoded = appendResponse(nil, frame.large, frame.responseBytes)
+			if frame.encoded, cause = encodeLargeResponse(frame, r.pinged, func() error { return r.sendFrame(send, nil) }); cause != nil {
+				return cause
+			}
 		}
 		if err := r.sendFrame(send, frame.encoded); err != nil {
 			return err
@@ -161,7 +164,27 @@ func (r *requestStream) sendTaken(send func(encodedFrame) error) (cause error) {
 	return r.endCause
 }
 
+// encodeLargeResponse responds to pings meanwhile, because the client would otherwise take the node for silent.
+func encodeLargeResponse(frame queuedFrame, pinged wakeup, respondToPing func() error) (encodedFrame, error) {
+	result := make(chan encodedFrame, 1)
+	go func() { result <- appendResponse(nil, frame.large, frame.responseBytes) }()
+	for {
+		select {
+		case encoded := <-result:
+			return encoded, nil
+		case <-pinged:
+			if err := respondToPing(); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
 func (r *requestStream) sendFrame(send func(encodedFrame) error, responses encodedFrame) error {
+	select {
+	case <-r.pinged:
+	default:
+	}
 	r.backend.node.DescribeInFrame(&r.trailer)
 	frame := appendMessage(responses, &r.trailer, r.trailer.SizeVT())
 	err := send(frame)
