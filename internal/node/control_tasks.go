@@ -96,7 +96,7 @@ func haveSameSystemReplicas(previous, next *directory.Directory) bool {
 }
 
 func (c *controlLoop) respondToLoadReportRequest(from kv.NodeID, request *wire.LoadReportRequest) {
-	report := &wire.NodeReport{LoadReportID: request.LoadReportID, Incarnation: c.node.run.Incarnation, IsDraining: c.node.IsDraining()}
+	report := &wire.NodeReport{LoadReportID: request.LoadReportID, Incarnation: c.node.run.Incarnation, IsDraining: c.node.hasDrainGraceEnded()}
 	report.StoragePressure = c.node.liveness.GetStoragePressure(c.node.id)
 	visitShards(c.node.shards, func(s *shard) {
 		s.host.AddToReport(report)

@@ -44,6 +44,8 @@ type Node struct {
 	logDelay, lastSyncDuration atomic.Int64
 	durablePosition            atomic.Uint64
 	isProcessingDisabled       atomic.Bool
+	// drainGraceDeadline is the monotonic time at which drainGracePeriod ends, or zero.
+	drainGraceDeadline atomic.Int64
 	// exitDeadline is the monotonic time at which a log-only node stops waiting for its requests, or zero.
 	exitDeadline   atomic.Int64
 	sendFilter     atomic.Pointer[SendFilter]

@@ -3,12 +3,17 @@ package node
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 )
+
+// drainGracePeriod lets clients learn of a drain, because they cannot repeat an interactive
+// transaction by themselves. An idle Go client pings every 500 ms.
+const drainGracePeriod = time.Second
 
 var (
 	// ErrDecommissioned reports that the node has left the cluster.
@@ -24,9 +29,22 @@ func (n *Node) IsDraining() bool {
 	return node.State != directory.NodeActive && (node.State != directory.NodeDraining || node.DrainedIncarnation == n.run.Incarnation)
 }
 
-// rejectIfDraining lets the requests pass that end a transaction.
+// hasDrainGraceEnded starts drainGracePeriod at its first call in a drain.
+func (n *Node) hasDrainGraceEnded() bool {
+	if !n.IsDraining() {
+		if n.drainGraceDeadline.Load() != 0 {
+			n.drainGraceDeadline.Store(0)
+		}
+		return false
+	}
+	now := n.environment.ReadMonotonic()
+	n.drainGraceDeadline.CompareAndSwap(0, int64(now+drainGracePeriod))
+	return int64(now) >= n.drainGraceDeadline.Load()
+}
+
+// rejectIfDraining lets the requests pass that end a transaction, and for drainGracePeriod those that begin one.
 func (n *Node) rejectIfDraining(request *parakvv1.Request) *parakvv1.Error {
-	if !n.IsDraining() || ReleasesLocks(request) {
+	if (request.GetStep().GetBegin() != nil && !n.hasDrainGraceEnded()) || !n.IsDraining() || ReleasesLocks(request) {
 		return nil
 	}
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node %d is draining; use another node", n.id)
