@@ -23,6 +23,9 @@ var errBacklog = fmt.Errorf("%w: the calls in progress need over half of this ca
 // sockets are invisible to the node, and a commit that times out there is ambiguous.
 type backlogLimit struct {
 	responseRate atomic.Int64
+	// servedRequestID is that of the latest answered probe. Earlier requests have left the node's queue.
+	servedRequestID atomic.Uint64
+	isProbing       atomic.Bool
 	// The receiver alone uses these fields.
 	intervalStart time.Duration
 	responseCount int64
@@ -45,5 +48,26 @@ func (l *backlogLimit) observeResponses(now time.Duration, responses []*parakvv1
 		rate := l.responseRate.Load()
 		l.responseRate.Store(max(int64(float64(l.responseCount)/elapsed.Seconds()), rate-rate/rateDecayDivisor))
 		l.intervalStart, l.responseCount = now, 0
+	}
+}
+
+// checkBacklog reports whether the limit is reached. It omits the calls that a probe has
+// overtaken: those wait for a lock or an unavailable group, and delay no other call.
+func (c *connection) checkBacklog(activeCallCount int64, timeout time.Duration) (isReached bool) {
+	l := &c.backlogLimit
+	servedRequestID := l.servedRequestID.Load()
+	queuedCallCount := min(activeCallCount, int64(c.lastRequestID.Load()-servedRequestID))
+	if l.isReached(2*queuedCallCount, timeout) && !l.isProbing.Swap(true) {
+		go c.probeBacklog()
+	}
+	return l.isReached(queuedCallCount, timeout)
+}
+
+// probeBacklog sends a read without keys. Unlike a ping, that passes the node's admission queue.
+func (c *connection) probeBacklog() {
+	defer c.backlogLimit.isProbing.Store(false)
+	request := &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{}}}
+	if _, err := c.roundTrip(c.ctx, request); err == nil {
+		c.backlogLimit.servedRequestID.Store(request.RequestId)
 	}
 }

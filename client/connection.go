@@ -35,8 +35,8 @@ type connection struct {
 	receivedFrameCount atomic.Int64
 	// loadPercent is the latest frame's coordinator_load_percent.
 	loadPercent atomic.Uint32
-	// isDraining is the latest frame's node_is_draining.
-	isDraining atomic.Bool
+	// These are the latest frame's node_is_slow and node_is_draining.
+	isSlow, isDraining atomic.Bool
 	// suspected is set while a ping is overdue, and after a failure.
 	suspected atomic.Bool
 	// isProbed makes an idle connection ping as early as one with calls.
@@ -224,7 +224,9 @@ func (c *connection) receiveFrames() error {
 
 func (c *connection) observeNodeState(frame *parakvv1.ResponseFrame) {
 	c.clock.observe(frame.ClusterTime)
-	c.node.setSlow(frame.NodeIsSlow)
+	if c.isSlow.Store(frame.NodeIsSlow); c.isCurrent() {
+		c.node.setSlow(frame.NodeIsSlow)
+	}
 	c.isDraining.Store(frame.NodeIsDraining)
 }
 

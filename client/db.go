@@ -3,13 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// closeTimeout is how long Close waits for the commits in progress.
+	// closeTimeout is how long Close lets the commits in progress run.
 	closeTimeout      = 2 * time.Second
 	closePollInterval = time.Millisecond
 )
@@ -56,17 +57,28 @@ func (db *DB) GetClusterID() uint64 {
 	return db.pool.cluster.ClusterId
 }
 
-// Close waits up to 2 s for the commits that were sent, and closes every connection, which
-// rolls back open transactions. Other calls in progress fail with ErrClosed. A commit that
-// still has no outcome is ambiguous, and returns at its transaction's deadline.
+// Close waits for the outcomes of the commits that were sent, and aborts those that are undecided after 2 s. It
+// closes every connection, which rolls back open transactions. Other calls in progress fail with ErrClosed. If contact is
+// lost, a commit that has no outcome is ambiguous, and returns at its transaction's deadline.
 func (db *DB) Close() error {
 	db.isClosed.Store(true)
+	defer db.pool.close()
 	ctx, cancel := context.WithTimeout(db.pool.ctx, closeTimeout)
 	defer cancel()
-	for db.activeCommitCount.Load() > 0 && sleepFor(ctx, closePollInterval) == nil {
+	if db.waitForCommits(ctx) == nil {
+		return nil
 	}
-	db.pool.close()
+	// Each commit then asks for its outcome on a new connection, and gives up without contact.
+	db.pool.cancelConnections(errors.New("Close interrupted the call"))
+	_ = db.waitForCommits(db.pool.ctx) // It fails only if a concurrent Close has finished.
 	return nil
+}
+
+func (db *DB) waitForCommits(ctx context.Context) (err error) {
+	for err == nil && db.activeCommitCount.Load() > 0 {
+		err = sleepFor(ctx, closePollInterval)
+	}
+	return err
 }
 
 // beginCommit makes Close wait for the call of endCommit, unless it fails.

@@ -21,7 +21,8 @@ const handshakeRoundTripCount = 6
 
 // dialNode returns a connection that lives until ctx ends or it fails. The
 // caller must call its run method.
-func dialNode(ctx context.Context, node *node, config *Config) (*connection, error) {
+func (p *pool) dialNode(ctx context.Context, node *node) (*connection, error) {
+	config, startedAt := p.config, time.Now()
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	var err error
@@ -41,7 +42,11 @@ func dialNode(ctx context.Context, node *node, config *Config) (*connection, err
 	timeout := handshakeRoundTripCount * config.SilenceTimeout
 	timer := time.AfterFunc(timeout, func() { c.cancel(fmt.Errorf("no response within %v", timeout)) })
 	defer timer.Stop()
-	if err := c.performHandshake(config); err != nil {
+	err = c.performHandshake(config)
+	if c.receivedByteCount.Load() > 0 && time.Since(startedAt) > config.SilenceTimeout {
+		p.recordLateResponse()
+	}
+	if err != nil {
 		c.cancel(err)
 		c.channel.Close()
 		return nil, fmt.Errorf("address=%s: %w", node.address, context.Cause(c.ctx))

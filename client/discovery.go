@@ -48,6 +48,7 @@ func (p *pool) addConnection(connection *connection) error {
 	}
 	connection.node.rejection = nil
 	connection.node.connection.Store(connection)
+	connection.node.setSlow(connection.isSlow.Load())
 	p.publishRoutes()
 	return nil
 }

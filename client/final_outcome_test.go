@@ -72,6 +72,21 @@ func TestCloseWaitsForTheResponseToASentCommit(t *testing.T) {
 	}
 }
 
+func TestCloseResolvesACommitThatHasNoResponse(t *testing.T) {
+	t.Parallel()
+	for name, commit := range commitAPIs {
+		for outcome, expected := range map[parakvv1.Outcome]error{parakvv1.Outcome_OUTCOME_COMMITTED: nil, parakvv1.Outcome_OUTCOME_ABORTED: ErrClosed} {
+			t.Run(name+"/"+outcome.String(), func(t *testing.T) {
+				t.Parallel()
+				cluster := startFakeCluster(t, "a")
+				db := cluster.connect(t, Config{TransactionTimeout: parakvv1.DefaultRequestTimeout})
+				cluster.scriptCommit(runAndIgnore(func() { go db.Close() }), respondWithOutcome(outcome))
+				requireErrorIs(t, dropValue(commit(t.Context(), db)), expected)
+			})
+		}
+	}
+}
+
 func TestIDExpiresByItsDeadlineUnderSlowClusterTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &connection{identity: &parakvv1.GetClusterResponse{ClusterId: 1, NodeId: 1}}

@@ -20,7 +20,7 @@ type node struct {
 	started    atomic.Bool
 	// connection is nil while the node is not connected.
 	connection atomic.Pointer[connection]
-	// isSlow is from the latest frame of any connection. Pings keep it current.
+	// isSlow is from the latest frame of its current connection. Pings keep it current.
 	isSlow atomic.Bool
 	// onSlow is called when isSlow becomes true, and at each tick at which a slow node is suspected. It is set before the first connection.
 	onSlow func()
@@ -64,12 +64,6 @@ func (p *pool) disconnectIfSlow(node *node) {
 	}
 }
 
-// shouldLeaveDrainingNode reports whether to dial an endpoint again, because a load balancer may then choose another node.
-// The calls in progress fail over. Their retries would never leave the connection idle.
-func (p *pool) shouldLeaveDrainingNode(c *connection) bool {
-	return c.isDraining.Load() && c.node.isEndpoint && c.openTransactionCount.Load() == 0 && p.pickFast(p.routes.Load(), c.node) == nil
-}
-
 // startNode makes the pool keep a connection to node from now on.
 func (p *pool) startNode(node *node) {
 	if node.started.Load() || node.started.Swap(true) {
@@ -94,14 +88,14 @@ func (p *pool) startNode(node *node) {
 
 func (p *pool) maintainConnection(ctx context.Context, node *node) {
 	for failureCount := 0; ; failureCount++ {
-		connection, err := dialNode(ctx, node, p.config)
+		connection, err := p.dialNode(ctx, node)
 		if err == nil {
 			if rejection := p.addConnection(connection); rejection != nil {
 				connection.cancel(rejection)
 			} else {
 				failureCount = 0
 			}
-			err = connection.run(p)
+			err = p.runWithReplacements(ctx, connection)
 		}
 		p.removeConnection(node, err)
 		if sleepFor(ctx, reconnectBackoff.computeDelay(failureCount)) != nil {

@@ -109,7 +109,9 @@ func TestUnresolvedCommitIsAmbiguousAndNeverRepeated(t *testing.T) {
 		"cancelled during the query": func(c *fakeCluster, _ *DB, cancel func()) {
 			c.scriptCommit(stopNode, append([]fakeHandler{responseUnavailable, runAndIgnore(cancel)}, lastingOutage...)...)
 		},
-		"client closed": func(c *fakeCluster, db *DB, _ func()) { c.scriptCommit(runAndIgnore(func() { db.Close() })) },
+		"client closed during an outage": func(c *fakeCluster, db *DB, _ func()) {
+			c.scriptCommit(runAndIgnore(func() { go db.Close() }), lastingOutage...)
+		},
 		"outcome expired": func(c *fakeCluster, _ *DB, _ func()) {
 			c.scriptCommit(stopNode, respondWithOutcome(parakvv1.Outcome_OUTCOME_EXPIRED))
 		},

@@ -15,6 +15,9 @@ const (
 	contactTimeout = 2 * time.Second
 	// contactTickCount divides contactTimeout, so that a stall of this process counts as one tick.
 	contactTickCount = 20
+	// lateContactTimeout is how long a late response proves contact. Nodes that lack CPU time respond late, and
+	// report each other as unreachable. After a crash or a partition, a node responds in time or not at all.
+	lateContactTimeout = 10 * time.Second
 )
 
 var errNoContact = fmt.Errorf("no node has responded for contact_timeout=%v", contactTimeout)
@@ -23,13 +26,13 @@ var errNoContact = fmt.Errorf("no node has responded for contact_timeout=%v", co
 // contact. It fails only after commit.deadline and the end of ctx, unless retries are pointless. Before commit.deadline,
 // a write that is still in transit could commit after a read of another client has reported its absence.
 func (db *DB) waitForOutcome(ctx context.Context, commit sentCommit) (OutcomeResult, error) {
-	isOverdue := func() bool { return ctx.Err() != nil && time.Now().After(commit.deadline) }
+	isOverdue := func() bool { return db.isClosed.Load() || (ctx.Err() != nil && time.Now().After(commit.deadline)) }
 	waitCtx, endWait := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer endWait(nil)
 	go func() { endWait(db.pool.monitorContact(waitCtx, isOverdue)) }()
 
 	var result OutcomeResult
-	var firstReportAt time.Time
+	var reports outageReports
 	timeout := firstReadAttemptTimeout
 	// waitCtx ends before the deadline of state.
 	callerDeadline, _ := ctx.Deadline()
@@ -44,16 +47,15 @@ func (db *DB) waitForOutcome(ctx context.Context, commit sentCommit) (OutcomeRes
 		// The node's timeout is longer, so its UNAVAILABLE reports an unavailable group and never a busy one.
 		request := buildOutcomeRequest(commit.id)
 		request.TimeoutMicroseconds = uint64(2 * timeout.Microseconds())
+		sentAt := time.Now()
 		response, err := connection.roundTrip(attemptCtx, request)
+		outageDuration := reports.observeResponse(sentAt, response)
 		switch {
 		case err == nil:
 			result, err = convertOutcome(response.GetGetOutcome())
 		case attemptCtx.Err() != nil:
 			timeout = min(2*timeout, parakvv1.MaxCommitOverrun)
-		case response.GetError().GetReason() != parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE:
-		case firstReportAt.IsZero():
-			firstReportAt = time.Now()
-		case time.Since(firstReportAt) >= contactTimeout && isOverdue():
+		case outageDuration >= contactTimeout && isOverdue() && !db.pool.hasLateNode():
 			endWait(err)
 		}
 		return err
@@ -62,9 +64,35 @@ func (db *DB) waitForOutcome(ctx context.Context, commit sentCommit) (OutcomeRes
 		if cause := context.Cause(waitCtx); cause != nil {
 			err = cause
 		}
+		// Close does not wait for this sleep.
+		db.endCommit()
+		defer db.activeCommitCount.Add(1)
 		time.Sleep(time.Until(commit.deadline))
 	}
 	return result, err
+}
+
+// outageReports is an uninterrupted series of UNAVAILABLE responses.
+type outageReports struct{ firstAt, latestAt time.Time }
+
+// observeResponse returns the duration of the series. response is nil if the query failed without one.
+func (r *outageReports) observeResponse(sentAt time.Time, response *parakvv1.Response) time.Duration {
+	switch now := time.Now(); {
+	case response.GetError().GetReason() != parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE:
+		*r = outageReports{}
+	case sentAt.Sub(r.latestAt) > contactTimeout/2:
+		*r = outageReports{now, now}
+	default:
+		r.latestAt = now
+	}
+	return r.latestAt.Sub(r.firstAt)
+}
+
+func (p *pool) recordLateResponse() { p.lateResponseAt.Store(new(time.Now())) }
+
+func (p *pool) hasLateNode() bool {
+	respondedAt := p.lateResponseAt.Load()
+	return respondedAt != nil && time.Since(*respondedAt) < lateContactTimeout
 }
 
 // monitorContact returns when ctx ends, or when an overdue commit has no contact or has reached MaxCommitOverrun.
@@ -72,7 +100,7 @@ func (p *pool) monitorContact(ctx context.Context, isOverdue func() bool) error 
 	const tickInterval = contactTimeout / contactTickCount
 	var silence, overrun time.Duration
 	for sleepFor(ctx, tickInterval) == nil {
-		if silence += tickInterval; p.hasResponsiveNode() {
+		if silence += tickInterval; p.hasResponsiveNode() || p.hasLateNode() {
 			silence = 0
 		}
 		if !isOverdue() {

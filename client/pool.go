@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -18,9 +19,13 @@ type pool struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	routes     atomic.Pointer[routeTable]
+	// lateResponseAt is when a node last took most of Config.SilenceTimeout, or more, for a ping or a handshake.
+	lateResponseAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	nodes map[string]*node
+	// connections includes those that were replaced and still run.
+	connections map[*connection]struct{}
 	// cluster is the latest description. Its ClusterId never changes.
 	cluster                   *parakvv1.GetClusterResponse
 	lastFailure               error
@@ -45,7 +50,7 @@ func (r *routeTable) listTiers() [5][]*node {
 }
 
 func newPool(config *Config) *pool {
-	p := &pool{config: config, nodes: map[string]*node{}}
+	p := &pool{config: config, nodes: map[string]*node{}, connections: map[*connection]struct{}{}}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	for _, address := range config.Endpoints {
 		p.nodes[address] = &node{address: address, isEndpoint: true}
@@ -66,6 +71,14 @@ func (p *pool) close() {
 	p.cancel(ErrClosed)
 	p.mutex.Unlock()
 	p.goroutines.Wait()
+}
+
+func (p *pool) cancelConnections(cause error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for connection := range p.connections {
+		connection.cancel(cause)
+	}
 }
 
 // waitUntilConnected waits for any node, and then briefly for a preferred one, so

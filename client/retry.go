@@ -106,7 +106,7 @@ func (s *attemptState) pickConnection(ctx context.Context, pool *pool) (*connect
 	case s.persistent:
 	case connection.callLimit.isReached(activeCallCount):
 		return nil, errQueueFull
-	case connection.backlogLimit.isReached(activeCallCount, time.Until(s.deadline)):
+	case connection.checkBacklog(activeCallCount, time.Until(s.deadline)):
 		return nil, errBacklog
 	}
 	return connection, nil

@@ -73,31 +73,3 @@ func TestShardedScanFitsInALowCallLimit(t *testing.T) {
 		testcheck.RequireNoError(t, dropValue(db.ScanShardedPage(t.Context(), prefix, Span{}, ScanOptions{})))
 	}
 }
-
-func TestOnlyEndpointIsDialedAgainOnceItsDrainingNodeHasNoTransaction(t *testing.T) {
-	cluster := startFakeCluster(t, "a")
-	db := cluster.connect(t, Config{DisableDiscovery: true, SilenceTimeout: 2 * time.Second})
-	connection, txn := findConnection(db, cluster.nodes[0].address.Address), beginTransaction(t, db)
-	testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
-	cluster.nodes[0].isDraining.Store(true)
-	time.Sleep(db.config.SilenceTimeout * 3 / 2)
-	testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
-	select {
-	case <-connection.ctx.Done():
-	case <-time.After(30 * time.Second):
-		t.Fatal("the client kept its connection to the draining node")
-	}
-}
-
-func TestTransactionThatBeginsDuringADrainDoesNotKeepTheConnection(t *testing.T) {
-	cluster := startFakeCluster(t, "a")
-	cluster.nodes[0].isDraining.Store(true)
-	db := cluster.connect(t, Config{DisableDiscovery: true, SilenceTimeout: 2 * time.Second})
-	txn := beginTransaction(t, db)
-	_ = txn.Put(t.Context(), keyA, someValue) // It fails if the connection has just been closed.
-	select {
-	case <-txn.steps.connection.ctx.Done():
-	case <-time.After(15 * time.Second):
-		t.Fatal("the client kept its connection to the draining node")
-	}
-}

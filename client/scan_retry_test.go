@@ -33,3 +33,27 @@ func TestSecondRetryLocksTheScannedSpanOfItsConflict(t *testing.T) {
 	}
 	requireEqual(t, "for_update", fmt.Sprint(forUpdate), "[false false true false]")
 }
+
+func TestSecondRetryOfAShardedScanLocksEveryShard(t *testing.T) {
+	const shardCount = 8
+	prefix, err := NewShardedPrefix([]byte("audit/"), shardCount)
+	testcheck.RequireNoError(t, err)
+	cluster := startFakeCluster(t, "a")
+	// Every shard has a writer, so each scan without a lock conflicts.
+	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		if scan := request.GetStep().GetScan(); scan != nil && !scan.ForUpdate {
+			response := responseConflict(node, request)
+			response.GetError().Key = scan.Span.Start
+			return response
+		}
+		return respondWithSuccess(node, request)
+	})
+	result, err := cluster.connect(t, Config{}).RunTransaction(t.Context(), func(txn *Transaction) error {
+		for _, err := range txn.ScanSharded(t.Context(), prefix, Span{}, ScanOptions{}) {
+			return err
+		}
+		return nil
+	})
+	testcheck.RequireNoError(t, err)
+	requireEqual(t, "attempt count", result.AttemptCount, 3)
+}

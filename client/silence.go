@@ -12,6 +12,7 @@ const (
 	silenceTickCount = 16 // 400 ms
 	pingTickCount    = 4  // 100 ms
 	suspectTickCount = 6  // 150 ms
+	lateTickCount    = 12 // 300 ms
 	// idlePingTickCount keeps the cluster time of an idle connection current.
 	idlePingTickCount = 20 // 500 ms
 	// maxStallTickCount is how much longer a connection is kept while every node is silent.
@@ -93,21 +94,28 @@ func (c *connection) monitorSilence(pool *pool) error {
 	ticker := time.NewTicker(silenceTimeout / silenceTickCount)
 	defer ticker.Stop()
 	var detector silenceDetector
-	for tickCount := 1; ; tickCount++ {
+	for replacedTickCount := 0; ; {
 		select {
 		case <-c.ctx.Done():
 			return c.ctx.Err()
 		case <-ticker.C:
 		}
-		if tickCount >= silenceTickCount && pool.shouldLeaveDrainingNode(c) {
-			return fmt.Errorf("node %d is draining", c.identity.NodeId)
+		if !c.isCurrent() {
+			if replacedTickCount++; replacedTickCount >= silenceTickCount && c.mayCloseAfterReplacement() {
+				return errReplaced
+			}
 		}
 		if c.demotedTickCount.Load() > 0 {
 			c.demotedTickCount.Add(-1)
 		}
 		sample := c.sampleTraffic(detector.pingSent)
 		sample.isClusterStalled = sample.hasActiveCalls && c.suspected.Load() && pool.probeOtherNodes(c.node)
-		switch result := detector.observeTick(sample); result {
+		wasLate := detector.pingSent && detector.quietTickCount+detector.stallTickCount >= lateTickCount
+		result := detector.observeTick(sample)
+		if wasLate && !detector.pingSent {
+			pool.recordLateResponse()
+		}
+		switch result {
 		case resultSilent:
 			return fmt.Errorf("no response to a ping within SilenceTimeout=%v", silenceTimeout)
 		case resultStalled:

@@ -137,12 +137,8 @@ func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakv
 		return err
 	}
 	p.connection, p.id = connection, connection.createTransactionID(recordKey, p.deadline)
-	p.markEnded = func() {}
-	// A draining node rejects the transaction, so it must not keep the connection open.
-	if !connection.isDraining.Load() {
-		connection.openTransactionCount.Add(1)
-		p.markEnded = sync.OnceFunc(func() { connection.openTransactionCount.Add(-1) })
-	}
+	connection.openTransactionCount.Add(1)
+	p.markEnded = sync.OnceFunc(func() { connection.openTransactionCount.Add(-1) })
 	p.stopAutoRollback = context.AfterFunc(p.ctx, p.sendRollback)
 	step.Begin = &parakvv1.BeginTransaction{
 		Options:                 p.db.config.buildOptions(p.state.priority),

@@ -228,7 +228,12 @@ func (t *Transaction) getRows(ctx context.Context, keys [][]byte, forUpdate bool
 	return rows, err
 }
 
-func (t *Transaction) scanPage(ctx context.Context, span Span, options ScanOptions) (page Page, err error) {
+func (t *Transaction) scanPage(ctx context.Context, span Span, options ScanOptions) (Page, error) {
+	return t.scanPageWithin(ctx, span, span, options)
+}
+
+// scanPageWithin locks the page if earlier attempts had conflicts in wholeSpan, which contains span.
+func (t *Transaction) scanPageWithin(ctx context.Context, wholeSpan, span Span, options ScanOptions) (page Page, err error) {
 	err = t.runStep(func() error {
 		request, err := buildScanRequest(span, options)
 		if err != nil {
@@ -237,7 +242,7 @@ func (t *Transaction) scanPage(ctx context.Context, span Span, options ScanOptio
 		if err := t.db.settleAmbiguous(ctx, nil, []Span{span}); err != nil {
 			return err
 		}
-		request.ForUpdate = t.steps.state.hasLostSpan(span)
+		request.ForUpdate = t.steps.state.hasLostSpan(wholeSpan)
 		response, err := t.steps.roundTrip(ctx, span.Start, &parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Scan{Scan: request}})
 		if err == nil {
 			page, err = convertScanResponse(response.GetScan())

@@ -12,3 +12,5 @@ retries under load never leave a connection idle.
 **Test.** `TestOnlyEndpointIsDialedAgainOnceItsDrainingNodeHasNoTransaction` failed before. The finder's script passes.
 
 **Cost.** A client that can reach only a draining node dials it once per `SilenceTimeout`.
+
+[A later fix](client-behind-load-balancer-stays-on-slow-node.md) replaced this mechanism and its test.

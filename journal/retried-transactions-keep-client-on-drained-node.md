@@ -9,3 +9,5 @@ Found by a model that wrote none of the code, testing the fixes of the client.
 **Fix.** A transaction that begins on a draining connection does not count. That has no cost.
 
 **Test.** `TestTransactionThatBeginsDuringADrainDoesNotKeepTheConnection` failed before. The finder's script passes.
+
+[A later fix](client-behind-load-balancer-stays-on-slow-node.md) replaced this mechanism and its test.

@@ -30,6 +30,7 @@ throughput check: its peak of 407/s was below the rate of its recorded load, and
 
 **Where contact ends.** With 100 busy loops per core, two runs had 721 and 17,654 ambiguous commits, against 42,452 before. In the second, whose causes were logged,
 17,649 followed 2 s without a responsive connection to any node, and 5 followed reports of an unavailable group. Failures stopped within 4 s of the end of the loops.
+[A later fix](starved-nodes-count-as-lost-contact.md) covers that load.
 
 **Tests.** `TestAbortThatQueuesPastItsDeadlineIsAmbiguousOnlyWithoutContact`, `TestOutcomeQueryReportsAnUnavailableParticipantBeforeItsTimeout`
 and the client's `TestOverdueCommitIsAmbiguousOnlyWithoutContact`. The earlier forms of the first and the last asserted the timers.

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+)
+
+// waitForOverdueOutcome responds to the outcome queries of an overdue commit with onQueries, and then with success.
+func waitForOverdueOutcome(t *testing.T, config Config, onQueries ...fakeHandler) error {
+	cluster := startFakeCluster(t, "a")
+	db := cluster.connect(t, config)
+	cluster.scriptHandlers(onQueries...)
+	connection, err := db.pool.pickConnection(t.Context(), nil)
+	testcheck.RequireNoError(t, err)
+	// The connection then outlasts a late response.
+	connection.mutex.Lock()
+	connection.largeSentBytes = parakvv1.MaxMessageBytes
+	connection.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	return dropValue(db.waitForOutcome(ctx, newSentCommit(connection.createTransactionID(keyA, time.Now()), connection, time.Now())))
+}
+
+func TestSeparateReportsOfAnUnavailableGroupAreNoLostContact(t *testing.T) {
+	t.Parallel()
+	testcheck.RequireNoError(t, waitForOverdueOutcome(t, Config{}, responseUnavailable, runAndIgnore(func() {}), responseUnavailable))
+}
+
+func TestReportsOfANodeThatRespondsLateAreNoLostContact(t *testing.T) {
+	t.Parallel()
+	respondLate := func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		time.Sleep(4 * defaultSilenceTimeout)
+		return responseUnavailable(node, request)
+	}
+	// The backoffs of these reports exceed contactTimeout.
+	reports := slices.Repeat([]fakeHandler{responseUnavailable}, 28)
+	testcheck.RequireNoError(t, waitForOverdueOutcome(t, Config{SilenceTimeout: defaultSilenceTimeout}, slices.Insert(reports, 0, respondLate)...))
+}
+
+func TestHandshakeThatTimesOutIsLateOnlyIfTheNodeSentBytes(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testcheck.RequireNoError(t, err)
+	defer listener.Close()
+	p := &pool{config: &Config{SilenceTimeout: 20 * time.Millisecond}}
+	isLateAfterDial := func() bool {
+		return dropValue(p.dialNode(t.Context(), &node{address: listener.Addr().String()})) != nil && p.hasLateNode()
+	}
+	requireEqual(t, "late without a byte", isLateAfterDial(), false)
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			context.AfterFunc(t.Context(), func() { socket.Close() })
+			_, _ = socket.Write([]byte{0})
+		}
+	}()
+	waitUntil(t, "a late handshake", isLateAfterDial)
+}

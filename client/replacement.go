@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// A replacement is dialed quickReplacementCount times without backoff, because a load balancer may choose at random.
+const quickReplacementCount = 8
+
+var replacementBackoff = backoff{initial: 50 * time.Millisecond, maximum: time.Second}
+
+var errReplaced = errors.New("the node is slow or draining, and its endpoint has a connection to another node")
+
+// runInBackground returns a channel for the result of run.
+func (p *pool) runInBackground(c *connection) <-chan error {
+	result := make(chan error, 1)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.connections[c] = struct{}{}
+	p.goroutines.Go(func() {
+		result <- c.run(p)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.connections, c)
+	})
+	return result
+}
+
+// runWithReplacements is run for the current connection of a node, and then for each that replaces it.
+func (p *pool) runWithReplacements(ctx context.Context, current *connection) error {
+	result := p.runInBackground(current)
+	for dialCount := 0; current.node.isEndpoint && sleepFor(current.ctx, replacementBackoff.computeDelay(max(dialCount-quickReplacementCount, 0))) == nil; {
+		if !current.isSlowOrDraining() || p.pickFast(p.routes.Load(), current.node) != nil {
+			dialCount = 0
+			continue
+		}
+		dialCount++
+		// The endpoint may be a load balancer. If it is not, closing current first would fail its calls again and again.
+		candidate, err := p.dialNode(ctx, current.node)
+		if err != nil {
+			continue
+		}
+		candidateResult := p.runInBackground(candidate)
+		if candidate.isSlowOrDraining() || p.addConnection(candidate) != nil {
+			candidate.cancel(nil)
+		} else {
+			current, result = candidate, candidateResult
+		}
+	}
+	return <-result
+}
+
+func (c *connection) isSlowOrDraining() bool { return c.isSlow.Load() || c.isDraining.Load() }
+
+// isCurrent is false before addConnection, and after a replacement.
+func (c *connection) isCurrent() bool { return c.node.connection.Load() == c }
+
+// mayCloseAfterReplacement waits for the calls of a draining node, and fails those of a slow one over.
+func (c *connection) mayCloseAfterReplacement() bool {
+	if c.activeCallCount.Load() > 0 {
+		return c.isSlow.Load()
+	}
+	return c.openTransactionCount.Load() == 0
+}

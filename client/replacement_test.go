@@ -1,0 +1,74 @@
+package client
+
+import (
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+)
+
+// loadBalancer forwards each new TCP connection to its current backend.
+type loadBalancer struct {
+	address         string
+	backend         atomic.Pointer[fakeNode]
+	connectionCount atomic.Int64
+}
+
+func connectThroughLoadBalancer(t *testing.T, cluster *fakeCluster) (*DB, *loadBalancer) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	balancer := &loadBalancer{address: listener.Addr().String()}
+	balancer.backend.Store(cluster.nodes[0])
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			go balancer.forwardConnection(socket)
+		}
+	}()
+	return cluster.connect(t, Config{Endpoints: []string{balancer.address}, DisableDiscovery: true, SilenceTimeout: 2 * time.Second}), balancer
+}
+
+func (b *loadBalancer) forwardConnection(socket net.Conn) {
+	defer socket.Close()
+	b.connectionCount.Add(1)
+	backend, err := net.Dial("tcp", b.backend.Load().address.Address)
+	if err != nil {
+		return
+	}
+	go func() {
+		defer backend.Close()
+		_, _ = io.Copy(backend, socket)
+	}()
+	_, _ = io.Copy(socket, backend)
+}
+
+func TestClientBehindALoadBalancerLeavesASlowNodeOnlyForAFastOne(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a", "b")
+	cluster.nodes[0].isSlow.Store(true)
+	db, balancer := connectThroughLoadBalancer(t, cluster)
+	connection := findConnection(db, balancer.address)
+	waitUntil(t, "further dials", func() bool { return balancer.connectionCount.Load() > 3 })
+	requireEqual(t, "connection without a fast backend", findConnection(db, balancer.address), connection)
+
+	balancer.backend.Store(cluster.nodes[1])
+	waitUntil(t, "a read on the fast node", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[1] })
+	waitUntil(t, "the end of the replaced connection", func() bool { return connection.ctx.Err() != nil })
+}
+
+func TestClientBehindALoadBalancerLeavesADrainingNodeWithoutFailingItsTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a", "b")
+	db, balancer := connectThroughLoadBalancer(t, cluster)
+	connection, txn := findConnection(db, balancer.address), beginTransaction(t, db)
+	testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
+	cluster.nodes[0].isDraining.Store(true)
+	balancer.backend.Store(cluster.nodes[1])
+	waitUntil(t, "a read on the active node", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[1] })
+	time.Sleep(db.config.SilenceTimeout * 3 / 2)
+	testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
+	waitUntil(t, "the end of the replaced connection", func() bool { return connection.ctx.Err() != nil })
+}
