@@ -15,13 +15,13 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
-// handshakeRoundTripCount bounds the round trips of TCP, TLS, the first ping and
-// the calls of GetCluster. Each may take Config.SilenceTimeout.
+// handshakeRoundTripCount bounds the round trips of TCP, TLS and the requests in one step
+// of a handshake. Each may take Config.SilenceTimeout.
 const handshakeRoundTripCount = 6
 
 // dialNode returns a connection that lives until ctx ends or it fails. The
-// caller must call its run method.
-func (p *pool) dialNode(ctx context.Context, node *node) (*connection, error) {
+// caller must call its run method. A replacement fails on a slow or draining node.
+func (p *pool) dialNode(ctx context.Context, node *node, isReplacement bool) (*connection, error) {
 	config, startedAt := p.config, time.Now()
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
@@ -39,16 +39,14 @@ func (p *pool) dialNode(ctx context.Context, node *node) (*connection, error) {
 		c.cancel(err)
 		return nil, fmt.Errorf("address=%s: %w", node.address, err)
 	}
-	timeout := handshakeRoundTripCount * config.SilenceTimeout
-	timer := time.AfterFunc(timeout, func() { c.cancel(fmt.Errorf("no response within %v", timeout)) })
-	defer timer.Stop()
-	err = c.performHandshake(config)
+	err = c.performHandshake(config, isReplacement)
 	if c.receivedByteCount.Load() > 0 && time.Since(startedAt) > config.SilenceTimeout {
 		p.recordLateResponse()
 	}
 	if err != nil {
 		c.cancel(err)
 		c.channel.Close()
+		p.adoptFirstCluster(c.identity)
 		return nil, fmt.Errorf("address=%s: %w", node.address, context.Cause(c.ctx))
 	}
 	return c, nil
@@ -56,41 +54,75 @@ func (p *pool) dialNode(ctx context.Context, node *node) (*connection, error) {
 
 // performHandshake takes the node's identity and clock from the stream, because GetCluster may
 // reach another node behind a load balancer, or another incarnation.
-func (c *connection) performHandshake(config *Config) error {
-	offer, err := c.fetchCluster(c.ctx)
-	if err != nil {
+func (c *connection) performHandshake(config *Config, isReplacement bool) error {
+	fetchIdentity := func(ctx context.Context) (err error) {
+		if c.identity, err = c.fetchCluster(ctx); err == nil && c.identity.ClusterId == 0 {
+			return errors.New("the node is not part of an initialized cluster")
+		}
 		return err
 	}
-	if offer.AcceptsDirectStream && !config.DisableDirectStream {
-		c.stream, err = c.openDirectStream(config)
-	} else {
-		c.stream, err = c.openGRPCStream()
-	}
-	if err != nil {
+	if err := c.runHandshakeStep(config, fetchIdentity); err != nil {
 		return err
 	}
-	pingSentAt := time.Now()
 	var reply parakvv1.ResponseFrame
-	if err := exchangePing(c.stream, &reply); err != nil {
-		return cmp.Or(c.fetchRejection(), err)
+	openStream := func(ctx context.Context) error {
+		err := c.openStream(ctx, config, &reply)
+		if err == nil && isReplacement && (reply.NodeIsSlow || reply.NodeIsDraining) {
+			return errors.New("the node is slow or draining")
+		}
+		return err
+	}
+	// A round-robin load balancer could give the stream of every whole handshake to the same failed node.
+	if c.runHandshakeStep(config, openStream) != nil {
+		if err := c.runHandshakeStep(config, openStream); err != nil {
+			return err
+		}
 	}
 	c.observeNodeState(&reply)
-	c.roundTripMeter.addSample(time.Since(pingSentAt))
-	fetchStartedAt := time.Now()
-	if c.identity, err = c.fetchCluster(c.ctx); err != nil {
-		return err
-	}
-	c.roundTripMeter.addSample(time.Since(fetchStartedAt))
-	if c.identity.ClusterId == 0 {
-		return errors.New("the node is not part of an initialized cluster")
-	}
 	if reply.NodeId == 0 {
-		return nil // The frames of a node before peer protocol 5 have no identity.
+		return c.runHandshakeStep(config, fetchIdentity) // The frames of a node before peer protocol 5 have no identity.
 	}
 	if reply.ClusterId != c.identity.ClusterId {
 		return fmt.Errorf("the address leads to both cluster_id=%016x and cluster_id=%016x", reply.ClusterId, c.identity.ClusterId)
 	}
 	c.identity.NodeId, c.identity.Incarnation = reply.NodeId, reply.Incarnation
+	return nil
+}
+
+// runHandshakeStep gives step a context that ends with the connection, or once step has failed or timed out.
+func (c *connection) runHandshakeStep(config *Config, step func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(c.ctx)
+	timeout := handshakeRoundTripCount * config.SilenceTimeout
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no response within %v", timeout)) })
+	err := step(ctx)
+	if timer.Stop(); err != nil {
+		cancel(err)
+	}
+	return context.Cause(ctx)
+}
+
+// openStream sets c.stream, which lives until ctx ends, and reply to its latest frame.
+func (c *connection) openStream(ctx context.Context, config *Config, reply *parakvv1.ResponseFrame) (err error) {
+	isDirect := c.identity.AcceptsDirectStream && !config.DisableDirectStream
+	if isDirect {
+		c.stream, err = c.openDirectStream(ctx, config)
+	} else {
+		c.stream, err = c.openGRPCStream(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	// The estimate of the round trip needs two samples.
+	for range 2 {
+		pingSentAt := time.Now()
+		reply.Reset()
+		if err := exchangePing(c.stream, reply); err != nil && isDirect {
+			return cmp.Or(c.fetchRejection(ctx), err)
+		} else if err != nil {
+			return err
+		}
+		c.roundTripMeter.addSample(time.Since(pingSentAt))
+	}
 	return nil
 }
 
@@ -102,8 +134,8 @@ func exchangePing(stream frameStream, reply *parakvv1.ResponseFrame) error {
 
 // fetchRejection returns why the node rejects a stream, or nil. It asks through
 // gRPC, because the node closes a rejected direct stream without a status.
-func (c *connection) fetchRejection() error {
-	stream, err := c.openGRPCStream()
+func (c *connection) fetchRejection(ctx context.Context) error {
+	stream, err := c.openGRPCStream(ctx)
 	if err != nil {
 		return err
 	}

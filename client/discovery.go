@@ -34,6 +34,16 @@ func (p *pool) refreshCluster() {
 	}
 }
 
+// adoptFirstCluster takes the description, if any, from a failed handshake. An isolated
+// node refuses streams but names its peers. Its list may be old, so it replaces no other.
+func (p *pool) adoptFirstCluster(cluster *parakvv1.GetClusterResponse) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.cluster == nil && cluster.GetClusterId() != 0 && p.adoptCluster(cluster) == nil {
+		p.publishRoutes()
+	}
+}
+
 // addConnection rejects a node of another cluster than the first one seen.
 func (p *pool) addConnection(connection *connection) error {
 	p.mutex.Lock()

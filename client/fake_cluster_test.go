@@ -53,6 +53,8 @@ type fakeNode struct {
 	// A silent node reads requests and sends nothing. A stopped one ends streams.
 	silent, stopped    atomic.Bool
 	isSlow, isDraining atomic.Bool
+	// With a backendCount, the node acts as a round-robin load balancer whose second backend refuses streams.
+	backendCount, callCount atomic.Int64
 	// describedNode, if set, responds to GetCluster instead, as behind a load balancer.
 	describedNode            atomic.Pointer[fakeNode]
 	incarnation, loadPercent atomic.Uint32
@@ -157,6 +159,7 @@ func (c *fakeCluster) respondToRequest(received receivedRequest) *parakvv1.Respo
 }
 
 func (n *fakeNode) GetCluster(context.Context, *parakvv1.GetClusterRequest) (*parakvv1.GetClusterResponse, error) {
+	n.callCount.Add(1)
 	n = cmp.Or(n.describedNode.Load(), n)
 	response := &parakvv1.GetClusterResponse{
 		ClusterId: n.cluster.id, NodeId: n.address.NodeId, Incarnation: n.incarnation.Load(), ClusterTime: n.cluster.readClusterTime(),
@@ -168,6 +171,9 @@ func (n *fakeNode) GetCluster(context.Context, *parakvv1.GetClusterRequest) (*pa
 }
 
 func (n *fakeNode) Multiplex(stream parakvv1.KeyValue_MultiplexServer) error {
+	if callIndex, backendCount := n.callCount.Add(1)-1, n.backendCount.Load(); backendCount > 0 && callIndex%backendCount == 1 {
+		return status.Error(codes.Unavailable, "the backend is isolated")
+	}
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	n.streams.Store(&cancel, nil)

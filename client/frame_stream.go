@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -31,8 +32,8 @@ type frameStream interface {
 
 type grpcStream struct{ grpc.ClientStream }
 
-func (c *connection) openGRPCStream() (frameStream, error) {
-	stream, err := parakvv1.NewKeyValueClient(c.channel).Multiplex(c.ctx, grpc.ForceCodecV2(frameCodec{}))
+func (c *connection) openGRPCStream(ctx context.Context) (frameStream, error) {
+	stream, err := parakvv1.NewKeyValueClient(c.channel).Multiplex(ctx, grpc.ForceCodecV2(frameCodec{}))
 	return grpcStream{stream}, err
 }
 
@@ -58,16 +59,17 @@ type directStream struct {
 // calls must not be concurrent.
 type nonblockingWriter func(data []byte) (byteCount int)
 
-func (c *connection) openDirectStream(config *Config) (frameStream, error) {
-	socket, err := c.dialSocket(c.ctx, c.node.address)
+func (c *connection) openDirectStream(ctx context.Context, config *Config) (frameStream, error) {
+	socket, err := c.dialSocket(ctx, c.node.address)
 	if err != nil {
 		return nil, err
 	}
 	tcpSocket := socket.(countingSocket).Conn
+	context.AfterFunc(ctx, func() { tcpSocket.Close() })
 	var writer nonblockingWriter
 	if tlsConfig := config.getTLSConfig(); tlsConfig != nil {
 		secured := tls.Client(socket, certs.BindConfig(tlsConfig, c.node.address, parakvv1.DirectStreamPreface))
-		if err := secured.HandshakeContext(c.ctx); err != nil {
+		if err := secured.HandshakeContext(ctx); err != nil {
 			return nil, err
 		}
 		socket = config.credentials.EnforcePeerCheck(secured, new(secured.ConnectionState()))

@@ -88,7 +88,7 @@ func (p *pool) startNode(node *node) {
 
 func (p *pool) maintainConnection(ctx context.Context, node *node) {
 	for failureCount := 0; ; failureCount++ {
-		connection, err := p.dialNode(ctx, node)
+		connection, err := p.dialNode(ctx, node, false)
 		if err == nil {
 			if rejection := p.addConnection(connection); rejection != nil {
 				connection.cancel(rejection)

@@ -38,12 +38,12 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 		}
 		dialCount++
 		// The endpoint may be a load balancer. If it is not, closing current first would fail its calls again and again.
-		candidate, err := p.dialNode(ctx, current.node)
+		candidate, err := p.dialNode(ctx, current.node, true)
 		if err != nil {
 			continue
 		}
 		candidateResult := p.runInBackground(candidate)
-		if candidate.isSlowOrDraining() || p.addConnection(candidate) != nil {
+		if p.addConnection(candidate) != nil {
 			candidate.cancel(nil)
 		} else {
 			current, result = candidate, candidateResult

@@ -73,3 +73,28 @@ func TestShardedScanFitsInALowCallLimit(t *testing.T) {
 		testcheck.RequireNoError(t, dropValue(db.ScanShardedPage(t.Context(), prefix, Span{}, ScanOptions{})))
 	}
 }
+
+func TestHandshakePassesOverOneBackendOfARoundRobinLoadBalancer(t *testing.T) {
+	for _, backendCount := range []int64{2, 3} {
+		cluster := startFakeCluster(t, "a")
+		cluster.nodes[0].backendCount.Store(backendCount)
+		testcheck.RequireNoError(t, dropValue(cluster.connect(t, Config{}).Put(t.Context(), keyA, someValue)))
+	}
+}
+
+func TestEndpointThatRefusesStreamsStillNamesTheOtherNodes(t *testing.T) {
+	cluster := startFakeCluster(t, "a", "b")
+	cluster.nodes[0].stop()
+	db, err := Connect(t.Context(), Config{Endpoints: []string{cluster.nodes[0].address.Address}, RequestTimeout: testTimeout})
+	testcheck.RequireNoError(t, err)
+	defer db.Close()
+	requireEqual(t, "node", readAndGetNode(t, cluster, db), cluster.nodes[1])
+}
+
+func TestReverseScanPutsTheRecordAtTheEndOfItsSpan(t *testing.T) {
+	txn := beginTransaction(t, startFakeCluster(t, "a").connect(t, Config{}))
+	testcheck.RequireNoError(t, dropValue(txn.scanPage(t.Context(), Span{Start: keyA, End: keyC}, ScanOptions{Reverse: true})))
+	if key := string(decodeID(t, txn.steps.id).RecordKey); key <= "bz" || key >= "c" {
+		t.Errorf("record_key=%q, expected one just below %q", key, keyC)
+	}
+}

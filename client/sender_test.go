@@ -56,7 +56,7 @@ func connectToManualPeer(t *testing.T) (*connection, net.Conn) {
 	defer listener.Close()
 	c := newManualConnection()
 	c.ctx, c.node.address = t.Context(), listener.Addr().String()
-	c.stream, err = c.openDirectStream(&Config{})
+	c.stream, err = c.openDirectStream(c.ctx, &Config{})
 	testcheck.RequireNoError(t, err)
 	peer, err := listener.Accept()
 	testcheck.RequireNoError(t, err)

@@ -243,7 +243,7 @@ func (t *Transaction) scanPageWithin(ctx context.Context, wholeSpan, span Span, 
 			return err
 		}
 		request.ForUpdate = t.steps.state.hasLostSpan(wholeSpan)
-		response, err := t.steps.roundTrip(ctx, span.Start, &parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Scan{Scan: request}})
+		response, err := t.steps.roundTrip(ctx, parakvv1.ChooseScanRecordKey(request), &parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Scan{Scan: request}})
 		if err == nil {
 			page, err = convertScanResponse(response.GetScan())
 		}

@@ -1,6 +1,7 @@
 # A client behind a load balancer stayed on a slow node
 
-**Found by** a model that read the client, as a lead.
+**Found by** a model that read the client, as a lead. A model that wrote none of the code showed it on real processes, and that all calls failed
+during a drain while one transaction kept the connection open. Its script passes.
 
 **Cause.** The client left a slow node only for another address.
 

@@ -1,6 +1,6 @@
 # Calls that waited for a lock counted as backlog
 
-**Found by** a model that read the client, as a lead.
+**Found by** a model that read the client, as a lead. A model that wrote none of the code showed it on real processes, and its script passes.
 
 **Symptom.** With 2,000 calls waiting for one key, a read of another key with a 1 s timeout failed with `ErrOverloaded`, unsent.
 

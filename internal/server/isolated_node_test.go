@@ -1,8 +1,12 @@
 package server_test
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
+
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
@@ -25,4 +29,26 @@ func TestIsolatedNodeReportsNoRestoreStateAndNoLayout(t *testing.T) {
 			t.Errorf("error=%v, expected an unavailable system group", err)
 		}
 	}
+}
+
+func TestIsolatedNodeIsUnhealthyForALoadBalancer(t *testing.T) {
+	cluster := servertest.StartCluster(t, servertest.Options{})
+	var pool adminclient.Pool
+	defer pool.Close()
+	connection, err := pool.GetConnection(cluster.Endpoints[0])
+	testcheck.RequireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	updates, err := healthv1.NewHealthClient(connection).Watch(ctx, &healthv1.HealthCheckRequest{Service: parakvv1.KeyValue_ServiceDesc.ServiceName})
+	testcheck.RequireNoError(t, err)
+	waitForStatus := func(expected healthv1.HealthCheckResponse_ServingStatus) {
+		for update := (*healthv1.HealthCheckResponse)(nil); update.GetStatus() != expected; {
+			update, err = updates.Recv()
+			testcheck.RequireNoError(t, err)
+		}
+	}
+	waitForStatus(healthv1.HealthCheckResponse_SERVING)
+	testcheck.RequireNoError(t, cluster.StopNode(1))
+	testcheck.RequireNoError(t, cluster.StopNode(2))
+	waitForStatus(healthv1.HealthCheckResponse_NOT_SERVING)
 }

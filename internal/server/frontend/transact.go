@@ -80,9 +80,7 @@ func findFirstKey(step *parakvv1.TransactionStep) []byte {
 	if keys := step.GetGet().GetKeys(); len(keys) > 0 {
 		return keys[0]
 	}
-	start := step.GetScan().GetSpan().GetStart()
-	// A span bound may be longer than a key.
-	return start[:min(len(start), parakvv1.MaxKeyBytes)]
+	return parakvv1.ChooseScanRecordKey(step.GetScan())
 }
 
 func ignoreEOF(err error) error {
