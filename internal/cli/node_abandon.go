@@ -106,4 +106,7 @@ func printAbandonment(table io.Writer, plan *abandonment.Plan, isDryRun bool) {
 	if plan.DependentGroupCount > 0 {
 		fmt.Fprintf(table, "Warning: %s.\n", describeDependentGroups(plan))
 	}
+	if plan.ResumesSystemGroup && len(plan.OtherDownNodeIDs) > 0 {
+		fmt.Fprintf(table, "Repairs, joins and other directory changes then wait until node %s is started or abandoned too.\n", clusterstatus.FormatNodeIDs(plan.OtherDownNodeIDs))
+	}
 }

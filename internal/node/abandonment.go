@@ -11,7 +11,7 @@ import (
 )
 
 // abandonmentPrefix precedes the ID of each abandoned node in the store's metadata. The
-// directory cannot hold the abandonments, because the system group may be waiting too.
+// directory records them only later, because the system group may be waiting too.
 const abandonmentPrefix = "node/abandoned/"
 
 // ErrAbandoned reports that the cluster rejects the node. Its data directory may hold
@@ -41,7 +41,7 @@ func (n *Node) AbandonNode(id kv.NodeID, done func(error)) {
 			done(err)
 			return
 		}
-		n.liveness.AddAbandonment(id)
+		n.addAbandonment(id)
 		n.liveness.WatchAll(c.context.Now)
 		n.liveness.AcceptDiscontinuity(id)
 		state := n.liveness.GetState()
@@ -50,6 +50,20 @@ func (n *Node) AbandonNode(id kv.NodeID, done func(error)) {
 			c.storeAbandonment(id, func() { done(nil) })
 		})
 	})
+}
+
+// addAbandonment reports whether the abandonment is new.
+func (n *Node) addAbandonment(id kv.NodeID) bool {
+	isNew := n.liveness.AddAbandonment(id)
+	if isNew {
+		n.abandonedNodeCount.Add(1)
+	}
+	return isNew
+}
+
+// hasMissedAbandonment reports whether the sender of header, which is nil for the node itself, knows more abandonments.
+func (n *Node) hasMissedAbandonment(header *wire.FrameHeader) bool {
+	return header != nil && header.AbandonedNodeCount > n.abandonedNodeCount.Load()
 }
 
 func (c *controlLoop) checkAbandonedNodeID(id kv.NodeID) error {
@@ -76,7 +90,7 @@ func (c *controlLoop) storeAbandonment(id kv.NodeID, done func()) {
 func (n *Node) restoreAbandonments() error {
 	return n.config.Store.ScanMetadata([]byte(abandonmentPrefix), func(key, _ []byte) error {
 		id := kv.NodeID(binary.BigEndian.Uint32(key[len(abandonmentPrefix):]))
-		n.liveness.AddAbandonment(id)
+		n.addAbandonment(id)
 		n.liveness.ConfirmAbandonment(id)
 		return nil
 	})
@@ -108,7 +122,7 @@ func (c *controlLoop) adoptAbandonments(from kv.NodeID, abandoned []kv.NodeID) {
 		return
 	}
 	for _, id := range abandoned {
-		if c.checkAbandonedNodeID(id) == nil && c.node.liveness.AddAbandonment(id) {
+		if c.checkAbandonedNodeID(id) == nil && c.node.addAbandonment(id) {
 			c.storeAbandonment(id, func() {})
 		}
 	}

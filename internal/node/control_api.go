@@ -46,7 +46,7 @@ func (n *Node) ListDirectoryChanges(version uint64, done func([][]byte)) {
 
 // AdoptDirectoryChanges takes a result of ListDirectoryChanges from another node of the cluster.
 func (n *Node) AdoptDirectoryChanges(changes [][]byte) {
-	n.control.post(func() { n.control.directoryCache.AdoptChanges(changes) })
+	n.control.post(func() { n.control.directoryCache.AdoptOffer(0, changes) })
 }
 
 func (n *Node) requestRoutes(from kv.NodeID, group kv.GroupID, generation kv.HandoverID) {

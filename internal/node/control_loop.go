@@ -103,7 +103,7 @@ func (c *controlLoop) handle(envelope *wire.Envelope) {
 	case *wire.DirectoryRequest:
 		c.directoryCache.HandleRequest(envelope.From, body)
 	case *wire.DirectoryOffer:
-		c.directoryCache.AdoptChanges(body.Changes)
+		c.handleDirectoryOffer(envelope.From, body)
 	}
 }
 

@@ -43,7 +43,7 @@ func (c *controlLoop) createTasks(stored control.StoredDirectory) {
 		},
 		PostToHost: func(group kv.GroupID, task func(*replica.Host)) { n.getShard(group).postToHost(task) },
 	}
-	c.directoryCache = control.NewDirectoryCache(c.taskLoop, stored, control.DirectoryConfig{Router: c.router, OnPublish: n.publishDirectory, OnAdopt: c.observeAdoptedDirectory})
+	c.directoryCache = control.NewDirectoryCache(c.taskLoop, stored, control.DirectoryConfig{Router: c.router, AppendLog: c.appendLog, OnPublish: n.publishDirectory, OnAdopt: c.observeAdoptedDirectory})
 	c.placer = control.NewPlacer(c.taskLoop, c.directoryCache)
 	c.statistics = control.NewStatisticsCollector(c.taskLoop, n.config.SpanSizes)
 	c.diskMonitor = control.NewDiskMonitor(c.taskLoop, n.config.ReadDiskUsage)
@@ -103,6 +103,7 @@ func (c *controlLoop) respondToLoadReportRequest(from kv.NodeID, request *wire.L
 		report.IsCoordinating = report.IsCoordinating || !s.coordinator.IsIdle()
 	}, func() {
 		c.post(func() {
+			c.directoryCache.AddToReport(report)
 			placement.AddStatistics(report, c.node.GetRangeStatistics())
 			c.send(from, wire.Envelope{Body: report})
 		})

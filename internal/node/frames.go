@@ -116,6 +116,7 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 		Clock: n.clock.Peek(), RunID: n.run.ID, Incarnation: uint64(n.run.Incarnation), LogPosition: n.durablePosition.Load(),
 		BatchInterval: uint64(r.pacing.GetFanOutInterval()), QueueDelay: uint64(r.queueDelay), RoundQueueing: uint64(r.pacing.GetReportedQueueing()),
 		DirectoryVersion: d.Version, RestoreState: d.Maintenance.GetRestoreState(),
+		HistoryID: d.GetHistoryID(d.Version), AbandonedNodeCount: n.abandonedNodeCount.Load(),
 	}
 	header.Code(&frame.Codec)
 	r.pacing.ObserveFrame(frame.sentAt)

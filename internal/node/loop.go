@@ -223,8 +223,8 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 		}
 		return
 	}
-	if l.context.Directory.FindNode(to) == nil {
-		return // The node has no known address until a newer directory arrives.
+	if kind := envelope.Body.GetKind(); l.context.Directory.FindNode(to) == nil && kind != wire.KindDirectoryRequest && kind != wire.KindDirectoryOffer {
+		return // The node has no known address until a newer directory arrives, which its own connection can carry.
 	}
 	l.runner.addEnvelope(to, &l.outgoing)
 }

@@ -64,6 +64,9 @@ func (n *Node) AddWaitDetails(response *parakvv1.SampleNodeResponse, done func()
 				response.LossSigns = n.control.lossSigns
 			}
 			isAwaited := map[uint32]bool{}
+			for _, id := range n.control.placer.ListAwaitedNodes() {
+				response.DirectoryAwaitedNodeIds, isAwaited[uint32(id)] = append(response.DirectoryAwaitedNodeIds, uint32(id)), true
+			}
 			for _, waiting := range response.WaitingReplicas {
 				for _, id := range waiting.AwaitedNodeIds {
 					isAwaited[id] = true

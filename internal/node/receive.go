@@ -18,6 +18,9 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 	if err != nil {
 		return err
 	}
+	if n.GetDirectory().DivergesFrom(header.DirectoryVersion, header.HistoryID) && !n.liveness.IsFenced(from) {
+		return n.receiveDivergentFrame(from, header, encoded)
+	}
 	hasData := false
 	if first := (wire.Envelope{}); len(encoded) > 0 {
 		kind, _, _, err := first.DecodeAddress(encoded)
@@ -45,6 +48,9 @@ func (n *Node) distributeEnvelopes(from kv.NodeID, header *wire.FrameHeader, enc
 				return err
 			}
 			l := n.findLoop(&envelope, kind)
+			if envelope.Group == kv.SystemGroupID && kind.IsForReplica() && n.hasMissedAbandonment(header) {
+				l = nil
+			}
 			if runBytes > 0 && l != target {
 				break
 			}

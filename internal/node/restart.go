@@ -83,6 +83,9 @@ func (n *Node) restore() error {
 		if len(record) > 0 && record[0] == replica.LogRecordTag {
 			return loader.Replay(record)
 		}
+		if len(record) > 0 && record[0] == control.DirectoryRecordTag {
+			return n.control.directoryCache.ReplayRecord(record)
+		}
 		return codec.Decode(bytes.Clone(record), &latest)
 	})
 	if err != nil {

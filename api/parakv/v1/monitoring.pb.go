@@ -259,7 +259,10 @@ type SampleNodeResponse struct {
 	StalledGroupIds []uint32 `protobuf:"varint,13,rep,packed,name=stalled_group_ids,json=stalledGroupIds,proto3" json:"stalled_group_ids,omitempty"`
 	// Groups whose replica here has stopped, because the leader lacks a committed entry.
 	ContradictedGroupIds []uint32 `protobuf:"varint,14,rep,packed,name=contradicted_group_ids,json=contradictedGroupIds,proto3" json:"contradicted_group_ids,omitempty"`
-	// The nodes that waiting_replicas name.
+	// The system group's leaseholder accepts no directory change without these nodes, because
+	// they may hold changes that an abandonment lost.
+	DirectoryAwaitedNodeIds []uint32 `protobuf:"varint,30,rep,packed,name=directory_awaited_node_ids,json=directoryAwaitedNodeIds,proto3" json:"directory_awaited_node_ids,omitempty"`
+	// The nodes that waiting_replicas and directory_awaited_node_ids name.
 	AwaitedNodes []*AwaitedNode `protobuf:"bytes,15,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
 	// What the node found in its log at the starts that its waiting replicas followed.
 	LossSigns        []LossSign `protobuf:"varint,16,rep,packed,name=loss_signs,json=lossSigns,proto3,enum=parakv.v1.LossSign" json:"loss_signs,omitempty"`
@@ -389,6 +392,13 @@ func (x *SampleNodeResponse) GetStalledGroupIds() []uint32 {
 func (x *SampleNodeResponse) GetContradictedGroupIds() []uint32 {
 	if x != nil {
 		return x.ContradictedGroupIds
+	}
+	return nil
+}
+
+func (x *SampleNodeResponse) GetDirectoryAwaitedNodeIds() []uint32 {
+	if x != nil {
+		return x.DirectoryAwaitedNodeIds
 	}
 	return nil
 }
@@ -1331,7 +1341,7 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\x1aparakv/v1/monitoring.proto\x12\tparakv.v1\x1a\x15parakv/v1/admin.proto\x1a\x19parakv/v1/placement.proto\"D\n" +
 	"\x11SampleNodeRequest\x12/\n" +
-	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\x82\n" +
+	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\xbf\n" +
 	"\n" +
 	"\x12SampleNodeResponse\x128\n" +
 	"\x06status\x18\x01 \x01(\v2 .parakv.v1.GetNodeStatusResponseR\x06status\x12\x18\n" +
@@ -1347,6 +1357,7 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\x11directory_version\x18\x1b \x01(\x04R\x10directoryVersion\x12*\n" +
 	"\x11stalled_group_ids\x18\r \x03(\rR\x0fstalledGroupIds\x124\n" +
 	"\x16contradicted_group_ids\x18\x0e \x03(\rR\x14contradictedGroupIds\x12;\n" +
+	"\x1adirectory_awaited_node_ids\x18\x1e \x03(\rR\x17directoryAwaitedNodeIds\x12;\n" +
 	"\rawaited_nodes\x18\x0f \x03(\v2\x16.parakv.v1.AwaitedNodeR\fawaitedNodes\x122\n" +
 	"\n" +
 	"loss_signs\x18\x10 \x03(\x0e2\x13.parakv.v1.LossSignR\tlossSigns\x12,\n" +

@@ -24,6 +24,8 @@ type Plan struct {
 	RequiredNodeIDs     []uint32 `json:"required_node_ids"`
 	// OtherDownNodeIDs are the remaining members that are down.
 	OtherDownNodeIDs []uint32 `json:"other_down_node_ids"`
+	// ResumesSystemGroup is set if that is one of the resumed groups. Directory changes then wait for OtherDownNodeIDs.
+	ResumesSystemGroup bool `json:"resumes_system_group"`
 
 	upAddresses []string
 }
@@ -86,6 +88,7 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 			p.RequiredNodeIDs = clusterstatus.MergeNodeIDs(p.RequiredNodeIDs, requiredIDs...)
 		} else if len(group.AwaitedNodeIDs) > 0 {
 			p.ResumedGroupCount, p.ResumedRangeCount = p.ResumedGroupCount+1, p.ResumedRangeCount+group.RangeCount
+			p.ResumesSystemGroup = p.ResumesSystemGroup || group.GroupID == 0
 		}
 		survivorIDs = clusterstatus.MergeNodeIDs(survivorIDs, slices.Concat(group.ReplicaNodeIDs, group.UnconfirmedNodeIDs)...)
 		unconfirmedIDs = clusterstatus.MergeNodeIDs(unconfirmedIDs, group.UnconfirmedNodeIDs...)

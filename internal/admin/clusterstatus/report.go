@@ -41,7 +41,9 @@ type Report struct {
 	DegradedGroups     []Group `json:"degraded_groups"`
 	// AwaitedNodeIDs is the union of the AwaitedNodeIDs of the unavailable groups.
 	AwaitedNodeIDs []uint32 `json:"awaited_node_ids,omitempty"`
-	// AwaitedNodes describes AwaitedNodeIDs.
+	// DirectoryAwaitedNodeIDs may hold directory changes that an abandonment lost, so no other is accepted.
+	DirectoryAwaitedNodeIDs []uint32 `json:"directory_awaited_node_ids,omitempty"`
+	// AwaitedNodes describes both lists.
 	AwaitedNodes []AwaitedNode `json:"awaited_nodes,omitempty"`
 	// UnavailableGroups is complete, unlike DegradedGroups.
 	UnavailableGroups []Group `json:"-"`
@@ -95,7 +97,7 @@ type Node struct {
 	IsAbandoned bool     `json:"is_abandoned"`
 }
 
-// AwaitedNode is a node for whose log a restarted replica waits.
+// AwaitedNode is a node for whose log a restarted replica waits, or for whose directory the system group does.
 type AwaitedNode struct {
 	NodeID  uint32 `json:"node_id"`
 	Zone    string `json:"zone"`

@@ -152,6 +152,7 @@ func (b *reportBuilder) addWaits(response *parakvv1.SampleNodeResponse) {
 	for _, awaited := range response.AwaitedNodes {
 		b.awaitedNodes[awaited.NodeId], isSuspected[awaited.NodeId] = awaited, awaited.IsSuspected
 	}
+	b.DirectoryAwaitedNodeIDs = MergeNodeIDs(b.DirectoryAwaitedNodeIDs, response.DirectoryAwaitedNodeIds...)
 	for _, waiting := range response.WaitingReplicas {
 		missingIDs := slices.DeleteFunc(slices.Clone(waiting.AwaitedNodeIds), func(nodeID uint32) bool { return b.upNodeIDs[nodeID] && !isSuspected[nodeID] })
 		b.awaitedNodeIDs[waiting.GroupId] = MergeNodeIDs(b.awaitedNodeIDs[waiting.GroupId], missingIDs...)
@@ -160,7 +161,7 @@ func (b *reportBuilder) addWaits(response *parakvv1.SampleNodeResponse) {
 }
 
 func (b *reportBuilder) describeAwaitedNodes() {
-	for _, nodeID := range b.AwaitedNodeIDs {
+	for _, nodeID := range MergeNodeIDs(b.AwaitedNodeIDs, b.DirectoryAwaitedNodeIDs...) {
 		b.AwaitedNodes = append(b.AwaitedNodes, AwaitedNode{
 			NodeID: nodeID, Zone: b.awaitedNodes[nodeID].GetZone(), Address: b.awaitedNodes[nodeID].GetAddress(), IsUp: b.upNodeIDs[nodeID],
 			IsDisplaced: !slices.ContainsFunc(b.Nodes, func(node Node) bool { return node.NodeID == nodeID }),
@@ -217,6 +218,9 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	addProblem(int(b.UnleasedRangeCount), int(b.RangeCount), "ranges unavailable")
 	if len(b.AwaitedNodeIDs) > 0 {
 		b.Problems = append(b.Problems, "restarted replicas wait for node "+FormatNodeIDs(b.AwaitedNodeIDs))
+	}
+	if len(b.DirectoryAwaitedNodeIDs) > 0 {
+		b.Problems = append(b.Problems, "repairs, joins and other directory changes wait for node "+FormatNodeIDs(b.DirectoryAwaitedNodeIDs))
 	}
 	if len(contradictedNodeIDs) > 0 {
 		b.Problems = append(b.Problems, "leaders lack entries that are committed on node "+FormatNodeIDs(contradictedNodeIDs))

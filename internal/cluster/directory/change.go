@@ -116,6 +116,9 @@ func (d *Directory) ApplyChanges(changes [][]byte) (*Directory, error) {
 	if problem := next.describeInconsistency(); problem != "" {
 		return nil, fmt.Errorf("%w: directory version=%d: %s", codec.ErrMalformed, next.Version, problem)
 	}
+	if problem := d.describeDivergence(&next); problem != "" {
+		return nil, fmt.Errorf("%w: version=%d cannot follow version=%d: %s", ErrDivergentHistory, next.Version, d.Version, problem)
+	}
 	next.buildIndexes()
 	return &next, nil
 }

@@ -85,6 +85,8 @@ type Directory struct {
 	Ranges []Range
 
 	Maintenance Maintenance
+	// Abandonments are in order of version.
+	Abandonments []Abandonment
 
 	// routes has what a lookup needs of each range, compactly.
 	routes []route

@@ -8,8 +8,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// formatVersion 1 lacks Maintenance.HistoryStart, and is still decoded.
-const formatVersion = 2
+// formatVersion 1 lacks Maintenance.HistoryStart, and 2 lacks Abandonments. Both are still decoded.
+const formatVersion = 3
 
 // quarantinedFlag is Node.IsQuarantined in the encoding of Node.State.
 const quarantinedFlag = 1 << 6
@@ -43,6 +43,9 @@ func (d *Directory) codeFields(c *codec.Codec) {
 	codec.Uint(c, &d.LastRangeID)
 	codec.Slice(c, &d.Handovers, (*Handover).Code)
 	d.Maintenance.code(c, version)
+	if version >= 3 {
+		codec.Slice(c, &d.Abandonments, (*Abandonment).Code)
+	}
 	codec.Slice(c, &d.Nodes, (*Node).Code)
 	codec.Slice(c, &d.Groups, (*Group).Code)
 	codec.Slice(c, &d.Ranges, func(r *Range, c *codec.Codec) {

@@ -72,9 +72,10 @@ type peer struct {
 	hasSentData, isQuiet atomic.Bool
 	verified             atomic.Bool
 	// promisedEpoch is the epoch of this node's promise to the peer, or zero.
-	promisedEpoch   atomic.Uint64
-	support         atomic.Pointer[Support]
-	storagePressure atomic.Uint32
+	promisedEpoch    atomic.Uint64
+	support          atomic.Pointer[Support]
+	storagePressure  atomic.Uint32
+	directoryVersion atomic.Uint64
 
 	lag peerLag
 
@@ -207,11 +208,19 @@ func (t *Tracker) GetSupport(node kv.NodeID) Support {
 // GetDurableCeiling returns the timestamp above which this node would restart.
 func (t *Tracker) GetDurableCeiling() hlc.Timestamp { return hlc.Timestamp(t.durableCeiling.Load()) }
 
+// GetDirectoryVersion returns the directory version in the latest frame from node.
+func (t *Tracker) GetDirectoryVersion(node kv.NodeID) uint64 {
+	return t.getOrCreatePeer(node).directoryVersion.Load()
+}
+
 // ObserveFrame takes the sender's clock and log position from a frame.
 // hasData is set unless the frame is for the control loop.
 func (t *Tracker) ObserveFrame(from kv.NodeID, header wire.FrameHeader, hasData bool) {
 	t.config.Clock.Observe(header.Clock)
 	p := t.getOrCreatePeer(from)
+	if p.directoryVersion.Load() != header.DirectoryVersion {
+		p.directoryVersion.Store(header.DirectoryVersion)
+	}
 	if hasData && !p.hasSentData.Load() {
 		p.hasSentData.Store(true)
 	}

@@ -34,6 +34,9 @@ func (s *LoadReport) Rebase(d *directory.Directory) *LoadReport {
 	return &LoadReport{Directory: d, nodes: s.nodes, groups: s.groups}
 }
 
+// GetNodeReport returns nil if the node did not respond.
+func (s *LoadReport) GetNodeReport(id kv.NodeID) *wire.NodeReport { return s.nodes[id] }
+
 // isAvailable reports whether the node responded and is not about to be stopped.
 func (s *LoadReport) isAvailable(id kv.NodeID) bool {
 	node, report := s.Directory.FindNode(id), s.nodes[id]

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -43,11 +44,36 @@ func (r *run) abandonDeadNodes() (waits []deadNodeWait, err error) {
 		r.injector.faultCounts["node_abandoned"]++
 		for _, host := range c.Hosts {
 			if slices.ContainsFunc(waits, func(wait deadNodeWait) bool { return wait.host == host && wait.deadNode == id }) {
-				host.GetNode().AbandonNode(id, func(err error) { c.tracer.writeLine("%v abandoned node=%d error=%v", host, id, err) })
+				host.abandonNode(id)
 			}
 		}
 	}
-	return waits, nil
+	return waits, r.abandonNodesThatTheDirectoryAwaits()
+}
+
+// abandonNodesThatTheDirectoryAwaits follows an abandonment. If that has resumed the system
+// group, directory changes wait for the other dead nodes.
+func (r *run) abandonNodesThatTheDirectoryAwaits() error {
+	c := r.cluster
+	if err := c.RunFor(operatorDelay); err != nil {
+		return err
+	}
+	for _, host := range c.Hosts {
+		if n, sample := host.GetNode(), new(parakvv1.SampleNodeResponse); n != nil {
+			n.AddWaitDetails(sample, func() {
+				for _, id := range sample.DirectoryAwaitedNodeIds {
+					if c.FindHost(kv.NodeID(id)) == nil {
+						host.abandonNode(kv.NodeID(id))
+					}
+				}
+			})
+		}
+	}
+	return nil
+}
+
+func (h *Host) abandonNode(id kv.NodeID) {
+	h.GetNode().AbandonNode(id, func(err error) { h.cluster.tracer.writeLine("%v abandoned node=%d error=%v", h, id, err) })
 }
 
 func (c *Cluster) listDeadNodeWaits(groups [][]Replica) (waits []deadNodeWait) {

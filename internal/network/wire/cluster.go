@@ -186,14 +186,20 @@ func (*DirectoryRequest) GetKind() Kind { return KindDirectoryRequest }
 
 func (m *DirectoryRequest) Code(c *codec.Codec) { codec.Uint(c, &m.Version) }
 
-// DirectoryOffer responds to a DirectoryRequest.
+// DirectoryOffer responds to a DirectoryRequest, or to the Heartbeat of a node whose directory an abandonment has lost.
 type DirectoryOffer struct {
 	Changes [][]byte
+	// LostVersion and LostHistoryID identify the lost directory. LostVersion is otherwise zero.
+	LostVersion, LostHistoryID uint64
 }
 
 func (*DirectoryOffer) GetKind() Kind { return KindDirectoryOffer }
 
-func (m *DirectoryOffer) Code(c *codec.Codec) { c.BytesSlice(&m.Changes) }
+func (m *DirectoryOffer) Code(c *codec.Codec) {
+	c.BytesSlice(&m.Changes)
+	codec.Uint(c, &m.LostVersion)
+	codec.Uint(c, &m.LostHistoryID)
+}
 
 // DirectoryResult responds to an UpdateDirectory with the committed changes from its Version on.
 type DirectoryResult struct {
@@ -213,6 +219,15 @@ func (m *DirectoryResult) Code(c *codec.Codec) {
 }
 
 // UpdateDirectory asks the system group for the command. DirectoryResult is its response.
-type UpdateDirectory struct{ command.UpdateDirectory }
+type UpdateDirectory struct {
+	command.UpdateDirectory
+	// AbandonedNodes are those that the sender's directory records after the change.
+	AbandonedNodes []kv.NodeID
+}
 
 func (*UpdateDirectory) GetKind() Kind { return KindUpdateDirectory }
+
+func (m *UpdateDirectory) Code(c *codec.Codec) {
+	m.UpdateDirectory.Code(c)
+	codec.UintSlice(c, &m.AbandonedNodes)
+}

@@ -72,7 +72,7 @@ func (e *Envelope) DecodeAddress(data []byte) (kind Kind, body []byte, byteCount
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.
-const FrameHeaderBytes = 72
+const FrameHeaderBytes = 88
 
 // FrameHeader precedes the envelopes of a frame and describes the sender.
 type FrameHeader struct {
@@ -92,6 +92,10 @@ type FrameHeader struct {
 	RoundQueueing uint64
 	// DirectoryVersion is that of the sender's directory, and RestoreState the result of its GetRestoreState.
 	DirectoryVersion, RestoreState uint64
+	// HistoryID is that directory's.
+	HistoryID uint64
+	// AbandonedNodeCount is the number of abandoned nodes that the sender knows.
+	AbandonedNodeCount uint64
 }
 
 // Code implements codec.Value.
@@ -105,4 +109,6 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.RoundQueueing)
 	codec.Fixed(c, &h.DirectoryVersion)
 	codec.Fixed(c, &h.RestoreState)
+	codec.Fixed(c, &h.HistoryID)
+	codec.Fixed(c, &h.AbandonedNodeCount)
 }

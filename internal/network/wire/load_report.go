@@ -31,6 +31,9 @@ type NodeReport struct {
 	StoragePressure StoragePressure
 	// Groups has the groups whose lease the node holds.
 	Groups []GroupReport
+	// DirectoryVersion is the latest that the node has adopted, and AbandonedNodes are those that it rejects durably.
+	DirectoryVersion uint64
+	AbandonedNodes   []kv.NodeID
 }
 
 func (*NodeReport) GetKind() Kind { return KindNodeReport }
@@ -43,6 +46,8 @@ func (m *NodeReport) Code(c *codec.Codec) {
 	c.Bool(&m.IsCoordinating)
 	codec.Uint(c, &m.StoragePressure)
 	codec.Slice(c, &m.Groups, (*GroupReport).Code)
+	codec.Uint(c, &m.DirectoryVersion)
+	codec.UintSlice(c, &m.AbandonedNodes)
 }
 
 // GroupReport is a leaseholder's description of its group.

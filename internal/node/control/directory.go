@@ -11,6 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -33,6 +34,8 @@ const (
 // DirectoryConfig connects a DirectoryCache to its node.
 type DirectoryConfig struct {
 	Router *router.Router
+	// AppendLog copies a record to the shared log.
+	AppendLog func(record []byte) raftlog.Position
 	// OnPublish passes each new Loop.Directory to the other loops.
 	OnPublish func(next *directory.Directory)
 	// OnAdopt follows OnPublish if next has new committed changes.
@@ -47,6 +50,10 @@ type DirectoryCache struct {
 	requestedAt time.Duration
 	// isFlushing is set while the publication of committed waits for a flush.
 	isFlushing bool
+	// unloggedVersion is the latest version whose changes were too large for the log.
+	unloggedVersion uint64
+	// replayedChanges wait for the first run of the loop.
+	replayedChanges [][]byte
 	// publicationWaiters are in order of version.
 	publicationWaiters []publicationWaiter
 	// reports are the ended handovers that wait for a directory update.
@@ -107,7 +114,7 @@ func (c *DirectoryCache) ObserveVersion(from kv.NodeID, version uint64) {
 }
 
 func (c *DirectoryCache) requestDirectory(from kv.NodeID, interval time.Duration) {
-	if (c.requestedAt == 0 || c.loop.Now >= c.requestedAt+interval) && c.loop.Directory.FindNode(from) != nil {
+	if c.requestedAt == 0 || c.loop.Now >= c.requestedAt+interval {
 		c.requestedAt = c.loop.Now
 		c.loop.Send(from, wire.Envelope{Body: &wire.DirectoryRequest{Version: c.committed.Version}})
 	}
@@ -125,31 +132,43 @@ func (c *DirectoryCache) ListChanges(version uint64) [][]byte {
 	return directory.LimitChanges(c.changes.ListChangesSince(version))
 }
 
-// AdoptChanges caches the committed changes that follow the cached directory.
-// They are written before any shard sees them, so the store never holds a
-// shard's later changes without them.
-func (c *DirectoryCache) AdoptChanges(changes [][]byte) {
-	previous := c.committed
+// AdoptChanges caches the system group's changes that follow the cached directory.
+func (c *DirectoryCache) AdoptChanges(changes [][]byte) { c.AdoptOffer(c.loop.NodeID, changes) }
+
+// AdoptOffer is AdoptChanges for the cached changes of a peer. from is zero if its ID is unknown.
+func (c *DirectoryCache) AdoptOffer(from kv.NodeID, changes [][]byte) {
+	if stored := c.storeChanges(changes, c.committed.FindNode(from) == nil); len(stored) > 0 {
+		c.logChanges(stored)
+		c.publishCommitted()
+	}
+}
+
+// storeChanges returns those of changes that it has applied to committed. They are written
+// before any shard sees them, so the store never holds a shard's later changes without them.
+func (c *DirectoryCache) storeChanges(changes [][]byte, isFromUnlistedNode bool) (stored [][]byte) {
 	changes = slices.Clone(changes)
 	for index := range changes {
 		changes[index] = bytes.Clone(changes[index]) // The directory would keep a whole frame in memory.
 	}
 	next, err := c.committed.ApplyChanges(changes)
-	if err != nil {
+	switch {
+	case err != nil:
 		c.loop.Logger.Error("directory refused", "error", err)
-		return
-	}
-	if next == previous || next.ClusterID != previous.ClusterID || len(next.Nodes) < len(previous.Nodes) || len(next.Groups) < len(previous.Groups) {
-		return
+		return nil
+	case next == c.committed || next.ClusterID != c.committed.ClusterID:
+		return nil
+	case isFromUnlistedNode && len(c.loop.listUnrecordedAbandonments(next)) > 0:
+		return nil // The system group does not wait for that node's version.
 	}
 	for _, change := range changes {
 		if index, isAppended := c.changes.AppendChange(change); isAppended {
 			c.loop.Session.PutMetadata(makeDirectoryKey(index), change)
+			stored = append(stored, change)
 		}
 	}
 	c.loop.Session.Commit()
 	c.committed, c.requestedAt = next, 0
-	c.publishCommitted()
+	return stored
 }
 
 // needsFlush reports whether next must be durable before it takes effect, because a restart may have
@@ -163,7 +182,7 @@ func needsFlush(previous, next *directory.Directory) bool {
 func (c *DirectoryCache) publishCommitted() {
 	switch next := c.committed; {
 	case c.isFlushing:
-	case needsFlush(c.loop.Directory, next):
+	case needsFlush(c.loop.Directory, next) || c.loop.Directory.Version < c.unloggedVersion:
 		c.isFlushing = true
 		c.loop.RunDiskTask(c.loop.Store.Flush, func() {
 			c.publishAdopted(next)

@@ -21,7 +21,7 @@ func (c *DirectoryCache) updateDirectory(next *directory.Directory, deadline tim
 		c.loop.Post(func() { c.runAfterPublication(func() { done(true) }) })
 		return
 	}
-	request := &wire.UpdateDirectory{UpdateDirectory: command.UpdateDirectory{Version: next.Version, Change: next.EncodeChange(committed)}}
+	request := makeUpdateRequest(next.Version, next, next.EncodeChange(committed))
 	if c.changes.CountBytes()+len(request.Change) > limits.MaxDirectoryBytes {
 		// A full change replaces the earlier ones, which are in the system group's checkpoint.
 		request.Change = next.EncodeFullChange()
@@ -37,15 +37,13 @@ func (c *DirectoryCache) updateDirectory(next *directory.Directory, deadline tim
 			return
 		}
 		// An abandonment has lost the cached changes. Other groups may have acted on them, so the system group takes them again.
-		restoration := &wire.UpdateDirectory{UpdateDirectory: command.UpdateDirectory{Version: result.Version + 1, Change: committed.EncodeFullChange()}}
-		c.callSystemGroup(restoration, deadline, func(result *wire.DirectoryResult) {
-			if result == nil {
-				done(false)
-			} else {
-				c.updateDirectory(next, deadline, done)
-			}
-		})
+		c.callSystemGroup(makeUpdateRequest(result.Version+1, next, next.EncodeFullChange()), deadline, func(result *wire.DirectoryResult) { done(result != nil) })
 	})
+}
+
+// makeUpdateRequest returns the request for change, which leads to next, if the system group's next version is version.
+func makeUpdateRequest(version uint64, next *directory.Directory, change []byte) *wire.UpdateDirectory {
+	return &wire.UpdateDirectory{UpdateDirectory: command.UpdateDirectory{Version: version, Change: change}, AbandonedNodes: next.ListAbandonedNodes()}
 }
 
 // callSystemGroup publishes the changes in the result of request, and passes it to done. It is nil without a response.
@@ -73,13 +71,13 @@ func (c *DirectoryCache) RefreshDirectory(done func(error)) {
 }
 
 func (c *DirectoryCache) refreshUntil(deadline time.Duration, done func(error)) {
-	request := &wire.UpdateDirectory{UpdateDirectory: command.UpdateDirectory{Version: c.committed.Version + 1}}
+	request := makeUpdateRequest(c.committed.Version+1, c.committed, nil)
 	c.callSystemGroup(request, deadline, func(result *wire.DirectoryResult) {
 		switch {
 		case result != nil && len(result.Changes) == 0:
 			done(nil)
 		case result == nil || c.loop.Now >= deadline:
-			done(ErrSystemGroupUnavailable)
+			done(c.newUnavailableError())
 		default:
 			c.refreshUntil(deadline, done) // A result may carry only the first changes.
 		}
@@ -143,7 +141,7 @@ func (c *DirectoryCache) EditDirectory(edit func(*directory.Directory) (*directo
 		c.updateDirectory(next, deadline, func(hasResponse bool) {
 			switch {
 			case !hasResponse:
-				done(ErrSystemGroupUnavailable)
+				done(c.newUnavailableError())
 			case hasEffect(c.loop.Directory, next):
 				done(nil)
 			default:
@@ -157,3 +155,10 @@ func (c *DirectoryCache) EditDirectory(edit func(*directory.Directory) (*directo
 // ErrSystemGroupUnavailable reports that a directory change got no response. The
 // caller may repeat it.
 var ErrSystemGroupUnavailable = errors.New("the system group did not respond")
+
+func (c *DirectoryCache) newUnavailableError() error {
+	if unrecorded := c.loop.listUnrecordedAbandonments(c.committed); len(unrecorded) > 0 {
+		return fmt.Errorf("%w: after the abandonment of node_ids=%v, it waits for every other node; see 'parakv status'", ErrSystemGroupUnavailable, unrecorded)
+	}
+	return ErrSystemGroupUnavailable
+}

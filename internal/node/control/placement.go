@@ -23,6 +23,7 @@ type Placer struct {
 	loop  *Loop
 	cache *DirectoryCache
 	repairState
+	abandonmentState
 	// planner is nil on other nodes.
 	planner     *placement.Planner
 	isPlanning  bool
@@ -44,7 +45,7 @@ func (p *Placer) Tick() {
 
 // startPlanIfDue runs one round: it collects a load report, plans off the loop and proposes the result.
 func (p *Placer) startPlanIfDue() {
-	if p.planner == nil || p.isPlanning || p.loop.Now < p.nextPlanAt {
+	if p.planner == nil || p.isPlanning || p.loop.Now < p.nextPlanAt || len(p.loop.listUnrecordedAbandonments(p.loop.Directory)) > 0 {
 		return
 	}
 	p.isPlanning = true

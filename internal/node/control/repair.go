@@ -30,7 +30,7 @@ func (p *Placer) RegisterNode(storeID, quarantinedStoreID uint64, address, zone 
 	var attempt func(bool)
 	attempt = func(hasResponse bool) {
 		if !hasResponse {
-			done(0, nil, ErrSystemGroupUnavailable)
+			done(0, nil, p.cache.newUnavailableError())
 			return
 		}
 		p.announceQuarantine(quarantinedStoreID, address)
@@ -69,9 +69,9 @@ func (p *Placer) startRepairIfDue() {
 		return
 	}
 	p.loop.PostToHost(kv.SystemGroupID, func(host *replica.Host) {
-		isServing := host.IsServing(kv.SystemGroupID)
+		term := host.GetServingTerm(kv.SystemGroupID)
 		p.loop.Post(func() {
-			if !isServing {
+			if term == 0 {
 				p.observedSince, p.planner = nil, nil
 				return
 			}
@@ -79,6 +79,9 @@ func (p *Placer) startRepairIfDue() {
 				p.planner = &placement.Planner{}
 			}
 			p.restartDelayOfSilentZones()
+			if !p.recordAbandonments(term) {
+				return
+			}
 			if next := placement.ReplaceLostReplicas(p.loop.Directory, p.getHealth, p.latestLoadReport); next != nil {
 				p.loop.Logger.Warn("replacing the replicas of lost nodes", "directory_version", next.Version)
 				p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) {})

@@ -105,6 +105,8 @@ func (r *Replica) advanceRequestedHandover(run *handoverRun, requested *director
 	case !r.AreFollowersHealthy() || r.leadership.proposedVoters != nil || len(r.membership.Learners) > 0 || r.membership.isJoint():
 		// Only the voters confirm a Freeze. Another member could apply earlier entries to rows that its node has cleared.
 		run.isTargetReady = false
+	case !r.isKnownToAllVoters(run.id):
+		// After an abandonment of this node, another must return the request to the system group.
 	case run.isTargetReady && r.state.CountSpanDeltas(requested.Spans) > r.state.GetForcedSumLimit():
 		run.isTargetReady = false // The deltas are counted again after the next dry run.
 	case run.isTargetReady:
@@ -143,6 +145,12 @@ func (r *Replica) advanceFrozenHandover(run *handoverRun, frozen *groupstate.Fro
 		run.hasOffered = true
 		r.callForHandover(frozen.Target, offer, func(result *wire.HandoverResult) { run.decision = result })
 	}
+}
+
+func (r *Replica) isKnownToAllVoters(id kv.HandoverID) bool {
+	return !slices.ContainsFunc(r.membership.Voters, func(voter kv.ReplicaID) bool {
+		return voter != r.id && r.context.Liveness.GetDirectoryVersion(voter.Node()) < uint64(id)
+	})
 }
 
 func (r *Replica) hasSuspectedVoter() bool {

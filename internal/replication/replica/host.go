@@ -337,9 +337,14 @@ func (h *Host) limitRetainedEntries() {
 }
 
 // IsServing reports whether this node holds the lease of group.
-func (h *Host) IsServing(group kv.GroupID) bool {
-	r := h.byGroup[group]
-	return r != nil && r.isServing()
+func (h *Host) IsServing(group kv.GroupID) bool { return h.GetServingTerm(group) != 0 }
+
+// GetServingTerm returns the term in which this node holds the lease of group, or zero without it.
+func (h *Host) GetServingTerm(group kv.GroupID) uint64 {
+	if r := h.byGroup[group]; r != nil && r.isServing() {
+		return r.term
+	}
+	return 0
 }
 
 // makeAbsentResponse responds to a request to a group that has no replica here.

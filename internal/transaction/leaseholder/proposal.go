@@ -94,6 +94,9 @@ func (l *Leaseholder) flushIfFull() {
 // as a re-sent one, could have no effect, and may be as large as the directory.
 // An update without a change only reads.
 func (l *Leaseholder) handleDirectoryUpdate(update *wire.UpdateDirectory, caller eventloop.Caller) {
+	if update.Version > l.state.GetDirectoryVersion() && l.lacksAbandonment(update) {
+		return // Another node may have a lost change with that version. The caller repeats the update.
+	}
 	hasVersion := func(p *proposal) bool { return p.directoryVersion == update.Version }
 	isProposed := slices.ContainsFunc(l.proposed, hasVersion)
 	if len(update.Change) == 0 && !isProposed {
@@ -108,6 +111,16 @@ func (l *Leaseholder) handleDirectoryUpdate(update *wire.UpdateDirectory, caller
 		l.next.directoryVersion = update.Version
 	}
 	l.respondAfterApply(response{caller: caller, request: update})
+}
+
+// lacksAbandonment reports whether the directory of update fails to record a node that this one rejects.
+func (l *Leaseholder) lacksAbandonment(update *wire.UpdateDirectory) bool {
+	for _, node := range l.Context.Directory.Nodes {
+		if l.Context.Liveness.IsFenced(node.ID) && !slices.Contains(update.AbandonedNodes, node.ID) {
+			return true
+		}
+	}
+	return false
 }
 
 // markEntryDue makes the next entry due if it has any command.

@@ -115,9 +115,13 @@ type restartSequence struct {
 // startRestartSequence creates two groups per node, with one key each. The caller closes the
 // cluster, because a testing.T keeps its cleanups, and with them thousands of clusters.
 func startRestartSequence(t *testing.T, nodeCount int, seed uint64) *restartSequence {
+	return startRestartSequenceWith(t, simulation.Config{Seed: seed, NodeCount: nodeCount})
+}
+
+func startRestartSequenceWith(t *testing.T, config simulation.Config) *restartSequence {
 	t.Parallel()
 	q := &restartSequence{keys: []string{alice}, adds: map[string][]call{}, isDown: map[*simulation.Host]bool{}}
-	config := simulation.Config{Seed: seed, NodeCount: nodeCount}
+	nodeCount := config.NodeCount
 	for number := 1; number < 2*nodeCount; number++ {
 		config.SplitKeys = append(config.SplitKeys, fmt.Sprintf("key%02d", number))
 	}

@@ -1,0 +1,89 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// ErrDivergentHistory reports a later version that does not descend from a directory.
+var ErrDivergentHistory = errors.New("the directory belongs to another history")
+
+// Abandonment is the first change after an operator has abandoned Nodes. It follows the latest
+// version of every remaining node, so a directory that has reached Version without it is lost.
+type Abandonment struct {
+	Version uint64
+	// HistoryID is random and not zero.
+	HistoryID uint64
+	Nodes     []kv.NodeID
+}
+
+// Code implements codec.Value.
+func (a *Abandonment) Code(c *codec.Codec) {
+	codec.Uint(c, &a.Version)
+	codec.Fixed(c, &a.HistoryID)
+	codec.UintSlice(c, &a.Nodes)
+}
+
+// RecordAbandonment returns the successor of d that has abandoned nodes.
+func (d *Directory) RecordAbandonment(nodes []kv.NodeID, historyID uint64) *Directory {
+	next := d.MakeSuccessor()
+	next.Abandonments = append(slices.Clip(d.Abandonments), Abandonment{Version: next.Version, HistoryID: historyID, Nodes: nodes})
+	return next
+}
+
+// ListAbandonedNodes returns the nodes of all Abandonments.
+func (d *Directory) ListAbandonedNodes() (nodes []kv.NodeID) {
+	for _, abandonment := range d.Abandonments {
+		nodes = append(nodes, abandonment.Nodes...)
+	}
+	return nodes
+}
+
+// GetHistoryID returns the HistoryID of the latest abandonment up to version, or zero.
+func (d *Directory) GetHistoryID(version uint64) uint64 {
+	for _, abandonment := range slices.Backward(d.Abandonments) {
+		if abandonment.Version <= version {
+			return abandonment.HistoryID
+		}
+	}
+	return 0
+}
+
+// DivergesFrom reports whether the directory with version and historyID is known to be
+// neither an ancestor nor a descendant of d.
+func (d *Directory) DivergesFrom(version, historyID uint64) bool {
+	// Only a later version may have an abandonment that d lacks.
+	return d.GetHistoryID(version) != historyID && (version <= d.Version || d.HasHistoryID(historyID))
+}
+
+// HasHistoryID reports whether d or one of its ancestors has historyID.
+func (d *Directory) HasHistoryID(historyID uint64) bool {
+	return historyID == 0 || slices.ContainsFunc(d.Abandonments, func(a Abandonment) bool { return a.HistoryID == historyID })
+}
+
+// describeDivergence returns why next cannot descend from d, or an empty string. A node that
+// adopted it could delete rows, or miss a replica that it has destroyed. The checks after the
+// first are for a rollback that passes undetected, and so starts no new history ID.
+func (d *Directory) describeDivergence(next *Directory) string {
+	if actual, expected := next.GetHistoryID(d.Version), d.GetHistoryID(d.Version); actual != expected {
+		return fmt.Sprintf("it descends from history_id=%016x, expected %016x", actual, expected)
+	}
+	if len(next.Nodes) < len(d.Nodes) || len(next.Groups) < len(d.Groups) {
+		return fmt.Sprintf("it has node_count=%d and group_count=%d, expected at least %d and %d", len(next.Nodes), len(next.Groups), len(d.Nodes), len(d.Groups))
+	}
+	for index := range d.Nodes {
+		if before, after := &d.Nodes[index], &next.Nodes[index]; before.StoreID != after.StoreID || (before.Retired && !after.Retired) {
+			return fmt.Sprintf("it reuses node_id=%d", before.ID)
+		}
+	}
+	for index := range d.Groups {
+		if before, after := &d.Groups[index], &next.Groups[index]; after.Generation < before.Generation || (before.IsRemoved() && !after.IsRemoved()) {
+			return fmt.Sprintf("it reverts a handover or the removal of group_id=%d", before.ID)
+		}
+	}
+	return ""
+}
