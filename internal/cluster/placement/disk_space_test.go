@@ -1,10 +1,13 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -81,4 +84,40 @@ func TestRepairPrefersADiskWithSpace(t *testing.T) {
 	m.directory = ReplaceLostReplicas(m.directory, reportHealth(map[kv.NodeID]Health{lost: HealthLost}), m.takeLoadReport())
 	m.requireReplicaCount(lost, 0)
 	m.requireReplicaCount(full, 0)
+}
+
+// planBesideBlockedCopy lists the system group's replica of node 3 on a node whose disk then fills,
+// and returns the node that the next round lists instead.
+func planBesideBlockedCopy(t *testing.T, decommissioned kv.NodeID, lostNodes ...kv.NodeID) kv.NodeID {
+	const full = 6
+	m := newModel(t, 9, 240, 0)
+	m.runUntilConverged()
+	if decommissioned != 0 {
+		m.requireNoError(m.setNodeState(decommissioned, directory.NodeDecommissioning))
+	}
+	m.directory, m.downNodes = m.directory.MakeSuccessor(), lostNodes
+	system := &m.directory.Groups[kv.SystemGroupID]
+	system.Replicas = []kv.ReplicaID{system.FindReplica(1), system.FindReplica(2), kv.MakeReplicaID(full, m.directory.Version)}
+	m.setStoragePressure(full, wire.PressureDiskFull)
+	for range unchangedRoundCount {
+		m.now += roundInterval
+		next, err := m.planner.Plan(m.takeLoadReport(), lostNodes, m.now)
+		m.requireNoError(err)
+		m.directory = cmp.Or(next, m.directory)
+	}
+	replicas := m.directory.Groups[kv.SystemGroupID].Replicas
+	return replicas[slices.IndexFunc(replicas, func(id kv.ReplicaID) bool { return m.directory.AreInOneZone(id.Node(), full) })].Node()
+}
+
+func TestCopyToADiskThatFillsGetsAnotherReceiver(t *testing.T) {
+	for name, nodes := range map[string]struct{ actual, expected kv.NodeID }{
+		"decommission":                 {planBesideBlockedCopy(t, 3), 9},
+		"repair":                       {planBesideBlockedCopy(t, 0, 3), 9},
+		"decommission in another zone": {planBesideBlockedCopy(t, 2), 3},
+		"balancing":                    {planBesideBlockedCopy(t, 0), 6},
+	} {
+		if nodes.actual != nodes.expected {
+			t.Errorf("%s: node %d is listed, expected node %d", name, nodes.actual, nodes.expected)
+		}
+	}
 }

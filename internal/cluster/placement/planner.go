@@ -76,6 +76,7 @@ func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) 
 		if r.updateLeaseMode(); !d.Settings.IsBalancingPaused {
 			r.assignGroups()
 		}
+		r.redirectBlockedCopies()
 		r.evacuateGroups()
 		r.continueMerges()
 		r.moveReplicas()
