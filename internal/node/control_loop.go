@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -23,6 +22,9 @@ type controlLoop struct {
 	// hasJoinedInThisRun is false for an initial member, which every directory lists.
 	hasJoinedInThisRun bool
 	lossSigns          []parakvv1.LossSign
+
+	// isCheckingRollback is set while handleRollbackProof waits for a load report.
+	isCheckingRollback bool
 
 	livenessDueAt      time.Duration
 	hasLivenessChanged bool
@@ -48,11 +50,8 @@ func newControlLoop(n *Node, stored identity, storedDirectory control.StoredDire
 		Persist: func(state *liveness.State) {
 			c.persistLiveness(state, func() { n.liveness.ConfirmDurable(state, c.context.Now) })
 		},
-		OnChange: func() { c.hasLivenessChanged = true },
-		OnRollback: func(peer kv.NodeID, seen wire.Run) {
-			n.reportDataLoss(fmt.Errorf("%w: node %d saw run_id=%016x of incarnation %d reach log position %d, which incarnation %d, started at position %d, does not continue",
-				ErrDataLoss, peer, seen.ID, seen.Incarnation, seen.LogPosition, n.run.Incarnation, n.run.LogPosition))
-		},
+		OnChange:   func() { c.hasLivenessChanged = true },
+		OnRollback: c.handleRollbackProof,
 	})
 	c.loop = newLoop(n, n.config.ShardCount, c)
 	c.createTasks(storedDirectory)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // An abandoned node may hold commits that its groups have continued without, and proof
@@ -94,4 +95,26 @@ func (t *Tracker) RequestAcceptance(node kv.NodeID) bool {
 	}
 	t.getOrCreatePeer(node).isAcceptanceRequested.Store(true)
 	return true
+}
+
+// DeferRollback takes the arguments of Config.OnRollback, and reports whether an operator who repeats an
+// abandonment could still accept this run. The node is then not ready, and trusts no contact.
+func (t *Tracker) DeferRollback(witness kv.NodeID, seen wire.Run) bool {
+	sharesGroup := func(node kv.NodeID) bool { return t.getOrCreatePeer(node).replicaCount.Load() > 0 }
+	if seen.DiscontinuityID >= t.run.DiscontinuityID || !slices.ContainsFunc(t.abandonedNodes, sharesGroup) {
+		return false
+	}
+	if !t.hasDeferredRollback.Swap(true) {
+		t.dropContacts()
+	}
+	// The witness is reachable, so no report is to name it as a missing voter.
+	p := t.getOrCreatePeer(witness)
+	p.awaitingResponseSince = 0
+	p.suspected.Store(false)
+	return true
+}
+
+// IsAwaitingAcceptance holds from DeferRollback until the operator's call is durable. It is safe for any goroutine.
+func (t *Tracker) IsAwaitingAcceptance() bool {
+	return t.hasDeferredRollback.Load() && t.durableAcceptedID.Load() != t.run.DiscontinuityID
 }

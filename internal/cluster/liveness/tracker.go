@@ -105,6 +105,7 @@ type Tracker struct {
 	initialState           *State
 	restartingReplicaCount atomic.Int32
 	hasDroppedContacts     atomic.Bool
+	hasDeferredRollback    atomic.Bool
 
 	schedule // control loop only
 	ancestry
@@ -147,7 +148,7 @@ func (t *Tracker) getOrCreatePeer(id kv.NodeID) *peer {
 // IsReady reports whether the node has waited out the promises of its previous
 // run and has set its clock from a peer. Until then it must not vote or serve.
 func (t *Tracker) IsReady() bool {
-	return t.synchronized.Load() && t.config.ReadMonotonic() > t.startedAt+promiseDuration
+	return t.synchronized.Load() && t.config.ReadMonotonic() > t.startedAt+promiseDuration && !t.IsAwaitingAcceptance()
 }
 
 // IsIsolated reports whether the node has lost contact with both other zones, so

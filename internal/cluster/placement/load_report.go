@@ -37,6 +37,9 @@ func (s *LoadReport) Rebase(d *directory.Directory) *LoadReport {
 // GetNodeReport returns nil if the node did not respond.
 func (s *LoadReport) GetNodeReport(id kv.NodeID) *wire.NodeReport { return s.nodes[id] }
 
+// HasLeaseholder reports whether a node has reported the group's lease.
+func (s *LoadReport) HasLeaseholder(group kv.GroupID) bool { return s.groups[group] != nil }
+
 // isAvailable reports whether the node responded and is not about to be stopped.
 func (s *LoadReport) isAvailable(id kv.NodeID) bool {
 	node, report := s.Directory.FindNode(id), s.nodes[id]

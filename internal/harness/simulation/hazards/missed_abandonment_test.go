@@ -67,3 +67,57 @@ func TestSurvivorsOfAnAbandonmentNeedNoOperatorAfterAPowerLoss(t *testing.T) {
 	}
 	q.submitGet(key).requireRows(key + "=3")
 }
+
+// abandonBesideRolledBackNode abandons node 1 while node 2 is down, and starts node 2 on a disk
+// that lacks a run which node 3 has seen. It returns a key of those three nodes.
+func (q *restartSequence) abandonBesideRolledBackNode(kind simulation.DiskFault) (key string) {
+	abandoned, rolledBack, witness := q.cluster.Hosts[0], q.cluster.Hosts[1], q.cluster.Hosts[2]
+	key, q.observer = q.findKeyLedBy(abandoned), witness
+	olderDisk := rolledBack.CopyDisk()
+	killHosts(rolledBack)
+	q.restartHosts(rolledBack)
+	q.submitAdd(witness, key).awaitSuccess()
+	q.runFor(separationPeriod)
+	crashHosts(abandoned, rolledBack)
+	q.abandonNode(witness, abandoned)
+	rolledBack.InjectDiskFault(kind, olderDisk, 0)
+	rolledBack.Restart()
+	return key
+}
+
+func TestRolledBackNodeThatWasDownDuringAnAbandonmentWaitsForTheOperator(t *testing.T) {
+	for _, kind := range []simulation.DiskFault{simulation.DiskFileRestore, simulation.DiskVolumeRestore} {
+		t.Run(string(kind), func(t *testing.T) {
+			q := startRestartSequence(t, 4, *seed)
+			defer q.cluster.Close()
+			abandoned, rolledBack := q.cluster.Hosts[0], q.cluster.Hosts[1]
+			expectedID := rolledBack.GetID()
+			key := q.abandonBesideRolledBackNode(kind)
+			q.runFor(stepTimeout)
+			requireEqual(q.script, "node_id", rolledBack.GetID(), expectedID)
+			requireEqual(q.script, "is_ready", rolledBack.GetNode().IsReady(), false)
+			q.submitGet(key).requireError(reasonUnavailable)
+
+			q.abandonNode(rolledBack, abandoned)
+			q.awaitLeaseholder(key)
+			q.runFor(time.Second)
+			q.submitGet(key).requireRows(key + "=1")
+			q.healFaults()
+			requireEqual(q.script, "node_id", rolledBack.GetID(), expectedID)
+		})
+	}
+}
+
+func TestRolledBackNodeIsQuarantinedOnceTheAbandonedNodeIsReplaced(t *testing.T) {
+	q := startRestartSequence(t, 4, *seed)
+	defer q.cluster.Close()
+	abandoned, rolledBack := q.cluster.Hosts[0], q.cluster.Hosts[1]
+	previousID, olderDisk := rolledBack.GetID(), rolledBack.CopyDisk()
+	crashHosts(abandoned)
+	q.abandonNode(rolledBack, abandoned)
+	q.healFaults()
+	rolledBack.InjectDiskFault(simulation.DiskFileRestore, olderDisk, 0)
+	rolledBack.Restart()
+	q.waitUntil("the node quarantines its store", func() bool { return rolledBack.GetID() != previousID })
+	q.healFaults()
+}

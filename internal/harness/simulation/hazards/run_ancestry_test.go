@@ -104,7 +104,7 @@ func TestOriginalIsRejectedAfterAnAbandonmentThatAcceptedItsCopy(t *testing.T) {
 	q := startRestartSequence(t, 4, *seed)
 	defer q.cluster.Close()
 	abandoned, moved, absent := q.cluster.Hosts[0], q.cluster.Hosts[1], q.cluster.Hosts[3]
-	movedID, informed := moved.GetID(), q.cluster.Hosts[2]
+	key, informed := q.findKeyLedBy(abandoned), q.cluster.Hosts[2]
 	killHosts(abandoned, absent)
 	q.runFor(separationPeriod)
 	crashHosts(moved)
@@ -117,7 +117,12 @@ func TestOriginalIsRejectedAfterAnAbandonmentThatAcceptedItsCopy(t *testing.T) {
 	moved.InjectDiskFault(simulation.DiskVolumeRestore, originalDisk, 0)
 	q.restartHosts(moved, absent)
 	informed.Resume()
-	q.waitUntil("the original quarantines its store", func() bool { return moved.GetID() != movedID })
+	q.runFor(stepTimeout)
+	// It has the second remaining replica of key, so it keeps its store until the operator decides.
+	requireEqual(q.script, "is_ready", moved.GetNode().IsReady(), false)
+	requireEqual(q.script, "awaits_informed_node", slices.Contains(q.inspectReplica(key, moved).AwaitedNodes, informed.GetID()), true)
+	q.observer = informed
+	q.submitGet(key).requireError(reasonUnavailable)
 }
 
 func (q *restartSequence) findKeyLedBy(host *simulation.Host) string {
