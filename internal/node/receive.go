@@ -18,7 +18,7 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	if n.GetDirectory().DivergesFrom(header.DirectoryVersion, header.HistoryID) && !n.liveness.IsFenced(from) {
+	if n.GetDirectory().DivergesFrom(header.DirectoryVersion, header.HistoryID) {
 		return n.receiveDivergentFrame(from, header, encoded)
 	}
 	hasData := false

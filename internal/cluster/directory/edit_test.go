@@ -23,7 +23,7 @@ func sampleSuccessor(random *rand.Rand, current *Directory) *Directory {
 		case 2:
 			_ = next.RemoveGroup(group)
 		case 3:
-			next.Nodes[random.IntN(len(next.Nodes))].StoreID = random.Uint64()
+			next.Nodes[random.IntN(len(next.Nodes))].DrainedIncarnation = random.Uint32()
 		default:
 			if indexes := slices.Collect(next.IterateRangeIndexes(group)); pending == nil {
 				_ = next.RequestHandover(group, other, indexes[random.IntN(len(indexes)+1):])
