@@ -22,8 +22,4 @@ allows to skip versions. Discarding the caches instead would undo moves and hand
 
 ## Not covered
 
-If every node with the lost change is down until the survivors have changed the directory, they reuse its version, and the two branches mix later.
-[Skipping versions lost data](version-skip-quarantines-three-intact-nodes.md) and was reverted. `TestLostDirectoryChangeDoesNotReplaceALaterOne` is the expected failure.
-
-If the lost change added a node, the nodes that know it keep another list of members, and a later join reuses its ID.
-`TestNodeWithALostJoinInItsDirectoryFollowsTheSystemGroup` is the expected failure.
+If every node with the lost change was down until the survivors had changed the directory, [the history branched](directory-history-branches-at-abandonment.md).

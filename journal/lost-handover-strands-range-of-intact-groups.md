@@ -1,6 +1,6 @@
 # A lost handover leaves a range of intact groups unreadable
 
-**Found by** a model that wrote none of the code, testing abandonments on real processes. **It is open.**
+**Found by** a model that wrote none of the code, testing abandonments on real processes.
 
 ## Symptom
 
@@ -12,11 +12,11 @@ one range stayed unavailable, although none of its replicas had lost anything.
 The survivors reuse the lost directory versions, so they never fetch the lost changes, and route the range to its former group.
 No group reports the spans that it owns to the directory.
 
-## Attempts
+## Fix
 
-[Skipping the lost versions](version-skip-quarantines-three-intact-nodes.md) did not help, and lost data. A fix has to detect the branch, and
-rebuild the ranges and replicas of the directory from the groups' own state. That was not attempted.
+[Skipping the lost versions](version-skip-quarantines-three-intact-nodes.md) did not help, and lost data. The system group now
+[regains the lost changes before it accepts another](directory-history-branches-at-abandonment.md).
 
 ## Tests
 
-`TestRangeOfALostHandoverStaysReadable` is the expected failure.
+`TestRangeOfALostHandoverStaysReadable` failed before the fix.

@@ -25,4 +25,4 @@ The finder's script exits with 0.
 
 ## Cost
 
-A rolled-back node that was down during the abandonment still quarantines its store when a peer proves the rollback.
+A rolled-back node that was down during the abandonment [still quarantined its store](rolled-back-node-that-missed-abandonment-costs-majority.md) when a peer proved the rollback.

@@ -24,7 +24,5 @@ of replicas, and the directory does not record where its history branched.
 
 ## Cost
 
-A lost change can again replace a later one. `TestLostDirectoryChangeDoesNotReplaceALaterOne` is the expected failure.
-
-A full change still replaces a cache once the survivors have passed its version: every 256th change is full, and so is the first directory of a joined node.
-By reading, the same quarantine can then follow. That was not reproduced, and it is older than the skip.
+A lost change could again replace a later one, and a full change could still cause the same quarantine, until
+[the history stopped branching](directory-history-branches-at-abandonment.md).
