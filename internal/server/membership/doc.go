@@ -9,7 +9,8 @@
 //  2. The cluster exists once the initiator has saved its ID, which it does only
 //     after every initial member has saved a reservation.
 //  3. A reservation is released only after the initiator's store has reported
-//     that the attempt ended without a cluster.
+//     that the attempt ended without a cluster. If that store is lost, an attempt
+//     with all other initial members may replace it.
 //  4. A store's cluster ID never changes.
 //
 // An address or a store ID can be copied, so a random process ID identifies a run:

@@ -213,6 +213,28 @@ func TestInitializeCanBeRepeatedAfterACrashBeforeTheCommit(t *testing.T) {
 	}
 }
 
+func TestInitializeCanBeRepeatedAfterTheInitiatorHasLostItsDisk(t *testing.T) {
+	processes := startProcesses(t, 4)
+	initiator := processes[1]
+	initiator.crashAtSave(true, isCommit)
+	if _, err := initiator.initializeCluster(); err == nil {
+		t.Fatal("init succeeded despite the crash")
+	}
+	initiator.config.Record = nil
+	initiator.restart()
+
+	// The omitted member could have learned of the commit.
+	partial := processes[0].member.Load().record.reservation.directory.MakeSuccessor()
+	partial.Nodes[1].StoreID, partial.Nodes[3].StoreID = initiator.member.Load().storeID, 1
+	err := getError(processes[0].member.Load().Reserve(t.Context(), &parakvv1.ReserveRequest{Directory: codec.Append(nil, partial)}))
+	if status.Code(err) != codes.Aborted {
+		t.Fatalf("error=%v of a reservation without one initial member, expected ABORTED", err)
+	}
+	if response, err := processes[0].initializeCluster(); err != nil || requireOneCluster(t, processes) != response.ClusterId {
+		t.Fatalf("response=%v, error=%v", response, err)
+	}
+}
+
 func TestCommitSurvivesACrashOfTheInitiator(t *testing.T) {
 	processes := startProcesses(t, 3)
 	processes[1].crashAtSave(true, isCommit)

@@ -36,7 +36,7 @@ func (m *Member) Reserve(ctx context.Context, request *parakvv1.ReserveRequest) 
 	if m.record.clusterID != 0 {
 		return nil, newInitializedError(m.describeRecord(m.record))
 	}
-	if held := m.record.reservation; held != nil {
+	if held := m.record.reservation; held != nil && !held.isSupersededBy(&requested.directory) {
 		return nil, status.Errorf(codes.Aborted, "the node at address=%s is reserved by another init, which the node at address=%s has not finished",
 			m.config.Address, held.initiatorAddress)
 	}
@@ -44,6 +44,16 @@ func (m *Member) Reserve(ctx context.Context, request *parakvv1.ReserveRequest) 
 		return nil, err
 	}
 	return &parakvv1.ReserveResponse{}, convertFailure(m.saveRecord(record{storeID: m.storeID, reservation: requested}))
+}
+
+// isSupersededBy reports whether next has a new store at the initiator's address, and all other initial
+// members. Its attempt succeeds only if none of those has committed, so the lost initiator never gets a majority.
+func (r *reservation) isSupersededBy(next *directory.Directory) bool {
+	isOmitted := func(node directory.Node) bool {
+		return node.StoreID != r.initiatorStoreID && findStore(next, node.StoreID) == nil
+	}
+	return findStore(next, r.initiatorStoreID) == nil && slices.Contains(DescribeCluster(next).Addresses, r.initiatorAddress) &&
+		!slices.ContainsFunc(r.directory.Nodes, isOmitted)
 }
 
 // commitReservation adopts the existing cluster clusterID if the store is
