@@ -28,10 +28,19 @@ func (n *Node) CollectReadiness(done func(Readiness)) {
 		s.host.AddToReadiness(&readiness.Readiness)
 		readiness.LaggingCount += s.countMissingReplacements()
 	}, func() {
+		if n.hasPredecessor() {
+			readiness.LaggingCount = max(readiness.LaggingCount, 1) // Its replicas may be rebuilt on other nodes.
+		}
 		readiness.IsConnected = n.IsReady() && !n.IsIsolated()
 		readiness.IsDiskFull = n.liveness.GetStoragePressure(n.id).IsDiskFull()
 		done(readiness)
 	})
+}
+
+// hasPredecessor reports whether a group may still count a node whose disk this one has replaced.
+func (n *Node) hasPredecessor() bool {
+	d := n.GetDirectory()
+	return slices.ContainsFunc(d.Nodes, func(node directory.Node) bool { return d.FindNode(n.id).IsSuccessorOf(&node) })
 }
 
 // countMissingReplacements counts the shard's groups that may still need a voter on this
@@ -39,14 +48,11 @@ func (n *Node) CollectReadiness(done func(Readiness)) {
 func (s *shard) countMissingReplacements() (groupCount int) {
 	d := s.context.Directory
 	own := d.FindNode(s.node.id)
-	isPredecessor := func(node directory.Node) bool {
-		return node.ID < s.node.id && node.State == directory.NodeDisplaced && !node.Retired && node.Address == own.Address && node.Zone == own.Zone
-	}
-	if !slices.ContainsFunc(d.Nodes, isPredecessor) {
+	if !s.node.hasPredecessor() {
 		return 0
 	}
 	for _, group := range d.Groups {
-		isListed := slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return id.Node() == s.node.id || isPredecessor(*d.FindNode(id.Node())) })
+		isListed := slices.ContainsFunc(group.Replicas, func(id kv.ReplicaID) bool { return id.Node() == s.node.id || own.IsSuccessorOf(d.FindNode(id.Node())) })
 		if isListed && s.node.getShard(group.ID) == s && !s.host.IsVoter(group.ID) {
 			groupCount++
 		}

@@ -33,6 +33,11 @@ func (n *Node) IsMember() bool { return !n.Retired && n.State <= NodeDraining }
 // HasAddress reports whether the node is expected to run at its address.
 func (n *Node) HasAddress() bool { return !n.Retired && n.State != NodeDisplaced }
 
+// IsSuccessorOf reports whether the node has joined at the address and in the zone of other, which is being replaced.
+func (n *Node) IsSuccessorOf(other *Node) bool {
+	return other.ID < n.ID && !other.IsMember() && !other.Retired && other.Address == n.Address && other.Zone == n.Zone
+}
+
 // ListLeaseCandidates returns the group's replicas on active nodes, in order of
 // preference, or without any, those on decommissioning nodes. The caller must not modify them.
 func (d *Directory) ListLeaseCandidates(group kv.GroupID) []kv.ReplicaID {

@@ -113,6 +113,15 @@ func (p *Placer) restartDelayOfSilentZones() {
 	}
 }
 
+// isSuccessorStarting reports whether the node that displaced another is due to send its first
+// heartbeat. An earlier repair would put all replicas on its neighbors, from which they move back.
+func (p *Placer) isSuccessorStarting(displaced *directory.Node) bool {
+	return slices.ContainsFunc(p.loop.Directory.Nodes, func(node directory.Node) bool {
+		return node.IsSuccessorOf(displaced) && node.IsMember() && p.getHealth(&node) == placement.HealthUnknown &&
+			p.loop.Now-p.observedSince[node.ID] < livenessTimeout
+	})
+}
+
 func (p *Placer) getHealth(node *directory.Node) placement.Health {
 	now := p.loop.Now
 	if p.observedSince == nil {
@@ -128,6 +137,8 @@ func (p *Placer) getHealth(node *directory.Node) placement.Health {
 	heartbeatAt := p.loop.Liveness.GetLastHeartbeatTime(node.ID)
 	isDisplaced := node.State == directory.NodeDisplaced
 	switch {
+	case isDisplaced && p.isSuccessorStarting(node):
+		return placement.HealthUnknown
 	case node.Retired || slices.Contains(p.loop.Liveness.ListAbandonedNodes(), node.ID) || (isDisplaced && p.loop.Liveness.Watch(node.ID, now)):
 		return placement.HealthLost
 	case node.ID == p.loop.NodeID || (heartbeatAt != 0 && now-heartbeatAt < livenessTimeout):

@@ -111,6 +111,33 @@ func TestTwiceWipedNodeIsNotReadyBeforeItHasReplicas(t *testing.T) {
 	s.requireObstacle(wiped, "have not caught up")
 }
 
+func TestEmptiedNodeIsNotReadyWhileItsReplicasAreRebuiltOnAnother(t *testing.T) {
+	s := startScriptWith(t, quickRepair)
+	_, emptied, _ := s.getInitialMembers(bob)
+	offers := s.holdMessages(messages{class: snapshotOffers})
+	emptied.Wipe()
+	s.awaitLearner(nil)
+	s.restartHosts(emptied)
+	s.requireObstacle(emptied, "have not caught up")
+	offers.releaseMessages()
+	s.waitUntil("the node is ready", func() bool { return s.describeObstacle(emptied) == "" })
+}
+
+func TestEmptiedNodeGetsItsReplicasBackAfterASlowStart(t *testing.T) {
+	q := startRestartSequence(t, 6, *seed)
+	defer q.cluster.Close()
+	emptied := q.cluster.Hosts[4]
+	key := q.findKeyLedBy(emptied)
+	emptied.Wipe()
+	q.latestHeaders, q.cluster.Network.Interceptor = map[kv.NodeID]wire.FrameHeader{}, q.interceptFrame
+	held := q.holdMessages(messages{class: heartbeats, from: emptied})
+	emptied.Restart()
+	held.awaitMessage()
+	q.runFor(1500 * time.Millisecond)
+	q.healFaults()
+	requireEqual(q.script, "is_voter", containsHost(q.awaitLeaseholder(key).Voters, emptied.GetID()), true)
+}
+
 func TestNodeIsReadyWithoutTheReplicasOfAPredecessorInAnotherZone(t *testing.T) {
 	s := startRestartSequence(t, 3, *seed).script
 	defer s.cluster.Close()
