@@ -19,7 +19,7 @@ const maxRestoreClockLead = 10 * 365 * 24 * time.Hour
 // HoldHistory keeps timestamp readable for duration. Zero releases the hold.
 func (n *Node) HoldHistory(id uint64, timestamp hlc.Timestamp, duration time.Duration, done func(*parakvv1.Error)) {
 	hold := directory.HistoryHold{ID: id, Timestamp: timestamp, ExpiresAt: n.clock.Peek().Add(duration)}
-	n.changeMaintenance(func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
+	n.changeMaintenance(n.control.directoryCache.EditHistoryHolds, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
 		return current.ReplaceHistoryHold(hold, n.clock.Now())
 	}, done)
 }
@@ -27,7 +27,7 @@ func (n *Node) HoldHistory(id uint64, timestamp hlc.Timestamp, duration time.Dur
 // SetRestore closes the cluster for a restore, or opens it. It advances the clock
 // above minClusterTime first, so a node that receives the change observes that too.
 func (n *Node) SetRestore(restoreID uint64, isClosed bool, minClusterTime hlc.Timestamp, done func(*parakvv1.Error)) {
-	n.changeMaintenance(func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
+	n.changeMaintenance(n.control.directoryCache.EditDirectory, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
 		next, failure := current.SetRestore(restoreID, isClosed, max(n.clock.Now(), minClusterTime))
 		if failure != nil || (!isClosed && current.Maintenance.RestoreID == 0) {
 			return next, failure
@@ -101,8 +101,10 @@ func (n *Node) checkRestoreState(request *parakvv1.Request) *parakvv1.Error {
 	return nil
 }
 
-// changeMaintenance is EditDirectory for a change of Directory.Maintenance.
-func (n *Node) changeMaintenance(change func(*directory.Directory) (*directory.Directory, *parakvv1.Error), done func(*parakvv1.Error)) {
+// changeMaintenance passes a change of Directory.Maintenance to propose.
+func (n *Node) changeMaintenance(propose func(control.Edit, control.EffectCheck, func(error)),
+	change func(*directory.Directory) (*directory.Directory, *parakvv1.Error), done func(*parakvv1.Error),
+) {
 	if !n.IsReady() {
 		done(n.newNotReadyError())
 		return
@@ -115,7 +117,7 @@ func (n *Node) changeMaintenance(change func(*directory.Directory) (*directory.D
 		return next, nil
 	}
 	hasEffect := func(current, next *directory.Directory) bool { return current.Maintenance.IsEqual(&next.Maintenance) }
-	n.EditDirectory(edit, hasEffect, func(err error) {
+	propose(edit, hasEffect, func(err error) {
 		if errors.Is(err, control.ErrSystemGroupUnavailable) {
 			failure = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", err)
 		}

@@ -85,6 +85,7 @@ func (s *shard) handle(envelope *wire.Envelope) {
 		s.coordinator.HandlePush(envelope, push)
 	case (kind == wire.KindProgress || kind == wire.KindStale) && s.node.isRelayed(envelope):
 		s.send(envelope.Origin, *envelope)
+	case kind == wire.KindUpdateDirectory && envelope.Body.(*wire.UpdateDirectory).ChangesHistoryHolds && !s.node.control.directoryCache.AdmitHoldChange(s.context.Now):
 	case wire.IsFreshRead(envelope.Body):
 		s.host.HandleFreshRead(envelope)
 	default:

@@ -223,6 +223,8 @@ type UpdateDirectory struct {
 	command.UpdateDirectory
 	// AbandonedNodes are those that the sender's directory records after the change.
 	AbandonedNodes []kv.NodeID
+	// ChangesHistoryHolds gives the change a lower priority than those of repair and placement.
+	ChangesHistoryHolds bool
 }
 
 func (*UpdateDirectory) GetKind() Kind { return KindUpdateDirectory }
@@ -230,4 +232,5 @@ func (*UpdateDirectory) GetKind() Kind { return KindUpdateDirectory }
 func (m *UpdateDirectory) Code(c *codec.Codec) {
 	m.UpdateDirectory.Code(c)
 	codec.UintSlice(c, &m.AbandonedNodes)
+	c.Bool(&m.ChangesHistoryHolds)
 }

@@ -47,6 +47,7 @@ type DirectoryCache struct {
 	loop   *Loop
 	config DirectoryConfig
 	StoredDirectory
+	holdPriority
 	requestedAt time.Duration
 	// isFlushing is set while the publication of committed waits for a flush.
 	isFlushing bool

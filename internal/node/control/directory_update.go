@@ -16,12 +16,26 @@ import (
 // updateDirectory proposes a successor of the cached directory. Once done is
 // called with true, the cache has that or a competing version.
 func (c *DirectoryCache) updateDirectory(next *directory.Directory, deadline time.Duration, done func(hasResponse bool)) {
+	c.proposeChange(next, false, deadline, done)
+}
+
+func (c *DirectoryCache) proposeChange(next *directory.Directory, changesHolds bool, deadline time.Duration, done func(hasResponse bool)) {
+	startedAt := c.loop.Now
+	updatePriority := func(isAccepted bool) {
+		if !changesHolds && isAccepted {
+			c.resumeHoldChanges()
+		} else if !changesHolds {
+			c.deferHoldChanges(startedAt, c.loop.Now)
+		}
+	}
 	committed := c.committed
 	if next.Version != committed.Version+1 {
+		updatePriority(false)
 		c.loop.Post(func() { c.runAfterPublication(func() { done(true) }) })
 		return
 	}
 	request := makeUpdateRequest(next.Version, next, next.EncodeChange(committed))
+	request.ChangesHistoryHolds = changesHolds
 	if c.changes.CountBytes()+len(request.Change) > limits.MaxDirectoryBytes {
 		// A full change replaces the earlier ones, which are in the system group's checkpoint.
 		request.Change = next.EncodeFullChange()
@@ -33,6 +47,7 @@ func (c *DirectoryCache) updateDirectory(next *directory.Directory, deadline tim
 	}
 	c.callSystemGroup(request, deadline, func(result *wire.DirectoryResult) {
 		if result == nil || result.Version >= committed.Version {
+			updatePriority(result != nil && result.IsAccepted)
 			done(result != nil)
 			return
 		}
@@ -115,11 +130,26 @@ func (c *DirectoryCache) FinishHandovers() {
 	}
 }
 
+// Edit returns a successor of current.
+type Edit func(current *directory.Directory) (*directory.Directory, error)
+
+// EffectCheck reports whether current has the effect of the Edit that returned next.
+type EffectCheck func(current, next *directory.Directory) bool
+
 // EditDirectory proposes the successor that edit returns until hasEffect holds for
 // the system group's directory. It proposes even if the cached directory has the
 // effect, since that may be stale, and reports an error of edit only for a refreshed directory.
 // Any goroutine may call it, and it calls the functions on the loop.
-func (c *DirectoryCache) EditDirectory(edit func(*directory.Directory) (*directory.Directory, error), hasEffect func(current, next *directory.Directory) bool, done func(error)) {
+func (c *DirectoryCache) EditDirectory(edit Edit, hasEffect EffectCheck, done func(error)) {
+	c.proposeEdit(edit, hasEffect, false, done)
+}
+
+// EditHistoryHolds is EditDirectory for a change that yields to repair and placement.
+func (c *DirectoryCache) EditHistoryHolds(edit Edit, hasEffect EffectCheck, done func(error)) {
+	c.proposeEdit(edit, hasEffect, true, done)
+}
+
+func (c *DirectoryCache) proposeEdit(edit Edit, hasEffect EffectCheck, changesHolds bool, done func(error)) {
 	deadline := c.loop.ReadMonotonic() + directoryUpdateTimeout
 	isRefreshed := false
 	var attempt func()
@@ -138,7 +168,7 @@ func (c *DirectoryCache) EditDirectory(edit func(*directory.Directory) (*directo
 			})
 			return
 		}
-		c.updateDirectory(next, deadline, func(hasResponse bool) {
+		c.proposeChange(next, changesHolds, deadline, func(hasResponse bool) {
 			switch {
 			case !hasResponse:
 				done(c.newUnavailableError())

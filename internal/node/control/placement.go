@@ -76,7 +76,9 @@ func (p *Placer) startPlanIfDue() {
 				p.isPlanning, p.nextPlanAt = false, p.loop.Now+interval
 			}
 			if next == nil || p.loop.Directory != s.Directory {
-				finishRound(false)
+				if finishRound(false); next != nil {
+					p.cache.deferHoldChanges(now, p.nextPlanAt+p.loop.Now-now)
+				}
 				return
 			}
 			p.loop.Logger.Info("placement changes the directory", "directory_version", next.Version,
