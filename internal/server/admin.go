@@ -46,6 +46,8 @@ func (s *Server) collectNodeStatus(ctx context.Context) (*parakvv1.GetNodeStatus
 		if response, err = frontend.WaitForCallback(ctx, d.backend, d.node.CollectStatus); err != nil {
 			return nil, err
 		}
+	} else if member := s.member.Load(); member != nil {
+		response.ClusterId = member.GetClusterID()
 	}
 	response.Address, response.Zone = s.address, s.config.Zone
 	addResourceUsage(response)

@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"html"
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -286,4 +288,23 @@ func TestAlertRulesAndManualAgreeWithTheExportedMetrics(t *testing.T) {
 	requireAll(`((?:event|stage)="\w+")`, string(rules), "/metrics", exported, `NAME`)
 	requireAll(`# TYPE (parakv_\w+)`, exported, "docs/monitoring.md", string(manual), "`NAME[`{]")
 	requireAll(`alert: (\w+)`, string(rules), "docs/monitoring.md", string(manual), "`NAME`")
+}
+
+func TestStatusAdvisesNoInitForANodeThatWaitsToRejoin(t *testing.T) {
+	cluster := startClusterWithData(t, servertest.Options{})
+	dataDirectory := cluster.GetConfig(0).DataDirectory
+	waitUntil(t, func() error { return getError(os.Stat(filepath.Join(dataDirectory, "peers.json"))) })
+	for index := range cluster.Endpoints {
+		requireNoError(t, cluster.StopNode(index))
+	}
+	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(dataDirectory, "store")), cluster.RestartNode(0)))
+	var pool adminclient.Pool
+	defer pool.Close()
+	waitUntil(t, func() error {
+		report, err := clusterstatus.Collect(t.Context(), &pool, cluster.Endpoints, 0)
+		if err == nil && !strings.Contains(report.Problems[0], "wait to join cluster") {
+			return fmt.Errorf("problems=%q, expected the cluster that the node waits to join", report.Problems)
+		}
+		return err
+	})
 }

@@ -48,7 +48,7 @@ func Collect(ctx context.Context, pool *adminclient.Pool, endpoints []string, wi
 		if report.ReachableNodeCount == 0 {
 			return nil, describeErr
 		}
-		report.Problems = append(report.Problems, "no endpoint is in a cluster; create one with 'parakv init'")
+		report.Problems = append(report.Problems, describeWaitingEndpoints(samples))
 		return &report.Report, nil
 	}
 	var addresses []string
@@ -61,6 +61,16 @@ func Collect(ctx context.Context, pool *adminclient.Pool, endpoints []string, wi
 	}
 	report.addGroups(groups)
 	return &report.Report, nil
+}
+
+// describeWaitingEndpoints advises no second cluster where an endpoint knows of one.
+func describeWaitingEndpoints(samples []nodeSample) string {
+	for _, sample := range samples {
+		if clusterID := sample.response.GetStatus().GetClusterId(); clusterID != 0 {
+			return fmt.Sprintf("the endpoints are starting, or wait to join cluster %016x; start its other nodes, or pass one as an endpoint", clusterID)
+		}
+	}
+	return "no endpoint is in a cluster; start the nodes of an existing one, or create one with 'parakv init'"
 }
 
 // sampleLatestMembers samples members. It starts again if one of them has a later directory with

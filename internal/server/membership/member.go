@@ -145,6 +145,9 @@ func (m *Member) getRecord() (record, error) {
 	return m.record, m.failure
 }
 
+// GetClusterID returns zero until the store belongs to a cluster, or waits to join one.
+func (m *Member) GetClusterID() uint64 { return m.describeSelf().ClusterId }
+
 // getNode returns nil until AttachNode has succeeded.
 func (m *Member) getNode() Node {
 	m.mutex.Lock()
