@@ -127,5 +127,10 @@ func (s *Submission) AdmitWait() bool {
 	return s.isWaiting
 }
 
+// AdmitRows implements coordinator.RowLimiter. Only the node calls it.
+func (s *Submission) AdmitRows(responseBytes int) *parakvv1.Error {
+	return coordinator.AdmitRows(s.Caller, responseBytes)
+}
+
 // Release implements coordinator.Caller. Only the node calls it.
 func (s *Submission) Release() { s.Caller.Release() }

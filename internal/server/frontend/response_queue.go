@@ -87,16 +87,21 @@ func (r *requestStream) queueResponse(response *parakvv1.Response, requestBytes 
 	r.wakeSender()
 }
 
-// admitResponse requires mutex. It rejects only reads outside transactions, because the error of a step implies an abort.
+// admitResponse requires mutex. It rejects only reads outside transactions. The error
+// of a step implies an abort, so the coordinator asks for those through streamRequest.AdmitRows.
 func (r *requestStream) admitResponse(response *parakvv1.Response, responseBytes int) *parakvv1.Error {
-	switch {
-	case response.GetGet() == nil && response.GetScan() == nil:
+	if response.GetGet() == nil && response.GetScan() == nil {
 		return nil
-	case r.unsentBytes > shedUnsentBytes:
-		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream's unsent_bytes=%d exceeds %d", r.unsentBytes, shedUnsentBytes)
-	default:
-		return r.account.budget.admitRows(responseBytes)
 	}
+	return r.admitRows(responseBytes)
+}
+
+// admitRows requires mutex.
+func (r *requestStream) admitRows(responseBytes int) *parakvv1.Error {
+	if r.unsentBytes > shedUnsentBytes {
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream's unsent_bytes=%d exceeds %d", r.unsentBytes, shedUnsentBytes)
+	}
+	return r.account.budget.admitRows(responseBytes)
 }
 
 // addUnsentBytes requires mutex.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/node"
 )
@@ -53,6 +54,16 @@ func (r *streamRequest) Respond(response *parakvv1.Response) {
 		endedID = step.TransactionId
 	}
 	r.stream.queueResponse(response, r.submission.RequestBytes, endedID)
+}
+
+// AdmitRows implements coordinator.RowLimiter.
+func (r *streamRequest) AdmitRows(responseBytes int) *parakvv1.Error {
+	if budget.IsSmall(responseBytes) {
+		return nil
+	}
+	r.stream.mutex.Lock()
+	defer r.stream.mutex.Unlock()
+	return r.stream.admitRows(responseBytes)
 }
 
 // Release implements coordinator.Caller.

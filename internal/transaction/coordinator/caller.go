@@ -22,6 +22,20 @@ type WaitLimiter interface {
 	AdmitWait() bool
 }
 
+// RowLimiter is a Caller that limits the rows that wait to be sent.
+type RowLimiter interface {
+	// AdmitRows precedes the response to the read of a step. Its error aborts the transaction.
+	AdmitRows(responseBytes int) *parakvv1.Error
+}
+
+// AdmitRows returns nil unless caller is a RowLimiter that rejects the response.
+func AdmitRows(caller Caller, responseBytes int) *parakvv1.Error {
+	if limiter, isLimited := caller.(RowLimiter); isLimited {
+		return limiter.AdmitRows(responseBytes)
+	}
+	return nil
+}
+
 // admitWait returns the error of a request that may not wait for a lock, or nil.
 func (c *Coordinator) admitWait(caller Caller) *parakvv1.Error {
 	if limiter, isLimited := caller.(WaitLimiter); !isLimited || limiter.AdmitWait() {

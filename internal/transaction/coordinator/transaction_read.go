@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 )
@@ -174,8 +175,18 @@ func (t *transaction) respondToGet(indexes []int) {
 		byteCount += len(entry.write.Key) + len(version.Value)
 	}
 	if t.admitRead(parakvv1.CheckLimit("read_bytes", byteCount, parakvv1.MaxReadBytes), 0, 0) {
-		t.takeStep().succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Get{Get: response}})
+		t.respondWithRows(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Get{Get: response}})
 	}
+}
+
+// respondWithRows ends the running step. It aborts if the caller has no room for response.
+func (t *transaction) respondWithRows(response *parakvv1.TransactionStepResponse) {
+	if failure := AdmitRows(t.steps[0].caller, response.SizeVT()); failure != nil {
+		t.context.Metrics.Count(metrics.RequestShed)
+		t.abort(failure)
+		return
+	}
+	t.takeStep().succeed(response)
 }
 
 func (t *transaction) runScan(s *step) {
@@ -205,7 +216,7 @@ func (t *transaction) runScan(s *step) {
 		c.convertPage(p, func(response *parakvv1.ScanResponse) {
 			if t := c.findOpenTransaction(id); t != nil {
 				t.recordToken(response.NextPageToken)
-				t.takeStep().succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Scan{Scan: response}})
+				t.respondWithRows(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Scan{Scan: response}})
 				t.runSteps()
 			}
 		})

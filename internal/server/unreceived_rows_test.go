@@ -1,0 +1,48 @@
+package server_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+func TestMultiplexShedsReadsOfTransactionsByAbortingThem(t *testing.T) {
+	const readCount = 300
+	runOnBothStreams(t, func(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) {
+		node, key := connectSharedNode(t), newKeyFactory()
+		node.commitPuts(makePut(key("large"), strings.Repeat("v", parakvv1.MaxValueBytes)))
+		readerID, otherID := node.createTransactionID(key("reader")), node.createTransactionID(key("other"))
+		requests := []*parakvv1.Request{
+			makeStepRequest(otherID, makeLongBegin(), makeWriteStep(makePut(key("other"), "v"))),
+			makeStepRequest(readerID, makeLongBegin(), makeWriteStep(makePut(key("reader"), "v"))),
+		}
+		for range readCount {
+			requests = append(requests, makeStepRequest(readerID, nil, makeGetStep(key("large"))))
+		}
+		requests = append(requests, makeStepRequest(readerID, nil, makeCommitStep()))
+		for index, request := range requests[1:] {
+			request.GetStep().StepNumber = uint32(index + 1)
+		}
+		countShedRequests := func() uint64 {
+			return node.waitForStatus((*parakvv1.GetNodeStatusResponse).GetInitialized).EventCounts["request_shed"]
+		}
+		previousCount := countShedRequests()
+		sendRequests(t, stream, requests...)
+		waitUntil(t, func() error {
+			if countShedRequests() == previousCount {
+				return errors.New("no read was rejected")
+			}
+			return nil
+		})
+
+		if commit := receiveResponses(t, stream, len(requests))[len(requests)-1]; commit.GetError().GetReason() != parakvv1.ErrorReason_ERROR_REASON_OVERLOADED {
+			t.Fatalf("the commit behind the rejected read has response=%v, expected OVERLOADED", commit)
+		}
+		sendRequests(t, stream, makeStepRequest(otherID, nil, makeCommitStep()))
+		receiveResponses(t, stream, 1)
+		node.requireValue(key("reader"), "")
+		node.requireValue(key("other"), "v")
+	})
+}
