@@ -20,7 +20,7 @@ A node also has at most 32,768 gRPC calls, plus one for each connection.
 `TestMultiplexShedsReadsThatTheClientDoesNotReceive` failed once on busy cores before this change: it relied on reads waiting for an
 open writer, which they pass. Its client reads only after the first rejection.
 
-**Cost.** A closed connection makes its unanswered commits ambiguous. That also hits a client that uploads over 384 MiB to one node at once.
+**Cost.** A closed connection makes its unanswered commits ambiguous. That also hit [a burst of uploads](burst-of-unary-commits-closes-grpc-connection.md).
 
 **Not covered.** Connections keep up to a few hundred KiB of buffers, and a gRPC stream up to 64 KiB of responses below 1 KiB. Only
 the numbers of connections and calls bound those.

@@ -3,9 +3,12 @@ package server_test
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,31 +25,39 @@ const (
 	maxBufferedBytes  = 384 << 20
 )
 
+var getIncompleteMessage = sync.OnceValue(func() []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, parakvv1.MaxMessageBytes), make([]byte, parakvv1.MaxMessageBytes-1)...)
+})
+
+func makeIncompleteCall(t *testing.T, method string) *http.Request {
+	lastByte, lastByteWriter := io.Pipe()
+	t.Cleanup(func() { lastByteWriter.Close() })
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+sharedCluster.Endpoints[0]+method,
+		io.MultiReader(bytes.NewReader(getIncompleteMessage()), lastByte))
+	requireNoError(t, err)
+	request.Header.Set("Content-Type", "application/grpc")
+	request.Body = struct {
+		io.Reader
+		io.Closer
+	}{request.Body, lastByte}
+	return request
+}
+
 func TestIncompleteMessagesAreBoundedAcrossConnections(t *testing.T) {
-	incomplete := append(binary.BigEndian.AppendUint32([]byte{0}, parakvv1.MaxMessageBytes), make([]byte, parakvv1.MaxMessageBytes-1)...)
 	// Each function returns another that sends the message, and returns once the node has closed the connection.
 	for name, connect := range map[string]func(t *testing.T) func(){
 		"direct": func(t *testing.T) func() {
 			socket := openDirectStream(t, sharedCluster.Endpoints[0]).socket
 			requireNoError(t, socket.SetDeadline(time.Time{}))
 			return func() {
-				_, _ = socket.Write(incomplete[1:])
+				_, _ = socket.Write(getIncompleteMessage()[1:])
 				_, _ = io.Copy(io.Discard, socket)
 			}
 		},
 		"gRPC": func(t *testing.T) func() {
 			transport := &http.Transport{Protocols: new(http.Protocols)}
 			transport.Protocols.SetUnencryptedHTTP2(true)
-			lastByte, lastByteWriter := io.Pipe()
-			t.Cleanup(func() { lastByteWriter.Close() })
-			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+sharedCluster.Endpoints[0]+parakvv1.KeyValue_Get_FullMethodName,
-				io.MultiReader(bytes.NewReader(incomplete), lastByte))
-			requireNoError(t, err)
-			request.Header.Set("Content-Type", "application/grpc")
-			request.Body = struct {
-				io.Reader
-				io.Closer
-			}{request.Body, lastByte}
+			request := makeIncompleteCall(t, parakvv1.KeyValue_Multiplex_FullMethodName)
 			return func() {
 				if response, err := transport.RoundTrip(request); err == nil {
 					response.Body.Close()
@@ -116,4 +127,27 @@ func TestInputOfEndedCallsLeavesTheBufferBudget(t *testing.T) {
 		requireFailure(t, err, codes.InvalidArgument, parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT)
 	}
 	requireNoError(t, getError(node.Get(t.Context(), &parakvv1.GetRequest{Keys: [][]byte{key("a")}})))
+}
+
+func TestConcurrentUploadsAreRefusedWithoutClosingTheirConnection(t *testing.T) {
+	transport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	const excessCount, uploadCount = 2, maxBufferedBytes/parakvv1.MaxMessageBytes + 2
+	results := make(chan error, uploadCount)
+	for index := range uploadCount {
+		method := []string{parakvv1.KeyValue_CommitBatch_FullMethodName, parakvv1.KeyValue_Transact_FullMethodName}[index%2]
+		request := makeIncompleteCall(t, method)
+		go func() {
+			response, err := transport.RoundTrip(request)
+			if err == nil {
+				if response.Body.Close(); response.Header.Get("Grpc-Status") != strconv.Itoa(int(codes.ResourceExhausted)) {
+					err = fmt.Errorf("header=%v, expected RESOURCE_EXHAUSTED", response.Header)
+				}
+			}
+			results <- err
+		}()
+	}
+	for range excessCount {
+		requireNoError(t, <-results)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -44,5 +45,34 @@ func TestMultiplexShedsReadsOfTransactionsByAbortingThem(t *testing.T) {
 		receiveResponses(t, stream, 1)
 		node.requireValue(key("reader"), "")
 		node.requireValue(key("other"), "v")
+	})
+}
+
+func TestUnreadInputKeepsNoTransactionOfASilentClientOpen(t *testing.T) {
+	runOnBothStreams(t, func(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) {
+		node, key := connectSharedNode(t), newKeyFactory()
+		node.commitPuts(makePut(key("large"), strings.Repeat("v", parakvv1.MaxValueBytes)))
+		waitForLocks(t, sharedCluster, false)
+		begin := makeLongBegin()
+		begin.SendsHeartbeats = true
+		requests := []*parakvv1.Request{makeStepRequest(node.createTransactionID(key("a")), begin, makeWriteStep(makePut(key("a"), "v")))}
+		for range 64 {
+			requests = append(requests, makeGetRequest(key("large")))
+		}
+		sendRequests(t, stream, requests...)
+		// The node reads none of these requests while its responses wait, but their arrival counts.
+		const heartbeatCount = 40
+		for range heartbeatCount {
+			time.Sleep(50 * time.Millisecond)
+			sendRequests(t, stream, makeGetRequest(key("absent")))
+		}
+		waitForLocks(t, sharedCluster, true)
+		waitForLocks(t, sharedCluster, false)
+		// The stream is intact, so it was not its failure that released the lock.
+		for responseCount := 0; responseCount < len(requests)+heartbeatCount; {
+			frame, err := stream.Recv()
+			requireNoError(t, err)
+			responseCount += len(frame.Responses)
+		}
 	})
 }

@@ -208,13 +208,12 @@ func (s *Socket) waitUntilWritable(timeout time.Duration) {
 // each, until the connection pauses. Only the Stream may call it.
 func (s *Socket) DelayAcknowledgements() { disableQuickAcknowledgement(s.descriptor) }
 
-// HasUnreadInput reports whether an open Socket has bytes that its Poller has not read yet.
-func (s *Socket) HasUnreadInput() bool {
+// CountUnreadBytes returns the bytes that the Poller has not read yet, or zero for a closed Socket.
+func (s *Socket) CountUnreadBytes() int {
 	s.writeMutex.RLock()
 	defer s.writeMutex.RUnlock()
-	// Poll ignores the negative descriptor of a closed Socket.
-	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLIN}}, 0)
-	return readyCount > 0
+	byteCount, _ := unix.IoctlGetInt(s.descriptor, unreadBytesRequest)
+	return byteCount
 }
 
 // End stops reading and writing, and makes WaitUntilEnded return the first cause.

@@ -16,6 +16,8 @@ const maxRawTransferBytes = 256 << 10
 // watchedEventKey replaces the descriptor in the events of Poller.WatchEvent.
 const watchedEventKey = -1
 
+const unreadBytesRequest = unix.TIOCINQ
+
 // systemPoller is an epoll instance with an eventfd and a timerfd. Both are
 // edge-triggered and never read. Its calls are raw, because an ordinary system
 // call wakes the runtime's monitor thread, which then polls every 20 µs.

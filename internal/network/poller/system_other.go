@@ -12,6 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// unreadBytesRequest is the ioctl FIONREAD.
+const unreadBytesRequest = 0x4004667f
+
 // systemPoller uses poll and a pipe. Its timeouts are whole milliseconds.
 type systemPoller struct {
 	pipe  [2]int

@@ -84,7 +84,7 @@ func (m *deliveryMonitor) runCheck() {
 	}
 	m.lastSentCount = sentCount
 	// Unread input shows that this node's loop is blocked, and not the connection.
-	hasInput := m.socket.HasUnreadInput() || m.hasInput.Swap(false)
+	hasInput := m.socket.CountUnreadBytes() > 0 || m.hasInput.Swap(false)
 	if m.silentCheckCount++; hasInput || sentCount == deliveredCount {
 		m.silentCheckCount = 0
 	}

@@ -45,6 +45,7 @@ type directStream struct {
 	// Whoever sets isFlushing owns output.
 	needsFlush, isFlushing atomic.Bool
 	output                 []byte
+	writtenBytes           atomic.Int64
 }
 
 // unflushedStreams has the streams with queued responses. Each loop flushes them
@@ -97,7 +98,10 @@ func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
 	}
 	stream.account = f.openBufferAccount(connection.RemoteAddr(), stream.socket.End)
 	defer stream.account.close()
-	stream.hasPendingInput = stream.socket.HasUnreadInput
+	stream.getTraffic = func() streamTraffic {
+		unreadBytes := stream.socket.CountUnreadBytes()
+		return streamTraffic{hasUnreadInput: unreadBytes > 0, inputBytes: unreadBytes, outputBytes: stream.writtenBytes.Load()}
+	}
 	if release, err := stream.open(f, b, role, stream.scheduleFlush); err == nil {
 		defer release()
 		defer stream.rollBackOpenTransactions()
@@ -271,6 +275,7 @@ func (s *directStream) writeOutput(data []byte, timeout time.Duration) []byte {
 		s.socket.End(err)
 		return nil
 	}
+	s.writtenBytes.Add(int64(byteCount))
 	return data[byteCount:]
 }
 

@@ -32,10 +32,17 @@ type grpcConnection struct {
 	mutex sync.Mutex
 	// streams has each call's stream until it ends on the wire. gRPC buffers its input until then, also after the call.
 	streams map[uint32]*streamInput
+	// refusedBytes is the undecoded input of refused calls, which is released once they end.
+	refusedBytes int
 }
 
 // streamInput counts the messages of one stream, with their prefixes.
-type streamInput struct{ receivedBytes, undecodedBytes int }
+type streamInput struct {
+	receivedBytes, undecodedBytes int
+	// refuse is nil if the call cannot be refused.
+	refuse    func()
+	isRefused bool
+}
 
 // streamIDKey is the context key of a call's stream ID.
 type streamIDKey struct{}
@@ -136,6 +143,7 @@ func (c *grpcConnection) addInput(streamID uint32, byteCount int) {
 		stream.receivedBytes += max(byteCount, 0)
 		stream.undecodedBytes += byteCount
 		c.account.addBytes(byteCount)
+		c.limitUpload(stream, byteCount)
 	}
 }
 
@@ -144,21 +152,20 @@ func (c *grpcConnection) endStream(streamID uint32) {
 	defer c.mutex.Unlock()
 	if stream := c.streams[streamID]; stream != nil {
 		c.account.addBytes(-stream.undecodedBytes)
+		c.limitUpload(stream, -stream.undecodedBytes)
 		delete(c.streams, streamID)
 	}
 }
 
-// makeUploadDetector returns a function that reports whether the call of ctx has received bytes since its previous result.
-func makeUploadDetector(ctx context.Context) func() bool {
-	c, streamID, previousBytes := getConnection(ctx), ctx.Value(streamIDKey{}).(uint32), 0
-	return func() (isUploading bool) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if stream := c.streams[streamID]; stream != nil {
-			isUploading, previousBytes = stream.receivedBytes > previousBytes, stream.receivedBytes
-		}
-		return isUploading
+// getTraffic takes the context of a call.
+func (c *grpcConnection) getTraffic(ctx context.Context, hasUnreadInput bool) streamTraffic {
+	traffic := streamTraffic{hasUnreadInput: hasUnreadInput, outputBytes: c.outputOffset.Load()}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if stream := c.streams[ctx.Value(streamIDKey{}).(uint32)]; stream != nil {
+		traffic.inputBytes = stream.receivedBytes
 	}
+	return traffic
 }
 
 // inputObserver is the stats.Handler that reports each decoded message to its grpcConnection.

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -71,7 +72,11 @@ func (f *Frontend) startCall(ctx context.Context, call *tap.Info) (context.Conte
 		f.callCount.Add(-1)
 		connection.callCount.Add(-1)
 	})
-	return connection.trackCall(ctx), nil
+	ctx = connection.trackCall(ctx)
+	if method := call.FullMethodName; strings.HasPrefix(method, "/"+parakvv1.KeyValue_ServiceDesc.ServiceName+"/") && method != parakvv1.KeyValue_Multiplex_FullMethodName {
+		ctx = connection.allowRefusal(ctx)
+	}
+	return ctx, nil
 }
 
 // checkClusterID takes the values of parakvv1.ClusterIDMetadataKey. Before the node runs, the handlers reject calls themselves.

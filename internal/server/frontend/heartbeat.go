@@ -16,23 +16,39 @@ const (
 	maxSilentCheckCount    = 16
 )
 
+// streamTraffic is a sample of a stream's transport.
+type streamTraffic struct {
+	hasUnreadInput bool
+	// inputBytes rises when input arrives and stays unread, and outputBytes when the socket accepts output.
+	inputBytes  int
+	outputBytes int64
+}
+
+// showsLiveClient requires mutex. Unread input may hold back heartbeats, so it counts as one, unless
+// it is unread because the client has stopped receiving.
+func (r *requestStream) showsLiveClient(previous, current streamTraffic) bool {
+	isReceiving := r.unsentBytes <= pauseUnsentBytes || current.outputBytes > previous.outputBytes
+	return current.inputBytes > previous.inputBytes || (current.hasUnreadInput && isReceiving)
+}
+
 // watchHeartbeats runs while the stream has open transactions. A paused or partitioned
 // client does not close its connection, and would keep its locks until the idle timeout.
 func (r *requestStream) watchHeartbeats() {
 	if r.connection != nil {
 		defer r.connection.watchSilence(r.abortOpenTransactions)()
 	}
+	var previous streamTraffic
 	for silentCheckCount, isWatching := 0, true; isWatching; {
 		time.Sleep(heartbeatCheckInterval)
-		hasPendingInput := r.hasPendingInput()
+		traffic := r.getTraffic()
 		var silentIDs []string
 		r.mutex.Lock()
-		if silentCheckCount++; r.hasReceived.Swap(false) || hasPendingInput {
+		if silentCheckCount++; r.hasReceived.Swap(false) || r.showsLiveClient(previous, traffic) {
 			silentCheckCount = 0
 		} else if silentCheckCount == maxSilentCheckCount {
 			silentIDs = r.transactions.takeHeartbeatIDs()
 		}
-		isWatching = len(r.transactions) > 0
+		previous, isWatching = traffic, len(r.transactions) > 0
 		r.isWatchingHeartbeats = isWatching
 		r.mutex.Unlock()
 		for _, id := range silentIDs {

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -59,7 +60,7 @@ func findTransactionID(message decodableMessage, encoded []byte) (transactionID 
 func (s *keyValueService) receiveWithinLimits(ctx context.Context, receive func(any) error, message any) error {
 	denial, _ := ctx.Value(denialKey{}).(*parakvv1.Error)
 	limited := limitedMessage{message: message, rejection: denial}
-	if err := receive(&limited); limited.rejection == nil {
+	if err := receiveUnlessRefused(ctx, receive, &limited); errors.Is(err, errUploadRefused) || limited.rejection == nil {
 		return err
 	}
 	if len(limited.transactionID) == 0 {

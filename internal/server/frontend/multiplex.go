@@ -30,8 +30,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	defer context.AfterFunc(stream.Context(), func() { requests.fail(status.FromContextError(stream.Context().Err()).Err()) })()
 	requests.connection = getConnection(stream.Context())
 	var isSubmitting atomic.Bool
-	isUploading := makeUploadDetector(stream.Context())
-	requests.hasPendingInput = func() bool { return isUploading() || isSubmitting.Load() }
+	requests.getTraffic = func() streamTraffic { return requests.connection.getTraffic(stream.Context(), isSubmitting.Load()) }
 	// Returning cancels the stream, which ends the receiver.
 	go receiveFrames(stream, requests, &isSubmitting)
 	for err == nil {

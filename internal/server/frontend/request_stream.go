@@ -57,9 +57,9 @@ type requestStream struct {
 	pinged wakeup
 	// readingLoop reads the stream. It is node.AnyLoop if a goroutine does.
 	readingLoop int
-	// hasReceived is set when input arrives, and cleared by watchHeartbeats. hasPendingInput reports input that has not set it yet.
-	hasReceived     atomic.Bool
-	hasPendingInput func() bool
+	// hasReceived is set when input arrives, and cleared by watchHeartbeats. getTraffic also covers input that has not set it yet.
+	hasReceived atomic.Bool
+	getTraffic  func() streamTraffic
 	// connection is nil for a direct stream.
 	connection *grpcConnection
 	// submissions belongs to the receiver.

@@ -69,7 +69,10 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 
 func (s *keyValueService) receiveStep(stream parakvv1.KeyValue_TransactServer) (*parakvv1.TransactionStep, error) {
 	step := &parakvv1.TransactionStep{}
-	return step, s.receiveWithinLimits(stream.Context(), stream.RecvMsg, step)
+	if err := s.receiveWithinLimits(stream.Context(), stream.RecvMsg, step); err != nil {
+		return nil, err
+	}
+	return step, nil
 }
 
 // findFirstKey returns the first key that step names, or nil.
