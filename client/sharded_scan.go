@@ -82,11 +82,7 @@ func (s *Snapshot) ScanShardedPage(ctx context.Context, prefix *ShardedPrefix, s
 // ScanSharded is like DB.ScanSharded, without page tokens. It reads one shard after another, so
 // it takes a round trip for each. Writes of the loop body are visible in pages that are not fetched yet.
 func (t *Transaction) ScanSharded(ctx context.Context, prefix *ShardedPrefix, suffixes Span, options ScanOptions) iter.Seq2[Row, error] {
-	// Writers spread over all shards, so locking only those with a conflict would take an attempt for each.
-	fetchPage := func(ctx context.Context, span Span, options ScanOptions) (Page, error) {
-		return t.scanPageWithin(ctx, prefix.GetSpan(), span, options)
-	}
-	merge := shardMerge{prefix: prefix, fetchPage: fetchPage, concurrency: 1}
+	merge := shardMerge{prefix: prefix, fetchPage: t.scanPage, concurrency: 1}
 	rows := merge.iterateRows(ctx, suffixes, options)
 	return func(yield func(Row, error) bool) {
 		for row, err := range rows {

@@ -39,7 +39,7 @@ func (e exitError) Unwrap() error { return e.error }
 // SIGINT or SIGTERM cancels the command's context; a second ends the process.
 func RunMain() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+	// The handler stays after the return, so that a first signal cannot replace the exit code.
 	context.AfterFunc(ctx, stop)
 	return int(runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }
