@@ -16,6 +16,9 @@ const (
 	// A retry after a conflict keeps its priority and waits in the key's lock
 	// queue, so the first few need no backoff.
 	immediateConflictRetryCount = 3
+	// Above maxConflictKeyCount, every key counts as lost. A conflict names one key, so a
+	// transaction would otherwise need an attempt for each key that has writers.
+	maxConflictKeyCount = 2
 	// The backoffs of maxOverloadRetryCount retries add up to about 1.4 s, in which a backlog drains.
 	maxOverloadRetryCount = 12
 	// Among the attempts that follow ErrUnavailable, one in fallbackAttemptInterval ignores the
@@ -118,7 +121,7 @@ func (s *attemptState) limitDeadline(timeout time.Duration) time.Time {
 
 func (s *attemptState) hasLostKey(key []byte) bool {
 	_, hasLost := s.conflictKeys[string(key)]
-	return hasLost
+	return hasLost || len(s.conflictKeys) > maxConflictKeyCount
 }
 
 // hasLostSpan tolerates one conflict, because a lock on a span delays all its writers.
@@ -128,7 +131,7 @@ func (s *attemptState) hasLostSpan(span Span) bool {
 			return true
 		}
 	}
-	return false
+	return len(s.conflictKeys) > maxConflictKeyCount
 }
 
 func (s *attemptState) observeFailure(response *parakvv1.Response) {

@@ -34,7 +34,7 @@ func TestSecondRetryLocksTheScannedSpanOfItsConflict(t *testing.T) {
 	requireEqual(t, "for_update", fmt.Sprint(forUpdate), "[false false true false]")
 }
 
-func TestSecondRetryOfAShardedScanLocksEveryShard(t *testing.T) {
+func TestRetryOfAShardedScanLocksEveryShard(t *testing.T) {
 	const shardCount = 8
 	prefix, err := NewShardedPrefix([]byte("audit/"), shardCount)
 	testcheck.RequireNoError(t, err)
@@ -55,5 +55,25 @@ func TestSecondRetryOfAShardedScanLocksEveryShard(t *testing.T) {
 		return nil
 	})
 	testcheck.RequireNoError(t, err)
-	requireEqual(t, "attempt count", result.AttemptCount, 3)
+	requireEqual(t, "attempt count", result.AttemptCount, 5)
+}
+
+func TestRetryLocksAllReadsAfterConflictsOnSeveralKeys(t *testing.T) {
+	cluster := startFakeCluster(t, "a")
+	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		if get := request.GetStep().GetGet(); get != nil && !get.ForUpdate {
+			response := responseConflict(node, request)
+			response.GetError().Key = get.Keys[0]
+			return response
+		}
+		return respondWithSuccess(node, request)
+	})
+	result, err := cluster.connect(t, Config{}).RunTransaction(t.Context(), func(txn *Transaction) (err error) {
+		for index := 0; index < 20 && err == nil; index++ {
+			_, err = txn.Get(t.Context(), []byte{byte(index)})
+		}
+		return err
+	})
+	testcheck.RequireNoError(t, err)
+	requireEqual(t, "attempt count", result.AttemptCount, 4)
 }

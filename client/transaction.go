@@ -46,8 +46,8 @@ func (db *DB) BeginTransaction(ctx context.Context) (*Transaction, error) {
 // body returns an error or panics. After a conflict or a node failure it calls
 // body again in a new transaction, until ctx ends, but never after an ambiguous
 // commit. A retry reads the keys of its earlier conflicts with GetForUpdate,
-// and locks the scanned spans that contain one, so it
-// cannot lose on them forever. body must return the errors of txn, which it may wrap, and must not
+// and locks the scanned spans that contain one. After conflicts on three keys it locks all that it
+// reads, so it cannot lose forever. body must return the errors of txn, which it may wrap, and must not
 // call Commit or Rollback.
 func (db *DB) RunTransaction(ctx context.Context, body func(txn *Transaction) error) (CommitResult, error) {
 	ctx, cancel := ensureDeadline(ctx, db.config.TransactionTimeout)
@@ -228,12 +228,7 @@ func (t *Transaction) getRows(ctx context.Context, keys [][]byte, forUpdate bool
 	return rows, err
 }
 
-func (t *Transaction) scanPage(ctx context.Context, span Span, options ScanOptions) (Page, error) {
-	return t.scanPageWithin(ctx, span, span, options)
-}
-
-// scanPageWithin locks the page if earlier attempts had conflicts in wholeSpan, which contains span.
-func (t *Transaction) scanPageWithin(ctx context.Context, wholeSpan, span Span, options ScanOptions) (page Page, err error) {
+func (t *Transaction) scanPage(ctx context.Context, span Span, options ScanOptions) (page Page, err error) {
 	err = t.runStep(func() error {
 		request, err := buildScanRequest(span, options)
 		if err != nil {
@@ -242,7 +237,7 @@ func (t *Transaction) scanPageWithin(ctx context.Context, wholeSpan, span Span, 
 		if err := t.db.settleAmbiguous(ctx, nil, []Span{span}); err != nil {
 			return err
 		}
-		request.ForUpdate = t.steps.state.hasLostSpan(wholeSpan)
+		request.ForUpdate = t.steps.state.hasLostSpan(span)
 		response, err := t.steps.roundTrip(ctx, parakvv1.ChooseScanRecordKey(request), &parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Scan{Scan: request}})
 		if err == nil {
 			page, err = convertScanResponse(response.GetScan())

@@ -6,8 +6,9 @@
 
 **Cause.** A retry locked only the shards in which it had had a conflict.
 
-**Fix.** A conflict in any shard counts for all. With 256 shards, the same transaction took 3 attempts and under 0.9 s, twice.
+**Fix.** At first, a conflict in any shard counted for all. [A general rule](adds-starve-transaction-with-many-reads.md) replaced that.
+With 256 shards, the same transaction took 4 attempts and under 0.9 s, twice.
 
-**Test.** `TestSecondRetryOfAShardedScanLocksEveryShard` failed before.
+**Test.** `TestRetryOfAShardedScanLocksEveryShard` failed before.
 
-**Cost.** Writers of all shards wait for the third attempt, which still reads one shard after another.
+**Cost.** Writers of all shards wait for the last attempt, which still reads one shard after another.
