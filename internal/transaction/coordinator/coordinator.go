@@ -167,12 +167,12 @@ func (c *Coordinator) findTransaction(encodedID []byte, begin *parakvv1.BeginTra
 	case t != nil && !s.isBatch && bytes.Equal(t.encodedID, encodedID):
 		// A second begin goes into the queue too, ahead of the steps that follow it.
 	case begin != nil && (t != nil || c.getIDStatus(&meta).wasUsed()):
-		s.fail(MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction_id %v was already used", meta.ID), encodedID))
+		c.respondInOrder(encodedID, s, MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction_id %v was already used", meta.ID), encodedID))
 		return nil
 	case begin != nil:
 		t, failure = c.begin(meta, encodedID, begin, !s.isBatch)
 	case s.isRollback:
-		s.succeed(&parakvv1.TransactionStepResponse{})
+		c.respondInOrder(encodedID, s, nil)
 		return nil
 	case s.rejection != nil:
 		failure = s.rejection

@@ -57,30 +57,51 @@ func (c *Coordinator) isOwnID(meta *command.Transaction) bool {
 	return meta.ID.Coordinator() == c.context.NodeID && meta.Incarnation == c.context.Incarnation
 }
 
-// rejectedStep waits for the outcome of its transaction.
+// rejectedStep has no running transaction.
 type rejectedStep struct {
 	respond Respond
+	// failure is nil for a rollback.
 	failure *parakvv1.Error
+	// needsOutcome is set if failure is definite only with proof 3.
+	needsOutcome bool
+}
+
+func (r rejectedStep) sendResponse() {
+	if s := (step{caller: r.respond}); r.failure == nil {
+		s.succeed(&parakvv1.TransactionStepResponse{})
+	} else {
+		s.fail(r.failure)
+	}
+}
+
+// respondInOrder sends the final response to s after those of the earlier steps that wait for the ID's outcome.
+func (c *Coordinator) respondInOrder(encodedID []byte, s *step, failure *parakvv1.Error) {
+	rejected := rejectedStep{respond: s.caller.Respond, failure: failure}
+	if waiting := c.rejectedSteps[string(encodedID)]; len(waiting) > 0 {
+		c.rejectedSteps[string(encodedID)] = append(waiting, rejected)
+	} else {
+		rejected.sendResponse()
+	}
 }
 
 // rejectStep fails a step that has no running transaction.
 func (c *Coordinator) rejectStep(meta *command.Transaction, encodedID []byte, s *step, failure *parakvv1.Error) {
 	if c.closeID(meta) {
-		s.fail(failure)
+		c.respondInOrder(encodedID, s, failure)
 		return
 	}
 	id := string(encodedID)
-	if c.rejectedSteps[id] = append(c.rejectedSteps[id], rejectedStep{s.caller.Respond, failure}); len(c.rejectedSteps[id]) > 1 {
+	if c.rejectedSteps[id] = append(c.rejectedSteps[id], rejectedStep{respond: s.caller.Respond, failure: failure, needsOutcome: true}); len(c.rejectedSteps[id]) > 1 {
 		return
 	}
 	c.serveGetOutcome(&parakvv1.GetOutcomeRequest{TransactionId: encodedID}, s.deadline+parakvv1.MaxCommitOverrun, func(response *parakvv1.Response) {
 		steps := c.rejectedSteps[id]
 		delete(c.rejectedSteps, id)
 		for _, rejected := range steps {
-			if response.GetGetOutcome().GetOutcome() != parakvv1.Outcome_OUTCOME_ABORTED {
+			if rejected.needsOutcome && response.GetGetOutcome().GetOutcome() != parakvv1.Outcome_OUTCOME_ABORTED {
 				rejected.failure = MakeAmbiguous(rejected.failure, encodedID)
 			}
-			rejected.respond.fail(rejected.failure)
+			rejected.sendResponse()
 		}
 	})
 }

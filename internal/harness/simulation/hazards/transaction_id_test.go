@@ -107,3 +107,17 @@ func TestIDThatRepeatsANonceAfterARestartIsAnotherTransaction(t *testing.T) {
 	requireEqual(s, "first_timestamp", first.queryOutcome().requireOutcome(outcomeCommitted), firstTimestamp)
 	requireEqual(s, "second_timestamp", second.queryOutcome().requireOutcome(outcomeCommitted), secondTimestamp)
 }
+
+func TestReplayedStepsOfAnEndedTransactionAreAnsweredInOrder(t *testing.T) {
+	s := startScript(t)
+	transfer := s.beginTransaction(s.coordinator, alice).submitCommit(makeTransfer(10)...)
+	transfer.requireCommit()
+	s.waitUntilConverged()
+	write := transfer.submitWrites(makeAdd(bob, 1)).call
+	transfer.begin = &parakvv1.BeginTransaction{}
+	begin, rollback := transfer.submitWrites().call, transfer.submitRollback()
+	write.requireError(reasonAmbiguous)
+	begin.requireError(reasonAmbiguous)
+	rollback.awaitSuccess()
+	requireEqual(s, "is_in_order", write.Completed <= begin.Completed && begin.Completed <= rollback.Completed, true)
+}
