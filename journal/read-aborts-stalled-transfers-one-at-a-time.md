@@ -9,6 +9,8 @@ Each abort takes a round of consensus, so blockers arrived faster than they left
 
 **Fix.** Every 100 ms, a blocked read reports all locks on its keys or spans that are over 500 ms old. The first read in a key's queue does that for the whole queue.
 
-**Test.** `TestReadPassesAStreamOfStalledCommits` failed before the fix, for gets and scans.
+**First attempt.** A scan reported only the locks of the blocked range. Each window of 512 ranges then waited for 100 ms again, 1.6 s in all for 4,000 ranges. It now reports those of the whole group.
 
-**Cost.** A stalled transfer that began after the read can be aborted too.
+**Tests.** `TestReadPassesAStreamOfStalledCommits` failed before the fix, and `TestScanOfManyRangesWaitsForStalledCommitsOnlyOnce` with the first attempt. The finder's script exits 0.
+
+**Cost.** A stalled transfer can be aborted although it began after the read, or lies outside the span of a blocked scan in its group.

@@ -86,6 +86,8 @@ type Leaseholder struct {
 	waiting      []*request
 	waitingReads map[eventloop.Caller]*request
 	nextSweepAt  time.Duration
+	// nextScanWoundAt spaces the wounds of all blocked scans outside transactions.
+	nextScanWoundAt time.Duration
 
 	// entry and next collect the next entry, and proposed has the entries that are
 	// not yet applied, in log order.

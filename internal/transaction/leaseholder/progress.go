@@ -127,7 +127,11 @@ func (l *Leaseholder) woundStalledBlockers(r *request) {
 	case *wire.Read:
 		l.locks.VisitKeyBlockers(nil, body.Keys, hlc.MaxTimestamp, wound)
 	case *wire.Scan:
-		l.locks.VisitReadBlockers(nil, []kv.Span{body.Span}, r.bound, wound)
+		// A request names only one range of its scan, and each later window of ranges would wait again.
+		if now >= l.nextScanWoundAt {
+			l.nextScanWoundAt = now + retryInterval
+			l.locks.VisitReadBlockers(nil, []kv.Span{{}}, hlc.MaxTimestamp, wound)
+		}
 	case *wire.Validate:
 		l.locks.VisitReadBlockers(nil, body.Spans, r.bound, wound)
 	case *wire.ReadClock:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
 func TestReadPassesAStreamOfStalledCommits(t *testing.T) {
@@ -32,4 +33,28 @@ func TestReadPassesAStreamOfStalledCommits(t *testing.T) {
 			open.submitRollback().awaitSuccess()
 		})
 	}
+}
+
+func TestScanOfManyRangesWaitsForStalledCommitsOnlyOnce(t *testing.T) {
+	const rangeCount, transferCount = 4000, 200
+	s := startScript(t)
+	splitKeys := make([][]byte, rangeCount)
+	for index := range splitKeys {
+		splitKeys[index] = fmt.Appendf(nil, "%s/%04d", audit, index)
+	}
+	s.editDirectory(func(next *directory.Directory) error {
+		_, err := next.SplitRanges(splitKeys...)
+		return err
+	})
+	s.awaitDirectory(s.cluster.Hosts...)
+	open := s.beginTransaction(s.coordinator, bob).submitWrites(makePut(bob, "5"))
+	s.awaitLockCount(bob, 1)
+	for index := range transferCount {
+		s.submitBatch(s.rival, makePut(string(splitKeys[index*rangeCount/transferCount]), "row"), makeAdd(bob, 1))
+	}
+	s.awaitLockCount(audit, transferCount)
+	scan := s.submitScan(&parakvv1.ScanRequest{})
+	requireEqual(s, "rows", formatRows(scan.awaitPage().Rows), "alice=100 bob=100")
+	requireBelow(s, "latency", scan.Completed-scan.Submitted, time.Second)
+	open.submitRollback().awaitSuccess()
 }
