@@ -30,10 +30,14 @@ func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error)
 
 // requestAbort need not ask the record if this or a deferred rejection is fenced.
 func (t *transaction) requestAbort(isFenced bool) {
+	event := commitstate.Event{Kind: commitstate.AbortRequested}
 	if isFenced || t.deferredRejection != nil {
-		t.applyEvent(commitstate.Event{Kind: commitstate.PrepareFenced})
+		event.Kind = commitstate.PrepareFenced
+	}
+	if t.shouldDeferAbort() {
+		t.deferAbort(event)
 	} else {
-		t.applyEvent(commitstate.Event{Kind: commitstate.AbortRequested})
+		t.applyEvent(event)
 	}
 }
 

@@ -33,6 +33,8 @@ type commitState struct {
 	// resolution holds the record's response from its arrival.
 	resolution recovery.Resolution
 	abortCause abortCause
+	// deferredAbort is set from deferAbort until resumeAbort.
+	deferredAbort *deferredAbort
 	// deferredRejection is set while a fenced rejection waits for the result of the first operation.
 	deferredRejection *wire.PrepareResult
 	// awaitingGroups have asked for the commit timestamp.

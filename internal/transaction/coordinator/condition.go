@@ -66,18 +66,27 @@ func (c *conditionCheck) buildRequest() {
 }
 
 // newConfirmingReader reads as a client outside a transaction does, unless waitsForOpenWriters is set:
-// an aborted transaction cannot conflict with an open writer later.
+// an aborted transaction cannot conflict with an open writer later. During a deferredAbort, its own locks would block such a read.
 func (c *conditionCheck) newConfirmingReader(waitsForOpenWriters bool) *reader {
 	deadline := c.context.Now + parakvv1.DefaultIdleTimeout
 	for _, s := range c.steps {
 		deadline = min(deadline, s.deadline)
 	}
 	r := c.newReader(deadline)
-	r.confirming = c.transaction
-	if !waitsForOpenWriters {
+	r.confirming, r.onFailure = c.transaction, c.reportFailure
+	if !waitsForOpenWriters && c.deferredAbort == nil {
 		r.transaction = nil
 	}
 	return r
+}
+
+func (c *conditionCheck) reportFailure(failure *parakvv1.Error) {
+	if c.deferredAbort == nil {
+		c.fail(failure)
+		return
+	}
+	c.abortCause = abortCause{failure: failure}
+	c.resumeAbort()
 }
 
 func (c *conditionCheck) readSnapshot() {
@@ -93,7 +102,7 @@ func (c *conditionCheck) validateEarlierReads(result keyReadResult) {
 		entry := &c.keys[index]
 		isExpiredDeletion := !entry.version.Exists && states[index].Timestamp == 0
 		if entry.wasRead() && entry.version.Timestamp != states[index].Timestamp && !isExpiredDeletion {
-			c.fail(newChangedKeyError(key))
+			c.reportFailure(newChangedKeyError(key))
 			return
 		}
 	}
@@ -107,7 +116,7 @@ func (c *conditionCheck) validateEarlierReads(result keyReadResult) {
 func (c *conditionCheck) reportResult(states []kv.Version, readTimestamp hlc.Timestamp) {
 	switch failure := c.findFailedCondition(c.checkedOperations, states, readTimestamp); {
 	case failure != nil:
-		c.fail(failure)
+		c.reportFailure(failure)
 	case c.mayAwaitInsertion:
 		// Without this wait, each retry of a duplicate would conflict for as long as its original is open.
 		c.mayAwaitInsertion = false
@@ -115,7 +124,7 @@ func (c *conditionCheck) reportResult(states []kv.Version, readTimestamp hlc.Tim
 		c.newConfirmingReader(true).readKeys(request, func(keyReadResult) { c.readSnapshot() })
 	default:
 		c.context.Metrics.Count(metrics.ConditionUnconfirmed)
-		c.fail(c.unconfirmed)
+		c.reportFailure(c.unconfirmed)
 	}
 }
 

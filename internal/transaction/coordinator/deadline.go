@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -67,7 +68,7 @@ func (t *transaction) getNextCheckTime(clusterTime hlc.Timestamp) time.Duration 
 	if t.getState().HasEnded() {
 		return now + maxCheckInterval
 	}
-	if t.woundKey != nil {
+	if t.woundKey != nil || t.deferredAbort != nil {
 		return now
 	}
 	checkAt := min(now+maxCheckInterval, now+t.abortAfter.Sub(clusterTime), now+t.idleTimeout)
@@ -85,3 +86,7 @@ func (t *transaction) getNextCheckTime(clusterTime hlc.Timestamp) time.Duration 
 
 // requestTick requires a transaction that is not removed.
 func (t *transaction) requestTick() { t.transactionOrder[t.position].checkAt = 0 }
+
+func (t *transaction) hasOverdueStep() bool {
+	return slices.ContainsFunc(t.steps, func(s *step) bool { return t.context.Now >= s.abortAt })
+}

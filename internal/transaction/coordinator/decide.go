@@ -25,6 +25,10 @@ type decideCall struct {
 func (t *transaction) applyEvent(event commitstate.Event) {
 	var outbox commitstate.Outbox
 	t.machine.Step(event, &outbox)
+	t.performActions(&outbox)
+}
+
+func (t *transaction) performActions(outbox *commitstate.Outbox) {
 	for _, action := range outbox.ListActions() {
 		switch action {
 		case commitstate.CancelCalls:

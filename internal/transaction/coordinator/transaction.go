@@ -285,6 +285,9 @@ func (t *transaction) getGroup(entry *keyEntry) kv.GroupID {
 // because it waits for a lock, or that the client keeps open. Any other is about
 // to finish, which releases its locks just as soon.
 func (t *transaction) checkWound() {
+	if t.woundKey != nil && t.deferredAbort != nil {
+		t.resumeAbort()
+	}
 	if t.woundKey == nil || !t.getState().CanAbort() {
 		return
 	}
@@ -298,6 +301,10 @@ func (t *transaction) checkWound() {
 func (t *transaction) tick(clusterTime hlc.Timestamp) {
 	now := t.context.Now
 	switch {
+	case t.deferredAbort != nil:
+		if now >= t.deferredAbort.resumeAt || t.isAbortUrgent() {
+			t.resumeAbort()
+		}
 	case t.getState() == commitstate.Aborting && (t.isCommitLate(parakvv1.MinCommitTimeout) || slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.deadline })):
 		// A step that arrived after the confirmation began may have an earlier deadline.
 		t.calls.Cancel(t.router)
@@ -307,7 +314,7 @@ func (t *transaction) tick(clusterTime hlc.Timestamp) {
 		if t.getState().HasEnded() && t.machine.IsReleased() && (clusterTime > t.meta.ID.Deadline || now-t.idleSince > 2*t.idleTimeout) {
 			t.removeTransaction(t)
 		}
-	case clusterTime > t.abortAfter || slices.ContainsFunc(t.steps, func(s *step) bool { return now >= s.abortAt }):
+	case clusterTime > t.abortAfter || t.hasOverdueStep():
 		t.context.Metrics.Count(metrics.TransactionTimedOut)
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v reached its deadline before it could commit", t.meta.ID))
 	case t.isCommitLate(t.getMinCommitTimeout()):
