@@ -1,11 +1,13 @@
 package hazards
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -125,4 +127,23 @@ func TestRollbackBehindAMisnumberedCommitLeavesItsErrorRetryable(t *testing.T) {
 	}}})
 	writer.submitRollback()
 	commit.requireError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
+}
+
+func TestSpanLocksOfACommitLeaveInPieces(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	scanner := s.beginTransaction(s.coordinator, alice)
+	for _, prefix := range listKeys(makePuts(carol+pieceValue, 100, "")) {
+		scanner.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(prefix)}).awaitSuccess()
+	}
+	batches := s.recordMessages(messages{class: prepareBatches, key: carol})
+	scanner.submitCommit(makeAdd(alice, 1)).requireCommit()
+	var violation error
+	for _, envelope := range batches.envelopes {
+		for _, item := range envelope.Body.(*wire.PrepareBatch).Items {
+			if byteCount := item.Prepare.CountBytes(); byteCount > 2*smallPieceBytes {
+				violation = fmt.Errorf("prepare_bytes=%d, expected at most %d", byteCount, 2*smallPieceBytes)
+			}
+		}
+	}
+	testcheck.ExpectFailure(t, "A commit after very large scans delays its groups", violation)
 }
