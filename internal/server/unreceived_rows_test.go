@@ -56,7 +56,7 @@ func TestUnreadInputKeepsNoTransactionOfASilentClientOpen(t *testing.T) {
 		begin := makeLongBegin()
 		begin.SendsHeartbeats = true
 		requests := []*parakvv1.Request{makeStepRequest(node.createTransactionID(key("a")), begin, makeWriteStep(makePut(key("a"), "v")))}
-		for range 64 {
+		for range 100 {
 			requests = append(requests, makeGetRequest(key("large")))
 		}
 		sendRequests(t, stream, requests...)

@@ -56,6 +56,18 @@ func TestStoreOfALaterReleaseIsRejectedUnchanged(t *testing.T) {
 	requireEqual(t, "files", files.readAllFiles(), expected)
 }
 
+func TestStoreWithAnEarlierMarkerGetsTheCurrentOne(t *testing.T) {
+	files := createStoreFiles(t, 3)
+	files.removeFormatMarker()
+	requireNoError(t, createEmptyFile(files.options, fmt.Sprint(tablefs.FormatMarkerPrefix, formatVersion-1)))
+	store, err := Open(files.options)
+	requireNoError(t, err)
+	requireNoError(t, store.Close())
+	markedVersion, err := readFormatMarker(files.options)
+	requireNoError(t, err)
+	requireEqual(t, "marked_version", markedVersion, formatVersion)
+}
+
 func TestTableThatSpansBothTiersLosesNoRow(t *testing.T) {
 	for _, keys := range [][tierCount]string{{lowerTier: "b", upperTier: "y"}, {lowerTier: "y", upperTier: "b"}, {lowerTier: "b", upperTier: "b"}} {
 		fs := vfs.NewMem()

@@ -15,10 +15,11 @@ import (
 )
 
 // formatVersion numbers all encodings in a data directory, also those of the checkpoints and
-// the log. Version 3 added the upper tier, version 4 the log entries of version 2, and version 5
-// those of version 3, the format marker and the tables' checksum lists. A store of an earlier version is valid as it is.
+// the log. Version 3 added the upper tier, version 4 the log entries of version 2, version 5
+// those of version 3, the format marker and the tables' checksum lists, and version 6 the nonces that depend on
+// the incarnation, the command RaiseAdds and the directories of version 3. A store of an earlier version is valid as it is.
 const (
-	formatVersion    = 5
+	formatVersion    = 6
 	minFormatVersion = 2
 )
 
@@ -30,21 +31,25 @@ func CheckFormatMarker(options Options) error {
 	return err
 }
 
-// readFormatMarker returns false for a new store, and for one below format version 5. The marker is
+// readFormatMarker returns the highest marked version, which is 0 for a new store and below version 5. A marker is
 // an empty file with the version in its name, so it is readable whatever the tables have lost.
-func readFormatMarker(options Options) (isMarked bool, err error) {
+func readFormatMarker(options Options) (markedVersion int, err error) {
 	names, err := options.FS.List(options.Directory)
 	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
+		return 0, nil
 	}
 	for _, name := range names {
-		version, isMarker := strings.CutPrefix(name, tablefs.FormatMarkerPrefix)
-		if isMarker && version != strconv.Itoa(formatVersion) {
-			return false, newFormatVersionError(version)
+		suffix, isMarker := strings.CutPrefix(name, tablefs.FormatMarkerPrefix)
+		if !isMarker {
+			continue
 		}
-		isMarked = isMarked || isMarker
+		version, err := strconv.Atoi(suffix)
+		if err != nil || version > formatVersion {
+			return 0, newFormatVersionError(suffix)
+		}
+		markedVersion = max(markedVersion, version)
 	}
-	return isMarked, err
+	return markedVersion, err
 }
 
 func newFormatVersionError(version string) error {

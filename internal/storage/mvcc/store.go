@@ -131,17 +131,18 @@ func (s *Store) openPebble() error {
 }
 
 func (s *Store) openDatabase() error {
-	hasFormatMarker, err := readFormatMarker(s.options)
+	markedVersion, err := readFormatMarker(s.options)
 	if err != nil {
 		return err
 	}
 	if err := s.openPebble(); err != nil {
 		return s.latch.RecordError(err)
 	}
-	if !hasFormatMarker {
-		if err = s.removeUnfoundedLostRowsMark(); err == nil {
-			err = writeFormatMarker(s.options)
-		}
+	if markedVersion == 0 {
+		err = s.removeUnfoundedLostRowsMark()
+	}
+	if err == nil && markedVersion < formatVersion {
+		err = writeFormatMarker(s.options)
 	}
 	if err == nil {
 		err = s.publishTables(nil)
