@@ -149,7 +149,7 @@ func (n *Node) startLogRun(loader *replica.Loader, latest *nodeRecord) error {
 			n.config.Logger.Info("the log has no proof of continuity, as after a power loss; each replica waits for its last contact or for all other voters")
 		}
 		n.control.advanceDiscontinuityID()
-		loader.MarkDiscontinuity(n.control.session)
+		loader.MarkDiscontinuity(n.control.session, n.getLogLoss())
 		if err := n.config.Store.Flush(); err != nil {
 			return err
 		}
@@ -167,6 +167,16 @@ func (n *Node) startLogRun(loader *replica.Loader, latest *nodeRecord) error {
 		return nil
 	}
 	return err
+}
+
+func (n *Node) getLogLoss() wire.LogLoss {
+	switch {
+	case n.log.IsDamaged() || n.log.IsBehindRunRecord():
+		return wire.LogLossRecords
+	case n.log.IsSuperseded():
+		return wire.LogLossRuns
+	}
+	return wire.LogLossNone
 }
 
 // RecordCleanStop ends the log's writes, and leaves proof of continuity that outlives a reboot. Close calls it.

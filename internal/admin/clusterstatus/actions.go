@@ -26,6 +26,7 @@ func (b *reportBuilder) addActions(contradictedNodeIDs []uint32) {
 	for _, zone := range zones {
 		b.addWaitAction(zone, downNodes[zone])
 	}
+	b.addSharedLossAction()
 	var requiredNodeIDs, abandonedNodeIDs []uint32
 	for _, group := range b.UnavailableGroups {
 		if len(group.DownNodeIDs) > 1 {
@@ -46,6 +47,25 @@ func (b *reportBuilder) addActions(contradictedNodeIDs []uint32) {
 	}
 	if len(contradictedNodeIDs) > 0 {
 		b.addAction("Stop node %s, save its data directory, and start it with an empty one.", FormatNodeIDs(contradictedNodeIDs))
+	}
+}
+
+// addSharedLossAction covers the groups that wait although all their voters are reachable.
+func (b *reportBuilder) addSharedLossAction() {
+	hasLossSigns := map[uint32]bool{}
+	for _, node := range b.Nodes {
+		hasLossSigns[node.NodeID] = len(node.LossSigns) > 0
+	}
+	var nodeIDs []uint32
+	for _, group := range b.UnavailableGroups {
+		suspectIDs := slices.DeleteFunc(slices.Clone(group.UnconfirmedNodeIDs), func(nodeID uint32) bool { return !hasLossSigns[nodeID] })
+		if len(suspectIDs) > 1 && len(group.AwaitedNodeIDs) == 0 {
+			nodeIDs = MergeNodeIDs(nodeIDs, suspectIDs...)
+		}
+	}
+	if len(nodeIDs) > 0 {
+		b.addAction("Nodes %s started on outdated or damaged logs, so commits may be on no disk. If the wait lasts, stop node %d and run `parakv node abandon %[2]d --dry-run`.",
+			FormatNodeIDs(nodeIDs), nodeIDs[0])
 	}
 }
 

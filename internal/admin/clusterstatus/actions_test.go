@@ -13,3 +13,15 @@ func TestWaitForAnAbandonedNodeAsksToRepeatTheCommand(t *testing.T) {
 		t.Errorf("actions=%q, expected %q", builder.Actions, expected)
 	}
 }
+
+func TestTwoUnconfirmedReplicasWithLossSignsAskForAnAbandonment(t *testing.T) {
+	for expectedCount, signs := range [][]string{nil, {"log_copied"}} {
+		builder := &reportBuilder{Report: Report{
+			Nodes:             []Node{{NodeID: 1, LossSigns: []string{"log_changed"}}, {NodeID: 2, LossSigns: signs}},
+			UnavailableGroups: []Group{{UnconfirmedNodeIDs: []uint32{1, 2}}},
+		}}
+		if builder.addActions(nil); len(builder.Actions) != expectedCount {
+			t.Errorf("actions=%q, expected action_count=%d", builder.Actions, expectedCount)
+		}
+	}
+}

@@ -90,7 +90,7 @@ func (t *Tracker) IsAbandoned(node kv.NodeID, now time.Duration) bool {
 // RequestAcceptance reports whether a voter must wait for the abandoned node until an operator's
 // call accepts this run's discontinuity. It is safe for any goroutine after Start.
 func (t *Tracker) RequestAcceptance(node kv.NodeID) bool {
-	if t.durableAcceptedID.Load() == t.run.DiscontinuityID || !t.IsFenced(node) {
+	if t.IsDiscontinuityAccepted() || !t.IsFenced(node) {
 		return false
 	}
 	t.getOrCreatePeer(node).isAcceptanceRequested.Store(true)

@@ -78,6 +78,12 @@ func (t *Tracker) AcceptDiscontinuity(abandoned kv.NodeID) {
 	}
 }
 
+// IsDiscontinuityAccepted reports whether a durable AcceptDiscontinuity follows the node's latest
+// discontinuity, if it has had one. It is safe for any goroutine after Start.
+func (t *Tracker) IsDiscontinuityAccepted() bool {
+	return t.durableAcceptedID.Load() == t.run.DiscontinuityID
+}
+
 // HasProvenRollback reports whether node may hold acknowledgements that this node's disk has lost,
 // although it accepts this run. It is safe for any goroutine.
 func (t *Tracker) HasProvenRollback(node kv.NodeID) bool {

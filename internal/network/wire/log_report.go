@@ -24,6 +24,18 @@ func (m *LogQuery) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.RunID)
 }
 
+// LogLoss is what a node's own disks prove that its log has lost. The values are stored, in order of severity.
+type LogLoss uint8
+
+// The values of LogLoss.
+const (
+	LogLossNone LogLoss = iota
+	// LogLossRuns is that of a data directory from before the host's latest run.
+	LogLossRuns
+	// LogLossRecords is that of a damaged log, or of one that ends before its run did.
+	LogLossRecords
+)
+
 // LogReport is the response to a LogQuery. It is empty if the replica does not exist and never will.
 type LogReport struct {
 	LogQuery
@@ -37,6 +49,8 @@ type LogReport struct {
 	IsConfirmed bool
 	// MayVouch is set unless the replica may have been down while the restarted one committed entries.
 	MayVouch bool
+	// Loss is what the replica had lost when its node started.
+	Loss LogLoss
 }
 
 func (*LogReport) GetKind() Kind { return KindLogReport }
@@ -50,4 +64,5 @@ func (m *LogReport) Code(c *codec.Codec) {
 	c.Bool(&m.HasLeader)
 	c.Bool(&m.IsConfirmed)
 	c.Bool(&m.MayVouch)
+	codec.Uint(c, &m.Loss)
 }

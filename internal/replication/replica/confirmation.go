@@ -48,6 +48,7 @@ type logReport struct {
 	// isEmpty is set if the voter was never created, or has been removed.
 	isEmpty                          bool
 	hasLeader, isConfirmed, mayVouch bool
+	loss                             wire.LogLoss
 }
 
 type confirmation struct {
@@ -153,7 +154,7 @@ func (r *Replica) listRequiredVoters() []kv.ReplicaID {
 
 // isNodeLost reports whether the replica may treat the log on node id as lost. It requires r.confirmation.
 func (r *Replica) isNodeLost(id kv.NodeID) bool {
-	if r.isInitialized() && slices.Contains(r.listLatestVoters(), r.id) && r.context.Liveness.RequestAcceptance(id) {
+	if r.isInitialized() && slices.Contains(r.listLatestVoters(), r.id) && (r.context.Liveness.RequestAcceptance(id) || r.getUnacceptedLoss() != wire.LogLossNone) {
 		return false
 	}
 	node := r.context.Directory.FindNode(id)
@@ -183,7 +184,7 @@ func (r *Replica) listBlockingNodes(end logEnd) (nodes []kv.NodeID) {
 		return nil
 	}
 	for _, id := range r.listRequiredVoters() {
-		if report, isReported := r.confirmation.reports[id]; !isReported || end.isBefore(report.end) {
+		if report, isReported := r.findValidReport(id); !isReported || end.isBefore(report.end) {
 			nodes = append(nodes, id.Node())
 		}
 	}
@@ -205,7 +206,7 @@ func (r *Replica) updateConfirmation() bool {
 		return false // The group has other voters by now, or no majority.
 	}
 	for _, id := range voters {
-		report, isReported := r.confirmation.reports[id]
+		report, isReported := r.findValidReport(id)
 		if !isReported {
 			return false
 		}
@@ -302,7 +303,7 @@ func (r *Replica) sendLogReport(to kv.NodeID, query *wire.LogQuery) {
 	r.context.Send(to, wire.Envelope{Group: r.group, Body: &wire.LogReport{
 		LogQuery: *query, Term: r.term, LastTerm: end.term, LastIndex: end.index, AppliedIndex: r.appliedIndex, Voters: r.listAllVoters(),
 		HasLeader:   r.hasQuorumSupport(0) || r.getLiveLeader() != 0,
-		IsConfirmed: r.isInitialized() && r.confirmation == nil, MayVouch: r.isInitialized() && r.mayVouchFor(to),
+		IsConfirmed: r.isInitialized() && r.confirmation == nil, MayVouch: r.isInitialized() && r.mayVouchFor(to), Loss: r.getUnacceptedLoss(),
 	}})
 }
 
@@ -312,7 +313,7 @@ func (r *Replica) handleLogReport(from kv.NodeID, response *wire.LogReport) {
 	}
 	report := logReport{
 		term: response.Term, end: logEnd{term: response.LastTerm, index: response.LastIndex}, receivedAt: r.context.Now,
-		isEmpty: len(response.Voters) == 0, hasLeader: response.HasLeader, isConfirmed: response.IsConfirmed, mayVouch: response.MayVouch,
+		isEmpty: len(response.Voters) == 0, hasLeader: response.HasLeader, isConfirmed: response.IsConfirmed, mayVouch: response.MayVouch, loss: response.Loss,
 	}
 	if r.resynchronization != nil {
 		r.resynchronization.observeReport(report)

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
@@ -12,7 +14,7 @@ import (
 // start, so it counts at once unless it was unconfirmed then. A start without proof
 // therefore leaves marks in the store's metadata, which later starts obey:
 const (
-	// unconfirmedPrefix starts the key of each replica that needs confirmation.
+	// unconfirmedPrefix starts the key of each replica that needs confirmation. Its value is empty or a wire.LogLoss.
 	unconfirmedPrefix = "unconfirmed/"
 	// discontinuityKey is permanent, because the node may have forgotten a whole replica.
 	discontinuityKey = "unconfirmed/node"
@@ -26,12 +28,12 @@ type unsyncedConfirmation struct {
 
 // MarkDiscontinuity makes every replica need confirmation. It precedes Finish, and the
 // caller flushes the store before it lets the log replace its evidence.
-func (l *Loader) MarkDiscontinuity(session *mvcc.Session) {
+func (l *Loader) MarkDiscontinuity(session *mvcc.Session, loss wire.LogLoss) {
 	l.hasDiscontinuity = true
 	session.PutMetadata([]byte(discontinuityKey), nil)
 	for _, r := range l.replicas {
-		r.isMarkedUnconfirmed = true
-		session.PutMetadata(r.makeUnconfirmedKey(), nil)
+		r.isMarkedUnconfirmed, r.markedLoss = true, max(r.markedLoss, loss)
+		session.PutMetadata(r.makeUnconfirmedKey(), binary.AppendUvarint(nil, uint64(r.markedLoss)))
 	}
 	session.Commit()
 }
@@ -43,21 +45,23 @@ func (l *Loader) HasDiscontinuity() bool { return l.hasDiscontinuity }
 func (h *Host) SetDiscontinuity(hasDiscontinuity bool) { h.hasDiscontinuity = hasDiscontinuity }
 
 func (l *Loader) restoreUnconfirmedMarks(store *mvcc.Store) error {
-	keys, err := readMetadataKeys(store, unconfirmedPrefix)
-	l.hasDiscontinuity = keys[discontinuityKey]
+	marks, err := readMarks(store, unconfirmedPrefix)
+	_, l.hasDiscontinuity = marks[discontinuityKey]
 	for _, r := range l.replicas {
-		r.isMarkedUnconfirmed = keys[string(r.makeUnconfirmedKey())]
+		loss, isMarked := marks[string(r.makeUnconfirmedKey())]
+		r.isMarkedUnconfirmed, r.markedLoss = isMarked, wire.LogLoss(loss)
 	}
 	return err
 }
 
-func readMetadataKeys(store *mvcc.Store, prefix string) (map[string]bool, error) {
-	keys := map[string]bool{}
-	err := store.ScanMetadata([]byte(prefix), func(key, _ []byte) error {
-		keys[string(key)] = true
+// readMarks returns the integer at each metadata key with prefix. An empty value is zero.
+func readMarks(store *mvcc.Store, prefix string) (map[string]uint64, error) {
+	marks := map[string]uint64{}
+	err := store.ScanMetadata([]byte(prefix), func(key, value []byte) error {
+		marks[string(key)], _ = binary.Uvarint(value)
 		return nil
 	})
-	return keys, err
+	return marks, err
 }
 
 func (r *Replica) makeUnconfirmedKey() []byte {

@@ -21,9 +21,9 @@ func (r *Replica) makeContradictionKey() string {
 }
 
 func (l *Loader) restoreContradictions(store *mvcc.Store) error {
-	keys, err := readMetadataKeys(store, contradictionPrefix)
+	marks, err := readMarks(store, contradictionPrefix)
 	for _, r := range l.replicas {
-		r.isContradicted = keys[r.makeContradictionKey()]
+		_, r.isContradicted = marks[r.makeContradictionKey()]
 	}
 	return err
 }

@@ -67,7 +67,9 @@ type Replica struct {
 	// that the replica acknowledged before.
 	confirmation        *confirmation
 	isMarkedUnconfirmed bool
-	resynchronization   *resynchronization
+	// markedLoss is the value that the mark had at the start.
+	markedLoss        wire.LogLoss
+	resynchronization *resynchronization
 	// lastUncertainTerm is the highest term in which the replica may have forgotten its vote.
 	lastUncertainTerm uint64
 	// isContradicted is set once a leader lacks an entry that is committed here.

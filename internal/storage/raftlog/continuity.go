@@ -47,11 +47,19 @@ func makeBatchID(end Position, bodyChecksum uint32) batchID {
 // GetContinuity returns the conclusion of Open. It does not cover IsDamaged and IsCopyOf.
 func (l *Log) GetContinuity() Continuity { return l.continuity }
 
+// IsBehindRunRecord reports whether the log's latest run had synced more than the log has.
+func (l *Log) IsBehindRunRecord() bool { return l.isBehindRunRecord }
+
+// IsSuperseded reports whether the host has run a later or diverged copy of the log.
+func (l *Log) IsSuperseded() bool { return l.isSuperseded }
+
 // checkContinuity takes the log's last two batches, because a run can stop between the
 // write of a batch and the end of its sync.
 func (l *Log) checkContinuity(lastBatches [2]batchID, previousRunID uint64) (Continuity, error) {
 	shared, hasSharedWord := l.sharedMemory.ReadWord(l.segments.logID)
 	record, hasRecord := l.hostStorage.ReadRecord(l.segments.logID)
+	l.isSuperseded = hasRecord && !slices.Contains(record.RunIDs[:], previousRunID)
+	l.isBehindRunRecord = !l.isSuperseded && l.durableEnd < record.End
 	isContinuous := false
 	switch {
 	case l.durableEnd < record.End:
@@ -62,7 +70,7 @@ func (l *Log) checkContinuity(lastBatches [2]batchID, previousRunID uint64) (Con
 		isContinuous = true
 	case !hasRecord:
 		return ContinuityUnrecorded, nil
-	case !slices.Contains(record.RunIDs[:], previousRunID):
+	case l.isSuperseded:
 	case hasSharedWord || record.IsFromThisBoot:
 		isContinuous = true
 	default:

@@ -66,10 +66,11 @@ type Options struct {
 
 // Log is an append-only sequence of records.
 type Log struct {
-	segments     *segmentSet
-	sharedMemory SharedMemory
-	hostStorage  HostStorage
-	continuity   Continuity
+	segments                        *segmentSet
+	sharedMemory                    SharedMemory
+	hostStorage                     HostStorage
+	continuity                      Continuity
+	isSuperseded, isBehindRunRecord bool
 	// sharedWordMask is zero or unrecordedRunMask.
 	sharedWordMask uint64
 	// These fields are nil until StartRun.

@@ -1,0 +1,100 @@
+package hazards
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+)
+
+// loseCommitOnTwoDisks injects kind into both disks that have bob=110, and leaves all three replicas down.
+// No peer can prove either loss.
+func (s *script) loseCommitOnTwoDisks(kind simulation.DiskFault, isCopiedAfterStop bool) (first, second, lagging *simulation.Host) {
+	s.Helper()
+	first, second, lagging = s.getInitialMembers(bob)
+	otherHosts := slices.Concat(s.cluster.Hosts[:3], s.cluster.Hosts[6:])
+	s.partitionHost(first, otherHosts...)
+	s.partitionHost(second, otherHosts...)
+	s.observer = lagging
+	killHosts(lagging)
+	if isCopiedAfterStop {
+		stopAndRebootHosts(first, second)
+	}
+	firstDisk, secondDisk := first.CopyDisk(), second.CopyDisk()
+	s.restartHosts(first, second)
+	s.awaitLeaseholder(bob)
+	s.runFor(time.Second)
+	s.submitBatch(first, makeAdd(bob, 10)).requireCommit()
+	stopAndRebootHosts(first, second)
+	s.runFor(quietPeriod) // A frame in transit would prove the loss.
+	first.InjectDiskFault(kind, firstDisk, 1)
+	second.InjectDiskFault(kind, secondDisk, 1)
+	return first, second, lagging
+}
+
+func TestTwoReplicasWithLostRecordsWaitForAnOperator(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind              simulation.DiskFault
+		isCopiedAfterStop bool
+	}{
+		"snapshots of running nodes": {simulation.DiskDataVolumeRestore, false},
+		"snapshots of stopped nodes": {simulation.DiskDataVolumeRestore, true},
+		"truncated logs":             {simulation.DiskTruncation, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			first, second, lagging := s.loseCommitOnTwoDisks(test.kind, test.isCopiedAfterStop)
+			for range 2 { // The first start replaces the evidence.
+				killHosts(first, second)
+				s.restartHosts(first, second, lagging)
+				s.requireWaitingFor(first, second)
+			}
+
+			abandonedID := second.GetID()
+			killHosts(second)
+			first.GetNode().AbandonNode(abandonedID, s.requireSuccess)
+			s.awaitLeaseholder(bob)
+			second.Wipe()
+			s.healFaults()
+			s.requireBalances(100, 100)
+		})
+	}
+}
+
+func TestReplicaWithLostRecordsWaitsForAQuarantinedVoter(t *testing.T) {
+	s := startScript(t)
+	first, second, lagging := s.loseCommitOnTwoDisks(simulation.DiskDataVolumeRestore, false)
+	quarantinedID := second.GetID()
+	second.CorruptLog()
+	for _, reconnectSecond := range s.heals[len(s.heals)-2:] {
+		reconnectSecond()
+	}
+	s.restartHosts(first, second, lagging)
+	s.runFor(5 * time.Second)
+	s.submitGet(bob).requireError(reasonUnavailable)
+
+	first.GetNode().AbandonNode(quarantinedID, s.requireSuccess)
+	s.healFaults()
+	s.requireBalances(100, 100)
+}
+
+func TestGroupServesOnCopiesOfAllItsStoppedNodes(t *testing.T) {
+	s := startScript(t)
+	hosts := s.cluster.Hosts
+	stopAndRebootHosts(hosts...)
+	var disks []simulation.Disk
+	for _, host := range hosts {
+		disks = append(disks, host.CopyDisk())
+	}
+	s.healFaults()
+	for index, host := range hosts {
+		host.InjectDiskFault(simulation.DiskDataVolumeRestore, disks[index], 0)
+	}
+	for _, host := range hosts {
+		host.Restart()
+		s.runFor(quietPeriod)
+	}
+	s.healFaults()
+	s.requireBalances(100, 100)
+}
