@@ -31,6 +31,7 @@ type peerLag struct {
 	reportedAt          time.Duration
 	roundTrips          movingMinimum
 	leastRoundTrip      atomic.Int64
+	typicalSync         atomic.Int64
 	isNeighbor          bool
 }
 
@@ -119,6 +120,7 @@ func (t *Tracker) SendLagReport(to kv.NodeID) {
 func (t *Tracker) HandleLagReport(from kv.NodeID, report *wire.LagReport, now time.Duration) {
 	lag := &t.getOrCreatePeer(from).lag
 	lag.report, lag.reportedAt, lag.isNeighbor = report, now, t.isInOwnZone(t.directory.FindNode(from))
+	lag.typicalSync.Store(int64(report.TypicalSyncDuration))
 	t.setPeerSlowness(lag, report.IsSlow, report.HasSlowDisk)
 }
 

@@ -11,6 +11,15 @@ import (
 // so releases locks, only after its own sync. A follower's slow disk delays no apply that a request awaits.
 const syncMargin = 4 * time.Millisecond
 
+// maxToleratedSync is the longest typical sync to which timeouts adapt.
+const maxToleratedSync = time.Second
+
+// GetSyncWait returns how long a record usually takes to become durable on node, which may be this one: it
+// waits for the sync in progress and then for its own. Any goroutine may call it.
+func (t *Tracker) GetSyncWait(node kv.NodeID) time.Duration {
+	return 2 * min(max(time.Duration(t.getOrCreatePeer(node).lag.typicalSync.Load()), 0), maxToleratedSync)
+}
+
 // Slowness orders nodes by how badly they serve as a leaseholder.
 type Slowness uint8
 
@@ -48,6 +57,7 @@ func (t *Tracker) GetSlowness(node kv.NodeID) Slowness {
 func (t *Tracker) ObserveSync(now, duration, busyLag time.Duration) (hasChanged, hasSlowDisk bool) {
 	t.lag.typicalSync.addSample(duration)
 	own := t.lag.typicalSync.median
+	t.getOrCreatePeer(t.config.NodeID).lag.typicalSync.Store(int64(own))
 	peers := t.computeUpperQuartile(func(report *wire.LagReport) time.Duration { return report.TypicalSyncDuration }, own)
 	if hasChanged = t.lag.disk.observeSample(now, own, syncMargin+busyLag+lagFactor*peers); hasChanged {
 		t.getOrCreatePeer(t.config.NodeID).lag.hasSlowDisk.Store(t.lag.disk.isSlow)

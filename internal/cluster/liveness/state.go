@@ -58,6 +58,7 @@ func (s *State) CodeLaterFields(c *codec.Codec) {
 
 // raiseCeiling persists a higher ceiling before the durable one falls short of needed.
 func (t *Tracker) raiseCeiling(needed hlc.Timestamp, now time.Duration) {
+	needed = needed.Add(t.GetSyncWait(t.config.NodeID))
 	if needed.Add(heartbeatInterval) <= t.requestedCeiling {
 		return
 	}
@@ -98,5 +99,5 @@ func (t *Tracker) ConfirmDurable(state *State, now time.Duration) {
 
 // isStalled reports whether the disk is too slow for the node to hold leases.
 func (t *Tracker) isStalled(now time.Duration) bool {
-	return t.syncPendingSince != 0 && now-t.syncPendingSince > stallTimeout
+	return t.syncPendingSince != 0 && now-t.syncPendingSince > stallTimeout+t.GetSyncWait(t.config.NodeID)
 }

@@ -32,7 +32,7 @@ const (
 	busyWatchInterval = 500 * time.Millisecond
 	// watchDuration is how long heartbeats continue after a call of Watch.
 	watchDuration = 2 * time.Second
-	// stallTimeout is how long a log sync may take before the node goes silent.
+	// stallTimeout is how long a record may await its sync beyond GetSyncWait before the node goes silent.
 	stallTimeout = 500 * time.Millisecond
 )
 

@@ -1,9 +1,12 @@
 package replica
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// commitStallTimeout is how long a leader may commit none of its entries before its
-// group is reported as unavailable, although it holds the lease.
+// commitStallTimeout is how long a leader may commit none of its entries, beyond the wait for
+// their syncs, before its group is reported as unavailable, although it holds the lease.
 const commitStallTimeout = time.Second
 
 // commitProgress is the last commit index at which a leader had uncommitted entries,
@@ -26,5 +29,21 @@ func (r *Replica) sampleCommitProgress() {
 func (r *Replica) isCommitStalled() bool { return r.isServing() && r.hasStalledEntries() }
 
 func (r *Replica) hasStalledEntries() bool {
-	return !r.hasCommitProgress() && r.context.Now-r.commitProgress.since >= commitStallTimeout
+	return !r.hasCommitProgress() && r.context.Now-r.commitProgress.since >= r.getCommitStallTimeout()
+}
+
+func (r *Replica) getCommitStallTimeout() time.Duration {
+	return commitStallTimeout + r.getQuorumSyncWait()
+}
+
+// getQuorumSyncWait returns how long a record usually takes to become durable here and on the fastest reachable voter.
+func (r *Replica) getQuorumSyncWait() time.Duration {
+	tracker, fastest := r.context.Liveness, time.Duration(0)
+	for _, id := range r.membership.Voters {
+		if r.isReachablePeer(id) {
+			wait := tracker.GetSyncWait(id.Node())
+			fastest = min(cmp.Or(fastest, wait), wait)
+		}
+	}
+	return max(tracker.GetSyncWait(r.context.NodeID), fastest)
 }

@@ -21,9 +21,9 @@ const (
 	// A pre-vote is repeated at an interval that doubles up to the maximum.
 	minPreVoteInterval = 50 * time.Millisecond
 	maxPreVoteInterval = 400 * time.Millisecond
-	// voteTimeout is how long a candidate or a voter waits for the result.
+	// voteTimeout is how long a candidate or a voter waits for the result, apart from its syncs.
 	voteTimeout = 250 * time.Millisecond
-	// maxVoteExtension covers the syncs of a vote on the slowest disk that is not silent.
+	// maxVoteExtension covers the syncs of a vote on a disk whose slowness is not measured yet.
 	maxVoteExtension = 2 * time.Second
 	// transferContext marks the votes of a lease transfer in etcd raft.
 	transferContext = "CampaignTransfer"
@@ -84,7 +84,7 @@ func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
 		r.support.epoch = 0
 		if isTransfer {
 			// observeOwnVote runs only once the vote is durable, and a tick may come first.
-			r.campaignAt = r.context.Now + voteTimeout
+			r.campaignAt = r.context.Now + r.getVoteTimeout()
 		}
 		r.activate()
 	}
@@ -103,12 +103,15 @@ func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
 // candidate usually has a shorter log, so this replica campaigns at once.
 func (r *Replica) observeOwnVote(granted bool) {
 	if granted {
-		r.campaignAt = r.context.Now + r.addJitter(voteTimeout)
+		r.campaignAt = r.context.Now + r.addJitter(r.getVoteTimeout())
 	} else if r.preVoteInterval == 0 && r.role == raft.StateFollower {
 		r.campaignAt = r.context.Now
 	}
 	r.activate()
 }
+
+// getVoteTimeout covers the candidate's sync and then a voter's.
+func (r *Replica) getVoteTimeout() time.Duration { return voteTimeout + 2*r.getQuorumSyncWait() }
 
 func (r *Replica) addJitter(duration time.Duration) time.Duration {
 	return duration + time.Duration(r.context.Random.Int64N(int64(duration/2)))
@@ -167,6 +170,7 @@ func (r *Replica) getRankDelay() time.Duration {
 	if r.support.leader == 0 {
 		delayPerRank = startupRankDelay
 	}
+	delayPerRank += r.getQuorumSyncWait() // The response to a pre-vote follows the sync of earlier entries.
 	if r.lacksRows() {
 		delay = directory.ReplicaCount * rankDelay // As a leader it could only transfer the leadership.
 	} else if !r.host.config.Store.HasKeyFilter() {

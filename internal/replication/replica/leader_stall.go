@@ -106,7 +106,7 @@ func (r *Replica) measureStall(since time.Duration) time.Duration {
 	for _, id := range r.membership.Voters {
 		since = max(since, r.context.Liveness.GetSupport(id.Node()).Since)
 	}
-	return max(r.context.Now-since-commitStallTimeout, 0)
+	return max(r.context.Now-since-r.getCommitStallTimeout(), 0)
 }
 
 // isBlockingElection follows each probe interval. In a joint configuration, a supporter that is no

@@ -53,7 +53,7 @@ type follower struct {
 	// confirmedSequence is that of the latest wire.LeaseQuery that it has confirmed.
 	confirmedSequence uint64
 	followerDelay
-	// isCurrent is set if the follower has its rows, and lagged by less than one probe interval.
+	// isCurrent is set if the follower has its rows, and lagged by less than one probe interval or syncWindow.
 	isCurrent bool
 	// lacksEntries is set if a probe has found it to lag by more, and isSuspended while it gets no entries.
 	lacksEntries, isSuspended bool
@@ -62,6 +62,25 @@ type follower struct {
 	completeIndex uint64
 	snapshot      *snapshotSender
 	catchUp       *logCatchUp
+	syncWindow    syncWindow
+}
+
+// syncWindow checks a follower's progress once per wait for a sync, if that spans several probes.
+// Equally slow disks finish their syncs at different times, so each follower is often behind the commit index.
+type syncWindow struct {
+	startedAt time.Duration
+	// commitIndex is that of the leader at startedAt.
+	commitIndex uint64
+	// isMatched is set if the follower had reached the previous commitIndex by startedAt.
+	isMatched bool
+}
+
+// advanceSyncWindow allows no follower a longer wait than the leader's own.
+func (r *Replica) advanceSyncWindow(f *follower) {
+	w, tracker, now := f.syncWindow, r.context.Liveness, r.context.Now
+	if now-w.startedAt >= min(tracker.GetSyncWait(r.context.NodeID), tracker.GetSyncWait(f.id.Node())) {
+		f.syncWindow = syncWindow{startedAt: now, commitIndex: r.commitIndex, isMatched: w.startedAt != 0 && f.matchIndex >= w.commitIndex}
+	}
 }
 
 func (r *Replica) beginLeadership() {
@@ -84,7 +103,7 @@ func (r *Replica) endLeadership() {
 		r.leaseholder.Close()
 		r.leaseholder = nil
 	}
-	r.election = election{support: support{leader: r.id, term: r.term}, campaignAt: r.context.Now + r.addJitter(minPreVoteInterval)}
+	r.election = election{support: support{leader: r.id, term: r.term}, campaignAt: r.context.Now + r.addJitter(minPreVoteInterval+2*r.getQuorumSyncWait())}
 	ended.queries.releaseReads(func(*unconfirmedRead) bool { return true }, r.redirectRequest)
 }
 
@@ -261,7 +280,8 @@ func (r *Replica) sendRaftHeartbeat() {
 func (r *Replica) probeFollowers() (isBehind bool) {
 	l, isStalled := r.leadership, false
 	for _, f := range l.followers {
-		f.lacksEntries = f.matchIndex < l.commitAtProbe
+		r.advanceSyncWindow(f)
+		f.lacksEntries = f.matchIndex < l.commitAtProbe && !f.syncWindow.isMatched
 		f.isCurrent = f.matchIndex > 0 && !f.lacksEntries && f.lag != wire.LagRows && !f.isSuspended
 		needsData := f.matchIndex < r.log.GetLastIndex() || f.commitIndex < r.commitIndex || f.lag != wire.LagNone
 		if r.hasPromise(f) && ((needsData && !f.isSuspended) || r.hasUnacknowledgedEpoch(f)) {

@@ -14,7 +14,7 @@ import (
 
 const (
 	// transferTimeout is how long a lease transfer may take before the leader
-	// starts a new term.
+	// starts a new term, apart from the target's syncs of the last entries and of its vote.
 	transferTimeout = 300 * time.Millisecond
 	// rebalanceDelay is how long a leader and the preferred replica must both have
 	// been stable before the lease moves back.
@@ -120,7 +120,7 @@ func (r *Replica) startTransfer(target kv.ReplicaID) {
 	if r.leaseholder != nil {
 		r.leaseholder.Flush()
 	}
-	r.leadership.transferDeadline = r.context.Now + transferTimeout
+	r.leadership.transferDeadline = r.context.Now + transferTimeout + 2*r.context.Liveness.GetSyncWait(target.Node())
 	r.replayAndGetRaft().TransferLeader(uint64(target))
 	r.context.Metrics.Count(metrics.LeaseTransferred)
 	r.ScheduleFlush()

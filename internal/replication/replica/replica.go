@@ -274,7 +274,7 @@ func (r *Replica) observeRole() {
 		r.beginLeadership()
 	case raft.StateCandidate:
 		r.support = support{}
-		r.campaignAt = r.context.Now + r.addJitter(voteTimeout)
+		r.campaignAt = r.context.Now + r.addJitter(r.getVoteTimeout())
 	}
 	r.activate()
 }
