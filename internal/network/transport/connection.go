@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
@@ -32,6 +33,9 @@ type connection struct {
 	queue    *sendQueue
 	receiver receiver
 	monitor  deliveryMonitor
+	progress laneProgress
+
+	receivedBytes atomic.Uint64
 
 	// receivedSinceSendCount counts the frames received since queue.sentCount became lastSentCount.
 	receivedSinceSendCount int
@@ -81,6 +85,7 @@ func (c *connection) serve() {
 
 // Consume implements poller.Stream.
 func (c *connection) Consume(byteCount int) error {
+	c.receivedBytes.Add(uint64(byteCount))
 	err := c.frameDecoder.Consume(byteCount)
 	c.link.recordInput()
 	c.monitor.observeRead(c.hasPartialFrame())
@@ -88,8 +93,12 @@ func (c *connection) Consume(byteCount int) error {
 }
 
 func (c *connection) handlePayload(payload []byte) error {
-	if len(payload) == reportBytes {
+	switch len(payload) {
+	case reportBytes:
 		c.monitor.handleReport(payload)
+		return nil
+	case noticeBytes:
+		c.link.peer.handleNotice(payload)
 		return nil
 	}
 	if c.monitor.countFrame(); len(payload) == 0 {

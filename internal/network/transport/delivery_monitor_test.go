@@ -12,6 +12,7 @@ const silenceTimeout = maxSilentCheckCount * checkPeriod
 
 // proxiedPair is two nodes with a proxy before the destination.
 type proxiedPair struct {
+	network             *testNetwork
 	source, destination *testNode
 	// endedCount counts the connections that the destination has closed.
 	connectionCount, endedCount atomic.Int32
@@ -38,7 +39,7 @@ func startProxiedPair(t *testing.T, forward func(target net.Conn, isToDestinatio
 // startProxy passes all bytes through forward. The proxy never closes a connection, so only the nodes can detect a fault.
 func startProxy(t *testing.T, forward func(connectionNumber int32, target net.Conn, isToDestination bool, data []byte)) *proxiedPair {
 	network := &testNetwork{t: t}
-	p := &proxiedPair{source: network.createNode(Config{NodeID: 1}), destination: network.createNode(Config{NodeID: 2})}
+	p := &proxiedPair{network: network, source: network.createNode(Config{NodeID: 1}), destination: network.createNode(Config{NodeID: 2})}
 	network.listen(2, "", func(conn net.Conn) {
 		p.destination.ServeConnection(conn)
 		p.endedCount.Add(1)

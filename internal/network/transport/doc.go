@@ -9,7 +9,7 @@
 // A writer goroutine exists only while a connection has a backlog, so a slow
 // peer delays no other, and an idle transport wakes no goroutine. Each side
 // reports what it has read, and ends a connection without progress. Lane 0 delivers only while
-// full-size packets pass and no other lane keeps failing.
+// full-size packets pass and no other lane keeps failing. It also exposes another lane that delivers nothing.
 //
 // The handshake prevents misconfiguration only. TLS authenticates a connection
 // before it: the dialer uses Config.Credentials, and the caller of

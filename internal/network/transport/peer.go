@@ -40,6 +40,7 @@ func (p *peer) sendFrame(lane Lane, frame []byte) bool {
 			return false
 		}
 		l.sendPadding()
+		p.queueNoticesIfDue()
 	}
 	return l.sendFrame(frame)
 }

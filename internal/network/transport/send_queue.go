@@ -42,8 +42,9 @@ type sendQueue struct {
 	writing  bytes.Buffer // the flushing goroutine reads its bytes without the mutex
 	flushing bool
 	// exemptBytes is the size of the frame that does not count against maxQueueBytes.
-	exemptBytes int
-	paddedAt    time.Time
+	exemptBytes         int
+	writtenBytes        uint64
+	paddedAt, noticedAt time.Time
 }
 
 // sendFrame returns false if it dropped frame.
@@ -137,6 +138,7 @@ func (q *sendQueue) advanceFlush(writtenBytes int, err error) (next []byte) {
 		return nil
 	}
 	q.writing.Next(writtenBytes)
+	q.writtenBytes += uint64(writtenBytes)
 	if q.writing.Len() == 0 {
 		shrinkIfEmpty(&q.writing)
 		q.writing, q.ready = q.ready, q.writing
