@@ -28,8 +28,10 @@ func (r *Replica) sampleCommitProgress() {
 
 func (r *Replica) isCommitStalled() bool { return r.isServing() && r.hasStalledEntries() }
 
-func (r *Replica) hasStalledEntries() bool {
-	return !r.hasCommitProgress() && r.context.Now-r.commitProgress.since >= r.getCommitStallTimeout()
+func (r *Replica) hasStalledEntries() bool { return r.hasAwaitedCommit(r.getCommitStallTimeout()) }
+
+func (r *Replica) hasAwaitedCommit(duration time.Duration) bool {
+	return !r.hasCommitProgress() && r.context.Now-r.commitProgress.since >= duration
 }
 
 func (r *Replica) getCommitStallTimeout() time.Duration {

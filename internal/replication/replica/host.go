@@ -92,9 +92,10 @@ type Host struct {
 	// isPreloaded is set while a request is handled after its preload.
 	isPreloaded bool
 
-	probe      replicationProbe
-	snapshots  snapshotScheduler
-	delayMeter flowcontrol.DelayMeter
+	probe             replicationProbe
+	transferAllowance transferAllowance
+	snapshots         snapshotScheduler
+	delayMeter        flowcontrol.DelayMeter
 	// remainingTransferCount limits the lease transfers that start in one tick.
 	remainingTransferCount int
 	// nextReturnAt is when the next lease may return to its preferred replica.

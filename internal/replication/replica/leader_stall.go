@@ -33,28 +33,47 @@ type replicationProbe struct {
 	startedAt, sentAt time.Duration
 	// replicaIndex is where the search for the next leader continues.
 	replicaIndex int
-	// transferTime is the highest estimateTransferTime of the current stall, or else the latest one.
-	transferTime time.Duration
+}
+
+// transferAllowance is the part of the leaders' waits that large entries explain.
+type transferAllowance struct {
+	duration time.Duration
+	// waitingSince and estimate are the arguments of the previous call of updateDuration.
+	waitingSince, estimate time.Duration
+}
+
+// updateDuration takes the start of the oldest wait and estimateTransferTime. Later entries do not delay
+// that wait, so the duration changes only with progress: its end, or the commit of a large entry.
+func (a *transferAllowance) updateDuration(waitingSince, estimate time.Duration, isOverdue bool) {
+	switch hasWaitEnded := waitingSince != a.waitingSince; {
+	case hasWaitEnded && !isOverdue:
+		a.duration = estimate
+	case hasWaitEnded || estimate < a.estimate:
+		// A large entry commits before the messages behind it have their responses.
+		a.duration = max(a.duration, estimate)
+	}
+	a.waitingSince, a.estimate = waitingSince, estimate
 }
 
 // MeasureLeaderStall returns for how long beyond commitStallTimeout and the transfer time of large entries
 // any leader has had no response from a majority, although all its voters respond to heartbeats.
 func (h *Host) MeasureLeaderStall() (longest time.Duration) {
-	if h.advanceReplicationProbe(); h.probe.replica != nil {
-		longest = h.probe.replica.measureStall(h.probe.startedAt)
-	}
-	for _, r := range h.active {
-		if r.leadership != nil && r.hasStalledEntries() {
-			longest = max(longest, r.measureStall(r.commitProgress.since))
+	waitingSince := h.context.Now
+	observeWait := func(r *Replica, since time.Duration) {
+		if r.hasAllPromises() {
+			waitingSince, longest = min(waitingSince, since), max(longest, r.measureStall(since))
 		}
 	}
-	transferTime := h.estimateTransferTime()
-	if longest > 0 {
-		// A large entry commits before the messages behind it have their responses.
-		transferTime = max(transferTime, h.probe.transferTime)
+	if h.advanceReplicationProbe(); h.probe.replica != nil {
+		observeWait(h.probe.replica, h.probe.startedAt)
 	}
-	h.probe.transferTime = transferTime
-	return max(longest-transferTime, 0)
+	for _, r := range h.active {
+		if r.leadership != nil && r.hasAwaitedCommit(probeInterval) {
+			observeWait(r, r.commitProgress.since)
+		}
+	}
+	h.transferAllowance.updateDuration(waitingSince, h.estimateTransferTime(), longest > 0)
+	return max(longest-h.transferAllowance.duration, 0)
 }
 
 // estimateTransferTime covers the leaders' large uncommitted entries, up to limits.InflightBudgetBytes.
@@ -126,7 +145,7 @@ func (r *Replica) isBlockingElection() bool {
 
 // isSlowAndStalled reports that the leader should give up its lease, but cannot replicate the entries that a transfer needs.
 func (r *Replica) isSlowAndStalled() bool {
-	return r.context.Liveness.IsSlow(r.context.NodeID) && r.hasStalledEntries() && r.measureStall(r.commitProgress.since) > r.host.probe.transferTime
+	return r.context.Liveness.IsSlow(r.context.NodeID) && r.hasStalledEntries() && r.measureStall(r.commitProgress.since) > r.host.transferAllowance.duration
 }
 
 // resignLeadership releases the followers, and gives them time to win although this replica may have the longest log.

@@ -50,3 +50,29 @@ func TestLeaderThatCannotReplicateALargeCommitLosesItsLease(t *testing.T) {
 	commit.requireCommit()
 	requireBelow(s.script, "commit_latency", commit.Completed-commit.Submitted, stallReactionTime+time.Second)
 }
+
+// repeatLargePuts submits a put of 1 MB to a new key once per period.
+func (s *slowScript) repeatLargePuts(coordinator *simulation.Host, period time.Duration) {
+	value := strings.Repeat("v", 1_000_000)
+	s.repeatUntilHealed(0, period, func() { s.submitBatch(coordinator, makePut(bob+"/"+s.cluster.Now().String(), value)) })
+}
+
+func TestLaterLargeWritesDoNotDelayTheReplacementOfAStalledLeader(t *testing.T) {
+	s := startSlowScript(t)
+	leader, _, _ := s.getInitialMembers(bob)
+	s.dropDataFrames(func(frame *simulation.Frame) bool { return frame.From == leader.GetID() })
+	s.repeatLargePuts(s.coordinator, 500*time.Millisecond)
+	s.runFor(stallReactionTime + time.Second)
+	s.requireEventCount("leader_elected", 1)
+}
+
+func TestGrowingBacklogOnASlowLinkDeposesNoLeader(t *testing.T) {
+	s := startSlowScript(t)
+	leader, _, _ := s.getInitialMembers(bob)
+	s.limitDataRate(leader, 3<<19)
+	s.repeatLargePuts(leader, 300*time.Millisecond)
+	for range 120 {
+		s.runFor(50 * time.Millisecond)
+		requireEqual(s.script, "is_slow", leader.GetNode().IsSlow(), false)
+	}
+}
