@@ -31,7 +31,7 @@ type exchange struct {
 	awaitingResponseSince time.Duration
 	// silentSince is when the heartbeat after the latest answered one was due.
 	silentSince time.Duration
-	// probedUntil is set by probeSilentZone, and cleared by a response.
+	// probedUntil is set by probeSilentZone and probeIsolation, and cleared by a response.
 	probedUntil time.Duration
 	// repliedAt is when the last reply arrived, and heartbeatAt the last heartbeat.
 	repliedAt, heartbeatAt time.Duration
@@ -48,6 +48,8 @@ type schedule struct {
 	discoveryIndex   int
 	epochCount       uint32
 	requestedCeiling hlc.Timestamp
+	// isolationProbedSince is set while each other zone has an overdue peer.
+	isolationProbedSince time.Duration
 	// syncPendingSince is when the oldest ceiling that is not durable was requested.
 	syncPendingSince time.Duration
 	// announcedQuarantines are the nodes of the recent calls of AnnounceQuarantine.
@@ -80,6 +82,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.followWallClocks(now, slewPerHeartbeat)
 		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
 		t.probeSilentZone(now)
+		t.probeIsolation(now)
 		changed = t.sendHeartbeats(now)
 		t.sendDiscoveryHeartbeats(now)
 		t.expireQuarantineNotices(now)
@@ -122,7 +125,7 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 			p.suspected.Store(false)
 			continue
 		}
-		if hasSentData && p.replicaCount.Load() == 0 && p.awaitingResponseSince == 0 && p.hasReplied(now, busyWatchInterval) && !p.suspected.Load() {
+		if hasSentData && p.replicaCount.Load() == 0 && p.probedUntil <= now && p.awaitingResponseSince == 0 && p.hasReplied(now, busyWatchInterval) && !p.suspected.Load() {
 			continue
 		}
 		if p.awaitingResponseSince == 0 {
@@ -133,23 +136,6 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 		t.sendHeartbeat(p, now)
 	}
 	return changed
-}
-
-// detectIsolation needs a suspected peer in each other zone, because a node
-// without replicas may simply have sent no heartbeat lately.
-func (t *Tracker) detectIsolation(now time.Duration) (isIsolated bool) {
-	ownZone, suspectedZone := t.directory.FindNode(t.config.NodeID).Zone, ""
-	for p := range t.iteratePeers() {
-		switch node := t.directory.FindNode(p.id); {
-		case node == nil || node.Zone == ownZone:
-		case p.hasReplied(now, suspicionTimeout):
-			return false
-		case p.suspected.Load():
-			isIsolated = isIsolated || (suspectedZone != "" && suspectedZone != node.Zone)
-			suspectedZone = node.Zone
-		}
-	}
-	return isIsolated
 }
 
 func (p *peer) isMonitored(now time.Duration) bool {
