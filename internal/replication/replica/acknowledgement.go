@@ -73,6 +73,9 @@ func (d *followerDelay) observeProgress(matchIndex, commitIndex uint64, isNewCom
 		if matchIndex < d.awaitedIndex {
 			return
 		}
+		if !isLate {
+			d.lateSince = 0
+		}
 		d.awaitedIndex = 0
 		if d.adjustJitterAllowance(isLate); isLate && !isNewCommit {
 			return
