@@ -34,4 +34,4 @@ One write of 28 bytes to the page cache per sync.
 
 ## Not covered
 
-Two consistent older copies, whose markers are outdated too, still confirm each other. They equal a correct move of two nodes, and are two lost replicas of one group.
+Two consistent older copies, whose markers are outdated too, still confirm each other [on other machines](two-outdated-disks-confirm-each-other.md). They equal a correct move of two nodes, and are two lost replicas of one group.

@@ -8,4 +8,4 @@
 
 **Fix.** Any timely response ends it. That has no cost.
 
-**Test.** `TestTimelyResponseEndsAFollowersLateness` failed before.
+**Test.** `TestTimelyResponseEndsAFollowersLateness` failed before. The scripted test still exceeds its limit of 200 acknowledgements for 4 of 40 other seeds, by at most 3 instead of 167.

@@ -11,4 +11,4 @@ needed a new entry, which met the next lapse.
 
 **Test.** `TestCallerThatALapsedLeaseRedirectedStillGetsItsResult` failed before. The finder's script passes; its case with locks also needed [a fix of elections](no-election-finishes-on-a-slow-disk.md).
 
-**Cost.** One more message for each such caller. The lease still lapses.
+**Cost.** One more message for each such caller. The lapses have [their own fix](leases-lapse-on-equally-slow-disks.md).

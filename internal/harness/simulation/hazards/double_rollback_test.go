@@ -1,10 +1,12 @@
 package hazards
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -77,6 +79,21 @@ func TestReplicaWithLostRecordsWaitsForAQuarantinedVoter(t *testing.T) {
 	first.GetNode().AbandonNode(quarantinedID, s.requireSuccess)
 	s.healFaults()
 	s.requireBalances(100, 100)
+}
+
+// The three nodes hold what a correct move of two disks leaves, after which they must serve.
+func TestOlderCopiesOfTwoDisksOnOtherMachinesLoseNoCommit(t *testing.T) {
+	s := startScript(t)
+	first, second, lagging := s.loseCommitOnTwoDisks(simulation.DiskFileRestore, true)
+	first.RemoveRunRecord()
+	second.RemoveRunRecord()
+	s.restartHosts(first, second, lagging)
+	s.runFor(3 * time.Second)
+	var violation error
+	if get := s.submitGet(bob).awaitResponse().GetGet(); get != nil && formatRows(get.Rows) != "bob=110" {
+		violation = fmt.Errorf("rows=%s, expected bob=110 or an error", formatRows(get.Rows))
+	}
+	testcheck.ExpectFailure(t, "Older copies of several disks can pass as current", violation)
 }
 
 func TestGroupServesOnCopiesOfAllItsStoppedNodes(t *testing.T) {
