@@ -116,5 +116,5 @@ func (t *Tracker) DeferRollback(witness kv.NodeID, seen wire.Run) bool {
 
 // IsAwaitingAcceptance holds from DeferRollback until the operator's call is durable. It is safe for any goroutine.
 func (t *Tracker) IsAwaitingAcceptance() bool {
-	return t.hasDeferredRollback.Load() && t.durableAcceptedID.Load() != t.run.DiscontinuityID
+	return t.hasDeferredRollback.Load() && !t.IsDiscontinuityAccepted()
 }

@@ -84,7 +84,7 @@ func (p *peer) handleNotice(notice []byte) {
 	}
 	writtenBytes, receivedBytes := binary.LittleEndian.Uint64(notice[1:]), c.receivedBytes.Load()
 	// Unread input shows that this node's loop is blocked, and not the connection.
-	if receivedBytes < writtenBytes && !c.socket.HasUnreadInput() && c.progress.observeMissingBytes(receivedBytes, time.Now()) {
+	if receivedBytes < writtenBytes && c.socket.CountUnreadBytes() == 0 && c.progress.observeMissingBytes(receivedBytes, time.Now()) {
 		c.socket.End(fmt.Errorf("%w: missing_bytes=%d after timeout=%v", errLaneStalled, writtenBytes-receivedBytes, laneStallTimeout))
 	}
 }
