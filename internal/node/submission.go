@@ -20,6 +20,8 @@ type Submission struct {
 	// Rejection, if set, fails the request and aborts its transaction. The request is
 	// ambiguous instead if that transaction may have committed.
 	Rejection *parakvv1.Error
+	// WasClientSilent is set if the client has recently sent nothing for so long that it would lose its locks.
+	WasClientSilent bool
 	// Caller may get its response within SubmitAll.
 	Caller coordinator.Caller
 

@@ -41,37 +41,84 @@ func connectPausableNode(t *testing.T, pause *sync.Mutex) testNode {
 	return testNode{KeyValueClient: parakvv1.NewKeyValueClient(connection), t: t}
 }
 
-func TestGRPCClientKeepsItsLocksOnlyWhileItAnswersPings(t *testing.T) {
-	for name, openStream := range map[string]func(testNode) func(*parakvv1.Request) error{
-		"Transact": func(node testNode) func(*parakvv1.Request) error {
-			stream := node.openRawTransact(node.t.Context())
+type stepExchanger func(*parakvv1.Request) error
+
+// runOnGRPCStreams passes a function that returns the stream for a new transaction.
+func runOnGRPCStreams(t *testing.T, test func(t *testing.T, pause *sync.Mutex, getStream func() stepExchanger)) {
+	var pause sync.Mutex
+	t.Run("Transact", func(t *testing.T) {
+		node := connectPausableNode(t, &pause)
+		test(t, &pause, func() stepExchanger {
+			stream := node.openRawTransact(t.Context())
 			return func(request *parakvv1.Request) error { return getError(runSteps(stream, request.GetStep())) }
-		},
-		"Multiplex": func(node testNode) func(*parakvv1.Request) error {
-			stream := node.openMultiplex(node.t.Context())
-			return func(request *parakvv1.Request) error { return exchangeRequest(stream, request) }
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var pause sync.Mutex
-			node, key := connectPausableNode(t, &pause), newKeyFactory()("a")
-			id, exchangeStep := node.createTransactionID(key), openStream(node)
-			waitForLocks(t, sharedCluster, false)
-			requireNoError(t, exchangeStep(makeStepRequest(id, makeLongBegin(), makeWriteStep(makePut(key, "locked")))))
-			time.Sleep(idlePeriod)
-			requireNoError(t, exchangeStep(makeStepRequest(id, nil, makeGetStep(key))))
-			waitForLocks(t, sharedCluster, true)
-			func() {
-				pause.Lock()
-				defer pause.Unlock()
-				waitForLocks(t, sharedCluster, false)
-			}()
-			// The error would be gRPC's if its keepalive had closed the connection.
-			commit := makeStepRequest(id, nil, makeCommitStep())
-			commit.GetStep().StepNumber = 3
-			testcheck.CheckErrorText(t, exchangeStep(commit), "has no open transaction")
 		})
+	})
+	t.Run("Multiplex", func(t *testing.T) {
+		stream := connectPausableNode(t, &pause).openMultiplex(t.Context())
+		test(t, &pause, func() stepExchanger {
+			return func(request *parakvv1.Request) error { return exchangeRequest(stream, request) }
+		})
+	})
+}
+
+func pauseUntilUnlocked(t *testing.T, pause *sync.Mutex) {
+	waitForLocks(t, sharedCluster, true)
+	pause.Lock()
+	defer pause.Unlock()
+	waitForLocks(t, sharedCluster, false)
+}
+
+func TestGRPCClientKeepsItsLocksOnlyWhileItAnswersPings(t *testing.T) {
+	runOnGRPCStreams(t, func(t *testing.T, pause *sync.Mutex, getStream func() stepExchanger) {
+		key, exchangeStep := newKeyFactory()("a"), getStream()
+		id := connectSharedNode(t).createTransactionID(key)
+		waitForLocks(t, sharedCluster, false)
+		requireNoError(t, exchangeStep(makeStepRequest(id, makeLongBegin(), makeWriteStep(makePut(key, "locked")))))
+		time.Sleep(idlePeriod)
+		requireNoError(t, exchangeStep(makeStepRequest(id, nil, makeGetStep(key))))
+		pauseUntilUnlocked(t, pause)
+		commit := makeStepRequest(id, nil, makeCommitStep())
+		commit.GetStep().StepNumber = 3
+		testcheck.CheckErrorText(t, exchangeStep(commit), "answer to a ping")
+	})
+}
+
+// requireCommitOfSilentRetry takes a function that makes the client silent during its argument.
+func requireCommitOfSilentRetry(t *testing.T, begin *parakvv1.BeginTransaction, getStream func() stepExchanger, runSilently func(func())) {
+	node, key := connectSharedNode(t), newKeyFactory()
+	waitForLocks(t, sharedCluster, false)
+	runAttempt := func() error {
+		id, exchangeStep, step := node.createTransactionID(key("a")), getStream(), makeGetStep(key("1"))
+		step.Operations, step.GetGet().ForUpdate = []*parakvv1.Operation{makePut(key("a"), "written")}, true
+		requireNoError(t, exchangeStep(makeStepRequest(id, begin, step)))
+		runSilently(func() {
+			time.Sleep(idlePeriod)
+			waitForLocks(t, sharedCluster, false)
+		})
+		return exchangeStep(makeStepRequest(id, nil, makeCommitStep()))
 	}
+	testcheck.CheckErrorText(t, runAttempt(), "no heartbeat")
+	requireNoError(t, runAttempt())
+	node.requireValue(key("a"), "written")
+}
+
+func TestGRPCClientThatIsRepeatedlySilentCommitsItsRetry(t *testing.T) {
+	runOnGRPCStreams(t, func(t *testing.T, pause *sync.Mutex, getStream func() stepExchanger) {
+		requireCommitOfSilentRetry(t, makeLongBegin(), getStream, func(wait func()) {
+			pause.Lock()
+			defer pause.Unlock()
+			wait()
+		})
+	})
+}
+
+func TestClientThatRepeatedlyMissesHeartbeatsCommitsItsRetry(t *testing.T) {
+	runOnBothStreams(t, func(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) {
+		begin := makeLongBegin()
+		begin.SendsHeartbeats = true
+		exchangeStep := func(request *parakvv1.Request) error { return exchangeRequest(stream, request) }
+		requireCommitOfSilentRetry(t, begin, func() stepExchanger { return exchangeStep }, func(wait func()) { wait() })
+	})
 }
 
 func TestSilentDirectStreamWithoutHeartbeatsLosesItsLocks(t *testing.T) {

@@ -1509,7 +1509,7 @@ type BeginTransaction struct {
 	// The longest pause between steps. Zero is 5 seconds.
 	IdleTimeoutMicroseconds uint64 `protobuf:"varint,2,opt,name=idle_timeout_microseconds,json=idleTimeoutMicroseconds,proto3" json:"idle_timeout_microseconds,omitempty"`
 	// Promises a frame, such as a ping, at least every 250 ms while the transaction is open. The
-	// node then rolls it back once the stream has been silent for 800 ms. Transact ignores this.
+	// node aborts it if it holds locks after 800 ms of silence on the stream. Transact ignores this.
 	SendsHeartbeats bool `protobuf:"varint,3,opt,name=sends_heartbeats,json=sendsHeartbeats,proto3" json:"sends_heartbeats,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

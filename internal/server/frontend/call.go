@@ -56,7 +56,9 @@ func (b *Backend) executeRequest(ctx context.Context, request *parakvv1.Request,
 			}
 			respond(response)
 		})
-		b.node.SubmitAll([]*node.Submission{{Request: request, RequestBytes: request.SizeVT(), Rejection: rejection, Caller: caller}}, node.AnyLoop)
+		b.node.SubmitAll([]*node.Submission{{
+			Request: request, RequestBytes: request.SizeVT(), Rejection: rejection, WasClientSilent: getConnection(ctx).silence.isRecent(), Caller: caller,
+		}}, node.AnyLoop)
 	})
 	if err != nil {
 		return nil, err

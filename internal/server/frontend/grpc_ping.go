@@ -22,6 +22,7 @@ var pingFrame = []byte{0, 0, 8, http2PingType, 0, 0, 0, 0, 0, 'p', 'a', 'r', 'a'
 // pingState is the part of a grpcConnection that detects a silent client.
 type pingState struct {
 	hasInput atomic.Bool
+	silence  silenceRecord
 	// isPingPending is set from the decision to send a ping until its acknowledgement.
 	isPingPending atomic.Bool
 	// These are offsets in gRPC's output: its end, that of the latest ping, and that of the latest acknowledged one.
@@ -63,6 +64,7 @@ func (c *grpcConnection) runSilenceChecks() {
 		c.isWatching = isWatching
 		c.watchMutex.Unlock()
 		for _, onSilence := range handlers {
+			c.silence.recordSilence()
 			(*onSilence)()
 		}
 		if isWatching && checkCount%pingIntervalCheckCount == 0 && !c.isPingPending.Swap(true) {

@@ -1,13 +1,10 @@
 package frontend
 
 import (
-	"maps"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/node"
-	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // Silence is counted in checks, so that a pause of this process counts as one.
@@ -35,55 +32,62 @@ func (r *requestStream) showsLiveClient(previous, current streamTraffic) bool {
 // client does not close its connection, and would keep its locks until the idle timeout.
 func (r *requestStream) watchHeartbeats() {
 	if r.connection != nil {
-		defer r.connection.watchSilence(r.abortOpenTransactions)()
+		defer r.connection.watchSilence(func() { r.handleSilence(true) })()
 	}
 	var previous streamTraffic
 	for silentCheckCount, isWatching := 0, true; isWatching; {
 		time.Sleep(heartbeatCheckInterval)
 		traffic := r.getTraffic()
-		var silentIDs []string
 		r.mutex.Lock()
 		if silentCheckCount++; r.hasReceived.Swap(false) || r.showsLiveClient(previous, traffic) {
 			silentCheckCount = 0
-		} else if silentCheckCount == maxSilentCheckCount {
-			silentIDs = r.transactions.takeHeartbeatIDs()
 		}
 		previous, isWatching = traffic, len(r.transactions) > 0
 		r.isWatchingHeartbeats = isWatching
 		r.mutex.Unlock()
-		for _, id := range silentIDs {
-			r.backend.abortSilentTransaction([]byte(id))
+		if silentCheckCount == maxSilentCheckCount {
+			silentCheckCount = 0
+			r.handleSilence(false)
 		}
 	}
 }
 
-func (r *requestStream) abortOpenTransactions() {
+// handleSilence leaves out the transactions without sendsHeartbeats, unless isConnectionSilent is set.
+func (r *requestStream) handleSilence(isConnectionSilent bool) {
+	var ids []string
 	r.mutex.Lock()
-	ids := slices.Collect(maps.Keys(r.transactions))
-	clear(r.transactions)
+	r.transactions.removeExpired(r.backend.node.ReadClusterTime())
+	for id, open := range r.transactions {
+		if open.sendsHeartbeats || isConnectionSilent {
+			ids = append(ids, id)
+		}
+	}
 	r.mutex.Unlock()
 	for _, id := range ids {
+		r.silence.recordSilence()
 		r.backend.abortSilentTransaction([]byte(id))
 	}
 }
 
-// takeHeartbeatIDs removes and returns the transactions with sendsHeartbeats.
-func (o openTransactions) takeHeartbeatIDs() (ids []string) {
-	for id, open := range o {
-		if open.sendsHeartbeats {
-			ids = append(ids, id)
-			delete(o, id)
-		}
-	}
-	return ids
+func (r *requestStream) wasClientSilent() bool {
+	return r.silence.isRecent() || (r.connection != nil && r.connection.silence.isRecent())
 }
 
-// abortSilentTransaction is rollBackTransaction with a retryable error for the steps in progress.
 func (b *Backend) abortSilentTransaction(transactionID []byte) {
-	b.node.SubmitAll([]*node.Submission{{
-		Request:   &parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{TransactionId: transactionID}}},
-		Rejection: parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the transaction's client sent no heartbeat or answer to a ping for %v", maxSilentCheckCount*heartbeatCheckInterval),
-		Caller:    coordinator.Respond(func(*parakvv1.Response) {}),
-	}}, node.AnyLoop)
-	b.rollBackTransaction(transactionID)
+	b.node.AbortSilentTransaction(transactionID, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+		"the transaction's client sent no heartbeat or answer to a ping for %v", maxSilentCheckCount*heartbeatCheckInterval))
+}
+
+// lockDeferralDuration is how long after a silence a client's steps take no lock before the commit. A client whose
+// CPU is saturated is silent between any two steps, and would otherwise lose every attempt.
+const lockDeferralDuration = parakvv1.DefaultIdleTimeout
+
+// silenceRecord is the time at which a client was last found silent.
+type silenceRecord struct{ foundAt atomic.Pointer[time.Time] }
+
+func (s *silenceRecord) recordSilence() { s.foundAt.Store(new(time.Now())) }
+
+func (s *silenceRecord) isRecent() bool {
+	foundAt := s.foundAt.Load()
+	return foundAt != nil && time.Since(*foundAt) < lockDeferralDuration
 }

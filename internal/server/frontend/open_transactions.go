@@ -30,13 +30,16 @@ func (o openTransactions) addTransaction(id []byte, sendsHeartbeats bool, readCl
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%v", err)
 	}
 	if len(o) >= maxOpenTransactionCount {
-		// The node ends an abandoned transaction without a response on the stream.
-		now := readClusterTime().Microseconds()
-		maps.DeleteFunc(o, func(_ string, open openTransaction) bool { return open.deadline < now })
+		o.removeExpired(readClusterTime())
 	}
 	if len(o) >= maxOpenTransactionCount {
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream has max_open_transaction_count=%d open transactions", len(o))
 	}
 	o[string(id)] = openTransaction{decoded.DeadlineMicroseconds, sendsHeartbeats}
 	return nil
+}
+
+// removeExpired is needed because the node ends an abandoned transaction without a response on the stream.
+func (o openTransactions) removeExpired(now hlc.Timestamp) {
+	maps.DeleteFunc(o, func(_ string, open openTransaction) bool { return open.deadline < now.Microseconds() })
 }

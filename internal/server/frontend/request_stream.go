@@ -62,6 +62,7 @@ type requestStream struct {
 	getTraffic  func() streamTraffic
 	// connection is nil for a direct stream.
 	connection *grpcConnection
+	silence    silenceRecord
 	// submissions belongs to the receiver.
 	submissions []*node.Submission
 	// These three belong to the sender. trailer has the fields that follow the responses,
@@ -206,6 +207,7 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 		}
 		acceptedCount++
 		request.stream, request.submission.Stream = r, r.id
+		request.submission.WasClientSilent = request.message.GetStep() != nil && r.wasClientSilent()
 		request.submission.Rejection = r.admitRequest(&request.message)
 		r.activeRequestCount++
 		r.activeRequestBytes += request.submission.RequestBytes

@@ -195,7 +195,7 @@ func (t *transaction) startStep(s *step) {
 	if !t.applyOperations(s.operations) {
 		return
 	}
-	if t.machine.CountUnreplicated() >= maxPipelinedCount {
+	if t.machine.CountUnreplicated() >= maxPipelinedCount || (!s.isCommit && s.defersLocks()) {
 		t.written = t.written[:0] // The commit sends all unsent keys.
 	}
 	if !t.startPieces(s) {

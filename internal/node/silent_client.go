@@ -1,0 +1,15 @@
+package node
+
+import parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+
+// DefersLocks implements coordinator.LockDeferrer.
+func (s *Submission) DefersLocks() bool { return s.WasClientSilent }
+
+// AbortSilentTransaction is coordinator.Coordinator.AbortSilentTransaction for any goroutine. It
+// passes the steps in the admission queue, so the caller must repeat it while the client is silent.
+func (n *Node) AbortSilentTransaction(transactionID []byte, failure *parakvv1.Error) {
+	if nonce, found := parakvv1.ReadNonce(transactionID); found {
+		s := n.getCoordinatorShard(nonce)
+		s.post(func() { s.coordinator.AbortSilentTransaction(transactionID, failure) })
+	}
+}
