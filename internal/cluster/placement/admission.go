@@ -48,8 +48,8 @@ func MoveNode(current *directory.Directory, id kv.NodeID, address string) *direc
 
 // ReinstateNode returns the next directory, in which the running node id has its
 // address again, or nil if it is retired or no store has joined there. It displaces only
-// later nodes, so two running nodes cannot displace each other forever.
-func ReinstateNode(current *directory.Directory, id kv.NodeID) *directory.Directory {
+// later nodes and silentNodes, so two running nodes cannot displace each other forever.
+func ReinstateNode(current *directory.Directory, id kv.NodeID, silentNodes ...kv.NodeID) *directory.Directory {
 	node := current.FindNode(id)
 	hasSuccessor := node.State == directory.NodeDecommissioning && hasLaterMemberAtAddress(current, node)
 	if node.Retired || (node.HasAddress() && !hasSuccessor && !node.IsQuarantined) {
@@ -61,6 +61,9 @@ func ReinstateNode(current *directory.Directory, id kv.NodeID) *directory.Direct
 		next.FindNode(id).State = directory.NodeActive
 	}
 	displaceNodes(next.Nodes[id:], node.Address)
+	for _, silent := range silentNodes {
+		displaceNodes(next.Nodes[silent-1:silent], node.Address)
+	}
 	return next
 }
 

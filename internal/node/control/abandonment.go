@@ -60,7 +60,7 @@ func (p *Placer) recordAbandonments(term uint64) bool {
 	p.isRecording = true
 	proposeRecord := func() {
 		next := p.loop.Directory.RecordAbandonment(unrecorded, p.loop.Random.Uint64()|1)
-		p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) { p.isRecording, p.nextRepairAt = false, 0 })
+		p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) { p.isRecording, p.nextRepairAt = false, p.loop.Now })
 	}
 	if !slices.ContainsFunc(unrecorded, func(id kv.NodeID) bool { return slices.Contains(p.inheritedAbandonments, id) }) {
 		proposeRecord()

@@ -21,6 +21,8 @@ type repairState struct {
 	nextRepairAt time.Duration
 	// observedSince has, per node, when this node began to measure its repair delay.
 	observedSince map[kv.NodeID]time.Duration
+	// isWatchingAddress is set while this displaced node sends heartbeats to an earlier member at its address.
+	isWatchingAddress bool
 }
 
 // RegisterNode adds a node to the directory. quarantinedStoreID is the previous store
@@ -62,23 +64,24 @@ func (p *Placer) startRepairIfDue() {
 	if p.loop.Now < p.nextRepairAt {
 		return
 	}
+	elapsed := p.loop.Now - p.nextRepairAt + repairInterval
 	p.nextRepairAt = p.loop.Now + repairInterval
 	p.reinstateIfDisplaced()
 	if p.loop.Directory.Groups[kv.SystemGroupID].FindReplica(p.loop.NodeID) == 0 {
 		p.observedSince, p.planner = nil, nil
 		return
 	}
+	p.measureRepairDelays(elapsed)
 	p.loop.PostToHost(kv.SystemGroupID, func(host *replica.Host) {
 		term := host.GetServingTerm(kv.SystemGroupID)
 		p.loop.Post(func() {
 			if term == 0 {
-				p.observedSince, p.planner = nil, nil
+				p.planner = nil
 				return
 			}
 			if p.planner == nil {
 				p.planner = &placement.Planner{}
 			}
-			p.restartDelayOfSilentZones()
 			if !p.recordAbandonments(term) {
 				return
 			}
@@ -93,10 +96,35 @@ func (p *Placer) startRepairIfDue() {
 // reinstateIfDisplaced ends the replacement of this node. The node proposes that
 // itself, which proves that its store ran after the displacement.
 func (p *Placer) reinstateIfDisplaced() {
-	if next := placement.ReinstateNode(p.loop.Directory, p.loop.NodeID); next != nil && p.loop.IsReady() {
+	d, id := p.loop.Directory, p.loop.NodeID
+	wasWatchingAddress := p.isWatchingAddress
+	if p.isWatchingAddress = false; placement.ReinstateNode(d, id) == nil {
+		return
+	}
+	var silentNodes []kv.NodeID
+	for _, earlier := range d.Nodes[:id-1] {
+		if earlier.IsMember() && earlier.Address == d.FindNode(id).Address {
+			if p.isWatchingAddress = true; p.loop.Liveness.Watch(earlier.ID, p.loop.Now) {
+				silentNodes = append(silentNodes, earlier.ID)
+			}
+		}
+	}
+	if p.loop.IsReady() && (wasWatchingAddress || !p.isWatchingAddress) {
+		next := placement.ReinstateNode(d, id, silentNodes...)
 		p.loop.Logger.Warn("another store joined at this node's address; reinstating this node", "directory_version", next.Version)
 		p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) {})
 	}
+}
+
+// measureRepairDelays runs on every replica of the system group, so that a change of its lease restarts
+// no delay. elapsed, the time since the last call, does not count if this node was paused or isolated.
+func (p *Placer) measureRepairDelays(elapsed time.Duration) {
+	if elapsed > livenessTimeout || p.loop.Liveness.IsIsolated() {
+		for id, since := range p.observedSince {
+			p.observedSince[id] = min(p.loop.Now, max(since, p.loop.Liveness.GetLastHeartbeatTime(id))+elapsed)
+		}
+	}
+	p.restartDelayOfSilentZones()
 }
 
 // restartDelayOfSilentZones gives the nodes of a zone the repair delay to follow

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // restartOnEmptyDisk returns the intact disk of host, once a new node has joined at its address.
@@ -55,4 +56,23 @@ func TestDisplacedNodeIsRetiredOnlyAfterItsReplicasAreRebuilt(t *testing.T) {
 	wiped.ReattachDisk(intact)
 	wiped.Restart()
 	s.waitUntil("the retired node joins under a new ID", func() bool { return wiped.GetID() > replacementID })
+}
+
+func TestStoresThatAlternateAtOneAddressLeaveOneMember(t *testing.T) {
+	s := startScript(t)
+	_, host, _ := s.getInitialMembers(bob)
+	s.holdMessages(messages{class: matchKinds(wire.KindNodeReport)}) // No node is retired.
+	absentID, absentDisk := host.GetID(), s.restartOnEmptyDisk(host)
+	for range 3 {
+		s.runFor(time.Second)
+		crashHosts(host)
+		returningID, returningDisk := absentID, absentDisk
+		absentID, absentDisk = host.GetID(), host.CopyDisk()
+		host.ReattachDisk(returningDisk)
+		host.Restart()
+		s.waitUntil("only the running store is a member", func() bool {
+			d := s.cluster.GetLatestDirectory()
+			return d.FindNode(returningID).IsMember() && !d.FindNode(absentID).IsMember()
+		})
+	}
 }
