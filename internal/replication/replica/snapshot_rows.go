@@ -58,10 +58,23 @@ func (r *Replica) listRowSources() []kv.ReplicaID {
 	return sources
 }
 
+// hasRowFetchSlot lets a repair pass the moves, whose rate limit can keep their slots for long.
+func (r *Replica) hasRowFetchSlot() bool {
+	fetchCount := len(r.host.snapshots.fetches)
+	if fetchCount >= maxRowFetchCount && r.isRepair() {
+		for _, f := range r.host.snapshots.fetches {
+			if f.isThrottled && !f.replica.isRepair() {
+				fetchCount--
+			}
+		}
+	}
+	return fetchCount < maxRowFetchCount
+}
+
 // startRowFetchIfDue asks the sources in turn, until one provides a whole stream.
 func (r *Replica) startRowFetchIfDue() {
 	s, ownership := &r.receiver, r.state.GetOwnership()
-	if len(r.host.snapshots.fetches) >= maxRowFetchCount || s.rowFetch.isActive() || s.isImporting || s.isInstalling ||
+	if !r.hasRowFetchSlot() || s.rowFetch.isActive() || s.isImporting || s.isInstalling ||
 		r.context.Now < s.nextRowFetchAt || r.hasLargeBacklog() || !r.mayRequestRows() || !r.hasAppliedKnownHandovers() {
 		return
 	}

@@ -1,8 +1,14 @@
 package hazards
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
@@ -27,4 +33,39 @@ func TestDecommissionFinishesIfTheReceiversDiskFillsDuringTheCopy(t *testing.T) 
 			s.requireBalances(100, 100)
 		})
 	}
+}
+
+func TestRateLimitedMovesDelayNoRepairOnTheirReceiver(t *testing.T) {
+	t.Parallel()
+	config := simulation.Config{Seed: *seed, NodeCount: 9, GroupCount: 36, SnapshotChunkBytes: 1000}
+	config.Settings = directory.Settings{RepairDelay: time.Second, CopyBytesPerSecond: 100, IsBalancingPaused: true}
+	for number := 1; number < config.GroupCount; number++ {
+		config.SplitKeys = append(config.SplitKeys, fmt.Sprintf("key%02d", number))
+	}
+	cluster, err := simulation.NewCluster(config)
+	testcheck.RequireNoError(t, err)
+	defer cluster.Close()
+	s := &script{T: t, cluster: cluster, observer: cluster.Hosts[0]}
+	s.waitUntilConverged()
+	for _, key := range config.SplitKeys {
+		s.submitBatch(s.observer, makePuts(key, 10, strings.Repeat("v", 1000))...).requireCommit()
+	}
+	const receiver, source, dead = 2, 5, 8
+	s.editDirectory(func(next *directory.Directory) error {
+		for index := range next.Groups {
+			if group := &next.Groups[index]; group.FindReplica(source) != 0 {
+				group.Replicas = []kv.ReplicaID{group.FindReplica(source - 1), group.FindReplica(source + 1), kv.MakeReplicaID(receiver, next.Version)}
+			}
+		}
+		return nil
+	})
+	s.runFor(stepTimeout)
+	cluster.FindHost(dead).Destroy()
+	key := config.SplitKeys[slices.IndexFunc(config.SplitKeys, func(key string) bool { return cluster.Directory.Groups[s.findGroup(key)].FindReplica(dead) != 0 })]
+	s.editDirectory(func(next *directory.Directory) error {
+		group := &next.Groups[s.findGroup(key)]
+		group.Replicas = []kv.ReplicaID{group.FindReplica(dead - 1), group.FindReplica(dead + 1), kv.MakeReplicaID(receiver, next.Version)}
+		return nil
+	})
+	s.awaitReplacement(key, dead)
 }
