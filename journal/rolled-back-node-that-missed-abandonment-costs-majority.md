@@ -10,6 +10,8 @@ before the operator could repeat the command. Their groups kept one replica, alt
 **Fix.** The node keeps its store while one of its replicas waits for an abandoned node and no node reports a lease of that group. Until the operator repeats the command, it drops its
 contacts, is not ready, and shows a sign of loss. Otherwise it quarantines the store as before.
 
+On real processes, the first version still failed if node 3 was unconfirmed too: `status` named node 2 as unreachable, so the command refused. The node's sample now says why its peers ignore it.
+
 **Tests.** `TestRolledBackNodeThatWasDownDuringAnAbandonmentWaitsForTheOperator` lost the node before the fix. `TestRolledBackNodeIsQuarantinedOnceTheAbandonedNodeIsReplaced`
 covers the other branch. `TestOriginalIsRejectedAfterAnAbandonmentThatAcceptedItsCopy` expected the quarantine of such a needed store, and now requires that it counts for nothing.
 

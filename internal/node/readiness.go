@@ -66,6 +66,7 @@ func (n *Node) AddWaitDetails(response *parakvv1.SampleNodeResponse, done func()
 		n.control.post(func() {
 			response.IsCatchingUp, response.DirectoryVersion = readiness.IsCatchingUp(), n.GetDirectory().Version
 			response.IsStalled, response.IsIsolated = n.IsStalled(), n.liveness.IsIsolated()
+			response.IsAwaitingAcceptance = n.liveness.IsAwaitingAcceptance()
 			if readiness.UnconfirmedCount > 0 {
 				response.LossSigns = n.control.lossSigns
 			}

@@ -273,6 +273,8 @@ type SampleNodeResponse struct {
 	IsStalled bool `protobuf:"varint,24,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	// The node reaches no peer in another zone.
 	IsIsolated bool `protobuf:"varint,25,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	// A peer has proven that the node's store is outdated, and ignores it until an operator repeats an abandonment.
+	IsAwaitingAcceptance bool `protobuf:"varint,31,opt,name=is_awaiting_acceptance,json=isAwaitingAcceptance,proto3" json:"is_awaiting_acceptance,omitempty"`
 	// These fields describe the window.
 	WindowEventCounts  map[string]uint64 `protobuf:"bytes,6,rep,name=window_event_counts,json=windowEventCounts,proto3" json:"window_event_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	CommitLatencies    []*LatencyBucket  `protobuf:"bytes,7,rep,name=commit_latencies,json=commitLatencies,proto3" json:"commit_latencies,omitempty"`
@@ -441,6 +443,13 @@ func (x *SampleNodeResponse) GetIsStalled() bool {
 func (x *SampleNodeResponse) GetIsIsolated() bool {
 	if x != nil {
 		return x.IsIsolated
+	}
+	return false
+}
+
+func (x *SampleNodeResponse) GetIsAwaitingAcceptance() bool {
+	if x != nil {
+		return x.IsAwaitingAcceptance
 	}
 	return false
 }
@@ -1341,7 +1350,7 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\x1aparakv/v1/monitoring.proto\x12\tparakv.v1\x1a\x15parakv/v1/admin.proto\x1a\x19parakv/v1/placement.proto\"D\n" +
 	"\x11SampleNodeRequest\x12/\n" +
-	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\xbf\n" +
+	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\xf5\n" +
 	"\n" +
 	"\x12SampleNodeResponse\x128\n" +
 	"\x06status\x18\x01 \x01(\v2 .parakv.v1.GetNodeStatusResponseR\x06status\x12\x18\n" +
@@ -1366,7 +1375,8 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18\x18 \x01(\bR\tisStalled\x12\x1f\n" +
 	"\vis_isolated\x18\x19 \x01(\bR\n" +
-	"isIsolated\x12d\n" +
+	"isIsolated\x124\n" +
+	"\x16is_awaiting_acceptance\x18\x1f \x01(\bR\x14isAwaitingAcceptance\x12d\n" +
 	"\x13window_event_counts\x18\x06 \x03(\v24.parakv.v1.SampleNodeResponse.WindowEventCountsEntryR\x11windowEventCounts\x12C\n" +
 	"\x10commit_latencies\x18\a \x03(\v2\x18.parakv.v1.LatencyBucketR\x0fcommitLatencies\x12I\n" +
 	"\x13consensus_latencies\x18\b \x03(\v2\x18.parakv.v1.LatencyBucketR\x12consensusLatencies\x12,\n" +

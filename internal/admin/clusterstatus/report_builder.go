@@ -20,7 +20,7 @@ type reportBuilder struct {
 	// awaitedNodes is indexed by node ID.
 	awaitedNodes                                                           map[uint32]*parakvv1.AwaitedNode
 	upNodeIDs, abandonedNodeIDs, leasedGroupIDs, underReplicatedGroupIDs   map[uint32]bool
-	stalledNodeIDs, isolatedNodeIDs                                        []uint32
+	stalledNodeIDs, isolatedNodeIDs, unacceptedNodeIDs                     []uint32
 	isRestoring                                                            bool
 	leavingNodeCount, fullNodeCount, corruptNodeCount, catchingUpNodeCount int
 }
@@ -121,6 +121,9 @@ func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
 	b.addStatus(status)
 	b.upNodeIDs[status.NodeId] = true
 	b.isRestoring = b.isRestoring || response.IsRestoring
+	if response.IsAwaitingAcceptance {
+		b.unacceptedNodeIDs = append(b.unacceptedNodeIDs, status.NodeId)
+	}
 	for _, groupID := range response.LeasedGroupIds {
 		b.leasedGroupIDs[groupID] = true
 	}
@@ -146,11 +149,11 @@ func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
 }
 
 // addWaits needs all of upNodeIDs. It leaves out a voter that the replica reaches,
-// because the replica then only needs that voter's entries.
+// because the replica then only needs that voter's entries, and one that only needs the operator's call.
 func (b *reportBuilder) addWaits(response *parakvv1.SampleNodeResponse) {
 	isSuspected := map[uint32]bool{}
 	for _, awaited := range response.AwaitedNodes {
-		b.awaitedNodes[awaited.NodeId], isSuspected[awaited.NodeId] = awaited, awaited.IsSuspected
+		b.awaitedNodes[awaited.NodeId], isSuspected[awaited.NodeId] = awaited, awaited.IsSuspected && !slices.Contains(b.unacceptedNodeIDs, awaited.NodeId)
 	}
 	b.DirectoryAwaitedNodeIDs = MergeNodeIDs(b.DirectoryAwaitedNodeIDs, response.DirectoryAwaitedNodeIds...)
 	for _, waiting := range response.WaitingReplicas {

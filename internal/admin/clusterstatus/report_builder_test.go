@@ -51,3 +51,19 @@ func TestRunningNodeIsNamedAsAwaitedOnlyIfTheReplicaCannotReachIt(t *testing.T) 
 		}
 	}
 }
+
+// Otherwise `node abandon` would refuse the call for which node 2 waits.
+func TestNodeThatAwaitsAcceptanceIsNoMissingVoter(t *testing.T) {
+	var samples []nodeSample
+	for nodeID := uint32(1); nodeID <= 2; nodeID++ {
+		response := &parakvv1.SampleNodeResponse{Status: &parakvv1.GetNodeStatusResponse{Initialized: true, NodeId: nodeID}, IsAwaitingAcceptance: nodeID == 2}
+		samples = append(samples, nodeSample{member: &parakvv1.NodeAddress{NodeId: nodeID}, response: response})
+	}
+	samples[0].response.WaitingReplicas = []*parakvv1.WaitingReplica{{GroupId: 1, AwaitedNodeIds: []uint32{2, 3}}}
+	samples[0].response.AwaitedNodes = []*parakvv1.AwaitedNode{{NodeId: 2, IsSuspected: true}, {NodeId: 3, IsSuspected: true}}
+	report := buildReport(&parakvv1.GetClusterResponse{}, samples, 0)
+	report.addGroups([]*parakvv1.GroupDescription{{GroupId: 1, RangeCount: 1, ReplicaNodeIds: []uint32{1, 2, 3}}})
+	if actual := fmt.Sprint(report.AwaitedNodeIDs); actual != "[3]" {
+		t.Errorf("awaited_node_ids=%s, expected [3]", actual)
+	}
+}

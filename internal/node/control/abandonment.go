@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
@@ -28,14 +29,15 @@ type abandonmentState struct {
 	servingTerm           uint64
 	inheritedAbandonments []kv.NodeID
 	isRecording           bool
-	// awaitedNodes did not respond to the latest request for their directory versions.
+	// awaitedNodes were silent, not ready or unaware of an abandonment at the latest request for their directory versions.
 	awaitedNodes []kv.NodeID
+	comparedAt   time.Duration
 }
 
 // ListAwaitedNodes returns the nodes without which the system group accepts no change.
-// Only its leaseholder knows them.
+// Only its leaseholder knows them, and the previous one until a successor has had time to ask.
 func (p *Placer) ListAwaitedNodes() []kv.NodeID {
-	if p.planner == nil || len(p.loop.listUnrecordedAbandonments(p.loop.Directory)) == 0 {
+	if p.loop.Now-p.comparedAt > livenessTimeout || len(p.loop.listUnrecordedAbandonments(p.loop.Directory)) == 0 {
 		return nil
 	}
 	return p.awaitedNodes
@@ -51,7 +53,7 @@ func (l *Loop) listUnrecordedAbandonments(d *directory.Directory) []kv.NodeID {
 // whether the directory has all abandonments.
 func (p *Placer) recordAbandonments(term uint64) bool {
 	if term != p.servingTerm {
-		p.servingTerm, p.inheritedAbandonments, p.awaitedNodes = term, p.loop.Liveness.ListAbandonedNodes(), nil
+		p.servingTerm, p.inheritedAbandonments = term, p.loop.Liveness.ListAbandonedNodes()
 	}
 	unrecorded := p.loop.listUnrecordedAbandonments(p.loop.Directory)
 	if len(unrecorded) == 0 || p.isRecording {
@@ -92,14 +94,14 @@ func (p *Placer) compareDirectoryVersions(s *placement.LoadReport, abandoned []k
 			isLatest = false
 			p.cache.ObserveVersion(node.ID, report.DirectoryVersion)
 		case slices.ContainsFunc(abandoned, func(id kv.NodeID) bool { return !slices.Contains(report.AbandonedNodes, id) }):
-			isLatest = false
+			awaited = append(awaited, node.ID)
 			p.loop.Liveness.Watch(node.ID, p.loop.Now) // A heartbeat carries the abandonments.
 		}
 	}
 	if len(awaited) > 0 && !slices.Equal(awaited, p.awaitedNodes) {
 		p.loop.Logger.Warn("directory changes wait for nodes that may hold changes which an abandonment lost; `parakv status` shows what to do", "node_ids", awaited)
 	}
-	p.awaitedNodes = awaited
+	p.awaitedNodes, p.comparedAt = awaited, p.loop.Now
 	return isLatest && len(awaited) == 0
 }
 
