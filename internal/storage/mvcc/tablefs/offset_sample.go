@@ -17,6 +17,9 @@ import (
 // maxSampledBlockCount keeps a sample of short keys below 1/3,000 of a full table.
 const maxSampledBlockCount = 256
 
+// maxSampledKeyBytes applies to keys with long common prefixes, which the index cannot shorten.
+const maxSampledKeyBytes = 32 << 10
+
 // OffsetSample is evenly spaced entries of a table's index. It is immutable.
 type OffsetSample struct {
 	// keys is the entries' keys, one after the other.
@@ -48,17 +51,34 @@ func ReadOffsetSample(reader *sstable.Reader) (*OffsetSample, error) {
 		}
 		for isValid := index.First(); isValid; isValid = index.Next() {
 			if remainingCount--; remainingCount%stride == 0 {
-				last, keyStart := layout.Data[len(layout.Data)-1-remainingCount], len(sample.keys)
-				sample.keys = append(sample.keys, index.Separator()...)
-				sample.entries = append(sample.entries, sampledEntry{uint32(keyStart), uint32(len(sample.keys)), last.Offset + last.Length + block.TrailerLen})
+				last := layout.Data[len(layout.Data)-1-remainingCount]
+				sample.appendEntry(index.Separator(), last.Offset+last.Length+block.TrailerLen)
 			}
 		}
 		if err := index.Close(); err != nil {
 			return nil, err
 		}
 	}
+	for len(sample.keys) > maxSampledKeyBytes && len(sample.entries) > 1 {
+		sample = sample.halveEntries()
+	}
 	sample.keys = bytes.Clone(sample.keys)
 	return sample, nil
+}
+
+// halveEntries keeps the last entry, which ends the table.
+func (s *OffsetSample) halveEntries() *OffsetSample {
+	halved := &OffsetSample{}
+	for index := (len(s.entries) - 1) % 2; index < len(s.entries); index += 2 {
+		entry := s.entries[index]
+		halved.appendEntry(s.keys[entry.keyStart:entry.keyEnd], entry.endOffset)
+	}
+	return halved
+}
+
+func (s *OffsetSample) appendEntry(key []byte, endOffset uint64) {
+	s.entries = append(s.entries, sampledEntry{uint32(len(s.keys)), uint32(len(s.keys) + len(key)), endOffset})
+	s.keys = append(s.keys, key...)
 }
 
 // EstimateBytes counts the blocks that end within keys, so the estimates of adjacent bounds add up.
