@@ -10,7 +10,7 @@
 Pages that the disk cannot read (`EIO`) count as damaged sectors, and are rewritten too.
 
 **Rejected.** Checking all tables while the store is closed would take a large node's vote for minutes. More unreadable pages than
-the parity corrects still end the process: a brief failure of shared storage would otherwise make all nodes give up their rows for good.
+the parity corrects ended the process, until [a later fix](unreadable-table-ends-node-at-each-start.md): a brief failure of shared storage would otherwise make all nodes give up their rows for good.
 
 **Cost.** That read, which may be on an event loop, waits for a read of the whole table and a sync.
 

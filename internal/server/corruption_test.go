@@ -8,8 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
@@ -115,4 +118,23 @@ func TestTwoNodesThatLostATableAreReplacedInTurn(t *testing.T) {
 	}
 	requireNoError(t, cluster.StopNode(2))
 	connectNode(t, cluster.Endpoints[0]).requireValue(durableKey, storedValue)
+}
+
+func TestNodeWithAnUnreadableTableKeepsVoting(t *testing.T) {
+	t.Parallel()
+	cluster, _ := stopClusterWithTables(t)
+	restartAllNodes(t, cluster)
+	requireNoError(t, errors.Join(cluster.WaitUntilReady(), cluster.StopNode(2)))
+	path := stopNodeAndFindTable(t, cluster, 0)
+	cluster.GetConfig(0).FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Path == path {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	requireNoError(t, cluster.RestartNode(0))
+	node := connectNode(t, cluster.Endpoints[0])
+	node.waitForStatus((*parakvv1.GetNodeStatusResponse).GetHasLostRows)
+	node.requireValue(durableKey, storedValue)
+	node.commitPuts(makePut(durableKey, "new"))
 }

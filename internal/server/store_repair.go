@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,10 +22,10 @@ func (s *Server) runStoreWithRepairs(ctx context.Context) error {
 	var transientAt time.Time
 	for ctx.Err() == nil {
 		cause := s.runStore(ctx)
-		if !errors.Is(cause, mvcc.ErrCorrupt) || s.isUnverifiedCopy {
+		if (!errors.Is(cause, mvcc.ErrCorrupt) && mvcc.FindUnreadableTable(cause) == "") || s.isUnverifiedCopy {
 			return cause
 		}
-		isRepaired, err := mvcc.RepairTables(s.getStoreOptions(), cause)
+		isRepaired, err := s.repairTables(ctx, cause)
 		switch {
 		case isRepaired:
 		case err != nil && !errors.Is(err, mvcc.ErrCorrupt):
@@ -32,13 +33,21 @@ func (s *Server) runStoreWithRepairs(ctx context.Context) error {
 		case err == nil && time.Since(transientAt) >= minTransientCorruptionInterval:
 			transientAt = time.Now()
 		default:
-			if err := mvcc.MarkRowsLost(s.getStoreOptions()); errors.Is(err, os.ErrExist) {
-				return cause
-			} else if err != nil {
-				return fmt.Errorf("mark the rows as lost after %q: %w", cause.Error(), err)
+			if markErr := mvcc.MarkRowsLost(s.getStoreOptions()); errors.Is(markErr, os.ErrExist) {
+				return cmp.Or(err, cause)
+			} else if markErr != nil {
+				return fmt.Errorf("mark the rows as lost after %q: %w", cause.Error(), markErr)
 			}
 			s.config.Logger.Error("the store is corrupt beyond repair", "cause", cause, "repair_error", err)
 		}
 	}
 	return context.Canceled
+}
+
+func (s *Server) repairTables(ctx context.Context, cause error) (isRepaired bool, err error) {
+	if path := mvcc.FindUnreadableTable(cause); path != "" {
+		err := mvcc.RetryUnreadableTable(ctx, s.getStoreOptions(), path)
+		return err == nil, err
+	}
+	return mvcc.RepairTables(s.getStoreOptions(), cause)
 }

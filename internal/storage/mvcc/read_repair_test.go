@@ -7,8 +7,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
@@ -110,5 +113,32 @@ func TestStoreWithLostRowsNeedsOnlyItsTablesWithMetadata(t *testing.T) {
 			s.Commit()
 			return errors.Join(err, s.store.commitHorizons(Horizons{History: 1}), s.store.Flush(), flushMetadata(s, fmt.Sprint(index+1)))
 		}))
+	}
+}
+
+func TestUnreadableTableIsCorruptOnlyIfItStaysSoOnAWorkingDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		duration   time.Duration
+		isDiskWide bool
+		expected   error
+	}{
+		"bad sectors":  {duration: time.Hour, expected: ErrCorrupt},
+		"brief fault":  {duration: 8 * time.Second},
+		"disk failure": {duration: time.Hour, isDiskWide: true, expected: syscall.EIO},
+	} {
+		files := createAlignedTables(t, 10)
+		synctest.Test(t, func(t *testing.T) {
+			options, endsAt := files.options, time.Now().Add(test.duration)
+			options.FS = errorfs.Wrap(files.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileReadAt && (test.isDiskWide || operation.Path == files.newerPath) && time.Now().Before(endsAt) {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			err := RetryUnreadableTable(t.Context(), options, files.newerPath)
+			if !errors.Is(err, test.expected) || errors.Is(err, ErrCorrupt) != errors.Is(test.expected, ErrCorrupt) {
+				t.Errorf("%s: error=%v, expected %v", name, err, test.expected)
+			}
+		})
 	}
 }

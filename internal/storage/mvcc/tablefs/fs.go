@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -63,7 +64,9 @@ func (fs *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 // OpenTable is Open for the path of a table.
 func (fs *FS) OpenTable(path string, options ...vfs.OpenOption) (*CheckedTable, error) {
 	file, err := fs.FS.Open(path, options...)
-	if err != nil {
+	if errors.Is(err, syscall.EIO) {
+		return nil, NewTableError(path, err)
+	} else if err != nil {
 		return nil, err
 	}
 	table, err := NewCheckedTable(file, path)
