@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,6 +25,20 @@ type fullDisk struct {
 // isDiskFull is false if s is nil or lacks a report of node.
 func (s *LoadReport) isDiskFull(node kv.NodeID) bool {
 	return s != nil && s.nodes[node] != nil && s.nodes[node].StoragePressure.IsDiskFull()
+}
+
+// checkDiskSpaceWithout fails if a group accepts puts only while node runs. A group that refuses
+// them already does not count, because enlarging a disk may need a restart.
+func (s *LoadReport) checkDiskSpaceWithout(node kv.NodeID) error {
+	for _, group := range s.Directory.Groups {
+		if report := s.groups[group.ID]; report != nil && group.ID != kv.SystemGroupID && hasNode(report.Voters, node) {
+			full := slices.DeleteFunc(slices.Clone(report.Voters), func(id kv.ReplicaID) bool { return !s.isDiskFull(id.Node()) })
+			if len(full) == 1 && full[0].Node() != node {
+				return fmt.Errorf("group %d would refuse puts and adds without node %d, because the disk of node %d is nearly full", group.ID, node, full[0].Node())
+			}
+		}
+	}
+	return nil
 }
 
 // updateFullDisks keeps the state of a node without a report.

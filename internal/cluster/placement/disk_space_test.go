@@ -121,3 +121,20 @@ func TestCopyToADiskThatFillsGetsAnotherReceiver(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainIsRefusedIfItWouldLeaveNoMajorityForPuts(t *testing.T) {
+	const drained = 1
+	for _, test := range []struct {
+		fullNodes []kv.NodeID
+		isRefused bool
+	}{{[]kv.NodeID{2}, true}, {[]kv.NodeID{drained}, false}, {[]kv.NodeID{drained, 2}, false}, {[]kv.NodeID{2, 3}, false}} {
+		m := newModel(t, 3, 240, 0)
+		m.storagePressures = map[kv.NodeID]wire.StoragePressure{}
+		for _, node := range test.fullNodes {
+			m.storagePressures[node] = wire.PressureDiskFull
+		}
+		if _, err := SetNodeState(m.takeLoadReport(), drained, directory.NodeDraining); (err != nil) != test.isRefused {
+			t.Errorf("%+v: error=%v", test, err)
+		}
+	}
+}

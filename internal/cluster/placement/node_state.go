@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,7 +29,7 @@ func SetNodeState(s *LoadReport, id kv.NodeID, state directory.NodeState) (*dire
 	case state == directory.NodeDraining && report == nil:
 		return nil, fmt.Errorf("node %d does not respond", id)
 	case state == directory.NodeDraining:
-		incarnation, err = report.Incarnation, s.checkMajoritiesWithout(id)
+		incarnation, err = report.Incarnation, cmp.Or(s.checkDiskSpaceWithout(id), s.checkMajoritiesWithout(id))
 	case state == directory.NodeDecommissioning && node.State != state:
 		err = s.checkDecommission(node)
 	}
