@@ -118,10 +118,10 @@ groups:
           summary: Leaseholders have kept failing or stalling for 30 minutes.
 
       - alert: ParakvDataQuarantined
-        expr: parakv_events_total{job="parakv", event="rollback_detected"} > 0
+        expr: parakv_events_total{job="parakv", event="data_quarantined"} > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} set its data aside, because it was rolled back or the node was retired."
+          summary: "{{ $labels.instance }} set its data aside, because it was corrupt or rolled back, or the node was retired."
 
       - alert: ParakvDiskCorruption
         expr: parakv_events_total{job="parakv", event=~"table_repaired|store_rows_lost"} > 0

@@ -17,7 +17,7 @@ tests:
       - {series: 'parakv_events_total{job="parakv", instance="a", event="request_shed"}', values: 7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="transaction_ambiguous"}', values: 7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="election_started"}', values: 7x60}
-      - {series: 'parakv_events_total{job="parakv", instance="a", event="rollback_detected"}', values: 0x60}
+      - {series: 'parakv_events_total{job="parakv", instance="a", event="data_quarantined"}', values: 0x60}
       - {series: 'parakv_certificate_expiry_timestamp_seconds{job="parakv", instance="a"}', values: 31536000x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="0.01"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="+Inf"}', values: 0+100x60}
@@ -48,7 +48,7 @@ tests:
       - {series: 'parakv_events_total{job="parakv", instance="a", event="request_shed"}', values: 0+7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="transaction_ambiguous"}', values: 0+7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="election_started"}', values: 0+7x60}
-      - {series: 'parakv_events_total{job="parakv", instance="a", event="rollback_detected"}', values: 1x60}
+      - {series: 'parakv_events_total{job="parakv", instance="a", event="data_quarantined"}', values: 1x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="table_repaired"}', values: 1x60}
       - {series: 'parakv_certificate_expiry_timestamp_seconds{job="parakv", instance="a"}', values: 86400x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="0.1"}', values: 0+100x60}

@@ -118,6 +118,9 @@ func TestDamagedDataIsQuarantinedAndReplaced(t *testing.T) {
 			if kept, _ := filepath.Glob(filepath.Join(directory, "quarantine-*", "*", "*")); len(kept) == 0 {
 				t.Fatal("no quarantine directory holds the old files")
 			}
+			connectNode(t, cluster.Endpoints[0]).waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool {
+				return status.EventCounts["data_quarantined"] > 0
+			})
 		})
 	}
 }

@@ -67,6 +67,7 @@ func (s *Server) quarantineData(cause error) error {
 	if err != nil {
 		return fmt.Errorf("quarantine the data after %q: %w", cause.Error(), err)
 	}
+	s.metrics.Count(metrics.DataQuarantined)
 	s.config.Logger.Error("this node's data is unusable; moved it aside, and joining as a new node", "cause", cause, "directory", destination)
 	return nil
 }

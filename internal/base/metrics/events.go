@@ -72,6 +72,7 @@ var (
 	SnapshotInstalled     = defineEvent("snapshot_installed")
 	MembershipChanged     = defineEvent("membership_changed")
 	ReplicaRemoved        = defineEvent("replica_removed")
+	DataQuarantined       = defineEvent("data_quarantined")
 	RollbackDetected      = defineEvent("rollback_detected")
 	LogTruncated          = defineEvent("log_truncated")
 	CheckpointSuperseded  = defineEvent("checkpoint_superseded")
