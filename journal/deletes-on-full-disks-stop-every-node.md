@@ -21,5 +21,4 @@ without the wait in 7 of 14. Suspending a critical follower that was current lef
 the disks of the four runs examined stayed below 5% free, and it required deletes to pass there. Its file system reported at least 5/32 as free; the assertions are unchanged.
 [A review](review-of-tests-changed-after-dec039d.md) lowered that to 1/8, and found that puts alone can make those disks critical.
 
-**Cost.** A large deletion may take several retention periods. If other files make one of two full disks critical, deletes can be refused.
-Refused and condition-only transactions still write to the log, and nothing bounds that.
+**Cost.** A large deletion may take several retention periods. [A later fix](deletes-refused-below-a-quarter-of-the-reserve.md) replaced the threshold and removed the floor.

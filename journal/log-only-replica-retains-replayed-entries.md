@@ -9,6 +9,9 @@ an idle group sent no message from which the replica could learn it.
 
 **Fix.** A leader keeps that index from the previous term, and responds to a full log with a heartbeat. The index alone passed the test, but not the script.
 
-**Test.** `TestFormerLeaderWithoutRowsRetainsNoEntryThatAllVotersHad` failed before. Only the script shows the need for the heartbeat. Both scripts pass.
+**Test.** `TestFormerLeaderWithoutRowsRetainsNoEntryThatAllVotersHad` failed before. `TestRestartedLogOnlyFollowerLearnsWhichEntriesAllVotersHave` fails without the heartbeat. It has to hide the lag that the simulated replica reports, which causes heartbeats too. Both scripts pass.
 
 **Cost.** Five heartbeats per second and group while the log is full.
+
+**Review.** Another model found no lost copy through the inherited index: a voter that joined later has a log beyond it. It found an older flaw beside it. The index ignored the leader's own log, so the replica
+could drop an entry that only the third voter had synced. It stops at the leader's synced index, and `TestLogOnlyReplicaKeepsAnEntryThatItsLeaderHasNotSynced` failed before.

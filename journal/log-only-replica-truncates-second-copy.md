@@ -35,3 +35,13 @@ log-only replica has a new optional suffix.
 ## Not covered
 
 If the lagging voter gets a snapshot, and the leader's disk is lost while the rows stream, the kept entries cannot fill its gap. That is a second lost replica before the first is rebuilt.
+
+## The entries outgrew their limit
+
+The abort of each refused write was retained too. A coordinator repeats the refusal by itself for 5 s, while the lagging voter stays unreachable and listed.
+`TestRepeatedRefusalsAddNothingToAFullLogOnlyReplica` fails without that. The writes in flight at each expiry, commits without writes and outcome queries still add entries, without a bound.
+
+## Open: writes stop at the limit
+
+Accepting more needs the entries on the disk only. That was read, not built: it needs a stored format, a Raft storage that reads from the store, and merges in a store that cannot list its tables.
+Dropping the entries instead would restore the loss above.

@@ -12,5 +12,6 @@
 
 **Cost.** A node that starts on a full disk logs `not ready` instead of `serving`, although it accepts requests. It also raises `ParakvNodeDown`.
 
-**Not fixed.** A follower that is suspended only for a flush backlog, or is catching up after a suspension, still reports readiness. If a peer stops then, writes wait for its catch-up.
-`TestFollowerThatIsSuspendedForABacklogIsNotReady` shows it as an expected failure.
+**The same for a flush backlog.** A follower that was suspended for one, or was catching up after a suspension, still reported readiness. Its leader sends it the commit index in a separate field, with up to
+one more heartbeat per second and group. `TestFollowerThatIsSuspendedForABacklogIsNotReady` fails without that. The backlog itself does not count: during a bulk load all nodes have one, and a load balancer would drop them all.
+A leader that is elected after the suspension has ended does not know of it.

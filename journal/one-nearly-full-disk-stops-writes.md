@@ -25,3 +25,5 @@ a move or a rebuild. If another node fails meanwhile, puts are refused.
 
 **Open.** `TestDeletesReachAnExhaustedFollowerThatIsFarBehind` is expected to fail. Such a node could take a snapshot once the rows that it lacks fit its
 free space, but no source can tell their size without reading them.
+Three other designs were rejected without a run. Sending it the entries that fit spends its last space on puts, which never returns. Sending it only the deletions frees nothing,
+because a replica with a row gap must not collect. Clearing its rows always works, but gives up a third copy without an operator, who can do the same by emptying the node.

@@ -11,7 +11,7 @@ still had to be written, some of them twice: as locks in a checkpoint, and as ro
 backlog, which postpones large writes, and starts an unpaced checkpoint. The disk counts as full if one flush would leave under an eighth.
 While much is unflushed, it checks every 50 ms.
 
-**Test.** `TestDiskPressureCountsUnflushedBytes` covers the new rule. The finder's script passes: 376 puts of 1 MB, then `DISK_FULL`, and no exit.
+**Test.** `TestDiskPressureCountsUnflushedBytes` fails once the rule ignores the unflushed bytes. The finder's script passes: 376 puts of 1 MB, then `DISK_FULL`, and no exit.
 
 **Rejected.** Subtracting all unflushed bytes from the free space would give a definite `DISK_FULL` that the next flush disproves.
 A shorter checkpoint interval on small disks would write the locks of large transactions more often.

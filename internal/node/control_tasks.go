@@ -46,7 +46,7 @@ func (c *controlLoop) createTasks(stored control.StoredDirectory) {
 	c.directoryCache = control.NewDirectoryCache(c.taskLoop, stored, control.DirectoryConfig{Router: c.router, AppendLog: c.appendLog, OnPublish: n.publishDirectory, OnAdopt: c.observeAdoptedDirectory})
 	c.placer = control.NewPlacer(c.taskLoop, c.directoryCache)
 	c.statistics = control.NewStatisticsCollector(c.taskLoop, n.config.SpanSizes)
-	c.diskMonitor = control.NewDiskMonitor(c.taskLoop, n.config.ReadDiskUsage)
+	c.diskMonitor = control.NewDiskMonitor(c.taskLoop, n.registry, n.config.ReadDiskUsage)
 	c.orphanSweeper = control.NewOrphanSweeper(c.taskLoop, n.registry)
 }
 

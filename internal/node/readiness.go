@@ -16,8 +16,7 @@ type Readiness struct {
 	replica.Readiness
 	// IsConnected is set if the node accepts requests and reaches another zone.
 	IsConnected bool
-	// IsDiskFull is set if the node does not count toward the majority for a put or an add. Its leaders
-	// may then send it no entries, which its replicas cannot detect.
+	// IsDiskFull is set if the node does not count toward the majority for a put or an add.
 	IsDiskFull bool
 }
 

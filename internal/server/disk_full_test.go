@@ -26,8 +26,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
-// quotaFS reports a disk that holds only the store. The quota does not limit the store, so it reports at least
-// an eighth as free. That is half of the reserve, at which a disk is exhausted but not critical.
+// quotaFS reports a disk that holds only the store.
 type quotaFS struct {
 	vfs.FS
 	totalBytes *atomic.Uint64
@@ -43,7 +42,7 @@ func (q quotaFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		}
 		return err
 	})
-	usage.AvailBytes = max(usage.TotalBytes-min(usage.UsedBytes, usage.TotalBytes), usage.TotalBytes/8)
+	usage.AvailBytes = usage.TotalBytes - min(usage.UsedBytes, usage.TotalBytes)
 	return usage, err
 }
 
@@ -126,7 +125,7 @@ func TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes(t *testing.T) {
 	}
 	// Unflushed bytes may have caused an early refusal, which the next checkpoint would end.
 	for index := range totalBytes {
-		totalBytes[index].Store(uint64(quotaBytes * storedCount / keyCount))
+		totalBytes[index].Store(uint64(min(quotaBytes, storedCount*len(value)*4/3)))
 	}
 	if err := putUntil("a put is refused", client.ErrDiskFull); !strings.Contains(err.Error(), "is nearly full") {
 		t.Fatalf("error=%v, expected one that names the cause", err)

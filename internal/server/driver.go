@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/lemonfield-pay/parakv/internal/base/affinity"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -77,10 +78,12 @@ func openDriver(ctx context.Context, config Config, address string, pins map[int
 			}
 			d.pollers = append(d.pollers, p)
 		}
+		logPath := dataDirectory(config.DataDirectory).getLogPath()
+		readLogDiskUsage := func() (vfs.DiskUsage, error) { return cmp.Or(config.FS, vfs.Default).GetDiskUsage(logPath) }
 		d.node, err = node.Open(node.Config{
 			Environment:    d,
 			Store:          store,
-			Log:            raftlog.Options{Directory: dataDirectory(config.DataDirectory).getLogPath(), FS: config.FS, PreferDirectIO: true, HostAddress: address},
+			Log:            raftlog.Options{Directory: logPath, FS: config.FS, PreferDirectIO: true, HostAddress: address, ReadDiskUsage: readLogDiskUsage},
 			ShardCount:     config.ShardCount,
 			Seed:           rand.Uint64(),
 			Logger:         config.Logger,

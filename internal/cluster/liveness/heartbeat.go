@@ -184,9 +184,10 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	isAdmitted := t.admitRun(p, heartbeat.Run, heartbeat.ContinuedRun)
 	reply := &wire.HeartbeatReply{
 		RunID: heartbeat.Run.ID, SentAt: heartbeat.SentAt, KnownRun: p.getRun(), ContinuedRun: t.getContinuedRun(p),
-		StoragePressure:  t.GetStoragePressure(t.config.NodeID),
-		WallMicroseconds: t.config.ReadWallClock().UnixMicro(),
-		Run:              t.run, DirectoryVersion: t.directory.Version, AbandonedNodes: t.abandonedNodes,
+		StoragePressure:   t.GetStoragePressure(t.config.NodeID),
+		MaxGroupLockBytes: t.GetMaxGroupLockBytes(t.config.NodeID),
+		WallMicroseconds:  t.config.ReadWallClock().UnixMicro(),
+		Run:               t.run, DirectoryVersion: t.directory.Version, AbandonedNodes: t.abandonedNodes,
 	}
 	if isAdmitted {
 		p.heartbeatAt = now
@@ -230,6 +231,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	}
 	wasSilent := !p.hasReplied(now, suspicionTimeout)
 	p.repliedAt, p.awaitingResponseSince, p.probedUntil = now, 0, 0
+	p.maxGroupLockBytes.Store(reply.MaxGroupLockBytes)
 	t.setPeerStoragePressure(p, reply.StoragePressure)
 	p.wallOffset = time.Duration(reply.WallMicroseconds)*time.Microsecond - now
 	if !t.synchronized.Load() {

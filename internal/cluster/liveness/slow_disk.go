@@ -32,6 +32,8 @@ const (
 	SlownessFullDisk
 	// SlownessCriticalDisk also gives them up to a node with a full disk, which still accepts deletes.
 	SlownessCriticalDisk
+	// SlownessDepletedDisk also gives them up to a node with a critical disk, which recovers by itself.
+	SlownessDepletedDisk
 	// SlownessNode is one for which IsSlow holds.
 	SlownessNode
 )
@@ -41,6 +43,8 @@ func (t *Tracker) GetSlowness(node kv.NodeID) Slowness {
 	switch lag := &t.getOrCreatePeer(node).lag; {
 	case lag.isSlow.Load():
 		return SlownessNode
+	case t.GetStoragePressure(node) == wire.PressureDiskDepleted:
+		return SlownessDepletedDisk
 	case t.GetStoragePressure(node) == wire.PressureDiskCritical:
 		return SlownessCriticalDisk
 	case t.GetStoragePressure(node).IsDiskFull():

@@ -72,10 +72,12 @@ type peer struct {
 	hasSentData, isQuiet atomic.Bool
 	verified             atomic.Bool
 	// promisedEpoch is the epoch of this node's promise to the peer, or zero.
-	promisedEpoch    atomic.Uint64
-	support          atomic.Pointer[Support]
-	storagePressure  atomic.Uint32
-	directoryVersion atomic.Uint64
+	promisedEpoch      atomic.Uint64
+	support            atomic.Pointer[Support]
+	storagePressure    atomic.Uint32
+	maxGroupLockBytes  atomic.Uint32
+	pressureReportedAt atomic.Int64
+	directoryVersion   atomic.Uint64
 
 	lag peerLag
 
@@ -98,6 +100,8 @@ type Tracker struct {
 	durableCeiling atomic.Uint64
 	synchronized   atomic.Bool
 	isolated       atomic.Bool
+	// fullDiskReportedUntil is when the latest report of any full disk expires.
+	fullDiskReportedUntil atomic.Int64
 
 	lag ownLag
 

@@ -132,8 +132,12 @@ const (
 	PressureDiskFull
 	// PressureDiskExhausted is both. It also holds while under half of the reserve would remain after a flush.
 	PressureDiskExhausted = PressureBacklog | PressureDiskFull
-	// PressureDiskCritical is an exhausted disk on which under a quarter of the reserve would remain after a flush.
-	PressureDiskCritical = PressureDiskExhausted | PressureDiskFull<<1
+	// PressureDiskScarce is an exhausted disk whose remaining space is only for deletes.
+	PressureDiskScarce = PressureDiskExhausted | PressureDiskFull<<1
+	// PressureDiskCritical is an exhausted disk that takes no commit until earlier ones have expired.
+	PressureDiskCritical = PressureDiskScarce | PressureDiskFull<<2
+	// PressureDiskDepleted is a disk that would be critical even then.
+	PressureDiskDepleted = PressureDiskCritical | PressureDiskFull<<3
 )
 
 // IsDiskFull reports whether the node does not count toward the majority for a put or an add.
@@ -154,7 +158,9 @@ type HeartbeatReply struct {
 	Ceiling          hlc.Timestamp
 	WallMicroseconds int64
 	StoragePressure  StoragePressure
-	DirectoryVersion uint64
+	// MaxGroupLockBytes limits the locks of each group while the disk is full.
+	MaxGroupLockBytes uint32
+	DirectoryVersion  uint64
 	// Run and ContinuedRun are the replier's, as in Heartbeat.
 	Run, ContinuedRun Run
 	// AbandonedNodes is as in Heartbeat. It is the only field of a reply to one of them.
@@ -171,6 +177,7 @@ func (m *HeartbeatReply) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.Ceiling)
 	codec.Int(c, &m.WallMicroseconds)
 	codec.Uint(c, &m.StoragePressure)
+	codec.Uint(c, &m.MaxGroupLockBytes)
 	m.Run.Code(c)
 	m.ContinuedRun.Code(c)
 	codec.Uint(c, &m.DirectoryVersion)

@@ -63,6 +63,8 @@ type PrepareResult struct {
 	Key []byte
 	// Version may be set with PrepareConditionFailed. It is a fresh read of Key at LockTimestamp.
 	Version *kv.Version
+	// FullGroup is set with PrepareLogFull.
+	FullGroup kv.GroupID
 	// FullNode is set with PrepareDiskFull. With PrepareLogFull, it is the node of the lagging voter.
 	FullNode kv.NodeID
 }
@@ -73,6 +75,7 @@ func (m *PrepareResult) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Status)
 	codec.Fixed(c, &m.LockTimestamp)
 	c.Bytes(&m.Key)
+	codec.Uint(c, &m.FullGroup)
 	codec.Uint(c, &m.FullNode)
 	c.Bool(&m.IsFenced)
 	codec.Optional(c, &m.Version, (*kv.Version).Code)

@@ -27,6 +27,8 @@ type Raft struct {
 	Epoch uint64
 	// MatchedIndex, from a leader, is the highest index that all replicas have. For a log-only follower, only voters count.
 	MatchedIndex uint64
+	// WithheldIndex, from a leader, is its commit index while the receiver is suspended or has not caught up since.
+	WithheldIndex uint64
 	// Lag, from a follower, is what it lacks although its log has reached Index.
 	Lag ReplicaLag
 	// IsLogOnly, from a follower, means that it stores no rows.
@@ -51,7 +53,7 @@ func (m *Raft) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Type)
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
-	for _, field := range [...]*uint64{&m.Term, &m.LogTerm, &m.Index, &m.Commit, &m.RejectHint, &m.Epoch, &m.MatchedIndex} {
+	for _, field := range [...]*uint64{&m.Term, &m.LogTerm, &m.Index, &m.Commit, &m.RejectHint, &m.Epoch, &m.MatchedIndex, &m.WithheldIndex} {
 		codec.Uint(c, field)
 	}
 	c.Bool(&m.Reject)

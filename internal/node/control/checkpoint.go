@@ -57,6 +57,9 @@ func (c *Checkpointer) CountUnflushedLogBytes() uint64 {
 	return uint64(c.config.Log.GetEndPosition() - c.flushedPosition)
 }
 
+// releaseLogSpares lets the log return the spare segments that a nearly full disk needs. It may block.
+func (c *Checkpointer) releaseLogSpares() error { return c.config.Log.Truncate(0) }
+
 // RequestCheckpoint calls done once a checkpoint that starts after the call is durable. A node
 // whose log caused one within maxDelay waits that long for the next, so that a request that
 // all busy nodes make at once adds no flush.

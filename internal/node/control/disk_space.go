@@ -1,12 +1,14 @@
 package control
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
@@ -19,18 +21,28 @@ const (
 	maxCopyCount = 2
 	// minCheckpointBytes keeps a node whose disk stays full from writing one checkpoint after another.
 	minCheckpointBytes = 256 << 10
+	// maxMarginBytes covers the deletes that arrive until the leaseholders know of a critical disk.
+	maxMarginBytes = 64 << 20
+	// lockSpaceFactor times the locks of all groups must fit the disk: in the log, in three checkpoints and as rows,
+	// and again for those that follow before the next report.
+	lockSpaceFactor = 8
+	// minGroupLockBytes admits a delete of the longest key, with its record.
+	minGroupLockBytes = 32 << 10
 )
 
 // DiskMonitor turns the free space of the disk and the backlog of the store into
 // the node's wire.StoragePressure.
 type DiskMonitor struct {
 	loop                        *Loop
+	registry                    *replica.Registry
 	readDiskUsage               func() (vfs.DiskUsage, error)
 	freeBytes                   atomic.Uint64
 	isChecking, isCheckpointing bool
 	nextCheckAt                 time.Duration
-	// spacePressure is the result of the latest check.
-	spacePressure wire.StoragePressure
+	// spacePressure and maxGroupLockBytes are the results of the latest check.
+	maxGroupLockBytes uint32
+	spacePressure     wire.StoragePressure
+	baseline          storedBaseline
 }
 
 // diskSpace is one check of a DiskMonitor.
@@ -38,11 +50,24 @@ type diskSpace struct {
 	freeBytes, reservedBytes uint64
 	// unflushedBytes are accepted, but not yet in the store's tables.
 	unflushedBytes uint64
+	// growthBytes are stored beyond the storedBaseline. They are deletions and outcomes, which expire.
+	growthBytes uint64
+}
+
+// storedBaseline is the least that the node has stored since it last had half of its reserve. It takes no put meanwhile.
+type storedBaseline uint64
+
+func (b *storedBaseline) measureGrowth(space diskSpace, tableBytes uint64) uint64 {
+	stored := storedBaseline(tableBytes + space.unflushedBytes)
+	if space.freeBytes >= space.reservedBytes/2 || stored < *b {
+		*b = stored
+	}
+	return uint64(stored - *b)
 }
 
 // NewDiskMonitor takes a function that may block. With nil, the disk is never full.
-func NewDiskMonitor(loop *Loop, readDiskUsage func() (vfs.DiskUsage, error)) *DiskMonitor {
-	return &DiskMonitor{loop: loop, readDiskUsage: readDiskUsage}
+func NewDiskMonitor(loop *Loop, registry *replica.Registry, readDiskUsage func() (vfs.DiskUsage, error)) *DiskMonitor {
+	return &DiskMonitor{loop: loop, registry: registry, readDiskUsage: readDiskUsage, baseline: math.MaxUint64}
 }
 
 // GetFreeBytes returns the latest measurement. Any goroutine may call it.
@@ -56,7 +81,13 @@ func (m *DiskMonitor) UpdateStoragePressure(checkpointer *Checkpointer) {
 	}
 	m.isChecking = true
 	var usage vfs.DiskUsage
+	isFull := m.spacePressure.IsDiskFull()
 	m.loop.RunDiskTask(func() (err error) {
+		if isFull {
+			if err := checkpointer.releaseLogSpares(); err != nil {
+				return err
+			}
+		}
 		usage, err = m.readDiskUsage()
 		return err
 	}, func() {
@@ -74,7 +105,7 @@ func (m *DiskMonitor) publishPressure() {
 	if m.loop.Store.HasBacklog() {
 		pressure |= wire.PressureBacklog
 	}
-	m.loop.Liveness.SetStoragePressure(pressure)
+	m.loop.Liveness.SetStoragePressure(pressure, m.maxGroupLockBytes)
 }
 
 // computeReservedBytes returns the free space below which a disk counts as full.
@@ -96,16 +127,30 @@ func (s diskSpace) computePressure(wasFull bool) (pressure wire.StoragePressure)
 	if s.freeBytes <= s.reservedBytes/2+maxCopyCount*s.unflushedBytes {
 		pressure |= wire.PressureBacklog
 	}
-	// The unflushed puts that have just filled the disk must not make it refuse deletes.
-	if s.freeBytes < min(s.reservedBytes/2, s.reservedBytes/4+s.unflushedBytes) {
+	// Deletes may use half of the space above the margin and other commits a quarter, whatever has filled the rest of the disk.
+	switch marginBytes := s.getMarginBytes(); {
+	case s.freeBytes+s.growthBytes < marginBytes:
+		return wire.PressureDiskDepleted
+	case s.freeBytes < marginBytes+s.growthBytes:
 		return wire.PressureDiskCritical
+	case s.freeBytes < marginBytes+3*s.growthBytes:
+		return wire.PressureDiskScarce
+	default:
+		return pressure
 	}
-	return pressure
+}
+
+func (s diskSpace) getMarginBytes() uint64 { return min(s.reservedBytes/16, maxMarginBytes) }
+
+func (s diskSpace) computeMaxGroupLockBytes(groupCount int) uint32 {
+	usableBytes := s.freeBytes - min(s.freeBytes, s.getMarginBytes()+max(s.growthBytes, s.unflushedBytes))
+	return uint32(min(max(usableBytes/lockSpaceFactor/uint64(max(groupCount, 1)), minGroupLockBytes), math.MaxInt32))
 }
 
 func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpace) {
+	space.growthBytes = m.baseline.measureGrowth(space, m.loop.Store.CountTableBytes())
 	wasFull := m.spacePressure.IsDiskFull()
-	m.spacePressure = space.computePressure(wasFull)
+	m.spacePressure, m.maxGroupLockBytes = space.computePressure(wasFull), space.computeMaxGroupLockBytes(m.registry.CountReplicas())
 	m.freeBytes.Store(space.freeBytes)
 	m.publishPressure()
 	m.loop.Store.SetSpaceUrgent(m.spacePressure != wire.PressureNone)
@@ -115,8 +160,8 @@ func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpa
 	} else if !isFull && wasFull {
 		m.loop.Logger.Info("the disk has free space again; accepting all writes", "free_bytes", space.freeBytes)
 	}
-	// While much of the reserve is unflushed, each tick of the loop checks the disk.
-	if space.unflushedBytes < max(space.reservedBytes/16, minCheckpointBytes) {
+	// While much of the reserve or of the free space is unflushed, each tick of the loop checks the disk.
+	if space.unflushedBytes < max(min(space.reservedBytes, space.freeBytes)/16, minCheckpointBytes) {
 		m.nextCheckAt = m.loop.Now + diskCheckInterval
 	} else if m.spacePressure.ShouldSuspendAppends() && !m.isCheckpointing {
 		m.isCheckpointing = true

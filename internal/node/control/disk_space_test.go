@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -33,11 +34,37 @@ func TestDiskPressureCountsUnflushedBytes(t *testing.T) {
 		{freeBytes: 500, unflushedBytes: 200, expected: wire.PressureBacklog},
 		{freeBytes: 500, unflushedBytes: 480, expected: wire.PressureDiskExhausted},
 		{freeBytes: 100, unflushedBytes: 40, expected: wire.PressureDiskExhausted},
-		{freeBytes: 100, unflushedBytes: 41, expected: wire.PressureDiskCritical},
 	} {
 		space := diskSpace{freeBytes: test.freeBytes, reservedBytes: 240, unflushedBytes: test.unflushedBytes}
 		if pressure := space.computePressure(test.wasFull); pressure != test.expected {
 			t.Errorf("%+v: pressure=%d", test, pressure)
+		}
+	}
+}
+
+func TestDeletesUseHalfOfTheSpaceAboveTheMargin(t *testing.T) {
+	const reservedBytes, marginBytes = 1600, 100
+	baseline := storedBaseline(math.MaxUint64)
+	for index, step := range []struct {
+		freeBytes, storedBytes uint64
+		expected               wire.StoragePressure
+	}{
+		{freeBytes: 900, storedBytes: 4000, expected: wire.PressureDiskFull},
+		{freeBytes: 800, storedBytes: 5000, expected: wire.PressureDiskExhausted},
+		{freeBytes: marginBytes + 200, storedBytes: 5000, expected: wire.PressureDiskExhausted},
+		{freeBytes: marginBytes + 150, storedBytes: 5050, expected: wire.PressureDiskExhausted},
+		{freeBytes: marginBytes + 149, storedBytes: 5051, expected: wire.PressureDiskScarce},
+		{freeBytes: marginBytes + 100, storedBytes: 5100, expected: wire.PressureDiskScarce},
+		{freeBytes: marginBytes + 99, storedBytes: 5101, expected: wire.PressureDiskCritical},
+		{freeBytes: marginBytes - 1, storedBytes: 5201, expected: wire.PressureDiskCritical},
+		{freeBytes: marginBytes + 600, storedBytes: 4600, expected: wire.PressureDiskExhausted},
+		{freeBytes: marginBytes + 299, storedBytes: 4901, expected: wire.PressureDiskCritical},
+		{freeBytes: marginBytes - 1, storedBytes: 4600, expected: wire.PressureDiskDepleted},
+	} {
+		space := diskSpace{freeBytes: step.freeBytes, reservedBytes: reservedBytes}
+		space.growthBytes = baseline.measureGrowth(space, step.storedBytes)
+		if pressure := space.computePressure(true); pressure != step.expected {
+			t.Errorf("step_index=%d: pressure=%d, expected %d", index, pressure, step.expected)
 		}
 	}
 }

@@ -54,6 +54,7 @@ type follower struct {
 	confirmedSequence uint64
 	followerDelay
 	// isCurrent is set if the follower has its rows, and lagged by less than one probe interval or syncWindow.
+	suspensionNotice
 	isCurrent bool
 	// lacksEntries is set if a probe has found it to lag by more, and isSuspended while it gets no entries.
 	lacksEntries, isSuspended bool
@@ -288,6 +289,7 @@ func (r *Replica) probeFollowers() (isBehind bool) {
 			isBehind = true
 			isStalled = isStalled || f.matchIndex == f.matchAtProbe
 		}
+		isStalled = r.isSuspensionNoticeDue(f) || isStalled
 		f.matchAtProbe = f.matchIndex
 	}
 	l.commitAtProbe = r.commitIndex

@@ -43,7 +43,7 @@ func (r *Replica) rebalanceLease() bool {
 	isPending := false
 	for _, id := range candidates {
 		f := r.findFollower(id)
-		if f == nil || !r.hasPromise(f) || (mayKeepLease && r.context.Liveness.GetSlowness(id.Node()) != liveness.SlownessNone) {
+		if f == nil || !r.hasPromise(f) || (mayKeepLease && !r.mayReturnLeaseTo(id)) {
 			continue
 		}
 		isPending = true
@@ -56,6 +56,12 @@ func (r *Replica) rebalanceLease() bool {
 		}
 	}
 	return isPending
+}
+
+// mayReturnLeaseTo includes a disk that is no fuller than this one, or the last disk to fill would keep all leases.
+func (r *Replica) mayReturnLeaseTo(id kv.ReplicaID) bool {
+	slowness := r.context.Liveness.GetSlowness(id.Node())
+	return slowness == liveness.SlownessNone || (slowness == liveness.SlownessFullDisk && r.getStoragePressure(id) <= r.getStoragePressure(r.id))
 }
 
 // findPreferredLeaseholder returns the first candidate that is not suspected, or zero. The

@@ -54,7 +54,7 @@ func (r *Replica) getMatchedIndexFor(receiver kv.ReplicaID) uint64 {
 	if r.leadership == nil || !r.isKnownLogOnly(receiver) {
 		return r.matchedIndex
 	}
-	index := r.commitIndex
+	index := min(r.commitIndex, r.leadership.syncedIndex)
 	for _, f := range r.leadership.followers {
 		if r.membership.hasVote(f.id) {
 			index = min(index, cmp.Or(f.matchIndex, r.leadership.inheritedMatchedIndex))

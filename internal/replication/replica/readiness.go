@@ -45,7 +45,7 @@ func (h *Host) AddToReadiness(readiness *Readiness) {
 }
 
 func (r *Replica) isLagging() bool {
-	return r.resynchronization != nil || r.hasRowGaps() || r.isContradicted
+	return r.resynchronization != nil || r.hasRowGaps() || r.isContradicted || r.log.GetLastIndex() < r.withheldIndex
 }
 
 // listUnreachableAwaitedNodes leaves out the voters that have only reported longer logs.

@@ -36,10 +36,13 @@ func (g *Registry) setHosted(group kv.GroupID, isHosted bool) {
 }
 
 // HasReplicas reports whether any loop of the node has a replica.
-func (g *Registry) HasReplicas() bool {
+func (g *Registry) HasReplicas() bool { return g.CountReplicas() > 0 }
+
+// CountReplicas returns the number of replicas on all loops of the node.
+func (g *Registry) CountReplicas() int {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return len(g.groups) > 0
+	return len(g.groups)
 }
 
 // selectUnclaimed returns the parts of spans that no replica on the node needs.

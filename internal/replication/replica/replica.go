@@ -44,6 +44,8 @@ type Replica struct {
 	membership membership
 	// matchedIndex is the highest index that every replica is known to have.
 	matchedIndex uint64
+	// withheldIndex is the latest wire.Raft.WithheldIndex.
+	withheldIndex uint64
 
 	backlog          backlog
 	steady           steadyPeriod
@@ -235,7 +237,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 	switch messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		r.supportLeader(message.From, message.Term)
-		r.matchedIndex = message.MatchedIndex
+		r.matchedIndex, r.withheldIndex = message.MatchedIndex, message.WithheldIndex
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if message.IsLogOnly {
 			r.markLogOnly(message.From)
@@ -427,7 +429,7 @@ func (r *Replica) sendOutgoing() {
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		r.observeOwnVote(!message.Reject)
 	default:
-		message.MatchedIndex = r.getMatchedIndexFor(to)
+		message.MatchedIndex, message.WithheldIndex = r.getMatchedIndexFor(to), r.getWithheldIndexFor(to)
 	}
 	r.send(to, message)
 	*message = wire.Raft{}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,6 +40,18 @@ func (r *Replica) FindStoragePressure() (highest wire.StoragePressure, node kv.N
 	return highest, node
 }
 
+// FindLockLimit implements leaseholder.Replica.
+func (r *Replica) FindLockLimit() (maxBytes int, node kv.NodeID) {
+	maxBytes = math.MaxInt
+	for _, id := range r.listAllVoters() {
+		limit, takesEntries := int(r.context.Liveness.GetMaxGroupLockBytes(id.Node())), id == r.id || !r.findFollower(id).isSuspended
+		if takesEntries && r.isLiveReplica(id) && r.getStoragePressure(id).IsDiskFull() && limit < maxBytes {
+			maxBytes, node = limit, id.Node()
+		}
+	}
+	return maxBytes, node
+}
+
 func (r *Replica) isLiveReplica(id kv.ReplicaID) bool { return id == r.id || r.isReachablePeer(id) }
 
 func (r *Replica) hasSpaceForPuts() bool {
@@ -51,7 +64,7 @@ func (r *Replica) updateSuspensions() (hasSuspended bool) {
 		if isSuspended := r.shouldSuspend(f); isSuspended != f.isSuspended {
 			r.replayAndGetRaft().ReportUnreachable(uint64(f.id)) // The library then waits for a response to a heartbeat.
 			if f.isSuspended = isSuspended; isSuspended {
-				f.isCurrent = false
+				f.isCurrent, f.suspensionNotice = false, suspensionNotice{wasSuspended: true}
 				r.context.Metrics.Count(metrics.FollowerSuspended)
 			} else {
 				r.resumeAppends(f)
@@ -69,7 +82,7 @@ func (r *Replica) shouldSuspend(f *follower) bool {
 	}
 	// A group that refuses puts has little to send but deletes, which free the follower's disk too.
 	isFollowing := (f.matchIndex > 0 && !f.isSuspended) || !r.isFarBehind(max(f.matchIndex, f.commitIndex))
-	if pressure.IsDiskFull() && isFollowing && !r.hasSpaceForPuts() {
+	if pressure.IsDiskFull() && pressure < wire.PressureDiskDepleted && isFollowing && !r.hasSpaceForPuts() {
 		return false
 	}
 	return !r.membership.hasVote(f.id) || !r.hasStalledEntries() && r.hasQuorum(func(other *follower) bool {

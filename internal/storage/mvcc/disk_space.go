@@ -1,10 +1,27 @@
 package mvcc
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
+)
 
 // maxWorkingBuffers times Options.MemtableBytes covers the write buffers, the Raft log,
 // and the parts of tables that merges have excised but cannot remove yet.
 const maxWorkingBuffers = minRunsPerTier * 3 / 2
+
+// freeBytesPerTableByte leaves room for a flush beside a merge.
+const freeBytesPerTableByte = 8
+
+// minFittedTableBytes keeps the parity of a table below a tenth of it.
+const minFittedTableBytes = 512 << 10
+
+// Merges of rows leave minMergeFreeBytes, or the disk divided by minMergeFreeDivisor if that is less.
+const (
+	minMergeFreeBytes   = 4 << 20
+	minMergeFreeDivisor = 128
+)
 
 // GetWorkingSpaceBytes returns the free disk space that the store needs to finish
 // its writes and to reclaim garbage. No merge writes more than it reads.
@@ -24,4 +41,41 @@ func (s *Store) CountBufferedBytes() uint64 {
 		return buffers.Active.GetUsedBytes()
 	}
 	return buffers.Active.GetUsedBytes() + buffers.Sealed.GetUsedBytes()
+}
+
+// CountTableBytes returns the size of the tables, without the parts that merges have excised.
+func (s *Store) CountTableBytes() uint64 { return s.getLayout().byteCount }
+
+// readFreeBytes returns math.MaxUint64 if the file system does not report them.
+func (s *Store) readFreeBytes() uint64 {
+	if usage, err := s.ReadDiskUsage(); err == nil {
+		return usage.AvailBytes
+	}
+	return math.MaxUint64
+}
+
+// limitTableBytes returns the size at which a table of a merge ends.
+func (s *Store) limitTableBytes() int {
+	return int(min(uint64(s.tableBytes), max(s.readFreeBytes()/freeBytesPerTableByte, tablefs.PieceBytes)))
+}
+
+// lacksSpaceForRowMerges keeps the last free bytes for the log and the checkpoints. A merge
+// frees a table only once it has passed all of its keys.
+func (s *Store) lacksSpaceForRowMerges() bool {
+	usage, err := s.ReadDiskUsage()
+	return err == nil && usage.AvailBytes < min(minMergeFreeBytes, usage.TotalBytes/minMergeFreeDivisor)
+}
+
+// fitTablesToDisk keeps the tables that a merge has partly passed, one of each sorted run, within an eighth of the disk.
+func (s *Store) fitTablesToDisk() {
+	if usage, err := s.ReadDiskUsage(); err == nil {
+		s.tableBytes = int(min(uint64(s.tableBytes), max(usage.TotalBytes/8/maxRunsPerTier, minFittedTableBytes)))
+	}
+}
+
+// lacksSpaceForPass reports that merges which only lower the depth of a tier could use half of a nearly full disk.
+func (s *Store) lacksSpaceForPass(l *tableLayout, index int) bool {
+	measured := l.partitions[index]
+	return s.isSpaceUrgent.Load() && (index == upperPartition || index == lowerPartition) && s.getPartitionBacklog(l, index) == 0 &&
+		s.readFreeBytes()/2 < min(uint64(measured.byteCount), uint64(measured.depth*s.tableBytes))
 }

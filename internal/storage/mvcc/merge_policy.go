@@ -75,9 +75,10 @@ func (l *tableLayout) movesRows(index int) bool {
 // It is zero if the partition needs no merge.
 func (s *Store) getMergeDebt(l *tableLayout, index int) float64 {
 	switch measured := l.partitions[index]; {
+	case s.lacksSpaceForPass(l, index):
 	case l.movesRows(index) && (measured.height >= minMergeHeight || measured.byteCount >= float64(s.options.MemtableBytes)):
 		return measured.byteCount
-	case measured.height >= minMergeHeight:
+	case measured.height >= minMergeHeight, index == metadataPartition && measured.height > 1 && s.isSpaceUrgent.Load():
 		return measured.overlapBytes / s.getTargetDepth(l, index)
 	}
 	return 0

@@ -20,6 +20,8 @@ import (
 type mergeStep struct {
 	*Store
 	source, target tier
+	// tableBytes is below that of the Store on a nearly full disk.
+	tableBytes int
 	// inputs and filter are replaced whenever the step takes the ingestion lock.
 	inputs *tableSet
 	filter garbageFilter
@@ -39,7 +41,7 @@ type mergeStep struct {
 }
 
 func (s *Store) newMergeStep(source, target tier) *mergeStep {
-	return &mergeStep{Store: s, source: source, target: target}
+	return &mergeStep{Store: s, source: source, target: target, tableBytes: s.limitTableBytes()}
 }
 
 // MergeBounds merges from the start of keys until it has written one table or a flush
@@ -183,6 +185,9 @@ func (m *mergeStep) countReadBytes(byteCount int) error {
 	m.readBytes += float64(byteCount) / m.compressionRatio
 	if m.unpacedBytes += byteCount; m.unpacedBytes < tablefs.PieceBytes {
 		return nil
+	}
+	if m.isSpaceUrgent.Load() {
+		m.tableBytes = m.limitTableBytes()
 	}
 	m.waitForMergeRead(int(float64(m.unpacedBytes) / m.compressionRatio))
 	if m.unpacedBytes = 0; m.latch.GetContext().Err() != nil {

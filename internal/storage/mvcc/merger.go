@@ -67,6 +67,9 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 	s.counters.garbageBytes.Store(uint64(garbage.byteCount))
 	s.counters.rowCount.Store(&garbage.storedRowCount)
 	rates, totalRate := s.listMergeRates(layout)
+	if totalRate > 0 && s.lacksSpaceForRowMerges() {
+		rates, totalRate = [sourceCount]float64{metadataPartition: rates[metadataPartition]}, rates[metadataPartition]
+	}
 	if totalRate == 0 || s.wouldExhaustDisk() {
 		return false, nil
 	}
@@ -135,7 +138,7 @@ func (s *Store) waitForMergeRead(byteCount int) {
 // wouldExhaustDisk reports that the disk is nearly full and that a reader pins the inputs
 // of earlier merges, so that more merges would only take space. A backlog has priority.
 func (s *Store) wouldExhaustDisk() bool {
-	return s.isSpaceUrgent.Load() && s.getMergeBacklog() == 0 && s.countPinnedTableBytes() > s.options.MemtableBytes
+	return s.isSpaceUrgent.Load() && s.getMergeBacklog() == 0 && s.countPinnedTableBytes() > min(s.options.MemtableBytes, s.readFreeBytes())
 }
 
 // SetSpaceUrgent tells the store whether the disk is nearly full. It then merges without

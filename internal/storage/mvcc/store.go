@@ -138,6 +138,7 @@ func (s *Store) openDatabase() error {
 	if err := s.openPebble(); err != nil {
 		return s.latch.RecordError(err)
 	}
+	s.fitTablesToDisk()
 	if markedVersion == 0 {
 		err = s.removeUnfoundedLostRowsMark()
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	// RunInBackground runs a task that pre-writes a segment, now or at any
 	// later time; nil starts a goroutine.
 	RunInBackground func(func())
+	// ReadDiskUsage describes the log's disk. With nil, or after an error, its space counts as unlimited.
+	ReadDiskUsage func() (vfs.DiskUsage, error)
 	// ReadFileID returns a value that differs between a file and its copies; nil
 	// selects the function of that name.
 	ReadFileID func(path string) uint64
@@ -162,6 +164,7 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 		lastLegacyNumber: m.lastLegacyNumber,
 		segmentBytes:     int64(options.SegmentBytes),
 		runInBackground:  options.RunInBackground,
+		readFreeBytes:    options.readFreeBytes,
 		reportFailure:    func(err error) { log.recordFailure(err) },
 		list:             recovered.segments,
 		activeIndex:      recovered.activeIndex,

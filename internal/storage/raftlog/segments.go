@@ -39,6 +39,7 @@ type segmentSet struct {
 	lastLegacyNumber segmentNumber
 	segmentBytes     int64
 	runInBackground  func(func())
+	readFreeBytes    func() uint64
 	reportFailure    func(error)
 
 	closed atomic.Bool
@@ -122,8 +123,9 @@ func (s *segmentSet) ensureSpare() {
 		return
 	}
 	s.runInBackground(func() {
-		if err := s.addSegment(s.segmentBytes); err != nil && !errors.Is(err, ErrClosed) {
-			s.reportFailure(fmt.Errorf("pre-write segment with size_bytes=%d: %w", s.segmentBytes, err))
+		sizeBytes := s.limitSegmentBytes()
+		if err := s.addSegment(sizeBytes); err != nil && !errors.Is(err, ErrClosed) {
+			s.reportFailure(fmt.Errorf("pre-write segment with size_bytes=%d: %w", sizeBytes, err))
 		}
 	})
 }
@@ -220,9 +222,10 @@ func (s *segmentSet) truncate(before Position) error {
 	if s.closed.Load() {
 		return ErrClosed
 	}
-	recycled, obsolete := s.selectReleased(before)
+	spareCount := s.limitSpareCount()
+	recycled, obsolete := s.selectReleased(before, spareCount)
 	releasedCount := len(recycled) + len(obsolete)
-	if releasedCount == 0 {
+	if obsolete = append(obsolete, s.detachSpares(spareCount)...); len(recycled)+len(obsolete) == 0 {
 		return nil
 	}
 	if err := s.replaceSegments(releasedCount, recycled); err != nil {
@@ -238,14 +241,14 @@ func (s *segmentSet) truncate(before Position) error {
 
 // selectReleased divides the leading segments that truncate may release. It
 // keeps the last durable batch, from which Open learns the end position.
-func (s *segmentSet) selectReleased(before Position) (recycled []*segment, obsolete []segmentNumber) {
+func (s *segmentSet) selectReleased(before Position, spareCount int) (recycled []*segment, obsolete []segmentNumber) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, released := range s.list[:s.activeIndex] {
 		if released.end > before || s.list[index+1].end == 0 {
 			break
 		}
-		if released.sizeBytes == s.segmentBytes && s.countSpares()+len(recycled) < maxSpareCount {
+		if released.sizeBytes == s.segmentBytes && s.countSpares()+len(recycled) < spareCount {
 			recycled = append(recycled, &segment{number: released.number, fileID: released.fileID, sizeBytes: released.sizeBytes})
 		} else {
 			obsolete = append(obsolete, released.number)

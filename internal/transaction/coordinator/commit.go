@@ -50,7 +50,7 @@ type prepareCall struct {
 // pipelineWrites sends the writes at keyIndexes without waiting for them. It aborts and
 // returns false if one is for a group without a majority, or if they exceed a limit.
 func (t *transaction) pipelineWrites(keyIndexes []int) bool {
-	if !t.checkWriteAvailability(keyIndexes) {
+	if !t.checkWriteAvailability(keyIndexes) || !t.checkDiskSpace(keyIndexes) || !t.checkLogSpace(keyIndexes) {
 		return false
 	}
 	prepares := t.buildPrepares(keyIndexes, nil, false)
@@ -87,6 +87,9 @@ func (t *transaction) commitReadOnly() {
 		t.abort(newUnavailableError(t.router, t.recordGroup))
 		return
 	}
+	if !t.checkOutcomeSpace() {
+		return
+	}
 	timestamp := t.getReadTimestamp()
 	t.record, t.isResolutionUrgent = &command.Record{DirectoryVersion: t.context.Directory.Version, MinTimestamp: timestamp}, true
 	t.applyEvent(commitstate.Event{Kind: commitstate.ReadOnlyCommitRequested, Timestamp: timestamp})
@@ -108,7 +111,7 @@ func (t *transaction) stageCommit() {
 		return
 	}
 	t.refreshRoutes()
-	if !t.checkCommitAvailability(t.buffers.stageCommit) {
+	if !t.checkCommitAvailability(t.buffers.stageCommit) || !t.checkDiskSpace(t.written) || !t.checkOutcomeSpace() || !t.checkLogSpace(t.written) {
 		return
 	}
 	if t.router.HasBacklog() && len(t.lockedGroups) == 0 {
@@ -156,11 +159,9 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	case result.Status == wire.PrepareConflict || result.Status == wire.PrepareConditionFailed || result.Status == wire.PrepareQueueFull:
 		t.handleRejection(result)
 	case result.Status == wire.PrepareDiskFull:
-		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_DISK_FULL,
-			"the disk of node %d is nearly full, and a range that has no majority without it accepts only reads, and deletes while a quarter of the reserve is free; free space or add nodes", result.FullNode))
+		t.abort(newDiskFullError(result.FullNode))
 	case result.Status == wire.PrepareLogFull:
-		t.abort(parakvv1.NewError(reasonUnavailable,
-			"a group cannot store writes in two zones, because one of its nodes has a corrupt store and node %d is down or behind; start or decommission that node", result.FullNode))
+		t.abortForFullLog(result.FullGroup, result.FullNode)
 	case result.Status == wire.PrepareOverloaded:
 		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
 			"transaction %v writes to a group whose lock budget is used by other unfinished transactions; retry, or run fewer large transactions at a time", t.meta.ID))

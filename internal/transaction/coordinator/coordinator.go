@@ -43,6 +43,7 @@ type Coordinator struct {
 	usedIDs, abortedIDs kv.TransactionSet
 	idHorizon           hlc.Timestamp
 	rejectedSteps       map[string][]rejectedStep
+	fullLogs            map[kv.GroupID]fullLog
 	timers              []timer
 	// heldReadBytes is the sum of reader.heldBytes.
 	heldReadBytes int
@@ -75,7 +76,7 @@ type timer struct {
 func New(context *eventloop.Context, callRouter *router.Router, resolver *recovery.Resolver, maxTransactionCount int, memoryBudget *budget.Budget) *Coordinator {
 	return &Coordinator{
 		context: context, router: callRouter, resolver: resolver, maxTransactionCount: maxTransactionCount, memoryBudget: memoryBudget,
-		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[string][]rejectedStep{},
+		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[string][]rejectedStep{}, fullLogs: map[kv.GroupID]fullLog{},
 	}
 }
 

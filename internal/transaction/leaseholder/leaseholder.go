@@ -26,6 +26,8 @@ type Replica interface {
 	Propose(data []byte, acknowledgements []wire.Acknowledgement)
 	// FindStoragePressure returns the highest pressure among the voters that a commit needs, and its node.
 	FindStoragePressure() (wire.StoragePressure, kv.NodeID)
+	// FindLockLimit returns the lowest limit of the group's locks among the full disks that get its entries, and its node.
+	FindLockLimit() (maxBytes int, node kv.NodeID)
 	// FindVoterThatBlocksWrites returns the node without which a write would have no second copy, or zero.
 	FindVoterThatBlocksWrites() kv.NodeID
 	// ScheduleFlush makes the replica call FlushPaced at the end of the batch of events.

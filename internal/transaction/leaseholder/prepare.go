@@ -63,7 +63,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		return
 	}
 	if node := l.replica.FindVoterThatBlocksWrites(); node != 0 && len(prepare.Writes) > 0 {
-		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareLogFull, FullNode: node})
+		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareLogFull, FullGroup: l.group, FullNode: node})
 		return
 	}
 	if l.applyStoragePressure(r, prepare) {

@@ -1,6 +1,7 @@
 package leaseholder_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -177,6 +178,21 @@ func TestFullDiskRejectsPutsAndAddsButNotDeletions(t *testing.T) {
 	g.requireStatus(g.sendRequest(g.makePrepare(makeAdd("alice", 1))), wire.PrepareDiskFull)
 	g.commitWrites(kv.Write{Key: []byte("alice"), Effect: kv.EffectDelete})
 	g.requireValue("alice", "")
+}
+
+func TestFullDiskLimitsTheLocksOfAllTransactions(t *testing.T) {
+	g := startGroup(t)
+	g.pressure = wire.PressureDiskFull
+	makeDelete := func(letter string) *wire.Prepare {
+		prepare := g.makePrepare(kv.Write{Key: []byte(letter), Effect: kv.EffectDelete})
+		prepare.Writes[0].Key = bytes.Repeat([]byte(letter), 1500-prepare.CountBytes())
+		return prepare
+	}
+	oldest, older, holder, younger := makeDelete("a"), makeDelete("b"), makeDelete("c"), makeDelete("d")
+	g.replicatePrepare(holder)
+	g.requireStatus(g.sendRequest(younger), wire.PrepareOverloaded)
+	g.replicatePrepare(older)
+	g.requireStatus(g.sendRequest(oldest), wire.PrepareOverloaded)
 }
 
 func TestRequestsAreEvaluatedOnlyUnderALease(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
 const (
@@ -20,31 +21,32 @@ const (
 
 // applyStoragePressure reports whether it ended a Prepare that the stores of a majority
 // cannot take. Deletions free space only after the history retention and use some until then,
-// so they pass except at wire.PressureDiskCritical.
+// as does the outcome of any commit. So deletions and conditions pass below wire.PressureDiskCritical.
 func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bool {
 	pressure, node := l.replica.FindStoragePressure()
-	if pressure != wire.PressureDiskCritical {
+	if pressure < wire.PressureDiskCritical {
 		l.criticalDiskDeadline = 0
 	} else if l.criticalDiskDeadline == 0 || l.Context.Now >= l.criticalDiskDeadline+criticalDiskTimeout {
 		// Only a Prepare samples the pressure, so an old deadline may belong to an earlier shortage.
 		l.criticalDiskDeadline = l.Context.Now + criticalDiskTimeout
 	}
 	switch pressure {
-	case wire.PressureDiskFull, wire.PressureDiskExhausted, wire.PressureDiskCritical:
+	case wire.PressureDiskFull, wire.PressureDiskExhausted, wire.PressureDiskScarce, wire.PressureDiskCritical, wire.PressureDiskDepleted:
 		hasEffect := func(effect kv.Effect) bool {
 			return slices.ContainsFunc(prepare.Writes, func(write kv.Write) bool { return write.Effect == effect })
 		}
-		isDeletionBlocked := pressure == wire.PressureDiskCritical && hasEffect(kv.EffectDelete)
-		if hasEffect(kv.EffectPut) || hasEffect(kv.EffectAdd) || (isDeletionBlocked && l.Context.Now >= l.criticalDiskDeadline) {
+		isCritical := pressure >= wire.PressureDiskCritical
+		if hasEffect(kv.EffectPut) || hasEffect(kv.EffectAdd) || (isCritical && l.Context.Now >= l.criticalDiskDeadline) {
 			l.Context.Metrics.Count(metrics.WriteRejectedDiskFull)
 			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareDiskFull, FullNode: node})
 			return true
 		}
-		if isDeletionBlocked {
+		if isCritical {
 			l.Context.Metrics.Count(metrics.WriteDelayed)
 			l.finishRequest(r, nil)
 			return true
 		}
+		return l.applyLockLimit(r, prepare)
 	case wire.PressureBacklog:
 		byteCount := 0
 		for index := range prepare.Writes {
@@ -60,4 +62,34 @@ func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bo
 	case wire.PressureNone:
 	}
 	return false
+}
+
+// applyLockLimit reports whether it rejected a Prepare whose locks a full disk cannot take. Each checkpoint writes
+// all held locks. The Prepare does not wait, because its transaction may hold the budget of other groups. Half of
+// the limit is for the oldest transaction, or large ones would keep aborting each other.
+func (l *Leaseholder) applyLockLimit(r *request, prepare *wire.Prepare) bool {
+	maxBytes, node := l.replica.FindLockLimit()
+	switch byteCount := prepare.CountBytes(); {
+	case r.participant.lockBytes+byteCount > maxBytes:
+		l.Context.Metrics.Count(metrics.WriteRejectedDiskFull)
+		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareDiskFull, FullNode: node})
+	case l.lockBytes+byteCount > maxBytes, l.lockBytes+byteCount > maxBytes/2 && l.hasOlderLockHolder(r.participant):
+		l.Context.Metrics.Count(metrics.RequestShed)
+		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareOverloaded})
+	default:
+		return false
+	}
+	return true
+}
+
+func (l *Leaseholder) hasOlderLockHolder(p *participant) bool {
+	return slices.ContainsFunc(l.participantOrder, func(other orderedParticipant) bool {
+		return other.lockBytes > 0 && other.Transaction.Precedes(&p.Transaction)
+	})
+}
+
+// lacksSpaceForRecord applies to a commit without locks, whose coordinator may get no heartbeats from the full nodes.
+func (l *Leaseholder) lacksSpaceForRecord(p *participant, record *command.Record) bool {
+	pressure, _ := l.replica.FindStoragePressure()
+	return pressure >= wire.PressureDiskScarce && len(record.LockKeys) == 0 && p.CountLocks() == 0
 }

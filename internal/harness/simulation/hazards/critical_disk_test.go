@@ -5,13 +5,99 @@ import (
 	"testing"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// criticalDiskFreeBytes is below a quarter of the reserve.
-const criticalDiskFreeBytes = simulation.ExhaustedDiskFreeBytes / 2
+// criticalDiskFreeBytes is below the margin that deletes leave.
+const criticalDiskFreeBytes = 32 << 20
+
+func TestDeleteCommitsBelowAQuarterOfTheReserve(t *testing.T) {
+	s := startScript(t)
+	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes/2, s.cluster.Hosts...)
+	s.commitBatch(makeDelete(bob))
+}
+
+func TestRefusedCommitsAppendNoEntry(t *testing.T) {
+	s := startScript(t)
+	s.commitBatch(makeTransfer(10)...)
+	s.setFreeDiskBytes(criticalDiskFreeBytes, s.cluster.Hosts...)
+	coordinator := s.awaitLeaseholder(alice).Host
+	lastIndex := s.awaitLeaseholder(alice).LastIndex
+	refused := s.submitBatch(s.coordinator, makeTransfer(10)...)
+	refused.requireError(reasonDiskFull)
+	s.createTransaction(coordinator, alice, stepTimeout).submitCommit().requireError(reasonDiskFull)
+	s.runFor(quietPeriod)
+	requireEqual(s, "last_index", s.awaitLeaseholder(alice).LastIndex, lastIndex)
+
+	s.setFreeDiskBytes(0, s.cluster.Hosts...)
+	refused.queryOutcome().requireOutcome(outcomeAborted)
+	s.commitBatch(makeTransfer(10)...)
+	s.requireBalances(80, 120)
+}
+
+func TestScarceDisksAcceptOnlyDeletes(t *testing.T) {
+	s := startScript(t)
+	leader, first, second := s.getInitialMembers(bob)
+	var leaderRunID uint64
+	s.rewriteMessages(leader, func(body wire.Message) {
+		if heartbeat, isHeartbeat := body.(*wire.Heartbeat); isHeartbeat {
+			leaderRunID = heartbeat.Run.ID
+		}
+	})
+	for _, host := range []*simulation.Host{first, second} {
+		s.rewriteMessages(host, func(body wire.Message) {
+			if reply, isReply := body.(*wire.HeartbeatReply); isReply && reply.RunID == leaderRunID {
+				reply.StoragePressure = wire.PressureDiskScarce
+			}
+		})
+	}
+	s.runFor(quietPeriod)
+	condition := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_CHECK_EXISTS, Key: []byte(bob)}
+	s.submitBatch(leader, condition).requireError(reasonDiskFull)
+	s.createTransaction(leader, bob, stepTimeout).submitCommit().requireError(reasonDiskFull)
+	uninformed := s.createTransaction(s.coordinator, bob, stepTimeout).submitCommit()
+	uninformed.requireError(reasonUnavailable)
+	uninformed.queryOutcome().requireOutcome(outcomeAborted)
+	s.submitBatch(leader, condition, makeDelete("bob/old")).requireCommit()
+}
+
+func TestOneDepletedFollowerRefusesNoDelete(t *testing.T) {
+	s := startScript(t)
+	leader, depleted, other := s.getInitialMembers(bob)
+	s.commitBatch(makePut("bob/old", "value"))
+	s.setFreeDiskBytes(simulation.FullDiskFreeBytes, leader, depleted, other)
+	s.setFreeDiskBytes(criticalDiskFreeBytes, depleted)
+	lastIndex := s.inspectReplica(bob, depleted).LastIndex
+	s.requireOnlyDeletesCommit()
+	requireEqual(s, "last_index", s.inspectReplica(bob, depleted).LastIndex, lastIndex)
+}
+
+func TestFullDisksLimitTheLocksOfDeletes(t *testing.T) {
+	s := startScript(t)
+	var deletes operations
+	for index := range 100 {
+		deletes = append(deletes, makeDelete(fmt.Sprintf("bob/%d/%s", index, testcheck.MakeRandomText(1, 3000))))
+	}
+	s.setFreeDiskBytes(65<<20, s.cluster.Hosts...)
+	s.submitBatch(s.coordinator, deletes...).requireError(reasonDiskFull)
+	s.commitBatch(deletes[:5]...)
+	s.setFreeDiskBytes(simulation.FullDiskFreeBytes, s.cluster.Hosts...)
+	s.commitBatch(deletes...)
+}
+
+func TestLeaseReturnsBetweenFullDisks(t *testing.T) {
+	s := startScript(t)
+	preferred, first, last := s.getInitialMembers(bob)
+	s.setFreeDiskBytes(simulation.FullDiskFreeBytes, preferred, first)
+	requireEqual(s, "leaseholder", s.awaitLeaseholder(bob).Host, last)
+	s.setFreeDiskBytes(simulation.FullDiskFreeBytes, last)
+	s.runFor(stepTimeout)
+	requireEqual(s, "leaseholder", s.awaitLeaseholder(bob).Host, preferred)
+}
 
 func TestDeletesDoNotReachACriticalDisk(t *testing.T) {
 	s := startScript(t)

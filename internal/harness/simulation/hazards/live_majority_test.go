@@ -79,33 +79,3 @@ func TestFormerLeaderWithoutRowsRetainsNoEntryThatAllVotersHad(t *testing.T) {
 	s.runFor(time.Second)
 	s.commitBatch(makeAdd(bob, 1))
 }
-
-func TestDeleteCommitsOnCriticalDisks(t *testing.T) {
-	s := startScript(t)
-	leader, first, second := s.getInitialMembers(bob)
-	for _, host := range []*simulation.Host{leader, first, second} {
-		s.setFreeDiskBytes(criticalDiskFreeBytes, host)
-		defer s.setFreeDiskBytes(0, host)
-	}
-	var violation error
-	if failure := s.submitBatch(s.coordinator, makeDelete(bob)).awaitResponse().GetError(); failure.GetReason() == reasonDiskFull {
-		violation = fmt.Errorf("a delete failed with error=%v", failure)
-	}
-	testcheck.ExpectFailure(t, "Deletes are refused below a quarter of the disk reserve", violation)
-}
-
-func TestRefusedTransferWritesNothingToCriticalDisks(t *testing.T) {
-	s := startScript(t)
-	for _, host := range s.cluster.Hosts {
-		s.setFreeDiskBytes(criticalDiskFreeBytes, host)
-		defer s.setFreeDiskBytes(0, host)
-	}
-	lastIndex := s.awaitLeaseholder(alice).LastIndex
-	s.submitBatch(s.coordinator, makeTransfer(10)...).requireError(reasonDiskFull)
-	s.runFor(quietPeriod)
-	var violation error
-	if entryCount := s.awaitLeaseholder(alice).LastIndex - lastIndex; entryCount > 0 {
-		violation = fmt.Errorf("a refused transfer appended entry_count=%d", entryCount)
-	}
-	testcheck.ExpectFailure(t, "Refused writes can use up the last disk space", violation)
-}

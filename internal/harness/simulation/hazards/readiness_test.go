@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // describeObstacle returns why the host's node is not ready, or an empty string.
@@ -170,13 +170,16 @@ func TestNodeIsNotReadyWhileItsDiskIsFull(t *testing.T) {
 func TestFollowerThatIsSuspendedForABacklogIsNotReady(t *testing.T) {
 	s := startScript(t)
 	_, follower, _ := s.getInitialMembers(bob)
-	s.reportBacklog(follower)
+	endBacklog := s.reportBacklog(follower)
 	s.commitBatch(makeAdd(bob, 1))
 	s.runFor(2 * time.Second)
 	requireBelow(s, "last_index", s.inspectReplica(bob, follower).LastIndex, s.awaitLeaseholder(bob).LastIndex)
-	var violation error
-	if s.describeObstacle(follower) == "" {
-		violation = fmt.Errorf("%v is ready without a committed entry", follower)
-	}
-	testcheck.ExpectFailure(t, "A follower that lags because of a flush backlog reports readiness", violation)
+	s.requireObstacle(follower, "have not caught up")
+
+	entries := s.holdMessages(messages{class: matchRaftType(raftpb.MsgApp), key: bob, to: follower})
+	endBacklog()
+	s.runFor(time.Second)
+	s.requireObstacle(follower, "have not caught up")
+	entries.releaseMessages()
+	s.waitUntil("the node is ready", func() bool { return s.describeObstacle(follower) == "" })
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 var smallRetainedLog = simulation.Config{RetainedLogBytes: 16 << 10, CheckpointLogBytes: smallLogs.CheckpointLogBytes, SegmentBytes: smallLogs.SegmentBytes}
@@ -93,4 +94,71 @@ func TestOutgoingVoterStaysBesideALogOnlyReplica(t *testing.T) {
 			s.awaitNewNodeID(logOnlyHost)
 		})
 	}
+}
+
+func TestRepeatedRefusalsAddNothingToAFullLogOnlyReplica(t *testing.T) {
+	s := startScriptWith(t, smallRetainedLog)
+	_, logOnlyHost, _ := s.fillLogOnlyReplica()
+	refuseWrites := func() uint64 {
+		for range 10 {
+			s.submitBatch(s.coordinator, makeAdd(bob, 1)).requireError(reasonUnavailable)
+			s.runFor(50 * time.Millisecond)
+		}
+		return s.inspectReplica(bob, logOnlyHost).LastIndex
+	}
+	lastIndex := refuseWrites()
+	requireEqual(s, "last_index", refuseWrites(), lastIndex)
+}
+
+// The replay of its log fills the budget, and the group is idle.
+func TestRestartedLogOnlyFollowerLearnsWhichEntriesAllVotersHave(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{RetainedLogBytes: smallRetainedLog.RetainedLogBytes})
+	absent, first, second := s.getInitialMembers(bob)
+	s.commitBatch(makePuts(bob, fillRowCount, strings.Repeat("v", 2000))...)
+	for range 3 {
+		s.runFor(quietPeriod)
+		s.commitBatch(makeAdd(bob, 1))
+	}
+	killHosts(absent)
+	s.runFor(time.Second)
+	leader := s.awaitLeaseholder(bob).Host
+	if leader == first {
+		first = second
+	}
+	// The messages that follow a restart may all be sent before the leader knows that the rows are lost.
+	endRewrite := s.rewriteMessages(leader, func(body wire.Message) {
+		if message, isRaft := body.(*wire.Raft); isRaft {
+			message.MatchedIndex = 0
+		}
+	})
+	// A reported lag would cause heartbeats too.
+	s.rewriteMessages(first, func(body wire.Message) {
+		if message, isRaft := body.(*wire.Raft); isRaft {
+			message.Lag = wire.LagNone
+		}
+	})
+	s.loseRows(first)
+	s.runFor(2 * time.Second)
+	endRewrite()
+	s.runFor(time.Second)
+	s.commitBatch(makeAdd(bob, 1))
+}
+
+func TestLogOnlyReplicaKeepsAnEntryThatItsLeaderHasNotSynced(t *testing.T) {
+	s := startScript(t)
+	leader, logOnlyHost, _ := s.getInitialMembers(bob)
+	s.holdMessages(messages{class: matchKinds(wire.KindReplacementApproval)})
+	s.loseRows(logOnlyHost)
+	s.runFor(2 * time.Second)
+	syncedIndex := s.inspectReplica(bob, leader).LastIndex
+	releases := s.recordMessages(messages{key: bob, to: logOnlyHost, class: func(body wire.Message) bool {
+		message, isRaft := body.(*wire.Raft)
+		return isRaft && message.MatchedIndex > syncedIndex
+	}})
+	s.stallDisk(leader)
+	for _, key := range []string{"bob/1", "bob/2", "bob/3"} {
+		s.submitBatch(s.coordinator, makePut(key, "value"))
+		s.runFor(30 * time.Millisecond)
+	}
+	requireEqual(s, "release_count", releases.countMessages(), 0)
 }

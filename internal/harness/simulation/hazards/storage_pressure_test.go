@@ -26,18 +26,15 @@ func (s *script) setFreeDiskBytes(freeBytes uint64, hosts ...*simulation.Host) {
 	s.runFor(2 * quietPeriod)
 }
 
-// reportBacklog sets the pressure in the heartbeat replies of host, because a simulated store has no backlog.
-func (s *script) reportBacklog(host *simulation.Host) (end func()) {
-	s.Helper()
+// rewriteMessages passes each message of sender to rewrite, until end is called.
+func (s *script) rewriteMessages(sender *simulation.Host, rewrite func(wire.Message)) (end func()) {
 	isActive, intercept := true, s.cluster.Network.Interceptor
 	s.cluster.Network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
-		if isActive && frame.Urgent && frame.From == host.GetID() {
+		if isActive && frame.From == sender.GetID() {
 			header, envelopes := frame.Decode()
 			frame.Data = codec.Append(nil, &header)
 			for _, envelope := range envelopes {
-				if reply, isReply := envelope.Body.(*wire.HeartbeatReply); isReply {
-					reply.StoragePressure = wire.PressureBacklog
-				}
+				rewrite(envelope.Body)
 				frame.Data = codec.Append(frame.Data, &envelope)
 			}
 		}
@@ -45,6 +42,17 @@ func (s *script) reportBacklog(host *simulation.Host) (end func()) {
 	}
 	end = func() { isActive = false }
 	s.heals = append(s.heals, end)
+	return end
+}
+
+// reportBacklog sets the pressure in the heartbeat replies of host, because a simulated store has no backlog.
+func (s *script) reportBacklog(host *simulation.Host) (end func()) {
+	s.Helper()
+	end = s.rewriteMessages(host, func(body wire.Message) {
+		if reply, isReply := body.(*wire.HeartbeatReply); isReply {
+			reply.StoragePressure = wire.PressureBacklog
+		}
+	})
 	s.runFor(quietPeriod)
 	return end
 }

@@ -1,0 +1,87 @@
+package mvcc
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+)
+
+// freeBytesFS reports a constant free space.
+type freeBytesFS struct {
+	vfs.FS
+	freeBytes uint64
+}
+
+func (fs freeBytesFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: fs.freeBytes}, nil
+}
+
+func TestMergeWritesAFractionOfTheFreeSpace(t *testing.T) {
+	const freeBytes = 2 << 20
+	store, session := openManualStore(t, freeBytesFS{vfs.NewMem(), freeBytes}, maxTableBytes)
+	for index := range 400 {
+		session.Put(fmt.Append(nil, index), makeVersion(1, testcheck.MakeRandomText(index, 10<<10)))
+	}
+	session.Commit()
+	requireNoError(t, store.Flush())
+	_, err := store.mergePartition(store.getLayout(), upperPartition)
+	requireNoError(t, err)
+	if mergedBytes := store.GetStatistics().CompactedBytes; mergedBytes == 0 || mergedBytes > freeBytes/4 {
+		t.Fatalf("merged_bytes=%d with free_bytes=%d", mergedBytes, freeBytes)
+	}
+}
+
+func TestFullDiskKeepsNoReplacedMetadata(t *testing.T) {
+	const valueBytes = 1 << 20
+	store, session := openManualStore(t, vfs.NewMem(), maxTableBytes)
+	store.SetSpaceUrgent(true)
+	for seed := range 2 {
+		session.PutMetadata([]byte("checkpoint"), []byte(testcheck.MakeRandomText(seed, valueBytes)))
+		session.Commit()
+		requireNoError(t, store.Flush())
+	}
+	if store.mergeWhileDue(); store.CountTableBytes() > valueBytes*3/2 {
+		t.Fatalf("table_bytes=%d for value_bytes=%d", store.CountTableBytes(), valueBytes)
+	}
+}
+
+func TestFlushFitsItsTablesToTheDisk(t *testing.T) {
+	store, session := openManualStore(t, freeBytesFS{vfs.NewMem(), 1 << 30}, maxTableBytes)
+	for index := range 100 {
+		session.Put(fmt.Append(nil, index), makeVersion(1, testcheck.MakeRandomText(index, 100<<10)))
+	}
+	session.Commit()
+	requireNoError(t, store.Flush())
+	for _, table := range store.getLayout().tables {
+		if table.byteCount > 5<<20 {
+			t.Fatalf("table_bytes=%d on a disk of 1 GiB", table.byteCount)
+		}
+	}
+}
+
+func TestRowMergesLeaveTheLastFreeBytes(t *testing.T) {
+	for _, test := range []struct {
+		freeBytes          uint64
+		isUrgent, isMerged bool
+	}{
+		{freeBytes: minMergeFreeBytes - 1},
+		{freeBytes: minMergeFreeBytes, isMerged: true},
+		{freeBytes: minMergeFreeBytes, isUrgent: true},
+		{freeBytes: 4 * minMergeFreeBytes, isUrgent: true, isMerged: true},
+	} {
+		store, session := openManualStore(t, freeBytesFS{vfs.NewMem(), test.freeBytes}, maxTableBytes)
+		store.SetSpaceUrgent(test.isUrgent)
+		for index := range minMergeHeight {
+			session.Put([]byte("first"), makeVersion(hlc.Timestamp(index+1), "value"))
+			session.Put([]byte("last"), makeVersion(hlc.Timestamp(index+1), testcheck.MakeRandomText(index, 1<<20)))
+			session.Commit()
+			requireNoError(t, store.Flush())
+		}
+		store.mergeWhileDue()
+		requireEqual(t, fmt.Sprintf("is_merged of %+v", test), store.GetStatistics().SortedRunCount < minMergeHeight, test.isMerged)
+	}
+}

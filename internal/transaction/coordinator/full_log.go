@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// fullLogLifetime is how long the coordinator repeats a wire.PrepareLogFull by itself.
+const fullLogLifetime = 5 * time.Second
+
+// fullLog is a group that refuses writes until its voter on laggingNode returns or is replaced.
+type fullLog struct {
+	laggingNode kv.NodeID
+	expiresAt   time.Duration
+}
+
+func newFullLogError(laggingNode kv.NodeID) *parakvv1.Error {
+	return parakvv1.NewError(reasonUnavailable,
+		"a group cannot store writes in two zones, because one of its nodes has a corrupt store and node %d is down or behind; start or decommission that node", laggingNode)
+}
+
+func (t *transaction) abortForFullLog(group kv.GroupID, laggingNode kv.NodeID) {
+	t.fullLogs[group] = fullLog{laggingNode: laggingNode, expiresAt: t.context.Now + fullLogLifetime}
+	t.abort(newFullLogError(laggingNode))
+}
+
+// checkLogSpace aborts and returns false if the group of one of the writes at keyIndexes has just refused
+// another. Its log-only replica would have to retain the abort of a staged transaction.
+func (t *transaction) checkLogSpace(keyIndexes []int) bool {
+	for index := 0; index < len(keyIndexes) && len(t.fullLogs) > 0; index++ {
+		group := t.getGroup(&t.keys[keyIndexes[index]])
+		full := t.fullLogs[group]
+		if t.context.Now < full.expiresAt && t.context.Liveness.Watch(full.laggingNode, t.context.Now) &&
+			slices.ContainsFunc(t.context.Directory.Groups[group].Replicas, func(id kv.ReplicaID) bool { return id.Node() == full.laggingNode }) {
+			t.abort(newFullLogError(full.laggingNode))
+			return false
+		}
+		delete(t.fullLogs, group)
+	}
+	return true
+}
