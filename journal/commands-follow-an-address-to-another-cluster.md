@@ -12,4 +12,7 @@ no method can forget it. The rejection is `UNAVAILABLE`, so the command goes on 
 
 **Test.** `TestCommandsIgnoreAnotherClusterThatTakesOverAnAddress` failed in all three checks before.
 
+**Regression.** A model that wrote none of the code found that placement commands then failed at a starting endpoint, whose `GetCluster` returns `ABORTED`.
+They now go on with the next one. `TestPlacementCommandPassesOverAnEndpointWithoutACluster` failed before.
+
 **Cost.** A placement command makes one more call. A node of an earlier release ignores the metadata.

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -51,4 +52,12 @@ func TestIsolatedNodeIsUnhealthyForALoadBalancer(t *testing.T) {
 	testcheck.RequireNoError(t, cluster.StopNode(1))
 	testcheck.RequireNoError(t, cluster.StopNode(2))
 	waitForStatus(healthv1.HealthCheckResponse_NOT_SERVING)
+}
+
+func TestPlacementCommandPassesOverAnEndpointWithoutACluster(t *testing.T) {
+	waiting := servertest.StartCluster(t, servertest.Options{NodeCount: 1, Uninitialized: true})
+	var pool adminclient.Pool
+	defer pool.Close()
+	_, err := pool.NewPlacement(slices.Concat(waiting.Endpoints, servertest.StartCluster(t, servertest.Options{}).Endpoints)).GetLayout(t.Context())
+	testcheck.RequireNoError(t, err)
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -23,7 +25,10 @@ func (p *Pool) BindCluster(clusterID uint64) error {
 // fetchCluster binds the pool to the cluster of connection.
 func (p *Pool) fetchCluster(ctx context.Context, connection *grpc.ClientConn) (*parakvv1.GetClusterResponse, error) {
 	response, err := parakvv1.NewKeyValueClient(connection).GetCluster(ctx, &parakvv1.GetClusterRequest{})
-	if err != nil {
+	if status.Code(err) == codes.Aborted {
+		// KeyValue gives a starting node a definite code. The administrative services use UNAVAILABLE.
+		return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
+	} else if err != nil {
 		return nil, err
 	}
 	return response, p.BindCluster(response.ClusterId)
