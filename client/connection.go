@@ -37,6 +37,8 @@ type connection struct {
 	loadPercent atomic.Uint32
 	// These are the latest frame's node_is_slow and node_is_draining.
 	isSlow, isDraining atomic.Bool
+	// hasRefused is set by each UNAVAILABLE response, and cleared by runWithReplacements.
+	hasRefused atomic.Bool
 	// suspected is set while a ping is overdue, and after a failure.
 	suspected atomic.Bool
 	// isProbed makes an idle connection ping as early as one with calls.
@@ -197,6 +199,9 @@ func (c *connection) receiveFrames() error {
 		now := time.Now()
 		c.roundTripMeter.observeFrame()
 		for _, response := range frame.Responses {
+			if response.GetError().GetReason() == parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE {
+				c.hasRefused.Store(true)
+			}
 			call := c.sent[response.RequestId]
 			calls = append(calls, call)
 			if call != nil {

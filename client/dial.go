@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +21,8 @@ import (
 const handshakeRoundTripCount = 6
 
 // dialNode returns a connection that lives until ctx ends or it fails. The
-// caller must call its run method. A replacement fails on a slow or draining node.
-func (p *pool) dialNode(ctx context.Context, node *node, isReplacement bool) (*connection, error) {
+// caller must call its run method. If replaced is set, it accepts only another node that is neither slow nor draining.
+func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (*connection, error) {
 	config, startedAt := p.config, time.Now()
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
@@ -39,7 +40,7 @@ func (p *pool) dialNode(ctx context.Context, node *node, isReplacement bool) (*c
 		c.cancel(err)
 		return nil, fmt.Errorf("address=%s: %w", node.address, err)
 	}
-	err = c.performHandshake(config, isReplacement)
+	err = c.performHandshake(config, replaced)
 	if c.receivedByteCount.Load() > 0 && time.Since(startedAt) > config.SilenceTimeout {
 		p.recordLateResponse()
 	}
@@ -54,7 +55,7 @@ func (p *pool) dialNode(ctx context.Context, node *node, isReplacement bool) (*c
 
 // performHandshake takes the node's identity and clock from the stream, because GetCluster may
 // reach another node behind a load balancer, or another incarnation.
-func (c *connection) performHandshake(config *Config, isReplacement bool) error {
+func (c *connection) performHandshake(config *Config, replaced *connection) error {
 	fetchIdentity := func(ctx context.Context) (err error) {
 		if c.identity, err = c.fetchCluster(ctx); err == nil && c.identity.ClusterId == 0 {
 			return errors.New("the node is not part of an initialized cluster")
@@ -67,8 +68,8 @@ func (c *connection) performHandshake(config *Config, isReplacement bool) error 
 	var reply parakvv1.ResponseFrame
 	openStream := func(ctx context.Context) error {
 		err := c.openStream(ctx, config, &reply)
-		if err == nil && isReplacement && (reply.NodeIsSlow || reply.NodeIsDraining) {
-			return errors.New("the node is slow or draining")
+		if err == nil && replaced != nil && (reply.NodeIsSlow || reply.NodeIsDraining || reply.NodeId == replaced.identity.NodeId) {
+			return errors.New("the node is slow, draining or already connected")
 		}
 		return err
 	}
@@ -92,10 +93,19 @@ func (c *connection) performHandshake(config *Config, isReplacement bool) error 
 // runHandshakeStep gives step a context that ends with the connection, or once step has failed or timed out.
 func (c *connection) runHandshakeStep(config *Config, step func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(c.ctx)
-	timeout := handshakeRoundTripCount * config.SilenceTimeout
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no response within %v", timeout)) })
+	timerCtx, stopTimer := context.WithCancel(ctx)
+	var timer sync.WaitGroup
+	timer.Go(func() {
+		for range handshakeRoundTripCount * silenceTickCount {
+			if waitForTick(timerCtx, config.SilenceTimeout/silenceTickCount) != nil {
+				return
+			}
+		}
+		cancel(fmt.Errorf("no response within %v", handshakeRoundTripCount*config.SilenceTimeout))
+	})
 	err := step(ctx)
-	if timer.Stop(); err != nil {
+	stopTimer()
+	if timer.Wait(); err != nil {
 		cancel(err)
 	}
 	return context.Cause(ctx)

@@ -56,7 +56,7 @@ func (p *pool) addConnection(connection *connection) error {
 			connection.node.zone = member.Zone
 		}
 	}
-	connection.node.rejection = nil
+	connection.node.rejection, connection.node.rejectionCount = nil, 0
 	connection.node.connection.Store(connection)
 	connection.node.setSlow(connection.isSlow.Load())
 	p.publishRoutes()

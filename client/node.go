@@ -31,8 +31,9 @@ type node struct {
 	rank uint32
 	// hasFailed is set once a dial or a connection has failed.
 	hasFailed bool
-	// rejection is set while the latest connection failed because of TLS.
-	rejection error
+	// The latest rejectionCount connections failed because of TLS. rejection is set once they are enough.
+	rejection      error
+	rejectionCount int
 	// stop is nil until the node is started.
 	stop context.CancelFunc
 }
@@ -88,7 +89,7 @@ func (p *pool) startNode(node *node) {
 
 func (p *pool) maintainConnection(ctx context.Context, node *node) {
 	for failureCount := 0; ; failureCount++ {
-		connection, err := p.dialNode(ctx, node, false)
+		connection, err := p.dialNode(ctx, node, nil)
 		if err == nil {
 			if rejection := p.addConnection(connection); rejection != nil {
 				connection.cancel(rejection)
@@ -97,7 +98,10 @@ func (p *pool) maintainConnection(ctx context.Context, node *node) {
 			}
 			err = p.runWithReplacements(ctx, connection)
 		}
-		p.removeConnection(node, err)
+		// Only this goroutine writes these fields. Without backoff, a rejection is confirmed within about 100 ms.
+		if p.removeConnection(node, err); node.rejectionCount > 0 && node.rejection == nil {
+			failureCount = 0
+		}
 		if sleepFor(ctx, reconnectBackoff.computeDelay(failureCount)) != nil {
 			return
 		}

@@ -99,7 +99,7 @@ func (p *pool) hasLateNode() bool {
 func (p *pool) monitorContact(ctx context.Context, isOverdue func() bool) error {
 	const tickInterval = contactTimeout / contactTickCount
 	var silence, overrun time.Duration
-	for sleepFor(ctx, tickInterval) == nil {
+	for waitForTick(ctx, tickInterval) == nil {
 		if silence += tickInterval; p.hasResponsiveNode() || p.hasLateNode() {
 			silence = 0
 		}

@@ -49,7 +49,7 @@ func TestHandshakeThatTimesOutIsLateOnlyIfTheNodeSentBytes(t *testing.T) {
 	defer listener.Close()
 	p := &pool{config: &Config{SilenceTimeout: 20 * time.Millisecond}}
 	isLateAfterDial := func() bool {
-		return dropValue(p.dialNode(t.Context(), &node{address: listener.Addr().String()}, false)) != nil && p.hasLateNode()
+		return dropValue(p.dialNode(t.Context(), &node{address: listener.Addr().String()}, nil)) != nil && p.hasLateNode()
 	}
 	requireEqual(t, "late without a byte", isLateAfterDial(), false)
 	go func() {

@@ -11,7 +11,7 @@ const quickReplacementCount = 8
 
 var replacementBackoff = backoff{initial: 50 * time.Millisecond, maximum: time.Second}
 
-var errReplaced = errors.New("the node is slow or draining, and its endpoint has a connection to another node")
+var errReplaced = errors.New("the endpoint has a connection to another node")
 
 // runInBackground returns a channel for the result of run.
 func (p *pool) runInBackground(c *connection) <-chan error {
@@ -32,13 +32,14 @@ func (p *pool) runInBackground(c *connection) <-chan error {
 func (p *pool) runWithReplacements(ctx context.Context, current *connection) error {
 	result := p.runInBackground(current)
 	for dialCount := 0; current.node.isEndpoint && sleepFor(current.ctx, replacementBackoff.computeDelay(max(dialCount-quickReplacementCount, 0))) == nil; {
-		if !current.isSlowOrDraining() || p.pickFast(p.routes.Load(), current.node) != nil {
+		needsReplacement := current.hasRefused.Swap(false) || current.isSlow.Load() || current.isDraining.Load()
+		if !needsReplacement || p.pickFast(p.routes.Load(), current.node) != nil {
 			dialCount = 0
 			continue
 		}
 		dialCount++
 		// The endpoint may be a load balancer. If it is not, closing current first would fail its calls again and again.
-		candidate, err := p.dialNode(ctx, current.node, true)
+		candidate, err := p.dialNode(ctx, current.node, current)
 		if err != nil {
 			continue
 		}
@@ -51,8 +52,6 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 	}
 	return <-result
 }
-
-func (c *connection) isSlowOrDraining() bool { return c.isSlow.Load() || c.isDraining.Load() }
 
 // isCurrent is false before addConnection, and after a replacement.
 func (c *connection) isCurrent() bool { return c.node.connection.Load() == c }

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
 // loadBalancer forwards each new TCP connection to its current backend.
@@ -15,6 +17,8 @@ type loadBalancer struct {
 	address         string
 	backend         atomic.Pointer[fakeNode]
 	connectionCount atomic.Int64
+	// rejectionCount further connections reach a backend that requires TLS.
+	rejectionCount atomic.Int64
 }
 
 func connectThroughLoadBalancer(t *testing.T, cluster *fakeCluster) (*DB, *loadBalancer) {
@@ -34,6 +38,11 @@ func connectThroughLoadBalancer(t *testing.T, cluster *fakeCluster) (*DB, *loadB
 func (b *loadBalancer) forwardConnection(socket net.Conn) {
 	defer socket.Close()
 	b.connectionCount.Add(1)
+	if b.rejectionCount.Add(-1) >= 0 {
+		_, _ = io.WriteString(socket, certs.PlaintextRejection)
+		_, _ = io.Copy(io.Discard, socket)
+		return
+	}
 	backend, err := net.Dial("tcp", b.backend.Load().address.Address)
 	if err != nil {
 		return
@@ -71,4 +80,26 @@ func TestClientBehindALoadBalancerLeavesADrainingNodeWithoutFailingItsTransactio
 	time.Sleep(db.config.SilenceTimeout * 3 / 2)
 	testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
 	waitUntil(t, "the end of the replaced connection", func() bool { return connection.ctx.Err() != nil })
+}
+
+func TestClientBehindALoadBalancerRetriesOnAnotherNode(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a", "b")
+	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		if node == cluster.nodes[0] {
+			return responseUnavailable(node, request)
+		}
+		return respondWithSuccess(node, request)
+	})
+	db, balancer := connectThroughLoadBalancer(t, cluster)
+	balancer.backend.Store(cluster.nodes[1])
+	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
+}
+
+func TestTLSRejectionsOfOneBackendDoNotDenyTheClient(t *testing.T) {
+	t.Parallel()
+	db, balancer := connectThroughLoadBalancer(t, startFakeCluster(t, "a"))
+	balancer.rejectionCount.Store(3)
+	db.pool.cancelConnections(nil)
+	testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
 }

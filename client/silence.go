@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"fmt"
+	"runtime"
 	"time"
 )
 
@@ -88,6 +90,13 @@ func (d *silenceDetector) observeTick(sample trafficSample) silenceResult {
 	return resultHealthy
 }
 
+// waitForTick also passes the run queue. A timer's goroutine runs ahead of that, so in a busy
+// process many ticks would pass while a message waits for one goroutine of gRPC.
+func waitForTick(ctx context.Context, interval time.Duration) error {
+	runtime.Gosched()
+	return sleepFor(ctx, interval)
+}
+
 // monitorSilence returns when the node is silent or the connection has failed.
 func (c *connection) monitorSilence(pool *pool) error {
 	silenceTimeout := pool.config.SilenceTimeout
@@ -99,6 +108,9 @@ func (c *connection) monitorSilence(pool *pool) error {
 		case <-c.ctx.Done():
 			return c.ctx.Err()
 		case <-ticker.C:
+		}
+		if detector.pingSent {
+			runtime.Gosched() // See waitForTick.
 		}
 		if !c.isCurrent() {
 			if replacedTickCount++; replacedTickCount >= silenceTickCount && c.mayCloseAfterReplacement() {

@@ -8,6 +8,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
+// minEndpointRejectionCount allows for a load balancer, whose next connection may reach a node that accepts the client.
+const minEndpointRejectionCount = 10
+
 func (c *Config) loadCredentials() (err error) {
 	if c.TLS != nil && c.TLSDirectory != "" {
 		return fmt.Errorf("%w: TLS and TLSDirectory=%q are both set", ErrInvalidArgument, c.TLSDirectory)
@@ -33,7 +36,9 @@ func (c *Config) getTLSConfig() *tls.Config {
 func (n *node) recordFailure(cause error) (hasChanged bool) {
 	wasRejected := n.rejection != nil
 	n.rejection = nil
-	if _, isRejection := errors.AsType[*certs.RejectionError](cause); isRejection {
+	if _, isRejection := errors.AsType[*certs.RejectionError](cause); !isRejection {
+		n.rejectionCount = 0
+	} else if n.rejectionCount++; !n.isEndpoint || n.rejectionCount >= minEndpointRejectionCount {
 		n.rejection = cause
 	}
 	return wasRejected != (n.rejection != nil)
