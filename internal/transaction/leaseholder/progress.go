@@ -2,6 +2,7 @@ package leaseholder
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -22,8 +23,8 @@ const maxMarkedLockCount = 64
 type progress struct {
 	// commitTimestamp is set once the commit is certain, whichever entries are lost.
 	commitTimestamp hlc.Timestamp
-	// raiseRequestedAt is zero unless a Push with a ReadTimestamp awaits its response.
-	raiseRequestedAt time.Duration
+	// raiseRequestedAt is zero unless a Push with a ReadTimestamp awaits its response. raiseAwaitedSince is that of the first such Push.
+	raiseRequestedAt, raiseAwaitedSince time.Duration
 	// nextReadWoundAt spaces the wounds of reads outside transactions.
 	nextReadWoundAt    time.Duration
 	unappliedLockCount int32
@@ -42,7 +43,7 @@ func (l *Leaseholder) HandleProgress(message *wire.Progress) {
 		l.learnCommit(p, message.Timestamp)
 		l.markCommitted(p)
 	case message.Timestamp != 0:
-		p.raiseRequestedAt = 0
+		p.raiseRequestedAt, p.raiseAwaitedSince = 0, 0
 		l.locks.RaiseCommitTimestamp(&p.Owner, message.Timestamp)
 	}
 	l.locks.RetryWoken()
@@ -100,6 +101,7 @@ func (l *Leaseholder) askCoordinator(r *request, p *participant, needsResolution
 	if r.Owner == nil && !p.isStaged && p.commitTimestamp == 0 && (p.raiseRequestedAt == 0 || l.Context.Now-p.raiseRequestedAt >= retryInterval) {
 		// Every read with a bound up to this timestamp has begun before the coordinator responds.
 		push.ReadTimestamp, p.raiseRequestedAt = r.evaluatedAt, l.Context.Now
+		p.raiseAwaitedSince = cmp.Or(p.raiseAwaitedSince, l.Context.Now)
 	} else if (p.isOutcomeRequested || p.commitTimestamp != 0) && (p.isResolutionRequested || !push.NeedsResolution) {
 		return
 	}

@@ -29,6 +29,8 @@ const (
 	recoveryTimeout = 2 * time.Second
 	// abandonedRequestAge exceeds the interval at which a coordinator that is only cut off relays a request.
 	abandonedRequestAge = 200 * time.Millisecond
+	// raiseTimeout is how long a slow coordinator has to let a read pass an open transaction.
+	raiseTimeout = time.Second
 	// readTimeout is how long a read waits without another delivery from its caller.
 	readTimeout = 2 * router.ResendInterval
 )
@@ -150,7 +152,7 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 		return
 	}
 	// A coordinator that is only slow keeps the transactions that nobody waits for.
-	isAbandoned := !l.Context.IsNodeHealthy(id.Coordinator()) && (l.Context.Liveness.IsSuspected(id.Coordinator()) || p.HasWaiters()) && !l.checkRelayContact(p)
+	isAbandoned := !l.Context.IsNodeHealthy(id.Coordinator()) && (l.Context.Liveness.IsSuspected(id.Coordinator()) || l.delaysOthers(p)) && !l.checkRelayContact(p)
 	if p.staleSince == 0 && (isAbandoned || l.hasRestarted(id.Coordinator(), p.Transaction.Incarnation)) {
 		p.staleSince = now
 	}
@@ -162,10 +164,19 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 	}
 	_, hasRecord := l.state.FindRecordStatus(id)
 	// The record's leaseholder leaves a slow coordinator's transaction alone, unless requests wait there too.
-	isDue := p.isOverdue || hasRecord || (l.Context.Liveness.IsSlow(id.Coordinator()) && p.HasWaiters()) || now-p.staleSince >= recoveryDelay
+	isDue := p.isOverdue || hasRecord || (l.Context.Liveness.IsSlow(id.Coordinator()) && l.delaysOthers(p)) || now-p.staleSince >= recoveryDelay
 	if isDue && p.recovery == nil && now >= p.nextRecoveryAt {
 		l.requestRecovery(p, p.HasWaiters())
 	}
+}
+
+// delaysOthers reports whether p must be recovered if its coordinator is slow. That would abort an open transaction,
+// which a read outside transactions passes once the coordinator responds. A read waits for one lock, but asks about all.
+func (l *Leaseholder) delaysOthers(p *participant) bool {
+	if p.isStaged {
+		return p.HasWaiters() || (p.isOutcomeRequested && p.commitTimestamp == 0)
+	}
+	return p.HasWaitingTransactions() || (p.raiseAwaitedSince != 0 && l.Context.Now-p.raiseAwaitedSince >= raiseTimeout) || (p.commitTimestamp != 0 && p.HasWaiters())
 }
 
 func (l *Leaseholder) requestRecovery(p *participant, isUrgent bool) {

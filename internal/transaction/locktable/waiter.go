@@ -116,6 +116,11 @@ func (o *Owner) HasWaiters() bool {
 	return slices.ContainsFunc(o.waiters, func(w *Waiter) bool { return w.blocker == o })
 }
 
+// HasWaitingTransactions is HasWaiters without the reads outside transactions.
+func (o *Owner) HasWaitingTransactions() bool {
+	return slices.ContainsFunc(o.waiters, func(w *Waiter) bool { return w.blocker == o && w.Owner != nil })
+}
+
 // Block makes waiter wait for blocker. If claimKey is set, later requests of lower priority for
 // that key queue behind the waiter, so that a stream of compatible locks cannot starve it. mode is that of the claim.
 func (t *Table) Block(waiter *Waiter, blocker *Owner, claimKey []byte, mode Mode) {
