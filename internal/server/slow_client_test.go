@@ -151,3 +151,29 @@ func TestConcurrentUploadsAreRefusedWithoutClosingTheirConnection(t *testing.T) 
 		requireNoError(t, <-results)
 	}
 }
+
+func TestStepsBehindALockWaitAbortOnlyTheExcessTransactions(t *testing.T) {
+	node, key := connectSharedNode(t), newKeyFactory()
+	value := strings.Repeat("v", parakvv1.MaxValueBytes)
+	node.commitPuts(makePut(key("large"), value))
+	waitForLocks(t, sharedCluster, false)
+	holder := openDirectStream(t, sharedCluster.Endpoints[0])
+	holder.openLockingTransaction(sharedCluster, key("a"))
+
+	const stepCount = 3
+	const streamCount = shedBufferedBytes/parakvv1.MaxValueBytes/stepCount + 1
+	failures := make(chan error, streamCount)
+	for range streamCount {
+		steps := []*parakvv1.TransactionStep{makeGetStep(key("a"))}
+		for range stepCount {
+			steps = append(steps, makeWriteStep(makePut(key("b"), value)))
+		}
+		stream := node.openTransact(t.Context())
+		go func() { failures <- getError(runSteps(stream, steps...)) }()
+	}
+	err := <-failures
+	if requireFailure(t, err, codes.Aborted, parakvv1.ErrorReason_ERROR_REASON_OVERLOADED); !strings.Contains(err.Error(), "max_upload_bytes") {
+		t.Fatalf("error=%v, expected one that names max_upload_bytes", err)
+	}
+	node.requireValue(key("large"), value)
+}

@@ -24,6 +24,7 @@ type Frontend struct {
 	directStreamCount, directStreamSerial, callCount atomic.Int64
 
 	buffers bufferBudget
+	uploads uploadLimiter
 }
 
 func (f *Frontend) openBufferAccount(remoteAddress net.Addr, closeConnection func(cause error)) *bufferAccount {

@@ -32,16 +32,12 @@ type grpcConnection struct {
 	mutex sync.Mutex
 	// streams has each call's stream until it ends on the wire. gRPC buffers its input until then, also after the call.
 	streams map[uint32]*streamInput
-	// refusedBytes is the undecoded input of refused calls, which is released once they end.
-	refusedBytes int
 }
 
 // streamInput counts the messages of one stream, with their prefixes.
 type streamInput struct {
 	receivedBytes, undecodedBytes int
-	// refuse is nil if the call cannot be refused.
-	refuse    func()
-	isRefused bool
+	upload                        *upload
 }
 
 // streamIDKey is the context key of a call's stream ID.
@@ -131,7 +127,7 @@ func (c *grpcConnection) Write(output []byte) (int, error) {
 func (c *grpcConnection) trackCall(ctx context.Context) context.Context {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.streams[c.openedStreamID] = &streamInput{}
+	c.streams[c.openedStreamID] = &streamInput{upload: getUpload(ctx)}
 	return context.WithValue(ctx, streamIDKey{}, c.openedStreamID)
 }
 
@@ -143,7 +139,7 @@ func (c *grpcConnection) addInput(streamID uint32, byteCount int) {
 		stream.receivedBytes += max(byteCount, 0)
 		stream.undecodedBytes += byteCount
 		c.account.addBytes(byteCount)
-		c.limitUpload(stream, byteCount)
+		stream.upload.recordSize(stream.undecodedBytes-byteCount, stream.undecodedBytes)
 	}
 }
 
@@ -152,7 +148,7 @@ func (c *grpcConnection) endStream(streamID uint32) {
 	defer c.mutex.Unlock()
 	if stream := c.streams[streamID]; stream != nil {
 		c.account.addBytes(-stream.undecodedBytes)
-		c.limitUpload(stream, -stream.undecodedBytes)
+		stream.upload.recordSize(stream.undecodedBytes, 0)
 		delete(c.streams, streamID)
 	}
 }

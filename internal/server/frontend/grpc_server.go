@@ -72,11 +72,10 @@ func (f *Frontend) startCall(ctx context.Context, call *tap.Info) (context.Conte
 		f.callCount.Add(-1)
 		connection.callCount.Add(-1)
 	})
-	ctx = connection.trackCall(ctx)
 	if method := call.FullMethodName; strings.HasPrefix(method, "/"+parakvv1.KeyValue_ServiceDesc.ServiceName+"/") && method != parakvv1.KeyValue_Multiplex_FullMethodName {
-		ctx = connection.allowRefusal(ctx)
+		ctx = f.uploads.startUpload(ctx)
 	}
-	return ctx, nil
+	return connection.trackCall(ctx), nil
 }
 
 // checkClusterID takes the values of parakvv1.ClusterIDMetadataKey. Before the node runs, the handlers reject calls themselves.

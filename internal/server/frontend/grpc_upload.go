@@ -2,35 +2,104 @@ package frontend
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/budget"
+	"github.com/lemonfield-pay/parakv/internal/network/poller"
 )
 
-// A client interleaves the messages of its calls, so none of a burst may be complete before nearly all have arrived.
-// Above refuseUploadBytes, single calls are refused, which keeps the connection below maxBufferedBytes.
-const refuseUploadBytes = 256 << 20
+// A client interleaves the messages of its calls, so none of a burst may be complete before nearly all have arrived, and
+// steps wait behind an earlier one. Neither is a slow client, so maxUploadBytes is below shedBufferedBytes.
+const maxUploadBytes = 128 << 20
+
+func newUploadRefusal() *parakvv1.Error {
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
+		"the request was not executed, because the node's unread messages exceed max_upload_bytes=%d", maxUploadBytes)
+}
 
 // errUploadRefused lacks a definite code, because the node cannot tell whether another request has the same transaction ID.
-var errUploadRefused = buildStatus(codes.ResourceExhausted, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
-	"the request was not executed, because the node's buffered messages exceed max_upload_bytes=%d", refuseUploadBytes))
+var errUploadRefused = buildStatus(codes.ResourceExhausted, newUploadRefusal())
 
-// limitUpload requires mutex, and follows each change of the stream's undecodedBytes by byteCount.
-func (c *grpcConnection) limitUpload(stream *streamInput, byteCount int) {
-	switch {
-	case stream.isRefused:
-		c.refusedBytes += byteCount
-	case byteCount > 0 && stream.refuse != nil && !budget.IsSmall(stream.undecodedBytes) && c.account.budget.usedBytes.Load()-int64(c.refusedBytes) > refuseUploadBytes:
-		stream.isRefused = true
-		c.refusedBytes += stream.undecodedBytes
-		stream.refuse()
+// uploadLimiter bounds the undecoded input of unary and Transact calls by refusing single calls. The zero value is ready.
+type uploadLimiter struct {
+	mutex     sync.Mutex
+	usedBytes int
+	// progressTimes has each large upload, with the time at which it became large or had a message decoded.
+	progressTimes map[*upload]time.Duration
+}
+
+// upload is the input of one call.
+type upload struct {
+	limiter *uploadLimiter
+	// refusal ends when the call is refused.
+	refusal context.Context
+	refuse  context.CancelFunc
+	// countedBytes is its part of usedBytes.
+	countedBytes int
+}
+
+// uploadKey is the context key of a call's *upload.
+type uploadKey struct{}
+
+func (l *uploadLimiter) startUpload(ctx context.Context) context.Context {
+	u := &upload{limiter: l}
+	u.refusal, u.refuse = context.WithCancel(context.Background())
+	return context.WithValue(ctx, uploadKey{}, u)
+}
+
+// getUpload returns nil for a call that cannot be refused.
+func getUpload(ctx context.Context) *upload {
+	u, _ := ctx.Value(uploadKey{}).(*upload)
+	return u
+}
+
+// recordSize takes the undecoded bytes before and after a change. It accepts a nil upload.
+func (u *upload) recordSize(previousBytes, byteCount int) {
+	if u == nil || budget.IsSmall(max(previousBytes, byteCount)) {
+		return
+	}
+	l := u.limiter
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if budget.IsSmall(byteCount) || u.refusal.Err() != nil {
+		l.removeUpload(u)
+		return
+	}
+	if l.progressTimes == nil {
+		l.progressTimes = map[*upload]time.Duration{}
+	}
+	if u.countedBytes == 0 || byteCount < previousBytes {
+		l.progressTimes[u] = poller.ReadClock()
+	}
+	l.usedBytes += byteCount - u.countedBytes
+	for u.countedBytes = byteCount; l.usedBytes > maxUploadBytes; {
+		refused := l.chooseRefusedUpload(u)
+		l.removeUpload(refused)
+		refused.refuse()
 	}
 }
 
-// refusalKey is the context key of a channel that is closed once the call's upload is refused.
-type refusalKey struct{}
+// chooseRefusedUpload requires mutex. It prefers a stalled upload, which would otherwise keep all others out.
+func (l *uploadLimiter) chooseRefusedUpload(growing *upload) *upload {
+	now := poller.ReadClock()
+	for u, progressAt := range l.progressTimes {
+		if now-progressAt >= evictionTimeout {
+			return u
+		}
+	}
+	return growing
+}
+
+// removeUpload requires mutex.
+func (l *uploadLimiter) removeUpload(u *upload) {
+	delete(l.progressTimes, u)
+	l.usedBytes -= u.countedBytes
+	u.countedBytes = 0
+}
 
 // receiveUnlessRefused leaves receive running if it returns errUploadRefused. The handler must then return without using message.
 func receiveUnlessRefused(ctx context.Context, receive func(any) error, message any) error {
@@ -39,16 +108,7 @@ func receiveUnlessRefused(ctx context.Context, receive func(any) error, message 
 	select {
 	case err := <-received:
 		return err
-	case <-ctx.Value(refusalKey{}).(chan struct{}):
+	case <-getUpload(ctx).refusal.Done():
 		return errUploadRefused
 	}
-}
-
-// allowRefusal must follow trackCall on gRPC's reader, for a call whose handler uses receiveUnlessRefused.
-func (c *grpcConnection) allowRefusal(ctx context.Context) context.Context {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	refused := make(chan struct{})
-	c.streams[c.openedStreamID].refuse = func() { close(refused) }
-	return context.WithValue(ctx, refusalKey{}, refused)
 }

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 
@@ -38,6 +39,7 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	step.Begin = cmp.Or(step.Begin, &parakvv1.BeginTransaction{})
 	defer b.rollBackTransaction(transactionID)
 	defer getConnection(stream.Context()).watchSilence(func() { b.abortSilentTransaction(transactionID) })()
+	defer context.AfterFunc(getUpload(stream.Context()).refusal, func() { b.abortTransaction(transactionID, newUploadRefusal()) })()
 
 	reader := s.startStepReader(stream, counter)
 	for reportedID, stepCount := transactionID, 1; ; reportedID = nil {
@@ -58,7 +60,9 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 		if err != nil || isFinal {
 			return err
 		}
-		if step, stepCount, err = reader.takeSteps(); err != nil {
+		if step, stepCount, err = reader.takeSteps(); errors.Is(err, errUploadRefused) {
+			return ConvertError(newUploadRefusal())
+		} else if err != nil {
 			return ignoreEOF(err)
 		}
 		if submittedNumber != 0 {
