@@ -68,7 +68,10 @@ func (t *Tracker) iteratePeers() iter.Seq[*peer] {
 }
 
 // SetDirectory must be called before Tick and after each change.
-func (t *Tracker) SetDirectory(d *directory.Directory) { t.directory = d }
+func (t *Tracker) SetDirectory(d *directory.Directory) {
+	t.directory = d
+	t.stepDetector.setMaxRetention(max(d.Settings.HistoryRetention, d.Settings.OutcomeRetention))
+}
 
 // Tick sends heartbeats and ends expired promises. It returns its next due time.
 func (t *Tracker) Tick(now time.Duration) time.Duration {
@@ -184,6 +187,7 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	isAdmitted := t.admitRun(p, heartbeat.Run, heartbeat.ContinuedRun)
 	reply := &wire.HeartbeatReply{
 		RunID: heartbeat.Run.ID, SentAt: heartbeat.SentAt, KnownRun: p.getRun(), ContinuedRun: t.getContinuedRun(p),
+		ClockStep:         t.GetClockStep(),
 		StoragePressure:   t.GetStoragePressure(t.config.NodeID),
 		MaxGroupLockBytes: t.GetMaxGroupLockBytes(t.config.NodeID),
 		WallMicroseconds:  t.config.ReadWallClock().UnixMicro(),
@@ -237,6 +241,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	if !t.synchronized.Load() {
 		t.followWallClocks(now, 0)
 	}
+	t.mergeClockStep(reply.ClockStep)
 	t.observeContact(p, reply.SentAt, now)
 	changed := p.suspected.Swap(false)
 	changed = !p.verified.Swap(true) || changed

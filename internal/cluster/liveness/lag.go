@@ -137,11 +137,14 @@ func (t *Tracker) isInOwnZone(node *directory.Node) bool {
 // ObserveRoundTrip measures the link to the zone of the reply's sender.
 func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, now time.Duration) {
 	node, roundTrip := t.directory.FindNode(from), now-reply.SentAt
-	if reply.RunID != t.run.ID || node == nil || t.isInOwnZone(node) {
+	if reply.RunID != t.run.ID || node == nil {
 		return
 	}
 	lag := &t.getOrCreatePeer(from).lag
 	lag.leastRoundTrip.Store(int64(lag.roundTrips.addSample(now, roundTrip)))
+	if t.isInOwnZone(node) {
+		return
+	}
 	index := slices.IndexFunc(t.lag.links, func(link zoneLink) bool { return link.Zone == node.Zone })
 	if index < 0 {
 		index = len(t.lag.links)
@@ -154,7 +157,7 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 	link.measuredAt, link.lowestRoundTrip = now, min(link.lowestRoundTrip, roundTrip)
 }
 
-// GetLeastRoundTrip returns the fastest recent heartbeat to a node in another zone, or zero. Any goroutine may call it.
+// GetLeastRoundTrip returns the fastest recent heartbeat to node, or zero. Any goroutine may call it.
 func (t *Tracker) GetLeastRoundTrip(node kv.NodeID) time.Duration {
 	return time.Duration(t.getOrCreatePeer(node).lag.leastRoundTrip.Load())
 }

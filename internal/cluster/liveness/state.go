@@ -19,6 +19,7 @@ type State struct {
 	Separations []Separation
 	// AcceptedDiscontinuityID is the latest wire.Run.DiscontinuityID whose loss an operator has accepted.
 	AcceptedDiscontinuityID uint64
+	ClockStep               hlc.Step
 }
 
 // PeerRun is the latest known run of a peer.
@@ -54,6 +55,9 @@ func (s *State) CodeLaterFields(c *codec.Codec) {
 			codec.Uint(c, &s.Peers[index].Run.DiscontinuityID)
 		}
 	}
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		wire.CodeClockStep(c, &s.ClockStep)
+	}
 }
 
 // raiseCeiling persists a higher ceiling before the durable one falls short of needed.
@@ -71,7 +75,7 @@ func (t *Tracker) raiseCeiling(needed hlc.Timestamp, now time.Duration) {
 
 // GetState returns the state to persist.
 func (t *Tracker) GetState() *State {
-	state := &State{Ceiling: t.requestedCeiling, AcceptedDiscontinuityID: t.acceptedDiscontinuityID}
+	state := &State{Ceiling: t.requestedCeiling, AcceptedDiscontinuityID: t.acceptedDiscontinuityID, ClockStep: t.GetClockStep()}
 	for p := range t.iteratePeers() {
 		if run := p.getRun(); run.ID != 0 {
 			state.Peers = append(state.Peers, PeerRun{Node: p.id, Run: run})

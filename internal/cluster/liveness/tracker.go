@@ -103,7 +103,8 @@ type Tracker struct {
 	// fullDiskReportedUntil is when the latest report of any full disk expires.
 	fullDiskReportedUntil atomic.Int64
 
-	lag ownLag
+	lag          ownLag
+	stepDetector stepDetector
 
 	// initialState is the argument of Start, which nobody modifies.
 	initialState           *State
@@ -126,7 +127,7 @@ func (t *Tracker) Start(run wire.Run, persisted *State, ancestors ...wire.Run) {
 	t.durableAcceptedID.Store(persisted.AcceptedDiscontinuityID)
 	t.epochCount = uint32(run.ID >> 33) // A run on a rolled-back disk repeats an incarnation, but must not repeat an epoch.
 	t.config.Clock.Observe(persisted.Ceiling)
-	t.requestedCeiling = persisted.Ceiling
+	t.requestedCeiling, t.stepDetector.step = persisted.Ceiling, persisted.ClockStep
 	t.durableCeiling.Store(uint64(persisted.Ceiling))
 	for _, known := range persisted.Peers {
 		t.getOrCreatePeer(known.Node).acceptRun(known.Run)

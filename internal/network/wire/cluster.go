@@ -157,6 +157,7 @@ type HeartbeatReply struct {
 	Epoch            uint64
 	Ceiling          hlc.Timestamp
 	WallMicroseconds int64
+	ClockStep        hlc.Step
 	StoragePressure  StoragePressure
 	// MaxGroupLockBytes limits the locks of each group while the disk is full.
 	MaxGroupLockBytes uint32
@@ -176,12 +177,19 @@ func (m *HeartbeatReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	codec.Fixed(c, &m.Ceiling)
 	codec.Int(c, &m.WallMicroseconds)
+	CodeClockStep(c, &m.ClockStep)
 	codec.Uint(c, &m.StoragePressure)
 	codec.Uint(c, &m.MaxGroupLockBytes)
 	m.Run.Code(c)
 	m.ContinuedRun.Code(c)
 	codec.Uint(c, &m.DirectoryVersion)
 	codec.UintSlice(c, &m.AbandonedNodes)
+}
+
+// CodeClockStep is also the format of a step in the log.
+func CodeClockStep(c *codec.Codec, step *hlc.Step) {
+	codec.Uint(c, &step.End)
+	codec.Int(c, &step.Duration)
 }
 
 // DirectoryRequest asks a node for the directory changes after Version.

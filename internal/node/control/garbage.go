@@ -62,7 +62,9 @@ func (c *Collector) StartIfDue() {
 
 // startCollection requires a directory with all changes that were committed before now.
 func (c *Collector) startCollection(now hlc.Timestamp, period time.Duration) {
-	collection := c.loop.Store.StartCollection(c.loop.Directory.GetHistoryHorizon(now), c.loop.Directory.GetOutcomeHorizon(now))
+	d, step := c.loop.Directory, c.loop.Liveness.GetClockStep()
+	collection := c.loop.Store.StartCollection(
+		d.GetHistoryHorizon(step.DiscountTime(now, d.Settings.HistoryRetention)), d.GetOutcomeHorizon(step.DiscountTime(now, d.Settings.OutcomeRetention)))
 	var owners []mvcc.CompleteSpans
 	pendingCount := c.loop.HostCount
 	c.loop.PostToHosts(func(host *replica.Host) {

@@ -36,7 +36,7 @@ func (r *reader) awaitTimestamp(timestamp hlc.Timestamp, done func()) {
 		r.fail(parakvv1.NewError(reasonUnavailable, "the clock of node %d has not reached read_timestamp=%d", r.context.NodeID, timestamp))
 	case timestamp > now:
 		r.runAfter(0, func() { r.awaitTimestamp(timestamp, done) })
-	case timestamp != 0 && timestamp < r.context.Directory.GetHistoryHorizon(now):
+	case timestamp != 0 && r.isHistoryExpired(timestamp, now):
 		r.fail(r.context.Directory.NewHistoryExpiredError(timestamp, now))
 	default:
 		r.isHistorical = timestamp != 0
@@ -139,4 +139,9 @@ func (c *Coordinator) serveOpenSnapshot(request *parakvv1.OpenSnapshotRequest, d
 	c.newStandaloneReader(deadline, caller).readClocks(kv.MergeSpans(spans), func(timestamp hlc.Timestamp) {
 		respond(&parakvv1.Response{Body: &parakvv1.Response_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotResponse{ReadTimestamp: uint64(timestamp)}}})
 	})
+}
+
+func (r *reader) isHistoryExpired(timestamp, now hlc.Timestamp) bool {
+	d := r.context.Directory
+	return timestamp < d.GetHistoryHorizon(now) && timestamp < d.GetHistoryHorizon(r.context.Liveness.GetClockStep().DiscountTime(now, d.Settings.HistoryRetention))
 }

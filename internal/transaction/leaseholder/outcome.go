@@ -219,13 +219,18 @@ func (l *Leaseholder) readOutcome(id kv.TransactionID, recordKey []byte) *wire.O
 func (l *Leaseholder) readStoredOutcome(id kv.TransactionID, recordKey []byte) *wire.Outcome {
 	// The horizon rises concurrently, so it is checked after the read.
 	commitTimestamp, committed := l.state.GetOutcome(recordKey, id)
-	if l.state.GetThreshold().Sub(id.Deadline) > l.Context.Directory.Settings.OutcomeRetention || id.Deadline < l.state.GetHorizons().Outcome {
+	if l.isPastOutcomeRetention(id) || id.Deadline < l.state.GetHorizons().Outcome {
 		return &wire.Outcome{Status: wire.StatusExpired}
 	}
 	if committed {
 		return &wire.Outcome{Status: wire.StatusCommitted, Timestamp: commitTimestamp}
 	}
 	return &wire.Outcome{Status: wire.StatusAborted}
+}
+
+func (l *Leaseholder) isPastOutcomeRetention(id kv.TransactionID) bool {
+	threshold, retention := l.state.GetThreshold(), l.Context.Directory.Settings.OutcomeRetention
+	return threshold.Sub(id.Deadline) > retention && l.Context.Liveness.GetClockStep().DiscountTime(threshold, retention).Sub(id.Deadline) > retention
 }
 
 // inspectWithoutFence reports on a transaction that has no record. The outcome

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -84,6 +85,10 @@ func (l *Leaseholder) evaluate(r *request) {
 		r.bound, r.FirstEvaluatedAt = min(cmp.Or(getReadBound(r.body), now), now), now
 	}
 	if prepare, isPrepare := r.body.(*wire.Prepare); isPrepare {
+		if l.isDeadlineUncertain(prepare.Transaction.ID, now) {
+			l.finishRequest(r, nil) // A refusal would be final, but a later delivery may find a shorter round trip.
+			return
+		}
 		l.evaluatePrepare(r, prepare, now)
 		return
 	}
@@ -106,6 +111,17 @@ func (l *Leaseholder) evaluate(r *request) {
 			l.finishRequest(r, &wire.ClockResult{Timestamp: now})
 		}
 	}
+}
+
+// isDeadlineUncertain reports whether the deadline of id may have passed on its coordinator, whose client then takes reads
+// as final, but not here. A step of cluster time arrives in a frame, so this clock can lag by that frame's delay.
+func (l *Leaseholder) isDeadlineUncertain(id kv.TransactionID, now hlc.Timestamp) bool {
+	tracker := l.Context.Liveness
+	isUncertain := now <= id.Deadline && now.Add(tracker.GetLeastRoundTrip(id.Coordinator())) > id.Deadline
+	if isUncertain {
+		tracker.Watch(id.Coordinator(), l.Context.Now) // The round trip may be outdated.
+	}
+	return isUncertain
 }
 
 func getReadTimestamp(body wire.Message) hlc.Timestamp {
