@@ -161,9 +161,10 @@ func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
 	}
 	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version, QuarantinedNodes: t.announcedQuarantines, AbandonedNodes: t.abandonedNodes}
 	heartbeat.ContinuedRun = t.getContinuedRun(p)
-	// A node that hears no replies asks for no promise. Otherwise a one-way
-	// partition would keep its followers from electing a leader that can serve.
-	if p.replicaCount.Load() > 0 && p.hasReplied(now, suspicionTimeout) && !t.isExpiringLeases(now) && !t.isDelayingRenewal(p, now) {
+	// A node that hears no replies, or only after their promises have expired, asks for none. Otherwise a
+	// one-way partition or a slow link would keep its followers from electing a leader that can serve.
+	hasTimelyReplies := p.hasReplied(now, suspicionTimeout) && t.GetLeastRoundTrip(p.id) < leaseDuration
+	if p.replicaCount.Load() > 0 && hasTimelyReplies && !t.isExpiringLeases(now) && !t.isDelayingRenewal(p, now) {
 		heartbeat.Ceiling = t.config.Clock.Peek().Add(ceilingLead)
 	}
 	t.config.Send(p.id, heartbeat)
