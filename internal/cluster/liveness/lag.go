@@ -31,6 +31,7 @@ type peerLag struct {
 	reportedAt          time.Duration
 	roundTrips          movingMinimum
 	leastRoundTrip      atomic.Int64
+	latestRoundTrip     atomic.Int64
 	typicalSync         atomic.Int64
 	isNeighbor          bool
 }
@@ -141,10 +142,10 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 		return
 	}
 	lag := &t.getOrCreatePeer(from).lag
-	lag.leastRoundTrip.Store(int64(lag.roundTrips.addSample(now, roundTrip)))
-	if t.isInOwnZone(node) {
+	if lag.latestRoundTrip.Store(int64(roundTrip)); t.isInOwnZone(node) {
 		return
 	}
+	lag.leastRoundTrip.Store(int64(lag.roundTrips.addSample(now, roundTrip)))
 	index := slices.IndexFunc(t.lag.links, func(link zoneLink) bool { return link.Zone == node.Zone })
 	if index < 0 {
 		index = len(t.lag.links)
@@ -157,7 +158,13 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 	link.measuredAt, link.lowestRoundTrip = now, min(link.lowestRoundTrip, roundTrip)
 }
 
-// GetLeastRoundTrip returns the fastest recent heartbeat to node, or zero. Any goroutine may call it.
+// GetMaxClockLag bounds how far cluster time here was behind that of node at its latest reply, whose frame
+// carried its clock. It is zero without a reply. Any goroutine may call it.
+func (t *Tracker) GetMaxClockLag(node kv.NodeID) time.Duration {
+	return time.Duration(t.getOrCreatePeer(node).lag.latestRoundTrip.Load())
+}
+
+// GetLeastRoundTrip returns the fastest recent heartbeat to a node in another zone, or zero. Any goroutine may call it.
 func (t *Tracker) GetLeastRoundTrip(node kv.NodeID) time.Duration {
 	return time.Duration(t.getOrCreatePeer(node).lag.leastRoundTrip.Load())
 }

@@ -117,7 +117,7 @@ func (l *Leaseholder) evaluate(r *request) {
 // as final, but not here. A step of cluster time arrives in a frame, so this clock can lag by that frame's delay.
 func (l *Leaseholder) isDeadlineUncertain(id kv.TransactionID, now hlc.Timestamp) bool {
 	tracker := l.Context.Liveness
-	isUncertain := now <= id.Deadline && now.Add(tracker.GetLeastRoundTrip(id.Coordinator())) > id.Deadline
+	isUncertain := now <= id.Deadline && now.Add(tracker.GetMaxClockLag(id.Coordinator())) > id.Deadline
 	if isUncertain {
 		tracker.Watch(id.Coordinator(), l.Context.Now) // The round trip may be outdated.
 	}

@@ -34,7 +34,7 @@ func TestLeaseholderWithALaggingClockAcceptsNoWritePastItsDeadline(t *testing.T)
 	s := startScript(t)
 	s.setWallClockOffsets(-time.Hour)
 	_, _, coordinator := s.getInitialMembers(bob)
-	const lag, timeout = time.Second, stepTimeout
+	const lag, timeout = 500 * time.Millisecond, 2 * time.Second
 	network, delay := s.cluster.Network, lag
 	network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
 		if frame.From != coordinator.GetID() {
@@ -45,7 +45,7 @@ func TestLeaseholderWithALaggingClockAcceptsNoWritePastItsDeadline(t *testing.T)
 	}
 	s.runFor(2 * lag)
 	s.freezeHosts(2*lag, s.listHostsExcept(coordinator))
-	s.runFor(3 * stepTimeout)
+	s.runFor(2 * lag)
 	s.createTransaction(coordinator, bob, 2*timeout).submitBatch(makePut(bob, "100")).requireCommit()
 
 	delay = timeout + lag/2
