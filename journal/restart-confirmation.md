@@ -109,3 +109,16 @@ a rollback is undetectable exactly if the *whole machine* returns and the reacha
 ## Not covered
 
 [run-number-guard-fails-open.md](run-number-guard-fails-open.md) replaces the run number, corrects the conclusions above, and has the two cases that remain.
+
+## Waits after staggered power losses, checked again
+
+A model that wrote none of this looked for a wait that could end without opening a loss, and found none. Without proof of continuity, every state of a disk may be a
+restored one, after which its node committed with the absent voter. The indistinguishability model shows that the two running nodes cannot tell. So each state in which they serve
+is one in which some rollback loses commits.
+
+| Candidate | The loss that it would open |
+|---|---|
+| The log records that both peers were silent when it ended | The absent voter returned after that state, and the two committed |
+| The two running logs end at the same entry | That is the original fault: the lagging replica has exactly the restored state |
+| The absent voter had reported the restarted node as silent | The node was only cut off, and returned after the other had stopped |
+| The run record is synced with every batch | A snapshot of the whole machine restores it too |
