@@ -85,3 +85,34 @@ func TestRowMergesLeaveTheLastFreeBytes(t *testing.T) {
 		requireEqual(t, fmt.Sprintf("is_merged of %+v", test), store.GetStatistics().SortedRunCount < minMergeHeight, test.isMerged)
 	}
 }
+
+// The key log is never replaced, so a file that also had checkpoints would keep them.
+func TestKeyLogKeepsNoFileWithReplacedMetadata(t *testing.T) {
+	for _, isUrgent := range []bool{false, true} {
+		const valueBytes, groupCount = 60 << 10, 5
+		store, session := openManualStore(t, vfs.NewMem(), 64<<10)
+		store.options.MergesSynchronously = true
+		store.SetSpaceUrgent(isUrgent)
+		for flush := range 40 {
+			for index := range 3000 {
+				session.Insert(fmt.Appendf(nil, "%02d/%d", flush, index), makeVersion(1, "value"))
+			}
+			for group := range groupCount {
+				session.PutMetadata(fmt.Append(nil, group), []byte(testcheck.MakeRandomText(flush*groupCount+group, valueBytes)))
+			}
+			session.Commit()
+			if requireNoError(t, store.Flush()); flush%3 != 1 {
+				store.mergeWhileDue()
+			}
+		}
+		unusedBytes := -int64(store.CountTableBytes())
+		for path := range store.listLiveTables() {
+			info, err := store.options.FS.Stat(path)
+			requireNoError(t, err)
+			unusedBytes += info.Size()
+		}
+		if unusedBytes > groupCount*valueBytes {
+			t.Errorf("is_urgent=%t: unused_bytes=%d", isUrgent, unusedBytes)
+		}
+	}
+}

@@ -7,10 +7,14 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
 var newestFlushedKey = rowcodec.AppendPrefix(nil, rowcodec.KeyspaceFormat, []byte("newest"))
+
+// metadataKeyspace is the end of rowcodec.AllMetadata.
+var metadataKeyspace = rowcodec.MakeBounds(rowcodec.KeyspaceMetadata, kv.Span{})
 
 // flushWriter turns a sealed buffer into tables.
 type flushWriter struct {
@@ -36,7 +40,7 @@ func (s *Store) writeTables(buffer *writebuffer.Buffer) (tables []stagedTable, e
 	}
 	if s.hasLostRows {
 		// An ingestion may read the tables that it overlaps, and those of the other keyspaces may be damaged.
-		err = w.writeTable(lowerTier, w.rows.SelectRows(rowcodec.MakeBounds(rowcodec.KeyspaceMetadata, kv.Span{})), nil)
+		err = w.writeTable(lowerTier, w.rows.SelectRows(metadataKeyspace), nil)
 		return w.tables, err
 	}
 	if err := w.writeRowTables(); err != nil {
@@ -45,8 +49,20 @@ func (s *Store) writeTables(buffer *writebuffer.Buffer) (tables []stagedTable, e
 	s.newestFlushed.Store(uint64(w.newest))
 	w.log.finishRow()
 	w.addMetadata(newestFlushedKey, binary.BigEndian.AppendUint64(nil, uint64(w.newest)))
-	err = w.writeTable(lowerTier, w.rows.SelectRows(rowcodec.AllMetadata).MergeRows(w.addedMetadata), nil)
+	err = w.writeMetadataTables(w.rows.SelectRows(rowcodec.AllMetadata).MergeRows(w.addedMetadata))
 	return w.tables, err
+}
+
+// writeMetadataTables separates checkpoints from the key log, which would keep their file long after their replacement.
+func (w *flushWriter) writeMetadataTables(rows writebuffer.SortedRows) error {
+	replaceable := rows.SelectRows(metadataKeyspace)
+	if replaceable.EstimateBytes() < sstwriter.DataBlockBytes {
+		return w.writeTable(lowerTier, rows, nil)
+	}
+	if err := w.writeTable(lowerTier, rows.SelectRows(rowcodec.Bounds{Lower: rowcodec.AllMetadata.Lower, Upper: metadataKeyspace.Lower}), nil); err != nil {
+		return err
+	}
+	return w.writeTable(lowerTier, replaceable, nil)
 }
 
 func (w *flushWriter) addMetadata(key, value []byte) {

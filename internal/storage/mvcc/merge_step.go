@@ -197,7 +197,9 @@ func (m *mergeStep) countReadBytes(byteCount int) error {
 }
 
 func (m *mergeStep) writeRow(key, value []byte) (err error) {
-	if m.table != nil && m.table.rowBytes >= 2*m.tableBytes {
+	// See writeMetadataTables.
+	startsMetadata := rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceMetadata && rowcodec.CompareKeys(m.tableStart, metadataKeyspace.Lower) < 0
+	if m.table != nil && (m.table.rowBytes >= 2*m.tableBytes || startsMetadata) {
 		if err := m.finishOutput(copyBytes(key), nil); err != nil {
 			return err
 		}
