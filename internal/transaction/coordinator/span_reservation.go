@@ -6,6 +6,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
+// reservationGrowthFactor multiplies the reserved rows each time that a page has moved beyond its reservation.
+const reservationGrowthFactor = 4
+
 // reserveSpan takes shared in-memory locks on span. As with the reservation of a key, the commit still validates it.
 func (t *transaction) reserveSpan(r *reader, span kv.Span, done func()) {
 	r.restart = func() { t.reserveSpan(r, span, done) }

@@ -202,11 +202,20 @@ func (t *transaction) runScan(s *step) {
 	p.span = t.skipOverwrittenRows(requestedSpan, p.reverse)
 	p.maxRowCount += min(t.countLeadingDeletions(p.span, p.reverse), math.MaxInt32-p.maxRowCount)
 	var readPage func()
+	neededRowCount, hasReserved := p.maxRowCount, false
 	respondWithPage := func() {
+		visited := p.getCoveredSpan()
+		if len(p.rows) >= neededRowCount {
+			p.rows, p.lastKey = p.rows[:neededRowCount], p.rows[neededRowCount-1].Key
+		}
 		// A read tells which keys the page covers. Once those are locked, it is repeated at a fresh timestamp.
 		if covered := p.getCoveredSpan(); s.scan.ForUpdate && !s.defersLocks() && !covered.IsEmpty() && !t.reservedSpans.Covers(covered) {
-			p.resetRows(0, false)
-			t.reserveSpan(r, covered.Clone(), readPage)
+			if p.resetRows(0, false); hasReserved && p.hasLimit() {
+				// The first rows are being deleted, so the next reservation must extend past the page.
+				p.maxRowCount = min(reservationGrowthFactor*p.maxRowCount, math.MaxInt32-1)
+			}
+			hasReserved = true
+			t.reserveSpan(r, visited.Clone(), readPage)
 			return
 		}
 		if p.span, p.maxRowCount = requestedSpan, requestedRowCount; !t.mergeOwnWrites(p) {

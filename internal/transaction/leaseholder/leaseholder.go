@@ -85,9 +85,11 @@ type Leaseholder struct {
 	participants     hashtable.Table[*participant]
 	participantOrder []orderedParticipant
 	// waiting may include requests that were completed since the last sweep.
-	waiting      []*request
-	waitingReads map[eventloop.Caller]*request
-	nextSweepAt  time.Duration
+	waiting []*request
+	// waitingReservations are those of waiting that reserve spans.
+	waitingReservations []*request
+	waitingReads        map[eventloop.Caller]*request
+	nextSweepAt         time.Duration
 	// nextScanWoundAt spaces the wounds of all blocked scans outside transactions.
 	nextScanWoundAt time.Duration
 
@@ -180,7 +182,7 @@ func (l *Leaseholder) RedirectCallers() {
 			l.finishRequest(r, redirect)
 		}
 	}
-	l.waiting = nil
+	l.waiting, l.waitingReservations = nil, nil
 	l.retryHeldRequests(false)
 	l.redirectDelayedRequests()
 	l.locks.RetryWoken()

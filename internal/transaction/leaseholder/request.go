@@ -39,6 +39,9 @@ type request struct {
 	// reservationPace is set once a reservation of spans has waited for another, and mustYield until it has then paused.
 	reservationPace *reservationPace
 	mustYield       bool
+	// reserverID is zero, or the transaction behind whose reservation of spans the request has waited since reserverSince.
+	reserverID    kv.TransactionID
+	reserverSince time.Duration
 	// blockedKey is the key that the request last waited for.
 	blockedKey []byte
 	// isRetained is set once the request has outlived its delivery, and hasWaited once that was for a lock.
@@ -177,6 +180,9 @@ func (l *Leaseholder) retainRequest(r *request) {
 		read.Bound, r.body = r.bound, read
 	}
 	l.waiting = append(l.waiting, r)
+	if clock, isClock := r.body.(*wire.ReadClock); isClock && clock.Reserve && r.Owner != nil {
+		l.waitingReservations = append(l.waitingReservations, r)
+	}
 	if r.body.GetKind() != wire.KindPrepare {
 		if l.waitingReads == nil {
 			l.waitingReads = map[eventloop.Caller]*request{}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
 // lowestKey stands for the start of the key space in a wound, whose key cannot be empty.
@@ -34,12 +35,40 @@ func (l *Leaseholder) estimateReservationWait(spans []kv.Span) (wait time.Durati
 	return wait, pace
 }
 
+func (r *request) recordReserver(reserver *locktable.Owner, now time.Duration) {
+	if reserver == nil {
+		r.reserverID = kv.TransactionID{}
+	} else if r.reserverID != reserver.Transaction.ID {
+		r.reserverID, r.reserverSince = reserver.Transaction.ID, now
+	}
+}
+
+// findOlderReservation returns an older transaction that waits to reserve any part of spans, or nil. As with a
+// claim, r passes one whose wait is stalled, and one that waits for r's own transaction.
+func (l *Leaseholder) findOlderReservation(r *request, spans []kv.Span) *locktable.Owner {
+	requested := kv.MakeSpanSet(slices.Clone(spans))
+	for _, other := range l.waitingReservations {
+		if other.hasResponse || !other.Owner.Transaction.Precedes(&r.Owner.Transaction) || other.GetBlocker() == r.Owner {
+			continue
+		}
+		isStalled := other.IsStalled(r.evaluatedAt) || (other.reserverID != kv.TransactionID{} && l.Context.Now-other.reserverSince > locktable.StalledLockAge)
+		if !isStalled && slices.ContainsFunc(other.listLockedSpans(), requested.Overlaps) {
+			return other.Owner
+		}
+	}
+	return nil
+}
+
 // reserveSpans reports whether the request may continue. Otherwise it refuses, blocks or pauses it.
 func (l *Leaseholder) reserveSpans(r *request, spans []kv.Span) bool {
 	if r.participant == nil || l.isClosed(r.participant, r.evaluatedAt) {
 		return true
 	}
-	if reserver := l.locks.FindSpanReserver(r.Owner, spans); reserver != nil {
+	reserver := l.locks.FindSpanReserver(r.Owner, spans)
+	if reserver == nil {
+		reserver = l.findOlderReservation(r, spans)
+	}
+	if r.recordReserver(reserver, l.Context.Now); reserver != nil {
 		key := spans[0].Start
 		if len(key) == 0 {
 			key = lowestKey

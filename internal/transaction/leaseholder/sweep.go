@@ -100,6 +100,7 @@ func (l *Leaseholder) Tick() {
 		l.announceLongRead(r)
 		return r.hasResponse
 	})
+	l.waitingReservations = slices.DeleteFunc(l.waitingReservations, func(r *request) bool { return r.hasResponse })
 	l.locks.RetryWoken()
 	l.checkCoordinators()
 }
