@@ -29,6 +29,8 @@ const (
 // other goroutine ever reads the caller's keys and values.
 type call struct {
 	id uint64
+	// isStep is set for a step of an interactive transaction, which no other node can take.
+	isStep bool
 	// The connection's mutex guards these five once queued. encoded is nil once sent.
 	encoded      *byteBuffer
 	requestBytes int

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,6 +120,7 @@ func (c *connection) queueCallUntil(request *parakvv1.Request, sendDeadline time
 	}
 	call := callPool.Get().(*call)
 	call.id, call.encoded, call.sendDeadline = request.RequestId, takeByteBuffer(), sendDeadline
+	call.isStep = request.GetStep() != nil
 	call.appendRequest(request, requestBytes)
 
 	c.mutex.Lock()
@@ -249,4 +252,23 @@ func (c *connection) failCalls(failure error) {
 		call.complete(nil, notSent)
 	}
 	c.queue, c.sent = nil, nil
+}
+
+// failSmallCalls lets reads and batches fail over while the connection waits for a large request.
+func (c *connection) failSmallCalls() {
+	failure := fmt.Errorf("no response from address=%s behind a large request", c.node.address)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	failIfSmall := func(call *call, state callState, err error) bool {
+		if call.isStep || call.countLargeBytes() > 0 {
+			return false
+		}
+		c.activeCallCount.Add(-1)
+		call.state = state
+		call.complete(nil, err)
+		return true
+	}
+	notSent, missingResponse := wrapUnavailable(failure), &missingResponseError{failure}
+	maps.DeleteFunc(c.sent, func(_ uint64, call *call) bool { return failIfSmall(call, callSent, missingResponse) })
+	c.queue = slices.DeleteFunc(c.queue, func(call *call) bool { return failIfSmall(call, callDropped, notSent) })
 }

@@ -125,3 +125,17 @@ func TestLargeRequestDoesNotExtendTheWaitOfAnOverdueCommit(t *testing.T) {
 	requireErrorIs(t, requireErrorAs[*AmbiguousCommitError](t, dropValue(db.Put(ctx, keyA, someValue))), context.DeadlineExceeded)
 	requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
 }
+
+func TestLargeRequestKeepsNoSmallCallOnASilentNode(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a", "b")
+	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
+	connection := findConnection(db, cluster.nodes[0].address.Address)
+	connection.mutex.Lock()
+	connection.largeSentBytes = 8 << 20
+	connection.mutex.Unlock()
+	cluster.nodes[0].silent.Store(true)
+	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
+	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 1)
+	requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
+}

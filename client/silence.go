@@ -132,6 +132,9 @@ func (c *connection) monitorSilence(pool *pool) error {
 			return fmt.Errorf("no response to a ping within SilenceTimeout=%v", silenceTimeout)
 		case resultStalled:
 			c.releaseAllOverdueCommits()
+			if sample.largeSentBytes > 0 && pool.pickFast(pool.routes.Load(), c.node) != nil {
+				c.failSmallCalls()
+			}
 		case resultSendPing:
 			c.requestPing()
 		default:
