@@ -15,6 +15,7 @@ On real processes, the first version still failed if node 3 was unconfirmed too:
 **Tests.** `TestRolledBackNodeThatWasDownDuringAnAbandonmentWaitsForTheOperator` lost the node before the fix. `TestRolledBackNodeIsQuarantinedOnceTheAbandonedNodeIsReplaced`
 covers the other branch. `TestOriginalIsRejectedAfterAnAbandonmentThatAcceptedItsCopy` expected the quarantine of such a needed store, and now requires that it counts for nothing.
 
-**Cost.** The node's other groups run without it until the operator acts.
+**Cost.** The node's other groups run without it until the operator acts. Any quarantine at a start can come 500 ms later, because the first proof
+may be from a node that missed the abandonment too (`TestProofFromANodeThatMissedTheAbandonmentKeepsTheRolledBackStore`).
 
-**Not covered.** A proof that arrives before the node has heard of the abandonment still quarantines the store.
+**Not covered.** A node that reaches no peer with the abandonment within 500 ms of the proof still quarantines its store.

@@ -22,7 +22,7 @@ func (c *controlLoop) handleRollbackProof(witness kv.NodeID, seen wire.Run) {
 		return
 	}
 	if !wasDeferred {
-		c.context.Logger.Warn("the store is outdated, but is kept while a group of an abandoned node needs it; `parakv status` shows what to do", "cause", cause)
+		c.context.Logger.Warn("the store is outdated; it is kept only if a group of an abandoned node needs it, which `parakv status` then shows", "cause", cause)
 	}
 	if len(c.lossSigns) == 0 {
 		c.lossSigns = []parakvv1.LossSign{parakvv1.LossSign_LOSS_SIGN_LOG_CHANGED}

@@ -101,7 +101,8 @@ func (t *Tracker) RequestAcceptance(node kv.NodeID) bool {
 // abandonment could still accept this run. The node is then not ready, and trusts no contact.
 func (t *Tracker) DeferRollback(witness kv.NodeID, seen wire.Run) bool {
 	sharesGroup := func(node kv.NodeID) bool { return t.getOrCreatePeer(node).replicaCount.Load() > 0 }
-	if seen.DiscontinuityID >= t.run.DiscontinuityID || !slices.ContainsFunc(t.abandonedNodes, sharesGroup) {
+	// A node that has just started may not have heard of an abandonment yet.
+	if seen.DiscontinuityID >= t.run.DiscontinuityID || (t.IsReady() && !slices.ContainsFunc(t.abandonedNodes, sharesGroup)) {
 		return false
 	}
 	if !t.hasDeferredRollback.Swap(true) {

@@ -259,6 +259,17 @@ func TestAbandonmentBesideAServingSystemGroupWaitsForNoNode(t *testing.T) {
 	g.setRepairDelay(g.lagging, 3*time.Hour)
 }
 
+// hideAbandonments is a node.SendFilter.
+func hideAbandonments(_ kv.NodeID, message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.Heartbeat:
+		message.AbandonedNodes = nil
+	case *wire.HeartbeatReply:
+		message.AbandonedNodes = nil
+	}
+	return false
+}
+
 // A vote can overtake the heartbeat that carries the abandonment on which it relies.
 func TestSystemGroupLeaderThatMissedAnAbandonmentCommitsNoChange(t *testing.T) {
 	s := startRestartSequence(t, 4, *seed).script
@@ -266,15 +277,7 @@ func TestSystemGroupLeaderThatMissedAnAbandonmentCommitsNoChange(t *testing.T) {
 	abandoned, informed, uninformed := s.cluster.Hosts[3], s.cluster.Hosts[1], s.cluster.Hosts[0]
 	killHosts(abandoned, s.cluster.Hosts[2])
 	s.runFor(separationPeriod)
-	informed.GetNode().SetSendFilter(func(_ kv.NodeID, message wire.Message) bool {
-		switch message := message.(type) {
-		case *wire.Heartbeat:
-			message.AbandonedNodes = nil
-		case *wire.HeartbeatReply:
-			message.AbandonedNodes = nil
-		}
-		return false
-	})
+	informed.GetNode().SetSendFilter(hideAbandonments)
 	s.abandonNode(informed, abandoned)
 	requireEqual(s, "is_change_refused", errors.Is(s.proposeRepairDelay(uninformed, time.Hour), control.ErrSystemGroupUnavailable), true)
 	informed.GetNode().SetSendFilter(nil)

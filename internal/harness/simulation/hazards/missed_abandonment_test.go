@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // The survivor learns of the abandonment from heartbeats. The operator repeats the call only if the group still waits.
@@ -107,6 +109,23 @@ func TestRolledBackNodeThatWasDownDuringAnAbandonmentWaitsForTheOperator(t *test
 			requireEqual(q.script, "node_id", rolledBack.GetID(), expectedID)
 		})
 	}
+}
+
+func TestProofFromANodeThatMissedTheAbandonmentKeepsTheRolledBackStore(t *testing.T) {
+	q := startRestartSequence(t, 4, *seed)
+	defer q.cluster.Close()
+	abandoned, rolledBack := q.cluster.Hosts[0], q.cluster.Hosts[1]
+	expectedID, informed, uninformed := rolledBack.GetID(), q.cluster.Hosts[2].GetNode(), q.cluster.Hosts[3].GetNode()
+	key := q.abandonBesideRolledBackNode(simulation.DiskFileRestore)
+	uninformed.SetSendFilter(hideAbandonments)
+	informed.SetSendFilter(func(to kv.NodeID, _ wire.Message) bool { return to == expectedID })
+	q.runFor(200 * time.Millisecond)
+	informed.SetSendFilter(nil)
+	q.runFor(stepTimeout)
+	requireEqual(q.script, "node_id", rolledBack.GetID(), expectedID)
+	q.abandonNode(rolledBack, abandoned)
+	q.healFaults()
+	q.submitGet(key).requireRows(key + "=1")
 }
 
 func TestRolledBackNodeIsQuarantinedOnceTheAbandonedNodeIsReplaced(t *testing.T) {
