@@ -53,6 +53,7 @@ type follower struct {
 	// confirmedSequence is that of the latest wire.LeaseQuery that it has confirmed.
 	confirmedSequence uint64
 	followerDelay
+	promotionCheck promotionCheck
 	// isCurrent is set if the follower has its rows, and lagged by less than one probe interval or syncWindow.
 	suspensionNotice
 	isCurrent bool

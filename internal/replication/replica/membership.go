@@ -21,6 +21,9 @@ import (
 // asks whether its group has removed it.
 const removalQueryInterval = 500 * time.Millisecond
 
+// maxPromotionLag is how far a learner that replaces an unreachable voter may lag.
+const maxPromotionLag = time.Second
+
 // membership is a group's applied configuration. Its slices are never modified.
 type membership struct {
 	Voters, Learners []kv.ReplicaID
@@ -112,12 +115,33 @@ func (r *Replica) reconcileMembership() bool {
 		r.proposeMembershipChange(voters, makeChange(raftpb.ConfChangeAddNode, leaving))
 	case !r.membership.contains(joining):
 		r.proposeMembershipChange(voters, makeChange(raftpb.ConfChangeAddLearnerNode, joining))
-	case !r.isHealthy(r.findFollower(joining)):
+	case !r.mayPromote(r.findFollower(joining), leaving):
 	default:
 		remaining := slices.DeleteFunc(slices.Clone(voters), func(id kv.ReplicaID) bool { return id == leaving })
 		r.proposeMembershipChange(append(remaining, joining), makeChange(raftpb.ConfChangeAddNode, joining), makeChange(raftpb.ConfChangeRemoveNode, leaving))
 	}
 	return true
+}
+
+// promotionCheck is the leader's commit index at the start of a learner's current maxPromotionLag.
+type promotionCheck struct {
+	startedAt   time.Duration
+	commitIndex uint64
+}
+
+// mayPromote reports whether learner may replace the voter leaving. One that keeps a bounded
+// lag, as behind a slow link, is never healthy, but is a better voter than an unreachable one.
+func (r *Replica) mayPromote(learner *follower, leaving kv.ReplicaID) bool {
+	if learner == nil || r.isHealthy(learner) {
+		return learner != nil
+	}
+	previous := learner.promotionCheck
+	if r.context.Now-previous.startedAt < maxPromotionLag {
+		return false
+	}
+	learner.promotionCheck = promotionCheck{startedAt: r.context.Now, commitIndex: r.commitIndex}
+	hasBoundedLag := previous.startedAt != 0 && learner.completeIndex >= previous.commitIndex && learner.lag == wire.LagNone && !learner.isSuspended
+	return hasBoundedLag && r.isReachablePeer(learner.id) && !r.isReachablePeer(leaving)
 }
 
 // isRepairing reports whether the leader of an under-replicated group is adding a

@@ -69,3 +69,17 @@ func TestRateLimitedMovesDelayNoRepairOnTheirReceiver(t *testing.T) {
 	})
 	s.awaitReplacement(key, dead)
 }
+
+func TestLearnerBehindASlowLinkReplacesADeadVoter(t *testing.T) {
+	s := &slowScript{script: startScriptWith(t, quickRepair)}
+	defer func() { s.isHealed = true }()
+	_, dead, _ := s.getInitialMembers(bob)
+	deadID := dead.GetID()
+	makeSendFault(150*time.Millisecond)(s, s.rival)
+	s.rival = s.observer // It coordinates the stream.
+	stream := s.startStream(makeBatchStream("adds", 20*time.Millisecond, makeAdd(bob, 1)))
+	dead.Destroy()
+	s.runFor(2 * stepTimeout)
+	requireEqual(s.script, "has_dead_voter", containsHost(s.awaitLeaseholder(bob).Voters, deadID), false)
+	s.requireStreamsCommit(stream)
+}
