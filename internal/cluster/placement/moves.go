@@ -119,11 +119,11 @@ func (r *round) findLaggingNode(group *directory.Group) kv.NodeID {
 	return unhealthy[0].Node()
 }
 
-// bypassBlockedReceivers gives a replica that must leave its node another receiver than a draining or full
+// bypassBlockedReceivers gives a replica that must leave its node another receiver than a draining, silent or full
 // one, which takes no copy until it has restarted or has space. The replica moves on from there afterwards.
 func (r *round) bypassBlockedReceivers(current, destination site) site {
 	isBlocked := func(node kv.NodeID) bool {
-		return r.next.FindNode(node).State == directory.NodeDraining || r.isDiskFull(node)
+		return r.next.FindNode(node).State == directory.NodeDraining || r.isDiskFull(node) || !r.isAvailable(node)
 	}
 	for zone, receiver := range destination.nodes {
 		if !isBlocked(receiver) || slices.Contains(r.topology.members[zone], current.nodes[zone]) {

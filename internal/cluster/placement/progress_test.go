@@ -85,3 +85,15 @@ func TestDrainingLeaseholderHasACandidateBesideTwoDecommissions(t *testing.T) {
 		t.Fatalf("candidates=%v, expected the replicas on nodes 2 and 3", candidates)
 	}
 }
+
+func TestDecommissionBypassesASilentReceiver(t *testing.T) {
+	for _, silent := range []kv.NodeID{4, 5} {
+		m := newModel(t, 3, 240, 0)
+		m.addNodes("aa")
+		m.runUntilConverged()
+		m.downNodes = []kv.NodeID{silent}
+		m.requireNoError(m.setNodeState(1, directory.NodeDecommissioning))
+		m.runUntilConverged()
+		m.requireReplicaCount(1, 0)
+	}
+}
