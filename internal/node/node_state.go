@@ -53,11 +53,20 @@ func (n *Node) rejectIfDraining(request *parakvv1.Request) *parakvv1.Error {
 // SetNodeState drains, decommissions or activates any node, unless a fresh load report
 // shows that to be unsafe. It calls done on a loop.
 func (n *Node) SetNodeState(id kv.NodeID, state directory.NodeState, done func(error)) {
+	n.SetNodeStateAfter(0, id, state, done)
+}
+
+// SetNodeStateAfter is SetNodeState with the precondition of directory.Directory.RecordCommand.
+func (n *Node) SetNodeStateAfter(observedVersion uint64, id kv.NodeID, state directory.NodeState, done func(error)) {
 	n.CollectLoadReport(func(s *placement.LoadReport) {
 		// A competing change is judged with the same reports.
 		n.EditDirectory(
 			func(current *directory.Directory) (*directory.Directory, error) {
-				return placement.SetNodeState(s.Rebase(current), id, state)
+				next, err := placement.SetNodeState(s.Rebase(current), id, state)
+				if err != nil {
+					return nil, err
+				}
+				return next, next.RecordCommand(id, observedVersion)
 			},
 			func(current, next *directory.Directory) bool { return *current.FindNode(id) == *next.FindNode(id) }, done)
 	})

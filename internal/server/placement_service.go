@@ -64,7 +64,9 @@ func (s *placementService) SetNodeState(ctx context.Context, request *parakvv1.S
 		return nil, status.Errorf(codes.InvalidArgument, "state=%v must be one of %v", request.State, states)
 	}
 	for deadline := time.Now().Add(rejectionTimeout); ; time.Sleep(rejectionRetryInterval) {
-		err := s.changeDirectory(ctx, func(n *node.Node, done func(error)) { n.SetNodeState(kv.NodeID(request.NodeId), states[index], done) })
+		err := s.changeDirectory(ctx, func(n *node.Node, done func(error)) {
+			n.SetNodeStateAfter(request.ObservedDirectoryVersion, kv.NodeID(request.NodeId), states[index], done)
+		})
 		if status.Code(err) != codes.FailedPrecondition || time.Now().After(deadline) {
 			return &parakvv1.SetNodeStateResponse{}, err
 		}
@@ -106,7 +108,8 @@ func (s *placementService) UpdateSettings(ctx context.Context, changes *parakvv1
 	err := s.changeDirectory(ctx, func(n *node.Node, done func(error)) {
 		n.EditDirectory(
 			func(current *directory.Directory) (*directory.Directory, error) {
-				return placement.UpdateSettings(current, changes), nil
+				next := placement.UpdateSettings(current, changes)
+				return next, next.RecordCommand(directory.SettingsSubject, changes.ObservedDirectoryVersion)
 			},
 			func(current, next *directory.Directory) bool {
 				settings = current.Settings
@@ -129,6 +132,8 @@ func (s *placementService) changeDirectory(ctx context.Context, change func(n *n
 	switch {
 	case errors.Is(rejection, control.ErrSystemGroupUnavailable):
 		return status.Error(codes.Unavailable, rejection.Error())
+	case errors.Is(rejection, directory.ErrCommandSuperseded):
+		return status.Error(codes.Aborted, rejection.Error())
 	case rejection != nil:
 		return status.Error(codes.FailedPrecondition, rejection.Error())
 	}

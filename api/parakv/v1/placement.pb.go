@@ -88,9 +88,11 @@ type PlacementSettings struct {
 	// What each event loop of a node receives at most to move replicas. Repair is not limited.
 	CopyBytesPerSecond *uint64 `protobuf:"varint,3,opt,name=copy_bytes_per_second,json=copyBytesPerSecond,proto3,oneof" json:"copy_bytes_per_second,omitempty"`
 	// Stops automatic splits and moves, except for repair and decommissioning.
-	Paused        *bool `protobuf:"varint,4,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Paused *bool `protobuf:"varint,4,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
+	// Only in a request, as in SetNodeStateRequest, for a call that changed any setting.
+	ObservedDirectoryVersion uint64 `protobuf:"varint,5,opt,name=observed_directory_version,json=observedDirectoryVersion,proto3" json:"observed_directory_version,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *PlacementSettings) Reset() {
@@ -149,6 +151,13 @@ func (x *PlacementSettings) GetPaused() bool {
 		return *x.Paused
 	}
 	return false
+}
+
+func (x *PlacementSettings) GetObservedDirectoryVersion() uint64 {
+	if x != nil {
+		return x.ObservedDirectoryVersion
+	}
+	return 0
 }
 
 type GetLayoutRequest struct {
@@ -436,11 +445,14 @@ func (x *Layout) GetSettings() *PlacementSettings {
 }
 
 type SetNodeStateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	State         NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=parakv.v1.NodeState" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	State  NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=parakv.v1.NodeState" json:"state,omitempty"`
+	// The directory_version of a preceding GetLayout. The call fails with ABORTED if another has set the node's
+	// state since, so that a delayed request undoes no later one. Zero skips that check.
+	ObservedDirectoryVersion uint64 `protobuf:"varint,3,opt,name=observed_directory_version,json=observedDirectoryVersion,proto3" json:"observed_directory_version,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *SetNodeStateRequest) Reset() {
@@ -485,6 +497,13 @@ func (x *SetNodeStateRequest) GetState() NodeState {
 		return x.State
 	}
 	return NodeState_NODE_STATE_UNSPECIFIED
+}
+
+func (x *SetNodeStateRequest) GetObservedDirectoryVersion() uint64 {
+	if x != nil {
+		return x.ObservedDirectoryVersion
+	}
+	return 0
 }
 
 type SetNodeStateResponse struct {
@@ -615,12 +634,13 @@ var File_parakv_v1_placement_proto protoreflect.FileDescriptor
 
 const file_parakv_v1_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x19parakv/v1/placement.proto\x12\tparakv.v1\"\x95\x02\n" +
+	"\x19parakv/v1/placement.proto\x12\tparakv.v1\"\xd3\x02\n" +
 	"\x11PlacementSettings\x12+\n" +
 	"\x0fmax_range_bytes\x18\x01 \x01(\x04H\x00R\rmaxRangeBytes\x88\x01\x01\x12/\n" +
 	"\x11fixed_group_count\x18\x02 \x01(\rH\x01R\x0ffixedGroupCount\x88\x01\x01\x126\n" +
 	"\x15copy_bytes_per_second\x18\x03 \x01(\x04H\x02R\x12copyBytesPerSecond\x88\x01\x01\x12\x1b\n" +
-	"\x06paused\x18\x04 \x01(\bH\x03R\x06paused\x88\x01\x01B\x12\n" +
+	"\x06paused\x18\x04 \x01(\bH\x03R\x06paused\x88\x01\x01\x12<\n" +
+	"\x1aobserved_directory_version\x18\x05 \x01(\x04R\x18observedDirectoryVersionB\x12\n" +
 	"\x10_max_range_bytesB\x14\n" +
 	"\x12_fixed_group_countB\x18\n" +
 	"\x16_copy_bytes_per_secondB\t\n" +
@@ -652,10 +672,11 @@ const file_parakv_v1_placement_proto_rawDesc = "" +
 	"\x13desired_group_count\x18\x05 \x01(\rR\x11desiredGroupCount\x120\n" +
 	"\x14changing_group_count\x18\x06 \x01(\rR\x12changingGroupCount\x12!\n" +
 	"\ftriple_count\x18\a \x01(\rR\vtripleCount\x128\n" +
-	"\bsettings\x18\b \x01(\v2\x1c.parakv.v1.PlacementSettingsR\bsettings\"Z\n" +
+	"\bsettings\x18\b \x01(\v2\x1c.parakv.v1.PlacementSettingsR\bsettings\"\x98\x01\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12*\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x14.parakv.v1.NodeStateR\x05state\"\x16\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x14.parakv.v1.NodeStateR\x05state\x12<\n" +
+	"\x1aobserved_directory_version\x18\x03 \x01(\x04R\x18observedDirectoryVersion\"\x16\n" +
 	"\x14SetNodeStateResponse\"(\n" +
 	"\x12SplitRangesRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"6\n" +

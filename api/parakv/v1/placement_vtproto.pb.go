@@ -49,6 +49,11 @@ func (m *PlacementSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ObservedDirectoryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedDirectoryVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Paused != nil {
 		i--
 		if *m.Paused {
@@ -337,6 +342,11 @@ func (m *SetNodeStateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ObservedDirectoryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedDirectoryVersion))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
 		i--
@@ -481,6 +491,9 @@ func (m *PlacementSettings) SizeVT() (n int) {
 	if m.Paused != nil {
 		n += 2
 	}
+	if m.ObservedDirectoryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedDirectoryVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -595,6 +608,9 @@ func (m *SetNodeStateRequest) SizeVT() (n int) {
 	}
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	if m.ObservedDirectoryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedDirectoryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -749,6 +765,25 @@ func (m *PlacementSettings) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Paused = &b
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedDirectoryVersion", wireType)
+			}
+			m.ObservedDirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1450,6 +1485,25 @@ func (m *SetNodeStateRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedDirectoryVersion", wireType)
+			}
+			m.ObservedDirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1786,6 +1840,25 @@ func (m *PlacementSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Paused = &b
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedDirectoryVersion", wireType)
+			}
+			m.ObservedDirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2491,6 +2564,25 @@ func (m *SetNodeStateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.State |= NodeState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedDirectoryVersion", wireType)
+			}
+			m.ObservedDirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
@@ -101,10 +102,25 @@ func (p *Placement) WaitForLayout(ctx context.Context, check func(*parakvv1.Layo
 	}
 }
 
+// callWithVersion is call for a change, and passes send the current directory version. An attempt
+// that timed out may still arrive, and that version keeps it from undoing a later command.
+func (p *Placement) callWithVersion(ctx context.Context, send func(ctx context.Context, service parakvv1.PlacementClient, version uint64) error) error {
+	return p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) error {
+		layout, err := service.GetLayout(ctx, &parakvv1.GetLayoutRequest{})
+		if err != nil {
+			return err
+		}
+		if err = send(ctx, service, layout.DirectoryVersion); status.Code(err) == codes.Aborted {
+			return status.Error(codes.Unavailable, status.Convert(err).Message())
+		}
+		return err
+	})
+}
+
 // SetNodeState returns once the directory has the state.
 func (p *Placement) SetNodeState(ctx context.Context, nodeID uint32, state parakvv1.NodeState) error {
-	return p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) error {
-		_, err := service.SetNodeState(ctx, &parakvv1.SetNodeStateRequest{NodeId: nodeID, State: state})
+	return p.callWithVersion(ctx, func(ctx context.Context, service parakvv1.PlacementClient, version uint64) error {
+		_, err := service.SetNodeState(ctx, &parakvv1.SetNodeStateRequest{NodeId: nodeID, State: state, ObservedDirectoryVersion: version})
 		return err
 	})
 }
@@ -121,8 +137,10 @@ func (p *Placement) SplitRanges(ctx context.Context, keys [][]byte) (rangeCount 
 
 // UpdateSettings returns all settings after the changes.
 func (p *Placement) UpdateSettings(ctx context.Context, changes *parakvv1.PlacementSettings) (settings *parakvv1.PlacementSettings, err error) {
-	err = p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) (err error) {
-		settings, err = service.UpdateSettings(ctx, changes)
+	err = p.callWithVersion(ctx, func(ctx context.Context, service parakvv1.PlacementClient, version uint64) (err error) {
+		request := proto.CloneOf(changes)
+		request.ObservedDirectoryVersion = version
+		settings, err = service.UpdateSettings(ctx, request)
 		return err
 	})
 	return settings, err

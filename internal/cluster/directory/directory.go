@@ -87,6 +87,8 @@ type Directory struct {
 	Maintenance Maintenance
 	// Abandonments are in order of version.
 	Abandonments []Abandonment
+	// Commands have distinct subjects.
+	Commands []Command
 
 	// routes has what a lookup needs of each range, compactly.
 	routes []route

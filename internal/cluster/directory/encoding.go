@@ -8,8 +8,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// formatVersion 1 lacks Maintenance.HistoryStart, and 2 lacks Abandonments. Both are still decoded.
-const formatVersion = 3
+// formatVersion 1 lacks Maintenance.HistoryStart, 2 lacks Abandonments, and 3 lacks Commands. All are still decoded.
+const formatVersion = 4
 
 // quarantinedFlag is Node.IsQuarantined in the encoding of Node.State.
 const quarantinedFlag = 1 << 6
@@ -45,6 +45,9 @@ func (d *Directory) codeFields(c *codec.Codec) {
 	d.Maintenance.code(c, version)
 	if version >= 3 {
 		codec.Slice(c, &d.Abandonments, (*Abandonment).Code)
+	}
+	if version >= 4 {
+		codec.Slice(c, &d.Commands, (*Command).Code)
 	}
 	codec.Slice(c, &d.Nodes, (*Node).Code)
 	codec.Slice(c, &d.Groups, (*Group).Code)
