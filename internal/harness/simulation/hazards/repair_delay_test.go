@@ -15,7 +15,9 @@ func startRepairDelay(t *testing.T) (s *script, isReplaced func() bool) {
 	s = startScriptWith(t, simulation.Config{Settings: directory.Settings{RepairDelay: testedRepairDelay}})
 	dead := s.cluster.Hosts[3]
 	killHosts(dead)
-	return s, func() bool { return s.cluster.GetLatestDirectory().Groups[s.findGroup(bob)].FindReplica(dead.GetID()) == 0 }
+	return s, func() bool {
+		return s.cluster.GetLatestDirectory().Groups[s.findGroup(bob)].FindReplica(dead.GetID()) == 0
+	}
 }
 
 func TestStallsOfTheSystemLeaseholderDoNotRestartTheRepairDelay(t *testing.T) {
