@@ -13,3 +13,6 @@ the node closed the connection.
 **Tests.** `TestStepsBehindALockWaitAbortOnlyTheExcessTransactions` fails without the fix. `TestUploadLimiterRefusesAStalledUploadBeforeTheGrowingOne` covers the choice.
 
 **Cost.** A burst of uploads is refused earlier.
+
+**Result.** In the finder's script, all 58 reads succeed and the connection stays open. Of the 60 transactions, 12 commit, 44 get `ABORTED`, and 4 get `RESOURCE_EXHAUSTED`
+before their first step was read. The script accepts no such code, so it still reports a fault.

@@ -83,13 +83,14 @@ func (b *Backend) rollBackTransaction(transactionID []byte) {
 	b.node.Submit(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}, func(*parakvv1.Response) {})
 }
 
-// abortTransaction fails the transaction's steps in progress, and all later ones, with failure.
+// abortTransaction is rollBackTransaction with failure for the steps in progress.
 func (b *Backend) abortTransaction(transactionID []byte, failure *parakvv1.Error) {
 	b.node.SubmitAll([]*node.Submission{{
 		Request:   &parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{TransactionId: transactionID}}},
 		Rejection: failure,
 		Caller:    coordinator.Respond(func(*parakvv1.Response) {}),
 	}}, node.AnyLoop)
+	b.rollBackTransaction(transactionID)
 }
 
 // isFinalStep reports whether step ends its transaction.
