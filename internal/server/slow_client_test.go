@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -165,6 +166,7 @@ func TestStepsBehindALockWaitAbortOnlyTheExcessTransactions(t *testing.T) {
 	failures := make(chan error, streamCount)
 	for range streamCount {
 		steps := []*parakvv1.TransactionStep{makeGetStep(key("a"))}
+		steps[0].GetGet().ForUpdate = true
 		for range stepCount {
 			steps = append(steps, makeWriteStep(makePut(key("b"), value)))
 		}
@@ -172,6 +174,9 @@ func TestStepsBehindALockWaitAbortOnlyTheExcessTransactions(t *testing.T) {
 		go func() { failures <- getError(runSteps(stream, steps...)) }()
 	}
 	err := <-failures
+	for status.Code(err) == codes.ResourceExhausted { // That call was refused before its first step.
+		err = <-failures
+	}
 	if requireFailure(t, err, codes.Aborted, parakvv1.ErrorReason_ERROR_REASON_OVERLOADED); !strings.Contains(err.Error(), "max_upload_bytes") {
 		t.Fatalf("error=%v, expected one that names max_upload_bytes", err)
 	}
