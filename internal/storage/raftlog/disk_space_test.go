@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func TestNearlyFullDiskGetsTheSpareSegmentsAndOnlySmallNewOnes(t *testing.T) {
+func TestNearlyFullDiskGetsTheSpareSegmentsAndNoNewOne(t *testing.T) {
 	fs := vfs.NewMem()
 	f := openFixture(t, fs)
 	countSegmentBytes := func() (byteCount int64) {
@@ -29,10 +29,14 @@ func TestNearlyFullDiskGetsTheSpareSegmentsAndOnlySmallNewOnes(t *testing.T) {
 		t.Fatalf("segment_bytes=%d, expected the active segment and one spare", byteCount)
 	}
 	records = append(records, f.writeBatches(batchesPerSegment)...)
-	if byteCount := countSegmentBytes(); byteCount != 2*testSegmentBytes+blockBytes {
-		t.Fatalf("segment_bytes=%d, expected a new spare of one block", byteCount)
+	if byteCount := countSegmentBytes(); byteCount != 2*testSegmentBytes {
+		t.Fatalf("segment_bytes=%d, expected no new spare", byteCount)
 	}
-	records = append(records, f.writeBatches(3)...)
+	records = append(records, f.writeBatches(2*batchesPerSegment)...)
 	requireNoError(t, f.Close())
-	requireRecords(t, openFixture(t, fs).replayed, records)
+	reopened := openFixture(t, fs)
+	requireRecords(t, reopened.replayed, records)
+	if reopened.IsDamaged() {
+		t.Fatal("is_damaged=true after a clean close")
+	}
 }

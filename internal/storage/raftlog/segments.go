@@ -123,9 +123,11 @@ func (s *segmentSet) ensureSpare() {
 		return
 	}
 	s.runInBackground(func() {
-		sizeBytes := s.limitSegmentBytes()
-		if err := s.addSegment(sizeBytes); err != nil && !errors.Is(err, ErrClosed) {
-			s.reportFailure(fmt.Errorf("pre-write segment with size_bytes=%d: %w", sizeBytes, err))
+		if s.postponePrewrite() {
+			return
+		}
+		if err := s.addSegment(s.segmentBytes); err != nil && !errors.Is(err, ErrClosed) {
+			s.reportFailure(fmt.Errorf("pre-write segment with size_bytes=%d: %w", s.segmentBytes, err))
 		}
 	})
 }
