@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
+import * as http2 from "node:http2";
 import { type AddressInfo, connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
@@ -80,3 +81,26 @@ for (const lost of ["request", "response"] as const) {
     assert.deepEqual(await getBalances(nodes, [source, target]), [70n, 30n]);
   });
 }
+
+test("a transfer commits behind a balancer that sends each call to the next node", async (context) => {
+  const sessions = addresses.map((address) => http2.connect(`http://${address}`));
+  let callCount = 0;
+  const balancer = http2.createServer((request, response) => {
+    const forwarded = request.pipe(sessions[callCount++ % sessions.length].request(request.headers));
+    forwarded.on("error", () => response.destroy());
+    forwarded.on("trailers", (trailers) => response.addTrailers(trailers));
+    forwarded.on("response", ({ ":status": _, ...headers }) => {
+      response.writeHead(200, { "content-type": "application/grpc" });
+      if ("grpc-status" in headers) response.addTrailers(headers);
+      forwarded.pipe(response);
+    });
+  });
+  await once(balancer.listen(0, "127.0.0.1"), "listening");
+  const node = connectNode(`127.0.0.1:${(balancer.address() as AddressInfo).port}`);
+  context.after(() => [node, balancer, ...sessions].forEach((resource) => resource.close()));
+  await openAccount(nodes, "payer", 100n);
+  await openAccount(nodes, "payee", 0n);
+  assert.equal(await transferMoney([node], "balanced", "payer", "payee", 30n), "committed");
+  assert.equal(await transferMoney([node], "balanced", "payer", "payee", 30n), "duplicate");
+  assert.deepEqual(await getBalances([node], ["payer", "payee"]), [70n, 30n]);
+});
