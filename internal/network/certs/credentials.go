@@ -4,12 +4,22 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
+
+// A renewal replaces KeyFile and CertificateFile one after the other, so a first load waits for a matching pair.
+const (
+	renewalTimeout      = 500 * time.Millisecond
+	renewalPollInterval = 10 * time.Millisecond
+)
+
+// errKeyPair precedes the reason why KeyFile is no key for CertificateFile.
+var errKeyPair = errors.New(KeyFile)
 
 // Credentials is the identity in one directory, as of the last successful load.
 type Credentials struct {
@@ -43,7 +53,12 @@ func LoadNode(directory, host string) (*Credentials, error) {
 		return nil, nil
 	}
 	c := &Credentials{directory: directory, nodeHost: host}
-	if _, err := c.Reload(); err != nil {
+	_, err := c.Reload()
+	for deadline := time.Now().Add(renewalTimeout); errors.Is(err, errKeyPair) && time.Now().Before(deadline); {
+		time.Sleep(renewalPollInterval)
+		_, err = c.Reload()
+	}
+	if err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -81,7 +96,7 @@ func parseIdentity(files identityFiles, nodeHost string) (*identity, error) {
 	if err != nil && chain[0].IsCA {
 		return nil, fmt.Errorf("%s starts with the CA subject=%q; the certificate of %s must be first", CertificateFile, chain[0].Subject, KeyFile)
 	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", KeyFile, err)
+		return nil, fmt.Errorf("%w: %w", errKeyPair, err)
 	}
 	options := x509.VerifyOptions{Roots: newPool(authorities), Intermediates: newPool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	verifiedChains, err := chain[0].Verify(options)

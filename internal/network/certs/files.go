@@ -94,28 +94,28 @@ func writeFiles(directory string, mayOverwrite bool, files ...outputFile) error 
 			return fmt.Errorf("%s: %w", path, os.ErrExist)
 		}
 	}
+	// All files are written before the first is published, so that a slow or full disk leaves no key without its certificate.
+	var temporaryPaths []string
 	for _, file := range files {
-		if err := writeFile(directory, mayOverwrite, file); err != nil {
+		temporary, err := os.CreateTemp(directory, "."+file.name)
+		if err != nil {
 			return err
 		}
-	}
-	return filesync.SyncDirectory(directory)
-}
-
-// writeFile never shows a partial file to a process that reloads it.
-func writeFile(directory string, mayOverwrite bool, file outputFile) error {
-	temporary, err := os.CreateTemp(directory, "."+file.name)
-	if err != nil {
-		return err
-	}
-	defer os.Remove(temporary.Name())
-	_, err = temporary.Write(file.content)
-	if err := errors.Join(err, temporary.Chmod(file.mode), temporary.Sync(), temporary.Close()); err != nil {
-		return err
+		defer os.Remove(temporary.Name())
+		_, err = temporary.Write(file.content)
+		if err := errors.Join(err, temporary.Chmod(file.mode), temporary.Sync(), temporary.Close()); err != nil {
+			return err
+		}
+		temporaryPaths = append(temporaryPaths, temporary.Name())
 	}
 	publish := os.Link // Unlike a rename, it fails if the file was created meanwhile.
 	if mayOverwrite {
 		publish = os.Rename
 	}
-	return publish(temporary.Name(), filepath.Join(directory, file.name))
+	for index, file := range files {
+		if err := publish(temporaryPaths[index], filepath.Join(directory, file.name)); err != nil {
+			return err
+		}
+	}
+	return filesync.SyncDirectory(directory)
 }
