@@ -14,6 +14,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/tcpdial"
 )
 
 // handshakeRoundTripCount bounds the round trips of TCP, TLS and the requests in one step
@@ -157,7 +158,7 @@ func (c *connection) fetchCluster(ctx context.Context) (*parakvv1.GetClusterResp
 }
 
 func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := tcpdial.DialAnyAddress(ctx, &net.Dialer{}, address)
 	if err != nil {
 		return nil, err
 	}

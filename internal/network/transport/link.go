@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/network/tcpdial"
 )
 
 const (
@@ -110,7 +112,7 @@ func (l *link) dialAndServe(queue *sendQueue) error {
 		return fmt.Errorf("node_id=%d has no known address", l.peer.id)
 	}
 	dialer := net.Dialer{Timeout: connectTimeout}
-	conn, err := dialer.DialContext(t.lifetime, "tcp", address)
+	conn, err := tcpdial.DialAnyAddress(t.lifetime, &dialer, address)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/tcpdial"
 )
 
 // restartProbeTimeout limits how long an unreachable node delays a restart at the registered address.
@@ -156,7 +157,7 @@ func (m *Member) checkDuplicates(ctx context.Context, pool *adminclient.Pool, no
 
 // acceptsConnections distinguishes a paused process from an unreachable host.
 func acceptsConnections(ctx context.Context, address string) bool {
-	connection, err := (&net.Dialer{Timeout: probeTimeout / 4}).DialContext(ctx, "tcp", address)
+	connection, err := tcpdial.DialAnyAddress(ctx, &net.Dialer{Timeout: probeTimeout / 4}, address)
 	if err == nil {
 		connection.Close()
 	}
