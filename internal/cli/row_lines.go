@@ -136,7 +136,15 @@ func (e byteEncoding) appendJSONString(buffer, data []byte) ([]byte, error) {
 	if e != encodingText {
 		return append(e.appendEncoded(append(buffer, '"'), data), '"'), nil
 	}
-	quoted, err := jsontext.AppendQuote(buffer, data)
+	// Growing in steps would allocate several times the size of a value with many escapes.
+	const escapeBytes = len(`\u0000`)
+	quotedBytes := len(data) + len(`""}`+"\n")
+	for _, character := range data {
+		if character < ' ' {
+			quotedBytes += escapeBytes - 1
+		}
+	}
+	quoted, err := jsontext.AppendQuote(slices.Grow(buffer, quotedBytes), data)
 	// AppendQuote has escaped the control characters below DEL.
 	if slices.ContainsFunc(data, func(character byte) bool { return character >= 0x7f }) {
 		return append(quoted[:len(buffer)], escapeUnprintable(string(quoted[len(buffer):]))...), err

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 )
+
+// longLineReadBytes at a time extend a chunk whose only line exceeds chunkBytes.
+const longLineReadBytes = 256 << 10
 
 // chunk is whole lines of the input.
 type chunk struct {
@@ -17,8 +19,8 @@ type chunk struct {
 }
 
 func (c chunk) parseRows(parse LineParser) (rows []Row, err error) {
-	// A row is no larger than its line, so the buffer never moves.
-	buffer, lineNumber := make([]byte, 0, len(c.text)), c.precedingLineCount
+	// A row is no larger than its line, and an escaped control character has 5 bytes less, so the buffer seldom moves.
+	buffer, lineNumber := make([]byte, 0, max(len(c.text)-5*bytes.Count(c.text, []byte(`\u00`)), 0)), c.precedingLineCount
 	const minRowLineBytes = 20
 	rows = make([]Row, 0, min(bytes.Count(c.text, []byte{'\n'})+1, len(c.text)/minRowLineBytes))
 	for line := range bytes.Lines(c.text) {
@@ -53,15 +55,21 @@ func (r *chunkReader) readChunk() (chunk, error) {
 	next := chunk{text: r.partialLine, precedingLineCount: r.lineCount}
 	for len(next.text) <= MaxLineBytes {
 		start := len(next.text)
-		next.text = slices.Grow(next.text, chunkBytes)
-		byteCount, err := io.ReadFull(r.input, next.text[start:start+chunkBytes])
+		readBytes, capacity := chunkBytes-start, chunkBytes
+		if start >= chunkBytes {
+			readBytes, capacity = longLineReadBytes, MaxLineBytes+longLineReadBytes
+		}
+		if cap(next.text) < capacity {
+			next.text = append(make([]byte, 0, capacity), next.text...)
+		}
+		byteCount, err := io.ReadFull(r.input, next.text[start:start+readBytes])
 		next.text = next.text[:start+byteCount]
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			break
 		} else if err != nil {
 			return chunk{}, fmt.Errorf("read the input after line %d: %w", r.lineCount, err)
 		}
-		if end := bytes.LastIndexByte(next.text, '\n') + 1; end > 0 {
+		if end := bytes.LastIndexByte(next.text[start:], '\n') + start + 1; end > start {
 			next.text, r.partialLine = next.text[:end], bytes.Clone(next.text[end:])
 			r.lineCount += bytes.Count(next.text, []byte{'\n'})
 			return next, nil

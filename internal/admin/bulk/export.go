@@ -18,6 +18,8 @@ const (
 	exportPartCount = 1024
 	// bufferedPageCount is how far a part of an ordered export reads ahead of the output.
 	bufferedPageCount = 8
+	// bufferedPageBytes of text count as one such page. Escapes can make text 6 times as large as its rows.
+	bufferedPageBytes = 3 * targetPageBytes
 	// exportGracePeriod is short, because an export cannot be resumed.
 	exportGracePeriod = 10 * time.Minute
 )
@@ -66,12 +68,23 @@ type exporter struct {
 
 func (e *exporter) readPart(ctx context.Context, part kv.Span, emit func(text []byte) error) error {
 	return e.cluster.ReadSpan(ctx, e.Snapshot, part, func(page Page) error {
-		text, err := e.FormatRows(page.Rows)
-		if err != nil {
-			return err
+		// A page that follows smaller rows can be far above targetPageBytes, so it is formatted in pieces.
+		start, byteCount := 0, 0
+		for index, row := range page.Rows {
+			if byteCount += len(row.Key) + len(row.Value); byteCount < 2*targetPageBytes && index < len(page.Rows)-1 {
+				continue
+			}
+			text, err := e.FormatRows(page.Rows[start : index+1])
+			if err == nil {
+				err = emit(text)
+			}
+			if err != nil {
+				return err
+			}
+			start, byteCount = index+1, 0
 		}
 		e.tracker.AddProgress(page.Totals, e.ranges.CountEndingRanges(page.Span))
-		return emit(text)
+		return nil
 	})
 }
 
@@ -105,7 +118,7 @@ func (e *exporter) exportInOrder(ctx context.Context, parts []kv.Span) error {
 				return err
 			}
 			group.Go(func() error {
-				err := e.readPart(ctx, part, func(text []byte) error { return sendValue(ctx, pages, text) })
+				err := e.readPart(ctx, part, func(text []byte) error { return sendText(ctx, pages, text) })
 				if err == nil {
 					close(pages)
 				}
@@ -131,6 +144,15 @@ func (e *exporter) exportInOrder(ctx context.Context, parts []kv.Span) error {
 		return nil
 	})
 	return group.Wait()
+}
+
+// sendText follows a large text with empty pages, so that the capacity of pages limits bytes.
+func sendText(ctx context.Context, pages chan<- []byte, text []byte) error {
+	err := sendValue(ctx, pages, text)
+	for count := len(text) / bufferedPageBytes; count > 0 && err == nil; count-- {
+		err = sendValue(ctx, pages, nil)
+	}
+	return err
 }
 
 func sendValue[Value any](ctx context.Context, channel chan<- Value, value Value) error {

@@ -85,13 +85,15 @@ func (c *Cluster) Import(ctx context.Context, options ImportOptions) (ImportResu
 		firstInvalid = own
 		group.Go(func() error {
 			rows, invalid := next.parseRows(options.NewParser())
+			inputBytes := len(next.text)
+			next.text = nil // The write may wait for long.
 			invalid = cmp.Or(<-previous, invalid)
 			if own <- invalid; invalid != nil {
 				stopReading()
 			} else if err := writer.WriteRows(groupContext, rows); err != nil {
 				return err
 			}
-			tracker.AddProgress(CountRows(rows), int64(len(next.text)))
+			tracker.AddProgress(CountRows(rows), int64(inputBytes))
 			return nil
 		})
 	}
