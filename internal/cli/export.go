@@ -37,8 +37,7 @@ standard output. FILE appears only once it is complete.`,
 		if err != nil {
 			return err
 		}
-		// Both signals would end the process before it releases its history hold.
-		signal.Ignore(syscall.SIGPIPE)
+		// SIGHUP would end the process before it releases its history hold.
 		if !signal.Ignored(syscall.SIGHUP) {
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
 			defer stop()

@@ -3,9 +3,7 @@ package cli
 import (
 	"cmp"
 	"log/slog"
-	"os/signal"
 	"runtime"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -33,8 +31,6 @@ If they have none yet, it waits for 'parakv init'.`,
 		Example: "  parakv node start --data-directory data/a --listen 127.0.0.1:7401 --zone a --join 127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			// The Go runtime would end the process at a write to a standard error without a reader.
-			signal.Ignore(syscall.SIGPIPE)
 			command.Root().SetErr(&logQueue{output: command.ErrOrStderr()})
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
 			config.MaySelectCores = !sharesCores

@@ -38,6 +38,8 @@ func (e exitError) Unwrap() error { return e.error }
 // RunMain runs the command in os.Args and returns the exit code. The first
 // SIGINT or SIGTERM cancels the command's context; a second ends the process.
 func RunMain() int {
+	// A write to a closed pipe then returns an error. Unlike with signal.Ignore, child processes keep the default action.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The handler stays after the return, so that a first signal cannot replace the exit code.
 	context.AfterFunc(ctx, stop)

@@ -25,3 +25,20 @@ func TestSignalAfterTheCommandKeepsItsExitCode(t *testing.T) {
 		t.Errorf("error=%v output=%q, expected exit code 0", err, output)
 	}
 }
+
+func TestClosedOutputPipeGivesADocumentedExitCode(t *testing.T) {
+	const childVariable = "PARAKV_TEST_PIPE_CHILD"
+	if os.Getenv(childVariable) != "" {
+		os.Args = []string{"parakv", "version"}
+		os.Exit(RunMain())
+	}
+	reader, writer, err := os.Pipe()
+	testcheck.RequireNoError(t, err)
+	defer writer.Close()
+	reader.Close()
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env, child.Stdout = append(os.Environ(), childVariable+"=1"), writer
+	if err := child.Run(); child.ProcessState.ExitCode() != int(exitFailure) {
+		t.Errorf("error=%v, expected exit code %d", err, exitFailure)
+	}
+}
