@@ -31,6 +31,8 @@ const (
 	dedicatedSpinTime = time.Millisecond
 	// maxMemtableBytes bounds the time of a flush and the memory of the write buffers.
 	maxMemtableBytes = 1 << 30
+	// minMemtableBytes holds one value of the largest size.
+	minMemtableBytes = 1 << 20
 )
 
 // Config configures a Server. Its errors name the flags of `parakv node start`.
@@ -117,6 +119,10 @@ func (c Config) validate() error {
 		return fmt.Errorf("--spin-time=%v is negative", c.SpinTime)
 	case c.CacheBytes < 0:
 		return fmt.Errorf("--cache-bytes=%d is negative", c.CacheBytes)
+	case uint64(c.CacheBytes) > max(c.MemoryBytes, runtimeconfig.ReadMemoryLimit()):
+		return fmt.Errorf("--cache-bytes=%d exceeds the %d bytes of the machine or cgroup", c.CacheBytes, runtimeconfig.ReadMemoryLimit())
+	case c.MemtableBytes != 0 && c.MemtableBytes < minMemtableBytes:
+		return fmt.Errorf("--memtable-bytes=%d must be at least %d", c.MemtableBytes, minMemtableBytes)
 	case c.MemtableBytes > maxMemtableBytes:
 		return fmt.Errorf("--memtable-bytes=%d exceeds %d", c.MemtableBytes, maxMemtableBytes)
 	case c.ZoneDelay < 0 || c.ZoneJitter < 0:
