@@ -8,4 +8,4 @@
 
 **Test.** `TestDecommissionBypassesASilentReceiver` failed before the fix.
 
-**Cost.** The replica may move again once that node returns. A copy whose receiver dies after its start still waits for the repair delay.
+**Cost.** The replica may move again once that node returns.

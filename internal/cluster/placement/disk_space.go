@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -74,52 +73,4 @@ func (r *round) excludeExhaustedNodes() {
 			r.topology.members[zone] = slices.DeleteFunc(members, func(node kv.NodeID) bool { return r.fullDisks[node].needsEvacuation })
 		}
 	}
-}
-
-// redirectBlockedCopies replaces each listed replica that is no voter yet and has a full disk, on which
-// its copy never finishes. The planner starts no such copy, but a disk may fill during one.
-func (r *round) redirectBlockedCopies() {
-	if len(r.fullDisks) == 0 {
-		return
-	}
-	replicaCounts := countReplicas(r.next)
-	for index := range r.next.Groups {
-		group := &r.next.Groups[index]
-		report := r.groups[group.ID]
-		for position, listed := range group.Replicas {
-			if report == nil || !r.isDiskFull(listed.Node()) || hasNode(report.Voters, listed.Node()) || group.MayLackInitialMembers(position) {
-				continue
-			}
-			if receiver := r.chooseOtherReceiver(listed.Node(), report.Voters, replicaCounts); receiver != 0 {
-				group.Replicas, r.hasChanged = slices.Clone(group.Replicas), true
-				group.Replicas[position] = kv.MakeReplicaID(receiver, r.next.Version)
-				replicaCounts[receiver]++
-			}
-		}
-	}
-}
-
-// chooseOtherReceiver returns the node that takes a replica instead of blocked, or zero if the copy is to wait.
-func (r *round) chooseOtherReceiver(blocked kv.NodeID, voters []kv.ReplicaID, replicaCounts map[kv.NodeID]int) kv.NodeID {
-	var receivers []kv.NodeID
-	for _, node := range r.Planner.members {
-		switch {
-		case !r.next.AreInOneZone(node, blocked):
-		case hasNode(voters, node) && r.isAvailable(node):
-			// The move only balances. It is cancelled only if it could hold up an evacuation, because
-			// that frees the receiver's space, and so starts the same copy again.
-			if slices.ContainsFunc(r.next.Nodes, func(other directory.Node) bool {
-				return replicaCounts[other.ID] > 0 && r.isAvailable(other.ID) && !slices.Contains(r.Planner.members, other.ID)
-			}) {
-				return node
-			}
-			return 0
-		case r.isAvailable(node) && !r.isDiskFull(node):
-			receivers = append(receivers, node)
-		}
-	}
-	if len(receivers) == 0 {
-		return 0
-	}
-	return findLeastLoaded(receivers, replicaCounts)
 }

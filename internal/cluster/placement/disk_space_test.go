@@ -122,6 +122,26 @@ func TestCopyToADiskThatFillsGetsAnotherReceiver(t *testing.T) {
 	}
 }
 
+func TestCopyToASilentNodeGetsAnotherReceiver(t *testing.T) {
+	const leaving, silent, other = 3, 6, 9
+	m := newModel(t, 9, 240, 0)
+	m.requireNoError(m.setNodeState(leaving, directory.NodeDecommissioning))
+	m.directory, m.downNodes = m.directory.MakeSuccessor(), []kv.NodeID{silent}
+	system := &m.directory.Groups[kv.SystemGroupID]
+	system.Replicas = []kv.ReplicaID{system.FindReplica(1), system.FindReplica(2), kv.MakeReplicaID(silent, m.directory.Version)}
+	for _, expected := range []kv.NodeID{silent, other} {
+		for range 4 {
+			m.now += roundInterval
+			next, err := m.planner.Plan(m.takeLoadReport(), nil, m.now)
+			m.requireNoError(err)
+			m.directory = cmp.Or(next, m.directory)
+		}
+		if replicas := m.directory.Groups[kv.SystemGroupID].Replicas; !hasNode(replicas, expected) {
+			t.Fatalf("replicas=%v after %v, expected one on node %d", replicas, m.now, expected)
+		}
+	}
+}
+
 func TestDrainIsRefusedIfItWouldLeaveNoMajorityForPuts(t *testing.T) {
 	const drained = 1
 	for _, test := range []struct {

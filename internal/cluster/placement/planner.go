@@ -25,6 +25,8 @@ type Planner struct {
 	merges map[kv.GroupID]*merge
 	// fullDisks has the nodes whose latest report shows a full disk.
 	fullDisks map[kv.NodeID]fullDisk
+	// silentSince has the nodes without a report, and the time of the first round that lacked it.
+	silentSince map[kv.NodeID]time.Duration
 	// overloadedSince is when the load became uneven, or zero.
 	overloadedSince time.Duration
 	// hotRangeSince is when a scatter became due, or zero.
@@ -60,6 +62,7 @@ func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) 
 		p.merges, p.fullDisks = map[kv.GroupID]*merge{}, map[kv.NodeID]fullDisk{}
 	}
 	r.updateFullDisks()
+	r.updateSilentNodes()
 	r.excludeExhaustedNodes()
 	if members := r.listMembers(); !slices.Equal(members, p.members) {
 		p.members, p.membersSince, p.destinations = members, now, map[kv.GroupID]site{}

@@ -35,9 +35,7 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 	if !slices.Contains(health, HealthLost) {
 		return nil
 	}
-	replicaCounts, zones := countReplicas(current), newTopology(current, (*directory.Node).IsMember).members
-	minZoneSize := max(1, min(len(zones[0]), len(zones[1]), len(zones[2])))
-	maxReplicaCount := maxRepairFactor * max(current.CountDataGroups()+1, minZoneSize) / minZoneSize
+	replicaCounts, maxReplicaCount := countReplicas(current), computeMaxReplicaCount(current)
 	var next *directory.Directory
 	for _, group := range current.Groups {
 		position, liveCount := -1, 0
@@ -77,6 +75,12 @@ func ReplaceLostReplicas(current *directory.Directory, getHealth func(*directory
 		replicaCounts[target]++
 	}
 	return next
+}
+
+func computeMaxReplicaCount(d *directory.Directory) int {
+	zones := newTopology(d, (*directory.Node).IsMember).members
+	minZoneSize := max(1, min(len(zones[0]), len(zones[1]), len(zones[2])))
+	return maxRepairFactor * max(d.CountDataGroups()+1, minZoneSize) / minZoneSize
 }
 
 // chooseRepairTarget returns the live node of zone with the fewest replicas, an
