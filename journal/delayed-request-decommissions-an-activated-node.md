@@ -12,6 +12,3 @@ One version for all commands would make concurrent decommissions void each other
 **Test.** `TestDelayedPlacementRequestUndoesNoLaterCommand` fails without the fix.
 
 **Cost.** Each such command reads the layout first, and the directory has format 4. Programs on generated stubs get the check only if they set `observed_directory_version`.
-
-**Open.** The delayed request of an interrupted `restore` still closes the cluster. No later command supersedes it, only the clients' commits, which the system group does not see.
-A deadline would only shorten the window. `TestDelayedRequestOfAnInterruptedRestoreClosesNoClusterInUse` is the expected failure.

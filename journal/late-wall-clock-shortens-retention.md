@@ -11,6 +11,6 @@ replies, so a restarted node knows it too.
 
 Following the median of the zones was rejected by reasoning: two zones that disagree have no median, and the step would come with the third.
 
-**Cost.** After such a step, also that of one frozen machine, garbage stays longer by the skipped time, for one retention period. A step still shortens transaction deadlines, and the check of a new history hold still counts it.
+**Cost.** After such a step, also that of one frozen machine, garbage stays longer by the skipped time, for one retention period. A step still shortens transaction deadlines.
 
 **Test.** `TestCorrectionOfALateWallClockShortensNoRetention` failed before. The finder's script passes.

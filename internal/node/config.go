@@ -36,6 +36,8 @@ type Environment interface {
 
 // Config holds the parameters of a node. A zero size or count is the default.
 type Config struct {
+	// Address is the advertised address of this run, which the directory may not have yet.
+	Address     string
 	Environment Environment
 	Store       *mvcc.Store
 	Log         raftlog.Options

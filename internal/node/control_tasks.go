@@ -35,7 +35,7 @@ type controlTasks struct {
 func (c *controlLoop) createTasks(stored control.StoredDirectory) {
 	n := c.node
 	c.taskLoop = &control.Loop{
-		Context: c.context, Store: n.config.Store, Session: c.session, IsReady: n.IsReady, Post: c.post, HostCount: n.config.ShardCount,
+		Context: c.context, Address: n.config.Address, Store: n.config.Store, Session: c.session, IsReady: n.IsReady, Post: c.post, HostCount: n.config.ShardCount,
 		PostToHosts: func(task func(*replica.Host)) {
 			for _, s := range n.shards {
 				s.postToHost(task)
@@ -100,7 +100,7 @@ func (c *controlLoop) respondToLoadReportRequest(from kv.NodeID, request *wire.L
 	report.StoragePressure = c.node.liveness.GetStoragePressure(c.node.id)
 	visitShards(c.node.shards, func(s *shard) {
 		s.host.AddToReport(report)
-		report.IsCoordinating = report.IsCoordinating || !s.coordinator.IsIdle()
+		report.IsCoordinating = report.IsCoordinating || s.coordinator.HasUnfinishedRequests()
 	}, func() {
 		c.post(func() {
 			c.directoryCache.AddToReport(report)

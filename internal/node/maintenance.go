@@ -18,19 +18,30 @@ const maxRestoreClockLead = 10 * 365 * 24 * time.Hour
 
 // HoldHistory keeps timestamp readable for duration. Zero releases the hold.
 func (n *Node) HoldHistory(id uint64, timestamp hlc.Timestamp, duration time.Duration, done func(*parakvv1.Error)) {
-	hold := directory.HistoryHold{ID: id, Timestamp: timestamp, ExpiresAt: n.clock.Peek().Add(duration)}
+	hold := directory.HistoryHold{ID: id, Timestamp: timestamp, ExpiresAt: n.clock.Peek().Add(duration), Duration: duration}
 	n.changeMaintenance(n.control.directoryCache.EditHistoryHolds, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
-		return current.ReplaceHistoryHold(hold, n.clock.Now())
+		return current.ReplaceHistoryHold(hold, n.clock.Now(), n.liveness.GetClockStep())
 	}, done)
 }
 
 // SetRestore closes the cluster for a restore, or opens it. It advances the clock
 // above minClusterTime first, so a node that receives the change observes that too.
 func (n *Node) SetRestore(restoreID uint64, isClosed bool, minClusterTime hlc.Timestamp, done func(*parakvv1.Error)) {
+	n.SetRestoreAfter(0, restoreID, isClosed, minClusterTime, done)
+}
+
+// SetRestoreAfter is SetRestore with the precondition of directory.Directory.RecordCommand.
+func (n *Node) SetRestoreAfter(observedVersion, restoreID uint64, isClosed bool, minClusterTime hlc.Timestamp, done func(*parakvv1.Error)) {
 	n.changeMaintenance(n.control.directoryCache.EditDirectory, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
 		next, failure := current.SetRestore(restoreID, isClosed, max(n.clock.Now(), minClusterTime))
-		if failure != nil || (!isClosed && current.Maintenance.RestoreID == 0) {
-			return next, failure
+		if failure != nil {
+			return nil, failure
+		}
+		if err := next.RecordCommand(directory.RestoreSubject, observedVersion); err != nil {
+			return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT, "%v", err)
+		}
+		if !isClosed && current.Maintenance.RestoreID == 0 {
+			return next, nil
 		}
 		limit := hlc.MakeTimestamp(uint64(n.environment.ReadWallClock().Add(maxRestoreClockLead).UnixMicro()), 0)
 		if minClusterTime > max(limit, n.clock.Peek()) {

@@ -37,6 +37,9 @@ func newShard(n *Node, index int) *shard {
 	s.loop = newLoop(n, index, s)
 	s.requests.controller = admission.NewController[*Submission](max(n.config.MaxActiveRequests/n.config.ShardCount, 1))
 	s.requests.laterSteps = map[string][]*Submission{}
+	s.context.RefreshDirectory = func(done func(error)) {
+		n.RefreshDirectory(func(err error) { s.post(func() { done(err) }) })
+	}
 	s.resolver = recovery.NewResolver(s.context, s.router)
 	// A transaction stays with its coordinator after the response, until it is resolved.
 	s.coordinator = coordinator.New(s.context, s.router, s.resolver, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, n.memoryBudget)

@@ -115,11 +115,12 @@ func (s *adminService) AbandonNode(ctx context.Context, request *parakvv1.Abando
 	if err != nil {
 		return nil, err
 	}
-	start := d.node.AbandonNode
-	if request.Prepare {
-		start = d.node.PrepareAbandonment
+	// The second call prepares again, because it may arrive after the preparation has expired and the node has returned.
+	id := kv.NodeID(request.NodeId)
+	rejection, err := frontend.WaitForCallback(ctx, d.backend, func(done func(error)) { d.node.PrepareAbandonment(id, done) })
+	if !request.Prepare && rejection == nil && err == nil {
+		rejection, err = frontend.WaitForCallback(ctx, d.backend, func(done func(error)) { d.node.AbandonNode(id, done) })
 	}
-	rejection, err := frontend.WaitForCallback(ctx, d.backend, func(done func(error)) { start(kv.NodeID(request.NodeId), done) })
 	if rejection != nil {
 		return nil, status.Error(codes.FailedPrecondition, rejection.Error())
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/server/frontend"
@@ -57,21 +59,56 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 	} else if failure != nil {
 		return nil, frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", failure))
 	}
-	state := &d.node.GetDirectory().Maintenance
-	return &parakvv1.GetRestoreResponse{RestoreId: state.RestoreID, EndedRestoreId: state.EndedRestoreID}, nil
+	current := d.node.GetDirectory()
+	return &parakvv1.GetRestoreResponse{RestoreId: current.Maintenance.RestoreID, EndedRestoreId: current.Maintenance.EndedRestoreID, DirectoryVersion: current.Version}, nil
 }
 
 func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetRestoreRequest) (*parakvv1.SetRestoreResponse, error) {
 	if request.RestoreId == 0 {
 		return nil, frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "restore_id is 0"))
 	}
-	return &parakvv1.SetRestoreResponse{}, s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
-		if clusterID := d.node.GetDirectory().ClusterID; clusterID != request.ClusterId {
-			done(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "cluster_id=%016x, but this is cluster %016x", request.ClusterId, clusterID))
-			return
+	d, err := s.server.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	if clusterID := d.node.GetDirectory().ClusterID; clusterID != request.ClusterId {
+		return nil, frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "cluster_id=%016x, but this is cluster %016x", request.ClusterId, clusterID))
+	}
+	if request.Closed {
+		if err := s.requireClosedOrEmpty(ctx, d); err != nil {
+			return nil, err
 		}
-		d.node.SetRestore(request.RestoreId, request.Closed, hlc.Timestamp(request.MinClusterTime), done)
+	}
+	return &parakvv1.SetRestoreResponse{}, s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
+		d.node.SetRestoreAfter(request.ObservedDirectoryVersion, request.RestoreId, request.Closed, hlc.Timestamp(request.MinClusterTime), done)
 	})
+}
+
+// requireClosedOrEmpty repeats the check of `parakv restore`, because clients may have begun to use
+// the cluster while its request was in transit.
+func (s *bulkService) requireClosedOrEmpty(ctx context.Context, d *driver) error {
+	if state, err := s.GetRestore(ctx, nil); err != nil || state.RestoreId != 0 {
+		return err
+	}
+	for pageToken := []byte(nil); ; {
+		request := &parakvv1.Request{
+			TimeoutMicroseconds: frontend.GetTimeoutMicroseconds(ctx), Body: &parakvv1.Request_Scan{Scan: &parakvv1.ScanRequest{Limit: 1, PageToken: pageToken}},
+		}
+		response, err := frontend.WaitForCallback(ctx, d.backend, func(respond func(*parakvv1.Response)) {
+			d.node.Submit(request, func(response *parakvv1.Response) { respond(proto.CloneOf(response)) })
+		})
+		switch pageToken = response.GetScan().GetNextPageToken(); {
+		case err != nil:
+			return err
+		case response.GetError() != nil:
+			return frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the scan for rows failed: %s", response.GetError().Message))
+		case len(response.GetScan().GetRows()) > 0:
+			return frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED,
+				"a restore needs an empty cluster, but this one has key=%.80q", response.GetScan().Rows[0].Key))
+		case len(pageToken) == 0:
+			return nil
+		}
+	}
 }
 
 func (s *bulkService) runChange(ctx context.Context, start func(*driver, func(*parakvv1.Error))) error {

@@ -62,3 +62,13 @@ func TestDelayedPlacementRequestUndoesNoLaterCommand(t *testing.T) {
 		t.Fatalf("layout=%v error=%v, expected paused placement and a draining node 1", layout, err)
 	}
 }
+
+func TestDelayedAbandonmentSparesANodeThatHasReturned(t *testing.T) {
+	cluster := servertest.StartCluster(t, servertest.Options{})
+	var pool adminclient.Pool
+	defer pool.Close()
+	connection, err := pool.GetConnection(cluster.Endpoints[0])
+	requireNoError(t, err)
+	admin, runningID := parakvv1.NewAdminClient(connection), pool.GetStatuses(t.Context(), cluster.Endpoints[1:2])[0].GetNodeId()
+	requireCode(t, getError(admin.AbandonNode(t.Context(), &parakvv1.AbandonNodeRequest{NodeId: runningID})), codes.FailedPrecondition)
+}

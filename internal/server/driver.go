@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lemonfield-pay/parakv/internal/base/affinity"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -81,6 +82,7 @@ func openDriver(ctx context.Context, config Config, address string, pins map[int
 		logPath := dataDirectory(config.DataDirectory).getLogPath()
 		readLogDiskUsage := func() (vfs.DiskUsage, error) { return cmp.Or(config.FS, vfs.Default).GetDiskUsage(logPath) }
 		d.node, err = node.Open(node.Config{
+			Address:        address,
 			Environment:    d,
 			Store:          store,
 			Log:            raftlog.Options{Directory: logPath, FS: config.FS, PreferDirectIO: true, HostAddress: address, ReadDiskUsage: readLogDiskUsage},

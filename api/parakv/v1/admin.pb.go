@@ -7,11 +7,12 @@
 package parakvv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -932,7 +933,7 @@ func (*TransferLeaseResponse) Descriptor() ([]byte, []int) {
 type AbandonNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Only drops the node's messages for 5 seconds, and fails if it sends heartbeats.
+	// Only drops the node's messages for 5 seconds. With or without it, the call fails if the node sends heartbeats.
 	Prepare       bool `protobuf:"varint,2,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

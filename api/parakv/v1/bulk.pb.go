@@ -7,11 +7,12 @@
 package parakvv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -312,9 +313,10 @@ type GetRestoreResponse struct {
 	// Zero if the cluster is open.
 	RestoreId uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// The last restore that was finished or abandoned, or zero.
-	EndedRestoreId uint64 `protobuf:"fixed64,2,opt,name=ended_restore_id,json=endedRestoreId,proto3" json:"ended_restore_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	EndedRestoreId   uint64 `protobuf:"fixed64,2,opt,name=ended_restore_id,json=endedRestoreId,proto3" json:"ended_restore_id,omitempty"`
+	DirectoryVersion uint64 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetRestoreResponse) Reset() {
@@ -361,6 +363,13 @@ func (x *GetRestoreResponse) GetEndedRestoreId() uint64 {
 	return 0
 }
 
+func (x *GetRestoreResponse) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
 type SetRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Not zero. The call fails while the cluster is closed for another ID.
@@ -373,8 +382,10 @@ type SetRestoreRequest struct {
 	// timestamp of the backup. To open, pass a timestamp at or above every commit of
 	// the restore; reads below it then fail with HISTORY_EXPIRED.
 	MinClusterTime uint64 `protobuf:"varint,4,opt,name=min_cluster_time,json=minClusterTime,proto3" json:"min_cluster_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From GetRestore. Unless it is zero, the call fails with ABORTED if another SetRestore has followed that version.
+	ObservedDirectoryVersion uint64 `protobuf:"varint,5,opt,name=observed_directory_version,json=observedDirectoryVersion,proto3" json:"observed_directory_version,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *SetRestoreRequest) Reset() {
@@ -435,6 +446,13 @@ func (x *SetRestoreRequest) GetMinClusterTime() uint64 {
 	return 0
 }
 
+func (x *SetRestoreRequest) GetObservedDirectoryVersion() uint64 {
+	if x != nil {
+		return x.ObservedDirectoryVersion
+	}
+	return 0
+}
+
 type SetRestoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -491,18 +509,20 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\x123\n" +
 	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\"\x15\n" +
 	"\x13HoldHistoryResponse\"\x13\n" +
-	"\x11GetRestoreRequest\"]\n" +
+	"\x11GetRestoreRequest\"\x8a\x01\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12(\n" +
-	"\x10ended_restore_id\x18\x02 \x01(\x06R\x0eendedRestoreId\"\x93\x01\n" +
+	"\x10ended_restore_id\x18\x02 \x01(\x06R\x0eendedRestoreId\x12+\n" +
+	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\"\xd1\x01\n" +
 	"\x11SetRestoreRequest\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12(\n" +
-	"\x10min_cluster_time\x18\x04 \x01(\x04R\x0eminClusterTime\"\x14\n" +
+	"\x10min_cluster_time\x18\x04 \x01(\x04R\x0eminClusterTime\x12<\n" +
+	"\x1aobserved_directory_version\x18\x05 \x01(\x04R\x18observedDirectoryVersion\"\x14\n" +
 	"\x12SetRestoreResponse2\xb5\x02\n" +
 	"\x04Bulk\x12I\n" +
 	"\n" +

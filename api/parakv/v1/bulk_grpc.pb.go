@@ -8,6 +8,7 @@ package parakvv1
 
 import (
 	context "context"
+
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -39,7 +40,7 @@ type BulkClient interface {
 	HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error)
 	// GetRestore returns the restore for which this node refuses other clients.
 	GetRestore(ctx context.Context, in *GetRestoreRequest, opts ...grpc.CallOption) (*GetRestoreResponse, error)
-	// SetRestore closes the cluster for a restore, or opens it again.
+	// SetRestore closes an empty cluster for a restore, or opens it again.
 	SetRestore(ctx context.Context, in *SetRestoreRequest, opts ...grpc.CallOption) (*SetRestoreResponse, error)
 }
 
@@ -105,7 +106,7 @@ type BulkServer interface {
 	HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error)
 	// GetRestore returns the restore for which this node refuses other clients.
 	GetRestore(context.Context, *GetRestoreRequest) (*GetRestoreResponse, error)
-	// SetRestore closes the cluster for a restore, or opens it again.
+	// SetRestore closes an empty cluster for a restore, or opens it again.
 	SetRestore(context.Context, *SetRestoreRequest) (*SetRestoreResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }

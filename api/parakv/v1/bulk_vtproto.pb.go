@@ -7,9 +7,10 @@ package parakvv1
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	io "io"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
 )
 
 const (
@@ -301,6 +302,11 @@ func (m *GetRestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryVersion))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.EndedRestoreId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndedRestoreId))
@@ -345,6 +351,11 @@ func (m *SetRestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ObservedDirectoryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedDirectoryVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.MinClusterTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinClusterTime))
@@ -511,6 +522,9 @@ func (m *GetRestoreResponse) SizeVT() (n int) {
 	if m.EndedRestoreId != 0 {
 		n += 9
 	}
+	if m.DirectoryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -532,6 +546,9 @@ func (m *SetRestoreRequest) SizeVT() (n int) {
 	}
 	if m.MinClusterTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinClusterTime))
+	}
+	if m.ObservedDirectoryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedDirectoryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1105,6 +1122,25 @@ func (m *GetRestoreResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EndedRestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryVersion", wireType)
+			}
+			m.DirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1211,6 +1247,25 @@ func (m *SetRestoreRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinClusterTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedDirectoryVersion", wireType)
+			}
+			m.ObservedDirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1837,6 +1892,25 @@ func (m *GetRestoreResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EndedRestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryVersion", wireType)
+			}
+			m.DirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1943,6 +2017,25 @@ func (m *SetRestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinClusterTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedDirectoryVersion", wireType)
+			}
+			m.ObservedDirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

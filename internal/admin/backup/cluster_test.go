@@ -46,6 +46,16 @@ func startCluster(t *testing.T, options servertest.Options) testCluster {
 	return testCluster{cluster, t, nodes}
 }
 
+func (c testCluster) connectAsRestore(id ID) testCluster {
+	c.t.Helper()
+	config := c.Config
+	config.Client.RestoreID = uint64(id)
+	admitted, err := bulk.Connect(c.t.Context(), config)
+	testcheck.RequireNoError(c.t, err)
+	c.t.Cleanup(func() { admitted.Close() })
+	return testCluster{Cluster: admitted, t: c.t}
+}
+
 func makeRandomRows(rowCount int) map[string]string {
 	random, rows := rand.New(rand.NewPCG(1, 2)), map[string]string{}
 	for index := range rowCount {
@@ -312,15 +322,11 @@ func TestRestoreNeitherOverwritesNorAcceptsARowOfAnotherClient(t *testing.T) {
 	saved := source.createBackup(t.TempDir())
 	for key, expected := range map[string]string{"a": "already exists with another value", "b": `it has the additional key="b"`} {
 		target := startCluster(t, servertest.Options{})
-		config := target.Config
-		config.Client.RestoreID = uint64(saved.BackupID)
-		admitted, err := bulk.Connect(t.Context(), config)
-		testcheck.RequireNoError(t, err)
-		defer admitted.Close()
-		writeOnce := sync.OnceFunc(func() { testCluster{Cluster: admitted, t: t}.putRows(map[string]string{key: "other"}) })
+		admitted := target.connectAsRestore(saved.BackupID)
+		writeOnce := sync.OnceFunc(func() { admitted.putRows(map[string]string{key: "other"}) })
 		target.OnProgress = func(bulk.Progress) { writeOnce() }
 		testcheck.CheckErrorText(t, saved.Restore(t.Context(), target.Cluster), expected)
-		err = saved.Restore(t.Context(), target.Cluster)
+		err := saved.Restore(t.Context(), target.Cluster)
 		testcheck.CheckErrorText(t, err, "the cluster differs from the backup")
 		testcheck.CheckErrorText(t, err, "the cluster refuses clients")
 
@@ -338,8 +344,8 @@ func TestResumedRestoreWritesNothingBesideARowOfAnotherClient(t *testing.T) {
 	source, target := startCluster(t, servertest.Options{}), startCluster(t, servertest.Options{})
 	source.putRows(makeRandomRows(3000))
 	saved, foreign := source.createBackup(t.TempDir()), map[string]string{"\xff\xff\xff": "other"}
-	target.putRows(foreign)
 	testcheck.RequireNoError(t, target.SetRestore(t.Context(), uint64(saved.BackupID), true, 0))
+	target.connectAsRestore(saved.BackupID).putRows(foreign)
 	target.Parallelism = 1
 	testcheck.CheckErrorText(t, saved.Restore(t.Context(), target.Cluster), "it has the additional key=")
 	_, err := AbandonRestore(t.Context(), target.Cluster)

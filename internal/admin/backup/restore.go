@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
@@ -27,7 +28,7 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster) error {
 	if err != nil {
 		return err
 	}
-	isResumed := state.RestoreId != 0
+	isResumed, scanStartedAt := state.RestoreId != 0, time.Now()
 	if !isResumed {
 		// A cluster that is in use must not be closed, even for a moment.
 		hasRows, err := checkForRows(ctx, cluster)
@@ -41,7 +42,10 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster) error {
 			return err
 		}
 	}
-	if err := cluster.SetRestore(ctx, uint64(s.BackupID), true, s.SnapshotTimestamp); err != nil {
+	if err := cluster.CloseForRestore(ctx, uint64(s.BackupID), s.SnapshotTimestamp, time.Since(scanStartedAt)); err != nil {
+		if ctx.Err() != nil || errors.Is(err, client.ErrUnavailable) {
+			return s.describeFailure(ctx, cluster, err)
+		}
 		return err
 	}
 	watched, stopWatching := s.watchRestore(ctx, cluster)

@@ -38,7 +38,7 @@ func (s *Source) watchRestore(ctx context.Context, cluster *bulk.Cluster) (_ con
 	}
 }
 
-// describeFailure adds the present state of the cluster to the error of a restore that had closed it.
+// describeFailure adds the present state of the cluster to the error of a restore that may have closed it.
 func (s *Source) describeFailure(ctx context.Context, cluster *bulk.Cluster, failure error) error {
 	if errors.Is(context.Cause(ctx), errSuperseded) {
 		return errSuperseded

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,13 +19,17 @@ import (
 // callAnyNode repeats an idempotent call on one node after another, until it
 // succeeds, fails permanently or reaches the request timeout.
 func (c *Cluster) callAnyNode(ctx context.Context, call func(context.Context, parakvv1.BulkClient) error) error {
+	return c.callAnyNodeWithin(ctx, nodeTimeout, call)
+}
+
+func (c *Cluster) callAnyNodeWithin(ctx context.Context, attemptTimeout time.Duration, call func(context.Context, parakvv1.BulkClient) error) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Client.RequestTimeout)
 	defer cancel()
 	rejections := adminclient.TLSRejections{}
 	for {
 		addresses := c.listAddresses()
 		address := addresses[0]
-		err := c.callNode(ctx, address, call)
+		err := c.callNode(ctx, attemptTimeout, address, call)
 		if code := status.Code(err); code != codes.Aborted && code != codes.Unavailable && code != codes.DeadlineExceeded &&
 			!rejections.RecordIfMinority(address, err, len(addresses)) {
 			return convertStatus(err)
@@ -36,12 +41,12 @@ func (c *Cluster) callAnyNode(ctx context.Context, call func(context.Context, pa
 	}
 }
 
-func (c *Cluster) callNode(ctx context.Context, address string, call func(context.Context, parakvv1.BulkClient) error) error {
+func (c *Cluster) callNode(ctx context.Context, timeout time.Duration, address string, call func(context.Context, parakvv1.BulkClient) error) error {
 	connection, err := c.Pool.GetConnection(address)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return call(ctx, parakvv1.NewBulkClient(connection))
 }

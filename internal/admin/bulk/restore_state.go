@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"sync"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
@@ -21,8 +22,24 @@ func (c *Cluster) GetRestoreState(ctx context.Context) (state *parakvv1.GetResto
 // SetRestore closes the cluster for a restore or opens it, and waits until the
 // nodes that respond have learned of that. The cluster time advances above minClusterTime.
 func (c *Cluster) SetRestore(ctx context.Context, restoreID uint64, isClosed bool, minClusterTime client.Timestamp) error {
-	if err := c.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) error {
-		_, err := node.SetRestore(ctx, &parakvv1.SetRestoreRequest{RestoreId: restoreID, Closed: isClosed, ClusterId: c.ID, MinClusterTime: uint64(minClusterTime)})
+	return c.setRestoreWithin(ctx, nodeTimeout, restoreID, isClosed, minClusterTime)
+}
+
+// CloseForRestore is SetRestore for a cluster that took scanDuration to be found empty. The node
+// repeats that scan, which is slow over many deleted rows.
+func (c *Cluster) CloseForRestore(ctx context.Context, restoreID uint64, minClusterTime client.Timestamp, scanDuration time.Duration) error {
+	return c.setRestoreWithin(ctx, nodeTimeout+2*scanDuration, restoreID, true, minClusterTime)
+}
+
+func (c *Cluster) setRestoreWithin(ctx context.Context, attemptTimeout time.Duration, restoreID uint64, isClosed bool, minClusterTime client.Timestamp) error {
+	if err := c.callAnyNodeWithin(ctx, attemptTimeout, func(ctx context.Context, node parakvv1.BulkClient) error {
+		state, err := node.GetRestore(ctx, &parakvv1.GetRestoreRequest{})
+		if err != nil {
+			return err
+		}
+		_, err = node.SetRestore(ctx, &parakvv1.SetRestoreRequest{
+			RestoreId: restoreID, Closed: isClosed, ClusterId: c.ID, MinClusterTime: uint64(minClusterTime), ObservedDirectoryVersion: state.DirectoryVersion,
+		})
 		return err
 	}); err != nil {
 		return err
@@ -31,7 +48,7 @@ func (c *Cluster) SetRestore(ctx context.Context, restoreID uint64, isClosed boo
 	for _, address := range c.listAddresses() {
 		group.Go(func() {
 			// A node that fails here learns the state from its next heartbeat.
-			_ = c.callNode(ctx, address, func(ctx context.Context, node parakvv1.BulkClient) error {
+			_ = c.callNode(ctx, nodeTimeout, address, func(ctx context.Context, node parakvv1.BulkClient) error {
 				for {
 					response, err := node.GetRestore(ctx, &parakvv1.GetRestoreRequest{})
 					if err != nil || (response.RestoreId == restoreID) == isClosed {

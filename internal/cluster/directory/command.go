@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -15,7 +16,10 @@ var ErrCommandSuperseded = errors.New("another command has run since the request
 // SettingsSubject is the Command.Subject of the placement settings.
 const SettingsSubject kv.NodeID = 0
 
-// Command is an operator's latest change of Subject, which is a node or SettingsSubject.
+// RestoreSubject is the Command.Subject of the restore state.
+const RestoreSubject kv.NodeID = hlc.MaxNodeID + 1
+
+// Command is an operator's latest change of Subject, which is a node, SettingsSubject or RestoreSubject.
 type Command struct {
 	Subject kv.NodeID
 	Version uint64
@@ -36,4 +40,12 @@ func (d *Directory) RecordCommand(subject kv.NodeID, observedVersion uint64) err
 	}
 	d.Commands = append(slices.DeleteFunc(slices.Clone(d.Commands), hasSubject), Command{Subject: subject, Version: d.Version})
 	return nil
+}
+
+// HasCommandOf reports whether d has the command that proposed records, if any, or a later one for its subject.
+func (d *Directory) HasCommandOf(proposed *Directory) bool {
+	index := slices.IndexFunc(proposed.Commands, func(command Command) bool { return command.Version == proposed.Version })
+	return index < 0 || slices.ContainsFunc(d.Commands, func(command Command) bool {
+		return command.Subject == proposed.Commands[index].Subject && command.Version >= proposed.Version
+	})
 }

@@ -31,6 +31,12 @@ type Maintenance struct {
 type HistoryHold struct {
 	ID                   uint64
 	Timestamp, ExpiresAt hlc.Timestamp
+	// Duration is the time from the latest renewal to ExpiresAt. It is zero before format 4.
+	Duration time.Duration
+}
+
+func (h HistoryHold) isExpired(now hlc.Timestamp, step hlc.Step) bool {
+	return h.ExpiresAt <= step.DiscountTime(now, h.Duration)
 }
 
 func (m *Maintenance) code(c *codec.Codec, version uint8) {
@@ -38,6 +44,9 @@ func (m *Maintenance) code(c *codec.Codec, version uint8) {
 		codec.Fixed(c, &hold.ID)
 		codec.Fixed(c, &hold.Timestamp)
 		codec.Fixed(c, &hold.ExpiresAt)
+		if version >= 4 {
+			codec.Int(c, &hold.Duration)
+		}
 	})
 	codec.Fixed(c, &m.RestoreID)
 	codec.Fixed(c, &m.EndedRestoreID)
@@ -55,11 +64,11 @@ func (m *Maintenance) IsEqual(other *Maintenance) bool {
 		slices.Equal(m.HistoryHolds, other.HistoryHolds)
 }
 
-// GetHistoryHorizon returns the lowest timestamp that must be readable at now.
-func (d *Directory) GetHistoryHorizon(now hlc.Timestamp) hlc.Timestamp {
-	horizon := subtractRetention(now, d.Settings.HistoryRetention)
+// GetHistoryHorizon returns the lowest timestamp that must be readable at now. The time that step skipped does not count.
+func (d *Directory) GetHistoryHorizon(now hlc.Timestamp, step hlc.Step) hlc.Timestamp {
+	horizon := subtractRetention(step.DiscountTime(now, d.Settings.HistoryRetention), d.Settings.HistoryRetention)
 	for _, hold := range d.Maintenance.HistoryHolds {
-		if hold.ExpiresAt > now {
+		if !hold.isExpired(now, step) {
 			horizon = min(horizon, hold.Timestamp)
 		}
 	}
@@ -79,7 +88,7 @@ func subtractRetention(now hlc.Timestamp, retention time.Duration) hlc.Timestamp
 	return now.Add(-retention)
 }
 
-// NewHistoryExpiredError returns the error for a timestamp below GetHistoryHorizon(now).
+// NewHistoryExpiredError returns the error for a timestamp below GetHistoryHorizon.
 func (d *Directory) NewHistoryExpiredError(timestamp, now hlc.Timestamp) *parakvv1.Error {
 	if timestamp < d.Maintenance.HistoryStart {
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED,
@@ -92,13 +101,13 @@ func (d *Directory) NewHistoryExpiredError(timestamp, now hlc.Timestamp) *parakv
 
 // ReplaceHistoryHold returns a successor that has hold instead of any with its ID,
 // and no expired hold. An expired hold therefore releases its ID.
-func (d *Directory) ReplaceHistoryHold(hold HistoryHold, now hlc.Timestamp) (*Directory, *parakvv1.Error) {
+func (d *Directory) ReplaceHistoryHold(hold HistoryHold, now hlc.Timestamp, step hlc.Step) (*Directory, *parakvv1.Error) {
 	next := d.MakeSuccessor()
 	holds := slices.DeleteFunc(slices.Clone(d.Maintenance.HistoryHolds), func(other HistoryHold) bool {
-		return other.ID == hold.ID || other.ExpiresAt <= now
+		return other.ID == hold.ID || other.isExpired(now, step)
 	})
-	if hold.ExpiresAt > now {
-		if hold.Timestamp < d.GetHistoryHorizon(now) {
+	if !hold.isExpired(now, step) {
+		if hold.Timestamp < d.GetHistoryHorizon(now, step) {
 			return nil, d.NewHistoryExpiredError(hold.Timestamp, now)
 		}
 		holds = append(holds, hold)

@@ -12,11 +12,11 @@ func TestHistoryHoldLowersTheHorizonUntilItExpiresOrIsReleased(t *testing.T) {
 	start := hlc.Timestamp(0).Add(100 * time.Hour)
 	initial := &Directory{Settings: Settings{HistoryRetention: time.Hour}}
 	hold := HistoryHold{ID: 7, Timestamp: start, ExpiresAt: start.Add(5 * time.Hour)}
-	held, failure := initial.ReplaceHistoryHold(hold, start)
+	held, failure := initial.ReplaceHistoryHold(hold, start, hlc.Step{})
 	if failure != nil {
 		t.Fatal(failure)
 	}
-	released, _ := held.ReplaceHistoryHold(HistoryHold{ID: 7}, start)
+	released, _ := held.ReplaceHistoryHold(HistoryHold{ID: 7}, start, hlc.Step{})
 	for _, test := range []struct {
 		name          string
 		directory     *Directory
@@ -28,15 +28,15 @@ func TestHistoryHoldLowersTheHorizonUntilItExpiresOrIsReleased(t *testing.T) {
 		{"expired", held, 5 * time.Hour, 4 * time.Hour},
 		{"released", released, 3 * time.Hour, 2 * time.Hour},
 	} {
-		if horizon := test.directory.GetHistoryHorizon(start.Add(test.now)).Sub(start); horizon != test.expected {
+		if horizon := test.directory.GetHistoryHorizon(start.Add(test.now), hlc.Step{}).Sub(start); horizon != test.expected {
 			t.Errorf("%s: horizon=%v, expected %v", test.name, horizon, test.expected)
 		}
 	}
 	hold.ExpiresAt = start.Add(10 * time.Hour)
-	if _, failure := held.ReplaceHistoryHold(hold, start.Add(4*time.Hour)); failure != nil {
+	if _, failure := held.ReplaceHistoryHold(hold, start.Add(4*time.Hour), hlc.Step{}); failure != nil {
 		t.Errorf("renewal before the expiry: %v", failure)
 	}
-	if _, failure := held.ReplaceHistoryHold(hold, start.Add(6*time.Hour)); failure.GetReason() != parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED {
+	if _, failure := held.ReplaceHistoryHold(hold, start.Add(6*time.Hour), hlc.Step{}); failure.GetReason() != parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED {
 		t.Errorf("renewal after the expiry: failure=%v, expected HISTORY_EXPIRED", failure)
 	}
 }
@@ -45,7 +45,7 @@ func TestHistoryHoldsAreLimited(t *testing.T) {
 	d := &Directory{}
 	for id := range uint64(maxHistoryHoldCount + 1) {
 		var failure *parakvv1.Error
-		if d, failure = d.ReplaceHistoryHold(HistoryHold{ID: id, Timestamp: 1, ExpiresAt: 2}, 1); (failure != nil) != (id == maxHistoryHoldCount) {
+		if d, failure = d.ReplaceHistoryHold(HistoryHold{ID: id, Timestamp: 1, ExpiresAt: 2}, 1, hlc.Step{}); (failure != nil) != (id == maxHistoryHoldCount) {
 			t.Fatalf("hold_id=%d: failure=%v", id, failure)
 		}
 	}

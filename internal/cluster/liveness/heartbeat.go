@@ -70,7 +70,11 @@ func (t *Tracker) iteratePeers() iter.Seq[*peer] {
 // SetDirectory must be called before Tick and after each change.
 func (t *Tracker) SetDirectory(d *directory.Directory) {
 	t.directory = d
-	t.stepDetector.setMaxRetention(max(d.Settings.HistoryRetention, d.Settings.OutcomeRetention))
+	maxRetention := max(d.Settings.HistoryRetention, d.Settings.OutcomeRetention)
+	for _, hold := range d.Maintenance.HistoryHolds {
+		maxRetention = max(maxRetention, hold.Duration)
+	}
+	t.stepDetector.setMaxRetention(maxRetention)
 }
 
 // Tick sends heartbeats and ends expired promises. It returns its next due time.

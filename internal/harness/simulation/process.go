@@ -121,6 +121,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		HostStorage:    hostStorage{p},
 	}
 	p.node, err = node.Open(node.Config{
+		Address:              p.host.address,
 		Environment:          p,
 		Store:                p.store,
 		Log:                  logOptions,

@@ -172,7 +172,7 @@ func (c *DirectoryCache) proposeEdit(edit Edit, hasEffect EffectCheck, changesHo
 			switch {
 			case !hasResponse:
 				done(c.newUnavailableError())
-			case hasEffect(c.loop.Directory, next):
+			case hasEffect(c.loop.Directory, next) && c.loop.Directory.HasCommandOf(next):
 				done(nil)
 			default:
 				attempt()

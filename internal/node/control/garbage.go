@@ -64,7 +64,7 @@ func (c *Collector) StartIfDue() {
 func (c *Collector) startCollection(now hlc.Timestamp, period time.Duration) {
 	d, step := c.loop.Directory, c.loop.Liveness.GetClockStep()
 	collection := c.loop.Store.StartCollection(
-		d.GetHistoryHorizon(step.DiscountTime(now, d.Settings.HistoryRetention)), d.GetOutcomeHorizon(step.DiscountTime(now, d.Settings.OutcomeRetention)))
+		d.GetHistoryHorizon(now, step), d.GetOutcomeHorizon(step.DiscountTime(now, d.Settings.OutcomeRetention)))
 	var owners []mvcc.CompleteSpans
 	pendingCount := c.loop.HostCount
 	c.loop.PostToHosts(func(host *replica.Host) {

@@ -10,7 +10,9 @@ import (
 // Loop is what every task may use of the control loop and its node.
 type Loop struct {
 	*eventloop.Context
-	Store *mvcc.Store
+	// Address is as in node.Config.
+	Address string
+	Store   *mvcc.Store
 	// Session belongs to the control loop.
 	Session *mvcc.Session
 	// IsReady reports whether the node serves requests.

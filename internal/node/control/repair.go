@@ -111,6 +111,12 @@ func (p *Placer) reinstateIfDisplaced() {
 	}
 	if p.loop.IsReady() && (wasWatchingAddress || !p.isWatchingAddress) {
 		next := placement.ReinstateNode(d, id, silentNodes...)
+		if d.FindNode(id).Address != p.loop.Address {
+			// The node has yet to register its move, and its previous address rightly belongs to another.
+			reinstated := *next.FindNode(id)
+			next = d.MakeSuccessor()
+			*next.FindNode(id) = reinstated
+		}
 		p.loop.Logger.Warn("another store joined at this node's address; reinstating this node", "directory_version", next.Version)
 		p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) {})
 	}

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // A node whose store has lost its rows still has its log and checkpoints. Its replicas
 // are log-only replicas: they vote, append and apply, but hold no lease and send no snapshot.
 // The node replaces itself once the leaders of all its groups approve at the same time.
-// A leader approves one voter at a time, and only while the other two are current.
+// A leader approves one voter at a time, and only while the other two are current and not draining.
 
 const (
 	replacementRequestInterval = 200 * time.Millisecond
@@ -113,6 +114,9 @@ func (r *Replica) canReplaceLogOnlyReplica(logOnlyReplica kv.ReplicaID) bool {
 		return false
 	}
 	return !slices.ContainsFunc(r.membership.Voters, func(id kv.ReplicaID) bool {
+		if node := r.context.Directory.FindNode(id.Node()); id != logOnlyReplica && node != nil && node.State == directory.NodeDraining {
+			return true // The operator may stop it at any moment.
+		}
 		// All groups prefer the lower node ID, so two log-only replicas do not wait for each other.
 		hasPriority := r.isKnownLogOnly(id) && id.Node() < logOnlyReplica.Node()
 		return id != r.id && id != logOnlyReplica && (hasPriority || !r.isHealthy(r.findFollower(id)))

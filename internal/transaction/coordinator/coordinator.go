@@ -256,6 +256,13 @@ func (c *Coordinator) runAfter(delay time.Duration, run func()) {
 // IsIdle reports whether Tick has nothing to do.
 func (c *Coordinator) IsIdle() bool { return len(c.transactionOrder) == 0 && len(c.timers) == 0 }
 
+// HasUnfinishedRequests is the opposite of IsIdle, except that it ignores the transactions that only keep their failure for a later step.
+func (c *Coordinator) HasUnfinishedRequests() bool {
+	return len(c.timers) > 0 || slices.ContainsFunc(c.transactionOrder, func(t orderedTransaction) bool {
+		return !t.getState().HasEnded() || !t.machine.IsReleased() || len(t.steps) > 0
+	})
+}
+
 // Tick enforces timeouts.
 func (c *Coordinator) Tick() {
 	clusterTime := c.context.Clock.Peek()

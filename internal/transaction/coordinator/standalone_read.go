@@ -10,6 +10,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
+// expiryConfirmationTimeout limits the wait of a read for the system group, which may have no majority.
+const expiryConfirmationTimeout = time.Second
+
 func (c *Coordinator) newStandaloneReader(deadline time.Duration, caller Caller) *reader {
 	r := &reader{Coordinator: c, calls: &router.CallSet{}, deadline: deadline}
 	r.onFailure = func(failure *parakvv1.Error) {
@@ -37,11 +40,34 @@ func (r *reader) awaitTimestamp(timestamp hlc.Timestamp, done func()) {
 	case timestamp > now:
 		r.runAfter(0, func() { r.awaitTimestamp(timestamp, done) })
 	case timestamp != 0 && r.isHistoryExpired(timestamp, now):
-		r.fail(r.context.Directory.NewHistoryExpiredError(timestamp, now))
+		r.confirmExpiry(timestamp, done)
 	default:
 		r.isHistorical = timestamp != 0
 		done()
 	}
+}
+
+// confirmExpiry fails the read only if a refreshed directory has no hold for timestamp. Without
+// one, it calls done, and each leaseholder rejects the read if it has collected that history.
+func (r *reader) confirmExpiry(timestamp hlc.Timestamp, done func()) {
+	deadline := r.context.Now + min(expiryConfirmationTimeout, (r.deadline-r.context.Now)/2)
+	isConclusive := timestamp < r.context.Directory.Maintenance.HistoryStart
+	if !isConclusive {
+		r.context.RefreshDirectory(func(err error) { isConclusive = err == nil })
+	}
+	var checkDirectory func()
+	checkDirectory = func() {
+		switch now := r.context.Clock.Peek(); {
+		case !isConclusive && r.context.Now < deadline:
+			r.runAfter(0, checkDirectory)
+		case isConclusive && r.isHistoryExpired(timestamp, now):
+			r.fail(r.context.Directory.NewHistoryExpiredError(timestamp, now))
+		default:
+			r.isHistorical = true
+			done()
+		}
+	}
+	checkDirectory()
 }
 
 func validateKeys(keys [][]byte) *parakvv1.Error {
@@ -143,5 +169,5 @@ func (c *Coordinator) serveOpenSnapshot(request *parakvv1.OpenSnapshotRequest, d
 
 func (r *reader) isHistoryExpired(timestamp, now hlc.Timestamp) bool {
 	d := r.context.Directory
-	return timestamp < d.GetHistoryHorizon(now) && timestamp < d.GetHistoryHorizon(r.context.Liveness.GetClockStep().DiscountTime(now, d.Settings.HistoryRetention))
+	return timestamp < d.GetHistoryHorizon(now, hlc.Step{}) && timestamp < d.GetHistoryHorizon(now, r.context.Liveness.GetClockStep())
 }

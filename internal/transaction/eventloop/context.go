@@ -34,6 +34,8 @@ type Context struct {
 	Send func(to kv.NodeID, envelope wire.Envelope)
 	// RequestRoutes asks for a Directory with the group's generation, which from has reported.
 	RequestRoutes func(from kv.NodeID, group kv.GroupID, generation kv.HandoverID)
+	// RefreshDirectory calls done on the loop, with nil once the node has every directory change that preceded the call.
+	RefreshDirectory func(done func(error))
 	// RunInBackground runs work off the loop and then done on the loop.
 	RunInBackground func(work, done func())
 

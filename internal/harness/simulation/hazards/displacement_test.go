@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -75,4 +76,16 @@ func TestStoresThatAlternateAtOneAddressLeaveOneMember(t *testing.T) {
 			return d.FindNode(returningID).IsMember() && !d.FindNode(absentID).IsMember()
 		})
 	}
+}
+
+func TestMovedNodeDisplacesNobodyAtItsPreviousAddress(t *testing.T) {
+	s := startScript(t)
+	movedID, successorID := s.cluster.Hosts[3].GetID(), s.cluster.Hosts[6].GetID()
+	s.editDirectory(func(next *directory.Directory) error {
+		moved := next.FindNode(movedID)
+		moved.State, moved.Address = directory.NodeDisplaced, next.FindNode(successorID).Address
+		return nil
+	})
+	s.waitUntil("the moved node is reinstated", func() bool { return s.cluster.GetLatestDirectory().FindNode(movedID).IsMember() })
+	requireEqual(s, "successor_state", s.cluster.GetLatestDirectory().FindNode(successorID).State, directory.NodeActive)
 }

@@ -137,3 +137,18 @@ func TestLogOnlyReplicaPassesTheLeadershipToAVoterWithRowGaps(t *testing.T) {
 	s.awaitReplacements(countReplaced, 1)
 	s.requireBalances(100, 111)
 }
+
+func TestLogOnlyReplicaVotesWhileAnotherVoterIsDrained(t *testing.T) {
+	s := startScript(t)
+	_, logOnlyHost, drained := s.getInitialMembers(bob)
+	s.drainHost(drained)
+	countReplaced := s.loseRows(logOnlyHost)
+	s.runFor(10 * time.Second)
+	requireEqual(s, "replaced_count", countReplaced(), 0)
+	crashHosts(drained)
+	s.runFor(quietPeriod)
+	s.commitBatch(makeTransfer(10)...)
+	s.restartHosts(drained)
+	s.awaitReplacements(countReplaced, 1)
+	s.requireBalances(90, 110)
+}

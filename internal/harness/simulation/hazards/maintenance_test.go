@@ -108,6 +108,46 @@ func TestNodeThatMissedAHistoryHoldKeepsTheHistory(t *testing.T) {
 	s.submitGetAt(timestamp, bob).requireRows("bob=held")
 }
 
+func TestCoordinatorThatMissedAHistoryHoldReportsNoExpiry(t *testing.T) {
+	for name, isSystemGroupReachable := range map[string]bool{"with the system group": true, "without it": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startScriptWithShortRetention(t)
+			timestamp := s.commitBatch(makePut(bob, "held"))
+			s.waitUntilConverged()
+			s.isolateDirectory(s.observer)
+			results := s.holdMessages(messages{to: s.observer, class: matchKinds(wire.KindDirectoryResult)})
+			failure := awaitCallback(s, func(done func(*parakvv1.Error)) { s.coordinator.GetNode().HoldHistory(1, timestamp, time.Hour, done) })
+			requireEqual(s, "failure", failure, nil)
+			s.commitBatch(makePut(bob, "later"))
+			s.runFor(3 * shortRetention)
+			if isSystemGroupReachable {
+				results.dropMessages()
+			}
+			s.submitGetAt(timestamp, bob).requireRows("bob=held")
+			s.submitGetAt(timestamp-1, bob).requireError(reasonHistoryExpired)
+		})
+	}
+}
+
+func TestStepOfClusterTimeEndsNoHistoryHold(t *testing.T) {
+	const duration = 20 * time.Second
+	s := startScriptWithShortRetention(t)
+	s.runFor(time.Second)
+	timestamp := s.commitBatch(makePut(bob, "held"))
+	renewHold := func() *parakvv1.Error {
+		return awaitCallback(s, func(done func(*parakvv1.Error)) { s.coordinator.GetNode().HoldHistory(1, timestamp, duration, done) })
+	}
+	requireEqual(s, "failure", renewHold(), nil)
+	s.setWallClockOffsets(time.Hour)
+	s.runFor(2 * time.Second)
+	requireBelow(s, "timestamp plus half of the step", timestamp.Add(time.Hour/2), s.commitBatch(makePut(bob, "later")))
+	s.runFor(duration / 2)
+	s.submitGetAt(timestamp, bob).requireRows("bob=held")
+	requireEqual(s, "renewal failure", renewHold(), nil)
+	s.runFor(duration + time.Second)
+	s.submitGetAt(timestamp, bob).requireError(reasonHistoryExpired)
+}
+
 func TestIsolatedNodeRejectsNoChangeFromItsCachedDirectory(t *testing.T) {
 	s := startScript(t)
 	s.partitionHost(s.coordinator, s.cluster.Hosts...)
