@@ -61,7 +61,7 @@ func (t *transaction) sendDecide(decision command.Decision) {
 	deadline, mayWait := t.context.Now+recordTimeout, !t.isResolutionUrgent
 	if t.getState() == commitstate.Deciding {
 		// A commit may be ambiguous only after lost contact, and the router ends the call if the group is unavailable.
-		deadline, mayWait = t.steps[0].deadline+parakvv1.MaxCommitOverrun, false
+		deadline, mayWait = max(t.steps[0].deadline, t.context.Now)+parakvv1.MaxCommitOverrun, false
 	}
 	t.decide.request = wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: decision, Record: t.record}, MayWait: mayWait}
 	t.decide.call = router.Call{Group: t.recordGroup, Request: &t.decide.request, Deadline: deadline, Handle: t.buffers.handleRecordOutcome, MayWait: mayWait}

@@ -94,7 +94,7 @@ func (c *Coordinator) rejectStep(meta *command.Transaction, encodedID []byte, s 
 	if c.rejectedSteps[id] = append(c.rejectedSteps[id], rejectedStep{respond: s.caller.Respond, failure: failure, needsOutcome: true}); len(c.rejectedSteps[id]) > 1 {
 		return
 	}
-	c.serveGetOutcome(&parakvv1.GetOutcomeRequest{TransactionId: encodedID}, s.deadline+parakvv1.MaxCommitOverrun, func(response *parakvv1.Response) {
+	c.serveGetOutcome(&parakvv1.GetOutcomeRequest{TransactionId: encodedID}, max(s.deadline, c.context.Now)+parakvv1.MaxCommitOverrun, func(response *parakvv1.Response) {
 		steps := c.rejectedSteps[id]
 		delete(c.rejectedSteps, id)
 		for _, rejected := range steps {

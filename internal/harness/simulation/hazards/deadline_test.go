@@ -119,3 +119,15 @@ func TestOutcomeQueryReportsAnUnavailableParticipantBeforeItsTimeout(t *testing.
 	s.runFor(time.Second)
 	transfer.queryOutcome().requireOutcome(parakvv1.Outcome_OUTCOME_COMMITTED)
 }
+
+func TestReadOnlyCommitLongPastItsClusterDeadlineIsNotAmbiguous(t *testing.T) {
+	s := startScript(t)
+	reader := s.beginTransaction(s.coordinator, alice)
+	reader.submitGet(alice).requireRows("alice=100")
+	decision := s.holdMessages(messages{class: decisions})
+	commit := &parakvv1.CommitTransaction{DeadlineMicroseconds: s.coordinator.GetNode().ReadClusterTime().Add(-2 * parakvv1.MaxCommitOverrun).Microseconds()}
+	response := reader.submitStep(&parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Commit{Commit: commit}})
+	response.requirePending()
+	decision.releaseMessages()
+	response.requireCommit()
+}
