@@ -14,4 +14,6 @@ So a retry survives further silences, and locks still go within a second. The ne
 **Tests.** `TestClientThatRepeatedlyMissesHeartbeatsCommitsItsRetry` and `TestGRPCClientThatIsRepeatedlySilentCommitsItsRetry` failed before the fix. The finder's script exits 0, with 24 of 24 commits.
 Through gRPC, whose goroutines each wait for the core, 6 of 9 transactions committed and the others reached their deadlines, as did 12 of 30 batches.
 
-**Cost.** For those 5 s, `for_update` has no effect, so the client's transactions on a hot key can conflict repeatedly.
+Against nodes of dec039d, which ignore silence, 3 of 10 reach their deadlines too, so that remainder is the client's lack of CPU time.
+
+**Cost.** For those 5 s, writes are not pipelined. The fix also ignored `for_update`, [which starved transactions](paused-client-starves-on-hot-key.md).

@@ -15,4 +15,7 @@ timestamps in a handover. A read also keeps its bound through a freeze that is c
 
 **Cost.** One more field in two peer messages, so the peer protocol has version 6.
 
-**Not covered.** The clock query of a snapshot or scan still starts again, because it names a group's generation and not its keys. So does any read after a lease move.
+**The same mistake** was in the clock queries of snapshots and scans. A moved query is now repeated with its bound, for the ranges that the earlier directory gave its group.
+`TestWaitingSnapshotIgnoresLaterLocksAfterAHandover` failed before that, and `TestSnapshotIncludesAnUnresolvedCommitThatAHandoverMoves` checks that it stays fresh.
+
+**Not covered.** A scan that skips the clocks takes a new bound for its unread ranges. So does any read after a lease move.

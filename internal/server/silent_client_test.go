@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -131,4 +132,45 @@ func TestSilentDirectStreamWithoutHeartbeatsLosesItsLocks(t *testing.T) {
 		violation = errors.New("the transaction was still open after the idle period")
 	}
 	testcheck.ExpectFailure(t, "A silent client that the node cannot ping keeps its locks until its idle timeout", violation)
+}
+
+func TestSilentClientLosesItsReservationsAndCanTakeThemAgain(t *testing.T) {
+	for name, makeStep := range map[string]func(key []byte) *parakvv1.TransactionStep{
+		"get": makeGetForUpdateStep,
+		"scan": func(key []byte) *parakvv1.TransactionStep {
+			scan := &parakvv1.ScanRequest{Span: &parakvv1.Span{Start: key, End: append(slices.Clone(key), 1)}, ForUpdate: true}
+			return &parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Scan{Scan: scan}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var pause sync.Mutex
+			node, key := connectSharedNode(t), newKeyFactory()("a")
+			id, stream := node.createTransactionID(key), connectPausableNode(t, &pause).openMultiplex(t.Context())
+			reserveAsRival := func(timeout time.Duration) error {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				return getError(runSteps(node.openRawTransact(ctx), makeGetForUpdateStep(key)))
+			}
+			requireNoError(t, exchangeRequest(stream, makeStepRequest(id, makeLongBegin(), makeStep(key))))
+			for index, step := range []*parakvv1.TransactionStep{makeStep(key), makeCommitStep(makePut(key, "written"))} {
+				if reserveAsRival(200*time.Millisecond) == nil {
+					t.Fatalf("step %d did not reserve the key", index+1)
+				}
+				pause.Lock()
+				err := reserveAsRival(time.Minute)
+				pause.Unlock()
+				requireNoError(t, err)
+				request := makeStepRequest(id, nil, step)
+				step.StepNumber = uint32(index + 2)
+				requireNoError(t, exchangeRequest(stream, request))
+			}
+			node.requireValue(key, "written")
+		})
+	}
+}
+
+func makeGetForUpdateStep(key []byte) *parakvv1.TransactionStep {
+	step := makeGetStep(key)
+	step.GetGet().ForUpdate = true
+	return step
 }

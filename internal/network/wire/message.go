@@ -31,6 +31,7 @@ const (
 	KindHandoverOffer
 	KindHandoverReport
 	KindPrepareBatch
+	KindReleaseReservations
 )
 
 // Other messages to a replica.

@@ -15,6 +15,7 @@ func init() {
 	register[Validate]()
 	register[ValidateResult]()
 	register[ReadClock]()
+	register[ReleaseReservations]()
 	register[ClockResult]()
 	register[HistoryExpired]()
 }
@@ -188,6 +189,8 @@ type ReadClock struct {
 	Generation kv.HandoverID
 	// IsToAllGroups skips that wait: a commit timestamp is the lock timestamp of one of them.
 	IsToAllGroups bool
+	// Bound is as in Read.
+	Bound hlc.Timestamp
 	// Reserve first takes shared in-memory locks on Spans, which must be within the group, for Reader.
 	Reserve bool
 }
@@ -199,6 +202,7 @@ func (m *ReadClock) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Spans, (*kv.Span).Code)
 	codec.Uint(c, &m.Generation)
 	c.Bool(&m.IsToAllGroups)
+	codec.Uint(c, &m.Bound)
 	c.Bool(&m.Reserve)
 }
 
@@ -228,3 +232,12 @@ func (m *HistoryExpired) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.Timestamp)
 	codec.Fixed(c, &m.Horizon)
 }
+
+// ReleaseReservations drops the in-memory locks of a transaction that has sent no Prepare. Its response is Done.
+type ReleaseReservations struct {
+	ID kv.TransactionID
+}
+
+func (*ReleaseReservations) GetKind() Kind { return KindReleaseReservations }
+
+func (m *ReleaseReservations) Code(c *codec.Codec) { m.ID.Code(c) }

@@ -115,34 +115,6 @@ func (r *reader) partitionSpans(spans []kv.Span, cut bool) []spanShare {
 	return shares
 }
 
-// readClocks returns a timestamp at which the spans include every transaction
-// that was acknowledged before the call, whatever the wall clocks say.
-func (r *reader) readClocks(spans []kv.Span, done func(hlc.Timestamp)) {
-	r.restart = func() { r.readClocks(spans, done) }
-	shares := r.partitionSpans(spans, false)
-	timestamp, pendingCount := r.context.Clock.Now(), len(shares)
-	if pendingCount == 0 {
-		done(timestamp)
-	}
-	isToAllGroups := len(shares) == r.context.Directory.CountGroupsWithRanges()
-	if !isToAllGroups {
-		shares = chunkShares(shares)
-		pendingCount = len(shares)
-	}
-	for _, share := range shares {
-		request := &wire.ReadClock{Reader: r.transaction, Spans: share.spans, Generation: r.context.Directory.Groups[share.group].Generation}
-		if isToAllGroups {
-			request.Spans, request.IsToAllGroups = []kv.Span{{}}, true
-		}
-		startCall(r, share.group, request, func(response *wire.ClockResult) {
-			timestamp = max(timestamp, response.Timestamp)
-			if pendingCount--; pendingCount == 0 {
-				done(timestamp)
-			}
-		})
-	}
-}
-
 // maxRequestSpanCount bounds a Validate or ReadClock, whatever the number of ranges.
 const maxRequestSpanCount = 512
 

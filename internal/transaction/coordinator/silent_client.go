@@ -2,13 +2,16 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // LockDeferrer is a Caller whose client may have been silent lately.
 type LockDeferrer interface {
-	// DefersLocks reports whether the step leaves its writes to the commit, and reserves nothing.
+	// DefersLocks reports whether the step leaves its writes to the commit.
 	// A further silence then need not abort the transaction.
 	DefersLocks() bool
 }
@@ -19,13 +22,32 @@ func (s *step) defersLocks() bool {
 }
 
 // AbortSilentTransaction aborts a transaction that would otherwise hold locks until its client sends another step.
+// One that holds only reservations loses those instead, because its commit validates its reads.
 func (c *Coordinator) AbortSilentTransaction(transactionID []byte, failure *parakvv1.Error) {
 	meta, parseFailure := c.parseTransactionID(transactionID)
 	t := c.findOpenTransaction(meta.ID)
 	if parseFailure != nil || t == nil || slices.ContainsFunc(t.steps, func(s *step) bool { return s.isCommit }) {
 		return
 	}
-	if len(t.lockedGroups) > 0 || slices.ContainsFunc(t.steps, func(s *step) bool { return !s.defersLocks() }) {
+	if t.lastSequence > 0 || slices.ContainsFunc(t.steps, (*step).mayTakeLocks) {
 		t.abort(failure)
+	} else {
+		t.releaseReservations()
+	}
+}
+
+func (s *step) mayTakeLocks() bool {
+	return (s.hasOperations() && !s.defersLocks()) || s.get.GetForUpdate() || s.scan.GetForUpdate()
+}
+
+// releaseReservations keeps lockedGroups, because a delayed delivery of a read can reserve its keys again.
+func (t *transaction) releaseReservations() {
+	const releaseTimeout = time.Second
+	for _, group := range slices.Compact(slices.Sorted(slices.Values(t.lockedGroups))) {
+		t.router.Call(group, &wire.ReleaseReservations{ID: t.meta.ID}, t.context.Now+releaseTimeout, func(wire.Message) {})
+	}
+	t.reservedSpans = kv.SpanSet{}
+	for index := range t.keys {
+		t.keys[index].isReserved = false
 	}
 }

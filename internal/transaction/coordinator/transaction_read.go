@@ -104,12 +104,11 @@ func (t *transaction) runGet(s *step) {
 		return
 	}
 	indexes := make([]int, len(s.get.Keys))
-	isForUpdate := s.get.ForUpdate && !s.defersLocks()
 	var unread []int
 	for position, key := range s.get.Keys {
 		indexes[position] = t.getOrCreateReadKeyIndex(key)
 		entry := &t.keys[indexes[position]]
-		if isCached := entry.wasRead() && !entry.isValueEvicted && (entry.isReserved || !isForUpdate); !isCached && !entry.write.Overwrites() {
+		if isCached := entry.wasRead() && !entry.isValueEvicted && (entry.isReserved || !s.get.ForUpdate); !isCached && !entry.write.Overwrites() {
 			unread = append(unread, indexes[position])
 		}
 	}
@@ -128,7 +127,7 @@ func (t *transaction) runGet(s *step) {
 	if !t.admitRead(nil, 0, newReadCount) {
 		return
 	}
-	request := wire.Read{Keys: make([][]byte, len(unread)), Timestamp: t.validFrom, Fresh: true, Reserve: isForUpdate}
+	request := wire.Read{Keys: make([][]byte, len(unread)), Timestamp: t.validFrom, Fresh: true, Reserve: s.get.ForUpdate}
 	for position, index := range unread {
 		request.Keys[position] = t.keys[index].write.Key
 		if request.Reserve {
@@ -209,7 +208,7 @@ func (t *transaction) runScan(s *step) {
 			p.rows, p.lastKey = p.rows[:neededRowCount], p.rows[neededRowCount-1].Key
 		}
 		// A read tells which keys the page covers. Once those are locked, it is repeated at a fresh timestamp.
-		if covered := p.getCoveredSpan(); s.scan.ForUpdate && !s.defersLocks() && !covered.IsEmpty() && !t.reservedSpans.Covers(covered) {
+		if covered := p.getCoveredSpan(); s.scan.ForUpdate && !covered.IsEmpty() && !t.reservedSpans.Covers(covered) {
 			if p.resetRows(0, false); hasReserved && p.hasLimit() {
 				// The first rows are being deleted, so the next reservation must extend past the page.
 				p.maxRowCount = min(reservationGrowthFactor*p.maxRowCount, math.MaxInt32-1)

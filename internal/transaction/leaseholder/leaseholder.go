@@ -154,6 +154,9 @@ func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
 		l.handleRead(body, body.Reader, caller)
 	case *wire.ReadClock:
 		l.handleRead(body, body.Reader, caller)
+	case *wire.ReleaseReservations:
+		l.releaseReservations(body.ID)
+		l.Context.Respond(caller, &wire.Done{})
 	case *wire.UpdateDirectory:
 		l.handleDirectoryUpdate(body, caller)
 	case *wire.Locate:

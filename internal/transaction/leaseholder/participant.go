@@ -136,6 +136,15 @@ func (l *Leaseholder) releaseParticipant(p *participant) {
 	l.freeParticipants.Free(p)
 }
 
+// releaseReservations does nothing if a Prepare or another request of the transaction has overtaken the message.
+func (l *Leaseholder) releaseReservations(id kv.TransactionID) {
+	if p := l.findParticipant(id); p != nil && p.useCount == 0 && len(p.prepares) == 0 && !l.state.HasTransaction(id) {
+		p.useCount++
+		l.locks.Release(&p.Owner, false)
+		l.releaseParticipant(p)
+	}
+}
+
 // isCommitted reports whether the command that has just released p's locks committed them.
 func (l *Leaseholder) isCommitted(p *participant) bool {
 	if p.ProposedOutcome == locktable.OutcomeCommitting || p.ProposedOutcome == locktable.OutcomeAborting {

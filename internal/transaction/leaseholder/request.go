@@ -143,10 +143,25 @@ func getReadTimestamp(body wire.Message) hlc.Timestamp {
 }
 
 func getReadBound(body wire.Message) hlc.Timestamp {
-	if read, isRead := body.(*wire.Read); isRead {
-		return read.Bound
+	switch body := body.(type) {
+	case *wire.Read:
+		return body.Bound
+	case *wire.ReadClock:
+		return body.Bound
+	default:
+		return 0
 	}
-	return 0
+}
+
+// storeBound is needed because a handover ends the request, and keeps only its body. The sender may share the original.
+func (r *request) storeBound() {
+	if read, isRead := r.body.(*wire.Read); isRead && read.Fresh {
+		read = new(*read)
+		read.Bound, r.body = r.bound, read
+	} else if clock, isClock := r.body.(*wire.ReadClock); isClock && !clock.Reserve {
+		clock = new(*clock)
+		clock.Bound, r.body = r.bound, clock
+	}
 }
 
 // finishRequest ends the request. It sends nothing if message is nil.
@@ -174,11 +189,7 @@ func (l *Leaseholder) retainRequest(r *request) {
 		return
 	}
 	r.isRetained, r.body, r.Retry = true, wire.Retain(r.body), func() { l.evaluate(r) }
-	if read, isRead := r.body.(*wire.Read); isRead && read.Fresh {
-		// A handover ends the request, and keeps only its body. The sender may share the original.
-		read = new(*read)
-		read.Bound, r.body = r.bound, read
-	}
+	r.storeBound()
 	l.waiting = append(l.waiting, r)
 	if clock, isClock := r.body.(*wire.ReadClock); isClock && clock.Reserve && r.Owner != nil {
 		l.waitingReservations = append(l.waitingReservations, r)

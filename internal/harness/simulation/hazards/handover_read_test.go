@@ -3,6 +3,8 @@ package hazards
 import (
 	"testing"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -31,4 +33,32 @@ func TestWaitingReadIgnoresLaterLocksAfterAHandover(t *testing.T) {
 			read.requireRows(rows)
 		})
 	}
+}
+
+func TestWaitingSnapshotIgnoresLaterLocksAfterAHandover(t *testing.T) {
+	s := startScript(t)
+	earlierReplies := s.stageTransferAt(s.coordinator, 1)
+	request := &parakvv1.OpenSnapshotRequest{Spans: []*parakvv1.Span{{Start: []byte(alice), End: []byte(alice + "0")}, {Start: []byte(bob), End: []byte(bob + "0")}}}
+	snapshot := s.submitRequest(s.observer, &parakvv1.Request{Body: &parakvv1.Request_OpenSnapshot{OpenSnapshot: request}})
+	snapshot.requirePending()
+	s.stageTransferAt(s.rival, 2)
+	s.handOver(bob, carol)
+	snapshot.requirePending()
+	earlierReplies.releaseMessages()
+	s.runFor(quietPeriod)
+	requireEqual(s, "is_snapshot_open", snapshot.IsDone(), true)
+}
+
+func TestSnapshotIncludesAnUnresolvedCommitThatAHandoverMoves(t *testing.T) {
+	s := startScript(t)
+	unresolved := s.holdMessages(messages{class: outcomes})
+	s.holdMessages(messages{class: pushes})
+	commitTimestamp := s.commitBatch(makeTransfer(10)...)
+	request := &parakvv1.OpenSnapshotRequest{Spans: []*parakvv1.Span{{Start: []byte(bob), End: []byte(bob + "0")}}}
+	snapshot := s.submitRequest(s.observer, &parakvv1.Request{Body: &parakvv1.Request_OpenSnapshot{OpenSnapshot: request}})
+	snapshot.requirePending()
+	s.handOver(bob, carol)
+	snapshot.requirePending()
+	unresolved.releaseMessages()
+	requireBelow(s, "commit_timestamp", commitTimestamp, hlc.Timestamp(snapshot.awaitSuccess().GetOpenSnapshot().ReadTimestamp))
 }
