@@ -13,4 +13,4 @@ end the deferral, so it cannot be part of a deadlock. The confirmation then star
 
 **Tests.** `TestFailedConditionAfterALockingReadOfAHotKeyIsNoConflict` failed before the fix, in five of its six cases. `TestDelayedConfirmationOfAConditionReleasesItsLocks` covers the bounds. The finder's script exits 0.
 
-**Cost.** Such a decline keeps its locks for one more read. Like any read within a transaction, that waits for open writers and can wound younger ones.
+**Cost.** Such a decline keeps its locks for one more read. That read [also waited for open writers](decline-aborts-or-waits-for-open-adds.md).

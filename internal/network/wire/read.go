@@ -31,6 +31,8 @@ type Read struct {
 	Fresh bool
 	// Bound is zero, or the Moved.ReadBound of the keys. A fresh read then waits only for the locks up to it.
 	Bound hlc.Timestamp
+	// PassesOpenWriters raises the commit timestamps of open transactions, as a read without a Reader does, and wounds none of them.
+	PassesOpenWriters bool
 	// Reserve takes in-memory locks on the keys for Reader.
 	Reserve bool
 	// IsBulk is set if the values are probably large.
@@ -46,6 +48,7 @@ func (m *Read) Code(c *codec.Codec) {
 	c.BytesSlice(&m.Keys)
 	codec.Fixed(c, &m.Timestamp)
 	c.Bool(&m.Fresh)
+	c.Bool(&m.PassesOpenWriters)
 	codec.Uint(c, &m.Bound)
 	c.Bool(&m.Reserve)
 	c.Bool(&m.IsBulk)
@@ -160,6 +163,8 @@ type Validate struct {
 	Spans  []kv.Span
 	From   hlc.Timestamp
 	To     hlc.Timestamp
+	// PassesOpenWriters is as in Read.
+	PassesOpenWriters bool
 }
 
 func (*Validate) GetKind() Kind { return KindValidate }
@@ -169,6 +174,7 @@ func (m *Validate) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Spans, (*kv.Span).Code)
 	codec.Fixed(c, &m.From)
 	codec.Fixed(c, &m.To)
+	c.Bool(&m.PassesOpenWriters)
 }
 
 // ValidateResult responds to a Validate.

@@ -25,6 +25,8 @@ type Push struct {
 	// WoundKey is set if a transaction of higher priority waits for that key. With
 	// IsAwaited, it is a read outside a transaction, which aborts only a stalled commit.
 	WoundKey []byte
+	// WoundsOnlyIfStaged is set if the waiting read passes an open transaction.
+	WoundsOnlyIfStaged bool
 	// IsAwaited asks for Progress once the transaction has committed, and never for Stale.
 	// NeedsResolution also asks that its resolution does not wait for other messages.
 	IsAwaited, NeedsResolution bool
@@ -37,6 +39,7 @@ func (*Push) GetKind() Kind { return KindPush }
 func (m *Push) Code(c *codec.Codec) {
 	m.ID.Code(c)
 	c.Bytes(&m.WoundKey)
+	c.Bool(&m.WoundsOnlyIfStaged)
 	c.Bool(&m.IsAwaited)
 	c.Bool(&m.NeedsResolution)
 	codec.Uint(c, &m.ReadTimestamp)

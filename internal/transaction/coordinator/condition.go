@@ -66,14 +66,14 @@ func (c *conditionCheck) buildRequest() {
 }
 
 // newConfirmingReader reads as a client outside a transaction does, unless waitsForOpenWriters is set:
-// an aborted transaction cannot conflict with an open writer later. During a deferredAbort, its own locks would block such a read.
+// an aborted transaction cannot conflict with an open writer later. During a deferredAbort, it names the transaction, whose locks would block it.
 func (c *conditionCheck) newConfirmingReader(waitsForOpenWriters bool) *reader {
 	deadline := c.context.Now + parakvv1.DefaultIdleTimeout
 	for _, s := range c.steps {
 		deadline = min(deadline, s.deadline)
 	}
 	r := c.newReader(deadline)
-	r.confirming, r.onFailure = c.transaction, c.reportFailure
+	r.confirming, r.onFailure, r.passesOpenWriters = c.transaction, c.reportFailure, !waitsForOpenWriters
 	if !waitsForOpenWriters && c.deferredAbort == nil {
 		r.transaction = nil
 	}

@@ -67,7 +67,7 @@ type keyRead struct {
 // versions; if one is above the timestamp through which another share's response
 // is valid, that share is read again at it. So there are at most two rounds.
 func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
-	request.Reader = r.transaction
+	request.Reader, request.PassesOpenWriters = r.transaction, r.passesOpenWriters
 	k := &keyRead{reader: r, request: request, done: done, result: keyReadResult{versions: make([]kv.Version, len(request.Keys)), validFrom: request.Timestamp}}
 	k.shares = k.partitionKeys(request.Keys, func(index int) int { return index })
 	for _, share := range k.shares {

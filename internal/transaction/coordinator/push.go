@@ -33,6 +33,7 @@ func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 		}
 	case t == nil || t.machine.IsReleased():
 		c.sendToGroup(sender, &wire.Stale{ID: push.ID})
+	case push.WoundsOnlyIfStaged && t.getState().CanRaiseTimestamp():
 	case push.WoundKey != nil && t.woundKey == nil:
 		t.woundKey, t.woundedAt = push.WoundKey, c.context.Now
 		t.requestTick()

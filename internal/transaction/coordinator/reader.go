@@ -21,6 +21,8 @@ type reader struct {
 	transaction *command.Transaction
 	onWaiting   func()
 	deadline    time.Duration
+	// passesOpenWriters is as in wire.Read.
+	passesOpenWriters bool
 	// isHistorical is set if the client chose the timestamp.
 	isHistorical bool
 	onFailure    func(*parakvv1.Error)
@@ -137,7 +139,7 @@ func (r *reader) validate(spans []kv.Span, from, to hlc.Timestamp, done func()) 
 		done()
 	}
 	for _, share := range shares {
-		startCall(r, share.group, &wire.Validate{Reader: r.transaction, Spans: share.spans, From: from, To: to}, func(response *wire.ValidateResult) {
+		startCall(r, share.group, &wire.Validate{Reader: r.transaction, Spans: share.spans, From: from, To: to, PassesOpenWriters: r.passesOpenWriters}, func(response *wire.ValidateResult) {
 			if response.ChangedKey != nil {
 				r.fail(newChangedKeyError(response.ChangedKey))
 			} else if pendingCount--; pendingCount == 0 {

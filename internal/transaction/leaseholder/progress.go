@@ -25,9 +25,9 @@ type progress struct {
 	commitTimestamp hlc.Timestamp
 	// raiseRequestedAt is zero unless a Push with a ReadTimestamp awaits its response. raiseAwaitedSince is that of the first such Push.
 	raiseRequestedAt, raiseAwaitedSince time.Duration
-	// nextReadWoundAt spaces the wounds of reads outside transactions.
-	nextReadWoundAt    time.Duration
-	unappliedLockCount int32
+	// nextReadWoundAt spaces the wounds of reads outside transactions, and nextStagedWoundAt those with WoundsOnlyIfStaged.
+	nextReadWoundAt, nextStagedWoundAt time.Duration
+	unappliedLockCount                 int32
 	// isStaged is set once a Prepare has shown that the transaction is no longer open.
 	isStaged, isOutcomeRequested, isResolutionRequested bool
 }
@@ -91,6 +91,19 @@ func (l *Leaseholder) askCoordinators(r *request, blocker *locktable.Owner, need
 	return hasProgress
 }
 
+// makeBlockerVisitor returns what a blocked read of a transaction does with each of its blockers, or nil.
+func (l *Leaseholder) makeBlockerVisitor(r *request) func(holder *locktable.Owner, key []byte) {
+	if r.Owner != nil && r.PassesOpenWriters {
+		return func(holder *locktable.Owner, key []byte) {
+			l.askCoordinator(r, l.findParticipant(holder.Transaction.ID), false)
+			l.woundHolder(r, holder, key)
+		}
+	} else if r.mustWoundAll() {
+		return l.startWounds(r)
+	}
+	return nil
+}
+
 // askCoordinator sends one message for all reads that wait for p. A read within a transaction
 // does not pass an open writer, with which it would then conflict.
 func (l *Leaseholder) askCoordinator(r *request, p *participant, needsResolution bool) {
@@ -98,7 +111,7 @@ func (l *Leaseholder) askCoordinator(r *request, p *participant, needsResolution
 		return
 	}
 	push := wire.Push{ID: p.Transaction.ID, IsAwaited: true, NeedsResolution: needsResolution || p.CountLocks() > maxMarkedLockCount}
-	if r.Owner == nil && !p.isStaged && p.commitTimestamp == 0 && (p.raiseRequestedAt == 0 || l.Context.Now-p.raiseRequestedAt >= retryInterval) {
+	if r.PassesOpenWriters && !p.isStaged && p.commitTimestamp == 0 && (p.raiseRequestedAt == 0 || l.Context.Now-p.raiseRequestedAt >= retryInterval) {
 		// Every read with a bound up to this timestamp has begun before the coordinator responds.
 		push.ReadTimestamp, p.raiseRequestedAt = r.evaluatedAt, l.Context.Now
 		p.raiseAwaitedSince = cmp.Or(p.raiseAwaitedSince, l.Context.Now)

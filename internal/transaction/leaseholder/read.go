@@ -135,8 +135,9 @@ func (l *Leaseholder) blockOnKeys(r *request, keys [][]byte, bound hlc.Timestamp
 			l.beginWait(r, blocker, blockedKey)
 			l.locks.BlockRead(&r.Waiter, blocker, blockedKey, bound)
 		default:
-			if l.block(r, blocker, blockedKey, noClaim); r.mustWoundAll() {
-				l.locks.VisitKeyBlockers(r.Owner, keys, bound, l.startWounds(r))
+			l.block(r, blocker, blockedKey, noClaim)
+			if visit := l.makeBlockerVisitor(r); visit != nil {
+				l.locks.VisitKeyBlockers(r.Owner, keys, bound, visit)
 			}
 		}
 		return 0, true
@@ -149,8 +150,9 @@ func (l *Leaseholder) blockOnSpans(r *request, spans []kv.Span, bound hlc.Timest
 	if blocker == nil {
 		return false
 	}
-	if l.block(r, blocker, key, noClaim); r.mustWoundAll() {
-		l.locks.VisitReadBlockers(r.Owner, spans, bound, l.startWounds(r))
+	l.block(r, blocker, key, noClaim)
+	if visit := l.makeBlockerVisitor(r); visit != nil {
+		l.locks.VisitReadBlockers(r.Owner, spans, bound, visit)
 	}
 	return true
 }

@@ -55,7 +55,7 @@ type request struct {
 func (l *Leaseholder) startRequest(body wire.Message, transaction *command.Transaction, caller eventloop.Caller) {
 	l.sampleKeys(body)
 	r := l.freeRequests.Take()
-	r.body, r.arrivedAt = body, l.Context.Now
+	r.body, r.arrivedAt, r.PassesOpenWriters = body, l.Context.Now, transaction == nil || passesOpenWriters(body)
 	if transaction != nil {
 		r.participant = l.getOrCreateParticipant(transaction)
 		r.participant.useCount++
@@ -139,6 +139,17 @@ func getReadTimestamp(body wire.Message) hlc.Timestamp {
 		return body.To
 	default:
 		return 0
+	}
+}
+
+func passesOpenWriters(body wire.Message) bool {
+	switch body := body.(type) {
+	case *wire.Read:
+		return body.PassesOpenWriters
+	case *wire.Validate:
+		return body.PassesOpenWriters
+	default:
+		return false
 	}
 }
 

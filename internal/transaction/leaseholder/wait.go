@@ -135,7 +135,12 @@ func (l *Leaseholder) woundHolder(r *request, holder *locktable.Owner, key []byt
 	if r.Owner == nil || holder == nil || !r.Owner.Transaction.Precedes(&holder.Transaction) {
 		return
 	}
-	l.sendWound(l.findParticipant(holder.Transaction.ID), key)
+	if p := l.findParticipant(holder.Transaction.ID); !r.PassesOpenWriters {
+		l.sendWound(p, key)
+	} else if !p.resolving && l.Context.Now >= p.nextStagedWoundAt {
+		p.nextStagedWoundAt = l.Context.Now + retryInterval
+		l.sendToCoordinator(p, wire.Push{ID: p.Transaction.ID, WoundKey: bytes.Clone(key), WoundsOnlyIfStaged: true})
+	}
 }
 
 func (l *Leaseholder) sendWound(p *participant, key []byte) {

@@ -12,6 +12,8 @@ import (
 type Waiter struct {
 	// Owner is the request's transaction, or nil for a read outside any.
 	Owner *Owner
+	// PassesOpenWriters is set for a read that asks open transactions to commit above it.
+	PassesOpenWriters bool
 	// Retry evaluates the request again.
 	Retry func()
 	// AnnounceTurn may be set. It is for the caller of FindNextWaiter.
@@ -116,9 +118,9 @@ func (o *Owner) HasWaiters() bool {
 	return slices.ContainsFunc(o.waiters, func(w *Waiter) bool { return w.blocker == o })
 }
 
-// HasWaitingTransactions is HasWaiters without the reads outside transactions.
+// HasWaitingTransactions is HasWaiters without the reads that pass open writers.
 func (o *Owner) HasWaitingTransactions() bool {
-	return slices.ContainsFunc(o.waiters, func(w *Waiter) bool { return w.blocker == o && w.Owner != nil })
+	return slices.ContainsFunc(o.waiters, func(w *Waiter) bool { return w.blocker == o && !w.PassesOpenWriters })
 }
 
 // Block makes waiter wait for blocker. If claimKey is set, later requests of lower priority for

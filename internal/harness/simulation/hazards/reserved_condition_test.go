@@ -66,3 +66,37 @@ func TestDelayedConfirmationOfAConditionReleasesItsLocks(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedConditionAfterALockingReadPassesOpenAdds(t *testing.T) {
+	for _, name := range []string{"older adds", "younger adds", "younger adds in a scanned span"} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			s.commitBatch(makePut(carol, "0"))
+			var adders []*transaction
+			beginAdds := func() {
+				for range 100 {
+					adders = append(adders, s.beginTransaction(s.rival, carol).submitWrites(makeAdd(carol, 1)))
+				}
+				s.awaitLockCount(carol, len(adders))
+				s.submitGet(carol).requireRows("carol=0")
+			}
+			if name == "older adds" {
+				beginAdds()
+			}
+			declined := s.beginTransaction(s.coordinator, bob).reserveKey(bob)
+			if name == "younger adds in a scanned span" {
+				declined.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol)}).awaitSuccess()
+				s.commitBatch(makeAdd(alice, 1))
+			}
+			if adders == nil {
+				beginAdds()
+			}
+			declined.submitCommit(makeAdd(carol, 1), makeAdd(alice, -5000)).requireError(reasonConditionFailed)
+			requireBelow(s, "latency", declined.Completed-declined.Submitted, 50*time.Millisecond)
+			s.runFor(quietPeriod)
+			for _, adder := range adders {
+				adder.submitCommit().requireCommit()
+			}
+		})
+	}
+}
