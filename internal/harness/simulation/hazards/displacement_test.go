@@ -1,9 +1,11 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -88,4 +90,18 @@ func TestMovedNodeDisplacesNobodyAtItsPreviousAddress(t *testing.T) {
 	})
 	s.waitUntil("the moved node is reinstated", func() bool { return s.cluster.GetLatestDirectory().FindNode(movedID).IsMember() })
 	requireEqual(s, "successor_state", s.cluster.GetLatestDirectory().FindNode(successorID).State, directory.NodeActive)
+}
+
+func TestEmptiedNodeAtAnotherAddressIsNotReadyBeforeTheRebuild(t *testing.T) {
+	s := startScript(t)
+	s.setRepairDelay(s.rival, time.Hour)
+	_, emptied, _ := s.getInitialMembers(bob)
+	killHosts(emptied)
+	joined := s.joinHost(emptied.Zone)
+	s.runFor(10 * time.Second)
+	var violation error
+	if s.describeObstacle(joined) == "" && s.awaitLeaseholder(bob).IsUnderReplicated {
+		violation = fmt.Errorf("node %d is ready, but the replicas of node %d are not rebuilt", joined.GetID(), emptied.GetID())
+	}
+	testcheck.ExpectFailure(t, "An emptied node at another address is taken for an added one", violation)
 }
