@@ -37,7 +37,7 @@ func TestRunQueueOfABusyProcessIsNoSilence(t *testing.T) {
 	c.node.connection.Store(c)
 	c.activeCallCount.Store(1)
 	t.Run("handshake", func(t *testing.T) {
-		testcheck.RequireNoError(t, c.runHandshakeStep(p.config, func(context.Context) error {
+		testcheck.RequireNoError(t, c.runHandshakeStep(p, func(context.Context) error {
 			passRunQueue()
 			return nil
 		}))

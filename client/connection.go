@@ -43,8 +43,11 @@ type connection struct {
 	hasRefused atomic.Bool
 	// suspected is set while a ping is overdue, and after a failure.
 	suspected atomic.Bool
-	// isProbed makes an idle connection ping as early as one with calls.
+	// isProbed makes an idle connection ping as early as one with calls, and outlast a stall of
+	// the cluster. It stays set while a ping is outstanding.
 	isProbed atomic.Bool
+	// isBlockedByUpload is set while the node is silent for SilenceTimeout or more, with a large request outstanding.
+	isBlockedByUpload atomic.Bool
 	// demotedTickCount is positive while the node gets requests only if no other
 	// node of its tier is usable.
 	demotedTickCount atomic.Int64
@@ -257,10 +260,21 @@ func (c *connection) failCalls(failure error) {
 // failSmallCalls lets reads and batches fail over while the connection waits for a large request.
 func (c *connection) failSmallCalls() {
 	failure := fmt.Errorf("no response from address=%s behind a large request", c.node.address)
+	c.failMatchingCalls(failure, func(call *call) bool { return !call.isStep && call.countLargeBytes() == 0 })
+}
+
+// interruptCommits also fails all sent steps, because a commit without writes has no sendDeadline.
+// Other queued steps stay, so that no transaction continues with a step missing.
+func (c *connection) interruptCommits(failure error) {
+	c.failMatchingCalls(failure, func(call *call) bool { return !call.sendDeadline.IsZero() || call.isStep && call.state == callSent })
+}
+
+// failMatchingCalls keeps the connection open. It does not reduce largeSentBytes, because a failed request may still be in transit.
+func (c *connection) failMatchingCalls(failure error, matches func(*call) bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	failIfSmall := func(call *call, state callState, err error) bool {
-		if call.isStep || call.countLargeBytes() > 0 {
+	failIfMatching := func(call *call, state callState, err error) bool {
+		if !matches(call) {
 			return false
 		}
 		c.activeCallCount.Add(-1)
@@ -269,6 +283,6 @@ func (c *connection) failSmallCalls() {
 		return true
 	}
 	notSent, missingResponse := wrapUnavailable(failure), &missingResponseError{failure}
-	maps.DeleteFunc(c.sent, func(_ uint64, call *call) bool { return failIfSmall(call, callSent, missingResponse) })
-	c.queue = slices.DeleteFunc(c.queue, func(call *call) bool { return failIfSmall(call, callDropped, notSent) })
+	maps.DeleteFunc(c.sent, func(_ uint64, call *call) bool { return failIfMatching(call, callSent, missingResponse) })
+	c.queue = slices.DeleteFunc(c.queue, func(call *call) bool { return failIfMatching(call, callDropped, notSent) })
 }

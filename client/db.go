@@ -63,18 +63,17 @@ func (db *DB) GetClusterID() uint64 {
 func (db *DB) Close() error {
 	db.isClosed.Store(true)
 	defer db.pool.close()
-	ctx, cancel := context.WithTimeout(db.pool.ctx, closeTimeout)
-	defer cancel()
-	if db.waitForCommits(ctx) == nil {
-		return nil
+	for errors.Is(db.waitForCommits(), context.DeadlineExceeded) {
+		// Each commit then asks for its outcome, and gives up without contact.
+		db.pool.interruptCommits(errors.New("Close interrupted the call"))
 	}
-	// Each commit then asks for its outcome on a new connection, and gives up without contact.
-	db.pool.cancelConnections(errors.New("Close interrupted the call"))
-	_ = db.waitForCommits(db.pool.ctx) // It fails only if a concurrent Close has finished.
 	return nil
 }
 
-func (db *DB) waitForCommits(ctx context.Context) (err error) {
+// waitForCommits fails after closeTimeout, or once a concurrent Close has finished.
+func (db *DB) waitForCommits() (err error) {
+	ctx, cancel := context.WithTimeout(db.pool.ctx, closeTimeout)
+	defer cancel()
 	for err == nil && db.activeCommitCount.Load() > 0 {
 		err = sleepFor(ctx, closePollInterval)
 	}

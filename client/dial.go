@@ -24,7 +24,7 @@ const handshakeRoundTripCount = 6
 // dialNode returns a connection that lives until ctx ends or it fails. The
 // caller must call its run method. If replaced is set, it accepts only another node that is neither slow nor draining.
 func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (*connection, error) {
-	config, startedAt := p.config, time.Now()
+	config := p.config
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	var err error
@@ -41,11 +41,7 @@ func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (
 		c.cancel(err)
 		return nil, fmt.Errorf("address=%s: %w", node.address, err)
 	}
-	err = c.performHandshake(config, replaced)
-	if c.receivedByteCount.Load() > 0 && time.Since(startedAt) > config.SilenceTimeout {
-		p.recordLateResponse()
-	}
-	if err != nil {
+	if err := c.performHandshake(p, replaced); err != nil {
 		c.cancel(err)
 		c.channel.Close()
 		p.adoptFirstCluster(c.identity)
@@ -56,33 +52,33 @@ func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (
 
 // performHandshake takes the node's identity and clock from the stream, because GetCluster may
 // reach another node behind a load balancer, or another incarnation.
-func (c *connection) performHandshake(config *Config, replaced *connection) error {
+func (c *connection) performHandshake(pool *pool, replaced *connection) error {
 	fetchIdentity := func(ctx context.Context) (err error) {
 		if c.identity, err = c.fetchCluster(ctx); err == nil && c.identity.ClusterId == 0 {
 			return errors.New("the node is not part of an initialized cluster")
 		}
 		return err
 	}
-	if err := c.runHandshakeStep(config, fetchIdentity); err != nil {
+	if err := c.runHandshakeStep(pool, fetchIdentity); err != nil {
 		return err
 	}
 	var reply parakvv1.ResponseFrame
 	openStream := func(ctx context.Context) error {
-		err := c.openStream(ctx, config, &reply)
+		err := c.openStream(ctx, pool.config, &reply)
 		if err == nil && replaced != nil && (reply.NodeIsSlow || reply.NodeIsDraining || reply.NodeId == replaced.identity.NodeId) {
 			return errors.New("the node is slow, draining or already connected")
 		}
 		return err
 	}
 	// A round-robin load balancer could give the stream of every whole handshake to the same failed node.
-	if c.runHandshakeStep(config, openStream) != nil {
-		if err := c.runHandshakeStep(config, openStream); err != nil {
+	if c.runHandshakeStep(pool, openStream) != nil {
+		if err := c.runHandshakeStep(pool, openStream); err != nil {
 			return err
 		}
 	}
 	c.observeNodeState(&reply)
 	if reply.NodeId == 0 {
-		return c.runHandshakeStep(config, fetchIdentity) // The frames of a node before peer protocol 5 have no identity.
+		return c.runHandshakeStep(pool, fetchIdentity) // The frames of a node before peer protocol 5 have no identity.
 	}
 	if reply.ClusterId != c.identity.ClusterId {
 		return fmt.Errorf("the address leads to both cluster_id=%016x and cluster_id=%016x", reply.ClusterId, c.identity.ClusterId)
@@ -92,15 +88,25 @@ func (c *connection) performHandshake(config *Config, replaced *connection) erro
 }
 
 // runHandshakeStep gives step a context that ends with the connection, or once step has failed or timed out.
-func (c *connection) runHandshakeStep(config *Config, step func(context.Context) error) error {
+// Only bytes that arrive over SilenceTimeout after its start are a late response. Earlier ones
+// may be from a load balancer, or from another backend than the one that is silent.
+func (c *connection) runHandshakeStep(pool *pool, step func(context.Context) error) error {
+	config := pool.config
 	ctx, cancel := context.WithCancelCause(c.ctx)
 	timerCtx, stopTimer := context.WithCancel(ctx)
 	var timer sync.WaitGroup
 	timer.Go(func() {
-		for range handshakeRoundTripCount * silenceTickCount {
-			if waitForTick(timerCtx, config.SilenceTimeout/silenceTickCount) != nil {
+		var previousByteCount int64
+		for tickIndex := range handshakeRoundTripCount * silenceTickCount {
+			err := waitForTick(timerCtx, config.SilenceTimeout/silenceTickCount)
+			byteCount := c.receivedByteCount.Load()
+			if tickIndex >= silenceTickCount && byteCount > previousByteCount {
+				pool.recordLateResponse()
+			}
+			if err != nil {
 				return
 			}
+			previousByteCount = byteCount
 		}
 		cancel(fmt.Errorf("no response within %v", handshakeRoundTripCount*config.SilenceTimeout))
 	})

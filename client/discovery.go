@@ -36,6 +36,7 @@ func (p *pool) refreshCluster() {
 
 // adoptFirstCluster takes the description, if any, from a failed handshake. An isolated
 // node refuses streams but names its peers. Its list may be old, so it replaces no other.
+// The first connection may still be to another cluster.
 func (p *pool) adoptFirstCluster(cluster *parakvv1.GetClusterResponse) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -44,13 +45,14 @@ func (p *pool) adoptFirstCluster(cluster *parakvv1.GetClusterResponse) {
 	}
 }
 
-// addConnection rejects a node of another cluster than the first one seen.
+// addConnection rejects a node of another cluster than that of the first connection.
 func (p *pool) addConnection(connection *connection) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err := p.adoptCluster(connection.identity); err != nil {
 		return err
 	}
+	p.hasConnected = true
 	for _, member := range connection.identity.Nodes {
 		if member.NodeId == connection.identity.NodeId {
 			connection.node.zone = member.Zone
@@ -74,7 +76,7 @@ func (p *pool) removeConnection(node *node, cause error) {
 
 // adoptCluster updates the nodes from a description. The caller holds the mutex.
 func (p *pool) adoptCluster(cluster *parakvv1.GetClusterResponse) error {
-	if p.cluster != nil && cluster.ClusterId != p.cluster.ClusterId {
+	if p.hasConnected && cluster.ClusterId != p.cluster.ClusterId {
 		return fmt.Errorf("cluster_id=%016x, expected %016x", cluster.ClusterId, p.cluster.ClusterId)
 	}
 	p.cluster = cluster

@@ -87,6 +87,21 @@ func TestCloseResolvesACommitThatHasNoResponse(t *testing.T) {
 	}
 }
 
+func TestCloseNeedsNoNewConnectionForAnOutcome(t *testing.T) {
+	t.Parallel()
+	for name, commit := range commitAPIs {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, other := startFakeCluster(t, "a"), startFakeCluster(t, "a")
+			other.id++
+			db := cluster.connect(t, Config{TransactionTimeout: parakvv1.DefaultRequestTimeout})
+			cluster.nodes[0].describedNode.Store(other.nodes[0]) // Every further handshake fails.
+			cluster.scriptCommit(runAndIgnore(func() { go db.Close() }))
+			testcheck.RequireNoError(t, dropValue(commit(t.Context(), db)))
+		})
+	}
+}
+
 func TestIDExpiresByItsDeadlineUnderSlowClusterTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &connection{identity: &parakvv1.GetClusterResponse{ClusterId: 1, NodeId: 1}}

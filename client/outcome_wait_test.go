@@ -55,8 +55,29 @@ func TestHandshakeThatTimesOutIsLateOnlyIfTheNodeSentBytes(t *testing.T) {
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
 			context.AfterFunc(t.Context(), func() { socket.Close() })
-			_, _ = socket.Write([]byte{0})
+			go func() {
+				// This is the header of a SETTINGS frame of 16,380 bytes, whose payload is too slow for the handshake.
+				_, err := socket.Write([]byte{0, 0x3f, 0xfc, 4, 0, 0, 0, 0, 0})
+				for ; err == nil; _, err = socket.Write([]byte{0}) {
+					time.Sleep(p.config.SilenceTimeout)
+				}
+			}()
 		}
 	}()
 	waitUntil(t, "a late handshake", isLateAfterDial)
+}
+
+func TestPromptResponseBeforeASilentStreamIsNotLate(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a")
+	cluster.setSilent(true)
+	// On a busy machine, the response to GetCluster can be late in some dials.
+	const maxDialCount = 10
+	for range maxDialCount {
+		p := &pool{config: &Config{SilenceTimeout: 100 * time.Millisecond}, cluster: &parakvv1.GetClusterResponse{}}
+		if dropValue(p.dialNode(t.Context(), &node{address: cluster.nodes[0].address.Address}, nil)) != nil && !p.hasLateNode() {
+			return
+		}
+	}
+	t.Errorf("each of dial_count=%d handshakes succeeded or counted as a late response", maxDialCount)
 }

@@ -139,3 +139,14 @@ func TestLargeRequestKeepsNoSmallCallOnASilentNode(t *testing.T) {
 	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 1)
 	requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
 }
+
+// The ticks of two connections have no fixed order, so one may have two ticks between two probes of the other.
+func TestProbeLastsWhileAPingIsOutstanding(t *testing.T) {
+	c, _ := connectToManualPeer(t)
+	c.isProbed.Store(true)
+	for range 2 {
+		requireEqual(t, "probed with an outstanding ping", c.sampleTraffic(true).hasActiveCalls, true)
+	}
+	c.sampleTraffic(false)
+	requireEqual(t, "probed after the response", c.sampleTraffic(false).hasActiveCalls, false)
+}

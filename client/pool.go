@@ -26,8 +26,9 @@ type pool struct {
 	nodes map[string]*node
 	// connections includes those that were replaced and still run.
 	connections map[*connection]struct{}
-	// cluster is the latest description. Its ClusterId never changes.
+	// cluster is the latest description. Its ClusterId never changes once hasConnected is set.
 	cluster                   *parakvv1.GetClusterResponse
+	hasConnected              bool
 	lastFailure               error
 	preferredSet, fallbackSet coordinatorSet
 }
@@ -73,11 +74,11 @@ func (p *pool) close() {
 	p.goroutines.Wait()
 }
 
-func (p *pool) cancelConnections(cause error) {
+func (p *pool) interruptCommits(cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for connection := range p.connections {
-		connection.cancel(cause)
+		connection.interruptCommits(cause)
 	}
 }
 

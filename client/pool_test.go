@@ -142,3 +142,21 @@ func TestCallsAfterCloseFail(t *testing.T) {
 	requireErrorIs(t, dropValue(db.Put(t.Context(), keyA, someValue)), ErrClosed)
 	requireErrorIs(t, dropValue(db.BeginTransaction(t.Context())), ErrClosed)
 }
+
+func TestFailedHandshakeDoesNotChooseTheCluster(t *testing.T) {
+	cluster, other := startFakeCluster(t, "a"), startFakeCluster(t, "a")
+	other.id++
+	other.nodes[0].stop()
+	// Both endpoints fail their handshakes with the description of other.
+	cluster.nodes[0].describedNode.Store(other.nodes[0])
+	p := newPool(&Config{Endpoints: []string{cluster.nodes[0].address.Address, other.nodes[0].address.Address}, SilenceTimeout: testTimeout})
+	defer p.close()
+	hasFailure := func(text string) bool {
+		return strings.Contains(p.describeNoConnection(context.Canceled).Error(), text)
+	}
+	waitUntil(t, "a failed handshake", func() bool { return hasFailure("last failure") })
+	cluster.nodes[0].describedNode.Store(nil)
+	waitUntil(t, "a connection or its rejection", func() bool { return p.hasResponsiveNode() || hasFailure(", expected ") })
+	requireEqual(t, "connected", p.hasResponsiveNode(), true)
+	requireEqual(t, "cluster ID", (&DB{pool: p}).GetClusterID(), cluster.id)
+}

@@ -32,7 +32,7 @@ func (p *pool) runInBackground(c *connection) <-chan error {
 func (p *pool) runWithReplacements(ctx context.Context, current *connection) error {
 	result := p.runInBackground(current)
 	for dialCount := 0; current.node.isEndpoint && sleepFor(current.ctx, replacementBackoff.computeDelay(max(dialCount-quickReplacementCount, 0))) == nil; {
-		needsReplacement := current.hasRefused.Swap(false) || current.isSlow.Load() || current.isDraining.Load()
+		needsReplacement := current.hasRefused.Swap(false) || current.isSlow.Load() || current.isDraining.Load() || current.isBlockedByUpload.Load()
 		if !needsReplacement || p.pickFast(p.routes.Load(), current.node) != nil {
 			dialCount = 0
 			continue

@@ -100,6 +100,21 @@ func TestTLSRejectionsOfOneBackendDoNotDenyTheClient(t *testing.T) {
 	t.Parallel()
 	db, balancer := connectThroughLoadBalancer(t, startFakeCluster(t, "a"))
 	balancer.rejectionCount.Store(3)
-	db.pool.cancelConnections(nil)
+	findConnection(db, balancer.address).cancel(nil)
 	testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
+}
+
+func TestLargeRequestKeepsNoSmallCallOnASilentNodeBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a", "b")
+	db, balancer := connectThroughLoadBalancer(t, cluster)
+	connection := findConnection(db, balancer.address)
+	connection.mutex.Lock()
+	connection.largeSentBytes = 4 << 20
+	connection.mutex.Unlock()
+	cluster.nodes[0].silent.Store(true)
+	balancer.backend.Store(cluster.nodes[1])
+	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
+	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 1)
+	requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
 }

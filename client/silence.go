@@ -127,12 +127,14 @@ func (c *connection) monitorSilence(pool *pool) error {
 		if wasLate && !detector.pingSent {
 			pool.recordLateResponse()
 		}
+		c.isBlockedByUpload.Store(result == resultStalled && sample.largeSentBytes > 0)
 		switch result {
 		case resultSilent:
 			return fmt.Errorf("no response to a ping within SilenceTimeout=%v", silenceTimeout)
 		case resultStalled:
 			c.releaseAllOverdueCommits()
-			if sample.largeSentBytes > 0 && pool.pickFast(pool.routes.Load(), c.node) != nil {
+			// c is suspected, so pickFast returns a connection to another address or the replacement of c.
+			if sample.largeSentBytes > 0 && pool.pickFast(pool.routes.Load(), nil) != nil {
 				c.failSmallCalls()
 			}
 		case resultSendPing:
@@ -148,12 +150,16 @@ func (c *connection) monitorSilence(pool *pool) error {
 func (c *connection) sampleTraffic(awaitsPingResponse bool) trafficSample {
 	// The counters are read last, so that bytes that leave the socket meanwhile are not missed.
 	hasUnreadBytes := awaitsPingResponse && c.stream.hasUnreadBytes()
+	isProbed := c.isProbed.Load()
+	if isProbed && !awaitsPingResponse {
+		c.isProbed.Store(false)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return trafficSample{
 		receivedFrameCount: c.receivedFrameCount.Load(),
 		receivedByteCount:  c.receivedByteCount.Load(),
-		hasActiveCalls:     c.activeCallCount.Load() > 0 || c.isProbed.Swap(false),
+		hasActiveCalls:     c.activeCallCount.Load() > 0 || isProbed,
 		largeSentBytes:     c.largeSentBytes,
 		isClientLate:       hasUnreadBytes || (c.pingRequested && !c.isWriting.Load()),
 	}

@@ -7,6 +7,7 @@
 **Cause.** `Close` ended the connections, and with them the outcome queries.
 
 **Fix.** After 2 s it ends only the current connections, which rolls back open transactions. Each commit then asks for its outcome on a new one, and `Close` waits for that.
+A [later fix](close-drops-healthy-connection.md) keeps the connections.
 
 **Test.** `TestCloseResolvesACommitThatHasNoResponse` failed before. A case of `TestUnresolvedCommitIsAmbiguousAndNeverRepeated` had asserted the bug, and now closes during an outage.
 
