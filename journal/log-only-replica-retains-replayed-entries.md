@@ -15,3 +15,8 @@ an idle group sent no message from which the replica could learn it.
 
 **Review.** Another model found no lost copy through the inherited index: a voter that joined later has a log beyond it. It found an older flaw beside it. The index ignored the leader's own log, so the replica
 could drop an entry that only the third voter had synced. It stops at the leader's synced index, and `TestLogOnlyReplicaKeepsAnEntryThatItsLeaderHasNotSynced` failed before.
+
+**Two elections.** The script still failed in 3 of 7 runs. A trace showed an inherited index of zero in the groups with several elections: the first new leader had sent its own index, zero, which replaced
+that of its followers. A replica keeps the highest index that it has known (`TestMatchedIndexOfAStoppedVoterSurvivesTwoElections`). The first guess, the bound by the leader's synced index, was wrong.
+
+**Limit.** The index is in memory only, so a restart of both running replicas forgets it.

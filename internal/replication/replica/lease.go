@@ -40,7 +40,7 @@ type leadership struct {
 	isProbing          bool
 	hasLivenessChanged bool
 	handover           *handoverRun
-	// inheritedMatchedIndex is the matchedIndex of the previous term. A stopped voter reports none in this one.
+	// inheritedMatchedIndex is the highest matchedIndex of earlier terms. A stopped voter reports none in this one.
 	inheritedMatchedIndex uint64
 }
 
@@ -88,7 +88,8 @@ func (r *Replica) advanceSyncWindow(f *follower) {
 func (r *Replica) beginLeadership() {
 	r.leadership = &leadership{membershipIndex: r.commitIndex, since: r.context.Now, nextProbeAt: r.context.Now + probeInterval}
 	r.election = election{}
-	r.leadership.inheritedMatchedIndex, r.matchedIndex = r.matchedIndex, 0
+	r.previousMatchedIndex = max(r.previousMatchedIndex, r.matchedIndex)
+	r.leadership.inheritedMatchedIndex, r.matchedIndex = r.previousMatchedIndex, 0
 	r.updateFollowers()
 	r.updateSuspensions()
 	r.context.Metrics.Count(metrics.LeaderElected)

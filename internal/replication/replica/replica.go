@@ -44,6 +44,8 @@ type Replica struct {
 	membership membership
 	// matchedIndex is the highest index that every replica is known to have.
 	matchedIndex uint64
+	// previousMatchedIndex is the highest matchedIndex that a leader has replaced. A new leader starts at zero.
+	previousMatchedIndex uint64
 	// withheldIndex is the latest wire.Raft.WithheldIndex.
 	withheldIndex uint64
 
@@ -237,6 +239,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 	switch messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		r.supportLeader(message.From, message.Term)
+		r.previousMatchedIndex = max(r.previousMatchedIndex, r.matchedIndex)
 		r.matchedIndex, r.withheldIndex = message.MatchedIndex, message.WithheldIndex
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if message.IsLogOnly {

@@ -162,3 +162,18 @@ func TestLogOnlyReplicaKeepsAnEntryThatItsLeaderHasNotSynced(t *testing.T) {
 	}
 	requireEqual(s, "release_count", releases.countMessages(), 0)
 }
+
+func TestMatchedIndexOfAStoppedVoterSurvivesTwoElections(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{RetainedLogBytes: smallRetainedLog.RetainedLogBytes})
+	s.commitBatch(makePuts(bob, fillRowCount, strings.Repeat("v", 2000))...)
+	for range 3 {
+		s.runFor(quietPeriod)
+		s.commitBatch(makeAdd(bob, 1))
+	}
+	killHosts(s.awaitLeaseholder(bob).Host)
+	s.runFor(time.Second)
+	s.commitBatch(makeAdd(bob, 1))
+	s.loseRows(s.awaitLeaseholder(bob).Host)
+	s.runFor(time.Second)
+	s.commitBatch(makeAdd(bob, 1))
+}
