@@ -124,8 +124,9 @@ func TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes(t *testing.T) {
 		requireNoError(t, err)
 	}
 	// Unflushed bytes may have caused an early refusal, which the next checkpoint would end.
+	// A refusal may also be late, because the puts of one tick can exceed the reserve of this quota.
 	for index := range totalBytes {
-		totalBytes[index].Store(uint64(min(quotaBytes, storedCount*len(value)*4/3)))
+		totalBytes[index].Store(uint64(storedCount * len(value) * 4 / 3))
 	}
 	if err := putUntil("a put is refused", client.ErrDiskFull); !strings.Contains(err.Error(), "is nearly full") {
 		t.Fatalf("error=%v, expected one that names the cause", err)

@@ -39,6 +39,8 @@ type DiskMonitor struct {
 	freeBytes                   atomic.Uint64
 	isChecking, isCheckpointing bool
 	nextCheckAt                 time.Duration
+	// maxUnflushedBytes in the log start a check before nextCheckAt.
+	maxUnflushedBytes uint64
 	// spacePressure and maxGroupLockBytes are the results of the latest check.
 	maxGroupLockBytes uint32
 	spacePressure     wire.StoragePressure
@@ -76,7 +78,7 @@ func (m *DiskMonitor) GetFreeBytes() uint64 { return m.freeBytes.Load() }
 // UpdateStoragePressure reports the pressure to the liveness tracker, and measures the disk if that is due.
 func (m *DiskMonitor) UpdateStoragePressure(checkpointer *Checkpointer) {
 	m.publishPressure()
-	if m.readDiskUsage == nil || m.isChecking || m.loop.Now < m.nextCheckAt {
+	if m.readDiskUsage == nil || m.isChecking || !m.isCheckDue(m.loop.Now, checkpointer.CountUnflushedLogBytes()) {
 		return
 	}
 	m.isChecking = true
@@ -98,6 +100,10 @@ func (m *DiskMonitor) UpdateStoragePressure(checkpointer *Checkpointer) {
 			unflushedBytes: max(checkpointer.CountUnflushedLogBytes(), m.loop.Store.CountBufferedBytes()),
 		})
 	})
+}
+
+func (m *DiskMonitor) isCheckDue(now time.Duration, unflushedLogBytes uint64) bool {
+	return now >= m.nextCheckAt || unflushedLogBytes >= m.maxUnflushedBytes
 }
 
 func (m *DiskMonitor) publishPressure() {
@@ -161,7 +167,8 @@ func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpa
 		m.loop.Logger.Info("the disk has free space again; accepting all writes", "free_bytes", space.freeBytes)
 	}
 	// While much of the reserve or of the free space is unflushed, each tick of the loop checks the disk.
-	if space.unflushedBytes < max(min(space.reservedBytes, space.freeBytes)/16, minCheckpointBytes) {
+	m.maxUnflushedBytes = max(min(space.reservedBytes, space.freeBytes)/16, minCheckpointBytes)
+	if space.unflushedBytes < m.maxUnflushedBytes {
 		m.nextCheckAt = m.loop.Now + diskCheckInterval
 	} else if m.spacePressure.ShouldSuspendAppends() && !m.isCheckpointing {
 		m.isCheckpointing = true

@@ -68,3 +68,12 @@ func TestDeletesUseHalfOfTheSpaceAboveTheMargin(t *testing.T) {
 		}
 	}
 }
+
+func TestGrowthOfTheLogStartsADiskCheck(t *testing.T) {
+	monitor := DiskMonitor{nextCheckAt: diskCheckInterval, maxUnflushedBytes: minCheckpointBytes}
+	for unflushedBytes, expected := range map[uint64]bool{minCheckpointBytes - 1: false, minCheckpointBytes: true} {
+		if isDue := monitor.isCheckDue(diskCheckInterval/4, unflushedBytes); isDue != expected {
+			t.Errorf("is_due=%t with unflushed_bytes=%d", isDue, unflushedBytes)
+		}
+	}
+}
