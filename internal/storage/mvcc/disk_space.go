@@ -59,11 +59,11 @@ func (s *Store) limitTableBytes() int {
 	return int(min(uint64(s.tableBytes), max(s.readFreeBytes()/freeBytesPerTableByte, tablefs.PieceBytes)))
 }
 
-// lacksSpaceForRowMerges keeps the last free bytes for the log and the checkpoints. A merge
+// lacksSpaceForRowMerges keeps the last free bytes for the log, the checkpoints and the next flush. A merge
 // frees a table only once it has passed all of its keys.
 func (s *Store) lacksSpaceForRowMerges() bool {
 	usage, err := s.ReadDiskUsage()
-	return err == nil && usage.AvailBytes < min(minMergeFreeBytes, usage.TotalBytes/minMergeFreeDivisor)
+	return err == nil && usage.AvailBytes < min(minMergeFreeBytes, usage.TotalBytes/minMergeFreeDivisor)+s.CountBufferedBytes()
 }
 
 // fitTablesToDisk keeps the tables that a merge has partly passed, one of each sorted run, within an eighth of the disk.

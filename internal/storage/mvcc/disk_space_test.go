@@ -2,9 +2,12 @@ package mvcc
 
 import (
 	"fmt"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
@@ -115,4 +118,36 @@ func TestKeyLogKeepsNoFileWithReplacedMetadata(t *testing.T) {
 			t.Errorf("is_urgent=%t: unused_bytes=%d", isUrgent, unusedBytes)
 		}
 	}
+}
+
+func TestRowMergesLeaveSpaceForTheNextFlush(t *testing.T) {
+	store, session := openManualStore(t, freeBytesFS{vfs.NewMem(), minMergeFreeBytes + 1<<20}, maxTableBytes)
+	for index := range minMergeHeight + 1 {
+		requireNoError(t, store.Flush())
+		session.Put([]byte("first"), makeVersion(hlc.Timestamp(index+1), "value"))
+		session.Put([]byte("last"), makeVersion(hlc.Timestamp(index+1), testcheck.MakeRandomText(index, 1<<20)))
+		session.Commit()
+	}
+	store.mergeWhileDue()
+	requireEqual(t, "is_merged before the flush", store.GetStatistics().SortedRunCount < minMergeHeight, false)
+	requireNoError(t, store.Flush())
+	store.mergeWhileDue()
+	requireEqual(t, "is_merged after the flush", store.GetStatistics().SortedRunCount < minMergeHeight, true)
+}
+
+func TestFlushSurvivesATransientLackOfSpace(t *testing.T) {
+	var isFull atomic.Bool
+	store, err := Open(Options{Directory: "store", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && isFull.Swap(false) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))})
+	requireNoError(t, err)
+	defer store.Close()
+	session := store.NewSession()
+	session.Put([]byte("key"), makeVersion(1, "value"))
+	session.Commit()
+	isFull.Store(true)
+	testcheck.ExpectFailure(t, "Large deletes can end a node with a small full disk", store.Flush())
 }
