@@ -9,6 +9,6 @@ so some counted as silence. Once it had closed, the busy connection saw no stall
 
 **Fix.** A probe lasts while a ping is outstanding.
 
-**Test.** `TestProbeLastsWhileAPingIsOutstanding` failed before.
+**Test.** `TestProbeLastsWhileAPingIsOutstanding` failed before. The cause comes from reading the code: beside busy loops, the original test failed in 1 of 750 runs before and in none of 750 after, which is too few to confirm it.
 
 **Cost.** In a stall, a probed connection stays for the whole 3 s, even if the calls of the others have ended.
