@@ -39,23 +39,44 @@ func TestRefusedCommitsAppendNoEntry(t *testing.T) {
 	s.requireBalances(80, 120)
 }
 
-func TestScarceDisksAcceptOnlyDeletes(t *testing.T) {
-	s := startScript(t)
-	leader, first, second := s.getInitialMembers(bob)
+// reportPressure sets pressure in the heartbeat replies of followers to leader, until end is called.
+func (s *script) reportPressure(pressure wire.StoragePressure, leader *simulation.Host, followers ...*simulation.Host) (end func()) {
+	isActive := true
 	var leaderRunID uint64
 	s.rewriteMessages(leader, func(body wire.Message) {
 		if heartbeat, isHeartbeat := body.(*wire.Heartbeat); isHeartbeat {
 			leaderRunID = heartbeat.Run.ID
 		}
 	})
-	for _, host := range []*simulation.Host{first, second} {
+	for _, host := range followers {
 		s.rewriteMessages(host, func(body wire.Message) {
-			if reply, isReply := body.(*wire.HeartbeatReply); isReply && reply.RunID == leaderRunID {
-				reply.StoragePressure = wire.PressureDiskScarce
+			if reply, isReply := body.(*wire.HeartbeatReply); isReply && isActive && reply.RunID == leaderRunID {
+				reply.StoragePressure = pressure
 			}
 		})
 	}
 	s.runFor(quietPeriod)
+	return func() { isActive = false }
+}
+
+func TestCriticalDisksPostponeDeletesAndThenRefuseThem(t *testing.T) {
+	s := startScript(t)
+	leader, first, second := s.getInitialMembers(bob)
+	endPressure := s.reportPressure(wire.PressureDiskCritical, leader, first, second)
+	postponed := s.submitBatch(s.coordinator, makeDelete("bob/old"))
+	postponed.requirePending()
+	endPressure()
+	postponed.requireCommit()
+
+	s.reportPressure(wire.PressureDiskCritical, leader, first, second)
+	s.submitBatch(leader, makeDelete(bob)).requireError(reasonDiskFull)
+	s.requireBalances(100, 100)
+}
+
+func TestScarceDisksAcceptOnlyDeletes(t *testing.T) {
+	s := startScript(t)
+	leader, first, second := s.getInitialMembers(bob)
+	s.reportPressure(wire.PressureDiskScarce, leader, first, second)
 	condition := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_CHECK_EXISTS, Key: []byte(bob)}
 	s.submitBatch(leader, condition).requireError(reasonDiskFull)
 	s.createTransaction(leader, bob, stepTimeout).submitCommit().requireError(reasonDiskFull)

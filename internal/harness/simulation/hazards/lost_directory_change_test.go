@@ -80,13 +80,15 @@ func TestLostDirectoryChangeDoesNotReplaceALaterOne(t *testing.T) {
 	survivor, returning := s.loseDirectoryChanges(s.setRepairDelayTwice)
 	err := s.proposeRepairDelay(survivor, 3*time.Hour)
 	s.restartHosts(returning)
-	if err != nil {
-		s.setRepairDelay(survivor, 3*time.Hour)
+	if errors.Is(err, control.ErrSystemGroupUnavailable) {
+		err = s.proposeRepairDelay(survivor, 3*time.Hour)
 	}
+	s.requireSuccess(err)
 	s.runFor(stepTimeout)
 	for _, host := range []*simulation.Host{survivor, returning} {
 		requireEqual(s, "repair_delay", host.GetNode().GetDirectory().Settings.RepairDelay, 3*time.Hour)
 	}
+	s.healFaults()
 }
 
 // loseJoin loses the join of a node that is down afterwards. Node 4 knows of it if hasWitness.

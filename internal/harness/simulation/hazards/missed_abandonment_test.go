@@ -82,7 +82,6 @@ func (q *restartSequence) abandonBesideRolledBackNode(kind simulation.DiskFault)
 	q.runFor(separationPeriod)
 	crashHosts(abandoned, rolledBack)
 	q.abandonNode(witness, abandoned)
-	q.abandonNode(q.cluster.Hosts[3], abandoned) // The command calls every running node.
 	rolledBack.InjectDiskFault(kind, olderDisk, 0)
 	rolledBack.Restart()
 	return key
