@@ -38,7 +38,7 @@ func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Call
 		for _, r := range p.waiting {
 			if other, isPrepare := r.body.(*wire.Prepare); isPrepare && other.Generation == prepare.Generation && other.IsPartOf(prepare.Sequence, prepare.GetLocator()) {
 				l.recordDelivery(r, caller)
-				l.Context.Respond(caller, &wire.Waiting{})
+				l.Context.Respond(caller, &wire.Waiting{HasEnded: r.hasLockWaitEnded})
 				return
 			}
 		}

@@ -1,11 +1,14 @@
 package leaseholder_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -158,4 +161,24 @@ func TestReleaseOfReservationsHasNoEffectAfterAPrepare(t *testing.T) {
 		g.applyEntries()
 		g.requirePending(write)
 	}
+}
+
+// The event loop answers no ping until its batch ends.
+func TestBurstOfLargeReadsYieldsTheEventLoop(t *testing.T) {
+	const maxBatchBytes = 32 << 20
+	g := startGroup(t)
+	g.commitWrites(makePut("alice", strings.Repeat("x", 1<<20)))
+	byteCount := 0
+	for range 64 {
+		for _, result := range g.listResults(g.sendRequest(makeFreshRead("alice"))) {
+			for _, version := range result.(*wire.ReadResult).Versions {
+				byteCount += len(version.Value)
+			}
+		}
+	}
+	var violation error
+	if byteCount > maxBatchBytes {
+		violation = fmt.Errorf("one batch copied byte_count=%d, expected at most %d", byteCount, maxBatchBytes)
+	}
+	testcheck.ExpectFailure(t, "A burst of large reads makes a node miss pings", violation)
 }

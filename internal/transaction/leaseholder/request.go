@@ -48,6 +48,8 @@ type request struct {
 	isRetained, hasWaited, hasResponse bool
 	// isWaitingForSums is set from waitForSums until the next evaluation.
 	isWaitingForSums bool
+	// hasLockWaitEnded is set while the latest wire.Waiting of a retained request has HasEnded.
+	hasLockWaitEnded bool
 	// pieces is nil unless the request has visited too many keys for one turn of the loop.
 	pieces *pieceProgress
 }
@@ -217,8 +219,8 @@ func (l *Leaseholder) retainRequest(r *request) {
 }
 
 func (l *Leaseholder) announceWait(r *request) {
-	if l.retainRequest(r); !r.hasWaited {
-		r.hasWaited = true
+	if l.retainRequest(r); !r.hasWaited || r.hasLockWaitEnded {
+		r.hasWaited, r.hasLockWaitEnded = true, false
 		if l.Context.Metrics.Count(metrics.LockWait); r.participant != nil {
 			l.Context.Respond(r.caller, &wire.Waiting{})
 		}

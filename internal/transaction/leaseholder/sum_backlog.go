@@ -49,8 +49,12 @@ func (l *Leaseholder) admitDeltas(r *request, prepare *wire.Prepare) bool {
 		}
 	}
 	if l.next.forcedSumCount+forcedCount > limit {
-		l.raiseOwnAdds(r, prepare)
-		l.waitForSums(r)
+		hasRaised := l.raiseOwnAdds(r, prepare)
+		if l.waitForSums(r); hasRaised {
+			// Its adds block reads, which would abort the commit as stalled, and a retry would hold as many deltas.
+			r.hasLockWaitEnded = true
+			l.Context.Respond(r.caller, &wire.Waiting{HasEnded: true})
+		}
 		return false
 	}
 	l.next.forcedSumCount += forcedCount
@@ -60,14 +64,16 @@ func (l *Leaseholder) admitDeltas(r *request, prepare *wire.Prepare) bool {
 
 // raiseOwnAdds releases the deltas that the transaction's earlier adds hold on the keys that prepare overwrites.
 // No other add is pending on those keys, and the transaction cannot commit without prepare, whose lock timestamp will be later.
-func (l *Leaseholder) raiseOwnAdds(r *request, prepare *wire.Prepare) {
+func (l *Leaseholder) raiseOwnAdds(r *request, prepare *wire.Prepare) (hasRaised bool) {
 	for index := range prepare.Writes {
 		if write := &prepare.Writes[index]; write.Overwrites() && l.state.CountKeyDeltas(write.Key) > 0 && l.locks.HasLock(r.Owner, write.Key) {
 			l.addCommand(r.participant, &command.RaiseAdds{Key: write.Key, Timestamp: r.evaluatedAt}, false)
+			hasRaised = true
 		}
 	}
 	l.markEntryDue()
 	l.flushIfFull()
+	return hasRaised
 }
 
 // checkDeltaBudget reports whether key may take another add. From 7/8 of the budget it wounds

@@ -101,3 +101,22 @@ func TestDeltasOfOtherGroupsCountTowardTheBudget(t *testing.T) {
 		g.requireStatus(call, expected)
 	}
 }
+
+func TestWaitForTheSumsBehindAnOwnAddIsNoLockWait(t *testing.T) {
+	g := startGroup(t)
+	pending, _ := g.commitAddsBehindPendingAdd(heldDeltaCount)
+	put := g.makePrepare(makePut("fees", "7"), makePut("other", "7"))
+	put.Transaction, put.Sequence = pending.Transaction, 2
+	var call wire.CallID
+	isWaitingForLock := func() bool { return !g.responses[call][len(g.responses[call])-1].(*wire.Waiting).HasEnded }
+	for range 2 {
+		call = g.sendRequest(put)
+		requireEqual(t, "is_waiting_for_lock", isWaitingForLock(), false)
+	}
+	g.replicatePrepare(g.makePrepare(makePut("other", "1")))
+	for ; g.state.HasSumBacklog(); g.applyEntries() {
+		g.leaseholder.FlushPaced()
+	}
+	g.advanceTime(pacing.SweepInterval)
+	requireEqual(t, "is_waiting_for_lock", isWaitingForLock(), true)
+}
