@@ -78,7 +78,7 @@ func (n *Node) restore() error {
 		previous = ancestors[len(ancestors)-1]
 	}
 	var latest nodeRecord
-	n.config.Log.PreviousRunID = previous.ID
+	n.config.Log.PreviousRunID, n.config.Log.InheritedEnds = previous.ID, computeInheritedEnds(ancestors)
 	n.log, err = raftlog.Open(n.config.Log, func(record []byte) error {
 		if len(record) > 0 && record[0] == replica.LogRecordTag {
 			return loader.Replay(record)

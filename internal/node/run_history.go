@@ -2,10 +2,13 @@ package node
 
 import (
 	"encoding/binary"
+	"math"
+	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
 // runPrefix precedes the incarnation of each run in the store's metadata. No run is
@@ -19,6 +22,20 @@ func readRunHistory(store *mvcc.Store) (runs []wire.Run, err error) {
 		return codec.Decode(value, &runs[len(runs)-1])
 	})
 	return runs, err
+}
+
+// computeInheritedEnds returns raftlog.Options.InheritedEnds for the result of readRunHistory. The ID before the first run is zero.
+func computeInheritedEnds(runs []wire.Run) map[uint64]raftlog.Position {
+	ends, lowestStart := map[uint64]raftlog.Position{}, uint64(math.MaxUint64)
+	for index, run := range slices.Backward(runs) {
+		var previousID uint64
+		if index > 0 {
+			previousID = runs[index-1].ID
+		}
+		lowestStart = min(lowestStart, run.LogPosition)
+		ends[previousID] = raftlog.Position(lowestStart)
+	}
+	return ends
 }
 
 // writeRun commits this run together with its incarnation. No peer may learn of the run before a flush.

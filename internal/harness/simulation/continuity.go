@@ -81,6 +81,9 @@ func (s hostStorage) Close() error {
 // RemoveRunRecord erases the second disk of a stopped node's host, as a move to another machine does.
 func (h *Host) RemoveRunRecord() { h.runRecord = runRecord{} }
 
+// RestoreRunRecord moves a stopped node to the machine that it had at the time of copied.
+func (h *Host) RestoreRunRecord(copied Disk) { h.runRecord = copied.runRecord }
+
 // RemoveSharedMemory erases the shared memory of a stopped node without a reboot, as a new container does.
 func (h *Host) RemoveSharedMemory() { h.memory = nil }
 

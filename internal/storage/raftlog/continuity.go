@@ -33,7 +33,8 @@ const (
 	ContinuityProven
 	// ContinuityBroken means that the log was changed from outside, or another copy has run.
 	ContinuityBroken
-	// ContinuityUnrecorded means that the host has no record of the log, which may thus be a clone of any age.
+	// ContinuityUnrecorded means that the host has no record of the log, or only one from before it ran elsewhere.
+	// The log may thus be a clone of any age.
 	ContinuityUnrecorded
 )
 
@@ -55,10 +56,12 @@ func (l *Log) IsSuperseded() bool { return l.isSuperseded }
 
 // checkContinuity takes the log's last two batches, because a run can stop between the
 // write of a batch and the end of its sync.
-func (l *Log) checkContinuity(lastBatches [2]batchID, previousRunID uint64) (Continuity, error) {
+func (l *Log) checkContinuity(lastBatches [2]batchID, previousRunID uint64, inheritedEnds map[uint64]Position) (Continuity, error) {
 	shared, hasSharedWord := l.sharedMemory.ReadWord(l.segments.logID)
 	record, hasRecord := l.hostStorage.ReadRecord(l.segments.logID)
-	l.isSuperseded = hasRecord && !slices.Contains(record.RunIDs[:], previousRunID)
+	isOtherRun := hasRecord && !slices.Contains(record.RunIDs[:], previousRunID)
+	isOutdatedRecord := isOtherRun && record.isInherited(inheritedEnds)
+	l.isSuperseded = isOtherRun && !isOutdatedRecord
 	l.isBehindRunRecord = !l.isSuperseded && l.durableEnd < record.End
 	isContinuous := false
 	switch {
@@ -68,7 +71,7 @@ func (l *Log) checkContinuity(lastBatches [2]batchID, previousRunID uint64) (Con
 	case hasSharedWord && !slices.Contains(lastBatches[:], batchID(shared)):
 	case hasSharedWord && previousRunID == 0: // An earlier release wrote no record.
 		isContinuous = true
-	case !hasRecord:
+	case !hasRecord || isOutdatedRecord:
 		return ContinuityUnrecorded, nil
 	case l.isSuperseded:
 	case hasSharedWord || record.IsFromThisBoot:
@@ -86,6 +89,14 @@ func (l *Log) checkContinuity(lastBatches [2]batchID, previousRunID uint64) (Con
 		return ContinuityProven, nil
 	}
 	return ContinuityBroken, nil
+}
+
+// isInherited reports whether every later run of the log started with all that the recorded run had synced.
+func (r RunRecord) isInherited(inheritedEnds map[uint64]Position) bool {
+	return slices.ContainsFunc(r.RunIDs[:], func(id uint64) bool {
+		end, isAncestor := inheritedEnds[id]
+		return isAncestor && r.End <= end
+	})
 }
 
 // encodeCleanStop requires that no other goroutine uses the log.

@@ -64,6 +64,8 @@ type Options struct {
 	HostAddress string
 	// PreviousRunID is the latest argument of RecordRun that the log's volume has, or zero.
 	PreviousRunID uint64
+	// InheritedEnds maps the ID of each run before that one to the lowest end at which a later run started.
+	InheritedEnds map[uint64]Position
 }
 
 // Log is an append-only sequence of records.
@@ -169,7 +171,7 @@ func recoverLog(options Options, replay func(record []byte) error) (*Log, error)
 		list:             recovered.segments,
 		activeIndex:      recovered.activeIndex,
 	}
-	if log.continuity, err = log.checkContinuity(recovered.lastBatches, options.PreviousRunID); err != nil {
+	if log.continuity, err = log.checkContinuity(recovered.lastBatches, options.PreviousRunID, options.InheritedEnds); err != nil {
 		return nil, err
 	}
 	if len(m.segments) == 0 {

@@ -35,6 +35,18 @@ func (s *script) loseCommitOnTwoDisks(kind simulation.DiskFault, isCopiedAfterSt
 	return first, second, lagging
 }
 
+// acceptLostCommit ends the wait after loseCommitOnTwoDisks by an abandonment of second.
+func (s *script) acceptLostCommit(first, second *simulation.Host) {
+	s.Helper()
+	abandonedID := second.GetID()
+	killHosts(second)
+	first.GetNode().AbandonNode(abandonedID, s.requireSuccess)
+	s.awaitLeaseholder(bob)
+	second.Wipe()
+	s.healFaults()
+	s.requireBalances(100, 100)
+}
+
 func TestTwoReplicasWithLostRecordsWaitForAnOperator(t *testing.T) {
 	for name, test := range map[string]struct {
 		kind              simulation.DiskFault
@@ -53,13 +65,7 @@ func TestTwoReplicasWithLostRecordsWaitForAnOperator(t *testing.T) {
 				s.requireWaitingFor(first, second)
 			}
 
-			abandonedID := second.GetID()
-			killHosts(second)
-			first.GetNode().AbandonNode(abandonedID, s.requireSuccess)
-			s.awaitLeaseholder(bob)
-			second.Wipe()
-			s.healFaults()
-			s.requireBalances(100, 100)
+			s.acceptLostCommit(first, second)
 		})
 	}
 }
@@ -114,4 +120,44 @@ func TestGroupServesOnCopiesOfAllItsStoppedNodes(t *testing.T) {
 	}
 	s.healFaults()
 	s.requireBalances(100, 100)
+}
+
+func TestGroupServesAfterTwoVolumesReturnToTheirEarlierMachines(t *testing.T) {
+	for name, stopHosts := range map[string]func(...*simulation.Host){"clean stop": stopAndRebootHosts, "power loss": crashHosts} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			first, second, third := s.getInitialMembers(bob)
+			stopHosts(first, second, third)
+			firstDisk, secondDisk := first.CopyDisk(), second.CopyDisk()
+			first.RemoveRunRecord()
+			second.RemoveRunRecord()
+			s.healFaults()
+			s.commitBatch(makeAdd(bob, 10))
+			stopHosts(first, second, third)
+			first.RestoreRunRecord(firstDisk)
+			second.RestoreRunRecord(secondDisk)
+			s.healFaults()
+			s.requireBalances(100, 110)
+		})
+	}
+}
+
+func TestOutdatedVolumesThatRanOnOtherMachinesWaitAfterTheirReturn(t *testing.T) {
+	for _, isCopiedAfterStop := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_copied_after_stop=", isCopiedAfterStop), func(t *testing.T) {
+			s := startScript(t)
+			first, second, lagging := s.loseCommitOnTwoDisks(simulation.DiskDataVolumeRestore, isCopiedAfterStop)
+			for _, host := range []*simulation.Host{first, second} {
+				disk := host.CopyDisk()
+				host.RemoveRunRecord()
+				host.Restart()
+				s.runFor(quietPeriod)
+				stopAndRebootHosts(host)
+				host.RestoreRunRecord(disk)
+			}
+			s.restartHosts(first, second, lagging)
+			s.requireWaitingFor(first, second)
+			s.acceptLostCommit(first, second)
+		})
+	}
 }
