@@ -23,6 +23,8 @@ const (
 	maxPreVoteInterval = 400 * time.Millisecond
 	// voteTimeout is how long a candidate or a voter waits for the result, apart from its syncs.
 	voteTimeout = 250 * time.Millisecond
+	// voteSyncCount covers the candidate's sync and then a voter's.
+	voteSyncCount = 2
 	// maxVoteExtension covers the syncs of a vote on a disk whose slowness is not measured yet.
 	maxVoteExtension = 2 * time.Second
 	// transferContext marks the votes of a lease transfer in etcd raft.
@@ -36,10 +38,17 @@ type support struct {
 	term, epoch uint64
 }
 
+// campaignTimer expires campaignSyncCount results of getQuorumSyncWait after campaignAt. That
+// wait is read at each tick, so a disk that has recovered postpones no election.
+type campaignTimer struct {
+	// campaignAt is zero until the replica notices that it has no live leader.
+	campaignAt        time.Duration
+	campaignSyncCount float64
+}
+
 type election struct {
 	support support
-	// campaignAt is zero until the replica notices that it has no live leader.
-	campaignAt      time.Duration
+	campaignTimer
 	preVoteInterval time.Duration
 	// voteExtension is the additional wait for the election of a term above extendedTerm. It
 	// doubles with each election that has not finished, because a sync may outlast voteTimeout.
@@ -68,7 +77,7 @@ func (r *Replica) supportLeader(leader kv.ReplicaID, term uint64) {
 		r.activate()
 		return
 	}
-	r.campaignAt, r.preVoteInterval, r.deferredPreVote = 0, 0, nil
+	r.campaignTimer, r.preVoteInterval, r.deferredPreVote = campaignTimer{}, 0, nil
 	r.voteExtension, r.extendedTerm = 0, term
 }
 
@@ -84,7 +93,7 @@ func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
 		r.support.epoch = 0
 		if isTransfer {
 			// observeOwnVote runs only once the vote is durable, and a tick may come first.
-			r.campaignAt = r.context.Now + r.getVoteTimeout()
+			r.campaignTimer = campaignTimer{r.context.Now + voteTimeout, voteSyncCount}
 		}
 		r.activate()
 	}
@@ -103,15 +112,18 @@ func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
 // candidate usually has a shorter log, so this replica campaigns at once.
 func (r *Replica) observeOwnVote(granted bool) {
 	if granted {
-		r.campaignAt = r.context.Now + r.addJitter(r.getVoteTimeout())
+		r.scheduleCampaign(voteTimeout, voteSyncCount)
 	} else if r.preVoteInterval == 0 && r.role == raft.StateFollower {
-		r.campaignAt = r.context.Now
+		r.campaignTimer = campaignTimer{campaignAt: r.context.Now}
 	}
 	r.activate()
 }
 
-// getVoteTimeout covers the candidate's sync and then a voter's.
-func (r *Replica) getVoteTimeout() time.Duration { return voteTimeout + 2*r.getQuorumSyncWait() }
+// scheduleCampaign applies the same jitter to delay and syncCount.
+func (r *Replica) scheduleCampaign(delay time.Duration, syncCount float64) {
+	jittered := r.addJitter(delay)
+	r.campaignTimer = campaignTimer{r.context.Now + jittered, syncCount * float64(jittered) / float64(delay)}
+}
 
 func (r *Replica) addJitter(duration time.Duration) time.Duration {
 	return duration + time.Duration(r.context.Random.Int64N(int64(duration/2)))
@@ -131,14 +143,15 @@ func (r *Replica) tickElection() bool {
 		return true
 	}
 	if r.campaignAt == 0 {
-		r.campaignAt = now + r.getRankDelay()
+		// The response to a pre-vote follows the sync of earlier entries.
+		r.campaignTimer = campaignTimer{now + r.getRankDelay(), float64(r.getRank())}
 	}
 	if request := r.deferredPreVote; request != nil {
 		r.deferredPreVote = nil
 		r.handleRaft(request)
 		return true
 	}
-	if now < r.campaignAt {
+	if now < r.campaignAt+time.Duration(r.campaignSyncCount*float64(r.getQuorumSyncWait())) {
 		return true
 	}
 	if !slices.ContainsFunc(r.membership.Voters, r.isReachablePeer) {
@@ -147,12 +160,12 @@ func (r *Replica) tickElection() bool {
 	if extension := r.voteExtension; r.term > r.extendedTerm {
 		r.voteExtension, r.extendedTerm = min(max(2*extension, 2*voteTimeout), maxVoteExtension), r.term
 		if extension > 0 {
-			r.campaignAt = now + r.addJitter(extension)
+			r.scheduleCampaign(extension, 0)
 			return true
 		}
 	}
 	r.preVoteInterval = min(max(2*r.preVoteInterval, minPreVoteInterval), maxPreVoteInterval)
-	r.campaignAt = now + r.addJitter(r.preVoteInterval)
+	r.scheduleCampaign(r.preVoteInterval, 0)
 	r.context.Metrics.Count(metrics.ElectionStarted)
 	_ = r.replayAndGetRaft().Campaign() // It never fails for a local message.
 	r.observeRole()
@@ -164,25 +177,28 @@ func (r *Replica) isReachablePeer(id kv.ReplicaID) bool {
 	return id != r.id && r.context.Liveness.IsVerified(id.Node()) && !r.context.Liveness.IsSuspected(id.Node())
 }
 
-// getRankDelay orders the replicas by preference, without the failed leader.
 func (r *Replica) getRankDelay() time.Duration {
 	delayPerRank, delay := rankDelay, time.Duration(0)
 	if r.support.leader == 0 {
 		delayPerRank = startupRankDelay
 	}
-	delayPerRank += r.getQuorumSyncWait() // The response to a pre-vote follows the sync of earlier entries.
 	if r.lacksRows() {
 		delay = directory.ReplicaCount * rankDelay // As a leader it could only transfer the leadership.
 	} else if !r.host.config.Store.HasKeyFilter() {
 		delay = (directory.ReplicaCount - 1) * rankDelay
 	}
+	return delay + time.Duration(r.getRank())*delayPerRank
+}
+
+// getRank orders the replicas by preference, without the failed leader.
+func (r *Replica) getRank() (rank int) {
 	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
 		if id == r.id {
 			break
 		}
 		if id != r.support.leader && !r.context.Liveness.IsSuspected(id.Node()) {
-			delay += delayPerRank
+			rank++
 		}
 	}
-	return delay
+	return rank
 }

@@ -153,7 +153,8 @@ func (r *Replica) resignLeadership() {
 	followers, resignation := r.leadership.followers, &wire.Resignation{LeaderQuery: wire.LeaderQuery{Leader: r.id, Term: r.term}}
 	r.context.Metrics.Count(metrics.LeaderResigned)
 	r.stepDown()
-	r.campaignAt, r.preVoteInterval = r.context.Now+r.addJitter(maxPreVoteInterval), maxPreVoteInterval
+	r.preVoteInterval = maxPreVoteInterval
+	r.scheduleCampaign(maxPreVoteInterval, 0)
 	for _, f := range followers {
 		r.send(f.id, resignation)
 	}

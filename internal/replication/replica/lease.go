@@ -106,7 +106,8 @@ func (r *Replica) endLeadership() {
 		r.leaseholder.Close()
 		r.leaseholder = nil
 	}
-	r.election = election{support: support{leader: r.id, term: r.term}, campaignAt: r.context.Now + r.addJitter(minPreVoteInterval+2*r.getQuorumSyncWait())}
+	r.election = election{support: support{leader: r.id, term: r.term}}
+	r.scheduleCampaign(minPreVoteInterval, voteSyncCount)
 	ended.queries.releaseReads(func(*unconfirmedRead) bool { return true }, r.redirectRequest)
 }
 

@@ -279,7 +279,7 @@ func (r *Replica) observeRole() {
 		r.beginLeadership()
 	case raft.StateCandidate:
 		r.support = support{}
-		r.campaignAt = r.context.Now + r.addJitter(r.getVoteTimeout())
+		r.scheduleCampaign(voteTimeout, voteSyncCount)
 	}
 	r.activate()
 }

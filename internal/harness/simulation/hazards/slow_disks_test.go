@@ -1,6 +1,7 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -78,4 +79,26 @@ func TestLeaderIsReplacedOnEquallySlowDisks(t *testing.T) {
 		s.runFor(stepTimeout)
 		requireEqual(s.script, "term", s.awaitLeaseholder(bob).Term, term+1)
 	})
+}
+
+func TestElectionFollowsTheEndOfSlowSyncs(t *testing.T) {
+	const syncTime, maxElectionTime = 1500 * time.Millisecond, 1500 * time.Millisecond
+	for _, isLeaderSlow := range []bool{false, true} {
+		for syncCount := 2; syncCount <= 4; syncCount++ {
+			t.Run(fmt.Sprintf("is_leader_slow=%t/sync_count=%d", isLeaderSlow, syncCount), func(t *testing.T) {
+				s := startScript(t)
+				leader, follower, absent := s.getInitialMembers(bob)
+				slow := follower
+				if isLeaderSlow {
+					slow = leader
+				}
+				killHosts(absent)
+				s.runFor(time.Second)
+				slow.FixedSyncDelay = syncTime
+				s.cluster.Schedule(time.Duration(syncCount)*syncTime-syncTime/3, func() { slow.FixedSyncDelay = 0 })
+				s.runFor(time.Duration(syncCount)*syncTime + maxElectionTime)
+				requireEqual(s, "has_lease", s.inspectReplica(bob, leader).HasLease || s.inspectReplica(bob, follower).HasLease, true)
+			})
+		}
+	}
 }
