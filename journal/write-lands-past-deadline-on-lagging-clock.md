@@ -7,19 +7,25 @@
 **Cause.** The client waits for the deadline on the coordinator's clock, but the leaseholder checks its own. A frame raises a clock only to its send time, so after a step, the receiver lags by the link's delay.
 The step was the coordinator's quick restart, or downtime that the others did not count while cluster time led wall time.
 
-**Fix.** That lag is at most the latest heartbeat round trip. A leaseholder drops a write whose deadline is nearer than that, as the network could. A refusal would have to be final, and the round trip can shrink.
+**Fix.** That lag is at most the age of the latest heartbeat that the coordinator has answered: the reply has every earlier step, and a frame with a later one is younger. Nodes without heartbeats exchange a
+clock probe each second. A leaseholder answers a write whose deadline is nearer than that age with a probe, also through a relay, and the coordinator sends the echo and the write again. A refusal would have to be final.
 
-**Failed attempt.** The least round trip of 10 s passed the finder's first script, but not the quick restart, because it preceded the step.
+| Failed attempt | Why |
+|---|---|
+| The least round trip of 10 s | It preceded the step of a quick restart |
+| The duration of the latest round trip | It bounded nothing if the step followed it, or without heartbeats |
+| Probes only on demand | A first write and a lease transfer took another round trip |
+| Give clients only a time that the peers have confirmed (not built) | A peer that then restarts loses its downtime |
+| Let a read carry the reader's time (not built) | Another client has that time from the lagging nodes |
 
-**Cost.** A write needs one round trip of remaining time at its leaseholder. After a delayed heartbeat reply, one with a short timeout can be dropped.
+**Cost.** Each node sends one probe per second to each that shares no group with it. A write takes another round trip if its remaining time is below that age, which is up to a round trip plus 50 ms, or plus 1 s without heartbeats.
 
-**Test.** `TestLeaseholderWithALaggingClockAcceptsNoWritePastItsDeadline` failed before.
+**Tests.** `TestLeaseholderWithALaggingClockAcceptsNoWritePastItsDeadline` failed before, and `TestLeaseholderWithoutARecentRoundTripAcceptsNoWritePastItsDeadline` with the second attempt.
 
 ## Not covered
 
-Each case needs a write that is in transit for its whole timeout. `GetOutcome` and the reads of the same `DB` stay final, because they abort the transaction.
+**The clocks of the leaseholder and all that it hears are frozen while the write is in transit.** `TestLeaseholderWithAFrozenClockAcceptsNoWritePastItsDeadline` is an expected failure.
+`GetOutcome` and the reads of the same `DB` stay final, because they abort the transaction.
 
-- **The clocks of the leaseholder and all that it hears are frozen meanwhile.** It then sees what it would see had the write been sent after the read, so only a second round could refuse it.
-  `TestLeaseholderWithAFrozenClockAcceptsNoWritePastItsDeadline` is an expected failure.
-- **The step follows the latest reply, or the two nodes exchange no heartbeats.** The age of the latest answered heartbeat would be a sound bound. That was not built: a first write, a relayed one and one
-  with a short timeout would each have to wait for a round trip to the coordinator.
+Those nodes see the same messages at the same clock readings as without the freeze, when a read merely arrives just before a timely write. To tell the two apart, they would have to ask a process that
+was not frozen, and only the writer's client is certain to be one. Every commit to a recently read key would then need a second round, to its client.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -88,6 +89,8 @@ func (s *shard) handle(envelope *wire.Envelope) {
 		s.coordinator.HandlePush(envelope, push)
 	case (kind == wire.KindProgress || kind == wire.KindStale) && s.node.isRelayed(envelope):
 		s.send(envelope.Origin, *envelope)
+	case kind == wire.KindClockEcho && envelope.Origin != envelope.From: // Otherwise the replica relays it.
+		s.node.liveness.HandleClockEcho(cmp.Or(envelope.Origin, envelope.From), *envelope.Body.(*wire.ClockEcho))
 	case kind == wire.KindUpdateDirectory && envelope.Body.(*wire.UpdateDirectory).ChangesHistoryHolds && !s.node.control.directoryCache.AdmitHoldChange(s.context.Now):
 	case wire.IsFreshRead(envelope.Body):
 		s.host.HandleFreshRead(envelope)

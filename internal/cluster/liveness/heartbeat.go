@@ -35,6 +35,7 @@ type exchange struct {
 	probedUntil time.Duration
 	// repliedAt is when the last reply arrived, and heartbeatAt the last heartbeat.
 	repliedAt, heartbeatAt time.Duration
+	nextClockProbeAt       time.Duration
 	// wallOffset is the peer's wall clock minus this node's monotonic clock.
 	wallOffset time.Duration
 }
@@ -92,6 +93,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.probeIsolation(now)
 		changed = t.sendHeartbeats(now)
 		t.sendDiscoveryHeartbeats(now)
+		t.sendClockProbes(now)
 		t.expireQuarantineNotices(now)
 		t.expirePreparations(now)
 		t.separateSilentContacts(now)
@@ -247,6 +249,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 		t.followWallClocks(now, 0)
 	}
 	t.mergeClockStep(reply.ClockStep)
+	t.HandleClockEcho(from, wire.ClockEcho{RunID: reply.RunID, SentAt: reply.SentAt})
 	t.observeContact(p, reply.SentAt, now)
 	changed := p.suspected.Swap(false)
 	changed = !p.verified.Swap(true) || changed

@@ -31,7 +31,6 @@ type peerLag struct {
 	reportedAt          time.Duration
 	roundTrips          movingMinimum
 	leastRoundTrip      atomic.Int64
-	latestRoundTrip     atomic.Int64
 	typicalSync         atomic.Int64
 	isNeighbor          bool
 }
@@ -142,7 +141,7 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 		return
 	}
 	lag := &t.getOrCreatePeer(from).lag
-	if lag.latestRoundTrip.Store(int64(roundTrip)); t.isInOwnZone(node) {
+	if t.isInOwnZone(node) {
 		return
 	}
 	lag.leastRoundTrip.Store(int64(lag.roundTrips.addSample(now, roundTrip)))
@@ -156,12 +155,6 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 		link.Duration, link.peer = roundTrip, from
 	}
 	link.measuredAt, link.lowestRoundTrip = now, min(link.lowestRoundTrip, roundTrip)
-}
-
-// GetMaxClockLag bounds how far cluster time here was behind that of node at its latest reply, whose frame
-// carried its clock. It is zero without a reply. Any goroutine may call it.
-func (t *Tracker) GetMaxClockLag(node kv.NodeID) time.Duration {
-	return time.Duration(t.getOrCreatePeer(node).lag.latestRoundTrip.Load())
 }
 
 // GetLeastRoundTrip returns the fastest recent heartbeat to a node in another zone, or zero. Any goroutine may call it.

@@ -80,6 +80,8 @@ type peer struct {
 	directoryVersion   atomic.Uint64
 
 	lag peerLag
+	// echoedSentAt is when the latest heartbeat or wire.ClockProbe with a response was sent, or zero.
+	echoedSentAt atomic.Int64
 
 	exchange // control loop only
 	acceptedRun

@@ -32,6 +32,7 @@ const (
 	KindHandoverReport
 	KindPrepareBatch
 	KindReleaseReservations
+	KindClockEcho
 )
 
 // Other messages to a replica.
@@ -72,6 +73,7 @@ const (
 	KindMoved
 	KindHandoverResult
 	KindBatchResult
+	KindClockProbe
 )
 
 // Messages to a coordinator or to the control loop.

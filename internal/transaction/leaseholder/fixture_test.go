@@ -112,6 +112,7 @@ func (g *testGroup) recordMessage(_ kv.NodeID, envelope wire.Envelope) {
 // sendRequest then overwrites the bytes of a borrowed request, as the next frame would (L3).
 func (g *testGroup) sendRequest(request wire.Message) wire.CallID {
 	g.lastCallID++
+	g.loop.Liveness.HandleClockEcho(coordinatorID, wire.ClockEcho{SentAt: g.loop.Now})
 	envelope := &wire.Envelope{From: coordinatorID, Group: groupID, CallID: g.lastCallID}
 	if prepare, isPrepare := request.(*wire.Prepare); isPrepare {
 		request, envelope.CallID = &wire.PrepareBatch{Items: []wire.PrepareItem{{CallID: g.lastCallID, Prepare: *prepare}}}, 0

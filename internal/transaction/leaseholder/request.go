@@ -90,8 +90,8 @@ func (l *Leaseholder) evaluate(r *request) {
 		r.bound, r.FirstEvaluatedAt = min(cmp.Or(getReadBound(r.body), now), now), now
 	}
 	if prepare, isPrepare := r.body.(*wire.Prepare); isPrepare {
-		if l.isDeadlineUncertain(prepare.Transaction.ID, now) {
-			l.finishRequest(r, nil) // A refusal would be final, but a later delivery may find a shorter round trip.
+		if l.isDeadlineUncertain(prepare.Transaction.ID) && !l.isClosed(r.participant, now) {
+			l.finishRequest(r, l.Context.Liveness.MakeClockProbe(l.Context.Now)) // A refusal would be final.
 			return
 		}
 		l.evaluatePrepare(r, prepare, now)
@@ -118,15 +118,10 @@ func (l *Leaseholder) evaluate(r *request) {
 	}
 }
 
-// isDeadlineUncertain reports whether the deadline of id may have passed on its coordinator, whose client then takes reads
-// as final, but not here. A step of cluster time arrives in a frame, so this clock can lag by that frame's delay.
-func (l *Leaseholder) isDeadlineUncertain(id kv.TransactionID, now hlc.Timestamp) bool {
-	tracker := l.Context.Liveness
-	isUncertain := now <= id.Deadline && now.Add(tracker.GetMaxClockLag(id.Coordinator())) > id.Deadline
-	if isUncertain {
-		tracker.Watch(id.Coordinator(), l.Context.Now) // The round trip may be outdated.
-	}
-	return isUncertain
+// isDeadlineUncertain reports whether the deadline of id may have passed on its coordinator, whose client then takes reads as final.
+func (l *Leaseholder) isDeadlineUncertain(id kv.TransactionID) bool {
+	maxLag := l.Context.Liveness.GetMaxClockLag(id.Coordinator()) // It holds only for later readings of the clock.
+	return maxLag > 0 && maxLag > id.Deadline.Sub(l.Context.Clock.Peek())
 }
 
 func getReadTimestamp(body wire.Message) hlc.Timestamp {

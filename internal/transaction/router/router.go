@@ -296,6 +296,10 @@ func (r *Router) send(call *Call) {
 
 // HandleResponse passes a response to its call.
 func (r *Router) HandleResponse(envelope *wire.Envelope) {
+	if probe, isProbe := envelope.Body.(*wire.ClockProbe); isProbe {
+		r.handleClockProbe(envelope, probe)
+		return
+	}
 	r.recordResponse(envelope.From)
 	if result, isBatch := envelope.Body.(*wire.BatchResult); isBatch {
 		r.handleBatchResult(result)

@@ -57,6 +57,31 @@ func TestLeaseholderWithALaggingClockAcceptsNoWritePastItsDeadline(t *testing.T)
 	network.Interceptor = s.interceptFrame
 }
 
+// The coordinator's clock steps ahead of all others after their latest round trip to it, so the write's own frame carries the step.
+func TestLeaseholderWithoutARecentRoundTripAcceptsNoWritePastItsDeadline(t *testing.T) {
+	s := startScript(t)
+	s.setWallClockOffsets(-time.Hour)
+	coordinator := s.coordinator
+	const lag, timeout = 150 * time.Millisecond, 2 * time.Second
+	s.runFor(2 * timeout)
+	s.submitBatch(coordinator, makePut(bob, "100")).requireCommit()
+	network := s.cluster.Network
+	network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
+		if frame.From != coordinator.GetID() {
+			return s.interceptFrame(frame)
+		}
+		network.DeliverFrame(frame, timeout+lag/2)
+		return simulation.FrameDrop
+	}
+	s.freezeHosts(lag, s.listHostsExcept(coordinator))
+	s.createTransaction(coordinator, bob, timeout).submitBatch(makePut(bob, "110"))
+	s.runFor(timeout)
+	s.submitGet(bob).requireRows("bob=100")
+	s.runFor(lag)
+	s.submitGet(bob).requireRows("bob=100")
+	network.Interceptor = s.interceptFrame
+}
+
 // The leaseholder sees what it would see if the write had been sent after the read.
 func TestLeaseholderWithAFrozenClockAcceptsNoWritePastItsDeadline(t *testing.T) {
 	s := startScript(t)
