@@ -303,7 +303,7 @@ func (r *Replica) sendLogReport(to kv.NodeID, query *wire.LogQuery) {
 	r.context.Send(to, wire.Envelope{Group: r.group, Body: &wire.LogReport{
 		LogQuery: *query, Term: r.term, LastTerm: end.term, LastIndex: end.index, AppliedIndex: r.appliedIndex, Voters: r.listAllVoters(),
 		HasLeader:   r.hasQuorumSupport(0) || r.getLiveLeader() != 0,
-		IsConfirmed: r.isInitialized() && r.confirmation == nil, MayVouch: r.isInitialized() && r.mayVouchFor(to), Loss: r.getUnacceptedLoss(),
+		IsConfirmed: r.isInitialized() && r.confirmation == nil, MayVouch: r.isInitialized() && r.mayVouchFor(to), Loss: r.getReportedLoss(query.RunID),
 	}})
 }
 

@@ -80,6 +80,7 @@ func (r *Replica) markNewReplica() {
 // the replica may not be durable yet.
 func (r *Replica) scheduleUnmarking() {
 	r.isMarkedUnconfirmed = false
+	r.recordConfirmingRuns()
 	r.host.unsyncedConfirmations = append(r.host.unsyncedConfirmations, unsyncedConfirmation{r.makeUnconfirmedKey(), r.logPosition})
 	r.activate() // The loop runs again even if the log is durable already.
 }

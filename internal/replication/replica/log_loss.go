@@ -17,6 +17,23 @@ func (r *Replica) getUnacceptedLoss() wire.LogLoss {
 	return r.markedLoss
 }
 
+func (r *Replica) recordConfirmingRuns() {
+	if r.markedLoss != wire.LogLossNone {
+		for _, id := range r.listAllVoters() {
+			r.confirmingRunIDs = append(r.confirmingRunIDs, r.context.Liveness.GetPeerRunID(id.Node()))
+		}
+	}
+}
+
+// getReportedLoss reports a repaired loss only to the runs that confirmed the replica, which may still
+// need it for isWholeGroupSuperseded. The loss of a later run is a separate one.
+func (r *Replica) getReportedLoss(runID uint64) wire.LogLoss {
+	if !r.isMarkedUnconfirmed && !slices.Contains(r.confirmingRunIDs, runID) {
+		return wire.LogLossNone
+	}
+	return r.getUnacceptedLoss()
+}
+
 // findValidReport returns the report of voter, unless both replicas may have lost the same entries. It requires r.confirmation.
 func (r *Replica) findValidReport(voter kv.ReplicaID) (report logReport, isValid bool) {
 	report, isReported := r.confirmation.reports[voter]

@@ -72,7 +72,9 @@ type Replica struct {
 	confirmation        *confirmation
 	isMarkedUnconfirmed bool
 	// markedLoss is the value that the mark had at the start.
-	markedLoss        wire.LogLoss
+	markedLoss wire.LogLoss
+	// confirmingRunIDs are the runs of the voters when the replica recovered from markedLoss.
+	confirmingRunIDs  []uint64
 	resynchronization *resynchronization
 	// lastUncertainTerm is the highest term in which the replica may have forgotten its vote.
 	lastUncertainTerm uint64

@@ -161,3 +161,36 @@ func TestOutdatedVolumesThatRanOnOtherMachinesWaitAfterTheirReturn(t *testing.T)
 		})
 	}
 }
+
+func TestOutdatedDisksWaitBesideAVoterThatHasRecoveredFromACopy(t *testing.T) {
+	s := startScript(t)
+	first, second, recovered := s.getInitialMembers(bob)
+	for _, host := range []*simulation.Host{first, second, recovered} {
+		s.partitionHost(host, slices.Concat(s.cluster.Hosts[:3], s.cluster.Hosts[6:])...)
+	}
+	s.observer = recovered
+	stopAndRebootHosts(first, second, recovered)
+	olderDisk := recovered.CopyDisk()
+	recovered.Restart()
+	stopAndRebootHosts(recovered)
+	s.runFor(quietPeriod)
+	recovered.InjectDiskFault(simulation.DiskDataVolumeRestore, olderDisk, 0)
+	s.restartHosts(first, second, recovered)
+	s.awaitLeaseholder(bob)
+	s.runFor(time.Second)
+
+	reconnect := s.cluster.Network.Isolate(recovered)
+	stopAndRebootHosts(first, second)
+	firstDisk, secondDisk := first.CopyDisk(), second.CopyDisk()
+	s.restartHosts(first, second)
+	s.runFor(2 * time.Second)
+	s.submitBatch(first, makeAdd(bob, 10)).requireCommit()
+	stopAndRebootHosts(first, second)
+	s.runFor(quietPeriod)
+	first.InjectDiskFault(simulation.DiskDataVolumeRestore, firstDisk, 0)
+	second.InjectDiskFault(simulation.DiskDataVolumeRestore, secondDisk, 0)
+	reconnect()
+	s.restartHosts(first, second)
+	s.requireWaitingFor(first, second)
+	s.acceptLostCommit(first, second)
+}
