@@ -14,3 +14,6 @@ Following the median of the zones was rejected by reasoning: two zones that disa
 **Cost.** After such a step, also that of one frozen machine, garbage stays longer by the skipped time, for one retention period. A step still shortens transaction deadlines.
 
 **Test.** `TestCorrectionOfALateWallClockShortensNoRetention` failed before. The finder's script passes.
+
+**At a full restart.** A second model, testing this fix, corrected the clock while all nodes were down. The whole step then counted as downtime. A node now also stores how far cluster time was behind its
+wall clock, and discounts that much of the step at its start. `TestCorrectionOfALateWallClockAtAFullRestartShortensNoRetention` failed before.

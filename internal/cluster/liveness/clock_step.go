@@ -17,12 +17,15 @@ type stepDetector struct {
 	// clusterTime is the reading at observedAt, or zero until the node has set its clock.
 	clusterTime hlc.Timestamp
 	observedAt  time.Duration
+	// These are from the State of the previous run.
+	initialCeiling       hlc.Timestamp
+	initialWallClockLead time.Duration
 	// maxRetention is the time after which a step has no effect.
 	maxRetention time.Duration
 }
 
-// GetClockStep returns the recent steps of cluster time, up to any earlier reading of the clock. Those of a
-// node's start do not count, because they are its downtime. Any goroutine may call it.
+// GetClockStep returns the recent steps of cluster time, up to any earlier reading of the clock. That of a
+// node's start counts only up to State.WallClockLead, because the rest is its downtime. Any goroutine may call it.
 func (t *Tracker) GetClockStep() hlc.Step { return t.mergeClockStep(hlc.Step{}) }
 
 // mergeClockStep takes a peer's view, which has the steps that this node missed and may repeat the others.
@@ -31,8 +34,12 @@ func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	isSynchronized, clusterTime, now := t.synchronized.Load(), t.config.Clock.Peek(), t.config.ReadMonotonic()
-	if skipped := clusterTime.Sub(d.clusterTime) - (now - d.observedAt); d.clusterTime != 0 && skipped >= minClockStep {
-		if d.clusterTime.Sub(d.step.End) < d.maxRetention {
+	previous, skipped := d.clusterTime, clusterTime.Sub(d.clusterTime)-(now-d.observedAt)
+	if previous == 0 {
+		previous, skipped = d.initialCeiling, min(clusterTime.Sub(d.initialCeiling), d.initialWallClockLead)
+	}
+	if isSynchronized && skipped >= minClockStep {
+		if previous.Sub(d.step.End) < d.maxRetention {
 			skipped += d.step.Duration
 		}
 		d.step = hlc.Step{End: clusterTime, Duration: skipped}
@@ -42,6 +49,13 @@ func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 	}
 	d.step = d.step.Merge(reported, d.maxRetention)
 	return d.step
+}
+
+func (t *Tracker) getWallClockLead() time.Duration {
+	if !t.synchronized.Load() {
+		return t.stepDetector.initialWallClockLead
+	}
+	return max(t.config.ReadWallClock().Sub(time.UnixMicro(int64(t.config.Clock.Peek().Microseconds()))), 0)
 }
 
 func (d *stepDetector) setMaxRetention(retention time.Duration) {

@@ -67,3 +67,6 @@ func (t *Tracker) IsRunDurable(node kv.NodeID, runID uint64) bool {
 
 // GetRunID returns the ID of this node's run. It is safe for any goroutine after Start.
 func (t *Tracker) GetRunID() uint64 { return t.run.ID }
+
+// GetPeerRunID returns the ID of the accepted run of node, or zero. It is safe for any goroutine.
+func (t *Tracker) GetPeerRunID(node kv.NodeID) uint64 { return t.getOrCreatePeer(node).runID.Load() }

@@ -20,6 +20,8 @@ type State struct {
 	// AcceptedDiscontinuityID is the latest wire.Run.DiscontinuityID whose loss an operator has accepted.
 	AcceptedDiscontinuityID uint64
 	ClockStep               hlc.Step
+	// WallClockLead is how far cluster time was behind the node's wall clock.
+	WallClockLead time.Duration
 }
 
 // PeerRun is the latest known run of a peer.
@@ -58,6 +60,9 @@ func (s *State) CodeLaterFields(c *codec.Codec) {
 	if !c.IsDecoding() || len(c.Buffer()) > 0 {
 		wire.CodeClockStep(c, &s.ClockStep)
 	}
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		codec.Int(c, &s.WallClockLead)
+	}
 }
 
 // raiseCeiling persists a higher ceiling before the durable one falls short of needed.
@@ -75,7 +80,7 @@ func (t *Tracker) raiseCeiling(needed hlc.Timestamp, now time.Duration) {
 
 // GetState returns the state to persist.
 func (t *Tracker) GetState() *State {
-	state := &State{Ceiling: t.requestedCeiling, AcceptedDiscontinuityID: t.acceptedDiscontinuityID, ClockStep: t.GetClockStep()}
+	state := &State{Ceiling: t.requestedCeiling, AcceptedDiscontinuityID: t.acceptedDiscontinuityID, ClockStep: t.GetClockStep(), WallClockLead: t.getWallClockLead()}
 	for p := range t.iteratePeers() {
 		if run := p.getRun(); run.ID != 0 {
 			state.Peers = append(state.Peers, PeerRun{Node: p.id, Run: run})

@@ -102,10 +102,10 @@ func TestLeaseholderWithAFrozenClockAcceptsNoWritePastItsDeadline(t *testing.T) 
 	testcheck.ExpectFailure(t, "A delayed write can land past its deadline on a lagging clock", violation)
 }
 
-func TestCorrectionOfALateWallClockShortensNoRetention(t *testing.T) {
-	const retention = 20 * time.Second
+func startWithLateWallClocks(t *testing.T, retention time.Duration) *script {
+	t.Helper()
 	s := startScriptWith(t, simulation.Config{Settings: directory.Settings{HistoryRetention: retention, OutcomeRetention: retention}})
-	absent, late, _ := s.getInitialMembers(bob)
+	_, late, _ := s.getInitialMembers(bob)
 	// The offsets stand for a stop of one hour, which the clocks of one zone have missed.
 	crashHosts(s.cluster.Hosts...)
 	for _, host := range s.cluster.Hosts {
@@ -115,6 +115,13 @@ func TestCorrectionOfALateWallClockShortensNoRetention(t *testing.T) {
 	}
 	s.restartHosts(slices.DeleteFunc(slices.Clone(s.cluster.Hosts), func(host *simulation.Host) bool { return host.Zone == s.observer.Zone })...)
 	s.awaitLeaseholder(bob)
+	return s
+}
+
+func TestCorrectionOfALateWallClockShortensNoRetention(t *testing.T) {
+	const retention = 20 * time.Second
+	s := startWithLateWallClocks(t, retention)
+	absent, _, _ := s.getInitialMembers(bob)
 	credit := s.submitBatch(s.coordinator, makeAdd(bob, 10))
 	commitTimestamp := credit.requireCommit()
 	requireRetained := func() {
@@ -141,4 +148,19 @@ func TestCorrectionOfALateWallClockShortensNoRetention(t *testing.T) {
 	s.runFor(retention)
 	s.submitGetAt(commitTimestamp, bob).requireError(reasonHistoryExpired)
 	credit.queryOutcome().requireOutcome(outcomeExpired)
+}
+
+func TestCorrectionOfALateWallClockAtAFullRestartShortensNoRetention(t *testing.T) {
+	const retention = 20 * time.Second
+	s := startWithLateWallClocks(t, retention)
+	credit := s.submitBatch(s.coordinator, makeAdd(bob, 10))
+	commitTimestamp := credit.requireCommit()
+	s.runFor(time.Second)
+	killHosts(s.cluster.Hosts...)
+	s.setWallClockOffsets(time.Hour)
+	s.healFaults()
+	credit.queryOutcome().requireOutcome(outcomeCommitted)
+	s.submitGetAt(commitTimestamp, bob).requireRows("bob=110")
+	s.runFor(retention * 3 / 2)
+	s.submitGetAt(commitTimestamp, bob).requireError(reasonHistoryExpired)
 }
