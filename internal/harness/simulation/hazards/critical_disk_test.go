@@ -192,3 +192,14 @@ func TestReplicasLeaveTwoExhaustedDisksWithRowGaps(t *testing.T) {
 	s.commitBatch(makeTransfer(10)...)
 	s.requireBalances(90, 110)
 }
+
+func TestDeleteCommitsOnCriticalDisks(t *testing.T) {
+	s := startScript(t)
+	leader, first, second := s.getInitialMembers(bob)
+	s.reportPressure(wire.PressureDiskCritical, leader, first, second)
+	var violation error
+	if failure := s.submitBatch(leader, makeDelete(bob)).awaitResponse().GetError(); failure.GetReason() == reasonDiskFull {
+		violation = fmt.Errorf("a delete failed with error=%v", failure)
+	}
+	testcheck.ExpectFailure(t, "Deletes are refused on critical disks", violation)
+}
