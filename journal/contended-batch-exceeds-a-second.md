@@ -19,3 +19,5 @@ timestamps in a handover. A read also keeps its bound through a freeze that is c
 `TestWaitingSnapshotIgnoresLaterLocksAfterAHandover` failed before that, and `TestSnapshotIncludesAnUnresolvedCommitThatAHandoverMoves` checks that it stays fresh.
 
 **Not covered.** A scan that skips the clocks takes a new bound for its unread ranges. So does any read after a lease move.
+
+**Open again.** At 913fed2, after later changes of timing, a declined batch of seed 2400151 takes 1.04 s. That wait is not traced, and the test of the seed is an expected failure.

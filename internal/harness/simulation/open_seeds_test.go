@@ -12,3 +12,9 @@ func TestDecommissionFinishesBesideANewGroupWithADeadVoter(t *testing.T) {
 	testcheck.ExpectFailure(t, "A new group can wait for a dead voter after a power loss", violation)
 	testcheck.CheckErrorText(t, violation, "still draining or being decommissioned")
 }
+
+func TestContendedBatchBesideHandoversFinishesWithinASecond(t *testing.T) {
+	_, violation := Run(2400151, nil)
+	testcheck.ExpectFailure(t, "A contended batch can take over a second during handovers", violation)
+	testcheck.CheckErrorText(t, violation, "without a fault")
+}
