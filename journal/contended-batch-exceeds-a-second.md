@@ -20,4 +20,7 @@ timestamps in a handover. A read also keeps its bound through a freeze that is c
 
 **Not covered.** A scan that skips the clocks takes a new bound for its unread ranges. So does any read after a lease move.
 
-**Open again.** At 913fed2, after later changes of timing, a declined batch of seed 2400151 takes 1.04 s. That wait is not traced, and the test of the seed is an expected failure.
+**Open again.** At 913fed2, after later changes of timing, a declined batch of seed 2400151 takes 1.04 s. It waits three times: 0.29 s for its prepares,
+0.43 s in the first round of its confirming read, and 0.33 s in the second. The first round keeps its bound through a handover, but returns a version that was committed
+during its wait. The second round reads the other group at that timestamp, so it waits for locks that were taken after the read began. No fix was tried.
+`TestDeclinedBatchIgnoresLocksTakenAfterItsConfirmingReadBegan` is the expected failure. It shows the third wait, which needs no handover, and not the total of a second.

@@ -1,10 +1,12 @@
 package hazards
 
 import (
+	"errors"
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -61,4 +63,32 @@ func TestSnapshotIncludesAnUnresolvedCommitThatAHandoverMoves(t *testing.T) {
 	snapshot.requirePending()
 	unresolved.releaseMessages()
 	requireBelow(s, "commit_timestamp", commitTimestamp, hlc.Timestamp(snapshot.awaitSuccess().GetOpenSnapshot().ReadTimestamp))
+}
+
+// The second round of the confirming read is at the timestamp of the latest commit of bobSavings, which is above the later lock on alice.
+func TestDeclinedBatchIgnoresLocksTakenAfterItsConfirmingReadBegan(t *testing.T) {
+	s := startScript(t)
+	s.commitBatch(makePut(bobSavings, "1"), makePut(batch, "0"), makePut(carol, "0"))
+	s.waitUntilConverged()
+	earlierReplies := s.holdMessages(messages{class: prepareReplies, to: s.coordinator})
+	earlier := s.submitBatch(s.coordinator, makeAdd(bob, 1), makeAdd(carol, 1))
+	s.awaitLockCount(bob, 1)
+	declined := s.submitBatch(s.observer, makeAdd(alice, 1), makeAdd(bob, 1), makePutIfAbsent(bobSavings, "2"))
+	declined.requirePending()
+	laterReplies := s.holdMessages(messages{class: prepareReplies, to: s.rival})
+	s.submitBatch(s.rival, makeAdd(alice, 1), makeAdd(batch, 1))
+	s.awaitLockCount(batch, 1)
+	s.submitBatch(s.observer, makePut(bobSavings, "3")).requireCommit()
+	s.submitGet(bobSavings).requireRows("bob/savings=3")
+	earlierReplies.releaseMessages()
+	earlier.requireCommit()
+	s.runFor(quietPeriod)
+	var violation error
+	if !declined.IsDone() {
+		violation = errors.New("the declined batch waits for a lock that was taken after its confirming read began")
+		s.requireEvent("read_second_round")
+	}
+	laterReplies.releaseMessages()
+	declined.requireError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED)
+	testcheck.ExpectFailure(t, "A contended batch can take over a second during handovers", violation)
 }
