@@ -3,6 +3,8 @@ package server_test
 import (
 	"errors"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +50,28 @@ func TestMultiplexShedsReadsOfTransactionsByAbortingThem(t *testing.T) {
 	})
 }
 
+// startHeartbeats sends request every 50 ms, until the returned function is called.
+func startHeartbeats(stream parakvv1.KeyValue_MultiplexClient, request *parakvv1.Request) (stop func() (sentCount int, err error)) {
+	request.TimeoutMicroseconds = uint64(conditionTimeout.Microseconds())
+	var (
+		sender    sync.WaitGroup
+		isStopped atomic.Bool
+		sentCount int
+		err       error
+	)
+	sender.Go(func() {
+		for ; err == nil && !isStopped.Load(); sentCount++ {
+			time.Sleep(50 * time.Millisecond)
+			err = stream.Send(&parakvv1.RequestFrame{Requests: []*parakvv1.Request{request}})
+		}
+	})
+	return func() (int, error) {
+		isStopped.Store(true)
+		sender.Wait()
+		return sentCount, err
+	}
+}
+
 func TestUnreadInputKeepsNoTransactionOfASilentClientOpen(t *testing.T) {
 	runOnBothStreams(t, func(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) {
 		node, key := connectSharedNode(t), newKeyFactory()
@@ -61,12 +85,13 @@ func TestUnreadInputKeepsNoTransactionOfASilentClientOpen(t *testing.T) {
 		}
 		sendRequests(t, stream, requests...)
 		// The node reads none of these requests while its responses wait, but their arrival counts.
-		const heartbeatCount = 40
-		for range heartbeatCount {
-			time.Sleep(50 * time.Millisecond)
-			sendRequests(t, stream, makeGetRequest(key("absent")))
-		}
+		// They continue until the lock is observed, because a busy node's status can take longer than the silence limit.
+		stopHeartbeats := startHeartbeats(stream, makeGetRequest(key("absent")))
+		defer func() { _, _ = stopHeartbeats() }()
+		time.Sleep(2 * time.Second)
 		waitForLocks(t, sharedCluster, true)
+		heartbeatCount, err := stopHeartbeats()
+		requireNoError(t, err)
 		waitForLocks(t, sharedCluster, false)
 		// The stream is intact, so it was not its failure that released the lock.
 		for responseCount := 0; responseCount < len(requests)+heartbeatCount; {
