@@ -25,7 +25,7 @@ The journal file of each bug has its cost in availability.
 
 ## Earlier runs on one machine
 
-The runs of dec039d in docs/benchmarks.md replace these.
+The runs in docs/benchmarks.md replace these.
 
 | Flags of `parakv bench --local` | Commit | Transfers/s | p50, ms | p99, ms | Worst 10 s, ms | Failed; ambiguous | Stolen cores |
 |---|---|--:|--:|--:|--:|--:|--:|
@@ -42,3 +42,7 @@ The runs of dec039d in docs/benchmarks.md replace these.
   is not established that the later commit cures them. A node's memory reached 1.2 GiB without failures and 1.9 GiB with them.
 - **The sustained peak misses the target of 110,000/s.** It follows the disk: 53,000 to 106,000/s in each 10 s.
 - **60 nodes miss the target of twice the skeleton's p99.** They use 22 to 24 cores. At 594ba7e, five periods of 10 s had a p99 of 29 to 69 ms, and one with a slow disk 356.
+
+## Single runs
+
+The p99 at 50,000 transfers/s was 11.7 ms at dec039d and 16.7 ms at 89d8f9a over 5 minutes on 9 nodes, and 36 and 44 ms over 1 minute on 60. These runs did not alternate.
