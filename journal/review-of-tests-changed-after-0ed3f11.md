@@ -87,3 +87,16 @@ Further new known issues are an exit under large deletes, a delayed restore, a c
 ## The manual
 
 Each known issue in the README has an `ExpectFailure` call with its title, and each call has its row. All test names in the README and `docs/` exist.
+
+## From e9828bd to 89d8f9a
+
+Another model that wrote none of the changes read these, and ran nothing. No existing test lost an assertion, or has another limit, workload or seed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestLostDirectoryChangeDoesNotReplaceALaterOne`, `abandonBesideRolledBackNode` | The restorations above | Stricter |
+| `TestCorrectionOfALateWallClockShortensNoRetention`, `TestScarceDisksAcceptOnlyDeletes`, `TestTwoReplicasWithLostRecordsWaitForAnOperator` | Steps moved into functions | As strict |
+| The leaseholder fixture's `sendRequest` | A fresh clock echo precedes each request | Only the set-up changed. `TestLeaseholderWithoutARecentRoundTripAcceptsNoWritePastItsDeadline` covers a stale one |
+
+Two promises became weaker: a transaction may answer a repeated read from its snapshot, and reads wait for the sums behind a committed overwrite of an own add.
+`TestDeleteCommitsOnCriticalDisks` is the expected failure that the section on full disks misses.
