@@ -90,7 +90,7 @@ Each known issue in the README has an `ExpectFailure` call with its title, and e
 
 ## From e9828bd to 89d8f9a
 
-Another model that wrote none of the changes read these, and ran nothing. No existing test lost an assertion, or has another limit, workload or seed.
+A second model that wrote none of these changes read them, and ran nothing. No existing test lost an assertion or changed a limit, workload or seed.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -99,4 +99,16 @@ Another model that wrote none of the changes read these, and ran nothing. No exi
 | The leaseholder fixture's `sendRequest` | A fresh clock echo precedes each request | Only the set-up changed. `TestLeaseholderWithoutARecentRoundTripAcceptsNoWritePastItsDeadline` covers a stale one |
 
 Two promises became weaker: a transaction may answer a repeated read from its snapshot, and reads wait for the sums behind a committed overwrite of an own add.
-`TestDeleteCommitsOnCriticalDisks` is the expected failure that the section on full disks misses.
+Since then, `TestDeleteCommitsOnCriticalDisks` shows the refused deletes on critical disks as an expected failure.
+
+## de94345 and cb9452a
+
+A model that wrote neither change read both, and ran the two removed seeds once at eae9daf. Both seeds still fail as before.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestUnreadInputKeepsNoTransactionOfASilentClientOpen` | Heartbeats last at least 2 s and until the lock is observed, instead of 40 times 50 ms | As strict. The lock must still outlast 2 s of unread heartbeats and then go, and every request needs a response |
+| `TestNewGroupElectsALeaderBesideADeadVoter` | Replaces seed 3800120 | As strict about the election, and it adds a control without the power loss. It does not check that a decommission finishes |
+| `TestDeclinedBatchIgnoresLocksTakenAfterItsConfirmingReadBegan` | Replaces seed 2400151 | Narrower. It forbids one of the seed's three waits, but has no handover and no bound of one second |
+
+A fix of either known issue therefore needs a run of its seed too.
