@@ -11,6 +11,10 @@ const quickReplacementCount = 8
 
 var replacementBackoff = backoff{initial: 50 * time.Millisecond, maximum: time.Second}
 
+// replacementResetDelay is the time without a dial after which the backoff starts again. It exceeds
+// unavailableBackoff.maximum and replacementBackoff.maximum, so the retries of one outage never reset it.
+const replacementResetDelay = 2 * time.Second
+
 var errReplaced = errors.New("the endpoint has a connection to another node")
 
 // runInBackground returns a channel for the result of run.
@@ -31,16 +35,19 @@ func (p *pool) runInBackground(c *connection) <-chan error {
 // runWithReplacements is run for the current connection of a node, and then for each that replaces it.
 func (p *pool) runWithReplacements(ctx context.Context, current *connection) error {
 	result := p.runInBackground(current)
+	var dialedAt time.Time
 	for dialCount := 0; current.node.isEndpoint && sleepFor(current.ctx, replacementBackoff.computeDelay(max(dialCount-quickReplacementCount, 0))) == nil; {
 		needsReplacement := current.hasRefused.Swap(false) || current.isSlow.Load() || current.isDraining.Load() || current.isBlockedByUpload.Load()
 		if !needsReplacement || p.pickFast(p.routes.Load(), current.node) != nil {
-			dialCount = 0
+			if time.Since(dialedAt) >= replacementResetDelay {
+				dialCount = 0
+			}
 			continue
 		}
 		dialCount++
 		// The endpoint may be a load balancer. If it is not, closing current first would fail its calls again and again.
-		candidate, err := p.dialNode(ctx, current.node, current)
-		if err != nil {
+		candidate, err := p.dialReplacement(ctx, current)
+		if dialedAt = time.Now(); err != nil {
 			continue
 		}
 		candidateResult := p.runInBackground(candidate)
@@ -51,6 +58,19 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 		}
 	}
 	return <-result
+}
+
+// dialReplacement also fails when current does, because a handshake with a silent node would delay the reconnection.
+func (p *pool) dialReplacement(ctx context.Context, current *connection) (*connection, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer context.AfterFunc(current.ctx, cancel)()
+	candidate, err := p.dialNode(ctx, current.node, current)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	context.AfterFunc(candidate.ctx, cancel)
+	return candidate, nil
 }
 
 // isCurrent is false before addConnection, and after a replacement.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"io"
 	"net"
 	"sync/atomic"
@@ -21,7 +22,7 @@ type loadBalancer struct {
 	rejectionCount atomic.Int64
 }
 
-func connectThroughLoadBalancer(t *testing.T, cluster *fakeCluster) (*DB, *loadBalancer) {
+func startLoadBalancer(t *testing.T, cluster *fakeCluster) *loadBalancer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -32,6 +33,11 @@ func connectThroughLoadBalancer(t *testing.T, cluster *fakeCluster) (*DB, *loadB
 			go balancer.forwardConnection(socket)
 		}
 	}()
+	return balancer
+}
+
+func connectThroughLoadBalancer(t *testing.T, cluster *fakeCluster) (*DB, *loadBalancer) {
+	balancer := startLoadBalancer(t, cluster)
 	return cluster.connect(t, Config{Endpoints: []string{balancer.address}, DisableDiscovery: true, SilenceTimeout: 2 * time.Second}), balancer
 }
 
@@ -117,4 +123,37 @@ func TestLargeRequestKeepsNoSmallCallOnASilentNodeBehindALoadBalancer(t *testing
 	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
 	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 1)
 	requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
+}
+
+func TestIntermittentRefusalsDoNotResetTheBackoffOfDials(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a")
+	cluster.setHandler(responseUnavailable)
+	db, balancer := connectThroughLoadBalancer(t, cluster)
+	initialCount, startedAt := balancer.connectionCount.Load(), time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	requireErrorIs(t, dropValue(db.Get(ctx, keyA)), ErrUnavailable)
+	dialCount := balancer.connectionCount.Load() - initialCount
+	// The backoff reaches its maximum after growingDelayCount delays, and jitter halves a delay at most.
+	const growingDelayCount = 5
+	if maxDialCount := quickReplacementCount + growingDelayCount + int64(2*time.Since(startedAt)/replacementBackoff.maximum); dialCount > maxDialCount {
+		t.Errorf("dial_count=%d, expected at most %d", dialCount, maxDialCount)
+	}
+}
+
+func TestPendingReplacementDoesNotDelayAReconnection(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a", "b")
+	balancer := startLoadBalancer(t, cluster)
+	// A handshake with a silent node outlasts testTimeout.
+	db := cluster.connect(t, Config{Endpoints: []string{balancer.address}, DisableDiscovery: true})
+	connection := findConnection(db, balancer.address)
+	cluster.nodes[1].silent.Store(true)
+	balancer.backend.Store(cluster.nodes[1])
+	connection.hasRefused.Store(true)
+	waitUntil(t, "a handshake with the silent node", func() bool { return cluster.nodes[1].frameCount.Load() > 0 })
+	balancer.backend.Store(cluster.nodes[0])
+	connection.cancel(nil)
+	testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
 }
