@@ -113,6 +113,9 @@ func (n *Node) restore() error {
 	}
 	n.liveness.Start(n.run, &latest.liveness, ancestors...)
 	n.liveness.SetDirectory(n.GetDirectory())
+	if loader.HasDiscontinuity() {
+		n.liveness.CollectRunFences()
+	}
 	err = n.log.RecordRun(previous.ID, n.run.ID, func() error {
 		n.control.writeRun()
 		return n.config.Store.Flush()

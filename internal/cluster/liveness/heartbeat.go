@@ -93,6 +93,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.probeIsolation(now)
 		changed = t.sendHeartbeats(now)
 		t.sendDiscoveryHeartbeats(now)
+		t.requestRunFences(now)
 		t.sendClockProbes(now)
 		t.expireQuarantineNotices(now)
 		t.expirePreparations(now)
@@ -201,7 +202,7 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		Run:               t.run, DirectoryVersion: t.directory.Version, AbandonedNodes: t.abandonedNodes,
 	}
 	if isAdmitted {
-		p.heartbeatAt = now
+		p.heartbeatAt, reply.IsKnownRunDurable = now, t.IsRunDurable(from, heartbeat.Run.ID)
 		for _, node := range heartbeat.QuarantinedNodes {
 			t.markQuarantined(node, now)
 		}
@@ -251,6 +252,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	t.mergeClockStep(reply.ClockStep)
 	t.HandleClockEcho(from, wire.ClockEcho{RunID: reply.RunID, SentAt: reply.SentAt})
 	t.observeContact(p, reply.SentAt, now)
+	t.recordRunFence(p, reply)
 	changed := p.suspected.Swap(false)
 	changed = !p.verified.Swap(true) || changed
 	if previous := t.GetSupport(from); reply.Epoch != 0 && reply.SentAt+leaseDuration > previous.Expiry {

@@ -22,6 +22,9 @@ type State struct {
 	ClockStep               hlc.Step
 	// WallClockLead is how far cluster time was behind the node's wall clock.
 	WallClockLead time.Duration
+	// RunFences are valid only for a run whose wire.Run.DiscontinuityID is FencedDiscontinuityID.
+	RunFences             []RunFence
+	FencedDiscontinuityID uint64
 }
 
 // PeerRun is the latest known run of a peer.
@@ -63,6 +66,13 @@ func (s *State) CodeLaterFields(c *codec.Codec) {
 	if !c.IsDecoding() || len(c.Buffer()) > 0 {
 		codec.Int(c, &s.WallClockLead)
 	}
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		codec.Uint(c, &s.FencedDiscontinuityID)
+		codec.Slice(c, &s.RunFences, func(fence *RunFence, c *codec.Codec) {
+			codec.Uint(c, &fence.Node)
+			codec.Uint(c, &fence.DirectoryVersion)
+		})
+	}
 }
 
 // raiseCeiling persists a higher ceiling before the durable one falls short of needed.
@@ -81,9 +91,13 @@ func (t *Tracker) raiseCeiling(needed hlc.Timestamp, now time.Duration) {
 // GetState returns the state to persist.
 func (t *Tracker) GetState() *State {
 	state := &State{Ceiling: t.requestedCeiling, AcceptedDiscontinuityID: t.acceptedDiscontinuityID, ClockStep: t.GetClockStep(), WallClockLead: t.getWallClockLead()}
+	state.FencedDiscontinuityID = t.run.DiscontinuityID
 	for p := range t.iteratePeers() {
 		if run := p.getRun(); run.ID != 0 {
 			state.Peers = append(state.Peers, PeerRun{Node: p.id, Run: run})
+		}
+		if version := p.runFenceVersion.Load(); version != 0 {
+			state.RunFences = append(state.RunFences, RunFence{Node: p.id, DirectoryVersion: version})
 		}
 		if p.isContact {
 			state.Contacts = append(state.Contacts, p.id)

@@ -78,6 +78,8 @@ type peer struct {
 	maxGroupLockBytes  atomic.Uint32
 	pressureReportedAt atomic.Int64
 	directoryVersion   atomic.Uint64
+	// runFenceVersion is the DirectoryVersion of the peer's RunFence, or zero.
+	runFenceVersion atomic.Uint64
 
 	lag peerLag
 	// echoedSentAt is when the latest heartbeat or wire.ClockProbe with a response was sent, or zero.
@@ -116,6 +118,7 @@ type Tracker struct {
 
 	schedule // control loop only
 	ancestry
+	runFenceRequests
 }
 
 // NewTracker returns a Tracker on which only CountReplica may be called before Start.
@@ -137,6 +140,7 @@ func (t *Tracker) Start(run wire.Run, persisted *State, ancestors ...wire.Run) {
 	}
 	t.markRunsDurable(persisted)
 	t.restoreContacts(persisted)
+	t.restoreRunFences(persisted)
 }
 
 func (t *Tracker) getOrCreatePeer(id kv.NodeID) *peer {

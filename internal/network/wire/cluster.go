@@ -153,6 +153,8 @@ type HeartbeatReply struct {
 	SentAt time.Duration
 	// KnownRun is the latest run of the Heartbeat's sender that the replier has accepted.
 	KnownRun Run
+	// IsKnownRunDurable is set if KnownRun is the Heartbeat's, and a restart of the replier would keep it.
+	IsKnownRunDurable bool
 	// Epoch is nonzero if the reply is a promise, for timestamps up to Ceiling.
 	Epoch            uint64
 	Ceiling          hlc.Timestamp
@@ -174,6 +176,7 @@ func (m *HeartbeatReply) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.RunID)
 	codec.Int(c, &m.SentAt)
 	m.KnownRun.Code(c)
+	c.Bool(&m.IsKnownRunDurable)
 	codec.Uint(c, &m.Epoch)
 	codec.Fixed(c, &m.Ceiling)
 	codec.Int(c, &m.WallMicroseconds)

@@ -35,7 +35,9 @@ func (h *Host) createInitialMemberReplica(group *directory.Group) bool {
 	r := h.newReplica(group.ID, id)
 	r.restoreAppliedState(makeInitialAppliedState(group.InitialMembers, groupstate.New(h.workspace)))
 	r.term, r.commitIndex, h.initializing[group.ID] = r.appliedTerm, r.appliedIndex, true
-	r.markNewReplica()
+	if !h.isGroupAddedAfterRunFences(group) {
+		r.markNewReplica()
+	}
 	r.writeCheckpoint()
 	h.runAfterFlush(func() {
 		delete(h.initializing, r.group)
@@ -43,6 +45,14 @@ func (h *Host) createInitialMemberReplica(group *directory.Group) bool {
 		r.startRaft()
 	})
 	return true
+}
+
+// isGroupAddedAfterRunFences reports whether the other initial members of group rejected this node's forgotten
+// runs before they knew the group. None of those runs can then have voted for them or acknowledged their entries.
+func (h *Host) isGroupAddedAfterRunFences(group *directory.Group) bool {
+	return !slices.ContainsFunc(group.InitialMembers, func(id kv.ReplicaID) bool {
+		return id.Node() != h.context.NodeID && !h.context.Liveness.HasRunFenceBefore(id.Node(), id.DirectoryVersion())
+	})
 }
 
 // makeInitialAppliedState starts a log after index 1, so a replica that joins later needs a snapshot.

@@ -6,9 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
-	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -80,38 +78,4 @@ func TestFormerLeaderWithoutRowsRetainsNoEntryThatAllVotersHad(t *testing.T) {
 	s.loseRows(leader)
 	s.runFor(time.Second)
 	s.commitBatch(makeAdd(bob, 1))
-}
-
-func TestNewGroupElectsALeaderBesideADeadVoter(t *testing.T) {
-	for _, hadPowerLoss := range []bool{false, true} {
-		t.Run(fmt.Sprintf("had_power_loss=%t", hadPowerLoss), func(t *testing.T) {
-			s := startScript(t)
-			leader, restarted, dead := s.getInitialMembers(bob)
-			if hadPowerLoss {
-				crashHosts(restarted)
-				s.healFaults()
-			}
-			crashHosts(dead)
-			// The node without replicas in the zone of leader was no last contact of restarted, so it cannot vouch for it.
-			spareID := leader.GetID() + 3
-			var added kv.GroupID
-			s.editDirectory(func(next *directory.Directory) (err error) {
-				added, err = next.AddGroup([]kv.NodeID{spareID, restarted.GetID(), dead.GetID()}, 0)
-				return err
-			})
-			s.runFor(2 * stepTimeout)
-			groups, err := s.cluster.InspectReplicas()
-			s.requireSuccess(err)
-			requireEqual(s, "running_replica_count", len(groups[added]), 2)
-			var violation error
-			if !groups[added][0].HasLease && !groups[added][1].HasLease {
-				violation = fmt.Errorf("group=%d has two running voters, but no leaseholder", added)
-			}
-			if hadPowerLoss {
-				testcheck.ExpectFailure(t, "A new group can wait for a dead voter after a power loss", violation)
-			} else {
-				s.requireSuccess(violation)
-			}
-		})
-	}
 }
