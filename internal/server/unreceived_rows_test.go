@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -50,6 +52,18 @@ func TestMultiplexShedsReadsOfTransactionsByAbortingThem(t *testing.T) {
 	})
 }
 
+// synchronizedStream allows concurrent calls of Send.
+type synchronizedStream struct {
+	parakvv1.KeyValue_MultiplexClient
+	sendMutex sync.Mutex
+}
+
+func (s *synchronizedStream) Send(frame *parakvv1.RequestFrame) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	return s.KeyValue_MultiplexClient.Send(frame)
+}
+
 // startHeartbeats sends request every 50 ms, until the returned function is called.
 func startHeartbeats(stream parakvv1.KeyValue_MultiplexClient, request *parakvv1.Request) (stop func() (sentCount int, err error)) {
 	request.TimeoutMicroseconds = uint64(conditionTimeout.Microseconds())
@@ -72,32 +86,85 @@ func startHeartbeats(stream parakvv1.KeyValue_MultiplexClient, request *parakvv1
 	}
 }
 
+func countLocksAndRecoveryAborts(t *testing.T) (lockCount, abortCount uint64) {
+	for _, endpoint := range sharedCluster.Endpoints {
+		node := connectNode(t, endpoint)
+		nodeStatus := node.waitForStatus((*parakvv1.GetNodeStatusResponse).GetInitialized)
+		node.connection.Close()
+		lockCount += nodeStatus.LockCount
+		abortCount += nodeStatus.EventCounts["recovery_no_record"]
+	}
+	return lockCount, abortCount
+}
+
 func TestUnreadInputKeepsNoTransactionOfASilentClientOpen(t *testing.T) {
-	runOnBothStreams(t, func(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) {
-		node, key := connectSharedNode(t), newKeyFactory()
-		node.commitPuts(makePut(key("large"), strings.Repeat("v", parakvv1.MaxValueBytes)))
-		waitForLocks(t, sharedCluster, false)
-		begin := makeLongBegin()
-		begin.SendsHeartbeats = true
-		requests := []*parakvv1.Request{makeStepRequest(node.createTransactionID(key("a")), begin, makeWriteStep(makePut(key("a"), "v")))}
-		for range 100 {
-			requests = append(requests, makeGetRequest(key("large")))
-		}
-		sendRequests(t, stream, requests...)
-		// The node reads none of these requests while its responses wait, but their arrival counts.
-		// They continue until the lock is observed, because a busy node's status can take longer than the silence limit.
-		stopHeartbeats := startHeartbeats(stream, makeGetRequest(key("absent")))
-		defer func() { _, _ = stopHeartbeats() }()
-		time.Sleep(2 * time.Second)
-		waitForLocks(t, sharedCluster, true)
-		heartbeatCount, err := stopHeartbeats()
-		requireNoError(t, err)
-		waitForLocks(t, sharedCluster, false)
-		// The stream is intact, so it was not its failure that released the lock.
-		for responseCount := 0; responseCount < len(requests)+heartbeatCount; {
-			frame, err := stream.Recv()
-			requireNoError(t, err)
-			responseCount += len(frame.Responses)
-		}
+	t.Run("Multiplex", func(t *testing.T) {
+		waitUntil(t, func() error {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			return checkSilenceBehindUnreadInput(t, connectSharedNode(t).openMultiplex(ctx))
+		})
 	})
+	t.Run("direct", func(t *testing.T) {
+		waitUntil(t, func() error {
+			stream := openDirectStream(t, sharedCluster.Endpoints[0])
+			defer stream.socket.Close()
+			return checkSilenceBehindUnreadInput(t, stream)
+		})
+	})
+}
+
+// checkSilenceBehindUnreadInput returns an error if the lock disappeared for another reason than
+// the client's silence. Nodes that lack CPU time start recoveries and transfer leases.
+func checkSilenceBehindUnreadInput(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) error {
+	// The responses exceed the 16 MiB at which the node stops reading, plus the buffers of the transport.
+	const largeReadCount = 48
+	node, key, largeValue := connectSharedNode(t), newKeyFactory(), strings.Repeat("v", parakvv1.MaxValueBytes)
+	node.commitPuts(makePut(key("large"), largeValue))
+	waitForLocks(t, sharedCluster, false)
+	begin := makeLongBegin()
+	begin.SendsHeartbeats = true
+	stream = &synchronizedStream{KeyValue_MultiplexClient: stream}
+	_, previousAbortCount := countLocksAndRecoveryAborts(t)
+	id := node.createTransactionID(key("a"))
+	sendRequests(t, stream, makeStepRequest(id, begin, makeWriteStep(makePut(key("a"), "v"))))
+	// The node reads none of these requests while its responses wait, but their arrival counts.
+	// They continue until the lock is observed, because a busy node's status can take longer than the silence limit.
+	stopHeartbeats := startHeartbeats(stream, makeGetRequest(key("absent")))
+	defer func() { _, _ = stopHeartbeats() }()
+	for range largeReadCount {
+		sendRequests(t, stream, makeGetRequest(key("large")))
+		// This read paces the others. A burst would delay the nodes' messages until they suspect each other.
+		node.requireValue(key("large"), largeValue)
+	}
+	time.Sleep(2 * time.Second)
+	var lockCount, abortCount uint64
+	waitUntil(t, func() error {
+		if lockCount, abortCount = countLocksAndRecoveryAborts(t); lockCount == 0 && abortCount == previousAbortCount {
+			return errors.New("lock_count=0, although the client sends heartbeats and recovery aborted nothing")
+		}
+		return nil
+	})
+	if lockCount == 0 {
+		return errors.New("recovery aborted the transaction before its lock was observed")
+	}
+	heartbeatCount, err := stopHeartbeats()
+	requireNoError(t, err)
+	waitForLocks(t, sharedCluster, false)
+	// The commit's error names the cause of the abort. A node's status also omits the lock during a lease transfer.
+	commit := makeStepRequest(id, nil, makeCommitStep())
+	commit.RequestId, commit.TimeoutMicroseconds = 1, uint64(conditionTimeout.Microseconds())
+	requireNoError(t, stream.Send(&parakvv1.RequestFrame{Requests: []*parakvv1.Request{commit}}))
+	// The stream is intact, so it was not its failure that released the lock.
+	for responseCount := 0; responseCount < 2+largeReadCount+heartbeatCount; {
+		frame, err := stream.Recv()
+		requireNoError(t, err)
+		responseCount += len(frame.Responses)
+		for _, response := range frame.Responses {
+			if response.RequestId == commit.RequestId && !strings.Contains(response.GetError().GetMessage(), "no heartbeat") {
+				return fmt.Errorf("the commit has response=%v, expected an abort for missing heartbeats", response)
+			}
+		}
+	}
+	return nil
 }
