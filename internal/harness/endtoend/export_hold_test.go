@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +15,10 @@ import (
 )
 
 func TestInterruptedExportReleasesItsHistoryHold(t *testing.T) {
+	// A child inherits an ignored SIGHUP, as under nohup, but gets the default action for a handled one.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
 	options := localcluster.GetDefaultOptions()
 	options.NodeCount, options.RangeCount, options.HistoryRetention = 3, 16, 3*time.Second
 	cluster, ctx := startClusterWithOptions(t, options), newTestContext(t)
