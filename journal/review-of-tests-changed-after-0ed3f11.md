@@ -31,6 +31,10 @@ cc153ea checks the disk sooner, but no variant was measured after it.
 The old quota was not restored, because it failed. The known issue "Deletes are refused below a quarter of the disk reserve" is narrower rather than gone: two critical or depleted
 disks still refuse deletes. `storage.md` says so, but no expected failure shows it.
 
+The test now has the floor and the quota of 0ed3f11 again, and passed 36 of 36 runs without a change of the product: 29 plain, 5 with invariants and 2 under the race detector.
+Its floor keeps the disks from becoming critical, so deletes on critical disks remain refused. The variant with 4/3 and no floor is `TestDeletesRecoverADiskWithoutAFreeSpaceFloor`,
+which passed 12 of 12. It still lacks the cap of 16 MiB.
+
 ## Weaker, and left so
 
 | Test or check | Change | Reason |

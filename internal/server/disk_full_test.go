@@ -26,10 +26,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
-// quotaFS reports a disk that holds only the store.
+// quotaFS reports a disk that holds only the store. The quota does not limit the store, so it reports at least
+// minFreeFraction as free. An eighth is half of the reserve, at which a disk is exhausted but not critical.
 type quotaFS struct {
 	vfs.FS
-	totalBytes *atomic.Uint64
+	totalBytes      *atomic.Uint64
+	minFreeFraction float64
 }
 
 func (q quotaFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
@@ -42,7 +44,7 @@ func (q quotaFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		}
 		return err
 	})
-	usage.AvailBytes = usage.TotalBytes - min(usage.UsedBytes, usage.TotalBytes)
+	usage.AvailBytes = max(usage.TotalBytes-min(usage.UsedBytes, usage.TotalBytes), uint64(float64(usage.TotalBytes)*q.minFreeFraction))
 	return usage, err
 }
 
@@ -93,11 +95,21 @@ func TestNodeStartsAfterAFullDiskAtAnyWriteOfItsStart(t *testing.T) {
 
 func TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes(t *testing.T) {
 	t.Parallel()
+	checkRecoveryAfterDeletes(t, 1.0/8, func(valueBytes int) int { return valueBytes * 8 / 7 })
+}
+
+func TestDeletesRecoverADiskWithoutAFreeSpaceFloor(t *testing.T) {
+	t.Parallel()
+	checkRecoveryAfterDeletes(t, 0, func(valueBytes int) int { return valueBytes * 4 / 3 })
+}
+
+// checkRecoveryAfterDeletes fills three disks, resizes them to computeTotalBytes of the stored values, and deletes those.
+func checkRecoveryAfterDeletes(t *testing.T, minFreeFraction float64, computeTotalBytes func(valueBytes int) int) {
 	const quotaBytes = 16 << 20
 	var totalBytes [3]atomic.Uint64
 	cluster := servertest.StartCluster(t, servertest.Options{HistoryRetention: 400 * time.Millisecond, Configure: func(index int, config *server.Config) {
 		totalBytes[index].Store(quotaBytes)
-		config.FS = quotaFS{vfs.Default, &totalBytes[index]}
+		config.FS = quotaFS{vfs.Default, &totalBytes[index], minFreeFraction}
 	}})
 	db, err := client.Connect(t.Context(), client.Config{Endpoints: cluster.Endpoints})
 	requireNoError(t, err)
@@ -124,9 +136,8 @@ func TestNearlyFullDiskRejectsPutsAndRecoversAfterDeletes(t *testing.T) {
 		requireNoError(t, err)
 	}
 	// Unflushed bytes may have caused an early refusal, which the next checkpoint would end.
-	// A refusal may also be late, because the puts of one tick can exceed the reserve of this quota.
 	for index := range totalBytes {
-		totalBytes[index].Store(uint64(storedCount * len(value) * 4 / 3))
+		totalBytes[index].Store(uint64(computeTotalBytes(storedCount * len(value))))
 	}
 	if err := putUntil("a put is refused", client.ErrDiskFull); !strings.Contains(err.Error(), "is nearly full") {
 		t.Fatalf("error=%v, expected one that names the cause", err)
