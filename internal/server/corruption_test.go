@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -137,4 +138,34 @@ func TestNodeWithAnUnreadableTableKeepsVoting(t *testing.T) {
 	node.waitForStatus((*parakvv1.GetNodeStatusResponse).GetHasLostRows)
 	node.requireValue(durableKey, storedValue)
 	node.commitPuts(makePut(durableKey, "new"))
+}
+
+func TestNodeExitsWithItsRowsAfterRepeatedBriefReadFailures(t *testing.T) {
+	t.Parallel()
+	const maxOpenCount = 5
+	cluster, _ := stopClusterWithTables(t)
+	var openCount atomic.Int64
+	var isFailing atomic.Bool
+	// Table reads fail from each open of the store until the node probes its disk.
+	cluster.GetConfig(0).FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch {
+		case operation.Kind == errorfs.OpLock:
+			if isFailing.Store(true); openCount.Add(1) == maxOpenCount {
+				return errorfs.ErrInjected
+			}
+		case strings.HasSuffix(operation.Path, "probe"):
+			isFailing.Store(false)
+		case operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") && isFailing.Load():
+			return syscall.EIO
+		}
+		return nil
+	}))
+	requireNoError(t, cluster.RestartNode(0))
+	if err := cluster.WaitForExit(0); err == nil || openCount.Load() != 2 {
+		t.Fatalf("error=%v after open_count=%d, expected one after 2", err, openCount.Load())
+	}
+	cluster.GetConfig(0).FS = nil
+	restartAllNodes(t, cluster)
+	requireNoError(t, cluster.WaitUntilReady())
+	connectNode(t, cluster.Endpoints[0]).waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return !status.HasLostRows })
 }

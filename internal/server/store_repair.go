@@ -19,10 +19,11 @@ const minTransientCorruptionInterval = time.Hour
 // or, failing that, without its rows, so that its replicas keep voting. It returns
 // mvcc.ErrCorrupt only if the metadata is unreadable too, or for an unverified copy.
 func (s *Server) runStoreWithRepairs(ctx context.Context) error {
-	var transientAt time.Time
+	var transientAt, unreadableAt time.Time
 	for ctx.Err() == nil {
 		cause := s.runStore(ctx)
-		if (!errors.Is(cause, mvcc.ErrCorrupt) && mvcc.FindUnreadableTable(cause) == "") || s.isUnverifiedCopy {
+		isUnreadable := mvcc.FindUnreadableTable(cause) != ""
+		if (!errors.Is(cause, mvcc.ErrCorrupt) && !isUnreadable) || s.isUnverifiedCopy {
 			return cause
 		}
 		isRepaired, err := s.repairTables(ctx, cause)
@@ -30,6 +31,12 @@ func (s *Server) runStoreWithRepairs(ctx context.Context) error {
 		case isRepaired:
 		case err != nil && !errors.Is(err, mvcc.ErrCorrupt):
 			return fmt.Errorf("repair the store after %q: %w", cause.Error(), err)
+		case err == nil && isUnreadable:
+			// The disk has returned no wrong byte, so the node keeps its rows.
+			if time.Since(unreadableAt) < minTransientCorruptionInterval {
+				return fmt.Errorf("reads of intact tables failed twice within interval=%v: %s", minTransientCorruptionInterval, cause.Error())
+			}
+			unreadableAt = time.Now()
 		case err == nil && time.Since(transientAt) >= minTransientCorruptionInterval:
 			transientAt = time.Now()
 		default:
@@ -46,8 +53,7 @@ func (s *Server) runStoreWithRepairs(ctx context.Context) error {
 
 func (s *Server) repairTables(ctx context.Context, cause error) (isRepaired bool, err error) {
 	if path := mvcc.FindUnreadableTable(cause); path != "" {
-		err := mvcc.RetryUnreadableTable(ctx, s.getStoreOptions(), path)
-		return err == nil, err
+		return mvcc.RetryUnreadableTable(ctx, s.getStoreOptions(), path)
 	}
 	return mvcc.RepairTables(s.getStoreOptions(), cause)
 }

@@ -135,7 +135,7 @@ func TestUnreadableTableIsCorruptOnlyIfItStaysSoOnAWorkingDisk(t *testing.T) {
 				}
 				return nil
 			}))
-			err := RetryUnreadableTable(t.Context(), options, files.newerPath)
+			_, err := RetryUnreadableTable(t.Context(), options, files.newerPath)
 			if !errors.Is(err, test.expected) || errors.Is(err, ErrCorrupt) != errors.Is(test.expected, ErrCorrupt) {
 				t.Errorf("%s: error=%v, expected %v", name, err, test.expected)
 			}

@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/pagecache"
 )
 
 const (
@@ -136,7 +138,7 @@ func (d directory) readIntoBuffer(name string, maxBytes int64, buffer []byte) (d
 		return nil, 0, err
 	}
 	// After a failed fdatasync Linux keeps pages that never reached the disk and marks them clean.
-	if err := evictFromPageCache(file); err != nil {
+	if err := pagecache.EvictFile(file); err != nil {
 		return nil, 0, err
 	}
 	info, err := file.Stat()

@@ -1,4 +1,4 @@
-package raftlog
+package pagecache
 
 import (
 	"os"
@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// evictFromPageCache drops the clean cached pages of file.
-func evictFromPageCache(file vfs.File) error {
+// EvictFile drops the clean cached pages of file.
+func EvictFile(file vfs.File) error {
 	if file.Fd() == vfs.InvalidFd {
 		return nil
 	}
