@@ -36,7 +36,7 @@ An abandoned node is rejected permanently, and keeps its data.`
 	zone := command.Flags().String("zone", "", "abandon every node of this zone that is down")
 	isDryRun := command.Flags().Bool("dry-run", false, "only show the effect, and whether a remaining disk has signs of loss")
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that commits which only these nodes hold may be lost")
-	acceptsUnavailableGroups := command.Flags().Bool("accept-unavailable-groups", false, "continue although a group has a second replica down")
+	acceptsUnavailableGroups := command.Flags().Bool("accept-unavailable-groups", false, "continue although a group has a second replica that is down or has lost its rows")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if (len(arguments) == 0) == (*zone == "") {
 			return errors.New("pass either a NODE or --zone")
@@ -62,6 +62,9 @@ An abandoned node is rejected permanently, and keeps its data.`
 			if plan.DependentGroupCount > 0 && !*acceptsUnavailableGroups {
 				return fmt.Errorf("%s; start it first, or pass --accept-unavailable-groups", describeDependentGroups(plan))
 			}
+			if plan.DamagedGroupCount > 0 && !*acceptsUnavailableGroups {
+				return fmt.Errorf("%s; start it instead, or pass --accept-unavailable-groups", describeDamagedGroups(plan))
+			}
 			if err := plan.Execute(command.Context(), pool); err != nil {
 				return err
 			}
@@ -84,6 +87,11 @@ func describeDependentGroups(plan *abandonment.Plan) string {
 		plan.DependentGroupCount, clusterstatus.FormatNodeIDs(plan.RequiredNodeIDs))
 }
 
+func describeDamagedGroups(plan *abandonment.Plan) string {
+	return fmt.Sprintf("%d groups have a replica that lost its rows, and may never serve again without node %s",
+		plan.DamagedGroupCount, clusterstatus.FormatNodeIDs(plan.NodeIDs))
+}
+
 func printAbandonment(table io.Writer, plan *abandonment.Plan, isDryRun bool) {
 	nodes := clusterstatus.FormatNodeIDs(plan.NodeIDs)
 	if isDryRun {
@@ -98,9 +106,12 @@ func printAbandonment(table io.Writer, plan *abandonment.Plan, isDryRun bool) {
 		}
 		return fmt.Sprintf("%d\t%s\t%s\t%s", survivor.NodeID, quoteIfUnprintable(survivor.Zone), state, quoteIfUnprintable(cmp.Or(strings.Join(survivor.LossSigns, ", "), "none")))
 	})
-	if plan.HasLossSigns {
+	switch {
+	case plan.DamagedGroupCount > 0:
+		fmt.Fprintf(table, "\nAcknowledged commits may be lost: %s.\n", describeDamagedGroups(plan))
+	case plan.HasLossSigns:
 		fmt.Fprintln(table, "\nA remaining disk shows signs of loss. Acknowledged commits may be lost, unless it is a complete copy of a stopped node.")
-	} else {
+	default:
 		fmt.Fprintln(table, "\nNo remaining disk shows signs of loss. No commit is lost, unless an unconfirmed one was restored from a volume snapshot or ignores syncs.")
 	}
 	if plan.DependentGroupCount > 0 {

@@ -8,6 +8,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
 )
 
+// lostRowsSign is the loss sign of a node with clusterstatus.Node.HasLostRows.
+const lostRowsSign = "rows_lost"
+
 // Plan is the effect of an abandonment, and the JSON output of `parakv node abandon`.
 type Plan struct {
 	// NodeIDs are the nodes to abandon.
@@ -22,6 +25,9 @@ type Plan struct {
 	// RequiredNodeIDs, which are down. They could regain a majority only through those.
 	DependentGroupCount int      `json:"dependent_group_count"`
 	RequiredNodeIDs     []uint32 `json:"required_node_ids"`
+	// DamagedGroupCount groups have a survivor that has lost its rows. They do not count as resumed: if the
+	// other survivor is behind that one's log, only NodeIDs have their rows.
+	DamagedGroupCount int `json:"damaged_group_count"`
 	// OtherDownNodeIDs are the remaining members that are down.
 	OtherDownNodeIDs []uint32 `json:"other_down_node_ids"`
 	// ResumesSystemGroup is set if that is one of the resumed groups. Directory changes then wait for OtherDownNodeIDs.
@@ -36,7 +42,7 @@ type Survivor struct {
 	Zone   string `json:"zone"`
 	// IsUnconfirmed is set if one of those replicas cannot tell whether it has lost entries.
 	IsUnconfirmed bool `json:"is_unconfirmed"`
-	// LossSigns is empty if the node found nothing wrong with its log.
+	// LossSigns is empty if the node found nothing wrong with its log or its rows.
 	LossSigns []string `json:"loss_signs"`
 }
 
@@ -77,20 +83,31 @@ func isDownMember(node clusterstatus.Node) bool {
 func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 	p := &Plan{NodeIDs: nodeIDs, Survivors: []Survivor{}, RequiredNodeIDs: []uint32{}, OtherDownNodeIDs: []uint32{}}
 	isSelected := func(nodeID uint32) bool { return slices.Contains(nodeIDs, nodeID) }
+	hasLostRows := map[uint32]bool{}
+	for _, node := range report.Nodes {
+		hasLostRows[node.NodeID] = node.HasLostRows
+	}
 	var survivorIDs, unconfirmedIDs []uint32
 	for _, group := range report.UnavailableGroups {
 		missingIDs := clusterstatus.MergeNodeIDs(group.DownNodeIDs, group.AwaitedNodeIDs...)
 		if !slices.ContainsFunc(missingIDs, isSelected) {
 			continue
 		}
+		replicaIDs := slices.Concat(group.ReplicaNodeIDs, group.UnconfirmedNodeIDs)
+		isDamaged := slices.ContainsFunc(replicaIDs, func(nodeID uint32) bool { return hasLostRows[nodeID] })
+		if isDamaged {
+			p.DamagedGroupCount++
+		}
 		if requiredIDs := slices.DeleteFunc(missingIDs, isSelected); len(requiredIDs) > 0 {
 			p.DependentGroupCount++
 			p.RequiredNodeIDs = clusterstatus.MergeNodeIDs(p.RequiredNodeIDs, requiredIDs...)
 		} else if len(group.AwaitedNodeIDs) > 0 {
-			p.ResumedGroupCount, p.ResumedRangeCount = p.ResumedGroupCount+1, p.ResumedRangeCount+group.RangeCount
+			if !isDamaged {
+				p.ResumedGroupCount, p.ResumedRangeCount = p.ResumedGroupCount+1, p.ResumedRangeCount+group.RangeCount
+			}
 			p.ResumesSystemGroup = p.ResumesSystemGroup || group.GroupID == 0
 		}
-		survivorIDs = clusterstatus.MergeNodeIDs(survivorIDs, slices.Concat(group.ReplicaNodeIDs, group.UnconfirmedNodeIDs)...)
+		survivorIDs = clusterstatus.MergeNodeIDs(survivorIDs, replicaIDs...)
 		unconfirmedIDs = clusterstatus.MergeNodeIDs(unconfirmedIDs, group.UnconfirmedNodeIDs...)
 	}
 	for _, node := range report.Nodes {
@@ -107,11 +124,14 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 	return p
 }
 
-// addSurvivor ignores the signs of a node whose replicas in these groups were confirmed since.
+// addSurvivor ignores the signs in the log of a node whose replicas in these groups were confirmed since.
 func (p *Plan) addSurvivor(node clusterstatus.Node, isUnconfirmed bool) {
 	survivor := Survivor{NodeID: node.NodeID, Zone: node.Zone, IsUnconfirmed: isUnconfirmed, LossSigns: []string{}}
 	if isUnconfirmed {
 		survivor.LossSigns = append(survivor.LossSigns, node.LossSigns...)
+	}
+	if node.HasLostRows {
+		survivor.LossSigns = append(survivor.LossSigns, lostRowsSign)
 	}
 	p.Survivors, p.HasLossSigns = append(p.Survivors, survivor), p.HasLossSigns || len(survivor.LossSigns) > 0
 }

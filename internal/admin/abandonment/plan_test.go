@@ -61,3 +61,15 @@ func TestPlanNamesTheRisksOfItsGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestPlanReportsASurvivorThatHasLostRows(t *testing.T) {
+	// Group 1 has an unconfirmed replica on node 2, a confirmed one on node 3, and none on node 6.
+	for nodeID, expectedDamagedCount := range map[uint32]int{2: 1, 3: 1, 6: 0} {
+		report := makeReport()
+		report.Nodes[nodeID-1].HasLostRows = true
+		p := MakePlan(report, []uint32{1})
+		if p.DamagedGroupCount != expectedDamagedCount || p.ResumedGroupCount != 1-expectedDamagedCount || p.HasLossSigns != (expectedDamagedCount > 0) {
+			t.Errorf("node_id=%d has lost rows: plan=%+v, expected damaged_group_count=%d", nodeID, p, expectedDamagedCount)
+		}
+	}
+}

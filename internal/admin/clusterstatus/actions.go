@@ -43,7 +43,7 @@ func (b *reportBuilder) addActions(contradictedNodeIDs []uint32) {
 		b.addAction("Groups have two replicas down. Start node %s without emptying a disk.", FormatNodeIDs(requiredNodeIDs))
 	}
 	if len(abandonedNodeIDs) > 0 {
-		b.addAction("Node %s is abandoned. Start it with an empty data directory, or remove it with `parakv node decommission`.", FormatNodeIDs(abandonedNodeIDs))
+		b.addAction("Node %s is abandoned. Start it with an empty data directory, or remove it with `parakv node decommission`. Save its data first, which may be the only copy of some commits.", FormatNodeIDs(abandonedNodeIDs))
 	}
 	if len(contradictedNodeIDs) > 0 {
 		b.addAction("Stop node %s, save its data directory, and start it with an empty one.", FormatNodeIDs(contradictedNodeIDs))
