@@ -116,6 +116,9 @@ func updateFile(fs vfs.FS, path string, update func(vfs.File) error) error {
 	return errors.Join(update(file), file.Sync(), file.Close())
 }
 
+// CountTableBytes returns the size of the tables of a running host.
+func (h *Host) CountTableBytes() uint64 { return h.process.store.CountTableBytes() }
+
 // FlushStore makes the store durable, as a full memtable would at any time.
 func (h *Host) FlushStore() {
 	if p := h.process; p != nil && p.store != nil {

@@ -168,9 +168,13 @@ func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpa
 	}
 	// While much of the reserve or of the free space is unflushed, each tick of the loop checks the disk.
 	m.maxUnflushedBytes = max(min(space.reservedBytes, space.freeBytes)/16, minCheckpointBytes)
+	needsFlush := m.spacePressure.IsDiskFull() && m.loop.Store.HasUnflushedClears()
 	if space.unflushedBytes < m.maxUnflushedBytes {
 		m.nextCheckAt = m.loop.Now + diskCheckInterval
-	} else if m.spacePressure.ShouldSuspendAppends() && !m.isCheckpointing {
+	} else if m.spacePressure.ShouldSuspendAppends() {
+		needsFlush = true
+	}
+	if needsFlush && !m.isCheckpointing {
 		m.isCheckpointing = true
 		checkpointer.RequestCheckpoint(0, func() { m.isCheckpointing = false })
 	}

@@ -43,6 +43,11 @@ func (s *Store) CountBufferedBytes() uint64 {
 	return buffers.Active.GetUsedBytes() + buffers.Sealed.GetUsedBytes()
 }
 
+// HasUnflushedClears reports whether a flush would let merges free the rows that ClearSpans has removed.
+func (s *Store) HasUnflushedClears() bool {
+	return !s.hasLostRows && s.buffers.Load().Active.HasClearedSpans()
+}
+
 // CountTableBytes returns the size of the tables, without the parts that merges have excised.
 func (s *Store) CountTableBytes() uint64 { return s.getLayout().byteCount }
 

@@ -2,6 +2,7 @@ package hazards
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -211,4 +212,18 @@ func TestDeletesReachAnExhaustedFollowerThatIsFarBehind(t *testing.T) {
 		violation = fmt.Errorf("applied_index=%d, expected %d", actual, expected)
 	}
 	testcheck.ExpectFailure(t, "Deletes free no space on an exhausted node that is far behind", violation)
+}
+
+func TestFullDiskFreesTheRowsOfAReplicaThatLeft(t *testing.T) {
+	s := startScript(t)
+	leader, first, second := s.getInitialMembers(bob)
+	members := []*simulation.Host{leader, first, second}
+	full := members[slices.IndexFunc(members, func(host *simulation.Host) bool { return host.Zone == s.rival.Zone })]
+	s.commitBatch(makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10))...)
+	s.setFreeDiskBytes(simulation.FullDiskFreeBytes, full)
+	full.FlushStore()
+	initialBytes := full.CountTableBytes()
+	s.listReplica(s.rival)
+	s.awaitReplacement(bob, full.GetID())
+	s.waitUntil("the tables of the full disk have shrunk", func() bool { return full.CountTableBytes() < initialBytes/2 })
 }

@@ -202,6 +202,9 @@ func (b *Buffer) growIndex() {
 	}
 }
 
+// HasClearedSpans reports whether a batch of the buffer has cleared any span.
+func (b *Buffer) HasClearedSpans() bool { return len(*b.cleared.Load()) > 0 }
+
 // FindNewestRow returns the first row of prefix, or nil. It ignores cleared spans.
 func (b *Buffer) FindNewestRow(prefix rowcodec.HashedPrefix) rowcodec.Row {
 	return b.index.findFirstRow(prefix)
