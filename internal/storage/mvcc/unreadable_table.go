@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"syscall"
 	"time"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// A table is lost once unreadableAttemptCount repairs, unreadableRetryInterval apart, could not read it.
+	// A file is lost once unreadableAttemptCount attempts, unreadableRetryInterval apart, could not read it.
 	unreadableAttemptCount  = 10
 	unreadableRetryInterval = time.Second
 	probeFileName           = tablefs.StagedTablePrefix + "probe"
@@ -27,7 +28,7 @@ const (
 
 // FindUnreadableTable returns the path of the table whose read has failed a store with cause, or an empty string.
 func FindUnreadableTable(cause error) string {
-	if table, isKnown := errors.AsType[*tablefs.TableError](cause); isKnown && errors.Is(table, syscall.EIO) {
+	if table, isKnown := errors.AsType[*tablefs.TableError](cause); isKnown && tablefs.IsUnreadable(table) {
 		return table.Path
 	}
 	return ""
@@ -38,21 +39,30 @@ func FindUnreadableTable(cause error) string {
 // storage would otherwise make all nodes give up their rows.
 func RetryUnreadableTable(ctx context.Context, options Options, path string) (isRepaired bool, err error) {
 	options = options.applyDefaults()
+	err = retryOnWorkingDisk(ctx, options, path, func() error {
+		isRewritten, err := newRepairer(options).RepairTable(path)
+		if isRewritten {
+			isRepaired, err = true, syscall.EIO // Only the next attempt shows whether rewritten sectors are readable.
+		}
+		return err
+	})
+	return isRepaired && err == nil, err
+}
+
+// retryOnWorkingDisk calls read until the file at path is no longer unreadable.
+func retryOnWorkingDisk(ctx context.Context, options Options, path string, read func() error) error {
 	for range unreadableAttemptCount {
 		if timers.SleepFor(ctx, unreadableRetryInterval) != nil {
-			return false, context.Canceled
+			return context.Canceled
 		}
 		if err := cmp.Or(probeDisk(options), probeOtherTables(options, path)); err != nil {
-			return false, fmt.Errorf("table path=%s is unreadable, and so is its disk: %w", path, err)
+			return fmt.Errorf("path=%s is unreadable, and so is its disk: %w", path, err)
 		}
-		// Only the next attempt shows whether rewritten sectors are readable.
-		if isRewritten, err := newRepairer(options).RepairTable(path); isRewritten {
-			isRepaired = true
-		} else if !errors.Is(err, syscall.EIO) {
-			return isRepaired && err == nil, err
+		if err := read(); !tablefs.IsUnreadable(err) {
+			return err
 		}
 	}
-	return false, fmt.Errorf("%w: table path=%s was unreadable in attempt_count=%d", ErrCorrupt, path, unreadableAttemptCount)
+	return fmt.Errorf("%w: path=%s was unreadable in attempt_count=%d", ErrCorrupt, path, unreadableAttemptCount)
 }
 
 func probeDisk(options Options) error {
@@ -62,7 +72,7 @@ func probeDisk(options Options) error {
 		return err
 	}
 	_, err = file.Write(make([]byte, probeBytes))
-	return errors.Join(err, file.Sync(), file.Close(), readUncachedByte(options.FS, path), options.FS.Remove(path))
+	return errors.Join(err, file.Sync(), file.Close(), readUncached(options.FS, path, probeBytes), options.FS.Remove(path))
 }
 
 // probeOtherTables fails if most of the oldest tables other than excludedPath are unreadable.
@@ -79,7 +89,7 @@ func probeOtherTables(options Options, excludedPath string) error {
 	names = names[:min(len(names), maxProbedTableCount)]
 	var failures []error
 	for _, name := range names {
-		if err := readUncachedByte(options.FS, options.FS.PathJoin(options.Directory, name)); err != nil {
+		if err := readUncached(options.FS, options.FS.PathJoin(options.Directory, name), probeBytes); err != nil {
 			failures = append(failures, err)
 		}
 	}
@@ -89,14 +99,14 @@ func probeOtherTables(options Options, excludedPath string) error {
 	return nil
 }
 
-// readUncachedByte reads the start of the file at path from its disk.
-func readUncachedByte(fs vfs.FS, path string) error {
+// readUncached reads up to maxBytes of the file at path from its disk.
+func readUncached(fs vfs.FS, path string, maxBytes int64) error {
 	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}
 	if err = pagecache.EvictFile(file); err == nil {
-		_, err = file.ReadAt(make([]byte, 1), 0)
+		_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, maxBytes))
 	}
 	return errors.Join(err, file.Close())
 }

@@ -1,9 +1,7 @@
 package parity
 
 import (
-	"errors"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,12 +34,12 @@ type erasureReader struct {
 }
 
 func (r *erasureReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if byteCount, err := r.File.ReadAt(buffer, offset); !errors.Is(err, syscall.EIO) {
+	if byteCount, err := r.File.ReadAt(buffer, offset); !tablefs.IsUnreadable(err) {
 		return byteCount, err
 	}
 	for page := range slices.Chunk(buffer, pageBytes) {
 		if err := tablefs.ReadFullAt(r.File, page, offset); err != nil {
-			if r.remainingBytes -= len(page); r.remainingBytes < 0 || !errors.Is(err, syscall.EIO) {
+			if r.remainingBytes -= len(page); r.remainingBytes < 0 || !tablefs.IsUnreadable(err) {
 				return 0, err
 			}
 			r.readError = err

@@ -2,7 +2,6 @@ package parity
 
 import (
 	"errors"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,7 +49,7 @@ func (t *repairingTable) ReadAt(buffer []byte, offset int64) (int, error) {
 // retryAfterRepair reads again also if the table is intact, because another goroutine may have repaired it.
 func retryAfterRepair[T any](r *Repairer, path string, read func() (T, error)) (T, error) {
 	result, err := read()
-	if errors.Is(err, rowcodec.ErrCorrupt) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, rowcodec.ErrCorrupt) || tablefs.IsUnreadable(err) {
 		if _, repairErr := r.RepairTable(path); repairErr == nil {
 			return read()
 		}

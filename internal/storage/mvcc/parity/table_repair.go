@@ -9,7 +9,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -124,7 +123,7 @@ func (r *Repairer) readParity(tablePath string) (*tableParity, error) {
 		encoded = make([]byte, info.Size())
 		_, err = io.ReadFull(file, encoded)
 	}
-	if err = errors.Join(err, file.Close()); errors.Is(err, syscall.EIO) {
+	if err = errors.Join(err, file.Close()); tablefs.IsUnreadable(err) {
 		return nil, r.removeParity(tablePath, err)
 	} else if err != nil {
 		return nil, err

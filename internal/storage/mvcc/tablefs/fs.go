@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -64,7 +63,7 @@ func (fs *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 // OpenTable is Open for the path of a table.
 func (fs *FS) OpenTable(path string, options ...vfs.OpenOption) (*CheckedTable, error) {
 	file, err := fs.FS.Open(path, options...)
-	if errors.Is(err, syscall.EIO) {
+	if IsUnreadable(err) {
 		return nil, NewTableError(path, err)
 	} else if err != nil {
 		return nil, err
