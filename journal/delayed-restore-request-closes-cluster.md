@@ -11,6 +11,4 @@ A delayed `--abandon` could likewise open a restore that had been resumed since.
 
 **Cost.** One more scan, and programs cannot close a cluster with rows.
 
-**Open.** The node's own change can be delayed on its way to the system group, which sees no commits. `TestDelayedDirectoryChangeOfAFailedRestoreClosesNoClusterInUse` is the expected failure.
-A closing that lapses unless the command confirms it would bound that outage; it was not built.
-By reading, a delayed renewal can bring a released history hold back for one period, or restore the earlier `--resume-window` of a resumed backup. The rows of an import or restore have transaction deadlines.
+**Elsewhere.** The same delay affected [the node's own change](delayed-directory-change-closes-cluster.md) and [history holds](delayed-renewal-revives-history-hold.md). The rows of an import or restore have transaction deadlines.

@@ -7,6 +7,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node/control"
@@ -18,27 +19,74 @@ const maxRestoreClockLead = 10 * 365 * 24 * time.Hour
 
 // HoldHistory keeps timestamp readable for duration. Zero releases the hold.
 func (n *Node) HoldHistory(id uint64, timestamp hlc.Timestamp, duration time.Duration, done func(*parakvv1.Error)) {
+	n.HoldHistoryAfter(0, id, timestamp, duration, done)
+}
+
+// HoldHistoryAfter is HoldHistory with the precondition of directory.Directory.RecordCommand.
+func (n *Node) HoldHistoryAfter(observedVersion, id uint64, timestamp hlc.Timestamp, duration time.Duration, done func(*parakvv1.Error)) {
 	hold := directory.HistoryHold{ID: id, Timestamp: timestamp, ExpiresAt: n.clock.Peek().Add(duration), Duration: duration}
 	n.changeMaintenance(n.control.directoryCache.EditHistoryHolds, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
-		return current.ReplaceHistoryHold(hold, n.clock.Now(), n.liveness.GetClockStep())
+		next, failure := current.ReplaceHistoryHold(hold, n.clock.Now(), n.liveness.GetClockStep())
+		if failure != nil {
+			return nil, failure
+		}
+		return next, recordCommand(next, directory.GetHoldSubject(id), observedVersion)
+	}, func(current, next *directory.Directory) bool {
+		return current.Maintenance.FindHistoryHold(id) == next.Maintenance.FindHistoryHold(id)
 	}, done)
+}
+
+func recordCommand(next *directory.Directory, subject kv.NodeID, observedVersion uint64) *parakvv1.Error {
+	if err := next.RecordCommand(subject, observedVersion); err != nil {
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT, "%v", err)
+	}
+	return nil
 }
 
 // SetRestore closes the cluster for a restore, or opens it. It advances the clock
 // above minClusterTime first, so a node that receives the change observes that too.
 func (n *Node) SetRestore(restoreID uint64, isClosed bool, minClusterTime hlc.Timestamp, done func(*parakvv1.Error)) {
-	n.SetRestoreAfter(0, restoreID, isClosed, minClusterTime, done)
+	n.SetRestoreAfter(0, restoreID, isClosed, minClusterTime, func() bool { return false }, done)
 }
 
 // SetRestoreAfter is SetRestore with the precondition of directory.Directory.RecordCommand.
-func (n *Node) SetRestoreAfter(observedVersion, restoreID uint64, isClosed bool, minClusterTime hlc.Timestamp, done func(*parakvv1.Error)) {
+//
+// The change that closes an open cluster may take effect after its caller has left and clients have
+// arrived. It is therefore provisional, and a second change confirms it unless isCancelled.
+func (n *Node) SetRestoreAfter(observedVersion, restoreID uint64, isClosed bool, minClusterTime hlc.Timestamp, isCancelled func() bool, done func(*parakvv1.Error)) {
+	n.changeRestoreState(observedVersion, restoreID, isClosed, minClusterTime, func(failure *parakvv1.Error) {
+		if failure == nil && isClosed {
+			n.confirmRestore(restoreID, isCancelled, done)
+		} else {
+			done(failure)
+		}
+	})
+}
+
+func (n *Node) confirmRestore(restoreID uint64, isCancelled func() bool, done func(*parakvv1.Error)) {
+	n.changeMaintenance(n.control.directoryCache.EditDirectory, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
+		if current.Maintenance.RestoreID != restoreID || isCancelled() {
+			return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the closing for restore_id=%016x was not confirmed in time", restoreID)
+		}
+		return current.ConfirmRestore(), nil
+	}, haveSameRestoreState, done)
+}
+
+func haveSameRestoreState(current, next *directory.Directory) bool {
+	return current.Maintenance.IsEqual(&next.Maintenance) && current.IsRestoreProvisional() == next.IsRestoreProvisional()
+}
+
+func (n *Node) changeRestoreState(observedVersion, restoreID uint64, isClosed bool, minClusterTime hlc.Timestamp, done func(*parakvv1.Error)) {
 	n.changeMaintenance(n.control.directoryCache.EditDirectory, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
 		next, failure := current.SetRestore(restoreID, isClosed, max(n.clock.Now(), minClusterTime))
 		if failure != nil {
 			return nil, failure
 		}
-		if err := next.RecordCommand(directory.RestoreSubject, observedVersion); err != nil {
-			return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT, "%v", err)
+		if failure := recordCommand(next, directory.RestoreSubject, observedVersion); failure != nil {
+			return nil, failure
+		}
+		if isClosed && (current.Maintenance.RestoreID == 0 || current.IsRestoreProvisional()) {
+			next.MarkRestoreProvisional()
 		}
 		if !isClosed && current.Maintenance.RestoreID == 0 {
 			return next, nil
@@ -50,7 +98,7 @@ func (n *Node) SetRestoreAfter(observedVersion, restoreID uint64, isClosed bool,
 		}
 		n.clock.Observe(minClusterTime)
 		return next, nil
-	}, done)
+	}, haveSameRestoreState, done)
 }
 
 // hasMissedRestoreChange reports whether the sender of header knows of the start or end of a restore, and this node does not.
@@ -114,7 +162,7 @@ func (n *Node) checkRestoreState(request *parakvv1.Request) *parakvv1.Error {
 
 // changeMaintenance passes a change of Directory.Maintenance to propose.
 func (n *Node) changeMaintenance(propose func(control.Edit, control.EffectCheck, func(error)),
-	change func(*directory.Directory) (*directory.Directory, *parakvv1.Error), done func(*parakvv1.Error),
+	change func(*directory.Directory) (*directory.Directory, *parakvv1.Error), hasEffect control.EffectCheck, done func(*parakvv1.Error),
 ) {
 	if !n.IsReady() {
 		done(n.newNotReadyError())
@@ -127,7 +175,6 @@ func (n *Node) changeMaintenance(propose func(control.Edit, control.EffectCheck,
 		}
 		return next, nil
 	}
-	hasEffect := func(current, next *directory.Directory) bool { return current.Maintenance.IsEqual(&next.Maintenance) }
 	propose(edit, hasEffect, func(err error) {
 		if errors.Is(err, control.ErrSystemGroupUnavailable) {
 			failure = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", err)

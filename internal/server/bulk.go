@@ -45,7 +45,8 @@ func (s *bulkService) HoldHistory(ctx context.Context, request *parakvv1.HoldHis
 			"duration_microseconds=%d exceeds %d", request.DurationMicroseconds, maximum))
 	}
 	return &parakvv1.HoldHistoryResponse{}, s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
-		d.node.HoldHistory(request.HoldId, hlc.Timestamp(request.ReadTimestamp), time.Duration(request.DurationMicroseconds)*time.Microsecond, done)
+		d.node.HoldHistoryAfter(request.ObservedDirectoryVersion, request.HoldId, hlc.Timestamp(request.ReadTimestamp),
+			time.Duration(request.DurationMicroseconds)*time.Microsecond, done)
 	})
 }
 
@@ -60,7 +61,11 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 		return nil, frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", failure))
 	}
 	current := d.node.GetDirectory()
-	return &parakvv1.GetRestoreResponse{RestoreId: current.Maintenance.RestoreID, EndedRestoreId: current.Maintenance.EndedRestoreID, DirectoryVersion: current.Version}, nil
+	response := &parakvv1.GetRestoreResponse{EndedRestoreId: current.Maintenance.EndedRestoreID, DirectoryVersion: current.Version}
+	if !current.IsRestoreProvisional() {
+		response.RestoreId = current.Maintenance.RestoreID
+	}
+	return response, nil
 }
 
 func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetRestoreRequest) (*parakvv1.SetRestoreResponse, error) {
@@ -80,7 +85,8 @@ func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetResto
 		}
 	}
 	return &parakvv1.SetRestoreResponse{}, s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
-		d.node.SetRestoreAfter(request.ObservedDirectoryVersion, request.RestoreId, request.Closed, hlc.Timestamp(request.MinClusterTime), done)
+		d.node.SetRestoreAfter(request.ObservedDirectoryVersion, request.RestoreId, request.Closed, hlc.Timestamp(request.MinClusterTime),
+			func() bool { return ctx.Err() != nil }, done)
 	})
 }
 
@@ -93,6 +99,7 @@ func (s *bulkService) requireClosedOrEmpty(ctx context.Context, d *driver) error
 	for pageToken := []byte(nil); ; {
 		request := &parakvv1.Request{
 			TimeoutMicroseconds: frontend.GetTimeoutMicroseconds(ctx), Body: &parakvv1.Request_Scan{Scan: &parakvv1.ScanRequest{Limit: 1, PageToken: pageToken}},
+			RestoreId: d.node.GetDirectory().Maintenance.RestoreID, // A closing may be provisional.
 		}
 		response, err := frontend.WaitForCallback(ctx, d.backend, func(respond func(*parakvv1.Response)) {
 			d.node.Submit(request, func(response *parakvv1.Response) { respond(proto.CloneOf(response)) })

@@ -7,12 +7,11 @@
 package parakvv1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -181,8 +180,11 @@ type HoldHistoryRequest struct {
 	ReadTimestamp uint64 `protobuf:"varint,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// The time until the hold expires, at most 24 hours. Zero releases it.
 	DurationMicroseconds uint64 `protobuf:"varint,3,opt,name=duration_microseconds,json=durationMicroseconds,proto3" json:"duration_microseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From GetRestore. Unless it is zero, the call fails with ABORTED if another change of this hold has
+	// followed that version, and rarely after a change of another hold.
+	ObservedDirectoryVersion uint64 `protobuf:"varint,4,opt,name=observed_directory_version,json=observedDirectoryVersion,proto3" json:"observed_directory_version,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *HoldHistoryRequest) Reset() {
@@ -232,6 +234,13 @@ func (x *HoldHistoryRequest) GetReadTimestamp() uint64 {
 func (x *HoldHistoryRequest) GetDurationMicroseconds() uint64 {
 	if x != nil {
 		return x.DurationMicroseconds
+	}
+	return 0
+}
+
+func (x *HoldHistoryRequest) GetObservedDirectoryVersion() uint64 {
+	if x != nil {
+		return x.ObservedDirectoryVersion
 	}
 	return 0
 }
@@ -310,7 +319,7 @@ func (*GetRestoreRequest) Descriptor() ([]byte, []int) {
 
 type GetRestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero if the cluster is open.
+	// Zero if the cluster is open, or if the SetRestore that closes it has not finished.
 	RestoreId uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// The last restore that was finished or abandoned, or zero.
 	EndedRestoreId   uint64 `protobuf:"fixed64,2,opt,name=ended_restore_id,json=endedRestoreId,proto3" json:"ended_restore_id,omitempty"`
@@ -503,11 +512,12 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x12ListRangesResponse\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.parakv.v1.RangeStartR\x06ranges\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x02 \x01(\fR\tnextStart\"\x89\x01\n" +
+	"next_start\x18\x02 \x01(\fR\tnextStart\"\xc7\x01\n" +
 	"\x12HoldHistoryRequest\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x06R\x06holdId\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\x123\n" +
-	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\"\x15\n" +
+	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\x12<\n" +
+	"\x1aobserved_directory_version\x18\x04 \x01(\x04R\x18observedDirectoryVersion\"\x15\n" +
 	"\x13HoldHistoryResponse\"\x13\n" +
 	"\x11GetRestoreRequest\"\x8a\x01\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +

@@ -7,10 +7,9 @@ package parakvv1
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	io "io"
 )
 
 const (
@@ -186,6 +185,11 @@ func (m *HoldHistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ObservedDirectoryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedDirectoryVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.DurationMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurationMicroseconds))
@@ -485,6 +489,9 @@ func (m *HoldHistoryRequest) SizeVT() (n int) {
 	}
 	if m.DurationMicroseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DurationMicroseconds))
+	}
+	if m.ObservedDirectoryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedDirectoryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -945,6 +952,25 @@ func (m *HoldHistoryRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DurationMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedDirectoryVersion", wireType)
+			}
+			m.ObservedDirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1715,6 +1741,25 @@ func (m *HoldHistoryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DurationMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedDirectoryVersion", wireType)
+			}
+			m.ObservedDirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -65,8 +65,13 @@ func (h *Hold) setDuration(ctx context.Context, duration time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*nodeTimeout)
 	defer cancel()
 	return h.cluster.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) error {
-		_, err := node.HoldHistory(ctx, &parakvv1.HoldHistoryRequest{
+		state, err := node.GetRestore(ctx, &parakvv1.GetRestoreRequest{})
+		if err != nil {
+			return err
+		}
+		_, err = node.HoldHistory(ctx, &parakvv1.HoldHistoryRequest{
 			HoldId: h.id, ReadTimestamp: uint64(h.timestamp), DurationMicroseconds: uint64(duration.Microseconds()),
+			ObservedDirectoryVersion: state.DirectoryVersion,
 		})
 		return err
 	})
@@ -85,5 +90,7 @@ func (h *Hold) Release(ctx context.Context) {
 }
 
 func (h *Hold) removeFromCluster(ctx context.Context) {
-	_ = h.setDuration(context.WithoutCancel(ctx), 0)
+	if err := h.setDuration(context.WithoutCancel(ctx), 0); err != nil && h.cluster.OnWarning != nil {
+		h.cluster.OnWarning(fmt.Errorf("the hold of the snapshot was not released, and may retain history until it expires: %w", err))
+	}
 }

@@ -19,7 +19,20 @@ const SettingsSubject kv.NodeID = 0
 // RestoreSubject is the Command.Subject of the restore state.
 const RestoreSubject kv.NodeID = hlc.MaxNodeID + 1
 
-// Command is an operator's latest change of Subject, which is a node, SettingsSubject or RestoreSubject.
+const (
+	// provisionalRestoreSubject accompanies the command of RestoreSubject that closed the cluster provisionally.
+	provisionalRestoreSubject = RestoreSubject + 1
+	// History holds share holdSubjectCount subjects, which bounds the commands that released ones leave behind.
+	firstHoldSubject = RestoreSubject + 2
+	holdSubjectCount = 2 * maxHistoryHoldCount
+)
+
+// GetHoldSubject returns the Command.Subject of the history hold with holdID.
+func GetHoldSubject(holdID uint64) kv.NodeID {
+	return firstHoldSubject + kv.NodeID(holdID%holdSubjectCount)
+}
+
+// Command is an operator's latest change of Subject, which is a node or one of the subjects above.
 type Command struct {
 	Subject kv.NodeID
 	Version uint64
@@ -34,12 +47,26 @@ func (m *Command) Code(c *codec.Codec) {
 // RecordCommand marks an unpublished successor as an operator's change of subject. It fails if
 // another has followed observedVersion, unless that is zero.
 func (d *Directory) RecordCommand(subject kv.NodeID, observedVersion uint64) error {
-	hasSubject := func(command Command) bool { return command.Subject == subject }
-	if index := slices.IndexFunc(d.Commands, hasSubject); index >= 0 && observedVersion != 0 && d.Commands[index].Version > observedVersion {
-		return fmt.Errorf("%w: it has directory_version=%d, which follows observed_directory_version=%d", ErrCommandSuperseded, d.Commands[index].Version, observedVersion)
+	if version := d.getCommandVersion(subject); observedVersion != 0 && version > observedVersion {
+		return fmt.Errorf("%w: it has directory_version=%d, which follows observed_directory_version=%d", ErrCommandSuperseded, version, observedVersion)
 	}
-	d.Commands = append(slices.DeleteFunc(slices.Clone(d.Commands), hasSubject), Command{Subject: subject, Version: d.Version})
+	d.putCommand(subject)
 	return nil
+}
+
+func (d *Directory) putCommand(subject kv.NodeID) {
+	d.Commands = slices.DeleteFunc(slices.Clone(d.Commands), func(command Command) bool { return command.Subject == subject })
+	d.Commands = append(d.Commands, Command{Subject: subject, Version: d.Version})
+}
+
+// getCommandVersion returns zero if subject has had no command.
+func (d *Directory) getCommandVersion(subject kv.NodeID) uint64 {
+	for _, command := range d.Commands {
+		if command.Subject == subject {
+			return command.Version
+		}
+	}
+	return 0
 }
 
 // HasCommandOf reports whether d has the command that proposed records, if any, or a later one for its subject.

@@ -64,6 +64,16 @@ func (m *Maintenance) IsEqual(other *Maintenance) bool {
 		slices.Equal(m.HistoryHolds, other.HistoryHolds)
 }
 
+// FindHistoryHold returns the hold with id, or the zero value.
+func (m *Maintenance) FindHistoryHold(id uint64) HistoryHold {
+	for _, hold := range m.HistoryHolds {
+		if hold.ID == id {
+			return hold
+		}
+	}
+	return HistoryHold{}
+}
+
 // GetHistoryHorizon returns the lowest timestamp that must be readable at now. The time that step skipped does not count.
 func (d *Directory) GetHistoryHorizon(now hlc.Timestamp, step hlc.Step) hlc.Timestamp {
 	horizon := subtractRetention(step.DiscountTime(now, d.Settings.HistoryRetention), d.Settings.HistoryRetention)
@@ -137,4 +147,29 @@ func (d *Directory) SetRestore(restoreID uint64, isClosed bool, now hlc.Timestam
 		next.Maintenance.RestoreID = restoreID
 	}
 	return next, nil
+}
+
+// MarkRestoreProvisional makes the closing of an unpublished successor, which has recorded
+// its command, provisional until the next command of RestoreSubject.
+func (d *Directory) MarkRestoreProvisional() { d.putCommand(provisionalRestoreSubject) }
+
+// IsRestoreProvisional reports whether no caller has been told of the closing, so the restore has written no row.
+func (d *Directory) IsRestoreProvisional() bool {
+	version := d.getCommandVersion(provisionalRestoreSubject)
+	return version != 0 && version == d.getCommandVersion(RestoreSubject)
+}
+
+// ConfirmRestore returns a successor whose closing is not provisional.
+func (d *Directory) ConfirmRestore() *Directory {
+	next := d.MakeSuccessor()
+	next.putCommand(RestoreSubject)
+	return next
+}
+
+// RevertProvisionalRestore returns a successor with the restore state from before the provisional closing.
+func (d *Directory) RevertProvisionalRestore() *Directory {
+	next := d.MakeSuccessor()
+	next.Maintenance.RestoreID = 0
+	next.putCommand(RestoreSubject)
+	return next
 }

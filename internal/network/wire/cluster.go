@@ -243,6 +243,8 @@ type UpdateDirectory struct {
 	AbandonedNodes []kv.NodeID
 	// ChangesHistoryHolds gives the change a lower priority than those of repair and placement.
 	ChangesHistoryHolds bool
+	// Deadline is the cluster time after which the leaseholder does not propose the change, or zero.
+	Deadline hlc.Timestamp
 }
 
 func (*UpdateDirectory) GetKind() Kind { return KindUpdateDirectory }
@@ -251,4 +253,5 @@ func (m *UpdateDirectory) Code(c *codec.Codec) {
 	m.UpdateDirectory.Code(c)
 	codec.UintSlice(c, &m.AbandonedNodes)
 	c.Bool(&m.ChangesHistoryHolds)
+	codec.Uint(c, &m.Deadline)
 }

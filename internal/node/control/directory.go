@@ -176,7 +176,8 @@ func (c *DirectoryCache) storeChanges(changes [][]byte, isFromUnlistedNode bool)
 // no peer that remembers it. Only groups, ranges and handovers may be outdated: each group's
 // own log is the authority on them.
 func needsFlush(previous, next *directory.Directory) bool {
-	return previous.Settings != next.Settings || !slices.Equal(previous.Nodes, next.Nodes) || !previous.Maintenance.IsEqual(&next.Maintenance)
+	return previous.Settings != next.Settings || !slices.Equal(previous.Nodes, next.Nodes) || !previous.Maintenance.IsEqual(&next.Maintenance) ||
+		previous.IsRestoreProvisional() != next.IsRestoreProvisional()
 }
 
 // publishCommitted runs one flush at a time, which covers all changes before its start.

@@ -36,6 +36,9 @@ func (c *DirectoryCache) proposeChange(next *directory.Directory, changesHolds b
 	}
 	request := makeUpdateRequest(next.Version, next, next.EncodeChange(committed))
 	request.ChangesHistoryHolds = changesHolds
+	if committed.Maintenance.RestoreID == 0 && next.Maintenance.RestoreID != 0 {
+		request.Deadline = c.loop.Clock.Peek().Add(deadline - c.loop.Now)
+	}
 	if c.changes.CountBytes()+len(request.Change) > limits.MaxDirectoryBytes {
 		// A full change replaces the earlier ones, which are in the system group's checkpoint.
 		request.Change = next.EncodeFullChange()

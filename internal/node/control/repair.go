@@ -23,6 +23,8 @@ type repairState struct {
 	observedSince map[kv.NodeID]time.Duration
 	// isWatchingAddress is set while this displaced node sends heartbeats to an earlier member at its address.
 	isWatchingAddress bool
+	// provisionalRestoreSince is when this node first observed the directory's provisional closing, or zero.
+	provisionalRestoreSince time.Duration
 }
 
 // RegisterNode adds a node to the directory. quarantinedStoreID is the previous store
@@ -67,6 +69,7 @@ func (p *Placer) startRepairIfDue() {
 	elapsed := p.loop.Now - p.nextRepairAt + repairInterval
 	p.nextRepairAt = p.loop.Now + repairInterval
 	p.reinstateIfDisplaced()
+	p.observeProvisionalRestore()
 	if p.loop.Directory.Groups[kv.SystemGroupID].FindReplica(p.loop.NodeID) == 0 {
 		p.observedSince, p.planner = nil, nil
 		return
@@ -85,6 +88,7 @@ func (p *Placer) startRepairIfDue() {
 			if !p.recordAbandonments(term) {
 				return
 			}
+			p.revertUnconfirmedRestore()
 			if next := placement.ReplaceLostReplicas(p.loop.Directory, p.getHealth, p.latestLoadReport); next != nil {
 				p.loop.Logger.Warn("replacing the replicas of lost nodes", "directory_version", next.Version)
 				p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) {})

@@ -104,6 +104,9 @@ func (l *Leaseholder) handleDirectoryUpdate(update *wire.UpdateDirectory, caller
 		return
 	}
 	if len(l.state.ListDirectoryChanges(update.Version-1)) == 0 && !isProposed {
+		if update.Deadline != 0 && l.Context.Clock.Peek() > update.Deadline {
+			return
+		}
 		if !l.admitCommand(update, caller, len(update.Change)) {
 			return
 		}
