@@ -49,6 +49,8 @@ func TestRunQueueOfABusyProcessIsNoSilence(t *testing.T) {
 			passRunQueue()
 			c.cancel(nil)
 		}()
-		requireErrorIs(t, c.monitorSilence(p), context.Canceled)
+		// As in run, the first cause counts. The monitor's select may choose further ticks after the cancellation.
+		c.cancel(c.monitorSilence(p))
+		requireErrorIs(t, context.Cause(c.ctx), context.Canceled)
 	})
 }

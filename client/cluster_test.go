@@ -137,7 +137,12 @@ func TestScansPageAtOneTimestamp(t *testing.T) {
 }
 
 func TestLargestTransactionIsWrittenAndRead(t *testing.T) {
-	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{}), Config{}), t.Context()
+	var config Config
+	if testcheck.IsRaceDetectorEnabled {
+		// The detector makes an event loop's copy of a scan page outlast the default.
+		config.SilenceTimeout = 20 * defaultSilenceTimeout
+	}
+	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{}), config), t.Context()
 	const valueCount = parakvv1.MaxTransactionBytes/parakvv1.MaxValueBytes - 1
 	var keys [][]byte
 	var operations []Operation

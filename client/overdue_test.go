@@ -39,34 +39,37 @@ func TestCommitTakesTheResponseThatItsNodeSendsAfterTheDeadline(t *testing.T) {
 }
 
 func TestOverdueCommitIsAmbiguousOnlyWithoutContact(t *testing.T) {
-	passResponseLimit := func(c *fakeCluster) { c.clusterMicroseconds.Add(uint64(testTimeout.Microseconds())) }
+	passResponseLimit := func(c *fakeCluster, _ *fakeNode) { c.clusterMicroseconds.Add(uint64(testTimeout.Microseconds())) }
 	ignore := runAndIgnore(func() {})
 	for name, test := range map[string]struct {
-		injectFault func(*fakeCluster)
+		injectFault func(c *fakeCluster, coordinator *fakeNode)
 		onQueries   []fakeHandler
 		isAmbiguous bool
 	}{
-		"stopped node":      {func(c *fakeCluster) { c.nodes[0].stop() }, nil, false},
-		"silent node":       {func(c *fakeCluster) { c.nodes[0].silent.Store(true) }, nil, false},
+		"stopped node":      {func(_ *fakeCluster, n *fakeNode) { n.stop() }, nil, false},
+		"silent node":       {func(_ *fakeCluster, n *fakeNode) { n.silent.Store(true) }, nil, false},
 		"stuck event loop":  {passResponseLimit, nil, false},
 		"busy cluster":      {passResponseLimit, []fakeHandler{responseOverloaded, ignore, responseOverloaded, ignore, responseOverloaded}, false},
 		"failover":          {passResponseLimit, []fakeHandler{responseUnavailable, ignore}, false},
 		"unavailable group": {passResponseLimit, lastingOutage, true},
-		"silent cluster":    {func(c *fakeCluster) { c.setSilent(true) }, nil, true},
-		"stopped cluster":   {func(c *fakeCluster) { c.nodes[1].stop(); c.nodes[0].stop() }, nil, true},
+		"silent cluster":    {func(c *fakeCluster, _ *fakeNode) { c.setSilent(true) }, nil, true},
+		"stopped cluster":   {func(c *fakeCluster, _ *fakeNode) { c.nodes[1].stop(); c.nodes[0].stop() }, nil, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startFakeCluster(t, "a", "b")
 			db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
-			connection := findConnection(db, cluster.nodes[0].address.Address)
 			cluster.scriptCommit(ignore, test.onQueries...)
 			ctx, cancel := context.WithTimeout(t.Context(), unresolvedCommitTimeout)
 			defer cancel()
 			results := make(chan error, 1)
 			go func() { results <- dropValue(db.Put(ctx, keyA, someValue)) }()
+			// The commit goes to zone b if the node in zone a is late with a ping response.
+			waitUntil(t, "the commit", func() bool { return len(cluster.listRequests(isCommit)) > 0 })
+			coordinator := cluster.listRequests(isCommit)[0].node
+			connection := findConnection(db, coordinator.address.Address)
 			waitUntil(t, "an overdue commit", func() bool { return countOverdueCommits(connection) == 1 })
-			test.injectFault(cluster)
+			test.injectFault(cluster, coordinator)
 			if err := <-results; !test.isAmbiguous {
 				testcheck.RequireNoError(t, err)
 			} else {

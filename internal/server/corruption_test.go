@@ -114,9 +114,7 @@ func TestTwoNodesThatLostATableAreReplacedInTurn(t *testing.T) {
 			return status.NodeId > 3 && status.ReplicaCount == 6
 		})
 	}
-	for _, endpoint := range cluster.Endpoints {
-		connectNode(t, endpoint).waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return status.UnderReplicatedGroupCount == 0 })
-	}
+	waitForFullReplication(t, cluster)
 	requireNoError(t, cluster.StopNode(2))
 	connectNode(t, cluster.Endpoints[0]).requireValue(durableKey, storedValue)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
@@ -27,6 +28,30 @@ func startClusterWithData(t *testing.T, options servertest.Options) *servertest.
 	return cluster
 }
 
+// waitForFullReplication requires a cluster whose node 0 has a replica of every group. It also
+// waits for all leases, because no node reports a group without a leader as under-replicated.
+func waitForFullReplication(t *testing.T, cluster *servertest.Cluster) {
+	t.Helper()
+	var pool adminclient.Pool
+	defer pool.Close()
+	waitUntil(t, func() error {
+		var leasedGroupCount uint32
+		statuses := pool.GetStatuses(t.Context(), cluster.Endpoints)
+		for _, status := range statuses {
+			if status.Err != nil {
+				return status.Err
+			} else if status.UnderReplicatedGroupCount > 0 {
+				return fmt.Errorf("node_id=%d has under_replicated_group_count=%d", status.NodeId, status.UnderReplicatedGroupCount)
+			}
+			leasedGroupCount += status.LeasedGroupCount
+		}
+		if leasedGroupCount != statuses[0].ReplicaCount {
+			return fmt.Errorf("leased_group_count=%d, expected %d", leasedGroupCount, statuses[0].ReplicaCount)
+		}
+		return nil
+	})
+}
+
 // requireReplacement checks that node 0 has a new node ID and votes in every group.
 func requireReplacement(t *testing.T, cluster *servertest.Cluster) {
 	t.Helper()
@@ -34,9 +59,7 @@ func requireReplacement(t *testing.T, cluster *servertest.Cluster) {
 	node.waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool {
 		return status.NodeId == 4 && status.ReplicaCount == 6
 	})
-	for _, endpoint := range cluster.Endpoints {
-		connectNode(t, endpoint).waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return status.UnderReplicatedGroupCount == 0 })
-	}
+	waitForFullReplication(t, cluster)
 	requireNoError(t, cluster.StopNode(1))
 	requireNoError(t, cluster.WaitUntilReady())
 	node.requireValue(durableKey, "v")

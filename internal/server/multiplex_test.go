@@ -98,16 +98,12 @@ func TestMultiplexRespondsToEveryRequestAfterAHalfClose(t *testing.T) {
 // The client has gRPC's default limit of 4 MiB per frame, and reads nothing
 // until the responses are far above the limit of the stream.
 func TestMultiplexShedsReadsThatTheClientDoesNotReceive(t *testing.T) {
-	// A leaseholder may shed a re-sent copy of a read. The client then starts to receive before the stream is at its limit.
-	waitUntil(t, func() error {
-		if countShedResponses(t) == 0 {
-			return errors.New("shed_count=0, expected the reads above 128 MiB")
-		}
-		return nil
-	})
+	waitUntil(t, func() error { return checkShedResponses(t) })
 }
 
-func countShedResponses(t *testing.T) (shedCount int) {
+// checkShedResponses returns an error if the leaseholder fell behind. It then rejects reads or their re-sent
+// copies itself, or loses its lease, and the stream need not reach its limit.
+func checkShedResponses(t *testing.T) error {
 	node, key := connectSharedNode(t), newKeyFactory()
 	node.commitPuts(makePut(key("a"), strings.Repeat("v", parakvv1.MaxValueBytes)))
 	var requests []*parakvv1.Request
@@ -137,17 +133,25 @@ func countShedResponses(t *testing.T) (shedCount int) {
 		return nil
 	})
 
+	var shedCount int
+	var leaseholderFailure *parakvv1.Error
 	for _, response := range receiveResponses(t, stream, len(requests)) {
-		if response.GetError().GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED {
+		failure := response.GetError()
+		if strings.Contains(failure.GetMessage(), "too many large reads") || strings.Contains(failure.GetMessage(), "no reachable majority") {
+			leaseholderFailure = failure
+		} else if failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED {
 			shedCount++
 		} else if rows := response.GetGet().GetRows(); len(rows) != 1 || len(rows[0].Value) != parakvv1.MaxValueBytes {
-			t.Fatalf("request %d has error=%v, expected the value or OVERLOADED", response.RequestId, response.GetError())
+			t.Fatalf("request %d has error=%v, expected the value or OVERLOADED", response.RequestId, failure)
 		}
 	}
 	if shedCount > len(requests)-128 {
 		t.Fatalf("shed_count=%d of %d, expected only the reads above 128 MiB", shedCount, len(requests))
 	}
-	return shedCount
+	if shedCount == 0 || leaseholderFailure != nil {
+		return fmt.Errorf("shed_count=%d leaseholder_failure=%v, expected only the stream to reject reads", shedCount, leaseholderFailure)
+	}
+	return nil
 }
 
 func TestClosingMultiplexRollsBackOnlyItsOpenTransactions(t *testing.T) {

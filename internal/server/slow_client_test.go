@@ -2,7 +2,9 @@ package server_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -154,11 +156,25 @@ func TestConcurrentUploadsAreRefusedWithoutClosingTheirConnection(t *testing.T) 
 }
 
 func TestStepsBehindALockWaitAbortOnlyTheExcessTransactions(t *testing.T) {
+	attemptCount := 0
+	waitUntil(t, func() error {
+		// A node can count as slow for minutes, so each attempt has another coordinator for the holder.
+		attemptCount++
+		return checkStepsBehindLockWait(t, sharedCluster.Endpoints[attemptCount%len(sharedCluster.Endpoints)])
+	})
+}
+
+// checkStepsBehindLockWait returns an error if a lock wait ended before the uploads reached their limit.
+// Recovery aborts the holder if its coordinator is slow or suspected.
+func checkStepsBehindLockWait(t *testing.T, holderEndpoint string) error {
+	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
+	defer cancel()
 	node, key := connectSharedNode(t), newKeyFactory()
 	value := strings.Repeat("v", parakvv1.MaxValueBytes)
 	node.commitPuts(makePut(key("large"), value))
 	waitForLocks(t, sharedCluster, false)
-	holder := openDirectStream(t, sharedCluster.Endpoints[0])
+	holder := openDirectStream(t, holderEndpoint)
+	defer holder.socket.Close()
 	holder.openLockingTransaction(sharedCluster, key("a"))
 
 	const stepCount = 3
@@ -170,15 +186,19 @@ func TestStepsBehindALockWaitAbortOnlyTheExcessTransactions(t *testing.T) {
 		for range stepCount {
 			steps = append(steps, makeWriteStep(makePut(key("b"), value)))
 		}
-		stream := node.openTransact(t.Context())
+		stream := node.openTransact(ctx)
 		go func() { failures <- getError(runSteps(stream, steps...)) }()
 	}
 	err := <-failures
 	for status.Code(err) == codes.ResourceExhausted { // That call was refused before its first step.
 		err = <-failures
 	}
+	if reason := getFailure(err).GetReason(); err == nil || reason == parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || reason == parakvv1.ErrorReason_ERROR_REASON_CONFLICT {
+		return errors.Join(errors.New("a lock wait ended before the node aborted a transaction for max_upload_bytes"), err)
+	}
 	if requireFailure(t, err, codes.Aborted, parakvv1.ErrorReason_ERROR_REASON_OVERLOADED); !strings.Contains(err.Error(), "max_upload_bytes") {
 		t.Fatalf("error=%v, expected one that names max_upload_bytes", err)
 	}
 	node.requireValue(key("large"), value)
+	return nil
 }
