@@ -58,7 +58,10 @@ func getRegularFileBytes(input io.Reader) int64 {
 }
 
 func describeImportError(err error, overwrites bool) error {
-	const incomplete = "the import is incomplete, and running it again skips the rows that it wrote"
+	incomplete := "the import is incomplete, and running it again skips the rows that it wrote"
+	if overwrites {
+		incomplete = "the import is incomplete, and running it again with --overwrite also replaces what clients have written to its keys meanwhile"
+	}
 	_, isInvalidLine := errors.AsType[*bulk.InvalidLineError](err)
 	fileErr, isFileError := errors.AsType[*os.PathError](err)
 	conflict, isConflict := errors.AsType[*bulk.ValueConflictError](err)

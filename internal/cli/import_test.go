@@ -175,3 +175,13 @@ func FuzzParseRowLine(f *testing.F) {
 		}
 	})
 }
+
+func TestIncompleteImportSaysWhatAnotherRunReplaces(t *testing.T) {
+	for overwrites, expected := range map[bool]string{false: "skips the rows that it wrote", true: "replaces what clients have written"} {
+		for _, cause := range []error{client.ErrUnavailable, &bulk.ValueConflictError{}} {
+			if message := describeImportError(cause, overwrites).Error(); !strings.Contains(message, expected) {
+				t.Errorf("overwrites=%t has message=%q, expected %q", overwrites, message, expected)
+			}
+		}
+	}
+}
