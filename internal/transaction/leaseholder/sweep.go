@@ -117,6 +117,7 @@ func (l *Leaseholder) isAbandoned(r *request) bool {
 
 func (l *Leaseholder) checkCoordinators() {
 	now := l.Context.Now
+	var unpreparedIDs []kv.TransactionID
 	for index := range l.participantOrder {
 		p := &l.participantOrder[index]
 		if now < p.checkAt || (now < p.recheckAt && l.Context.IsNodeHealthy(p.coordinator) && !l.hasRestarted(p.coordinator, p.incarnation)) {
@@ -130,10 +131,15 @@ func (l *Leaseholder) checkCoordinators() {
 			if pushAt := p.getPushTime(now); pushAt > now {
 				p.recheckAt = min(p.recheckAt, pushAt)
 			}
-		} else {
-			p.recheckAt = 0
+		} else if p.recheckAt = 0; len(p.prepares) == 0 {
+			unpreparedIDs = append(unpreparedIDs, p.Transaction.ID)
 		}
 	}
+	// No commit depends on a reservation, so it does not wait for a recovery, whose record may be unavailable.
+	for _, id := range unpreparedIDs {
+		l.releaseReservations(id)
+	}
+	l.locks.RetryWoken()
 }
 
 // hasRestarted is false for a record that a two-round Decide created, whose incarnation is 0.

@@ -1,0 +1,23 @@
+package hazards
+
+import (
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+func TestReservationOfAFailedCoordinatorEndsWithoutItsRecordGroup(t *testing.T) {
+	scan := &parakvv1.ScanRequest{Span: &parakvv1.Span{Start: []byte(alice), End: []byte(alice + "\x00")}, ForUpdate: true}
+	for name, step := range map[string]loadStep{"key": makeGetStep(true, alice), "span": makeScanStep(scan)} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			step(s.beginTransaction(s.coordinator, bob)).awaitSuccess()
+			crashHosts(s.coordinator)
+			crashHosts(s.getInitialMembers(bob))
+			put := s.submitBatch(s.rival, makePut(alice, "2"))
+			put.requireCommit()
+			requireBelow(s, "latency", put.Completed-put.Submitted, time.Second)
+		})
+	}
+}
