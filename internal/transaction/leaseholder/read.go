@@ -16,6 +16,9 @@ import (
 // versions. If a later lock could commit below those, it pins the lowest timestamp that is
 // fresh and waits at most once more, so a stream of adds cannot starve it.
 func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestamp) {
+	if l.deferRead(r, read) {
+		return
+	}
 	if l.mustShedRead() {
 		l.finishRequest(r, &wire.ReadResult{IsShed: true})
 		return

@@ -1,14 +1,12 @@
 package leaseholder_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -168,17 +166,37 @@ func TestBurstOfLargeReadsYieldsTheEventLoop(t *testing.T) {
 	const maxBatchBytes = 32 << 20
 	g := startGroup(t)
 	g.commitWrites(makePut("alice", strings.Repeat("x", 1<<20)))
+	var calls []wire.CallID
 	byteCount := 0
-	for range 64 {
-		for _, result := range g.listResults(g.sendRequest(makeFreshRead("alice"))) {
+	for index := range 64 {
+		calls = append(calls, g.sendRequest(makeFreshRead("alice")))
+		for _, result := range g.listResults(calls[index]) {
 			for _, version := range result.(*wire.ReadResult).Versions {
 				byteCount += len(version.Value)
 			}
 		}
 	}
-	var violation error
 	if byteCount > maxBatchBytes {
-		violation = fmt.Errorf("one batch copied byte_count=%d, expected at most %d", byteCount, maxBatchBytes)
+		t.Fatalf("one batch copied byte_count=%d, expected at most %d", byteCount, maxBatchBytes)
 	}
-	testcheck.ExpectFailure(t, "A burst of large reads makes a node miss pings", violation)
+	for _, call := range calls {
+		if g.leaseholder.HasPausedRequests() {
+			g.leaseholder.ResumeRequest()
+		}
+		requireEqual(t, "value_bytes", len(requireResponse[*wire.ReadResult](g, call).Versions[0].Value), 1<<20)
+	}
+}
+
+func TestDeferredReadNeedsTheLeaseWhenItResumes(t *testing.T) {
+	g := startGroup(t)
+	g.commitWrites(makePut("alice", strings.Repeat("x", 1<<20)))
+	var deferred wire.CallID
+	for range 8 {
+		deferred = g.sendRequest(makeFreshRead("alice"))
+	}
+	g.requirePending(deferred)
+	for g.hasLease = false; g.leaseholder.HasPausedRequests(); {
+		g.leaseholder.ResumeRequest()
+	}
+	requireResponse[*wire.Redirect](g, deferred)
 }
