@@ -30,7 +30,9 @@ const (
 type call struct {
 	id uint64
 	// isStep is set for a step of an interactive transaction, which no other node can take.
-	isStep bool
+	isStep, isRollback bool
+	// transactionID is that of a step.
+	transactionID TransactionID
 	// The connection's mutex guards these five once queued. encoded is nil once sent.
 	encoded      *byteBuffer
 	requestBytes int

@@ -123,7 +123,8 @@ func (c *connection) queueCallUntil(request *parakvv1.Request, sendDeadline time
 	}
 	call := callPool.Get().(*call)
 	call.id, call.encoded, call.sendDeadline = request.RequestId, takeByteBuffer(), sendDeadline
-	call.isStep = request.GetStep() != nil
+	step := request.GetStep()
+	call.isStep, call.isRollback, call.transactionID = step != nil, step.GetRollback() != nil, step.GetTransactionId()
 	call.appendRequest(request, requestBytes)
 
 	c.mutex.Lock()
@@ -261,6 +262,23 @@ func (c *connection) failCalls(failure error) {
 func (c *connection) failSmallCalls() {
 	failure := fmt.Errorf("no response from address=%s behind a large request", c.node.address)
 	c.failMatchingCalls(failure, func(call *call) bool { return !call.isStep && call.countLargeBytes() == 0 })
+}
+
+// failSmallSteps fails the transactions that have no large step outstanding themselves. A dropped step leaves a gap in the
+// step numbers, so its transaction cannot commit. Rollbacks stay queued, and release the locks if the node resumes.
+func (c *connection) failSmallSteps() {
+	hasLargeStep := map[string]bool{}
+	c.mutex.Lock()
+	for _, call := range slices.AppendSeq(slices.Clone(c.queue), maps.Values(c.sent)) {
+		if call.countLargeBytes() > 0 {
+			hasLargeStep[string(call.transactionID)] = true
+		}
+	}
+	c.mutex.Unlock()
+	failure := fmt.Errorf("no response from address=%s behind a large request, or on a new connection", c.node.address)
+	c.failMatchingCalls(failure, func(call *call) bool {
+		return call.isStep && !call.isRollback && call.countLargeBytes() == 0 && !hasLargeStep[string(call.transactionID)]
+	})
 }
 
 // interruptCommits also fails all sent steps, because a commit without writes has no sendDeadline.

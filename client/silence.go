@@ -103,6 +103,8 @@ func (c *connection) monitorSilence(pool *pool) error {
 	ticker := time.NewTicker(silenceTimeout / silenceTickCount)
 	defer ticker.Stop()
 	var detector silenceDetector
+	var probe livenessProbe
+	defer probe.closeConnection()
 	for replacedTickCount := 0; ; {
 		select {
 		case <-c.ctx.Done():
@@ -128,6 +130,11 @@ func (c *connection) monitorSilence(pool *pool) error {
 			pool.recordLateResponse()
 		}
 		c.isBlockedByUpload.Store(result == resultStalled && sample.largeSentBytes > 0)
+		if (result == resultSuspected || result == resultStalled) && sample.largeSentBytes > 0 && c.openTransactionCount.Load() > 0 {
+			probe.observeTick(c, pool)
+		} else {
+			probe.closeConnection()
+		}
 		switch result {
 		case resultSilent:
 			return fmt.Errorf("no response to a ping within SilenceTimeout=%v", silenceTimeout)
@@ -135,7 +142,9 @@ func (c *connection) monitorSilence(pool *pool) error {
 			c.releaseAllOverdueCommits()
 			// c is suspected, so pickFast returns a connection to another address or the replacement of c.
 			if sample.largeSentBytes > 0 && pool.pickFast(pool.routes.Load(), nil) != nil {
-				c.failSmallCalls()
+				if c.failSmallCalls(); probe.isNodeSilent() {
+					c.failSmallSteps()
+				}
 			}
 		case resultSendPing:
 			c.requestPing()

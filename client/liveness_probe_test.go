@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+)
+
+func TestLargeRequestKeepsNoTransactionOnASilentNode(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a", "b")
+	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
+	connection := findConnection(db, cluster.nodes[0].address.Address)
+	connection.mutex.Lock()
+	connection.largeSentBytes = 8 << 20
+	connection.mutex.Unlock()
+	cluster.nodes[0].silent.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*db.config.SilenceTimeout)
+	defer cancel()
+	_, err := db.RunTransaction(ctx, func(txn *Transaction) error { return dropValue(txn.Get(ctx, keyA)) })
+	testcheck.RequireNoError(t, err)
+}
+
+func TestSlowUploadToAResponsiveNodeFailsNoTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a", "b")
+	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
+	connection, txn := findConnection(db, cluster.nodes[0].address.Address), beginTransaction(t, db)
+	testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
+	// This is the state of a sender that is blocked in the write of a large frame.
+	connection.sendMutex.Lock()
+	connection.isWriting.Store(true)
+	connection.mutex.Lock()
+	connection.largeSentBytes = parakvv1.MaxMessageBytes
+	connection.mutex.Unlock()
+	time.AfterFunc(3*db.config.SilenceTimeout, connection.sendMutex.Unlock)
+	testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
+	testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
+}
+
+func TestFailureOfSmallStepsKeepsRollbacksAndUploadingTransactions(t *testing.T) {
+	c := newManualConnection()
+	uploadingID, otherID := []byte("uploading"), []byte("other")
+	var calls []*call
+	for _, step := range []*parakvv1.TransactionStep{
+		{TransactionId: otherID},
+		{TransactionId: otherID, Action: &parakvv1.TransactionStep_Rollback{Rollback: &parakvv1.RollbackTransaction{}}},
+		{TransactionId: uploadingID, Operations: []*parakvv1.Operation{{Value: make([]byte, largeRequestBytes)}}},
+		{TransactionId: uploadingID},
+	} {
+		call, err := c.startCall(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
+		testcheck.RequireNoError(t, err)
+		calls = append(calls, call)
+	}
+	c.failSmallSteps()
+	requireEqual(t, "state of the small step", calls[0].state, callDropped)
+	requireEqual(t, "request count", len(takeRequests(t, c)), len(calls)-1)
+}
