@@ -32,11 +32,14 @@ func (s pausableSocket) Write(output []byte) (int, error) {
 }
 
 func connectPausableNode(t *testing.T, pause *sync.Mutex) testNode {
-	connection, err := grpc.NewClient("passthrough:///"+sharedCluster.Endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			return pausableSocket{socket, pause}, err
-		}))
+	return connectWithDialer(t, func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return pausableSocket{socket, pause}, err
+	})
+}
+
+func connectWithDialer(t *testing.T, dialSocket func(context.Context, string) (net.Conn, error)) testNode {
+	connection, err := grpc.NewClient("passthrough:///"+sharedCluster.Endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(dialSocket))
 	requireNoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return testNode{KeyValueClient: parakvv1.NewKeyValueClient(connection), t: t}

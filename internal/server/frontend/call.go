@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -43,12 +44,12 @@ func WaitForCallback[Result any](ctx context.Context, b *Backend, start func(cal
 	return result, err
 }
 
-// executeRequest submits request with the deadline of ctx and waits for its response. rejection is as in node.Submission.
+// executeRequest submits request with its own timeout or else that of ctx, and waits for its response. rejection is as in node.Submission.
 func (b *Backend) executeRequest(ctx context.Context, request *parakvv1.Request, rejection *parakvv1.Error) (*parakvv1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	request.TimeoutMicroseconds = GetTimeoutMicroseconds(ctx)
+	request.TimeoutMicroseconds = cmp.Or(request.TimeoutMicroseconds, GetTimeoutMicroseconds(ctx))
 	response, err := WaitForCallback(ctx, b, func(respond func(*parakvv1.Response)) {
 		caller := coordinator.Respond(func(response *parakvv1.Response) {
 			if !coordinator.HasRows(response) {

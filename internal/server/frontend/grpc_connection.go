@@ -23,11 +23,13 @@ type grpcConnection struct {
 	openedStreamID uint32
 	callCount      atomic.Int64
 	pingState
+	confirmation confirmationState
 
 	// outputMutex also orders the writes to Conn.
-	outputMutex sync.Mutex
-	output      frameScanner
-	isPingDue   bool
+	outputMutex       sync.Mutex
+	output            frameScanner
+	isPingDue         bool
+	isConfirmationDue bool
 
 	mutex sync.Mutex
 	// streams has each call's stream until it ends on the wire. gRPC buffers its input until then, also after the call.
@@ -89,7 +91,7 @@ func (c *grpcConnection) Read(buffer []byte) (byteCount int, err error) {
 		input = buffer[:byteCount]
 	}
 	part := c.input.scanPart(input[:min(len(input), len(buffer))])
-	switch c.observeInput(part); part.frameType {
+	switch c.observeInput(part, input[:part.byteCount]); part.frameType {
 	case http2HeadersType:
 		c.openedStreamID = part.streamID
 	case http2ResetType:

@@ -58,7 +58,14 @@ func (s *keyValueService) CreateTransactionId(_ context.Context, request *parakv
 }
 
 func (s *keyValueService) CommitBatch(ctx context.Context, request *parakvv1.CommitBatchRequest) (*parakvv1.CommitResponse, error) {
-	response, err := s.executeRequest(ctx, &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: request}})
+	commit := &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: request}}
+	if len(request.TransactionId) == 0 {
+		var err error
+		if commit.TimeoutMicroseconds, err = confirmCall(ctx, request.SizeVT(), parakvv1.DefaultRequestTimeout); err != nil {
+			return nil, err
+		}
+	}
+	response, err := s.executeRequest(ctx, commit)
 	return response.GetCommitBatch(), err
 }
 

@@ -23,10 +23,14 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	}
 	transactionID := step.TransactionId
 	if len(transactionID) == 0 {
+		timeoutMicroseconds, err := confirmCall(stream.Context(), step.SizeVT(), parakvv1.DefaultTransactionTimeout)
+		if err != nil {
+			return err
+		}
 		var failure *parakvv1.Error
 		transactionID, failure = b.node.CreateTransactionID(&parakvv1.CreateTransactionIdRequest{
 			RecordKey:           findFirstKey(step),
-			TimeoutMicroseconds: GetTimeoutMicroseconds(stream.Context()),
+			TimeoutMicroseconds: timeoutMicroseconds,
 		})
 		if failure != nil {
 			return ConvertError(failure)
