@@ -12,8 +12,8 @@ import (
 // admission cannot: a few thousand short requests may ask for 16 MiB each.
 const maxBatchReadBytes = 128 << 20
 
-// Above maxUndeferredReadBytes in one batch, point reads wait for a later turn, because the loop answers no ping while it copies rows.
-const maxUndeferredReadBytes = 4 << 20
+// After maxUndeferredPieceCount pieces in one batch, point reads wait for a later turn, because the loop answers no ping while it copies rows.
+const maxUndeferredPieceCount = 8
 
 // readBudget counts the bytes read in the batch that began at batchStart.
 type readBudget struct {
@@ -35,7 +35,7 @@ func (b *readBudget) exceedsLimit(batchStart time.Duration, maxBytes int) bool {
 // deferRead reports whether it has paused r. A reservation that has waited continues, because a pause would cost it its turn.
 func (l *Leaseholder) deferRead(r *request, read *wire.Read) bool {
 	mustContinue := r.isDeferred || (read.Reserve && r.hasWaited)
-	if r.isDeferred = !mustContinue && l.readBudget.exceedsLimit(l.Context.Now, maxUndeferredReadBytes); r.isDeferred {
+	if r.isDeferred = !mustContinue && l.readBudget.exceedsLimit(l.Context.Now, maxUndeferredPieceCount*l.Context.PieceBytes); r.isDeferred {
 		l.pauseRequest(r, r.pieces)
 	}
 	return r.isDeferred

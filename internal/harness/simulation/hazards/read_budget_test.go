@@ -41,8 +41,18 @@ func (s *script) countShedGets(calls []*simulation.Call) (shedCount int) {
 	return shedCount
 }
 
-func TestLeaseholderShedsReadsPastTheBytesOfOneBatch(t *testing.T) {
+func TestLeaseholderDefersABurstOfLargeReadsAndShedsNone(t *testing.T) {
 	s := startScript(t)
+	s.commitBatch(makePut(alice, largestValue))
+	leader, _, _ := s.getInitialMembers(alice)
+	requireEqual(s, "shed_count", s.countShedGets(s.submitGets(leader, 140, 140, alice)), 0)
+}
+
+// With undeferredPieceBytes, a batch reaches its limit before any read is deferred.
+const undeferredPieceBytes = 32 << 20
+
+func TestLeaseholderShedsReadsPastTheBytesOfOneBatch(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: undeferredPieceBytes})
 	s.commitBatch(makePut(alice, largestValue))
 	leader, _, _ := s.getInitialMembers(alice)
 	requireEqual(s, "shed_count", s.countShedGets(s.submitGets(leader, 140, 140, alice)), 140-128)
@@ -65,7 +75,7 @@ func TestCoordinatorShedsLargeReadsWhileTheyWaitForAnotherGroup(t *testing.T) {
 
 // A scan's own window can spend the budget, so an error would repeat at each retry.
 func TestShedScanEndsItsPageEarly(t *testing.T) {
-	cluster, err := simulation.NewCluster(simulation.Config{SplitKeys: []string{bob}, GroupCount: 1})
+	cluster, err := simulation.NewCluster(simulation.Config{SplitKeys: []string{bob}, GroupCount: 1, PieceBytes: undeferredPieceBytes})
 	s := &script{T: t, cluster: cluster}
 	s.requireSuccess(err)
 	defer cluster.Close()
