@@ -59,6 +59,15 @@ func encodeFrame(calls []*call, frameBytes int) *byteBuffer {
 	return frame
 }
 
+// encodeHandshakePing is encodeFrame for a ping that asks for progress frames. An older node ignores that field.
+func encodeHandshakePing() []byte {
+	ping, err := (&parakvv1.RequestFrame{AcceptsProgressFrames: true}).MarshalVT()
+	if err != nil {
+		panic("encode ping: " + err.Error())
+	}
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(ping))), ping...)
+}
+
 // convertToFrame writes the headers into the headroom of the call's buffer, which saves a copy of the request.
 func (c *call) convertToFrame(frameBytes int) *byteBuffer {
 	frame := c.encoded

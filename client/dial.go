@@ -153,7 +153,7 @@ func (c *connection) openStream(ctx context.Context, config *Config, reply *para
 
 func exchangePing(stream frameStream, reply *parakvv1.ResponseFrame) error {
 	// After a failed send, the receive returns the status of the stream.
-	_ = stream.sendFrame(encodeFrame(nil, 0).bytes)
+	_ = stream.sendFrame(encodeHandshakePing())
 	return stream.receiveFrame(reply)
 }
 

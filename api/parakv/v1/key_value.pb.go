@@ -2253,10 +2253,13 @@ func (*Response_Step) isResponse_Body() {}
 
 // A RequestFrame without requests is a ping. The node responds to it with a frame.
 type RequestFrame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// From this frame on, the node also sends a frame every 50 ms while the bytes of
+	// a large frame keep arriving. A ping would wait behind those bytes.
+	AcceptsProgressFrames bool `protobuf:"varint,2,opt,name=accepts_progress_frames,json=acceptsProgressFrames,proto3" json:"accepts_progress_frames,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RequestFrame) Reset() {
@@ -2294,6 +2297,13 @@ func (x *RequestFrame) GetRequests() []*Request {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *RequestFrame) GetAcceptsProgressFrames() bool {
+	if x != nil {
+		return x.AcceptsProgressFrames
+	}
+	return false
 }
 
 type ResponseFrame struct {
@@ -2834,9 +2844,10 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\vget_outcome\x18\a \x01(\v2\x1d.parakv.v1.GetOutcomeResponseH\x00R\n" +
 	"getOutcome\x128\n" +
 	"\x04step\x18\b \x01(\v2\".parakv.v1.TransactionStepResponseH\x00R\x04stepB\x06\n" +
-	"\x04body\">\n" +
+	"\x04body\"v\n" +
 	"\fRequestFrame\x12.\n" +
-	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\"\xba\x03\n" +
+	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\x126\n" +
+	"\x17accepts_progress_frames\x18\x02 \x01(\bR\x15acceptsProgressFrames\"\xba\x03\n" +
 	"\rResponseFrame\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.parakv.v1.ResponseR\tresponses\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x04R\vclusterTime\x12%\n" +

@@ -156,6 +156,7 @@ func (s *directStream) finishRead(err error) {
 	inputBytes := len(s.input) + s.largeFrame.countReceivedBytes()
 	s.account.addBytes(inputBytes - s.inputBytes)
 	s.inputBytes = inputBytes
+	s.reportProgress(inputBytes)
 	s.updateReading()
 	s.backend.unflushed.flushStreams()
 }

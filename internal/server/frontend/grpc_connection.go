@@ -40,6 +40,8 @@ type grpcConnection struct {
 type streamInput struct {
 	receivedBytes, undecodedBytes int
 	upload                        *upload
+	// onInput may be nil. It runs on gRPC's reader, with the mutex of the connection held.
+	onInput func(undecodedBytes int)
 }
 
 // streamIDKey is the context key of a call's stream ID.
@@ -142,6 +144,18 @@ func (c *grpcConnection) addInput(streamID uint32, byteCount int) {
 		stream.undecodedBytes += byteCount
 		c.account.addBytes(byteCount)
 		stream.upload.recordSize(stream.undecodedBytes-byteCount, stream.undecodedBytes)
+		if byteCount > 0 && stream.onInput != nil {
+			stream.onInput(stream.undecodedBytes)
+		}
+	}
+}
+
+// watchInput takes the context of a call.
+func (c *grpcConnection) watchInput(ctx context.Context, onInput func(undecodedBytes int)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if stream := c.streams[ctx.Value(streamIDKey{}).(uint32)]; stream != nil {
+		stream.onInput = onInput
 	}
 }
 

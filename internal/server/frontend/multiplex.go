@@ -29,6 +29,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	defer release()
 	defer context.AfterFunc(stream.Context(), func() { requests.fail(status.FromContextError(stream.Context().Err()).Err()) })()
 	requests.connection = getConnection(stream.Context())
+	requests.connection.watchInput(stream.Context(), requests.reportProgress)
 	var isSubmitting atomic.Bool
 	requests.getTraffic = func() streamTraffic { return requests.connection.getTraffic(stream.Context(), isSubmitting.Load()) }
 	// Returning cancels the stream, which ends the receiver.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -60,6 +61,9 @@ type requestStream struct {
 	// hasReceived is set when input arrives, and cleared by watchHeartbeats. getTraffic also covers input that has not set it yet.
 	hasReceived atomic.Bool
 	getTraffic  func() streamTraffic
+	// acceptsProgressFrames stays set after a frame with that field. progressSentAt belongs to the reader of the socket.
+	acceptsProgressFrames atomic.Bool
+	progressSentAt        time.Time
 	// connection is nil for a direct stream.
 	connection *grpcConnection
 	silence    silenceRecord
@@ -177,6 +181,9 @@ func (r *requestStream) choosePreferredLoop() int {
 func (r *requestStream) submitFrame(frame *decodedFrame, mayWait bool) {
 	if r.backend.node.IsIsolated() {
 		r.fail(errIsolated)
+	}
+	if frame.acceptsProgressFrames {
+		r.acceptsProgressFrames.Store(true)
 	}
 	if len(frame.requests) == 0 {
 		r.mutex.Lock()

@@ -2,12 +2,14 @@ package frontend
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/node"
@@ -127,6 +129,20 @@ func (r *requestStream) queuePing() {
 	}
 	r.pinged.notify()
 	r.wakeSender()
+}
+
+// progressInterval is below the time after which the Go client pings.
+const progressInterval = 50 * time.Millisecond
+
+// reportProgress follows each arrival of input. A client would otherwise take a slow upload, which delays its pings, for a silent node.
+func (r *requestStream) reportProgress(undecodedBytes int) {
+	if budget.IsSmall(undecodedBytes) || !r.acceptsProgressFrames.Load() || time.Since(r.progressSentAt) < progressInterval {
+		return
+	}
+	r.progressSentAt = time.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queuePing()
 }
 
 func makeErrorResponse(requestID uint64, failure *parakvv1.Error) *parakvv1.Response {

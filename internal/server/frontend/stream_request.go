@@ -163,7 +163,8 @@ func takeField(encoded *[]byte) (tag byte, integer uint64, content []byte) {
 
 // decodedFrame is a RequestFrame in the form that a stream submits.
 type decodedFrame struct {
-	requests []*streamRequest
+	requests              []*streamRequest
+	acceptsProgressFrames bool
 	// A request of at least minAliasingBytes aliases the input, unless that is zero.
 	minAliasingBytes int
 }
@@ -190,8 +191,12 @@ func (f *decodedFrame) UnmarshalVT(encoded []byte) error {
 				return err
 			}
 			f.requests = append(f.requests, request)
-		} else if err := new(parakvv1.RequestFrame).UnmarshalVTUnsafe(encoded[:fieldBytes]); err != nil {
-			return err
+		} else {
+			var field parakvv1.RequestFrame
+			if err := field.UnmarshalVTUnsafe(encoded[:fieldBytes]); err != nil {
+				return err
+			}
+			f.acceptsProgressFrames = f.acceptsProgressFrames || field.AcceptsProgressFrames
 		}
 		encoded = encoded[fieldBytes:]
 	}
