@@ -275,7 +275,7 @@ func (c *connection) failSmallSteps() {
 		}
 	}
 	c.mutex.Unlock()
-	failure := fmt.Errorf("no response from address=%s behind a large request, or on a new connection", c.node.address)
+	failure := fmt.Errorf("no response from address=%s behind a large request", c.node.address)
 	c.failMatchingCalls(failure, func(call *call) bool {
 		return call.isStep && !call.isRollback && call.countLargeBytes() == 0 && !hasLargeStep[string(call.transactionID)]
 	})

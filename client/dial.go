@@ -21,8 +21,10 @@ import (
 // of a handshake. Each may take Config.SilenceTimeout.
 const handshakeRoundTripCount = 6
 
-// newConnection returns a connection without a stream, whose channel the caller must close.
-func newConnection(ctx context.Context, config *Config, node *node) (*connection, error) {
+// dialNode returns a connection that lives until ctx ends or it fails. The
+// caller must call its run method. If replaced is set, it accepts only another node that is neither slow nor draining.
+func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (*connection, error) {
+	config := p.config
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	var err error
@@ -38,16 +40,6 @@ func newConnection(ctx context.Context, config *Config, node *node) (*connection
 	if err != nil {
 		c.cancel(err)
 		return nil, fmt.Errorf("address=%s: %w", node.address, err)
-	}
-	return c, nil
-}
-
-// dialNode returns a connection that lives until ctx ends or it fails. The
-// caller must call its run method. If replaced is set, it accepts only another node that is neither slow nor draining.
-func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (*connection, error) {
-	c, err := newConnection(ctx, p.config, node)
-	if err != nil {
-		return nil, err
 	}
 	if err := c.performHandshake(p, replaced); err != nil {
 		c.cancel(err)

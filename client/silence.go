@@ -23,8 +23,8 @@ const (
 	// progressBytes is more than HTTP/2 control frames add up to, so receiving
 	// that much shows that a large response is arriving.
 	progressBytes = 4 << 10
-	// uploadBytesPerTick is the slowest upload that is not mistaken for silence,
-	// 1.3 MB/s. A ping waits behind the large requests sent before it.
+	// uploadBytesPerTick is the slowest upload that is not mistaken for silence without progress
+	// frames, 1.3 MB/s. A ping waits behind the large requests sent before it.
 	uploadBytesPerTick = 32 << 10
 )
 
@@ -103,8 +103,6 @@ func (c *connection) monitorSilence(pool *pool) error {
 	ticker := time.NewTicker(silenceTimeout / silenceTickCount)
 	defer ticker.Stop()
 	var detector silenceDetector
-	var probe livenessProbe
-	defer probe.closeConnection()
 	for replacedTickCount := 0; ; {
 		select {
 		case <-c.ctx.Done():
@@ -130,11 +128,6 @@ func (c *connection) monitorSilence(pool *pool) error {
 			pool.recordLateResponse()
 		}
 		c.isBlockedByUpload.Store(result == resultStalled && sample.largeSentBytes > 0)
-		if (result == resultSuspected || result == resultStalled) && sample.largeSentBytes > 0 && c.openTransactionCount.Load() > 0 {
-			probe.observeTick(c, pool)
-		} else {
-			probe.closeConnection()
-		}
 		switch result {
 		case resultSilent:
 			return fmt.Errorf("no response to a ping within SilenceTimeout=%v", silenceTimeout)
@@ -142,9 +135,8 @@ func (c *connection) monitorSilence(pool *pool) error {
 			c.releaseAllOverdueCommits()
 			// c is suspected, so pickFast returns a connection to another address or the replacement of c.
 			if sample.largeSentBytes > 0 && pool.pickFast(pool.routes.Load(), nil) != nil {
-				if c.failSmallCalls(); probe.isNodeSilent() {
-					c.failSmallSteps()
-				}
+				c.failSmallCalls()
+				c.failSmallSteps()
 			}
 		case resultSendPing:
 			c.requestPing()

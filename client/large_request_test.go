@@ -24,23 +24,6 @@ func TestLargeRequestKeepsNoTransactionOnASilentNode(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 }
 
-func TestSlowUploadToAResponsiveNodeFailsNoTransaction(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a", "b")
-	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
-	connection, txn := findConnection(db, cluster.nodes[0].address.Address), beginTransaction(t, db)
-	testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
-	// This is the state of a sender that is blocked in the write of a large frame.
-	connection.sendMutex.Lock()
-	connection.isWriting.Store(true)
-	connection.mutex.Lock()
-	connection.largeSentBytes = parakvv1.MaxMessageBytes
-	connection.mutex.Unlock()
-	time.AfterFunc(3*db.config.SilenceTimeout, connection.sendMutex.Unlock)
-	testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
-	testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
-}
-
 func TestFailureOfSmallStepsKeepsRollbacksAndUploadingTransactions(t *testing.T) {
 	c := newManualConnection()
 	uploadingID, otherID := []byte("uploading"), []byte("other")
