@@ -2,11 +2,17 @@ package server_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"strconv"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 )
 
@@ -50,4 +56,35 @@ func TestLargeCommitSucceedsOverASlowUplink(t *testing.T) {
 			requireNoError(t, getError(db.Put(ctx, newKeyFactory()("a"), make([]byte, 512<<10))))
 		})
 	}
+}
+
+func TestUnaryUploadsAreBoundedAcrossConnections(t *testing.T) {
+	const maxUploadBytes, connectionCount = 128 << 20, maxBufferedBytes/parakvv1.MaxMessageBytes + 2
+	results := make(chan error, connectionCount)
+	for range connectionCount {
+		transport := &http.Transport{Protocols: new(http.Protocols)}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		t.Cleanup(transport.CloseIdleConnections)
+		request := makeIncompleteCall(t, parakvv1.KeyValue_CommitBatch_FullMethodName)
+		go func() { results <- checkUploadRefusal(transport, request) }()
+	}
+	for range connectionCount - maxUploadBytes/parakvv1.MaxMessageBytes {
+		select {
+		case err := <-results:
+			requireNoError(t, err)
+		case <-time.After(conditionTimeout):
+			t.Fatalf("the incomplete calls that remain exceed max_upload_bytes=%d", maxUploadBytes)
+		}
+	}
+	connectSharedNode(t).commitPuts(makePut(newKeyFactory()("a"), "v"))
+}
+
+func checkUploadRefusal(transport *http.Transport, request *http.Request) error {
+	response, err := transport.RoundTrip(request)
+	if err == nil {
+		if response.Body.Close(); response.Header.Get("Grpc-Status") != strconv.Itoa(int(codes.ResourceExhausted)) {
+			err = fmt.Errorf("header=%v, expected RESOURCE_EXHAUSTED", response.Header)
+		}
+	}
+	return err
 }
