@@ -12,4 +12,15 @@
 
 **Cost.** A small batch behind a slow upload to a healthy node is aborted and repeated.
 
-**Limit.** Interactive transactions still wait. Failing their steps would abort each transaction whose own upload is slow.
+## Interactive transactions
+
+They still waited, because failing their steps would have aborted them behind each slow upload.
+
+**Fix.** With [progress frames](slow-uplink-counts-as-a-silent-node.md), a slow upload is no silence. Transactions without a large step outstanding therefore fail over with the small calls.
+Their rollbacks stay queued.
+
+**Replaced.** A ping on a new connection also told a silent node from a slow upload, but not behind a load balancer.
+
+**Tests.** `TestLargeRequestKeepsNoTransactionOnASilentNode` was the expected failure. `TestFailureOfSmallStepsKeepsRollbacksAndUploadingTransactions` covers the choice of steps.
+
+**Cost.** Such a transaction can also fail, retryably, behind a slow upload to an older node, or if a stream at its limits gets no frame for 400 ms.

@@ -19,6 +19,7 @@ A node also has at most 32,768 gRPC calls, plus one for each connection.
 **Tests.** `TestIncompleteMessagesAreBoundedAcrossConnections` and `TestUnreadResponsesAreBoundedAcrossCalls` failed before the fix.
 `TestMultiplexShedsReadsThatTheClientDoesNotReceive` failed once on busy cores before this change: it relied on reads waiting for an
 open writer, which they pass. Its client reads only after the first rejection.
+`TestUnaryUploadsAreBoundedAcrossConnections` was added later, and found no fault.
 
 **Cost.** A closed connection makes its unanswered commits ambiguous. That also hit [a burst of uploads](burst-of-unary-commits-closes-grpc-connection.md).
 
