@@ -19,7 +19,7 @@ const (
 	// the nodes and the fixed fields of a million ranges and groups.
 	MaxDirectoryBytes = MaxRangeKeyBytes + MaxHandoverSpanBytes + 88<<20
 	// MaxHandoverStateBytes limits the spans, locks and records that one handover
-	// moves. A larger handover is cancelled, and requested again later.
+	// moves. A larger handover is withdrawn or cancelled, and requested again later.
 	MaxHandoverStateBytes = MaxHandoverSpanBytes + 24<<20
 )
 

@@ -36,6 +36,8 @@ const (
 	confirmationExtension = 600 * time.Millisecond
 	handoverCallTimeout   = time.Second
 	handoverRetryInterval = 50 * time.Millisecond
+	// sizeCheckInterval follows a check that found the handover state too large. A check may decode all locks of the group.
+	sizeCheckInterval = time.Second
 )
 
 // handoverRun is the progress of one handover in one term.
@@ -109,6 +111,9 @@ func (r *Replica) advanceRequestedHandover(run *handoverRun, requested *director
 		// After an abandonment of this node, another must return the request to the system group.
 	case run.isTargetReady && r.state.CountSpanDeltas(requested.Spans) > r.state.GetForcedSumLimit():
 		run.isTargetReady = false // The deltas are counted again after the next dry run.
+	case run.isTargetReady && r.state.IsHandoverStateAbove(kv.MakeSpanSet(requested.Spans), limits.MaxHandoverStateBytes):
+		// Locks that are proposed and not yet applied can still exceed the limit, which cancels the Freeze.
+		run.isTargetReady, run.nextCallAt = false, r.context.Now+sizeCheckInterval
 	case run.isTargetReady:
 		r.context.Metrics.Count(metrics.HandoverFrozen)
 		run.frozenAt, run.nextCallAt = r.context.Now, 0

@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
@@ -130,12 +131,18 @@ func (s *State) applyUnfreeze(unfreeze *command.Unfreeze) error {
 	return nil
 }
 
-// extractHandoverState moves the transaction state of spans to a new State, so that no later
-// command of this group changes it. Of the resolution markers it copies only the fences.
-func (s *State) extractHandoverState(spans kv.SpanSet) *State {
+// newHandoverState returns a State that has spans and no transactions. Of the resolution markers it has only the fences.
+func (s *State) newHandoverState(spans kv.SpanSet) *State {
 	handoverState := New(s.Workspace)
-	handoverState.threshold, handoverState.fences = s.threshold, s.fences
-	handoverState.ownership.Spans, s.ownership.Spans = spans, s.ownership.Spans.RemoveSpans(spans)
+	handoverState.threshold, handoverState.fences, handoverState.ownership.Spans = s.threshold, s.fences, spans
+	return handoverState
+}
+
+// extractHandoverState moves the transaction state of spans to a new State, so that no later
+// command of this group changes it.
+func (s *State) extractHandoverState(spans kv.SpanSet) *State {
+	handoverState := s.newHandoverState(spans)
+	s.ownership.Spans = s.ownership.Spans.RemoveSpans(spans)
 	var emptied []kv.TransactionID
 	for _, e := range s.listTransactionStates() {
 		kept := transactionState{id: e.id}
@@ -167,12 +174,41 @@ func (s *State) extractHandoverState(spans kv.SpanSet) *State {
 	return handoverState
 }
 
-// partitionLock returns the encoded parts of a lock within and outside spans, or
-// nil for an empty part. Both keep the lock's sequence and lock timestamp.
-func partitionLock(lock *command.Lock, encoded []byte, spans kv.SpanSet) (inside, outside []byte) {
-	within := command.Lock{LockTimestamp: lock.LockTimestamp, Prepare: lock.Prepare}
+// IsHandoverStateAbove reports whether a Freeze of spans would encode more than maxBytes. It overestimates
+// each lock and record by less than limits.ItemOverheadBytes, and stops counting at maxBytes.
+func (s *State) IsHandoverStateAbove(spans kv.SpanSet, maxBytes int) bool {
+	byteCount := len(codec.Append(nil, s.newHandoverState(spans)))
+	for e := range s.transactions.IterateValues() {
+		if e.hasRecord() && spans.Contains(e.getRecordKey(&s.storedDecoder)) {
+			byteCount += len(e.extra.recordCommand) + limits.ItemOverheadBytes
+		}
+		for _, encoded := range e.listEncodedLocks() {
+			switch within, beyond := splitLock(decodeStored(&s.storedDecoder, encoded).(*command.Lock), spans); {
+			case within.Prepare.IsEmpty():
+			case beyond.Prepare.IsEmpty():
+				byteCount += len(encoded) + limits.ItemOverheadBytes
+			default:
+				byteCount += len(command.Encode(&within)) + limits.ItemOverheadBytes
+			}
+			if byteCount > maxBytes {
+				return true
+			}
+		}
+	}
+	var encoder codec.Codec
+	for _, k := range s.counters.listCounters(func(k *counter) bool { return spans.Contains(k.key) }) {
+		encoder.Reset(encoder.Buffer()[:0])
+		k.code(&encoder)
+		byteCount += len(encoder.Buffer())
+	}
+	return byteCount > maxBytes
+}
+
+// splitLock returns the parts of a lock within and beyond spans. Both keep the lock's sequence and lock timestamp.
+func splitLock(lock *command.Lock, spans kv.SpanSet) (within, beyond command.Lock) {
+	within = command.Lock{LockTimestamp: lock.LockTimestamp, Prepare: lock.Prepare}
 	within.Prepare.Writes = nil
-	beyond := within
+	beyond = within
 	within.Prepare.ReadSpans, beyond.Prepare.ReadSpans = spans.Partition(lock.Prepare.ReadSpans)
 	for _, write := range lock.Prepare.Writes {
 		if spans.Contains(write.Key) {
@@ -186,7 +222,12 @@ func partitionLock(lock *command.Lock, encoded []byte, spans kv.SpanSet) (inside
 	} else {
 		within.Prepare.Staging = nil
 	}
-	switch {
+	return within, beyond
+}
+
+// partitionLock returns the encoded parts of splitLock, or nil for an empty part.
+func partitionLock(lock *command.Lock, encoded []byte, spans kv.SpanSet) (inside, outside []byte) {
+	switch within, beyond := splitLock(lock, spans); {
 	case within.Prepare.IsEmpty():
 		return nil, encoded
 	case beyond.Prepare.IsEmpty():

@@ -102,6 +102,15 @@ func (w *Workspace) setRecordCommand(e *transactionState, encoded []byte) {
 
 func (e *transactionState) hasRecord() bool { return e.extra != nil && e.extra.recordCommand != nil }
 
+// getRecordKey requires hasRecord. The key is valid until the decoder's next use.
+func (e *transactionState) getRecordKey(decoder *command.Decoder) []byte {
+	decoded := decodeStored(decoder, e.extra.recordCommand)
+	if lock, isLock := decoded.(*command.Lock); isLock {
+		return lock.Prepare.Transaction.RecordKey
+	}
+	return decoded.(*command.Decide).RecordKey
+}
+
 func (e *transactionState) hasSeveralLocks() bool {
 	return e.extra != nil && len(e.extra.laterLocks) > 0
 }
