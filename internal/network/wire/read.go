@@ -88,7 +88,7 @@ func (m *ReadResult) Code(c *codec.Codec) {
 	c.Bytes(&m.QueueKey)
 }
 
-// Scan reads a span within one range. It returns at least one row if any exists, or a ResumeKey.
+// Scan reads a span within one range. Without MaxRowBytes, it returns at least one row if any exists, or a ResumeKey.
 type Scan struct {
 	Reader      *command.Transaction
 	Span        kv.Span
@@ -96,6 +96,8 @@ type Scan struct {
 	Reverse     bool
 	MaxRowCount uint32
 	MaxBytes    uint32
+	// MaxRowBytes is zero, or at least MaxBytes. The result is then truncated before a larger row, even the first.
+	MaxRowBytes uint32
 	// IsFresh asks for ScanResult.NewerTimestamp, after the outcomes of all write locks that are present.
 	IsFresh bool
 	// SkipMicroseconds is the time after which the scan stops passing keys that have no visible row.
@@ -111,6 +113,7 @@ func (m *Scan) Code(c *codec.Codec) {
 	c.Bool(&m.Reverse)
 	codec.Uint(c, &m.MaxRowCount)
 	codec.Uint(c, &m.MaxBytes)
+	codec.Uint(c, &m.MaxRowBytes)
 	c.Bool(&m.IsFresh)
 	codec.Uint(c, &m.SkipMicroseconds)
 }
@@ -137,7 +140,7 @@ func (m *Row) CountBytes() int { return len(m.Key) + len(m.Version.Value) + 32 }
 // ScanResult responds to a Scan.
 type ScanResult struct {
 	Rows []Row
-	// Truncated means that a limit ended the scan at its last row.
+	// Truncated means that a limit ended the scan at its last row, or at the start of its span if it has no row.
 	Truncated bool
 	// ResumeKey, if set, is the last key that the scan visited within SkipMicroseconds.
 	ResumeKey []byte

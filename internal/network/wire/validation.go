@@ -50,7 +50,7 @@ func ValidateResponse(request, response Message) error {
 			return fmt.Errorf("version_count=0 for key_count=%d", len(read.Keys))
 		}
 	case *ScanResult:
-		if response.Truncated && len(response.Rows) == 0 {
+		if scan, isScan := request.(*Scan); response.Truncated && len(response.Rows) == 0 && (!isScan || scan.MaxRowBytes == 0) {
 			return fmt.Errorf("a truncated scan has row_count=%d", len(response.Rows))
 		}
 	case *PrepareResult:

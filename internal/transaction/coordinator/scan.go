@@ -120,7 +120,11 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 				done()
 				return
 			}
-			if result.Truncated {
+			if result.Truncated && len(result.Rows) == 0 {
+				endWindow()
+				r.fillPage(p, getUnconsumed(), 1, done)
+				return
+			} else if result.Truncated {
 				endWindow()
 				_, rest := remaining.SplitAfter(result.Rows[len(result.Rows)-1].Key, p.reverse)
 				r.fillPage(p, rest, max(1, windowSize/shareFactor), done)
@@ -147,6 +151,10 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 			Reader: r.transaction, Span: directory.GetRangeSpan(index).Intersect(remaining), Timestamp: p.timestamp, Reverse: p.reverse, IsFresh: p.checksFreshness,
 			MaxRowCount: uint32(min(p.maxRowCount-len(p.rows), maxResultRowCount)), MaxBytes: uint32(min(freeBytes, freeBytes*shareFactor/count)),
 			SkipMicroseconds: uint32(max(p.skipDeadline-r.context.Now, 0).Microseconds()),
+		}
+		if position > 0 {
+			// One whole row per range could total hundreds of pages. The first range guarantees progress.
+			request.MaxRowBytes = uint32(pageBytes * shareFactor / count)
 		}
 		calls[position] = startFallibleCall(r, directory.Ranges[index].Group, request, func(result *wire.ScanResult) {
 			if results[position] = result; r.holdRows(result.Rows) {

@@ -118,6 +118,9 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 	}
 	if result.Truncated || isFinished || result.ResumeKey != nil {
 		l.readBudget.addBytes(l.Context.Now, initialBytes)
+		if last := len(result.Rows) - 1; result.Truncated && scan.MaxRowBytes > 0 && result.Rows[last].CountBytes() > int(scan.MaxRowBytes) {
+			result.Rows = slices.Delete(result.Rows, last, last+1)
+		}
 		l.respondIfRetained(r, scan.Timestamp, result)
 	} else {
 		progress.remainingSpans = []kv.Span{remaining}
