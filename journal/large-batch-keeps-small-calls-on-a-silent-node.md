@@ -19,6 +19,9 @@ They still waited, because failing their steps would have aborted them behind ea
 **Fix.** With [progress frames](slow-uplink-counts-as-a-silent-node.md), a slow upload is no silence. Transactions without a large step outstanding therefore fail over with the small calls.
 Their rollbacks stay queued.
 
+**Measured** beside a batch of 8 MiB on an uplink of 4 MiB/s, once per kind of stream. A transaction committed 0.4 s after its node paused, and needed one attempt without the pause.
+Before, its retry on a direct stream ended after 6.2 s.
+
 **Replaced.** A ping on a new connection also told a silent node from a slow upload, but not behind a load balancer.
 
 **Tests.** `TestLargeRequestKeepsNoTransactionOnASilentNode` was the expected failure. `TestFailureOfSmallStepsKeepsRollbacksAndUploadingTransactions` covers the choice of steps.

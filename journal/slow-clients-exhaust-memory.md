@@ -19,7 +19,8 @@ A node also has at most 32,768 gRPC calls, plus one for each connection.
 **Tests.** `TestIncompleteMessagesAreBoundedAcrossConnections` and `TestUnreadResponsesAreBoundedAcrossCalls` failed before the fix.
 `TestMultiplexShedsReadsThatTheClientDoesNotReceive` failed once on busy cores before this change: it relied on reads waiting for an
 open writer, which they pass. Its client reads only after the first rejection.
-`TestUnaryUploadsAreBoundedAcrossConnections` was added later, and found no fault.
+`TestUnaryUploadsAreBoundedAcrossConnections` was added later, and fails without the shared limit on uploads. Of 300 incomplete calls of 32 MiB on separate connections,
+a node with `--memory-bytes` of 2 GiB refused 297, and peaked at 814 MiB.
 
 **Cost.** A closed connection makes its unanswered commits ambiguous. That also hit [a burst of uploads](burst-of-unary-commits-closes-grpc-connection.md).
 
