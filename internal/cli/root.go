@@ -59,7 +59,8 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	if err == nil {
 		return exitSuccess
 	}
-	fmt.Fprintln(root.ErrOrStderr(), "parakv:", escapeUnprintable(err.Error()))
+	// Standard error may be the same blocked pipe as the output.
+	fmt.Fprintln(&interruptibleWriter{ctx: ctx, output: root.ErrOrStderr()}, "parakv:", escapeUnprintable(err.Error()))
 	if coded, ok := errors.AsType[exitError](err); ok {
 		return coded.code
 	}
