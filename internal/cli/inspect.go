@@ -32,6 +32,7 @@ func newInspectCommand() *cobra.Command {
 			return err
 		}
 		defer pool.Close()
+		pool.SelectBackend(command.Context(), flags.endpoints)
 		transaction, err := clusterstatus.InspectTransaction(command.Context(), pool, flags.endpoints, id)
 		if err != nil {
 			return err

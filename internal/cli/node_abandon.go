@@ -49,6 +49,7 @@ An abandoned node is rejected permanently, and keeps its data.`
 			return err
 		}
 		defer pool.Close()
+		pool.SelectBackend(command.Context(), flags.endpoints)
 		report, err := clusterstatus.Collect(command.Context(), pool, flags.endpoints, 0)
 		if err != nil {
 			return err

@@ -30,6 +30,7 @@ func newPlacementSubcommand(usage string, run func(*cobra.Command, *adminclient.
 			return err
 		}
 		defer pool.Close()
+		pool.SelectBackend(command.Context(), endpoints)
 		return run(command, pool.NewPlacement(endpoints), arguments)
 	}
 	return command

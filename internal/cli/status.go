@@ -33,6 +33,7 @@ func newStatusCommand() *cobra.Command {
 			return err
 		}
 		defer pool.Close()
+		pool.SelectBackend(command.Context(), flags.endpoints)
 		report, err := waitForHealthyReport(command.Context(), *healthTimeout, func() (*clusterstatus.Report, error) {
 			return clusterstatus.Collect(command.Context(), pool, flags.endpoints, *window)
 		})

@@ -65,6 +65,8 @@ func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv
 			return errors.New(failure.Message())
 		case time.Now().After(deadline):
 			return fmt.Errorf("no response within timeout=%v; the node at %s reports: %s", contactTimeout, p.addresses[0], failure.Message())
+		case failure.Code() == codes.DeadlineExceeded:
+			p.pool.SelectBackend(ctx, p.addresses)
 		}
 		if p.addresses = append(p.addresses[1:], p.addresses[0]); attemptCount%len(p.addresses) == 0 {
 			time.Sleep(layoutPollInterval)

@@ -3,6 +3,7 @@ package adminclient
 import (
 	"crypto/tls"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,11 +37,15 @@ type Pool struct {
 	// Credentials must be set before the first call. Nil is plaintext.
 	Credentials *certs.Credentials
 
+	// resolver is nil except in tests.
+	resolver *net.Resolver
 	// clusterID is zero until BindCluster.
 	clusterID atomic.Uint64
 
 	mutex       sync.Mutex
 	connections map[string]*grpc.ClientConn
+	// openConnections includes replaced ones, which callers may still use.
+	openConnections []*grpc.ClientConn
 }
 
 // IsDenied reports whether a node rejected the certificate or its role, which no retry changes.
@@ -66,10 +71,10 @@ func (r TLSRejections) RecordIfMinority(address string, err error, addressCount 
 func (p *Pool) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, connection := range p.connections {
+	for _, connection := range p.openConnections {
 		connection.Close()
 	}
-	p.connections = nil
+	p.connections, p.openConnections = nil, nil
 }
 
 // GetConnection returns the connection to address. The Pool owns it.
@@ -79,17 +84,31 @@ func (p *Pool) GetConnection(address string) (*grpc.ClientConn, error) {
 	if connection, found := p.connections[address]; found {
 		return connection, nil
 	}
+	connection, err := p.createConnection(address)
+	if err == nil {
+		p.storeConnection(address, connection)
+	}
+	return connection, err
+}
+
+func (p *Pool) createConnection(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	options = append(certs.NewDialOptions(p.getTLSConfig, p.Credentials), options...)
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		append(certs.NewDialOptions(p.getTLSConfig, p.Credentials), grpc.WithChainUnaryInterceptor(p.attachClusterID),
+		append(options, grpc.WithChainUnaryInterceptor(p.attachClusterID),
 			grpc.WithConnectParams(connectParameters), grpc.WithKeepaliveParams(keepaliveParameters), grpc.WithNoProxy())...)
 	if err != nil {
 		return nil, fmt.Errorf("address=%q: %w", address, err)
 	}
+	return connection, nil
+}
+
+// storeConnection requires mutex.
+func (p *Pool) storeConnection(address string, connection *grpc.ClientConn) {
 	if p.connections == nil {
 		p.connections = map[string]*grpc.ClientConn{}
 	}
 	p.connections[address] = connection
-	return connection, nil
+	p.openConnections = append(p.openConnections, connection)
 }
 
 func (p *Pool) getTLSConfig() *tls.Config {

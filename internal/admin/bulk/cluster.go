@@ -96,14 +96,11 @@ func Connect(ctx context.Context, config Config) (*Cluster, error) {
 // discoverNodes rejects endpoints of two clusters, because a restore would find one
 // of them empty and close the other.
 func (c *Cluster) discoverNodes(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
 	endpoints := c.Client.Endpoints
-	descriptions := make([]*parakvv1.GetClusterResponse, len(endpoints))
-	failures := c.Pool.CallEach(endpoints, func(index int, connection *grpc.ClientConn) (err error) {
-		descriptions[index], err = parakvv1.NewKeyValueClient(connection).GetCluster(ctx, &parakvv1.GetClusterRequest{})
+	descriptions, err := c.describeEndpoints(ctx)
+	if err != nil {
 		return err
-	})
+	}
 	var nodes []*parakvv1.NodeAddress
 	for index, description := range descriptions {
 		if description == nil {
@@ -114,14 +111,34 @@ func (c *Cluster) discoverNodes(ctx context.Context) error {
 		}
 		c.ID, c.addresses, nodes = description.ClusterId, append(c.addresses, endpoints[index]), description.Nodes
 	}
-	if len(c.addresses) == 0 {
-		return errors.Join(failures...)
-	}
 	if clientID := c.DB.GetClusterID(); clientID != c.ID {
 		return fmt.Errorf("the endpoints lead to both cluster_id=%016x and cluster_id=%016x", c.ID, clientID)
 	}
 	c.addAddresses(nodes)
 	return c.Pool.BindCluster(c.ID)
+}
+
+// describeEndpoints retries until an endpoint responds, or for Client.RequestTimeout. The description of a failed endpoint is nil.
+func (c *Cluster) describeEndpoints(ctx context.Context) ([]*parakvv1.GetClusterResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(c.Client.RequestTimeout, nodeTimeout))
+	defer cancel()
+	descriptions := make([]*parakvv1.GetClusterResponse, len(c.Client.Endpoints))
+	for {
+		c.Pool.SelectBackend(ctx, c.Client.Endpoints)
+		failures := c.Pool.CallEach(c.Client.Endpoints, func(index int, connection *grpc.ClientConn) (err error) {
+			ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+			defer cancel()
+			descriptions[index], err = parakvv1.NewKeyValueClient(connection).GetCluster(ctx, &parakvv1.GetClusterRequest{})
+			return err
+		})
+		if slices.Contains(failures, nil) {
+			return descriptions, nil
+		}
+		isRetryable := slices.ContainsFunc(failures, func(err error) bool { return !adminclient.IsDenied(err) })
+		if !isRetryable || timers.SleepFor(ctx, discoveryInterval) != nil {
+			return nil, errors.Join(failures...)
+		}
+	}
 }
 
 // discoverAddedNodes lets a job outlive the nodes that it started with.

@@ -106,6 +106,7 @@ func (r *run) connectToCluster(ctx context.Context) (*parakvv1.GetClusterRespons
 		return nil, errors.New("endpoints is empty, expected HOST:PORT addresses")
 	}
 	deadline := time.Now().Add(connectTimeout)
+	r.admin.SelectBackend(ctx, r.config.Endpoints)
 	cluster, err := r.admin.DescribeCluster(ctx, r.config.Endpoints)
 	for err != nil && !adminclient.IsDenied(err) && time.Now().Before(deadline) && timers.SleepFor(ctx, pollInterval) == nil {
 		cluster, err = r.admin.DescribeCluster(ctx, r.config.Endpoints)

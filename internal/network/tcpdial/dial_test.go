@@ -1,9 +1,7 @@
 package tcpdial
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"net"
 	"syscall"
@@ -11,38 +9,15 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/network/nettest"
 )
-
-// respondToDNSQuery gives every name the IPv4 addresses 127.0.0.2 and 127.0.0.1.
-func respondToDNSQuery(stream net.Conn) {
-	const lengthBytes, headerBytes, typeAndClassBytes, typeA = 2, 12, 4, 1
-	defer stream.Close()
-	query := make([]byte, 512)
-	if _, err := stream.Read(query); err != nil {
-		return
-	}
-	query = query[lengthBytes:]
-	nameEnd := headerBytes + bytes.IndexByte(query[headerBytes:], 0) + 1
-	response := append([]byte{query[0], query[1], 0x81, 0x80, 0, 1, 0, 0, 0, 0, 0, 0}, query[headerBytes:nameEnd+typeAndClassBytes]...)
-	if binary.BigEndian.Uint16(query[nameEnd:]) == typeA {
-		for _, lastOctet := range []byte{2, 1} {
-			response[7]++ // The answer count.
-			response = append(response, 0xc0, headerBytes, 0, typeA, 0, 1, 0, 0, 0, 0, 0, 4, 127, 0, 0, lastOctet)
-		}
-	}
-	_, _ = stream.Write(append([]byte{0, byte(len(response))}, response...))
-}
 
 func TestDialPassesAnAddressThatDropsPackets(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testcheck.RequireNoError(t, err)
 	defer listener.Close()
 	dialer := &net.Dialer{
-		Resolver: &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
-			client, server := net.Pipe()
-			go respondToDNSQuery(server)
-			return client, nil
-		}},
+		Resolver: nettest.NewResolver(),
 		ControlContext: func(ctx context.Context, _, address string, _ syscall.RawConn) error {
 			if address != listener.Addr().String() {
 				<-ctx.Done()
