@@ -89,7 +89,7 @@ func (p *pool) startNode(node *node) {
 
 func (p *pool) maintainConnection(ctx context.Context, node *node) {
 	for failureCount := 0; ; failureCount++ {
-		connection, err := p.dialNode(ctx, node, nil)
+		connection, err := p.dialConcurrently(ctx, node, nil)
 		if err == nil {
 			if rejection := p.addConnection(connection); rejection != nil {
 				connection.cancel(rejection)

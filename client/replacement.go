@@ -46,7 +46,7 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 		}
 		dialCount++
 		// The endpoint may be a load balancer. If it is not, closing current first would fail its calls again and again.
-		candidate, err := p.dialReplacement(ctx, current)
+		candidate, err := p.dialConcurrently(ctx, current.node, current)
 		if dialedAt = time.Now(); err != nil {
 			continue
 		}
@@ -58,19 +58,6 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 		}
 	}
 	return <-result
-}
-
-// dialReplacement also fails when current does, because a handshake with a silent node would delay the reconnection.
-func (p *pool) dialReplacement(ctx context.Context, current *connection) (*connection, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer context.AfterFunc(current.ctx, cancel)()
-	candidate, err := p.dialNode(ctx, current.node, current)
-	if err != nil {
-		cancel()
-		return nil, err
-	}
-	context.AfterFunc(candidate.ctx, cancel)
-	return candidate, nil
 }
 
 // isCurrent is false before addConnection, and after a replacement.
