@@ -141,9 +141,7 @@ func (s *attemptState) observeFailure(response *parakvv1.Response) {
 		}
 		s.conflictKeys[string(failure.Key)] = struct{}{}
 	}
-	if s.priority == 0 {
-		s.priority = response.GetError().GetPriority()
-	}
+	s.priority = cmp.Or(response.GetError().GetPriority(), s.priority)
 }
 
 // waitForRetry shortens delay to half of the remaining time, so that attempts go on

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -82,12 +83,33 @@ func (b *Backend) abortSilentTransaction(transactionID []byte) {
 // CPU is saturated is silent between any two steps, and would otherwise lose every attempt.
 const lockDeferralDuration = parakvv1.DefaultIdleTimeout
 
-// silenceRecord is the time at which a client was last found silent.
-type silenceRecord struct{ foundAt atomic.Pointer[time.Time] }
+// maxCountedRequestGap is how much of the time between two requests counts towards
+// lockDeferralDuration, because the client may spend that time on attempts at other nodes.
+const maxCountedRequestGap = time.Second
 
-func (s *silenceRecord) recordSilence() { s.foundAt.Store(new(time.Now())) }
+// silenceRecord is what remains of lockDeferralDuration since a client was last found silent.
+type silenceRecord struct {
+	// remainingNanoseconds changes only under mutex.
+	remainingNanoseconds atomic.Int64
+	mutex                sync.Mutex
+	updatedAt            time.Time
+}
 
+func (s *silenceRecord) recordSilence() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updatedAt = time.Now()
+	s.remainingNanoseconds.Store(int64(lockDeferralDuration))
+}
+
+// isRecent counts as one request.
 func (s *silenceRecord) isRecent() bool {
-	foundAt := s.foundAt.Load()
-	return foundAt != nil && time.Since(*foundAt) < lockDeferralDuration
+	if s.remainingNanoseconds.Load() <= 0 {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	gap := time.Since(s.updatedAt)
+	s.updatedAt = s.updatedAt.Add(gap)
+	return s.remainingNanoseconds.Add(-int64(min(gap, maxCountedRequestGap))) > 0
 }

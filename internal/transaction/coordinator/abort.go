@@ -122,7 +122,7 @@ func (t *transaction) failSteps(failure *parakvv1.Error) {
 			t.conflictLimit.conflictCount++
 		}
 	}
-	failure.Priority = uint64(t.meta.Priority)
+	failure.Priority = uint64(t.getRetryPriority())
 	t.failure, t.idleSince = failure, t.context.Now
 	t.runSteps()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -16,9 +17,19 @@ type LockDeferrer interface {
 	DefersLocks() bool
 }
 
-func (s *step) defersLocks() bool {
+func (t *transaction) defersLocks(s *step) bool {
 	deferrer, isDeferrer := s.caller.(LockDeferrer)
-	return isDeferrer && deferrer.DefersLocks()
+	return t.meta.Priority.NodeID() == silentClientNodeID || (isDeferrer && deferrer.DefersLocks())
+}
+
+// silentClientNodeID is the ID of no node. In a priority, it tells any coordinator that the client was silent in an earlier attempt.
+const silentClientNodeID = 0
+
+func (t *transaction) getRetryPriority() hlc.Timestamp {
+	if t.wasClientSilent {
+		return hlc.MakeTimestamp(t.meta.Priority.Microseconds(), silentClientNodeID)
+	}
+	return t.meta.Priority
 }
 
 // AbortSilentTransaction aborts a transaction that would otherwise hold locks until its client sends another step.
@@ -29,15 +40,16 @@ func (c *Coordinator) AbortSilentTransaction(transactionID []byte, failure *para
 	if parseFailure != nil || t == nil || slices.ContainsFunc(t.steps, func(s *step) bool { return s.isCommit }) {
 		return
 	}
-	if t.lastSequence > 0 || slices.ContainsFunc(t.steps, (*step).mayTakeLocks) {
+	t.wasClientSilent = true
+	if t.lastSequence > 0 || slices.ContainsFunc(t.steps, t.mayTakeLocks) {
 		t.abort(failure)
 	} else {
 		t.releaseReservations()
 	}
 }
 
-func (s *step) mayTakeLocks() bool {
-	return (s.hasOperations() && !s.defersLocks()) || s.get.GetForUpdate() || s.scan.GetForUpdate()
+func (t *transaction) mayTakeLocks(s *step) bool {
+	return (s.hasOperations() && !t.defersLocks(s)) || s.get.GetForUpdate() || s.scan.GetForUpdate()
 }
 
 // releaseReservations keeps lockedGroups, because a delayed delivery of a read can reserve its keys again.

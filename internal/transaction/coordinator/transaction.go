@@ -91,6 +91,8 @@ type transaction struct {
 	order         stepOrder
 	// isClientDone is set once a commit or rollback has its response.
 	isClientDone bool
+	// wasClientSilent is set by AbortSilentTransaction.
+	wasClientSilent bool
 	// hasWaited is set once a call has waited for a lock.
 	hasWaited bool
 	calls     router.CallSet
@@ -195,7 +197,7 @@ func (t *transaction) startStep(s *step) {
 	if !t.applyOperations(s.operations) {
 		return
 	}
-	if t.machine.CountUnreplicated() >= maxPipelinedCount || (!s.isCommit && s.defersLocks()) {
+	if t.machine.CountUnreplicated() >= maxPipelinedCount || (!s.isCommit && t.defersLocks(s)) {
 		t.written = t.written[:0] // The commit sends all unsent keys.
 	}
 	if !t.startPieces(s) {
