@@ -27,3 +27,11 @@ func TestDialOfAnEndpointDoesNotWaitForTheTimeoutOfAPausedBackend(t *testing.T) 
 	testcheck.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
 	testcheck.RequireNoError(t, dropValue(io.Copy(io.Discard, socket)))
 }
+
+func TestConnectPassesAPausedAddressOfAHostName(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a")
+	endpoint := nettest.StartHostWithPausedAddress(t, cluster.nodes[0].address.Address)
+	db := cluster.connect(t, Config{Endpoints: []string{endpoint}, DisableDiscovery: true, SilenceTimeout: 2 * time.Second, resolver: nettest.NewResolver()})
+	testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
+}

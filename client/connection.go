@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,10 @@ import (
 // connection is one stream of frames to one incarnation of a node. It is never
 // reopened, so a request is delivered at most once.
 type connection struct {
+	// resolver and addressIndex choose among the addresses of a host name.
+	resolver     *net.Resolver
+	addressIndex int64
+
 	node      *node
 	identity  *parakvv1.GetClusterResponse
 	channel   *grpc.ClientConn

@@ -26,6 +26,7 @@ const handshakeRoundTripCount = 6
 func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (*connection, error) {
 	config := p.config
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
+	c.resolver, c.addressIndex = config.resolver, node.nextAddressIndex.Add(1)-1
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	var err error
 	c.channel, err = grpc.NewClient("passthrough:///"+node.address, append(certs.NewDialOptions(config.getTLSConfig, config.credentials),
@@ -47,6 +48,7 @@ func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (
 		p.adoptFirstCluster(c.identity)
 		return nil, fmt.Errorf("address=%s: %w", node.address, context.Cause(c.ctx))
 	}
+	node.nextAddressIndex.Store(c.addressIndex)
 	return c, nil
 }
 
@@ -164,7 +166,7 @@ func (c *connection) fetchCluster(ctx context.Context) (*parakvv1.GetClusterResp
 }
 
 func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := tcpdial.DialAnyAddress(ctx, &net.Dialer{}, address)
+	socket, err := tcpdial.DialFromIndex(ctx, &net.Dialer{Resolver: c.resolver}, address, int(c.addressIndex))
 	if err != nil {
 		return nil, err
 	}

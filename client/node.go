@@ -18,6 +18,8 @@ type node struct {
 	// isEndpoint is set for an address in Config.Endpoints.
 	isEndpoint bool
 	started    atomic.Bool
+	// nextAddressIndex advances with each dial, and returns to the index of one that succeeds.
+	nextAddressIndex atomic.Int64
 	// connection is nil while the node is not connected.
 	connection atomic.Pointer[connection]
 	// isSlow is from the latest frame of its current connection. Pings keep it current.
