@@ -85,13 +85,19 @@ func (c commandCluster) waitForReadiness(index int, expected bool) {
 	}
 }
 
+// restartOnCopy replaces the node's data directory with a file copy of it.
+func (c commandCluster) restartOnCopy(index int) {
+	original, copied := c.GetConfig(index).DataDirectory, c.t.TempDir()
+	c.requireSuccess(errors.Join(c.StopNode(index), os.CopyFS(copied, os.DirFS(original)), os.RemoveAll(original),
+		os.CopyFS(original, os.DirFS(copied)), c.RestartNode(index)))
+}
+
 func TestCopiedNodeWaitsUntilTheStoppedNodeIsAbandoned(t *testing.T) {
 	cluster := commandCluster{t, servertest.StartCluster(t, servertest.Options{})}
 	cluster.requireOutput(exitSuccess, "healthy", "status", "--window=0", "--wait-healthy=2m")
 	cluster.requireOutput(exitSuccess, "", "put", "alice", "100")
-	original, copied := cluster.GetConfig(1).DataDirectory, t.TempDir()
-	cluster.requireSuccess(errors.Join(cluster.StopNode(2), cluster.StopNode(1), os.CopyFS(copied, os.DirFS(original)), os.RemoveAll(original),
-		os.CopyFS(original, os.DirFS(copied)), cluster.RestartNode(1)))
+	cluster.requireSuccess(cluster.StopNode(2))
+	cluster.restartOnCopy(1)
 	cluster.waitForOutput("1 of 3 nodes down", "status", "--window=0")
 	cluster.waitForOutput("--dry-run", "status", "--window=0")
 	// The second start finds the log intact, and must remember that it is a copy.

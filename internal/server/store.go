@@ -10,6 +10,7 @@ import (
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
@@ -166,7 +167,14 @@ func (s *Server) bootstrapStore(ctx context.Context, store *mvcc.Store, member *
 	}
 	s.config.Logger.Info("waiting for `parakv init`, or for an initialized node to join", "join", s.config.JoinAddresses)
 	admission, err := member.WaitForAdmission(ctx)
-	if err != nil {
+	switch {
+	case errors.Is(err, placement.ErrNodeAbandoned):
+		return node.ErrAbandoned
+	case errors.Is(err, placement.ErrNodeDecommissioned):
+		return node.ErrDecommissioned
+	case errors.Is(err, placement.ErrStoreRetired):
+		return fmt.Errorf("%w: %w", node.ErrDataLoss, err)
+	case err != nil:
 		return err
 	}
 	return catchStorageError(func() error { return node.Bootstrap(store, admission.NodeID, admission.Directory) })

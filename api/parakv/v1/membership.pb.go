@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// JoinRejection is the final state of the node to which the member's data directory belongs.
+type JoinRejection int32
+
+const (
+	JoinRejection_JOIN_REJECTION_UNSPECIFIED    JoinRejection = 0
+	JoinRejection_JOIN_REJECTION_ABANDONED      JoinRejection = 1
+	JoinRejection_JOIN_REJECTION_DECOMMISSIONED JoinRejection = 2
+	JoinRejection_JOIN_REJECTION_RETIRED        JoinRejection = 3
+)
+
+// Enum value maps for JoinRejection.
+var (
+	JoinRejection_name = map[int32]string{
+		0: "JOIN_REJECTION_UNSPECIFIED",
+		1: "JOIN_REJECTION_ABANDONED",
+		2: "JOIN_REJECTION_DECOMMISSIONED",
+		3: "JOIN_REJECTION_RETIRED",
+	}
+	JoinRejection_value = map[string]int32{
+		"JOIN_REJECTION_UNSPECIFIED":    0,
+		"JOIN_REJECTION_ABANDONED":      1,
+		"JOIN_REJECTION_DECOMMISSIONED": 2,
+		"JOIN_REJECTION_RETIRED":        3,
+	}
+)
+
+func (x JoinRejection) Enum() *JoinRejection {
+	p := new(JoinRejection)
+	*p = x
+	return p
+}
+
+func (x JoinRejection) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (JoinRejection) Descriptor() protoreflect.EnumDescriptor {
+	return file_parakv_v1_membership_proto_enumTypes[0].Descriptor()
+}
+
+func (JoinRejection) Type() protoreflect.EnumType {
+	return &file_parakv_v1_membership_proto_enumTypes[0]
+}
+
+func (x JoinRejection) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use JoinRejection.Descriptor instead.
+func (JoinRejection) EnumDescriptor() ([]byte, []int) {
+	return file_parakv_v1_membership_proto_rawDescGZIP(), []int{0}
+}
+
 // Member describes one store and the process that serves it.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -443,7 +496,9 @@ type JoinResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// A directory that contains node_id, in the node's internal encoding.
-	Directory     []byte `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Directory []byte `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	// If it is set, the other fields are not.
+	Rejection     JoinRejection `protobuf:"varint,3,opt,name=rejection,proto3,enum=parakv.v1.JoinRejection" json:"rejection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +547,13 @@ func (x *JoinResponse) GetDirectory() []byte {
 	return nil
 }
 
+func (x *JoinResponse) GetRejection() JoinRejection {
+	if x != nil {
+		return x.Rejection
+	}
+	return JoinRejection_JOIN_REJECTION_UNSPECIFIED
+}
+
 var File_parakv_v1_membership_proto protoreflect.FileDescriptor
 
 const file_parakv_v1_membership_proto_rawDesc = "" +
@@ -529,10 +591,16 @@ const file_parakv_v1_membership_proto_rawDesc = "" +
 	"\x0fReserveResponse\"j\n" +
 	"\vJoinRequest\x12)\n" +
 	"\x06member\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\x06member\x120\n" +
-	"\x14quarantined_store_id\x18\x02 \x01(\x06R\x12quarantinedStoreId\"E\n" +
+	"\x14quarantined_store_id\x18\x02 \x01(\x06R\x12quarantinedStoreId\"}\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1c\n" +
-	"\tdirectory\x18\x02 \x01(\fR\tdirectory2\xc3\x01\n" +
+	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x126\n" +
+	"\trejection\x18\x03 \x01(\x0e2\x18.parakv.v1.JoinRejectionR\trejection*\x8c\x01\n" +
+	"\rJoinRejection\x12\x1e\n" +
+	"\x1aJOIN_REJECTION_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18JOIN_REJECTION_ABANDONED\x10\x01\x12!\n" +
+	"\x1dJOIN_REJECTION_DECOMMISSIONED\x10\x02\x12\x1a\n" +
+	"\x16JOIN_REJECTION_RETIRED\x10\x032\xc3\x01\n" +
 	"\n" +
 	"Membership\x12:\n" +
 	"\x05Probe\x12\x17.parakv.v1.ProbeRequest\x1a\x18.parakv.v1.ProbeResponse\x12@\n" +
@@ -551,33 +619,36 @@ func file_parakv_v1_membership_proto_rawDescGZIP() []byte {
 	return file_parakv_v1_membership_proto_rawDescData
 }
 
+var file_parakv_v1_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_parakv_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_parakv_v1_membership_proto_goTypes = []any{
-	(*Member)(nil),          // 0: parakv.v1.Member
-	(*ProbeRequest)(nil),    // 1: parakv.v1.ProbeRequest
-	(*ProbeResponse)(nil),   // 2: parakv.v1.ProbeResponse
-	(*ReserveRequest)(nil),  // 3: parakv.v1.ReserveRequest
-	(*ReserveResponse)(nil), // 4: parakv.v1.ReserveResponse
-	(*JoinRequest)(nil),     // 5: parakv.v1.JoinRequest
-	(*JoinResponse)(nil),    // 6: parakv.v1.JoinResponse
+	(JoinRejection)(0),      // 0: parakv.v1.JoinRejection
+	(*Member)(nil),          // 1: parakv.v1.Member
+	(*ProbeRequest)(nil),    // 2: parakv.v1.ProbeRequest
+	(*ProbeResponse)(nil),   // 3: parakv.v1.ProbeResponse
+	(*ReserveRequest)(nil),  // 4: parakv.v1.ReserveRequest
+	(*ReserveResponse)(nil), // 5: parakv.v1.ReserveResponse
+	(*JoinRequest)(nil),     // 6: parakv.v1.JoinRequest
+	(*JoinResponse)(nil),    // 7: parakv.v1.JoinResponse
 }
 var file_parakv_v1_membership_proto_depIdxs = []int32{
-	0, // 0: parakv.v1.ProbeRequest.caller:type_name -> parakv.v1.Member
-	0, // 1: parakv.v1.ProbeResponse.member:type_name -> parakv.v1.Member
-	0, // 2: parakv.v1.ProbeResponse.member_at_caller_address:type_name -> parakv.v1.Member
-	0, // 3: parakv.v1.ReserveRequest.initiator:type_name -> parakv.v1.Member
-	0, // 4: parakv.v1.JoinRequest.member:type_name -> parakv.v1.Member
-	1, // 5: parakv.v1.Membership.Probe:input_type -> parakv.v1.ProbeRequest
-	3, // 6: parakv.v1.Membership.Reserve:input_type -> parakv.v1.ReserveRequest
-	5, // 7: parakv.v1.Membership.Join:input_type -> parakv.v1.JoinRequest
-	2, // 8: parakv.v1.Membership.Probe:output_type -> parakv.v1.ProbeResponse
-	4, // 9: parakv.v1.Membership.Reserve:output_type -> parakv.v1.ReserveResponse
-	6, // 10: parakv.v1.Membership.Join:output_type -> parakv.v1.JoinResponse
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 0: parakv.v1.ProbeRequest.caller:type_name -> parakv.v1.Member
+	1, // 1: parakv.v1.ProbeResponse.member:type_name -> parakv.v1.Member
+	1, // 2: parakv.v1.ProbeResponse.member_at_caller_address:type_name -> parakv.v1.Member
+	1, // 3: parakv.v1.ReserveRequest.initiator:type_name -> parakv.v1.Member
+	1, // 4: parakv.v1.JoinRequest.member:type_name -> parakv.v1.Member
+	0, // 5: parakv.v1.JoinResponse.rejection:type_name -> parakv.v1.JoinRejection
+	2, // 6: parakv.v1.Membership.Probe:input_type -> parakv.v1.ProbeRequest
+	4, // 7: parakv.v1.Membership.Reserve:input_type -> parakv.v1.ReserveRequest
+	6, // 8: parakv.v1.Membership.Join:input_type -> parakv.v1.JoinRequest
+	3, // 9: parakv.v1.Membership.Probe:output_type -> parakv.v1.ProbeResponse
+	5, // 10: parakv.v1.Membership.Reserve:output_type -> parakv.v1.ReserveResponse
+	7, // 11: parakv.v1.Membership.Join:output_type -> parakv.v1.JoinResponse
+	9, // [9:12] is the sub-list for method output_type
+	6, // [6:9] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_membership_proto_init() }
@@ -590,13 +661,14 @@ func file_parakv_v1_membership_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_membership_proto_rawDesc), len(file_parakv_v1_membership_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_parakv_v1_membership_proto_goTypes,
 		DependencyIndexes: file_parakv_v1_membership_proto_depIdxs,
+		EnumInfos:         file_parakv_v1_membership_proto_enumTypes,
 		MessageInfos:      file_parakv_v1_membership_proto_msgTypes,
 	}.Build()
 	File_parakv_v1_membership_proto = out.File

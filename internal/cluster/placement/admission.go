@@ -14,6 +14,37 @@ import (
 // as when a data directory is copied before its node has joined.
 var ErrStoreRegistered = errors.New("the store has already joined the cluster; start this node with an empty data directory")
 
+// The errors of CheckDeparture. Only ErrNodeDecommissioning is not final.
+var (
+	ErrNodeAbandoned       = errors.New("an operator has abandoned the node of this data directory")
+	ErrNodeDecommissioning = errors.New("the node of this data directory is being decommissioned; `parakv node activate` lets it join again")
+	ErrNodeDecommissioned  = errors.New("the node of this data directory is decommissioned")
+	ErrStoreRetired        = errors.New("the store was admitted and retired before its first run")
+)
+
+// CheckDeparture rejects a joining store whose node has left the cluster. A store that is not
+// listed yet inherits an operator's removal of the quarantined store of its data directory.
+func CheckDeparture(d *directory.Directory, storeID, quarantinedStoreID uint64) error {
+	for _, id := range []uint64{storeID, quarantinedStoreID} {
+		index := slices.IndexFunc(d.Nodes, func(node directory.Node) bool { return id != 0 && node.StoreID == id })
+		if index < 0 {
+			continue
+		}
+		switch node := &d.Nodes[index]; {
+		case slices.Contains(d.ListAbandonedNodes(), node.ID):
+			return ErrNodeAbandoned
+		case node.State == directory.NodeDecommissioned:
+			return ErrNodeDecommissioned
+		case node.State == directory.NodeDecommissioning && id != storeID:
+			return ErrNodeDecommissioning
+		case node.Retired && id == storeID:
+			return ErrStoreRetired
+		}
+		return nil
+	}
+	return nil
+}
+
 // AdmitNode returns the node's ID, and the next directory unless current already
 // lists the node at that address. A new store displaces any other node at the
 // address, so the caller must have verified that the address reaches the store.

@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 	"github.com/lemonfield-pay/parakv/internal/node"
 )
 
@@ -150,6 +151,9 @@ func (h *Host) requestJoin(storeID uint64) {
 		peer.schedule(c.Network.ZoneDelay, func() {
 			peer.node.RegisterNode(storeID, h.quarantinedStoreID, h.address, h.Zone, func(id kv.NodeID, admitted *directory.Directory, err error) {
 				c.tracer.writeLine("%v registered address=%s as node=%d error=%v", peer.host, h.address, id, err)
+				if errors.Is(err, placement.ErrNodeAbandoned) || errors.Is(err, placement.ErrNodeDecommissioning) || errors.Is(err, placement.ErrNodeDecommissioned) {
+					h.quarantinedStoreID = 0 // The operator empties the data directory.
+				}
 				if err != nil || registered || !peer.allowOutput() {
 					return
 				}

@@ -38,6 +38,16 @@ func (p *Placer) RegisterNode(storeID, quarantinedStoreID uint64, address, zone 
 			return
 		}
 		p.announceQuarantine(quarantinedStoreID, address)
+		if err := placement.CheckDeparture(p.loop.Directory, storeID, quarantinedStoreID); err != nil {
+			if previous := placement.FindQuarantinedNode(p.loop.Directory, quarantinedStoreID, address); previous != nil && !previous.IsQuarantined {
+				next := p.loop.Directory.MakeSuccessor()
+				next.FindNode(previous.ID).IsQuarantined = true
+				p.cache.updateDirectory(next, deadline, attempt)
+			} else {
+				done(0, nil, err)
+			}
+			return
+		}
 		id, next, err := placement.AdmitNode(p.loop.Directory, storeID, address, zone)
 		if next == nil {
 			done(id, p.loop.Directory, err)

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -25,6 +26,8 @@ const (
 	pollIntervalPerAddress = 20 * time.Millisecond
 	joinTimeout            = 15 * time.Second
 )
+
+var errJoinRejected = errors.New("the cluster rejects the join")
 
 // Admission is what a store needs to bootstrap its node.
 type Admission struct {
@@ -55,7 +58,7 @@ func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
 				break
 			}
 			admission, err := m.requestAdmission(ctx, &pool, address)
-			if err == nil || status.Code(err) == codes.InvalidArgument {
+			if err == nil || status.Code(err) == codes.InvalidArgument || errors.Is(err, errJoinRejected) {
 				return admission, err
 			}
 			if ctx.Err() == nil && err.Error() != loggedRejection {
@@ -110,6 +113,9 @@ func (m *Member) requestAdmission(ctx context.Context, pool *adminclient.Pool, a
 		&parakvv1.JoinRequest{Member: m.describeSelf(), QuarantinedStoreId: m.getQuarantinedStoreID()}, grpc.MaxCallRecvMsgSize(limits.MaxFrameBytes))
 	if err != nil {
 		return Admission{}, fmt.Errorf("join through address=%s: %w", address, err)
+	}
+	if cause := joinRejectionErrors[response.Rejection]; cause != nil {
+		return Admission{}, fmt.Errorf("%w: %w", errJoinRejected, cause)
 	}
 	admission := Admission{NodeID: kv.NodeID(response.NodeId), Directory: &directory.Directory{}}
 	return admission, codec.Decode(response.Directory, admission.Directory)

@@ -22,7 +22,13 @@ import (
 
 const announcementInterval = 500 * time.Millisecond
 
-// Join implements the Membership service. Only INVALID_ARGUMENT is permanent.
+var joinRejectionErrors = map[parakvv1.JoinRejection]error{
+	parakvv1.JoinRejection_JOIN_REJECTION_ABANDONED:      placement.ErrNodeAbandoned,
+	parakvv1.JoinRejection_JOIN_REJECTION_DECOMMISSIONED: placement.ErrNodeDecommissioned,
+	parakvv1.JoinRejection_JOIN_REJECTION_RETIRED:        placement.ErrStoreRetired,
+}
+
+// Join implements the Membership service. Only INVALID_ARGUMENT and a rejection are permanent.
 func (m *Member) Join(ctx context.Context, request *parakvv1.JoinRequest) (*parakvv1.JoinResponse, error) {
 	node := m.getNode()
 	if node == nil {
@@ -32,6 +38,11 @@ func (m *Member) Join(ctx context.Context, request *parakvv1.JoinRequest) (*para
 		return nil, err
 	}
 	admission, err := m.registerStore(ctx, node, request)
+	for rejection, cause := range joinRejectionErrors {
+		if errors.Is(err, cause) {
+			return &parakvv1.JoinResponse{Rejection: rejection}, nil
+		}
+	}
 	if errors.Is(err, errIdentityConflict) || errors.Is(err, placement.ErrStoreRegistered) {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	} else if err != nil {
