@@ -42,4 +42,4 @@ A handover starts up to one heartbeat later. A frame has 16 more bytes, the dire
 ## Not covered
 
 A data group that moved onto both the abandoned and the rolled-back node after the copy was taken has lost two of its three replicas, and stays unavailable.
-The same run with `--groups 4` shows that. A later join may still get the ID of a rejected node.
+The same run with `--groups 4` shows that. A later join may still get [the ID of a rejected node](forgotten-node-shares-a-reissued-id.md).

@@ -52,3 +52,36 @@ func TestAbandonedNodeWithDamagedDataDoesNotRejoin(t *testing.T) {
 	}
 	testcheck.CheckErrorText(t, err, "belongs to an abandoned node")
 }
+
+func TestForgottenNodeExitsAfterAnotherHasTakenItsID(t *testing.T) {
+	cluster := commandCluster{t, servertest.StartCluster(t, servertest.Options{})}
+	cluster.requireOutput(exitSuccess, "healthy", "status", "--window=0", "--wait-healthy=2m")
+	applyToAll := func(action func(index int) error) {
+		for index := range cluster.Endpoints {
+			cluster.requireSuccess(action(index))
+		}
+	}
+	joinNode := func() int {
+		index, err := cluster.AddNode()
+		cluster.requireSuccess(err)
+		cluster.waitForFile(index, "peers.json")
+		return index
+	}
+	applyToAll(cluster.StopNode)
+	copies := []string{t.TempDir(), t.TempDir()}
+	for index, path := range copies {
+		cluster.requireSuccess(os.CopyFS(path, os.DirFS(cluster.GetConfig(index).DataDirectory)))
+	}
+	applyToAll(cluster.RestartNode)
+	forgotten := joinNode()
+	applyToAll(cluster.StopNode)
+	for index, path := range copies {
+		original := cluster.GetConfig(index).DataDirectory
+		cluster.requireSuccess(errors.Join(os.RemoveAll(original), os.CopyFS(original, os.DirFS(path)), cluster.RestartNode(index)))
+	}
+	cluster.waitForOutput("1 of 3 nodes down", "status", "--window=0")
+	cluster.waitForOutput("no longer wait", "node", "abandon", cluster.Endpoints[2], "--accept-data-loss")
+	cluster.waitForReadiness(joinNode(), true)
+	cluster.requireSuccess(cluster.RestartNode(forgotten))
+	testcheck.CheckErrorText(t, cluster.WaitForExit(forgotten), "an abandonment lost")
+}

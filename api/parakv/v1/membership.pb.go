@@ -173,8 +173,12 @@ type ProbeRequest struct {
 	ProbeCaller bool `protobuf:"varint,3,opt,name=probe_caller,json=probeCaller,proto3" json:"probe_caller,omitempty"`
 	// Unless it is zero, asks for the directory_changes that follow this version.
 	DirectoryVersion uint64 `protobuf:"varint,4,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless it is zero, asks for is_caller_node_id_reissued.
+	CallerNodeId uint32 `protobuf:"varint,5,opt,name=caller_node_id,json=callerNodeId,proto3" json:"caller_node_id,omitempty"`
+	// The history ID of the latest abandonment in the caller's directory, or zero.
+	CallerHistoryId uint64 `protobuf:"fixed64,6,opt,name=caller_history_id,json=callerHistoryId,proto3" json:"caller_history_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -235,6 +239,20 @@ func (x *ProbeRequest) GetDirectoryVersion() uint64 {
 	return 0
 }
 
+func (x *ProbeRequest) GetCallerNodeId() uint32 {
+	if x != nil {
+		return x.CallerNodeId
+	}
+	return 0
+}
+
+func (x *ProbeRequest) GetCallerHistoryId() uint64 {
+	if x != nil {
+		return x.CallerHistoryId
+	}
+	return 0
+}
+
 type ProbeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -253,8 +271,10 @@ type ProbeResponse struct {
 	Precedence uint32 `protobuf:"varint,8,opt,name=precedence,proto3" json:"precedence,omitempty"`
 	// The first changes after the request's directory_version, in the node's internal encoding.
 	DirectoryChanges [][]byte `protobuf:"bytes,9,rep,name=directory_changes,json=directoryChanges,proto3" json:"directory_changes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An abandonment has lost the caller's join, and another store has its node ID.
+	IsCallerNodeIdReissued bool `protobuf:"varint,10,opt,name=is_caller_node_id_reissued,json=isCallerNodeIdReissued,proto3" json:"is_caller_node_id_reissued,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -348,6 +368,13 @@ func (x *ProbeResponse) GetDirectoryChanges() [][]byte {
 		return x.DirectoryChanges
 	}
 	return nil
+}
+
+func (x *ProbeResponse) GetIsCallerNodeIdReissued() bool {
+	if x != nil {
+		return x.IsCallerNodeIdReissued
+	}
+	return false
 }
 
 type ReserveRequest struct {
@@ -567,12 +594,14 @@ const file_parakv_v1_membership_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x05 \x01(\x06R\tprocessId\x122\n" +
-	"\x15peer_protocol_version\x18\x06 \x01(\rR\x13peerProtocolVersion\"\xb0\x01\n" +
+	"\x15peer_protocol_version\x18\x06 \x01(\rR\x13peerProtocolVersion\"\x82\x02\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x06caller\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\x06caller\x12%\n" +
 	"\x0elist_addresses\x18\x02 \x01(\bR\rlistAddresses\x12!\n" +
 	"\fprobe_caller\x18\x03 \x01(\bR\vprobeCaller\x12+\n" +
-	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\"\xa7\x03\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\x12$\n" +
+	"\x0ecaller_node_id\x18\x05 \x01(\rR\fcallerNodeId\x12*\n" +
+	"\x11caller_history_id\x18\x06 \x01(\x06R\x0fcallerHistoryId\"\xe3\x03\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x06member\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\x06member\x12 \n" +
 	"\vinitialized\x18\x02 \x01(\bR\vinitialized\x12,\n" +
@@ -584,7 +613,9 @@ const file_parakv_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"precedence\x18\b \x01(\rR\n" +
 	"precedence\x12+\n" +
-	"\x11directory_changes\x18\t \x03(\fR\x10directoryChanges\"_\n" +
+	"\x11directory_changes\x18\t \x03(\fR\x10directoryChanges\x12:\n" +
+	"\x1ais_caller_node_id_reissued\x18\n" +
+	" \x01(\bR\x16isCallerNodeIdReissued\"_\n" +
 	"\x0eReserveRequest\x12/\n" +
 	"\tinitiator\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\tinitiator\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\"\x11\n" +

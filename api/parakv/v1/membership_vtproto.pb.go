@@ -120,6 +120,17 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallerHistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallerHistoryId))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.CallerNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallerNodeId))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.DirectoryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryVersion))
 		i--
@@ -187,6 +198,16 @@ func (m *ProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCallerNodeIdReissued {
+		i--
+		if m.IsCallerNodeIdReissued {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.DirectoryChanges) > 0 {
 		for iNdEx := len(m.DirectoryChanges) - 1; iNdEx >= 0; iNdEx-- {
@@ -499,6 +520,12 @@ func (m *ProbeRequest) SizeVT() (n int) {
 	if m.DirectoryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryVersion))
 	}
+	if m.CallerNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallerNodeId))
+	}
+	if m.CallerHistoryId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -549,6 +576,9 @@ func (m *ProbeResponse) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsCallerNodeIdReissued {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -907,6 +937,35 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerNodeId", wireType)
+			}
+			m.CallerNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallerNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerHistoryId", wireType)
+			}
+			m.CallerHistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallerHistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1207,6 +1266,26 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 			m.DirectoryChanges = append(m.DirectoryChanges, make([]byte, postIndex-iNdEx))
 			copy(m.DirectoryChanges[len(m.DirectoryChanges)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCallerNodeIdReissued", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCallerNodeIdReissued = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1917,6 +1996,35 @@ func (m *ProbeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerNodeId", wireType)
+			}
+			m.CallerNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallerNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerHistoryId", wireType)
+			}
+			m.CallerHistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallerHistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2228,6 +2336,26 @@ func (m *ProbeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DirectoryChanges = append(m.DirectoryChanges, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCallerNodeIdReissued", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCallerNodeIdReissued = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -126,7 +126,7 @@ func checkReachedMember(expected, reached *parakvv1.Member) error {
 }
 
 // checkDuplicates requires that no other process runs this store at any address
-// that this node or its contacts have for it.
+// that this node or its contacts have for it, and that no other store has its node ID.
 func (m *Member) checkDuplicates(ctx context.Context, pool *adminclient.Pool, node Registration) (err error) {
 	addresses := []string{getRegisteredAddress(node), m.config.Address}
 	timeout := probeTimeout
@@ -135,7 +135,14 @@ func (m *Member) checkDuplicates(ctx context.Context, pool *adminclient.Pool, no
 	}
 	contactCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for _, response := range m.probeAll(contactCtx, pool, m.listContactAddresses(node), false) {
+	d := node.GetDirectory()
+	contacts, _ := m.sendProbes(contactCtx, pool, m.listContactAddresses(node),
+		&parakvv1.ProbeRequest{Caller: m.describeSelf(), CallerNodeId: uint32(node.GetID()), CallerHistoryId: d.GetHistoryID(d.Version)})
+	for _, response := range contacts {
+		if response.GetIsCallerNodeIdReissued() {
+			return fmt.Errorf("%w: an abandonment lost this node's join, and another store now has node_id=%d; "+
+				"save the data directory, and start with an empty one to join as a new node", errIdentityConflict, node.GetID())
+		}
 		addresses = append(addresses, response.GetCallerStoreAddresses()...)
 	}
 	addresses = listDistinct(addresses)

@@ -10,7 +10,9 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
@@ -24,6 +26,7 @@ func (m *Member) Probe(ctx context.Context, request *parakvv1.ProbeRequest) (*pa
 			response.CallerStoreAddresses = m.listStoreAddresses(caller)
 		}
 		response.DirectoryChanges = listDirectoryChanges(ctx, node, request)
+		response.IsCallerNodeIdReissued = isNodeIDReissued(node.GetDirectory(), request)
 	}
 	m.observeMember(request.Caller)
 	if request.ProbeCaller {
@@ -42,6 +45,14 @@ func (m *Member) Probe(ctx context.Context, request *parakvv1.ProbeRequest) (*pa
 	response.Initialized = m.node != nil
 	response.Precedence = m.getPrecedence(m.node)
 	return response, convertFailure(m.failure)
+}
+
+// isNodeIDReissued is true only if d has all abandonments of the caller and a later one.
+// Otherwise d itself may be the directory that was lost.
+func isNodeIDReissued(d *directory.Directory, request *parakvv1.ProbeRequest) bool {
+	holder := d.FindNode(kv.NodeID(request.CallerNodeId))
+	return holder != nil && request.Caller.GetClusterId() == d.ClusterID && holder.StoreID != request.Caller.GetStoreId() &&
+		d.HasHistoryID(request.CallerHistoryId) && request.CallerHistoryId != d.GetHistoryID(d.Version)
 }
 
 // observeMember takes in the state that another store reported in a probe.
