@@ -32,6 +32,7 @@ type controlLoop struct {
 	syncWaiters     []syncWaiter
 	lagSampler      lagSampler
 	warmUp          warmUp
+	zoneCheck       zoneCheck
 	coordinatorLoad coordinatorLoadMeter
 	controlTasks
 }
@@ -118,6 +119,7 @@ func (c *controlLoop) tick() {
 		c.router.Tick()
 		c.coordinatorLoad.measureIfDue(c.context.Metrics, c.context.Now)
 		c.checkWarmUpIfDue()
+		c.advanceZoneCheck()
 		c.checkpointer.StartIfDue()
 		c.collector.StartIfDue()
 		c.diskMonitor.UpdateStoragePressure(c.checkpointer)

@@ -70,6 +70,9 @@ func Bootstrap(store *mvcc.Store, id kv.NodeID, d *directory.Directory) error {
 	defer session.Close()
 	replica.WriteInitialCheckpoints(session, id, d)
 	control.WriteInitialDirectory(session, d)
+	if d.Version > 1 {
+		session.PutMetadata([]byte(zoneCheckKey), []byte{1})
+	}
 	session.PutMetadata([]byte(identityKey), codec.Append(nil, &identity{id: id}))
 	session.Commit()
 	return store.Flush()

@@ -18,6 +18,8 @@ type Readiness struct {
 	IsConnected bool
 	// IsDiskFull is set if the node does not count toward the majority for a put or an add.
 	IsDiskFull bool
+	// MayReplaceSilentNode is set until the node's zoneCheck has ended.
+	MayReplaceSilentNode bool
 }
 
 // CollectReadiness calls done on a loop.
@@ -32,6 +34,7 @@ func (n *Node) CollectReadiness(done func(Readiness)) {
 		}
 		readiness.IsConnected = n.IsReady() && !n.IsIsolated()
 		readiness.IsDiskFull = n.liveness.GetStoragePressure(n.id).IsDiskFull()
+		readiness.MayReplaceSilentNode = n.control.zoneCheck.isPending.Load()
 		done(readiness)
 	})
 }
@@ -111,6 +114,8 @@ func (r Readiness) DescribeObstacle() string {
 		return "replicas have not caught up with their groups"
 	case r.LeaderlessCount > 0:
 		return "groups of this node have no leaseholder; `parakv status` shows what they lack"
+	case r.MayReplaceSilentNode:
+		return "this node has joined beside a silent node of its zone whose replicas are not rebuilt; start or decommission that node"
 	default:
 		return ""
 	}

@@ -57,6 +57,9 @@ func Open(config Config) (opened *Node, err error) {
 	if err := n.restoreAbandonments(); err != nil {
 		return nil, err
 	}
+	if err := n.control.loadZoneCheck(); err != nil {
+		return nil, err
+	}
 	if err := n.restore(); err != nil {
 		return nil, err
 	}

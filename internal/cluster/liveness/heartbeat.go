@@ -283,6 +283,9 @@ func (t *Tracker) GetLastHeartbeatTime(node kv.NodeID) time.Duration {
 	return t.getOrCreatePeer(node).heartbeatAt
 }
 
+// HasEverReplied reports whether node has replied to a heartbeat of this run.
+func (t *Tracker) HasEverReplied(node kv.NodeID) bool { return t.getOrCreatePeer(node).repliedAt != 0 }
+
 // followWallClocks advances cluster time to the slowest of this node's wall
 // clock and those of its peers in other zones, so no single clock or zone can
 // drag it ahead. It slows cluster time while that is ahead of them all.

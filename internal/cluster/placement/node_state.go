@@ -84,16 +84,16 @@ func (r *round) finishNodeStates() {
 		switch node := &r.next.Nodes[index]; {
 		case node.State == directory.NodeDraining && r.isAvailable(node.ID):
 			node.State, node.DrainedIncarnation, r.hasChanged = directory.NodeActive, 0, true
-		case node.State == directory.NodeDecommissioning && r.isUnreferenced(node.ID):
+		case node.State == directory.NodeDecommissioning && r.IsUnreferenced(node.ID):
 			node.State, node.Retired, r.hasChanged = directory.NodeDecommissioned, true, true
-		case node.State == directory.NodeDisplaced && !node.Retired && r.isUnreferenced(node.ID):
+		case node.State == directory.NodeDisplaced && !node.Retired && r.IsUnreferenced(node.ID):
 			node.Retired, r.hasChanged = true, true
 		}
 	}
 }
 
-// isUnreferenced needs a report of every group, since any of them may still count the node.
-func (s *LoadReport) isUnreferenced(node kv.NodeID) bool {
+// IsUnreferenced needs a report of every group, since any of them may still count the node.
+func (s *LoadReport) IsUnreferenced(node kv.NodeID) bool {
 	if report := s.nodes[node]; report != nil && (report.ReplicaCount > 0 || report.IsCoordinating) {
 		return false
 	}

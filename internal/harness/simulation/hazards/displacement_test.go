@@ -1,11 +1,9 @@
 package hazards
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -99,9 +97,33 @@ func TestEmptiedNodeAtAnotherAddressIsNotReadyBeforeTheRebuild(t *testing.T) {
 	killHosts(emptied)
 	joined := s.joinHost(emptied.Zone)
 	s.runFor(10 * time.Second)
-	var violation error
-	if s.describeObstacle(joined) == "" && s.awaitLeaseholder(bob).IsUnderReplicated {
-		violation = fmt.Errorf("node %d is ready, but the replicas of node %d are not rebuilt", joined.GetID(), emptied.GetID())
-	}
-	testcheck.ExpectFailure(t, "An emptied node at another address is taken for an added one", violation)
+	s.requireObstacle(joined, "silent node")
+	killHosts(joined)
+	s.restartHosts(joined)
+	s.runFor(10 * time.Second)
+	s.requireObstacle(joined, "silent node")
+
+	chunks := s.holdMessages(messages{class: matchKinds(wire.KindSnapshotChunk)})
+	s.setRepairDelay(joined, time.Second)
+	chunks.awaitMessage()
+	s.runFor(5 * time.Second)
+	requireEqual(s, "is_ready during the rebuild", s.describeObstacle(joined) == "", false)
+	chunks.releaseMessages()
+	s.runFor(10 * time.Second)
+	requireEqual(s, "obstacle after the rebuild", s.describeObstacle(joined), "")
+}
+
+func TestAddedNodeStaysReadyAfterANodeOfItsZoneFails(t *testing.T) {
+	s := startScript(t)
+	s.setRepairDelay(s.rival, time.Hour)
+	_, neighbor, _ := s.getInitialMembers(bob)
+	joined := s.joinHost(neighbor.Zone)
+	s.waitUntil("the node is ready", func() bool { return s.describeObstacle(joined) == "" })
+	killHosts(neighbor)
+	s.runFor(2 * time.Second)
+	requireEqual(s, "obstacle", s.describeObstacle(joined), "")
+	killHosts(joined)
+	s.restartHosts(joined)
+	s.runFor(2 * time.Second)
+	requireEqual(s, "obstacle after a restart", s.describeObstacle(joined), "")
 }
