@@ -54,7 +54,8 @@ func (*OutageReport) GetKind() Kind { return KindOutageReport }
 
 func (m *OutageReport) Code(c *codec.Codec) { codec.UintSlice(c, &m.Groups) }
 
-// Waiting tells a caller that its request waits for a lock. The response follows.
+// Waiting tells a caller that its request waits for a lock, and the response follows. A Prepare
+// that storage pressure postpones gets it too, and a response only after its caller re-sends it.
 type Waiting struct {
 	// IsNext says that the holder has sent its write, and that the request gets the lock after it.
 	IsNext bool

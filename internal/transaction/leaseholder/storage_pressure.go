@@ -42,8 +42,7 @@ func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bo
 			return true
 		}
 		if isCritical {
-			l.Context.Metrics.Count(metrics.WriteDelayed)
-			l.finishRequest(r, nil)
+			l.postponePrepare(r)
 			return true
 		}
 		return l.applyLockLimit(r, prepare)
@@ -55,13 +54,19 @@ func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bo
 		if byteCount >= bulkPrepareBytes {
 			// The coordinator sends it again. That slows a bulk load to the pace of the
 			// disk before a full write buffer would block a loop.
-			l.Context.Metrics.Count(metrics.WriteDelayed)
-			l.finishRequest(r, nil)
+			l.postponePrepare(r)
 			return true
 		}
 	case wire.PressureNone:
 	}
 	return false
+}
+
+// postponePrepare ends a Prepare that its coordinator will send again. The notice lets
+// reads and older transactions abort the transaction, which may hold locks in other groups.
+func (l *Leaseholder) postponePrepare(r *request) {
+	l.Context.Metrics.Count(metrics.WriteDelayed)
+	l.finishRequest(r, &wire.Waiting{})
 }
 
 // applyLockLimit reports whether it rejected a Prepare whose locks a full disk cannot take. Each checkpoint writes
