@@ -37,10 +37,10 @@ const (
 type snapshotFetch struct {
 	replica *Replica
 	// request is the latest, and rows is set if the stream has rows.
-	request                            wire.SnapshotRequest
-	rows                               *wire.RowRequest
-	window                             flowcontrol.Window
-	requestedAt, probedAt, respondedAt time.Duration
+	request                                       wire.SnapshotRequest
+	rows                                          *wire.RowRequest
+	window                                        flowcontrol.Window
+	startedAt, requestedAt, probedAt, respondedAt time.Duration
 	// isWaiting is set until the requested chunk arrives, and isThrottled while the next request is not yet due.
 	isWaiting, isThrottled, isEnded bool
 	// sourceDelay is the loop delay in the latest chunk.
@@ -50,7 +50,7 @@ type snapshotFetch struct {
 
 func (r *Replica) startFetch(request wire.SnapshotRequest, rows *wire.RowRequest) *snapshotFetch {
 	request.From, request.TargetBytes = r.id, flowcontrol.InitialWindowBytes
-	f := &snapshotFetch{replica: r, request: request, rows: rows, probedAt: r.context.Now, respondedAt: r.context.Now}
+	f := &snapshotFetch{replica: r, request: request, rows: rows, startedAt: r.context.Now, probedAt: r.context.Now, respondedAt: r.context.Now}
 	r.host.snapshots.fetches = append(r.host.snapshots.fetches, f)
 	f.requestNextChunk()
 	return f
@@ -176,12 +176,23 @@ func (f *snapshotFetch) endIfSourceIsStalled() {
 	}
 }
 
+// isWithinGracePeriod reports whether a stream of rows still waits for a suspected peer, whose latest message arrived
+// at receivedAt. The next stream would start at the first key, so the period is half of the time that would be lost.
+func isWithinGracePeriod(startedAt, receivedAt, now time.Duration) bool {
+	return now-receivedAt < min((receivedAt-startedAt)/2, senderTimeout)
+}
+
+func (f *snapshotFetch) isSenderLost() bool {
+	context := f.replica.context
+	return context.Liveness.IsSuspected(f.request.To.Node()) && (f.rows == nil || !isWithinGracePeriod(f.startedAt, f.respondedAt, context.Now))
+}
+
 func (h *Host) tickFetches() {
 	now := h.context.Now
 	h.snapshots.fetches = slices.DeleteFunc(h.snapshots.fetches, func(f *snapshotFetch) bool { return f.isEnded })
 	for _, f := range h.snapshots.fetches {
 		switch {
-		case now-f.respondedAt >= fetchTimeout || h.context.Liveness.IsSuspected(f.request.To.Node()):
+		case now-f.respondedAt >= fetchTimeout || f.isSenderLost():
 			f.endStream(false)
 		case f.isThrottled && now-f.requestedAt >= fetchTimeout && f.replica.lacksSpaceForRows() && f.replica.getStoragePressure(f.replica.id).IsDiskFull():
 			f.endStream(false) // The stream keeps the source from removing tables.

@@ -36,6 +36,8 @@ type snapshotSender struct {
 	chunk                  wire.SnapshotChunk
 	offeredAt, requestedAt time.Duration
 	isReading, isCancelled bool
+	// startedAt is set only for rows.
+	startedAt time.Duration
 }
 
 type snapshotScheduler struct {
@@ -113,7 +115,7 @@ func (h *Host) tickSnapshots() {
 		case s.isReading:
 			return false
 		case s.isCancelled:
-		case s.replica.isDestroyed || now-s.requestedAt >= senderTimeout || h.context.Liveness.IsSuspected(s.chunk.To.Node()):
+		case s.replica.isDestroyed || now-s.requestedAt >= senderTimeout || s.isReceiverLost():
 			s.endStream(raft.SnapshotFailure)
 		case s.chunk.Index == 0 && now-s.offeredAt >= streamProbeInterval:
 			s.sendOffer()
@@ -124,6 +126,11 @@ func (h *Host) tickSnapshots() {
 		return s.isCancelled
 	})
 	h.startSnapshots()
+}
+
+func (s *snapshotSender) isReceiverLost() bool {
+	context := s.replica.context
+	return context.Liveness.IsSuspected(s.chunk.To.Node()) && (s.follower != nil || !isWithinGracePeriod(s.startedAt, s.requestedAt, context.Now))
 }
 
 func (s *snapshotSender) closeExporter() {
@@ -205,7 +212,7 @@ func (r *Replica) startRowSender(request *wire.SnapshotRequest) *snapshotSender 
 	}
 	h.session.Commit()
 	s := &snapshotSender{
-		replica: r, exporter: h.config.Store.NewExporter(source, request.Rows.Since),
+		replica: r, exporter: h.config.Store.NewExporter(source, request.Rows.Since), startedAt: r.context.Now,
 		chunk: wire.SnapshotChunk{From: r.id, To: request.From, StreamID: request.StreamID, AppliedIndex: r.appliedIndex},
 	}
 	// Another loop may clear spans at any time, so this check follows the exporter's view.
