@@ -13,4 +13,4 @@ Each abort takes a round of consensus, so blockers arrived faster than they left
 
 **Tests.** `TestReadPassesAStreamOfStalledCommits` failed before the fix, and `TestScanOfManyRangesWaitsForStalledCommitsOnlyOnce` with the first attempt. The finder's script exits 0.
 
-**Cost.** A stalled transfer can be aborted although it began after the read, or lies outside the span of a blocked scan in its group.
+**Cost.** A stalled transfer can be aborted although it began after the read. A scan also aborted those [outside its span](blocked-scan-aborts-commits-outside-its-span.md).

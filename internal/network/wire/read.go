@@ -102,6 +102,8 @@ type Scan struct {
 	IsFresh bool
 	// SkipMicroseconds is the time after which the scan stops passing keys that have no visible row.
 	SkipMicroseconds uint32
+	// RemainingSpan covers the keys of all ranges that the caller may still scan, those of Span included.
+	RemainingSpan kv.Span
 }
 
 func (*Scan) GetKind() Kind { return KindScan }
@@ -116,6 +118,7 @@ func (m *Scan) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MaxRowBytes)
 	c.Bool(&m.IsFresh)
 	codec.Uint(c, &m.SkipMicroseconds)
+	m.RemainingSpan.Code(c)
 }
 
 // IsLimitReached reports whether a result of rowCount rows and byteCount bytes ends the scan.

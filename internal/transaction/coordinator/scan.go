@@ -65,6 +65,16 @@ func (r *reader) fillFreshPage(p *page, timestamp hlc.Timestamp, raiseTimestamp 
 	})
 }
 
+// dropLongBounds returns a span that covers span, and is small enough for the request to each range.
+func dropLongBounds(span kv.Span) kv.Span {
+	const maxBoundBytes = 256
+	span.Start = span.Start[:min(len(span.Start), maxBoundBytes)]
+	if len(span.End) > maxBoundBytes {
+		span.End = nil
+	}
+	return span
+}
+
 // fillPage reads remaining at the page's timestamp, windowSize ranges at a time.
 func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func()) {
 	directory := r.context.Directory
@@ -150,7 +160,7 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 		request := &wire.Scan{
 			Reader: r.transaction, Span: directory.GetRangeSpan(index).Intersect(remaining), Timestamp: p.timestamp, Reverse: p.reverse, IsFresh: p.checksFreshness,
 			MaxRowCount: uint32(min(p.maxRowCount-len(p.rows), maxResultRowCount)), MaxBytes: uint32(min(freeBytes, freeBytes*shareFactor/count)),
-			SkipMicroseconds: uint32(max(p.skipDeadline-r.context.Now, 0).Microseconds()),
+			SkipMicroseconds: uint32(max(p.skipDeadline-r.context.Now, 0).Microseconds()), RemainingSpan: dropLongBounds(remaining),
 		}
 		if position > 0 {
 			// One whole row per range could total hundreds of pages. The first range guarantees progress.

@@ -132,25 +132,40 @@ func (l *Leaseholder) woundStalledBlockers(r *request) {
 		return
 	}
 	r.woundedStalledAt = now
-	wound := func(holder *locktable.Owner, key []byte) {
-		if p := l.findParticipant(holder.Transaction.ID); !p.resolving && now-p.since >= locktable.StalledLockAge && now >= p.nextReadWoundAt {
-			p.nextReadWoundAt = now + retryInterval
-			l.sendToCoordinator(p, wire.Push{ID: p.Transaction.ID, IsAwaited: true, WoundKey: bytes.Clone(key)})
-		}
-	}
 	switch body := r.body.(type) {
 	case *wire.Read:
-		l.locks.VisitKeyBlockers(nil, body.Keys, hlc.MaxTimestamp, wound)
-	case *wire.Scan:
-		// A request names only one range of its scan, and each later window of ranges would wait again.
-		if now >= l.nextScanWoundAt {
-			l.nextScanWoundAt = now + retryInterval
-			l.locks.VisitReadBlockers(nil, []kv.Span{{}}, hlc.MaxTimestamp, wound)
-		}
+		l.locks.VisitKeyBlockers(nil, body.Keys, hlc.MaxTimestamp, l.woundIfStalled)
 	case *wire.Validate:
-		l.locks.VisitReadBlockers(nil, body.Spans, r.bound, wound)
+		l.locks.VisitReadBlockers(nil, body.Spans, r.bound, l.woundIfStalled)
 	case *wire.ReadClock:
-		l.locks.VisitReadBlockers(nil, body.Spans, r.bound, wound)
+		l.locks.VisitReadBlockers(nil, body.Spans, r.bound, l.woundIfStalled)
+	}
+}
+
+// woundStalledScanBlockers is woundStalledBlockers for all blocked scans, in one pass over the locks. It
+// includes the ranges that they have not reached, because each later window of ranges would wait again.
+func (l *Leaseholder) woundStalledScanBlockers() {
+	now := l.Context.Now
+	if now < l.nextScanWoundAt {
+		return
+	}
+	var spans []kv.Span
+	for _, r := range l.waiting {
+		if scan, isScan := r.body.(*wire.Scan); isScan && r.Owner == nil && r.GetBlocker() != nil && now-r.arrivedAt >= retryInterval {
+			spans = append(spans, scan.RemainingSpan)
+		}
+	}
+	if len(spans) > 0 {
+		l.nextScanWoundAt = now + retryInterval
+		l.locks.VisitReadBlockers(nil, kv.MergeSpans(spans), hlc.MaxTimestamp, l.woundIfStalled)
+	}
+}
+
+func (l *Leaseholder) woundIfStalled(holder *locktable.Owner, key []byte) {
+	now := l.Context.Now
+	if p := l.findParticipant(holder.Transaction.ID); !p.resolving && now-p.since >= locktable.StalledLockAge && now >= p.nextReadWoundAt {
+		p.nextReadWoundAt = now + retryInterval
+		l.sendToCoordinator(p, wire.Push{ID: p.Transaction.ID, IsAwaited: true, WoundKey: bytes.Clone(key)})
 	}
 }
 

@@ -101,6 +101,7 @@ func (l *Leaseholder) Tick() {
 		return r.hasResponse
 	})
 	l.waitingReservations = slices.DeleteFunc(l.waitingReservations, func(r *request) bool { return r.hasResponse })
+	l.woundStalledScanBlockers()
 	l.locks.RetryWoken()
 	l.checkCoordinators()
 }

@@ -58,3 +58,25 @@ func TestScanOfManyRangesWaitsForStalledCommitsOnlyOnce(t *testing.T) {
 	requireBelow(s, "latency", scan.Completed-scan.Submitted, time.Second)
 	open.submitRollback().awaitSuccess()
 }
+
+func TestBlockedScansAbortOnlyTheStalledCommitsInTheirSpans(t *testing.T) {
+	s := startScript(t)
+	open := s.beginTransaction(s.coordinator, bob).submitWrites(makePut(bob, "5"))
+	s.awaitLockCount(bob, 1)
+	submitStalledCommit := func(key string) *transaction { return s.submitBatch(s.rival, makePut(key, "row"), makeAdd(bob, 1)) }
+	first, outside, last := submitStalledCommit("audit/1/row"), submitStalledCommit("audit/2/row"), submitStalledCommit("audit/3/row")
+	s.awaitLockCount(audit, 3)
+	timestamp := uint64(s.commitBatch(makeAdd(alice, 1)))
+	var scans []call
+	for _, prefix := range []string{"audit/1", "audit/3"} {
+		scans = append(scans, s.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(prefix), ReadTimestamp: timestamp}))
+	}
+	for _, scan := range scans {
+		scan.awaitSuccess()
+		requireBelow(s, "latency", scan.Completed-scan.Submitted, time.Second)
+	}
+	first.requireError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT)
+	last.requireError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT)
+	open.submitRollback().awaitSuccess()
+	outside.requireCommit()
+}
