@@ -94,7 +94,7 @@ With 3 nodes on 8 cores, 4,000 snapshots of all keys and 1,000 batches per secon
   and a value of 1 MiB is one turn of 2 to 8 ms on each.
 - With 20,000 groups, 10,000 spread writes still stall for 33 to 75 ms (43 to 82 before; two alternating runs on 23 shared cores), and for up to 300 ms on 8 busy
   cores. A piece counts keys and not groups, each of which costs an entry, and all their resolutions leave at once.
-- A commit after a scan of 20,000 ranges sends, locks and releases a span for each, in one Prepare per group. `TestSpanLocksOfACommitLeaveInPieces` is expected to fail.
-  Pieces of spans were considered and not built: the record has a key of each range too, and cannot be divided.
+- A commit after a scan of 20,000 ranges sends, locks and releases a span for each, in one Prepare per group.
+  [Pieces of spans](span-locks-of-a-commit-fill-one-entry.md) came later, but the record has a key of each range too, and cannot be divided.
 - The first round of a large `Get` asks all its groups at once, so their results of up to 1.5 MiB each reach the coordinator together.
 - A Prepare visits the waiting requests of its own transaction, [now at most about 1,000](waiting-prepares-take-quadratic-time.md), and a sweep all waiting requests of its group.

@@ -23,6 +23,8 @@ type commitState struct {
 	lastSequence command.Sequence
 	// lockedGroups has every group that may hold a lock, with duplicates.
 	lockedGroups []kv.GroupID
+	// unsentSpans is nil, or the parts of readSpans that no piece has sent. It then has at least one.
+	unsentSpans []kv.Span
 	// isResolutionUrgent is set if a request waits for it, or is likely to: unless every key is added to or created, and none was read.
 	isResolutionUrgent bool
 	// record is the COMMITTED record of the two-round protocol or of a read-only commit.
@@ -53,7 +55,10 @@ func (t *transaction) pipelineWrites(keyIndexes []int) bool {
 	if !t.checkWriteAvailability(keyIndexes) || !t.checkDiskSpace(keyIndexes) || !t.checkLogSpace(keyIndexes) {
 		return false
 	}
-	prepares := t.buildPrepares(keyIndexes, nil, false)
+	return t.pipelinePrepares(t.buildPrepares(keyIndexes, nil, false))
+}
+
+func (t *transaction) pipelinePrepares(prepares []prepareCall) bool {
 	if !t.admitPrepares(prepares) {
 		return false
 	}
@@ -105,20 +110,29 @@ func (t *transaction) listUnsentKeys() {
 	}
 }
 
+// checkCommitSpace aborts and returns false if a group lacks the space for t.written or for the outcome.
+func (t *transaction) checkCommitSpace() bool {
+	return t.checkDiskSpace(t.written) && t.checkOutcomeSpace() && t.checkLogSpace(t.written)
+}
+
 func (t *transaction) stageCommit() {
 	if t.isCommitLate(t.getMinCommitTimeout()) {
 		t.abortLateCommit()
 		return
 	}
 	t.refreshRoutes()
-	if !t.checkCommitAvailability(t.buffers.stageCommit) || !t.checkDiskSpace(t.written) || !t.checkOutcomeSpace() || !t.checkLogSpace(t.written) {
+	if !t.checkCommitAvailability(t.buffers.stageCommit) || !t.checkCommitSpace() {
 		return
 	}
 	if t.router.HasBacklog() && len(t.lockedGroups) == 0 {
 		t.waitForRoute(t.recordGroup, t.buffers.stageCommit)
 		return
 	}
-	prepares, kind := t.buildPrepares(t.written, t.readSpans, !t.isTwoRound), commitstate.RecordStaged
+	spans := t.readSpans
+	if t.unsentSpans != nil {
+		spans = t.unsentSpans
+	}
+	prepares, kind := t.buildPrepares(t.written, spans, !t.isTwoRound), commitstate.RecordStaged
 	switch {
 	case t.isTwoRound:
 		t.record, kind = t.completeRecord(t.allocateRecord()), commitstate.FirstRoundSent

@@ -66,7 +66,7 @@ func (t *transaction) addRetainedBytes(byteCount int) {
 func (t *transaction) releaseBytes() {
 	if t.isLarge() {
 		t.addRetainedBytes(-t.retainedBytes)
-		t.operations, t.keys, t.keyIndexes, t.readSpans, t.record, t.unsentParts = nil, nil, nil, nil, nil, nil
+		t.operations, t.keys, t.keyIndexes, t.readSpans, t.unsentSpans, t.record, t.unsentParts = nil, nil, nil, nil, nil, nil, nil
 		t.lockedGroups, t.written, t.freshSpans, t.issuedTokens, t.ownWriteIndex = nil, nil, nil, nil, ownWriteIndex{}
 		b := t.buffers
 		b.batchStep, t.decide.request = step{}, wire.Decide{}

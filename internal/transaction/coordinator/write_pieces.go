@@ -34,7 +34,13 @@ type piecePacer struct {
 
 // startPieces reports whether the running step is large enough for pieces, which then finish it.
 func (t *transaction) startPieces(s *step) bool {
-	if t.retainedBytes <= t.context.PieceBytes/unpacedSizeDivisor || len(t.operations) == 0 {
+	if len(t.operations) == 0 {
+		return false
+	}
+	if s.isCommit && len(t.readSpans) > 0 {
+		t.listUnsentSpans()
+	}
+	if t.retainedBytes <= t.context.PieceBytes/unpacedSizeDivisor && t.unsentSpans == nil {
 		return false
 	}
 	if s.isCommit {
@@ -43,10 +49,33 @@ func (t *transaction) startPieces(s *step) bool {
 		slices.Sort(t.written)
 		t.written = slices.Compact(t.written)
 	}
-	if len(t.written) > 0 {
-		t.queueNextPiece()
+	if len(t.written) == 0 && t.unsentSpans == nil {
+		return false
 	}
-	return len(t.written) > 0
+	t.queueNextPiece()
+	return true
+}
+
+// listUnsentSpans sets unsentSpans if the bounds of a commit's span locks, one per range, exceed a piece.
+func (t *transaction) listUnsentSpans() {
+	t.mergeReadSpans()
+	var parts []kv.Span
+	for _, span := range t.readSpans {
+		for _, part := range t.context.Directory.SplitSpan(span) {
+			parts = append(parts, part)
+		}
+	}
+	if t.countPieceSpans(parts) < len(parts) {
+		t.unsentSpans = parts
+	}
+}
+
+// countPieceSpans returns how many of the first spans fill a piece.
+func (t *transaction) countPieceSpans(spans []kv.Span) (spanCount int) {
+	for byteCount := 0; spanCount < len(spans) && byteCount < t.context.PieceBytes; spanCount++ {
+		byteCount += len(spans[spanCount].Start) + len(spans[spanCount].End)
+	}
+	return spanCount
 }
 
 // GetNextPieceTime returns when SendDuePieces has work.
@@ -74,6 +103,10 @@ func (t *transaction) sendPiece() {
 	if t.refreshRoutes(); s.isCommit && !t.checkCommitAvailability(t.queueNextPiece) {
 		return
 	}
+	if spanCount := t.countPieceSpans(t.unsentSpans); spanCount < len(t.unsentSpans) {
+		t.sendSpanPiece(spanCount)
+		return
+	}
 	writeCount, byteCount := 0, 0
 	for ; writeCount < len(t.written) && byteCount < t.context.PieceBytes; writeCount++ {
 		write := &t.keys[t.written[writeCount]].write
@@ -91,6 +124,16 @@ func (t *transaction) sendPiece() {
 	} else if t.pipelineWrites(t.written[:writeCount]) {
 		t.context.Metrics.Count(metrics.WritePieceSent)
 		t.written = t.written[writeCount:]
+		t.queueNextPiece()
+	}
+}
+
+// sendSpanPiece validates and locks the first spanCount of unsentSpans.
+func (t *transaction) sendSpanPiece(spanCount int) {
+	t.nextPieceAt = t.context.Now + longPieceInterval
+	if t.checkCommitSpace() && t.pipelinePrepares(t.buildPrepares(nil, t.unsentSpans[:spanCount], false)) {
+		t.context.Metrics.Count(metrics.WritePieceSent)
+		t.unsentSpans = t.unsentSpans[spanCount:]
 		t.queueNextPiece()
 	}
 }

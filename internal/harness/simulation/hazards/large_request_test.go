@@ -2,12 +2,14 @@ package hazards
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -129,21 +131,74 @@ func TestRollbackBehindAMisnumberedCommitLeavesItsErrorRetryable(t *testing.T) {
 	commit.requireError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
 }
 
-func TestSpanLocksOfACommitLeaveInPieces(t *testing.T) {
-	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
-	scanner := s.beginTransaction(s.coordinator, alice)
-	for _, prefix := range listKeys(makePuts(carol+pieceValue, 100, "")) {
+// scanLongPrefixes returns a transaction whose scanned spans take several pieces of smallPieceBytes.
+func (s *script) scanLongPrefixes() (scanner *transaction, prefixes []string) {
+	s.Helper()
+	scanner, prefixes = s.beginTransaction(s.coordinator, alice), listKeys(makePuts(carol+pieceValue, 100, ""))
+	slices.Sort(prefixes)
+	for _, prefix := range prefixes {
 		scanner.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(prefix)}).awaitSuccess()
 	}
-	batches := s.recordMessages(messages{class: prepareBatches, key: carol})
+	return scanner, prefixes
+}
+
+// checkPrepareSizes commits scanner, and returns an error if one of its Prepares exceeds two pieces.
+func (s *script) checkPrepareSizes(scanner *transaction) error {
+	s.Helper()
+	batches := s.recordMessages(messages{class: prepareBatches})
 	scanner.submitCommit(makeAdd(alice, 1)).requireCommit()
-	var violation error
 	for _, envelope := range batches.envelopes {
 		for _, item := range envelope.Body.(*wire.PrepareBatch).Items {
 			if byteCount := item.Prepare.CountBytes(); byteCount > 2*smallPieceBytes {
-				violation = fmt.Errorf("prepare_bytes=%d, expected at most %d", byteCount, 2*smallPieceBytes)
+				return fmt.Errorf("prepare_bytes=%d, expected at most %d", byteCount, 2*smallPieceBytes)
 			}
 		}
 	}
-	testcheck.ExpectFailure(t, "A commit after very large scans delays its groups", violation)
+	return nil
+}
+
+func TestSpanLocksOfACommitLeaveInPieces(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	scanner, _ := s.scanLongPrefixes()
+	s.requireSuccess(s.checkPrepareSizes(scanner))
+}
+
+func TestEachPieceOfSpanLocksIsValidated(t *testing.T) {
+	for _, index := range []int{0, 50, 99} {
+		t.Run(fmt.Sprint("index=", index), func(t *testing.T) {
+			s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+			scanner, prefixes := s.scanLongPrefixes()
+			s.commitBatch(makePut(prefixes[index]+"/row", "1"))
+			scanner.submitCommit(makeAdd(alice, 1)).requireError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT)
+		})
+	}
+}
+
+func TestRecoveryAbortsACommitThatLacksAPieceOfSpanLocks(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	scanner, _ := s.scanLongPrefixes()
+	firstPiece := s.holdMessages(messages{class: prepareBatches, key: carol})
+	scanner.submitCommit(makeAdd(alice, 1))
+	firstPiece.awaitMessage()
+	firstPiece.dropMessages()
+	s.awaitRecordCount(alice, 1)
+	s.runFor(quietPeriod)
+	crashHosts(s.coordinator)
+	s.requireBalances(100, 100)
+}
+
+func TestRecordOfAScanOverLongRangeBoundsFitsAPiece(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	var splitKeys [][]byte
+	for _, put := range makePuts(carol+"/"+pieceValue, 100, "") {
+		splitKeys = append(splitKeys, put.Key)
+	}
+	s.editDirectory(func(next *directory.Directory) error {
+		_, err := next.SplitRanges(splitKeys...)
+		return err
+	})
+	s.awaitDirectory(s.cluster.Hosts...)
+	scanner := s.beginTransaction(s.coordinator, alice)
+	scanner.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol)}).awaitSuccess()
+	testcheck.ExpectFailure(t, "A commit after a scan of many long-keyed ranges delays its record's group", s.checkPrepareSizes(scanner))
 }
