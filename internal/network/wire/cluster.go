@@ -36,6 +36,8 @@ type Redirect struct {
 	Leader kv.NodeID
 	// AwaitedNode, if not zero, is an unreachable node for which the restarted replica waits.
 	AwaitedNode kv.NodeID
+	// ReadBound is as in Moved. Locks also keep their timestamps under the next leaseholder.
+	ReadBound hlc.Timestamp
 }
 
 func (*Redirect) GetKind() Kind { return KindRedirect }
@@ -43,6 +45,7 @@ func (*Redirect) GetKind() Kind { return KindRedirect }
 func (m *Redirect) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Leader)
 	codec.Uint(c, &m.AwaitedNode)
+	codec.Uint(c, &m.ReadBound)
 }
 
 // OutageReport tells a node that the sender's replicas of Groups know of no leaseholder.

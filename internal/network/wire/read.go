@@ -29,7 +29,7 @@ type Read struct {
 	// Fresh waits for every write lock that is present and reads the newest
 	// versions. Timestamp is then only a lower bound.
 	Fresh bool
-	// Bound is zero, or the Moved.ReadBound of the keys. A fresh read then waits only for the locks up to it.
+	// Bound is zero, or the ReadBound of a Moved or Redirect for the keys. A fresh read then waits only for the locks up to it.
 	Bound hlc.Timestamp
 	// PassesOpenWriters raises the commit timestamps of open transactions, as a read without a Reader does, and wounds none of them.
 	PassesOpenWriters bool
@@ -216,6 +216,18 @@ func (m *ReadClock) Code(c *codec.Codec) {
 	c.Bool(&m.IsToAllGroups)
 	codec.Uint(c, &m.Bound)
 	c.Bool(&m.Reserve)
+}
+
+// CopyWithReadBound returns a copy of request with bound, or request itself if it takes no Bound.
+func CopyWithReadBound(request Message, bound hlc.Timestamp) Message {
+	if read, isRead := request.(*Read); isRead && read.Fresh {
+		read = new(*read)
+		read.Bound, request = bound, read
+	} else if clock, isClock := request.(*ReadClock); isClock && !clock.Reserve {
+		clock = new(*clock)
+		clock.Bound, request = bound, clock
+	}
+	return request
 }
 
 // ClockResult responds to a ReadClock with a timestamp above those locks' commits.

@@ -182,7 +182,7 @@ func (l *Leaseholder) RedirectCallers() {
 	redirect := &wire.Redirect{}
 	for _, r := range l.waiting {
 		if !r.hasResponse {
-			l.finishRequest(r, redirect)
+			l.finishRequest(r, newRedirect(r.body))
 		}
 	}
 	l.waiting, l.waitingReservations = nil, nil

@@ -82,7 +82,7 @@ func (l *Leaseholder) evaluate(r *request) {
 	l.Context.Clock.Observe(getReadTimestamp(r.body))
 	now := l.Context.Clock.Now()
 	if !l.replica.HasLease(now) {
-		l.finishRequest(r, &wire.Redirect{})
+		l.finishRequest(r, newRedirect(r.body))
 		return
 	}
 	if l.rejectAcrossRestore(r) {
@@ -164,14 +164,11 @@ func getReadBound(body wire.Message) hlc.Timestamp {
 }
 
 // storeBound is needed because a handover ends the request, and keeps only its body. The sender may share the original.
-func (r *request) storeBound() {
-	if read, isRead := r.body.(*wire.Read); isRead && read.Fresh {
-		read = new(*read)
-		read.Bound, r.body = r.bound, read
-	} else if clock, isClock := r.body.(*wire.ReadClock); isClock && !clock.Reserve {
-		clock = new(*clock)
-		clock.Bound, r.body = r.bound, clock
-	}
+func (r *request) storeBound() { r.body = wire.CopyWithReadBound(r.body, r.bound) }
+
+// newRedirect lets a waiting read keep its bound at the next leaseholder.
+func newRedirect(body wire.Message) *wire.Redirect {
+	return &wire.Redirect{ReadBound: getReadBound(body)}
 }
 
 // finishRequest ends the request. It sends nothing if message is nil.

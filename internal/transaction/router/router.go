@@ -319,6 +319,9 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 	case isRedirect && r.confirmsRoute(call, envelope.From, redirect.Leader):
 		r.finish(call, redirect)
 	case isRedirect:
+		if redirect.ReadBound != 0 {
+			call.Request = wire.CopyWithReadBound(call.Request, redirect.ReadBound)
+		}
 		if envelope.From == call.target {
 			r.followRedirect(call, redirect.Leader)
 		}

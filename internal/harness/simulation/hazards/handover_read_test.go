@@ -92,3 +92,28 @@ func TestDeclinedBatchIgnoresLocksTakenAfterItsConfirmingReadBegan(t *testing.T)
 	declined.requireError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED)
 	testcheck.ExpectFailure(t, "A contended batch can take over a second during handovers", violation)
 }
+
+func TestWaitingReadIgnoresLaterLocksAfterALeaseMove(t *testing.T) {
+	for name, request := range map[string]*parakvv1.Request{
+		"get":      {Body: &parakvv1.Request_Get{Get: makeGetRequest([]string{bob})}},
+		"snapshot": {Body: &parakvv1.Request_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotRequest{Spans: []*parakvv1.Span{{Start: []byte(bob), End: []byte(bob + "0")}}}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			earlierReplies := s.stageTransferAt(s.coordinator, 1)
+			read := s.submitRequest(s.observer, request)
+			read.requirePending()
+			s.stageTransferAt(s.rival, 2)
+			s.moveLease(bob)
+			read.requirePending()
+			earlierReplies.releaseMessages()
+			s.runFor(quietPeriod)
+			requireEqual(s, "is_read_done", read.IsDone(), true)
+			if request.GetGet() != nil {
+				read.requireRows("bob=110")
+			} else {
+				read.awaitSuccess()
+			}
+		})
+	}
+}
