@@ -18,9 +18,21 @@ timestamps in a handover. A read also keeps its bound through a freeze that is c
 **The same mistake** was in the clock queries of snapshots and scans. A moved query is now repeated with its bound, for the ranges that the earlier directory gave its group.
 `TestWaitingSnapshotIgnoresLaterLocksAfterAHandover` failed before that, and `TestSnapshotIncludesAnUnresolvedCommitThatAHandoverMoves` checks that it stays fresh.
 
-**Not covered.** A scan that skips the clocks takes a new bound for its unread ranges. So does any read after a lease move.
+**Not covered.** A scan that skips the clocks takes a new bound for its unread ranges. So did [any read after a lease move](read-waits-for-later-locks-after-a-lease-move.md).
 
 **Open again.** At 913fed2, after later changes of timing, a declined batch of seed 2400151 takes 1.04 s. It waits three times: 0.29 s for its prepares,
 0.43 s in the first round of its confirming read, and 0.33 s in the second. The first round keeps its bound through a handover, but returns a version that was committed
-during its wait. The second round reads the other group at that timestamp, so it waits for locks that were taken after the read began. No fix was tried.
+during its wait. The second round reads the other group at that timestamp, so it waits for locks that were taken after the read began.
 `TestDeclinedBatchIgnoresLocksTakenAfterItsConfirmingReadBegan` is the expected failure. It shows the third wait, which needs no handover, and not the total of a second.
+
+**A failed attempt.** A blocked read remembered its blockers, and pinned the highest of their commit timestamps instead of the newest version. That passed the test, but the seed
+still took 1.04 s, and the seed's scenario gained nothing over 300 other schedules:
+
+| Requests of about 180,000 | Before | With the attempt |
+|---|--:|--:|
+| Declines above 1 s | 106 | 106 |
+| Gets above 1 s | 64 | 65 |
+| All above 1 s | 209 | 219 |
+
+The blockers are lost in a handover, after which the read must include all that is resolved. And a blocker that waits in another key's queue commits at a late timestamp anyway: in the seed,
+284 ms after the read's bound. The read has to include that commit, and so waits for every lock below it. The attempt changed the argument for freshness without a gain, and was dropped.

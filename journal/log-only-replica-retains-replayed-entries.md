@@ -19,4 +19,5 @@ could drop an entry that only the third voter had synced. It stops at the leader
 **Two elections.** The script still failed in 3 of 7 runs. A trace showed an inherited index of zero in the groups with several elections: the first new leader had sent its own index, zero, which replaced
 that of its followers. A replica keeps the highest index that it has known (`TestMatchedIndexOfAStoppedVoterSurvivesTwoElections`). The first guess, the bound by the leader's synced index, was wrong.
 
-**Limit.** The index is in memory only, so a restart of both running replicas forgets it.
+**Limit.** The index is in memory only, so a restart of both running replicas forgets it. `TestRestartedLeaderReleasesTheEntriesThatAllVotersHad` is the expected failure.
+A fix needs the index in the log's records, and would only postpone the refusal.

@@ -79,3 +79,38 @@ func TestFormerLeaderWithoutRowsRetainsNoEntryThatAllVotersHad(t *testing.T) {
 	s.runFor(time.Second)
 	s.commitBatch(makeAdd(bob, 1))
 }
+
+// The leader's knowledge of the stopped voter's log is in memory only.
+func TestRestartedLeaderReleasesTheEntriesThatAllVotersHad(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{RetainedLogBytes: smallRetainedLog.RetainedLogBytes})
+	leader, logOnlyHost, absent := s.getInitialMembers(bob)
+	s.commitBatch(makePuts(bob, fillRowCount, strings.Repeat("v", 2000))...)
+	for range 3 {
+		s.runFor(quietPeriod)
+		s.commitBatch(makeAdd(bob, 1))
+	}
+	killHosts(absent, leader)
+	s.loseRows(logOnlyHost)
+	s.restartHosts(leader)
+	s.runFor(3 * time.Second)
+	var violation error
+	if failure := s.submitBatch(s.coordinator, makeAdd(bob, 1)).awaitResponse().GetError(); failure != nil {
+		violation = fmt.Errorf("the stopped voter lacks no write, but an add failed with error=%v", failure)
+	}
+	testcheck.ExpectFailure(t, "A damaged table beside a stopped node stops writes", violation)
+}
+
+func TestFullLogOnlyReplicaRetainsNoFurtherEntries(t *testing.T) {
+	const commitCount = 100
+	s := startScriptWith(t, smallRetainedLog)
+	_, logOnlyHost, _ := s.fillLogOnlyReplica()
+	fullIndex := s.inspectReplica(bob, logOnlyHost).LastIndex
+	for range commitCount {
+		s.beginTransaction(s.coordinator, bob).submitCommit().awaitResponse()
+	}
+	var violation error
+	if entryCount := s.inspectReplica(bob, logOnlyHost).LastIndex - fullIndex; entryCount >= commitCount {
+		violation = fmt.Errorf("commit_count=%d commits without writes added entry_count=%d entries that the stopped voter lacks", commitCount, entryCount)
+	}
+	testcheck.ExpectFailure(t, "A node with a damaged table keeps growing beside a stopped node", violation)
+}
