@@ -9,6 +9,8 @@
 **Fix.** If the bounds exceed a piece, the commit first sends the spans in pieces, as Prepares without a record. It already did that for the keys that it had only read.
 All three commits then succeeded, and the slowest put took 0.39 s (3 nodes and the client on 4 cores, one run each).
 
+**First attempt.** It also sent the pieces of a commit above `max_lock_bytes`, which `TestCommitAboveTheLockLimitSendsNothing` caught.
+
 **Tests.** `TestSpanLocksOfACommitLeaveInPieces` was an expected failure. `TestEachPieceOfSpanLocksIsValidated` and `TestRecoveryAbortsACommitThatLacksAPieceOfSpanLocks` are new.
 The seeds' keys are short, so 4100001 to 4100250 were also run with one span per piece, and passed.
 

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
@@ -65,7 +67,12 @@ func (t *transaction) listUnsentSpans() {
 			parts = append(parts, part)
 		}
 	}
-	if t.countPieceSpans(parts) < len(parts) {
+	if t.countPieceSpans(parts) == len(parts) {
+		return
+	}
+	// Above the limit, stageCommit refuses the commit before any span is sent.
+	whole := command.Prepare{ReadSpans: parts, Staging: &command.Record{LockKeys: t.appendLockKeys(nil, nil)}}
+	if t.lockBytes+whole.CountBytes() <= limits.MaxPrepareBytes {
 		t.unsentSpans = parts
 	}
 }
