@@ -12,4 +12,4 @@ Row gaps need no sign, by reasoning: a replica acknowledged none of the entries 
 
 **Test.** `TestPlanReportsASurvivorThatHasLostRows` failed before.
 
-**Cost.** The flag is also needed where the other survivor could catch up, because the report has no log positions. The plan cannot see damage that no node has found yet.
+**Cost.** The flag is also needed where the other survivor could catch up. This fix missed [damage that no read has found](abandon-ignores-unreadable-table.md).

@@ -110,6 +110,9 @@ func printAbandonment(table io.Writer, plan *abandonment.Plan, isDryRun bool) {
 	switch {
 	case plan.DamagedGroupCount > 0:
 		fmt.Fprintf(table, "\nAcknowledged commits may be lost: %s.\n", describeDamagedGroups(plan))
+	case plan.SingleCopyGroupCount > 0:
+		fmt.Fprintf(table, "\nAcknowledged commits may be lost: besides any sign in a log, %d groups have rows on only one remaining disk, and never serve again if it has a damaged table.\n",
+			plan.SingleCopyGroupCount)
 	case plan.HasLossSigns:
 		fmt.Fprintln(table, "\nA remaining disk shows signs of loss. Acknowledged commits may be lost, unless it is a complete copy of a stopped node.")
 	default:

@@ -543,7 +543,11 @@ type LeaderlessReplica struct {
 	GroupId      uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The list includes the outgoing voters of a joint configuration.
-	VoterNodeIds  []uint32 `protobuf:"varint,3,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
+	VoterNodeIds []uint32 `protobuf:"varint,3,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
+	// A voter that lacks an earlier entry needs this replica's rows.
+	FirstLogIndex uint64 `protobuf:"varint,4,opt,name=first_log_index,json=firstLogIndex,proto3" json:"first_log_index,omitempty"`
+	// It still lacks rows of a snapshot.
+	HasRowGaps    bool `protobuf:"varint,5,opt,name=has_row_gaps,json=hasRowGaps,proto3" json:"has_row_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +601,20 @@ func (x *LeaderlessReplica) GetVoterNodeIds() []uint32 {
 		return x.VoterNodeIds
 	}
 	return nil
+}
+
+func (x *LeaderlessReplica) GetFirstLogIndex() uint64 {
+	if x != nil {
+		return x.FirstLogIndex
+	}
+	return 0
+}
+
+func (x *LeaderlessReplica) GetHasRowGaps() bool {
+	if x != nil {
+		return x.HasRowGaps
+	}
+	return false
 }
 
 type AwaitedNode struct {
@@ -1386,11 +1404,14 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"U\n" +
 	"\x0eWaitingReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12(\n" +
-	"\x10awaited_node_ids\x18\x02 \x03(\rR\x0eawaitedNodeIds\"y\n" +
+	"\x10awaited_node_ids\x18\x02 \x03(\rR\x0eawaitedNodeIds\"\xc3\x01\n" +
 	"\x11LeaderlessReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12$\n" +
-	"\x0evoter_node_ids\x18\x03 \x03(\rR\fvoterNodeIds\"w\n" +
+	"\x0evoter_node_ids\x18\x03 \x03(\rR\fvoterNodeIds\x12&\n" +
+	"\x0ffirst_log_index\x18\x04 \x01(\x04R\rfirstLogIndex\x12 \n" +
+	"\fhas_row_gaps\x18\x05 \x01(\bR\n" +
+	"hasRowGaps\"w\n" +
 	"\vAwaitedNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

@@ -11,6 +11,9 @@ import (
 // lostRowsSign is the loss sign of a node with clusterstatus.Node.HasLostRows.
 const lostRowsSign = "rows_lost"
 
+// onlyCopySign marks one of clusterstatus.Group.RowSourceNodeIDs, whose tables may have damage that it has not found.
+const onlyCopySign = "only_copy"
+
 // Plan is the effect of an abandonment, and the JSON output of `parakv node abandon`.
 type Plan struct {
 	// NodeIDs are the nodes to abandon.
@@ -28,6 +31,8 @@ type Plan struct {
 	// DamagedGroupCount groups have a survivor that has lost its rows. They do not count as resumed: if the
 	// other survivor is behind that one's log, only NodeIDs have their rows.
 	DamagedGroupCount int `json:"damaged_group_count"`
+	// SingleCopyGroupCount groups have rows that only one survivor holds.
+	SingleCopyGroupCount int `json:"single_copy_group_count"`
 	// OtherDownNodeIDs are the remaining members that are down.
 	OtherDownNodeIDs []uint32 `json:"other_down_node_ids"`
 	// ResumesSystemGroup is set if that is one of the resumed groups. Directory changes then wait for OtherDownNodeIDs.
@@ -87,7 +92,7 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 	for _, node := range report.Nodes {
 		hasLostRows[node.NodeID] = node.HasLostRows
 	}
-	var survivorIDs, unconfirmedIDs []uint32
+	var survivorIDs, unconfirmedIDs, rowSourceIDs []uint32
 	for _, group := range report.UnavailableGroups {
 		missingIDs := clusterstatus.MergeNodeIDs(group.DownNodeIDs, group.AwaitedNodeIDs...)
 		if !slices.ContainsFunc(missingIDs, isSelected) {
@@ -97,6 +102,10 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 		isDamaged := slices.ContainsFunc(replicaIDs, func(nodeID uint32) bool { return hasLostRows[nodeID] })
 		if isDamaged {
 			p.DamagedGroupCount++
+		}
+		if len(group.RowSourceNodeIDs) > 0 {
+			p.SingleCopyGroupCount++
+			rowSourceIDs = clusterstatus.MergeNodeIDs(rowSourceIDs, group.RowSourceNodeIDs...)
 		}
 		if requiredIDs := slices.DeleteFunc(missingIDs, isSelected); len(requiredIDs) > 0 {
 			p.DependentGroupCount++
@@ -115,7 +124,7 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 		case node.State == clusterstatus.NodeStateUp:
 			p.upAddresses = append(p.upAddresses, node.Address)
 			if slices.Contains(survivorIDs, node.NodeID) {
-				p.addSurvivor(node, slices.Contains(unconfirmedIDs, node.NodeID))
+				p.addSurvivor(node, slices.Contains(unconfirmedIDs, node.NodeID), slices.Contains(rowSourceIDs, node.NodeID))
 			}
 		case isDownMember(node) && !isSelected(node.NodeID) && !slices.Contains(p.RequiredNodeIDs, node.NodeID):
 			p.OtherDownNodeIDs = clusterstatus.MergeNodeIDs(p.OtherDownNodeIDs, node.NodeID)
@@ -125,13 +134,16 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 }
 
 // addSurvivor ignores the signs in the log of a node whose replicas in these groups were confirmed since.
-func (p *Plan) addSurvivor(node clusterstatus.Node, isUnconfirmed bool) {
+func (p *Plan) addSurvivor(node clusterstatus.Node, isUnconfirmed, isRowSource bool) {
 	survivor := Survivor{NodeID: node.NodeID, Zone: node.Zone, IsUnconfirmed: isUnconfirmed, LossSigns: []string{}}
 	if isUnconfirmed {
 		survivor.LossSigns = append(survivor.LossSigns, node.LossSigns...)
 	}
 	if node.HasLostRows {
 		survivor.LossSigns = append(survivor.LossSigns, lostRowsSign)
+	}
+	if isRowSource && !node.HasLostRows {
+		survivor.LossSigns = append(survivor.LossSigns, onlyCopySign)
 	}
 	p.Survivors, p.HasLossSigns = append(p.Survivors, survivor), p.HasLossSigns || len(survivor.LossSigns) > 0
 }

@@ -73,3 +73,11 @@ func TestPlanReportsASurvivorThatHasLostRows(t *testing.T) {
 		}
 	}
 }
+
+func TestPlanReportsASurvivorWithTheOnlyCopyOfRows(t *testing.T) {
+	report := makeReport()
+	report.UnavailableGroups[0].RowSourceNodeIDs = []uint32{2}
+	if p := MakePlan(report, []uint32{1}); !p.HasLossSigns || fmt.Sprint(p.Survivors) != "[{2 b true [only_copy]} {3 c false []}]" {
+		t.Errorf("plan=%+v, expected the sign only_copy on node 2", p)
+	}
+}

@@ -15,6 +15,8 @@ type reportBuilder struct {
 	Report
 	// latestReplicas has the leaderless replica of each group that has applied the most.
 	latestReplicas map[uint32]*parakvv1.LeaderlessReplica
+	// leaderlessReplicas is indexed by group ID and node ID.
+	leaderlessReplicas map[uint32]map[uint32]*parakvv1.LeaderlessReplica
 	// awaitedNodeIDs, unconfirmedNodeIDs and contradictedNodeIDs are indexed by group ID.
 	awaitedNodeIDs, unconfirmedNodeIDs, contradictedNodeIDs map[uint32][]uint32
 	// awaitedNodes is indexed by node ID.
@@ -31,7 +33,8 @@ func buildReport(cluster *parakvv1.GetClusterResponse, samples []nodeSample, win
 		Report:         Report{Initialized: cluster != nil, GroupCount: cluster.GetGroupCount(), Problems: []string{}, DegradedGroups: []Group{}, OldestLocks: []LockHolder{}},
 		awaitedNodeIDs: map[uint32][]uint32{}, unconfirmedNodeIDs: map[uint32][]uint32{}, contradictedNodeIDs: map[uint32][]uint32{},
 		awaitedNodes: map[uint32]*parakvv1.AwaitedNode{}, abandonedNodeIDs: map[uint32]bool{}, latestReplicas: map[uint32]*parakvv1.LeaderlessReplica{},
-		upNodeIDs: map[uint32]bool{}, leasedGroupIDs: map[uint32]bool{}, underReplicatedGroupIDs: map[uint32]bool{},
+		leaderlessReplicas: map[uint32]map[uint32]*parakvv1.LeaderlessReplica{},
+		upNodeIDs:          map[uint32]bool{}, leasedGroupIDs: map[uint32]bool{}, underReplicatedGroupIDs: map[uint32]bool{},
 	}
 	if b.Initialized {
 		b.ClusterID = fmt.Sprintf("%016x", cluster.ClusterId)
@@ -137,6 +140,10 @@ func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
 		b.contradictedNodeIDs[groupID] = MergeNodeIDs(b.contradictedNodeIDs[groupID], status.NodeId)
 	}
 	for _, replica := range response.LeaderlessReplicas {
+		if b.leaderlessReplicas[replica.GroupId] == nil {
+			b.leaderlessReplicas[replica.GroupId] = map[uint32]*parakvv1.LeaderlessReplica{}
+		}
+		b.leaderlessReplicas[replica.GroupId][status.NodeId] = replica
 		if replica.AppliedIndex > b.latestReplicas[replica.GroupId].GetAppliedIndex() {
 			b.latestReplicas[replica.GroupId] = replica
 		}
@@ -177,6 +184,18 @@ func MergeNodeIDs(nodeIDs []uint32, added ...uint32) []uint32 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodeIDs, added))))
 }
 
+// listRowSources returns Group.RowSourceNodeIDs for the replicas of one group, by node ID.
+func listRowSources(replicas map[uint32]*parakvv1.LeaderlessReplica) (nodeIDs []uint32) {
+	for sourceID, source := range replicas {
+		for otherID, other := range replicas {
+			if otherID != sourceID && (other.HasRowGaps || other.AppliedIndex+1 < source.FirstLogIndex) {
+				nodeIDs = MergeNodeIDs(nodeIDs, sourceID)
+			}
+		}
+	}
+	return nodeIDs
+}
+
 // addGroups finds the degraded groups and states the problems of the cluster.
 func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	var unavailable, underReplicated []Group
@@ -194,7 +213,7 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 		b.RangeCount += group.RangeCount
 		switch {
 		case !b.leasedGroupIDs[group.GroupID]:
-			group.State = GroupStateUnavailable
+			group.State, group.RowSourceNodeIDs = GroupStateUnavailable, listRowSources(b.leaderlessReplicas[group.GroupID])
 			b.UnleasedRangeCount += group.RangeCount
 			b.AwaitedNodeIDs = MergeNodeIDs(b.AwaitedNodeIDs, group.AwaitedNodeIDs...)
 			unavailable = append(unavailable, group)

@@ -39,6 +39,8 @@ type Description struct {
 	IsCommitStalled bool
 	// IsContradicted is set if it has stopped, because its leader lacks a committed entry.
 	IsContradicted bool
+	// FirstIndex is the first entry that it can send to a voter without a snapshot.
+	FirstIndex uint64
 	// HasRowGaps is set while it votes and appends, but still receives the rows of a snapshot.
 	HasRowGaps bool
 	// IsLeaderless is set if it has no lease and supports no live leader.
@@ -50,7 +52,7 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 	for _, r := range h.replicas {
 		d := Description{
 			Group: r.group, ID: r.id, Voters: r.membership.Voters, Learners: r.membership.Learners, Outgoing: r.membership.Outgoing,
-			Term: r.term, AppliedIndex: r.appliedIndex, LastIndex: r.log.GetLastIndex(), HasLease: r.isServing(),
+			Term: r.term, AppliedIndex: r.appliedIndex, FirstIndex: r.log.GetCompactedIndex() + 1, LastIndex: r.log.GetLastIndex(), HasLease: r.isServing(),
 		}
 		d.Spans, d.IsFrozen = r.state.GetOwnership().Spans.ListSpans(), r.state.GetOwnership().Frozen != nil
 		// A leader also reports during a transfer or a lapse of its lease, but an isolated one may have been deposed.

@@ -1,0 +1,19 @@
+package clusterstatus
+
+import (
+	"fmt"
+	"testing"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+func TestReplicaIsARowSourceOnlyIfItsLogDoesNotSuffice(t *testing.T) {
+	for other, expected := range map[*parakvv1.LeaderlessReplica]string{
+		{AppliedIndex: 49}: "[]", {AppliedIndex: 48}: "[1]", {AppliedIndex: 60, HasRowGaps: true}: "[1]",
+	} {
+		actual := listRowSources(map[uint32]*parakvv1.LeaderlessReplica{1: {FirstLogIndex: 50, AppliedIndex: 60}, 2: other})
+		if fmt.Sprint(actual) != expected {
+			t.Errorf("other_replica=%v: node_ids=%v, expected %s", other, actual, expected)
+		}
+	}
+}
