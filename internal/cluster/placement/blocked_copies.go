@@ -41,7 +41,8 @@ func (r *round) redirectBlockedCopies() {
 			if report == nil || !r.isCopyBlocked(listed.Node()) || hasNode(report.Voters, listed.Node()) || group.MayLackInitialMembers(position) {
 				continue
 			}
-			if receiver := r.chooseOtherReceiver(listed.Node(), report.Voters, replicaCounts); receiver != 0 && replicaCounts[receiver] < maxReplicaCount {
+			receiver := r.chooseOtherReceiver(listed.Node(), report.Voters, replicaCounts)
+			if receiver != 0 && (replicaCounts[receiver] < maxReplicaCount || hasNode(report.Voters, receiver)) {
 				group.Replicas, r.hasChanged = slices.Clone(group.Replicas), true
 				group.Replicas[position] = kv.MakeReplicaID(receiver, r.next.Version)
 				replicaCounts[receiver]++

@@ -158,3 +158,36 @@ func TestDrainIsRefusedIfItWouldLeaveNoMajorityForPuts(t *testing.T) {
 		}
 	}
 }
+
+func TestDecommissionIsRefusedIfNoReceiverHasDiskSpace(t *testing.T) {
+	const leaving, full = 3, 6
+	m := newModel(t, 6, 240, 0)
+	m.setStoragePressure(full, wire.PressureDiskFull)
+	if err := m.setNodeState(leaving, directory.NodeDecommissioning); err == nil {
+		t.Fatal("the decommission was accepted without a receiver")
+	}
+	m.addNodes("c")
+	m.requireNoError(m.setNodeState(leaving, directory.NodeDecommissioning))
+	m.runUntilConverged()
+	m.requireReplicaCount(leaving, 0)
+}
+
+func TestBlockedCopyIsCancelledFromANodeAboveTheReplicaLimit(t *testing.T) {
+	const leaving, source, full = 2, 3, 6
+	m := newModel(t, 3, 240, 90)
+	m.addNodes("abcabcabcabcabc")
+	m.requireNoError(m.setNodeState(leaving, directory.NodeDecommissioning))
+	m.directory = m.directory.MakeSuccessor()
+	system := &m.directory.Groups[kv.SystemGroupID]
+	system.Replicas = []kv.ReplicaID{system.FindReplica(1), system.FindReplica(leaving), kv.MakeReplicaID(full, m.directory.Version)}
+	m.setStoragePressure(full, wire.PressureDiskFull)
+	for range unchangedRoundCount {
+		m.now += roundInterval
+		next, err := m.planner.Plan(m.takeLoadReport(), nil, m.now)
+		m.requireNoError(err)
+		m.directory = cmp.Or(next, m.directory)
+	}
+	if replicas := m.directory.Groups[kv.SystemGroupID].Replicas; !hasNode(replicas, source) {
+		t.Fatalf("replicas=%v, expected one on node %d", replicas, source)
+	}
+}

@@ -42,10 +42,15 @@ func SetNodeState(s *LoadReport, id kv.NodeID, state directory.NodeState) (*dire
 }
 
 func (s *LoadReport) checkDecommission(node *directory.Node) error {
-	if !slices.ContainsFunc(s.Directory.Nodes, func(other directory.Node) bool {
-		return other.ID != node.ID && other.Zone == node.Zone && other.IsMember() && s.isAvailable(other.ID)
-	}) {
+	receivers := slices.DeleteFunc(slices.Clone(s.Directory.Nodes), func(other directory.Node) bool {
+		return other.ID == node.ID || other.Zone != node.Zone || !other.IsMember() || !s.isAvailable(other.ID)
+	})
+	if len(receivers) == 0 {
 		return fmt.Errorf("node %d is the last active node of zone %q, and every group needs a replica there; add a node first", node.ID, node.Zone)
+	}
+	// A silent node serves nothing, so its decommission may as well wait for space.
+	if s.nodes[node.ID] != nil && countReplicas(s.Directory)[node.ID] > 0 && !slices.ContainsFunc(receivers, func(other directory.Node) bool { return !s.isDiskFull(other.ID) }) {
+		return fmt.Errorf("no node of zone %q has disk space for the replicas of node %d; free space or add a node first", node.Zone, node.ID)
 	}
 	return s.checkMajoritiesWithout(node.ID)
 }
