@@ -1,12 +1,28 @@
 # Large deletes can end a node with a small full disk
 
-Open. Found by the model that fixed [the refused puts](refused-puts-use-up-the-disk-reserve.md).
+Open, with two of three causes fixed. Found by the model that fixed [the refused puts](refused-puts-use-up-the-disk-reserve.md), and traced by a later one.
 
-**Symptom.** Under 32 concurrent deletes of 4 MB on disks of 256 MiB, one node exited with `ENOSPC` in a table write. Its store had 208 MiB, and the others 52 and 57 MiB.
+**Symptom.** Under 32 concurrent deletes of 4 MB, a node with a disk of 256 MiB exits with `ENOSPC` in a table write.
 
-**Cause.** Not traced: three more runs of the same logic, with a log of each disk check, ended no node.
+**Trigger.** Only that disk is full. The groups then have no limit on their locks, which exceed its whole reserve of 64 MiB. Five runs with three full disks ended no node.
 
-**Attempt.** Merges of rows ran down to 4 MiB of free space, whatever the write buffers held. They leave that much too (`TestRowMergesLeaveSpaceForTheNextFlush`).
-The node also [notices a burst sooner](burst-passes-idle-disk-check.md). Neither is shown to remove the exit.
+| Cause | State | Test |
+|---|---|---|
+| An exhausted follower installed states with about 10 MB of locks each, probably because stalled commits ended its suspension | Fixed: it refuses a state above 256 KiB unless three copies fit | `TestExhaustedVoterInstallsNoStateThatWouldFillItsDisk` fails without the fix |
+| A merge copied a checkpoint of 15 MB with 14 MB free | Fixed: a merge discards an output that would not fit, and pauses | `TestMergeOfALargeCheckpointWaitsForSpace` fails without the fix |
+| A follower that is full but not exhausted gets 20 to 30 MB of entries before its leaders suspend it | Open | `TestFlushSurvivesATransientLackOfSpace` is the expected failure. It injects the error, so it shows only the exit |
 
-**Left to try.** A flush or a merge that gets `ENOSPC` could discard its output and wait for space. `TestFlushSurvivesATransientLackOfSpace` is the expected failure. It injects the error, so it shows the exit, but not what fills the disk.
+| Free space before the deletes | Runs with an exit, without the first fix | With both fixes |
+|---|---|---|
+| 45 MiB of 256 MiB | 4 of 4 | 0 of 5 |
+| 75 MiB of 256 MiB | 4 of 4 | 2 of 2 |
+| 200 or 280 MiB of 2 GiB, with memtables of 64 MiB | Not run | 0 of 2, with at least 101 MiB free in each second's sample |
+
+**Failed attempts.** Merges of rows leave space for the write buffers (`TestRowMergesLeaveSpaceForTheNextFlush`), and the node [notices a burst sooner](burst-passes-idle-disk-check.md). Neither removed the exit.
+
+A follower that dropped large appends for up to a second, while three times its unflushed bytes did not fit, still exited in 4 of 5 runs with 60 to 90 MiB free. That was undone.
+24 MB arrived between two disk checks, and each later checkpoint writes the held locks again. Dropping appends without a time limit could stop a group, because uncommitted entries stay unflushed.
+
+**Left to try.** A leader could suspend a follower as soon as the group's locks exceed that follower's reported limit. A flush that waits for space would not suffice, because freeing a replaced checkpoint takes space too.
+
+**Cost.** A group whose majority needs an exhausted voter waits if the state does not fit three times, until that disk has space or the third voter returns.

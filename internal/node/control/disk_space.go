@@ -159,6 +159,7 @@ func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpa
 	m.spacePressure, m.maxGroupLockBytes = space.computePressure(wasFull), space.computeMaxGroupLockBytes(m.registry.CountReplicas())
 	m.freeBytes.Store(space.freeBytes)
 	m.publishPressure()
+	m.loop.Store.ReportFreeBytes(space.freeBytes)
 	m.loop.Store.SetSpaceUrgent(m.spacePressure != wire.PressureNone)
 	if isFull := m.spacePressure.IsDiskFull(); isFull && !wasFull {
 		m.loop.Logger.Error("the disk is nearly full; puts and adds need both other replicas",

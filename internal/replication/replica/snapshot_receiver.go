@@ -68,6 +68,11 @@ func (r *Replica) handleSnapshotOffer(offer *wire.SnapshotChunk) {
 
 func (r *Replica) handleStateChunk(chunk *wire.SnapshotChunk) {
 	s := &r.receiver
+	if r.exceedsFreeSpace(len(s.encodedState) + len(chunk.Data)) {
+		s.encodedState = nil
+		s.stateFetch.endStream(false)
+		return
+	}
 	r.host.pauseRows()
 	if s.encodedState = append(s.encodedState, chunk.Data...); chunk.Type != wire.ChunkLastState {
 		s.stateFetch.requestNextChunk()

@@ -139,6 +139,11 @@ func (r *Replica) lacksSpaceForState() bool {
 	return !r.membership.hasVote(r.id) && r.getStoragePressure(r.id).IsDiskFull()
 }
 
+// exceedsFreeSpace reports that the held locks of a state with stateBytes could fill the disk, which would end the node.
+func (r *Replica) exceedsFreeSpace(stateBytes int) bool {
+	return stateBytes > maxCatchUpWindowBytes && !r.host.config.Store.HasSpaceForCheckpoint(stateBytes)
+}
+
 // lacksSpaceForRows reports that the replica must keep its row gaps for now.
 func (r *Replica) lacksSpaceForRows() bool {
 	return r.lacksSpaceForState() || r.getStoragePressure(r.id).ShouldSuspendAppends()

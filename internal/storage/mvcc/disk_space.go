@@ -14,6 +14,9 @@ const maxWorkingBuffers = minRunsPerTier * 3 / 2
 // freeBytesPerTableByte leaves room for a flush beside a merge.
 const freeBytesPerTableByte = 8
 
+// checkpointCopyCount covers a checkpoint, its successor, and the output of the merge that frees the first.
+const checkpointCopyCount = 3
+
 // minFittedTableBytes keeps the parity of a table below a tenth of it.
 const minFittedTableBytes = 512 << 10
 
@@ -43,6 +46,17 @@ func (s *Store) CountBufferedBytes() uint64 {
 	return buffers.Active.GetUsedBytes() + buffers.Sealed.GetUsedBytes()
 }
 
+// ReportFreeBytes takes a periodic measurement of the disk.
+func (s *Store) ReportFreeBytes(freeBytes uint64) {
+	s.maxFlushedBytes.Store(max(s.counters.flushedBytes.Load()+freeBytes, 1))
+}
+
+// HasSpaceForCheckpoint reports whether metadata of byteCount fits the disk beside all earlier writes. It only loads atomics.
+func (s *Store) HasSpaceForCheckpoint(byteCount int) bool {
+	maxBytes := s.maxFlushedBytes.Load()
+	return maxBytes == 0 || s.CountBufferedBytes()+s.counters.flushedBytes.Load()+checkpointCopyCount*uint64(byteCount)+minMergeFreeBytes <= maxBytes
+}
+
 // HasUnflushedClears reports whether a flush would let merges free the rows that ClearSpans has removed.
 func (s *Store) HasUnflushedClears() bool {
 	return !s.hasLostRows && s.buffers.Load().Active.HasClearedSpans()
@@ -69,6 +83,12 @@ func (s *Store) limitTableBytes() int {
 func (s *Store) lacksSpaceForRowMerges() bool {
 	usage, err := s.ReadDiskUsage()
 	return err == nil && usage.AvailBytes < min(minMergeFreeBytes, usage.TotalBytes/minMergeFreeDivisor)+s.CountBufferedBytes()
+}
+
+// lacksSpaceForOutput reports that byteCount more of a merge's output could take the space of the next flush.
+// One checkpoint with many locks can exceed limitTableBytes.
+func (s *Store) lacksSpaceForOutput(byteCount int) bool {
+	return s.readFreeBytes() < uint64(byteCount+tablefs.PieceBytes)+s.CountBufferedBytes()
 }
 
 // fitTablesToDisk keeps the tables that a merge has partly passed, one of each sorted run, within an eighth of the disk.

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 // freeBytesFS reports a constant free space.
@@ -150,4 +152,31 @@ func TestFlushSurvivesATransientLackOfSpace(t *testing.T) {
 	session.Commit()
 	isFull.Store(true)
 	testcheck.ExpectFailure(t, "Large deletes can end a node with a small full disk", store.Flush())
+}
+
+func TestMergeOfALargeCheckpointWaitsForSpace(t *testing.T) {
+	const valueBytes = 2 << 20
+	fs := &freeBytesFS{vfs.NewMem(), valueBytes / 2}
+	store, session := openManualStore(t, fs, maxTableBytes)
+	store.SetSpaceUrgent(true)
+	for seed := range 2 {
+		session.PutMetadata([]byte("checkpoint/1"), []byte("small"))
+		session.PutMetadata([]byte("checkpoint/2"), []byte(testcheck.MakeRandomText(seed, valueBytes)))
+		session.Commit()
+		requireNoError(t, store.Flush())
+	}
+	if store.mergeWhileDue(); store.GetStatistics().CompactedBytes > fs.freeBytes {
+		t.Fatalf("merged_bytes=%d exceeds free_bytes=%d", store.GetStatistics().CompactedBytes, fs.freeBytes)
+	}
+	names, err := fs.List(store.options.Directory)
+	requireNoError(t, err)
+	requireEqual(t, "has_staged_table", slices.ContainsFunc(names, tablefs.IsStagedName), false)
+
+	fs.freeBytes = 2 * valueBytes
+	if store.mergeWhileDue(); store.CountTableBytes() > valueBytes*3/2 {
+		t.Fatalf("table_bytes=%d for value_bytes=%d", store.CountTableBytes(), valueBytes)
+	}
+	value, _, err := store.GetMetadata([]byte("checkpoint/2"))
+	requireNoError(t, err)
+	requireEqual(t, "is_latest", string(value) == testcheck.MakeRandomText(1, valueBytes), true)
 }

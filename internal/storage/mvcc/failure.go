@@ -15,7 +15,7 @@ var ErrCorrupt = rowcodec.ErrCorrupt
 type StorageError = tablefs.StorageError
 
 // errCanceled ends background work without failing the store.
-var errCanceled = errors.New("the store is closed, or the plan of a merge was revoked")
+var errCanceled = errors.New("the store is closed, or a merge lacks space or its plan was revoked")
 
 // WatchFailure calls onFailure on a new goroutine if the store fails before Close.
 func (s *Store) WatchFailure(onFailure func(error)) {

@@ -65,7 +65,7 @@ func (s *Store) sealActiveBuffer() {
 
 // ingestFlush first waits until merges have bounded the tables that one read consults.
 func (s *Store) ingestFlush(buffer *writebuffer.Buffer, tables []stagedTable) error {
-	for s.latch.GetError() == nil && !s.background.isStopped() && s.getMergeBacklog() >= 1 && !s.lacksSpaceForRowMerges() {
+	for s.latch.GetError() == nil && !s.background.isStopped() && s.getMergeBacklog() >= 1 && !s.lacksSpaceForRowMerges() && !s.merger.isOutOfSpace.Load() {
 		time.Sleep(mergePollInterval)
 	}
 	s.ingestion.lockForFlush(buffer.GetView())

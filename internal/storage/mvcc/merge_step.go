@@ -187,7 +187,10 @@ func (m *mergeStep) countReadBytes(byteCount int) error {
 		return nil
 	}
 	if m.isSpaceUrgent.Load() {
-		m.tableBytes = m.limitTableBytes()
+		if m.tableBytes = m.limitTableBytes(); m.lacksSpaceForOutput(m.unpacedBytes) {
+			m.merger.isOutOfSpace.Store(true)
+			return errCanceled
+		}
 	}
 	m.waitForMergeRead(int(float64(m.unpacedBytes) / m.compressionRatio))
 	if m.unpacedBytes = 0; m.latch.GetContext().Err() != nil {

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,8 @@ const (
 type merger struct {
 	// deletionMutex covers the last check of a plan and the ingestion that drops deletions under it.
 	deletionMutex sync.Mutex
+	// isOutOfSpace is set if the latest merge discarded an output that would not fit the disk.
+	isOutOfSpace atomic.Bool
 
 	// mutex serializes merges and guards the fields below.
 	mutex sync.Mutex
@@ -74,6 +77,7 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 		return false, nil
 	}
 	source := m.selectSource(rates)
+	m.isOutOfSpace.Store(false)
 	var byteCount int
 	if source == garbageSource {
 		byteCount, err = s.mergeGarbage(layout, garbage)
@@ -85,7 +89,7 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 		m.credits[index] += float64(byteCount+ingestionCostBytes) * rate / totalRate
 	}
 	m.credits[source] -= float64(byteCount + ingestionCostBytes)
-	return true, err
+	return !m.isOutOfSpace.Load(), err
 }
 
 func (s *Store) listMergeRates(layout *tableLayout) (rates [sourceCount]float64, totalRate float64) {

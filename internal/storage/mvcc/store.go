@@ -59,6 +59,9 @@ type Store struct {
 	// clearCount counts the calls of ClearSpans and InterruptCollection.
 	clearCount atomic.Uint64
 
+	// maxFlushedBytes is the value of counters.flushedBytes that would fill the disk, or zero before ReportFreeBytes.
+	maxFlushedBytes atomic.Uint64
+
 	hasLostRows bool
 	isScrubbing atomic.Bool
 	// parityDeadline is nil until Close.

@@ -203,3 +203,19 @@ func TestDeleteCommitsOnCriticalDisks(t *testing.T) {
 	}
 	testcheck.ExpectFailure(t, "Deletes are refused on critical disks", violation)
 }
+
+func TestExhaustedVoterInstallsNoStateThatWouldFillItsDisk(t *testing.T) {
+	const freeBytes = 5 << 20
+	s := startScript(t)
+	_, exhausted, other := s.getInitialMembers(bob)
+	s.setFreeDiskBytes(freeBytes, exhausted)
+	lastIndex := s.inspectReplica(bob, exhausted).LastIndex
+	writer := s.beginTransaction(s.coordinator, bob).submitWrites(makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10))...)
+	s.runFor(quietPeriod)
+	crashHosts(other)
+	s.runFor(time.Second)
+	requireEqual(s, "last_index", s.inspectReplica(bob, exhausted).LastIndex, lastIndex)
+
+	s.setFreeDiskBytes(0, exhausted)
+	writer.submitCommit().requireCommit()
+}
