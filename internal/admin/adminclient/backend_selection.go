@@ -2,14 +2,10 @@ package adminclient
 
 import (
 	"context"
-	"net"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/network/tcpdial"
 )
 
 const (
@@ -46,9 +42,7 @@ func (p *Pool) SelectBackend(ctx context.Context, endpoints []string) {
 
 // probeBackend opens a new connection, which becomes that of endpoint if its node describes a cluster.
 func (p *Pool) probeBackend(ctx context.Context, endpoint string, addressIndex int) error {
-	connection, err := p.createConnection(endpoint, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		return tcpdial.DialFromIndex(ctx, &net.Dialer{Resolver: p.resolver}, address, addressIndex)
-	}))
+	connection, err := p.createConnection(endpoint, addressIndex)
 	if err != nil {
 		return err
 	}

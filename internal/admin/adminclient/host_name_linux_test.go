@@ -2,8 +2,6 @@ package adminclient
 
 import (
 	"net"
-	"os"
-	"os/exec"
 	"syscall"
 	"testing"
 	"time"
@@ -37,18 +35,9 @@ func fillBacklog(t *testing.T, listener net.Listener) {
 }
 
 func TestCallReachesANodeWhoseFirstAddressDropsPackets(t *testing.T) {
-	const host, subprocessVariable = "nodes.test.", "PARAKV_TEST_REPLACES_RESOLVER"
-	// gRPC's dialer uses net.DefaultResolver, which the goroutines of other tests may still read.
-	if os.Getenv(subprocessVariable) == "" {
-		command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-		command.Env = append(os.Environ(), subprocessVariable+"=1")
-		output, err := command.CombinedOutput()
-		t.Logf("%s", output)
-		testcheck.RequireNoError(t, err)
-		return
-	}
-	net.DefaultResolver = nettest.NewResolver()
-	ips, err := net.DefaultResolver.LookupHost(t.Context(), host)
+	const host = "nodes.test."
+	pool := Pool{resolver: nettest.NewResolver()}
+	ips, err := pool.resolver.LookupHost(t.Context(), host)
 	testcheck.RequireNoError(t, err)
 	listeners := map[string]net.Listener{"127.0.0.1": nettest.OpenListener(t, "127.0.0.1:0")}
 	_, port, _ := net.SplitHostPort(listeners["127.0.0.1"].Addr().String())
@@ -58,7 +47,6 @@ func TestCallReachesANodeWhoseFirstAddressDropsPackets(t *testing.T) {
 	healthv1.RegisterHealthServer(server, health.NewServer())
 	go func() { _ = server.Serve(listeners[ips[1]]) }()
 	defer server.Stop()
-	var pool Pool
 	defer pool.Close()
-	testcheck.ExpectFailure(t, "Commands miss a node whose first IP address drops packets", pool.CheckHealth(t.Context(), []string{net.JoinHostPort(host, port)}))
+	testcheck.RequireNoError(t, pool.CheckHealth(t.Context(), []string{net.JoinHostPort(host, port)}))
 }

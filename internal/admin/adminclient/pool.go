@@ -1,6 +1,7 @@
 package adminclient
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/network/tcpdial"
 )
 
 // callTimeout bounds a status call, because a paused node accepts connections
@@ -84,15 +86,18 @@ func (p *Pool) GetConnection(address string) (*grpc.ClientConn, error) {
 	if connection, found := p.connections[address]; found {
 		return connection, nil
 	}
-	connection, err := p.createConnection(address)
+	connection, err := p.createConnection(address, 0)
 	if err == nil {
 		p.storeConnection(address, connection)
 	}
 	return connection, err
 }
 
-func (p *Pool) createConnection(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	options = append(certs.NewDialOptions(p.getTLSConfig, p.Credentials), options...)
+// createConnection passes addressIndex to tcpdial.DialFromIndex.
+func (p *Pool) createConnection(address string, addressIndex int) (*grpc.ClientConn, error) {
+	options := append(certs.NewDialOptions(p.getTLSConfig, p.Credentials), grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return tcpdial.DialFromIndex(ctx, &net.Dialer{Resolver: p.resolver}, address, addressIndex)
+	}))
 	connection, err := grpc.NewClient("passthrough:///"+address,
 		append(options, grpc.WithChainUnaryInterceptor(p.attachClusterID),
 			grpc.WithConnectParams(connectParameters), grpc.WithKeepaliveParams(keepaliveParameters), grpc.WithNoProxy())...)
