@@ -95,10 +95,7 @@ func (s *Server) acquireResources() error {
 	if err := s.dataDirectory.checkMembership(); err != nil {
 		return err
 	}
-	if err := s.runWithUnreadableFiles(context.Background(), func() (err error) {
-		s.isUnverifiedCopy, err = s.dataDirectory.checkInventory()
-		return err
-	}); err != nil {
+	if s.isUnverifiedCopy, err = s.dataDirectory.checkInventory(); err != nil {
 		return err
 	}
 	if s.listener, err = net.ListenTCP("tcp", address); err != nil {

@@ -21,7 +21,7 @@ const minTransientCorruptionInterval = time.Hour
 func (s *Server) runStoreWithRepairs(ctx context.Context) error {
 	var transientAt, unreadableAt time.Time
 	for ctx.Err() == nil {
-		cause := s.runWithUnreadableFiles(ctx, func() error { return s.runStore(ctx) })
+		cause := s.runStore(ctx)
 		isUnreadable := mvcc.FindUnreadableTable(cause) != ""
 		if (!errors.Is(cause, mvcc.ErrCorrupt) && !isUnreadable) || s.isUnverifiedCopy {
 			return cause

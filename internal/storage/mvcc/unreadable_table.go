@@ -35,34 +35,47 @@ func FindUnreadableTable(cause error) string {
 }
 
 // RetryUnreadableTable returns no error once the table at path, of a closed store, is intact. The error matches
-// ErrCorrupt only if the disk has stored and read other data before each failed attempt. An outage of shared
-// storage would otherwise make all nodes give up their rows.
+// ErrCorrupt only if the same page failed in each attempt, after the disk had stored and read other data. An outage
+// or random errors of shared storage would otherwise make all nodes give up their rows.
 func RetryUnreadableTable(ctx context.Context, options Options, path string) (isRepaired bool, err error) {
 	options = options.applyDefaults()
-	err = retryOnWorkingDisk(ctx, options, path, func() error {
-		isRewritten, err := newRepairer(options).RepairTable(path)
-		if isRewritten {
-			isRepaired, err = true, syscall.EIO // Only the next attempt shows whether rewritten sectors are readable.
-		}
-		return err
-	})
-	return isRepaired && err == nil, err
-}
-
-// retryOnWorkingDisk calls read until the file at path is no longer unreadable.
-func retryOnWorkingDisk(ctx context.Context, options Options, path string, read func() error) error {
-	for range unreadableAttemptCount {
+	pageOffset, isPersistent := int64(0), false
+	for attempt := range unreadableAttemptCount {
 		if timers.SleepFor(ctx, unreadableRetryInterval) != nil {
-			return context.Canceled
+			return false, context.Canceled
 		}
 		if err := cmp.Or(probeDisk(options), probeOtherTables(options, path)); err != nil {
-			return fmt.Errorf("path=%s is unreadable, and so is its disk: %w", path, err)
+			return false, fmt.Errorf("table path=%s is unreadable, and so is its disk: %w", path, err)
 		}
-		if err := read(); !tablefs.IsUnreadable(err) {
-			return err
+		// Only the next attempt shows whether rewritten sectors are readable.
+		if isRewritten, err := newRepairer(options).RepairTable(path); isRewritten {
+			isRepaired = true
+		} else if !tablefs.IsUnreadable(err) {
+			return isRepaired && err == nil, err
+		}
+		if attempt == 0 {
+			pageOffset, isPersistent = findUnreadablePage(options.FS, path)
+		}
+		isPersistent = isPersistent && tablefs.IsUnreadable(readUncachedPage(options.FS, path, pageOffset))
+	}
+	if !isPersistent {
+		return false, fmt.Errorf("reads of table path=%s failed at varying offsets in attempt_count=%d: %w", path, unreadableAttemptCount, syscall.EIO)
+	}
+	return false, fmt.Errorf("%w: table path=%s was unreadable at offset=%d in attempt_count=%d", ErrCorrupt, path, pageOffset, unreadableAttemptCount)
+}
+
+// findUnreadablePage returns the lowest such page, which is at offset 0 if the file cannot be opened.
+func findUnreadablePage(fs vfs.FS, path string) (offset int64, isFound bool) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return 0, tablefs.IsUnreadable(err)
+	}
+	defer file.Close()
+	for page := make([]byte, probeBytes); ; offset += probeBytes {
+		if _, err := file.ReadAt(page, offset); err != nil {
+			return offset, tablefs.IsUnreadable(err)
 		}
 	}
-	return fmt.Errorf("%w: path=%s was unreadable in attempt_count=%d", ErrCorrupt, path, unreadableAttemptCount)
 }
 
 func probeDisk(options Options) error {
@@ -72,7 +85,7 @@ func probeDisk(options Options) error {
 		return err
 	}
 	_, err = file.Write(make([]byte, probeBytes))
-	return errors.Join(err, file.Sync(), file.Close(), readUncached(options.FS, path, probeBytes), options.FS.Remove(path))
+	return errors.Join(err, file.Sync(), file.Close(), readUncachedPage(options.FS, path, 0), options.FS.Remove(path))
 }
 
 // probeOtherTables fails if most of the oldest tables other than excludedPath are unreadable.
@@ -89,7 +102,7 @@ func probeOtherTables(options Options, excludedPath string) error {
 	names = names[:min(len(names), maxProbedTableCount)]
 	var failures []error
 	for _, name := range names {
-		if err := readUncached(options.FS, options.FS.PathJoin(options.Directory, name), probeBytes); err != nil {
+		if err := readUncachedPage(options.FS, options.FS.PathJoin(options.Directory, name), 0); err != nil {
 			failures = append(failures, err)
 		}
 	}
@@ -99,14 +112,14 @@ func probeOtherTables(options Options, excludedPath string) error {
 	return nil
 }
 
-// readUncached reads up to maxBytes of the file at path from its disk.
-func readUncached(fs vfs.FS, path string, maxBytes int64) error {
+// readUncachedPage reads up to probeBytes of the file at path from its disk.
+func readUncachedPage(fs vfs.FS, path string, offset int64) error {
 	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}
 	if err = pagecache.EvictFile(file); err == nil {
-		_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, maxBytes))
+		_, err = io.Copy(io.Discard, io.NewSectionReader(file, offset, probeBytes))
 	}
 	return errors.Join(err, file.Close())
 }

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -47,4 +48,21 @@ func TestOutageFromAnyReadIsNoCorruption(t *testing.T) {
 			return
 		}
 	}
+}
+
+func TestRandomReadErrorsAreNoCorruption(t *testing.T) {
+	const failingBytes = 40 << 10
+	files := createAlignedTables(t, 100)
+	synctest.Test(t, func(t *testing.T) {
+		// Each attempt finds more unreadable pages than the parity corrects, but others than the previous one.
+		files.options.FS = &readHookFS{files.fs, files.newerPath, func(start, end int64) error {
+			if offset := time.Now().Unix() % 2 * failingBytes; max(start, offset) < min(end, offset+failingBytes) {
+				return syscall.EIO
+			}
+			return nil
+		}}
+		if _, err := RetryUnreadableTable(t.Context(), files.options, files.newerPath); !errors.Is(err, syscall.EIO) || errors.Is(err, ErrCorrupt) {
+			t.Errorf("error=%v, expected EIO without ErrCorrupt", err)
+		}
+	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -30,9 +29,6 @@ const (
 
 // ErrIncompleteCopy marks a copy of a log whose files are from different times.
 var ErrIncompleteCopy = errors.New("the log is an incomplete copy")
-
-// GetEndMarkerPath returns the marker of the log in logDirectory. Open accepts a log without one.
-func GetEndMarkerPath(logDirectory string) string { return filepath.Join(logDirectory, endMarkerName) }
 
 type endMarkerEntry struct {
 	markerFileID uint64
