@@ -18,8 +18,15 @@ func TestLargeRequestKeepsNoTransactionOnASilentNode(t *testing.T) {
 	connection.largeSentBytes = 8 << 20
 	connection.mutex.Unlock()
 	cluster.nodes[0].silent.Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*db.config.SilenceTimeout)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	// The timeout is twice SilenceTimeout. As in monitorSilence, a stall of this process counts as one tick.
+	go func() {
+		defer cancel()
+		for range 2 * silenceTickCount {
+			_ = waitForTick(ctx, db.config.SilenceTimeout/silenceTickCount)
+		}
+	}()
 	_, err := db.RunTransaction(ctx, func(txn *Transaction) error { return dropValue(txn.Get(ctx, keyA)) })
 	testcheck.RequireNoError(t, err)
 }

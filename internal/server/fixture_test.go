@@ -184,11 +184,15 @@ func waitForLocks(t *testing.T, cluster *servertest.Cluster, expected bool) {
 	defer pool.Close()
 	waitUntil(t, func() error {
 		var lockCount uint64
+		var leasedGroupCount, groupCount uint32
 		for _, nodeStatus := range pool.GetStatuses(t.Context(), cluster.Endpoints) {
 			lockCount += nodeStatus.GetLockCount()
+			leasedGroupCount += nodeStatus.GetLeasedGroupCount()
+			groupCount = max(groupCount, nodeStatus.GetReplicaCount(), 1)
 		}
-		if (lockCount > 0) != expected {
-			return fmt.Errorf("lock_count=%d", lockCount)
+		// No node reports the locks of a group without a leaseholder.
+		if (lockCount > 0) != expected || (!expected && leasedGroupCount < groupCount) {
+			return fmt.Errorf("lock_count=%d with leased_group_count=%d of %d", lockCount, leasedGroupCount, groupCount)
 		}
 		return nil
 	})

@@ -112,7 +112,9 @@ func checkShedResponses(t *testing.T) error {
 	}
 	countShedRequests := func() (count uint64) {
 		for _, endpoint := range sharedCluster.Endpoints {
-			count += connectNode(t, endpoint).waitForStatus((*parakvv1.GetNodeStatusResponse).GetInitialized).EventCounts["request_shed"]
+			observed := connectNode(t, endpoint)
+			count += observed.waitForStatus((*parakvv1.GetNodeStatusResponse).GetInitialized).EventCounts["request_shed"]
+			observed.connection.Close()
 		}
 		return count
 	}
