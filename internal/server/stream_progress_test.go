@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"context"
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -18,9 +20,42 @@ func runOnBothStreams(t *testing.T, test func(t *testing.T, stream parakvv1.KeyV
 	t.Run("direct", func(t *testing.T) { test(t, openDirectStream(t, sharedCluster.Endpoints[0])) })
 }
 
+// retryOnBothStreams repeats attempt on each kind of stream until it returns nil. Each
+// attempt uses the next node, because a node can count as slow for longer than conditionTimeout.
+func retryOnBothStreams(t *testing.T, attempt func(*testing.T, testNode, parakvv1.KeyValue_MultiplexClient) error) {
+	for _, name := range []string{"Multiplex", "direct"} {
+		t.Run(name, func(t *testing.T) {
+			attemptCount := 0
+			waitUntil(t, func() (err error) {
+				defer func() { t.Logf("attempt %d has error=%v", attemptCount, err) }()
+				endpoint := sharedCluster.Endpoints[attemptCount%len(sharedCluster.Endpoints)]
+				attemptCount++
+				node := connectNode(t, endpoint)
+				defer node.connection.Close()
+				if name == "direct" {
+					stream := openDirectStream(t, endpoint)
+					defer stream.socket.Close()
+					return attempt(t, node, stream)
+				}
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				return attempt(t, node, node.openMultiplex(ctx))
+			})
+		})
+	}
+}
+
+// checkRecoveryAbort returns an error if commit failed as it does when its coordinator is slow and others wait for its locks.
+func checkRecoveryAbort(commit *parakvv1.Response) error {
+	if strings.Contains(commit.GetError().GetMessage(), "aborted by recovery") {
+		return fmt.Errorf("the lock holder's commit has error=%v", commit.GetError())
+	}
+	return nil
+}
+
 func TestStreamReadsTheCommitThatItsOtherRequestsWaitFor(t *testing.T) {
-	runOnBothStreams(t, func(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) {
-		node, key := connectSharedNode(t), newKeyFactory()
+	retryOnBothStreams(t, func(t *testing.T, node testNode, stream parakvv1.KeyValue_MultiplexClient) error {
+		key := newKeyFactory()
 		waitForLocks(t, sharedCluster, false)
 		id := node.createTransactionID(key("a"))
 		sendRequests(t, stream, makeStepRequest(id, makeLongBegin(), makeWriteStep(makePut(key("a"), "locked"))))
@@ -38,15 +73,20 @@ func TestStreamReadsTheCommitThatItsOtherRequestsWaitFor(t *testing.T) {
 			request.RequestId, request.TimeoutMicroseconds = uint64(index), uint64(parakvv1.MaxTimeout.Microseconds())
 			requireNoError(t, stream.Send(&parakvv1.RequestFrame{Requests: []*parakvv1.Request{request}}))
 		}
-		if response := receiveResponses(t, stream, batchCount+1)[batchCount]; response.GetStep().GetCommit() == nil {
+		response := receiveResponses(t, stream, batchCount+1)[batchCount]
+		if err := checkRecoveryAbort(response); err != nil {
+			return err
+		}
+		if response.GetStep().GetCommit() == nil {
 			t.Fatalf("the lock holder has response=%v, expected a commit", response)
 		}
+		return nil
 	})
 }
 
 func TestMissingHeartbeatsRollBackOnlyTheTransactionsThatAnnouncedThem(t *testing.T) {
-	runOnBothStreams(t, func(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) {
-		node, key := connectSharedNode(t), newKeyFactory()
+	retryOnBothStreams(t, func(t *testing.T, node testNode, stream parakvv1.KeyValue_MultiplexClient) error {
+		key := newKeyFactory()
 		silentID, plainID, begin := node.createTransactionID(key("a")), node.createTransactionID(key("b")), makeLongBegin()
 		begin.SendsHeartbeats = true
 		waitForLocks(t, sharedCluster, false)
@@ -57,15 +97,18 @@ func TestMissingHeartbeatsRollBackOnlyTheTransactionsThatAnnouncedThem(t *testin
 		waitingStep := makeGetStep(key("b"))
 		waitingStep.Operations = []*parakvv1.Operation{makePut(key("a"), "silent")}
 		sendRequests(t, stream, makeStepRequest(silentID, begin, waitingStep))
-		if failure := receiveResponses(t, stream, 1)[0].GetError(); failure.GetReason() != parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || !strings.Contains(failure.Message, "no heartbeat") {
+		failure := receiveResponses(t, stream, 1)[0].GetError()
+		sendRequests(t, stream, makeStepRequest(plainID, nil, makeCommitStep()))
+		if err := checkRecoveryAbort(receiveResponses(t, stream, 1)[0]); err != nil {
+			return err
+		}
+		if failure.GetReason() != parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || !strings.Contains(failure.Message, "no heartbeat") {
 			t.Fatalf("failure=%v, expected UNAVAILABLE for the missing heartbeats", failure)
 		}
-
-		sendRequests(t, stream, makeStepRequest(plainID, nil, makeCommitStep()))
-		receiveResponses(t, stream, 1)
 		waitForLocks(t, sharedCluster, false)
 		node.requireValue(key("a"), "")
 		node.requireValue(key("b"), "plain")
+		return nil
 	})
 }
 

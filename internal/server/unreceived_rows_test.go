@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -98,28 +97,15 @@ func countLocksAndRecoveryAborts(t *testing.T) (lockCount, abortCount uint64) {
 }
 
 func TestUnreadInputKeepsNoTransactionOfASilentClientOpen(t *testing.T) {
-	t.Run("Multiplex", func(t *testing.T) {
-		waitUntil(t, func() error {
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			return checkSilenceBehindUnreadInput(t, connectSharedNode(t).openMultiplex(ctx))
-		})
-	})
-	t.Run("direct", func(t *testing.T) {
-		waitUntil(t, func() error {
-			stream := openDirectStream(t, sharedCluster.Endpoints[0])
-			defer stream.socket.Close()
-			return checkSilenceBehindUnreadInput(t, stream)
-		})
-	})
+	retryOnBothStreams(t, checkSilenceBehindUnreadInput)
 }
 
 // checkSilenceBehindUnreadInput returns an error if the lock disappeared for another reason than
 // the client's silence. Nodes that lack CPU time start recoveries and transfer leases.
-func checkSilenceBehindUnreadInput(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) error {
+func checkSilenceBehindUnreadInput(t *testing.T, node testNode, stream parakvv1.KeyValue_MultiplexClient) error {
 	// The responses exceed the 16 MiB at which the node stops reading, plus the buffers of the transport.
 	const largeReadCount = 48
-	node, key, largeValue := connectSharedNode(t), newKeyFactory(), strings.Repeat("v", parakvv1.MaxValueBytes)
+	key, largeValue := newKeyFactory(), strings.Repeat("v", parakvv1.MaxValueBytes)
 	node.commitPuts(makePut(key("large"), largeValue))
 	waitForLocks(t, sharedCluster, false)
 	begin := makeLongBegin()
