@@ -15,3 +15,4 @@ The Go client passes the latest priority instead of the first. For programs that
 The finder's script passes no priority, and commits in its tenth attempt.
 
 **Cost.** Those retries do not pipeline their writes. A retry with neither the priority nor an earlier connection is indistinguishable from a new client, and still aborts.
+The last case of `TestSilentClientCommitsItsRetryOnAnotherNode` shows that as an expected failure.
