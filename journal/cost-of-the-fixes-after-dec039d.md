@@ -23,6 +23,23 @@ therefore comparable, and no p99 shows a difference.
 A fresh read takes 2 to 3 ms longer, which is the round trip in which a follower confirms the lease. No commit was ambiguous. The peak was not measured.
 The journal file of each bug has its cost in availability.
 
+## With the later fixes
+
+The same commands, and `--rate 0 --warmup 5s --duration 15s` for the peak. The cores waited for the host for 497, 325 and 229 s in the runs of dec039d, and for 464, 323 and 257 s in those of ae89a4d.
+
+| Figure | dec039d | ae89a4d |
+|---|---|---|
+| Failed transfers | 194,068, 0, 0 | 0, 0, 0 |
+| Transfer p50, ms | 1,189, 11.1, 10.5 | 329, 6.9, 11.6 |
+| Transfer p99, ms | 5,001, 85, 78 | 1,513, 140, 85 |
+| Read p50, ms | 1,370, 7.6, 7.2 | 323, 7.5, 9.2 |
+| With one fee account: failed transfers | 0, 0, 0 | 0, 0, 0 |
+| Transfer p50, ms | 39, 10.6, 9.5 | 24, 13.2, 6.9 |
+| Transfer p99, ms | 516, 28, 90 | 1,313, 95, 111 |
+| Peak, transfers/s | 96,455, 69,210, 100,636 | 98,552, 78,577, 81,271 |
+
+No commit was ambiguous. The median peak is 16% lower, and the p99 is higher in five of six pairs. The runs of one commit differ by more than that, so the size of the cost is not established.
+
 ## Earlier runs on one machine
 
 The runs in docs/benchmarks.md replace these.
