@@ -46,6 +46,8 @@ type SnapshotChunk struct {
 	LoopDelay time.Duration
 	// AppliedIndex is the entry as of which a stream of rows was read.
 	AppliedIndex uint64
+	// ExporterID identifies the view of the store from which a stream's rows are read.
+	ExporterID uint64
 	// GainID is the latest handover by which the group gained keys.
 	GainID kv.HandoverID
 	// TermBoundaries, in an offer, has the committed entries on both sides of the latest term changes.
@@ -66,6 +68,7 @@ func (m *SnapshotChunk) Code(c *codec.Codec) {
 	codec.Int(c, &m.ReadDuration)
 	codec.Int(c, &m.LoopDelay)
 	codec.Uint(c, &m.AppliedIndex)
+	codec.Uint(c, &m.ExporterID)
 	codec.Uint(c, &m.GainID)
 	codec.Slice(c, &m.TermBoundaries, (*EntryID).Code)
 }

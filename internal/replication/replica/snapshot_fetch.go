@@ -46,6 +46,8 @@ type snapshotFetch struct {
 	// sourceDelay is the loop delay in the latest chunk.
 	sourceDelay   time.Duration
 	receivedBytes int
+	// exporterID is that of the first accepted chunk of rows, or zero.
+	exporterID uint64
 }
 
 func (r *Replica) startFetch(request wire.SnapshotRequest, rows *wire.RowRequest) *snapshotFetch {
@@ -148,6 +150,9 @@ func (f *snapshotFetch) acceptChunk(chunk *wire.SnapshotChunk) bool {
 	switch f.respondedAt = now; {
 	case chunk.Type == wire.ChunkRefused:
 		f.isEnded = true
+	case f.exporterID != 0 && chunk.ExporterID != f.exporterID:
+		// A repeated first request has restarted a stream that the sender had lost. Its chunks can end at other keys.
+		f.endStream(false)
 	case !f.isWaiting || chunk.Index != f.request.Index:
 	case chunk.Type == wire.ChunkPending:
 		f.endIfSourceIsStalled()
@@ -157,6 +162,7 @@ func (f *snapshotFetch) acceptChunk(chunk *wire.SnapshotChunk) bool {
 			f.sendRequest()
 		}
 	default:
+		f.exporterID = chunk.ExporterID
 		f.isWaiting, f.sourceDelay, f.receivedBytes = false, chunk.LoopDelay, f.receivedBytes+len(chunk.Data)
 		if roundTrip := now - f.requestedAt - chunk.ReadDuration; chunk.Attempt == f.request.Attempt && roundTrip >= 0 {
 			f.window.ObserveDelay(h.delayMeter.MeasureQueueDelay(chunk.From.Node(), roundTrip, h.context.Now), f.getTargetDelay(), f.getMaxChunkBytes())

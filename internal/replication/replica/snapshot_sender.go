@@ -213,7 +213,7 @@ func (r *Replica) startRowSender(request *wire.SnapshotRequest) *snapshotSender 
 	h.session.Commit()
 	s := &snapshotSender{
 		replica: r, exporter: h.config.Store.NewExporter(source, request.Rows.Since), startedAt: r.context.Now,
-		chunk: wire.SnapshotChunk{From: r.id, To: request.From, StreamID: request.StreamID, AppliedIndex: r.appliedIndex},
+		chunk: wire.SnapshotChunk{From: r.id, To: request.From, StreamID: request.StreamID, AppliedIndex: r.appliedIndex, ExporterID: uint64(h.context.Clock.Now())},
 	}
 	// Another loop may clear spans at any time, so this check follows the exporter's view.
 	if !r.hasAppliedKnownHandovers() {
