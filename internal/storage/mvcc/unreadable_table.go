@@ -72,8 +72,12 @@ func findUnreadablePage(fs vfs.FS, path string) (offset int64, isFound bool) {
 	}
 	defer file.Close()
 	for page := make([]byte, probeBytes); ; offset += probeBytes {
-		if _, err := file.ReadAt(page, offset); err != nil {
-			return offset, tablefs.IsUnreadable(err)
+		switch _, err := file.ReadAt(page, offset); {
+		case err == nil:
+		case !tablefs.IsUnreadable(err):
+			return 0, false
+		case readUncachedPage(fs, path, offset) != nil: // A failed readahead also fails the intact pages before a bad sector.
+			return offset, true
 		}
 	}
 }

@@ -66,3 +66,23 @@ func TestRandomReadErrorsAreNoCorruption(t *testing.T) {
 		}
 	})
 }
+
+func TestReadaheadDoesNotHidePermanentBadSectors(t *testing.T) {
+	const badStart, badEnd, readaheadBytes = 40 << 10, 80 << 10, 16 << 10
+	files := createAlignedTables(t, 100)
+	var previousEnd int64
+	files.options.FS = &readHookFS{files.fs, files.newerPath, func(start, end int64) error {
+		isSequential := start == previousEnd
+		if previousEnd = end; isSequential {
+			end += readaheadBytes
+		}
+		if max(start, badStart) < min(end, badEnd) {
+			return syscall.EIO
+		}
+		return nil
+	}}
+	synctest.Test(t, func(t *testing.T) {
+		_, err := RetryUnreadableTable(t.Context(), files.options, files.newerPath)
+		requireErrorIs(t, err, ErrCorrupt)
+	})
+}
