@@ -134,6 +134,8 @@ func (l *Leaseholder) checkCoordinators() {
 			}
 		} else if p.recheckAt = 0; len(p.prepares) == 0 {
 			unpreparedIDs = append(unpreparedIDs, p.Transaction.ID)
+		} else if p.useCount == 0 {
+			l.locks.ReleaseReservations(&p.Owner)
 		}
 	}
 	// No commit depends on a reservation, so it does not wait for a recovery, whose record may be unavailable.

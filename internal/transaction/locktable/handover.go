@@ -21,8 +21,9 @@ func (t *Table) ReleaseSpans(owner *Owner, spans kv.SpanSet) {
 	})
 	if len(owner.spanLocks) > 0 {
 		kept, lockedAt := kv.MakeSpanSet(owner.ListSpans()).RemoveSpans(spans), owner.spanLocks[0].lockedAt
+		isPrepared := slices.ContainsFunc(owner.spanLocks, func(l *spanLock) bool { return !l.isReservation })
 		t.releaseSpanLocks(owner)
-		t.AcquireSpans(owner, kept.ListSpans(), lockedAt)
+		t.addSpanLocks(owner, kept.ListSpans(), lockedAt, !isPrepared)
 	}
 	if owner.CountLocks() == 0 {
 		t.Release(owner, false)

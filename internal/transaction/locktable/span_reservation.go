@@ -26,7 +26,18 @@ func (t *Table) FindSpanReserver(owner *Owner, spans []kv.Span) *Owner {
 
 // ReserveSpans is AcquireSpans for spans that FindSpanReserver then finds.
 func (t *Table) ReserveSpans(owner *Owner, spans []kv.Span, now hlc.Timestamp) {
-	if t.AcquireSpans(owner, spans, now); len(owner.spanLocks) > 0 {
+	owner.mayHaveReservations = true
+	if t.addSpanLocks(owner, spans, now, true); len(owner.spanLocks) > 0 {
 		t.spanReservations = append(t.spanReservations, spanReservation{owner: owner, spans: kv.MakeSpanSet(spans)})
 	}
+}
+
+func (t *Table) releaseSpanReservations(owner *Owner) {
+	t.spanReservations = slices.DeleteFunc(t.spanReservations, func(r spanReservation) bool { return r.owner == owner })
+	owner.spanLocks = slices.DeleteFunc(owner.spanLocks, func(l *spanLock) bool {
+		if l.isReservation {
+			t.spans.deleteLock(l)
+		}
+		return l.isReservation
+	})
 }

@@ -16,6 +16,8 @@ type spanLock struct {
 	left, right *spanLock
 	// maxEnd is the highest End in the subtree, which is empty if any is unbounded.
 	maxEnd []byte
+	// isReservation is set if no Prepare depends on the lock.
+	isReservation bool
 }
 
 // spanTree finds the span locks on a key in logarithmic time. The zero value is empty.

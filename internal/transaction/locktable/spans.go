@@ -3,7 +3,6 @@ package locktable
 import (
 	"bytes"
 	"math"
-	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -126,14 +125,22 @@ func (t *Table) VisitCommittedKeys(span kv.Span, visit func(key []byte, first, l
 
 // AcquireSpans takes shared locks on spans, whose bytes it keeps.
 func (t *Table) AcquireSpans(owner *Owner, spans []kv.Span, now hlc.Timestamp) {
+	t.addSpanLocks(owner, spans, now, false)
+}
+
+func (t *Table) addSpanLocks(owner *Owner, spans []kv.Span, now hlc.Timestamp, isReservation bool) {
+	initialCount := len(owner.spanLocks)
 	owner.spanLocks = t.spans.appendLocks(owner.spanLocks, owner, spans, now)
+	for _, l := range owner.spanLocks[initialCount:] {
+		l.isReservation = isReservation
+	}
 }
 
 func (t *Table) releaseSpanLocks(owner *Owner) {
 	if len(owner.spanLocks) == 0 {
 		return
 	}
-	t.spanReservations = slices.DeleteFunc(t.spanReservations, func(r spanReservation) bool { return r.owner == owner })
+	t.releaseSpanReservations(owner)
 	for _, l := range owner.spanLocks {
 		t.spans.deleteLock(l)
 	}

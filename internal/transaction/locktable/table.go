@@ -65,6 +65,8 @@ type Owner struct {
 	minCommitTimestamp hlc.Timestamp
 	// isRaiseAwaited is set from TakeAwaited for a read outside a transaction until RaiseCommitTimestamp.
 	isRaiseAwaited bool
+	// mayHaveReservations is set from Reserve or ReserveSpans until ReleaseReservations.
+	mayHaveReservations bool
 }
 
 // CountLocks returns the number of locked keys and spans.
@@ -77,6 +79,8 @@ type lock struct {
 	previous, next *lock
 	mode           Mode
 	isInsertion    bool
+	// isPrepared is set by Acquire. Without it, the lock is only a reservation.
+	isPrepared bool
 	// isCommitted is set by MarkCommitted, and isAwaited once the lock has blocked a read.
 	isCommitted, isAwaited bool
 	// writeLockTimestamp is the lock timestamp of the first write with an effect, or zero. The
@@ -293,6 +297,7 @@ func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode, now hlc.Tim
 
 // Reserve takes an exclusive lock that does not block readers.
 func (t *Table) Reserve(owner *Owner, key []byte, now hlc.Timestamp) {
+	owner.mayHaveReservations = true
 	if l := t.getOrCreateLock(owner, key, ModeExclusive, now); invariants.Enabled {
 		l.state.checkHolders()
 	}
@@ -308,7 +313,7 @@ func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence command.Sequence
 	if l.writeLockTimestamp == 0 && write.Effect != kv.EffectNone {
 		l.writeLockTimestamp = lockTimestamp
 	}
-	l.sequence, l.isInsertion = sequence, write.IsInsertion()
+	l.sequence, l.isInsertion, l.isPrepared = sequence, write.IsInsertion(), true
 	if invariants.Enabled {
 		l.state.checkHolders()
 	}
@@ -330,6 +335,23 @@ func (t *Table) Release(owner *Owner, committed bool) {
 	}
 	t.releaseSpanLocks(owner)
 	owner.locks, owner.ProposedOutcome = nil, OutcomeUndecided
+	t.WakeWaiters(owner)
+}
+
+// ReleaseReservations drops the locks of owner that no Prepare has taken, and wakes its waiters.
+func (t *Table) ReleaseReservations(owner *Owner) {
+	if !owner.mayHaveReservations {
+		return
+	}
+	owner.mayHaveReservations = false
+	owner.locks = slices.DeleteFunc(owner.locks, func(l *lock) bool {
+		if l.isPrepared {
+			return false
+		}
+		t.dropLock(l)
+		return true
+	})
+	t.releaseSpanReservations(owner)
 	t.WakeWaiters(owner)
 }
 

@@ -207,3 +207,33 @@ func TestReadsOfAHotKeyAreRetriedOncePerOutcomeAndOnceEach(t *testing.T) {
 		t.Fatalf("retry_count=%d key_count=%d, expected at most %d and an empty table", retryCount, table.keys.Count(), 2*addCount)
 	}
 }
+
+func TestReleaseReservationsKeepsOnlyPreparedLocks(t *testing.T) {
+	for name, acquireLock := range map[string]func(*Table, *Owner){
+		"none": nil,
+		"shared": func(table *Table, owner *Owner) {
+			table.Acquire(owner, writeByMode[ModeShared], 1, testLockTimestamp, Balance{})
+		},
+		"write": func(table *Table, owner *Owner) {
+			table.Acquire(owner, writeByMode[ModeExclusive], 1, testLockTimestamp, Balance{})
+		},
+		"span": func(table *Table, owner *Owner) { table.AcquireSpans(owner, testSpans, testLockTimestamp) },
+	} {
+		for _, hasHandover := range []bool{false, true} {
+			table, owners := New(&Pool{}), makeOwners(2)
+			table.Reserve(owners[0], testKey, testLockTimestamp)
+			table.ReserveSpans(owners[0], testSpans, testLockTimestamp)
+			var expected *Owner
+			if acquireLock != nil {
+				acquireLock(table, owners[0])
+				expected = owners[0]
+			}
+			if hasHandover {
+				table.ReleaseSpans(owners[0], kv.MakeSpanSet([]kv.Span{{Start: []byte("kz")}}))
+			}
+			table.ReleaseReservations(owners[0])
+			requireBlocker(t, name, table.FindLockBlocker(owners[1], testKey, ModeExclusive), expected)
+			requireBlocker(t, name+" span reservation", table.FindSpanReserver(owners[1], testSpans), nil)
+		}
+	}
+}

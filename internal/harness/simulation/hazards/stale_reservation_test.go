@@ -21,3 +21,21 @@ func TestReservationOfAFailedCoordinatorEndsWithoutItsRecordGroup(t *testing.T) 
 		})
 	}
 }
+
+func TestReservationOfAFailedCoordinatorEndsBeforeItsWriteLocks(t *testing.T) {
+	const writtenKey = alice + "/written"
+	scan := &parakvv1.ScanRequest{Span: &parakvv1.Span{Start: []byte(alice), End: []byte(alice + "\x00")}, ForUpdate: true}
+	for name, step := range map[string]loadStep{"key": makeGetStep(true, alice), "span": makeScanStep(scan)} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			transaction := s.beginTransaction(s.coordinator, bob)
+			makeWriteStep(makePut(writtenKey, "1"))(transaction).awaitSuccess()
+			step(transaction).awaitSuccess()
+			crashHosts(s.coordinator)
+			crashHosts(s.getInitialMembers(bob))
+			put := s.submitBatch(s.rival, makePut(alice, "2"))
+			put.requireCommit()
+			requireBelow(s, "latency", put.Completed-put.Submitted, time.Second)
+		})
+	}
+}
