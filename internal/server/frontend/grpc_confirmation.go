@@ -12,15 +12,17 @@ import (
 )
 
 // A gRPC timeout starts on arrival, so a commit without an ID could land at any time after its caller has given up. Such a caller
-// has reset the stream, and that frame precedes the acknowledgement of any later ping. The commit therefore waits for one.
+// has reset the stream, so the commit waits for two consecutive pings. One would not suffice: gRPC's C++ core writes an
+// acknowledgement ahead of the resets that it has queued.
 
 var confirmationFrame = []byte{0, 0, 8, http2PingType, 0, 0, 0, 0, 0, 'c', 'o', 'n', 'f', 'i', 'r', 'm', 0}
 
 // confirmationState has at most one ping in transit, because HTTP/2 libraries close a connection with many.
 type confirmationState struct {
 	mutex sync.Mutex
-	// current is closed by the acknowledgement of the ping in transit, and next by that of the following one. Each is nil without a call.
-	current, next chan struct{}
+	// pending[0] is closed by the acknowledgement of the ping in transit, and the others by those of the following pings. Each is nil without a call.
+	pending         [3]chan struct{}
+	isPingInTransit bool
 }
 
 // confirmCall succeeds once the client has shown that it still waits for the call of ctx, and returns the rest of its timeout.
@@ -47,35 +49,37 @@ func confirmCall(ctx context.Context, requestBytes int, defaultTimeout time.Dura
 	return uint64(max(time.Until(deadline).Microseconds(), 1)), nil
 }
 
-// requestConfirmation returns a channel that is closed by the acknowledgement of a ping that is not sent yet.
+// requestConfirmation returns a channel that is closed by the acknowledgements of two pings that are not sent yet.
 func (c *grpcConnection) requestConfirmation() <-chan struct{} {
 	s := &c.confirmation
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.next == nil {
-		s.next = make(chan struct{})
-	}
-	confirmed := s.next
-	if s.current == nil {
+	if !s.isPingInTransit {
+		s.pending[1] = make(chan struct{})
 		c.startNextConfirmation()
+		return s.pending[1]
 	}
-	return confirmed
+	if s.pending[2] == nil {
+		s.pending[2] = make(chan struct{})
+	}
+	return s.pending[2]
 }
 
 func (c *grpcConnection) finishConfirmation() {
 	s := &c.confirmation
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.current != nil {
-		close(s.current)
-		c.startNextConfirmation()
+	if s.pending[0] != nil {
+		close(s.pending[0])
 	}
+	s.pending = [...]chan struct{}{s.pending[1], s.pending[2], nil}
+	c.startNextConfirmation()
 }
 
 // startNextConfirmation requires confirmation.mutex.
 func (c *grpcConnection) startNextConfirmation() {
 	s := &c.confirmation
-	if s.current, s.next = s.next, nil; s.current != nil {
+	if s.isPingInTransit = s.pending[0] != nil || s.pending[1] != nil; s.isPingInTransit {
 		go c.sendDuePing(&c.isConfirmationDue) // It blocks if the client does not read.
 	}
 }

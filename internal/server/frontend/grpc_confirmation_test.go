@@ -15,7 +15,7 @@ func TestOnlyALaterPingConfirmsACall(t *testing.T) {
 		for index, step := range []struct {
 			ping          []byte
 			expectedCount int
-		}{{pingFrame, 0}, {confirmationFrame, 1}, {pingFrame, 1}, {confirmationFrame, 3}, {confirmationFrame, 3}} {
+		}{{pingFrame, 0}, {confirmationFrame, 0}, {pingFrame, 0}, {confirmationFrame, 1}, {pingFrame, 1}, {confirmationFrame, 3}, {confirmationFrame, 3}} {
 			socket.input.Write(encodeHTTP2Frame(http2PingType, http2AckFlag, 0, step.ping[http2HeaderBytes:]))
 			_, err := io.Copy(io.Discard, c)
 			testcheck.RequireNoError(t, err)
