@@ -46,12 +46,12 @@ type connection struct {
 	isSlow, isDraining atomic.Bool
 	// hasRefused is set by each UNAVAILABLE response, and cleared by runWithReplacements.
 	hasRefused atomic.Bool
-	// suspected is set while a ping is overdue, and after a failure.
+	// suspected is set while a ping is overdue or would wait behind an upload, and after a failure.
 	suspected atomic.Bool
 	// isProbed makes an idle connection ping as early as one with calls, and outlast a stall of
 	// the cluster. It stays set while a ping is outstanding.
 	isProbed atomic.Bool
-	// isBlockedByUpload is set while the node is silent for SilenceTimeout or more, with a large request outstanding.
+	// isBlockedByUpload is set while the node sends no response for SilenceTimeout or more, with a large request outstanding.
 	isBlockedByUpload atomic.Bool
 	// demotedTickCount is positive while the node gets requests only if no other
 	// node of its tier is usable.
@@ -79,6 +79,8 @@ type connection struct {
 	overdueCommits []overdueCommit
 	pingRequested  bool
 	failure        error
+	// responseCount and progressFrameCount are those of countFrame.
+	responseCount, progressFrameCount int
 	// heartbeatDeadline is zero unless sendHeartbeats runs.
 	heartbeatDeadline time.Time
 }
@@ -209,7 +211,7 @@ func (c *connection) receiveFrames() error {
 
 		c.mutex.Lock()
 		now := time.Now()
-		c.roundTripMeter.observeFrame()
+		c.countFrame(&frame)
 		for _, response := range frame.Responses {
 			if response.GetError().GetReason() == parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE {
 				c.hasRefused.Store(true)
@@ -237,6 +239,14 @@ func (c *connection) receiveFrames() error {
 		clear(calls)
 		calls = calls[:0]
 	}
+}
+
+// countFrame requires mutex. A frame that answers neither a request nor a ping is a progress frame.
+func (c *connection) countFrame(frame *parakvv1.ResponseFrame) {
+	if c.responseCount += len(frame.Responses); len(frame.Responses) == 0 && c.roundTripMeter.pingSentAt.IsZero() {
+		c.progressFrameCount++
+	}
+	c.roundTripMeter.observeFrame()
 }
 
 func (c *connection) observeNodeState(frame *parakvv1.ResponseFrame) {

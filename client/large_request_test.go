@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,4 +49,30 @@ func TestFailureOfSmallStepsKeepsRollbacksAndUploadingTransactions(t *testing.T)
 	c.failSmallSteps()
 	requireEqual(t, "state of the small step", calls[0].state, callDropped)
 	requireEqual(t, "request count", len(takeRequests(t, c)), len(calls)-1)
+}
+
+func TestReadFailsOverBehindAnUploadWithProgressFrames(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a", "b")
+	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
+	connection := findConnection(db, cluster.nodes[0].address.Address)
+	connection.mutex.Lock()
+	connection.largeSentBytes = 8 << 20
+	connection.mutex.Unlock()
+	cluster.nodes[0].silent.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*db.config.SilenceTimeout)
+	defer cancel()
+	go func() {
+		for sleepFor(ctx, 50*time.Millisecond) == nil {
+			connection.receivedFrameCount.Add(1)
+			connection.mutex.Lock()
+			connection.countFrame(&parakvv1.ResponseFrame{})
+			connection.mutex.Unlock()
+		}
+	}()
+	_, err := connection.roundTrip(ctx, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{keyA}}}})
+	if err == nil || !strings.Contains(err.Error(), "behind a large request") {
+		t.Fatalf("err=%v, expected a failover", err)
+	}
+	testcheck.RequireNoError(t, connection.ctx.Err())
 }

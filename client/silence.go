@@ -34,6 +34,8 @@ type trafficSample struct {
 	receivedByteCount  int64
 	hasActiveCalls     bool
 	largeSentBytes     int
+	responseCount      int
+	progressFrameCount int
 	// isClientLate is set if this process has not sent its ping, or not read what has arrived.
 	isClientLate bool
 	// isClusterStalled is set if all other connected nodes are suspected too.
@@ -103,6 +105,7 @@ func (c *connection) monitorSilence(pool *pool) error {
 	ticker := time.NewTicker(silenceTimeout / silenceTickCount)
 	defer ticker.Stop()
 	var detector silenceDetector
+	var upload uploadDetector
 	for replacedTickCount := 0; ; {
 		select {
 		case <-c.ctx.Done():
@@ -127,7 +130,8 @@ func (c *connection) monitorSilence(pool *pool) error {
 		if wasLate && !detector.pingSent {
 			pool.recordLateResponse()
 		}
-		c.isBlockedByUpload.Store(result == resultStalled && sample.largeSentBytes > 0)
+		blockedTickCount := upload.observeTick(sample)
+		c.isBlockedByUpload.Store((result == resultStalled && sample.largeSentBytes > 0) || blockedTickCount >= silenceTickCount)
 		switch result {
 		case resultSilent:
 			return fmt.Errorf("no response to a ping within SilenceTimeout=%v", silenceTimeout)
@@ -141,8 +145,11 @@ func (c *connection) monitorSilence(pool *pool) error {
 		case resultSendPing:
 			c.requestPing()
 		default:
-			if c.suspected.Store(result == resultSuspected); result == resultSuspected && c.node.isSlow.Load() {
+			if c.suspected.Store(result == resultSuspected || blockedTickCount >= suspectTickCount); result == resultSuspected && c.node.isSlow.Load() {
 				c.node.onSlow()
+			}
+			if blockedTickCount >= silenceTickCount && pool.pickFast(pool.routes.Load(), nil) != nil {
+				c.failSmallCalls()
 			}
 		}
 	}
@@ -162,6 +169,8 @@ func (c *connection) sampleTraffic(awaitsPingResponse bool) trafficSample {
 		receivedByteCount:  c.receivedByteCount.Load(),
 		hasActiveCalls:     c.activeCallCount.Load() > 0 || isProbed,
 		largeSentBytes:     c.largeSentBytes,
+		responseCount:      c.responseCount,
+		progressFrameCount: c.progressFrameCount,
 		isClientLate:       hasUnreadBytes || (c.pingRequested && !c.isWriting.Load()),
 	}
 }
