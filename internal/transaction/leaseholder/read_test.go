@@ -1,12 +1,14 @@
 package leaseholder_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -199,4 +201,29 @@ func TestDeferredReadNeedsTheLeaseWhenItResumes(t *testing.T) {
 		g.leaseholder.ResumeRequest()
 	}
 	requireResponse[*wire.Redirect](g, deferred)
+}
+
+func TestSmallReadWaitsForABoundedPartOfABurstOfLargeReads(t *testing.T) {
+	const maxLargeReadCount = 128 // Without deferral, one batch sheds the reads beyond 128 MiB.
+	g := startGroup(t)
+	g.commitWrites(makePut("alice", strings.Repeat("x", 1<<20)))
+	var calls []wire.CallID
+	for range maxLargeReadCount + 16 {
+		calls = append(calls, g.sendRequest(makeFreshRead("alice")))
+	}
+	for small := g.sendRequest(makeFreshRead("bob")); len(g.listResults(small)) == 0; {
+		g.leaseholder.Context.Now += time.Microsecond // It starts another batch.
+		g.leaseholder.ResumeRequest()
+	}
+	servedCount := 0
+	for _, call := range calls {
+		for _, result := range g.listResults(call) {
+			servedCount += len(result.(*wire.ReadResult).Versions)
+		}
+	}
+	var violation error
+	if servedCount > maxLargeReadCount {
+		violation = fmt.Errorf("the small read waited for large_read_count=%d, expected at most %d", servedCount, maxLargeReadCount)
+	}
+	testcheck.ExpectFailure(t, "A burst of large gets delays small ones, and is not shed", violation)
 }
