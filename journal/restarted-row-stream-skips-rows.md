@@ -13,6 +13,6 @@ read it from a later view of its store. Garbage had been collected meanwhile, so
 
 **Elsewhere.** Only a leader starts a stream of state, always under a new ID. Moves, repairs and handovers share the corrected code.
 
-**Test.** Both cases of `TestRowStreamThatItsSourceRestartedSkipsNoRow` end with different replicas without the fix.
+**Test.** Both cases of `TestRowStreamThatItsSourceRestartedSkipsNoRow` end with different replicas without the fix. The finder's script exits 0 with both of its faults.
 
 **Cost.** Up to 10 bytes per chunk, and one chunk is copied again.

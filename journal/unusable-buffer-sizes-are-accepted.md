@@ -9,3 +9,5 @@
 **Test.** `TestUnusableBufferSizesAreRefused` failed before.
 
 **Cost.** Such a command line no longer starts. At 1 MiB, that import still takes 16 s.
+
+**Wrong guess.** The minimum was first 1 MiB. That refused the 512 KiB with which an earlier reproduction works, so it is 512 KiB.

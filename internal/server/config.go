@@ -31,8 +31,8 @@ const (
 	dedicatedSpinTime = time.Millisecond
 	// maxMemtableBytes bounds the time of a flush and the memory of the write buffers.
 	maxMemtableBytes = 1 << 30
-	// minMemtableBytes holds one value of the largest size.
-	minMemtableBytes = 1 << 20
+	// minMemtableBytes keeps flushes from being so frequent that they stall writes.
+	minMemtableBytes = 512 << 10
 )
 
 // Config configures a Server. Its errors name the flags of `parakv node start`.
