@@ -1,6 +1,6 @@
 # Review of the tests that changed after 3e7553f
 
-A model that wrote none of these changes read them up to 5c48a61. A mutant is a build of the product with one deliberate defect.
+A model that wrote none of these changes read them up to ee0b28d. A mutant is a build of the product with one deliberate defect.
 
 ## Changed tests
 
@@ -11,13 +11,13 @@ A model that wrote none of these changes read them up to 5c48a61. A mutant is a 
 | `TestStepsBehindALockWaitAbortOnlyTheExcessTransactions` | Yes, recovery may abort a slow coordinator's transaction | A passing attempt is as strict. It fails without the limit, and without the abort |
 | `TestRunQueueOfABusyProcessIsNoSilence` | Yes | As strict. It failed in 14 of 14 runs if the monitor does not yield |
 | `TestOverdueCommitIsAmbiguousOnlyWithoutContact` | Yes, its fault could miss the coordinator | As strict. It fails if a stall releases no overdue commit |
-| `TestLeaseholderShedsReadsPastTheBytesOfOneBatch`, `TestShedScanEndsItsPageEarly` | No, the product now defers those reads | Both fail without shedding, but no longer run at the default piece size. The new test at the default fails without deferral |
+| `TestLeaseholderShedsReadsPastTheBytesOfOneBatch`, `TestShedScanEndsItsPageEarly` | No, the product now defers those reads | Both fail without shedding, but no longer run at the default piece size. The new test at the default fails without deferral. The old failure showed that a burst is no longer shed, which is now a known issue |
 | `TestLargestTransactionIsWrittenAndRead` | Only with the race detector | Weaker with the detector, and unchanged without it. CI runs both. No mutant |
 | `TestUnreadableFileOnAWorkingDiskCountsAsDamaged` | No, its fix was undone | An expected failure with a known issue. It lost the case of `INVENTORY`. No mutant |
 | `requireReplacement`, `TestTwoNodesThatLostATableAreReplacedInTurn` | Yes, they stopped a peer before the cluster was healthy | The assertions are unchanged. No mutant |
 | `TestInterruptedExportReleasesItsHistoryHold` | Yes, under `nohup` | The assertions are unchanged. No mutant |
 
-The other changes move code, restore the quota of the full-disk test, or turn an expected failure into an assertion.
+The other changes move code, restore the quota of the full-disk test, require a second ping for a confirmation, or turn an expected failure into an assertion.
 A test that repeats attempts can miss a defect that causes the tolerated error only sometimes.
 
 ## Elections after a burst of large reads
