@@ -4,7 +4,7 @@
 
 **Symptom and cause.** With `--memtable-bytes=1`, an import of 46 MB was unfinished after 25 s instead of 1 s. `--cache-bytes=9000000000000000000` made a node panic under load.
 
-**Fix.** The write buffer must have 1 MiB, and the cache must fit the memory.
+**Fix.** The write buffer must have 512 KiB, and the cache must fit the memory.
 
 **Test.** `TestUnusableBufferSizesAreRefused` failed before.
 
