@@ -1,10 +1,12 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 func TestReservationOfAFailedCoordinatorEndsWithoutItsRecordGroup(t *testing.T) {
@@ -38,4 +40,24 @@ func TestReservationOfAFailedCoordinatorEndsBeforeItsWriteLocks(t *testing.T) {
 			requireBelow(s, "latency", put.Completed-put.Submitted, time.Second)
 		})
 	}
+}
+
+func TestReservationOfAFailedCoordinatorEndsOnAKeyWithItsAdd(t *testing.T) {
+	runRivalAdd := func(t *testing.T, forUpdate bool) error {
+		s := startScript(t)
+		transaction := s.beginTransaction(s.coordinator, bob)
+		makeWriteStep(makeAdd(alice, 1))(transaction).awaitSuccess()
+		s.awaitLockCount(alice, 1)
+		makeGetStep(forUpdate, alice)(transaction).awaitSuccess()
+		crashHosts(s.coordinator)
+		crashHosts(s.getInitialMembers(bob))
+		if failure := s.submitBatch(s.rival, makeAdd(alice, 1)).awaitResponse().GetError(); failure != nil {
+			return fmt.Errorf("the add failed with error=%v", failure)
+		}
+		return nil
+	}
+	t.Run("Get", func(t *testing.T) { testcheck.RequireNoError(t, runRivalAdd(t, false)) })
+	t.Run("GetForUpdate", func(t *testing.T) {
+		testcheck.ExpectFailure(t, "A failed coordinator's reservation of a key that it has added to blocks other adds", runRivalAdd(t, true))
+	})
 }
