@@ -435,6 +435,7 @@ func (r *Replica) sendOutgoing() {
 		r.observeOwnVote(!message.Reject)
 	default:
 		message.MatchedIndex, message.WithheldIndex = r.getMatchedIndexFor(to), r.getWithheldIndexFor(to)
+		message.Commit = r.limitCommitIndexFor(to, message.Commit)
 	}
 	r.send(to, message)
 	*message = wire.Raft{}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -32,9 +33,20 @@ func (r *Replica) queryLeader() {
 // handleLeaderQuery responds also if the replica is gone. The sender has seen it
 // lead in that term, so it never will again.
 func (h *Host) handleLeaderQuery(from kv.NodeID, group kv.GroupID, query *wire.LeaderQuery) {
-	if r := h.byGroup[group]; r == nil || r.id != query.Leader || r.term != query.Term || r.leadership == nil {
-		h.context.Send(from, wire.Envelope{Group: group, Body: &wire.Resignation{LeaderQuery: *query}})
+	if r := h.byGroup[group]; r != nil && r.id == query.Leader && r.term == query.Term && r.leadership != nil {
+		if !r.isBlockingRemovedVoter(from) {
+			return
+		}
+		r.resignLeadership()
 	}
+	h.context.Send(from, wire.Envelope{Group: group, Body: &wire.Resignation{LeaderQuery: *query}})
+}
+
+// isBlockingRemovedVoter reports whether the leader has no quorum, and has removed the replica on the node
+// supporter. Followers that do not know that the removal is committed need its vote to elect another leader.
+func (r *Replica) isBlockingRemovedVoter(supporter kv.NodeID) bool {
+	isOnSupporter := func(f *follower) bool { return f.id.Node() == supporter }
+	return !slices.ContainsFunc(r.leadership.followers, isOnSupporter) && !r.hasQuorum(r.hasPromise)
 }
 
 // handleResignation ends the support early. The frame has carried the former

@@ -189,6 +189,9 @@ func (p *replicaPair) proposeChange(changes []*raftpb.ConfChangeSingle) {
 	if len(changes) > 1 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
+	if len(changes) == 0 {
+		p.reference.commitLimit = &commitLimit{term: p.term, index: p.leadership.membershipIndex, voters: p.membership.Voters}
+	}
 	panicOnError(p.reference.ProposeConfChange(change))
 }
 
@@ -227,7 +230,11 @@ func (p *replicaPair) compareMessages() {
 	// The library may pass through more commit indexes, because a replica acknowledges all entries of a sync at once.
 	lowest, highest := p.previousCommitIndex, p.reference.BasicStatus().GetCommit()
 	for _, m := range p.sent {
-		if m.GetType() == raftpb.MsgApp && (m.Commit < lowest || m.Commit > highest) {
+		// The reference sends an index below lowest only at its commitLimit.
+		isLimited := slices.ContainsFunc(p.reference.sent, func(expected *wire.Raft) bool {
+			return expected.GetType() == raftpb.MsgApp && expected.To == m.To && expected.Commit == m.Commit
+		})
+		if m.GetType() == raftpb.MsgApp && ((m.Commit < lowest && !isLimited) || m.Commit > highest) {
 			panic(fmt.Sprintf("node=%d sent commit_index=%d, but the library went from %d to %d", p.id.Node(), m.Commit, lowest, highest))
 		}
 	}

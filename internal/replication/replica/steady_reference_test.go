@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
@@ -29,6 +30,14 @@ type referenceNode struct {
 	// end only there, so endPosition, which follows the writes of this batch, exceeds it by at most 1.
 	batchEndPosition, endPosition raftlog.Position
 	sent                          []*wire.Raft
+	// commitLimit is set from the proposal that leaves a joint configuration until it is applied.
+	commitLimit *commitLimit
+}
+
+// commitLimit is the highest commit index that the leader of term sends to replicas other than voters.
+type commitLimit struct {
+	term, index uint64
+	voters      []kv.ReplicaID
 }
 
 type referenceResponses struct {
@@ -111,6 +120,7 @@ func (n *referenceNode) applyEntries(committed *raftpb.Message) {
 		if n.appliedIndex = entry.GetIndex(); entry.GetType() == raftpb.EntryConfChangeV2 {
 			change := &raftpb.ConfChangeV2{}
 			panicOnError(proto.Unmarshal(entry.Data, change))
+			n.commitLimit = nil
 			n.endPosition = n.batchEndPosition + 1 // A replica syncs its commit index.
 			if n.ApplyConfChange(change); n.BasicStatus().RaftState == raft.StateLeader {
 				n.Tick() // A leader announces the commit with a heartbeat.
@@ -125,6 +135,9 @@ func (n *referenceNode) applyEntries(committed *raftpb.Message) {
 func (n *referenceNode) recordSent(message *raftpb.Message) {
 	sent := &wire.Raft{}
 	sent.SetRaftMessage(message)
+	if limit, status := n.commitLimit, n.BasicStatus(); limit != nil && status.RaftState == raft.StateLeader && status.GetTerm() == limit.term && !slices.Contains(limit.voters, sent.To) {
+		sent.Commit = min(sent.Commit, limit.index)
+	}
 	n.sent = append(n.sent, sent)
 }
 
