@@ -48,6 +48,8 @@ type connection struct {
 	hasRefused atomic.Bool
 	// suspected is set while a ping is overdue or would wait behind an upload, and after a failure.
 	suspected atomic.Bool
+	// hasUploadProgress is set for at most SilenceTimeout after a progress frame.
+	hasUploadProgress atomic.Bool
 	// isProbed makes an idle connection ping as early as one with calls, and outlast a stall of
 	// the cluster. It stays set while a ping is outstanding.
 	isProbed atomic.Bool

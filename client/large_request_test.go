@@ -62,17 +62,36 @@ func TestReadFailsOverBehindAnUploadWithProgressFrames(t *testing.T) {
 	cluster.nodes[0].silent.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*db.config.SilenceTimeout)
 	defer cancel()
-	go func() {
-		for sleepFor(ctx, 50*time.Millisecond) == nil {
-			connection.receivedFrameCount.Add(1)
-			connection.mutex.Lock()
-			connection.countFrame(&parakvv1.ResponseFrame{})
-			connection.mutex.Unlock()
-		}
-	}()
+	go simulateProgressFrames(ctx, connection)
 	_, err := connection.roundTrip(ctx, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{keyA}}}})
 	if err == nil || !strings.Contains(err.Error(), "behind a large request") {
 		t.Fatalf("err=%v, expected a failover", err)
 	}
 	testcheck.RequireNoError(t, connection.ctx.Err())
+}
+
+func simulateProgressFrames(ctx context.Context, connection *connection) {
+	for sleepFor(ctx, 50*time.Millisecond) == nil {
+		connection.receivedFrameCount.Add(1)
+		connection.mutex.Lock()
+		connection.countFrame(&parakvv1.ResponseFrame{})
+		connection.mutex.Unlock()
+	}
+}
+
+func TestUploadWithProgressFramesCountsAsContact(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a")
+	db := cluster.connect(t, Config{SilenceTimeout: 8 * time.Second})
+	connection := findConnection(db, cluster.nodes[0].address.Address)
+	connection.mutex.Lock()
+	connection.largeSentBytes = 8 << 20
+	connection.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*db.config.SilenceTimeout)
+	defer cancel()
+	go simulateProgressFrames(ctx, connection)
+	for !connection.suspected.Load() {
+		testcheck.RequireNoError(t, sleepFor(ctx, 10*time.Millisecond))
+	}
+	requireEqual(t, "hasResponsiveNode", db.pool.hasResponsiveNode(), true)
 }

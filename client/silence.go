@@ -106,6 +106,7 @@ func (c *connection) monitorSilence(pool *pool) error {
 	defer ticker.Stop()
 	var detector silenceDetector
 	var upload uploadDetector
+	defer c.hasUploadProgress.Store(false)
 	for replacedTickCount := 0; ; {
 		select {
 		case <-c.ctx.Done():
@@ -131,6 +132,7 @@ func (c *connection) monitorSilence(pool *pool) error {
 			pool.recordLateResponse()
 		}
 		blockedTickCount := upload.observeTick(sample)
+		c.hasUploadProgress.Store(blockedTickCount > 0)
 		c.isBlockedByUpload.Store((result == resultStalled && sample.largeSentBytes > 0) || blockedTickCount >= silenceTickCount)
 		switch result {
 		case resultSilent:
@@ -154,6 +156,8 @@ func (c *connection) monitorSilence(pool *pool) error {
 		}
 	}
 }
+
+func (c *connection) isResponsive() bool { return !c.suspected.Load() || c.hasUploadProgress.Load() }
 
 func (c *connection) sampleTraffic(awaitsPingResponse bool) trafficSample {
 	// The counters are read last, so that bytes that leave the socket meanwhile are not missed.
@@ -190,7 +194,7 @@ func (p *pool) probeOtherNodes(suspectedNode *node) (isClusterStalled bool) {
 		for _, node := range nodes {
 			if connection := node.connection.Load(); connection != nil && node != suspectedNode {
 				connection.isProbed.Store(true)
-				if connectedCount++; connection.suspected.Load() {
+				if connectedCount++; !connection.isResponsive() {
 					suspectedCount++
 				}
 			}

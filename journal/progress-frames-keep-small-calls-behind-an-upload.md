@@ -9,6 +9,9 @@
 **Fix.** The client also counts the time in which it gets progress frames and no response. New calls avoid the connection after 150 ms, and small reads and batches
 fail over after 400 ms. The connection and the upload continue.
 
+**Mistake.** The first version also counted such a connection as lost contact. Another model found that small commits then became ambiguous if each connection had an upload.
+`TestUploadWithProgressFramesCountsAsContact` fails with that version.
+
 **Tests.** `TestReadFailsOverBehindAnUploadWithProgressFrames` failed before the fix, and `TestUploadDetector` covers the count. The finder's script has no failed call, and the slowest takes 0.47 s.
 
 **Cost.** A small batch behind a slow upload is aborted and repeated, as it was before progress frames.
