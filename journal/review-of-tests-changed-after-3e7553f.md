@@ -43,3 +43,8 @@ The reviewing model wrote the following changes, and no second model has checked
 | `TestSilentClientLosesItsReservationsAndCanTakeThemAgain` | Failed only on that build | A slow coordinator's transaction loses its reservation | The attempt is repeated on the next node |
 
 On that build, `TestMeasureConsensusReturnsTheRequestedSamples` also fails, because its node has no lease for two minutes. It is unchanged.
+
+## b303131
+
+Another model, which did not write the change, read it and ran no mutant. The reference of `TestSteadyPeriodsMatchTheLibrary` caps the commit index for an outgoing voter, as the replica
+now does. All other messages are compared as before. The reference takes the cap from the replica, so this test does not check its value.
