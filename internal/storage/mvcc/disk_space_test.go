@@ -69,6 +69,8 @@ func TestFlushFitsItsTablesToTheDisk(t *testing.T) {
 }
 
 func TestRowMergesLeaveTheLastFreeBytes(t *testing.T) {
+	// The filter's rows could follow the last flush, and buffered rows raise the threshold.
+	disableKeyFilter := func(store *Store) { store.filterTask.run = func() {} }
 	for _, test := range []struct {
 		freeBytes          uint64
 		isUrgent, isMerged bool
@@ -78,7 +80,7 @@ func TestRowMergesLeaveTheLastFreeBytes(t *testing.T) {
 		{freeBytes: minMergeFreeBytes, isUrgent: true},
 		{freeBytes: 4 * minMergeFreeBytes, isUrgent: true, isMerged: true},
 	} {
-		store, session := openManualStore(t, freeBytesFS{vfs.NewMem(), test.freeBytes}, maxTableBytes)
+		store, session := openManualStore(t, freeBytesFS{vfs.NewMem(), test.freeBytes}, maxTableBytes, disableKeyFilter)
 		store.SetSpaceUrgent(test.isUrgent)
 		for index := range minMergeHeight {
 			session.Put([]byte("first"), makeVersion(hlc.Timestamp(index+1), "value"))

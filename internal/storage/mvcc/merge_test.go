@@ -49,9 +49,12 @@ func measureTableFiles(t *testing.T, store *Store) (byteCount int64) {
 }
 
 // openManualStore returns a store that neither flushes nor merges in the background.
-func openManualStore(t *testing.T, fs vfs.FS, tableBytes int) (*Store, *Session) {
+func openManualStore(t *testing.T, fs vfs.FS, tableBytes int, configurations ...func(*Store)) (*Store, *Session) {
 	store := newStore(Options{Directory: "store", FS: fs, MemtableBytes: 1 << 30})
 	store.tableBytes, store.mergeTask.run = tableBytes, func() {}
+	for _, configureStore := range configurations {
+		configureStore(store)
+	}
 	requireNoError(t, store.openDatabase())
 	session := store.NewSession()
 	t.Cleanup(func() {
