@@ -62,7 +62,7 @@ func connectStalledNode(t *testing.T) (testNode, *delayingSocket) {
 	tcpSocket, err := net.Dial("tcp", sharedCluster.Endpoints[0])
 	requireNoError(t, err)
 	socket := &delayingSocket{Conn: tcpSocket}
-	node := connectWithDialer(t, sharedCluster.Endpoints[0], func(context.Context, string) (net.Conn, error) { return socket, nil })
+	node := connectWithDialer(t, func(context.Context, string) (net.Conn, error) { return socket, nil })
 	requireNoError(t, getError(node.GetCluster(t.Context(), &parakvv1.GetClusterRequest{})))
 	socket.mutex.Lock()
 	defer socket.mutex.Unlock()

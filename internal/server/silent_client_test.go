@@ -3,7 +3,6 @@ package server_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -32,15 +31,15 @@ func (s pausableSocket) Write(output []byte) (int, error) {
 	return s.Conn.Write(output)
 }
 
-func connectPausableNode(t *testing.T, endpoint string, pause *sync.Mutex) testNode {
-	return connectWithDialer(t, endpoint, func(ctx context.Context, address string) (net.Conn, error) {
+func connectPausableNode(t *testing.T, pause *sync.Mutex) testNode {
+	return connectWithDialer(t, func(ctx context.Context, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		return pausableSocket{socket, pause}, err
 	})
 }
 
-func connectWithDialer(t *testing.T, endpoint string, dialSocket func(context.Context, string) (net.Conn, error)) testNode {
-	connection, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(dialSocket))
+func connectWithDialer(t *testing.T, dialSocket func(context.Context, string) (net.Conn, error)) testNode {
+	connection, err := grpc.NewClient("passthrough:///"+sharedCluster.Endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(dialSocket))
 	requireNoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return testNode{KeyValueClient: parakvv1.NewKeyValueClient(connection), t: t}
@@ -52,14 +51,14 @@ type stepExchanger func(*parakvv1.Request) error
 func runOnGRPCStreams(t *testing.T, test func(t *testing.T, pause *sync.Mutex, getStream func() stepExchanger)) {
 	var pause sync.Mutex
 	t.Run("Transact", func(t *testing.T) {
-		node := connectPausableNode(t, sharedCluster.Endpoints[0], &pause)
+		node := connectPausableNode(t, &pause)
 		test(t, &pause, func() stepExchanger {
 			stream := node.openRawTransact(t.Context())
 			return func(request *parakvv1.Request) error { return getError(runSteps(stream, request.GetStep())) }
 		})
 	})
 	t.Run("Multiplex", func(t *testing.T) {
-		stream := connectPausableNode(t, sharedCluster.Endpoints[0], &pause).openMultiplex(t.Context())
+		stream := connectPausableNode(t, &pause).openMultiplex(t.Context())
 		test(t, &pause, func() stepExchanger {
 			return func(request *parakvv1.Request) error { return exchangeRequest(stream, request) }
 		})
@@ -147,34 +146,28 @@ func TestSilentClientLosesItsReservationsAndCanTakeThemAgain(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// A slow coordinator's transaction loses its reservation to a waiting rival.
-			retryOnNextNode(t, func(endpoint string) error {
-				streamContext, closeStream := context.WithCancel(t.Context())
-				defer closeStream()
-				var pause sync.Mutex
-				node, key := connectNode(t, endpoint), newKeyFactory()("a")
-				id, stream := node.createTransactionID(key), connectPausableNode(t, endpoint, &pause).openMultiplex(streamContext)
-				reserveAsRival := func(timeout time.Duration) error {
-					ctx, cancel := context.WithTimeout(t.Context(), timeout)
-					defer cancel()
-					return getError(runSteps(node.openRawTransact(ctx), makeGetForUpdateStep(key)))
+			var pause sync.Mutex
+			node, key := connectSharedNode(t), newKeyFactory()("a")
+			id, stream := node.createTransactionID(key), connectPausableNode(t, &pause).openMultiplex(t.Context())
+			reserveAsRival := func(timeout time.Duration) error {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				return getError(runSteps(node.openRawTransact(ctx), makeGetForUpdateStep(key)))
+			}
+			requireNoError(t, exchangeRequest(stream, makeStepRequest(id, makeLongBegin(), makeStep(key))))
+			for index, step := range []*parakvv1.TransactionStep{makeStep(key), makeCommitStep(makePut(key, "written"))} {
+				if reserveAsRival(200*time.Millisecond) == nil {
+					t.Fatalf("step %d did not reserve the key", index+1)
 				}
-				requireNoError(t, exchangeRequest(stream, makeStepRequest(id, makeLongBegin(), makeStep(key))))
-				for index, step := range []*parakvv1.TransactionStep{makeStep(key), makeCommitStep(makePut(key, "written"))} {
-					if reserveAsRival(200*time.Millisecond) == nil {
-						return fmt.Errorf("step %d did not reserve the key", index+1)
-					}
-					pause.Lock()
-					err := reserveAsRival(time.Minute)
-					pause.Unlock()
-					requireNoError(t, err)
-					request := makeStepRequest(id, nil, step)
-					step.StepNumber = uint32(index + 2)
-					requireNoError(t, exchangeRequest(stream, request))
-				}
-				node.requireValue(key, "written")
-				return nil
-			})
+				pause.Lock()
+				err := reserveAsRival(time.Minute)
+				pause.Unlock()
+				requireNoError(t, err)
+				request := makeStepRequest(id, nil, step)
+				step.StepNumber = uint32(index + 2)
+				requireNoError(t, exchangeRequest(stream, request))
+			}
+			node.requireValue(key, "written")
 		})
 	}
 }

@@ -20,24 +20,16 @@ func runOnBothStreams(t *testing.T, test func(t *testing.T, stream parakvv1.KeyV
 	t.Run("direct", func(t *testing.T) { test(t, openDirectStream(t, sharedCluster.Endpoints[0])) })
 }
 
-// retryOnNextNode repeats attempt until it returns nil. Each attempt uses the next node of
-// sharedCluster, because a node can count as slow for longer than conditionTimeout.
-func retryOnNextNode(t *testing.T, attempt func(endpoint string) error) {
-	attemptCount := 0
-	waitUntil(t, func() error {
-		err := attempt(sharedCluster.Endpoints[attemptCount%len(sharedCluster.Endpoints)])
-		if attemptCount++; err != nil {
-			t.Logf("attempt %d has error=%v", attemptCount, err)
-		}
-		return err
-	})
-}
-
-// retryOnBothStreams runs retryOnNextNode for each kind of stream.
+// retryOnBothStreams repeats attempt on each kind of stream until it returns nil. Each
+// attempt uses the next node, because a node can count as slow for longer than conditionTimeout.
 func retryOnBothStreams(t *testing.T, attempt func(*testing.T, testNode, parakvv1.KeyValue_MultiplexClient) error) {
 	for _, name := range []string{"Multiplex", "direct"} {
 		t.Run(name, func(t *testing.T) {
-			retryOnNextNode(t, func(endpoint string) error {
+			attemptCount := 0
+			waitUntil(t, func() (err error) {
+				defer func() { t.Logf("attempt %d has error=%v", attemptCount, err) }()
+				endpoint := sharedCluster.Endpoints[attemptCount%len(sharedCluster.Endpoints)]
+				attemptCount++
 				node := connectNode(t, endpoint)
 				defer node.connection.Close()
 				if name == "direct" {
