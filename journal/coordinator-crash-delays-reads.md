@@ -13,5 +13,16 @@ machine's CPU time for seconds. Reads exceeded 1 s before the kill.
 
 About 1,500 stranded transfers per run lose their only node before they have a response, and are ambiguous for that reason. The others were not traced.
 
-**Unconfirmed guesses.** Requests for the dead leaseholder fill the admission windows, and the machine has too few idle cores for that backlog. The refused requests are debits of a nearly
-empty account, whose [queue limit](waiting-adds-have-no-queue-limit.md) a stall of 200 ms reaches at that rate.
+A fourth run, of 98315f1 beside other work, was also saturated before the kill: reads of hot accounts took 4 s, and 653,968 requests failed.
+
+**The refusals, traced in virtual time.** The scenario's busiest nearly empty account gets about 350 transfers/s. With that load alone and unlimited CPU time, the crash of another group's leaseholder made the
+[queue limit](waiting-adds-have-no-queue-limit.md) and admission refuse 7 to 42 of them in 9 of 12 runs, and none with a funded account. `TestDebitsOfANearlyEmptyAccountWaitForAFailoverOfAnotherGroup` is the expected failure.
+
+| Attempt | Result |
+|---|---|
+| No queue limit | No refusal, and the longest read rises from 551 to 679 ms. It would bring back the timeouts under lasting overload that the limit ended |
+| No limit while the key's oldest pending add is 0.1 to 1 s old | The longer queue refuses 2 to 23 transfers while it drains, in 8 of 12 runs. Under lasting overload the slowest transfer rises from 1.09 to 1.24 s |
+
+Neither is kept.
+
+**The slow reads are untraced.** No read of those simulations took over 0.7 s, with up to 6 ms between zones, and `TestReadsStallUnderASecondBehind3000StagedTransactions` passes. So the guess is that the machine has too few idle cores for the backlog.

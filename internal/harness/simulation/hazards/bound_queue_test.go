@@ -1,0 +1,34 @@
+package hazards
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+)
+
+// Three debits of alice wait for the failover of bob's group. Each later debit depends on their outcomes.
+func TestDebitsOfANearlyEmptyAccountWaitForAFailoverOfAnotherGroup(t *testing.T) {
+	s := startScript(t)
+	s.commitBatch(makePut(batch, "1000000"))
+	crashHosts(s.awaitLeaseholder(bob).Host)
+	for range 3 {
+		s.submitBatch(s.coordinator, makeTransfer(33)...)
+	}
+	s.awaitLockCount(alice, 3)
+	debits := s.startStream(makeBatchStream("debits", 4*time.Millisecond, makeAdd(alice, -50), makeAdd(batch, 50)))
+	credits := s.startStream(makeBatchStream("credits", 4*time.Millisecond, makeAdd(alice, 10), makeAdd(batch, -10)))
+	for end := s.cluster.Now() + time.Second; s.cluster.Now() < end; {
+		read := s.submitGet(alice, batch)
+		read.awaitSuccess()
+		requireBelow(s, "read_latency", read.Completed-read.Submitted, time.Second)
+	}
+	s.stopStreams(time.Second, debits, credits)
+	var err error
+	if count := debits.failures[parakvv1.ErrorReason_ERROR_REASON_OVERLOADED]; count > 0 {
+		err = fmt.Errorf("overloaded_count=%d of %d debits, expected 0", count, debits.startedCount)
+	}
+	testcheck.ExpectFailure(t, "A failover can refuse the debits of a busy, nearly empty account", err)
+}
