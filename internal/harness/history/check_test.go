@@ -29,6 +29,7 @@ func TestCheckComparesResponses(t *testing.T) {
 		}, []Kind{KindOutcome}},
 		{"ambiguous without lost contact", []*Transaction{{Operations: []Operation{put}}}, []Kind{KindAmbiguity}},
 		{"shared commit timestamp", []*Transaction{makeCommit(1, 2, 10, put), makeCommit(1, 2, 10, makePut("b", "1"))}, []Kind{KindTimestamp}},
+		{"read-only commit at a writer's timestamp", []*Transaction{makeCommit(1, 2, 10, put), makeCommit(1, 2, 10)}, []Kind{KindTimestamp}},
 		{"zero commit timestamp", []*Transaction{makeCommit(1, 2, 0, put)}, []Kind{KindTimestamp}},
 		{"aborted write is visible", []*Transaction{
 			makeUncommitted(1, 2, ResultAborted, put), makeGet(3, 4, 20, makeRow("a", "1", 10)),

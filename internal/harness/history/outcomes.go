@@ -20,17 +20,21 @@ func (c *checker) resolveOutcomes(outcomeRetention time.Duration) {
 		}
 	}
 	c.inferCommits(undecided)
+	var commits []*transaction
 	for _, t := range c.transactions {
-		if t.committed && t.hasWrites {
-			c.writers = append(c.writers, t)
+		if t.committed && (t.hasWrites || t.timestamp != 0) {
+			commits = append(commits, t)
 		}
 	}
-	slices.SortStableFunc(c.writers, func(a, b *transaction) int { return cmp.Compare(a.timestamp, b.timestamp) })
-	for position, t := range c.writers {
+	slices.SortStableFunc(commits, func(a, b *transaction) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	for position, t := range commits {
+		if t.hasWrites {
+			c.writers = append(c.writers, t)
+		}
 		if t.timestamp == 0 {
 			c.addViolation(KindTimestamp, t, "commit_timestamp=0")
-		} else if position > 0 && c.writers[position-1].timestamp == t.timestamp {
-			c.addViolation(KindTimestamp, t, "transaction=%d also has commit_timestamp=%d", c.writers[position-1].index, t.timestamp)
+		} else if position > 0 && commits[position-1].timestamp == t.timestamp {
+			c.addViolation(KindTimestamp, t, "transaction=%d also has commit_timestamp=%d", commits[position-1].index, t.timestamp)
 		}
 	}
 	c.report.CommittedCount = len(c.writers)

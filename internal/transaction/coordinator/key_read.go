@@ -65,7 +65,7 @@ type keyRead struct {
 
 // readKeys reads request.Keys from one snapshot. A fresh read takes the newest
 // versions; if one is above the timestamp through which another share's response
-// is valid, that share is read again at it. So there are at most two rounds.
+// is valid, that share is read again. So there are at most two rounds.
 func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 	request.Reader, request.PassesOpenWriters = r.transaction, r.passesOpenWriters
 	k := &keyRead{reader: r, request: request, done: done, result: keyReadResult{versions: make([]kv.Version, len(request.Keys)), validFrom: request.Timestamp}}
@@ -204,9 +204,23 @@ func (k *keyRead) handleResult(share *keyShare, response *wire.ReadResult) {
 	}
 	k.sendRemainders()
 	if k.pendingCount--; k.pendingCount == 0 {
-		k.request.Fresh, k.request.Reserve, k.request.Timestamp = false, false, k.result.validFrom
+		k.request.Fresh, k.request.Reserve, k.request.Timestamp = false, false, k.chooseRoundTimestamp()
 		k.startRound()
 	}
+}
+
+// chooseRoundTimestamp returns the timestamp of the second round. validFrom is usually a writer's commit timestamp,
+// so a transaction takes the lowest validThrough from there on instead, which was issued for it alone.
+func (k *keyRead) chooseRoundTimestamp() hlc.Timestamp {
+	var lowest hlc.Timestamp
+	if k.transaction != nil && k.confirming == nil {
+		for _, share := range k.shares {
+			if share.validThrough >= k.result.validFrom && (lowest == 0 || share.validThrough < lowest) {
+				lowest = share.validThrough
+			}
+		}
+	}
+	return max(lowest, k.result.validFrom)
 }
 
 // admitResult fails the read and returns false if the result of share exceeds a limit.

@@ -17,7 +17,8 @@ import (
 
 // readSet is the snapshot of a transaction. All its reads, the keys in
 // transaction.keys included, hold at every timestamp from validFrom through
-// validThrough. Both are zero before the first read.
+// validThrough. Both are zero before the first read. A clock has issued validThrough
+// for this transaction alone, so it is unique as the timestamp of a read-only commit.
 type readSet struct {
 	readSpans                  []kv.Span
 	validFrom, validThrough    hlc.Timestamp
@@ -231,7 +232,7 @@ func (t *transaction) runScan(s *step) {
 		})
 	}
 	raiseTimestamp := func(timestamp hlc.Timestamp, done func()) {
-		timestamp = max(timestamp, t.validFrom)
+		timestamp = max(timestamp, t.validThrough)
 		t.extendSnapshot(r, timestamp, timestamp, done)
 	}
 	readSnapshot := func() {

@@ -15,6 +15,9 @@ import (
 // were present when it arrived, whatever their lock timestamp, and then returns the newest
 // versions. If a later lock could commit below those, it pins the lowest timestamp that is
 // fresh and waits at most once more, so a stream of adds cannot starve it.
+//
+// A transaction that only reads commits at a ValidThrough. So that of its fresh read
+// is r.bound or now, each of which a clock has issued for this request alone.
 func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestamp) {
 	if l.deferRead(r, read) {
 		return
@@ -35,6 +38,10 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 		return
 	}
 	decidedThrough := min(now, lowestLockTimestamp.Add(-time.Microsecond))
+	needsUniqueTimestamp := !r.PassesOpenWriters
+	if needsUniqueTimestamp && decidedThrough < now {
+		decidedThrough = r.bound
+	}
 	if r.isPinned {
 		at := max(r.bound, decidedThrough)
 		l.respondIfRetained(r, at, read.MakeResult(l.readVersions(read.Keys, at), at))
@@ -45,8 +52,12 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 	for _, version := range versions {
 		newest = max(newest, version.Timestamp)
 	}
-	if lowestLockTimestamp <= newest {
-		r.bound, r.isPinned = l.findFreshTimestamp(read.Keys, r.bound), true
+	if lowestLockTimestamp <= newest || (needsUniqueTimestamp && newest > decidedThrough) {
+		fresh := l.findFreshTimestamp(read.Keys, r.bound)
+		if needsUniqueTimestamp && fresh > r.bound {
+			fresh = max(fresh, now)
+		}
+		r.bound, r.isPinned = fresh, true
 		l.evaluateRead(r, read, now)
 		return
 	}

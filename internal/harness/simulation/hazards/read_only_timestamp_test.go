@@ -1,11 +1,8 @@
 package hazards
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 func TestReadOnlyCommitHasAUniqueTimestamp(t *testing.T) {
@@ -18,12 +15,5 @@ func TestReadOnlyCommitHasAUniqueTimestamp(t *testing.T) {
 	held.releaseMessages()
 	read.awaitSuccess()
 	readTimestamp := reader.submitCommit().requireCommit()
-	if readTimestamp < writeTimestamp {
-		t.Fatalf("the reader has commit_timestamp=%d, expected at least the writer's %d", readTimestamp, writeTimestamp)
-	}
-	var err error
-	if readTimestamp == writeTimestamp {
-		err = fmt.Errorf("the reader and the writer both have commit_timestamp=%d", readTimestamp)
-	}
-	testcheck.ExpectFailure(t, "A read-only commit can share its timestamp", err)
+	requireBelow(s, "the writer's commit_timestamp", writeTimestamp, readTimestamp)
 }
