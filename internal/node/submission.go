@@ -15,6 +15,8 @@ type Submission struct {
 	Request *parakvv1.Request
 	// RequestBytes is the encoded size of Request.
 	RequestBytes int
+	// GeneratedID is from CreateTransactionID, for a batch without an ID. If it is nil, the node generates one with the timeout of Request.
+	GeneratedID []byte
 	// Stream is the multiplexed stream of Request, or 0.
 	Stream coordinator.StreamID
 	// Rejection, if set, fails the request and aborts its transaction. The request is
@@ -65,9 +67,10 @@ func (n *Node) startSubmission(s *Submission, preferredLoop int, now time.Durati
 		s.Respond(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: coordinator.MakeAmbiguous(s.Rejection, s.transactionID)}})
 		return
 	}
-	if operations := s.Request.GetCommitBatch().GetOperations(); len(s.transactionID) == 0 && len(operations) > 0 {
-		recordKey := operations[0].GetKey()
-		s.transactionID = n.makeTransactionID(recordKey[:min(len(recordKey), parakvv1.MaxKeyBytes)], timeout)
+	if batch := s.Request.GetCommitBatch(); len(s.transactionID) == 0 && len(batch.GetOperations()) > 0 {
+		if s.transactionID = s.GeneratedID; s.transactionID == nil {
+			s.transactionID = n.makeTransactionID(ChooseRecordKey(batch), timeout)
+		}
 	}
 	// The coordinator reports a malformed ID; any shard serves for that.
 	switch nonce, found := parakvv1.ReadNonce(s.transactionID); {
@@ -79,6 +82,15 @@ func (n *Node) startSubmission(s *Submission, preferredLoop int, now time.Durati
 		s.shard = n.getCoordinatorShard(n.requestSerial.Add(1))
 	}
 	s.shard.postRequest(s)
+}
+
+// ChooseRecordKey returns the record key for a batch without an ID.
+func ChooseRecordKey(batch *parakvv1.CommitBatchRequest) []byte {
+	if len(batch.Operations) == 0 {
+		return nil
+	}
+	key := batch.Operations[0].GetKey()
+	return key[:min(len(key), parakvv1.MaxKeyBytes)]
 }
 
 // checkSubmission reserves the request's load, unless it returns an error. The later steps of a

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -44,22 +43,21 @@ func WaitForCallback[Result any](ctx context.Context, b *Backend, start func(cal
 	return result, err
 }
 
-// executeRequest submits request with its own timeout or else that of ctx, and waits for its response. rejection is as in node.Submission.
-func (b *Backend) executeRequest(ctx context.Context, request *parakvv1.Request, rejection *parakvv1.Error) (*parakvv1.Response, error) {
+// executeRequest submits a request with the timeout of ctx, and waits for its response. It sets RequestBytes, WasClientSilent and Caller.
+func (b *Backend) executeRequest(ctx context.Context, submission *node.Submission) (*parakvv1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	request.TimeoutMicroseconds = cmp.Or(request.TimeoutMicroseconds, GetTimeoutMicroseconds(ctx))
+	submission.Request.TimeoutMicroseconds = GetTimeoutMicroseconds(ctx)
+	submission.RequestBytes, submission.WasClientSilent = submission.Request.SizeVT(), getConnection(ctx).silence.isRecent()
 	response, err := WaitForCallback(ctx, b, func(respond func(*parakvv1.Response)) {
-		caller := coordinator.Respond(func(response *parakvv1.Response) {
+		submission.Caller = coordinator.Respond(func(response *parakvv1.Response) {
 			if !coordinator.HasRows(response) {
 				response = proto.CloneOf(response) // It is valid only during the callback.
 			}
 			respond(response)
 		})
-		b.node.SubmitAll([]*node.Submission{{
-			Request: request, RequestBytes: request.SizeVT(), Rejection: rejection, WasClientSilent: getConnection(ctx).silence.isRecent(), Caller: caller,
-		}}, node.AnyLoop)
+		b.node.SubmitAll([]*node.Submission{submission}, node.AnyLoop)
 	})
 	if err != nil {
 		return nil, err

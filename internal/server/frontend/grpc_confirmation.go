@@ -25,28 +25,32 @@ type confirmationState struct {
 	isPingInTransit bool
 }
 
-// confirmCall succeeds once the client has shown that it still waits for the call of ctx, and returns the rest of its timeout.
+// confirmCall succeeds once the client has shown that it still waits for the call of ctx, and returns an ID for its transaction.
 // Meanwhile, the decoded request of requestBytes counts as an upload.
-func confirmCall(ctx context.Context, requestBytes int, defaultTimeout time.Duration) (timeoutMicroseconds uint64, err error) {
+func (b *Backend) confirmCall(ctx context.Context, recordKey []byte, requestBytes int, defaultTimeout time.Duration) (transactionID []byte, err error) {
 	c, streamID := getConnection(ctx), ctx.Value(streamIDKey{}).(uint32)
 	c.addInput(streamID, requestBytes)
 	defer c.addInput(streamID, -requestBytes)
 	timeout := coordinator.GetTimeout(GetTimeoutMicroseconds(ctx), defaultTimeout)
-	deadline := time.Now().Add(timeout)
+	// The deadline in the ID is fixed before the pings, so it is at most timeout after the end of the call, whenever this process pauses.
+	transactionID, failure := b.node.CreateTransactionID(&parakvv1.CreateTransactionIdRequest{RecordKey: recordKey, TimeoutMicroseconds: uint64(timeout.Microseconds())})
+	if failure != nil {
+		return nil, ConvertError(failure)
+	}
 	select {
 	case <-c.requestConfirmation():
 	case <-ctx.Done():
 	case <-getUpload(ctx).refusal.Done():
-		return 0, errUploadRefused
+		return nil, errUploadRefused
 	case <-time.After(timeout):
-		return 0, ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+		return nil, ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 			"the request has no transaction_id, and its client answered no HTTP/2 ping within timeout=%v", timeout))
 	}
 	// gRPC's reader ends ctx at a reset, before it reads the next frame.
 	if ctx.Err() != nil {
-		return 0, status.FromContextError(ctx.Err()).Err()
+		return nil, status.FromContextError(ctx.Err()).Err()
 	}
-	return uint64(max(time.Until(deadline).Microseconds(), 1)), nil
+	return transactionID, nil
 }
 
 // requestConfirmation returns a channel that is closed by the acknowledgements of two pings that are not sent yet.

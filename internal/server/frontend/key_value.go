@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
@@ -26,7 +27,7 @@ func (s *keyValueService) submitRequest(ctx context.Context, request *parakvv1.R
 	if err != nil {
 		return nil, makeAmbiguous(err, request.GetTransactionID())
 	}
-	return b.executeRequest(ctx, request, rejection)
+	return b.executeRequest(ctx, &node.Submission{Request: request, Rejection: rejection})
 }
 
 // makeAmbiguous converts the error of GetBackend for a request that may have a transactionID.
@@ -59,13 +60,19 @@ func (s *keyValueService) CreateTransactionId(_ context.Context, request *parakv
 
 func (s *keyValueService) CommitBatch(ctx context.Context, request *parakvv1.CommitBatchRequest) (*parakvv1.CommitResponse, error) {
 	commit := &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: request}}
-	if len(request.TransactionId) == 0 {
-		var err error
-		if commit.TimeoutMicroseconds, err = confirmCall(ctx, request.SizeVT(), parakvv1.DefaultRequestTimeout); err != nil {
-			return nil, err
-		}
+	if len(request.TransactionId) > 0 {
+		response, err := s.executeRequest(ctx, commit)
+		return response.GetCommitBatch(), err
 	}
-	response, err := s.executeRequest(ctx, commit)
+	b, err := s.frontend.GetBackend()
+	if err != nil {
+		return nil, makeAmbiguous(err, nil)
+	}
+	generatedID, err := b.confirmCall(ctx, node.ChooseRecordKey(request), request.SizeVT(), parakvv1.DefaultRequestTimeout)
+	if err != nil {
+		return nil, err
+	}
+	response, err := b.executeRequest(ctx, &node.Submission{Request: commit, GeneratedID: generatedID})
 	return response.GetCommitBatch(), err
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
@@ -23,17 +24,8 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	}
 	transactionID := step.TransactionId
 	if len(transactionID) == 0 {
-		timeoutMicroseconds, err := confirmCall(stream.Context(), step.SizeVT(), parakvv1.DefaultTransactionTimeout)
-		if err != nil {
+		if transactionID, err = b.confirmCall(stream.Context(), findFirstKey(step), step.SizeVT(), parakvv1.DefaultTransactionTimeout); err != nil {
 			return err
-		}
-		var failure *parakvv1.Error
-		transactionID, failure = b.node.CreateTransactionID(&parakvv1.CreateTransactionIdRequest{
-			RecordKey:           findFirstKey(step),
-			TimeoutMicroseconds: timeoutMicroseconds,
-		})
-		if failure != nil {
-			return ConvertError(failure)
 		}
 	}
 	// The node reports a rejection of the first step, because only it knows whether
@@ -49,7 +41,7 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	for reportedID, stepCount := transactionID, 1; ; reportedID = nil {
 		step.TransactionId = transactionID
 		isFinal, submittedNumber := isFinalStep(step), step.StepNumber
-		response, err := b.executeRequest(stream.Context(), &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}, rejection)
+		response, err := b.executeRequest(stream.Context(), &node.Submission{Request: &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}, Rejection: rejection})
 		// Like any pipelined write, a merged one is acknowledged even if it failed.
 		// The last of the steps reports the failure.
 		for range stepCount - 1 {
