@@ -162,9 +162,15 @@ func (c *Cluster) describeUnsettledLayout(d *directory.Directory, groups [][]Rep
 	if len(d.Handovers) > 0 || len(groups) != len(d.Groups) {
 		return fmt.Sprintf("handovers=%+v are pending, or the groups are changing", d.Handovers)
 	}
+	encoded := d.EncodeFullChange()
 	for _, host := range c.Hosts {
-		if !host.destroyed && host.GetNode().GetDirectory().Version != d.Version {
+		if host.destroyed {
+			continue
+		}
+		if cached := host.GetNode().GetDirectory(); cached.Version != d.Version {
 			return fmt.Sprintf("%v lacks directory version=%d", host, d.Version)
+		} else if !slices.Equal(cached.EncodeFullChange(), encoded) {
+			c.recordFailure("directory version=%d differs between %v and another node", d.Version, host)
 		}
 	}
 	for group, replicas := range groups {

@@ -50,7 +50,8 @@ func (p *Placer) RegisterNode(storeID, quarantinedStoreID uint64, address, zone 
 		}
 		id, next, err := placement.AdmitNode(p.loop.Directory, storeID, address, zone)
 		if next == nil {
-			done(id, p.loop.Directory, err)
+			// The node stores this directory as the base of later changes, so it must have no amended routes.
+			done(id, p.cache.GetCommitted(), err)
 			return
 		}
 		if previous := placement.FindQuarantinedNode(next, quarantinedStoreID, address); previous != nil {

@@ -23,8 +23,14 @@ func (s *script) openSavings() *script {
 // editDirectory commits a change through the system group's leaseholder.
 func (s *script) editDirectory(change func(next *directory.Directory) error) {
 	s.Helper()
+	s.editDirectoryOn(s.cluster.Hosts[0], change)
+}
+
+// editDirectoryOn commits a change of the directory that proposer has cached.
+func (s *script) editDirectoryOn(proposer *simulation.Host, change func(next *directory.Directory) error) {
+	s.Helper()
 	var isDone bool
-	s.cluster.Hosts[0].GetNode().EditDirectory(simulation.MakeEdit(change), simulation.IgnoreCompetingChange, func(err error) {
+	proposer.GetNode().EditDirectory(simulation.MakeEdit(change), simulation.IgnoreCompetingChange, func(err error) {
 		if isDone = true; err != nil {
 			s.Error(err)
 		}
