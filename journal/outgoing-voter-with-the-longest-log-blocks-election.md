@@ -14,3 +14,5 @@ configuration and needed its vote, which it refused because their logs were shor
 `TestSteadyPeriodsMatchTheLibrary` failed after the fix, because it compares sent commit indexes with the library's. Its reference now applies the same limit.
 
 **Cost.** The outgoing voter applies no further entries once its removal is proposed, and the commit index of a heartbeat no longer shows it a loss of those entries.
+
+**Replaced.** [Vote messages carry the commit](incoming-voter-with-the-longest-log-blocks-election.md), which removed this limit and its cost. The test remains.

@@ -75,6 +75,27 @@ func (m *Raft) SetRaftMessage(message *raftpb.Message) {
 // GetType returns the Raft message type.
 func (m *Raft) GetType() raftpb.MessageType { return raftpb.MessageType(m.Type) }
 
+// GetSenderTerm returns the sender's term for a vote request or its rejection. A pre-vote asks for the next one.
+func (m *Raft) GetSenderTerm() uint64 {
+	if m.GetType() == raftpb.MsgPreVote {
+		return m.Term - 1
+	}
+	return m.Term
+}
+
+// CanCarryCommittedEntry holds for a vote request and its rejection, in which the Raft library uses neither Commit nor RejectHint.
+func (m *Raft) CanCarryCommittedEntry() bool {
+	messageType := m.GetType()
+	return messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote ||
+		(m.Reject && (messageType == raftpb.MsgPreVoteResp || messageType == raftpb.MsgVoteResp))
+}
+
+// GetCommittedEntry returns an entry that the sender has applied, or zero. It requires CanCarryCommittedEntry.
+func (m *Raft) GetCommittedEntry() EntryID { return EntryID{Term: m.RejectHint, Index: m.Commit} }
+
+// SetCommittedEntry requires CanCarryCommittedEntry.
+func (m *Raft) SetCommittedEntry(entry EntryID) { m.RejectHint, m.Commit = entry.Term, entry.Index }
+
 // ToRaftMessage returns a copy that the Raft library may keep.
 func (m *Raft) ToRaftMessage() *raftpb.Message {
 	copied := new(*m)

@@ -178,15 +178,6 @@ func (r *Replica) leaveJointMembership() {
 	}
 }
 
-// limitCommitIndexFor keeps the outgoing voter from applying its removal. It would then no longer campaign,
-// and with a longer log it would also refuse the vote that followers in the joint configuration need.
-func (r *Replica) limitCommitIndexFor(to kv.ReplicaID, commitIndex uint64) uint64 {
-	if l := r.leadership; l != nil && l.proposedVoters != nil && r.membership.isJoint() && !slices.Contains(l.proposedVoters, to) {
-		return min(commitIndex, l.membershipIndex)
-	}
-	return commitIndex
-}
-
 func makeChange(changeType raftpb.ConfChangeType, id kv.ReplicaID) *raftpb.ConfChangeSingle {
 	return &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(uint64(id))}
 }

@@ -212,6 +212,9 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 		if !r.admitVoteRequest(message) {
 			return
 		}
+		r.adoptCommittedEntry(message)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		r.adoptCommittedEntry(message)
 	case raftpb.MsgTimeoutNow:
 		if !r.context.Liveness.IsReady() || r.confirmation != nil {
 			return
@@ -228,7 +231,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 		}
 	case raftpb.MsgAppResp:
 		r.observeRejectedAppend(message)
-	case raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgHeartbeatResp:
 	default:
 		return
 	}
@@ -421,7 +424,8 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 // sendOutgoing sends Host.outgoing, with the facts for leases and log truncation.
 func (r *Replica) sendOutgoing() {
 	message, to := &r.host.outgoing, r.host.outgoing.To
-	if !r.context.Liveness.IsVerified(to.Node()) || r.isWithheld(message) {
+	// The response to the heartbeat of adoptCommittedEntry has no receiver.
+	if to == 0 || !r.context.Liveness.IsVerified(to.Node()) || r.isWithheld(message) {
 		*message = wire.Raft{}
 		return
 	}
@@ -435,8 +439,8 @@ func (r *Replica) sendOutgoing() {
 		r.observeOwnVote(!message.Reject)
 	default:
 		message.MatchedIndex, message.WithheldIndex = r.getMatchedIndexFor(to), r.getWithheldIndexFor(to)
-		message.Commit = r.limitCommitIndexFor(to, message.Commit)
 	}
+	r.attachCommittedEntry(message)
 	r.send(to, message)
 	*message = wire.Raft{}
 }

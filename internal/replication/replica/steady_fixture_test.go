@@ -157,6 +157,10 @@ func (p *replicaPair) confirmDurable(position raftlog.Position) {
 	p.reference.confirmDurable(position)
 }
 
+func (p *replicaPair) handleMessage(message *wire.Raft) {
+	p.host.Handle(&wire.Envelope{From: message.From.Node(), Group: testGroupID, Body: wire.Retain(message)})
+}
+
 // deliverMessage lets the reference handle its pending output whenever the replica does. That
 // is valid at any time, but decides whether a response waits for the write of this message.
 func (p *replicaPair) deliverMessage(message *wire.Raft) {
@@ -164,10 +168,11 @@ func (p *replicaPair) deliverMessage(message *wire.Raft) {
 		return [...]uint64{uint64(len(p.sent)), uint64(p.unsyncedCount), p.commitIndex, p.backlog.lastIndex}
 	}
 	hadReady, counts := p.hasReady(), getOutputCounts()
-	p.host.Handle(&wire.Envelope{From: message.From.Node(), Group: testGroupID, Body: wire.Retain(message)})
+	p.handleMessage(message)
 	if hadReady && counts != getOutputCounts() {
 		p.reference.drainReady(p.host.durablePosition)
 	}
+	p.reference.adoptCommittedEntry(message)
 	p.reference.stepMessage(message.ToRaftMessage())
 }
 
@@ -188,9 +193,6 @@ func (p *replicaPair) proposeChange(changes []*raftpb.ConfChangeSingle) {
 	change := &raftpb.ConfChangeV2{Changes: changes, Context: binary.BigEndian.AppendUint64(nil, p.context.Directory.Version)}
 	if len(changes) > 1 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-	}
-	if len(changes) == 0 {
-		p.reference.commitLimit = &commitLimit{term: p.term, index: p.leadership.membershipIndex, voters: p.membership.Voters}
 	}
 	panicOnError(p.reference.ProposeConfChange(change))
 }
@@ -230,12 +232,12 @@ func (p *replicaPair) compareMessages() {
 	// The library may pass through more commit indexes, because a replica acknowledges all entries of a sync at once.
 	lowest, highest := p.previousCommitIndex, p.reference.BasicStatus().GetCommit()
 	for _, m := range p.sent {
-		// The reference sends an index below lowest only at its commitLimit.
-		isLimited := slices.ContainsFunc(p.reference.sent, func(expected *wire.Raft) bool {
-			return expected.GetType() == raftpb.MsgApp && expected.To == m.To && expected.Commit == m.Commit
-		})
-		if m.GetType() == raftpb.MsgApp && ((m.Commit < lowest && !isLimited) || m.Commit > highest) {
+		if m.GetType() == raftpb.MsgApp && (m.Commit < lowest || m.Commit > highest) {
 			panic(fmt.Sprintf("node=%d sent commit_index=%d, but the library went from %d to %d", p.id.Node(), m.Commit, lowest, highest))
+		}
+		if committed := m.GetCommittedEntry(); m.CanCarryCommittedEntry() && committed.Index > initialIndex {
+			p.requireSame("is_sent_entry_committed", committed.Index <= highest, true)
+			p.requireSame("committed_term", committed.Term, p.reference.entries[committed.Index-initialIndex-1].Term)
 		}
 	}
 	p.previousCommitIndex = highest

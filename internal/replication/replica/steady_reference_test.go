@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
@@ -30,14 +29,6 @@ type referenceNode struct {
 	// end only there, so endPosition, which follows the writes of this batch, exceeds it by at most 1.
 	batchEndPosition, endPosition raftlog.Position
 	sent                          []*wire.Raft
-	// commitLimit is set from the proposal that leaves a joint configuration until it is applied.
-	commitLimit *commitLimit
-}
-
-// commitLimit is the highest commit index that the leader of term sends to replicas other than voters.
-type commitLimit struct {
-	term, index uint64
-	voters      []kv.ReplicaID
 }
 
 type referenceResponses struct {
@@ -69,6 +60,18 @@ func newReferenceNode(id uint64, members membership) *referenceNode {
 
 // stepMessage ignores the error for a message from a replica that has left the group.
 func (n *referenceNode) stepMessage(message *raftpb.Message) { _ = n.Step(message) }
+
+// adoptCommittedEntry gives the library the heartbeat that a replica derives from a vote request or its rejection.
+func (n *referenceNode) adoptCommittedEntry(message *wire.Raft) {
+	committed, status := message.GetCommittedEntry(), n.BasicStatus()
+	isCommittedEntry := func(entry wire.RaftEntry) bool { return entry.Index == committed.Index && entry.Term == committed.Term }
+	isNewChange := func(entry wire.RaftEntry) bool {
+		return entry.Type == raftpb.EntryConfChangeV2 && entry.Index > status.GetCommit() && entry.Index <= committed.Index
+	}
+	if message.CanCarryCommittedEntry() && status.RaftState != raft.StateLeader && slices.ContainsFunc(n.entries, isCommittedEntry) && slices.ContainsFunc(n.entries, isNewChange) {
+		n.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(max(status.GetTerm(), message.GetSenderTerm())), Commit: &committed.Index})
+	}
+}
 
 // confirmDurable delivers the responses to the writes through position.
 func (n *referenceNode) confirmDurable(position raftlog.Position) {
@@ -120,7 +123,6 @@ func (n *referenceNode) applyEntries(committed *raftpb.Message) {
 		if n.appliedIndex = entry.GetIndex(); entry.GetType() == raftpb.EntryConfChangeV2 {
 			change := &raftpb.ConfChangeV2{}
 			panicOnError(proto.Unmarshal(entry.Data, change))
-			n.commitLimit = nil
 			n.endPosition = n.batchEndPosition + 1 // A replica syncs its commit index.
 			if n.ApplyConfChange(change); n.BasicStatus().RaftState == raft.StateLeader {
 				n.Tick() // A leader announces the commit with a heartbeat.
@@ -134,11 +136,9 @@ func (n *referenceNode) applyEntries(committed *raftpb.Message) {
 
 func (n *referenceNode) recordSent(message *raftpb.Message) {
 	sent := &wire.Raft{}
-	sent.SetRaftMessage(message)
-	if limit, status := n.commitLimit, n.BasicStatus(); limit != nil && status.RaftState == raft.StateLeader && status.GetTerm() == limit.term && !slices.Contains(limit.voters, sent.To) {
-		sent.Commit = min(sent.Commit, limit.index)
+	if sent.SetRaftMessage(message); sent.To != 0 {
+		n.sent = append(n.sent, sent)
 	}
-	n.sent = append(n.sent, sent)
 }
 
 // replaceEntries returns a log that starts at initialIndex+1, with added in place of all from its first index on.
@@ -163,6 +163,8 @@ func describeMessages(messages []*wire.Raft) (facts []string) {
 			}
 		case m.GetType() == raftpb.MsgHeartbeat:
 			facts = append(facts, fmt.Sprintf("%s commit=%d", address, m.Commit))
+		case m.CanCarryCommittedEntry(): // compareMessages checks that entry.
+			facts = append(facts, fmt.Sprintf("%s index=%d log_term=%d reject=%t", address, m.Index, m.LogTerm, m.Reject))
 		case !isAcknowledgement(m) || !slices.ContainsFunc(messages, func(other *wire.Raft) bool {
 			return isAcknowledgement(other) && other.To == m.To && other.Term == m.Term && other.Index > m.Index
 		}):

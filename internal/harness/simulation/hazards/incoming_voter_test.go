@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -19,7 +18,7 @@ func isJointConfigurationAppend(body wire.Message) bool {
 }
 
 // The remaining voter has applied the joint configuration, so it needs the vote of the incoming voter, whose
-// log is longer. That one has not applied it, and does not campaign as a learner. The outgoing voter has the shortest log.
+// log is longer. That one is a learner until it learns of the commit. The outgoing voter has the shortest log.
 func TestGroupElectsALeaderWhenItsIncomingVoterHasTheLongestLog(t *testing.T) {
 	s := startScript(t)
 	leader, outgoing, remaining := s.getInitialMembers(bob)
@@ -43,6 +42,8 @@ func TestGroupElectsALeaderWhenItsIncomingVoterHasTheLongestLog(t *testing.T) {
 	requireEqual(s, "is_incoming_voter_joint", len(s.inspectReplica(bob, incoming).Outgoing) > 0, false)
 	requireBelow(s, "outgoing_last_index", s.inspectReplica(bob, outgoing).LastIndex, s.inspectReplica(bob, remaining).LastIndex)
 
-	s.runFor(stepTimeout)
-	testcheck.ExpectFailure(t, "An incoming voter with the longest log blocks the election", s.checkRead(bob))
+	failedAt := s.cluster.Now()
+	s.awaitLeaseholder(bob)
+	requireBelow(s, "failover_duration", s.cluster.Now()-failedAt, time.Second)
+	s.requireSuccess(s.checkRead(bob))
 }
