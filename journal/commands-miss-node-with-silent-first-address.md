@@ -10,4 +10,6 @@
 
 **Test.** `TestCallReachesANodeWhoseFirstAddressDropsPackets` was an expected failure before the fix.
 
+**Cost.** A dial that takes over 300 ms resolves the name again, and opens one more connection to each of its addresses if it has several. All but the first to connect are closed.
+
 **Wrong guess.** The test first replaced `net.DefaultResolver`, and still failed with the fix. A nil resolver does not use that variable, so the fallback asked the system for the name. The test now gives the pool its stub.

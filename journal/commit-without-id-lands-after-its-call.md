@@ -18,5 +18,4 @@ The finder's script has no late commit in 150 calls. Only Go's gRPC library was 
 
 **Cost.** One round trip to the client per call without an ID, or up to two behind another call's ping.
 
-**Still open.** A commit can land within one timeout after its call has ended. An HTTP/2 proxy answers the ping itself, and a request on `Multiplex` or the direct stream has no reset, so nothing
-bounds those. `TestMultiplexedCommitWithoutAnIDIsNotExecutedAfterItsTimeout` is the expected failure. The proxy has no test.
+**Still open.** A commit can land within one timeout after its call has ended. Streams and HTTP/2 proxies have [their own entry](batch-without-id-lands-late-on-a-stream.md).

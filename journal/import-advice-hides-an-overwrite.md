@@ -9,3 +9,5 @@
 **Fix.** With `--overwrite`, both say that another run replaces what clients have written meanwhile.
 
 **Test.** `TestIncompleteImportSaysWhatAnotherRunReplaces` fails without the fix. The finder's script exits 0.
+
+**Cost.** None in speed, availability or formats: only a message changed. Another run with `--overwrite` still replaces those writes.

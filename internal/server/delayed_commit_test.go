@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -58,8 +59,8 @@ func (s *delayingSocket) deliverOutput(keptBytes int) error {
 	return err
 }
 
-func connectStalledNode(t *testing.T) (testNode, *delayingSocket) {
-	tcpSocket, err := net.Dial("tcp", sharedCluster.Endpoints[0])
+func connectStalledNode(t *testing.T, address string) (testNode, *delayingSocket) {
+	tcpSocket, err := net.Dial("tcp", address)
 	requireNoError(t, err)
 	socket := &delayingSocket{Conn: tcpSocket}
 	node := connectWithDialer(t, func(context.Context, string) (net.Conn, error) { return socket, nil })
@@ -83,19 +84,24 @@ func checkKeyAbsence(t *testing.T, key []byte) error {
 	return nil
 }
 
-func TestCommitWithoutAnIDIsNotExecutedAfterItsCallHasEnded(t *testing.T) {
+// deliverEndedCall delivers a call's output one delayedCommitTimeout after its end.
+func deliverEndedCall(t *testing.T, socket *delayingSocket) {
 	const resetFrameBytes = 13
+	time.Sleep(delayedCommitTimeout)
+	// The RST_STREAM frame is in a later packet than the request.
+	requireNoError(t, socket.deliverOutput(resetFrameBytes))
+	time.Sleep(delayedCommitTimeout / 2)
+	requireNoError(t, socket.deliverOutput(0))
+	time.Sleep(delayedCommitTimeout / 2)
+}
+
+func TestCommitWithoutAnIDIsNotExecutedAfterItsCallHasEnded(t *testing.T) {
 	for name, commit := range commitsWithoutID {
 		t.Run(name, func(t *testing.T) {
 			key := newKeyFactory()("a")
-			node, socket := connectStalledNode(t)
+			node, socket := connectStalledNode(t, sharedCluster.Endpoints[0])
 			requireCode(t, commit(newTimeoutContext(t, delayedCommitTimeout), node, makePut(key, "late")), codes.DeadlineExceeded)
-			time.Sleep(delayedCommitTimeout)
-			// The RST_STREAM frame is in a later packet than the request.
-			requireNoError(t, socket.deliverOutput(resetFrameBytes))
-			time.Sleep(delayedCommitTimeout / 2)
-			requireNoError(t, socket.deliverOutput(0))
-			time.Sleep(delayedCommitTimeout / 2)
+			deliverEndedCall(t, socket)
 			requireNoError(t, checkKeyAbsence(t, key))
 			waitUntil(t, func() error { return commit(t.Context(), node, makePut(key, "v")) })
 		})
@@ -110,13 +116,48 @@ func TestMultiplexedCommitWithoutAnIDIsNotExecutedAfterItsTimeout(t *testing.T) 
 			TimeoutMicroseconds: uint64(delayedCommitTimeout.Microseconds()),
 			Body:                &parakvv1.Request_CommitBatch{CommitBatch: makeBatch(makePut(key, "late"))},
 		}
-		// The request is in transit meanwhile. On a busy machine, a delivery can time out on the node.
+		// The request is in transit meanwhile.
 		time.Sleep(2 * delayedCommitTimeout)
-		var violation error
-		for deadline := time.Now().Add(conditionTimeout); violation == nil && time.Now().Before(deadline); violation = checkKeyAbsence(t, key) {
-			requireNoError(t, stream.Send(&parakvv1.RequestFrame{Requests: []*parakvv1.Request{request}}))
-			receiveResponses(t, stream, 1)
+		requireNoError(t, stream.Send(&parakvv1.RequestFrame{Requests: []*parakvv1.Request{request}}))
+		// On a busy machine, an accepted batch could time out and leave its key absent too.
+		if response := receiveResponses(t, stream, 1)[0]; response.GetError().GetReason() != parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT {
+			t.Errorf("response=%v, expected INVALID_ARGUMENT", response)
 		}
-		testcheck.ExpectFailure(t, "A delayed commit without an ID can land at any time on a stream or behind an HTTP/2 proxy", violation)
+		requireNoError(t, checkKeyAbsence(t, key))
+		node := connectSharedNode(t)
+		waitUntil(t, func() error { return exchangeRequest(stream, node.makeCommitRequest(key)) })
 	})
+}
+
+// commitProxy ends the client's HTTP/2 connection, so it answers the node's pings itself. It forwards timeouts and resets.
+type commitProxy struct {
+	parakvv1.UnimplementedKeyValueServer
+	backend testNode
+}
+
+func (p commitProxy) GetCluster(ctx context.Context, request *parakvv1.GetClusterRequest) (*parakvv1.GetClusterResponse, error) {
+	return p.backend.GetCluster(ctx, request)
+}
+
+func (p commitProxy) CommitBatch(ctx context.Context, request *parakvv1.CommitBatchRequest) (*parakvv1.CommitResponse, error) {
+	return p.backend.CommitBatch(ctx, request)
+}
+
+func TestProxiedCommitWithoutAnIDIsNotExecutedAfterItsCallHasEnded(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	proxy := grpc.NewServer()
+	parakvv1.RegisterKeyValueServer(proxy, commitProxy{backend: connectSharedNode(t)})
+	go func() { _ = proxy.Serve(listener) }()
+	defer proxy.Stop()
+
+	// On a busy machine, a delivery can time out on the node.
+	key := newKeyFactory()("a")
+	var violation error
+	for deadline := time.Now().Add(conditionTimeout); violation == nil && time.Now().Before(deadline); violation = checkKeyAbsence(t, key) {
+		node, socket := connectStalledNode(t, listener.Addr().String())
+		requireCode(t, commitsWithoutID["CommitBatch"](newTimeoutContext(t, delayedCommitTimeout), node, makePut(key, "late")), codes.DeadlineExceeded)
+		deliverEndedCall(t, socket)
+	}
+	testcheck.ExpectFailure(t, "A delayed commit without an ID can land at any time behind an HTTP/2 proxy", violation)
 }

@@ -85,8 +85,11 @@ func (c directClient) requireProtocolError(expected string) {
 	c.requireEnd()
 }
 
-func makeBatchRequest(requestID uint64, operations ...*parakvv1.Operation) *parakvv1.Request {
-	return &parakvv1.Request{RequestId: requestID, Body: &parakvv1.Request_CommitBatch{CommitBatch: makeBatch(operations...)}}
+// makeBatchRequest returns a batch with a new transaction ID of n.
+func (n testNode) makeBatchRequest(requestID uint64, operations ...*parakvv1.Operation) *parakvv1.Request {
+	batch := makeBatch(operations...)
+	batch.TransactionId = n.createTransactionID(operations[0].GetKey())
+	return &parakvv1.Request{RequestId: requestID, Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}}
 }
 
 func makeGetRequest(key []byte) *parakvv1.Request {
@@ -106,10 +109,10 @@ func (c directClient) openLockingTransaction(cluster *servertest.Cluster, key []
 }
 
 func TestDirectStreamJoinsAFrameThatIsSplitAtAnyByte(t *testing.T) {
-	stream, key := openDirectStream(t, sharedCluster.Endpoints[0]), newKeyFactory()
+	node, stream, key := connectSharedNode(t), openDirectStream(t, sharedCluster.Endpoints[0]), newKeyFactory()
 	for splitIndex := 1; ; splitIndex++ {
 		value := fmt.Sprintf("%03d", splitIndex)
-		frame := stream.encodeFrame(makeBatchRequest(0, makePut(key("a"), value)))
+		frame := stream.encodeFrame(node.makeBatchRequest(0, makePut(key("a"), value)))
 		if splitIndex == len(frame) {
 			break
 		}
@@ -126,11 +129,11 @@ func TestDirectStreamJoinsAFrameThatIsSplitAtAnyByte(t *testing.T) {
 }
 
 func TestDirectStreamRespondsToAFrameOfTheMaximumSize(t *testing.T) {
-	stream := openDirectStream(t, sharedCluster.Endpoints[0])
+	node, stream := connectSharedNode(t), openDirectStream(t, sharedCluster.Endpoints[0])
 	value := strings.Repeat("v", parakvv1.MaxMessageBytes-1000)
-	frame := stream.encodeFrame(makeBatchRequest(0, makePut([]byte("a"), value)))
+	frame := stream.encodeFrame(node.makeBatchRequest(0, makePut([]byte("a"), value)))
 	value += value[:parakvv1.MaxMessageBytes+parakvv1.DirectFrameHeaderBytes-len(frame)]
-	stream.writeBytes(stream.encodeFrame(makeBatchRequest(0, makePut([]byte("a"), value))))
+	stream.writeBytes(stream.encodeFrame(node.makeBatchRequest(0, makePut([]byte("a"), value))))
 	if failure := receiveResponses(t, stream, 1)[0].GetError(); failure.GetLimit().GetActual() != uint64(len(value)) {
 		t.Fatalf("error=%v, expected a limit with actual=%d", failure, len(value))
 	}
@@ -140,7 +143,7 @@ func TestDirectStreamRespondsToAFrameOfTheMaximumSize(t *testing.T) {
 func TestEndOfADirectStreamRollsBackItsOpenTransaction(t *testing.T) {
 	node, key := connectSharedNode(t), newKeyFactory()
 	other := openDirectStream(t, sharedCluster.Endpoints[0])
-	valid := other.encodeFrame(makeBatchRequest(0, makePut(key("1"), "v")))
+	valid := other.encodeFrame(node.makeBatchRequest(0, makePut(key("1"), "v")))
 	malformed := append(binary.BigEndian.AppendUint32(nil, uint32(len(valid)-parakvv1.DirectFrameHeaderBytes+1)), valid[parakvv1.DirectFrameHeaderBytes:]...)
 	for name, test := range map[string]struct {
 		lastBytes     []byte
@@ -182,7 +185,7 @@ func TestDirectStreamIsNotReadWhileItsClientDoesNotRead(t *testing.T) {
 		}
 		get, probeKey := makeGetRequest(key("a")), key(fmt.Sprint("1", requestCount))
 		get.RequestId = uint64(requestCount)
-		stream.writeBytes(stream.encodeFrame(get, makeBatchRequest(uint64(requestCount+1), makePut(probeKey, "v"))))
+		stream.writeBytes(stream.encodeFrame(get, node.makeBatchRequest(uint64(requestCount+1), makePut(probeKey, "v"))))
 		isRead = false
 		for attempt := 0; attempt < 100 && !isRead; attempt++ {
 			// The loops keep serving other clients.
@@ -208,7 +211,7 @@ func TestShutdownEndsIdleStalledAndBusyDirectStreams(t *testing.T) {
 	for range 64 {
 		sendRequests(t, stalled, makeGetRequest([]byte("large")))
 	}
-	sendRequests(t, busy, makeNumberedBatches(200)...)
+	sendRequests(t, busy, connectNode(t, address).makeNumberedBatches(200)...)
 	frame, err := busy.Recv()
 	requireNoError(t, err)
 	requireNoError(t, cluster.StopNode(0))

@@ -220,9 +220,9 @@ func TestFailedLogWriteStopsTheNodeAndKeepsItsData(t *testing.T) {
 }
 
 // makeNumberedBatches returns batches whose two keys end with the batch's index.
-func makeNumberedBatches(batchCount int) (requests []*parakvv1.Request) {
+func (n testNode) makeNumberedBatches(batchCount int) (requests []*parakvv1.Request) {
 	for index := range batchCount {
-		requests = append(requests, makeBatchRequest(0, makePut(fmt.Append(nil, "a", index), "v"), makePut(fmt.Append(nil, "1", index), "v")))
+		requests = append(requests, n.makeBatchRequest(0, makePut(fmt.Append(nil, "a", index), "v"), makePut(fmt.Append(nil, "1", index), "v")))
 	}
 	return requests
 }
@@ -242,8 +242,9 @@ func (n testNode) requireNumberedOutcomes(frame *parakvv1.ResponseFrame) {
 func TestShutdownCompletesOrLeavesAmbiguousEveryRequest(t *testing.T) {
 	cluster := servertest.StartCluster(t, servertest.Options{})
 	other := connectNode(t, cluster.Endpoints[1])
-	stream := connectNode(t, cluster.Endpoints[0]).openMultiplex(t.Context())
-	sendRequests(t, stream, makeNumberedBatches(200)...)
+	node := connectNode(t, cluster.Endpoints[0])
+	stream := node.openMultiplex(t.Context())
+	sendRequests(t, stream, node.makeNumberedBatches(200)...)
 	frame, err := stream.Recv()
 	requireNoError(t, cluster.StopNode(0))
 	for ; err == nil; frame, err = stream.Recv() {

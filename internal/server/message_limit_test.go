@@ -32,12 +32,12 @@ func TestMessagePastMaxElementCountIsRejectedOnEveryPath(t *testing.T) {
 
 	multiplexed, err := node.Multiplex(ctx)
 	requireNoError(t, err)
-	if err := exchangeRequest(multiplexed, makeBatchRequest(0, operations...)); status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), expected) {
+	if err := exchangeRequest(multiplexed, node.makeBatchRequest(0, operations...)); status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), expected) {
 		t.Errorf("error=%v, expected RESOURCE_EXHAUSTED with %q", err, expected)
 	}
 
 	direct := openDirectStream(t, sharedCluster.Endpoints[0])
-	sendRequests(t, direct, makeBatchRequest(0, operations...))
+	sendRequests(t, direct, node.makeBatchRequest(0, operations...))
 	direct.requireProtocolError(expected)
 
 	_, err = node.LocateKeys(ctx, &parakvv1.LocateKeysRequest{Keys: make([][]byte, parakvv1.MaxElementCount+1)})
@@ -49,7 +49,7 @@ func TestMessagePastMaxElementCountIsRejectedOnEveryPath(t *testing.T) {
 func TestDirectStreamRespondsToTheRequestsBeforeAnInvalidFrameAndNoneAfterIt(t *testing.T) {
 	stream, key := openDirectStream(t, sharedCluster.Endpoints[0]), newKeyFactory()
 	stream.writeBytes(bytes.Join([][]byte{
-		stream.encodeFrame(makeGetRequest(key("a"))), append(binary.BigEndian.AppendUint32(nil, 1), 0xff), stream.encodeFrame(makeCommitRequest(key("1"))),
+		stream.encodeFrame(makeGetRequest(key("a"))), append(binary.BigEndian.AppendUint32(nil, 1), 0xff), stream.encodeFrame(connectSharedNode(t).makeCommitRequest(key("1"))),
 	}, nil))
 	responseCount, protocolError := 0, ""
 	for frame, err := stream.Recv(); err == nil; frame, err = stream.Recv() {

@@ -74,8 +74,7 @@ func TestMultiplexRespondsToEveryRequestAfterAHalfClose(t *testing.T) {
 	node.commitPuts(makePut(key("a"), "0"))
 	requests := []*parakvv1.Request{{}}
 	for index := range addCount {
-		batch := makeBatch(makePut(key(fmt.Sprint("1", index)), "row"), makeAdd(key("a"), 1))
-		requests = append(requests, &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}})
+		requests = append(requests, node.makeBatchRequest(0, makePut(key(fmt.Sprint("1", index)), "row"), makeAdd(key("a"), 1)))
 	}
 	stream := node.openMultiplex(t.Context())
 	sendRequests(t, stream, requests...)
@@ -183,7 +182,7 @@ func TestFramePastMaxFrameRequestCountEndsItsStreamUnexecuted(t *testing.T) {
 	node, key := connectSharedNode(t), newKeyFactory()
 	// The empty requests after the put each get an error.
 	sendFrame := func(stream parakvv1.KeyValue_MultiplexClient, requestCount int, value string) {
-		requests := []*parakvv1.Request{makeBatchRequest(0, makePut(key("a"), value))}
+		requests := []*parakvv1.Request{node.makeBatchRequest(0, makePut(key("a"), value))}
 		for len(requests) < requestCount {
 			requests = append(requests, &parakvv1.Request{})
 		}

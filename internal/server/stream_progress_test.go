@@ -67,7 +67,7 @@ func TestStreamReadsTheCommitThatItsOtherRequestsWaitFor(t *testing.T) {
 		for index := range batchCount + 1 {
 			request := makeStepRequest(id, nil, makeCommitStep(makePut(key("a"), "0")))
 			if index < batchCount {
-				request = makeBatchRequest(0, makePut(key("a"), strconv.Itoa(index)))
+				request = node.makeBatchRequest(0, makePut(key("a"), strconv.Itoa(index)))
 				request.ProtoReflect().SetUnknown(padding)
 			}
 			request.RequestId, request.TimeoutMicroseconds = uint64(index), uint64(parakvv1.MaxTimeout.Microseconds())

@@ -99,8 +99,8 @@ func exchangeRequest(stream parakvv1.KeyValue_MultiplexClient, request *parakvv1
 	return nil
 }
 
-func makeCommitRequest(key []byte) *parakvv1.Request {
-	return makeBatchRequest(0, makePut(key, "written"))
+func (n testNode) makeCommitRequest(key []byte) *parakvv1.Request {
+	return n.makeBatchRequest(0, makePut(key, "written"))
 }
 
 // connectionKind is one way to reach a node. If isWrite is set, use writes key.
@@ -110,10 +110,11 @@ type connectionKind struct {
 	use          func(t *testing.T, config *tls.Config, key []byte) error
 }
 
-func (c tlsCluster) listConnectionKinds() map[string]connectionKind {
+// listConnectionKinds takes the client that creates transaction IDs.
+func (c tlsCluster) listConnectionKinds(writer testNode) map[string]connectionKind {
 	return map[string]connectionKind{
 		"unary commit": {certs.RoleWriter, true, func(t *testing.T, config *tls.Config, key []byte) error {
-			return getError(parakvv1.NewKeyValueClient(c.dialGRPC(t, config)).CommitBatch(t.Context(), makeCommitRequest(key).GetCommitBatch()))
+			return getError(parakvv1.NewKeyValueClient(c.dialGRPC(t, config)).CommitBatch(t.Context(), makeBatch(makePut(key, "written"))))
 		}},
 		"Transact": {certs.RoleWriter, true, func(t *testing.T, config *tls.Config, key []byte) error {
 			stream, err := parakvv1.NewKeyValueClient(c.dialGRPC(t, config)).Transact(t.Context())
@@ -131,10 +132,10 @@ func (c tlsCluster) listConnectionKinds() map[string]connectionKind {
 			if err != nil {
 				return err
 			}
-			return exchangeRequest(stream, makeCommitRequest(key))
+			return exchangeRequest(stream, writer.makeCommitRequest(key))
 		}},
 		"direct stream": {certs.RoleWriter, true, func(t *testing.T, config *tls.Config, key []byte) error {
-			return exchangeRequest(directClient{t: t, socket: dialProtocol(t, c.Endpoints[0], config, parakvv1.DirectStreamPreface)}, makeCommitRequest(key))
+			return exchangeRequest(directClient{t: t, socket: dialProtocol(t, c.Endpoints[0], config, parakvv1.DirectStreamPreface)}, writer.makeCommitRequest(key))
 		}},
 		"Admin": {certs.RoleAdmin, false, func(t *testing.T, config *tls.Config, _ []byte) error {
 			return getError(parakvv1.NewAdminClient(c.dialGRPC(t, config)).SetFaults(t.Context(), &parakvv1.SetFaultsRequest{}))
@@ -183,7 +184,8 @@ func (c tlsCluster) testConnectionKinds(t *testing.T) {
 		configs[role.String()], roles[role.String()] = c.issueConfig(role), role
 	}
 	reader := testNode{KeyValueClient: parakvv1.NewKeyValueClient(c.dialGRPC(t, configs["reader"])), t: t}
-	for kindName, kind := range c.listConnectionKinds() {
+	writer := testNode{KeyValueClient: parakvv1.NewKeyValueClient(c.dialGRPC(t, configs["writer"])), t: t}
+	for kindName, kind := range c.listConnectionKinds(writer) {
 		for configName, config := range configs {
 			key, isPermitted := []byte(kindName+"/"+configName), roles[configName] >= kind.requiredRole
 			if isPermitted {

@@ -939,7 +939,8 @@ func (x *CreateTransactionIdResponse) GetTransactionId() []byte {
 type CommitBatchRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
-	// Optional. Without it, an ambiguous commit cannot be passed to GetOutcome.
+	// Required in Multiplex. Optional in CommitBatch, but without it, an ambiguous
+	// commit cannot be passed to GetOutcome.
 	TransactionId []byte              `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Options       *TransactionOptions `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
