@@ -42,13 +42,15 @@ standard output. FILE appears only once it is complete.`,
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
 			defer stop()
 			command.SetContext(ctx)
+			command.SetOut(&interruptibleWriter{ctx: ctx, output: command.OutOrStdout()})
+			command.Root().SetErr(&interruptibleWriter{ctx: ctx, output: command.ErrOrStderr()})
 		}
 		options := bulk.ExportOptions{Span: kv.Span(span), Unordered: *unordered, FormatRows: func(rows []client.Row) ([]byte, error) {
 			return formatRowLines(rows, flags.encoding)
 		}}
 		var totals bulk.Totals
 		export := func(output io.Writer) error {
-			options.Output = &interruptibleWriter{ctx: command.Context(), output: output}
+			options.Output = output
 			progress := newProgressDisplay(command.ErrOrStderr())
 			if isTerminal(output) {
 				progress = &progressDisplay{}

@@ -33,7 +33,6 @@ func newGetCommand() *cobra.Command {
 				return err
 			}
 		}
-		command.SetOut(&interruptibleWriter{ctx: command.Context(), output: command.OutOrStdout()})
 		return flags.runWithClient(command, func(ctx context.Context, db *client.DB, printer *dataPrinter) error {
 			reader, err := selectReader(db)
 			if err != nil {

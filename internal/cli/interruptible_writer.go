@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,13 +16,13 @@ const interruptedWriteTimeout = time.Second
 type interruptibleWriter struct {
 	ctx    context.Context
 	output io.Writer
-	// err fails all writes after an abandoned one.
-	err error
+	// Writes fail at once while blockedCount abandoned ones have not ended.
+	blockedCount atomic.Int32
 }
 
 func (w *interruptibleWriter) Write(data []byte) (int, error) {
-	if w.err != nil {
-		return 0, w.err
+	if w.blockedCount.Load() > 0 {
+		return 0, context.Cause(w.ctx)
 	}
 	var byteCount int
 	var err error
@@ -37,8 +38,12 @@ func (w *interruptibleWriter) Write(data []byte) (int, error) {
 		select {
 		case <-finished:
 		case <-time.After(interruptedWriteTimeout):
-			w.err = context.Cause(w.ctx)
-			return 0, w.err
+			w.blockedCount.Add(1)
+			go func() {
+				<-finished
+				w.blockedCount.Add(-1)
+			}()
+			return 0, context.Cause(w.ctx)
 		}
 	}
 	return byteCount, err

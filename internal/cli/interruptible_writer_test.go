@@ -3,15 +3,19 @@ package cli
 import (
 	"context"
 	"io"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 )
 
-func TestInterruptedReadDoesNotWaitForItsBlockedOutput(t *testing.T) {
+func TestInterruptedCommandDoesNotWaitForItsBlockedOutput(t *testing.T) {
 	shell := startDataShell(t)
 	shell.runCommand(exitSuccess, "", "put", "a", "1")
-	for _, commandLine := range []string{"get a", "scan", "export", "export --unordered"} {
+	for commandLine, expectedCode := range map[string]exitCode{
+		"get a": exitFailure, "scan": exitFailure, "export": exitFailure, "export --unordered": exitFailure,
+		"put b 1": exitSuccess, "delete c": exitSuccess, "export " + filepath.Join(t.TempDir(), "rows"): exitFailure,
+	} {
 		t.Run(commandLine, func(t *testing.T) {
 			t.Parallel()
 			ctx, interrupt := context.WithCancel(t.Context())
@@ -23,8 +27,8 @@ func TestInterruptedReadDoesNotWaitForItsBlockedOutput(t *testing.T) {
 			}()
 			timeout := time.AfterFunc(time.Minute, func() { reader.Close() })
 			code := runCommand(ctx, append(strings.Fields(commandLine), "--endpoints", shell.endpoints), nil, writer, writer)
-			if hasTimedOut := !timeout.Stop(); hasTimedOut || code != exitFailure {
-				t.Errorf("exit_code=%d has_timed_out=%t, expected exit_code=%d while the pipe is open", code, hasTimedOut, exitFailure)
+			if hasTimedOut := !timeout.Stop(); hasTimedOut || code != expectedCode {
+				t.Errorf("exit_code=%d has_timed_out=%t, expected exit_code=%d while the pipe is open", code, hasTimedOut, expectedCode)
 			}
 		})
 	}

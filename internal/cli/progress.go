@@ -29,6 +29,9 @@ func newProgressDisplay(output io.Writer) *progressDisplay {
 }
 
 func isTerminal(output io.Writer) bool {
+	if wrapper, isWrapped := output.(*interruptibleWriter); isWrapped {
+		return isTerminal(wrapper.output)
+	}
 	file, isFile := output.(*os.File)
 	return isFile && term.IsTerminal(int(file.Fd()))
 }

@@ -50,8 +50,8 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
-	root.SetOut(stdout)
-	root.SetErr(stderr)
+	root.SetOut(&interruptibleWriter{ctx: ctx, output: stdout})
+	root.SetErr(&interruptibleWriter{ctx: ctx, output: stderr})
 	err := root.ExecuteContext(ctx)
 	if queue, isQueued := root.ErrOrStderr().(*logQueue); isQueued {
 		defer queue.waitUntilDrained(logFlushTimeout)
@@ -59,8 +59,7 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	if err == nil {
 		return exitSuccess
 	}
-	// Standard error may be the same blocked pipe as the output.
-	fmt.Fprintln(&interruptibleWriter{ctx: ctx, output: root.ErrOrStderr()}, "parakv:", escapeUnprintable(err.Error()))
+	fmt.Fprintln(root.ErrOrStderr(), "parakv:", escapeUnprintable(err.Error()))
 	if coded, ok := errors.AsType[exitError](err); ok {
 		return coded.code
 	}

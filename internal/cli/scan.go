@@ -32,7 +32,6 @@ func newScanCommand() *cobra.Command {
 		if *keysOnly {
 			columns = columnsKeyOnly
 		}
-		command.SetOut(&interruptibleWriter{ctx: command.Context(), output: command.OutOrStdout()})
 		return flags.runWithClient(command, func(ctx context.Context, db *client.DB, printer *dataPrinter) error {
 			reader, err := selectReader(db)
 			if err != nil {
