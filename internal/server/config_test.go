@@ -12,3 +12,12 @@ func TestUnusableBufferSizesAreRefused(t *testing.T) {
 		testcheck.CheckErrorText(t, config.applyDefaults().validate(), expected)
 	}
 }
+
+func TestMinimumWriteBufferHas512KiB(t *testing.T) {
+	config := Config{DataDirectory: "data", Zone: "a", MemtableBytes: 512 << 10}
+	if err := config.applyDefaults().validate(); err != nil {
+		t.Fatalf("error=%v with memtable_bytes=%d", err, config.MemtableBytes)
+	}
+	config.MemtableBytes--
+	testcheck.CheckErrorText(t, config.applyDefaults().validate(), "--memtable-bytes=524287 must")
+}
