@@ -1,12 +1,25 @@
-# A quarantine can take the space of its rebuild
+# A quarantine took the space of its rebuild
 
-Open. Found by a model that wrote none of the code, testing the operator's tools.
+Found by a model that wrote none of the code, testing the operator's tools.
 
 **Symptom.** One table was truncated on a disk that was 63% full. The node replaced itself, its rebuild filled the disk, and every range stayed under-replicated.
 
 **Cause.** The quarantined store and the new one share the disk, and the zone had no other node.
 
-**Not fixed.** No change was tried, because both stores cannot fit. Deleting the old one would break the promise that quarantined data is never deleted, while the groups have only two other copies.
-Staying log-only would rebuild nothing either. The docs advised removing the directory only once the cluster is healthy, and name this case too now.
+**Fix.** Both stores cannot fit, so the old one is deleted, but only if it cannot have the last copy of a commit:
 
-**Test.** `TestQuarantineLeavesSpaceForTheRebuild` is the expected failure.
+1. The leaseholders of all its groups approved the replacement, so both other voters were current. The quarantine records that, with the IDs of all other nodes.
+2. The disk is full.
+3. Each of those nodes still responds under its ID, and no node is log-only, stalled, catching up, outdated or contradicted.
+
+The third condition is needed because a log-only voter also counts as current. A store never regains its rows, so one that has them now had them at the approval.
+
+**Tests.** `TestQuarantineLeavesSpaceForTheRebuild` was the expected failure. `TestFullDiskKeepsAQuarantineThatMayHaveTheLastCopy` and
+`TestOnlyAnIntactPeerAllowsTheRemovalOfAQuarantine` cover the conditions. With the finder's script, the cluster is healthy within 10 s of the damage.
+
+**Rejected.** Staying log-only rebuilds nothing. Deleting at the approval would remove a store whose rebuild may fit or go to another node, and the approval alone shows only one other copy of the rows.
+
+**Cost.** The docs promised that a node deletes no quarantine. That now holds for all others.
+
+**Limit.** A quarantine after a rollback or a damaged manifest has no approval, and may have commits that the group lacks. It stays even on a full disk, as does one whose peers have since been replaced.
+An operator must then move it.

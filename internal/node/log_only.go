@@ -6,10 +6,24 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
 // maxExitDelay limits the wait for pending requests, whose timeouts can be minutes.
 const maxExitDelay = parakvv1.DefaultRequestTimeout
+
+// ReplacementError is the ErrDataLoss of a log-only node whose leaseholders have all confirmed that both other voters are current.
+type ReplacementError struct {
+	NodeID    kv.NodeID
+	Directory *directory.Directory
+}
+
+func (*ReplacementError) Error() string {
+	return fmt.Sprintf("%v: the store is corrupt, and every group has a majority without this node", ErrDataLoss)
+}
+
+func (*ReplacementError) Unwrap() error { return ErrDataLoss }
 
 // replaceLogOnlyNodeIfApproved gives up the data of a node that has lost its rows, once none
 // of its groups needs its vote. It first drains the requests, because its exit would make commits ambiguous.
@@ -26,7 +40,7 @@ func (c *controlLoop) replaceLogOnlyNodeIfApproved() {
 		case exitDeadline == 0:
 			n.exitDeadline.Store(int64(now + maxExitDelay))
 		case n.requestBudgets.requests.GetUsedBytes() == 0 || now >= exitDeadline:
-			n.reportDataLoss(fmt.Errorf("%w: the store is corrupt, and every group has a majority without this node", ErrDataLoss))
+			n.reportDataLoss(&ReplacementError{NodeID: n.id, Directory: n.GetDirectory()})
 		}
 	})
 }

@@ -16,6 +16,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
 )
 
+const quarantinePrefix = "quarantine-"
+
 // dataDirectory is the path of the directory that holds everything a node stores.
 type dataDirectory string
 
@@ -70,7 +72,7 @@ func (d dataDirectory) hasLog() bool {
 // returns its path. The store moves first, so hasLogWithoutStore detects a
 // crash between the two.
 func (d dataDirectory) moveToQuarantine() (string, error) {
-	destination, err := os.MkdirTemp(string(d), "quarantine-"+time.Now().UTC().Format("20060102T150405Z")+"-")
+	destination, err := os.MkdirTemp(string(d), quarantinePrefix+time.Now().UTC().Format("20060102T150405Z")+"-")
 	if err != nil {
 		return "", err
 	}

@@ -6,11 +6,12 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
 // quarantineFS reports a disk that was 70% full before the quarantine of its store, and has space until then.
@@ -35,12 +36,54 @@ func TestQuarantineLeavesSpaceForTheRebuild(t *testing.T) {
 	cluster.GetConfig(0).FS = quarantineFS{vfs.Default}
 	requireNoError(t, os.Truncate(tables[0], 100))
 	restartAllNodes(t, cluster)
-	var violation error
-	connectNode(t, cluster.Endpoints[0]).waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool {
-		if status.IsDiskFull {
-			violation = errors.New("is_disk_full=true after the node replaced itself")
-		}
-		return status.NodeId > 3 && (status.IsDiskFull || !hasQuarantinedData(cluster.GetConfig(0).DataDirectory))
+	node := connectNode(t, cluster.Endpoints[0])
+	node.waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool {
+		return status.NodeId > 3 && !status.IsDiskFull && status.LeasedGroupCount > 0 && !hasQuarantinedData(cluster.GetConfig(0).DataDirectory)
 	})
-	testcheck.ExpectFailure(t, "A quarantine can take the space of its rebuild", violation)
+	node.requireValue(durableKey, storedValue)
+}
+
+func TestFullDiskKeepsAQuarantineThatMayHaveTheLastCopy(t *testing.T) {
+	t.Parallel()
+	truncateTable := func(path string) error { return os.Truncate(path, 100) }
+	for name, test := range map[string]struct {
+		damageStore func(tablePath string) error
+		changePeer  func(cluster *servertest.Cluster, index int) error
+		isTransient bool
+	}{
+		"no approval":  {damageStore: func(path string) error { return os.RemoveAll(filepath.Dir(path)) }},
+		"stopped peer": {truncateTable, (*servertest.Cluster).StopNode, true},
+		"emptied peer": {truncateTable, (*servertest.Cluster).WipeNode, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, tables := stopClusterWithTables(t)
+			disk := quotaFS{FS: vfs.Default, totalBytes: new(atomic.Uint64)}
+			disk.totalBytes.Store(1 << 40)
+			cluster.GetConfig(0).FS = disk
+			requireNoError(t, test.damageStore(tables[0]))
+			restartAllNodes(t, cluster)
+			node := connectNode(t, cluster.Endpoints[0])
+			node.waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return status.NodeId > 3 })
+			requireNoError(t, cluster.WaitUntilReady())
+			requireQuarantine := func(isDiskFull bool) {
+				node.waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return status.IsDiskFull == isDiskFull })
+				time.Sleep(3 * time.Second) // The node checks once per second.
+				if !hasQuarantinedData(cluster.GetConfig(0).DataDirectory) {
+					t.Fatalf("the quarantine was removed with is_disk_full=%t", isDiskFull)
+				}
+			}
+			requireQuarantine(false)
+			if test.changePeer != nil {
+				requireNoError(t, test.changePeer(cluster, 1))
+			}
+			disk.totalBytes.Store(4)
+			if requireQuarantine(true); test.isTransient {
+				requireNoError(t, cluster.RestartNode(1))
+				node.waitForStatus(func(*parakvv1.GetNodeStatusResponse) bool {
+					return !hasQuarantinedData(cluster.GetConfig(0).DataDirectory)
+				})
+			}
+		})
+	}
 }

@@ -70,6 +70,11 @@ func (s *Server) quarantineData(cause error) error {
 	}
 	s.metrics.Count(metrics.DataQuarantined)
 	s.config.Logger.Error("this node's data is unusable; moved it aside, and joining as a new node", "cause", cause, "directory", destination)
+	if approval, isApproved := errors.AsType[*node.ReplacementError](cause); isApproved {
+		if err := writeReplacementRecord(destination, approval.Directory, approval.NodeID); err != nil {
+			s.config.Logger.Warn("could not record the approval of the replacement", "directory", destination, "error", err)
+		}
+	}
 	return nil
 }
 
@@ -215,6 +220,7 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 	tasks.Go(func() { s.reportAcceptance(d) })
 	tasks.Go(func() { s.reportReadiness(d) })
 	tasks.Go(func() { s.maintainPeerCache(d) })
+	tasks.Go(func() { s.reclaimQuarantineSpace(d) })
 	tasks.Go(func() { member.RefreshDirectory(d.ctx, d.node) })
 	tasks.Go(func() { d.cancel(member.MaintainIdentity(d.ctx, d.node)) })
 	<-d.ctx.Done()
