@@ -22,7 +22,7 @@ func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitR
 		return CommitResult{}, err
 	}
 	var result CommitResult
-	state := attemptState{deadline: computeCommitDeadline(ctx)}
+	state := attemptState{deadline: computeCommitDeadline(ctx), isUpload: isLargeBatch(operations)}
 	err := db.runAttempts(ctx, &state, func() (err error) {
 		result, err = db.attemptBatch(ctx, &state, operations)
 		return err

@@ -22,7 +22,7 @@ import (
 const handshakeRoundTripCount = 6
 
 // dialNode returns a connection that lives until ctx ends or it fails. The
-// caller must call its run method. If replaced is set, it accepts only another node that is neither slow nor draining.
+// caller must call its run method. If replaced is set, it accepts only a node that passes checkReplacement.
 func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (*connection, error) {
 	config := p.config
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
@@ -67,8 +67,8 @@ func (c *connection) performHandshake(pool *pool, replaced *connection) error {
 	var reply parakvv1.ResponseFrame
 	openStream := func(ctx context.Context) error {
 		err := c.openStream(ctx, pool.config, &reply)
-		if err == nil && replaced != nil && (reply.NodeIsSlow || reply.NodeIsDraining || reply.NodeId == replaced.identity.NodeId) {
-			return errors.New("the node is slow, draining or already connected")
+		if err == nil && replaced != nil {
+			return replaced.checkReplacement(&reply)
 		}
 		return err
 	}

@@ -95,3 +95,32 @@ func TestUploadWithProgressFramesCountsAsContact(t *testing.T) {
 	}
 	requireEqual(t, "hasResponsiveNode", db.pool.hasResponsiveNode(), true)
 }
+
+func TestOnlyLargeBatchesQueueBehindTheUploadToADiscoveredNode(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a", "b")
+	address := cluster.nodes[1].address.Address
+	db := cluster.connect(t, Config{Endpoints: []string{cluster.nodes[0].address.Address}})
+	cluster.nodes[0].stop()
+	testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
+	uploading := findConnection(db, address)
+	setLargeSentBytes := func(byteCount int) {
+		uploading.mutex.Lock()
+		defer uploading.mutex.Unlock()
+		uploading.largeSentBytes = byteCount
+	}
+	setLargeSentBytes(8 << 20)
+	waitUntil(t, "a second connection", func() bool {
+		uploading.isBlockedByUpload.Store(true)
+		return !uploading.isCurrent()
+	})
+	isQueuedBehindUpload := func(valueBytes int) bool {
+		previousID := uploading.lastRequestID.Load()
+		testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, make([]byte, valueBytes))))
+		return uploading.lastRequestID.Load() != previousID
+	}
+	requireEqual(t, "small batch is queued", isQueuedBehindUpload(1), false)
+	requireEqual(t, "large batch is queued", isQueuedBehindUpload(largeRequestBytes), true)
+	setLargeSentBytes(0)
+	requireEqual(t, "large batch is queued after the upload", isQueuedBehindUpload(largeRequestBytes), false)
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
 // A replacement is dialed quickReplacementCount times without backoff, because a load balancer may choose at random.
@@ -15,7 +17,7 @@ var replacementBackoff = backoff{initial: 50 * time.Millisecond, maximum: time.S
 // unavailableBackoff.maximum and replacementBackoff.maximum, so the retries of one outage never reset it.
 const replacementResetDelay = 2 * time.Second
 
-var errReplaced = errors.New("the endpoint has a connection to another node")
+var errReplaced = errors.New("the address has a newer connection")
 
 // runInBackground returns a channel for the result of run.
 func (p *pool) runInBackground(c *connection) <-chan error {
@@ -36,8 +38,9 @@ func (p *pool) runInBackground(c *connection) <-chan error {
 func (p *pool) runWithReplacements(ctx context.Context, current *connection) error {
 	result := p.runInBackground(current)
 	var dialedAt time.Time
-	for dialCount := 0; current.node.isEndpoint && sleepFor(current.ctx, replacementBackoff.computeDelay(max(dialCount-quickReplacementCount, 0))) == nil; {
-		needsReplacement := current.hasRefused.Swap(false) || current.isSlow.Load() || current.isDraining.Load() || current.isBlockedByUpload.Load()
+	for dialCount := 0; sleepFor(current.ctx, replacementBackoff.computeDelay(max(dialCount-quickReplacementCount, 0))) == nil; {
+		needsAnotherNode := current.hasRefused.Swap(false) || current.isSlow.Load() || current.isDraining.Load()
+		needsReplacement := (needsAnotherNode && current.node.isEndpoint) || current.isBlockedByUpload.Load()
 		if !needsReplacement || p.pickFast(p.routes.Load(), current.node) != nil {
 			if time.Since(dialedAt) >= replacementResetDelay {
 				dialCount = 0
@@ -51,6 +54,9 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 			continue
 		}
 		candidateResult := p.runInBackground(candidate)
+		if candidate.identity.NodeId == current.identity.NodeId {
+			current.node.uploadConnection.Store(current)
+		}
 		if p.addConnection(candidate) != nil {
 			candidate.cancel(nil)
 		} else {
@@ -58,6 +64,14 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 		}
 	}
 	return <-result
+}
+
+// checkReplacement takes a frame of the candidate. A second connection to the same node helps only behind an upload.
+func (c *connection) checkReplacement(frame *parakvv1.ResponseFrame) error {
+	if frame.NodeIsSlow || frame.NodeIsDraining || (frame.NodeId == c.identity.NodeId && !c.isBlockedByUpload.Load()) {
+		return errors.New("the node is slow, draining or already connected")
+	}
+	return nil
 }
 
 // isCurrent is false before addConnection, and after a replacement.

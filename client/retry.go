@@ -81,7 +81,9 @@ type attemptState struct {
 	deadline time.Time
 	// persistent lifts the limits on retries after ErrOverloaded.
 	persistent bool
-	priority   uint64
+	// isUpload is set for a large batch.
+	isUpload bool
+	priority uint64
 	// conflictKeys have aborted earlier attempts.
 	conflictKeys map[string]struct{}
 	// node got the latest attempt. The next attempt prefers another node.
@@ -103,6 +105,9 @@ func (s *attemptState) pickConnection(ctx context.Context, pool *pool) (*connect
 	}
 	if (s.unavailableCount+1)%fallbackAttemptInterval == 0 {
 		connection = cmp.Or(pool.pickFallback(s.node), connection)
+	}
+	if s.isUpload {
+		connection = pool.redirectUpload(connection, s.node)
 	}
 	s.node = connection.node
 	switch activeCallCount := connection.activeCallCount.Load(); {

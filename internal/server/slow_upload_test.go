@@ -6,7 +6,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,10 +17,12 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // startSlowUplink returns the address of a proxy that forwards at most 200 kB/s per connection to the shared node.
-func startSlowUplink(t *testing.T) string {
+func startSlowUplink(t *testing.T) (address string, forwardedBytes *atomic.Int64) {
+	forwardedBytes = new(atomic.Int64)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -32,6 +37,7 @@ func startSlowUplink(t *testing.T) string {
 			buffer := make([]byte, 4000)
 			for byteCount, err := socket.Read(buffer); err == nil; byteCount, err = socket.Read(buffer) {
 				_, _ = backend.Write(buffer[:byteCount])
+				forwardedBytes.Add(int64(byteCount))
 				time.Sleep(20 * time.Millisecond)
 			}
 		}()
@@ -42,7 +48,7 @@ func startSlowUplink(t *testing.T) string {
 			go forwardConnection(socket)
 		}
 	}()
-	return listener.Addr().String()
+	return listener.Addr().String(), forwardedBytes
 }
 
 func TestLargeCommitSucceedsOverASlowUplink(t *testing.T) {
@@ -50,10 +56,52 @@ func TestLargeCommitSucceedsOverASlowUplink(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 			defer cancel()
-			db, err := client.Connect(ctx, client.Config{Endpoints: []string{startSlowUplink(t)}, DisableDiscovery: true, DisableDirectStream: usesGRPC})
+			address, _ := startSlowUplink(t)
+			db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, DisableDirectStream: usesGRPC})
 			requireNoError(t, err)
 			defer db.Close()
 			requireNoError(t, getError(db.Put(ctx, newKeyFactory()("a"), make([]byte, 512<<10))))
+		})
+	}
+}
+
+func TestSmallCallsOvertakeAnUploadToTheOnlyEndpoint(t *testing.T) {
+	for name, usesGRPC := range map[string]bool{"direct": false, "gRPC": true} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
+			defer cancel()
+			address, forwardedBytes := startSlowUplink(t)
+			db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, DisableDirectStream: usesGRPC})
+			requireNoError(t, err)
+			var upload sync.WaitGroup
+			defer upload.Wait()
+			defer db.Close()
+			key := newKeyFactory()
+			var earlier *client.Transaction
+			waitUntil(t, func() (err error) {
+				if earlier, err = db.BeginTransaction(ctx); err != nil {
+					return err
+				}
+				return getError(earlier.Get(ctx, key("1")))
+			})
+			// The upload would take over a minute, and Close aborts it.
+			const valueCount = 15
+			puts := slices.Repeat([]client.Operation{client.Put(key("large"), make([]byte, parakvv1.MaxValueBytes))}, valueCount)
+			upload.Go(func() { _, _ = db.CommitBatch(ctx, puts...) })
+			waitUntil(t, func() error {
+				if byteCount := forwardedBytes.Load(); byteCount < 8<<10 {
+					return fmt.Errorf("forwarded_bytes=%d, expected the start of the upload", byteCount)
+				}
+				return nil
+			})
+			requireNoError(t, getError(db.CommitBatch(ctx, client.PutIfAbsent(key("a"), []byte("v")))))
+			requireNoError(t, getError(db.Get(ctx, key("a"))))
+			requireNoError(t, getError(db.RunTransaction(ctx, func(txn *client.Transaction) error { return txn.Put(ctx, key("a"), []byte("w")) })))
+			if byteCount := forwardedBytes.Load(); byteCount >= valueCount*parakvv1.MaxValueBytes {
+				t.Errorf("the small calls ended only at forwarded_bytes=%d, after the upload", byteCount)
+			}
+			violation := getError(earlier.Get(newTimeoutContext(t, time.Second), key("2")))
+			testcheck.ExpectFailure(t, "An open Go transaction waits behind a slow upload", violation)
 		})
 	}
 }
