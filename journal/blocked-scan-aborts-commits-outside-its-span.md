@@ -10,5 +10,5 @@
 
 **Test.** `TestBlockedScansAbortOnlyTheStalledCommitsInTheirSpans` failed before the fix.
 
-**Cost.** Two more keys in each `Scan` message, within peer protocol 6. A start above 256 bytes is truncated, and such an end is omitted, so that scan still reaches further.
-So does a scan whose row limit would end it before its span does.
+**Cost.** Two more keys in each `Scan` message, within peer protocol 6. A scan with [long bounds](scan-with-long-bounds-aborts-commits-outside-its-span.md) still reached further.
+A scan whose row limit would end it early reports its whole span.

@@ -15,6 +15,16 @@ type Span struct {
 // MakePointSpan returns the span that contains only key.
 func MakePointSpan(key []byte) Span { return Span{Start: key, End: NextKey(key)} }
 
+// MakePrefixSpan returns the span of the keys that start with prefix.
+func MakePrefixSpan(prefix []byte) Span {
+	for index := len(prefix) - 1; index >= 0; index-- {
+		if prefix[index] != 0xff {
+			return Span{Start: prefix, End: append(prefix[:index:index], prefix[index]+1)}
+		}
+	}
+	return Span{Start: prefix}
+}
+
 // NextKey returns the lowest key above key.
 func NextKey(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
 

@@ -102,7 +102,7 @@ type Scan struct {
 	IsFresh bool
 	// SkipMicroseconds is the time after which the scan stops passing keys that have no visible row.
 	SkipMicroseconds uint32
-	// RemainingSpan covers the keys of all ranges that the caller may still scan, those of Span included.
+	// RemainingSpan has keys that the caller may still scan, those of Span included. Long bounds are rounded inward.
 	RemainingSpan kv.Span
 }
 

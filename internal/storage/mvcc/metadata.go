@@ -37,7 +37,7 @@ func (s *Store) ScanMetadata(prefix []byte, visit func(key, value []byte) error)
 	var visitErr error
 	view := s.openView()
 	defer view.closeView()
-	err := view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceMetadata, makePrefixSpan(prefix)), func(iterator *mergedIterator) error {
+	err := view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceMetadata, kv.MakePrefixSpan(prefix)), func(iterator *mergedIterator) error {
 		for valid := iterator.First(); valid && visitErr == nil; valid = iterator.Next() {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
@@ -48,14 +48,4 @@ func (s *Store) ScanMetadata(prefix []byte, visit func(key, value []byte) error)
 		return nil
 	})
 	return cmp.Or(err, visitErr)
-}
-
-// makePrefixSpan returns the span of the keys that start with prefix.
-func makePrefixSpan(prefix []byte) kv.Span {
-	for index := len(prefix) - 1; index >= 0; index-- {
-		if prefix[index] != 0xff {
-			return kv.Span{Start: prefix, End: append(prefix[:index:index], prefix[index]+1)}
-		}
-	}
-	return kv.Span{Start: prefix}
 }

@@ -9,13 +9,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/parity"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 // checkpointKeysV4 are the replicas' checkpoints up to format version 4.
-var checkpointKeysV4 = rowcodec.MakeBounds(rowcodec.KeyspaceMetadata, makePrefixSpan([]byte("replica/")))
+var checkpointKeysV4 = rowcodec.MakeBounds(rowcodec.KeyspaceMetadata, kv.MakePrefixSpan([]byte("replica/")))
 
 // removeUnfoundedLostRowsMark examines the mark of an earlier release, which may have set it on an intact
 // store. The rows are complete if every table is intact and no checkpoint was flushed under the

@@ -65,14 +65,16 @@ func (r *reader) fillFreshPage(p *page, timestamp hlc.Timestamp, raiseTimestamp 
 	})
 }
 
-// dropLongBounds returns a span that covers span, and is small enough for the request to each range.
-func dropLongBounds(span kv.Span) kv.Span {
-	const maxBoundBytes = 256
-	span.Start = span.Start[:min(len(span.Start), maxBoundBytes)]
-	if len(span.End) > maxBoundBytes {
-		span.End = nil
+// shortenBounds returns a part of remaining that covers requested. It rounds a bound inward
+// if that is far longer than those of requested, because the request to each range repeats it.
+func shortenBounds(remaining, requested kv.Span) kv.Span {
+	const extraBoundBytes = 256
+	maxBoundBytes := extraBoundBytes + max(len(requested.Start), len(requested.End))
+	if len(remaining.Start) > maxBoundBytes {
+		remaining.Start = kv.MakePrefixSpan(remaining.Start[:maxBoundBytes]).End
 	}
-	return span
+	remaining.End = remaining.End[:min(len(remaining.End), maxBoundBytes)]
+	return remaining
 }
 
 // fillPage reads remaining at the page's timestamp, windowSize ranges at a time.
@@ -157,10 +159,11 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 		if p.reverse {
 			index = end - 1 - position
 		}
+		span := directory.GetRangeSpan(index).Intersect(remaining)
 		request := &wire.Scan{
-			Reader: r.transaction, Span: directory.GetRangeSpan(index).Intersect(remaining), Timestamp: p.timestamp, Reverse: p.reverse, IsFresh: p.checksFreshness,
+			Reader: r.transaction, Span: span, Timestamp: p.timestamp, Reverse: p.reverse, IsFresh: p.checksFreshness,
 			MaxRowCount: uint32(min(p.maxRowCount-len(p.rows), maxResultRowCount)), MaxBytes: uint32(min(freeBytes, freeBytes*shareFactor/count)),
-			SkipMicroseconds: uint32(max(p.skipDeadline-r.context.Now, 0).Microseconds()), RemainingSpan: dropLongBounds(remaining),
+			SkipMicroseconds: uint32(max(p.skipDeadline-r.context.Now, 0).Microseconds()), RemainingSpan: shortenBounds(remaining, span),
 		}
 		if position > 0 {
 			// One whole row per range could total hundreds of pages. The first range guarantees progress.

@@ -2,6 +2,7 @@ package hazards
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,15 +61,20 @@ func TestScanOfManyRangesWaitsForStalledCommitsOnlyOnce(t *testing.T) {
 }
 
 func TestBlockedScansAbortOnlyTheStalledCommitsInTheirSpans(t *testing.T) {
+	t.Run("short bounds", func(t *testing.T) { runScansBesideStalledCommits(t, "audit/") })
+	t.Run("long bounds", func(t *testing.T) { runScansBesideStalledCommits(t, "audit/"+strings.Repeat("x", 1000)) })
+}
+
+func runScansBesideStalledCommits(t *testing.T, keyPrefix string) {
 	s := startScript(t)
 	open := s.beginTransaction(s.coordinator, bob).submitWrites(makePut(bob, "5"))
 	s.awaitLockCount(bob, 1)
 	submitStalledCommit := func(key string) *transaction { return s.submitBatch(s.rival, makePut(key, "row"), makeAdd(bob, 1)) }
-	first, outside, last := submitStalledCommit("audit/1/row"), submitStalledCommit("audit/2/row"), submitStalledCommit("audit/3/row")
+	first, outside, last := submitStalledCommit(keyPrefix+"1/row"), submitStalledCommit(keyPrefix+"2/row"), submitStalledCommit(keyPrefix+"3/row")
 	s.awaitLockCount(audit, 3)
 	timestamp := uint64(s.commitBatch(makeAdd(alice, 1)))
 	var scans []call
-	for _, prefix := range []string{"audit/1", "audit/3"} {
+	for _, prefix := range []string{keyPrefix + "1", keyPrefix + "3"} {
 		scans = append(scans, s.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(prefix), ReadTimestamp: timestamp}))
 	}
 	for _, scan := range scans {
