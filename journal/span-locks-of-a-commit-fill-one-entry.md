@@ -16,5 +16,5 @@ The seeds' keys are short, so 4100001 to 4100250 were also run with one span per
 
 **Cost.** Such a commit takes 4 ms per 512 KiB of bounds, during which an older transaction can wound it.
 
-**Open.** The record has a key of each locked range, and cannot be divided without a new stored format. After a scan of 8,000 ranges with bounds of 4 KB, it has 32 MB, and
-a put waited for up to 1.2 s, against 1.9 s before. `TestRecordOfAScanOverLongRangeBoundsFitsAPiece` is the expected failure.
+**Not covered.** The record had a key of each locked range. After a scan of 8,000 ranges with bounds of 4 KB, it had 32 MB, and
+a put waited for up to 1.2 s, against 1.9 s before. [A later fix](record-lists-every-scanned-range.md) bounds it.

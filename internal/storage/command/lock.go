@@ -54,7 +54,7 @@ type Record struct {
 	// InFlight lists every Prepare that was unacknowledged at commit, except the
 	// one that carries the record.
 	InFlight []InFlightWrite
-	// LockKeys has a key in each further range in which the transaction has locks.
+	// LockKeys has a key in each further range in which the transaction has locks. A long list omits ranges with only shared ones.
 	LockKeys [][]byte
 	// DirectoryVersion defines those ranges, which may have been split since.
 	DirectoryVersion uint64

@@ -89,7 +89,8 @@ func (t *transaction) completeRecord(record *command.Record) *command.Record {
 }
 
 // appendLockKeys appends a key in each range with a lock, except the ranges of the
-// record and of the listed writes.
+// record and of the listed writes. It omits ranges with only shared locks once the keys fill half a piece.
+// Their leaseholders ask for the outcome themselves, which outlives the record, and no row depends on it.
 func (t *transaction) appendLockKeys(keys [][]byte, listed []command.InFlightWrite) [][]byte {
 	directory := t.context.Directory
 	t.rangeIndexes.reset()
@@ -97,16 +98,21 @@ func (t *transaction) appendLockKeys(keys [][]byte, listed []command.InFlightWri
 	for _, write := range listed {
 		t.rangeIndexes.getOrCreateIndex(directory.FindRangeIndex(write.Key))
 	}
+	byteCount := 0
+	addKey := func(rangeIndex int, key []byte) {
+		if _, isNew := t.rangeIndexes.getOrCreateIndex(rangeIndex); isNew {
+			keys, byteCount = append(keys, key), byteCount+len(key)
+		}
+	}
+	hasRoom := func() bool { return byteCount < t.context.PieceBytes/2 }
 	for index := range t.keys {
-		if _, isNew := t.rangeIndexes.getOrCreateIndex(t.keys[index].rangeIndex); isNew {
-			keys = append(keys, t.keys[index].write.Key)
+		if entry := &t.keys[index]; entry.write.Effect != kv.EffectNone || hasRoom() {
+			addKey(entry.rangeIndex, entry.write.Key)
 		}
 	}
 	for _, span := range t.readSpans {
-		for index, end := directory.FindRangeIndexes(span); index < end; index++ {
-			if _, isNew := t.rangeIndexes.getOrCreateIndex(index); isNew {
-				keys = append(keys, directory.GetRangeSpan(index).Intersect(span).Start)
-			}
+		for index, end := directory.FindRangeIndexes(span); index < end && hasRoom(); index++ {
+			addKey(index, directory.GetRangeSpan(index).Intersect(span).Start)
 		}
 	}
 	return keys

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -187,18 +186,58 @@ func TestRecoveryAbortsACommitThatLacksAPieceOfSpanLocks(t *testing.T) {
 	s.requireBalances(100, 100)
 }
 
-func TestRecordOfAScanOverLongRangeBoundsFitsAPiece(t *testing.T) {
-	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+// splitAtLongKeys returns the first keys of 100 new ranges, which start with prefix.
+func (s *script) splitAtLongKeys(prefix string) []string {
+	s.Helper()
+	keys := listKeys(makePuts(prefix+"/"+pieceValue, 100, ""))
 	var splitKeys [][]byte
-	for _, put := range makePuts(carol+"/"+pieceValue, 100, "") {
-		splitKeys = append(splitKeys, put.Key)
+	for _, key := range keys {
+		splitKeys = append(splitKeys, []byte(key))
 	}
 	s.editDirectory(func(next *directory.Directory) error {
 		_, err := next.SplitRanges(splitKeys...)
 		return err
 	})
 	s.awaitDirectory(s.cluster.Hosts...)
+	return keys
+}
+
+func TestRecordOfAScanOverLongRangeBoundsFitsAPiece(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	s.splitAtLongKeys(carol)
 	scanner := s.beginTransaction(s.coordinator, alice)
 	scanner.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol)}).awaitSuccess()
-	testcheck.ExpectFailure(t, "A commit after a scan of many long-keyed ranges delays its record's group", s.checkPrepareSizes(scanner))
+	s.requireSuccess(s.checkPrepareSizes(scanner))
+}
+
+func TestRecordOfAGetOfLongKeysInManyRangesFitsAPiece(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	keys := s.splitAtLongKeys(carol)
+	reader := s.beginTransaction(s.coordinator, alice)
+	reader.submitGet(keys...).awaitSuccess()
+	s.requireSuccess(s.checkPrepareSizes(reader))
+}
+
+func TestSpanLockThatItsRecordOmitsEndsAfterTheRecordIsRemoved(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes})
+	s.splitAtLongKeys(audit)
+	scanner := s.beginTransaction(s.coordinator, alice)
+	// The ranges of audit fill the record, and the later pieces keep the lock on bob out of its list of Prepares in flight.
+	prefixes := append([]string{audit, bob}, listKeys(makePuts(carol+pieceValue, 100, ""))...)
+	for _, prefix := range prefixes {
+		scanner.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(prefix)}).awaitSuccess()
+	}
+	decision := s.holdMessages(messages{class: matchKinds(wire.KindDecide), from: s.coordinator})
+	commitTimestamp := scanner.submitCommit(makeAdd(alice, 1)).requireCommit()
+	recoveries := s.holdMessages(messages{class: matchKinds(wire.KindRecover)})
+	crashHosts(s.coordinator)
+	decision.dropMessages()
+	put := s.submitBatch(s.rival, makePut(bob+"/row", "1"))
+	s.awaitRecordCount(alice, 0)
+	recoveries.awaitMessage()
+	put.requirePending()
+	recoveries.releaseMessages()
+	requireBelow(s, "the scanner's commit_timestamp", commitTimestamp, put.requireCommit())
+	requireBelow(s, "latency", put.Completed-put.Submitted, time.Second)
+	s.requireBalances(101, 100)
 }
